@@ -55,6 +55,7 @@ func TestTheRecordedHistories(t *testing.T) {
 			network := chaintest.NewNetwork(2, 2, chain.SlotAt(time.Now()))
 			proposer, nodes, purchase := network.NewNode(replica.Options{}), retrytest.StartArchives(t, network.Network.Genesis), network.Purchase(0, 1, 1)
 			proposer.Finalize(purchase)
+			nodes.Restart = network.RestartProof(proposer.LatestLock(), 8)
 			network.Slot = purchase.Expiry.LastSlot()
 			proposer.Finalize()
 			var err error
@@ -71,6 +72,12 @@ func TestTheRecordedHistories(t *testing.T) {
 				case "status":
 					status, _ := shop.Status(ctx)
 					return fmt.Sprint("node ", status.Lane)
+				case "block":
+					block, err := shop.Block(ctx, api.BlockParams{Number: 2})
+					if errors.Is(err, client.ErrStale) {
+						return "stale"
+					}
+					return fmt.Sprint(cmp.Or[any](err, fmt.Sprint("node ", block.Slot)))
 				case "worry":
 					for event, err := range shop.Follow(ctx, api.SubscribeParams{Cursor: api.Cursor(fmt.Sprint(numbers[0]))}) {
 						if event.Stale || err != nil {

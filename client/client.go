@@ -279,10 +279,13 @@ func (c *Client) call(ctx context.Context, l *link, held time.Duration, method s
 	if err := c.reachEpoch(ctx, l, epochOf(result)); err != nil {
 		return err
 	}
-	if err := c.checkKept(ctx, l, result); err != nil {
+	if err := c.markLeftBehind(ctx, l, result); err != nil {
 		return err
 	}
-	return c.markLeftBehind(ctx, l, result)
+	if err := c.checkNotUndone(ctx, l, result); err != nil {
+		return err
+	}
+	return c.checkKept(ctx, l, result)
 }
 
 // send is call for a payment. It runs queued once the connection has taken that.

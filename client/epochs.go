@@ -77,13 +77,35 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 	return c.learn(answer.Proofs)
 }
 
-// checkKept has the node, or else any other, show that a proof from before a forced restart is of the branch which that kept.
+// checkNotUndone refuses a block that a restart has undone. An abandoned node still shows those, for its operators.
+func (c *Client) checkNotUndone(ctx context.Context, l *link, answer any) error {
+	block, ok := answer.(*api.Block)
+	if !ok || len(block.Partials) == 0 {
+		return nil
+	}
+	if block.AsOf.Stale { // The reason may be a restart that is news to us.
+		if err := c.call(ctx, l, 0, api.MethodStatus, nil, new(api.Status)); err != nil {
+			return err
+		}
+	}
+	last := &block.Partials[len(block.Partials)-1].Header
+	for _, later := range c.Network().Committees() {
+		if base := &later.Base; later.Restarted() && later.Epoch > last.Term.Epoch() && last.Seq >= base.Seq && last.Hash != base.Hash {
+			return fmt.Errorf("%w: the restart in epoch %d has undone its block %d", ErrStale, later.Epoch, block.Number)
+		}
+	}
+	return nil
+}
+
+// checkKept has the node, or else any other, show that a proof or a stale node's block from before a forced restart is of the branch which that kept.
 func (c *Client) checkKept(ctx context.Context, l *link, answer any) error {
 	var headers []chain.Header
 	if a, ok := answer.(*api.Payment); ok && a.Proof != nil {
 		headers = a.Proof.Headers
 	} else if a, ok := answer.(*api.Balance); ok && a.Proof != nil {
 		headers = a.Proof.Headers
+	} else if a, ok := answer.(*api.Block); ok && a.AsOf.Stale && a.Number > 0 && len(a.Partials) > 0 {
+		headers = []chain.Header{a.Partials[len(a.Partials)-1].Header}
 	}
 	if len(headers) == 0 {
 		return nil
@@ -131,6 +153,8 @@ func (l *link) isLeftBehind(known *chain.Network, seq uint64) bool {
 func (c *Client) markLeftBehind(ctx context.Context, l *link, answer any) error {
 	var asOf *api.AsOf
 	switch a := answer.(type) {
+	case *api.Status: // It has just said.
+		a.AsOf.Stale = a.AsOf.Stale || l.isLeftBehind(c.Network(), a.AsOf.Seq)
 	case *api.Balance:
 		asOf = &a.AsOf
 	case *api.Governance:

@@ -20,6 +20,8 @@ import (
 // to the first node when that is well again. It returns sooner if its link cannot carry the events from
 // another node, and then yields events with Stale set. A Quiet subscription moves only after a failure.
 //
+// Every five seconds it asks one of the other nodes in turn, so that it does not stay on a branch that a restart has ended.
+//
 // Events have no proofs: confirm a payment with Await before handing over goods.
 // While no current node is in reach it yields heartbeats with Stale set. A revocation lists
 // every receipt that this loop yielded and that it takes back; it is only Incomplete
@@ -35,6 +37,7 @@ import (
 func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
 		f := &follower{tour: c.tour(), params: params, yield: yield, lookout: retry.NewLookout(len(c.links)), poll: retry.NewPoll(len(c.links))}
+		f.restartDue = uptime() + restartInterval
 		for {
 			err := f.visit(ctx)
 			if errors.Is(err, errMoved) {
@@ -95,6 +98,9 @@ type follower struct {
 	contradicted bool
 	// lockDue is the uptime at which to verify another lock.
 	lockDue time.Duration
+	// restartDue is the uptime at which to ask another node, which has been done restartAsks times.
+	restartDue  time.Duration
+	restartAsks int
 }
 
 // visit follows one node for as long as it serves. The connection is its own,
@@ -150,6 +156,7 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 			}
 			f.noteBytes(l)
 			f.refreshLock(ctx, &event)
+			f.listenForRestart(ctx)
 			err = f.take(event)
 			lookout.Heard(&event, uptime())
 			if err == nil {
@@ -213,10 +220,23 @@ func (f *follower) refreshLock(ctx context.Context, event *api.Event) {
 	go f.client.fetchLock(context.WithoutCancel(ctx), f.Node) // it may outlast this visit, and ends within the client's patience
 }
 
+// restartInterval is the time between two questions to other nodes, while the subscription's own serves it well.
+const restartInterval = 5 * time.Second
+
+// listenForRestart asks the next of the other nodes for its status now and then. Validators that a
+// restart has removed can run on unaware, and nothing in their stream says so.
+func (f *follower) listenForRestart(ctx context.Context) {
+	if nodes := len(f.client.links); nodes > 1 && uptime() >= f.restartDue {
+		f.restartDue = uptime() + restartInterval
+		go f.client.StatusOf(ctx, (f.Node+1+f.restartAsks%(nodes-1))%nodes) //nolint:errcheck // It will have another turn.
+		f.restartAsks++
+	}
+}
+
 // scout reports how far a node has got, if it answers before the context ends.
 func (c *Client) scout(ctx context.Context, node int, sightings chan<- sighting) {
-	var status api.Status
-	if l, err := c.link(ctx, node); err != nil || c.call(ctx, l, 0, api.MethodStatus, nil, &status) != nil {
+	status, err := c.StatusOf(ctx, node)
+	if err != nil {
 		return
 	}
 	select {

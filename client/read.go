@@ -26,8 +26,18 @@ func (c *Client) Status(ctx context.Context) (status api.Status, err error) {
 	return status, err
 }
 
+// StatusOf asks one node, by its place in [Config.URLs]. The whole client learns of any restart that the node has.
+func (c *Client) StatusOf(ctx context.Context, node int) (status api.Status, err error) {
+	l, err := c.link(ctx, node)
+	if err == nil {
+		err = c.call(ctx, l, 0, api.MethodStatus, nil, &status)
+	}
+	return status, err
+}
+
 // Block returns a block, or as much of it as has been streamed. Unless it is asked
 // for by its number and is final, it is a stale node's only if no current one is in reach.
+// It is never one that a restart has undone, as far as the client knows of restarts.
 func (c *Client) Block(ctx context.Context, params api.BlockParams) (block api.Block, err error) {
 	err = c.readFurthest(ctx, func(l *link) (api.AsOf, error) {
 		block = api.Block{}

@@ -11,6 +11,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/wait"
 )
 
 // DefaultRequestLifetime leaves a person time to scan a request and confirm it.
@@ -101,6 +102,22 @@ func (c *Client) AwaitRequest(ctx context.Context, request chain.Request, level 
 	if err := cmp.Or(c.checkRequest(request), checkLevel(level)); err != nil {
 		return Receipt{}, err
 	}
+	for {
+		receipt, err := c.readRequest(ctx, request, level)
+		if !errors.Is(err, errLateStart) {
+			return receipt, err
+		}
+		if !wait.For(ctx, chain.SlotDuration) {
+			return Receipt{}, errors.Join(ctx.Err(), err)
+		}
+	}
+}
+
+// errLateStart means that the node which named the first seq is on another branch than the one which served it.
+var errLateStart = errors.New("the events begin after the request could first be paid")
+
+// readRequest reads the payee's receipts over all the slots in which the request can be paid.
+func (c *Client) readRequest(ctx context.Context, request chain.Request, level chain.Level) (Receipt, error) {
 	first, err := c.seqBefore(ctx, request.Expiry.FirstSlot())
 	if err != nil {
 		return Receipt{}, err
@@ -112,6 +129,9 @@ func (c *Client) AwaitRequest(ctx context.Context, request chain.Request, level 
 		case err != nil:
 			return Receipt{}, err
 		case event.Type == api.EventPartial && event.Header != nil:
+			if seq == first && first > 1 && event.Header.Slot > request.Expiry.FirstSlot() {
+				return Receipt{}, errLateStart
+			}
 			slots[event.Position.Block] = event.Header.Slot
 			told = append(told, slices.DeleteFunc(event.Receipts, func(r api.Receipt) bool { return !request.PaidBy(&r.Receipt) })...)
 			if before == 0 && len(told) > 0 {

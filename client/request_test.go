@@ -3,7 +3,10 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +17,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
 )
@@ -190,4 +194,41 @@ func TestARevokedPaymentDoesNotHideAnotherPayersFromARequest(t *testing.T) {
 		must(t, err)
 		equal(t, receipt.Payer, f.Address(1))
 	})
+}
+
+// The abandoned branch has ten more partial blocks before the request's minute, so its seq for that minute lies beyond the payment.
+func TestAnotherBranchCannotMakeAPaidRequestExpired(t *testing.T) {
+	for name, aware := range map[string]bool{"abandoned": true, "unaware, and then gone": false} {
+		memnet.Run(t, name, func(t *testing.T) {
+			cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+			defer cluster.Close()
+			left, restarted := sidesOfARestart(t, cluster)
+			if aware {
+				must(t, left.Learn(restarted.Network().Proof))
+			}
+			request := chain.Request{ChainID: cluster.Network.Network.ID, Payee: cafe, Amount: chain.Unit, Reference: "tea", Salt: chain.Salt{1}}
+			request.Expiry = chain.Expiry(cluster.Slot/2 + 100)
+			for cluster.Slot = request.Expiry.FirstSlot() - 2; cluster.Slot <= request.Expiry.FirstSlot()+2; cluster.Slot++ {
+				left.Finalize()
+			}
+			restarted.Finalize(request.Purchase(cluster.Address(0)))
+			for ; cluster.Slot <= request.Expiry.LastSlot(); cluster.Slot++ {
+				restarted.Finalize()
+			}
+			var dials atomic.Int32
+			dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+				if !aware && strings.HasSuffix(left.URL, address) && dials.Add(1) > 1 {
+					return nil, errors.New("out of reach")
+				}
+				return cluster.DialContext(ctx, network, address)
+			}
+			c, err := client.Connect(t.Context(), client.Config{DialContext: dial, URLs: []string{left.URL, restarted.URL}})
+			must(t, err)
+			defer c.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err = c.AwaitRequest(ctx, request, chain.Final)
+			must(t, err)
+		})
+	}
 }

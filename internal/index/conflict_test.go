@@ -9,6 +9,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
@@ -93,6 +94,28 @@ func TestAnIndexLearnsAtOnceThatARestartUndidItsChain(t *testing.T) {
 		chosen.EnterEpoch()
 		chosen.Finalize()
 		s.awaitStatus("it knows of the conflict", func(status api.IndexStatus) bool { return status.Conflict })
+		s.expectConflict(paid)
+	})
+}
+
+func TestAnIndexLeavesAChainThatRunsOnOnceAnotherNodeHasARestart(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.node.Finalize()
+		chosen, paid := f.otherSide(), f.Purchase(0, 1, 100)
+		f.node.Finalize(paid)
+		s := f.start(following(f.node, chosen)).catchUp()
+		for i := range 20 {
+			if i == 10 {
+				if err := chosen.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+					t.Fatal(err)
+				}
+				chosen.EnterEpoch()
+				chosen.Finalize()
+			}
+			f.node.Finalize()
+			time.Sleep(chain.PartialInterval)
+		}
 		s.expectConflict(paid)
 	})
 }

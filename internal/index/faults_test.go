@@ -94,7 +94,8 @@ func TestRestartsMovesAndRevocationsLoseAndRepeatNothing(t *testing.T) {
 			}
 			if round%4 < 2 {
 				_ = s.stop()
-				s = f.start(following(f.node, f.Nodes[1])).catchUp()
+				// Only the first node has what catchUp waits for, so a stall of this machine must not move the index to the second.
+				s = f.start(following(f.node, f.Nodes[1]), func(c *index.Config) { c.Nodes.Patience = time.Minute }).catchUp()
 			}
 			if round%2 == 0 {
 				_ = s.stop()

@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/httpapi"
 	"kestrel/internal/index/webhook"
+	"kestrel/internal/redact"
 	"kestrel/internal/wait"
 )
 
@@ -87,10 +88,8 @@ func (f *follower) run(ctx context.Context) error {
 	defer watchers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, url := range f.config.Nodes.URLs {
-		one := f.config.Nodes
-		one.URLs, one.ChainID = []string{url}, nodes.Network().ID
-		watchers.Go(func() { f.freshness.watch(ctx, one) })
+	for node, url := range f.config.Nodes.URLs {
+		watchers.Go(func() { f.freshness.watch(ctx, nodes, node, redact.URL(url)) })
 	}
 	return f.persist(ctx, func(ctx context.Context) error { return f.follow(ctx, nodes) })
 }

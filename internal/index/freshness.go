@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -244,33 +245,29 @@ func (f *freshness) report(ctx context.Context, log *slog.Logger) {
 	}
 }
 
-// watch asks one node how far it has got, until the context ends.
-func (f *freshness) watch(ctx context.Context, config client.Config) {
-	for ; ctx.Err() == nil; wait.For(ctx, retryPause) {
-		node, err := client.Connect(ctx, config)
-		if err != nil {
+// watch asks one node how far it has got, until the context ends. It uses the
+// client that follows the chain, so that that learns at once of a restart which any node has.
+func (f *freshness) watch(ctx context.Context, nodes *client.Client, node int, name string) {
+	// A sighting dates from its question, so waiting for one answer before the next question would add a round trip to the lag.
+	var questions errgroup.Group
+	var failed atomic.Bool
+	questions.SetLimit(mostQuestions)
+	for ; ctx.Err() == nil; wait.For(ctx, pollInterval) {
+		if failed.Swap(false) {
+			wait.For(ctx, retryPause)
+		}
+		questions.TryGo(func() error {
+			asked := steadyNow()
+			status, err := nodes.StatusOf(ctx, node)
+			if failed.Store(err != nil); err == nil && status.AsOf.Stale {
+				err = fmt.Errorf("%s: %w", name, client.ErrStale)
+			} else if err == nil {
+				f.see(sighting{asked, status.AsOf.Seq, status.Locked.Seq})
+				f.notePresent(asked, &status)
+			}
 			f.update(func() { f.unheard = err })
-			continue
-		}
-		// A sighting dates from its question, so waiting for one answer before the next question would add a round trip to the lag.
-		var questions errgroup.Group
-		questions.SetLimit(mostQuestions)
-		for ; ctx.Err() == nil; wait.For(ctx, pollInterval) {
-			questions.TryGo(func() error { f.ask(ctx, node, config.URLs[0]); return nil })
-		}
-		_ = questions.Wait()
-		node.Close()
+			return nil
+		})
 	}
-}
-
-func (f *freshness) ask(ctx context.Context, node *client.Client, url string) {
-	asked := steadyNow()
-	status, err := node.Status(ctx)
-	if err == nil && status.AsOf.Stale {
-		err = fmt.Errorf("%s: %w", redact.URL(url), client.ErrStale)
-	} else if err == nil {
-		f.see(sighting{asked, status.AsOf.Seq, status.Locked.Seq})
-		f.notePresent(asked, &status)
-	}
-	f.update(func() { f.unheard = err })
+	_ = questions.Wait()
 }

@@ -58,6 +58,8 @@ type Archives struct {
 	// Receipt is their answer about the purchase if it is paid, and Block a final one that is past its expiry.
 	Receipt api.Payment
 	Block   api.Block
+	// Restart is the proof of one that went back to the seq 1.
+	Restart *chain.EpochProof
 
 	net     *memnet.Net
 	genesis chain.Genesis
@@ -71,8 +73,8 @@ type Archives struct {
 
 // An archive holds the seqs from oldest on. It is stale if it has a last one.
 type archive struct {
-	down         bool
-	oldest, last uint64
+	down, hasRestart bool
+	oldest, last     uint64
 }
 
 // StartArchives starts the nodes, which the end of the test stops.
@@ -136,8 +138,13 @@ func numbersIn(words []string) (numbers []uint64) {
 }
 
 func archiveOf(state string, seq uint64) *archive {
-	if state == "stale" {
+	switch state {
+	case "stale":
 		return &archive{oldest: 1, last: seq}
+	case "restarted":
+		return &archive{hasRestart: true, oldest: 1}
+	case "abandoned":
+		return &archive{hasRestart: true, oldest: 1, last: StartSeq}
 	}
 	return &archive{down: state == "down", oldest: seq}
 }
@@ -198,11 +205,23 @@ func (a *Archives) serve(node int, w http.ResponseWriter, r *http.Request) {
 }
 
 func (a *Archives) answer(node int, call *request) (any, *api.Error) {
+	var epoch chain.Epoch
+	if a.nodes[node].Load().hasRestart {
+		epoch = a.Restart.Act.Change.(*chain.Restart).Epoch
+	}
 	switch asOf := a.asOf(node); {
 	case call.Method == api.MethodNetwork:
 		return api.Network{Genesis: a.genesis}, nil
 	case call.Method == api.MethodStatus:
-		return api.Status{Lane: chain.Validator(node), Slot: chain.SlotAt(time.Now()), AsOf: asOf}, nil
+		return api.Status{Lane: chain.Validator(node), Slot: chain.SlotAt(time.Now()), Epoch: epoch, AsOf: asOf}, nil
+	case call.Method == api.MethodEpochs:
+		return api.Epochs{Proofs: []*chain.EpochProof{a.Restart}}, nil
+	case call.Method == api.MethodBlock && call.Params.Number != 0:
+		header := a.Block.Partials[0].Header
+		if !asOf.Stale {
+			header.Term = epoch.FirstRound().Term(0)
+		}
+		return api.Block{Slot: chain.Slot(node), Level: chain.Final, Partials: []api.Partial{{Header: header}}, AsOf: asOf}, nil
 	case call.Method == api.MethodBlock:
 		return a.Block, nil
 	case call.Method == api.MethodSubscribe && call.Params.Cursor == "":

@@ -73,9 +73,13 @@ func (n *Nodes) hear(e Event) {
 }
 
 type request struct {
-	ID     uint64            `json:"id"`
-	Method string            `json:"method"`
-	Params api.PaymentParams `json:"params"`
+	ID     uint64 `json:"id"`
+	Method string `json:"method"`
+	Params struct {
+		api.PaymentParams
+		// Number is that of a block.
+		Number uint64 `json:"number"`
+	} `json:"params"`
 }
 
 func (n *Nodes) serve(node int, w http.ResponseWriter, r *http.Request) {
@@ -118,7 +122,7 @@ func (n *Nodes) answer(node int, call *request, reply func(any, *api.Error)) {
 			reply(api.Payment{State: api.StateAccepted, Acceptance: &api.Acceptance{LastSlot: n.accepted}}, nil)
 		})
 	case api.MethodPayment:
-		reply(n.hold(&call.Params))
+		reply(n.hold(&call.Params.PaymentParams))
 	default:
 		panic("a case's nodes have no method " + call.Method)
 	}

@@ -7,21 +7,37 @@ import type { Link } from "./nodes.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS } from "./purchase.js";
 import { paysRequest } from "./request.js";
 import { BRIEFLY_MS, type Tour } from "./tour.js";
-import { within } from "./wait.js";
+import { sleep, within } from "./wait.js";
 
 const GLANCE_MS = 1000;
 
 type Reader = Pick<Client, "follow" | "wait">;
 
-/** Reads the payee's receipts over all the slots in which the request can be paid. */
 export async function awaitRequest(
   client: Reader,
   tour: Tour,
   request: PaymentRequest,
   options: LevelOptions,
 ): Promise<ProvenReceipt> {
+  for (; ; await sleep(SLOT_MS, options.signal)) {
+    const receipt = await readRequest(client, tour, request, options);
+    if (receipt) return receipt;
+  }
+}
+
+/**
+ * Reads the payee's receipts over all the slots in which the request can be paid. It returns nothing if the events
+ * begin too late, because the node which named the first seq is on another branch than the one which served it.
+ */
+async function readRequest(
+  client: Reader,
+  tour: Tour,
+  request: PaymentRequest,
+  options: LevelOptions,
+): Promise<ProvenReceipt | undefined> {
   const lastSlot = request.expiry * (1000 / SLOT_MS) - 1;
-  const from_seq = await seqBefore(tour, lastSlot - LONGEST_LIFETIME_MS / SLOT_MS);
+  const firstSlot = lastSlot - LONGEST_LIFETIME_MS / SLOT_MS;
+  const from_seq = await seqBefore(tour, firstSlot);
   /** The slots of the blocks that are not final yet. */
   const slots = new Map<number, number>();
   /** The receipts that pay the request, and have not been revoked. */
@@ -29,6 +45,7 @@ export async function awaitRequest(
   for await (const event of client.follow({ from_seq, accounts: [request.payee], signed: true }, options)) {
     const [{ seq }, before] = [event.position, told.length];
     if (event.type === "partial" && event.header) {
+      if (seq === from_seq && seq > 1 && event.header.slot > firstSlot) return undefined;
       slots.set(event.position.block, event.header.slot);
       told.push(...(event.receipts?.filter((receipt) => paysRequest(receipt, request)) ?? []));
       const receipt = before === 0 && told[0] && (await glance(client, told[0].id, options));

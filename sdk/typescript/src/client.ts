@@ -306,7 +306,7 @@ export class Client {
 
   /**
    * Returns a block, or as much of it as has been streamed. Unless it is asked for by its number and is final,
-   * it is a stale node's only if no current one is in reach.
+   * it is a stale node's only if no current one is in reach. It is never one that a known restart has undone.
    */
   block(params: BlockParams = {}, { signal }: Options = {}): Promise<Block> {
     const tour = new Tour(this.#nodes, signal);

@@ -72,6 +72,13 @@ export class Network {
     return this.committees.filter((committee) => committee.restart).at(-1);
   }
 
+  /** Reports whether a restart has gone back to before this partial block, or to another in its place. */
+  hasUndone({ term, seq, hash }: Header): boolean {
+    return this.committees.some(
+      ({ restart, epoch, base }) => restart && epoch > epochOf(term) && seq >= base.seq && hash !== base.hash,
+    );
+  }
+
   /** The number of validators in the latest epoch. */
   get size(): number {
     return this.committee.keys.filter(Boolean).length;

@@ -1,4 +1,4 @@
-import type { Anchor, AsOf, Header, Hex, Status } from "./api.js";
+import type { Anchor, AsOf, Block, Header, Hex, Status } from "./api.js";
 import type { Room } from "./backlog.js";
 import { bytes32 } from "./bytes.js";
 import { ClosedError, ProofError, RpcError, StaleError } from "./errors.js";
@@ -69,19 +69,23 @@ export class Tour {
     if (epochNeededFor(answer) > link.network.committee.epoch) {
       await abortable(this.nodes.reachEpochOf(link, answer), this.signal);
     }
-    await this.#checkKept(link, (answer as { proof?: Anchor } | undefined)?.proof?.headers?.[0]);
     const asOf = (answer as { as_of?: AsOf } | undefined)?.as_of;
-    if (asOf && !asOf.stale && isLeftBehind(link, asOf.seq)) {
-      // The node may have learned of the restart since it last said.
+    const last = method === "kestrel_block" ? (answer as Block).partials?.at(-1)?.header : undefined;
+    if (asOf && (asOf.stale ? last : isLeftBehind(link, asOf.seq))) {
+      // The node may have learned of a restart since it last said.
       const status = await abortable(link.connection.call("kestrel_status", {}, this.nodes.patienceMs), this.signal);
       await abortable(this.nodes.reachEpochOf(link, status), this.signal);
-      asOf.stale = isLeftBehind(link, asOf.seq);
+      asOf.stale ||= isLeftBehind(link, asOf.seq);
     }
+    // An abandoned node still shows the blocks that a restart has undone, for its operators.
+    if (last && link.network.hasUndone(last)) throw new StaleError();
+    const proven = (answer as { proof?: Anchor } | undefined)?.proof?.headers?.[0];
+    await this.#checkKept(link, proven ?? (asOf?.stale && last?.seq ? last : undefined));
     return answer;
   }
 
   /**
-   * Has the node, or else any other, show that a proven header from before a forced restart is of the branch which that kept.
+   * Has the node, or else any other, show that a header from before a forced restart is of the branch which that kept.
    * The restart may have settled a fork, and the certificates of both sides stay valid below its base.
    */
   async #checkKept(link: Link, proven: Header | undefined): Promise<void> {

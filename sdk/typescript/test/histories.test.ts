@@ -4,7 +4,9 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import type { WebSocket } from "ws";
-import { Client, ExpiredError, ResetError, transferId } from "../src/index.js";
+import { followEpochs } from "../src/epochs.js";
+import { Client, ExpiredError, ResetError, StaleError, transferId } from "../src/index.js";
+import { Network } from "../src/network.js";
 import { lastSlot } from "../src/purchase.js";
 import { sleep } from "../src/wait.js";
 import { as_of, finalBlock, settled } from "./scripted.js";
@@ -16,10 +18,15 @@ const START_SEQ = 2000;
 const PURCHASE_SEQ = 100;
 const paid = settled("provisional");
 const pastExpiry = finalBlock(lastSlot(paid.id));
+const restart = vectors.epochs.restart.proof;
+const restarted = new Network(vectors.genesis.genesis);
+followEpochs(restarted, [restart]);
+const restartEpoch = restarted.committee.epoch;
 
 /** It holds the seqs from `oldest` on, and is stale if it has a `last` one. */
 interface Archive {
   down?: boolean;
+  hasRestart?: boolean;
   oldest: number;
   last?: number;
 }
@@ -54,8 +61,15 @@ class Archives {
   #answer(node: number, method: string, params: any): { result?: any; error?: object } {
     const as_of = this.#asOf(node);
     if (method === "kestrel_network") return { result: vectors.genesis };
-    if (method === "kestrel_status") return { result: { lane: node, slot: 1, as_of } };
-    if (method === "kestrel_block") return { result: pastExpiry };
+    const epoch = this.nodes[node]!.hasRestart ? restartEpoch : 0;
+    if (method === "kestrel_status") return { result: { lane: node, slot: 1, epoch, as_of } };
+    if (method === "kestrel_epochs") return { result: { proofs: [restart] } };
+    if (method === "kestrel_block" && params.number) {
+      const header = { ...vectors.headers[1].header, term: as_of.stale ? 0 : epoch * 2 ** 40 };
+      return { result: { slot: node, level: "final", partials: [{ header }], as_of } };
+    }
+    // The vectors' restart accepts no loss, so this certified block would disprove it.
+    if (method === "kestrel_block") return { result: this.unpaid ? pastExpiry : {} };
     if (method === "kestrel_subscribe") return { result: { cursor: params.cursor ?? `${as_of.seq}`, as_of } };
     if (this.nodes[node]!.oldest > PURCHASE_SEQ) {
       return { error: { code: 1, message: "as recorded", data: { reason: "pruned", retry: "elsewhere" } } };
@@ -81,6 +95,7 @@ class Archives {
 async function call(client: Client, verb: string, [from, until, eachMs]: number[]): Promise<string> {
   try {
     if (verb === "status") return `node ${(await client.status()).lane}`;
+    if (verb === "block") return `node ${(await client.block({ number: 2 })).slot}`;
     if (verb === "wait" || verb === "transfer") {
       await client.wait(verb === "wait" ? paid.id : transferId(paid.id), { level: "provisional" });
       return "paid";
@@ -93,6 +108,7 @@ async function call(client: Client, verb: string, [from, until, eachMs]: number[
     }
     return "done";
   } catch (error) {
+    if (error instanceof StaleError) return "stale";
     if (error instanceof ResetError) return `reset ${error.position.seq}`;
     return error instanceof ExpiredError ? "expired" : /pruned/.test(`${error}`) ? "pruned" : `${error}`;
   }
@@ -109,7 +125,11 @@ async function play(steps: string[][], clock: Virtual): Promise<void> {
       if (got !== undefined) return assert.equal(`gives ${got}`, step);
       assert.notEqual(verb, "gives", "it was still waiting");
       const [first = 0, second = 0, seq = 0] = numbers;
-      const state = words[1] === "stale" ? { oldest: 1, last: seq } : { down: words[1] === "down", oldest: seq };
+      const state = {
+        stale: { oldest: 1, last: seq },
+        restarted: { hasRestart: true, oldest: 1 },
+        abandoned: { hasRestart: true, oldest: 1, last: START_SEQ },
+      }[words[1]!] ?? { down: words[1] === "down", oldest: seq };
       if (verb === "node") archives.nodes[first] = state;
       else if (verb === "thin") for (const node of words.length ? numbers : [0, 1]) clock.bytesPerMs[node] = 100;
       else if (verb === "unpaid") archives.unpaid = true;

@@ -139,3 +139,17 @@ test("a revoked payment does not hide another payer's", async (t) => {
   });
   assert.equal((await client.waitForRequest(request, { signal: AbortSignal.timeout(20_000) })).id, paid.id);
 });
+
+test("a start that was taken from another branch does not make a paid request expired", async (t) => {
+  const chain = chainUpTo(lastSlot + 10, lastSlot - 50);
+  let asked = 0;
+  const client = await connect(t, {
+    ...chain,
+    // At first a block from before the request's minute has a seq that this chain reached only after the payment.
+    kestrel_block: (params, node) => {
+      const block = chain.kestrel_block!(params, node) as object;
+      return asked++ > 0 ? block : { ...block, slot: 1 };
+    },
+  });
+  assert.equal((await client.waitForRequest(request, { signal: AbortSignal.timeout(30_000) })).id, valid[0]!.id);
+});
