@@ -23,7 +23,8 @@ const (
 	longestRest = 32 * time.Second
 	// worryingLag is how many partial blocks slow events may put it behind before its loop is told.
 	worryingLag = 20
-	// slipLimit is how much time a run of late events may lose before other nodes are asked. Their answers count for slowSpell.
+	// slipLimit is how much time a run of late events may lose before other nodes are asked.
+	// Whether that or a silence was the reason, their answers count for slowSpell, also if more events come first.
 	slipLimit = time.Second
 	slowSpell = 3 * time.Second
 	// mostDoublings lets the wait for one event grow to minutes.
@@ -51,7 +52,7 @@ type Lookout struct {
 	heardAt, lookAt, homeAt time.Duration
 	// pacedUntil is the start of the visit, plus the time that the chain took to make the partial blocks shown since.
 	pacedUntil time.Duration
-	// slip is the time that late events have lost since it last caused a look, and slowUntil ends the spell that began then.
+	// slip is the time that late events have lost since it last caused a look, and slowUntil ends the spell that the latest look began.
 	slip, slowUntil time.Duration
 	// furthest is the highest seq that any node has shown, even if it was revoked later: a stale node may still hold that branch.
 	furthest uint64
@@ -148,8 +149,9 @@ func (l *Lookout) Look(now time.Duration) (nodes []int) {
 	switch {
 	case now >= l.lookAt:
 		if l.slip >= slipLimit {
-			l.slip, l.slowUntil = 0, now+slowSpell
+			l.slip = 0
 		}
+		l.slowUntil = now + slowSpell
 		l.lookAt = max(now+(now-l.heardAt)*2/5, l.heardAt+l.Stretch(firstLook))
 		for node := 0; node < l.nodes && len(nodes) < mostCandidates; node++ {
 			if node != l.node {

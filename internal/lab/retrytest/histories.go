@@ -66,6 +66,8 @@ type Archives struct {
 	began   time.Time
 	thin    [2]atomic.Bool
 	unpaid  atomic.Bool
+	// bursts and far hold each node's milliseconds.
+	bursts, far [2]atomic.Uint64
 	// nodes holds each node's archive, large the sizes of events by their seqs, and hidden their delays.
 	nodes         [2]atomic.Pointer[archive]
 	large, hidden sync.Map
@@ -113,6 +115,10 @@ func (a *Archives) Play(t *testing.T, h *History, call func(ctx context.Context,
 			for node := range a.thin {
 				a.thin[node].Store(len(numbers) == 0 || numbers[0] == uint64(node))
 			}
+		case "bursts":
+			a.bursts[numbers[0]].Store(numbers[1])
+		case "far":
+			a.far[numbers[0]].Store(numbers[1])
 		case "unpaid":
 			a.unpaid.Store(true)
 		case "large":
@@ -194,7 +200,12 @@ func (a *Archives) serve(node int, w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		result, refusal := a.answer(node, &call)
-		send(s, map[string]any{"id": call.ID, "result": result, "error": refusal})
+		reply := func() { send(s, map[string]any{"id": call.ID, "result": result, "error": refusal}) }
+		if far := a.far[node].Load(); far > 0 && call.Method == api.MethodStatus {
+			time.AfterFunc(time.Duration(far)*time.Millisecond, reply)
+		} else {
+			reply()
+		}
 		if opened, ok := result.(api.Subscription); ok {
 			go a.stream(node, s, numbersIn([]string{string(opened.Cursor)})[0])
 		}
@@ -258,6 +269,9 @@ func (a *Archives) stream(node int, s *socket.Socket, seq uint64) {
 		}
 		if delay, ok := a.hidden.Load(seq); ok && kind == api.EventPartial {
 			pause = delay.(time.Duration)
+		}
+		if kind == api.EventPartial && seq%3 == 0 {
+			pause += time.Duration(a.bursts[node].Load()) * time.Millisecond
 		}
 		select {
 		case <-s.Done():

@@ -19,8 +19,9 @@ const FIRST_REST_MS = 2000;
 const LONGEST_REST_MS = 32_000;
 /** How many partial blocks slow events may put it behind before its loop is told. */
 const WORRYING_LAG = 20;
-/** How much time a run of late events may lose before other nodes are asked, and for how long their answers count. */
+/** How much time a run of late events may lose before other nodes are asked. */
 const SLIP_LIMIT_MS = 1000;
+/** Whether that or a silence was the reason, their answers count for so long, also if more events come first. */
 const SLOW_SPELL_MS = 3000;
 /** It lets the wait for one event grow to minutes. */
 const MOST_DOUBLINGS = 8;
@@ -51,7 +52,7 @@ export class Lookout {
   #homeAt = 0;
   /** The start of the visit, plus the time that the chain took to make the partial blocks shown since. */
   #pacedUntil = 0;
-  /** The time that late events have lost since it last caused a look, and the end of the spell that began then. */
+  /** The time that late events have lost since it last caused a look, and the end of the spell that the latest look began. */
   #slipMs = 0;
   #slowUntil = 0;
   /** The highest seq that any node has shown, even if it was revoked later: a stale node may still hold that branch. */
@@ -138,7 +139,8 @@ export class Lookout {
   /** Returns the nodes to ask for their status now. It asks ever less often as a silence lasts. */
   look(now: number): number[] {
     if (now >= this.#lookAt) {
-      if (this.#slipMs >= SLIP_LIMIT_MS) [this.#slipMs, this.#slowUntil] = [0, now + SLOW_SPELL_MS];
+      if (this.#slipMs >= SLIP_LIMIT_MS) this.#slipMs = 0;
+      this.#slowUntil = now + SLOW_SPELL_MS;
       this.#lookAt = Math.max(now + (now - this.#heardAt) * 0.4, this.#heardAt + this.stretch(FIRST_LOOK_MS));
       const all = Array.from({ length: this.count }, (_, node) => node);
       return all.filter((node) => node !== this.#node).slice(0, MOST_CANDIDATES);

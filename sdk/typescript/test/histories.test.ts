@@ -37,6 +37,9 @@ class Archives {
   /** The sizes and the delays of events, by their seqs. */
   readonly large = new Map<number, number>();
   readonly hidden = new Map<number, number>();
+  /** These are by node. */
+  readonly bursts = new Map<number, number>();
+  readonly far = new Map<number, number>();
   unpaid = false;
 
   constructor(private readonly clock: Virtual) {
@@ -46,7 +49,9 @@ class Archives {
           if (this.nodes[node]!.down) return socket.close();
           const { id, method, params } = JSON.parse(`${text}`);
           const answer = this.#answer(node, method, params);
-          socket.send(JSON.stringify({ id, ...answer }));
+          const reply = () => socket.send(JSON.stringify({ id, ...answer }));
+          if (method === "kestrel_status" && this.far.has(node)) clock.after(this.far.get(node)!, reply);
+          else reply();
           if (method === "kestrel_subscribe") this.#stream(node, socket, Number(answer.result.cursor));
         }),
       ),
@@ -84,7 +89,8 @@ class Archives {
     const type = after + 1 < oldest ? "reset" : after < head ? "partial" : "heartbeat";
     const seq = { reset: oldest - 1, partial: after + 1, heartbeat: after }[type];
     const padding = "x".repeat((type === "partial" && (this.large.get(seq) ?? this.large.get(0))) || 0);
-    this.clock.after(type === "heartbeat" ? 100 : (this.hidden.get(seq) ?? 0.25), () => {
+    const pause = (type === "partial" && seq % 3 === 0 && this.bursts.get(node)) || 0;
+    this.clock.after(type === "heartbeat" ? 100 : pause + (this.hidden.get(seq) ?? 0.25), () => {
       socket.send(JSON.stringify({ params: { event: { type, position: { seq }, cursor: `${seq}`, stale } }, padding }));
       this.#stream(node, socket, seq);
     });
@@ -133,7 +139,8 @@ async function play(steps: string[][], clock: Virtual): Promise<void> {
       if (verb === "node") archives.nodes[first] = state;
       else if (verb === "thin") for (const node of words.length ? numbers : [0, 1]) clock.bytesPerMs[node] = 100;
       else if (verb === "unpaid") archives.unpaid = true;
-      else if (verb === "large" || verb === "hidden") archives[verb].set(first, second);
+      else if (verb === "large" || verb === "hidden" || verb === "bursts" || verb === "far")
+        archives[verb].set(first, second);
       else if (verb !== "waits") result = call(client, verb!, numbers);
     }
   } finally {
