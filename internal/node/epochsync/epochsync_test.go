@@ -391,3 +391,19 @@ func TestOnlyAnEmptiedNodeGivesUpTheLosingSideOfASettledFork(t *testing.T) {
 		}
 	}
 }
+
+func TestASideHaltsThoughItHasYetToReachTheOthersChangeOfValidators(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	behind, ahead := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	behind.ChangeValidators(network.Rekey(0))
+	behind.Finalize()
+	for range 5 {
+		ahead.Finalize()
+	}
+	ahead.ChangeValidators(network.Rekey(1))
+	ahead.Finalize()
+	call(t, ahead, behind, network.Network.Key(2), network.Network.Key(2), new(taker))
+	if fork := behind.Forks().Open(); fork == nil || fork.Verify(behind.Network()) != nil || ahead.Forks().Open() == nil {
+		t.Errorf("they have halted on %v and %v", fork, ahead.Forks().Open())
+	}
+}

@@ -31,7 +31,7 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor) *api.Error
 		lock, _ = c.server.Replica.SyncedLock() // A node whose disk has failed offers none.
 	}
 	var undone []*chain.EpochProof
-	if own := c.server.Replica.Branch(); network.CommitteeOf(own.Epoch) == nil {
+	if own := c.server.Replica.UndoneBranch(); own != nil {
 		undone = own.ProofsAfter(0)
 	}
 	proofs, heldBack := network.ProofsAfter(p.After), chain.EpochProofs(nil)

@@ -70,10 +70,27 @@ func (r *Reader) Branch() *chain.Network {
 // networkWith returns Network, unless the epoch is one of the node's own chain that a restart has undone.
 func (r *Reader) networkWith(epoch chain.Epoch) *chain.Network {
 	network := r.Network()
-	if undone := r.epochs.undone.Load(); undone != nil && network.CommitteeOf(epoch) == nil && undone.CommitteeOf(epoch) != nil {
+	if undone := r.epochs.undone.Load(); undone != nil && lacksEpoch(network, undone.CommitteeOf(epoch)) {
 		return undone
 	}
 	return network
+}
+
+// lacksEpoch reports whether there is such a committee, and it is not one of the network's. Each side of a fork may have one with that number.
+func lacksEpoch(network *chain.Network, c *chain.Committee) bool {
+	if c == nil {
+		return false
+	}
+	same := network.CommitteeOf(c.Epoch)
+	return same == nil || same.Base.Hash != c.Base.Hash
+}
+
+// UndoneBranch returns Branch if a restart has undone its last epoch, and otherwise nil.
+func (r *Reader) UndoneBranch() *chain.Network {
+	if own := r.Branch(); lacksEpoch(r.Network(), own.Committee) {
+		return own
+	}
+	return nil
 }
 
 func (r *Reader) committeeOf(epoch chain.Epoch) *chain.Committee {
@@ -171,7 +188,11 @@ func (r *Reader) adopt(known *knownEpochs, next *chain.Network) error {
 		}
 	}
 	rows := epochRows(known.network.Committees()[1:], next.Committees()[1:])
-	if own := r.head.Load().Header.Term.Epoch(); known.network.CommitteeOf(own) != nil && next.CommitteeOf(own) == nil {
+	own := r.head.Load().Header.Term.Epoch()
+	if next.CommitteeOf(own) != nil { // A node that has locked nothing in its epoch may yet follow the other of that number.
+		own = r.published.Load().tip(chain.Locked).Header.Term.Epoch()
+	}
+	if r.networkWith(own) == known.network && lacksEpoch(next, known.network.CommitteeOf(own)) {
 		rows = append(rows, store.Change{Key: store.Key{Table: store.Branch}, Value: known.network.ProofsAfter(0).Append(nil)})
 		r.epochs.undone.Store(known.network)
 	}
@@ -298,7 +319,8 @@ func (r *Reader) Obstacle() error {
 			"Only a restart into a later epoch than both can settle that. See 'An abandoned node' in the runbook", ErrAbandoned, rival, network.Epoch)
 	}
 	if locked.Term.Epoch() != network.Epoch {
-		if _, err := network.CommitteeFor(locked.Term, locked.Seq, locked.Hash); err != nil || r.forks.Contradicts(network.Base.Seq, network.Base.Hash) || r.forks.lostToRestart() {
+		_, err := network.CommitteeFor(locked.Term, locked.Seq, locked.Hash)
+		if err != nil || lacksEpoch(network, r.committeeOf(locked.Term.Epoch())) || r.forks.Contradicts(network.Base.Seq, network.Base.Hash) || r.forks.lostToRestart() {
 			return fmt.Errorf("%w: epoch %d goes on from partial block %d, %v, and leaves out some that this node has locked. Its data folder is the record "+
 				"of the payments that were undone. See 'An abandoned node' in the runbook before you replace it", ErrAbandoned, network.Epoch, network.Base.Seq, network.Base.Hash)
 		}

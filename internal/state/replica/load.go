@@ -59,7 +59,7 @@ func (r *Writer) loadCheckpoint() error {
 }
 
 func (r *Reader) loadSaved(s *savedSnapshot) (*ledger.Ledger, backlog, error) {
-	certified, err := s.verify(r.Network())
+	certified, err := s.verify(r.networkWith(s.anchor.Certificate.Term.Epoch()))
 	if errors.Is(err, chain.ErrEpoch) { // a restart has undone it since, which Obstacle will report
 		certified, err = s.backlog()
 	}

@@ -18,9 +18,21 @@ var ErrOutrun = errors.New("the chain has moved on since the restart was submitt
 // Validators consent to a restart because the chain stands still. But the proof may reach them much later, and those whom
 // it removes may have finalized payments meanwhile. So a validator that is shown this does not help the restart to begin.
 // Once the restart has locked a block of its own it stands, or stolen keys could stop it at any time.
-//
-// Its Epochs are only those that have followed the base's, and its Lock leads from the restart's last certified partial block to a later certificate.
-type Continuation = Side
+type Continuation struct {
+	// Epochs are those that have followed the base's on that branch.
+	Epochs chain.EpochProofs
+	// Lock leads from the restart's last certified partial block to a later certificate.
+	Lock chain.LockProof
+}
+
+// Append appends the continuation.
+func (c *Continuation) Append(b []byte) []byte { return c.Lock.Append(c.Epochs.Append(b)) }
+
+// Read reads what Append wrote. It checks no signature.
+func (c *Continuation) Read(d *chain.Decoder) {
+	c.Epochs.Read(d)
+	c.Lock.Read(d)
+}
 
 // An outrun is a continuation that has been verified, with the restart that it holds back. It does
 // not hold back a later restart from the same base, which operators sign if those blocks are lost for good.

@@ -102,7 +102,7 @@ func (r *Reader) PastBefore(block uint64) (*Past, error) {
 	if stored == nil || err != nil {
 		return nil, err
 	}
-	certified, err := stored.verify(r.Network())
+	certified, err := stored.verify(r.networkWith(stored.anchor.Certificate.Term.Epoch()))
 	if err != nil {
 		return nil, r.damaged(err)
 	}

@@ -17,15 +17,18 @@ type Side struct {
 	// Epochs lead from the genesis to that of the lock.
 	Epochs chain.EpochProofs
 	Lock   chain.LockProof
+	// ToBase leads from the partial block that Lock proves to the next base of an epoch, if there is one.
+	ToBase chain.Ancestor
 }
 
 // Append appends the side.
-func (s *Side) Append(b []byte) []byte { return s.Lock.Append(s.Epochs.Append(b)) }
+func (s *Side) Append(b []byte) []byte { return s.ToBase.Append(s.Lock.Append(s.Epochs.Append(b))) }
 
 // Read reads what Append wrote. It checks no signature.
 func (s *Side) Read(d *chain.Decoder) {
 	s.Epochs.Read(d)
 	s.Lock.Read(d)
+	s.ToBase.Read(d)
 }
 
 // OwnSide returns proof of the latest lock for a node that has locked up to a seq, or nil if there is none.
@@ -38,7 +41,14 @@ func (f *Forks) OwnSide(seq uint64) *Side {
 	if !ok || lock.Certificate == nil {
 		return nil
 	}
-	return &Side{Epochs: f.replica.Branch().Until(lock.Certificate.Term.Epoch()).ProofsAfter(0), Lock: *lock}
+	own := f.replica.Branch().Until(lock.Certificate.Term.Epoch())
+	side := &Side{Epochs: own.ProofsAfter(0), Lock: *lock}
+	if next := slices.IndexFunc(own.Committees(), func(c *chain.Committee) bool { return c.Base.Seq > lock.Seq }); next >= 0 {
+		if path, ok := f.replica.Ancestry().Prove(lock.Seq, own.Committees()[next].Base.Seq); ok {
+			side.ToBase = *path
+		}
+	}
+	return side
 }
 
 // OtherSide returns the side that has halted this process, or nil. The evidence alone would halt no other node.
@@ -98,6 +108,12 @@ func hasRetired(n *chain.Network, key chain.PublicKey) bool {
 // haltFor halts the node on the base of the other side's first epoch, which any node of ours can verify.
 func (f *Forks) haltFor(side *Side, first *chain.Committee) error {
 	fork := f.forkAt(&first.Base, first.Proof.Certificate)
+	if fork == nil && side.ToBase.Seq != 0 { // our chain is shorter than that
+		if ours, ok := f.Prove(side.ToBase.Seq); ok {
+			anchor := chain.Anchor{Headers: []chain.Header{first.Base}, Certificate: first.Proof.Certificate}
+			fork = &chain.Fork{First: *ours, Second: chain.LockProof{Ancestor: side.ToBase, Anchor: anchor}}
+		}
+	}
 	if fork == nil || !f.isNews(fork) {
 		return nil
 	}
