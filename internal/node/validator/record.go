@@ -28,8 +28,15 @@ type record struct {
 }
 
 // recordPath is the same for all of a validator's keys, as long as they share a file.
-func (n *node) recordPath() string {
-	return fmt.Sprintf("%s.%x.seen", n.RecordPrefix, n.Genesis.Network.ID[:8])
+func (n *node) recordPath() string { return recordFile(n.RecordPrefix, n.Genesis.Network.ID) }
+
+func recordFile(prefix string, chainID chain.Hash) string {
+	return fmt.Sprintf("%s.%x.seen", prefix, chainID[:8])
+}
+
+// PlantRecord writes the record of a validator that has voted in the first epoch. It is for a test network whose disks are given an invented past.
+func PlantRecord(prefix string, chainID chain.Hash) error {
+	return writeJSON(recordFile(prefix, chainID), record{})
 }
 
 // loadRecord sets n.record, if there is one.
