@@ -78,6 +78,19 @@ func (n *Network) OrdinaryRestartProof(after *chain.Anchor, epoch chain.Epoch, e
 	return n.consent(chain.RestartProof(n.Act(0, &restart), nil, *after))
 }
 
+// RestartAfterHead has the node follow a forced restart from the end of its log, which nobody has seen locked, and lock that as a validator would.
+func (n *Node) RestartAfterHead(epoch chain.Epoch) error {
+	network, base := n.network, chain.UnlockedBase(n.Head().Header)
+	restart := *network.RestartProof(&base, epoch).Act.Change.(*chain.Restart)
+	restart.Certified = n.LatestLock().Certificate.Ballot
+	err := n.Learn(network.consent(chain.RestartProof(network.Act(0, &restart), nil, base)))
+	if err == nil {
+		n.Lock(base.Certificate)
+		n.Settle()
+	}
+	return err
+}
+
 // consent signs for every seat of a restart's committee, whatever its validator has locked.
 func (n *Network) consent(proof *chain.EpochProof) *chain.EpochProof {
 	seats, _ := proof.Act.Change.(*chain.Restart).Seats(cmp.Or(n.laterCommittees[proof.Certificate.Hash], n.Network.Committee))

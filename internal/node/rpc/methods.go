@@ -134,11 +134,16 @@ func (c *call) notBefore(seq uint64, level chain.Level, then func() *api.Error) 
 	c.charge(detachCost)
 	return c.detach(briefWait, func(ctx context.Context) *api.Error {
 		arrived := c.await(ctx, reached)
-		if c.look(); !arrived {
+		if c.look(); !arrived || c.lockInDoubt() {
 			return api.Errorf(api.CodeBehind, "partial block %d is not %v at this node", seq, level).After(retryHint)
 		}
 		return then()
 	})
+}
+
+// lockInDoubt reports whether the node's latest lock is that of a restart which may yet be outrun.
+func (c *call) lockInDoubt() bool {
+	return c.server.Replica.MayYetBeOutrun(c.server.Replica.Tips().Locked.Seq)
 }
 
 // await tries the condition after each change to the replica, and reports whether it came to hold.

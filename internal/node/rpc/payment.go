@@ -122,6 +122,8 @@ func (c *call) lookUp(q *question, proof bool) (found finding, _ *api.Error) {
 	switch {
 	case err != nil:
 		return found, c.unreadable(err)
+	case c.lockInDoubt(): // The call may have waited since before the restart.
+		return found, api.Errorf(api.CodeBehind, "this node waits for a restart of the chain to begin").After(retryHint)
 	case answer.Receipt == nil:
 	case q.transaction != (chain.Hash{}) && !answer.Receipt.Transfer.Is(q.transaction):
 		answer = api.Payment{ID: q.id, State: api.StatePending, AsOf: answer.AsOf} // as for any hash that was never seen

@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -233,5 +234,18 @@ func TestAProofThatWasAskedOfAStaleNodeStaysStale(t *testing.T) {
 		must(t, answer.err)
 		equal(t, answer.AsOf.Seq, 1)
 		equal(t, answer.AsOf.Stale, true)
+	})
+}
+
+func TestAWaitIsNotEndedByTheLockOfARestartThatHasNotBegun(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		f.node.Finalize()
+		purchase := f.Purchase(0, 1, 1)
+		f.node.CloseBlock(purchase)
+		wait := f.begin(api.MethodPayment, api.PaymentParams{ID: f.ID(purchase), Wait: chain.Final, TimeoutMS: long, WhileStale: true})
+		synctest.Wait()
+		must(t, f.node.RestartAfterHead(8))
+		wantError(t, receive(t, wait).err, api.CodeBehind, "")
 	})
 }
