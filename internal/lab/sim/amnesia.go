@@ -74,7 +74,7 @@ func (w *world) losses() (losses []loss) {
 // During a change that goes for both committees, and those who leave count as lost: they may be among the few that hold the base.
 //
 // A past committee may lose any number of disks, as long as they come back empty. But an old disk is a
-// witness for the epoch that it is from, and for any that it catches up to, so with one the same limits hold there.
+// witness for the epoch that it is from, and for any that it catches up to, so with one the same limits hold there, unless validators keep records.
 func (o *operators) tolerates(losses []loss, c *change) bool {
 	present, leaving := []*committee{o.w.record.tip().committee}, 0
 	if c != nil {
@@ -91,7 +91,7 @@ func (o *operators) tolerates(losses []loss, c *change) bool {
 		}
 		if slices.Contains(present, committee) {
 			forgetful += leaving
-		} else if old == 0 {
+		} else if old == 0 || o.w.losesPast {
 			continue
 		}
 		if forgetful >= committee.majority() || old > committee.minority() {
@@ -140,6 +140,10 @@ func (w *world) wipeFounders(_ *validator, lasts time.Duration) {
 	for _, v := range founders {
 		v.disk.secondStart = prepared == len(founders)
 	}
+	if w.secondChain.barredBy = ""; w.realCalls && w.loseRecords(founders) {
+		w.secondChain.barredBy = "a founder had its record"
+		w.reachIf(BarredStart, prepared == len(founders))
+	}
 }
 
 // isolateWitnesses cuts off some of the others just as the founders return, so that a majority would need the founders' word.
@@ -150,14 +154,19 @@ func (w *world) isolateWitnesses(founders []*validator) {
 	}
 }
 
-// onSecondChain reports whether a term of the validator's belongs to a chain that wrongly prepared founders
-// have begun. Nothing can tell them that it is not the first, so the record holds none of it against them.
-func (d *disk) onSecondChain(t chain.Term) bool { return d.secondStart && t.Epoch() == 0 }
+// onSecondChain reports whether a term of the validator's belongs to a chain that wrongly prepared founders have begun,
+// or a half-sent restart. The record holds none of that against them, and stray.go judges it instead.
+func (d *disk) onSecondChain(t chain.Term) bool {
+	if r := d.w.secondChain.restart; r != nil && t.Epoch() == r.next.epoch {
+		return slices.ContainsFunc(d.w.validators, func(v *validator) bool { return v.disk == d && v.followsHalfSent() })
+	}
+	return d.secondStart && t.Epoch() == 0
+}
 
 // setAside is what an operator does for a validator that has locked something outside the chain, once it knows of the
 // chain's later epochs. First it starts the process again, which must not take the folder for damaged. Then it empties it.
 func (v *validator) setAside() {
-	if v.process == nil || !v.locked.outside || v.replica.Network().Epoch < max(v.w.record.restartedIn, 1) {
+	if v.process == nil || !v.locked.outside || v.followsHalfSent() || v.replica.Network().Epoch < max(v.w.record.restartedIn, 1) {
 		return
 	}
 	v.stop(0, true)

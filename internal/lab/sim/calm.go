@@ -24,6 +24,12 @@ type calm struct {
 	over bool
 }
 
+// healIn sets the end of a storm that had none.
+func (w *world) healIn(wait time.Duration) {
+	w.healAt = w.now + wait
+	w.after(wait, w.heal)
+}
+
 func (w *world) heal() {
 	for _, v := range w.validators {
 		if v.replica != nil && v.store.Err() != nil {
@@ -31,7 +37,7 @@ func (w *world) heal() {
 		}
 	}
 	w.calm.survivors = w.validators
-	if members := w.members(); w.weather == stormy && w.operators.underWay == nil && w.restarts.asked == 0 {
+	if members := w.members(); w.weather == stormy && w.operators.underWay == nil && w.restarts.asked == 0 && !w.realCalls {
 		if chosen := w.group(pick(w.dice, members...), pick(w.dice, w.majority(), len(members)-1, len(members))); w.canRecover(chosen) {
 			w.calm.survivors = chosen
 		}

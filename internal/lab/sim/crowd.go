@@ -82,6 +82,9 @@ func (c *crowd) send(lane chain.Validator, bulk bool) {
 	binary.BigEndian.PutUint64(payment.Salt[:], c.sent)
 	payment.ID = payment.Purchase.ID(payment.Chain)
 	owner := w.validators[lane].process
+	if owner == nil {
+		return
+	}
 	owner.submit(payment, func(acceptance api.Acceptance, refusal *api.Error) {
 		if w.service.answered(owner, who, refusal); refusal == nil {
 			b := w.wallets.subBlockOf(owner, acceptance)

@@ -36,7 +36,7 @@ func (w *world) brewStorm() {
 		w.every(100*ms, time.Second, func() {
 			pick(w.dice, w.validators...).backUp()
 		})
-		if w.grows {
+		if w.grows && w.story == nil {
 			w.every(time.Second, 4*time.Second, func() { w.strike((*world).wipeFounders, nil) })
 		}
 	}

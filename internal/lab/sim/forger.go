@@ -82,10 +82,10 @@ func (p *process) checkShowsNoForgery() {
 	}
 }
 
-// checkBlame holds a validator to shunning only those who have lied.
+// checkBlame holds a validator to shunning only those who have lied, or have spoken for a half-sent restart, whose epoch has the number of another.
 func (p *process) checkBlame(view consensus.View) {
 	for _, v := range p.w.validators {
-		if view.Banned[v.index] && !v.hasForged {
+		if view.Banned[v.index] && !v.hasForged && !v.hasStrayed {
 			p.w.fail("%s shuns honest %s", p.name, v.name)
 		}
 	}

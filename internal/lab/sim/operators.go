@@ -107,7 +107,9 @@ func (o *operators) start() {
 	if w.probesRestarts {
 		w.every(20*ms, 200*ms, w.probeRestart)
 	}
-	w.every(300*ms, 1500*ms, w.network.exchangeNews)
+	if !w.realCalls {
+		w.every(300*ms, 1500*ms, w.network.exchangeNews)
+	}
 	for _, v := range w.validators {
 		w.every(100*ms, time.Second, v.setAside)
 	}
@@ -136,7 +138,7 @@ func (o *operators) draft() {
 }
 
 func (o *operators) mayDraft() bool {
-	return o.underWay == nil && o.w.now < o.w.healAt && !o.w.restarts.unsettled()
+	return o.underWay == nil && o.w.now < o.w.healAt && o.w.changeGap != forever && !o.w.restarts.unsettled()
 }
 
 // mustGrow reports whether the network still has machines that never had a seat, in a run that is about growth.
@@ -225,6 +227,9 @@ func (o *operators) begin(c *change) {
 	w := o.w
 	o.underWay, o.committees = c, append(o.committees, c.next)
 	for _, v := range w.validators {
+		if w.losesPast {
+			v.backUp()
+		}
 		if key, ok := c.arriving[v]; ok && !slices.Contains(c.leaving, v) && w.chance(0.7) {
 			delete(c.arriving, v)
 			v.replaceMachine(key)

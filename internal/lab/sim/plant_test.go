@@ -161,6 +161,53 @@ var ordinaryRestartPlants = []plant{
 	}},
 }
 
+// astray matches the ways in which a second chain shows.
+const astray = "second chain"
+
+// callPlants show only where validators make real calls and keep records. Most were real bugs.
+var callPlants = map[Weather][]plant{
+	stormyHalfSent: {
+		{"a restart that begins although the chain has gone on", astray, []edit{
+			{"internal/state/replica/outrun.go", "return p.Seq != 0 && lock.Seq", "return false && lock.Seq"},
+		}},
+		{"a forced restart that does not wait for calls", astray, []edit{
+			{"internal/protocol/election/rejoin.go", "+e.RestartGrace {", "+0*e.RestartGrace {"},
+		}},
+		{"a chain that has replaced the base, and is taken for a fork", astray, []edit{
+			{"internal/state/replica/outrun.go", "return p.Seq != 0 && lock.Seq", "return p.Seq != 0 && p.Certified.Hash == p.Hash && lock.Seq"},
+		}},
+		{"a feed that tells of a restart's lock too early", "a restart that has not begun", []edit{
+			{"internal/state/replica/feed.go", " && r.MayYetBeOutrun(", " && false && r.MayYetBeOutrun("},
+		}},
+		{"a second chain that ignores its overruling", "after it was told", []edit{
+			{"internal/state/replica/epochs.go", "if rival := r.Rival(); rival != 0 {", "if rival := r.Rival(); rival != 0 && false {"},
+		}},
+	},
+	stormyMoves: {
+		{"a marker that proves a disk although another host has had the seat", forgot, []edit{
+			{"internal/protocol/election/incarnation.go", "case peer.newborn() ||", "case true || peer.newborn() ||"},
+		}},
+	},
+	// The record itself is the driver's, so the first is planted in the simulator's copy.
+	stormyOldEpochs: {
+		{"a seat in an earlier epoch than the record's", forgot + "|are locked", []edit{
+			{"internal/lab/sim/validator.go", " || v.hasLostEpoch()", ""},
+		}},
+		{"a backup without a record that is taken for a disk", forgot + "|are locked", []edit{
+			{"internal/protocol/consensus/core.go", "config.Unrecorded", "false"},
+		}},
+	},
+	stormyFounders: {
+		{"a first start although the record says that the chain has begun", astray, []edit{
+			{"internal/lab/sim/validator.go", " || v.hasLostEpoch()", ""},
+			{"internal/protocol/consensus/core.go", "config.ChainBegun", "false"},
+		}},
+		{"founders who stay in their own epoch", "after it was told", []edit{
+			{"internal/protocol/consensus/epoch.go", "latest != c.Network {", "latest != c.Network && (c.Network.Epoch > 0 || latest.Epoch < 2) {"},
+		}},
+	},
+}
+
 // moneyPlants are bugs in issuing and redeeming.
 var moneyPlants = []plant{
 	{"an issue that executes again with another id", "are not the model's", []edit{
@@ -276,6 +323,13 @@ func TestPlantedBugsInGrowthAndRestartsAreFound(t *testing.T) {
 	findPlants(t, stormyRestarts, 3000, ordinaryRestartPlants)
 }
 
+func TestPlantedBugsInCallsAndRecordsAreFound(t *testing.T) {
+	t.Parallel()
+	for weather, plants := range callPlants {
+		findPlants(t, weather, 500, plants)
+	}
+}
+
 func TestPlantedBugsInMoneyAreFound(t *testing.T) {
 	t.Parallel()
 	findPlants(t, stormyMoney, 200, moneyPlants)
@@ -298,7 +352,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.Collect(maps.Values(loadPlants)), plants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, ordinaryRestartPlants, moneyPlants, forgerPlants)...) {
+	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, ordinaryRestartPlants, moneyPlants, forgerPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}

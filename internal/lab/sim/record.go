@@ -141,7 +141,9 @@ func (r *record) learn(row []byte, on *disk) *partial {
 		return known
 	}
 	if on.onSecondChain(header.Term) {
-		r.w.reached[SecondChain]++
+		if r.w.reached[SecondChain]++; r.w.secondChain.barredBy != "" {
+			r.w.fail("v%d begins a second chain, although %s", header.Proposer(), r.w.secondChain.barredBy)
+		}
 		r.partials[header.Hash] = &partial{Header: header, parent: r.find(header.Parent), outside: true}
 		return r.partials[header.Hash]
 	}
@@ -174,7 +176,7 @@ func (r *record) learn(row []byte, on *disk) *partial {
 		r.w.reached[Forgery]++
 	}
 	if w := r.w; p.successors() != p.committee {
-		if w.reach(EndOfEpoch, w.validators[p.Proposer()]); w.weather == stormy && w.chance(0.15) {
+		if w.reach(EndOfEpoch, w.validators[p.Proposer()]); w.weather == stormy && w.secondChain.restart == nil && w.chance(0.15) {
 			w.hideEpoch(p)
 		}
 	}

@@ -38,6 +38,8 @@ type restarts struct {
 	forced chain.Epoch
 	// empty are the disks whose validators have refused to consent because they were empty.
 	empty []*disk
+	// skip is how many epochs a draft leaves out.
+	skip chain.Epoch
 	// nextTry is when the operators follow a restart that got stuck with another.
 	nextTry time.Duration
 }
@@ -199,6 +201,16 @@ func furthest(reach, removed []*validator) (holder *validator, base chain.Anchor
 	return holder, base, rank
 }
 
+// latestCertified returns the furthest lock of some running validators.
+func latestCertified(group []*validator) (latest chain.Ballot) {
+	for _, v := range group {
+		if lock := v.replica.LatestLock(); lock != nil && lock.Certificate.Seq > latest.Seq {
+			latest = lock.Certificate.Ballot
+		}
+	}
+	return latest
+}
+
 // draft signs a restart from the furthest log of the machines in reach. It returns nil if they have none that will do.
 func (rs *restarts) draft(reach []*validator, forced bool, removed []*validator) *restart {
 	w := rs.w
@@ -210,8 +222,11 @@ func (rs *restarts) draft(reach []*validator, forced bool, removed []*validator)
 		return nil
 	}
 	r := &restart{change: w.operators.newChange(), base: w.record.find(rank.Hash), forced: forced, removed: removed}
-	r.next.epoch = max(r.next.epoch, rs.asked+1)
+	r.next.epoch = max(r.next.epoch+rs.skip, rs.asked+1)
 	decision := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: r.next.epoch, Protocol: chain.FirstProtocol}, After: base.Headers[0].Position(), Term: rank.Term, Submitter: operatorKey.Public(), AcceptLoss: forced}
+	if w.realCalls {
+		decision.Certified = latestCertified(reach)
+	}
 	for _, v := range slices.Concat(rs.lost, removed) {
 		r.next.keys[v.index] = chain.PublicKey{}
 	}

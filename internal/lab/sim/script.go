@@ -92,6 +92,11 @@ func drawLoadedPlan(d dice, weather Weather) plan {
 	}
 	s.write(d, weather, p.size, capacity)
 	s.places = drawMap(d, p.size, cmp.Or(s.sites, p.size), s.evenSites, ms, 2*p.latency)
+	if weather == loadedCrashes {
+		p.story = func(w *world) {
+			w.after(warmUp+w.between(2*time.Second, 4*time.Second), func() { w.traps = []trap{{pick(w.dice, Proposal, Lock), (*world).crashUnderLoad}} })
+		}
+	}
 	p.scenario, p.healAt = s, s.phases[len(s.phases)-1].end()
 	return p
 }
@@ -114,6 +119,12 @@ func (s *script) write(d dice, weather Weather, size int, capacity float64) {
 		s.add(phase{name: "a hot lane", lasts: 2 * time.Second, demand: hot, gradual: true})
 		s.add(phase{name: "still a hot lane", lasts: 3 * time.Second, demand: hot})
 		return
+	case loadedCrashes:
+		if s.limits.checks = capacity; d.chance(0.5) {
+			s.overload(d, capacity, 0)
+		} else {
+			s.add(phase{name: "more usual load", lasts: 4 * time.Second, demand: usual})
+		}
 	case checkOverload:
 		s.limits.checks = capacity
 		s.overload(d, capacity, machineShare)

@@ -37,7 +37,7 @@ func (v *validator) replaceMachine(key chain.PrivateKey) {
 	w.say("%s is now another machine", v.name)
 	v.stop(0, true)
 	v.keys, v.formerKeys = []chain.PrivateKey{key}, nil
-	v.disk, v.backups, v.memory, v.marker = newDisk(w), nil, intact, nil
+	v.disk, v.backups, v.memory, v.marker, v.recorded = newDisk(w), nil, intact, nil, nil
 	clear(v.spoke)
 	w.chainClock.noteLoss()
 	w.after(0, v.start)
@@ -115,9 +115,10 @@ func (n *network) admits(from, to *process, p parcel) bool {
 	if !links(from, to, leaseGrace) {
 		return false
 	}
-	if known := to.replica.Network(); known.Epoch != p.epoch {
+	apart := from.followsHalfSent() != to.followsHalfSent() // Their epochs may have one number, and other committees.
+	if known := to.replica.Network(); known.Epoch != p.epoch || apart {
 		_, _, err := consensus.Decode(known, from.index, p.data)
-		if err != nil && !errors.Is(err, chain.ErrEpoch) {
+		if err != nil && !errors.Is(err, chain.ErrEpoch) && !apart {
 			n.w.fail("%s, in epoch %d, takes %s, in epoch %d, for a liar: %v", to.name, known.Epoch, from.name, p.epoch, err)
 		}
 		return err == nil

@@ -53,7 +53,7 @@ const (
 	NewEpoch   Moment = "new epoch"
 
 	FoundersWiped Moment = "empty disks on all founders"
-	SecondChain   Moment = "second chain of founders who were prepared again"
+	SecondChain   Moment = "second chain"
 	Vouched       Moment = "disk that its operator had to vouch for"
 
 	Restart         Moment = "restart by the operators"
@@ -61,6 +61,14 @@ const (
 	SecondRestart   Moment = "restart that follows another"
 	OrdinaryRestart Moment = "ordinary restart with all its consents"
 	Undone          Moment = "lock undone by a restart"
+
+	HalfSent      Moment = "restart that reached one validator"
+	Overruled     Moment = "overruled restart"
+	Misled        Moment = "final payment on a second chain"
+	BarredStart   Moment = "founders prepared again, though one has its record"
+	MovedBack     Moment = "return from another host that had rejoined"
+	PastCommittee Moment = "old or empty disks on a majority of a past committee"
+	LoadedCrash   Moment = "crash under load"
 
 	Issue      Moment = "issue of money"
 	Redemption Moment = "redemption"

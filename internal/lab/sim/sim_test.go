@@ -75,6 +75,29 @@ func TestNoOrdinaryRestartUndoesALock(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWithRealCallsAndRecords(t *testing.T) {
+	seeds, wanted := uint64(100), 5
+	if testing.Short() || raceDetector {
+		seeds, wanted = 2, 0
+	}
+	for weather, moments := range map[Weather][]Moment{
+		stormyHalfSent:  {HalfSent, Overruled, Misled},
+		stormyMoves:     {MovedBack},
+		stormyOldEpochs: {PastCommittee},
+		stormyFounders:  {BarredStart, SecondChain},
+	} {
+		summary := Sweep(t.Context(), weather, 1, seeds, 10)
+		for _, failure := range summary.Failures {
+			t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, weather, failure.Seed)
+		}
+		for _, moment := range moments {
+			if runs := summary.Reached[moment]; runs < wanted {
+				t.Errorf("only %d runs of %s reached %q", runs, weather, moment)
+			}
+		}
+	}
+}
+
 func TestTheTotalHoldsWhileMoneyIsIssued(t *testing.T) {
 	seeds := uint64(150)
 	if testing.Short() || raceDetector {

@@ -41,6 +41,21 @@ const (
 	fortyForgers Weather = "forty-forgers"
 )
 
+// In these storms validators call each other with the code that ships, and keep records outside their data folders. They run only if asked for.
+const (
+	// Here a forced restart reaches only validators that it keeps, the others carry on, and the operators overrule it.
+	stormyHalfSent Weather = "storm-half-sent"
+	// Here a validator moves to another host and back.
+	stormyMoves Weather = "storm-moves"
+	// Here a network grows, and then a majority of a past committee gets old or empty disks.
+	stormyOldEpochs Weather = "storm-old-epochs"
+	// Here a network grows, and then its founders are prepared again, with or without their records. Clients use the second chain.
+	stormyFounders Weather = "storm-founders"
+)
+
+// loadedCrashes is a loaded weather in which up to a minority crashes, perhaps with its disks. It runs only if asked for.
+const loadedCrashes Weather = "crashes-under-load"
+
 // In these weathers no process fails, but a crowd sends payments and every resource has a limit. See script.go.
 const (
 	lossyLinks            Weather = "lossy"
@@ -76,13 +91,16 @@ const changesShare, backupsShare = 0.25, 0.08
 const beginningsShare = 0.24
 
 var (
-	lightWeathers = []Weather{fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyForgers, fortyForgers}
+	lightWeathers = []Weather{
+		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyForgers, fortyForgers,
+		stormyHalfSent, stormyMoves, stormyOldEpochs, stormyFounders,
+	}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}
 	// In unmetWeathers some seeds still break a promise, so they run only if asked for. journal/simulated-load.md says why.
 	unmetWeathers = []Weather{
 		loopOverload, loopOverloadWithSlack, linkOverload, siteOverload, regionOverload, shrunkLinks, shrunkShortQueues,
-		thinLinks, busyThinLinks, thinUplinks, largeHotLane, hotLaneOnDisks,
+		thinLinks, busyThinLinks, thinUplinks, largeHotLane, hotLaneOnDisks, loadedCrashes,
 	}
 )
 

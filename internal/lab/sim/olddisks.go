@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// moveAndBack runs a validator on another host for a few seconds, without 'disk retire'. Back on the first, its disk and its marker agree.
+// By then a bare majority has run ahead with it, and it is left alone with those who were behind.
+//
+// It is always the same validator, and no other loses a disk: the promise needs witnesses who remember the other host.
+func (w *world) moveAndBack(_ *validator, _ time.Duration) {
+	const lasts = 8 * time.Second
+	v := w.validators[0]
+	if !v.serving || v.memory != intact || w.now < w.movedUntil || w.now+lasts > w.healAt {
+		return
+	}
+	w.movedUntil = w.now + lasts
+	w.say("FAULT: %s moves to another host", v.name)
+	w.kill(v, w.between(0, 100*ms))
+	firstDisk, firstMarker := v.disk, v.marker
+	if v.marker = nil; w.chance(0.7) {
+		v.replaceDisk(firstDisk.backUp(), rewound)
+	} else {
+		v.wipe()
+	}
+	w.chainClock.noteLoss()
+	ahead, away, apart := w.group(v, w.majority()), w.between(time.Second, 5*time.Second), w.between(200*ms, time.Second)
+	w.after(away-apart, func() { w.partition(ahead, apart) })
+	w.after(away-ms, func() {
+		w.say("FAULT: %s moves back to its first host", v.name)
+		w.reachIf(MovedBack, v.serving)
+		w.kill(v, w.between(0, 50*ms))
+		v.marker = firstMarker
+		v.replaceDisk(firstDisk, rewound)
+		if w.chance(0.8) {
+			w.partition(ahead[1:], w.between(time.Second, lasts-away))
+		}
+	})
+}
+
+func (w *world) reachIf(moment Moment, reached bool) {
+	if reached {
+		w.reached[moment]++
+	}
+}
+
+// restorePastCommittee gives a majority of a committee that the network has outgrown their backups from that time, or empty disks,
+// and cuts them off. One that has missed the later epochs keeps its disk. Only their records, or the lack of those, keep them from carrying it on.
+func (w *world) restorePastCommittee(_ *validator, lasts time.Duration) {
+	past := pick(w.dice, w.operators.committees[0], pick(w.dice, w.operators.committees...))
+	if past.epoch >= w.record.tip().committee.epoch {
+		return
+	}
+	group := slices.DeleteFunc(w.group(pick(w.dice, w.validators...), w.size), func(v *validator) bool { return !v.hasHeld(past.keys[v.index]) })
+	group = group[:min(len(group), pick(w.dice, past.majority(), past.size()))]
+	if !w.mayLose(rewound, past.epoch, group...) {
+		return
+	}
+	w.reachIf(PastCommittee, len(group) >= past.majority())
+	w.partition(group, min(lasts+w.between(time.Second, 5*time.Second), w.healAt-w.now))
+	for _, v := range group {
+		backups := slices.DeleteFunc(slices.Clone(v.backups), func(d *disk) bool { return d.epoch != past.epoch })
+		switch w.crash(v, w.between(0, 100*ms)); {
+		case v.disk.epoch == past.epoch:
+		case len(backups) > 0 && w.chance(0.7):
+			w.say("FAULT: %s gets a disk from epoch %d", v.name, past.epoch)
+			if v.replaceDisk(backups[len(backups)-1].backUp(), rewound); w.chance(0.4) {
+				w.say("FAULT: %s has lost its record too", v.name)
+				v.recorded = nil
+			}
+		default:
+			v.wipe()
+		}
+	}
+}
+
+// loseRecords is the loss of some founders' whole hosts, but for their keys. It reports whether any record is left.
+func (w *world) loseRecords(founders []*validator) (left bool) {
+	for _, v := range founders[pick(w.dice, 0, 0, 1, len(founders)):] {
+		v.recorded = nil
+	}
+	return slices.ContainsFunc(founders, func(v *validator) bool { return v.recorded != nil })
+}
+
+// crashUnderLoad takes the proposer, or up to a minority, out of a loaded weather for a while.
+func (w *world) crashUnderLoad(first *validator, _ time.Duration) {
+	victims, lasts := w.group(first, 1+w.IntN(w.minority())), w.between(100*ms, 2*time.Second)
+	w.reached[LoadedCrash]++
+	w.service.failure(lasts, victims...)
+	for _, v := range victims {
+		pick(w.dice, (*world).kill, (*world).reboot, (*world).forget)(w, v, lasts)
+	}
+}
