@@ -11,5 +11,3 @@
 **Cost.** A repeat takes one more question, and needs a node.
 
 **Test.** `TestARepeatedRefundIsProven`, and its twin in the SDK's `refund.test.ts`.
-
-The script `leads-clients/balance-misses-a-repeated-refund` had its far node 150 ms away, where a read node is now [never current](../../docs/known-issues.md#halts). It now uses 80 ms, and still shows the bug on the code before this fix.
