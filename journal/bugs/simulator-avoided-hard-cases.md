@@ -10,6 +10,7 @@
 The older weathers keep their stories. The new ones found [a wrong answer](held-back-restart-tells-subscribers-final.md), and late verdicts when a crash meets an overload.
 
 In their calm every validator returns. With a minority left dead, 3 of 2,000 seeds halted, two of them just after a change of keys, as in the [known issues](../../docs/known-issues.md#halts). The third was not traced.
+Of 1,000 seeds of each of the four, none lost anything, and two halted because power failed before the first records were written.
 
 **Cost.** The tests take about four more minutes of one processor, and ten more planted bugs.
 
