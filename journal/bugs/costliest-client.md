@@ -15,6 +15,6 @@ when its client goes or the node stops. Refused transfers count as wasted calls,
 **Cost.** Behind a proxy, where all clients are one address, a node takes 12,000 connections unless `limit-source-connections` is raised, and their batches share half of the processors.
 So do all calls for the contents of blocks. A message of over 128 KiB needs a new buffer. The effect on throughput was not measured.
 
-**Result.** All 21 attacks pass. The most memory was 893 MiB. The script does not use TLS, tokens, the binary encoding of sends, or more than one address.
+**Result.** All 21 attacks pass. The most memory was 927 MiB, and the slowest stop took 4.2 s. The script does not use TLS, tokens, the binary encoding of sends, or more than one address.
 
 **Test.** `TestOnlyAFewOfASourcesLargeRequestsAreReadAtOnce` and the tests after it, in `internal/node/rpc`. Work takes no time on their clock, so only the script shows the sharing of processors.
