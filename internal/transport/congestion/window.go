@@ -15,6 +15,8 @@ const (
 	waitShare, longestWait = 0.15, 400 * time.Millisecond
 	// A loss is blamed on a full queue if it comes with lossDelay of queueing. Random loss must not slow a path down.
 	lossDelay = 20 * time.Millisecond
+	// A delay under mostJitter is jitter, and no standing queue, if a packet has met hardly any within calmMemory.
+	mostJitter, calmMemory = 80 * time.Millisecond, 500 * time.Millisecond
 	// probeAfter is how long after a cut the window doubles again, even if other traffic keeps the delay near the target.
 	probeAfter = time.Second
 	// congestionMemory is how long a path counts as congested after a cut.
@@ -31,6 +33,8 @@ const (
 type Window struct {
 	size  float64 // 0 stands for initialWindow
 	cutAt time.Time
+	// calmAt is when a packet last met hardly any queue.
+	calmAt time.Time
 }
 
 // A Packet is what a sender remembers of one.
@@ -70,11 +74,15 @@ func (w *Window) Restore() { w.size = max(w.size, initialWindow) }
 // Delivered takes a packet that has arrived.
 //
 // Above the target the window is cut by 0.8 of the excess's share of the delay, and at most by half: 80 ms against 50 leaves 0.7 of it.
-// Far below the target it doubles in each round trip. In between it grows by half a packet.
+// Far below the target it doubles in each round trip. In between it grows by half a packet. Jitter cuts nothing.
 func (w *Window) Delivered(now time.Time, p Packet, f Feedback) {
 	window, size, used := float64(w.Size()), float64(p.Size), float64(headroom*p.InFlight)
+	if f.Queued < Target/2 {
+		w.calmAt = now
+	}
+	jitter := f.Queued < mostJitter && now.Sub(w.calmAt) < calmMemory
 	switch target := Target + time.Duration(waitShare*float64(min(p.Waited, longestWait))); {
-	case f.Queued > target:
+	case f.Queued > target && !jitter:
 		w.cut(now, p, min(window, used)*max(1-0.8*float64(f.Queued-target)/float64(f.Queued), 0.5))
 	case !f.Overflowing && (f.Queued < target/4 || now.Sub(w.cutAt) > probeAfter):
 		w.size = min(window+size, max(window, used, initialWindow))
