@@ -214,6 +214,17 @@ func (f *Fetcher) watchSource(now time.Duration) {
 		f.turnToNeighbours(now)
 	case waited > drySpell && f.offers[f.source] <= f.chain.Locked(), !f.loading && len(f.answers) == 0 && f.overtaken(now):
 		f.endRequest()
+	// After a cut, a request or its answer may have been written to a connection that was then replaced.
+	case f.unanswered > 0 && waited > drySpell+source.Distance() && f.peers.Responsive(f.source) && !f.peers.Queueing():
+		f.askAgain(&Request{Seq: f.next, Locked: f.chain.Locked(), Snapshot: f.chain.Download().Resume()})
+	}
+}
+
+// askAgain repeats our latest request, but only once. This does not renew our timeout.
+func (f *Fetcher) askAgain(want *Request) {
+	if !f.rewound {
+		f.rewound = true
+		f.send(f.source, want)
 	}
 }
 
@@ -317,15 +328,11 @@ func (f *Fetcher) readAnswer(now time.Duration, h *History) {
 }
 
 // awaitGap keeps an answer that has come before its turn, and asks once for the one that was lost or overtaken.
-// This does not renew our timeout.
 func (f *Fetcher) awaitGap(early *History) {
 	if len(f.early) < WindowAnswers {
 		f.early = append(f.early, early)
 	}
-	if !f.rewound {
-		f.rewound = true
-		f.send(f.source, &Request{Seq: f.next, Locked: f.chain.Locked()})
-	}
+	f.askAgain(&Request{Seq: f.next, Locked: f.chain.Locked()})
 }
 
 // recallEarly puts an early answer first in the queue once its turn has come, and forgets those that bring nothing new.

@@ -8,6 +8,8 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/catchup"
+	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/wire"
 	"kestrel/internal/state/store"
 )
 
@@ -227,4 +229,53 @@ func TestASourceThatVanishesIsSoonReplaced(t *testing.T) {
 	c.until("history has come", func() bool { return behind.locked().Seq > locked })
 	c.expect(c.now-diedAt < 400*time.Millisecond, "history came %v after the source had died", c.now-diedAt)
 	c.expectProgress()
+}
+
+// After a cut the first request, or its answer, is often written to a connection that is about to be replaced.
+func TestARequestForHistoryThatIsLostAfterACutIsSoonRepeated(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.noSnapshots = true
+	away := c.others(c.proposerAfter(1))[0]
+	c.isolate(away)
+	c.run(3 * time.Second)
+	goal, lost := c.others(away)[0].locked().Seq, false
+	c.lose = func(p packet) bool {
+		first := !lost && p.data[0] == wire.KindWantHistory
+		lost = lost || first
+		return first
+	}
+	c.until("the request is lost", func() bool { return lost })
+	c.within(chain.SlotDuration, "it has caught up", func() bool { return away.locked().Seq >= goal })
+}
+
+// History ends at the lock. Beyond that the leader has as many partial blocks as may be unlocked, and an entry for each election.
+func TestALaggardThatIsNeededGetsTheWholeTailWithoutAnotherFailover(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.noSnapshots = true
+	away := c.others(c.proposerAfter(1))[0]
+	c.isolate(away)
+	c.run(3 * time.Second)
+	leader := c.proposerAfter(1)
+	c.lose = func(p packet) bool { return p.data[0] == wire.KindHistory }
+	c.until("it is in touch", func() bool { return away.health.Alive == 3 })
+	for _, n := range c.others(leader) {
+		n.dead = n != away
+	}
+	c.until("the tail is full", func() bool { return leader.head().Seq == leader.locked().Seq+env.MaxUnlocked })
+	var held []packet
+	c.lose = func(p packet) bool {
+		if p.data[0] == wire.KindHistory {
+			held = append(held, p)
+		}
+		return p.data[0] == wire.KindHistory
+	}
+	term := leader.log.Raft.Term()
+	c.until("it is elected again", func() bool { return len(held) > 0 && leader.log.Raft.Term() > term && leader.log.Raft.Leading() })
+	c.run(50 * time.Millisecond)
+	c.lose, c.wire = nil, append(c.wire, held...)
+	locked, before := leader.locked().Seq, c.total(failovers)
+	c.within(300*time.Millisecond, "the tail is locked", func() bool { return leader.locked().Seq > locked })
+	c.expect(c.total(failovers) == before, "that took another failover")
 }

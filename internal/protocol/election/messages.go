@@ -102,10 +102,17 @@ func (e *Election) repeatRequests() {
 }
 
 // lacksEntries reports whether others have entries that are neither in our log nor waiting to join it.
-// If we are far behind, history must bring us closer first.
+// If we are far behind, history must bring us closer first. It ends at a lock, and beyond that
+// a leader has up to MaxUnlocked partial blocks, and an entry for each election.
 func (e *Election) lacksEntries() bool {
 	reach := e.follower.Reach()
-	ahead := func(p raftlog.Place) bool { return p.Compare(reach) > 0 && p.Index <= reach.Index+env.MaxUnlocked }
+	ahead := func(p raftlog.Place) bool {
+		tail := uint64(env.MaxUnlocked)
+		if e.Rejoined() { // the leader may be waiting for our vote
+			tail += min(uint64(p.Term.Round()-reach.Term.Round()), env.MaxUnlocked)
+		}
+		return p.Compare(reach) > 0 && p.Index <= reach.Index+tail
+	}
 	for _, p := range e.peers.living() {
 		if ahead(p.Last) {
 			return true

@@ -1,0 +1,16 @@
+# After a cut, a validator that the majority needed waited twice for nothing
+
+**Found by** an independent check of clients' histories: `history/known-flapping-one-way-cuts`.
+
+**How it showed.** Another two of five validators lost one direction every 2 s. Nothing was final for up to 1.9 s, although three were always connected.
+
+**Cause.** Each change made the majority need a validator that had just been cut off. Traces showed two waits.
+
+- It asked for history as soon as datagrams passed. The request or its answer was written to a TCP connection that had stalled in the cut, and was then replaced. It asked again only after a second.
+- History brought it to the lock. The leader was eight partial blocks beyond that, and an entry for each election, but a follower asked only for a tail of eight entries. So both waited for the next failover.
+
+**Fix.** A first request that has had no answer for 300 ms and a round trip is repeated once, if the source's heartbeats come promptly. A follower allows for the elections' entries too.
+
+**Cost.** A source that is merely slow may send its first answer twice.
+
+**Test.** `TestARequestForHistoryThatIsLostAfterACutIsSoonRepeated` and `TestALaggardThatIsNeededGetsTheWholeTailWithoutAnotherFailover` in `internal/protocol/consensus`.
