@@ -114,3 +114,8 @@ So timing a lane against its heartbeats is the change to look at again first. It
 - **Four of 800 runs did not recover within 12 s,** against one before. The one that we looked at was a validator that fetched history very slowly on idle links. That was before [the cure for such a source](a-region-comes-back.md).
 - **A path that drops only large datagrams** counted as working, which [halted the chain](bugs/small-mtu-now-halts-chain.md) until probes were added. New keys discard the sub-blocks that wait, which are then repaired.
 - **A budget of payments in flight** for the whole chain, which the first review proposed, has not been tried on this transport.
+
+## Tried later: no gamble in an overdue block
+
+After a shrink, the late verdicts that we traced came from a closing partial block that named about 600 payments, some of which a majority lacked. Once a block was 100 ms overdue, we let it name only what one majority had.
+In 100 runs of `shrink` and `shrink-short-queues`, 9 had a late verdict, against 10, and the excused drops rose from 16 to 28 a run. We did not keep it.
