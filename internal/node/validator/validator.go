@@ -246,8 +246,13 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 		Network: network, Self: n.self, Key: key, Listen: n.PeerListen, Addresses: n.Peers, Desk: n.newDesk(),
 		Net: n.Net, Log: n.Log,
 		Receive: func(from chain.Validator, message []byte) { <-linked; n.receive(from, message) },
-		Up:      func(to chain.Validator) { <-linked; n.forward.reconnected(to) },
-		Down:    func(from chain.Validator) { n.post(func() { n.core.Disconnected(from) }) },
+		Up: func(to chain.Validator, live bool) {
+			if <-linked; live {
+				n.forward.reconnected(to)
+			}
+			n.post(func() { n.core.Reconnected(to) })
+		},
+		Down: func(from chain.Validator) { n.post(func() { n.core.Disconnected(from) }) },
 	})
 	if err != nil {
 		return err

@@ -114,6 +114,8 @@ type attempt struct {
 	source  chain.Validator
 	next    uint64
 	askedAt time.Duration
+	// part is the part of a snapshot that we last asked for.
+	part replica.SnapshotCursor
 	// rewound says that we have told the source to go back to next.
 	rewound bool
 	// We have had this source since a time at which we had locked the seq from.
@@ -247,9 +249,17 @@ func (f *Fetcher) staysSlow(now, gained time.Duration) bool {
 }
 
 func (f *Fetcher) ask(now time.Duration, want Request) {
-	f.asking, f.next, f.askedAt = true, want.Seq, now
+	f.asking, f.next, f.part, f.askedAt = true, want.Seq, want.Snapshot, now
 	f.rewound, want.Locked = false, f.chain.Locked()
 	f.send(f.source, &want)
+}
+
+// Reconnected repeats the open request if a connection to its source has been replaced, since that may have held the
+// request or its answer. The timeout is no cure for that: it has grown for as long as we have been behind.
+func (f *Fetcher) Reconnected(peer chain.Validator) {
+	if f.asking && peer == f.source {
+		f.send(f.source, &Request{Seq: f.next, Locked: f.chain.Locked(), Snapshot: f.part})
+	}
 }
 
 func (f *Fetcher) giveUpSource(now time.Duration) {

@@ -154,6 +154,20 @@ func TestRaftIsNotWaitedForBeyondItsReach(t *testing.T) {
 	far.expectRequest(0, 1, 101)
 }
 
+func TestARequestIsRepeatedOnANewConnectionToItsSource(t *testing.T) {
+	f := newFetching(t, 300)
+	f.pass(20 * time.Second)
+	f.expectRequest(0, 1, 101)
+	f.answer(1, 101, 110)
+	f.expectRequest(0, 1, 111)
+	f.Reconnected(2)
+	f.expectSilence(5 * time.Second)
+	f.Reconnected(1)
+	if to, want := f.after(0); to != 1 || want.Seq != 111 || want.Onward {
+		t.Errorf("it asked validator %d for %+v", to, want)
+	}
+}
+
 func TestTheSourceIsTheNearestThatIsAheadAndNotBusy(t *testing.T) {
 	f := newFetching(t, 200)
 	f.HearStatus(1, 100)

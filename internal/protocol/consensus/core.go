@@ -245,6 +245,9 @@ func (c *Core) Disconnected(peer chain.Validator) {
 	}
 }
 
+// Reconnected says that a peer has a new connection, so that what was on its way in the last may be lost.
+func (c *Core) Reconnected(peer chain.Validator) { c.fetcher.Reconnected(peer) }
+
 // hears reports whether both we and the peer are in the committee.
 func (c *Core) hears(peer chain.Validator) bool {
 	return (c.seat.held || c.election.Stopped) && c.Network.Has(peer)

@@ -59,8 +59,8 @@ type Config struct {
 	// Receive owns the message. It is called concurrently, also for one sender, whose two connections
 	// and datagrams each make one call at a time. It may block, which holds up that one alone, and Close.
 	Receive func(from chain.Validator, message []byte)
-	// Up, if not nil, reports a new live connection. What was on its way in the one before, in either direction, may be lost.
-	Up func(to chain.Validator)
+	// Up, if not nil, reports a new connection, live or bulk. What was on its way in the one before, in either direction, may be lost.
+	Up func(to chain.Validator, live bool)
 	// Down reports that a validator has closed its connection, after its last message. It also
 	// reports one that has fallen silent on both TCP and UDP, whose messages may resume at any time.
 	Down func(from chain.Validator)

@@ -109,6 +109,7 @@ func (r *remote) serve(ctx context.Context, conn connection, group *sync.WaitGro
 	r.porch.pass(nil, &r.bulk.current)
 	r.bulk.serving.Lock()
 	defer r.bulk.serving.Unlock()
+	r.reportUp(bulk)
 	_ = r.run(ctx, &r.bulk, current) // the live link says when a validator is lost
 }
 
@@ -124,9 +125,7 @@ func (r *remote) serveLive(ctx context.Context, conn connection, current *link.L
 	if err := r.path.Open(&conn.secret, address, current.Close); err != nil {
 		r.config.Log.Error("cannot use datagrams", "peer", r.index, "error", err)
 	}
-	if r.config.Up != nil {
-		r.config.Up(r.index)
-	}
+	r.reportUp(live)
 	err := r.run(ctx, &r.live, current)
 	r.config.Log.Debug("lost the link to a validator", "peer", r.index, "error", err)
 
@@ -141,6 +140,12 @@ func (r *remote) serveLive(ctx context.Context, conn connection, current *link.L
 	r.path.End()
 	if ctx.Err() == nil {
 		r.config.Down(r.index)
+	}
+}
+
+func (r *remote) reportUp(p purpose) {
+	if r.config.Up != nil {
+		r.config.Up(r.index, p == live)
 	}
 }
 
