@@ -144,7 +144,7 @@ func expectWholeAndInOrder(t *testing.T, lan lan) (a, b *node) {
 func TestBulkMessagesWaitBrieflyForTheirLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		r := &remote{path: new(datagram.Path)}
+		r := &remote{config: new(Config), path: new(datagram.Path)}
 		r.send(Bulk, []byte("old"))
 		time.Sleep(2 * holdFor)
 		r.send(Bulk, []byte("first"))
