@@ -36,7 +36,7 @@ func (s *server) handleBatch(message []byte, from *origin) {
 		problem = api.Errorf(api.CodeInvalidRequest, "the batch is empty")
 	case len(requests) > s.Limits.BatchCalls:
 		problem = api.Refusef(api.CodeOversized, "a batch may have at most %d calls", s.Limits.BatchCalls)
-	case s.backlogs.Exhausted() && (len(requests)*smallAnswer > socket.Allowance || from.caller.inFlight.Load() > 0):
+	case from.caller.source.backlogs.Exhausted() && (len(requests)*smallAnswer > socket.Allowance || from.caller.inFlight.Load() > 0):
 		problem = refuse(errUnread()) // Its answers would be held, however small each is.
 	}
 	if problem != nil {
@@ -44,7 +44,7 @@ func (s *server) handleBatch(message []byte, from *origin) {
 		from.deliver(s.rejection(problem))
 		return
 	}
-	b := &batch{deliver: from.deliver, budget: &s.backlogs, unfinished: len(requests)}
+	b := &batch{deliver: from.deliver, budget: &from.caller.source.backlogs, unfinished: len(requests)}
 	for _, request := range requests {
 		(&call{origin: from, server: s, batch: b}).start(request)
 	}

@@ -11,6 +11,7 @@ import (
 func (c *call) block(p *api.BlockParams) *api.Error {
 	if p.Receipts || p.SubBlocks {
 		c.charge(bodiesCost)
+		defer c.stepAside()()
 		turn := share{c.caller.source.blocks, c.server.blocks}
 		if !turn.take(c.present, longestHold) {
 			return api.Errorf(api.CodeOverloaded, "too many blocks are being read").After(retryHint)

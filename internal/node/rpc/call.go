@@ -24,6 +24,8 @@ type origin struct {
 	present context.Context
 	// intake has read the message.
 	intake intake
+	// serving says that the message holds one of its source's places. Only the goroutine that handles messages may use it.
+	serving bool
 	// deliver is called once for each message, with nil if it needs no response. It does not block.
 	deliver func(response []byte)
 }
@@ -69,11 +71,12 @@ func (s *server) handle(message []byte, from *origin) {
 	from.caller.slowDown(from.present)
 	source, batch := from.caller.source, jsontext.Value(message).Kind() == '['
 	if batch || len(message) > smallMessage {
-		if !from.awaitTurn(len(message), batch) {
-			from.deliver(s.rejection(refuse(source.rateLimited(&source.kibibytes))))
+		if refusal := from.awaitTurn(len(message), batch); refusal != nil {
+			from.deliver(s.rejection(refuse(refusal)))
 			return
 		}
-		defer source.serving.give()
+		from.serving = true
+		defer func() { from.serving = false; source.serving.give() }()
 	}
 	if batch {
 		s.handleBatch(message, from)
@@ -83,10 +86,26 @@ func (s *server) handle(message []byte, from *origin) {
 }
 
 // awaitTurn holds a batch or a large message, for longestHold in all, until its source can pay for it and has a place to serve it.
-func (o *origin) awaitTurn(size int, batch bool) bool {
+func (o *origin) awaitTurn(size int, batch bool) *api.Error {
 	ctx, cancel := context.WithTimeout(o.present, longestHold-o.intake.held)
 	defer cancel()
-	return o.caller.afford(ctx, size, batch) && o.caller.source.serving.take(ctx, longestHold)
+	switch source := o.caller.source; {
+	case !o.caller.afford(ctx, size, batch):
+		return source.rateLimited(&source.kibibytes)
+	case !source.serving.take(ctx, longestHold):
+		return api.Errorf(api.CodeRateLimited, "%s has too many batches and large requests being served at once", source.limits.who).After(retryHint)
+	}
+	return nil
+}
+
+// stepAside lends the message's place to the source's other messages, while a call waits for and uses a place of another kind.
+// The caller must give that back before it resumes.
+func (o *origin) stepAside() (resume func()) {
+	if !o.serving {
+		return func() {}
+	}
+	o.caller.source.serving.give()
+	return func() { o.caller.source.serving <- struct{}{} }
 }
 
 func (c *call) start(message []byte) { c.begin(c.request.parse(message)) }

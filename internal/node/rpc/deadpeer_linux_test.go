@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel/internal/transport/socket"
 )
 
 func TestAConnectionWhoseClientHasVanishedEndsAfterTheWritePatience(t *testing.T) {
@@ -19,7 +21,7 @@ func TestAConnectionWhoseClientHasVanishedEndsAfterTheWritePatience(t *testing.T
 	}
 	defer conn.Close()
 	limits, got := Limits{}.withDefaults(), 0
-	newLobby(limits, false).enter(t.Context(), conn)
+	newLobby(limits, new(socket.Budget), false).enter(t.Context(), conn)
 	raw, err := conn.(*net.TCPConn).SyscallConn()
 	if err == nil {
 		err = raw.Control(func(descriptor uintptr) {

@@ -8,6 +8,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/access"
+	"kestrel/internal/transport/socket"
 )
 
 // Access says who may use a node. The zero value lets everybody in.
@@ -22,15 +23,16 @@ type Access struct {
 // all that is later sent over a WebSocket is covered, in whatever encoding, at no cost per call.
 type guard struct {
 	Access
-	limits Limits
+	limits   Limits
+	backlogs *socket.Budget
 
 	mu sync.Mutex
 	// sources also has its connections changed only under mu.
 	sources map[*access.Holder]*source
 }
 
-func newGuard(a Access, limits Limits) *guard {
-	return &guard{Access: a, limits: limits, sources: map[*access.Holder]*source{}}
+func newGuard(a Access, limits Limits, backlogs *socket.Budget) *guard {
+	return &guard{Access: a, limits: limits, backlogs: backlogs, sources: map[*access.Holder]*source{}}
 }
 
 // identify returns the holder of the request's token, or nil for one without a token who may come in anyway.
@@ -89,7 +91,7 @@ func (g *guard) sourceOf(holder *access.Holder) *source {
 		if holder.Connections > 0 {
 			limits.connections = holder.Connections
 		}
-		g.sources[holder] = newSource(limits)
+		g.sources[holder] = newSource(limits, g.backlogs)
 		context.AfterFunc(holder.Valid, func() {
 			g.mu.Lock()
 			defer g.mu.Unlock()

@@ -133,6 +133,31 @@ func TestOneConnectionsWaitsDoNotHoldUpAnothers(t *testing.T) {
 	})
 }
 
+func TestABatchThatWaitsForABlockHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(4, 2, 1000)
+		s := newServer(t.Context(), Config{Genesis: network.Genesis, Replica: network.NewNode(replica.Options{}).Reader, Node: currentNode{}})
+		source := s.lobby.sourceOf(&net.TCPAddr{})
+		handle := func(batch string) {
+			s.handle([]byte(batch), &origin{caller: &caller{source: source}, present: t.Context(), deliver: func([]byte) {}})
+		}
+		for range cap(s.blocks) {
+			s.blocks <- struct{}{}
+		}
+		for range cap(source.serving) {
+			go handle(`[{"jsonrpc":"2.0","id":1,"method":"kestrel_block","params":{"receipts":true}}]`)
+		}
+		synctest.Wait()
+		began := time.Now()
+		if handle(`[{"jsonrpc":"2.0","id":1,"method":"kestrel_status"}]`); time.Since(began) > 0 {
+			t.Errorf("it waited for %v", time.Since(began))
+		}
+		if time.Sleep(2 * longestHold); len(source.serving) > 0 {
+			t.Error("a place was not given back")
+		}
+	})
+}
+
 // FuzzMessage holds the server to one well-formed response for any bytes, and to forgetting them afterwards.
 func FuzzMessage(f *testing.F) {
 	network := chaintest.NewNetwork(4, 2, 1000)

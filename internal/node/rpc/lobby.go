@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel/api"
+	"kestrel/internal/transport/socket"
 )
 
 // A source is everybody behind one address, or everybody who shows one token.
@@ -27,6 +28,8 @@ type source struct {
 	badSignatures    *rate.Limiter
 	// offended is when it last sent a bad signature, and flooded when it was last over its rate of them.
 	offended, flooded lastSeen
+	// backlogs is its share of the node's budget for unread answers.
+	backlogs socket.Budget
 	// These bound what it does at once: see places.go. serving is for batches and large messages.
 	yielding, serving, largeRequests, blocks places
 
@@ -46,9 +49,10 @@ func addressLimits(l Limits) sourceLimits {
 	return sourceLimits{who: "one address", rate: l.SourceRate, badSignatures: l.BadSignatureRate, connections: l.SourceConnections}
 }
 
-func newSource(l sourceLimits) *source {
+func newSource(l sourceLimits, backlogs *socket.Budget) *source {
 	return &source{
-		limits: l, questions: credit{rate: l.rate}, sends: credit{rate: l.rate},
+		backlogs: socket.Budget{Limit: backlogs.Limit - backlogs.Limit/4, Whole: backlogs},
+		limits:   l, questions: credit{rate: l.rate}, sends: credit{rate: l.rate},
 		waste:     credit{rate: max(l.rate, leastWaste), line: make(places, 1)},
 		kibibytes: credit{rate: max(l.rate, leastKibibytes), line: make(places, 1)},
 		yielding:  make(places, fewConnections), serving: halfOfTheProcessors(), largeRequests: make(places, mostLargeRequestsOfOne), blocks: halfOfTheProcessors(),
@@ -97,7 +101,8 @@ func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(
 
 // The lobby counts connections, in all and by source.
 type lobby struct {
-	limits Limits
+	limits   Limits
+	backlogs *socket.Budget
 	// guarded says that the node checks tokens.
 	guarded bool
 	// mostRefused bounds the connections kept open to be told that there are too many.
@@ -120,9 +125,9 @@ const (
 	sourceMemory = 10 * time.Second
 )
 
-func newLobby(limits Limits, guarded bool) *lobby {
+func newLobby(limits Limits, backlogs *socket.Budget, guarded bool) *lobby {
 	return &lobby{
-		limits: limits, guarded: guarded, mostRefused: min(max(limits.Connections/8, 32), 512),
+		limits: limits, backlogs: backlogs, guarded: guarded, mostRefused: min(max(limits.Connections/8, 32), 512),
 		callers: map[net.Conn]*caller{}, sources: map[netip.Prefix]*source{},
 	}
 }
@@ -173,7 +178,7 @@ func (l *lobby) sourceOf(remote net.Addr) *source {
 		prefix, _ = address.Prefix(min(address.BitLen(), 64))
 	}
 	if l.sources[prefix] == nil {
-		l.sources[prefix] = newSource(addressLimits(l.limits))
+		l.sources[prefix] = newSource(addressLimits(l.limits), l.backlogs)
 	}
 	return l.sources[prefix]
 }

@@ -46,7 +46,7 @@ func (c *call) hold(size int) *api.Error {
 		}
 		size += c.batch.size()
 	}
-	if c.session != nil && c.session.socket.Full() || size > socket.Allowance && c.server.backlogs.Exhausted() {
+	if c.session != nil && c.session.socket.Full() || size > socket.Allowance && c.caller.source.backlogs.Exhausted() {
 		return errUnread()
 	}
 	return nil

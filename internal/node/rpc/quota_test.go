@@ -11,6 +11,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/access"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 )
@@ -92,7 +93,7 @@ func TestASmallAnswerIsGivenEvenWhenThereIsNoRoomForLargeOnes(t *testing.T) {
 func TestUnreadAnswersOverHTTPShareTheBudget(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		// An answer has up to 8 MiB. The rest of the budget is more than the system's buffers can take off the node.
-		f := start(t, rpc.Limits{TotalBacklogBytes: 15 << 20})
+		f := start(t, rpc.Limits{TotalBacklogBytes: 20 << 20}) // of which this source may have 15 MiB
 		request := batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 1000)
 		refused := func() bool {
 			_, body := f.http("POST", "/", batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 20))
@@ -170,7 +171,7 @@ func TestACrowdOfQuietConnectionsCannotTakeEverySeat(t *testing.T) {
 
 func TestSmallAnswersDoNotPileUpInBatchesThatNobodyReads(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		f := start(t, rpc.Limits{TotalBacklogBytes: 15 << 20})
+		f := start(t, rpc.Limits{TotalBacklogBytes: 20 << 20}) // of which this source may have 15 MiB
 		large := batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 1000)
 		for range 2 {
 			f.rawConn(fmt.Sprintf("POST / HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(large), large))
@@ -210,6 +211,24 @@ func TestAConnectionWhoseTransfersAreRefusedIsReadMoreSlowly(t *testing.T) {
 				equal(t, f.conn.Call(t.Context(), method, params, nil) != nil, true)
 			}
 			equal(t, time.Since(began) > 2*time.Second, true)
+		}
+	})
+}
+
+func TestOneSourcesUnreadAnswersStopNobodyElsesBatches(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		g := startGuarded(t, rpc.Access{OpenToClients: true}, rpc.Limits{TotalBacklogBytes: 63 << 20}, access.Entry{Name: "deaf"}, access.Entry{Name: "deafer"})
+		large := batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 1000)
+		for _, step := range []struct {
+			holder string
+			served int
+		}{{"deaf", 50}, {"deafer", 0}} { // Two sources together reach the node's own limit.
+			for range 9 {
+				g.rawConn(fmt.Sprintf("POST / HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer kestrel_%s\r\nContent-Length: %d\r\n\r\n%s", step.holder, len(large), large))
+				time.Sleep(time.Second)
+			}
+			_, body := g.http("POST", "/", batchOf(statusRequest, 50))
+			equal(t, strings.Count(body, `"result"`), step.served)
 		}
 	})
 }

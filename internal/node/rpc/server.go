@@ -80,8 +80,8 @@ func newServer(ctx context.Context, c Config) *server {
 	s := &server{Config: c, stopping: ctx, network: c.Genesis.Network, detached: make(chan struct{}, mostDetached)}
 	s.largeRequests, s.blocks = make(places, mostLargeRequests), halfOfTheProcessors()
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)
-	s.lobby, s.room, s.ethereum = newLobby(c.Limits, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
-	s.guard = newGuard(c.Access, c.Limits)
+	s.lobby, s.room, s.ethereum = newLobby(c.Limits, &s.backlogs, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
+	s.guard = newGuard(c.Access, c.Limits, &s.backlogs)
 	s.metrics = newMetrics(s)
 	s.hub = newHub(s)
 	return s

@@ -84,13 +84,13 @@ func (s *server) servePost(w http.ResponseWriter, r *http.Request) {
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
+		from.source.backlogs.Spend(len(response))
+		defer from.source.backlogs.Spend(-len(response))
 		s.respond(w, http.StatusOK, response)
 	}
 }
 
 func (s *server) respond(w http.ResponseWriter, status int, response []byte) {
-	s.backlogs.Spend(len(response))
-	defer s.backlogs.Spend(-len(response))
 	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Now().Add(s.Limits.WritePatience))
 	w.Header().Set("Content-Type", "application/json")
@@ -127,7 +127,7 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	connection.adopted.Store(true)
 	opened, err := socket.Accept(w, r, socket.Limits{
-		Message: s.Limits.RequestBytes, Backlog: s.Limits.BacklogBytes, Budget: &s.backlogs,
+		Message: s.Limits.RequestBytes, Backlog: s.Limits.BacklogBytes, Budget: &from.source.backlogs,
 		ReadPatience: s.Limits.ReadPatience, WritePatience: s.Limits.WritePatience,
 	}, compact.Subprotocol, socket.TextOnly)
 	if err != nil {

@@ -92,7 +92,7 @@ func (s *Subscription) step() bool {
 	n := s.told.then(&step, stale || behind && s.told.event.Stale)
 	n.backlog = behind
 	matches := s.scan(n.frames)
-	if len(matches)*encode.ReceiptSize > socket.Allowance && hub.config.Backlogs.Exhausted() {
+	if len(matches)*encode.ReceiptSize > socket.Allowance && (hub.config.Backlogs.Exhausted() || s.subscriber.socket.Rationed()) {
 		return false
 	}
 	s.tell(n, matches)

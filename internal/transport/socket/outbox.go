@@ -15,14 +15,22 @@ const Allowance = 64 << 10
 // A Budget bounds the sum of many sockets' backlogs beyond their Allowance.
 type Budget struct {
 	Limit int64
+	// Whole, if not nil, is the budget that this one is a share of. Both count every byte.
+	Whole *Budget
 	used  atomic.Int64
 }
 
 // Spend counts bytes that wait outside any socket. A negative size gives them back.
-func (b *Budget) Spend(size int) { b.used.Add(int64(size)) }
+func (b *Budget) Spend(size int) {
+	if b.used.Add(int64(size)); b.Whole != nil {
+		b.Whole.Spend(size)
+	}
+}
 
 // Exhausted reports whether more is held than the limit allows.
-func (b *Budget) Exhausted() bool { return b.used.Load() > b.Limit }
+func (b *Budget) Exhausted() bool {
+	return b.used.Load() > b.Limit || b.Whole != nil && b.Whole.Exhausted()
+}
 
 // A message comes in two pieces, so that many sockets can share its body.
 type message struct {
@@ -43,6 +51,9 @@ type outbox struct {
 	writing bool          // a goroutine is running flush
 	shrunk  chan struct{} // if not nil, closed when the backlog next shrinks
 }
+
+// Rationed reports whether the socket's budget is used up, so that it may have only its Allowance.
+func (s *Socket) Rationed() bool { return s.limits.Budget != nil && s.limits.Budget.Exhausted() }
 
 // Send queues head and body as one message, and does not copy them. It never
 // waits or refuses: the caller keeps the queue bounded by asking Full first,
@@ -84,7 +95,7 @@ func (s *Socket) grow(size int) {
 	before := max(s.outbox.backlog, Allowance)
 	s.outbox.backlog += size
 	if excess := max(s.outbox.backlog, Allowance) - before; excess != 0 && s.limits.Budget != nil {
-		s.limits.Budget.used.Add(int64(excess))
+		s.limits.Budget.Spend(excess)
 	}
 }
 
@@ -97,8 +108,8 @@ func (s *Socket) Backlog() int {
 
 // Full reports whether the other end has fallen too far behind to be sent more.
 func (s *Socket) Full() bool {
-	backlog, budget := s.Backlog(), s.limits.Budget
-	return backlog > s.limits.Backlog || backlog > Allowance && budget != nil && budget.Exhausted()
+	backlog := s.Backlog()
+	return backlog > s.limits.Backlog || backlog > Allowance && s.Rationed()
 }
 
 // Drain waits until at most so many bytes are unwritten, and reports whether the socket is still open.
