@@ -11,6 +11,9 @@
 
 **Fix.** A first request that has had no answer for 300 ms and a round trip is repeated once, if the source's heartbeats come promptly. A follower allows for the elections' entries too.
 
+In three runs of the script the longest gap was then 0.85 to 1.1 s. In a fourth, on busy processors, it was 1.7 s, which we did not trace, so the issue [stays open](../../docs/known-issues.md#load).
+One earlier trace had two candidates split a failover's votes, which cost 550 ms.
+
 **Cost.** A source that is merely slow may send its first answer twice.
 
 **Test.** `TestARequestForHistoryThatIsLostAfterACutIsSoonRepeated` and `TestALaggardThatIsNeededGetsTheWholeTailWithoutAnotherFailover` in `internal/protocol/consensus`.

@@ -280,12 +280,14 @@ var loadPlants = map[Weather][]plant{
 		}},
 	},
 	uplinkOverload: {
-		{"late sub-blocks that are never asked for", lost, []edit{
-			{"internal/protocol/spread/repair.go", "if len(needs) == 0 || len(sources) == 0 {", "if true {"},
-		}},
 		{"a monitor that ignores how late its own lane is", lost, []edit{
 			{"internal/protocol/health/lateness.go", "Flow{m.delivered.rate(now, window), own.LaneDelay}", "Flow{Lateness: 0 * window}"},
 			noWindow,
+		}},
+	},
+	busyThinLinks: {
+		{"late sub-blocks that are never asked for", lost + "|within capacity.*a few links shrink", []edit{
+			{"internal/protocol/spread/repair.go", "if len(needs) == 0 || len(sources) == 0 {", "if true {"},
 		}},
 	},
 	thinLinks: {
