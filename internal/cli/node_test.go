@@ -111,6 +111,10 @@ func TestAWrongSetUpIsExplainedAndLosesNothing(t *testing.T) {
 }
 
 // Go exits with 2 after a panic or a fatal error.
+func TestAValidatorDoesNotStartWithoutAPlaceForItsRecord(t *testing.T) {
+	newOperator(t).expect("validator --config node.toml --record-dir node.toml/record", "set --record-dir")
+}
+
 func TestTheUnitRestartsAServiceAfterAnythingButAMistakeInItsSettings(t *testing.T) {
 	unit, err := os.ReadFile("../../deploy/kestrel@.service")
 	if err != nil {

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"kestrel/chain"
@@ -56,14 +58,33 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return wrongSettings(err)
 	}
+	recordDir := cmp.Or(c.RecordDir, filepath.Dir(c.Key))
+	if err := checkWritable(recordDir); err != nil {
+		return exitError{fmt.Errorf("without its record this validator's disk would count as empty, so set --record-dir to a lasting folder that it can write: %w", err), exitSettings}
+	}
 	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
 		s.RetainBodies = c.RetainBodies
 		return validator.Run(ctx, validator.Config{
 			Settings: s, Key: key, Join: c.Join, NextKey: nextKey(keyfile.Next(c.Key), s.Log), PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
-			RecordPrefix: filepath.Join(cmp.Or(c.RecordDir, filepath.Dir(c.Key)), filepath.Base(c.Key)), ClockDrift: chaintime.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
+			RecordPrefix: filepath.Join(recordDir, filepath.Base(c.Key)), ClockDrift: chaintime.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
 			Archives: c.Archives, ArchiveCredentials: credentials,
 		})
 	})
+}
+
+// checkWritable fails if no file can ever be made in the folder. Trouble that may pass, such as a full disk, is no failure.
+func checkWritable(folder string) error {
+	err := os.MkdirAll(folder, 0o700)
+	if err == nil {
+		var probe string
+		if probe, err = os.MkdirTemp(folder, ".probe-*"); err == nil {
+			err = os.Remove(probe)
+		}
+	}
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.ENOTDIR) {
+		return err
+	}
+	return nil
 }
 
 // credentials returns those for the archives. Without any, a file that the environment names for other commands must not stop the validator.

@@ -102,6 +102,26 @@ func TestADiskWithoutItsRecordCountsAsEmpty(t *testing.T) {
 	})
 }
 
+func TestADiskCountsAgainOnceItsRecordIsBack(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newRecordingNetwork(t, 3)
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		for _, rename := range [][2]string{{"", ".away"}, {".away", ""}} {
+			for v := range 3 {
+				n.stop(v)
+			}
+			for v := range 3 {
+				n.check(os.RemoveAll(n.members[v].runtimeDir))
+				n.check(os.Rename(n.recordPath(v)+rename[0], n.recordPath(v)+rename[1]))
+				n.start(v)
+			}
+			time.Sleep(10 * time.Second)
+		}
+		n.pay(0, 0)
+	})
+}
+
 func (n *network) recordPath(v int) string {
 	config := n.config(v)
 	n.adjust[0](v, &config)

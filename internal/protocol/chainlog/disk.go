@@ -37,7 +37,9 @@ type disk struct {
 	ticket, synced Ticket
 	// inherited is the marker that proved the disk at this start, if any did.
 	inherited SyncMarker
-	waiting   []unsynced
+	// withRecord is the trust that only a missing record has taken away. It stays saved, since the record may be put back.
+	withRecord Trust
+	waiting    []unsynced
 }
 
 // A Ticket numbers the commits that need a sync.
@@ -122,7 +124,7 @@ func (l *Log) Commit() {
 func (l *Log) save() {
 	saved := savedLog{
 		marker: SyncMarker{l.Boot, l.disk.ticket}, inherited: l.disk.inherited, term: l.Raft.Term(), locked: l.Locked().Index, tail: l.Raft.Tail(),
-		trust: l.Trust, confirmed: l.Confirmed, earlyKey: l.EarlyKey, incarnation: l.Incarnation, sightings: l.sightings[:l.Network.Size()],
+		trust: max(l.Trust, l.disk.withRecord), confirmed: l.Confirmed, earlyKey: l.EarlyKey, incarnation: l.Incarnation, sightings: l.sightings[:l.Network.Size()],
 	}
 	l.Store.Put(store.Raft, 0, saved.encode())
 	l.Store.Commit()

@@ -157,7 +157,7 @@ func Open(e *env.Env, config Config, previous *SyncMarker, forged func(*chain.Su
 		l.Trust, l.Confirmed, l.EarlyKey, l.disk.inherited = DiskProven, saved.confirmed, saved.earlyKey, *previous
 		l.Incarnation = saved.incarnation
 	} else if l.Unrecorded && l.Head().Seq > 0 {
-		l.Trust = DiskEmpty
+		l.Trust, l.disk.withRecord = DiskEmpty, l.Trust
 	}
 	if l.Trust == DiskNew && l.ChainBegun {
 		l.Trust = DiskEmpty

@@ -365,8 +365,8 @@ func TestAKeyThatComesLateFromAStandInLeavesTheDiskOld(t *testing.T) {
 	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
 }
 
-// Four validators become seven. Then all but two have empty disks.
-func TestNewcomersCountAsLostDisksOnlyIfTheyMayHaveVoted(t *testing.T) {
+// Four validators become seven. Then all but two have empty disks. Those two cannot know whether a newcomer has voted without them.
+func TestNewcomersCountAsLostDisks(t *testing.T) {
 	t.Parallel()
 	for _, voted := range []bool{false, true} {
 		c := newCluster(t, 4)
@@ -378,7 +378,7 @@ func TestNewcomersCountAsLostDisksOnlyIfTheyMayHaveVoted(t *testing.T) {
 		c.expect(c.propose(c.nodes[0], 1, edits...) == nil, "the act was refused")
 		c.lose = func(p packet) bool { return p.to >= 4 }
 		c.untilEpoch(1)
-		id, acceptance := c.payFinally(c.nodes[2])
+		c.payFinally(c.nodes[2])
 		startEmpty := func(from chain.Validator) {
 			for v := from; v < 7; v++ {
 				memory := new(store.Memory)
@@ -393,11 +393,7 @@ func TestNewcomersCountAsLostDisksOnlyIfTheyMayHaveVoted(t *testing.T) {
 			c.run(5 * time.Second)
 			c.lose = nil
 		}
-		if startEmpty(2); voted {
-			c.expectHalt(c.nodes[2:]...)
-		} else {
-			c.expectProgress()
-			c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
-		}
+		startEmpty(2)
+		c.expectHalt(c.nodes[2:]...)
 	}
 }

@@ -34,11 +34,10 @@ const (
 // An Election is one validator's part in choosing the proposers.
 type Election struct {
 	*env.Env
-	log       *chainlog.Log
-	follower  *chainlog.Follower
-	detector  *health.Detector
-	peers     peers
-	newcomers newcomers
+	log      *chainlog.Log
+	follower *chainlog.Follower
+	detector *health.Detector
+	peers    peers
 	rejoin
 	retries
 
@@ -149,7 +148,6 @@ func (e *Election) State() State {
 		WrittenOff: e.word == writtenOff && !e.Rejoined(), DiskStuck: e.log.DiskIsStuck(), Choked: e.Now < e.chokedUntil,
 	}
 	s.Trust, s.Fit = e.word.raise(s.Trust), e.Rejoined() && !e.Leaving && e.detector.HasMajority() && !e.slow && !s.DiskStuck && !s.Choked
-	s.Watching = len(e.newcomers.first) > 0 && s.Trust >= chainlog.DiskProven && e.log.HasBase()
 	if !e.log.HasBase() { // what we remember may be of another chain
 		s.Trust, s.Fence, s.Fit, s.WrittenOff = chainlog.DiskEmpty, 0, false, false
 	}

@@ -33,8 +33,6 @@ type State struct {
 	DiskStuck bool
 	// Choked says that the sender was lately deposed because its sub-blocks reached nobody.
 	Choked bool
-	// Watching says that the sender remembers its epoch from the start, and has been a witness to no earlier run of a validator that this has added, nor seen one vote.
-	Watching bool
 }
 
 // CanVote reports whether a majority may count on the sender now, given that it is live.
@@ -65,8 +63,8 @@ func (s *State) Append(b []byte) []byte {
 }
 
 // flags lists those that share a byte, from its lowest bit.
-func (s *State) flags() [7]*bool {
-	return [...]*bool{&s.Stalled, &s.Fit, &s.Stopped, &s.WrittenOff, &s.DiskStuck, &s.Choked, &s.Watching}
+func (s *State) flags() [6]*bool {
+	return [...]*bool{&s.Stalled, &s.Fit, &s.Stopped, &s.WrittenOff, &s.DiskStuck, &s.Choked}
 }
 
 // Read reads what Append wrote.
@@ -104,7 +102,6 @@ func (p *peers) living() iter.Seq2[chain.Validator, *State] {
 
 // Hear takes a peer's latest state, in which it corrects what we know better, and its receipt.
 func (e *Election) Hear(from chain.Validator, s *State, receipt Receipt) {
-	e.newcomers.hear(from, s)
 	e.noteIncarnation(from, s)
 	before := e.peers.states[from]
 	e.peers.states[from] = *s

@@ -60,8 +60,6 @@ type testimony struct {
 	count [chainlog.DiskRejoined + 1]int
 	// writtenOff says how many of the empty ones an operator has written off.
 	writtenOff int
-	// watchers says how many are Watching.
-	watchers int
 	// round is the highest of their rounds.
 	round chain.Round
 }
@@ -69,9 +67,6 @@ type testimony struct {
 func (t *testimony) add(witness *State) {
 	if t.count[witness.Trust]++; witness.WrittenOff && witness.Trust < chainlog.DiskUnproven {
 		t.writtenOff++
-	}
-	if witness.Watching && witness.Trust >= chainlog.DiskProven {
-		t.watchers++
 	}
 	t.round = max(t.round, witness.Term.Round())
 }
@@ -96,9 +91,6 @@ func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
 	minority := network.Minority()
 	remember, unproven := t.count[chainlog.DiskProven]+t.count[chainlog.DiskRejoined], t.count[chainlog.DiskUnproven]
 	absent := network.Members() - t.total()
-	if absent == 0 && t.newcomersNeverVoted(network) {
-		return 0
-	}
 	if absent == 0 {
 		unproven += t.writtenOff
 		return max(minority+1-remember-unproven, 0)
@@ -241,7 +233,7 @@ func (e *Election) FinishRejoining() bool {
 // DistrustDisk makes the validator rejoin, as if it had started on a disk that may be old.
 func (e *Election) DistrustDisk() {
 	e.log.Trust, e.log.Confirmed, e.fence = min(e.log.Trust, chainlog.DiskUnproven), false, 0
-	e.log.EarlyKey, e.word, e.newcomers = chain.PublicKey{}, noWord, newcomers{}
+	e.log.EarlyKey, e.word = chain.PublicKey{}, noWord
 	e.reincarnate()
 }
 
@@ -276,7 +268,6 @@ func (e *Election) EnterEpoch() {
 		e.fence = 0
 	}
 	e.log.EnterEpoch()
-	e.newcomers.watch(e.Network, e.Self, e.log.Trust)
 	e.shortAt = e.Now
 	e.peers.states, e.progressAt, e.holding = env.Resized(e.peers.states, e.Network.Size()), e.Now, 0
 }
