@@ -218,8 +218,9 @@ func (m *model) settle(t *testing.T, flows ...*flow) {
 func TestNothingIsRefusedWithinCapacity(t *testing.T) {
 	for _, flows := range [][]*flow{even(0.99), {{rate: 0.99 * capacity, bulk: true}}} {
 		m := newModel()
-		m.run(5*time.Second, flows...)
-		m.run(100 * ms) // for those that are still held, since the window had to open first
+		if m.run(5*time.Second, flows...); len(flows) == 1 {
+			m.run(100 * ms) // for those that are still held, since the window of so hot a lane had to open first
+		}
 		expectServed(t, 1, flows...)
 	}
 }

@@ -41,6 +41,7 @@ class Archives {
   readonly bursts = new Map<number, number>();
   readonly far = new Map<number, number>();
   unpaid = false;
+  hadRestart = false;
 
   constructor(private readonly clock: Virtual) {
     this.urls = this.nodes.map((_, node) =>
@@ -74,7 +75,7 @@ class Archives {
       return { result: { slot: node, level: "final", partials: [{ header }], as_of } };
     }
     // The vectors' restart accepts no loss, so this certified block would disprove it.
-    if (method === "kestrel_block") return { result: this.unpaid ? pastExpiry : {} };
+    if (method === "kestrel_block") return { result: this.hadRestart ? {} : pastExpiry };
     if (method === "kestrel_subscribe") return { result: { cursor: params.cursor ?? `${as_of.seq}`, as_of } };
     if (this.nodes[node]!.oldest > PURCHASE_SEQ) {
       return { error: { code: 1, message: "as recorded", data: { reason: "pruned", retry: "elsewhere" } } };
@@ -136,6 +137,7 @@ async function play(steps: string[][], clock: Virtual): Promise<void> {
         restarted: { hasRestart: true, oldest: 1 },
         abandoned: { hasRestart: true, oldest: 1, last: START_SEQ },
       }[words[1]!] ?? { down: words[1] === "down", oldest: seq };
+      archives.hadRestart ||= "hasRestart" in state;
       if (verb === "node") archives.nodes[first] = state;
       else if (verb === "thin") for (const node of words.length ? numbers : [0, 1]) clock.bytesPerMs[node] = 100;
       else if (verb === "unpaid") archives.unpaid = true;
