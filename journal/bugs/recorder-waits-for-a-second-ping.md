@@ -8,6 +8,6 @@
 
 **Fix.** After a failed ping it allows the other link two seconds. The test and its rule are unchanged.
 
-**Cost.** None.
+**Cost.** In the ordinary case a subscriber returns 2 s later. An independent review found the audit as strict as before.
 
 **Test.** That test. Its subscribers now return after 13 s.
