@@ -183,6 +183,20 @@ func TestADiskIsNotTrustedWhileAReadNodeHoldsMoreThanAnyValidator(t *testing.T) 
 	})
 }
 
+// As above, but the order goes to a validator that the read node does not follow.
+func TestNoValidatorTrustsItsDiskWhileAnotherIsOfferedMore(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		stopReader := n.loseAllButAReadNode(time.Second)
+		if _, err := TrustDisk(t.Context(), n.members[2].dir); err == nil || !strings.Contains(err.Error(), "a read node that follows validator 0") {
+			t.Fatalf("the order was answered with %v", err)
+		}
+		stopReader()
+		must(TrustDisk(t.Context(), n.members[2].dir))
+		n.expectStatus(2, "votes", func(s api.Status) bool { return s.Voting })
+	})
+}
+
 func TestAValidatorWithoutASeatCountsNoPeers(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newNetwork(t, 3)

@@ -104,7 +104,7 @@ func (n *node) takeTrustOrder(ctx context.Context) error {
 // trustDisk obeys an order, or says why not. It runs on the loop.
 func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 	w, network := n.core.View().Wait, n.replica.Network()
-	follower, locked := n.relays.FurthestFollower()
+	holder, locked := n.latestOffer()
 	beyond, _ := n.Awaits()
 	switch {
 	case time.Now().After(order.Until):
@@ -117,8 +117,8 @@ func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 	case w.NoChain || w.LacksMajority(network) && len(w.Stopped) == 0:
 		return "", errors.New(n.describeWait(w, network))
 	case locked > beyond:
-		return "", fmt.Errorf("the read node at %s has locked partial block %d, and this validator has been able to fetch only up to %d. Going on would undo what it holds, "+
-			"and then halt the chain on a fork: see 'Most disks are lost' in the runbook", follower, locked, n.replica.Tips().Locked.Seq)
+		return "", fmt.Errorf("%s has locked partial block %d, and this validator has been able to fetch only up to %d. Going on would undo what it holds, "+
+			"and then halt the chain on a fork. Wait while the blocks are handed back, and see 'Most disks are lost' in the runbook", holder, locked, n.replica.Tips().Locked.Seq)
 	case len(w.Absent) > 0 && n.Clock.Uptime()-n.startedAt <= consensus.MarkerLifetime:
 		return "", errTooEarly
 	}

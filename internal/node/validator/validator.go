@@ -105,6 +105,8 @@ type node struct {
 	core   *consensus.Core
 	events chan func()
 	done   <-chan struct{}
+	// offers has each validator's latest. It too belongs to the loop.
+	offers [chain.MaxValidators]offer
 
 	// record is as it was at the start, or nil if there was none.
 	record *record
@@ -313,6 +315,8 @@ func (n *node) receive(from chain.Validator, data []byte) {
 		take := n.forward.receive
 		if backfill.Owns(data) {
 			take = n.backfill.Receive
+		} else if data[0] == kindOffer {
+			take = n.hearOffer
 		}
 		if err := take(from, data); err != nil {
 			n.post(func() { n.core.Reject(from, err) })
