@@ -6,8 +6,8 @@
 
 **Cause.** [The fix for the opposite mistake](proofs-starve-sends.md) let sends in by a credit of their own, but still charged them to the common one, which then never recovered.
 
-**Fix.** Sends and other calls each have a credit, and neither spends the other's. A refusal's `retry_after` comes from the credit that ran out.
+**Fix.** Sends and other calls are each sure of half the rate, and may use what the other kind leaves. A first cure gave each the whole rate, but a review found that this broke the limit's own promise. A refusal's `retry_after` comes from the credit that ran out.
 
-**Cost.** A source that makes both kinds of call can use twice its rate.
+**Cost.** Beside a flood of questions, sends get half the rate, and no longer all of it.
 
-**Test.** `TestSendsAtTheWholeRateHoldUpNoQuestion` in internal/node/rpc.
+**Test.** `TestSendsAtTheWholeRateHoldUpNoQuestion` and `TestSendsAndQuestionsTogetherStayWithinTheRate` in internal/node/rpc.

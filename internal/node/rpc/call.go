@@ -44,6 +44,8 @@ type call struct {
 	waited bool
 	// paid is what it has cost its source so far.
 	paid int
+	// assured is as allowance.take has said.
+	assured bool
 	// answered, if set, runs once the answer has been handed to the connection.
 	answered func()
 }
@@ -91,7 +93,7 @@ func (o *origin) awaitTurn(size int, batch bool) *api.Error {
 	defer cancel()
 	switch source := o.caller.source; {
 	case !o.caller.afford(ctx, size, batch):
-		return source.rateLimited(&source.kibibytes)
+		return source.rateLimited(source.kibibytes.wait())
 	case !source.serving.take(ctx, longestHold):
 		return api.Errorf(api.CodeRateLimited, "%s has too many batches and large requests being served at once", source.limits.who).After(retryHint)
 	}
@@ -161,10 +163,11 @@ func (r *request) parse(message []byte) *api.Error {
 func (c *call) admit(inFlight int64) (method, *api.Error) {
 	limits, source := &c.server.Limits, c.caller.source
 	m, known := methods[c.Method]
-	switch {
-	case !c.credit().take(c.cost(m.costAt(source.limits.rate))):
+	var withinRate bool
+	switch c.assured, withinRate = c.allowance().take(c.cost(m.costAt(source.limits.rate))); {
+	case !withinRate:
 		c.caller.waste(1)
-		return m, source.rateLimited(c.credit())
+		return m, source.rateLimited(c.allowance().wait())
 	case !known:
 		return m, api.Errorf(api.CodeNoMethod, "there is no method %.64q", c.Method)
 	case inFlight > int64(limits.ConnectionCalls):
@@ -183,18 +186,18 @@ func (c *call) admit(inFlight int64) (method, *api.Error) {
 }
 
 // charge adds to the cost of a call that has been admitted. The source's later calls wait for it.
-func (c *call) charge(cost int) { c.credit().spend(c.cost(cost)) }
+func (c *call) charge(cost int) { c.allowance().spend(c.cost(cost), c.assured) }
 
 func (c *call) isSend() bool {
 	return c.Method == api.MethodSend || strings.HasPrefix(c.Method, "eth_sendRawTransaction")
 }
 
-// credit returns the one that pays for the call.
-func (c *call) credit() *credit {
+// allowance returns the one that pays for the call.
+func (c *call) allowance() *allowance {
 	if c.isSend() {
-		return &c.caller.source.sends
+		return c.caller.source.sends
 	}
-	return &c.caller.source.questions
+	return c.caller.source.questions
 }
 
 // cost returns how much of a further cost the call has to pay. In all, that is at most a second of its source's rate.

@@ -21,6 +21,8 @@ const (
 // while something is left, and it is the later calls that wait for what it has overdrawn.
 type credit struct {
 	rate int
+	// halved makes it gain that only every two seconds. It can still save up or owe as much.
+	halved bool
 	// line has one place, so that only the first of those who await the credit keeps looking at it.
 	line places
 
@@ -57,16 +59,19 @@ func (c *credit) spend(cost int) {
 }
 
 func (c *credit) spendAt(now time.Time, cost int) {
-	if full := now.Add(-time.Second); c.spentUntil.Before(full) {
+	if full := now.Add(-c.worth(c.rate)); c.spentUntil.Before(full) {
 		c.spentUntil = full
 	}
 	c.spentUntil = c.spentUntil.Add(c.worth(cost))
-	if most := now.Add(time.Second); c.spentUntil.After(most) {
+	if most := now.Add(c.worth(c.rate)); c.spentUntil.After(most) {
 		c.spentUntil = most
 	}
 }
 
 func (c *credit) worth(cost int) time.Duration {
+	if c.halved {
+		cost *= 2
+	}
 	return time.Duration(cost) * time.Second / time.Duration(c.rate)
 }
 
@@ -88,6 +93,35 @@ func (c *credit) await(ctx context.Context, cost int) bool {
 	}
 	return true
 }
+
+// An allowance is what one kind of call, sends or questions, may use of a source's rate: all that the other kind leaves, and half in any case.
+// With one credit for both, either would starve the other, and a wallet needs both to make a payment.
+type allowance struct {
+	whole *credit
+	half  credit
+}
+
+func allowanceOf(whole *credit) *allowance {
+	return &allowance{whole: whole, half: credit{rate: whole.rate, halved: true}}
+}
+
+// take spends the cost if the call may begin, and says whether it came out of the half that is assured.
+func (a *allowance) take(cost int) (assured, ok bool) {
+	if a.half.take(cost) {
+		a.whole.spend(cost)
+		return true, true
+	}
+	return false, a.whole.take(cost)
+}
+
+// spend adds to the cost of a call that take has let in.
+func (a *allowance) spend(cost int, assured bool) {
+	if a.whole.spend(cost); assured {
+		a.half.spend(cost)
+	}
+}
+
+func (a *allowance) wait() time.Duration { return min(a.whole.wait(), a.half.wait()) }
 
 // waste counts calls that were unreadable, or over the rate.
 func (c *caller) waste(calls int) {

@@ -148,8 +148,10 @@ func ChargeSend(request context.Context, payment *chain.Payment) *api.Error {
 	if payment.Act != nil {
 		cost += actCost
 	}
-	if s, ok := request.Value(sourceKey{}).(*source); ok && !s.sends.take(min(cost, s.limits.rate)) {
-		return refuse(s.rateLimited(&s.sends))
+	if s, ok := request.Value(sourceKey{}).(*source); ok {
+		if _, ok := s.sends.take(min(cost, s.limits.rate)); !ok {
+			return refuse(s.rateLimited(s.sends.wait()))
+		}
 	}
 	return nil
 }

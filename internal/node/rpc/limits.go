@@ -22,7 +22,7 @@ type Limits struct {
 	ConnectionCalls         int           `help:"Calls in flight on one connection (200,000)."`
 	RequestBytes            int           `help:"The size of a request (1 MiB)."`
 	BatchCalls              int           `help:"Calls in a batch (1,000)."`
-	SourceRate              int           `help:"Calls a second from one source, and as many sends; costly ones count as several (500,000)."`
+	SourceRate              int           `help:"Calls a second from one source; costly ones count as several (500,000)."`
 	BadSignatureRate        int           `help:"Bad signatures a second from one source (500)."`
 	BacklogBytes            int           `help:"How far one WebSocket client may fall behind (16 MiB)."`
 	TotalBacklogBytes       int           `help:"How far all of them together may (512 MiB)."`

@@ -20,9 +20,8 @@ import (
 // A source is everybody behind one address, or everybody who shows one token.
 type source struct {
 	limits sourceLimits
-	// sends pays for the calls that send a payment, and questions for all others. Each has the whole rate, because
-	// either would starve the other of a shared one, and a wallet needs both to make a payment.
-	sends, questions credit
+	// sends pays for the calls that send a payment, and questions for all others.
+	sends, questions *allowance
 	// waste pays for the calls that are unreadable or over the rate, which cost the node something too. kibibytes pays for parsing large messages.
 	waste, kibibytes credit
 	badSignatures    *rate.Limiter
@@ -50,9 +49,10 @@ func addressLimits(l Limits) sourceLimits {
 }
 
 func newSource(l sourceLimits, backlogs *socket.Budget) *source {
+	calls := &credit{rate: l.rate}
 	return &source{
 		backlogs: socket.Budget{Limit: backlogs.Limit - backlogs.Limit/4, Whole: backlogs},
-		limits:   l, questions: credit{rate: l.rate}, sends: credit{rate: l.rate},
+		limits:   l, questions: allowanceOf(calls), sends: allowanceOf(calls),
 		waste:     credit{rate: max(l.rate, leastWaste), line: make(places, 1)},
 		kibibytes: credit{rate: max(l.rate, leastKibibytes), line: make(places, 1)},
 		yielding:  make(places, fewConnections), serving: halfOfTheProcessors(), largeRequests: make(places, mostLargeRequestsOfOne), blocks: halfOfTheProcessors(),
@@ -60,9 +60,9 @@ func newSource(l sourceLimits, backlogs *socket.Budget) *source {
 	}
 }
 
-// rateLimited says when the credit that has run out will let a call in again.
-func (s *source) rateLimited(spent *credit) *api.Error {
-	return api.Errorf(api.CodeRateLimited, "%s may make %d calls a second", s.limits.who, s.limits.rate).After(max(spent.wait(), retryHint))
+// rateLimited takes the wait until the credit that has run out will let a call in again.
+func (s *source) rateLimited(wait time.Duration) *api.Error {
+	return api.Errorf(api.CodeRateLimited, "%s may make %d calls a second", s.limits.who, s.limits.rate).After(max(wait, retryHint))
 }
 
 // A caller is one connection, HTTP or WebSocket, or one request on it that came with a token.

@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -74,6 +75,26 @@ func TestSendsWaitOnlyForOtherSends(t *testing.T) {
 		_, body := f.http("POST", "/", batchOf(`{"jsonrpc":"2.0","id":1,"method":"kestrel_send","params":{"payment":"0x00"}}`, 20))
 		if served := 20 - strings.Count(body, "rate_limited"); served < 4 || served > 5 {
 			t.Errorf("%d more sends were served", served)
+		}
+	})
+}
+
+func TestSendsAndQuestionsTogetherStayWithinTheRate(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		const rate, seconds = 100, 20
+		f := start(t, rpc.Limits{SourceRate: rate})
+		f.node.Finalize()
+		served := map[string]int{}
+		for began := time.Now(); time.Since(began) < seconds*time.Second; {
+			for _, method := range []string{api.MethodSend, api.MethodStatus} {
+				if refusal, ok := errors.AsType[*api.Error](f.conn.Call(t.Context(), method, nil, nil)); !ok || refusal.Code != api.CodeRateLimited {
+					served[method]++
+				}
+			}
+			time.Sleep(time.Second / rate)
+		}
+		if sends, questions := served[api.MethodSend], served[api.MethodStatus]; min(sends, questions) < rate*seconds/2 || sends+questions > rate*(seconds+2) {
+			t.Errorf("it served %d sends and %d questions", sends, questions)
 		}
 	})
 }
