@@ -79,12 +79,25 @@ func (d *Door) proceed(c Caller, refusal *api.Error) {
 		c.Reply(api.Acceptance{}, refusal)
 		d.inside.Add(-1)
 	} else if !d.Check(c) {
-		d.Answer(c, Answer{Refusal: Overloaded(chain.SlotDuration)})
+		d.settle(c, Answer{Refusal: Overloaded(chain.SlotDuration)})
 	}
 }
 
-// Answer replies to a caller that was given to Check.
+// Answer replies to a caller that was given to Check. If that took no place in a lane that is open, its room goes to the first held
+// payment at once. Otherwise such sends would pass at only one window for each observation, and all others would wait behind them.
 func (d *Door) Answer(c Caller, a Answer) {
+	if d.settle(c, a); a.Placed || a.Refusal != nil && a.Refusal.Code == api.CodeCutOff {
+		return
+	}
+	d.mu.Lock()
+	resume := d.limiter.passOn(d.Now())
+	d.mu.Unlock()
+	if resume != nil {
+		resume(nil)
+	}
+}
+
+func (d *Door) settle(c Caller, a Answer) {
 	d.mu.Lock()
 	d.limiter.Settle(c.Payment.Payer, a.Placed)
 	if a.Refusal != nil && a.Refusal.Code == api.CodeCutOff { // the lane has closed meanwhile

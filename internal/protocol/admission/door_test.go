@@ -31,3 +31,25 @@ func TestOnlyPaymentsThatTakeAPlaceUseUpTheLanesRoom(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise sends that the lane refuses would pass at only one window for each observation, and all others wait behind them.
+func TestRoomThatAPaymentGivesBackGoesToTheNextAtOnce(t *testing.T) {
+	const sent = 5 * leastWindow
+	for code, want := range map[api.Code]int{api.CodeExpiryTooFar: sent, api.CodeCutOff: leastWindow} {
+		var checked []Caller
+		d := &Door{Now: func() time.Duration { return time.Second }}
+		d.Check = func(c Caller) bool { checked = append(checked, c); return true }
+		d.Observe(time.Hour, func(*Limiter) health.Load { return health.Load{} })
+		for range sent {
+			d.Enter(Caller{new(chain.Payment), func(api.Acceptance, *api.Error) {}}, time.Hour, 0)
+		}
+		for i := range sent {
+			if i < len(checked) {
+				d.Answer(checked[i], Answer{Refusal: api.Refusef(code, "no")})
+			}
+		}
+		if len(checked) != want {
+			t.Errorf("when the lane answers %v, %d were checked, want %d", code, len(checked), want)
+		}
+	}
+}

@@ -21,6 +21,9 @@ import (
 const (
 	// memory is how long a shortage of room is remembered.
 	memory = time.Second
+	// windowMemory is how long a refusal for a full window makes the lane go on refusing at once. It is less than windowTime: bursts that are further
+	// apart than that each meet a small window, and must be held while it opens. Otherwise each one's refusals would cause the next one's.
+	windowMemory = 250 * time.Millisecond
 	// leastBurst is how many payments even the most limited lane can take at once.
 	leastBurst = 10
 	// maxHold is the longest that a payment waits for its signature check, or for a lane that is out of touch.
@@ -90,7 +93,7 @@ func (l *Limiter) Decide(now time.Duration, r Request) (refusal *api.Error, hold
 		return l.refusal(now, false), false
 	}
 	l.asked++
-	refusing := now < l.refusingUntil
+	refusing, remember := now < l.refusingUntil, memory
 	switch bulk := l.payers.isBulk(r.Payer); {
 	case r.CheckWait > maxHold || r.CheckWait > maxHold/2 && bulk:
 		l.crowdedUntil = now + memory
@@ -98,8 +101,10 @@ func (l *Limiter) Decide(now time.Duration, r Request) (refusal *api.Error, hold
 		return nil, false
 	case !refusing:
 		return nil, true
+	case l.inTouch() && !l.window.fits(bulk):
+		remember = windowMemory
 	}
-	l.refusingUntil = now + memory
+	l.refusingUntil = max(l.refusingUntil, now+remember)
 	return l.refusal(now, l.payers.isBulk(r.Payer)), false
 }
 
@@ -137,6 +142,14 @@ func (l *Limiter) release(now time.Duration) (calls []func()) {
 	return calls
 }
 
+// passOn lets in the first held payment, if there is room for it. It returns the call that resumes it, or nil.
+func (l *Limiter) passOn(now time.Duration) (resume func(*api.Error)) {
+	if len(l.held) > 0 && l.inTouch() && l.take(now, false) {
+		resume, l.held = l.held[0].resume, l.held[1:]
+	}
+	return resume
+}
+
 // patience returns how long a payment may be held.
 func (l *Limiter) patience() time.Duration {
 	if l.inTouch() {
@@ -160,7 +173,7 @@ func Overloaded(wait time.Duration) *api.Error {
 
 // take takes room for a payment, if both the window and the limit have some.
 func (l *Limiter) take(now time.Duration, bulk bool) bool {
-	if room := l.window.room(); room <= 0 || bulk && room <= shoppersPart || !l.takeToken(now, bulk) {
+	if !l.window.fits(bulk) || !l.takeToken(now, bulk) {
 		return false
 	}
 	l.window.checking++
@@ -205,8 +218,7 @@ func (l *Limiter) Observe(now time.Duration, load health.Load, laneOpen bool) (r
 		return nil
 	}
 	l.payers.age(elapsed)
-	outgrown := l.inTouch() && l.window.room() <= 0 // which only the load can bring about
-	l.window.observe(&load)
+	outgrown := l.window.observe(&load) && l.inTouch()
 	if laneOpen {
 		l.demand = max(health.Approach(l.demand, float64(l.asked)/elapsed.Seconds(), elapsed, health.Smoothing), 0)
 		l.share = l.resources.findShare(elapsed, &load, l.demand, l.cautious(now))

@@ -134,6 +134,7 @@ func (m *model) observe() {
 		}
 		load, acked := *heard, delivered.past[:len(delivered.past)-len(m.news)]
 		load.InFlight, load.RoundTrip = m.accepted[i]-acked[len(acked)-1], time.Duration(len(m.news))*ms
+		load.Delivered = acked[len(acked)-1]
 		if load.Demands = slices.Delete(slices.Clone(load.Demands), i, i+1); i != 0 {
 			load.Sent = health.Flow{}
 		}

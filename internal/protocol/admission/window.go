@@ -26,14 +26,23 @@ type window struct {
 	proven int
 	// checking counts the payments that have room and are not settled, and placed those in the lane.
 	checking, placed int
+	// delivered is as in the last Load.
+	delivered int
 }
 
-func (w *window) observe(load *health.Load) {
+// observe reports whether the load has filled the window. A cut fills it too, but with placed payments of which none is acknowledged.
+func (w *window) observe(load *health.Load) (outgrown bool) {
+	outgrown = w.room() <= 0 && (load.Delivered > w.delivered || w.checking > w.placed)
 	w.proven, w.placed = int(load.Sent.Rate*(windowTime+load.RoundTrip).Seconds()), load.InFlight
+	w.delivered = load.Delivered
+	return outgrown
 }
 
 // room returns how many more payments fit.
 func (w *window) room() int { return leastWindow + w.proven - w.checking - w.placed }
+
+// fits reports whether one more does, if a bulk payer must leave the shoppers their part.
+func (w *window) fits(bulk bool) bool { return w.room() > shoppersPart || !bulk && w.room() > 0 }
 
 func (w *window) settle(placed bool) {
 	if w.checking--; placed {

@@ -31,7 +31,7 @@ func (p *path) run(d time.Duration, offered int) {
 			acked, _ := slices.BinarySearch(p.acks, p.now)
 			earlier, _ := slices.BinarySearch(p.acks, p.now-longestWindow)
 			sent := health.Flow{Rate: float64(acked-earlier) / longestWindow.Seconds()}
-			for _, resume := range p.Observe(p.now, health.Load{Sent: sent, InFlight: len(p.acks) - acked, RoundTrip: p.roundTrip}, true) {
+			for _, resume := range p.Observe(p.now, health.Load{Sent: sent, InFlight: len(p.acks) - acked, Delivered: acked, RoundTrip: p.roundTrip}, true) {
 				resume()
 			}
 		}
@@ -91,5 +91,42 @@ func TestABulkPayerLeavesPartOfTheWindowToShoppers(t *testing.T) {
 			t.Fatalf("at %v a shopper is refused: %v", p.now, refusal)
 		}
 		p.Settle(chain.Address{1}, false)
+	}
+}
+
+func TestRefusalsOfOneLargeBurstDoNotSpreadToLaterOnesThatFit(t *testing.T) {
+	p := idlePath(50_000, 150*ms)
+	bursts := func(n int) {
+		for range n {
+			p.run(10*ms, 50)
+			p.run(690*ms, 0)
+		}
+	}
+	p.run(10*ms, 1000)
+	if bursts(4); len(p.refusals) == 0 {
+		t.Fatal("the large burst was not refused")
+	}
+	clear(p.refusals)
+	if bursts(10); len(p.refusals) > 0 {
+		t.Errorf("it still refuses %v", p.refusals)
+	}
+}
+
+func TestAWindowThatStaysFullGoesOnRefusingAtOnce(t *testing.T) {
+	p := idlePath(1200, 20*ms)
+	p.run(time.Second, 10)
+	for range 3000 {
+		if p.run(ms, 10); len(p.held) > 0 {
+			t.Fatalf("at %v it holds %d", p.now, len(p.held))
+		}
+	}
+}
+
+func TestAWindowThatACutHasFilledIsNoOverload(t *testing.T) {
+	p := idlePath(50_000, 20*ms)
+	p.run(2*time.Second, 1)
+	p.freeAt = time.Hour
+	if p.run(time.Second, 1); p.refusals[api.CodeOverloaded] > 0 || p.refusals[api.CodeCutOff] == 0 {
+		t.Errorf("the refusals are %v", p.refusals)
 	}
 }

@@ -44,6 +44,8 @@ type Load struct {
 	// InFlight counts the payments that our lane has accepted, and that most validators have not acknowledged. RoundTrip is the usual one.
 	InFlight  int
 	RoundTrip time.Duration
+	// Delivered counts all that they have acknowledged.
+	Delivered int
 	// Cut says that our lane is late because it does not reach some validators at all. Where it arrives, it has met no queue.
 	Cut bool
 	// Demands are those of the other live lanes, and OthersAdmitting is how many payments a second these admit in all.

@@ -114,6 +114,7 @@ func (m *Monitor) Measure(w Work) Load {
 	m.own, m.load = m.flows.measure(now, m.env.Slot(), own, live)
 	m.load.RoundTrip = median(m.Detector, 0, func(v chain.Validator) time.Duration { return m.Peers[v].Distance() })
 	m.load.Unconfirmed, m.load.InFlight = m.flows.unconfirmed(now)-m.load.RoundTrip, w.Unsent+m.flows.undelivered()
+	m.load.Delivered = m.flows.delivered.total
 	m.unchecked, m.speed, m.measuredAt = w.Unchecked, own.Speed, now
 	if m.load.Received.Lateness > congestedLateness {
 		m.congestedUntil = now + chain.SlotDuration
