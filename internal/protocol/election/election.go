@@ -263,8 +263,8 @@ func (e *Election) roundHasFailed(round chain.Round) bool {
 	for s := range e.states(e.peers.living()) {
 		poll.add(s)
 	}
-	// Just after a start, the voters that seem to be missing may only not have been heard yet.
-	heardAll := poll.present == e.Network.Members() || poll.present == e.detector.Alive && e.Now-e.bootedAt > 2*health.SilenceLimit
+	// Just after a start, the voters that seem to be missing may only not have been heard yet. Slow syncs hold up the links.
+	heardAll := poll.present == e.Network.Members() || poll.present == e.detector.Alive && e.Now-e.bootedAt > 2*health.SilenceLimit+e.detector.DiskSlack()
 	return poll.hopeless(e.Network.Quorum(), heardAll)
 }
 

@@ -3,6 +3,7 @@ package election
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
@@ -80,5 +81,24 @@ func TestHowManyWitnessesFortyValidatorsNeed(t *testing.T) {
 		if missing := witnesses.missing(network, true); missing != test.missing {
 			t.Errorf("%+v: %d are missing", test, missing)
 		}
+	}
+}
+
+// A start waits for several syncs before any link comes up.
+func TestAValidatorThatStartsOnSlowDisksWaitsLongerToHearTheVoters(t *testing.T) {
+	t.Parallel()
+	e := onEmptyDisk(t)
+	monitor := health.NewMonitor(e.Env)
+	e.detector, e.peers.detector = monitor.Detector, monitor.Detector
+	givesUpAt := func(now time.Duration) bool {
+		e.Now, e.fence = now, 2
+		status := health.Status{Heartbeat: health.Heartbeat{SentAt: now, Reach: 250 * time.Millisecond}}
+		monitor.Hear(1, &status, &health.Ack{Echo: health.Echo{SentAt: now}}, health.Progress{}, now)
+		e.testify(0, 5)
+		e.detector.Review(now)
+		return e.roundHasFailed(0)
+	}
+	if givesUpAt(700*time.Millisecond) || !givesUpAt(2*time.Second) {
+		t.Error("it should open a round for want of voters, but only once they have had time to be heard")
 	}
 }
