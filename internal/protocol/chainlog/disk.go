@@ -124,7 +124,7 @@ func (l *Log) Commit() {
 func (l *Log) save() {
 	saved := savedLog{
 		marker: SyncMarker{l.Boot, l.disk.ticket}, inherited: l.disk.inherited, term: l.Raft.Term(), locked: l.Locked().Index, tail: l.Raft.Tail(),
-		trust: max(l.Trust, l.disk.withRecord), confirmed: l.Confirmed, earlyKey: l.EarlyKey, incarnation: l.Incarnation, sightings: l.sightings[:l.Network.Size()],
+		trust: max(l.Trust, l.disk.withRecord), confirmed: l.Confirmed, earlyKey: l.EarlyKey, keyDueBy: l.KeyDueBy, incarnation: l.Incarnation, sightings: l.sightings[:l.Network.Size()],
 	}
 	l.Store.Put(store.Raft, 0, saved.encode())
 	l.Store.Commit()

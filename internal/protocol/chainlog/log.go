@@ -65,7 +65,9 @@ type Log struct {
 	Confirmed bool
 	// EarlyKey is the validator's next key, if it has held that without a break since before any epoch that it does not know of
 	// can have begun. So no other machine has used it. It and Incarnation are decided and saved like the two above.
-	EarlyKey    chain.PublicKey
+	EarlyKey chain.PublicKey
+	// KeyDueBy is the chain time, in nanoseconds, by which the key must come that the validator is waiting for, or 0. It too is kept with a proven disk.
+	KeyDueBy    int64
 	Incarnation Incarnation
 	Evidence    Evidence
 

@@ -56,6 +56,8 @@ type savedLog struct {
 	earlyKey    chain.PublicKey
 	incarnation Incarnation
 	sightings   []sighting
+	// keyDueBy is left out if it is 0.
+	keyDueBy int64
 }
 
 // provenBy reports whether the row is as new as the last marker. A process that was killed
@@ -74,6 +76,9 @@ func (s *savedLog) encode() []byte {
 	b = chain.AppendCount(s.incarnation.Append(b), len(s.sightings))
 	for _, seen := range s.sightings {
 		b = seen.Append(b)
+	}
+	if s.keyDueBy != 0 {
+		b = wire.AppendNumbers(b, uint64(s.keyDueBy))
 	}
 	return b
 }
@@ -94,6 +99,9 @@ func (s *savedLog) Read(d *chain.Decoder) {
 	s.sightings = make([]sighting, d.Count(chain.MaxValidators, 1))
 	for i := range s.sightings {
 		s.sightings[i].Read(d)
+	}
+	if d.More() {
+		s.keyDueBy = int64(d.Uint64())
 	}
 }
 
@@ -155,7 +163,7 @@ func Open(e *env.Env, config Config, previous *SyncMarker, forged func(*chain.Su
 	l.disk, l.Trust, l.Incarnation = disk{}, min(saved.trust, DiskUnproven), Incarnation{ID: max(uint32(l.Boot), 1)}
 	if previous != nil && saved.provenBy(*previous) && saved.trust >= DiskProven {
 		l.Trust, l.Confirmed, l.EarlyKey, l.disk.inherited = DiskProven, saved.confirmed, saved.earlyKey, *previous
-		l.Incarnation = saved.incarnation
+		l.Incarnation, l.KeyDueBy = saved.incarnation, saved.keyDueBy
 	} else if l.Unrecorded && l.Head().Seq > 0 {
 		l.Trust, l.disk.withRecord = DiskEmpty, l.Trust
 	}

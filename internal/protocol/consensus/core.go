@@ -145,6 +145,7 @@ func New(config Config, now chaintime.Time) (_ *Core, err error) {
 	c.election.RestartGrace = config.RestartGrace
 	c.forks = forkWatch{Env: c.Env, replica: c.Replica.Reader}
 	c.fitCatchUp()
+	c.noteKeyAtStart()
 	c.takeSeat()
 	c.reviewPeers()
 	return c, nil

@@ -61,6 +61,13 @@ func (c *Core) AddKey(key chain.PrivateKey) {
 	c.takeSeat()
 }
 
+// noteKeyAtStart does as AddKey, if the last process was waiting for the key that this one starts with.
+func (c *Core) noteKeyAtStart() {
+	if due := c.log.KeyDueBy; due != 0 && c.Clock.Running() && c.Now < c.Clock.SteadyAt(time.Unix(0, due)) {
+		c.log.EarlyKey = c.Network.Key(c.Self)
+	}
+}
+
 // noteEarlyKey records that the latest key came in time, once a majority has shown that our epoch had not ended by then.
 // Their word may be a heartbeat older than the key, which is too short a time for another machine to have used that.
 func (c *Core) noteEarlyKey() {
@@ -95,7 +102,7 @@ func (c *Core) takeSeat() {
 	}
 	i, obstacle := c.seat.find(c.Network.Key(c.Self)), c.Replica.Obstacle()
 	c.election.Stopped = i >= 0 && errors.Is(obstacle, replica.ErrConsented) && c.log.Raft.Term().Epoch() == c.Network.Epoch
-	if c.seat.keyDueBy = 0; i < 0 || obstacle != nil {
+	if c.seat.keyDueBy, c.log.KeyDueBy = 0, 0; i < 0 || obstacle != nil {
 		c.leaveSeat(obstacle == nil && c.Network.Has(c.Self))
 		return
 	}
@@ -114,6 +121,7 @@ func (c *Core) takeSeat() {
 func (c *Core) leaveSeat(lacksKey bool) {
 	if lacksKey && c.seat.held && c.election.Rejoined() {
 		c.seat.keyDueBy = c.seat.openAt + MarkerLifetime
+		c.log.KeyDueBy = c.Clock.At(c.seat.keyDueBy).UnixNano()
 		c.election.Rejoin()
 	} else {
 		c.election.DistrustDisk()

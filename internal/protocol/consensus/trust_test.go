@@ -338,6 +338,25 @@ func TestAKeyThatComesLateIsForgivenForAsLongAsAStop(t *testing.T) {
 	}
 }
 
+func TestALateKeyIsForgivenAcrossARestart(t *testing.T) {
+	t.Parallel()
+	for _, late := range []time.Duration{MarkerLifetime - 2*time.Second, MarkerLifetime} {
+		c := newCluster(t, 3)
+		edit := c.Rekey(2)
+		c.expect(c.propose(c.nodes[0], 1, edit) == nil, "the act was refused")
+		c.untilEpoch(1)
+		c.run(late)
+		c.nodes[1].dead, c.ValidatorKeys[2] = true, c.KeyOf(edit.Key)
+		c.check(c.nodes[2].Store.Sync())
+		if n := c.restartProcess(c.nodes[2]); late < MarkerLifetime {
+			c.expectProgress()
+			c.payFinally(n)
+		} else {
+			c.expectHalt(n)
+		}
+	}
+}
+
 func TestAKeyThatComesLateFromAStandInLeavesTheDiskOld(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
