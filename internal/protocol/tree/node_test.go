@@ -211,3 +211,23 @@ func TestAFarNodeIsCurrentIfItCanKnowAndKeepsUpEitherWay(t *testing.T) {
 		}
 	}
 }
+
+// TCP, TLS, the upgrade and the first ping take a round trip each.
+func TestASeedThatIsASecondAwayIsLinked(t *testing.T) {
+	const handshake = 4 * time.Second
+	node := tree.NewNode(1, []string{"seed"}, tree.Progress{})
+	var link tree.Link
+	var dialled time.Duration
+	for now := time.Second; now < 15*time.Second; now += 10 * ms {
+		actions, _ := node.Step(now)
+		for _, action := range actions {
+			if link = 0; action.Verb == tree.Dial {
+				link, dialled = action.Link, now
+			}
+		}
+		if link != 0 && now-dialled > handshake {
+			return
+		}
+	}
+	t.Error("every dial was given up before its answer could come")
+}

@@ -11,6 +11,8 @@ const (
 	standbys      = 2
 	maxNeighbours = 24
 	dialTimeout   = 1500 * time.Millisecond
+	// longestDial is enough for TCP, TLS, the upgrade and a ping, at the longest round trip.
+	longestDial = 5 * maxRoundTrip
 	// dialHurry replaces dialTimeout while hanging dials leave no room for new ones.
 	dialHurry = 300 * time.Millisecond
 	// However often its need flares up, a node whose upstream still talks dials
@@ -174,14 +176,11 @@ func (n *Node) dial(now time.Duration, c *candidate) {
 // prune gives up one dial that hangs, or the worst standby that has had its trial if there are too many.
 func (n *Node) prune(now time.Duration) {
 	var worst *neighbour
-	spare, timeout, remote, next := 0, dialTimeout, n.remoteStandby(now), n.nextInTurn(now)
-	if len(n.neighbours) > maxNeighbours-eagerDials {
-		timeout = dialHurry
-	}
+	spare, remote, next := 0, n.remoteStandby(now), n.nextInTurn(now)
 	for _, other := range n.neighbours {
 		switch {
 		case n.Follows(other.link) || other == n.asked || other == remote || other == next:
-		case !other.measured() && now-other.dialled > timeout:
+		case !other.measured() && now-other.dialled > n.dialLimit(other.candidate):
 			other.candidate.fail(now)
 			n.drop(now, other, 0, "it did not answer")
 			return
@@ -195,6 +194,18 @@ func (n *Node) prune(now time.Duration) {
 	if spare > standbys {
 		n.drop(now, worst, 0, "")
 	}
+}
+
+// dialLimit is how long a dial may take until its first echo. A seed that keeps failing
+// may only be far away, so a node that needs one gives it twice as long each time.
+func (n *Node) dialLimit(c *candidate) time.Duration {
+	switch {
+	case len(n.neighbours) > maxNeighbours-eagerDials:
+		return dialHurry
+	case c.seed && n.book.needy:
+		return min(dialTimeout<<min(c.failures, 2), longestDial)
+	}
+	return dialTimeout
 }
 
 // standbyCost favours a neighbour that will not fail together with the upstream.
