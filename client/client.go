@@ -73,6 +73,8 @@ type Client struct {
 	// open ends with Close. What callers share, such as a dial, runs under it, so that no caller can cut it short.
 	open  context.Context
 	close context.CancelFunc
+	// restarts serves the questions about payments and balances. Each Follow has its own.
+	restarts restartWatch
 
 	mu    sync.Mutex
 	links []*link // by URL; nil until used
@@ -133,6 +135,7 @@ func connect(ctx context.Context, config Config, clock *chainClock) (*Client, er
 		c.links[node], c.network, c.config.ChainID = l, l.network, l.network.ID
 		c.open, c.close = context.WithCancel(context.WithoutCancel(ctx))
 		c.advisor = retry.NewAdvisor(len(config.URLs), l.roundTrip)
+		c.restarts.due = uptime() + restartInterval
 		for failed := range node {
 			c.advisor.Suspect(failed, uptime())
 		}
@@ -269,6 +272,9 @@ func (c *Client) relink(ctx context.Context, node int) error {
 // call makes one call, which the node may hold for so long. It drops a connection
 // that stays silent for longer, even if the caller has given up: it may never work again.
 func (c *Client) call(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
+	if method == api.MethodPayment || method == api.MethodBalance {
+		c.restarts.listen(c.open, c, l.node)
+	}
 	answered := c.dropAfterSilence(l, held, method)
 	if err := l.call(ctx, method, params, result, answered); err != nil {
 		return err

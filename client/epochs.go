@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"kestrel/api"
@@ -134,6 +135,29 @@ func (c *Client) askKept(ctx context.Context, l *link, proven *chain.Header, res
 		return fmt.Errorf("%w: the node does not show that the restart in epoch %d kept partial block %d", chain.ErrProof, restart.Epoch, proven.Seq)
 	}
 	return nil
+}
+
+// restartInterval is the time between two questions to other nodes, while one serves the client well.
+const restartInterval = 5 * time.Second
+
+// A restartWatch asks the other nodes for their status in turn. Validators that a restart
+// has removed can run on unaware, and nothing in their answers says so.
+type restartWatch struct {
+	mu sync.Mutex
+	// due is the uptime at which to ask another node, which has been done asks times.
+	due  time.Duration
+	asks int
+}
+
+// listen asks, in the background, a node other than the one in use, if that is due.
+func (w *restartWatch) listen(ctx context.Context, c *Client, inUse int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if nodes := len(c.config.URLs); nodes > 1 && uptime() >= w.due {
+		w.due = uptime() + restartInterval
+		go c.StatusOf(ctx, (inUse+1+w.asks%(nodes-1))%nodes) //nolint:errcheck // It will have another turn.
+		w.asks++
+	}
 }
 
 // isLeftBehind reports whether a node that is at this seq has gone on without a restart that the client has verified. It cannot know that itself.

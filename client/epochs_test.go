@@ -378,6 +378,23 @@ func TestAClientDoesNotBelieveTheSideThatARestartHasEnded(t *testing.T) {
 	})
 }
 
+func TestAClientThatOnlyWaitsHearsOfARestartFromItsOtherNode(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		left, restarted := sidesOfARestart(t, cluster)
+		c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: []string{left.URL, restarted.URL}})
+		must(t, err)
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		purchase := cluster.Purchase(0, 1, 5)
+		if _, err := c.Await(ctx, purchase.ID(c.Network().ID), chain.Final); err == nil || !c.Network().Restarted() {
+			t.Errorf("it is still in epoch %d, and gives %v", c.Network().Epoch, err)
+		}
+	})
+}
+
 func TestAClientForgetsWhatARestartHasUndone(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})

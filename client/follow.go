@@ -37,7 +37,7 @@ import (
 func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
 		f := &follower{tour: c.tour(), params: params, yield: yield, lookout: retry.NewLookout(len(c.links)), poll: retry.NewPoll(len(c.links))}
-		f.restartDue = uptime() + restartInterval
+		f.restarts.due = uptime() + restartInterval
 		for {
 			err := f.visit(ctx)
 			if errors.Is(err, errMoved) {
@@ -97,10 +97,8 @@ type follower struct {
 	// contradicted says that a current node's chain contradicts the cursor, and that none has carried on from it since.
 	contradicted bool
 	// lockDue is the uptime at which to verify another lock.
-	lockDue time.Duration
-	// restartDue is the uptime at which to ask another node, which has been done restartAsks times.
-	restartDue  time.Duration
-	restartAsks int
+	lockDue  time.Duration
+	restarts restartWatch
 }
 
 // visit follows one node for as long as it serves. The connection is its own,
@@ -156,7 +154,7 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 			}
 			f.noteBytes(l)
 			f.refreshLock(ctx, &event)
-			f.listenForRestart(ctx)
+			f.restarts.listen(ctx, f.client, f.Node)
 			err = f.take(event)
 			lookout.Heard(&event, uptime())
 			if err == nil {
@@ -218,19 +216,6 @@ func (f *follower) refreshLock(ctx context.Context, event *api.Event) {
 	}
 	f.lockDue = uptime() + lockInterval
 	go f.client.fetchLock(context.WithoutCancel(ctx), f.Node) // it may outlast this visit, and ends within the client's patience
-}
-
-// restartInterval is the time between two questions to other nodes, while the subscription's own serves it well.
-const restartInterval = 5 * time.Second
-
-// listenForRestart asks the next of the other nodes for its status now and then. Validators that a
-// restart has removed can run on unaware, and nothing in their stream says so.
-func (f *follower) listenForRestart(ctx context.Context) {
-	if nodes := len(f.client.links); nodes > 1 && uptime() >= f.restartDue {
-		f.restartDue = uptime() + restartInterval
-		go f.client.StatusOf(ctx, (f.Node+1+f.restartAsks%(nodes-1))%nodes) //nolint:errcheck // It will have another turn.
-		f.restartAsks++
-	}
 }
 
 // scout reports how far a node has got, if it answers before the context ends.

@@ -8,6 +8,6 @@
 
 **Fix.** The index polls through the client that follows, with the new `Client.StatusOf`. In both libraries every subscription asks one of its other nodes every 5 s. The Go client now also calls the status of a node stale that a restart has left behind, as the SDK did.
 
-**Cost.** A subscriber keeps a connection to each of its nodes, and makes one more call every 5 s. It learns of a restart within 5 s for each other node that it lists. A client that only pays or waits still asks no other node while its own answers.
+**Cost.** A subscriber keeps a connection to each of its nodes, and makes one more call every 5 s. It learns of a restart within 5 s for each other node that it lists. A client that only pays or waits was [mended later](waiting-client-ignores-a-restart.md).
 
 **Test.** `TestAnIndexLeavesAChainThatRunsOnOnceAnotherNodeHasARestart`, and a case in internal/lab/retrytest/histories.txt for both clients.

@@ -3,7 +3,7 @@ import { type Connection, Overflow, Silence } from "./connection.js";
 import { ConflictError, ResetError, RpcError, StaleError } from "./errors.js";
 import { Lookout } from "./lookout.js";
 import { verifyAnchor } from "./network.js";
-import { isLeftBehind } from "./nodes.js";
+import { RestartWatch, isLeftBehind } from "./nodes.js";
 import { Poll } from "./poll.js";
 import type { Tour } from "./tour.js";
 import { Trail } from "./trail.js";
@@ -14,9 +14,6 @@ const QUIET_MS = 1000;
 
 /** How often a lock is verified. It takes operators far longer to sign a restart. */
 const LOCK_INTERVAL_MS = 60_000;
-
-/** The time between two questions to other nodes, while the subscription's own serves it well. */
-const RESTART_INTERVAL_MS = 5000;
 
 /** Ends a visit because another node is better. */
 class Moved extends Error {
@@ -44,9 +41,7 @@ export class Follower {
   #contradicted = false;
   /** When to verify another lock. */
   #lockDue = 0;
-  /** When to ask another node, and how often that has been done. */
-  #restartDue = performance.now() + RESTART_INTERVAL_MS;
-  #restartAsks = 0;
+  readonly #restarts = new RestartWatch();
 
   constructor(
     private readonly tour: Tour,
@@ -104,7 +99,7 @@ export class Follower {
         const undone = isLeftBehind(link, received.position?.seq ?? 0);
         const event = this.#take(undone ? { ...received, conflict: true, stale: true } : received);
         if (!event.stale) this.#refreshLock(node).catch(() => {}); // The stream does not depend on it.
-        this.#listenForRestart().catch(() => {}); // That node will have another turn.
+        this.#restarts.listen(this.tour.nodes, this.tour.node);
         yield event;
         this.#lookout.heard(event, performance.now());
         if (this.#lookout.lags()) yield* this.#warn();
@@ -163,18 +158,6 @@ export class Follower {
     const link = await this.tour.nodes.link(node);
     const { anchor } = await this.tour.call<Block>(link, "kestrel_block", {});
     if (anchor) verifyAnchor(link.network, anchor);
-  }
-
-  /**
-   * Asks the next of the other nodes for its status now and then. Validators that a restart has removed can run on
-   * unaware, and nothing in their stream says so.
-   */
-  async #listenForRestart(): Promise<void> {
-    const { nodes, node } = this.tour;
-    if (nodes.count < 2 || performance.now() < this.#restartDue) return;
-    this.#restartDue = performance.now() + RESTART_INTERVAL_MS;
-    const other = (node + 1 + (this.#restartAsks++ % (nodes.count - 1))) % nodes.count;
-    await this.tour.call(await nodes.link(other), "kestrel_status", {});
   }
 
   /** Closes the visit's connection if the node is better. */

@@ -9,6 +9,9 @@ import { type Committee, Network, epochOf } from "./network.js";
 /** The least time between two questions to a node for its lane. */
 const LANE_INTERVAL_MS = 500;
 
+/** The time between two questions to other nodes, while one serves the client well. */
+const RESTART_INTERVAL_MS = 5000;
+
 /** A connection to a node that serves our chain. */
 export interface Link {
   connection: Connection;
@@ -51,6 +54,28 @@ function mayOverrule({ network: { committee }, status, compared }: Link, epoch: 
   return committee.restart && epoch >= committee.epoch && compared !== committee && !hasIt;
 }
 
+/**
+ * Asks the other nodes for their status in turn. Validators that a restart has removed can run on unaware, and nothing
+ * in their answers says so.
+ */
+export class RestartWatch {
+  /** When to ask another node, and how often that has been done. */
+  #due = performance.now() + RESTART_INTERVAL_MS;
+  #asks = 0;
+
+  /** Asks, in the background, a node other than the one in use, if that is due. */
+  listen(nodes: Nodes, inUse: number): void {
+    if (nodes.count < 2 || performance.now() < this.#due) return;
+    this.#due = performance.now() + RESTART_INTERVAL_MS;
+    nodes
+      .link((inUse + 1 + (this.#asks++ % (nodes.count - 1))) % nodes.count)
+      .then(async (link) =>
+        nodes.reachEpochOf(link, await link.connection.call("kestrel_status", {}, nodes.patienceMs)),
+      )
+      .catch(() => {}); // It will have another turn.
+  }
+}
+
 /** The nodes that a client knows, and its connections to them. */
 export class Nodes {
   /** Which node to use. It starts afresh when the first node answers. */
@@ -58,6 +83,8 @@ export class Nodes {
   closed = false;
   /** Every status from a current node sets it. */
   readonly clock = new ChainClock();
+  /** It serves the questions about payments and balances. Each subscription has its own. */
+  readonly restarts = new RestartWatch();
 
   readonly #token: string | undefined;
   #network: Network | undefined;

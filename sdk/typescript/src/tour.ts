@@ -63,6 +63,7 @@ export class Tour {
   /** Makes one call, which the node may hold for so long, and learns the epochs that it takes to verify the answer. */
   async call<T>(link: Link, method: string, params: object, heldMs = 0): Promise<T> {
     this.signal?.throwIfAborted();
+    if (method === "kestrel_payment" || method === "kestrel_balance") this.nodes.restarts.listen(this.nodes, this.node);
     const calling = link.connection.call<T>(method, params, heldMs + this.nodes.patienceMs);
     const answer = await abortable(calling, this.signal);
     if (method === "kestrel_status") link.lane = (answer as Status).lane;

@@ -5,7 +5,7 @@ import { Connection } from "../src/connection.js";
 import { type ChainEvent, ConflictError, ResetError, RpcError, followEpochs } from "../src/index.js";
 import { Lookout } from "../src/lookout.js";
 import { type Script, as_of, connect, finalBlock, refusal } from "./scripted.js";
-import { vectors } from "./vectors.js";
+import { payer, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
 
 /** Reads "partial 3 a b": the type, the seq, and the references of its receipts. The text is also its cursor. */
@@ -202,6 +202,22 @@ test("follow yields nothing from a node that has gone on without a restart that 
   const client = await connect(t, feed({ start: "partial 2, final 2" }));
   followEpochs(client.network, [vectors.epochs.restart.proof]);
   await expect(client.follow(), "heartbeat stale");
+});
+
+test("a client that does not follow also hears of a restart from its other node", async (t) => {
+  const client = await connect(
+    t,
+    { kestrel_balance: () => ({ balance: "5", as_of }) },
+    {
+      kestrel_status: () => ({ lane: 1, epoch: 1, as_of }),
+      kestrel_epochs: () => ({ proofs: [vectors.epochs.restart.proof] }),
+    },
+  );
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + 5000);
+  await client.balance(payer.address);
+  for (let tries = 0; !client.network.lastRestart && tries < 2000; tries++) await sleep(10);
+  assert.ok(client.network.lastRestart);
 });
 
 test("a loop that stalls holds only a few megabytes of events", async (t) => {
