@@ -200,7 +200,7 @@ func (s *session) sendFrame(header *chain.Header, message []byte) {
 // sendEpochs comes before every header, which the follower could not verify without them. The caller holds headerMutex.
 func (s *session) sendEpochs() {
 	network := s.server.config.Replica.Network()
-	if s.lastHeader.Term.Epoch() < network.Epoch {
+	if s.lastHeader.Term.Epoch() < network.Epoch || s.server.config.Replica.IsOutrun() {
 		network = s.server.config.Replica.Begun()
 	}
 	if network.Epoch > s.knownEpoch {

@@ -67,10 +67,15 @@ func (r *Reader) Pending() PendingRestart {
 	if c := r.stoppedFor(); c.epoch != 0 {
 		return c.PendingRestart
 	}
-	if n := r.Network(); n.Restarted() && r.published.Load().locked <= n.Base.Seq && r.Beginning() == nil {
+	if n := r.Network(); r.awaitsBeginning(n) {
 		return pendingOf(n)
 	}
 	return PendingRestart{}
+}
+
+// awaitsBeginning is the one test of whether the restart that began the latest epoch can still be outrun.
+func (r *Reader) awaitsBeginning(n *chain.Network) bool {
+	return n.Restarted() && r.published.Load().locked <= n.Base.Seq && r.Beginning() == nil
 }
 
 // Beginning returns a certificate which shows that the last restart has begun, and so stands, or nil if the node has none.
@@ -102,11 +107,11 @@ func pendingOf(restarted *chain.Network) PendingRestart {
 	return PendingRestart{Act: restarted.BegunBy(), Ballot: act.Keeps(), Certified: cmp.Or(act.Certified, act.Keeps()), During: restarted.Base.Term.Epoch()}
 }
 
-// Begun returns Network, but without a last restart of whose epoch the node holds no partial block yet. That one may still be outrun,
+// Begun returns Network, but without a last restart that has locked nothing yet, as far as the node knows. That one may still be outrun,
 // and would abandon the nodes of the chain that has gone on. So those who need not help it to begin are told only this much.
 func (r *Reader) Begun() *chain.Network {
 	n := r.Network()
-	if n.Restarted() && r.published.Load().locked <= n.Base.Seq && r.head.Load().Header.Term.Epoch() < n.Epoch {
+	if r.awaitsBeginning(n) {
 		return n.Until(n.Base.Term.Epoch())
 	}
 	return n

@@ -23,7 +23,10 @@ func TestTheFeedTellsOfARestartsOwnLockOnlyOnceThatHasBegun(t *testing.T) {
 		t.Fatal("the base is final, although the chain may yet replace it")
 	}
 	node.EnterEpoch()
-	if node.Propose(); !toldFinal() {
+	if node.Propose(); toldFinal() || node.Begun().Epoch == 8 {
+		t.Fatal("the restart counts as begun, although it has locked nothing")
+	}
+	if node.Finalize(); !toldFinal() {
 		t.Fatal("the restart has begun, and its base is not final")
 	}
 }
