@@ -1,14 +1,22 @@
 # Bugs
 
-One file for each bug that has been fixed: who found it, how it showed, its cause, the fix, what that cost, and its test. An entry says so if a part is still open.
+One file for each bug that has been fixed or attempted: who found it, how it showed, its cause, the fix, what that cost, and its test. An entry says so if a part is still open.
 Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/README.md). What is open is in the [known issues](../../docs/known-issues.md), and decisions of design are [one folder up](../README.md).
 
 ## Final payments, restarts and forks
 
 - [After a restart, subscribers and the index were told that undone payments were final](abandoned-rows-become-final.md)
+- [An abandoned node could not be read if the chosen side had an epoch with its number](abandoned-side-with-the-same-epoch-number-cannot-be-read.md)
+- [Backups on rebuilt hosts carried on an old epoch](backups-without-records-carry-on-old-epoch.md)
 - [Clients that had verified a restart went on following the side that it ended](clients-follow-the-side-they-know-is-undone.md)
 - ["Most disks are lost" gave up blocks that a read node held, and ended in a fork](disk-trust-then-fork-halt.md)
+- [After a restart was held back, the next draft passed over the lock that had held it back](draft-passes-over-the-lock-that-held-a-restart-back.md)
+- [An emptied validator said that a restart had come too late, long after it had begun](emptied-validator-calls-a-begun-restart-late.md)
+- [After a fork was settled, an emptied validator followed the losing side for good](empty-disk-follows-settled-forks-loser.md)
 - [A validator that got its seat back from a stand-in relied on its old disk, and kept a dead lane](failback-trusts-old-disk.md)
+- [A fork halted nobody if both sides had changed their validators](fork-unnoticed-after-changes-on-both-sides.md)
+- [`act submit` gave a restart to read nodes, which can neither begin it nor hold it back](held-back-restart-captures-the-named-read-node.md)
+- [The holder of a half-sent restart called blocks final that the chain then replaced](held-back-restart-tells-subscribers-final.md)
 - [A new fork below the settled seq halted nobody](known-fork-below-settled-seq.md)
 - [A fork went unnoticed on the side that had changed its validators](known-fork-unnoticed-after-change.md)
 - [Founders who were all prepared again ran a second chain](known-founders-prepared-again.md)
@@ -23,16 +31,23 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A restart that was held back abandoned the running chain's read nodes](late-restart-strands-read-nodes.md)
 - [A late restart that gave its holder a new key stopped the healthy majority](late-restart-with-new-key-stops-the-chain.md)
 - [The losing side's proof of an epoch stopped a settled chain](losing-side-proof-halts-settled-chain.md)
+- [A witness that lost its disk forgot that a validator had moved](moved-and-back-past-an-emptied-witness.md)
+- [A validator that moved, needed `disk trust` and moved back proved an old disk](moved-trusted-and-back.md)
+- [A restart that the chain had outrun leaked over a link, and stopped that chain](outrun-restart-leaks-over-a-link.md)
 - [Overruling did nothing if the restart had named the next epoch](overrule-without-skip-halts-chain.md)
 - [A restart that had been overruled still began when a validator lost its disk](overruled-restart-captures-empty-disk.md)
 - [Submitting a late restart again stopped the healthy majority](repeated-submit-of-a-late-restart-stops-the-chain.md)
 - [A restart undid final payments that the validators it kept had voted for](restart-after-power-loss-undoes-final.md)
+- [A restart counted as begun before it had locked anything](restart-with-an-unlocked-first-block-calls-its-base-final.md)
 - [Any routine act could be replayed to the removed validators, who then ignored the restart](routine-act-overrules-restart.md)
+- [After both sides of a fork had changed their validators, the shorter side ran on](side-that-is-behind-runs-on-after-a-fork.md)
 - [A refused restart was reported as sent](stale-sent-file.md)
+- [`disk trust` on another validator cut a read node's handback short](trust-during-handback-loses-payments.md)
 - [`disk trust` made empty disks proven if the survivor was silent just then](trust-ignores-silent-survivor.md)
 - [An order to trust a disk outlived the restart that should end it](trust-outlives-restart.md)
 - [In a committee of two, an old disk was its own witness](two-validators-old-disk-votes-early.md)
 - [After a restart had settled a fork, the losing side's proofs still verified](undone-proof-below-the-base-verifies.md)
+- [A rule that spared a wait for newcomers let two chains run](watcher-carries-on-old-epoch.md)
 
 ## Storage
 
@@ -48,14 +63,18 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [One damaged signed payment kept a laggard out, and so halted a majority](damaged-body-keeps-a-laggard-out.md)
 - [A node served its damaged checkpoint again and again](damaged-checkpoint-halts-pruning-chain.md)
 - [A node exited after it had set a damaged table aside](damaged-table-fails-start.md)
+- [A validator that was down could be removed although it alone kept the old blocks](down-validator-retained-more.md)
 - [Damage in old history stopped a node at every read, for ever](flipped-bit-crash-loop.md)
 - [Copying the same genesis over the installed one crashed a node](genesis-recopy-crash.md)
+- [A node said nothing when its log had been cut after a clean stop](log-cut-after-a-clean-stop.md)
 - [A damaged manifest or a lost log made a node call final payments expired](manifest-bit-false-expired.md)
 - [An archive kept asking the seed that lacked a damaged row](mend-never-asks-a-second-node.md)
+- [After resuming from an archive, `kestrel_missing_blocks` never returned to 0](missing-blocks-for-good-after-an-archive.md)
 - [No validator could be removed after the chain had resumed from an archive](no-removal-after-resuming-from-an-archive.md)
 - [One damaged row made a subscription skip all the history after it](one-damaged-row-skips-all-later-payments.md)
 - [An act that skipped epochs removed the last holder of the history unchecked](overruling-act-skips-history-check.md)
 - [One failed read at a start set sound data aside](read-error-taken-for-damage.md)
+- [A read node that is no archive never mended a damaged row](read-node-never-mends.md)
 - [Replacing the validators by the runbook lost the old final blocks](removed-validators-take-history.md)
 - [`retain = 720.0` meant 720 nanoseconds](retain-decimal-is-nanoseconds.md)
 - [Subscribers waited only for a node's first damaged row](second-damaged-row-is-not-waited-for.md)
@@ -63,6 +82,8 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A start deleted files from a damaged folder before it set that aside](start-deletes-before-setting-aside.md)
 - [A call that the store had given up could pass for a success, or outlive the database](store-gives-up-a-call-unsafely.md)
 - [An upgrade or a rollback called sound folders damaged](upgrade-calls-sound-folders-damaged.md)
+- [A second upgrade called sound folders damaged](upgrade-over-dc8755e-calls-folders-damaged.md)
+- [A validator could not fetch history that only an archive node had](validators-never-ask-an-archive.md)
 - [`verify` called a sound folder damaged after its retention was raised](verify-calls-pruned-damaged.md)
 - [`verify --node` gave up at a node with the shipped rate limit](verify-gives-up-at-the-shipped-rate-limit.md)
 - [`verify --node` vouched for signed payments that the node did not hold](verify-node-passes-without-bodies.md)
@@ -73,9 +94,11 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 
 ## Strangers
 
+- [A source's batches of payments waited behind its batches of blocks](block-batches-starve-payment-batches.md)
 - [A few subscriptions made a node hold gigabytes](catch-up-subscriptions-ignore-backlog-limits.md)
 - [The clients printed a token that was given in a URL](clients-print-the-token-in-a-url.md)
 - [A closed node told strangers its role and its head](closed-node-tells-strangers-its-head.md)
+- [One client with thousands of connections stopped all payments through a node](costliest-client.md)
 - [An endpoint's URL could put terminal commands before the operator](endpoint-url-hides-from-list.md)
 - [Calls for one Ethereum block took memory without bound](eth-block-calls-exhaust-memory.md)
 - [One transfer with a huge fee made its block unreadable to stock clients](eth-huge-fee-poisons-block.md)
@@ -87,9 +110,11 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [One shop's token could stop the index for all](one-shop-stops-the-index.md)
 - [One connection made every wait at a node hang](proof-waiters-freeze-all-waits.md)
 - [Calls that were refused cost their sender nothing](refused-calls-are-free-for-the-sender.md)
+- [Sends at a source's rate shut out all its questions](sends-starve-questions.md)
 - [A payer's text became a formula in a statement](statement-formula-after-a-semicolon.md)
 - [Idle strangers behind a proxy kept the holders of tokens out](strangers-behind-a-proxy-shut-out-tokens.md)
 - [A token in a node's URL was printed by the commands and in a read node's log](token-in-url-is-printed.md)
+- [One address that read nothing stopped everybody's batches of payments](unread-answers-stop-others-batches.md)
 - [Eight connections that did not read blocked the metrics](unread-metrics-block-scrapes.md)
 - [An unsigned act from anybody made the validators ban each other](unsigned-act-halts-chain.md)
 - [The webhooks' guard told shops internal addresses, and missed reserved networks](webhook-guard-tells-internal-addresses.md)
@@ -100,6 +125,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [`kestrel_act` denied an executed issue if the address had its checksum](act-not-found-for-checksummed-issuer.md)
 - [An act could not be saved on a medium without hard links](act-sign-fails-on-a-usb-stick.md)
 - [The checkers accepted zeroed marks anywhere, and any `unsettled` for an act](checkers-accepted-too-much.md)
+- [`act combine` could not drop a wrong signature](combine-cannot-drop-a-wrong-signature.md)
 - [At a modest rate a costly call was refused for ever](costly-calls-always-rate-limited.md)
 - [Transfers that were sent at once went one round trip at a time](eth-burst-one-round-trip-each.md)
 - [A node returned the hash of a transfer, and then forgot the transfer](eth-hash-for-forgotten-transfer.md)
@@ -119,6 +145,8 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A node without the whole history refused every transfer that came by `kestrel_send`](pruned-node-refuses-every-transfer.md)
 - [`act submit` called a new draft safe after the issue's replacement had taken effect](replaced-issue-is-issued-twice.md)
 - [A paid purchase that was sent again was refused instead of getting its receipt](resent-paid-purchase-is-refused.md)
+- [A call that waited over a snapshot passed a revoked position off as current](snapshot-hides-a-revocation-from-a-waiting-call.md)
+- [A stale node called a final transfer pending](stale-node-calls-a-transfer-pending.md)
 - [A stopping node closed connections on sends that it had not read](stopping-node-drops-unread-sends.md)
 - [The runbook's steps reported the previous act's success](submit-reports-previous-act.md)
 - [A wait at a stale node slept through its lock](wait-misses-lock-on-stale-node.md)
@@ -126,16 +154,24 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 
 ## Clients, the index and webhooks
 
+- [An abandoned node made a paid request "expired"](abandoned-node-makes-a-paid-request-expired.md)
 - [After a forced restart, an archive could not prove its earlier receipts](archive-receipts-unprovable-after-a-forced-restart.md)
+- [An archive that could not get the first blocks never made its tiles](archive-without-the-genesis-proves-nothing-after-a-forced-restart.md)
 - [A backup from before an upgrade stopped the index](backup-from-before-an-upgrade-stops-the-index.md)
 - [After a forced restart, running clients got no balance until the chain was as long as before](balances-fail-after-a-forced-restart.md)
+- [The clients returned an undone block as final](block-by-number-comes-from-the-abandoned-branch.md)
+- [Any outage of the index's database was called a lost schema](database-outage-is-called-a-lost-schema.md)
 - [Dead endpoints stalled the index, and other shops' webhooks](dead-endpoints-stall-index.md)
+- [The documented restore often deadlocked with the running index](documented-restore-deadlocks-with-the-index.md)
 - [The explorer vouched for payments that had been undone](explorer-calls-a-conflict-behind.md)
+- [The explorer kept an unfinished list for a final block](explorer-keeps-an-unfinished-list-for-a-final-block.md)
 - [The explorer's link to a request failed](explorer-request-link-fails.md)
+- [An index 200 ms from its node called itself stale](far-index-hides-provisional-payments.md)
 - [One large event stopped a subscriber for good](follow-hops-for-ever-at-a-large-event.md)
 - [Go's hedges cancelled their own connection to the only live node](go-hedges-cancel-their-own-dials.md)
 - [Go's Pay charged a customer who had cancelled](go-pay-sends-after-its-context-ended.md)
 - [A frozen node held every new purchase for 1.5 s](go-taps-wait-for-a-frozen-node.md)
+- [An index went on with the abandoned side, although it polled a node that had the restart](index-ignores-a-restart-that-its-second-node-reports.md)
 - [The index panicked while a dump was being restored under it](index-panics-during-a-restore.md)
 - [The index showed a revoked payment as current for a second](known-index-shows-a-revoked-payment.md)
 - [An id that was shown paid came back with another amount](known-refund-id-changes-its-amount.md)
@@ -147,6 +183,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [kestrel pay died of a closed pipe after paying](pay-dies-of-a-closed-pipe.md)
 - [A purchase's file could be seen half made](purchase-file-is-seen-half-made.md)
 - [Overlapping queries made SQLite's log grow until the disk was full](queries-fill-the-disk.md)
+- [A read node that had missed a forced restart could prove none of its earlier receipts](read-node-receipts-unprovable-after-a-forced-restart.md)
 - [A refund was refused for good where the index merely could not know](refund-refused-behind-two-indexes.md)
 - [A refund said "Refunded" and moved nothing, if its reference was not UTF-8](refund-with-non-utf8-reference-moves-nothing.md)
 - [One shop's replay stalled the index](replay-stalls-index.md)
@@ -161,6 +198,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [The SDK's unread events exhausted its heap](sdk-backlog-exhausts-the-heap.md)
 - [Clients went on signing for dead or removed lanes](sdk-misses-new-validators.md)
 - [The SDK printed the token of a mistyped URL](sdk-prints-the-token-of-a-mistyped-url.md)
+- [More mistyped URLs showed their token](sdk-prints-the-token-of-a-url-with-one-slash.md)
 - [A refund went on after its client was closed](sdk-refund-outlives-close.md)
 - [The SDK's refund never returned if its reference was too long](sdk-refund-with-long-reference-hangs.md)
 - [Silent connections to PostgreSQL stopped the index for minutes](silent-connections-stop-index.md)
@@ -168,29 +206,45 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A stale first node decided where a wait or a new subscription began](stale-first-node-sets-the-start.md)
 - [One refusal left a purchase undecided](stale-node-ends-a-payment-with-no-such-lane.md)
 - [A statement left out final payments, and exited with 0](statement-silently-short.md)
+- [A subscriber stayed with a slow node whose events came in bursts](subscriber-stays-behind-a-bursty-way.md)
 - [A subscriber stayed with a node whose link was too slow](subscriber-stays-behind-a-congested-node.md)
 - [A subscriber stayed with a node whose events were all a little late](subscriber-stays-behind-a-mildly-congested-node.md)
 - [Track showed a revoked payment as paid for as long as its signer took](track-is-deaf-while-it-resends.md)
 - [The tutorial's shop lost an order if one save failed](tutorial-shop-never-hands-over.md)
 - [A wait for an Ethereum transfer failed at once at a node that had pruned](wait-for-a-transfer-gives-up-at-a-read-node.md)
+- [A client that only paid or waited stayed with removed validators](waiting-client-ignores-a-restart.md)
 - [The webhook routes ignored unknown parameters, and acted](webhook-routes-ignore-parameters.md)
 - [An index that knew of a fork still called undone payments paid](webhooks-for-undone-payments.md)
 
 ## Halts
 
+- [A read node 300 ms from its upstream answered nothing](far-read-node-never-current.md)
+- [A read node 800 ms from its only seed never linked to it](far-read-node-never-links.md)
 - [A client's dead connection kept its token out for a quarter of an hour](half-open-connection-locks-token-out.md)
 - [After a forced restart, the alert for a halt paged for a healthy chain](halt-alert-fires-after-forced-restart.md)
 - [Losing most datagrams stopped the chain, although TCP was perfect](heavy-udp-loss-halts-chain.md)
 - [A validator whose disk hung counted as ready for a change](hung-disk-counts-as-ready.md)
 - [A hung disk hung the metrics, so its alert could not fire](hung-disk-hides-metrics.md)
 - [One hung disk and one reboot halted the chain, with a false diagnosis](hung-witness-blocks-trust.md)
+- [The image's documented mounts left no place for the record](image-mounts-leave-no-record.md)
 - [A kill during a start's first sync made a current disk unproven](kill-in-first-sync-loses-proof.md)
+- [After a long halt, validators with slow clocks and the survivor waited for each other](known-clocks-behind-after-halt.md)
+- [A majority with sound disks waits after a reboot, a long stop, or beside an empty disk](known-majority-waits-after-stop.md)
+- [Newcomers that have never voted count as lost disks](known-newcomers-and-two-lost-disks.md)
+- [A late key still halted the chain if the validator was restarted for it](late-key-and-restart-halts.md)
+- [A key that came a moment late cost a validator its proof, and one crash then halted the chain](late-key-then-crash-halts.md)
+- [A late status from an ended process made a sound disk count as an old copy](late-status-supersedes-a-sound-disk.md)
+- [A majority stood still while its laggard waited for an answer that had been lost](lost-answer-halts-catching-up.md)
 - [The alert for a majority at risk counted validators that could not vote](majority-at-risk-silent.md)
 - [A mistyped key passed the check against a halt](mistyped-key-passes-readiness.md)
 - [A faulty path left UDP for a TCP connection that was worse](mtu-black-hole-now-halts-a-quiet-chain.md)
+- [After a slow snapshot a read node changed seed, and was sent another](next-seed-sends-another-snapshot.md)
 - [A proposer whose sub-blocks reached nobody halted the others, again and again](one-bad-uplink-halts-chain.md)
+- [A limit on the rate of UDP stopped the chain, although TCP was perfect](rationed-udp-still-halts-chain.md)
+- [One start without its record made a sound disk empty for good](record-put-back-leaves-disk-empty.md)
 - [The first start failed on a host that was prepared as the runbook says](runbook-user-cannot-prepare-the-folder.md)
 - [A read node gave up its seed for an hour, if one dial led to itself](seed-that-led-to-itself.md)
+- [A slow snapshot kept a read node from its honest seed](slow-snapshot-keeps-node-from-honest-seed.md)
 - [A read node on a thin link began its snapshot afresh for ever](slow-snapshot-never-ends.md)
 - [A path that dropped large datagrams halted the chain](small-mtu-now-halts-chain.md)
 - [After a stall of the disks, candidates took the stall for their usual sync time](stall-remembered-delays-election.md)
@@ -199,7 +253,26 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 
 ## Load
 
+- [A burst of payments was accepted, and then dropped](burst-accepted-and-dropped.md)
+- [A validator that was cut off answered `overloaded`](cut-off-lane-says-overloaded.md)
 - [A link that had just filled was taken for a longer route, and accepted payments were lost](full-link-taken-for-longer-route.md)
+- [Losing half of the datagrams was worse than losing all](half-lost-datagrams-refuse-payments.md)
 - [A hot lane ran its own link so full that it dropped payments](hot-lane-fills-its-own-link.md)
+- [Jitter made lanes refuse payments on idle links](jitter-refused-as-overloaded.md)
+- [After a cut, a validator that the majority needed waited twice for nothing](known-flapping-one-way-cuts.md)
+- [Lanes went on accepting while the majority needed validators that were far behind](known-laggards-needed.md)
+- [A slow minority made the healthy majority refuse payments](known-slow-minority.md)
+- [Thin links drop accepted payments, and make verdicts late](known-thin-links.md)
 - [Questions with proofs used up a token's rate, and its purchases expired unsent](proofs-starve-sends.md)
+- [Sends that took no place filled the window, and the lane refused its shoppers](refused-sends-fill-the-window.md)
+- [After one large burst, a lane refused ordinary bursts for as long as they came](refusing-lane-never-takes-bursts-again.md)
+- [On slow disks, a validator that started deposed the proposer](restart-deposes-a-proposer-that-stays.md)
+- [With syncs of 160 ms, a quiet chain refused a quarter of its payments](slow-syncs-close-the-lanes.md)
 - [With slow syncs, healthy proposers were deposed without end](slow-syncs-depose-proposers.md)
+
+## Tests and checkers
+
+- [The checkers passed runs that had broken the promises of time](checkers-excused-too-much.md)
+- [A devnet with later accounts never started](devnet-with-later-accounts-never-starts.md)
+- [The audit's recorder was slow to give up a dead connection](recorder-waits-for-a-second-ping.md)
+- [The simulator avoided the cases in which final payments had been lost](simulator-avoided-hard-cases.md)

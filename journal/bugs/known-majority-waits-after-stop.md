@@ -1,6 +1,7 @@
 # A majority with sound disks waits after a reboot, a long stop, or beside an empty disk
 
 **Still open.** These are the attempts, and why each would believe a disk that may be old.
+An independent review accepted the first argument. It did not accept the other two as proofs, since their histories need operators who break the runbook. So those two may have cures.
 
 **Found by** the project's own reviews, and shown on real processes by `history/known-most-hosts-rebooted`, `epochs/known-majority-waits-after-stop` and `epochs/even-committee-waits-for-empty-disk`.
 

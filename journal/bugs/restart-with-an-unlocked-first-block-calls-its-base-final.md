@@ -10,4 +10,4 @@
 
 **Cost.** Clients hear of a restart's base one round trip later.
 
-**Test.** `TestTheFeedTellsOfARestartsOwnLockOnlyOnceThatHasBegun` in `internal/state/replica`. Both scripts time their crash by that event, so they now strike after the lock, and only this test covers the moment before.
+**Test.** `TestTheFeedTellsOfARestartsOwnLockOnlyOnceThatHasBegun` in `internal/state/replica`.
