@@ -61,15 +61,21 @@ func (r *remote) send(class Class, message []byte) {
 	current := r.live.current.Load()
 	route := class.Route(len(message), current != nil, r.path.Status().State)
 	if route.UDP {
-		r.path.Send(class.Datagram(message))
+		packed := class.Datagram(message)
+		if !route.Bulk {
+			packed.Divert = r.sendBulk
+		}
+		r.path.Send(packed)
 	}
 	if route.Live {
 		current.Send(message)
 	}
 	if route.Bulk {
-		r.porch.pass(message, &r.bulk.current)
+		r.sendBulk(message)
 	}
 }
+
+func (r *remote) sendBulk(message []byte) { r.porch.pass(message, &r.bulk.current) }
 
 func (r *remote) stats() Stats {
 	path := r.path.Status()
