@@ -16,8 +16,10 @@ type Epochs struct {
 	Validators []chain.Seat   `json:"validators"`
 	// Proofs lead there from the epoch that was asked about. After a restart they start from the genesis.
 	Proofs []*chain.EpochProof `json:"proofs"`
-	// HeldBack lead from the genesis to a restart that the chain has outrun, which Proofs then leave out. Only those who restart the chain need them.
+	// HeldBack lead from the genesis to a restart that has not begun, which Proofs then leave out. Only those who restart the chain need them.
 	HeldBack []*chain.EpochProof `json:"held_back,omitempty"`
+	// MayBegin says that the chain has not outrun that restart, as far as the node knows.
+	MayBegin bool `json:"may_begin,omitzero"`
 	// Kept leads to the Ancestors of that restart's base. It is left out if the node lacks the hashes, and no upstream supplies it.
 	Kept *chain.Ancestor `json:"kept,omitempty"`
 	// Undone lead from the genesis to the epoch of the node's own chain, if a restart has undone that.

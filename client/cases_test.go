@@ -86,6 +86,11 @@ func TestTheRecordedHistories(t *testing.T) {
 					}
 				case "wait":
 					return outcomeOf(shop.Await(ctx, network.ID(purchase), chain.Provisional))
+				case "final":
+					return outcomeOf(shop.Await(ctx, network.ID(purchase), chain.Final))
+				case "balance":
+					balance, err := shop.Balance(ctx, purchase.Payer, chain.Final)
+					return fmt.Sprint(cmp.Or[any](err, fmt.Sprint("node ", uint64(balance.Balance))))
 				case "transfer":
 					return outcomeOf(shop.Await(ctx, chain.TransferID(chain.Hash{9: 1}), chain.Provisional))
 				}

@@ -48,6 +48,7 @@ type Config struct {
 	// DialContext, if not nil, opens the TCP connections: through a proxy, for example, or on a test's network in memory.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Patience is how long a node may keep silent before the client gives up its connection. The default is 1.5 s.
+	// Before a new or idle client calls anything locked or final, it waits up to two thirds of that for all nodes to say if the chain was restarted.
 	Patience time.Duration
 	// OnFollow, if not nil, is told when [Client.Follow] has subscribed at a node, with a nil error, and why it left
 	// or could not reach one. Follow itself only says that it is stale, so this is what a program can log. The URL has no token.
@@ -73,8 +74,8 @@ type Client struct {
 	// open ends with Close. What callers share, such as a dial, runs under it, so that no caller can cut it short.
 	open  context.Context
 	close context.CancelFunc
-	// restarts serves the questions about payments and balances. Each Follow has its own.
-	restarts restartWatch
+	// restarts keeps the client from believing validators that have been removed.
+	restarts canvass
 
 	mu    sync.Mutex
 	links []*link // by URL; nil until used
@@ -135,7 +136,6 @@ func connect(ctx context.Context, config Config, clock *chainClock) (*Client, er
 		c.links[node], c.network, c.config.ChainID = l, l.network, l.network.ID
 		c.open, c.close = context.WithCancel(context.WithoutCancel(ctx))
 		c.advisor = retry.NewAdvisor(len(config.URLs), l.roundTrip)
-		c.restarts.due = uptime() + restartInterval
 		for failed := range node {
 			c.advisor.Suspect(failed, uptime())
 		}
@@ -272,12 +272,18 @@ func (c *Client) relink(ctx context.Context, node int) error {
 // call makes one call, which the node may hold for so long. It drops a connection
 // that stays silent for longer, even if the caller has given up: it may never work again.
 func (c *Client) call(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
-	if method == api.MethodPayment || method == api.MethodBalance {
-		c.restarts.listen(c.open, c, l.node)
+	var round *errand
+	if needsCanvass(method) {
+		round = c.canvass()
 	}
 	answered := c.dropAfterSilence(l, held, method)
 	if err := l.call(ctx, method, params, result, answered); err != nil {
 		return err
+	}
+	if round != nil {
+		if err := round.wait(ctx); err != nil {
+			return err
+		}
 	}
 	if status, ok := result.(*api.Status); ok {
 		l.lane.Store(uint32(status.Lane))

@@ -75,7 +75,38 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 			return err
 		}
 	}
+	if slices.ContainsFunc(answer.Proofs, c.isNewOrdinaryRestart) {
+		c.gatherLocks(ctx, l)
+	}
 	return c.learn(answer.Proofs)
+}
+
+func (c *Client) isNewOrdinaryRestart(proof *chain.EpochProof) bool {
+	if proof == nil || proof.Act == nil {
+		return false
+	}
+	restart, ok := proof.Act.Change.(*chain.Restart)
+	return ok && !restart.AcceptLoss && restart.Epoch > c.Network().Epoch
+}
+
+// gatherLocks notes the latest locks of the other nodes that the client is connected to. Any of them may disprove an ordinary restart.
+// It learns no epochs from them, since they may be waiting for this node in the same way.
+func (c *Client) gatherLocks(ctx context.Context, except *link) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Patience/3)
+	defer cancel()
+	var all sync.WaitGroup
+	c.mu.Lock()
+	for _, l := range c.links {
+		if l != nil && l.node != except.node {
+			all.Go(func() {
+				if latest := new(api.Block); l.Call(ctx, api.MethodBlock, api.BlockParams{}, latest) == nil {
+					c.takeLock(latest)
+				}
+			})
+		}
+	}
+	c.mu.Unlock()
+	all.Wait()
 }
 
 // checkNotUndone refuses a block that a restart has undone. An abandoned node still shows those, for its operators.
@@ -135,29 +166,6 @@ func (c *Client) askKept(ctx context.Context, l *link, proven *chain.Header, res
 		return fmt.Errorf("%w: the node does not show that the restart in epoch %d kept partial block %d", chain.ErrProof, restart.Epoch, proven.Seq)
 	}
 	return nil
-}
-
-// restartInterval is the time between two questions to other nodes, while one serves the client well.
-const restartInterval = 5 * time.Second
-
-// A restartWatch asks the other nodes for their status in turn. Validators that a restart
-// has removed can run on unaware, and nothing in their answers says so.
-type restartWatch struct {
-	mu sync.Mutex
-	// due is the uptime at which to ask another node, which has been done asks times.
-	due  time.Duration
-	asks int
-}
-
-// listen asks, in the background, a node other than the one in use, if that is due.
-func (w *restartWatch) listen(ctx context.Context, c *Client, inUse int) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if nodes := len(c.config.URLs); nodes > 1 && uptime() >= w.due {
-		w.due = uptime() + restartInterval
-		go c.StatusOf(ctx, (inUse+1+w.asks%(nodes-1))%nodes) //nolint:errcheck // It will have another turn.
-		w.asks++
-	}
 }
 
 // isLeftBehind reports whether a node that is at this seq has gone on without a restart that the client has verified. It cannot know that itself.
@@ -251,7 +259,13 @@ func (c *Client) noteLock(anchor *chain.Anchor) {
 // fetchLock notes the lock of a node's latest final block, if the node proves one.
 func (c *Client) fetchLock(ctx context.Context, node int) {
 	var latest api.Block
-	if l, err := c.link(ctx, node); err != nil || c.call(ctx, l, briefly, api.MethodBlock, api.BlockParams{}, &latest) != nil || latest.Anchor == nil {
+	if l, err := c.link(ctx, node); err == nil && c.call(ctx, l, briefly, api.MethodBlock, api.BlockParams{}, &latest) == nil {
+		c.takeLock(&latest)
+	}
+}
+
+func (c *Client) takeLock(latest *api.Block) {
+	if latest.Anchor == nil {
 		return
 	}
 	if _, err := latest.Anchor.Verify(c.Network()); err == nil {

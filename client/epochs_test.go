@@ -191,6 +191,8 @@ func TestAClientGivesUpARestartThatTheOperatorsHaveOverruled(t *testing.T) {
 			if err := holder.Learn(cluster.RestartProof(holder.LatestLock(), 2)); err != nil {
 				t.Fatal(err)
 			}
+			holder.EnterEpoch()
+			holder.Finalize()
 			if overruled {
 				healthy.FinalizeActs(cluster.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 2, Protocol: chain.FirstProtocol}, Overrules: 2}))
 				healthy.EnterEpoch()
@@ -339,11 +341,12 @@ func TestAConsentFromAnEarlierAttemptDoesNotCount(t *testing.T) {
 }
 
 // sidesOfARestart serves a node that has gone on without a restart, and one that runs it and is the shorter.
-func sidesOfARestart(t *testing.T, cluster *rpctest.Cluster) (left, restarted *rpctest.Node) {
+func sidesOfARestart(t *testing.T, cluster *rpctest.Cluster, undone ...chain.Purchase) (left, restarted *rpctest.Node) {
 	old, kept := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
 	old.Finalize()
 	kept.Follow(old)
-	for range 10 {
+	old.Finalize(undone...)
+	for range 9 {
 		old.Finalize()
 	}
 	if err := kept.Learn(cluster.RestartProof(kept.LatestLock(), 8)); err != nil {
@@ -433,7 +436,11 @@ func TestAClientTakesAnEarlierReceiptOnlyIfAForcedRestartKeptIt(t *testing.T) {
 				chosen.Finalize()
 				chosen.Settle()
 			}
-			must(t, served.Learn(cluster.RestartProof(chosen.LatestLock(), 8)))
+			restart := cluster.RestartProof(chosen.LatestLock(), 8)
+			must(t, errors.Join(served.Learn(restart), chosen.Learn(restart)))
+			chosen.EnterEpoch()
+			chosen.Finalize()
+			must(t, served.TakeBeginning(chosen.Beginning()))
 			c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: []string{cluster.Serve(served, rpc.Limits{}).URL}})
 			must(t, err)
 			defer c.Close()

@@ -20,7 +20,7 @@ import (
 // to the first node when that is well again. It returns sooner if its link cannot carry the events from
 // another node, and then yields events with Stale set. A Quiet subscription moves only after a failure.
 //
-// Every five seconds it asks one of the other nodes in turn, so that it does not stay on a branch that a restart has ended.
+// Before its first event, and then every five seconds, it asks all nodes, so that it does not stay on a branch that a restart has ended.
 //
 // Events have no proofs: confirm a payment with Await before handing over goods.
 // While no current node is in reach it yields heartbeats with Stale set. A revocation lists
@@ -37,7 +37,6 @@ import (
 func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
 		f := &follower{tour: c.tour(), params: params, yield: yield, lookout: retry.NewLookout(len(c.links)), poll: retry.NewPoll(len(c.links))}
-		f.restarts.due = uptime() + restartInterval
 		for {
 			err := f.visit(ctx)
 			if errors.Is(err, errMoved) {
@@ -97,13 +96,13 @@ type follower struct {
 	// contradicted says that a current node's chain contradicts the cursor, and that none has carried on from it since.
 	contradicted bool
 	// lockDue is the uptime at which to verify another lock.
-	lockDue  time.Duration
-	restarts restartWatch
+	lockDue time.Duration
 }
 
 // visit follows one node for as long as it serves. The connection is its own,
 // so a slow loop holds up nothing but this subscription.
 func (f *follower) visit(ctx context.Context) error {
+	f.client.canvass()
 	l, err := f.client.dial(ctx, f.Node)
 	if err != nil {
 		return err
@@ -149,12 +148,14 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 		}
 		select {
 		case event := <-events:
+			if err := f.client.awaitCanvass(ctx); err != nil {
+				return err
+			}
 			if l.isLeftBehind(f.client.Network(), event.Position.Seq) {
 				event.Conflict, event.Stale = true, true
 			}
 			f.noteBytes(l)
 			f.refreshLock(ctx, &event)
-			f.restarts.listen(ctx, f.client, f.Node)
 			err = f.take(event)
 			lookout.Heard(&event, uptime())
 			if err == nil {
@@ -241,6 +242,12 @@ func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Eve
 	})
 	if f.opened = opened.AsOf; err != nil || f.params.Cursor != "" {
 		return err
+	}
+	if err := f.client.awaitCanvass(ctx); err != nil {
+		return err
+	}
+	if l.isLeftBehind(f.client.Network(), opened.AsOf.Seq) {
+		return ErrStale // Its cursor would be on the branch that has ended.
 	}
 	if f.params.FromSeq == 0 && opened.AsOf.Stale && !f.poll.Stale(f.Node, opened.AsOf.Seq, uptime()) {
 		return errNothingNewer // Its head may be long past.

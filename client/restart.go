@@ -69,7 +69,7 @@ func (c *Client) RestartBase(ctx context.Context) (*RestartBase, error) {
 	if err != nil {
 		return nil, err
 	}
-	base.Epoch, base.Certified, base.HeldBack = epochs.RestartEpoch, network.Certified(epochs.Lock.Certificate), len(epochs.HeldBack) > 0
+	base.Epoch, base.Certified, base.HeldBack = epochs.RestartEpoch, network.Certified(epochs.Lock.Certificate), len(epochs.HeldBack) > 0 && !epochs.MayBegin
 	if log := epochs.Log; log != nil {
 		if base.Log, err = checkBase(network, chain.UnlockedBase(log.Header), log.Succession, log.Ending); err != nil {
 			return nil, err

@@ -32,7 +32,7 @@ func (c *Client) Track(ctx context.Context, key Signer, purchase Purchase) iter.
 			if errors.Is(err, errRevoked) {
 				progress.Revoked, err = &p.shown.receipt, nil
 			}
-			p.shown = nil
+			p.shown, p.promised = nil, receipt.Level >= chain.Locked
 			if receipt.Level == chain.Provisional {
 				p.shown = &shownReceipt{receipt: receipt, in: receipt.Proof.Headers[0].Hash, cursor: p.cursor}
 			}

@@ -1,5 +1,7 @@
 # A client that only paid or waited stayed with removed validators
 
+The fix has been [superseded](known-new-client-believes-removed-validators.md).
+
 **Found by** a review of [the fix for subscribers](index-ignores-a-restart-that-its-second-node-reports.md): `clients/waiting-client-ignores-a-restart`.
 
 **How it showed.** A forced restart removed validators that ran on unaware. A wallet whose first node was one of those went on calling its payments final, although its second node had the restart.

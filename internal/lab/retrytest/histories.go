@@ -75,8 +75,8 @@ type Archives struct {
 
 // An archive holds the seqs from oldest on. It is stale if it has a last one.
 type archive struct {
-	down, hasRestart bool
-	oldest, last     uint64
+	down, hasRestart, unbegun bool
+	oldest, last              uint64
 }
 
 // StartArchives starts the nodes, which the end of the test stops.
@@ -149,6 +149,8 @@ func archiveOf(state string, seq uint64) *archive {
 		return &archive{oldest: 1, last: seq}
 	case "restarted":
 		return &archive{hasRestart: true, oldest: 1}
+	case "holding":
+		return &archive{hasRestart: true, unbegun: true, oldest: 1, last: 1}
 	case "abandoned":
 		return &archive{hasRestart: true, oldest: 1, last: StartSeq}
 	}
@@ -225,6 +227,10 @@ func (a *Archives) answer(node int, call *request) (any, *api.Error) {
 		return api.Network{Genesis: a.genesis}, nil
 	case call.Method == api.MethodStatus:
 		return api.Status{Lane: chain.Validator(node), Slot: chain.SlotAt(time.Now()), Epoch: epoch, AsOf: asOf}, nil
+	case call.Method == api.MethodBalance:
+		return api.Balance{Balance: chain.Amount(node), Level: chain.Final, AsOf: asOf}, nil
+	case call.Method == api.MethodEpochs && a.nodes[node].Load().unbegun:
+		return api.Epochs{HeldBack: []*chain.EpochProof{a.Restart}, MayBegin: true}, nil
 	case call.Method == api.MethodEpochs:
 		return api.Epochs{Proofs: []*chain.EpochProof{a.Restart}}, nil
 	case call.Method == api.MethodBlock && call.Params.Number != 0:

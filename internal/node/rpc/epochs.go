@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -35,11 +36,15 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor) *api.Error
 		undone = own.ProofsAfter(0)
 	}
 	proofs, heldBack := network.ProofsAfter(p.After), chain.EpochProofs(nil)
-	if c.server.Replica.IsOutrun() { // a client that knew of that restart would shun the chain that has gone on
-		proofs, heldBack = c.server.Replica.Begun().ProofsAfter(p.After), network.ProofsAfter(0)
+	// A client that knew of a restart which has not begun would shun the chain that may have gone on.
+	// Only validators are told of its beginning, and one that is abandoned has nothing else to offer.
+	begun, outrun := c.server.Replica.Begun(), c.server.Replica.IsOutrun()
+	mayBegin := !outrun && begun.Epoch < network.Epoch && c.server.Voter != nil && !errors.Is(c.server.Replica.Obstacle(), replica.ErrAbandoned)
+	if outrun || mayBegin {
+		proofs, heldBack = begun.ProofsAfter(p.After), network.ProofsAfter(0)
 	}
 	return c.reply(api.Epochs{
-		Kept: kept, Undone: undone, HeldBack: heldBack,
+		Kept: kept, Undone: undone, HeldBack: heldBack, MayBegin: mayBegin,
 		Ending: encodeEnding(c.server.Replica.LockedEnding()), Log: c.logEnd(),
 		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
 		RestartEpoch: c.server.Replica.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,

@@ -85,8 +85,8 @@ function succeeds(succession: readonly string[], known: Committee): boolean {
 }
 
 /** Reads an act's edits, and returns the keys that they lead to. Execution has checked that they make sense. */
-function editKeys(reader: ActReader, previous: Committee): (Hex | undefined)[] {
-  const keys = [...previous.keys];
+function editKeys(reader: ActReader, previous: Committee["keys"]): (Hex | undefined)[] {
+  const keys = [...previous];
   reader.list(() => {
     const [kind, seat] = [reader.number(1), reader.number(1)];
     if (kind === Edit.add || kind === Edit.rekey) keys[seat] = reader.hex(32);
@@ -100,7 +100,7 @@ function editKeys(reader: ActReader, previous: Committee): (Hex | undefined)[] {
 function nextCommittee(before: Network, proof: EpochProof): Committee {
   const [previous, base, reader] = [before.committee, proof.headers.at(-1)!, new ActReader(proof.act)];
   const [epoch, protocol, draftedUnder] = [reader.number(4), reader.number(4), reader.hex(32)];
-  const keys = editKeys(reader, previous);
+  const keys = editKeys(reader, previous.keys);
   const { operators, succession, successionHash } = operatorsAfter(before, proof.succession ?? []);
   if (successionHash !== draftedUnder) throw new ProofError(`the act of epoch ${epoch} names another succession`);
   const restart = reader.code === Code.restart;
@@ -162,6 +162,18 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     }
   }
   return committee;
+}
+
+/** Reports whether a proof claims to be of a restart into a later epoch that accepts no loss. It verifies nothing. */
+export function isOrdinaryRestartAfter(proof: EpochProof, known: number): boolean {
+  return strictly(() => {
+    const reader = new ActReader(proof.act);
+    if (reader.code !== Code.restart || reader.number(4) <= known) return false;
+    reader.hex(4 + 32);
+    editKeys(reader, []);
+    reader.hex(8 + 8 + 1 + 32 + 8 + 48 + 32); // Its base, term, last certified ballot and submitter.
+    return reader.number(1) === 0;
+  });
 }
 
 /**

@@ -3,7 +3,7 @@ import { type Connection, Overflow, Silence } from "./connection.js";
 import { ConflictError, ResetError, RpcError, StaleError } from "./errors.js";
 import { Lookout } from "./lookout.js";
 import { verifyAnchor } from "./network.js";
-import { RestartWatch, isLeftBehind } from "./nodes.js";
+import { isLeftBehind } from "./nodes.js";
 import { Poll } from "./poll.js";
 import type { Tour } from "./tour.js";
 import { Trail } from "./trail.js";
@@ -41,7 +41,6 @@ export class Follower {
   #contradicted = false;
   /** When to verify another lock. */
   #lockDue = 0;
-  readonly #restarts = new RestartWatch();
 
   constructor(
     private readonly tour: Tour,
@@ -80,12 +79,17 @@ export class Follower {
   /** Follows one node for as long as it serves. The connection is its own, so a slow loop holds up nothing else. */
   async *#visit(): AsyncGenerator<ChainEvent, never> {
     const { nodes, node, signal } = this.tour;
+    void nodes.canvass.begin();
     const dialing = nodes.dial(node);
     try {
       const link = await abortable(dialing, signal);
       const opened = await this.tour.call<{ cursor: string; as_of?: AsOf }>(link, "kestrel_subscribe", this.params);
       this.#opened = opened.as_of ?? { seq: 0, stale: false };
-      if (!this.params.cursor) this.#beginAt(opened.cursor);
+      if (!this.params.cursor) {
+        await nodes.canvass.wait(signal);
+        if (isLeftBehind(link, this.#opened.seq)) throw new StaleError(); // Its cursor would be on the branch that has ended.
+        this.#beginAt(opened.cursor);
+      }
       this.#lookout.opened(node, this.#opened.seq, performance.now());
       for (;;) {
         const next = this.#nextEvent(link.connection).catch((failure) => {
@@ -96,10 +100,10 @@ export class Follower {
         if (!(await settlesWithin(next, 2 * this.#patienceMs))) yield* this.#warn();
         const received = await next;
         this.#lookout.arriving(link.connection.arrivingAt);
+        await nodes.canvass.wait(signal);
         const undone = isLeftBehind(link, received.position?.seq ?? 0);
         const event = this.#take(undone ? { ...received, conflict: true, stale: true } : received);
         if (!event.stale) this.#refreshLock(node).catch(() => {}); // The stream does not depend on it.
-        this.#restarts.listen(this.tour.nodes, this.tour.node);
         yield event;
         this.#lookout.heard(event, performance.now());
         if (this.#lookout.lags()) yield* this.#warn();

@@ -1,16 +1,15 @@
 import { Advisor } from "./advisor.js";
-import type { Anchor, EpochProof, Genesis, Hex, Status } from "./api.js";
+import type { Anchor, Block, EpochProof, Genesis, Hex, Status } from "./api.js";
+import { Canvass } from "./canvass.js";
 import { ChainClock, readDeviceClocks } from "./clock.js";
 import { Connection } from "./connection.js";
-import { followEpochs, followOverruling } from "./epochs.js";
+import { followEpochs, followOverruling, isOrdinaryRestartAfter } from "./epochs.js";
 import { ClosedError, ConnectionError, WrongChainError } from "./errors.js";
-import { type Committee, Network, epochOf } from "./network.js";
+import { type Committee, Network, epochOf, verifyAnchor } from "./network.js";
+import { settlesWithin } from "./wait.js";
 
 /** The least time between two questions to a node for its lane. */
 const LANE_INTERVAL_MS = 500;
-
-/** The time between two questions to other nodes, while one serves the client well. */
-const RESTART_INTERVAL_MS = 5000;
 
 /** A connection to a node that serves our chain. */
 export interface Link {
@@ -54,28 +53,6 @@ function mayOverrule({ network: { committee }, status, compared }: Link, epoch: 
   return committee.restart && epoch >= committee.epoch && compared !== committee && !hasIt;
 }
 
-/**
- * Asks the other nodes for their status in turn. Validators that a restart has removed can run on unaware, and nothing
- * in their answers says so.
- */
-export class RestartWatch {
-  /** When to ask another node, and how often that has been done. */
-  #due = performance.now() + RESTART_INTERVAL_MS;
-  #asks = 0;
-
-  /** Asks, in the background, a node other than the one in use, if that is due. */
-  listen(nodes: Nodes, inUse: number): void {
-    if (nodes.count < 2 || performance.now() < this.#due) return;
-    this.#due = performance.now() + RESTART_INTERVAL_MS;
-    nodes
-      .link((inUse + 1 + (this.#asks++ % (nodes.count - 1))) % nodes.count)
-      .then(async (link) =>
-        nodes.reachEpochOf(link, await link.connection.call("kestrel_status", {}, nodes.patienceMs)),
-      )
-      .catch(() => {}); // It will have another turn.
-  }
-}
-
 /** The nodes that a client knows, and its connections to them. */
 export class Nodes {
   /** Which node to use. It starts afresh when the first node answers. */
@@ -83,12 +60,14 @@ export class Nodes {
   closed = false;
   /** Every status from a current node sets it. */
   readonly clock = new ChainClock();
-  /** It serves the questions about payments and balances. Each subscription has its own. */
-  readonly restarts = new RestartWatch();
+  /** It keeps the client from believing validators that have been removed. */
+  readonly canvass = new Canvass(this);
 
   readonly #token: string | undefined;
   #network: Network | undefined;
   readonly #shared = new Map<number, Promise<Link>>();
+  /** The latest of those that has been made, for each node. */
+  readonly #linked = new Map<number, Link>();
   readonly #connections = new Set<Connection>();
 
   constructor(
@@ -137,10 +116,13 @@ export class Nodes {
   #share(node: number): Promise<Link> {
     const dialing = this.dial(node);
     this.#shared.set(node, dialing);
-    dialing.catch(() => {
-      this.#shared.delete(node);
-      this.advisor.suspect(node, performance.now()); // Here, because every caller may have given up before the dial did.
-    });
+    dialing.then(
+      (link) => this.#linked.set(node, link),
+      () => {
+        this.#shared.delete(node);
+        this.advisor.suspect(node, performance.now()); // Here, because every caller may have given up before the dial did.
+      },
+    );
     return dialing;
   }
 
@@ -190,7 +172,26 @@ export class Nodes {
     const after = latest.restart ? network.committees.at(-2)!.epoch : latest.epoch;
     const { proofs } = await connection.call<{ proofs: EpochProof[] }>("kestrel_epochs", { after }, this.patienceMs);
     link.compared = latest;
+    if (proofs.some((proof) => isOrdinaryRestartAfter(proof, latest.epoch))) await this.#gatherLocks(link);
     if (!followOverruling(network, proofs)) followEpochs(network, proofs);
+  }
+
+  /**
+   * Verifies the latest locks of the other nodes that the client is connected to. Any of them may disprove an ordinary restart.
+   * It learns no epochs from them, since they may be waiting for this node in the same way.
+   */
+  async #gatherLocks(except: Link): Promise<void> {
+    const others = [...this.#linked.values()].filter(({ connection }) => connection.url !== except.connection.url);
+    const asking = others.map(async ({ connection, network }) => {
+      const { anchor } = await connection.call<Block>("kestrel_block", {}, this.patienceMs);
+      if (anchor) verifyAnchor(network, anchor);
+    });
+    await settlesWithin(Promise.allSettled(asking), this.patienceMs / 3);
+  }
+
+  /** The epoch of the latest restart that the client knows of, if any. */
+  get lastRestart(): number | undefined {
+    return this.#network?.lastRestart?.epoch;
   }
 
   /** Sets the clock by one node, and takes its lane and its epoch. It returns false if that node is not current. */

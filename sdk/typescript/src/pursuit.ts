@@ -46,6 +46,10 @@ export class Pursuit {
   #sent: Acceptance | undefined;
   /** The level of the receipt that stands, if any. */
   #executed: Level | undefined;
+  /** The last restart that the client knew of at the latest step. */
+  #restart: number | undefined;
+  /** `track` has yielded a locked receipt. */
+  #promised = false;
   /** It came with the latest answer. */
   #cursor: string | undefined;
   #shown: Shown | undefined;
@@ -68,6 +72,7 @@ export class Pursuit {
     private readonly wallet?: Wallet,
   ) {
     this.#hedger = new Hedger(tour, wallet?.hedge ?? false);
+    this.#restart = tour.nodes.lastRestart;
     if (isTransferId(id)) tour.onPruned = "keep asking";
   }
 
@@ -84,6 +89,7 @@ export class Pursuit {
         step.level === "provisional"
           ? { receipt: step, hash: step.proof.headers[0]!.hash, cursor: this.#cursor }
           : undefined;
+      this.#promised = step.level === "locked";
       level = step.level === "revoked" ? LEVELS[0] : LEVELS[rank(step.level) + 1];
       yield step;
     }
@@ -92,7 +98,7 @@ export class Pursuit {
   /** Returns a paid receipt of the level or higher, or the revocation of the one on show. */
   async #next(level: Level): Promise<Progress> {
     for (;;) {
-      const step = await this.#step(level).catch((failure) => this.#setBack(failure));
+      const step = await this.#confirmedStep(level).catch((failure) => this.#setBack(failure));
       if (step?.level === "revoked") return step;
       if (step && this.#lostTo(step)) {
         if (step.level !== "provisional") throw new SupersededError(step);
@@ -112,6 +118,40 @@ export class Pursuit {
   #lostTo({ amount, reference }: ProvenReceipt): boolean {
     const ours = this.wallet?.purchase;
     return ours !== undefined && (ours.amount !== amount || ours.reference !== reference);
+  }
+
+  /**
+   * Is `#step`, but says nothing irrevocable until the client's other nodes have had their say about restarts.
+   * A tap does not wait for that, and gets a locked receipt as a provisional one meanwhile.
+   */
+  async #confirmedStep(level: Level): Promise<ProvenReceipt | Revocation | undefined> {
+    const { nodes, signal } = this.tour;
+    signal?.throwIfAborted();
+    void nodes.canvass.begin();
+    const step = await this.#step(level).catch((failure) => {
+      if (failure instanceof ExpiredError) return failure;
+      this.#forgetUndone();
+      throw failure;
+    });
+    const expired = step instanceof ExpiredError;
+    if (!expired && step?.level === "revoked") return step;
+    if (!expired && level === "provisional" && step?.level === "locked" && nodes.canvass.begin()) {
+      step.level = "provisional";
+    } else if (expired || (step && step.level !== "provisional")) {
+      await nodes.canvass.wait(signal);
+    }
+    if (this.#forgetUndone()) return undefined;
+    if (expired) throw step;
+    return step;
+  }
+
+  /** Reports whether the client has learned of a restart, which may have undone what the nodes have said so far. */
+  #forgetUndone(): boolean {
+    if (this.#restart === this.tour.nodes.lastRestart) return false;
+    this.#restart = this.tour.nodes.lastRestart;
+    this.#suspected = false;
+    if (!this.#promised) this.#executed = undefined;
+    return true;
   }
 
   /** Sends the payment if one is called for, and asks once. */

@@ -1,6 +1,7 @@
 import type { Anchor, AsOf, Block, Header, Hex, Status } from "./api.js";
 import type { Room } from "./backlog.js";
 import { bytes32 } from "./bytes.js";
+import { needsCanvass } from "./canvass.js";
 import { ClosedError, ProofError, RpcError, StaleError } from "./errors.js";
 import { type Link, type Nodes, epochNeededFor, isLeftBehind } from "./nodes.js";
 import { Poll } from "./poll.js";
@@ -63,9 +64,10 @@ export class Tour {
   /** Makes one call, which the node may hold for so long, and learns the epochs that it takes to verify the answer. */
   async call<T>(link: Link, method: string, params: object, heldMs = 0): Promise<T> {
     this.signal?.throwIfAborted();
-    if (method === "kestrel_payment" || method === "kestrel_balance") this.nodes.restarts.listen(this.nodes, this.node);
+    const round = needsCanvass(method, params) ? this.nodes.canvass.begin() : undefined;
     const calling = link.connection.call<T>(method, params, heldMs + this.nodes.patienceMs);
     const answer = await abortable(calling, this.signal);
+    if (round) await abortable(round, this.signal);
     if (method === "kestrel_status") link.lane = (answer as Status).lane;
     if (epochNeededFor(answer) > link.network.committee.epoch) {
       await abortable(this.nodes.reachEpochOf(link, answer), this.signal);

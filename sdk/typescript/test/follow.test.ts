@@ -207,14 +207,13 @@ test("follow yields nothing from a node that has gone on without a restart that 
 test("a client that does not follow also hears of a restart from its other node", async (t) => {
   const client = await connect(
     t,
-    { kestrel_balance: () => ({ balance: "5", as_of }) },
+    { kestrel_balance: () => ({ balance: "5", as_of }), kestrel_block: () => ({}) },
     {
-      kestrel_status: () => ({ lane: 1, epoch: 1, as_of }),
+      kestrel_status: () => ({ lane: 1, epoch: 2, as_of }),
       kestrel_epochs: () => ({ proofs: [vectors.epochs.restart.proof] }),
+      kestrel_balance: () => ({ balance: "7", as_of }),
     },
   );
-  const now = performance.now.bind(performance);
-  t.mock.method(performance, "now", () => now() + 5000);
   await client.balance(payer.address);
   for (let tries = 0; !client.network.lastRestart && tries < 2000; tries++) await sleep(10);
   assert.ok(client.network.lastRestart);

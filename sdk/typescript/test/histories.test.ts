@@ -27,6 +27,7 @@ const restartEpoch = restarted.committee.epoch;
 interface Archive {
   down?: boolean;
   hasRestart?: boolean;
+  unbegun?: boolean;
   oldest: number;
   last?: number;
 }
@@ -69,7 +70,14 @@ class Archives {
     if (method === "kestrel_network") return { result: vectors.genesis };
     const epoch = this.nodes[node]!.hasRestart ? restartEpoch : 0;
     if (method === "kestrel_status") return { result: { lane: node, slot: 1, epoch, as_of } };
-    if (method === "kestrel_epochs") return { result: { proofs: [restart] } };
+    if (method === "kestrel_balance") return { result: { balance: `${node}`, as_of } };
+    if (method === "kestrel_epochs") {
+      return {
+        result: this.nodes[node]!.unbegun
+          ? { proofs: [], held_back: [restart], may_begin: true }
+          : { proofs: [restart] },
+      };
+    }
     if (method === "kestrel_block" && params.number) {
       const header = { ...vectors.headers[1].header, term: as_of.stale ? 0 : epoch * 2 ** 40 };
       return { result: { slot: node, level: "final", partials: [{ header }], as_of } };
@@ -80,7 +88,7 @@ class Archives {
     if (this.nodes[node]!.oldest > PURCHASE_SEQ) {
       return { error: { code: 1, message: "as recorded", data: { reason: "pruned", retry: "elsewhere" } } };
     }
-    return { result: this.unpaid ? { id: params.id, state: "expired", as_of } : paid };
+    return { result: this.unpaid ? { id: params.id, state: "expired", as_of } : settled(params.wait) };
   }
 
   /** Sends the partial blocks after a seq, or a heartbeat while there is none. */
@@ -103,8 +111,10 @@ async function call(client: Client, verb: string, [from, until, eachMs]: number[
   try {
     if (verb === "status") return `node ${(await client.status()).lane}`;
     if (verb === "block") return `node ${(await client.block({ number: 2 })).slot}`;
-    if (verb === "wait" || verb === "transfer") {
-      await client.wait(verb === "wait" ? paid.id : transferId(paid.id), { level: "provisional" });
+    if (verb === "balance") return `node ${(await client.balance(paid.receipt.payer)).balance}`;
+    if (verb === "wait" || verb === "final" || verb === "transfer") {
+      const level = verb === "final" ? "final" : "provisional";
+      await client.wait(verb === "transfer" ? transferId(paid.id) : paid.id, { level });
       return "paid";
     }
     for await (const { type, position, stale } of client.follow({ cursor: from?.toString() })) {
@@ -135,6 +145,7 @@ async function play(steps: string[][], clock: Virtual): Promise<void> {
       const state = {
         stale: { oldest: 1, last: seq },
         restarted: { hasRestart: true, oldest: 1 },
+        holding: { hasRestart: true, unbegun: true, oldest: 1, last: 1 },
         abandoned: { hasRestart: true, oldest: 1, last: START_SEQ },
       }[words[1]!] ?? { down: words[1] === "down", oldest: seq };
       archives.hadRestart ||= "hasRestart" in state;

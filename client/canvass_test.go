@@ -1,0 +1,132 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
+)
+
+// connectNearAndFar returns a client whose second node takes so long to dial, and cannot be dialed while down is set.
+func connectNearAndFar(t *testing.T, cluster *rpctest.Cluster, near, far *rpctest.Node, delay time.Duration, down *atomic.Bool) *client.Client {
+	t.Helper()
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if strings.HasSuffix(far.URL, address) {
+			select {
+			case <-time.After(delay):
+			case <-ctx.Done():
+			}
+			if down.Load() {
+				return nil, net.ErrClosed
+			}
+		}
+		return cluster.DialContext(ctx, network, address)
+	}
+	c, err := client.Connect(t.Context(), client.Config{DialContext: dial, URLs: []string{near.URL, far.URL}})
+	must(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func TestANewOrIdleClientDoesNotBelieveRemovedValidators(t *testing.T) {
+	for name, idle := range map[string]bool{"new": false, "idle": true} {
+		memnet.Run(t, name, func(t *testing.T) {
+			cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+			t.Cleanup(cluster.Close)
+			purchase, down := cluster.Purchase(0, 1, 5), new(atomic.Bool)
+			left, restarted := sidesOfARestart(t, cluster, purchase)
+			c := connectNearAndFar(t, cluster, left, restarted, 800*time.Millisecond, down)
+			if idle {
+				down.Store(true)
+				_, err := c.Await(t.Context(), cluster.ID(purchase), chain.Final)
+				must(t, err)
+				down.Store(false)
+				time.Sleep(7 * time.Second)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			if receipt, err := c.Await(ctx, cluster.ID(purchase), chain.Provisional); err == nil {
+				t.Fatalf("it calls the payment %v", receipt.Level)
+			}
+		})
+	}
+}
+
+func TestOnlyALockedReceiptWaitsForASilentNodeAndOnlyAtFirst(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		t.Cleanup(cluster.Close)
+		node, purchase := cluster.NewNode(replica.Options{}), cluster.Purchase(0, 1, 5)
+		node.LockAt(node.Propose(purchase).Header.Seq)
+		c := connectNearAndFar(t, cluster, cluster.Serve(node, rpc.Limits{}), cluster.Serve(node, rpc.Limits{}), time.Hour, new(atomic.Bool))
+		await := func(level, want chain.Level, wait time.Duration) {
+			t.Helper()
+			began := time.Now()
+			if receipt, err := c.Await(t.Context(), cluster.ID(purchase), level); err != nil || receipt.Level != want || time.Since(began).Round(100*time.Millisecond) != wait {
+				t.Fatalf("after %v it gives %v, %v", time.Since(began), receipt.Level, err)
+			}
+		}
+		await(chain.Provisional, chain.Provisional, 0)
+		await(chain.Locked, chain.Locked, time.Second)
+		for range 20 {
+			time.Sleep(time.Second)
+			await(chain.Provisional, chain.Locked, 0)
+			await(chain.Locked, chain.Locked, 0)
+		}
+	})
+}
+
+func TestARestartThatHasNotBegunStopsNoClient(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		t.Cleanup(cluster.Close)
+		running, holder, purchase := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{}), cluster.Purchase(0, 1, 5)
+		running.Finalize()
+		holder.Follow(running)
+		restart := cluster.RestartProof(holder.LatestLock(), 8)
+		must(t, holder.Learn(restart))
+		running.Finalize(purchase)
+		held := cluster.Serve(holder, rpc.Limits{})
+		held.SetHealth(false, true)
+		c := connectNearAndFar(t, cluster, held, cluster.Serve(running, rpc.Limits{}), 0, new(atomic.Bool))
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		_, err := c.Await(ctx, cluster.ID(purchase), chain.Final)
+		must(t, err)
+		if _, err := c.ProveRestart(t.Context(), restart.Act, chaintest.Submitter); err == nil || !c.RestartHasBegun(t.Context(), restart.Act) {
+			t.Errorf("the restart could be cancelled, or given to the chain that has gone on: %v", err)
+		}
+		if base, err := c.RestartBase(t.Context()); err != nil || base.HeldBack || !base.Network.Restarted() {
+			t.Errorf("the base for another restart is %+v, %v", base, err)
+		}
+	})
+}
+
+// The client has verified nothing yet when it hears of the restart.
+func TestANewClientAsksItsNodesToDisproveAnOrdinaryRestart(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		t.Cleanup(cluster.Close)
+		healthy, forked := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
+		healthy.Finalize()
+		forked.Follow(healthy)
+		healthy.Finalize()
+		must(t, forked.Learn(cluster.OrdinaryRestartProof(forked.LatestLock(), 8)))
+		forked.EnterEpoch()
+		forked.Finalize()
+		c := connectBesideFork(t, cluster, healthy, forked)
+		if _, err := c.Balance(t.Context(), cluster.AccountKeys[0].Public().Address(), chain.Final); err != nil || c.Network().Restarted() {
+			t.Errorf("a balance gives %v, in epoch %d", err, c.Network().Epoch)
+		}
+	})
+}
