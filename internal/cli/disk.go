@@ -50,7 +50,8 @@ const trustRisk = `A validator that restarts after its host rebooted cannot tell
 	`was replaced, or lost synced writes, final payments may be undone and the chain may fork. Bringing the absent validators back has no such risk.`
 
 func (*diskTrustCommand) Help() string {
-	return trustRisk + " The order applies to this start only. If validators are absent, the command first waits until this one has run for 15 s."
+	return trustRisk + " The order applies to this start only. The command first gives read nodes 6 s to link to each validator that has come back. " +
+		"If validators are absent, it waits until this one has run for 15 s."
 }
 
 func (c *diskTrustCommand) Run(ctx context.Context, out io.Writer) error {

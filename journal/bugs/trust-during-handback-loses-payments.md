@@ -7,7 +7,7 @@
 **Cause.** A gap in [an earlier fix](disk-trust-then-fork-halt.md). A validator compared its lock only with those of its own followers, although its order resumes the chain for all.
 
 **Fix.** A waiting validator tells the others, five times a second, of a later lock that a follower has proven. For 3 s after each such message, none takes the order unless it has that lock itself. This also covers a read node that has pruned.
-An order that is taken before the read node has proven its lock still stands.
+An order that is taken before the read node has proven its lock still stands, so it [now waits](trust-before-a-read-node-has-linked.md).
 
 **Cost.** One more message between validators, which an earlier build rejects, ignoring its sender for 2 s. After a read node is stopped to give its blocks up, the order takes up to 3 s.
 

@@ -24,7 +24,7 @@ const (
 
 // A Recipient is a validator's chain, as far as followers may add to it. Any goroutine may call its methods.
 type Recipient interface {
-	// Awaits reports whether the validator waits for others before it votes, and beyond which seq a lock would be news to it.
+	// Awaits reports whether the validator waits for others before it or they can vote, and beyond which seq a lock would be news to it.
 	Awaits() (beyond uint64, waiting bool)
 	// TakesHistory reports whether no validator can bring it on, although a majority is in touch.
 	TakesHistory() bool

@@ -79,6 +79,7 @@ type peerSample struct {
 	// A peerWatch adds these.
 	state          peerState
 	losses         int
+	liveFor        time.Duration
 	usualRoundTrip time.Duration
 }
 
@@ -106,6 +107,9 @@ func (r *peerReport) inTouch() int { return r.count(func(p *peerSample) bool { r
 func (r *peerReport) voters() int {
 	return r.count(func(p *peerSample) bool { return p.Live && p.Voting })
 }
+
+// lacksVoters reports whether too few of them can vote for the chain to run.
+func (r *peerReport) lacksVoters() bool { return r.voters() < r.quorum }
 
 // fellowVoters counts the others that can vote together with this validator. If its loop is stuck, the report grows old, and there are none.
 func (r *peerReport) fellowVoters(own consensus.View) int {
@@ -250,7 +254,9 @@ func (w *peerWatch) observe(now time.Time, r *peerReport) {
 		if p.state = r.classify(p); h.flapping(now, p.Live) {
 			p.state = peerFlapping
 		}
-		p.losses = h.losses
+		if p.losses = h.losses; p.Live {
+			p.liveFor = now.Sub(h.changedAt)
+		}
 		if h.Observe(now, p.state); h.Reported == p.state {
 			h.shown = *p
 		}

@@ -169,6 +169,67 @@ func TestValidatorsTakeBackTheFinalBlocksThatOnlyAReadNodeHolds(t *testing.T) {
 	})
 }
 
+// The read node returns a moment after the validators, while the order is waiting.
+func TestAnOrderToTrustADiskGivesReadNodesTimeToLink(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, data := newNetwork(t, 3), t.TempDir()
+		n.pay(1, 1)
+		time.Sleep(time.Second)
+		n.stop(1)
+		_, stopReader := n.startReader(func(config *reader.Config) { config.Data = data })
+		n.pay(0, 0)
+		time.Sleep(3 * time.Second)
+		stopReader()
+		for _, v := range []int{0, 2} {
+			n.stop(v)
+			n.loseDisk(v)
+		}
+		for v := range 3 {
+			n.start(v)
+		}
+		obeyed := make(chan error)
+		go func() { _, err := TrustDisk(t.Context(), n.members[2].dir); obeyed <- err }()
+		time.Sleep(4 * time.Second)
+		n.startReader(func(config *reader.Config) { config.Data = data })
+		n.check(<-obeyed)
+		n.pay(2, 2)
+		n.expectPaid(2, 3)
+	})
+}
+
+// Validator 0 is cut off while the others finalize more, and lose their disks. The read node then finds only validator 0.
+func TestAValidatorThatNeverStoppedTakesBlocksBackToo(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, data := newNetwork(t, 3), t.TempDir()
+		n.pay(0, 0)
+		for _, v := range []int{1, 2} { // They go on at addresses that validator 0 does not know, and do not know its own.
+			n.stop(v)
+		}
+		peers := n.peers
+		n.peers = n.net.(*memnet.Net).Addresses(3)
+		n.start(1)
+		n.start(2)
+		for _, v := range []int{1, 2} {
+			_, _ = TrustDisk(t.Context(), n.members[v].dir, 0) // not needed where disks can be proven
+		}
+		_, stopReader := n.startReader(func(config *reader.Config) { config.Data, config.Seeds = data, []string{n.members[1].url} })
+		n.pay(1, 1)
+		time.Sleep(3 * time.Second)
+		stopReader()
+		for _, v := range []int{1, 2} {
+			n.stop(v)
+			n.loseDisk(v)
+		}
+		n.peers = peers
+		n.start(1)
+		n.start(2)
+		n.startReader(func(config *reader.Config) { config.Data = data })
+		must(TrustDisk(t.Context(), n.members[1].dir))
+		n.pay(2, 2)
+		n.expectPaid(2, 3)
+	})
+}
+
 // The read node has pruned the blocks that would join its chain to the validators'.
 func TestADiskIsNotTrustedWhileAReadNodeHoldsMoreThanAnyValidator(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {

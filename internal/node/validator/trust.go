@@ -20,6 +20,12 @@ import (
 // orderLifetime is how long an order to trust a disk stands. The validator may need a moment to hear from its peers.
 const orderLifetime = 5 * time.Second
 
+// linkTime is how long a read node may take to link to a validator that has come back, and to prove its lock.
+const linkTime = 6 * time.Second
+
+// longestEarly bounds the wait for a refusal that should pass.
+const longestEarly = time.Minute
+
 // A trustOrder is the contents of trustFile.
 type trustOrder struct {
 	// Until ends an order whose command was killed. It also tells this order from others.
@@ -38,11 +44,13 @@ type trustAnswer struct {
 
 // errTooEarly keeps a validator that goes on without others from voting while another host may hold a valid marker for its seat.
 // Too few peers then learn of its incarnation for that host to be sure of meeting one.
-var errTooEarly = errors.New("the validator has only just started")
+// It also gives read nodes time to show what they hold.
+var errTooEarly = errors.New("the validator has only just started, or met another")
 
 // TrustDisk tells the validator that is waiting on this data folder to go on with its disk as it is, and returns what it has done.
 // If the disk is empty, every absent validator must be named. The order lasts for one start only, and may undo final payments.
-// If any are absent, it takes effect only once the validator has run for consensus.MarkerLifetime, and the call waits for that.
+// If any are absent, it takes effect only once the validator has run for consensus.MarkerLifetime.
+// The others must have been in touch for linkTime. The call waits for both.
 func TrustDisk(ctx context.Context, data string, without ...chain.Validator) (outcome string, err error) {
 	request, reply := filepath.Join(data, trustFile), filepath.Join(data, answerFile)
 	order := trustOrder{Until: time.Now().Add(orderLifetime), Without: without}
@@ -52,12 +60,12 @@ func TrustDisk(ctx context.Context, data string, without ...chain.Validator) (ou
 	defer os.Remove(request)
 	defer os.Remove(reply)
 	var answer trustAnswer
-	for time.Since(order.Until) < 2*operatorPoll && wait.For(ctx, operatorPoll/4) {
+	for began := time.Now(); time.Since(order.Until) < 2*operatorPoll && wait.For(ctx, operatorPoll/4); {
 		switch {
 		case readJSON(reply, &answer) != nil || !answer.Until.Equal(order.Until):
 		case answer.Refusal == "":
 			return answer.Outcome, nil
-		case answer.Early && time.Until(order.Until) < orderLifetime/2:
+		case answer.Early && time.Until(order.Until) < orderLifetime/2 && time.Since(began) < longestEarly:
 			order.Until = time.Now().Add(orderLifetime)
 			if err := writeJSON(request, order); err != nil {
 				return "", err
@@ -119,7 +127,7 @@ func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 	case locked > beyond:
 		return "", fmt.Errorf("%s has locked partial block %d, and this validator has been able to fetch only up to %d. Going on would undo what it holds, "+
 			"and then halt the chain on a fork. Wait while the blocks are handed back, and see 'Most disks are lost' in the runbook", holder, locked, n.replica.Tips().Locked.Seq)
-	case len(w.Absent) > 0 && n.Clock.Uptime()-n.startedAt <= consensus.MarkerLifetime:
+	case len(w.Absent) > 0 && n.Clock.Uptime()-n.startedAt <= consensus.MarkerLifetime, n.awaitsReadNodes(w.Absent):
 		return "", errTooEarly
 	}
 	err = n.core.TrustDisk(order.Without...)
@@ -132,15 +140,25 @@ func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 	return fmt.Sprintf("The validator now trusts its disk, and no longer waits for validators [%s]. The chain resumes once enough validators are sure of theirs.", listValidators(w.Absent)), err
 }
 
+// awaitsReadNodes reports whether this validator, or one that is not absent, came back so lately that its read nodes may have yet to link.
+func (n *node) awaitsReadNodes(absent []chain.Validator) bool {
+	return n.Clock.Uptime()-n.startedAt < linkTime ||
+		slices.ContainsFunc(n.peers.latest().peers, func(p peerSample) bool { return p.liveFor < linkTime && !slices.Contains(absent, p.Validator) })
+}
+
 // Awaits implements relay.Recipient. A lock up to the settled seq may be of the losing side.
+// A validator that is sure of its own disk waits too while most others cannot vote, since an order to one of those would resume the chain.
 func (n *node) Awaits() (beyond uint64, waiting bool) {
-	return max(n.replica.Tips().Locked.Seq, n.ForksSettledThrough), n.currentView().Wait.Missing > 0
+	return max(n.replica.Tips().Locked.Seq, n.ForksSettledThrough), n.currentView().Wait.Missing > 0 || n.peers.latest().lacksVoters()
 }
 
 // TakesHistory implements relay.Recipient.
 func (n *node) TakesHistory() bool {
-	view := n.currentView()
-	return view.Stranded && view.Wait.Missing > 0 && !view.Wait.LacksMajority(n.replica.Network())
+	view, peers := n.currentView(), n.peers.latest()
+	if view.Wait.Missing > 0 {
+		return view.Stranded && !view.Wait.LacksMajority(n.replica.Network())
+	}
+	return view.Stranded && peers.lacksVoters() && peers.inTouch() >= peers.quorum
 }
 
 func readJSON(path string, value any) error {
