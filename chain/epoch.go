@@ -248,14 +248,11 @@ func (n *Network) LastRestart() *Committee {
 	return nil
 }
 
-// LeftBehind yields each validator that a restart has removed, moved or given a new key, with the network as it was until then.
+// LeftBehind yields each validator that a restart or a change has removed, moved or given a new key, with the network as it was until then.
 func (n *Network) LeftBehind() iter.Seq2[*Network, Validator] {
 	return func(yield func(*Network, Validator) bool) {
-		for i, c := range n.committees {
-			if !c.Restarted() {
-				continue
-			}
-			before := n.endingWith(n.committees[:i])
+		for i, c := range n.committees[1:] {
+			before := n.endingWith(n.committees[:i+1])
 			for _, v := range before.Voters() {
 				if before.Seats[v] != c.Seats[v] && !yield(before, v) {
 					return

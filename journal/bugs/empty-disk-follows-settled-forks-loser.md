@@ -10,8 +10,8 @@
 holds nothing later than that, asks its peers for their side. If it is shown a lock beyond that seq on another chain, it stops, and its next start sets the data aside. A folder that was not empty is still never given up by itself.
 Until it votes, a validator also keeps those epochs out of its record.
 
-A read node with the setting does the same when a neighbour proves such a lock in an epoch that it knows. Otherwise it stays stale, and says so, until it is emptied: `epochs/known-read-node-follows-settled-loser`.
-Without the setting it cannot be fixed, and nor can a proof that is checked offline. The settlement is not on the chain, so the verifier holds the same bytes whichever side was chosen. A forced restart puts the choice on the chain.
+A read node with the setting does the same when a neighbour proves such a lock in an epoch that it knows. [A later fix](known-read-node-follows-settled-loser.md) covers the other read nodes.
+A proof that is checked by itself cannot be fixed: `epochs/known-proof-from-a-settled-loser`. The settlement is not on the chain, so the verifier holds the same bytes whichever side was chosen. A forced restart puts the choice on the chain.
 
 **Cost.** Two more bytes in the settlement's row, and one start of the process. A majority of a past committee's keys can make such a validator start again, until it has caught up.
 

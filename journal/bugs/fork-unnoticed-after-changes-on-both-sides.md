@@ -11,7 +11,7 @@ It also halts the validator if the other side's lock has a vote by a key that th
 
 One case only reports. In one history the other side runs, and all its voters are keys that this side has removed or replaced. In another a thief has those discarded keys, and an act that the operators signed and never submitted.
 This side receives the same bytes in both, and in the second it must not halt, or the thief could stop the chain at will.
-Sides that have removed each other's validators do not even call each other: `epochs/known-sides-that-removed-each-other`.
+The other side then halts: see [a later fix](known-sides-that-removed-each-other.md).
 
 **Cost.** The calls between validators have a new format. One present key, with a majority of a past committee's, can halt the chain. A present key could stall it before.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A node compares the base of each ordinary epoch with its locked chain, and a conflict is a fork. A validator that a fork has stopped sends the evidence in its calls, which need no link, but only to nodes that know its epochs. A first version halted on such a conflict, and the simulator showed that the evidence then halted emptied disks, which were still in the old epoch. Evidence of an earlier epoch is verified, kept, logged and counted in `kestrel_past_forks`, which has an alert.
 
-It still does not halt the later side. That would let discarded keys stop the chain at will, and the earlier side has stopped anyway.
+It halts the later side [only if its voters are still a majority](fork-halts-only-the-side-that-did-not-change.md). Anything more would let discarded keys stop the chain at will, and the earlier side has stopped anyway.
 
 **Cost.** At most one more piece of evidence on the disk for each epoch.
 

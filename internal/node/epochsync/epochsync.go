@@ -12,6 +12,7 @@
 package epochsync
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -118,16 +119,16 @@ func (d *Desk) Exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	return d.exchange(ctx, conn, key, dialled, dialled)
 }
 
-// Notify conducts a call to an address that a restart has left behind. Whoever answers there has no say on history.
-// It succeeds only if that node knew of our last restart already.
+// Notify conducts a call to an address that the committee has left behind. Whoever answers there has no say on history.
+// It succeeds only if that node knew of our latest epoch already.
 func (d *Desk) Notify(ctx context.Context, conn net.Conn, key chain.PublicKey) error {
 	return d.exchange(ctx, conn, key, true, false)
 }
 
-var errOtherRestart = errors.New("it knew of another restart of the chain than this node, or of none")
+var errOtherEpoch = errors.New("its latest epoch was not that of this node")
 
 // exchange conducts a call. atSeat says that we have dialled the address of one of the latest committee's seats.
-func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey, dialled, atSeat bool) error {
+func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey, dialled, atSeat bool) (err error) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	network, held := d.replica.Network(), catchup.Certified(d.replica, d.store)
@@ -146,6 +147,9 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	}
 	if theirs.Chain != ours.Chain {
 		return errors.New("it is on another chain")
+	}
+	if dialled && !atSeat && (theirs.Epoch != ours.Epoch || theirs.Base != ours.Base || theirs.Restart != ours.Restart) {
+		defer func() { err = cmp.Or(err, errOtherEpoch) }()
 	}
 	if !dialled {
 		if _, busy := d.callers.LoadOrStore(key, nil); busy {
@@ -187,9 +191,6 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		err := inTurn(dialled, func() error { return writeMessage(conn, d.proofsFor(&theirs, known).Append(nil)) }, listen)
 		if err == nil && warned.beginning != nil { // only now can it be verified
 			err = d.replica.TakeBeginning(warned.beginning)
-		}
-		if err == nil && dialled && !atSeat {
-			err = errOtherRestart
 		}
 		return err
 	case theirs.Epoch > ours.Epoch:

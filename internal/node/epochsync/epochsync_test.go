@@ -407,3 +407,48 @@ func TestASideHaltsThoughItHasYetToReachTheOthersChangeOfValidators(t *testing.T
 		t.Errorf("they have halted on %v and %v", fork, ahead.Forks().Open())
 	}
 }
+
+func TestSidesThatHaveRetiredEachOthersKeysBothHalt(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	one, other := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	for node, removed := range map[*chaintest.Node]chain.Validator{one: 2, other: 1} {
+		node.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: removed})
+		node.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 0})
+		node.Finalize()
+	}
+	if call(t, one, other, network.Network.Key(1), network.Network.Key(2), new(taker)); one.Forks().Open() == nil || other.Forks().Open() == nil {
+		t.Errorf("they have halted on %v and %v", one.Forks().Open(), other.Forks().Open())
+	}
+}
+
+// The other side's certificates are signed by validators 0 and 1.
+func TestAnEarlierEpochsForkHaltsASideInWhichItsVotersAreStillAMajority(t *testing.T) {
+	for name, halts := range map[string]bool{"another key": true, "a voter's key": false, "outnumbered for a while": false} {
+		for _, lead := range []int{1, 8} {
+			network := chaintest.NewNetwork(3, 2, 1000)
+			unchanged, changed, ally := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+			changed.Finalize(network.Purchase(0, 1, 1))
+			for range lead {
+				unchanged.Finalize()
+			}
+			switch name {
+			case "another key":
+				changed.ChangeValidators(network.Rekey(2))
+			case "a voter's key":
+				changed.ChangeValidators(network.Rekey(1))
+			default:
+				changed.ChangeValidators(chain.Edit{Kind: chain.AddValidator, Validator: 3, Key: network.NewValidatorKey().Public(), Address: "h:1"})
+				changed.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 3})
+			}
+			ally.Follow(changed)
+			ours, _ := changed.Forks().Prove(1)
+			theirs, _ := unchanged.Forks().Prove(1)
+			for node, fork := range map[*chaintest.Node]*chain.Fork{changed: {First: *theirs, Second: *ours}, ally: {First: *ours, Second: *theirs}} {
+				err := node.Forks().Record(fork)
+				if node.Restart(); err != nil || len(node.Forks().Evidence()) != 1 || (node.Forks().Open() != nil) != halts {
+					t.Errorf("%s: it has halted on %v, of %d forks: %v", name, node.Forks().Open(), len(node.Forks().Evidence()), err)
+				}
+			}
+		}
+	}
+}

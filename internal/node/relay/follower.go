@@ -85,16 +85,17 @@ type Follower struct {
 	unstripedUntil atomic.Int64
 
 	// The rest belongs to the goroutine of Run.
-	node      *tree.Node
-	chooser   *branch.Chooser
-	uplinks   map[tree.Link]*uplink
-	download  download
-	snapshots snapshotTimer
-	verified  chain.Header // the last one from a status, which several neighbours will send
-	swept     time.Duration
-	committed time.Duration
-	complaint string
-	refusals  rate.Sometimes // keeps a node that is sent what it cannot take from filling its log
+	node       *tree.Node
+	chooser    *branch.Chooser
+	uplinks    map[tree.Link]*uplink
+	download   download
+	snapshots  snapshotTimer
+	standstill standstill
+	verified   chain.Header // the last one from a status, which several neighbours will send
+	swept      time.Duration
+	committed  time.Duration
+	complaint  string
+	refusals   rate.Sometimes // keeps a node that is sent what it cannot take from filling its log
 }
 
 // NewFollower returns a Follower that has yet to Run.
@@ -126,6 +127,7 @@ func NewFollower(config FollowerConfig) *Follower {
 	}, tree.ReaderCapacity, readerCatchUp)
 	f.server.askUpstream = f.askUpstream
 	f.node = tree.NewNode(f.server.id, config.Seeds, f.progress())
+	f.standstill.since = f.server.now()
 	f.publish(f.server.now())
 	if config.Metrics != nil {
 		config.Metrics.MustRegister(f.moves, f.lies, f.stripings, f.falseOutcomes, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
@@ -226,6 +228,7 @@ func (f *Follower) step(ctx context.Context) (again time.Duration) {
 	f.publish(now)
 	if now-f.swept > expirySweep {
 		f.swept = now
+		f.checkSides(ctx, now)
 		for _, uplink := range f.uplinks {
 			uplink.pending.Expire()
 		}

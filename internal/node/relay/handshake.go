@@ -38,6 +38,8 @@ const (
 	// A follower gives each link a random name, by which its subflows can join it.
 	headerLink = "Kestrel-Link"
 	headerJoin = "Kestrel-Join"
+	// headerSide asks for no link, but for proof of the node's chain up to this seq.
+	headerSide = "Kestrel-Side"
 
 	// dialRoundTrips counts those of TCP and the upgrade.
 	dialRoundTrips = 2

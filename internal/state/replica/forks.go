@@ -23,9 +23,9 @@ var ErrFork = errors.New("a certificate conflicts with this node's locked chain"
 // Any goroutine may use it. It records nothing that it has not verified itself,
 // so its callers may pass on whatever a stranger sends.
 //
-// Only the validators of the latest epoch can halt a node. Retired keys may have been thrown away carelessly, and enough
-// of them can sign any past. So a conflict in an earlier epoch is only noted: kept and reported, for people to judge.
-// Compare halts the node on one all the same, if a key that is not retired has voted on the other side since.
+// Only a majority of the latest validators can halt a node. Retired keys may have been thrown away carelessly, and enough
+// of them can sign any past. So a conflict that others have signed is only noted: kept and reported, for people to judge.
+// Compare halts the node on one all the same, if both sides have changed their validators and might run on.
 // A restart of the chain settles the forks that were found before it.
 type Forks struct {
 	replica *Reader
@@ -35,6 +35,7 @@ type Forks struct {
 	evidence, noted atomic.Pointer[[]*chain.Fork]
 	open            atomic.Pointer[chain.Fork]
 	otherSide       atomic.Pointer[Side]
+	otherLife       otherLife
 	halted          chan struct{}
 }
 
@@ -121,13 +122,41 @@ func (f *Forks) take(fork *chain.Fork, since chain.Slot) error {
 	if fork.First.Certificate == nil || fork.Second.Certificate == nil {
 		return fork.Verify(f.replica.Network())
 	}
-	if f.isRetired(&fork.First) {
+	if f.isRetired(&fork.Second) && f.holds(&fork.Second) {
+		fork = &chain.Fork{First: fork.Second, Second: fork.First}
+	}
+	if f.isRetired(&fork.First) && !f.holds(&fork.First) {
 		return f.note(fork)
 	}
 	return f.record(fork, since)
 }
 
-func (f *Forks) isRetired(p *chain.LockProof) bool { return epochOf(p) < f.replica.Network().Epoch }
+// isRetired reports whether a restart has followed the proof's epoch, or a committee of which its voters were no majority.
+// The proof need not have been verified.
+func (f *Forks) isRetired(p *chain.LockProof) bool {
+	network := f.replica.Network()
+	signed := network.CommitteeOf(epochOf(p))
+	return slices.ContainsFunc(network.Committees(), func(c *chain.Committee) bool {
+		return c.Epoch > epochOf(p) && (signed == nil || c.Restarted() || seatsIn(c, votersOf(signed, p.Certificate)) < c.Quorum())
+	})
+}
+
+func votersOf(c *chain.Committee, certificate *chain.Certificate) (keys []chain.PublicKey) {
+	for _, vote := range certificate.Votes {
+		keys = append(keys, c.Key(vote.Voter))
+	}
+	return keys
+}
+
+// seatsIn counts the keys that have a seat in the committee.
+func seatsIn(c *chain.Committee, keys []chain.PublicKey) (count int) {
+	for _, key := range keys {
+		if _, ok := c.SeatOf(key); ok {
+			count++
+		}
+	}
+	return count
+}
 
 // isNews reports whether a fork is any concern of a node that is still running.
 func (f *Forks) isNews(fork *chain.Fork) bool {
@@ -242,15 +271,29 @@ func (f *Forks) forkAt(base *chain.Header, certificate *chain.Certificate) *chai
 
 // Contradicts reports whether the replica knows that it has locked another partial block at this seq.
 func (f *Forks) Contradicts(seq uint64, hash chain.Hash) bool {
+	own, ok := f.lockedAt(seq)
+	return ok && own != hash
+}
+
+// holds reports whether the replica knows that it has locked the partial block of this proof.
+func (f *Forks) holds(p *chain.LockProof) bool {
+	own, ok := f.lockedAt(p.Seq)
+	return ok && own == p.Hash
+}
+
+func (f *Forks) lockedAt(seq uint64) (hash chain.Hash, ok bool) {
 	v := f.replica.published.Load()
 	if seq > v.locked {
-		return false
+		return hash, false
 	}
 	if own, ok := v.ancestry.Hash(seq); ok {
-		return own != hash
+		return own, true
 	}
 	own, err := f.replica.header(v, seq)
-	return err == nil && own.Hash != hash
+	if err != nil {
+		return hash, false
+	}
+	return own.Hash, true
 }
 
 // Check returns nil unless the proof contradicts the locked chain. If it does and is true,

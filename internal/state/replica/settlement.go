@@ -20,7 +20,7 @@ type settlement struct {
 	onRecord uint32
 	// born is when the node first started on this folder, if it has Options.DefersOldForks.
 	born chain.Slot
-	// emptied says that the folder held no chain at that start, and lost that it has been filled from the losing side since.
+	// emptied says that the folder held no chain at the later of those starts, and lost that it has been filled from the losing side since.
 	emptied, lost bool
 }
 
@@ -43,10 +43,10 @@ func (r *Reader) loadSettlement(onRecord int) (settlement, error) {
 	if saved.lost {
 		return saved, ErrLosingSide
 	}
-	now := saved
+	now, empty := saved, !r.store.HasRows(store.Headers) && !r.store.HasRows(store.Epochs)
 	if through := r.options.ForksSettledThrough; through != saved.through {
 		now.through, now.at, now.onRecord = through, math.MaxUint64, uint32(onRecord)
-		now.emptied = through != 0 && !r.store.HasRows(store.Headers) && !r.store.HasRows(store.Epochs)
+		now.emptied = empty
 		if r.options.Started != 0 {
 			now.at = r.options.Started + settlementLead
 		}
@@ -54,7 +54,7 @@ func (r *Reader) loadSettlement(onRecord int) (settlement, error) {
 	if !r.options.DefersOldForks {
 		now.born = 0
 	} else if row == nil {
-		now.born = r.options.Started
+		now.born, now.emptied = r.options.Started, empty
 	}
 	if err == nil && now != saved {
 		r.store.Put(store.Settlement, 0, now.append(nil))

@@ -58,7 +58,7 @@ func (f *Forks) OtherSide() *Side { return f.otherSide.Load() }
 // Below the settled seq both sides have true certificates and true epochs, and only the chosen one goes beyond it.
 func (f *Forks) UnsureOfSide() bool {
 	locked := &f.replica.published.Load().tip(chain.Locked).Header
-	return f.settled.emptied && f.settled.covers(locked.Seq, locked.Slot) && f.replica.Network().Base.Seq <= f.settled.through
+	return f.settled.emptied && f.settled.through != 0 && f.settled.covers(locked.Seq, locked.Slot) && f.replica.Network().Base.Seq <= f.settled.through
 }
 
 // Compare verifies another node's side, if that could matter, and stops the node if it is on the losing side of a fork or on one of two.
@@ -69,24 +69,51 @@ func (f *Forks) Compare(side *Side) error {
 	weLeft, conflicts := shared.Epoch < ours.Epoch, f.Contradicts(lock.Seq, lock.Hash)
 	lost := f.UnsureOfSide() && lock.Certificate.Seq > f.settled.through && (weLeft || conflicts)
 	bothLeft := weLeft && conflicts && lock.Certificate.Term.Epoch() > shared.Epoch
-	if !lost && !bothLeft || f.Open() != nil || ours.LastRestart() != shared.LastRestart() {
+	if !lost && !bothLeft || f.Open() != nil {
 		return nil
 	}
-	theirs, err := shared.Follow(side.Epochs...)
-	if err == nil {
-		err = lock.Verify(theirs)
-	}
+	theirs, err := side.verify(ours, shared)
 	switch {
-	case err != nil || theirs.LastRestart() != shared.LastRestart():
+	case theirs == nil:
 		return err
 	case lost:
 		return f.giveUpSide()
-	case slices.ContainsFunc(lock.Certificate.Votes, func(v chain.Vote) bool {
-		return !hasRetired(ours, theirs.CommitteeOf(lock.Certificate.Term.Epoch()).Key(v.Voter))
-	}):
-		return f.haltFor(side, theirs.Committees()[len(shared.Committees())])
 	}
-	return nil // retired keys could have signed all of it
+	fork := f.forkWith(side, theirs.Committees()[len(shared.Committees())])
+	switch {
+	case fork == nil || !f.isNews(fork):
+		return nil
+	case mayIgnore(ours, theirs, lock.Certificate):
+		return f.note(fork)
+	}
+	f.otherSide.Store(side)
+	return f.haltOn(fork)
+}
+
+// verify returns the side's network, given the epochs that it shares with ours. That is nil if the side is false, or if they differ by a restart.
+func (s *Side) verify(ours, shared *chain.Network) (*chain.Network, error) {
+	if ours.LastRestart() != shared.LastRestart() {
+		return nil, nil
+	}
+	theirs, err := shared.Follow(s.Epochs...)
+	if err == nil {
+		err = s.Lock.Verify(theirs)
+	}
+	if err != nil || theirs.LastRestart() != shared.LastRestart() {
+		return nil, err
+	}
+	return theirs, nil
+}
+
+// mayIgnore reports whether our side may run on although another has a certificate. Retired keys could have signed all of it,
+// and the other side could not say the same of any that ours makes. So of two sides that meet, at most one runs on.
+func mayIgnore(ours, theirs *chain.Network, certificate *chain.Certificate) bool {
+	voters := votersOf(theirs.CommitteeOf(certificate.Term.Epoch()), certificate)
+	if slices.ContainsFunc(voters, func(key chain.PublicKey) bool { return !hasRetired(ours, key) }) {
+		return false
+	}
+	retired := slices.DeleteFunc(ours.Voters(), func(v chain.Validator) bool { return !hasRetired(theirs, ours.Key(v)) })
+	return len(retired) < ours.Quorum()
 }
 
 // sharedEpochs returns our network up to the last epoch that the proofs, which nobody has verified, have in common with it.
@@ -105,8 +132,8 @@ func hasRetired(n *chain.Network, key chain.PublicKey) bool {
 	return !seats(n.Committee) && slices.ContainsFunc(n.Committees(), seats)
 }
 
-// haltFor halts the node on the base of the other side's first epoch, which any node of ours can verify.
-func (f *Forks) haltFor(side *Side, first *chain.Committee) error {
+// forkWith returns evidence against the base of the other side's first epoch, which any node of ours can verify, or nil.
+func (f *Forks) forkWith(side *Side, first *chain.Committee) *chain.Fork {
 	fork := f.forkAt(&first.Base, first.Proof.Certificate)
 	if fork == nil && side.ToBase.Seq != 0 { // our chain is shorter than that
 		if ours, ok := f.Prove(side.ToBase.Seq); ok {
@@ -114,11 +141,7 @@ func (f *Forks) haltFor(side *Side, first *chain.Committee) error {
 			fork = &chain.Fork{First: *ours, Second: chain.LockProof{Ancestor: side.ToBase, Anchor: anchor}}
 		}
 	}
-	if fork == nil || !f.isNews(fork) {
-		return nil
-	}
-	f.otherSide.Store(side)
-	return f.haltOn(fork)
+	return fork
 }
 
 func (f *Forks) giveUpSide() error {

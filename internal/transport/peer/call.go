@@ -18,7 +18,7 @@ const (
 	callProtocol = "kestrel-epochs"
 	// callInterval is how often a node calls a validator that it has no link to.
 	callInterval = time.Second
-	// notifyInterval is how often it calls one that a restart has left behind, unless the desk is urgent.
+	// notifyInterval is how often it calls one that the committee has left behind, unless the desk is urgent.
 	notifyInterval = 3 * time.Second
 )
 
@@ -26,7 +26,7 @@ const (
 type Desk interface {
 	// Exchange talks to whoever has proved to hold the key, and closes the connection.
 	Exchange(ctx context.Context, conn net.Conn, key chain.PublicKey, dialled bool) error
-	// Notify is Exchange for a call to an address that a restart has left behind. It fails unless the node there knew of that.
+	// Notify is Exchange for a call to an address that the committee has left behind. It fails unless the node there knew of our epoch.
 	Notify(ctx context.Context, conn net.Conn, key chain.PublicKey) error
 	// Urgent reports whether to call the validators that we have links to as well.
 	Urgent() bool
@@ -51,8 +51,8 @@ func (m *Mesh) keepCalling(ctx context.Context, v chain.Validator) {
 	}
 }
 
-// notifyLeftBehind calls every address that a restart has taken out of the committee, until the node
-// there knows of the restart. Those nodes may be a majority that runs on, and may know none of our addresses.
+// notifyLeftBehind calls every address that a restart or a change has taken out of the committee, until the node
+// there knows of our epoch. Those nodes may be a majority that runs on, and may know none of our addresses.
 func (m *Mesh) notifyLeftBehind(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()

@@ -199,6 +199,18 @@ func TestAValidatorThatARestartRemovedIsCalledUntilItKnows(t *testing.T) {
 	})
 }
 
+func TestAValidatorThatAChangeRemovedIsCalledUntilItKnows(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		network, lan := chaintest.NewNetwork(2, 1, 1000), newLAN()
+		kept := startMember(t, network, 0, lan)
+		kept.chain.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 1})
+		kept.update(t)
+		time.Sleep(time.Minute)
+		removed := startMember(t, network, 1, lan.withAddress(0, "127.0.0.1:9"))
+		eventually(t, "it knows of the change", func() bool { return removed.chain.Network().Epoch == 1 })
+	})
+}
+
 func (l lan) withAddress(v chain.Validator, address string) lan {
 	l.addresses = slices.Clone(l.addresses)
 	l.addresses[v] = address
