@@ -120,6 +120,38 @@ func TestAnIndexLeavesAChainThatRunsOnOnceAnotherNodeHasARestart(t *testing.T) {
 	})
 }
 
+func TestAConflictOutlastsAStartThatReachesOnlyTheUndoneSide(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.node.Finalize()
+		chosen, paid := f.otherSide(), f.Purchase(0, 1, 100)
+		f.node.Finalize(paid)
+		s := f.start(following(f.node, chosen)).catchUp()
+		if err := chosen.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+			t.Fatal(err)
+		}
+		chosen.EnterEpoch()
+		chosen.Finalize()
+		s.awaitStatus("it knows of the conflict", func(status api.IndexStatus) bool { return status.Conflict })
+		_ = s.stop()
+
+		s = f.start(following(f.node))
+		f.node.Finalize()
+		last := f.node.Finalize().Header.Seq
+		s.awaitStatus("it has read on", func(status api.IndexStatus) bool { return status.AsOf.Seq >= last })
+		s.expectConflict(paid)
+
+		// A second restart goes back to that side.
+		if err := f.node.Learn(f.RestartProof(f.node.LatestLock(), 16)); err != nil {
+			t.Fatal(err)
+		}
+		f.node.EnterEpoch()
+		s.awaitStatus("the conflict is over", func(status api.IndexStatus) bool {
+			f.node.Finalize()
+			return !status.Conflict
+		})
+	})
+}
+
 func TestAnIndexGivesNoBalanceFromAnotherChainThanItsOwn(t *testing.T) {
 	onSQLite(t, func(t *testing.T, f *fixture) {
 		f.node.Finalize()

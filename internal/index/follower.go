@@ -41,6 +41,8 @@ type follower struct {
 	webhooks  *webhook.Dispatcher
 	// nodes is nil until one of them has answered.
 	nodes atomic.Pointer[client.Client]
+	// undoneBy is as in database.Conflict's Restart.
+	undoneBy chain.Epoch
 }
 
 // Health implements httpapi.Follower.
@@ -119,7 +121,8 @@ func (f *follower) prepare(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("database: %w", err)
 	}
-	f.freshness.update(func() { f.freshness.ready, f.freshness.conflict = true, conflict })
+	f.undoneBy = conflict.Restart
+	f.freshness.update(func() { f.freshness.ready, f.freshness.conflict = true, conflict.Found })
 	return nil
 }
 
@@ -142,12 +145,14 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.write(ctx, writer, events) })
 	group.Go(func() error {
+		known := nodes.Network() // before the event was judged
 		for event, err := range nodes.Follow(ctx, f.subscription(progress.Cursor)) {
-			if err := errors.Join(err, f.noteConflict(ctx, &event, err)); errors.Is(err, client.ErrReset) {
+			if err := errors.Join(err, f.noteConflict(ctx, known, &event, err)); errors.Is(err, client.ErrReset) {
 				return fmt.Errorf("no node in reach has the history that the index needs next: %w", err)
 			} else if err != nil {
 				return err
 			}
+			known = nodes.Network()
 			f.freshness.hear(&event)
 			select {
 			case events <- event:
@@ -162,19 +167,32 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 
 // noteConflict takes what the subscription has yielded. A conflict lasts until a current node locks
 // more on top of what the index holds, as when a second restart has gone back to that side.
-func (f *follower) noteConflict(ctx context.Context, event *api.Event, err error) error {
-	found := errors.Is(err, client.ErrConflict)
-	if over := event.Type == api.EventLocked && !event.Stale && f.Health().Conflict; !found && !over {
+func (f *follower) noteConflict(ctx context.Context, known *chain.Network, event *api.Event, err error) error {
+	var conflict database.Conflict
+	if errors.Is(err, client.ErrConflict) {
+		f.undoneBy = max(f.undoneBy, lastRestart(f.nodes.Load().Network()))
+		conflict = database.Conflict{Found: true, Restart: f.undoneBy}
+	} else if event.Type != api.EventLocked || event.Stale || !f.Health().Conflict {
 		return nil
+	} else if lastRestart(known) < f.undoneBy && !known.Overrules(f.undoneBy) {
+		return nil // The client is new, and cannot tell whether the node has been left behind.
 	}
 	f.freshness.update(func() { f.freshness.conflict = true }) // also if the database fails
 	ctx, cancel := context.WithTimeout(ctx, databasePatience)
 	defer cancel()
-	if err := f.db.SetConflict(ctx, found); err != nil {
+	if err := f.db.SetConflict(ctx, conflict); err != nil {
 		return fmt.Errorf("database: %w", err)
 	}
-	f.freshness.update(func() { f.freshness.conflict = found })
+	f.undoneBy = conflict.Restart
+	f.freshness.update(func() { f.freshness.conflict = conflict.Found })
 	return nil
+}
+
+func lastRestart(network *chain.Network) chain.Epoch {
+	if restart := network.LastRestart(); restart != nil {
+		return restart.Epoch
+	}
+	return 0
 }
 
 // subscription asks for at least the receipts in scope. A node's own shares go by payee alone and

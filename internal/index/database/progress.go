@@ -57,20 +57,27 @@ func (p *Progress) save(ctx context.Context, tx transaction) error {
 	return err
 }
 
-// Conflict reports whether the nodes' chain was found to contradict the rows.
-func (db *DB) Conflict(ctx context.Context) (conflict bool, err error) {
-	err = db.reads.QueryRowContext(ctx, "SELECT conflict FROM progress").Scan(&conflict)
-	return conflict, err
+// A Conflict says whether the nodes' chain was found to contradict the rows.
+type Conflict struct {
+	Found bool
+	// Restart is the epoch of the last restart that the index then knew of, or 0. The rows' own side may run on without it.
+	Restart chain.Epoch
 }
 
-// SetConflict saves that, so that the index still knows it after a start with no node in reach.
-func (db *DB) SetConflict(ctx context.Context, conflict bool) error {
-	value := 0
-	if conflict {
-		value = 1
+// Conflict returns what SetConflict last saved.
+func (db *DB) Conflict(ctx context.Context) (c Conflict, err error) {
+	err = db.reads.QueryRowContext(ctx, "SELECT conflict, conflict_epoch FROM progress").Scan(&c.Found, &c.Restart)
+	return c, err
+}
+
+// SetConflict saves one, so that the index still knows it after a start with no node of the other side in reach.
+func (db *DB) SetConflict(ctx context.Context, c Conflict) error {
+	found := 0
+	if c.Found {
+		found = 1
 	}
 	return db.update(ctx, func(tx transaction) error {
-		_, err := tx.ExecContext(ctx, "UPDATE progress SET conflict = $1", value)
+		_, err := tx.ExecContext(ctx, "UPDATE progress SET conflict = $1, conflict_epoch = $2", found, int64(c.Restart))
 		return err
 	})
 }

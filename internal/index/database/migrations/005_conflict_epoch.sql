@@ -1,0 +1,1 @@
+ALTER TABLE progress ADD COLUMN conflict_epoch BIGINT NOT NULL DEFAULT 0;
