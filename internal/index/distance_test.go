@@ -36,15 +36,24 @@ func (c *farConn) Write(data []byte) (int, error) {
 }
 
 func TestAnIndexFarFromItsNodeStaysCurrent(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
+	for _, roundTrip := range []time.Duration{280 * time.Millisecond, 470 * time.Millisecond} {
+		expectCurrentAt(t, roundTrip)
+	}
+}
+
+func expectCurrentAt(t *testing.T, roundTrip time.Duration) {
+	memnet.Run(t, roundTrip.String(), func(t *testing.T) {
 		f := newFixture(t, "sqlite", memnet.New())
 		f.node.Finalize(f.Purchase(0, 1, 1))
 		s := f.start(func(c *index.Config) {
 			c.Nodes.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 				conn, err := f.memory.DialContext(ctx, network, address)
-				return &farConn{Conn: conn, ctx: t.Context(), delay: 280 * time.Millisecond}, err
+				return &farConn{Conn: conn, ctx: t.Context(), delay: roundTrip}, err
 			}
 		}).catchUp()
+		if roundTrip > 400*time.Millisecond {
+			time.Sleep(roundTrip) // It has only just measured that.
+		}
 		for range 50 {
 			time.Sleep(20 * time.Millisecond)
 			if asOf := get[api.PaymentPage](s, "/v1/payments?level=provisional").AsOf; asOf.Stale {

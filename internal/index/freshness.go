@@ -31,10 +31,10 @@ const (
 	laggingAfter = 500 * time.Millisecond
 	// slowWrite is how long a transaction may take before the database is named as the problem.
 	slowWrite = 5 * time.Second
-	// pollInterval is how often each node is asked how far it has got.
-	pollInterval = 100 * time.Millisecond
+	// pollInterval is how often each node is asked how far it has got. A far one is asked as often as leastPollInterval.
+	pollInterval, leastPollInterval = 100 * time.Millisecond, 20 * time.Millisecond
 	// mostQuestions bounds those that wait for one node. An answer that takes longer than so many intervals shows no index to be current at every level.
-	mostQuestions = int(laggingAfter / pollInterval)
+	mostQuestions = int(laggingAfter / leastPollInterval)
 	// mostSightings bounds the memory of an index that is far behind.
 	mostSightings = 4096
 )
@@ -251,14 +251,16 @@ func (f *freshness) watch(ctx context.Context, nodes *client.Client, node int, n
 	// A sighting dates from its question, so waiting for one answer before the next question would add a round trip to the lag.
 	var questions errgroup.Group
 	var failed atomic.Bool
+	var roundTrip atomic.Int64
 	questions.SetLimit(mostQuestions)
-	for ; ctx.Err() == nil; wait.For(ctx, pollInterval) {
+	for ; ctx.Err() == nil; wait.For(ctx, pollIntervalAt(time.Duration(roundTrip.Load()))) {
 		if failed.Swap(false) {
 			wait.For(ctx, retryPause)
 		}
 		questions.TryGo(func() error {
 			asked := steadyNow()
 			status, err := nodes.StatusOf(ctx, node)
+			roundTrip.Store(int64(steadyNow().Sub(asked)))
 			if failed.Store(err != nil); err == nil && status.AsOf.Stale {
 				err = fmt.Errorf("%s: %w", name, client.ErrStale)
 			} else if err == nil {
@@ -270,4 +272,14 @@ func (f *freshness) watch(ctx context.Context, nodes *client.Client, node int, n
 		})
 	}
 	_ = questions.Wait()
+}
+
+// pollIntervalAt returns the time between two questions. The lag that the index can vouch for is up to
+// a round trip and that time, so it takes a third of what the round trip leaves of laggingAfter.
+func pollIntervalAt(roundTrip time.Duration) time.Duration {
+	left := laggingAfter - roundTrip
+	if left < leastPollInterval {
+		return pollInterval // Asking more often would not help.
+	}
+	return min(max(left/3, leastPollInterval), pollInterval)
 }

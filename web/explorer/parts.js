@@ -2,11 +2,14 @@
 import { count, element, formatAmount, link, short, whyDeclined } from "../js/dom.js";
 import { known } from "./api.js";
 
-export const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
+// The index needs a zone's name. A browser that has none says Etc/Unknown, an offset or nothing, and gets UTC.
+const ownZone = Intl.DateTimeFormat().resolvedOptions().timeZone ?? "";
+export const hasOwnZone = /^[A-Za-z]/.test(ownZone) && ownZone !== "Etc/Unknown";
+export const zone = hasOwnZone ? ownZone : "UTC";
 
-// In the reader's time zone, as 2027-01-05 14:03:09.
+// In that time zone, as 2027-01-05 14:03:09.
 export function formatTime(millis) {
-  const local = new Date(millis - new Date(millis).getTimezoneOffset() * 60_000);
+  const local = new Date(millis - (hasOwnZone ? new Date(millis).getTimezoneOffset() * 60_000 : 0));
   return local.toISOString().slice(0, 19).replace("T", " ");
 }
 

@@ -208,6 +208,18 @@ test("a block's page does not stop at a list from before the block was final", a
   await page.unroute(block);
 });
 
+test("a browser whose time zone has no name gets UTC", async (t) => {
+  for (const timeZone of ["Etc/Unknown", "+03:00"]) {
+    const other = await browser.newPage({ timezoneId: "Asia/Kolkata" });
+    t.after(() => other.close());
+    other.setDefaultTimeout(60_000);
+    await other.addInitScript((name) => (Intl.DateTimeFormat.prototype.resolvedOptions = () => ({ timeZone: name })), timeZone);
+    await other.goto(`${devnet.index}/#/account/${sale.payer}`);
+    await other.locator(".payments tr", { hasText: new Date(sale.time).toISOString().slice(0, 19).replace("T", " ") }).first().waitFor();
+    assert.match(await other.textContent("#zone"), /in UTC/);
+  }
+});
+
 test("every view fits a phone", async () => {
   await page.setViewportSize({ width: 320, height: 640 });
   const views = {
