@@ -152,6 +152,32 @@ func TestAConflictOutlastsAStartThatReachesOnlyTheUndoneSide(t *testing.T) {
 	})
 }
 
+func TestAnIndexBesideAnAbandonedNodeStopsVouchingForWhatWasUndone(t *testing.T) {
+	for name, undone := range map[string]bool{"undone": true, "kept": false} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := newFixture(t, "sqlite", memnet.New())
+			f.node.Finalize()
+			base, paid := f.node.LatestLock(), f.Purchase(0, 1, 100)
+			if f.node.Finalize(paid); !undone {
+				base = f.node.LatestLock()
+			}
+			s := f.start().catchUp()
+			if err := f.node.Learn(f.RestartProof(base, 8)); err != nil {
+				t.Fatal(err)
+			}
+			if undone {
+				time.Sleep(time.Second)
+				s.expectConflict(paid)
+				return
+			}
+			f.node.EnterEpoch()
+			f.node.Finalize()
+			time.Sleep(time.Second)
+			s.expectAll()
+		})
+	}
+}
+
 func TestAnIndexGivesNoBalanceFromAnotherChainThanItsOwn(t *testing.T) {
 	onSQLite(t, func(t *testing.T, f *fixture) {
 		f.node.Finalize()

@@ -311,11 +311,12 @@ func TestABackupFromAnOlderSchemaIsUpgradedUnderARunningIndex(t *testing.T) {
 		f.node.Finalize()
 		s := f.start().catchUp()
 		// A restore puts back the older dump's tables, and leaves the later one.
-		must(f.sql().Exec("DROP INDEX messages_by_endpoint; DELETE FROM migrations WHERE number > 3; UPDATE progress SET version = 0"))
+		must(f.sql().Exec("DROP INDEX messages_by_endpoint; DELETE FROM migrations WHERE number > 3; UPDATE progress SET version = 0; " +
+			"ALTER TABLE progress DROP COLUMN conflict_epoch; ALTER TABLE progress DROP COLUMN epoch"))
 		f.node.Finalize(f.Purchase(0, 1, 1))
 		s.expectAll()
 		var version int
-		if err := f.sql().QueryRow("SELECT MAX(number) FROM migrations").Scan(&version); err != nil || version < 4 {
+		if err := f.sql().QueryRow("SELECT MAX(number) FROM migrations").Scan(&version); err != nil || version < 5 {
 			t.Errorf("the schema has version %d: %v", version, err)
 		}
 	})

@@ -41,8 +41,8 @@ type follower struct {
 	webhooks  *webhook.Dispatcher
 	// nodes is nil until one of them has answered.
 	nodes atomic.Pointer[client.Client]
-	// undoneBy is as in database.Conflict's Restart.
-	undoneBy chain.Epoch
+	// saved holds the conflict that the database has. Whoever changes that takes it out meanwhile.
+	saved chan database.Conflict
 }
 
 // Health implements httpapi.Follower.
@@ -93,6 +93,7 @@ func (f *follower) run(ctx context.Context) error {
 	for node, url := range f.config.Nodes.URLs {
 		watchers.Go(func() { f.freshness.watch(ctx, nodes, node, redact.URL(url)) })
 	}
+	watchers.Go(func() { f.watchRestarts(ctx, nodes) })
 	return f.persist(ctx, func(ctx context.Context) error { return f.follow(ctx, nodes) })
 }
 
@@ -121,7 +122,8 @@ func (f *follower) prepare(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("database: %w", err)
 	}
-	f.undoneBy = conflict.Restart
+	f.saved = make(chan database.Conflict, 1)
+	f.saved <- conflict
 	f.freshness.update(func() { f.freshness.ready, f.freshness.conflict = true, conflict.Found })
 	return nil
 }
@@ -163,36 +165,6 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 		return client.ErrClosed
 	})
 	return group.Wait()
-}
-
-// noteConflict takes what the subscription has yielded. A conflict lasts until a current node locks
-// more on top of what the index holds, as when a second restart has gone back to that side.
-func (f *follower) noteConflict(ctx context.Context, known *chain.Network, event *api.Event, err error) error {
-	var conflict database.Conflict
-	if errors.Is(err, client.ErrConflict) {
-		f.undoneBy = max(f.undoneBy, lastRestart(f.nodes.Load().Network()))
-		conflict = database.Conflict{Found: true, Restart: f.undoneBy}
-	} else if event.Type != api.EventLocked || event.Stale || !f.Health().Conflict {
-		return nil
-	} else if lastRestart(known) < f.undoneBy && !known.Overrules(f.undoneBy) {
-		return nil // The client is new, and cannot tell whether the node has been left behind.
-	}
-	f.freshness.update(func() { f.freshness.conflict = true }) // also if the database fails
-	ctx, cancel := context.WithTimeout(ctx, databasePatience)
-	defer cancel()
-	if err := f.db.SetConflict(ctx, conflict); err != nil {
-		return fmt.Errorf("database: %w", err)
-	}
-	f.undoneBy = conflict.Restart
-	f.freshness.update(func() { f.freshness.conflict = conflict.Found })
-	return nil
-}
-
-func lastRestart(network *chain.Network) chain.Epoch {
-	if restart := network.LastRestart(); restart != nil {
-		return restart.Epoch
-	}
-	return 0
 }
 
 // subscription asks for at least the receipts in scope. A node's own shares go by payee alone and

@@ -16,6 +16,8 @@ type Progress struct {
 	Time          api.Timestamp
 	Locked, Final uint64
 	FinalTime     api.Timestamp
+	// Epoch is no earlier than that of any partial block that stands.
+	Epoch chain.Epoch
 	// Since is the time of the first block, unless the index started at the genesis.
 	Since api.Timestamp
 	// Payments counts the rows, and Revocations the events that took some partial blocks back.
@@ -31,6 +33,16 @@ func (p *Progress) Reached(level chain.Level) uint64 {
 	return [...]uint64{chain.Provisional: p.Head.Seq, chain.Locked: p.Locked, chain.Final: p.Final}[level]
 }
 
+// UndoneBy returns the epoch of a forced restart that has gone back to before what the index holds as locked, or 0.
+func (p *Progress) UndoneBy(network *chain.Network) chain.Epoch {
+	for _, c := range network.Committees() {
+		if c.Forced() && c.Epoch > p.Epoch && c.Base.Seq < p.Locked {
+			return c.Epoch
+		}
+	}
+	return 0
+}
+
 func (p *Progress) levelOf(seq uint64) chain.Level {
 	switch {
 	case seq <= p.Final:
@@ -43,17 +55,17 @@ func (p *Progress) levelOf(seq uint64) chain.Level {
 
 func loadProgress(ctx context.Context, from querier) (p Progress, err error) {
 	err = from.QueryRowContext(ctx, `SELECT chain_id, scope, version, node_cursor, seq, block, part, hash, time_ms,
-		locked_seq, final_seq, final_time_ms, since_ms, payments, revocations, messages FROM progress`).Scan(
+		locked_seq, final_seq, final_time_ms, since_ms, payments, revocations, messages, epoch FROM progress`).Scan(
 		bytesInto(p.ChainID[:]), &p.scope, &p.version, &p.Cursor, &p.Head.Seq, &p.Head.Block, &p.Head.Part, bytesInto(p.Head.Hash[:]), &p.Time,
-		&p.Locked, &p.Final, &p.FinalTime, &p.Since, &p.Payments, &p.Revocations, &p.messages)
+		&p.Locked, &p.Final, &p.FinalTime, &p.Since, &p.Payments, &p.Revocations, &p.messages, &p.Epoch)
 	return p, err
 }
 
 func (p *Progress) save(ctx context.Context, tx transaction) error {
 	_, err := tx.ExecContext(ctx, `UPDATE progress SET node_cursor = $1, seq = $2, block = $3, part = $4, hash = $5, time_ms = $6,
-		locked_seq = $7, final_seq = $8, final_time_ms = $9, since_ms = $10, payments = $11, revocations = $12, messages = $13`,
+		locked_seq = $7, final_seq = $8, final_time_ms = $9, since_ms = $10, payments = $11, revocations = $12, messages = $13, epoch = $14`,
 		string(p.Cursor), p.Head.Seq, p.Head.Block, int64(p.Head.Part), p.Head.Hash[:], int64(p.Time),
-		p.Locked, p.Final, int64(p.FinalTime), int64(p.Since), p.Payments, p.Revocations, p.messages)
+		p.Locked, p.Final, int64(p.FinalTime), int64(p.Since), p.Payments, p.Revocations, p.messages, int64(p.Epoch))
 	return err
 }
 

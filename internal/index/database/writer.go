@@ -177,7 +177,7 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 		}
 	}
 	w.partials = append(w.partials, []any{int64(at.Seq), int64(at.Block), int64(time), kept, int64(at.Part), int64(event.Header.Proposer()), at.Hash[:]})
-	p.Head, p.Time, p.Payments = at, time, p.Payments+uint64(kept)
+	p.Head, p.Time, p.Epoch, p.Payments = at, time, event.Header.Term.Epoch(), p.Payments+uint64(kept)
 	return nil
 }
 

@@ -1,0 +1,71 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/index/database"
+	"kestrel/internal/wait"
+)
+
+// noteConflict takes what the subscription has yielded, and what the client knew before that. A conflict lasts until
+// a current node locks more on top of what the index holds, as when a second restart has gone back to that side.
+func (f *follower) noteConflict(ctx context.Context, known *chain.Network, event *api.Event, err error) error {
+	switch {
+	case errors.Is(err, client.ErrConflict):
+		return f.beginConflict(ctx, lastRestart(f.nodes.Load().Network()))
+	case event.Type != api.EventLocked || event.Stale || !f.Health().Conflict:
+		return nil
+	}
+	return f.changeConflict(ctx, func(c database.Conflict) database.Conflict {
+		if lastRestart(known) < c.Restart && !known.Overrules(c.Restart) {
+			return c // The client is new, and cannot tell whether the node has been left behind.
+		}
+		return database.Conflict{}
+	})
+}
+
+// watchRestarts finds a conflict in a restart's own proof, until the context ends. An abandoned node has that, but serves no subscription.
+func (f *follower) watchRestarts(ctx context.Context, nodes *client.Client) {
+	for wait.For(ctx, pollInterval) {
+		progress := f.Health().Progress
+		if restart := progress.UndoneBy(nodes.Network()); restart != 0 {
+			_ = f.beginConflict(ctx, restart) // It holds even if the database fails, and the next look saves it.
+			wait.For(ctx, retryPause)
+		}
+	}
+}
+
+func (f *follower) beginConflict(ctx context.Context, restart chain.Epoch) error {
+	f.freshness.update(func() { f.freshness.conflict = true }) // also if the database hangs
+	return f.changeConflict(ctx, func(c database.Conflict) database.Conflict {
+		return database.Conflict{Found: true, Restart: max(c.Restart, restart)}
+	})
+}
+
+func (f *follower) changeConflict(ctx context.Context, change func(database.Conflict) database.Conflict) error {
+	saved := <-f.saved
+	defer func() { f.saved <- saved }()
+	next := change(saved)
+	if next != saved || next.Found { // A restore may have undone the last write.
+		ctx, cancel := context.WithTimeout(ctx, databasePatience)
+		defer cancel()
+		if err := f.db.SetConflict(ctx, next); err != nil {
+			return fmt.Errorf("database: %w", err)
+		}
+	}
+	saved = next
+	f.freshness.update(func() { f.freshness.conflict = next.Found })
+	return nil
+}
+
+func lastRestart(network *chain.Network) chain.Epoch {
+	if restart := network.LastRestart(); restart != nil {
+		return restart.Epoch
+	}
+	return 0
+}

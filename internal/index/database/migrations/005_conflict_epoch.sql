@@ -1,1 +1,0 @@
-ALTER TABLE progress ADD COLUMN conflict_epoch BIGINT NOT NULL DEFAULT 0;
