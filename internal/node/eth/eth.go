@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -99,6 +100,10 @@ func (s *Service) Call(ctx context.Context, method string, params []byte) (any, 
 		return nil, &Error{Code: codeInvalidParams, Message: "non-array args"}
 	}
 	result, err := Methods[method].serve(s, ctx, slices.DeleteFunc(args[:], func(arg json.RawMessage) bool { return arg == nil }))
+	// The call may have waited, and have read that lock. A send's answer must stand, and rests on lookUp.
+	if !Methods[method].Early && !strings.HasPrefix(method, "eth_send") && s.LockInDoubt() {
+		return nil, ErrStale
+	}
 	if known, ok := errors.AsType[*Error](err); ok || err == nil {
 		return result, known
 	}
@@ -107,6 +112,9 @@ func (s *Service) Call(ctx context.Context, method string, params []byte) (any, 
 	}
 	return nil, &Error{Code: codeDefault, Message: err.Error()}
 }
+
+// LockInDoubt reports whether the node's latest lock is that of a restart which may yet be outrun. No client must hear of it.
+func (s *Service) LockInDoubt() bool { return s.Replica.MayYetBeOutrun(s.Replica.Tips().Locked.Seq) }
 
 // arguments are a call's positional parameters.
 type arguments []json.RawMessage

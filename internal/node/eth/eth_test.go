@@ -321,3 +321,40 @@ func FuzzCall(f *testing.F) {
 		}
 	})
 }
+
+func TestATransferThatIsCalledKnownIsKeptForAnotherMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go f.Run(ctx)
+		transfer := f.network.Transfer(0, 0, 1, 1).Transfer
+		expect(t, f.ask("eth_sendRawTransaction", transfer.Raw), transfer.Hash.String())
+		time.Sleep(resendFor - 3*time.Second)
+		expect(t, f.ask("eth_sendRawTransaction", transfer.Raw), "already known")
+		time.Sleep(resendFor - 3*time.Second)
+		expect(t, f.ask("eth_getTransactionByHash", transfer.Hash), `"blockHash":null`)
+		time.Sleep(4 * time.Second)
+		if got := f.ask("eth_getTransactionByHash", transfer.Hash); got != "null" {
+			t.Errorf("it is kept for ever: %s", got)
+		}
+	})
+}
+
+func TestNoWaitingCallHearsOfTheLockOfARestartThatHasNotBegun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, calls := newFixture(), new(sync.WaitGroup)
+		transfer := f.network.Transfer(0, 0, 1, 1)
+		calls.Go(func() { expect(t, f.ask("eth_sendRawTransactionSync", transfer.Transfer.Raw), "wasn't processed") })
+		synctest.Wait()
+		f.node.ProposeTransfers(true, transfer)
+		calls.Go(func() { expect(t, f.ask("eth_getTransactionReceipt", transfer.Transfer.Hash), "not current") })
+		calls.Go(func() { expect(t, f.ask("eth_getBlockByNumber", "0x2", false), "not current") })
+		calls.Go(func() { expect(t, f.ask("eth_getBalance", transfer.Payee, "latest"), "not current") })
+		synctest.Wait()
+		if err := f.node.RestartAfterHead(8); err != nil {
+			t.Error(err)
+		}
+		calls.Wait()
+	})
+}

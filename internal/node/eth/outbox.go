@@ -39,8 +39,8 @@ type outbox struct {
 
 type sent struct {
 	*chain.Payment
-	since time.Time
-	// lastSlot is that of the latest send. The outbox's lock guards it.
+	// since is when a client was last told so, and lastSlot is that of the latest send. The outbox's lock guards them.
+	since    time.Time
 	lastSlot chain.Slot
 }
 
@@ -57,6 +57,18 @@ func (o *outbox) add(payment *chain.Payment, lastSlot chain.Slot, now time.Time)
 	}
 	o.byTurn[t], o.byHash[payment.Transfer.Hash] = s, s
 	o.announce(t)
+}
+
+// renew reports whether the outbox holds this very transfer, and if so begins its time again.
+func (o *outbox) renew(payment *chain.Payment, now time.Time) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	s := o.byTurn[turnOf(payment)]
+	if s == nil || s.ID != payment.ID {
+		return false
+	}
+	s.since = now
+	return true
 }
 
 // countOffer takes 1 when a send has left, and -1 when it is answered, in either order.

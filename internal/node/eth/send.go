@@ -72,8 +72,8 @@ func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) 
 	if locked, _, _ := s.Replica.Account(payment.Payer, chain.Locked); payment.Nonce < locked.Nonce {
 		return nil, fmt.Errorf("nonce too low: next nonce %d, tx nonce %d", locked.Nonce, payment.Nonce)
 	}
-	switch earlier := s.outbox.holding(turnOf(payment)); {
-	case earlier != nil && earlier.ID == payment.ID:
+	switch {
+	case s.outbox.renew(payment, time.Now()):
 		return nil, errAlreadyKnown
 	case s.Replica.JustSettled(payment.ID, 0):
 		s.adopt(payment) // Clients take this error for success.

@@ -27,7 +27,7 @@ func (s *Service) lookUp(hash chain.Hash) (receipt *api.Receipt, locked bool, er
 	case err != nil || answer.Receipt == nil || !answer.Receipt.Transfer.Is(hash):
 		return nil, false, err
 	}
-	return answer.Receipt, answer.State.Level() >= chain.Locked, nil
+	return answer.Receipt, answer.State.Level() >= chain.Locked && !s.Replica.MayYetBeOutrun(answer.Receipt.Seq), nil
 }
 
 // awaitReceipt waits for the locked receipt of a transfer, as long as that is known to be on its way.

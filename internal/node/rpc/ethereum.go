@@ -182,8 +182,11 @@ func (e *ethereum) removeAll(with *session) {
 // announceHeads tells the watchers of each partial block once it is locked, until the context ends.
 func (e *ethereum) announceHeads(ctx context.Context) {
 	for told := e.Replica.Tips().Locked.Seq; ; {
-		changed, tips := e.Replica.Changed(), e.Replica.Tips()
-		for seq := told + 1; seq <= tips.Locked.Seq && e.watched(); seq++ {
+		changed, locked := e.Replica.Changed(), e.Replica.Tips().Locked.Seq
+		if e.LockInDoubt() {
+			locked = told
+		}
+		for seq := told + 1; seq <= locked && e.watched(); seq++ {
 			head, err := e.Head(seq)
 			if err != nil { // The node has skipped it with a snapshot, or pruned it already.
 				e.dismiss()
@@ -191,7 +194,7 @@ func (e *ethereum) announceHeads(ctx context.Context) {
 			}
 			e.announce(append(encodeEthereum(head), "}}"...))
 		}
-		told = tips.Locked.Seq
+		told = locked
 		select {
 		case <-changed:
 		case <-ctx.Done():

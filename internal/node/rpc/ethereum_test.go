@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -51,6 +52,28 @@ func TestNewHeadsEndsRatherThanSkipWhatASnapshotLeftOut(t *testing.T) {
 		if hear() == nil {
 			t.Errorf("the next head is %s", heard)
 		}
+	})
+}
+
+func TestNewHeadsWaitsForARestartToBegin(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		f.node.Finalize()
+		watcher, heard := f.rawSocket(), make(chan string, 10)
+		go func() {
+			for watcher.Read(func(message []byte, _ bool) { heard <- string(message) }) == nil {
+			}
+		}()
+		time.Sleep(time.Second)
+		watcher.Send(nil, []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_subscribe","params":["newHeads"]}`))
+		receive(t, heard)
+		f.node.CloseBlock()
+		must(t, f.node.RestartAfterHead(8))
+		time.Sleep(time.Second)
+		equal(t, len(heard), 0)
+		f.node.EnterEpoch()
+		f.node.Finalize()
+		equal(t, strings.Contains(receive(t, heard), `"number":"0x2"`), true)
 	})
 }
 
