@@ -123,8 +123,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has restarted, and may not vote until it hears from {{ $value }} more validators. Its log names them."}
+      # After a start, reading a long history back takes hours.
       - alert: KestrelHistoryMissing
-        expr: kestrel_missing_blocks > 0 and delta(kestrel_missing_blocks[15m]) >= 0
+        expr: |
+          kestrel_missing_blocks > 0 and delta(kestrel_missing_blocks[15m]) >= 0
+          unless (kestrel_missing_blocks == 1 and kestrel_history_checked == 0)
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} lacks old blocks and is not getting them. Replace no other disk."}

@@ -231,6 +231,9 @@ tests:
       - {series: 'kestrel_missing_blocks{instance="good"}', values: 9000-100x60}
       - {series: 'kestrel_missing_blocks{instance="whole"}', values: 0x60}
       - {series: 'kestrel_missing_blocks{instance="bad"}', values: 9000x60}
+      - {series: 'kestrel_history_checked{instance="bad"}', values: 0x60}
+      - {series: 'kestrel_missing_blocks{instance="restarted"}', values: 1x60}
+      - {series: 'kestrel_history_checked{instance="restarted"}', values: 0x60}
       - {series: 'kestrel_disk_sync_seconds_bucket{job="kestrel-validator", instance="good", le="0.032"}', values: 0+1000x60}
       - {series: 'kestrel_disk_sync_seconds_bucket{job="kestrel-validator", instance="good", le="+Inf"}', values: 0+1000x60}
       - {series: 'kestrel_disk_sync_seconds_bucket{job="kestrel-validator", instance="bad", le="0.064"}', values: 0+900x60}

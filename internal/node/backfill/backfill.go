@@ -4,7 +4,7 @@
 // node that keeps everything, gets its old blocks and all its sub-blocks in the same way.
 //
 // It walks down from the node's own certified chain by parent hashes, so it trusts
-// no peer. It owns two slow goroutines, one that asks and one that answers, which
+// no peer. It owns slow goroutines that ask, answer, and look for damage, which
 // stand still whenever the node is busy. The writer only has to accept each block.
 // Validators also tell each other what they hold, so that no act removes the last holder of a block.
 package backfill
@@ -48,6 +48,8 @@ type Host interface {
 
 // A Mesh is a validator's links to the others. Its methods may be called from any goroutine.
 type Mesh interface {
+	// Self returns the validator's own number.
+	Self() chain.Validator
 	// SendBulk may lose the message, and does not block.
 	SendBulk(to chain.Validator, message []byte)
 	// Live reports whether another validator is in touch.
@@ -103,6 +105,8 @@ type Backfill struct {
 	// own and reports say what this validator and each other holds.
 	own     atomic.Pointer[report]
 	reports [chain.MaxValidators]atomic.Pointer[report]
+	// scrubbed is what Store.DamageChanges was when the last whole scrub began, or nil.
+	scrubbed atomic.Pointer[int64]
 }
 
 // New returns a Backfill that has yet to Run.
@@ -148,6 +152,9 @@ func (b *Backfill) Run(ctx context.Context) {
 	var all sync.WaitGroup
 	all.Go(func() { b.serve(ctx) })
 	all.Go(func() { b.fetch(ctx) })
+	if !b.OnlyRepairs {
+		all.Go(func() { b.scrub(ctx) })
+	}
 	if b.Mesh != nil {
 		all.Go(func() { b.tell(ctx) })
 	}

@@ -260,6 +260,7 @@ func (h *host) Distance(peer chain.Validator) time.Duration {
 	return time.Duration(3-peer) * time.Millisecond
 }
 
+func (h *host) Self() chain.Validator          { return h.self }
 func (h *host) Live(peer chain.Validator) bool { return peer != h.self }
 func (h *host) Queueing(chain.Validator) bool  { return false }
 func (h *host) Idle() bool                     { return !h.busy.Load() }
@@ -269,6 +270,8 @@ type region struct {
 	*peers
 	asked []chain.Validator
 }
+
+func (r *region) Self() chain.Validator { return 0 }
 
 func (r *region) Live(peer chain.Validator) bool { return peer != 0 }
 

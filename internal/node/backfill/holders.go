@@ -50,7 +50,7 @@ func (b *Backfill) tell(ctx context.Context) {
 		if before != nil && before.Holes != 0 {
 			b.giveUpCommonHoles()
 		}
-		if own == nil || time.Since(own.heardAt) >= tellInterval || !own.Complete && b.Replica.Missing() == 0 {
+		if own == nil || time.Since(own.heardAt) >= tellInterval || !own.Complete && b.Checked() && b.Replica.Missing() == 0 {
 			own = b.newReport()
 			b.own.Store(own)
 		}
@@ -68,18 +68,18 @@ func (b *Backfill) tell(ctx context.Context) {
 
 // giveUpCommonHoles stops counting as missing the sub-blocks that every validator lacks, as after resuming from an archive. They are still asked for.
 func (b *Backfill) giveUpCommonHoles() {
-	holes, voters, alike := b.Replica.HolesUpTo(math.MaxUint64), b.Replica.Network().Voters(), 1 // We have no report from ourselves.
+	holes, alike := b.Replica.HolesUpTo(math.MaxUint64), true
 	if holes == b.Replica.Lost() {
 		return
 	}
-	for _, v := range voters {
-		if r := b.reports[v].Load(); r.counts() {
-			if b.Replica.GiveUp(r.Lost); r.Holes == holes.Hash {
-				alike++
-			}
+	for _, v := range b.Replica.Network().Voters() {
+		r := b.reports[v].Load()
+		if r.counts() {
+			b.Replica.GiveUp(r.Lost)
 		}
+		alike = alike && (v == b.Mesh.Self() || r.counts() && r.Holes == holes.Hash)
 	}
-	if alike >= len(voters) {
+	if alike {
 		b.Replica.GiveUp(holes)
 	}
 }
@@ -96,7 +96,11 @@ func (b *Backfill) askWhatIsLost(ctx context.Context, from *seeds) {
 }
 
 func (b *Backfill) newReport() *report {
-	return &report{final: b.Replica.Tips().Final.Block, Holdings: b.Replica.Holdings(), heardAt: time.Now()}
+	r := &report{final: b.Replica.Tips().Final.Block, Holdings: b.Replica.Holdings(), heardAt: time.Now()}
+	if !b.Checked() {
+		r.Doubt()
+	}
+	return r
 }
 
 func (r *report) counts() bool { return r != nil && time.Since(r.heardAt) <= reportLifetime }
@@ -116,7 +120,7 @@ func (b *Backfill) CheckChange(self chain.Validator, change *chain.SetValidators
 	for _, v := range b.Replica.Network().Voters() {
 		if change.Touches(v, chain.RemoveValidator) {
 			leaving = append(leaving, v)
-		} else if r := reportOf(v); r.counts() && r.final+levelBlocks >= b.Replica.Tips().Final.Block && r.final > 0 {
+		} else if r := reportOf(v); r.counts() && r.final+levelBlocks >= b.Replica.Tips().Final.Block {
 			staying = append(staying, r)
 		}
 	}

@@ -114,6 +114,7 @@ func TestASilentValidatorMayLeaveOnlyIfAnotherRetainsAsMuch(t *testing.T) {
 		if c.theirs != nil {
 			b.reports[0].Store(&report{Holdings: *c.theirs})
 		}
+		b.scrubbed.Store(new(int64))
 		own := b.newReport()
 		own.heardAt = own.heardAt.Add(time.Hour) // however slowly the test runs
 		b.own.Store(own)
@@ -186,4 +187,23 @@ type truthful struct{ *host }
 
 func (h truthful) SendBulk(to chain.Validator, message []byte) {
 	_ = h.peers[to].Receive(h.self, message)
+}
+
+func TestAValidatorThatIsNoVoterWaitsForEveryVotersHoles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		w.grow(5)
+		w.follow()
+		lose(t, w.skipper, 7)
+		b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Mesh: &host{self: 3}})
+		for v := range 3 {
+			if b.giveUpCommonHoles(); w.skipper.LostBlocks() != 0 {
+				t.Fatalf("it gives up after hearing %d of 3 voters", v)
+			}
+			b.reports[v].Store(b.newReport())
+		}
+		if b.giveUpCommonHoles(); w.skipper.LostBlocks() == 0 {
+			t.Error("it does not give up")
+		}
+	})
 }

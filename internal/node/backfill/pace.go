@@ -40,12 +40,18 @@ func (p *pacer) start() { p.since = time.Now() }
 
 // rest pays for the work since the last start or rest, and then waits until the node is idle.
 func (p *pacer) rest(bytes int) {
+	p.pay(bytes)
+	for !p.host.Idle() && wait.For(p.ctx, busyPause) {
+	}
+	p.start()
+}
+
+// pay is the first half of rest.
+func (p *pacer) pay(bytes int) {
 	p.owed += max(restFactor*time.Since(p.since), time.Duration(bytes)*time.Second/bytesPerSecond)
 	if p.owed >= shortestRest && !p.tireless {
 		wait.For(p.ctx, min(p.owed, longestRest))
 		p.owed = 0
-	}
-	for !p.host.Idle() && wait.For(p.ctx, busyPause) {
 	}
 	p.start()
 }

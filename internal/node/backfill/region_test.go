@@ -19,6 +19,8 @@ type frontier struct {
 	nearFrom time.Time
 }
 
+func (f *frontier) Self() chain.Validator { return 0 }
+
 func (f *frontier) Live(peer chain.Validator) bool { return peer != 0 }
 
 func (f *frontier) Queueing(chain.Validator) bool { return false }

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrel/chain"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -119,5 +120,55 @@ func TestADamagedRowIsAskedOfTheNextSourceIfOneLacksIt(t *testing.T) {
 		b.sources = &unevenSources{world: w}
 		b.repair(t.Context(), newPacer(t.Context(), b.Host))
 		succeed(t, errorOf(w.skipper.Store.Get(store.Wholes, 1)))
+	})
+}
+
+// damagedWorld has a skipper on a real disk, in whose first signed payments one bit is flipped when harm is called.
+func damagedWorld(t *testing.T) (w *world, harm func()) {
+	t.Helper()
+	w, dir, options := newWorld(0), t.TempDir(), replica.Options{CheckpointEvery: 2}
+	w.skipper = w.NewNodeIn(dir, options)
+	w.grow(40)
+	w.follow()
+	succeed(t, w.skipper.Store.Close())
+	w.skipper = w.NewNodeIn(dir, options)
+	t.Cleanup(func() { _ = w.skipper.Store.Close() })
+	succeed(t, w.skipper.Store.Tolerate(func(error) {}))
+	volumes, _ := filepath.Glob(filepath.Join(dir, "volumes", "bodies-*"))
+	return w, func() { flipBits(t, volumes[0], make([]byte, 8)) }
+}
+
+var removeFirst = &chain.SetValidators{NewEpoch: chain.NewEpoch{Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: 0}}}}
+
+func TestDamageThatNobodyReadsIsFoundAndMended(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, harm := damagedWorld(t)
+		skipper, peers := w.link(t)
+		skipper.busy.Store(false)
+		time.Sleep(time.Minute)
+		harm()
+		time.Sleep(time.Minute)
+		if !peers[1].Checked() || w.skipper.Missing() != 0 {
+			t.Error("it is not sure of its history")
+		}
+		succeed(t, errorOf(w.skipper.Store.Get(store.Wholes, 1)))
+	})
+}
+
+func TestAHolderCountsOnlyOnceItHasReadItsHistoryBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, harm := damagedWorld(t)
+		harm()
+		if r := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader}).newReport(); r.Complete || r.Covers(w.source.Holdings()) {
+			t.Error("it counts before it has read anything")
+		}
+		skipper, peers := w.link(t)
+		for _, mended := range []bool{false, true} {
+			skipper.busy.Store(!mended)
+			time.Sleep(time.Minute)
+			if err := peers[0].CheckChange(0, removeFirst); (err == nil) != mended {
+				t.Errorf("with the damage mended %v, removing the sound holder gives %v", mended, err)
+			}
+		}
 	})
 }

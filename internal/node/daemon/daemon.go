@@ -170,10 +170,18 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	s, timed := &d.settings, newStopwatch(role.Node, d.Replica.Reader, d.Metrics)
 	mount := map[string]http.Handler{relay.Path: role.Relay, backfill.Path: role.Relay.OnlyFollowers(role.Backfill)}
 	if !role.Backfill.OnlyRepairs {
-		blocks := fromDisk(func() uint64 { return missing(d.Replica.Reader, role.Node.Health()) }, func(last uint64) uint64 { return max(last, 1) })
+		blocks := fromDisk(func() uint64 { return missing(d.Replica.Reader, role.Node.Health(), role.Backfill.Checked()) }, func(last uint64) uint64 { return max(last, 1) })
 		d.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "kestrel_missing_blocks", Help: "At most so many old blocks are still to be fetched. It is at least 1 while the node is not current, and cannot know.",
+			Name: "kestrel_missing_blocks", Help: "At most so many old blocks are still to be fetched. It is at least 1 while the node cannot know, because it is not current or has yet to check its history.",
 		}, func() float64 { return float64(blocks()) }))
+		d.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kestrel_history_checked", Help: "1 once the node has read all its history back since it started, and since it last found or mended damage.",
+		}, func() float64 {
+			if role.Backfill.Checked() {
+				return 1
+			}
+			return 0
+		}))
 		lost := fromDisk(d.Replica.LostBlocks, func(last uint64) uint64 { return last })
 		d.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kestrel_lost_blocks", Help: "At most so many blocks lack signed payments that no validator has. They do not count as missing.",
@@ -201,9 +209,9 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	return group.Wait()
 }
 
-// missing never says that nothing is, unless the node knows where the chain ends.
-func missing(r *replica.Reader, health rpc.Health) uint64 {
-	if !health.CaughtUp || health.Stale {
+// missing never says that nothing is, unless the node knows where the chain ends, and has checked what it holds.
+func missing(r *replica.Reader, health rpc.Health, checked bool) uint64 {
+	if !health.CaughtUp || health.Stale || !checked {
 		return max(r.Missing(), 1)
 	}
 	return r.Missing()

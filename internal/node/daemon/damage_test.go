@@ -219,8 +219,11 @@ func TestADamagedFolderGivesNoWrongAnswer(t *testing.T) {
 func TestANodeThatIsNotCurrentNeverSaysThatNothingIsMissing(t *testing.T) {
 	empty := chaintest.NewNetwork(1, 1, 0).NewNode(replica.Options{}).Reader
 	for _, health := range []rpc.Health{{}, {CaughtUp: true, Stale: true}, {CaughtUp: true}} {
-		if got := missing(empty, health); (got == 0) != (health.CaughtUp && !health.Stale) {
+		if got := missing(empty, health, true); (got == 0) != (health.CaughtUp && !health.Stale) {
 			t.Errorf("with %+v, %d are missing", health, got)
+		}
+		if missing(empty, health, false) == 0 {
+			t.Errorf("with %+v, it says so of history that it has not checked", health)
 		}
 	}
 }

@@ -34,6 +34,9 @@ func (n *node) refuseRemoval(payment *chain.Payment) *api.Error {
 	return nil
 }
 
+// Self implements backfill.Mesh.
+func (n *node) Self() chain.Validator { return n.self }
+
 // SendBulk implements backfill.Mesh.
 func (n *node) SendBulk(to chain.Validator, message []byte) { n.Send(to, wire.Bulk, message) }
 

@@ -64,3 +64,14 @@ func (n *network) remove(v chain.Validator, epoch chain.Epoch, allowHalt bool) e
 	}}))
 	return err
 }
+
+// The others' word on what they hold is up to a second old, and so from before the first block.
+func TestAValidatorCanBeRemovedInAChainsFirstSecond(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		n.pay(0, 0)
+		if err := n.remove(0, 1, false); err != nil {
+			t.Error(err)
+		}
+	})
+}

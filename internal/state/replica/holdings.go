@@ -45,6 +45,11 @@ func (h Holdings) Covers(other Holdings) bool {
 	return h.Blocks.All <= other.Blocks.Any && h.Bodies.All <= other.Bodies.Any
 }
 
+// Doubt makes the holdings those of a node that is sure of none of its blocks.
+func (h *Holdings) Doubt() {
+	h.Blocks.All, h.Bodies.All, h.ButHoles, h.Complete = math.MaxUint64, math.MaxUint64, math.MaxUint64, false
+}
+
 // Append appends the holdings.
 func (h Holdings) Append(b []byte) []byte {
 	for _, n := range []uint64{h.Blocks.Any, h.Blocks.All, h.Bodies.Any, h.Bodies.All, h.Holes, h.ButHoles, h.Retain, h.RetainBodies, h.Lost.Through, h.Lost.Hash} {

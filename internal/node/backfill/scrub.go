@@ -1,0 +1,50 @@
+package backfill
+
+import (
+	"context"
+	"time"
+
+	"kestrel/internal/wait"
+)
+
+const (
+	// scrubPause lies between two scrubs, unless damage has been found.
+	scrubPause = 5 * time.Second
+	// For so long a scrub that the node waits for does not make way. So a short history is checked by the time that the node is current.
+	scrubHaste = 10 * time.Second
+)
+
+// Checked reports whether the node has read all that it holds since it started, and since damage was last found or mended.
+// Until then it cannot know what it lacks, and counts as no holder.
+func (b *Backfill) Checked() bool {
+	changes := b.scrubbed.Load()
+	return changes != nil && *changes == b.Store.DamageChanges()
+}
+
+// scrub reads the store round and round, so that damage is mended while other nodes still have that history.
+func (b *Backfill) scrub(ctx context.Context) {
+	for changes := b.Store.DamageChanges(); b.scrubOnce(ctx); changes = b.Store.DamageChanges() {
+		b.scrubbed.Store(new(changes))
+		for ended := time.Now(); wait.For(ctx, busyPause) && b.Checked() && time.Since(ended) < scrubPause; {
+		}
+	}
+}
+
+// scrubOnce reports whether it got to the end. While the node waits for it, it takes a fifth of the time, and otherwise keeps to bytesPerSecond too.
+func (b *Backfill) scrubOnce(ctx context.Context) bool {
+	scrub, pace, began := b.Store.Scrub(), newPacer(ctx, b.Host), time.Now()
+	for ctx.Err() == nil {
+		cost, more := scrub.Step()
+		switch {
+		case !more:
+			return true
+		case b.Checked() || len(b.Store.Damaged()) > 0 || b.Store.Err() != nil:
+			pace.rest(cost)
+		case time.Since(began) < scrubHaste:
+			pace.pay(0)
+		default:
+			pace.rest(0)
+		}
+	}
+	return false
+}
