@@ -9,6 +9,6 @@
 **Fix.** History can travel bare, as headers and receipts. A follower that lacks its head's marks asks the proposer for them. A proposer that lacks them waits until every sub-block that they covered has expired, and then cuts a blank partial block, whose marks are zero.
 
 **Cost.** The protocol allows blank partial blocks, and the links have a new version. Such a chain resumes no sooner than 5 s of chain time after its last block.
-The signed payments that the archive had yet to fetch stay missing, and are reported so. Their receipts are kept.
+The signed payments that the archive had yet to fetch stay missing, and are reported so. Their receipts are kept. [They are now far fewer](archive-lacks-its-last-second.md).
 
 **Test.** `TestTheChainResumesFromAnArchiveNodesFolder` and `TestAValidatorOnAnArchiveNodesFolderFollowsAProposerThatNeedsIt` in `internal/protocol/consensus`.

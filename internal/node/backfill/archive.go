@@ -42,7 +42,7 @@ func (b *Backfill) parse(body []byte) (read func() []byte, err error) {
 		return func() []byte { return b.answerLedger(w) }, err
 	}
 	w, err := chain.Decode[want](body)
-	return func() []byte { return b.answer(w) }, err
+	return func() []byte { return b.answerUpTo(b.Replica.Tips().Shown.Seq, w) }, err // An archive does not wait for finality.
 }
 
 // ServeHTTP answers an archive or FetchLedger, at the pace that it shares with all others who ask.

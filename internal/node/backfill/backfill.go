@@ -71,6 +71,8 @@ type Config struct {
 	Credentials socket.Credentials
 	// OnlyRepairs is for a read node that is no archive. It fetches nothing but what it held, and can no longer read.
 	OnlyRepairs bool
+	// TakeBodies is for an archive. It has the replica's writer call its method of that name.
+	TakeBodies func([]*chain.Whole)
 	// Net reaches the seeds. It is the operating system's if it is nil.
 	Net transport.Net
 	Log *slog.Logger
@@ -154,6 +156,9 @@ func (b *Backfill) Run(ctx context.Context) {
 	all.Go(func() { b.fetch(ctx) })
 	if !b.OnlyRepairs {
 		all.Go(func() { b.scrub(ctx) })
+	}
+	if b.TakeBodies != nil {
+		all.Go(func() { b.keepUp(ctx) })
 	}
 	if b.Mesh != nil {
 		all.Go(func() { b.tell(ctx) })

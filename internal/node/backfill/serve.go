@@ -39,9 +39,11 @@ func (b *Backfill) serve(ctx context.Context) {
 }
 
 // answer returns the final partial blocks that are wanted, as far as we hold them.
-func (b *Backfill) answer(w *want) []byte {
+func (b *Backfill) answer(w *want) []byte { return b.answerUpTo(b.Replica.Tips().Final.Seq, w) }
+
+func (b *Backfill) answerUpTo(latest uint64, w *want) []byte {
 	answer := beginAnswer(w.seq)
-	if w.seq > b.Replica.Tips().Final.Seq {
+	if w.seq > latest {
 		return answer
 	}
 	for seq := w.seq; seq >= max(w.lowest, 1) && w.seq-seq < maxPieces && len(answer) < answerSize; seq-- {

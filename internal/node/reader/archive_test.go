@@ -220,3 +220,23 @@ func TestAPlainReadNodeMendsADamagedRowFromAnother(t *testing.T) {
 		check(t, errors.Join(stop(), stopSeed()))
 	})
 }
+
+func TestAnArchivesDiskHasEachLockWithItsSubBlocksAtOnce(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		a, data, image := newArchiving(t), t.TempDir(), t.TempDir()
+		a.grow(3)
+		url, stop := a.start(data, true, a.validator)
+		a.await(url, true)
+		for range 30 {
+			time.Sleep(chain.PartialInterval)
+			a.grow(1)
+		}
+		time.Sleep(chain.PartialInterval / 2)
+		check(t, os.CopyFS(image, os.DirFS(data))) // as if its process were killed with the validators
+		check(t, stop())
+		last := a.source.Final().Header.Block
+		if _, err := verify.Folder(t.Context(), a.network.Genesis, image, verify.Range{Last: last}); err != nil {
+			t.Error(err)
+		}
+	})
+}

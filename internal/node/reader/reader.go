@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/node/backfill"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/relay"
@@ -64,27 +65,62 @@ func Run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return follower.Run(ctx) })
 	role := daemon.Role{Name: api.RoleReader, Node: node, Relay: follower.Server(), SubBlocks: node.subBlocks, Kept: node.kept, Explain: follower.Explain}
-	role.Backfill = backfill.New(backfill.Config{
+	asWriter := func(call func()) { follower.AsWriter(ctx, call) }
+	history := backfill.Config{
 		Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, OnlyRepairs: !config.Archive, Net: config.Net, Log: config.Log,
 		Credentials: socket.Credentials{TLS: config.TLS, Token: config.Token},
-		Host:        &backfillHost{follower: follower, replica: d.Replica.Reader, mend: func(mend *replica.Mend) bool { return follower.Mend(ctx, mend) }},
-	})
+		Host:        &backfillHost{follower: follower, replica: d.Replica, asWriter: asWriter},
+	}
+	if config.Archive {
+		history.TakeBodies = func(wholes []*chain.Whole) { asWriter(func() { d.Replica.TakeBodies(wholes) }) }
+		group.Go(func() error { return syncLocks(ctx, d, asWriter) })
+	}
+	role.Backfill = backfill.New(history)
 	group.Go(func() error { role.Backfill.Run(ctx); return nil })
 	group.Go(func() error { return d.Serve(ctx, role) })
 	return errors.Join(group.Wait(), d.Close())
 }
 
+// syncLocks makes all that an archive locks durable at once, since its disk may be the only one to survive. Nothing waits for that.
+func syncLocks(ctx context.Context, d *daemon.Daemon, asWriter func(func())) error {
+	type state struct {
+		locked   uint64
+		bodiless bool
+	}
+	var synced state
+	for {
+		changed, locked := d.Replica.Changed(), d.Replica.Tips().Locked.Seq
+		if now := (state{locked, d.Replica.LacksBodies(locked) != nil}); now != synced {
+			asWriter(d.Store.Commit)
+			if err := d.Store.Sync(); err != nil {
+				return err
+			}
+			synced = now
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
 // A backfillHost is the backfill.Host of a read node.
 type backfillHost struct {
 	follower   *relay.Follower
-	replica    *replica.Reader
-	mend       func(*replica.Mend) bool
+	replica    *replica.Writer
+	asWriter   func(func())
 	standstill backfill.Standstill
 }
 
-func (h *backfillHost) Idle() bool { return h.follower.KeepsUp() || h.standstill.Holds(h.replica) }
+func (h *backfillHost) Idle() bool {
+	return h.follower.KeepsUp() || h.standstill.Holds(h.replica.Reader)
+}
 
-func (h *backfillHost) Mend(mend *replica.Mend) bool { return h.mend(mend) }
+func (h *backfillHost) Mend(mend *replica.Mend) (applied bool) {
+	h.asWriter(func() { applied = h.replica.Mend(mend) })
+	return applied
+}
 
 func (c *Config) check() error {
 	if len(c.Seeds) == 0 {

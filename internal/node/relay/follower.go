@@ -165,14 +165,13 @@ func (f *Follower) Submit(payment *chain.Payment, reply func(api.Acceptance, *ap
 	}
 }
 
-// Mend has Run apply a mend to the replica, and returns what that says, or false if the context ends first.
-func (f *Follower) Mend(ctx context.Context, mend *replica.Mend) bool {
-	applied := make(chan bool, 1)
+// AsWriter has Run make a call that may change the replica or commit the store, and waits for it, unless the context ends first.
+func (f *Follower) AsWriter(ctx context.Context, call func()) {
+	done := make(chan struct{})
 	select {
-	case f.calls <- func() { applied <- f.config.Replica.Mend(mend) }:
-		return <-applied
+	case f.calls <- func() { call(); close(done) }:
+		<-done
 	case <-ctx.Done():
-		return false
 	}
 }
 
@@ -186,7 +185,7 @@ func (f *Follower) askUpstream(want wantAncestor, reply func(*chain.Ancestor)) b
 	return true
 }
 
-// Run follows the chain until the context ends or the store fails. It never syncs
+// Run follows the chain until the context ends or the store fails. It does not sync
 // the store: whatever a crash loses is fetched again.
 func (f *Follower) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"kestrel/chain"
@@ -90,6 +91,30 @@ func (r *Reader) FillBodies(whole *chain.Whole) error {
 		{Key: store.Key{Table: store.Wholes, N: whole.Seq}, Value: whole.Append(nil)},
 		{Key: store.Key{Table: store.Bodiless, N: whole.Seq}},
 	})
+}
+
+// TakeBodies is FillBodies for an archive's latest partial blocks, whose rows may be uncommitted. Those that are not locked
+// wait in memory, and are stored with their certificates.
+func (r *Writer) TakeBodies(wholes []*chain.Whole) {
+	for _, whole := range wholes {
+		if whole.Seq > r.draft.locked {
+			r.early = append(slices.DeleteFunc(r.early, func(old *chain.Whole) bool { return old.Seq == whole.Seq }), whole)
+		} else if header := r.LacksBodies(whole.Seq); header != nil && header.Hash == whole.Hash {
+			r.store.Put(store.Wholes, whole.Seq, whole.Append(nil))
+			r.store.Delete(store.Bodiless, whole.Seq)
+			r.publish()
+		}
+	}
+}
+
+// lockBodies stores the sub-blocks of a partial block that an archive locks, or notes that it lacks them.
+func (r *Writer) lockBodies(header *chain.Header) {
+	if i := slices.IndexFunc(r.early, func(whole *chain.Whole) bool { return whole.Hash == header.Hash }); i >= 0 {
+		r.store.Put(store.Wholes, header.Seq, r.early[i].Append(nil))
+	} else {
+		r.store.Put(store.Bodiless, header.Seq, header.Append(nil))
+	}
+	r.early = slices.DeleteFunc(r.early, func(whole *chain.Whole) bool { return whole.Seq <= header.Seq })
 }
 
 // ArchiveLag is how long after its stream an archive may get a partial block's sub-blocks, before they count as missing.

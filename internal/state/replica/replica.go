@@ -44,7 +44,7 @@ type Options struct {
 	RetainBodies uint64
 	// KeepBodies says that the node means to hold the sub-blocks, as validators and archives do.
 	KeepBodies bool
-	// WantBodies lists each partial block that is locked as one whose sub-blocks are yet to be fetched. It is for an archive, whose stream has only receipts.
+	// WantBodies lists each partial block that is locked before TakeBodies as one whose sub-blocks are yet to be fetched. It is for an archive, whose stream has only receipts.
 	WantBodies bool
 	// KeepLedgers keeps a checkpoint now and then as long as the history, so that a range of that can be executed again.
 	KeepLedgers bool
@@ -130,7 +130,8 @@ type Writer struct {
 	download Download
 	indexed  uint64 // see progress
 	lists    transferLists
-	encoded  []byte // scratch space
+	early    []*chain.Whole // see TakeBodies
+	encoded  []byte         // scratch space
 }
 
 // Head returns the latest adopted partial block, shown or not.
@@ -299,7 +300,7 @@ func (r *Writer) Lock(c *chain.Certificate) {
 	}
 	r.store.Put(store.Certificates, c.Seq, c.Append(nil))
 	for seq := r.draft.locked + 1; seq <= c.Seq && r.options.WantBodies; seq++ {
-		r.store.Put(store.Bodiless, seq, r.At(seq).Header.Append(nil))
+		r.lockBodies(&r.At(seq).Header)
 	}
 	r.lock(c)
 	r.saveProgress()

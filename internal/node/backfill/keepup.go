@@ -1,0 +1,71 @@
+package backfill
+
+import (
+	"context"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/transport"
+	"kestrel/internal/wait"
+)
+
+const (
+	// keepUpDepth is how many of the latest partial blocks keepUp asks for. Older ones are left to fetchBodies.
+	keepUpDepth = 20
+	// keepUpPatience is how long a seed may take, and the longest pause after one that did not help. The first is keepUpPause.
+	keepUpPatience, keepUpPause = 2 * time.Second, 2 * time.Millisecond
+)
+
+// keepUp gets an archive each partial block's sub-blocks as soon as the stream shows it, while the validators are still voting.
+// So they are there when it is locked, or a moment later, and a chain that resumes from this folder has them.
+func (b *Backfill) keepUp(ctx context.Context) {
+	from := newSeeds(transport.OrOS(b.Net), b.Seeds, b.Credentials)
+	defer from.client.CloseIdleConnections()
+	var taken chain.Position
+	for pause := keepUpPause; ctx.Err() == nil; {
+		changed, head := b.Replica.Changed(), b.Replica.Tips().Shown
+		switch {
+		case head.Seq == 0 || head.Hash == taken.Hash:
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		case !b.Host.Idle():
+			wait.For(ctx, busyPause)
+		case b.takeLatest(ctx, from, &head, b.firstAfter(taken, head.Seq)):
+			taken, pause = head.Position(), keepUpPause
+		default: // A seed may get the partial block a moment after us.
+			from.passOver()
+			wait.For(ctx, pause)
+			pause = min(2*pause, keepUpPatience)
+		}
+	}
+}
+
+// firstAfter returns the seq from which the sub-blocks up to the head are wanted, once those up to a position have been taken.
+func (b *Backfill) firstAfter(taken chain.Position, head uint64) uint64 {
+	first := head - min(head, keepUpDepth) + 1
+	if header, err := b.Replica.Header(taken.Seq); err == nil && header.Hash == taken.Hash { // It has not been revoked.
+		return max(first, taken.Seq+1)
+	}
+	return first
+}
+
+// takeLatest asks for the sub-blocks from the head down to a seq, and reports whether it got any.
+func (b *Backfill) takeLatest(ctx context.Context, from *seeds, head *chain.Header, lowest uint64) (got bool) {
+	ctx, cancel := context.WithTimeout(ctx, keepUpPatience)
+	defer cancel()
+	for seq, hash := head.Seq, head.Hash; seq >= lowest; got = true {
+		_, answer := from.ask(ctx, &want{seq: seq, lowest: lowest, detail: withBodies})
+		pieces, _ := decodeAnswer(b.Replica, answer, seq, hash) // An honest seed may be on another branch.
+		var wholes []*chain.Whole
+		for i := 0; i < len(pieces) && !pieces[i].Brief; i++ {
+			wholes, seq, hash = append(wholes, &pieces[i].Whole), seq-1, pieces[i].Parent
+		}
+		if wholes == nil {
+			break
+		}
+		b.TakeBodies(wholes)
+	}
+	return got
+}
