@@ -11,3 +11,4 @@
 **Cost.** `verify --data` reads the volumes twice. With `--from` it does not check the values in volumes that the range does not use.
 
 **Test.** `TestVerifyReadsTheIndexOfPurchases` in `internal/node/daemon`. `TestADamagedFolderGivesNoWrongAnswer` there damages each file of three kinds of node, in four ways. `-damages 30` makes that over 2,500 cases.
+`TestADamagedValidatorNeverVouchesForWhatItHasForgotten` in `internal/node/validator` does the same to a real validator's votes, epochs, consent, record and marker, after a kill and after a clean stop.

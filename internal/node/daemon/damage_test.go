@@ -5,7 +5,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -17,6 +16,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/disktest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/node/verify"
 	"kestrel/internal/state/replica"
@@ -24,6 +24,11 @@ import (
 )
 
 var damages = flag.Int("damages", 2, "how many places in each file the sweep damages, in each way")
+
+func TestMain(m *testing.M) {
+	disktest.Install()
+	os.Exit(m.Run())
+}
 
 func check(t *testing.T, err error) {
 	t.Helper()
@@ -71,13 +76,8 @@ func newSpecimen(t *testing.T, options replica.Options) *specimen {
 // files returns the contents of a folder's files by their relative paths.
 func files(t *testing.T, dir string) map[string][]byte {
 	t.Helper()
-	contents := map[string][]byte{}
-	check(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && path != "lock" {
-			contents[path], err = os.ReadFile(filepath.Join(dir, path))
-		}
-		return err
-	}))
+	contents, err := disktest.Files(dir)
+	check(t, err)
 	return contents
 }
 
@@ -116,7 +116,7 @@ func (s *specimen) tryUnreadable(t *testing.T, file string, at int) {
 	t.Helper()
 	dir := t.TempDir()
 	check(t, os.CopyFS(dir, os.DirFS(s.dir)))
-	badSpots.Store(filepath.Join(dir, file), int64(at))
+	mend := disktest.FailReads(filepath.Join(dir, file), at)
 	_, unverified := verify.Folder(t.Context(), s.Genesis, dir, verify.Range{SkipBodies: !s.options.KeepBodies})
 	if errors.Is(unverified, store.ErrCorrupt) {
 		t.Errorf("verify calls it damage: %v", unverified)
@@ -134,7 +134,7 @@ func (s *specimen) tryUnreadable(t *testing.T, file string, at int) {
 	if refusal := run(); refusal != nil && unverified == nil {
 		t.Errorf("verify passes, but the node refuses with %v", refusal)
 	}
-	badSpots.Delete(filepath.Join(dir, file))
+	mend()
 	check(t, run())
 }
 
@@ -182,11 +182,6 @@ func (s *specimen) compare(t *testing.T, r *replica.Reader) (refusal error) {
 }
 
 func TestADamagedFolderGivesNoWrongAnswer(t *testing.T) {
-	harms := map[string]func(data []byte, at int) []byte{
-		"a flipped bit": func(data []byte, at int) []byte { data[at] ^= 1 << (at % 8); return data },
-		"a cut":         func(data []byte, at int) []byte { return data[:at] },
-		"a zeroed page": func(data []byte, at int) []byte { clear(data[at&^511 : min(at|511+1, len(data))]); return data },
-	}
 	for role, options := range map[string]replica.Options{
 		"validator": {KeepBodies: true, KeepLedgers: true},
 		"read node": {LazyRoots: true},
@@ -208,7 +203,7 @@ func TestADamagedFolderGivesNoWrongAnswer(t *testing.T) {
 					t.Parallel()
 					s.tryUnreadable(t, file, at)
 				})
-				for name, harm := range harms {
+				for name, harm := range disktest.Harms {
 					run(fmt.Sprintf("%s at %d", name, at), harm(bytes.Clone(sound), at))
 				}
 			}

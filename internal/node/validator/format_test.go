@@ -90,18 +90,9 @@ func TestSaveAFolder(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newNetwork(t, 1)
 		n.pay(0, 0)
-		operator := must(client.Connect(t.Context(), client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[0].url}, Patience: patience}))
-		defer operator.Close()
-		n.Slot = chain.SlotAt(time.Now())
-		must(operator.Submit(t.Context(), n.Act(0, &chain.SetValidators{AllowHalt: true, NewEpoch: chain.NewEpoch{
-			Epoch: 1, Protocol: chain.FirstProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.MoveValidator, Address: "127.0.0.1:7500"}},
-		}})))
+		n.move(1)
 		time.Sleep(storedFolderAge)
-		base := must(operator.RestartBase(t.Context()))
-		must(operator.DeliverRestart(t.Context(), must(operator.ProveRestart(t.Context(), n.Act(0, &chain.Restart{
-			NewEpoch: chain.NewEpoch{Epoch: 9, Protocol: chain.FirstProtocol, Succession: base.Appoint()}, After: base.Position(), Term: base.Rank.Term,
-			Certified: base.Certified, Submitter: chaintest.Submitter.Public(), AcceptLoss: true,
-		}), chaintest.Submitter))))
+		n.restartChain(9)
 		time.Sleep(5 * time.Second)
 		n.stop(0)
 		n.start(0) // This moves the log into a table.
@@ -112,4 +103,29 @@ func TestSaveAFolder(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func (n *network) operator() *client.Client {
+	n.Slot = chain.SlotAt(time.Now())
+	return must(client.Connect(n.t.Context(), client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[0].url}, Patience: patience}))
+}
+
+// move begins an epoch in which the first validator has another address.
+func (n *network) move(epoch chain.Epoch) {
+	operator := n.operator()
+	defer operator.Close()
+	must(operator.Submit(n.t.Context(), n.Act(0, &chain.SetValidators{AllowHalt: true, NewEpoch: chain.NewEpoch{
+		Epoch: epoch, Protocol: chain.FirstProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.MoveValidator, Address: "127.0.0.1:7500"}},
+	}})))
+}
+
+// restartChain begins an epoch by the operators' keys, and the consent of a sole validator.
+func (n *network) restartChain(epoch chain.Epoch) {
+	ctx, operator := n.t.Context(), n.operator()
+	defer operator.Close()
+	base := must(operator.RestartBase(ctx))
+	must(operator.DeliverRestart(ctx, must(operator.ProveRestart(ctx, n.Act(0, &chain.Restart{
+		NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Succession: base.Appoint()}, After: base.Position(), Term: base.Rank.Term,
+		Certified: base.Certified, Submitter: chaintest.Submitter.Public(), AcceptLoss: true,
+	}), chaintest.Submitter))))
 }

@@ -140,9 +140,7 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("%w: %w", daemon.ErrSettings, err)
 		}
 	}
-	config.Clock = cmp.Or[HostClock](config.Clock, osClock{})
-	n := &node{Config: config, steady: newSteadyClock(config.Clock), startedAt: config.Clock.Uptime(), events: make(chan func(), maxEvents)}
-	n.keys.keys, n.keys.load = []chain.PrivateKey{config.Key}, config.NextKey
+	n := newNode(config)
 	if err := n.loadRecord(); err != nil {
 		return err
 	}
@@ -160,6 +158,13 @@ func Run(ctx context.Context, config Config) error {
 		n.Log.Warn("clock-drift is raised, which lets wrong clocks move chain time faster; remove the setting once chain time is right")
 	}
 	return errors.Join(n.serve(ctx), n.daemon.Close())
+}
+
+func newNode(config Config) *node {
+	config.Clock = cmp.Or[HostClock](config.Clock, osClock{})
+	n := &node{Config: config, steady: newSteadyClock(config.Clock), startedAt: config.Clock.Uptime(), events: make(chan func(), maxEvents)}
+	n.keys.keys, n.keys.load = []chain.PrivateKey{config.Key}, config.NextKey
+	return n
 }
 
 // checkpointPhase spaces the keys of the genesis evenly, and later ones at random.
