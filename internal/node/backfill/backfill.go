@@ -248,7 +248,8 @@ func (b *Backfill) fill(ctx context.Context, gap *replica.Gap, pace *pacer) erro
 		}
 		if len(pieces) == 0 {
 			b.sources.passOver()
-			b.rebuildAncestry(ctx, pace) // The rest of the gap may never come.
+			gap.Flush() // The rest of the gap may never come.
+			b.rebuildAncestry(ctx, pace)
 			wait.For(ctx, retryPause)
 			pace.start()
 		} else if err := b.add(gap, pieces); err != nil {

@@ -455,3 +455,27 @@ func TestAFilledGapSaysWhichActUsedAVersion(t *testing.T) {
 		t.Fatalf("got %+v and %v, want %+v", got, err, want)
 	}
 }
+
+func TestThePaymentsInAGapThatIsOnlyPartlyFilledAreFoundByTheirIDs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		w.source.Options.Retain = 12
+		w.source.Restart()
+		w.skip(t, 30)
+		skipper, _ := w.link(t)
+		skipper.busy.Store(false)
+		time.Sleep(time.Minute)
+		if w.skipper.Missing() == 0 {
+			t.Fatal("the source has pruned nothing")
+		}
+		for seq := w.skipper.Tips().Oldest; seq <= w.skipper.Tips().Final.Seq; seq++ {
+			frame, err := w.skipper.Frame(seq)
+			succeed(t, err)
+			for _, receipt := range frame.Receipts {
+				if _, err := w.skipper.Payment(receipt.ID, 0, true); err != nil {
+					t.Errorf("a payment in partial block %d: %v", seq, err)
+				}
+			}
+		}
+	})
+}

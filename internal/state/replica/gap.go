@@ -211,6 +211,11 @@ func (g *Gap) finishBlock(before *chain.Header) (*Mend, error) {
 	return m, g.indexPurchases(m.grown.from)
 }
 
+// Flush indexes all the purchases that have been added, for when no more may come. They can then be found, though the index's silence proves nothing yet.
+func (g *Gap) Flush() {
+	_ = g.indexPurchases(0) // What cannot be written now is kept for the next time.
+}
+
 // indexPurchases writes the entries of every expiry whose last slot is at least from.
 func (g *Gap) indexPurchases(from chain.Slot) error {
 	for _, expiry := range slices.Sorted(maps.Keys(g.unindexed)) {
