@@ -36,8 +36,9 @@ groups:
         expr: max(delta(kestrel_past_forks{job="kestrel-validator"}[1h])) > 0
         labels: {severity: page}
         annotations: {summary: "Two majorities locked different chains before the validators last changed. Final payments may be lost."}
+      # Evidence is kept for ever, so this pages for an hour after each new piece.
       - alert: KestrelValidatorLied
-        expr: max(kestrel_evidence) > 0
+        expr: max(kestrel_evidence unless kestrel_evidence <= max_over_time(kestrel_evidence[1d] offset 1h)) > 0
         labels: {severity: page}
         annotations: {summary: "A validator signed two conflicting things. Its key may be stolen, or in use twice."}
       - alert: KestrelMostClocksWrong

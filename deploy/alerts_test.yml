@@ -164,6 +164,19 @@ tests:
             exp_annotations: {summary: "Another node sent r0 false data. The log names it."}
       - {eval_time: 16m, alertname: KestrelFalseData}
 
+  - name: evidence that is kept for hours, through a restart, and then more
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_evidence{instance="v0"}', values: 0x4 1x24 _x10 0 1x69 2x9}
+    alert_rule_test:
+      - {eval_time: 70m, alertname: KestrelValidatorLied}
+      - {eval_time: 100m, alertname: KestrelValidatorLied}
+      - eval_time: 115m
+        alertname: KestrelValidatorLied
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "A validator signed two conflicting things. Its key may be stolen, or in use twice."}
+
   - name: slow payments are 0.5% for 20 minutes, then 2% are late to show, then 2% late to be final
     interval: 1m
     input_series:

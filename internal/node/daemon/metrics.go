@@ -13,6 +13,9 @@ import (
 	"kestrel/internal/version"
 )
 
+// syncBuckets has a bound at 50 ms, where the alert on slow syncs draws its line. Between bounds a quantile is only a guess.
+var syncBuckets = []float64{0.0005, 0.001, 0.002, 0.004, 0.008, 0.016, 0.032, 0.05, 0.064, 0.128, 0.256, 0.512, 1.024, 2.048}
+
 // newMetrics returns a registry with the metrics of the process, the disk and the chain.
 func newMetrics(d *Daemon) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
@@ -39,7 +42,7 @@ func newMetrics(d *Daemon) *prometheus.Registry {
 		fromDisk(func() uint64 { return freeBytes(d.settings.Data) }, func(last uint64) uint64 { return last }))
 	syncs := register.NewHistogram(prometheus.HistogramOpts{
 		Name: "kestrel_disk_sync_seconds", Help: "Time to sync the store. A validator's vote waits for it.",
-		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 13),
+		Buckets: syncBuckets,
 	})
 	d.Store.TimeSyncs(func(took time.Duration) { syncs.Observe(took.Seconds()) })
 	return registry

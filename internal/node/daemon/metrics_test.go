@@ -1,6 +1,10 @@
 package daemon
 
 import (
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 )
@@ -15,4 +19,13 @@ func TestAHungDiskHoldsUpNoScrape(t *testing.T) {
 		}
 		disk <- 8 // A second read that was left waiting would keep the test from ending.
 	})
+}
+
+func TestTheAlertOnSlowSyncsDrawsItsLineAtABucketsBound(t *testing.T) {
+	rules, err := os.ReadFile("../../../deploy/alerts.yml")
+	check(t, err)
+	line, err := strconv.ParseFloat(string(regexp.MustCompile(`kestrel_disk_sync_seconds_bucket.* > (\S+)`).FindSubmatch(rules)[1]), 64)
+	if check(t, err); !slices.Contains(syncBuckets, line) {
+		t.Errorf("no bucket ends at %v s", line)
+	}
 }
