@@ -64,6 +64,9 @@ func describeVerified(s *verify.Summary, network *chain.Network) string {
 	if s.LeftOut > 0 {
 		text += fmt.Sprintf("the %d final blocks after it were not checked: the node stopped before it had their signed payments\n", s.LeftOut)
 	}
+	if s.Abandoned {
+		text += "this is an abandoned branch: a later epoch leaves out its last blocks\n"
+	}
 	if !s.Bodies {
 		text += "the payers' signatures are certified, but were not checked again\n"
 	}

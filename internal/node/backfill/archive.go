@@ -95,6 +95,8 @@ func newSeeds(network transport.Net, urls []string, credentials socket.Credentia
 
 func (s *seeds) count() int { return len(s.urls) }
 
+func (s *seeds) turns() int { return len(s.urls) }
+
 // ask takes the seeds in turn. Each rests after an answer, so together they give more than one would.
 func (s *seeds) ask(ctx context.Context, w *want) (source any, answer []byte) {
 	return s.askNext(ctx, w.encode())

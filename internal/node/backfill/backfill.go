@@ -81,6 +81,8 @@ type Config struct {
 // sources are the nodes that a Backfill fetches from.
 type sources interface {
 	count() int
+	// turns is how many questions about sub-blocks it takes to reach them all.
+	turns() int
 	// ask returns a source's name and its answer, which is empty if it gave none.
 	ask(ctx context.Context, w *want) (source any, answer []byte)
 	// passOver says that the answer was of no use, so that another source is asked next.

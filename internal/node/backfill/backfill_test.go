@@ -479,3 +479,44 @@ func TestThePaymentsInAGapThatIsOnlyPartlyFilledAreFoundByTheirIDs(t *testing.T)
 		}
 	})
 }
+
+// sourcesInTurn are two, of which only one has anything. They are asked one after another, whatever they answer.
+type sourcesInTurn struct {
+	*world
+	asked int
+}
+
+func (*sourcesInTurn) count() int { return 2 }
+func (*sourcesInTurn) turns() int { return 2 }
+func (*sourcesInTurn) passOver()  {}
+
+func (s *sourcesInTurn) ask(_ context.Context, w *want) (any, []byte) {
+	if s.asked++; s.asked%2 != 0 {
+		return s.asked, nil
+	}
+	return s.asked, s.answer(w.seq)
+}
+
+func TestEverySourceIsAskedForWhatLiesUnderAHole(t *testing.T) {
+	for round := range 12 {
+		hole, first := uint64(round/2), round%2
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(0)
+			w.grow(10)
+			w.follow()
+			dropBodies(w.skipper, 10)
+			for seq := uint64(11); seq <= 11+hole; seq++ {
+				dropBodies(w.skipper, seq)
+				dropBodies(w.source, seq)
+			}
+			b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Host: &host{Node: w.skipper}})
+			b.sources = &sourcesInTurn{w, first}
+			for range 20 {
+				b.fetchBodies(t.Context(), newPacer(t.Context(), b.Host))
+			}
+			if w.skipper.LacksBodies(10) != nil {
+				t.Errorf("under a hole of %d, it never gets what one source has", hole+1)
+			}
+		})
+	}
+}

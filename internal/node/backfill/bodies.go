@@ -17,18 +17,18 @@ const burstPayments = 2000
 
 // fetchBodies gets the sub-blocks of the final partial blocks that the node has only in brief, from the newest down.
 //
-// A source may itself be waiting for the newest, as another archive is, and some nobody has. So a first walk leaps over what
-// it does not get. Its leaps are the same each time, so a second walk leaves nothing out, and goes on where it last stopped.
+// A source may itself be waiting for the newest, as another archive is, and some nobody has. So a first walk leaps over what it does not get.
+// Its leaps are the same each time, so a second walk leaves out no partial block and no source, and goes on where it last stopped.
 func (b *Backfill) fetchBodies(ctx context.Context, pace *pacer) {
 	final := b.Replica.Tips().Final.Seq
-	b.walkBodies(ctx, pace, final, func(failures int) uint64 { return 8 << min(failures, leastTries) })
-	b.combed = b.walkBodies(ctx, pace, cmp.Or(b.combed, final), func(int) uint64 { return 1 })
+	b.walkBodies(ctx, pace, final, 1, func(failures int) uint64 { return 8 << min(failures, leastTries) })
+	b.combed = b.walkBodies(ctx, pace, cmp.Or(b.combed, final), b.sources.turns(), func(int) uint64 { return 1 })
 }
 
-// walkBodies fetches from top down, and steps past a failure by a stride. It returns 0 when it has passed the oldest.
+// walkBodies fetches from top down, and after so many tries steps past a partial block by a stride. It returns 0 when it has passed the oldest.
 // When every source in turn has had nothing it returns how far it got, so that the gaps get their turn.
-func (b *Backfill) walkBodies(ctx context.Context, pace *pacer, top uint64, stride func(failures int) uint64) (next uint64) {
-	for failures := 0; failures < max(b.sources.count(), leastTries) && ctx.Err() == nil; {
+func (b *Backfill) walkBodies(ctx context.Context, pace *pacer, top uint64, tries int, stride func(failures int) uint64) (next uint64) {
+	for failures := 0; (failures < max(b.sources.count(), leastTries) || failures%tries != 0) && ctx.Err() == nil; {
 		wanted := b.Replica.LastBodiless(top)
 		if wanted == nil {
 			return 0
@@ -50,7 +50,10 @@ func (b *Backfill) walkBodies(ctx context.Context, pace *pacer, top uint64, stri
 			return 0
 		}
 		if filled == 0 {
-			failures, top = failures+1, wanted.Seq-min(wanted.Seq, stride(failures))
+			if (failures+1)%tries == 0 {
+				top = wanted.Seq - min(wanted.Seq, stride(failures))
+			}
+			failures++
 			b.sources.passOver()
 			wait.For(ctx, retryPause)
 			pace.start()

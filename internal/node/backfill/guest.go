@@ -77,6 +77,15 @@ func (s *guests) count() int {
 	return s.peers.count()
 }
 
+// turns counts the peers as one, since one such question goes round them all.
+func (s *guests) turns() int {
+	kinds := 1 + min(s.archives.count(), 1)
+	if s.present.Load() != nil {
+		kinds++
+	}
+	return kinds * max(s.archives.count(), 1)
+}
+
 func (s *guests) ask(ctx context.Context, w *want) (source any, answer []byte) {
 	g := s.chosen
 	if s.atArchives {

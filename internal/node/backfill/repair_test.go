@@ -94,6 +94,7 @@ type unevenSources struct {
 }
 
 func (*unevenSources) count() int  { return 2 }
+func (*unevenSources) turns() int  { return 2 }
 func (s *unevenSources) passOver() { s.passed++ }
 
 func (s *unevenSources) ask(_ context.Context, w *want) (any, []byte) {

@@ -68,7 +68,9 @@ func Replica(ctx context.Context, g *genesis.Genesis, r *replica.Reader, blocks 
 		}
 	}
 	network := r.Network()
-	if errors.Is(r.Obstacle(), replica.ErrAbandoned) { // it is the record of what was undone
+	// A node that a restart has removed may not know that it is abandoned, though a later epoch rules its lock out.
+	abandoned := errors.Is(r.Obstacle(), replica.ErrAbandoned) || tips.Locked.Seq > 0 && errors.Is(network.VerifyHeader(&tips.Locked), chain.ErrEpochEnded)
+	if abandoned { // it is the record of what was undone
 		network = r.Branch()
 	}
 	summary, err := Run(ctx, g, Source{
@@ -76,7 +78,7 @@ func Replica(ctx context.Context, g *genesis.Genesis, r *replica.Reader, blocks 
 		Block:  func(_ context.Context, params api.BlockParams) (api.Block, error) { return r.Block(params) },
 		Ledger: func(_ context.Context, before uint64) (*replica.Past, error) { return r.PastBefore(before) },
 	}, blocks)
-	summary.LeftOut = tips.Final.Block - final
+	summary.LeftOut, summary.Abandoned = tips.Final.Block-final, abandoned
 	return summary, err
 }
 

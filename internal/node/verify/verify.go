@@ -48,6 +48,8 @@ type Summary struct {
 	Bodies bool `json:"bodies"`
 	// LeftOut counts the final blocks after Last that were not checked, because an archive node had yet to fetch their sub-blocks.
 	LeftOut uint64 `json:"left_out"`
+	// Abandoned says that the folder knows of a later epoch, which leaves out some of its blocks.
+	Abandoned bool `json:"abandoned,omitzero"`
 	// Last closes the last block.
 	Last         chain.Position `json:"last"`
 	SubBlocks    int            `json:"sub_blocks"`

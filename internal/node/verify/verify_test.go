@@ -158,3 +158,15 @@ func TestMarksAreZeroedOnlyAfterAHalt(t *testing.T) {
 		}
 	}
 }
+
+// The losing side of a fork may be shorter than the chosen one, and dated later.
+func TestASideThatARestartLeftOutVerifiesAndIsCalledAbandoned(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	chosen, loser := grow(network, network.NewNode(replica.Options{}), nil), network.NewNode(replica.Options{})
+	network.Slot += 100
+	loser.LockAt(loser.Seal(true, nil).Seq)
+	check(t, loser.Learn(network.RestartProof(chosen.LatestLock(), 8)))
+	if summary, err := Replica(t.Context(), network.Genesis, loser.Reader, Range{}); err != nil || !summary.Abandoned {
+		t.Errorf("got %+v and %v", summary, err)
+	}
+}
