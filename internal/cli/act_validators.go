@@ -224,6 +224,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 		}
 		offers, epoch = append(offers, offered), max(epoch, offered.Epoch)
 	}
+	latest := network
 	bases, network, err := rankBases(network, offers)
 	if err != nil {
 		return err
@@ -257,7 +258,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 		return errors.Join(fmt.Errorf("the submitter's key: %w", err), os.Remove(c.Out))
 	}
 	_, err = fmt.Fprintf(out, "\n%s\nWritten to %s. Next: kestrel act sign %[2]s --key FILE\n"+
-		"Keep %s to yourself: submitting the restart takes that key, and so does 'kestrel act cancel'.\n%s", file.Describe(), c.Out, submitterFile(c.Out), warnOfDropped(base, bases[0])+warnOfHeldBack(base, offers))
+		"Keep %s to yourself: submitting the restart takes that key, and so does 'kestrel act cancel'.\n%s", file.Describe(), c.Out, submitterFile(c.Out), warnOfDropped(base, bases[0])+warnOfHeldBack(base, offers)+warnOfOtherSide(latest, network))
 	return err
 }
 
@@ -312,8 +313,18 @@ func warnOfHeldBack(base *client.RestartBase, offers []*client.RestartBase) stri
 		"Those that had taken the earlier one may be unable to follow: remove them, or be ready to give them empty disks.\n"
 }
 
+// warnOfOtherSide returns a warning if the restart goes back to a branch that a change of validators has left.
+func warnOfOtherSide(latest, chosen *chain.Network) string {
+	if latest.Epoch == chosen.Epoch || latest.LastRestart() != nil && latest.LastRestart().Epoch > chosen.Epoch {
+		return ""
+	}
+	return fmt.Sprintf("\nWARNING: these nodes are on one side of a fork, and the other side has gone on to epoch %d at least. This restart undoes ALL that is final only there, "+
+		"and its changes of the validators, so keys that it retired may count again. If these nodes were only restored from old disks, do not sign it.\n", latest.Epoch)
+}
+
 // rankBases returns the nodes' locks and logs, the furthest first. Those that an earlier restart has undone
-// count only if no other lock is left, or if they have held that restart back. It also returns the epochs as they are on their branch.
+// count only if no other lock is left, or if they have held that restart back. Those that the other side of a fork has left by a change count only alone.
+// It also returns the epochs as they are on their branch.
 func rankBases(network *chain.Network, offers []*client.RestartBase) ([]*client.RestartBase, *chain.Network, error) {
 	if len(offers) == 0 {
 		return nil, nil, errors.New("no node has a certified partial block to restart from")
@@ -325,9 +336,12 @@ func rankBases(network *chain.Network, offers []*client.RestartBase) ([]*client.
 	if slices.ContainsFunc(offers, isHeldBack) && slices.ContainsFunc(offers, undone) && !slices.ContainsFunc(offers, begun) {
 		offers = slices.DeleteFunc(slices.Clone(offers), func(o *client.RestartBase) bool { return !undone(o) })
 	}
-	if kept := slices.DeleteFunc(slices.Clone(offers), undone); len(kept) > 0 {
+	if kept := slices.DeleteFunc(slices.Clone(offers), undone); slices.ContainsFunc(kept, func(o *client.RestartBase) bool { return network.VerifyHeader(&o.Header) == nil }) {
 		offers = kept
 	} else {
+		if len(kept) > 0 {
+			offers = kept
+		}
 		latest := slices.MaxFunc(offers, func(a, b *client.RestartBase) int { return cmp.Compare(epochOf(a), epochOf(b)) })
 		network = latest.Network.Until(epochOf(latest))
 	}

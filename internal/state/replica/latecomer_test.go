@@ -61,3 +61,21 @@ func TestANewReadNodeGivesUpItsSideOnceOnlyAnotherRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestSettlingAForkForgetsTheOtherSidesEpochs(t *testing.T) {
+	network, chosen, loser := forked(replica.Options{}, 5, 1)
+	for range 2 {
+		loser.ChangeValidators(network.Rekey(0))
+	}
+	expectError(t, "the other side's epochs", chosen.Learn(loser.Network().ProofsAfter(0)...), nil)
+	chosen.Restart()
+	expectError(t, "before the settlement", chosen.Obstacle(), replica.ErrAbandoned)
+	chosen.Options.ForksSettledThrough, chosen.Options.Started = 1000, network.Slot
+	chosen.Restart()
+	expectError(t, "after it", chosen.Obstacle(), nil)
+	expectError(t, "the same epochs again", chosen.Learn(loser.Network().ProofsAfter(0)...), chain.ErrEpochEnded)
+	chosen.ChangeValidators(network.Rekey(1))
+	if chosen.Restart(); chosen.Network().Epoch != 1 || chosen.Obstacle() != nil {
+		t.Errorf("after a change of its own it is in epoch %d, and says %v", chosen.Network().Epoch, chosen.Obstacle())
+	}
+}
