@@ -10,6 +10,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/state/replica"
 )
 
 // When most validators have lost their disks, a read node may hold the only copy of the last final blocks.
@@ -26,8 +27,8 @@ const (
 type Recipient interface {
 	// Awaits reports whether the validator waits for others before it or they can vote, and beyond which seq a lock would be news to it.
 	Awaits() (beyond uint64, waiting bool)
-	// TakesHistory reports whether no validator can bring it on, although a majority is in touch.
-	TakesHistory() bool
+	// TakesHistory reports whether no validator can bring it on, although a majority is in touch, and it would take a chain that ends at this seq.
+	TakesHistory(upTo uint64) bool
 	TakeHistory(run []chainlog.Fetched, certificate *chain.Certificate) error
 }
 
@@ -68,6 +69,8 @@ func (d *downstream) handBack(want wantBack) int {
 type handback struct {
 	// proven is the seq of the latest certificate that the follower has shown.
 	proven atomic.Uint64
+	// across says that the follower has proven a lock which contradicts ours, so that it has nothing for us. If we have not halted, its side has lost.
+	across bool
 	// room is how many more bytes the answer may have, or 0 if none is awaited.
 	room   int
 	answer []byte
@@ -79,7 +82,7 @@ type handback struct {
 // askBack asks about a lock that the follower claims, if the validator wants it.
 func (s *session) askBack(claimed uint64) {
 	h, recipient, r := &s.handback, s.server.config.Recipient, s.server.config.Replica
-	if recipient == nil || h.room != 0 {
+	if recipient == nil || h.room != 0 || h.across {
 		return
 	}
 	beyond, waiting := recipient.Awaits()
@@ -88,7 +91,7 @@ func (s *session) askBack(claimed uint64) {
 	case h.proven.Load() <= beyond:
 		h.room = maxProof
 		s.send(want.encode())
-	case recipient.TakesHistory():
+	case recipient.TakesHistory(h.proven.Load()):
 		h.room, want.from = maxHandback, cmp.Or(h.next, r.Tips().Locked.Seq+1)
 		s.send(want.encode())
 	}
@@ -126,20 +129,18 @@ func (s *session) takeBack(answer []byte) (more bool, err error) {
 	proofs.Read(d)
 	certificate.Read(d)
 	history.Read(d)
-	if err = d.Finish(); err == nil {
-		err = r.Learn(proofs...)
+	if err = d.Finish(); err != nil {
+		return false, err
 	}
-	if err == nil {
-		err = r.Network().VerifyCertificate(&certificate)
-	}
-	if err != nil {
+	theirs, err := verifyLock(r, proofs, &certificate)
+	if err != nil || h.across {
 		return false, err
 	}
 	more = h.proven.Swap(certificate.Seq) < certificate.Seq
-	if len(history.Wholes) == 0 || !isRecent(r.Network(), history.Wholes[0].Term.Epoch()) || !s.server.config.Recipient.TakesHistory() {
+	if len(history.Wholes) == 0 || !isRecent(theirs, history.Wholes[0].Term.Epoch()) || !s.server.config.Recipient.TakesHistory(certificate.Seq) {
 		return more, nil
 	}
-	if err = history.Check(r.Network()); err == nil {
+	if err = history.Check(theirs); err == nil {
 		err = history.DecodeReceipts(r)
 	}
 	if err != nil {
@@ -150,10 +151,28 @@ func (s *session) takeBack(answer []byte) (more bool, err error) {
 		h.next = history.Wholes[len(history.Wholes)-1].Seq + 1
 		return err == nil, err
 	}
-	before := r.Tips().Locked.Seq
-	h.next = 0
+	before := r.Tips().Locked
+	if h.next = 0; run[0].Parent == before.Hash { // so the epochs that certify the run are those of our chain
+		if err := r.Learn(theirs.Until(history.Certificate.Term.Epoch()).ProofsAfter(r.Network().Epoch)...); err != nil {
+			return false, err
+		}
+	}
 	// A refusal is no lie: another node may have been quicker.
-	return s.server.config.Recipient.TakeHistory(run, history.Certificate) == nil && history.Certificate.Seq > before, nil
+	return s.server.config.Recipient.TakeHistory(run, history.Certificate) == nil && history.Certificate.Seq > before.Seq, nil
+}
+
+// verifyLock checks a follower's certificate, and returns its epochs. The validator learns those, unless they could be of a settled fork's losing side.
+func verifyLock(r *replica.Reader, proofs chain.EpochProofs, certificate *chain.Certificate) (theirs *chain.Network, err error) {
+	if r.Forks().MayHaveLost(certificate.Seq) {
+		theirs, err = r.Network().Follow(proofs...)
+	} else {
+		err = r.Learn(proofs...)
+		theirs = r.Network()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return theirs, theirs.VerifyCertificate(certificate)
 }
 
 // isRecent reports whether an epoch is one of the last two. Enough older keys could sign a false past.

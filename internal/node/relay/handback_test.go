@@ -18,7 +18,7 @@ import (
 type waiter struct{}
 
 func (waiter) Awaits() (uint64, bool)                                   { return 0, true }
-func (waiter) TakesHistory() bool                                       { return false }
+func (waiter) TakesHistory(uint64) bool                                 { return false }
 func (waiter) TakeHistory([]chainlog.Fetched, *chain.Certificate) error { return nil }
 
 func TestAFollowersLockCountsOnlyOnceItIsProven(t *testing.T) {

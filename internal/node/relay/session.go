@@ -123,6 +123,10 @@ func (s *session) compareChains(theirs *fork.Message) error {
 		s.askBack(theirs.LockedSeq())
 	}
 	reply, err := fork.Receive(s.server.config.Replica, theirs)
+	if err == nil && theirs.Contradicts(s.server.config.Replica) {
+		s.handback.across = true
+		s.handback.proven.Store(0)
+	}
 	if reply == nil && (theirs.IsLock() || s.server.halted()) {
 		reply = fork.Announce(s.server.config.Replica)
 	}

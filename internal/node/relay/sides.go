@@ -14,25 +14,34 @@ import (
 
 // A new read node may have been filled from the losing side of a settled fork. So while it stands still, it asks its neighbours
 // for their sides. That is a request of its own, because a link to a node in other epochs ends with the first header.
+//
+// Nor does evidence halt a read node once both sides have left its epoch. It then asks for the side that has halted the sender.
 
 const (
 	// sideInterval is how long the node must have stood still, and how often it then asks.
 	sideInterval = 2 * time.Second
 	// sideRate bounds how many sides a node proves in a second.
 	sideRate = 20
+	// otherSide stands in headerSide in place of a seq.
+	otherSide = "other"
 )
 
-func (s *Server) serveSide(w http.ResponseWriter, request *http.Request, lockedSeq string) {
-	seq, err := strconv.ParseUint(lockedSeq, 10, 64)
+func (s *Server) serveSide(w http.ResponseWriter, request *http.Request, which string) {
+	seq, err := strconv.ParseUint(which, 10, 64)
+	forks := s.config.Replica.Forks()
 	switch {
-	case err != nil:
+	case err != nil && which != otherSide:
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	case !s.allows(request.RemoteAddr):
 		http.Error(w, outsideRelayTo, http.StatusForbidden)
 	case !s.sides.Allow():
 		http.Error(w, "too many nodes are comparing their chains", http.StatusTooManyRequests)
 	default:
-		if side := s.config.Replica.Forks().OwnSide(seq); side != nil {
+		side := forks.OtherSide()
+		if which != otherSide {
+			side = forks.OwnSide(seq)
+		}
+		if side != nil {
 			_, _ = w.Write(side.Append(nil))
 		}
 	}
@@ -61,14 +70,32 @@ func (f *Follower) checkSides(ctx context.Context, now time.Duration) {
 	still.since, still.rounds = now, still.rounds+1
 	for _, url := range urls {
 		f.group.Go(func() {
-			if err := f.compareSide(ctx, url, locked); err != nil {
-				f.config.Log.Debug("comparing chains failed", "url", url, "error", err)
-			}
+			f.askForSide(ctx, url, strconv.FormatUint(locked, 10), func(side *replica.Side) error { return r.Forks().Reconsider(side, f.server.now()) })
 		})
 	}
 }
 
-func (f *Follower) compareSide(ctx context.Context, url string, locked uint64) error {
+// checkOtherSide is called when the neighbour has sent more than a lock, and this node has only noted a fork.
+func (d *downstream) checkOtherSide(ctx context.Context) {
+	f, now := d.follower, d.follower.server.now()
+	if now < d.sideDue {
+		return
+	}
+	d.sideDue = now + sideInterval
+	compare := f.config.Replica.Forks().Compare
+	if d.followed.Load() {
+		compare = f.config.Replica.Forks().CompareHalt
+	}
+	d.subflows.Go(func() { f.askForSide(ctx, d.url, otherSide, compare) })
+}
+
+func (f *Follower) askForSide(ctx context.Context, url, which string, judge func(*replica.Side) error) {
+	if err := f.fetchSide(ctx, url, which, judge); err != nil {
+		f.config.Log.Debug("comparing chains failed", "url", url, "error", err)
+	}
+}
+
+func (f *Follower) fetchSide(ctx context.Context, url, which string, judge func(*replica.Side) error) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*sideInterval)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+Path, nil)
@@ -77,7 +104,7 @@ func (f *Follower) compareSide(ctx context.Context, url string, locked uint64) e
 	}
 	request.Header.Set("Sec-WebSocket-Protocol", protocol)
 	request.Header.Set(headerChain, f.dialler.chain.String())
-	request.Header.Set(headerSide, strconv.FormatUint(locked, 10))
+	request.Header.Set(headerSide, which)
 	response, err := f.dialler.client(url).Do(request)
 	if err != nil {
 		return err
@@ -98,5 +125,5 @@ func (f *Follower) compareSide(ctx context.Context, url string, locked uint64) e
 	if err != nil {
 		return err
 	}
-	return f.config.Replica.Forks().Reconsider(side, f.server.now())
+	return judge(side)
 }

@@ -41,3 +41,46 @@ func TestANewReadNodeLearnsFromASeedThatItIsOnTheLosingSide(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadNodeOfTheLosingSideOffersAWaitingValidatorNothing(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		for _, changes := range []bool{false, true} {
+			r := newRig(t, replica.Options{ForksSettledThrough: 1000})
+			loser := r.branchOff(3)
+			if r.source.Finalize(); changes {
+				loser.ChangeValidators(r.network.Rekey(0))
+				loser.Finalize()
+			}
+			config := r.validator().config
+			config.Recipient = waiter{}
+			server := NewServer(config)
+			url, _ := r.serve(r.server(), server)
+			r.readerOn(loser, url)
+			time.Sleep(5 * time.Second)
+			// One in other epochs cannot prove that it is on another side, so its lock counts whenever it has just linked.
+			if _, proven := server.FurthestFollower(); proven != 0 && !changes || r.source.Network().Epoch != 0 || r.source.Forks().Open() != nil {
+				t.Errorf("its lock counts as %d, and the validator is in epoch %d, and has halted on %v", proven, r.source.Network().Epoch, r.source.Forks().Open())
+			}
+		}
+	})
+}
+
+func TestReadNodesHaltWithAValidatorThoughBothSidesHaveChangedTheirs(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		other := r.branchOff(1)
+		r.source.ChangeValidators(r.network.Rekey(0))
+		middle, leaf := r.line()
+		r.awaitCurrent(middle, leaf)
+		for range 50 {
+			other.Finalize()
+		}
+		other.ChangeValidators(r.network.Rekey(1))
+		other.Finalize()
+		r.grow() // The read nodes may never get this one.
+		if err := r.source.Forks().Compare(other.Forks().OwnSide(r.source.Tips().Locked.Seq)); err != nil {
+			t.Fatal(err)
+		}
+		r.await("both read nodes halt", false, func() bool { return middle.node.Forks().Open() != nil && leaf.node.Forks().Open() != nil })
+	})
+}

@@ -87,6 +87,7 @@ type downstream struct {
 	losses     lossWatch
 	gains      gainWatch
 	striped    bool
+	sideDue    time.Duration
 }
 
 // run dials, and then decodes messages until the link ends.
@@ -195,6 +196,9 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 		reply, err := receive(r, message)
 		if reply != nil {
 			d.sendFork(reply)
+		}
+		if forks := r.Forks(); err == nil && !message.IsLock() && forks.Open() == nil && len(forks.Noted()) > 0 {
+			d.checkOtherSide(ctx)
 		}
 		return reject(err)
 	case frame:

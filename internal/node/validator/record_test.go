@@ -169,6 +169,33 @@ func TestValidatorsTakeBackTheFinalBlocksThatOnlyAReadNodeHolds(t *testing.T) {
 	})
 }
 
+// The blocks that only the read node holds are in an epoch of which no validator knows any more.
+func TestValidatorsTakeBlocksBackBelowTheSeqOfASettledFork(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, data := newNetwork(t, 3), t.TempDir()
+		n.pay(1, 1)
+		time.Sleep(time.Second)
+		n.stop(1)
+		_, stopReader := n.startReader(func(config *reader.Config) { config.Data = data })
+		n.changeValidators(0)
+		n.pay(0, 0)
+		time.Sleep(3 * time.Second)
+		stopReader()
+		for _, v := range []int{0, 2} {
+			n.stop(v)
+			n.loseDisk(v)
+		}
+		n.forksSettled = 100_000
+		for v := range 3 {
+			n.start(v)
+		}
+		n.startReader(func(config *reader.Config) { config.Data = data })
+		must(TrustDisk(t.Context(), n.members[2].dir))
+		n.pay(2, 2)
+		n.expectPaid(2, 3)
+	})
+}
+
 // The read node returns a moment after the validators, while the order is waiting.
 func TestAnOrderToTrustADiskGivesReadNodesTimeToLink(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {

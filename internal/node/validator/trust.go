@@ -146,19 +146,27 @@ func (n *node) awaitsReadNodes(absent []chain.Validator) bool {
 		slices.ContainsFunc(n.peers.latest().peers, func(p peerSample) bool { return p.liveFor < linkTime && !slices.Contains(absent, p.Validator) })
 }
 
-// Awaits implements relay.Recipient. A lock up to the settled seq may be of the losing side.
+// Awaits implements relay.Recipient.
 // A validator that is sure of its own disk waits too while most others cannot vote, since an order to one of those would resume the chain.
 func (n *node) Awaits() (beyond uint64, waiting bool) {
-	return max(n.replica.Tips().Locked.Seq, n.ForksSettledThrough), n.currentView().Wait.Missing > 0 || n.peers.latest().lacksVoters()
+	return n.replica.Tips().Locked.Seq, n.currentView().Wait.Missing > 0 || n.peers.latest().lacksVoters()
 }
 
 // TakesHistory implements relay.Recipient.
-func (n *node) TakesHistory() bool {
-	view, peers := n.currentView(), n.peers.latest()
-	if view.Wait.Missing > 0 {
-		return view.Stranded && !view.Wait.LacksMajority(n.replica.Network())
+//
+// Below the settled seq only a validator's own chain tells the chosen side from the other. One that was
+// emptied has that chain once it has fetched all that any validator holds.
+func (n *node) TakesHistory(upTo uint64) bool {
+	view, peers, forks := n.currentView(), n.peers.latest(), n.replica.Forks()
+	switch {
+	case !view.Stranded:
+		return false
+	case view.Wait.Missing == 0:
+		return peers.lacksVoters() && peers.inTouch() >= peers.quorum
+	case forks.MayHaveLost(upTo) && forks.UnsureOfSide():
+		return len(view.Wait.Absent) == 0 && n.replica.Tips().Locked.Seq > 0
 	}
-	return view.Stranded && peers.lacksVoters() && peers.inTouch() >= peers.quorum
+	return !view.Wait.LacksMajority(n.replica.Network())
 }
 
 func readJSON(path string, value any) error {

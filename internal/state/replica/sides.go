@@ -61,15 +61,23 @@ func (f *Forks) UnsureOfSide() bool {
 	return f.settled.emptied && f.settled.through != 0 && f.settled.covers(locked.Seq, locked.Slot) && f.replica.Network().Base.Seq <= f.settled.through
 }
 
+// MayHaveLost reports whether a lock at this seq could be one of the losing side of the settled fork.
+func (f *Forks) MayHaveLost(seq uint64) bool { return seq <= f.settled.through }
+
 // Compare verifies another node's side, if that could matter, and stops the node if it is on the losing side of a fork or on one of two.
 // Sides that differ by a restart are left to Learn, since the operators have chosen between those.
-func (f *Forks) Compare(side *Side) error {
+func (f *Forks) Compare(side *Side) error { return f.compare(side, f.settled.born) }
+
+// CompareHalt is Compare for the side that has halted a read node's own upstream, as RecordHalt is Record.
+func (f *Forks) CompareHalt(side *Side) error { return f.compare(side, 0) }
+
+func (f *Forks) compare(side *Side, since chain.Slot) error {
 	ours, lock := f.replica.Network(), &side.Lock
 	shared := sharedEpochs(ours, side.Epochs)
 	weLeft, conflicts := shared.Epoch < ours.Epoch, f.Contradicts(lock.Seq, lock.Hash)
 	lost := f.UnsureOfSide() && lock.Certificate.Seq > f.settled.through && (weLeft || conflicts)
-	bothLeft := weLeft && conflicts && lock.Certificate.Term.Epoch() > shared.Epoch
-	if !lost && !bothLeft || f.Open() != nil {
+	bothLeft := weLeft && lock.Certificate.Term.Epoch() > shared.Epoch
+	if !lost && !bothLeft || f.Open() != nil && (lost || f.OtherSide() != nil) {
 		return nil
 	}
 	theirs, err := side.verify(ours, shared)
@@ -81,9 +89,9 @@ func (f *Forks) Compare(side *Side) error {
 	}
 	fork := f.forkWith(side, theirs.Committees()[len(shared.Committees())])
 	switch {
-	case fork == nil || !f.isNews(fork):
+	case fork == nil || f.settled.covers(fork.Seq(), dateOf(fork)):
 		return nil
-	case mayIgnore(ours, theirs, lock.Certificate):
+	case dateOf(fork) < since || mayIgnore(ours, theirs, lock.Certificate):
 		return f.note(fork)
 	}
 	f.otherSide.Store(side)
@@ -136,10 +144,13 @@ func hasRetired(n *chain.Network, key chain.PublicKey) bool {
 func (f *Forks) forkWith(side *Side, first *chain.Committee) *chain.Fork {
 	fork := f.forkAt(&first.Base, first.Proof.Certificate)
 	if fork == nil && side.ToBase.Seq != 0 { // our chain is shorter than that
-		if ours, ok := f.Prove(side.ToBase.Seq); ok {
+		if ours, ok := f.Prove(side.ToBase.Seq); ok && ours.Hash != side.ToBase.Hash {
 			anchor := chain.Anchor{Headers: []chain.Header{first.Base}, Certificate: first.Proof.Certificate}
 			fork = &chain.Fork{First: *ours, Second: chain.LockProof{Ancestor: side.ToBase, Anchor: anchor}}
 		}
+	}
+	if i := slices.IndexFunc(f.Noted(), func(noted *chain.Fork) bool { return noted.Second.Certificate.Hash == first.Base.Hash }); fork == nil && i >= 0 {
+		return f.Noted()[i] // it was made by a node whose chain is longer than ours
 	}
 	return fork
 }
