@@ -9,7 +9,7 @@
 **Fix.** A follower has stalled once an append has waited for the usual timeout for a sub-block of the proposer's own lane, whatever appends follow. A proposer that is deposed while no peer
 gets past such a partial block says that it is *choked*. It is then no candidate on the strength of its own entries, if the others are a majority, and has no turn for 10 s.
 Late pulses from a peer that alone has a queue on its link no longer raise the tolerance for silence.
-That cures the first script. The second still shows: no verdict was late in one run, but 5 of its 18 faults stopped finality for 1.2 to 1.4 s. A choked proposer may still win a tie.
+That cures the first script. The second took [another fix](choked-proposer-stalls-chain.md).
 
 **Cost.** Protocol: a status has one more flag, which older builds refuse. A validator that stays broken may cost one failover in each 10 s.
 

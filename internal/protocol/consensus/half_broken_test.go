@@ -117,3 +117,23 @@ func TestAProposerThatStaysMakesWayForARejoinAndOnceTheDisksAreQuick(t *testing.
 	c.run(3 * time.Second)
 	c.expect(turns() == 6, "the proposer stays on quick disks")
 }
+
+func TestSyncsThatSuddenlySlowDownDeposeNobody(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 5} {
+		for syncTime := 150 * time.Millisecond; syncTime <= 350*time.Millisecond; syncTime += 100 * time.Millisecond {
+			for phase := time.Duration(0); phase < chain.SlotDuration; phase += 50 * time.Millisecond {
+				c := newCluster(t, size)
+				c.run(time.Second + phase)
+				for _, n := range c.nodes {
+					n.syncTime = syncTime
+				}
+				before := c.total(failovers)
+				c.run(6 * time.Second)
+				if got := c.total(failovers) - before; got > 0 {
+					t.Errorf("%d validators, with syncs of %v from %v into a slot, had %d failovers", size, syncTime, phase, got)
+				}
+			}
+		}
+	}
+}

@@ -119,7 +119,8 @@ func (e *Election) stalled() bool {
 	if v, ok := e.Proposer(); ok && v != e.Self && e.suspects(v) && e.newest.Term <= e.log.Raft.Term() {
 		return true
 	}
-	grace := progressTimeout * time.Duration(e.failures)
+	_, _, unsynced := e.log.Unsynced()
+	grace := progressTimeout*time.Duration(e.failures) + e.detector.OwnDiskSlack(e.Now, unsynced)
 	// Its later appends are no progress. If only we lack its sub-blocks, no majority agrees with us.
 	if since, starved := e.follower.Starved(); starved && e.Now-since-grace > e.Timeout() {
 		return true

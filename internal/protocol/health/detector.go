@@ -73,6 +73,8 @@ type Detector struct {
 	reach time.Duration
 	// syncTime is a running average of how long our disk takes to sync.
 	syncTime time.Duration
+	// lastSync is how long the latest took, which ended at syncedAt, or 0 if that was an outage.
+	lastSync, syncedAt time.Duration
 	// majoritySync is about the same for the quickest majority: its reach, less our round trip to a majority.
 	majoritySync time.Duration
 	// queue is how long a typical peer's messages are waiting in queues on their way here.
@@ -87,8 +89,8 @@ type Detector struct {
 	// unsteady says that heartbeats from most peers are queueing, or that half of them have lost one in the last second.
 	// A short silence then says nothing about its peer.
 	unsteady bool
-	// earliness is how much sooner than due pulses have come, so its minimum is the worst lateness.
-	earliness recentMinimum
+	// pulseLateness is the worst that a healthy peer's pulses have lately had.
+	pulseLateness time.Duration
 }
 
 // NewDetector returns a detector in which no peer is live yet. boot is the number in our own heartbeats.
@@ -204,6 +206,7 @@ func (d *Detector) Review(now time.Duration) {
 		d.queue = queue
 	}
 	d.reviewedAt, d.sendQueue = now, sortedAt(sendQueues, len(sendQueues)/2)
+	d.reviewPulses(now)
 	d.unsteady = d.Queueing() || lossy >= d.quorum-1 && lossy > 0
 	if d.HasMajority() {
 		d.reach = sortedAt(roundTrips, d.quorum-1) + d.syncTime

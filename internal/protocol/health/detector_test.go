@@ -237,3 +237,28 @@ func TestOnePeersChokedLinkDoesNotRaiseTheTolerance(t *testing.T) {
 		t.Errorf("the slack is %v", l.Slack())
 	}
 }
+
+// The late pulse comes before any heartbeat has shown the queue. If the heartbeats stay prompt, its sender was only busy.
+func TestALatePulseIsForgottenOnceItsLinkTurnsOutToBeChoked(t *testing.T) {
+	for name, test := range map[string]struct {
+		queue             time.Duration
+		silent, forgotten bool
+	}{"busy": {}, "queueing": {queue: 150 * time.Millisecond, forgotten: true}, "silent": {silent: true, forgotten: true}} {
+		l, queue, silent := newListener(), time.Duration(0), false
+		beat := func() {
+			for v := range chain.Validator(3) {
+				l.hear(v+1, time.Millisecond, 0, 0)
+			}
+			if !silent {
+				l.hear(4, time.Millisecond, queue, 0)
+			}
+		}
+		l.run(time.Second, beat)
+		l.HearPulse(4, l.now)
+		l.HearPulse(4, l.now+200*time.Millisecond)
+		queue, silent = test.queue, test.silent
+		if l.run(400*time.Millisecond, beat); (l.Slack() == 0) != test.forgotten {
+			t.Errorf("%s: the slack is %v", name, l.Slack())
+		}
+	}
+}

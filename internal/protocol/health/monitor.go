@@ -153,6 +153,9 @@ func (m *Monitor) Synced(waited []time.Duration, written uint64) {
 		}
 	}
 	if len(waited) > 0 {
+		if m.lastSync, m.syncedAt = min(waited[0], m.env.Now-m.syncedAt), m.env.Now; m.lastSync > stalledSync {
+			m.lastSync = 0
+		}
 		m.disk.synced(m.env.Now, waited[0], written)
 	}
 }

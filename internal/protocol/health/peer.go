@@ -29,6 +29,8 @@ type Peer struct {
 	linked bool
 	// pulseAt and otherAt are when its last pulse came, and its last message of any other kind.
 	pulseAt, otherAt time.Duration
+	// earliness is how much sooner than due its pulses have come, so its minimum is their worst lateness.
+	earliness recentMinimum
 	// gapAt is when a heartbeat last came that followed a lost one.
 	gapAt time.Duration
 	// Queues only ever add delay, so of the recent samples the quickest is the truest.
@@ -77,6 +79,9 @@ func (p *Peer) Measured() bool { return len(p.samples) > 0 }
 
 // RoundTrip returns the quickest round trip of about the last second. The peer must have been measured.
 func (p *Peer) RoundTrip() time.Duration { return p.quickest().roundTrip }
+
+// SentAfter returns a steady time before which a live peer's latest heartbeat cannot have been sent.
+func (p *Peer) SentAfter() time.Duration { return p.HeardAt - p.samples[len(p.samples)-1].roundTrip }
 
 // Distance returns the round trip without any queue: the quickest of several seconds.
 func (p *Peer) Distance() time.Duration { return p.roundTrips.value() }

@@ -25,10 +25,26 @@ const (
 // unless the sender alone has a queue on its link.
 func (d *Detector) HearPulse(from chain.Validator, arrived time.Duration) {
 	p := &d.Peers[from]
-	if gap := arrived - p.lastSign(); p.Live && p.pulsing() && gap < SilenceLimit && p.queue <= d.queue+slowMargin {
-		d.earliness.add(arrived, distanceMemory, PulseInterval-gap)
+	if gap := arrived - p.lastSign(); p.Live && p.pulsing() && gap < SilenceLimit && !d.queuesAlone(p) {
+		p.earliness.add(arrived, distanceMemory, PulseInterval-gap)
+		d.pulseLateness = max(d.pulseLateness, gap-PulseInterval)
 	}
 	p.pulseAt = arrived
+}
+
+func (d *Detector) queuesAlone(p *Peer) bool { return p.queue > d.queue+slowMargin }
+
+// reviewPulses finds the worst lateness of the last few seconds. A link that chokes delays a pulse before any heartbeat
+// shows its queue, so what a peer has taught is forgotten once it has such a queue or is not live, unless we stood still ourselves.
+func (d *Detector) reviewPulses(now time.Duration) {
+	d.pulseLateness = 0
+	for _, p := range d.Others() {
+		if (!p.Live || d.queuesAlone(p)) && now-d.stalledAt > SilenceLimit {
+			p.earliness = recentMinimum{}
+		}
+		p.earliness.add(now, distanceMemory, 0)
+		d.pulseLateness = max(d.pulseLateness, -p.earliness.value())
+	}
 }
 
 // HearOther records any other message, which shows as well as a pulse that its sender is running.
@@ -46,7 +62,7 @@ func (d *Detector) Gone(v chain.Validator, now time.Duration) bool {
 // tolerance returns how late a message may be before that means anything. It is half as much again
 // as the latest pulse of the last few seconds, so it grows on a lossy network or on busy hosts.
 func (d *Detector) tolerance() time.Duration {
-	return max(-d.earliness.value()*3/2, leastTolerance) + 4*d.queue
+	return max(d.pulseLateness*3/2, leastTolerance) + 4*d.queue
 }
 
 // Silent reports whether a peer's next pulse or heartbeat is overdue. That is a suspicion, for which one
@@ -82,6 +98,15 @@ func (d *Detector) Slack() time.Duration {
 // DiskSlack returns how much longer than with quick disks a change of proposer may take. It needs the successor's
 // sync and then the voters', and each may first wait for one that is under way.
 func (d *Detector) DiskSlack() time.Duration { return 4 * max(d.majoritySync-quickSync, 0) }
+
+// OwnDiskSlack returns how much to add to that while our own disk has just been slower, given how long it has now kept a commit waiting.
+// The others' may have slowed down with it, which their heartbeats will show only later. If not, they can replace a proposer without us.
+func (d *Detector) OwnDiskSlack(now, waited time.Duration) time.Duration {
+	if now-d.syncedAt < 4*d.lastSync {
+		waited = max(waited, d.lastSync)
+	}
+	return max(4*(min(waited, stalledSync)-quickSync)-d.DiskSlack(), 0)
+}
 
 // SyncsAreSlow reports whether the syncs of a change of proposer would take about a slot.
 func (d *Detector) SyncsAreSlow() bool { return d.majoritySync > 2*quickSync }
