@@ -8,8 +8,7 @@
 
 **Fix.** The deadline is saved, in chain time, and a process whose disk is proven honours it.
 
-A validator that was stopped or cut off when the epoch began has no deadline, and that case is still open: `epochs/known-key-changed-during-a-stop`.
-We tried counting the 15 s from its last lock. That leaves a disk proven although a stand-in has had the seat, which `TestADiskThatMissedAStandInIsOld` forbids, so we kept the halt.
+A validator that was stopped or cut off when the epoch began had no deadline. That was [fixed later](known-key-changed-during-a-stop.md).
 
 **Cost.** Format: the Raft row has eight more bytes while a key is awaited, and an earlier build cannot read it then.
 

@@ -27,7 +27,7 @@ func (w *world) keepCalling() {
 	for _, caller := range w.validators {
 		w.every(operatorPoll, operatorPoll, caller.keepRecord)
 		w.every(firstRecordPoll, firstRecordPoll, func() {
-			if caller.recorded == nil {
+			if !caller.recorded.saysBegun() {
 				caller.keepRecord()
 			}
 		})
@@ -150,18 +150,40 @@ func (c *callEnd) Close() error                { c.closed = true; return nil }
 func (c *callEnd) SetDeadline(time.Time) error { return nil }
 func (c *callEnd) RemoteAddr() net.Addr        { return &net.TCPAddr{} }
 
-// keepRecord is the real driver's note, outside the data folder, of the latest epoch in which the validator has locked something.
+// A hostRecord is the real driver's note outside the data folder, as in package validator.
+type hostRecord struct {
+	begun                bool
+	epoch, restartsBelow chain.Epoch
+}
+
+func (r *hostRecord) saysBegun() bool { return r != nil && r.begun }
+
+// recordBeforeSending writes what cannot wait for keepRecord: the first record, and any restart.
+func (v *validator) recordBeforeSending(diskCounts bool) {
+	if v.w.realCalls && v.recorded == nil && diskCounts {
+		v.recorded = new(hostRecord)
+		v.keepRecord()
+	}
+	if r := v.recorded; r != nil {
+		r.restartsBelow = max(r.restartsBelow, v.replica.Consented()+1)
+		if restart := v.replica.Network().LastRestart(); restart != nil {
+			r.restartsBelow = max(r.restartsBelow, restart.Epoch+1)
+		}
+	}
+}
+
+// keepRecord notes the latest epoch in which the validator has locked something.
 func (v *validator) keepRecord() {
-	if v.process == nil || v.w.now < v.process.pausedUntil || v.recorded == nil && !v.process.core.View().Voting {
+	if v.process == nil || v.w.now < v.process.pausedUntil || v.recorded == nil {
 		return
 	}
 	locked := v.replica.Tips().Locked
-	if locked.Seq > 0 && (v.recorded == nil || *v.recorded < locked.Term.Epoch()) && v.store.Sync() == nil {
-		v.recorded = new(locked.Term.Epoch())
+	if r := v.recorded; locked.Seq > 0 && (!r.begun || r.epoch < locked.Term.Epoch()) && v.store.Sync() == nil {
+		r.begun, r.epoch = true, locked.Term.Epoch()
 	}
 }
 
 // hasLostEpoch reports whether the record keeps the validator from its seat.
 func (v *validator) hasLostEpoch() bool {
-	return v.recorded != nil && *v.recorded > v.replica.Network().Epoch
+	return v.recorded != nil && v.recorded.epoch > v.replica.Network().Epoch
 }

@@ -80,7 +80,7 @@ func (w *world) loseRecords(founders []*validator) (left bool) {
 	for _, v := range founders[pick(w.dice, 0, 0, 1, len(founders)):] {
 		v.recorded = nil
 	}
-	return slices.ContainsFunc(founders, func(v *validator) bool { return v.recorded != nil })
+	return slices.ContainsFunc(founders, func(v *validator) bool { return v.recorded.saysBegun() })
 }
 
 // crashUnderLoad takes the proposer, or up to a minority, out of a loaded weather for a while.

@@ -68,7 +68,6 @@ const (
 	BarredStart   Moment = "founders prepared again, though one has its record"
 	MovedBack     Moment = "return from another host that had rejoined"
 	PastCommittee Moment = "old or empty disks on a majority of a past committee"
-	Unrecorded    Moment = "start on a sound disk before its first record"
 	LoadedCrash   Moment = "crash under load"
 
 	Issue      Moment = "issue of money"

@@ -88,11 +88,7 @@ func TestPromisesHoldWithRealCallsAndRecords(t *testing.T) {
 	} {
 		summary := Sweep(t.Context(), weather, 1, seeds, 10)
 		for _, failure := range summary.Failures {
-			report := t.Errorf
-			if failure.Reached[Unrecorded] > 0 && failure.Misses[NoRecovery] > 0 && failure.Misses[Safety] == 0 { // That disk counts as empty: see docs/known-issues.md.
-				report = t.Logf
-			}
-			report("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, weather, failure.Seed)
+			t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, weather, failure.Seed)
 		}
 		for _, moment := range moments {
 			if runs := summary.Reached[moment]; runs < wanted {

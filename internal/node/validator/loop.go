@@ -52,8 +52,8 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		if err := n.store.Err(); err != nil {
 			return fmt.Errorf("stopping, because the disk failed: %w", err)
 		}
+		n.publish() // first, since the view says what to record with the sync
 		disk.request(n.core)
-		n.publish()
 		disk.save(n.core.Replica.Checkpoint())
 		now := n.steady()
 		pace.Add(now, now-began, int(n.currentView().Counts.Work-executed))

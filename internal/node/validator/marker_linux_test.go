@@ -128,19 +128,7 @@ func TestAValidatorSaysWhoHasStoppedForARestartAndTakesItsOperatorsWord(t *testi
 		n := newNetwork(t, 2)
 		n.pay(0, 0)
 		n.stop(1)
-		n.eventually(func() error {
-			var epochs api.Epochs
-			if err := n.members[0].Call(t.Context(), api.MethodEpochs, api.EpochsParams{}, &epochs); err != nil {
-				return err
-			}
-			base := *epochs.Lock
-			if end := epochs.Log.Header; end.Hash != base.Certificate.Hash { // It may have proposed more as the other one stopped.
-				base = chain.UnlockedBase(end)
-			}
-			request := n.RestartProof(&base, 8)
-			request.Request(chaintest.Submitter, 0)
-			return n.members[0].Call(t.Context(), api.MethodConsent, api.ConsentParams{Proof: request.Append(nil)}, new(api.Consent))
-		})
+		n.consentToRestart(0)
 		if err := os.RemoveAll(n.members[1].runtimeDir); err != nil {
 			t.Fatal(err)
 		}
@@ -235,4 +223,51 @@ func TestAStandInThatIsTrustedOutwaitsTheMarkerOfTheFirstHost(t *testing.T) {
 		n.start(1)
 		n.expectPaid(0, 2)
 	})
+}
+
+// The stored folders of format 5 are from a build that kept no records, and those of format 8 from one that did.
+func TestAnExpiredMarkerStandsInForTheRecordThatAnEarlierBuildDidNotKeep(t *testing.T) {
+	for name, c := range map[string]struct {
+		format           int
+		laterSyncs       uint64
+		retired, resumes bool
+	}{
+		"an upgrade":                {format: 5, resumes: true},
+		"an older copy":             {format: 5, laterSyncs: 1},
+		"a retired disk":            {format: 5, retired: true},
+		"a record that was removed": {format: 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
+				dir, runtimeDir, records := unpack(t, fmt.Sprintf("testdata/folders/%d.zip", c.format)), t.TempDir(), t.TempDir()
+				data, chainID := filepath.Join(dir, "0"), chaintest.NewNetwork(1, 2, 0).Network.ID
+				s := must(store.OpenReadOnly(data, chainID))
+				row, marker := chain.NewDecoder(must(s.Get(store.Raft, 0))), must(openMarkerFile(runtimeDir, chainID, 0))
+				last := markerRecord{SyncMarker: chainlog.SyncMarker{Boot: row.Uint64(), Ticket: chainlog.Ticket(row.Uint64() + c.laterSyncs)}}
+				if err := errors.Join(marker.write(last), marker.file.Close(), s.Close()); err != nil || c.retired && RetireDisk(data) != nil {
+					t.Fatal("cannot prepare the host:", err)
+				}
+				time.Sleep(2 * storedFolderAge)
+				n := startPrepared(t, dir, func(_ int, config *Config) {
+					config.RuntimeDir, config.RecordPrefix = runtimeDir, filepath.Join(records, "key")
+				})
+				if n.nonce = 100; c.resumes {
+					n.pay(0, 0)
+					return
+				}
+				time.Sleep(10 * time.Second)
+				n.expectReason(0, "counts as empty without the record")
+			})
+		})
+	}
+}
+
+// startPrepared starts a sole validator without 'disk init', which would raise the format of its folder.
+func startPrepared(t *testing.T, dir string, adjust func(int, *Config)) *network {
+	memory := memnet.New()
+	n := &network{Network: chaintest.NewNetwork(1, 2, 0), t: t, net: memory, peers: memory.Addresses(1), members: []*member{{dir: filepath.Join(dir, "0")}}}
+	n.adjust = append(n.adjust, adjust)
+	n.start(0)
+	t.Cleanup(func() { n.stop(0) })
+	return n
 }

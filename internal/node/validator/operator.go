@@ -118,7 +118,7 @@ func (n *node) clockError(view consensus.View) time.Duration {
 
 // describeWait says whom the validator waits for, and how to override that if it can be.
 func (n *node) describeWait(w election.Wait, network *chain.Network) string {
-	if w.NoChain && n.record != nil {
+	if w.NoChain && n.record.saysBegun() {
 		return fmt.Sprintf("nobody in touch knows of any block, but the chain has begun, as %s records, so this validator has no permission to begin a chain. "+
 			"Wait until its validators are in reach, or see 'Most disks are lost' in the runbook", n.recordPath())
 	}

@@ -6,26 +6,39 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/wait"
 )
 
-// firstRecordPoll is short, because a validator that votes and has no record yet would count as empty after a reboot.
+// firstRecordPoll is short, because until its record says that the chain has begun, a founder could be prepared for a second one.
 const firstRecordPoll = 10 * time.Millisecond
 
+// recordedFormat is a format of the data folder that only builds with records have written.
+const recordedFormat = 8
+
 // A record says how far the validator has seen the chain come. It is kept apart from the data folder, so
-// it outlives a lost disk, and no backup of that brings an older one back. If it exists, the chain has begun.
+// it outlives a lost disk, and no backup of that brings an older one back.
 //
 // Without it, founders on old or newly prepared disks cannot know that the validators have changed, and may carry on an epoch that has ended.
-// So a disk that comes without one counts as empty, and the first is written only once the validator votes.
+// So a disk that comes without one counts as empty, and the first is written only once the disk counts: before it votes, and never while it only waits.
 type record struct {
+	// FirstStart says that the validator has yet to lock anything, so the chain may not have begun.
+	FirstStart bool `json:"first_start,omitempty"`
 	// Epoch is the latest in which it has locked a partial block.
 	Epoch chain.Epoch `json:"epoch"`
 	// Settled is the setting ForksSettledThrough at that time. Settling a later fork may give the epoch up, with the losing side.
 	Settled uint64 `json:"forks_settled_through"`
+	// RestartsBelow is as in chainlog.Config. It counts only for the holder of Key, since another validator may inherit the host. Earlier builds left both out.
+	RestartsBelow chain.Epoch     `json:"restarts_below"`
+	Key           chain.PublicKey `json:"key"`
 }
+
+func (r *record) saysBegun() bool { return r != nil && !r.FirstStart }
 
 // recordPath is the same for all of a validator's keys, as long as they share a file.
 func (n *node) recordPath() string { return recordFile(n.RecordPrefix, n.Genesis.Network.ID) }
@@ -50,6 +63,10 @@ func (n *node) loadRecord() error {
 		if n.record = &saved; n.ForksSettledThrough != 0 && n.ForksSettledThrough != saved.Settled {
 			saved.Epoch = 0
 		}
+		if n.keys.refresh(); !n.keys.holds(saved.Key) {
+			saved.RestartsBelow = 0
+		}
+		n.recorder.saved.Store(n.record)
 	case !errors.Is(err, os.ErrNotExist):
 		return fmt.Errorf("cannot read %s, the record of the latest epoch: %w", n.recordPath(), err)
 	}
@@ -68,26 +85,88 @@ func (n *node) describeLostEpoch(network *chain.Network) string {
 		"Only if that epoch is lost or given up everywhere, remove %s and start it again: its disk then counts as empty", n.record.Epoch, network.Epoch, n.recordPath())
 }
 
-// keepRecord keeps the record up to date, until the context ends. It is never ahead of the disk, or a loss of power could leave nobody who knows of its epoch.
-func (n *node) keepRecord(ctx context.Context) {
-	saved, warning := n.record, reminder{}
-	for poll := firstRecordPoll; n.RecordPrefix != "" && wait.For(ctx, poll); {
-		voting, locked := n.currentView().Voting, n.replica.Tips().Locked
-		latest := &record{locked.Term.Epoch(), n.ForksSettledThrough}
-		if saved != nil {
-			latest.Epoch = max(latest.Epoch, saved.Epoch)
+// recordEarlierBuild gives a record to a disk from a build that kept none, if this host's memory shows that it voted here last.
+// The record would then have said just what the disk does. That holds however old the marker is, since it claims nothing about other hosts.
+func (n *node) recordEarlierBuild() {
+	if !n.lacksRecord() || !n.store.WasBefore(recordedFormat) || !n.openMarker() {
+		return
+	}
+	if last, ok := n.marker.last(); ok && chainlog.WasSureAt(n.store, last.SyncMarker) {
+		n.record = &record{Epoch: n.replica.Tips().Locked.Term.Epoch(), Settled: n.ForksSettledThrough}
+		n.recorder.mu.Lock()
+		defer n.recorder.mu.Unlock()
+		n.writeRecord(n.record)
+	}
+}
+
+// A recorder is what the goroutines share that write the record.
+type recorder struct {
+	// saved is what the file holds, or nil.
+	saved atomic.Pointer[record]
+	// mu is held while the file is written, and guards warning.
+	mu      sync.Mutex
+	warning reminder
+}
+
+// nextRecord returns what should follow a record, or nil if the validator must have none yet.
+func (n *node) nextRecord(saved *record) *record {
+	view, locked := n.currentView(), n.replica.Tips().Locked
+	next := record{FirstStart: true}
+	if saved != nil {
+		next = *saved
+	} else if !view.DiskCounts || n.RecordPrefix == "" {
+		return nil
+	}
+	// What the validator has only fetched may be of an epoch that has ended, or of the losing side of a fork.
+	if locked.Seq > 0 && (saved == nil || view.Voting || locked.Seq > n.ForksSettledThrough) {
+		next.FirstStart, next.Epoch, next.Settled = false, max(next.Epoch, locked.Term.Epoch()), n.ForksSettledThrough
+	}
+	if view.DiskCounts || next.RestartsBelow != 0 { // An empty disk cannot say what an earlier build left unrecorded.
+		next.RestartsBelow = max(next.RestartsBelow, n.replica.Consented()+1)
+		if restart := n.replica.Network().LastRestart(); restart != nil {
+			next.RestartsBelow = max(next.RestartsBelow, restart.Epoch+1)
 		}
-		// What the validator has only fetched may be of an epoch that has ended, or of the losing side of a fork.
-		if !voting && (saved == nil || locked.Seq <= n.ForksSettledThrough) {
-			continue
-		}
-		if poll = operatorPoll; locked.Seq == 0 || saved != nil && *latest == *saved || !warning.due(n.steady(), true) || n.store.Sync() != nil {
-			continue
-		}
-		if err := errors.Join(os.MkdirAll(filepath.Dir(n.RecordPrefix), 0o700), writeJSON(n.recordPath(), latest)); err != nil {
-			n.Log.Warn("cannot record the latest epoch, so after a reboot this validator's disk will count as empty; set record-dir to a folder that it can write", "error", err)
-		} else {
-			saved, warning = latest, reminder{}
+		if seat := n.seat.Load(); seat != nil && seat.key != nil {
+			next.Key = *seat.key
 		}
 	}
+	return &next
+}
+
+// recordBeforeSending writes what cannot wait for keepRecord: the first record, and any restart. The caller holds back what it has to say meanwhile.
+func (n *node) recordBeforeSending() {
+	saved := n.recorder.saved.Load()
+	if next := n.nextRecord(saved); next != nil && (saved == nil || next.RestartsBelow != saved.RestartsBelow) {
+		n.updateRecord()
+	}
+}
+
+// keepRecord keeps the record up to date, until the context ends.
+func (n *node) keepRecord(ctx context.Context) {
+	for poll := firstRecordPoll; n.RecordPrefix != "" && wait.For(ctx, poll); {
+		if n.updateRecord(); n.recorder.saved.Load().saysBegun() {
+			poll = operatorPoll
+		}
+	}
+}
+
+// updateRecord writes the record if it has changed. It is never ahead of the disk, or a loss of power could leave nobody who knows of its epoch.
+func (n *node) updateRecord() {
+	r := &n.recorder
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	saved := r.saved.Load()
+	if next := n.nextRecord(saved); next != nil && (saved == nil || *next != *saved) && r.warning.due(n.steady(), true) && n.store.Sync() == nil {
+		n.writeRecord(next)
+	}
+}
+
+// writeRecord only warns if it fails. The caller holds the recorder's lock.
+func (n *node) writeRecord(next *record) {
+	if err := errors.Join(os.MkdirAll(filepath.Dir(n.RecordPrefix), 0o700), writeJSON(n.recordPath(), next)); err != nil {
+		n.Log.Warn("cannot record the latest epoch, so after a reboot this validator's disk will count as empty; set record-dir to a folder that it can write", "error", err)
+		return
+	}
+	n.recorder.saved.Store(next)
+	n.recorder.warning = reminder{}
 }

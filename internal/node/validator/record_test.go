@@ -1,15 +1,18 @@
 package validator
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/reader"
 )
@@ -307,4 +310,104 @@ func TestSettlingAForkMayGiveARecordedEpochUp(t *testing.T) {
 		n.start(0)
 		n.pay(0, 0)
 	})
+}
+
+func TestFoundersThatLosePowerInTheirFirstBlockResume(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newRecordingNetwork(t, 3)
+		time.Sleep(callTime - 10*time.Millisecond)
+		for status := (api.Status{}); status.Locked.Seq == 0; time.Sleep(100 * time.Microsecond) {
+			n.check(n.members[0].Call(t.Context(), api.MethodStatus, nil, &status))
+		}
+		records, atTheLoss := filepath.Dir(n.recordPath(0)), filepath.Join(t.TempDir(), "records")
+		synctest.Wait()
+		n.check(os.CopyFS(atTheLoss, os.DirFS(records)))
+		for v := range 3 {
+			n.stop(v)
+			n.check(os.RemoveAll(n.members[v].runtimeDir))
+		}
+		n.check(errors.Join(os.RemoveAll(records), os.Rename(atTheLoss, records)))
+		for v := range 3 {
+			n.start(v)
+		}
+		n.pay(0, 0)
+	})
+}
+
+func TestAFounderThatHasLockedNothingCanBePreparedAgain(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newRecordingNetwork(t, 1)
+		n.stop(0)
+		n.loseDisk(0)
+		n.check(writeJSON(n.recordPath(0), record{FirstStart: true}))
+		n.check(InitDisk(n.members[0].dir, n.Genesis.Network.ID))
+		n.start(0)
+		n.pay(0, 0)
+	})
+}
+
+// consentToRestart has a validator stop for a restart that begins epoch 8. The chain must stand still.
+func (n *network) consentToRestart(v int) {
+	n.eventually(func() error {
+		var epochs api.Epochs
+		if err := n.members[v].Call(n.t.Context(), api.MethodEpochs, api.EpochsParams{}, &epochs); err != nil {
+			return err
+		}
+		base := *epochs.Lock
+		if end := epochs.Log.Header; end.Hash != base.Certificate.Hash { // It may have proposed more as the other one stopped.
+			base = chain.UnlockedBase(end)
+		}
+		request := n.RestartProof(&base, 8)
+		request.Request(chaintest.Submitter, 0)
+		return n.members[v].Call(n.t.Context(), api.MethodConsent, api.ConsentParams{Proof: request.Append(nil)}, new(api.Consent))
+	})
+}
+
+func TestAnEmptyDiskRejoinsHalfOfTheValidatorsOnlyIfItsRecordRulesOutARestart(t *testing.T) {
+	editRecord := func(edit func(*record)) func(*network) {
+		return func(n *network) {
+			var saved record
+			n.stop(2)
+			n.check(readJSON(n.recordPath(2), &saved))
+			edit(&saved)
+			n.check(writeJSON(n.recordPath(2), saved))
+		}
+	}
+	for name, stop := range map[string]func(*network){
+		"its own record":      nil,
+		"no record":           func(n *network) { n.stop(2); n.check(os.Remove(n.recordPath(2))) },
+		"an earlier build's":  editRecord(func(r *record) { *r = record{} }),
+		"another validator's": editRecord(func(r *record) { r.Key[0]++ }),
+		"after a consent": func(n *network) {
+			n.stop(1)
+			n.consentToRestart(2)
+			atTheLoss := must(os.ReadFile(n.recordPath(2)))
+			n.stop(2)
+			n.check(os.WriteFile(n.recordPath(2), atTheLoss, 0o644))
+			n.start(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
+				n := newRecordingNetwork(t, 4)
+				n.pay(2, 2)
+				n.stop(3)
+				if stop == nil {
+					n.stop(2)
+					n.loseDisk(2)
+					n.start(2)
+					n.pay(2, 2)
+					return
+				}
+				stop(n)
+				for range 2 { // An attempt must not leave a better record behind.
+					n.loseDisk(2)
+					n.start(2)
+					time.Sleep(10 * time.Second)
+					n.expectReason(2, "waiting for at least 1 more of validators [3]")
+					n.stop(2)
+				}
+			})
+		})
+	}
 }

@@ -249,6 +249,7 @@ func (n *node) consent(ctx context.Context, restart replica.ConsentRequest) (api
 	})
 	select {
 	case err := <-decided:
+		n.recordBeforeSending()
 		if err == nil && !restart.Act.Change.(*chain.Restart).AcceptLoss {
 			err = n.awaitMarker(ctx)
 		}

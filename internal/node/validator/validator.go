@@ -109,7 +109,8 @@ type node struct {
 	offers [chain.MaxValidators]offer
 
 	// record is as it was at the start, or nil if there was none.
-	record *record
+	record   *record
+	recorder recorder
 	// marker is nil without a runtime folder. Once the node serves, only the sync loop touches it.
 	marker *markerFile
 
@@ -189,8 +190,10 @@ func (n *node) makeCore() (err error) {
 	var boot [8]byte
 	rand.Read(boot[:])
 	n.boot = binary.BigEndian.Uint64(boot[:])
+	n.recordEarlierBuild()
 	n.core, err = consensus.New(consensus.Config{
-		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Boot: n.boot, Predecessor: n.openMarker(), ChainBegun: n.record != nil, Unrecorded: n.lacksRecord(),
+		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.boot, Predecessor: n.predecessor(),
+		ChainBegun: n.record.saysBegun(), Unrecorded: n.lacksRecord(), RestartsBelow: cmp.Or(n.record, new(record)).RestartsBelow,
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
 		RestartGrace: restartGrace,
 		Beside:       func(call func()) { go call() },

@@ -51,6 +51,8 @@ type Config struct {
 	// Unrecorded says that the host lacks the record which it would have if this disk had voted there. So the disk may be
 	// a backup from an epoch that has ended, in which old disks are not sure to be a minority. Unless it is proven, it counts as empty.
 	Unrecorded bool
+	// RestartsBelow is above the epoch of every restart that the validator has consented to or taken part in, whatever the store holds. It is 0 if that is not known.
+	RestartsBelow chain.Epoch
 }
 
 // A Log keeps three views of one chain, which change together: the Raft log, the partial blocks, and the replica's state.
@@ -63,10 +65,10 @@ type Log struct {
 	// nothing since. Any epoch that descends from that partial block began within its memory.
 	Trust     Trust
 	Confirmed bool
-	// EarlyKey is the validator's next key, if it has held that without a break since before any epoch that it does not know of
-	// can have begun. So no other machine has used it. It and Incarnation are decided and saved like the two above.
+	// EarlyKey is the validator's next key, if it came by KeyDueBy and has been held without a break.
+	// So another machine has had no more time to use it than during a short stop. It and Incarnation are decided and saved like the two above.
 	EarlyKey chain.PublicKey
-	// KeyDueBy is the chain time, in nanoseconds, by which the key must come that the validator is waiting for, or 0. It too is kept with a proven disk.
+	// KeyDueBy is the chain time, in nanoseconds, by which a next key must come, or 0. It too is kept with a proven disk.
 	KeyDueBy    int64
 	Incarnation Incarnation
 	Evidence    Evidence

@@ -60,10 +60,10 @@ type savedLog struct {
 	keyDueBy int64
 }
 
-// provenBy reports whether the row is as new as the last marker. A process that was killed
+// provenBy reports whether the row is as new as the last marker, and its writer was sure of the disk. A process that was killed
 // before it wrote a marker of its own has promised nothing, so the one that proved its disk still does.
 func (s *savedLog) provenBy(last SyncMarker) bool {
-	return s.marker.covers(last) || s.inherited == last
+	return (s.marker.covers(last) || s.inherited == last) && s.trust >= DiskProven
 }
 
 func (s *savedLog) encode() []byte {
@@ -130,6 +130,12 @@ func LastTerm(s *store.Store) chain.Term {
 	return 0
 }
 
+// WasSureAt reports whether the store is as new as a marker, and had forgotten nothing then.
+func WasSureAt(s *store.Store, marker SyncMarker) bool {
+	saved, err := readLog(s)
+	return err == nil && saved.provenBy(marker)
+}
+
 // ErrDiskUsed is PermitFirstStart's refusal.
 var ErrDiskUsed = errors.New("it has been used on a chain already")
 
@@ -161,7 +167,7 @@ func Open(e *env.Env, config Config, previous *SyncMarker, forged func(*chain.Su
 		return nil, err
 	}
 	l.disk, l.Trust, l.Incarnation = disk{}, min(saved.trust, DiskUnproven), Incarnation{ID: max(uint32(l.Boot), 1)}
-	if previous != nil && saved.provenBy(*previous) && saved.trust >= DiskProven {
+	if previous != nil && saved.provenBy(*previous) {
 		l.Trust, l.Confirmed, l.EarlyKey, l.disk.inherited = DiskProven, saved.confirmed, saved.earlyKey, *previous
 		l.Incarnation, l.KeyDueBy = saved.incarnation, saved.keyDueBy
 	} else if l.Unrecorded && l.Head().Seq > 0 {

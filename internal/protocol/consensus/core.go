@@ -40,12 +40,15 @@ type Config struct {
 	Self      chain.Validator
 	Key       chain.PrivateKey
 	SpareKeys []chain.PrivateKey
+	// Waited is how long the process has held Key before this core was made, as it does while it waits for a seat.
+	Waited time.Duration
 	// Boot is a random number that tells this run of the validator from all others.
 	Boot uint64
 	// Predecessor is nil unless the previous process on this host ended only seconds ago.
 	Predecessor *Predecessor
-	// ChainBegun and Unrecorded are as in chainlog.Config.
+	// ChainBegun, Unrecorded and RestartsBelow are as in chainlog.Config.
 	ChainBegun, Unrecorded bool
+	RestartsBelow          chain.Epoch
 	// ClockDrift and MaxClockJump are optional, as in chaintime.Config.
 	ClockDrift   chaintime.PPM
 	MaxClockJump time.Duration
@@ -136,13 +139,16 @@ func New(config Config, now chaintime.Time) (_ *Core, err error) {
 	}
 	pool := lane.NewPool(network.Size())
 	pool.Coming = config.Host.Verifying
-	logConfig := chainlog.Config{Store: config.Store, Replica: c.Replica, Pool: pool, Observer: logObserver{c}, ChainBegun: config.ChainBegun, Unrecorded: config.Unrecorded}
+	logConfig := chainlog.Config{
+		Store: config.Store, Replica: c.Replica, Pool: pool, Observer: logObserver{c},
+		ChainBegun: config.ChainBegun, Unrecorded: config.Unrecorded, RestartsBelow: config.RestartsBelow,
+	}
 	if c.log, err = chainlog.Open(c.Env, logConfig, marker, config.Host.Forged); err != nil {
 		return nil, err
 	}
 	c.follower, c.health = chainlog.NewFollower(c.log), health.NewMonitor(c.Env)
 	c.election, c.mempool = election.New(c.log, c.follower, c.health.Detector), mempool.New(c.log, c.follower, c.health)
-	c.election.RestartGrace = config.RestartGrace
+	c.election.RestartGrace, c.election.FirstKey, c.election.FirstKeySince = config.RestartGrace, config.Key.Public(), now.Steady-config.Waited
 	c.forks = forkWatch{Env: c.Env, replica: c.Replica.Reader}
 	c.fitCatchUp()
 	c.noteKeyAtStart()
@@ -281,7 +287,7 @@ func (c *Core) Advance() (wake time.Duration) {
 	wake = min(wake, c.server.Step(c.Now))
 	c.commit()
 	c.readIndex.update(c.log)
-	c.noteEarlyKey()
+	c.noteOpenEpoch()
 	c.tellPeers()
 	if c.Replica.Network() != c.Network {
 		return c.Now

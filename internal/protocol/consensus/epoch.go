@@ -28,7 +28,7 @@ type seat struct {
 	// addedAt is when we were given the last of them.
 	addedAt time.Duration
 	// openAt is when a majority last showed that our epoch had not ended. keyDueBy is when
-	// the key must come that a later epoch has given the seat, for our disk to stay proven, or 0.
+	// the key must come that a later epoch gives the seat, for our disk to stay proven, or 0.
 	openAt, keyDueBy time.Duration
 	// held says that one of them is the seat's, and that the replica can follow the epoch. Otherwise we do nothing.
 	held  bool
@@ -55,29 +55,41 @@ func (s *seat) nextKey(inUse chain.PrivateKey) fingerprint {
 // AddKey gives the validator a key, which it uses whenever the committee names that for its seat.
 func (c *Core) AddKey(key chain.PrivateKey) {
 	c.seat.keys, c.seat.addedAt, c.News = append(c.seat.keys, key), c.Now, true
-	if c.followEpoch(); c.Now < c.seat.keyDueBy {
-		c.log.EarlyKey = key.Public()
-	}
+	c.noteKey()
+	c.followEpoch()
 	c.takeSeat()
 }
 
-// noteKeyAtStart does as AddKey, if the last process was waiting for the key that this one starts with.
+// noteKeyAtStart does as AddKey, by the last process's deadline.
 func (c *Core) noteKeyAtStart() {
-	if due := c.log.KeyDueBy; due != 0 && c.Clock.Running() && c.Now < c.Clock.SteadyAt(time.Unix(0, due)) {
-		c.log.EarlyKey = c.Network.Key(c.Self)
+	if due := c.log.KeyDueBy; due != 0 && c.Clock.Running() {
+		c.seat.keyDueBy = c.Clock.SteadyAt(time.Unix(0, due))
+		c.noteKey()
 	}
 }
 
-// noteEarlyKey records that the latest key came in time, once a majority has shown that our epoch had not ended by then.
-// Their word may be a heartbeat older than the key, which is too short a time for another machine to have used that.
-func (c *Core) noteEarlyKey() {
-	if !c.election.Rejoined() || c.log.EpochIsOver() {
-		return
-	}
-	if c.seat.openAt = c.readIndex.levelAt; c.seat.openAt+health.SilenceLimit >= c.seat.addedAt {
+// noteKey records that the latest key came in time, if it did. To be without a key that the chain
+// has named is no different from a stop of the process, and is forgiven for as long.
+func (c *Core) noteKey() {
+	if c.seat.addedAt < c.seat.keyDueBy {
 		c.log.EarlyKey = c.seat.keys[len(c.seat.keys)-1].Public()
 	}
 }
+
+// noteOpenEpoch puts the deadline for a key off, whenever a majority shows that our epoch has not ended.
+func (c *Core) noteOpenEpoch() {
+	if !c.election.Rejoined() || c.log.EpochIsOver() {
+		return
+	}
+	c.seat.openAt = max(c.seat.openAt, c.readIndex.levelAt)
+	c.seat.keyDueBy = c.seat.openAt + MarkerLifetime
+	c.log.KeyDueBy = c.Clock.At(c.seat.keyDueBy).UnixNano()
+	c.noteKey()
+}
+
+// keyCameFirst reports whether we had the latest key before our epoch ended. The majority's word
+// may be a heartbeat older than the key, which is too short a time for another machine to have used that.
+func (s *seat) keyCameFirst() bool { return s.addedAt <= s.openAt+health.SilenceLimit }
 
 func (s *seat) find(public chain.PublicKey) int {
 	return slices.IndexFunc(s.keys, func(key chain.PrivateKey) bool { return key.Public() == public })
@@ -102,13 +114,16 @@ func (c *Core) takeSeat() {
 	}
 	i, obstacle := c.seat.find(c.Network.Key(c.Self)), c.Replica.Obstacle()
 	c.election.Stopped = i >= 0 && errors.Is(obstacle, replica.ErrConsented) && c.log.Raft.Term().Epoch() == c.Network.Epoch
-	if c.seat.keyDueBy, c.log.KeyDueBy = 0, 0; i < 0 || obstacle != nil {
+	if i < 0 || obstacle != nil {
 		c.leaveSeat(obstacle == nil && c.Network.Has(c.Self))
 		return
 	}
 	key := c.seat.keys[i]
 	if key.Public() != c.Key.Public() {
 		c.mempool.Rekey(key)
+		if !c.seat.keyCameFirst() { // our witnesses would know of a machine that has used it
+			c.election.Rejoin()
+		}
 	}
 	c.seat.held, c.Key = true, key
 	if c.log.Raft.Term().Epoch() < c.Network.Epoch {
@@ -117,11 +132,9 @@ func (c *Core) takeSeat() {
 }
 
 // leaveSeat allows for another machine that now speaks for the seat, with a key that is later moved here.
-// If all that we lack is the key, that is no different from a stop of the process, and is forgiven for as long.
+// If all that we lack is the key, the disk is judged when that comes.
 func (c *Core) leaveSeat(lacksKey bool) {
-	if lacksKey && c.seat.held && c.election.Rejoined() {
-		c.seat.keyDueBy = c.seat.openAt + MarkerLifetime
-		c.log.KeyDueBy = c.Clock.At(c.seat.keyDueBy).UnixNano()
+	if lacksKey {
 		c.election.Rejoin()
 	} else {
 		c.election.DistrustDisk()
@@ -138,7 +151,9 @@ func (c *Core) enterEpoch() {
 	if c.Network.Size() != len(c.heard) {
 		c.fitCatchUp()
 	}
-	if c.election.EnterEpoch(); !c.election.Rejoined() {
+	if c.election.EnterEpoch(); c.election.Rejoined() {
+		c.election.BeganAfter = c.seat.openAt
+	} else {
 		c.mempool.CloseLane()
 	}
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -109,41 +110,45 @@ func TestEmptyDisksGoOnWithoutASurvivorOnlyIfItIsNamed(t *testing.T) {
 }
 
 // Validator 0 is cut off while a stand-in with another key has its seat. It is then given that key, and finds only the validator that is behind.
+// After a short absence it relies on its disk, as after a short stop, but cannot find witnesses who do not know better.
 func TestADiskThatMissedAStandInIsOld(t *testing.T) {
 	t.Parallel()
 	for name, giveKey := range map[string]func(*cluster, *node, chain.PrivateKey) *node{
 		"as its next key": func(_ *cluster, n *node, key chain.PrivateKey) *node { n.AddKey(key); return n },
 		"at a new start":  func(c *cluster, n *node, key chain.PrivateKey) *node { return c.restartWithKey(n, key, c.nodes[1]) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 3)
-			home, knower, behind, edit := c.nodes[0], c.nodes[1], c.nodes[2], c.Rekey(0)
-			home.dead = true
-			c.expectProgress()
-			c.expect(c.propose(knower, 1, edit) == nil, "the act was refused")
-			c.untilEpoch(1)
-			c.ValidatorKeys[0] = c.KeyOf(edit.Key)
-			memory := new(store.Memory)
-			c.check(c.open(store.New(memory)).Learn(knower.Network.ProofsAfter(0)...))
-			c.start(0, memory)
-			c.expectProgress()
-			c.isolate(behind)
-			c.run(time.Second)
-			id, acceptance := c.payFinally(knower)
+		for _, away := range []time.Duration{0, MarkerLifetime} {
+			t.Run(fmt.Sprint(name, " after ", away), func(t *testing.T) {
+				c := newCluster(t, 3)
+				home, knower, behind, edit := c.nodes[0], c.nodes[1], c.nodes[2], c.Rekey(0)
+				home.dead = true
+				c.expectProgress()
+				c.expect(c.propose(knower, 1, edit) == nil, "the act was refused")
+				c.untilEpoch(1)
+				c.ValidatorKeys[0] = c.KeyOf(edit.Key)
+				memory := new(store.Memory)
+				c.check(c.open(store.New(memory)).Learn(knower.Network.ProofsAfter(0)...))
+				c.start(0, memory)
+				c.expectProgress()
+				c.run(away)
+				c.isolate(behind)
+				c.run(time.Second)
+				id, acceptance := c.payFinally(knower)
 
-			c.nodes[0], home.dead, c.wire = home, false, nil
-			home.SetTime(c.time())
-			home = giveKey(c, home, c.KeyOf(edit.Key))
-			c.check(home.Replica.Learn(knower.Network.ProofsAfter(0)...))
-			home.Advance()
-			c.expect(!home.election.Sure(), "it relies on its disk")
-			c.isolate(knower)
-			c.expectHalt(home)
-			c.lose = nil
-			c.expectProgress()
-			c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
-			c.payFinally(home)
-		})
+				c.nodes[0], home.dead, c.wire = home, false, nil
+				home.SetTime(c.time())
+				home = giveKey(c, home, c.KeyOf(edit.Key))
+				c.check(home.Replica.Learn(knower.Network.ProofsAfter(0)...))
+				home.Advance()
+				c.expect(!home.election.Rejoined() && (away == 0 || !home.election.Sure()), "it relies on its disk")
+				c.isolate(knower)
+				c.expectHalt(home)
+				c.lose = nil
+				c.expectProgress()
+				c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+				c.payFinally(home)
+			})
+		}
 	}
 }
 
@@ -357,6 +362,33 @@ func TestALateKeyIsForgivenAcrossARestart(t *testing.T) {
 	}
 }
 
+func TestAKeyThatIsChangedDuringAnAbsenceIsForgivenForAsLongAsAStop(t *testing.T) {
+	t.Parallel()
+	for name, giveKey := range map[string]func(*cluster, *node, chain.PrivateKey) *node{
+		"as its next key": func(_ *cluster, n *node, key chain.PrivateKey) *node { n.AddKey(key); return n },
+		"at a new start":  func(c *cluster, n *node, key chain.PrivateKey) *node { return c.restartWithKey(n, key, c.nodes[0]) },
+	} {
+		for _, away := range []time.Duration{MarkerLifetime - time.Second, MarkerLifetime} {
+			t.Run(fmt.Sprint(name, " after ", away), func(t *testing.T) {
+				c := newCluster(t, 3)
+				n, edit, cutAt := c.nodes[2], c.Rekey(2), c.now
+				c.isolate(n)
+				c.expectProgress(c.others(n)...)
+				c.expect(c.propose(c.nodes[0], 1, edit) == nil, "the act was refused")
+				c.run(cutAt + away + 10*tick - c.now)
+				c.nodes[1].dead = true
+				n, c.lose = giveKey(c, n, c.KeyOf(edit.Key)), nil
+				c.check(n.Replica.Learn(c.nodes[0].Network.ProofsAfter(0)...))
+				if away < MarkerLifetime {
+					c.payFinally(n)
+				} else {
+					c.expectHalt(n)
+				}
+			})
+		}
+	}
+}
+
 func TestAKeyThatComesLateFromAStandInLeavesTheDiskOld(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
@@ -414,5 +446,44 @@ func TestNewcomersCountAsLostDisks(t *testing.T) {
 		}
 		startEmpty(2)
 		c.expectHalt(c.nodes[2:]...)
+	}
+}
+
+// As above, but the newcomers' processes may be older than the epoch. Only then can no earlier one have voted.
+func TestNewcomersThatHaveWaitedSinceBeforeTheirEpochHaveLostNothing(t *testing.T) {
+	t.Parallel()
+	for _, startedFirst := range []bool{true, false} {
+		c := newCluster(t, 4)
+		var edits []chain.Edit
+		for v := chain.Validator(4); v < 7; v++ {
+			key := c.NewValidatorKey()
+			edits, c.ValidatorKeys = append(edits, chain.Edit{Kind: chain.AddValidator, Validator: v, Key: key.Public(), Address: "h:1"}), append(c.ValidatorKeys[:v:v], key)
+		}
+		startedAt := c.now
+		c.run(time.Second)
+		c.expect(c.propose(c.nodes[0], 1, edits...) == nil, "the act was refused")
+		c.lose = func(p packet) bool { return p.to >= 4 }
+		if c.untilEpoch(1); !startedFirst {
+			startedAt = c.now
+		}
+		id, acceptance := c.payFinally(c.nodes[2])
+		c.nodes, c.lose = append(c.nodes, nil, nil, nil), nil
+		for v := chain.Validator(2); v < 7; v++ {
+			memory := new(store.Memory)
+			c.check(c.open(store.New(memory)).Learn(c.nodes[0].Network.ProofsAfter(0)...))
+			if v >= 4 {
+				c.waited = c.now - startedAt
+			}
+			c.start(v, memory)
+		}
+		if !startedFirst {
+			c.expectHalt(c.nodes[2:]...)
+			continue
+		}
+		c.nodes[1].dead = true // It may hold the longest log.
+		c.expectHalt(c.nodes[2:]...)
+		c.nodes[1].dead = false
+		c.expectProgress()
+		c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
 	}
 }

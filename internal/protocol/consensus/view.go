@@ -27,6 +27,8 @@ type View struct {
 	Voting bool
 	// DiskStuck says that it cannot vote now all the same, because its disk does not finish its syncs.
 	DiskStuck bool
+	// DiskCounts says that the disk does not count as empty. The driver must have a record of that before it next calls Synced.
+	DiskCounts bool
 	// Seated says that the latest committee has one of the validator's keys in its seat, and builds on its chain.
 	Seated bool
 	// Stranded says that it stands still, and that no live peer has locked more. A node without a seat may have.
@@ -79,6 +81,7 @@ func (c *Core) View() View {
 		Hurry: c.follower.Busy() || known && proposer == c.Self,
 		Idle:  c.health.Idle(), Lapsed: c.log.Lapsed(), Term: c.log.Raft.Term(), Peers: c.health.Alive - 1, Counts: c.Counts,
 	}
+	view.DiskCounts = c.log.Trust >= chainlog.DiskUnproven
 	view.Load, view.Queue = c.health.Figures()
 	view.Awaited, _, _ = c.follower.Next()
 	view.AwaitsRoot = view.Awaited != nil && view.Awaited.StateBlock > c.log.Head().StateBlock && !c.Replica.RootReady(view.Awaited.StateBlock)

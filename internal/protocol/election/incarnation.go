@@ -2,10 +2,13 @@ package election
 
 import (
 	"encoding/binary"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/chaintime"
 	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/wire"
 )
 
 // A Receipt answers the incarnation in a peer's State.
@@ -18,6 +21,8 @@ type Receipt struct {
 	ID uint32
 	// Sightings go with Saved to an incarnation that has yet to rejoin, whose own disk may have forgotten them. They are the sender's, by seat.
 	Sightings []chainlog.Incarnation
+	// EpochAge goes with them, unless it is 0: the sender's epoch began at most so long ago, by its steady clock.
+	EpochAge time.Duration
 }
 
 // A Verdict is what a Receipt says.
@@ -40,6 +45,9 @@ func (r *Receipt) Append(b []byte) []byte {
 	for _, seen := range r.Sightings {
 		b = seen.Append(b)
 	}
+	if len(r.Sightings) > 0 {
+		b = wire.AppendNumbers(b, uint64(r.EpochAge))
+	}
 	return b
 }
 
@@ -50,6 +58,9 @@ func (r *Receipt) Read(d *chain.Decoder) {
 	}
 	for i := range r.Sightings {
 		r.Sightings[i].Read(d)
+	}
+	if len(r.Sightings) > 0 {
+		r.EpochAge = chaintime.ReadDuration(d)
 	}
 	d.Require(r.Verdict <= Superseded, "unknown verdict on an incarnation")
 }
@@ -102,6 +113,9 @@ func (e *Election) ReceiptFor(v chain.Validator) Receipt {
 			seen, _ := e.log.Sighted(chain.Validator(seat))
 			receipt.Sightings = append(receipt.Sightings, seen)
 		}
+		if e.BeganAfter != 0 && e.log.Durable().Term.Epoch() == e.Network.Epoch {
+			receipt.EpochAge = e.Now - e.BeganAfter
+		}
 		return receipt
 	}
 	return Receipt{}
@@ -132,7 +146,9 @@ func (e *Election) hearReceipt(from chain.Validator, r Receipt) {
 		if !e.knownTo[from] {
 			takeSightings(e.log, e.detector, r.Sightings)
 		}
-		e.knownTo[from] = true
+		if e.knownTo[from] = true; e.predatesEpoch(from, r.EpochAge) {
+			e.word = max(e.word, writtenOff)
+		}
 	case r.Verdict == Superseded && e.detector.Peers[from].Live:
 		e.Logger.Warn("another machine may have run this validator since this disk was last used, so it counts as an old copy", "witness", from)
 		e.DistrustDisk()

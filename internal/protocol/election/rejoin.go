@@ -36,6 +36,11 @@ type rejoin struct {
 	word               word
 	// RestartGrace is how long a forced restart waits once it could begin, so that the validators it removed can show that they have gone on.
 	RestartGrace time.Duration
+	// FirstKey is the one that the process began with, at the steady time FirstKeySince.
+	FirstKey      chain.PublicKey
+	FirstKeySince time.Duration
+	// BeganAfter is a steady time at which our epoch had not begun, or 0 if we know of none.
+	BeganAfter time.Duration
 	// shortAt is when the witnesses were last too few for a fence.
 	shortAt time.Duration
 	// knownTo says which peers have saved our incarnation, and outdated whose own has been superseded.
@@ -126,11 +131,12 @@ func (e *Election) witnesses() iter.Seq2[chain.Validator, *State] {
 // fenceTestimony sums up the witnesses that pass a test. They must also be a majority, without
 // which nothing can be locked anyway. Otherwise one of two validators would be its own witness.
 //
-// If our disk is empty, that majority must have their disks, unless all answer. We may have forgotten
-// a restart that removed half of the validators, and must not make those a majority again.
+// An empty disk may have forgotten a restart that removed half of the validators, and must not make those a majority again.
+// So unless our record rules that out, or all answer, that majority must have their disks.
 func (e *Election) fenceTestimony(counts func(*State) bool) (t testimony, missing int) {
 	t, missing = e.testimony(e.witnesses(), 0, counts)
-	if e.log.Trust < chainlog.DiskUnproven && !e.Sure() {
+	knowsEveryRestart := e.log.RestartsBelow != 0 && e.log.RestartsBelow <= e.Network.Epoch+1
+	if e.log.Trust < chainlog.DiskUnproven && !e.Sure() && !knowsEveryRestart {
 		withDisks := t.total() - t.count[chainlog.DiskEmpty] - t.count[chainlog.DiskNew]
 		missing = max(missing, min(e.Network.Quorum()-withDisks, e.Network.Members()-t.total()))
 	}
@@ -233,7 +239,7 @@ func (e *Election) FinishRejoining() bool {
 // DistrustDisk makes the validator rejoin, as if it had started on a disk that may be old.
 func (e *Election) DistrustDisk() {
 	e.log.Trust, e.log.Confirmed, e.fence = min(e.log.Trust, chainlog.DiskUnproven), false, 0
-	e.log.EarlyKey, e.word = chain.PublicKey{}, noWord
+	e.log.EarlyKey, e.word, e.BeganAfter = chain.PublicKey{}, noWord, 0
 	e.reincarnate()
 }
 
@@ -242,8 +248,8 @@ func (e *Election) Rejoin() {
 	e.log.Trust, e.fence, e.knownTo = min(e.log.Trust, chainlog.DiskProven), 0, [chain.MaxValidators]bool{}
 }
 
-// keptSeat reports whether no other machine can have had our seat in the epochs after the log's.
-// Each must have left it the same key, or given it one that we held before they began.
+// keptSeat reports whether no other machine can have had our seat, in the epochs after the log's, for longer than a short stop.
+// Each must have left it the same key, or given it one that came in time.
 func keptSeat(log *chainlog.Log) bool {
 	last := log.Network.CommitteeOf(log.Raft.Term().Epoch())
 	return last != nil && !slices.ContainsFunc(log.Network.Committees(), func(c *chain.Committee) bool {

@@ -4,12 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
 )
 
-// A word is what an operator has said about the disk. It is never saved, so it ends with the process.
+// A word is what an operator has said about the disk, or predatesEpoch has made needless. It is never saved, so it ends with the process.
 type word uint8
 
 const (
@@ -30,6 +31,17 @@ func (w word) raise(earned chainlog.Trust) chainlog.Trust {
 
 // Sure reports whether the validator relies on its disk, by its own proof or by its operator's word.
 func (e *Election) Sure() bool { return e.word.raise(e.log.Trust) >= chainlog.DiskProven }
+
+// predatesEpoch reports whether a peer's Receipt shows that this process, with an empty disk, has held its key since before the epoch began.
+// So no earlier one has voted in it, and the disk can be written off at no risk. That is how a newcomer differs from a lost disk.
+func (e *Election) predatesEpoch(witness chain.Validator, epochAge time.Duration) bool {
+	p := &e.detector.Peers[witness]
+	if epochAge == 0 || !p.Live || e.peers.states[witness].Term.Epoch() != e.Network.Epoch || e.log.Trust != chainlog.DiskEmpty {
+		return false
+	}
+	const clockError = 1000 // one part in so many
+	return e.Key.Public() == e.FirstKey && e.FirstKeySince < p.SentAfter()-epochAge-epochAge/clockError
+}
 
 // ErrNoChain and ErrDiskNotInDoubt are among TrustDisk's refusals.
 var (

@@ -20,7 +20,7 @@ import (
 )
 
 // version changes whenever validators of two builds could misread each other.
-const version = 11
+const version = 12
 
 // dialRoundTrips counts those of TCP, TLS and the hello.
 const dialRoundTrips = 3
