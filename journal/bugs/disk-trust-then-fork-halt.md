@@ -7,7 +7,7 @@
 **Cause.** Only the validators' logs were compared. Nothing told the operators that a running node held what they were giving up.
 
 **Fix.** A validator that waits asks each follower that announces a later lock for its certificate, and then for the blocks, which certify themselves. The other validators fetch them from it, so the chain goes on from all that any read node in reach holds.
-It takes blocks only while a majority is in touch and no validator has more, only from the last two epochs, and [with more care](no-handback-below-the-settled-seq.md) from below a settled fork. If the read node has pruned the blocks in between, `disk trust` is refused, [on every validator](trust-during-handback-loses-payments.md).
+It takes blocks only while a majority is in touch and no validator has more, from before the last two epochs [only if they lead there](no-handback-across-two-changes.md), and [with more care](no-handback-below-the-settled-seq.md) from below a settled fork. If the read node has pruned the blocks in between, `disk trust` is refused, [on every validator](trust-during-handback-loses-payments.md).
 
 A first fix only refused, and on the follower's unsigned word. It missed read nodes that were linked to another validator, and let any stranger hold the order up. Now a claim counts only with its certificate.
 

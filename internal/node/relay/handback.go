@@ -77,6 +77,7 @@ type handback struct {
 	// next is the seq after the runs that wait in the assembler for a certificate, or 0.
 	next      uint64
 	assembler catchup.Assembler
+	old       oldRuns
 }
 
 // askBack asks about a lock that the follower claims, if the validator wants it.
@@ -137,13 +138,17 @@ func (s *session) takeBack(answer []byte) (more bool, err error) {
 		return false, err
 	}
 	more = h.proven.Swap(certificate.Seq) < certificate.Seq
-	if len(history.Wholes) == 0 || !isRecent(theirs, history.Wholes[0].Term.Epoch()) || !s.server.config.Recipient.TakesHistory(certificate.Seq) {
+	if len(history.Wholes) == 0 || !s.server.config.Recipient.TakesHistory(certificate.Seq) {
 		return more, nil
 	}
-	if err = history.Check(theirs); err == nil {
-		err = history.DecodeReceipts(r)
+	if err = history.Check(theirs); err != nil {
+		return false, err
 	}
-	if err != nil {
+	if ok, next, err := h.old.take(theirs, history.Wholes); !ok {
+		h.next, h.assembler = next, catchup.Assembler{}
+		return err == nil, err
+	}
+	if err = history.DecodeReceipts(r); err != nil {
 		return false, err
 	}
 	run, err := h.assembler.Add(&history)
@@ -173,9 +178,4 @@ func verifyLock(r *replica.Reader, proofs chain.EpochProofs, certificate *chain.
 		return nil, err
 	}
 	return theirs, theirs.VerifyCertificate(certificate)
-}
-
-// isRecent reports whether an epoch is one of the last two. Enough older keys could sign a false past.
-func isRecent(network *chain.Network, epoch chain.Epoch) bool {
-	return epoch == network.Epoch || epoch == network.Base.Term.Epoch()
 }
