@@ -70,6 +70,8 @@ func TestWrongClocksExcuseNothing(t *testing.T) {
 			{"expired within the slack", refusedAtSix(api.CodeExpired, api.ScopeSend, 7), ""},
 			{"expired early", refusedAtSix(api.CodeExpired, api.ScopeSend, 8), invalid},
 			{"expired early for good", refusedAtSix(api.CodeExpired, api.ScopePurchase, 8), invalid},
+			{"expired at a stale node", refusedAtSix(api.CodeBehind, api.ScopeSend, 7), ""},
+			{"behind, though not expired", refusedAtSix(api.CodeBehind, api.ScopeSend, 8), turnedAway},
 			{"too far within the slack", refusedAtSix(api.CodeExpiryTooFar, api.ScopeSend, 65), ""},
 			{"not too far", refusedAtSix(api.CodeExpiryTooFar, api.ScopeSend, 64), invalid},
 			{"cut off", refusedAtSix(api.CodeCutOff, api.ScopeSend, 16), turnedAway},

@@ -118,6 +118,7 @@ func (h *host) refusal(s *history.Send, e *api.Error) {
 		if s.Asked.Sub(expiry) > h.outer.stale && h.settlement(s.ID) != nil {
 			h.upset(harmTo(s, harmRefusal, s.Asked), Verdicts, "a settled purchase, sent again, did not get its receipt", evidence, s.Node, s.ID, e)
 		}
+	case e.Code == api.CodeBehind && expiry.Sub(s.Answered) < clockSlack: // a stale node's word for 'expired', since it may have missed the receipt
 	case kind.Retry == api.RetryNever || e.Code == api.CodeExpiryTooFar:
 		h.violate(HonestRefusals, "a valid payment was refused as invalid", evidence, s.Node, s.ID, e)
 	default:
