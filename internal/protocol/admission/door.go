@@ -60,9 +60,13 @@ func Offer(lane Lane, payment *chain.Payment) Answer {
 
 // Enter admits, holds or refuses a caller. The lane is open until acceptUntil, and a signature check would now wait for checkWait.
 func (d *Door) Enter(c Caller, acceptUntil, checkWait time.Duration) {
-	now := d.Now()
-	request := Request{Payer: c.Payment.Payer, LaneOpen: now < acceptUntil, Patient: true, Stopping: d.stopping.Load(), CheckWait: checkWait}
 	d.inside.Add(1)
+	d.decide(c, acceptUntil, checkWait)
+}
+
+func (d *Door) decide(c Caller, acceptUntil, checkWait time.Duration) {
+	now := d.Now()
+	request := Request{Payer: c.Payment.Payer, LaneOpen: now < acceptUntil, Stopping: d.stopping.Load(), CheckWait: checkWait}
 	d.mu.Lock()
 	refusal, hold := d.limiter.Decide(now, request)
 	if hold {
@@ -100,10 +104,11 @@ func (d *Door) Answer(c Caller, a Answer) {
 func (d *Door) settle(c Caller, a Answer) {
 	d.mu.Lock()
 	d.limiter.Settle(c.Payment.Payer, a.Placed)
-	if a.Refusal != nil && a.Refusal.Code == api.CodeCutOff { // the lane has closed meanwhile
-		a.Refusal, _ = d.limiter.Decide(d.Now(), Request{Stopping: d.stopping.Load()})
-	}
 	d.mu.Unlock()
+	if a.Refusal != nil && a.Refusal.Code == api.CodeCutOff { // the lane has closed meanwhile, perhaps only for a moment
+		d.decide(c, 0, 0)
+		return
+	}
 	c.Reply(a.Acceptance, a.Refusal)
 	d.inside.Add(-1)
 }

@@ -53,3 +53,20 @@ func TestRoomThatAPaymentGivesBackGoesToTheNextAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAPaymentWhoseLaneClosesForAMomentDuringItsCheckIsHeld(t *testing.T) {
+	now, answers := time.Second, []Answer{{Refusal: CutOff()}, {Placed: true}}
+	d := &Door{Now: func() time.Duration { return now }}
+	d.Check = func(c Caller) bool { a := answers[0]; answers = answers[1:]; d.Answer(c, a); return true }
+	calm := func(*Limiter) health.Load { return health.Load{} }
+	d.Observe(time.Hour, calm)
+	var replies []*api.Error
+	d.Enter(Caller{new(chain.Payment), func(_ api.Acceptance, refusal *api.Error) { replies = append(replies, refusal) }}, time.Hour, 0)
+	now += observeInterval
+	for _, resume := range d.Observe(time.Hour, calm) {
+		resume()
+	}
+	if len(replies) != 1 || replies[0] != nil || d.Inside() != 0 {
+		t.Errorf("the replies are %v, and %d are inside", replies, d.Inside())
+	}
+}

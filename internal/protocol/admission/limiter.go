@@ -30,6 +30,11 @@ const (
 	maxHold = 250 * time.Millisecond
 	// roomHold is the longest that it waits for room in one that is not. A window opens, and a false alarm passes, in a few round trips.
 	roomHold = 2 * maxHold
+	// openingHold is the longest that it waits for a window which is still opening. In a distant lane each doubling takes about 200 ms.
+	// So about openingWindows times its present size pass in the second half of that time.
+	openingHold, openingWindows = 2 * roomHold, 4
+	// A gap between observations from leastStall to longestStall means that the process got no processor for a moment. A longer one is an outage.
+	leastStall, longestStall = 100 * time.Millisecond, time.Second
 )
 
 // A Limiter admits payments to one lane, up to its share of the room. The zero value has no limit but its window.
@@ -51,8 +56,8 @@ type Limiter struct {
 	// the load was seen to be the cause of a shortage, and the lane was closed.
 	refusingUntil, crowdedUntil, reopeningUntil time.Duration
 
-	// A validator that was briefly short of processor time takes its peers for silent until their next statuses.
-	// So payments are held until graceUntil, a little after the lane closed. wasOpen is as of the last observation.
+	// A validator that was briefly short of processor time takes its peers for silent until their next statuses. So a lane that is out of touch
+	// refuses nothing until graceUntil: a little after it closed, and longer after a stall of our own. wasOpen is as of the last observation.
 	graceUntil time.Duration
 	wasOpen    bool
 
@@ -63,8 +68,10 @@ type Limiter struct {
 }
 
 type heldPayment struct {
-	payer  chain.Address
-	since  time.Duration
+	payer chain.Address
+	since time.Duration
+	// window is the size that the window had then.
+	window int
 	resume func(*api.Error)
 }
 
@@ -73,8 +80,6 @@ type Request struct {
 	Payer chain.Address
 	// LaneOpen says that the validator is in touch with a majority that is locking blocks.
 	LaneOpen bool
-	// Patient says that the caller can hold the payment for a moment, if the lane has only just closed.
-	Patient bool
 	// Stopping says that it is shutting down.
 	Stopping bool
 	// CheckWait is how long the payment would wait for its signature check.
@@ -87,7 +92,7 @@ func (l *Limiter) Decide(now time.Duration, r Request) (refusal *api.Error, hold
 	switch {
 	case r.Stopping:
 		return CutOff(), false
-	case !r.LaneOpen && r.Patient && (l.wasOpen || now < l.graceUntil):
+	case !r.LaneOpen && (l.wasOpen || now < l.graceUntil):
 		return nil, true
 	case !r.LaneOpen:
 		return l.refusal(now, false), false
@@ -110,7 +115,7 @@ func (l *Limiter) Decide(now time.Duration, r Request) (refusal *api.Error, hold
 
 // Hold keeps a payment until Observe decides about it. If resume gets no refusal, the payment has room, and Settle must follow.
 func (l *Limiter) Hold(now time.Duration, payer chain.Address, resume func(*api.Error)) {
-	l.held = append(l.held, heldPayment{payer, now, resume})
+	l.held = append(l.held, heldPayment{payer, now, l.window.size(), resume})
 }
 
 // refusal chooses the answer for a payment that finds no room. A wallet that is told "overloaded" waits, and
@@ -130,7 +135,7 @@ func (l *Limiter) release(now time.Duration) (calls []func()) {
 	for len(l.held) > 0 {
 		var refusal *api.Error
 		if first := l.held[0]; !l.take(now, false) {
-			if now-first.since < l.patience() && now >= l.refusingUntil {
+			if now-first.since < l.patience(&first) && now >= l.refusingUntil {
 				return calls
 			}
 			refusal, l.refusingUntil = l.refusal(now, false), now+memory
@@ -151,11 +156,14 @@ func (l *Limiter) passOn(now time.Duration) (resume func(*api.Error)) {
 }
 
 // patience returns how long a payment may be held.
-func (l *Limiter) patience() time.Duration {
-	if l.inTouch() {
-		return roomHold
+func (l *Limiter) patience(p *heldPayment) time.Duration {
+	switch {
+	case !l.inTouch():
+		return maxHold
+	case l.window.size() >= 2*p.window && len(l.held) <= openingWindows*l.window.size():
+		return openingHold
 	}
-	return maxHold
+	return roomHold
 }
 
 // inTouch reports whether the lane is open, and its sub-blocks are being acknowledged.
@@ -218,10 +226,14 @@ func (l *Limiter) Observe(now time.Duration, load health.Load, laneOpen bool) (r
 		return nil
 	}
 	l.payers.age(elapsed)
+	if l.inTouch() && elapsed > leastStall && elapsed < longestStall {
+		l.graceUntil = now + roomHold
+	}
 	outgrown := l.window.observe(&load) && l.inTouch()
 	if laneOpen {
 		l.demand = max(health.Approach(l.demand, float64(l.asked)/elapsed.Seconds(), elapsed, health.Smoothing), 0)
-		l.share = l.resources.findShare(elapsed, &load, l.demand, l.cautious(now))
+		// The held are demand too. Otherwise a limit that was guessed low when a burst began would never rise, since nobody asks any more.
+		l.share = l.resources.findShare(elapsed, &load, max(l.demand, float64(len(l.held))/maxHold.Seconds()), l.cautious(now))
 	} else {
 		// The lane's wallets will be back, so it keeps its demand and its share. If closed lanes
 		// reported no demand, each would take the whole room for its own when they all reopen.
@@ -233,9 +245,9 @@ func (l *Limiter) Observe(now time.Duration, load health.Load, laneOpen bool) (r
 		l.crowdedUntil = now + memory
 	}
 	if l.wasOpen && !laneOpen {
-		l.graceUntil = now + newsTime
+		l.graceUntil = max(l.graceUntil, now+newsTime)
 	}
-	if l.asked, l.observedAt, l.wasOpen = 0, now, laneOpen; !laneOpen && now < l.graceUntil {
+	if l.asked, l.observedAt, l.wasOpen = 0, now, laneOpen; !l.inTouch() && now < l.graceUntil {
 		return nil
 	}
 	return l.release(now)

@@ -337,7 +337,7 @@ func TestWhichRefusalAClosedLaneGives(t *testing.T) {
 		var l Limiter
 		l.Observe(time.Minute, test.load, true)
 		l.Observe(time.Minute+test.closedFor, test.load, false)
-		if refusal, _ := l.Decide(time.Minute+test.closedFor, test.request); refusal == nil || refusal.Code != test.want || refusal.Data.Scope != api.ScopeSend {
+		if refusal, _ := l.Decide(time.Minute+test.closedFor+newsTime, test.request); refusal == nil || refusal.Code != test.want || refusal.Data.Scope != api.ScopeSend {
 			t.Errorf("%s: got %+v", name, refusal)
 		}
 	}
@@ -345,7 +345,7 @@ func TestWhichRefusalAClosedLaneGives(t *testing.T) {
 
 func TestALaneThatClosesForAMomentHoldsPaymentsAndRefusesNone(t *testing.T) {
 	var l Limiter
-	request, resumed := Request{Patient: true}, 0
+	request, resumed := Request{}, 0
 	l.Observe(time.Second, health.Load{}, true)
 	for _, now := range []time.Duration{1400 * ms, 1500 * ms} {
 		if refusal, hold := l.Decide(now, request); refusal != nil || !hold {
@@ -363,9 +363,42 @@ func TestALaneThatClosesForAMomentHoldsPaymentsAndRefusesNone(t *testing.T) {
 	for _, resume := range l.Observe(1520*ms, health.Load{}, true) {
 		resume()
 	}
+	for now := 1540 * ms; now < 2*time.Second; now += 20 * ms {
+		l.Observe(now, health.Load{}, true)
+	}
 	l.Observe(2*time.Second, health.Load{}, false)
 	if refusal, _ := l.Decide(2*time.Second+newsTime, request); resumed != 2 || refusal == nil || refusal.Code != api.CodeCutOff {
 		t.Errorf("%d went on, and a lane that stays closed answers %v", resumed, refusal)
+	}
+}
+
+// Its peers seem silent, and its last sub-blocks unacknowledged, until all have been heard again. After a longer absence it must catch up first.
+func TestALaneThatGotNoProcessorForAMomentWaitsLongerBeforeItSaysCutOff(t *testing.T) {
+	for stall, wantRefusal := range map[time.Duration]bool{350 * ms: false, 900 * ms: false, 5 * time.Second: true} {
+		var l Limiter
+		l.Observe(time.Minute, health.Load{}, true)
+		refused, wokeAt := false, time.Minute+stall
+		l.Hold(time.Minute, chain.Address{}, func(refusal *api.Error) { refused = refusal != nil || !l.wasOpen }) // a closed lane would refuse it
+		for since := time.Duration(0); since <= 400*ms; since += 20 * ms {
+			for _, resume := range l.Observe(wokeAt+since, health.Load{Unconfirmed: 600*ms - since}, since >= 200*ms) {
+				resume()
+			}
+		}
+		if refused != wantRefusal || len(l.held) > 0 {
+			t.Errorf("after a stall of %v it has refused: %v, and holds %d", stall, refused, len(l.held))
+		}
+	}
+}
+
+func TestStallsThatGoOnDoNotHoldAPaymentForEver(t *testing.T) {
+	var l Limiter
+	l.Observe(time.Minute, health.Load{}, true)
+	l.Hold(time.Minute, chain.Address{}, func(*api.Error) {})
+	for since := 200 * ms; since <= 800*ms; since += 200 * ms {
+		l.Observe(time.Minute+since, health.Load{}, false)
+	}
+	if len(l.held) > 0 {
+		t.Error("it is still held")
 	}
 }
 

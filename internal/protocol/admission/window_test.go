@@ -81,6 +81,38 @@ func TestTheWindowOpensBeforeASuddenLoadWithinCapacityIsRefused(t *testing.T) {
 	}
 }
 
+func TestABurstWaitsForAWindowThatIsStillOpening(t *testing.T) {
+	p := idlePath(50_000, 160*ms)
+	p.run(10*ms, 300)
+	if p.run(2*time.Second, 0); len(p.acks) != 3000 {
+		t.Errorf("it accepted %d, and refused %v", len(p.acks), p.refusals)
+	}
+}
+
+func TestABurstThatTheWindowCannotSoonTakeWaitsNoLonger(t *testing.T) {
+	p := idlePath(50_000, 160*ms)
+	p.run(10*ms, 3000)
+	if p.run(roomHold+2*observeInterval, 0); len(p.held) > 0 {
+		t.Errorf("it holds %d", len(p.held))
+	}
+}
+
+// The delay of a burst's first payments is known before their number is, so the first guess at the link's capacity is far too low.
+func TestALimitRisesForPaymentsThatAreHeldThoughNoMoreArrive(t *testing.T) {
+	var l Limiter
+	l.Observe(time.Second, health.Load{Sent: health.Flow{Rate: 70, Lateness: 20 * ms}}, true)
+	guess := l.share.limit
+	for range 3000 {
+		l.Hold(time.Second, chain.Address{}, nil)
+	}
+	for since := 260 * ms; since < roomHold; since += observeInterval {
+		l.Observe(time.Second+since, health.Load{Sent: health.Flow{Rate: 1000}}, true)
+	}
+	if l.share.limit < 1.5*guess {
+		t.Errorf("the limit went from %.0f to %.0f", guess, l.share.limit)
+	}
+}
+
 func TestABulkPayerLeavesPartOfTheWindowToShoppers(t *testing.T) {
 	p := idlePath(1200, 20*ms)
 	p.run(time.Second, 10)
