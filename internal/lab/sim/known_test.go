@@ -23,3 +23,47 @@ func TestKnownIssuePromisesOnFullLinksAndMachines(t *testing.T) {
 		})
 	}
 }
+
+// Each of these is an entry under "Load" in docs/known-issues.md. It is expected to fail, and skips when it does.
+func TestKnownIssueRefusalsAndWaitsAfterAChange(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates busy networks")
+	}
+	refusesNeedlessly := func(r Report) bool { return r.Misses[NeedlessRefusal] > 0 }
+	for name, test := range map[string]struct {
+		fields string
+		fails  func(Report) bool
+	}{
+		"delays suddenly grow": {
+			`"rate": 6000, "duration": "3s", "faults": [{"at": "1s", "do": "delay", "target": "validators:5-7", "by": "120ms"}]`, refusesNeedlessly,
+		},
+		"a halt ends": {
+			`"rate": 6000, "duration": "6s", "faults": [{"at": "1s", "do": "pause", "target": "validators:0-5", "for": "3s"}]`,
+			func(r Report) bool { return r.Figures[Overloaded] > 0 },
+		},
+		"links lose 3% of their packets": {
+			`"validators": 40, "rate": 5000, "duration": "3s", "faults": [{"at": "0s", "do": "loss", "target": "validators:0-39", "percent": 3}]`,
+			func(r Report) bool { return r.Figures[WorstSecond] >= 300 },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if r := runSafely(t, lightScenario(t, test.fields)); test.fails(r) {
+				t.Skipf("expected to fail, and did: %v", r.Figures)
+			}
+		})
+	}
+}
+
+// Few seeds show it. After a change to the protocol, find another with 'kestrel sim --weather crashes-under-load --seeds 300'.
+func TestKnownIssueLateVerdictAfterCrashesInAnOverload(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates a busy network")
+	}
+	switch result := Run(34, loadedCrashes, nil); {
+	case result.Misses[Safety] > 0:
+		t.Fatal(result.Violation)
+	case result.Misses[LateVerdict] > 0:
+		t.Skipf("expected to fail, and did: %v", result.Violation)
+	}
+}

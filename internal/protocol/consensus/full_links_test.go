@@ -183,3 +183,19 @@ func TestOnFullLinksABlockStaysOpenForSubBlocksThatAreDueButNotForEver(t *testin
 		c.expectVerdict(c.nodes, id, acceptance, want)
 	}
 }
+
+// A status describes only the latest two last slots of its lane, and a payment that is accepted while the block is overdue opens a third.
+func TestABlockStaysOpenForADueSubBlockThoughItsLaneHasGoneOn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.fillLinks()
+	owner := c.nodes[(int(c.proposerAfter(1).Self)+4)%5]
+	c.lose = func(p packet) bool { return p.data[0] == kindSubBlock }
+	id, acceptance := c.pay(owner)
+	for end := (acceptance.LastSlot + 1).Start().Add(longestWait * 3 / 4); owner.ChainTime().Before(end); c.step() {
+		c.pay(owner)
+	}
+	c.lose = nil
+	c.until("the block is final", func() bool { return owner.Replica.Tips().Final.Slot >= acceptance.LastSlot })
+	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+}

@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/env"
 	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/mempool"
 	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/protocol/wire"
 )
@@ -195,4 +196,32 @@ func TestASubBlockWhoseCheckIsOvertakenIsNotSkipped(t *testing.T) {
 
 	c.expectVerdict(c.nodes, slow, acceptance, api.StateFinal)
 	c.expectVerdict(c.nodes, next, nextAcceptance, api.StateFinal)
+}
+
+// The proposer's checks take so long that the sub-block is still among them when its last slot ends.
+func TestABlockStaysOpenBrieflyForADueSubBlockThatIsBeingChecked(t *testing.T) {
+	t.Parallel()
+	for checkedAfter, want := range map[time.Duration]api.State{40 * time.Millisecond: api.StateFinal, 400 * time.Millisecond: api.StateDropped} {
+		c := newCluster(t, 5)
+		owner := c.nodes[(int(c.proposerAfter(1).Self)+4)%5]
+		c.lose = func(p packet) bool { return p.data[0] == kindSubBlock }
+		id, acceptance := c.pay(owner)
+		ref, failovers := chain.Ref{Lane: owner.Self, Mark: acceptance.Mark}, uint64(0)
+		for _, n := range c.others(owner) {
+			n.verifying, failovers = []chain.Ref{ref}, failovers+n.Counts.Failovers
+		}
+		checked := (acceptance.LastSlot + 1).Start().Add(checkedAfter)
+		c.until("the check is done", func() bool { return owner.ChainTime().After(checked) })
+		if c.lose = nil; want == api.StateFinal {
+			for _, n := range c.others(owner) {
+				n.receive(owner.Self, mempool.EncodeSubBlock(owner.log.Pool.Get(ref)))
+			}
+		}
+		c.until("the block is final", func() bool { return owner.Replica.Tips().Final.Slot >= acceptance.LastSlot })
+		c.expectVerdict(c.nodes, id, acceptance, want)
+		for _, n := range c.others(owner) {
+			failovers -= n.Counts.Failovers
+		}
+		c.expect(failovers == 0, "the proposer waited until it was deposed")
+	}
 }

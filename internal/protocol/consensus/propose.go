@@ -34,7 +34,7 @@ func (c *Core) propose() (wake time.Duration) {
 	if next := c.election.ProgressAt() + chain.PartialInterval/2; c.health.Congested() && head.Term == c.log.Raft.Term() && next > c.Now {
 		return next
 	}
-	if header.Closes && c.mempool.AwaitsDueSubBlocks(header.Slot) {
+	if header.Closes && (c.mempool.AwaitsDueSubBlocks(header.Slot) || c.Now < latest && c.mempool.IsCheckingDueSubBlocks(header.Slot)) {
 		return c.Now + pollInterval
 	}
 	var subs []*chain.SubBlock

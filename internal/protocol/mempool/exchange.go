@@ -41,6 +41,17 @@ type exchange struct {
 type peer struct {
 	lane     LaneEnd
 	holdings Holdings
+	// earlier is how its lane ended before each of the latest rises of the last slot, the latest first. A block that is late needs that.
+	earlier [RescueSlots]LaneEnd
+}
+
+// dueBy returns the mark up to which a block of this slot is the last chance of its lane, as far as it has told us.
+func (p *peer) dueBy(slot chain.Slot) chain.Mark {
+	due := p.lane.dueBy(slot)
+	for i := 0; i < len(p.earlier) && due.Number == 0; i++ {
+		due = p.earlier[i].dueBy(slot)
+	}
+	return due
 }
 
 type deferredRequest struct {
@@ -58,7 +69,12 @@ func newExchange(m *Mempool, peers []peer) *exchange {
 
 // Hear takes a peer's latest status.
 func (m *Mempool) Hear(from chain.Validator, end LaneEnd, holdings Holdings) {
-	m.exchange.peers[from] = peer{end, holdings}
+	p := &m.exchange.peers[from]
+	if end.lastSlot > p.lane.lastSlot {
+		copy(p.earlier[1:], p.earlier[:])
+		p.earlier[0] = p.lane
+	}
+	p.lane, p.holdings = end, holdings
 }
 
 // HearDistances takes a peer's round trips.

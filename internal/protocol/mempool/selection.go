@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -81,18 +82,36 @@ func (m *Mempool) AwaitsDueSubBlocks(slot chain.Slot) bool {
 	if !m.health.Congested() || m.Now >= m.Clock.SteadyAt((slot+1).Start())+longestWait {
 		return false
 	}
-	for v, included := range m.log.Head().Marks {
-		owner, end := chain.Validator(v), m.exchange.peers[v].lane
-		if owner == m.Self {
-			end = m.sent
-		}
-		due := chain.Ref{Lane: owner, Mark: end.dueBy(slot)}
-		if due.Mark.Number == 0 || due.Mark.Compare(included) <= 0 {
-			continue
-		}
-		if len(m.pool.Missing(owner, m.pool.Lapsed(owner, included, slot), due.Mark)) > 0 || m.holders(due).Len() < m.Network.Quorum() {
+	for last, missing := range m.due(slot) {
+		if len(missing) > 0 || m.holders(last).Len() < m.Network.Quorum() {
 			return true
 		}
 	}
 	return false
+}
+
+// IsCheckingDueSubBlocks reports whether a sub-block for which the slot is the last chance has arrived, and waits for its signature check.
+func (m *Mempool) IsCheckingDueSubBlocks(slot chain.Slot) bool {
+	for last, missing := range m.due(slot) {
+		if slices.ContainsFunc(missing, func(mark chain.Mark) bool { return m.pool.Coming(last.Lane, mark) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// due yields, for each lane that has sub-blocks whose last chance is this slot, the last of them and those that are not in the pool.
+func (m *Mempool) due(slot chain.Slot) iter.Seq2[chain.Ref, []chain.Mark] {
+	return func(yield func(chain.Ref, []chain.Mark) bool) {
+		for v, included := range m.log.Head().Marks {
+			owner := chain.Validator(v)
+			last := chain.Ref{Lane: owner, Mark: m.exchange.peers[v].dueBy(slot)}
+			if owner == m.Self {
+				last.Mark = m.sent.dueBy(slot)
+			}
+			if last.Mark.Number > 0 && last.Mark.Compare(included) > 0 && !yield(last, m.pool.Missing(owner, m.pool.Lapsed(owner, included, slot), last.Mark)) {
+				return
+			}
+		}
+	}
 }
