@@ -42,7 +42,7 @@ func TestKnownIssueRefusalsAndWaitsAfterAChange(t *testing.T) {
 			func(r Report) bool { return r.Figures[Overloaded] > 0 },
 		},
 		"links lose 3% of their packets": {
-			`"validators": 40, "rate": 5000, "duration": "3s", "faults": [{"at": "0s", "do": "loss", "target": "validators:0-39", "percent": 3}]`,
+			`"validators": 40, "rate": 25000, "duration": "2s", "faults": [{"at": "500ms", "do": "loss", "target": "validators:0-39", "percent": 3}]`,
 			func(r Report) bool { return r.Figures[WorstSecond] >= 300 },
 		},
 	} {

@@ -225,3 +225,32 @@ func TestABlockStaysOpenBrieflyForADueSubBlockThatIsBeingChecked(t *testing.T) {
 		c.expect(failovers == 0, "the proposer waited until it was deposed")
 	}
 }
+
+// A validator's queues empty whenever it has executed a partial block, though the chain is still far behind.
+func TestAnOldLockIsABacklogOnlyWhileTheMachinesAreOverloaded(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		full    bool
+		backlog time.Duration
+		counts  bool
+	}{
+		"overloaded machines": {true, 300 * time.Millisecond, true},
+		"full links":          {true, 0, false},
+		"a hiccup":            {false, 300 * time.Millisecond, false},
+	} {
+		c := newCluster(t, 5)
+		c.settleLoad()
+		run := func(w health.Work) {
+			w.Lane.Full = test.full
+			for end := c.now + 2*health.HeartbeatInterval; c.now < end; c.step() {
+				for _, n := range c.nodes {
+					n.measure(w)
+				}
+			}
+		}
+		run(health.Work{Unchecked: test.backlog})
+		run(health.Work{LockAge: 700 * time.Millisecond})
+		load, _ := c.nodes[0].health.Figures()
+		c.expect(load.Backlog > health.TargetDelay == test.counts, "%s: the backlog is %v", name, load.Backlog)
+	}
+}

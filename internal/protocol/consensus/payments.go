@@ -69,6 +69,6 @@ func (c *Core) MeasureLoad(unchecked time.Duration, loop *health.Meter, limiter 
 	return c.health.Measure(health.Work{
 		Unchecked: unchecked, Unsynced: unsynced, Unexecuted: c.mempool.Unexecuted(), Loop: loop,
 		Unsent: c.mempool.Waiting(), Lane: limiter.State(), LinksShort: limiter.LinksShort(),
-		Locked: c.log.Locked().Seq, CaughtUp: c.election.CaughtUp(), Fresh: c.Now < c.log.LockDate()+freshFor,
+		Locked: c.log.Locked().Seq, CaughtUp: c.election.CaughtUp(), Fresh: c.Now < c.log.LockDate()+freshFor, LockAge: c.Now - c.log.LockDate(),
 	})
 }

@@ -41,6 +41,8 @@ type Monitor struct {
 	// congestedUntil is a little after sub-blocks were last late all over the network,
 	// and shortUntil a little after the lanes last asked for more than the links could carry.
 	congestedUntil, shortUntil time.Duration
+	// backloggedUntil is a little after the chain's backlog was last above its target.
+	backloggedUntil time.Duration
 	// recoveringUntil is when our latest absence no longer explains why we are late.
 	recoveringUntil time.Duration
 }
@@ -87,6 +89,8 @@ type Work struct {
 	// Locked is the seq of its lock. CaughtUp says that this is from after its start, and Fresh that it is recent.
 	Locked          uint64
 	CaughtUp, Fresh bool
+	// LockAge is how long ago the locked partial block was due.
+	LockAge time.Duration
 }
 
 // Measure takes stock, and returns the load for admission. It should be called about every 20 ms.
@@ -100,7 +104,7 @@ func (m *Monitor) Measure(w Work) Load {
 		Written: int(m.disk.written),
 	}
 	if !own.Recovering {
-		own.Backlog = max(own.Backlog, m.lag(w.Locked))
+		own.Backlog = max(own.Backlog, m.lag(w.Locked), m.overdue(w.LockAge))
 	}
 	var live []chain.Validator
 	for v, p := range m.Others() {
@@ -119,6 +123,9 @@ func (m *Monitor) Measure(w Work) Load {
 	if m.load.Received.Lateness > congestedLateness {
 		m.congestedUntil = now + chain.SlotDuration
 	}
+	if m.load.Backlog > TargetDelay {
+		m.backloggedUntil = now + chain.SlotDuration
+	}
 	if w.LinksShort {
 		m.shortUntil = now + 2*chain.PartialInterval
 	}
@@ -131,6 +138,16 @@ func (m *Monitor) Measure(w Work) Load {
 func (m *Monitor) lag(locked uint64) time.Duration {
 	usual := median(m.Detector, locked, func(v chain.Validator) uint64 { return m.progress[v].Locked })
 	return time.Duration(min(usual-min(usual, locked+env.MaxUnlocked), 100)) * chain.PartialInterval
+}
+
+// overdue returns how much older our lock is than a handover explains, while the machines are overloaded. Our own queues empty
+// whenever we have executed a partial block, although the chain may be most of a second behind, and that is what makes verdicts late.
+// At other times an old lock means a failure, which must not look like load.
+func (m *Monitor) overdue(lockAge time.Duration) time.Duration {
+	if !m.Saturated() || m.env.Now >= m.backloggedUntil {
+		return 0
+	}
+	return lockAge - 2*(m.load.RoundTrip+m.majoritySync) - chain.PartialInterval/2
 }
 
 // recovering reports whether we may be late because we were cut off, paused or down. One that has merely fallen
