@@ -50,8 +50,23 @@ func (d *door) verify(batch *chain.Batch, callers []admission.Caller) {
 			d.Answer(callers[i], admission.Answer{Refusal: api.Refusef(api.CodeBadSignature, "the payer did not sign this payment")})
 		}
 	}
-	answers := make([]admission.Answer, len(signed))
-	d.node.post(func() {
+	d.offer(signed)
+}
+
+// offer has the loop give payments to the lane. If the loop is stuck, it refuses them instead.
+func (d *door) offer(signed []admission.Caller) {
+	patience, cancel := context.WithTimeout(context.Background(), stuckAfter)
+	callOff := context.AfterFunc(patience, func() {
+		for _, c := range signed {
+			d.Answer(c, admission.Answer{Refusal: admission.CutOff()})
+		}
+	})
+	offer := func() {
+		defer cancel()
+		if !callOff() {
+			return
+		}
+		answers := make([]admission.Answer, len(signed))
 		for i, c := range signed {
 			if answers[i].Refusal = d.node.refuseRemoval(c.Payment); answers[i].Refusal == nil {
 				answers[i] = admission.Offer(d.node.core, c.Payment)
@@ -62,7 +77,12 @@ func (d *door) verify(batch *chain.Batch, callers []admission.Caller) {
 				d.Answer(c, answers[i])
 			}
 		}()
-	})
+	}
+	select {
+	case d.node.events <- offer:
+	case <-patience.Done():
+	case <-d.node.done:
+	}
 }
 
 // observe gives the limiter the core's latest measure of the load, when that is due. It runs on the loop.

@@ -79,6 +79,38 @@ func TestAValidatorStaysUntilItHasAnsweredThoseInsideItsDoor(t *testing.T) {
 	})
 }
 
+func TestAValidatorWhoseLoopIsStuckRefusesEverySend(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		others := newNetwork(t, 3)
+		others.stop(0)
+		n := others.open(0)
+		ctx, stop := context.WithCancel(t.Context())
+		ended, unstuck := make(chan error, 1), make(chan struct{})
+		go func() { ended <- errors.Join(n.serve(ctx), n.daemon.Close()) }()
+		defer func() { stop(); must(0, <-ended) }()
+		time.Sleep(5 * time.Second)
+		n.events <- func() { <-unstuck }
+
+		// The first are checked and wait for the loop, the next are held, and the last find the lane closed.
+		const sends = 20
+		refusals := make(chan *api.Error, 2*sends)
+		for range sends {
+			n.Submit(others.sign(others.purchase(), 0), func(_ api.Acceptance, refusal *api.Error) { refusals <- refusal })
+			time.Sleep(100 * time.Millisecond)
+		}
+		answered := len(refusals)
+		close(unstuck)
+		if time.Sleep(time.Second); answered != sends || len(refusals) != sends {
+			t.Errorf("of %d sends, %d were answered while it was stuck, and %d in all", sends, answered, len(refusals))
+		}
+		for range len(refusals) {
+			if refusal := <-refusals; refusal == nil || refusal.Code != api.CodeCutOff {
+				t.Errorf("an answer is %v", refusal)
+			}
+		}
+	})
+}
+
 // stoppedDoor returns a door whose clock the test sets, and whose workers do not run. Its lane is open until the given time.
 func stoppedDoor(now *time.Duration, acceptUntil time.Duration) *door {
 	n := &node{steady: func() time.Duration { return *now }}

@@ -35,6 +35,7 @@ func (n *node) watch(ctx context.Context) {
 			}
 		}
 		wait.For(ctx, monitor.Interval)
+		n.door.Watch()
 		now, sync := time.Now(), n.syncs.latest()
 		select {
 		case views := <-answers:

@@ -125,6 +125,16 @@ func (d *Door) Observe(acceptUntil time.Duration, measure func(*Limiter) health.
 	return resumes
 }
 
+// Watch refuses the held payments if the loop is stuck, and so no longer calls Observe. A driver whose loop can block calls it from another goroutine.
+func (d *Door) Watch() {
+	d.mu.Lock()
+	resumes := d.limiter.giveUpIfStuck(d.Now())
+	d.mu.Unlock()
+	for _, resume := range resumes {
+		resume()
+	}
+}
+
 // Close refuses all further callers, because the validator is stopping.
 func (d *Door) Close() { d.stopping.Store(true) }
 

@@ -253,6 +253,18 @@ func (l *Limiter) Observe(now time.Duration, load health.Load, laneOpen bool) (r
 	return l.release(now)
 }
 
+// giveUpIfStuck closes the lane and refuses all that are held, if there has been no observation for longestStall. It returns the calls that resume them.
+func (l *Limiter) giveUpIfStuck(now time.Duration) (resumes []func()) {
+	if now-l.observedAt < longestStall {
+		return nil
+	}
+	for _, p := range l.held {
+		resumes = append(resumes, func() { p.resume(CutOff()) })
+	}
+	l.held, l.wasOpen = nil, false
+	return resumes
+}
+
 // cautious reports whether so many payments are waiting outside that a limit which was simply lifted would let in a flood.
 func (l *Limiter) cautious(now time.Duration) bool {
 	return now < max(l.refusingUntil, l.reopeningUntil) || len(l.held) > 0 && now-l.held[0].since > maxHold
