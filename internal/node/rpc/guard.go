@@ -117,7 +117,7 @@ func (s *server) authenticate(w http.ResponseWriter, r *http.Request, follower b
 			return nil
 		}
 	}
-	s.lobby.vouchFor(connection)
+	s.lobby.vouchFor(connection, holder != nil)
 	return from
 }
 

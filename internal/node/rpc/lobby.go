@@ -35,8 +35,8 @@ type source struct {
 	// Only the holder of the lobby's lock, or for a token of the guard's, changes these.
 	connections atomic.Int64
 	left        time.Time
-	// strangers holds those of the lobby's strangers that are at this address.
-	strangers list.List
+	// strangers holds those of the lobby's strangers that are at this address, and anonymous all its admitted callers that have shown no token.
+	strangers, anonymous list.List
 }
 
 type sourceLimits struct {
@@ -81,8 +81,8 @@ type caller struct {
 	answering sync.Mutex
 	// adopted says that the connection became one of our WebSockets, whose session will see it out.
 	adopted atomic.Bool
-	// These are its places among the lobby's strangers and its source's, if it is one. The lobby's lock guards them.
-	stranger, localStranger *list.Element
+	// These are its places in the lobby's list and in its source's, if it has them. The lobby's lock guards them.
+	stranger, localStranger, anonymous *list.Element
 	// release is set if it came with a token, and gives back the holder's place.
 	release func()
 }
@@ -114,6 +114,8 @@ type lobby struct {
 	sources  map[netip.Prefix]*source
 	// strangers holds the admitted callers of a guarded node that no request has got in for yet, the oldest first.
 	strangers list.List
+	// crowds holds the addresses that have more than fewConnections anonymous callers.
+	crowds map[*source]struct{}
 }
 
 const (
@@ -128,7 +130,7 @@ const (
 func newLobby(limits Limits, backlogs *socket.Budget, guarded bool) *lobby {
 	return &lobby{
 		limits: limits, backlogs: backlogs, guarded: guarded, mostRefused: min(max(limits.Connections/8, 32), 512),
-		callers: map[net.Conn]*caller{}, sources: map[netip.Prefix]*source{},
+		callers: map[net.Conn]*caller{}, sources: map[netip.Prefix]*source{}, crowds: map[*source]struct{}{},
 	}
 }
 
@@ -144,6 +146,7 @@ func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
 		l.closeOldest(&c.source.strangers)
 	} else if l.admitted >= l.limits.Connections {
 		l.closeOldest(&l.strangers)
+		l.takeFromLargest(c.source)
 	}
 	switch {
 	case l.admitted >= l.limits.Connections:
@@ -153,6 +156,9 @@ func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
 	default:
 		l.admitted++
 		c.source.connections.Add(1)
+		if c.anonymous = c.source.anonymous.PushBack(c); c.source.anonymous.Len() > fewConnections {
+			l.crowds[c.source] = struct{}{}
+		}
 		if l.guarded {
 			c.stranger, c.localStranger = l.strangers.PushBack(c), c.source.strangers.PushBack(c)
 		}
@@ -165,10 +171,30 @@ func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
 
 func (l *lobby) closeOldest(strangers *list.List) {
 	if strangers.Len() > 0 {
-		oldest := strangers.Front().Value.(*caller)
-		l.remove(oldest)
-		go oldest.conn.Close() // Closing may write to a TLS connection, and so block.
+		l.evict(strangers.Front().Value.(*caller))
 	}
+}
+
+// takeFromLargest makes room in a full lobby at the cost of the largest crowd, if that would still have as many
+// connections as the newcomer's address. So the shares tend to max-min fairness. The newest connection has least to lose.
+func (l *lobby) takeFromLargest(newcomer *source) {
+	if l.admitted < l.limits.Connections {
+		return
+	}
+	largest := newcomer
+	for crowd := range l.crowds {
+		if crowd.anonymous.Len() > largest.anonymous.Len() {
+			largest = crowd
+		}
+	}
+	if largest.anonymous.Len() >= int(newcomer.connections.Load())+2 {
+		l.evict(largest.anonymous.Back().Value.(*caller))
+	}
+}
+
+func (l *lobby) evict(c *caller) {
+	l.remove(c)
+	go c.conn.Close() // Closing may write to a TLS connection, and so block.
 }
 
 func (l *lobby) sourceOf(remote net.Addr) *source {
@@ -196,12 +222,23 @@ func (l *lobby) observe(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// vouchFor keeps a connection from being closed to make room for a newer one.
-func (l *lobby) vouchFor(c *caller) {
+// vouchFor keeps a connection from being closed to make room for a newer one. Without a token it is safe only outside a crowd.
+func (l *lobby) vouchFor(c *caller, token bool) {
 	if l.guarded {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.forgetStranger(c)
+		if l.forgetStranger(c); token {
+			l.forgetAnonymous(c)
+		}
+	}
+}
+
+func (l *lobby) forgetAnonymous(c *caller) {
+	if c.anonymous != nil {
+		c.source.anonymous.Remove(c.anonymous)
+		if c.anonymous = nil; c.source.anonymous.Len() <= fewConnections {
+			delete(l.crowds, c.source)
+		}
 	}
 }
 
@@ -221,6 +258,7 @@ func (l *lobby) leave(c *caller) {
 
 func (l *lobby) remove(c *caller) {
 	l.forgetStranger(c)
+	l.forgetAnonymous(c)
 	if l.callers[c.conn] == c && c.refusal == nil {
 		l.admitted--
 		c.source.connections.Add(-1)

@@ -1,0 +1,52 @@
+package rpc
+
+import (
+	"net"
+	"testing"
+
+	"kestrel/internal/transport/socket"
+)
+
+// An idleConn comes from the address 192.0.2.host.
+type idleConn struct {
+	net.Conn
+	host byte
+}
+
+func (c *idleConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, c.host)} }
+func (c *idleConn) Close() error         { return nil }
+
+// fill connects from an address until it is refused, and returns the callers that got in.
+func fill(t *testing.T, l *lobby, host byte, token bool) (admitted []*caller) {
+	for {
+		c := l.enter(t.Context(), &idleConn{host: host}).Value(callerKey{}).(*caller)
+		if c.refusal != nil {
+			l.leave(c)
+			return admitted
+		}
+		l.vouchFor(c, token)
+		admitted = append(admitted, c)
+	}
+}
+
+func TestAFullLobbyTakesFromItsLargestCrowd(t *testing.T) {
+	l := newLobby(Limits{Connections: 600}.withDefaults(), new(socket.Budget), true)
+	first := fill(t, l, 1, false)
+	for i, want := range []int{300, 200, 150} {
+		if got := len(fill(t, l, byte(2+i), false)); got != want || l.count() != 600 {
+			t.Errorf("address %d got %d of %d connections, and not %d", 2+i, got, l.count(), want)
+		}
+	}
+	if oldest := first[0]; l.callers[oldest.conn] != oldest {
+		t.Error("an old connection was closed before a new one")
+	}
+}
+
+func TestAFullLobbyTakesNothingFromTokensOrFromAnAddressWithAFewConnections(t *testing.T) {
+	l := newLobby(Limits{Connections: 4 * fewConnections}.withDefaults(), new(socket.Budget), true)
+	fill(t, l, 1, true)
+	fill(t, l, 2, false)
+	if got := len(fill(t, l, 3, false)); got != 0 {
+		t.Errorf("a newcomer got %d connections", got)
+	}
+}
