@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -33,6 +34,7 @@ var (
 	metricsPort = flag.String("metrics", "", "HOST:PORT")
 	block       = flag.Uint64("block", 1, "the block of -seq")
 	oldID       = flag.String("id", "", "a final purchase")
+	floodToken  = flag.String("token", "", "the attacker's own")
 )
 
 func init() {
@@ -58,7 +60,8 @@ func flood() {
 
 // attacks fails if the node serves a method that none of them calls.
 func attacks() map[string]func() {
-	host := strings.TrimPrefix(urls()[0], "http://")
+	target := get(url.Parse(urls()[0]))
+	host := target.Host
 	filler := bytes.Repeat([]byte(" "), mebibyte)
 	all := map[string]func(){
 		"idle-sockets": func() { crowd(host, everyPlace, func(c net.Conn, _ int) { upgrade(c, "/", "") }) },
@@ -92,6 +95,10 @@ func attacks() map[string]func() {
 		},
 		"metrics-port": func() { crowd(*metricsPort, callers, repeat(1e9, page("/metrics"))) },
 		"peer-port":    floodPeerPort,
+	}
+	if target.Scheme == "https" {
+		tlsHost = host
+		all["handshakes"] = func() { floodAsStranger(host) }
 	}
 	asked := map[string]bool{}
 	for name, calls := range costliestCalls() {
@@ -228,6 +235,21 @@ func floodCalls(host string, calls []costly) {
 	})
 }
 
+// floodAsStranger makes the node shake hands again and again, and then shows it a false token.
+func floodAsStranger(host string) {
+	for range 500 {
+		go func() {
+			for {
+				if c, err := connect(host); err == nil {
+					write(c, []byte("GET / HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer kestrel_false\r\n\r\n"))
+					drain(c)
+					c.Close()
+				}
+			}
+		}()
+	}
+}
+
 // floodPeerPort holds idle connections, shakes hands without a key, and sends datagrams.
 func floodPeerPort() {
 	crowd(*peerPort, callers, func(c net.Conn, i int) {
@@ -246,7 +268,23 @@ func floodPeerPort() {
 var (
 	stranger = net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}, Timeout: 2 * time.Second}
 	held     []net.Conn
+	tlsHost  string
 )
+
+func connect(host string) (net.Conn, error) {
+	if host != tlsHost {
+		return stranger.Dial("tcp", host)
+	}
+	// The cheapest exchange for the attacker.
+	return (&tls.Dialer{NetDialer: &stranger, Config: &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}}}).Dial("tcp", host)
+}
+
+func hostAndToken() string {
+	if *floodToken == "" {
+		return "Host: a\r\n"
+	}
+	return "Host: a\r\nAuthorization: Bearer " + *floodToken + "\r\n"
+}
 
 // crowd opens as many of n connections as it can, and then uses them all at once.
 func crowd(host string, n int, use func(c net.Conn, i int)) {
@@ -255,7 +293,7 @@ func crowd(host string, n int, use func(c net.Conn, i int)) {
 	for first := range 16 {
 		dialling.Go(func() {
 			for i, err := first, error(nil); i < n && err == nil; i += 16 {
-				held[i], err = stranger.Dial("tcp", host)
+				held[i], err = connect(host)
 			}
 		})
 	}
@@ -282,14 +320,14 @@ func repeat(times int, data []byte) func(net.Conn, int) {
 
 func drain(c net.Conn) { io.Copy(io.Discard, c) }
 
-func page(path string) []byte { return []byte("GET " + path + " HTTP/1.1\r\nHost: a\r\n\r\n") }
+func page(path string) []byte { return []byte("GET " + path + " HTTP/1.1\r\n" + hostAndToken() + "\r\n") }
 
 func post(path string, body []byte) []byte {
-	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body)
+	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\n%sContent-Length: %d\r\n\r\n%s", path, hostAndToken(), len(body), body)
 }
 
 func upgrade(c net.Conn, path, headers string) {
-	write(c, []byte("GET "+path+" HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"+
+	write(c, []byte("GET "+path+" HTTP/1.1\r\n"+hostAndToken()+"Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"+
 		"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n"+headers+"\r\n"))
 	bufio.NewReaderSize(c, 512).ReadString('\n')
 }
