@@ -8,6 +8,6 @@
 
 **Fix.** A source may hold three quarters of that budget, as it may of the connections.
 
-**Cost.** Clients behind one proxy have 384 MiB together. Two addresses can still fill the budget, and then only single calls and batches of up to 32 are served.
+**Cost.** Clients behind one proxy have 384 MiB together. Two addresses could still fill the budget, until [a later fix](known-two-addresses-fill-the-answer-budget.md).
 
-**Test.** `TestOneSourcesUnreadAnswersStopNobodyElsesBatches` in internal/node/rpc.
+**Test.** `TestOtherSourcesUnreadAnswersStopNobodysBatches` in internal/node/rpc.

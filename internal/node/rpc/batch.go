@@ -44,7 +44,7 @@ func (s *server) handleBatch(message []byte, from *origin) {
 		from.deliver(s.rejection(problem))
 		return
 	}
-	b := &batch{deliver: from.deliver, budget: &from.caller.source.backlogs, unfinished: len(requests)}
+	b := &batch{deliver: from.deliver, budget: &from.caller.backlogs, unfinished: len(requests)}
 	for _, request := range requests {
 		(&call{origin: from, server: s, batch: b}).start(request)
 	}

@@ -69,8 +69,8 @@ func (g *guard) admit(holder *access.Holder, connection *caller) (*caller, *api.
 		return nil, api.Errorf(api.CodeTooManyConnections, "%s may have %d connections", s.limits.who, s.limits.connections)
 	}
 	s.connections.Add(1)
-	c := &caller{conn: connection.conn, connection: connection, source: s}
-	c.probation.inherit(s)
+	c := newCaller(connection.conn, s)
+	c.connection = connection
 	keep := context.AfterFunc(holder.Valid, func() { _ = c.conn.Close() })
 	c.release = func() {
 		keep()
@@ -117,6 +117,7 @@ func (s *server) authenticate(w http.ResponseWriter, r *http.Request, follower b
 			return nil
 		}
 	}
+	connection.serving.Store(from)
 	s.lobby.vouchFor(connection, holder != nil)
 	return from
 }

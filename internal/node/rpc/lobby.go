@@ -51,7 +51,7 @@ func addressLimits(l Limits) sourceLimits {
 func newSource(l sourceLimits, backlogs *socket.Budget) *source {
 	calls := &credit{rate: l.rate}
 	return &source{
-		backlogs: socket.Budget{Limit: backlogs.Limit - backlogs.Limit/4, Whole: backlogs},
+		backlogs: socket.Budget{Whole: backlogs},
 		limits:   l, questions: allowanceOf(calls), sends: allowanceOf(calls),
 		waste:     credit{rate: max(l.rate, leastWaste), line: make(places, 1)},
 		kibibytes: credit{rate: max(l.rate, leastKibibytes), line: make(places, 1)},
@@ -69,6 +69,9 @@ func (s *source) rateLimited(wait time.Duration) *api.Error {
 type caller struct {
 	conn   net.Conn
 	source *source
+	// backlogs is its share of its source's. serving is the caller of a connection's latest request.
+	backlogs socket.Budget
+	serving  atomic.Pointer[caller]
 	// refusal is set if the connection is over a limit, and is only open to be told so.
 	refusal   *api.Error
 	inFlight  atomic.Int64
@@ -85,6 +88,12 @@ type caller struct {
 	stranger, localStranger, anonymous *list.Element
 	// release is set if it came with a token, and gives back the holder's place.
 	release func()
+}
+
+func newCaller(conn net.Conn, from *source) *caller {
+	c := &caller{conn: conn, source: from, backlogs: socket.Budget{Whole: &from.backlogs}}
+	c.probation.inherit(from)
+	return c
 }
 
 func (c *caller) itsConnection() *caller { return cmp.Or(c.connection, c) }
@@ -139,8 +148,7 @@ func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
 	limitUnacknowledged(conn, l.limits.WritePatience)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c := &caller{conn: conn, source: l.sourceOf(conn.RemoteAddr())}
-	c.probation.inherit(c.source)
+	c := newCaller(conn, l.sourceOf(conn.RemoteAddr()))
 	// Otherwise idle connections could keep the holders of tokens out. Behind a proxy they are at the holders' own address.
 	if int(c.source.connections.Load()) >= l.limits.SourceConnections {
 		l.closeOldest(&c.source.strangers)

@@ -215,20 +215,22 @@ func TestAConnectionWhoseTransfersAreRefusedIsReadMoreSlowly(t *testing.T) {
 	})
 }
 
-func TestOneSourcesUnreadAnswersStopNobodyElsesBatches(t *testing.T) {
+func TestOtherSourcesUnreadAnswersStopNobodysBatches(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		g := startGuarded(t, rpc.Access{OpenToClients: true}, rpc.Limits{TotalBacklogBytes: 63 << 20}, access.Entry{Name: "deaf"}, access.Entry{Name: "deafer"})
+		var deaf []access.Entry
+		for i := range 6 {
+			deaf = append(deaf, access.Entry{Name: fmt.Sprint("deaf", i)})
+		}
+		g := startGuarded(t, rpc.Access{OpenToClients: true}, rpc.Limits{TotalBacklogBytes: 63 << 20, WritePatience: time.Hour}, deaf...)
 		large := batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 1000)
-		for _, step := range []struct {
-			holder string
-			served int
-		}{{"deaf", 50}, {"deafer", 0}} { // Two sources together reach the node's own limit.
-			for range 9 {
-				g.rawConn(fmt.Sprintf("POST / HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer kestrel_%s\r\nContent-Length: %d\r\n\r\n%s", step.holder, len(large), large))
+		for i, holder := range deaf {
+			for range []int{9, 9, 1, 1, 1, 1}[i] {
+				g.rawConn(fmt.Sprintf("POST / HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer kestrel_%s\r\nContent-Length: %d\r\n\r\n%s", holder.Name, len(large), large))
 				time.Sleep(time.Second)
 			}
+			time.Sleep(time.Second / 2)
 			_, body := g.http("POST", "/", batchOf(statusRequest, 50))
-			equal(t, strings.Count(body, `"result"`), step.served)
+			equal(t, strings.Count(body, `"result"`), 50)
 		}
 	})
 }

@@ -54,6 +54,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	s.running.start(func() { s.ethereum.Run(ctx) })
 	s.running.start(func() { s.ethereum.announceHeads(ctx) })
 	s.running.start(func() { s.lobby.forgetSources(ctx) })
+	s.running.start(func() { s.lobby.reclaimBacklogs(ctx) })
 	if c.Access.List != nil {
 		s.running.start(func() { c.Access.List.Watch(ctx, s.Log) })
 	}

@@ -84,8 +84,8 @@ func (s *server) servePost(w http.ResponseWriter, r *http.Request) {
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
-		from.source.backlogs.Spend(len(response))
-		defer from.source.backlogs.Spend(-len(response))
+		from.backlogs.Spend(len(response))
+		defer from.backlogs.Spend(-len(response))
 		s.respond(w, http.StatusOK, response)
 	}
 }
@@ -127,7 +127,7 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	connection.adopted.Store(true)
 	opened, err := socket.Accept(w, r, socket.Limits{
-		Message: s.Limits.RequestBytes, Backlog: s.Limits.BacklogBytes, Budget: &from.source.backlogs,
+		Message: s.Limits.RequestBytes, Backlog: s.Limits.BacklogBytes, Budget: &from.backlogs,
 		ReadPatience: s.Limits.ReadPatience, WritePatience: s.Limits.WritePatience,
 	}, compact.Subprotocol, socket.TextOnly)
 	if err != nil {

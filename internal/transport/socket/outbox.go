@@ -14,8 +14,8 @@ const Allowance = 64 << 10
 
 // A Budget bounds the sum of many sockets' backlogs beyond their Allowance.
 type Budget struct {
+	// A budget has either a Limit, or a Whole that it is a share of. Both count every byte.
 	Limit int64
-	// Whole, if not nil, is the budget that this one is a share of. Both count every byte.
 	Whole *Budget
 	used  atomic.Int64
 }
@@ -27,9 +27,24 @@ func (b *Budget) Spend(size int) {
 	}
 }
 
-// Exhausted reports whether more is held than the limit allows.
+// Used returns how many bytes are held.
+func (b *Budget) Used() int64 { return b.used.Load() }
+
+// free returns what is left of the limit.
+func (b *Budget) free() int64 {
+	if b.Whole != nil {
+		return b.Whole.free()
+	}
+	return b.Limit - b.Used()
+}
+
+// Exhausted reports whether more is held than is allowed. A share may hold three times what is free, so one
+// alone gets three quarters, and many leave some for a newcomer: Choudhury and Hahne's dynamic threshold.
 func (b *Budget) Exhausted() bool {
-	return b.used.Load() > b.Limit || b.Whole != nil && b.Whole.Exhausted()
+	if b.Whole == nil {
+		return b.free() < 0
+	}
+	return b.Used() > 3*b.free() || b.Whole.Exhausted()
 }
 
 // A message comes in two pieces, so that many sockets can share its body.
