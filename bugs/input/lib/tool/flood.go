@@ -320,7 +320,9 @@ func repeat(times int, data []byte) func(net.Conn, int) {
 
 func drain(c net.Conn) { io.Copy(io.Discard, c) }
 
-func page(path string) []byte { return []byte("GET " + path + " HTTP/1.1\r\n" + hostAndToken() + "\r\n") }
+func page(path string) []byte {
+	return []byte("GET " + path + " HTTP/1.1\r\n" + hostAndToken() + "\r\n")
+}
 
 func post(path string, body []byte) []byte {
 	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\n%sContent-Length: %d\r\n\r\n%s", path, hostAndToken(), len(body), body)
