@@ -13,20 +13,14 @@ import (
 // originalsPerQuery is how many ids one query looks up.
 const originalsPerQuery = 200
 
-// findRefunds returns the places, among a partial block's receipts, of the true refunds: those that give back an earlier, paid payment.
+// originals holds the paid payments that some refunds name. It has nil for an id that has not been seen paid.
+type originals map[chain.ID]*chain.Receipt
+
+// findRefunds returns the places, among the next partial block's receipts, of the true refunds: those that give back an earlier, paid payment.
 // Both are between the same two accounts, so an index that keeps a refund has its original, unless it skipped the past.
-func (w *Writer) findRefunds(ctx context.Context, tx transaction, receipts []api.Receipt) (map[int]bool, error) {
-	named := map[chain.ID]*chain.Receipt{}
-	for i := range receipts {
-		if r := &receipts[i]; r.IsRefund() && w.scope.keeps(r) {
-			named[r.Refunds] = nil
-		}
-	}
+func (named originals) findRefunds(receipts []api.Receipt) map[int]bool {
 	if len(named) == 0 {
-		return nil, nil
-	}
-	if err := w.loadOriginals(ctx, tx, named); err != nil {
-		return nil, err
+		return nil
 	}
 	refunds := map[int]bool{}
 	for i := range receipts {
@@ -38,14 +32,21 @@ func (w *Writer) findRefunds(ctx context.Context, tx transaction, receipts []api
 			named[r.ID] = r
 		}
 	}
-	return refunds, nil
+	return refunds
 }
 
-// loadOriginals fills in the id, payer and payee of those of the payments that the database has as paid.
-func (w *Writer) loadOriginals(ctx context.Context, tx transaction, named map[chain.ID]*chain.Receipt) error {
-	if err := w.flush(ctx, tx); err != nil {
-		return err
+// loadOriginals looks up what the events' refunds name, up to the next revocation, and fills in the id, payer and payee. No payments
+// may be waiting to be inserted. A query for each partial block would cost round trips that no batch can share, and anybody can send a refund.
+func (w *Writer) loadOriginals(ctx context.Context, tx transaction, events []api.Event) error {
+	named := originals{}
+	for i := 0; i < len(events) && events[i].Type != api.EventRevoked; i++ {
+		for j := range events[i].Receipts {
+			if r := &events[i].Receipts[j]; r.IsRefund() && w.scope.keeps(r) {
+				named[r.Refunds] = nil
+			}
+		}
 	}
+	w.originals = named
 	for ids := range slices.Chunk(slices.Collect(maps.Keys(named)), originalsPerQuery) {
 		s, prefixes := &statement{dialect: w.db.dialect}, make([]string, len(ids))
 		for i := range ids {

@@ -21,6 +21,8 @@ type Writer struct {
 	progress Progress
 	segments segments
 	outbox   outbox
+	// originals is for the events that are being applied.
+	originals originals
 	// partials and payments are rows that wait to be inserted together.
 	partials, payments [][]any
 }
@@ -82,6 +84,11 @@ func (w *Writer) Apply(ctx context.Context, events []api.Event) (notified map[st
 		}
 		finalBefore := w.progress.Final
 		for i := range events {
+			if i == 0 || events[i-1].Type == api.EventRevoked {
+				if err := w.loadOriginals(ctx, tx, events[i:]); err != nil {
+					return err
+				}
+			}
 			if err := w.apply(ctx, tx, &events[i]); err != nil {
 				return err
 			}
@@ -164,10 +171,7 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 	if err != nil {
 		return err
 	}
-	refunds, err := w.findRefunds(ctx, tx, event.Receipts)
-	if err != nil {
-		return err
-	}
+	refunds := w.originals.findRefunds(event.Receipts)
 	var kept int64
 	for i := range event.Receipts {
 		if r := &event.Receipts[i]; w.scope.keeps(r) {
