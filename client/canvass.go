@@ -44,7 +44,7 @@ func (c *Client) canvass() *errand {
 	return r.round
 }
 
-// askEveryNode ends the round when all have answered or failed, or after two thirds of the client's patience. Later answers still count.
+// askEveryNode ends the round when all have answered or failed, or after two thirds of the client's patience, but within the grace. Later answers still count.
 func (c *Client) askEveryNode(round *errand) {
 	answered := make(chan struct{})
 	go func() {
@@ -53,7 +53,7 @@ func (c *Client) askEveryNode(round *errand) {
 	}()
 	select {
 	case <-answered:
-	case <-time.After(c.config.Patience * 2 / 3):
+	case <-time.After(min(c.config.Patience*2/3, canvassGrace)):
 	}
 	c.restarts.mu.Lock()
 	defer c.restarts.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
@@ -127,6 +128,83 @@ func TestANewClientAsksItsNodesToDisproveAnOrdinaryRestart(t *testing.T) {
 		c := connectBesideFork(t, cluster, healthy, forked)
 		if _, err := c.Balance(t.Context(), cluster.AccountKeys[0].Public().Address(), chain.Final); err != nil || c.Network().Restarted() {
 			t.Errorf("a balance gives %v, in epoch %d", err, c.Network().Epoch)
+		}
+	})
+}
+
+func TestAPatientClientInUseNeverWaitsForASilentNode(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		network := memnet.New()
+		cluster := rpctest.StartOn(network, 1, rpc.Limits{})
+		t.Cleanup(cluster.Close)
+		cluster.Nodes[0].Finalize()
+		silent := rpctest.NewCord(t.Context(), network, cluster.Nodes[0].URL)
+		silent.Silence()
+		c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: []string{cluster.Nodes[0].URL, silent.URL}, Patience: 12 * time.Second})
+		must(t, err)
+		t.Cleanup(c.Close)
+		began := time.Now()
+		for range 200 {
+			_, err := c.Balance(t.Context(), cluster.Address(0), chain.Final)
+			must(t, err)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if took := time.Since(began); took > 22500*time.Millisecond {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestAClientLeavesARestartThatTheOperatorsHaveEnded(t *testing.T) {
+	for _, by := range []string{"an act of the same epoch", "a later act", "a restart beyond its head"} {
+		memnet.Run(t, by, func(t *testing.T) {
+			cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+			t.Cleanup(cluster.Close)
+			chosen, ended := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
+			chosen.Finalize()
+			ended.Follow(chosen)
+			must(t, ended.Learn(cluster.RestartProof(ended.LatestLock(), 8)))
+			ended.EnterEpoch()
+			ended.Finalize()
+			for range 10 {
+				chosen.Finalize()
+			}
+			if epoch := map[string]chain.Epoch{"an act of the same epoch": 8, "a later act": 13}[by]; epoch != 0 {
+				chosen.FinalizeActs(cluster.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol}, Overrules: epoch}))
+			} else {
+				must(t, chosen.Learn(cluster.RestartProof(chosen.LatestLock(), 16)))
+			}
+			chosen.EnterEpoch()
+			head := chosen.Finalize().Header.Position()
+			c := connectNearAndFar(t, cluster, cluster.Serve(ended, rpc.Limits{}), cluster.Serve(chosen, rpc.Limits{}), 0, new(atomic.Bool))
+			if balance, err := c.Balance(t.Context(), cluster.Address(0), chain.Final); err != nil || balance.AsOf.Position != head {
+				t.Errorf("the balance is as of %+v: %v", balance.AsOf, err)
+			}
+		})
+	}
+}
+
+func TestTrackTakesBackARemovedValidatorsReceiptAndPaysAgain(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		t.Cleanup(cluster.Close)
+		left, restarted := sidesOfARestart(t, cluster)
+		purchase := cluster.Purchase(0, 1, 5)
+		left.Propose(purchase)
+		restarted.Intercept(func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			cluster.Accept(p, reply)
+			restarted.Finalize(purchase)
+		})
+		c := connectNearAndFar(t, cluster, left, restarted, 100*time.Millisecond, new(atomic.Bool))
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		var steps []string
+		for step, err := range c.Track(ctx, cluster.AccountKeys[0], client.Purchase{ChainID: c.Network().ID, Purchase: purchase}) {
+			must(t, err)
+			steps = append(steps, map[bool]string{false: step.Level.String(), true: "revoked"}[step.Revoked != nil])
+		}
+		if got := strings.Join(steps, " "); got != "provisional revoked final" {
+			t.Errorf("it yields %q", got)
 		}
 	})
 }

@@ -48,7 +48,7 @@ type Config struct {
 	// DialContext, if not nil, opens the TCP connections: through a proxy, for example, or on a test's network in memory.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Patience is how long a node may keep silent before the client gives up its connection. The default is 1.5 s.
-	// Before a new or idle client calls anything locked or final, it waits up to two thirds of that for all nodes to say if the chain was restarted.
+	// Before a new or idle client calls anything locked or final, it waits up to two thirds of that, or 2 s, for all nodes to say if the chain was restarted.
 	Patience time.Duration
 	// OnFollow, if not nil, is told when [Client.Follow] has subscribed at a node, with a nil error, and why it left
 	// or could not reach one. Follow itself only says that it is stale, so this is what a program can log. The URL has no token.
@@ -105,8 +105,9 @@ type link struct {
 	askingEpochs chan struct{}
 	// compared is the last restart that this node was asked about, because it did not have it.
 	compared atomic.Pointer[chain.Committee]
-	// epoch is the latest that the node is known to have reached.
-	epoch atomic.Uint32
+	// epoch is the latest that the node is known to have reached, and restart the one in its latest status.
+	epoch   atomic.Uint32
+	restart atomic.Pointer[api.Restart]
 }
 
 // Connect returns a client once one of the nodes has answered.
@@ -197,10 +198,15 @@ func (l *link) identify(ctx context.Context, want chain.Hash, clock *chainClock)
 	asked, began := clock.read(), uptime()
 	if err = l.Call(ctx, api.MethodStatus, nil, &l.status); err == nil {
 		l.roundTrip = uptime() - began
-		l.lane.Store(uint32(l.status.Lane))
+		l.noteStatus(&l.status)
 		clock.set(&l.status, asked)
 	}
 	return err
+}
+
+func (l *link) noteStatus(status *api.Status) {
+	l.lane.Store(uint32(status.Lane))
+	l.restart.Store(status.Restart)
 }
 
 // An errand is work that several callers may wait for, and that goes on without them.
@@ -286,7 +292,7 @@ func (c *Client) call(ctx context.Context, l *link, held time.Duration, method s
 		}
 	}
 	if status, ok := result.(*api.Status); ok {
-		l.lane.Store(uint32(status.Lane))
+		l.noteStatus(status)
 	}
 	if err := c.reachEpoch(ctx, l, epochOf(result)); err != nil {
 		return err

@@ -168,17 +168,20 @@ func (c *Client) askKept(ctx context.Context, l *link, proven *chain.Header, res
 	return nil
 }
 
-// isLeftBehind reports whether a node that is at this seq has gone on without a restart that the client has verified. It cannot know that itself.
-func (l *link) isLeftBehind(known *chain.Network, seq uint64) bool {
+// isLeftBehind reports whether a node that has answered so is on a branch which the operators have ended, by what the client has verified. It cannot know that itself.
+func (l *link) isLeftBehind(known *chain.Network, seq uint64, stale bool) bool {
 	for _, c := range slices.Backward(known.Committees()) {
 		if uint32(c.Epoch) <= l.epoch.Load() {
 			break
 		}
-		if c.Restarted() && seq > c.Base.Seq {
+		// One that is stale and short of the base may only be behind.
+		if c.Restarted() && (seq > c.Base.Seq || !stale) {
 			return true
 		}
 	}
-	return false
+	theirs := l.restart.Load()
+	return theirs != nil && (seq > theirs.After.Seq || !stale) && known.Overrules(theirs.Epoch) &&
+		!slices.ContainsFunc(known.Committees(), func(c *chain.Committee) bool { return c.BegunBy() == theirs.Act })
 }
 
 // markLeftBehind makes the answer of such a node stale. The node may have learned of the restart since it last said, so it is asked first.
@@ -186,7 +189,7 @@ func (c *Client) markLeftBehind(ctx context.Context, l *link, answer any) error 
 	var asOf *api.AsOf
 	switch a := answer.(type) {
 	case *api.Status: // It has just said.
-		a.AsOf.Stale = a.AsOf.Stale || l.isLeftBehind(c.Network(), a.AsOf.Seq)
+		a.AsOf.Stale = a.AsOf.Stale || l.isLeftBehind(c.Network(), a.AsOf.Seq, false)
 	case *api.Balance:
 		asOf = &a.AsOf
 	case *api.Governance:
@@ -196,11 +199,11 @@ func (c *Client) markLeftBehind(ctx context.Context, l *link, answer any) error 
 	case *api.Block:
 		asOf = &a.AsOf
 	}
-	if asOf == nil || asOf.Stale || !l.isLeftBehind(c.Network(), asOf.Seq) {
+	if asOf == nil || asOf.Stale || !l.isLeftBehind(c.Network(), asOf.Seq, false) {
 		return nil
 	}
 	err := c.call(ctx, l, 0, api.MethodStatus, nil, new(api.Status))
-	asOf.Stale = l.isLeftBehind(c.Network(), asOf.Seq)
+	asOf.Stale = l.isLeftBehind(c.Network(), asOf.Seq, false)
 	return err
 }
 

@@ -151,7 +151,7 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 			if err := f.client.awaitCanvass(ctx); err != nil {
 				return err
 			}
-			if l.isLeftBehind(f.client.Network(), event.Position.Seq) {
+			if l.isLeftBehind(f.client.Network(), event.Position.Seq, event.Stale) {
 				event.Conflict, event.Stale = true, true
 			}
 			f.noteBytes(l)
@@ -246,7 +246,7 @@ func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Eve
 	if err := f.client.awaitCanvass(ctx); err != nil {
 		return err
 	}
-	if l.isLeftBehind(f.client.Network(), opened.AsOf.Seq) {
+	if l.isLeftBehind(f.client.Network(), opened.AsOf.Seq, opened.AsOf.Stale) {
 		return ErrStale // Its cursor would be on the branch that has ended.
 	}
 	if f.params.FromSeq == 0 && opened.AsOf.Stale && !f.poll.Stale(f.Node, opened.AsOf.Seq, uptime()) {

@@ -13,7 +13,7 @@ import (
 type Progress struct {
 	// Receipt is the one that stands. It is empty in a revocation.
 	Receipt
-	// Revoked is the provisional receipt that has been taken back, if this step is a revocation.
+	// Revoked is the receipt that has been taken back, if this step is a revocation. Only a forced restart takes back one that was locked.
 	Revoked *Receipt `json:"revoked,omitempty"`
 }
 
@@ -30,11 +30,13 @@ func (c *Client) Track(ctx context.Context, key Signer, purchase Purchase) iter.
 			receipt, err := p.reach(ctx, level)
 			progress := Progress{Receipt: receipt}
 			if errors.Is(err, errRevoked) {
-				progress.Revoked, err = &p.shown.receipt, nil
+				progress.Revoked, err = p.yielded, nil
 			}
-			p.shown, p.promised = nil, receipt.Level >= chain.Locked
+			if p.shown, p.yielded = nil, nil; receipt.Level != 0 {
+				p.yielded = &receipt
+			}
 			if receipt.Level == chain.Provisional {
-				p.shown = &shownReceipt{receipt: receipt, in: receipt.Proof.Headers[0].Hash, cursor: p.cursor}
+				p.shown = &shownReceipt{in: receipt.Proof.Headers[0].Hash, cursor: p.cursor}
 			}
 			if !yield(progress, err) || err != nil {
 				return
@@ -48,7 +50,6 @@ var errRevoked = errors.New("the receipt on show was revoked")
 
 // A shownReceipt is a provisional receipt that Track has yielded, and may have to take back.
 type shownReceipt struct {
-	receipt Receipt
 	// in is the hash of its partial block, and cursor what a node needs to tell whether that still stands.
 	in     chain.Hash
 	cursor api.Cursor

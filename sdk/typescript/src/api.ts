@@ -170,7 +170,7 @@ export interface ProvenReceipt extends Receipt {
 export interface Revocation {
   level: "revoked";
   id: Hex;
-  /** The provisional receipt that has been taken back. */
+  /** The receipt that has been taken back. Only a forced restart takes back one that was locked. */
   revoked: ProvenReceipt;
 }
 

@@ -41,14 +41,14 @@ export class Canvass {
     if (round) await abortable(round, signal);
   }
 
-  /** It ends when all have answered or failed, or after two thirds of the client's patience. Later answers still count. */
+  /** It ends when all have answered or failed, or after two thirds of the client's patience, but within the grace. Later answers still count. */
   async #askEveryNode(began: number): Promise<void> {
     const { nodes } = this;
     const asking = nodes.urls.map(async (_, node) => {
       const link = await nodes.link(node);
       await nodes.reachEpochOf(link, await link.connection.call("kestrel_status", {}, nodes.patienceMs));
     });
-    await settlesWithin(Promise.allSettled(asking), (nodes.patienceMs * 2) / 3);
+    await settlesWithin(Promise.allSettled(asking), Math.min((nodes.patienceMs * 2) / 3, GRACE_MS));
     this.#until = Math.max(this.#until, began + INTERVAL_MS + GRACE_MS);
   }
 }

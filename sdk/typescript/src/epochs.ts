@@ -217,10 +217,7 @@ export function followOverruling(network: Network, proofs: EpochProof[]): boolea
   if (!restart.restart) return false;
   const theirs = network.until(network.committees.at(-2)!.epoch);
   followEpochs(theirs, proofs);
-  const overruled = theirs.committees.some(
-    ({ epoch, forced, overrules = 0 }) => (forced && epoch > restart.epoch) || overrules >= restart.epoch,
-  );
-  if (!overruled || !succeeds(theirs.committee.succession, restart)) return false;
+  if (!theirs.overrules(restart.epoch) || !succeeds(theirs.committee.succession, restart)) return false;
   network.committees = theirs.committees;
   return true;
 }

@@ -87,7 +87,7 @@ export class Follower {
       this.#opened = opened.as_of ?? { seq: 0, stale: false };
       if (!this.params.cursor) {
         await nodes.canvass.wait(signal);
-        if (isLeftBehind(link, this.#opened.seq)) throw new StaleError(); // Its cursor would be on the branch that has ended.
+        if (isLeftBehind(link, this.#opened.seq, this.#opened.stale)) throw new StaleError(); // Its cursor would be on the branch that has ended.
         this.#beginAt(opened.cursor);
       }
       this.#lookout.opened(node, this.#opened.seq, performance.now());
@@ -101,7 +101,7 @@ export class Follower {
         const received = await next;
         this.#lookout.arriving(link.connection.arrivingAt);
         await nodes.canvass.wait(signal);
-        const undone = isLeftBehind(link, received.position?.seq ?? 0);
+        const undone = isLeftBehind(link, received.position?.seq ?? 0, received.stale);
         const event = this.#take(undone ? { ...received, conflict: true, stale: true } : received);
         if (!event.stale) this.#refreshLock(node).catch(() => {}); // The stream does not depend on it.
         yield event;

@@ -72,6 +72,13 @@ export class Network {
     return this.committees.filter((committee) => committee.restart).at(-1);
   }
 
+  /** Reports whether the operators have chosen this branch over any restart into the epoch on another. */
+  overrules(restart: number): boolean {
+    return this.committees.some(
+      ({ epoch, forced, overrules = 0 }) => (forced && epoch > restart) || overrules >= restart,
+    );
+  }
+
   /** Reports whether a restart has gone back to before this partial block, or to another in its place. */
   hasUndone({ term, seq, hash }: Header): boolean {
     return this.committees.some(

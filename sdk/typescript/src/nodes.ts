@@ -22,6 +22,8 @@ export interface Link {
   compared?: Committee;
   /** The latest epoch that the node is known to have reached. */
   epoch?: number;
+  /** The one in its latest status. */
+  restart?: Status["restart"];
   /** As of connecting. */
   status: Status;
   /** The one that the node named in its latest status, and the time before which a failure need not ask for another. */
@@ -39,9 +41,13 @@ export function epochNeededFor(answer: unknown): number {
   return epoch ?? epochOf(headers?.at(-1)?.term ?? 0) + (certificate?.votes?.length === 0 ? 1 : 0);
 }
 
-/** Reports whether a node that is at this seq has gone on without a restart that the client has verified. */
-export function isLeftBehind({ network, epoch = 0 }: Link, seq: number): boolean {
-  return network.committees.some((later) => later.restart && later.epoch > epoch && seq > later.base.seq);
+/** Reports whether a node that has answered so is on a branch which the operators have ended, by what the client has verified. */
+export function isLeftBehind({ network, epoch = 0, restart }: Link, seq: number, stale = false): boolean {
+  const { committees } = network;
+  // One that is stale and short of the base may only be behind.
+  if (committees.some((later) => later.restart && later.epoch > epoch && (seq > later.base.seq || !stale))) return true;
+  if (!restart || (stale && seq <= restart.after.seq)) return false;
+  return network.overrules(restart.epoch) && !committees.some(({ digest }) => digest === restart.act);
 }
 
 /**
@@ -160,6 +166,7 @@ export class Nodes {
   async reachEpochOf(link: Link, answer: unknown): Promise<void> {
     const needed = epochNeededFor(answer);
     link.epoch = Math.max(link.epoch ?? 0, needed);
+    link.restart = (answer as Partial<Status> | undefined)?.restart ?? link.restart;
     // An answer that is already on its way may be too old for this epoch, so it can take two.
     for (let tries = 0; tries < 2 && (needed > link.network.committee.epoch || mayOverrule(link, needed)); tries++) {
       await (link.askingEpochs ??= this.#askEpochs(link).finally(() => (link.askingEpochs = undefined)));
@@ -187,6 +194,11 @@ export class Nodes {
       if (anchor) verifyAnchor(network, anchor);
     });
     await settlesWithin(Promise.allSettled(asking), this.patienceMs / 3);
+  }
+
+  /** It is known once a node has answered. */
+  get network(): Network | undefined {
+    return this.#network;
   }
 
   /** The epoch of the latest restart that the client knows of, if any. */

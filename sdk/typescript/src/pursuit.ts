@@ -48,8 +48,8 @@ export class Pursuit {
   #executed: Level | undefined;
   /** The last restart that the client knew of at the latest step. */
   #restart: number | undefined;
-  /** `track` has yielded a locked receipt. */
-  #promised = false;
+  /** The receipt that `track` has last yielded, if that stands. */
+  #yielded: ProvenReceipt | undefined;
   /** It came with the latest answer. */
   #cursor: string | undefined;
   #shown: Shown | undefined;
@@ -89,7 +89,7 @@ export class Pursuit {
         step.level === "provisional"
           ? { receipt: step, hash: step.proof.headers[0]!.hash, cursor: this.#cursor }
           : undefined;
-      this.#promised = step.level === "locked";
+      this.#yielded = step.level === "revoked" ? undefined : step;
       level = step.level === "revoked" ? LEVELS[0] : LEVELS[rank(step.level) + 1];
       yield step;
     }
@@ -128,30 +128,42 @@ export class Pursuit {
     const { nodes, signal } = this.tour;
     signal?.throwIfAborted();
     void nodes.canvass.begin();
-    const step = await this.#step(level).catch((failure) => {
-      if (failure instanceof ExpiredError) return failure;
-      this.#forgetUndone();
-      throw failure;
-    });
-    const expired = step instanceof ExpiredError;
-    if (!expired && step?.level === "revoked") return step;
-    if (!expired && level === "provisional" && step?.level === "locked" && nodes.canvass.begin()) {
+    let step: ProvenReceipt | Revocation | undefined;
+    let failure: { cause: unknown } | undefined;
+    try {
+      step = await this.#step(level);
+    } catch (cause) {
+      failure = { cause };
+    }
+    if (step?.level === "revoked") return step;
+    const expired = failure?.cause instanceof ExpiredError;
+    if (level === "provisional" && step?.level === "locked" && nodes.canvass.begin()) {
       step.level = "provisional";
     } else if (expired || (step && step.level !== "provisional")) {
       await nodes.canvass.wait(signal);
     }
-    if (this.#forgetUndone()) return undefined;
-    if (expired) throw step;
+    if (this.#restart !== nodes.lastRestart) {
+      this.#restart = nodes.lastRestart;
+      const revoked = this.#forgetUndone();
+      if (revoked) return { level: "revoked", id: this.id, revoked };
+      if (!failure || expired) return undefined;
+    }
+    if (failure) throw failure.cause;
     return step;
   }
 
-  /** Reports whether the client has learned of a restart, which may have undone what the nodes have said so far. */
-  #forgetUndone(): boolean {
-    if (this.#restart === this.tour.nodes.lastRestart) return false;
-    this.#restart = this.tour.nodes.lastRestart;
+  /** Drops what the nodes said before the client knew of a restart. Returns the receipt that `track` has yielded, if that is undone. */
+  #forgetUndone(): ProvenReceipt | undefined {
+    this.#sent = this.#executed = undefined;
     this.#suspected = false;
-    if (!this.#promised) this.#executed = undefined;
-    return true;
+    if (!this.#yielded) return undefined;
+    try {
+      this.tour.nodes.network?.committeeFor(this.#yielded.proof.headers[0]!);
+    } catch {
+      return this.#yielded;
+    }
+    this.#executed = this.#yielded.level;
+    return undefined;
   }
 
   /** Sends the payment if one is called for, and asks once. */

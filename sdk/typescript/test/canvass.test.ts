@@ -1,0 +1,54 @@
+// What a client does about restarts, beyond the recorded cases.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Canvass } from "../src/canvass.js";
+import { type Committee, Network } from "../src/network.js";
+import { type Link, type Nodes, isLeftBehind } from "../src/nodes.js";
+import { accepted, as_of, connectWithoutHedging, settled } from "./scripted.js";
+import { payer, purchase, vectors } from "./vectors.js";
+import { Virtual } from "./virtual.js";
+
+/** Adds an epoch to a network, without a proof. */
+function enter(network: Network, epoch: number, baseSeq: number, how: Partial<Committee>): Network {
+  const { committee } = network;
+  network.committees = [
+    ...network.committees,
+    { ...committee, epoch, base: { ...committee.base, seq: baseSeq }, ...how },
+  ];
+  return network;
+}
+
+test("a round ends within its grace, however patient the client is", async (t) => {
+  const clock = new Virtual(t);
+  const silent = { count: 2, urls: ["a", "b"], patienceMs: 12_000, link: () => new Promise(() => {}) };
+  const canvass = new Canvass(silent as unknown as Nodes);
+  await clock.until(canvass.wait(undefined));
+  assert.ok(clock.now < 2100, `it took ${clock.now} ms`);
+});
+
+test("a node is left behind if the operators have ended its restart", () => {
+  const restart = { epoch: 8, after: as_of, act: "0x08" };
+  const isLeft = (epoch: number, how: Partial<Committee>, network = new Network(vectors.genesis.genesis)) =>
+    isLeftBehind({ network: enter(network, epoch, 500, how), epoch: 8, restart } as unknown as Link, 100);
+  const kept = enter(new Network(vectors.genesis.genesis), 8, 2, { restart: true, forced: true, digest: "0x08" });
+  assert.deepEqual(
+    [isLeft(8, { overrules: 8 }), isLeft(13, { overrules: 13 }), isLeft(16, { restart: true, forced: true })],
+    [true, true, true],
+  );
+  assert.deepEqual([isLeft(9, {}), isLeft(9, { restart: false, forced: false, overrules: 9 }, kept)], [false, false]);
+});
+
+test("track takes back a receipt as soon as it knows that a restart has undone it", async (t) => {
+  const client = await connectWithoutHedging(t, {
+    kestrel_send: () => accepted,
+    kestrel_payment: () => settled("provisional"),
+  });
+  const levels = [];
+  const options = { signal: AbortSignal.timeout(20_000) };
+  for await (const { level } of client.track(payer, purchase(0), options)) {
+    if (levels.push(level) === 2) break;
+    enter(client.network, 8, 0, { restart: true, forced: true });
+  }
+  assert.deepEqual(levels, ["provisional", "revoked"]);
+});
