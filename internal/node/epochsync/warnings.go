@@ -57,6 +57,11 @@ func (d *Desk) warn(conn net.Conn, theirs *greeting, outrun *replica.Continuatio
 	}
 	if own.side, own.beginning = forks.OtherSide(), d.replica.Beginning(); theirs.Unsure || !theirs.within(network) {
 		own.side = forks.OwnSide(theirs.Holds)
+	} else if own.side == nil && theirs.Epoch == network.Epoch && 0 < theirs.Holds && theirs.Holds < network.Base.Seq {
+		// It took our epoch without being able to compare the base, and may have no seat, and so no link on which to compare anything else.
+		if own.side = forks.OwnSide(theirs.Holds); own.side != nil {
+			own.side.Epochs = nil
+		}
 	}
 	return writeMessage(conn, own.append(nil))
 }

@@ -14,7 +14,7 @@ var ErrLosingSide = errors.New("this node has fetched the losing side of a settl
 
 // A Side proves a node's chain to one that may be in other epochs, and so could not verify a lock alone.
 type Side struct {
-	// Epochs lead from the genesis to that of the lock.
+	// Epochs lead from the genesis to that of the lock. They may be left out for a node that knows them.
 	Epochs chain.EpochProofs
 	Lock   chain.LockProof
 	// ToBase leads from the partial block that Lock proves to the next base of an epoch, if there is one.
@@ -73,6 +73,10 @@ func (f *Forks) CompareHalt(side *Side) error { return f.compare(side, 0) }
 
 func (f *Forks) compare(side *Side, since chain.Slot) error {
 	ours, lock := f.replica.Network(), &side.Lock
+	if len(side.Epochs) == 0 && epochOf(lock) > 0 {
+		_ = f.Check(lock) // It records a fork. A proof that fails may be of another restart with our epoch's number.
+		return nil
+	}
 	shared := sharedEpochs(ours, side.Epochs)
 	weLeft, conflicts := shared.Epoch < ours.Epoch, f.Contradicts(lock.Seq, lock.Hash)
 	lost := f.UnsureOfSide() && lock.Certificate.Seq > f.settled.through && (weLeft || conflicts)

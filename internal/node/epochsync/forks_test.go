@@ -1,0 +1,116 @@
+package epochsync
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/replica"
+)
+
+// forkSeeds is how many forks each test draws.
+const forkSeeds = 60
+
+// wander adds some blocks and changes of the validators to a chain.
+func wander(d *rand.Rand, network *chaintest.Network, node *chaintest.Node, steps int) {
+	for range steps {
+		voters := node.Network().Voters()
+		seat := voters[d.IntN(len(voters))]
+		switch kind := d.IntN(6); {
+		case kind == 0 || kind == 1 && len(voters) == 1:
+			node.ChangeValidators(network.Rekey(seat))
+		case kind <= 2 && len(voters) > 1:
+			node.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: seat})
+		case kind == 3:
+			added := chain.Validator(node.Network().Size())
+			node.ChangeValidators(chain.Edit{Kind: chain.AddValidator, Validator: added, Key: network.NewValidatorKey().Public(), Address: fmt.Sprint("h:", added)})
+		}
+		for range 1 + d.IntN(3) {
+			node.Finalize()
+		}
+	}
+}
+
+// drawFork returns two chains that part after a common past, and may each have changed their validators since.
+func drawFork(seed uint64) (network *chaintest.Network, sides [2]*chaintest.Node) {
+	d := rand.New(rand.NewPCG(seed, 0))
+	network = chaintest.NewNetwork(1+d.IntN(5), 2, 1000)
+	sides = [2]*chaintest.Node{network.NewNode(replica.Options{}), network.NewNode(replica.Options{})}
+	wander(d, network, sides[0], d.IntN(3))
+	sides[1].Follow(sides[0])
+	for _, side := range sides {
+		side.Finalize(network.Purchase(0, 1, 1))
+		wander(d, network, side, d.IntN(6))
+	}
+	return network, sides
+}
+
+// meet has the sides call each other a few times, each with a key that has a seat on it.
+func meet(t *testing.T, sides [2]*chaintest.Node) {
+	var keys [2]chain.PublicKey
+	for i, side := range sides {
+		own := side.Branch()
+		keys[i] = own.Key(slices.Max(own.Voters()))
+	}
+	for turn := range 4 {
+		from, to := turn%2, 1-turn%2
+		call(t, sides[from], sides[to], keys[from], keys[to], new(taker))
+	}
+}
+
+// runs reports whether a node could still lock a block.
+func runs(node *chaintest.Node) bool {
+	return node.Forks().Open() == nil && node.Obstacle() == nil && node.Tips().Locked.Seq >= node.Network().Base.Seq
+}
+
+func TestOfTwoSidesThatHaveMetAtMostOneRunsOn(t *testing.T) {
+	t.Parallel()
+	outcomes := map[int]int{}
+	for seed := range uint64(forkSeeds) {
+		_, sides := drawFork(seed)
+		if sides[0].Network().Base.Hash == sides[1].Network().Base.Hash {
+			continue // they link, and compare their locks there
+		}
+		meet(t, sides)
+		running := 0
+		for i, side := range sides {
+			if side.Restart(); !runs(side) {
+				continue
+			}
+			if running++; len(side.Forks().Evidence()) == 0 {
+				t.Errorf("seed %d: side %d runs on, and reports nothing", seed, i)
+			}
+		}
+		if outcomes[running]++; running == 2 {
+			t.Errorf("seed %d: both sides run on", seed)
+		}
+	}
+	if outcomes[0] < forkSeeds/10 || outcomes[1] < forkSeeds/10 {
+		t.Errorf("the seeds are lopsided: by how many sides run on, they are %v", outcomes)
+	}
+}
+
+func TestASettledSideRunsOnWhateverTheOtherShowsIt(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(forkSeeds) {
+		network, sides := drawFork(seed)
+		chosen := sides[0]
+		if meet(t, sides); chosen.Tips().Locked.Seq < chosen.Network().Base.Seq && !errors.Is(chosen.Obstacle(), replica.ErrAbandoned) {
+			continue // see "cannot forget that epoch" in docs/known-issues.md
+		}
+		chosen.Options.ForksSettledThrough, chosen.Options.Started = 1000, network.Slot
+		if chosen.Restart(); !runs(chosen) {
+			t.Errorf("seed %d: it does not start: %v, %v", seed, chosen.Obstacle(), chosen.Forks().Open())
+			continue
+		}
+		network.Slot += 10
+		chosen.Finalize()
+		if meet(t, sides); !runs(chosen) {
+			t.Errorf("seed %d: the losing side has stopped it: %v, %v", seed, chosen.Obstacle(), chosen.Forks().Open())
+		}
+	}
+}
