@@ -41,7 +41,7 @@ func (w *world) keepCalling() {
 
 func (v *validator) mayCall(other *validator) {
 	n := &v.w.network
-	if v.replica == nil || other.replica == nil || !n.isOpen(v, other) || !n.isOpen(other, v) {
+	if v.replica == nil || other.replica == nil || v.isPaused() || other.isPaused() || !n.isOpen(v, other) || !n.isOpen(other, v) {
 		return
 	}
 	ours, desk := v.replica.Network(), v.desk()
@@ -58,6 +58,8 @@ func (v *validator) mayCall(other *validator) {
 		}
 	}
 }
+
+func (v *validator) isPaused() bool { return v.process != nil && v.w.now < v.process.pausedUntil }
 
 // call takes no time. Calls may fail, as when one side refuses the other's proofs, and are simply made again.
 func (v *validator) call(other *validator, speak func(net.Conn) error) {

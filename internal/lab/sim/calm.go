@@ -75,6 +75,11 @@ func (w *world) checkConvergence() {
 	}
 	lacking := w.lacking()
 	if c.over = lacking == ""; !c.over && w.now-w.healAt > convergeLimit {
+		for _, v := range w.validators {
+			if p := v.process; p != nil {
+				w.say("%s has locked %v of %d, in term %v, and waits for %+v", v.name, v.locked, v.replica.Head().Header.Seq, p.view.Term, p.view.Wait)
+			}
+		}
 		w.miss(NoRecovery, "%v after the last fault, %s", convergeLimit, lacking)
 		c.over = true
 	}

@@ -18,6 +18,8 @@ type halfSent struct {
 	proofs []*chain.EpochProof
 	// begins says that the kept validators are cut off for so long that they cannot know better, and run a second chain.
 	begins bool
+	// rough says that there are other faults from the holder's return until the overruling.
+	rough bool
 }
 
 // when does something once a condition holds. The calm does not begin before that.
@@ -42,9 +44,10 @@ func (w *world) allServe(group []*validator) bool {
 	return !slices.ContainsFunc(group, func(v *validator) bool { return !v.serving })
 }
 
-// tellHalfSent stalls the chain, by cutting off each of those that the restart will remove.
-func (w *world) tellHalfSent() {
-	h := &halfSent{w: w, begins: w.chance(0.3)}
+func (w *world) tellHalfSent() { w.tell(&halfSent{w: w, begins: w.chance(0.3)}) }
+
+// tell stalls the chain, by cutting off each of those that the restart will remove.
+func (w *world) tell(h *halfSent) {
 	w.after(w.between(3*time.Second, 4*time.Second), func() {
 		w.when("a running chain", func() bool { return w.allServe(w.validators) }, func() {
 			all, kept := w.group(pick(w.dice, w.validators...), w.size), 1+w.IntN(w.minority())
@@ -136,7 +139,10 @@ func (h *halfSent) skipped() bool { return h.w.restarts.skip > 0 }
 // bringBack starts the holder. Before the restart's grace is over, one kept validator at least can reach one that has gone on.
 func (h *halfSent) bringBack() {
 	w := h.w
-	h.kept[0].start()
+	if h.kept[0].start(); h.rough {
+		h.roughen()
+		return
+	}
 	w.after(w.between(0, restartGrace-2*callInterval), func() {
 		if a, b := pick(w.dice, h.kept...), pick(w.dice, h.removed...); w.chance(0.5) {
 			w.say("only the link between %s and %s heals", a.name, b.name)
@@ -149,6 +155,26 @@ func (h *halfSent) bringBack() {
 		w.after(restartGrace+w.between(0, time.Second), func() { w.crash(pick(w.dice, h.kept...), w.between(0, 300*ms)) })
 	}
 	w.after(restartGrace+w.between(2*time.Second, 7*time.Second), h.overrule)
+}
+
+// roughen heals every link, and strikes for a while. Some validator that has gone on is always in reach, so the restart must not begin.
+func (h *halfSent) roughen() {
+	w, lasts := h.w, 3*restartGrace
+	h.cut(h.between, 0)
+	for range 1 + w.IntN(6) {
+		fault := pick(w.dice, (*world).crash, (*world).pause, (*world).pause, (*world).slowDisk, (*world).failDisk)
+		victims := h.kept[:pick(w.dice, 1, len(h.kept))]
+		if w.chance(0.2) {
+			fault, victims = (*world).pause, h.removed[:1]
+		}
+		down := w.between(ms, pick(w.dice, 300*ms, restartGrace+2*time.Second))
+		w.after(w.between(0, pick(w.dice, callInterval, restartGrace)), func() {
+			for _, v := range victims {
+				fault(w, v, down)
+			}
+		})
+	}
+	w.after(lasts, h.overrule)
 }
 
 // change begins an epoch with the same validators, and waits until all of the running ones have locked something in it.

@@ -231,7 +231,7 @@ func (rs *restarts) draft(reach []*validator, forced bool, removed []*validator)
 		r.next.keys[v.index] = chain.PublicKey{}
 	}
 	for v, key := range r.base.committee.keys {
-		if key != r.next.keys[v] && (r.next.has(chain.Validator(v)) || !slices.Equal(r.base.committee.keys, w.record.tip().committee.keys)) {
+		if key != r.next.keys[v] && (r.next.has(chain.Validator(v)) || r.base.committee != w.committee() && !slices.Equal(r.base.committee.keys, w.record.tip().committee.keys)) {
 			return nil // it would undo a change of the validators, whose machines are gone
 		} else if key != r.next.keys[v] {
 			decision.Edits = append(decision.Edits, chain.Edit{Kind: chain.RemoveValidator, Validator: chain.Validator(v)})

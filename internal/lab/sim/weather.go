@@ -45,6 +45,8 @@ const (
 const (
 	// Here a forced restart reaches only validators that it keeps, the others carry on, and the operators overrule it.
 	stormyHalfSent Weather = "storm-half-sent"
+	// This is the same while the kept validators crash, pause and have slow or failing disks, and one of the others pauses.
+	stormyHalfSentFaults Weather = "storm-half-sent-faults"
 	// Here a validator moves to another host and back.
 	stormyMoves Weather = "storm-moves"
 	// Here a network grows, and then a majority of a past committee gets old or empty disks.
@@ -93,7 +95,7 @@ const beginningsShare = 0.24
 var (
 	lightWeathers = []Weather{
 		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyForgers, fortyForgers,
-		stormyHalfSent, stormyMoves, stormyOldEpochs, stormyFounders,
+		stormyHalfSent, stormyHalfSentFaults, stormyMoves, stormyOldEpochs, stormyFounders,
 	}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}
