@@ -145,7 +145,10 @@ func (w *world) leave(v *validator, lasts time.Duration) {
 func (w *world) pause(v *validator, lasts time.Duration) {
 	if v.process != nil {
 		w.say("FAULT: %s is paused for %v", v.name, lasts)
-		v.process.pausedUntil = max(v.process.pausedUntil, w.now+lasts)
+		p := v.process
+		if p.pausedUntil = max(p.pausedUntil, w.now+lasts); w.realCalls && lasts > time.Second { // as the real driver does when it wakes
+			p.core.AwaitCalls(p.steady() + p.pausedUntil - w.now + restartGrace)
+		}
 	}
 }
 

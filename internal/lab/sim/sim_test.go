@@ -81,10 +81,11 @@ func TestPromisesHoldWithRealCallsAndRecords(t *testing.T) {
 		seeds, wanted = 2, 0
 	}
 	for weather, moments := range map[Weather][]Moment{
-		stormyHalfSent:  {HalfSent, Overruled, Misled},
-		stormyMoves:     {MovedBack},
-		stormyOldEpochs: {PastCommittee},
-		stormyFounders:  {BarredStart, SecondChain},
+		stormyHalfSent:       {HalfSent, Overruled, Misled},
+		stormyHalfSentFaults: {HalfSent, Overruled},
+		stormyMoves:          {MovedBack},
+		stormyOldEpochs:      {PastCommittee},
+		stormyFounders:       {BarredStart, SecondChain},
 	} {
 		summary := Sweep(t.Context(), weather, 1, seeds, 10)
 		for _, failure := range summary.Failures {

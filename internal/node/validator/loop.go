@@ -13,6 +13,8 @@ const (
 	maxEvents = 4096
 	// leaveLimit is how long a stopping validator waits to hand over its turn.
 	leaveLimit = 2 * time.Second
+	// pausedAfter is how late a step must be for the process to count as having been paused.
+	pausedAfter = time.Second
 )
 
 // post queues a call on the core. It waits for room, unless the node is stopping.
@@ -49,6 +51,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		n.door.observe(&pace)
 		n.chores.assign(n.core.Replica.Chore())
 		wake := n.core.Advance()
+		n.stepDue = max(wake, began)
 		if err := n.store.Err(); err != nil {
 			return fmt.Errorf("stopping, because the disk failed: %w", err)
 		}
@@ -66,7 +69,11 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 // time, or a core that has been busy would take its peers for silent.
 func (n *node) handle(first func()) {
 	n.core.SetTime(n.now())
-	n.core.AwaitCalls(time.Duration(n.calledBy.Load()))
+	// Nobody could call meanwhile, so a wait for calls must not end by that. Larger committees wait anyway, to meet again.
+	if now := n.steady(); n.stepDue != 0 && now-n.stepDue > pausedAfter {
+		n.calledAfterPause = now + restartGrace
+	}
+	n.core.AwaitCalls(max(time.Duration(n.calledBy.Load()), n.calledAfterPause))
 	waiting := len(n.events)
 	first()
 	for range waiting {

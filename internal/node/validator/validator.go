@@ -93,6 +93,8 @@ type node struct {
 	// calledBy is callTime after the disk was loaded, by the steady clock. Nobody can call while it loads.
 	// TurnedAway puts it off.
 	calledBy atomic.Int64
+	// stepDue is when the loop should next run, and calledAfterPause is like calledBy for the last time that it was far later. Both are the loop's.
+	stepDue, calledAfterPause time.Duration
 	// steady returns the time since the process began.
 	steady  func() time.Duration
 	daemon  *daemon.Daemon

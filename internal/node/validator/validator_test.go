@@ -60,6 +60,24 @@ func TestAValidatorWhoseHostWakesDoesNotPassOldStateOffAsCurrent(t *testing.T) {
 	})
 }
 
+func TestAPauseDoesNotEndTheWaitForCalls(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 1)
+		n.pay(0, 0)
+		n.stop(0)
+		n.check(os.RemoveAll(n.members[0].runtimeDir))
+		n.start(0)
+		time.Sleep(callTime / 4)
+		n.members[0].suspended.Add(int64(time.Minute))
+		time.Sleep(callTime)
+		var status api.Status
+		if n.check(n.members[0].Call(t.Context(), api.MethodStatus, nil, &status)); status.Voting {
+			t.Error("it votes, although nobody has had time to tell it of a later chain")
+		}
+		n.pay(0, 0)
+	})
+}
+
 func TestStoppedValidatorsCarryOn(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newNetwork(t, 3)
