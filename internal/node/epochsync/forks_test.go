@@ -114,3 +114,26 @@ func TestASettledSideRunsOnWhateverTheOtherShowsIt(t *testing.T) {
 		}
 	}
 }
+
+// The thief has retired keys, and executes the operators' true act in a false block. Its epoch then has our committee.
+func TestOurOwnLockAfterAForgedBaseHaltsNobody(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	honest, laggard, forged := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	act := honest.ValidatorsAct(network.Rekey(0), network.Rekey(1))
+	forged.Finalize()
+	forged.FinalizeActs(act)
+	honest.FinalizeActs(act)
+	honest.EnterEpoch()
+	for range 3 {
+		honest.Finalize()
+	}
+	laggard.Follow(honest)
+	honest.Finalize()
+	side := honest.Forks().OwnSide(honest.Tips().Locked.Seq)
+	side.Epochs = forged.Network().ProofsAfter(0)
+	for name, node := range map[string]*chaintest.Node{"a validator that holds the lock": honest, "one that is behind": laggard} {
+		if _ = node.Forks().Compare(side); len(side.Epochs) != 1 || node.Forks().Open() != nil {
+			t.Errorf("%s has halted, on a side of %d epochs", name, len(side.Epochs))
+		}
+	}
+}

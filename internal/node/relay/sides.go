@@ -42,7 +42,11 @@ func (s *Server) serveSide(w http.ResponseWriter, request *http.Request, which s
 			side = forks.OwnSide(seq)
 		}
 		if side != nil {
-			_, _ = w.Write(side.Append(nil))
+			answer := side.Append(nil)
+			if side.Against != nil && side.Against.Certificate != nil {
+				answer = side.Against.Append(answer)
+			}
+			_, _ = w.Write(answer)
 		}
 	}
 }
@@ -121,8 +125,12 @@ func (f *Follower) fetchSide(ctx context.Context, url, which string, judge func(
 		return err
 	}
 	defer f.learning.Release(1)
-	side, err := chain.Decode[replica.Side](data)
-	if err != nil {
+	side, d := new(replica.Side), chain.NewDecoder(data)
+	if side.Read(d); d.More() {
+		side.Against = new(chain.LockProof)
+		side.Against.Read(d)
+	}
+	if err := d.Finish(); err != nil {
 		return err
 	}
 	return judge(side)

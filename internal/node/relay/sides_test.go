@@ -77,7 +77,7 @@ func TestReadNodesHaltWithAValidatorThoughBothSidesHaveChangedTheirs(t *testing.
 		}
 		other.ChangeValidators(r.network.Rekey(1))
 		other.Finalize()
-		r.grow() // The read nodes may never get this one.
+		r.growBy(3) // The read nodes may never get these.
 		if err := r.source.Forks().Compare(other.Forks().OwnSide(r.source.Tips().Locked.Seq)); err != nil {
 			t.Fatal(err)
 		}

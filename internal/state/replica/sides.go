@@ -19,6 +19,8 @@ type Side struct {
 	Lock   chain.LockProof
 	// ToBase leads from the partial block that Lock proves to the next base of an epoch, if there is one.
 	ToBase chain.Ancestor
+	// Against is our own side's lock at the seq of Lock, for a read node that has not reached that. It may be nil, and Append leaves it out.
+	Against *chain.LockProof
 }
 
 // Append appends the side.
@@ -78,9 +80,10 @@ func (f *Forks) compare(side *Side, since chain.Slot) error {
 		return nil
 	}
 	shared := sharedEpochs(ours, side.Epochs)
-	weLeft, conflicts := shared.Epoch < ours.Epoch, f.Contradicts(lock.Seq, lock.Hash)
+	weLeft, conflicts := shared.Epoch < ours.Epoch, f.Contradicts(lock.Seq, lock.Hash) || side.isOpposed(ours)
 	lost := f.UnsureOfSide() && lock.Certificate.Seq > f.settled.through && (weLeft || conflicts)
-	bothLeft := weLeft && lock.Certificate.Term.Epoch() > shared.Epoch
+	// Without a conflict the lock may be one of our own: it verifies after a forged base too, since a certificate does not name that.
+	bothLeft := weLeft && conflicts && lock.Certificate.Term.Epoch() > shared.Epoch
 	if !lost && !bothLeft || f.Open() != nil && (lost || f.OtherSide() != nil) {
 		return nil
 	}
@@ -98,8 +101,17 @@ func (f *Forks) compare(side *Side, since chain.Slot) error {
 	case dateOf(fork) < since || mayIgnore(ours, theirs, lock.Certificate):
 		return f.note(fork)
 	}
+	if against, ok := f.Prove(lock.Seq); ok {
+		side.Against = against
+	}
 	f.otherSide.Store(side)
 	return f.haltOn(fork)
+}
+
+// isOpposed reports whether Against shows that our latest validators have locked something else.
+func (s *Side) isOpposed(ours *chain.Network) bool {
+	p := s.Against
+	return p != nil && p.Seq == s.Lock.Seq && p.Hash != s.Lock.Hash && epochOf(p) == ours.Epoch && p.Verify(ours) == nil
 }
 
 // verify returns the side's network, given the epochs that it shares with ours. That is nil if the side is false, or if they differ by a restart.
