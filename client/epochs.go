@@ -142,7 +142,7 @@ func (c *Client) checkKept(ctx context.Context, l *link, answer any) error {
 	if len(headers) == 0 {
 		return nil
 	}
-	proven := &headers[0]
+	proven := headers[0].Position()
 	restart := c.Network().ForcedAfter(proven.Seq)
 	if restart == nil {
 		return nil
@@ -156,8 +156,22 @@ func (c *Client) checkKept(ctx context.Context, l *link, answer any) error {
 	return err
 }
 
+// CheckKept has a node show that the next forced restart, if there is one, has kept an earlier partial block. That restart may have settled
+// a fork. The error is a [chain.ErrProof] if nodes have answered, and none has shown it. Receipts and balances are checked so anyway.
+func (c *Client) CheckKept(ctx context.Context, partial chain.Position) error {
+	restart := c.Network().ForcedAfter(partial.Seq)
+	if restart == nil {
+		return nil
+	}
+	shown, err := askAll(ctx, c, func(_ int, l *link) (struct{}, error) { return struct{}{}, c.askKept(ctx, l, partial, restart) })
+	if len(shown) > 0 {
+		return nil
+	}
+	return err
+}
+
 // askKept verifies a node's path from a header to a restart's base.
-func (c *Client) askKept(ctx context.Context, l *link, proven *chain.Header, restart *chain.Committee) error {
+func (c *Client) askKept(ctx context.Context, l *link, proven chain.Position, restart *chain.Committee) error {
 	var epochs api.Epochs
 	if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, Kept: proven.Seq}, &epochs); err != nil {
 		return err

@@ -33,11 +33,24 @@ func (f *follower) noteConflict(ctx context.Context, known *chain.Network, event
 func (f *follower) watchRestarts(ctx context.Context, nodes *client.Client) {
 	for wait.For(ctx, pollInterval) {
 		progress := f.Health().Progress
-		if restart := progress.UndoneBy(nodes.Network()); restart != 0 {
-			_ = f.beginConflict(ctx, restart) // It holds even if the database fails, and the next look saves it.
-			wait.For(ctx, retryPause)
+		restart := progress.RestartAhead(nodes.Network())
+		if restart == nil {
+			continue
 		}
+		if restart.Base.Seq < progress.Locked || f.freshness.isInDoubt() && f.lostTo(ctx, nodes, restart) {
+			_ = f.beginConflict(ctx, restart.Epoch) // It holds even if the database fails, and the next look saves it.
+		}
+		wait.For(ctx, retryPause)
 	}
+}
+
+// lostTo reports whether the nodes fail to show that a restart has kept the index's last lock. It may have settled a fork for a longer side.
+func (f *follower) lostTo(ctx context.Context, nodes *client.Client, restart *chain.Committee) bool {
+	lock, err := f.db.LastLock(ctx)
+	if err != nil {
+		return false
+	}
+	return lock.Seq == restart.Base.Seq && lock.Hash != restart.Base.Hash || errors.Is(nodes.CheckKept(ctx, lock), chain.ErrProof)
 }
 
 func (f *follower) beginConflict(ctx context.Context, restart chain.Epoch) error {

@@ -178,6 +178,31 @@ func TestAnIndexBesideAnAbandonedNodeStopsVouchingForWhatWasUndone(t *testing.T)
 	}
 }
 
+func TestAnIndexOnTheShorterSideOfASettledForkStopsVouching(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.node.Finalize()
+		chosen, paid := f.otherSide(), f.Purchase(0, 1, 100)
+		f.node.Finalize(paid)
+		s := f.start(following(f.node)).catchUp()
+		for range 10 {
+			chosen.Finalize()
+		}
+		restart := f.RestartProof(chosen.LatestLock(), 8)
+		if err := errors.Join(f.node.Learn(restart), chosen.Learn(restart)); err != nil {
+			t.Fatal(err)
+		}
+		chosen.EnterEpoch()
+		chosen.Finalize()
+		if err := f.node.TakeBeginning(chosen.Beginning()); err != nil {
+			t.Fatal(err)
+		}
+		f.node.SetHealth(false, true)
+		time.Sleep(10 * time.Second)
+		s.expectConflict(paid)
+	})
+}
+
 func TestAnIndexGivesNoBalanceFromAnotherChainThanItsOwn(t *testing.T) {
 	onSQLite(t, func(t *testing.T, f *fixture) {
 		f.node.Finalize()

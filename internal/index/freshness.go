@@ -137,6 +137,13 @@ func describe(err error) string {
 	return text
 }
 
+// isInDoubt reports whether the subscription has said that no current node serves it.
+func (f *freshness) isInDoubt() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.doubt
+}
+
 // noteNode is the client's OnFollow.
 func (f *freshness) noteNode(url string, err error) {
 	f.update(func() {

@@ -8,6 +8,6 @@
 
 **Fix.** The index records the epoch of its latest partial block. A verified forced restart into a later epoch, whose base is before the index's last lock, is a conflict too.
 
-**Cost.** Schema 5 adds `progress.epoch`. An upgraded database has none until its next partial block. An index on a fork's losing side that is no longer than the restart's base still needs a current node.
+**Cost.** Schema 5 adds `progress.epoch`. An upgraded database has none until its next partial block.
 
 **Test.** `TestAnIndexBesideAnAbandonedNodeStopsVouchingForWhatWasUndone` in internal/index.

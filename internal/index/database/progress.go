@@ -33,14 +33,14 @@ func (p *Progress) Reached(level chain.Level) uint64 {
 	return [...]uint64{chain.Provisional: p.Head.Seq, chain.Locked: p.Locked, chain.Final: p.Final}[level]
 }
 
-// UndoneBy returns the epoch of a forced restart that has gone back to before what the index holds as locked, or 0.
-func (p *Progress) UndoneBy(network *chain.Network) chain.Epoch {
+// RestartAhead returns the first committee that a forced restart has begun in a later epoch than the index has reached, or nil.
+func (p *Progress) RestartAhead(network *chain.Network) *chain.Committee {
 	for _, c := range network.Committees() {
-		if c.Forced() && c.Epoch > p.Epoch && c.Base.Seq < p.Locked {
-			return c.Epoch
+		if c.Forced() && c.Epoch > p.Epoch {
+			return c
 		}
 	}
-	return 0
+	return nil
 }
 
 func (p *Progress) levelOf(seq uint64) chain.Level {
@@ -67,6 +67,12 @@ func (p *Progress) save(ctx context.Context, tx transaction) error {
 		string(p.Cursor), p.Head.Seq, p.Head.Block, int64(p.Head.Part), p.Head.Hash[:], int64(p.Time),
 		p.Locked, p.Final, int64(p.FinalTime), int64(p.Since), p.Payments, p.Revocations, p.messages, int64(p.Epoch))
 	return err
+}
+
+// LastLock returns the seq and the hash of the latest locked partial block.
+func (db *DB) LastLock(ctx context.Context) (at chain.Position, err error) {
+	err = db.reads.QueryRowContext(ctx, "SELECT seq, hash FROM partials WHERE seq = (SELECT locked_seq FROM progress)").Scan(&at.Seq, bytesInto(at.Hash[:]))
+	return at, err
 }
 
 // A Conflict says whether the nodes' chain was found to contradict the rows.
