@@ -108,6 +108,19 @@ func (n *neighbour) sound(now time.Duration) bool {
 	return n.measured() && !n.silent(now) && now-n.vouched <= unsoundAfter
 }
 
+// lapsed reports whether the neighbour's word is too old to keep a follower current.
+func (n *neighbour) lapsed(now time.Duration) bool { return now-n.vouched > staleUnvouched }
+
+// outranks reports whether this neighbour would keep us current, and the other would not.
+func (n *neighbour) outranks(now time.Duration, other *neighbour) bool {
+	return n.sound(now) && other.lapsed(now)
+}
+
+// keepsUp reports whether the neighbour has about as much of the chain as we have.
+func (n *neighbour) keepsUp(now time.Duration, progress Progress) bool {
+	return !n.silent(now) && n.status.Head.Seq+1 >= progress.Head.Seq
+}
+
 // leadsThrough reports whether following the neighbour would make a loop, or too long a path.
 func (n *neighbour) leadsThrough(self ID) bool {
 	return len(n.status.Path) >= MaxDepth || slices.Contains(n.status.Path, self)

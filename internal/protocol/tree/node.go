@@ -51,7 +51,7 @@ type Action struct {
 //
 // It follows one neighbour and listens to the Status of a few more, its standbys.
 // It leaves an upstream that is still connected only for one that has proved
-// to be ahead or nearer, so while the whole chain stalls nobody moves. When the
+// to be ahead, nearer, or current while the upstream is not, so while the whole chain stalls nobody moves. When the
 // upstream is merely late, the node follows a second neighbour too, and keeps the faster.
 type Node struct {
 	id       ID
@@ -185,7 +185,7 @@ func (n *Node) unfollow(now time.Duration, other *neighbour) {
 // Advanced reports that our own chain has changed, by what came on a link that it Follows.
 func (n *Node) Advanced(now time.Duration, link Link, progress Progress) {
 	moved := progress.Head != n.progress.Head
-	if second := n.race.second; moved && second != nil && second.link == link {
+	if second := n.race.second; moved && second != nil && second.link == link && !n.upstreamOutranks(now, second) {
 		n.swap(now)
 	}
 	if progress.Unlocked <= staleUnlocked || n.progress.Unlocked <= staleUnlocked {

@@ -18,12 +18,18 @@ func (n *Node) judgeRace(now time.Duration) {
 	switch {
 	case second == nil || now < n.race.ends && !second.silent(now):
 		return
-	case second.silent(now) || second.status.Head.Seq+1 < n.progress.Head.Seq:
+	case !second.keepsUp(now, n.progress):
 		second.candidate.faulted = now
-	case second.delay() < n.upstream.delay() && !second.leadsThrough(n.id):
+	case second.leadsThrough(n.id) || n.upstreamOutranks(now, second):
+	case second.outranks(now, n.upstream) || second.delay() < n.upstream.delay():
 		n.swap(now) // both keep up, so who was first last time says little
 	}
 	n.endRace(now)
+}
+
+// upstreamOutranks reports whether the other could win a race only by making us stale.
+func (n *Node) upstreamOutranks(now time.Duration, other *neighbour) bool {
+	return n.upstream.keepsUp(now, n.progress) && n.upstream.outranks(now, other)
 }
 
 func (n *Node) swap(now time.Duration) {

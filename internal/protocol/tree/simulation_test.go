@@ -181,6 +181,31 @@ func TestReadersLeaveLateValidators(t *testing.T) {
 	})
 }
 
+func TestReadersLeaveAValidatorThatKeepsUpButIsStale(t *testing.T) {
+	settled(t, 40, 300, func(w *world) {
+		each(w.validators[:10], func(h *host) { h.diskStuck = true })
+		w.run(3 * time.Second)
+		for range 100 {
+			w.run(100 * ms)
+			w.requireConverged()
+		}
+	})
+}
+
+func TestReadersLeaveAValidatorThatIsStaleByFits(t *testing.T) {
+	settled(t, 40, 20, func(w *world) {
+		for range 5 {
+			each(w.validators[:10], func(h *host) { h.diskStuck = true })
+			w.run(700 * ms)
+			each(w.validators, func(h *host) { h.diskStuck = false })
+			w.run(300 * ms)
+		}
+		each(w.validators[:10], func(h *host) { h.diskStuck = true })
+		w.run(700 * ms)
+		w.requireConverged()
+	})
+}
+
 func TestLiarsAreLeft(t *testing.T) {
 	settled(t, 40, 300, func(w *world) {
 		w.corrupt(30)

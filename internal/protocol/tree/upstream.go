@@ -17,6 +17,12 @@ const (
 	loadingGrace = 2 * time.Second
 	// lockPatience is how long an upstream may leave us stale for want of a lock, while another neighbour is sound.
 	lockPatience = time.Second
+	// wordPatience is the same for want of a current validator's word. Each read node above us, up to patientHops
+	// of them, adds hopPatience: the highest one's move cures its whole subtree.
+	wordPatience, hopPatience = time.Second, 200 * time.Millisecond
+	patientHops               = 5
+	// Time for which an upstream has left us stale is forgiven so many times more slowly. So one that is stale by fits is left too.
+	forgiveness = 4
 	// crossingPatience is how long a stream over a full link may stall, while TCP repairs its losses.
 	crossingPatience = 2 * time.Second
 	// catchingUp is the deficit, in partial blocks, above which lateness is our own doing.
@@ -71,6 +77,9 @@ type watch struct {
 	checked time.Duration // when the deficit was last compared
 	deficit uint64
 
+	// outranked is for how long it has lately left us stale while another would not have, as of weighed.
+	outranked, weighed time.Duration
+
 	// moveAt is set while another neighbour looks better: if that lasts until then, we move.
 	moveAt time.Duration
 
@@ -99,6 +108,11 @@ func (n *Node) chooseUpstream(now time.Duration) {
 		return
 	}
 	if n.sharesCrossing(now) {
+		return
+	}
+	if best := n.sounderNeighbour(now); best != nil {
+		n.upstream.candidate.faulted = now
+		n.ask(now, best, true, "the upstream has no word from a current validator")
 		return
 	}
 	if n.late(now) {
@@ -130,6 +144,25 @@ func (n *Node) chooseUpstream(now time.Duration) {
 		return
 	}
 	n.improve(now)
+}
+
+// sounderNeighbour returns a sound neighbour, once the upstream has for too long kept up without being current. Otherwise it returns nil.
+// A validator with a slow disk does that. Only time in which there was a choice counts, so the end of a halt moves nobody.
+func (n *Node) sounderNeighbour(now time.Duration) (best *neighbour) {
+	w := &n.watch
+	elapsed := min(now-w.weighed, calmStep)
+	if w.weighed = now; n.upstream.lapsed(now) && now >= w.since && n.deficit() <= catchingUp {
+		best = n.bestOffer(now, true, false)
+	}
+	if best == nil || !best.sound(now) {
+		w.outranked = max(w.outranked-elapsed/forgiveness, 0)
+		return nil
+	}
+	above := min(len(n.upstream.status.Path)-1, patientHops)
+	if w.outranked += elapsed; w.outranked <= wordPatience+time.Duration(above)*hopPatience {
+		return nil
+	}
+	return best
 }
 
 // sharesCrossing reports whether we are behind, and fed by a near node that gets the chain from afar as we would have to.

@@ -221,7 +221,7 @@ func (c *wire) tell(echo time.Duration) {
 	}
 	if server.validator {
 		status.Age, status.Path = 0, []tree.ID{server.id}
-		if w.now-server.advanced > validatorPatience {
+		if w.now-server.advanced > validatorPatience || server.diskStuck {
 			status.Age = tree.MaxAge
 		}
 	}

@@ -53,6 +53,7 @@ type host struct {
 	region    int
 	capacity  tree.Capacity
 	validator bool
+	diskStuck bool // it keeps up, and says that it is stale
 	seeds     []string
 
 	head     uint64
