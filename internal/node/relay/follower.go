@@ -35,6 +35,10 @@ const (
 	// eventQueue is short, so that a backlog waits in the sockets as bytes and not here as decoded receipts.
 	eventQueue  = 16
 	expirySweep = 250 * time.Millisecond
+	// A step of the Follower's goroutine that lasts, as on a disk that hangs, leaves the links unread. After refuseAfter no payment
+	// is passed up, since its answer would wait too. After leaveAfter the links are closed, so that others can have their places.
+	refuseAfter = time.Second
+	leaveAfter  = 10 * time.Second
 	// commitEvery spares the disk's threads a waking for each message. Until then the store answers from memory.
 	commitEvery = time.Second
 )
@@ -80,6 +84,7 @@ type Follower struct {
 	upstream atomic.Pointer[uplink]
 	caughtUp atomic.Bool
 	saving   atomic.Bool
+	busy     stepTimer
 	contacts *contacts
 	// unstripedUntil is the time.Duration before which no link opens subflows.
 	unstripedUntil atomic.Int64
@@ -158,10 +163,13 @@ func (f *Follower) KeepsUp() bool { return f.server.outlook.Load().KeepsUp(f.ser
 
 // Submit is as in rpc.Node. It passes the payment up the tree.
 func (f *Follower) Submit(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
-	if upstream := f.upstream.Load(); upstream != nil {
-		upstream.submit(payment, reply)
-	} else {
+	switch upstream := f.upstream.Load(); {
+	case upstream == nil:
 		reply(api.Acceptance{}, errNoUpstream())
+	case f.busy.elapsed() > refuseAfter:
+		reply(api.Acceptance{}, api.Refusef(api.CodeCutOff, "this read node is stuck, on its disk or for want of CPU"))
+	default:
+		upstream.submit(payment, reply)
 	}
 }
 
@@ -195,17 +203,20 @@ func (f *Follower) Run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for f.config.Store.Err() == nil {
+		first := func() {}
 		select {
 		case event := <-f.events:
-			f.handle(event)
-		case call := <-f.calls:
-			call()
+			first = func() { f.handle(event) }
+		case first = <-f.calls:
 		case <-timer.C:
 		case <-ctx.Done():
 			return nil
 		}
+		f.busy.begin()
+		first()
 		timer.Reset(f.step(ctx))
 		f.maintain(ctx)
+		f.busy.end()
 	}
 	return f.config.Store.Err()
 }
@@ -228,9 +239,6 @@ func (f *Follower) step(ctx context.Context) (again time.Duration) {
 	if now-f.swept > expirySweep {
 		f.swept = now
 		f.checkSides(ctx, now)
-		for _, uplink := range f.uplinks {
-			uplink.pending.Expire()
-		}
 		if upstream == nil {
 			// The first node to reach a seed is referred to nobody, but later ones are referred to it.
 			f.node.Referred(now, f.server.guests())

@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/internal/lab/memnet"
@@ -61,5 +62,40 @@ func TestAReadNodeThatLeavesAStalledUpstreamStillHearsItsAnswers(t *testing.T) {
 			t.Errorf("the lane accepted the payment, and the client was told: %v", err)
 		}
 		r.await("the old link end", true, func() bool { return !left.link.Send(nil) })
+	})
+}
+
+// A disk that hangs stops the Follower's goroutine in the end.
+func TestAReadNodeThatIsStuckAnswersItsSendsAndGivesUpItsPlace(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		v := r.validator()
+		reader := r.reader(v.url)
+		r.awaitCurrent(reader)
+		growFor := func(duration time.Duration) {
+			end := time.Now().Add(duration)
+			r.await("time pass", true, func() bool { return time.Now().After(end) })
+		}
+		payment, answers := r.network.Purchase(0, 1, 1).Sign(r.network.Network.ID, 0, 1, r.network.AccountKeys[0]), make(chan *api.Error, 2)
+		expectAnswer := func(code api.Code, within time.Duration) {
+			t.Helper()
+			reader.Submit(&payment, func(_ api.Acceptance, err *api.Error) { answers <- err })
+			if growFor(within); len(answers) == 0 {
+				t.Errorf("no answer within %v", within)
+			} else if err := <-answers; err == nil || err.Code != code {
+				t.Errorf("the answer is %v, want code %d", err, code)
+			}
+		}
+
+		freed := make(chan struct{})
+		reader.calls <- func() { <-freed }
+		expectAnswer(api.CodeOutcomeUnknown, submitTimeout+expirySweep)
+		<-v.submitted
+		expectAnswer(api.CodeCutOff, 0)
+		if growFor(leaveAfter); v.followerCount() != 0 || len(v.submitted) > 0 {
+			t.Errorf("the validator has %d followers, and %d refused payments", v.followerCount(), len(v.submitted))
+		}
+		close(freed)
+		r.awaitCurrent(reader)
 	})
 }

@@ -101,8 +101,9 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 		return
 	}
 	u.link = opened
-	d.post(ctx, connected{})
 	linked, unlink := context.WithCancel(ctx)
+	f.group.Go(func() { d.sweep(linked) })
+	d.post(ctx, connected{})
 	d.receiver = stripe.NewReceiver(opened, maxDownward, func(data []byte) error { return d.take(linked, data) })
 	err = d.receiver.Run(linked)
 	unlink()
@@ -110,6 +111,15 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 	u.questions.abandon()
 	d.post(ctx, closed{err})
 	d.subflows.Wait()
+}
+
+// sweep keeps the link's deadlines. It has a goroutine of its own, because the Follower's may be stuck, and the link's wait for that.
+func (d *downstream) sweep(ctx context.Context) {
+	for wait.For(ctx, expirySweep) {
+		if d.pending.Expire(); d.follower.busy.elapsed() > leaveAfter {
+			d.link.Close()
+		}
+	}
 }
 
 func (d *downstream) post(ctx context.Context, message any) {

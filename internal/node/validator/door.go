@@ -78,11 +78,7 @@ func (d *door) offer(signed []admission.Caller) {
 			}
 		}()
 	}
-	select {
-	case d.node.events <- offer:
-	case <-patience.Done():
-	case <-d.node.done:
-	}
+	d.node.postUntil(patience.Done(), offer)
 }
 
 // observe gives the limiter the core's latest measure of the load, when that is due. It runs on the loop.
@@ -100,10 +96,12 @@ func (d *door) observe(loop *health.Meter) {
 	}
 }
 
-// nextNonce asks the core for the nonce that follows an account's transfers in our lane.
+// nextNonce asks the core for the nonce that follows an account's transfers in our lane. It returns 0 if the loop is stuck.
 func (n *node) nextNonce(ctx context.Context, account chain.Address) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, stuckAfter)
+	defer cancel()
 	answer := make(chan uint64, 1)
-	n.post(func() { answer <- n.core.NextNonce(account) })
+	n.postUntil(ctx.Done(), func() { answer <- n.core.NextNonce(account) })
 	select {
 	case nonce := <-answer:
 		return nonce

@@ -167,3 +167,17 @@ func TestTheDoorLetsInNoMoreOfARushAfterAHaltThanItCanCheckInTime(t *testing.T) 
 		t.Errorf("after the halt %d are inside, and the refusals are %v", inside, refused)
 	}
 }
+
+func TestNoRequestWaitsForRoomInTheQueueOfALoopThatIsStuck(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, began := &node{events: make(chan func())}, time.Now()
+		if nonce := n.nextNonce(t.Context(), chain.Address{}); nonce != 0 || time.Since(began) > stuckAfter {
+			t.Errorf("the nonce is %d after %v", nonce, time.Since(began))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := n.awaitMarker(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("the wait for the marker ended with: %v", err)
+		}
+	})
+}

@@ -18,9 +18,13 @@ const (
 )
 
 // post queues a call on the core. It waits for room, unless the node is stopping.
-func (n *node) post(call func()) {
+func (n *node) post(call func()) { n.postUntil(nil, call) }
+
+// postUntil is post for a caller that may give up, as on a loop that is stuck.
+func (n *node) postUntil(givenUp <-chan struct{}, call func()) {
 	select {
 	case n.events <- call:
+	case <-givenUp:
 	case <-n.done:
 	}
 }

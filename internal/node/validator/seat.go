@@ -235,7 +235,7 @@ func (n *node) consent(ctx context.Context, restart replica.ConsentRequest) (api
 	}
 	var consent api.Consent
 	decided := make(chan error, 1)
-	n.post(func() {
+	n.postUntil(ctx.Done(), func() {
 		var err error
 		if n.core != nil {
 			consent, err = n.core.Consent(restart)
@@ -262,7 +262,7 @@ func (n *node) consent(ctx context.Context, restart replica.ConsentRequest) (api
 // awaitMarker waits until the sync marker covers all that the core has committed. Until then, an older copy of the disk would pass for current.
 func (n *node) awaitMarker(ctx context.Context) error {
 	for unsynced := make(chan bool, 1); wait.For(ctx, time.Millisecond); {
-		n.post(func() {
+		n.postUntil(ctx.Done(), func() {
 			waiting := n.core != nil
 			if waiting {
 				_, waiting = n.core.Unsynced()
