@@ -204,9 +204,12 @@ func (n *Node) Advanced(now time.Duration, link Link, progress Progress) {
 }
 
 // Loading reports that a snapshot is arriving at a fair rate. That excuses a head
-// that stands still, if the node is so far behind that a snapshot is worth having.
+// that stands still, if the node is so far behind that a snapshot is worth having, or no neighbour has anything else to give.
 func (n *Node) Loading(now time.Duration) {
-	if n.deficit() > SnapshotGain {
+	hasHistory := func(other *neighbour) bool {
+		return other.status.Oldest <= n.progress.Head.Seq+1 && (other.ahead() || other.sound(now))
+	}
+	if n.deficit() > SnapshotGain || !slices.ContainsFunc(n.neighbours, hasHistory) {
 		n.watch.since = now + loadingGrace
 	}
 }

@@ -182,3 +182,32 @@ func TestASlowSnapshotDoesNotKeepANodeFromASeedThatItHasNoLinkTo(t *testing.T) {
 		}
 	}
 }
+
+// Seeds that have just loaded a snapshot themselves have no history, however little the node lacks.
+func TestASnapshotThatSavesLittleIsNotInterruptedIfNobodyHasHistory(t *testing.T) {
+	node, follows := tree.NewNode(1, []string{"a", "b"}, tree.Progress{}), 0
+	var links []tree.Link
+	for now := time.Second; now < 9*time.Second; now += siegeStep {
+		tip := tree.Tip{Term: 1, Seq: 100 + uint64(now/(100*ms))}
+		for _, link := range links {
+			node.Heard(now, link, tree.Status{Clock: now, Echo: now - ms, Head: tip, Oldest: 100, Path: []tree.ID{tree.ID(link + 1)}})
+		}
+		if node.Upstream() != 0 {
+			node.Loading(now)
+		}
+		actions, _ := node.Step(now)
+		for _, action := range slices.Clone(actions) {
+			switch action.Verb {
+			case tree.Dial:
+				links = append(links, action.Link)
+				node.Connected(action.Link)
+			case tree.Follow:
+				follows++
+				node.Answered(now, action.Link, true)
+			}
+		}
+	}
+	if follows != 1 {
+		t.Errorf("it asked %d times for a snapshot", follows)
+	}
+}
