@@ -10,6 +10,6 @@ So with the first two peers it took the rest for missing, and opened the next ro
 **Fix.** It allows `DiskSlack` more, as the election's other timeout does. That is nothing on quick disks, and 600 ms at 250 ms a sync.
 
 **Cost.** On slow disks, a majority that needs a validator which has just started may wait that much longer for it.
-By reading, one that starts while it is cut off from such a proposer alone now rejoins only when the cut ends, the proposer changes, or the majority needs it.
+One that started while it was cut off from such a proposer alone then never rejoined. [That is fixed](no-rejoin-behind-a-proposer-that-stays.md).
 
 **Test.** `TestAValidatorThatStartsOnSlowDisksWaitsLongerToHearTheVoters` in `internal/protocol/election`.

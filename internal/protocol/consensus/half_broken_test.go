@@ -137,3 +137,22 @@ func TestSyncsThatSuddenlySlowDownDeposeNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestAProposerThatStaysMakesWayForARejoinThatItDoesNotHear(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	for _, n := range c.nodes {
+		n.syncTime = 250 * time.Millisecond
+	}
+	c.run(10 * time.Second)
+	proposer := c.nodes[c.nodes[0].head().Proposer()]
+	away := c.others(proposer)[0]
+	away.dead = true
+	c.run(5 * time.Second)
+	c.lose = func(p packet) bool {
+		return p.from == away.Self && p.to == proposer.Self || p.from == proposer.Self && p.to == away.Self
+	}
+	away = c.restart(away)
+	away.syncTime = 250 * time.Millisecond
+	c.within(8*time.Second, "it votes", func() bool { return away.View().Voting })
+}

@@ -147,6 +147,7 @@ func (e *Election) State() State {
 	s := State{
 		HardState: e.log.Durable(), Incarnation: e.log.Incarnation, Fence: e.fence, Stopped: e.Stopped, Stalled: e.stalled(),
 		WrittenOff: e.word == writtenOff && !e.Rejoined(), DiskStuck: e.log.DiskIsStuck(), Choked: e.Now < e.chokedUntil,
+		PeerRejoins: e.peers.anyRejoins(),
 	}
 	s.Trust, s.Fit = e.word.raise(s.Trust), e.Rejoined() && !e.Leaving && e.detector.HasMajority() && !e.slow && !s.DiskStuck && !s.Choked
 	if !e.log.HasBase() { // what we remember may be of another chain
@@ -177,7 +178,7 @@ func (e *Election) ShouldStay() bool {
 		return false
 	}
 	for _, p := range e.peers.living() {
-		if p.Trust != chainlog.DiskRejoined {
+		if p.Trust != chainlog.DiskRejoined || p.PeerRejoins {
 			return false
 		}
 	}

@@ -33,6 +33,8 @@ type State struct {
 	DiskStuck bool
 	// Choked says that the sender was lately deposed because its sub-blocks reached nobody.
 	Choked bool
+	// PeerRejoins says that a live peer of the sender has found its fence, and needs rounds to pass. The proposer may not hear that one itself.
+	PeerRejoins bool
 }
 
 // CanVote reports whether a majority may count on the sender now, given that it is live.
@@ -47,6 +49,7 @@ func (s State) NewsSince(told State) bool {
 	if s.Trust == chainlog.DiskRejoined && !s.InFailover() {
 		told.Term, told.Last = s.Term, s.Last
 	}
+	told.PeerRejoins = s.PeerRejoins // the next heartbeat is soon enough
 	return s != told
 }
 
@@ -63,8 +66,8 @@ func (s *State) Append(b []byte) []byte {
 }
 
 // flags lists those that share a byte, from its lowest bit.
-func (s *State) flags() [6]*bool {
-	return [...]*bool{&s.Stalled, &s.Fit, &s.Stopped, &s.WrittenOff, &s.DiskStuck, &s.Choked}
+func (s *State) flags() [7]*bool {
+	return [...]*bool{&s.Stalled, &s.Fit, &s.Stopped, &s.WrittenOff, &s.DiskStuck, &s.Choked, &s.PeerRejoins}
 }
 
 // Read reads what Append wrote.
@@ -98,6 +101,16 @@ func (p *peers) living() iter.Seq2[chain.Validator, *State] {
 			}
 		}
 	}
+}
+
+// anyRejoins reports whether a live peer lacks only an entry from beyond its fence.
+func (p *peers) anyRejoins() bool {
+	for _, s := range p.living() {
+		if s.Trust != chainlog.DiskRejoined && s.Fence != 0 && !s.DiskStuck && !s.Stopped {
+			return true
+		}
+	}
+	return false
 }
 
 // Hear takes a peer's latest state, in which it corrects what we know better, and its receipt.
