@@ -264,7 +264,8 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 			}
 			n.post(func() { n.core.Reconnected(to) })
 		},
-		Down: func(from chain.Validator) { n.post(func() { n.core.Disconnected(from) }) },
+		BulkLost: func(to chain.Validator) { n.post(func() { n.core.Unlinked(to) }) },
+		Down:     func(from chain.Validator) { n.post(func() { n.core.Disconnected(from) }) },
 	})
 	if err != nil {
 		return err

@@ -93,6 +93,8 @@ type Fetcher struct {
 	asking bool
 	attempt
 	failedAt map[chain.Validator]time.Duration
+	// unlinked says which peers have lost the connection that carries history. Their statuses may still come by datagram.
+	unlinked [chain.MaxValidators]bool
 	// overdue holds the attempts that we have given up on sources that seemed dead, since any source last answered.
 	overdue map[chain.Validator]attempt
 	// patience is how long a request waits even for a source that seems dead. It is 0 unless an overdue answer has come after all.
@@ -210,7 +212,7 @@ func (f *Fetcher) watchSource(now time.Duration) {
 			f.overdue[f.source] = f.attempt
 		}
 		f.turnToNeighbours(now)
-	case source.Deaf && f.chain.Locked() == f.from && f.hasHearingSource():
+	case (f.unlinked[f.source] && len(f.answers) == 0 || source.Deaf && f.chain.Locked() == f.from) && f.hasHearingSource():
 		f.giveUpSource(now)
 	case !f.loading && (stuck || spell > 2*timeout) && gained < leastPace*spell:
 		f.turnToNeighbours(now)
@@ -254,10 +256,13 @@ func (f *Fetcher) ask(now time.Duration, want Request) {
 	f.send(f.source, &want)
 }
 
+// Unlinked notes that history cannot come from a peer until it has Reconnected.
+func (f *Fetcher) Unlinked(peer chain.Validator) { f.unlinked[peer] = true }
+
 // Reconnected repeats the open request if a connection to its source has been replaced, since that may have held the
 // request or its answer. The timeout is no cure for that: it has grown for as long as we have been behind.
 func (f *Fetcher) Reconnected(peer chain.Validator) {
-	if f.asking && peer == f.source {
+	if f.unlinked[peer] = false; f.asking && peer == f.source {
 		f.send(f.source, &Request{Seq: f.next, Locked: f.chain.Locked(), Snapshot: f.part})
 	}
 }

@@ -168,6 +168,22 @@ func TestARequestIsRepeatedOnANewConnectionToItsSource(t *testing.T) {
 	}
 }
 
+// Its statuses still come by datagram, and the timeout has grown for as long as we have been behind.
+func TestASourceWithoutAConnectionIsLeftForOneThatHasOne(t *testing.T) {
+	f := newFetching(t, 300)
+	f.pass(20 * time.Second)
+	f.expectRequest(0, 1, 101)
+	f.answer(1, 101, 110)
+	f.expectRequest(0, 1, 111)
+	for v := range chain.Validator(6) {
+		f.Unlinked(v)
+	}
+	f.expectSilence(time.Second)
+	f.Reconnected(3)
+	f.Step(f.now)
+	f.expectRequest(0, 3, 111)
+}
+
 func TestTheSourceIsTheNearestThatIsAheadAndNotBusy(t *testing.T) {
 	f := newFetching(t, 200)
 	f.HearStatus(1, 100)

@@ -46,7 +46,7 @@ func (f *Fetcher) chooseSource(now time.Duration) (source chain.Validator, ok bo
 func (f *Fetcher) neighbours(far chain.Validator) iter.Seq2[chain.Validator, *health.Peer] {
 	return func(yield func(chain.Validator, *health.Peer) bool) {
 		for v, p := range f.peers.Living() {
-			if !p.Deaf && 2*p.Distance()+neighbourMargin < f.peers.Peers[far].Distance() && !yield(v, p) {
+			if !p.Deaf && !f.unlinked[v] && 2*p.Distance()+neighbourMargin < f.peers.Peers[far].Distance() && !yield(v, p) {
 				return
 			}
 		}
@@ -93,6 +93,9 @@ func (f *Fetcher) nearestSource(now time.Duration) (source chain.Validator, ok b
 		if f.failedLately(v, now) {
 			distance = health.Unreachable - since
 		}
+		if f.unlinked[v] {
+			distance = health.Unreachable
+		}
 		if f.offers[v] > f.chain.Locked() && distance < nearest && (!failed || since > retryInterval) {
 			source, nearest, ok = v, distance, true
 		}
@@ -100,10 +103,10 @@ func (f *Fetcher) nearestSource(now time.Duration) (source chain.Validator, ok b
 	return source, ok
 }
 
-// hasHearingSource reports whether any peer that is ahead hears us. If none does, the fault is with our own link.
+// hasHearingSource reports whether any peer that is ahead hears us, and is linked. If none does, the fault is with our own link.
 func (f *Fetcher) hasHearingSource() bool {
 	for v, p := range f.peers.Living() {
-		if !p.Deaf && f.offers[v] > f.chain.Locked() {
+		if !p.Deaf && !f.unlinked[v] && f.offers[v] > f.chain.Locked() {
 			return true
 		}
 	}

@@ -61,6 +61,8 @@ type Config struct {
 	Receive func(from chain.Validator, message []byte)
 	// Up, if not nil, reports a new connection, live or bulk. What was on its way in the one before, in either direction, may be lost.
 	Up func(to chain.Validator, live bool)
+	// BulkLost, if not nil, reports that a bulk connection has ended before another replaced it. Up reports the next.
+	BulkLost func(to chain.Validator)
 	// Down reports that a validator has closed its connection, after its last message. It also
 	// reports one that has fallen silent on both TCP and UDP, whose messages may resume at any time.
 	Down func(from chain.Validator)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,6 +44,8 @@ type node struct {
 	inbox chan []byte
 	downs chan chain.Validator
 	log   lines
+	// bulkLost is set once a bulk connection has been lost.
+	bulkLost atomic.Bool
 }
 
 // lines passes on what is written to it, as far as it has room.
@@ -77,8 +80,9 @@ func start(t *testing.T, self int, on lan) *node {
 	n.Mesh, err = Start(Config{
 		Network: network(t, "test", 0, 1), Self: chain.Validator(self), Key: key(self), Listen: on.addresses[self],
 		Addresses: on.addresses, Net: on.Net, Log: slog.New(slog.NewTextHandler(n.log, nil)),
-		Receive: func(_ chain.Validator, message []byte) { n.inbox <- message },
-		Down:    func(from chain.Validator) { n.downs <- from },
+		Receive:  func(_ chain.Validator, message []byte) { n.inbox <- message },
+		Down:     func(from chain.Validator) { n.downs <- from },
+		BulkLost: func(chain.Validator) { n.bulkLost.Store(true) },
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -111,12 +111,15 @@ func (r *remote) serve(ctx context.Context, conn connection, group *sync.WaitGro
 		return
 	}
 	defer conn.socket.Close()
-	r.bulk.replace(current)
+	turn := r.bulk.replace(current)
 	r.porch.pass(nil, &r.bulk.current)
 	r.bulk.serving.Lock()
 	defer r.bulk.serving.Unlock()
 	r.reportUp(bulk)
 	_ = r.run(ctx, &r.bulk, current) // the live link says when a validator is lost
+	if r.config.BulkLost != nil && r.bulk.turns.Load() == turn && ctx.Err() == nil {
+		r.config.BulkLost(r.index)
+	}
 }
 
 func (r *remote) serveLive(ctx context.Context, conn connection, current *link.Link, group *sync.WaitGroup) {

@@ -1,0 +1,13 @@
+# A laggard waited for a source whose TCP alone was blocked
+
+**Found by** an independent check of clients' histories, as a lead. It has no script: only the tests below have shown it.
+
+**How it showed.** A validator that had been behind for 20 s went on waiting for a source that could no longer send it history, although others could.
+
+**Cause.** History comes over TCP, and statuses by datagram. So such a source seemed well, and only the timeout ended the wait. That grows for as long as the validator has been behind, up to 30 s.
+
+**Fix.** The transport reports that the bulk connection has ended, which takes 1.5 s of silence. Until there is a new connection, that peer is a source only if no other can be.
+
+**Cost.** A source whose connection breaks is left, where it used to be asked again once it was back. A new live connection also clears the mark, so a block of the bulk connection alone can still meet the old timeout.
+
+**Tests.** `TestASourceWithoutAConnectionIsLeftForOneThatHasOne` in `internal/protocol/catchup`, and `TestAStalledConnectionIsNotDownWhileDatagramsArrive` in `internal/transport/peer`.
