@@ -1,13 +1,24 @@
-# Thin links drop accepted payments, and make verdicts late
+# Links that shrink still drop accepted payments
 
-**Still open.**
+This is [a known issue](../../docs/known-issues.md#load), and this entry records a cure that was not kept.
 
-**Found by** the project's own runs on separate hosts, and shown on one machine by `history/known-thin-links`.
+**Found by** an independent check of clients' histories: `history/known-thin-links`.
 
-**How it shows.** Links suddenly shrink under load. In the script's latest run 185 accepted payments were dropped, and verdicts took up to 3.2 s.
+**How it shows.** Five validators carry 600 payments a second, and all uplinks shrink to 0.6, 0.5 and then 0.4 Mbit/s. Verdicts are late at each step, and payments are dropped at the last two.
 
-**Cause.** Lanes have accepted payments at the old rate by the time that any delay can be seen, and those miss their blocks.
+**Cause.** There are two. No lane can know of a shrinking before an acknowledgement is overdue, and what it has accepted by then may need over a slot on the thinner link. Only refusing on healthy links would prevent that.
+And the 200 payments a second that the chain is always offered, with the statuses and votes, fill a link of 0.4 Mbit/s.
 
-**What was tried.** [Congestion control](../congestion-window.md) and [a window on each lane](burst-accepted-and-dropped.md) are in place, and do not end it. Letting an overdue block name only what a majority holds did not help, and was left out.
+**What was tried.** The links were offered only 40 a second, and a lane shut after 170 ms without an acknowledgement instead of 270.
+
+| in each run of the script | dropped | late verdicts |
+|---|---|---|
+| neither | 455, 143 | 820, 772 |
+| the lower offer | 301, 175 | 499, 521 |
+| both, always | 0, 14 | 356, 27 |
+| both, only while full links make the lane refuse | 186, 33, 171 | 316, 280, 460 |
+
+The last variant gave no fewer late verdicts in 240 simulated runs with full links (17 against 14), and more runs with needless refusals (23 against 16).
+Using both always is the most promising. Its cost in refusals on lossy links and busy hosts has yet to be measured, and [an earlier trial](full-link-taken-for-longer-route.md) of 200 ms dropped more payments in the simulator.
 
 **Test.** The script, and `TestKnownIssuePromisesOnFullLinksAndMachines`. Both are expected to fail.
