@@ -6,10 +6,10 @@
 
 **Cause.** Both went by the latest known epoch. Only a restart was thought able to leave a branch that the operators might want back.
 
-**Fix.** The draft goes back to the named nodes' own branch if the latest epochs verify none of their locks, and warns of what that undoes. A node that starts with a fork settled forgets the epochs that it would now refuse.
+**Fix.** The draft goes back to the named nodes' own branch if the latest epochs verify none of their locks, and warns of what that undoes.
 
-One case is left: `epochs/known-shorter-side-cannot-be-settled`. A validator that had not reached the other side's base has entered that epoch, and replaced its Raft term. Forgetting the epoch would forget its promises in the last one. A forced restart can choose that side.
+The setting still cannot choose that side, since its nodes cannot forget the epoch: [a cure was tried, and undone](setting-revives-an-abandoned-side.md). `epochs/known-shorter-side-cannot-be-settled` shows the same for a side that had not reached the other's base.
 
 **Cost.** None.
 
-**Test.** `TestARestartMayChooseTheSideThatHasHeardOfTheOthersChange` in `internal/cli`, and `TestSettlingAForkForgetsTheOtherSidesEpochs` in `internal/state/replica`.
+**Test.** `TestARestartMayChooseTheSideThatHasHeardOfTheOthersChange` in `internal/cli`.

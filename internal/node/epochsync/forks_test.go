@@ -1,7 +1,6 @@
 package epochsync
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -98,8 +97,8 @@ func TestASettledSideRunsOnWhateverTheOtherShowsIt(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(forkSeeds) {
 		network, sides := drawFork(seed)
-		chosen := sides[0]
-		if meet(t, sides); chosen.Tips().Locked.Seq < chosen.Network().Base.Seq && !errors.Is(chosen.Obstacle(), replica.ErrAbandoned) {
+		chosen, own := sides[0], sides[0].Network().Base.Hash
+		if meet(t, sides); chosen.Network().Base.Hash != own {
 			continue // see "cannot forget that epoch" in docs/known-issues.md
 		}
 		chosen.Options.ForksSettledThrough, chosen.Options.Started = 1000, network.Slot

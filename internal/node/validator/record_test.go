@@ -199,6 +199,31 @@ func TestValidatorsTakeBlocksBackBelowTheSeqOfASettledFork(t *testing.T) {
 	})
 }
 
+// The absent validator might hold the chosen side, and the read node the other.
+func TestNoBlocksComeBackFromBelowASettledSeqWhileAValidatorIsAbsent(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, data := newNetwork(t, 3), t.TempDir()
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		n.stop(0)
+		_, stopReader := n.startReader(func(config *reader.Config) { config.Data, config.Seeds = data, []string{n.members[1].url} })
+		time.Sleep(10 * time.Second)
+		stopReader()
+		n.stop(1)
+		n.stop(2)
+		n.loseDisk(2)
+		n.forksSettled = 100_000
+		n.start(0)
+		own := n.expectStatus(0, "answers", func(api.Status) bool { return true }).Locked.Seq
+		n.start(2)
+		n.startReader(func(config *reader.Config) { config.Data = data })
+		time.Sleep(10 * time.Second)
+		if now := n.expectStatus(0, "answers", func(api.Status) bool { return true }).Locked.Seq; now != own {
+			t.Errorf("it has gone from partial block %d to %d", own, now)
+		}
+	})
+}
+
 // The read node returns a moment after the validators, while the order is waiting.
 func TestAnOrderToTrustADiskGivesReadNodesTimeToLink(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {

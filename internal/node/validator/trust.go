@@ -154,17 +154,16 @@ func (n *node) Awaits() (beyond uint64, waiting bool) {
 
 // TakesHistory implements relay.Recipient.
 //
-// Below the settled seq only a validator's own chain tells the chosen side from the other. One that was
-// emptied has that chain once it has fetched all that any validator holds.
+// Below the settled seq only a chain from after the sides parted tells them apart. Ours may be
+// from before that, so it takes all validators to be in touch, and none to hold more.
 func (n *node) TakesHistory(upTo uint64) bool {
-	view, peers, forks := n.currentView(), n.peers.latest(), n.replica.Forks()
+	view, peers := n.currentView(), n.peers.latest()
+	hasLongestChain := peers.inTouch() == n.replica.Network().Members() && len(view.Wait.Absent) == 0 && n.replica.Tips().Locked.Seq > 0
 	switch {
-	case !view.Stranded:
+	case !view.Stranded, n.replica.Forks().MayHaveLost(upTo) && !hasLongestChain:
 		return false
 	case view.Wait.Missing == 0:
 		return peers.lacksVoters() && peers.inTouch() >= peers.quorum
-	case forks.MayHaveLost(upTo) && forks.UnsureOfSide():
-		return len(view.Wait.Absent) == 0 && n.replica.Tips().Locked.Seq > 0
 	}
 	return !view.Wait.LacksMajority(n.replica.Network())
 }

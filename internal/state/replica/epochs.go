@@ -209,20 +209,6 @@ func (r *Reader) adopt(known *knownEpochs, next *chain.Network) error {
 	return nil
 }
 
-// forgetLosingEpochs drops the epochs that Learn would refuse now that a fork is settled. A node on the chosen side
-// may have heard of them before that, and they would keep it abandoned. It has never taken part in them.
-func (r *Reader) forgetLosingEpochs() error {
-	known := r.epochs.latest.Load()
-	all := known.network.Committees()
-	lost := slices.IndexFunc(all, func(c *chain.Committee) bool {
-		return c.Epoch > 0 && r.forks.Contradicts(c.Base.Seq, c.Base.Hash) && r.forks.settled.covers(c.Base.Seq, c.Base.Slot)
-	})
-	if lost < 0 || slices.ContainsFunc(all[lost:], (*chain.Committee).Restarted) {
-		return nil
-	}
-	return r.adopt(known, known.network.Until(all[lost-1].Epoch))
-}
-
 // checkRestarters compares the succession of a restart with the node's own chain. A restart needs
 // no validator's signature, so nothing else would stop operators who are not, or never were, in office.
 func (r *Reader) checkRestarters(succession []*chain.Act) error {

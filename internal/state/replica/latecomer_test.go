@@ -62,20 +62,12 @@ func TestANewReadNodeGivesUpItsSideOnceOnlyAnotherRuns(t *testing.T) {
 	}
 }
 
-func TestSettlingAForkForgetsTheOtherSidesEpochs(t *testing.T) {
-	network, chosen, loser := forked(replica.Options{}, 5, 1)
-	for range 2 {
-		loser.ChangeValidators(network.Rekey(0))
-	}
-	expectError(t, "the other side's epochs", chosen.Learn(loser.Network().ProofsAfter(0)...), nil)
-	chosen.Restart()
-	expectError(t, "before the settlement", chosen.Obstacle(), replica.ErrAbandoned)
-	chosen.Options.ForksSettledThrough, chosen.Options.Started = 1000, network.Slot
-	chosen.Restart()
-	expectError(t, "after it", chosen.Obstacle(), nil)
-	expectError(t, "the same epochs again", chosen.Learn(loser.Network().ProofsAfter(0)...), chain.ErrEpochEnded)
-	chosen.ChangeValidators(network.Rekey(1))
-	if chosen.Restart(); chosen.Network().Epoch != 1 || chosen.Obstacle() != nil {
-		t.Errorf("after a change of its own it is in epoch %d, and says %v", chosen.Network().Epoch, chosen.Obstacle())
-	}
+// The setting does not say which side has been chosen.
+func TestSettlingAForkRevivesNoAbandonedNode(t *testing.T) {
+	network, abandoned, other := forked(replica.Options{}, 5, 1)
+	other.ChangeValidators(network.Rekey(0))
+	expectError(t, "the other side's epochs", abandoned.Learn(other.Network().ProofsAfter(0)...), nil)
+	abandoned.Options.ForksSettledThrough, abandoned.Options.Started = 1000, network.Slot
+	abandoned.Restart()
+	expectError(t, "after the settlement", abandoned.Obstacle(), replica.ErrAbandoned)
 }

@@ -46,7 +46,7 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	}
 	// Only now that all has loaded may anything be removed.
 	if err = r.checkArchive(); err == nil {
-		err = cmp.Or(r.recordPurpose(), r.removeUnused(), r.forgetLosingEpochs())
+		err = cmp.Or(r.recordPurpose(), r.removeUnused())
 	}
 	if err != nil {
 		return nil, err
@@ -62,7 +62,7 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 // CheckOlder loads a read-only store of an older format, so that it is left untouched if this version cannot go on from it.
 // Format 7 changed the acts that begin epochs, and with them all that is saved about restarts and forks. What format 8 changed does not decode.
 func CheckOlder(g *genesis.Genesis, s *store.Store, o Options) error {
-	if o.ForksSettledThrough = 0; !s.WasBefore(7) { // settling a fork writes
+	if !s.WasBefore(7) {
 		_, err := Open(g, s, o)
 		return err
 	}

@@ -1,0 +1,13 @@
+# A validator with a folder from before a settled fork took the losing side from a read node
+
+**Found by** an independent test of [a fix](no-handback-below-the-settled-seq.md), before any release: `epochs/laggard-takes-the-losing-side-from-a-read-node`.
+
+**How it showed.** A majority was in touch before the chosen side's validator had started. The rejected side then ran as the chain.
+
+**Cause.** Any folder that had not been emptied was taken to tell the sides apart, but their common past joins both.
+
+**Fix.** Below the settled seq, no validator takes blocks back unless all are in touch, and none holds more.
+
+**Cost.** If one is gone for good, such blocks cannot come back. `disk trust` refuses, and names the read node.
+
+**Test.** `TestNoBlocksComeBackFromBelowASettledSeqWhileAValidatorIsAbsent` in `internal/node/validator`.
