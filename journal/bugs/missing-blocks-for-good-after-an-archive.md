@@ -8,6 +8,6 @@
 
 **Fix.** Once every validator has reported the same few holes, these count in `kestrel_lost_blocks` instead. Archives and later validators take that word from any validator, if they have just those holes. All keep asking for them.
 
-**Cost.** The report between validators is longer. It is not saved: if all validators restart while one is down, the holes count as missing until that one is back or removed. The payments themselves stay lost.
+**Cost.** The report between validators is longer. The payments themselves stay lost.
 
 **Test.** `TestWhatEveryValidatorLacksIsLostUntilAnArchiveHasIt` in `internal/node/backfill`.

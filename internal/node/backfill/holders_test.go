@@ -207,3 +207,51 @@ func TestAValidatorThatIsNoVoterWaitsForEveryVotersHoles(t *testing.T) {
 		}
 	})
 }
+
+func TestBlocksThatAreAboutToBePrunedDoNotCountAsHeld(t *testing.T) {
+	for _, options := range []replica.Options{{Retain: 30}, {RetainBodies: 30}} {
+		w := newWorld(0)
+		options.CheckpointEvery = 1000 // Pruning waits for a checkpoint.
+		w.skipper = w.NewNode(options)
+		w.grow(27)
+		w.follow()
+		w.skipper.Store.Commit()
+		earlier := w.skipper.Holdings()
+		w.grow(6)
+		w.follow()
+		w.skipper.Store.Commit()
+		if w.skipper.Holdings().Covers(w.source.Holdings()) {
+			t.Errorf("with %+v it covers a node that keeps everything", options)
+		}
+		if !w.skipper.Holdings().Covers(earlier) {
+			t.Errorf("with %+v it does not cover a node that keeps the same, and reported a little earlier", options)
+		}
+	}
+}
+
+func TestWhatIsLostIsRememberedThroughARestart(t *testing.T) {
+	w := newWorld(0)
+	w.grow(5)
+	w.follow()
+	lose(t, w.skipper, 3)
+	w.skipper.GiveUp(w.skipper.HolesUpTo(3))
+	w.skipper.Restart()
+	if missing, lost := w.skipper.Missing(), w.skipper.LostBlocks(); missing != 0 || lost != 1 {
+		t.Errorf("%d blocks are missing, and %d lost", missing, lost)
+	}
+}
+
+func TestAFolderKnowsWhetherAnArchiveRanOnItLast(t *testing.T) {
+	w := newWorld(0)
+	w.grow(5)
+	w.follow()
+	w.skipper.Store.Put(store.Raft, 0, []byte("a validator's"))
+	w.skipper.Store.Commit()
+	for _, archive := range []bool{false, true, false} {
+		w.skipper.Options.KeepBodies, w.skipper.Options.WantBodies = true, archive
+		w.skipper.Restart()
+		if w.skipper.Store.Commit(); w.skipper.WasStreamed() != archive {
+			t.Errorf("after a run as an archive %v, it says %v", archive, !archive)
+		}
+	}
+}

@@ -76,7 +76,7 @@ func (r *Writer) checkArchive() error {
 
 // WasStreamed reports whether the latest partial blocks came as a read node's do, before their sub-blocks. An archive may have begun on a validator's folder.
 func (r *Reader) WasStreamed() bool {
-	return !r.store.HasRows(store.Raft) || r.LacksBodies(r.Tips().Locked.Seq) != nil
+	return !r.store.HasRows(store.Raft) || r.store.Has(store.Purpose, archiveRow) || r.LacksBodies(r.Tips().Locked.Seq) != nil
 }
 
 // KeepsBodies reports whether a block is young enough for the replica to keep its sub-blocks.

@@ -75,24 +75,27 @@ func (r *Reader) Holdings() Holdings {
 		}
 		return inDoubt
 	}
-	keptFrom := func(retain uint64) uint64 {
-		if retain == 0 || next <= retain {
+	// keptFrom is the first block that is still kept when so many more have been made.
+	keptFrom := func(retain, more uint64) uint64 {
+		if retain == 0 || next+more <= retain {
 			return 1
 		}
-		return next - retain + expiringBlocks
+		return next + more - retain
 	}
 	h := Holdings{Blocks: Reach{next, blockOf(v.history.latest().after, next) + 1}, Bodies: Reach{next, next}, Complete: r.Missing() == 0}
 	h.Retain, h.RetainBodies, h.Lost = r.options.Retain, r.options.bodiesKept(), r.Lost()
 	if first, _, ok := r.store.Bounds(store.Blocks); ok {
-		h.Blocks.Any = max(first, keptFrom(r.options.Retain))
+		h.Blocks.Any = max(first, keptFrom(r.options.Retain, expiringBlocks))
 	}
 	if first, _, ok := r.store.Bounds(store.Wholes); ok {
-		h.Bodies = Reach{max(blockOf(first, 1), keptFrom(r.options.bodiesKept())), blockOf(first, next)}
+		h.Bodies = Reach{max(blockOf(first, 1), keptFrom(r.options.bodiesKept(), expiringBlocks)), blockOf(first, next)}
 	}
 	if len(r.store.Damaged()) > 0 {
 		h.Blocks.All = next
 	}
-	h.Bodies.All = max(h.Bodies.All, h.Blocks.All, r.unsurveyedBlock()+1)
+	// What is beyond the retention may be pruned at any moment.
+	h.Blocks.All = max(h.Blocks.All, keptFrom(r.options.Retain, 0))
+	h.Bodies.All = max(h.Bodies.All, h.Blocks.All, keptFrom(r.options.bodiesKept(), 0), r.unsurveyedBlock()+1)
 	if last := r.LastBodiless(math.MaxUint64); last != nil {
 		h.Holes, h.ButHoles, h.Bodies.All = r.HolesUpTo(last.Seq).Hash, h.Bodies.All, max(h.Bodies.All, last.Block+1)
 	}
@@ -117,15 +120,23 @@ func (r *Reader) HolesUpTo(atMost uint64) Holes {
 
 // GiveUp notes that every validator has these holes. If the replica has just the same, they count as lost, and no longer as missing.
 func (r *Reader) GiveUp(holes Holes) {
-	if holes != (Holes{}) && r.HolesUpTo(holes.Through) == holes {
-		r.lost.Store(&holes)
+	if holes != (Holes{}) && holes != r.givenUp() && r.HolesUpTo(holes.Through) == holes {
+		row := be.AppendUint64(be.AppendUint64(nil, holes.Through), holes.Hash)
+		_ = r.store.Write([]store.Change{{Key: store.Key{Table: store.Purpose, N: lostRow}, Value: row}}) // A failure stops the node by way of Store.Err.
 	}
+}
+
+// givenUp is saved, because the validators forget their holes when they prune them.
+func (r *Reader) givenUp() Holes {
+	row, _ := r.store.Get(store.Purpose, lostRow)
+	d := chain.NewDecoder(row)
+	return Holes{d.Uint64(), d.Uint64()}
 }
 
 // Lost returns the holes that were given up, unless any of them has been filled or pruned since.
 func (r *Reader) Lost() Holes {
-	if lost := r.lost.Load(); lost != nil && r.HolesUpTo(lost.Through) == *lost {
-		return *lost
+	if lost := r.givenUp(); lost != (Holes{}) && r.HolesUpTo(lost.Through) == lost {
+		return lost
 	}
 	return Holes{}
 }

@@ -18,6 +18,9 @@ const (
 	purposeRow = iota
 	// unsurveyedRow holds a seq. Up to there, a partial block may lack its sub-blocks and not be listed in store.Bodiless.
 	unsurveyedRow
+	// archiveRow is there if an archive was the last to run on the folder. lostRow holds the Holes that were given up. A build that knows neither loses nothing.
+	archiveRow
+	lostRow
 )
 
 // A purpose is what the node that last ran on a folder meant to keep. Its numbers are in blocks, and 0 stands for all.
@@ -101,6 +104,11 @@ func (r *Writer) recordPurpose() error {
 		r.store.Put(store.Purpose, unsurveyedRow, be.AppendUint64(nil, r.draft.locked))
 	}
 	r.store.Put(store.Purpose, purposeRow, now.encode())
+	if r.options.WantBodies {
+		r.store.Put(store.Purpose, archiveRow, nil)
+	} else if r.store.Has(store.Purpose, archiveRow) {
+		r.store.Delete(store.Purpose, archiveRow)
+	}
 	return nil
 }
 

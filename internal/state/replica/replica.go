@@ -110,7 +110,6 @@ type Reader struct {
 	epochs      epochs
 	proofs      proofQueue
 	mending     mending
-	lost        atomic.Pointer[Holes]
 	checkpoints checkpoints
 	frames      recall[chain.Frame]
 	trees       recall[chain.Tree]
