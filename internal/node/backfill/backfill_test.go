@@ -494,7 +494,7 @@ func (s *sourcesInTurn) ask(_ context.Context, w *want) (any, []byte) {
 	if s.asked++; s.asked%2 != 0 {
 		return s.asked, nil
 	}
-	return s.asked, s.answer(w.seq)
+	return s.asked, New(Config{Store: s.source.Store, Replica: s.source.Reader}).answer(w)
 }
 
 func TestEverySourceIsAskedForWhatLiesUnderAHole(t *testing.T) {
@@ -519,4 +519,24 @@ func TestEverySourceIsAskedForWhatLiesUnderAHole(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyOldSubBlocksThatComeAreABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		w.grow(30)
+		w.follow()
+		b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Host: &host{Node: w.skipper}})
+		b.sources = &sourcesInTurn{world: w}
+		dropBodies(w.source, 2)
+		for _, seq := range []uint64{2, 55, 20} {
+			dropBodies(w.skipper, seq)
+			if b.fetchBodies(t.Context(), newPacer(t.Context(), b.Host)); b.hasBacklog() != (seq == 20) {
+				t.Errorf("after lacking partial block %d, it has a backlog: %v", seq, b.hasBacklog())
+			}
+		}
+		if time.Sleep(backlogMemory); b.hasBacklog() {
+			t.Error("the backlog never ends")
+		}
+	})
 }

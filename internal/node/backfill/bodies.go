@@ -3,6 +3,7 @@ package backfill
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/state/replica"
@@ -59,7 +60,9 @@ func (b *Backfill) walkBodies(ctx context.Context, pace *pacer, top uint64, trie
 			pace.start()
 			continue
 		}
-		failures, top = 0, wanted.Seq-filled
+		if failures, top = 0, wanted.Seq-filled; top+backlogDepth < b.Replica.Tips().Shown.Seq {
+			b.backlogAt.Store(new(time.Now()))
+		}
 		pace.rest(len(answer))
 	}
 	return top

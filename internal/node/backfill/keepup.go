@@ -11,7 +11,9 @@ import (
 
 const (
 	// keepUpDepth is how many of the latest partial blocks keepUp asks for. Older ones are left to fetchBodies.
-	keepUpDepth = 20
+	keepUpDepth = 5
+	// An archive has a backlog for backlogMemory after it has fetched sub-blocks from more than backlogDepth before its head.
+	backlogDepth, backlogMemory = 30, 10 * time.Second
 	// keepUpPatience is how long a seed may take, and the longest pause after one that did not help. The first is keepUpPause.
 	keepUpPatience, keepUpPause = 2 * time.Second, 2 * time.Millisecond
 )
@@ -30,7 +32,7 @@ func (b *Backfill) keepUp(ctx context.Context) {
 			case <-changed:
 			case <-ctx.Done():
 			}
-		case !b.Host.Idle():
+		case !b.Host.Idle() || b.hasBacklog():
 			wait.For(ctx, busyPause)
 		case b.takeLatest(ctx, from, &head, b.firstAfter(taken, head.Seq)):
 			taken, pause = head.Position(), keepUpPause
@@ -40,6 +42,13 @@ func (b *Backfill) keepUp(ctx context.Context) {
 			pause = min(2*pause, keepUpPatience)
 		}
 	}
+}
+
+// hasBacklog reports whether fetchBodies needs the link. On a thin one the two would fetch the same, and both fall further behind.
+// Holes that nobody can fill do not count.
+func (b *Backfill) hasBacklog() bool {
+	at := b.backlogAt.Load()
+	return at != nil && time.Since(*at) < backlogMemory
 }
 
 // firstAfter returns the seq from which the sub-blocks up to the head are wanted, once those up to a position have been taken.
