@@ -6,7 +6,6 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
-	"kestrel/internal/protocol/chaintime"
 	"kestrel/internal/protocol/health"
 	"kestrel/internal/protocol/wire"
 )
@@ -60,7 +59,8 @@ func (r *Receipt) Read(d *chain.Decoder) {
 		r.Sightings[i].Read(d)
 	}
 	if len(r.Sightings) > 0 {
-		r.EpochAge = chaintime.ReadDuration(d)
+		r.EpochAge = time.Duration(d.Uint64())
+		d.Require(r.EpochAge >= 0 && r.EpochAge < 1<<62, "an epoch's age is out of range")
 	}
 	d.Require(r.Verdict <= Superseded, "unknown verdict on an incarnation")
 }
