@@ -83,6 +83,7 @@ func (n *node) handle(first func()) {
 	for range waiting {
 		(<-n.events)()
 	}
+	n.core.HoldBack(n.copyAwaitsReadNodes())
 }
 
 func (n *node) publish() {

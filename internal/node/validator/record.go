@@ -33,6 +33,8 @@ type record struct {
 	Epoch chain.Epoch `json:"epoch"`
 	// Settled is the setting ForksSettledThrough at that time. Settling a later fork may give the epoch up, with the losing side.
 	Settled uint64 `json:"forks_settled_through"`
+	// Boot is that of the last process that voted. A disk that another has used last is probably an old copy.
+	Boot uint64 `json:"boot,omitempty"`
 	// RestartsBelow is as in chainlog.Config. It counts only for the holder of Key, since another validator may inherit the host. Earlier builds left both out.
 	RestartsBelow chain.Epoch     `json:"restarts_below"`
 	Key           chain.PublicKey `json:"key"`
@@ -75,6 +77,11 @@ func (n *node) loadRecord() error {
 
 // lacksRecord reports whether the process has started without the record that it would keep.
 func (n *node) lacksRecord() bool { return n.RecordPrefix != "" && n.record == nil }
+
+// recordsAnotherDisk reports whether the disk is not the one on which the validator voted last. Only until the core exists may it be called.
+func (n *node) recordsAnotherDisk() bool {
+	return n.record != nil && n.record.Boot != 0 && n.record.Boot != chainlog.LastBoot(n.store)
+}
 
 // describeLostEpoch says why the validator must not take its seat in this network, or is empty if it may.
 func (n *node) describeLostEpoch(network *chain.Network) string {
@@ -120,6 +127,9 @@ func (n *node) nextRecord(saved *record) *record {
 	// What the validator has only fetched may be of an epoch that has ended, or of the losing side of a fork.
 	if locked.Seq > 0 && (saved == nil || view.Voting || locked.Seq > n.ForksSettledThrough) {
 		next.FirstStart, next.Epoch, next.Settled = false, max(next.Epoch, locked.Term.Epoch()), n.ForksSettledThrough
+	}
+	if view.Voting {
+		next.Boot = n.boot
 	}
 	if view.DiskCounts || next.RestartsBelow != 0 { // An empty disk cannot say what an earlier build left unrecorded.
 		next.RestartsBelow = max(next.RestartsBelow, n.replica.Consented()+1)

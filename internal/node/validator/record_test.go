@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -133,7 +134,8 @@ func (n *network) recordPath(v int) string {
 }
 
 // loseAllButAReadNode leaves two final purchases, of which the second is on a read node alone. That follows validator 0.
-func (n *network) loseAllButAReadNode(retain time.Duration) (stopReader func() string) {
+// Validators 0 and 2 then get empty disks, or these copies.
+func (n *network) loseAllButAReadNode(retain time.Duration, copies ...string) (stopReader func() string) {
 	n.pay(1, 1)
 	time.Sleep(time.Second)
 	n.stop(1)
@@ -149,15 +151,36 @@ func (n *network) loseAllButAReadNode(retain time.Duration) (stopReader func() s
 			config.Listener = must(n.net.Listen(address))
 		}
 	})
-	for _, v := range []int{0, 2} {
+	for i, v := range []int{0, 2} {
 		n.stop(v)
-		n.loseDisk(v)
+		if n.loseDisk(v); i < len(copies) {
+			n.check(os.CopyFS(n.members[v].dir, os.DirFS(copies[i])))
+		}
 	}
 	for v := range 3 {
 		n.start(v)
 	}
 	time.Sleep(10 * time.Second)
 	return stopReader
+}
+
+// The read node has pruned the blocks that would join its chain to the validators'.
+func TestOldCopiesDoNotResumeTheChainWhileAReadNodeHoldsMore(t *testing.T) {
+	for name, copies := range map[string]int{"one copy": 1, "two copies": 2} {
+		t.Run(name, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
+				n, archive := newRecordingNetwork(t, 3), filepath.Join(t.TempDir(), "archive")
+				n.pay(0, 0)
+				n.stop(0)
+				n.check(os.CopyFS(archive, os.DirFS(n.members[0].dir)))
+				n.start(0)
+				stopReader := n.loseAllButAReadNode(time.Second, slices.Repeat([]string{archive}, copies)...)
+				n.expectReason(0, "have no data, and are a majority")
+				stopReader()
+				n.pay(0, 0)
+			})
+		})
+	}
 }
 
 func TestValidatorsTakeBackTheFinalBlocksThatOnlyAReadNodeHolds(t *testing.T) {

@@ -140,6 +140,18 @@ func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 	return fmt.Sprintf("The validator now trusts its disk, and no longer waits for validators [%s]. The chain resumes once enough validators are sure of theirs.", listValidators(w.Absent)), err
 }
 
+// copyAwaitsReadNodes reports whether the disk is an old copy, and a read node may still hand back more. It runs on the loop.
+// If most disks are such copies, they would otherwise resume the chain at once, and undo what an empty disk would have got back.
+func (n *node) copyAwaitsReadNodes() bool {
+	if !n.onACopy {
+		return false
+	}
+	view := n.currentView()
+	_, offered := n.latestOffer()
+	n.onACopy = !view.Voting
+	return offered > n.replica.Tips().Locked.Seq || n.awaitsReadNodes(view.Wait.Absent)
+}
+
 // awaitsReadNodes reports whether this validator, or one that is not absent, came back so lately that its read nodes may have yet to link.
 func (n *node) awaitsReadNodes(absent []chain.Validator) bool {
 	return n.Clock.Uptime()-n.startedAt < linkTime ||

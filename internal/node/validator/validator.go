@@ -107,6 +107,8 @@ type node struct {
 	core   *consensus.Core
 	events chan func()
 	done   <-chan struct{}
+	// onACopy says that the disk is not the one that the record knows, until the validator votes. It too belongs to the loop.
+	onACopy bool
 	// offers has each validator's latest. It too belongs to the loop.
 	offers [chain.MaxValidators]offer
 
@@ -193,6 +195,7 @@ func (n *node) makeCore() (err error) {
 	rand.Read(boot[:])
 	n.boot = binary.BigEndian.Uint64(boot[:])
 	n.recordEarlierBuild()
+	n.onACopy = n.recordsAnotherDisk()
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.boot, Predecessor: n.predecessor(),
 		ChainBegun: n.record.saysBegun(), Unrecorded: n.lacksRecord(), RestartsBelow: cmp.Or(n.record, new(record)).RestartsBelow,

@@ -130,6 +130,14 @@ func LastTerm(s *store.Store) chain.Term {
 	return 0
 }
 
+// LastBoot returns the boot number of the last process that used the store, or 0 if no validator has.
+func LastBoot(s *store.Store) uint64 {
+	if saved, err := readLog(s); err == nil {
+		return saved.marker.Boot
+	}
+	return 0
+}
+
 // WasSureAt reports whether the store is as new as a marker, and had forgotten nothing then.
 func WasSureAt(s *store.Store, marker SyncMarker) bool {
 	saved, err := readLog(s)

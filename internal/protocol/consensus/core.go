@@ -175,6 +175,9 @@ func (c *Core) SetTime(now chaintime.Time) { c.time, c.Now = now, now.Steady }
 // this process of it. The driver calls it before the first Advance, and may put that time off later.
 func (c *Core) AwaitCalls(until time.Duration) { c.election.AwaitCalls(until) }
 
+// HoldBack says whether an unproven disk must count as empty, because the chain should not resume on its word just yet.
+func (c *Core) HoldBack(held bool) { c.election.HeldBack = held }
+
 // Receive handles a peer's message, which arrived at the given steady time.
 func (c *Core) Receive(from chain.Validator, message Message, arrived time.Duration) {
 	if c.followEpoch(); !c.hears(from) || c.Banned(from) || c.log.Halted() || c.election.Stopped && !c.hearsWhileStopped(message) {

@@ -57,6 +57,8 @@ type Election struct {
 	Leaving bool
 	// Stopped says that it has consented to a restart of the chain. It then only gives and takes certified history.
 	Stopped bool
+	// HeldBack says that its disk is known to be an old copy, and must count as empty for now.
+	HeldBack bool
 }
 
 // New returns the election of a validator that has just started.
@@ -150,6 +152,9 @@ func (e *Election) State() State {
 		PeerRejoins: e.peers.anyRejoins(),
 	}
 	s.Trust, s.Fit = e.word.raise(s.Trust), e.Rejoined() && !e.Leaving && e.detector.HasMajority() && !e.slow && !s.DiskStuck && !s.Choked
+	if e.HeldBack && s.Trust == chainlog.DiskUnproven {
+		s.Trust = chainlog.DiskEmpty
+	}
 	if !e.log.HasBase() { // what we remember may be of another chain
 		s.Trust, s.Fence, s.Fit, s.WrittenOff = chainlog.DiskEmpty, 0, false, false
 	}
