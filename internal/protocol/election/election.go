@@ -151,6 +151,7 @@ func (e *Election) State() State {
 		WrittenOff: e.word == writtenOff && !e.Rejoined(), DiskStuck: e.log.DiskIsStuck(), Choked: e.Now < e.chokedUntil,
 		PeerRejoins: e.peers.anyRejoins(),
 	}
+	s.Trust = min(s.Trust, e.log.Trust) // It is gained only by a sync, but lost at once.
 	s.Trust, s.Fit = e.word.raise(s.Trust), e.Rejoined() && !e.Leaving && e.detector.HasMajority() && !e.slow && !s.DiskStuck && !s.Choked
 	if e.HeldBack && s.Trust == chainlog.DiskUnproven {
 		s.Trust = chainlog.DiskEmpty

@@ -32,3 +32,19 @@ func TestALateStatusOfAnEndedProcessDoesNotSupersedeItsSuccessor(t *testing.T) {
 		t.Errorf("it takes %+v for the latest", latest)
 	}
 }
+
+func TestADiskStopsCountingAsProvenBeforeThatIsSynced(t *testing.T) {
+	t.Parallel()
+	e := onEmptyDisk(t)
+	e.log.Trust = chainlog.DiskProven
+	e.log.Commit()
+	ticket, _, _ := e.log.Unsynced()
+	if e.log.Synced(ticket); e.State().Trust != chainlog.DiskProven {
+		t.Fatal("the disk is not proven to begin with")
+	}
+	e.DistrustDisk()
+	e.testify(7, 5)
+	if e.findFence(); e.fence != 0 || e.State().Trust != chainlog.DiskUnproven {
+		t.Errorf("with one other witness of three its fence is %d, and it reports the trust %d", e.fence, e.State().Trust)
+	}
+}
