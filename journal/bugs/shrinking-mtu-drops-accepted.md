@@ -1,16 +1,18 @@
-# A path whose MTU shrank held sub-blocks until they were dropped
+# A path whose MTU shrinks can hold sub-blocks until they are dropped
+
+This is [a known issue](../../docs/known-issues.md#load), and this entry records a cure that was undone.
 
 **Found by** an independent test of the fixes to the transport: `history/shrinking-mtu-drops-accepted`, which shows it only by chance.
 
-**How it showed.** On links that lost one packet in 100, datagrams over 1,280 bytes began to be lost. Accepted payments were sometimes dropped, although TCP worked.
+**How it shows.** On links that lose one packet in 100, datagrams over 1,280 bytes begin to be lost. Accepted payments are sometimes dropped, although TCP works.
 
-**Cause.** A sub-block took TCP only if the path already counted as faulty when it was sent. The [probes](small-mtu-now-halts-chain.md) rest for 2 s after a path has passed, which a lossy one has always just done.
-Meanwhile the large packets were sent again and again, and held up those behind them.
+**Cause.** A sub-block takes TCP only if the path already counts as faulty when it is sent. The [probes](small-mtu-now-halts-chain.md) rest for 2 s after a path has passed, which a lossy one has always just done.
+Meanwhile the large packets are sent again and again, and hold up those behind them.
 
-**Fix.** When a packet is lost a second time and no queue explains that, the sub-blocks that wait for the path take TCP as well. That needs two round trips, and no verdict on the path.
-Over four such shrinkings the p99 of 'paid' was 246 to 305 ms, and 294 to 504 before. Neither run dropped a payment.
+**What was tried.** When a packet was lost a second time with under 30 ms of queueing, the sub-blocks that waited for the path took TCP as well. Over four shrinkings the p99 of 'paid' fell from 294 to 504 ms to 246 to 305.
 
-**Cost.** Some sub-blocks are sent twice on links with heavy loss or very short queues. No row of the scorecard's weathers with full or lossy links moved beyond its noise.
-The largest change was in `thin-busy`, where 25 of 100 seeds refused needlessly, against 16.
+An independent test of that change found that a short queue which overflows looks the same: `epochs/short-queues-drop-accepted-since-diverting`. The second copies went into the full link.
+On steady uplinks of 1.1 Mbit/s, three of six runs dropped payments, against none of four before, and a fifth less was paid. Diverting only if no packet as large had arrived between the two losses still dropped 27 in one run.
+That needs no fault at all, so the change was undone. Such links still drop a few payments without it, in fewer runs: 12 in the one run since. Single runs side by side showed no loss of throughput.
 
-**Test.** `TestSubBlocksThatAShrunkenMTUHasCaughtTakeTCPInTimeForTheirBlock` in `internal/transport/peer`.
+**Test.** Both scripts are expected to fail, by chance.

@@ -128,22 +128,17 @@ func (t *transport) carry(from, to chain.Validator, class wire.Class, data []byt
 	t.recentBytes[class] += len(data)
 	p := t.paths[from][to]
 	route := peerClasses[class].Route(len(data), p.live.isOpen(), p.status().State)
-	sendBulk := func(data []byte) {
-		p.held = append(p.held, streamMessage{len(data), t.w.now, deliver})
-		p.sendHeld()
-	}
 	if route.UDP {
 		message := peerClasses[class].Datagram(data)
-		if message.Context = (&assembly{deliver: deliver}); !route.Bulk {
-			message.Divert = sendBulk
-		}
+		message.Context = &assembly{deliver: deliver}
 		p.sendDatagrams(&message)
 	}
 	if route.Live {
 		p.live.send(t.hosts[from], len(data), deliver)
 	}
 	if route.Bulk {
-		sendBulk(data)
+		p.held = append(p.held, streamMessage{len(data), t.w.now, deliver})
+		p.sendHeld()
 	}
 }
 

@@ -34,8 +34,6 @@ type Message struct {
 	Priority Priority
 	// Protect asks for as much parity as the path's loss calls for.
 	Protect bool
-	// Divert, if set, is called once if the message is stuck, to send it another way too. It must not block, or call the Path.
-	Divert func(data []byte)
 	// Context is the caller's own.
 	Context any
 
@@ -73,13 +71,6 @@ func (m *Message) expired(now time.Time) bool {
 	return age > 2*patience || age > patience && m.next == 0
 }
 
-func (m *Message) divert() {
-	if m.Divert != nil {
-		m.Divert(m.Data)
-		m.Divert = nil
-	}
-}
-
 // take returns the shard to send next.
 func (m *Message) take() (index int) {
 	if len(m.lost) > 0 {
@@ -112,8 +103,6 @@ type sentPacket struct {
 	sequence uint64
 	message  *Message
 	index    int
-	// repeated says that its shard has been lost before.
-	repeated bool
 }
 
 func (f *flow) add(m *Message) {
@@ -155,11 +144,11 @@ func (f *flow) ready(now time.Time) *Message {
 
 // sent notes a packet that is leaving, and reports whether it should ask for a prompt acknowledgement.
 // None does while the window is under half full, so on a healthy path acknowledgements cost no packets of their own.
-func (f *flow) sent(now time.Time, p *Packet, repeated bool) (ask bool) {
+func (f *flow) sent(now time.Time, p *Packet) (ask bool) {
 	size, window := p.Size-overhead, f.window.Size()
 	f.inFlight, f.unasked = f.inFlight+size, f.unasked+size
 	sent := congestion.Packet{Size: size, InFlight: f.inFlight, SentAt: now, Waited: now.Sub(p.Message.queuedAt)}
-	f.flying = append(f.flying, sentPacket{sent, p.sequence, p.Message, p.index, repeated})
+	f.flying = append(f.flying, sentPacket{sent, p.sequence, p.Message, p.index})
 	if ask = 2*f.inFlight > window && f.unasked >= max(window/4, 2*size) || f.inFlight+size > window; ask {
 		f.unasked = 0
 	}
@@ -167,15 +156,11 @@ func (f *flow) sent(now time.Time, p *Packet, repeated bool) (ask bool) {
 }
 
 // acknowledge takes the peer's word on all packets up to the highest that it has.
-//
-// If a shard is lost twice and no queue explains that, it may never pass, and it holds up those behind it.
-// The prober would take too long to tell, so all that waits is diverted.
 func (f *flow) acknowledge(now time.Time, highest uint64, a acknowledgement) {
 	if a.rerouted {
 		f.window.Restore()
 	}
 	feedback, covered := congestion.Feedback{Queued: a.queued, Overflowing: a.overflowing()}, 0
-	stuck := false
 	for ; covered < len(f.flying) && f.flying[covered].sequence <= highest; covered++ {
 		p := f.flying[covered]
 		p.InFlight, f.inFlight = max(p.InFlight, f.inFlight), f.inFlight-p.Size
@@ -184,16 +169,11 @@ func (f *flow) acknowledge(now time.Time, highest uint64, a acknowledgement) {
 			continue
 		}
 		f.window.Lost(now, p.Packet, feedback)
-		stuck = stuck || p.repeated && a.queued < congestedDelay
 		if m := p.message; m.spare > 0 {
 			m.spare--
 		} else if m.lost = append(m.lost, p.index); !slices.Contains(f.queue, m) {
 			f.insert(m)
 		}
 	}
-	if f.flying = slices.Delete(f.flying, 0, covered); stuck {
-		for _, m := range f.queue {
-			m.divert()
-		}
-	}
+	f.flying = slices.Delete(f.flying, 0, covered)
 }

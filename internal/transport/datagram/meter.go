@@ -64,9 +64,8 @@ func (m *Meter) Send(packets []Packet, now time.Time, message *Message, pooledLo
 		}
 	}
 	for next := s.flow.ready(now); next != nil; next = s.flow.ready(now) {
-		repeated := len(next.lost) > 0
 		p := s.nextPacket(now, clock, next)
-		p.ask = s.flow.sent(now, &p, repeated)
+		p.ask = s.flow.sent(now, &p)
 		packets = append(packets, p)
 	}
 	if s.owesAnswer {

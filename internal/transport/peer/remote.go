@@ -61,21 +61,15 @@ func (r *remote) send(class Class, message []byte) {
 	current := r.live.current.Load()
 	route := class.Route(len(message), current != nil, r.path.Status().State)
 	if route.UDP {
-		packed := class.Datagram(message)
-		if !route.Bulk {
-			packed.Divert = r.sendBulk
-		}
-		r.path.Send(packed)
+		r.path.Send(class.Datagram(message))
 	}
 	if route.Live {
 		current.Send(message)
 	}
 	if route.Bulk {
-		r.sendBulk(message)
+		r.porch.pass(message, &r.bulk.current)
 	}
 }
-
-func (r *remote) sendBulk(message []byte) { r.porch.pass(message, &r.bulk.current) }
 
 func (r *remote) stats() Stats {
 	path := r.path.Status()
