@@ -1,16 +1,21 @@
-# Half of the validators could not take back one with an empty disk
+# Half of the validators cannot take back one with an empty disk
+
+**Still open.** A cure was tried, and taken out again, because it made two chains.
 
 **Found by** an independent test of the epochs: `epochs/even-committee-waits-for-empty-disk`.
 
-**How it showed.** Of four validators one was down, and one had lost its disk. The other two had never stopped, and nothing became final.
+**How it shows.** Of four validators one is down, and one has lost its disk. The other two have never stopped, and nothing becomes final until the fourth returns, or the operators use `disk trust`.
 
-**Cause.** An empty disk [may have forgotten a restart](known-restart-rejoins-removed.md) that removed exactly those two, so it needed a majority of witnesses.
+**Cause.** An empty disk [may have forgotten a restart](known-restart-rejoins-removed.md) that removed exactly those two, so it needs a majority of witnesses.
 
-**Fix.** The record, which outlives the disk, now names the latest restart that the validator has consented to or known of. That is written before the consent is given, and before any vote in the restart's epoch.
-If it shows none after the witnesses' epoch, half of the validators are enough. The stricter rule stays without a record, with one of an earlier build, and with one that another key has left on the host.
+**What was tried** (916bdc5). The record, which outlives the disk, named the latest restart that the validator had consented to. If it showed none, half of the validators were enough.
+But nothing shows that a record is the latest. One [was left behind by a move](first-hosts-record-rejoins-the-removed.md), and one [could not be written](unwritten-record-rejoins-the-removed.md).
 
-This believes the record as far as it was believed already. With an old record, any old *backup* would rejoin the removed half just the same, which is why the runbook says never to restore one.
+**Why no record will do.** Both histories begin alike: validator 1 of four is stopped on host A, and 0 is cut off from 2 and 3.
 
-**Cost.** Format: the record has two more fields, which an earlier build ignores. A consent, and the first vote after a restart, wait for that file.
+1. Validator 1 loses its disk, and A reboots. It starts there, and meets 2 and 3.
+2. Validator 1 moves to host B, by the runbook. A restart removes 2 and 3, and 0 and 1 finalize a payment. Then B is lost, and A reboots. Validator 1 starts there with an empty disk, and meets 2 and 3.
 
-**Test.** `TestAnEmptyDiskRejoinsHalfOfTheValidatorsOnlyIfItsRecordRulesOutARestart` in `internal/node/validator`.
+Host A has the same files in both, and 2 and 3 have heard the same. In the second only one disk is lost and none is old, and going on makes a second chain. So they must wait in the first too.
+Having the move erase the record needs host A, which is often out of reach, and a backup of the key's folder brings the file back.
+Asking for a fresh marker beside the record would help only a disk that is replaced within 15 s, without a reboot.

@@ -34,4 +34,4 @@ Three ways round were considered.
 - **Noting that the volume has stayed mounted** would tell these two histories apart, but not if B runs on a copy or an empty disk. That is `epochs/moved-trusted-and-back`, where the operator forgets `disk retire`.
   It loses nothing today, and would lose a final payment again to spare a wait that one command ends.
 
-Two cases that were once listed here are fixed: [half of the validators and an empty disk](even-committee-waits-for-empty-disk.md), and [a key that is changed during a short stop](known-key-changed-during-a-stop.md).
+Two cases that were once listed here have their own entries: [half of the validators and an empty disk](even-committee-waits-for-empty-disk.md), and [a key that is changed during a short stop](known-key-changed-during-a-stop.md).

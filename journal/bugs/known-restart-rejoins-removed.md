@@ -8,6 +8,6 @@
 
 **Fix.** Unless every validator answers, an empty disk needs a majority of witnesses. So it never gives a majority to validators that lacked one. New keys for all kept validators would not have been enough, since the old key stays on the host until it is retired.
 
-**Cost.** Availability: in a committee of even size, a validator with an empty disk waits if only half of the validators are there to vouch for it. That was [later narrowed](even-committee-waits-for-empty-disk.md) to one without its record.
+**Cost.** Availability: in a committee of even size, a validator with an empty disk waits if only half of the validators are there to vouch for it. A cure for that [was tried, and was unsafe](even-committee-waits-for-empty-disk.md).
 
 **Test.** `TestAnEmptyDiskDoesNotMakeAMajorityOfTheValidatorsThatARestartRemoved`.

@@ -154,23 +154,17 @@ func (c *callEnd) RemoteAddr() net.Addr        { return &net.TCPAddr{} }
 
 // A hostRecord is the real driver's note outside the data folder, as in package validator.
 type hostRecord struct {
-	begun                bool
-	epoch, restartsBelow chain.Epoch
+	begun bool
+	epoch chain.Epoch
 }
 
 func (r *hostRecord) saysBegun() bool { return r != nil && r.begun }
 
-// recordBeforeSending writes what cannot wait for keepRecord: the first record, and any restart.
-func (v *validator) recordBeforeSending(diskCounts bool) {
+// writeFirstRecord does what cannot wait for keepRecord.
+func (v *validator) writeFirstRecord(diskCounts bool) {
 	if v.w.realCalls && v.recorded == nil && diskCounts {
 		v.recorded = new(hostRecord)
 		v.keepRecord()
-	}
-	if r := v.recorded; r != nil {
-		r.restartsBelow = max(r.restartsBelow, v.replica.Consented()+1)
-		if restart := v.replica.Network().LastRestart(); restart != nil {
-			r.restartsBelow = max(r.restartsBelow, restart.Epoch+1)
-		}
 	}
 }
 

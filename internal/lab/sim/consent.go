@@ -14,7 +14,6 @@ import (
 func (p *process) consent(request replica.ConsentRequest, base *partial) (api.Consent, error) {
 	bound, before := p.replica.Consented() != 0 && !p.replica.MayBeFreed(), p.core.Replica.Locked().Header.Seq
 	consent, err := p.core.Consent(request)
-	p.recordBeforeSending(p.view.DiskCounts)
 	inTerm := request.Act.Change.(*chain.Restart).Term <= max(chainlog.LastTerm(p.store), base.Term, request.Certificate.Term)
 	if held := p.core.Replica.At(base.Seq); err == nil && !consent.HasBase && inTerm && held != nil && held.Header.Hash == base.Hash {
 		p.w.fail("%s holds %v, and does not offer it to a restart", p.name, base)

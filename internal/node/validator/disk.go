@@ -48,7 +48,7 @@ func (d *disk) syncLoop(ctx context.Context) error {
 			if err := d.node.syncs.time(d.node.store.Sync); err != nil {
 				return fmt.Errorf("stopping, because a sync failed: %w", err)
 			}
-			d.node.recordBeforeSending()
+			d.node.writeFirstRecord()
 		}
 		if err := d.node.saveMarker(ticket); err != nil {
 			return err

@@ -26,6 +26,8 @@ const recordedFormat = 8
 //
 // Without it, founders on old or newly prepared disks cannot know that the validators have changed, and may carry on an epoch that has ended.
 // So a disk that comes without one counts as empty, and the first is written only once the disk counts: before it votes, and never while it only waits.
+//
+// A record may be old: a write can fail, and a move leaves one behind. So what it says only ever lowers the trust in a disk.
 type record struct {
 	// FirstStart says that the validator has yet to lock anything, so the chain may not have begun.
 	FirstStart bool `json:"first_start,omitempty"`
@@ -35,9 +37,6 @@ type record struct {
 	Settled uint64 `json:"forks_settled_through"`
 	// Boot is that of the last process that voted. A disk that another has used last is probably an old copy.
 	Boot uint64 `json:"boot,omitempty"`
-	// RestartsBelow is as in chainlog.Config. It counts only for the holder of Key, since another validator may inherit the host. Earlier builds left both out.
-	RestartsBelow chain.Epoch     `json:"restarts_below"`
-	Key           chain.PublicKey `json:"key"`
 }
 
 func (r *record) saysBegun() bool { return r != nil && !r.FirstStart }
@@ -64,9 +63,6 @@ func (n *node) loadRecord() error {
 	case err == nil:
 		if n.record = &saved; n.ForksSettledThrough != 0 && n.ForksSettledThrough != saved.Settled {
 			saved.Epoch = 0
-		}
-		if n.keys.refresh(); !n.keys.holds(saved.Key) {
-			saved.RestartsBelow = 0
 		}
 		n.recorder.saved.Store(n.record)
 	case !errors.Is(err, os.ErrNotExist):
@@ -131,22 +127,12 @@ func (n *node) nextRecord(saved *record) *record {
 	if view.Voting {
 		next.Boot = n.boot
 	}
-	if view.DiskCounts || next.RestartsBelow != 0 { // An empty disk cannot say what an earlier build left unrecorded.
-		next.RestartsBelow = max(next.RestartsBelow, n.replica.Consented()+1)
-		if restart := n.replica.Network().LastRestart(); restart != nil {
-			next.RestartsBelow = max(next.RestartsBelow, restart.Epoch+1)
-		}
-		if seat := n.seat.Load(); seat != nil && seat.key != nil {
-			next.Key = *seat.key
-		}
-	}
 	return &next
 }
 
-// recordBeforeSending writes what cannot wait for keepRecord: the first record, and any restart. The caller holds back what it has to say meanwhile.
-func (n *node) recordBeforeSending() {
-	saved := n.recorder.saved.Load()
-	if next := n.nextRecord(saved); next != nil && (saved == nil || next.RestartsBelow != saved.RestartsBelow) {
+// writeFirstRecord does what cannot wait for keepRecord. The caller holds back what it has to say meanwhile.
+func (n *node) writeFirstRecord() {
+	if n.recorder.saved.Load() == nil && n.nextRecord(nil) != nil {
 		n.updateRecord()
 	}
 }

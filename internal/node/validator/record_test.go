@@ -411,27 +411,37 @@ func (n *network) consentToRestart(v int) {
 	})
 }
 
-func TestAnEmptyDiskRejoinsHalfOfTheValidatorsOnlyIfItsRecordRulesOutARestart(t *testing.T) {
-	editRecord := func(edit func(*record)) func(*network) {
-		return func(n *network) {
-			var saved record
-			n.stop(2)
-			n.check(readJSON(n.recordPath(2), &saved))
-			edit(&saved)
-			n.check(writeJSON(n.recordPath(2), saved))
-		}
+// Validators 0 and 1 may be those that a restart has removed. No record can rule that out, since it may be old.
+func TestAnEmptyDiskDoesNotRejoinHalfOfTheValidatorsWhateverItsRecordSays(t *testing.T) {
+	consentAndStop := func(n *network) {
+		n.stop(1)
+		n.consentToRestart(2)
+		n.stop(2)
+		n.start(1)
 	}
 	for name, stop := range map[string]func(*network){
-		"its own record":      nil,
-		"no record":           func(n *network) { n.stop(2); n.check(os.Remove(n.recordPath(2))) },
-		"an earlier build's":  editRecord(func(r *record) { *r = record{} }),
-		"another validator's": editRecord(func(r *record) { r.Key[0]++ }),
-		"after a consent": func(n *network) {
-			n.stop(1)
-			n.consentToRestart(2)
-			atTheLoss := must(os.ReadFile(n.recordPath(2)))
+		"its own record":  func(n *network) { n.stop(2) },
+		"no record":       func(n *network) { n.stop(2); n.check(os.Remove(n.recordPath(2))) },
+		"after a consent": consentAndStop,
+		"one that was left on its first host": func(n *network) {
 			n.stop(2)
-			n.check(os.WriteFile(n.recordPath(2), atTheLoss, 0o644))
+			path := n.recordPath(2)
+			left := must(os.ReadFile(path))
+			n.start(2)
+			n.pay(2, 2)
+			consentAndStop(n)
+			n.check(os.WriteFile(path, left, 0o644))
+		},
+		"one that could not be written": func(n *network) {
+			n.stop(2)
+			folder := filepath.Dir(n.recordPath(2))
+			n.start(2)
+			n.pay(2, 2)
+			n.stop(1)
+			mend := n.blockFolder(folder)
+			n.consentToRestart(2)
+			n.stop(2)
+			mend()
 			n.start(1)
 		},
 	} {
@@ -440,13 +450,6 @@ func TestAnEmptyDiskRejoinsHalfOfTheValidatorsOnlyIfItsRecordRulesOutARestart(t 
 				n := newRecordingNetwork(t, 4)
 				n.pay(2, 2)
 				n.stop(3)
-				if stop == nil {
-					n.stop(2)
-					n.loseDisk(2)
-					n.start(2)
-					n.pay(2, 2)
-					return
-				}
 				stop(n)
 				for range 2 { // An attempt must not leave a better record behind.
 					n.loseDisk(2)
@@ -457,5 +460,15 @@ func TestAnEmptyDiskRejoinsHalfOfTheValidatorsOnlyIfItsRecordRulesOutARestart(t 
 				}
 			})
 		})
+	}
+}
+
+// blockFolder makes every write to a folder fail, even root's, until it is mended.
+func (n *network) blockFolder(path string) (mend func()) {
+	synctest.Wait()
+	n.check(errors.Join(os.Rename(path, path+".away"), os.WriteFile(path, nil, 0o644)))
+	return func() {
+		synctest.Wait()
+		n.check(errors.Join(os.Remove(path), os.Rename(path+".away", path)))
 	}
 }

@@ -249,7 +249,6 @@ func (n *node) consent(ctx context.Context, restart replica.ConsentRequest) (api
 	})
 	select {
 	case err := <-decided:
-		n.recordBeforeSending()
 		if err == nil && !restart.Act.Change.(*chain.Restart).AcceptLoss {
 			err = n.awaitMarker(ctx)
 		}

@@ -198,7 +198,7 @@ func (n *node) makeCore() (err error) {
 	n.onACopy = n.recordsAnotherDisk()
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.boot, Predecessor: n.predecessor(),
-		ChainBegun: n.record.saysBegun(), Unrecorded: n.lacksRecord(), RestartsBelow: cmp.Or(n.record, new(record)).RestartsBelow,
+		ChainBegun: n.record.saysBegun(), Unrecorded: n.lacksRecord(),
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
 		RestartGrace: restartGrace,
 		Beside:       func(call func()) { go call() },

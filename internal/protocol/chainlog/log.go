@@ -51,8 +51,6 @@ type Config struct {
 	// Unrecorded says that the host lacks the record which it would have if this disk had voted there. So the disk may be
 	// a backup from an epoch that has ended, in which old disks are not sure to be a minority. Unless it is proven, it counts as empty.
 	Unrecorded bool
-	// RestartsBelow is above the epoch of every restart that the validator has consented to or taken part in, whatever the store holds. It is 0 if that is not known.
-	RestartsBelow chain.Epoch
 }
 
 // A Log keeps three views of one chain, which change together: the Raft log, the partial blocks, and the replica's state.

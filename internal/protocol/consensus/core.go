@@ -46,9 +46,8 @@ type Config struct {
 	Boot uint64
 	// Predecessor is nil unless the previous process on this host ended only seconds ago.
 	Predecessor *Predecessor
-	// ChainBegun, Unrecorded and RestartsBelow are as in chainlog.Config.
+	// ChainBegun and Unrecorded are as in chainlog.Config.
 	ChainBegun, Unrecorded bool
-	RestartsBelow          chain.Epoch
 	// ClockDrift and MaxClockJump are optional, as in chaintime.Config.
 	ClockDrift   chaintime.PPM
 	MaxClockJump time.Duration
@@ -139,10 +138,7 @@ func New(config Config, now chaintime.Time) (_ *Core, err error) {
 	}
 	pool := lane.NewPool(network.Size())
 	pool.Coming = config.Host.Verifying
-	logConfig := chainlog.Config{
-		Store: config.Store, Replica: c.Replica, Pool: pool, Observer: logObserver{c},
-		ChainBegun: config.ChainBegun, Unrecorded: config.Unrecorded, RestartsBelow: config.RestartsBelow,
-	}
+	logConfig := chainlog.Config{Store: config.Store, Replica: c.Replica, Pool: pool, Observer: logObserver{c}, ChainBegun: config.ChainBegun, Unrecorded: config.Unrecorded}
 	if c.log, err = chainlog.Open(c.Env, logConfig, marker, config.Host.Forged); err != nil {
 		return nil, err
 	}

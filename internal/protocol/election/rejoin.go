@@ -132,11 +132,10 @@ func (e *Election) witnesses() iter.Seq2[chain.Validator, *State] {
 // which nothing can be locked anyway. Otherwise one of two validators would be its own witness.
 //
 // An empty disk may have forgotten a restart that removed half of the validators, and must not make those a majority again.
-// So unless our record rules that out, or all answer, that majority must have their disks.
+// So unless all answer, that majority must have their disks. No record can rule such a restart out, since it may be old.
 func (e *Election) fenceTestimony(counts func(*State) bool) (t testimony, missing int) {
 	t, missing = e.testimony(e.witnesses(), 0, counts)
-	knowsEveryRestart := e.log.RestartsBelow != 0 && e.log.RestartsBelow <= e.Network.Epoch+1
-	if e.log.Trust < chainlog.DiskUnproven && !e.Sure() && !knowsEveryRestart {
+	if e.log.Trust < chainlog.DiskUnproven && !e.Sure() {
 		withDisks := t.total() - t.count[chainlog.DiskEmpty] - t.count[chainlog.DiskNew]
 		missing = max(missing, min(e.Network.Quorum()-withDisks, e.Network.Members()-t.total()))
 	}
