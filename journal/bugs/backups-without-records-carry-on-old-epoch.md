@@ -11,6 +11,6 @@
 One case cannot be fixed: `epochs/known-host-images-carry-on-old-epoch`. In one history two of three founders lose power, and boot again. In another, images of their whole hosts are taken at that moment, records and all, and booted after the network has grown.
 The third founder is cut off meanwhile in both. All three hold the same bytes and hear the same messages, and in the first history the chain must resume.
 
-**Cost.** Availability: if most validators start without their records, the chain waits for `disk trust`. So it does after a reboot of most hosts whose `record-dir` cannot be written. Two more halts were fixed later: [in a network's first blocks](power-loss-in-the-first-blocks.md), and [at an upgrade](upgrade-counts-every-disk-as-empty.md).
+**Cost.** Availability: if most validators start without their records, the chain waits for `disk trust`. So it does after a reboot of most hosts whose `record-dir` cannot be written. A halt [in a network's first blocks](power-loss-in-the-first-blocks.md) was fixed later. One [at an upgrade](upgrade-counts-every-disk-as-empty.md) remains.
 
 **Test.** `TestADiskWithoutItsRecordCountsAsEmpty` in `internal/node/validator`.

@@ -45,20 +45,16 @@ func openMarkerFile(dir string, chainID chain.Hash, seat chain.Validator) (*mark
 	return &markerFile{file, bootID}, err
 }
 
-// last returns what the previous process left, unless that is missing or damaged.
-func (m *markerFile) last() (record markerRecord, ok bool) {
+// read returns what the previous process left, or nil if that is missing, damaged, or was last
+// written too long before this process started. Loading a large ledger does not count against it.
+// Both times are uptimes of the host.
+func (m *markerFile) read(startedAt, now time.Duration) *consensus.Predecessor {
+	var record markerRecord
 	data, err := io.ReadAll(io.NewSectionReader(m.file, 0, 1024))
 	if err == nil {
 		_, err = binary.Decode(data, binary.BigEndian, &record)
 	}
-	return record, err == nil && bytes.Equal(data, m.encode(record))
-}
-
-// read is like last, but also returns nil if the marker was written too long before this process started.
-// Loading a large ledger does not count against it. Both times are uptimes of the host.
-func (m *markerFile) read(startedAt, now time.Duration) *consensus.Predecessor {
-	record, ok := m.last()
-	if !ok || startedAt-record.Uptime > consensus.MarkerLifetime {
+	if err != nil || !bytes.Equal(data, m.encode(record)) || startedAt-record.Uptime > consensus.MarkerLifetime {
 		return nil
 	}
 	predecessor := &consensus.Predecessor{SyncMarker: record.SyncMarker}
@@ -82,30 +78,24 @@ func (m *markerFile) encode(record markerRecord) []byte {
 // discard empties the file and closes it. A marker that is no longer kept up to date would vouch for an old disk.
 func (m *markerFile) discard() error { return errors.Join(m.file.Truncate(0), m.file.Close()) }
 
-// predecessor returns what the previous process left in the marker, if that still counts.
-func (n *node) predecessor() *consensus.Predecessor {
-	if !n.openMarker() {
-		return nil
-	}
-	return n.marker.read(n.startedAt, n.Clock.Uptime())
-}
-
-// openMarker opens the node's marker, and reports whether it can speak for this disk.
+// openMarker opens the node's marker and returns what the previous process left in it.
 // A validator works without one, but may have to wait for more of its peers after a restart.
-func (n *node) openMarker() bool {
+func (n *node) openMarker() *consensus.Predecessor {
 	if n.RuntimeDir == "" {
-		return false
+		return nil
 	}
 	if n.marker == nil {
 		marker, err := openMarkerFile(n.RuntimeDir, n.Genesis.Network.ID, n.self)
 		if err != nil {
 			n.Log.Warn("cannot use the runtime folder, so the next start cannot prove that its disk is current", "error", err)
-			return false
+			return nil
 		}
 		n.marker = marker
 	}
-	_, err := os.Stat(filepath.Join(n.Data, retiredFile))
-	return errors.Is(err, os.ErrNotExist)
+	if _, err := os.Stat(filepath.Join(n.Data, retiredFile)); !errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return n.marker.read(n.startedAt, n.Clock.Uptime())
 }
 
 // saveMarker records that the disk is synced up to the ticket. Until it has returned, nothing that the ticket covers may be sent.

@@ -226,35 +226,23 @@ func TestAStandInThatIsTrustedOutwaitsTheMarkerOfTheFirstHost(t *testing.T) {
 }
 
 // The stored folders of format 5 are from a build that kept no records, and those of format 8 from one that did.
-func TestAnExpiredMarkerStandsInForTheRecordThatAnEarlierBuildDidNotKeep(t *testing.T) {
-	for name, c := range map[string]struct {
-		format           int
-		laterSyncs       uint64
-		retired, resumes bool
-	}{
-		"an upgrade":                {format: 5, resumes: true},
-		"an older copy":             {format: 5, laterSyncs: 1},
-		"a retired disk":            {format: 5, retired: true},
-		"a record that was removed": {format: 8},
-	} {
+// Either may be a backup on a host that the validator has left, and that has not rebooted since.
+func TestAnExpiredMarkerDoesNotStandInForARecord(t *testing.T) {
+	for name, format := range map[string]int{"an upgrade": 5, "a record that was removed": 8} {
 		t.Run(name, func(t *testing.T) {
 			memnet.Test(t, func(t *testing.T) {
-				dir, runtimeDir, records := unpack(t, fmt.Sprintf("testdata/folders/%d.zip", c.format)), t.TempDir(), t.TempDir()
+				dir, runtimeDir, records := unpack(t, fmt.Sprintf("testdata/folders/%d.zip", format)), t.TempDir(), t.TempDir()
 				data, chainID := filepath.Join(dir, "0"), chaintest.NewNetwork(1, 2, 0).Network.ID
 				s := must(store.OpenReadOnly(data, chainID))
 				row, marker := chain.NewDecoder(must(s.Get(store.Raft, 0))), must(openMarkerFile(runtimeDir, chainID, 0))
-				last := markerRecord{SyncMarker: chainlog.SyncMarker{Boot: row.Uint64(), Ticket: chainlog.Ticket(row.Uint64() + c.laterSyncs)}}
-				if err := errors.Join(marker.write(last), marker.file.Close(), s.Close()); err != nil || c.retired && RetireDisk(data) != nil {
+				last := markerRecord{SyncMarker: chainlog.SyncMarker{Boot: row.Uint64(), Ticket: chainlog.Ticket(row.Uint64())}}
+				if err := errors.Join(marker.write(last), marker.file.Close(), s.Close()); err != nil {
 					t.Fatal("cannot prepare the host:", err)
 				}
 				time.Sleep(2 * storedFolderAge)
 				n := startPrepared(t, dir, func(_ int, config *Config) {
 					config.RuntimeDir, config.RecordPrefix = runtimeDir, filepath.Join(records, "key")
 				})
-				if n.nonce = 100; c.resumes {
-					n.pay(0, 0)
-					return
-				}
 				time.Sleep(10 * time.Second)
 				n.expectReason(0, "counts as empty without the record")
 			})

@@ -18,9 +18,6 @@ import (
 // firstRecordPoll is short, because until its record says that the chain has begun, a founder could be prepared for a second one.
 const firstRecordPoll = 10 * time.Millisecond
 
-// recordedFormat is a format of the data folder that only builds with records have written.
-const recordedFormat = 8
-
 // A record says how far the validator has seen the chain come. It is kept apart from the data folder, so
 // it outlives a lost disk, and no backup of that brings an older one back.
 //
@@ -86,20 +83,6 @@ func (n *node) describeLostEpoch(network *chain.Network) string {
 	}
 	return fmt.Sprintf("this validator has been in epoch %d, but its disk knows only of epoch %d, so it waits until a validator of a later one is in reach. "+
 		"Only if that epoch is lost or given up everywhere, remove %s and start it again: its disk then counts as empty", n.record.Epoch, network.Epoch, n.recordPath())
-}
-
-// recordEarlierBuild gives a record to a disk from a build that kept none, if this host's memory shows that it voted here last.
-// The record would then have said just what the disk does. That holds however old the marker is, since it claims nothing about other hosts.
-func (n *node) recordEarlierBuild() {
-	if !n.lacksRecord() || !n.store.WasBefore(recordedFormat) || !n.openMarker() {
-		return
-	}
-	if last, ok := n.marker.last(); ok && chainlog.WasSureAt(n.store, last.SyncMarker) {
-		n.record = &record{Epoch: n.replica.Tips().Locked.Term.Epoch(), Settled: n.ForksSettledThrough}
-		n.recorder.mu.Lock()
-		defer n.recorder.mu.Unlock()
-		n.writeRecord(n.record)
-	}
 }
 
 // A recorder is what the goroutines share that write the record.

@@ -194,10 +194,9 @@ func (n *node) makeCore() (err error) {
 	var boot [8]byte
 	rand.Read(boot[:])
 	n.boot = binary.BigEndian.Uint64(boot[:])
-	n.recordEarlierBuild()
 	n.onACopy = n.recordsAnotherDisk()
 	n.core, err = consensus.New(consensus.Config{
-		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.boot, Predecessor: n.predecessor(),
+		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.boot, Predecessor: n.openMarker(),
 		ChainBegun: n.record.saysBegun(), Unrecorded: n.lacksRecord(),
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
 		RestartGrace: restartGrace,

@@ -138,12 +138,6 @@ func LastBoot(s *store.Store) uint64 {
 	return 0
 }
 
-// WasSureAt reports whether the store is as new as a marker, and had forgotten nothing then.
-func WasSureAt(s *store.Store, marker SyncMarker) bool {
-	saved, err := readLog(s)
-	return err == nil && saved.provenBy(marker)
-}
-
 // ErrDiskUsed is PermitFirstStart's refusal.
 var ErrDiskUsed = errors.New("it has been used on a chain already")
 
