@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/state/fsync"
 	"kestrel/internal/wait"
 )
 
@@ -38,6 +40,29 @@ type record struct {
 
 func (r *record) saysBegun() bool { return r != nil && !r.FirstStart }
 
+// A storedRecord is what the file holds. Earlier builds left the checksum out.
+type storedRecord struct {
+	record
+	Checksum string `json:"checksum,omitempty"`
+}
+
+func (r *record) checksum() string {
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Appendf(nil, "%t %d %d %d", r.FirstStart, r.Epoch, r.Settled, r.Boot)))
+}
+
+func readRecord(path string) (record, error) {
+	var stored storedRecord
+	err := readJSON(path, &stored)
+	if err == nil && stored.Checksum != "" && stored.Checksum != stored.checksum() {
+		err = errors.New("its checksum is wrong")
+	}
+	return stored.record, err
+}
+
+func writeRecord(path string, r record) error {
+	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), writeJSON(path, storedRecord{r, r.checksum()}))
+}
+
 // recordPath is the same for all of a validator's keys, as long as they share a file.
 func (n *node) recordPath() string { return recordFile(n.RecordPrefix, n.Genesis.Network.ID) }
 
@@ -47,7 +72,7 @@ func recordFile(prefix string, chainID chain.Hash) string {
 
 // PlantRecord writes the record of a validator that has voted in the first epoch. It is for a test network whose disks are given an invented past.
 func PlantRecord(prefix string, chainID chain.Hash) error {
-	return writeJSON(recordFile(prefix, chainID), record{})
+	return writeRecord(recordFile(prefix, chainID), record{})
 }
 
 // loadRecord sets n.record, if there is one.
@@ -55,15 +80,14 @@ func (n *node) loadRecord() error {
 	if n.RecordPrefix == "" {
 		return nil
 	}
-	var saved record
-	switch err := readJSON(n.recordPath(), &saved); {
+	switch saved, err := readRecord(n.recordPath()); {
 	case err == nil:
 		if n.record = &saved; n.ForksSettledThrough != 0 && n.ForksSettledThrough != saved.Settled {
 			saved.Epoch = 0
 		}
 		n.recorder.saved.Store(n.record)
 	case !errors.Is(err, os.ErrNotExist):
-		return fmt.Errorf("cannot read %s, the record of the latest epoch: %w", n.recordPath(), err)
+		return fmt.Errorf("cannot read %s, the record of the latest epoch: %w. If it is damaged, remove it: the disk then counts as empty", n.recordPath(), err)
 	}
 	return nil
 }
@@ -87,10 +111,11 @@ func (n *node) describeLostEpoch(network *chain.Network) string {
 
 // A recorder is what the goroutines share that write the record.
 type recorder struct {
-	// saved is what the file holds, or nil.
+	// saved is what was last read or written, or nil.
 	saved atomic.Pointer[record]
-	// mu is held while the file is written, and guards warning.
+	// mu is held while the file is written, and guards the rest.
 	mu      sync.Mutex
+	retryAt time.Duration
 	warning reminder
 }
 
@@ -135,17 +160,36 @@ func (n *node) updateRecord() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	saved := r.saved.Load()
-	if next := n.nextRecord(saved); next != nil && (saved == nil || *next != *saved) && r.warning.due(n.steady(), true) && n.store.Sync() == nil {
-		n.writeRecord(next)
+	next := n.nextRecord(saved)
+	if next == nil || saved != nil && *next == *saved || n.steady() < r.retryAt || n.store.Sync() != nil {
+		return
+	}
+	err := writeRecord(n.recordPath(), *next)
+	if err == nil {
+		r.saved.Store(next)
+		r.warning = reminder{}
+		return
+	}
+	r.retryAt = n.steady() + operatorPoll
+	if effect := n.dropOutdatedRecord(saved, next); r.warning.due(n.steady(), true) {
+		n.Log.Warn("cannot write the record, so "+effect+"; make record-dir writable", "error", err)
 	}
 }
 
-// writeRecord only warns if it fails. The caller holds the recorder's lock.
-func (n *node) writeRecord(next *record) {
-	if err := errors.Join(os.MkdirAll(filepath.Dir(n.RecordPrefix), 0o700), writeJSON(n.recordPath(), next)); err != nil {
-		n.Log.Warn("cannot record the latest epoch, so after a reboot this validator's disk will count as empty; set record-dir to a folder that it can write", "error", err)
-		return
+// dropOutdatedRecord removes a record that could not be replaced, if it would vouch for a backup of an epoch that has ended.
+// That works on a full volume too. It says what the failure means for the operator.
+func (n *node) dropOutdatedRecord(saved, next *record) (effect string) {
+	if saved != nil {
+		if saved.Epoch == next.Epoch {
+			return "it is not up to date"
+		}
+		err := os.Remove(n.recordPath())
+		if err == nil {
+			err = fsync.Folder(filepath.Dir(n.recordPath()))
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return "it names an epoch that has ended, and must be removed before any backup of this validator is restored"
+		}
 	}
-	n.recorder.saved.Store(next)
-	n.recorder.warning = reminder{}
+	return "after a reboot this validator's disk will count as empty"
 }

@@ -472,3 +472,72 @@ func (n *network) blockFolder(path string) (mend func()) {
 		n.check(errors.Join(os.Remove(path), os.Rename(path+".away", path)))
 	}
 }
+
+func TestARecordThatCannotBeBroughtIntoTheNextEpochIsRemoved(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		// The record's name is just short enough for a file, so that of its draft is too long, and every write fails.
+		records := t.TempDir()
+		prefix := filepath.Join(records, strings.Repeat("k", 255-len(recordFile("", chain.Hash{}))))
+		n := newNetworkIn(t, t.TempDir(), 1, func(_ int, config *Config) { config.RecordPrefix = prefix })
+		n.pay(0, 0)
+		n.stop(0)
+		path := n.recordPath(0)
+		n.check(os.WriteFile(path, []byte(`{"epoch":0}`), 0o644))
+		n.start(0)
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		must(os.Stat(path)) // It is true as long as its epoch lasts.
+		n.changeValidators(0, chain.Edit{Kind: chain.MoveValidator, Validator: 0, Address: n.peers[0]})
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+			t.Fatal("the record of epoch 0 is still there:", err)
+		}
+	})
+}
+
+func TestARecordIsWrittenAsSoonAsItCanBeAgain(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newRecordingNetwork(t, 1)
+		n.pay(0, 0)
+		n.stop(0)
+		path := n.recordPath(0)
+		n.start(0)
+		mend := n.blockFolder(filepath.Dir(path))
+		n.changeValidators(0, chain.Edit{Kind: chain.MoveValidator, Validator: 0, Address: n.peers[0]})
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		mend()
+		time.Sleep(3 * operatorPoll)
+		var saved record
+		if n.check(readJSON(path, &saved)); saved.Epoch != 1 {
+			t.Fatalf("the record is %+v", saved)
+		}
+	})
+}
+
+func TestNoFlippedBitChangesWhatARecordSays(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newRecordingNetwork(t, 1)
+		n.changeValidators(0, chain.Edit{Kind: chain.MoveValidator, Validator: 0, Address: n.peers[0]})
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		n.stop(0)
+		path := n.recordPath(0)
+		load := func() (*record, error) {
+			next := &node{Config: Config{RecordPrefix: filepath.Join(filepath.Dir(path), filepath.Base(n.members[0].dir))}}
+			next.Genesis = n.Genesis
+			err := next.loadRecord()
+			return next.record, err
+		}
+		whole, text := must(load()), must(os.ReadFile(path))
+		for bit := range 8 * len(text) {
+			damaged := slices.Clone(text)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			n.check(os.WriteFile(path, damaged, 0o644))
+			if got, err := load(); err == nil && *got != *whole {
+				t.Fatalf("%s was read as %+v", damaged, got)
+			}
+		}
+	})
+}
