@@ -17,6 +17,7 @@ func (w *world) forget(v *validator, lasts time.Duration) {
 		if backup := v.backups[pick(w.dice, len(v.backups)-1, w.IntN(len(v.backups)))]; w.mayLose(rewound, backup.epoch, v) {
 			w.say("FAULT: %s gets an old disk", v.name)
 			v.replaceDisk(backup.backUp(), rewound)
+			w.noteRestoredPermissions()
 			return
 		}
 	}
@@ -113,6 +114,7 @@ func (v *validator) isFounder() bool { return v.holds(v.w.operators.committees[0
 func (v *validator) prepare() {
 	v.w.say("%s is prepared for a first start", v.name)
 	v.survives(chainlog.PermitFirstStart(store.New(v.disk)))
+	v.disk.prepared = true
 }
 
 // wipeFounders empties the disks of all validators of the genesis at once, if they are a minority by now.

@@ -73,6 +73,23 @@ func (w *world) restorePastCommittee(_ *validator, lasts time.Duration) {
 			v.wipe()
 		}
 	}
+	w.noteRestoredPermissions()
+}
+
+// noteRestoredPermissions allows for a second chain once every founder has lost its record, and has a backup from before it first voted.
+// Those hold the permission, which is why the runbook forbids them. It is the same as preparing all founders again.
+func (w *world) noteRestoredPermissions() {
+	founders := w.validators[:w.size-w.spares]
+	remembers := func(v *validator) bool {
+		return v.memory != rewound || !v.disk.prepared || !v.disk.virgin || v.recorded.saysBegun()
+	}
+	if !w.losesPast || slices.ContainsFunc(founders, remembers) {
+		return
+	}
+	for _, v := range founders {
+		v.disk.secondStart = true
+	}
+	w.secondChain.barredBy = ""
 }
 
 // loseRecords is the loss of some founders' whole hosts, but for their keys. It reports whether any record is left.

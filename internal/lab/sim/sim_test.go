@@ -202,3 +202,10 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 		t.Error("every seed gave the same run")
 	}
 }
+
+// The sole founder gets a backup from before its first start, has lost its record, and is cut off.
+func TestABackupThatHoldsThePermissionIsJudgedAsASecondStart(t *testing.T) {
+	for _, failure := range Sweep(t.Context(), stormyOldEpochs, 627, 1, 10).Failures {
+		t.Error(failure.Violation)
+	}
+}
