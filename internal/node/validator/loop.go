@@ -74,8 +74,10 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 func (n *node) handle(first func()) {
 	n.core.SetTime(n.now())
 	// Nobody could call meanwhile, so a wait for calls must not end by that. Larger committees wait anyway, to meet again.
-	if now := n.steady(); n.stepDue != 0 && now-n.stepDue > pausedAfter {
-		n.calledAfterPause = now + restartGrace
+	if now := n.steady(); n.stepDue == 0 {
+		n.linkedBy = now + linkTime
+	} else if now-n.stepDue > pausedAfter {
+		n.calledAfterPause, n.linkedBy = now+restartGrace, now+linkTime
 	}
 	n.core.AwaitCalls(max(time.Duration(n.calledBy.Load()), n.calledAfterPause))
 	waiting := len(n.events)

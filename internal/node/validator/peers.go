@@ -198,6 +198,31 @@ type peerHistory struct {
 	// least holds the least round trip since periodAt, and that of the period before.
 	least    [2]time.Duration
 	periodAt time.Time
+	uptime   liveTime
+}
+
+// A liveTime adds up how long a peer's present process has been in touch. A link that fails now and then only holds it up.
+type liveTime struct {
+	boot  uint64
+	total time.Duration
+	// liveAt is the time of the last sample, if the peer was in touch then.
+	liveAt time.Time
+}
+
+// observe returns the total, or 0 for a peer that is out of touch.
+func (l *liveTime) observe(now time.Time, boot uint64, live bool) time.Duration {
+	if boot != l.boot {
+		*l = liveTime{boot: boot}
+	}
+	if !live {
+		l.liveAt = time.Time{}
+		return 0
+	}
+	if !l.liveAt.IsZero() {
+		l.total += now.Sub(l.liveAt)
+	}
+	l.liveAt = now
+	return l.total
 }
 
 func (h *peerHistory) usualRoundTrip(now time.Time, latest time.Duration) time.Duration {
@@ -254,9 +279,7 @@ func (w *peerWatch) observe(now time.Time, r *peerReport) {
 		if p.state = r.classify(p); h.flapping(now, p.Live) {
 			p.state = peerFlapping
 		}
-		if p.losses = h.losses; p.Live {
-			p.liveFor = now.Sub(h.changedAt)
-		}
+		p.losses, p.liveFor = h.losses, h.uptime.observe(now, p.Boot, p.Live)
 		if h.Observe(now, p.state); h.Reported == p.state {
 			h.shown = *p
 		}

@@ -154,3 +154,24 @@ func TestOnlyValidatorsThatCanVoteCountTowardsAMajority(t *testing.T) {
 		t.Error("one that cannot vote itself counts others")
 	}
 }
+
+func TestAFlappingLinkOnlyHoldsUpTheWaitForAPeersReadNodes(t *testing.T) {
+	watch, now := &peerWatch{log: slog.New(slog.DiscardHandler)}, time.Unix(1e9, 0)
+	observe := func(seconds int, boot uint64, live bool) time.Duration {
+		for range seconds {
+			var sample peerSample
+			sample.Validator, sample.Boot, sample.Live = 1, boot, live
+			now = now.Add(time.Second)
+			watch.observe(now, &peerReport{peers: []peerSample{sample}})
+		}
+		return watch.latest().peers[0].liveFor
+	}
+	observe(4, 1, true)
+	observe(10, 1, false)
+	if got := observe(4, 1, true); got != 6*time.Second {
+		t.Errorf("twice 3 s in touch count as %v", got)
+	}
+	if got := observe(2, 2, true); got != time.Second {
+		t.Errorf("the first second of a new process counts as %v", got)
+	}
+}

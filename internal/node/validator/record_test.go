@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -540,4 +541,41 @@ func TestNoFlippedBitChangesWhatARecordSays(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACopyWaitsForReadNodesOnlyWhileTheyCanLink(t *testing.T) {
+	for name, delay := range map[string]struct{ loading, pause time.Duration }{"a slow start": {loading: 2 * linkTime}, "a pause": {pause: time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
+				n, backup := newRecordingNetwork(t, 1), filepath.Join(t.TempDir(), "backup")
+				n.pay(0, 0)
+				n.stop(0)
+				n.check(os.CopyFS(backup, os.DirFS(n.members[0].dir)))
+				n.start(0)
+				n.pay(0, 0)
+				time.Sleep(time.Second)
+				n.stop(0)
+				n.loseDisk(0)
+				n.check(os.Rename(backup, n.members[0].dir))
+				n.adjust = append(n.adjust, func(_ int, config *Config) {
+					var reads atomic.Int32
+					config.Clock = slowStart{config.Clock, func() {
+						if reads.Add(1) == 3 { // the first after those that date the start
+							time.Sleep(delay.loading)
+						}
+					}}
+				})
+				back := time.Now().Add(delay.loading)
+				n.start(0)
+				time.Sleep(callTime / 4)
+				if n.members[0].suspended.Add(int64(delay.pause)) > 0 {
+					back = time.Now()
+				}
+				n.expectStatus(0, "voting", func(s api.Status) bool { return s.Voting })
+				if waited := time.Since(back); waited < linkTime {
+					t.Errorf("it voted after read nodes had had only %v", waited)
+				}
+			})
+		})
+	}
 }

@@ -154,7 +154,7 @@ func (n *node) copyAwaitsReadNodes() bool {
 
 // awaitsReadNodes reports whether this validator, or one that is not absent, came back so lately that its read nodes may have yet to link.
 func (n *node) awaitsReadNodes(absent []chain.Validator) bool {
-	return n.Clock.Uptime()-n.startedAt < linkTime ||
+	return n.steady() < n.linkedBy ||
 		slices.ContainsFunc(n.peers.latest().peers, func(p peerSample) bool { return p.liveFor < linkTime && !slices.Contains(absent, p.Validator) })
 }
 

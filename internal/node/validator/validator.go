@@ -95,6 +95,8 @@ type node struct {
 	calledBy atomic.Int64
 	// stepDue is when the loop should next run, and calledAfterPause is like calledBy for the last time that it was far later. Both are the loop's.
 	stepDue, calledAfterPause time.Duration
+	// linkedBy is when read nodes will have had time to link, since the loop began or was last paused. It too is the loop's.
+	linkedBy time.Duration
 	// steady returns the time since the process began.
 	steady  func() time.Duration
 	daemon  *daemon.Daemon

@@ -1,0 +1,13 @@
+# One flapping link kept sound disks empty for as long as it flapped
+
+**Found by** an independent test of the fixes to rejoining: `epochs/flapping-link-keeps-sound-disks-empty`.
+
+**How it showed.** All hosts rebooted, and their validators were started twice. One link was lost for half a second in every four. The chain never resumed, and the validators said that they had no data.
+
+**Cause.** A disk whose last process never voted [is taken for a copy](archive-copy-resumes-chain-past-a-read-node.md), and waited until every peer had been in touch for 6 s without a break. So did `disk trust`.
+
+**Fix.** The time for which a peer's present process has been in touch adds up across breaks. Only a new process begins at 0.
+
+**Cost.** None. Such disks still count as empty for those 6 s.
+
+**Test.** `TestAFlappingLinkOnlyHoldsUpTheWaitForAPeersReadNodes` in `internal/node/validator`.
