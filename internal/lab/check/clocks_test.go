@@ -39,6 +39,13 @@ func refusedAtSix(code api.Code, scope api.Scope, second time.Duration) func(*ru
 	}
 }
 
+func atStaleNode(refuse func(*run)) func(*run) {
+	return func(r *run) {
+		refuse(r)
+		find(r, func(s *history.Send) bool { return s.Error != nil }).Error.Data.AsOf = &api.AsOf{Stale: true}
+	}
+}
+
 func TestWrongClocksExcuseNothing(t *testing.T) {
 	const (
 		invalid    = "a valid payment was refused as invalid"
@@ -70,8 +77,12 @@ func TestWrongClocksExcuseNothing(t *testing.T) {
 			{"expired within the slack", refusedAtSix(api.CodeExpired, api.ScopeSend, 7), ""},
 			{"expired early", refusedAtSix(api.CodeExpired, api.ScopeSend, 8), invalid},
 			{"expired early for good", refusedAtSix(api.CodeExpired, api.ScopePurchase, 8), invalid},
-			{"expired at a stale node", refusedAtSix(api.CodeBehind, api.ScopeSend, 7), ""},
-			{"behind, though not expired", refusedAtSix(api.CodeBehind, api.ScopeSend, 8), turnedAway},
+			{"expired at a stale node", atStaleNode(refusedAtSix(api.CodeBehind, api.ScopeSend, 7)), ""},
+			{"behind, though not expired", atStaleNode(refusedAtSix(api.CodeBehind, api.ScopeSend, 8)), turnedAway},
+			{"behind, though not stale", refusedAtSix(api.CodeBehind, api.ScopeSend, 7), turnedAway},
+			{"behind, though long settled", atStaleNode(func(r *run) {
+				r.refuse(110, api.Refusef(api.CodeBehind, "no")).ID = r.send(10, ordinary).ID
+			}), "a settled purchase, sent again, did not get its receipt"},
 			{"too far within the slack", refusedAtSix(api.CodeExpiryTooFar, api.ScopeSend, 65), ""},
 			{"not too far", refusedAtSix(api.CodeExpiryTooFar, api.ScopeSend, 64), invalid},
 			{"cut off", refusedAtSix(api.CodeCutOff, api.ScopeSend, 16), turnedAway},

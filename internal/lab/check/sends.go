@@ -108,17 +108,18 @@ func (h *host) refusal(s *history.Send, e *api.Error) {
 		h.checkExpired(s.Node, s.ID, h.tip())
 	}
 	expiry := h.ownClock.expiryOf(s.ID)
+	// A stale node may have missed the receipt, so its word for 'expired' is 'behind'.
+	saysExpired := e.Code == api.CodeExpired || e.Code == api.CodeBehind && e.Data.AsOf != nil && e.Data.AsOf.Stale
 	switch {
 	case s.Invalid:
 	case e.Code == api.CodeNonceTooLow && h.settlement(s.ID) != nil:
 	case busy && !h.limits.Strict:
 		h.figures.Excused++
 	case e.Code == api.CodeExpiryTooFar && expiry.Sub(s.Asked) > chain.MaxLifetime-clockSlack:
-	case e.Code == api.CodeExpired && expiry.Sub(s.Answered) < clockSlack:
+	case saysExpired && expiry.Sub(s.Answered) < clockSlack:
 		if s.Asked.Sub(expiry) > h.outer.stale && h.settlement(s.ID) != nil {
 			h.upset(harmTo(s, harmRefusal, s.Asked), Verdicts, "a settled purchase, sent again, did not get its receipt", evidence, s.Node, s.ID, e)
 		}
-	case e.Code == api.CodeBehind && expiry.Sub(s.Answered) < clockSlack: // a stale node's word for 'expired', since it may have missed the receipt
 	case kind.Retry == api.RetryNever || e.Code == api.CodeExpiryTooFar:
 		h.violate(HonestRefusals, "a valid payment was refused as invalid", evidence, s.Node, s.ID, e)
 	default:
