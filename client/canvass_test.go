@@ -139,7 +139,7 @@ func TestAPatientClientInUseNeverWaitsForASilentNode(t *testing.T) {
 		t.Cleanup(cluster.Close)
 		cluster.Nodes[0].Finalize()
 		silent := rpctest.NewCord(t.Context(), network, cluster.Nodes[0].URL)
-		silent.Silence()
+		silent.Cut()
 		c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: []string{cluster.Nodes[0].URL, silent.URL}, Patience: 12 * time.Second})
 		must(t, err)
 		t.Cleanup(c.Close)

@@ -3,6 +3,8 @@ package rpc
 import (
 	"net"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kestrel/internal/transport/socket"
 )
@@ -49,4 +51,26 @@ func TestAFullLobbyTakesNothingFromTokensOrFromAnAddressWithAFewConnections(t *t
 	if got := len(fill(t, l, 3, false)); got != 0 {
 		t.Errorf("a newcomer got %d connections", got)
 	}
+}
+
+func TestALastingShortageClosesTheLargestHoldersFurthestBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLobby(Limits{}.withDefaults(), &socket.Budget{Limit: 64 << 20}, false)
+		hold := func(host byte, mib int) *caller {
+			c := l.enter(t.Context(), &idleConn{host: host}).Value(callerKey{}).(*caller)
+			c.serving.Store(c)
+			c.backlogs.Spend(mib << 20)
+			return c
+		}
+		furthest := hold(1, 20)
+		hold(1, 18)
+		hold(2, 24)
+		go l.reclaimBacklogs(t.Context())
+		if time.Sleep(shortLooks*reclaimInterval - time.Millisecond); l.count() != 3 {
+			t.Error("a short shortage closed a connection")
+		}
+		if time.Sleep(2 * time.Millisecond); l.count() != 2 || l.callers[furthest.conn] != nil {
+			t.Errorf("%d connections are left, and the one furthest behind should not be", l.count())
+		}
+	})
 }

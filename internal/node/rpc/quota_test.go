@@ -1,9 +1,11 @@
 package rpc_test
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"regexp"
 	"strings"
 	"testing"
@@ -221,16 +223,30 @@ func TestOtherSourcesUnreadAnswersStopNobodysBatches(t *testing.T) {
 		for i := range 6 {
 			deaf = append(deaf, access.Entry{Name: fmt.Sprint("deaf", i)})
 		}
-		g := startGuarded(t, rpc.Access{OpenToClients: true}, rpc.Limits{TotalBacklogBytes: 63 << 20, WritePatience: time.Hour}, deaf...)
+		const budget = 63 << 20
+		var unread []net.Conn
+		g := startGuarded(t, rpc.Access{OpenToClients: true}, rpc.Limits{TotalBacklogBytes: budget, WritePatience: time.Hour}, deaf...)
 		large := batchOf(`{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 1000)
 		for i, holder := range deaf {
 			for range []int{9, 9, 1, 1, 1, 1}[i] {
-				g.rawConn(fmt.Sprintf("POST / HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer kestrel_%s\r\nContent-Length: %d\r\n\r\n%s", holder.Name, len(large), large))
+				unread = append(unread, g.rawConn(fmt.Sprintf("POST / HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer kestrel_%s\r\nContent-Length: %d\r\n\r\n%s", holder.Name, len(large), large)))
 				time.Sleep(time.Second)
 			}
 			time.Sleep(time.Second / 2)
 			_, body := g.http("POST", "/", batchOf(statusRequest, 50))
 			equal(t, strings.Count(body, `"result"`), 50)
+		}
+		var held int64
+		for _, conn := range unread {
+			if answer, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
+				if size, err := io.Copy(io.Discard, answer.Body); err == nil && size > 4<<20 { // The others were taken back, or fit the network's buffer.
+					held += size
+				}
+				_ = answer.Body.Close()
+			}
+		}
+		if held > budget || held < budget/2 {
+			t.Errorf("the node held %d MiB for all of them together", held>>20)
 		}
 	})
 }

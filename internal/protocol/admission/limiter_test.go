@@ -337,7 +337,11 @@ func TestWhichRefusalAClosedLaneGives(t *testing.T) {
 		var l Limiter
 		l.Observe(time.Minute, test.load, true)
 		l.Observe(time.Minute+test.closedFor, test.load, false)
-		if refusal, _ := l.Decide(time.Minute+test.closedFor+newsTime, test.request); refusal == nil || refusal.Code != test.want || refusal.Data.Scope != api.ScopeSend {
+		refusal, hold := l.Decide(time.Minute+test.closedFor, test.request)
+		if hold && !test.request.LaneOpen { // only while it waits for news
+			refusal, _ = l.Decide(time.Minute+test.closedFor+newsTime, test.request)
+		}
+		if refusal == nil || refusal.Code != test.want || refusal.Data.Scope != api.ScopeSend {
 			t.Errorf("%s: got %+v", name, refusal)
 		}
 	}
@@ -346,7 +350,13 @@ func TestWhichRefusalAClosedLaneGives(t *testing.T) {
 func TestALaneThatClosesForAMomentHoldsPaymentsAndRefusesNone(t *testing.T) {
 	var l Limiter
 	request, resumed := Request{}, 0
-	l.Observe(time.Second, health.Load{}, true)
+	// Without steady observations it would have stalled, and would wait for longer.
+	stayOpen := func(from, until time.Duration) {
+		for now := from; now < until; now += 20 * ms {
+			l.Observe(now, health.Load{}, true)
+		}
+	}
+	stayOpen(time.Second, 1400*ms)
 	for _, now := range []time.Duration{1400 * ms, 1500 * ms} {
 		if refusal, hold := l.Decide(now, request); refusal != nil || !hold {
 			t.Fatalf("at %v: %v", now, refusal)
@@ -363,9 +373,7 @@ func TestALaneThatClosesForAMomentHoldsPaymentsAndRefusesNone(t *testing.T) {
 	for _, resume := range l.Observe(1520*ms, health.Load{}, true) {
 		resume()
 	}
-	for now := 1540 * ms; now < 2*time.Second; now += 20 * ms {
-		l.Observe(now, health.Load{}, true)
-	}
+	stayOpen(1540*ms, 2*time.Second)
 	l.Observe(2*time.Second, health.Load{}, false)
 	if refusal, _ := l.Decide(2*time.Second+newsTime, request); resumed != 2 || refusal == nil || refusal.Code != api.CodeCutOff {
 		t.Errorf("%d went on, and a lane that stays closed answers %v", resumed, refusal)

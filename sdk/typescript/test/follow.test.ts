@@ -214,8 +214,7 @@ test("a client that does not follow also hears of a restart from its other node"
       kestrel_balance: () => ({ balance: "7", as_of }),
     },
   );
-  await client.balance(payer.address);
-  for (let tries = 0; !client.network.lastRestart && tries < 2000; tries++) await sleep(10);
+  assert.equal(String((await client.balance(payer.address)).balance), "7");
   assert.ok(client.network.lastRestart);
 });
 
