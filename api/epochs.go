@@ -95,6 +95,8 @@ type Withdrawn struct {
 type RestartParams struct {
 	// Proofs is an encoded [chain.EpochProofs]. Anyone may send it, and as JSON a short request could stand for a huge value.
 	Proofs chain.Bytes `json:"proofs"`
+	// Beginning is an encoded [chain.Certificate] of the restart's epoch. A read node needs it, and so does a node whose chain has gone on without the restart.
+	Beginning chain.Bytes `json:"beginning,omitempty"`
 }
 
 // A Restart says that the operators began an epoch without the chain's help. Whatever

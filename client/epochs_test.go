@@ -510,3 +510,45 @@ func TestAClientTakesThePathToARestartFromAnyNode(t *testing.T) {
 		must(t, err)
 	})
 }
+
+func TestARestartThatMayHaveComeLateIsTakenOnlyWithItsBeginning(t *testing.T) {
+	for _, at := range []string{"a validator that has gone on", "a read node at the base", "a validator, after a later change"} {
+		memnet.Run(t, at, func(t *testing.T) {
+			cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+			t.Cleanup(cluster.Close)
+			holder, target := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
+			target.Finalize()
+			holder.Follow(target)
+			must(t, holder.Learn(cluster.RestartProof(holder.LatestLock(), 8)))
+			proofs, holderURL := holder.Network().ProofsAfter(0), cluster.Serve(holder, rpc.Limits{}).URL
+			if cluster.WithoutVotes = at == "a read node at the base"; !cluster.WithoutVotes {
+				target.Finalize()
+			}
+			targetURL := cluster.Serve(target, rpc.Limits{}).URL
+
+			stranger, err := client.DialWith(t.Context(), targetURL, client.Config{DialContext: cluster.DialContext})
+			must(t, err)
+			defer stranger.Close()
+			forged := *target.LatestLock().Certificate
+			forged.Term = holder.LatestLock().Certificate.Term + chain.Epoch(8).FirstRound().Start()
+			for _, beginning := range []chain.Bytes{nil, target.LatestLock().Certificate.Append(nil), forged.Append(nil)} {
+				err := stranger.Call(t.Context(), api.MethodRestart, api.RestartParams{Proofs: proofs.Append(nil), Beginning: beginning}, new(api.Epochs))
+				if err == nil || target.Network().Epoch != 0 {
+					t.Fatalf("the node is in epoch %d, and answered %v", target.Network().Epoch, err)
+				}
+			}
+
+			holder.EnterEpoch()
+			if holder.Finalize(); at == "a validator, after a later change" {
+				holder.ChangeValidators(cluster.Rekey(1))
+				holder.Finalize()
+			}
+			operator, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: []string{holderURL, targetURL}})
+			must(t, err)
+			defer operator.Close()
+			if took, err := operator.DeliverRestart(t.Context(), proofs); len(took) != 2 || target.Network().LastRestart() == nil {
+				t.Errorf("once it had begun, only %v took it: %v", took, err)
+			}
+		})
+	}
+}

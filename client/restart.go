@@ -125,16 +125,26 @@ func (c *Client) FindRestart(ctx context.Context, act *chain.Act) (chain.EpochPr
 // A read node passes nothing on to validators, and would never hear that the chain has outrun the restart. So until
 // the restart has locked a block, it is not counted, and is left to hear from its upstream unless it has halted on a fork.
 func (c *Client) DeliverRestart(ctx context.Context, proofs chain.EpochProofs) (took []string, err error) {
-	stands := sync.OnceValue(func() bool {
+	begun := sync.OnceValue(func() *beginning {
 		restarted, err := c.Network().Until(0).Follow(proofs...)
-		return err == nil && c.hasLockSince(ctx, restarted)
+		if err != nil {
+			return nil
+		}
+		return c.beginningOf(ctx, restarted)
 	})
+	give := func(l *link) error {
+		err := c.giveRestart(ctx, l, proofs, nil)
+		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeActNotAllowed && begun() != nil {
+			return c.giveRestart(ctx, l, begun().proofs, begun().certificate.Append(nil))
+		}
+		return err
+	}
 	took, err = askAll(ctx, c, func(node int, l *link) (string, error) {
 		switch {
-		case !c.onlyReads(ctx, l) || stands():
-			return c.name(node), c.giveRestart(ctx, l, proofs)
+		case !c.onlyReads(ctx, l) || begun() != nil:
+			return c.name(node), give(l)
 		case c.hasForked(ctx, l):
-			return "", c.giveRestart(ctx, l, proofs)
+			return "", give(l)
 		}
 		return "", nil
 	})
@@ -236,7 +246,7 @@ type restartOrder struct {
 func (c *Client) proveRestart(ctx context.Context, restart *restartOrder) (chain.EpochProofs, error) {
 	drafts, failures := askAll(ctx, c, func(_ int, l *link) (*chain.Network, error) { return c.draftProof(ctx, l, restart) })
 	if i := slices.IndexFunc(drafts, func(n *chain.Network) bool { return len(n.Proof.Consents) > 0 }); i >= 0 {
-		if errors.Is(failures, errMovedOn) && !c.hasLockSince(ctx, drafts[i]) {
+		if errors.Is(failures, errMovedOn) && c.beginningOf(ctx, drafts[i]) == nil {
 			return nil, fmt.Errorf("the restart has locked nothing yet, and would stop nodes that have gone on without it:\n%w", failures)
 		}
 		return drafts[i].ProofsAfter(0), nil
@@ -267,20 +277,30 @@ func (c *Client) proveRestart(ctx context.Context, restart *restartOrder) (chain
 	return next.ProofsAfter(0), nil
 }
 
-// hasLockSince reports whether any node has locked a partial block since a restart, which then stands.
-func (c *Client) hasLockSince(ctx context.Context, restarted *chain.Network) bool {
-	locked, _ := askAll(ctx, c, func(_ int, l *link) (bool, error) {
+// A beginning shows that a partial block has been locked since a restart, which then stands. The proofs lead to the certificate's epoch.
+type beginning struct {
+	proofs      chain.EpochProofs
+	certificate *chain.Certificate
+}
+
+// beginningOf returns nil if no node can show one.
+func (c *Client) beginningOf(ctx context.Context, restarted *chain.Network) *beginning {
+	shown, _ := askAll(ctx, c, func(_ int, l *link) (*beginning, error) {
 		epochs, err := c.allEpochs(ctx, l)
 		if err != nil || epochs.Lock == nil {
-			return false, err
+			return nil, err
 		}
 		theirs, err := restarted.Follow(epochs.Proofs...)
 		if err == nil {
 			_, err = epochs.Lock.Verify(theirs)
 		}
-		return err == nil && epochs.Lock.Certificate != nil && epochs.Lock.Certificate.Term.Epoch() >= restarted.Epoch, err
+		lock := epochs.Lock.Certificate
+		if err != nil || lock == nil || lock.ByRestart() || lock.Term.Epoch() < restarted.Epoch {
+			return nil, err
+		}
+		return &beginning{theirs.Until(lock.Term.Epoch()).ProofsAfter(0), lock}, nil
 	})
-	return slices.Contains(locked, true)
+	return cmp.Or(shown...)
 }
 
 var errMovedOn = errors.New("the chain has moved on")
@@ -363,13 +383,13 @@ func (c *Client) gatherConsents(ctx context.Context, next *chain.Network, params
 
 // giveRestart sends a node the last of the proofs, and twice as many each time that
 // it cannot follow them. Most nodes need one, and all of a long history would not fit a request.
-func (c *Client) giveRestart(ctx context.Context, l *link, proofs chain.EpochProofs) error {
+func (c *Client) giveRestart(ctx context.Context, l *link, proofs chain.EpochProofs, certificate chain.Bytes) error {
 	var answer api.Epochs
 	isOurs := func(p *chain.EpochProof) bool {
 		return p != nil && p.Act != nil && p.Act.Digest() == proofs[len(proofs)-1].Act.Digest()
 	}
 	for count := 1; ; count = min(2*count, len(proofs)) {
-		err := c.call(ctx, l, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Append(nil)}, &answer)
+		err := c.call(ctx, l, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Append(nil), Beginning: certificate}, &answer)
 		if err == nil {
 			if answer, err = c.allEpochs(ctx, l); err != nil || slices.ContainsFunc(answer.Proofs, isOurs) {
 				return err

@@ -169,7 +169,10 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	heed := func() error {
 		// The other side of a fork may have only keys that we do not know.
 		if !known && (theirs.within(network) || network.Epoch == 0 && !ours.Unsure) {
-			return skipMessage(conn)
+			if theirs.Restart == ours.Restart {
+				return skipMessage(conn)
+			}
+			return d.hear(conn, known, warned.decode) // for the beginning of its restart
 		}
 		return d.hear(conn, known, func(data []byte) error { return d.heed(data, known, &warned) })
 	}
@@ -182,23 +185,19 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		}
 		return writeMessage(conn, proofsLackedBy(&theirs, network).Append(nil))
 	}
+	listen := func() error { return d.learn(conn, known, warned.beginning) }
 	switch {
 	case ours.Restart != theirs.Restart:
-		listen := func() error { return d.learn(conn, known) }
 		if outrun != nil && theirs.Pending.Act == theirs.Restart { // it may have skipped our warning
 			listen = func() error { return skipMessage(conn) }
 		}
-		err := inTurn(dialled, func() error { return writeMessage(conn, d.proofsFor(&theirs, known).Append(nil)) }, listen)
-		if err == nil && warned.beginning != nil { // only now can it be verified
-			err = d.replica.TakeBeginning(warned.beginning)
-		}
-		return err
+		return inTurn(dialled, func() error { return writeMessage(conn, d.proofsFor(&theirs, known).Append(nil)) }, listen)
 	case theirs.Epoch > ours.Epoch:
-		return d.learn(conn, known)
+		return listen()
 	case theirs.Epoch < ours.Epoch:
 		return tell()
 	case theirs.Base != ours.Base:
-		return inTurn(dialled, tell, func() error { return d.learn(conn, known) })
+		return inTurn(dialled, tell, listen)
 	case theirs.needs(&ours) && seatedIn(1): // the network may be closed, so a retired key reads nothing
 		return giveHistory(conn, held, theirs.Wants)
 	case ours.needs(&theirs) && (atSeat || seatedIn(2)): // older keys are not needed, and enough of them can sign a false past
@@ -299,13 +298,13 @@ func hostOf(conn net.Conn) string {
 	return host
 }
 
-func (d *Desk) learn(from net.Conn, known bool) error {
+func (d *Desk) learn(from net.Conn, known bool, beginning *chain.Certificate) error {
 	return d.hear(from, known, func(data []byte) error {
 		proofs, err := chain.Decode[chain.EpochProofs](data)
 		if err != nil {
 			return err
 		}
-		return d.replica.Learn(*proofs...)
+		return d.replica.LearnFromAnyone(*proofs, beginning)
 	})
 }
 

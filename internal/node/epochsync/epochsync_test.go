@@ -3,6 +3,7 @@ package epochsync
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"testing"
@@ -229,6 +230,42 @@ func TestAStrangersRestartThatTheChainHasOutrunStopsNobody(t *testing.T) {
 		if holder.IsOutrun() != holderDials || running.Obstacle() != nil {
 			t.Errorf("the holder says %v, and the running chain %v", holder.Outrun(), running.Obstacle())
 		}
+	}
+}
+
+// The caller has a key of its own, and does not say that its restart has yet to begin.
+func TestAStrangerNeedsTheBeginningOfARestartThatTheChainHasOutrun(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	holder, running := halfSent(t, network, 0)
+	stranger, restarted := network.NewValidatorKey().Public(), holder.Network()
+	for _, lie := range []greeting{{Restarted: 8, Restart: restarted.BegunBy()}, {}} {
+		lie.Chain, lie.Epoch = restarted.ID, 8
+		theirs, ours := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, theirs) }()
+		go func() {
+			_ = binary.Write(theirs, binary.BigEndian, &lie)
+			_ = writeMessage(theirs, new(warnings).append(nil))
+			_ = writeMessage(theirs, restarted.ProofsAfter(0).Append(nil))
+		}()
+		err := New(running.Reader, running.Store, new(taker), slog.New(slog.DiscardHandler)).Exchange(t.Context(), ours, stranger, false)
+		if !errors.Is(err, replica.ErrOutrun) || running.Obstacle() != nil {
+			t.Fatalf("the call ended with %v, and the running chain says %v", err, running.Obstacle())
+		}
+	}
+	holder.EnterEpoch()
+	holder.Finalize()
+	if call(t, holder, running, stranger, network.Network.Key(2), new(taker)); running.Obstacle() == nil {
+		t.Error("the removed validator runs on, although the restart has begun")
+	}
+}
+
+func TestACallerWhomTheRestartedChainDoesNotKnowIsShownItsBeginning(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	holder, running := halfSent(t, network, 1)
+	holder.EnterEpoch()
+	holder.Finalize()
+	if call(t, running, holder, running.Network().Key(1), network.Network.Key(0), new(taker)); running.Obstacle() == nil {
+		t.Error("the validator runs on")
 	}
 }
 

@@ -41,13 +41,18 @@ func (w *warnings) append(b []byte) []byte {
 	return appendOptional(appendOptional(appendOptional(appendOptional(b, w.fork), w.side), w.continuation), w.beginning)
 }
 
-func (w *warnings) Read(d *chain.Decoder) {
+func (w *warnings) decode(data []byte) error {
+	d := chain.NewDecoder(data)
 	w.fork, w.side = readOptional[chain.Fork](d), readOptional[replica.Side](d)
 	w.continuation, w.beginning = readOptional[replica.Continuation](d), readOptional[chain.Certificate](d)
+	return d.Finish()
 }
 
 func (d *Desk) warn(conn net.Conn, theirs *greeting, outrun *replica.Continuation, known bool) error {
 	own, network, forks := warnings{continuation: outrun}, d.replica.Network(), d.replica.Forks()
+	if known || !theirs.within(network) || theirs.Epoch < network.Epoch { // a stranger is told of a restart too, and may need this to take it
+		own.beginning = d.replica.Beginning()
+	}
 	if !known {
 		return writeMessage(conn, own.append(nil))
 	}
@@ -55,7 +60,7 @@ func (d *Desk) warn(conn net.Conn, theirs *greeting, outrun *replica.Continuatio
 	if theirs.Epoch >= network.Epoch {
 		own.fork = forks.Stopping()
 	}
-	if own.side, own.beginning = forks.OtherSide(), d.replica.Beginning(); theirs.Unsure || !theirs.within(network) {
+	if own.side = forks.OtherSide(); theirs.Unsure || !theirs.within(network) {
 		own.side = forks.OwnSide(theirs.Holds)
 	} else if own.side == nil && theirs.Epoch == network.Epoch && 0 < theirs.Holds && theirs.Holds < network.Base.Seq {
 		// It took our epoch without being able to compare the base, and may have no seat, and so no link on which to compare anything else.
@@ -68,9 +73,7 @@ func (d *Desk) warn(conn net.Conn, theirs *greeting, outrun *replica.Continuatio
 
 // heed decodes the other's warnings, and takes them. Of a stranger's it takes only the side, since they take time to check.
 func (d *Desk) heed(data []byte, known bool, theirs *warnings) error {
-	decoder := chain.NewDecoder(data)
-	theirs.Read(decoder)
-	err := decoder.Finish()
+	err := theirs.decode(data)
 	if err == nil && theirs.side != nil {
 		err = unlessEarly(d.replica.Forks().Compare(theirs.side))
 	}

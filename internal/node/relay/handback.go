@@ -171,7 +171,7 @@ func verifyLock(r *replica.Reader, proofs chain.EpochProofs, certificate *chain.
 	if r.Forks().MayHaveLost(certificate.Seq) {
 		theirs, err = r.Network().Follow(proofs...)
 	} else {
-		err = r.Learn(proofs...)
+		err = r.LearnFromAnyone(proofs, certificate)
 		theirs = r.Network()
 	}
 	if err != nil {

@@ -116,15 +116,35 @@ func (c *call) withdraw(p *api.WithdrawParams) *api.Error {
 // restart needs none either.
 func (c *call) restart(p *api.RestartParams) *api.Error {
 	c.server.restarting.Lock()
-	proofs, err := chain.Decode[chain.EpochProofs](p.Proofs)
-	if err == nil {
-		err = c.server.Replica.Learn(*proofs...)
-	}
+	err := c.learnRestart(p)
 	c.server.restarting.Unlock()
-	if err != nil {
+	switch {
+	case errors.Is(err, replica.ErrOutrun), errors.Is(err, errOnlyReads):
+		return api.Errorf(api.CodeActNotAllowed, "%v, and nothing shows that the restart has begun", err)
+	case err != nil:
 		return api.Errorf(api.CodeFalseEpoch, "%v", err)
 	}
 	return c.epochs(&api.EpochsParams{After: chain.MaxEpoch})
+}
+
+var errOnlyReads = errors.New("this is a read node")
+
+func (c *call) learnRestart(p *api.RestartParams) error {
+	proofs, err := chain.Decode[chain.EpochProofs](p.Proofs)
+	var beginning *chain.Certificate
+	if err == nil && len(p.Beginning) > 0 {
+		beginning, err = chain.Decode[chain.Certificate](p.Beginning)
+	}
+	if err != nil {
+		return err
+	}
+	// A read node would never hear that the chain has outrun the restart since.
+	if c.server.Voter == nil && c.health.Fork == 0 {
+		if _, pending := c.server.Replica.PendingIn(*proofs, beginning); pending {
+			return errOnlyReads
+		}
+	}
+	return c.server.Replica.LearnFromAnyone(*proofs, beginning)
 }
 
 // lastRestart returns nil if the operators have never restarted the chain.

@@ -82,17 +82,22 @@ func (r *Reader) awaitsBeginning(n *chain.Network) bool {
 func (r *Reader) Beginning() *chain.Certificate {
 	restart := r.Network().LastRestart()
 	for _, c := range []*chain.Certificate{r.epochs.beginning.Load(), r.published.Load().lockAnchor.Certificate} {
-		if restart != nil && c != nil && !c.ByRestart() && c.Term.Epoch() >= restart.Epoch {
+		if isSince(restart, c) {
 			return c
 		}
 	}
 	return nil
 }
 
+// isSince reports whether a certificate, if it is true, has votes from after a restart. Either may be nil.
+func isSince(restart *chain.Committee, c *chain.Certificate) bool {
+	return restart != nil && c != nil && !c.ByRestart() && c.Term.Epoch() >= restart.Epoch
+}
+
 // TakeBeginning verifies such a certificate, from anyone, and saves it. An abandoned node can never lock it, and would go on calling the restart late.
 func (r *Reader) TakeBeginning(c *chain.Certificate) error {
 	network := r.Network()
-	if restart := network.LastRestart(); restart == nil || c.ByRestart() || c.Term.Epoch() < restart.Epoch || r.Beginning() != nil {
+	if !isSince(network.LastRestart(), c) || r.Beginning() != nil {
 		return nil
 	}
 	if err := network.VerifyCertificate(c); err != nil {
@@ -139,14 +144,42 @@ func (r *Reader) ContinuationOf(restart PendingRestart) *Continuation {
 // LearnFromPeer is Learn for the proofs of a validator that has locked up to a seq.
 // It ignores a restart that has locked nothing there, and that this node's chain has gone on without.
 func (r *Reader) LearnFromPeer(locked uint64, proofs chain.EpochProofs) error {
-	if last := len(proofs) - 1; last >= 0 {
-		if restart, ok := proofs[last].Act.Change.(*chain.Restart); ok && locked <= restart.After.Seq {
-			if next, err := r.Network().Follow(proofs...); err == nil && next.Restarted() && r.ContinuationOf(pendingOf(next)) != nil {
-				return nil
-			}
-		}
+	if restart, ok := r.PendingIn(proofs, nil); ok && locked <= restart.Seq && r.ContinuationOf(restart) != nil {
+		return nil
 	}
 	return r.Learn(proofs...)
+}
+
+// PendingIn returns the restart that the proofs would lead the node to, unless the certificate, which may be nil, shows that it has begun.
+func (r *Reader) PendingIn(proofs chain.EpochProofs, beginning *chain.Certificate) (restart PendingRestart, ok bool) {
+	if len(proofs) == 0 {
+		return restart, false
+	}
+	if _, ok := proofs[len(proofs)-1].Act.Change.(*chain.Restart); !ok {
+		return restart, false
+	}
+	next, err := r.Network().Follow(proofs...)
+	if err != nil || !next.Restarted() || isSince(next.Committee, beginning) && next.VerifyCertificate(beginning) == nil {
+		return restart, false
+	}
+	return pendingOf(next), !hasAct(r.Network(), next.BegunBy())
+}
+
+// LearnFromAnyone is Learn for proofs whose sender need not be honest. Anyone can copy a restart that is held back. So a node
+// whose chain has gone on without one returns ErrOutrun, unless it is shown a certificate of its beginning, or has stopped anyway.
+func (r *Reader) LearnFromAnyone(proofs chain.EpochProofs, beginning *chain.Certificate) error {
+	if restart, ok := r.PendingIn(proofs, beginning); ok && r.mayHaveOutrun(restart) && r.forks.Open() == nil && r.stoppedFor().Act != restart.Act {
+		return ErrOutrun
+	}
+	if err := r.Learn(proofs...); err != nil {
+		return err
+	}
+	return r.TakeBeginning(beginning)
+}
+
+// mayHaveOutrun also holds for a node that has gone beyond the base, and no longer has the hashes to prove from where.
+func (r *Reader) mayHaveOutrun(restart PendingRestart) bool {
+	return r.ContinuationOf(restart) != nil || r.published.Load().locked > restart.Seq && !r.forks.Contradicts(restart.Certified.Seq, restart.Certified.Hash)
 }
 
 func hasAct(n *chain.Network, act chain.Hash) bool {
