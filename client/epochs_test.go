@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -451,6 +452,54 @@ func TestAClientTakesAnEarlierReceiptOnlyIfAForcedRestartKeptIt(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTrackTakesBackALockedReceiptOfAForksShorterSide(t *testing.T) {
+	for _, losing := range []bool{false, true} {
+		memnet.Run(t, fmt.Sprint("losing: ", losing), func(t *testing.T) {
+			cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+			defer cluster.Close()
+			chosen, first := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
+			payment := cluster.Purchase(0, 1, 5)
+			first.LockAt(first.Propose(payment).Header.Seq)
+			if !losing {
+				chosen.Follow(first)
+			}
+			for range 3 {
+				chosen.Finalize()
+			}
+			must(t, chosen.Learn(cluster.RestartProof(chosen.LatestLock(), 8)))
+			chosen.EnterEpoch()
+			chosen.Finalize()
+			near, reachable := cluster.Serve(first, rpc.Limits{}), new(atomic.Bool)
+			far := cluster.Serve(chosen, rpc.Limits{})
+			dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+				if strings.HasSuffix(far.URL, address) && !reachable.Load() {
+					return nil, errors.New("out of reach")
+				}
+				return cluster.DialContext(ctx, network, address)
+			}
+			c, err := client.Connect(t.Context(), client.Config{DialContext: dial, URLs: []string{near.URL, far.URL}})
+			must(t, err)
+			defer c.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			var steps []client.Progress
+			for step, err := range c.Track(ctx, cluster.AccountKeys[0], client.Purchase{ChainID: c.Network().ID, Purchase: payment}) {
+				must(t, err)
+				if steps = append(steps, step); step.Revoked != nil {
+					break
+				}
+				if step.Level == chain.Locked {
+					near.Stop()
+					reachable.Store(true)
+				}
+			}
+			if last := steps[len(steps)-1]; !reachable.Load() || (last.Revoked != nil) != losing {
+				t.Errorf("it ended with %+v", last)
+			}
+		})
+	}
 }
 
 func TestARestartThatTheChainHasOutrunMisleadsNoClientAndIsNotSubmittedAgainUntilItHasBegun(t *testing.T) {

@@ -142,9 +142,10 @@ export class Pursuit {
     } else if (expired || (step && step.level !== "provisional")) {
       await nodes.canvass.wait(signal);
     }
-    if (this.#restart !== nodes.lastRestart) {
-      this.#restart = nodes.lastRestart;
-      const revoked = this.#forgetUndone();
+    const restart = nodes.lastRestart;
+    if (this.#restart !== restart) {
+      const revoked = await this.#forgetUndone();
+      this.#restart = restart;
       if (revoked) return { level: "revoked", id: this.id, revoked };
       if (!failure || expired) return undefined;
     }
@@ -153,16 +154,20 @@ export class Pursuit {
   }
 
   /** Drops what the nodes said before the client knew of a restart. Returns the receipt that `track` has yielded, if that is undone. */
-  #forgetUndone(): ProvenReceipt | undefined {
+  async #forgetUndone(): Promise<ProvenReceipt | undefined> {
     this.#sent = this.#executed = undefined;
     this.#suspected = false;
     if (!this.#yielded) return undefined;
+    const header = this.#yielded.proof.headers[0]!;
+    this.#executed = this.#yielded.level;
     try {
-      this.tour.nodes.network?.committeeFor(this.#yielded.proof.headers[0]!);
-    } catch {
+      this.tour.nodes.network?.committeeFor(header);
+      await this.tour.checkKept(await this.tour.link(), header); // It may be of a fork's shorter side.
+    } catch (failure) {
+      if (!(failure instanceof ProofError)) throw failure;
+      this.#executed = undefined;
       return this.#yielded;
     }
-    this.#executed = this.#yielded.level;
     return undefined;
   }
 

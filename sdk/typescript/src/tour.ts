@@ -83,7 +83,7 @@ export class Tour {
     // An abandoned node still shows the blocks that a restart has undone, for its operators.
     if (last && link.network.hasUndone(last)) throw new StaleError();
     const proven = (answer as { proof?: Anchor } | undefined)?.proof?.headers?.[0];
-    await this.#checkKept(link, proven ?? (asOf?.stale && last?.seq ? last : undefined));
+    await this.checkKept(link, proven ?? (asOf?.stale && last?.seq ? last : undefined));
     return answer;
   }
 
@@ -91,7 +91,7 @@ export class Tour {
    * Has the node, or else any other, show that a header from before a forced restart is of the branch which that kept.
    * The restart may have settled a fork, and the certificates of both sides stay valid below its base.
    */
-  async #checkKept(link: Link, proven: Header | undefined): Promise<void> {
+  async checkKept(link: Link, proven: Header | undefined): Promise<void> {
     const restart = proven && link.network.committees.find(({ forced, base }) => forced && base.seq > proven.seq);
     if (!restart) return;
     const params = { after: restart.epoch, kept: proven.seq };

@@ -52,3 +52,20 @@ test("track takes back a receipt as soon as it knows that a restart has undone i
   }
   assert.deepEqual(levels, ["provisional", "revoked"]);
 });
+
+test("track takes back a locked receipt of a fork's shorter side, below the restart's base", async (t) => {
+  let restarted = false;
+  const client = await connectWithoutHedging(t, {
+    kestrel_send: () => accepted,
+    kestrel_payment: ({ id }) => (restarted ? { id, state: "pending", as_of } : settled("locked")),
+    kestrel_epochs: () => ({ proofs: [] }),
+  });
+  const levels = [];
+  const options = { signal: AbortSignal.timeout(20_000) };
+  for await (const { level } of client.track(payer, purchase(0), options)) {
+    if (levels.push(level) === 2) break;
+    enter(client.network, 8, 500, { restart: true, forced: true });
+    restarted = true;
+  }
+  assert.deepEqual(levels, ["locked", "revoked"]);
+});
