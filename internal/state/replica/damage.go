@@ -33,9 +33,11 @@ func (r *Reader) Repair() (wanted []Spoilt) {
 		case store.Receipts:
 			wanted = r.appendSpoilt(wanted, key.N/runsPerFrame)
 		case store.Purchases:
-			r.indexAgain(chain.Expiry(key.N))
-		case store.Ledgers: // Without its head that copy is not used, and an earlier one serves.
-			_ = r.store.Write([]store.Change{{Key: key}, {Key: store.Key{Table: key.Table, N: key.N | headPiece}}})
+			r.indexAgain(chain.Expiry(key.N), r.published.Load().history.latest().after)
+		case store.Ledgers:
+			if r.store.IsGone(key.Table, key.N) { // Without its head that copy is not used, and an earlier one serves.
+				_ = r.store.Write([]store.Change{{Key: key}, {Key: store.Key{Table: key.Table, N: key.N | headPiece}}})
+			}
 		default:
 		}
 	}
@@ -72,18 +74,18 @@ func (r *Reader) Rewrite(p *Piece) error {
 	if !p.Brief {
 		put(store.Wholes, p.Seq, p.Whole.Append(nil))
 	}
-	var certificate []byte // If the source has none for this very partial block, proofs lead on to the next.
 	if p.Certificate != nil {
-		certificate = p.Certificate.Append(nil)
+		put(store.Certificates, p.Seq, p.Certificate.Append(nil))
+	} else if r.store.IsGone(store.Certificates, p.Seq) { // Without one for this very partial block, proofs lead on to the next.
+		put(store.Certificates, p.Seq, nil)
 	}
-	put(store.Certificates, p.Seq, certificate)
 	return r.store.Write(rows)
 }
 
-// indexAgain writes the index's row for an expiry, if the replica holds every frame that can have settled such a purchase.
-func (r *Reader) indexAgain(expiry chain.Expiry) {
-	v, last := r.published.Load(), expiry.LastSlot()
-	after, readable := v.history.latest().after, true
+// indexAgain writes the index's row for an expiry, from the frames after a seq, which are all stored. It reports false
+// unless those include every frame that can have settled such a purchase, and can be read.
+func (r *Reader) indexAgain(expiry chain.Expiry, after uint64) bool {
+	v, last, readable := r.published.Load(), expiry.LastSlot(), true
 	// first is the earliest partial block, from after on, that is late enough to have settled one.
 	first := after + uint64(sort.Search(int(v.final-after), func(i int) bool {
 		header, err := r.header(v, after+uint64(i))
@@ -91,17 +93,16 @@ func (r *Reader) indexAgain(expiry chain.Expiry) {
 		return err != nil || header.Slot+lifetimeSlots >= last
 	}))
 	if !readable || first == after && after > 0 {
-		return
+		return false
 	}
 	row := []byte{}
 	for seq := max(first, 1); seq <= v.final; seq++ {
-		frame, err := r.frame(v, seq)
+		frame, err := r.storedFrame(v, seq)
 		if err != nil {
-			return
+			return false
 		}
 		if frame.Header.Slot > last {
-			_ = r.store.Write([]store.Change{{Key: store.Key{Table: store.Purchases, N: uint64(expiry)}, Value: row}})
-			return
+			return r.store.Write([]store.Change{{Key: store.Key{Table: store.Purchases, N: uint64(expiry)}, Value: row}}) == nil
 		}
 		for i := range frame.Receipts {
 			if receipt := &frame.Receipts[i]; receipt.Outcome.Settles() && receipt.Expiry == expiry {
@@ -109,6 +110,19 @@ func (r *Reader) indexAgain(expiry chain.Expiry) {
 			}
 		}
 	}
+	return false
+}
+
+// storedFrame is like frame, but also reads what a Gap has stored, and the history has yet to include.
+func (r *Reader) storedFrame(v *view, seq uint64) (*chain.Frame, error) {
+	if seq > v.first() {
+		return r.frame(v, seq)
+	}
+	header, err := r.header(v, seq)
+	if err != nil {
+		return nil, err
+	}
+	return r.loadFrame(header)
 }
 
 // mendPatience is for how many blocks subscribers wait for a damaged row to be fetched again.

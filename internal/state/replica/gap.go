@@ -208,16 +208,21 @@ func (g *Gap) finishBlock(before *chain.Header) (*Mend, error) {
 		g.want.Block--
 	}
 	h[len(h)-1] = m.grown
-	return m, g.indexPurchases(m.grown.from)
+	storedAfter := m.grown.after
+	if m.joins {
+		storedAfter = h[len(h)-2].after
+	}
+	return m, g.indexPurchases(m.grown.from, storedAfter)
 }
 
 // Flush indexes all the purchases that have been added, for when no more may come. They can then be found, though the index's silence proves nothing yet.
 func (g *Gap) Flush() {
-	_ = g.indexPurchases(0) // What cannot be written now is kept for the next time.
+	_ = g.indexPurchases(0, g.history.latest().after) // What cannot be written now is kept for the next time.
 }
 
-// indexPurchases writes the entries of every expiry whose last slot is at least from.
-func (g *Gap) indexPurchases(from chain.Slot) error {
+// indexPurchases writes the entries of every expiry whose last slot is at least from. A row that cannot be read is made anew,
+// from the frames after a seq: Repair cannot do that before the history includes them.
+func (g *Gap) indexPurchases(from chain.Slot, storedAfter uint64) error {
 	for _, expiry := range slices.Sorted(maps.Keys(g.unindexed)) {
 		if expiry.LastSlot() < from {
 			continue
@@ -227,6 +232,8 @@ func (g *Gap) indexPurchases(from chain.Slot) error {
 		if err == nil {
 			// After a crash this repeats entries, which does no harm.
 			err = g.write(store.Change{Key: key, Value: slices.Concat(row, g.unindexed[expiry])})
+		} else if g.replica.indexAgain(expiry, storedAfter) {
+			_, err = g.replica.store.Get(key.Table, key.N) // So it leaves the list of damage.
 		}
 		if err != nil {
 			return err

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"kestrel/internal/state/fsync"
 )
@@ -27,6 +29,9 @@ var (
 // maxListed bounds the list. Other rows are found again when they are next read.
 const maxListed = 4096
 
+// badSectorAfter is how long reading a row must give I/O errors before its value counts as gone.
+const badSectorAfter = time.Hour
+
 // suspectFile is that note.
 const suspectFile = "suspect"
 
@@ -42,6 +47,8 @@ type damageList struct {
 	keys   atomic.Pointer[[]Key]
 	// changes counts the times that a row has joined or left the list.
 	changes atomic.Int64
+	// goneAt says from when the value of a listed row counts as gone, if its reads go on failing as the latest did.
+	goneAt map[Key]time.Time
 }
 
 // Tolerate makes the store go on without the values that it cannot read, and report each once. It must be called before the store is shared.
@@ -53,7 +60,7 @@ func (s *Store) Tolerate(report func(error)) error {
 	}
 	s.damage.keys.Store(&keys)
 	s.damage.changes.Store(int64(len(keys)))
-	s.damage.report = report
+	s.damage.report, s.damage.goneAt = report, map[Key]time.Time{}
 	return err
 }
 
@@ -80,6 +87,25 @@ func (s *Store) IsDamaged(t Table, n uint64) bool {
 	return slices.Contains(s.Damaged(), Key{Table: t, N: n})
 }
 
+// IsGone reports whether such a row's bytes are wrong, or lie on a bad sector. Any other may only have met an error of the machine, and must not be deleted.
+func (s *Store) IsGone(t Table, n uint64) bool {
+	s.damage.mu.Lock()
+	defer s.damage.mu.Unlock()
+	at, ok := s.damage.goneAt[Key{Table: t, N: n}]
+	return ok && !time.Now().Before(at)
+}
+
+func (d *damageList) noteCause(key Key, failure error) {
+	switch _, again := d.goneAt[key]; {
+	case errors.Is(failure, ErrCorrupt):
+		d.goneAt[key] = time.Time{}
+	case !errors.Is(failure, syscall.EIO):
+		delete(d.goneAt, key)
+	case !again:
+		d.goneAt[key] = time.Now().Add(badSectorAfter)
+	}
+}
+
 // noteRead keeps the list in step with the result of a read, and returns the error for the reader.
 func (s *Store) noteRead(key Key, failure error) error {
 	if failure != nil || slices.Contains(s.Damaged(), key) {
@@ -97,7 +123,11 @@ func (s *Store) relist(key Key, failure error) error {
 	s.damage.mu.Lock()
 	defer s.damage.mu.Unlock()
 	keys := slices.Clone(s.Damaged())
-	switch i := slices.Index(keys, key); {
+	i := slices.Index(keys, key)
+	if i >= 0 || len(keys) < maxListed {
+		s.damage.noteCause(key, failure)
+	}
+	switch {
 	case failure == nil && i >= 0:
 		keys = slices.Delete(keys, i, i+1)
 	case failure != nil && i < 0 && len(keys) < maxListed:

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -11,12 +12,16 @@ const (
 	scrubRows, scrubBytes = 256, 1 << 20
 	// seekCost is the least that reading a value from a volume counts for, in bytes.
 	seekCost = 16 << 10
+	// scrubPatience is how long a Scrub waits for an error of the machine to pass, before it lists the rows that it cannot read.
+	scrubPatience = 10 * time.Second
 )
 
 // A Scrub reads every row of a store that is in use, and so finds the damage that nobody asks about. That has the effects of any other read.
 type Scrub struct {
 	store *Store
 	next  Key
+	// failingSince is when its reads began to meet errors of the machine, or zero.
+	failingSince time.Time
 }
 
 // Scrub returns one that is at the first row. It belongs to one goroutine.
@@ -38,7 +43,7 @@ func (c *Scrub) Step() (cost int, more bool) {
 			return max(cost, scrubBytes), true
 		}
 		if seriesOf[row.Table] != "" {
-			value, err := s.committed(row.Key)
+			value, err := c.read(row.Key)
 			if err != nil && !errors.Is(err, ErrUnreadable) {
 				return scrubBytes, true
 			}
@@ -47,6 +52,29 @@ func (c *Scrub) Step() (cost int, more bool) {
 		cost, c.next = cost+row.size, Key{row.Table, row.N, row.Name + "\x00"}
 	}
 	return cost, len(rows) == scrubRows
+}
+
+// Failing reports whether its latest read met an error of the machine.
+func (c *Scrub) Failing() bool { return !c.failingSince.IsZero() }
+
+// read is Store.committed, but at first returns an error of the machine as it is, and does not list the row.
+func (c *Scrub) read(key Key) (value []byte, failure error) {
+	s := c.store
+	if err := s.use("read", func() error { value, failure = s.engine.Get(key); return nil }); err != nil {
+		return nil, err
+	}
+	switch {
+	case failure == nil:
+		c.failingSince = time.Time{}
+		return value, s.noteRead(key, nil)
+	case errors.Is(failure, ErrCorrupt):
+	case !c.Failing():
+		c.failingSince = time.Now()
+		return nil, failure
+	case time.Since(c.failingSince) < scrubPatience:
+		return nil, failure
+	}
+	return s.committed(key)
 }
 
 type sizedKey struct {
