@@ -131,7 +131,16 @@ func (s *seeds) passOver() {
 	s.shunned[s.asked] = time.Now().Add(20 * (time.Since(s.askedAt) + retryPause))
 }
 
+// post gives up on a seed that sends nothing for answerPatience, if there is another to ask.
 func (s *seeds) post(ctx context.Context, url string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience := answerPatience
+	if len(s.urls) == 1 {
+		patience = transferPatience
+	}
+	silence := time.AfterFunc(patience, cancel)
+	defer silence.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(url, "/")+Path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -145,5 +154,16 @@ func (s *seeds) post(ctx context.Context, url string, body []byte) ([]byte, erro
 	if response.StatusCode != http.StatusOK {
 		return nil, errors.New(response.Status)
 	}
-	return io.ReadAll(io.LimitReader(response.Body, maxAnswerSize))
+	return io.ReadAll(watchedReader{io.LimitReader(response.Body, maxAnswerSize), func() { silence.Reset(patience) }})
+}
+
+// A watchedReader calls a function before each read.
+type watchedReader struct {
+	io.Reader
+	beforeRead func()
+}
+
+func (r watchedReader) Read(p []byte) (int, error) {
+	r.beforeRead()
+	return r.Reader.Read(p)
 }

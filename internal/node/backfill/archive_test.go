@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"strings"
 	"testing"
@@ -59,6 +60,65 @@ func TestASeedThatTricklesCannotTakeMostOfAnArchivesTime(t *testing.T) {
 		}
 		if spent["honest"] < spent["slow"] {
 			t.Errorf("its time went to %v", spent)
+		}
+	})
+}
+
+// A trickle is a response's body that gives a byte every second, so many times, and then ends or freezes.
+type trickle struct {
+	request context.Context
+	left    int
+	freezes bool
+}
+
+func (r *trickle) Read([]byte) (int, error) {
+	switch {
+	case r.left > 0:
+		time.Sleep(time.Second)
+		r.left--
+		return 1, r.request.Err()
+	case r.freezes:
+		<-r.request.Done()
+		return 0, r.request.Err()
+	}
+	return 0, io.EOF
+}
+
+func TestAFrozenSeedIsSoonGivenUpButNotASlowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSeeds(transport.OS{}, []string{"http://frozen", "http://freezing", "http://slow"}, socket.Credentials{})
+		s.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+			body := map[string]*trickle{"freezing": {r.Context(), 2, true}, "slow": {r.Context(), 20, false}}[r.Host]
+			if body == nil {
+				<-r.Context().Done()
+				return nil, r.Context().Err()
+			}
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(body)}, nil
+		})
+		for range 2 {
+			began := time.Now()
+			if seed, _ := s.ask(t.Context(), new(want)); time.Since(began) > 2*answerPatience {
+				t.Errorf("%v took %v", seed, time.Since(began))
+			}
+		}
+		if _, answer := s.ask(t.Context(), new(want)); len(answer) != 20 {
+			t.Errorf("the slow seed gave %d bytes", len(answer))
+		}
+	})
+}
+
+// Its sub-blocks would otherwise be a second behind its receipts, and lost if the chain resumed from it.
+func TestAnArchiveIsServedWhatIsNotFinalYet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		w.grow(2)
+		shown := w.source.Seal(false, nil, w.Signed(w.Purchase(0, 1, 1))...)
+		seed := New(Config{Store: w.source.Store, Replica: w.source.Reader, Host: spareHost{w.source}})
+		go seed.serve(t.Context())
+		question, response := &want{seq: shown.Seq, lowest: shown.Seq, detail: withBodies}, httptest.NewRecorder()
+		seed.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, Path, bytes.NewReader(question.encode())))
+		if pieces, err := decodeAnswer(w.source.Reader, response.Body.Bytes(), shown.Seq, shown.Hash); len(pieces) != 1 || pieces[0].Brief {
+			t.Errorf("got %d partial blocks, and %v", len(pieces), err)
 		}
 	})
 }

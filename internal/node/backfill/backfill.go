@@ -5,7 +5,7 @@
 //
 // It walks down from the node's own certified chain by parent hashes, so it trusts
 // no peer. It owns slow goroutines that ask, answer, and look for damage, which
-// stand still whenever the node is busy. The writer only has to accept each block.
+// make way whenever the node is busy. The writer only has to accept each block.
 // Validators also tell each other what they hold, so that no act removes the last holder of a block.
 package backfill
 

@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -170,6 +171,129 @@ func TestAHolderCountsOnlyOnceItHasReadItsHistoryBack(t *testing.T) {
 			if err := peers[0].CheckChange(0, removeFirst); (err == nil) != mended {
 				t.Errorf("with the damage mended %v, removing the sound holder gives %v", mended, err)
 			}
+		}
+	})
+}
+
+// outOfReach makes every read of a folder's volumes fail with an error of the machine, until the function that it returns is called.
+func outOfReach(t *testing.T, dir string) (restore func()) {
+	t.Helper()
+	volumes := filepath.Join(dir, "volumes")
+	succeed(t, errors.Join(os.Rename(volumes, volumes+"-aside"), os.Symlink(volumes, volumes)))
+	return func() { succeed(t, errors.Join(os.Remove(volumes), os.Rename(volumes+"-aside", volumes))) }
+}
+
+// reopen moves the skipper's rows to its volumes.
+func (w *world) reopen(t *testing.T, dir string) {
+	t.Helper()
+	succeed(t, w.skipper.Store.Close())
+	w.skipper = w.NewNodeIn(dir, w.skipper.Options)
+	opened := w.skipper.Store
+	t.Cleanup(func() { _ = opened.Close() })
+	succeed(t, opened.Tolerate(func(error) {}))
+}
+
+func TestAnErrorOfTheMachineCostsNoRow(t *testing.T) {
+	w, dir := newWorld(0), t.TempDir()
+	w.skipper = w.NewNodeIn(dir, replica.Options{CheckpointEvery: 2})
+	w.grow(10)
+	w.follow()
+	rows := []store.Key{{Table: store.Ledgers, N: 2}, {Table: store.Certificates, N: 2}}
+	succeed(t, w.skipper.Store.Write([]store.Change{{Key: rows[0], Value: []byte("a piece")}}))
+	w.reopen(t, dir)
+	restore := outOfReach(t, dir)
+	for _, row := range rows {
+		if errorOf(w.skipper.Store.Get(row.Table, row.N)) == nil {
+			t.Fatalf("%v can be read", row)
+		}
+	}
+	w.skipper.Repair()
+	frame, _ := w.source.Frame(2)
+	succeed(t, w.skipper.Rewrite(&replica.Piece{Whole: chain.Whole{Partial: chain.Partial{Header: frame.Header}}, Brief: true, Receipts: frame.Receipts}))
+	restore()
+	for _, row := range rows {
+		if value, err := w.skipper.Store.Get(row.Table, row.N); value == nil {
+			t.Errorf("%v is gone: %v", row, err)
+		}
+	}
+}
+
+func TestAScrubWaitsForAnErrorOfTheMachineToPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, dir := newWorld(0), t.TempDir()
+		w.skipper = w.NewNodeIn(dir, replica.Options{CheckpointEvery: 2})
+		w.grow(10)
+		w.follow()
+		w.reopen(t, dir)
+		b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Host: spareHost{w.skipper}})
+		for _, lasting := range []time.Duration{3 * time.Second, time.Minute} {
+			restored := make(chan struct{})
+			restore := outOfReach(t, dir)
+			// Between two of the scrub's steps, since the files are missing for a moment.
+			time.AfterFunc(lasting+time.Millisecond, func() { restore(); close(restored) })
+			b.scrubOnce(t.Context())
+			if listed := w.skipper.Store.Damaged(); (len(listed) > 0) != (lasting == time.Minute) {
+				t.Errorf("after errors for %v, %d rows are listed", lasting, len(listed))
+			}
+			<-restored
+		}
+	})
+}
+
+func TestADamagedRowOfTheIndexDoesNotBlockItsGap(t *testing.T) {
+	for _, held := range []int{0, 10} { // The gap leads down to the genesis, or to older history.
+		for _, added := range []int{7, 22} {
+			w, dir := newWorld(0), t.TempDir()
+			w.skipper = w.NewNodeIn(dir, replica.Options{CheckpointEvery: 2})
+			w.grow(held)
+			w.follow()
+			w.skip(t, 10)
+			w.skipper.Store.Commit()
+			gap := w.gap(t)
+			w.add(t, gap, added)
+			gap.Flush()
+			w.reopen(t, dir)
+			w.damageIndex(t, dir)
+			for range 3 {
+				if gap := w.gap(t); gap != nil {
+					w.add(t, gap, 1000)
+				}
+				w.skipper.Repair()
+			}
+			w.compare(t, len(w.ids)) // It finds the rest of the damage.
+			w.skipper.Repair()
+			w.compare(t, 0)
+		}
+	}
+}
+
+// damageIndex spoils every row of store.Purchases that is not empty.
+func (w *world) damageIndex(t *testing.T, dir string) {
+	t.Helper()
+	volumes, _ := filepath.Glob(filepath.Join(dir, "volumes", "receipts-*"))
+	data, err := os.ReadFile(volumes[0])
+	succeed(t, err)
+	first, last, _ := w.skipper.Store.Bounds(store.Purchases)
+	for expiry := first; expiry <= last; expiry++ {
+		if row, _ := w.skipper.Store.Get(store.Purchases, expiry); len(row) > 0 {
+			data[bytes.LastIndex(data, row)] ^= 1
+		}
+	}
+	file, err := os.OpenFile(volumes[0], os.O_WRONLY, 0)
+	succeed(t, err)
+	_, err = file.Write(data)
+	succeed(t, errors.Join(err, file.Close()))
+}
+
+func TestANodeThatIsNeverIdleStillReadsItsHistoryBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, harm := damagedWorld(t)
+		_, peers := w.link(t)
+		time.Sleep(time.Minute)
+		harm()
+		time.Sleep(time.Minute)
+		if !w.skipper.Store.IsDamaged(store.Wholes, 1) || !peers[1].Checked() {
+			t.Errorf("it has found %v, and has read all again: %v", w.skipper.Store.Damaged(), peers[1].Checked())
 		}
 	})
 }

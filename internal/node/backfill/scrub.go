@@ -31,19 +31,21 @@ func (b *Backfill) scrub(ctx context.Context) {
 }
 
 // scrubOnce reports whether it got to the end. While the node waits for it, it takes a fifth of the time, and otherwise keeps to bytesPerSecond too.
+// On a busy node it slows down, but never stops, for the node may be busy for ever.
 func (b *Backfill) scrubOnce(ctx context.Context) bool {
 	scrub, pace, began := b.Store.Scrub(), newPacer(ctx, b.Host), time.Now()
 	for ctx.Err() == nil {
 		cost, more := scrub.Step()
-		switch {
-		case !more:
+		if !more {
 			return true
-		case b.Checked() || len(b.Store.Damaged()) > 0 || b.Store.Err() != nil:
-			pace.rest(cost)
-		case time.Since(began) < scrubHaste:
-			pace.pay(0)
-		default:
-			pace.rest(0)
+		}
+		awaited := !b.Checked() && len(b.Store.Damaged()) == 0 && b.Store.Err() == nil && !scrub.Failing()
+		if awaited {
+			cost = 0
+		}
+		if pace.pay(cost); (!awaited || time.Since(began) >= scrubHaste) && !b.Host.Idle() {
+			wait.For(ctx, busyPause)
+			pace.start()
 		}
 	}
 	return false
