@@ -36,9 +36,13 @@ groups:
         expr: max(delta(kestrel_past_forks{job="kestrel-validator"}[1h])) > 0
         labels: {severity: page}
         annotations: {summary: "Two majorities locked different chains before the validators last changed. Final payments may be lost."}
-      # Evidence is kept for ever, so this pages for an hour after each new piece.
+      # Evidence is kept for ever, so this pages for an hour after each new piece. The second half is for a count that a new disk has reset.
       - alert: KestrelValidatorLied
-        expr: max(kestrel_evidence unless kestrel_evidence <= max_over_time(kestrel_evidence[1d] offset 1h)) > 0
+        expr: |
+          max(
+            (kestrel_evidence unless kestrel_evidence <= max_over_time(kestrel_evidence[1d] offset 1h))
+            or max_over_time((kestrel_evidence > kestrel_evidence offset 1m > kestrel_evidence offset 3m)[1h:1m])
+          ) > 0
         labels: {severity: page}
         annotations: {summary: "A validator signed two conflicting things. Its key may be stolen, or in use twice."}
       - alert: KestrelMostClocksWrong
@@ -132,6 +136,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} lacks old blocks and is not getting them. Replace no other disk."}
+      - alert: KestrelHistoryUnchecked
+        expr: kestrel_history_checked == 0
+        for: 1d
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has not finished reading its history back for a day, and counts as no holder."}
       - alert: KestrelDiskSlow
         expr: histogram_quantile(0.99, rate(kestrel_disk_sync_seconds_bucket{job="kestrel-validator"}[5m])) > 0.05
         for: 10m

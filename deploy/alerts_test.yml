@@ -177,6 +177,32 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "A validator signed two conflicting things. Its key may be stolen, or in use twice."}
 
+  - name: new evidence soon after a new disk has reset the count
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_evidence{instance="v0"}', values: 1x119 0x9 1x99}
+    alert_rule_test:
+      - {eval_time: 125m, alertname: KestrelValidatorLied}
+      - eval_time: 180m
+        alertname: KestrelValidatorLied
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "A validator signed two conflicting things. Its key may be stolen, or in use twice."}
+      - {eval_time: 200m, alertname: KestrelValidatorLied}
+
+  - name: one node reads its history back in ten hours, and one never does
+    interval: 5m
+    input_series:
+      - {series: 'kestrel_history_checked{instance="good"}', values: 0x120 1x180}
+      - {series: 'kestrel_history_checked{instance="bad"}', values: 0x300}
+    alert_rule_test:
+      - {eval_time: 9h, alertname: KestrelHistoryUnchecked}
+      - eval_time: 25h
+        alertname: KestrelHistoryUnchecked
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: bad}
+            exp_annotations: {summary: "bad has not finished reading its history back for a day, and counts as no holder."}
+
   - name: slow payments are 0.5% for 20 minutes, then 2% are late to show, then 2% late to be final
     interval: 1m
     input_series:
