@@ -6,13 +6,14 @@
 
 **Cause.** A failed write left the record of epoch 0 in place, and warned that the disk would count as empty. It counted as a disk of that epoch. The write was also tried again only when the next warning was due.
 
-**Fix.** A record that cannot be brought into a new epoch is removed, so the warning is true. The write is tried again five times a second.
+**Fix.** A record that cannot be brought up to date is removed, so the warning is true. The write is tried again five times a second.
 Damage could make a record old in the same way, since a lost field reads as epoch 0. So it now has a checksum, and a validator does not start if that is wrong.
 
 **Still open** if the file cannot be removed either, until the validator stops: `epochs/known-read-only-record-vouches-for-a-backup`. The warning then says to remove it before any backup is restored.
+An independent test of this fix showed the same on a volume that hangs, and there nothing warned. A write that takes over 5 s now does.
 Nothing else on the host outlives both a reboot and the data, so it holds the same bytes as after a loss of power in epoch 0.
 Stopping the validator would not help, since the others can end the epoch without it. A rule against voting without a writable record would halt the chain whenever most of those volumes fail.
 
-**Cost.** Availability: if most hosts reboot while those volumes are still full after a change of validators, the chain waits for `disk trust`. Format: the record has a field `checksum`, which earlier builds ignore. One without it is still read.
+**Cost.** Availability: if most hosts reboot while those volumes are still full, the chain waits for `disk trust`. Format: the record has a field `checksum`, which earlier builds ignore. One without it is still read.
 
-**Test.** `TestARecordThatCannotBeBroughtIntoTheNextEpochIsRemoved`, `TestARecordIsWrittenAsSoonAsItCanBeAgain` and `TestNoFlippedBitChangesWhatARecordSays` in `internal/node/validator`.
+**Test.** `TestARecordThatCannotBeBroughtUpToDateIsRemoved`, `TestAWriteOfTheRecordThatHangsIsReported`, `TestARecordIsWrittenAsSoonAsItCanBeAgain` and `TestNoFlippedBitChangesWhatARecordSays` in `internal/node/validator`.

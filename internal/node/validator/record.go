@@ -20,6 +20,9 @@ import (
 // firstRecordPoll is short, because until its record says that the chain has begun, a founder could be prepared for a second one.
 const firstRecordPoll = 10 * time.Millisecond
 
+// hungRecordAfter is far longer than a sound volume takes to write a record.
+const hungRecordAfter = 5 * time.Second
+
 // A record says how far the validator has seen the chain come. It is kept apart from the data folder, so
 // it outlives a lost disk, and no backup of that brings an older one back.
 //
@@ -164,32 +167,36 @@ func (n *node) updateRecord() {
 	if next == nil || saved != nil && *next == *saved || n.steady() < r.retryAt || n.store.Sync() != nil {
 		return
 	}
-	err := writeRecord(n.recordPath(), *next)
+	err := n.warnIfHung(func() error { return writeRecord(n.recordPath(), *next) })
 	if err == nil {
 		r.saved.Store(next)
 		r.warning = reminder{}
 		return
 	}
 	r.retryAt = n.steady() + operatorPoll
-	if effect := n.dropOutdatedRecord(saved, next); r.warning.due(n.steady(), true) {
+	if effect := n.dropOutdatedRecord(); r.warning.due(n.steady(), true) {
 		n.Log.Warn("cannot write the record, so "+effect+"; make record-dir writable", "error", err)
 	}
 }
 
-// dropOutdatedRecord removes a record that could not be replaced, if it would vouch for a backup of an epoch that has ended.
+// recordStays is what it means if the record can be neither replaced nor removed.
+const recordStays = "it is out of date, and must be removed before any backup of this validator is restored"
+
+// warnIfHung runs a write of the record, and warns if that does not return in time.
+func (n *node) warnIfHung(write func() error) error {
+	defer time.AfterFunc(hungRecordAfter, func() { n.Log.Warn("a write of the record hangs, so " + recordStays) }).Stop()
+	return write()
+}
+
+// dropOutdatedRecord removes a record that could not be replaced, since it would vouch for a backup of its own time.
 // That works on a full volume too. It says what the failure means for the operator.
-func (n *node) dropOutdatedRecord(saved, next *record) (effect string) {
-	if saved != nil {
-		if saved.Epoch == next.Epoch {
-			return "it is not up to date"
-		}
-		err := os.Remove(n.recordPath())
-		if err == nil {
-			err = fsync.Folder(filepath.Dir(n.recordPath()))
-		}
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
-			return "it names an epoch that has ended, and must be removed before any backup of this validator is restored"
-		}
+func (n *node) dropOutdatedRecord() (effect string) {
+	err := os.Remove(n.recordPath())
+	if err == nil {
+		err = fsync.Folder(filepath.Dir(n.recordPath()))
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return recordStays
 	}
 	return "after a reboot this validator's disk will count as empty"
 }

@@ -2,6 +2,7 @@ package validator
 
 import (
 	"errors"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -474,7 +475,7 @@ func (n *network) blockFolder(path string) (mend func()) {
 	}
 }
 
-func TestARecordThatCannotBeBroughtIntoTheNextEpochIsRemoved(t *testing.T) {
+func TestARecordThatCannotBeBroughtUpToDateIsRemoved(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		// The record's name is just short enough for a file, so that of its draft is too long, and every write fails.
 		records := t.TempDir()
@@ -487,7 +488,10 @@ func TestARecordThatCannotBeBroughtIntoTheNextEpochIsRemoved(t *testing.T) {
 		n.start(0)
 		n.pay(0, 0)
 		time.Sleep(time.Second)
-		must(os.Stat(path)) // It is true as long as its epoch lasts.
+		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+			t.Fatal("the record of an earlier run is still there:", err)
+		}
+		n.check(os.WriteFile(path, []byte(`{"epoch":0}`), 0o644))
 		n.changeValidators(0, chain.Edit{Kind: chain.MoveValidator, Validator: 0, Address: n.peers[0]})
 		n.pay(0, 0)
 		time.Sleep(time.Second)
@@ -578,4 +582,22 @@ func TestACopyWaitsForReadNodesOnlyWhileTheyCanLink(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A lineLog hands each line of a log to the test.
+type lineLog chan string
+
+func (l lineLog) Write(line []byte) (int, error) { l <- string(line); return len(line), nil }
+
+func TestAWriteOfTheRecordThatHangsIsReported(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, lines := new(node), make(lineLog, 2)
+		n.Log = slog.New(slog.NewTextHandler(lines, nil))
+		for want, takes := range []time.Duration{hungRecordAfter / 2, time.Hour} {
+			_ = n.warnIfHung(func() error { time.Sleep(takes); return nil })
+			if time.Sleep(time.Hour); len(lines) != want {
+				t.Errorf("a write that took %v gave %d warnings", takes, len(lines))
+			}
+		}
+	})
 }
