@@ -6,7 +6,7 @@
 
 **Cause.** Any folder that had not been emptied was taken to tell the sides apart, but their common past joins both.
 
-**Fix.** Below the settled seq, no validator takes blocks back unless all are in touch, and none holds more.
+**Fix.** Below the settled seq, no validator takes blocks back unless all are in touch, and none holds more. That was not enough, and [another rule](losing-read-node-outruns-the-chosen-in-a-handback.md) has replaced it.
 
 **Cost.** If one is gone for good, such blocks cannot come back. `disk trust` refuses, and names the read node.
 

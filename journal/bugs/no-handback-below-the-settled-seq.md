@@ -7,7 +7,7 @@
 **Cause.** Validators ignored every follower's lock up to that seq, since it might be of the losing side.
 
 **Fix.** They ask for it like any other, and their own chain tells the sides apart. A follower that proves a conflicting lock is ignored, and epochs are learned only with blocks that join the validator's chain.
-A validator takes such blocks [only while all are in touch](laggard-takes-the-losing-side-from-a-read-node.md), so that it has the chosen side's chain to compare with. Until then the order is refused.
+A validator takes such blocks [only if it has locked one since the settlement](losing-read-node-outruns-the-chosen-in-a-handback.md), so that it has the chosen side's chain to compare with. Until then the order is refused.
 
 **Cost.** A read node of the losing side that is in other epochs, or does not answer truly, makes `disk trust` refuse until it is stopped. The refusal names it.
 

@@ -69,7 +69,7 @@ func (d *downstream) handBack(want wantBack) int {
 type handback struct {
 	// proven is the seq of the latest certificate that the follower has shown.
 	proven atomic.Uint64
-	// across says that the follower has proven a lock which contradicts ours, so that it has nothing for us. If we have not halted, its side has lost.
+	// across says that the follower has proven a lock which contradicts ours. If we have not halted, one of the two sides has lost.
 	across bool
 	// room is how many more bytes the answer may have, or 0 if none is awaited.
 	room   int
@@ -80,10 +80,17 @@ type handback struct {
 	old       oldRuns
 }
 
+// hasLost reports whether a follower that has locked this seq is on the losing side, and so has nothing for us.
+// Only the chosen side goes beyond the settled seq, so if the follower alone has, the loser is our own.
+func (s *session) hasLost(locked uint64) bool {
+	r := s.server.config.Replica
+	return s.handback.across && (r.Forks().MayHaveLost(locked) || !r.Forks().MayHaveLost(r.Tips().Locked.Seq))
+}
+
 // askBack asks about a lock that the follower claims, if the validator wants it.
 func (s *session) askBack(claimed uint64) {
 	h, recipient, r := &s.handback, s.server.config.Recipient, s.server.config.Replica
-	if recipient == nil || h.room != 0 || h.across {
+	if recipient == nil || h.room != 0 || s.hasLost(claimed) {
 		return
 	}
 	beyond, waiting := recipient.Awaits()
@@ -134,7 +141,7 @@ func (s *session) takeBack(answer []byte) (more bool, err error) {
 		return false, err
 	}
 	theirs, err := verifyLock(r, proofs, &certificate)
-	if err != nil || h.across {
+	if err != nil || s.hasLost(certificate.Seq) {
 		return false, err
 	}
 	more = h.proven.Swap(certificate.Seq) < certificate.Seq

@@ -125,6 +125,8 @@ func (s *session) compareChains(theirs *fork.Message) error {
 	reply, err := fork.Receive(s.server.config.Replica, theirs)
 	if err == nil && theirs.Contradicts(s.server.config.Replica) {
 		s.handback.across = true
+	}
+	if s.hasLost(s.handback.proven.Load()) {
 		s.handback.proven.Store(0)
 	}
 	if reply == nil && (theirs.IsLock() || s.server.halted()) {

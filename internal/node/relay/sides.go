@@ -42,11 +42,7 @@ func (s *Server) serveSide(w http.ResponseWriter, request *http.Request, which s
 			side = forks.OwnSide(seq)
 		}
 		if side != nil {
-			answer := side.Append(nil)
-			if side.Against != nil && side.Against.Certificate != nil {
-				answer = side.Against.Append(answer)
-			}
-			_, _ = w.Write(answer)
+			_, _ = w.Write((*replica.OpposedSide)(side).Append(nil))
 		}
 	}
 }
@@ -79,7 +75,7 @@ func (f *Follower) checkSides(ctx context.Context, now time.Duration) {
 	}
 }
 
-// checkOtherSide is called when the neighbour has sent more than a lock, and this node has only noted a fork.
+// checkOtherSide is called when the neighbour has sent more than a lock, and that has not halted this node.
 func (d *downstream) checkOtherSide(ctx context.Context) {
 	f, now := d.follower, d.follower.server.now()
 	if now < d.sideDue {
@@ -126,10 +122,7 @@ func (f *Follower) fetchSide(ctx context.Context, url, which string, judge func(
 	}
 	defer f.learning.Release(1)
 	side, d := new(replica.Side), chain.NewDecoder(data)
-	if side.Read(d); d.More() {
-		side.Against = new(chain.LockProof)
-		side.Against.Read(d)
-	}
+	(*replica.OpposedSide)(side).Read(d)
 	if err := d.Finish(); err != nil {
 		return err
 	}

@@ -65,6 +65,48 @@ func TestAReadNodeOfTheLosingSideOffersAWaitingValidatorNothing(t *testing.T) {
 	})
 }
 
+func TestAReadNodeBeyondTheSettledSeqCountsForAValidatorOfTheLosingSide(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		const through = 20
+		r := newRig(t, replica.Options{})
+		chosen := r.branchOff(through)
+		r.source.Finalize()
+		r.source.Options.ForksSettledThrough = through
+		r.source.Restart()
+		config := r.validator().config
+		config.Recipient = waiter{}
+		server := NewServer(config)
+		url, _ := r.serve(r.server(), server)
+		chosen.Finalize()
+		r.readerOn(chosen, url)
+		time.Sleep(5 * time.Second)
+		if _, proven := server.FurthestFollower(); proven <= through {
+			t.Errorf("its lock counts as %d", proven)
+		}
+	})
+}
+
+func TestReadNodesHaltWithAValidatorWhoseSettledForkHasGoneOn(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		settled := replica.Options{ForksSettledThrough: 20}
+		r := newRig(t, settled)
+		other := r.branchOff(1)
+		r.source.ChangeValidators(r.network.Rekey(0))
+		other.ChangeValidators(r.network.Rekey(1))
+		for range 30 {
+			other.Finalize()
+			r.source.Finalize()
+		}
+		node := r.network.NewNode(settled)
+		node.Follow(r.source)
+		if err := r.source.Forks().Compare(other.Forks().OwnSide(r.source.Tips().Locked.Seq)); err != nil {
+			t.Fatal(err)
+		}
+		r.readerOn(node, r.validator().url)
+		r.await("the read node halts", false, func() bool { return node.Forks().Open() != nil })
+	})
+}
+
 func TestReadNodesHaltWithAValidatorThoughBothSidesHaveChangedTheirs(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, replica.Options{})

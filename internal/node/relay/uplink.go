@@ -207,7 +207,7 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 		if reply != nil {
 			d.sendFork(reply)
 		}
-		if forks := r.Forks(); err == nil && !message.IsLock() && forks.Open() == nil && len(forks.Noted()) > 0 {
+		if err == nil && !message.IsLock() && r.Forks().Open() == nil {
 			d.checkOtherSide(ctx)
 		}
 		return reject(err)

@@ -103,12 +103,16 @@ func (n *node) recordsAnotherDisk() bool {
 	return n.record != nil && n.record.Boot != 0 && n.record.Boot != chainlog.LastBoot(n.store)
 }
 
+func (n *node) hasLostEpoch(network *chain.Network) bool {
+	return n.record != nil && n.record.Epoch > network.Epoch
+}
+
 // describeLostEpoch says why the validator must not take its seat in this network, or is empty if it may.
 func (n *node) describeLostEpoch(network *chain.Network) string {
-	if n.record == nil || n.record.Epoch <= network.Epoch {
+	if !n.hasLostEpoch(network) {
 		return ""
 	}
-	return fmt.Sprintf("this validator has been in epoch %d, but its disk knows only of epoch %d, so it waits until a validator of a later one is in reach. "+
+	return fmt.Sprintf("this validator has been in epoch %d, but its disk knows only of epoch %d, so it waits until a validator of a later one is in reach, or a read node of one links to it. "+
 		"Only if that epoch is lost or given up everywhere, remove %s and start it again: its disk then counts as empty", n.record.Epoch, network.Epoch, n.recordPath())
 }
 

@@ -201,6 +201,10 @@ func TestValidatorsTakeBackTheFinalBlocksThatOnlyAReadNodeHolds(t *testing.T) {
 func TestValidatorsTakeBlocksBackBelowTheSeqOfASettledFork(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n, data := newNetwork(t, 3), t.TempDir()
+		n.forksSettled = 100_000
+		n.stop(1)
+		n.start(1)
+		time.Sleep(5 * time.Second)
 		n.pay(1, 1)
 		time.Sleep(time.Second)
 		n.stop(1)
@@ -213,14 +217,40 @@ func TestValidatorsTakeBlocksBackBelowTheSeqOfASettledFork(t *testing.T) {
 			n.stop(v)
 			n.loseDisk(v)
 		}
+		for v := range 3 {
+			n.start(v)
+		}
+		n.startReader(func(config *reader.Config) { config.Data, config.Seeds = data, []string{n.members[1].url} })
+		must(TrustDisk(t.Context(), n.members[2].dir))
+		n.pay(2, 2)
+		n.expectPaid(2, 3)
+	})
+}
+
+// The only chain that is left may be from before the sides parted, and so the read node may be on either.
+func TestAChainFromBeforeASettlementTakesNoSideFromAReadNode(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, data := newNetwork(t, 3), t.TempDir()
+		n.pay(1, 1)
+		time.Sleep(time.Second)
+		n.stop(1)
+		_, stopReader := n.startReader(func(config *reader.Config) { config.Data = data })
+		n.pay(0, 0)
+		time.Sleep(3 * time.Second)
+		stopReader()
+		for _, v := range []int{0, 2} {
+			n.stop(v)
+			n.loseDisk(v)
+		}
 		n.forksSettled = 100_000
 		for v := range 3 {
 			n.start(v)
 		}
 		n.startReader(func(config *reader.Config) { config.Data = data })
-		must(TrustDisk(t.Context(), n.members[2].dir))
-		n.pay(2, 2)
-		n.expectPaid(2, 3)
+		_, err := TrustDisk(t.Context(), n.members[2].dir)
+		if err == nil || !strings.Contains(err.Error(), "read node") || !strings.Contains(err.Error(), "either side of the settled fork") {
+			t.Errorf("the order ends with %v", err)
+		}
 	})
 }
 
@@ -246,6 +276,32 @@ func TestNoBlocksComeBackFromBelowASettledSeqWhileAValidatorIsAbsent(t *testing.
 		if now := n.expectStatus(0, "answers", func(api.Status) bool { return true }).Locked.Seq; now != own {
 			t.Errorf("it has gone from partial block %d to %d", own, now)
 		}
+	})
+}
+
+func TestValidatorsLearnTheEpochOfTheirRecordsFromAReadNode(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, data := newRecordingNetwork(t, 3), t.TempDir()
+		_, stopReader := n.startReader(func(config *reader.Config) { config.Data = data })
+		n.pay(0, 0)
+		n.changeValidators(0)
+		n.pay(0, 0)
+		time.Sleep(3 * time.Second)
+		stopReader()
+		for v := range 3 {
+			n.stop(v)
+			n.loseDisk(v)
+		}
+		for v := range 3 {
+			n.start(v)
+		}
+		n.startReader(func(config *reader.Config) { config.Data = data })
+		time.Sleep(15 * time.Second)
+		for v := range 2 {
+			must(TrustDisk(t.Context(), n.members[v].dir))
+		}
+		n.pay(2, 2)
+		n.expectPaid(2, 3)
 	})
 }
 

@@ -124,6 +124,9 @@ func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 		return "", errors.New("this validator's disk is not in doubt, or it needs no help; 'kestrel status' says what it waits for")
 	case w.NoChain || w.LacksMajority(network) && len(w.Stopped) == 0:
 		return "", errors.New(n.describeWait(w, network))
+	case locked > beyond && n.replica.Forks().CannotTellSide(locked):
+		return "", fmt.Errorf("%s has locked partial block %d, and this validator has only up to %d. It will not take the rest: they may be of either side of the settled fork, "+
+			"and it holds no block from after the settlement to tell by. Unless another validator takes them, see 'Most disks are lost' in the runbook", holder, locked, beyond)
 	case locked > beyond:
 		return "", fmt.Errorf("%s has locked partial block %d, and this validator has been able to fetch only up to %d. Going on would undo what it holds, "+
 			"and then halt the chain on a fork. Wait while the blocks are handed back, and see 'Most disks are lost' in the runbook", holder, locked, n.replica.Tips().Locked.Seq)
@@ -160,19 +163,16 @@ func (n *node) awaitsReadNodes(absent []chain.Validator) bool {
 
 // Awaits implements relay.Recipient.
 // A validator that is sure of its own disk waits too while most others cannot vote, since an order to one of those would resume the chain.
+// So does one that its record keeps out of its seat, since only a read node may still know of that epoch.
 func (n *node) Awaits() (beyond uint64, waiting bool) {
-	return n.replica.Tips().Locked.Seq, n.currentView().Wait.Missing > 0 || n.peers.latest().lacksVoters()
+	return n.replica.Tips().Locked.Seq, n.currentView().Wait.Missing > 0 || n.peers.latest().lacksVoters() || n.hasLostEpoch(n.replica.Network())
 }
 
 // TakesHistory implements relay.Recipient.
-//
-// Below the settled seq only a chain from after the sides parted tells them apart. Ours may be
-// from before that, so it takes all validators to be in touch, and none to hold more.
 func (n *node) TakesHistory(upTo uint64) bool {
 	view, peers := n.currentView(), n.peers.latest()
-	hasLongestChain := peers.inTouch() == n.replica.Network().Members() && len(view.Wait.Absent) == 0 && n.replica.Tips().Locked.Seq > 0
 	switch {
-	case !view.Stranded, n.replica.Forks().MayHaveLost(upTo) && !hasLongestChain:
+	case !view.Stranded, n.replica.Forks().CannotTellSide(upTo):
 		return false
 	case view.Wait.Missing == 0:
 		return peers.lacksVoters() && peers.inTouch() >= peers.quorum

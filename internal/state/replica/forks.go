@@ -55,6 +55,9 @@ func (f *Forks) load(r *Reader) error {
 	for i, fork := range evidence {
 		settled := i < int(f.settled.onRecord) && fork.Seq() <= f.settled.through
 		if !settled && !f.restartedSince(&fork.Second) && f.Open() == nil {
+			side, unread := load[OpposedSide](r, store.OtherSides, uint64(i))
+			err = cmp.Or(err, unread)
+			f.otherSide.Store((*Side)(side))
 			f.halt(fork)
 		}
 	}

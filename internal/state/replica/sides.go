@@ -33,6 +33,25 @@ func (s *Side) Read(d *chain.Decoder) {
 	s.ToBase.Read(d)
 }
 
+// An OpposedSide is a Side whose encoding includes Against, and so must end a message or a row.
+type OpposedSide Side
+
+// Append appends the side, and Against if there is one.
+func (s *OpposedSide) Append(b []byte) []byte {
+	if b = (*Side)(s).Append(b); s.Against == nil || s.Against.Certificate == nil {
+		return b
+	}
+	return s.Against.Append(b)
+}
+
+// Read reads what Append wrote. It checks no signature.
+func (s *OpposedSide) Read(d *chain.Decoder) {
+	if (*Side)(s).Read(d); d.More() {
+		s.Against = new(chain.LockProof)
+		s.Against.Read(d)
+	}
+}
+
 // OwnSide returns proof of the latest lock for a node that has locked up to a seq, or nil if there is none.
 func (f *Forks) OwnSide(seq uint64) *Side {
 	locked := f.replica.published.Load().locked
@@ -53,7 +72,7 @@ func (f *Forks) OwnSide(seq uint64) *Side {
 	return side
 }
 
-// OtherSide returns the side that has halted this process, or nil. The evidence alone would halt no other node.
+// OtherSide returns the side that has halted this node, or nil. The evidence alone would halt no other node.
 func (f *Forks) OtherSide() *Side { return f.otherSide.Load() }
 
 // UnsureOfSide reports whether all that the node holds may have come from the losing side of the settled fork.
@@ -65,6 +84,13 @@ func (f *Forks) UnsureOfSide() bool {
 
 // MayHaveLost reports whether a lock at this seq could be one of the losing side of the settled fork.
 func (f *Forks) MayHaveLost(seq uint64) bool { return seq <= f.settled.through }
+
+// CannotTellSide reports whether a chain that ends at this seq could be the losing side's, although it continues ours.
+// The common past joins both sides, and only a lock from after the settlement is certain not to be part of that.
+func (f *Forks) CannotTellSide(seq uint64) bool {
+	locked := &f.replica.published.Load().tip(chain.Locked).Header
+	return f.MayHaveLost(seq) && f.settled.covers(locked.Seq, locked.Slot)
+}
 
 // Compare verifies another node's side, if that could matter, and stops the node if it is on the losing side of a fork or on one of two.
 // Sides that differ by a restart are left to Learn, since the operators have chosen between those.
@@ -96,7 +122,7 @@ func (f *Forks) compare(side *Side, since chain.Slot) error {
 	}
 	fork := f.forkWith(side, theirs.Committees()[len(shared.Committees())])
 	switch {
-	case fork == nil || f.settled.covers(fork.Seq(), dateOf(fork)):
+	case fork == nil || f.settled.covers(fork.Seq(), dateOf(fork)) && f.endedBySettlement(lock):
 		return nil
 	case dateOf(fork) < since || mayIgnore(ours, theirs, lock.Certificate):
 		return f.note(fork)
@@ -104,8 +130,39 @@ func (f *Forks) compare(side *Side, since chain.Slot) error {
 	if against, ok := f.Prove(lock.Seq); ok {
 		side.Against = against
 	}
+	return f.haltOnSide(side, fork)
+}
+
+// endedBySettlement reports whether the settlement covers a conflict with the other side's lock.
+// The evidence from forkWith cannot say: it stays at the base of an epoch, however long both sides run on.
+func (f *Forks) endedBySettlement(theirs *chain.LockProof) bool {
+	var date chain.Slot
+	if len(theirs.Headers) > 0 {
+		date = min(theirs.Headers[0].Slot, f.replica.published.Load().tip(chain.Locked).Header.Slot)
+	}
+	return f.settled.covers(theirs.Seq, date)
+}
+
+// haltOnSide halts the node, unless it has halted, and keeps the verified side with the open evidence.
+func (f *Forks) haltOnSide(side *Side, fork *chain.Fork) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	evidence := *f.evidence.Load()
+	index := slices.Index(evidence, f.Open())
+	if index < 0 {
+		if err := fork.Verify(f.replica.Network()); err != nil {
+			return err
+		}
+		index = len(evidence)
+	}
+	_ = f.replica.store.Write([]store.Change{{Key: store.Key{Table: store.OtherSides, N: uint64(index)}, Value: (*OpposedSide)(side).Append(nil)}})
 	f.otherSide.Store(side)
-	return f.haltOn(fork)
+	if f.Open() == nil {
+		f.save(store.Forks, &f.evidence, fork)
+		f.halt(fork)
+	}
+	_ = f.replica.store.Sync()
+	return nil
 }
 
 // isOpposed reports whether Against shows that our latest validators have locked something else.

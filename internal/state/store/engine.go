@@ -55,6 +55,8 @@ const (
 	NotedForks
 	// Beginning has one row: a certificate from after the last restart, on a node that has locked nothing since.
 	Beginning
+	// OtherSides holds, by the index of its evidence in Forks, the proof of a side that has halted the node.
+	OtherSides
 )
 
 // The tables about the folder itself.
