@@ -6,8 +6,8 @@
 
 **Cause.** A disk whose last process never voted [is taken for a copy](archive-copy-resumes-chain-past-a-read-node.md), and waited until every peer had been in touch for 6 s without a break. So did `disk trust`.
 
-**Fix.** The time for which a peer's present process has been in touch adds up across breaks. Only a new process begins at 0.
+**Fix.** The time for which a peer's present process has been in touch adds up across breaks of up to 2 s. After [a longer one](returning-validator-gives-its-read-node-no-time.md), or with a new process, it begins at 0.
 
-**Cost.** None. Such disks still count as empty for those 6 s.
+**Cost.** None. Such disks still count as empty for those 6 s, which a link that keeps failing for over 2 s still prolongs.
 
 **Test.** `TestAFlappingLinkOnlyHoldsUpTheWaitForAPeersReadNodes` in `internal/node/validator`.

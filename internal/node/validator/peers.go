@@ -201,27 +201,30 @@ type peerHistory struct {
 	uptime   liveTime
 }
 
-// A liveTime adds up how long a peer's present process has been in touch. A link that fails now and then only holds it up.
+// longBreak is how long a peer may be out of touch before its read nodes may have to link again.
+const longBreak = 2 * time.Second
+
+// A liveTime adds up how long a peer's present process has been in touch since its last long break. A short one only holds it up.
 type liveTime struct {
 	boot  uint64
 	total time.Duration
-	// liveAt is the time of the last sample, if the peer was in touch then.
+	// liveAt is the time of the last sample in which the peer was in touch, and broken says that there was a later one.
 	liveAt time.Time
+	broken bool
 }
 
 // observe returns the total, or 0 for a peer that is out of touch.
 func (l *liveTime) observe(now time.Time, boot uint64, live bool) time.Duration {
-	if boot != l.boot {
-		*l = liveTime{boot: boot}
-	}
 	if !live {
-		l.liveAt = time.Time{}
+		l.broken = true
 		return 0
 	}
-	if !l.liveAt.IsZero() {
-		l.total += now.Sub(l.liveAt)
+	if since := now.Sub(l.liveAt); boot != l.boot || since > longBreak {
+		l.total = 0
+	} else if !l.broken {
+		l.total += since
 	}
-	l.liveAt = now
+	l.boot, l.liveAt, l.broken = boot, now, false
 	return l.total
 }
 
