@@ -9,6 +9,35 @@ func (e *Evidence) Holds(network *chain.Network) bool {
 	return firstSigned && secondSigned && first.place == second.place && first.hash != second.hash
 }
 
+// Repeats reports whether two pieces of evidence are of one kind, and against one key. It checks no signature.
+func (e *Evidence) Repeats(other *Evidence, network *chain.Network) bool {
+	return e.Validator == other.Validator && e.Kind == other.Kind && e.accused(network) == other.accused(network)
+}
+
+// accused returns the key that the validator had when it signed, or zero if that is unknown.
+func (e *Evidence) accused(network *chain.Network) (key chain.PublicKey) {
+	var term chain.Term
+	switch d := chain.NewDecoder(e.First); e.Kind {
+	case "header":
+		var header chain.Header
+		header.Read(d)
+		term = header.Term
+	case "sub_block":
+		var sub chain.SubBlock
+		sub.Read(d)
+		key, _ = network.OwnerOf(&sub)
+		return key
+	case "vote":
+		var ballot chain.Ballot
+		ballot.Read(d)
+		term = ballot.Term
+	}
+	if committee := network.CommitteeOf(term.Epoch()); committee != nil {
+		key = committee.Key(e.Validator)
+	}
+	return key
+}
+
 // A statement puts a hash at a place: a term and a seq, or a mark.
 type statement struct {
 	place [2]uint64

@@ -63,10 +63,10 @@ func (n *node) Evidence() []api.Evidence {
 	return n.evidence
 }
 
-// gather adds the true evidence to what is held, one of each kind for a validator.
+// gather adds the true evidence to what is held, one of each kind for a validator's key.
 func gather(network *chain.Network, held, offered []api.Evidence) []api.Evidence {
 	for _, e := range offered {
-		if slices.ContainsFunc(held, func(h api.Evidence) bool { return h.Validator == e.Validator && h.Kind == e.Kind }) {
+		if slices.ContainsFunc(held, func(h api.Evidence) bool { return h.Repeats(&e, network) }) {
 			continue
 		}
 		if !e.Holds(network) {

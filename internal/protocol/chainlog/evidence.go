@@ -11,15 +11,15 @@ import (
 )
 
 // Evidence holds proof that validators signed two things where they may sign one.
-// One proof of each kind convicts a validator, so no more is kept.
+// One proof of each kind convicts a key, so no more is kept.
 type Evidence []api.Evidence
 
 // Accuse keeps two conflicting things that a validator has signed.
 func (l *Log) Accuse(v chain.Validator, kind string, first, second []byte) {
-	if slices.ContainsFunc(l.Evidence, func(e api.Evidence) bool { return e.Validator == v && e.Kind == kind }) {
+	proof := api.Evidence{Validator: v, Kind: kind, First: first, Second: second}
+	if slices.ContainsFunc(l.Evidence, func(e api.Evidence) bool { return e.Repeats(&proof, l.Network) }) {
 		return
 	}
-	proof := api.Evidence{Validator: v, Kind: kind, First: first, Second: second}
 	row, err := json.Marshal(proof)
 	if err != nil {
 		panic(err)
