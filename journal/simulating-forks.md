@@ -20,7 +20,7 @@ The sweeps ran while these fixes were being made, so not all on one commit.
 | `storm-moves` | 600 | 10185 | [A distrusted disk was its own witness](bugs/distrusted-disk-is-its-own-witness.md). Fixed. |
 | `storm-restarts` | 4,500 | 10830 | A validator got a new key while it received only heartbeats, and the majority then needed it. It looks like the known issue of a key that is changed during a stop. |
 | | | 11368 | The simulated operators drafted no restart to remove an empty disk. Fixed in the simulator. |
-| | | 21788 | The operators kept emptying two founders after a second first start. Not traced further. |
+| | | 21788 | The operators kept emptying two founders after a second first start. The third had been removed, and for 11 s did not hear of the later epochs. They recovered once it had, so it seems to have refilled them, as in 10517. That is [a known issue](../docs/known-issues.md#halts). |
 | | | 22267 | Newcomers and a lost disk: the operators were still vouching for disks when the time was up. |
 | `storm-growth` | 3,000 | 10517 | A removed founder that was prepared again kept refilling another. This weather's simpler calls never reach it. |
 | `storm-founders` | 1,500 | 11030 | Newcomers and lost disks were a majority, and waited for their operators. |

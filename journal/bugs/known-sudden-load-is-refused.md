@@ -2,6 +2,8 @@
 
 This is only part of `history/known-sudden-load-is-refused`, which is still [a known issue](../../docs/known-issues.md#load).
 
+The longer hold has since been [undone](forwarded-burst-ends-as-outcome-unknown.md), and its test is expected to fail. Held payments still count as demand.
+
 **Found by** an independent check of clients' histories.
 
 **How it showed.** An idle lane, 40 ms from the others, got 3,000 payments at once. It refused a quarter to a half of them after 500 ms, and its shoppers for a second.
@@ -16,4 +18,4 @@ A window that grows faster was not tried: a shaper that lets one burst through w
 
 **Cost.** A burst that nearly fits is refused after a second instead of 500 ms, and the shoppers behind it wait as long.
 
-**Test.** `TestABurstWaitsForAWindowThatIsStillOpening` and `TestALimitRisesForPaymentsThatAreHeldThoughNoMoreArrive` in `internal/protocol/admission`.
+**Test.** `TestKnownIssueABurstIsRefusedWhileItsWindowOpens` and `TestALimitRisesForPaymentsThatAreHeldThoughNoMoreArrive` in `internal/protocol/admission`.

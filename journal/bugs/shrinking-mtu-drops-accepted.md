@@ -13,6 +13,7 @@ Meanwhile the large packets are sent again and again, and hold up those behind t
 
 An independent test of that change found that a short queue which overflows looks the same: `epochs/short-queues-drop-accepted-since-diverting`. The second copies went into the full link.
 On steady uplinks of 1.1 Mbit/s, three of six runs dropped payments, against none of four before, and a fifth less was paid. Diverting only if no packet as large had arrived between the two losses still dropped 27 in one run.
-That needs no fault at all, so the change was undone. Such links still drop a few payments without it, in fewer runs: 12 in the one run since. Single runs side by side showed no loss of throughput.
+That needs no fault at all, so the change was undone. Such links still drop payments without it, as they did before.
+In six runs side by side on a busy machine, c6bd9ba dropped some twice (65 and 105) and ca81883 once (45). They paid 34,600 and 36,600 on average.
 
 **Test.** Both scripts are expected to fail, by chance.

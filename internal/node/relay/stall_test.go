@@ -8,6 +8,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/transit"
 	"kestrel/internal/state/replica"
 )
 
@@ -89,7 +90,7 @@ func TestAReadNodeThatIsStuckAnswersItsSendsAndGivesUpItsPlace(t *testing.T) {
 
 		freed := make(chan struct{})
 		reader.calls <- func() { <-freed }
-		expectAnswer(api.CodeOutcomeUnknown, submitTimeout+expirySweep)
+		expectAnswer(api.CodeOutcomeUnknown, transit.SubmitTimeout+expirySweep)
 		<-v.submitted
 		expectAnswer(api.CodeCutOff, 0)
 		if growFor(leaveAfter); v.followerCount() != 0 || len(v.submitted) > 0 {

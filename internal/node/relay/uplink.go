@@ -22,9 +22,7 @@ import (
 )
 
 const (
-	// submitTimeout is as long as a verdict from the chain itself may take.
-	submitTimeout = 1500 * time.Millisecond
-	retryHint     = 100 * time.Millisecond
+	retryHint = 100 * time.Millisecond
 
 	// What is not the stream, nor the answer to a payment, is read at no more than chatterRate units a second, after a burst.
 	// A message is one unit, and another for each chatterUnit bytes. An honest neighbour needs about a tenth of that.
@@ -56,7 +54,7 @@ type uplink struct {
 func newUplink(id tree.Link, url string, cancel context.CancelFunc) *uplink {
 	return &uplink{
 		id: id, url: url, cancel: cancel, chatter: rate.NewLimiter(chatterRate, chatterBurst),
-		pending: transit.NewTable[uint64](maxSubmits, submitTimeout), questions: newForwarded(),
+		pending: transit.NewTable[uint64](maxSubmits, transit.SubmitTimeout), questions: newForwarded(),
 	}
 }
 

@@ -11,6 +11,18 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/admission"
+)
+
+// Each node waits longer than the one that it has passed a payment to, so that only a fault leaves an outcome unknown.
+const (
+	// ForwardTimeout is how long a validator waits for a lane's owner: its longest hold, and as long again for the way there and back.
+	// A burst needs several round trips to pass a connection that was idle.
+	ForwardTimeout = 2 * admission.LongestHold
+	// ForwardSweep is how often it looks for payments that have waited so long.
+	ForwardSweep = 250 * time.Millisecond
+	// SubmitTimeout is how long a read node waits for its upstream: all of that, and another round trip.
+	SubmitTimeout = ForwardTimeout + ForwardSweep + 250*time.Millisecond
 )
 
 // A Reply takes a lane's acceptance, or an error. It does not block.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/node/transit"
 )
 
@@ -48,4 +49,11 @@ func TestEachPaymentGetsOneReplyAndSilenceIsNoRefusal(t *testing.T) {
 		}
 		expect()
 	})
+}
+
+// The timeouts grow with the longest hold, so this bounds that too.
+func TestASendIsAnsweredAsSoonAsAVerdictIsOwed(t *testing.T) {
+	if transit.ForwardTimeout > 2*chain.SlotDuration || transit.SubmitTimeout > 3*chain.SlotDuration {
+		t.Errorf("a validator waits for %v, and a read node for %v", transit.ForwardTimeout, transit.SubmitTimeout)
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -24,8 +23,7 @@ const (
 	kindForward = wire.FirstFreeKind + iota
 	kindForwardReply
 
-	maxForwarded   = 1 << 16
-	forwardTimeout = time.Second
+	maxForwarded = 1 << 16
 	// maxAnswer bounds what a lane's owner can make us pass on to a client.
 	maxAnswer = 1024
 	// maxRefusal leaves room in an answer for its header and its empty acceptance.
@@ -87,7 +85,7 @@ type forwardReply struct {
 }
 
 func newForwarder(host forwardHost) *forwarder {
-	return &forwarder{host: host, boot: rand.Uint64(), pending: transit.NewTable[forwarded](maxForwarded, forwardTimeout)}
+	return &forwarder{host: host, boot: rand.Uint64(), pending: transit.NewTable[forwarded](maxForwarded, transit.ForwardTimeout)}
 }
 
 func (f *forwarder) send(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
@@ -188,7 +186,7 @@ func decodeForward(data []byte) (request transit.Request, payment *chain.Payment
 
 // run gives up on the payments whose owners stay silent.
 func (f *forwarder) run(ctx context.Context) {
-	for wait.For(ctx, forwardTimeout/4) {
+	for wait.For(ctx, transit.ForwardSweep) {
 		f.pending.Expire()
 	}
 }

@@ -28,11 +28,9 @@ const (
 	leastBurst = 10
 	// maxHold is the longest that a payment waits for its signature check, or for a lane that is out of touch.
 	maxHold = 250 * time.Millisecond
-	// roomHold is the longest that it waits for room in one that is not. A window opens, and a false alarm passes, in a few round trips.
-	roomHold = 2 * maxHold
-	// openingHold is the longest that it waits for a window which is still opening. In a distant lane each doubling takes about 200 ms.
-	// So about openingWindows times its present size pass in the second half of that time.
-	openingHold, openingWindows = 2 * roomHold, 4
+	// LongestHold is the longest that it waits for room in one that is not. A window opens, and a false alarm passes, in a few round trips.
+	// The nodes that forward payments derive their timeouts from it.
+	LongestHold = 2 * maxHold
 	// A gap between observations from leastStall to longestStall means that the process got no processor for a moment. A longer one is an outage.
 	leastStall, longestStall = 100 * time.Millisecond, time.Second
 )
@@ -68,10 +66,8 @@ type Limiter struct {
 }
 
 type heldPayment struct {
-	payer chain.Address
-	since time.Duration
-	// window is the size that the window had then.
-	window int
+	payer  chain.Address
+	since  time.Duration
 	resume func(*api.Error)
 }
 
@@ -115,7 +111,7 @@ func (l *Limiter) Decide(now time.Duration, r Request) (refusal *api.Error, hold
 
 // Hold keeps a payment until Observe decides about it. If resume gets no refusal, the payment has room, and Settle must follow.
 func (l *Limiter) Hold(now time.Duration, payer chain.Address, resume func(*api.Error)) {
-	l.held = append(l.held, heldPayment{payer, now, l.window.size(), resume})
+	l.held = append(l.held, heldPayment{payer, now, resume})
 }
 
 // refusal chooses the answer for a payment that finds no room. A wallet that is told "overloaded" waits, and
@@ -135,7 +131,7 @@ func (l *Limiter) release(now time.Duration) (calls []func()) {
 	for len(l.held) > 0 {
 		var refusal *api.Error
 		if first := l.held[0]; !l.take(now, false) {
-			if now-first.since < l.patience(&first) && now >= l.refusingUntil {
+			if now-first.since < l.patience() && now >= l.refusingUntil {
 				return calls
 			}
 			refusal, l.refusingUntil = l.refusal(now, false), now+memory
@@ -156,14 +152,11 @@ func (l *Limiter) passOn(now time.Duration) (resume func(*api.Error)) {
 }
 
 // patience returns how long a payment may be held.
-func (l *Limiter) patience(p *heldPayment) time.Duration {
-	switch {
-	case !l.inTouch():
-		return maxHold
-	case l.window.size() >= 2*p.window && len(l.held) <= openingWindows*l.window.size():
-		return openingHold
+func (l *Limiter) patience() time.Duration {
+	if l.inTouch() {
+		return LongestHold
 	}
-	return roomHold
+	return maxHold
 }
 
 // inTouch reports whether the lane is open, and its sub-blocks are being acknowledged.
@@ -227,7 +220,7 @@ func (l *Limiter) Observe(now time.Duration, load health.Load, laneOpen bool) (r
 	}
 	l.payers.age(elapsed)
 	if l.inTouch() && elapsed > leastStall && elapsed < longestStall {
-		l.graceUntil = now + roomHold
+		l.graceUntil = now + LongestHold
 	}
 	outgrown := l.window.observe(&load) && l.inTouch()
 	if laneOpen {

@@ -38,10 +38,8 @@ func (w *window) observe(load *health.Load) (outgrown bool) {
 	return outgrown
 }
 
-func (w *window) size() int { return leastWindow + w.proven }
-
 // room returns how many more payments fit.
-func (w *window) room() int { return w.size() - w.checking - w.placed }
+func (w *window) room() int { return leastWindow + w.proven - w.checking - w.placed }
 
 // fits reports whether one more does, if a bulk payer must leave the shoppers their part.
 func (w *window) fits(bulk bool) bool { return w.room() > shoppersPart || !bulk && w.room() > 0 }
