@@ -266,7 +266,7 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 			if <-linked; live {
 				n.forward.reconnected(to)
 			}
-			n.post(func() { n.core.Reconnected(to) })
+			n.post(func() { n.core.Reconnected(to, !live) })
 		},
 		BulkLost: func(to chain.Validator) { n.post(func() { n.core.Unlinked(to) }) },
 		Down:     func(from chain.Validator) { n.post(func() { n.core.Disconnected(from) }) },

@@ -256,13 +256,16 @@ func (f *Fetcher) ask(now time.Duration, want Request) {
 	f.send(f.source, &want)
 }
 
-// Unlinked notes that history cannot come from a peer until it has Reconnected.
+// Unlinked notes that history cannot come from a peer until it has a new bulk connection.
 func (f *Fetcher) Unlinked(peer chain.Validator) { f.unlinked[peer] = true }
 
 // Reconnected repeats the open request if a connection to its source has been replaced, since that may have held the
 // request or its answer. The timeout is no cure for that: it has grown for as long as we have been behind.
-func (f *Fetcher) Reconnected(peer chain.Validator) {
-	if f.unlinked[peer] = false; f.asking && peer == f.source {
+func (f *Fetcher) Reconnected(peer chain.Validator, bulk bool) {
+	if bulk {
+		f.unlinked[peer] = false
+	}
+	if f.asking && peer == f.source {
 		f.send(f.source, &Request{Seq: f.next, Locked: f.chain.Locked(), Snapshot: f.part})
 	}
 }

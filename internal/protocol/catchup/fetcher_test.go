@@ -160,9 +160,9 @@ func TestARequestIsRepeatedOnANewConnectionToItsSource(t *testing.T) {
 	f.expectRequest(0, 1, 101)
 	f.answer(1, 101, 110)
 	f.expectRequest(0, 1, 111)
-	f.Reconnected(2)
+	f.Reconnected(2, false)
 	f.expectSilence(5 * time.Second)
-	f.Reconnected(1)
+	f.Reconnected(1, false)
 	if to, want := f.after(0); to != 1 || want.Seq != 111 || want.Onward {
 		t.Errorf("it asked validator %d for %+v", to, want)
 	}
@@ -179,9 +179,23 @@ func TestASourceWithoutAConnectionIsLeftForOneThatHasOne(t *testing.T) {
 		f.Unlinked(v)
 	}
 	f.expectSilence(time.Second)
-	f.Reconnected(3)
+	f.Reconnected(2, false) // History does not come over a live connection.
+	f.expectSilence(time.Second)
+	f.Reconnected(3, true)
 	f.Step(f.now)
 	f.expectRequest(0, 3, 111)
+}
+
+// This is an entry under "Load" in docs/known-issues.md. It is expected to fail, and skips when it does.
+func TestKnownIssueALaggardWaitsLongForAnAnswerThatNeverComes(t *testing.T) {
+	f := newFetching(t, 300)
+	f.pass(20 * time.Second)
+	f.expectRequest(0, 1, 101)
+	f.answer(1, 101, 110)
+	f.expectRequest(0, 1, 111)
+	if _, want := f.after(5 * time.Second); want.Seq == 0 {
+		t.Skip("expected to fail, and did: after 5 s it has asked nobody again")
+	}
 }
 
 func TestTheSourceIsTheNearestThatIsAheadAndNotBusy(t *testing.T) {

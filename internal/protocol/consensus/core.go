@@ -254,8 +254,8 @@ func (c *Core) Disconnected(peer chain.Validator) {
 // Unlinked says that the connection which carries a peer's history has ended, and that no other has replaced it yet.
 func (c *Core) Unlinked(peer chain.Validator) { c.fetcher.Unlinked(peer) }
 
-// Reconnected says that a peer has a new connection, so that what was on its way in the last may be lost.
-func (c *Core) Reconnected(peer chain.Validator) { c.fetcher.Reconnected(peer) }
+// Reconnected says that a peer has a new connection, bulk or live, so that what was on its way in the last may be lost.
+func (c *Core) Reconnected(peer chain.Validator, bulk bool) { c.fetcher.Reconnected(peer, bulk) }
 
 // hears reports whether both we and the peer are in the committee.
 func (c *Core) hears(peer chain.Validator) bool {
