@@ -6,8 +6,8 @@
 
 **Cause.** A record that could not be replaced was [removed](unwritten-record-vouches-for-a-backup.md) only if its epoch had ended. This one still named the process that had used the backup last, so that [was not taken for a copy](archive-copy-resumes-chain-past-a-read-node.md).
 
-**Fix.** Any record that cannot be brought up to date is removed. That usually makes room for the next attempt.
+**Fix.** Any record that cannot be brought up to date is removed. A full volume [seldom needs that](full-volume-loses-sound-records.md).
 
 **Cost.** Availability: if most validators start and their hosts then reboot, all while no record can be written, the chain waits for `disk trust`.
 
-**Test.** `TestARecordThatCannotBeBroughtUpToDateIsRemoved` in `internal/node/validator`.
+**Test.** `TestARecordThatCannotBeReplacedIsOverwrittenOrElseRemoved` in `internal/node/validator`.

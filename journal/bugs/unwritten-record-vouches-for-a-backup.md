@@ -14,6 +14,6 @@ An independent test of this fix showed the same on a volume that hangs, and ther
 Nothing else on the host outlives both a reboot and the data, so it holds the same bytes as after a loss of power in epoch 0.
 Stopping the validator would not help, since the others can end the epoch without it. A rule against voting without a writable record would halt the chain whenever most of those volumes fail.
 
-**Cost.** Availability: if most hosts reboot while those volumes are still full, the chain waits for `disk trust`. Format: the record has a field `checksum`, which earlier builds ignore. One without it is still read.
+**Cost.** Availability: if most hosts reboot while their records [cannot even be overwritten](full-volume-loses-sound-records.md), the chain waits for `disk trust`. Format: the record has a field `checksum`, which earlier builds ignore. One without it is still read.
 
-**Test.** `TestARecordThatCannotBeBroughtUpToDateIsRemoved`, `TestAWriteOfTheRecordThatHangsIsReported`, `TestARecordIsWrittenAsSoonAsItCanBeAgain` and `TestNoFlippedBitChangesWhatARecordSays` in `internal/node/validator`.
+**Test.** `TestARecordThatCannotBeReplacedIsOverwrittenOrElseRemoved`, `TestAWriteOfTheRecordThatHangsIsReported`, `TestARecordIsWrittenAsSoonAsItCanBeAgain` and `TestNoFlippedBitChangesWhatARecordSays` in `internal/node/validator`.

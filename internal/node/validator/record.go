@@ -2,6 +2,7 @@ package validator
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -63,7 +64,26 @@ func readRecord(path string) (record, error) {
 }
 
 func writeRecord(path string, r record) error {
-	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), writeJSON(path, storedRecord{r, r.checksum()}))
+	stored := storedRecord{r, r.checksum()}
+	err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), writeJSON(path, stored))
+	if err != nil && overwriteRecord(path, stored) == nil {
+		return nil
+	}
+	return err
+}
+
+// overwriteRecord needs no room on most file systems. It writes one sector, which is longer than any record, and the checksum shows if that is torn.
+func overwriteRecord(path string, stored storedRecord) error {
+	text, err := json.Marshal(stored)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, "%-511s\n", text)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // recordPath is the same for all of a validator's keys, as long as they share a file.
@@ -193,7 +213,7 @@ func (n *node) warnIfHung(write func() error) error {
 }
 
 // dropOutdatedRecord removes a record that could not be replaced, since it would vouch for a backup of its own time.
-// That works on a full volume too. It says what the failure means for the operator.
+// It says what the failure means for the operator.
 func (n *node) dropOutdatedRecord() (effect string) {
 	err := os.Remove(n.recordPath())
 	if err == nil {
@@ -202,5 +222,5 @@ func (n *node) dropOutdatedRecord() (effect string) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return recordStays
 	}
-	return "after a reboot this validator's disk will count as empty"
+	return "after a reboot or a long stop this validator's disk will count as empty"
 }

@@ -531,9 +531,9 @@ func (n *network) blockFolder(path string) (mend func()) {
 	}
 }
 
-func TestARecordThatCannotBeBroughtUpToDateIsRemoved(t *testing.T) {
+func TestARecordThatCannotBeReplacedIsOverwrittenOrElseRemoved(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		// The record's name is just short enough for a file, so that of its draft is too long, and every write fails.
+		// The record's name is just short enough for a file, so that of its draft is too long, as if the volume were full.
 		records := t.TempDir()
 		prefix := filepath.Join(records, strings.Repeat("k", 255-len(recordFile("", chain.Hash{}))))
 		n := newNetworkIn(t, t.TempDir(), 1, func(_ int, config *Config) { config.RecordPrefix = prefix })
@@ -544,14 +544,14 @@ func TestARecordThatCannotBeBroughtUpToDateIsRemoved(t *testing.T) {
 		n.start(0)
 		n.pay(0, 0)
 		time.Sleep(time.Second)
-		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-			t.Fatal("the record of an earlier run is still there:", err)
+		if saved, err := readRecord(path); err != nil || saved.Boot == 0 {
+			t.Fatalf("the record of this run is %+v: %v", saved, err)
 		}
-		n.check(os.WriteFile(path, []byte(`{"epoch":0}`), 0o644))
+		n.check(errors.Join(os.Remove(path), os.Symlink("nowhere", path))) // That cannot be overwritten either.
 		n.changeValidators(0, chain.Edit{Kind: chain.MoveValidator, Validator: 0, Address: n.peers[0]})
 		n.pay(0, 0)
 		time.Sleep(time.Second)
-		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
 			t.Fatal("the record of epoch 0 is still there:", err)
 		}
 	})
