@@ -7,14 +7,21 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 
 - [After a restart, subscribers and the index were told that undone payments were final](abandoned-rows-become-final.md)
 - [An abandoned node could not be read if the chosen side had an epoch with its number](abandoned-side-with-the-same-epoch-number-cannot-be-read.md)
+- [Archives in place of most disks resumed the chain past a read node](archive-copy-resumes-chain-past-a-read-node.md)
 - [Backups on rebuilt hosts carried on an old epoch](backups-without-records-carry-on-old-epoch.md)
 - [Clients that had verified a restart went on following the side that it ended](clients-follow-the-side-they-know-is-undone.md)
 - ["Most disks are lost" gave up blocks that a read node held, and ended in a fork](disk-trust-then-fork-halt.md)
+- [A disk that had been found old still counted as its own proven witness](distrusted-disk-is-its-own-witness.md)
 - [After a restart was held back, the next draft passed over the lock that had held it back](draft-passes-over-the-lock-that-held-a-restart-back.md)
 - [An emptied validator said that a restart had come too late, long after it had begun](emptied-validator-calls-a-begun-restart-late.md)
 - [After a fork was settled, an emptied validator followed the losing side for good](empty-disk-follows-settled-forks-loser.md)
+- [An expired marker gave a backup a record, and revived an epoch that had ended](expired-marker-revives-an-ended-epoch.md)
 - [A validator that got its seat back from a stand-in relied on its old disk, and kept a dead lane](failback-trusts-old-disk.md)
+- [A record that was left on a validator's first host revived the removed half](first-hosts-record-rejoins-the-removed.md)
+- [Any change of validators kept one side of a fork from halting](fork-halts-only-the-side-that-did-not-change.md)
 - [A fork halted nobody if both sides had changed their validators](fork-unnoticed-after-changes-on-both-sides.md)
+- [Nobody reported a fork whose shorter side had been removed on the other](fork-unnoticed-if-the-shorter-side-was-removed.md)
+- [A record that could not be written made a backup pass for the current disk](full-record-volume-hides-a-copy.md)
 - [`act submit` gave a restart to read nodes, which can neither begin it nor hold it back](held-back-restart-captures-the-named-read-node.md)
 - [The holder of a half-sent restart called blocks final that the chain then replaced](held-back-restart-tells-subscribers-final.md)
 - [A new fork below the settled seq halted nobody](known-fork-below-settled-seq.md)
@@ -25,28 +32,48 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A mistaken restart could not be taken back if the abandoned branch had changed its validators](known-no-way-back.md)
 - [Two lost disks of seven let the founders carry on an old epoch](known-old-disks-grown-network.md)
 - [The evidence of a settled fork halted a new read node](known-old-evidence-halts.md)
+- [A new read node stayed on the losing side of a settled fork](known-read-node-follows-settled-loser.md)
 - [After a restart, a kept validator with an empty disk carried on the old chain with the removed ones](known-restart-rejoins-removed.md)
 - [The validators that a restart had removed ran on, and the two sides never met](known-restart-sides-never-meet.md)
+- [Two sides of a fork that had removed each other both ran on](known-sides-that-removed-each-other.md)
+- [A validator with a folder from before a settled fork took the losing side from a read node](laggard-takes-the-losing-side-from-a-read-node.md)
 - [A late restart from an unlocked base undid the running chain](late-restart-from-unlocked-base-undoes-final.md)
 - [A restart that was held back abandoned the running chain's read nodes](late-restart-strands-read-nodes.md)
 - [A late restart that gave its holder a new key stopped the healthy majority](late-restart-with-new-key-stops-the-chain.md)
+- [A hand-back took the losing side of a settled fork, and gave up the chosen side's read node](losing-read-node-outruns-the-chosen-in-a-handback.md)
 - [The losing side's proof of an epoch stopped a settled chain](losing-side-proof-halts-settled-chain.md)
 - [A witness that lost its disk forgot that a validator had moved](moved-and-back-past-an-emptied-witness.md)
 - [A validator that moved, needed `disk trust` and moved back proved an old disk](moved-trusted-and-back.md)
+- [No evidence was kept against a seat's next key](no-evidence-against-a-seats-next-key.md)
+- [A read node could not hand its blocks back across two changes of validators](no-handback-across-two-changes.md)
+- [Below the seq of a settled fork, `disk trust` gave up what a linked read node held](no-handback-below-the-settled-seq.md)
+- [After a change of validators, nothing was handed back if all disks were lost](no-handback-if-all-disks-are-lost-after-a-change.md)
 - [A restart that the chain had outrun leaked over a link, and stopped that chain](outrun-restart-leaks-over-a-link.md)
 - [Overruling did nothing if the restart had named the next epoch](overrule-without-skip-halts-chain.md)
 - [A restart that had been overruled still began when a validator lost its disk](overruled-restart-captures-empty-disk.md)
+- [A late restart began because its only validator was frozen while it waited for calls](paused-holder-begins-a-late-restart.md)
+- [The validators halted on a fork, and their read nodes did not](read-nodes-do-not-halt-if-both-sides-changed.md)
 - [Submitting a late restart again stopped the healthy majority](repeated-submit-of-a-late-restart-stops-the-chain.md)
 - [A restart undid final payments that the validators it kept had voted for](restart-after-power-loss-undoes-final.md)
 - [A restart counted as begun before it had locked anything](restart-with-an-unlocked-first-block-calls-its-base-final.md)
+- [A halted validator that had been started again no longer halted its read nodes](restarted-validators-do-not-halt-their-read-nodes.md)
+- [A validator that returned from a cut gave its read node no time](returning-validator-gives-its-read-node-no-time.md)
 - [Any routine act could be replayed to the removed validators, who then ignored the restart](routine-act-overrules-restart.md)
+- [`forks-settled-through` made abandoned validators run their chain again](setting-revives-an-abandoned-side.md)
+- [With the setting, two sides that had both changed their validators ran on for ever](settled-loser-runs-on-if-both-sides-changed.md)
+- [After a fork, the side that had heard of the other's change of validators could not be chosen](side-that-heard-the-others-change-cannot-be-chosen.md)
 - [After both sides of a fork had changed their validators, the shorter side ran on](side-that-is-behind-runs-on-after-a-fork.md)
+- [The wait for read nodes ran out while a copy of the disk loaded](slow-start-resumes-a-copy-past-a-read-node.md)
 - [A refused restart was reported as sent](stale-sent-file.md)
+- [`disk trust` was obeyed before a running read node had linked again](trust-before-a-read-node-has-linked.md)
 - [`disk trust` on another validator cut a read node's handback short](trust-during-handback-loses-payments.md)
 - [`disk trust` made empty disks proven if the survivor was silent just then](trust-ignores-silent-survivor.md)
+- [`disk trust` gave up what the read node of a running validator held](trust-ignores-the-read-node-of-a-running-validator.md)
 - [An order to trust a disk outlived the restart that should end it](trust-outlives-restart.md)
 - [In a committee of two, an old disk was its own witness](two-validators-old-disk-votes-early.md)
 - [After a restart had settled a fork, the losing side's proofs still verified](undone-proof-below-the-base-verifies.md)
+- [A record that could not be written revived the removed half](unwritten-record-rejoins-the-removed.md)
+- [A record that could not be written vouched for a backup of an ended epoch](unwritten-record-vouches-for-a-backup.md)
 - [A rule that spared a wait for newcomers let two chains run](watcher-carries-on-old-epoch.md)
 
 ## Storage
@@ -55,36 +82,52 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [An archive that had fetched nothing reported no missing blocks](archive-complete-while-empty.md)
 - [A node on another's folder lacked signed payments for good, and reported none missing](archive-copy-lacks-bodies.md)
 - [One start of an archive without its setting deleted the history](archive-flag-slip-deletes-history.md)
+- [A restarted archive reported lost payments as missing for good](archive-forgets-what-is-lost.md)
+- [An archive always lacked its last second's signed payments](archive-lacks-its-last-second.md)
 - [During a halt an archive never got its last signed payments](archive-never-gets-last-minute.md)
 - [The chain could not be resumed from an archive node's folder](archive-node-cannot-resume-chain.md)
 - [A validator called an archive node's sound folder damaged](archive-node-copy-called-damaged.md)
+- [After a short absence, an archive on a modest link fell ever further behind](archive-on-a-thin-link-never-catches-up.md)
 - [Sub-blocks just under a hole in the history were never fetched](backfill-never-fetches-what-lies-under-a-hole.md)
+- [A validator that was never idle never read its history back](busy-validator-never-checks-its-history.md)
 - [A copied folder was used before it was on the disk](copied-folder-is-lost-at-power-loss.md)
 - [One damaged signed payment kept a laggard out, and so halted a majority](damaged-body-keeps-a-laggard-out.md)
 - [A node served its damaged checkpoint again and again](damaged-checkpoint-halts-pruning-chain.md)
+- [A damaged row of the index blocked a gap for good](damaged-index-row-blocks-its-gap.md)
 - [A node exited after it had set a damaged table aside](damaged-table-fails-start.md)
 - [A validator that was down could be removed although it alone kept the old blocks](down-validator-retained-more.md)
 - [Damage in old history stopped a node at every read, for ever](flipped-bit-crash-loop.md)
+- [A frozen seed stalled an archive's fetching for 30 s](frozen-seed-stalls-an-archive.md)
 - [Copying the same genesis over the installed one crashed a node](genesis-recopy-crash.md)
+- [A validator counted as the holder of blocks that it was about to prune](holder-counts-what-it-is-about-to-prune.md)
+- [An archive that was killed lost blocks which it had called final](killed-archive-loses-final-blocks.md)
 - [A node said nothing when its log had been cut after a clean stop](log-cut-after-a-clean-stop.md)
 - [A damaged manifest or a lost log made a node call final payments expired](manifest-bit-false-expired.md)
 - [An archive kept asking the seed that lacked a damaged row](mend-never-asks-a-second-node.md)
 - [After resuming from an archive, `kestrel_missing_blocks` never returned to 0](missing-blocks-for-good-after-an-archive.md)
 - [No validator could be removed after the chain had resumed from an archive](no-removal-after-resuming-from-an-archive.md)
+- [A validator without a vote could call blocks lost before all had reported](non-voter-gives-up-holes-early.md)
 - [One damaged row made a subscription skip all the history after it](one-damaged-row-skips-all-later-payments.md)
 - [An act that skipped epochs removed the last holder of the history unchecked](overruling-act-skips-history-check.md)
+- [A node with part of the history did not find its oldest minute's payments by id](partial-archive-lacks-a-payment-by-id.md)
+- [A passing read error was taken for damage, and cost sound rows](passing-read-error-taken-for-damage.md)
 - [One failed read at a start set sound data aside](read-error-taken-for-damage.md)
 - [A read node that is no archive never mended a damaged row](read-node-never-mends.md)
+- [A removal in a chain's first second was refused as losing history](removal-refused-in-first-second.md)
 - [Replacing the validators by the runbook lost the old final blocks](removed-validators-take-history.md)
 - [`retain = 720.0` meant 720 nanoseconds](retain-decimal-is-nanoseconds.md)
 - [Subscribers waited only for a node's first damaged row](second-damaged-row-is-not-waited-for.md)
 - [A kill during pruning made a sound folder look damaged later](stale-volume-row-sets-a-folder-aside.md)
 - [A start deleted files from a damaged folder before it set that aside](start-deletes-before-setting-aside.md)
 - [A call that the store had given up could pass for a success, or outlive the database](store-gives-up-a-call-unsafely.md)
+- [Damage that nobody read went unseen, and the last sound holder could be removed](unread-damage-goes-unseen.md)
 - [An upgrade or a rollback called sound folders damaged](upgrade-calls-sound-folders-damaged.md)
 - [A second upgrade called sound folders damaged](upgrade-over-dc8755e-calls-folders-damaged.md)
 - [A validator could not fetch history that only an archive node had](validators-never-ask-an-archive.md)
+- [A node could ask the wrong source for one partial block for ever](validators-never-fetch-one-body-from-their-archive.md)
 - [`verify` called a sound folder damaged after its retention was raised](verify-calls-pruned-damaged.md)
+- [`verify` called the losing side's sound folder false](verify-calls-the-losing-side-false.md)
+- [`verify` failed on a sound archive that had begun on a validator's folder](verify-fails-on-an-archive-that-began-as-a-validator.md)
 - [`verify --node` gave up at a node with the shipped rate limit](verify-gives-up-at-the-shipped-rate-limit.md)
 - [`verify --node` vouched for signed payments that the node did not hold](verify-node-passes-without-bodies.md)
 - [`verify --node` timed out on a busy chain](verify-node-times-out.md)
@@ -104,14 +147,18 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [One transfer with a huge fee made its block unreadable to stock clients](eth-huge-fee-poisons-block.md)
 - [Idle connections made validators exit for want of files](idle-connections-kill-node-by-file-limit.md)
 - [A stranger behind a proxy was sent a read node's token](known-stranger-gets-a-read-nodes-token.md)
+- [Two addresses that read nothing stopped everybody's batches](known-two-addresses-fill-the-answer-budget.md)
+- [Two addresses held every connection](known-two-addresses-hold-every-connection.md)
 - [A request of 1 MiB cost one call](large-requests-cost-one-call.md)
 - [After one burst over its rate, a source's batches hung for minutes](one-burst-freezes-a-token-for-minutes.md)
 - [One client took all the accounts that a node would follow](one-client-takes-all-followed-accounts.md)
 - [One shop's token could stop the index for all](one-shop-stops-the-index.md)
 - [One connection made every wait at a node hang](proof-waiters-freeze-all-waits.md)
 - [Calls that were refused cost their sender nothing](refused-calls-are-free-for-the-sender.md)
+- [One call with retired keys halted a healthy chain](retired-keys-halt-a-healthy-chain.md)
 - [Sends at a source's rate shut out all its questions](sends-starve-questions.md)
 - [A payer's text became a formula in a statement](statement-formula-after-a-semicolon.md)
+- [Anyone could stop a running chain with a restart that was held back](stranger-replays-a-held-back-restart.md)
 - [Idle strangers behind a proxy kept the holders of tokens out](strangers-behind-a-proxy-shut-out-tokens.md)
 - [A token in a node's URL was printed by the commands and in a read node's log](token-in-url-is-printed.md)
 - [One address that read nothing stopped everybody's batches of payments](unread-answers-stop-others-batches.md)
@@ -124,9 +171,11 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 
 - [`kestrel_act` denied an executed issue if the address had its checksum](act-not-found-for-checksummed-issuer.md)
 - [An act could not be saved on a medium without hard links](act-sign-fails-on-a-usb-stick.md)
+- [Two alerts fired without cause](alerts-that-fire-without-cause.md)
 - [The checkers accepted zeroed marks anywhere, and any `unsettled` for an act](checkers-accepted-too-much.md)
 - [`act combine` could not drop a wrong signature](combine-cannot-drop-a-wrong-signature.md)
 - [At a modest rate a costly call was refused for ever](costly-calls-always-rate-limited.md)
+- [A transfer was called "already known", and forgotten seconds later](eth-already-known-then-forgotten.md)
 - [Transfers that were sent at once went one round trip at a time](eth-burst-one-round-trip-each.md)
 - [A node returned the hash of a transfer, and then forgot the transfer](eth-hash-for-forgotten-transfer.md)
 - [`newHeads` skipped blocks in silence](eth-newheads-silent-gap.md)
@@ -135,11 +184,14 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [The zero address had a balance at old blocks](eth-zero-address-balance.md)
 - [At a rate of 500 or less, ethers could never send](ethers-can-never-send-at-a-modest-rate.md)
 - [`eth_sendRawTransactionSync` said "try again" of a transfer that had executed](executed-transfer-answered-as-busy.md)
+- [The holder of a half-sent restart gave Ethereum receipts that the chain then replaced](held-back-restart-gives-ethereum-receipts.md)
+- [A read node whose loop was stuck answered no send](hung-read-node-never-answers-sends.md)
 - [A test of separate hosts failed now and then, although the node was right](isolated-validator-said-behind.md)
 - [Two submissions of one act both claimed to have made it take effect](known-two-submits-both-took-effect.md)
 - [A stream that ran 20 s behind its node was not marked stale](lagging-stream-called-current.md)
 - [Six smaller faults in what a node answers, found by reading](leads-in-the-api.md)
 - [A lane said "never" because of a partial block that was then revoked](never-retry-on-provisional-state.md)
+- [New evidence did not page for a day after a disk was replaced](new-evidence-does-not-page.md)
 - [A read node passed an old or revoked block off as current](old-block-says-current.md)
 - [A node that lacked the history refused a paid purchase as expired](paid-purchase-refused-as-expired.md)
 - [A node without the whole history refused every transfer that came by `kestrel_send`](pruned-node-refuses-every-transfer.md)
@@ -147,7 +199,9 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A paid purchase that was sent again was refused instead of getting its receipt](resent-paid-purchase-is-refused.md)
 - [A call that waited over a snapshot passed a revoked position off as current](snapshot-hides-a-revocation-from-a-waiting-call.md)
 - [A stale node called a final transfer pending](stale-node-calls-a-transfer-pending.md)
+- [Validators that had only been starved refused as `cut_off`](starved-validators-say-cut-off.md)
 - [A stopping node closed connections on sends that it had not read](stopping-node-drops-unread-sends.md)
+- [A validator whose loop was stuck answered no send](stuck-loop-holds-sends-for-ever.md)
 - [The runbook's steps reported the previous act's success](submit-reports-previous-act.md)
 - [A wait at a stale node slept through its lock](wait-misses-lock-on-stale-node.md)
 - [A node that woke from a pause told new subscribers that its old head was current](woken-node-says-current.md)
@@ -160,10 +214,13 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A backup from before an upgrade stopped the index](backup-from-before-an-upgrade-stops-the-index.md)
 - [After a forced restart, running clients got no balance until the chain was as long as before](balances-fail-after-a-forced-restart.md)
 - [The clients returned an undone block as final](block-by-number-comes-from-the-abandoned-branch.md)
+- [Clients stayed on an undone side while it was shorter than the restart's base](clients-stay-on-a-shorter-undone-side.md)
+- [Clients stayed on the side of a restart that they knew to be overruled](clients-stay-on-an-overruled-restart.md)
 - [Any outage of the index's database was called a lost schema](database-outage-is-called-a-lost-schema.md)
 - [Dead endpoints stalled the index, and other shops' webhooks](dead-endpoints-stall-index.md)
 - [The documented restore often deadlocked with the running index](documented-restore-deadlocks-with-the-index.md)
 - [The explorer vouched for payments that had been undone](explorer-calls-a-conflict-behind.md)
+- [The explorer showed no account in a time zone without a name](explorer-fails-in-an-unknown-time-zone.md)
 - [The explorer kept an unfinished list for a final block](explorer-keeps-an-unfinished-list-for-a-final-block.md)
 - [The explorer's link to a request failed](explorer-request-link-fails.md)
 - [An index 200 ms from its node called itself stale](far-index-hides-provisional-payments.md)
@@ -171,21 +228,29 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [Go's hedges cancelled their own connection to the only live node](go-hedges-cancel-their-own-dials.md)
 - [Go's Pay charged a customer who had cancelled](go-pay-sends-after-its-context-ended.md)
 - [A frozen node held every new purchase for 1.5 s](go-taps-wait-for-a-frozen-node.md)
+- [A restart that never began stopped wallets](half-sent-restart-stops-wallets-that-list-its-holder.md)
+- [An index forgot its conflict at a start](index-forgets-its-conflict-at-a-start.md)
 - [An index went on with the abandoned side, although it polled a node that had the restart](index-ignores-a-restart-that-its-second-node-reports.md)
 - [The index panicked while a dump was being restored under it](index-panics-during-a-restore.md)
+- [An index beside an abandoned node vouched for undone payments](index-vouches-beside-its-abandoned-node.md)
+- [An index on the shorter side of a settled fork listed undone payments](index-vouches-for-a-settled-forks-shorter-side.md)
+- [An index 440 ms from its node called itself stale](known-far-index-is-stale.md)
 - [The index showed a revoked payment as current for a second](known-index-shows-a-revoked-payment.md)
+- [A new client believed removed validators](known-new-client-believes-removed-validators.md)
 - [An id that was shown paid came back with another amount](known-refund-id-changes-its-amount.md)
 - [A repeated refund was the index's word, and a balance could leave it out](known-repeated-refund-is-not-checked.md)
 - [After a forced restart, a new endpoint got no webhooks](new-endpoint-deaf-after-a-forced-restart.md)
 - [A new endpoint was told of earlier payments](new-endpoint-hears-earlier-payments.md)
 - [An unpaid purchase stayed undecided beside a node with a short history](no-verdict-beside-a-pruned-node.md)
 - [An older backup of the endpoints could not be loaded](older-backup-of-endpoints-cannot-be-loaded.md)
+- [A patient subscriber starved beside a silent node](patient-subscriber-starves-beside-a-silent-node.md)
 - [kestrel pay died of a closed pipe after paying](pay-dies-of-a-closed-pipe.md)
 - [A purchase's file could be seen half made](purchase-file-is-seen-half-made.md)
 - [Overlapping queries made SQLite's log grow until the disk was full](queries-fill-the-disk.md)
 - [A read node that had missed a forced restart could prove none of its earlier receipts](read-node-receipts-unprovable-after-a-forced-restart.md)
 - [A refund was refused for good where the index merely could not know](refund-refused-behind-two-indexes.md)
 - [A refund said "Refunded" and moved nothing, if its reference was not UTF-8](refund-with-non-utf8-reference-moves-nothing.md)
+- [A trickle of refunds made an index fall behind for good](refunds-stall-an-index-with-a-distant-database.md)
 - [One shop's replay stalled the index](replay-stalls-index.md)
 - [After a halt, a paid request was called pruned at a node that held its minute](request-wait-overshoots-after-a-halt.md)
 - [A subscription skipped payments that a node in reach still had](reset-though-a-node-has-the-history.md)
@@ -210,6 +275,8 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A subscriber stayed with a node whose link was too slow](subscriber-stays-behind-a-congested-node.md)
 - [A subscriber stayed with a node whose events were all a little late](subscriber-stays-behind-a-mildly-congested-node.md)
 - [Track showed a revoked payment as paid for as long as its signer took](track-is-deaf-while-it-resends.md)
+- [`Track` never took back a locked receipt of a fork's shorter side](track-keeps-a-receipt-of-a-forks-shorter-side.md)
+- [A till showed a removed validator's receipt until the expiry](track-keeps-a-removed-validators-receipt.md)
 - [The tutorial's shop lost an order if one save failed](tutorial-shop-never-hands-over.md)
 - [A wait for an Ethereum transfer failed at once at a node that had pruned](wait-for-a-transfer-gives-up-at-a-read-node.md)
 - [A client that only paid or waited stayed with removed validators](waiting-client-ignores-a-restart.md)
@@ -218,8 +285,12 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 
 ## Halts
 
+- [One late pulse from a choked proposer slowed the next failovers](choked-proposer-stalls-chain.md)
+- [Half of the validators cannot take back one with an empty disk](even-committee-waits-for-empty-disk.md)
 - [A read node 300 ms from its upstream answered nothing](far-read-node-never-current.md)
 - [A read node 800 ms from its only seed never linked to it](far-read-node-never-links.md)
+- [One flapping link kept sound disks empty for as long as it flapped](flapping-link-keeps-sound-disks-empty.md)
+- [A start on a full volume removed a sound record](full-volume-loses-sound-records.md)
 - [A client's dead connection kept its token out for a quarter of an hour](half-open-connection-locks-token-out.md)
 - [After a forced restart, the alert for a halt paged for a healthy chain](halt-alert-fires-after-forced-restart.md)
 - [Losing most datagrams stopped the chain, although TCP was perfect](heavy-udp-loss-halts-chain.md)
@@ -229,8 +300,10 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [The image's documented mounts left no place for the record](image-mounts-leave-no-record.md)
 - [A kill during a start's first sync made a current disk unproven](kill-in-first-sync-loses-proof.md)
 - [After a long halt, validators with slow clocks and the survivor waited for each other](known-clocks-behind-after-halt.md)
-- [A majority with sound disks waits after a reboot, a long stop, or beside an empty disk](known-majority-waits-after-stop.md)
-- [Newcomers that have never voted count as lost disks](known-newcomers-and-two-lost-disks.md)
+- [A key that was changed during a short stop halted the chain](known-key-changed-during-a-stop.md)
+- [A majority with sound disks waits after a reboot or a long stop](known-majority-waits-after-stop.md)
+- [Newcomers that had never voted counted as lost disks](known-newcomers-and-two-lost-disks.md)
+- [A laggard waited for a source whose TCP alone was blocked](laggard-waits-for-blocked-source.md)
 - [A late key still halted the chain if the validator was restarted for it](late-key-and-restart-halts.md)
 - [A key that came a moment late cost a validator its proof, and one crash then halted the chain](late-key-then-crash-halts.md)
 - [A late status from an ended process made a sound disk count as an old copy](late-status-supersedes-a-sound-disk.md)
@@ -239,22 +312,30 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A mistyped key passed the check against a halt](mistyped-key-passes-readiness.md)
 - [A faulty path left UDP for a TCP connection that was worse](mtu-black-hole-now-halts-a-quiet-chain.md)
 - [After a slow snapshot a read node changed seed, and was sent another](next-seed-sends-another-snapshot.md)
+- [On slow disks, a validator that was cut off from the proposer alone never rejoined](no-rejoin-behind-a-proposer-that-stays.md)
 - [A proposer whose sub-blocks reached nobody halted the others, again and again](one-bad-uplink-halts-chain.md)
+- [A loss of power in a network's first blocks halted it](power-loss-in-the-first-blocks.md)
 - [A limit on the rate of UDP stopped the chain, although TCP was perfect](rationed-udp-still-halts-chain.md)
+- [A read node stayed with a stale validator that kept up](read-node-stays-with-stale-validator.md)
 - [One start without its record made a sound disk empty for good](record-put-back-leaves-disk-empty.md)
 - [The first start failed on a host that was prepared as the runbook says](runbook-user-cannot-prepare-the-folder.md)
 - [A read node gave up its seed for an hour, if one dial led to itself](seed-that-led-to-itself.md)
 - [A slow snapshot kept a read node from its honest seed](slow-snapshot-keeps-node-from-honest-seed.md)
 - [A read node on a thin link began its snapshot afresh for ever](slow-snapshot-never-ends.md)
+- [A read node kept interrupting the only snapshot that could help it](small-gap-interrupts-snapshot.md)
 - [A path that dropped large datagrams halted the chain](small-mtu-now-halts-chain.md)
 - [After a stall of the disks, candidates took the stall for their usual sync time](stall-remembered-delays-election.md)
 - [A read node striped against its own congestion, and fell behind for good](striping-chokes-a-thin-link.md)
+- [When all syncs suddenly slowed down, healthy proposers were deposed](sudden-slow-syncs-depose-proposers.md)
 - [Blocking UDP on a running chain dropped accepted payments](udp-block-drops-accepted.md)
+- [An upgrade with a stop of over 15 s counts every disk as empty](upgrade-counts-every-disk-as-empty.md)
 
 ## Load
 
 - [A burst of payments was accepted, and then dropped](burst-accepted-and-dropped.md)
+- [A busy proposer dropped sub-blocks that it already had](busy-proposer-drops-what-it-is-checking.md)
 - [A validator that was cut off answered `overloaded`](cut-off-lane-says-overloaded.md)
+- [A burst that was sent through another validator ended as `outcome_unknown`](forwarded-burst-ends-as-outcome-unknown.md)
 - [A link that had just filled was taken for a longer route, and accepted payments were lost](full-link-taken-for-longer-route.md)
 - [Losing half of the datagrams was worse than losing all](half-lost-datagrams-refuse-payments.md)
 - [A hot lane ran its own link so full that it dropped payments](hot-lane-fills-its-own-link.md)
@@ -262,17 +343,23 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [After a cut, a validator that the majority needed waited twice for nothing](known-flapping-one-way-cuts.md)
 - [Lanes went on accepting while the majority needed validators that were far behind](known-laggards-needed.md)
 - [A slow minority made the healthy majority refuse payments](known-slow-minority.md)
-- [Thin links drop accepted payments, and make verdicts late](known-thin-links.md)
+- [A lane refused a burst while its window was still opening](known-sudden-load-is-refused.md)
+- [Links that shrink still drop accepted payments](known-thin-links.md)
+- [Overloaded validators admitted more while the chain was most of a second behind](overloaded-chain-falls-behind.md)
 - [Questions with proofs used up a token's rate, and its purchases expired unsent](proofs-starve-sends.md)
 - [Sends that took no place filled the window, and the lane refused its shoppers](refused-sends-fill-the-window.md)
 - [After one large burst, a lane refused ordinary bursts for as long as they came](refusing-lane-never-takes-bursts-again.md)
 - [On slow disks, a validator that started deposed the proposer](restart-deposes-a-proposer-that-stays.md)
+- [A path whose MTU shrinks can hold sub-blocks until they are dropped](shrinking-mtu-drops-accepted.md)
 - [With syncs of 160 ms, a quiet chain refused a quarter of its payments](slow-syncs-close-the-lanes.md)
 - [With slow syncs, healthy proposers were deposed without end](slow-syncs-depose-proposers.md)
 
 ## Tests and checkers
 
+- [The checker took a stale node's refusal of an expired purchase for a violation](checker-calls-expired-purchase-valid.md)
 - [The checkers passed runs that had broken the promises of time](checkers-excused-too-much.md)
 - [A devnet with later accounts never started](devnet-with-later-accounts-never-starts.md)
+- [The checker of histories misread where a subscription starts](history-checker-misread-where-a-subscription-starts.md)
 - [The audit's recorder was slow to give up a dead connection](recorder-waits-for-a-second-ping.md)
 - [The simulator avoided the cases in which final payments had been lost](simulator-avoided-hard-cases.md)
+- [The simulator took a restored permission for a double signature](simulator-restores-the-first-start-permission.md)
