@@ -39,7 +39,7 @@ func startOnStoredFolder(t *testing.T, stored string, latest bool) {
 	t.Helper()
 	dir := unpack(t, stored)
 	s := must(store.OpenReadOnly(filepath.Join(dir, "0"), chaintest.NewNetwork(1, 2, 0).Network.ID))
-	if err := s.Close(); err != nil || latest && s.WasOlder() {
+	if err := s.Close(); err != nil || latest && s.WasBefore(store.Format()) {
 		t.Fatalf("no stored folder has the present format: %v", err)
 	}
 	time.Sleep(2 * storedFolderAge)

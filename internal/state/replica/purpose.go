@@ -18,7 +18,7 @@ const (
 	purposeRow = iota
 	// unsurveyedRow holds a seq. Up to there, a partial block may lack its sub-blocks and not be listed in store.Bodiless.
 	unsurveyedRow
-	// archiveRow is there if an archive was the last to run on the folder. lostRow holds the Holes that were given up. A build that knows neither loses nothing.
+	// archiveRow is there if an archive was the last to run on the folder. lostRow holds the Holes that were given up.
 	archiveRow
 	lostRow
 )

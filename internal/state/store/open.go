@@ -21,7 +21,11 @@ import (
 // formatVersion rises with every change that an older version could misread. oldestFormat is the first that this one reads.
 // Format 6 numbers the batches, and records the volumes' sizes and the folder's purpose. In format 7 the acts that begin epochs have more fields.
 // In format 8 a restart's act and a consent have more again, and there are more tables.
-const formatVersion, oldestFormat = 8, 5
+// Format 9 adds a table, rows of Purpose, and acts that give up history. What format 8 wrote keeps its meaning.
+const formatVersion, oldestFormat = 9, 5
+
+// sameMeaningSince is the first format whose rows all mean what they do now.
+const sameMeaningSince = 8
 
 // What a data folder holds.
 const (
@@ -213,7 +217,7 @@ func (s *Store) claim(chainID chain.Hash) error {
 	if len(row) > 0 {
 		s.format = row[0]
 	}
-	if row == nil || s.WasOlder() {
+	if row == nil || s.WasBefore(formatVersion) {
 		s.Put(identity, 0, append([]byte{formatVersion}, chainID[:]...))
 	}
 	if row != nil {
@@ -226,8 +230,11 @@ func (s *Store) claim(chainID chain.Hash) error {
 // LostEnd says how the folder had lost its latest writes since a clean stop, or returns nil. What is left is sound, like any older copy.
 func (s *Store) LostEnd() error { return s.lostEnd }
 
-// WasOlder reports whether the folder had an older format when it was opened.
-func (s *Store) WasOlder() bool { return s.WasBefore(formatVersion) }
+// WasOlder reports whether the folder's format, when it was opened, was one whose rows may have another meaning.
+func (s *Store) WasOlder() bool { return s.WasBefore(sameMeaningSince) }
+
+// Format returns the format that this version writes.
+func Format() byte { return formatVersion }
 
 // WasBefore reports whether the folder's format was below this one when it was opened.
 func (s *Store) WasBefore(format byte) bool { return s.format != 0 && s.format < format }
