@@ -7,6 +7,20 @@ type EpochsParams struct {
 	After chain.Epoch `json:"after,omitzero"`
 	// Kept, if it is not 0, asks for proof that the next forced restart has kept the partial block with this seq.
 	Kept uint64 `json:"kept,omitzero"`
+	// History asks which old blocks the node holds.
+	History bool `json:"history,omitzero"`
+}
+
+// History says which final blocks a node holds, and of which it holds the sub-blocks too, but for at most 256 partial blocks.
+type History struct {
+	Blocks    Reach `json:"blocks"`
+	SubBlocks Reach `json:"sub_blocks"`
+}
+
+// A Reach is two block numbers. Nothing is kept from before Any, and everything is held from All on.
+type Reach struct {
+	Any uint64 `json:"any"`
+	All uint64 `json:"all"`
 }
 
 // Epochs describes the latest epoch that a node knows of. Only Proofs can be verified: see [chain.Network.Follow].
@@ -32,6 +46,8 @@ type Epochs struct {
 	Ending chain.Bytes `json:"ending,omitempty"`
 	// Log is a validator's. It may go beyond Lock, and others may have locked all of it.
 	Log *LogEnd `json:"log,omitempty"`
+	// History is there if it was asked for. A restart should not leave its only holder behind.
+	History *History `json:"history,omitempty"`
 	// RestartEpoch is the lowest epoch that a new restart may name, as far as this node knows.
 	RestartEpoch chain.Epoch `json:"restart_epoch"`
 	AsOf         AsOf        `json:"as_of"`

@@ -290,18 +290,36 @@ type SetValidators struct {
 	Overrules Epoch
 	// AllowHalt has a lane take the act whatever its [Readiness]. Execution ignores it.
 	AllowHalt bool
+	// GiveUpHistory has a lane take the act even if it removes the last holder of some blocks. Execution ignores it too.
+	GiveUpHistory bool
 }
+
+// The bits of the byte that says which of a lane's checks a SetValidators waives.
+const (
+	waivesReadiness = 1 << iota
+	waivesHistory
+)
 
 // Append implements Change.
 func (c *SetValidators) Append(b []byte) []byte {
-	return AppendBool(be.AppendUint32(append(c.NewEpoch.Append(b), c.Follows[:]...), uint32(c.Overrules)), c.AllowHalt)
+	var waivers byte
+	if c.AllowHalt {
+		waivers |= waivesReadiness
+	}
+	if c.GiveUpHistory {
+		waivers |= waivesHistory
+	}
+	return append(be.AppendUint32(append(c.NewEpoch.Append(b), c.Follows[:]...), uint32(c.Overrules)), waivers)
 }
 
 // Read implements Change.
 func (c *SetValidators) Read(d *Decoder) {
 	c.NewEpoch.Read(d)
 	d.Fill(c.Follows[:])
-	c.Overrules, c.AllowHalt = Epoch(d.Uint32()), d.Bool()
+	c.Overrules = Epoch(d.Uint32())
+	waivers := d.Uint8()
+	c.AllowHalt, c.GiveUpHistory = waivers&waivesReadiness != 0, waivers&waivesHistory != 0
+	d.Require(waivers <= waivesReadiness|waivesHistory, "it waives an unknown check")
 	d.Require(c.Overrules <= c.Epoch, "it overrules an epoch beyond its own")
 }
 
@@ -318,8 +336,10 @@ func (c *SetValidators) Describe(string) string {
 		text += fmt.Sprintf("\n  OVERRULE EVERY RESTART INTO EPOCH %d OR AN EARLIER ONE that this branch does not have. Nodes that follow one stop, and whatever was paid there is undone.", c.Overrules)
 	}
 	if c.AllowHalt {
-		text += "\n  DO THIS EVEN IF NO MAJORITY OF THE NEW VALIDATORS IS READY. The chain then halts until one is, and if newcomers and lost disks are then a majority, until operators vouch for them." +
-			"\n  DO THIS EVEN IF NONE OF THEM HOLDS THE HISTORY OF THOSE THAT ARE REMOVED."
+		text += "\n  DO THIS EVEN IF NO MAJORITY OF THE NEW VALIDATORS IS READY. The chain then halts until one is, and if newcomers and lost disks are then a majority, until operators vouch for them."
+	}
+	if c.GiveUpHistory {
+		text += "\n  DO THIS EVEN IF NO VALIDATOR THAT STAYS HOLDS THE HISTORY OF THOSE THAT ARE REMOVED. Old blocks may then be lost for good."
 	}
 	return text
 }

@@ -115,8 +115,9 @@ func (f *editFlags) newEpoch(number, lowest chain.Epoch, previous *chain.Committ
 
 type draftValidatorsCommand struct {
 	editFlags
-	Epoch     chain.Epoch `placeholder:"N" help:"Overrule any restart into this epoch or an earlier one, and free the validators that have stopped for one. The act begins that epoch, or the next if the chain has reached it. Every signer is shown this."`
-	AllowHalt bool        `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is, or none of them holds the history of those that are removed. Every signer is shown this."`
+	Epoch         chain.Epoch `placeholder:"N" help:"Overrule any restart into this epoch or an earlier one, and free the validators that have stopped for one. The act begins that epoch, or the next if the chain has reached it. Every signer is shown this."`
+	AllowHalt     bool        `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is. Every signer is shown this."`
+	GiveUpHistory bool        `help:"Make the change even if no validator that stays holds the history of those that are removed. Every signer is shown this."`
 	draftFlags
 }
 
@@ -140,7 +141,7 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	defer connected.Close()
 	committee := connected.Network().Committee
-	change := &chain.SetValidators{Follows: committee.BegunBy(), Overrules: c.Epoch, AllowHalt: c.AllowHalt}
+	change := &chain.SetValidators{Follows: committee.BegunBy(), Overrules: c.Epoch, AllowHalt: c.AllowHalt, GiveUpHistory: c.GiveUpHistory}
 	if change.NewEpoch, err = c.newEpoch(max(c.Epoch, committee.Epoch+1), committee.Epoch+1, committee); err == nil {
 		_, err = change.Seats(committee)
 	}
@@ -176,9 +177,10 @@ func warnOfUnready(out io.Writer, change *chain.SetValidators, committee *chain.
 }
 
 type draftRestartCommand struct {
-	Out        string      `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
-	Epoch      chain.Epoch `placeholder:"N" help:"The epoch to begin. It must be above that of every node, on either side of a fork (default: eight above that of the nodes that are asked)."`
-	AcceptLoss bool        `help:"Force the restart, although it may undo final payments: after a fork, when half of the validators or more are lost, or when an ordinary restart is refused. Every signer is shown this."`
+	Out           string      `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
+	Epoch         chain.Epoch `placeholder:"N" help:"The epoch to begin. It must be above that of every node, on either side of a fork (default: eight above that of the nodes that are asked)."`
+	AcceptLoss    bool        `help:"Force the restart, although it may undo final payments: after a fork, when half of the validators or more are lost, or when an ordinary restart is refused. Every signer is shown this."`
+	GiveUpHistory bool        `help:"Draft it even if a validator that it leaves behind holds old blocks which no other node that is named does."`
 	editFlags
 	appointmentFlags
 	clientFlags
@@ -211,6 +213,7 @@ var errDifferentSides = errors.New("these nodes are on different sides of a fork
 func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	var network *chain.Network // with the latest epoch that any node knows of
 	var offers []*client.RestartBase
+	var holders []holder
 	var epoch chain.Epoch
 	for _, url := range c.Node {
 		known, offered, err := c.offer(ctx, url)
@@ -223,6 +226,9 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 			network = known
 		}
 		offers, epoch = append(offers, offered), max(epoch, offered.Epoch)
+		if h, err := c.askHistory(ctx, url); err == nil {
+			holders = append(holders, h)
+		}
 	}
 	latest := network
 	bases, network, err := rankBases(network, offers)
@@ -247,8 +253,14 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 			restart.Certified = b.Certified
 		}
 	}
-	if _, err := restart.Seats(network.CommitteeOf(base.Term.Epoch())); err != nil {
+	previous := network.CommitteeOf(base.Term.Epoch())
+	seats, err := restart.Seats(previous)
+	if err != nil {
 		return exitError{fmt.Errorf("%w. Read 'Force a restart' in the runbook before you add --accept-loss", err), exitUsage}
+	}
+	historyWarning, err := checkHolders(holders, previous, seats)
+	if err != nil && !c.GiveUpHistory {
+		return exitError{err, exitDeclined}
 	}
 	file := &actfile.File{Network: network, Act: &chain.Act{Chain: network.ID, Change: restart}}
 	if err := file.Create(c.Out); err != nil {
@@ -258,7 +270,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 		return errors.Join(fmt.Errorf("the submitter's key: %w", err), os.Remove(c.Out))
 	}
 	_, err = fmt.Fprintf(out, "\n%s\nWritten to %s. Next: kestrel act sign %[2]s --key FILE\n"+
-		"Keep %s to yourself: submitting the restart takes that key, and so does 'kestrel act cancel'.\n%s", file.Describe(), c.Out, submitterFile(c.Out), warnOfDropped(base, bases[0])+warnOfHeldBack(base, offers)+warnOfOtherSide(latest, network))
+		"Keep %s to yourself: submitting the restart takes that key, and so does 'kestrel act cancel'.\n%s", file.Describe(), c.Out, submitterFile(c.Out), warnOfDropped(base, bases[0])+warnOfHeldBack(base, offers)+warnOfOtherSide(latest, network)+historyWarning)
 	return err
 }
 

@@ -343,3 +343,25 @@ func TestAReadNodeIsGivenARestartOnlyOnceThatStandsAndThenWithoutTheKey(t *testi
 		t.Error("the read node does not know of the restart")
 	}
 }
+
+func TestARestartDoesNotLeaveTheLastHolderOfABlockBehindUnlessToldTo(t *testing.T) {
+	w := newWallet(t)
+	keeper, pruner := w.NewNode(replica.Options{CheckpointEvery: 2}), w.NewNode(replica.Options{CheckpointEvery: 2, Retain: 4})
+	for range 30 {
+		keeper.LockAt(keeper.Seal(true, nil).Seq)
+		pruner.FollowSealed(keeper)
+		pruner.Settle()
+	}
+	keeper.Store.Commit()
+	pruner.Store.Commit()
+	nodes := []*rpctest.Node{w.Serve(keeper, rpc.Limits{}), w.Serve(pruner, rpc.Limits{})}
+	draft := func(removed int, flags string, exit int, pattern string) string {
+		line := fmt.Sprintf("act draft restart --accept-loss --remove %d --out %s/act --node %s,%s %s", nodes[removed].Health().Lane, t.TempDir(), nodes[0].URL, nodes[1].URL, flags)
+		return w.expectOf(strings.Fields(line), exit, pattern)
+	}
+	draft(0, "", exitDeclined, "")
+	draft(0, "--give-up-history", 0, "WARNING.*Keep their folders")
+	if text := draft(1, "", 0, ""); strings.Contains(text, "WARNING") {
+		t.Errorf("with the holder kept, the draft says:\n%s", text)
+	}
+}

@@ -65,15 +65,20 @@ func (f *caFlags) trust() (*tls.Config, error) {
 }
 
 func (f *clientFlags) dial(ctx context.Context, urls ...string) (*client.Client, error) {
+	config, err := f.config(urls...)
+	if err != nil {
+		return nil, err
+	}
+	return client.Connect(ctx, config)
+}
+
+func (f *clientFlags) config(urls ...string) (client.Config, error) {
 	trust, err := f.trust()
 	if err != nil {
-		return nil, err
+		return client.Config{}, err
 	}
 	token, err := f.token()
-	if err != nil {
-		return nil, err
-	}
-	return client.Connect(ctx, client.Config{URLs: urls, ChainID: f.ChainID, TLS: trust, Token: token})
+	return client.Config{URLs: urls, ChainID: f.ChainID, TLS: trust, Token: token}, err
 }
 
 func (f *clientFlags) connect(ctx context.Context) (*client.Client, error) {

@@ -107,7 +107,7 @@ func (n *Network) nextKey(c *client.Client, node *Node) chain.PrivateKey {
 func (n *Network) changeValidators(ctx context.Context, c *client.Client, edits []chain.Edit) error {
 	network := c.Network()
 	// A scenario's change happens when it is due, whatever other faults are under way.
-	act, err := c.Draft(ctx, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: network.Epoch + 1, Protocol: network.Protocol, Edits: edits}, Follows: network.BegunBy(), AllowHalt: true}, time.Hour)
+	act, err := c.Draft(ctx, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: network.Epoch + 1, Protocol: network.Protocol, Edits: edits}, Follows: network.BegunBy(), AllowHalt: true, GiveUpHistory: true}, time.Hour)
 	if err != nil {
 		return err
 	}

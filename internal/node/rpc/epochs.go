@@ -44,12 +44,24 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor) *api.Error
 		proofs, heldBack = begun.ProofsAfter(p.After), network.ProofsAfter(0)
 	}
 	return c.reply(api.Epochs{
-		Kept: kept, Undone: undone, HeldBack: heldBack, MayBegin: mayBegin,
+		Kept: kept, Undone: undone, HeldBack: heldBack, MayBegin: mayBegin, History: c.history(p),
 		Ending: encodeEnding(c.server.Replica.LockedEnding()), Log: c.logEnd(),
 		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
 		RestartEpoch: c.server.Replica.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
 		Proofs: append([]*chain.EpochProof{}, proofs...), AsOf: c.asOfHead(),
 	})
+}
+
+// history returns nil unless it was asked for, since it reads the disk.
+func (c *call) history(p *api.EpochsParams) *api.History {
+	if !p.History {
+		return nil
+	}
+	h := c.server.Replica.Holdings()
+	if h.Holes != 0 {
+		h.Bodies.All = h.ButHoles
+	}
+	return &api.History{Blocks: api.Reach(h.Blocks), SubBlocks: api.Reach(h.Bodies)}
 }
 
 // logEnd returns nil unless the node is a validator that holds a partial block.

@@ -24,12 +24,12 @@ func (n *node) refuseRemoval(payment *chain.Payment) *api.Error {
 	}
 	change, ok := payment.Act.Change.(*chain.SetValidators)
 	epoch, governance := n.core.Network.Epoch, n.core.Replica.Head().Governance()
-	if !ok || change.AllowHalt || change.Epoch <= epoch || governance.Ending(epoch) != nil {
+	if !ok || change.GiveUpHistory || change.Epoch <= epoch || governance.Ending(epoch) != nil {
 		return nil // Whatever else is wrong, the lane says.
 	}
 	if err := n.backfill.CheckChange(n.self, change); err != nil && governance.Authorize(payment.Act) == nil {
 		return api.Refusef(api.CodeActNotAllowed, "it could lose history: %v. Submit it again once kestrel_missing_blocks is 0 on one that stays "+
-			"and retains as much. If an archive has that history, draft it with --allow-halt", err)
+			"and retains as much. If an archive has that history, or nobody needs it, draft it with --give-up-history", err)
 	}
 	return nil
 }

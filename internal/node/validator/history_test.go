@@ -25,6 +25,9 @@ func TestNoActRemovesTheLastHolderOfABlock(t *testing.T) {
 				t.Fatalf("removing the only validator with the first blocks in epoch %d gave %v", epoch, err)
 			}
 		}
+		if err := n.submitRemoval(0, 1, chain.SetValidators{AllowHalt: true}); err == nil || !strings.Contains(err.Error(), "could lose history") {
+			t.Fatalf("removing it by an act that allows a halt gave %v", err)
+		}
 		if err := n.remove(1, 1, false); err != nil {
 			t.Errorf("removing another gave %v", err)
 		}
@@ -54,14 +57,19 @@ func TestARemovedValidatorHandsOverTheHistoryThatOnlyItHolds(t *testing.T) {
 }
 
 // remove submits an act that removes a validator.
-func (n *network) remove(v chain.Validator, epoch chain.Epoch, allowHalt bool) error {
+func (n *network) remove(v chain.Validator, epoch chain.Epoch, giveUpHistory bool) error {
+	return n.submitRemoval(v, epoch, chain.SetValidators{GiveUpHistory: giveUpHistory})
+}
+
+func (n *network) submitRemoval(v chain.Validator, epoch chain.Epoch, change chain.SetValidators) error {
 	ctx := n.t.Context()
 	operator := must(client.Connect(ctx, client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[2].url}, Patience: patience}))
 	defer operator.Close()
 	n.Slot = chain.SlotAt(time.Now())
-	_, err := operator.Submit(ctx, n.Act(0, &chain.SetValidators{AllowHalt: allowHalt, NewEpoch: chain.NewEpoch{
+	change.NewEpoch = chain.NewEpoch{
 		Epoch: epoch, Protocol: chain.FirstProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: v}},
-	}}))
+	}
+	_, err := operator.Submit(ctx, n.Act(0, &change))
 	return err
 }
 

@@ -54,7 +54,7 @@ func (n *network) changeValidators(via int, edits ...chain.Edit) {
 	ctx, cancel := context.WithTimeout(n.t.Context(), patience)
 	defer cancel()
 	n.Slot = chain.SlotAt(time.Now())
-	act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol, Edits: edits}, AllowHalt: true})
+	act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol, Edits: edits}, AllowHalt: true, GiveUpHistory: true})
 	c := must(client.Connect(ctx, client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[via].url}, Patience: patience}))
 	defer c.Close()
 	go func() { _, _ = c.Submit(ctx, act) }() // The chain may stop before it has answered.

@@ -42,7 +42,7 @@ func (h Holdings) Covers(other Holdings) bool {
 	if h.Holes != 0 && h.Holes == other.Holes {
 		h.Bodies.All = h.ButHoles
 	}
-	return h.Blocks.All <= other.Blocks.Any && h.Bodies.All <= other.Bodies.Any
+	return h.Blocks.All <= max(other.Blocks.Any, 1) && h.Bodies.All <= max(other.Bodies.Any, 1) // There is no block 0 to hold.
 }
 
 // Doubt makes the holdings those of a node that is sure of none of its blocks.

@@ -131,7 +131,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
   } else {
     const follows = reader.hex(32);
     overrules = reader.number(4);
-    reader.number(1); // Whether it allows a halt was for the lane to check.
+    reader.number(1); // The checks that it waives were for the lane to make.
     const receipt: Execution = plainActReceipt(proof.act, proof.lane, proof.expiry);
     const endsBlock = base.closes && base.block === proof.headers[0]!.block;
     holds = reader.code === Code.validators && verifyReceipt(before, receipt, proof) === "final";
