@@ -10,4 +10,4 @@
 
 **Cost.** If one is gone for good, such blocks cannot come back. `disk trust` refuses, and names the read node.
 
-**Test.** `TestNoBlocksComeBackFromBelowASettledSeqWhileAValidatorIsAbsent` in `internal/node/validator`.
+**Test.** `TestALaggardFromBeforeASettlementTakesNoBlocksFromAReadNode` in `internal/node/validator`.

@@ -171,9 +171,11 @@ func TestAFlappingLinkOnlyHoldsUpTheWaitForAPeersReadNodes(t *testing.T) {
 	if got := observe(4, 1, true); got != 6*time.Second {
 		t.Errorf("twice 3 s in touch count as %v", got)
 	}
-	observe(9, 1, false)
-	if got := observe(3, 1, true); got != 2*time.Second {
-		t.Errorf("the first 2 s after a long cut count as %v", got)
+	for _, seconds := range []int{2, 9} {
+		observe(seconds, 1, false)
+		if got := observe(3, 1, true); got != 2*time.Second {
+			t.Errorf("the first 2 s after a cut of %d s count as %v", seconds, got)
+		}
 	}
 	if got := observe(2, 2, true); got != time.Second {
 		t.Errorf("the first second of a new process counts as %v", got)

@@ -2,6 +2,7 @@ package validator
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -220,7 +221,14 @@ func TestValidatorsTakeBlocksBackBelowTheSeqOfASettledFork(t *testing.T) {
 		for v := range 3 {
 			n.start(v)
 		}
-		n.startReader(func(config *reader.Config) { config.Data, config.Seeds = data, []string{n.members[1].url} })
+		// Only validator 1 can tell the sides apart, and the read node follows another.
+		own := n.lockedSeq(1)
+		_, stopReader = n.startReader(func(config *reader.Config) { config.Data = data })
+		n.expectNoSideTaken(2, 1, own)
+		stopReader()
+		n.startReader(func(config *reader.Config) {
+			config.Data, config.Seeds = data, []string{n.members[0].url, n.members[1].url, n.members[2].url}
+		})
 		must(TrustDisk(t.Context(), n.members[2].dir))
 		n.pay(2, 2)
 		n.expectPaid(2, 3)
@@ -246,16 +254,30 @@ func TestAChainFromBeforeASettlementTakesNoSideFromAReadNode(t *testing.T) {
 		for v := range 3 {
 			n.start(v)
 		}
+		own := n.lockedSeq(1)
 		n.startReader(func(config *reader.Config) { config.Data = data })
-		_, err := TrustDisk(t.Context(), n.members[2].dir)
-		if err == nil || !strings.Contains(err.Error(), "read node") || !strings.Contains(err.Error(), "either side of the settled fork") {
-			t.Errorf("the order ends with %v", err)
-		}
+		n.expectNoSideTaken(2, 1, own)
 	})
 }
 
+func (n *network) lockedSeq(v int) uint64 {
+	return n.expectStatus(v, "answers", func(api.Status) bool { return true }).Locked.Seq
+}
+
+// expectNoSideTaken checks that an order to trust one validator's disk is refused, and that the holder of the chain stays at its lock.
+func (n *network) expectNoSideTaken(ordered, holder int, lock uint64) {
+	n.t.Helper()
+	_, err := TrustDisk(n.t.Context(), n.members[ordered].dir)
+	if err == nil || !strings.Contains(err.Error(), "read node") || !strings.Contains(err.Error(), "either side of the settled fork") {
+		n.t.Errorf("the order ends with %v", err)
+	}
+	if now := n.lockedSeq(holder); now != lock {
+		n.t.Errorf("validator %d has gone from partial block %d to %d", holder, lock, now)
+	}
+}
+
 // The absent validator might hold the chosen side, and the read node the other.
-func TestNoBlocksComeBackFromBelowASettledSeqWhileAValidatorIsAbsent(t *testing.T) {
+func TestALaggardFromBeforeASettlementTakesNoBlocksFromAReadNode(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n, data := newNetwork(t, 3), t.TempDir()
 		n.pay(0, 0)
@@ -269,11 +291,11 @@ func TestNoBlocksComeBackFromBelowASettledSeqWhileAValidatorIsAbsent(t *testing.
 		n.loseDisk(2)
 		n.forksSettled = 100_000
 		n.start(0)
-		own := n.expectStatus(0, "answers", func(api.Status) bool { return true }).Locked.Seq
+		own := n.lockedSeq(0)
 		n.start(2)
 		n.startReader(func(config *reader.Config) { config.Data = data })
 		time.Sleep(10 * time.Second)
-		if now := n.expectStatus(0, "answers", func(api.Status) bool { return true }).Locked.Seq; now != own {
+		if now := n.lockedSeq(0); now != own {
 			t.Errorf("it has gone from partial block %d to %d", own, now)
 		}
 	})
@@ -532,29 +554,36 @@ func (n *network) blockFolder(path string) (mend func()) {
 }
 
 func TestARecordThatCannotBeReplacedIsOverwrittenOrElseRemoved(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		// The record's name is just short enough for a file, so that of its draft is too long, as if the volume were full.
-		records := t.TempDir()
-		prefix := filepath.Join(records, strings.Repeat("k", 255-len(recordFile("", chain.Hash{}))))
-		n := newNetworkIn(t, t.TempDir(), 1, func(_ int, config *Config) { config.RecordPrefix = prefix })
-		n.pay(0, 0)
-		n.stop(0)
-		path := n.recordPath(0)
-		n.check(os.WriteFile(path, []byte(`{"epoch":0}`), 0o644))
-		n.start(0)
-		n.pay(0, 0)
-		time.Sleep(time.Second)
-		if saved, err := readRecord(path); err != nil || saved.Boot == 0 {
-			t.Fatalf("the record of this run is %+v: %v", saved, err)
-		}
-		n.check(errors.Join(os.Remove(path), os.Symlink("nowhere", path))) // That cannot be overwritten either.
-		n.changeValidators(0, chain.Edit{Kind: chain.MoveValidator, Validator: 0, Address: n.peers[0]})
-		n.pay(0, 0)
-		time.Sleep(time.Second)
-		if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
-			t.Fatal("the record of epoch 0 is still there:", err)
-		}
-	})
+	for _, writable := range []bool{true, false} {
+		memnet.Run(t, fmt.Sprint("writable ", writable), func(t *testing.T) {
+			// The record's name is just short enough for a file, so that of its draft is too long, as if the volume were full.
+			records := t.TempDir()
+			prefix := filepath.Join(records, strings.Repeat("k", 255-len(recordFile("", chain.Hash{}))))
+			n := newNetworkIn(t, t.TempDir(), 1, func(_ int, config *Config) { config.RecordPrefix = prefix })
+			n.pay(0, 0)
+			n.stop(0)
+			path := n.recordPath(0)
+			n.check(os.WriteFile(path, []byte(`{"epoch":0}`), 0o644))
+			n.start(0)
+			n.pay(0, 0)
+			time.Sleep(time.Second)
+			if saved, err := readRecord(path); err != nil || saved.Boot == 0 {
+				t.Fatalf("the record of this run is %+v: %v", saved, err)
+			}
+			if !writable {
+				n.check(errors.Join(os.Remove(path), os.Symlink("nowhere", path)))
+			}
+			n.changeValidators(0, chain.Edit{Kind: chain.MoveValidator, Validator: 0, Address: n.peers[0]})
+			n.pay(0, 0)
+			time.Sleep(time.Second)
+			if saved, err := readRecord(path); writable && (err != nil || saved.Epoch != 1) {
+				t.Fatalf("the record of epoch 1 is %+v: %v", saved, err)
+			}
+			if _, err := os.Lstat(path); !writable && !errors.Is(err, os.ErrNotExist) {
+				t.Fatal("the record of epoch 0 is still there:", err)
+			}
+		})
+	}
 }
 
 func TestARecordIsWrittenAsSoonAsItCanBeAgain(t *testing.T) {

@@ -85,8 +85,20 @@ func TestTheWindowOpensBeforeASuddenLoadWithinCapacityIsRefused(t *testing.T) {
 func TestKnownIssueABurstIsRefusedWhileItsWindowOpens(t *testing.T) {
 	p := idlePath(50_000, 160*ms)
 	p.run(10*ms, 300)
-	if p.run(2*time.Second, 0); len(p.acks) != 3000 {
+	p.run(2*time.Second, 0)
+	if len(p.acks) < 1500 || len(p.acks)+p.refusals[api.CodeOverloaded] != 3000 {
+		t.Fatalf("it accepted %d, and refused %v, which is worse than is known", len(p.acks), p.refusals)
+	}
+	if len(p.acks) != 3000 {
 		t.Skipf("expected to fail, and did: it accepted %d, and refused %v", len(p.acks), p.refusals)
+	}
+}
+
+func TestASmallerBurstWaitsForAWindowThatIsStillOpening(t *testing.T) {
+	p := idlePath(50_000, 160*ms)
+	p.run(10*ms, 150)
+	if p.run(2*time.Second, 0); len(p.acks) != 1500 {
+		t.Errorf("it accepted %d, and refused %v", len(p.acks), p.refusals)
 	}
 }
 
