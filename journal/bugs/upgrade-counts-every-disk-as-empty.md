@@ -16,4 +16,4 @@
 2. Their disks are backed up, retired, and moved to hosts with the new build. The network grows until they are a minority. Those hosts are lost, and the backups are restored on the first ones, out of reach of the later validators.
 
 The first hosts have the same disks and markers in both, and no record. In the second every step is in the runbook, and going on makes a second chain.
-So upgrade one validator at a time, or keep the stop under 15 s.
+So keep the stop under 15 s. Upgrading one validator at a time is [no way round](rolling-upgrade-never-links.md).
