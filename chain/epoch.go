@@ -470,8 +470,8 @@ func (n *Network) follow(proofs []*EpochProof, pending *EpochProof) (*Network, e
 
 // Rival returns the epoch up to which the proofs' last choice of a branch rules out n's, or 0 if it does not. Such a choice is a forced
 // restart, or an act that overrules one. If n neither has it, nor can follow it, nor has overruled it, the operators have ended n's branch, or
-// have begun two. It also returns the succession of those operators. The proofs must reach back to an epoch that n has.
-func (n *Network) Rival(proofs ...*EpochProof) (Epoch, []*Act) {
+// have begun two. It also returns the other branch, up to that choice. The proofs must reach back to an epoch that n has.
+func (n *Network) Rival(proofs ...*EpochProof) (Epoch, *Network) {
 	for i, p := range slices.Backward(proofs) {
 		if p.decision() == nil || p.choice() == 0 {
 			continue
@@ -483,16 +483,16 @@ func (n *Network) Rival(proofs ...*EpochProof) (Epoch, []*Act) {
 		if restart := n.LastRestart(); !p.isRestart() && (restart == nil || restart.Epoch > p.choice()) {
 			continue
 		}
-		if n.reaches(proofs[:i], p) {
-			return p.choice(), p.Succession
+		if theirs := n.branchTo(proofs[:i], p); theirs != nil {
+			return p.choice(), theirs
 		}
 		return 0, nil
 	}
 	return 0, nil
 }
 
-// reaches reports whether a proof holds on a branch that parts from n's, and to which the earlier proofs lead.
-func (n *Network) reaches(earlier []*EpochProof, p *EpochProof) bool {
+// branchTo returns the network that the earlier proofs and p lead to, if that parts from n's, and otherwise nil.
+func (n *Network) branchTo(earlier []*EpochProof, p *EpochProof) *Network {
 	// Anyone can send this, so it must not cost a check of the epochs that we have. Those after its base play no part.
 	news := slices.DeleteFunc(slices.Clone(earlier), func(q *EpochProof) bool {
 		return q.decision() == nil || q.decision().Epoch > p.base().Term.Epoch() || n.has(q)
@@ -500,7 +500,10 @@ func (n *Network) reaches(earlier []*EpochProof, p *EpochProof) bool {
 	news = append(news, p)
 	shared := n.Until(news[0].base().Term.Epoch())
 	theirs, err := shared.Follow(news...)
-	return err == nil && theirs.Proof == p && !slices.Contains(theirs.committees, n.Committee)
+	if err != nil || theirs.Proof != p || slices.Contains(theirs.committees, n.Committee) {
+		return nil
+	}
+	return theirs
 }
 
 // has reports whether the proof is that of one of n's epochs.

@@ -12,6 +12,6 @@ So a caller that lied in its greeting could do the same, and so could a follower
 A read node's `kestrel_restart` needs the certificate even if it has not gone on, since the chain still may. `act submit` fetches it from the nodes that it names when one refuses, and validators now show it to strangers too.
 
 **Cost.** `kestrel_restart` has a new parameter, `beginning`. An older `act submit` cannot give a restart to a read node, or to a removed validator that has gone on.
-A read node still takes a restart from its upstream without a certificate.
+Two ways stayed open, and were closed later: [a read node's neighbours](lying-neighbour-gives-a-read-node-a-held-back-restart.md), and [a chain that has reached the restart's epoch](held-back-restart-stops-a-chain-that-reached-its-epoch.md).
 
 **Test.** `TestARestartThatMayHaveComeLateIsTakenOnlyWithItsBeginning` in `client`. `TestAStrangerNeedsTheBeginningOfARestartThatTheChainHasOutrun` and `TestACallerWhomTheRestartedChainDoesNotKnowIsShownItsBeginning` in `internal/node/epochsync`.

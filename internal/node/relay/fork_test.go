@@ -179,3 +179,39 @@ func TestAReaderHearsOfARestartOnlyOnceThatHasBegun(t *testing.T) {
 		r.await("it is abandoned", false, func() bool { return ahead.Obstacle() != nil })
 	})
 }
+
+func TestAReaderTakesNoRestartFromALiarUntilThatHasBegun(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		r.source.Finalize()
+		heldBack := chain.EpochProofs{r.network.RestartProof(r.source.LatestLock(), 8)}
+		for _, beginning := range []*chain.Certificate{nil, r.source.LatestLock().Certificate} {
+			reader := r.reader(r.liar((&epochs{heldBack, beginning}).encode()))
+			time.Sleep(5 * time.Second)
+			if epoch := reader.node.Network().Epoch; epoch != 0 {
+				t.Fatalf("the read node is in epoch %d", epoch)
+			}
+		}
+	})
+}
+
+func TestAReaderKeepsItsUpstreamWhileARestartHasOnlyProposed(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		reader := r.reader(r.validator().url)
+		r.awaitCurrent(reader)
+		if err := r.source.Learn(r.network.RestartProof(r.source.LatestLock(), 8)); err != nil {
+			t.Fatal(err)
+		}
+		r.source.EnterEpoch()
+		first := r.source.Propose().Header.Seq
+		if time.Sleep(5 * time.Second); reader.node.Network().Epoch != 0 {
+			t.Fatal("the read node has taken a restart that may yet be outrun")
+		}
+		r.source.LockAt(first)
+		r.await("the restart's first lock", false, func() bool { return reader.node.Tips().Locked.Seq == first })
+		if moves := count(reader.moves); moves != 1 {
+			t.Errorf("it has taken an upstream %v times", moves)
+		}
+	})
+}

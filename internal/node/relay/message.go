@@ -99,6 +99,12 @@ type chunk struct {
 
 type referrals []string
 
+// epochs are the proofs that the follower lacks. If they end with a restart, beginning is a certificate of its epoch.
+type epochs struct {
+	proofs    chain.EpochProofs
+	beginning *chain.Certificate
+}
+
 // An answer is the lane's to a submit: an acceptance, or an error.
 type answer struct {
 	id         uint64
@@ -202,6 +208,23 @@ func (c *chunk) encode() []byte {
 	return append(c.at.Append([]byte{kindChunk}), c.data...)
 }
 
+func (e *epochs) encode() []byte {
+	b := e.proofs.Append([]byte{kindEpochs})
+	if e.beginning == nil {
+		return b
+	}
+	return e.beginning.Append(b)
+}
+
+func readEpochs(d *chain.Decoder) *epochs {
+	e := new(epochs)
+	if e.proofs.Read(d); d.More() {
+		e.beginning = new(chain.Certificate)
+		e.beginning.Read(d)
+	}
+	return e
+}
+
 func (r referrals) encode() []byte {
 	b := chain.AppendCount([]byte{kindReferrals}, len(r))
 	for _, url := range r {
@@ -245,7 +268,7 @@ func readAnswer(d *chain.Decoder) *answer {
 }
 
 // decodeDownward returns a *status, grant, frame, *chain.Certificate, *chunk, referrals, *answer,
-// *fork.Message, *ancestorAnswer, *chain.EpochProofs or wantBack.
+// *fork.Message, *ancestorAnswer, *epochs or wantBack.
 func decodeDownward(data []byte, r *replica.Reader) (message any, err error) {
 	d := chain.NewDecoder(data)
 	switch d.Uint8() {
@@ -278,9 +301,7 @@ func decodeDownward(data []byte, r *replica.Reader) (message any, err error) {
 	case kindAncestor:
 		message = readAncestorAnswer(d)
 	case kindEpochs:
-		proofs := new(chain.EpochProofs)
-		proofs.Read(d)
-		message = proofs
+		message = readEpochs(d)
 	case kindWantBack:
 		message = wantBack{epoch: chain.Epoch(d.Uint32()), from: d.Uvarint()}
 	default:

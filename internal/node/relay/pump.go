@@ -90,14 +90,23 @@ func (p *pump) drain(ctx context.Context) error {
 		if !ok {
 			return p.sendAhead()
 		}
-		if c := step.Certificate; c != nil && c.ByRestart() && p.server.config.Replica.Begun().VerifyCertificate(c) != nil {
-			return nil // The follower hears of the restart once that has begun.
+		if p.awaitsRestart(&step) {
+			return nil
 		}
 		*p.cursor = step.Cursor
 		if err := p.step(ctx, &step); err != nil {
 			return err
 		}
 	}
+}
+
+// awaitsRestart reports whether the follower could verify a step only with a restart, of which it hears once that has begun.
+func (p *pump) awaitsRestart(step *replica.Step) bool {
+	network, _ := p.server.config.Replica.ForReaders()
+	if c := step.Certificate; c != nil && c.ByRestart() {
+		return network.VerifyCertificate(c) != nil
+	}
+	return step.Type == api.EventPartial && step.Frame.Header.Term.Epoch() > network.Epoch
 }
 
 // sendAhead sends the partial block that this node is still executing, if the follower has all before it.

@@ -205,12 +205,8 @@ func (s *session) sendFrame(header *chain.Header, message []byte) {
 
 // sendEpochs comes before every header, which the follower could not verify without them. The caller holds headerMutex.
 func (s *session) sendEpochs() {
-	network := s.server.config.Replica.Network()
-	if s.lastHeader.Term.Epoch() < network.Epoch || s.server.config.Replica.IsOutrun() {
-		network = s.server.config.Replica.Begun()
-	}
-	if network.Epoch > s.knownEpoch {
-		s.sendUrgent(network.ProofsAfter(s.knownEpoch).Append([]byte{kindEpochs}))
+	if network, beginning := s.server.config.Replica.ForReaders(); network.Epoch > s.knownEpoch {
+		s.sendUrgent((&epochs{network.ProofsAfter(s.knownEpoch), beginning}).encode())
 		s.knownEpoch = network.Epoch
 	}
 }

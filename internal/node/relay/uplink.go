@@ -194,8 +194,8 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 		return nil
 	case wantBack:
 		return d.pay(ctx, d.handBack(message))
-	case *chain.EpochProofs:
-		return reject(r.Learn(*message...))
+	case *epochs:
+		return reject(r.LearnBegun(message.proofs, message.beginning))
 	case *fork.Message:
 		receive := fork.Receive
 		if d.followed.Load() {

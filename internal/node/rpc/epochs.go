@@ -131,15 +131,13 @@ func (c *call) restart(p *api.RestartParams) *api.Error {
 	err := c.learnRestart(p)
 	c.server.restarting.Unlock()
 	switch {
-	case errors.Is(err, replica.ErrOutrun), errors.Is(err, errOnlyReads):
+	case errors.Is(err, replica.ErrOutrun), errors.Is(err, replica.ErrUnbegun):
 		return api.Errorf(api.CodeActNotAllowed, "%v, and nothing shows that the restart has begun", err)
 	case err != nil:
 		return api.Errorf(api.CodeFalseEpoch, "%v", err)
 	}
 	return c.epochs(&api.EpochsParams{After: chain.MaxEpoch})
 }
-
-var errOnlyReads = errors.New("this is a read node")
 
 func (c *call) learnRestart(p *api.RestartParams) error {
 	proofs, err := chain.Decode[chain.EpochProofs](p.Proofs)
@@ -150,11 +148,8 @@ func (c *call) learnRestart(p *api.RestartParams) error {
 	if err != nil {
 		return err
 	}
-	// A read node would never hear that the chain has outrun the restart since.
 	if c.server.Voter == nil && c.health.Fork == 0 {
-		if _, pending := c.server.Replica.PendingIn(*proofs, beginning); pending {
-			return errOnlyReads
-		}
+		return c.server.Replica.LearnBegun(*proofs, beginning)
 	}
 	return c.server.Replica.LearnFromAnyone(*proofs, beginning)
 }

@@ -148,18 +148,29 @@ func (r *Reader) loadEpochs() error {
 	return r.damaged(err)
 }
 
-// Learn verifies proofs of epochs, from anyone, and keeps those that are new.
-// They are on the disk before anything that the writer commits afterwards.
+// Learn verifies proofs of epochs, and keeps those that are new. They are on the disk before anything that the writer commits afterwards.
+// It takes even a restart that will never begin, so proofs from another node go to LearnFromPeer, LearnFromAnyone or LearnBegun.
 func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
+	return r.learn(proofs, func(*chain.Network) error { return nil })
+}
+
+// learn asks admit before it follows a network, or stops for one that it cannot follow.
+func (r *Reader) learn(proofs chain.EpochProofs, admit func(*chain.Network) error) error {
 	for {
 		known := r.epochs.latest.Load()
 		locked := &r.published.Load().tip(chain.Locked).Header
 		next, err := known.network.FollowFrom(chain.Ballot{Term: locked.Term, Seq: locked.Seq, Hash: locked.Hash}, proofs...)
 		if err != nil || next == known.network {
-			if rival, operators := known.network.Rival(proofs...); rival != 0 && r.checkRestarters(operators) == nil {
+			if rival, theirs := known.network.Rival(proofs...); rival != 0 && r.checkRestarters(theirs.Proof.Succession) == nil {
+				if refusal := admit(furthest(theirs, proofs)); refusal != nil {
+					return refusal
+				}
 				return r.stopForRival(rival, err)
 			}
 			r.forks.checkOtherEnding(known.network, proofs)
+			return err
+		}
+		if err := admit(next); err != nil {
 			return err
 		}
 		if err := r.forks.checkEpochs(known.network, next); err != nil {
@@ -169,6 +180,14 @@ func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
 			return err
 		}
 	}
+}
+
+// furthest returns the network that the proofs lead to from a branch, or the branch if they are false or lead off it.
+func furthest(branch *chain.Network, proofs chain.EpochProofs) *chain.Network {
+	if later, err := branch.Follow(proofs...); err == nil && hasAct(later, branch.BegunBy()) {
+		return later
+	}
+	return branch
 }
 
 var errSuperseded = errors.New("the node has learned of other epochs meanwhile")

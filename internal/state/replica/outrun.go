@@ -13,6 +13,9 @@ import (
 // ErrOutrun means that the chain went on from a restart's base before the restart could begin.
 var ErrOutrun = errors.New("the chain has moved on since the restart was submitted")
 
+// ErrUnbegun means that a restart came without a certificate of its epoch.
+var ErrUnbegun = fmt.Errorf("%w: a read node takes a restart only once that has begun", chain.ErrEpoch)
+
 // A Continuation proves that a majority has locked something which a restart leaves out, and that this is no fork.
 //
 // Validators consent to a restart because the chain stands still. But the proof may reach them much later, and those whom
@@ -81,12 +84,17 @@ func (r *Reader) awaitsBeginning(n *chain.Network) bool {
 // Beginning returns a certificate which shows that the last restart has begun, and so stands, or nil if the node has none.
 func (r *Reader) Beginning() *chain.Certificate {
 	restart := r.Network().LastRestart()
-	for _, c := range []*chain.Certificate{r.epochs.beginning.Load(), r.published.Load().lockAnchor.Certificate} {
+	for _, c := range r.certificates() {
 		if isSince(restart, c) {
 			return c
 		}
 	}
 	return nil
+}
+
+// certificates returns those that could show a beginning. Either may be nil.
+func (r *Reader) certificates() [2]*chain.Certificate {
+	return [...]*chain.Certificate{r.epochs.beginning.Load(), r.published.Load().lockAnchor.Certificate}
 }
 
 // isSince reports whether a certificate, if it is true, has votes from after a restart. Either may be nil.
@@ -144,37 +152,60 @@ func (r *Reader) ContinuationOf(restart PendingRestart) *Continuation {
 // LearnFromPeer is Learn for the proofs of a validator that has locked up to a seq.
 // It ignores a restart that has locked nothing there, and that this node's chain has gone on without.
 func (r *Reader) LearnFromPeer(locked uint64, proofs chain.EpochProofs) error {
-	if restart, ok := r.PendingIn(proofs, nil); ok && locked <= restart.Seq && r.ContinuationOf(restart) != nil {
+	err := r.learnUnless(proofs, nil, ErrOutrun, func(restart PendingRestart) bool { return locked <= restart.Seq && r.ContinuationOf(restart) != nil })
+	if errors.Is(err, ErrOutrun) {
 		return nil
 	}
-	return r.Learn(proofs...)
-}
-
-// PendingIn returns the restart that the proofs would lead the node to, unless the certificate, which may be nil, shows that it has begun.
-func (r *Reader) PendingIn(proofs chain.EpochProofs, beginning *chain.Certificate) (restart PendingRestart, ok bool) {
-	if len(proofs) == 0 {
-		return restart, false
-	}
-	if _, ok := proofs[len(proofs)-1].Act.Change.(*chain.Restart); !ok {
-		return restart, false
-	}
-	next, err := r.Network().Follow(proofs...)
-	if err != nil || !next.Restarted() || isSince(next.Committee, beginning) && next.VerifyCertificate(beginning) == nil {
-		return restart, false
-	}
-	return pendingOf(next), !hasAct(r.Network(), next.BegunBy())
+	return err
 }
 
 // LearnFromAnyone is Learn for proofs whose sender need not be honest. Anyone can copy a restart that is held back. So a node
 // whose chain has gone on without one returns ErrOutrun, unless it is shown a certificate of its beginning, or has stopped anyway.
 func (r *Reader) LearnFromAnyone(proofs chain.EpochProofs, beginning *chain.Certificate) error {
-	if restart, ok := r.PendingIn(proofs, beginning); ok && r.mayHaveOutrun(restart) && r.forks.Open() == nil && r.stoppedFor().Act != restart.Act {
-		return ErrOutrun
-	}
-	if err := r.Learn(proofs...); err != nil {
+	return r.learnUnless(proofs, beginning, ErrOutrun, func(restart PendingRestart) bool {
+		return r.mayHaveOutrun(restart) && r.forks.Open() == nil && r.stoppedFor().Act != restart.Act
+	})
+}
+
+// LearnBegun is LearnFromAnyone for a read node, which would never hear that the chain has outrun a restart since. It returns ErrUnbegun for any that may yet be.
+func (r *Reader) LearnBegun(proofs chain.EpochProofs, beginning *chain.Certificate) error {
+	return r.learnUnless(proofs, beginning, ErrUnbegun, func(PendingRestart) bool { return true })
+}
+
+// learnUnless returns the refusal if the proofs end with a restart that is refused, and the certificate, which may be nil, does not show that it has begun.
+func (r *Reader) learnUnless(proofs chain.EpochProofs, beginning *chain.Certificate, refusal error, refused func(PendingRestart) bool) error {
+	err := r.learn(proofs, func(next *chain.Network) error {
+		if next.Restarted() && !r.showsBeginning(beginning, next) && refused(pendingOf(next)) {
+			return refusal
+		}
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	return r.TakeBeginning(beginning)
+}
+
+// showsBeginning rules out the certificates of the node's own chain, whose epoch may have the restart's number and some of its keys.
+func (r *Reader) showsBeginning(c *chain.Certificate, restarted *chain.Network) bool {
+	if !isSince(restarted.Committee, c) || restarted.VerifyCertificate(c) != nil {
+		return false
+	}
+	own, ok := r.forks.lockedAt(c.Seq)
+	return !ok || own != c.Hash
+}
+
+// ForReaders returns as much of Network as LearnBegun would take, and the certificate that goes with it if it ends with a restart.
+func (r *Reader) ForReaders() (*chain.Network, *chain.Certificate) {
+	n := r.Network()
+	for ; n.Restarted(); n = n.Until(n.Base.Term.Epoch()) {
+		for _, c := range r.certificates() {
+			if isSince(n.Committee, c) && c.Term.Epoch() == n.Epoch {
+				return n, c
+			}
+		}
+	}
+	return n, nil
 }
 
 // mayHaveOutrun also holds for a node that has gone beyond the base, and no longer has the hashes to prove from where.

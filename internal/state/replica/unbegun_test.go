@@ -1,9 +1,12 @@
 package replica_test
 
 import (
+	"errors"
 	"testing"
 
 	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/replica"
 )
 
@@ -28,5 +31,34 @@ func TestTheFeedTellsOfARestartsOwnLockOnlyOnceThatHasBegun(t *testing.T) {
 	}
 	if node.Finalize(); !toldFinal() {
 		t.Fatal("the restart has begun, and its base is not final")
+	}
+}
+
+func TestARestartThatNeverBeganStopsNoChainThatHasReachedItsEpoch(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	holder, running := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	running.Finalize()
+	holder.Follow(running)
+	restart := network.RestartProof(holder.LatestLock(), 1)
+	running.ChangeValidators(network.Rekey(2))
+	running.Finalize()
+	ownLock := running.LatestLock().Certificate // by validators 0 and 1, whom the restart keeps too
+	running.ChangeValidators(network.Rekey(2))
+	for _, proofs := range []chain.EpochProofs{{restart}, {restart, running.Network().Proof}} {
+		for _, beginning := range []*chain.Certificate{nil, ownLock} {
+			if err := running.LearnFromAnyone(proofs, beginning); !errors.Is(err, replica.ErrOutrun) || running.Obstacle() != nil {
+				t.Fatalf("it answered %v, and says %v", err, running.Obstacle())
+			}
+		}
+	}
+
+	if err := holder.Learn(restart); err != nil {
+		t.Fatal(err)
+	}
+	holder.EnterEpoch()
+	holder.ChangeValidators(network.Rekey(1))
+	holder.Finalize()
+	if _ = running.LearnFromAnyone(holder.Network().ProofsAfter(0), holder.Beginning()); running.Rival() != 1 {
+		t.Error("the chain runs on, although the restart has begun")
 	}
 }
