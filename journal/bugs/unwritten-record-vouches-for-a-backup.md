@@ -9,11 +9,8 @@
 **Fix.** A record that cannot be brought up to date is removed, so the warning is true. The write is tried again five times a second.
 Damage could make a record old in the same way, since a lost field reads as epoch 0. So it now has a checksum, and a validator does not start if that is wrong.
 
-**Still open** if the file cannot be removed either, until the validator stops: `epochs/known-read-only-record-vouches-for-a-backup`. The warning then says to remove it before any backup is restored.
-An independent test of this fix showed the same on a volume that hangs, and there nothing warned. A write that takes over 5 s now does.
-Nothing else on the host outlives both a reboot and the data, so it holds the same bytes as after a loss of power in epoch 0.
-Stopping the validator would not help, since the others can end the epoch without it. A rule against voting without a writable record would halt the chain whenever most of those volumes fail.
+A record that could not be removed either [was dealt with later](read-only-record-vouches-for-a-backup.md).
 
 **Cost.** Availability: if most hosts reboot while their records [cannot even be overwritten](full-volume-loses-sound-records.md), the chain waits for `disk trust`. Format: the record has a field `checksum`, which earlier builds ignore. One without it is still read.
 
-**Test.** `TestARecordThatCannotBeReplacedIsOverwrittenOrElseRemoved`, `TestAWriteOfTheRecordThatHangsIsReported`, `TestARecordIsWrittenAsSoonAsItCanBeAgain` and `TestNoFlippedBitChangesWhatARecordSays` in `internal/node/validator`.
+**Test.** `TestARecordThatCannotBeReplacedIsOverwrittenOrElseRemoved`, `TestAWriteOfTheRecordThatHangsIsReported`, `TestAValidatorEndsNoEpochUntilItsRecordCanBeWrittenAgain` and `TestNoFlippedBitChangesWhatARecordSays` in `internal/node/validator`.

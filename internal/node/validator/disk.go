@@ -31,11 +31,11 @@ func (d *disk) request(core *consensus.Core) {
 }
 
 // syncLoop syncs for all the tickets that have gathered during the last sync.
-// It keeps the marker fresh while there is nothing to sync, as during a halt.
+// It keeps the marker fresh while there is nothing to sync, as during a halt. While the record is stuck, the core hears of no sync.
 func (d *disk) syncLoop(ctx context.Context) error {
 	refresh := time.NewTicker(time.Second)
 	defer refresh.Stop()
-	var synced chainlog.Ticket
+	var synced, released chainlog.Ticket
 	for {
 		select {
 		case <-ctx.Done():
@@ -48,13 +48,14 @@ func (d *disk) syncLoop(ctx context.Context) error {
 			if err := d.node.syncs.time(d.node.store.Sync); err != nil {
 				return fmt.Errorf("stopping, because a sync failed: %w", err)
 			}
-			d.node.writeFirstRecord()
+			d.node.prepareRecord()
+			synced = ticket
 		}
 		if err := d.node.saveMarker(ticket); err != nil {
 			return err
 		}
-		if ticket != synced {
-			synced = ticket
+		if ticket != released && !d.node.recorder.stuck.Load() {
+			released = ticket
 			d.node.post(func() { d.node.core.Synced(ticket) })
 		}
 	}

@@ -30,7 +30,8 @@ const hungRecordAfter = 5 * time.Second
 // Without it, founders on old or newly prepared disks cannot know that the validators have changed, and may carry on an epoch that has ended.
 // So a disk that comes without one counts as empty, and the first is written only once the disk counts: before it votes, and never while it only waits.
 //
-// A record may be old: a write can fail, and a move leaves one behind. So what it says only ever lowers the trust in a disk.
+// A record may be old, since a move leaves one behind. So what it says only ever lowers the trust in a disk.
+// One that can be neither written nor removed makes the disk count as stuck: the validator promises nothing that it would have to record.
 type record struct {
 	// FirstStart says that the validator has yet to lock anything, so the chain may not have begun.
 	FirstStart bool `json:"first_start,omitempty"`
@@ -105,6 +106,7 @@ func (n *node) loadRecord() error {
 	}
 	switch saved, err := readRecord(n.recordPath()); {
 	case err == nil:
+		n.recorder.filed = saved
 		if n.record = &saved; n.ForksSettledThrough != 0 && n.ForksSettledThrough != saved.Settled {
 			saved.Epoch = 0
 		}
@@ -140,8 +142,15 @@ func (n *node) describeLostEpoch(network *chain.Network) string {
 type recorder struct {
 	// saved is what was last read or written, or nil.
 	saved atomic.Pointer[record]
+	// stuck says that the file can be neither written nor removed, or that a write hangs.
+	stuck atomic.Bool
+	// triedFor is 1 more than the epoch for which the sync loop has last tried a write. It belongs to that loop.
+	triedFor chain.Epoch
 	// mu is held while the file is written, and guards the rest.
-	mu      sync.Mutex
+	mu sync.Mutex
+	// filed is saved as the file has it, whatever the settings say. owed says that it must be written even if nothing has changed.
+	filed   record
+	owed    bool
 	retryAt time.Duration
 	warning reminder
 }
@@ -165,58 +174,94 @@ func (n *node) nextRecord(saved *record) *record {
 	return &next
 }
 
-// writeFirstRecord does what cannot wait for keepRecord. The caller holds back what it has to say meanwhile.
-func (n *node) writeFirstRecord() {
-	if n.recorder.saved.Load() == nil && n.nextRecord(nil) != nil {
-		n.updateRecord()
+// prepareRecord does what cannot wait for keepRecord. The sync loop holds back what it has to say meanwhile.
+//
+// It writes the first record. It also tries a write before the process promises anything, and before it helps to end an epoch or
+// enters one. Otherwise a read-only volume would show only after the votes that the record is there to remember.
+func (n *node) prepareRecord() {
+	r, epoch := &n.recorder, n.replica.Network().Epoch
+	if head, _ := n.replica.LogEnd(); head.Ending() != nil {
+		epoch = max(epoch, head.Ending().Epoch)
+	}
+	if r.triedFor != epoch+1 {
+		r.triedFor = epoch + 1
+		n.updateRecord(true)
+	} else if r.saved.Load() == nil && n.nextRecord(nil) != nil {
+		n.updateRecord(false)
 	}
 }
 
 // keepRecord keeps the record up to date, until the context ends.
 func (n *node) keepRecord(ctx context.Context) {
 	for poll := firstRecordPoll; n.RecordPrefix != "" && wait.For(ctx, poll); {
-		if n.updateRecord(); n.recorder.saved.Load().saysBegun() {
+		if n.updateRecord(false); n.recorder.saved.Load().saysBegun() {
 			poll = operatorPoll
 		}
 	}
 }
 
-// updateRecord writes the record if it has changed. It is never ahead of the disk, or a loss of power could leave nobody who knows of its epoch.
-func (n *node) updateRecord() {
+// updateRecord writes the record if it has changed, or anyway. It is never ahead of the disk, or a loss of power could leave nobody who knows of its epoch.
+func (n *node) updateRecord(anyway bool) {
 	r := &n.recorder
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	saved := r.saved.Load()
 	next := n.nextRecord(saved)
-	if next == nil || saved != nil && *next == *saved || n.steady() < r.retryAt || n.store.Sync() != nil {
+	if next == nil || n.steady() < r.retryAt {
 		return
 	}
-	err := n.warnIfHung(func() error { return writeRecord(n.recordPath(), *next) })
-	if err == nil {
+	file := *next
+	switch changed := saved == nil || *next != *saved; {
+	case !changed && (anyway || r.owed):
+		file = r.filed
+	case !changed, n.store.Sync() != nil:
+		return
+	}
+	effect := ""
+	err := n.watchWrite(func() error {
+		err := writeRecord(n.recordPath(), file)
+		if err != nil {
+			effect = n.dropOutdatedRecord(saved != nil)
+		}
+		return err
+	})
+	r.owed = err != nil
+	if r.stuck.Store(effect == recordStays); err == nil {
 		r.saved.Store(next)
-		r.warning = reminder{}
+		r.filed, r.warning = file, reminder{}
 		return
 	}
-	r.retryAt = n.steady() + operatorPoll
-	if effect := n.dropOutdatedRecord(); r.warning.due(n.steady(), true) {
+	if r.retryAt = n.steady() + operatorPoll; r.warning.due(n.steady(), true) {
 		n.Log.Warn("cannot write the record, so "+effect+"; make record-dir writable", "error", err)
 	}
 }
 
 // recordStays is what it means if the record can be neither replaced nor removed.
-const recordStays = "it is out of date, and must be removed before any backup of this validator is restored"
+const recordStays = "this validator does not vote"
 
-// warnIfHung runs a write of the record, and warns if that does not return in time.
-func (n *node) warnIfHung(write func() error) error {
-	defer time.AfterFunc(hungRecordAfter, func() { n.Log.Warn("a write of the record hangs, so " + recordStays) }).Stop()
-	return write()
+// watchWrite runs a write of the record. If that does not return in time, it warns, and counts the record as stuck.
+func (n *node) watchWrite(write func() error) error {
+	marked := make(chan struct{})
+	hung := time.AfterFunc(hungRecordAfter, func() {
+		n.recorder.stuck.Store(true)
+		close(marked)
+		n.Log.Warn("a write of the record hangs, so " + recordStays)
+	})
+	err := write()
+	if !hung.Stop() {
+		<-marked
+	}
+	return err
 }
 
 // dropOutdatedRecord removes a record that could not be replaced, since it would vouch for a backup of its own time.
 // It says what the failure means for the operator.
-func (n *node) dropOutdatedRecord() (effect string) {
-	err := os.Remove(n.recordPath())
+func (n *node) dropOutdatedRecord(hadOne bool) (effect string) {
+	_, err := os.Lstat(n.recordPath()) // A read-only volume refuses to remove even what is not there.
 	if err == nil {
+		err = os.Remove(n.recordPath())
+	}
+	if err == nil || hadOne && errors.Is(err, os.ErrNotExist) {
 		err = fsync.Folder(filepath.Dir(n.recordPath()))
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {

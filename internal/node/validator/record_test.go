@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -586,23 +587,43 @@ func TestARecordThatCannotBeReplacedIsOverwrittenOrElseRemoved(t *testing.T) {
 	}
 }
 
-func TestARecordIsWrittenAsSoonAsItCanBeAgain(t *testing.T) {
+func TestAValidatorEndsNoEpochUntilItsRecordCanBeWrittenAgain(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newRecordingNetwork(t, 1)
 		n.pay(0, 0)
-		n.stop(0)
-		path := n.recordPath(0)
-		n.start(0)
-		mend := n.blockFolder(filepath.Dir(path))
-		n.changeValidators(0, chain.Edit{Kind: chain.MoveValidator, Validator: 0, Address: n.peers[0]})
-		n.pay(0, 0)
 		time.Sleep(time.Second)
+		path := n.recordPath(0)
+		mend := n.blockFolder(filepath.Dir(path))
+		n.pay(0, 0)
+		var changing sync.WaitGroup
+		changing.Go(func() {
+			n.changeValidators(0, chain.Edit{Kind: chain.MoveValidator, Validator: 0, Address: n.peers[0]})
+		})
+		time.Sleep(10 * time.Second)
+		n.expectStatus(0, "waits in epoch 0", func(s api.Status) bool { return s.Epoch == 0 && strings.Contains(s.Reason, "its record") })
 		mend()
+		changing.Wait()
+		n.pay(0, 0)
 		time.Sleep(3 * operatorPoll)
 		var saved record
 		if n.check(readJSON(path, &saved)); saved.Epoch != 1 {
 			t.Fatalf("the record is %+v", saved)
 		}
+	})
+}
+
+func TestOnlyTheValidatorWhoseRecordIsStuckStopsVoting(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetworkIn(t, t.TempDir(), 3, func(_ int, config *Config) { config.RecordPrefix = filepath.Join(config.Data+".records", "key") })
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		mend := n.blockFolder(n.members[2].dir + ".records")
+		n.changeValidators(0, chain.Edit{Kind: chain.MoveValidator, Validator: 0, Address: n.peers[0]})
+		n.pay(0, 0)
+		n.expectReason(2, "its record")
+		mend()
+		n.stop(1)
+		n.pay(0, 2)
 	})
 }
 
@@ -679,8 +700,8 @@ func TestAWriteOfTheRecordThatHangsIsReported(t *testing.T) {
 		n, lines := new(node), make(lineLog, 2)
 		n.Log = slog.New(slog.NewTextHandler(lines, nil))
 		for want, takes := range []time.Duration{hungRecordAfter / 2, time.Hour} {
-			_ = n.warnIfHung(func() error { time.Sleep(takes); return nil })
-			if time.Sleep(time.Hour); len(lines) != want {
+			_ = n.watchWrite(func() error { time.Sleep(takes); return nil })
+			if time.Sleep(time.Hour); len(lines) != want || n.recorder.stuck.Load() != (want == 1) {
 				t.Errorf("a write that took %v gave %d warnings", takes, len(lines))
 			}
 		}

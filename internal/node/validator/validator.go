@@ -377,6 +377,8 @@ func (n *node) Health() rpc.Health {
 	case !health.Stale:
 	case seat.whyNone != "":
 		health.Reason = seat.whyNone
+	case view.DiskStuck && n.recorder.stuck.Load():
+		health.Reason = "this validator can neither write nor remove its record, so it cannot vote. Make record-dir writable"
 	case view.DiskStuck:
 		health.Reason = "this validator's disk is stuck, so it cannot vote"
 	case n.replica.IsOutrun():
