@@ -27,7 +27,7 @@ type validatorCommand struct {
 	Join         bool          `help:"The operators are about to add this validator. Without a seat it then reports 'waiting to be added', and not a wrong key. It waits either way."`
 	Retain       time.Duration `default:"0" help:"How much history to keep; 0 keeps all."`
 	RetainBodies time.Duration `default:"0" help:"How long to keep the signed payments, which are three quarters of the history; 0 keeps them as long as their receipts."`
-	Archives     []string      `placeholder:"URL" help:"Archive nodes to ask for history that the other validators lack."`
+	Archives     []string      `placeholder:"URL" help:"Archive nodes to ask for history that the other validators lack. With any, only what one of them holds is pruned."`
 	RuntimeDir   string        `placeholder:"DIR" help:"A folder in the host's memory, which outlives the process but not a reboot. It lets a restart prove that its disk is current, and must be in no backup (default on Linux: /dev/shm/kestrel-UID)."`
 	RecordDir    string        `placeholder:"DIR" help:"Where to record the latest epoch, so that an old or empty disk cannot carry on an earlier one. It must outlive the data folder, and never be restored with it (default: the key's folder)."`
 	ClockDrift   uint32        `placeholder:"PPM" help:"How fast chain time may drift towards the wall clocks, in parts per million, up to 50000. The chain uses the highest that a majority sets. Raise it only to mend a wrong chain time (default: 500)."`

@@ -11,7 +11,7 @@ with the certificate. The older walk remains for whatever this misses.
 
 **Cost.** Ten requests a second from each archive. The messages are the same, and a seed of an earlier build only answers as late as before.
 
-**What is left.** Receipts come down the tree and sub-blocks from the seeds, so an archive whose seeds are far, busy or down still locks blocks without them: `operator/known-archive-outlives-its-seeds`.
+**What is left.** Receipts come down the tree and sub-blocks from the seeds, so an archive whose seeds are far still locks blocks without them. One whose seeds are down [now asks its upstream](archive-outlives-its-seeds.md).
 We weighed holding each certificate back until its sub-blocks have come. The folder would then be whole, but end earlier, and the chain that resumed from it would have undone final payments
 where it now loses only their signatures. Only an archive whose word finality waited for could promise both, and that is a validator.
 

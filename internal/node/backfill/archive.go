@@ -6,10 +6,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/state/store"
 	"kestrel/internal/transport"
 	"kestrel/internal/transport/socket"
 )
@@ -20,6 +22,8 @@ const Path = "/history"
 const (
 	// maxRequests bounds the requests that wait for their turn, or whose answers are on their way.
 	maxRequests = 8
+	// maxPassing bounds those that a read node passes on, so that it leaves its upstream's other places free.
+	maxPassing  = 2
 	maxWantSize = 64
 	// maxAnswerSize allows for answerSize and then the largest partial block.
 	maxAnswerSize = 64 << 20
@@ -32,7 +36,7 @@ type request struct {
 	answer chan []byte
 }
 
-// parse returns the function that reads the answer to a want, a wantLedger, or the first byte of a report.
+// parse returns the function that reads the answer to a want, a wantLedger, a wantHeld, or the first byte of a report.
 func (b *Backfill) parse(body []byte) (read func() []byte, err error) {
 	if bytes.Equal(body, []byte{kindReport}) {
 		return func() []byte { return b.newReport().encode() }, nil
@@ -40,6 +44,10 @@ func (b *Backfill) parse(body []byte) (read func() []byte, err error) {
 	if len(body) > 0 && body[0] == kindWantLedger {
 		w, err := chain.Decode[wantLedger](body)
 		return func() []byte { return b.answerLedger(w) }, err
+	}
+	if len(body) > 0 && body[0] == kindWantHeld {
+		w, err := chain.Decode[wantHeld](body)
+		return func() []byte { return b.answerHeld(w) }, err
 	}
 	w, err := chain.Decode[want](body)
 	return func() []byte { return b.answerUpTo(b.Replica.Tips().Shown.Seq, w) }, err // An archive does not wait for finality.
@@ -61,6 +69,10 @@ func (b *Backfill) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), transferPatience)
 	defer cancel()
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferPatience)) // Not every writer has one.
+	if b.passesOn(body, r.RemoteAddr) {
+		b.passOn(ctx, w, body)
+		return
+	}
 	asked := request{read, make(chan []byte, 1)}
 	select {
 	case b.requests <- asked:
@@ -68,6 +80,29 @@ func (b *Backfill) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case <-ctx.Done():
 		http.Error(w, "this node is too busy", http.StatusServiceUnavailable)
 	}
+}
+
+// passesOn reports whether a request is for sub-blocks that only the upstream can give. So an archive gets them by the way that its stream comes.
+func (b *Backfill) passesOn(body []byte, caller string) bool {
+	w, err := chain.Decode[want](body)
+	return err == nil && w.detail == withBodies && b.Trusts != nil && b.Trusts(caller) && !b.Store.Has(store.Wholes, w.seq)
+}
+
+// passOn copies the upstream's answer unchecked, since whoever asked trusts no source.
+func (b *Backfill) passOn(ctx context.Context, w http.ResponseWriter, body []byte) {
+	defer b.passing.Add(-1)
+	url, client := b.Upstream()
+	if b.passing.Add(1) > maxPassing || url == "" {
+		http.Error(w, "this node has no sub-blocks, and cannot ask for them now", http.StatusServiceUnavailable)
+		return
+	}
+	response, err := send(ctx, client, socket.Credentials{}, url, body)
+	if err != nil {
+		http.Error(w, "this node has no sub-blocks, and its upstream gave none", http.StatusServiceUnavailable)
+		return
+	}
+	defer response.Body.Close()
+	_, _ = io.Copy(w, io.LimitReader(response.Body, maxAnswerSize)) // The archive asks again.
 }
 
 // seeds are a read node's sources, and a validator's last resort.
@@ -80,22 +115,58 @@ type seeds struct {
 	askedAt time.Time
 	// shunned holds for each seed the time until which the others are asked first.
 	shunned []time.Time
+	// unanswered counts the questions since the last answer.
+	unanswered int
+
+	// upstream is Config.Upstream, or nil. It stands in while every seed has lately been of no use, and atUpstream says that it was asked last.
+	upstream   func() (string, *http.Client)
+	atUpstream bool
+	// uselessUntil is the part of shunned that passOver has set. Its last is the upstream's.
+	uselessUntil []time.Time
+}
+
+func (b *Backfill) newSeeds() *seeds {
+	s := newSeeds(transport.OrOS(b.Net), b.Seeds, b.Credentials)
+	s.upstream = b.Upstream
+	return s
 }
 
 func newSeeds(network transport.Net, urls []string, credentials socket.Credentials) *seeds {
-	return &seeds{urls: urls, credentials: credentials, asked: len(urls) - 1, shunned: make([]time.Time, len(urls)), client: &http.Client{
+	client := &http.Client{
 		Transport: &http.Transport{
 			DialContext: network.Dialer(nil), TLSClientConfig: credentials.TLS, ForceAttemptHTTP2: credentials.TLS == nil,
 			IdleConnTimeout: transferPatience, DisableCompression: true, MaxResponseHeaderBytes: 16 << 10,
 		},
-		Timeout:       transferPatience,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+	}
+	return &seeds{urls: urls, credentials: credentials, client: client, asked: len(urls) - 1, shunned: make([]time.Time, len(urls)), uselessUntil: make([]time.Time, len(urls)+1)}
 }
 
-func (s *seeds) count() int { return len(s.urls) }
+func (s *seeds) count() int {
+	if url, _ := s.standIn(); url != "" {
+		return len(s.urls) + 1
+	}
+	return len(s.urls)
+}
 
-func (s *seeds) turns() int { return len(s.urls) }
+func (s *seeds) turns() int { return s.count() }
+
+// standIn returns the upstream, unless that is a seed.
+func (s *seeds) standIn() (url string, client *http.Client) {
+	if s.upstream != nil {
+		url, client = s.upstream()
+	}
+	if url == "" || slices.Contains(s.urls, url) {
+		return "", nil
+	}
+	return url, client
+}
+
+// upstreamIsDue reports whether every seed is passed over, and for longer than the upstream is.
+func (s *seeds) upstreamIsDue() bool {
+	soonest := slices.MinFunc(s.uselessUntil[:len(s.urls)], time.Time.Compare)
+	return soonest.After(time.Now()) && soonest.After(s.uselessUntil[len(s.urls)])
+}
 
 // ask takes the seeds in turn. Each rests after an answer, so together they give more than one would.
 func (s *seeds) ask(ctx context.Context, w *want) (source any, answer []byte) {
@@ -103,13 +174,21 @@ func (s *seeds) ask(ctx context.Context, w *want) (source any, answer []byte) {
 }
 
 func (s *seeds) askNext(ctx context.Context, question []byte) (url string, answer []byte) {
+	defer func() {
+		if s.unanswered++; len(answer) > 0 {
+			s.unanswered = 0
+		}
+	}()
+	url, client := s.standIn()
+	if s.atUpstream = url != "" && s.upstreamIsDue(); s.atUpstream {
+		s.askedAt = time.Now()
+		answer, _ = postWith(ctx, client, socket.Credentials{}, url, question, answerPatience) // That client shows the token only where it may.
+		return url, answer
+	}
 	url = s.choose(time.Now())
-	answer, err := s.post(ctx, url, question)
+	answer, _ = s.post(ctx, url, question)
 	// However true its answers are, a seed that sends them slowly gets no more than its share of our time.
 	s.shunned[s.asked] = time.Now().Add(time.Duration(len(s.urls)) * time.Since(s.askedAt))
-	if err != nil {
-		answer = nil
-	}
 	return url, answer
 }
 
@@ -128,33 +207,52 @@ func (s *seeds) choose(now time.Time) (url string) {
 
 // passOver shuns a seed for so long that asking it again takes at most a twentieth of our time.
 func (s *seeds) passOver() {
-	s.shunned[s.asked] = time.Now().Add(20 * (time.Since(s.askedAt) + retryPause))
+	until := time.Now().Add(20 * (time.Since(s.askedAt) + retryPause))
+	if s.atUpstream {
+		s.uselessUntil[len(s.urls)] = until
+	} else {
+		s.shunned[s.asked], s.uselessUntil[s.asked] = until, until
+	}
 }
 
-// post gives up on a seed that sends nothing for answerPatience, if there is another to ask.
+// post gives up on a seed that sends nothing for answerPatience, if there is another to ask, and they have not all just failed.
 func (s *seeds) post(ctx context.Context, url string, body []byte) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	patience := answerPatience
-	if len(s.urls) == 1 {
+	if s.count() == 1 || s.unanswered >= s.count() {
 		patience = transferPatience
 	}
+	return postWith(ctx, s.client, s.credentials, url, body, patience)
+}
+
+func postWith(ctx context.Context, client *http.Client, credentials socket.Credentials, url string, body []byte, patience time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, transferPatience)
+	defer cancel()
 	silence := time.AfterFunc(patience, cancel)
 	defer silence.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(url, "/")+Path, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	s.credentials.Authorize(request.Header)
-	response, err := s.client.Do(request)
+	response, err := send(ctx, client, credentials, url, body)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, errors.New(response.Status)
+	answer, err := io.ReadAll(watchedReader{io.LimitReader(response.Body, maxAnswerSize), func() { silence.Reset(patience) }})
+	if err != nil {
+		return nil, err
 	}
-	return io.ReadAll(watchedReader{io.LimitReader(response.Body, maxAnswerSize), func() { silence.Reset(patience) }})
+	return answer, nil
+}
+
+// send returns the response to a request at Path, if that is an answer.
+func send(ctx context.Context, client *http.Client, credentials socket.Credentials, url string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(url, "/")+Path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	credentials.Authorize(request.Header)
+	response, err := client.Do(request)
+	if err == nil && response.StatusCode != http.StatusOK {
+		return nil, errors.Join(errors.New(response.Status), response.Body.Close())
+	}
+	return response, err
 }
 
 // A watchedReader calls a function before each read.

@@ -16,8 +16,10 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/ancestry"
+	"kestrel/internal/state/store"
 	"kestrel/internal/transport"
 	"kestrel/internal/transport/socket"
+	"kestrel/internal/wait"
 )
 
 func TestAnArchiveAsksItsSeedsInTurnAndWastesLittleTimeOnOneThatIsDown(t *testing.T) {
@@ -199,6 +201,74 @@ func TestAnArchiveThatCannotGetTheFirstBlocksProvesTheLaterOnes(t *testing.T) {
 		final := &w.skipper.Final().Header
 		if proof, ok := w.skipper.Ancestry().Prove(ancestry.Width+9, final.Seq); !ok || !proof.Of(final) {
 			t.Errorf("the proof is %+v", proof)
+		}
+	})
+}
+
+func TestTheUpstreamIsAskedOnlyWhileNoSeedIsOfUse(t *testing.T) {
+	for _, fault := range []string{"none", "refuses", "freezes"} {
+		synctest.Test(t, func(t *testing.T) {
+			asked, client := map[string]int{}, new(http.Client)
+			s := New(Config{Replica: newWorld(0).source.Reader, Seeds: []string{"http://seed"}, Upstream: func() (string, *http.Client) { return "http://upstream", client }}).newSeeds()
+			client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+				if time.Sleep(100 * time.Millisecond); r.Host == "seed" && fault != "none" {
+					if fault == "freezes" {
+						<-r.Context().Done()
+					}
+					return nil, io.ErrUnexpectedEOF
+				}
+				asked[r.Host]++
+				return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("answer"))}, nil
+			})
+			s.client = client
+			for began := time.Now(); time.Since(began) < time.Minute; {
+				if _, answer := s.ask(t.Context(), new(want)); answer == nil {
+					s.passOver()
+				}
+			}
+			if fault == "none" && asked["upstream"] > 0 || fault != "none" && asked["upstream"] < 500 {
+				t.Errorf("with a seed whose fault is %q, the answers came from %v", fault, asked)
+			}
+		})
+	}
+}
+
+func TestSeedsThatAreAllSlowToBeginAreWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, answers := newSeeds(transport.OS{}, []string{"http://a", "http://b"}, socket.Credentials{}), 0
+		s.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+			if !wait.For(r.Context(), 2*answerPatience) {
+				return nil, r.Context().Err()
+			}
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("answer"))}, nil
+		})
+		for range 9 {
+			if _, answer := s.ask(t.Context(), new(want)); answer != nil {
+				answers++
+			}
+		}
+		if answers < 3 {
+			t.Errorf("%d of 9 questions were answered", answers)
+		}
+	})
+}
+
+type slowDisk struct{ store.Engine }
+
+func (d slowDisk) Get(key store.Key) ([]byte, error) {
+	time.Sleep(100 * time.Millisecond)
+	return d.Engine.Get(key)
+}
+
+func TestAnAnswerFromASlowDiskIsShortAndInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		w.grow(maxPieces)
+		w.source.Store.Commit()
+		top, began := w.source.Final().Header, time.Now()
+		answer := New(Config{Store: store.New(slowDisk{w.source.Disk}), Replica: w.source.Reader}).answer(&want{seq: top.Seq})
+		if pieces, err := decodeAnswer(w.skipper.Reader, answer, top.Seq, top.Hash); len(pieces) == 0 || time.Since(began) >= answerPatience {
+			t.Errorf("after %v it gave %d partial blocks: %v", time.Since(began), len(pieces), err)
 		}
 	})
 }

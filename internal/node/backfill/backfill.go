@@ -15,6 +15,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,6 +74,10 @@ type Config struct {
 	OnlyRepairs bool
 	// TakeBodies is for an archive. It has the replica's writer call its method of that name.
 	TakeBodies func([]*chain.Whole)
+	// Upstream is for a read node. It returns the URL of the node that it follows, or "", and a client for that.
+	Upstream func() (url string, client *http.Client)
+	// Trusts is for a read node that is no archive. It reports whether a caller's requests for sub-blocks may be passed to the upstream.
+	Trusts func(hostPort string) bool
 	// Net reaches the seeds. It is the operating system's if it is nil.
 	Net transport.Net
 	Log *slog.Logger
@@ -108,6 +113,8 @@ type Backfill struct {
 	// requests are those of archives, of which so many are being served.
 	requests chan request
 	serving  atomic.Int32
+	// passing counts those that wait for the upstream.
+	passing atomic.Int32
 	// own and reports say what this validator and each other holds.
 	own     atomic.Pointer[report]
 	reports [chain.MaxValidators]atomic.Pointer[report]
@@ -122,7 +129,7 @@ func New(config Config) *Backfill {
 		wants: make([]atomic.Pointer[want], chain.MaxValidators), wanted: make(chan struct{}, 1), requests: make(chan request),
 	}
 	b.peers.asked.Store(rand.Uint32N(uint32(b.peers.count())))
-	b.guests.peers, b.guests.archives = b.peers, newSeeds(transport.OrOS(config.Net), config.Seeds, config.Credentials)
+	b.guests.peers, b.guests.archives = b.peers, b.newSeeds()
 	if b.sources = &b.guests; config.Mesh == nil {
 		b.sources = b.guests.archives
 	}
@@ -166,6 +173,9 @@ func (b *Backfill) Run(ctx context.Context) {
 	}
 	if b.Mesh != nil {
 		all.Go(func() { b.tell(ctx) })
+	}
+	if b.Replica.AwaitsArchives() {
+		all.Go(func() { b.watchArchives(ctx, b.newSeeds()) })
 	}
 	all.Wait()
 	b.guests.archives.client.CloseIdleConnections()
@@ -225,42 +235,63 @@ func (b *Backfill) rebuildAncestry(ctx context.Context, pace *pacer) {
 
 var errOvertaken = errors.New("the history has changed")
 
-func (b *Backfill) fill(ctx context.Context, gap *replica.Gap, pace *pacer) error {
+// fill works until a gap is closed. If no source has anything for the newest, the older ones get their turns.
+func (b *Backfill) fill(ctx context.Context, newest *replica.Gap, pace *pacer) error {
+	gaps, turn, failures := []*replica.Gap{newest}, 0, 0
 	for looked := time.Now(); ctx.Err() == nil; {
 		if time.Since(looked) > bodiesInterval {
 			b.repair(ctx, pace)
 			b.fetchBodies(ctx, pace)
 			looked = time.Now()
 		}
-		seq, hash, ok := gap.Want()
-		if !ok {
+		gap := gaps[turn]
+		if _, _, ok := gap.Want(); !ok {
 			return nil
 		}
-		pace.rest(0)
-		w := &want{seq: seq, detail: inBrief}
-		if gap.WantsBodies() {
-			w.detail = withBodiesIfHeld
+		pieces := b.askFor(ctx, gap, pace)
+		if len(pieces) > 0 {
+			if err := b.add(gap, pieces); err != nil {
+				return err
+			}
+			failures = 0
+			continue
 		}
-		peer, answer := b.sources.ask(ctx, w)
+		b.sources.passOver()
+		gap.Flush() // The rest of the gap may never come.
+		b.rebuildAncestry(ctx, pace)
+		wait.For(ctx, retryPause)
 		pace.start()
-		pieces, err := decodeAnswer(b.Replica, answer, seq, hash)
-		if other, ok := errors.AsType[otherChain](err); ok {
-			err = cmp.Or(other.checkAgainst(b.Replica.Forks()), err)
+		if failures++; failures < max(b.sources.count(), leastTries) {
+			continue
 		}
-		if err != nil {
-			b.Log.Warn("a node sent history that is not ours", "peer", peer, "error", err)
+		if turn == len(gaps)-1 {
+			if older, _ := gap.Older(); older != nil {
+				gaps = append(gaps, older)
+			}
 		}
-		if len(pieces) == 0 {
-			b.sources.passOver()
-			gap.Flush() // The rest of the gap may never come.
-			b.rebuildAncestry(ctx, pace)
-			wait.For(ctx, retryPause)
-			pace.start()
-		} else if err := b.add(gap, pieces); err != nil {
-			return err
-		}
+		turn, failures = (turn+1)%len(gaps), 0
 	}
 	return ctx.Err()
+}
+
+// askFor returns what one source has of the partial blocks that a gap wants next.
+func (b *Backfill) askFor(ctx context.Context, gap *replica.Gap, pace *pacer) []*replica.Piece {
+	seq, hash, _ := gap.Want()
+	pace.rest(0)
+	w := &want{seq: seq, detail: inBrief}
+	if gap.WantsBodies() {
+		w.detail = withBodiesIfHeld
+	}
+	peer, answer := b.sources.ask(ctx, w)
+	pace.start()
+	pieces, err := decodeAnswer(b.Replica, answer, seq, hash)
+	if other, ok := errors.AsType[otherChain](err); ok {
+		err = cmp.Or(other.checkAgainst(b.Replica.Forks()), err)
+	}
+	if err != nil {
+		b.Log.Warn("a node sent history that is not ours", "peer", peer, "error", err)
+	}
+	return pieces
 }
 
 func (b *Backfill) add(gap *replica.Gap, pieces []*replica.Piece) error {

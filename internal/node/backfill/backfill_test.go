@@ -540,3 +540,96 @@ func TestOnlyOldSubBlocksThatComeAreABacklog(t *testing.T) {
 		}
 	})
 }
+
+func TestSeveralGapsCanBeFilledByTurns(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := newWorld(0)
+		for range rapid.IntRange(2, 3).Draw(t, "gaps") {
+			w.grow(rapid.IntRange(0, 3).Draw(t, "held"))
+			w.follow()
+			w.skip(t, rapid.IntRange(0, 4).Draw(t, "skipped"))
+		}
+		w.skipper.Store.Commit()
+		for w.gap(t) != nil {
+			var gaps []*replica.Gap
+			var err error
+			for gap := w.gap(t); gap != nil; gap, err = gap.Older() {
+				gaps = append(gaps, gap)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			for more := true; more; {
+				more = w.add(t, gaps[rapid.IntRange(0, len(gaps)-1).Draw(t, "gap")], rapid.IntRange(1, 9).Draw(t, "size"))
+			}
+			w.compare(t, len(w.ids))
+		}
+		w.skipper.Restart()
+		w.compare(t, 0)
+	})
+}
+
+// An oldCopy is a source that ends at a seq.
+type oldCopy struct {
+	sourcesInTurn
+	last uint64
+}
+
+func (s *oldCopy) ask(_ context.Context, w *want) (any, []byte) {
+	return nil, New(Config{Store: s.source.Store, Replica: s.source.Reader}).answerUpTo(s.last, w)
+}
+
+func TestAGapThatNobodyCanFillDoesNotHoldUpAnOlderOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		w.skip(t, 10)
+		last := w.source.Final().Header
+		w.skip(t, 10)
+		w.skipper.Store.Commit()
+		b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Host: &host{Node: w.skipper}, Log: slog.New(slog.DiscardHandler)})
+		b.sources = &oldCopy{sourcesInTurn{world: w}, last.Seq}
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		_ = b.fill(ctx, w.gap(t), newPacer(ctx, b.Host))
+		if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader, verify.Range{Last: last.Block}); err != nil {
+			t.Error(err)
+		}
+		if w.skipper.Missing() < 10 {
+			t.Error("it no longer reports the newer gap")
+		}
+	})
+}
+
+// Sweeping takes two blocks' transfers at a time, and so lags behind pruning.
+func TestATransferThatIsFetchedAgainIsNotSweptOutOfTheIndex(t *testing.T) {
+	w := newWorld(0)
+	w.skipper = w.NewNode(replica.Options{CheckpointEvery: 2})
+	w.source.LockAt(w.source.Seal(true, nil, w.Signed(w.Fund(0, 100))...).Seq)
+	var transfers []chain.ID
+	for nonce := range uint64(40) {
+		transfer := w.Transfer(0, nonce, 1, 1)
+		transfers, w.Slot = append(transfers, transfer.ID), w.Slot+23
+		w.source.Seal(false, nil)
+		w.source.LockAt(w.source.Seal(true, nil, *transfer).Seq)
+	}
+	w.follow()
+	retain := func(blocks uint64) {
+		w.skipper.Store.Commit()
+		w.skipper.Options.Retain = blocks
+		w.skipper.Restart()
+	}
+	retain(4)
+	w.grow(2)
+	w.follow()
+	retain(1000)
+	gap := w.gap(t)
+	for more := w.add(t, gap, 1); more; more = w.add(t, gap, 2) { // Each turn ends within a block.
+		w.grow(1)
+		w.follow()
+	}
+	for i, id := range transfers {
+		if answer, err := w.skipper.Payment(id, 0, false); answer.State != api.StateFinal {
+			t.Errorf("transfer %d is %q: %v", i, answer.State, err)
+		}
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/transport"
 	"kestrel/internal/wait"
 )
 
@@ -21,7 +20,7 @@ const (
 // keepUp gets an archive each partial block's sub-blocks as soon as the stream shows it, while the validators are still voting.
 // So they are there when it is locked, or a moment later, and a chain that resumes from this folder has them.
 func (b *Backfill) keepUp(ctx context.Context) {
-	from := newSeeds(transport.OrOS(b.Net), b.Seeds, b.Credentials)
+	from := b.newSeeds()
 	defer from.client.CloseIdleConnections()
 	var taken chain.Position
 	for pause := keepUpPause; ctx.Err() == nil; {

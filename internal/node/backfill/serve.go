@@ -2,15 +2,17 @@ package backfill
 
 import (
 	"context"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/state/store"
 )
 
-// An answer holds at most maxPieces partial blocks, and stops soon after answerSize bytes.
+// An answer holds at most maxPieces partial blocks, and stops soon after answerSize bytes, or on a slow disk after longestRead, so that whoever asked is still waiting.
 const (
-	maxPieces  = 128
-	answerSize = 1 << 20
+	maxPieces   = 128
+	answerSize  = 1 << 20
+	longestRead = answerPatience / 5
 )
 
 // serve answers the peers in turn, and the archives. They share one pace, so asking more costs us nothing more.
@@ -42,11 +44,11 @@ func (b *Backfill) serve(ctx context.Context) {
 func (b *Backfill) answer(w *want) []byte { return b.answerUpTo(b.Replica.Tips().Final.Seq, w) }
 
 func (b *Backfill) answerUpTo(latest uint64, w *want) []byte {
-	answer := beginAnswer(w.seq)
+	answer, began := beginAnswer(w.seq), time.Now()
 	if w.seq > latest {
 		return answer
 	}
-	for seq := w.seq; seq >= max(w.lowest, 1) && w.seq-seq < maxPieces && len(answer) < answerSize; seq-- {
+	for seq := w.seq; seq >= max(w.lowest, 1) && w.seq-seq < maxPieces && len(answer) < answerSize && (seq == w.seq || time.Since(began) < longestRead); seq-- {
 		longer, ok := b.appendPiece(answer, seq, w.detail)
 		if !ok {
 			break

@@ -240,3 +240,20 @@ func TestAnArchivesDiskHasEachLockWithItsSubBlocksAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAnArchiveGetsSubBlocksThroughAPlainReadNode(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		a, data := newArchiving(t), t.TempDir()
+		a.retainAll = true
+		a.grow(3)
+		plain, stopPlain := a.start(t.TempDir(), false, a.validator)
+		a.await(plain, false)
+		url, stop := a.start(data, true, "http://127.0.0.1:1", plain)
+		last := a.await(url, false)
+		time.Sleep(time.Minute)
+		check(t, errors.Join(stop(), stopPlain()))
+		if _, err := verify.Folder(t.Context(), a.network.Genesis, data, verify.Range{Last: last}); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 
 	"golang.org/x/sync/errgroup"
 
@@ -70,10 +71,16 @@ func Run(ctx context.Context, config Config) error {
 		Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, OnlyRepairs: !config.Archive, Net: config.Net, Log: config.Log,
 		Credentials: socket.Credentials{TLS: config.TLS, Token: config.Token},
 		Host:        &backfillHost{follower: follower, replica: d.Replica, asWriter: asWriter},
+		Upstream: func() (string, *http.Client) {
+			url := follower.Health().Upstream
+			return url, follower.ClientFor(url)
+		},
 	}
 	if config.Archive {
 		history.TakeBodies = func(wholes []*chain.Whole) { asWriter(func() { d.Replica.TakeBodies(wholes) }) }
 		group.Go(func() error { return syncLocks(ctx, d, asWriter) })
+	} else {
+		history.Trusts = config.Trusted.Contain
 	}
 	role.Backfill = backfill.New(history)
 	group.Go(func() error { role.Backfill.Run(ctx); return nil })

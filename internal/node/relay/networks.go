@@ -17,8 +17,8 @@ var errUntrusted = errors.New("the address is not a seed, and is outside --trust
 // errUnnamed is the error about a neighbour that wants the token, and was not shown it.
 var errUnnamed = errors.New("it needs a token, and ours is shown only to the seeds until --trusted-networks is set")
 
-// contain takes an IP address and a port.
-func (n Networks) contain(hostPort string) bool {
+// Contain takes an IP address and a port.
+func (n Networks) Contain(hostPort string) bool {
 	parsed, _ := netip.ParseAddrPort(hostPort) // No network contains what does not parse.
 	address := parsed.Addr().Unmap()
 	if len(n) == 0 {
@@ -29,7 +29,7 @@ func (n Networks) contain(hostPort string) bool {
 
 // checkDial sees the address that a name resolved to, so DNS cannot get around it.
 func (n Networks) checkDial(hostPort string) error {
-	if !n.contain(hostPort) {
+	if !n.Contain(hostPort) {
 		return errUntrusted
 	}
 	return nil

@@ -93,7 +93,7 @@ func TestByDefaultOnlyLoopbackAndPrivateAddressesAreTrusted(t *testing.T) {
 		"127.0.0.1:1": true, "[::1]:1": true, "10.1.2.3:1": true, "[::ffff:192.168.0.1]:1": true, "[fd00::1]:1": true,
 		"169.254.169.254:80": false, "0.0.0.0:1": false, "203.0.113.9:1": false, "[2001:db8::1]:1": false, "pipe": false,
 	} {
-		if Networks(nil).contain(address) != want {
+		if Networks(nil).Contain(address) != want {
 			t.Errorf("%s is trusted: %v", address, !want)
 		}
 	}

@@ -185,7 +185,7 @@ func (s *Server) OnlyFollowers(handler http.Handler) http.Handler {
 // advertised returns the address at which a caller says that it can be followed, unless the caller is a stranger.
 func (s *Server) advertised(request *http.Request) string {
 	address := request.Header.Get(headerAdvertise)
-	if address == "" || s.config.Trusted.contain(request.RemoteAddr) {
+	if address == "" || s.config.Trusted.Contain(request.RemoteAddr) {
 		return address
 	}
 	s.ignored.Do(func() {

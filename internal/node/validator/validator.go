@@ -47,7 +47,7 @@ type Config struct {
 	// of the genesis listens, in its order. An address on the chain takes precedence.
 	PeerListen string
 	Peers      []string
-	// Archives are the URLs of archive nodes, which are asked for history that the other validators lack. They are optional.
+	// Archives are the URLs of archive nodes, which are asked for history that the other validators lack, and hold back pruning. They are optional.
 	Archives           []string
 	ArchiveCredentials socket.Credentials
 	// ClockDrift and MaxClockJump are optional, as in chaintime.Config.
@@ -158,6 +158,7 @@ func Run(ctx context.Context, config Config) error {
 	}()
 	// The phase has the validators save their checkpoints one at a time.
 	options := replica.Options{KeepBodies: true, KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
+	options.AwaitArchives = len(config.Archives) > 0
 	if _, err := daemon.Open(config.Settings, options, n.load); err != nil {
 		return err
 	}

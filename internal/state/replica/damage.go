@@ -27,11 +27,10 @@ func (r *Reader) Repair() (wanted []Spoilt) {
 		if _, err := r.store.Get(key.Table, key.N); err == nil {
 			continue
 		}
+		if seq, ok := seqOf(key); ok {
+			wanted = r.appendSpoilt(wanted, seq)
+		}
 		switch key.Table {
-		case store.Headers, store.Certificates, store.Wholes:
-			wanted = r.appendSpoilt(wanted, key.N)
-		case store.Receipts:
-			wanted = r.appendSpoilt(wanted, key.N/runsPerFrame)
 		case store.Purchases:
 			r.indexAgain(chain.Expiry(key.N), r.published.Load().history.latest().after)
 		case store.Ledgers:
@@ -43,6 +42,18 @@ func (r *Reader) Repair() (wanted []Spoilt) {
 	}
 	slices.SortFunc(wanted, func(a, b Spoilt) int { return cmp.Compare(b.Seq, a.Seq) })
 	return slices.Compact(wanted)
+}
+
+// seqOf returns the partial block that a row is part of, if any.
+func seqOf(key store.Key) (seq uint64, ok bool) {
+	switch key.Table {
+	case store.Headers, store.Certificates, store.Wholes:
+		return key.N, true
+	case store.Receipts:
+		return key.N / runsPerFrame, true
+	default:
+		return 0, false
+	}
 }
 
 func (r *Reader) appendSpoilt(list []Spoilt, seq uint64) []Spoilt {

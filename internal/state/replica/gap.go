@@ -38,9 +38,11 @@ func (r *Reader) lastUnwanted() uint64 {
 type Gap struct {
 	replica *Reader
 	rest    func(bytes int)
-	// history is what the writer's will be, once it has applied every Mend so far.
-	history history
-	want    chain.Position
+	// above is the span over the gap, as the writer will have it once it has applied every Mend so far. below is the one under it, or zero.
+	above, below span
+	// latest is the seq after which the latest span began when the gap was opened.
+	latest uint64
+	want   chain.Position
 	// unindexed holds index entries by expiry, until no earlier block can add to them.
 	unindexed map[chain.Expiry][]byte
 	// transfers holds the names of those in the block that is being added.
@@ -61,9 +63,9 @@ type Piece struct {
 // A Mend adds one block to the history, whose rows are already stored.
 type Mend struct {
 	block, first uint64
-	// The block goes under the span old, which becomes grown, in a history of so many spans.
+	// The block goes under the span old, which becomes grown, over a span that ends at this slot, or at 0 over none.
 	old, grown span
-	spans      int
+	belowUntil chain.Slot
 	// joins says that the span before is reached, and the two become one.
 	joins     bool
 	transfers []byte
@@ -71,25 +73,35 @@ type Mend struct {
 
 // Gap returns the newest gap in the history, or nil. The gap calls rest after
 // each read or write, so that its owner can keep it out of the payments' way.
-func (r *Reader) Gap(rest func(bytes int)) (*Gap, error) {
+func (r *Reader) Gap(rest func(bytes int)) (*Gap, error) { return r.gapUnder(endless, rest) }
+
+// Older returns the next gap under this one, or nil. Both can be filled by turns, until one joins the other's span.
+func (g *Gap) Older() (*Gap, error) { return g.replica.gapUnder(g.below.until, g.rest) }
+
+// gapUnder returns the gap under the span that ends at a slot.
+func (r *Reader) gapUnder(until chain.Slot, rest func(bytes int)) (*Gap, error) {
 	// What a jump deletes is committed with its progress, and so cannot land on top of our rows.
 	stored, err := r.committedProgress()
-	if err != nil || stored.history.latest().after == 0 {
+	if err != nil {
 		return nil, err
 	}
-	v, latest := r.published.Load(), stored.history.latest()
-	top, err := r.header(v, latest.after)
-	if err != nil || top.Block <= r.lastUnwanted() {
+	h, v := stored.history, r.published.Load()
+	i := slices.IndexFunc(h, func(s span) bool { return s.until == until })
+	if i < 0 || h[i].after == 0 {
+		return nil, nil
+	}
+	last, err := r.header(v, h[i].after)
+	if err != nil || last.Block <= r.lastUnwanted() {
 		return nil, err
 	}
-	g := &Gap{replica: r, rest: rest, history: stored.history, want: top.Position(), unindexed: map[chain.Expiry][]byte{}}
+	g := &Gap{replica: r, rest: rest, above: h[i], below: h.under(i), latest: h.latest().after, want: last.Position(), unindexed: map[chain.Expiry][]byte{}}
 	// An earlier Gap may have ended with entries of the oldest frames unindexed.
-	for seq := latest.after + 1; seq <= v.final; seq++ {
-		frame, err := r.frame(v, seq)
+	for last.Seq < v.final && (!last.Closes || last.Slot+1 < until) {
+		frame, err := r.frame(v, last.Seq+1)
 		if err != nil {
 			return nil, err
 		}
-		if frame.Header.Slot >= latest.from {
+		if last = &frame.Header; last.Slot >= g.above.from {
 			break
 		}
 		g.note(frame)
@@ -101,8 +113,8 @@ func (r *Reader) Gap(rest func(bytes int)) (*Gap, error) {
 // Want returns the seq and hash of the next partial block to add,
 // unless the gap is closed, or a jump has opened a newer one.
 func (g *Gap) Want() (seq uint64, hash chain.Hash, ok bool) {
-	newest := g.replica.published.Load().history.latest().after <= g.history.latest().after
-	return g.want.Seq, g.want.Hash, newest && g.want.Block > g.replica.lastUnwanted()
+	jumped := g.replica.published.Load().history.latest().after > g.latest
+	return g.want.Seq, g.want.Hash, !jumped && g.want.Block > g.replica.lastUnwanted()
 }
 
 // WantsBodies reports whether the next partial block's sub-blocks would be kept.
@@ -188,7 +200,7 @@ func (g *Gap) write(rows ...store.Change) error {
 
 // note remembers where a frame settled the purchases that the index does not cover.
 func (g *Gap) note(f *chain.Frame) {
-	from := g.history.latest().from
+	from := g.above.from
 	for i := range f.Receipts {
 		if r := &f.Receipts[i]; r.Outcome.Settles() && r.Expiry.LastSlot() < from {
 			g.unindexed[r.Expiry] = appendIndexEntry(g.unindexed[r.Expiry], &r.ID, placeOf(f.Header.Seq, uint16(i)))
@@ -197,27 +209,27 @@ func (g *Gap) note(f *chain.Frame) {
 }
 
 func (g *Gap) finishBlock(before *chain.Header) (*Mend, error) {
-	h, old := g.history, g.history.latest()
-	m := &Mend{block: before.Block + 1, first: before.Seq + 1, old: old, spans: len(h), transfers: g.transfers}
+	old := g.above
+	m := &Mend{block: before.Block + 1, first: before.Seq + 1, old: old, belowUntil: g.below.until, transfers: g.transfers}
 	g.transfers = nil
-	m.grown = span{after: before.Seq, from: min(old.from, before.Slot+lifetimeSlots+1), until: endless}
+	m.grown = span{after: before.Seq, from: min(old.from, before.Slot+lifetimeSlots+1), until: old.until}
 	// The span before has indexed all that it settled, also of the expiries that it did not see out.
-	if m.joins = len(h) > 1 && before.Slot < h[len(h)-2].until; m.joins || before.Seq == 0 {
+	if m.joins = before.Slot < g.below.until; m.joins || before.Seq == 0 {
 		m.grown.from, g.want.Block = 0, 0
 	} else {
 		g.want.Block--
 	}
-	h[len(h)-1] = m.grown
+	g.above = m.grown
 	storedAfter := m.grown.after
 	if m.joins {
-		storedAfter = h[len(h)-2].after
+		storedAfter = g.below.after
 	}
 	return m, g.indexPurchases(m.grown.from, storedAfter)
 }
 
 // Flush indexes all the purchases that have been added, for when no more may come. They can then be found, though the index's silence proves nothing yet.
 func (g *Gap) Flush() {
-	_ = g.indexPurchases(0, g.history.latest().after) // What cannot be written now is kept for the next time.
+	_ = g.indexPurchases(0, g.above.after) // What cannot be written now is kept for the next time.
 }
 
 // indexPurchases writes the entries of every expiry whose last slot is at least from. A row that cannot be read is made anew,
@@ -247,14 +259,16 @@ func (g *Gap) indexPurchases(from chain.Slot, storedAfter uint64) error {
 // It reports false if a jump or pruning came in between: that Gap is then of no more use.
 func (r *Writer) Mend(m *Mend) bool {
 	h := r.draft.history
-	if len(h) != m.spans || h.latest() != m.old {
+	i := slices.Index(h, m.old)
+	// The index's rows for the transfers of a block beyond the retention may have been swept.
+	if i < 0 || h.under(i).until != m.belowUntil || m.block <= r.lastUnwanted() {
 		return false
 	}
 	if m.joins {
-		h = h[:len(h)-1]
-		h[len(h)-1].until = endless
+		h[i-1].until = m.old.until
+		h = slices.Delete(h, i, i+1)
 	} else {
-		h[len(h)-1] = m.grown
+		h[i] = m.grown
 	}
 	r.draft.history = h
 	// Pruning finds blocks by this row, so it must not appear any sooner.

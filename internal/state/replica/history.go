@@ -29,6 +29,14 @@ type history []span
 
 func (h history) latest() span { return h[len(h)-1] }
 
+// under returns the span before the one with this index, or the zero span.
+func (h history) under(i int) span {
+	if i == 0 {
+		return span{}
+	}
+	return h[i-1]
+}
+
 // covers reports whether a purchase with this expiry, if the replica does not know it, was never settled.
 func (h history) covers(expiry chain.Expiry) bool {
 	last := expiry.LastSlot()

@@ -16,17 +16,18 @@ func (r *Writer) prune() {
 	// Each deletion of a range costs the engine a little for a long time, so they are spaced out.
 	c.nextPrune = final + min(max(shortest/8, 1), o.CheckpointEvery)
 	// firstKept returns nil if all is kept, if the block lies in a gap, or if the store has failed.
-	firstKept := func(retain uint64) *chain.Header {
+	firstKept := func(retain, unarchived uint64) *chain.Header {
 		if retain == 0 || final <= retain {
 			return nil
 		}
-		first, _ := r.firstPart(r.published.Load(), min(final-retain+1, saved[0].closing().Block))
+		first, _ := r.firstPart(r.published.Load(), min(final-retain+1, saved[0].closing().Block, unarchived))
 		return first
 	}
-	if first := firstKept(o.Retain); first != nil && first.Seq > r.draft.history[0].after+1 {
+	blocks, bodies := r.firstUnarchived()
+	if first := firstKept(o.Retain, min(blocks, bodies)); first != nil && first.Seq > r.draft.history[0].after+1 {
 		r.deleteBefore(first)
 	}
-	if first := firstKept(shortest); first != nil && shortest != o.Retain {
+	if first := firstKept(shortest, bodies); first != nil && shortest != o.Retain {
 		r.deleteBodiesBefore(first.Seq)
 	}
 }

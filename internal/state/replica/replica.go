@@ -42,6 +42,8 @@ type Options struct {
 	Retain uint64
 	// RetainBodies is the least number of final blocks whose sub-blocks are kept. 0 keeps them as long as the history.
 	RetainBodies uint64
+	// AwaitArchives has pruning spare all that SetArchived has not released.
+	AwaitArchives bool
 	// KeepBodies says that the node means to hold the sub-blocks, as validators and archives do.
 	KeepBodies bool
 	// WantBodies lists each partial block that is locked before TakeBodies as one whose sub-blocks are yet to be fetched. It is for an archive, whose stream has only receipts.
@@ -105,6 +107,9 @@ type Reader struct {
 	// ledgerMu is held to change the ledger's base, and by readers to look an entry up.
 	ledgerMu sync.RWMutex
 	ledger   *ledger.Ledger
+
+	// archived is what SetArchived was last given, or nil.
+	archived atomic.Pointer[Archived]
 
 	forks       Forks
 	epochs      epochs

@@ -97,7 +97,7 @@ func (r *Writer) sweepTransfers() {
 	for i := 0; i < sweepsPerBlock && r.options.Retain > 0 && r.lists.swept < r.lists.written; i++ {
 		// A failure of the store stops the node by way of Store.Err.
 		list, _ := r.store.Get(store.TransferLists, r.lists.swept+1)
-		if len(list) < 8 || be.Uint64(list) > r.draft.history[0].after {
+		if len(list) < 8 || be.Uint64(list) > r.draft.history[0].after || r.wantsOlderBlocks() {
 			return
 		}
 		for name := range slices.Chunk(list[8:], nameSize) {
@@ -107,4 +107,10 @@ func (r *Writer) sweepTransfers() {
 		r.store.Delete(store.TransferLists, r.lists.swept)
 		r.saveTransferLists()
 	}
+}
+
+// wantsOlderBlocks reports whether the retention reaches under the history, as after it was raised. A Gap may then be writing the very rows that a list names.
+func (r *Writer) wantsOlderBlocks() bool {
+	oldest, err := r.header(&r.draft, r.draft.history[0].after)
+	return err != nil || oldest.Block > r.lastUnwanted()
 }

@@ -1,0 +1,88 @@
+package backfill
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/wait"
+)
+
+// A validator that names archives prunes only what one of them holds. It asks at Path, and the seqs are those of a replica.Archived.
+//
+//	want held  = kind ‖ seq of blocks u64 ‖ seq of sub-blocks u64
+//	its answer = the same, with each seq moved past what is held ‖ the hash of the partial block before the first seq
+const kindWantHeld = 0xce
+
+const (
+	// archivedInterval is how often the archives are asked. Each time starts afresh, since one may have lost its disk.
+	archivedInterval = 2 * time.Second
+	// maxHeldQuestions bounds one such turn. It takes a question to get past each hole that both nodes have.
+	maxHeldQuestions = 32
+	// overdueBlocks is how many blocks may be kept beyond the retention before that is logged.
+	overdueBlocks = 120
+)
+
+type wantHeld struct{ replica.Archived }
+
+func (w *wantHeld) encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{kindWantHeld}, w.Blocks), w.Bodies)
+}
+
+// Read reads what encode wrote.
+func (w *wantHeld) Read(d *chain.Decoder) {
+	d.Require(d.Uint8() == kindWantHeld, "no question about what is held")
+	w.Blocks, w.Bodies = d.Uint64(), d.Uint64()
+}
+
+func (b *Backfill) answerHeld(w *wantHeld) []byte {
+	held := wantHeld{b.Replica.HeldFrom(w.Archived)}
+	last, err := b.Replica.Header(held.Blocks - 1)
+	if err != nil {
+		return nil
+	}
+	return append(held.encode(), last.Hash[:]...)
+}
+
+// watchArchives tells the replica how far it may prune.
+func (b *Backfill) watchArchives(ctx context.Context, archives *seeds) {
+	warning := rate.Sometimes{Interval: time.Minute}
+	defer archives.client.CloseIdleConnections()
+	for wait.For(ctx, archivedInterval) {
+		archived := b.Replica.SkipUnheld(replica.Archived{})
+		for _, url := range archives.urls {
+			archived = b.askHowFar(ctx, archives, url, archived)
+		}
+		if overdue := b.Replica.SetArchived(archived); overdue > overdueBlocks && ctx.Err() == nil {
+			warning.Do(func() {
+				b.Log.Warn("not pruning, because no node in archives is known to hold those blocks; mend an archive, or take it out of that setting", "blocks_overdue", overdue)
+			})
+		}
+	}
+}
+
+// askHowFar moves the seqs past what one archive holds.
+func (b *Backfill) askHowFar(ctx context.Context, archives *seeds, url string, from replica.Archived) replica.Archived {
+	for range maxHeldQuestions {
+		answer, _ := archives.post(ctx, url, (&wantHeld{from}).encode())
+		var held wantHeld
+		var hash chain.Hash
+		d := chain.NewDecoder(answer)
+		held.Read(d)
+		d.Fill(hash[:])
+		if ours, err := b.Replica.Header(held.Blocks - 1); d.Finish() != nil || err != nil || ours.Hash != hash {
+			break // It may be on another chain.
+		}
+		from = replica.Archived{Blocks: max(from.Blocks, held.Blocks), Bodies: max(from.Bodies, min(held.Bodies, held.Blocks))}
+		skipped := b.Replica.SkipUnheld(from)
+		if skipped == from {
+			break
+		}
+		from = skipped
+	}
+	return from
+}

@@ -1,0 +1,79 @@
+package backfill
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"kestrel/api"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/replica"
+)
+
+func TestAValidatorPrunesOnlyWhatItsArchiveHolds(t *testing.T) {
+	for name, c := range map[string]struct {
+		archive replica.Options
+		// behind says that the archive has stopped after block 10, and holes are the seqs whose sub-blocks it lacks.
+		behind          bool
+		holes, ownHoles []uint64
+		otherChain      bool
+		oldest          uint64 // the first block that stays whole, or 0 for that of the retention
+	}{
+		"whole":               {archive: replica.Options{KeepBodies: true}},
+		"behind":              {archive: replica.Options{KeepBodies: true}, behind: true, oldest: 11},
+		"with a hole":         {archive: replica.Options{KeepBodies: true}, holes: []uint64{7, 12}, ownHoles: []uint64{7}, oldest: 6},
+		"with the same holes": {archive: replica.Options{KeepBodies: true}, holes: []uint64{7, 12}, ownHoles: []uint64{7, 12}},
+		"that prunes":         {archive: replica.Options{KeepBodies: true, Retain: 1000}, oldest: 1},
+		"that is none":        {oldest: 1},
+		"of another chain":    {archive: replica.Options{KeepBodies: true}, otherChain: true, oldest: 1},
+	} {
+		for _, options := range []replica.Options{{Retain: 4}, {RetainBodies: 4}} {
+			synctest.Test(t, func(t *testing.T) {
+				w, log := newWorld(0), slog.New(slog.DiscardHandler)
+				options.CheckpointEvery, options.AwaitArchives = 2, true
+				w.skipper = w.NewNode(options)
+				archive := w.NewNode(c.archive)
+				if c.otherChain {
+					archive.LockAt(archive.Seal(true, nil).Seq)
+				}
+				for turn := range 2 {
+					if w.grow(10); !c.otherChain && (turn == 0 || !c.behind) {
+						archive.FollowSealed(w.source)
+					}
+				}
+				w.follow()
+				for node, holes := range map[*chaintest.Node][]uint64{archive: c.holes, w.skipper: c.ownHoles} {
+					node.Store.Commit()
+					for _, seq := range holes {
+						lose(t, node, seq)
+					}
+				}
+				seed := New(Config{Store: archive.Store, Replica: archive.Reader, Host: spareHost{archive}})
+				b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Seeds: []string{"http://archive"}, Log: log})
+				reach(b, seed)
+				ctx, stop := context.WithTimeout(t.Context(), 3*archivedInterval/2)
+				defer stop()
+				var running sync.WaitGroup
+				running.Go(func() { seed.serve(ctx) })
+				b.watchArchives(ctx, b.guests.archives)
+				running.Wait()
+				w.grow(2)
+				w.follow()
+				w.skipper.Store.Commit()
+				holds := func(block uint64) bool {
+					_, err := w.skipper.Block(api.BlockParams{Number: block, SubBlocks: true})
+					return err == nil
+				}
+				oldest := uint64(1)
+				for !holds(oldest) {
+					oldest++
+				}
+				if c.oldest == 0 && oldest <= 15 || c.oldest != 0 && oldest != c.oldest {
+					t.Errorf("retaining %d blocks or %d blocks' sub-blocks, with an archive %s, it keeps those from %d on", options.Retain, options.RetainBodies, name, oldest)
+				}
+			})
+		}
+	}
+}

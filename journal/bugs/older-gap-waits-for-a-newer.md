@@ -1,0 +1,15 @@
+# A gap that nobody could fill held up every older one
+
+**Found by** following up a suspicion about nodes with two gaps. On real processes both are reported and filled if a source has both: `operator/two-gaps`. Only the test shows the other case.
+
+**How it showed.** With a source that had only the older gap's blocks, such as an old backup, the node never asked for them.
+
+**Cause.** Only the gap under the latest span of the history could be opened.
+
+**Fix.** A gap can be opened under any span. When every source has failed on one, the next older gets its turn.
+
+**What is left.** Each gap is filled from its top, by parent hashes. So the blocks under one that nobody has stay missing, down to the next span, and are reported so.
+
+**Cost.** None.
+
+**Test.** `TestAGapThatNobodyCanFillDoesNotHoldUpAnOlderOne` and `TestSeveralGapsCanBeFilledByTurns` in `internal/node/backfill`.
