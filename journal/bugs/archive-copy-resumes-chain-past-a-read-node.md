@@ -6,7 +6,7 @@
 
 **Cause.** Once all validators answer, unproven disks count, so nobody waited for the read nodes to hand their blocks back.
 
-**Fix.** The record names the last process that voted. A disk that another has used last counts as empty until the validators have been back for 6 s, and for as long as a read node has proven a later lock than it has.
+**Fix.** The record names the last process that voted. A disk that another has used last counts as empty until the validators have been back for 6 s, and for as long as a read node [has proven](copies-forget-a-proven-read-node.md) a later lock than it has.
 That is what `disk trust` waits for. A reboot on the validator's own disk is not held up.
 
 A snapshot from within the validator's last run names the same process, and looks like the disk after a loss of power. Such snapshots on most validators still resume the chain at once, so the runbook says to start on empty folders then.

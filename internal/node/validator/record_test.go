@@ -181,10 +181,60 @@ func TestOldCopiesDoNotResumeTheChainWhileAReadNodeHoldsMore(t *testing.T) {
 				stopReader := n.loseAllButAReadNode(time.Second, slices.Repeat([]string{archive}, copies)...)
 				n.expectReason(0, "have no data, and are a majority")
 				stopReader()
+				time.Sleep(time.Minute)
+				n.expectReason(0, "have no data, and are a majority")
+				for _, v := range []int{0, 2} { // each is told by the others
+					n.stop(v)
+					n.start(v)
+					time.Sleep(10 * time.Second)
+					n.expectReason(v, "have no data, and are a majority")
+				}
+				if outcome := must(TrustDisk(t.Context(), n.members[0].dir)); !strings.Contains(outcome, "gives up what a read node had shown") {
+					t.Error(outcome)
+				}
 				n.pay(0, 0)
 			})
 		})
 	}
+}
+
+func TestAnOrderToTrustADiskWaitsForAReadNodeThatHasJustGone(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		n.loseAllButAReadNode(time.Second)()
+		gone := time.Now()
+		time.Sleep(offerLifetime + time.Second)
+		must(TrustDisk(t.Context(), n.members[2].dir))
+		if waited := time.Since(gone); waited < 15*time.Second {
+			t.Errorf("it gave the read node's blocks up after %v", waited)
+		}
+	})
+}
+
+// The snapshot has the same process as the record, but an earlier epoch. The read node that knows of the later one is not the last to link.
+func TestASnapshotFromAnEarlierEpochWaitsForReadNodes(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, data, snapshot := newRecordingNetwork(t, 1), t.TempDir(), filepath.Join(t.TempDir(), "snapshot")
+		_, stopReader := n.startReader(func(config *reader.Config) { config.Data = data })
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		synctest.Wait()
+		n.check(os.CopyFS(snapshot, os.DirFS(n.members[0].dir)))
+		n.changeValidators(0, chain.Edit{Kind: chain.MoveValidator, Validator: 0, Address: n.peers[0]})
+		n.pay(0, 0)
+		time.Sleep(3 * time.Second)
+		stopReader()
+		n.stop(0)
+		n.loseDisk(0)
+		n.check(os.Rename(snapshot, n.members[0].dir))
+		back := time.Now()
+		n.start(0)
+		n.startReader(func(config *reader.Config) { config.Data = data })
+		n.expectStatus(0, "voting", func(s api.Status) bool { return s.Voting })
+		if waited := time.Since(back); waited < linkTime {
+			t.Errorf("it voted after read nodes had had only %v", waited)
+		}
+	})
 }
 
 func TestValidatorsTakeBackTheFinalBlocksThatOnlyAReadNodeHolds(t *testing.T) {

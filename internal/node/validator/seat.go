@@ -79,6 +79,7 @@ func (n *node) findSeat() bool {
 	n.keys.refresh()
 	network := n.replica.Network()
 	if why := n.describeLostEpoch(network); why != "" {
+		n.onACopy = true // a record is never ahead of its disk
 		n.seat.Store(&seatReport{whyNone: why})
 		return false
 	}

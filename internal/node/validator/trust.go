@@ -45,12 +45,12 @@ type trustAnswer struct {
 // errTooEarly keeps a validator that goes on without others from voting while another host may hold a valid marker for its seat.
 // Too few peers then learn of its incarnation for that host to be sure of meeting one.
 // It also gives read nodes time to show what they hold.
-var errTooEarly = errors.New("the validator has only just started, or met another")
+var errTooEarly = errors.New("the validator has only just started, met another, or lost a read node")
 
 // TrustDisk tells the validator that is waiting on this data folder to go on with its disk as it is, and returns what it has done.
 // If the disk is empty, every absent validator must be named. The order lasts for one start only, and may undo final payments.
 // If any are absent, it takes effect only once the validator has run for consensus.MarkerLifetime.
-// The others must have been in touch for linkTime. The call waits for both.
+// The others must have been in touch for linkTime, and a read node that showed more must have been gone for returnTime. The call waits for these.
 func TrustDisk(ctx context.Context, data string, without ...chain.Validator) (outcome string, err error) {
 	request, reply := filepath.Join(data, trustFile), filepath.Join(data, answerFile)
 	order := trustOrder{Until: time.Now().Add(orderLifetime), Without: without}
@@ -130,17 +130,32 @@ func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 	case locked > beyond:
 		return "", fmt.Errorf("%s has locked partial block %d, and this validator has been able to fetch only up to %d. Going on would undo what it holds, "+
 			"and then halt the chain on a fork. Wait while the blocks are handed back, and see 'Most disks are lost' in the runbook", holder, locked, n.replica.Tips().Locked.Seq)
-	case len(w.Absent) > 0 && n.Clock.Uptime()-n.startedAt <= consensus.MarkerLifetime, n.awaitsReadNodes(w.Absent):
+	case len(w.Absent) > 0 && n.Clock.Uptime()-n.startedAt <= consensus.MarkerLifetime, n.awaitsReadNodes(w.Absent), n.lacksOffered() && n.steady() < n.offers.returnsBy:
 		return "", errTooEarly
 	}
-	err = n.core.TrustDisk(order.Without...)
-	if absent, ok := errors.AsType[*election.AbsentError](err); ok {
-		return "", fmt.Errorf("%w. Bring them back. Only if they are gone for good, name them with --without, such as --without %d", err, absent.Absent[0])
+	if outcome, err = n.giveWord(order.Without, w.Absent); !n.lacksOffered() {
+		return outcome, err
 	}
-	if len(w.Absent) == 0 {
+	if n.onACopy && errors.Is(err, election.ErrDiskNotInDoubt) { // only the offer has held it back
+		outcome, err = "The validator now counts its disk, which is an old copy.", nil
+	}
+	if err != nil {
+		return "", err
+	}
+	n.offers.givenUp = n.offers.latest.Load()
+	return fmt.Sprintf("%s It gives up what a read node had shown, up to partial block %d.", outcome, n.offers.givenUp), nil
+}
+
+// giveWord passes an order on to the core, and puts the result into words.
+func (n *node) giveWord(without, absent []chain.Validator) (outcome string, err error) {
+	err = n.core.TrustDisk(without...)
+	if unnamed, ok := errors.AsType[*election.AbsentError](err); ok {
+		return "", fmt.Errorf("%w. Bring them back. Only if they are gone for good, name them with --without, such as --without %d", err, unnamed.Absent[0])
+	}
+	if len(absent) == 0 {
 		return "The validator has written its empty disk off. Once enough have, and while all are in touch, the chain goes on from the longest log that any has.", err
 	}
-	return fmt.Sprintf("The validator now trusts its disk, and no longer waits for validators [%s]. The chain resumes once enough validators are sure of theirs.", listValidators(w.Absent)), err
+	return fmt.Sprintf("The validator now trusts its disk, and no longer waits for validators [%s]. The chain resumes once enough validators are sure of theirs.", listValidators(absent)), err
 }
 
 // copyAwaitsReadNodes reports whether the disk is an old copy, and a read node may still hand back more. It runs on the loop.
@@ -150,9 +165,8 @@ func (n *node) copyAwaitsReadNodes() bool {
 		return false
 	}
 	view := n.currentView()
-	_, offered := n.latestOffer()
 	n.onACopy = !view.Voting
-	return offered > n.replica.Tips().Locked.Seq || n.awaitsReadNodes(view.Wait.Absent)
+	return n.lacksOffered() || n.awaitsReadNodes(view.Wait.Absent)
 }
 
 // awaitsReadNodes reports whether this validator, or one that is not absent, came back so lately that its read nodes may have yet to link.

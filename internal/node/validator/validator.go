@@ -111,8 +111,7 @@ type node struct {
 	done   <-chan struct{}
 	// onACopy says that the disk is not the one that the record knows, until the validator votes. It too belongs to the loop.
 	onACopy bool
-	// offers has each validator's latest. It too belongs to the loop.
-	offers [chain.MaxValidators]offer
+	offers  offerBook
 
 	// record is as it was at the start, or nil if there was none.
 	record   *record
@@ -197,7 +196,7 @@ func (n *node) makeCore() (err error) {
 	var boot [8]byte
 	rand.Read(boot[:])
 	n.boot = binary.BigEndian.Uint64(boot[:])
-	n.onACopy = n.recordsAnotherDisk()
+	n.onACopy = n.onACopy || n.recordsAnotherDisk()
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.boot, Predecessor: n.openMarker(),
 		ChainBegun: n.record.saysBegun(), Unrecorded: n.lacksRecord(),
