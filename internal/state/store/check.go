@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrel/chain"
 )
 
 // Pebble takes a bad record in its manifest for the end of that file, and replays whichever logs it finds. So damage
@@ -42,7 +44,7 @@ func (d *database) checkBatches() error {
 	return err
 }
 
-// checkVolumes fails if a volume that rows point into is missing, or shorter than it was.
+// checkVolumes fails if rows point into a volume that is missing, or beyond the end of one.
 func (m *mover) checkVolumes() error {
 	names, err := m.files.List(m.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -63,14 +65,31 @@ func (m *mover) checkVolumes() error {
 		if err := v.readContents(row); err != nil {
 			return err
 		}
-		if size, found := sizes[key.N]; found && size >= v.size {
+		size, found := sizes[key.N]
+		if found && size >= v.size {
 			return nil
 		}
 		if emptied, err := m.emptied(v); emptied || err != nil {
 			return err
 		}
-		return fmt.Errorf("%w: the file of volume %d is missing or cut short", ErrCorrupt, key.N)
+		return m.checkPointers(v, size)
 	})
+}
+
+// checkPointers fails if a row points beyond what is left of a volume. None does once a running node has fetched them all again.
+func (m *mover) checkPointers(v *volume, left int64) error {
+	for table := range v.last {
+		err := m.each(table, table, func(_ Key, row []byte) error {
+			if p, err := chain.Decode[pointer](row); err == nil && p.volume == v.number && (left == 0 || p.offset+int64(p.size) > left) {
+				return fmt.Errorf("%w: the file of volume %d is missing or cut short", ErrCorrupt, v.number)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkSeal fails if a folder has lost its latest batches since a clean stop.

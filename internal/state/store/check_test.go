@@ -225,3 +225,32 @@ func TestACrashWhileAVolumeIsRemovedIsNoDamageLater(t *testing.T) {
 	check(t, errors.Join(s.Write([]Change{{Key: Key{Table: Wholes}, Value: []byte("fetched again")}}), s.Close()))
 	check(t, openTiny(t, dir, crashed.Load()).Close())
 }
+
+func TestAVolumeThatWasCutOrRemovedIsNoDamageOnceItsRowsAreWrittenAgain(t *testing.T) {
+	for name, harm := range map[string]func(string) error{"cut": func(path string) error { return os.Truncate(path, 10) }, "removed": os.Remove} {
+		dir := t.TempDir()
+		s := openTiny(t, dir, vfs.Default)
+		write := func(n uint64) {
+			check(t, errors.Join(s.Write([]Change{{Key: Key{Table: Wholes, N: n}, Value: make([]byte, 5000)}}), s.Sync()))
+			awaitMoves(s)
+		}
+		for n := range uint64(6) {
+			write(n)
+		}
+		check(t, s.Tolerate(func(error) {}))
+		check(t, harm(filepath.Join(dir, volumesName, volumeName("bodies", 1))))
+		for n := range uint64(6) {
+			if _, err := s.Get(Wholes, n); err != nil {
+				write(n)
+			}
+		}
+		check(t, s.Close())
+		for range 2 {
+			s = openTiny(t, dir, vfs.Default)
+			if value, err := s.Get(Wholes, 0); len(value) != 5000 {
+				t.Errorf("after its volume was %s, a row gives %v", name, err)
+			}
+			check(t, s.Close())
+		}
+	}
+}

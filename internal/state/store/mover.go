@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -64,7 +65,7 @@ func openMover(db *database, files vfs.FS, dir string, sizes sizes, readOnly boo
 	if err := cmp.Or(m.checkBatches(), m.findVolumes()); err != nil {
 		return nil, err
 	}
-	if err := m.forgetRemoved(); err != nil {
+	if err := m.recordSizes(); err != nil {
 		return nil, err
 	}
 	m.pruned, m.wake, m.done = true, make(chan struct{}, 1), make(chan struct{})
@@ -306,15 +307,21 @@ func (m *mover) remove(v *volume) error {
 	if err != nil {
 		return err
 	}
-	return m.files.Remove(m.files.PathJoin(m.dir, v.name()))
+	if err := m.files.Remove(m.files.PathJoin(m.dir, v.name())); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil // It had been lost.
 }
 
-// forgetRemoved deletes the rows of volumes that have no file, which a crash of an earlier version can have left. checkVolumes has found them empty.
-func (m *mover) forgetRemoved() error {
+// recordSizes deletes the rows of volumes that have no file, and corrects those of shorter ones. checkVolumes has found that nothing is lost with them.
+func (m *mover) recordSizes() error {
 	var stale []Change
-	err := m.each(volumeContents, volumeContents, func(key Key, _ []byte) error {
-		if !slices.ContainsFunc(m.volumes, func(v *volume) bool { return v.key() == key }) {
+	err := m.each(volumeContents, volumeContents, func(key Key, row []byte) error {
+		recorded := &volume{last: map[Table]uint64{}}
+		if i := slices.IndexFunc(m.volumes, func(v *volume) bool { return v.key() == key }); i < 0 {
 			stale = append(stale, Change{Key: key})
+		} else if recorded.readContents(row) == nil && m.volumes[i].size < recorded.size {
+			stale = append(stale, m.volumes[i].contents())
 		}
 		return nil
 	})
