@@ -9,6 +9,6 @@
 **Fix.** Proofs that end with a restart come with a certificate of its epoch, and `LearnBegun` takes none without. The read node's `kestrel_restart` uses the same function.
 A validator holds back the restart's first partial blocks until one is locked, so that it sends no header which its followers cannot verify.
 
-**Cost.** The relay's protocol is `kestrel.relay.8`, so read nodes must be upgraded together with a seed. They hear of a restart one round of votes later.
+**Cost.** Format: that message has one more field. Nodes of both builds still link, but each refuses the other's news of a restart. Read nodes hear of a restart one round of votes later.
 
 **Test.** `TestAReaderTakesNoRestartFromALiarUntilThatHasBegun` and `TestAReaderKeepsItsUpstreamWhileARestartHasOnlyProposed` in `internal/node/relay`.

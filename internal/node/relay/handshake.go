@@ -27,7 +27,7 @@ const Path = "/relay"
 
 const (
 	// protocol changes whenever nodes of two builds could misread each other.
-	protocol = "kestrel.relay.8"
+	protocol = "kestrel.relay.7"
 
 	headerChain     = "Kestrel-Chain"
 	headerAdvertise = "Kestrel-Advertise"
