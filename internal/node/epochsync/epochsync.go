@@ -168,7 +168,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	var warned warnings
 	heed := func() error {
 		// The other side of a fork may have only keys that we do not know.
-		if !known && (theirs.within(network) || network.Epoch == 0 && !ours.Unsure) {
+		if !known && (theirs.within(network) || network.Epoch == 0 && !d.replica.Forks().HasSettlement()) {
 			if theirs.Restart == ours.Restart {
 				return skipMessage(conn)
 			}

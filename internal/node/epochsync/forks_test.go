@@ -114,6 +114,28 @@ func TestASettledSideRunsOnWhateverTheOtherShowsIt(t *testing.T) {
 	}
 }
 
+func TestOfTwoSidesThatBothGoOnAfterASettlementAtMostOneRuns(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(forkSeeds) {
+		network, sides := drawFork(seed)
+		if sides[0].Network().Base.Hash == sides[1].Network().Base.Hash {
+			continue
+		}
+		for _, side := range sides {
+			side.Options.ForksSettledThrough, side.Options.Started = 1000, network.Slot
+			side.Restart()
+		}
+		network.Slot += 10
+		for range 3 {
+			sides[0].Finalize()
+			sides[1].Finalize()
+		}
+		if meet(t, sides); runs(sides[0]) && runs(sides[1]) {
+			t.Errorf("seed %d: both sides run on, in epochs %d and %d", seed, sides[0].Network().Epoch, sides[1].Network().Epoch)
+		}
+	}
+}
+
 // The thief has retired keys, and executes the operators' true act in a false block. Its epoch then has our committee.
 func TestOurOwnLockAfterAForgedBaseHaltsNobody(t *testing.T) {
 	network := chaintest.NewNetwork(3, 2, 1000)

@@ -60,7 +60,9 @@ func (d *Desk) warn(conn net.Conn, theirs *greeting, outrun *replica.Continuatio
 	if theirs.Epoch >= network.Epoch {
 		own.fork = forks.Stopping()
 	}
-	if own.side = forks.OtherSide(); theirs.Unsure || !theirs.within(network) {
+	// One that has settled a fork may refuse our epochs, and must then see that our side still runs.
+	mayRefuse := theirs.Epoch < network.Epoch && theirs.Holds > 0
+	if own.side = forks.OtherSide(); theirs.Unsure || !theirs.within(network) || own.side == nil && mayRefuse {
 		own.side = forks.OwnSide(theirs.Holds)
 	} else if own.side == nil && theirs.Epoch == network.Epoch && 0 < theirs.Holds && theirs.Holds < network.Base.Seq {
 		// It took our epoch without being able to compare the base, and may have no seat, and so no link on which to compare anything else.

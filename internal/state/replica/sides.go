@@ -79,8 +79,11 @@ func (f *Forks) OtherSide() *Side { return f.otherSide.Load() }
 // Below the settled seq both sides have true certificates and true epochs, and only the chosen one goes beyond it.
 func (f *Forks) UnsureOfSide() bool {
 	locked := &f.replica.published.Load().tip(chain.Locked).Header
-	return f.settled.emptied && f.settled.through != 0 && f.settled.covers(locked.Seq, locked.Slot) && f.replica.Network().Base.Seq <= f.settled.through
+	return f.settled.emptied && f.HasSettlement() && f.settled.covers(locked.Seq, locked.Slot) && f.replica.Network().Base.Seq <= f.settled.through
 }
+
+// HasSettlement reports whether the operators have declared any fork settled.
+func (f *Forks) HasSettlement() bool { return f.settled.through != 0 }
 
 // MayHaveLost reports whether a lock at this seq could be one of the losing side of the settled fork.
 func (f *Forks) MayHaveLost(seq uint64) bool { return seq <= f.settled.through }
@@ -109,8 +112,9 @@ func (f *Forks) compare(side *Side, since chain.Slot) error {
 	weLeft, conflicts := shared.Epoch < ours.Epoch, f.Contradicts(lock.Seq, lock.Hash) || side.isOpposed(ours)
 	lost := f.UnsureOfSide() && lock.Certificate.Seq > f.settled.through && (weLeft || conflicts)
 	// Without a conflict the lock may be one of our own: it verifies after a forged base too, since a certificate does not name that.
-	bothLeft := weLeft && conflicts && lock.Certificate.Term.Epoch() > shared.Epoch
-	if !lost && !bothLeft || f.Open() != nil && (lost || f.OtherSide() != nil) {
+	// If we have not left the shared epoch, the other side's next one abandons us, unless a settlement keeps us from learning it.
+	parted := conflicts && lock.Certificate.Term.Epoch() > shared.Epoch && (weLeft || f.HasSettlement())
+	if !lost && !parted || f.Open() != nil && (lost || f.OtherSide() != nil) {
 		return nil
 	}
 	theirs, err := side.verify(ours, shared)
@@ -120,8 +124,11 @@ func (f *Forks) compare(side *Side, since chain.Slot) error {
 	case lost:
 		return f.giveUpSide()
 	}
-	fork := f.forkWith(side, theirs.Committees()[len(shared.Committees())])
+	first := theirs.Committees()[len(shared.Committees())]
+	fork := f.forkWith(side, first)
 	switch {
+	case !weLeft && !f.settled.covers(first.Base.Seq, first.Base.Slot):
+		return nil
 	case fork == nil || f.settled.covers(fork.Seq(), dateOf(fork)) && f.endedBySettlement(lock):
 		return nil
 	case dateOf(fork) < since || mayIgnore(ours, theirs, lock.Certificate):
