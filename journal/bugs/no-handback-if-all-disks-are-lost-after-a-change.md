@@ -9,5 +9,6 @@
 **Fix.** It asks them too. Their proofs of epochs give it its seat, and the blocks then come back as usual.
 
 **Cost.** None. A read node that has not passed the seq of a settled fork still teaches it no epoch, since that [may be the losing side's](losing-read-node-outruns-the-chosen-in-a-handback.md).
+That is open: `epochs/known-all-disks-lost-below-a-settled-seq`. The record would have to name a partial block of the chosen side, and the read node prove that it has it.
 
 **Test.** `TestValidatorsLearnTheEpochOfTheirRecordsFromAReadNode` in `internal/node/validator`.

@@ -9,6 +9,9 @@ The [runbook](../../docs/runbook.md#prepare-the-first-start) forbids such a back
 
 **Fix.** When that has happened to every founder, the simulator judges them as founders who were all prepared again. They may begin a second chain, which must not touch the first, and must stop once they hear of it.
 
+**Still open** for real operators who do that: `epochs/known-founders-restored-from-before-the-first-start`. Only the wall clock differs between the two histories.
+A permission that expires would narrow it to restores within that time, and have operators repeat `disk init` whenever a founder is late. We have not tried that.
+
 **Cost.** None.
 
 **Test.** `TestABackupThatHoldsThePermissionIsJudgedAsASecondStart` in `internal/lab/sim`.

@@ -15,7 +15,9 @@ import (
 )
 
 // A waiter is a validator that waits, and takes no history.
-type waiter struct{}
+type waiter struct{ doubts bool }
+
+func (w waiter) DoubtsSide() bool { return w.doubts }
 
 func (waiter) Awaits() (uint64, bool)                                   { return 0, true }
 func (waiter) TakesHistory(uint64) bool                                 { return false }

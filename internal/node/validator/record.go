@@ -39,6 +39,8 @@ type record struct {
 	Epoch chain.Epoch `json:"epoch"`
 	// Settled is the setting ForksSettledThrough at that time. Settling a later fork may give the epoch up, with the losing side.
 	Settled uint64 `json:"forks_settled_through"`
+	// SettledAt is the date of that settlement, which a later disk must not move on.
+	SettledAt chain.Slot `json:"forks_settled_at,omitempty"`
 	// Boot is that of the last process that voted. A disk that another has used last is probably an old copy.
 	Boot uint64 `json:"boot,omitempty"`
 }
@@ -52,7 +54,11 @@ type storedRecord struct {
 }
 
 func (r *record) checksum() string {
-	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Appendf(nil, "%t %d %d %d", r.FirstStart, r.Epoch, r.Settled, r.Boot)))
+	text := fmt.Appendf(nil, "%t %d %d %d", r.FirstStart, r.Epoch, r.Settled, r.Boot)
+	if r.SettledAt != 0 {
+		text = fmt.Appendf(text, " %d", r.SettledAt)
+	}
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(text))
 }
 
 func readRecord(path string) (record, error) {
@@ -125,6 +131,16 @@ func (n *node) recordsAnotherDisk() bool {
 	return n.record != nil && n.record.Boot != 0 && n.record.Boot != chainlog.LastBoot(n.store)
 }
 
+// recordsSettlement reports whether the validator had gone on with its present ForksSettledThrough before this start.
+func (n *node) recordsSettlement() bool {
+	return n.record != nil && n.ForksSettledThrough != 0 && n.record.Settled == n.ForksSettledThrough
+}
+
+// DoubtsSide implements relay.Recipient. The operators vouched for the side of the disk that they kept, and not for that of a backup from before.
+func (n *node) DoubtsSide() bool {
+	return n.recordsSettlement() && n.replica.Forks().CannotTellSide(n.ForksSettledThrough)
+}
+
 func (n *node) hasLostEpoch(network *chain.Network) bool {
 	return n.record != nil && n.record.Epoch > network.Epoch
 }
@@ -167,6 +183,7 @@ func (n *node) nextRecord(saved *record) *record {
 	// What the validator has only fetched may be of an epoch that has ended, or of the losing side of a fork.
 	if locked.Seq > 0 && (saved == nil || view.Voting || locked.Seq > n.ForksSettledThrough) {
 		next.FirstStart, next.Epoch, next.Settled = false, max(next.Epoch, locked.Term.Epoch()), n.ForksSettledThrough
+		next.SettledAt = n.replica.Forks().SettledAt()
 	}
 	if view.Voting {
 		next.Boot = n.boot

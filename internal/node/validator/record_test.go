@@ -327,6 +327,36 @@ func (n *network) expectNoSideTaken(ordered, holder int, lock uint64) {
 	}
 }
 
+func TestABackupFromBeforeASettlementCountsAsEmptyOnceTheValidatorHasGoneOn(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, backup := newRecordingNetwork(t, 1), filepath.Join(t.TempDir(), "backup")
+		n.pay(0, 0)
+		n.stop(0)
+		n.check(os.CopyFS(backup, os.DirFS(n.members[0].dir)))
+		n.forksSettled = 100_000
+		n.start(0)
+		n.pay(0, 0)
+		time.Sleep(5 * time.Second)
+		n.stop(0)
+		settledAt := must(readRecord(n.recordPath(0))).SettledAt
+		n.loseDisk(0)
+		n.check(os.Rename(backup, n.members[0].dir))
+		for range 2 {
+			n.start(0)
+			time.Sleep(3 * linkTime)
+			n.expectReason(0, "have no data")
+			n.stop(0)
+		}
+		n.start(0)
+		must(TrustDisk(t.Context(), n.members[0].dir))
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		if now := must(readRecord(n.recordPath(0))).SettledAt; now != settledAt || now == 0 {
+			t.Errorf("the settlement was dated %d, and now is %d", settledAt, now)
+		}
+	})
+}
+
 // The absent validator might hold the chosen side, and the read node the other.
 func TestALaggardFromBeforeASettlementTakesNoBlocksFromAReadNode(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {

@@ -125,8 +125,8 @@ func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 	case w.NoChain || w.LacksMajority(network) && len(w.Stopped) == 0:
 		return "", errors.New(n.describeWait(w, network))
 	case locked > beyond && n.replica.Forks().CannotTellSide(locked):
-		return "", fmt.Errorf("%s has locked partial block %d, and this validator has only up to %d. It will not take the rest: they may be of either side of the settled fork, "+
-			"and it holds no block from after the settlement to tell by. Unless another validator takes them, see 'Most disks are lost' in the runbook", holder, locked, beyond)
+		return "", fmt.Errorf("%s has locked partial blocks that this validator lacks. It will not take them: they may be of either side of the settled fork, "+
+			"and it holds no block from after the settlement to tell by. Unless another validator takes them, see 'Most disks are lost' in the runbook", holder)
 	case locked > beyond:
 		return "", fmt.Errorf("%s has locked partial block %d, and this validator has been able to fetch only up to %d. Going on would undo what it holds, "+
 			"and then halt the chain on a fork. Wait while the blocks are handed back, and see 'Most disks are lost' in the runbook", holder, locked, n.replica.Tips().Locked.Seq)

@@ -158,6 +158,9 @@ func Run(ctx context.Context, config Config) error {
 	// The phase has the validators save their checkpoints one at a time.
 	options := replica.Options{KeepBodies: true, KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
 	options.AwaitArchives = len(config.Archives) > 0
+	if n.recordsSettlement() {
+		options.SettledAt = n.record.SettledAt
+	}
 	if _, err := daemon.Open(config.Settings, options, n.load); err != nil {
 		return err
 	}
@@ -199,7 +202,7 @@ func (n *node) makeCore() (err error) {
 	n.onACopy = n.onACopy || n.recordsAnotherDisk()
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.boot, Predecessor: n.openMarker(),
-		ChainBegun: n.record.saysBegun(), Unrecorded: n.lacksRecord(),
+		ChainBegun: n.record.saysBegun(), Unrecorded: n.lacksRecord() || n.DoubtsSide(),
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
 		RestartGrace: restartGrace,
 		Beside:       func(call func()) { go call() },

@@ -57,6 +57,8 @@ type Options struct {
 	ForksSettledThrough uint64
 	// Started is the slot that the wall clock shows. It dates a new ForksSettledThrough, which without it covers later forks too.
 	Started chain.Slot
+	// SettledAt, if not 0, is what Forks.SettledAt said about the same ForksSettledThrough on an earlier disk. It takes the place of a new date.
+	SettledAt chain.Slot
 	// DefersOldForks leaves it to the validators to halt on a fork that had ended before this node first started. It is for read nodes.
 	DefersOldForks bool
 	// LazyRoots computes a state root only when a proof or a checkpoint needs it.

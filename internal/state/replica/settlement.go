@@ -50,6 +50,7 @@ func (r *Reader) loadSettlement(onRecord int) (settlement, error) {
 		if r.options.Started != 0 {
 			now.at = r.options.Started + settlementLead
 		}
+		now.at = cmp.Or(r.options.SettledAt, now.at)
 	}
 	if !r.options.DefersOldForks {
 		now.born = 0
@@ -60,6 +61,14 @@ func (r *Reader) loadSettlement(onRecord int) (settlement, error) {
 		r.store.Put(store.Settlement, 0, now.append(nil))
 	}
 	return now, err
+}
+
+// SettledAt returns the date up to which the settlement covers forks, or 0 if there is none.
+func (f *Forks) SettledAt() chain.Slot {
+	if !f.HasSettlement() {
+		return 0
+	}
+	return f.settled.at
 }
 
 // covers reports whether a conflict is settled, given its seq and the date of the side that ended first.

@@ -21,7 +21,7 @@ import (
 // formatVersion rises with every change that an older version could misread. oldestFormat is the first that this one reads.
 // Format 6 numbers the batches, and records the volumes' sizes and the folder's purpose. In format 7 the acts that begin epochs have more fields.
 // In format 8 a restart's act and a consent have more again, and there are more tables.
-// Format 9 adds a table, rows of Purpose, and acts that give up history. What format 8 wrote keeps its meaning.
+// Format 9 adds a table, rows of Purpose, acts that give up history, and a date in a validator's record. What format 8 wrote keeps its meaning.
 const formatVersion, oldestFormat = 9, 5
 
 // sameMeaningSince is the first format whose rows all mean what they do now.
