@@ -85,7 +85,7 @@ func (n *node) handle(first func()) {
 	for range waiting {
 		(<-n.events)()
 	}
-	n.core.HoldBack(n.copyAwaitsReadNodes())
+	n.core.HoldBack(n.diskAwaitsReadNodes())
 }
 
 func (n *node) publish() {

@@ -144,6 +144,9 @@ func (n *node) describeWait(w election.Wait, network *chain.Network) string {
 	if n.lacksRecord() && slices.Contains(w.Empty, n.self) {
 		notes += fmt.Sprintf(". Whatever this disk holds, it counts as empty without the record %s", n.recordPath())
 	}
+	if len(w.Empty) > 0 && (n.steady() < linkTime || n.hasJustMet(w.Absent)) {
+		notes += fmt.Sprintf(". But wait a moment: after a reboot or a long stop, sound disks count as empty for %v, while read nodes show what they hold", linkTime)
+	}
 	if len(w.Absent) == 0 {
 		return fmt.Sprintf("validators [%s] have no data, and are a majority of epoch %d, the latest that this node knows of. If the validators have been changed since, "+
 			"wait until the present ones are in reach. If not, final blocks may have been lost with those disks: see 'Most disks are lost' in the runbook%s", listValidators(w.Empty), network.Epoch, notes)

@@ -189,13 +189,44 @@ func TestOldCopiesDoNotResumeTheChainWhileAReadNodeHoldsMore(t *testing.T) {
 					time.Sleep(10 * time.Second)
 					n.expectReason(v, "have no data, and are a majority")
 				}
-				if outcome := must(TrustDisk(t.Context(), n.members[0].dir)); !strings.Contains(outcome, "gives up what a read node had shown") {
-					t.Error(outcome)
+				for v := range 2 {
+					if outcome := must(TrustDisk(t.Context(), n.members[v].dir)); !strings.Contains(outcome, "gives up what a read node had shown") {
+						t.Error(outcome)
+					}
 				}
 				n.pay(0, 0)
 			})
 		})
 	}
+}
+
+// The snapshots have the same process as the records, so they look like disks after a reboot.
+func TestSnapshotsOfTheLastRunDoNotResumeTheChainPastAReadNode(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, data, snapshots := newRecordingNetwork(t, 3), t.TempDir(), t.TempDir()
+		_, stopReader := n.startReader(func(config *reader.Config) { config.Data = data })
+		n.pay(0, 0)
+		time.Sleep(time.Second)
+		synctest.Wait()
+		for v := range 3 {
+			n.check(os.CopyFS(filepath.Join(snapshots, fmt.Sprint(v)), os.DirFS(n.members[v].dir)))
+		}
+		n.pay(1, 1)
+		time.Sleep(3 * time.Second)
+		stopReader()
+		for v := range 3 {
+			n.stop(v)
+			n.loseDisk(v)
+			n.check(os.Rename(filepath.Join(snapshots, fmt.Sprint(v)), n.members[v].dir))
+		}
+		for v := range 3 {
+			n.start(v)
+		}
+		time.Sleep(4 * time.Second)
+		n.startReader(func(config *reader.Config) { config.Data = data })
+		n.pay(2, 2)
+		n.expectPaid(2, 3)
+	})
 }
 
 func TestAnOrderToTrustADiskWaitsForAReadNodeThatHasJustGone(t *testing.T) {

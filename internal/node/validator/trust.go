@@ -136,8 +136,8 @@ func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 	if outcome, err = n.giveWord(order.Without, w.Absent); !n.lacksOffered() {
 		return outcome, err
 	}
-	if n.onACopy && errors.Is(err, election.ErrDiskNotInDoubt) { // only the offer has held it back
-		outcome, err = "The validator now counts its disk, which is an old copy.", nil
+	if errors.Is(err, election.ErrDiskNotInDoubt) { // only the offer has held it back
+		outcome, err = "The validator now counts its disk as it is.", nil
 	}
 	if err != nil {
 		return "", err
@@ -158,21 +158,26 @@ func (n *node) giveWord(without, absent []chain.Validator) (outcome string, err 
 	return fmt.Sprintf("The validator now trusts its disk, and no longer waits for validators [%s]. The chain resumes once enough validators are sure of theirs.", listValidators(absent)), err
 }
 
-// copyAwaitsReadNodes reports whether the disk is an old copy, and a read node may still hand back more. It runs on the loop.
+// diskAwaitsReadNodes reports whether the disk may be an old copy, and a read node may still hand back more. It runs on the loop.
 // If most disks are such copies, they would otherwise resume the chain at once, and undo what an empty disk would have got back.
-func (n *node) copyAwaitsReadNodes() bool {
-	if !n.onACopy {
+// A snapshot of the last run looks like the disk itself after a reboot, so every unproven disk waits.
+func (n *node) diskAwaitsReadNodes() bool {
+	if n.record == nil || n.hasVoted {
 		return false
 	}
 	view := n.currentView()
-	n.onACopy = !view.Voting
-	return n.lacksOffered() || n.awaitsReadNodes(view.Wait.Absent)
+	n.hasVoted = view.Voting
+	// After a mere reboot most logs hold what any read node has locked, so none can keep the chain waiting by withholding it.
+	return n.lacksOffered() && (n.onACopy || n.offers.latest.Load() > view.Head) || n.awaitsReadNodes(view.Wait.Absent)
 }
 
 // awaitsReadNodes reports whether this validator, or one that is not absent, came back so lately that its read nodes may have yet to link.
 func (n *node) awaitsReadNodes(absent []chain.Validator) bool {
-	return n.steady() < n.linkedBy ||
-		slices.ContainsFunc(n.peers.latest().peers, func(p peerSample) bool { return p.liveFor < linkTime && !slices.Contains(absent, p.Validator) })
+	return n.steady() < n.linkedBy || n.hasJustMet(absent)
+}
+
+func (n *node) hasJustMet(absent []chain.Validator) bool {
+	return slices.ContainsFunc(n.peers.latest().peers, func(p peerSample) bool { return p.liveFor < linkTime && !slices.Contains(absent, p.Validator) })
 }
 
 // Awaits implements relay.Recipient.

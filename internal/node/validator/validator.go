@@ -109,9 +109,9 @@ type node struct {
 	core   *consensus.Core
 	events chan func()
 	done   <-chan struct{}
-	// onACopy says that the disk is not the one that the record knows, until the validator votes. It too belongs to the loop.
-	onACopy bool
-	offers  offerBook
+	// onACopy says that the disk is not the one that the record knows, and hasVoted that this no longer matters. They too belong to the loop.
+	onACopy, hasVoted bool
+	offers            offerBook
 
 	// record is as it was at the start, or nil if there was none.
 	record   *record
