@@ -110,7 +110,15 @@ type link struct {
 	restart atomic.Pointer[api.Restart]
 }
 
-// Connect returns a client once one of the nodes has answered.
+// ErrUnreachable matches the error of [Connect] if no node let the client in, and none serves another chain. A later try may succeed.
+var ErrUnreachable = errors.New("no node is in reach")
+
+// unreachableError says why each node failed.
+type unreachableError struct{ error }
+
+func (e unreachableError) Unwrap() []error { return []error{ErrUnreachable, e.error} }
+
+// Connect returns a client once one of the nodes has answered. It tries each of them once.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	return connect(ctx, config, newChainClock(readDeviceClocks))
 }
@@ -142,7 +150,11 @@ func connect(ctx context.Context, config Config, clock *chainClock) (*Client, er
 		}
 		return c, nil
 	}
-	return nil, errors.Join(failures...)
+	err := errors.Join(failures...)
+	if errors.Is(err, ErrWrongChain) {
+		return nil, err
+	}
+	return nil, unreachableError{err}
 }
 
 func (c *Client) isClosed() bool { return c.open.Err() != nil }

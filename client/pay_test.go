@@ -245,6 +245,17 @@ func TestAWalletWithAWrongClockUsesTheChains(t *testing.T) {
 	})
 }
 
+func TestConnectSaysWhetherToTryAgain(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 2)
+		f.Nodes[0].Stop()
+		for url, again := range map[string]bool{f.Nodes[0].URL: true, f.Nodes[1].URL: false, "localhost:7400": false} {
+			_, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{f.Nodes[0].URL, url}, ChainID: chain.Hash{1}})
+			equal(t, errors.Is(err, client.ErrUnreachable), again)
+		}
+	})
+}
+
 func TestAnotherChainOrKeySendsNothing(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, 1)

@@ -55,12 +55,12 @@ func run(ctx context.Context, folder, chainID, address string, urls []string) (e
 	if s.counter, err = openCounter(folder); err != nil {
 		return err
 	}
-	if s.kestrel, err = client.Connect(ctx, config); err != nil {
+	go s.runTill(ctx)
+	if s.kestrel, err = connect(ctx, config); err != nil {
 		return err
 	}
 	defer s.kestrel.Close()
 	params := api.SubscribeParams{Cursor: s.book.Cursor, Accounts: []chain.Address{s.address}, Quiet: true}
-	go s.runTill(ctx)
 	for event, err := range s.kestrel.Follow(ctx, params) {
 		if errors.Is(err, client.ErrReset) {
 			return fmt.Errorf("%w\nPayments may be missing. Start the shop again with a node that keeps more history", err)
@@ -72,6 +72,17 @@ func run(ctx context.Context, folder, chainID, address string, urls []string) (e
 		}
 	}
 	return nil
+}
+
+// connect waits for a node, since the shop may start while its network is down.
+func connect(ctx context.Context, config client.Config) (*client.Client, error) {
+	for ; ; time.Sleep(time.Second) {
+		kestrel, err := client.Connect(ctx, config)
+		if !errors.Is(err, client.ErrUnreachable) {
+			return kestrel, err
+		}
+		log.Println("offline:", err)
+	}
 }
 
 // runTill takes the names of orders, one on each line.
@@ -166,11 +177,15 @@ func (s *shop) handle(ctx context.Context, event *api.Event) error {
 		return err
 	}
 	// The till opens only now. Without a saved cursor, a restart would skip the first payments.
-	if s.online == event.Stale {
-		s.online = !event.Stale
-		fmt.Println(map[bool]string{true: "open", false: "offline"}[s.online])
-	}
+	s.setOnline(!event.Stale)
 	return nil
+}
+
+func (s *shop) setOnline(online bool) {
+	if s.online != online {
+		s.online = online
+		fmt.Println(map[bool]string{true: "open", false: "offline"}[online])
+	}
 }
 
 // paysOpenOrder makes checks 1 to 4 of docs/goods.md.
@@ -187,10 +202,7 @@ func (s *shop) announce(step string, r *api.Receipt) {
 
 // settle gives the goods for a locked payment, or marks it for a refund if it buys nothing.
 func (s *shop) settle(ctx context.Context, id chain.ID) error {
-	// An event is only a node's word. This receipt has the validators' signatures.
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	proven, err := s.kestrel.Await(ctx, id, chain.Locked)
+	proven, err := s.prove(ctx, id)
 	switch {
 	case err != nil:
 		return fmt.Errorf("confirming payment %v: %w", id, err)
@@ -206,4 +218,18 @@ func (s *shop) settle(ctx context.Context, id chain.ID) error {
 		delete(s.book.Open, proven.Reference)
 	}
 	return err
+}
+
+// prove gets a receipt with the validators' signatures, since an event is only a node's word. It waits out
+// any outage, and lets go of the lock meanwhile, so that the till can say that it is offline.
+func (s *shop) prove(ctx context.Context, id chain.ID) (client.Receipt, error) {
+	s.mu.Unlock()
+	defer s.mu.Lock()
+	late := time.AfterFunc(2*time.Second, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.setOnline(false)
+	})
+	defer late.Stop()
+	return s.kestrel.Await(ctx, id, chain.Locked)
 }

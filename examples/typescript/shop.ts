@@ -5,9 +5,10 @@
 //     npm start -- [--lifetime SECONDS] FOLDER CHAIN_ID SHOP_ADDRESS NODE_URL...
 
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
-import type { ChainEvent, Hex, PaymentRequest, Receipt } from "@kestrel/sdk";
-import { Client, RequestExpiredError, ResetError } from "@kestrel/sdk";
+import type { ChainEvent, Config, Hex, PaymentRequest, Receipt } from "@kestrel/sdk";
+import { Client, ConnectionError, RequestExpiredError, ResetError } from "@kestrel/sdk";
 import { formatRequest, parseAddress, parseAmount, paysRequest } from "@kestrel/sdk";
 import { Book, Counter } from "./records.js";
 
@@ -25,9 +26,22 @@ const book = new Book(folder);
 const counter = new Counter(folder);
 let online = false;
 
+const till = runTill();
 // With the chain id, no node can pass off a chain of its own.
-const kestrel = await Client.connect({ urls, chainId });
-await Promise.all([followAccount(), runTill()]);
+const kestrel = await connect({ urls, chainId });
+await Promise.all([followAccount(), till]);
+
+/** Waits for a node, since the shop may start while its network is down. */
+async function connect(config: Config): Promise<Client> {
+  for (; ; await sleep(1000)) {
+    try {
+      return await Client.connect(config);
+    } catch (error) {
+      if (!(error instanceof ConnectionError)) throw error;
+      console.error("offline:", error.message);
+    }
+  }
+}
 
 async function followAccount(): Promise<void> {
   try {
@@ -113,10 +127,12 @@ async function handle(event: ChainEvent): Promise<void> {
   book.cursor = event.cursor;
   book.save();
   // The till opens only now. Without a saved cursor, a restart would skip the first payments.
-  if (online !== !event.stale) {
-    online = !event.stale;
-    console.log(online ? "open" : "offline");
-  }
+  setOnline(!event.stale);
+}
+
+function setOnline(now: boolean): void {
+  if (online !== now) console.log(now ? "open" : "offline");
+  online = now;
 }
 
 /** Makes checks 1 to 4 of docs/goods.md. */
@@ -131,8 +147,9 @@ function announce(step: string, r: Receipt): void {
 
 /** Gives the goods for a locked payment, or marks it for a refund if it buys nothing. */
 async function settle(id: Hex): Promise<void> {
-  // An event is only a node's word. This receipt has the validators' signatures.
-  const proven = await kestrel.wait(id, { level: "locked", signal: AbortSignal.timeout(60_000) });
+  // An event is only a node's word. This receipt has the validators' signatures. An outage only delays it.
+  const late = setTimeout(() => setOnline(false), 2000);
+  const proven = await kestrel.wait(id, { level: "locked" }).finally(() => clearTimeout(late));
   if (proven.payee !== address) throw new Error(`a node lied about payment ${id}`);
   // Check 5: one ticket for each payment.
   if (!counter.settled.has(id)) counter.issue(paysOpenOrder(proven) ? "serve" : "refund", proven);

@@ -244,3 +244,59 @@ describe("an example shop that is killed at random serves each paid order exactl
     killWhileSelling(t, "typescript", [process.execPath, join(repository, "examples/typescript/dist/shop.js")]),
   );
 });
+
+/** The link is down when the shop starts, and goes down again just after the shop has heard of its payment's lock. */
+async function outlastOutages(t: TestContext, name: string, program: string[]): Promise<void> {
+  const client = await sdk.Client.connect({ urls: devnet.validators });
+  const over = new AbortController();
+  t.after(() => (over.abort(), client.close()));
+  const node = new URL(devnet.readers[0]!);
+  let [up, refused, heard, hasFailed] = [false, 0, "", false];
+  const link = createServer((near) => {
+    near.on("error", () => {});
+    if (!up) return (refused++, near.destroy());
+    const far = connect(Number(node.port), node.hostname).on("error", () => {});
+    near.on("close", () => far.destroy()).pipe(far);
+    far.on("data", (data) => {
+      if (!up) return near.destroy();
+      near.write(data);
+      heard += data;
+      if (!hasFailed && /"mocha".*"type":"(locked|final)"/s.test(heard)) [up, hasFailed] = [false, true];
+    });
+  });
+  await once(link.listen({ host: "127.0.0.1", port: 0, signal: over.signal }), "listening");
+  const url = `http://127.0.0.1:${(link.address() as AddressInfo).port}`;
+  const args = [join(devnet.folder, `${name} offline`), client.network.chainId, sdk.Key.generate().address, url];
+  const shop = spawn(program[0]!, [...program.slice(1), ...args], {
+    stdio: ["pipe", "pipe", "ignore"],
+  });
+  t.after(() => shop.kill("SIGKILL"));
+  shop.stdin.on("error", () => {});
+  const lines: string[] = [];
+  createInterface(shop.stdout).on("line", (line) => lines.push(line));
+  const said = (start: string) => lines.find((line) => line.startsWith(start));
+  const until = async (done: () => unknown, typing?: string) => {
+    for (; !done(); await sleep(100, null, { signal: over.signal })) {
+      assert.equal(shop.exitCode, null, "the shop runs");
+      if (typing) shop.stdin.write(`${typing}\n`);
+    }
+  };
+
+  await until(() => refused > 1 && said("mocha: the till is offline"), "mocha");
+  up = true;
+  await until(() => said("mocha: please pay "), "mocha");
+  const [key, request] = [devnet.key(1), sdk.parseRequest(said("mocha: please pay ")!.split(" pay ")[1]!)];
+  await client.pay(key, client.purchaseFor(request, key.address));
+  await until(() => hasFailed);
+  await until(() => said("latte: the till is offline"), "latte");
+  up = true;
+  await until(() => said("handing over mocha"));
+}
+
+describe("an example shop says that it is offline, and waits", { concurrency: true }, () => {
+  const patient = { timeout: 300_000 };
+  test("in Go", patient, (t) => outlastOutages(t, "go", [devnet.build("examples/go")]));
+  test("in TypeScript", patient, (t) =>
+    outlastOutages(t, "typescript", [process.execPath, join(repository, "examples/typescript/dist/shop.js")]),
+  );
+});
