@@ -427,8 +427,8 @@ func TestAClientForgetsWhatARestartHasUndone(t *testing.T) {
 // A fork's losing side has true certificates below the base of the restart that settled it.
 func TestAClientTakesAnEarlierReceiptOnlyIfAForcedRestartKeptIt(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		for _, losing := range []bool{false, true} {
-			cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		for _, test := range []struct{ losing, begun bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+			cluster, losing := rpctest.StartOn(memnet.New(), 0, rpc.Limits{}), test.losing
 			defer cluster.Close()
 			chosen, other := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
 			served, purchase := map[bool]*chaintest.Node{false: chosen, true: other}[losing], cluster.Purchase(0, 1, 5)
@@ -439,16 +439,18 @@ func TestAClientTakesAnEarlierReceiptOnlyIfAForcedRestartKeptIt(t *testing.T) {
 			}
 			restart := cluster.RestartProof(chosen.LatestLock(), 8)
 			must(t, errors.Join(served.Learn(restart), chosen.Learn(restart)))
-			chosen.EnterEpoch()
-			chosen.Finalize()
-			must(t, served.TakeBeginning(chosen.Beginning()))
+			if test.begun {
+				chosen.EnterEpoch()
+				chosen.Finalize()
+				must(t, served.TakeBeginning(chosen.Beginning()))
+			}
 			c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: []string{cluster.Serve(served, rpc.Limits{}).URL}})
 			must(t, err)
 			defer c.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
 			if _, err := c.Await(ctx, cluster.ID(purchase), chain.Final); (err != nil) != losing {
-				t.Errorf("on the losing side: %v, and the receipt gives %v", losing, err)
+				t.Errorf("%+v: the receipt gives %v", test, err)
 			}
 		}
 	})
@@ -549,14 +551,18 @@ func TestAClientTakesThePathToARestartFromAnyNode(t *testing.T) {
 		}
 		proof := cluster.RestartProof(pruner.LatestLock(), 8)
 		must(t, errors.Join(holder.Learn(proof), pruner.Learn(proof)))
+		pruner.EnterEpoch()
+		pruner.Finalize()
+		must(t, holder.TakeBeginning(pruner.Beginning()))
 		urls := []string{cluster.Serve(holder, rpc.Limits{}).URL, cluster.Serve(pruner, rpc.Limits{}).URL}
 		c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: urls})
 		must(t, err)
 		defer c.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		_, err = c.Await(ctx, cluster.ID(purchase), chain.Final)
-		must(t, err)
+		if _, err = c.Await(ctx, cluster.ID(purchase), chain.Final); err != nil || !c.Network().Restarted() {
+			t.Errorf("the receipt gives %v, in epoch %d", err, c.Network().Epoch)
+		}
 	})
 }
 

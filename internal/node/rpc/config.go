@@ -39,7 +39,7 @@ type Health struct {
 	Key, NextKey *chain.PublicKey
 	// Fork is as in api.Status. The server sets it, from the replica.
 	Fork uint64
-	// abandoned says that the operators have left the node's branch.
+	// abandoned says that the operators have left the node's branch, or may have.
 	abandoned bool
 }
 

@@ -17,6 +17,8 @@ const (
 	// Reading more than freeRequestBytes of a request needs one of the places for large ones.
 	freeRequestBytes                          = 16 << 10
 	mostLargeRequests, mostLargeRequestsOfOne = 256, 32
+	// spareLargeRequests more are for when those are taken. A source gets only one of them, so a few cannot hold them all.
+	spareLargeRequests = 256
 )
 
 // places is a semaphore whose waiters are served in order.
@@ -26,18 +28,25 @@ func halfOfTheProcessors() places { return make(places, max(runtime.GOMAXPROCS(0
 
 // take reports whether it got a place within the patience. It takes a free one even if the context has ended.
 func (p places) take(ctx context.Context, patience time.Duration) bool {
+	return p.takeOr(ctx, nil, patience) != nil
+}
+
+// takeOr is take that makes do with one of the other places, which may be nil. It returns where it got its place, or nil.
+func (p places) takeOr(ctx context.Context, other places, patience time.Duration) places {
 	select {
 	case p <- struct{}{}:
-		return true
+		return p
 	default:
 	}
 	select {
 	case p <- struct{}{}:
-		return true
+		return p
+	case other <- struct{}{}:
+		return other
 	case <-time.After(patience):
 	case <-ctx.Done():
 	}
-	return false
+	return nil
 }
 
 func (p places) give() { <-p }
@@ -73,18 +82,22 @@ var errNoPlace = errors.New("too many large requests are arriving")
 
 // An intake reads one request, and takes a place before that grows large. It must be closed once the request has been served.
 type intake struct {
-	from     io.Reader
-	present  context.Context
-	places   share
-	patience time.Duration
-	read     int
-	placed   bool
+	from         io.Reader
+	present      context.Context
+	usual, spare share
+	patience     time.Duration
+	read         int
+	// taken is empty until the request has its place.
+	taken []places
 	// held is how long the request has waited for its place.
 	held time.Duration
 }
 
 func (s *server) newIntake(present context.Context, from *caller) intake {
-	return intake{present: present, places: share{from.source.largeRequests, s.largeRequests}, patience: s.Limits.ReadPatience}
+	return intake{
+		present: present, patience: s.Limits.ReadPatience,
+		usual: share{from.source.largeRequests, s.largeRequests}, spare: share{from.source.spareRequest, s.spareRequests},
+	}
 }
 
 // of begins a request.
@@ -94,9 +107,10 @@ func (in *intake) of(request io.Reader) io.Reader {
 }
 
 func (in *intake) Read(p []byte) (int, error) {
-	if !in.placed && in.read >= freeRequestBytes {
+	if len(in.taken) == 0 && in.read >= freeRequestBytes {
 		began := time.Now()
-		if in.placed = in.places.take(in.present, in.patience); !in.placed {
+		if !in.place(began.Add(in.patience)) {
+			in.close()
 			return 0, errNoPlace
 		}
 		in.held = time.Since(began)
@@ -106,9 +120,28 @@ func (in *intake) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (in *intake) close() {
-	if in.placed {
-		in.placed = false
-		in.places.give()
+// place takes one of the node's usual places, or else the source's turn at a spare one.
+func (in *intake) place(deadline time.Time) bool {
+	take := func(first, second places) places {
+		got := first.takeOr(in.present, second, time.Until(deadline))
+		if got != nil {
+			in.taken = append(in.taken, got)
+		}
+		return got
 	}
+	if take(in.usual.own, nil) == nil {
+		return false
+	}
+	got := take(in.usual.node, in.spare.own)
+	if got == in.spare.own {
+		got = take(in.usual.node, in.spare.node)
+	}
+	return got != nil
+}
+
+func (in *intake) close() {
+	for _, p := range in.taken {
+		p.give()
+	}
+	in.taken = in.taken[:0]
 }

@@ -146,6 +146,28 @@ func TestOnlyAFewOfASourcesLargeRequestsAreReadAtOnce(t *testing.T) {
 	})
 }
 
+func TestOtherSourcesUnfinishedRequestsStopNobodysLargeOnes(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		var slow []access.Entry
+		for i := range 12 {
+			slow = append(slow, access.Entry{Name: fmt.Sprint("slow", i)})
+		}
+		g := startGuarded(t, rpc.Access{OpenToClients: true}, rpc.Limits{}, slow...)
+		for _, holder := range slow {
+			for range 40 {
+				g.rawConn("POST / HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer kestrel_" + holder.Name + "\r\nContent-Length: 900000\r\n\r\n" + strings.Repeat(" ", 40_000))
+			}
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		for range 300 { // Each gives its place back.
+			if _, body := g.http("POST", "/", statusRequest+strings.Repeat(" ", 40_000)); !strings.Contains(body, `"result"`) || time.Since(began) > time.Second {
+				t.Fatalf("after %v it answers %s", time.Since(began), body)
+			}
+		}
+	})
+}
+
 func TestOneAddressCannotHoldEveryConnection(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, rpc.Limits{Connections: 8})

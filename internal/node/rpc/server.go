@@ -37,7 +37,7 @@ type server struct {
 	detached chan struct{}
 	running  tasks
 	// These are the node's side of a share.
-	largeRequests, blocks places
+	largeRequests, spareRequests, blocks places
 	// restarting is held to read and verify the proofs of a restart. Anyone may send those, and must not get every core for it.
 	restarting sync.Mutex
 }
@@ -71,7 +71,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 }
 
 func newServer(ctx context.Context, c Config) *server {
-	c.Limits, c.Node = c.Limits.withDefaults(), haltingNode{c.Node, c.Replica}
+	c.Limits, c.Node = c.Limits.withDefaults(), haltingNode{c.Node, c.Replica, c.Voter != nil}
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
@@ -79,7 +79,7 @@ func newServer(ctx context.Context, c Config) *server {
 		c.Metrics = prometheus.NewRegistry()
 	}
 	s := &server{Config: c, stopping: ctx, network: c.Genesis.Network, detached: make(chan struct{}, mostDetached)}
-	s.largeRequests, s.blocks = make(places, mostLargeRequests), halfOfTheProcessors()
+	s.largeRequests, s.spareRequests, s.blocks = make(places, mostLargeRequests), make(places, spareLargeRequests), halfOfTheProcessors()
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)
 	s.lobby, s.room, s.ethereum = newLobby(c.Limits, &s.backlogs, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
 	s.guard = newGuard(c.Access, c.Limits, &s.backlogs)
