@@ -32,13 +32,14 @@ func (f *follower) noteConflict(ctx context.Context, known *chain.Network, event
 // watchRestarts finds a conflict in a restart's own proof, until the context ends. An abandoned node has that, but serves no subscription.
 func (f *follower) watchRestarts(ctx context.Context, nodes *client.Client) {
 	for wait.For(ctx, pollInterval) {
-		progress := f.Health().Progress
-		restart := progress.RestartAhead(nodes.Network())
-		if restart == nil {
+		progress, network := f.Health().Progress, nodes.Network()
+		restart := progress.RestartAhead(network)
+		// Rows of an unknown epoch may be from after the restart. A current node soon shows that, by carrying on from them.
+		if restart == nil || progress.Epoch == database.UnknownEpoch && !f.freshness.isInDoubt() {
 			continue
 		}
 		if restart.Base.Seq < progress.Locked || f.freshness.isInDoubt() && f.lostTo(ctx, nodes, restart) {
-			_ = f.beginConflict(ctx, restart.Epoch) // It holds even if the database fails, and the next look saves it.
+			_ = f.beginConflict(ctx, lastRestart(network)) // It holds even if the database fails, and the next look saves it.
 		}
 		wait.For(ctx, retryPause)
 	}
@@ -56,6 +57,9 @@ func (f *follower) lostTo(ctx context.Context, nodes *client.Client, restart *ch
 func (f *follower) beginConflict(ctx context.Context, restart chain.Epoch) error {
 	f.freshness.update(func() { f.freshness.conflict = true }) // also if the database hangs
 	return f.changeConflict(ctx, func(c database.Conflict) database.Conflict {
+		if c.Restart == database.UnknownEpoch { // It has been found again.
+			c.Restart = 0
+		}
 		return database.Conflict{Found: true, Restart: max(c.Restart, restart)}
 	})
 }

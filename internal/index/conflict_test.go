@@ -178,6 +178,72 @@ func TestAnIndexBesideAnAbandonedNodeStopsVouchingForWhatWasUndone(t *testing.T)
 	}
 }
 
+// toSchema4 leaves a stopped index's database as an older build would have.
+func (f *fixture) toSchema4() {
+	for _, statement := range []string{"ALTER TABLE progress DROP COLUMN epoch", "ALTER TABLE progress DROP COLUMN conflict_epoch", "DELETE FROM migrations WHERE number > 4"} {
+		must(f.sql().Exec(statement))
+	}
+}
+
+func TestAConflictOutlastsAnUpgrade(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.node.Finalize()
+		chosen, paid := f.otherSide(), f.Purchase(0, 1, 100)
+		f.node.Finalize(paid)
+		s := f.start(following(f.node, chosen)).catchUp()
+		if err := chosen.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+			t.Fatal(err)
+		}
+		chosen.EnterEpoch()
+		chosen.Finalize()
+		s.awaitStatus("it knows of the conflict", func(status api.IndexStatus) bool { return status.Conflict })
+		_ = s.stop()
+		f.toSchema4()
+
+		s = f.start(following(f.node))
+		f.node.Finalize()
+		last := f.node.Finalize().Header.Seq
+		s.awaitStatus("it has read on", func(status api.IndexStatus) bool { return status.AsOf.Seq >= last })
+		s.expectConflict(paid)
+	})
+}
+
+func TestAnIndexThatIsUpgradedDuringAHaltVouchesOnlyOnceANodeCarriesOn(t *testing.T) {
+	for name, undone := range map[string]bool{"undone": true, "after the restart": false} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := newFixture(t, "sqlite", memnet.New())
+			f.node.Finalize()
+			restart, paid := f.RestartProof(f.node.LatestLock(), 8), f.Purchase(0, 1, 100)
+			learn := func() {
+				if err := f.node.Learn(restart); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if !undone {
+				learn()
+				f.node.EnterEpoch()
+			}
+			f.node.Finalize(paid)
+			_ = f.start().catchUp().stop()
+			f.toSchema4()
+			if f.node.SetHealth(false, true); undone {
+				learn()
+			}
+			s := f.start()
+			time.Sleep(5 * time.Second)
+			if s.expectConflict(paid); !undone {
+				f.node.SetHealth(true, false)
+				s.awaitStatus("the conflict is over", func(status api.IndexStatus) bool {
+					f.node.Finalize()
+					return !status.Conflict
+				})
+				s.expectAll()
+			}
+		})
+	}
+}
+
 func TestAnIndexOnTheShorterSideOfASettledForkStopsVouching(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := newFixture(t, "sqlite", memnet.New())

@@ -228,6 +228,8 @@ func TestBadQueriesGetClearErrors(t *testing.T) {
 			account + "/payments?level=paid":                    invalid("level"),
 			account + "/payments?outcome=void":                  invalid("outcome"),
 			account + "/payments?from=yesterday":                invalid("from"),
+			account + "/payments?from=20300103":                 invalid("from"),
+			account + "/payments?to=1893456000":                 invalid("to"),
 			account + "/payments?from=2030-01-03&to=2030-01-01": invalid("to"),
 			account + "/payments?tz=Mars":                       invalid("tz"),
 			account + "/payments?reference=a%00":                invalid("reference"),

@@ -8,6 +8,6 @@
 
 **Fix.** The index saves the restart's epoch with the conflict. That ends only once its client knows of that restart, or of an act that overrules it.
 
-**Cost.** Schema 5 adds `progress.conflict_epoch`. A conflict that an older build saved has no epoch until it is found again.
+**Cost.** Schema 5 adds `progress.conflict_epoch`. A conflict that an older build saved has no epoch, which was [a bug of its own](upgraded-index-forgets-its-conflict.md).
 
 **Test.** `TestAConflictOutlastsAStartThatReachesOnlyTheUndoneSide` in internal/index.

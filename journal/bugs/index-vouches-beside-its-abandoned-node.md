@@ -8,6 +8,6 @@
 
 **Fix.** The index records the epoch of its latest partial block. A verified forced restart into a later epoch, whose base is before the index's last lock, is a conflict too.
 
-**Cost.** Schema 5 adds `progress.epoch`. An upgraded database has none until its next partial block.
+**Cost.** Schema 5 adds `progress.epoch`. An upgraded database has none until its next partial block, which was [a bug of its own](upgraded-index-forgets-its-conflict.md).
 
 **Test.** `TestAnIndexBesideAnAbandonedNodeStopsVouchingForWhatWasUndone` in internal/index.

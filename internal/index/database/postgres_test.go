@@ -39,6 +39,51 @@ func TestATransactionNeverDeadlocksWithARestore(t *testing.T) {
 	}
 }
 
+// Without --single-transaction, a restore makes all tables, fills them in any order, and gives each its key once that is full.
+func TestNothingReadsOrWritesWhileATableIsStillToBeRestored(t *testing.T) {
+	db, err := Open(Config{Source: pgtest.Start(t).URL})
+	check(t, err)
+	defer db.Close()
+	check(t, db.Migrate(t.Context()))
+	for table, key := range map[string]string{
+		"partials": "seq", "segments": "number", "payments": "position", "totals": "account_key, side, account, quarter, refund",
+		"messages": "endpoint, sequence", "backlogs": "endpoint",
+	} {
+		for _, change := range []string{"DROP CONSTRAINT " + table + "_pkey", "ADD PRIMARY KEY (" + key + ")"} {
+			_, err := db.writes.ExecContext(t.Context(), "ALTER TABLE "+table+" "+change)
+			check(t, err)
+			read, written := db.View(t.Context(), func(*View) error { return nil }), db.update(t.Context(), func(transaction) error { return nil })
+			if whole := change[0] == 'A'; (read == nil) != whole || (written == nil) != whole {
+				t.Errorf("after %s on %s, a query gives %v, and a change %v", change, table, read, written)
+			}
+		}
+	}
+}
+
+func TestASegmentThatARestoreCutsShortIsNotTotalled(t *testing.T) {
+	db, err := Open(Config{Source: pgtest.Start(t).URL})
+	check(t, err)
+	defer db.Close()
+	check(t, db.Migrate(t.Context()))
+	_, err = db.writes.ExecContext(t.Context(), "INSERT INTO segments VALUES (1, 10, 0, 0); UPDATE progress SET final_seq = 20")
+	check(t, err)
+	restore, err := db.writes.BeginTx(t.Context(), nil)
+	check(t, err)
+	_, err = restore.ExecContext(t.Context(), "LOCK payments; DELETE FROM segments WHERE number = 1; UPDATE progress SET final_seq = 5")
+	check(t, err)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_, _ = db.SaveTotals(t.Context())
+	}()
+	awaitWaiter(t, db)
+	check(t, restore.Commit())
+	<-ended
+	if all, err := loadSegments(t.Context(), db.reads); err != nil || all[0].totalled {
+		t.Errorf("the segments are %+v, %v", all, err)
+	}
+}
+
 func awaitWaiter(t *testing.T, db *DB) {
 	for waiting := 0; waiting == 0; time.Sleep(time.Millisecond) {
 		check(t, db.reads.QueryRowContext(t.Context(), "SELECT COUNT(*) FROM pg_locks WHERE NOT granted").Scan(&waiting))

@@ -16,7 +16,7 @@ type Progress struct {
 	Time          api.Timestamp
 	Locked, Final uint64
 	FinalTime     api.Timestamp
-	// Epoch is no earlier than that of any partial block that stands.
+	// Epoch is no earlier than that of any partial block that stands. It may be UnknownEpoch.
 	Epoch chain.Epoch
 	// Since is the time of the first block, unless the index started at the genesis.
 	Since api.Timestamp
@@ -33,10 +33,13 @@ func (p *Progress) Reached(level chain.Level) uint64 {
 	return [...]uint64{chain.Provisional: p.Head.Seq, chain.Locked: p.Locked, chain.Final: p.Final}[level]
 }
 
-// RestartAhead returns the first committee that a forced restart has begun in a later epoch than the index has reached, or nil.
+// UnknownEpoch stands for one that an older build did not save. No restart has a later one.
+const UnknownEpoch chain.Epoch = 4095
+
+// RestartAhead returns the first committee that a forced restart has begun in a later epoch than the index is known to have reached, or nil.
 func (p *Progress) RestartAhead(network *chain.Network) *chain.Committee {
 	for _, c := range network.Committees() {
-		if c.Forced() && c.Epoch > p.Epoch {
+		if c.Forced() && (c.Epoch > p.Epoch || p.Epoch == UnknownEpoch) {
 			return c
 		}
 	}
@@ -78,7 +81,7 @@ func (db *DB) LastLock(ctx context.Context) (at chain.Position, err error) {
 // A Conflict says whether the nodes' chain was found to contradict the rows.
 type Conflict struct {
 	Found bool
-	// Restart is the epoch of the last restart that the index then knew of, or 0. The rows' own side may run on without it.
+	// Restart is the epoch of the last restart that the index then knew of, 0 or UnknownEpoch. The rows' own side may run on without it.
 	Restart chain.Epoch
 }
 

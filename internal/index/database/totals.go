@@ -2,6 +2,8 @@ package database
 
 import (
 	"context"
+	"database/sql"
+	"errors"
 	"math/big"
 	"slices"
 	"sort"
@@ -118,11 +120,16 @@ func (db *DB) SaveTotals(ctx context.Context) (saved bool, err error) {
 	if i < 0 || i+1 == len(all) || all[i+1].firstSeq > progress.Final+1 {
 		return false, nil
 	}
-	rows, err := db.busyTotals(ctx, all[i], all[i+1])
-	if err != nil {
-		return false, err
+	var rows [][]any
+	for _, side := range []Side{Payee, Payer} {
+		if rows, err = db.appendBusyTotals(ctx, rows, side, all[i], all[i+1]); err != nil {
+			return false, err
+		}
 	}
 	return true, db.update(ctx, func(tx transaction) error {
+		if err := checkFinal(ctx, tx, all[i], all[i+1]); err != nil {
+			return err
+		}
 		if changed, err := execCount(ctx, tx, "UPDATE segments SET totalled = 1 WHERE number = $1 AND totalled = 0", all[i].number); changed == 0 {
 			return err
 		}
@@ -130,22 +137,37 @@ func (db *DB) SaveTotals(ctx context.Context) (saved bool, err error) {
 	})
 }
 
-func (db *DB) busyTotals(ctx context.Context, in, next segment) (rows [][]any, err error) {
-	for _, side := range []Side{Payee, Payer} {
-		key := string(side) + "_key"
-		busy, err := collect(ctx, db.reads, func(key *int64) []any { return []any{key} },
-			"SELECT "+key+" FROM payments WHERE "+key+" >= $1 AND "+key+" < $2 GROUP BY 1 HAVING COUNT(*) >= $3",
-			in.key(0), next.key(0), max(db.segmentRows/busyShare, 2))
-		if err != nil {
-			return nil, err
-		}
-		subtotals, err := addUp(ctx, db.reads, &statement{dialect: db.dialect}, side, busy, Span{PositionOf(in.firstSeq, 0), PositionOf(next.firstSeq, 0)})
-		if err != nil {
-			return nil, err
-		}
-		for _, s := range subtotals {
-			rows = append(rows, []any{s.key, string(side), s.account[:], s.quarter, s.refund, s.count, s.high, s.low})
-		}
+// checkFinal makes sure that a segment is still whole and final, and has the same bounds. A restore may have come between two transactions.
+func checkFinal(ctx context.Context, from querier, in, next segment) error {
+	err := from.QueryRowContext(ctx, `SELECT 1 FROM segments a, segments b, progress
+		WHERE a.number = $1 AND a.first_seq = $2 AND b.number = $3 AND b.first_seq = $4 AND b.first_seq <= final_seq + 1`,
+		in.number, in.firstSeq, next.number, next.firstSeq).Scan(new(int))
+	if errors.Is(err, sql.ErrNoRows) {
+		return ErrOvertaken
 	}
-	return rows, nil
+	return err
+}
+
+// appendBusyTotals reads one side's totals from one snapshot.
+func (db *DB) appendBusyTotals(ctx context.Context, rows [][]any, side Side, in, next segment) ([][]any, error) {
+	tx, err := db.begin(ctx, db.reads, snapshot)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = tx.Rollback() }()
+	if err := checkFinal(ctx, tx, in, next); err != nil {
+		return nil, err
+	}
+	key := string(side) + "_key"
+	busy, err := collect(ctx, tx, func(key *int64) []any { return []any{key} },
+		"SELECT "+key+" FROM payments WHERE "+key+" >= $1 AND "+key+" < $2 GROUP BY 1 HAVING COUNT(*) >= $3",
+		in.key(0), next.key(0), max(db.segmentRows/busyShare, 2))
+	if err != nil {
+		return nil, err
+	}
+	subtotals, err := addUp(ctx, tx, &statement{dialect: db.dialect}, side, busy, Span{PositionOf(in.firstSeq, 0), PositionOf(next.firstSeq, 0)})
+	for _, s := range subtotals {
+		rows = append(rows, []any{s.key, string(side), s.account[:], s.quarter, s.refund, s.count, s.high, s.low})
+	}
+	return rows, err
 }

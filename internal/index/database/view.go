@@ -19,13 +19,15 @@ type View struct {
 	segments segments
 }
 
+var snapshot = &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true}
+
 // View calls read with the latest snapshot.
 func (db *DB) View(ctx context.Context, read func(*View) error) error {
 	if err := db.querying.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer db.querying.Release(1)
-	tx, err := db.begin(ctx, db.queries, &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true})
+	tx, err := db.begin(ctx, db.queries, snapshot)
 	if err != nil {
 		return err
 	}

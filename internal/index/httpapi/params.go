@@ -165,7 +165,8 @@ func (p *params) instant(name string, fallback api.Timestamp, zone *time.Locatio
 		return api.Timestamp(instant.UnixMilli())
 	}
 	milliseconds, err := strconv.ParseInt(text, 10, 64)
-	if err != nil {
+	// Seconds, or a date without its hyphens, would pass for a time before 1974, and select everything or nothing.
+	if err != nil || milliseconds >= 1e7 && milliseconds < 1e11 {
 		p.refuse(name, "must be a date such as 2027-01-31, a time such as 2027-01-31T12:00:00Z (write + as %%2B), or milliseconds since 1970")
 	}
 	return api.Timestamp(milliseconds)
