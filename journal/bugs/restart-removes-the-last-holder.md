@@ -6,7 +6,7 @@
 
 **Cause.** Lanes check removals, and a restart passes through none.
 
-**Fix.** The draft asks each node what it holds, and is refused if a validator that it leaves behind has more than every other, unless it is given `--give-up-history`. The runbook says how to serve such a folder without its key.
+**Fix.** The draft asks each node what it holds, and is refused if a validator that it leaves behind has more than every other, unless it is given `--give-up-history`. The runbook says how to serve such a folder without its key, and `operator/removed-validators-folder-is-served` tries that.
 
 We weighed checking when the validators consent. A validator counts as a holder only once it has read its history back, which after a crash can take hours, and a refusal would cost a second round of signatures while the chain is down.
 
