@@ -102,6 +102,8 @@ type Backfill struct {
 	guests  guests
 	// combed is the seq at which fetchBodies goes on with its second walk, or 0 for the newest.
 	combed uint64
+	// unrepaired counts how often every source has failed on each damaged partial block.
+	unrepaired map[replica.Spoilt]int
 	// backlogAt is when it last got old sub-blocks, or nil.
 	backlogAt atomic.Pointer[time.Time]
 	// swept is the tile at which rebuildAncestry goes on, and gained says that headers have come since it began its sweep.

@@ -29,6 +29,8 @@ type world struct {
 	ids             []chain.ID
 	// detail is that of the source's answers.
 	detail detail
+	// dir is the skipper's folder in a damagedWorld.
+	dir string
 }
 
 func newWorld(retain uint64) *world {

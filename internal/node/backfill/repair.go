@@ -1,31 +1,47 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
+	"slices"
 
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 	"kestrel/internal/wait"
 )
 
-// repair fetches the partial blocks again that have damaged rows. It returns when every source in turn has failed on one.
-// It begins anywhere, so that one which nobody has does not hold up the others.
+// repair fetches the partial blocks again that have damaged rows. So that those which nobody has do not hold up the others,
+// it begins with the ones that have failed least often, and gives sub-blocks, which other nodes prune first, a turn of their own.
 func (b *Backfill) repair(ctx context.Context, pace *pacer) {
-	all := b.Replica.Repair()
-	first := rand.IntN(len(all) + 1)
-	for i := range all {
-		for tries := 1; !b.fetchAgain(ctx, pace, all[(first+i)%len(all)]); tries++ {
-			b.sources.passOver()
-			if !wait.For(ctx, retryPause) || tries >= b.sources.count() {
-				return
+	all, failures := b.Replica.Repair(), map[replica.Spoilt]int{}
+	for _, spoilt := range all {
+		failures[spoilt] = b.unrepaired[spoilt]
+	}
+	slices.SortStableFunc(all, func(x, y replica.Spoilt) int { return cmp.Compare(failures[x], failures[y]) })
+	for _, onlyBodies := range []bool{false, true} {
+		for _, spoilt := range all {
+			if spoilt.OnlyBodies == onlyBodies && !b.askAround(ctx, pace, spoilt) {
+				failures[spoilt]++
+				break
 			}
-			pace.start()
 		}
 	}
+	b.unrepaired = failures
 }
 
-// fetchAgain asks one source, and reports whether that had all that is damaged.
+// askAround reports whether any source in turn had all that is damaged.
+func (b *Backfill) askAround(ctx context.Context, pace *pacer, spoilt replica.Spoilt) bool {
+	for tries := 1; !b.fetchAgain(ctx, pace, spoilt); tries++ {
+		b.sources.passOver()
+		if !wait.For(ctx, retryPause) || tries >= b.sources.count() {
+			return false
+		}
+		pace.start()
+	}
+	return true
+}
+
+// fetchAgain asks one source, and reports whether that had all that is damaged, or all but the sub-blocks of one that had more.
 func (b *Backfill) fetchAgain(ctx context.Context, pace *pacer, spoilt replica.Spoilt) bool {
 	pace.rest(0)
 	w := &want{seq: spoilt.Seq, lowest: spoilt.Seq, detail: withBodiesIfHeld}
@@ -42,5 +58,5 @@ func (b *Backfill) fetchAgain(ctx context.Context, pace *pacer, spoilt replica.S
 		return false
 	}
 	b.gained = true
-	return !pieces[0].Brief || !b.Store.IsDamaged(store.Wholes, spoilt.Seq)
+	return !pieces[0].Brief || !spoilt.OnlyBodies || !b.Store.IsDamaged(store.Wholes, spoilt.Seq)
 }

@@ -136,6 +136,7 @@ func damagedWorld(t *testing.T) (w *world, harm func()) {
 	w.skipper = w.NewNodeIn(dir, options)
 	t.Cleanup(func() { _ = w.skipper.Store.Close() })
 	succeed(t, w.skipper.Store.Tolerate(func(error) {}))
+	w.dir = dir
 	volumes, _ := filepath.Glob(filepath.Join(dir, "volumes", "bodies-*"))
 	return w, func() { flipBits(t, volumes[0], make([]byte, 8)) }
 }
@@ -295,5 +296,41 @@ func TestANodeThatIsNeverIdleStillReadsItsHistoryBack(t *testing.T) {
 		if !w.skipper.Store.IsDamaged(store.Wholes, 1) || !peers[1].Checked() {
 			t.Errorf("it has found %v, and has read all again: %v", w.skipper.Store.Damaged(), peers[1].Checked())
 		}
+	})
+}
+
+// prunedSources have dropped the sub-blocks of all partial blocks but one.
+type prunedSources struct {
+	unevenSources
+	whole uint64
+}
+
+func (s *prunedSources) ask(_ context.Context, w *want) (any, []byte) {
+	if s.detail = inBrief; w.seq == s.whole {
+		s.detail = withBodiesIfHeld
+	}
+	return nil, s.answer(w.seq)
+}
+
+func TestRowsThatNobodyHasDoNotHoldUpTheMendingOfOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := damagedWorld(t)
+		s, volumes := w.skipper.Store, filepath.Join(w.dir, "volumes")
+		for _, name := range []string{"bodies-*", "receipts-*"} {
+			paths, _ := filepath.Glob(filepath.Join(volumes, name))
+			info, err := os.Stat(paths[0])
+			succeed(t, err)
+			succeed(t, os.WriteFile(paths[0], make([]byte, info.Size()), 0o644))
+		}
+		_, _ = s.Get(store.Certificates, 2)
+		for seq := range uint64(60) {
+			_, _ = s.Get(store.Wholes, seq+1)
+		}
+		b := New(Config{Store: s, Replica: w.skipper.Reader, Host: &host{Node: w.skipper}})
+		b.sources = &prunedSources{unevenSources{world: w}, 58}
+		for range 3 {
+			b.repair(t.Context(), newPacer(t.Context(), b.Host))
+		}
+		succeed(t, errors.Join(errorOf(s.Get(store.Certificates, 2)), errorOf(s.Get(store.Wholes, 58))))
 	})
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -16,19 +15,27 @@ import (
 type Spoilt struct {
 	Seq  uint64
 	Hash chain.Hash
+	// OnlyBodies says that all but its sub-blocks can be read.
+	OnlyBodies bool
 }
 
 // Repair reads the damaged rows again, since the fault may have passed. It makes those anew that follow from others, and returns
-// the partial blocks to fetch for Rewrite, the newest first. It belongs to the goroutine that fills gaps.
+// the partial blocks to fetch for Rewrite, the last to be found first. It belongs to the goroutine that fills gaps.
 //
 // A section's addresses are written again with the next checkpoint.
 func (r *Reader) Repair() (wanted []Spoilt) {
-	for _, key := range r.store.Damaged() {
+	var seqs []uint64
+	onlyBodies := map[uint64]bool{}
+	for _, key := range slices.Backward(r.store.Damaged()) {
 		if _, err := r.store.Get(key.Table, key.N); err == nil {
 			continue
 		}
 		if seq, ok := seqOf(key); ok {
-			wanted = r.appendSpoilt(wanted, seq)
+			if _, again := onlyBodies[seq]; again {
+				onlyBodies[seq] = false
+			} else {
+				seqs, onlyBodies[seq] = append(seqs, seq), key.Table == store.Wholes
+			}
 		}
 		switch key.Table {
 		case store.Purchases:
@@ -40,8 +47,12 @@ func (r *Reader) Repair() (wanted []Spoilt) {
 		default:
 		}
 	}
-	slices.SortFunc(wanted, func(a, b Spoilt) int { return cmp.Compare(b.Seq, a.Seq) })
-	return slices.Compact(wanted)
+	for _, seq := range seqs {
+		if hash, ok := r.finalHash(seq); ok {
+			wanted = append(wanted, Spoilt{seq, hash, onlyBodies[seq]})
+		}
+	}
+	return wanted
 }
 
 // seqOf returns the partial block that a row is part of, if any.
@@ -56,7 +67,8 @@ func seqOf(key store.Key) (seq uint64, ok bool) {
 	}
 }
 
-func (r *Reader) appendSpoilt(list []Spoilt, seq uint64) []Spoilt {
+// finalHash returns the hash of a final partial block, by whichever way can be read.
+func (r *Reader) finalHash(seq uint64) (chain.Hash, bool) {
 	v := r.published.Load()
 	hash, known := v.ancestry.Hash(seq)
 	if !known {
@@ -66,10 +78,7 @@ func (r *Reader) appendSpoilt(list []Spoilt, seq uint64) []Spoilt {
 			hash, known = own.Hash, true
 		}
 	}
-	if !known || seq > v.final {
-		return list
-	}
-	return append(list, Spoilt{seq, hash})
+	return hash, known && seq <= v.final
 }
 
 // Rewrite replaces the damaged rows of a partial block, which the caller has verified.

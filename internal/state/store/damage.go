@@ -27,7 +27,21 @@ var (
 )
 
 // maxListed bounds the list. Other rows are found again when they are next read.
+// Sub-blocks have as many places of their own, since other nodes prune those first, and lost ones stay listed for good.
 const maxListed = 4096
+
+func sharePlaces(a, b Table) bool { return (a == Wholes) == (b == Wholes) }
+
+// hasRoom reports whether another row of a table can be listed.
+func hasRoom(listed []Key, table Table) bool {
+	alike := 0
+	for _, key := range listed {
+		if sharePlaces(key.Table, table) {
+			alike++
+		}
+	}
+	return alike < maxListed
+}
 
 // badSectorAfter is how long reading a row must give I/O errors before its value counts as gone.
 const badSectorAfter = time.Hour
@@ -71,7 +85,7 @@ func (s *Store) Report(err error) {
 	}
 }
 
-// Damaged returns the rows that could not be read when that was last tried. The caller must not change the slice.
+// Damaged returns the rows that could not be read when that was last tried, in the order in which they were found. The caller must not change the slice.
 func (s *Store) Damaged() []Key {
 	if keys := s.damage.keys.Load(); keys != nil {
 		return *keys
@@ -123,19 +137,41 @@ func (s *Store) relist(key Key, failure error) error {
 	s.damage.mu.Lock()
 	defer s.damage.mu.Unlock()
 	keys := slices.Clone(s.Damaged())
-	i := slices.Index(keys, key)
-	if i >= 0 || len(keys) < maxListed {
+	i, room := slices.Index(keys, key), hasRoom(keys, key.Table)
+	if i >= 0 || room {
 		s.damage.noteCause(key, failure)
 	}
 	switch {
 	case failure == nil && i >= 0:
 		keys = slices.Delete(keys, i, i+1)
-	case failure != nil && i < 0 && len(keys) < maxListed:
+	case failure != nil && i < 0 && room:
 		keys = append(keys, key)
 		s.damage.report(failure)
 	default:
 		return nil
 	}
+	return s.saveList(keys)
+}
+
+// makeRoom forgets most of the rows that fill a table's places, the first to be found first. Nobody seems to have them, and the next Scrub finds them again.
+func (s *Store) makeRoom(table Table) error {
+	s.damage.mu.Lock()
+	defer s.damage.mu.Unlock()
+	var kept []Key
+	surplus := maxListed - maxListed/8
+	for _, key := range s.Damaged() {
+		if surplus > 0 && sharePlaces(key.Table, table) {
+			surplus--
+			delete(s.damage.goneAt, key)
+		} else {
+			kept = append(kept, key)
+		}
+	}
+	return s.saveList(kept)
+}
+
+// saveList needs the list's lock.
+func (s *Store) saveList(keys []Key) error {
 	s.damage.keys.Store(&keys)
 	s.damage.changes.Add(1)
 	row := []byte{}

@@ -14,6 +14,8 @@ const (
 	seekCost = 16 << 10
 	// scrubPatience is how long a Scrub waits for an error of the machine to pass, before it lists the rows that it cannot read.
 	scrubPatience = 10 * time.Second
+	// fullPatience is how long it waits for room in a list of damage that does not change, before it makes some.
+	fullPatience = time.Minute
 )
 
 // A Scrub reads every row of a store that is in use, and so finds the damage that nobody asks about. That has the effects of any other read.
@@ -22,6 +24,9 @@ type Scrub struct {
 	next  Key
 	// failingSince is when its reads began to meet errors of the machine, or zero.
 	failingSince time.Time
+	// changes is what DamageChanges was when the list was last found full, and changedAt since when.
+	changes   int64
+	changedAt time.Time
 }
 
 // Scrub returns one that is at the first row. It belongs to one goroutine.
@@ -39,7 +44,7 @@ func (c *Scrub) Step() (cost int, more bool) {
 		return scrubBytes, true
 	}
 	for _, row := range rows {
-		if len(s.Damaged()) >= maxListed || cost >= scrubBytes {
+		if c.awaitsRoom(row.Table) || cost >= scrubBytes {
 			return max(cost, scrubBytes), true
 		}
 		if seriesOf[row.Table] != "" {
@@ -52,6 +57,19 @@ func (c *Scrub) Step() (cost int, more bool) {
 		cost, c.next = cost+row.size, Key{row.Table, row.N, row.Name + "\x00"}
 	}
 	return cost, len(rows) == scrubRows
+}
+
+func (c *Scrub) awaitsRoom(table Table) bool {
+	if seriesOf[table] == "" || hasRoom(c.store.Damaged(), table) {
+		return false
+	}
+	if changes := c.store.DamageChanges(); changes != c.changes {
+		c.changes, c.changedAt = changes, time.Now()
+	}
+	if time.Since(c.changedAt) >= fullPatience {
+		_ = c.store.makeRoom(table) // A failure stops the node by way of Store.Err.
+	}
+	return true
 }
 
 // Failing reports whether its latest read met an error of the machine.
