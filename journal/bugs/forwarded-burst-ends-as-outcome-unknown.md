@@ -10,7 +10,11 @@ Nothing tied the two numbers together.
 **Fix.** The longer hold is undone. One of 700 ms was tried, and still left 524 and 956 unknown on busy processors: a burst's answers took up to half a second beyond the hold.
 Package `transit` derives the validator's timeout from the longest hold, and the read node's from that. They are still 1 s and 1.5 s.
 
-**Cost.** A burst that would have got in within a second is refused again after 500 ms. An owner that stalls or is starved of processor time can still answer too late.
-On a busy machine one run of four left 109 unknown, as one of four left 92 before the longer hold. So the script is still [expected to fail](../../docs/known-issues.md#load), by chance.
+That left a second cause: the timeout took a queue for a loss. A burst's answers leave their owner together, and need several round trips to pass a connection that was idle.
+With 70 ms each way, instead of the script's 40, 3,793 and 4,012 of the 10,000 ended as unknown. Now a node waits on while slow answers keep arriving, for up to twice its timeout.
+None ended so in two such runs, nor in one with 100 ms, where 5,196 had.
 
-**Tests.** `TestASendIsAnsweredAsSoonAsAVerdictIsOwed` in `internal/node/transit` fails with a hold of a second. `TestNoBurstIsHeldBeyondTheLongestHold` in `internal/protocol/admission` holds the limiter to its constant.
+**Cost.** A burst that would have got in within a second is refused again after 500 ms. While one owner's answers are slow, a send to a dead one may wait 2 s for `outcome_unknown` instead of 1, and 3 s at a read node.
+
+**Tests.** `TestASendIsAnsweredAsSoonAsAVerdictIsOwed` in `internal/node/transit` fails with a hold of a second, and `TestPaymentsWaitOnWhileSlowAnswersKeepArriving` without the second fix.
+`TestNoBurstIsHeldBeyondTheLongestHold` in `internal/protocol/admission` holds the limiter to its constant.

@@ -35,6 +35,8 @@ type Table[Key comparable] struct {
 
 	mu      sync.Mutex
 	waiting map[Key]entry
+	// slowAt is when an answer last came for a payment that had used up half of its patience.
+	slowAt time.Time
 }
 
 type entry struct {
@@ -76,7 +78,9 @@ func (t *Table[Key]) Open(wanted func(Key) bool) map[Key]*chain.Payment {
 func (t *Table[Key]) Answer(key Key, acceptance api.Acceptance, err *api.Error) {
 	t.mu.Lock()
 	e, ok := t.waiting[key]
-	delete(t.waiting, key)
+	if delete(t.waiting, key); ok && time.Since(e.since) > t.patience/2 {
+		t.slowAt = time.Now()
+	}
 	t.mu.Unlock()
 	if ok {
 		e.reply(acceptance, err)
@@ -84,9 +88,14 @@ func (t *Table[Key]) Answer(key Key, acceptance api.Acceptance, err *api.Error) 
 }
 
 // Expire gives up on the payments that have waited too long, and returns how many are left.
+//
+// While slow answers keep arriving, the rest are probably queued behind those, and not lost. They then get twice the patience.
 func (t *Table[Key]) Expire() (left int) {
 	now := time.Now()
-	return t.giveUp(func(e entry) bool { return now.Sub(e.since) > t.patience })
+	return t.giveUp(func(e entry) bool {
+		waited := now.Sub(e.since)
+		return waited > 2*t.patience || waited > t.patience && now.Sub(t.slowAt) > t.patience/2
+	})
 }
 
 // Abandon gives up on all of them, because no answer can come any more.

@@ -57,3 +57,42 @@ func TestASendIsAnsweredAsSoonAsAVerdictIsOwed(t *testing.T) {
 		t.Errorf("a validator waits for %v, and a read node for %v", transit.ForwardTimeout, transit.SubmitTimeout)
 	}
 }
+
+// A burst's answers leave their owner together, and can take longer than the patience to pass a connection that was idle.
+func TestPaymentsWaitOnWhileSlowAnswersKeepArriving(t *testing.T) {
+	const step = 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		// One answer comes in each step from the first to the last. It is for one of the burst, or for a payment that has just been added.
+		first, last int
+		ofNewer     bool
+		givenUpAt   int
+	}{
+		"no answer comes":             {givenUpAt: 11},
+		"answers keep coming":         {first: 7, last: 29, givenUpAt: 21},
+		"answers come, and then stop": {first: 7, last: 12, givenUpAt: 18},
+		"only newer ones get answers": {first: 1, last: 29, ofNewer: true, givenUpAt: 11},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			table, steps := transit.NewTable[int](100, time.Second), 0
+			ignore := func(api.Acceptance, *api.Error) {}
+			for key := range 30 {
+				table.Add(key, nil, ignore)
+			}
+			for table.Expire() > 0 {
+				time.Sleep(step)
+				if steps++; steps < test.first || steps > test.last {
+					continue
+				}
+				key := steps
+				if test.ofNewer {
+					key = -steps
+					table.Add(key, nil, ignore)
+				}
+				table.Answer(key, api.Acceptance{}, nil)
+			}
+			if steps != test.givenUpAt {
+				t.Errorf("%s: the rest were given up after %v", name, time.Duration(steps)*step)
+			}
+		})
+	}
+}
