@@ -16,7 +16,7 @@ The sweeps ran while these fixes were being made, so not all on one commit.
 |---|---|---|---|
 | the drawn forks | 300 | about a quarter | [Nobody reported the fork](bugs/fork-unnoticed-if-the-shorter-side-was-removed.md). Fixed. |
 | `storm-half-sent-faults` | 2,500 | 369 | [A paused holder began the restart](bugs/paused-holder-begins-a-late-restart.md). Fixed. |
-| | | 1697 | A validator that had been stopped for 14 s took as long again to catch up. The simulator lost one answer without ending a connection, and the fetcher's timeout grows with the time behind. That is [a known issue](../docs/known-issues.md#load), though this seed no longer shows it. |
+| | | 1697 | A validator that had been stopped for 14 s took as long again to catch up. The simulator lost one answer without ending a connection, and the fetcher's timeout grows with the time behind. [Fixed](bugs/laggard-waits-for-an-answer-that-never-comes.md). |
 | `storm-moves` | 600 | 10185 | [A distrusted disk was its own witness](bugs/distrusted-disk-is-its-own-witness.md). Fixed. |
 | `storm-restarts` | 4,500 | 10830 | A validator got a new key while it received only heartbeats, and the majority then needed it. It looks like the known issue of a key that is changed during a stop. |
 | | | 11368 | The simulated operators drafted no restart to remove an empty disk. Fixed in the simulator. |

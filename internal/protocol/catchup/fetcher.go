@@ -19,6 +19,8 @@ const (
 	// AnswerTimeout is how long a request waits before another peer is asked. It grows to
 	// longestTimeout while we stay behind, because the slow link may be our own.
 	AnswerTimeout, longestTimeout = time.Second, 30 * time.Second
+	// idleTimeout is how long it waits if nothing seems to be on its way from the source, however long we have been behind.
+	idleTimeout = 3 * AnswerTimeout
 	// retryInterval is the least time before a peer that has failed us is asked again.
 	retryInterval = 100 * time.Millisecond
 	// drySpell is how long we wait for a source that has no more than we have. It may be catching up itself.
@@ -102,6 +104,8 @@ type Fetcher struct {
 
 	// unanswered counts the sources that we have asked since any last answered.
 	unanswered int
+	// idleSpells counts those that we have left for sending nothing, since we fell behind. They may only have been slow, so each doubles the idleTimeout.
+	idleSpells int
 
 	// answers wait their turn. A whole window in one step would keep us silent until our peers took us for dead.
 	answers []*History
@@ -148,7 +152,7 @@ func (f *Fetcher) HearStatus(from chain.Validator, locked uint64) {
 
 // LockedByVotes notes that the validator has locked a partial block without our help.
 func (f *Fetcher) LockedByVotes(now time.Duration) {
-	f.levelAt, f.strandedAt, f.patience, f.unanswered = now, 0, 0, 0
+	f.levelAt, f.strandedAt, f.patience, f.unanswered, f.idleSpells = now, 0, 0, 0, 0
 	clear(f.overdue)
 }
 
@@ -212,6 +216,10 @@ func (f *Fetcher) watchSource(now time.Duration) {
 			f.overdue[f.source] = f.attempt
 		}
 		f.turnToNeighbours(now)
+	case waited > max(idleTimeout<<f.idleSpells, f.patience) && f.sendsNothing():
+		f.overdue[f.source] = f.attempt
+		f.idleSpells++
+		f.turnToNeighbours(now)
 	case (f.unlinked[f.source] && len(f.answers) == 0 || source.Deaf && f.chain.Locked() == f.from) && f.hasHearingSource():
 		f.giveUpSource(now)
 	case !f.loading && (stuck || spell > 2*timeout) && gained < leastPace*spell:
@@ -222,6 +230,12 @@ func (f *Fetcher) watchSource(now time.Duration) {
 	case f.unanswered > 0 && waited > drySpell+source.Distance() && f.peers.Responsive(f.source) && !f.peers.Queueing():
 		f.askAgain(&Request{Seq: f.next, Locked: f.chain.Locked(), Snapshot: f.chain.Download().Resume()})
 	}
+}
+
+// sendsNothing reports whether the way from our source is idle. An answer that was slow to pass it would hold up the source's statuses.
+// A snapshot's source is not judged by that, because another might make us begin again.
+func (f *Fetcher) sendsNothing() bool {
+	return !f.loading && len(f.answers) == 0 && f.peers.Responsive(f.source) && !f.peers.QueueingFrom(f.source)
 }
 
 // askAgain repeats our latest request, but only once. This does not renew our timeout.

@@ -161,7 +161,7 @@ func TestARequestIsRepeatedOnANewConnectionToItsSource(t *testing.T) {
 	f.answer(1, 101, 110)
 	f.expectRequest(0, 1, 111)
 	f.Reconnected(2, false)
-	f.expectSilence(5 * time.Second)
+	f.expectSilence(idleTimeout)
 	f.Reconnected(1, false)
 	if to, want := f.after(0); to != 1 || want.Seq != 111 || want.Onward {
 		t.Errorf("it asked validator %d for %+v", to, want)
@@ -186,15 +186,36 @@ func TestASourceWithoutAConnectionIsLeftForOneThatHasOne(t *testing.T) {
 	f.expectRequest(0, 3, 111)
 }
 
-// This is an entry under "Load" in docs/known-issues.md. It is expected to fail, and skips when it does.
-func TestKnownIssueALaggardWaitsLongForAnAnswerThatNeverComes(t *testing.T) {
+// longBehind returns a validator that has been behind for 20 s, and has had one answer from peer 1.
+func longBehind(t *testing.T) *fetching {
 	f := newFetching(t, 300)
 	f.pass(20 * time.Second)
 	f.expectRequest(0, 1, 101)
 	f.answer(1, 101, 110)
 	f.expectRequest(0, 1, 111)
-	if _, want := f.after(5 * time.Second); want.Seq == 0 {
-		t.Skip("expected to fail, and did: after 5 s it has asked nobody again")
+	return f
+}
+
+func TestALaggardAsksAnotherIfNothingIsOnItsWay(t *testing.T) {
+	f := longBehind(t)
+	f.expectSilence(idleTimeout)
+	f.expectSilence(time.Millisecond)
+	f.expectRequest(0, 2, 111)
+
+	// The first was only slow after all, so it is kept, and given twice as long.
+	f.pass(time.Second)
+	f.answer(1, 111, 160)
+	f.expectRequest(0, 1, 161)
+	f.expectSilence(2 * idleTimeout)
+	f.expectSilence(0)
+}
+
+func TestALaggardWaitsForAnAnswerThatHoldsUpItsSourcesStatuses(t *testing.T) {
+	f := longBehind(t)
+	for range 20 {
+		f.expectSilence(400 * time.Millisecond)
+		f.now += 100 * time.Millisecond
+		f.hear(1, f.now-35*time.Millisecond, health.Echo{Boot: 1, SentAt: f.now - 40*time.Millisecond})
 	}
 }
 
