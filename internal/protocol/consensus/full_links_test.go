@@ -199,3 +199,23 @@ func TestABlockStaysOpenForADueSubBlockThoughItsLaneHasGoneOn(t *testing.T) {
 	c.until("the block is final", func() bool { return owner.Replica.Tips().Final.Slot >= acceptance.LastSlot })
 	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
 }
+
+// If it kept its turn, it would close another block without the sub-blocks that cannot reach it, and so drop them.
+func TestAProposerWhoseOwnLinkIsFullHandsOverThoughAllSeemSilent(t *testing.T) {
+	t.Parallel()
+	for _, full := range []bool{false, true} {
+		c := newCluster(t, 5)
+		c.settleLoad()
+		proposer := c.proposerAfter(2)
+		c.run(50 * time.Millisecond)
+		c.lose = func(p packet) bool { return p.to == proposer.Self }
+		c.until("it has closed its block", func() bool {
+			if full {
+				proposer.measureFullLinks()
+			}
+			return proposer.head().Closes
+		})
+		stays := proposer.head().Next == proposer.Self
+		c.expect(stays != full, "with a full link: %v, it named itself: %v", full, stays)
+	}
+}

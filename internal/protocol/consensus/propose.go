@@ -50,7 +50,7 @@ func (c *Core) propose() (wake time.Duration) {
 		if ending == nil && c.election.ShouldStay() {
 			return c.Self
 		}
-		return c.health.Successor(c.election.Successors(ending))
+		return c.health.Successor(c.election.Successors(ending, c.health.ReceivesLate()))
 	})
 	c.election.NoteProgress(c.log.Raft.Last())
 	return c.Now

@@ -163,13 +163,16 @@ func (e *Election) State() State {
 }
 
 // Successors yields, in the order of the rotation, the validators that are live, fit and current. If the epoch is ending, they must also keep their keys.
-func (e *Election) Successors(ending *chain.SetValidators) iter.Seq[chain.Validator] {
+//
+// If our news of them is old, they all seem silent or behind. That is no reason to keep the turn, so any that is not gone will do.
+func (e *Election) Successors(ending *chain.SetValidators, newsIsOld bool) iter.Seq[chain.Validator] {
 	return func(yield func(chain.Validator) bool) {
 		for step := 1; step < e.Network.Size(); step++ {
 			v := chain.Validator((int(e.Self) + step) % e.Network.Size())
 			switch p := &e.peers.states[v]; {
 			case ending != nil && ending.Touches(v, chain.RemoveValidator, chain.RekeyValidator):
-			case !e.detector.Peers[v].Live || e.suspects(v) || !p.Fit || p.Last.Index+maxSuccessorLag < e.log.Raft.Last().Index:
+			case e.detector.Gone(v, e.Now) || !p.Fit:
+			case !newsIsOld && (!e.detector.Peers[v].Live || e.suspects(v) || p.Last.Index+maxSuccessorLag < e.log.Raft.Last().Index):
 			case !yield(v):
 				return
 			}

@@ -171,3 +171,6 @@ func (m *Monitor) hasGoodLinks(v chain.Validator) bool {
 	p, said := &m.Peers[v], &m.flows.peers[v]
 	return !p.Deaf && p.queue <= m.queue+slowMargin && max(said.LaneDelay, said.Lateness) <= m.load.SharedLateness+slowMargin
 }
+
+// ReceivesLate reports whether messages take clearly longer to reach us than to reach most validators.
+func (m *Monitor) ReceivesLate() bool { return m.own.Lateness > m.load.SharedLateness+slowMargin }
