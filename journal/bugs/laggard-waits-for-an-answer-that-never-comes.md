@@ -9,6 +9,7 @@ Over TCP the same happens if a source's bulk connection is blocked from the star
 
 **Fix.** An answer that is slow to pass a link holds up its sender's statuses. So a source whose statuses have met no queue is left after 3 s, as one that seems dead is.
 If its answer comes after all, and before any other's, the laggard returns to it and waits twice as long from then on.
+Each source that is left so doubles the 3 s until the laggard is level. Without that, a slow source that was the only one was asked anew for ever, which `TestAChainResumesThatWaitsForAValidatorOnASlowLink` showed.
 
 **Cost.** A source that needs over 3 s for an answer although its link has no queue, as with heavy loss, causes a needless request to another.
 One that has begun to send a snapshot keeps the long timeout, because another might make the laggard begin again. We know of no way to lose its answer without [a new connection](lost-answer-halts-catching-up.md).

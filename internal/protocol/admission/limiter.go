@@ -222,6 +222,7 @@ func (l *Limiter) Observe(now time.Duration, load health.Load, laneOpen bool) (r
 	if l.inTouch() && elapsed > leastStall && elapsed < longestStall {
 		l.graceUntil = now + LongestHold
 	}
+	l.window.overdue = isOverdue(&load) && now >= l.graceUntil // after a stall of our own, everything seems overdue
 	outgrown := l.window.observe(&load) && l.inTouch()
 	if laneOpen {
 		l.demand = max(health.Approach(l.demand, float64(l.asked)/elapsed.Seconds(), elapsed, health.Smoothing), 0)

@@ -11,6 +11,8 @@ const (
 	// The chain is always offered leastOffer payments a second, and each lane leastLimit.
 	// So few are not what causes a delay, and refusing them would not cure it.
 	leastOffer, leastLimit = 200, 5
+	// The links are offered only leastLinkOffer, because the statuses and votes may have left hardly any room on them.
+	leastLinkOffer = 40
 	// A lane admits nothing while one of its sub-blocks has gone longestUnconfirmed without a majority's acknowledgement. That is over
 	// two heartbeats, and with the round trip still under the half second after a failure in which a payment may be lost.
 	longestUnconfirmed = 270 * time.Millisecond
@@ -60,14 +62,14 @@ func (r *resources) findShare(elapsed time.Duration, load *health.Load, demand f
 		delay: load.Backlog, target: health.TargetDelay, carried: load.Throughput, demand: total, least: leastOffer,
 	}, cautious)
 	links := r.links.update(elapsed, reading{
-		delay: load.Received.Lateness, target: health.BusyLink, carried: load.Received.Rate, demand: total, least: leastOffer, isLink: true,
+		delay: load.Received.Lateness, target: health.BusyLink, carried: load.Received.Rate, demand: total, least: leastLinkOffer, isLink: true,
 	}, cautious)
 	if room := min(machines, links); total > room {
 		s.chainShort, s.linksShort = true, links < machines
 		s.limit = min(ownLimit, max(fairLevel(append(slices.Clip(load.Demands), s.wanted), room), leastLimit))
 	}
 	s.limit = min(s.limit, r.rushLimit(elapsed, load))
-	ownShort := demand > ownLimit || s.shut
+	ownShort := demand > ownLimit || isOverdue(load)
 	s.crowded = total > machines || load.HasBusyLinks() && (total > links || ownShort) || hot && ownShort
 	return s
 }

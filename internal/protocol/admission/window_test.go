@@ -188,3 +188,43 @@ func TestAWindowThatACutHasFilledIsNoOverload(t *testing.T) {
 		t.Errorf("the refusals are %v", p.refusals)
 	}
 }
+
+func TestALaneHoldsPaymentsWhileAnAcknowledgementIsOverdue(t *testing.T) {
+	for name, test := range map[string]struct {
+		load  health.Load
+		holds bool
+	}{
+		"an acknowledgement waits for its heartbeat": {health.Load{Unconfirmed: health.HeartbeatInterval + 20*ms}, false},
+		"an acknowledgement is overdue":              {health.Load{Unconfirmed: 190 * ms}, true},
+		"it waits for the signature checks":          {health.Load{Unconfirmed: 190 * ms, Backlog: 100 * ms}, false},
+	} {
+		var l Limiter
+		now, accepted := time.Minute, false
+		observe := func(load health.Load) {
+			now += observeInterval
+			for _, resume := range l.Observe(now, load, true) {
+				resume()
+			}
+		}
+		observe(test.load)
+		if refusal, hold := l.Decide(now, Request{LaneOpen: true}); refusal != nil || hold != test.holds {
+			t.Errorf("%s: it answers %v, and holds: %v", name, refusal, hold)
+		}
+		// A false alarm costs only a wait.
+		l.Hold(now, chain.Address{}, func(refusal *api.Error) { accepted = refusal == nil })
+		for range 20 {
+			observe(test.load)
+		}
+		if observe(health.Load{}); !accepted {
+			t.Errorf("%s: a payment that waited for 400 ms was not accepted", name)
+		}
+	}
+}
+
+func TestFullLinksAreOfferedLessThanBusyMachines(t *testing.T) {
+	var r resources
+	load := health.Load{Demands: []float64{120, 120, 120, 120}, Received: health.Flow{Rate: 100, Lateness: 400 * ms}}
+	if s := r.findShare(observeInterval, &load, 120, true); s.limit > 10 {
+		t.Errorf("each of five lanes may admit %.0f a second", s.limit)
+	}
+}
