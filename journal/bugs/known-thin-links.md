@@ -1,24 +1,33 @@
 # Links that shrink still drop accepted payments
 
-This is [a known issue](../../docs/known-issues.md#load), and this entry records a cure that was not kept.
+This is [a known issue](../../docs/known-issues.md#load). This entry records a fix that made it rarer and smaller.
 
 **Found by** an independent check of clients' histories: `history/known-thin-links`.
 
 **How it shows.** Five validators carry 600 payments a second, and all uplinks shrink to 0.6, 0.5 and then 0.4 Mbit/s. Verdicts are late at each step, and payments are dropped at the last two.
 
-**Cause.** There are two. No lane can know of a shrinking before an acknowledgement is overdue, and what it has accepted by then may need over a slot on the thinner link. Only refusing on healthy links would prevent that.
-And the 200 payments a second that the chain is always offered, with the statuses and votes, fill a link of 0.4 Mbit/s.
+**Cause.** No lane can know of a shrinking before an acknowledgement is overdue, and what it has accepted by then may need over a slot on the thinner link.
+Lanes went on for 270 ms beyond the round trip, because that one limit also made them refuse. And the 200 payments a second that the chain was always offered could fill such a link.
 
-**What was tried.** The links were offered only 40 a second, and a lane shut after 170 ms without an acknowledgement instead of 270.
+**Fix.** A lane's window has no room while an acknowledgement is 170 ms later than the round trip and the backlog explain. That only holds payments, so a false alarm costs a short wait. The links are always offered 40 payments a second.
 
-| in each run of the script | dropped | late verdicts |
+| | before | after |
 |---|---|---|
-| neither | 455, 143 | 820, 772 |
-| the lower offer | 301, 175 | 499, 521 |
-| both, always | 0, 14 | 356, 27 |
-| both, only while full links make the lane refuse | 186, 33, 171 | 316, 280, 460 |
+| the script's steps, for 4 s each, seven runs: dropped | 0 to 291, and 640 in all | 0 to 52, and 76 in all |
+| the same: late verdicts | 363 to 898 | 61 to 385 |
 
-The last variant gave no fewer late verdicts in 240 simulated runs with full links (17 against 14), and more runs with needless refusals (23 against 16).
-Using both always is the most promising. Its cost in refusals on lossy links and busy hosts has yet to be measured, and [an earlier trial](full-link-taken-for-longer-route.md) of 200 ms dropped more payments in the simulator.
+**What remains.** At 0.4 Mbit/s the statuses and votes of five validators nearly fill the link by themselves. What was accepted before the first overdue acknowledgement is then late, whatever admission does.
 
-**Test.** The script, and `TestKnownIssuePromisesOnFullLinksAndMachines`. Both are expected to fail.
+**Cost.** About a tenth less is accepted in those runs. In the simulator, which tried 150 ms too, healthy networks with round trips of up to 280 ms, or with 10% loss, refused no more than before.
+Failures cause more refusals, and fewer drops: when 19 of 40 validators were cut off at full load, 150 ms gave 7,900 refusals against 6,000, and 1,800 drops against 3,000 (two seeds).
+Links whose delay varies from 10 to 80 ms are near the limit. With 1,000 payments a second on a busy machine, one run of four refused 152, and one of three refused 416 before.
+
+**What else was tried.**
+
+- 150 ms refused a hot lane that was near the limit of its link. Not allowing for the backlog refused shoppers beside a bulk payer.
+- Allowing for the usual lateness as well gave up most of the gain.
+- Also holding payments while links are busy and the next lock is 200 or 300 ms late helped further: 1 of 60 simulated shrinkings had a late verdict, against 5.
+  But three of five runs on the jittery links then refused payments, so it was left out. It needs a sign of a full link that jitter does not give.
+
+**Tests.** `TestALaneHoldsPaymentsWhileAnAcknowledgementIsOverdue` and `TestFullLinksAreOfferedLessThanBusyMachines` in `internal/protocol/admission`.
+The script and `TestKnownIssuePromisesOnFullLinksAndMachines` are still expected to fail.
