@@ -30,6 +30,8 @@ type Epochs struct {
 	Validators []chain.Seat   `json:"validators"`
 	// Proofs lead there from the epoch that was asked about. After a restart they start from the genesis.
 	Proofs []*chain.EpochProof `json:"proofs"`
+	// Beginning is a certificate of the last of those epochs, if a restart began it. Anyone can copy a restart that is held back, so take none without.
+	Beginning *chain.Certificate `json:"beginning,omitempty"`
 	// HeldBack lead from the genesis to a restart that has not begun, which Proofs then leave out. Only those who restart the chain need them.
 	HeldBack []*chain.EpochProof `json:"held_back,omitempty"`
 	// MayBegin says that the chain has not outrun that restart, as far as the node knows.

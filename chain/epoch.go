@@ -248,6 +248,12 @@ func (n *Network) LastRestart() *Committee {
 	return nil
 }
 
+// HasBegun reports whether the latest epoch stands: either no restart began it, or the certificate, which may be nil, has its validators' votes.
+// Until a restart has locked a partial block, the chain may go on without it.
+func (n *Network) HasBegun(c *Certificate) bool {
+	return !n.Restarted() || c != nil && !c.ByRestart() && c.Term.Epoch() == n.Epoch && n.VerifyCertificate(c) == nil
+}
+
 // LeftBehind yields each validator that a restart or a change has removed, moved or given a new key, with the network as it was until then.
 func (n *Network) LeftBehind() iter.Seq2[*Network, Validator] {
 	return func(yield func(*Network, Validator) bool) {

@@ -100,6 +100,11 @@ func (s *sample) epochVectors() object {
 
 	restarted.Submit(sampleSubmitter)
 
+	beginning := &Certificate{Ballot: Ballot{Term: Epoch(2).FirstRound().Term(0), Seq: base.Seq + 1, Hash: Hash{4}}}
+	for v := range Validator(2) {
+		beginning.Votes = append(beginning.Votes, Vote{v, s.validators[v].Sign(beginning.Digest(id))})
+	}
+
 	describe := func(proof *EpochProof) object {
 		return object{"proof": proof, "encoded": Bytes(proof.Append(nil)), "seats": must(s.network.Follow(proof)).Seats}
 	}
@@ -109,7 +114,7 @@ func (s *sample) epochVectors() object {
 			Act: change, Succession: succession, Lane: lane, Expiry: expiry,
 			ReceiptProof: ReceiptProof{Index: 1, Path: NewTree(Leaves(receipts)).Path(1), Anchor: anchor},
 		}),
-		"restart": describe(restarted), "consent_digest": restarted.ConsentDigest(),
+		"restart": describe(restarted), "consent_digest": restarted.ConsentDigest(), "beginning": beginning,
 	}
 }
 

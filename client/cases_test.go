@@ -56,6 +56,7 @@ func TestTheRecordedHistories(t *testing.T) {
 			proposer, nodes, purchase := network.NewNode(replica.Options{}), retrytest.StartArchives(t, network.Network.Genesis), network.Purchase(0, 1, 1)
 			proposer.Finalize(purchase)
 			nodes.Restart = network.RestartProof(proposer.LatestLock(), 8)
+			nodes.Beginning = network.BeginningOf(nodes.Restart)
 			network.Slot = purchase.Expiry.LastSlot()
 			proposer.Finalize()
 			var err error

@@ -66,7 +66,7 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 			return err
 		}
 		l.compared.Store(known.Committee)
-		if theirs, err := known.Until(base).Follow(answer.Proofs...); err == nil && overrules(theirs, known) {
+		if theirs, err := known.Until(base).Follow(answer.Proofs...); err == nil && theirs.HasBegun(answer.Beginning) && overrules(theirs, known) {
 			c.latest.CompareAndSwap(known, theirs)
 		}
 	}
@@ -78,7 +78,7 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 	if slices.ContainsFunc(answer.Proofs, c.isNewOrdinaryRestart) {
 		c.gatherLocks(ctx, l)
 	}
-	return c.learn(answer.Proofs)
+	return c.learnIf(answer.Proofs, func(next *chain.Network) bool { return next.HasBegun(answer.Beginning) })
 }
 
 func (c *Client) isNewOrdinaryRestart(proof *chain.EpochProof) bool {
@@ -248,12 +248,20 @@ func overrules(theirs, restarted *chain.Network) bool {
 	return theirs.Overrules(restarted.Epoch) && chain.Succeeds(theirs.Proof.Succession, restarted.Proof.Succession)
 }
 
+// learn takes even a restart that has not begun, so it is only for those who restart the chain.
 func (c *Client) learn(proofs []*chain.EpochProof) error {
+	return c.learnIf(proofs, func(*chain.Network) bool { return true })
+}
+
+func (c *Client) learnIf(proofs []*chain.EpochProof, hasBegun func(*chain.Network) bool) error {
 	for {
 		known := c.latest.Load()
 		next, err := known.FollowFrom(c.latestLock(), proofs...)
 		if err != nil {
 			return fmt.Errorf("%w: %w", chain.ErrProof, err)
+		}
+		if next != known && !hasBegun(next) {
+			return fmt.Errorf("%w: nothing shows that the restart in epoch %d has begun", chain.ErrProof, next.Epoch)
 		}
 		if c.latest.CompareAndSwap(known, next) {
 			return nil

@@ -15,6 +15,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/retrytest"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/ancestry"
@@ -603,6 +604,32 @@ func TestARestartThatMayHaveComeLateIsTakenOnlyWithItsBeginning(t *testing.T) {
 			defer operator.Close()
 			if took, err := operator.DeliverRestart(t.Context(), proofs); len(took) != 2 || target.Network().LastRestart() == nil {
 				t.Errorf("once it had begun, only %v took it: %v", took, err)
+			}
+		})
+	}
+}
+
+func TestAClientTakesNoRestartThatNothingShowsToHaveBegun(t *testing.T) {
+	for _, shown := range []string{"nothing", "the base's certificate", "a forgery", "the beginning"} {
+		memnet.Run(t, shown, func(t *testing.T) {
+			network := chaintest.NewNetwork(2, 2, chain.SlotAt(time.Now()))
+			node, nodes := network.NewNode(replica.Options{}), retrytest.StartArchives(t, network.Network.Genesis)
+			node.Finalize()
+			nodes.Restart = network.RestartProof(node.LatestLock(), 8)
+			switch nodes.Beginning = network.BeginningOf(nodes.Restart); shown {
+			case "nothing":
+				nodes.Beginning = nil
+			case "the base's certificate":
+				nodes.Beginning = node.LatestLock().Certificate
+			case "a forgery":
+				nodes.Beginning.Seq++
+			}
+			nodes.ShowRestart(0)
+			c, err := client.Connect(t.Context(), client.Config{DialContext: nodes.DialContext, URLs: nodes.URLs})
+			must(t, err)
+			defer c.Close()
+			if took := c.Network().Restarted(); took != (shown == "the beginning") {
+				t.Errorf("it has taken the restart: %v", took)
 			}
 		})
 	}

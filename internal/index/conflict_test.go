@@ -162,7 +162,8 @@ func TestAnIndexBesideAnAbandonedNodeStopsVouchingForWhatWasUndone(t *testing.T)
 				base = f.node.LatestLock()
 			}
 			s := f.start().catchUp()
-			if err := f.node.Learn(f.RestartProof(base, 8)); err != nil {
+			restart := f.RestartProof(base, 8)
+			if err := f.node.LearnBegun(chain.EpochProofs{restart}, f.BeginningOf(restart)); err != nil {
 				t.Fatal(err)
 			}
 			if undone {

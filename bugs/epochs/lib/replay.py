@@ -1,4 +1,4 @@
-"""A node that answers kestrel_payment with whatever it is given."""
+"""A node that answers one method with whatever it is given."""
 import json, socket, struct, threading
 
 
@@ -12,8 +12,8 @@ def read_frame(stream):
     return head + size + mask + body, bytes(b ^ mask[k % 4] for k, b in enumerate(body)) if mask else body
 
 
-def proxy(n, node, answer):
-    """Passes all on to a node, except kestrel_payment, whose result is answer(params)."""
+def proxy(n, node, answer, method="kestrel_payment"):
+    """Passes all on to a node, except that method, whose result is answer(params)."""
     listener = socket.create_server(("127.0.0.1", 0))
 
     def pump(source, sink):
@@ -24,9 +24,9 @@ def proxy(n, node, answer):
                 if line == b"\r\n": break
             while True:
                 frame, text = read_frame(stream)
-                if b'"kestrel_payment"' not in text: sink.sendall(frame); continue
+                if f'"{method}"'.encode() not in text: sink.sendall(frame); continue
                 call = json.loads(text)
-                reply = json.dumps({"jsonrpc": "2.0", "id": call["id"], "result": answer(call["params"])}).encode()
+                reply = json.dumps({"jsonrpc": "2.0", "id": call["id"], "result": answer(call.get("params"))}).encode()
                 source.sendall(b"\x81\x7e" + struct.pack("!H", len(reply)) + reply)
         except (OSError, EOFError): pass
 

@@ -78,6 +78,13 @@ func (n *Network) OrdinaryRestartProof(after *chain.Anchor, epoch chain.Epoch, e
 	return n.consent(chain.RestartProof(n.Act(0, &restart), nil, *after))
 }
 
+// BeginningOf returns a certificate for a first partial block after a restart from the first epoch.
+func (n *Network) BeginningOf(restart *chain.EpochProof) *chain.Certificate {
+	restarted, _ := n.Network.Follow(restart)
+	first := chain.Header{Seq: restarted.Base.Seq + 1, Term: restarted.Epoch.FirstRound().Term(restarted.Voters()[0])}
+	return n.CertifyAs(restarted.Committee, &first)
+}
+
 // RestartAfterHead has the node follow a forced restart from the end of its log, which nobody has seen locked, and lock that as a validator would.
 func (n *Node) RestartAfterHead(epoch chain.Epoch) error {
 	network, base := n.network, chain.UnlockedBase(n.Head().Header)

@@ -58,8 +58,9 @@ type Archives struct {
 	// Receipt is their answer about the purchase if it is paid, and Block a final one that is past its expiry.
 	Receipt api.Payment
 	Block   api.Block
-	// Restart is the proof of one that went back to the seq 1.
-	Restart *chain.EpochProof
+	// Restart is the proof of one that went back to the seq 1, and Beginning a certificate of its epoch.
+	Restart   *chain.EpochProof
+	Beginning *chain.Certificate
 
 	net     *memnet.Net
 	genesis chain.Genesis
@@ -90,6 +91,9 @@ func StartArchives(t *testing.T, genesis chain.Genesis) *Archives {
 	}
 	return a
 }
+
+// ShowRestart has a node say that the restart has begun.
+func (a *Archives) ShowRestart(node int) { a.nodes[node].Store(archiveOf("restarted", 0)) }
 
 // Play takes a client through a case. The function makes one of the file's calls, and returns what that gives.
 func (a *Archives) Play(t *testing.T, h *History, call func(ctx context.Context, verb string, numbers []uint64) string) {
@@ -232,7 +236,7 @@ func (a *Archives) answer(node int, call *request) (any, *api.Error) {
 	case call.Method == api.MethodEpochs && a.nodes[node].Load().unbegun:
 		return api.Epochs{HeldBack: []*chain.EpochProof{a.Restart}, MayBegin: true}, nil
 	case call.Method == api.MethodEpochs:
-		return api.Epochs{Proofs: []*chain.EpochProof{a.Restart}}, nil
+		return api.Epochs{Proofs: []*chain.EpochProof{a.Restart}, Beginning: a.Beginning}, nil
 	case call.Method == api.MethodBlock && call.Params.Number != 0:
 		header := a.Block.Partials[0].Header
 		if !asOf.Stale {

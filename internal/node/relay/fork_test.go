@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"testing"
@@ -213,5 +214,21 @@ func TestAReaderKeepsItsUpstreamWhileARestartHasOnlyProposed(t *testing.T) {
 		if moves := count(reader.moves); moves != 1 {
 			t.Errorf("it has taken an upstream %v times", moves)
 		}
+	})
+}
+
+// Its clients take the restart only with that.
+func TestAReaderThatHasARestartFromTheOperatorsIsSentItsBeginning(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		r.source.Finalize()
+		abandoned, restart := r.branchOff(2), r.network.RestartProof(r.source.LatestLock(), 8)
+		if err := cmp.Or(r.source.Learn(restart), abandoned.Learn(restart)); err != nil {
+			t.Fatal(err)
+		}
+		r.source.EnterEpoch()
+		r.source.Finalize()
+		r.readerOn(abandoned, r.validator().url)
+		r.await("the beginning", false, func() bool { return abandoned.Beginning() != nil })
 	})
 }

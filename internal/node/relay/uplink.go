@@ -92,7 +92,8 @@ type downstream struct {
 func (u *uplink) run(ctx context.Context, f *Follower) {
 	d := &downstream{uplink: u, follower: f, name: rand.Text()}
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { d.socket = info.Conn }}
-	opened, referred, err := f.dialler.dial(httptrace.WithClientTrace(ctx, trace), u.url, d.name, f.config.Replica.Network().Epoch)
+	known, _ := f.config.Replica.ForReaders() // A node that has a restart from the operators still needs its beginning.
+	opened, referred, err := f.dialler.dial(httptrace.WithClientTrace(ctx, trace), u.url, d.name, known.Epoch)
 	if err != nil {
 		d.post(ctx, referred)
 		d.post(ctx, closed{err})

@@ -35,16 +35,14 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor) *api.Error
 	if own := c.server.Replica.UndoneBranch(); own != nil {
 		undone = own.ProofsAfter(0)
 	}
-	proofs, heldBack := network.ProofsAfter(p.After), chain.EpochProofs(nil)
 	// A client that knew of a restart which has not begun would shun the chain that may have gone on.
-	// Only validators are told of its beginning, and one that is abandoned has nothing else to offer.
-	begun, outrun := c.server.Replica.Begun(), c.server.Replica.IsOutrun()
-	mayBegin := !outrun && begun.Epoch < network.Epoch && c.server.Voter != nil && !errors.Is(c.server.Replica.Obstacle(), replica.ErrAbandoned)
-	if outrun || mayBegin {
-		proofs, heldBack = begun.ProofsAfter(p.After), network.ProofsAfter(0)
+	begun, beginning := c.server.Replica.ForReaders()
+	proofs, heldBack := begun.ProofsAfter(p.After), chain.EpochProofs(nil)
+	if begun.Epoch < network.Epoch {
+		heldBack = network.ProofsAfter(0)
 	}
 	return c.reply(api.Epochs{
-		Kept: kept, Undone: undone, HeldBack: heldBack, MayBegin: mayBegin, History: c.history(p),
+		Kept: kept, Undone: undone, Beginning: beginning, HeldBack: heldBack, MayBegin: heldBack != nil && !c.server.Replica.IsOutrun(), History: c.history(p),
 		Ending: encodeEnding(c.server.Replica.LockedEnding()), Log: c.logEnd(),
 		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
 		RestartEpoch: c.server.Replica.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,

@@ -188,7 +188,7 @@ func (r *Reader) learnUnless(proofs chain.EpochProofs, beginning *chain.Certific
 
 // showsBeginning rules out the certificates of the node's own chain, whose epoch may have the restart's number and some of its keys.
 func (r *Reader) showsBeginning(c *chain.Certificate, restarted *chain.Network) bool {
-	if !isSince(restarted.Committee, c) || restarted.VerifyCertificate(c) != nil {
+	if !restarted.HasBegun(c) {
 		return false
 	}
 	own, ok := r.forks.lockedAt(c.Seq)

@@ -180,8 +180,9 @@ export function isOrdinaryRestartAfter(proof: EpochProof, known: number): boolea
  * Adds to a network the epochs that the proofs establish, or throws a ProofError and leaves it as it was.
  * They may repeat epochs that it has. They may replace some only if they lead to a forced restart that is later
  * than all of those. Nor may an ordinary restart undo a lock that has been verified with this network.
+ * `check` may refuse the result, by throwing.
  */
-export function followEpochs(network: Network, proofs: EpochProof[]): void {
+export function followEpochs(network: Network, proofs: EpochProof[], check?: (next: Network) => void): void {
   strictly(() => {
     const latest = network.committee;
     let next = network;
@@ -204,6 +205,7 @@ export function followEpochs(network: Network, proofs: EpochProof[]): void {
     if (!succeeds(next.committee.succession, latest)) {
       throw new ProofError("the restart is approved by operators who have been replaced");
     }
+    check?.(next);
     network.committees = next.committees;
   });
 }
@@ -212,12 +214,13 @@ export function followEpochs(network: Network, proofs: EpochProof[]): void {
  * Gives up the restart that a network ends with, if the proofs lead from its base to an epoch in which the operators
  * have overruled it. It reports whether it did.
  */
-export function followOverruling(network: Network, proofs: EpochProof[]): boolean {
+export function followOverruling(network: Network, proofs: EpochProof[], check?: (next: Network) => void): boolean {
   const restart = network.committee;
   if (!restart.restart) return false;
   const theirs = network.until(network.committees.at(-2)!.epoch);
   followEpochs(theirs, proofs);
   if (!theirs.overrules(restart.epoch) || !succeeds(theirs.committee.succession, restart)) return false;
+  check?.(theirs);
   network.committees = theirs.committees;
   return true;
 }

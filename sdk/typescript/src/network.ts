@@ -180,6 +180,19 @@ function verifyCertificate(network: Network, certificate: Certificate): void {
   if (!known || (epochOf(term) - epochOf(known.term) || seq - known.seq) > 0) network.lock = { term, seq, hash };
 }
 
+/**
+ * Throws a ProofError if a restart began the latest epoch, unless the certificate has its validators' votes.
+ * Until a restart has locked a partial block the chain may go on without it, and anyone can copy its proof.
+ */
+export function checkBegun(network: Network, beginning?: Certificate): void {
+  const { restart, epoch } = network.committee;
+  if (!restart) return;
+  if (!beginning?.votes?.length || epochOf(beginning.term) !== epoch) {
+    throw new ProofError(`nothing shows that the restart in epoch ${epoch} has begun`);
+  }
+  verifyCertificate(network, beginning);
+}
+
 /** Throws a ProofError unless distinct validators, in rising order, have signed the digest. */
 export function verifyVotes(committee: Committee, digest: Uint8Array, votes: Certificate["votes"]): void {
   let previous = -1;

@@ -1,11 +1,11 @@
 import { Advisor } from "./advisor.js";
-import type { Anchor, Block, EpochProof, Genesis, Hex, Status } from "./api.js";
+import type { Anchor, Block, Certificate, EpochProof, Genesis, Hex, Status } from "./api.js";
 import { Canvass } from "./canvass.js";
 import { ChainClock, readDeviceClocks } from "./clock.js";
 import { Connection } from "./connection.js";
 import { followEpochs, followOverruling, isOrdinaryRestartAfter } from "./epochs.js";
 import { ClosedError, ConnectionError, WrongChainError } from "./errors.js";
-import { type Committee, Network, epochOf, verifyAnchor } from "./network.js";
+import { type Committee, Network, checkBegun, epochOf, verifyAnchor } from "./network.js";
 import { settlesWithin } from "./wait.js";
 
 /** The least time between two questions to a node for its lane. */
@@ -177,10 +177,12 @@ export class Nodes {
     const { connection, network } = link;
     const latest = network.committee;
     const after = latest.restart ? network.committees.at(-2)!.epoch : latest.epoch;
-    const { proofs } = await connection.call<{ proofs: EpochProof[] }>("kestrel_epochs", { after }, this.patienceMs);
+    type Answer = { proofs: EpochProof[]; beginning?: Certificate };
+    const { proofs, beginning } = await connection.call<Answer>("kestrel_epochs", { after }, this.patienceMs);
     link.compared = latest;
     if (proofs.some((proof) => isOrdinaryRestartAfter(proof, latest.epoch))) await this.#gatherLocks(link);
-    if (!followOverruling(network, proofs)) followEpochs(network, proofs);
+    const check = (next: Network) => checkBegun(next, beginning);
+    if (!followOverruling(network, proofs, check)) followEpochs(network, proofs, check);
   }
 
   /**

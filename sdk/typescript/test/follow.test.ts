@@ -210,12 +210,29 @@ test("a client that does not follow also hears of a restart from its other node"
     { kestrel_balance: () => ({ balance: "5", as_of }), kestrel_block: () => ({}) },
     {
       kestrel_status: () => ({ lane: 1, epoch: 2, as_of }),
-      kestrel_epochs: () => ({ proofs: [vectors.epochs.restart.proof] }),
+      kestrel_epochs: () => ({ proofs: [vectors.epochs.restart.proof], beginning: vectors.epochs.beginning }),
       kestrel_balance: () => ({ balance: "7", as_of }),
     },
   );
   assert.equal(String((await client.balance(payer.address)).balance), "7");
   assert.ok(client.network.lastRestart);
+});
+
+test("a client takes no restart that nothing shows to have begun", async (t) => {
+  const { restart, beginning } = vectors.epochs;
+  for (const shown of [undefined, restart.proof.certificate, { ...beginning, seq: beginning.seq + 1 }]) {
+    const client = await connect(
+      t,
+      { kestrel_balance: () => ({ balance: "5", as_of }), kestrel_block: () => ({}) },
+      {
+        kestrel_status: () => ({ lane: 1, epoch: 2, as_of }),
+        kestrel_epochs: () => ({ proofs: [restart.proof], beginning: shown }),
+        kestrel_balance: () => ({ balance: "7", as_of }),
+      },
+    );
+    assert.equal(String((await client.balance(payer.address)).balance), "5");
+    assert.equal(client.network.lastRestart, undefined);
+  }
 });
 
 test("a loop that stalls holds only a few megabytes of events", async (t) => {

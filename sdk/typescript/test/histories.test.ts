@@ -75,7 +75,7 @@ class Archives {
       return {
         result: this.nodes[node]!.unbegun
           ? { proofs: [], held_back: [restart], may_begin: true }
-          : { proofs: [restart] },
+          : { proofs: [restart], beginning: vectors.epochs.beginning },
       };
     }
     if (method === "kestrel_block" && params.number) {
