@@ -29,8 +29,6 @@ type Recipient interface {
 	Awaits() (beyond uint64, waiting bool)
 	// TakesHistory reports whether no validator can bring it on, although a majority is in touch, and it would take a chain that ends at this seq.
 	TakesHistory(upTo uint64) bool
-	// DoubtsSide reports whether its own chain may be the losing side of a settled fork.
-	DoubtsSide() bool
 	TakeHistory(run []chainlog.Fetched, certificate *chain.Certificate) error
 }
 
@@ -73,8 +71,6 @@ type handback struct {
 	proven atomic.Uint64
 	// across says that the follower has proven a lock which contradicts ours. If we have not halted, one of the two sides has lost.
 	across bool
-	// shorter says that it has announced a lock which is worth more than its seq. It gets no stream, at which it would end the link.
-	shorter bool
 	// room is how many more bytes the answer may have, or 0 if none is awaited.
 	room   int
 	answer []byte
@@ -85,22 +81,10 @@ type handback struct {
 }
 
 // hasLost reports whether a follower that has locked this seq is on the losing side, and so has nothing for us.
-// Only the chosen side goes beyond the settled seq, so if the follower alone has, the loser is our own. So it may be if we doubt our side.
+// Only the chosen side goes beyond the settled seq, so if the follower alone has, the loser is our own.
 func (s *session) hasLost(locked uint64) bool {
 	r := s.server.config.Replica
-	return s.handback.across && !s.doubtsSide() && (r.Forks().MayHaveLost(locked) || !r.Forks().MayHaveLost(r.Tips().Locked.Seq))
-}
-
-func (s *session) doubtsSide() bool {
-	return s.server.config.Recipient != nil && s.server.config.Recipient.DoubtsSide()
-}
-
-// worth returns the seq that a follower's lock counts as. If we doubt our side, even a shorter chain is ahead of ours once it differs.
-func (s *session) worth(seq uint64, hash chain.Hash) uint64 {
-	if r := s.server.config.Replica; s.doubtsSide() && r.Forks().Contradicts(seq, hash) {
-		return r.Tips().Locked.Seq + 1
-	}
-	return seq
+	return s.handback.across && (r.Forks().MayHaveLost(locked) || !r.Forks().MayHaveLost(r.Tips().Locked.Seq))
 }
 
 // askBack asks about a lock that the follower claims, if the validator wants it.
@@ -160,8 +144,7 @@ func (s *session) takeBack(answer []byte) (more bool, err error) {
 	if err != nil || s.hasLost(certificate.Seq) {
 		return false, err
 	}
-	proven := s.worth(certificate.Seq, certificate.Hash)
-	more = h.proven.Swap(proven) < proven
+	more = h.proven.Swap(certificate.Seq) < certificate.Seq
 	if len(history.Wholes) == 0 || !s.server.config.Recipient.TakesHistory(certificate.Seq) {
 		return more, nil
 	}

@@ -15,9 +15,7 @@ import (
 )
 
 // A waiter is a validator that waits, and takes no history.
-type waiter struct{ doubts bool }
-
-func (w waiter) DoubtsSide() bool { return w.doubts }
+type waiter struct{}
 
 func (waiter) Awaits() (uint64, bool)                                   { return 0, true }
 func (waiter) TakesHistory(uint64) bool                                 { return false }

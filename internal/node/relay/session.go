@@ -100,7 +100,7 @@ func (s *session) receive(data []byte) error {
 		}
 		s.pings++
 	case *follow:
-		granted := !s.server.halted() && !s.handback.shorter && s.server.seat(s, request.urgent)
+		granted := !s.server.halted() && s.server.seat(s, request.urgent)
 		s.sendUrgent(grant(granted).encode())
 		if granted {
 			s.order.Store(request)
@@ -120,10 +120,7 @@ func (s *session) receive(data []byte) error {
 // compareChains also answers a lock with our own announcement: the follower may be the one that is ahead.
 func (s *session) compareChains(theirs *fork.Message) error {
 	if theirs.IsLock() {
-		seq, hash := theirs.Lock()
-		worth := s.worth(seq, hash)
-		s.handback.shorter = worth != seq
-		s.askBack(worth)
+		s.askBack(theirs.LockedSeq())
 	}
 	reply, err := fork.Receive(s.server.config.Replica, theirs)
 	if err == nil && theirs.Contradicts(s.server.config.Replica) {

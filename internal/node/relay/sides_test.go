@@ -65,30 +65,6 @@ func TestAReadNodeOfTheLosingSideOffersAWaitingValidatorNothing(t *testing.T) {
 	})
 }
 
-func TestAReadNodeOfAnotherSideCountsForAValidatorThatDoubtsItsOwn(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		for _, blocks := range []int{1, 5} {
-			settled := replica.Options{ForksSettledThrough: 1000}
-			r := newRig(t, settled)
-			chosen := r.branchOff(blocks)
-			chosen.Options = settled
-			chosen.Restart()
-			for range 3 {
-				r.source.Finalize()
-			}
-			config := r.validator().config
-			config.Recipient = waiter{doubts: true}
-			server := NewServer(config)
-			url, _ := r.serve(r.server(), server)
-			r.readerOn(chosen, url)
-			time.Sleep(5 * time.Second)
-			if _, proven := server.FurthestFollower(); proven <= r.source.Tips().Locked.Seq {
-				t.Errorf("its lock of %d blocks counts as %d", blocks, proven)
-			}
-		}
-	})
-}
-
 func TestAReadNodeBeyondTheSettledSeqCountsForAValidatorOfTheLosingSide(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		const through = 20

@@ -136,8 +136,9 @@ func (n *node) recordsSettlement() bool {
 	return n.record != nil && n.ForksSettledThrough != 0 && n.record.Settled == n.ForksSettledThrough
 }
 
-// DoubtsSide implements relay.Recipient. The operators vouched for the side of the disk that they kept, and not for that of a backup from before.
-func (n *node) DoubtsSide() bool {
+// doubtsSide reports whether the disk may hold the losing side of the settled fork.
+// The operators vouched for the side of the disk that they kept, and not for that of a backup from before.
+func (n *node) doubtsSide() bool {
 	return n.recordsSettlement() && n.replica.Forks().CannotTellSide(n.ForksSettledThrough)
 }
 

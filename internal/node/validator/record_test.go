@@ -379,6 +379,12 @@ func TestABackupFromBeforeASettlementCountsAsEmptyOnceTheValidatorHasGoneOn(t *t
 			n.stop(0)
 		}
 		n.start(0)
+		if _, err := TrustDisk(t.Context(), n.members[0].dir); err == nil || !strings.Contains(err.Error(), "the side that lost") {
+			t.Fatalf("the order ends with %v", err)
+		}
+		n.stop(0)
+		n.check(os.Remove(n.recordPath(0)))
+		n.start(0)
 		must(TrustDisk(t.Context(), n.members[0].dir))
 		n.pay(0, 0)
 		time.Sleep(time.Second)

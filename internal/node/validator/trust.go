@@ -132,6 +132,9 @@ func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 			"and then halt the chain on a fork. Wait while the blocks are handed back, and see 'Most disks are lost' in the runbook", holder, locked, n.replica.Tips().Locked.Seq)
 	case len(w.Absent) > 0 && n.Clock.Uptime()-n.startedAt <= consensus.MarkerLifetime, n.awaitsReadNodes(w.Absent), n.lacksOffered() && n.steady() < n.offers.returnsBy:
 		return "", errTooEarly
+	case n.doubtsSide():
+		return "", fmt.Errorf("this validator has voted since the fork was settled, but its disk holds nothing from since then, and so may be of the side that lost. "+
+			"Compare its last block with a node of the chosen side, or with the evidence that you kept. Only if it is of that side, remove %s and start the validator again", n.recordPath())
 	}
 	if outcome, err = n.giveWord(order.Without, w.Absent); !n.lacksOffered() {
 		return outcome, err

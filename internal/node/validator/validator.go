@@ -202,7 +202,7 @@ func (n *node) makeCore() (err error) {
 	n.onACopy = n.onACopy || n.recordsAnotherDisk()
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.boot, Predecessor: n.openMarker(),
-		ChainBegun: n.record.saysBegun(), Unrecorded: n.lacksRecord() || n.DoubtsSide(),
+		ChainBegun: n.record.saysBegun(), Unrecorded: n.lacksRecord() || n.doubtsSide(),
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
 		RestartGrace: restartGrace,
 		Beside:       func(call func()) { go call() },

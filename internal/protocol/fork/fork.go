@@ -78,8 +78,8 @@ func ReceiveFromUpstream(r *replica.Reader, m *Message) (reply *Message, err err
 // IsLock reports whether the message only announces a lock.
 func (m *Message) IsLock() bool { return m.lock != nil }
 
-// Lock returns the seq and hash of the lock that the message announces, if IsLock.
-func (m *Message) Lock() (uint64, chain.Hash) { return m.lock.seq, m.lock.hash }
+// LockedSeq returns the seq of the lock that the message announces, if IsLock.
+func (m *Message) LockedSeq() uint64 { return m.lock.seq }
 
 // Contradicts reports whether the message proves a lock that the replica's chain contradicts. Call it only
 // after Receive has accepted the message. If the node has not halted, that fork was declared settled.
