@@ -217,7 +217,7 @@ func TestAnIndexThatIsUpgradedDuringAHaltVouchesOnlyOnceANodeCarriesOn(t *testin
 			f.node.Finalize()
 			restart, paid := f.RestartProof(f.node.LatestLock(), 8), f.Purchase(0, 1, 100)
 			learn := func() {
-				if err := f.node.Learn(restart); err != nil {
+				if err := f.node.LearnBegun(chain.EpochProofs{restart}, f.BeginningOf(restart)); err != nil {
 					t.Fatal(err)
 				}
 			}
