@@ -138,6 +138,28 @@ func TestAProposerGetsFromOthersWhatAStalledLinkHolds(t *testing.T) {
 	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
 }
 
+// A lane is numbered afresh at each start, so the proposer cannot guess its marks.
+func TestAProposerFindsALaneThatHasStartedAgainOutOfItsHearing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	for _, n := range c.nodes {
+		n.syncTime = 250 * time.Millisecond // so that the proposer stays
+		c.pay(n)
+	}
+	c.run(10 * time.Second)
+	owner := c.restart(c.others(c.nodes[c.nodes[0].head().Proposer()])[0])
+	owner.syncTime = 250 * time.Millisecond
+	c.run(10 * time.Second)
+	proposer := c.nodes[c.nodes[0].head().Proposer()]
+	if proposer == owner {
+		t.Fatal("the owner has become the proposer")
+	}
+	c.lose = func(p packet) bool { return p.from == owner.Self && p.to == proposer.Self }
+	_, acceptance := c.pay(owner)
+	c.until("its last slot is over", func() bool { return proposer.head().Slot > acceptance.LastSlot })
+	c.expect(proposer.hasNamed(acceptance), "the payment was dropped")
+}
+
 func TestALastingCutBetweenAnOwnerAndSomeProposersDropsNothing(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7)

@@ -161,10 +161,11 @@ func (p *Pool) Lapsed(owner chain.Validator, included chain.Mark, slot chain.Slo
 
 // Latest returns the highest mark that the pool holds for a lane.
 func (p *Pool) Latest(owner chain.Validator) chain.Mark {
-	if subs := p.lanes[owner].subs; len(subs) > 0 {
-		return subs[len(subs)-1].Mark
+	if int(owner) >= len(p.lanes) || len(p.lanes[owner].subs) == 0 {
+		return chain.Mark{}
 	}
-	return chain.Mark{}
+	subs := p.lanes[owner].subs
+	return subs[len(subs)-1].Mark
 }
 
 // Forget drops the sub-blocks whose last slot is before this one.

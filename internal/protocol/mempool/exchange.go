@@ -239,7 +239,7 @@ func (x *exchange) guess(included []chain.Mark) {
 func (m *Mempool) Serve(from chain.Validator, want *WantBodies) {
 	x := m.exchange
 	p := &x.health.Peers[from]
-	for _, ref := range want.Refs {
+	for _, ref := range slices.Concat(want.Refs, x.beyondGuess(want)) {
 		switch sub := x.pool.Get(ref); {
 		case p.Overdrawn(x.Now):
 			return
@@ -249,6 +249,22 @@ func (m *Mempool) Serve(from chain.Validator, want *WantBodies) {
 			x.deferred = append(x.deferred[max(len(x.deferred)-maxDeferred+1, 0):], deferredRequest{from, ref, x.Now + deferTime + x.health.FetchDelay()})
 		}
 	}
+}
+
+// beyondGuess returns our latest sub-block of each lane for which a guess has fallen short. The lane may have
+// been numbered afresh, or run far ahead, since the proposer last heard of it. From that one it can find the rest.
+func (x *exchange) beyondGuess(want *WantBodies) (refs []chain.Ref) {
+	if want.patient {
+		return nil
+	}
+	for i, ref := range want.Refs {
+		if lastOfLane := i+1 == len(want.Refs) || want.Refs[i+1].Lane != ref.Lane; lastOfLane {
+			if latest := x.pool.Latest(ref.Lane); latest.Compare(ref.Mark) > 0 {
+				refs = append(refs, chain.Ref{Lane: ref.Lane, Mark: latest})
+			}
+		}
+	}
+	return refs
 }
 
 // serveDeferred answers the requests that were waiting for a sub-block that has just been pooled.
