@@ -10,7 +10,7 @@
 
 **Cost.** A shop whose nodes all refuse its token waits too, and logs why each second.
 
-**Result.** In ten minutes with some 570 faults the shops served 7,079 of 8,091 orders, which were exactly the paid ones, marked 890 other payments for a refund, and put 90 on hold. Every payment was announced at all three levels.
+**Result.** In ten minutes with some 570 faults the shops served 7,073 of 8,051 orders, which were exactly the paid ones, marked 871 other payments for a refund, and put 81 on hold. The database was restored 26 times, and failed over as often. Every payment was announced at all three levels.
 After each sound run the script plants six mistakes in its record, among them a miss and a double, and fails unless its checker finds them.
 
 **Test.** "an example shop says that it is offline, and waits" in the SDK's `shops.test.ts`, and `TestConnectSaysWhetherToTryAgain`.

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -195,6 +196,13 @@ func (w *world) indexFaults() []fault {
 			w.database.Black.Store(true)
 			sleep(6 * r.Float64())
 			w.database.Black.Store(false)
+		}},
+		{"the database fails over to a copy that is behind", func(r *rand.Rand) {
+			must(w.postgres.command("pg_basebackup", "-d", w.postgres.URL("postgres"), "-D", "copy", "--checkpoint", "fast", "--no-sync").Run())
+			sleep(5 * r.Float64())
+			w.postgres.Crash()
+			must(errors.Join(os.RemoveAll("pg/data"), os.Rename("pg/copy", "pg/data")))
+			w.postgres.Start()
 		}},
 		{"the database is dumped", func(*rand.Rand) { w.dump() }},
 		{"the database is restored", func(*rand.Rand) {
