@@ -16,6 +16,8 @@ Lanes went on for 270 ms beyond the round trip, because that one limit also made
 | the script's steps, for 4 s each, seven runs: dropped | 0 to 291, and 640 in all | 0 to 52, and 76 in all |
 | the same: late verdicts | 363 to 898 | 61 to 385 |
 
+The scorecard was recorded again with it. Of 3,200 small runs, 8 had a drop and 13 a late verdict, against 36 and 35 in the last record. Other fixes came between the two, and have their share in that.
+
 **What remains.** At 0.4 Mbit/s the statuses and votes of five validators nearly fill the link by themselves. What was accepted before the first overdue acknowledgement is then late, whatever admission does.
 
 **Cost.** About a tenth less is accepted in those runs. In the simulator, which tried 150 ms too, healthy networks with round trips of up to 280 ms, or with 10% loss, refused no more than before.
