@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -27,10 +28,14 @@ type subject struct {
 }
 
 func (s *subject) UnmarshalText(text []byte) error {
-	if bytes.HasPrefix(text, []byte("0x")) {
-		return s.id.UnmarshalText(text)
+	if !bytes.HasPrefix(text, []byte("0x")) {
+		return s.request.UnmarshalText(text)
 	}
-	return s.request.UnmarshalText(text)
+	err := s.id.UnmarshalText(text)
+	if err == nil && !s.id.WellFormed() {
+		return errors.New("that is not a payment's id; for an Ethereum transaction's hash, use eth_getTransactionReceipt or the explorer")
+	}
+	return err
 }
 
 func (s *subject) await(ctx context.Context, c *client.Client, level chain.Level) (client.Receipt, error) {

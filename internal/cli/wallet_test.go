@@ -129,6 +129,7 @@ func TestReceiptTellsHowAPurchaseEnded(t *testing.T) {
 	w.Nodes[0].Finalize(paid, declined)
 	w.expect("receipt "+w.ID(paid).String(), 0, `^final: 1.50 from 0x\w+ to `+w.Address(1).String())
 	w.expect("receipt --json "+w.ID(declined).String(), exitDeclined, `"outcome":"declined","reason":"insufficient_funds"`)
+	w.expect("receipt 0x"+strings.Repeat("1", 64), exitUsage, `^$`)
 	w.expect("receipt --timeout 3s "+w.ID(unsent).String(), exitUndecided, `^$`)
 	w.Slot = unsent.Expiry.LastSlot()
 	w.Nodes[0].Finalize()

@@ -358,3 +358,25 @@ func TestNoWaitingCallHearsOfTheLockOfARestartThatHasNotBegun(t *testing.T) {
 		calls.Wait()
 	})
 }
+
+func TestATransferThatTheLaneNowRefusesIsNotCalledKnown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture()
+		transfer := f.network.Transfer(0, 0, 1, 1).Transfer
+		expect(t, f.ask("eth_sendRawTransaction", transfer.Raw), transfer.Hash.String())
+		f.Submit = func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			reply(api.Acceptance{}, api.Refusef(api.CodeInsufficientFunds, "insufficient funds"))
+		}
+		go f.Run(t.Context())
+		f.node.Finalize()
+		f.node.Finalize()
+		time.Sleep(3 * time.Second)
+		expect(t, f.ask("eth_sendRawTransaction", transfer.Raw), "insufficient funds")
+		expect(t, f.ask("eth_getTransactionCount", chaintest.EthereumAddress(0), "pending"), `"0x0"`)
+	})
+}
+
+func TestAnEstimateTakesNullForAMissingField(t *testing.T) {
+	call := map[string]any{"to": chaintest.EthereumAddress(1), "from": nil, "value": nil, "data": nil, "input": nil}
+	expect(t, newFixture().ask("eth_estimateGas", call), `"0x5208"`)
+}

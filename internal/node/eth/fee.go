@@ -1,6 +1,7 @@
 package eth
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,16 +53,18 @@ func (s *Service) feeHistory(ctx context.Context, args arguments) (any, error) {
 func (s *Service) estimateGas(ctx context.Context, args arguments) (any, error) {
 	var call struct {
 		From, To    *common.Address
-		Value       hexutil.Big
-		Data, Input hexutil.Bytes
+		Value       *hexutil.Big
+		Data, Input *hexutil.Bytes
 	}
 	if err := args.into(1, &call); err != nil {
 		return nil, err
 	}
-	if err := chain.CheckCall(call.To != nil, append(call.Data, call.Input...)); err != nil {
+	// A null stands for a field that is left out.
+	data, input := cmp.Or(call.Data, new(hexutil.Bytes)), cmp.Or(call.Input, new(hexutil.Bytes))
+	if err := chain.CheckCall(call.To != nil, append(*data, *input...)); err != nil {
 		return nil, err
 	}
-	amount, err := chain.AmountOfWei((*big.Int)(&call.Value))
+	amount, err := chain.AmountOfWei((*big.Int)(cmp.Or(call.Value, new(hexutil.Big))))
 	if err == nil {
 		err = chain.CheckPayee(chain.Address(*call.To), amount)
 	}

@@ -42,6 +42,13 @@ type sent struct {
 	// since is when a client was last told so, and lastSlot is that of the latest send. The outbox's lock guards them.
 	since    time.Time
 	lastSlot chain.Slot
+	// refused says that the lane found no basis for the latest send that it answered. The lock guards this too.
+	refused bool
+}
+
+// lacksBasis reports whether a transfer was refused for want of the money or of the transfers before it.
+func lacksBasis(refusal *api.Error) bool {
+	return refusal != nil && (refusal.Code == api.CodeInsufficientFunds || refusal.Code == api.CodeNonceTooHigh)
 }
 
 func newOutbox() *outbox {
@@ -51,7 +58,7 @@ func newOutbox() *outbox {
 func (o *outbox) add(payment *chain.Payment, lastSlot chain.Slot, now time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	t, s := turnOf(payment), &sent{payment, now, lastSlot}
+	t, s := turnOf(payment), &sent{Payment: payment, since: now, lastSlot: lastSlot}
 	if replaced := o.byTurn[t]; replaced != nil {
 		delete(o.byHash, replaced.Transfer.Hash)
 	}
@@ -59,16 +66,35 @@ func (o *outbox) add(payment *chain.Payment, lastSlot chain.Slot, now time.Time)
 	o.announce(t)
 }
 
-// renew reports whether the outbox holds this very transfer, and if so begins its time again.
+// renew reports whether the outbox holds this very transfer and no lane has refused it since, and if so begins its time again.
 func (o *outbox) renew(payment *chain.Payment, now time.Time) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	s := o.byTurn[turnOf(payment)]
-	if s == nil || s.ID != payment.ID {
+	if s == nil || s.ID != payment.ID || s.refused {
 		return false
 	}
 	s.since = now
 	return true
+}
+
+// noteAnswer takes the lane's answer to a transfer that was sent again.
+func (o *outbox) noteAnswer(s *sent, refusal *api.Error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if refusal == nil || lacksBasis(refusal) {
+		s.refused = refusal != nil
+	}
+}
+
+// forgetRefused removes a refused transfer whose client is about to hear so, and will not expect it to execute.
+func (o *outbox) forgetRefused(payment *chain.Payment) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if s := o.byHash[payment.Transfer.Hash]; s != nil && s.refused {
+		delete(o.byTurn, turnOf(payment))
+		delete(o.byHash, payment.Transfer.Hash)
+	}
 }
 
 // countOffer takes 1 when a send has left, and -1 when it is answered, in either order.
@@ -153,7 +179,7 @@ func (s *Service) Run(ctx context.Context) {
 		slices.SortFunc(dropped, func(a, b *sent) int { return cmp.Compare(a.Nonce, b.Nonce) })
 		for _, transfer := range dropped {
 			// Whatever the answer, the next review sees what came of it.
-			s.submit(transfer.Payment, func(api.Acceptance, *api.Error) {})
+			s.submit(transfer.Payment, func(_ api.Acceptance, refusal *api.Error) { s.outbox.noteAnswer(transfer, refusal) })
 		}
 	}
 }
