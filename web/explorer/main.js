@@ -1,7 +1,7 @@
 // Wires the explorer together. What it shows follows from the URL's fragment alone, so every view is a link.
 import { byId, count, isInUse, plural, setText } from "../js/dom.js";
 import { askStatus, hasToken, known, useToken } from "./api.js";
-import { formatTime, hasOwnZone, zone } from "./parts.js";
+import { formatTime, giveUpZone, hasOwnZone, zone } from "./parts.js";
 import { failure, viewOf } from "./views.js";
 
 const refreshMillis = 1000;
@@ -12,8 +12,16 @@ let visits = 0;
 
 async function load() {
   const view = viewOf(location.hash);
-  return view().catch(failure);
+  const asked = zone;
+  return view().catch((error) => {
+    if (asked === "UTC" || !error.message.startsWith("tz:")) return failure(error);
+    giveUpZone();
+    showZone();
+    return load();
+  });
 }
+
+const showZone = () => setText(byId("zone"), `Times are those of the blocks, in ${hasOwnZone ? "your time zone, " : ""}${zone}.`);
 
 async function navigate() {
   const visit = ++visits;
@@ -87,7 +95,7 @@ byId("search").onsubmit = (event) => {
   event.preventDefault();
   location.hash = `/search/${encodeURIComponent(event.target.query.value.trim())}`;
 };
-setText(byId("zone"), `Times are those of the blocks, in ${hasOwnZone ? "your time zone, " : ""}${zone}.`);
+showZone();
 Object.assign(byId("forget"), { hidden: !hasToken(), onclick: () => useToken("") });
 await showStatus(); // The views need to know the currency, and what the token may see.
 addEventListener("hashchange", navigate);

@@ -4,8 +4,13 @@ import { known } from "./api.js";
 
 // The index needs a zone's name. A browser that has none says Etc/Unknown, an offset or nothing, and gets UTC.
 const ownZone = Intl.DateTimeFormat().resolvedOptions().timeZone ?? "";
-export const hasOwnZone = /^[A-Za-z]/.test(ownZone) && ownZone !== "Etc/Unknown";
-export const zone = hasOwnZone ? ownZone : "UTC";
+export let hasOwnZone = /^[A-Za-z]/.test(ownZone) && ownZone !== "Etc/Unknown";
+export let zone = hasOwnZone ? ownZone : "UTC";
+
+// giveUpZone is for a name that the index does not know, such as SystemV/EST5.
+export function giveUpZone() {
+  [hasOwnZone, zone] = [false, "UTC"];
+}
 
 // In that time zone, as 2027-01-05 14:03:09.
 export function formatTime(millis) {

@@ -209,7 +209,7 @@ test("a block's page does not stop at a list from before the block was final", a
 });
 
 test("a browser whose time zone has no name gets UTC", async (t) => {
-  for (const timeZone of ["Etc/Unknown", "+03:00"]) {
+  for (const timeZone of ["Etc/Unknown", "+03:00", "SystemV/EST5"]) {
     const other = await browser.newPage({ timezoneId: "Asia/Kolkata" });
     t.after(() => other.close());
     other.setDefaultTimeout(60_000);
