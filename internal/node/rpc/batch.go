@@ -44,7 +44,7 @@ func (s *server) handleBatch(message []byte, from *origin) {
 		from.deliver(s.rejection(problem))
 		return
 	}
-	b := &batch{deliver: from.deliver, budget: &from.caller.backlogs, unfinished: len(requests)}
+	b := &batch{deliver: from.deliver, budget: &from.caller.held, unfinished: len(requests)}
 	for _, request := range requests {
 		(&call{origin: from, server: s, batch: b}).start(request)
 	}
@@ -79,6 +79,13 @@ func (b *batch) size() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return len(b.response)
+}
+
+// committed is the size with a small answer, which is never refused, to each unfinished call but the one that asks.
+func (b *batch) committed() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.response) + (b.unfinished-1)*smallAnswer
 }
 
 func (b *batch) full() bool { return b.size() > mostBatchBytes }

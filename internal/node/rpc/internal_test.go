@@ -203,3 +203,22 @@ func FuzzMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestAnswersThatCannotBeRefusedAreNotChargedToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := chaintest.NewNetwork(4, 2, 1000)
+		node := network.NewNode(replica.Options{})
+		s := newServer(t.Context(), Config{Genesis: network.Genesis, Replica: node.Reader, Node: currentNode{}})
+		source := s.lobby.sourceOf(&net.TCPAddr{})
+		over := s.lobby.backlogs.Limit * 7 / 8
+		source.backlogs.Spend(int(over))
+		params := api.PaymentParams{ID: network.ID(network.Purchase(0, 1, 1)), Wait: chain.Final}
+		batch := fmt.Appendf(nil, `[{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, api.MethodPayment, encode.Value(nil, params))
+		batch = append(batch, strings.Repeat(`,{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 2)...)
+		batch = append(batch, strings.Repeat(`,{"jsonrpc":"2.0","id":1,"method":"kestrel_status"}`, 29)...)
+		s.handle(append(batch, ']'), &origin{caller: newCaller(nil, source), present: t.Context(), deliver: func([]byte) { t.Error("the batch does not wait") }})
+		if synctest.Wait(); s.lobby.backlogs.Used() != over {
+			t.Errorf("a source over its share took %d bytes more", s.lobby.backlogs.Used()-over)
+		}
+	})
+}

@@ -35,7 +35,7 @@ type source struct {
 	// Only the holder of the lobby's lock, or for a token of the guard's, changes these.
 	connections atomic.Int64
 	left        time.Time
-	// strangers holds those of the lobby's strangers that are at this address, and anonymous all its admitted callers that have shown no token.
+	// strangers holds those of the lobby's strangers that are at this address, and anonymous all its admitted callers that no token is charged for.
 	strangers, anonymous list.List
 }
 
@@ -73,6 +73,8 @@ type caller struct {
 	// backlogs is its share of its source's. serving is the caller of a connection's latest request.
 	backlogs socket.Budget
 	serving  atomic.Pointer[caller]
+	// held counts the answers that wait outside a socket. As in one, an allowance of them is not charged to backlogs.
+	held socket.Budget
 	// refusal is set if the connection is over a limit, and is only open to be told so.
 	refusal   *api.Error
 	inFlight  atomic.Int64
@@ -93,6 +95,7 @@ type caller struct {
 
 func newCaller(conn net.Conn, from *source) *caller {
 	c := &caller{conn: conn, source: from, backlogs: socket.Budget{Whole: &from.backlogs}}
+	c.held.Whole, c.held.Spared = &c.backlogs, socket.Allowance
 	c.probation.inherit(from)
 	return c
 }
@@ -154,8 +157,7 @@ func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
 	if int(c.source.connections.Load()) >= l.limits.SourceConnections {
 		l.closeOldest(&c.source.strangers)
 	} else if l.admitted >= l.limits.Connections {
-		l.closeOldest(&l.strangers)
-		l.takeFromLargest(c.source)
+		l.makeRoom(c.source)
 	}
 	switch {
 	case l.admitted >= l.limits.Connections:
@@ -165,9 +167,7 @@ func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
 	default:
 		l.admitted++
 		c.source.connections.Add(1)
-		if c.anonymous = c.source.anonymous.PushBack(c); c.source.anonymous.Len() > fewConnections {
-			l.crowds[c.source] = struct{}{}
-		}
+		l.addAnonymous(c)
 		if l.guarded {
 			c.stranger, c.localStranger = l.strangers.PushBack(c), c.source.strangers.PushBack(c)
 		}
@@ -178,6 +178,19 @@ func (l *lobby) enter(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, callerKey{}, c)
 }
 
+// makeRoom frees a place in a full lobby. Crowds pay first, and never gain at the cost of a smaller
+// address: everybody is a stranger during the handshake.
+func (l *lobby) makeRoom(newcomer *source) {
+	if l.takeFromLargest(newcomer) {
+		return
+	}
+	if _, crowd := l.crowds[newcomer]; crowd {
+		l.closeOldest(&newcomer.strangers)
+	} else {
+		l.closeOldest(&l.strangers)
+	}
+}
+
 func (l *lobby) closeOldest(strangers *list.List) {
 	if strangers.Len() > 0 {
 		l.evict(strangers.Front().Value.(*caller))
@@ -186,19 +199,18 @@ func (l *lobby) closeOldest(strangers *list.List) {
 
 // takeFromLargest makes room in a full lobby at the cost of the largest crowd, if that would still have as many
 // connections as the newcomer's address. So the shares tend to max-min fairness. The newest connection has least to lose.
-func (l *lobby) takeFromLargest(newcomer *source) {
-	if l.admitted < l.limits.Connections {
-		return
-	}
+func (l *lobby) takeFromLargest(newcomer *source) bool {
 	largest := newcomer
 	for crowd := range l.crowds {
 		if crowd.anonymous.Len() > largest.anonymous.Len() {
 			largest = crowd
 		}
 	}
-	if largest.anonymous.Len() >= int(newcomer.connections.Load())+2 {
-		l.evict(largest.anonymous.Back().Value.(*caller))
+	if largest.anonymous.Len() < int(newcomer.connections.Load())+2 {
+		return false
 	}
+	l.evict(largest.anonymous.Back().Value.(*caller))
+	return true
 }
 
 func (l *lobby) evict(c *caller) {
@@ -220,6 +232,9 @@ func (l *lobby) sourceOf(remote net.Addr) *source {
 
 // observe is an http.Server's ConnState.
 func (l *lobby) observe(conn net.Conn, state http.ConnState) {
+	if state == http.StateIdle && l.guarded {
+		l.noteIdle(conn)
+	}
 	if state != http.StateClosed && state != http.StateHijacked {
 		return
 	}
@@ -228,6 +243,21 @@ func (l *lobby) observe(conn net.Conn, state http.ConnState) {
 	l.mu.Unlock()
 	if c != nil && (state == http.StateClosed || !c.adopted.Load()) {
 		l.leave(c)
+	}
+}
+
+// noteIdle counts a connection against its address again. A token protects it only while the token is charged for it.
+func (l *lobby) noteIdle(conn net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c := l.callers[conn]; c != nil && c.refusal == nil && c.anonymous == nil {
+		l.addAnonymous(c)
+	}
+}
+
+func (l *lobby) addAnonymous(c *caller) {
+	if c.anonymous = c.source.anonymous.PushBack(c); c.source.anonymous.Len() > fewConnections {
+		l.crowds[c.source] = struct{}{}
 	}
 }
 

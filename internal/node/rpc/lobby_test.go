@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"net"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,4 +74,27 @@ func TestALastingShortageClosesTheLargestHoldersFurthestBehind(t *testing.T) {
 			t.Errorf("%d connections are left, and the one furthest behind should not be", l.count())
 		}
 	})
+}
+
+func TestACrowdCannotCloseAnotherAddressInItsHandshake(t *testing.T) {
+	l := newLobby(Limits{Connections: 600}.withDefaults(), new(socket.Budget), true)
+	fill(t, l, 1, false)
+	fill(t, l, 2, false)
+	wallet := &idleConn{host: 3}
+	l.enter(t.Context(), wallet)
+	for _, host := range []byte{1, 2, 1, 2, 4} {
+		if l.enter(t.Context(), &idleConn{host: host}); l.callers[wallet] == nil {
+			t.Fatalf("address %d took the wallet's place", host)
+		}
+	}
+}
+
+func TestATokenDoesNotProtectIdleConnections(t *testing.T) {
+	l := newLobby(Limits{Connections: 600}.withDefaults(), new(socket.Budget), true)
+	for _, c := range append(fill(t, l, 1, true), fill(t, l, 2, true)...) {
+		l.observe(c.conn, http.StateIdle)
+	}
+	if got := len(fill(t, l, 3, true)); got < 200 {
+		t.Errorf("another holder got %d connections", got)
+	}
 }

@@ -44,7 +44,7 @@ func (c *call) hold(size int) *api.Error {
 		if c.batch.full() {
 			return errLargeBatch()
 		}
-		size += c.batch.size()
+		size += c.batch.committed()
 	}
 	if c.session != nil && c.session.socket.Full() || size > socket.Allowance && c.caller.source.backlogs.Exhausted() {
 		return errUnread()

@@ -84,8 +84,8 @@ func (s *server) servePost(w http.ResponseWriter, r *http.Request) {
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
-		from.backlogs.Spend(len(response))
-		defer from.backlogs.Spend(-len(response))
+		from.held.Spend(len(response))
+		defer from.held.Spend(-len(response))
 		s.respond(w, http.StatusOK, response)
 	}
 }

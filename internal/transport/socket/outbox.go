@@ -14,15 +14,21 @@ const Allowance = 64 << 10
 
 // A Budget bounds the sum of many sockets' backlogs beyond their Allowance.
 type Budget struct {
-	// A budget has either a Limit, or a Whole that it is a share of. Both count every byte.
+	// A budget has either a Limit, or a Whole that it is a share of. Both count every byte that they are told of.
 	Limit int64
 	Whole *Budget
-	used  atomic.Int64
+	// Spared is how many of a share's bytes are not counted in the Whole.
+	Spared int64
+	used   atomic.Int64
 }
 
 // Spend counts bytes that wait outside any socket. A negative size gives them back.
 func (b *Budget) Spend(size int) {
-	if b.used.Add(int64(size)); b.Whole != nil {
+	used := b.used.Add(int64(size))
+	if b.Spared > 0 {
+		size = int(max(used, b.Spared) - max(used-int64(size), b.Spared))
+	}
+	if b.Whole != nil {
 		b.Whole.Spend(size)
 	}
 }
