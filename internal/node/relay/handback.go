@@ -65,10 +65,22 @@ func (d *downstream) handBack(want wantBack) int {
 	return len(answer)
 }
 
-// A handback is the validator's end. But for proven, it belongs to the goroutine that reads the link.
+// A ProvenLock is the place of a certificate that a follower has shown.
+type ProvenLock struct {
+	Seq  uint64
+	Term chain.Term
+}
+
+// UndoneIn reports whether a restart of the network has left the lock out.
+func (l ProvenLock) UndoneIn(network *chain.Network) bool {
+	restart := network.LastRestart()
+	return restart != nil && l.Term.Epoch() < restart.Epoch && l.Seq > restart.Base.Seq
+}
+
+// A handback is the validator's end. But for lock, it belongs to the goroutine that reads the link.
 type handback struct {
-	// proven is the seq of the latest certificate that the follower has shown.
-	proven atomic.Uint64
+	// lock is the latest that the follower has proven, or nil.
+	lock atomic.Pointer[ProvenLock]
 	// across says that the follower has proven a lock which contradicts ours. If we have not halted, one of the two sides has lost.
 	across bool
 	// room is how many more bytes the answer may have, or 0 if none is awaited.
@@ -79,6 +91,8 @@ type handback struct {
 	assembler catchup.Assembler
 	old       oldRuns
 }
+
+func (h *handback) proven() ProvenLock { return *cmp.Or(h.lock.Load(), &ProvenLock{}) }
 
 // hasLost reports whether a follower that has locked this seq is on the losing side, and so has nothing for us.
 // Only the chosen side goes beyond the settled seq, so if the follower alone has, the loser is our own.
@@ -96,10 +110,10 @@ func (s *session) askBack(claimed uint64) {
 	beyond, waiting := recipient.Awaits()
 	switch want := (wantBack{epoch: r.Network().Epoch}); {
 	case !waiting || claimed <= beyond:
-	case h.proven.Load() <= beyond:
+	case h.proven().Seq <= beyond:
 		h.room = maxProof
 		s.send(want.encode())
-	case recipient.TakesHistory(h.proven.Load()):
+	case recipient.TakesHistory(h.proven().Seq):
 		h.room, want.from = maxHandback, cmp.Or(h.next, r.Tips().Locked.Seq+1)
 		s.send(want.encode())
 	}
@@ -118,7 +132,7 @@ func (s *session) takePiece(p piece) error {
 	h.room, h.answer = 0, nil
 	more, err := s.takeBack(answer)
 	if more {
-		s.askBack(h.proven.Load())
+		s.askBack(h.proven().Seq)
 	} else {
 		h.next, h.assembler = 0, catchup.Assembler{}
 	}
@@ -144,7 +158,8 @@ func (s *session) takeBack(answer []byte) (more bool, err error) {
 	if err != nil || s.hasLost(certificate.Seq) {
 		return false, err
 	}
-	more = h.proven.Swap(certificate.Seq) < certificate.Seq
+	more = h.proven().Seq < certificate.Seq
+	h.lock.Store(&ProvenLock{certificate.Seq, certificate.Term})
 	if len(history.Wholes) == 0 || !s.server.config.Recipient.TakesHistory(certificate.Seq) {
 		return more, nil
 	}

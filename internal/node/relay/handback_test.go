@@ -58,7 +58,7 @@ func TestAFollowersLockCountsOnlyOnceItIsProven(t *testing.T) {
 			ended := make(chan error, 1)
 			go func() { ended <- stripe.NewReceiver(link, maxDownward, func([]byte) error { return nil }).Run(ctx) }()
 			time.Sleep(time.Second)
-			if _, proven := server.FurthestFollower(); proven != test.proven || (len(ended) > 0) != test.ends {
+			if _, proven := server.FurthestFollower(); proven.Seq != test.proven || (len(ended) > 0) != test.ends {
 				t.Errorf("after %s, the lock counts as %d, and the link has ended: %v", name, proven, len(ended) > 0)
 			}
 			cancel()

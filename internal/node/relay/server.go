@@ -147,16 +147,16 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	s.config.Log.Debug("a read node's link ended", "from", request.RemoteAddr, "error", err)
 }
 
-// FurthestFollower returns the address of the linked read node that has proven the latest lock to a waiting validator, and that lock's seq.
-func (s *Server) FurthestFollower() (address string, locked uint64) {
+// FurthestFollower returns the address of the linked read node that has proven the latest lock to a waiting validator, and that lock.
+func (s *Server) FurthestFollower() (address string, furthest ProvenLock) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for session := range s.sessions {
-		if seq := session.handback.proven.Load(); seq > locked {
-			address, locked = session.from, seq
+		if lock := session.handback.proven(); lock.Seq > furthest.Seq && !lock.UndoneIn(s.config.Replica.Network()) {
+			address, furthest = session.from, lock
 		}
 	}
-	return address, locked
+	return address, furthest
 }
 
 // passOn offers a partial block to the followers that have its parent.

@@ -126,8 +126,8 @@ func (s *session) compareChains(theirs *fork.Message) error {
 	if err == nil && theirs.Contradicts(s.server.config.Replica) {
 		s.handback.across = true
 	}
-	if s.hasLost(s.handback.proven.Load()) {
-		s.handback.proven.Store(0)
+	if s.hasLost(s.handback.proven().Seq) {
+		s.handback.lock.Store(nil)
 	}
 	if reply == nil && (theirs.IsLock() || s.server.halted()) {
 		reply = fork.Announce(s.server.config.Replica)

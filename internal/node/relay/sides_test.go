@@ -58,7 +58,7 @@ func TestAReadNodeOfTheLosingSideOffersAWaitingValidatorNothing(t *testing.T) {
 			r.readerOn(loser, url)
 			time.Sleep(5 * time.Second)
 			// One in other epochs cannot prove that it is on another side, so its lock counts whenever it has just linked.
-			if _, proven := server.FurthestFollower(); proven != 0 && !changes || r.source.Network().Epoch != 0 || r.source.Forks().Open() != nil {
+			if _, proven := server.FurthestFollower(); proven.Seq != 0 && !changes || r.source.Network().Epoch != 0 || r.source.Forks().Open() != nil {
 				t.Errorf("its lock counts as %d, and the validator is in epoch %d, and has halted on %v", proven, r.source.Network().Epoch, r.source.Forks().Open())
 			}
 		}
@@ -80,7 +80,7 @@ func TestAReadNodeBeyondTheSettledSeqCountsForAValidatorOfTheLosingSide(t *testi
 		chosen.Finalize()
 		r.readerOn(chosen, url)
 		time.Sleep(5 * time.Second)
-		if _, proven := server.FurthestFollower(); proven <= through {
+		if _, proven := server.FurthestFollower(); proven.Seq <= through {
 			t.Errorf("its lock counts as %d", proven)
 		}
 	})

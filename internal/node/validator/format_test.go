@@ -105,14 +105,19 @@ func TestSaveAFolder(t *testing.T) {
 	})
 }
 
-func (n *network) operator() *client.Client {
+// operator returns a client of the validators, but for the last few.
+func (n *network) operator(without int) *client.Client {
 	n.Slot = chain.SlotAt(time.Now())
-	return must(client.Connect(n.t.Context(), client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[0].url}, Patience: patience}))
+	var urls []string
+	for _, m := range n.members[:len(n.members)-without] {
+		urls = append(urls, m.url)
+	}
+	return must(client.Connect(n.t.Context(), client.Config{DialContext: n.net.Dialer(nil), URLs: urls, Patience: patience}))
 }
 
 // move begins an epoch in which the first validator has another address.
 func (n *network) move(epoch chain.Epoch) {
-	operator := n.operator()
+	operator := n.operator(0)
 	defer operator.Close()
 	must(operator.Submit(n.t.Context(), n.Act(0, &chain.SetValidators{AllowHalt: true, NewEpoch: chain.NewEpoch{
 		Epoch: epoch, Protocol: chain.FirstProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.MoveValidator, Address: "127.0.0.1:7500"}},
@@ -120,12 +125,15 @@ func (n *network) move(epoch chain.Epoch) {
 }
 
 // restartChain begins an epoch by the operators' keys, and the consent of a sole validator.
-func (n *network) restartChain(epoch chain.Epoch) {
-	ctx, operator := n.t.Context(), n.operator()
+func (n *network) restartChain(epoch chain.Epoch, removals ...chain.Edit) {
+	ctx, operator := n.t.Context(), n.operator(len(removals))
 	defer operator.Close()
 	base := must(operator.RestartBase(ctx))
+	if log := base.Log; log != nil && log.Seq > base.Seq { // it has voted for more than it has seen locked
+		base, log.Certified = log, base.Certified
+	}
 	must(operator.DeliverRestart(ctx, must(operator.ProveRestart(ctx, n.Act(0, &chain.Restart{
-		NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Succession: base.Appoint()}, After: base.Position(), Term: base.Rank.Term,
+		NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Succession: base.Appoint(), Edits: removals}, After: base.Position(), Term: base.Rank.Term,
 		Certified: base.Certified, Submitter: chaintest.Submitter.Public(), AcceptLoss: true,
 	}), chaintest.Submitter))))
 }

@@ -2,10 +2,10 @@ package validator
 
 import (
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/node/relay"
 	"kestrel/internal/protocol/wire"
 )
 
@@ -13,7 +13,8 @@ import (
 // So a waiting validator keeps telling the others of a lock that a follower has proven, until it has that itself.
 // A read node that crashes has not given its blocks up, so the latest lock that was ever proven is remembered and told as well.
 //
-//	offer = kind ‖ seq that a linked follower has proven ‖ latest seq that any has
+//	offer = kind ‖ lock that a linked follower has proven ‖ latest lock that any has
+//	lock  = seq ‖ term
 const kindOffer = kindForwardReply + 1
 
 // offerLifetime outlasts lost messages, and a read node's move to another validator.
@@ -24,30 +25,40 @@ const returnTime = 20 * time.Second
 
 // An offer is a lock that a read node has proven to a validator. It counts until a steady time.
 type offer struct {
-	locked uint64
-	until  time.Duration
+	lock  relay.ProvenLock
+	until time.Duration
 }
 
-// An offerBook is what read nodes have proven to any validator. But for latest, it belongs to the loop.
+// An offerBook is what read nodes have proven to any validator. It belongs to the loop.
 type offerBook struct {
 	// standing has each validator's last offer.
 	standing [chain.MaxValidators]offer
-	// latest is the latest lock that was ever proven, and givenUp the latest that an operator has ordered us to go on without.
-	latest  atomic.Uint64
+	// latest is the latest lock that was ever proven, and givenUp the seq up to which an operator has ordered us to go on without it.
+	latest  relay.ProvenLock
 	givenUp uint64
 	// returnsBy is when a read node that has gone will have had time to return.
 	returnsBy time.Duration
 }
 
-// tellOffer is called every operatorPoll.
+// remember keeps the latest lock that no restart has undone.
+func (b *offerBook) remember(lock relay.ProvenLock, network *chain.Network) {
+	if b.latest.UndoneIn(network) {
+		*b = offerBook{}
+	}
+	if lock.Seq > b.latest.Seq && !lock.UndoneIn(network) {
+		b.latest = lock
+	}
+}
+
+// tellOffer runs on the loop, every operatorPoll.
 func (n *node) tellOffer() {
-	_, locked := n.relays.FurthestFollower()
-	latest := max(locked, n.offers.latest.Load())
-	if beyond, waiting := n.Awaits(); !waiting || latest <= beyond {
+	_, linked := n.relays.FurthestFollower()
+	n.noteOffer(n.self, linked, linked)
+	latest := n.offers.latest
+	if beyond, waiting := n.Awaits(); !waiting || latest.Seq <= beyond {
 		return
 	}
-	n.noteOffer(n.self, locked, latest)
-	message := wire.AppendNumbers([]byte{kindOffer}, locked, latest)
+	message := wire.AppendNumbers([]byte{kindOffer}, linked.Seq, uint64(linked.Term), latest.Seq, uint64(latest.Term))
 	for _, v := range n.replica.Network().Voters() {
 		if v != n.self {
 			n.Send(v, wire.Urgent, message)
@@ -57,38 +68,38 @@ func (n *node) tellOffer() {
 
 func (n *node) hearOffer(from chain.Validator, data []byte) error {
 	d := chain.NewDecoder(data[1:])
-	locked, latest := d.Uint64(), d.Uint64()
+	read := func() relay.ProvenLock { return relay.ProvenLock{Seq: d.Uint64(), Term: chain.Term(d.Uint64())} }
+	linked, latest := read(), read()
 	if err := d.Finish(); err != nil {
 		return err
 	}
-	n.noteOffer(from, locked, latest)
+	n.post(func() { n.noteOffer(from, linked, latest) })
 	return nil
 }
 
-func (n *node) noteOffer(to chain.Validator, locked, latest uint64) {
-	n.post(func() {
-		n.offers.latest.Store(max(latest, n.offers.latest.Load()))
-		if locked > n.replica.Tips().Locked.Seq {
-			n.offers.standing[to], n.offers.returnsBy = offer{locked, n.steady() + offerLifetime}, n.steady()+returnTime
-		}
-	})
+// noteOffer runs on the loop.
+func (n *node) noteOffer(to chain.Validator, linked, latest relay.ProvenLock) {
+	network := n.replica.Network()
+	n.offers.remember(latest, network)
+	if linked.Seq > n.replica.Tips().Locked.Seq && !linked.UndoneIn(network) {
+		n.offers.standing[to], n.offers.returnsBy = offer{linked, n.steady() + offerLifetime}, n.steady()+returnTime
+	}
 }
 
 // lacksOffered reports whether a read node has ever proven a later lock than ours, which no operator has given up. It runs on the loop.
 func (n *node) lacksOffered() bool {
-	_, locked := n.relays.FurthestFollower()
-	latest := max(locked, n.offers.latest.Load())
-	n.offers.latest.Store(latest)
-	return latest > max(n.replica.Tips().Locked.Seq, n.offers.givenUp)
+	_, linked := n.relays.FurthestFollower()
+	n.offers.remember(linked, n.replica.Network())
+	return n.offers.latest.Seq > max(n.replica.Tips().Locked.Seq, n.offers.givenUp)
 }
 
-// latestOffer names the read node with the latest lock that any validator has been shown, and returns that lock's seq. It runs on the loop.
+// latestOffer names the linked read node with the latest lock that any validator has been shown, and returns that lock's seq. It runs on the loop.
 func (n *node) latestOffer() (holder string, locked uint64) {
-	address, locked := n.relays.FurthestFollower()
-	holder = "the read node at " + address
+	address, linked := n.relays.FurthestFollower()
+	holder, locked = "the read node at "+address, linked.Seq
 	for v, o := range n.offers.standing {
-		if o.locked > locked && n.steady() < o.until {
-			holder, locked = fmt.Sprintf("a read node that follows validator %d", v), o.locked
+		if o.lock.Seq > locked && n.steady() < o.until {
+			holder, locked = fmt.Sprintf("a read node that follows validator %d", v), o.lock.Seq
 		}
 	}
 	return holder, locked

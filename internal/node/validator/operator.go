@@ -79,7 +79,7 @@ func (n *node) serveOperator(ctx context.Context) {
 		if forkWarning.due(now, len(view.AcrossFork) > 0) {
 			n.Log.Warn(describeSettledFork(view.AcrossFork))
 		}
-		n.tellOffer()
+		n.post(n.tellOffer)
 		if err := n.takeTrustOrder(ctx); err != nil {
 			n.Log.Warn("cannot take an order to trust the disk", "error", err)
 		}

@@ -208,24 +208,30 @@ const longBreak = 2 * time.Second
 type liveTime struct {
 	boot  uint64
 	total time.Duration
+	// cutShort adds up the spells before this one that ended within linkTime, since the last that did not.
+	cutShort time.Duration
 	// liveAt is the time of the last sample in which the peer was in touch, and broken says that there was a later one.
 	liveAt time.Time
 	broken bool
 }
 
 // observe returns the total, or 0 for a peer that is out of touch.
+// One that keeps crashing or being cut off will give its read nodes no longer, so its short spells count once they add up to linkTime.
 func (l *liveTime) observe(now time.Time, boot uint64, live bool) time.Duration {
 	if !live {
 		l.broken = true
 		return 0
 	}
 	if since := now.Sub(l.liveAt); boot != l.boot || since > longBreak {
+		if l.cutShort += l.total; l.total >= linkTime {
+			l.cutShort = 0
+		}
 		l.total = 0
 	} else if !l.broken {
 		l.total += since
 	}
 	l.boot, l.liveAt, l.broken = boot, now, false
-	return l.total
+	return l.total + max(0, l.cutShort-linkTime)
 }
 
 func (h *peerHistory) usualRoundTrip(now time.Time, latest time.Duration) time.Duration {

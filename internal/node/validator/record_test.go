@@ -229,6 +229,55 @@ func TestSnapshotsOfTheLastRunDoNotResumeTheChainPastAReadNode(t *testing.T) {
 	})
 }
 
+func TestAValidatorThatKeepsCrashingDoesNotStopAColdStart(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newRecordingNetwork(t, 3)
+		n.pay(0, 0)
+		for v := range 3 {
+			n.stop(v)
+		}
+		time.Sleep(time.Minute)
+		n.start(0)
+		n.start(1)
+		for range 6 {
+			n.start(2)
+			time.Sleep(linkTime - 2*time.Second)
+			n.stop(2)
+		}
+		n.pay(0, 0)
+	})
+}
+
+// Three of five validators are gone, so the others cannot take the read node's blocks, and the operators give those up.
+func TestALockThatARestartLeavesOutHoldsNoDiskBack(t *testing.T) {
+	for _, linked := range []bool{true, false} {
+		memnet.Run(t, fmt.Sprint("linked ", linked), func(t *testing.T) {
+			n, data := newRecordingNetwork(t, 5), t.TempDir()
+			n.pay(0, 0)
+			n.stop(1)
+			time.Sleep(time.Second)
+			n.stop(0)
+			_, stopReader := n.startReader(func(config *reader.Config) { config.Data, config.Seeds = data, []string{n.members[2].url} })
+			n.pay(2, 2)
+			time.Sleep(20 * time.Second)
+			stopReader()
+			var removals []chain.Edit
+			for v := 2; v < 5; v++ {
+				n.stop(v)
+				removals = append(removals, chain.Edit{Kind: chain.RemoveValidator, Validator: chain.Validator(v)})
+			}
+			n.start(0)
+			n.start(1)
+			_, stopReader = n.startReader(func(config *reader.Config) { config.Data = data })
+			if time.Sleep(8 * time.Second); !linked {
+				stopReader()
+			}
+			n.restartChain(8, removals...)
+			n.pay(0, 0)
+		})
+	}
+}
+
 func TestAnOrderToTrustADiskWaitsForAReadNodeThatHasJustGone(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newNetwork(t, 3)

@@ -145,7 +145,7 @@ func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 	if err != nil {
 		return "", err
 	}
-	n.offers.givenUp = n.offers.latest.Load()
+	n.offers.givenUp = n.offers.latest.Seq
 	return fmt.Sprintf("%s It gives up what a read node had shown, up to partial block %d.", outcome, n.offers.givenUp), nil
 }
 
@@ -171,7 +171,9 @@ func (n *node) diskAwaitsReadNodes() bool {
 	view := n.currentView()
 	n.hasVoted = view.Voting
 	// After a mere reboot most logs hold what any read node has locked, so none can keep the chain waiting by withholding it.
-	return n.lacksOffered() && (n.onACopy || n.offers.latest.Load() > view.Head) || n.awaitsReadNodes(view.Wait.Absent)
+	lacks, offered := n.lacksOffered(), n.offers.latest
+	inLog := !n.onACopy && view.Head >= offered.Seq && view.HeadTerm >= offered.Term
+	return lacks && !inLog || n.awaitsReadNodes(view.Wait.Absent)
 }
 
 // awaitsReadNodes reports whether this validator, or one that is not absent, came back so lately that its read nodes may have yet to link.
