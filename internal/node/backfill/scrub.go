@@ -23,21 +23,31 @@ func (b *Backfill) Checked() bool {
 
 // scrub reads the store round and round, so that damage is mended while other nodes still have that history.
 func (b *Backfill) scrub(ctx context.Context) {
-	for changes := b.Store.DamageChanges(); b.scrubOnce(ctx); changes = b.Store.DamageChanges() {
+	for ctx.Err() == nil {
+		changes := b.Store.DamageChanges()
+		if !b.scrubOnce(ctx) {
+			wait.For(ctx, scrubPause)
+			continue
+		}
 		b.scrubbed.Store(new(changes))
 		for ended := time.Now(); wait.For(ctx, busyPause) && b.Checked() && time.Since(ended) < scrubPause; {
 		}
 	}
 }
 
-// scrubOnce reports whether it got to the end. While the node waits for it, it takes a fifth of the time, and otherwise keeps to bytesPerSecond too.
+// scrubOnce reports whether it has read everything. While the node waits for it, it takes a fifth of the time, and otherwise keeps to bytesPerSecond too.
 // On a busy node it slows down, but never stops, for the node may be busy for ever.
 func (b *Backfill) scrubOnce(ctx context.Context) bool {
 	scrub, pace, began := b.Store.Scrub(), newPacer(ctx, b.Host), time.Now()
 	for ctx.Err() == nil {
+		skipped := scrub.Skipped()
 		cost, more := scrub.Step()
+		if skipped == nil && scrub.Skipped() != nil {
+			b.scrubbed.Store(nil)
+			b.Log.Error("a part of the database cannot be read, so this node counts as no holder of history; replace the disk if that lasts", "error", scrub.Skipped())
+		}
 		if !more {
-			return true
+			return scrub.Skipped() == nil
 		}
 		awaited := !b.Checked() && len(b.Store.Damaged()) == 0 && b.Store.Err() == nil && !scrub.Failing()
 		if awaited {

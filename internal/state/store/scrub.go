@@ -24,6 +24,9 @@ type Scrub struct {
 	next  Key
 	// failingSince is when its reads began to meet errors of the machine, or zero.
 	failingSince time.Time
+	// stuckSince is the same for the database itself, and skipped the error for which it has left rows out, or nil.
+	stuckSince time.Time
+	skipped    error
 	// changes is what DamageChanges was when the list was last found full, and changedAt since when.
 	changes   int64
 	changedAt time.Time
@@ -40,9 +43,19 @@ func (c *Scrub) Step() (cost int, more bool) {
 		return 0, false // Memory does not decay.
 	}
 	var rows []sizedKey
-	if s.use("read", func() (err error) { rows, err = s.database.rowsFrom(c.next); return err }) != nil {
+	var failure error
+	if s.use("read", func() error {
+		if rows, failure = s.database.rowsFrom(c.next); errors.Is(failure, ErrCorrupt) {
+			return failure
+		}
+		return nil
+	}) != nil {
 		return scrubBytes, true
 	}
+	if failure != nil {
+		return scrubBytes, c.waitOrSkip(failure)
+	}
+	c.stuckSince = time.Time{}
 	for _, row := range rows {
 		if c.awaitsRoom(row.Table) || cost >= scrubBytes {
 			return max(cost, scrubBytes), true
@@ -59,6 +72,21 @@ func (c *Scrub) Step() (cost int, more bool) {
 	return cost, len(rows) == scrubRows
 }
 
+// waitOrSkip goes on with the next table once the database has given errors of the machine for long. It reports whether there is one.
+func (c *Scrub) waitOrSkip(failure error) (more bool) {
+	if c.stuckSince.IsZero() {
+		c.stuckSince = time.Now()
+	}
+	if time.Since(c.stuckSince) < scrubPatience {
+		return true
+	}
+	c.skipped, c.next = failure, Key{Table: c.next.Table + 1}
+	return c.next.Table != 0
+}
+
+// Skipped returns the error for which it has left out rows that it cannot name, or nil.
+func (c *Scrub) Skipped() error { return c.skipped }
+
 func (c *Scrub) awaitsRoom(table Table) bool {
 	if seriesOf[table] == "" || hasRoom(c.store.Damaged(), table) {
 		return false
@@ -73,7 +101,7 @@ func (c *Scrub) awaitsRoom(table Table) bool {
 }
 
 // Failing reports whether its latest read met an error of the machine.
-func (c *Scrub) Failing() bool { return !c.failingSince.IsZero() }
+func (c *Scrub) Failing() bool { return !c.failingSince.IsZero() || !c.stuckSince.IsZero() }
 
 // read is Store.committed, but at first returns an error of the machine as it is, and does not list the row.
 func (c *Scrub) read(key Key) (value []byte, failure error) {
@@ -86,7 +114,7 @@ func (c *Scrub) read(key Key) (value []byte, failure error) {
 		c.failingSince = time.Time{}
 		return value, s.noteRead(key, nil)
 	case errors.Is(failure, ErrCorrupt):
-	case !c.Failing():
+	case c.failingSince.IsZero():
 		c.failingSince = time.Now()
 		return nil, failure
 	case time.Since(c.failingSince) < scrubPatience:
