@@ -49,7 +49,7 @@ const keepFoldersWarning = "\nWARNING: the validators that this restart leaves b
 	"Keep their folders: see 'History that only a removed validator has' in the runbook.\n"
 
 // checkHolders fails if a restart leaves a validator behind whose history none of the other holders has. A restart does not pass through a lane, which would check that.
-// It only warns of those that have not answered, since they are usually the reason for the restart.
+// One that has not answered may hold everything.
 func checkHolders(holders []holder, previous *chain.Committee, seats []chain.Seat) (warning string, err error) {
 	var staying, leaving []holder
 	for _, h := range holders {
@@ -70,6 +70,14 @@ func checkHolders(holders []holder, previous *chain.Committee, seats []chain.Sea
 			return keepFoldersWarning, fmt.Errorf("it could lose history: %s keeps blocks from %d on and signed payments from block %d on, and no node that stays is known to hold them all. "+
 				"Name an archive with --node, or wait until a validator that stays has fetched them. If the restart cannot wait, keep that folder, and add --give-up-history",
 				h.url, h.Blocks.Any, h.SubBlocks.Any)
+		}
+	}
+	for _, v := range previous.Voters() {
+		key := previous.Key(v)
+		stays := slices.ContainsFunc(seats, func(s chain.Seat) bool { return s.Key == key })
+		if len(staying) > 0 && !stays && !slices.ContainsFunc(holders, func(h holder) bool { return slices.Contains(h.keys, key) }) {
+			return keepFoldersWarning, fmt.Errorf("it could lose history: validator %d has not said what it keeps, and no node that stays is known to hold every block and signed payment. "+
+				"Name it or an archive with --node. If it is gone, or the restart cannot wait, keep any folder of it, and add --give-up-history", v)
 		}
 	}
 	if previous.KeysKept(seats) < previous.Members() {

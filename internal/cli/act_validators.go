@@ -180,7 +180,7 @@ type draftRestartCommand struct {
 	Out           string      `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
 	Epoch         chain.Epoch `placeholder:"N" help:"The epoch to begin. It must be above that of every node, on either side of a fork (default: eight above that of the nodes that are asked)."`
 	AcceptLoss    bool        `help:"Force the restart, although it may undo final payments: after a fork, when half of the validators or more are lost, or when an ordinary restart is refused. Every signer is shown this."`
-	GiveUpHistory bool        `help:"Draft it even if a validator that it leaves behind holds old blocks which no other node that is named does."`
+	GiveUpHistory bool        `help:"Draft it even if a validator that it leaves behind may hold old blocks which no other node that is named does."`
 	editFlags
 	appointmentFlags
 	clientFlags

@@ -36,7 +36,7 @@ func TestADraftedRestartDoesNotGiveRemovedKeysTheirSeatsBack(t *testing.T) {
 				node = behind
 			}
 
-			draft := "act draft restart --accept-loss --move 1=v1.example.com:7500 --out " + path + " --node " + w.Serve(node, rpc.Limits{}).URL
+			draft := "act draft restart --accept-loss --give-up-history --move 1=v1.example.com:7500 --out " + path + " --node " + w.Serve(node, rpc.Limits{}).URL
 			w.expectOf(strings.Fields(draft), 0, "Remove validator 3.*AS IT WAS AT THAT PARTIAL BLOCK")
 			file, err := actfile.Load(path)
 			if err != nil {
@@ -186,7 +186,7 @@ func TestSubmitNeverCallsARestartRefusedOnceItHasBeenSent(t *testing.T) {
 	ahead.Follow(node)
 	ahead.Finalize()
 	lost := w.Serve(node, rpc.Limits{})
-	draft := []string{"act", "draft", "restart", "--out", path, "--node", lost.URL}
+	draft := []string{"act", "draft", "restart", "--give-up-history", "--out", path, "--node", lost.URL}
 	for v := range chain.Validator(rpctest.Lanes) {
 		if v != lost.Health().Lane {
 			draft = append(draft, "--remove", fmt.Sprint(v))
@@ -222,7 +222,7 @@ func TestSubmitNeverCallsARestartRefusedOnceItHasBeenSent(t *testing.T) {
 // It returns the file with the operators' signatures, which the caller must save.
 func (w *wallet) draftForcedRestart(t *testing.T, node *rpctest.Node, path string) *actfile.File {
 	t.Helper()
-	draft := []string{"act", "draft", "restart", "--accept-loss", "--out", path, "--node", node.URL}
+	draft := []string{"act", "draft", "restart", "--accept-loss", "--give-up-history", "--out", path, "--node", node.URL}
 	for v := range chain.Validator(rpctest.Lanes) {
 		if v != node.Health().Lane {
 			draft = append(draft, "--remove", fmt.Sprint(v))
@@ -364,4 +364,24 @@ func TestARestartDoesNotLeaveTheLastHolderOfABlockBehindUnlessToldTo(t *testing.
 	if text := draft(1, "", 0, ""); strings.Contains(text, "WARNING") {
 		t.Errorf("with the holder kept, the draft says:\n%s", text)
 	}
+}
+
+func TestARestartTakesASilentValidatorToHoldEverything(t *testing.T) {
+	w := newWallet(t)
+	keeper, pruner := w.NewNode(replica.Options{CheckpointEvery: 2}), w.NewNode(replica.Options{CheckpointEvery: 2, Retain: 4})
+	for range 30 {
+		keeper.LockAt(keeper.Seal(true, nil).Seq)
+		pruner.FollowSealed(keeper)
+		pruner.Settle()
+	}
+	keeper.Store.Commit()
+	pruner.Store.Commit()
+	nodes := []*rpctest.Node{w.Serve(keeper, rpc.Limits{}), w.Serve(pruner, rpc.Limits{})}
+	draft := func(named int, flags string, exit int, pattern string) {
+		line := fmt.Sprintf("act draft restart --accept-loss --remove %d --out %s/act --node %s %s", nodes[1-named].Health().Lane, t.TempDir(), nodes[named].URL, flags)
+		w.expectOf(strings.Fields(line), exit, pattern)
+	}
+	draft(1, "", exitDeclined, "")
+	draft(1, "--give-up-history", 0, "WARNING.*Keep their folders")
+	draft(0, "", 0, "")
 }

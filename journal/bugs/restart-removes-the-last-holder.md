@@ -10,7 +10,7 @@
 
 We weighed checking when the validators consent. A validator counts as a holder only once it has read its history back, which after a crash can take hours, and a refusal would cost a second round of signatures while the chain is down.
 
-**What is left.** Of a validator that does not answer, the draft can only warn. A restart deletes nothing from that one's disk.
+**What was left.** Of a validator that did not answer, the draft only warned, until [a later fix](silent-or-rekeyed-holder-is-removed.md).
 
 **Cost.** One more question to each node, and a new parameter of `kestrel_epochs`.
 
