@@ -12,3 +12,4 @@
 The signed payments that the archive had yet to fetch stay missing, and are reported so. Their receipts are kept. [They are now far fewer](archive-lacks-its-last-second.md).
 
 **Test.** `TestTheChainResumesFromAnArchiveNodesFolder` and `TestAValidatorOnAnArchiveNodesFolderFollowsAProposerThatNeedsIt` in `internal/protocol/consensus`.
+`TestAValidatorWithoutItsHeadsMarksTakesAnUnlockedTail` in `internal/protocol/consensus` shows that a validator whose head came from a snapshot gains from this too.

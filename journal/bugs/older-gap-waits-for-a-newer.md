@@ -8,7 +8,7 @@
 
 **Fix.** A gap can be opened under any span. When every source has failed on one, the next older gets its turn.
 
-**What is left.** Each gap is filled from its top, by parent hashes. So the blocks under one that nobody has stay missing, down to the next span, and are reported so: `operator/known-blocks-under-a-lost-one`.
+**What was left.** Each gap was filled only from its top. [A later fix](blocks-under-a-lost-one.md) fetches the blocks under one that nobody has.
 
 **Cost.** None.
 

@@ -36,7 +36,7 @@ type request struct {
 	answer chan []byte
 }
 
-// parse returns the function that reads the answer to a want, a wantLedger, a wantHeld, or the first byte of a report.
+// parse returns the function that reads the answer to a want, a wantLedger, a wantHeld, a wantDescent, or the first byte of a report.
 func (b *Backfill) parse(body []byte) (read func() []byte, err error) {
 	if bytes.Equal(body, []byte{kindReport}) {
 		return func() []byte { return b.newReport().encode() }, nil
@@ -48,6 +48,10 @@ func (b *Backfill) parse(body []byte) (read func() []byte, err error) {
 	if len(body) > 0 && body[0] == kindWantHeld {
 		w, err := chain.Decode[wantHeld](body)
 		return func() []byte { return b.answerHeld(w) }, err
+	}
+	if len(body) > 0 && body[0] == kindWantDescent {
+		w, err := chain.Decode[wantDescent](body)
+		return func() []byte { return b.answerDescent(w) }, err
 	}
 	w, err := chain.Decode[want](body)
 	return func() []byte { return b.answerUpTo(b.Replica.Tips().Shown.Seq, w) }, err // An archive does not wait for finality.
@@ -61,10 +65,12 @@ func (b *Backfill) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	defer b.serving.Add(-1)
-	if b.serving.Add(1) > maxRequests {
-		http.Error(w, "too many archives are asking", http.StatusServiceUnavailable)
-		return
+	if body[0] != kindWantHeld { // Its answer is tiny, and validators do not prune without it.
+		defer b.serving.Add(-1)
+		if b.serving.Add(1) > maxRequests {
+			http.Error(w, "too many archives are asking", http.StatusServiceUnavailable)
+			return
+		}
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), transferPatience)
 	defer cancel()

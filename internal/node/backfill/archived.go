@@ -74,7 +74,7 @@ func (b *Backfill) askHowFar(ctx context.Context, archives *seeds, url string, f
 		d := chain.NewDecoder(answer)
 		held.Read(d)
 		d.Fill(hash[:])
-		if ours, err := b.Replica.Header(held.Blocks - 1); d.Finish() != nil || err != nil || ours.Hash != hash {
+		if ours, known := b.Replica.FinalHash(held.Blocks - 1); d.Finish() != nil || !known || ours != hash {
 			break // It may be on another chain.
 		}
 		from = replica.Archived{Blocks: max(from.Blocks, held.Blocks), Bodies: max(from.Bodies, min(held.Bodies, held.Blocks))}

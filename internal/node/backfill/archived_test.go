@@ -77,3 +77,76 @@ func TestAValidatorPrunesOnlyWhatItsArchiveHolds(t *testing.T) {
 		}
 	}
 }
+
+// askArchive has the skipper ask an archive once how far it may prune, and then gives it the chance to.
+func (w *world) askArchive(t *testing.T, seed *Backfill) {
+	t.Helper()
+	w.skipper.Store.Commit()
+	b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Seeds: []string{"http://archive"}, Log: slog.New(slog.DiscardHandler)})
+	reach(b, seed)
+	ctx, stop := context.WithTimeout(t.Context(), 3*archivedInterval/2)
+	defer stop()
+	var running sync.WaitGroup
+	running.Go(func() { seed.serve(ctx) })
+	b.watchArchives(ctx, b.guests.archives)
+	running.Wait()
+	w.grow(8)
+	w.follow()
+	w.skipper.Store.Commit()
+}
+
+func (w *world) holdsBlock(block uint64) bool {
+	_, err := w.skipper.Block(api.BlockParams{Number: block, SubBlocks: true})
+	return err == nil
+}
+
+func TestASnapshotDoesNotLetPruningOutrunTheArchive(t *testing.T) {
+	for _, options := range []replica.Options{{Retain: 4}, {RetainBodies: 4}} {
+		for _, archiveSkips := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(0)
+				options.CheckpointEvery, options.AwaitArchives = 2, true
+				w.skipper = w.NewNode(options)
+				archive := w.NewNode(replica.Options{CheckpointEvery: 2, KeepBodies: true})
+				seed := New(Config{Store: archive.Store, Replica: archive.Reader, Host: spareHost{archive}})
+				w.grow(5)
+				archive.FollowSealed(w.source)
+				archive.Store.Commit()
+				w.grow(5)
+				w.follow()
+				late := w.NewNode(replica.Options{CheckpointEvery: 2, KeepBodies: true})
+				late.FollowSealed(w.source)
+				w.skip(t, 10)
+				if archiveSkips { // It has the same gap.
+					succeed(t, late.RestoreFrom(w.source))
+				}
+				if w.askArchive(t, seed); w.holdsBlock(5) || !w.holdsBlock(6) {
+					t.Errorf("with an archive that ends at block 5, it holds that: %v, and the next: %v", w.holdsBlock(5), w.holdsBlock(6))
+				}
+				late.FollowSealed(w.source)
+				late.Store.Commit()
+				last := w.source.Final().Header.Block
+				if w.askArchive(t, New(Config{Store: late.Store, Replica: late.Reader, Host: spareHost{late}})); w.holdsBlock(6) || w.holdsBlock(last) {
+					t.Error("it keeps what the archive holds")
+				}
+			})
+		}
+	}
+}
+
+func TestAnArchiveWithoutAFreePlaceStillSaysWhatItHolds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		w.skipper = w.NewNode(replica.Options{CheckpointEvery: 2, Retain: 4, AwaitArchives: true})
+		archive := w.NewNode(replica.Options{KeepBodies: true})
+		w.grow(10)
+		w.follow()
+		archive.FollowSealed(w.source)
+		archive.Store.Commit()
+		seed := New(Config{Store: archive.Store, Replica: archive.Reader, Host: spareHost{archive}})
+		seed.serving.Store(maxRequests)
+		if w.askArchive(t, seed); w.holdsBlock(10) {
+			t.Error("the validator does not prune")
+		}
+	})
+}

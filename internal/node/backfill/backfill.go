@@ -3,7 +3,7 @@
 // replacing disks one after another would lose final blocks. An archive, which is a read
 // node that keeps everything, gets its old blocks and all its sub-blocks in the same way.
 //
-// It walks down from the node's own certified chain by parent hashes, so it trusts
+// It walks down from the node's own certified chain by parent hashes, and past blocks that nobody has by a proof of descent, so it trusts
 // no peer. It owns slow goroutines that ask, answer, and look for damage, which
 // make way whenever the node is busy. The writer only has to accept each block.
 // Validators also tell each other what they hold, so that no act removes the last holder of a block.
@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -237,7 +238,7 @@ func (b *Backfill) rebuildAncestry(ctx context.Context, pace *pacer) {
 
 var errOvertaken = errors.New("the history has changed")
 
-// fill works until a gap is closed. If no source has anything for the newest, the older ones get their turns.
+// fill works until a gap is closed. If no source has anything for the newest, it is split where one has, and the older ones get their turns.
 func (b *Backfill) fill(ctx context.Context, newest *replica.Gap, pace *pacer) error {
 	gaps, turn, failures := []*replica.Gap{newest}, 0, 0
 	for looked := time.Now(); ctx.Err() == nil; {
@@ -266,7 +267,13 @@ func (b *Backfill) fill(ctx context.Context, newest *replica.Gap, pace *pacer) e
 		if failures++; failures < max(b.sources.count(), leastTries) {
 			continue
 		}
-		if turn == len(gaps)-1 {
+		lower, err := b.split(ctx, gap, pace)
+		if err != nil {
+			return err
+		}
+		if lower != nil {
+			gaps = slices.Insert(gaps, turn+1, lower)
+		} else if turn == len(gaps)-1 {
 			if older, _ := gap.Older(); older != nil {
 				gaps = append(gaps, older)
 			}

@@ -107,8 +107,8 @@ func (r *report) counts() bool { return r != nil && time.Since(r.heardAt) <= rep
 
 // CheckChange fails if a change removes a validator whose history none of those that stay is known to hold.
 // One that is silent may hold all that it last meant to keep, or if it was never heard, everything. So then one that stays
-// must keep as much, and lack nothing. It does not block.
-func (b *Backfill) CheckChange(self chain.Validator, change *chain.SetValidators) error {
+// must keep as much, and lack nothing. A new key that a validator has not loaded removes it too, since that key may be on another host. It does not block.
+func (b *Backfill) CheckChange(self chain.Validator, change *chain.SetValidators, loaded func(chain.Validator, chain.PublicKey) bool) error {
 	reportOf := func(v chain.Validator) *report {
 		if v == self {
 			return b.own.Load()
@@ -118,7 +118,10 @@ func (b *Backfill) CheckChange(self chain.Validator, change *chain.SetValidators
 	var leaving []chain.Validator
 	var staying []*report
 	for _, v := range b.Replica.Network().Voters() {
-		if change.Touches(v, chain.RemoveValidator) {
+		movesOut := func(e chain.Edit) bool {
+			return e.Validator == v && e.Kind == chain.RekeyValidator && !loaded(v, e.Key)
+		}
+		if change.Touches(v, chain.RemoveValidator) || slices.ContainsFunc(change.Edits, movesOut) {
 			leaving = append(leaving, v)
 		} else if r := reportOf(v); r.counts() && r.final+levelBlocks >= b.Replica.Tips().Final.Block {
 			staying = append(staying, r)

@@ -59,7 +59,7 @@ func TestAValidatorMayLeaveOnlyOnceAnotherHoldsItsHistory(t *testing.T) {
 				}
 				for asked := range chain.Validator(2) {
 					change := &chain.SetValidators{NewEpoch: chain.NewEpoch{Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: 0}}}}
-					if err := peers[asked].CheckChange(asked, change); (err == nil) != fetched {
+					if err := peers[asked].CheckChange(asked, change, nil); (err == nil) != fetched {
 						t.Errorf("without %s, and fetched %v, validator %d says %v", name, fetched, asked, err)
 					}
 				}
@@ -118,7 +118,7 @@ func TestASilentValidatorMayLeaveOnlyIfAnotherRetainsAsMuch(t *testing.T) {
 		own := b.newReport()
 		own.heardAt = own.heardAt.Add(time.Hour) // however slowly the test runs
 		b.own.Store(own)
-		err := b.CheckChange(1, &chain.SetValidators{NewEpoch: chain.NewEpoch{Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: 0}}}})
+		err := b.CheckChange(1, &chain.SetValidators{NewEpoch: chain.NewEpoch{Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: 0}}}}, nil)
 		if (err == nil) != c.allowed {
 			t.Errorf("retaining %d, against %+v, it says %v", c.retain, c.theirs, err)
 		}

@@ -169,7 +169,7 @@ func TestAHolderCountsOnlyOnceItHasReadItsHistoryBack(t *testing.T) {
 		for _, mended := range []bool{false, true} {
 			skipper.busy.Store(!mended)
 			time.Sleep(time.Minute)
-			if err := peers[0].CheckChange(0, removeFirst); (err == nil) != mended {
+			if err := peers[0].CheckChange(0, removeFirst, nil); (err == nil) != mended {
 				t.Errorf("with the damage mended %v, removing the sound holder gives %v", mended, err)
 			}
 		}

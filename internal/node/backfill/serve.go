@@ -44,6 +44,9 @@ func (b *Backfill) serve(ctx context.Context) {
 func (b *Backfill) answer(w *want) []byte { return b.answerUpTo(b.Replica.Tips().Final.Seq, w) }
 
 func (b *Backfill) answerUpTo(latest uint64, w *want) []byte {
+	if w.lowest == anyOlder {
+		return b.answerOlder(min(w.seq, latest))
+	}
 	answer, began := beginAnswer(w.seq), time.Now()
 	if w.seq > latest {
 		return answer

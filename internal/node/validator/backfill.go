@@ -27,9 +27,10 @@ func (n *node) refuseRemoval(payment *chain.Payment) *api.Error {
 	if !ok || change.GiveUpHistory || change.Epoch <= epoch || governance.Ending(epoch) != nil {
 		return nil // Whatever else is wrong, the lane says.
 	}
-	if err := n.backfill.CheckChange(n.self, change); err != nil && governance.Authorize(payment.Act) == nil {
+	if err := n.backfill.CheckChange(n.self, change, n.core.HasLoaded); err != nil && governance.Authorize(payment.Act) == nil {
 		return api.Refusef(api.CodeActNotAllowed, "it could lose history: %v. Submit it again once kestrel_missing_blocks is 0 on one that stays "+
-			"and retains as much. If an archive has that history, or nobody needs it, draft it with --give-up-history", err)
+			"and retains as much, or once each validator that gets a new key has loaded it. "+
+			"If an archive has that history, or nobody needs it, draft it with --give-up-history", err)
 	}
 	return nil
 }

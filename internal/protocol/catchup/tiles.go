@@ -47,6 +47,9 @@ type TileExchange struct {
 
 	asked chain.Validator
 	askAt time.Duration
+	// lacking marks the peers that have said that they lack the tile which is wanted.
+	wanted  ancestry.TileID
+	lacking [chain.MaxValidators]bool
 }
 
 // NewTileExchange returns an exchange for the replica's ancestry.
@@ -60,6 +63,11 @@ func (x *TileExchange) Ask(now time.Duration) {
 		return
 	}
 	id, missing := x.replica.AncestryLog().Want()
+	if id != x.wanted {
+		x.wanted, x.lacking = id, [chain.MaxValidators]bool{}
+	}
+	mayHave := func(v chain.Validator) bool { return v != x.peers.Self && !x.lacking[v] }
+	x.replica.AwaitHashes(missing && slices.ContainsFunc(x.replica.Network().Voters(), mayHave))
 	for i := 0; missing && i < len(x.peers.Peers); i++ {
 		if x.asked = chain.Validator((int(x.asked) + 1) % len(x.peers.Peers)); x.peers.Peers[x.asked].Live {
 			x.send(x.asked, &TileRequest{TileID: id})
@@ -96,6 +104,9 @@ func (x *TileExchange) Take(now time.Duration, from chain.Validator, answer *Til
 		}
 		stored = true
 		id.Index--
+	}
+	if answer.first == x.wanted {
+		x.lacking[from] = !stored
 	}
 	if stored {
 		x.askAt = now + tileInterval

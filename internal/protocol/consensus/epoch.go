@@ -204,16 +204,25 @@ func (c *Core) refuseChange(act *chain.Act) *api.Error {
 	}
 	readiness, err := change.Readiness(c.Network.Committee, func(v chain.Validator, key chain.PublicKey) bool {
 		p := &c.heard[v]
-		runs, next := c.health.Peers[v].Live && p.state.CanVote() && p.locked+catchup.RaftReach >= c.log.Locked().Seq, p.nextKey
+		runs := c.health.Peers[v].Live && p.state.CanVote() && p.locked+catchup.RaftReach >= c.log.Locked().Seq
 		if v == c.Self {
-			runs, next = !c.log.DiskIsStuck(), c.seat.nextKey(c.Key)
+			runs = !c.log.DiskIsStuck()
 		}
-		return runs && (key == c.Network.Key(v) || fingerprintOf(key) == next)
+		return runs && c.HasLoaded(v, key)
 	})
 	if err != nil || readiness.Acceptable() {
 		return nil
 	}
 	return api.Refusef(api.CodeActNotAllowed, "it would halt the chain: %v. Submit it again once they are ready, or draft it with --allow-halt", readiness)
+}
+
+// HasLoaded reports whether a key is a validator's present one, or the next that it last said it holds.
+func (c *Core) HasLoaded(v chain.Validator, key chain.PublicKey) bool {
+	next := c.heard[v].nextKey
+	if v == c.Self {
+		next = c.seat.nextKey(c.Key)
+	}
+	return key == c.Network.Key(v) || fingerprintOf(key) == next
 }
 
 func (c *Core) refuseEarlyProtocol(change *chain.SetValidators) *api.Error {

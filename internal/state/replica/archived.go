@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"math"
 	"sort"
 
@@ -15,13 +16,38 @@ func (r *Reader) AwaitsArchives() bool { return r.options.AwaitArchives && r.opt
 
 // SkipUnheld moves each seq past what the node does not hold itself, and so has no need to keep.
 func (r *Reader) SkipUnheld(a Archived) Archived {
-	tips := r.Tips()
+	v := r.published.Load()
 	firstWhole, _, _ := r.store.Bounds(store.Wholes)
-	a = Archived{max(a.Blocks, tips.Oldest), max(a.Bodies, tips.Oldest, firstWhole)}
-	for a.Bodies <= tips.Final.Seq && r.store.Has(store.Bodiless, a.Bodies) {
-		a.Bodies++
+	a.Blocks, _ = r.heldRun(v, a.Blocks)
+	for a.Bodies = max(a.Bodies, firstWhole); ; a.Bodies++ {
+		if a.Bodies, _ = r.heldRun(v, a.Bodies); a.Bodies > v.final || !r.store.Has(store.Bodiless, a.Bodies) {
+			return a
+		}
 	}
-	return a
+}
+
+// heldRun returns the first unbroken run of final partial blocks that the history has from a seq on, excluding its end.
+// If a header cannot be read, it is the empty run at that seq.
+func (r *Reader) heldRun(v *view, seq uint64) (first, end uint64) {
+	for i, s := range v.history[:len(v.history)-1] {
+		first, next := max(seq, s.after+1), v.history[i+1].after
+		if first > next {
+			continue
+		}
+		readable := true
+		end = first + uint64(sort.Search(int(next-first), func(n int) bool {
+			header, err := r.header(v, first+uint64(n))
+			readable = readable && (err == nil || errors.Is(err, ErrPruned) && !errors.Is(err, store.ErrUnreadable))
+			return err != nil || header.Slot >= s.until
+		}))
+		if !readable {
+			return seq, seq
+		} else if end > first {
+			return first, end
+		}
+	}
+	first = max(seq, v.history.latest().after+1)
+	return first, max(first, v.final+1)
 }
 
 // SetArchived lets pruning go so far, and no further. It returns how many blocks that keeps beyond the retention.
@@ -52,15 +78,15 @@ func (r *Reader) firstUnarchived() (blocks, bodies uint64) {
 
 // HeldFrom is an archive's side of that. It moves each seq past all that the node holds from there on, and means to keep for ever.
 func (r *Reader) HeldFrom(a Archived) Archived {
-	tips := r.Tips()
+	v := r.published.Load()
 	if !r.options.KeepBodies || r.options.bodiesKept() != 0 || r.unsurveyed() != 0 {
 		return a
 	}
 	unbrokenFrom := func(seq uint64) uint64 {
-		if seq < tips.Oldest || seq > tips.Final.Seq {
+		first, end := r.heldRun(v, seq)
+		if first != seq {
 			return seq
 		}
-		end := tips.Final.Seq + 1
 		for _, key := range r.store.Damaged() {
 			if damaged, ok := seqOf(key); ok && damaged >= seq {
 				end = min(end, damaged)

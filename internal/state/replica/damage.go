@@ -48,7 +48,7 @@ func (r *Reader) Repair() (wanted []Spoilt) {
 		}
 	}
 	for _, seq := range seqs {
-		if hash, ok := r.finalHash(seq); ok {
+		if hash, ok := r.FinalHash(seq); ok {
 			wanted = append(wanted, Spoilt{seq, hash, onlyBodies[seq]})
 		}
 	}
@@ -67,8 +67,8 @@ func seqOf(key store.Key) (seq uint64, ok bool) {
 	}
 }
 
-// finalHash returns the hash of a final partial block, by whichever way can be read.
-func (r *Reader) finalHash(seq uint64) (chain.Hash, bool) {
+// FinalHash returns the hash of a final partial block, by whichever way can be read.
+func (r *Reader) FinalHash(seq uint64) (chain.Hash, bool) {
 	v := r.published.Load()
 	hash, known := v.ancestry.Hash(seq)
 	if !known {

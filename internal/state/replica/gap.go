@@ -14,15 +14,25 @@ const lifetimeSlots = chain.Slot(chain.MaxLifetime / chain.SlotDuration)
 
 // Missing returns how many blocks lie between the history that leads to the head and the
 // oldest block that the replica should hold. A jump to a snapshot leaves them behind.
-// It also counts the blocks that are still without their sub-blocks, or may be, and one for each damaged row.
+// It also counts the blocks that are still without their sub-blocks, or may be, and one for each damaged row. It is at least 1 while hashes are awaited.
 func (r *Reader) Missing() uint64 {
 	v := r.published.Load()
 	top, err := r.header(v, v.history.latest().after)
 	if err != nil {
 		return 1 // It has just been pruned, or cannot be read.
 	}
-	return top.Block - min(top.Block, r.lastUnwanted()) + max(r.bodilessBlocks(), r.unsurveyedBlock()) + uint64(len(r.store.Damaged()))
+	missing := top.Block - min(top.Block, r.lastUnwanted()) + max(r.bodilessBlocks(), r.unsurveyedBlock()) + uint64(len(r.store.Damaged()))
+	if r.AwaitsHashes() {
+		return max(missing, 1)
+	}
+	return missing
 }
+
+// AwaitHashes says whether another validator may yet give tiles of the ancestry that a snapshot skipped. They outlast the blocks, and so may take longer to fetch.
+func (r *Writer) AwaitHashes(awaited bool) { r.awaitsHashes.Store(awaited) }
+
+// AwaitsHashes returns what AwaitHashes was last given.
+func (r *Reader) AwaitsHashes() bool { return r.awaitsHashes.Load() }
 
 // lastUnwanted returns the latest block that lies beyond the retention.
 func (r *Reader) lastUnwanted() uint64 {
@@ -69,6 +79,8 @@ type Mend struct {
 	// joins says that the span before is reached, and the two become one.
 	joins     bool
 	transfers []byte
+	// split, unless it is nil, is an empty span to put under old. Such a Mend adds no block.
+	split *span
 }
 
 // Gap returns the newest gap in the history, or nil. The gap calls rest after
@@ -119,6 +131,34 @@ func (g *Gap) Want() (seq uint64, hash chain.Hash, ok bool) {
 
 // WantsBodies reports whether the next partial block's sub-blocks would be kept.
 func (g *Gap) WantsBodies() bool { return g.replica.KeepsBodies(g.want.Block) }
+
+// SplitRange returns the seqs at which the gap may be split, both included. There are none if lowest is above highest.
+// Half of the spans are left to jumps, so that a source cannot push old ones off the list.
+func (g *Gap) SplitRange() (lowest, highest uint64) {
+	if len(g.replica.published.Load().history) >= maxSpans/2 {
+		return 1, 0
+	}
+	return g.below.after + 1, g.want.Seq - min(g.want.Seq, 1)
+}
+
+// Top returns the header that the span over the gap follows.
+func (g *Gap) Top() (*chain.Header, error) { return g.replica.Header(g.above.after) }
+
+// Fits reports whether a header closes a block that lies within the gap, and is wanted.
+func (g *Gap) Fits(h *chain.Header) bool {
+	return h.Closes && h.Seq < g.want.Seq && h.Slot >= g.below.until && h.Block > g.replica.lastUnwanted()
+}
+
+// Split cuts the gap in two at the end of a block, so that what lies under a block that nobody has can still be filled in.
+// The header Fits, and the caller has proven that the chain descends from it. Split returns the Mend for the writer, and the lower gap.
+func (g *Gap) Split(closing *chain.Header) (*Mend, *Gap, error) {
+	// It covers no expiry yet. Those from above.from on are in the index already, wherever they were settled.
+	empty := span{after: closing.Seq, from: g.above.from, until: closing.Slot + 1}
+	m := &Mend{block: closing.Block, old: g.above, belowUntil: g.below.until, split: &empty}
+	lower := &Gap{replica: g.replica, rest: g.rest, above: empty, below: g.below, latest: g.latest, want: closing.Position(), unindexed: map[chain.Expiry][]byte{}}
+	g.below = empty
+	return m, lower, g.write(store.Change{Key: store.Key{Table: store.Headers, N: closing.Seq}, Value: closing.Append(nil)})
+}
 
 // Add stores the wanted partial block, which the caller has verified.
 // If that completes a block, it returns the Mend for the writer. It fails with ErrFork
@@ -263,6 +303,12 @@ func (r *Writer) Mend(m *Mend) bool {
 	// The index's rows for the transfers of a block beyond the retention may have been swept.
 	if i < 0 || h.under(i).until != m.belowUntil || m.block <= r.lastUnwanted() {
 		return false
+	}
+	if m.split != nil {
+		r.draft.history = slices.Insert(h, i, *m.split)
+		r.saveProgress()
+		r.publish()
+		return true
 	}
 	if m.joins {
 		h[i-1].until = m.old.until

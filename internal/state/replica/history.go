@@ -8,7 +8,7 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// A span is an unbroken stretch of history. Each jump to a snapshot starts a new one.
+// A span is an unbroken stretch of history. Each jump to a snapshot starts a new one, and so does Gap.Split.
 type span struct {
 	// The frames after this seq are held, and so is its header, which closes a block.
 	after uint64

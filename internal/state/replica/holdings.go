@@ -90,7 +90,7 @@ func (r *Reader) Holdings() Holdings {
 	if first, _, ok := r.store.Bounds(store.Wholes); ok {
 		h.Bodies = Reach{max(blockOf(first, 1), keptFrom(r.options.bodiesKept(), expiringBlocks)), blockOf(first, next)}
 	}
-	if len(r.store.Damaged()) > 0 {
+	if len(r.store.Damaged()) > 0 || r.AwaitsHashes() {
 		h.Blocks.All = next
 	}
 	// What is beyond the retention may be pruned at any moment.

@@ -112,6 +112,8 @@ type Reader struct {
 
 	// archived is what SetArchived was last given, or nil.
 	archived atomic.Pointer[Archived]
+	// awaitsHashes says that skipped tiles of the ancestry are still to come.
+	awaitsHashes atomic.Bool
 
 	forks       Forks
 	epochs      epochs
