@@ -269,3 +269,65 @@ func TestFollowReportsARestartThoughTheNodeBeganFromASnapshot(t *testing.T) {
 		}
 	})
 }
+
+func TestFollowTellsAForksShorterSideFromAGapAtANodeFromASnapshot(t *testing.T) {
+	for _, c := range []struct {
+		name                      string
+		undone, unshown, lateJump bool
+		want                      error
+	}{
+		{name: "undone", undone: true, want: client.ErrConflict},
+		{name: "kept", want: client.ErrReset},
+		{name: "no upstream shows which", unshown: true, want: client.ErrConflict},
+		{name: "undone, and the node jumps later", undone: true, lateJump: true, want: client.ErrConflict},
+		{name: "kept, and the node jumps later", lateJump: true, want: client.ErrReset},
+	} {
+		memnet.Run(t, c.name, func(t *testing.T) {
+			f := start(t, 1)
+			followed, survivor := f.Nodes[0], f.NewNode(replica.Options{CheckpointEvery: 4})
+			followed.Finalize()
+			survivor.Follow(followed.Node)
+			followed.Finalize(f.Purchase(0, 1, 1))
+			cursor := f.follow(api.SubscribeParams{FromSeq: 2})("partial 2 [1], locked 2, final 2").Cursor
+			if !c.undone {
+				survivor.Follow(followed.Node)
+			}
+			for range 10 {
+				survivor.Finalize()
+			}
+			restart := f.RestartProof(survivor.LatestLock(), 8)
+			must(t, survivor.Learn(restart))
+			survivor.EnterEpoch()
+			for range 2 * ancestry.Width {
+				survivor.Finalize()
+				survivor.Settle()
+			}
+			asked := 0
+			f.Kept = func(_ context.Context, seq uint64, base *chain.Header) *chain.Ancestor {
+				if asked++; asked == 1 || c.unshown { // The upstream is busy at first.
+					return nil
+				}
+				kept, _ := survivor.Ancestry().Prove(seq, base.Seq)
+				return kept
+			}
+			emptied := f.NewNode(replica.Options{})
+			jump := func() { must(t, errors.Join(emptied.Learn(restart), emptied.RestoreFrom(survivor))) }
+			if !c.lateJump {
+				jump()
+			}
+			shop, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{f.Serve(emptied, rpc.Limits{}).URL}})
+			must(t, err)
+			defer shop.Close()
+			for event, err := range shop.Follow(f.ctx, api.SubscribeParams{Cursor: cursor}) {
+				if errors.Is(err, c.want) {
+					return
+				} else if err != nil || event.Type != api.EventHeartbeat {
+					t.Fatalf("got %q with the error %v", describe(event), err)
+				}
+				if c.lateJump && emptied.Tips().Shown.Seq == 0 {
+					jump()
+				}
+			}
+		})
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
 )
 
@@ -267,6 +268,45 @@ func TestAnIndexOnTheShorterSideOfASettledForkStopsVouching(t *testing.T) {
 		f.node.SetHealth(false, true)
 		time.Sleep(10 * time.Second)
 		s.expectConflict(paid)
+	})
+}
+
+func TestAnIndexOnTheShorterSideLearnsSoFromANodeThatBeganFromASnapshot(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.node.Finalize()
+		chosen, emptied := f.NewNode(replica.Options{CheckpointEvery: 4}), f.NewNode(replica.Options{})
+		chosen.Follow(f.node.Node)
+		shop, paid := f.newReceiver(), f.Purchase(0, 1, 100)
+		s := f.start().catchUp()
+		shop.answer(http.StatusServiceUnavailable)
+		s.addEndpoint(shop, paid.Payee, chain.Final)
+		f.node.Finalize(paid)
+		shop.await(1)
+		_ = s.stop()
+
+		for range 10 {
+			chosen.Finalize()
+		}
+		restart := f.RestartProof(chosen.LatestLock(), 8)
+		if err := errors.Join(chosen.Learn(restart), emptied.Learn(restart)); err != nil {
+			t.Fatal(err)
+		}
+		chosen.EnterEpoch()
+		for range 2 * ancestry.Width {
+			chosen.Finalize()
+			chosen.Settle()
+		}
+		if err := emptied.RestoreFrom(chosen); err != nil {
+			t.Fatal(err)
+		}
+		s = f.start(following(f.Serve(emptied, rpc.Limits{})))
+		time.Sleep(2 * time.Second)
+		s.expectConflict(paid)
+		before := len(shop.all())
+		if time.Sleep(2 * time.Second); len(shop.all()) != before {
+			t.Error("it still announces the payment")
+		}
 	})
 }
 

@@ -1,11 +1,14 @@
 package rpc
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/node/stream"
+	"kestrel/internal/wait"
 )
 
 func newHub(s *server) *stream.Hub {
@@ -42,7 +45,37 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 		}
 	}
 	id, start := s.Opened()
-	return c.reply(api.Subscription{Subscription: id, Cursor: start, AsOf: c.asOfHead()})
+	reply := func() *api.Error {
+		return c.reply(api.Subscription{Subscription: id, Cursor: start, AsOf: c.asOfHead()})
+	}
+	seq, base := s.Unchecked()
+	if base == nil {
+		return reply()
+	}
+	// The answer waits for this, since a client soon leaves a subscription that is silent.
+	refusal := c.detach(keptWait, func(ctx context.Context) *api.Error {
+		s.Check(c.server.hashBefore(ctx, seq, base))
+		c.look()
+		return reply()
+	})
+	if refusal != nil {
+		c.answered = nil
+		c.session.subscriber.Unsubscribe(id)
+	}
+	return refusal
+}
+
+// hashBefore returns the hash at a seq of the chain that ends with a restart's base, or zero if no upstream shows it before the context ends.
+func (s *server) hashBefore(ctx context.Context, seq uint64, base *chain.Header) chain.Hash {
+	if seq == base.Seq {
+		return base.Hash
+	}
+	for again := s.Kept != nil; again; again = wait.For(ctx, keptWait/5) {
+		if kept := s.Kept(ctx, seq, base); kept != nil {
+			return kept.Hash
+		}
+	}
+	return chain.Hash{}
 }
 
 func (c *call) unsubscribe(p *api.UnsubscribeParams) *api.Error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/node/encode"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/socket"
@@ -31,10 +32,24 @@ type Subscription struct {
 	// Until it is live: what it was last told.
 	told   *notice
 	cursor replica.Cursor
+	// checked is the cursor that Check was called for, and kept says that the chain was shown to have its lock.
+	checked replica.Cursor
+	kept    bool
 }
 
 // Opened returns the subscription's id, and the cursor that it starts from. Call it before CatchUp.
 func (s *Subscription) Opened() (id uint64, start api.Cursor) { return s.id, s.told.event.Cursor }
+
+// Unchecked returns the seq of its cursor's lock, and a restart's base if the node cannot tell whether that descends from it.
+// The caller should then find out, and call Check before CatchUp.
+func (s *Subscription) Unchecked() (seq uint64, base *chain.Header) {
+	return s.cursor.Locked(), s.subscriber.hub.config.Replica.Unchecked(s.cursor)
+}
+
+// Check takes the hash that the base's chain has at that seq. It is zero if nobody has shown that, which counts as a conflict.
+func (s *Subscription) Check(hash chain.Hash) {
+	s.checked, s.kept = s.cursor, hash != (chain.Hash{}) && s.cursor.IsLockedAt(hash)
+}
 
 // CatchUp starts the events. It returns once the hub has taken over, or the subscription or the context has ended.
 func (s *Subscription) CatchUp(ctx context.Context) {
@@ -87,6 +102,15 @@ func (s *Subscription) step() bool {
 			return false
 		}
 	}
+	if step.Type == api.EventReset && !step.Conflict && hub.config.Replica.Unchecked(s.cursor) != nil {
+		if s.checked != s.cursor {
+			s.startOver(stale)
+			return false
+		}
+		if !s.kept {
+			step = hub.config.Replica.Conflict()
+		}
+	}
 	// A backlog is old by nature, so being behind does not mark its events. But nothing in it may say that the stream is current.
 	behind := hub.behind(step.Cursor)
 	n := s.told.then(&step, stale || behind && s.told.event.Stale)
@@ -98,6 +122,16 @@ func (s *Subscription) step() bool {
 	s.tell(n, matches)
 	s.cursor = step.Cursor
 	return true
+}
+
+// startOver ends a subscription that needs a Check, because the node has loaded a snapshot or learnt of a restart since it began.
+func (s *Subscription) startOver(stale bool) {
+	if s.subscriber.Unsubscribe(s.id) {
+		n := s.told.repeat(api.EventEnded, stale)
+		n.event.Error = api.Errorf(api.CodeBehind, "this node must check the cursor against a restart: resume from it").After(resumeHint)
+		n.event.Error.Data.AsOf = &api.AsOf{Position: n.head, Stale: stale}
+		s.tell(n, nil)
+	}
 }
 
 // reassure sends a heartbeat, if one is due, to a subscription that is getting nowhere: it is waiting

@@ -78,6 +78,11 @@ func (c Cursor) Precedes(h *chain.Header) bool {
 // Locked returns the seq of the latest partial block told to be locked.
 func (c Cursor) Locked() uint64 { return c.locked }
 
+// IsLockedAt reports whether that partial block has this hash.
+func (c Cursor) IsLockedAt(hash chain.Hash) bool {
+	return c.hashes != "" && c.hash(c.locked) == short(hash)
+}
+
 // FinalIsFarBehind reports whether the cursor is owed the final events of many locked blocks. No replica's End is.
 func (c Cursor) FinalIsFarBehind() bool { return c.locked-c.final > maxTail }
 

@@ -94,12 +94,37 @@ func (r *Reader) contradicts(v *view, c Cursor) bool {
 	if c.hashes == "" || c.locked > v.locked {
 		return false
 	}
-	if header, err := r.header(v, c.locked); err == nil {
-		return short(header.Hash) != c.hash(c.locked)
-	}
-	hash, known := v.ancestry.Hash(c.locked)
-	return known && short(hash) != c.hash(c.locked)
+	hash, known := r.lockedHash(v, c.locked)
+	return known && !c.IsLockedAt(hash)
 }
+
+func (r *Reader) lockedHash(v *view, seq uint64) (_ chain.Hash, known bool) {
+	if header, err := r.header(v, seq); err == nil {
+		return header.Hash, true
+	}
+	return v.ancestry.Hash(seq)
+}
+
+// Unchecked returns the base of a forced restart at or beyond a cursor's lock, if the node has passed that lock and lacks its hash. Otherwise it returns nil.
+// The restart may have settled a fork against the cursor's side, so a reset must not pass for a mere gap until something shows that it has not.
+func (r *Reader) Unchecked(c Cursor) *chain.Header {
+	v := r.published.Load()
+	if c.locked == 0 || c.locked > v.locked {
+		return nil
+	}
+	begun, _ := r.ForReaders()
+	restart := begun.ForcedAfter(c.locked - 1)
+	if restart == nil {
+		return nil
+	}
+	if _, known := r.lockedHash(v, c.locked); known {
+		return nil
+	}
+	return &restart.Base
+}
+
+// Conflict returns the reset for a cursor whose lock is not on this chain.
+func (r *Reader) Conflict() Step { return r.published.Load().conflict() }
 
 // next tells the oldest news first, so that a cursor's tail stays short in a backlog.
 func (r *Reader) next(v *view, c Cursor) (*Step, error) {
