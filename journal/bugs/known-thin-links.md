@@ -10,6 +10,7 @@ This is [a known issue](../../docs/known-issues.md#load). This entry records a f
 Lanes went on for 270 ms beyond the round trip, because that one limit also made them refuse. And the 200 payments a second that the chain was always offered could fill such a link.
 
 **Fix.** A lane's window has no room while an acknowledgement is 170 ms later than the round trip and the backlog explain. That only holds payments, so a false alarm costs a short wait. The links are always offered 40 payments a second.
+Both rules caused needless refusals, [on a longer route](longer-route-refuses-a-light-load.md) and [after a burst](overdue-lane-refuses-for-ever.md), and have since been narrowed.
 
 | | before | after |
 |---|---|---|

@@ -58,6 +58,8 @@ type Limiter struct {
 	// refuses nothing until graceUntil: a little after it closed, and longer after a stall of our own. wasOpen is as of the last observation.
 	graceUntil time.Duration
 	wasOpen    bool
+	// inTouchAt is the last observation at which it was in touch.
+	inTouchAt time.Duration
 
 	// demand is how many payments a second ask for room.
 	demand     float64
@@ -102,6 +104,8 @@ func (l *Limiter) Decide(now time.Duration, r Request) (refusal *api.Error, hold
 		return nil, false
 	case !refusing:
 		return nil, true
+	case l.inTouch() && l.window.overdue:
+		remember = 0 // or a false alarm on every beat would keep the lane refusing for good
 	case l.inTouch() && !l.window.fits(bulk):
 		remember = windowMemory
 	}
@@ -131,7 +135,7 @@ func (l *Limiter) release(now time.Duration) (calls []func()) {
 	for len(l.held) > 0 {
 		var refusal *api.Error
 		if first := l.held[0]; !l.take(now, false) {
-			if now-first.since < l.patience() && now >= l.refusingUntil {
+			if now < l.deadline(first) && now >= l.refusingUntil {
 				return calls
 			}
 			refusal, l.refusingUntil = l.refusal(now, false), now+memory
@@ -151,12 +155,12 @@ func (l *Limiter) passOn(now time.Duration) (resume func(*api.Error)) {
 	return resume
 }
 
-// patience returns how long a payment may be held.
-func (l *Limiter) patience() time.Duration {
+// deadline returns until when a payment may be held. Its wait for room in a lane that was in touch does not shorten its wait for one that is not.
+func (l *Limiter) deadline(p heldPayment) time.Duration {
 	if l.inTouch() {
-		return LongestHold
+		return p.since + LongestHold
 	}
-	return maxHold
+	return min(p.since+LongestHold, max(p.since, l.inTouchAt)+maxHold)
 }
 
 // inTouch reports whether the lane is open, and its sub-blocks are being acknowledged.
@@ -241,7 +245,9 @@ func (l *Limiter) Observe(now time.Duration, load health.Load, laneOpen bool) (r
 	if l.wasOpen && !laneOpen {
 		l.graceUntil = max(l.graceUntil, now+newsTime)
 	}
-	if l.asked, l.observedAt, l.wasOpen = 0, now, laneOpen; !l.inTouch() && now < l.graceUntil {
+	if l.asked, l.observedAt, l.wasOpen = 0, now, laneOpen; l.inTouch() {
+		l.inTouchAt = now
+	} else if now < l.graceUntil {
 		return nil
 	}
 	return l.release(now)

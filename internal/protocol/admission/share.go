@@ -11,8 +11,9 @@ const (
 	// The chain is always offered leastOffer payments a second, and each lane leastLimit.
 	// So few are not what causes a delay, and refusing them would not cure it.
 	leastOffer, leastLimit = 200, 5
-	// The links are offered only leastLinkOffer, because the statuses and votes may have left hardly any room on them.
-	leastLinkOffer = 40
+	// Links that have lately been chokedLateness late are offered only leastLinkOffer, because the statuses and votes may have left
+	// hardly any room on them. A lesser delay may be a longer route. A link that leastOffer overfills soon shows that much.
+	leastLinkOffer, chokedLateness = 40, 200 * time.Millisecond
 	// A lane admits nothing while one of its sub-blocks has gone longestUnconfirmed without a majority's acknowledgement. That is over
 	// two heartbeats, and with the round trip still under the half second after a failure in which a payment may be lost.
 	longestUnconfirmed = 270 * time.Millisecond
@@ -46,6 +47,8 @@ type resources struct {
 	machines, links, ownLink estimate
 	// usualLateness is that of all lanes. It follows a fall at once, and a rise only slowly.
 	usualLateness time.Duration
+	// choked is how much longer the links count as too thin for leastOffer.
+	choked time.Duration
 }
 
 // findShare updates the estimates with the load, and returns the share of a lane that is asked for so many payments a second.
@@ -62,16 +65,27 @@ func (r *resources) findShare(elapsed time.Duration, load *health.Load, demand f
 		delay: load.Backlog, target: health.TargetDelay, carried: load.Throughput, demand: total, least: leastOffer,
 	}, cautious)
 	links := r.links.update(elapsed, reading{
-		delay: load.Received.Lateness, target: health.BusyLink, carried: load.Received.Rate, demand: total, least: leastLinkOffer, isLink: true,
+		delay: load.Received.Lateness, target: health.BusyLink, carried: load.Received.Rate, demand: total, least: r.leastForLinks(elapsed, load), isLink: true,
 	}, cautious)
 	if room := min(machines, links); total > room {
 		s.chainShort, s.linksShort = true, links < machines
 		s.limit = min(ownLimit, max(fairLevel(append(slices.Clip(load.Demands), s.wanted), room), leastLimit))
 	}
 	s.limit = min(s.limit, r.rushLimit(elapsed, load))
-	ownShort := demand > ownLimit || isOverdue(load)
+	ownShort := demand > ownLimit || s.shut || isOverdue(load)
 	s.crowded = total > machines || load.HasBusyLinks() && (total > links || ownShort) || hot && ownShort
 	return s
+}
+
+// leastForLinks returns what the links are offered whatever their delay.
+func (r *resources) leastForLinks(elapsed time.Duration, load *health.Load) float64 {
+	if r.choked = max(r.choked-elapsed, 0); load.Received.Lateness > chokedLateness {
+		r.choked = memory
+	}
+	if r.choked > 0 {
+		return leastLinkOffer
+	}
+	return leastOffer
 }
 
 // rushLimit bounds how far a lane may grow at once. Each lane goes by the others' old demands, so in a sudden rush all would take the

@@ -37,8 +37,10 @@ type window struct {
 }
 
 // isOverdue reports whether the lane has waited for an acknowledgement for longer than a healthy network takes.
-// The backlog delays it too, but has a limit of its own, which shares the room fairly.
-func isOverdue(load *health.Load) bool { return load.Unconfirmed-load.Backlog > ackTimeout }
+// The backlog delays it too, but has a limit of its own, which shares the room fairly. So has a delay that has lasted for a second.
+func isOverdue(load *health.Load) bool {
+	return load.Unconfirmed-load.Backlog-load.RoundTripRise > ackTimeout
+}
 
 // observe reports whether the load has filled the window. A cut fills it too, but with placed payments of which none is acknowledged.
 func (w *window) observe(load *health.Load) (outgrown bool) {

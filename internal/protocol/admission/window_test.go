@@ -228,3 +228,85 @@ func TestFullLinksAreOfferedLessThanBusyMachines(t *testing.T) {
 		t.Errorf("each of five lanes may admit %.0f a second", s.limit)
 	}
 }
+
+func TestALongerRouteLeavesTheLinksTheirLeastOffer(t *testing.T) {
+	var r resources
+	load := health.Load{Demands: []float64{30, 30, 30, 30}, Received: health.Flow{Rate: 50, Lateness: 110 * ms}}
+	limitAfter := func(d time.Duration) (limit float64) {
+		for range d / observeInterval {
+			limit = r.findShare(observeInterval, &load, 30, true).limit
+		}
+		return limit
+	}
+	if limit := limitAfter(2 * time.Second); limit < 30 {
+		t.Errorf("on a longer route a lane may admit %.0f a second", limit)
+	}
+	load.Received.Lateness = 300 * ms
+	limitAfter(observeInterval)
+	load.Received.Lateness = 150 * ms
+	if draining, later := limitAfter(memory/2), limitAfter(memory); draining > 10 || later < 30 {
+		t.Errorf("while a full link drains a lane may admit %.0f a second, and later %.0f", draining, later)
+	}
+}
+
+// A quietLane has no limit but what the load that it is shown implies.
+type quietLane struct {
+	Limiter
+	now      time.Duration
+	refusals int
+}
+
+// run observes a load for a while, and offers a payment after each observation.
+func (q *quietLane) run(d time.Duration, load health.Load) {
+	answer := func(refusal *api.Error) {
+		if refusal != nil {
+			q.refusals++
+		} else {
+			q.Settle(chain.Address{}, false)
+		}
+	}
+	for range d / observeInterval {
+		q.now += observeInterval
+		for _, resume := range q.Observe(q.now, load, true) {
+			resume()
+		}
+		if refusal, hold := q.Decide(q.now, Request{LaneOpen: true}); hold {
+			q.Hold(q.now, chain.Address{}, answer)
+		} else {
+			answer(refusal)
+		}
+	}
+}
+
+func TestFalseAlarmsDoNotKeepALaneRefusing(t *testing.T) {
+	var q quietLane
+	q.run(time.Second, health.Load{})
+	q.refusingUntil = q.now + memory
+	for range 20 {
+		q.refusals = 0
+		q.run(60*ms, health.Load{Unconfirmed: 200 * ms})
+		q.run(40*ms, health.Load{})
+	}
+	if q.refusals > 0 {
+		t.Error("two seconds after a burst it still refuses")
+	}
+}
+
+func TestAWaitForAnOverdueAcknowledgementDoesNotShortenTheWaitForAShutLane(t *testing.T) {
+	var q quietLane
+	q.run(time.Second, health.Load{})
+	q.run(200*ms, health.Load{Unconfirmed: 200 * ms})
+	if q.run(200*ms, health.Load{Unconfirmed: 300 * ms}); q.refusals > 0 {
+		t.Error("it refuses after it has been shut for 200 ms")
+	}
+	if q.run(60*ms, health.Load{Unconfirmed: 300 * ms}); q.refusals == 0 {
+		t.Error("it still holds after it has been shut for 260 ms")
+	}
+}
+
+func TestARoundTripThatHasGrownMakesNothingOverdue(t *testing.T) {
+	var q quietLane
+	if q.run(time.Second, health.Load{Unconfirmed: 250 * ms, RoundTripRise: 150 * ms}); q.refusals > 0 || len(q.held) > 0 {
+		t.Errorf("it refused %d, and holds %d", q.refusals, len(q.held))
+	}
+}

@@ -89,11 +89,10 @@ func (m *Monitor) NeedsLaggards(locked uint64) bool {
 
 // Relays says which peers would pass a sub-block on in good time. A busy lane's own sub-blocks are enough for it to send.
 func (m *Monitor) Relays() (able [chain.MaxValidators]bool) {
-	rise := func(v chain.Validator) time.Duration { return m.Peers[v].RoundTrip() - m.Peers[v].Distance() }
-	usualRise, busy := median(m.Detector, 0, rise), busyLane*(m.own.Admitting+m.load.OthersAdmitting)/float64(len(m.Peers))
+	usualRise, busy := median(m.Detector, 0, m.rise), busyLane*(m.own.Admitting+m.load.OthersAdmitting)/float64(len(m.Peers))
 	for v := range m.Living() {
 		p := &m.flows.peers[v]
-		able[v] = p.Admitting <= busy && !p.Recovering && rise(v) <= usualRise+slowMargin && m.keepsUp(v)
+		able[v] = p.Admitting <= busy && !p.Recovering && m.rise(v) <= usualRise+slowMargin && m.keepsUp(v)
 	}
 	return able
 }

@@ -38,12 +38,14 @@ type Load struct {
 	Received Flow
 	// Sent describes our own lane's sub-blocks, as they reach the others.
 	Sent Flow
-	// Unconfirmed is how long our oldest sub-block that no majority has acknowledged has waited for that, beyond the usual round trip.
+	// Unconfirmed is how long our oldest sub-block that no majority has acknowledged has waited for that, beyond the round trip to one.
 	// It goes by our own clock, so it grows even when no news gets through.
 	Unconfirmed time.Duration
 	// InFlight counts the payments that our lane has accepted, and that most validators have not acknowledged. RoundTrip is the usual one.
 	InFlight  int
 	RoundTrip time.Duration
+	// RoundTripRise is how much longer it has been for about the last second, through a standing queue or a longer route.
+	RoundTripRise time.Duration
 	// Delivered counts all that they have acknowledged.
 	Delivered int
 	// Cut says that our lane is late because it does not reach some validators at all. Where it arrives, it has met no queue.

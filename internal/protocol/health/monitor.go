@@ -117,7 +117,8 @@ func (m *Monitor) Measure(w Work) Load {
 	}
 	m.own, m.load = m.flows.measure(now, m.env.Slot(), own, live)
 	m.load.RoundTrip = median(m.Detector, 0, func(v chain.Validator) time.Duration { return m.Peers[v].Distance() })
-	m.load.Unconfirmed, m.load.InFlight = m.flows.unconfirmed(now)-m.load.RoundTrip, w.Unsent+m.flows.undelivered()
+	m.load.Unconfirmed, m.load.InFlight = m.flows.unconfirmed(now)-m.quorumDistance(), w.Unsent+m.flows.undelivered()
+	m.load.RoundTripRise = median(m.Detector, 0, m.rise)
 	m.load.Delivered = m.flows.delivered.total
 	m.unchecked, m.speed, m.measuredAt = w.Unchecked, own.Speed, now
 	if m.load.Received.Lateness > congestedLateness {
@@ -131,6 +132,23 @@ func (m *Monitor) Measure(w Work) Load {
 	}
 	m.env.News = m.env.News || m.own.Backlog > m.told.Backlog+urgentRise || m.own.Lateness > TargetDelay && m.told.Lateness <= TargetDelay
 	return m.load
+}
+
+// quorumDistance returns the round trip to the farthest of the nearest majority. While some are down, that is more than the median.
+func (m *Monitor) quorumDistance() time.Duration {
+	distances := make([]time.Duration, 1, chain.MaxValidators)
+	for v := range m.Living() {
+		distances = append(distances, m.Peers[v].Distance())
+	}
+	if len(distances) < m.quorum {
+		return m.load.RoundTrip
+	}
+	return sortedAt(distances, m.quorum-1)
+}
+
+// rise returns how much longer than its distance all recent round trips to a live peer have been.
+func (m *Monitor) rise(v chain.Validator) time.Duration {
+	return m.Peers[v].RoundTrip() - m.Peers[v].Distance()
 }
 
 // lag returns how much further behind the others' locks we are than a proposer may be ahead of them.

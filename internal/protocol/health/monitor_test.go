@@ -6,6 +6,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/protocol/chaintime"
 	"kestrel/internal/protocol/env"
 )
 
@@ -126,5 +127,20 @@ func TestOneQueuedHeartbeatIsRememberedForASecond(t *testing.T) {
 	}
 	if hear(HeartbeatInterval, standingQueue/2) || !hear(HeartbeatInterval, 2*standingQueue) || !hear(HeartbeatInterval, 0) || hear(queueMemory, 0) {
 		t.Error("the queue was not reported from the late heartbeat until a second later")
+	}
+}
+
+func TestAnAcknowledgementIsDueByTheRoundTripToAMajority(t *testing.T) {
+	m := NewMonitor(&env.Env{Network: chaintest.NewNetwork(5, 1, 0).Genesis.Network, Boot: ourBoot, Now: time.Minute})
+	m.env.Clock = chaintime.New(chaintime.Config{}, chaintime.Time{})
+	now := m.env.Now
+	for v, roundTrip := range map[chain.Validator]time.Duration{1: 2 * ms, 3: 180 * ms} {
+		m.Hear(v, &Status{Heartbeat: Heartbeat{SentAt: now}}, &Ack{Echo: Echo{Boot: ourBoot, SentAt: now - roundTrip}}, Progress{Locked: ourLock}, now)
+	}
+	m.Review(now)
+	m.Sent(&chain.SubBlock{Mark: mark(1), LastSlot: 1 << 40}, 0)
+	m.env.Now += 200 * ms
+	if load := m.Measure(Work{Loop: new(Meter)}); load.Unconfirmed != 20*ms {
+		t.Errorf("with two of five down it is %v late", load.Unconfirmed)
 	}
 }
