@@ -159,7 +159,12 @@ func (c *Client) checkKept(ctx context.Context, l *link, answer any) error {
 // CheckKept has a node show that the next forced restart, if there is one, has kept an earlier partial block. That restart may have settled
 // a fork. The error is a [chain.ErrProof] if nodes have answered, and none has shown it. Receipts and balances are checked so anyway.
 func (c *Client) CheckKept(ctx context.Context, partial chain.Position) error {
-	restart := c.Network().ForcedAfter(partial.Seq)
+	return c.CheckKeptIn(ctx, c.Network(), partial)
+}
+
+// CheckKeptIn is CheckKept for the restarts of another network than the client's, such as one of PendingRestarts.
+func (c *Client) CheckKeptIn(ctx context.Context, network *chain.Network, partial chain.Position) error {
+	restart := network.ForcedAfter(partial.Seq)
 	if restart == nil {
 		return nil
 	}
@@ -168,6 +173,19 @@ func (c *Client) CheckKept(ctx context.Context, partial chain.Position) error {
 		return nil
 	}
 	return err
+}
+
+// PendingRestarts returns the verified networks that end with a restart which a node holds, and which may have begun without its knowing.
+// The client follows none of them, since a liar can say so of one that came too late. They are only a reason for doubt while no node is current.
+func (c *Client) PendingRestarts(ctx context.Context) []*chain.Network {
+	pending, _ := askAll(ctx, c, func(_ int, l *link) (*chain.Network, error) {
+		var epochs api.Epochs
+		if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs); err != nil || !epochs.MayBegin {
+			return nil, err
+		}
+		return c.Network().FollowFrom(c.latestLock(), epochs.HeldBack...)
+	})
+	return slices.DeleteFunc(pending, func(n *chain.Network) bool { return n == nil })
 }
 
 // askKept verifies a node's path from a header to a restart's base.

@@ -32,26 +32,49 @@ func (f *follower) noteConflict(ctx context.Context, known *chain.Network, event
 // watchRestarts finds a conflict in a restart's own proof, until the context ends. An abandoned node has that, but serves no subscription.
 func (f *follower) watchRestarts(ctx context.Context, nodes *client.Client) {
 	for wait.For(ctx, pollInterval) {
-		progress, network := f.Health().Progress, nodes.Network()
-		restart := progress.RestartAhead(network)
-		// Rows of an unknown epoch may be from after the restart. A current node soon shows that, by carrying on from them.
-		if restart == nil || progress.Epoch == database.UnknownEpoch && !f.freshness.isInDoubt() {
+		if network := nodes.Network(); f.checkRestart(ctx, nodes, network, lastRestart(network)) {
+			wait.For(ctx, retryPause)
+		}
+	}
+}
+
+// watchPendingRestarts does the same, while no current node serves the index, for a restart that is not known to have begun.
+// A node on the losing side may never hear that it has. The conflict is not tied to that restart, which may also have come too late.
+func (f *follower) watchPendingRestarts(ctx context.Context, nodes *client.Client) {
+	for wait.For(ctx, pollInterval) {
+		if !f.freshness.isInDoubt() {
 			continue
 		}
-		if restart.Base.Seq < progress.Locked || f.freshness.isInDoubt() && f.lostTo(ctx, nodes, restart) {
-			_ = f.beginConflict(ctx, lastRestart(network)) // It holds even if the database fails, and the next look saves it.
+		for _, network := range nodes.PendingRestarts(ctx) {
+			if f.freshness.isInDoubt() {
+				f.checkRestart(ctx, nodes, network, lastRestart(nodes.Network()))
+			}
 		}
 		wait.For(ctx, retryPause)
 	}
 }
 
+// checkRestart begins a conflict if the network has a restart that has not kept the index's rows. It reports whether there was one to check.
+func (f *follower) checkRestart(ctx context.Context, nodes *client.Client, network *chain.Network, begun chain.Epoch) bool {
+	progress := f.Health().Progress
+	restart := progress.RestartAhead(network)
+	// Rows of an unknown epoch may be from after the restart. A current node soon shows that, by carrying on from them.
+	if restart == nil || progress.Epoch == database.UnknownEpoch && !f.freshness.isInDoubt() {
+		return false
+	}
+	if restart.Base.Seq < progress.Locked || f.freshness.isInDoubt() && f.lostTo(ctx, nodes, network, restart) {
+		_ = f.beginConflict(ctx, begun) // It holds even if the database fails, and the next look saves it.
+	}
+	return true
+}
+
 // lostTo reports whether the nodes fail to show that a restart has kept the index's last lock. It may have settled a fork for a longer side.
-func (f *follower) lostTo(ctx context.Context, nodes *client.Client, restart *chain.Committee) bool {
+func (f *follower) lostTo(ctx context.Context, nodes *client.Client, network *chain.Network, restart *chain.Committee) bool {
 	lock, err := f.db.LastLock(ctx)
 	if err != nil {
 		return false
 	}
-	return lock.Seq == restart.Base.Seq && lock.Hash != restart.Base.Hash || errors.Is(nodes.CheckKept(ctx, lock), chain.ErrProof)
+	return lock.Seq == restart.Base.Seq && lock.Hash != restart.Base.Hash || errors.Is(nodes.CheckKeptIn(ctx, network, lock), chain.ErrProof)
 }
 
 func (f *follower) beginConflict(ctx context.Context, restart chain.Epoch) error {

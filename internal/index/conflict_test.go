@@ -180,6 +180,60 @@ func TestAnIndexBesideAnAbandonedNodeStopsVouchingForWhatWasUndone(t *testing.T)
 	}
 }
 
+func TestAnIndexWithNoCurrentNodeHeedsARestartThatIsNotKnownToHaveBegun(t *testing.T) {
+	for _, side := range []string{"longer", "shorter", "kept"} {
+		memnet.Run(t, side, func(t *testing.T) {
+			f := newFixture(t, "sqlite", memnet.New())
+			f.node.Finalize()
+			chosen, paid := f.otherSide(), f.Purchase(0, 1, 100)
+			f.node.Finalize(paid)
+			s := f.start(following(f.node)).catchUp()
+			switch side {
+			case "shorter":
+				for range 10 {
+					chosen.Finalize()
+				}
+			case "kept":
+				chosen = f.node
+			}
+			if err := f.node.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+				t.Fatal(err)
+			}
+			f.node.SetHealth(false, true)
+			if time.Sleep(5 * time.Second); side != "kept" {
+				s.expectConflict(paid)
+			} else if get[api.IndexStatus](s, "/v1/status").Conflict {
+				t.Error("it reports a conflict")
+			}
+		})
+	}
+}
+
+// It may have come too late, and a liar can show it all the same.
+func TestAConflictFromARestartThatNeverBeginsEndsWhenANodeCarriesOn(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.node.Finalize()
+		holder, paid := f.otherSide(), f.Purchase(0, 1, 100)
+		if err := holder.Learn(f.RestartProof(holder.LatestLock(), 8)); err != nil {
+			t.Fatal(err)
+		}
+		holder.SetHealth(false, true)
+		f.node.Finalize(paid)
+		s := f.start(following(f.node, holder)).catchUp()
+		time.Sleep(2 * time.Second)
+		s.expectAll()
+		f.node.SetHealth(false, true)
+		time.Sleep(5 * time.Second)
+		s.expectConflict(paid)
+		f.node.SetHealth(true, false)
+		s.awaitStatus("the conflict is over", func(status api.IndexStatus) bool {
+			f.node.Finalize()
+			return !status.Conflict
+		})
+	})
+}
+
 // toSchema4 leaves a stopped index's database as an older build would have.
 func (f *fixture) toSchema4() {
 	for _, statement := range []string{"ALTER TABLE progress DROP COLUMN epoch", "ALTER TABLE progress DROP COLUMN conflict_epoch", "DELETE FROM migrations WHERE number > 4"} {

@@ -94,6 +94,7 @@ func (f *follower) run(ctx context.Context) error {
 		watchers.Go(func() { f.freshness.watch(ctx, nodes, node, redact.URL(url)) })
 	}
 	watchers.Go(func() { f.watchRestarts(ctx, nodes) })
+	watchers.Go(func() { f.watchPendingRestarts(ctx, nodes) })
 	return f.persist(ctx, func(ctx context.Context) error { return f.follow(ctx, nodes) })
 }
 
