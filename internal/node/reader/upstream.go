@@ -26,6 +26,8 @@ const (
 	maxQuestions    = 4
 	questionTimeout = 3 * time.Second
 	evidenceMaxAge  = time.Second
+	// maxFalseEvidence bounds the work that a liar's list costs. It allows for every kind against a whole committee.
+	maxFalseEvidence = 4 * chain.MaxValidators
 	// maxTokens allows for a block of the most sub-blocks. Without it, a short
 	// list of empty objects would decode into gigabytes of structures.
 	maxTokens = 1 << 16
@@ -65,14 +67,17 @@ func (n *node) Evidence() []api.Evidence {
 
 // gather adds the true evidence to what is held, one of each kind for a validator's key.
 func gather(network *chain.Network, held, offered []api.Evidence) []api.Evidence {
+	failed := 0
 	for _, e := range offered {
 		if slices.ContainsFunc(held, func(h api.Evidence) bool { return h.Repeats(&e, network) }) {
 			continue
 		}
-		if !e.Holds(network) {
-			break // the rest of a liar's list is not worth checking
+		// An honest list can have pieces that fail here, such as those of an epoch that this node has yet to learn of.
+		if e.Holds(network) {
+			held = append(slices.Clip(held), e)
+		} else if failed++; failed == maxFalseEvidence {
+			break
 		}
-		held = append(slices.Clip(held), e)
 	}
 	return held
 }

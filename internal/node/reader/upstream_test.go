@@ -166,6 +166,14 @@ func TestAnUpstreamCanNeitherInventNorWithdrawEvidence(t *testing.T) {
 	}
 }
 
+func TestEvidenceThatFailsDoesNotHideWhatFollows(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	offered := []api.Evidence{twoSubBlocks(network, chain.Hash{1}), twoSubBlocks(network, network.Network.ID)}
+	if held := gather(network.Network, nil, offered); len(held) != 1 {
+		t.Errorf("%d proofs are held", len(held))
+	}
+}
+
 func TestAShortAnswerCannotDecodeIntoAHugeOne(t *testing.T) {
 	for count, fits := range map[int]bool{5: true, maxTokens: false} {
 		var block api.Block
