@@ -184,6 +184,17 @@ func (l *lobby) makeRoom(newcomer *source) {
 	if l.takeFromLargest(newcomer) {
 		return
 	}
+	// Any newcomer may replace one of a crowd of strangers. Its own address may be large only by a token's idle connections.
+	most := newcomer
+	for crowd := range l.crowds {
+		if crowd.strangers.Len() > most.strangers.Len() {
+			most = crowd
+		}
+	}
+	if most.strangers.Len() > fewConnections {
+		l.closeOldest(&most.strangers)
+		return
+	}
 	if _, crowd := l.crowds[newcomer]; crowd {
 		l.closeOldest(&newcomer.strangers)
 	} else {
@@ -198,7 +209,7 @@ func (l *lobby) closeOldest(strangers *list.List) {
 }
 
 // takeFromLargest makes room in a full lobby at the cost of the largest crowd, if that would still have as many
-// connections as the newcomer's address. So the shares tend to max-min fairness. The newest connection has least to lose.
+// anonymous ones as the newcomer's address. So the shares tend to max-min fairness. The newest connection has least to lose.
 func (l *lobby) takeFromLargest(newcomer *source) bool {
 	largest := newcomer
 	for crowd := range l.crowds {
@@ -206,7 +217,7 @@ func (l *lobby) takeFromLargest(newcomer *source) bool {
 			largest = crowd
 		}
 	}
-	if largest.anonymous.Len() < int(newcomer.connections.Load())+2 {
+	if largest.anonymous.Len() < newcomer.anonymous.Len()+2 {
 		return false
 	}
 	l.evict(largest.anonymous.Back().Value.(*caller))

@@ -98,3 +98,27 @@ func TestATokenDoesNotProtectIdleConnections(t *testing.T) {
 		t.Errorf("another holder got %d connections", got)
 	}
 }
+
+func TestCrowdsOfStrangersDoNotShutOutAProxyWithAToken(t *testing.T) {
+	for _, idle := range []int{40, 200} {
+		l := newLobby(Limits{Connections: 2000}.withDefaults(), new(socket.Budget), true)
+		enter := func(host byte) *caller {
+			return l.enter(t.Context(), &idleConn{host: host}).Value(callerKey{}).(*caller)
+		}
+		for i := range 200 + idle {
+			c := enter(1)
+			if l.vouchFor(c, true); i < idle {
+				l.observe(c.conn, http.StateIdle)
+			}
+		}
+		for i := 0; l.count() < 2000; i++ {
+			enter(byte(2 + i%16))
+		}
+		for i := range 100 {
+			c := enter(1)
+			if l.vouchFor(c, true); c.refusal != nil {
+				t.Fatalf("with %d idle connections it got %d more", idle, i)
+			}
+		}
+	}
+}
