@@ -4,12 +4,15 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kestrel/api"
 	"kestrel/internal/index"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/rpc"
 	"kestrel/internal/wait"
 )
 
@@ -45,12 +48,7 @@ func expectCurrentAt(t *testing.T, roundTrip time.Duration) {
 	memnet.Run(t, roundTrip.String(), func(t *testing.T) {
 		f := newFixture(t, "sqlite", memnet.New())
 		f.node.Finalize(f.Purchase(0, 1, 1))
-		s := f.start(func(c *index.Config) {
-			c.Nodes.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-				conn, err := f.memory.DialContext(ctx, network, address)
-				return &farConn{Conn: conn, ctx: t.Context(), delay: roundTrip}, err
-			}
-		}).catchUp()
+		s := f.start(f.at(roundTrip)).catchUp()
 		if roundTrip > 400*time.Millisecond {
 			time.Sleep(roundTrip) // It has only just measured that.
 		}
@@ -59,6 +57,42 @@ func expectCurrentAt(t *testing.T, roundTrip time.Duration) {
 			if asOf := get[api.PaymentPage](s, "/v1/payments?level=provisional").AsOf; asOf.Stale {
 				t.Fatalf("it calls itself stale: %+v", asOf)
 			}
+		}
+	})
+}
+
+func (f *fixture) at(roundTrip time.Duration) func(*index.Config) {
+	return func(c *index.Config) {
+		c.Nodes.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := f.memory.DialContext(ctx, network, address)
+			return &farConn{Conn: conn, ctx: f.t.Context(), delay: roundTrip}, err
+		}
+	}
+}
+
+func TestAFarIndexStaysCurrentOnSixtyCallsASecond(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.node = f.Serve(f.node.Node, rpc.Limits{SourceRate: 60})
+		f.node.Finalize(f.Purchase(0, 1, 1))
+		s := f.start(following(f.node), f.at(440*time.Millisecond)).catchUp()
+		var asking sync.WaitGroup
+		var answered atomic.Int64
+		stale := 0
+		for i := range 400 {
+			time.Sleep(25 * time.Millisecond)
+			settled := i >= 200
+			asking.Go(func() {
+				if _, failure := try[api.Balance](s, "/v1/accounts/"+f.Address(1).String()+"/balance"); failure == nil && settled {
+					answered.Add(1)
+				}
+			})
+			if settled && get[api.PaymentPage](s, "/v1/payments?level=provisional").AsOf.Stale {
+				stale++
+			}
+		}
+		if asking.Wait(); stale > 0 || answered.Load() < 25 {
+			t.Errorf("in the last 5 s it was stale %d times, and gave %d balances", stale, answered.Load())
 		}
 	})
 }

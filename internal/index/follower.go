@@ -65,6 +65,9 @@ func (f *follower) Balance(ctx context.Context, account chain.Address, level cha
 	if nodes == nil {
 		return api.Balance{}, client.ErrStale
 	}
+	if !f.freshness.ration.allowsBalance() {
+		return api.Balance{}, httpapi.ErrRationed
+	}
 	return nodes.Balance(ctx, account, level)
 }
 

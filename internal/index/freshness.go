@@ -50,6 +50,7 @@ type sighting struct {
 // have got, and notes when the database gets that far. It is safe for concurrent use.
 type freshness struct {
 	laggingAfter time.Duration
+	ration       ration
 
 	mu       sync.Mutex
 	progress database.Progress
@@ -268,7 +269,9 @@ func (f *freshness) watch(ctx context.Context, nodes *client.Client, node int, n
 			asked := steadyNow()
 			status, err := nodes.StatusOf(ctx, node)
 			roundTrip.Store(int64(steadyNow().Sub(asked)))
-			if failed.Store(err != nil); err == nil && status.AsOf.Stale {
+			// A pause would make the index stale, so it is the balances that give way to a token's rate.
+			limited := f.ration.note(err, pollIntervalAt(time.Duration(roundTrip.Load())))
+			if failed.Store(err != nil && !limited); err == nil && status.AsOf.Stale {
 				err = fmt.Errorf("%s: %w", name, client.ErrStale)
 			} else if err == nil {
 				f.see(sighting{asked, status.AsOf.Seq, status.Locked.Seq})

@@ -186,6 +186,9 @@ func (q *queries) status(*params) query {
 	}
 }
 
+// ErrRationed is for a Follower's Balance to return, if it has no call to spare.
+var ErrRationed = errors.New("the rate that the nodes allow the index leaves no room for more balances")
+
 // balance is no planner, so that it does not hold a connection to the database while it waits for a node.
 func (q *queries) balance(r *http.Request) (any, error) {
 	var account chain.Address
@@ -205,7 +208,9 @@ func (q *queries) balance(r *http.Request) (any, error) {
 	asking, cancel := context.WithTimeout(ctx, notBeforePatience)
 	defer cancel()
 	balance, err := q.Follower.Balance(asking, account, level)
-	if err != nil {
+	if errors.Is(err, ErrRationed) {
+		return nil, failure(api.IndexUnavailable, "%v", err)
+	} else if err != nil {
 		return nil, failure(api.IndexBehind, "no current node told the index the balance. %s", grantOf(ctx).problem(q.Follower.Health()))
 	}
 	return balance, q.checkHolds(ctx, balance.AsOf.Position)

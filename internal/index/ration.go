@@ -1,0 +1,47 @@
+package index
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kestrel/api"
+)
+
+const (
+	// rationedRate is a little under the 60 calls a second that the index needs of a token, so that a spent allowance fills again.
+	rationedRate, rationBurst = 57, 5
+	// rationFor is how long a ration lasts after the latest refusal. The token's rate may have been raised since.
+	rationFor = time.Hour
+)
+
+// A ration keeps the balances to what a token's rate leaves of the polls, once a node has refused one. It is safe for concurrent use.
+type ration struct {
+	mu       sync.Mutex
+	until    time.Time
+	balances *rate.Limiter
+}
+
+// note takes the outcome of a poll and the time between polls, and reports whether the node refused it for its rate.
+func (r *ration) note(err error, interval time.Duration) (limited bool) {
+	if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeRateLimited {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	left, now := rationedRate-rate.Every(interval), time.Now()
+	if now.After(r.until) {
+		r.balances = rate.NewLimiter(left, rationBurst)
+	}
+	r.balances.SetLimit(min(left, r.balances.Limit()))
+	r.until = now.Add(rationFor)
+	return true
+}
+
+func (r *ration) allowsBalance() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Now().After(r.until) || r.balances.Allow()
+}
