@@ -66,7 +66,7 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 			return err
 		}
 		l.compared.Store(known.Committee)
-		if theirs, err := known.Until(base).Follow(answer.Proofs...); err == nil && theirs.HasBegun(answer.Beginning) && overrules(theirs, known) {
+		if theirs, err := known.Until(base).Follow(answer.Proofs...); err == nil && theirs.HasBegun(beginningIn(&answer)) && overrules(theirs, known) {
 			c.latest.CompareAndSwap(known, theirs)
 		}
 	}
@@ -78,7 +78,15 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 	if slices.ContainsFunc(answer.Proofs, c.isNewOrdinaryRestart) {
 		c.gatherLocks(ctx, l)
 	}
-	return c.learnIf(answer.Proofs, func(next *chain.Network) bool { return next.HasBegun(answer.Beginning) })
+	return c.learnIf(answer.Proofs, func(next *chain.Network) bool { return next.HasBegun(beginningIn(&answer)) })
+}
+
+// beginningIn returns the certificate that may show a restart to have begun. A node of an earlier build gives only its latest lock.
+func beginningIn(answer *api.Epochs) *chain.Certificate {
+	if answer.Beginning == nil && answer.Lock != nil {
+		return answer.Lock.Certificate
+	}
+	return answer.Beginning
 }
 
 func (c *Client) isNewOrdinaryRestart(proof *chain.EpochProof) bool {

@@ -610,7 +610,7 @@ func TestARestartThatMayHaveComeLateIsTakenOnlyWithItsBeginning(t *testing.T) {
 }
 
 func TestAClientTakesNoRestartThatNothingShowsToHaveBegun(t *testing.T) {
-	for _, shown := range []string{"nothing", "the base's certificate", "a forgery", "the beginning"} {
+	for _, shown := range []string{"nothing", "the base's certificate", "a forgery", "the beginning", "the base as its lock", "a later lock"} {
 		memnet.Run(t, shown, func(t *testing.T) {
 			network := chaintest.NewNetwork(2, 2, chain.SlotAt(time.Now()))
 			node, nodes := network.NewNode(replica.Options{}), retrytest.StartArchives(t, network.Network.Genesis)
@@ -623,12 +623,16 @@ func TestAClientTakesNoRestartThatNothingShowsToHaveBegun(t *testing.T) {
 				nodes.Beginning = node.LatestLock().Certificate
 			case "a forgery":
 				nodes.Beginning.Seq++
+			case "the base as its lock":
+				nodes.Beginning, nodes.Lock = nil, node.LatestLock()
+			case "a later lock": // as a node of an earlier build does
+				nodes.Beginning, nodes.Lock = nil, &chain.Anchor{Certificate: nodes.Beginning}
 			}
 			nodes.ShowRestart(0)
 			c, err := client.Connect(t.Context(), client.Config{DialContext: nodes.DialContext, URLs: nodes.URLs})
 			must(t, err)
 			defer c.Close()
-			if took := c.Network().Restarted(); took != (shown == "the beginning") {
+			if took := c.Network().Restarted(); took != (shown == "the beginning" || shown == "a later lock") {
 				t.Errorf("it has taken the restart: %v", took)
 			}
 		})

@@ -9,6 +9,6 @@
 **Fix.** `kestrel_epochs` gives a certificate of the restart's epoch as `beginning`, and holds back any restart for which it has none. The Go and TypeScript clients refuse proofs that end with a restart and lack that.
 A read node that got the restart from the operators asks its neighbours for the certificate.
 
-**Cost.** A new client cannot follow a restart through a node of an earlier build. A node that was abandoned before the restart began tells its clients only once it has met a node with the certificate. Until then it is merely stale, which [was not enough for an index](index-vouches-beside-a-node-abandoned-before-the-beginning.md).
+**Cost.** A new client could not follow a restart through a node of an earlier build, [at first](new-client-ignores-an-old-nodes-restart.md). A node that was abandoned before the restart began tells its clients only once it has met a node with the certificate. Until then it is merely stale, which [was not enough for an index](index-vouches-beside-a-node-abandoned-before-the-beginning.md).
 
 **Test.** `TestAClientTakesNoRestartThatNothingShowsToHaveBegun` in `client`, its namesake in the SDK's `follow.test.ts`, and `TestAReaderThatHasARestartFromTheOperatorsIsSentItsBeginning` in `internal/node/relay`.

@@ -177,11 +177,12 @@ export class Nodes {
     const { connection, network } = link;
     const latest = network.committee;
     const after = latest.restart ? network.committees.at(-2)!.epoch : latest.epoch;
-    type Answer = { proofs: EpochProof[]; beginning?: Certificate };
-    const { proofs, beginning } = await connection.call<Answer>("kestrel_epochs", { after }, this.patienceMs);
+    type Answer = { proofs: EpochProof[]; beginning?: Certificate; lock?: Anchor };
+    const { proofs, beginning, lock } = await connection.call<Answer>("kestrel_epochs", { after }, this.patienceMs);
     link.compared = latest;
     if (proofs.some((proof) => isOrdinaryRestartAfter(proof, latest.epoch))) await this.#gatherLocks(link);
-    const check = (next: Network) => checkBegun(next, beginning);
+    // A node of an earlier build gives only its latest lock.
+    const check = (next: Network) => checkBegun(next, beginning ?? lock?.certificate);
     if (!followOverruling(network, proofs, check)) followEpochs(network, proofs, check);
   }
 

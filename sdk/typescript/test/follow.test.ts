@@ -235,6 +235,16 @@ test("a client takes no restart that nothing shows to have begun", async (t) => 
   }
 });
 
+test("a client takes a restart from a node of an earlier build, by its latest lock", async (t) => {
+  const { restart, beginning } = vectors.epochs;
+  const client = await connect(t, {
+    kestrel_status: () => ({ lane: 1, epoch: 2, as_of }),
+    kestrel_epochs: () => ({ proofs: [restart.proof], lock: { headers: [], certificate: beginning } }),
+    kestrel_block: () => ({}),
+  });
+  assert.ok(client.network.lastRestart);
+});
+
 test("a loop that stalls holds only a few megabytes of events", async (t) => {
   const clock = new Virtual(t);
   const padding = "x".repeat(1 << 20);
