@@ -45,6 +45,43 @@ func TestAChokedProposerThatTheMajorityNeedsIsElectedAgain(t *testing.T) {
 	c.expectProgress()
 }
 
+// runPaying runs with a steady flow of payments in every lane that takes them.
+func (c *cluster) runPaying(d time.Duration) {
+	for end := c.now + d; c.now < end; c.run(40 * time.Millisecond) {
+		for _, n := range c.running() {
+			payment := c.payment(n.Self)
+			_, _ = n.Admit(&payment)
+		}
+	}
+}
+
+func TestAPeersRestartLeavesNoHealthyProposerChoked(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct {
+		size, dead          int
+		delay, after, pause time.Duration
+	}{
+		"the only peer is below its fence":    {3, 1, 10 * time.Millisecond, 2950 * time.Millisecond, 300 * time.Millisecond},
+		"the last votes are still on the way": {5, 0, 30 * time.Millisecond, 3470 * time.Millisecond, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, story.size)
+			for i, n := range c.nodes {
+				n.delay, n.dead = story.delay, i >= story.size-story.dead
+			}
+			c.runPaying(story.after)
+			c.nodes[0].dead = true
+			c.runPaying(story.pause)
+			c.restartProcess(c.nodes[0]).delay = story.delay
+			c.runPaying(3 * time.Second)
+			for _, n := range c.running() {
+				c.expect(!n.election.State().Choked, "validator %d takes itself for choked", n.Self)
+			}
+		})
+	}
+}
+
 func TestAStallOfTheDisksIsNotTakenForTheirUsualSpeed(t *testing.T) {
 	t.Parallel()
 	for late := range 3 {

@@ -51,8 +51,9 @@ type Election struct {
 	holding uint64
 	// slow holds still while nobody leads. All must rank the candidates alike, or two would split the vote.
 	slow bool
-	// chokedUntil is chokedRest after that last happened to us.
+	// chokedUntil is chokedRest after that last happened to us. chokedAt is where our log then ended, until somebody leads again.
 	chokedUntil time.Duration
+	chokedAt    raftlog.Place
 	// Leaving says that the validator is about to stop, and wants no more turns.
 	Leaving bool
 	// Stopped says that it has consented to a restart of the chain. It then only gives and takes certified history.
@@ -73,6 +74,7 @@ func New(log *chainlog.Log, follower *chainlog.Follower, detector *health.Detect
 func (e *Election) Step() {
 	e.findFence()
 	e.follower.Drain(e.handle)
+	e.reviewChoked()
 	e.rotate()
 	e.makeColdStart()
 	e.repeatRequests()
@@ -246,7 +248,7 @@ func (e *Election) failOver(round chain.Round) {
 
 func (e *Election) openRound(round chain.Round) {
 	if e.isChoked() {
-		e.chokedUntil = e.Now + chokedRest
+		e.chokedUntil, e.chokedAt = e.Now+chokedRest, e.log.Raft.Last()
 		e.Logger.Warn("giving up proposing for a while: our sub-blocks reach no other validator", "for", chokedRest)
 	}
 	e.progressAt, e.holding = e.Now, 0
@@ -254,14 +256,29 @@ func (e *Election) openRound(round chain.Round) {
 }
 
 // isChoked reports whether we lead and are in touch, but no peer gets past a partial block that names a sub-block of our own lane.
+// Only a peer that votes shows that. One that has just started takes no entry from below its fence, whatever reaches it.
 func (e *Election) isChoked() bool {
 	var furthest raftlog.Place
+	anyVotes := false
 	for _, p := range e.peers.living() {
-		if p.Last.Compare(furthest) > 0 {
+		if anyVotes = anyVotes || p.CanVote(); p.Last.Compare(furthest) > 0 {
 			furthest = p.Last
 		}
 	}
-	return e.log.Raft.Leading() && e.detector.HasMajority() && e.log.NamesOwnLaneAfter(furthest)
+	return anyVotes && e.log.Raft.Leading() && e.detector.HasMajority() && e.log.NamesOwnLaneAfter(furthest)
+}
+
+// reviewChoked ends our rest if another leader has built on all that we sent. Our news of the peers was then only old.
+func (e *Election) reviewChoked() {
+	last := e.log.Raft.Last()
+	if e.chokedAt == (raftlog.Place{}) || last.Term <= e.chokedAt.Term {
+		return
+	}
+	if last.Term.Proposer() != e.Self && e.log.Raft.Has(e.chokedAt) {
+		e.chokedUntil = 0
+		e.Logger.Info("proposing again: our sub-blocks had arrived after all")
+	}
+	e.chokedAt = raftlog.Place{}
 }
 
 // roundHasFailed reports whether a majority has reached the round and has no hope of it.
