@@ -2,6 +2,7 @@ package validator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/chain"
@@ -13,7 +14,7 @@ import (
 // So a waiting validator keeps telling the others of a lock that a follower has proven, until it has that itself.
 // A read node that crashes has not given its blocks up, so the latest lock that was ever proven is remembered and told as well.
 //
-//	offer = kind ‖ lock that a linked follower has proven ‖ latest lock that any has
+//	offer = kind ‖ lock that a linked follower has proven ‖ latest lock that any has ‖ whether our log holds that
 //	lock  = seq ‖ term
 const kindOffer = kindForwardReply + 1
 
@@ -33,6 +34,8 @@ type offer struct {
 type offerBook struct {
 	// standing has each validator's last offer.
 	standing [chain.MaxValidators]offer
+	// logged has, for each validator, the last offer that it said its log holds.
+	logged [chain.MaxValidators]offer
 	// latest is the latest lock that was ever proven, and givenUp the seq up to which an operator has ordered us to go on without it.
 	latest  relay.ProvenLock
 	givenUp uint64
@@ -50,6 +53,23 @@ func (b *offerBook) remember(lock relay.ProvenLock, network *chain.Network) {
 	}
 }
 
+// loggedByEnough reports whether so many logs hold the latest lock that no majority without one of them is in touch.
+func (b *offerBook) loggedByEnough(now time.Duration, absent []chain.Validator, quorum int) bool {
+	holders := 0
+	for v, o := range b.logged {
+		if o.lock == b.latest && now < o.until && !slices.Contains(absent, chain.Validator(v)) {
+			holders++
+		}
+	}
+	return holders > 0 && holders+len(absent) >= quorum
+}
+
+// logsOffered reports whether our log holds the latest lock's partial block, as most do after a mere reboot. It runs on the loop.
+func (n *node) logsOffered() bool {
+	view, latest := n.currentView(), n.offers.latest
+	return !n.onACopy && view.Head >= latest.Seq && view.HeadTerm >= latest.Term
+}
+
 // tellOffer runs on the loop, every operatorPoll.
 func (n *node) tellOffer() {
 	_, linked := n.relays.FurthestFollower()
@@ -59,6 +79,7 @@ func (n *node) tellOffer() {
 		return
 	}
 	message := wire.AppendNumbers([]byte{kindOffer}, linked.Seq, uint64(linked.Term), latest.Seq, uint64(latest.Term))
+	message = chain.AppendBool(message, n.logsOffered())
 	for _, v := range n.replica.Network().Voters() {
 		if v != n.self {
 			n.Send(v, wire.Urgent, message)
@@ -69,11 +90,15 @@ func (n *node) tellOffer() {
 func (n *node) hearOffer(from chain.Validator, data []byte) error {
 	d := chain.NewDecoder(data[1:])
 	read := func() relay.ProvenLock { return relay.ProvenLock{Seq: d.Uint64(), Term: chain.Term(d.Uint64())} }
-	linked, latest := read(), read()
+	linked, latest, logged := read(), read(), d.Bool()
 	if err := d.Finish(); err != nil {
 		return err
 	}
-	n.post(func() { n.noteOffer(from, linked, latest) })
+	n.post(func() {
+		if n.noteOffer(from, linked, latest); logged {
+			n.offers.logged[from] = offer{latest, n.steady() + offerLifetime}
+		}
+	})
 	return nil
 }
 

@@ -20,6 +20,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/reader"
+	"kestrel/internal/node/relay"
 )
 
 func newRecordingNetwork(t *testing.T, size int) *network {
@@ -276,6 +277,55 @@ func TestALockThatARestartLeavesOutHoldsNoDiskBack(t *testing.T) {
 			n.pay(0, 0)
 		})
 	}
+}
+
+func TestALaggardWaitsForNoLockThatEveryMajorityInTouchHolds(t *testing.T) {
+	lock := relay.ProvenLock{Seq: 9, Term: 2}
+	for name, test := range map[string]struct {
+		holders, absent []chain.Validator
+		now             time.Duration
+		enough          bool
+	}{
+		"two of three in touch":    {holders: []chain.Validator{0, 1}, absent: []chain.Validator{3}, enough: true},
+		"two of four in touch":     {holders: []chain.Validator{0, 1}},
+		"one of three in touch":    {holders: []chain.Validator{0}, absent: []chain.Validator{3}},
+		"a holder has gone":        {holders: []chain.Validator{0, 3}, absent: []chain.Validator{3}},
+		"the holders said so once": {holders: []chain.Validator{0, 1}, absent: []chain.Validator{3}, now: offerLifetime},
+	} {
+		book := offerBook{latest: lock}
+		for _, v := range test.holders {
+			book.logged[v] = offer{lock, offerLifetime}
+		}
+		if got := book.loggedByEnough(test.now, test.absent, 3); got != test.enough {
+			t.Errorf("%s: enough is %v", name, got)
+		}
+	}
+}
+
+// The read node follows the validator that was emptied, which has no chain to compare it with at first.
+func TestAReadNodeOfTheLosingSideDoesNotKeepASettledChainWaiting(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, twins, data := newRecordingNetwork(t, 3), newNetwork(t, 3), t.TempDir()
+		_, stopReader := twins.startReader(func(config *reader.Config) { config.Data = data })
+		n.pay(1, 1)
+		twins.pay(2, 2)
+		for v := range 3 {
+			n.stop(v)
+		}
+		time.Sleep(20 * time.Second)
+		stopReader()
+		for v := range 3 {
+			twins.stop(v)
+		}
+		n.forksSettled = 100_000
+		n.loseDisk(0)
+		n.start(0)
+		n.startReader(func(config *reader.Config) { config.Data, config.ForksSettledThrough = data, n.forksSettled })
+		time.Sleep(3 * time.Second)
+		n.start(1)
+		n.start(2)
+		n.pay(1, 1)
+	})
 }
 
 func TestAnOrderToTrustADiskWaitsForAReadNodeThatHasJustGone(t *testing.T) {

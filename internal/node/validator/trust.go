@@ -170,10 +170,17 @@ func (n *node) diskAwaitsReadNodes() bool {
 	}
 	view := n.currentView()
 	n.hasVoted = view.Voting
-	// After a mere reboot most logs hold what any read node has locked, so none can keep the chain waiting by withholding it.
-	lacks, offered := n.lacksOffered(), n.offers.latest
-	inLog := !n.onACopy && view.Head >= offered.Seq && view.HeadTerm >= offered.Term
-	return lacks && !inLog || n.awaitsReadNodes(view.Wait.Absent)
+	return n.needsOffered(view.Wait.Absent) || n.awaitsReadNodes(view.Wait.Absent)
+}
+
+// needsOffered reports whether the disk must wait for the blocks of the latest lock that a read node has proven.
+// A known copy always must. Another need not if the next election will keep them anyway, or if it would not take them.
+func (n *node) needsOffered(absent []chain.Validator) bool {
+	if lacks := n.lacksOffered(); !lacks || n.onACopy {
+		return lacks
+	}
+	kept := n.logsOffered() || n.offers.loggedByEnough(n.steady(), absent, n.replica.Network().Quorum())
+	return !kept && !n.replica.Forks().CannotTellSide(n.offers.latest.Seq)
 }
 
 // awaitsReadNodes reports whether this validator, or one that is not absent, came back so lately that its read nodes may have yet to link.
