@@ -38,6 +38,8 @@ type Epochs struct {
 	MayBegin bool `json:"may_begin,omitzero"`
 	// Kept leads to the Ancestors of that restart's base. It is left out if the node lacks the hashes, and no upstream supplies it.
 	Kept *chain.Ancestor `json:"kept,omitempty"`
+	// KeptLater says that Kept is left out only because the node has had no answer from its upstream.
+	KeptLater bool `json:"kept_later,omitzero"`
 	// Undone lead from the genesis to the epoch of the node's own chain, if a restart has undone that.
 	Undone []*chain.EpochProof `json:"undone,omitempty"`
 	// Lock and Succession are what the proof of a restart needs beside its act: the node's latest

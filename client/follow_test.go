@@ -302,13 +302,15 @@ func TestFollowTellsAForksShorterSideFromAGapAtANodeFromASnapshot(t *testing.T) 
 				survivor.Finalize()
 				survivor.Settle()
 			}
-			asked := 0
-			f.Kept = func(_ context.Context, seq uint64, base *chain.Header) *chain.Ancestor {
-				if asked++; asked == 1 || c.unshown { // The upstream is busy at first.
-					return nil
+			busyUntil := time.Now().Add(5 * time.Second)
+			f.Kept = func(_ context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error) {
+				if time.Now().Before(busyUntil) {
+					return nil, api.Errorf(api.CodeOverloaded, "too many questions")
+				} else if c.unshown {
+					return nil, nil
 				}
 				kept, _ := survivor.Ancestry().Prove(seq, base.Seq)
-				return kept
+				return kept, nil
 			}
 			emptied := f.NewNode(replica.Options{})
 			jump := func() { must(t, errors.Join(emptied.Learn(restart), emptied.RestoreFrom(survivor))) }

@@ -8,6 +8,6 @@
 
 **Fix.** Before it answers such a subscription, the node asks its upstream for the path from that seq to the restart's base. The `reset` has `conflict` unless the path begins with the cursor's hash. A subscription that comes to need this later is ended with `behind`, and resumed by its client. Only nodes can read a cursor, so this one change serves the index, its webhooks and both clients.
 
-**Cost.** Such a subscription opens up to a second later. A subscriber from the right side gets a conflict too, in place of a gap, if nobody shows the path in that second and no other node carries on from its cursor.
+**Cost.** Such a subscription opens up to a second later. A subscriber from the right side gets a conflict too, in place of a gap, if [the upstream says](tills-that-resume-together-get-a-false-conflict.md) that it lacks the path and no other node carries on from its cursor.
 
 **Test.** `TestFollowTellsAForksShorterSideFromAGapAtANodeFromASnapshot` in `client`, and `TestAnIndexOnTheShorterSideLearnsSoFromANodeThatBeganFromASnapshot` in `internal/index`.

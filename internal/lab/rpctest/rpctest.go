@@ -37,7 +37,7 @@ type Cluster struct {
 	Access rpc.Access
 	// SubBlocks and Kept do too, as in rpc.Config.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
-	Kept      func(ctx context.Context, seq uint64, base *chain.Header) *chain.Ancestor
+	Kept      func(ctx context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error)
 
 	net      transport.Net
 	listen   func() (net.Listener, error)

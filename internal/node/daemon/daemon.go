@@ -159,7 +159,7 @@ type Role struct {
 	Explain func() []any
 	// SubBlocks, Kept, NextNonce, Consent and Voter are optional, as in rpc.Config.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
-	Kept      func(ctx context.Context, seq uint64, base *chain.Header) *chain.Ancestor
+	Kept      func(ctx context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error)
 	NextNonce func(context.Context, chain.Address) uint64
 	Consent   func(context.Context, replica.ConsentRequest) (api.Consent, error)
 	Voter     func() ([]chain.PublicKey, chain.Term)

@@ -124,19 +124,25 @@ func commitsTo(network *chain.Network, header *chain.Header, theirs *api.Partial
 }
 
 // kept returns the upstream's path from a partial block to a restart's base, if that leads there.
-func (n *node) kept(ctx context.Context, seq uint64, base *chain.Header) *chain.Ancestor {
-	if n.takePlace() != nil {
-		return nil
+func (n *node) kept(ctx context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error) {
+	if err := n.takePlace(); err != nil {
+		return nil, err
 	}
 	defer n.givePlace()
 	var theirs struct {
-		Kept *chain.Ancestor `json:"kept"`
+		Kept      *chain.Ancestor `json:"kept"`
+		KeptLater bool            `json:"kept_later"`
 	}
 	err := n.ask(ctx, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, Kept: seq}, &theirs)
-	if err != nil || theirs.Kept == nil || theirs.Kept.Seq != seq || !theirs.Kept.Of(base) {
-		return nil
+	switch {
+	case err != nil:
+		return nil, err
+	case theirs.Kept == nil && !theirs.KeptLater:
+		return nil, nil
+	case theirs.Kept == nil || theirs.Kept.Seq != seq || !theirs.Kept.Of(base):
+		return nil, api.Errorf(api.CodeBehind, "the upstream has not shown what the restart kept")
 	}
-	return theirs.Kept
+	return theirs.Kept, nil
 }
 
 func (n *node) takePlace() *api.Error {

@@ -12,20 +12,20 @@ import (
 func (c *call) epochs(p *api.EpochsParams) *api.Error {
 	restart := c.server.Replica.Network().ForcedAfter(p.Kept)
 	if p.Kept == 0 || restart == nil {
-		return c.replyEpochs(p, nil)
+		return c.replyEpochs(p, nil, false)
 	}
 	kept, ok := c.server.Replica.Ancestry().Prove(p.Kept, restart.Base.Seq)
 	if ok || c.server.Kept == nil {
-		return c.replyEpochs(p, kept)
+		return c.replyEpochs(p, kept, false)
 	}
 	return c.detach(keptWait, func(ctx context.Context) *api.Error {
-		kept := c.server.Kept(ctx, p.Kept, &restart.Base)
+		kept, err := c.server.Kept(ctx, p.Kept, &restart.Base)
 		c.look()
-		return c.replyEpochs(p, kept)
+		return c.replyEpochs(p, kept, err != nil)
 	})
 }
 
-func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor) *api.Error {
+func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater bool) *api.Error {
 	network, lock := c.server.Replica.Network(), c.server.Replica.LatestLock()
 	// Clients of a running chain should not wait for the disk, which soon has this lock anyway.
 	if !c.health.current() {
@@ -42,7 +42,7 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor) *api.Error
 		heldBack = network.ProofsAfter(0)
 	}
 	return c.reply(api.Epochs{
-		Kept: kept, Undone: undone, Beginning: beginning, HeldBack: heldBack, MayBegin: heldBack != nil && !c.server.Replica.IsOutrun(), History: c.history(p),
+		Kept: kept, KeptLater: keptLater, Undone: undone, Beginning: beginning, HeldBack: heldBack, MayBegin: heldBack != nil && !c.server.Replica.IsOutrun(), History: c.history(p),
 		Ending: encodeEnding(c.server.Replica.LockedEnding()), Log: c.logEnd(),
 		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
 		RestartEpoch: c.server.Replica.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,

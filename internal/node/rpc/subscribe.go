@@ -52,30 +52,42 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 	if base == nil {
 		return reply()
 	}
-	// The answer waits for this, since a client soon leaves a subscription that is silent.
-	refusal := c.detach(keptWait, func(ctx context.Context) *api.Error {
-		s.Check(c.server.hashBefore(ctx, seq, base))
-		c.look()
-		return reply()
-	})
-	if refusal != nil {
+	refuse := func(refusal *api.Error) *api.Error {
 		c.answered = nil
 		c.session.subscriber.Unsubscribe(id)
+		return refusal
 	}
-	return refusal
+	// The answer waits for this, since a client soon leaves a subscription that is silent.
+	if refusal := c.detach(keptWait, func(ctx context.Context) *api.Error {
+		hash, answered := c.server.hashBefore(ctx, seq, base)
+		if c.look(); !answered {
+			return refuse(api.Errorf(api.CodeOverloaded, "this node must ask its upstream about the cursor, and has had no answer").After(retryHint))
+		}
+		s.Check(hash)
+		return reply()
+	}); refusal != nil {
+		return refuse(refusal)
+	}
+	return nil
 }
 
-// hashBefore returns the hash at a seq of the chain that ends with a restart's base, or zero if no upstream shows it before the context ends.
-func (s *server) hashBefore(ctx context.Context, seq uint64, base *chain.Header) chain.Hash {
+// hashBefore returns the hash at a seq of the chain that ends with a restart's base, or zero if the upstreams lack it.
+// It returns false if they have not said before the context ends.
+func (s *server) hashBefore(ctx context.Context, seq uint64, base *chain.Header) (_ chain.Hash, answered bool) {
 	if seq == base.Seq {
-		return base.Hash
+		return base.Hash, true
 	}
-	for again := s.Kept != nil; again; again = wait.For(ctx, keptWait/5) {
-		if kept := s.Kept(ctx, seq, base); kept != nil {
-			return kept.Hash
+	if s.Kept == nil {
+		return chain.Hash{}, true
+	}
+	for again := true; again; again = wait.For(ctx, keptWait/10) {
+		if kept, err := s.Kept(ctx, seq, base); kept != nil {
+			return kept.Hash, true
+		} else if err == nil {
+			return chain.Hash{}, true
 		}
 	}
-	return chain.Hash{}
+	return chain.Hash{}, false
 }
 
 func (c *call) unsubscribe(p *api.UnsubscribeParams) *api.Error {

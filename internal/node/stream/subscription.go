@@ -46,7 +46,7 @@ func (s *Subscription) Unchecked() (seq uint64, base *chain.Header) {
 	return s.cursor.Locked(), s.subscriber.hub.config.Replica.Unchecked(s.cursor)
 }
 
-// Check takes the hash that the base's chain has at that seq. It is zero if nobody has shown that, which counts as a conflict.
+// Check takes the hash that the base's chain has at that seq. It is zero if the upstreams lack it too, which counts as a conflict.
 func (s *Subscription) Check(hash chain.Hash) {
 	s.checked, s.kept = s.cursor, hash != (chain.Hash{}) && s.cursor.IsLockedAt(hash)
 }
