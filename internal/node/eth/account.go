@@ -30,7 +30,7 @@ func (s *Service) transactionCount(ctx context.Context, args arguments) (any, er
 		if s.NextNonce != nil {
 			account.Nonce = max(account.Nonce, s.NextNonce(ctx, account.Address))
 		}
-		for s.outbox.holding(turn{account.Address, account.Nonce}) != nil {
+		for s.outbox.taken(turn{account.Address, account.Nonce}) {
 			account.Nonce++
 		}
 	}

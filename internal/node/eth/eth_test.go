@@ -3,6 +3,7 @@ package eth
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -379,4 +380,48 @@ func TestATransferThatTheLaneNowRefusesIsNotCalledKnown(t *testing.T) {
 func TestAnEstimateTakesNullForAMissingField(t *testing.T) {
 	call := map[string]any{"to": chaintest.EthereumAddress(1), "from": nil, "value": nil, "data": nil, "input": nil}
 	expect(t, newFixture().ask("eth_estimateGas", call), `"0x5208"`)
+}
+
+// The caller may have hung up, or be a stranger, and the one who was given the hash still waits.
+func TestARefusedRepeatDoesNotEndTheResends(t *testing.T) {
+	for nonce, code := range []api.Code{api.CodeInsufficientFunds, api.CodeNonceTooHigh} {
+		for _, patience := range []time.Duration{holdFor / 2, 2 * holdFor} {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture()
+				transfer := f.network.Transfer(0, uint64(nonce), 1, 1).Transfer
+				expect(t, f.ask("eth_sendRawTransaction", transfer.Raw), transfer.Hash.String())
+				<-f.submitted
+				accept := f.Submit
+				var refusing atomic.Bool
+				refusing.Store(true)
+				f.Submit = func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+					if refusing.Load() {
+						reply(api.Acceptance{}, api.Refusef(code, "not yet"))
+					} else {
+						accept(p, reply)
+					}
+				}
+				go f.Run(t.Context())
+				drop := func() {
+					f.node.Finalize()
+					f.node.Finalize()
+					time.Sleep(3 * time.Second)
+				}
+				drop()
+				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				defer cancel()
+				if _, err := f.send(ctx, transfer.Raw); err == nil || errors.Is(err, errAlreadyKnown) {
+					t.Fatalf("%v: the repeat got %v", code, err)
+				}
+				refusing.Store(false)
+				drop()
+				if len(f.submitted) == 0 {
+					t.Errorf("%v: not sent again after a repeat that waited up to %v", code, patience)
+				}
+				if nonce == 0 {
+					expect(t, f.ask("eth_getTransactionCount", chaintest.EthereumAddress(0), "pending"), `"0x1"`)
+				}
+			})
+		}
+	}
 }

@@ -144,8 +144,8 @@ func (s *Service) giveUp(payment *chain.Payment, refusal *api.Error, doubtful bo
 		return &Error{Code: codeLimit, Message: "txpool is full: " + refusal.Message}
 	case refusal.Data.Retry == api.RetryElsewhere:
 		return &Error{Code: codeUnavailable, Message: "this node is not in touch with a working majority; send through another"}
-	case lacksBasis(refusal):
-		s.outbox.forgetRefused(payment)
+	case refusal.Code == api.CodeInsufficientFunds:
+		s.outbox.noteUnfunded(payment)
 	}
 	return errors.New(refusal.Message)
 }

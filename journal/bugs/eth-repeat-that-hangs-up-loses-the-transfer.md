@@ -1,0 +1,13 @@
+# A refused repeat made the node give up an accepted transfer
+
+**Found by** an independent test of [an earlier fix](eth-refused-transfer-stays-known.md), which caused it: `ledger/eth-repeat-that-hangs-up-loses-the-transfer`. It was never released.
+
+**How it showed.** A crash dropped nonces 0 and 1, and 0 was sent again late. The wallet repeated 1 and hung up. Nonce 1 never executed, though the only answer that the wallet had was its hash.
+
+**Cause.** The outbox forgot a transfer when a repeat was refused, on the theory that its client now knew. But the caller may have gone, or be anyone who has seen the transfer.
+
+**Fix.** No refusal removes a transfer. It is sent again until its minute is up, which a refused repeat does not lengthen. After a repeat that hears `insufficient funds`, the `pending` nonce stops counting it until a lane accepts it again.
+
+**Cost.** A transfer whose repeat was refused may still execute within that minute. A refusal has always covered only one send.
+
+**Test.** `TestARefusedRepeatDoesNotEndTheResends`.
