@@ -59,6 +59,21 @@ func TestPaidIsSoonUnder300AgainWhenThirteenValidatorsBecomeSlower(t *testing.T)
 	}
 }
 
+func TestValidatorsThatAreFarApartDoNotDeposeEachSuccessor(t *testing.T) {
+	s := lightScenario(t, `"validators": 5, "readers": 0, "rate": 100, "duration": "8s"`)
+	s.Map.JitterMS = 1
+	for from, roundTrips := range s.Map.RoundTripsMS {
+		for to := range roundTrips {
+			if to != from {
+				roundTrips[to] = 260
+			}
+		}
+	}
+	if r := runSafely(t, s); r.Figures[Failovers] > 0 || r.Misses[LateVerdict] > 0 {
+		t.Errorf("got %v, and the misses %v", r.Figures, r.Misses)
+	}
+}
+
 // The proposer is among those who are cut off, so some of what it streamed is revoked.
 func TestPurchasesThatAreRevokedAreSentAgain(t *testing.T) {
 	if f := amongForty(t, "6s", `"do": "isolate", "target": "proposer+18", "followers": true, "for": "3s"`).Figures; f[Revoked] == 0 || f[NeverPaid] != 0 {

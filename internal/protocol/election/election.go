@@ -124,7 +124,7 @@ func (e *Election) stalled() bool {
 		return true
 	}
 	_, _, unsynced := e.log.Unsynced()
-	grace := progressTimeout*time.Duration(e.failures) + e.detector.OwnDiskSlack(e.Now, unsynced)
+	grace := progressTimeout*time.Duration(e.failures) + e.detector.OwnDiskSlack(e.Now, unsynced) + e.detector.DistanceSlack()
 	// Its later appends are no progress. If only we lack its sub-blocks, no majority agrees with us.
 	if since, starved := e.follower.Starved(); starved && e.Now-since-grace > e.Timeout() {
 		return true

@@ -71,6 +71,8 @@ type Detector struct {
 	// Slow says that most validators take clearly less than our reach, which is as in Heartbeat.
 	Slow  bool
 	reach time.Duration
+	// majorityRoundTrip is the part of that which is not our sync, or 0 without a majority.
+	majorityRoundTrip time.Duration
 	// syncTime is a running average of how long our disk takes to sync.
 	syncTime time.Duration
 	// lastSync is how long the latest took, which ended at syncedAt, or 0 if that was an outage.
@@ -208,8 +210,9 @@ func (d *Detector) Review(now time.Duration) {
 	d.reviewedAt, d.sendQueue = now, sortedAt(sendQueues, len(sendQueues)/2)
 	d.reviewPulses(now)
 	d.unsteady = d.Queueing() || lossy >= d.quorum-1 && lossy > 0
-	if d.HasMajority() {
-		d.reach = sortedAt(roundTrips, d.quorum-1) + d.syncTime
+	if d.majorityRoundTrip = 0; d.HasMajority() {
+		d.majorityRoundTrip = sortedAt(roundTrips, d.quorum-1)
+		d.reach = d.majorityRoundTrip + d.syncTime
 	}
 	reaches = append(reaches, d.reach)
 	d.Slow = d.reach > sortedAt(reaches, len(reaches)/2)+slowMargin

@@ -17,8 +17,8 @@ const (
 	// unsteadySlack is the least Slack on a network that loses or queues many heartbeats. A new proposer would do no better there.
 	unsteadySlack = chain.SlotDuration
 	quietLimit    = HeartbeatInterval + 60*time.Millisecond
-	// quickSync is the longest sync for which the usual timeouts have room.
-	quickSync = 100 * time.Millisecond
+	// quickSync is the longest sync for which the usual timeouts have room, and shortRoundTrip the longest round trip.
+	quickSync, shortRoundTrip = 100 * time.Millisecond, 150 * time.Millisecond
 )
 
 // HearPulse records a pulse. Its lateness teaches the detector how long a healthy validator can seem to be silent,
@@ -106,6 +106,15 @@ func (d *Detector) OwnDiskSlack(now, waited time.Duration) time.Duration {
 		waited = max(waited, d.lastSync)
 	}
 	return max(4*(min(waited, stalledSync)-quickSync)-d.DiskSlack(), 0)
+}
+
+// DistanceSlack returns how much longer than among near validators a change of proposer may take. A voter hears nothing for a round trip after its vote.
+// While the network is unsteady, Slack covers that.
+func (d *Detector) DistanceSlack() time.Duration {
+	if d.unsteady {
+		return 0
+	}
+	return max(d.majorityRoundTrip-shortRoundTrip, 0)
 }
 
 // SyncsAreSlow reports whether the syncs of a change of proposer would take about a slot.
