@@ -23,6 +23,7 @@ The last column is from trials of these rules, and the real one had 250 ms for t
 
 **Cost.** A link that fills, but stays under 200 ms late, is again offered 200 payments a second. After a cut, the first payments that are held get their refusal up to 100 ms later.
 
-**What remains.** Higher loads, and delays that grow by over 100 ms, are still [taken for a full link](full-link-taken-for-longer-route.md).
+**What remains.** This is [a known issue](../../docs/known-issues.md#load). With [the longer timeout](far-validators-depose-each-successor.md) too, one of 12 such changes still refused 30 payments, and none made a verdict late. So the script can show by chance.
+Higher loads, and delays that grow by over 100 ms, are still [taken for a full link](full-link-taken-for-longer-route.md).
 
 **Tests.** `TestALongerRouteLeavesTheLinksTheirLeastOffer`, `TestARoundTripThatHasGrownMakesNothingOverdue` and `TestAWaitForAnOverdueAcknowledgementDoesNotShortenTheWaitForAShutLane` in `internal/protocol/admission`.
