@@ -13,12 +13,17 @@ import (
 )
 
 // noteConflict takes what the subscription has yielded, and what the client knew before that. A conflict lasts until
-// a current node locks more on top of what the index holds, as when a second restart has gone back to that side.
+// a current node locks more on top of what the index holds, as when a second restart has gone back to that side,
+// or reports a mere gap after a restart that is shown to have kept it.
 func (f *follower) noteConflict(ctx context.Context, known *chain.Network, event *api.Event, err error) error {
 	switch {
 	case errors.Is(err, client.ErrConflict):
 		return f.beginConflict(ctx, lastRestart(f.nodes.Load().Network()))
-	case event.Type != api.EventLocked || event.Stale || !f.Health().Conflict:
+	case event.Stale || !f.Health().Conflict:
+		return nil
+	case errors.Is(err, client.ErrReset) && f.isKept(ctx, known):
+		f.freshness.hear(event)
+	case event.Type != api.EventLocked:
 		return nil
 	}
 	return f.changeConflict(ctx, func(c database.Conflict) database.Conflict {
@@ -75,6 +80,17 @@ func (f *follower) lostTo(ctx context.Context, nodes *client.Client, network *ch
 		return false
 	}
 	return lock.Seq == restart.Base.Seq && lock.Hash != restart.Base.Hash || errors.Is(nodes.CheckKeptIn(ctx, network, lock), chain.ErrProof)
+}
+
+// isKept reports whether there is a restart ahead of the index, and it is proven to descend from the index's last lock.
+func (f *follower) isKept(ctx context.Context, network *chain.Network) bool {
+	progress := f.Health().Progress
+	restart := progress.RestartAhead(network)
+	lock, err := f.db.LastLock(ctx)
+	if err != nil || restart == nil {
+		return false
+	}
+	return lock.Hash == restart.Base.Hash || lock.Seq < restart.Base.Seq && f.nodes.Load().CheckKeptIn(ctx, network, lock) == nil
 }
 
 func (f *follower) beginConflict(ctx context.Context, restart chain.Epoch) error {

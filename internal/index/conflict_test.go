@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"testing"
@@ -360,6 +361,47 @@ func TestAnIndexOnTheShorterSideLearnsSoFromANodeThatBeganFromASnapshot(t *testi
 		before := len(shop.all())
 		if time.Sleep(2 * time.Second); len(shop.all()) != before {
 			t.Error("it still announces the payment")
+		}
+	})
+}
+
+func TestAConflictForWantOfAnAnswerEndsOnceTheRestartIsShownToHaveKeptTheRows(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		paid := f.Purchase(0, 1, 100)
+		f.node.Finalize(paid)
+		_ = f.start().catchUp().stop()
+		chosen, emptied := f.NewNode(replica.Options{CheckpointEvery: 4}), f.NewNode(replica.Options{})
+		chosen.Follow(f.node.Node)
+		for range 10 {
+			chosen.Finalize()
+		}
+		restart := f.RestartProof(chosen.LatestLock(), 8)
+		if err := errors.Join(chosen.Learn(restart), emptied.Learn(restart)); err != nil {
+			t.Fatal(err)
+		}
+		chosen.EnterEpoch()
+		for range 2 * ancestry.Width {
+			chosen.Finalize()
+			chosen.Settle()
+		}
+		if err := emptied.RestoreFrom(chosen); err != nil {
+			t.Fatal(err)
+		}
+		back := time.Now().Add(5 * time.Second)
+		f.Kept = func(_ context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error) {
+			if time.Now().Before(back) {
+				return nil, api.Errorf(api.CodeCutOff, "no upstream")
+			}
+			kept, _ := chosen.Ancestry().Prove(seq, base.Seq)
+			return kept, nil
+		}
+		s := f.start(following(f.Serve(emptied, rpc.Limits{})))
+		time.Sleep(4 * time.Second)
+		s.expectConflict(paid)
+		time.Sleep(10 * time.Second)
+		if status := get[api.IndexStatus](s, "/v1/status"); status.Conflict || !status.AsOf.Stale {
+			t.Errorf("its status is %+v", status)
 		}
 	})
 }
