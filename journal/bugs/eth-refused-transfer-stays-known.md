@@ -6,7 +6,7 @@
 
 **Cause.** The outbox ignored the answers to its own resends, and each repeat began its minute again.
 
-**Fix.** It remembers that a resend lacked the money or its turn. A repeat then goes to the lane. If the client is told of that refusal, the outbox forgets the transfer. (That last step was [replaced](eth-repeat-that-hangs-up-loses-the-transfer.md).)
+**Fix.** It remembers that a resend lacked the money or its turn. A repeat then goes to the lane. If the client is told of that refusal, the outbox forgets the transfer. (That last step [lost transfers](eth-repeat-that-hangs-up-loses-the-transfer.md), and was [replaced](eth-refused-transfer-executes-after-a-top-up.md).)
 
 **Cost.** Until a repeat, or for a minute, `pending` still counts it, since it may yet execute.
 

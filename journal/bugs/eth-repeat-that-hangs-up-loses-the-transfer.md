@@ -6,8 +6,8 @@
 
 **Cause.** The outbox forgot a transfer when a repeat was refused, on the theory that its client now knew. But the caller may have gone, or be anyone who has seen the transfer.
 
-**Fix.** No refusal removes a transfer. It is sent again until its minute is up, which a refused repeat does not lengthen. After a repeat that hears `insufficient funds`, the `pending` nonce stops counting it until a lane accepts it again.
+**Fix.** No refusal removes a transfer. It is sent again until its minute is up, which a refused repeat does not lengthen.
 
-**Cost.** A transfer whose repeat was refused may still execute within that minute. A refusal has always covered only one send.
+**Cost.** At first such a repeat was told of the refusal, which [caused another bug](eth-refused-transfer-executes-after-a-top-up.md).
 
 **Test.** `TestARefusedRepeatDoesNotEndTheResends`.

@@ -371,7 +371,13 @@ func TestATransferThatTheLaneNowRefusesIsNotCalledKnown(t *testing.T) {
 		go f.Run(t.Context())
 		f.node.Finalize()
 		f.node.Finalize()
-		time.Sleep(3 * time.Second)
+		// While the node sends it, it neither refuses it nor offers its nonce, and the repeats do not prolong that.
+		for range 3 {
+			time.Sleep(resendFor/3 - time.Second)
+			expect(t, f.ask("eth_sendRawTransaction", transfer.Raw), "outcome unknown")
+			expect(t, f.ask("eth_getTransactionCount", chaintest.EthereumAddress(0), "pending"), `"0x1"`)
+		}
+		time.Sleep(6 * time.Second)
 		expect(t, f.ask("eth_sendRawTransaction", transfer.Raw), "insufficient funds")
 		expect(t, f.ask("eth_getTransactionCount", chaintest.EthereumAddress(0), "pending"), `"0x0"`)
 	})

@@ -44,8 +44,6 @@ type sent struct {
 	lastSlot chain.Slot
 	// refused says that the lane found no basis for the latest send that it answered. The lock guards this too.
 	refused bool
-	// unfunded says that a client has since been told that the money is lacking, so the nonce is offered for another transfer.
-	unfunded bool
 }
 
 // lacksBasis reports whether a transfer was refused for want of the money or of the transfers before it.
@@ -86,17 +84,6 @@ func (o *outbox) noteAnswer(s *sent, refusal *api.Error) {
 	defer o.mu.Unlock()
 	if refusal == nil || lacksBasis(refusal) {
 		s.refused = refusal != nil
-		s.unfunded = s.unfunded && s.refused
-	}
-}
-
-// noteUnfunded records that a client is told that a refused transfer lacks the money. It is still sent again until its time
-// is up: this client may never hear the answer, or may not be the one that was given the hash.
-func (o *outbox) noteUnfunded(payment *chain.Payment) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if s := o.byHash[payment.Transfer.Hash]; s != nil && s.refused {
-		s.unfunded = true
 	}
 }
 
@@ -134,8 +121,7 @@ func (o *outbox) find(hash chain.Hash) *sent {
 func (o *outbox) taken(t turn) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	s := o.byTurn[t]
-	return s != nil && !s.unfunded
+	return o.byTurn[t] != nil
 }
 
 // underWay reports whether a turn's transfer has been accepted or is being offered. The channel is closed when it is worth looking again.

@@ -140,12 +140,14 @@ func (s *Service) giveUp(payment *chain.Payment, refusal *api.Error, doubtful bo
 		}
 		message := "outcome unknown: the validator did not answer, so the transaction may execute; send the same one again"
 		return &Error{Code: codeUnavailable, Message: message, Data: payment.Transfer.Hash}
+	case s.outbox.find(payment.Transfer.Hash) != nil:
+		// A client that heard a refusal would pay anew. The lane's words are left out, because clients match on them.
+		message := "outcome unknown: no lane takes the transaction now, but this node still sends it, so it may execute; send the same one again"
+		return &Error{Code: codeUnavailable, Message: message, Data: payment.Transfer.Hash}
 	case refusal.Code == api.CodeOverloaded:
 		return &Error{Code: codeLimit, Message: "txpool is full: " + refusal.Message}
 	case refusal.Data.Retry == api.RetryElsewhere:
 		return &Error{Code: codeUnavailable, Message: "this node is not in touch with a working majority; send through another"}
-	case refusal.Code == api.CodeInsufficientFunds:
-		s.outbox.noteUnfunded(payment)
 	}
 	return errors.New(refusal.Message)
 }
