@@ -68,6 +68,19 @@ func TestKnownIssueLateVerdictAfterCrashesInAnOverload(t *testing.T) {
 	}
 }
 
+// Few seeds show it. After a change to the protocol, find another with 'kestrel sim --seeds 10000'.
+func TestKnownIssueAHotLaneRefusesWithinCapacity(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates a busy network")
+	}
+	switch result := Run(2144, AnyWeather, nil); {
+	case result.Misses[Safety] > 0:
+		t.Fatal(result.Violation)
+	case result.Misses[NeedlessRefusal] > 0:
+		t.Skipf("expected to fail, and did: %v", result.Violation)
+	}
+}
+
 // Few seeds show it. After a change to the protocol, find another with 'scripts/scorecard overload-sites'.
 func TestKnownIssueALaggardOnANearlyFullLinkStaysBehind(t *testing.T) {
 	if testing.Short() || raceDetector {

@@ -67,7 +67,7 @@ func (b *offerBook) loggedByEnough(now time.Duration, absent []chain.Validator, 
 // logsOffered reports whether our log holds the latest lock's partial block, as most do after a mere reboot. It runs on the loop.
 func (n *node) logsOffered() bool {
 	view, latest := n.currentView(), n.offers.latest
-	return !n.onACopy && view.Head >= latest.Seq && view.HeadTerm >= latest.Term
+	return view.Head >= latest.Seq && view.HeadTerm >= latest.Term
 }
 
 // tellOffer runs on the loop, every operatorPoll.

@@ -21,6 +21,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/reader"
 	"kestrel/internal/node/relay"
+	"kestrel/internal/protocol/consensus"
 )
 
 func newRecordingNetwork(t *testing.T, size int) *network {
@@ -276,6 +277,16 @@ func TestALockThatARestartLeavesOutHoldsNoDiskBack(t *testing.T) {
 			n.restartChain(8, removals...)
 			n.pay(0, 0)
 		})
+	}
+}
+
+// A disk that was started twice without voting looks like a copy.
+func TestALogHoldsAnOfferedLockByItsSeqAndTermAlone(t *testing.T) {
+	n := &node{onACopy: true, view: consensus.View{Head: 9, HeadTerm: 2}}
+	for lock, holds := range map[relay.ProvenLock]bool{{Seq: 9, Term: 2}: true, {Seq: 8, Term: 1}: true, {Seq: 10, Term: 2}: false, {Seq: 9, Term: 3}: false} {
+		if n.offers.latest = lock; n.logsOffered() != holds {
+			t.Errorf("that it holds %+v should be %v", lock, holds)
+		}
 	}
 }
 

@@ -174,13 +174,15 @@ func (n *node) diskAwaitsReadNodes() bool {
 }
 
 // needsOffered reports whether the disk must wait for the blocks of the latest lock that a read node has proven.
-// A known copy always must. Another need not if the next election will keep them anyway, or if it would not take them.
+// It need not if the next election will keep them anyway. If they may be of a fork's losing side, only a known copy waits, since that may be too.
 func (n *node) needsOffered(absent []chain.Validator) bool {
-	if lacks := n.lacksOffered(); !lacks || n.onACopy {
-		return lacks
+	switch {
+	case !n.lacksOffered():
+		return false
+	case n.replica.Forks().CannotTellSide(n.offers.latest.Seq):
+		return n.onACopy
 	}
-	kept := n.logsOffered() || n.offers.loggedByEnough(n.steady(), absent, n.replica.Network().Quorum())
-	return !kept && !n.replica.Forks().CannotTellSide(n.offers.latest.Seq)
+	return !n.logsOffered() && !n.offers.loggedByEnough(n.steady(), absent, n.replica.Network().Quorum())
 }
 
 // awaitsReadNodes reports whether this validator, or one that is not absent, came back so lately that its read nodes may have yet to link.
