@@ -280,6 +280,26 @@ func TestALockThatARestartLeavesOutHoldsNoDiskBack(t *testing.T) {
 	}
 }
 
+// Once the others are enough, the validator waits for nobody. Its disk must not count as empty again for one that stays down.
+func TestAValidatorThatIsDownHasNotJustBeenMet(t *testing.T) {
+	n, now := &node{peers: peerWatch{log: slog.New(slog.DiscardHandler)}}, time.Unix(1e9, 0)
+	var view consensus.View
+	view.Live[1] = true
+	for range 10 {
+		var up, down peerSample
+		up.Validator, up.Live, down.Validator = 1, true, 2
+		now = now.Add(time.Second)
+		n.peers.observe(now, &peerReport{peers: []peerSample{up, down}})
+	}
+	voters := []chain.Validator{0, 1, 2}
+	if n.hasJustMet(absentIn(&view, voters, 0)) {
+		t.Error("it waits for the read nodes of one that is down")
+	}
+	if view.Live[2] = true; !n.hasJustMet(absentIn(&view, voters, 0)) {
+		t.Error("it does not wait for those of one that has come since the last sample")
+	}
+}
+
 // A disk that was started twice without voting looks like a copy.
 func TestALogHoldsAnOfferedLockByItsSeqAndTermAlone(t *testing.T) {
 	n := &node{onACopy: true, view: consensus.View{Head: 9, HeadTerm: 2}}

@@ -170,7 +170,18 @@ func (n *node) diskAwaitsReadNodes() bool {
 	}
 	view := n.currentView()
 	n.hasVoted = view.Voting
-	return n.needsOffered(view.Wait.Absent) || n.awaitsReadNodes(view.Wait.Absent)
+	absent := absentIn(&view, n.replica.Network().Voters(), n.self)
+	return n.needsOffered(absent) || n.awaitsReadNodes(absent)
+}
+
+// absentIn returns the validators that are no witnesses. The view's Wait alone names none once the others are enough.
+func absentIn(view *consensus.View, voters []chain.Validator, self chain.Validator) (absent []chain.Validator) {
+	for _, v := range voters {
+		if v != self && !view.Live[v] || slices.Contains(view.Wait.Absent, v) {
+			absent = append(absent, v)
+		}
+	}
+	return absent
 }
 
 // needsOffered reports whether the disk must wait for the blocks of the latest lock that a read node has proven.
