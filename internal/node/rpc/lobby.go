@@ -89,6 +89,8 @@ type caller struct {
 	adopted atomic.Bool
 	// These are its places in the lobby's list and in its source's, if it has them. The lobby's lock guards them.
 	stranger, localStranger, anonymous *list.Element
+	// idled says that it is anonymous only because its last request with a token has ended. The lobby's lock guards it.
+	idled bool
 	// release is set if it came with a token, and gives back the holder's place.
 	release func()
 }
@@ -195,16 +197,19 @@ func (l *lobby) makeRoom(newcomer *source) {
 		l.closeOldest(&most.strangers)
 		return
 	}
-	if _, crowd := l.crowds[newcomer]; crowd {
-		l.closeOldest(&newcomer.strangers)
-	} else {
+	switch _, crowd := l.crowds[newcomer]; {
+	case !crowd:
 		l.closeOldest(&l.strangers)
+	case newcomer.anonymous.Front().Value.(*caller).idled:
+		l.closeOldest(&newcomer.anonymous)
+	default:
+		l.closeOldest(&newcomer.strangers)
 	}
 }
 
-func (l *lobby) closeOldest(strangers *list.List) {
-	if strangers.Len() > 0 {
-		l.evict(strangers.Front().Value.(*caller))
+func (l *lobby) closeOldest(callers *list.List) {
+	if callers.Len() > 0 {
+		l.evict(callers.Front().Value.(*caller))
 	}
 }
 
@@ -262,6 +267,7 @@ func (l *lobby) noteIdle(conn net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if c := l.callers[conn]; c != nil && c.refusal == nil && c.anonymous == nil {
+		c.idled = true
 		l.addAnonymous(c)
 	}
 }

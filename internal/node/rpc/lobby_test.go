@@ -100,7 +100,8 @@ func TestATokenDoesNotProtectIdleConnections(t *testing.T) {
 }
 
 func TestCrowdsOfStrangersDoNotShutOutAProxyWithAToken(t *testing.T) {
-	for _, idle := range []int{40, 200} {
+	for _, shape := range []struct{ idle, addresses int }{{40, 16}, {200, 16}, {40, 55}, {200, 55}} {
+		idle := shape.idle
 		l := newLobby(Limits{Connections: 2000}.withDefaults(), new(socket.Budget), true)
 		enter := func(host byte) *caller {
 			return l.enter(t.Context(), &idleConn{host: host}).Value(callerKey{}).(*caller)
@@ -112,7 +113,7 @@ func TestCrowdsOfStrangersDoNotShutOutAProxyWithAToken(t *testing.T) {
 			}
 		}
 		for i := 0; l.count() < 2000; i++ {
-			enter(byte(2 + i%16))
+			enter(byte(2 + i%shape.addresses))
 		}
 		for i := range 100 {
 			c := enter(1)
