@@ -12,7 +12,7 @@ import (
 
 const (
 	// rationedRate is a little under the 60 calls a second that the index needs of a token, so that a spent allowance fills again.
-	rationedRate, rationBurst = 57, 5
+	rationedRate = 57
 	// rationFor is how long a ration lasts after the latest refusal. The token's rate may have been raised since.
 	rationFor = time.Hour
 )
@@ -33,9 +33,10 @@ func (r *ration) note(err error, interval time.Duration) (limited bool) {
 	defer r.mu.Unlock()
 	left, now := rationedRate-rate.Every(interval), time.Now()
 	if now.After(r.until) {
-		r.balances = rate.NewLimiter(left, rationBurst)
+		r.balances = rate.NewLimiter(left, int(left))
 	}
 	r.balances.SetLimit(min(left, r.balances.Limit()))
+	r.balances.SetBurst(int(r.balances.Limit()))
 	r.until = now.Add(rationFor)
 	return true
 }
