@@ -51,9 +51,7 @@ type Election struct {
 	holding uint64
 	// slow holds still while nobody leads. All must rank the candidates alike, or two would split the vote.
 	slow bool
-	// chokedUntil is chokedRest after that last happened to us. chokedAt is where our log then ended, until somebody leads again.
-	chokedUntil time.Duration
-	chokedAt    raftlog.Place
+	rest rest
 	// Leaving says that the validator is about to stop, and wants no more turns.
 	Leaving bool
 	// Stopped says that it has consented to a restart of the chain. It then only gives and takes certified history.
@@ -74,7 +72,7 @@ func New(log *chainlog.Log, follower *chainlog.Follower, detector *health.Detect
 func (e *Election) Step() {
 	e.findFence()
 	e.follower.Drain(e.handle)
-	e.reviewChoked()
+	e.rest.review(e.log)
 	e.rotate()
 	e.makeColdStart()
 	e.repeatRequests()
@@ -150,7 +148,7 @@ func (e *Election) suspects(v chain.Validator) bool {
 func (e *Election) State() State {
 	s := State{
 		HardState: e.log.Durable(), Incarnation: e.log.Incarnation, Fence: e.fence, Stopped: e.Stopped, Stalled: e.stalled(),
-		WrittenOff: e.word == writtenOff && !e.Rejoined(), DiskStuck: e.log.DiskIsStuck(), Choked: e.Now < e.chokedUntil,
+		WrittenOff: e.word == writtenOff && !e.Rejoined(), DiskStuck: e.log.DiskIsStuck(), Choked: e.Now < e.rest.until,
 		PeerRejoins: e.peers.anyRejoins(),
 	}
 	s.Trust = min(s.Trust, e.log.Trust) // It is gained only by a sync, but lost at once.
@@ -248,7 +246,7 @@ func (e *Election) failOver(round chain.Round) {
 
 func (e *Election) openRound(round chain.Round) {
 	if e.isChoked() {
-		e.chokedUntil, e.chokedAt = e.Now+chokedRest, e.log.Raft.Last()
+		e.rest = rest{until: e.Now + chokedRest, at: e.log.Raft.Last()}
 		e.Logger.Warn("giving up proposing for a while: our sub-blocks reach no other validator", "for", chokedRest)
 	}
 	e.progressAt, e.holding = e.Now, 0
@@ -268,17 +266,24 @@ func (e *Election) isChoked() bool {
 	return anyVotes && e.log.Raft.Leading() && e.detector.HasMajority() && e.log.NamesOwnLaneAfter(furthest)
 }
 
-// reviewChoked ends our rest if another leader has built on all that we sent. Our news of the peers was then only old.
-func (e *Election) reviewChoked() {
-	last := e.log.Raft.Last()
-	if e.chokedAt == (raftlog.Place{}) || last.Term <= e.chokedAt.Term {
+// A rest is the time for which a validator that was choked as the proposer takes no turn.
+type rest struct {
+	until time.Duration
+	// at is where its log then ended, until somebody leads again.
+	at raftlog.Place
+}
+
+// review ends the rest if another leader has built on all that we sent. Our news of the peers was then only old.
+func (r *rest) review(log *chainlog.Log) {
+	last := log.Raft.Last()
+	if r.at == (raftlog.Place{}) || last.Term <= r.at.Term {
 		return
 	}
-	if last.Term.Proposer() != e.Self && e.log.Raft.Has(e.chokedAt) {
-		e.chokedUntil = 0
-		e.Logger.Info("proposing again: our sub-blocks had arrived after all")
+	if last.Term.Proposer() != log.Self && log.Raft.Has(r.at) {
+		r.until = 0
+		log.Logger.Info("proposing again: our sub-blocks had arrived after all")
 	}
-	e.chokedAt = raftlog.Place{}
+	r.at = raftlog.Place{}
 }
 
 // roundHasFailed reports whether a majority has reached the round and has no hope of it.
