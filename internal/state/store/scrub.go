@@ -52,10 +52,13 @@ func (c *Scrub) Step() (cost int, more bool) {
 	}) != nil {
 		return scrubBytes, true
 	}
-	if failure != nil {
-		return scrubBytes, c.waitOrSkip(failure)
+	if failure == nil {
+		c.stuckSince = time.Time{}
+	} else if c.outOfPatience() {
+		c.skipped, c.next = failure, Key{Table: c.next.Table + 1}
+		return scrubBytes, c.next.Table != 0
 	}
-	c.stuckSince = time.Time{}
+	// It goes right up to an error. If it stayed back, new rows would hide that now and then, and its patience would begin anew.
 	for _, row := range rows {
 		if c.awaitsRoom(row.Table) || cost >= scrubBytes {
 			return max(cost, scrubBytes), true
@@ -69,19 +72,18 @@ func (c *Scrub) Step() (cost int, more bool) {
 		}
 		cost, c.next = cost+row.size, Key{row.Table, row.N, row.Name + "\x00"}
 	}
+	if failure != nil {
+		return max(cost, scrubBytes), true
+	}
 	return cost, len(rows) == scrubRows
 }
 
-// waitOrSkip goes on with the next table once the database has given errors of the machine for long. It reports whether there is one.
-func (c *Scrub) waitOrSkip(failure error) (more bool) {
+// outOfPatience notes that the database gives errors of the machine, and reports whether it has done so for long.
+func (c *Scrub) outOfPatience() bool {
 	if c.stuckSince.IsZero() {
 		c.stuckSince = time.Now()
 	}
-	if time.Since(c.stuckSince) < scrubPatience {
-		return true
-	}
-	c.skipped, c.next = failure, Key{Table: c.next.Table + 1}
-	return c.next.Table != 0
+	return time.Since(c.stuckSince) >= scrubPatience
 }
 
 // Skipped returns the error for which it has left out rows that it cannot name, or nil.
@@ -129,6 +131,7 @@ type sizedKey struct {
 }
 
 // rowsFrom reads up to scrubRows rows as they lie in the database, whose checksums are checked on the way.
+// With an error, it returns the rows before that.
 func (d *database) rowsFrom(from Key) (found []sizedKey, err error) {
 	rows, err := d.db.NewIter(&pebble.IterOptions{LowerBound: from.encode()})
 	if err != nil {
@@ -138,7 +141,7 @@ func (d *database) rowsFrom(from Key) (found []sizedKey, err error) {
 		found = append(found, sizedKey{decodeKey(rows.Key()), len(rows.Key()) + len(rows.Value())})
 	}
 	if err := rows.Close(); err != nil {
-		return nil, nameDamage(err)
+		return found, nameDamage(err)
 	}
 	return found, nil
 }
