@@ -11,7 +11,7 @@ type EpochsParams struct {
 	History bool `json:"history,omitzero"`
 }
 
-// History says which final blocks a node holds, and of which it holds the sub-blocks too, but for at most 256 partial blocks.
+// History says which final blocks a node holds, and of which it holds the sub-blocks too, but for the few that every validator has lost.
 type History struct {
 	Blocks    Reach `json:"blocks"`
 	SubBlocks Reach `json:"sub_blocks"`

@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/state/actfile"
 	"kestrel/internal/state/keyfile"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
 )
 
 func TestADraftedRestartDoesNotGiveRemovedKeysTheirSeatsBack(t *testing.T) {
@@ -384,4 +385,32 @@ func TestARestartTakesASilentValidatorToHoldEverything(t *testing.T) {
 	draft(1, "", exitDeclined, "")
 	draft(1, "--give-up-history", 0, "WARNING.*Keep their folders")
 	draft(0, "", 0, "")
+}
+
+func TestARestartDoesNotCountMissingPaymentsAsHeld(t *testing.T) {
+	w := newWallet(t)
+	keeper, laggard := w.NewNode(replica.Options{CheckpointEvery: 2}), w.NewNode(replica.Options{CheckpointEvery: 2})
+	for range 10 {
+		keeper.LockAt(keeper.Seal(true, nil).Seq)
+		laggard.FollowSealed(keeper)
+		laggard.Settle()
+	}
+	keeper.Store.Commit()
+	laggard.Store.Commit()
+	const hole = 3
+	header, _ := laggard.Header(hole)
+	if err := laggard.Store.Write([]store.Change{
+		{Key: store.Key{Table: store.Wholes, N: hole}}, {Key: store.Key{Table: store.Bodiless, N: hole}, Value: header.Append(nil)},
+	}); err != nil {
+		t.Fatal(err)
+	}
+	leaves, stays := w.Serve(keeper, rpc.Limits{}), w.Serve(laggard, rpc.Limits{})
+	draft := func(flags string, exit int, pattern string) {
+		line := fmt.Sprintf("act draft restart --accept-loss --remove %d --out %s/act --node %s %s", leaves.Health().Lane, t.TempDir(), stays.URL, flags)
+		w.expectOf(strings.Fields(line), exit, pattern)
+	}
+	draft("", exitDeclined, "")
+	draft("--give-up-history", 0, "WARNING.*Keep their folders")
+	laggard.GiveUp(laggard.HolesUpTo(hole))
+	draft("", 0, "")
 }

@@ -56,7 +56,7 @@ func (c *call) history(p *api.EpochsParams) *api.History {
 		return nil
 	}
 	h := c.server.Replica.Holdings()
-	if h.Holes != 0 {
+	if h.Holes != 0 && h.Holes == h.Lost.Hash { // Others may have what it has not given up.
 		h.Bodies.All = h.ButHoles
 	}
 	return &api.History{Blocks: api.Reach(h.Blocks), SubBlocks: api.Reach(h.Bodies)}
