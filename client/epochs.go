@@ -11,6 +11,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/wait"
 )
 
 // Network returns the chain's id, and the validators of every epoch that the client has verified. It learns of
@@ -196,11 +197,31 @@ func (c *Client) PendingRestarts(ctx context.Context) []*chain.Network {
 	return slices.DeleteFunc(pending, func(n *chain.Network) bool { return n == nil })
 }
 
+var errKeptLater = fmt.Errorf("%w: the node's upstream has not said what the restart kept", chain.ErrProof)
+
+// A node whose upstream has not answered is asked again after keptPause, for keptPatience. Any longer, and a liar or a dead upstream could hide a loss.
+const keptPause, keptPatience = 500 * time.Millisecond, 10 * time.Second
+
+// awaitKept is CheckKept, but gives such a node time.
+func (c *Client) awaitKept(ctx context.Context, partial chain.Position) error {
+	for deadline := uptime() + keptPatience; ; {
+		if err := c.CheckKept(ctx, partial); !errors.Is(err, errKeptLater) || uptime() >= deadline {
+			return err
+		}
+		if !wait.For(ctx, keptPause) {
+			return ctx.Err()
+		}
+	}
+}
+
 // askKept verifies a node's path from a header to a restart's base.
 func (c *Client) askKept(ctx context.Context, l *link, proven chain.Position, restart *chain.Committee) error {
 	var epochs api.Epochs
 	if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, Kept: proven.Seq}, &epochs); err != nil {
 		return err
+	}
+	if epochs.Kept == nil && epochs.KeptLater {
+		return errKeptLater
 	}
 	if kept := epochs.Kept; kept == nil || kept.Seq != proven.Seq || kept.Hash != proven.Hash || !kept.Of(&restart.Base) {
 		return fmt.Errorf("%w: the node does not show that the restart in epoch %d kept partial block %d", chain.ErrProof, restart.Epoch, proven.Seq)

@@ -638,3 +638,76 @@ func TestAClientTakesNoRestartThatNothingShowsToHaveBegun(t *testing.T) {
 		})
 	}
 }
+
+// revokesAKeptReceipt tracks a payment through a restart that keeps it. The only node left has no answer from its upstream for a while.
+func revokesAKeptReceipt(t *testing.T, silence time.Duration) bool {
+	cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+	defer cluster.Close()
+	chosen, first, emptied := cluster.NewNode(replica.Options{CheckpointEvery: 4}), cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
+	payment := cluster.Purchase(0, 1, 5)
+	first.LockAt(first.Propose(payment).Header.Seq)
+	chosen.Follow(first)
+	for range 10 {
+		chosen.Finalize()
+	}
+	restart := cluster.RestartProof(chosen.LatestLock(), 8)
+	must(t, errors.Join(chosen.Learn(restart), emptied.Learn(restart)))
+	chosen.EnterEpoch()
+	for range 2 * ancestry.Width {
+		chosen.Finalize()
+		chosen.Settle()
+	}
+	must(t, emptied.RestoreFrom(chosen))
+	back := time.Now().Add(silence)
+	cluster.Kept = func(_ context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error) {
+		if time.Now().Before(back) {
+			return nil, api.Errorf(api.CodeCutOff, "no upstream")
+		}
+		kept, _ := chosen.Ancestry().Prove(seq, base.Seq)
+		return kept, nil
+	}
+	near, far, reachable := cluster.Serve(first, rpc.Limits{}), cluster.Serve(emptied, rpc.Limits{}), new(atomic.Bool)
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if strings.HasSuffix(far.URL, address) && !reachable.Load() {
+			return nil, errors.New("out of reach")
+		}
+		return cluster.DialContext(ctx, network, address)
+	}
+	c, err := client.Connect(t.Context(), client.Config{DialContext: dial, URLs: []string{near.URL, far.URL}})
+	must(t, err)
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for step, err := range c.Track(ctx, cluster.AccountKeys[0], client.Purchase{ChainID: c.Network().ID, Purchase: payment}) {
+		if _, undecided := errors.AsType[*client.UndecidedError](err); !undecided { // The node is too new to have the final receipt.
+			must(t, err)
+		}
+		if step.Revoked != nil {
+			return true
+		}
+		if step.Level == chain.Locked {
+			near.Stop()
+			reachable.Store(true)
+		}
+	}
+	if c.Network().LastRestart() == nil {
+		t.Fatal("it never heard of the restart")
+	}
+	return false
+}
+
+func TestTrackWaitsForAnUpstreamToShowWhatARestartKept(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		if revokesAKeptReceipt(t, 8*time.Second) {
+			t.Error("it revoked the receipt")
+		}
+	})
+}
+
+func TestKnownIssueTrackRevokesAKeptReceiptIfAnUpstreamStaysSilent(t *testing.T) {
+	var revoked bool
+	memnet.Test(t, func(t *testing.T) { revoked = revokesAKeptReceipt(t, 25*time.Second) })
+	if revoked {
+		t.Skip("expected to fail, and did: it revoked the receipt")
+	}
+}

@@ -333,3 +333,38 @@ func TestFollowTellsAForksShorterSideFromAGapAtANodeFromASnapshot(t *testing.T) 
 		})
 	}
 }
+
+func TestKnownIssueAForksShorterSideIsAMereGapUntilTheRestartBegins(t *testing.T) {
+	var ending error
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		followed, survivor := f.Nodes[0], f.NewNode(replica.Options{CheckpointEvery: 4})
+		followed.Finalize()
+		survivor.Follow(followed.Node)
+		followed.Finalize(f.Purchase(0, 1, 1))
+		cursor := f.follow(api.SubscribeParams{FromSeq: 2})("partial 2 [1], locked 2, final 2").Cursor
+		for range 2 * ancestry.Width {
+			survivor.Finalize()
+			survivor.Settle()
+		}
+		emptied := f.NewNode(replica.Options{})
+		must(t, emptied.RestoreFrom(survivor))
+		emptied.Follow(survivor)
+		must(t, emptied.Learn(f.RestartProof(survivor.LatestLock(), 8)))
+		shop, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{f.Serve(emptied, rpc.Limits{}).URL}})
+		must(t, err)
+		defer shop.Close()
+		for _, ending = range shop.Follow(f.ctx, api.SubscribeParams{Cursor: cursor}) {
+			if ending != nil {
+				return
+			}
+		}
+	})
+	switch {
+	case errors.Is(ending, client.ErrConflict):
+	case errors.Is(ending, client.ErrReset):
+		t.Skipf("expected to fail, and did: %v", ending)
+	default:
+		t.Errorf("it ended with %v, which is worse than is known", ending)
+	}
+}

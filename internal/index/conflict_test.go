@@ -1,8 +1,10 @@
 package index_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/index"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -419,4 +422,89 @@ func TestAnIndexGivesNoBalanceFromAnotherChainThanItsOwn(t *testing.T) {
 			t.Errorf("got %+v, %v", got, failure)
 		}
 	})
+}
+
+func TestARestartedIndexHearsFromItsNodesBeforeItSendsWhatIsPending(t *testing.T) {
+	for _, side := range []string{"undone", "kept", "out of reach"} {
+		memnet.Run(t, side, func(t *testing.T) {
+			f := newFixture(t, "sqlite", memnet.New())
+			f.node.Finalize()
+			chosen, shop, paid := f.otherSide(), f.newReceiver(), f.Purchase(0, 1, 100)
+			s := f.start().catchUp()
+			shop.answer(http.StatusServiceUnavailable)
+			s.addEndpoint(shop, paid.Payee, chain.Final)
+			f.node.Finalize(paid)
+			shop.await(1)
+			_ = s.stop()
+			if side == "kept" {
+				chosen.Follow(f.node.Node)
+			}
+			if err := chosen.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+				t.Fatal(err)
+			}
+			chosen.EnterEpoch()
+			chosen.Finalize()
+			patience := 15 * time.Second
+			switch side {
+			case "kept":
+				patience = 2 * time.Second
+			case "out of reach":
+				chosen.Stop()
+			}
+			time.Sleep(time.Second)
+			shop.answer(http.StatusOK)
+			before := len(shop.all())
+			f.start(following(chosen), func(c *index.Config) {
+				c.Nodes.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+					time.Sleep(50 * time.Millisecond)
+					return f.memory.DialContext(ctx, network, address)
+				}
+			})
+			if time.Sleep(patience); (len(shop.all()) == before) != (side == "undone") {
+				t.Errorf("it sent %d webhooks", len(shop.all())-before)
+			}
+		})
+	}
+}
+
+// An olderNode is a connection that hides the fields which earlier builds did not send, by giving them other names.
+type olderNode struct{ net.Conn }
+
+func (c olderNode) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	for _, field := range []string{`"beginning":`, `"held_back":`, `"may_begin":`} {
+		copy(b, bytes.ReplaceAll(b[:n], []byte(field), []byte(`"something":`)))
+	}
+	return n, err
+}
+
+func TestKnownIssueAnIndexLearnsOfNoRestartFromAnAbandonedNodeOfAnOlderBuild(t *testing.T) {
+	var conflict bool
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.node.Finalize()
+		restart := f.RestartProof(f.node.LatestLock(), 8)
+		f.node.Finalize(f.Purchase(0, 1, 100))
+		s := f.start(func(c *index.Config) {
+			c.Nodes.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+				conn, err := f.memory.DialContext(ctx, network, address)
+				if err != nil {
+					return nil, err
+				}
+				return olderNode{conn}, nil
+			}
+		}).catchUp()
+		if err := f.node.LearnBegun(chain.EpochProofs{restart}, f.BeginningOf(restart)); err != nil {
+			t.Fatal(err)
+		}
+		f.node.SetHealth(false, true)
+		time.Sleep(10 * time.Second)
+		status := get[api.IndexStatus](s, "/v1/status")
+		if conflict = status.Conflict; !status.AsOf.Stale {
+			t.Error("it is current, which is worse than is known")
+		}
+	})
+	if !conflict {
+		t.Skip("expected to fail, and did: it is only stale")
+	}
 }

@@ -27,6 +27,8 @@ const (
 	batchRows, batchEvents = 50_000, 256
 	// databasePatience is how long one transaction may take.
 	databasePatience = time.Minute
+	// startPatience is how long after a start webhooks wait for a current node.
+	startPatience = 10 * time.Second
 	// mostFiltered is the longest list of accounts that a node will filter by.
 	mostFiltered = 10_000
 )
@@ -43,6 +45,8 @@ type follower struct {
 	nodes atomic.Pointer[client.Client]
 	// saved holds the conflict that the database has. Whoever changes that takes it out meanwhile.
 	saved chan database.Conflict
+	// served says that a current node has carried on from the database's cursor since the start.
+	served atomic.Bool
 }
 
 // Health implements httpapi.Follower.
@@ -99,6 +103,17 @@ func (f *follower) run(ctx context.Context) error {
 	watchers.Go(func() { f.watchRestarts(ctx, nodes) })
 	watchers.Go(func() { f.watchPendingRestarts(ctx, nodes) })
 	return f.persist(ctx, func(ctx context.Context) error { return f.follow(ctx, nodes) })
+}
+
+// awaitCurrentNode gives the nodes time to report a conflict that arose while the index was down.
+func (f *follower) awaitCurrentNode(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	for !f.served.Load() {
+		if !wait.For(ctx, pollInterval/10) {
+			return
+		}
+	}
 }
 
 // persist repeats a step until it succeeds, the context ends, or the database turns out to be the wrong one.
@@ -160,6 +175,9 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 			}
 			known = nodes.Network()
 			f.freshness.hear(&event)
+			if !event.Stale {
+				f.served.Store(true)
+			}
 			select {
 			case events <- event:
 			case <-ctx.Done():

@@ -106,6 +106,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		group.Go(func() error { tidy(ctx, config, db, fresh); return nil })
 		group.Go(func() error { checkpoint(ctx, config, db); return nil })
+		follow.awaitCurrentNode(ctx)
 		webhooks.Run(ctx)
 		return nil
 	})

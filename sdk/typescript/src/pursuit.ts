@@ -18,7 +18,7 @@ import type { Link } from "./nodes.js";
 import { verifyReceipt } from "./proof.js";
 import { SLOT_MS, lastSlot, signPaymentAsync } from "./purchase.js";
 import type { Signer } from "./signer.js";
-import type { Tour } from "./tour.js";
+import { KEPT_PATIENCE_MS, type Tour } from "./tour.js";
 import { isTransferId } from "./transfer.js";
 import { abortable } from "./wait.js";
 
@@ -162,7 +162,7 @@ export class Pursuit {
     this.#executed = this.#yielded.level;
     try {
       this.tour.nodes.network?.committeeFor(header);
-      await this.tour.checkKept(await this.tour.link(), header); // It may be of a fork's shorter side.
+      await this.tour.checkKept(await this.tour.link(), header, KEPT_PATIENCE_MS); // It may be of a fork's shorter side.
     } catch (failure) {
       if (!(failure instanceof ProofError)) throw failure;
       this.#executed = undefined;

@@ -10,6 +10,9 @@ import { abortable, sleep } from "./wait.js";
 
 /** How long a node may hold a query for a position or a proof. */
 export const BRIEFLY_MS = 1500;
+/** How long a receipt stands while a node waits for its upstream. Any longer, and a liar or a dead upstream could hide a loss. */
+export const KEPT_PATIENCE_MS = 10_000;
+const KEPT_PAUSE_MS = 500;
 /** The first pause after a refusal without a hint, or after every node has failed. */
 const LEAST_PAUSE_MS = 25;
 /** Pauses after refusals double up to this. A node's own hint is obeyed up to LONGEST_HINT_MS. */
@@ -90,17 +93,21 @@ export class Tour {
   /**
    * Has the node, or else any other, show that a header from before a forced restart is of the branch which that kept.
    * The restart may have settled a fork, and the certificates of both sides stay valid below its base.
+   * While a node's upstream has not answered, it asks again for `patienceMs`.
    */
-  async checkKept(link: Link, proven: Header | undefined): Promise<void> {
+  async checkKept(link: Link, proven: Header | undefined, patienceMs = 0): Promise<void> {
     const restart = proven && link.network.committees.find(({ forced, base }) => forced && base.seq > proven.seq);
     if (!restart) return;
     const params = { after: restart.epoch, kept: proven.seq };
+    const deadline = performance.now() + patienceMs;
+    let later = false;
     const shows = async ({ connection }: Link): Promise<boolean> => {
-      const { kept } = await connection.call<{ kept?: { path: Hex[] } }>(
+      const { kept, kept_later } = await connection.call<{ kept?: { path: Hex[] }; kept_later?: boolean }>(
         "kestrel_epochs",
         params,
         this.nodes.patienceMs,
       );
+      later ||= !kept && !!kept_later;
       return !!kept && climb(bytes32(proven.hash), proven.seq, restart.base.seq, kept.path) === restart.baseAncestors;
     };
     if (await abortable(shows(link), this.signal)) return;
@@ -113,6 +120,10 @@ export class Tour {
         )
       )
         return;
+    }
+    if (later && performance.now() < deadline) {
+      await sleep(KEPT_PAUSE_MS, this.signal);
+      return this.checkKept(link, proven, deadline - performance.now());
     }
     throw new ProofError(`the node does not show that the restart kept partial block ${proven.seq}`);
   }

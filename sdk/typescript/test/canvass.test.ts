@@ -69,3 +69,19 @@ test("track takes back a locked receipt of a fork's shorter side, below the rest
   }
   assert.deepEqual(levels, ["locked", "revoked"]);
 });
+
+test("track asks again before it takes back a receipt, if the node's upstream has not answered", async (t) => {
+  let [restarted, asked] = [false, 0];
+  const client = await connectWithoutHedging(t, {
+    kestrel_send: () => accepted,
+    kestrel_payment: ({ id }) => (restarted ? { id, state: "pending", as_of } : settled("locked")),
+    kestrel_epochs: ({ kept }) => ({ proofs: [], kept_later: !!kept && ++asked < 2 }),
+  });
+  const steps = [];
+  for await (const { level } of client.track(payer, purchase(0), { signal: AbortSignal.timeout(60_000) })) {
+    if (steps.push(`${level} after ${asked}`) === 2) break;
+    enter(client.network, 8, 500, { restart: true, forced: true });
+    restarted = true;
+  }
+  assert.deepEqual(steps, ["locked after 0", "revoked after 2"]);
+});
