@@ -270,13 +270,19 @@ func TestAConflictOutlastsAnUpgrade(t *testing.T) {
 }
 
 func TestAnIndexThatIsUpgradedDuringAHaltVouchesOnlyOnceANodeCarriesOn(t *testing.T) {
-	for name, undone := range map[string]bool{"undone": true, "after the restart": false} {
+	for name, test := range map[string]struct{ undone, begun bool }{"undone": {true, true}, "not known to have begun": {true, false}, "after the restart": {false, true}} {
 		memnet.Run(t, name, func(t *testing.T) {
-			f := newFixture(t, "sqlite", memnet.New())
+			f, undone := newFixture(t, "sqlite", memnet.New()), test.undone
 			f.node.Finalize()
 			restart, paid := f.RestartProof(f.node.LatestLock(), 8), f.Purchase(0, 1, 100)
 			learn := func() {
-				if err := f.node.LearnBegun(chain.EpochProofs{restart}, f.BeginningOf(restart)); err != nil {
+				var err error
+				if test.begun {
+					err = f.node.LearnBegun(chain.EpochProofs{restart}, f.BeginningOf(restart))
+				} else {
+					err = f.node.Learn(restart)
+				}
+				if err != nil {
 					t.Fatal(err)
 				}
 			}

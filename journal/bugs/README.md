@@ -10,13 +10,16 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [Archives in place of most disks resumed the chain past a read node](archive-copy-resumes-chain-past-a-read-node.md)
 - [Backups on rebuilt hosts carried on an old epoch](backups-without-records-carry-on-old-epoch.md)
 - [Clients that had verified a restart went on following the side that it ended](clients-follow-the-side-they-know-is-undone.md)
+- [A read node crashed during its hand-back, and backups resumed the chain without the rest](copies-forget-a-proven-read-node.md)
 - ["Most disks are lost" gave up blocks that a read node held, and ended in a fork](disk-trust-then-fork-halt.md)
 - [A disk that had been found old still counted as its own proven witness](distrusted-disk-is-its-own-witness.md)
 - [After a restart was held back, the next draft passed over the lock that had held it back](draft-passes-over-the-lock-that-held-a-restart-back.md)
 - [An emptied validator said that a restart had come too late, long after it had begun](emptied-validator-calls-a-begun-restart-late.md)
+- [A lost disk made an old settlement cover a new fork](emptied-validators-date-a-settlement-anew.md)
 - [After a fork was settled, an emptied validator followed the losing side for good](empty-disk-follows-settled-forks-loser.md)
 - [An expired marker gave a backup a record, and revived an epoch that had ended](expired-marker-revives-an-ended-epoch.md)
 - [A validator that got its seat back from a stand-in relied on its old disk, and kept a dead lane](failback-trusts-old-disk.md)
+- [One piece of evidence that failed hid the rest from a read node](false-evidence-hides-the-rest.md)
 - [A record that was left on a validator's first host revived the removed half](first-hosts-record-rejoins-the-removed.md)
 - [Any change of validators kept one side of a fork from halting](fork-halts-only-the-side-that-did-not-change.md)
 - [A fork halted nobody if both sides had changed their validators](fork-unnoticed-after-changes-on-both-sides.md)
@@ -28,6 +31,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A fork went unnoticed on the side that had changed its validators](known-fork-unnoticed-after-change.md)
 - [Founders who were all prepared again ran a second chain](known-founders-prepared-again.md)
 - [A restart that had reached one node undid the running chain when that node returned](known-half-sent-restart.md)
+- [Snapshots of running validators resumed the chain past a read node](known-live-snapshots-resume-chain-past-a-read-node.md)
 - [A move to another host and back within 15 s proved an old disk](known-moved-and-back.md)
 - [A mistaken restart could not be taken back if the abandoned branch had changed its validators](known-no-way-back.md)
 - [Two lost disks of seven let the founders carry on an old epoch](known-old-disks-grown-network.md)
@@ -40,6 +44,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A late restart from an unlocked base undid the running chain](late-restart-from-unlocked-base-undoes-final.md)
 - [A restart that was held back abandoned the running chain's read nodes](late-restart-strands-read-nodes.md)
 - [A late restart that gave its holder a new key stopped the healthy majority](late-restart-with-new-key-stops-the-chain.md)
+- [Backups of a settled fork's losing side resumed the chain past a read node of the chosen side](losing-backups-outvote-the-chosen-read-node.md)
 - [A hand-back took the losing side of a settled fork, and gave up the chosen side's read node](losing-read-node-outruns-the-chosen-in-a-handback.md)
 - [The losing side's proof of an epoch stopped a settled chain](losing-side-proof-halts-settled-chain.md)
 - [A witness that lost its disk forgot that a validator had moved](moved-and-back-past-an-emptied-witness.md)
@@ -53,6 +58,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A restart that had been overruled still began when a validator lost its disk](overruled-restart-captures-empty-disk.md)
 - [A late restart began because its only validator was frozen while it waited for calls](paused-holder-begins-a-late-restart.md)
 - [The validators halted on a fork, and their read nodes did not](read-nodes-do-not-halt-if-both-sides-changed.md)
+- [A record on a read-only volume vouched for a backup of an ended epoch](read-only-record-vouches-for-a-backup.md)
 - [Submitting a late restart again stopped the healthy majority](repeated-submit-of-a-late-restart-stops-the-chain.md)
 - [A restart undid final payments that the validators it kept had voted for](restart-after-power-loss-undoes-final.md)
 - [A restart counted as begun before it had locked anything](restart-with-an-unlocked-first-block-calls-its-base-final.md)
@@ -61,9 +67,11 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [Any routine act could be replayed to the removed validators, who then ignored the restart](routine-act-overrules-restart.md)
 - [`forks-settled-through` made abandoned validators run their chain again](setting-revives-an-abandoned-side.md)
 - [With the setting, two sides that had both changed their validators ran on for ever](settled-loser-runs-on-if-both-sides-changed.md)
+- [With the setting, both sides of a fork ran on if just one had changed its validators](settled-loser-runs-on-if-one-side-changed.md)
 - [After a fork, the side that had heard of the other's change of validators could not be chosen](side-that-heard-the-others-change-cannot-be-chosen.md)
 - [After both sides of a fork had changed their validators, the shorter side ran on](side-that-is-behind-runs-on-after-a-fork.md)
 - [The wait for read nodes ran out while a copy of the disk loaded](slow-start-resumes-a-copy-past-a-read-node.md)
+- [Snapshots that the records proved old resumed the chain past a read node](snapshots-of-an-earlier-epoch-resume-past-a-read-node.md)
 - [A refused restart was reported as sent](stale-sent-file.md)
 - [`disk trust` was obeyed before a running read node had linked again](trust-before-a-read-node-has-linked.md)
 - [`disk trust` on another validator cut a read node's handback short](trust-during-handback-loses-payments.md)
@@ -79,6 +87,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 ## Storage
 
 - [The output of `act sign` or `act combine` could overwrite a key](act-out-overwrites-a-key.md)
+- [`--allow-halt` also gave up the history](allow-halt-removes-the-last-holder.md)
 - [An archive that had fetched nothing reported no missing blocks](archive-complete-while-empty.md)
 - [A node on another's folder lacked signed payments for good, and reported none missing](archive-copy-lacks-bodies.md)
 - [One start of an archive without its setting deleted the history](archive-flag-slip-deletes-history.md)
@@ -88,7 +97,9 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [The chain could not be resumed from an archive node's folder](archive-node-cannot-resume-chain.md)
 - [A validator called an archive node's sound folder damaged](archive-node-copy-called-damaged.md)
 - [After a short absence, an archive on a modest link fell ever further behind](archive-on-a-thin-link-never-catches-up.md)
+- [An archive followed the chain on without the signed payments](archive-outlives-its-seeds.md)
 - [Sub-blocks just under a hole in the history were never fetched](backfill-never-fetches-what-lies-under-a-hole.md)
+- [The blocks under one that nobody had could not be fetched](blocks-under-a-lost-one.md)
 - [A validator that was never idle never read its history back](busy-validator-never-checks-its-history.md)
 - [A copied folder was used before it was on the disk](copied-folder-is-lost-at-power-loss.md)
 - [One damaged signed payment kept a laggard out, and so halted a majority](damaged-body-keeps-a-laggard-out.md)
@@ -97,26 +108,40 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A node exited after it had set a damaged table aside](damaged-table-fails-start.md)
 - [A validator that was down could be removed although it alone kept the old blocks](down-validator-retained-more.md)
 - [Damage in old history stopped a node at every read, for ever](flipped-bit-crash-loop.md)
+- [The folder gained rows, and its format stayed 8](format-stayed-8.md)
 - [A frozen seed stalled an archive's fetching for 30 s](frozen-seed-stalls-an-archive.md)
 - [Copying the same genesis over the installed one crashed a node](genesis-recopy-crash.md)
 - [A validator counted as the holder of blocks that it was about to prune](holder-counts-what-it-is-about-to-prune.md)
 - [An archive that was killed lost blocks which it had called final](killed-archive-loses-final-blocks.md)
 - [A node said nothing when its log had been cut after a clean stop](log-cut-after-a-clean-stop.md)
+- [Damaged rows that nobody had held up the mending of all others](lost-rows-hold-up-all-mending.md)
 - [A damaged manifest or a lost log made a node call final payments expired](manifest-bit-false-expired.md)
 - [An archive kept asking the seed that lacked a damaged row](mend-never-asks-a-second-node.md)
+- [A folder that had been mended was set aside at the next start](mended-folder-is-set-aside.md)
 - [After resuming from an archive, `kestrel_missing_blocks` never returned to 0](missing-blocks-for-good-after-an-archive.md)
 - [No validator could be removed after the chain had resumed from an archive](no-removal-after-resuming-from-an-archive.md)
 - [A validator without a vote could call blocks lost before all had reported](non-voter-gives-up-holes-early.md)
+- [A gap that nobody could fill held up every older one](older-gap-waits-for-a-newer.md)
 - [One damaged row made a subscription skip all the history after it](one-damaged-row-skips-all-later-payments.md)
 - [An act that skipped epochs removed the last holder of the history unchecked](overruling-act-skips-history-check.md)
 - [A node with part of the history did not find its oldest minute's payments by id](partial-archive-lacks-a-payment-by-id.md)
 - [A passing read error was taken for damage, and cost sound rows](passing-read-error-taken-for-damage.md)
+- [Validators pruned blocks that their archive had never got](pruning-outruns-the-archive.md)
 - [One failed read at a start set sound data aside](read-error-taken-for-damage.md)
 - [A read node that is no archive never mended a damaged row](read-node-never-mends.md)
+- [A transfer that was fetched again could vanish from the index](refetched-transfer-is-swept.md)
 - [A removal in a chain's first second was refused as losing history](removal-refused-in-first-second.md)
 - [Replacing the validators by the runbook lost the old final blocks](removed-validators-take-history.md)
+- [The draft of a restart counted missing payments as held](restart-draft-counts-missing-payments-as-held.md)
+- [A restart removed the last holder of the history without a word](restart-removes-the-last-holder.md)
 - [`retain = 720.0` meant 720 nanoseconds](retain-decimal-is-nanoseconds.md)
+- [The scrub could wait at a bad sector for ever](scrub-never-reports-a-bad-sector.md)
+- [The scrub stopped a node at a bad sector in the database](scrub-stops-the-node-at-a-bad-sector.md)
 - [Subscribers waited only for a node's first damaged row](second-damaged-row-is-not-waited-for.md)
+- [A new key, or a restart without a silent validator, removed the last holder of the history](silent-or-rekeyed-holder-is-removed.md)
+- [A validator reported nothing missing while it lacked the hashes of skipped blocks](skipped-hashes-are-not-missing.md)
+- [An archive with two slow seeds never got its history](slow-seeds-never-fill-an-archive.md)
+- [A validator that loaded a snapshot pruned what no archive held](snapshot-lets-pruning-outrun-the-archive.md)
 - [A kill during pruning made a sound folder look damaged later](stale-volume-row-sets-a-folder-aside.md)
 - [A start deleted files from a damaged folder before it set that aside](start-deletes-before-setting-aside.md)
 - [A call that the store had given up could pass for a success, or outlive the database](store-gives-up-a-call-unsafely.md)
@@ -145,11 +170,14 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [An endpoint's URL could put terminal commands before the operator](endpoint-url-hides-from-list.md)
 - [Calls for one Ethereum block took memory without bound](eth-block-calls-exhaust-memory.md)
 - [One transfer with a huge fee made its block unreadable to stock clients](eth-huge-fee-poisons-block.md)
+- [A restart that never began could stop the chain once that had reached its epoch](held-back-restart-stops-a-chain-that-reached-its-epoch.md)
 - [Idle connections made validators exit for want of files](idle-connections-kill-node-by-file-limit.md)
+- [Eight addresses stopped everybody's large requests](known-eight-addresses-stop-large-requests.md)
 - [A stranger behind a proxy was sent a read node's token](known-stranger-gets-a-read-nodes-token.md)
 - [Two addresses that read nothing stopped everybody's batches](known-two-addresses-fill-the-answer-budget.md)
 - [Two addresses held every connection](known-two-addresses-hold-every-connection.md)
 - [A request of 1 MiB cost one call](large-requests-cost-one-call.md)
+- [Any neighbour could stop a read node with a restart that was held back](lying-neighbour-gives-a-read-node-a-held-back-restart.md)
 - [After one burst over its rate, a source's batches hung for minutes](one-burst-freezes-a-token-for-minutes.md)
 - [One client took all the accounts that a node would follow](one-client-takes-all-followed-accounts.md)
 - [One shop's token could stop the index for all](one-shop-stops-the-index.md)
@@ -157,13 +185,19 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [Calls that were refused cost their sender nothing](refused-calls-are-free-for-the-sender.md)
 - [One call with retired keys halted a healthy chain](retired-keys-halt-a-healthy-chain.md)
 - [Sends at a source's rate shut out all its questions](sends-starve-questions.md)
+- [Many small strangers still shut out a proxy that had a token](small-strangers-still-shut-out-a-proxy.md)
+- [A token for two connections held them all](small-token-holds-every-connection.md)
 - [A payer's text became a formula in a statement](statement-formula-after-a-semicolon.md)
 - [Anyone could stop a running chain with a restart that was held back](stranger-replays-a-held-back-restart.md)
+- [A stranger at the archive stopped every validator's pruning](stranger-stops-all-pruning.md)
 - [Idle strangers behind a proxy kept the holders of tokens out](strangers-behind-a-proxy-shut-out-tokens.md)
+- [Strangers shut out a proxy that had a token](strangers-shut-out-a-proxy-with-a-token.md)
 - [A token in a node's URL was printed by the commands and in a read node's log](token-in-url-is-printed.md)
+- [Two addresses closed everybody's TLS handshakes](two-addresses-evict-every-handshake.md)
 - [One address that read nothing stopped everybody's batches of payments](unread-answers-stop-others-batches.md)
 - [Eight connections that did not read blocked the metrics](unread-metrics-block-scrapes.md)
 - [An unsigned act from anybody made the validators ban each other](unsigned-act-halts-chain.md)
+- [Two addresses kept refilling the budget for unread answers](waiting-batches-refill-the-answer-budget.md)
 - [The webhooks' guard told shops internal addresses, and missed reserved networks](webhook-guard-tells-internal-addresses.md)
 - [The key of zeros could be an operator's, and anybody could sign for it](zero-key-is-everybodys.md)
 
@@ -175,12 +209,16 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [The checkers accepted zeroed marks anywhere, and any `unsettled` for an act](checkers-accepted-too-much.md)
 - [`act combine` could not drop a wrong signature](combine-cannot-drop-a-wrong-signature.md)
 - [At a modest rate a costly call was refused for ever](costly-calls-always-rate-limited.md)
+- [`eth_estimateGas` refused null fields](estimate-refuses-null.md)
 - [A transfer was called "already known", and forgotten seconds later](eth-already-known-then-forgotten.md)
 - [Transfers that were sent at once went one round trip at a time](eth-burst-one-round-trip-each.md)
 - [A node returned the hash of a transfer, and then forgot the transfer](eth-hash-for-forgotten-transfer.md)
 - [`newHeads` skipped blocks in silence](eth-newheads-silent-gap.md)
 - [A node that had just caught up answered `null` for final transfers and blocks](eth-null-after-catching-up.md)
 - [A hash with four bytes changed got a real transfer's receipt](eth-receipt-for-false-hash.md)
+- [A node sent again a transfer that it had refused](eth-refused-transfer-executes-after-a-top-up.md)
+- [A transfer that no lane would take stayed "already known"](eth-refused-transfer-stays-known.md)
+- [A refused repeat made the node give up an accepted transfer](eth-repeat-that-hangs-up-loses-the-transfer.md)
 - [The zero address had a balance at old blocks](eth-zero-address-balance.md)
 - [At a rate of 500 or less, ethers could never send](ethers-can-never-send-at-a-modest-rate.md)
 - [`eth_sendRawTransactionSync` said "try again" of a transfer that had executed](executed-transfer-answered-as-busy.md)
@@ -195,8 +233,10 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A read node passed an old or revoked block off as current](old-block-says-current.md)
 - [A node that lacked the history refused a paid purchase as expired](paid-purchase-refused-as-expired.md)
 - [A node without the whole history refused every transfer that came by `kestrel_send`](pruned-node-refuses-every-transfer.md)
+- [`kestrel receipt` called an Ethereum hash undecided](receipt-of-an-ethereum-hash.md)
 - [`act submit` called a new draft safe after the issue's replacement had taken effect](replaced-issue-is-issued-twice.md)
 - [A paid purchase that was sent again was refused instead of getting its receipt](resent-paid-purchase-is-refused.md)
+- [The runbook set `join` twice](runbook-sets-join-twice.md)
 - [A call that waited over a snapshot passed a revoked position off as current](snapshot-hides-a-revocation-from-a-waiting-call.md)
 - [A stale node called a final transfer pending](stale-node-calls-a-transfer-pending.md)
 - [Validators that had only been starved refused as `cut_off`](starved-validators-say-cut-off.md)
@@ -217,32 +257,43 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [Clients stayed on an undone side while it was shorter than the restart's base](clients-stay-on-a-shorter-undone-side.md)
 - [Clients stayed on the side of a restart that they knew to be overruled](clients-stay-on-an-overruled-restart.md)
 - [Any outage of the index's database was called a lost schema](database-outage-is-called-a-lost-schema.md)
+- [A date without hyphens selected every payment, or none](date-without-hyphens-filters-nothing.md)
 - [Dead endpoints stalled the index, and other shops' webhooks](dead-endpoints-stall-index.md)
 - [The documented restore often deadlocked with the running index](documented-restore-deadlocks-with-the-index.md)
 - [The explorer vouched for payments that had been undone](explorer-calls-a-conflict-behind.md)
+- [The explorer showed no account in a zone that the index lacks](explorer-fails-in-a-zone-the-index-lacks.md)
 - [The explorer showed no account in a time zone without a name](explorer-fails-in-an-unknown-time-zone.md)
 - [The explorer kept an unfinished list for a final block](explorer-keeps-an-unfinished-list-for-a-final-block.md)
 - [The explorer's link to a request failed](explorer-request-link-fails.md)
+- [A far index went over its documented rate, and so went stale](far-index-exceeds-its-documented-rate.md)
 - [An index 200 ms from its node called itself stale](far-index-hides-provisional-payments.md)
 - [One large event stopped a subscriber for good](follow-hops-for-ever-at-a-large-event.md)
 - [Go's hedges cancelled their own connection to the only live node](go-hedges-cancel-their-own-dials.md)
 - [Go's Pay charged a customer who had cancelled](go-pay-sends-after-its-context-ended.md)
 - [A frozen node held every new purchase for 1.5 s](go-taps-wait-for-a-frozen-node.md)
+- [An index answered from a database that was half restored](half-restored-database-calls-a-paid-request-expired.md)
 - [A restart that never began stopped wallets](half-sent-restart-stops-wallets-that-list-its-holder.md)
 - [An index forgot its conflict at a start](index-forgets-its-conflict-at-a-start.md)
 - [An index went on with the abandoned side, although it polled a node that had the restart](index-ignores-a-restart-that-its-second-node-reports.md)
 - [The index panicked while a dump was being restored under it](index-panics-during-a-restore.md)
+- [An index took a missing answer for a fork, for good](index-takes-no-answer-for-a-conflict.md)
+- [An index vouched for undone payments beside a node that had the restart, but not its beginning](index-vouches-beside-a-node-abandoned-before-the-beginning.md)
 - [An index beside an abandoned node vouched for undone payments](index-vouches-beside-its-abandoned-node.md)
 - [An index on the shorter side of a settled fork listed undone payments](index-vouches-for-a-settled-forks-shorter-side.md)
+- [An index's false conflict stays if its list names a dead node](known-false-conflict-stays-beside-a-dead-node.md)
 - [An index 440 ms from its node called itself stale](known-far-index-is-stale.md)
 - [The index showed a revoked payment as current for a second](known-index-shows-a-revoked-payment.md)
 - [A new client believed removed validators](known-new-client-believes-removed-validators.md)
 - [An id that was shown paid came back with another amount](known-refund-id-changes-its-amount.md)
 - [A repeated refund was the index's word, and a balance could leave it out](known-repeated-refund-is-not-checked.md)
+- [A validator on a fork's losing side vouched for its chain while it held the restart](losing-validator-hides-a-restart-and-vouches.md)
+- [One node that lied could stop a client with a restart that was held back](lying-node-gives-a-client-a-held-back-restart.md)
+- [A new client ignored an older node's restart, and believed the removed validators](new-client-ignores-an-old-nodes-restart.md)
 - [After a forced restart, a new endpoint got no webhooks](new-endpoint-deaf-after-a-forced-restart.md)
 - [A new endpoint was told of earlier payments](new-endpoint-hears-earlier-payments.md)
 - [An unpaid purchase stayed undecided beside a node with a short history](no-verdict-beside-a-pruned-node.md)
 - [An older backup of the endpoints could not be loaded](older-backup-of-endpoints-cannot-be-loaded.md)
+- [After one refused poll, an index gave only five balances at once](one-refused-poll-rations-bursts-for-an-hour.md)
 - [A patient subscriber starved beside a silent node](patient-subscriber-starves-beside-a-silent-node.md)
 - [kestrel pay died of a closed pipe after paying](pay-dies-of-a-closed-pipe.md)
 - [A purchase's file could be seen half made](purchase-file-is-seen-half-made.md)
@@ -266,6 +317,8 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [More mistyped URLs showed their token](sdk-prints-the-token-of-a-url-with-one-slash.md)
 - [A refund went on after its client was closed](sdk-refund-outlives-close.md)
 - [The SDK's refund never returned if its reference was too long](sdk-refund-with-long-reference-hangs.md)
+- [The example shops exited if their nodes were out of reach](shops-under-faults.md)
+- [A fork's shorter side was a mere gap at a node that began from a snapshot](shorter-side-is-a-mere-gap-at-a-node-from-a-snapshot.md)
 - [Silent connections to PostgreSQL stopped the index for minutes](silent-connections-stop-index.md)
 - [The index never read a stale archive that had its history](stale-archive-never-read.md)
 - [A stale first node decided where a wait or a new subscription began](stale-first-node-sets-the-start.md)
@@ -274,10 +327,13 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A subscriber stayed with a slow node whose events came in bursts](subscriber-stays-behind-a-bursty-way.md)
 - [A subscriber stayed with a node whose link was too slow](subscriber-stays-behind-a-congested-node.md)
 - [A subscriber stayed with a node whose events were all a little late](subscriber-stays-behind-a-mildly-congested-node.md)
+- [Tills that resumed together were told of a fork that never was](tills-that-resume-together-get-a-false-conflict.md)
 - [Track showed a revoked payment as paid for as long as its signer took](track-is-deaf-while-it-resends.md)
 - [`Track` never took back a locked receipt of a fork's shorter side](track-keeps-a-receipt-of-a-forks-shorter-side.md)
 - [A till showed a removed validator's receipt until the expiry](track-keeps-a-removed-validators-receipt.md)
+- [`Track` revoked a receipt that a restart had kept](track-revokes-before-the-upstream-answers.md)
 - [The tutorial's shop lost an order if one save failed](tutorial-shop-never-hands-over.md)
+- [An upgraded index vouched for payments that a restart had undone](upgraded-index-forgets-its-conflict.md)
 - [A wait for an Ethereum transfer failed at once at a node that had pruned](wait-for-a-transfer-gives-up-at-a-read-node.md)
 - [A client that only paid or waited stayed with removed validators](waiting-client-ignores-a-restart.md)
 - [The webhook routes ignored unknown parameters, and acted](webhook-routes-ignore-parameters.md)
@@ -285,10 +341,14 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 
 ## Halts
 
+- [A proposer whose own link was full kept its turn, and dropped the other lanes' payments](choked-proposer-names-itself.md)
 - [One late pulse from a choked proposer slowed the next failovers](choked-proposer-stalls-chain.md)
+- [A cold start without one validator could keep beginning its wait again](cold-start-without-one-keeps-waiting.md)
+- [One validator that kept crashing stopped a cold start](crash-looping-validator-stops-a-cold-start.md)
 - [Half of the validators cannot take back one with an empty disk](even-committee-waits-for-empty-disk.md)
 - [A read node 300 ms from its upstream answered nothing](far-read-node-never-current.md)
 - [A read node 800 ms from its only seed never linked to it](far-read-node-never-links.md)
+- [Validators that were far apart deposed most new proposers](far-validators-depose-each-successor.md)
 - [One flapping link kept sound disks empty for as long as it flapped](flapping-link-keeps-sound-disks-empty.md)
 - [A start on a full volume removed a sound record](full-volume-loses-sound-records.md)
 - [A client's dead connection kept its token out for a quarter of an hour](half-open-connection-locks-token-out.md)
@@ -303,10 +363,15 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A key that was changed during a short stop halted the chain](known-key-changed-during-a-stop.md)
 - [A majority with sound disks waits after a reboot or a long stop](known-majority-waits-after-stop.md)
 - [Newcomers that had never voted counted as lost disks](known-newcomers-and-two-lost-disks.md)
+- [A removed founder refills the emptied others with a second chain](known-removed-founder-refills-the-others.md)
+- [A validator that restarts while it hears no majority cannot rejoin, even if the chain needs it](known-restart-beside-a-cut-link.md)
+- [After a loss of power, a laggard waited for a lock whose block the others held](laggard-waits-for-a-lock-that-two-logs-hold.md)
+- [A laggard waited up to 30 s for an answer that was not on its way](laggard-waits-for-an-answer-that-never-comes.md)
 - [A laggard waited for a source whose TCP alone was blocked](laggard-waits-for-blocked-source.md)
 - [A late key still halted the chain if the validator was restarted for it](late-key-and-restart-halts.md)
 - [A key that came a moment late cost a validator its proof, and one crash then halted the chain](late-key-then-crash-halts.md)
 - [A late status from an ended process made a sound disk count as an old copy](late-status-supersedes-a-sound-disk.md)
+- [A read node of the losing side kept a settled chain from resuming](losing-read-node-stops-a-settled-chain.md)
 - [A majority stood still while its laggard waited for an answer that had been lost](lost-answer-halts-catching-up.md)
 - [The alert for a majority at risk counted validators that could not vote](majority-at-risk-silent.md)
 - [A mistyped key passed the check against a halt](mistyped-key-passes-readiness.md)
@@ -318,6 +383,9 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A limit on the rate of UDP stopped the chain, although TCP was perfect](rationed-udp-still-halts-chain.md)
 - [A read node stayed with a stale validator that kept up](read-node-stays-with-stale-validator.md)
 - [One start without its record made a sound disk empty for good](record-put-back-leaves-disk-empty.md)
+- [A lock that a read node had shown kept a forced restart from beginning](remembered-offer-holds-up-a-forced-restart.md)
+- [A peer's restart made a healthy proposer take itself for choked](restart-marks-proposer-choked.md)
+- [Validators cannot be upgraded one at a time from an earlier build](rolling-upgrade-never-links.md)
 - [The first start failed on a host that was prepared as the runbook says](runbook-user-cannot-prepare-the-folder.md)
 - [A read node gave up its seed for an hour, if one dial led to itself](seed-that-led-to-itself.md)
 - [A slow snapshot kept a read node from its honest seed](slow-snapshot-keeps-node-from-honest-seed.md)
@@ -327,6 +395,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [After a stall of the disks, candidates took the stall for their usual sync time](stall-remembered-delays-election.md)
 - [A read node striped against its own congestion, and fell behind for good](striping-chokes-a-thin-link.md)
 - [When all syncs suddenly slowed down, healthy proposers were deposed](sudden-slow-syncs-depose-proposers.md)
+- [After two losses of power, sound disks waited for a lock that their logs held](two-losses-of-power-make-sound-disks-wait.md)
 - [Blocking UDP on a running chain dropped accepted payments](udp-block-drops-accepted.md)
 - [An upgrade with a stop of over 15 s counts every disk as empty](upgrade-counts-every-disk-as-empty.md)
 
@@ -335,6 +404,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A burst of payments was accepted, and then dropped](burst-accepted-and-dropped.md)
 - [A busy proposer dropped sub-blocks that it already had](busy-proposer-drops-what-it-is-checking.md)
 - [A validator that was cut off answered `overloaded`](cut-off-lane-says-overloaded.md)
+- [Uplinks that flap in turn stall the healthy two of three validators](flapping-uplinks-in-turn-stall-three.md)
 - [A burst that was sent through another validator ended as `outcome_unknown`](forwarded-burst-ends-as-outcome-unknown.md)
 - [A link that had just filled was taken for a longer route, and accepted payments were lost](full-link-taken-for-longer-route.md)
 - [Losing half of the datagrams was worse than losing all](half-lost-datagrams-refuse-payments.md)
@@ -345,6 +415,10 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A slow minority made the healthy majority refuse payments](known-slow-minority.md)
 - [A lane refused a burst while its window was still opening](known-sudden-load-is-refused.md)
 - [Links that shrink still drop accepted payments](known-thin-links.md)
+- [A lane that the proposer did not hear accepted every payment, and all were dropped](lane-unheard-by-proposer-drops-all.md)
+- [A longer route made lanes refuse even a light load](longer-route-refuses-a-light-load.md)
+- [One link that loses large packets makes two sound validators stale, and closes their lanes](one-link-losing-large-packets-closes-lanes.md)
+- [One burst made a lane refuse half of its payments for good](overdue-lane-refuses-for-ever.md)
 - [Overloaded validators admitted more while the chain was most of a second behind](overloaded-chain-falls-behind.md)
 - [Questions with proofs used up a token's rate, and its purchases expired unsent](proofs-starve-sends.md)
 - [Sends that took no place filled the window, and the lane refused its shoppers](refused-sends-fill-the-window.md)
