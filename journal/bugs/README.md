@@ -323,6 +323,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [The index never read a stale archive that had its history](stale-archive-never-read.md)
 - [A stale first node decided where a wait or a new subscription began](stale-first-node-sets-the-start.md)
 - [One refusal left a purchase undecided](stale-node-ends-a-payment-with-no-such-lane.md)
+- [An index that started announced an undone payment](started-index-announces-before-it-asks.md)
 - [A statement left out final payments, and exited with 0](statement-silently-short.md)
 - [A subscriber stayed with a slow node whose events came in bursts](subscriber-stays-behind-a-bursty-way.md)
 - [A subscriber stayed with a node whose link was too slow](subscriber-stays-behind-a-congested-node.md)
