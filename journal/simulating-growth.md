@@ -122,6 +122,18 @@ The misses under load were not traced. The others were:
 | 594352 | A founder was wrongly prepared again, and found the real chain only after 11 s. It fails at 6bfce03 too. | Not traced further. |
 | 558940 | All founders were wrongly prepared again, and began a second chain. One of them then lost that disk too, and reported a fork. The judge says that nobody lied. | From the transcript the fork is real, since one founder still ran the second chain. We have not confirmed which certificates it held. |
 
+## 100,000 seeds after the fixes of bugs
+
+At a84f35a3, seeds 1 to 100,000 lost nothing and gave no wrong answer. 33 failed, and none of those was traced:
+
+| failure | seeds | for example |
+|---|---|---|
+| A loaded run refuses needlessly, mostly in a hot lane. | 24 | 2144 |
+| A loaded run carries too little. | 3 | 9189 |
+| A validator takes over from a healthy proposer. | 2 | 34295 |
+| A verdict takes up to 1.56 s, once with a needless failover and revocation. | 2 | 49510 |
+| No block is final 12 s after the last fault. | 2 | 96087 |
+
 ## Left out
 
 - A restart that is submitted while an ordinary change is under way, one that undoes a change, and one after a fork. Tests of `consensus` and `replica` cover those.

@@ -172,6 +172,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [One transfer with a huge fee made its block unreadable to stock clients](eth-huge-fee-poisons-block.md)
 - [A restart that never began could stop the chain once that had reached its epoch](held-back-restart-stops-a-chain-that-reached-its-epoch.md)
 - [Idle connections made validators exit for want of files](idle-connections-kill-node-by-file-limit.md)
+- [A full node closes a WebSocket in use, and keeps idle connections](idled-flag-evicts-a-live-websocket.md)
 - [Eight addresses stopped everybody's large requests](known-eight-addresses-stop-large-requests.md)
 - [A stranger behind a proxy was sent a read node's token](known-stranger-gets-a-read-nodes-token.md)
 - [Two addresses that read nothing stopped everybody's batches](known-two-addresses-fill-the-answer-budget.md)
@@ -320,6 +321,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [The example shops exited if their nodes were out of reach](shops-under-faults.md)
 - [A fork's shorter side was a mere gap at a node that began from a snapshot](shorter-side-is-a-mere-gap-at-a-node-from-a-snapshot.md)
 - [Silent connections to PostgreSQL stopped the index for minutes](silent-connections-stop-index.md)
+- [An index whose first nodes are silent announces undone payments as it starts](silent-nodes-outlast-the-webhooks-wait.md)
 - [The index never read a stale archive that had its history](stale-archive-never-read.md)
 - [A stale first node decided where a wait or a new subscription began](stale-first-node-sets-the-start.md)
 - [One refusal left a purchase undecided](stale-node-ends-a-payment-with-no-such-lane.md)
