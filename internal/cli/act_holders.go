@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -20,7 +19,7 @@ type holder struct {
 }
 
 func (c *draftRestartCommand) askHistory(ctx context.Context, url string) (holder, error) {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, draftPatience)
 	defer cancel()
 	config, err := c.config()
 	if err != nil {

@@ -379,11 +379,19 @@ func isHeldBack(offer *client.RestartBase) bool { return offer.HeldBack }
 // epochOf returns the latest epoch that a node's chain is in.
 func epochOf(offer *client.RestartBase) chain.Epoch { return cmp.Or(offer.Log, offer).Term.Epoch() }
 
+// draftPatience is how long a draft waits for each node. A wallet leaves a slow node sooner, but here no other node can answer in its place.
+const draftPatience = 5 * time.Second
+
 // offer returns one node's latest lock, and the end of its log.
 func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Network, *client.RestartBase, error) {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, draftPatience)
 	defer cancel()
-	node, err := c.dial(ctx, url)
+	config, err := c.config(url)
+	if err != nil {
+		return nil, nil, err
+	}
+	config.Patience = draftPatience
+	node, err := client.Connect(ctx, config)
 	if err != nil {
 		return nil, nil, err
 	}
