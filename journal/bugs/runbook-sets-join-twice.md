@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** The runbook's test runs the line, but only on founders.
+**Test.** `TestRebuildingAValidatorThatWasAddedLaterSetsJoinOnce` in `internal/lab/endtoend`.
