@@ -24,6 +24,7 @@ type diskInitCommand struct {
 func (*diskInitCommand) Help() string {
 	return "A chain begins only when every validator of the genesis has been prepared. Run this once in a network's life, and never from a script that " +
 		"runs at boot or after a failure. A replaced disk and a validator that is added later need no preparation. " +
+		"The permission lapses at a reboot, at a start over a day later, and if the folder is restored from a backup. " +
 		"If all validators of the genesis are prepared again while they are cut off from the others, they begin a second chain."
 }
 
@@ -35,7 +36,8 @@ func (c *diskInitCommand) Run(out io.Writer) error {
 	if err := validator.InitDisk(c.Data, g.Network.ID); err != nil {
 		return fmt.Errorf("%s cannot be prepared for a first start: %w", c.Data, err)
 	}
-	_, err = fmt.Fprintf(out, "The folder is ready for the first start of %q. The chain begins when every validator of the genesis is running on such a folder.\n", g.Network.Name)
+	_, err = fmt.Fprintf(out, "The folder is ready for the first start of %q. The chain begins when every validator of the genesis is running on such a folder.\n"+
+		"Start the validator within a day, and before this host reboots.\n", g.Network.Name)
 	return err
 }
 

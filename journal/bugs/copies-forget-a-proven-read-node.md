@@ -9,7 +9,7 @@
 **Fix.** Each validator remembers the latest lock that was ever proven, and tells the others while it waits. An old copy counts as empty until it has that lock, or `disk trust` gives it up.
 That order waits until the read node has been gone for 20 s, and says what it gives up.
 
-The lock is not saved. If every validator that knows of it starts again while the read node is still down, this is the [known issue](../../docs/known-issues.md#finality) of a read node that is down.
+The lock was not saved until [a later fix](backups-resume-while-a-read-node-is-down.md).
 
 **Cost.** Availability: stopping a read node no longer lets copies resume the chain, which now takes an order at each, and up to 20 s. Protocol: the message between validators has one more number.
 

@@ -13,6 +13,7 @@ A first fix only refused, and on the follower's unsigned word. It missed read no
 
 One case cannot be fixed: `epochs/known-trust-while-a-read-node-is-down`. In one history the lost validators locked nothing more. In another they did, and the only copy is on a read node that is down.
 The validators have the same disks and hear the same messages in both, and in the first the order must work.
+Without an order the chain [no longer resumes](backups-resume-while-a-read-node-is-down.md) from known copies, and each validator says how far it had locked. That tells the operators what is at stake, but not whether any node still holds it.
 
 **Cost.** Two messages in the relay's protocol. Blocks from a read node lack their signed payments. A read node hands back about 1 MB a second.
 

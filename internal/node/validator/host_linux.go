@@ -39,3 +39,12 @@ func checkOwnFolder(dir string) error {
 	}
 	return nil
 }
+
+// birthTime returns when a file was made, in nanoseconds, or 0 if its file system does not say. No copy can keep that.
+func birthTime(path string) int64 {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano()
+}

@@ -12,7 +12,7 @@ import (
 
 // A read node hands its blocks back to one validator, but an order to any other would resume the chain without them.
 // So a waiting validator keeps telling the others of a lock that a follower has proven, until it has that itself.
-// A read node that crashes has not given its blocks up, so the latest lock that was ever proven is remembered and told as well.
+// A read node that crashes has not given its blocks up, so the latest lock that was ever proven is remembered, saved with the progress, and told as well.
 //
 //	offer = kind ‖ lock that a linked follower has proven ‖ latest lock that any has ‖ whether our log holds that
 //	lock  = seq ‖ term
@@ -75,6 +75,9 @@ func (n *node) tellOffer() {
 	_, linked := n.relays.FurthestFollower()
 	n.noteOffer(n.self, linked, linked)
 	latest := n.offers.latest
+	if n.offered.Store(&latest); n.offers.givenUp >= latest.Seq && n.currentView().Voting {
+		n.offered.Store(nil) // Not before, since an order lasts for one start only.
+	}
 	if beyond, waiting := n.Awaits(); !waiting || latest.Seq <= beyond {
 		return
 	}

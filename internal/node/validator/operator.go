@@ -28,6 +28,9 @@ const (
 	retiredFile = "retired"
 )
 
+// stampFile goes with a permission for the first start, and stays until the chain has begun.
+const stampFile = "first-start"
+
 const (
 	operatorPoll = 200 * time.Millisecond
 	// A wait is logged once it has lasted firstWarning, which an ordinary start does not, and then every warningInterval.
@@ -37,6 +40,7 @@ const (
 )
 
 // InitDisk prepares a data folder for a network's first start. It refuses one that has been used, with chainlog.ErrDiskUsed.
+// The permission lapses if the folder is restored from a copy, the host reboots, or permissionLifetime passes.
 func InitDisk(data string, chainID chain.Hash) error {
 	if store.HasSetAside(data) {
 		return chainlog.ErrDiskUsed
@@ -45,7 +49,10 @@ func InitDisk(data string, chainID chain.Hash) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(chainlog.PermitFirstStart(s), s.Close())
+	if err = chainlog.PermitFirstStart(s); err == nil {
+		err = stampPermission(data)
+	}
+	return errors.Join(err, s.Close())
 }
 
 // RetireDisk marks a stopped validator's data folder as no longer current, before its key moves to another host.
@@ -143,6 +150,15 @@ func (n *node) describeWait(w election.Wait, network *chain.Network) string {
 	}
 	if n.lacksRecord() && slices.Contains(w.Empty, n.self) {
 		notes += fmt.Sprintf(". Whatever this disk holds, it counts as empty without the record %s", n.recordPath())
+	}
+	if n.awaitsOrder.Load() {
+		notes += ". This disk is an old copy, and counts as empty until 'kestrel disk trust'. Start every read node first"
+		if !slices.Contains(w.Empty, n.self) {
+			w.Empty = slices.Sorted(slices.Values(append(slices.Clone(w.Empty), n.self)))
+		}
+	}
+	if loss := n.describeLoss(n.replica.Tips().Locked.Seq); loss != "" {
+		notes += ". " + loss
 	}
 	if len(w.Empty) > 0 && (n.steady() < linkTime || n.hasJustMet(w.Absent)) {
 		notes += fmt.Sprintf(". But wait a moment: after a reboot or a long stop, sound disks count as empty for %v, while read nodes show what they hold", linkTime)

@@ -2,6 +2,8 @@ package validator
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -41,7 +43,7 @@ type record struct {
 	Settled uint64 `json:"forks_settled_through"`
 	// SettledAt is the date of that settlement, which a later disk must not move on.
 	SettledAt chain.Slot `json:"forks_settled_at,omitempty"`
-	// Boot is that of the last process that voted. A disk that another has used last is probably an old copy.
+	// Boot is that of the last process that voted. A disk that does not go back to that one is an old copy: see newBoot.
 	Boot uint64 `json:"boot,omitempty"`
 }
 
@@ -112,7 +114,7 @@ func (n *node) loadRecord() error {
 	}
 	switch saved, err := readRecord(n.recordPath()); {
 	case err == nil:
-		n.recorder.filed = saved
+		n.recorder.filed, n.recordedEpoch = saved, saved.Epoch
 		if n.record = &saved; n.ForksSettledThrough != 0 && n.ForksSettledThrough != saved.Settled {
 			saved.Epoch = 0
 		}
@@ -128,7 +130,29 @@ func (n *node) lacksRecord() bool { return n.RecordPrefix != "" && n.record == n
 
 // recordsAnotherDisk reports whether the disk is not the one on which the validator voted last. Only until the core exists may it be called.
 func (n *node) recordsAnotherDisk() bool {
-	return n.record != nil && n.record.Boot != 0 && n.record.Boot != chainlog.LastBoot(n.store)
+	if n.record == nil || n.record.Boot == 0 {
+		return false
+	}
+	last, _ := chainlog.LastBoot(n.store)
+	return last != n.record.Boot && uint32(last>>32) != uint32(n.record.Boot) || n.daemon.Replica.Head().Header.Seq < n.progress.Locked
+}
+
+// newBoot returns a random number for this process. On the disk that the record knows, its upper half is the lower half of the record's.
+// So that disk is still known after any number of starts in which the validator did not get to vote, and a copy never comes to pass for it.
+func (n *node) newBoot() uint64 {
+	var random [8]byte
+	rand.Read(random[:])
+	boot := binary.BigEndian.Uint64(random[:])
+	switch last, voting := chainlog.LastBoot(n.store); {
+	case n.onACopy || last == 0:
+		return boot
+	case n.record != nil && n.record.Boot != 0:
+		return n.record.Boot<<32 | boot>>32
+	case voting: // The record may be put back.
+		return last<<32 | boot>>32
+	default:
+		return last>>32<<32 | boot>>32
+	}
 }
 
 // recordsSettlement reports whether the validator had gone on with its present ForksSettledThrough before this start.
@@ -212,8 +236,9 @@ func (n *node) prepareRecord() {
 // keepRecord keeps the record up to date, until the context ends.
 func (n *node) keepRecord(ctx context.Context) {
 	for poll := firstRecordPoll; n.RecordPrefix != "" && wait.For(ctx, poll); {
-		if n.updateRecord(false); n.recorder.saved.Load().saysBegun() {
+		if n.updateRecord(false); poll != operatorPoll && n.recorder.saved.Load().saysBegun() {
 			poll = operatorPoll
+			_ = os.Remove(filepath.Join(n.Data, stampFile)) // or a backup could be written over it
 		}
 	}
 }

@@ -202,7 +202,7 @@ func TestOldCopiesDoNotResumeTheChainWhileAReadNodeHoldsMore(t *testing.T) {
 	}
 }
 
-// The snapshots have the same process as the records, so they look like disks after a reboot.
+// The snapshots have the same process as the records, and no progress is left, so they look like disks after a reboot.
 func TestSnapshotsOfTheLastRunDoNotResumeTheChainPastAReadNode(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n, data, snapshots := newRecordingNetwork(t, 3), t.TempDir(), t.TempDir()
@@ -220,6 +220,7 @@ func TestSnapshotsOfTheLastRunDoNotResumeTheChainPastAReadNode(t *testing.T) {
 			n.stop(v)
 			n.loseDisk(v)
 			n.check(os.Rename(filepath.Join(snapshots, fmt.Sprint(v)), n.members[v].dir))
+			n.check(os.Remove(n.progressPath(v)))
 		}
 		for v := range 3 {
 			n.start(v)
@@ -391,6 +392,8 @@ func TestASnapshotFromAnEarlierEpochWaitsForReadNodes(t *testing.T) {
 		back := time.Now()
 		n.start(0)
 		n.startReader(func(config *reader.Config) { config.Data = data })
+		n.expectReason(0, "This disk is an old copy")
+		must(TrustDisk(t.Context(), n.members[0].dir))
 		n.expectStatus(0, "voting", func(s api.Status) bool { return s.Voting })
 		if waited := time.Since(back); waited < linkTime {
 			t.Errorf("it voted after read nodes had had only %v", waited)
@@ -914,6 +917,7 @@ func TestACopyWaitsForReadNodesOnlyWhileTheyCanLink(t *testing.T) {
 				n.stop(0)
 				n.loseDisk(0)
 				n.check(os.Rename(backup, n.members[0].dir))
+				n.check(writeRecord(n.recordPath(0), record{})) // so it is not known for a copy, and needs no order
 				n.adjust = append(n.adjust, func(_ int, config *Config) {
 					var reads atomic.Int32
 					config.Clock = slowStart{config.Clock, func() {

@@ -136,17 +136,33 @@ func (n *node) trustDisk(order trustOrder) (outcome string, err error) {
 		return "", fmt.Errorf("this validator has voted since the fork was settled, but its disk holds nothing from since then, and so may be of the side that lost. "+
 			"Compare its last block with a node of the chosen side, or with the evidence that you kept. Only if it is of that side, remove %s and start the validator again", n.recordPath())
 	}
-	if outcome, err = n.giveWord(order.Without, w.Absent); !n.lacksOffered() {
-		return outcome, err
-	}
-	if errors.Is(err, election.ErrDiskNotInDoubt) { // only the offer has held it back
-		outcome, err = "The validator now counts its disk as it is.", nil
+	return n.obey(order, w.Absent)
+}
+
+// obey carries out an order that nothing stands against, and says what that gives up.
+func (n *node) obey(order trustOrder, absent []chain.Validator) (outcome string, err error) {
+	outcome, err = n.giveWord(order.Without, absent)
+	if errors.Is(err, election.ErrDiskNotInDoubt) && (n.lacksOffered() || n.copyNeedsOrder()) { // only that has held it back
+		outcome, err, n.copyAccepted = "The validator now counts its disk as it is.", nil, true
 	}
 	if err != nil {
 		return "", err
 	}
-	n.offers.givenUp = n.offers.latest.Seq
-	return fmt.Sprintf("%s It gives up what a read node had shown, up to partial block %d.", outcome, n.offers.givenUp), nil
+	if n.lacksOffered() {
+		n.offers.givenUp = n.offers.latest.Seq
+		outcome += fmt.Sprintf(" It gives up what a read node had shown, up to partial block %d.", n.offers.givenUp)
+	}
+	if loss := n.describeLoss(n.replica.Tips().Locked.Seq); loss != "" {
+		outcome += " " + loss + "."
+	}
+	return outcome, nil
+}
+
+// copyNeedsOrder reports whether the disk is known to have forgotten something, which no operator has given up. It runs on the loop.
+// A node that is down may hold that, so no wait is long enough. A restart since the validator's last lock has said what to keep.
+func (n *node) copyNeedsOrder() bool {
+	restart := n.replica.Network().LastRestart()
+	return n.onACopy && !n.copyAccepted && (restart == nil || restart.Epoch <= n.recordedEpoch)
 }
 
 // giveWord passes an order on to the core, and puts the result into words.
@@ -163,7 +179,7 @@ func (n *node) giveWord(without, absent []chain.Validator) (outcome string, err 
 
 // diskAwaitsReadNodes reports whether the disk may be an old copy, and a read node may still hand back more. It runs on the loop.
 // If most disks are such copies, they would otherwise resume the chain at once, and undo what an empty disk would have got back.
-// A snapshot of the last run looks like the disk itself after a reboot, so every unproven disk waits.
+// A snapshot of the last moments looks like the disk itself after a reboot, so every unproven disk waits, and a known copy does until its operator's order.
 func (n *node) diskAwaitsReadNodes() bool {
 	if n.record == nil || n.hasVoted {
 		return false
@@ -171,7 +187,8 @@ func (n *node) diskAwaitsReadNodes() bool {
 	view := n.currentView()
 	n.hasVoted = view.Voting
 	absent := absentIn(&view, n.replica.Network().Voters(), n.self)
-	return n.needsOffered(absent) || n.awaitsReadNodes(absent)
+	n.awaitsOrder.Store(n.copyNeedsOrder() && view.DiskCounts && !view.Voting)
+	return n.copyNeedsOrder() || n.needsOffered(absent) || n.awaitsReadNodes(absent)
 }
 
 // absentIn returns the validators that are no witnesses. The view's Wait alone names none once the others are enough.

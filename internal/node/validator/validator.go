@@ -6,7 +6,6 @@ package validator
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -109,13 +108,22 @@ type node struct {
 	core   *consensus.Core
 	events chan func()
 	done   <-chan struct{}
-	// onACopy says that the disk is not the one that the record knows, and hasVoted that this no longer matters. They too belong to the loop.
-	onACopy, hasVoted bool
-	offers            offerBook
+	// onACopy says that the disk is not the one that the record knows, copyAccepted that an operator has ordered us to go on
+	// with it, and hasVoted that this no longer matters. They too belong to the loop.
+	onACopy, copyAccepted, hasVoted bool
+	offers                          offerBook
 
 	// record is as it was at the start, or nil if there was none.
-	record   *record
-	recorder recorder
+	record *record
+	// recordedEpoch is its epoch, even if a settled fork may have given that up.
+	recordedEpoch chain.Epoch
+	recorder      recorder
+	// progress is as it was at the start, but for the offer. syncedLock and offered are what to save of it next.
+	progress   progress
+	syncedLock atomic.Uint64
+	offered    atomic.Pointer[relay.ProvenLock]
+	// awaitsOrder says that the disk is a known copy, which counts as empty until an operator's order.
+	awaitsOrder atomic.Bool
 	// marker is nil without a runtime folder. Once the node serves, only the sync loop touches it.
 	marker *markerFile
 
@@ -150,6 +158,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := n.loadRecord(); err != nil {
 		return err
 	}
+	n.loadProgress()
 	defer func() {
 		if n.marker != nil {
 			n.marker.file.Close()
@@ -196,13 +205,11 @@ func (n *node) load(d *daemon.Daemon) error {
 
 // makeCore also syncs the store.
 func (n *node) makeCore() (err error) {
-	var boot [8]byte
-	rand.Read(boot[:])
-	n.boot = binary.BigEndian.Uint64(boot[:])
 	n.onACopy = n.onACopy || n.recordsAnotherDisk()
+	n.boot = n.newBoot()
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.boot, Predecessor: n.openMarker(),
-		ChainBegun: n.record.saysBegun(), Unrecorded: n.lacksRecord() || n.doubtsSide(),
+		ChainBegun: !n.mayBeginChain(), Unrecorded: n.lacksRecord() || n.doubtsSide(),
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
 		RestartGrace: restartGrace,
 		Beside:       func(call func()) { go call() },
@@ -289,6 +296,7 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 	group.Go(func() error { n.backfill.Run(ctx); return nil })
 	group.Go(func() error { n.serveOperator(ctx); return nil })
 	group.Go(func() error { n.keepRecord(ctx); return nil })
+	group.Go(func() error { n.keepProgress(ctx); return nil })
 	group.Go(func() error { n.watch(ctx); return nil })
 	group.Go(func() error { return n.followSeat(ctx, network) })
 	disk := newDisk(n)

@@ -46,7 +46,7 @@ type Config struct {
 	// Pool holds the sub-blocks that partial blocks name.
 	Pool     *lane.Pool
 	Observer Observer
-	// ChainBegun says that the chain is known to exist, whatever the store holds. A permission for the first start is then void.
+	// ChainBegun says that the chain exists, or may have begun since the store was prepared, whatever the store holds. A permission for the first start is then void.
 	ChainBegun bool
 	// Unrecorded says that the host lacks the record which it would have if this disk had voted there. So the disk may be
 	// a backup from an epoch that has ended, in which old disks are not sure to be a minority. Unless it is proven, it counts as empty.

@@ -130,12 +130,12 @@ func LastTerm(s *store.Store) chain.Term {
 	return 0
 }
 
-// LastBoot returns the boot number of the last process that used the store, or 0 if no validator has.
-func LastBoot(s *store.Store) uint64 {
+// LastBoot returns the boot number of the last process that used the store, or 0 if no validator has, and whether that was voting when it ended.
+func LastBoot(s *store.Store) (boot uint64, voting bool) {
 	if saved, err := readLog(s); err == nil {
-		return saved.marker.Boot
+		return saved.marker.Boot, saved.trust == DiskRejoined
 	}
-	return 0
+	return 0, false
 }
 
 // ErrDiskUsed is PermitFirstStart's refusal.

@@ -61,9 +61,9 @@ type View struct {
 	// Lapsed is a slot before which sub-blocks are of no more use.
 	Lapsed chain.Slot
 	Term   chain.Term
-	// Head is the seq at the end of the log, which may be beyond the lock, and HeadTerm the term of its last entry.
-	Head     uint64
-	HeadTerm chain.Term
+	// Head is the seq at the end of the log, which may be beyond Locked, and HeadTerm the term of its last entry.
+	Head, Locked uint64
+	HeadTerm     chain.Term
 	// Live says which other validators are in touch, and Peers counts them.
 	Live  [chain.MaxValidators]bool
 	Peers int
@@ -85,7 +85,7 @@ func (c *Core) View() View {
 		Idle:  c.health.Idle(), Lapsed: c.log.Lapsed(), Term: c.log.Raft.Term(), Peers: c.health.Alive - 1, Counts: c.Counts,
 	}
 	view.DiskCounts = c.log.Trust >= chainlog.DiskUnproven
-	view.Head, view.HeadTerm = c.log.Head().Seq, c.log.Raft.Last().Term
+	view.Head, view.Locked, view.HeadTerm = c.log.Head().Seq, c.log.Locked().Seq, c.log.Raft.Last().Term
 	view.Load, view.Queue = c.health.Figures()
 	view.Awaited, _, _ = c.follower.Next()
 	view.AwaitsRoot = view.Awaited != nil && view.Awaited.StateBlock > c.log.Head().StateBlock && !c.Replica.RootReady(view.Awaited.StateBlock)

@@ -1,0 +1,57 @@
+package validator
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"kestrel/internal/lab/memnet"
+)
+
+func TestAPreparedFolderCanBeMovedToAnotherVolume(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, prepared := newNetwork(t, 1), t.TempDir()
+		n.stop(0)
+		n.loseDisk(0)
+		n.check(InitDisk(prepared, n.Genesis.Network.ID))
+		n.check(os.CopyFS(n.members[0].dir, os.DirFS(prepared)))
+		n.start(0)
+		n.pay(0, 0)
+	})
+}
+
+func TestAPermissionForTheFirstStartDoesNotComeBackWithABackup(t *testing.T) {
+	restamp := func(edit func(*permissionStamp)) func(*network, string) {
+		return func(n *network, path string) {
+			var stamp permissionStamp
+			n.check(readJSON(path, &stamp))
+			edit(&stamp)
+			n.check(os.WriteFile(path, must(json.Marshal(stamp)), 0o644))
+		}
+	}
+	for name, lapse := range map[string]func(n *network, stampPath string){
+		"in another boot": restamp(func(s *permissionStamp) { s.HostBoot += "earlier" }),
+		"in other files":  restamp(func(s *permissionStamp) { s.FileBorn-- }),
+		"a day later":     func(*network, string) { time.Sleep(permissionLifetime + time.Second) },
+		"without a stamp": func(n *network, path string) { n.check(os.Remove(path)) },
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			n := newNetwork(t, 1)
+			n.stop(0)
+			n.loseDisk(0)
+			dir := n.members[0].dir
+			n.check(InitDisk(dir, n.Genesis.Network.ID))
+			lapse(n, filepath.Join(dir, stampFile))
+			n.start(0)
+			time.Sleep(10 * time.Second)
+			n.expectReason(0, "no permission to begin a chain")
+			n.stop(0)
+			n.check(InitDisk(dir, n.Genesis.Network.ID))
+			time.Sleep(permissionLifetime - time.Second)
+			n.start(0)
+			n.pay(0, 0)
+		})
+	}
+}

@@ -1,0 +1,150 @@
+package validator
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/reader"
+)
+
+func (n *network) progressPath(v int) string {
+	return strings.TrimSuffix(n.recordPath(v), ".seen") + ".last"
+}
+
+// snapshotAll copies every validator's folder. The function that it returns stops them, and puts the copies back.
+func (n *network) snapshotAll() (restore func()) {
+	copies := n.t.TempDir()
+	synctest.Wait()
+	for v, m := range n.members {
+		n.check(os.CopyFS(filepath.Join(copies, fmt.Sprint(v)), os.DirFS(m.dir)))
+	}
+	return func() {
+		for v, m := range n.members {
+			n.stop(v)
+			n.loseDisk(v)
+			n.check(os.Rename(filepath.Join(copies, fmt.Sprint(v)), m.dir))
+		}
+	}
+}
+
+func (n *network) rebootAll() {
+	for v, m := range n.members {
+		n.stop(v)
+		n.check(os.RemoveAll(m.runtimeDir))
+	}
+	for v := range n.members {
+		n.start(v)
+	}
+}
+
+func TestKnownCopiesWaitForAnOrderHoweverLongAReadNodeIsDown(t *testing.T) {
+	for _, ofTheLastRun := range []bool{true, false} {
+		memnet.Run(t, fmt.Sprint("of the last run ", ofTheLastRun), func(t *testing.T) {
+			n, data := newRecordingNetwork(t, 3), t.TempDir()
+			n.pay(0, 0)
+			restore := n.snapshotAll()
+			if !ofTheLastRun {
+				n.rebootAll()
+			}
+			_, stopReader := n.startReader(func(config *reader.Config) { config.Data = data })
+			n.pay(1, 1)
+			time.Sleep(3 * time.Second)
+			stopReader()
+			restore()
+			for range 2 { // A copy does not become the disk by being started.
+				n.rebootAll()
+				time.Sleep(3 * linkTime)
+				n.expectReason(0, "This disk is an old copy")
+				n.expectReason(0, "had locked partial block")
+			}
+			n.startReader(func(config *reader.Config) { config.Data = data })
+			for v := range 2 {
+				must(TrustDisk(t.Context(), n.members[v].dir))
+			}
+			n.pay(2, 2)
+			n.expectPaid(2, 3)
+			time.Sleep(time.Second)
+			n.rebootAll()
+			n.pay(0, 0)
+		})
+	}
+}
+
+func TestAnOrderSaysWhatTheValidatorHadLocked(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newRecordingNetwork(t, 1)
+		n.pay(0, 0)
+		restore := n.snapshotAll()
+		time.Sleep(3 * time.Second)
+		restore()
+		n.start(0)
+		if outcome := must(TrustDisk(t.Context(), n.members[0].dir)); !strings.Contains(outcome, "had locked partial block") {
+			t.Error(outcome)
+		}
+		n.pay(0, 0)
+	})
+}
+
+func TestRebootsNeedNoOrderHoweverOftenTheyInterruptTheWait(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newRecordingNetwork(t, 3)
+		for range 2 {
+			n.pay(0, 0)
+			time.Sleep(2 * time.Second)
+			for range 3 {
+				n.rebootAll()
+				time.Sleep(2 * time.Second)
+			}
+		}
+		n.pay(0, 0)
+	})
+}
+
+// The disks pass for current, and the read node has pruned the blocks that would join its chain to theirs.
+func TestALockThatAReadNodeHasProvenOutlivesEveryProcess(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, data := newRecordingNetwork(t, 1), t.TempDir()
+		pruning := func(config *reader.Config) { config.Data, config.Retain = data, time.Second }
+		n.pay(0, 0)
+		restore := n.snapshotAll()
+		_, stopReader := n.startReader(pruning)
+		time.Sleep(103 * time.Second)
+		stopReader()
+		restore()
+		n.check(os.Remove(n.progressPath(0)))
+		n.start(0)
+		_, stopReader = n.startReader(pruning)
+		time.Sleep(linkTime)
+		stopReader()
+		n.rebootAll()
+		time.Sleep(3 * linkTime)
+		n.expectReason(0, "have no data")
+		if outcome := must(TrustDisk(t.Context(), n.members[0].dir)); !strings.Contains(outcome, "gives up what a read node had shown") {
+			t.Error(outcome)
+		}
+		n.pay(0, 0)
+		time.Sleep(2 * time.Second)
+		n.rebootAll()
+		n.pay(0, 0)
+	})
+}
+
+func TestDamagedProgressIsIgnored(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newRecordingNetwork(t, 1)
+		n.pay(0, 0)
+		time.Sleep(2 * time.Second)
+		n.stop(0)
+		data := must(os.ReadFile(n.progressPath(0)))
+		data[8] ^= 1 // the first byte of the seq
+		n.check(os.WriteFile(n.progressPath(0), data, 0o644))
+		n.rebootAll()
+		n.pay(0, 0)
+	})
+}
