@@ -11,6 +11,6 @@ An independent test of the epochs found it too: `epochs/stranger-halts-with-a-he
 A certificate that the node has locked itself shows no beginning, though it may verify under both committees.
 
 **Cost.** If such a restart begins after all, the other side stops at its first lock, and no sooner.
-A certificate does not name its epoch's base. So if a majority of the restart's keys also vote in the running chain's epoch of that number, a node cannot tell one that it has yet to lock, or has pruned, from a beginning. It then stops, which is the safe choice. Overruling the restart prevents that.
+A certificate does not name its epoch's base. So if a majority of the restart's keys also vote in the running chain's epoch of that number, a node cannot tell one that it has yet to lock, or has pruned, from a beginning. It then stopped, until [a later fix](running-chains-votes-begin-a-held-back-restart.md).
 
 **Test.** `TestARestartThatNeverBeganStopsNoChainThatHasReachedItsEpoch` in `internal/state/replica`.

@@ -34,7 +34,7 @@ type epochs struct {
 	// rival is the highest epoch that chain.Network.Rival has returned.
 	rival   atomic.Uint32
 	outruns atomic.Pointer[[]*outrun]
-	// beginning is the latest certificate that TakeBeginning has saved, or nil.
+	// beginning is the latest certificate that TakeBeginning or keepBeginning has saved, or nil.
 	beginning atomic.Pointer[chain.Certificate]
 	// undone is what the node knew before a restart undid the epoch of its own chain, or nil.
 	undone atomic.Pointer[chain.Network]

@@ -79,14 +79,20 @@ func (v *view) conflict() Step {
 // Undone returns the reset for a cursor that was told of a lock which a restart has undone, once this node follows that restart.
 // Next finds the same by the hashes, but only if the node has those, and the restarted chain has grown as long.
 func (r *Reader) Undone(c Cursor) (Step, bool) {
-	committees, since := r.Network().Committees(), c.term.Epoch()
-	for i := len(committees) - 1; committees[i].Epoch > since; i-- {
-		v, restart := r.published.Load(), committees[i]
-		if restart.Restarted() && c.locked > restart.Base.Seq && v.tip(chain.Locked).Header.Term.Epoch() >= restart.Epoch {
-			return v.conflict(), true
-		}
+	if v := r.published.Load(); r.undone(v, c) {
+		return v.conflict(), true
 	}
 	return Step{}, false
+}
+
+func (r *Reader) undone(v *view, c Cursor) bool {
+	committees, since := r.Network().Committees(), c.term.Epoch()
+	for i := len(committees) - 1; committees[i].Epoch > since; i-- {
+		if restart := committees[i]; restart.Restarted() && c.locked > restart.Base.Seq && v.tip(chain.Locked).Header.Term.Epoch() >= restart.Epoch {
+			return true
+		}
+	}
+	return false
 }
 
 // contradicts reports whether the view is known to have locked another partial block than the cursor's latest locked one.
@@ -186,6 +192,9 @@ func (r *Reader) fork(v *view, c Cursor) (*chain.Header, error) {
 // revoked reports whether the view knows that the cursor's latest partial block has been replaced.
 // It judges as the feed does, so a question about a payment and a subscription agree.
 func (r *Reader) revoked(v *view, c Cursor) (bool, error) {
+	if r.undone(v, c) {
+		return true, nil
+	}
 	if c.hashes == "" || c.locked > v.shown {
 		return false, nil
 	}

@@ -191,8 +191,26 @@ func (r *Reader) showsBeginning(c *chain.Certificate, restarted *chain.Network) 
 	if !restarted.HasBegun(c) {
 		return false
 	}
-	own, ok := r.forks.lockedAt(c.Seq)
-	return !ok || own != c.Hash
+	if own, ok := r.forks.lockedAt(c.Seq); ok {
+		return own != c.Hash
+	}
+	return !r.mayBeOwnVotes(c, restarted.Committee)
+}
+
+// mayBeOwnVotes reports whether votes that count in a restart's epoch could have been cast in the node's own epoch of that number.
+// A ballot names no branch, and anyone can leave votes out of a certificate. A true beginning is told apart once the node has locked that seq.
+func (r *Reader) mayBeOwnVotes(c *chain.Certificate, restart *chain.Committee) bool {
+	own, err := r.Network().CommitteeFor(c.Term, c.Seq, c.Hash)
+	return err == nil && own.BegunBy() != restart.BegunBy() &&
+		!slices.ContainsFunc(c.Votes, func(vote chain.Vote) bool { return own.Key(vote.Voter) != restart.Key(vote.Voter) })
+}
+
+// keepBeginning saves the first lock since a restart. The latest would not do: it may stay ahead of the other side, which then could never compare it.
+func (r *Writer) keepBeginning(c *chain.Certificate) {
+	if restart := r.Network().LastRestart(); isSince(restart, c) && !isSince(restart, r.epochs.beginning.Load()) {
+		r.epochs.beginning.Store(c)
+		r.store.Put(store.Beginning, 0, c.Append(nil))
+	}
 }
 
 // ForReaders returns as much of Network as LearnBegun would take, and the certificate that goes with it if it ends with a restart.

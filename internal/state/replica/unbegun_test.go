@@ -62,3 +62,77 @@ func TestARestartThatNeverBeganStopsNoChainThatHasReachedItsEpoch(t *testing.T) 
 		t.Error("the chain runs on, although the restart has begun")
 	}
 }
+
+// Validators 0 and 1 have the same keys in both epochs 1. A stranger takes their votes from a lock that the node has yet to hear of.
+func TestVotesOfTheRunningChainShowNoBeginningOfARestartWithTheSameKeys(t *testing.T) {
+	network := chaintest.NewNetwork(5, 2, 1000)
+	holder, running, laggard := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	running.Finalize()
+	holder.Follow(running)
+	var removals []chain.Edit
+	for v := range chain.Validator(3) {
+		removals = append(removals, chain.Edit{Kind: chain.RemoveValidator, Validator: 2 + v})
+	}
+	restart := chain.EpochProofs{network.RestartProof(holder.LatestLock(), 1, removals...)}
+	running.ChangeValidators(network.Rekey(4))
+	running.Finalize()
+	laggard.Follow(running)
+	running.Finalize()
+	votes := *running.LatestLock().Certificate
+	votes.Votes = votes.Votes[:2]
+	for _, learn := range []func(chain.EpochProofs, *chain.Certificate) error{laggard.LearnFromAnyone, laggard.LearnBegun} {
+		if err := learn(restart, &votes); err == nil || laggard.Obstacle() != nil {
+			t.Fatalf("it answered %v, and says %v", err, laggard.Obstacle())
+		}
+	}
+
+	// The restart begins after all, and its chain is the longer one from then on.
+	expectError(t, "the restart", holder.Learn(restart...), nil)
+	holder.EnterEpoch()
+	for range 20 {
+		holder.Finalize()
+	}
+	holder.Restart()
+	if _ = laggard.LearnFromAnyone(restart, holder.Beginning()); laggard.Rival() != 1 {
+		t.Error("the chain runs on, although the restart has begun")
+	}
+}
+
+// A certificate names no branch, and this node has yet to hear that the running chain has an epoch 1.
+func TestKnownIssueANodeBeforeTheEpochOfAHeldBackRestartTakesTheRunningChainsVotesForItsBeginning(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	running, laggard := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	running.Finalize()
+	restart := chain.EpochProofs{network.RestartProof(running.LatestLock(), 1)}
+	running.Finalize()
+	laggard.Follow(running)
+	running.ChangeValidators(network.Rekey(2))
+	running.Finalize()
+	if _ = laggard.LearnFromAnyone(restart, running.LatestLock().Certificate); laggard.Obstacle() != nil {
+		t.Skipf("expected to fail, and did: %v", laggard.Obstacle())
+	}
+}
+
+func TestAReceiptThatARestartHasUndoneIsRevokedWhileTheRestartedChainIsShorter(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	kept, lost := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	lost.Finalize()
+	kept.Follow(lost)
+	for range 10 {
+		lost.Finalize()
+	}
+	purchase := network.Purchase(0, 1, chain.Unit)
+	lost.Propose(purchase)
+	receipt, err := lost.Payment(network.ID(purchase), 0, false)
+	expectError(t, "the receipt", err, nil)
+	shown, err := replica.ParseCursor(string(receipt.Cursor))
+	expectError(t, "its cursor", err, nil)
+	expectError(t, "the restart", kept.Learn(network.RestartProof(kept.LatestLock(), 8)), nil)
+	kept.EnterEpoch()
+	for _, begun := range []bool{false, true} {
+		if answer, err := kept.PaymentSince(shown, network.ID(purchase), 0, false); err != nil || answer.Revoked != begun {
+			t.Fatalf("with the restart begun %v, the answer is %+v: %v", begun, answer, err)
+		}
+		kept.Finalize()
+	}
+}
