@@ -7,7 +7,11 @@ The third heard of the later epochs from them, so a second emptying worked. The 
 
 **Cause.** An empty disk knows only the genesis, in which the third has a seat. It links and fetches within milliseconds, and the later validators call only once a second.
 
-**Still open.** Until such a call, it hears just what a founder hears that has lost its disk in a network that never grew, and that one must fetch.
-Waiting two seconds before fetching would cure it while the later validators are in reach, and delay every lost disk as long. We have not tried that.
+**Fix.** An empty disk that knows only the genesis fetches nothing in the two seconds that it allows for calls. A committee of up to three waited that long to vote anyway.
+A larger one skips the wait if a majority of it is voting, so that the ordinary replacement of a disk is no slower, and strangers who prolong the wait cannot hold it up.
 
-**Test.** The script, and `TestKnownIssueARemovedFounderRefillsTheOthersWithASecondChain` in `internal/lab/sim`, by chance.
+That leaves the founders who are cut off from every later validator, or beside a running majority of four or more second founders. They hear just what a founder hears in a network that never grew, and that one must fetch. So the runbook still says to stop them all first.
+
+**Cost.** Such a disk begins to fetch up to two seconds later.
+
+**Test.** The script, and `TestAnEmptyDiskWaitsForACallBeforeItFetchesFromFounders` in `internal/protocol/consensus`.

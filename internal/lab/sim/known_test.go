@@ -110,13 +110,3 @@ func TestKnownIssueALaggardOnANearlyFullLinkStaysBehind(t *testing.T) {
 		t.Skipf("expected to fail, and did: %v", result.Violation)
 	}
 }
-
-// Few seeds show it. After a change to the protocol, find another with 'kestrel sim --weather storm-restarts --seeds 5000'.
-func TestKnownIssueARemovedFounderRefillsTheOthersWithASecondChain(t *testing.T) {
-	switch result := Run(21788, stormyRestarts, nil); {
-	case result.Misses[Safety] > 0:
-		t.Fatal(result.Violation)
-	case result.Misses[NoRecovery] > 0:
-		t.Skipf("expected to fail, and did: %v", result.Violation)
-	}
-}

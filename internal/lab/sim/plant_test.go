@@ -76,7 +76,7 @@ var plants = []plant{
 // epochEndPlants show only if a crash makes a validator forget an epoch that it has spoken in, which is too rare in other storms.
 var epochEndPlants = []plant{
 	{"rejoining that ends although the next epoch may have begun", forgot, []edit{
-		{"internal/protocol/election/rejoin.go", "return e.log.EpochIsOver() && !e.mayJoin(e.log.Head().Term.Round())", "return false"},
+		{"internal/protocol/election/rejoin.go", "return log.EpochIsOver() && !r.mayJoin(log.Head().Term.Round())", "return false"},
 	}},
 }
 

@@ -283,8 +283,9 @@ func (c *Core) Advance() (wake time.Duration) {
 	c.election.Step()
 	c.askForEpochs()
 	wake = min(wake, c.Now+pollInterval, c.propose(), c.mempool.Repair(c.fetcher.Furthest(), c.fetcher.Busy()))
-	c.log.CastVotes()
-	c.fetcher.Step(c.Now)
+	if c.log.CastVotes(); !c.election.AwaitsLaterEpochs() {
+		c.fetcher.Step(c.Now)
+	}
 	c.tiles.Ask(c.Now)
 	wake = min(wake, c.server.Step(c.Now))
 	c.commit()

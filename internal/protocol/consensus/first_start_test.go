@@ -289,6 +289,26 @@ func TestALoneFounderOnABackupWaitsForACallBeforeItGoesOn(t *testing.T) {
 	c.expectProgress()
 }
 
+// The founders stand for a second chain, of which later validators have yet to tell them.
+func TestAnEmptyDiskWaitsForACallBeforeItFetchesFromFounders(t *testing.T) {
+	for name, test := range map[string]struct {
+		size, away int
+		waits      bool
+	}{"a small committee": {3, 0, true}, "a minority": {5, 3, true}, "a large committee that runs": {5, 0, false}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, test.size)
+			c.run(3 * time.Second)
+			c.lose = func(p packet) bool { return int(max(p.from, p.to)) >= test.size-test.away }
+			emptied := c.start(0, new(store.Memory))
+			emptied.AwaitCalls(c.now + 2*time.Second)
+			c.run(1900 * time.Millisecond)
+			c.expect((emptied.log.Locked().Seq == 0) == test.waits, "it has fetched up to %d", emptied.log.Locked().Seq)
+			c.expect(!test.waits || !emptied.View().Stranded, "it asks its callers for history")
+			c.until("it has fetched", func() bool { return emptied.log.Locked().Seq > 0 })
+		})
+	}
+}
+
 func TestAnActCannotAddAMajorityOfEmptyDisks(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)

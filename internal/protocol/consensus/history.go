@@ -172,7 +172,8 @@ func (c *Core) TakeHistory(run []chainlog.Fetched, certificate *chain.Certificat
 }
 
 func (c *Core) stranded() bool {
-	return c.seat.held && !c.log.Halted() && (c.log.LockIsStale() || !c.log.HasBase()) && c.fetcher.Furthest() <= c.log.Locked().Seq
+	return c.seat.held && !c.log.Halted() && (c.log.LockIsStale() || !c.log.HasBase()) && c.fetcher.Furthest() <= c.log.Locked().Seq &&
+		!c.election.AwaitsLaterEpochs()
 }
 
 func (c *Core) applyHistory(run []chainlog.Fetched, certificate *chain.Certificate) error {

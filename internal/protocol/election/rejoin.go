@@ -52,6 +52,16 @@ type rejoin struct {
 // AwaitCalls sets the steady time by which any validator of a later epoch that is in reach will have told us of it.
 func (r *rejoin) AwaitCalls(until time.Duration) { r.calledBy = until }
 
+// AwaitsLaterEpochs reports whether an empty disk should fetch nothing yet. It knows only the genesis, and a founder
+// that has been removed since may hold a second chain. Only a large committee that is running is believed at once.
+func (e *Election) AwaitsLaterEpochs() bool {
+	if e.Now >= e.calledBy || e.Network.Epoch > 0 || e.log.Trust > chainlog.DiskNew || e.log.Head().Seq > 0 {
+		return false
+	}
+	voting, _ := e.testimony(e.credible(), 0, func(s *State) bool { return s.Trust == chainlog.DiskRejoined })
+	return e.Network.Members() <= smallCommittee || voting.total() < e.Network.Quorum()
+}
+
 // Rejoined reports whether the validator votes.
 func (e *Election) Rejoined() bool { return e.log.Trust == chainlog.DiskRejoined }
 
@@ -208,14 +218,14 @@ func (e *Election) reviewFence() {
 
 // awaitsNextEpoch reports whether our epoch's last block is from below the fence. The next epoch may then have begun before
 // we started, and an earlier run of us may have spoken in it. We help to lock that block, but rejoin only in the next epoch.
-func (e *Election) awaitsNextEpoch() bool {
-	return e.log.EpochIsOver() && !e.mayJoin(e.log.Head().Term.Round())
+func (r *rejoin) awaitsNextEpoch(log *chainlog.Log) bool {
+	return log.EpochIsOver() && !r.mayJoin(log.Head().Term.Round())
 }
 
 // makeColdStart turns our guess into the chain's time, if we lead and it is late enough.
 // Everyone else waits to hear that time, since an entry can overtake a status.
 func (e *Election) makeColdStart() {
-	if e.Clock.Guessing() && e.log.Raft.Leading() && !e.awaitsNextEpoch() && e.Clock.MayStart(e.Now, e.log.TimeFloor()) {
+	if e.Clock.Guessing() && e.log.Raft.Leading() && !e.awaitsNextEpoch(e.log) && e.Clock.MayStart(e.Now, e.log.TimeFloor()) {
 		e.Clock.Start()
 	}
 }
@@ -223,7 +233,7 @@ func (e *Election) makeColdStart() {
 // FinishRejoining ends the wait, and reports that, once we hold an entry from above the fence, and know the chain's time.
 func (e *Election) FinishRejoining() bool {
 	round := e.log.Raft.Last().Term.Round()
-	if e.Rejoined() || !e.mayJoin(round) || e.Clock.Guessing() || e.awaitsNextEpoch() {
+	if e.Rejoined() || !e.mayJoin(round) || e.Clock.Guessing() || e.awaitsNextEpoch(e.log) {
 		return false
 	}
 	e.log.Trust, e.News = chainlog.DiskRejoined, true // the others may be waiting for the time
