@@ -48,8 +48,8 @@ const keepFoldersWarning = "\nWARNING: the validators that this restart leaves b
 	"Keep their folders: see 'History that only a removed validator has' in the runbook.\n"
 
 // checkHolders fails if a restart leaves a validator behind whose history none of the other holders has. A restart does not pass through a lane, which would check that.
-// One that has not answered may hold everything.
-func checkHolders(holders []holder, previous *chain.Committee, seats []chain.Seat) (warning string, err error) {
+// One that has not answered may hold everything. Those that count are the latest committee's, whose keys the nodes have, even if the restart goes back before it.
+func checkHolders(holders []holder, latest *chain.Committee, seats []chain.Seat) (warning string, err error) {
 	var staying, leaving []holder
 	for _, h := range holders {
 		if h.keys == nil || slices.ContainsFunc(seats, func(s chain.Seat) bool { return slices.Contains(h.keys, s.Key) }) {
@@ -71,15 +71,15 @@ func checkHolders(holders []holder, previous *chain.Committee, seats []chain.Sea
 				h.url, h.Blocks.Any, h.SubBlocks.Any)
 		}
 	}
-	for _, v := range previous.Voters() {
-		key := previous.Key(v)
+	for _, v := range latest.Voters() {
+		key := latest.Key(v)
 		stays := slices.ContainsFunc(seats, func(s chain.Seat) bool { return s.Key == key })
 		if len(staying) > 0 && !stays && !slices.ContainsFunc(holders, func(h holder) bool { return slices.Contains(h.keys, key) }) {
 			return keepFoldersWarning, fmt.Errorf("it could lose history: validator %d has not said what it keeps, and no node that stays is known to hold every block and signed payment. "+
 				"Name it or an archive with --node. If it is gone, or the restart cannot wait, keep any folder of it, and add --give-up-history", v)
 		}
 	}
-	if previous.KeysKept(seats) < previous.Members() {
+	if latest.KeysKept(seats) < latest.Members() {
 		return keepFoldersWarning, nil
 	}
 	return "", nil

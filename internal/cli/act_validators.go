@@ -258,7 +258,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return exitError{fmt.Errorf("%w. Read 'Force a restart' in the runbook before you add --accept-loss", err), exitUsage}
 	}
-	historyWarning, err := checkHolders(holders, previous, seats)
+	historyWarning, err := checkHolders(holders, network.Committee, seats)
 	if err != nil && !c.GiveUpHistory {
 		return exitError{err, exitDeclined}
 	}

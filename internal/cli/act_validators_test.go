@@ -387,6 +387,28 @@ func TestARestartTakesASilentValidatorToHoldEverything(t *testing.T) {
 	draft(0, "", 0, "")
 }
 
+// The last epoch has locked nothing, so the restart goes back to the committee before it.
+func TestARestartAsksTheLatestValidatorsWhatTheyHold(t *testing.T) {
+	for name, exit := range map[string]int{"one has a new key": 0, "one was added, and is silent": exitDeclined} {
+		t.Run(name, func(t *testing.T) {
+			w := newWallet(t)
+			pruner := w.NewNode(replica.Options{CheckpointEvery: 2, Retain: 4})
+			for range 30 {
+				pruner.Finalize()
+				pruner.Settle()
+			}
+			edit, flags := w.Rekey(0), ""
+			if seat := chain.Validator(pruner.Network().Size()); exit != 0 {
+				edit.Kind, edit.Validator, edit.Address, flags = chain.AddValidator, seat, "h:1", fmt.Sprint("--remove ", seat)
+			}
+			pruner.ChangeValidators(edit)
+			pruner.Store.Commit()
+			line := fmt.Sprintf("act draft restart --accept-loss --out %s/act --node %s %s", t.TempDir(), w.Serve(pruner, rpc.Limits{}).URL, flags)
+			w.expectOf(strings.Fields(line), exit, "")
+		})
+	}
+}
+
 func TestARestartDoesNotCountMissingPaymentsAsHeld(t *testing.T) {
 	w := newWallet(t)
 	keeper, laggard := w.NewNode(replica.Options{CheckpointEvery: 2}), w.NewNode(replica.Options{CheckpointEvery: 2})
