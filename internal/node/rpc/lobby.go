@@ -36,7 +36,8 @@ type source struct {
 	connections atomic.Int64
 	left        time.Time
 	// strangers holds those of the lobby's strangers that are at this address, and anonymous all its admitted callers that no token is charged for.
-	strangers, anonymous list.List
+	// idlers holds those that are anonymous only because a request with a token has ended, and that have not been used since.
+	strangers, anonymous, idlers list.List
 }
 
 type sourceLimits struct {
@@ -88,9 +89,7 @@ type caller struct {
 	// adopted says that the connection became one of our WebSockets, whose session will see it out.
 	adopted atomic.Bool
 	// These are its places in the lobby's list and in its source's, if it has them. The lobby's lock guards them.
-	stranger, localStranger, anonymous *list.Element
-	// idled says that it is anonymous only because its last request with a token has ended. The lobby's lock guards it.
-	idled bool
+	stranger, localStranger, anonymous, idler *list.Element
 	// release is set if it came with a token, and gives back the holder's place.
 	release func()
 }
@@ -200,8 +199,8 @@ func (l *lobby) makeRoom(newcomer *source) {
 	switch _, crowd := l.crowds[newcomer]; {
 	case !crowd:
 		l.closeOldest(&l.strangers)
-	case newcomer.anonymous.Front().Value.(*caller).idled:
-		l.closeOldest(&newcomer.anonymous)
+	case newcomer.idlers.Len() > 0:
+		l.closeOldest(&newcomer.idlers)
 	default:
 		l.closeOldest(&newcomer.strangers)
 	}
@@ -267,7 +266,7 @@ func (l *lobby) noteIdle(conn net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if c := l.callers[conn]; c != nil && c.refusal == nil && c.anonymous == nil {
-		c.idled = true
+		c.idler = c.source.idlers.PushBack(c)
 		l.addAnonymous(c)
 	}
 }
@@ -283,13 +282,22 @@ func (l *lobby) vouchFor(c *caller, token bool) {
 	if l.guarded {
 		l.mu.Lock()
 		defer l.mu.Unlock()
+		c.source.forgetIdler(c)
 		if l.forgetStranger(c); token {
 			l.forgetAnonymous(c)
 		}
 	}
 }
 
+func (s *source) forgetIdler(c *caller) {
+	if c.idler != nil {
+		s.idlers.Remove(c.idler)
+		c.idler = nil
+	}
+}
+
 func (l *lobby) forgetAnonymous(c *caller) {
+	c.source.forgetIdler(c)
 	if c.anonymous != nil {
 		c.source.anonymous.Remove(c.anonymous)
 		if c.anonymous = nil; c.source.anonymous.Len() <= fewConnections {

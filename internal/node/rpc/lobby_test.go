@@ -123,3 +123,34 @@ func TestCrowdsOfStrangersDoNotShutOutAProxyWithAToken(t *testing.T) {
 		}
 	}
 }
+
+func TestAConnectionThatIsUsedAgainIsNotClosedAsIdle(t *testing.T) {
+	l := newLobby(Limits{Connections: 2000}.withDefaults(), new(socket.Budget), true)
+	enter := func(host byte) *caller {
+		return l.enter(t.Context(), &idleConn{host: host}).Value(callerKey{}).(*caller)
+	}
+	var pool []*caller
+	for range 80 {
+		c := enter(1)
+		l.vouchFor(c, true)
+		l.observe(c.conn, http.StateIdle)
+		pool = append(pool, c)
+	}
+	for _, c := range pool[:10] {
+		l.vouchFor(c, false)
+	}
+	for i := 0; l.count() < 2000; i++ {
+		l.vouchFor(enter(byte(2+i%24)), false)
+	}
+	for range 10 {
+		c := enter(1)
+		if l.vouchFor(c, false); c.refusal != nil {
+			t.Fatal("no idle connection made way")
+		}
+	}
+	for i, c := range pool[:10] {
+		if l.callers[c.conn] != c {
+			t.Errorf("connection %d was closed in use", i)
+		}
+	}
+}
