@@ -1,4 +1,4 @@
-// Package wait sleeps no longer than a context lives. It touches only the clock.
+// Package wait waits no longer than a context lives: for the clock, or for a turn.
 package wait
 
 import (

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/access"
 	"kestrel/internal/state/store"
 	"kestrel/internal/transport"
 	"kestrel/internal/transport/socket"
@@ -22,6 +24,8 @@ const Path = "/history"
 const (
 	// maxRequests bounds the requests that wait for their turn, or whose answers are on their way.
 	maxRequests = 8
+	// maxRequestsOfOne leaves half of those to other addresses. Its further ones wait behind its own.
+	maxRequestsOfOne = maxRequests / 2
 	// maxPassing bounds those that a read node passes on, so that it leaves its upstream's other places free.
 	maxPassing  = 2
 	maxWantSize = 64
@@ -30,6 +34,12 @@ const (
 	// transferPatience is how long a request may take, from its first byte to its answer's last.
 	transferPatience = 30 * time.Second
 )
+
+// An asker is an address, with its questions whose answers are tiny or with its others.
+type asker struct {
+	source netip.Prefix
+	tiny   bool
+}
 
 type request struct {
 	read   func() []byte
@@ -65,15 +75,22 @@ func (b *Backfill) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if body[0] != kindWantHeld { // Its answer is tiny, and validators do not prune without it.
+	ctx, cancel := context.WithTimeout(r.Context(), transferPatience)
+	defer cancel()
+	tiny := body[0] == kindWantHeld // Validators do not prune without that answer, so it waits for no large one.
+	done, err := b.turns.Take(ctx, asker{access.SourceOf(r.RemoteAddr), tiny}, maxRequestsOfOne)
+	if err != nil {
+		http.Error(w, "this address has too many requests in progress", http.StatusServiceUnavailable)
+		return
+	}
+	defer done()
+	if !tiny {
 		defer b.serving.Add(-1)
 		if b.serving.Add(1) > maxRequests {
 			http.Error(w, "too many archives are asking", http.StatusServiceUnavailable)
 			return
 		}
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), transferPatience)
-	defer cancel()
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferPatience)) // Not every writer has one.
 	if b.passesOn(body, r.RemoteAddr) {
 		b.passOn(ctx, w, body)

@@ -1,15 +1,21 @@
 package backfill
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"kestrel/api"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/wait"
 )
 
 func TestAValidatorPrunesOnlyWhatItsArchiveHolds(t *testing.T) {
@@ -149,4 +155,49 @@ func TestAnArchiveWithoutAFreePlaceStillSaysWhatItHolds(t *testing.T) {
 			t.Error("the validator does not prune")
 		}
 	})
+}
+
+// A stalledWriter is a caller that reads nothing.
+type stalledWriter struct {
+	http.ResponseWriter
+	ctx context.Context
+}
+
+func (s stalledWriter) Write([]byte) (int, error) {
+	<-s.ctx.Done()
+	return 0, s.ctx.Err()
+}
+
+func TestOneAddressCannotKeepAnArchiveFromAnsweringOthers(t *testing.T) {
+	for name, question := range map[string][]byte{"what is held": (&wantHeld{replica.Archived{Blocks: 1, Bodies: 1}}).encode(), "history": (&want{seq: 4}).encode()} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(0)
+			w.grow(2)
+			seed := New(Config{Store: w.source.Store, Replica: w.source.Reader})
+			var running sync.WaitGroup
+			t.Cleanup(running.Wait)
+			ask := func(from string, to http.ResponseWriter) {
+				request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, Path, bytes.NewReader(question))
+				request.RemoteAddr = from
+				seed.ServeHTTP(to, request)
+			}
+			for i := range 1000 {
+				running.Go(func() { ask(fmt.Sprint("192.0.2.66:", i), stalledWriter{httptest.NewRecorder(), t.Context()}) })
+			}
+			synctest.Wait()
+			running.Go(func() { // Each answer takes 10 ms.
+				for wait.For(t.Context(), 10*time.Millisecond) {
+					select {
+					case r := <-seed.requests:
+						r.answer <- r.read()
+					default:
+					}
+				}
+			})
+			began, response := time.Now(), httptest.NewRecorder()
+			if ask("192.0.2.1:1", response); response.Code != http.StatusOK || time.Since(began) > 100*time.Millisecond {
+				t.Errorf("asked for %s, it answered another address with %d after %v", name, response.Code, time.Since(began))
+			}
+		})
+	}
 }

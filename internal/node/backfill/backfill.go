@@ -116,6 +116,7 @@ type Backfill struct {
 	// requests are those of archives, of which so many are being served.
 	requests chan request
 	serving  atomic.Int32
+	turns    wait.Turns[asker]
 	// passing counts those that wait for the upstream.
 	passing atomic.Int32
 	// own and reports say what this validator and each other holds.
