@@ -25,6 +25,9 @@ type Config struct {
 	SegmentRows uint64
 }
 
+// QueryConnections is the size of the pool for queries.
+const QueryConnections = 8
+
 // A DB is safe for concurrent use.
 type DB struct {
 	dialect

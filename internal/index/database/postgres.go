@@ -37,8 +37,8 @@ func (p postgres) open(bool) (*sql.DB, error) {
 		return nil, err
 	}
 	pool := stdlib.OpenDB(*config)
-	pool.SetMaxOpenConns(8)
-	pool.SetMaxIdleConns(8)
+	pool.SetMaxOpenConns(QueryConnections)
+	pool.SetMaxIdleConns(QueryConnections)
 	return pool, nil
 }
 

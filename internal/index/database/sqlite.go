@@ -34,7 +34,7 @@ func (s sqlite) open(writable bool) (*sql.DB, error) {
 	} else if !os.IsExist(err) {
 		return nil, err
 	}
-	options, connections := url.Values{"_pragma": {busyTimeout, "query_only(true)"}}, 8
+	options, connections := url.Values{"_pragma": {busyTimeout, "query_only(true)"}}, QueryConnections
 	if writable {
 		// The cache, of 256 MiB, holds the current segment's part of every index. Checkpoint does nearly all the copying
 		// from the log, but may never get to its end. The writer's own checkpoint then finishes that, so that the log can start again.

@@ -28,6 +28,8 @@ const (
 type grant struct {
 	all      bool
 	accounts []chain.Address
+	// caller is whose share the request uses.
+	caller caller
 }
 
 type grantKey struct{}
@@ -71,8 +73,11 @@ func (c *Config) checkAccount(ctx context.Context, account chain.Address) error 
 // admit returns the grant of a request to a route, or why it is refused.
 func (c *Config) admit(r *http.Request, who audience) (grant, error) {
 	token := access.Token(r)
-	if c.Access == nil && who&(public|anyone) != 0 || token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(c.Token)) == 1 {
-		return grant{all: true}, nil
+	if token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(c.Token)) == 1 {
+		return grant{all: true, caller: "the operator"}, nil
+	}
+	if c.Access == nil && who&(public|anyone) != 0 {
+		return grant{all: true, caller: access.SourceOf(r.RemoteAddr)}, nil
 	}
 	var holder *access.Holder
 	if c.Access != nil {
@@ -80,13 +85,13 @@ func (c *Config) admit(r *http.Request, who audience) (grant, error) {
 	}
 	switch {
 	case holder != nil:
-		g := grant{all: holder.AllAccounts, accounts: holder.Accounts}
+		g := grant{all: holder.AllAccounts, accounts: holder.Accounts, caller: holder.Hash}
 		if who&(tenants|anyone) == 0 {
 			return g, g.checkAll()
 		}
 		return g, nil
 	case who&anyone != 0:
-		return grant{}, nil
+		return grant{caller: access.SourceOf(r.RemoteAddr)}, nil
 	case token == "":
 		return grant{}, failure(api.IndexUnauthorized, "this needs a token from the index's operator, in the header 'Authorization: Bearer TOKEN'")
 	}
@@ -98,7 +103,7 @@ func (c *Config) gate(to route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		g, err := c.admit(r, to.who)
 		if err != nil {
-			respond(nil, 0, func(*http.Request) (any, error) { return nil, err })(w, r)
+			c.respond(nil, 0, func(*http.Request) (any, error) { return nil, err })(w, r)
 			return
 		}
 		to.handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), grantKey{}, g)))

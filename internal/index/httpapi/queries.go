@@ -63,7 +63,7 @@ func (q *queries) answer(plan planner) handler {
 		if !health.Ready {
 			return nil, failure(api.IndexUnavailable, "the index has not opened its database yet. %s", health.Problem)
 		}
-		err = q.DB.View(ctx, func(v *database.View) error {
+		err = q.view(ctx, func(v *database.View) error {
 			if err := checkChain(v, chainID); err != nil {
 				return err
 			}
@@ -170,7 +170,7 @@ func (c *Config) checkChainID(ctx context.Context, id chain.Hash) error {
 	if id == (chain.Hash{}) {
 		return nil
 	}
-	return c.DB.View(ctx, func(v *database.View) error { return checkChain(v, id) })
+	return c.view(ctx, func(v *database.View) error { return checkChain(v, id) })
 }
 
 func (q *queries) status(*params) query {
@@ -219,7 +219,7 @@ func (q *queries) balance(r *http.Request) (any, error) {
 // checkHolds refuses a node's answer unless it is about the index's own chain. A node on a fork also calls itself current.
 func (q *queries) checkHolds(ctx context.Context, partial chain.Position) error {
 	health := q.await(ctx, chain.Provisional, partial.Seq)
-	return q.DB.View(ctx, func(v *database.View) error {
+	return q.view(ctx, func(v *database.View) error {
 		holds, err := v.Holds(ctx, partial)
 		if err == nil && !holds {
 			return failure(api.IndexBehind, "a node gave the balance as of a partial block that the index does not hold. %s", grantOf(ctx).problem(health))

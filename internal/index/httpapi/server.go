@@ -17,6 +17,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/time/rate"
 
 	"kestrel/api"
@@ -69,6 +70,8 @@ type Config struct {
 	Explorer fs.FS
 	Log      *slog.Logger
 	Metrics  prometheus.Gatherer
+
+	shares *shares
 }
 
 // requestTimeout is how long a request may wait for the database.
@@ -76,6 +79,7 @@ const requestTimeout = 10 * time.Second
 
 // New returns the handler of all paths.
 func New(config Config) http.Handler {
+	config.shares = &shares{unread: map[caller]int{}}
 	mux := http.NewServeMux()
 	for pattern, route := range routes(config) {
 		if route.who&anyone == 0 && !slices.Contains(openInConflict, pattern) {
@@ -92,7 +96,7 @@ var openInConflict = []string{"GET /v1/status", "GET /metrics", "GET /v1/webhook
 // unlessConflict refuses every request while the index knows that its final payments may have been undone.
 // A flag in the answer would not do, since 'paid' from an index that is merely stale is still true.
 func (c *Config) unlessConflict(next http.Handler) http.HandlerFunc {
-	refuse := respond(nil, 0, func(*http.Request) (any, error) {
+	refuse := c.respond(nil, 0, func(*http.Request) (any, error) {
 		return nil, failure(api.IndexConflict, "the index holds a branch of the chain that the nodes have abandoned. Ask a current node, or an index with a new database")
 	})
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -118,7 +122,7 @@ func routes(config Config) map[string]route {
 		warnings.Do(func() { config.Log.Warn("requests are failing", "path", r.URL.Path, "error", err) })
 	}
 	q, w := &queries{config, rate.NewLimiter(balancesPerSecond, balancesPerSecond)}, &webhooks{config}
-	plain := func(handle handler) http.Handler { return respond(warn, http.StatusOK, handle) }
+	plain := func(handle handler) http.Handler { return config.respond(warn, http.StatusOK, handle) }
 	ask := func(plan planner) http.Handler { return plain(q.answer(plan)) }
 	manage := func(handle handler) http.Handler { return plain(w.checked(withoutParams(handle))) }
 	return map[string]route{
@@ -135,9 +139,9 @@ func routes(config Config) map[string]route {
 		"GET /v1/blocks":                   {ask(q.blocks), public},
 		"GET /v1/blocks/{number}":          {ask(q.block), public},
 		"GET /v1/blocks/{number}/payments": {ask(q.blockPayments), public},
-		"GET /metrics":                     {promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}), public},
+		"GET /metrics":                     {http.HandlerFunc(config.metrics), public},
 
-		"POST /v1/webhooks":              {respond(warn, http.StatusCreated, w.checked(withoutParams(w.add))), tenants},
+		"POST /v1/webhooks":              {config.respond(warn, http.StatusCreated, w.checked(withoutParams(w.add))), tenants},
 		"GET /v1/webhooks":               {manage(w.list), tenants},
 		"DELETE /v1/webhooks/{id}":       {manage(w.remove), tenants},
 		"GET /v1/webhooks/{id}/messages": {plain(w.checked(w.messages)), tenants},
@@ -149,6 +153,18 @@ func routes(config Config) map[string]route {
 		"/v1/":         {plain(noSuchPath), anyone},
 		"/":            {http.HandlerFunc(config.explorer), anyone},
 	}
+}
+
+// metrics gathers in the caller's turn, and compresses nothing, since a compressor would be held for as long as the page is unread.
+func (c *Config) metrics(w http.ResponseWriter, r *http.Request) {
+	gather := prometheus.GathererFunc(func() (families []*dto.MetricFamily, err error) {
+		err = c.shares.inTurn(r.Context(), func() (err error) {
+			families, err = c.Metrics.Gather()
+			return err
+		})
+		return families, err
+	})
+	promhttp.HandlerFor(gather, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
 }
 
 func (c *Config) ready(r *http.Request) (any, error) {
@@ -204,7 +220,7 @@ var statuses = map[string]int{
 	api.IndexBehind: http.StatusServiceUnavailable, api.IndexUnavailable: http.StatusServiceUnavailable,
 }
 
-func respond(warn func(*http.Request, error), success int, handle handler) http.HandlerFunc {
+func (c *Config) respond(warn func(*http.Request, error), success int, handle handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 		defer cancel()
@@ -220,6 +236,13 @@ func respond(warn func(*http.Request, error), success int, handle handler) http.
 			}
 			answer, status = refused.body, statuses[refused.body.Error.Reason]
 		}
+		body := encode(answer)
+		if release, ok := c.shares.hold(grantOf(ctx).caller, len(body)); ok {
+			defer release()
+		} else {
+			refused := failure(api.IndexUnavailable, "too many large answers are waiting to be read; try again later, or with a lower limit")
+			body, status = encode(refused.body), statuses[api.IndexUnavailable]
+		}
 		header := w.Header()
 		header.Set("Content-Type", "application/json")
 		header.Set("Cache-Control", "no-store")
@@ -229,6 +252,11 @@ func respond(warn func(*http.Request, error), success int, handle handler) http.
 			header.Set("Retry-After", "1")
 		}
 		w.WriteHeader(status)
-		_ = json.MarshalWrite(w, answer, jsontext.AllowInvalidUTF8(true)) // An error message may quote the request.
+		_, _ = w.Write(body)
 	}
+}
+
+func encode(answer any) []byte {
+	body, _ := json.Marshal(answer, jsontext.AllowInvalidUTF8(true)) // An error message may quote the request.
+	return body
 }

@@ -39,7 +39,11 @@ func (w *webhooks) checked(plan func(*params) handler) handler {
 		if err := w.checkChainID(r.Context(), id); err != nil {
 			return nil, err
 		}
-		answer, err := handle(r)
+		var answer any
+		err := w.shares.inTurn(r.Context(), func() (err error) {
+			answer, err = handle(r)
+			return err
+		})
 		if errors.Is(err, database.ErrNotFound) {
 			return nil, failure(api.IndexNotFound, "there is no endpoint %q", r.PathValue("id"))
 		}

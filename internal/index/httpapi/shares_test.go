@@ -1,0 +1,138 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+)
+
+// A fakeConn comes from the address 192.0.2.host.
+type fakeConn struct {
+	net.Conn
+	host   byte
+	closed bool
+	told   []byte
+}
+
+func (c *fakeConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, c.host)} }
+func (c *fakeConn) Close() error         { c.closed = true; return nil }
+
+func (c *fakeConn) Write(data []byte) (int, error) {
+	c.told = data
+	return len(data), nil
+}
+
+func connect(l *Lobby, host byte, count int) (conns []*fakeConn) {
+	for range count {
+		c := &fakeConn{host: host}
+		l.Observe(c, http.StateNew)
+		l.Observe(c, http.StateActive)
+		conns = append(conns, c)
+	}
+	return conns
+}
+
+func open(conns []*fakeConn) (count int) {
+	for _, c := range conns {
+		if !c.closed {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAFullIndexTakesConnectionsFromTheAddressWithMost(t *testing.T) {
+	l := new(Lobby)
+	crowd, shop := connect(l, 1, 2*MostConnections), connect(l, 2, 10)
+	crowd = append(crowd, connect(l, 1, 100)...)
+	if open(crowd) != MostConnections-10 || open(shop) != 10 {
+		t.Errorf("the crowd has %d connections, and the shop %d", open(crowd), open(shop))
+	}
+	if told := crowd[len(crowd)-1].told; !bytes.Contains(told, []byte(`"unavailable"`)) {
+		t.Errorf("a connection that was refused was told %q", told)
+	}
+	l.Observe(crowd[5], http.StateIdle)
+	if open(connect(l, 1, 2)) != 1 || !crowd[5].closed {
+		t.Error("an idle connection did not make way for one of its own address")
+	}
+	for conn := range l.places {
+		l.Observe(conn, http.StateClosed)
+	}
+	if len(l.places)+len(l.sources) > 0 {
+		t.Error("something is left of closed connections")
+	}
+}
+
+// serveFrom serves a request from an address through the gate.
+func serveFrom(ctx context.Context, c *Config, address string, w http.ResponseWriter, handle handler) {
+	request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
+	request.RemoteAddr = address + ":1"
+	c.gate(route{c.respond(nil, http.StatusOK, handle), public})(w, request)
+}
+
+func TestOneCallersQueriesLeaveConnectionsToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, running := &Config{shares: new(shares)}, make(chan string, 101)
+		var all sync.WaitGroup
+		t.Cleanup(all.Wait)
+		query := func(address string) {
+			serveFrom(t.Context(), c, address, httptest.NewRecorder(), func(r *http.Request) (any, error) {
+				return nil, c.shares.inTurn(r.Context(), func() error { running <- address; <-t.Context().Done(); return nil })
+			})
+		}
+		for range 100 {
+			all.Go(func() { query("192.0.2.66") })
+		}
+		synctest.Wait()
+		all.Go(func() { query("192.0.2.1") })
+		if synctest.Wait(); len(running) != queriesOfOne+1 {
+			t.Errorf("%d queries run", len(running))
+		}
+	})
+}
+
+// An unreadAnswer holds up its first write until the context ends.
+type unreadAnswer struct {
+	*httptest.ResponseRecorder
+	ctx  context.Context
+	size int
+}
+
+func (u *unreadAnswer) Write(data []byte) (int, error) {
+	u.size = len(data)
+	<-u.ctx.Done()
+	return 0, u.ctx.Err()
+}
+
+func TestUnreadAnswersAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, text := &Config{shares: &shares{unread: map[caller]int{}}}, strings.Repeat("x", 1<<20)
+		large := func(*http.Request) (any, error) { return text, nil }
+		status := func(address string) int {
+			response := httptest.NewRecorder()
+			serveFrom(t.Context(), c, address, response, large)
+			return response.Code
+		}
+		stranger, leave := context.WithCancel(t.Context())
+		held := 0
+		for range 50 {
+			answer := &unreadAnswer{ResponseRecorder: httptest.NewRecorder(), ctx: stranger}
+			go serveFrom(stranger, c, "192.0.2.66", answer, large)
+			synctest.Wait()
+			held += answer.size
+		}
+		if held > mostUnread/4+2<<20 || status("192.0.2.66") != http.StatusServiceUnavailable || status("192.0.2.1") != http.StatusOK {
+			t.Errorf("it holds %d bytes, and answers the stranger with %d and a shop with %d", held, status("192.0.2.66"), status("192.0.2.1"))
+		}
+		leave()
+		if synctest.Wait(); c.shares.allUnread != 0 || len(c.shares.unread) != 0 {
+			t.Errorf("%d bytes are still reserved", c.shares.allUnread)
+		}
+	})
+}
