@@ -123,7 +123,8 @@ type Backfill struct {
 	own     atomic.Pointer[report]
 	reports [chain.MaxValidators]atomic.Pointer[report]
 	// scrubbed is what Store.DamageChanges was when the last whole scrub began, or nil.
-	scrubbed atomic.Pointer[int64]
+	scrubbed   atomic.Pointer[int64]
+	rereadings rereadings
 }
 
 // New returns a Backfill that has yet to Run.
@@ -132,6 +133,7 @@ func New(config Config) *Backfill {
 		Config: config, peers: &peers{replica: config.Replica, mesh: config.Mesh, answers: make(chan []byte, 1)},
 		wants: make([]atomic.Pointer[want], chain.MaxValidators), wanted: make(chan struct{}, 1), requests: make(chan request),
 	}
+	b.rereadings.news, b.rereadings.due = make(chan struct{}, 1), make(chan struct{}, 1)
 	b.peers.asked.Store(rand.Uint32N(uint32(b.peers.count())))
 	b.guests.peers, b.guests.archives = b.peers, b.newSeeds()
 	if b.sources = &b.guests; config.Mesh == nil {
@@ -144,6 +146,10 @@ func New(config Config) *Backfill {
 // It returns an error about one that no honest validator sends.
 func (b *Backfill) Receive(from chain.Validator, message []byte) error {
 	if message[0] == kindAnswer {
+		d := chain.NewDecoder(message[1:])
+		if seq := d.Uint64(); isRereading(seq) {
+			return b.receiveRereading(from, seq, d.Rest())
+		}
 		if b.peers.asked.Load() == uint32(from) {
 			offer(b.peers.answers, message)
 		}
@@ -157,7 +163,9 @@ func (b *Backfill) Receive(from chain.Validator, message []byte) error {
 		return err
 	}
 	w, err := chain.Decode[want](message)
-	if err == nil {
+	if err == nil && isRereading(w.seq) {
+		b.rereadings.request(w.seq, from)
+	} else if err == nil {
 		b.wants[from].Store(w)
 		offer(b.wanted, struct{}{})
 	}

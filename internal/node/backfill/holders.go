@@ -11,7 +11,6 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/state/replica"
-	"kestrel/internal/wait"
 )
 
 const (
@@ -44,9 +43,10 @@ func (r *report) Read(d *chain.Decoder) {
 // tell keeps our own report up to date, and sends it to the other validators.
 func (b *Backfill) tell(ctx context.Context) {
 	var toldAt [chain.MaxValidators]time.Time
-	for more := true; more; more = wait.For(ctx, tellPoll) {
+	for more := true; more; more = pause(ctx, tellPoll, b.rereadings.due) {
 		before := b.own.Load()
-		own := before
+		b.answerRereadings()
+		own := b.own.Load()
 		if before != nil && before.Holes != 0 {
 			b.giveUpCommonHoles()
 		}
@@ -109,6 +109,11 @@ func (r *report) counts() bool { return r != nil && time.Since(r.heardAt) <= rep
 // One that is silent may hold all that it last meant to keep, or if it was never heard, everything. So then one that stays
 // must keep as much, and lack nothing. A new key that a validator has not loaded removes it too, since that key may be on another host. It does not block.
 func (b *Backfill) CheckChange(self chain.Validator, change *chain.SetValidators, loaded func(chain.Validator, chain.PublicKey) bool) error {
+	return b.checkChange(self, change, loaded, func(chain.Validator) bool { return true })
+}
+
+// checkChange relies on only some of those that stay.
+func (b *Backfill) checkChange(self chain.Validator, change *chain.SetValidators, loaded func(chain.Validator, chain.PublicKey) bool, reliable func(chain.Validator) bool) error {
 	reportOf := func(v chain.Validator) *report {
 		if v == self {
 			return b.own.Load()
@@ -123,7 +128,7 @@ func (b *Backfill) CheckChange(self chain.Validator, change *chain.SetValidators
 		}
 		if change.Touches(v, chain.RemoveValidator) || slices.ContainsFunc(change.Edits, movesOut) {
 			leaving = append(leaving, v)
-		} else if r := reportOf(v); r.counts() && r.final+levelBlocks >= b.Replica.Tips().Final.Block {
+		} else if r := reportOf(v); reliable(v) && r.counts() && r.final+levelBlocks >= b.Replica.Tips().Final.Block {
 			staying = append(staying, r)
 		}
 	}

@@ -56,6 +56,16 @@ func (p *pacer) pay(bytes int) {
 	p.start()
 }
 
+// pause is wait.For, which a nudge ends early.
+func pause(ctx context.Context, duration time.Duration, nudge <-chan struct{}) bool {
+	select {
+	case <-time.After(duration):
+	case <-nudge:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
 // haltAfter is how long a chain stands still before its nodes count as idle.
 const haltAfter = 2 * time.Second
 

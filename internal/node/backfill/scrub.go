@@ -21,16 +21,19 @@ func (b *Backfill) Checked() bool {
 	return changes != nil && *changes == b.Store.DamageChanges()
 }
 
+func (b *Backfill) awaitsScrub() bool { return !b.Checked() || b.rereadings.owed() }
+
 // scrub reads the store round and round, so that damage is mended while other nodes still have that history.
 func (b *Backfill) scrub(ctx context.Context) {
 	for ctx.Err() == nil {
 		changes := b.Store.DamageChanges()
-		if !b.scrubOnce(ctx) {
+		if b.rereadings.beginScrub(); !b.scrubOnce(ctx) {
 			wait.For(ctx, scrubPause)
 			continue
 		}
 		b.scrubbed.Store(new(changes))
-		for ended := time.Now(); wait.For(ctx, busyPause) && b.Checked() && time.Since(ended) < scrubPause; {
+		b.rereadings.endScrub()
+		for ended := time.Now(); pause(ctx, busyPause, b.rereadings.news) && !b.awaitsScrub() && time.Since(ended) < scrubPause; {
 		}
 	}
 }
@@ -49,7 +52,7 @@ func (b *Backfill) scrubOnce(ctx context.Context) bool {
 		if !more {
 			return scrub.Skipped() == nil
 		}
-		awaited := !b.Checked() && len(b.Store.Damaged()) == 0 && b.Store.Err() == nil && !scrub.Failing()
+		awaited := b.awaitsScrub() && len(b.Store.Damaged()) == 0 && b.Store.Err() == nil && !scrub.Failing()
 		if awaited {
 			cost = 0
 		}

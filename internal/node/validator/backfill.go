@@ -10,6 +10,9 @@ import (
 	"kestrel/internal/state/replica"
 )
 
+// A short history is read back at once. So an act waits for that until rereadingHold after it was first submitted, and looks again after each rereadingPoll.
+const rereadingHold, rereadingPoll = 400 * time.Millisecond, 20 * time.Millisecond
+
 func (n *node) newBackfill() *backfill.Backfill {
 	return backfill.New(backfill.Config{
 		Store: n.store, Replica: n.replica, Host: n, Mesh: n, Seeds: n.Archives, Credentials: n.ArchiveCredentials, Net: n.Net, Log: n.Log,
@@ -17,22 +20,26 @@ func (n *node) newBackfill() *backfill.Backfill {
 }
 
 // refuseRemoval refuses an act that would remove the last holder of some history. As with one that would halt the chain, execution cannot know that.
-// It runs on the loop.
-func (n *node) refuseRemoval(payment *chain.Payment) *api.Error {
+// If soon is true, the refusal may pass within a moment. It runs on the loop.
+func (n *node) refuseRemoval(payment *chain.Payment) (refusal *api.Error, soon bool) {
 	if payment.Act == nil {
-		return nil
+		return nil, false
 	}
 	change, ok := payment.Act.Change.(*chain.SetValidators)
 	epoch, governance := n.core.Network.Epoch, n.core.Replica.Head().Governance()
-	if !ok || change.GiveUpHistory || change.Epoch <= epoch || governance.Ending(epoch) != nil {
-		return nil // Whatever else is wrong, the lane says.
+	if !ok || change.GiveUpHistory || change.Epoch <= epoch || governance.Ending(epoch) != nil || governance.Authorize(payment.Act) != nil {
+		return nil, false // Whatever else is wrong, the lane says.
 	}
-	if err := n.backfill.CheckChange(n.self, change, n.core.HasLoaded); err != nil && governance.Authorize(payment.Act) == nil {
+	if err := n.backfill.CheckChange(n.self, change, n.core.HasLoaded); err != nil {
 		return api.Refusef(api.CodeActNotAllowed, "it could lose history: %v. Submit it again once kestrel_missing_blocks is 0 on one that stays "+
 			"and retains as much, or once each validator that gets a new key has loaded it. "+
-			"If an archive has that history, or nobody needs it, draft it with --give-up-history", err)
+			"If an archive has that history, or nobody needs it, draft it with --give-up-history", err), false
 	}
-	return nil
+	if awaits, since := n.backfill.AwaitsRereading(payment.Act.Digest(), change, n.core.HasLoaded); awaits {
+		return api.Refusef(api.CodeOverloaded, "the validators that stay are reading their history back, to be sure that the act loses none. "+
+			"With a long history that takes hours: submit the same act again later").After(rereadingHold), time.Since(since) < rereadingHold
+	}
+	return nil, false
 }
 
 // Self implements backfill.Mesh.

@@ -66,19 +66,30 @@ func (d *door) offer(signed []admission.Caller) {
 		if !callOff() {
 			return
 		}
-		answers := make([]admission.Answer, len(signed))
-		for i, c := range signed {
-			if answers[i].Refusal = d.node.refuseRemoval(c.Payment); answers[i].Refusal == nil {
-				answers[i] = admission.Offer(d.node.core, c.Payment)
+		answered, answers := signed[:0], make([]admission.Answer, 0, len(signed))
+		for _, c := range signed {
+			refusal, soon := d.node.refuseRemoval(c.Payment)
+			if soon {
+				d.offerLater(c)
+				continue
 			}
+			answer := admission.Answer{Refusal: refusal}
+			if refusal == nil {
+				answer = admission.Offer(d.node.core, c.Payment)
+			}
+			answered, answers = append(answered, c), append(answers, answer)
 		}
 		go func() { // encoding the answers is no work for the loop
-			for i, c := range signed {
+			for i, c := range answered {
 				d.Answer(c, answers[i])
 			}
 		}()
 	}
 	d.node.postUntil(patience.Done(), offer)
+}
+
+func (d *door) offerLater(c admission.Caller) {
+	time.AfterFunc(rereadingPoll, func() { d.offer([]admission.Caller{c}) })
 }
 
 // observe gives the limiter the core's latest measure of the load, when that is due. It runs on the loop.
