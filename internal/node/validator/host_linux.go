@@ -28,6 +28,13 @@ func readClock(id int32) time.Duration {
 // hostBootID returns a text that changes whenever the host boots.
 func hostBootID() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") }
 
+// keepInPlace asks btrfs to overwrite an empty file's future contents where they lie, which needs no room. It reports whether the file system agreed.
+func keepInPlace(file *os.File) bool {
+	const noCopyOnWrite = 0x00800000 // FS_NOCOW_FL
+	flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS)
+	return err == nil && unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWrite)) == nil
+}
+
 // checkOwnFolder fails if another user could put files in the folder.
 func checkOwnFolder(dir string) error {
 	var stat unix.Stat_t

@@ -4,6 +4,7 @@ package validator
 
 import (
 	"errors"
+	"os"
 	"time"
 )
 
@@ -17,6 +18,8 @@ func (osClock) Elapsed() time.Duration { return time.Since(processStart) }
 func (c osClock) Uptime() time.Duration { return c.Elapsed() }
 
 func hostBootID() ([]byte, error) { return nil, errors.ErrUnsupported }
+
+func keepInPlace(*os.File) bool { return false }
 
 func checkOwnFolder(string) error { return nil }
 

@@ -256,7 +256,13 @@ func writeJSON(path string, value any) error {
 		return err
 	}
 	defer os.Remove(draft.Name())
-	if err := errors.Join(json.NewEncoder(draft).Encode(value), draft.Chmod(0o644), draft.Sync(), draft.Close()); err != nil {
+	width := 0
+	if keepInPlace(draft) {
+		width = 4095 // btrfs keeps a file of less than a block in its metadata, which it always copies.
+	}
+	text, malformed := json.Marshal(value)
+	_, err = fmt.Fprintf(draft, "%-*s\n", width, text)
+	if err := errors.Join(malformed, err, draft.Chmod(0o644), draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(draft.Name(), path); err != nil {
