@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/disktest"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/wait"
 )
@@ -200,4 +202,28 @@ func TestOneAddressCannotKeepAnArchiveFromAnsweringOthers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnArchiveWithABadSectorInItsDatabaseLetsNobodyPrune(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, dir, options := newWorld(0), t.TempDir(), replica.Options{KeepBodies: true}
+		w.grow(200)
+		open := func() *chaintest.Node { return w.NewNodeIn(dir, options) }
+		archive := open()
+		archive.FollowSealed(w.source)
+		archive.Store.Commit()
+		succeed(t, archive.Store.Close())
+		succeed(t, open().Store.Close()) // This start writes a table.
+		tables, _ := filepath.Glob(filepath.Join(dir, "rows", "*.sst"))
+		defer disktest.FailReads(tables[0], 1<<14)()
+		archive = open()
+		defer archive.Store.Close()
+		seed := New(Config{Store: archive.Store, Replica: archive.Reader, Host: spareHost{archive}, Log: slog.New(slog.DiscardHandler)})
+		if seed.scrubOnce(t.Context()) {
+			t.Fatal("the scrub has read everything")
+		}
+		if answer := seed.answerHeld(&wantHeld{replica.Archived{Blocks: 390, Bodies: 390}}); answer != nil {
+			t.Errorf("it says what it holds: %x", answer)
+		}
+	})
 }

@@ -125,6 +125,8 @@ type Backfill struct {
 	// scrubbed is what Store.DamageChanges was when the last whole scrub began, or nil.
 	scrubbed   atomic.Pointer[int64]
 	rereadings rereadings
+	// skipped says that a scrub has had to leave out rows that it cannot name, and none has read everything since.
+	skipped atomic.Bool
 }
 
 // New returns a Backfill that has yet to Run.
@@ -281,7 +283,7 @@ func (b *Backfill) fill(ctx context.Context, newest *replica.Gap, pace *pacer) e
 			return err
 		}
 		if lower != nil {
-			gaps = slices.Insert(gaps, turn+1, lower)
+			gaps = slices.Insert(gaps, turn+1, lower...)
 		} else if turn == len(gaps)-1 {
 			if older, _ := gap.Older(); older != nil {
 				gaps = append(gaps, older)

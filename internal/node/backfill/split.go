@@ -1,9 +1,11 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"kestrel/chain"
 	"kestrel/internal/state/replica"
@@ -58,24 +60,57 @@ func (b *Backfill) answerDescent(w *wantDescent) []byte {
 	return nil
 }
 
-// split cuts a gap in two where some source has a block within it, and returns the lower part, or nil.
-func (b *Backfill) split(ctx context.Context, gap *replica.Gap, pace *pacer) (*replica.Gap, error) {
-	lowest, highest := gap.SplitRange()
-	for tries := b.sources.count(); tries > 0 && lowest <= highest && ctx.Err() == nil; tries-- {
-		pace.rest(0)
-		_, answer := b.sources.ask(ctx, &want{seq: highest, lowest: anyOlder, detail: inBrief})
-		closing := b.provenHeader(ctx, answer, gap)
-		if pace.start(); closing == nil {
-			b.sources.passOver()
+// split cuts a gap where sources have blocks within it, and returns the lower parts, the newest first.
+func (b *Backfill) split(ctx context.Context, gap *replica.Gap, pace *pacer) (parts []*replica.Gap, err error) {
+	offers := b.askWhereToSplit(ctx, gap, pace)
+	slices.SortFunc(offers, func(a, b *chain.Header) int { return cmp.Compare(b.Seq, a.Seq) })
+	for _, closing := range offers {
+		if lowest, highest := gap.SplitRange(); lowest > highest || !gap.Fits(closing) {
 			continue
 		}
 		mend, lower, err := gap.Split(closing)
-		if err == nil && !b.Host.Mend(mend) {
-			err = errOvertaken
+		if err != nil {
+			return nil, err
+		} else if !b.Host.Mend(mend) {
+			return nil, errOvertaken
 		}
-		return lower, err
+		parts, gap = append(parts, lower), lower
 	}
-	return nil, nil
+	return parts, nil
+}
+
+// askWhereToSplit returns the first source's offer, and with it that of every seed. Only so many splits are allowed, and one seed must not get them all.
+func (b *Backfill) askWhereToSplit(ctx context.Context, gap *replica.Gap, pace *pacer) (offers []*chain.Header) {
+	lowest, highest := gap.SplitRange()
+	ask := func(from sources) {
+		pace.rest(0)
+		_, answer := from.ask(ctx, &want{seq: highest, lowest: anyOlder, detail: inBrief})
+		if closing := b.provenHeader(ctx, answer, gap); closing != nil {
+			offers = append(offers, closing)
+		}
+		pace.start()
+	}
+	for tries := b.sources.count(); tries > 0 && lowest <= highest && ctx.Err() == nil; tries-- {
+		if ask(b.sources); offers != nil {
+			break
+		}
+		b.sources.passOver()
+	}
+	if offers != nil && b.sources.count() > 1 {
+		seeds := b.freshSeeds()
+		for range seeds.count() {
+			ask(seeds)
+			seeds.passOver()
+		}
+	}
+	return offers
+}
+
+// freshSeeds returns seeds of their own, so that each is asked in turn, however they have fared.
+func (b *Backfill) freshSeeds() *seeds {
+	s := b.newSeeds()
+	s.client = b.guests.archives.client
+	return s
 }
 
 // provenHeader returns the header with which an answer begins, if it fits into the gap, and our chain is shown to descend from it.
@@ -101,9 +136,7 @@ func (b *Backfill) descendsFrom(ctx context.Context, header *chain.Header, gap *
 	if err != nil {
 		return false
 	}
-	// These are seeds of its own, so that each is asked, however the others have fared.
-	seeds, question := b.newSeeds(), (&wantDescent{header.Seq, top.Seq}).encode()
-	seeds.client = b.guests.archives.client
+	seeds, question := b.freshSeeds(), (&wantDescent{header.Seq, top.Seq}).encode()
 	for range seeds.count() {
 		_, answer := seeds.askNext(ctx, question)
 		if proof, err := chain.Decode[chain.Ancestor](answer); err == nil && proof.Seq == header.Seq && proof.Of(top) {

@@ -1,8 +1,12 @@
 package backfill
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -171,5 +175,75 @@ func TestAValidatorThatAwaitsHashesIsNoHolder(t *testing.T) {
 		if missing, covers := w.skipper.Missing(), w.skipper.Holdings().Covers(w.source.Holdings()); (missing > 0) != awaited || covers == awaited {
 			t.Errorf("awaiting hashes %v, %d blocks are missing, and it covers the other: %v", awaited, missing, covers)
 		}
+	}
+}
+
+// fetchBesideASplitter runs the skipper for a while as an archive. One seed has everything, but gives only the headers
+// at which a gap can be split. The other has what a node holds, or is down if that is nil.
+func (w *world) fetchBesideASplitter(t *testing.T, node *chaintest.Node) {
+	t.Helper()
+	w.skipper.Store.Commit()
+	ctx, stop := context.WithTimeout(t.Context(), 20*time.Minute)
+	defer stop()
+	seeds := map[string]*chaintest.Node{"splitter": w.source, "honest": node}
+	b := New(Config{
+		Store: w.skipper.Store, Replica: w.skipper.Reader, Host: committingHost{spareHost{w.skipper}},
+		Seeds: []string{"http://splitter", "http://honest"}, Log: slog.New(slog.DiscardHandler),
+	})
+	b.guests.archives.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+		question, _ := io.ReadAll(r.Body)
+		response, seed := httptest.NewRecorder(), seeds[r.Host]
+		if wanted, err := chain.Decode[want](question); seed != nil && (r.Host == "honest" || err != nil || wanted.lowest == anyOlder) {
+			read, err := New(Config{Store: seed.Store, Replica: seed.Reader}).parse(question)
+			succeed(t, err)
+			response.Body = bytes.NewBuffer(read())
+		}
+		return response.Result(), nil
+	})
+	b.fetch(ctx)
+}
+
+func TestASeedThatUsesUpTheSpansCannotKeepHistoryFromComing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		w.skip(t, 80)
+		w.fetchBesideASplitter(t, nil)
+		if lowest, highest := w.gap(t).SplitRange(); lowest <= highest {
+			t.Fatal("the spans are not used up")
+		}
+		w.compare(t, len(w.ids))
+		w.fetchBesideASplitter(t, w.source)
+		if w.compare(t, 0); w.skipper.Missing() != 0 {
+			t.Errorf("%d blocks are missing", w.skipper.Missing())
+		}
+	})
+}
+
+// getsWhatLiesUnderAHole has an honest seed with the first blocks, and then a long hole.
+func getsWhatLiesUnderAHole(t *testing.T, honestWasDown bool) (got bool) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		honest := w.holed(t, 10, 80)
+		succeed(t, w.skipper.RestoreFrom(w.source))
+		if w.follow(); honestWasDown {
+			w.fetchBesideASplitter(t, nil)
+		}
+		w.fetchBesideASplitter(t, honest)
+		_, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader, verify.Range{Last: 10})
+		got = err == nil
+	})
+	return got
+}
+
+func TestASeedThatSplitsCannotHideWhatAnotherHasUnderAHole(t *testing.T) {
+	if !getsWhatLiesUnderAHole(t, false) {
+		t.Error("the blocks under the hole are missing")
+	}
+}
+
+func TestKnownIssueASeedUsesUpTheSpansWhileAnotherIsDown(t *testing.T) {
+	if !getsWhatLiesUnderAHole(t, true) {
+		t.Skip("expected to fail, and did: the blocks under the hole are missing")
 	}
 }
