@@ -9,6 +9,6 @@
 **Fix.** A record that cannot be replaced is overwritten in place. Only if that fails too is it removed.
 
 **Cost.** A loss of power during such a write could tear it, and the validator then does not start until the record is removed.
-A file system that copies on write may have no room even for this. There the record is still removed, with a warning, and the disk counts as empty after a reboot or a long stop.
+A file system that copies on write may have no room even for this, though [btrfs now has](full-btrfs-volume-loses-records.md). There the record is still removed, with a warning, and the disk counts as empty after a reboot or a long stop.
 
 **Test.** `TestARecordThatCannotBeReplacedIsOverwrittenOrElseRemoved` in `internal/node/validator`.

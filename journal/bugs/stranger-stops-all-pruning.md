@@ -8,6 +8,6 @@
 
 **Fix.** That question needs no place, since its answer has 49 bytes.
 
-**Cost.** Only the limit on connections bounds how many such questions wait. They share the pace of all others, so a flood of them could still delay an answer. An archive that validators name should set `relay-to`.
+**Cost.** Only the limit on connections bounds how many such questions wait. They share the pace of all others, so a flood of them could still delay an answer, until [a later fix](questions-hold-up-an-archive.md). An archive that validators name should set `relay-to`.
 
 **Test.** `TestAnArchiveWithoutAFreePlaceStillSaysWhatItHolds` in `internal/node/backfill`.

@@ -1,0 +1,14 @@
+# Many addresses crowd out a proxy that has no token
+
+**Still open.**
+
+**Found by** an independent test of the limits on connections: `clients/known-strangers-crowd-out-a-proxy`.
+
+**How it shows.** Sixteen addresses fill a node. A proxy is left with one address's share, however many clients it serves.
+
+**Cause.** The proxy is one address with many connections, and so is each stranger. Sparing the largest would let one stranger shut everybody out, so only the operator can say which is the proxy.
+
+**Why no setting helps yet.** `trusted-networks` names the hosts of the tree. Whoever calls from there may name addresses for nodes to dial, and be shown their token, so a proxy that strangers can use must stay outside it.
+By default it also holds every private address. `relay-to` is about followers too, and nothing else names addresses. A token is the way to name a proxy: its requests and WebSockets are then never closed to make room.
+
+**Test.** The script, which is expected to fail.
