@@ -46,8 +46,10 @@ type IndexStatus struct {
 	// Problem says why the index is not following the chain, if it is not.
 	Problem string `json:"problem,omitempty"`
 	// Conflict says that the nodes' chain contradicts what the index holds as locked or final. It then answers with IndexConflict.
-	Conflict bool      `json:"conflict,omitzero"`
-	AsOf     IndexAsOf `json:"as_of"`
+	Conflict bool `json:"conflict,omitzero"`
+	// WebhooksHeld says that the index sends none for now, because it cannot tell that its payments still stand.
+	WebhooksHeld bool      `json:"webhooks_held,omitzero"`
+	AsOf         IndexAsOf `json:"as_of"`
 }
 
 // An IndexedPayment is a receipt, paid or declined, with the level that it has reached.

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/url"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -460,17 +463,111 @@ func TestARestartedIndexHearsFromItsNodesBeforeItSendsWhatIsPending(t *testing.T
 			time.Sleep(time.Second)
 			shop.answer(http.StatusOK)
 			before := len(shop.all())
-			f.start(following(chosen), func(c *index.Config) {
+			s = f.start(following(chosen), func(c *index.Config) {
 				c.Nodes.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 					time.Sleep(50 * time.Millisecond)
 					return f.memory.DialContext(ctx, network, address)
 				}
 			})
-			if time.Sleep(patience); (len(shop.all()) == before) != (side == "undone") {
+			if time.Sleep(patience); (len(shop.all()) > before) != (side == "kept") {
 				t.Errorf("it sent %d webhooks", len(shop.all())-before)
+			}
+			if held := get[api.IndexStatus](s, "/v1/status").WebhooksHeld; held == (side == "kept") {
+				t.Errorf("its status says that webhooks are held: %v", held)
 			}
 		})
 	}
+}
+
+func TestARunningIndexHoldsWebhooksWhileANodeThatCouldTellOfARestartIsSilent(t *testing.T) {
+	for name, test := range map[string]struct {
+		first, second string
+		sends         bool
+	}{
+		"all are silent":            {"down", "down", false},
+		"the one in reach is stale": {"down", "stale", false},
+		"the chain has halted":      {"stale", "stale", true},
+		"one is current":            {"down", "current", true},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := newFixture(t, "sqlite", memnet.New())
+			f.node.Finalize()
+			second, shop, paid := f.otherSide(), f.newReceiver(), f.Purchase(0, 1, 100)
+			var cut sync.Map
+			s := f.start(following(f.node, second), func(c *index.Config) {
+				c.Nodes.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+					conn, err := f.memory.DialContext(ctx, network, address)
+					if err != nil {
+						return nil, err
+					}
+					return cuttable{conn, func() bool { _, is := cut.Load(address); return is }}, nil
+				}
+			}).catchUp()
+			shop.answer(http.StatusServiceUnavailable)
+			s.addEndpoint(shop, paid.Payee, chain.Final)
+			f.node.Finalize(paid)
+			second.Follow(f.node.Node)
+			shop.await(1)
+			for node, state := range map[*rpctest.Node]string{f.node: test.first, second: test.second} {
+				if node.SetHealth(state != "stale", state == "stale"); state == "down" {
+					cut.Store(must(url.Parse(node.URL)).Host, true)
+				}
+			}
+			time.Sleep(6 * time.Second)
+			before := len(shop.all())
+			time.Sleep(time.Minute)
+			if held := get[api.IndexStatus](s, "/v1/status").WebhooksHeld; held == test.sends || len(shop.all()) > before != test.sends {
+				t.Errorf("it sent %d webhooks, and says that they are held: %v", len(shop.all())-before, held)
+			}
+			cut.Clear()
+			before = len(shop.all())
+			if time.Sleep(5 * time.Second); len(shop.all()) == before {
+				t.Error("it sends none although all its nodes answer")
+			}
+		})
+	}
+}
+
+// A cuttable connection fails while isCut holds.
+type cuttable struct {
+	net.Conn
+	isCut func() bool
+}
+
+func (c cuttable) Write(b []byte) (int, error) {
+	if c.isCut() {
+		return 0, errors.Join(net.ErrClosed, c.Close())
+	}
+	return c.Conn.Write(b)
+}
+
+func TestAGapDoesNotHoldUpTheWebhooksFromBeforeIt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.node.Finalize()
+		s, shop, paid := f.start().catchUp(), f.newReceiver(), f.Purchase(0, 1, 100)
+		shop.answer(http.StatusServiceUnavailable)
+		s.addEndpoint(shop, paid.Payee, chain.Final)
+		f.node.Finalize(paid)
+		shop.await(1)
+		_ = s.stop()
+		ahead, emptied := f.NewNode(replica.Options{CheckpointEvery: 4}), f.NewNode(replica.Options{})
+		ahead.Follow(f.node.Node)
+		for range 10 {
+			ahead.Finalize()
+			ahead.Settle()
+		}
+		if err := emptied.RestoreFrom(ahead); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		before := len(shop.all())
+		s = f.start(following(f.Serve(emptied, rpc.Limits{})))
+		time.Sleep(2 * time.Second)
+		if status := get[api.IndexStatus](s, "/v1/status"); !strings.Contains(status.Problem, "history") || len(shop.all()) == before {
+			t.Errorf("it sent %d webhooks, and its status is %+v", len(shop.all())-before, status)
+		}
+	})
 }
 
 // An olderNode is a connection that hides the fields which earlier builds did not send, by giving them other names.

@@ -27,8 +27,6 @@ const (
 	batchRows, batchEvents = 50_000, 256
 	// databasePatience is how long one transaction may take.
 	databasePatience = time.Minute
-	// startPatience is how long after a start webhooks wait for a current node.
-	startPatience = 10 * time.Second
 	// mostFiltered is the longest list of accounts that a node will filter by.
 	mostFiltered = 10_000
 )
@@ -45,13 +43,14 @@ type follower struct {
 	nodes atomic.Pointer[client.Client]
 	// saved holds the conflict that the database has. Whoever changes that takes it out meanwhile.
 	saved chan database.Conflict
-	// served says that a current node has carried on from the database's cursor since the start.
-	served atomic.Bool
+	// confirmed is what the client knew when a current node last found nothing against the database's rows. It is nil until one has.
+	confirmed atomic.Pointer[chain.Network]
 }
 
 // Health implements httpapi.Follower.
 func (f *follower) Health() httpapi.Health {
 	health := f.freshness.Health()
+	health.WebhooksHeld = f.holdsWebhooks()
 	if nodes := f.nodes.Load(); nodes != nil {
 		health.Currency = nodes.Network().Currency
 	}
@@ -105,15 +104,11 @@ func (f *follower) run(ctx context.Context) error {
 	return f.persist(ctx, func(ctx context.Context) error { return f.follow(ctx, nodes) })
 }
 
-// awaitCurrentNode gives the nodes time to report a conflict that arose while the index was down.
-func (f *follower) awaitCurrentNode(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, startPatience)
-	defer cancel()
-	for !f.served.Load() {
-		if !wait.For(ctx, pollInterval/10) {
-			return
-		}
-	}
+// holdsWebhooks reports whether a restart may have undone even final rows. It has if there is a conflict, and may have
+// if no current node has confirmed them since the start or since the last restart, or if the nodes that would tell of one are silent.
+func (f *follower) holdsWebhooks() bool {
+	confirmed := f.confirmed.Load()
+	return confirmed == nil || lastRestart(confirmed) != lastRestart(f.nodes.Load().Network()) || !f.freshness.vouchesForLocks()
 }
 
 // persist repeats a step until it succeeds, the context ends, or the database turns out to be the wrong one.
@@ -168,16 +163,17 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 	group.Go(func() error {
 		known := nodes.Network() // before the event was judged
 		for event, err := range nodes.Follow(ctx, f.subscription(progress.Cursor)) {
-			if err := errors.Join(err, f.noteConflict(ctx, known, &event, err)); errors.Is(err, client.ErrReset) {
+			unsaved := f.noteConflict(ctx, known, &event, err)
+			if !event.Stale && (err == nil || errors.Is(err, client.ErrReset)) {
+				f.confirmed.Store(known)
+			}
+			if err := errors.Join(err, unsaved); errors.Is(err, client.ErrReset) {
 				return fmt.Errorf("no node in reach has the history that the index needs next: %w", err)
 			} else if err != nil {
 				return err
 			}
 			known = nodes.Network()
 			f.freshness.hear(&event)
-			if !event.Stale {
-				f.served.Store(true)
-			}
 			select {
 			case events <- event:
 			case <-ctx.Done():

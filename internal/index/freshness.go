@@ -27,6 +27,8 @@ import (
 const (
 	// staleAfter is how far behind a current index may be.
 	staleAfter = 2 * time.Second
+	// silentAfter is for how long a node's answer shows that there has been no restart. It outlasts an election, or a change of node.
+	silentAfter = 5 * time.Second
 	// laggingAfter is how far behind it may be and still show provisional payments. A node allows itself as much.
 	laggingAfter = 500 * time.Millisecond
 	// slowWrite is how long a transaction may take before the database is named as the problem.
@@ -60,6 +62,8 @@ type freshness struct {
 	// present is from the latest question that a current node has answered, which was asked at presentAt.
 	present   database.Moment
 	presentAt time.Time
+	// answeredAt has, for each node, when the latest question was asked that it has answered, stale or not.
+	answeredAt []time.Time
 	// writingSince is zero unless the follower is waiting for the database.
 	writingSince time.Time
 	// ready says that the database has this program's schema and this index's scope.
@@ -145,6 +149,14 @@ func (f *freshness) isInDoubt() bool {
 	return f.doubt
 }
 
+// vouchesForLocks reports whether the index knows of no conflict, and would have heard of a restart. A stale node may be cut off from that, so it counts only with all the others.
+func (f *freshness) vouchesForLocks() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	isOld := func(at time.Time) bool { return steadyNow().Sub(at) > silentAfter }
+	return !f.conflict && (!isOld(f.presentAt) || !slices.ContainsFunc(f.answeredAt, isOld))
+}
+
 // noteNode is the client's OnFollow.
 func (f *freshness) noteNode(url string, err error) {
 	f.update(func() {
@@ -179,6 +191,14 @@ func (f *freshness) see(s sighting) {
 		}
 		f.ahead = append(f.ahead, s)
 	})
+}
+
+func (f *freshness) noteAnswer(node int, asked time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if asked.After(f.answeredAt[node]) {
+		f.answeredAt[node] = asked
+	}
 }
 
 func (f *freshness) notePresent(asked time.Time, status *api.Status) {
@@ -269,6 +289,9 @@ func (f *freshness) watch(ctx context.Context, nodes *client.Client, node int, n
 			asked := steadyNow()
 			status, err := nodes.StatusOf(ctx, node)
 			roundTrip.Store(int64(steadyNow().Sub(asked)))
+			if err == nil {
+				f.noteAnswer(node, asked)
+			}
 			// A pause would make the index stale, so it is the balances that give way to a token's rate.
 			limited := f.ration.note(err, pollIntervalAt(time.Duration(roundTrip.Load())))
 			if failed.Store(err != nil && !limited); err == nil && status.AsOf.Stale {

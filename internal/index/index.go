@@ -79,13 +79,14 @@ func Run(ctx context.Context, config Config) error {
 	if config.Backoff == nil {
 		config.Backoff = webhook.DefaultBackoff
 	}
-	fresh := &freshness{laggingAfter: cmp.Or(config.LaggingAfter, laggingAfter)}
+	fresh := &freshness{laggingAfter: cmp.Or(config.LaggingAfter, laggingAfter), answeredAt: make([]time.Time, len(config.Nodes.URLs))}
 	metrics := newMetrics(fresh)
+	follow := &follower{config: config, db: db, scope: scope, freshness: fresh}
 	webhooks := webhook.NewDispatcher(webhook.Config{
 		DB: db, Guard: config.Guard, Dialer: config.WebhookDialer, Backoff: config.Backoff, Log: config.Log, Metrics: metrics,
-		Current: func() bool { return !fresh.Health().At(chain.Provisional).Stale }, Conflict: func() bool { return fresh.Health().Conflict },
+		Current: func() bool { return !fresh.Health().At(chain.Provisional).Stale }, Held: follow.holdsWebhooks,
 	})
-	follow := &follower{config: config, db: db, scope: scope, freshness: fresh, webhooks: webhooks}
+	follow.webhooks = webhooks
 	handler := httpapi.New(httpapi.Config{
 		DB: db, Scope: scope, Described: config.Scope, Follower: follow, Webhooks: webhooks,
 		Token: config.Token, Access: config.Access, Explorer: config.Explorer, Log: config.Log, Metrics: metrics,
@@ -106,7 +107,6 @@ func Run(ctx context.Context, config Config) error {
 		}
 		group.Go(func() error { tidy(ctx, config, db, fresh); return nil })
 		group.Go(func() error { checkpoint(ctx, config, db); return nil })
-		follow.awaitCurrentNode(ctx)
 		webhooks.Run(ctx)
 		return nil
 	})

@@ -1,13 +1,17 @@
-# An index whose first nodes are silent announces undone payments as it starts
+# An index whose nodes were silent announced undone payments
 
-**Still open.** It is what [a fix](started-index-announces-before-it-asks.md) left. Before that, the webhooks went out at once.
+**Found by** an independent test of [an earlier fix](started-index-announces-before-it-asks.md): `index/silent-nodes-outlast-the-webhooks-wait`.
 
-**Found by** an independent test of that fix: `index/silent-nodes-outlast-the-webhooks-wait`.
+**How it showed.** Four hosts of seven were lost, and a restart was forced. The index started with those four first in its list, and sent five final webhooks for undone payments. It found the conflict 2 s later.
 
-**How it shows.** Four hosts of seven are lost, and a restart is forced. The index starts with those four first in its list, and sends five final webhooks for undone payments. It finds the conflict 2 s later.
+**Cause.** Each silent node costs about 3 s, and the webhooks were held for only 10 s. Any limit would have taken silence for consent.
+An index that was already running made the same mistake, with no wait at all: it went on with its retries while it was cut off or suspended.
 
-**Cause.** Each silent node costs about 3 s, and the webhooks are held for only 10 s.
+**Fix.** There is no limit. Webhooks go out only once a current node has carried on from the rows, or has reported a plain gap after them, and that is needed again after each restart that the index hears of.
+They stop when no current node has answered for 5 s, unless all its nodes have: a stale one tells of any restart that it has, but may be cut off from the others. The status says `webhooks_held`.
 
-**What to try.** Count the 10 s from the end of one round of the list.
+**Cost.** Pending webhooks wait, without using up their attempts, while the index reaches no node, while the chain is halted and one of its nodes is down, and after a start during a halt.
+They also wait if it starts with a gap and a dead node in its list, since that node might have the history.
 
-**Test.** The script, which is expected to fail.
+**Test.** `TestARestartedIndexHearsFromItsNodesBeforeItSendsWhatIsPending`, which used to expect the webhooks with no node in reach,
+`TestARunningIndexHoldsWebhooksWhileANodeThatCouldTellOfARestartIsSilent` and `TestAGapDoesNotHoldUpTheWebhooksFromBeforeIt`, in `internal/index`.

@@ -1,5 +1,7 @@
 # An index that started announced an undone payment
 
+The limit of 10 s has since been [removed](silent-nodes-outlast-the-webhooks-wait.md).
+
 **Found by** reading the index after [an earlier fix](shorter-side-is-a-mere-gap-at-a-node-from-a-snapshot.md). It has no script.
 
 **How it showed.** An index was stopped with a webhook pending, and a forced restart undid that payment. At its next start it sent the webhook, and only then learnt of the conflict.

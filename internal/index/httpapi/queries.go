@@ -34,12 +34,12 @@ type query func(context.Context, *snapshot) (any, error)
 type snapshot struct {
 	*database.View
 	// level is the least that the request may be shown, and visible the payments that have reached it.
-	level    chain.Level
-	visible  database.Span
-	asOf     api.IndexAsOf
-	problem  string
-	conflict bool
-	currency string
+	level                  chain.Level
+	visible                database.Span
+	asOf                   api.IndexAsOf
+	problem                string
+	conflict, webhooksHeld bool
+	currency               string
 }
 
 const (
@@ -104,7 +104,7 @@ func shownLevel(health Health, asked chain.Level) chain.Level {
 
 func newSnapshot(v *database.View, health Health, asked chain.Level) *snapshot {
 	level := shownLevel(health, asked)
-	return &snapshot{View: v, level: level, visible: v.AtLevel(level), problem: health.Problem, conflict: health.Conflict, currency: health.Currency, asOf: api.IndexAsOf{
+	return &snapshot{View: v, level: level, visible: v.AtLevel(level), problem: health.Problem, conflict: health.Conflict, webhooksHeld: health.WebhooksHeld, currency: health.Currency, asOf: api.IndexAsOf{
 		Position: v.Head, Time: v.Time, Locked: v.Locked, Final: v.Final, FinalTime: v.FinalTime, Since: v.Since,
 		BehindMS: health.BehindMS, Stale: health.Stale,
 	}}
@@ -175,7 +175,7 @@ func (c *Config) checkChainID(ctx context.Context, id chain.Hash) error {
 
 func (q *queries) status(*params) query {
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		status := api.IndexStatus{ChainID: s.ChainID, Currency: s.currency, Problem: s.problem, Conflict: s.conflict, AsOf: s.asOf}
+		status := api.IndexStatus{ChainID: s.ChainID, Currency: s.currency, Problem: s.problem, Conflict: s.conflict, WebhooksHeld: s.webhooksHeld, AsOf: s.asOf}
 		if g := grantOf(ctx); g.all {
 			status.Scope, status.Payments = q.Described, s.Progress.Payments
 		} else {

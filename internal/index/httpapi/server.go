@@ -35,11 +35,12 @@ type Health struct {
 	// Lagging says that the index is too far behind to vouch for provisional payments. That comes well before it is stale.
 	Lagging bool
 	// The rest are as in api.IndexAsOf and api.IndexStatus.
-	BehindMS *int64
-	Stale    bool
-	Conflict bool
-	Problem  string
-	Currency string
+	BehindMS     *int64
+	Stale        bool
+	Conflict     bool
+	WebhooksHeld bool
+	Problem      string
+	Currency     string
 }
 
 // At returns the health as it concerns a question at a level.

@@ -94,9 +94,9 @@ func (c *courier) run(ctx context.Context) {
 // fetch fills the queue, and returns how long it is until the next fetch, if nothing else asks for one.
 // If messages are queued already, it reads only those that may have to go before some of them.
 func (c *courier) fetch(ctx context.Context) time.Duration {
-	if c.inConflict() {
+	if c.isHeld() {
 		c.queue, c.partial = nil, false
-		return databasePause // No alarm says when that is over.
+		return 2 * recordAfter // No alarm says when that is over.
 	}
 	ctx, cancel := context.WithTimeout(ctx, databasePatience)
 	defer cancel()
@@ -131,7 +131,7 @@ func (c *courier) fetch(ctx context.Context) time.Duration {
 
 // launch starts as many requests as may be in flight. If a queued payment may have been revoked since it was fetched, it drops the queue instead.
 func (c *courier) launch(ctx context.Context) {
-	if len(c.queue) > 0 && (c.outlook(c.sender.endpoint.Level) != c.queuedIn || c.inConflict()) {
+	if len(c.queue) > 0 && (c.outlook(c.sender.endpoint.Level) != c.queuedIn || c.isHeld()) {
 		c.queue = nil
 		c.wake()
 	}

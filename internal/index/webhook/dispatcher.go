@@ -38,10 +38,10 @@ type Config struct {
 	Backoff []time.Duration
 	// Current reports whether the index can vouch for its provisional payments.
 	Current func() bool
-	// Conflict, unless it is nil, reports whether even its final payments may have been undone. Nothing is sent meanwhile.
-	Conflict func() bool
-	Log      *slog.Logger
-	Metrics  prometheus.Registerer
+	// Held, unless it is nil, reports whether even its final payments may have been undone. Nothing is sent meanwhile.
+	Held    func() bool
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // A Dispatcher keeps a courier running for each endpoint. It is safe for concurrent use.
@@ -185,7 +185,7 @@ func (d *Dispatcher) outlook(level chain.Level) outlook {
 	return outlook{level, d.progress.Load().Revocations, d.writers.Load()}
 }
 
-func (d *Dispatcher) inConflict() bool { return d.config.Conflict != nil && d.config.Conflict() }
+func (d *Dispatcher) isHeld() bool { return d.config.Held != nil && d.config.Held() }
 
 // CheckURL says why an endpoint may not have this URL.
 func (d *Dispatcher) CheckURL(ctx context.Context, url string) error {

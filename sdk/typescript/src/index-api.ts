@@ -31,6 +31,8 @@ export interface IndexStatus {
   problem?: string;
   /** Set if the nodes' chain contradicts what the index holds as final. It then answers nothing about payments. */
   conflict?: true;
+  /** Set while the index sends no webhooks, because it cannot tell that its payments still stand. */
+  webhooks_held?: true;
   as_of: IndexAsOf;
 }
 
