@@ -197,19 +197,21 @@ func (c *Client) PendingRestarts(ctx context.Context) []*chain.Network {
 	return slices.DeleteFunc(pending, func(n *chain.Network) bool { return n == nil })
 }
 
-var errKeptLater = fmt.Errorf("%w: the node's upstream has not said what the restart kept", chain.ErrProof)
+// errUndone is the only failure of CheckKept that is proven. After any other the partial block may have been kept.
+var errUndone = fmt.Errorf("%w: the restart has kept another partial block in its place", chain.ErrProof)
 
-// A node whose upstream has not answered is asked again after keptPause, for keptPatience. Any longer, and a liar or a dead upstream could hide a loss.
+// The nodes are asked again after keptPause, for keptPatience. Any longer, and a liar or a dead upstream could keep an undone receipt on show.
 const keptPause, keptPatience = 500 * time.Millisecond, 10 * time.Second
 
-// awaitKept is CheckKept, but gives such a node time.
+// awaitKept is CheckKept, but asks until a node has proven one or the other. The error is errUndone or ErrInDoubt.
 func (c *Client) awaitKept(ctx context.Context, partial chain.Position) error {
 	for deadline := uptime() + keptPatience; ; {
-		if err := c.CheckKept(ctx, partial); !errors.Is(err, errKeptLater) || uptime() >= deadline {
+		err := c.CheckKept(ctx, partial)
+		if err == nil || errors.Is(err, errUndone) {
 			return err
 		}
-		if !wait.For(ctx, keptPause) {
-			return ctx.Err()
+		if uptime() >= deadline || !wait.For(ctx, keptPause) {
+			return fmt.Errorf("%w: %w", ErrInDoubt, cmp.Or(ctx.Err(), err))
 		}
 	}
 }
@@ -220,11 +222,11 @@ func (c *Client) askKept(ctx context.Context, l *link, proven chain.Position, re
 	if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, Kept: proven.Seq}, &epochs); err != nil {
 		return err
 	}
-	if epochs.Kept == nil && epochs.KeptLater {
-		return errKeptLater
-	}
-	if kept := epochs.Kept; kept == nil || kept.Seq != proven.Seq || kept.Hash != proven.Hash || !kept.Of(&restart.Base) {
+	switch kept := epochs.Kept; {
+	case kept == nil || kept.Seq != proven.Seq || !kept.Of(&restart.Base):
 		return fmt.Errorf("%w: the node does not show that the restart in epoch %d kept partial block %d", chain.ErrProof, restart.Epoch, proven.Seq)
+	case kept.Hash != proven.Hash:
+		return errUndone
 	}
 	return nil
 }

@@ -639,14 +639,17 @@ func TestAClientTakesNoRestartThatNothingShowsToHaveBegun(t *testing.T) {
 	}
 }
 
-// revokesAKeptReceipt tracks a payment through a restart that keeps it. The only node left has no answer from its upstream for a while.
-func revokesAKeptReceipt(t *testing.T, silence time.Duration) bool {
+// trackThroughARestart tracks a payment through a restart that keeps or undoes it. The only node left has no answer from its upstream for a while,
+// which then may lack the hashes too. It reports whether the receipt was "revoked" or "in doubt", or else "stands".
+func trackThroughARestart(t *testing.T, silence time.Duration, undone, lacking bool) string {
 	cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
 	defer cluster.Close()
 	chosen, first, emptied := cluster.NewNode(replica.Options{CheckpointEvery: 4}), cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
 	payment := cluster.Purchase(0, 1, 5)
 	first.LockAt(first.Propose(payment).Header.Seq)
-	chosen.Follow(first)
+	if !undone {
+		chosen.Follow(first)
+	}
 	for range 10 {
 		chosen.Finalize()
 	}
@@ -662,6 +665,8 @@ func revokesAKeptReceipt(t *testing.T, silence time.Duration) bool {
 	cluster.Kept = func(_ context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error) {
 		if time.Now().Before(back) {
 			return nil, api.Errorf(api.CodeCutOff, "no upstream")
+		} else if lacking {
+			return nil, nil
 		}
 		kept, _ := chosen.Ancestry().Prove(seq, base.Seq)
 		return kept, nil
@@ -683,7 +688,9 @@ func revokesAKeptReceipt(t *testing.T, silence time.Duration) bool {
 			must(t, err)
 		}
 		if step.Revoked != nil {
-			return true
+			return "revoked"
+		} else if errors.Is(err, client.ErrInDoubt) {
+			return "in doubt"
 		}
 		if step.Level == chain.Locked {
 			near.Stop()
@@ -693,21 +700,25 @@ func revokesAKeptReceipt(t *testing.T, silence time.Duration) bool {
 	if c.Network().LastRestart() == nil {
 		t.Fatal("it never heard of the restart")
 	}
-	return false
+	return "stands"
 }
 
 func TestTrackWaitsForAnUpstreamToShowWhatARestartKept(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		if revokesAKeptReceipt(t, 8*time.Second) {
-			t.Error("it revoked the receipt")
-		}
-	})
-}
-
-func TestKnownIssueTrackRevokesAKeptReceiptIfAnUpstreamStaysSilent(t *testing.T) {
-	var revoked bool
-	memnet.Test(t, func(t *testing.T) { revoked = revokesAKeptReceipt(t, 25*time.Second) })
-	if revoked {
-		t.Skip("expected to fail, and did: it revoked the receipt")
+	for name, c := range map[string]struct {
+		silence         time.Duration
+		undone, lacking bool
+		want            string
+	}{
+		"kept":                        {silence: 8 * time.Second, want: "stands"},
+		"undone":                      {silence: 8 * time.Second, undone: true, want: "revoked"},
+		"kept, and nobody answers":    {silence: 25 * time.Second, want: "in doubt"},
+		"undone, and nobody answers":  {silence: 25 * time.Second, undone: true, want: "in doubt"},
+		"kept, and nobody has a path": {lacking: true, want: "in doubt"},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			if got := trackThroughARestart(t, c.silence, c.undone, c.lacking); got != c.want {
+				t.Errorf("the receipt is %q, and not %q", got, c.want)
+			}
+		})
 	}
 }

@@ -23,6 +23,8 @@ type Progress struct {
 // If a provisional receipt is taken back, Track yields a revocation as soon as a node reports it, and
 // before anything that contradicts that receipt. The till must then stop showing the purchase as
 // paid. Track goes on paying, so what follows is a new receipt at any level, or an error.
+//
+// If no node can prove within 10 s whether a forced restart has kept the receipt, Track ends with an *UndecidedError whose cause is [ErrInDoubt].
 func (c *Client) Track(ctx context.Context, key Signer, purchase Purchase) iter.Seq2[Progress, error] {
 	return func(yield func(Progress, error) bool) {
 		p := c.paying(key, purchase)
@@ -45,6 +47,10 @@ func (c *Client) Track(ctx context.Context, key Signer, purchase Purchase) iter.
 		}
 	}
 }
+
+// ErrInDoubt means that the receipt which Track has yielded may or may not stand, even if it was locked. Show
+// the purchase as neither paid nor unpaid, and pay that same purchase again to find out.
+var ErrInDoubt = errors.New("the chain has been restarted, and no node shows whether that kept the receipt")
 
 var errRevoked = errors.New("the receipt on show was revoked")
 

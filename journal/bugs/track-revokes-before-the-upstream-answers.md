@@ -6,7 +6,7 @@
 
 **Cause.** Both clients ignored `kept_later`, and took that answer for a failure to show that the receipt was kept.
 
-**Fix.** They ask again for up to 10 s. After that they still revoke, or else a liar or a dead upstream could keep an undone receipt on show. That remains a [known issue](../../docs/known-issues.md#clients).
+**Fix.** They ask again for up to 10 s. After that they still revoke, or else a liar or a dead upstream could keep an undone receipt on show. That was [mended later](track-takes-silence-for-a-loss.md).
 
 **Cost.** A true revocation can come about 10 s later.
 

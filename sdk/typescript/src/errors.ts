@@ -177,6 +177,15 @@ export class UndecidedError extends KestrelError {
 }
 
 /**
+ * The cause of an UndecidedError from `track`. The receipt that it has yielded may or may not stand, even if that was locked.
+ * Show the purchase as neither paid nor unpaid, and pay that same purchase again to find out.
+ */
+export class InDoubtError extends KestrelError {
+  override name = "InDoubtError";
+  override message = "the chain has been restarted, and no node shows whether that kept the receipt";
+}
+
+/**
  * Every node lacks what follows a subscription's cursor. Payments up to `position` may have been missed,
  * and a receipt that was not locked may or may not have survived: no later event speaks for it.
  */

@@ -3,6 +3,7 @@ import { NoRoom } from "./backlog.js";
 import {
   DeclinedError,
   ExpiredError,
+  InDoubtError,
   KestrelError,
   ProofError,
   RpcError,
@@ -18,7 +19,7 @@ import type { Link } from "./nodes.js";
 import { verifyReceipt } from "./proof.js";
 import { SLOT_MS, lastSlot, signPaymentAsync } from "./purchase.js";
 import type { Signer } from "./signer.js";
-import { KEPT_PATIENCE_MS, type Tour } from "./tour.js";
+import type { Tour } from "./tour.js";
 import { isTransferId } from "./transfer.js";
 import { abortable } from "./wait.js";
 
@@ -162,13 +163,12 @@ export class Pursuit {
     this.#executed = this.#yielded.level;
     try {
       this.tour.nodes.network?.committeeFor(header);
-      await this.tour.checkKept(await this.tour.link(), header, KEPT_PATIENCE_MS); // It may be of a fork's shorter side.
+      if (await this.tour.wasKept(header)) return undefined; // It may be of a fork's shorter side.
     } catch (failure) {
       if (!(failure instanceof ProofError)) throw failure;
-      this.#executed = undefined;
-      return this.#yielded;
     }
-    return undefined;
+    this.#executed = undefined;
+    return this.#yielded;
   }
 
   /** Sends the payment if one is called for, and asks once. */
@@ -335,6 +335,7 @@ export class Pursuit {
   /** Prepares the next step. Sending again without waiting for the last send's verdict is safe, and saves a second. */
   async #setBack(failure: unknown): Promise<undefined> {
     if (failure instanceof ExpiredError || failure instanceof SignerError) throw failure;
+    if (failure instanceof InDoubtError) throw new UndecidedError(this.id, failure, this.#refusal);
     const node = this.tour.node;
     try {
       if (failure instanceof NoRoom) {

@@ -2,7 +2,8 @@ import type { Anchor, AsOf, Block, Header, Hex, Status } from "./api.js";
 import type { Room } from "./backlog.js";
 import { bytes32 } from "./bytes.js";
 import { needsCanvass } from "./canvass.js";
-import { ClosedError, ProofError, RpcError, StaleError } from "./errors.js";
+import { ClosedError, InDoubtError, ProofError, RpcError, StaleError } from "./errors.js";
+import type { Committee } from "./network.js";
 import { type Link, type Nodes, epochNeededFor, isLeftBehind } from "./nodes.js";
 import { Poll } from "./poll.js";
 import { climb } from "./proof.js";
@@ -10,8 +11,8 @@ import { abortable, sleep } from "./wait.js";
 
 /** How long a node may hold a query for a position or a proof. */
 export const BRIEFLY_MS = 1500;
-/** How long a receipt stands while a node waits for its upstream. Any longer, and a liar or a dead upstream could hide a loss. */
-export const KEPT_PATIENCE_MS = 10_000;
+/** How long the nodes are asked what a restart has kept. Any longer, and a liar or a dead upstream could keep an undone receipt on show. */
+const KEPT_PATIENCE_MS = 10_000;
 const KEPT_PAUSE_MS = 500;
 /** The first pause after a refusal without a hint, or after every node has failed. */
 const LEAST_PAUSE_MS = 25;
@@ -93,23 +94,11 @@ export class Tour {
   /**
    * Has the node, or else any other, show that a header from before a forced restart is of the branch which that kept.
    * The restart may have settled a fork, and the certificates of both sides stay valid below its base.
-   * While a node's upstream has not answered, it asks again for `patienceMs`.
    */
-  async checkKept(link: Link, proven: Header | undefined, patienceMs = 0): Promise<void> {
-    const restart = proven && link.network.committees.find(({ forced, base }) => forced && base.seq > proven.seq);
+  async checkKept(link: Link, proven: Header | undefined): Promise<void> {
+    const restart = proven && this.#forcedAfter(proven);
     if (!restart) return;
-    const params = { after: restart.epoch, kept: proven.seq };
-    const deadline = performance.now() + patienceMs;
-    let later = false;
-    const shows = async ({ connection }: Link): Promise<boolean> => {
-      const { kept, kept_later } = await connection.call<{ kept?: { path: Hex[] }; kept_later?: boolean }>(
-        "kestrel_epochs",
-        params,
-        this.nodes.patienceMs,
-      );
-      later ||= !kept && !!kept_later;
-      return !!kept && climb(bytes32(proven.hash), proven.seq, restart.base.seq, kept.path) === restart.baseAncestors;
-    };
+    const shows = async (asked: Link) => (await this.#askKept(asked, proven, restart)) === true;
     if (await abortable(shows(link), this.signal)) return;
     for (let node = 0; node < this.nodes.count; node++) {
       const asking = this.nodes.link(node).then((other) => other !== link && shows(other));
@@ -121,11 +110,42 @@ export class Tour {
       )
         return;
     }
-    if (later && performance.now() < deadline) {
-      await sleep(KEPT_PAUSE_MS, this.signal);
-      return this.checkKept(link, proven, deadline - performance.now());
-    }
     throw new ProofError(`the node does not show that the restart kept partial block ${proven.seq}`);
+  }
+
+  /** Asks all nodes until one has proven whether the next forced restart kept a header, or else throws an InDoubtError. */
+  async wasKept(proven: Header): Promise<boolean> {
+    const restart = this.#forcedAfter(proven);
+    if (!restart) return true;
+    const ask = async (node: number) => this.#askKept(await this.nodes.link(node), proven, restart);
+    try {
+      for (const deadline = performance.now() + KEPT_PATIENCE_MS; ; await sleep(KEPT_PAUSE_MS, this.signal)) {
+        const asking = Array.from({ length: this.nodes.count }, (_, node) => ask(node).catch(() => undefined));
+        const kept = (await abortable(Promise.all(asking), this.signal)).find((answer) => answer !== undefined);
+        if (kept !== undefined) return kept;
+        if (performance.now() >= deadline || this.nodes.closed) break;
+      }
+    } catch (cause) {
+      throw new InDoubtError(undefined, { cause });
+    }
+    throw new InDoubtError();
+  }
+
+  #forcedAfter({ seq }: Header): Committee | undefined {
+    return this.nodes.network?.committees.find(({ forced, base }) => forced && base.seq > seq);
+  }
+
+  /** Returns whether a node's path to a restart's base begins with this header or another, and undefined if it has none. */
+  async #askKept({ connection }: Link, { seq, hash }: Header, restart: Committee): Promise<boolean | undefined> {
+    const { kept } = await connection.call<{ kept?: { hash: Hex; path: Hex[] } }>(
+      "kestrel_epochs",
+      { after: restart.epoch, kept: seq },
+      this.nodes.patienceMs,
+    );
+    if (!kept) return undefined;
+    const begins = (first: Hex) => climb(bytes32(first), seq, restart.base.seq, kept.path) === restart.baseAncestors;
+    if (begins(hash)) return true;
+    return begins(kept.hash) ? false : undefined;
   }
 
   /**

@@ -1,10 +1,14 @@
 // What a client does about restarts, beyond the recorded cases.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
+import type { Hex } from "../src/api.js";
+import { bytes32 } from "../src/bytes.js";
 import { Canvass } from "../src/canvass.js";
+import { InDoubtError, UndecidedError } from "../src/errors.js";
 import { type Committee, Network } from "../src/network.js";
 import { type Link, type Nodes, isLeftBehind } from "../src/nodes.js";
+import { climb } from "../src/proof.js";
 import { accepted, as_of, connectWithoutHedging, settled } from "./scripted.js";
 import { payer, purchase, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
@@ -53,35 +57,47 @@ test("track takes back a receipt as soon as it knows that a restart has undone i
   assert.deepEqual(levels, ["provisional", "revoked"]);
 });
 
-test("track takes back a locked receipt of a fork's shorter side, below the restart's base", async (t) => {
-  let restarted = false;
-  const client = await connectWithoutHedging(t, {
-    kestrel_send: () => accepted,
-    kestrel_payment: ({ id }) => (restarted ? { id, state: "pending", as_of } : settled("locked")),
-    kestrel_epochs: () => ({ proofs: [] }),
-  });
-  const levels = [];
-  const options = { signal: AbortSignal.timeout(20_000) };
-  for await (const { level } of client.track(payer, purchase(0), options)) {
-    if (levels.push(level) === 2) break;
-    enter(client.network, 8, 500, { restart: true, forced: true });
-    restarted = true;
-  }
-  assert.deepEqual(levels, ["locked", "revoked"]);
-});
-
-test("track asks again before it takes back a receipt, if the node's upstream has not answered", async (t) => {
+/** Tracks a locked receipt through a forced restart, after which its partial block is the one that was kept, or another is. */
+async function trackThroughARestart(t: TestContext, undone: boolean, silences: number): Promise<string> {
+  const header = settled("locked").proof!.headers[0]!;
+  const [path, baseSeq] = [Array<Hex>(9).fill(`0x${"cd".repeat(32)}`), 512];
+  const kept = { hash: undone ? `0x${"ab".repeat(32)}` : header.hash, path };
+  const baseAncestors = climb(bytes32(kept.hash), header.seq, baseSeq, kept.path);
   let [restarted, asked] = [false, 0];
   const client = await connectWithoutHedging(t, {
     kestrel_send: () => accepted,
-    kestrel_payment: ({ id }) => (restarted ? { id, state: "pending", as_of } : settled("locked")),
-    kestrel_epochs: ({ kept }) => ({ proofs: [], kept_later: !!kept && ++asked < 2 }),
+    kestrel_payment: ({ id }) => {
+      if (!restarted) return settled("locked");
+      return undone || asked <= silences ? { id, state: "pending", as_of } : settled("final");
+    },
+    kestrel_epochs: (params) => ({
+      proofs: [],
+      ...(params.kept && ++asked > silences ? { kept } : { kept_later: asked % 2 === 1 }),
+    }),
   });
-  const steps = [];
-  for await (const { level } of client.track(payer, purchase(0), { signal: AbortSignal.timeout(60_000) })) {
-    if (steps.push(`${level} after ${asked}`) === 2) break;
-    enter(client.network, 8, 500, { restart: true, forced: true });
-    restarted = true;
+  const levels = [];
+  try {
+    for await (const { level } of client.track(payer, purchase(0), { signal: AbortSignal.timeout(60_000) })) {
+      if (levels.push(level) === 2) break;
+      enter(client.network, 8, baseSeq, { restart: true, forced: true, baseAncestors, baseSlot: header.slot + 100 });
+      restarted = true;
+    }
+  } catch (failure) {
+    if (!(failure instanceof UndecidedError && failure.cause instanceof InDoubtError)) throw failure;
+    levels.push("in doubt");
   }
-  assert.deepEqual(steps, ["locked after 0", "revoked after 2"]);
+  return levels.join(", ");
+}
+
+test("track takes back a locked receipt of a fork's shorter side, below the restart's base", async (t) => {
+  assert.equal(await trackThroughARestart(t, true, 0), "locked, revoked");
+});
+
+test("track asks again before it takes back a receipt, if the node's upstream has not answered", async (t) => {
+  assert.equal(await trackThroughARestart(t, true, 2), "locked, revoked");
+  assert.equal(await trackThroughARestart(t, false, 2), "locked, final");
+});
+
+test("track says that it cannot know, if no node ever shows what a restart kept", async (t) => {
+  assert.equal(await trackThroughARestart(t, false, Infinity), "locked, in doubt");
 });
