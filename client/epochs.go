@@ -187,15 +187,47 @@ func (c *Client) CheckKeptIn(ctx context.Context, network *chain.Network, partia
 // PendingRestarts returns the verified networks that end with a restart which a node holds, and which may have begun without its knowing.
 // The client follows none of them, since a liar can say so of one that came too late. They are only a reason for doubt while no node is current.
 func (c *Client) PendingRestarts(ctx context.Context) []*chain.Network {
-	pending, _ := askAll(ctx, c, func(_ int, l *link) (*chain.Network, error) {
-		var epochs api.Epochs
-		if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs); err != nil || !epochs.MayBegin {
-			return nil, err
-		}
-		return c.Network().FollowFrom(c.latestLock(), epochs.HeldBack...)
-	})
+	pending := make([]*chain.Network, len(c.links))
+	var all sync.WaitGroup
+	for node := range pending {
+		all.Go(func() { pending[node] = c.pendingRestart(ctx, node) })
+	}
+	all.Wait()
 	return slices.DeleteFunc(pending, func(n *chain.Network) bool { return n == nil })
 }
+
+// pendingRestart returns nil if the node holds none, or does not say.
+func (c *Client) pendingRestart(ctx context.Context, node int) *chain.Network {
+	var epochs api.Epochs
+	l, err := c.link(ctx, node)
+	if err == nil {
+		err = c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs)
+	}
+	if err == nil && epochs.MayBegin {
+		network, _ := c.Network().FollowFrom(c.latestLock(), epochs.HeldBack...)
+		return network
+	}
+	if err == nil { // A node of an earlier build holds nothing back.
+		err = c.reachEpoch(ctx, l, epochs.Epoch)
+	}
+	if unproven, ok := errors.AsType[*UnprovenRestartError](err); ok {
+		return unproven.Network
+	}
+	return nil
+}
+
+// An UnprovenRestartError is why the client does not use a node: that gives a restart, but nothing which shows it to have begun.
+// So does an abandoned node of an earlier build, or a liar. It is a [chain.ErrProof].
+type UnprovenRestartError struct {
+	// Network ends with the restart. Like those of PendingRestarts, it is only a reason for doubt.
+	Network *chain.Network
+}
+
+func (e *UnprovenRestartError) Error() string {
+	return fmt.Sprintf("%v: nothing shows that the restart in epoch %d has begun", chain.ErrProof, e.Network.Epoch)
+}
+
+func (*UnprovenRestartError) Unwrap() error { return chain.ErrProof }
 
 // errUndone is the only failure of CheckKept that is proven. After any other the partial block may have been kept.
 var errUndone = fmt.Errorf("%w: the restart has kept another partial block in its place", chain.ErrProof)
@@ -310,7 +342,7 @@ func (c *Client) learnIf(proofs []*chain.EpochProof, hasBegun func(*chain.Networ
 			return fmt.Errorf("%w: %w", chain.ErrProof, err)
 		}
 		if next != known && !hasBegun(next) {
-			return fmt.Errorf("%w: nothing shows that the restart in epoch %d has begun", chain.ErrProof, next.Epoch)
+			return &UnprovenRestartError{next}
 		}
 		if c.latest.CompareAndSwap(known, next) {
 			return nil

@@ -26,6 +26,10 @@ func (f *follower) noteConflict(ctx context.Context, known *chain.Network, event
 	case event.Type != api.EventLocked:
 		return nil
 	}
+	return f.endConflict(ctx, known)
+}
+
+func (f *follower) endConflict(ctx context.Context, known *chain.Network) error {
 	return f.changeConflict(ctx, func(c database.Conflict) database.Conflict {
 		if lastRestart(known) < c.Restart && !known.Overrules(c.Restart) {
 			return c // The client is new, and cannot tell whether the node has been left behind.
@@ -50,12 +54,50 @@ func (f *follower) watchPendingRestarts(ctx context.Context, nodes *client.Clien
 		if !f.freshness.isInDoubt() {
 			continue
 		}
-		for _, network := range nodes.PendingRestarts(ctx) {
+		pending := nodes.PendingRestarts(ctx)
+		for _, network := range pending {
 			if f.freshness.isInDoubt() {
 				f.checkRestart(ctx, nodes, network, lastRestart(nodes.Network()))
 			}
 		}
+		if len(pending) == 0 {
+			f.confirmIfKept(ctx, nodes)
+		}
 		wait.For(ctx, retryPause)
+	}
+}
+
+// confirmIfKept does for an index that no node can serve what a reported gap does: the client reports none while a node is out of reach.
+// If a current node's last restart descends from the rows, nothing on its chain can contradict them, whatever began the conflict.
+func (f *follower) confirmIfKept(ctx context.Context, nodes *client.Client) {
+	network, before := nodes.Network(), f.Health()
+	if !before.WebhooksHeld || before.Progress.RestartAhead(network) == nil || !f.isKept(ctx, network) {
+		return
+	}
+	asking, cancel := context.WithTimeout(ctx, staleAfter)
+	defer cancel()
+	if _, err := f.Present(asking); err != nil || nodes.Network() != network || f.Health().Progress.Locked != before.Progress.Locked {
+		return
+	}
+	if f.endConflict(ctx, network) == nil {
+		f.confirmed.Store(network)
+	}
+}
+
+// checkRefusedNodes looks for a restart in the reasons why no node could be connected to. Nobody can be asked what it has kept.
+func (f *follower) checkRefusedNodes(ctx context.Context, err error) {
+	unproven, ok := errors.AsType[*client.UnprovenRestartError](err)
+	if !ok {
+		return
+	}
+	progress, err := f.db.Progress(ctx)
+	if err != nil || progress.ChainID != unproven.Network.ID {
+		return
+	}
+	if restart := progress.RestartAhead(unproven.Network); restart != nil {
+		if lock, err := f.db.LastLock(ctx); err == nil && lock.Hash != restart.Base.Hash {
+			_ = f.beginConflict(ctx, 0) // It holds even if the database fails, and the next try saves it.
+		}
 	}
 }
 
@@ -79,7 +121,7 @@ func (f *follower) lostTo(ctx context.Context, nodes *client.Client, network *ch
 	if err != nil {
 		return false
 	}
-	return lock.Seq == restart.Base.Seq && lock.Hash != restart.Base.Hash || errors.Is(nodes.CheckKeptIn(ctx, network, lock), chain.ErrProof)
+	return lock.Seq == restart.Base.Seq && lock.Hash != restart.Base.Hash || errors.Is(f.checkKept(ctx, nodes, network, restart, lock), chain.ErrProof)
 }
 
 // isKept reports whether there is a restart ahead of the index, and it is proven to descend from the index's last lock.
@@ -90,7 +132,23 @@ func (f *follower) isKept(ctx context.Context, network *chain.Network) bool {
 	if err != nil || restart == nil {
 		return false
 	}
-	return lock.Hash == restart.Base.Hash || lock.Seq < restart.Base.Seq && f.nodes.Load().CheckKeptIn(ctx, network, lock) == nil
+	return lock.Hash == restart.Base.Hash || lock.Seq < restart.Base.Seq && f.checkKept(ctx, f.nodes.Load(), network, restart, lock) == nil
+}
+
+// A descent is proven: a restart's base descends from a lock.
+type descent struct{ lock, base chain.Hash }
+
+// checkKept remembers what the nodes have proven, so that their later silence begins no conflict.
+func (f *follower) checkKept(ctx context.Context, nodes *client.Client, network *chain.Network, restart *chain.Committee, lock chain.Position) error {
+	wanted := descent{lock.Hash, restart.Base.Hash}
+	if f.kept.Load() == wanted {
+		return nil
+	}
+	err := nodes.CheckKeptIn(ctx, network, lock)
+	if err == nil && network.ForcedAfter(lock.Seq) == restart {
+		f.kept.Store(wanted)
+	}
+	return err
 }
 
 func (f *follower) beginConflict(ctx context.Context, restart chain.Epoch) error {

@@ -378,44 +378,51 @@ func TestAnIndexOnTheShorterSideLearnsSoFromANodeThatBeganFromASnapshot(t *testi
 }
 
 func TestAConflictForWantOfAnAnswerEndsOnceTheRestartIsShownToHaveKeptTheRows(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := newFixture(t, "sqlite", memnet.New())
-		paid := f.Purchase(0, 1, 100)
-		f.node.Finalize(paid)
-		_ = f.start().catchUp().stop()
-		chosen, emptied := f.NewNode(replica.Options{CheckpointEvery: 4}), f.NewNode(replica.Options{})
-		chosen.Follow(f.node.Node)
-		for range 10 {
-			chosen.Finalize()
-		}
-		restart := f.RestartProof(chosen.LatestLock(), 8)
-		if err := errors.Join(chosen.Learn(restart), emptied.Learn(restart)); err != nil {
-			t.Fatal(err)
-		}
-		chosen.EnterEpoch()
-		for range 2 * ancestry.Width {
-			chosen.Finalize()
-			chosen.Settle()
-		}
-		if err := emptied.RestoreFrom(chosen); err != nil {
-			t.Fatal(err)
-		}
-		back := time.Now().Add(5 * time.Second)
-		f.Kept = func(_ context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error) {
-			if time.Now().Before(back) {
-				return nil, api.Errorf(api.CodeCutOff, "no upstream")
+	for name, test := range map[string]struct{ dead, stale bool }{"alone": {}, "beside a dead node": {dead: true}, "not at a stale node": {true, true}} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := newFixture(t, "sqlite", memnet.New())
+			paid := f.Purchase(0, 1, 100)
+			f.node.Finalize(paid)
+			_ = f.start().catchUp().stop()
+			chosen, emptied := f.NewNode(replica.Options{CheckpointEvery: 4}), f.NewNode(replica.Options{})
+			chosen.Follow(f.node.Node)
+			for range 10 {
+				chosen.Finalize()
 			}
-			kept, _ := chosen.Ancestry().Prove(seq, base.Seq)
-			return kept, nil
-		}
-		s := f.start(following(f.Serve(emptied, rpc.Limits{})))
-		time.Sleep(4 * time.Second)
-		s.expectConflict(paid)
-		time.Sleep(10 * time.Second)
-		if status := get[api.IndexStatus](s, "/v1/status"); status.Conflict || !status.AsOf.Stale {
-			t.Errorf("its status is %+v", status)
-		}
-	})
+			restart := f.RestartProof(chosen.LatestLock(), 8)
+			if err := errors.Join(chosen.Learn(restart), emptied.Learn(restart)); err != nil {
+				t.Fatal(err)
+			}
+			chosen.EnterEpoch()
+			for range 2 * ancestry.Width {
+				chosen.Finalize()
+				chosen.Settle()
+			}
+			if err := emptied.RestoreFrom(chosen); err != nil {
+				t.Fatal(err)
+			}
+			back := time.Now().Add(5 * time.Second)
+			f.Kept = func(_ context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error) {
+				if time.Now().Before(back) {
+					return nil, api.Errorf(api.CodeCutOff, "no upstream")
+				}
+				kept, _ := chosen.Ancestry().Prove(seq, base.Seq)
+				return kept, nil
+			}
+			nodes := []*rpctest.Node{f.Serve(emptied, rpc.Limits{})}
+			if nodes[0].SetHealth(!test.stale, test.stale); test.dead {
+				f.node.Stop()
+				nodes = append(nodes, f.node)
+			}
+			s := f.start(following(nodes...))
+			time.Sleep(4 * time.Second)
+			s.expectConflict(paid)
+			time.Sleep(10 * time.Second)
+			if status := get[api.IndexStatus](s, "/v1/status"); status.Conflict != test.stale || status.WebhooksHeld != test.stale || !status.AsOf.Stale {
+				t.Errorf("its status is %+v", status)
+			}
+		})
+	}
 }
 
 func TestAnIndexGivesNoBalanceFromAnotherChainThanItsOwn(t *testing.T) {
@@ -581,33 +588,41 @@ func (c olderNode) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func TestKnownIssueAnIndexLearnsOfNoRestartFromAnAbandonedNodeOfAnOlderBuild(t *testing.T) {
-	var conflict bool
-	memnet.Test(t, func(t *testing.T) {
-		f := newFixture(t, "sqlite", memnet.New())
-		f.node.Finalize()
-		restart := f.RestartProof(f.node.LatestLock(), 8)
-		f.node.Finalize(f.Purchase(0, 1, 100))
-		s := f.start(func(c *index.Config) {
-			c.Nodes.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-				conn, err := f.memory.DialContext(ctx, network, address)
-				if err != nil {
-					return nil, err
-				}
-				return olderNode{conn}, nil
+func TestAnIndexLearnsOfARestartFromAnAbandonedNodeOfAnOlderBuild(t *testing.T) {
+	for name, test := range map[string]struct{ undone, down bool }{
+		"undone": {true, false}, "undone while it was down": {true, true}, "kept": {false, false}, "kept while it was down": {false, true},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := newFixture(t, "sqlite", memnet.New())
+			f.node.Finalize()
+			base, paid := f.node.LatestLock(), f.Purchase(0, 1, 100)
+			if f.node.Finalize(paid); !test.undone {
+				base = f.node.LatestLock()
 			}
-		}).catchUp()
-		if err := f.node.LearnBegun(chain.EpochProofs{restart}, f.BeginningOf(restart)); err != nil {
-			t.Fatal(err)
-		}
-		f.node.SetHealth(false, true)
-		time.Sleep(10 * time.Second)
-		status := get[api.IndexStatus](s, "/v1/status")
-		if conflict = status.Conflict; !status.AsOf.Stale {
-			t.Error("it is current, which is worse than is known")
-		}
-	})
-	if !conflict {
-		t.Skip("expected to fail, and did: it is only stale")
+			older := func(c *index.Config) {
+				c.Nodes.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+					conn, err := f.memory.DialContext(ctx, network, address)
+					if err != nil {
+						return nil, err
+					}
+					return olderNode{conn}, nil
+				}
+			}
+			s, restart := f.start(older).catchUp(), f.RestartProof(base, 8)
+			if test.down {
+				_ = s.stop()
+			}
+			if err := f.node.LearnBegun(chain.EpochProofs{restart}, f.BeginningOf(restart)); err != nil {
+				t.Fatal(err)
+			}
+			if f.node.SetHealth(false, true); test.down {
+				s = f.start(older)
+			}
+			if time.Sleep(10 * time.Second); test.undone {
+				s.expectConflict(paid)
+			} else if status := get[api.IndexStatus](s, "/v1/status"); status.Conflict {
+				t.Errorf("its status is %+v", status)
+			}
+		})
 	}
 }

@@ -45,6 +45,8 @@ type follower struct {
 	saved chan database.Conflict
 	// confirmed is what the client knew when a current node last found nothing against the database's rows. It is nil until one has.
 	confirmed atomic.Pointer[chain.Network]
+	// kept holds the latest descent.
+	kept atomic.Value
 }
 
 // Health implements httpapi.Follower.
@@ -84,6 +86,7 @@ func (f *follower) run(ctx context.Context) error {
 		config := f.config.Nodes
 		config.OnFollow = f.freshness.noteNode
 		nodes, err = client.Connect(ctx, config)
+		f.checkRefusedNodes(ctx, err)
 		return err
 	})
 	if nodes == nil {

@@ -1,11 +1,14 @@
-# An index's false conflict stays if its list names a dead node
+# An index's false conflict stayed if its list named a dead node
 
 **Found by** an independent test of [an earlier fix](index-takes-no-answer-for-a-conflict.md): `clients/known-false-conflict-stays-beside-a-dead-node`.
 
-**How it shows.** The index still answers `conflict` after its read node can show that the restart kept its rows.
+**How it showed.** The index still answered `conflict` after its read node could show that the restart had kept its rows.
 
-**Cause.** Such a conflict ends on `ErrReset`, which `Follow` does not yield while a node is out of reach.
+**Cause.** Such a conflict ended on `ErrReset`, which `Follow` does not yield while a node is out of reach.
 
-**Not fixed yet.** `checkRestart` could end it, if `isKept` holds and a poll has found a current node. That must not end a conflict which has another cause.
+**Fix.** The index also ends it by itself, once it has verified the path from its last lock to the restart's base, no node holds another restart that may begin, and a current node has answered since.
+That node's chain descends from the rows, so no conflict can have another cause. The index remembers the proof, so that a later silence does not begin the conflict again.
 
-**Test.** The script, which is expected to fail.
+**Cost.** None.
+
+**Test.** `TestAConflictForWantOfAnAnswerEndsOnceTheRestartIsShownToHaveKeptTheRows` in `internal/index`, beside a dead node.

@@ -8,6 +8,6 @@
 
 **Fix.** Without `beginning`, both clients check the certificate of `lock` in the same answer, by the same rule.
 
-**Cost.** None. An older node that is itself abandoned has no such lock, so a new client still learns of no restart from it.
+**Cost.** None. An older node that is itself abandoned has no such lock, so a new client still follows no restart from it. An index [now heeds one](index-ignores-an-older-abandoned-node.md).
 
 **Test.** `TestAClientTakesNoRestartThatNothingShowsToHaveBegun` in `client`, and "a client takes a restart from a node of an earlier build" in the SDK's `follow.test.ts`.

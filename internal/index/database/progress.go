@@ -72,6 +72,9 @@ func (p *Progress) save(ctx context.Context, tx transaction) error {
 	return err
 }
 
+// Progress returns what the database holds.
+func (db *DB) Progress(ctx context.Context) (Progress, error) { return loadProgress(ctx, db.reads) }
+
 // LastLock returns the seq and the hash of the latest locked partial block.
 func (db *DB) LastLock(ctx context.Context) (at chain.Position, err error) {
 	err = db.reads.QueryRowContext(ctx, "SELECT seq, hash FROM partials WHERE seq = (SELECT locked_seq FROM progress)").Scan(&at.Seq, bytesInto(at.Hash[:]))
