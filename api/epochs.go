@@ -7,6 +7,8 @@ type EpochsParams struct {
 	After chain.Epoch `json:"after,omitzero"`
 	// Kept, if it is not 0, asks for proof that the next forced restart has kept the partial block with this seq.
 	Kept uint64 `json:"kept,omitzero"`
+	// KeptIn, if it is not 0, is the seq of a locked partial block that takes the place of that restart's base.
+	KeptIn uint64 `json:"kept_in,omitzero"`
 	// History asks which old blocks the node holds.
 	History bool `json:"history,omitzero"`
 }

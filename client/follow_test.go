@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -334,11 +335,77 @@ func TestFollowTellsAForksShorterSideFromAGapAtANodeFromASnapshot(t *testing.T) 
 	}
 }
 
-func TestKnownIssueAForksShorterSideIsAMereGapUntilTheRestartBegins(t *testing.T) {
+func TestFollowTellsAForksShorterSideFromAGapWhereNoRestartHasBegun(t *testing.T) {
+	for name, c := range map[string]struct {
+		undone, pending, stale, lateJump bool
+		// refusal is the upstream's for 5 s.
+		refusal api.Code
+		want    error
+	}{
+		"a restart is to come":                   {undone: true, pending: true, want: client.ErrConflict},
+		"that has kept it":                       {pending: true, want: client.ErrReset},
+		"and the node is stale, as it would be":  {undone: true, pending: true, stale: true, want: context.DeadlineExceeded},
+		"the fork was settled without a restart": {undone: true, want: client.ErrConflict},
+		"and the node jumps later":               {undone: true, lateJump: true, want: client.ErrConflict},
+		"and the node is busy":                   {undone: true, refusal: api.CodeOverloaded, want: client.ErrConflict},
+		"there was no fork":                      {want: client.ErrReset},
+		"and the upstream is of an older build":  {refusal: api.CodeInvalidParams, want: client.ErrReset},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := start(t, 1)
+			followed, survivor, emptied := f.Nodes[0], f.NewNode(replica.Options{CheckpointEvery: 4}), f.NewNode(replica.Options{})
+			followed.Finalize()
+			survivor.Follow(followed.Node)
+			followed.Finalize(f.Purchase(0, 1, 1))
+			cursor := f.follow(api.SubscribeParams{FromSeq: 2})("partial 2 [1], locked 2, final 2").Cursor
+			if !c.undone {
+				survivor.Follow(followed.Node)
+			}
+			for range 2 * ancestry.Width {
+				survivor.Finalize()
+				survivor.Settle()
+			}
+			until := time.Now().Add(5 * time.Second)
+			f.Kept = func(_ context.Context, seq uint64, top *chain.Header) (*chain.Ancestor, *api.Error) {
+				if c.refusal != 0 && time.Now().Before(until) {
+					return nil, api.Errorf(c.refusal, "no")
+				}
+				kept, _ := survivor.Ancestry().Prove(seq, top.Seq)
+				return kept, nil
+			}
+			jump := sync.OnceFunc(func() {
+				must(t, emptied.RestoreFrom(survivor))
+				if emptied.Follow(survivor); c.pending {
+					must(t, emptied.Learn(f.RestartProof(survivor.LatestLock(), 8)))
+				}
+			})
+			if !c.lateJump {
+				jump()
+			}
+			node := f.Serve(emptied, rpc.Limits{})
+			node.SetHealth(!c.stale, c.stale)
+			shop, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{node.URL}})
+			must(t, err)
+			defer shop.Close()
+			ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
+			defer cancel()
+			for event, err := range shop.Follow(ctx, api.SubscribeParams{Cursor: cursor}) {
+				if errors.Is(err, c.want) {
+					return
+				} else if err != nil || event.Type != api.EventHeartbeat {
+					t.Fatalf("got %q with the error %v", describe(event), err)
+				}
+				jump()
+			}
+		})
+	}
+}
+
+func TestKnownIssueALosingSideIsAMereGapIfNobodyInReachHasTheHashes(t *testing.T) {
 	var ending error
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, 1)
-		followed, survivor := f.Nodes[0], f.NewNode(replica.Options{CheckpointEvery: 4})
+		followed, survivor, emptied := f.Nodes[0], f.NewNode(replica.Options{CheckpointEvery: 4}), f.NewNode(replica.Options{})
 		followed.Finalize()
 		survivor.Follow(followed.Node)
 		followed.Finalize(f.Purchase(0, 1, 1))
@@ -347,10 +414,7 @@ func TestKnownIssueAForksShorterSideIsAMereGapUntilTheRestartBegins(t *testing.T
 			survivor.Finalize()
 			survivor.Settle()
 		}
-		emptied := f.NewNode(replica.Options{})
 		must(t, emptied.RestoreFrom(survivor))
-		emptied.Follow(survivor)
-		must(t, emptied.Learn(f.RestartProof(survivor.LatestLock(), 8)))
 		shop, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{f.Serve(emptied, rpc.Limits{}).URL}})
 		must(t, err)
 		defer shop.Close()

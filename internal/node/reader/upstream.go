@@ -123,7 +123,7 @@ func commitsTo(network *chain.Network, header *chain.Header, theirs *api.Partial
 	return partial.ContentsHash() == header.Contents
 }
 
-// kept returns the upstream's path from a partial block to a restart's base, if that leads there.
+// kept returns the upstream's path from a partial block to a later header, if that leads there.
 func (n *node) kept(ctx context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error) {
 	if err := n.takePlace(); err != nil {
 		return nil, err
@@ -133,14 +133,18 @@ func (n *node) kept(ctx context.Context, seq uint64, base *chain.Header) (*chain
 		Kept      *chain.Ancestor `json:"kept"`
 		KeptLater bool            `json:"kept_later"`
 	}
-	err := n.ask(ctx, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, Kept: seq}, &theirs)
+	question := api.EpochsParams{After: chain.MaxEpoch, Kept: seq, KeptIn: base.Seq}
+	if restart := n.replica.Network().ForcedAfter(seq); restart != nil && restart.Base.Hash == base.Hash {
+		question.KeptIn = 0 // An earlier build knows only this question.
+	}
+	err := n.ask(ctx, api.MethodEpochs, question, &theirs)
 	switch {
 	case err != nil:
 		return nil, err
 	case theirs.Kept == nil && !theirs.KeptLater:
 		return nil, nil
 	case theirs.Kept == nil || theirs.Kept.Seq != seq || !theirs.Kept.Of(base):
-		return nil, api.Errorf(api.CodeBehind, "the upstream has not shown what the restart kept")
+		return nil, api.Errorf(api.CodeBehind, "the upstream has not shown what the chain kept")
 	}
 	return theirs.Kept, nil
 }

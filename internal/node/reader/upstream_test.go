@@ -140,6 +140,13 @@ func TestAReadNodeThatSkippedTheHashesGetsThePathToARestartFromItsUpstream(t *te
 		if epochs.Kept.Seq != 9 || !epochs.Kept.Of(&base.Headers[0]) {
 			t.Errorf("the path is %+v", epochs.Kept)
 		}
+
+		top := source.Finalize().Header
+		time.Sleep(time.Second)
+		check(t, conn.Call(t.Context(), api.MethodEpochs, api.EpochsParams{Kept: 9, KeptIn: top.Seq}, &epochs))
+		if epochs.Kept == nil || epochs.Kept.Seq != 9 || !epochs.Kept.Of(&top) {
+			t.Errorf("the path to a later header is %+v", epochs.Kept)
+		}
 	})
 }
 

@@ -73,7 +73,7 @@ type Config struct {
 	Mount map[string]http.Handler
 	// SubBlocks fetches a block whose sub-blocks the replica does not hold.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
-	// Kept fetches the path from a partial block to a restart's base, if the replica lacks the hashes. It is nil if the upstream lacks them too, and fails if that is not known.
+	// Kept fetches the path from a partial block to a later header, if the replica lacks the hashes. It is nil if the upstream lacks them too, and fails if that is not known.
 	Kept func(ctx context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error)
 	// NextNonce returns the nonce that follows an account's transfers in the node's own lane.
 	NextNonce func(context.Context, chain.Address) uint64

@@ -10,19 +10,31 @@ import (
 )
 
 func (c *call) epochs(p *api.EpochsParams) *api.Error {
-	restart := c.server.Replica.Network().ForcedAfter(p.Kept)
-	if p.Kept == 0 || restart == nil {
+	top := c.keptIn(p)
+	if p.Kept == 0 || top == nil || top.Seq <= p.Kept {
 		return c.replyEpochs(p, nil, false)
 	}
-	kept, ok := c.server.Replica.Ancestry().Prove(p.Kept, restart.Base.Seq)
+	kept, ok := c.server.Replica.Ancestry().Prove(p.Kept, top.Seq)
 	if ok || c.server.Kept == nil {
 		return c.replyEpochs(p, kept, false)
 	}
 	return c.detach(keptWait, func(ctx context.Context) *api.Error {
-		kept, err := c.server.Kept(ctx, p.Kept, &restart.Base)
+		kept, err := c.server.Kept(ctx, p.Kept, top)
 		c.look()
 		return c.replyEpochs(p, kept, err != nil)
 	})
+}
+
+// keptIn returns the header that the path is to lead to, or nil if the node has none.
+func (c *call) keptIn(p *api.EpochsParams) *chain.Header {
+	if p.KeptIn != 0 {
+		if header, err := c.server.Replica.Header(p.KeptIn); err == nil {
+			return header
+		}
+	} else if restart := c.server.Replica.Network().ForcedAfter(p.Kept); restart != nil {
+		return &restart.Base
+	}
+	return nil
 }
 
 func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater bool) *api.Error {

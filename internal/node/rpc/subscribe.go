@@ -48,8 +48,8 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 	reply := func() *api.Error {
 		return c.reply(api.Subscription{Subscription: id, Cursor: start, AsOf: c.asOfHead()})
 	}
-	seq, base := s.Unchecked()
-	if base == nil {
+	seq, top, suspect := s.Unchecked()
+	if top == nil {
 		return reply()
 	}
 	refuse := func(refusal *api.Error) *api.Error {
@@ -59,11 +59,11 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 	}
 	// The answer waits for this, since a client soon leaves a subscription that is silent.
 	if refusal := c.detach(keptWait, func(ctx context.Context) *api.Error {
-		hash, answered := c.server.hashBefore(ctx, seq, base)
+		hash, answered := c.server.hashBefore(ctx, seq, top, suspect)
 		if c.look(); !answered {
 			return refuse(api.Errorf(api.CodeOverloaded, "this node must ask its upstream about the cursor, and has had no answer").After(retryHint))
 		}
-		s.Check(hash)
+		s.Check(hash, suspect)
 		return reply()
 	}); refusal != nil {
 		return refuse(refusal)
@@ -71,19 +71,20 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 	return nil
 }
 
-// hashBefore returns the hash at a seq of the chain that ends with a restart's base, or zero if the upstreams lack it.
-// It returns false if they have not said before the context ends.
-func (s *server) hashBefore(ctx context.Context, seq uint64, base *chain.Header) (_ chain.Hash, answered bool) {
-	if seq == base.Seq {
-		return base.Hash, true
+// hashBefore returns the hash at a seq of the chain that ends with a header, or zero if the upstreams lack it.
+// It returns false if they have not said before the context ends. Unless the cursor is suspect, it waits only for its turn to ask:
+// an upstream of an earlier build will never answer, and that must not hide an ordinary gap for ever.
+func (s *server) hashBefore(ctx context.Context, seq uint64, top *chain.Header, suspect bool) (_ chain.Hash, answered bool) {
+	if seq == top.Seq {
+		return top.Hash, true
 	}
 	if s.Kept == nil {
 		return chain.Hash{}, true
 	}
 	for again := true; again; again = wait.For(ctx, keptWait/10) {
-		if kept, err := s.Kept(ctx, seq, base); kept != nil {
+		if kept, err := s.Kept(ctx, seq, top); kept != nil {
 			return kept.Hash, true
-		} else if err == nil {
+		} else if err == nil || !suspect && err.Code != api.CodeOverloaded {
 			return chain.Hash{}, true
 		}
 	}

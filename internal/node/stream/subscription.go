@@ -32,23 +32,26 @@ type Subscription struct {
 	// Until it is live: what it was last told.
 	told   *notice
 	cursor replica.Cursor
-	// checked is the cursor that Check was called for, and kept says that the chain was shown to have its lock.
-	checked replica.Cursor
-	kept    bool
+	// opened is the seq of the lock that it began with, and checked of the one that Check was called for. conflict is what that found.
+	opened, checked uint64
+	conflict        bool
 }
 
 // Opened returns the subscription's id, and the cursor that it starts from. Call it before CatchUp.
 func (s *Subscription) Opened() (id uint64, start api.Cursor) { return s.id, s.told.event.Cursor }
 
-// Unchecked returns the seq of its cursor's lock, and a restart's base if the node cannot tell whether that descends from it.
-// The caller should then find out, and call Check before CatchUp.
-func (s *Subscription) Unchecked() (seq uint64, base *chain.Header) {
-	return s.cursor.Locked(), s.subscriber.hub.config.Replica.Unchecked(s.cursor)
+// Unchecked returns the seq of its cursor's lock, and what [replica.Reader.Unchecked] says of that. If there is a header,
+// the caller should find out which hash the chain has at that seq, and call Check before CatchUp.
+func (s *Subscription) Unchecked() (seq uint64, top *chain.Header, suspect bool) {
+	top, suspect = s.subscriber.hub.config.Replica.Unchecked(s.cursor)
+	return s.cursor.Locked(), top, suspect
 }
 
-// Check takes the hash that the base's chain has at that seq. It is zero if the upstreams lack it too, which counts as a conflict.
-func (s *Subscription) Check(hash chain.Hash) {
-	s.checked, s.kept = s.cursor, hash != (chain.Hash{}) && s.cursor.IsLockedAt(hash)
+// Check takes that hash. It is zero if the upstreams do not supply it, which counts as a conflict if the cursor is suspect.
+func (s *Subscription) Check(hash chain.Hash, suspect bool) {
+	if s.checked, s.conflict = s.cursor.Locked(), suspect; hash != (chain.Hash{}) {
+		s.conflict = !s.cursor.IsLockedAt(hash)
+	}
 }
 
 // CatchUp starts the events. It returns once the hub has taken over, or the subscription or the context has ended.
@@ -102,12 +105,13 @@ func (s *Subscription) step() bool {
 			return false
 		}
 	}
-	if step.Type == api.EventReset && !step.Conflict && hub.config.Replica.Unchecked(s.cursor) != nil {
-		if s.checked != s.cursor {
+	if step.Type == api.EventReset && !step.Conflict {
+		switch seq, top, suspect := s.Unchecked(); {
+		case top == nil:
+		case seq != s.checked && (suspect || seq == s.opened): // A later lock came from this node.
 			s.startOver(stale)
 			return false
-		}
-		if !s.kept {
+		case seq == s.checked && s.conflict:
 			step = hub.config.Replica.Conflict()
 		}
 	}
@@ -128,7 +132,7 @@ func (s *Subscription) step() bool {
 func (s *Subscription) startOver(stale bool) {
 	if s.subscriber.Unsubscribe(s.id) {
 		n := s.told.repeat(api.EventEnded, stale)
-		n.event.Error = api.Errorf(api.CodeBehind, "this node must check the cursor against a restart: resume from it").After(resumeHint)
+		n.event.Error = api.Errorf(api.CodeBehind, "this node must check the cursor against its chain: resume from it").After(resumeHint)
 		n.event.Error.Data.AsOf = &api.AsOf{Position: n.head, Stale: stale}
 		s.tell(n, nil)
 	}

@@ -111,22 +111,25 @@ func (r *Reader) lockedHash(v *view, seq uint64) (_ chain.Hash, known bool) {
 	return v.ancestry.Hash(seq)
 }
 
-// Unchecked returns the base of a forced restart at or beyond a cursor's lock, if the node has passed that lock and lacks its hash. Otherwise it returns nil.
-// The restart may have settled a fork against the cursor's side, so a reset must not pass for a mere gap until something shows that it has not.
-func (r *Reader) Unchecked(c Cursor) *chain.Header {
+// Unchecked returns nil unless the node has passed a cursor's lock and lacks its hash. The cursor may then be from the other side of a fork, and a
+// path from that seq to the header that is returned would tell. With suspect the node has a reason to think so, and a reset must not pass for a mere gap
+// without that path: it has halted on a fork, or the header is the base of a forced restart, which may have settled one.
+func (r *Reader) Unchecked(c Cursor) (top *chain.Header, suspect bool) {
 	v := r.published.Load()
-	if c.locked == 0 || c.locked > v.locked {
-		return nil
-	}
-	begun, _ := r.ForReaders()
-	restart := begun.ForcedAfter(c.locked - 1)
-	if restart == nil {
-		return nil
+	if c.locked == 0 || c.locked > v.locked || c.hashes == "" {
+		return nil, false
 	}
 	if _, known := r.lockedHash(v, c.locked); known {
-		return nil
+		return nil, false
 	}
-	return &restart.Base
+	network := r.Network()
+	if r.IsOutrun() {
+		network, _ = r.ForReaders()
+	}
+	if restart := network.ForcedAfter(c.locked - 1); restart != nil {
+		return &restart.Base, true
+	}
+	return &v.tip(chain.Locked).Header, r.forks.Open() != nil
 }
 
 // Conflict returns the reset for a cursor whose lock is not on this chain.
