@@ -431,3 +431,51 @@ func TestARefusedRepeatDoesNotEndTheResends(t *testing.T) {
 		}
 	}
 }
+
+// The money comes just after the lane has refused the repeat, and before the last resend. The refusal is slow to return.
+func TestARepeatIsNotRefusedAsItsMinuteEndsIfTheLastResendMayExecute(t *testing.T) {
+	for fate, want := range map[string]string{
+		"unanswered": "outcome unknown", "accepted": "outcome unknown", "executed": "its hash", "dropped": "insufficient funds", "refused": "insufficient funds",
+	} {
+		t.Run(fate, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, lacking := newFixture(), api.Refusef(api.CodeInsufficientFunds, "insufficient funds")
+				payment := f.network.Transfer(0, 0, 1, 1)
+				expect(t, f.ask("eth_sendRawTransaction", payment.Transfer.Raw), payment.Transfer.Hash.String())
+				replies := make(chan func(api.Acceptance, *api.Error), 1)
+				f.Submit = func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) { replies <- reply }
+				go f.Run(t.Context())
+				drop := func() {
+					for range 3 {
+						f.node.Finalize()
+					}
+				}
+				drop()
+				(<-replies)(api.Acceptance{}, lacking)
+
+				time.Sleep(resendFor - time.Second)
+				answer := make(chan string)
+				go func() { answer <- f.ask("eth_sendRawTransaction", payment.Transfer.Raw) }()
+				repeat := <-replies
+				drop()
+				resend := <-replies
+				time.Sleep(time.Second)
+				switch fate {
+				case "refused":
+					resend(api.Acceptance{}, lacking)
+				case "accepted", "executed", "dropped":
+					resend(api.Acceptance{LastSlot: f.node.Tips().Final.Slot + 2}, nil)
+				}
+				if fate == "executed" {
+					f.node.LockAt(f.node.ProposeTransfers(true, payment).Header.Seq)
+					want = `"` + payment.Transfer.Hash.String() + `"`
+				} else if fate == "dropped" {
+					drop()
+				}
+				time.Sleep(time.Second)
+				repeat(api.Acceptance{}, lacking)
+				expect(t, <-answer, want)
+			})
+		})
+	}
+}

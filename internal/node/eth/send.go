@@ -132,17 +132,17 @@ func (s *Service) deliver(ctx context.Context, payment *chain.Payment) error {
 
 // giveUp explains a failure. After an offer that got no answer, a refusal of a later one promises nothing.
 func (s *Service) giveUp(payment *chain.Payment, refusal *api.Error, doubtful bool) error {
-	switch {
+	open := s.outbox.mayExecute(payment.Transfer.Hash) // first, because a transfer leaves the outbox after it has executed
+	switch receipt, _, _ := s.lookUp(payment.Transfer.Hash); {
+	case receipt != nil: // The refusal is older than that.
+		s.adopt(payment)
+		return nil
 	case doubtful:
-		if receipt, _, _ := s.lookUp(payment.Transfer.Hash); receipt != nil {
-			s.adopt(payment)
-			return nil
-		}
 		message := "outcome unknown: the validator did not answer, so the transaction may execute; send the same one again"
 		return &Error{Code: codeUnavailable, Message: message, Data: payment.Transfer.Hash}
-	case s.outbox.find(payment.Transfer.Hash) != nil:
+	case open:
 		// A client that heard a refusal would pay anew. The lane's words are left out, because clients match on them.
-		message := "outcome unknown: no lane takes the transaction now, but this node still sends it, so it may execute; send the same one again"
+		message := "outcome unknown: no lane takes the transaction now, but this node has sent it too, so it may execute; send the same one again"
 		return &Error{Code: codeUnavailable, Message: message, Data: payment.Transfer.Hash}
 	case refusal.Code == api.CodeOverloaded:
 		return &Error{Code: codeLimit, Message: "txpool is full: " + refusal.Message}
