@@ -34,6 +34,7 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 	if err := c.discardClockFaults(); err != nil {
 		return nil, err
 	}
+	c.addWaitsForWitnesses()
 	for _, path := range paths {
 		if err := c.readClients(ctx, path); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)

@@ -133,6 +133,11 @@ type Fault struct {
 
 // The faults that the checker tells apart from the rest.
 const (
+	DoKill     = "kill"
+	DoReboot   = "reboot"
+	DoWipe     = "wipe"
+	DoRewind   = "rewind"
+	DoIsolate  = "isolate"
 	DoClock    = "clock"
 	DoDelay    = "delay"
 	DoThrottle = "throttle"
@@ -146,7 +151,7 @@ const (
 
 // StartsProcesses reports whether the fault ends with its nodes' being started.
 func (f *Fault) StartsProcesses() bool {
-	return f.Do == "kill" || f.Do == "reboot" || f.Do == "wipe" || f.Do == "rewind" || f.Do == DoReplace
+	return f.Do == DoKill || f.Do == DoReboot || f.Do == DoWipe || f.Do == DoRewind || f.Do == DoReplace
 }
 
 // An Offset is how far a clock is ahead. As text it is "4s" or "-1h".

@@ -35,12 +35,12 @@ type Action string
 
 // The actions.
 const (
-	Kill     Action = "kill"
-	Reboot   Action = "reboot"
-	Wipe     Action = "wipe"
-	Rewind   Action = "rewind"
+	Kill     Action = history.DoKill
+	Reboot   Action = history.DoReboot
+	Wipe     Action = history.DoWipe
+	Rewind   Action = history.DoRewind
 	Pause    Action = "pause"
-	Isolate  Action = "isolate"
+	Isolate  Action = history.DoIsolate
 	Delay    Action = history.DoDelay
 	Throttle Action = history.DoThrottle
 	Squeeze  Action = history.DoSqueeze

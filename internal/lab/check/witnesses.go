@@ -1,0 +1,97 @@
+package check
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/lab/history"
+)
+
+// This file knows the one wait of a running majority that is promised: a validator whose disk
+// may be old does not vote until it has enough witnesses. See "Rejoining" in docs/consensus.md.
+
+// markerLifetime is how long a process may be down, and still prove its disk.
+const markerLifetime = 15 * time.Second
+
+// A disk is what a validator can show of its memory.
+type disk uint8
+
+const (
+	sureDisk disk = iota
+	unprovenDisk
+	emptyDisk
+)
+
+// diskAfter returns what the fault's validators have when it ends.
+func diskAfter(f *history.Fault) disk {
+	switch {
+	case f.Do == history.DoWipe:
+		return emptyDisk
+	case f.Do == history.DoReboot || f.Do == history.DoRewind || f.Do == history.DoKill && f.Until.Sub(f.From) > markerLifetime:
+		return unprovenDisk
+	}
+	return sureDisk
+}
+
+// addWaitsForWitnesses counts a validator as down from its start on a disk in doubt until the first moment at which
+// it has enough witnesses. That goes by the faults alone, and not by what any node says that it waits for.
+func (c *checker) addWaitsForWitnesses() {
+	ended := slices.DeleteFunc(slices.Clone(c.faults), func(f *history.Fault) bool { return f.Until.IsZero() })
+	slices.SortFunc(ended, func(a, b *history.Fault) int { return a.Until.Compare(b.Until) })
+	disks, waits := map[string]disk{}, map[string]*history.Fault{}
+	var all []*history.Fault
+	for i, f := range ended {
+		for _, node := range validatorsOf(f) {
+			if disks[node] = max(disks[node], diskAfter(f)); disks[node] != sureDisk && waits[node] == nil {
+				waits[node] = &history.Fault{Do: history.DoKill, Nodes: []string{node}, From: f.Until}
+				all = append(all, waits[node])
+			}
+		}
+		if i+1 < len(ended) && ended[i+1].Until.Equal(f.Until) {
+			continue
+		}
+		inTouch := c.inTouchAfter(f.Until)
+		for _, kind := range []disk{unprovenDisk, emptyDisk} { // the former become witnesses for the latter
+			if c.enoughWitnesses(kind, inTouch, disks) {
+				for _, node := range inTouch {
+					if disks[node] == kind {
+						waits[node].Until, waits[node], disks[node] = f.Until, nil, sureDisk
+					}
+				}
+			}
+		}
+	}
+	c.faults = append(c.faults, slices.DeleteFunc(all, func(wait *history.Fault) bool { return wait.Until.Equal(wait.From) })...)
+}
+
+// inTouchAfter returns the validators that can be each other's witnesses just after this time.
+func (c *checker) inTouchAfter(at time.Time) []string {
+	up := map[string]bool{}
+	for _, v := range c.network.Voters() {
+		up[validatorName(v)] = true
+	}
+	for _, f := range c.faults {
+		if takesOut(f) && !at.Before(f.From) && (f.Until.IsZero() || at.Before(f.Until)) {
+			goesOn := f.Do == history.DoIsolate && len(validatorsOf(f)) >= c.network.Quorum() // and it is the others who are cut off
+			maps.DeleteFunc(up, func(node string, _ bool) bool { return slices.Contains(f.Nodes, node) != goesOn })
+		}
+	}
+	return slices.Collect(maps.Keys(up))
+}
+
+// enoughWitnesses reports whether one of those in touch may rejoin, if it has this kind of disk.
+func (c *checker) enoughWitnesses(own disk, inTouch []string, disks map[string]disk) bool {
+	var count [emptyDisk + 1]int
+	for _, node := range inTouch {
+		count[disks[node]]++
+	}
+	minority, withData := c.network.Minority(), count[sureDisk]+count[unprovenDisk]
+	switch {
+	case len(inTouch) == c.network.Members():
+		return withData > minority
+	case len(inTouch) < c.network.Quorum() || own == emptyDisk && withData < c.network.Quorum():
+		return false
+	}
+	return count[sureDisk]+max(count[unprovenDisk]-minority, 0) > minority
+}

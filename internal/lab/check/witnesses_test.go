@@ -1,0 +1,67 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/history"
+)
+
+// Of 40 validators, 21 are a majority, and 20 that are sure of their disks are enough witnesses. Times are in seconds.
+func TestAMajorityCountsAsRunningAsSoonAsItHasEnoughWitnesses(t *testing.T) {
+	type fault struct {
+		do          string
+		from, until uint64
+		first, last chain.Validator
+	}
+	const atOnce, onReturn = 21, 30
+	absent := fault{"isolate", 20, onReturn, 25, 39}
+	for name, c := range map[string]struct {
+		faults      []fault
+		runningFrom uint64
+	}{
+		"6 old disks leave 19 that are sure":      {[]fault{absent, {"rewind", 20, 21, 0, 5}}, onReturn},
+		"5 old disks leave 20":                    {[]fault{absent, {"rewind", 20, 21, 0, 4}}, atOnce},
+		"6 reboots":                               {[]fault{absent, {"reboot", 20, 21, 0, 5}}, onReturn},
+		"6 reboots, in two turns":                 {[]fault{absent, {"reboot", 5, 6, 0, 2}, {"reboot", 20, 21, 3, 5}}, atOnce},
+		"6 reboots, and nobody absent":            {[]fault{{"reboot", 20, 21, 0, 5}}, atOnce},
+		"6 stops of 16 s":                         {[]fault{absent, {"kill", 5, 21, 0, 5}}, onReturn},
+		"6 stops of 14 s":                         {[]fault{absent, {"kill", 7, 21, 0, 5}}, atOnce},
+		"5 empty disks leave no majority of data": {[]fault{absent, {"wipe", 20, 21, 0, 4}}, onReturn},
+		"39 reboots, with one absent":             {[]fault{{"kill", 20, onReturn, 39, 39}, {"reboot", 20, 21, 0, 38}}, atOnce},
+		"38 reboots, with two absent":             {[]fault{{"kill", 20, onReturn, 38, 39}, {"reboot", 20, 21, 0, 37}}, onReturn},
+		"one more witness is enough":              {[]fault{{"isolate", 20, onReturn, 26, 39}, {"pause", 20, 24, 25, 25}, {"reboot", 20, 21, 0, 5}}, 24},
+		"one rejoined in a majority that was cut off": {
+			[]fault{{"isolate", 1, 21, 0, 24}, {"reboot", 2, 3, 0, 0}, absent, {"reboot", 20, 21, 1, 5}}, atOnce,
+		},
+	} {
+		checker := newChecker(Limits{})
+		checker.network = chaintest.NewNetwork(40, 1, 0).Genesis.Network
+		for _, f := range c.faults {
+			record := &history.Fault{Do: f.do, From: timeOf(10 * f.from), Until: timeOf(10 * f.until)}
+			for v := f.first; v <= f.last; v++ {
+				record.Nodes = append(record.Nodes, validatorName(v))
+			}
+			checker.faults = append(checker.faults, record)
+		}
+		checker.addWaitsForWitnesses()
+		for second := uint64(atOnce); second <= onReturn; second++ {
+			if up := checker.majorityUp(timeOf(10*second + 1)); up != (second >= c.runningFrom) {
+				t.Errorf("%s: just after %d s a majority counts as running: %t", name, second, up)
+			}
+		}
+	}
+}
+
+// Of four validators one is empty, and has to wait for another that is cut off. The chain ends at 12 s.
+func TestTheWaitForWitnessesExcusesAHaltAndNoMore(t *testing.T) {
+	for until, rule := range map[time.Duration]string{27 * time.Second: "", 30 * time.Second: halted} {
+		r := newRunLedBy(3)
+		r.fault("isolate", 120, 240, "v3")
+		r.fault("wipe", 120, 130, "v0")
+		r.sendLater(until - 12*time.Second)
+		expectOnlyByDefault(t, r, rule)
+	}
+}
