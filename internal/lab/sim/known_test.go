@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 )
 
@@ -81,20 +80,6 @@ func TestKnownIssueAHotLaneRefusesWithinCapacity(t *testing.T) {
 		t.Fatal(result.Violation)
 	case result.Misses[NeedlessRefusal] > 0:
 		t.Skipf("expected to fail, and did: %v", result.Violation)
-	}
-}
-
-// Few seeds show it. After a change to the protocol, find others with 'kestrel sim --seeds 100000'.
-func TestKnownIssueUnsureValidatorsWaitForAnAbsentOneAfterAStorm(t *testing.T) {
-	for _, seed := range []uint64{96087, 97051} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			switch result := Run(seed, AnyWeather, nil); {
-			case result.Misses[Safety] > 0:
-				t.Fatal(result.Violation)
-			case result.Misses[NoRecovery] > 0:
-				t.Skipf("expected to fail, and did: %v", result.Violation)
-			}
-		})
 	}
 }
 

@@ -193,3 +193,48 @@ func TestAProposerThatStaysMakesWayForARejoinThatItDoesNotHear(t *testing.T) {
 	away.syncTime = 250 * time.Millisecond
 	c.within(8*time.Second, "it votes", func() bool { return away.View().Voting })
 }
+
+// depose cuts the proposer off until another has taken over.
+func (c *cluster) depose() *node {
+	c.t.Helper()
+	deposed := c.proposerAfter(1)
+	c.isolate(deposed)
+	c.untilLockedBeyond(c.others(deposed)[0])
+	c.lose = nil
+	return deposed
+}
+
+func TestAProposerThatHasJustFailedIsPassedOverForAWhile(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	first, second := c.depose(), c.depose()
+	turns := c.proposersOf(16)[1:] // whoever wins the failover finishes the open block
+	c.expect(!slices.Contains(turns, first.Self) && !slices.Contains(turns, second.Self), "after %d and %d had failed, the turns went to %v", first.Self, second.Self, turns)
+	turns = c.proposersOf(12)
+	c.expect(slices.Contains(turns, first.Self) && slices.Contains(turns, second.Self), "later turns went only to %v", turns)
+}
+
+func TestAProposerThatLeavesHandsOverToOneThatHasJustFailed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.depose()
+	c.depose()
+	last := c.proposerAfter(1)
+	last.Leave()
+	c.within(2*time.Second, "it has left", last.Left)
+}
+
+// The new leader closes an overdue block at once, and names itself. Its only voter lacks an entry from before the failover.
+func TestALeaderThatNamesItselfFirstBringsItsVotersUpToDate(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	proposer := c.proposerAfter(3)
+	leader, voter := c.others(proposer)[0], c.others(proposer)[1]
+	voter.election.Leaving = true // so it is not named
+	c.lose = func(p packet) bool { return p.to == voter.Self && p.data[0] == kindRaft && p.from == proposer.Self }
+	c.until("the leader holds more", func() bool { return leader.head().Seq > voter.head().Seq })
+	proposer.dead = true
+	c.until("it has closed the block", func() bool { return leader.head().Closes && leader.head().Proposer() == leader.Self })
+	closed := leader.head().Seq
+	c.within(chain.PartialInterval, "that is locked", func() bool { return leader.locked().Seq >= closed })
+}

@@ -487,3 +487,47 @@ func TestNewcomersThatHaveWaitedSinceBeforeTheirEpochHaveLostNothing(t *testing.
 		c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
 	}
 }
+
+// Validator 1 gets a backup from a moment when validator 0 was rejoining. It cannot tell whether 0's present incarnation came before that one.
+func TestAnOldDisksGuessCostsNoProofThatOthersVouchFor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	rejoining := c.restart(c.nodes[0])
+	c.until("validator 1 has saved the incarnation", func() bool {
+		seen, durable := c.nodes[1].log.Sighted(0)
+		return durable && seen == rejoining.log.Incarnation
+	})
+	backup := c.nodes[1].memory.Clone()
+	c.expectProgress()
+	c.restart(c.nodes[0])
+	c.expectProgress()
+
+	c.nodes[4].dead = true
+	c.start(1, backup)
+	c.restartProcess(c.nodes[0])
+	c.expectProgress()
+}
+
+// Here the guess is right, and the validator that makes it is the only one in touch who knows of the stand-in.
+func TestAWitnessThatRebootedStillTellsOfAStandInThatItNeverSawVote(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	home, knower := c.nodes[0], c.nodes[2]
+	c.isolate(c.nodes[1])
+	standIn := c.start(0, home.memory.Clone())
+	c.until("the stand-in votes", standIn.election.Rejoined)
+	seen, _ := knower.log.Sighted(0)
+	c.expect(seen.ID != 0 && seen.Since == 0, "the witness has saved %+v", seen)
+	knower.dead = true
+	id, acceptance := c.payFinally(standIn)
+
+	c.restart(knower)
+	c.restartProcess(home)
+	c.wire = nil
+	c.isolate(c.nodes[3], c.nodes[4])
+	c.expectHalt(c.nodes[0])
+	c.expect(!c.nodes[0].election.Sure(), "the old disk still counts as proven")
+	c.lose = nil
+	c.expectProgress()
+	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+}

@@ -27,8 +27,8 @@ const (
 	maxSuccessorLag = 4
 	// triesForTheBest is how many rounds may pass without a lock before the best candidate is doubted.
 	triesForTheBest = 3
-	// chokedRest is how long a validator goes without a turn, once it was deposed because its sub-blocks reached nobody.
-	chokedRest = 10 * time.Second
+	// restTime is how long a validator goes without a turn, once it was deposed.
+	restTime = 10 * time.Second
 )
 
 // An Election is one validator's part in choosing the proposers.
@@ -52,6 +52,8 @@ type Election struct {
 	// slow holds still while nobody leads. All must rank the candidates alike, or two would split the vote.
 	slow bool
 	rest rest
+	// passOverUntil is when to name each validator again, after a failover that we saw it cause. It may not know of that itself.
+	passOverUntil [chain.MaxValidators]time.Duration
 	// Leaving says that the validator is about to stop, and wants no more turns.
 	Leaving bool
 	// Stopped says that it has consented to a restart of the chain. It then only gives and takes certified history.
@@ -165,11 +167,17 @@ func (e *Election) State() State {
 // Successors yields, in the order of the rotation, the validators that are live, fit and current. If the epoch is ending, they must also keep their keys.
 //
 // If our news of them is old, they all seem silent or behind. That is no reason to keep the turn, so any that is not gone will do.
+// Those that were lately deposed come last, and only if we have a reason to give the turn up.
 func (e *Election) Successors(ending *chain.SetValidators, newsIsOld bool) iter.Seq[chain.Validator] {
 	return func(yield func(chain.Validator) bool) {
-		for step := 1; step < e.Network.Size(); step++ {
-			v := chain.Validator((int(e.Self) + step) % e.Network.Size())
+		size, steps := e.Network.Size(), e.Network.Size()
+		if ending != nil || newsIsOld || e.Leaving || e.slow {
+			steps += size
+		}
+		for step := 1; step < steps; step++ {
+			v := chain.Validator((int(e.Self) + step) % size)
 			switch p := &e.peers.states[v]; {
+			case v == e.Self || (e.Now < e.passOverUntil[v]) != (step > size):
 			case ending != nil && ending.Touches(v, chain.RemoveValidator, chain.RekeyValidator):
 			case e.detector.Gone(v, e.Now) || !p.Fit:
 			case !newsIsOld && (!e.detector.Peers[v].Live || e.suspects(v) || p.Last.Index+maxSuccessorLag < e.log.Raft.Last().Index):
@@ -200,6 +208,12 @@ func (e *Election) KeepsTerm() bool {
 	return e.log.Head().Next == e.Self && e.log.Leads() && e.ShouldStay()
 }
 
+// owesEntries reports whether we lead, and have locked nothing in our term. Our voters may then lack
+// earlier entries, and would wait for them before they vote again. As a candidate we could send none.
+func owesEntries(log *chainlog.Log) bool {
+	return log.Raft.Leading() && log.Locked().Term < log.Raft.Term()
+}
+
 // rotate starts whatever change of proposer is due.
 //
 // It opens round r+1 only once a majority has synced round r. That keeps a
@@ -211,7 +225,7 @@ func (e *Election) rotate() {
 		e.slow = e.detector.Slow
 	}
 	switch {
-	case head.Closes && head.Term == term && head.Next == e.Self && e.Rejoined() && e.log.CanExtend() && !e.log.EpochIsOver() && !e.KeepsTerm():
+	case head.Closes && head.Term == term && head.Next == e.Self && e.Rejoined() && e.log.CanExtend() && !e.log.EpochIsOver() && !e.KeepsTerm() && !owesEntries(e.log):
 		e.campaign(round + 1)
 	case e.opensEpoch(term) && e.Network.Base.Next == e.Self && e.Rejoined() && e.log.CanExtend() && e.log.HasBase():
 		e.campaign(round)
@@ -240,14 +254,17 @@ func (e *Election) campaign(round chain.Round) {
 func (e *Election) failOver(round chain.Round) {
 	if e.mayJoin(e.log.Raft.Term().Round()) {
 		e.failures = min(e.failures+1, maxFailures)
+		if v, ok := e.Proposer(); ok {
+			e.passOverUntil[v] = e.Now + restTime
+		}
 	}
 	e.openRound(round)
 }
 
 func (e *Election) openRound(round chain.Round) {
 	if e.isChoked() {
-		e.rest = rest{until: e.Now + chokedRest, at: e.log.Raft.Last()}
-		e.Logger.Warn("giving up proposing for a while: our sub-blocks reach no other validator", "for", chokedRest)
+		e.rest = rest{until: e.Now + restTime, at: e.log.Raft.Last()}
+		e.Logger.Warn("giving up proposing for a while: our sub-blocks reach no other validator", "for", restTime)
 	}
 	e.progressAt, e.holding = e.Now, 0
 	e.log.Raft.Raise(round.Start())

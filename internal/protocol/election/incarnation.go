@@ -105,6 +105,8 @@ func (r *rejoin) hasReplaced(v chain.Validator, i chainlog.Incarnation) bool {
 func (e *Election) ReceiptFor(v chain.Validator) Receipt {
 	peer := &e.peers.states[v]
 	switch latest, durable := e.log.Sighted(v); {
+	case e.outdated[v] && latest.Since == 0 && !e.Sure() && (e.Now-e.bootedAt <= stragglerGrace || e.peers.canJudge(v)):
+		// We only guess, and from a disk that may be old itself. To say nothing is as safe as a cut link: we are no witness of the peer's.
 	case e.outdated[v]:
 		return Receipt{Verdict: Superseded, ID: peer.Incarnation.ID}
 	case durable && latest.ID != 0 && peer.Trust != chainlog.DiskRejoined:
@@ -119,6 +121,17 @@ func (e *Election) ReceiptFor(v chain.Validator) Receipt {
 		return receipt
 	}
 	return Receipt{}
+}
+
+// canJudge reports whether the other live peers that are sure of their disks are a majority with this one. One of them would know of any later incarnation.
+func (p *peers) canJudge(peer chain.Validator) bool {
+	judges := 0
+	for v, s := range p.living() {
+		if v != peer && s.Trust >= chainlog.DiskProven && !s.DiskStuck && !s.Stopped {
+			judges++
+		}
+	}
+	return 1+judges >= p.detector.Quorum()
 }
 
 // takeSightings saves what a witness knows of the seats that we do not hear ourselves. We may have been among those

@@ -57,6 +57,8 @@ type ranking struct {
 	peers, ahead int
 	// chokedAhead counts those of the better candidates that owe their place to entries which nobody else can complete.
 	chokedAhead int
+	// longer and asLong count those whose logs go beyond ours, and as far.
+	longer, asLong int
 	// shortest is the end of the shortest log among them.
 	shortest raftlog.Place
 }
@@ -68,6 +70,11 @@ func (r *ranking) add(v chain.Validator, s *State, wellLinked bool) {
 	}
 	if r.peers++; s.Last.Compare(r.shortest) < 0 {
 		r.shortest = s.Last
+	}
+	if order := s.Last.Compare(r.own.Last); order > 0 {
+		r.longer++
+	} else if order == 0 {
+		r.asLong++
 	}
 	if wellLinked && r.outranksUs(v, s) {
 		if r.ahead++; s.endsChoked(v) {
@@ -99,8 +106,10 @@ func (r *ranking) outranksUs(v chain.Validator, s *State) bool {
 // nobody, and has the longest log again afterwards. So after some tries every other round goes to the runner-up.
 // One that says itself that it is choked is passed over at once, if the others are a majority without it.
 func (r *ranking) isOurs(quorum int, lastGood chain.Round) bool {
+	// While every vote is needed, only one with the longest log can win.
+	runnerUpCanWin := r.peers >= quorum || r.longer == 0 && r.asLong > 0
 	passedOver := 0
-	if r.round >= lastGood+triesForTheBest {
+	if r.round >= lastGood+triesForTheBest && runnerUpCanWin {
 		passedOver = int(r.round % 2)
 	} else if r.peers >= quorum {
 		return r.ahead == r.chokedAhead && !r.own.endsChoked(r.self)

@@ -72,3 +72,17 @@ func TestARoundIsHopelessOnlyOnAMajoritysWord(t *testing.T) {
 		}
 	}
 }
+
+// Two of five validators have no fence, and the round is the runner-up's.
+func TestNoRoundGoesToARunnerUpThatCannotWin(t *testing.T) {
+	t.Parallel()
+	for indexes, want := range map[[3]uint64]chain.Validator{{8, 7, 7}: 0, {7, 8, 8}: 2, {7, 7, 7}: 1} {
+		states := make([]State, 5)
+		for v, index := range indexes {
+			states[v] = State{HardState: chainlog.HardState{Last: raftlog.Place{Term: chain.Round(10).Term(0), Index: index}}, Fence: 1, Fit: true}
+		}
+		if got := campaigners(13, 10, states); !slices.Equal(got, []chain.Validator{want}) {
+			t.Errorf("with logs that end at %v, validators %v campaign, want %d", indexes, got, want)
+		}
+	}
+}

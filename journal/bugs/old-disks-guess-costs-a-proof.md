@@ -1,0 +1,19 @@
+# An old disk's guess cost a sound validator its proof, and the chain waited
+
+**Found by** a sweep of 100,000 simulated runs, as seed 96087. Seed 97051 looked the same, and was a mistake of the simulator's.
+
+**How it showed.** Of seven validators one was dead, one empty and one on a backup. The other four had sound disks, two of them just restarted. Nothing became final until the dead one returned.
+
+**Cause.** The backup was taken while one of those two was rejoining, so it held that validator's earlier [incarnation](known-moved-and-back.md), without the round in which that rejoined.
+Such a witness cannot tell which incarnation came first, so it told the validator that it had been superseded. That one gave up its proof, although three sure witnesses had just accepted it.
+
+**Fix.** A witness whose own disk is in doubt keeps such a guess to itself while enough others are sure of theirs, and for its first 1.5 s, in which it finds that out.
+It still takes the validator's disk for an old one, and is no witness for it. So nobody believes more than before: the validator goes on exactly as if their link were cut, and the rules allow for any cut.
+
+**Seed 97051.** A newcomer had rejoined by history alone, behind held links, when the next epoch began. It [must then rejoin again](../../docs/epochs.md#old-disks), since its witnesses may have forgotten later epochs.
+The simulator still counted it as sure, and so left only two others running, of five. That is the [known wait](known-majority-waits-after-stop.md).
+The simulator now counts a validator as unsure if it enters an epoch without having counted any votes, and in no other new case.
+
+**Cost.** A validator that has really moved, and whose only witness to that has rebooted, may learn of it 1.5 s later. It has too few witnesses meanwhile.
+
+**Test.** `TestAnOldDisksGuessCostsNoProofThatOthersVouchFor` in `internal/protocol/consensus`. `TestAWitnessThatRebootedStillTellsOfAStandInThatItNeverSawVote` guards the case in which the guess is right.
