@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -209,13 +210,50 @@ func (list EpochProofs) Append(b []byte) []byte {
 	return b
 }
 
-// Read reads what Append wrote.
-func (list *EpochProofs) Read(d *Decoder) {
-	*list = make(EpochProofs, d.Count(int(MaxEpoch), HeaderSize))
-	for i := range *list {
-		(*list)[i] = new(EpochProof)
-		(*list)[i].Read(d)
+const (
+	// packFrom is how many acts a list of proofs must repeat to be packed. Any other keeps the form that every build reads.
+	packFrom = 256
+	// packedList is added to the count of a packed list.
+	packedList = 1 << 31
+)
+
+// Pack is Append for a message. Each proof repeats the succession in the one before, so a list would grow as the
+// square of the chain's age. In a packed list a flag before each proof says that it holds only the acts which it adds.
+func (list EpochProofs) Pack(b []byte) []byte {
+	same := func(x, y *Act) bool { return x == y || bytes.Equal(x.Append(nil), y.Append(nil)) }
+	packed, repeats := be.AppendUint32(b, packedList+uint32(len(list))), 0
+	var previous []*Act
+	for _, p := range list {
+		short := *p
+		adds := len(previous) <= len(p.Succession) && slices.EqualFunc(previous, p.Succession[:len(previous)], same)
+		if adds {
+			short.Succession, repeats = p.Succession[len(previous):], repeats+len(previous)
+		}
+		packed, previous = short.Append(AppendBool(packed, adds)), p.Succession
 	}
+	if repeats < packFrom {
+		return list.Append(b)
+	}
+	return packed
+}
+
+// Read reads what Append or Pack wrote.
+func (list *EpochProofs) Read(d *Decoder) {
+	count, repeats := d.Uint32(), 0
+	packed := count >= packedList
+	count %= packedList
+	d.Require(count <= uint32(MaxEpoch), "too many items")
+	var succession []*Act // The proofs share its array, so that a short message cannot stand for a large value.
+	for *list = (EpochProofs{}); count > 0 && !d.Failed(); count-- {
+		if !packed || !d.Bool() {
+			succession = nil
+		}
+		p := new(EpochProof)
+		p.Read(d)
+		succession, repeats = append(succession, p.Succession...), repeats+len(succession)
+		p.Succession, *list = slices.Clip(succession), append(*list, p)
+	}
+	d.Require(!packed || repeats >= packFrom, "a list that need not be packed")
 }
 
 // Committees returns those of all the epochs that led to the latest, from the genesis on. The caller must not change the list.

@@ -389,7 +389,7 @@ func (c *Client) giveRestart(ctx context.Context, l *link, proofs chain.EpochPro
 		return p != nil && p.Act != nil && p.Act.Digest() == proofs[len(proofs)-1].Act.Digest()
 	}
 	for count := 1; ; count = min(2*count, len(proofs)) {
-		err := c.call(ctx, l, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Append(nil), Beginning: certificate}, &answer)
+		err := c.call(ctx, l, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Pack(nil), Beginning: certificate}, &answer)
 		if err == nil {
 			if answer, err = c.allEpochs(ctx, l); err != nil || slices.ContainsFunc(answer.Proofs, isOurs) {
 				return err

@@ -183,7 +183,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		if !known { // the proofs hold the validators' addresses
 			return nil
 		}
-		return writeMessage(conn, proofsLackedBy(&theirs, network).Append(nil))
+		return writeMessage(conn, proofsLackedBy(&theirs, network).Pack(nil))
 	}
 	listen := func() error { return d.learn(conn, known, warned.beginning) }
 	switch {
@@ -191,7 +191,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		if outrun != nil && theirs.Pending.Act == theirs.Restart { // it may have skipped our warning
 			listen = func() error { return skipMessage(conn) }
 		}
-		return inTurn(dialled, func() error { return writeMessage(conn, d.proofsFor(&theirs, known).Append(nil)) }, listen)
+		return inTurn(dialled, func() error { return writeMessage(conn, d.proofsFor(&theirs, known).Pack(nil)) }, listen)
 	case theirs.Epoch > ours.Epoch:
 		return listen()
 	case theirs.Epoch < ours.Epoch:

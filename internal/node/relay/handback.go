@@ -57,7 +57,7 @@ func (d *downstream) handBack(want wantBack) int {
 	if want.from != 0 {
 		run = catchup.Certified(r, d.follower.config.Store).ReadReceipts(want.from)
 	}
-	answer := run.Append(lock.Certificate.Append(r.Begun().ProofsAfter(want.epoch).Append(nil)))
+	answer := run.Append(lock.Certificate.Append(r.Begun().ProofsAfter(want.epoch).Pack(nil)))
 	for part := range slices.Chunk(answer, pieceSize) {
 		d.send(piece{data: part}.encode())
 	}

@@ -209,7 +209,7 @@ func (c *chunk) encode() []byte {
 }
 
 func (e *epochs) encode() []byte {
-	b := e.proofs.Append([]byte{kindEpochs})
+	b := e.proofs.Pack([]byte{kindEpochs})
 	if e.beginning == nil {
 		return b
 	}

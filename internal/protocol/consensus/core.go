@@ -209,7 +209,7 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 		c.onCatchUp(from, m)
 	case *wantEpochs:
 		if m.known < c.Network.Epoch && !c.Replica.IsOutrun() {
-			c.answer(from, func() []byte { return c.Network.ProofsAfter(m.known).Append([]byte{wire.KindEpochs}) })
+			c.answer(from, func() []byte { return c.Network.ProofsAfter(m.known).Pack([]byte{wire.KindEpochs}) })
 		}
 	case *chain.EpochProofs:
 		if err := c.Replica.LearnFromPeer(c.heard[from].locked, *m); err != nil && c.log.Store.Err() == nil {

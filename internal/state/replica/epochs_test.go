@@ -598,6 +598,37 @@ func FuzzEpochProofs(f *testing.F) {
 	})
 }
 
+func TestAMessageHoldsEachActOfTheSuccessionOnce(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	operators := network.OperatorKeys
+	for i := range 30 { // a company changes, and so do its keys
+		successor := chain.NewKey([32]byte{'o', byte(i)})
+		node.FinalizeActs(network.Act(uint64(i), &chain.SetOperators{Operators: []chain.PublicKey{successor.Public()}}, operators...))
+		operators = []chain.PrivateKey{successor}
+		change := node.ValidatorsAct(network.Rekey(0))
+		node.FinalizeActs(network.Act(change.Version, change.Change, successor))
+		node.EnterEpoch()
+	}
+	all := node.Network().ProofsAfter(0)
+	if young := all[:10]; !slices.Equal(young.Pack(nil), young.Append(nil)) {
+		t.Error("an earlier build cannot read the proofs of a young chain")
+	}
+	if early, late := len(all[:25].Pack(nil))/25, len(all.Pack(nil))/len(all); late > early {
+		t.Errorf("a proof takes %d bytes among 25, and %d among %d", early, late, len(all))
+	}
+	for name, proofs := range map[string]chain.EpochProofs{"all": all, "the later ones": all[15:], "a succession that shrinks": append(all[1:], all[0])} {
+		decoded, err := chain.Decode[chain.EpochProofs](proofs.Pack(nil))
+		if err != nil || !slices.Equal(decoded.Append(nil), proofs.Append(nil)) {
+			t.Fatalf("%s: the proofs have changed on their way: %v", name, err)
+		}
+	}
+	decoded, _ := chain.Decode[chain.EpochProofs](all.Pack(nil))
+	follower := network.NewNode(replica.Options{})
+	if expectError(t, "learning", follower.Learn(*decoded...), nil); follower.Network().Epoch != 30 {
+		t.Errorf("a new node reaches epoch %d", follower.Network().Epoch)
+	}
+}
+
 // Rival proofs could otherwise undo each other in turn, and be verified thousands of times in one list.
 func TestProofsOfEpochsMustRise(t *testing.T) {
 	network, node := newNode(replica.Options{})
