@@ -1,6 +1,6 @@
 # Links that shrink still drop accepted payments
 
-This is [a known issue](../../docs/known-issues.md#load). This entry records a fix that made it rarer and smaller.
+This is [a known issue](../../docs/known-issues.md#load). This entry records a fix that made it rarer and smaller. [A later one](statuses-flood-thin-links.md) went further.
 
 **Found by** an independent check of clients' histories: `history/known-thin-links`.
 

@@ -1,6 +1,6 @@
 # A path whose MTU shrinks can hold sub-blocks until they are dropped
 
-This is [a known issue](../../docs/known-issues.md#load), and this entry records a cure that was undone.
+This is [a known issue](../../docs/known-issues.md#load), and this entry records a cure that was undone, and a later one that has made it rarer.
 
 **Found by** an independent test of the fixes to the transport: `history/shrinking-mtu-drops-accepted`, which shows it only by chance.
 
@@ -16,4 +16,8 @@ On steady uplinks of 1.1 Mbit/s, three of six runs dropped payments, against non
 That needs no fault at all, so the change was undone. Such links still drop payments without it, as they did before.
 In six runs side by side on a busy machine, c6bd9ba dropped some twice (65 and 105) and ca81883 once (45). They paid 34,600 and 36,600 on average.
 
-**Test.** Both scripts are expected to fail, by chance.
+**The later fix** diverts nothing by itself, and only gets the probes' verdict sooner. A message that loses a second packet ends the path's rest, and a lost probe is followed by the next at once. Neither happens within a second of a queue.
+In 48 simulated seeds of the script's fault, none had a drop, against 3. Five had refusals, against 11. That is too few to call it cured.
+In a model of the short queues, 6 of 48 seeds had a late verdict against 8, and one a drop against none. [The scorecard](statuses-flood-thin-links.md) was compared for three changes together.
+
+**Tests.** `TestAPathThatHasJustPassedIsFoundFaultyWithinAFewRoundTrips` in `internal/transport/datagram`. Both scripts are expected to fail, by chance.

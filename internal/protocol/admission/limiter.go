@@ -26,6 +26,8 @@ const (
 	windowMemory = 250 * time.Millisecond
 	// leastBurst is how many payments even the most limited lane can take at once.
 	leastBurst = 10
+	// busyBurst replaces it while the links are late and short of room. Forty lanes' leastBurst is a whole beat at 4,000 payments a second.
+	busyBurst = 2
 	// maxHold is the longest that a payment waits for its signature check, or for a lane that is out of touch.
 	maxHold = 250 * time.Millisecond
 	// LongestHold is the longest that it waits for room in one that is not. A window opens, and a false alarm passes, in a few round trips.
@@ -194,6 +196,9 @@ func (l *Limiter) takeToken(now time.Duration, bulk bool) bool {
 	depth := max(limit*health.Smoothing.Seconds(), leastBurst)
 	if now >= l.refusingUntil {
 		depth = max(depth/4, leastBurst) // a burst can wait, and must not pass a limit that has just fallen
+	}
+	if l.share.linksLate {
+		depth = max(limit*health.Smoothing.Seconds()/4, busyBurst)
 	}
 	l.tokens = min(l.tokens+limit*max(now-l.filledAt, 0).Seconds(), depth)
 	l.filledAt = max(now, l.filledAt)

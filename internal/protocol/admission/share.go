@@ -33,6 +33,8 @@ type share struct {
 	wanted float64
 	// chainShort says that the lanes together want more than the chain has room for, and linksShort that the links are the reason.
 	chainShort, linksShort bool
+	// linksLate says that the links are short, and sub-blocks are already later than they are meant to be.
+	linksLate bool
 	// shut says that the lane is so late that anything more would probably miss its block, so not even the least is admitted.
 	shut bool
 	// crowded says that it is the load which limits the lane, and not a fault.
@@ -69,6 +71,7 @@ func (r *resources) findShare(elapsed time.Duration, load *health.Load, demand f
 	}, cautious)
 	if room := min(machines, links); total > room {
 		s.chainShort, s.linksShort = true, links < machines
+		s.linksLate = s.linksShort && load.Received.Lateness > health.BusyLink
 		s.limit = min(ownLimit, max(fairLevel(append(slices.Clip(load.Demands), s.wanted), room), leastLimit))
 	}
 	s.limit = min(s.limit, r.rushLimit(elapsed, load))

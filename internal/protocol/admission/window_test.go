@@ -310,3 +310,20 @@ func TestARoundTripThatHasGrownMakesNothingOverdue(t *testing.T) {
 		t.Errorf("it refused %d, and holds %d", q.refusals, len(q.held))
 	}
 }
+
+func TestALaneHasNoBurstToSpendOnLinksThatHaveJustFilled(t *testing.T) {
+	var l Limiter
+	load := health.Load{Demands: slices.Repeat([]float64{125}, 39), Received: health.Flow{Rate: 3000, Lateness: 120 * ms}}
+	now := time.Second
+	for range 10 {
+		now += observeInterval
+		l.Observe(now, load, true)
+	}
+	admitted := 0
+	for l.take(now, false) {
+		admitted++
+	}
+	if admitted == 0 || admitted > busyBurst {
+		t.Errorf("it admitted %d at once", admitted)
+	}
+}

@@ -81,9 +81,9 @@ func (l *Log) CastVotes() {
 	l.votes.durable = nil
 }
 
-// TellVotes returns the votes for a status: our latest, and those before it that we have not sent yet or that could still lock something.
+// VotesToTell returns the votes for a status: our latest, and those before it that we have not sent yet or that could still lock something.
 // Those of earlier epochs are left out. The epoch's proof has replaced them, and they may be for a chain that we have left.
-func (l *Log) TellVotes() []SignedBallot {
+func (l *Log) VotesToTell() []SignedBallot {
 	own := l.votes.latest[l.Self]
 	for len(own) > 0 && own[0].Term.Epoch() < l.Network.Epoch {
 		own = own[1:]
@@ -91,9 +91,11 @@ func (l *Log) TellVotes() []SignedBallot {
 	for len(own) > 1 && own[0].Seq <= l.Locked().Seq && len(own) > l.votes.untold {
 		own = own[1:]
 	}
-	l.votes.untold = 0
 	return own
 }
+
+// ToldVotes notes that those have gone to every peer.
+func (l *Log) ToldVotes() { l.votes.untold = 0 }
 
 // HearVote counts a vote, and locks its partial block if it completes a majority.
 func (l *Log) HearVote(voter chain.Validator, vote SignedBallot) {

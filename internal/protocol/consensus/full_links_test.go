@@ -219,3 +219,19 @@ func TestAProposerWhoseOwnLinkIsFullHandsOverThoughAllSeemSilent(t *testing.T) {
 		c.expect(stays != full, "with a full link: %v, it named itself: %v", full, stays)
 	}
 }
+
+func TestOnlyThePeerThatWasSilentGetsAStatusAheadOfTime(t *testing.T) {
+	c := newCluster(t, 5)
+	const listener, silent, other = 0, 1, 2
+	c.lose = func(p packet) bool { return p.from == silent && p.to == listener }
+	c.run(health.SilenceLimit + 50*time.Millisecond)
+	var statuses [5]int
+	c.lose = func(p packet) bool {
+		if p.from == listener && p.data[0] == wire.KindStatus {
+			statuses[p.to]++
+		}
+		return false
+	}
+	c.run(2 * health.HeartbeatInterval)
+	c.expect(statuses[silent] == statuses[other]+1, "the peers got %v statuses", statuses)
+}

@@ -64,7 +64,7 @@ func (n *node) partials() []*chain.Partial {
 }
 
 // ownVotes returns the votes that its next status would carry. It asks a copy of the log, which takes them for told.
-func (n *node) ownVotes() []chainlog.SignedBallot { return new(*n.log).TellVotes() }
+func (n *node) ownVotes() []chainlog.SignedBallot { return n.log.VotesToTell() }
 
 // hearsCandidate reports whether it would consider a request for votes in the round. If not, asking changes nothing.
 func (n *node) hearsCandidate(round chain.Round, candidate *node) bool {

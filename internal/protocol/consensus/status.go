@@ -75,17 +75,25 @@ func (c *Core) statusInterval(s election.State) time.Duration {
 
 func (c *Core) tellPeers() {
 	state := c.election.State()
-	if !c.News && !state.NewsSince(c.told) && c.Now-c.toldAt < c.statusInterval(state) {
+	toAll := c.News || state.NewsSince(c.told) || c.Now-c.toldAt >= c.statusInterval(state)
+	if !toAll && !c.health.OwesEcho() {
 		return
 	}
-	c.told, c.toldAt, c.News = state, c.Now, false
 	s := status{
 		health: c.health.Status(c.Clock.Report(c.time, c.log.TimeFloor())), state: state, locked: c.log.Locked().Seq,
-		protocol: c.Replica.Protocol(), nextKey: c.seat.nextKey(c.Key), lane: c.mempool.LaneEnd(), votes: c.log.TellVotes(),
+		protocol: c.Replica.Protocol(), nextKey: c.seat.nextKey(c.Key), lane: c.mempool.LaneEnd(), votes: c.log.VotesToTell(),
+	}
+	if toAll {
+		c.told, c.toldAt, c.News = state, c.Now, false
+		c.health.ToldAll()
+		c.log.ToldVotes()
 	}
 	shared := s.encodeShared()
 	received, holdings := c.mempool.Received()
 	for v := range c.health.Others() {
+		if !toAll && !c.health.AwaitsEcho(v) {
+			continue
+		}
 		if s.ack, s.receipt, s.holdings = c.health.Ack(v, received[v]), c.election.ReceiptFor(v), nil; c.mempool.NeedsHoldings(v) {
 			s.holdings = holdings
 		}

@@ -45,6 +45,8 @@ type Monitor struct {
 	backloggedUntil time.Duration
 	// recoveringUntil is when our latest absence no longer explains why we are late.
 	recoveringUntil time.Duration
+	// echoesOwed says that some peer's awaitsEcho is set.
+	echoesOwed bool
 }
 
 // Progress says how far a validator has got: the seq of its lock, and the index at which its log ends.
@@ -58,6 +60,8 @@ type peerProgress struct {
 	queuedUntil time.Duration
 	// queueingUntil is queueMemory after one of its heartbeats last waited longer than standingQueue.
 	queueingUntil time.Duration
+	// awaitsEcho says that it has spoken after a silence, and has had no status from us since.
+	awaitsEcho bool
 }
 
 // NewMonitor returns a monitor that has heard from nobody yet.

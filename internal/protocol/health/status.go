@@ -24,12 +24,23 @@ type Ack struct {
 
 // Status returns what to tell the peers now.
 func (m *Monitor) Status(clock chaintime.Report) Status {
-	m.told = m.own
+	m.echoesOwed = false
 	return Status{Heartbeat{Boot: m.boot, SentAt: m.env.Now, Clock: clock, Reach: m.reach}, m.own}
 }
 
+// ToldAll notes that the next Status goes to every peer.
+func (m *Monitor) ToldAll() { m.told = m.own }
+
+// OwesEcho reports whether AwaitsEcho holds for any peer.
+func (m *Monitor) OwesEcho() bool { return m.echoesOwed }
+
+// AwaitsEcho reports whether a peer has spoken after a silence, and cannot count on us before it has our next status.
+// That is no news for the others. On full links many peers seem silent, and a status to all for each would fill those further.
+func (m *Monitor) AwaitsEcho(v chain.Validator) bool { return m.progress[v].awaitsEcho }
+
 // Ack returns what to tell one of them, whose lane has arrived up to the mark.
 func (m *Monitor) Ack(to chain.Validator, received chain.Mark) Ack {
+	m.progress[to].awaitsEcho = false
 	return Ack{m.Peers[to].echoAt(m.env.Now), received, m.flows.lateness(m.env.Now, to)}
 }
 
@@ -40,7 +51,7 @@ func (m *Monitor) Hear(from chain.Validator, s *Status, ack *Ack, progress Progr
 		return false
 	}
 	if p.Progress = progress; silence > SilenceLimit && silence < arrived {
-		p.absentAt, m.env.News = arrived, true // it cannot count on us before it has our echo
+		p.absentAt, p.awaitsEcho, m.echoesOwed = arrived, true, true
 	}
 	if ack.Lateness > BusyLink/2 {
 		p.queuedUntil = arrived + busyMemory

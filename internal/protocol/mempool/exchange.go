@@ -125,6 +125,9 @@ func (x *exchange) request(needs []spread.Need, last uint64, proposing bool) {
 			sources = append(sources, spread.Source{Validator: v, RoundTrip: p.Distance(), Queue: x.health.AnswerDelay(v), Behind: x.health.Lags(v, last)})
 		}
 	}
+	if x.health.Limited() {
+		x.repairer.ExcuseAll()
+	}
 	requests, wake := x.repairer.Step(x.Now, needs, sources, x.health.BeatTime())
 	x.deferred = slices.DeleteFunc(x.deferred, func(request deferredRequest) bool { return request.until < x.Now })
 	for _, request := range requests {

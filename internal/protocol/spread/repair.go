@@ -83,6 +83,7 @@ type Request struct {
 type Repairer struct {
 	self    chain.Validator
 	repairs map[chain.Ref]repair
+	silent  silences
 }
 
 type repair struct {
@@ -91,10 +92,17 @@ type repair struct {
 	// urgent says that a partial block has waited for it.
 	urgent bool
 	tries  int
+	// asked is whom the last try went to. owed says that this one certainly has the sub-block, and that the try has not run out.
+	asked chain.Validator
+	owed  bool
 }
 
 // NewRepairer returns a validator's repairer.
 func NewRepairer(self chain.Validator) *Repairer { return &Repairer{self: self} }
+
+// ExcuseAll forgets who has not answered. Call it before each Step while lanes are short of room. A full
+// link explains a missing answer then, and asking another would bring a second copy, where asking again does not.
+func (r *Repairer) ExcuseAll() { r.silent = silences{} }
 
 // Step takes all present needs. It returns the requests to send, and when to call again.
 // lateness is how late sub-blocks are reaching us just now.
@@ -108,7 +116,7 @@ func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, laten
 	slices.SortStableFunc(needs, func(a, b Need) int {
 		return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.Lane-r.self, b.Lane-r.self))
 	})
-	around := newSurroundings(r.self, sources)
+	all, answering := newSurroundings(r.self, sources), newSurroundings(r.self, r.silent.without(now, sources))
 	repairs, unanswered := make(map[chain.Ref]repair, len(needs)), 0
 	// One sub-block from each lane makes the lateness that we see. Two from each are a whole beat, which a thin link cannot take at once.
 	window := min(max(int(time.Duration(1+len(sources))*repairQueue/(lateness+1)), leastUnanswered), 2*(1+len(sources)))
@@ -116,15 +124,17 @@ func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, laten
 		if _, repeated := repairs[need.Ref]; repeated {
 			continue
 		}
-		state, known := r.repairs[need.Ref]
-		if !known {
-			state.since = now
-		}
-		if need.Rank == 0 && !state.urgent {
-			state = repair{since: state.since, at: min(state.at, now+reorderWait), tries: min(state.tries, 1), urgent: true}
+		state := r.review(now, need)
+		if r.silent.has(now, need.Lane) { // its lane is not waiting in a queue
+			need.Late = min(need.Late, lateness)
 		}
 		if now >= state.due(need) && unanswered < window {
+			around := &answering
+			if state.tries%3 == 2 { // a silent one may be the only holder
+				around = &all
+			}
 			source, hops := around.source(need, state.tries)
+			state.asked, state.owed = source.Validator, need.Holders.Has(source.Validator)
 			state.at = now + source.RoundTrip + time.Duration(hops)*(answerTime+min(source.Queue+need.Late, longestWait))<<min(state.tries/3, 4)
 			requests = addRequest(requests, source.Validator, need.Ref)
 			state.tries++
@@ -137,6 +147,23 @@ func (r *Repairer) Step(now time.Duration, needs []Need, sources []Source, laten
 	}
 	r.repairs = repairs
 	return requests, wake
+}
+
+// review returns how far a need's repair has got, and notes what that says about the sources.
+func (r *Repairer) review(now time.Duration, need Need) repair {
+	state, known := r.repairs[need.Ref]
+	if !known {
+		state.since = now
+		r.silent.prolong(now, need.Lane)
+	}
+	if state.owed && now >= state.at {
+		state.owed = false
+		r.silent.note(now, state.asked)
+	}
+	if need.Rank == 0 && !state.urgent {
+		state.at, state.tries, state.urgent = min(state.at, now+reorderWait), min(state.tries, 1), true
+	}
+	return state
 }
 
 // due returns when to ask, or ask again.

@@ -45,6 +45,8 @@ type Message struct {
 	lost                 []int
 	// spare is how many more of its packets may be lost before one must be sent again.
 	spare int
+	// losses counts its packets that were lost.
+	losses int
 	// cut holds the shards' bytes. Only the goroutine that writes packets touches it.
 	cut [][]byte
 }
@@ -155,8 +157,8 @@ func (f *flow) sent(now time.Time, p *Packet) (ask bool) {
 	return ask
 }
 
-// acknowledge takes the peer's word on all packets up to the highest that it has.
-func (f *flow) acknowledge(now time.Time, highest uint64, a acknowledgement) {
+// acknowledge takes the peer's word on all packets up to the highest that it has. It reports whether a message has lost one, and not its first.
+func (f *flow) acknowledge(now time.Time, highest uint64, a acknowledgement) (lostAgain bool) {
 	if a.rerouted {
 		f.window.Restore()
 	}
@@ -169,6 +171,8 @@ func (f *flow) acknowledge(now time.Time, highest uint64, a acknowledgement) {
 			continue
 		}
 		f.window.Lost(now, p.Packet, feedback)
+		p.message.losses++
+		lostAgain = lostAgain || p.message.losses > 1
 		if m := p.message; m.spare > 0 {
 			m.spare--
 		} else if m.lost = append(m.lost, p.index); !slices.Contains(f.queue, m) {
@@ -176,4 +180,5 @@ func (f *flow) acknowledge(now time.Time, highest uint64, a acknowledgement) {
 		}
 	}
 	f.flying = slices.Delete(f.flying, 0, covered)
+	return lostAgain
 }

@@ -7,6 +7,8 @@ const (
 	faultyDoubt, mostDoubt = 3, 6
 	// These follow a probe: while the verdict is open, on a path that keeps losing them, and on one that has passed.
 	probePause, faultyPause, passedPause = 50 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second
+	// queuePause follows a report of a long queue. A probe that is lost there proves nothing, and takes the room of a sub-block.
+	queuePause = 150 * time.Millisecond
 	// queueMemory is how long losses are blamed on a queue that has been seen. It may have drained before they are reported.
 	queueMemory = time.Second
 )
@@ -32,12 +34,29 @@ func (p *prober) due(now time.Time) bool { return !p.passed && !p.out && !now.Be
 
 func (p *prober) sent(sequence uint64) { p.out, p.sequence = true, sequence }
 
+// calm reports whether no recent queue explains a loss.
+func (p *prober) calm(now time.Time) bool { return now.Sub(p.queuedAt) >= queueMemory }
+
+// noteQueue takes the queueing delay that the peer reports. A faulty path goes on probing, since its own copies by TCP may be the queue.
+func (p *prober) noteQueue(now time.Time, queued time.Duration) {
+	if queued < congestedDelay {
+		return
+	}
+	if p.queuedAt = now; !p.faulty && p.nextAt.Before(now.Add(queuePause)) {
+		p.nextAt = now.Add(queuePause)
+	}
+}
+
+// suspect ends the rest of a path that has passed, because one message keeps losing packets.
+func (p *prober) suspect(now time.Time) {
+	if p.doubt == 0 && p.calm(now) {
+		p.passed, p.nextAt = false, now
+	}
+}
+
 // acknowledge takes the peer's word on all packets up to the highest that it has.
 func (p *prober) acknowledge(now time.Time, highest uint64, a acknowledgement) {
-	if a.queued >= congestedDelay {
-		p.queuedAt = now
-	}
-	if a.keepsLosing() && now.Sub(p.queuedAt) >= queueMemory {
+	if a.keepsLosing() && p.calm(now) {
 		*p = prober{faulty: true, doubt: mostDoubt, nextAt: now.Add(faultyPause)}
 	}
 	if !p.out || highest < p.sequence {
@@ -52,6 +71,8 @@ func (p *prober) acknowledge(now time.Time, highest uint64, a acknowledgement) {
 		p.faulty = p.faulty || p.doubt >= faultyDoubt
 		if p.doubt == mostDoubt {
 			p.nextAt = now.Add(faultyPause)
+		} else if !p.faulty && p.calm(now) {
+			p.nextAt = now // sub-blocks may be waiting for the verdict
 		}
 	case p.doubt > 1:
 		p.doubt--

@@ -73,7 +73,10 @@ func (s *session) arrived(now time.Time, clock timestamp, p *packet) (newest boo
 	}
 	if last := s.sequence - 1; p.hasAck {
 		highest := last - uint64(uint16(last)-p.ack.highest)
-		s.flow.acknowledge(now, highest, p.ack)
+		s.prober.noteQueue(now, p.ack.queued)
+		if s.flow.acknowledge(now, highest, p.ack) {
+			s.prober.suspect(now)
+		}
 		s.prober.acknowledge(now, highest, p.ack)
 	}
 	s.heard, s.heardStamp, s.owesEcho = now, p.sent, true

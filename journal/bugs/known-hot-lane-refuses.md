@@ -1,0 +1,27 @@
+# A very busy lane refuses although its link has room
+
+This is [a known issue](../../docs/known-issues.md#load). This entry records its cause, and what is known of the other seeds that failed in a sweep of 100,000.
+
+**Found by** `kestrel sim --seeds 100000`, in which 33 seeds failed. Seeds 2144, 3333, 5499 and 9536 were traced, and 18 more fail with the same message.
+
+**How it shows.** One lane of 16 to 20 gets 600 payments a second, which is three quarters of all. Its uplink is only 50 to 60% used, and yet it refuses.
+
+**Cause.** The lane sends most of a beat's payments as one sub-block. Its five or six copies take about 50 ms to leave, and a relay then sends up to seven more. So the lane is about 100 ms late without any standing queue, and its limit is meant to keep that under 85.
+The proposer has its copy first, and names it. Some of the others then ask the owner for it, and the answers fill its link for another 100 ms. At 170 ms late the limit falls to 5 a second.
+That reading stays until a newer sub-block replaces it, while the link is idle. The payments that are held then reach their 500 ms, and are refused.
+
+**What was tried.** Asking the owner last cured 3 of 12 failing seeds, which any change might. Cutting at 16 payments while only this lane is late cured 11.
+It was not judged on other seeds or at full load, where smaller sub-blocks cost processor time, so it was not kept. It is the next thing to try.
+
+**The other seeds** were only read, and not traced to the end.
+
+| seeds | what they show |
+|---|---|
+| 9189, 28377 | A bulk payer's lane carries too little. In 9189 it is 60 to 85 ms late, and its own limit holds it below what the processors could check. |
+| 21022, 91936, 91977 | Overloaded disks: 78% is carried where 80 is asked, a verdict takes 1,559 ms while the backlog is over 300 ms, and one lane refuses for too long afterwards. |
+| 19148, 49510, 94603 | 19 or 20 validators on narrow links that lose 1%. In 49510 locks fall behind, and fetched history adds to the traffic, until lanes close and the proposer is replaced. |
+| 21800 | Beside a lane that outgrows its link, another refuses as `cut_off`. |
+| 34295 | After a crash, two validators campaign in one round. The first wins, and no time is lost. |
+| 96087, 97051 | These are halts, and have their own row. |
+
+**Test.** `TestKnownIssueAHotLaneRefusesWithinCapacity`, which is expected to fail, by chance.
