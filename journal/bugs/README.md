@@ -8,12 +8,15 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [After a restart, subscribers and the index were told that undone payments were final](abandoned-rows-become-final.md)
 - [An abandoned node could not be read if the chosen side had an epoch with its number](abandoned-side-with-the-same-epoch-number-cannot-be-read.md)
 - [Archives in place of most disks resumed the chain past a read node](archive-copy-resumes-chain-past-a-read-node.md)
+- [Backups resumed the chain without an order while a read node was down](backups-resume-while-a-read-node-is-down.md)
 - [Backups on rebuilt hosts carried on an old epoch](backups-without-records-carry-on-old-epoch.md)
 - [Clients that had verified a restart went on following the side that it ended](clients-follow-the-side-they-know-is-undone.md)
 - [A read node crashed during its hand-back, and backups resumed the chain without the rest](copies-forget-a-proven-read-node.md)
 - ["Most disks are lost" gave up blocks that a read node held, and ended in a fork](disk-trust-then-fork-halt.md)
 - [A disk that had been found old still counted as its own proven witness](distrusted-disk-is-its-own-witness.md)
+- [A restart was drafted without a slow node that held the last payments](draft-leaves-out-a-slow-node.md)
 - [After a restart was held back, the next draft passed over the lock that had held it back](draft-passes-over-the-lock-that-held-a-restart-back.md)
+- [The draft of a restart asked the wrong committee what it holds](draft-takes-a-rekeyed-validator-for-silent.md)
 - [An emptied validator said that a restart had come too late, long after it had begun](emptied-validator-calls-a-begun-restart-late.md)
 - [A lost disk made an old settlement cover a new fork](emptied-validators-date-a-settlement-anew.md)
 - [After a fork was settled, an emptied validator followed the losing side for good](empty-disk-follows-settled-forks-loser.md)
@@ -65,6 +68,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A halted validator that had been started again no longer halted its read nodes](restarted-validators-do-not-halt-their-read-nodes.md)
 - [A validator that returned from a cut gave its read node no time](returning-validator-gives-its-read-node-no-time.md)
 - [Any routine act could be replayed to the removed validators, who then ignored the restart](routine-act-overrules-restart.md)
+- [Votes of the running chain passed for the beginning of a restart that was held back](running-chains-votes-begin-a-held-back-restart.md)
 - [`forks-settled-through` made abandoned validators run their chain again](setting-revives-an-abandoned-side.md)
 - [With the setting, two sides that had both changed their validators ran on for ever](settled-loser-runs-on-if-both-sides-changed.md)
 - [With the setting, both sides of a fork ran on if just one had changed its validators](settled-loser-runs-on-if-one-side-changed.md)
@@ -98,6 +102,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A validator called an archive node's sound folder damaged](archive-node-copy-called-damaged.md)
 - [After a short absence, an archive on a modest link fell ever further behind](archive-on-a-thin-link-never-catches-up.md)
 - [An archive followed the chain on without the signed payments](archive-outlives-its-seeds.md)
+- [An archive with a bad sector in its database let validators prune](archive-with-a-bad-sector-lets-validators-prune.md)
 - [Sub-blocks just under a hole in the history were never fetched](backfill-never-fetches-what-lies-under-a-hole.md)
 - [The blocks under one that nobody had could not be fetched](blocks-under-a-lost-one.md)
 - [A validator that was never idle never read its history back](busy-validator-never-checks-its-history.md)
@@ -110,15 +115,20 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [Damage in old history stopped a node at every read, for ever](flipped-bit-crash-loop.md)
 - [The folder gained rows, and its format stayed 8](format-stayed-8.md)
 - [A frozen seed stalled an archive's fetching for 30 s](frozen-seed-stalls-an-archive.md)
+- [A start on a full btrfs volume removed a sound record](full-btrfs-volume-loses-records.md)
 - [Copying the same genesis over the installed one crashed a node](genesis-recopy-crash.md)
 - [A validator counted as the holder of blocks that it was about to prune](holder-counts-what-it-is-about-to-prune.md)
 - [An archive that was killed lost blocks which it had called final](killed-archive-loses-final-blocks.md)
+- [A chain that resumes from an archive lacks the signed payments of its last moments](known-archive-lacks-its-last-round-trip.md)
+- [A bad sector in the database stops a node again and again](known-bad-sector-in-a-table.md)
+- [A removal relied on a holder whose damage had not been read yet](known-new-damage-counts-as-held.md)
 - [A node said nothing when its log had been cut after a clean stop](log-cut-after-a-clean-stop.md)
 - [Damaged rows that nobody had held up the mending of all others](lost-rows-hold-up-all-mending.md)
 - [A damaged manifest or a lost log made a node call final payments expired](manifest-bit-false-expired.md)
 - [An archive kept asking the seed that lacked a damaged row](mend-never-asks-a-second-node.md)
 - [A folder that had been mended was set aside at the next start](mended-folder-is-set-aside.md)
 - [After resuming from an archive, `kestrel_missing_blocks` never returned to 0](missing-blocks-for-good-after-an-archive.md)
+- [Replacing disks loses the blocks that validators keep for their archive](new-disks-lose-what-awaits-the-archive.md)
 - [No validator could be removed after the chain had resumed from an archive](no-removal-after-resuming-from-an-archive.md)
 - [A validator without a vote could call blocks lost before all had reported](non-voter-gives-up-holes-early.md)
 - [A gap that nobody could fill held up every older one](older-gap-waits-for-a-newer.md)
@@ -126,6 +136,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [An act that skipped epochs removed the last holder of the history unchecked](overruling-act-skips-history-check.md)
 - [A node with part of the history did not find its oldest minute's payments by id](partial-archive-lacks-a-payment-by-id.md)
 - [A passing read error was taken for damage, and cost sound rows](passing-read-error-taken-for-damage.md)
+- [A pruning validator with a new disk does not find its oldest minute's payments by id](pruning-node-lacks-its-oldest-minute-by-id.md)
 - [Validators pruned blocks that their archive had never got](pruning-outruns-the-archive.md)
 - [One failed read at a start set sound data aside](read-error-taken-for-damage.md)
 - [A read node that is no archive never mended a damaged row](read-node-never-mends.md)
@@ -175,14 +186,18 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A full node closes a WebSocket in use, and keeps idle connections](idled-flag-evicts-a-live-websocket.md)
 - [Eight addresses stopped everybody's large requests](known-eight-addresses-stop-large-requests.md)
 - [A stranger behind a proxy was sent a read node's token](known-stranger-gets-a-read-nodes-token.md)
+- [Many addresses crowd out a proxy that has no token](known-strangers-crowd-out-a-proxy.md)
 - [Two addresses that read nothing stopped everybody's batches](known-two-addresses-fill-the-answer-budget.md)
 - [Two addresses held every connection](known-two-addresses-hold-every-connection.md)
 - [A request of 1 MiB cost one call](large-requests-cost-one-call.md)
 - [Any neighbour could stop a read node with a restart that was held back](lying-neighbour-gives-a-read-node-a-held-back-restart.md)
 - [After one burst over its rate, a source's batches hung for minutes](one-burst-freezes-a-token-for-minutes.md)
+- [One client kept the index from answering anybody, and filled its memory](one-client-stops-the-index-answering.md)
 - [One client took all the accounts that a node would follow](one-client-takes-all-followed-accounts.md)
+- [One seed could take every split of a gap, and hide the blocks under a hole](one-seed-takes-every-split.md)
 - [One shop's token could stop the index for all](one-shop-stops-the-index.md)
 - [One connection made every wait at a node hang](proof-waiters-freeze-all-waits.md)
+- [A stranger's questions held up an archive's answers to everybody](questions-hold-up-an-archive.md)
 - [Calls that were refused cost their sender nothing](refused-calls-are-free-for-the-sender.md)
 - [One call with retired keys halted a healthy chain](retired-keys-halt-a-healthy-chain.md)
 - [Sends at a source's rate shut out all its questions](sends-starve-questions.md)
@@ -261,6 +276,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A date without hyphens selected every payment, or none](date-without-hyphens-filters-nothing.md)
 - [Dead endpoints stalled the index, and other shops' webhooks](dead-endpoints-stall-index.md)
 - [The documented restore often deadlocked with the running index](documented-restore-deadlocks-with-the-index.md)
+- [A repeat was refused while the node's last resend executed](eth-repeat-refused-as-its-minute-ends.md)
 - [The explorer vouched for payments that had been undone](explorer-calls-a-conflict-behind.md)
 - [The explorer showed no account in a zone that the index lacks](explorer-fails-in-a-zone-the-index-lacks.md)
 - [The explorer showed no account in a time zone without a name](explorer-fails-in-an-unknown-time-zone.md)
@@ -276,12 +292,13 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A restart that never began stopped wallets](half-sent-restart-stops-wallets-that-list-its-holder.md)
 - [An index forgot its conflict at a start](index-forgets-its-conflict-at-a-start.md)
 - [An index went on with the abandoned side, although it polled a node that had the restart](index-ignores-a-restart-that-its-second-node-reports.md)
+- [An index learnt of no restart from an abandoned node of an older build](index-ignores-an-older-abandoned-node.md)
 - [The index panicked while a dump was being restored under it](index-panics-during-a-restore.md)
 - [An index took a missing answer for a fork, for good](index-takes-no-answer-for-a-conflict.md)
 - [An index vouched for undone payments beside a node that had the restart, but not its beginning](index-vouches-beside-a-node-abandoned-before-the-beginning.md)
 - [An index beside an abandoned node vouched for undone payments](index-vouches-beside-its-abandoned-node.md)
 - [An index on the shorter side of a settled fork listed undone payments](index-vouches-for-a-settled-forks-shorter-side.md)
-- [An index's false conflict stays if its list names a dead node](known-false-conflict-stays-beside-a-dead-node.md)
+- [An index's false conflict stayed if its list named a dead node](known-false-conflict-stays-beside-a-dead-node.md)
 - [An index 440 ms from its node called itself stale](known-far-index-is-stale.md)
 - [The index showed a revoked payment as current for a second](known-index-shows-a-revoked-payment.md)
 - [A new client believed removed validators](known-new-client-believes-removed-validators.md)
@@ -320,8 +337,9 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [The SDK's refund never returned if its reference was too long](sdk-refund-with-long-reference-hangs.md)
 - [The example shops exited if their nodes were out of reach](shops-under-faults.md)
 - [A fork's shorter side was a mere gap at a node that began from a snapshot](shorter-side-is-a-mere-gap-at-a-node-from-a-snapshot.md)
+- [A fork's losing side was a mere gap unless a restart had begun](shorter-side-is-a-mere-gap-without-a-restart.md)
 - [Silent connections to PostgreSQL stopped the index for minutes](silent-connections-stop-index.md)
-- [An index whose first nodes are silent announces undone payments as it starts](silent-nodes-outlast-the-webhooks-wait.md)
+- [An index whose nodes were silent announced undone payments](silent-nodes-outlast-the-webhooks-wait.md)
 - [The index never read a stale archive that had its history](stale-archive-never-read.md)
 - [A stale first node decided where a wait or a new subscription began](stale-first-node-sets-the-start.md)
 - [One refusal left a purchase undecided](stale-node-ends-a-payment-with-no-such-lane.md)
@@ -335,7 +353,9 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [`Track` never took back a locked receipt of a fork's shorter side](track-keeps-a-receipt-of-a-forks-shorter-side.md)
 - [A till showed a removed validator's receipt until the expiry](track-keeps-a-removed-validators-receipt.md)
 - [`Track` revoked a receipt that a restart had kept](track-revokes-before-the-upstream-answers.md)
+- [`Track` took silence for the loss of a receipt](track-takes-silence-for-a-loss.md)
 - [The tutorial's shop lost an order if one save failed](tutorial-shop-never-hands-over.md)
+- [A receipt that a forced restart had undone was not called revoked](undone-receipt-is-not-revoked.md)
 - [An upgraded index vouched for payments that a restart had undone](upgraded-index-forgets-its-conflict.md)
 - [A wait for an Ethereum transfer failed at once at a node that had pruned](wait-for-a-transfer-gives-up-at-a-read-node.md)
 - [A client that only paid or waited stayed with removed validators](waiting-client-ignores-a-restart.md)
@@ -381,8 +401,10 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A faulty path left UDP for a TCP connection that was worse](mtu-black-hole-now-halts-a-quiet-chain.md)
 - [After a slow snapshot a read node changed seed, and was sent another](next-seed-sends-another-snapshot.md)
 - [On slow disks, a validator that was cut off from the proposer alone never rejoined](no-rejoin-behind-a-proposer-that-stays.md)
+- [An old disk's guess cost a sound validator its proof, and the chain waited](old-disks-guess-costs-a-proof.md)
 - [A proposer whose sub-blocks reached nobody halted the others, again and again](one-bad-uplink-halts-chain.md)
 - [A loss of power in a network's first blocks halted it](power-loss-in-the-first-blocks.md)
+- [The proofs of epochs outgrew the relay's message, and no new read node could follow](proofs-of-epochs-outgrow-the-relay.md)
 - [A limit on the rate of UDP stopped the chain, although TCP was perfect](rationed-udp-still-halts-chain.md)
 - [A read node stayed with a stale validator that kept up](read-node-stays-with-stale-validator.md)
 - [One start without its record made a sound disk empty for good](record-put-back-leaves-disk-empty.md)
@@ -407,13 +429,14 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A burst of payments was accepted, and then dropped](burst-accepted-and-dropped.md)
 - [A busy proposer dropped sub-blocks that it already had](busy-proposer-drops-what-it-is-checking.md)
 - [A validator that was cut off answered `overloaded`](cut-off-lane-says-overloaded.md)
-- [Uplinks that flap in turn stall the healthy two of three validators](flapping-uplinks-in-turn-stall-three.md)
+- [Uplinks that flap in turn stalled the healthy two of three validators](flapping-uplinks-in-turn-stall-three.md)
 - [A burst that was sent through another validator ended as `outcome_unknown`](forwarded-burst-ends-as-outcome-unknown.md)
 - [A link that had just filled was taken for a longer route, and accepted payments were lost](full-link-taken-for-longer-route.md)
 - [Losing half of the datagrams was worse than losing all](half-lost-datagrams-refuse-payments.md)
 - [A hot lane ran its own link so full that it dropped payments](hot-lane-fills-its-own-link.md)
 - [Jitter made lanes refuse payments on idle links](jitter-refused-as-overloaded.md)
 - [After a cut, a validator that the majority needed waited twice for nothing](known-flapping-one-way-cuts.md)
+- [A very busy lane refuses although its link has room](known-hot-lane-refuses.md)
 - [Lanes went on accepting while the majority needed validators that were far behind](known-laggards-needed.md)
 - [A slow minority made the healthy majority refuse payments](known-slow-minority.md)
 - [A lane refused a burst while its window was still opening](known-sudden-load-is-refused.md)
@@ -430,9 +453,11 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A path whose MTU shrinks can hold sub-blocks until they are dropped](shrinking-mtu-drops-accepted.md)
 - [With syncs of 160 ms, a quiet chain refused a quarter of its payments](slow-syncs-close-the-lanes.md)
 - [With slow syncs, healthy proposers were deposed without end](slow-syncs-depose-proposers.md)
+- [Statuses and probes flood links that have just shrunk](statuses-flood-thin-links.md)
 
 ## Tests and checkers
 
+- [The checker blamed the chain for a wait that keeps the first promise](checker-blames-the-wait-for-witnesses.md)
 - [The checker took a stale node's refusal of an expired purchase for a violation](checker-calls-expired-purchase-valid.md)
 - [The checkers passed runs that had broken the promises of time](checkers-excused-too-much.md)
 - [A devnet with later accounts never started](devnet-with-later-accounts-never-starts.md)

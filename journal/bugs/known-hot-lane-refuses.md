@@ -22,6 +22,6 @@ It was not judged on other seeds or at full load, where smaller sub-blocks cost 
 | 19148, 49510, 94603 | 19 or 20 validators on narrow links that lose 1%. In 49510 locks fall behind, and fetched history adds to the traffic, until lanes close and the proposer is replaced. |
 | 21800 | Beside a lane that outgrows its link, another refuses as `cut_off`. |
 | 34295 | After a crash, two validators campaign in one round. The first wins, and no time is lost. |
-| 96087, 97051 | These are halts, and have their own row. |
+| 96087, 97051 | These were halts: see [an old disk's guess](old-disks-guess-costs-a-proof.md). |
 
 **Test.** `TestKnownIssueAHotLaneRefusesWithinCapacity`, which is expected to fail, by chance.
