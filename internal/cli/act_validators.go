@@ -127,8 +127,11 @@ func (*draftValidatorsCommand) Help() string {
 }
 
 func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
+	reports, err := whenCurrent(ctx, func() ([]nodeReport, error) { return unlessAllStale(c.askAll(ctx)) })
+	if err != nil {
+		return err
+	}
 	// The client takes its committee from the first node, which must not be one that is behind.
-	reports := c.askAll(ctx)
 	slices.SortStableFunc(reports, func(a, b nodeReport) int {
 		return cmp.Compare(cmp.Or(b.Status, new(api.Status)).Epoch, cmp.Or(a.Status, new(api.Status)).Epoch)
 	})
@@ -155,6 +158,16 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	return warnOfUnready(out, change, committee, reports)
+}
+
+// unlessAllStale fails if nodes have answered, and none is current. All of them may then have yet to hear of the latest epoch.
+func unlessAllStale(reports []nodeReport) ([]nodeReport, error) {
+	answered := func(r nodeReport) bool { return r.Status != nil }
+	current := func(r nodeReport) bool { return answered(r) && !r.AsOf.Stale }
+	if slices.ContainsFunc(reports, answered) && !slices.ContainsFunc(reports, current) {
+		return nil, client.ErrStale
+	}
+	return reports, nil
 }
 
 // warnOfUnready goes by the nodes' own statuses. It only warns, because validators may get ready while the act is being signed.
@@ -459,6 +472,10 @@ func (v *validatorsCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
+	status, err := c.Status(ctx) // It prefers a current node, and learns that node's epochs.
+	if err != nil {
+		return err
+	}
 	network, text := c.Network(), new(strings.Builder)
 	fmt.Fprintf(text, "epoch %d, protocol version %d: %d validators, of whom %d are a majority\n", network.Epoch, network.Protocol, network.Members(), network.Quorum())
 	var restart *api.Restart
@@ -472,7 +489,10 @@ func (v *validatorsCommand) Run(ctx context.Context, out io.Writer) error {
 		fmt.Fprintf(table, "%d\t%#x\t%s\n", seat, key[:], cmp.Or(network.Seats[seat].Address, "(as configured)"))
 	}
 	_ = table.Flush() // It writes to memory.
-	return show(out, v.JSON, map[string]any{"epoch": network.Epoch, "protocol": network.Protocol, "validators": network.Seats, "restart": restart}, text.String())
+	if status.AsOf.Stale {
+		fmt.Fprintln(text, "WARNING: this is from a stale node, which may not have heard of the latest epoch.")
+	}
+	return show(out, v.JSON, map[string]any{"epoch": network.Epoch, "protocol": network.Protocol, "validators": network.Seats, "restart": restart, "stale": status.AsOf.Stale}, text.String())
 }
 
 func describeRestart(r *api.Restart) string {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/lab/rpctest"
@@ -176,6 +177,27 @@ func TestAChangeIsDraftedFromTheLatestEpochThatAnyNodeKnows(t *testing.T) {
 	ahead.ChangeValidators(w.Rekey(0))
 	nodes := w.Serve(behind, rpc.Limits{}).URL + "," + w.Serve(ahead, rpc.Limits{}).URL
 	w.expectOf([]string{"act", "draft", "validators", "--remove", "3", "--out", filepath.Join(t.TempDir(), "change.act"), "--node", nodes}, 0, "begin epoch 2")
+}
+
+func TestAChangeIsNotDraftedFromTheEpochOfANodeThatIsCatchingUp(t *testing.T) {
+	w := newWallet(t)
+	emptied, ahead := w.NewNode(replica.Options{}), w.NewNode(replica.Options{})
+	ahead.ChangeValidators(w.Rekey(0))
+	node := w.Serve(emptied, rpc.Limits{})
+	node.SetHealth(false, true)
+	time.AfterFunc(time.Second, func() {
+		emptied.Follow(ahead)
+		node.SetHealth(true, false)
+	})
+	w.expectOf([]string{"act", "draft", "validators", "--remove", "3", "--out", filepath.Join(t.TempDir(), "change.act"), "--node", node.URL}, 0, "begin epoch 2")
+}
+
+func TestAListOfValidatorsSaysIfItsNodeIsStale(t *testing.T) {
+	w := newWallet(t)
+	w.expect("validators --json", 0, `"stale":false`)
+	w.Nodes[0].SetHealth(false, true)
+	w.expect("validators", 0, "epoch 0.*WARNING: this is from a stale node")
+	w.expect("validators --json", 0, `"stale":true`)
 }
 
 func TestSubmitNeverCallsARestartRefusedOnceItHasBeenSent(t *testing.T) {
