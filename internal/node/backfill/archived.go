@@ -48,21 +48,44 @@ func (b *Backfill) answerHeld(w *wantHeld) []byte {
 	return append(held.encode(), last.Hash[:]...)
 }
 
-// watchArchives tells the replica how far it may prune.
+// watchArchives tells the replica how far it may prune, and how far back it must fetch.
 func (b *Backfill) watchArchives(ctx context.Context, archives *seeds) {
 	warning := rate.Sometimes{Interval: time.Minute}
 	defer archives.client.CloseIdleConnections()
 	for wait.For(ctx, archivedInterval) {
+		unheld := b.Replica.LastUnheld()
 		archived := b.Replica.SkipUnheld(replica.Archived{})
 		for _, url := range archives.urls {
 			archived = b.askHowFar(ctx, archives, url, archived)
 		}
-		if overdue := b.Replica.SetArchived(archived); overdue > overdueBlocks && ctx.Err() == nil {
+		check := replica.ArchiveCheck{Archived: archived, LastUnheld: max(unheld, b.Replica.LastUnheld()), Awaited: b.awaitedByPeers()}
+		if overdue := b.Replica.SetArchived(check); overdue > overdueBlocks && ctx.Err() == nil {
 			warning.Do(func() {
 				b.Log.Warn("not pruning, because no node in archives is known to hold those blocks; mend an archive, or take it out of that setting", "blocks_overdue", overdue)
 			})
 		}
 	}
+}
+
+// awaitedByPeers returns what the other validators last said that they keep for an archive. Until those in touch have, that may be everything.
+func (b *Backfill) awaitedByPeers() replica.Awaited {
+	awaited, voters := replica.NoneAwaited, b.Replica.Network().Voters()
+	if b.Mesh == nil {
+		return awaited
+	}
+	heard := len(voters) == 1
+	for _, v := range voters {
+		if r := b.reports[v].Load(); r != nil {
+			theirs := r.Awaited(r.final)
+			awaited, heard = replica.Awaited{Blocks: min(awaited.Blocks, theirs.Blocks), Bodies: min(awaited.Bodies, theirs.Bodies)}, true
+		} else if v != b.Mesh.Self() && b.Mesh.Live(v) {
+			return replica.Awaited{}
+		}
+	}
+	if !heard {
+		return replica.Awaited{}
+	}
+	return awaited
 }
 
 // askHowFar moves the seqs past what one archive holds.

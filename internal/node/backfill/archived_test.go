@@ -3,17 +3,20 @@ package backfill
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/disktest"
 	"kestrel/internal/state/replica"
@@ -226,4 +229,113 @@ func TestAnArchiveWithABadSectorInItsDatabaseLetsNobodyPrune(t *testing.T) {
 			t.Errorf("it says what it holds: %x", answer)
 		}
 	})
+}
+
+// awaitArchive runs the source as validator 0, and the skipper as validator 1, which is busy at first.
+// Their archive answers only once it is stored in the result.
+func (w *world) awaitArchive(t *testing.T) (skipper *host, peers *[3]*Backfill, archive *atomic.Pointer[Backfill]) {
+	t.Helper()
+	peers, archive = new([3]*Backfill), new(atomic.Pointer[Backfill])
+	hosts := []*host{{Node: w.source}, {Node: w.skipper}}
+	hosts[1].busy.Store(true)
+	for v, h := range hosts {
+		h.self, h.peers = chain.Validator(v), peers
+		peers[v] = New(Config{Store: h.Store, Replica: h.Reader, Host: h, Mesh: pair{h}, Seeds: []string{"http://archive"}, Log: slog.New(slog.DiscardHandler)})
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, peer := range peers[:2] {
+		peer.guests.archives.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+			seed, response := archive.Load(), httptest.NewRecorder()
+			if seed == nil {
+				return nil, errors.New("the archive is down")
+			}
+			seed.ServeHTTP(response, r)
+			return response.Result(), nil
+		})
+		for _, work := range []func(context.Context){peer.serve, peer.fetch, peer.scrub, peer.tell} {
+			running.Go(func() { work(t.Context()) })
+		}
+		archives := peer.freshSeeds()
+		running.Go(func() { peer.watchArchives(t.Context(), archives) })
+	}
+	return hosts[1], peers, archive
+}
+
+// A pair is a mesh in which validator 2 is down.
+type pair struct{ *host }
+
+func (p pair) Live(peer chain.Validator) bool { return peer != p.self && peer != 2 }
+
+func TestANewDiskFetchesWhatTheOthersKeepForTheirArchive(t *testing.T) {
+	for _, options := range []replica.Options{{Retain: 30}, {RetainBodies: 30}, {Retain: 40, RetainBodies: 30}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(0)
+			options.CheckpointEvery, options.AwaitArchives = 2, true
+			w.source, w.skipper = w.NewNode(options), w.NewNode(options)
+			w.source.SetArchived(replica.ArchiveCheck{Archived: replica.Archived{Blocks: 11, Bodies: 11}, Awaited: replica.NoneAwaited})
+			w.skip(t, 80)
+			w.source.Store.Commit()
+			w.skipper.Store.Commit()
+			skipper, peers, _ := w.awaitArchive(t)
+			removal := &chain.SetValidators{NewEpoch: chain.NewEpoch{Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: 0}}}}
+			for _, fetched := range []bool{false, true} {
+				skipper.busy.Store(!fetched)
+				time.Sleep(time.Minute)
+				synctest.Wait()
+				if err := peers[1].CheckChange(1, removal, nil); (err == nil) != fetched {
+					t.Errorf("fetched %v, but the removal of the other holder gives %v", fetched, err)
+				}
+				w.grow(8) // It has the chance to prune.
+				w.follow()
+				w.skipper.Store.Commit()
+			}
+			time.Sleep(time.Minute)
+			if synctest.Wait(); !w.holdsBlock(6) || w.skipper.Missing() != 0 {
+				t.Errorf("with %+v, it holds the first block that the archive lacks: %v, and says that it lacks %d", options, w.holdsBlock(6), w.skipper.Missing())
+			}
+		})
+	}
+}
+
+func TestANewDiskFetchesOnlyItsRetentionWhileTheArchiveKeepsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		options := replica.Options{CheckpointEvery: 2, AwaitArchives: true, Retain: 60}
+		w.source = w.NewNode(options)
+		options.Retain = 30
+		w.skipper = w.NewNode(options)
+		w.skip(t, 80)
+		node := w.NewNode(replica.Options{KeepBodies: true})
+		node.FollowSealed(w.source)
+		for _, n := range []*chaintest.Node{node, w.source, w.skipper} {
+			n.Store.Commit()
+		}
+		seed := New(Config{Store: node.Store, Replica: node.Reader, Host: spareHost{node}})
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		running.Go(func() { seed.serve(t.Context()) })
+		running.Go(func() { seed.scrub(t.Context()) })
+		skipper, _, archive := w.awaitArchive(t)
+		archive.Store(seed)
+		time.Sleep(time.Minute)
+		skipper.busy.Store(false)
+		time.Sleep(time.Minute)
+		if synctest.Wait(); w.holdsBlock(50) || w.skipper.Missing() != 0 {
+			t.Errorf("it holds an old block: %v, and says that it lacks %d", w.holdsBlock(50), w.skipper.Missing())
+		}
+	})
+}
+
+func TestARemovalCountsTheBlocksThatAwaitAnArchive(t *testing.T) {
+	w := newWorld(0)
+	w.source = w.NewNode(replica.Options{CheckpointEvery: 2, Retain: 30, AwaitArchives: true})
+	w.skipper = w.NewNode(replica.Options{CheckpointEvery: 2, Retain: 30})
+	w.grow(60)
+	w.follow()
+	w.source.Store.Commit()
+	w.skipper.Store.Commit()
+	if w.skipper.Holdings().Covers(w.source.Holdings()) {
+		t.Error("a validator that has pruned them covers one that keeps them")
+	}
 }

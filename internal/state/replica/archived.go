@@ -11,6 +11,21 @@ import (
 // Archived is two seqs. An archive holds all the partial blocks that this node holds before the first, and all its sub-blocks before the second.
 type Archived struct{ Blocks, Bodies uint64 }
 
+// Awaited is two block numbers. From the first on, a validator keeps blocks beyond its retention because they await an archive, and from the second on, sub-blocks.
+type Awaited struct{ Blocks, Bodies uint64 }
+
+// NoneAwaited is the Awaited of a validator that keeps nothing for an archive.
+var NoneAwaited = Awaited{math.MaxUint64, math.MaxUint64}
+
+// An ArchiveCheck is the result of asking the archives and the other validators once.
+type ArchiveCheck struct {
+	Archived Archived
+	// LastUnheld is the most that the method of that name returned meanwhile. Archived says nothing about what the node lacked.
+	LastUnheld uint64
+	// Awaited is what the other validators keep. The node fetches what it has skipped of that.
+	Awaited Awaited
+}
+
 // AwaitsArchives reports whether the node prunes, and only what an archive holds.
 func (r *Reader) AwaitsArchives() bool { return r.options.AwaitArchives && r.options.bodiesKept() != 0 }
 
@@ -24,6 +39,21 @@ func (r *Reader) SkipUnheld(a Archived) Archived {
 			return a
 		}
 	}
+}
+
+// LastUnheld returns the latest block that the node has yet to fetch, or whose sub-blocks it has yet to, or else 0.
+func (r *Reader) LastUnheld() (block uint64) {
+	if v := r.published.Load(); len(v.history) > 1 {
+		top, err := r.header(v, v.history.latest().after)
+		if err != nil {
+			return r.Tips().Final.Block
+		}
+		block = top.Block
+	}
+	if last := r.LastBodiless(math.MaxUint64); last != nil && last.Seq > r.Lost().Through {
+		block = max(block, last.Block)
+	}
+	return block
 }
 
 // heldRun returns the first unbroken run of final partial blocks that the history has from a seq on, excluding its end.
@@ -51,21 +81,33 @@ func (r *Reader) heldRun(v *view, seq uint64) (first, end uint64) {
 }
 
 // SetArchived lets pruning go so far, and no further. It returns how many blocks that keeps beyond the retention.
-func (r *Reader) SetArchived(a Archived) (overdue uint64) {
-	r.archived.Store(&a)
-	_, bodies := r.firstUnarchived()
+func (r *Reader) SetArchived(c ArchiveCheck) (overdue uint64) {
+	c.Awaited.Blocks = min(c.Awaited.Blocks, c.Awaited.Bodies) // Sub-blocks are kept only with their blocks.
+	r.archived.Store(&c)
+	_, bodies := r.firstSpared()
 	final := r.Tips().Final.Block
 	return final - min(final, bodies+r.options.bodiesKept())
 }
 
-// firstUnarchived returns the first block that pruning must spare, and the first whose sub-blocks it must.
-func (r *Reader) firstUnarchived() (blocks, bodies uint64) {
-	if !r.options.AwaitArchives {
-		return math.MaxUint64, math.MaxUint64
+// archiveCheck returns the latest. Before the first, nothing is archived, and everything is awaited.
+func (r *Reader) archiveCheck() ArchiveCheck {
+	if c := r.archived.Load(); c != nil {
+		return *c
 	}
-	a := r.archived.Load()
-	if a == nil {
-		return 0, 0
+	return ArchiveCheck{}
+}
+
+func (r *Reader) awaited() Awaited {
+	if !r.AwaitsArchives() {
+		return NoneAwaited
+	}
+	return r.archiveCheck().Awaited
+}
+
+// firstUnarchived returns the first block that the node held at a check and no archive did, and the same for sub-blocks.
+func (r *Reader) firstUnarchived(c ArchiveCheck) (blocks, bodies uint64) {
+	if !r.AwaitsArchives() {
+		return math.MaxUint64, math.MaxUint64
 	}
 	blockOf := func(seq uint64) uint64 {
 		if header, err := r.Header(min(seq, r.Tips().Final.Seq)); err == nil {
@@ -73,7 +115,28 @@ func (r *Reader) firstUnarchived() (blocks, bodies uint64) {
 		}
 		return 0
 	}
-	return blockOf(a.Blocks), blockOf(a.Bodies)
+	return blockOf(c.Archived.Blocks), blockOf(c.Archived.Bodies)
+}
+
+// firstSpared returns the first block that pruning must spare, and the first whose sub-blocks it must.
+// Other validators hold it back only while the node has yet to fetch something that they keep.
+func (r *Reader) firstSpared() (blocks, bodies uint64) {
+	c := r.archiveCheck()
+	if blocks, bodies = r.firstUnarchived(c); r.AwaitsArchives() && c.LastUnheld >= c.Awaited.Blocks {
+		return min(blocks, c.Awaited.Blocks), min(bodies, c.Awaited.Bodies)
+	}
+	return blocks, bodies
+}
+
+// keptForArchives returns from where on the node keeps blocks and sub-blocks, whatever its retention. No archive has been asked about those that came after the check.
+func (r *Reader) keptForArchives() (blocks, bodies uint64) {
+	c := r.archiveCheck()
+	if blocks, bodies = r.firstUnarchived(c); c.LastUnheld > 0 {
+		if unheld := r.LastUnheld(); unheld < c.LastUnheld && c.LastUnheld >= c.Awaited.Blocks {
+			blocks, bodies = min(blocks, max(unheld+1, c.Awaited.Blocks)), min(bodies, max(unheld+1, c.Awaited.Bodies))
+		}
+	}
+	return min(blocks, bodies), bodies
 }
 
 // HeldFrom is an archive's side of that. It moves each seq past all that the node holds from there on, and means to keep for ever.

@@ -34,12 +34,21 @@ func (r *Writer) AwaitHashes(awaited bool) { r.awaitsHashes.Store(awaited) }
 // AwaitsHashes returns what AwaitHashes was last given.
 func (r *Reader) AwaitsHashes() bool { return r.awaitsHashes.Load() }
 
-// lastUnwanted returns the latest block that lies beyond the retention.
+// lastUnwanted returns the latest block that lies beyond the retention, and does not await an archive.
 func (r *Reader) lastUnwanted() uint64 {
-	if final, retain := r.Tips().Final.Block, r.options.Retain; retain > 0 && final > retain {
+	final, retain := r.Tips().Final.Block, r.options.Retain
+	if retain == 0 || final <= retain {
+		return 0
+	}
+	awaited := r.awaited().Blocks
+	if awaited > final-retain {
 		return final - retain
 	}
-	return 0
+	v, pruned := r.published.Load(), uint64(0) // What we have pruned ourselves had reached an archive.
+	if header, err := r.header(v, v.history[0].after); err == nil {
+		pruned = header.Block
+	}
+	return min(final-retain, max(pruned+1, awaited)-1)
 }
 
 // A Gap fills in missing history, from the newest partial block down. It belongs to one
@@ -130,7 +139,11 @@ func (g *Gap) Want() (seq uint64, hash chain.Hash, ok bool) {
 }
 
 // WantsBodies reports whether the next partial block's sub-blocks would be kept.
-func (g *Gap) WantsBodies() bool { return g.replica.KeepsBodies(g.want.Block) }
+func (g *Gap) WantsBodies() bool { return g.replica.wantsBodies(g.want.Block) }
+
+func (r *Reader) wantsBodies(block uint64) bool {
+	return r.KeepsBodies(block) || block >= r.awaited().Bodies
+}
 
 // SplitRange returns the seqs at which the gap may be split, both included. There are none if lowest is above highest.
 // Half of the spans are left to jumps, so that a source cannot push old ones off the list.
@@ -178,7 +191,7 @@ func (g *Gap) Add(p *Piece) (*Mend, error) {
 	g.replica.frameRows(frame, g.replica.resolvePast(frame), nil, put)
 	if !p.Brief {
 		put(store.Wholes, p.Seq, p.Whole.Append(nil))
-	} else if g.replica.KeepsBodies(p.Block) {
+	} else if g.replica.wantsBodies(p.Block) {
 		put(store.Bodiless, p.Seq, p.Header.Append(nil))
 	}
 	if p.Certificate != nil {

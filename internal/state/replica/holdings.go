@@ -45,6 +45,26 @@ func (h Holdings) Covers(other Holdings) bool {
 	return h.Blocks.All <= max(other.Blocks.Any, 1) && h.Bodies.All <= max(other.Bodies.Any, 1) // There is no block 0 to hold.
 }
 
+// retainedFrom returns the first block within a retention, while another is the next to become final.
+func retainedFrom(retain, next uint64) uint64 {
+	if retain == 0 || next <= retain {
+		return 1
+	}
+	return next - retain
+}
+
+// Awaited returns what the node keeps beyond its retention, given its final block.
+func (h Holdings) Awaited(final uint64) Awaited {
+	a, next := NoneAwaited, final+1+expiringBlocks
+	if h.Retain != 0 && h.Blocks.Any < retainedFrom(h.Retain, next) {
+		a.Blocks = h.Blocks.Any
+	}
+	if h.RetainBodies != 0 && h.Bodies.Any < retainedFrom(h.RetainBodies, next) {
+		a.Bodies = h.Bodies.Any
+	}
+	return a
+}
+
 // Doubt makes the holdings those of a node that is sure of none of its blocks.
 func (h *Holdings) Doubt() {
 	h.Blocks.All, h.Bodies.All, h.ButHoles, h.Complete = math.MaxUint64, math.MaxUint64, math.MaxUint64, false
@@ -75,27 +95,26 @@ func (r *Reader) Holdings() Holdings {
 		}
 		return inDoubt
 	}
-	// keptFrom is the first block that is still kept when so many more have been made.
-	keptFrom := func(retain, more uint64) uint64 {
-		if retain == 0 || next+more <= retain {
-			return 1
-		}
-		return next + more - retain
+	unarchived, unarchivedBodies := r.keptForArchives()
+	// These give the first block that is still kept when so many more have been made.
+	blocksFrom := func(more uint64) uint64 { return min(retainedFrom(r.options.Retain, next+more), unarchived) }
+	bodiesFrom := func(more uint64) uint64 {
+		return min(retainedFrom(r.options.bodiesKept(), next+more), unarchivedBodies)
 	}
 	h := Holdings{Blocks: Reach{next, blockOf(v.history.latest().after, next) + 1}, Bodies: Reach{next, next}, Complete: r.Missing() == 0}
 	h.Retain, h.RetainBodies, h.Lost = r.options.Retain, r.options.bodiesKept(), r.Lost()
 	if first, _, ok := r.store.Bounds(store.Blocks); ok {
-		h.Blocks.Any = max(first, keptFrom(r.options.Retain, expiringBlocks))
+		h.Blocks.Any = max(first, blocksFrom(expiringBlocks))
 	}
 	if first, _, ok := r.store.Bounds(store.Wholes); ok {
-		h.Bodies = Reach{max(blockOf(first, 1), keptFrom(r.options.bodiesKept(), expiringBlocks)), blockOf(first, next)}
+		h.Bodies = Reach{max(blockOf(first, 1), bodiesFrom(expiringBlocks)), blockOf(first, next)}
 	}
 	if len(r.store.Damaged()) > 0 || r.AwaitsHashes() {
 		h.Blocks.All = next
 	}
-	// What is beyond the retention may be pruned at any moment.
-	h.Blocks.All = max(h.Blocks.All, keptFrom(r.options.Retain, 0))
-	h.Bodies.All = max(h.Bodies.All, h.Blocks.All, keptFrom(r.options.bodiesKept(), 0), r.unsurveyedBlock()+1)
+	// What is not kept may be pruned at any moment.
+	h.Blocks.All = max(h.Blocks.All, blocksFrom(0))
+	h.Bodies.All = max(h.Bodies.All, h.Blocks.All, bodiesFrom(0), r.unsurveyedBlock()+1)
 	if last := r.LastBodiless(math.MaxUint64); last != nil {
 		h.Holes, h.ButHoles, h.Bodies.All = r.HolesUpTo(last.Seq).Hash, h.Bodies.All, max(h.Bodies.All, last.Block+1)
 	}

@@ -23,7 +23,7 @@ func (r *Writer) prune() {
 		first, _ := r.firstPart(r.published.Load(), min(final-retain+1, saved[0].closing().Block, unarchived))
 		return first
 	}
-	blocks, bodies := r.firstUnarchived()
+	blocks, bodies := r.firstSpared()
 	if first := firstKept(o.Retain, min(blocks, bodies)); first != nil && first.Seq > r.draft.history[0].after+1 {
 		r.deleteBefore(first)
 	}

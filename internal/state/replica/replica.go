@@ -111,7 +111,7 @@ type Reader struct {
 	ledger   *ledger.Ledger
 
 	// archived is what SetArchived was last given, or nil.
-	archived atomic.Pointer[Archived]
+	archived atomic.Pointer[ArchiveCheck]
 	// awaitsHashes says that skipped tiles of the ancestry are still to come.
 	awaitsHashes atomic.Bool
 
