@@ -252,6 +252,11 @@ var errOvertaken = errors.New("the history has changed")
 // fill works until a gap is closed. If no source has anything for the newest, it is split where one has, and the older ones get their turns.
 func (b *Backfill) fill(ctx context.Context, newest *replica.Gap, pace *pacer) error {
 	gaps, turn, failures := []*replica.Gap{newest}, 0, 0
+	defer func() { // What has come may be the oldest that is ever fetched, as at the end of the retention.
+		for _, gap := range gaps {
+			gap.Flush()
+		}
+	}()
 	for looked := time.Now(); ctx.Err() == nil; {
 		if time.Since(looked) > bodiesInterval {
 			b.repair(ctx, pace)

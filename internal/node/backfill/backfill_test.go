@@ -470,16 +470,22 @@ func TestThePaymentsInAGapThatIsOnlyPartlyFilledAreFoundByTheirIDs(t *testing.T)
 		if w.skipper.Missing() == 0 {
 			t.Fatal("the source has pruned nothing")
 		}
-		for seq := w.skipper.Tips().Oldest; seq <= w.skipper.Tips().Final.Seq; seq++ {
-			frame, err := w.skipper.Frame(seq)
-			succeed(t, err)
-			for _, receipt := range frame.Receipts {
-				if _, err := w.skipper.Payment(receipt.ID, 0, true); err != nil {
-					t.Errorf("a payment in partial block %d: %v", seq, err)
-				}
+		w.findAllByID(t)
+	})
+}
+
+// findAllByID checks that the skipper finds every payment in the blocks that it holds.
+func (w *world) findAllByID(t *testing.T) {
+	t.Helper()
+	for seq := w.skipper.Tips().Oldest; seq <= w.skipper.Tips().Final.Seq; seq++ {
+		frame, err := w.skipper.Frame(seq)
+		succeed(t, err)
+		for _, receipt := range frame.Receipts {
+			if _, err := w.skipper.Payment(receipt.ID, 0, true); err != nil {
+				t.Errorf("a payment in partial block %d: %v", seq, err)
 			}
 		}
-	})
+	}
 }
 
 // sourcesInTurn are two, of which only one has anything. They are asked one after another, whatever they answer.
@@ -634,4 +640,16 @@ func TestATransferThatIsFetchedAgainIsNotSweptOutOfTheIndex(t *testing.T) {
 			t.Errorf("transfer %d is %q: %v", i, answer.State, err)
 		}
 	}
+}
+
+func TestThePaymentsInAGapThatEndsAtTheRetentionAreFoundByTheirIDs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(20)
+		w.skip(t, 30)
+		w.skipper.Store.Commit()
+		b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Host: &host{Node: w.skipper}})
+		b.sources = &oldCopy{sourcesInTurn{world: w}, w.source.Final().Header.Seq}
+		succeed(t, b.fill(t.Context(), w.gap(t), newPacer(t.Context(), b.Host)))
+		w.findAllByID(t)
+	})
 }
