@@ -65,7 +65,7 @@ func (e *Evidence) read(network *chain.Network, half []byte) (s statement, signe
 		d.Fill(signature[:])
 		s = statement{[2]uint64{uint64(ballot.Term), ballot.Seq}, ballot.Hash}
 		committee := network.CommitteeOf(ballot.Term.Epoch())
-		signed = committee != nil && committee.Has(e.Validator) && committee.Key(e.Validator).Verify(ballot.Digest(network.ID), signature)
+		signed = committee != nil && committee.Has(e.Validator) && committee.Key(e.Validator).Verify(network.VoteDigest(ballot), signature)
 	}
 	return s, signed && d.Finish() == nil
 }

@@ -9,10 +9,10 @@ type Ballot struct {
 	Hash Hash   `json:"hash"`
 }
 
-// Digest returns what a voter signs.
-func (b *Ballot) Digest(chain Hash) Hash {
+// Digest returns what a voter signs, given its committee's [Committee.VoteScope]. [Network.VoteDigest] looks that up.
+func (b *Ballot) Digest(scope Hash) Hash {
 	var fields [48]byte
-	return TagVote.Sum(chain[:], b.Append(fields[:0]))
+	return TagVote.Sum(scope[:], b.Append(fields[:0]))
 }
 
 // Compare orders the ends of logs as an election does: by the term, and then by the length. Of a majority's logs, the greatest holds all that was ever locked.

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,7 +10,9 @@ import (
 
 const (
 	// FirstProtocol is the version of the protocol in epoch 0, and LatestProtocol the highest that this code implements.
-	FirstProtocol, LatestProtocol Protocol = 1, 1
+	FirstProtocol, LatestProtocol Protocol = 1, 2
+	// votesNameRestarts is the version from which a vote in a restart's epoch names that restart.
+	votesNameRestarts Protocol = 2
 	// maxSeatAddress is the most bytes of a validator's address.
 	maxSeatAddress = 100
 )
@@ -39,6 +42,8 @@ type Committee struct {
 
 	members int
 	voters  []preparedKey
+	// branch is what its votes name in place of the chain id, or zero.
+	branch Hash
 }
 
 // Size returns the number of seats, vacant ones included. It is the length of any list that is indexed by validator.
@@ -104,8 +109,17 @@ func (c *Committee) Restarted() bool { return c.Proof != nil && c.Proof.isRestar
 // Forced reports whether they did so by a restart that accepts a loss.
 func (c *Committee) Forced() bool { return c.Restarted() && c.Proof.Act.Change.(*Restart).AcceptLoss }
 
+// VoteScope returns what the epoch's votes name besides their ballot: see [Ballot.Digest].
+//
+// Another branch may have an epoch with a restart's number and keys, and its votes must not show that the restart has begun.
+// So from version 2 of the protocol it is the digest of the restart, which covers the chain id.
+func (c *Committee) VoteScope(chain Hash) Hash { return cmp.Or(c.branch, chain) }
+
 // prepare derives the unexported fields. It shares the tables of the keys that the previous committee, if any, has too.
 func (c *Committee) prepare(previous *Committee) {
+	if c.Restarted() && c.Protocol >= votesNameRestarts {
+		c.branch = c.BegunBy()
+	}
 	c.members, c.voters = 0, make([]preparedKey, len(c.Seats))
 	for i, seat := range c.Seats {
 		switch v := Validator(i); {

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -110,10 +111,15 @@ func (n *Network) VerifyCertificate(c *Certificate) error {
 	if len(c.Votes) < committee.Quorum() {
 		return fmt.Errorf("%w: %d votes are no majority of %d", ErrSignature, len(c.Votes), committee.Members())
 	}
-	if err := committee.verifyVotes(c.Digest(n.ID), c.Votes); err != nil {
+	if err := committee.verifyVotes(n.VoteDigest(c.Ballot), c.Votes); err != nil {
 		return fmt.Errorf("%w in the certificate for partial block %d", err, c.Seq)
 	}
 	return nil
+}
+
+// VoteDigest returns what the validators of a ballot's epoch sign to vote for it.
+func (n *Network) VoteDigest(b Ballot) Hash {
+	return b.Digest(cmp.Or(n.CommitteeOf(b.Term.Epoch()), n.committees[0]).VoteScope(n.ID))
 }
 
 // verifyVotes checks that distinct validators, in rising order, have signed the digest.

@@ -105,6 +105,18 @@ func (s *sample) epochVectors() object {
 		beginning.Votes = append(beginning.Votes, Vote{v, s.validators[v].Sign(beginning.Digest(id))})
 	}
 
+	secondVersion := *restart.Change.(*Restart)
+	secondVersion.Protocol = 2
+	named := RestartProof(approved(&secondVersion, successor), succession, anchor)
+	for v := range Validator(3) {
+		named.Consents = append(named.Consents, Vote{v, s.validators[v].Sign(named.ConsentDigest())})
+	}
+	named.Submit(sampleSubmitter)
+	namedDigest, namedBeginning := must(s.network.Follow(named)).VoteDigest(beginning.Ballot), &Certificate{Ballot: beginning.Ballot}
+	for v := range Validator(2) {
+		namedBeginning.Votes = append(namedBeginning.Votes, Vote{v, s.validators[v].Sign(namedDigest)})
+	}
+
 	describe := func(proof *EpochProof) object {
 		return object{"proof": proof, "encoded": Bytes(proof.Append(nil)), "seats": must(s.network.Follow(proof)).Seats}
 	}
@@ -115,6 +127,7 @@ func (s *sample) epochVectors() object {
 			ReceiptProof: ReceiptProof{Index: 1, Path: NewTree(Leaves(receipts)).Path(1), Anchor: anchor},
 		}),
 		"restart": describe(restarted), "consent_digest": restarted.ConsentDigest(), "beginning": beginning,
+		"version_2": object{"restart": named, "vote_digest": namedDigest, "beginning": namedBeginning},
 	}
 }
 

@@ -1,5 +1,7 @@
 # Votes of the running chain passed for the beginning of a restart that was held back
 
+**Partly open,** for chains in version 1 of the protocol: see [the known issues](../../docs/known-issues.md#halts).
+
 **Found by** reading [an earlier fix](held-back-restart-stops-a-chain-that-reached-its-epoch.md), and shown by `epochs/running-chains-votes-begin-a-held-back-restart`.
 
 **How it showed.** A restart that kept two validators came too late. The chain reached its epoch's number, and those two voted there. A stranger gave the restart to a validator that was cut off, with their votes from the latest certificate. It called itself abandoned.
@@ -9,9 +11,17 @@
 **Fix.** Votes that the node's own epoch could have cast show a beginning only if it has locked something else at that seq. The number of votes plays no part, since anyone can leave some out.
 That alone would let a chain run on beside a true restart whose latest lock is always ahead of its own. So a node now saves its first certificate after a restart, and keeps showing that one.
 
-**Still open** for a node or a client that has yet to hear of the running chain's epoch. In one history the restart has begun, and its validators have signed that ballot. In the other they signed it on the running chain. It is shown the same bytes, and in the first it must follow.
-Only other bytes would cure that: votes that name the act which began their epoch. That changes every certificate and both clients, and we have not tried it. Overruling the restart prevents it.
+That left a node or a client that has yet to hear of the running chain's epoch. In one history the restart has begun, and its validators have signed that ballot. In the other they signed it on the running chain. It is shown the same bytes, and in the first it must follow.
+Only other bytes cure that. So in **version 2 of the protocol,** a vote in an epoch that a restart began signs that act's digest in place of the chain id.
+Votes of other epochs are as before, so no old proof changes, and neither does the way in which the sides of a fork compare their locks.
+
+A draft keeps the chain's version, and does not choose the new one. An earlier build cannot verify such a beginning, so a removed validator that runs one would not stop, and its clients would go on believing it. That is worse than this bug.
+An ordinary act makes the switch only once most validators have the build, and stops the rest.
+
+We also considered demanding the epoch's first header with the certificate. Earlier builds send none, so a stranger could pose as one of them.
 
 **Cost.** If the restarted side runs an earlier build, which shows its latest lock, the other side stops only while it is not the shorter one, or once one of them has changed those keys.
+Earlier nodes stop at the switch to version 2. Earlier clients work on until the next restart, and cannot follow that.
 
-**Test.** `TestVotesOfTheRunningChainShowNoBeginningOfARestartWithTheSameKeys` in `internal/state/replica`.
+**Test.** `TestVotesOfTheRunningChainShowNoBeginningOfARestartWithTheSameKeys` and `TestInVersionTwoOnlyARestartsOwnVotesShowItsBeginning` in `internal/state/replica`, a test of the TypeScript SDK, and `epochs/running-chains-votes-stop-a-laggard`.
+`epochs/known-version-1-votes-stop-a-laggard` is the same script in version 1.

@@ -34,7 +34,7 @@ func (n *Network) CertifyAs(committee *chain.Committee, h *chain.Header) *chain.
 		n.laterCommittees[h.Hash] = committee
 	}
 	for _, voter := range committee.Voters()[:committee.Quorum()] {
-		c.Votes = append(c.Votes, chain.Vote{Voter: voter, Signature: n.KeyOf(committee.Key(voter)).Sign(c.Digest(n.Network.ID))})
+		c.Votes = append(c.Votes, chain.Vote{Voter: voter, Signature: n.KeyOf(committee.Key(voter)).Sign(c.Digest(committee.VoteScope(n.Network.ID)))})
 	}
 	return c
 }
@@ -76,6 +76,13 @@ func (n *Network) OrdinaryRestartProof(after *chain.Anchor, epoch chain.Epoch, e
 	restart := *n.RestartProof(after, epoch, edits...).Act.Change.(*chain.Restart)
 	restart.AcceptLoss = false
 	return n.consent(chain.RestartProof(n.Act(0, &restart), nil, *after))
+}
+
+// InVersion returns the same restart into another version of the protocol.
+func (n *Network) InVersion(version chain.Protocol, proof *chain.EpochProof) *chain.EpochProof {
+	restart := *proof.Act.Change.(*chain.Restart)
+	restart.Protocol = version
+	return n.consent(chain.RestartProof(n.Act(0, &restart), nil, proof.Anchor))
 }
 
 // BeginningOf returns a certificate for a first partial block after a restart from the first epoch.

@@ -44,20 +44,20 @@ func changeValidators(t *testing.T, book *runbook, validators []*host, joiner, r
 	book.follow("Wait for the network", reader)
 }
 
-// buildVersionTwo returns a program that claims a second version of the protocol, with the same rules.
-func buildVersionTwo(t *testing.T) string {
+// buildVersionOne returns a program that claims only the first version of the protocol.
+func buildVersionOne(t *testing.T) string {
 	const file, versions = "chain/committee.go", "LatestProtocol Protocol = 1, "
 	dir := t.TempDir()
-	edited := write(t, dir, "committee.go", strings.Replace(repositoryFile(file), versions+"1", versions+"2", 1))
+	edited := write(t, dir, "committee.go", strings.Replace(repositoryFile(file), versions+"2", versions+"1", 1))
 	overlay := must(json.Marshal(map[string]any{"Replace": map[string]string{must(filepath.Abs("../../../" + file)): edited}}))
 	succeed(t, build(dir, "-overlay", write(t, dir, "overlay.json", string(overlay)), "kestrel/cmd/kestreld"))
 	return dir + "/kestreld"
 }
 
 // upgradeProtocol installs a new build one validator at a time, and switches its version on. The read node is forgotten at first.
-func upgradeProtocol(t *testing.T, book *runbook, program string, validators []*host, reader *host) {
+func upgradeProtocol(t *testing.T, book *runbook, validators []*host, reader *host) {
 	install := func(h *host) {
-		h.upgrade = program
+		h.program = ""
 		book.follow("Restart a validator", h)
 	}
 	install(validators[0])
@@ -74,7 +74,7 @@ func upgradeProtocol(t *testing.T, book *runbook, program string, validators []*
 	expectValidators(book, validators[3], "protocol version 2")
 
 	reader.run(book.steps[variables] + `until grep "program is too old" <(kestrel status --node "$SELF"); do sleep 0.2; done`)
-	reader.upgrade = program
+	reader.program = ""
 	book.follow("Restart a read node", reader)
 }
 

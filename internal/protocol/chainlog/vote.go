@@ -73,7 +73,7 @@ func (l *Log) CastVotes() {
 			continue
 		}
 		locked := l.Locked().Seq
-		l.HearVote(l.Self, SignedBallot{ballot, l.Key.Sign(ballot.Digest(l.Network.ID))})
+		l.HearVote(l.Self, SignedBallot{ballot, l.Key.Sign(l.Network.VoteDigest(ballot))})
 		l.votes.untold++
 		// A new term's vote for what we know to be locked can wait for the next status.
 		l.News = l.News || ballot.Seq > locked || ballot.Term == l.Head().Term
@@ -126,7 +126,9 @@ func (l *Log) HearVote(voter chain.Validator, vote SignedBallot) {
 
 // compareVotes looks for a vote on another partial block with the same seq in the same term.
 func (l *Log) compareVotes(voter chain.Validator, vote SignedBallot) {
-	signed := func(v SignedBallot) bool { return l.Network.Key(voter).Verify(v.Digest(l.Network.ID), v.Signature) }
+	signed := func(v SignedBallot) bool {
+		return l.Network.Key(voter).Verify(l.Network.VoteDigest(v.Ballot), v.Signature)
+	}
 	for _, other := range l.votes.latest[voter] {
 		if other.Term != vote.Term || other.Seq != vote.Seq || other.Hash == vote.Hash {
 			continue
@@ -151,7 +153,7 @@ func (l *Log) certify(ballot chain.Ballot) {
 		l.lock(certificate, true)
 		return
 	}
-	digest := ballot.Digest(l.Network.ID)
+	digest := l.Network.VoteDigest(ballot)
 	for _, vote := range certificate.Votes {
 		if !l.Network.Key(vote.Voter).Verify(digest, vote.Signature) {
 			l.votes.latest[vote.Voter] = nil

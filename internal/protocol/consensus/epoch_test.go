@@ -184,14 +184,14 @@ func TestARestartGoesOnWithAMinorityAndStopsThoseBeyondIt(t *testing.T) {
 func TestAProtocolIsSwitchedOnOnlyAfterMostHaveUpgraded(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
-	c.protocol = 2
+	c.protocol = chain.LatestProtocol + 1
 	for v := range 3 {
-		refusal := c.propose(c.nodes[0], 2)
+		refusal := c.propose(c.nodes[0], c.protocol)
 		c.expect(refusal != nil && refusal.Code == api.CodeActNotAllowed, "with %d upgraded, the answer is %v", v, refusal)
 		c.restartProcess(c.nodes[v])
 		c.expectProgress()
 	}
-	c.expect(c.propose(c.nodes[0], 2) == nil, "the act was refused")
+	c.expect(c.propose(c.nodes[0], c.protocol) == nil, "the act was refused")
 	c.untilEpoch(1)
 	c.expectProgress(c.nodes[:3]...)
 	c.run(time.Second)

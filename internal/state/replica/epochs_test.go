@@ -566,8 +566,8 @@ func TestOperatorsWhoRestartFromBeforeTheirAppointmentStayInOffice(t *testing.T)
 }
 
 func TestANodeStopsAtAProtocolThatItDoesNotImplement(t *testing.T) {
-	network, upgraded := newNode(replica.Options{Protocol: 2})
-	upgraded.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 2}}))
+	network, upgraded := newNode(replica.Options{Protocol: chain.LatestProtocol + 1})
+	upgraded.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.LatestProtocol + 1}}))
 	old := network.NewNode(replica.Options{})
 	old.Follow(upgraded)
 	upgraded.EnterEpoch()
@@ -576,7 +576,7 @@ func TestANodeStopsAtAProtocolThatItDoesNotImplement(t *testing.T) {
 	expectError(t, "the old build", old.Obstacle(), replica.ErrOutdated)
 	expectError(t, "the new build", upgraded.Obstacle(), nil)
 
-	old.Options.Protocol = 2
+	old.Options.Protocol = chain.LatestProtocol + 1
 	old.Restart()
 	if old.Follow(upgraded); old.Tips().Final != upgraded.Tips().Final {
 		t.Error("the node does not follow after its upgrade")

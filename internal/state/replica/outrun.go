@@ -194,14 +194,14 @@ func (r *Reader) showsBeginning(c *chain.Certificate, restarted *chain.Network) 
 	if own, ok := r.forks.lockedAt(c.Seq); ok {
 		return own != c.Hash
 	}
-	return !r.mayBeOwnVotes(c, restarted.Committee)
+	return !r.mayBeOwnVotes(c, restarted)
 }
 
 // mayBeOwnVotes reports whether votes that count in a restart's epoch could have been cast in the node's own epoch of that number.
-// A ballot names no branch, and anyone can leave votes out of a certificate. A true beginning is told apart once the node has locked that seq.
-func (r *Reader) mayBeOwnVotes(c *chain.Certificate, restart *chain.Committee) bool {
+// In version 1 of the protocol a vote names no branch, and anyone can leave votes out of a certificate. A true beginning is told apart once the node has locked that seq.
+func (r *Reader) mayBeOwnVotes(c *chain.Certificate, restart *chain.Network) bool {
 	own, err := r.Network().CommitteeFor(c.Term, c.Seq, c.Hash)
-	return err == nil && own.BegunBy() != restart.BegunBy() &&
+	return err == nil && own.BegunBy() != restart.BegunBy() && own.VoteScope(restart.ID) == restart.VoteScope(restart.ID) &&
 		!slices.ContainsFunc(c.Votes, func(vote chain.Vote) bool { return own.Key(vote.Voter) != restart.Key(vote.Voter) })
 }
 

@@ -98,7 +98,7 @@ func TestVotesOfTheRunningChainShowNoBeginningOfARestartWithTheSameKeys(t *testi
 	}
 }
 
-// A certificate names no branch, and this node has yet to hear that the running chain has an epoch 1.
+// In version 1 a certificate names no branch, and this node has yet to hear that the running chain has an epoch 1.
 func TestKnownIssueANodeBeforeTheEpochOfAHeldBackRestartTakesTheRunningChainsVotesForItsBeginning(t *testing.T) {
 	network := chaintest.NewNetwork(3, 2, 1000)
 	running, laggard := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
@@ -110,6 +110,34 @@ func TestKnownIssueANodeBeforeTheEpochOfAHeldBackRestartTakesTheRunningChainsVot
 	running.Finalize()
 	if _ = laggard.LearnFromAnyone(restart, running.LatestLock().Certificate); laggard.Obstacle() != nil {
 		t.Skipf("expected to fail, and did: %v", laggard.Obstacle())
+	}
+}
+
+func TestInVersionTwoOnlyARestartsOwnVotesShowItsBeginning(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	running, laggard := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	running.Finalize()
+	restart := network.InVersion(2, network.RestartProof(running.LatestLock(), 1))
+	running.Finalize()
+	another := network.InVersion(2, network.RestartProof(running.LatestLock(), 1))
+	laggard.Follow(running)
+	running.ChangeValidators(network.Rekey(2))
+	running.Finalize()
+	restarted, err := network.Network.Follow(restart)
+	expectError(t, "the restart", err, nil)
+	for name, votes := range map[string]*chain.Certificate{"a change": running.LatestLock().Certificate, "another restart": network.BeginningOf(another)} {
+		if restarted.HasBegun(votes) {
+			t.Errorf("a client takes the votes after %s", name)
+		}
+		expectError(t, name+" at a validator", laggard.LearnFromAnyone(chain.EpochProofs{restart}, votes), replica.ErrOutrun)
+		expectError(t, name+" at a read node", laggard.LearnBegun(chain.EpochProofs{restart}, votes), replica.ErrUnbegun)
+	}
+
+	// A true beginning stops both, even before they have locked its seq.
+	ahead := network.CertifyAs(restarted.Committee, &chain.Header{Seq: 1000, Term: restarted.Epoch.FirstRound().Term(0)})
+	for _, node := range []*chaintest.Node{laggard, running} {
+		_ = node.LearnFromAnyone(chain.EpochProofs{restart}, ahead)
+		expectError(t, "after the beginning", node.Obstacle(), replica.ErrAbandoned)
 	}
 }
 

@@ -138,8 +138,11 @@ export function proposalDigest(network: Network, header: Header): Uint8Array {
   return hash(Tag.proposal, bytes32(network.chainId), bytes32(header.hash));
 }
 
+/** From version 2 of the protocol, a vote in a restart's epoch names that restart in place of the chain. */
 export function voteDigest(network: Network, ballot: Ballot): Uint8Array {
-  return hash(Tag.vote, bytes32(network.chainId), u64(ballot.term), u64(ballot.seq), bytes32(ballot.hash));
+  const committee = network.committees.find(({ epoch }) => epoch === epochOf(ballot.term));
+  const scope = committee?.restart && committee.protocol >= 2 ? committee.digest! : network.chainId;
+  return hash(Tag.vote, bytes32(scope), u64(ballot.term), u64(ballot.seq), bytes32(ballot.hash));
 }
 
 /**

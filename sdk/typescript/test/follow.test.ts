@@ -235,6 +235,22 @@ test("a client takes no restart that nothing shows to have begun", async (t) => 
   }
 });
 
+test("in version 2 only a restart's own votes show that it has begun", async (t) => {
+  const { restart, beginning } = vectors.epochs.version_2;
+  for (const shown of [beginning, vectors.epochs.beginning]) {
+    const client = await connect(
+      t,
+      { kestrel_balance: () => ({ balance: "5", as_of }), kestrel_block: () => ({}) },
+      {
+        kestrel_status: () => ({ lane: 1, epoch: 2, as_of }),
+        kestrel_epochs: () => ({ proofs: [restart], beginning: shown }),
+        kestrel_balance: () => ({ balance: "7", as_of }),
+      },
+    );
+    assert.equal(String((await client.balance(payer.address)).balance), shown === beginning ? "7" : "5");
+  }
+});
+
 test("a client takes a restart from a node of an earlier build, by its latest lock", async (t) => {
   const { restart, beginning } = vectors.epochs;
   const client = await connect(t, {
