@@ -14,8 +14,8 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// Folder checks a range of the blocks in a stopped node's data folder, its database and its checkpoints. If the range begins
-// with the chain, it also reads every other row that a node might. It changes none of the data. An error about damage wraps store.ErrCorrupt.
+// Folder checks a range of the blocks in a stopped node's data folder, its database and its checkpoints. It also reads
+// every other row that a node might read about the blocks from the first on. It changes none of the data. An error about damage wraps store.ErrCorrupt.
 func Folder(ctx context.Context, g *genesis.Genesis, dir string, blocks Range) (summary Summary, err error) {
 	s, err := store.OpenReadOnly(dir, g.Network.ID)
 	if err != nil {
@@ -34,6 +34,9 @@ func Folder(ctx context.Context, g *genesis.Genesis, dir string, blocks Range) (
 	r, err := replica.Open(g, s, options)
 	if err == nil {
 		err = r.CheckCheckpoints()
+	}
+	if err == nil && blocks.First > 1 {
+		err = r.ScanIndexes(blocks.First)
 	}
 	if err != nil {
 		return Summary{}, s.ExplainAge(err)

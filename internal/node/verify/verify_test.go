@@ -1,9 +1,11 @@
 package verify
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -168,5 +170,28 @@ func TestASideThatARestartLeftOutVerifiesAndIsCalledAbandoned(t *testing.T) {
 	check(t, loser.Learn(network.RestartProof(chosen.LatestLock(), 8)))
 	if summary, err := Replica(t.Context(), network.Genesis, loser.Reader, Range{}); err != nil || !summary.Abandoned {
 		t.Errorf("got %+v and %v", summary, err)
+	}
+}
+
+func TestARangeOfAFolderIsVerifiedWithItsIndex(t *testing.T) {
+	network, dir := chaintest.NewNetwork(3, 2, 1000), t.TempDir()
+	node := grow(network, network.NewNodeIn(dir, replica.Options{CheckpointEvery: 2}), nil)
+	for range 3 { // The purchases expire, and a checkpoint follows.
+		network.Slot += 500
+		grow(network, node, nil)
+	}
+	node.Store.Commit()
+	_, last, _ := node.Store.Bounds(store.Purchases)
+	row, err := node.Store.Get(store.Purchases, last)
+	check(t, errors.Join(err, node.Store.Close()))
+	_, err = Folder(t.Context(), network.Genesis, dir, Range{First: 2})
+	check(t, err)
+	volumes, _ := filepath.Glob(filepath.Join(dir, "volumes", "receipts-*"))
+	data, err := os.ReadFile(volumes[0])
+	check(t, err)
+	data[bytes.Index(data, row)] ^= 1
+	check(t, os.WriteFile(volumes[0], data, 0o644))
+	if _, err := Folder(t.Context(), network.Genesis, dir, Range{First: 2}); !errors.Is(err, store.ErrCorrupt) {
+		t.Errorf("with a flipped bit in the index, got %v", err)
 	}
 }

@@ -85,6 +85,19 @@ func (r *Writer) CheckCheckpoints() error {
 	return r.damaged(err)
 }
 
+// ScanIndexes reads the rows in volumes that belong to the blocks from one on, and that reading those blocks leaves out. It is for a store that is open read-only.
+func (r *Reader) ScanIndexes(block uint64) error {
+	first, err := r.firstPart(r.published.Load(), block)
+	if err != nil {
+		return nil // Reading that block says why.
+	}
+	return cmp.Or(
+		r.store.ScanValues(store.Purchases, uint64(secondOf(first.Slot))),
+		r.store.ScanValues(store.Ledgers, pieceKey(first.Seq-1, 0)),
+		r.store.ScanValues(store.Addresses, 0),
+	)
+}
+
 // readHead reads the end of a checkpoint's file.
 func (r *Reader) readHead(file store.Checkpoint) (*savedSnapshot, error) {
 	var encoded []byte

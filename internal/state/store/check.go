@@ -109,7 +109,7 @@ func (f *folder) checkSeal() error {
 func (s *Store) Scan(deep bool) error {
 	f, ok := s.engine.(readOnlyFolder)
 	if !ok {
-		return errors.New("only a folder that is open read-only can be scanned")
+		return errNotScannable
 	}
 	return s.use("read", func() error {
 		if err := f.checkSeal(); err != nil {
@@ -121,6 +121,24 @@ func (s *Store) Scan(deep bool) error {
 		}
 		return f.each(0, batches-1, func(key Key, _ []byte) (err error) {
 			if deep && seriesOf[key.Table] != "" {
+				_, err = f.Get(key)
+			}
+			return err
+		})
+	})
+}
+
+var errNotScannable = errors.New("only a folder that is open read-only can be scanned")
+
+// ScanValues is the deep part of Scan, for a table's rows from n on.
+func (s *Store) ScanValues(t Table, n uint64) error {
+	f, ok := s.engine.(readOnlyFolder)
+	if !ok {
+		return errNotScannable
+	}
+	return s.use("read", func() error {
+		return f.each(t, t, func(key Key, _ []byte) (err error) {
+			if key.N >= n {
 				_, err = f.Get(key)
 			}
 			return err
