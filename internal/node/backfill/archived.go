@@ -42,7 +42,7 @@ func (w *wantHeld) Read(d *chain.Decoder) {
 func (b *Backfill) answerHeld(w *wantHeld) []byte {
 	held := wantHeld{b.Replica.HeldFrom(w.Archived)}
 	last, err := b.Replica.Header(held.Blocks - 1)
-	if err != nil || b.skipped.Load() { // The rows that a scrub had to leave out may be any.
+	if err != nil || !b.Checked() { // Any row that it has not read may be damaged.
 		return nil
 	}
 	return append(held.encode(), last.Hash[:]...)

@@ -61,7 +61,7 @@ func TestAValidatorPrunesOnlyWhatItsArchiveHolds(t *testing.T) {
 						lose(t, node, seq)
 					}
 				}
-				seed := New(Config{Store: archive.Store, Replica: archive.Reader, Host: spareHost{archive}})
+				seed := checkedSeed(archive)
 				b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Seeds: []string{"http://archive"}, Log: log})
 				reach(b, seed)
 				ctx, stop := context.WithTimeout(t.Context(), 3*archivedInterval/2)
@@ -119,7 +119,7 @@ func TestASnapshotDoesNotLetPruningOutrunTheArchive(t *testing.T) {
 				options.CheckpointEvery, options.AwaitArchives = 2, true
 				w.skipper = w.NewNode(options)
 				archive := w.NewNode(replica.Options{CheckpointEvery: 2, KeepBodies: true})
-				seed := New(Config{Store: archive.Store, Replica: archive.Reader, Host: spareHost{archive}})
+				seed := checkedSeed(archive)
 				w.grow(5)
 				archive.FollowSealed(w.source)
 				archive.Store.Commit()
@@ -137,7 +137,7 @@ func TestASnapshotDoesNotLetPruningOutrunTheArchive(t *testing.T) {
 				late.FollowSealed(w.source)
 				late.Store.Commit()
 				last := w.source.Final().Header.Block
-				if w.askArchive(t, New(Config{Store: late.Store, Replica: late.Reader, Host: spareHost{late}})); w.holdsBlock(6) || w.holdsBlock(last) {
+				if w.askArchive(t, checkedSeed(late)); w.holdsBlock(6) || w.holdsBlock(last) {
 					t.Error("it keeps what the archive holds")
 				}
 			})
@@ -154,7 +154,7 @@ func TestAnArchiveWithoutAFreePlaceStillSaysWhatItHolds(t *testing.T) {
 		w.follow()
 		archive.FollowSealed(w.source)
 		archive.Store.Commit()
-		seed := New(Config{Store: archive.Store, Replica: archive.Reader, Host: spareHost{archive}})
+		seed := checkedSeed(archive)
 		seed.serving.Store(maxRequests)
 		if w.askArchive(t, seed); w.holdsBlock(10) {
 			t.Error("the validator does not prune")
@@ -221,7 +221,7 @@ func TestAnArchiveWithABadSectorInItsDatabaseLetsNobodyPrune(t *testing.T) {
 		defer disktest.FailReads(tables[0], 1<<14)()
 		archive = open()
 		defer archive.Store.Close()
-		seed := New(Config{Store: archive.Store, Replica: archive.Reader, Host: spareHost{archive}, Log: slog.New(slog.DiscardHandler)})
+		seed := checkedSeed(archive)
 		if seed.scrubOnce(t.Context()) {
 			t.Fatal("the scrub has read everything")
 		}
@@ -338,4 +338,29 @@ func TestARemovalCountsTheBlocksThatAwaitAnArchive(t *testing.T) {
 	if w.skipper.Holdings().Covers(w.source.Holdings()) {
 		t.Error("a validator that has pruned them covers one that keeps them")
 	}
+}
+
+func TestAnArchiveThatHasYetToReadItsHistoryBackLetsNobodyPrune(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		w.skipper = w.NewNode(replica.Options{CheckpointEvery: 2, Retain: 4, AwaitArchives: true})
+		archive := w.NewNode(replica.Options{KeepBodies: true})
+		w.grow(10)
+		w.follow()
+		archive.FollowSealed(w.source)
+		archive.Store.Commit()
+		if w.askArchive(t, New(Config{Store: archive.Store, Replica: archive.Reader, Host: spareHost{archive}})); !w.holdsBlock(1) {
+			t.Error("the validator has pruned")
+		}
+		if w.askArchive(t, checkedSeed(archive)); w.holdsBlock(1) {
+			t.Error("the validator does not prune once the archive has read everything")
+		}
+	})
+}
+
+// checkedSeed returns the Backfill of an archive that has read its history back.
+func checkedSeed(archive *chaintest.Node) *Backfill {
+	seed := New(Config{Store: archive.Store, Replica: archive.Reader, Host: spareHost{archive}, Log: slog.New(slog.DiscardHandler)})
+	seed.scrubbed.Store(new(archive.Store.DamageChanges()))
+	return seed
 }

@@ -125,8 +125,6 @@ type Backfill struct {
 	// scrubbed is what Store.DamageChanges was when the last whole scrub began, or nil.
 	scrubbed   atomic.Pointer[int64]
 	rereadings rereadings
-	// skipped says that a scrub has had to leave out rows that it cannot name, and none has read everything since.
-	skipped atomic.Bool
 }
 
 // New returns a Backfill that has yet to Run.

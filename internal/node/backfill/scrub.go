@@ -32,7 +32,6 @@ func (b *Backfill) scrub(ctx context.Context) {
 			continue
 		}
 		b.scrubbed.Store(new(changes))
-		b.skipped.Store(false)
 		b.rereadings.endScrub()
 		for ended := time.Now(); pause(ctx, busyPause, b.rereadings.news) && !b.awaitsScrub() && time.Since(ended) < scrubPause; {
 		}
@@ -48,7 +47,6 @@ func (b *Backfill) scrubOnce(ctx context.Context) bool {
 		cost, more := scrub.Step()
 		if skipped == nil && scrub.Skipped() != nil {
 			b.scrubbed.Store(nil)
-			b.skipped.Store(true)
 			b.Log.Error("a part of the database cannot be read, so this node counts as no holder of history; replace the disk if that lasts", "error", scrub.Skipped())
 		}
 		if !more {

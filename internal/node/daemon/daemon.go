@@ -169,7 +169,9 @@ type Role struct {
 func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	s, timed := &d.settings, newStopwatch(role.Node, d.Replica.Reader, d.Metrics)
 	mount := map[string]http.Handler{relay.Path: role.Relay, backfill.Path: role.Relay.OnlyFollowers(role.Backfill)}
+	var checked func() bool
 	if !role.Backfill.OnlyRepairs {
+		checked = role.Backfill.Checked
 		blocks := fromDisk(func() uint64 { return missing(d.Replica.Reader, role.Node.Health(), role.Backfill.Checked()) }, func(last uint64) uint64 { return max(last, 1) })
 		d.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kestrel_missing_blocks", Help: "At most so many old blocks are still to be fetched. It is at least 1 while the node cannot know, because it is not current or has yet to check its history.",
@@ -203,7 +205,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
 			Limits: d.limits(fileLimit()), Access: s.Access, PrivateMetrics: s.MetricsListener != nil,
-			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Consent: role.Consent, Voter: role.Voter, Mount: mount,
+			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Consent: role.Consent, Voter: role.Voter, Checked: checked, Mount: mount,
 		})
 	})
 	return group.Wait()

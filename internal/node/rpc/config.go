@@ -57,7 +57,7 @@ type Node interface {
 	Evidence() []api.Evidence
 }
 
-// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, NextNonce, Consent and Voter are optional.
+// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, NextNonce, Consent, Voter and Checked are optional.
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
@@ -81,6 +81,8 @@ type Config struct {
 	Consent func(ctx context.Context, restart replica.ConsentRequest) (api.Consent, error)
 	// Voter returns a validator's keys, and the term of the last entry in its log.
 	Voter func() ([]chain.PublicKey, chain.Term)
+	// Checked reports whether the node has read its history back.
+	Checked func() bool
 }
 
 // The API's timing.
