@@ -115,7 +115,7 @@ type Withdrawn struct {
 
 // RestartParams gives a node the proof of a restart, after those of any earlier epochs that it may lack.
 type RestartParams struct {
-	// Proofs is an encoded [chain.EpochProofs]. Anyone may send it, and as JSON a short request could stand for a huge value.
+	// Proofs is an encoded [chain.PackedProofs]. Anyone may send it, and as JSON a short request could stand for a huge value.
 	Proofs chain.Bytes `json:"proofs"`
 	// Beginning is an encoded [chain.Certificate] of the restart's epoch. A read node needs it, and so does a node whose chain has gone on without the restart.
 	Beginning chain.Bytes `json:"beginning,omitempty"`

@@ -198,7 +198,7 @@ func (p *EpochProof) Read(d *Decoder) {
 	}
 }
 
-// EpochProofs are the proofs of consecutive epochs, as one node sends them to another.
+// EpochProofs are the proofs of consecutive epochs.
 type EpochProofs []*EpochProof
 
 // Append appends the proofs.
@@ -210,6 +210,21 @@ func (list EpochProofs) Append(b []byte) []byte {
 	return b
 }
 
+// Read reads what Append wrote.
+func (list *EpochProofs) Read(d *Decoder) {
+	*list = make(EpochProofs, d.Count(int(MaxEpoch), HeaderSize))
+	for i := range *list {
+		(*list)[i] = new(EpochProof)
+		(*list)[i].Read(d)
+	}
+}
+
+// PackedProofs are [EpochProofs] in the form that messages use. Disks never hold it.
+//
+// Each proof repeats the succession in the one before, so a list would grow as the square of the chain's age.
+// In a packed list a flag before each proof says that it holds only the acts which it adds.
+type PackedProofs struct{ Proofs EpochProofs }
+
 const (
 	// packFrom is how many acts a list of proofs must repeat to be packed. Any other keeps the form that every build reads.
 	packFrom = 256
@@ -217,8 +232,7 @@ const (
 	packedList = 1 << 31
 )
 
-// Pack is Append for a message. Each proof repeats the succession in the one before, so a list would grow as the
-// square of the chain's age. In a packed list a flag before each proof says that it holds only the acts which it adds.
+// Pack appends the list as [PackedProofs].
 func (list EpochProofs) Pack(b []byte) []byte {
 	same := func(x, y *Act) bool { return x == y || bytes.Equal(x.Append(nil), y.Append(nil)) }
 	packed, repeats := be.AppendUint32(b, packedList+uint32(len(list))), 0
@@ -237,21 +251,24 @@ func (list EpochProofs) Pack(b []byte) []byte {
 	return packed
 }
 
-// Read reads what Append or Pack wrote.
-func (list *EpochProofs) Read(d *Decoder) {
+// Append appends the binary form.
+func (m PackedProofs) Append(b []byte) []byte { return m.Proofs.Pack(b) }
+
+// Read reads what Append wrote, packed or not.
+func (m *PackedProofs) Read(d *Decoder) {
 	count, repeats := d.Uint32(), 0
 	packed := count >= packedList
 	count %= packedList
 	d.Require(count <= uint32(MaxEpoch), "too many items")
 	var succession []*Act // The proofs share its array, so that a short message cannot stand for a large value.
-	for *list = (EpochProofs{}); count > 0 && !d.Failed(); count-- {
+	for m.Proofs = (EpochProofs{}); count > 0 && !d.Failed(); count-- {
 		if !packed || !d.Bool() {
 			succession = nil
 		}
 		p := new(EpochProof)
 		p.Read(d)
 		succession, repeats = append(succession, p.Succession...), repeats+len(succession)
-		p.Succession, *list = slices.Clip(succession), append(*list, p)
+		p.Succession, m.Proofs = slices.Clip(succession), append(m.Proofs, p)
 	}
 	d.Require(!packed || repeats >= packFrom, "a list that need not be packed")
 }

@@ -300,11 +300,11 @@ func hostOf(conn net.Conn) string {
 
 func (d *Desk) learn(from net.Conn, known bool, beginning *chain.Certificate) error {
 	return d.hear(from, known, func(data []byte) error {
-		proofs, err := chain.Decode[chain.EpochProofs](data)
+		packed, err := chain.Decode[chain.PackedProofs](data)
 		if err != nil {
 			return err
 		}
-		return d.replica.LearnFromAnyone(*proofs, beginning)
+		return d.replica.LearnFromAnyone(packed.Proofs, beginning)
 	})
 }
 

@@ -144,17 +144,17 @@ func (s *session) takePiece(p piece) error {
 
 // takeBack reports whether the answer has brought the validator on.
 func (s *session) takeBack(answer []byte) (more bool, err error) {
-	var proofs chain.EpochProofs
+	var packed chain.PackedProofs
 	var certificate chain.Certificate
 	var history catchup.History
 	h, r, d := &s.handback, s.server.config.Replica, chain.NewDecoder(answer)
-	proofs.Read(d)
+	packed.Read(d)
 	certificate.Read(d)
 	history.Read(d)
 	if err = d.Finish(); err != nil {
 		return false, err
 	}
-	theirs, err := verifyLock(r, proofs, &certificate)
+	theirs, err := verifyLock(r, packed.Proofs, &certificate)
 	if err != nil || s.hasLost(certificate.Seq) {
 		return false, err
 	}

@@ -218,7 +218,9 @@ func (e *epochs) encode() []byte {
 
 func readEpochs(d *chain.Decoder) *epochs {
 	e := new(epochs)
-	if e.proofs.Read(d); d.More() {
+	var packed chain.PackedProofs
+	packed.Read(d)
+	if e.proofs = packed.Proofs; d.More() {
 		e.beginning = new(chain.Certificate)
 		e.beginning.Read(d)
 	}

@@ -154,7 +154,7 @@ func (c *call) restart(p *api.RestartParams) *api.Error {
 }
 
 func (c *call) learnRestart(p *api.RestartParams) error {
-	proofs, err := chain.Decode[chain.EpochProofs](p.Proofs)
+	packed, err := chain.Decode[chain.PackedProofs](p.Proofs)
 	var beginning *chain.Certificate
 	if err == nil && len(p.Beginning) > 0 {
 		beginning, err = chain.Decode[chain.Certificate](p.Beginning)
@@ -163,9 +163,9 @@ func (c *call) learnRestart(p *api.RestartParams) error {
 		return err
 	}
 	if c.server.Voter == nil && c.health.Fork == 0 {
-		return c.server.Replica.LearnBegun(*proofs, beginning)
+		return c.server.Replica.LearnBegun(packed.Proofs, beginning)
 	}
-	return c.server.Replica.LearnFromAnyone(*proofs, beginning)
+	return c.server.Replica.LearnFromAnyone(packed.Proofs, beginning)
 }
 
 // lastRestart returns nil if the operators have never restarted the chain.

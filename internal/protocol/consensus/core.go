@@ -211,8 +211,8 @@ func (c *Core) Receive(from chain.Validator, message Message, arrived time.Durat
 		if m.known < c.Network.Epoch && !c.Replica.IsOutrun() {
 			c.answer(from, func() []byte { return c.Network.ProofsAfter(m.known).Pack([]byte{wire.KindEpochs}) })
 		}
-	case *chain.EpochProofs:
-		if err := c.Replica.LearnFromPeer(c.heard[from].locked, *m); err != nil && c.log.Store.Err() == nil {
+	case *chain.PackedProofs:
+		if err := c.Replica.LearnFromPeer(c.heard[from].locked, m.Proofs); err != nil && c.log.Store.Err() == nil {
 			c.Reject(from, err)
 		}
 	case *fork.Message:

@@ -55,7 +55,7 @@ func Decode(network *chain.Network, from chain.Validator, data []byte) (Message,
 	case wire.KindWantEpochs:
 		m = new(wantEpochs)
 	case wire.KindEpochs:
-		m = new(chain.EpochProofs)
+		m = new(chain.PackedProofs)
 	default:
 		return nil, nil, fmt.Errorf("%w: unknown kind of message", chain.ErrMalformed)
 	}

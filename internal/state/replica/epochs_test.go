@@ -595,6 +595,9 @@ func FuzzEpochProofs(f *testing.F) {
 			}
 			_, _ = network.Network.Follow(*proofs...) // It must not panic.
 		}
+		if packed, err := chain.Decode[chain.PackedProofs](data); err == nil {
+			_, _ = network.Network.Follow(packed.Proofs...)
+		}
 	})
 }
 
@@ -617,14 +620,14 @@ func TestAMessageHoldsEachActOfTheSuccessionOnce(t *testing.T) {
 		t.Errorf("a proof takes %d bytes among 25, and %d among %d", early, late, len(all))
 	}
 	for name, proofs := range map[string]chain.EpochProofs{"all": all, "the later ones": all[15:], "a succession that shrinks": append(all[1:], all[0])} {
-		decoded, err := chain.Decode[chain.EpochProofs](proofs.Pack(nil))
-		if err != nil || !slices.Equal(decoded.Append(nil), proofs.Append(nil)) {
+		decoded, err := chain.Decode[chain.PackedProofs](proofs.Pack(nil))
+		if err != nil || !slices.Equal(decoded.Proofs.Append(nil), proofs.Append(nil)) {
 			t.Fatalf("%s: the proofs have changed on their way: %v", name, err)
 		}
 	}
-	decoded, _ := chain.Decode[chain.EpochProofs](all.Pack(nil))
+	decoded, _ := chain.Decode[chain.PackedProofs](all.Pack(nil))
 	follower := network.NewNode(replica.Options{})
-	if expectError(t, "learning", follower.Learn(*decoded...), nil); follower.Network().Epoch != 30 {
+	if expectError(t, "learning", follower.Learn(decoded.Proofs...), nil); follower.Network().Epoch != 30 {
 		t.Errorf("a new node reaches epoch %d", follower.Network().Epoch)
 	}
 }
