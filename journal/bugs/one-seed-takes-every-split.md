@@ -7,10 +7,12 @@
 **Cause.** A gap was split at the first offer, and a history of 32 spans is split no further.
 
 **Fix.** When one source makes an offer, every seed is asked, and the gap is split at each one's.
+That still let a seed use up the spans while the honest ones were down. So a source gets another split only while it has fewer than are left.
 
-**What is left.** A hostile seed can still use up the spans while the honest one is down. That hides only what lies under a hole which no honest source can fill. Reusing empty spans would not cure it, since the seed could put one true block in each.
-A follower is no source, and cannot do this.
+**What is left.** That count begins anew at each start. So about five starts while the honest seeds are down, or five hostile seeds, still use up the spans. That hides only what lies under a hole which no honest source can fill, and a new archive gets it.
+Saving the count in a row cured the first in our test, but needs a new format, and so waits for the next. A follower is no source, and cannot do this.
 
-**Cost.** One more question to each seed for each split.
+**Cost.** One more question to each seed for each split. Between two starts, a single source can lead past half as many holes.
 
-**Test.** `TestASeedThatSplitsCannotHideWhatAnotherHasUnderAHole` and `TestASeedThatUsesUpTheSpansCannotKeepHistoryFromComing` in `internal/node/backfill`. `TestKnownIssueASeedUsesUpTheSpansWhileAnotherIsDown` shows what is left.
+**Test.** `TestASeedThatSplitsCannotHideWhatAnotherHasUnderAHole`, `TestASeedCannotUseUpTheSpansWhileAnotherIsDown` and `TestASeedThatUsesUpTheSpansCannotKeepHistoryFromComing` in `internal/node/backfill`.
+`TestKnownIssueASeedUsesUpTheSpansOverManyStartsWhileAnotherIsDown` shows what is left.

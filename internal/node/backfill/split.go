@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 
@@ -60,33 +61,53 @@ func (b *Backfill) answerDescent(w *wantDescent) []byte {
 	return nil
 }
 
+// A splitOffer is the end of a block within a gap, which a source has shown.
+type splitOffer struct {
+	*chain.Header
+	source string
+}
+
+// maySplit reports whether a source has fewer splits than are left. So it cannot use them up, even while no other source is in reach.
+func (b *Backfill) maySplit(gap *replica.Gap, source string) bool {
+	b.splits = slices.DeleteFunc(b.splits, func(o splitOffer) bool { return !b.Replica.IsSplitAt(o.Slot) })
+	taken := 0
+	for _, o := range b.splits {
+		if o.source == source {
+			taken++
+		}
+	}
+	return taken < gap.SplitsLeft()
+}
+
 // split cuts a gap where sources have blocks within it, and returns the lower parts, the newest first.
 func (b *Backfill) split(ctx context.Context, gap *replica.Gap, pace *pacer) (parts []*replica.Gap, err error) {
 	offers := b.askWhereToSplit(ctx, gap, pace)
-	slices.SortFunc(offers, func(a, b *chain.Header) int { return cmp.Compare(b.Seq, a.Seq) })
-	for _, closing := range offers {
-		if lowest, highest := gap.SplitRange(); lowest > highest || !gap.Fits(closing) {
+	slices.SortFunc(offers, func(a, b splitOffer) int { return cmp.Compare(b.Seq, a.Seq) })
+	for _, offered := range offers {
+		if !b.maySplit(gap, offered.source) || !gap.Fits(offered.Header) {
 			continue
 		}
-		mend, lower, err := gap.Split(closing)
+		mend, lower, err := gap.Split(offered.Header)
 		if err != nil {
 			return nil, err
 		} else if !b.Host.Mend(mend) {
 			return nil, errOvertaken
 		}
-		parts, gap = append(parts, lower), lower
+		parts, gap, b.splits = append(parts, lower), lower, append(b.splits, offered)
 	}
 	return parts, nil
 }
 
 // askWhereToSplit returns the first source's offer, and with it that of every seed. Only so many splits are allowed, and one seed must not get them all.
-func (b *Backfill) askWhereToSplit(ctx context.Context, gap *replica.Gap, pace *pacer) (offers []*chain.Header) {
+func (b *Backfill) askWhereToSplit(ctx context.Context, gap *replica.Gap, pace *pacer) (offers []splitOffer) {
 	lowest, highest := gap.SplitRange()
 	ask := func(from sources) {
 		pace.rest(0)
-		_, answer := from.ask(ctx, &want{seq: highest, lowest: anyOlder, detail: inBrief})
-		if closing := b.provenHeader(ctx, answer, gap); closing != nil {
-			offers = append(offers, closing)
+		source, answer := from.ask(ctx, &want{seq: highest, lowest: anyOlder, detail: inBrief})
+		if name := fmt.Sprint(source); b.maySplit(gap, name) {
+			if closing := b.provenHeader(ctx, answer, gap); closing != nil {
+				offers = append(offers, splitOffer{closing, name})
+			}
 		}
 		pace.start()
 	}

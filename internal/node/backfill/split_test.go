@@ -207,7 +207,9 @@ func TestASeedThatUsesUpTheSpansCannotKeepHistoryFromComing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(0)
 		w.skip(t, 80)
-		w.fetchBesideASplitter(t, nil)
+		for range 6 {
+			w.fetchBesideASplitter(t, nil)
+		}
 		if lowest, highest := w.gap(t).SplitRange(); lowest <= highest {
 			t.Fatal("the spans are not used up")
 		}
@@ -220,13 +222,14 @@ func TestASeedThatUsesUpTheSpansCannotKeepHistoryFromComing(t *testing.T) {
 }
 
 // getsWhatLiesUnderAHole has an honest seed with the first blocks, and then a long hole.
-func getsWhatLiesUnderAHole(t *testing.T, honestWasDown bool) (got bool) {
+func getsWhatLiesUnderAHole(t *testing.T, startsWithoutIt int) (got bool) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(0)
 		honest := w.holed(t, 10, 80)
 		succeed(t, w.skipper.RestoreFrom(w.source))
-		if w.follow(); honestWasDown {
+		w.follow()
+		for range startsWithoutIt {
 			w.fetchBesideASplitter(t, nil)
 		}
 		w.fetchBesideASplitter(t, honest)
@@ -237,13 +240,19 @@ func getsWhatLiesUnderAHole(t *testing.T, honestWasDown bool) (got bool) {
 }
 
 func TestASeedThatSplitsCannotHideWhatAnotherHasUnderAHole(t *testing.T) {
-	if !getsWhatLiesUnderAHole(t, false) {
+	if !getsWhatLiesUnderAHole(t, 0) {
 		t.Error("the blocks under the hole are missing")
 	}
 }
 
-func TestKnownIssueASeedUsesUpTheSpansWhileAnotherIsDown(t *testing.T) {
-	if !getsWhatLiesUnderAHole(t, true) {
+func TestASeedCannotUseUpTheSpansWhileAnotherIsDown(t *testing.T) {
+	if !getsWhatLiesUnderAHole(t, 1) {
+		t.Error("the blocks under the hole are missing")
+	}
+}
+
+func TestKnownIssueASeedUsesUpTheSpansOverManyStartsWhileAnotherIsDown(t *testing.T) {
+	if !getsWhatLiesUnderAHole(t, 6) {
 		t.Skip("expected to fail, and did: the blocks under the hole are missing")
 	}
 }

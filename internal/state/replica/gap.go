@@ -148,10 +148,18 @@ func (r *Reader) wantsBodies(block uint64) bool {
 // SplitRange returns the seqs at which the gap may be split, both included. There are none if lowest is above highest.
 // Half of the spans are left to jumps, so that a source cannot push old ones off the list.
 func (g *Gap) SplitRange() (lowest, highest uint64) {
-	if len(g.replica.published.Load().history) >= maxSpans/2 {
+	if g.SplitsLeft() <= 0 {
 		return 1, 0
 	}
 	return g.below.after + 1, g.want.Seq - min(g.want.Seq, 1)
+}
+
+// SplitsLeft returns how many more splits the history has room for.
+func (g *Gap) SplitsLeft() int { return maxSpans/2 - len(g.replica.published.Load().history) }
+
+// IsSplitAt reports whether the history is still split after the block at this slot.
+func (r *Reader) IsSplitAt(slot chain.Slot) bool {
+	return slices.ContainsFunc(r.published.Load().history, func(s span) bool { return s.until == slot+1 })
 }
 
 // Top returns the header that the span over the gap follows.
