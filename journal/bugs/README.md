@@ -128,7 +128,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [An archive kept asking the seed that lacked a damaged row](mend-never-asks-a-second-node.md)
 - [A folder that had been mended was set aside at the next start](mended-folder-is-set-aside.md)
 - [After resuming from an archive, `kestrel_missing_blocks` never returned to 0](missing-blocks-for-good-after-an-archive.md)
-- [Replacing disks loses the blocks that validators keep for their archive](new-disks-lose-what-awaits-the-archive.md)
+- [Replacing disks lost the blocks that validators kept for their archive](new-disks-lose-what-awaits-the-archive.md)
 - [No validator could be removed after the chain had resumed from an archive](no-removal-after-resuming-from-an-archive.md)
 - [A validator without a vote could call blocks lost before all had reported](non-voter-gives-up-holes-early.md)
 - [A gap that nobody could fill held up every older one](older-gap-waits-for-a-newer.md)
@@ -136,7 +136,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [An act that skipped epochs removed the last holder of the history unchecked](overruling-act-skips-history-check.md)
 - [A node with part of the history did not find its oldest minute's payments by id](partial-archive-lacks-a-payment-by-id.md)
 - [A passing read error was taken for damage, and cost sound rows](passing-read-error-taken-for-damage.md)
-- [A pruning validator with a new disk does not find its oldest minute's payments by id](pruning-node-lacks-its-oldest-minute-by-id.md)
+- [A pruning validator with a new disk did not find its oldest minute's payments by id](pruning-node-lacks-its-oldest-minute-by-id.md)
 - [Validators pruned blocks that their archive had never got](pruning-outruns-the-archive.md)
 - [One failed read at a start set sound data aside](read-error-taken-for-damage.md)
 - [A read node that is no archive never mended a damaged row](read-node-never-mends.md)
@@ -462,6 +462,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [The checkers passed runs that had broken the promises of time](checkers-excused-too-much.md)
 - [A devnet with later accounts never started](devnet-with-later-accounts-never-starts.md)
 - [The checker of histories misread where a subscription starts](history-checker-misread-where-a-subscription-starts.md)
+- [The simulator found a planted bug only by luck](planted-bug-found-only-by-luck.md)
 - [The audit's recorder was slow to give up a dead connection](recorder-waits-for-a-second-ping.md)
 - [The simulator avoided the cases in which final payments had been lost](simulator-avoided-hard-cases.md)
 - [The simulator took a restored permission for a double signature](simulator-restores-the-first-start-permission.md)

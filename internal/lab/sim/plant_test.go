@@ -315,7 +315,7 @@ func TestPlantedBugsInTheChangeOfEpochAreFound(t *testing.T) {
 	t.Parallel()
 	findPlants(t, stormyChanges, 3000, epochPlants)
 	findPlants(t, stormyEpochEnds, 500, epochEndPlants)
-	findPlants(t, stormyCheckedChanges, 1000, readinessPlants)
+	findPlants(t, stormyHastyChanges, 1000, readinessPlants)
 }
 
 func TestPlantedBugsInGrowthAndRestartsAreFound(t *testing.T) {

@@ -61,6 +61,16 @@ func TestPromisesHoldThroughCrashesAsAnEpochBegins(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWhenChangesComeInHaste(t *testing.T) {
+	seeds := uint64(200)
+	if testing.Short() || raceDetector {
+		seeds = 5
+	}
+	for _, failure := range Sweep(t.Context(), stormyHastyChanges, 1, seeds, 10).Failures {
+		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, stormyHastyChanges, failure.Seed)
+	}
+}
+
 func TestNoOrdinaryRestartUndoesALock(t *testing.T) {
 	seeds, wanted := uint64(250), 10
 	if testing.Short() || raceDetector {

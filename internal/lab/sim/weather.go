@@ -23,6 +23,8 @@ const (
 	fairChanges, stormyChanges Weather = "fair-changes", "storm-changes"
 	// This is stormyChanges, but an act allows a halt only if no majority could ever be ready for it. It runs only if asked for.
 	stormyCheckedChanges Weather = "storm-checked-changes"
+	// This is stormyCheckedChanges without lost disks, and each change follows the last before its newcomers have caught up. It runs only if asked for.
+	stormyHastyChanges Weather = "storm-hasty-changes"
 	// This storm has nothing but the worst case for rejoining, on old disks. Several of those at once are too rare in other storms.
 	stormyBackups Weather = "storm-backups"
 	// Here one or three validators with slow disks get new keys, and crash just as the epoch begins, so that they may forget it. It runs only if asked for.
@@ -94,7 +96,7 @@ const beginningsShare = 0.24
 
 var (
 	lightWeathers = []Weather{
-		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyForgers, fortyForgers,
+		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyForgers, fortyForgers,
 		stormyHalfSent, stormyHalfSentFaults, stormyMoves, stormyOldEpochs, stormyFounders,
 	}
 	// loadedWeathers are those that a seed may choose.
