@@ -9,6 +9,7 @@ Such a witness cannot tell which incarnation came first, so it told the validato
 
 **Fix.** A witness whose own disk is in doubt keeps such a guess to itself while enough others are sure of theirs, and for its first 1.5 s, in which it finds that out.
 It still takes the validator's disk for an old one, and is no witness for it. So nobody believes more than before: the validator goes on exactly as if their link were cut, and the rules allow for any cut.
+That [was wrong](moved-disk-is-a-witness.md) for a founder's first incarnation, which is now always told.
 
 **Seed 97051.** A newcomer had rejoined by history alone, behind held links, when the next epoch began. It [must then rejoin again](../../docs/epochs.md#old-disks), since its witnesses may have forgotten later epochs.
 The simulator still counted it as sure, and so left only two others running, of five. That is the [known wait](known-majority-waits-after-stop.md).

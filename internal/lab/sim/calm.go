@@ -57,15 +57,18 @@ func (w *world) heal() {
 // canRecover reports whether these validators are a majority without their empty disks, with enough
 // among them who are sure to remember for the others to rejoin.
 func (w *world) canRecover(group []*validator) bool {
-	sure, unsure := 0, 0
+	serving, proven, unsure := 0, 0, 0
 	for _, v := range group {
-		if m := v.freshMarker(); v.serving || m != nil && m.provesDisk {
-			sure++
+		if m := v.freshMarker(); v.serving {
+			serving++
+		} else if m != nil && m.provesDisk {
+			proven++
 		} else if !v.disk.virgin {
 			unsure++
 		}
 	}
-	return sure+unsure >= w.majority() && sure+max(unsure-w.minority(), 0) > w.minority()
+	sure := serving + proven
+	return sure >= w.majority() || sure+unsure >= w.majority() && serving+max(proven+unsure-w.minority(), 0) > w.minority()
 }
 
 func (w *world) checkConvergence() {

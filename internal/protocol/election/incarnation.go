@@ -2,11 +2,12 @@ package election
 
 import (
 	"encoding/binary"
+	"iter"
+	"slices"
 	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
-	"kestrel/internal/protocol/health"
 	"kestrel/internal/protocol/wire"
 )
 
@@ -18,7 +19,7 @@ type Receipt struct {
 	Verdict Verdict
 	// ID names the incarnation, if there is a verdict.
 	ID uint32
-	// Sightings go with Saved to an incarnation that has yet to rejoin, whose own disk may have forgotten them. They are the sender's, by seat.
+	// Sightings go with Saved to a validator that looks for witnesses, whose own disk may have forgotten or missed them. They are the sender's, by seat.
 	Sightings []chainlog.Incarnation
 	// EpochAge goes with them, unless it is 0: the sender's epoch began at most so long ago, by its steady clock.
 	EpochAge time.Duration
@@ -105,22 +106,45 @@ func (r *rejoin) hasReplaced(v chain.Validator, i chainlog.Incarnation) bool {
 func (e *Election) ReceiptFor(v chain.Validator) Receipt {
 	peer := &e.peers.states[v]
 	switch latest, durable := e.log.Sighted(v); {
-	case e.outdated[v] && latest.Since == 0 && !e.Sure() && (e.Now-e.bootedAt <= stragglerGrace || e.peers.canJudge(v)):
+	case e.outdated[v] && peer.Incarnation.ID != 0 && latest.Since == 0 && !e.Sure() && (e.Now-e.bootedAt <= stragglerGrace || e.peers.canJudge(v)):
 		// We only guess, and from a disk that may be old itself. To say nothing is as safe as a cut link: we are no witness of the peer's.
+		// A founder's first incarnation would count us all the same, and it takes no guess that any other came later.
 	case e.outdated[v]:
 		return Receipt{Verdict: Superseded, ID: peer.Incarnation.ID}
 	case durable && latest.ID != 0 && peer.Trust != chainlog.DiskRejoined:
 		receipt := Receipt{Verdict: Saved, ID: latest.ID}
-		for seat := 0; peer.newborn() && seat < e.Network.Size(); seat++ {
-			seen, _ := e.log.Sighted(chain.Validator(seat))
-			receipt.Sightings = append(receipt.Sightings, seen)
+		if peer.newborn() || peer.Fence == 0 && e.Sure() {
+			receipt.Sightings = sightings(e.log)
 		}
 		if e.BeganAfter != 0 && e.log.Durable().Term.Epoch() == e.Network.Epoch {
 			receipt.EpochAge = e.Now - e.BeganAfter
 		}
 		return receipt
+	case latest.ID == 0 && peer.Trust == chainlog.DiskProven && peer.Fence == 0 && e.Sure():
+		if all := sightings(e.log); slices.ContainsFunc(all, func(seen chainlog.Incarnation) bool { return seen.ID != 0 }) {
+			return Receipt{Verdict: Saved, Sightings: all}
+		}
 	}
 	return Receipt{}
+}
+
+// sightings returns the latest incarnation that we know of in each seat.
+func sightings(log *chainlog.Log) []chainlog.Incarnation {
+	all := make([]chainlog.Incarnation, log.Network.Size())
+	for seat := range all {
+		all[seat], _ = log.Sighted(chain.Validator(seat))
+	}
+	return all
+}
+
+// isSaidSuperseded reports whether one of the peers that are sure of their disks has told us of a later incarnation than a validator's.
+func (r *rejoin) isSaidSuperseded(v chain.Validator, own *State, peers iter.Seq2[chain.Validator, *State]) bool {
+	for witness, s := range peers {
+		if told := r.told[witness]; s.Trust >= chainlog.DiskProven && witness != v && int(v) < len(told) && superseded(own, told[v]) {
+			return true
+		}
+	}
+	return false
 }
 
 // canJudge reports whether the other live peers that are sure of their disks are a majority with this one. One of them would know of any later incarnation.
@@ -134,10 +158,10 @@ func (p *peers) canJudge(peer chain.Validator) bool {
 	return 1+judges >= p.detector.Quorum()
 }
 
-// takeSightings saves what a witness knows of the seats that we do not hear ourselves. We may have been among those
+// takeSightings saves what a witness knows of the seats, unless we hear better from one ourselves. We may have been among those
 // who saved an incarnation there, and the number of its witnesses must not shrink with each lost disk.
 // One that nobody saw rejoin is taken for the latest, which at worst makes a sound disk count as unproven.
-func takeSightings(log *chainlog.Log, detector *health.Detector, theirs []chainlog.Incarnation) {
+func takeSightings(log *chainlog.Log, peers *peers, theirs []chainlog.Incarnation) {
 	for seat, seen := range theirs[:min(len(theirs), log.Network.Size())] {
 		v := chain.Validator(seat)
 		own, _ := log.Sighted(v)
@@ -145,7 +169,7 @@ func takeSightings(log *chainlog.Log, detector *health.Detector, theirs []chainl
 		if seen.ID != own.ID && own.ID != 0 && (seen.Since == 0 || own.Since == 0) {
 			later = own.Since != 0
 		}
-		if seen.ID != 0 && (later || own.ID == 0) && v != log.Self && !detector.Peers[v].Live {
+		if seen.ID != 0 && (later || own.ID == 0) && v != log.Self && (!peers.detector.Peers[v].Live || superseded(&peers.states[v], seen)) {
 			log.NoteSighting(v, seen)
 		}
 	}
@@ -153,11 +177,11 @@ func takeSightings(log *chainlog.Log, detector *health.Detector, theirs []chainl
 
 // hearReceipt takes a peer's word about our own incarnation.
 func (e *Election) hearReceipt(from chain.Validator, r Receipt) {
-	switch {
+	switch e.told[from] = r.Sightings; {
 	case r.ID != e.log.Incarnation.ID:
 	case r.Verdict == Saved:
-		if !e.knownTo[from] {
-			takeSightings(e.log, e.detector, r.Sightings)
+		if !e.knownTo[from] && r.ID != 0 && e.log.Incarnation.Since == 0 {
+			takeSightings(e.log, &e.peers, r.Sightings)
 		}
 		if e.knownTo[from] = true; e.predatesEpoch(from, r.EpochAge) {
 			e.word = max(e.word, writtenOff)

@@ -47,6 +47,8 @@ type rejoin struct {
 	knownTo, outdated [chain.MaxValidators]bool
 	// replaced has the id of each peer's incarnation before the latest, whose statuses may still be on their way.
 	replaced [chain.MaxValidators]uint32
+	// told has the sightings in each peer's latest receipt.
+	told [chain.MaxValidators][]chainlog.Incarnation
 }
 
 // AwaitCalls sets the steady time by which any validator of a later epoch that is in reach will have told us of it.
@@ -98,13 +100,15 @@ func (t *testimony) total() (n int) {
 //
 // Every majority shares a member with any set that is larger than a minority. But a whole
 // minority of disks may be old, so unproven disks count only beyond that number.
-// With 40 validators, that makes 20 witnesses who are sure, or 39 of any but the empty kind.
+// A proven disk is old too if another machine has had its seat. Only among a majority that are sure must one know of that.
+// With 40 validators, that makes 20 witnesses who have rejoined, 21 who are sure, or 39 of any but the empty kind.
 // If everyone answers, then so do all who remember, and any disk that is not empty counts.
 // Empty disks never add up to anything: they may be all that is left of a committee which has since grown.
 // Even one that is written off counts only if everyone answers, so the chain goes on from the longest log of all.
 func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
 	minority := network.Minority()
-	remember, unproven := t.count[chainlog.DiskProven]+t.count[chainlog.DiskRejoined], t.count[chainlog.DiskUnproven]
+	remember, unproven := t.count[chainlog.DiskRejoined], t.count[chainlog.DiskUnproven]+t.count[chainlog.DiskProven]
+	sure := remember + t.count[chainlog.DiskProven]
 	absent := network.Members() - t.total()
 	if absent == 0 {
 		unproven += t.writtenOff
@@ -113,7 +117,7 @@ func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
 	if countUnproven {
 		remember += max(unproven-minority, 0)
 	}
-	return min(max(minority+1-remember, 0), absent)
+	return max(min(minority+1-remember, network.Quorum()-sure, absent), 0)
 }
 
 // testimony sums up those of the peers, and ourselves, that have reached a round and pass a test.
@@ -128,9 +132,14 @@ func (e *Election) testimony(peers iter.Seq2[chain.Validator, *State], since cha
 }
 
 // witnesses yields the credible peers that have saved our incarnation, if it is not the first.
+// One that another knows to be superseded counts as unproven, since those two may not hear each other.
 func (e *Election) witnesses() iter.Seq2[chain.Validator, *State] {
 	return func(yield func(chain.Validator, *State) bool) {
 		for v, p := range e.credible() {
+			if p.Trust == chainlog.DiskProven && e.isSaidSuperseded(v, p, e.credible()) {
+				p = new(*p)
+				p.Trust = chainlog.DiskUnproven
+			}
 			if (e.knownTo[v] || e.log.Incarnation.ID == 0) && !yield(v, p) {
 				return
 			}
@@ -164,7 +173,7 @@ func (e *Election) maySupport(candidate raftlog.Place) bool {
 	if e.Sure() {
 		return true
 	}
-	_, missing := e.testimony(e.credible(), e.fence, func(witness *State) bool { return candidate.Compare(witness.Last) >= 0 })
+	_, missing := e.testimony(e.witnesses(), e.fence, func(witness *State) bool { return candidate.Compare(witness.Last) >= 0 })
 	return missing == 0
 }
 

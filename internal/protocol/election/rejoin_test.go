@@ -64,7 +64,10 @@ func TestHowManyWitnessesFortyValidatorsNeed(t *testing.T) {
 	network := chaintest.NewNetwork(40, 1, 0).Network
 	for _, test := range []struct{ empty, unproven, proven, rejoined, missing int }{
 		{unproven: 8, rejoined: 20},
-		{proven: 20},
+		{proven: 21},
+		{proven: 20, unproven: 18, missing: 1},
+		{proven: 1, rejoined: 19, unproven: 18, missing: 1},
+		{proven: 1, rejoined: 19, unproven: 19},
 		{proven: 2, rejoined: 19},
 		{unproven: 39},
 		{empty: 19, unproven: 21},

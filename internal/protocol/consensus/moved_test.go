@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+// cutLinks loses all that is on its way, and from then on whatever passes between the first validator of a group and the others of that group.
+func (c *cluster) cutLinks(groups ...[]chain.Validator) {
+	c.wire = nil
+	c.lose = func(p packet) bool {
+		return slices.ContainsFunc(groups, func(g []chain.Validator) bool {
+			return p.from == g[0] && slices.Contains(g[1:], p.to) || p.to == g[0] && slices.Contains(g[1:], p.from)
+		})
+	}
+}
+
+// standIn runs a validator on another host, from a copy of its disk.
+func (c *cluster) standIn(home *node) *node {
+	n := c.start(home.Self, home.memory.Clone())
+	c.until("the stand-in votes", n.election.Rejoined)
+	c.run(300 * time.Millisecond)
+	return n
+}
+
+func (c *cluster) expectKeptOnceLinksHeal(id chain.ID, acceptance api.Acceptance) {
+	c.t.Helper()
+	c.expectHalt()
+	c.lose = nil
+	c.expectProgress()
+	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+}
+
+// Of six, three witnesses were enough for the stand-in. The two others and the old disk must not be enough for a backup.
+func TestHalfOfTheValidatorsAreNoWitnessesIfOneMayHaveMoved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6)
+	home, backup := c.nodes[0], c.nodes[3].memory.Clone()
+	c.isolate(c.nodes[4], c.nodes[5])
+	id, acceptance := c.payFinally(c.standIn(home))
+
+	c.restartProcess(home)
+	c.start(3, backup)
+	c.wire = nil
+	c.isolate(c.nodes[1], c.nodes[2])
+	c.expectKeptOnceLinksHeal(id, acceptance)
+}
+
+// Validator 3 knows of the stand-in, and does not hear the old disk. The empty one hears that first.
+func TestAnEmptyDiskBelievesAWitnessThatAPeerHasMoved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	home := c.nodes[0]
+	c.cutLinks([]chain.Validator{0, 4})
+	standIn := c.standIn(home)
+	c.isolate(c.nodes[3], c.nodes[4])
+	c.run(2 * time.Second)
+	id, acceptance := c.payFinally(standIn)
+
+	c.restartProcess(home)
+	emptied := c.start(2, new(store.Memory))
+	away := []chain.Validator{1, 0, 2, 3, 4}
+	c.cutLinks(away, []chain.Validator{3, 0, 2})
+	c.run(time.Second)
+	c.cutLinks(away, []chain.Validator{3, 0})
+	c.expectHalt(emptied)
+	c.expect(!c.nodes[0].election.Sure(), "it has not passed the word on to the old disk")
+	c.expectKeptOnceLinksHeal(id, acceptance)
+}
+
+// Validators 0 and 1 both move and return. Validator 2 knows only of the first move, and is heard only by the old disk of the second.
+func TestOneMovedDiskIsNoWitnessForAnother(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	first, second := c.nodes[0], c.nodes[1]
+	c.cutLinks([]chain.Validator{0, 1})
+	firstStandIn := c.standIn(first)
+	c.cutLinks([]chain.Validator{1, 2})
+	c.standIn(second)
+	c.isolate(c.nodes[2], c.nodes[3])
+	c.run(2 * time.Second)
+	id, acceptance := c.payFinally(firstStandIn)
+
+	c.restartProcess(first)
+	c.restartProcess(second)
+	c.cutLinks([]chain.Validator{4, 0, 1, 2, 3}, []chain.Validator{3, 0, 1}, []chain.Validator{2, 0})
+	c.expectKeptOnceLinksHeal(id, acceptance)
+}
+
+// A founder's first incarnation needs no receipts, so it would take a silent peer for a witness.
+func TestAWitnessThatHasJustRebootedTellsAFounderOfItsStandInAtOnce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	home, knower := c.nodes[0], c.nodes[2]
+	c.start(0, home.memory.Clone())
+	c.until("the witness has saved the stand-in", func() bool {
+		seen, durable := knower.log.Sighted(0)
+		return durable && seen.ID != 0
+	})
+	returned := c.restartProcess(home)
+	c.wire = nil
+	c.isolate(returned, c.restart(knower))
+	c.within(time.Second, "the old disk is in doubt", func() bool { return !returned.election.Sure() })
+}
+
+// Those in touch hold and hear the same as in TestHalfOfTheValidatorsAreNoWitnessesIfOneMayHaveMoved.
+func TestKnownIssueHalfOfTheValidatorsWaitIfOneOfThemHasRestarted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6)
+	c.nodes[1].dead, c.nodes[2].dead = true, true
+	c.restartProcess(c.nodes[0])
+	rebooted := c.restart(c.nodes[3])
+	if c.run(5 * time.Second); !rebooted.View().Voting {
+		c.check(rebooted.TrustDisk())
+		c.expectProgress()
+		t.Skip("expected to fail, and did: the chain waited for an order")
+	}
+}
