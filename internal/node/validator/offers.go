@@ -7,6 +7,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/node/relay"
+	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/protocol/wire"
 )
 
@@ -23,6 +24,9 @@ const offerLifetime = 3 * time.Second
 
 // returnTime is how long an order to trust a disk waits for a read node that has shown more and gone. It outlasts a crash and a start.
 const returnTime = 20 * time.Second
+
+// settleTime is longer than the word of a majority, by which a validator is current, can be old.
+const settleTime = 2 * time.Second
 
 // An offer is a lock that a read node has proven to a validator. It counts until a steady time.
 type offer struct {
@@ -41,6 +45,8 @@ type offerBook struct {
 	givenUp uint64
 	// returnsBy is when a read node that has gone will have had time to return.
 	returnsBy time.Duration
+	// aged is latest as review last saw it, until it has been known for settleTime.
+	aged offer
 }
 
 // remember keeps the latest lock that no restart has undone.
@@ -50,6 +56,17 @@ func (b *offerBook) remember(lock relay.ProvenLock, network *chain.Network) {
 	}
 	if lock.Seq > b.latest.Seq && !lock.UndoneIn(network) {
 		b.latest = lock
+	}
+}
+
+// review forgets the latest lock once the chain runs without it. It has then been given up, perhaps by orders to other validators.
+// A current validator's log holds all that was locked settleTime ago.
+func (b *offerBook) review(now time.Duration, view *consensus.View) {
+	switch {
+	case b.aged.lock != b.latest:
+		b.aged = offer{b.latest, now + settleTime}
+	case b.aged.until < now && now < view.FreshUntil && view.Head < b.latest.Seq:
+		*b = offerBook{}
 	}
 }
 
@@ -74,8 +91,10 @@ func (n *node) logsOffered() bool {
 func (n *node) tellOffer() {
 	_, linked := n.relays.FurthestFollower()
 	n.noteOffer(n.self, linked, linked)
+	view := n.currentView()
+	n.offers.review(n.steady(), &view)
 	latest := n.offers.latest
-	if n.offered.Store(&latest); n.offers.givenUp >= latest.Seq && n.currentView().Voting {
+	if n.offered.Store(&latest); n.offers.givenUp >= latest.Seq && view.Voting {
 		n.offered.Store(nil) // Not before, since an order lasts for one start only.
 	}
 	if beyond, waiting := n.Awaits(); !waiting || latest.Seq <= beyond {

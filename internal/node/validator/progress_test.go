@@ -135,6 +135,34 @@ func TestALockThatAReadNodeHasProvenOutlivesEveryProcess(t *testing.T) {
 	})
 }
 
+// The third validator rejoins without an order, and the chain is still the shorter one at the reboot.
+func TestALockThatWasGivenUpIsForgottenByAllOnceTheChainRuns(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, data := newRecordingNetwork(t, 3), t.TempDir()
+		pruning := func(config *reader.Config) { config.Data, config.Retain = data, time.Second }
+		n.pay(0, 0)
+		restore := n.snapshotAll()
+		_, stopReader := n.startReader(pruning)
+		time.Sleep(103 * time.Second)
+		stopReader()
+		restore()
+		n.rebootAll()
+		_, stopReader = n.startReader(pruning)
+		time.Sleep(linkTime)
+		stopReader()
+		for v := range 2 {
+			if outcome := must(TrustDisk(t.Context(), n.members[v].dir)); !strings.Contains(outcome, "gives up what a read node had shown") {
+				t.Error(outcome)
+			}
+		}
+		n.pay(2, 2)
+		time.Sleep(2 * time.Second)
+		n.rebootAll()
+		time.Sleep(2 * linkTime)
+		n.pay(0, 0)
+	})
+}
+
 func TestDamagedProgressIsIgnored(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newRecordingNetwork(t, 1)
