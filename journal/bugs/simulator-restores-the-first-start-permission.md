@@ -10,14 +10,14 @@ The [runbook](../../docs/runbook.md#prepare-the-first-start) forbids such a back
 **Fix.** When that has happened to every founder, the simulator judges them as founders who were all prepared again. They may begin a second chain, which must not touch the first, and must stop once they hear of it.
 
 **On real processes** `epochs/known-founders-restored-from-before-the-first-start` showed the same: the founders' shops were told of payments on a second chain.
-The bytes are the same, but where and when they are read is not. So `disk init` now leaves a stamp with the host's boot id, the time, and the stamp's own path and time of birth, which no copy keeps.
-A start in another boot, over a day later, or on another file at the same path voids the permission. The stamp is removed once the chain has begun.
-A first attempt voided it in every copy. That also refused a prepared folder that was only moved to its volume, as several scripts do.
+The bytes are the same, but where and when they are read is not. So `disk init` now leaves a stamp with the host's boot id, the time, and the stamp's own time of birth, which no copy keeps.
+A start in another boot, over a day later, or on another file voids the permission. The stamp is removed once the chain has begun.
+An exception for a folder at another path [let backups through](copy-in-another-folder-keeps-the-permission.md).
 
 **Still open:** `epochs/known-founders-rolled-back-on-their-first-day`. In one history the operators prepare the founders, and start them an hour later. In the other the chain runs for that hour, and then their volumes are rolled back
 block by block, without a reboot, and their records are lost. The files, the boot and the clock are the same in both, and in the first they must begin.
-A copy is not noticed either if the folder was moved after `disk init`, or its file system keeps no time of birth. The reboot and the day still count there.
+A copy is not noticed either if its file system keeps no time of birth. The reboot and the day still count there.
 
 **Cost.** A founder that reboots before the first start, or is started over a day late, must be prepared again. So must an unused folder that an earlier build has prepared.
 
-**Test.** `TestABackupThatHoldsThePermissionIsJudgedAsASecondStart` in `internal/lab/sim`. `TestAPermissionForTheFirstStartDoesNotComeBackWithABackup` and `TestAPreparedFolderCanBeMovedToAnotherVolume` in `internal/node/validator`.
+**Test.** `TestABackupThatHoldsThePermissionIsJudgedAsASecondStart` in `internal/lab/sim`. `TestAPermissionForTheFirstStartDoesNotComeBackWithABackup` and `TestAPreparedFolderCanBeRenamed` in `internal/node/validator`.

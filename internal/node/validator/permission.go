@@ -16,11 +16,9 @@ const permissionLifetime = 24 * time.Hour
 // A permissionStamp is the contents of stampFile. It says where and when the first start was permitted.
 //
 // The permission itself is in the store, and so in every backup from before its use, from which the founders would begin a second chain.
-// An image of the host comes back in another boot, and a copy that is put back has other files. The folder may still be moved to its volume.
+// An image of the host comes back in another boot, and a copy that is put back has other files. A move to another volume makes such a copy too, and a rename does not.
 type permissionStamp struct {
 	At time.Time
-	// Path is that of stampFile, without links.
-	Path string
 	// HostBoot and FileBorn are left out where the system does not tell them. The second is of stampFile itself.
 	HostBoot string `json:",omitempty"`
 	FileBorn int64  `json:",omitempty"`
@@ -28,9 +26,7 @@ type permissionStamp struct {
 
 func newStamp(path string) permissionStamp {
 	boot, _ := hostBootID()
-	absolute, _ := filepath.Abs(path)
-	resolved, _ := filepath.EvalSymlinks(absolute)
-	return permissionStamp{At: time.Now(), Path: resolved, HostBoot: string(boot), FileBorn: birthTime(path)}
+	return permissionStamp{At: time.Now(), HostBoot: string(boot), FileBorn: birthTime(path)}
 }
 
 func stampPermission(data string) error {
@@ -54,8 +50,8 @@ func checkStamp(data string) error {
 		return err
 	case stamp.HostBoot != now.HostBoot:
 		return errors.New("it was given on another host, or before this one booted")
-	case stamp.Path == now.Path && stamp.FileBorn != now.FileBorn:
-		return errors.New("the folder that was prepared has been replaced with a copy")
+	case stamp.FileBorn != now.FileBorn:
+		return errors.New("this folder is a copy of the one that was prepared")
 	case now.At.Sub(stamp.At).Abs() > permissionLifetime:
 		return errors.New("it was given over a day ago")
 	}

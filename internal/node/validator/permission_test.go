@@ -10,13 +10,13 @@ import (
 	"kestrel/internal/lab/memnet"
 )
 
-func TestAPreparedFolderCanBeMovedToAnotherVolume(t *testing.T) {
+func TestAPreparedFolderCanBeRenamed(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n, prepared := newNetwork(t, 1), t.TempDir()
 		n.stop(0)
 		n.loseDisk(0)
 		n.check(InitDisk(prepared, n.Genesis.Network.ID))
-		n.check(os.CopyFS(n.members[0].dir, os.DirFS(prepared)))
+		n.check(os.Rename(prepared, n.members[0].dir))
 		n.start(0)
 		n.pay(0, 0)
 	})
@@ -34,6 +34,12 @@ func TestAPermissionForTheFirstStartDoesNotComeBackWithABackup(t *testing.T) {
 	for name, lapse := range map[string]func(n *network, stampPath string){
 		"in another boot": restamp(func(s *permissionStamp) { s.HostBoot += "earlier" }),
 		"in other files":  restamp(func(s *permissionStamp) { s.FileBorn-- }),
+		"from another path": func(n *network, path string) {
+			original := n.t.TempDir()
+			n.check(InitDisk(original, n.Genesis.Network.ID))
+			n.check(os.Rename(filepath.Join(original, stampFile), path))
+			restamp(func(s *permissionStamp) { s.FileBorn-- })(n, path)
+		},
 		"a day later":     func(*network, string) { time.Sleep(permissionLifetime + time.Second) },
 		"without a stamp": func(n *network, path string) { n.check(os.Remove(path)) },
 	} {
