@@ -9,7 +9,7 @@
 **Fix.** It always asks, and without a restart asks for the path to its own latest lock. A path from another hash is a conflict.
 Having no path counts as one only if the node has halted on a fork, or holds a forced restart that the chain has not outrun. Until that restart begins the node is stale, so its clients get stale heartbeats, and neither a gap nor a conflict.
 
-**Cost.** `kestrel_epochs` has the parameter `kept_in`. A subscription with such a gap opens a round trip later, or up to a second, and is refused as `overloaded` while the node's four questions are taken.
+**Cost.** `kestrel_epochs` has the parameter `kept_in`. A subscription with such a gap opens a round trip later, or up to a second, and is refused as `overloaded` while it gets no [turn to ask](stranger-hides-a-gap.md).
 One that was waiting when the node loaded its snapshot is ended with `behind`, and resumed by its client.
 
 **What remains.** If the node knows of no fork and gets no path, it reports a gap. Take two histories: in one the cursor's hash is on the node's chain, and in the other it is on a side that was settled away.

@@ -22,8 +22,8 @@ import (
 
 // What only validators hold is asked of the upstream, which may ask its own. The questions
 // use the public API, so that a large answer never queues in front of the live stream.
+// Package rpc bounds how many its callers ask at once.
 const (
-	maxQuestions    = 4
 	questionTimeout = 3 * time.Second
 	evidenceMaxAge  = time.Second
 	// maxFalseEvidence bounds the work that a liar's list costs. It allows for every kind against a whole committee.
@@ -33,13 +33,14 @@ const (
 	maxTokens = 1 << 16
 	// maxAnswerSize holds the sub-blocks of a block of about 200,000 payments.
 	maxAnswerSize = 64 << 20
+	// maxPathSize is for the answer with a path, of which more are asked for at once.
+	maxPathSize = 4 << 20
 )
 
 // A node is the read node as the API sees it.
 type node struct {
 	*relay.Follower
-	replica   *replica.Reader
-	questions chan struct{}
+	replica *replica.Reader
 
 	evidenceMutex sync.Mutex
 	evidence      []api.Evidence
@@ -47,15 +48,14 @@ type node struct {
 }
 
 func newNode(follower *relay.Follower, r *replica.Reader) *node {
-	return &node{Follower: follower, replica: r, questions: make(chan struct{}, maxQuestions)}
+	return &node{Follower: follower, replica: r}
 }
 
 // Evidence returns all that upstreams have shown this node and that holds. None can take any back.
 func (n *node) Evidence() []api.Evidence {
 	n.evidenceMutex.Lock()
 	defer n.evidenceMutex.Unlock()
-	if time.Since(n.evidenceAt) > evidenceMaxAge && n.takePlace() == nil {
-		defer n.givePlace()
+	if time.Since(n.evidenceAt) > evidenceMaxAge {
 		var list api.EvidenceList
 		if n.ask(context.Background(), api.MethodEvidence, nil, &list) == nil {
 			n.evidence = gather(n.replica.Network(), n.evidence, list.Evidence)
@@ -84,10 +84,6 @@ func gather(network *chain.Network, held, offered []api.Evidence) []api.Evidence
 
 // subBlocks answers from our own chain, and takes from upstream only the bodies that its headers commit to.
 func (n *node) subBlocks(ctx context.Context, params api.BlockParams) (api.Block, error) {
-	if err := n.takePlace(); err != nil { // first, so that only a few hold a block
-		return api.Block{}, err
-	}
-	defer n.givePlace()
 	params.SubBlocks = false
 	block, err := n.replica.Block(params)
 	if err != nil || block.Number == 0 {
@@ -125,10 +121,6 @@ func commitsTo(network *chain.Network, header *chain.Header, theirs *api.Partial
 
 // kept returns the upstream's path from a partial block to a later header, if that leads there.
 func (n *node) kept(ctx context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error) {
-	if err := n.takePlace(); err != nil {
-		return nil, err
-	}
-	defer n.givePlace()
 	var theirs struct {
 		Kept      *chain.Ancestor `json:"kept"`
 		KeptLater bool            `json:"kept_later"`
@@ -149,18 +141,6 @@ func (n *node) kept(ctx context.Context, seq uint64, base *chain.Header) (*chain
 	return theirs.Kept, nil
 }
 
-func (n *node) takePlace() *api.Error {
-	select {
-	case n.questions <- struct{}{}:
-		return nil
-	default:
-		return api.Errorf(api.CodeOverloaded, "too many questions are waiting for the upstream").After(chain.PartialInterval)
-	}
-}
-
-func (n *node) givePlace() { <-n.questions }
-
-// ask needs a place.
 func (n *node) ask(ctx context.Context, method string, params, result any) *api.Error {
 	upstream := n.Health().Upstream
 	if upstream == "" {
@@ -207,7 +187,11 @@ func (n *node) post(ctx context.Context, upstream, method string, params any) ([
 		return nil, err
 	}
 	defer response.Body.Close()
-	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxAnswerSize))
+	limit := int64(maxAnswerSize)
+	if method == api.MethodEpochs {
+		limit = maxPathSize
+	}
+	return io.ReadAll(http.MaxBytesReader(nil, response.Body, limit))
 }
 
 // bounded decodes an answer of at most maxTokens.

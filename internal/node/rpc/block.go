@@ -31,7 +31,12 @@ func (c *call) block(p *api.BlockParams) *api.Error {
 
 // blockFromUpstream gives the block as it was before the wait for its sub-blocks.
 func (c *call) blockFromUpstream(ctx context.Context, p api.BlockParams) *api.Error {
+	turn := c.bodies()
+	if !turn.take(ctx, upstreamTurnWait) { // first, so that only a few hold a block
+		return errNoTurn()
+	}
 	block, err := c.server.SubBlocks(ctx, p)
+	turn.give()
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal
 	} else if err != nil {

@@ -19,7 +19,7 @@ func (c *call) epochs(p *api.EpochsParams) *api.Error {
 		return c.replyEpochs(p, kept, false)
 	}
 	return c.detach(keptWait, func(ctx context.Context) *api.Error {
-		kept, err := c.server.Kept(ctx, p.Kept, top)
+		kept, err := c.server.keptInTurn(ctx, c.paths(), p.Kept, top)
 		c.look()
 		return c.replyEpochs(p, kept, err != nil)
 	})

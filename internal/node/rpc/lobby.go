@@ -30,7 +30,7 @@ type source struct {
 	// backlogs is its share of the node's budget for unread answers.
 	backlogs socket.Budget
 	// These bound what it does at once: see places.go. serving is for batches and large messages.
-	yielding, serving, largeRequests, spareRequest, blocks places
+	yielding, serving, largeRequests, spareRequest, blocks, paths, bodies places
 
 	// Only the holder of the lobby's lock, or for a token of the guard's, changes these.
 	connections atomic.Int64
@@ -58,6 +58,7 @@ func newSource(l sourceLimits, backlogs *socket.Budget) *source {
 		kibibytes: credit{rate: max(l.rate, leastKibibytes), line: make(places, 1)},
 		yielding:  make(places, fewConnections), serving: halfOfTheProcessors(), blocks: halfOfTheProcessors(),
 		largeRequests: make(places, mostLargeRequestsOfOne), spareRequest: make(places, 1),
+		paths: make(places, mostPathsOfOne), bodies: make(places, mostBodiesOfOne),
 		badSignatures: rate.NewLimiter(rate.Limit(l.badSignatures), l.badSignatures),
 	}
 }

@@ -37,7 +37,7 @@ type server struct {
 	detached chan struct{}
 	running  tasks
 	// These are the node's side of a share.
-	largeRequests, spareRequests, blocks places
+	largeRequests, spareRequests, blocks, paths, bodies places
 	// restarting is held to read and verify the proofs of a restart. Anyone may send those, and must not get every core for it.
 	restarting sync.Mutex
 }
@@ -80,6 +80,7 @@ func newServer(ctx context.Context, c Config) *server {
 	}
 	s := &server{Config: c, stopping: ctx, network: c.Genesis.Network, detached: make(chan struct{}, mostDetached)}
 	s.largeRequests, s.spareRequests, s.blocks = make(places, mostLargeRequests), make(places, spareLargeRequests), halfOfTheProcessors()
+	s.paths, s.bodies = make(places, mostPaths), make(places, mostBodies)
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)
 	s.lobby, s.room, s.ethereum = newLobby(c.Limits, &s.backlogs, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
 	s.guard = newGuard(c.Access, c.Limits, &s.backlogs)

@@ -59,7 +59,7 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 	}
 	// The answer waits for this, since a client soon leaves a subscription that is silent.
 	if refusal := c.detach(keptWait, func(ctx context.Context) *api.Error {
-		hash, answered := c.server.hashBefore(ctx, seq, top, suspect)
+		hash, answered := c.server.hashBefore(ctx, c.paths(), seq, top, suspect)
 		if c.look(); !answered {
 			return refuse(api.Errorf(api.CodeOverloaded, "this node must ask its upstream about the cursor, and has had no answer").After(retryHint))
 		}
@@ -74,17 +74,21 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 // hashBefore returns the hash at a seq of the chain that ends with a header, or zero if the upstreams lack it.
 // It returns false if they have not said before the context ends. Unless the cursor is suspect, it waits only for its turn to ask:
 // an upstream of an earlier build will never answer, and that must not hide an ordinary gap for ever.
-func (s *server) hashBefore(ctx context.Context, seq uint64, top *chain.Header, suspect bool) (_ chain.Hash, answered bool) {
+func (s *server) hashBefore(ctx context.Context, turn share, seq uint64, top *chain.Header, suspect bool) (_ chain.Hash, answered bool) {
 	if seq == top.Seq {
 		return top.Hash, true
 	}
 	if s.Kept == nil {
 		return chain.Hash{}, true
 	}
-	for again := true; again; again = wait.For(ctx, keptWait/10) {
-		if kept, err := s.Kept(ctx, seq, top); kept != nil {
+	for first := true; first || wait.For(ctx, keptWait/10); first = false {
+		kept, err := s.keptInTurn(ctx, turn, seq, top)
+		if kept != nil {
 			return kept.Hash, true
-		} else if err == nil || !suspect && err.Code != api.CodeOverloaded {
+		}
+		// A later try has only what is left of the time, so its end is no sign of a silent upstream.
+		busy := err != nil && (err.Code == api.CodeOverloaded || err.Code == api.CodeRateLimited || !first && ctx.Err() != nil)
+		if err == nil || !suspect && !busy {
 			return chain.Hash{}, true
 		}
 	}

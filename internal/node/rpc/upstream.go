@@ -1,0 +1,32 @@
+package rpc
+
+import (
+	"context"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// A read node asks its upstream for what it lacks. Each kind of question has places of its own, and no source may take them all.
+const (
+	mostPaths, mostPathsOfOne   = 16, 4
+	mostBodies, mostBodiesOfOne = 4, 3
+	// upstreamTurnWait leaves a question most of its time, so that a long line does not pass for a silent upstream.
+	upstreamTurnWait = keptWait / 4
+)
+
+func (c *call) paths() share  { return share{c.caller.source.paths, c.server.paths} }
+func (c *call) bodies() share { return share{c.caller.source.bodies, c.server.bodies} }
+
+func errNoTurn() *api.Error {
+	return api.Errorf(api.CodeOverloaded, "too many questions are waiting for the upstream").After(retryHint)
+}
+
+// keptInTurn is Config.Kept, once the caller has its turn.
+func (s *server) keptInTurn(ctx context.Context, turn share, seq uint64, top *chain.Header) (*chain.Ancestor, *api.Error) {
+	if !turn.take(ctx, upstreamTurnWait) {
+		return nil, errNoTurn()
+	}
+	defer turn.give()
+	return s.Kept(ctx, seq, top)
+}
