@@ -80,7 +80,7 @@ func (f *follower) confirmIfKept(ctx context.Context, nodes *client.Client) {
 		return
 	}
 	if f.endConflict(ctx, network) == nil {
-		f.confirmed.Store(network)
+		f.freshness.confirmAt(before.Progress.Head, network)
 	}
 }
 

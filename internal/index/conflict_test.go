@@ -486,14 +486,14 @@ func TestARestartedIndexHearsFromItsNodesBeforeItSendsWhatIsPending(t *testing.T
 	}
 }
 
-func TestARunningIndexHoldsWebhooksWhileANodeThatCouldTellOfARestartIsSilent(t *testing.T) {
+func TestARunningIndexHoldsWebhooksWhileNoNodeIsCurrent(t *testing.T) {
 	for name, test := range map[string]struct {
 		first, second string
 		sends         bool
 	}{
 		"all are silent":            {"down", "down", false},
 		"the one in reach is stale": {"down", "stale", false},
-		"the chain has halted":      {"stale", "stale", true},
+		"all are stale":             {"stale", "stale", false},
 		"one is current":            {"down", "current", true},
 	} {
 		memnet.Run(t, name, func(t *testing.T) {
@@ -527,9 +527,10 @@ func TestARunningIndexHoldsWebhooksWhileANodeThatCouldTellOfARestartIsSilent(t *
 				t.Errorf("it sent %d webhooks, and says that they are held: %v", len(shop.all())-before, held)
 			}
 			cut.Clear()
+			second.SetHealth(true, false)
 			before = len(shop.all())
 			if time.Sleep(5 * time.Second); len(shop.all()) == before {
-				t.Error("it sends none although all its nodes answer")
+				t.Error("it sends none although a node is current")
 			}
 		})
 	}

@@ -43,8 +43,6 @@ type follower struct {
 	nodes atomic.Pointer[client.Client]
 	// saved holds the conflict that the database has. Whoever changes that takes it out meanwhile.
 	saved chan database.Conflict
-	// confirmed is what the client knew when a current node last found nothing against the database's rows. It is nil until one has.
-	confirmed atomic.Pointer[chain.Network]
 	// kept holds the latest descent.
 	kept atomic.Value
 }
@@ -107,11 +105,10 @@ func (f *follower) run(ctx context.Context) error {
 	return f.persist(ctx, func(ctx context.Context) error { return f.follow(ctx, nodes) })
 }
 
-// holdsWebhooks reports whether a restart may have undone even final rows. It has if there is a conflict, and may have
-// if no current node has confirmed them since the start or since the last restart, or if the nodes that would tell of one are silent.
+// holdsWebhooks reports whether a restart may have undone even final rows.
 func (f *follower) holdsWebhooks() bool {
-	confirmed := f.confirmed.Load()
-	return confirmed == nil || lastRestart(confirmed) != lastRestart(f.nodes.Load().Network()) || !f.freshness.vouchesForLocks()
+	nodes := f.nodes.Load()
+	return nodes == nil || !f.freshness.vouchesForLocks(nodes.Network())
 }
 
 // persist repeats a step until it succeeds, the context ends, or the database turns out to be the wrong one.
@@ -168,7 +165,7 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 		for event, err := range nodes.Follow(ctx, f.subscription(progress.Cursor)) {
 			unsaved := f.noteConflict(ctx, known, &event, err)
 			if !event.Stale && (err == nil || errors.Is(err, client.ErrReset)) {
-				f.confirmed.Store(known)
+				f.freshness.confirm(known)
 			}
 			if err := errors.Join(err, unsaved); errors.Is(err, client.ErrReset) {
 				return fmt.Errorf("no node in reach has the history that the index needs next: %w", err)

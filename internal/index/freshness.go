@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/httpapi"
@@ -27,7 +28,7 @@ import (
 const (
 	// staleAfter is how far behind a current index may be.
 	staleAfter = 2 * time.Second
-	// silentAfter is for how long a node's answer shows that there has been no restart. It outlasts an election, or a change of node.
+	// silentAfter is for how long word from a current node shows that there has been no restart. It outlasts an election, or a change of node.
 	silentAfter = 5 * time.Second
 	// laggingAfter is how far behind it may be and still show provisional payments. A node allows itself as much.
 	laggingAfter = 500 * time.Millisecond
@@ -62,8 +63,11 @@ type freshness struct {
 	// present is from the latest question that a current node has answered, which was asked at presentAt.
 	present   database.Moment
 	presentAt time.Time
-	// answeredAt has, for each node, when the latest question was asked that it has answered, stale or not.
-	answeredAt []time.Time
+	// heardAt is the latest time at which a node is known to have been current.
+	heardAt time.Time
+	// confirmed is what the client knew when a current node found nothing against the database's rows.
+	// It is nil until one has, and again after anything that may have hidden a restart: a silence, or other rows.
+	confirmed *chain.Network
 	// writingSince is zero unless the follower is waiting for the database.
 	writingSince time.Time
 	// ready says that the database has this program's schema and this index's scope.
@@ -149,12 +153,37 @@ func (f *freshness) isInDoubt() bool {
 	return f.doubt
 }
 
-// vouchesForLocks reports whether the index knows of no conflict, and would have heard of a restart. A stale node may be cut off from that, so it counts only with all the others.
-func (f *freshness) vouchesForLocks() bool {
+// vouchesForLocks reports whether a current node has confirmed the rows since the last restart, and the index
+// would have heard of another. Stale nodes do not count, however many: they may all be cut off from it.
+func (f *freshness) vouchesForLocks(network *chain.Network) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	isOld := func(at time.Time) bool { return steadyNow().Sub(at) > silentAfter }
-	return !f.conflict && (!isOld(f.presentAt) || !slices.ContainsFunc(f.answeredAt, isOld))
+	return !f.conflict && f.confirmed != nil && lastRestart(f.confirmed) == lastRestart(network) && !f.isSilent()
+}
+
+func (f *freshness) isSilent() bool { return steadyNow().Sub(f.heardAt) > silentAfter }
+
+// noteCurrent notes that a node was current at a time.
+func (f *freshness) noteCurrent(at time.Time) {
+	if !at.After(f.heardAt) {
+		return
+	}
+	if f.isSilent() && !f.heardAt.IsZero() {
+		f.confirmed = nil
+	}
+	f.heardAt = at
+}
+
+// confirm notes that a current node has found nothing against the rows.
+func (f *freshness) confirm(network *chain.Network) { f.update(func() { f.confirmed = network }) }
+
+// confirmAt is confirm for a verdict on the rows up to a head. It counts only if the database still ends there.
+func (f *freshness) confirmAt(head chain.Position, network *chain.Network) {
+	f.update(func() {
+		if f.progress.Head == head {
+			f.confirmed = network
+		}
+	})
 }
 
 // noteNode is the client's OnFollow.
@@ -193,17 +222,9 @@ func (f *freshness) see(s sighting) {
 	})
 }
 
-func (f *freshness) noteAnswer(node int, asked time.Time) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if asked.After(f.answeredAt[node]) {
-		f.answeredAt[node] = asked
-	}
-}
-
 func (f *freshness) notePresent(asked time.Time, status *api.Status) {
 	f.update(func() {
-		if asked.After(f.presentAt) {
+		if f.noteCurrent(asked); asked.After(f.presentAt) {
 			f.present, f.presentAt = database.Moment{Locked: status.Locked.Seq, Time: api.TimeOf(status.Slot)}, asked
 		}
 	})
@@ -228,11 +249,14 @@ func (f *freshness) writing() (done func()) {
 	return func() { f.update(func() { f.writingSince = time.Time{} }) }
 }
 
-// resume notes what a new Writer found. That may be less than the last one left, if the database was restored.
+// resume notes what a new Writer found. If the database was restored, that may be less than the last one left, or another branch.
 func (f *freshness) resume(progress database.Progress) {
 	f.update(func() {
 		if progress.Locked < f.progress.Locked {
 			f.reached = time.Time{}
+		}
+		if progress.Head != f.progress.Head {
+			f.confirmed = nil
 		}
 		f.progress, f.revocations = progress, progress.Revocations
 	})
@@ -243,6 +267,12 @@ func (f *freshness) hear(event *api.Event) {
 	f.update(func() {
 		if f.doubt = event.Stale; event.Type == api.EventRevoked {
 			f.revocations++
+		}
+		// A node may stream and yet refuse questions. But an event may have waited in a buffer,
+		// so it dates from the latest answer, and from how far the chain's time has moved since.
+		if !event.Stale && event.Header != nil && !f.presentAt.IsZero() {
+			later := api.TimeOf(event.Header.Slot).Time().Sub(f.present.Time.Time()) - chain.SlotDuration
+			f.noteCurrent(f.presentAt.Add(min(later, steadyNow().Sub(f.presentAt))))
 		}
 	})
 }
@@ -289,9 +319,6 @@ func (f *freshness) watch(ctx context.Context, nodes *client.Client, node int, n
 			asked := steadyNow()
 			status, err := nodes.StatusOf(ctx, node)
 			roundTrip.Store(int64(steadyNow().Sub(asked)))
-			if err == nil {
-				f.noteAnswer(node, asked)
-			}
 			// A pause would make the index stale, so it is the balances that give way to a token's rate.
 			limited := f.ration.note(err, pollIntervalAt(time.Duration(roundTrip.Load())))
 			if failed.Store(err != nil && !limited); err == nil && status.AsOf.Stale {

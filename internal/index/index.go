@@ -79,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.Backoff == nil {
 		config.Backoff = webhook.DefaultBackoff
 	}
-	fresh := &freshness{laggingAfter: cmp.Or(config.LaggingAfter, laggingAfter), answeredAt: make([]time.Time, len(config.Nodes.URLs))}
+	fresh := &freshness{laggingAfter: cmp.Or(config.LaggingAfter, laggingAfter)}
 	metrics := newMetrics(fresh)
 	follow := &follower{config: config, db: db, scope: scope, freshness: fresh}
 	webhooks := webhook.NewDispatcher(webhook.Config{

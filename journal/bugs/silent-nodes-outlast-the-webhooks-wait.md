@@ -1,5 +1,7 @@
 # An index whose nodes were silent announced undone payments
 
+The exception for stale nodes has since been [removed](cut-off-reader-lets-undone-webhooks-out.md).
+
 **Found by** an independent test of [an earlier fix](started-index-announces-before-it-asks.md): `index/silent-nodes-outlast-the-webhooks-wait`.
 
 **How it showed.** Four hosts of seven were lost, and a restart was forced. The index started with those four first in its list, and sent five final webhooks for undone payments. It found the conflict 2 s later.
@@ -14,4 +16,4 @@ They stop when no current node has answered for 5 s, unless all its nodes have: 
 They also wait if it starts with a gap and a dead node in its list, since that node might have the history.
 
 **Test.** `TestARestartedIndexHearsFromItsNodesBeforeItSendsWhatIsPending`, which used to expect the webhooks with no node in reach,
-`TestARunningIndexHoldsWebhooksWhileANodeThatCouldTellOfARestartIsSilent` and `TestAGapDoesNotHoldUpTheWebhooksFromBeforeIt`, in `internal/index`.
+`TestARunningIndexHoldsWebhooksWhileNoNodeIsCurrent` and `TestAGapDoesNotHoldUpTheWebhooksFromBeforeIt`, in `internal/index`.

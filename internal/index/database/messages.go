@@ -23,6 +23,8 @@ type Message struct {
 // Sendable says which of an endpoint's pending messages may go now.
 type Sendable struct {
 	Endpoint string
+	// Written is what the Writer has left. No node has vouched for other rows, such as those of a backup that it has yet to notice.
+	Written *Progress
 	// Level is the one that their payments must have reached.
 	Level chain.Level
 	// Above leaves out the messages of this priority and lower.
@@ -39,6 +41,7 @@ func fieldsOfMessage(m *api.WebhookMessage) []any {
 
 // DueMessages returns the messages to send now: those of the highest priority first, and among equals those that were never
 // tried. It also returns when the next of the endpoint's messages falls due, which is zero if none will.
+// It fails with ErrOvertaken if it finds messages in a database that does not hold the written head.
 func (db *DB) DueMessages(ctx context.Context, s Sendable) (due []Message, next time.Time, err error) {
 	queues, err := db.queues(ctx, s.Endpoint, s.Now)
 	if err != nil {
@@ -80,13 +83,22 @@ func (db *DB) queues(ctx context.Context, endpoint string, now time.Time) ([]que
 // dueAt holds a message back while an earlier one about the same payment is pending, so that a revocation and a new receipt cannot overtake each other.
 func (db *DB) dueAt(ctx context.Context, s Sendable, priority, limit int) ([]Message, error) {
 	reached := [...]string{chain.Provisional: "seq", chain.Locked: "locked_seq", chain.Final: "final_seq"}[s.Level]
-	return collect(ctx, db.reads, func(m *Message) []any { return append(fieldsOfMessage(&m.WebhookMessage), &m.Body, &m.Priority) },
-		`SELECT `+messageFields+`, body, priority FROM messages m
+	head, holdsHead := s.Written.Head, true
+	due, err := collect(ctx, db.reads, func(m *Message) []any {
+		return append(fieldsOfMessage(&m.WebhookMessage), &m.Body, &m.Priority, &holdsHead)
+	},
+		`SELECT `+messageFields+`, body, priority,
+			EXISTS (SELECT 1 FROM progress WHERE seq = $5 AND hash = $6 UNION ALL SELECT 1 FROM partials WHERE seq = $5 AND hash = $6)
+		FROM messages m
 		WHERE endpoint = $1 AND state = 'pending' AND priority = $2 AND due_ms <= $3
-		AND (seq <= (SELECT p.`+reached+` FROM progress p) OR type = '`+api.WebhookRevoked+`')
+		AND (seq + 0 <= $7 AND seq <= (SELECT p.`+reached+` FROM progress p) OR type = '`+api.WebhookRevoked+`')
 		AND (SELECT COUNT(*) FROM messages e WHERE e.payment = m.payment AND e.state = 'pending'
 			AND e.sequence < m.sequence AND e.endpoint || '' = m.endpoint) = 0
-		ORDER BY due_ms, sequence LIMIT $4`, s.Endpoint, priority, s.Now.UnixMilli(), limit)
+		ORDER BY due_ms, sequence LIMIT $4`, s.Endpoint, priority, s.Now.UnixMilli(), limit, head.Seq, head.Hash[:], s.Written.Reached(s.Level))
+	if !holdsHead {
+		return nil, ErrOvertaken
+	}
+	return due, err
 }
 
 // An Attempt is the result of sending a message once.

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -101,16 +102,19 @@ func (c *courier) fetch(ctx context.Context) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, databasePatience)
 	defer cancel()
 	endpoint, now := &c.sender.endpoint, time.Now()
-	progress := c.progress.Load()
 	if outlook := c.outlook(endpoint.Level); outlook != c.queuedIn {
 		c.queue, c.queuedIn = nil, outlook
 	}
-	wanted := database.Sendable{Endpoint: endpoint.ID, Level: c.queuedIn.level, Now: now, Limit: fetchSize + len(c.busy)}
+	progress := c.progress.Load() // after the outlook, so that it is not an earlier Writer's
+	wanted := database.Sendable{Endpoint: endpoint.ID, Written: progress, Level: c.queuedIn.level, Now: now, Limit: fetchSize + len(c.busy)}
 	if c.partial = len(c.queue) > 0; c.partial {
 		wanted.Above = c.queue[len(c.queue)-1].Priority
 	}
 	due, retry, err := c.config.DB.DueMessages(ctx, wanted)
-	if err != nil {
+	if errors.Is(err, database.ErrOvertaken) {
+		c.queue, c.partial = nil, false
+		return 2 * recordAfter // The head may merely have been revoked just now.
+	} else if err != nil {
 		c.config.Log.Debug("cannot read webhook messages", "endpoint", endpoint.ID, "error", err)
 		return databasePause
 	}

@@ -1,0 +1,53 @@
+package index
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+)
+
+func TestEventsShowANodeToBeCurrentAsOfWhenTheyWereMade(t *testing.T) {
+	for name, test := range map[string]struct {
+		apart          time.Duration
+		stale, vouches bool
+	}{
+		"prompt":          {chain.SlotDuration, false, true},
+		"stale":           {chain.SlotDuration, true, false},
+		"from the buffer": {4 * chain.SlotDuration, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, network := new(freshness), chaintest.NewNetwork(1, 1, 100).Network
+				f.notePresent(steadyNow(), &api.Status{Slot: 100})
+				for slot := range chain.Slot(20) {
+					time.Sleep(test.apart)
+					f.confirm(network)
+					f.hear(&api.Event{Type: api.EventPartial, Header: &chain.Header{Slot: 101 + slot}, Stale: test.stale})
+				}
+				if f.vouchesForLocks(network) != test.vouches {
+					t.Errorf("it vouches: %v", !test.vouches)
+				}
+			})
+		})
+	}
+}
+
+// The node that answers first may be on another branch than the rows.
+func TestAfterASilenceTheRowsMustBeConfirmedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, network := new(freshness), chaintest.NewNetwork(1, 1, 100).Network
+		f.notePresent(steadyNow(), new(api.Status))
+		f.confirm(network)
+		time.Sleep(silentAfter + time.Second)
+		if f.notePresent(steadyNow(), new(api.Status)); f.vouchesForLocks(network) {
+			t.Error("an answer was enough")
+		}
+		if f.confirm(network); !f.vouchesForLocks(network) {
+			t.Error("it does not vouch for confirmed rows")
+		}
+	})
+}
