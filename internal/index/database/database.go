@@ -57,6 +57,8 @@ type dialect interface {
 	oneOf(column, placeholder string, values any) (condition string, argument any)
 	// insert adds many rows in the fastest way.
 	insert(ctx context.Context, tx transaction, table string, columns []string, rows [][]any) error
+	// execEach runs a statement once for each list of arguments, without a round trip for each.
+	execEach(ctx context.Context, tx transaction, statement string, arguments [][]any) error
 }
 
 // A transaction also gives access to its connection, which PostgreSQL's COPY needs.

@@ -116,23 +116,21 @@ type Attempt struct {
 
 // RecordAttempts saves the results. It leaves alone a message that was cancelled or replayed meanwhile.
 func (db *DB) RecordAttempts(ctx context.Context, attempts []Attempt) error {
-	// Nearly always all were delivered, and one statement does for them all.
+	// Nearly always all were delivered, and one statement does for them all. Failures differ in when they are due.
 	alike := map[Attempt][]string{}
 	for _, a := range attempts {
 		result := Attempt{WasDue: a.WasDue, State: a.State, Due: a.Due, Problem: a.Problem}
 		alike[result] = append(alike[result], a.Message)
 	}
-	return db.update(ctx, func(tx transaction) error {
-		for result, ids := range alike {
-			s := statement{db.dialect, []any{result.State, int64(result.Due), result.Problem, int64(result.WasDue)}}
-			text := "UPDATE messages SET state = $1, due_ms = $2, problem = $3, attempts = attempts + 1 " +
-				"WHERE state || '' = 'pending' AND due_ms + 0 = $4 AND " + oneOf(&s, "id", ids)
-			if _, err := tx.ExecContext(ctx, text, s.args...); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	var text string
+	var arguments [][]any
+	for result, ids := range alike {
+		s := statement{db.dialect, []any{result.State, int64(result.Due), result.Problem, int64(result.WasDue)}}
+		text = "UPDATE messages SET state = $1, due_ms = $2, problem = $3, attempts = attempts + 1 " +
+			"WHERE state || '' = 'pending' AND due_ms + 0 = $4 AND " + oneOf(&s, "id", ids)
+		arguments = append(arguments, s.args)
+	}
+	return db.update(ctx, func(tx transaction) error { return db.execEach(ctx, tx, text, arguments) })
 }
 
 // Messages lists an endpoint's messages before a sequence number, the newest first. The state may be empty, for any.

@@ -108,3 +108,11 @@ func (postgres) insert(ctx context.Context, tx transaction, table string, column
 		return err
 	})
 }
+
+func (postgres) execEach(ctx context.Context, tx transaction, statement string, arguments [][]any) error {
+	var batch pgx.Batch
+	for _, args := range arguments {
+		batch.Queue(statement, args...)
+	}
+	return tx.conn.Raw(func(conn any) error { return conn.(*stdlib.Conn).Conn().SendBatch(ctx, &batch).Close() })
+}
