@@ -21,14 +21,18 @@ type sender struct {
 	client   *http.Client
 }
 
-// requestTimeout is how long an endpoint has to answer.
-const requestTimeout = 15 * time.Second
+const (
+	// requestTimeout is how long an endpoint has to answer.
+	requestTimeout = 15 * time.Second
+	// mostHeaderBytes bounds an answer's headers. Parsed, they can take ten times as much, for each request in flight.
+	mostHeaderBytes = 32 << 10
+)
 
 func newSender(endpoint database.Endpoint, dial dialFunc) *sender {
 	return &sender{endpoint, &http.Client{
 		Timeout: requestTimeout,
 		// There is no proxy, because the guard would see the proxy's address and not the endpoint's.
-		Transport:     &http.Transport{DialContext: dial, MaxIdleConnsPerHost: mostInFlight, IdleConnTimeout: time.Minute},
+		Transport:     &http.Transport{DialContext: dial, MaxIdleConnsPerHost: mostInFlight, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: mostHeaderBytes},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 }
