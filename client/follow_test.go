@@ -337,13 +337,15 @@ func TestFollowTellsAForksShorterSideFromAGapAtANodeFromASnapshot(t *testing.T) 
 
 func TestFollowTellsAForksShorterSideFromAGapWhereNoRestartHasBegun(t *testing.T) {
 	for name, c := range map[string]struct {
-		undone, pending, stale, lateJump bool
+		undone, pending, stale, lateJump, noUpstream bool
 		// refusal is the upstream's for 5 s.
 		refusal api.Code
 		want    error
 	}{
 		"a restart is to come":                   {undone: true, pending: true, want: client.ErrConflict},
-		"that has kept it":                       {pending: true, want: client.ErrReset},
+		"and the node has no upstream":           {undone: true, pending: true, noUpstream: true, want: client.ErrConflict},
+		"or none in reach for a while":           {undone: true, pending: true, refusal: api.CodeCutOff, want: client.ErrConflict},
+		"a restart that has kept it is to come":  {pending: true, want: client.ErrReset},
 		"and the node is stale, as it would be":  {undone: true, pending: true, stale: true, want: context.DeadlineExceeded},
 		"the fork was settled without a restart": {undone: true, want: client.ErrConflict},
 		"and the node jumps later":               {undone: true, lateJump: true, want: client.ErrConflict},
@@ -372,6 +374,9 @@ func TestFollowTellsAForksShorterSideFromAGapWhereNoRestartHasBegun(t *testing.T
 				}
 				kept, _ := survivor.Ancestry().Prove(seq, top.Seq)
 				return kept, nil
+			}
+			if c.noUpstream {
+				f.Kept = nil
 			}
 			jump := sync.OnceFunc(func() {
 				must(t, emptied.RestoreFrom(survivor))

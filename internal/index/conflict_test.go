@@ -621,7 +621,7 @@ func TestAnIndexLearnsOfARestartFromAnAbandonedNodeOfAnOlderBuild(t *testing.T) 
 			}
 			if time.Sleep(10 * time.Second); test.undone {
 				s.expectConflict(paid)
-			} else if status := get[api.IndexStatus](s, "/v1/status"); status.Conflict {
+			} else if status := get[api.IndexStatus](s, "/v1/status"); status.Conflict || !status.AsOf.Stale {
 				t.Errorf("its status is %+v", status)
 			}
 		})
