@@ -33,6 +33,14 @@ func (p *Progress) Reached(level chain.Level) uint64 {
 	return [...]uint64{chain.Provisional: p.Head.Seq, chain.Locked: p.Locked, chain.Final: p.Final}[level]
 }
 
+// WrittenBetween reports whether a Writer can have left this between two that it has reported. It reports each only after the commit.
+func (p *Progress) WrittenBetween(first, last *Progress) bool {
+	if p.version == first.version {
+		return p.Cursor == first.Cursor && p.Head == first.Head
+	}
+	return p.version > first.version && p.version <= last.version+1 && p.Locked >= first.Locked
+}
+
 // UnknownEpoch stands for one that an older build did not save. No restart has a later one.
 const UnknownEpoch chain.Epoch = 4095
 

@@ -58,15 +58,16 @@ func (q *queries) answer(plan planner) handler {
 		if err := p.finish(); err != nil {
 			return nil, err
 		}
-		health := q.await(ctx, level, notBefore)
-		health.Problem = grantOf(ctx).problem(health)
-		if !health.Ready {
-			return nil, failure(api.IndexUnavailable, "the index has not opened its database yet. %s", health.Problem)
+		before := q.await(ctx, level, notBefore)
+		if !before.Ready {
+			return nil, failure(api.IndexUnavailable, "the index has not opened its database yet. %s", grantOf(ctx).problem(before))
 		}
 		err = q.view(ctx, func(v *database.View) error {
 			if err := checkChain(v, chainID); err != nil {
 				return err
 			}
+			health := healthOf(v, before, q.Follower.Health().At(level))
+			health.Problem = grantOf(ctx).problem(health)
 			s := newSnapshot(v, health, level)
 			if reached := v.Reached(s.level); reached < notBefore {
 				return failure(api.IndexBehind, "the index has %v partial blocks only up to seq %d", s.level, reached)
@@ -78,11 +79,25 @@ func (q *queries) answer(plan planner) handler {
 			}
 			return err
 		})
-		return answer, err
+		return answer, cmp.Or(q.checkConflict(r), err)
 	}
 }
 
-// await waits a little for the index to reach a seq. The health is read before the snapshot, so it never flatters that.
+// healthOf returns the worse of the healths from before and after a snapshot was taken. The first may be old, since
+// a request can wait long for its turn, and the second may count rows that the snapshot lacks. Neither is about a restored backup.
+func healthOf(v *database.View, before, after Health) Health {
+	health := after
+	health.Stale, health.Problem = before.Stale || after.Stale, cmp.Or(after.Problem, before.Problem)
+	if before.BehindMS == nil || after.BehindMS != nil && *before.BehindMS > *after.BehindMS {
+		health.BehindMS = before.BehindMS
+	}
+	if !v.WrittenBetween(&before.Progress, &after.Progress) {
+		health.Stale, health.BehindMS, health.Problem = true, nil, cmp.Or(health.Problem, database.ErrOvertaken.Error())
+	}
+	return health
+}
+
+// await waits a little for the index to reach a seq.
 func (q *queries) await(ctx context.Context, level chain.Level, seq uint64) Health {
 	ctx, cancel := context.WithTimeout(ctx, notBeforePatience)
 	defer cancel()
@@ -213,7 +228,8 @@ func (q *queries) balance(r *http.Request) (any, error) {
 	} else if err != nil {
 		return nil, failure(api.IndexBehind, "no current node told the index the balance. %s", grantOf(ctx).problem(q.Follower.Health()))
 	}
-	return balance, q.checkHolds(ctx, balance.AsOf.Position)
+	err = q.checkHolds(ctx, balance.AsOf.Position)
+	return balance, cmp.Or(q.checkConflict(r), err)
 }
 
 // checkHolds refuses a node's answer unless it is about the index's own chain. A node on a fork also calls itself current.

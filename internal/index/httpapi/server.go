@@ -83,7 +83,7 @@ func New(config Config) http.Handler {
 	config.shares = &shares{unread: map[caller]int{}}
 	mux := http.NewServeMux()
 	for pattern, route := range routes(config) {
-		if route.who&anyone == 0 && !slices.Contains(openInConflict, pattern) {
+		if route.who&anyone == 0 {
 			route.handler = config.unlessConflict(route.handler)
 		}
 		mux.Handle(pattern, config.gate(route))
@@ -94,15 +94,20 @@ func New(config Config) http.Handler {
 // openInConflict are the routes that an operator needs, and that say nothing about money.
 var openInConflict = []string{"GET /v1/status", "GET /metrics", "GET /v1/webhooks", "DELETE /v1/webhooks/{id}"}
 
-// unlessConflict refuses every request while the index knows that its final payments may have been undone.
+// checkConflict refuses a request while the index knows that its final payments may have been undone.
 // A flag in the answer would not do, since 'paid' from an index that is merely stale is still true.
+func (c *Config) checkConflict(r *http.Request) error {
+	if !c.Follower.Health().Conflict || slices.Contains(openInConflict, r.Pattern) {
+		return nil
+	}
+	return failure(api.IndexConflict, "the index holds a branch of the chain that the nodes have abandoned. Ask a current node, or an index with a new database")
+}
+
+// unlessConflict checks before any work is done. A query checks again once it has its answer.
 func (c *Config) unlessConflict(next http.Handler) http.HandlerFunc {
-	refuse := c.respond(nil, 0, func(*http.Request) (any, error) {
-		return nil, failure(api.IndexConflict, "the index holds a branch of the chain that the nodes have abandoned. Ask a current node, or an index with a new database")
-	})
 	return func(w http.ResponseWriter, r *http.Request) {
-		if c.Follower.Health().Conflict {
-			refuse(w, r)
+		if err := c.checkConflict(r); err != nil {
+			c.respond(nil, 0, func(*http.Request) (any, error) { return nil, err })(w, r)
 		} else {
 			next.ServeHTTP(w, r)
 		}
