@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -166,9 +167,11 @@ func (f *follower) changeConflict(ctx context.Context, change func(database.Conf
 	defer func() { f.saved <- saved }()
 	next := change(saved)
 	if next != saved || next.Found { // A restore may have undone the last write.
-		ctx, cancel := context.WithTimeout(ctx, databasePatience)
+		// A stop waits for this, since the next start may reach only the undone side.
+		saving, cancel := context.WithTimeout(context.WithoutCancel(ctx), databasePatience)
 		defer cancel()
-		if err := f.db.SetConflict(ctx, next); err != nil {
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(stopPatience, cancel) })()
+		if err := f.db.SetConflict(saving, next); err != nil {
 			return fmt.Errorf("database: %w", err)
 		}
 	}

@@ -160,6 +160,29 @@ func TestAConflictOutlastsAStartThatReachesOnlyTheUndoneSide(t *testing.T) {
 	})
 }
 
+func TestAConflictIsSavedEvenIfTheIndexIsStoppedAtOnce(t *testing.T) {
+	onBothDatabasesInRealTime(t, func(t *testing.T, f *fixture) {
+		f.node.Finalize()
+		chosen, paid := f.otherSide(), f.Purchase(0, 1, 100)
+		f.node.Finalize(paid)
+		s, db := f.start(following(f.node, chosen)).catchUp(), f.sql()
+		slow := must(db.Begin())
+		must(slow.Exec("UPDATE progress SET conflict = 0"))
+		if err := chosen.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+			t.Fatal(err)
+		}
+		chosen.EnterEpoch()
+		chosen.Finalize()
+		s.awaitStatus("it knows of the conflict", func(status api.IndexStatus) bool { return status.Conflict })
+		time.AfterFunc(100*time.Millisecond, func() { _ = slow.Rollback() })
+		_ = s.stop()
+		var saved bool
+		if err := db.QueryRow("SELECT conflict FROM progress").Scan(&saved); err != nil || !saved {
+			t.Errorf("the conflict was not saved: %v", err)
+		}
+	})
+}
+
 func TestAnIndexBesideAnAbandonedNodeStopsVouchingForWhatWasUndone(t *testing.T) {
 	for name, undone := range map[string]bool{"undone": true, "kept": false} {
 		memnet.Run(t, name, func(t *testing.T) {

@@ -27,6 +27,8 @@ const (
 	batchRows, batchEvents = 50_000, 256
 	// databasePatience is how long one transaction may take.
 	databasePatience = time.Minute
+	// stopPatience is how long a stop waits for a conflict to be saved.
+	stopPatience = 10 * time.Second
 	// mostFiltered is the longest list of accounts that a node will filter by.
 	mostFiltered = 10_000
 )
