@@ -203,6 +203,34 @@ func TestFollowSaysWhenTheChainContradictsWhatWasFinal(t *testing.T) {
 	}
 }
 
+// The chain has been resumed from backups. A node that is stale, or only a few seconds short, may just be behind.
+func TestFollowSaysWhenACurrentChainIsFarShorterThanWhatWasFinal(t *testing.T) {
+	for name, test := range map[string]struct {
+		lost            int
+		stale, conflict bool
+	}{"far shorter": {lost: 100, conflict: true}, "stale": {lost: 100, stale: true}, "a little shorter": {lost: 30}} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := start(t, 1)
+			undone, backup := f.Nodes[0], f.NewNode(replica.Options{})
+			undone.Finalize()
+			backup.Follow(undone.Node)
+			for range test.lost {
+				undone.Finalize()
+			}
+			resumed := f.Serve(backup, rpc.Limits{})
+			resumed.SetHealth(true, test.stale)
+			c, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{resumed.URL}})
+			must(t, err)
+			defer c.Close()
+			ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+			defer cancel()
+			for _, err = range c.Follow(ctx, api.SubscribeParams{Cursor: api.Cursor(undone.Start().String())}) {
+			}
+			equal(t, errors.Is(err, client.ErrConflict), test.conflict)
+		})
+	}
+}
+
 func TestFollowDoesNotBelieveAStaleNodeThatContradictsIt(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, 1)

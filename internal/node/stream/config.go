@@ -40,6 +40,8 @@ const (
 	heartbeatAfter = 400 * time.Millisecond
 	// mostLag is how many partial blocks a stream may be behind its node, and still count as current.
 	mostLag = chain.PartialsPerBlock
+	// mostAhead is how far a cursor's lock may be beyond a current node's head, and still be of its chain. That is five seconds, and such a node is at most one behind.
+	mostAhead = 10 * chain.PartialsPerBlock
 	// A subscriber with no more than these is a shop or a till. The last quarter of the node's limits is kept for such, and the last eighth for those that are in no crowd.
 	fewSubscriptions, fewAccounts = 8, 100
 	// resumeHint is how long an evicted subscriber is asked to stay away.

@@ -101,9 +101,13 @@ func (s *Subscription) step() bool {
 	stale := hub.stale()
 	step, ok := hub.config.Replica.Undone(s.cursor) // first, or a gap in the history would hide it
 	if !ok {
-		if step, ok = hub.config.Replica.Next(s.cursor); !ok {
+		step, ok = hub.config.Replica.Next(s.cursor)
+	}
+	if !ok {
+		if stale || s.cursor.Locked() <= hub.config.Replica.Tips().Shown.Seq+mostAhead {
 			return false
 		}
+		step = hub.config.Replica.Conflict() // The chain has gone on without that lock, as from backups.
 	}
 	if step.Type == api.EventReset && !step.Conflict {
 		switch seq, top, suspect := s.Unchecked(); {
