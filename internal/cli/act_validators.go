@@ -115,7 +115,7 @@ func (f *editFlags) newEpoch(number, lowest chain.Epoch, previous *chain.Committ
 
 type draftValidatorsCommand struct {
 	editFlags
-	Epoch         chain.Epoch `placeholder:"N" help:"Overrule any restart into this epoch or an earlier one, and free the validators that have stopped for one. The act begins that epoch, or the next if the chain has reached it. Every signer is shown this."`
+	Epoch         chain.Epoch `placeholder:"N" help:"Overrule any restart into this epoch or an earlier one, and free the validators that have stopped for one. The act begins a later epoch than that. Every signer is shown this."`
 	AllowHalt     bool        `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is. Every signer is shown this."`
 	GiveUpHistory bool        `help:"Make the change even if no validator that stays holds the history of those that are removed. Every signer is shown this."`
 	draftFlags
@@ -144,8 +144,9 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	defer connected.Close()
 	committee := connected.Network().Committee
+	// It skips an overruled epoch. What validators sign there names only its number, and would count on this branch too.
 	change := &chain.SetValidators{Follows: committee.BegunBy(), Overrules: c.Epoch, AllowHalt: c.AllowHalt, GiveUpHistory: c.GiveUpHistory}
-	if change.NewEpoch, err = c.newEpoch(max(c.Epoch, committee.Epoch+1), committee.Epoch+1, committee); err == nil {
+	if change.NewEpoch, err = c.newEpoch(max(c.Epoch, committee.Epoch)+1, committee.Epoch+1, committee); err == nil {
 		_, err = change.Seats(committee)
 	}
 	if err == nil && len(change.Edits) == 0 && change.Protocol == committee.Protocol && c.Epoch == 0 {

@@ -161,8 +161,8 @@ func TestOnlyAChangeThatNamesAnEpochOverrulesARestart(t *testing.T) {
 	draft := func(pattern string, flags ...string) string {
 		return w.expectOf(append([]string{"act", "draft", "validators", "--out", filepath.Join(t.TempDir(), "change.act"), "--node", w.Nodes[0].URL}, flags...), 0, pattern)
 	}
-	for _, named := range []string{"1", "8"} {
-		draft("begin epoch "+named+".*OVERRULE EVERY RESTART INTO EPOCH "+named, "--epoch", named)
+	for named, begun := range map[string]string{"1": "2", "8": "9"} { // so that no epoch of the chain has the restart's number
+		draft("begin epoch "+begun+".*OVERRULE EVERY RESTART INTO EPOCH "+named, "--epoch", named)
 	}
 	if text := draft("", "--remove", "3"); strings.Contains(text, "OVERRULE") {
 		t.Errorf("a routine change says:\n%s", text)
