@@ -20,6 +20,8 @@ type halfSent struct {
 	begins bool
 	// rough says that there are other faults from the holder's return until the overruling.
 	rough bool
+	// losesDisks says that validators get old or empty disks, from the sending of the proof until the overruling.
+	losesDisks bool
 }
 
 // when does something once a condition holds. The calm does not begin before that.
@@ -109,6 +111,9 @@ func (h *halfSent) send() {
 			w.crash(holder, forever)
 		}
 	}
+	if h.losesDisks {
+		h.loseDisks()
+	}
 	w.say("the stall of %v ends", h.removed)
 	h.cut(func(from, to *validator) bool { return !h.keeps(from) && !h.keeps(to) }, 0)
 	if !h.begins && w.chance(0.3) {
@@ -118,6 +123,22 @@ func (h *halfSent) send() {
 	w.when("the chain to go on", func() bool {
 		return !slices.ContainsFunc(h.removed, func(v *validator) bool { return v.locked.Seq < goal })
 	}, h.goOn)
+}
+
+// loseDisks strikes the validators that the restart keeps, and one of the others if a majority is left that can overrule it.
+func (h *halfSent) loseDisks() {
+	w, victims := h.w, slices.Clone(h.kept)
+	if len(h.removed) > w.majority() {
+		victims = append(victims, h.removed[len(h.removed)-1])
+	}
+	for range 1 + w.IntN(4) {
+		v, down := pick(w.dice, victims...), w.between(ms, pick(w.dice, 300*ms, 3*time.Second))
+		w.after(w.between(0, pick(w.dice, callInterval, restartGrace, 4*restartGrace)), func() {
+			if w.healAt == forever {
+				w.forget(v, down)
+			}
+		})
+	}
 }
 
 func (h *halfSent) goOn() {
@@ -187,13 +208,16 @@ func (h *halfSent) change(epoch, overrules chain.Epoch, then func()) {
 	o.sign(c, set)
 	o.begin(c)
 	w.when("their act to take effect", func() bool {
-		return o.underWay == nil && !slices.ContainsFunc(h.removed, func(v *validator) bool { return v.locked.Term.Epoch() < epoch })
+		return o.underWay == nil && !slices.ContainsFunc(h.removed, func(v *validator) bool { return v.locked.Term.Epoch() < epoch && !v.followsHalfSent() })
 	}, then)
 }
 
 func (h *halfSent) overrule() {
-	w := h.w
-	h.change(h.next.epoch, h.next.epoch, func() {
+	w, epoch := h.w, h.next.epoch
+	if w.skipsOverruled {
+		epoch++
+	}
+	h.change(epoch, h.next.epoch, func() {
 		w.reached[Overruled]++
 		h.cut(h.between, 0)
 		h.kept[0].start()
@@ -209,7 +233,7 @@ func (h *halfSent) tidyUp() {
 		_ = v.replica.Learn(h.proofs...) // It may refuse them.
 		v.actOnNews()
 	}
-	for _, v := range h.kept {
+	for _, v := range slices.Concat(h.kept, h.removed) { // An empty disk takes the restart from its holder.
 		if v.followsHalfSent() && errors.Is(v.replica.Obstacle(), replica.ErrAbandoned) {
 			w.say("the operator of %s sets its folder aside", v.name)
 			v.stop(0, true)

@@ -25,7 +25,7 @@ func (r *record) checkEpoch(p *partial) {
 	}
 	for _, restart := range r.w.restarts.drafted {
 		if restart.proven() && restart.next.epoch == p.Term.Epoch() && restart.base == parent {
-			p.committee = restart.next
+			p.committee, p.next = restart.next, nil
 		}
 	}
 	switch {
@@ -89,6 +89,9 @@ func (r *record) pay(p *partial, s *send) (chain.Outcome, chain.Reason) {
 		return r.decide(p, s.Act)
 	case s.Act != nil && s.Act.Version != p.changes:
 		return chain.Void, 0
+	case s.Act != nil && s.Act.Change.(*chain.SetValidators).Follows != p.committee.act: // a restart came between
+		p.changes++
+		return chain.Declined, chain.NotAllowed
 	case s.Act != nil:
 		p.changes, p.next = p.changes+1, r.w.operators.drafted(s.Act.Change.(*chain.SetValidators).Epoch)
 		return chain.Paid, 0

@@ -18,7 +18,8 @@ const (
 
 // A committee is the record's own idea of one epoch's validators.
 type committee struct {
-	epoch chain.Epoch
+	epoch    chain.Epoch
+	protocol chain.Protocol
 	// keys are by seat, and zero where that is vacant.
 	keys []chain.PublicKey
 	// act is the digest of the one that begins its epoch.
@@ -185,11 +186,11 @@ func (o *operators) add(c *change, v *validator) chain.Edit {
 
 func (o *operators) newChange() *change {
 	present := o.w.committee()
-	return &change{previous: present, next: &committee{epoch: present.epoch + 1, keys: slices.Clone(present.keys)}, arriving: map[*validator]chain.PrivateKey{}, rekeyed: map[*validator]chain.PrivateKey{}}
+	return &change{previous: present, next: &committee{epoch: present.epoch + 1, protocol: present.protocol, keys: slices.Clone(present.keys)}, arriving: map[*validator]chain.PrivateKey{}, rekeyed: map[*validator]chain.PrivateKey{}}
 }
 
 func (c *change) newDecision() *chain.SetValidators {
-	return &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: c.next.epoch, Protocol: chain.FirstProtocol}, Follows: c.previous.act}
+	return &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: c.next.epoch, Protocol: c.next.protocol}, Follows: c.previous.act}
 }
 
 // edit draws what happens to one seat.

@@ -132,6 +132,13 @@ var restartPlants = []plant{
 	}},
 }
 
+// cutShortPlants show only if a restart comes while a change is under way.
+var cutShortPlants = []plant{
+	{"a change that still ends an epoch after a restart has cut it short", "after the last fault", []edit{
+		{"chain/committee.go", "g.validators.Epoch > current", "g.validators.Epoch != current"},
+	}},
+}
+
 // ordinaryRestartPlants need rarer runs.
 var ordinaryRestartPlants = []plant{
 	{"an ordinary restart that keeps no majority", "would undo", []edit{
@@ -323,6 +330,7 @@ func TestPlantedBugsInGrowthAndRestartsAreFound(t *testing.T) {
 	findPlants(t, stormyGrowth, 500, growthPlants)
 	findPlants(t, stormyRestarts, 200, restartPlants)
 	findPlants(t, stormyRestarts, 3000, ordinaryRestartPlants)
+	findPlants(t, stormyRestartsInChanges, 100, cutShortPlants)
 }
 
 func TestPlantedBugsInCallsAndRecordsAreFound(t *testing.T) {
@@ -354,7 +362,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, ordinaryRestartPlants, moneyPlants, forgerPlants)...) {
+	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, cutShortPlants, ordinaryRestartPlants, moneyPlants, forgerPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}

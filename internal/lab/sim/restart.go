@@ -215,27 +215,40 @@ func latestCertified(group []*validator) (latest chain.Ballot) {
 func (rs *restarts) draft(reach []*validator, forced bool, removed []*validator) *restart {
 	w := rs.w
 	holder, base, rank := furthest(reach, removed)
-	if holder == nil || w.operators.changing() {
+	if holder == nil || w.operators.changing() && !w.restartsInChanges {
 		return nil
 	}
 	if _, err := holder.replica.SyncedLock(); err != nil { // as kestrel_epochs does
 		return nil
 	}
 	r := &restart{change: w.operators.newChange(), base: w.record.find(rank.Hash), forced: forced, removed: removed}
-	r.next.epoch = max(r.next.epoch+rs.skip, rs.asked+1)
-	decision := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: r.next.epoch, Protocol: chain.FirstProtocol}, After: base.Headers[0].Position(), Term: rank.Term, Submitter: operatorKey.Public(), AcceptLoss: forced}
+	if r.next.epoch = max(r.next.epoch+rs.skip, rs.asked+1); w.upgraded {
+		r.next.protocol = chain.LatestProtocol
+	}
+	decision := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: r.next.epoch, Protocol: r.next.protocol}, After: base.Headers[0].Position(), Term: rank.Term, Submitter: operatorKey.Public(), AcceptLoss: forced}
 	if w.realCalls {
 		decision.Certified = latestCertified(reach)
 	}
 	for _, v := range slices.Concat(rs.lost, removed) {
 		r.next.keys[v.index] = chain.PublicKey{}
 	}
+	if w.restartsInChanges && !rs.settleChange(r) {
+		return nil
+	}
+	if w.restartsInChanges && base.Certificate.ByRestart() && !r.next.has(holder.index) { // the command takes a log only from one that stays
+		return rs.draft(slices.DeleteFunc(slices.Clone(reach), func(v *validator) bool { return v == holder }), forced, removed)
+	}
 	for v, key := range r.base.committee.keys {
-		if key != r.next.keys[v] && (r.next.has(chain.Validator(v)) || r.base.committee != w.committee() && !slices.Equal(r.base.committee.keys, w.record.tip().committee.keys)) {
+		edit := chain.Edit{Kind: chain.RemoveValidator, Validator: chain.Validator(v), Key: r.next.keys[v]}
+		switch stays := r.next.has(edit.Validator); {
+		case key == edit.Key:
+			continue
+		case !w.restartsInChanges && (stays || r.base.committee != w.committee() && !slices.Equal(r.base.committee.keys, w.record.tip().committee.keys)):
 			return nil // it would undo a change of the validators, whose machines are gone
-		} else if key != r.next.keys[v] {
-			decision.Edits = append(decision.Edits, chain.Edit{Kind: chain.RemoveValidator, Validator: chain.Validator(v)})
+		case stays:
+			edit.Kind = chain.RekeyValidator
 		}
+		decision.Edits = append(decision.Edits, edit)
 	}
 	w.operators.sign(r.change, decision)
 	if i := slices.IndexFunc(rs.drafted, func(same *restart) bool { return same.act.Digest() == r.act.Digest() }); i >= 0 {
@@ -244,6 +257,39 @@ func (rs *restarts) draft(reach []*validator, forced bool, removed []*validator)
 	r.earlier, r.proof = holder.replica.Network().Until(r.base.committee.epoch).ProofsAfter(0), chain.RestartProof(r.act, nil, base)
 	rs.drafted = append(rs.drafted, r)
 	return r
+}
+
+// aimAtChange sets a trap that stalls the chain when a change ends its epoch or begins the next, and has a restart drafted.
+func (w *world) aimAtChange() {
+	w.restarts.skip = 7 // as the command does. The record tells committees apart by their epochs.
+	if w.operators.changing() && w.chance(0.3) {
+		w.strike((*world).stall, pick(w.dice, w.validators...))
+	} else {
+		w.traps = append(w.traps, trap{pick(w.dice, EndOfEpoch, EndOfEpoch, NewEpoch), (*world).stall})
+	}
+}
+
+// settleChange decides what a restart makes of the change that is under way, and reports whether any validator is left.
+// It repeats the removals and the new keys, or else drops a change that has not executed. It adds no seat to its base's committee.
+func (rs *restarts) settleChange(r *restart) bool {
+	w, c := rs.w, rs.w.operators.underWay
+	if c != nil && (c.restart != nil || r.base.next != nil || w.committee() == c.next || w.chance(0.5)) {
+		for _, v := range w.validators {
+			if key, ok := c.rekeyed[v]; ok {
+				delete(c.rekeyed, v)
+				v.addKey(key)
+			}
+			if !slices.Contains(r.removed, v) {
+				r.next.keys[v.index] = c.next.keys[v.index]
+			}
+		}
+	}
+	for _, v := range w.validators {
+		if !v.holds(r.next.keys[v.index]) || !r.base.committee.has(v.index) || c != nil && slices.Contains(c.leaving, v) && r.next.keys[v.index] != c.previous.keys[v.index] {
+			r.next.keys[v.index] = chain.PublicKey{}
+		}
+	}
+	return r.next.size() > 0
 }
 
 // submit asks some validators for their consent. With enough of those, the restart is given to a node, at once or later.
@@ -386,6 +432,10 @@ func (rs *restarts) checkLock(p *partial) {
 // cannot bring back machines that have been replaced. A restart whose epoch has begun is always tried, since it must do nothing.
 func (rs *restarts) mayUse(r *restart) bool {
 	w := rs.w
+	if w.restartsInChanges {
+		gone := func(v *validator) bool { return r.next.has(v.index) && !v.holds(r.next.keys[v.index]) }
+		return r.next.epoch <= w.committee().epoch || !r.base.outside && !slices.ContainsFunc(w.validators, gone)
+	}
 	if w.operators.changing() {
 		return false
 	}
@@ -408,6 +458,7 @@ func (rs *restarts) use(r *restart) {
 		if w.reached[Restart]++; slices.ContainsFunc(rs.drafted, func(other *restart) bool { return other != r && len(other.proof.Consents) > 0 }) {
 			w.reached[SecondRestart]++
 		}
+		w.reachIf(RestartInChange, w.operators.changing())
 		r.restart, rs.nextTry = proofs, max(rs.nextTry, w.now+resubmitAfter)
 		w.operators.begin(r.change)
 		rs.checkKept(r)

@@ -60,6 +60,7 @@ const (
 	LateRestart     Moment = "restart submitted after the chain had moved on"
 	SecondRestart   Moment = "restart that follows another"
 	OrdinaryRestart Moment = "ordinary restart with all its consents"
+	RestartInChange Moment = "restart that cuts a change short"
 	Undone          Moment = "lock undone by a restart"
 
 	HalfSent      Moment = "restart that reached one validator"

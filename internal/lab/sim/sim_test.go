@@ -85,6 +85,20 @@ func TestNoOrdinaryRestartUndoesALock(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldThroughRestartsDuringAChange(t *testing.T) {
+	seeds, wanted := uint64(150), 30
+	if testing.Short() || raceDetector {
+		seeds, wanted = 3, 0
+	}
+	summary := Sweep(t.Context(), stormyRestartsInChanges, 1, seeds, 10)
+	for _, failure := range summary.Failures {
+		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, stormyRestartsInChanges, failure.Seed)
+	}
+	if runs := summary.Reached[RestartInChange]; runs < wanted {
+		t.Errorf("only %d runs reached %q", runs, RestartInChange)
+	}
+}
+
 func TestPromisesHoldWithRealCallsAndRecords(t *testing.T) {
 	seeds, wanted := uint64(100), 5
 	if testing.Short() || raceDetector {
@@ -93,6 +107,7 @@ func TestPromisesHoldWithRealCallsAndRecords(t *testing.T) {
 	for weather, moments := range map[Weather][]Moment{
 		stormyHalfSent:       {HalfSent, Overruled, Misled},
 		stormyHalfSentFaults: {HalfSent, Overruled},
+		stormyHalfSentDisks:  {HalfSent, Overruled, Misled, Amnesia},
 		stormyMoves:          {MovedBack},
 		stormyOldEpochs:      {PastCommittee},
 		stormyFounders:       {BarredStart, SecondChain},

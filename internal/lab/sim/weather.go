@@ -35,6 +35,8 @@ const (
 	stormyFirstStart Weather = "storm-first-start"
 	// Here the operators sign restarts at any moment, and submit them at once, late, to some validators only, or never.
 	stormyRestarts Weather = "storm-restarts"
+	// Here they also do so while an ordinary change is under way, and the chain stalls as that ends its epoch. It runs only if asked for.
+	stormyRestartsInChanges Weather = "storm-restarts-in-changes"
 	// This is either kind of storm, while an issuer issues and redeems. It runs only if asked for.
 	stormyMoney Weather = "storm-money"
 	// This is a storm in which fewer than a third of the validators forge payments. It runs only if asked for.
@@ -49,6 +51,8 @@ const (
 	stormyHalfSent Weather = "storm-half-sent"
 	// This is the same while the kept validators crash, pause and have slow or failing disks, and one of the others pauses.
 	stormyHalfSentFaults Weather = "storm-half-sent-faults"
+	// This is a half-sent restart while validators on either side get old or empty disks.
+	stormyHalfSentDisks Weather = "storm-half-sent-disks"
 	// Here a validator moves to another host and back.
 	stormyMoves Weather = "storm-moves"
 	// Here a network grows, and then a majority of a past committee gets old or empty disks.
@@ -97,7 +101,7 @@ const beginningsShare = 0.24
 var (
 	lightWeathers = []Weather{
 		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyForgers, fortyForgers,
-		stormyHalfSent, stormyHalfSentFaults, stormyMoves, stormyOldEpochs, stormyFounders,
+		stormyHalfSent, stormyHalfSentFaults, stormyMoves, stormyOldEpochs, stormyFounders, stormyHalfSentDisks, stormyRestartsInChanges,
 	}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}
