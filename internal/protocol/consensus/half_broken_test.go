@@ -238,3 +238,23 @@ func TestALeaderThatNamesItselfFirstBringsItsVotersUpToDate(t *testing.T) {
 	closed := leader.head().Seq
 	c.within(chain.PartialInterval, "that is locked", func() bool { return leader.locked().Seq >= closed })
 }
+
+// It passes both others over, so it names itself. If it campaigned, they would elect it in the round that they open to replace it.
+func TestAChokedProposerThatNamesItselfIsReplacedAtTheFirstTry(t *testing.T) {
+	t.Parallel()
+	for _, part := range []uint8{2, 4} {
+		c := newCluster(t, 3)
+		c.depose()
+		c.depose()
+		c.run(chain.SlotDuration)
+		choked := c.proposerAfter(part - 1)
+		c.pay(choked)
+		c.chokeUplink(choked)
+		c.until("it has named its sub-block", func() bool { return len(choked.head().Refs) > 0 })
+		c.expect(choked.head().Next == choked.Self, "it hands over to %d", choked.head().Next)
+		witness, term := c.others(choked)[0], choked.log.Raft.Term()
+		c.until("another term begins", func() bool { return witness.log.Raft.Term() > term && witness.log.Raft.Term().Proposer() < 3 })
+		c.expect(witness.log.Raft.Term().Proposer() != choked.Self, "choked at part %d, it was elected again", part)
+		c.expectProgress(c.others(choked)...)
+	}
+}

@@ -208,10 +208,10 @@ func (e *Election) KeepsTerm() bool {
 	return e.log.Head().Next == e.Self && e.log.Leads() && e.ShouldStay()
 }
 
-// owesEntries reports whether we lead, and have locked nothing in our term. Our voters may then lack
-// earlier entries, and would wait for them before they vote again. As a candidate we could send none.
+// owesEntries reports whether we lead, and have yet to lock the end of our log. Our voters may then lack entries, and as a candidate
+// we could send none. Or they lack our sub-blocks, and are about to replace us: our campaign would take the round of their failover.
 func owesEntries(log *chainlog.Log) bool {
-	return log.Raft.Leading() && log.Locked().Term < log.Raft.Term()
+	return log.Raft.Leading() && log.Locked().Seq < log.Head().Seq
 }
 
 // rotate starts whatever change of proposer is due.
