@@ -1,6 +1,6 @@
 # An old disk's guess cost a sound validator its proof, and the chain waited
 
-**Found by** a sweep of 100,000 simulated runs, as seed 96087. Seed 97051 looked the same, and was a mistake of the simulator's.
+**Found by** a sweep of 100,000 simulated runs, as seed 96087. Seed 97051 looked the same.
 
 **How it showed.** Of seven validators one was dead, one empty and one on a backup. The other four had sound disks, two of them just restarted. Nothing became final until the dead one returned.
 
@@ -13,7 +13,8 @@ That [was wrong](moved-disk-is-a-witness.md) for a founder's first incarnation, 
 
 **Seed 97051.** A newcomer had rejoined by history alone, behind held links, when the next epoch began. It [must then rejoin again](../../docs/epochs.md#old-disks), since its witnesses may have forgotten later epochs.
 The simulator still counted it as sure, and so left only two others running, of five. That is the [known wait](known-majority-waits-after-stop.md).
-The simulator now counts a validator as unsure if it enters an epoch without having counted any votes, and in no other new case.
+The simulator excused that for a while, on the validator's own word that it had counted no votes. The promise exempts only one that has cast none, so the excuse was taken out again.
+The seed has since come to tell another story, and passes. The wait itself has not been cured.
 
 **Cost.** A validator that has really moved, and whose only witness to that has rebooted, may learn of it 1.5 s later. It has too few witnesses meanwhile.
 

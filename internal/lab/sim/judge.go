@@ -139,9 +139,7 @@ func (p *process) checkStep(view consensus.View) {
 		return
 	}
 	p.view, p.serving = view, view.Voting
-	// One that has rejoined by history alone must rejoin again in the next epoch: see "Old disks" in docs/epochs.md.
-	unconfirmed := view.Term.Epoch() > max(before.Term.Epoch(), p.disk.epoch) && !before.Confirmed && !view.Confirmed
-	p.marker.provesDisk = p.marker.provesDisk && view.Seated && !unconfirmed
+	p.marker.provesDisk = p.marker.provesDisk && view.Seated
 	locked := p.replica.Locked().Header
 	if c := p.replica.Certificate(locked.Seq); c != nil && len(c.Votes) == 1 && c.Votes[0].Voter == p.index && !w.record.isLocked(w.record.find(c.Hash)) {
 		w.record.vote(p, c.Ballot) // alone, it sends its votes to nobody

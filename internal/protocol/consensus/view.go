@@ -29,8 +29,6 @@ type View struct {
 	DiskStuck bool
 	// DiskCounts says that the disk does not count as empty. The driver must have a record of that before it next calls Synced.
 	DiskCounts bool
-	// Confirmed says that it has counted a majority's votes since it rejoined. Only then is its disk still trusted in the next epoch.
-	Confirmed bool
 	// Seated says that the latest committee has one of the validator's keys in its seat, and builds on its chain.
 	Seated bool
 	// Stranded says that it stands still, and that no live peer has locked more. A node without a seat may have.
@@ -87,7 +85,7 @@ func (c *Core) View() View {
 		Idle:  c.health.Idle(), Lapsed: c.log.Lapsed(), Term: c.log.Raft.Term(), Peers: c.health.Alive - 1, Counts: c.Counts,
 	}
 	view.Head, view.Locked, view.HeadTerm = c.log.Head().Seq, c.log.Locked().Seq, c.log.Raft.Last().Term
-	view.DiskCounts, view.Confirmed = c.log.Trust >= chainlog.DiskUnproven, c.log.Confirmed
+	view.DiskCounts = c.log.Trust >= chainlog.DiskUnproven
 	view.Load, view.Queue = c.health.Figures()
 	view.Awaited, _, _ = c.follower.Next()
 	view.AwaitsRoot = view.Awaited != nil && view.Awaited.StateBlock > c.log.Head().StateBlock && !c.Replica.RootReady(view.Awaited.StateBlock)
