@@ -29,7 +29,7 @@ type checkCommand struct {
 
 // rigourFlags are those of every command that checks a history.
 type rigourFlags struct {
-	Strict        bool `help:"The load is within capacity: let nothing be refused as overloaded."`
+	Strict        bool `help:"The load is within capacity: let nothing be refused as overloaded. Fail on known issues too."`
 	SharedMachine bool `env:"KESTREL_SHARED_MACHINE" help:"Other work may starve the nodes: report the delays, drops and refusals that this could explain, and do not fail on them."`
 }
 

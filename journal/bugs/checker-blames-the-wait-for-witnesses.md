@@ -10,6 +10,8 @@ The 25 that are in touch hold none of those blocks, so going on would undo them.
 **Fix.** After a reboot, a rewind, a wipe or a stop of over 15 s, a validator counts as down until the first moment at which it has enough witnesses.
 The checker works that out from the faults, by the rule in [Consensus](../../docs/consensus.md#which-witnesses-can-be-believed), and does not ask the nodes. With five old disks in place of six, it excuses nothing.
 
+That excused more than the promise does, so such a wait is [now reported as a known issue](checker-hides-known-waits.md).
+
 **Cost.** None. The nodes are unchanged.
 
 **Test.** `TestAMajorityCountsAsRunningAsSoonAsItHasEnoughWitnesses` and `TestTheWaitForWitnessesExcusesAHaltAndNoMore` in `internal/lab/check`.

@@ -51,21 +51,22 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 	c.checkTotal()
 	c.checkProgress()
 	c.checkUpsets()
-	return &Report{Violations: c.violations(), Tolerated: c.tolerated.violations(), Figures: c.figures}, nil
+	return &Report{Violations: c.violations(), KnownIssues: c.known.violations(), Tolerated: c.tolerated.violations(), Figures: c.figures}, nil
 }
 
 // A checker holds what the histories of one run have shown so far.
 type checker struct {
 	findings
-	tolerated       findings
-	limits          Limits
-	promised, outer bounds
-	figures         Figures
+	known, tolerated findings
+	limits           Limits
+	promised, outer  bounds
+	figures          Figures
 
 	network *chain.Network
 	start   time.Time
 	clock   hostClock // of the first history
 	faults  []*history.Fault
+	doubts  map[*history.Fault]*doubt // of the faults that stand for a wait for witnesses
 	opening []byte
 	later   []*history.Later
 	model   *model
@@ -87,6 +88,7 @@ func newChecker(limits Limits) *checker {
 		limits:     limits,
 		promised:   limits.over(promisedBounds),
 		outer:      limits.over(outerBounds),
+		doubts:     map[*history.Fault]*doubt{},
 		money:      newMoneyTally(),
 		settled:    replayMemory{},
 		workers:    newWorkers(),

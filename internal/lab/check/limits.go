@@ -20,7 +20,7 @@ type Limits struct {
 	Recovery time.Duration
 	// Verdict is how long an acceptance may wait for its verdict. If it is set, no fault excuses a longer wait.
 	Verdict time.Duration
-	// Strict says that the load was within capacity, so that nothing may be refused as overloaded.
+	// Strict says that the load was within capacity, so that nothing may be refused as overloaded. A known issue is then a violation too.
 	Strict bool
 	// SharedMachine says that other work may have starved the nodes. What a starved machine could
 	// explain is then reported as tolerated, and is no violation.

@@ -24,6 +24,7 @@ func (c *checker) checkProgress() {
 
 // checkHalt judges the slots strictly between two others, which have no block.
 func (c *checker) checkHalt(after, before chain.Slot) {
+	c.checkWaits(after, before)
 	longest := c.longestHalt(after, before, c.majorityUp)
 	c.figures.LongestHaltMS = max(c.figures.LongestHaltMS, longest.Milliseconds())
 	if longest > c.outer.halt || c.longestHalt(after, before, c.majorityReady) > c.promised.halt {

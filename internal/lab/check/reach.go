@@ -77,13 +77,17 @@ func (c *checker) majorityReady(at time.Time) bool {
 }
 
 func (c *checker) majorityUp(at time.Time) bool {
-	return c.majorityWithout(func(f *history.Fault) bool { return !at.Before(f.From) && (f.Until.IsZero() || !at.After(f.Until)) })
+	return c.majorityWithout(func(f *history.Fault) bool { return inForce(f, at) })
 }
 
-func (c *checker) majorityWithout(inForce func(*history.Fault) bool) bool {
+func inForce(f *history.Fault, at time.Time) bool {
+	return !at.Before(f.From) && (f.Until.IsZero() || !at.After(f.Until))
+}
+
+func (c *checker) majorityWithout(counts func(*history.Fault) bool) bool {
 	down := map[string]bool{}
 	for _, f := range c.faults {
-		if takesOut(f) && inForce(f) {
+		if takesOut(f) && counts(f) {
 			for _, node := range validatorsOf(f) {
 				down[node] = true
 			}

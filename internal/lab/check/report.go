@@ -56,6 +56,8 @@ func (v Violation) String() string {
 // A Report is what a check found.
 type Report struct {
 	Violations []Violation `json:"violations"`
+	// KnownIssues are broken promises that docs/known-issues.md lists. With Limits.Strict they are violations.
+	KnownIssues []Violation `json:"known_issues,omitempty"`
 	// Tolerated are the broken promises that a shared machine may explain. There are none unless Limits says that it was one.
 	Tolerated []Violation `json:"tolerated,omitempty"`
 	Figures   Figures     `json:"figures"`
@@ -97,7 +99,14 @@ func (r *Report) String() string {
 	for _, v := range r.Violations {
 		lines = append(lines, v.String())
 	}
-	return strings.Join(append(lines, fmt.Sprintf("%d violations", r.Count())), "\n")
+	total := fmt.Sprintf("%d violations", r.Count())
+	for _, v := range r.KnownIssues {
+		lines = append(lines, "known issue: "+v.String())
+	}
+	if len(r.KnownIssues) > 0 {
+		total += ", apart from the known issues above, on which --strict fails"
+	}
+	return strings.Join(append(lines, total), "\n")
 }
 
 // Count returns how many times any rule was broken.

@@ -5,11 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/chain"
 	"kestrel/internal/lab/history"
 )
 
-// This file knows the one wait of a running majority that is promised: a validator whose disk
-// may be old does not vote until it has enough witnesses. See "Rejoining" in docs/consensus.md.
+// This file knows why a running majority may wait: a validator whose disk may be old does not vote until it has
+// enough witnesses. See "Rejoining" in docs/consensus.md. The first promise allows for that only after a long stop.
+// Any other such wait is a known issue, and is reported as one.
 
 // markerLifetime is how long a process may be down, and still prove its disk.
 const markerLifetime = 15 * time.Second
@@ -22,6 +24,23 @@ const (
 	unprovenDisk
 	emptyDisk
 )
+
+// knownWaits names the known issue of a wait on each kind of disk.
+var knownWaits = [...]string{
+	unprovenDisk: "a running majority waited for witnesses after a reboot or a restore",
+	emptyDisk:    "a running majority waited for witnesses for an empty disk",
+}
+
+// A doubt is why a validator waits for witnesses.
+type doubt struct {
+	disk disk
+	// promisedFrom is the end of its first long stop in this wait, if it had one.
+	promisedFrom time.Time
+}
+
+func isLongStop(f *history.Fault) bool {
+	return diskAfter(f) != sureDisk && f.Until.Sub(f.From) > markerLifetime
+}
 
 // diskAfter returns what the fault's validators have when it ends.
 func diskAfter(f *history.Fault) disk {
@@ -46,6 +65,12 @@ func (c *checker) addWaitsForWitnesses() {
 			if disks[node] = max(disks[node], diskAfter(f)); disks[node] != sureDisk && waits[node] == nil {
 				waits[node] = &history.Fault{Do: history.DoKill, Nodes: []string{node}, From: f.Until}
 				all = append(all, waits[node])
+				c.doubts[waits[node]] = &doubt{}
+			}
+			if d := c.doubts[waits[node]]; d != nil {
+				if d.disk = disks[node]; d.promisedFrom.IsZero() && isLongStop(f) {
+					d.promisedFrom = f.Until
+				}
 			}
 		}
 		if i+1 < len(ended) && ended[i+1].Until.Equal(f.Until) {
@@ -63,6 +88,34 @@ func (c *checker) addWaitsForWitnesses() {
 		}
 	}
 	c.faults = append(c.faults, slices.DeleteFunc(all, func(wait *history.Fault) bool { return wait.Until.Equal(wait.From) })...)
+}
+
+// checkWaits reports the slots strictly between two others, which have no block, if only waits that the promise does not allow for excuse them.
+func (c *checker) checkWaits(after, before chain.Slot) {
+	worst := unprovenDisk
+	waited := c.longestHalt(after, before, func(at time.Time) bool {
+		kind := sureDisk
+		promised := c.majorityWithout(func(f *history.Fault) bool {
+			if d := c.doubts[f]; d != nil && inForce(f, at) && (d.promisedFrom.IsZero() || at.Before(d.promisedFrom)) {
+				kind = max(kind, d.disk)
+				return false
+			}
+			return inForce(f, at)
+		})
+		if !promised || c.majorityUp(at) {
+			return false
+		}
+		worst = max(worst, kind)
+		return true
+	})
+	if waited <= c.promised.halt {
+		return
+	}
+	blamed := &c.known
+	if c.limits.Strict {
+		blamed = &c.findings
+	}
+	blamed.violate(Durable, knownWaits[worst], "for %v between slots %d and %d", waited, after, before)
 }
 
 // inTouchAfter returns the validators that can be each other's witnesses just after this time.

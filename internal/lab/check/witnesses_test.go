@@ -1,6 +1,7 @@
 package check
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -63,5 +64,55 @@ func TestTheWaitForWitnessesExcusesAHaltAndNoMore(t *testing.T) {
 		r.fault("wipe", 120, 130, "v0")
 		r.sendLater(until - 12*time.Second)
 		expectOnlyByDefault(t, r, rule)
+	}
+}
+
+func rulesOf(found []Violation) (all string) {
+	for _, v := range found {
+		all += v.Rule
+	}
+	return all
+}
+
+// Of 40 validators 15 are cut off from 20 s to 30 s, and the chain stands. Six others start at 21 s.
+func TestOnlyTheWaitAfterALongStopIsPromised(t *testing.T) {
+	for name, c := range map[string]struct {
+		do    string
+		from  uint64
+		issue string
+	}{
+		"short reboots": {"reboot", 20, knownWaits[unprovenDisk]},
+		"restores":      {"rewind", 20, knownWaits[unprovenDisk]},
+		"empty disks":   {"wipe", 20, knownWaits[emptyDisk]},
+		"long stops":    {"kill", 5, ""},
+		"long reboots":  {"reboot", 5, ""},
+	} {
+		checker := newChecker(Limits{})
+		checker.network, checker.lastSend = chaintest.NewNetwork(40, 1, 0).Genesis.Network, timeOf(400)
+		absent, started := &history.Fault{Do: "isolate", From: timeOf(200), Until: timeOf(300)}, &history.Fault{Do: c.do, From: timeOf(10 * c.from), Until: timeOf(210)}
+		for v := range chain.Validator(15) {
+			absent.Nodes = append(absent.Nodes, validatorName(25+v))
+		}
+		started.Nodes, checker.faults = []string{"v0", "v1", "v2", "v3", "v4", "v5"}, []*history.Fault{absent, started}
+		checker.addWaitsForWitnesses()
+		checker.checkHalt(checker.clock.slotAt(timeOf(200)), checker.clock.slotAt(timeOf(305)))
+		if got := rulesOf(checker.known.violations()); got != c.issue || len(checker.violations()) > 0 {
+			t.Errorf("%s: want the known issue %q, got %q and %v", name, c.issue, got, checker.violations())
+		}
+	}
+}
+
+func TestAKnownIssueIsNamedAndFailsAStrictCheck(t *testing.T) {
+	r, issue := newRunLedBy(3), knownWaits[emptyDisk]
+	r.fault("isolate", 120, 240, "v3")
+	r.fault("wipe", 120, 130, "v0")
+	r.sendLater(12 * time.Second)
+	if report := r.check(t, Limits{}); report.Count() > 0 || !strings.Contains(report.String(), "known issue: "+Durable.String()+": "+issue) {
+		t.Errorf("by default: %v", report)
+	}
+	for _, shared := range []bool{false, true} {
+		if report := r.check(t, Limits{Strict: true, SharedMachine: shared}); rulesOf(report.Violations) != issue {
+			t.Errorf("strictly: %v", report)
+		}
 	}
 }
