@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -428,6 +429,30 @@ func TestAnEndpointCannotBeAddedWhileNoNodeSaysWhereTheChainIs(t *testing.T) {
 		f.node.Stop()
 		if failure := s.tryToAdd("", f.Address(1)); failure == nil || failure.Reason != api.IndexBehind {
 			t.Errorf("got %v", failure)
+		}
+	})
+}
+
+func TestRequestsThatWaitToAddAnEndpointHoldUpNothingElse(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		s := f.start().catchUp()
+		f.node.Stop()
+		var tills sync.WaitGroup
+		var refused atomic.Bool
+		for range 20 {
+			tills.Go(func() {
+				if failure := s.tryToAdd("", f.Address(1)); failure == nil || failure.Reason != api.IndexBehind {
+					t.Errorf("got %v", failure)
+				}
+				refused.Store(true)
+			})
+		}
+		defer tills.Wait()
+		time.Sleep(100 * time.Millisecond)
+		for _, path := range []string{"/v1/payments", "/v1/webhooks"} {
+			if _, failure := call[any](s, http.MethodGet, path, "", token); failure != nil || refused.Load() {
+				t.Errorf("%s waited for the tills, and got %v", path, failure)
+			}
 		}
 	})
 }

@@ -39,11 +39,7 @@ func (w *webhooks) checked(plan func(*params) handler) handler {
 		if err := w.checkChainID(r.Context(), id); err != nil {
 			return nil, err
 		}
-		var answer any
-		err := w.shares.inTurn(r.Context(), func() (err error) {
-			answer, err = handle(r)
-			return err
-		})
+		answer, err := handle(r)
 		if errors.Is(err, database.ErrNotFound) {
 			return nil, failure(api.IndexNotFound, "there is no endpoint %q", r.PathValue("id"))
 		}
@@ -72,18 +68,27 @@ func (w *webhooks) add(r *http.Request) (any, error) {
 	if err := w.checkAccount(r.Context(), endpoint.Account); err != nil {
 		return nil, err
 	}
-	if err := w.Webhooks.CheckURL(r.Context(), endpoint.URL); err != nil {
-		return nil, badParameter("url", "%v", err)
-	}
 	endpoint.Level = cmp.Or(endpoint.Level, chain.Final)
-	// An index that is still filling its past must not announce that past.
-	asking, cancel := context.WithTimeout(r.Context(), requestTimeout/2)
-	defer cancel()
-	present, err := w.Follower.Present(asking)
+	var present database.Moment
+	err := w.shares.asking(r.Context(), func() (err error) {
+		if err := w.Webhooks.CheckURL(r.Context(), endpoint.URL); err != nil {
+			return badParameter("url", "%v", err)
+		}
+		// An index that is still filling its past must not announce that past.
+		asking, cancel := context.WithTimeout(r.Context(), requestTimeout/2)
+		defer cancel()
+		if present, err = w.Follower.Present(asking); err != nil {
+			return failure(api.IndexBehind, "no current node tells the index how far the chain has got, so it cannot tell new payments from old ones")
+		}
+		return nil
+	})
 	if err != nil {
-		return nil, failure(api.IndexBehind, "no current node tells the index how far the chain has got, so it cannot tell new payments from old ones")
+		return nil, err
 	}
-	endpoint, err = w.Webhooks.Add(r.Context(), endpoint, present)
+	err = w.shares.managing(r.Context(), func() (err error) {
+		endpoint, err = w.Webhooks.Add(r.Context(), endpoint, present)
+		return err
+	})
 	if errors.Is(err, database.ErrTooManyEndpoints) {
 		return nil, badParameter("account", "%v; remove one first", err)
 	}
@@ -92,7 +97,11 @@ func (w *webhooks) add(r *http.Request) (any, error) {
 
 func (w *webhooks) list(r *http.Request) (any, error) {
 	var answer api.WebhookEndpoints
-	all, err := w.DB.Endpoints(r.Context())
+	var all []database.Endpoint
+	err := w.shares.managing(r.Context(), func() (err error) {
+		all, err = w.DB.Endpoints(r.Context())
+		return err
+	})
 	for _, endpoint := range all {
 		if grantOf(r.Context()).covers(endpoint.Account) {
 			endpoint.Secret = ""
@@ -108,11 +117,13 @@ func (w *webhooks) endpoint(r *http.Request) (string, error) {
 	if chain.CheckReference(id) != nil { // PostgreSQL takes some bytes for an error, and no id has them.
 		return "", database.ErrNotFound
 	}
-	endpoint, err := w.DB.Endpoint(r.Context(), id)
-	if err == nil && !grantOf(r.Context()).covers(endpoint.Account) {
-		return "", database.ErrNotFound
-	}
-	return id, err
+	return id, w.shares.managing(r.Context(), func() error {
+		endpoint, err := w.DB.Endpoint(r.Context(), id)
+		if err == nil && !grantOf(r.Context()).covers(endpoint.Account) {
+			return database.ErrNotFound
+		}
+		return err
+	})
 }
 
 func (w *webhooks) remove(r *http.Request) (any, error) {
@@ -120,7 +131,7 @@ func (w *webhooks) remove(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return struct{}{}, w.Webhooks.Remove(r.Context(), id)
+	return struct{}{}, w.shares.managing(r.Context(), func() error { return w.Webhooks.Remove(r.Context(), id) })
 }
 
 func (w *webhooks) messages(p *params) handler {
@@ -131,7 +142,11 @@ func (w *webhooks) messages(p *params) handler {
 		if err != nil {
 			return nil, err
 		}
-		found, err := w.DB.Messages(r.Context(), id, state, before, limit+1)
+		var found []api.WebhookMessage
+		err = w.shares.inTurn(r.Context(), func() (err error) {
+			found, err = w.DB.Messages(r.Context(), id, state, before, limit+1)
+			return err
+		})
 		page := api.WebhookMessagePage{Messages: found}
 		if len(found) > limit {
 			page.Messages, page.Next = found[:limit], strconv.FormatUint(found[limit-1].Sequence, 10)
@@ -152,6 +167,12 @@ func (w *webhooks) replay(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	count, err := w.Webhooks.Replay(r.Context(), id, which)
+	var count uint64
+	err = w.shares.managing(r.Context(), func() error {
+		return w.shares.inTurn(r.Context(), func() (err error) { // A replay also queries.
+			count, err = w.Webhooks.Replay(r.Context(), id, which)
+			return err
+		})
+	})
 	return api.WebhookReplayed{Messages: count}, err
 }
