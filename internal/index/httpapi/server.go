@@ -80,7 +80,7 @@ const requestTimeout = 10 * time.Second
 
 // New returns the handler of all paths.
 func New(config Config) http.Handler {
-	config.shares = &shares{unread: map[caller]int{}}
+	config.shares = new(shares)
 	mux := http.NewServeMux()
 	for pattern, route := range routes(config) {
 		if route.who&anyone == 0 {
@@ -243,7 +243,8 @@ func (c *Config) respond(warn func(*http.Request, error), success int, handle ha
 			answer, status = refused.body, statuses[refused.body.Error.Reason]
 		}
 		body := encode(answer)
-		if release, ok := c.shares.hold(grantOf(ctx).caller, len(body)); ok {
+		abort := func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) }
+		if release, ok := c.shares.hold(grantOf(ctx).caller, len(body), abort); ok {
 			defer release()
 		} else {
 			refused := failure(api.IndexUnavailable, "too many large answers are waiting to be read; try again later, or with a lower limit")

@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"cmp"
+	"container/list"
 	"context"
 	"sync"
 
@@ -27,7 +29,7 @@ type shares struct {
 	queries, endpoints, outside wait.Turns[caller]
 
 	mu        sync.Mutex
-	unread    map[caller]int
+	unread    map[caller]*holder
 	allUnread int
 }
 
@@ -60,27 +62,65 @@ func (c *Config) view(ctx context.Context, read func(*database.View) error) erro
 	return c.shares.inTurn(ctx, func() error { return c.DB.View(ctx, read) })
 }
 
+// A holder has one caller's unread answers, the oldest first.
+type holder struct {
+	who     caller
+	answers list.List
+	size    int
+}
+
+type heldAnswer struct {
+	size int
+	// abort is nil once the answer no longer counts.
+	abort func()
+}
+
 // hold reserves the memory for an answer, if there is room. One that begins within a limit may end beyond it, so no answer is too large for ever.
-func (s *shares) hold(who caller, size int) (release func(), ok bool) {
+// When all of it is taken, the caller with most loses its oldest answers to one with less. abort must then end the write, and not block.
+// It is not called after release.
+func (s *shares) hold(who caller, size int, abort func()) (release func(), ok bool) {
 	if size <= smallAnswer {
 		return func() {}, true
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.allUnread >= mostUnread || s.unread[who] >= mostUnread/4 {
+	own := cmp.Or(s.unread[who], &holder{who: who})
+	if own.size >= mostUnread/4 {
 		return nil, false
 	}
-	s.add(who, size)
+	for s.allUnread >= mostUnread {
+		largest := own
+		for _, h := range s.unread {
+			if h.size > largest.size {
+				largest = h
+			}
+		}
+		if largest == own {
+			return nil, false
+		}
+		oldest := largest.answers.Front()
+		oldest.Value.(*heldAnswer).abort()
+		s.drop(largest, oldest)
+	}
+	if s.unread == nil {
+		s.unread = map[caller]*holder{}
+	}
+	s.unread[who], own.size, s.allUnread = own, own.size+size, s.allUnread+size
+	element := own.answers.PushBack(&heldAnswer{size, abort})
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.add(who, -size)
+		s.drop(own, element)
 	}, true
 }
 
-func (s *shares) add(who caller, size int) {
-	s.allUnread += size
-	if s.unread[who] += size; s.unread[who] == 0 {
-		delete(s.unread, who)
+func (s *shares) drop(h *holder, element *list.Element) {
+	answer := h.answers.Remove(element).(*heldAnswer)
+	if answer.abort == nil {
+		return
+	}
+	answer.abort, h.size, s.allUnread = nil, h.size-answer.size, s.allUnread-answer.size
+	if h.size == 0 {
+		delete(s.unread, h.who)
 	}
 }

@@ -3,13 +3,18 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+
+	"kestrel/internal/lab/memnet"
 )
 
 // A fakeConn comes from the address 192.0.2.host.
@@ -112,7 +117,7 @@ func (u *unreadAnswer) Write(data []byte) (int, error) {
 
 func TestUnreadAnswersAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, text := &Config{shares: &shares{unread: map[caller]int{}}}, strings.Repeat("x", 1<<20)
+		c, text := &Config{shares: new(shares)}, strings.Repeat("x", 1<<20)
 		large := func(*http.Request) (any, error) { return text, nil }
 		status := func(address string) int {
 			response := httptest.NewRecorder()
@@ -133,6 +138,43 @@ func TestUnreadAnswersAreBounded(t *testing.T) {
 		leave()
 		if synctest.Wait(); c.shares.allUnread != 0 || len(c.shares.unread) != 0 {
 			t.Errorf("%d bytes are still reserved", c.shares.allUnread)
+		}
+	})
+}
+
+func TestThoseWithMostUnreadAnswersMakeRoomForOthers(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c, text, memory := &Config{shares: new(shares)}, strings.Repeat("x", 8<<20), memnet.New()
+		var serving atomic.Int64
+		server := memory.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			serving.Add(1)
+			defer serving.Add(-1)
+			serveFrom(r.Context(), c, r.URL.Path[1:], w, func(*http.Request) (any, error) { return text, nil })
+		}))
+		defer server.Close()
+		ask := func(host int) *http.Response {
+			response, err := memory.Client().Get(fmt.Sprint(server.URL, "/192.0.2.", host))
+			if err != nil {
+				t.Fatal(err)
+			}
+			synctest.Wait()
+			return response
+		}
+		slowShop := ask(1)
+		defer slowShop.Body.Close()
+		for i := range 30 {
+			unread := ask(66 + i%6)
+			defer unread.Body.Close()
+		}
+		newShop := ask(2)
+		defer newShop.Body.Close()
+		if held := int(serving.Load()) * len(text); held > mostUnread+len(text) || held < mostUnread {
+			t.Errorf("it holds %d bytes", held)
+		}
+		for _, shop := range []*http.Response{slowShop, newShop} {
+			if size, err := io.Copy(io.Discard, shop.Body); err != nil || int(size) < len(text) {
+				t.Errorf("%v got %s, %d bytes and %v", shop.Request.URL, shop.Status, size, err)
+			}
 		}
 	})
 }
