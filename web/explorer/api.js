@@ -15,11 +15,11 @@ export function useToken(token) {
 }
 
 // What the latest status said of the index and of the token.
-export const known = { currency: "", limited: false };
+export const known = { currency: "", limited: false, heard: false };
 
 export async function askStatus() {
   const status = await ask("status");
-  Object.assign(known, { currency: status.currency ?? "", limited: status.limited ?? false });
+  Object.assign(known, { currency: status.currency ?? "", limited: status.limited ?? false, heard: true });
   return status;
 }
 

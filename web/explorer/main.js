@@ -13,7 +13,8 @@ let visits = 0;
 async function load() {
   const view = viewOf(location.hash);
   const asked = zone;
-  return view().catch((error) => {
+  // The views need to know the currency, and what the token may see.
+  return (known.heard ? view() : askStatus().then(view)).catch((error) => {
     if (asked === "UTC" || !error.message.startsWith("tz:")) return failure(error);
     giveUpZone();
     showZone();
@@ -97,7 +98,7 @@ byId("search").onsubmit = (event) => {
 };
 showZone();
 Object.assign(byId("forget"), { hidden: !hasToken(), onclick: () => useToken("") });
-await showStatus(); // The views need to know the currency, and what the token may see.
+await showStatus();
 addEventListener("hashchange", navigate);
 navigate();
 for (;;) {

@@ -165,6 +165,15 @@ test("an index that keeps strangers out asks for a token, and shows only its acc
   await sees("Balance");
   assert.equal(shop.url(), `${url}/#/account/${sale.payee}`);
   assert.ok(await shop.locator("#lists").isHidden());
+
+  // It opens in the last moment of an outage.
+  let asked = 0;
+  await shop.route(/v1\/status/, (route) => (++asked === 1 ? route.abort() : route.continue()));
+  await shop.goto("about:blank");
+  await shop.goto(url);
+  await sees(/Balance|Not yours to see/);
+  assert.equal(shop.url(), `${url}/#/account/${sale.payee}`);
+
   await shop.goto(`${url}/#/account/${sale.payer}`);
   await sees("Not yours to see");
   await shop.click("#forget");
