@@ -10,10 +10,12 @@
 The calls between validators, the hand-back and the delivery of a restart had the same mistake, with other limits.
 
 **Fix.** In all those messages a proof now holds only the acts that it adds to the succession before it. The decoder shares them, so a short message cannot stand for a large value.
-Batches were not taken, because a node on an abandoned branch can judge the proofs only as a whole.
+The list still grows by about 5 KB for each epoch of 40 operators, so a hand-back failed beyond about 200 epochs, and a new read node beyond about 3,000.
+A list that does not fit is now cut into batches, none of which but the last ends with a restart. A read node that hands back sends one batch, with the lock that began its last epoch, and is asked again.
+Shorter lists stay whole, because a node on an abandoned branch can judge the proofs only as a whole.
 
-**What is left.** The list still grows by about 5 KB for each epoch of 40 operators. Disks and `kestrel_epochs` keep the long form, and each proof's succession is verified anew, so an old chain is slow to connect to.
+**What is left.** A node on an abandoned branch may refuse a batch. Disks and `kestrel_epochs` keep the long form, and each proof's succession is verified anew, so an old chain is slow to connect to.
 
 **Cost.** Protocol: earlier builds cannot read a packed list. It is used only once the successions repeat 256 acts, so the messages of any younger chain are unchanged.
 
-**Test.** `TestAMessageHoldsEachActOfTheSuccessionOnce` in `internal/state/replica`.
+**Test.** `TestAMessageHoldsEachActOfTheSuccessionOnce` in `internal/state/replica`. In `internal/node/relay`, `TestAFollowerProvesItsLockInStepsIfItsEpochsOutgrowAnAnswer` and `batches_test.go`. The batches have not been run on real processes.

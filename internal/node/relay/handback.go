@@ -57,12 +57,32 @@ func (d *downstream) handBack(want wantBack) int {
 	if want.from != 0 {
 		run = catchup.Certified(r, d.follower.config.Store).ReadReceipts(want.from)
 	}
-	answer := run.Append(lock.Certificate.Append(r.Begun().ProofsAfter(want.epoch).Pack(nil)))
+	proofs, certificate := firstStep(r.Begun(), want.epoch, lock.Certificate)
+	answer := run.Append(certificate.Append(proofs.Pack(nil)))
 	for part := range slices.Chunk(answer, pieceSize) {
 		d.send(piece{data: part}.encode())
 	}
 	d.send(piece{last: true}.encode())
 	return len(answer)
+}
+
+// firstStep returns the proofs that lead from an epoch to a lock, and that lock.
+// If they are too many for an answer, it returns the first of them, and the lock with which the last of those began.
+func firstStep(network *chain.Network, known chain.Epoch, lock *chain.Certificate) (chain.EpochProofs, *chain.Certificate) {
+	batches := inBatches(network.ProofsAfter(known), maxProof)
+	if len(batches) > 1 { // After a restart they begin with epochs that the validator has.
+		var news chain.EpochProofs
+		for _, c := range network.Committees() {
+			if c.Epoch > known {
+				news = append(news, c.Proof)
+			}
+		}
+		batches = inBatches(news, maxProof)
+	}
+	if step := batches[0]; len(batches) > 1 {
+		return step, step[len(step)-1].Certificate
+	}
+	return batches[0], lock
 }
 
 // A ProvenLock is the place of a certificate that a follower has shown.
@@ -83,6 +103,8 @@ type handback struct {
 	lock atomic.Pointer[ProvenLock]
 	// across says that the follower has proven a lock which contradicts ours. If we have not halted, one of the two sides has lost.
 	across bool
+	// stepped says that its last answer brought new epochs, and a lock from before the latest of those. There may be more.
+	stepped bool
 	// room is how many more bytes the answer may have, or 0 if none is awaited.
 	room   int
 	answer []byte
@@ -110,7 +132,7 @@ func (s *session) askBack(claimed uint64) {
 	beyond, waiting := recipient.Awaits()
 	switch want := (wantBack{epoch: r.Network().Epoch}); {
 	case !waiting || claimed <= beyond:
-	case h.proven().Seq <= beyond:
+	case h.proven().Seq <= beyond || h.stepped:
 		h.room = maxProof
 		s.send(want.encode())
 	case recipient.TakesHistory(h.proven().Seq):
@@ -154,10 +176,13 @@ func (s *session) takeBack(answer []byte) (more bool, err error) {
 	if err = d.Finish(); err != nil {
 		return false, err
 	}
+	known := r.Network().Epoch
+	h.stepped = false
 	theirs, err := verifyLock(r, packed.Proofs, &certificate)
 	if err != nil || s.hasLost(certificate.Seq) {
 		return false, err
 	}
+	h.stepped = r.Network().Epoch > max(known, certificate.Term.Epoch())
 	more = h.proven().Seq < certificate.Seq
 	h.lock.Store(&ProvenLock{certificate.Seq, certificate.Term})
 	if len(history.Wholes) == 0 || !s.server.config.Recipient.TakesHistory(certificate.Seq) {

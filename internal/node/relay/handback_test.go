@@ -2,6 +2,8 @@ package relay
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,5 +66,26 @@ func TestAFollowersLockCountsOnlyOnceItIsProven(t *testing.T) {
 			cancel()
 			t.Log(<-ended)
 		}
+	})
+}
+
+// The validator has lost its disk, and so knows only the genesis.
+func TestAFollowerProvesItsLockInStepsIfItsEpochsOutgrowAnAnswer(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		ahead, moves := r.network.NewNode(replica.Options{}), slices.Repeat([]chain.Edit{{Kind: chain.MoveValidator, Address: strings.Repeat("a", 90) + ":7500"}}, 50)
+		for size := 0; size < 2*maxProof; size += len(ahead.Network().Proof.Append(nil)) {
+			ahead.ChangeValidators(moves...)
+		}
+		lock := ahead.Finalize().Header.Seq
+		config := r.validator().config
+		config.Recipient = waiter{}
+		server := NewServer(config)
+		url, _ := r.serve(r.server(), server)
+		r.readerOn(ahead, url)
+		r.await("the proof of its lock", false, func() bool {
+			_, proven := server.FurthestFollower()
+			return proven.Seq == lock
+		})
 	})
 }

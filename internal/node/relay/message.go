@@ -216,6 +216,21 @@ func (e *epochs) encode() []byte {
 	return e.beginning.Append(b)
 }
 
+// certificateRoom is what a message with proofs leaves for a certificate, and for its own framing.
+const certificateRoom = 16 << 10
+
+// inBatches cuts proofs that do not fit a message into lists that do. Only the last may end with a restart, which counts only with its beginning.
+func inBatches(proofs chain.EpochProofs, limit int) []chain.EpochProofs {
+	cut := len(proofs) / 2
+	for cut > 0 && proofs[cut-1].Act.Kind() == "restart" {
+		cut--
+	}
+	if cut == 0 || len(proofs.Pack(nil))+certificateRoom <= limit {
+		return []chain.EpochProofs{proofs}
+	}
+	return append(inBatches(proofs[:cut], limit), inBatches(proofs[cut:], limit)...)
+}
+
 func readEpochs(d *chain.Decoder) *epochs {
 	e := new(epochs)
 	var packed chain.PackedProofs

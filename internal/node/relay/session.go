@@ -206,7 +206,11 @@ func (s *session) sendFrame(header *chain.Header, message []byte) {
 // sendEpochs comes before every header, which the follower could not verify without them. The caller holds headerMutex.
 func (s *session) sendEpochs() {
 	if network, beginning := s.server.config.Replica.ForReaders(); network.Epoch > s.knownEpoch {
-		s.sendUrgent((&epochs{network.ProofsAfter(s.knownEpoch), beginning}).encode())
+		batches := inBatches(network.ProofsAfter(s.knownEpoch), maxDownward)
+		for _, earlier := range batches[:len(batches)-1] {
+			s.sendUrgent((&epochs{proofs: earlier}).encode())
+		}
+		s.sendUrgent((&epochs{batches[len(batches)-1], beginning}).encode())
 		s.knownEpoch = network.Epoch
 	}
 }
