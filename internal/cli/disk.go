@@ -44,7 +44,7 @@ func (c *diskInitCommand) Run(out io.Writer) error {
 type diskTrustCommand struct {
 	Data       string            `required:"" placeholder:"DIR" help:"The running validator's data folder."`
 	AcceptRisk bool              `help:"Confirm that final payments may be undone if this disk is not current."`
-	Without    []chain.Validator `placeholder:"N" help:"If this disk is empty: the absent validators to go on without. Whatever only they hold is undone."`
+	Without    []chain.Validator `placeholder:"N" help:"If this disk is empty, or known to be old: the absent validators to go on without. Whatever only they hold is undone."`
 }
 
 const trustRisk = `A validator that restarts after its host rebooted cannot tell its own disk from an old copy. It therefore waits until ` +

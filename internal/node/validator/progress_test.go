@@ -76,6 +76,32 @@ func TestKnownCopiesWaitForAnOrderHoweverLongAReadNodeIsDown(t *testing.T) {
 	}
 }
 
+func TestAnOrderOnAKnownCopyMustNameTheAbsentValidators(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newRecordingNetwork(t, 3)
+		n.pay(0, 0)
+		restore := n.snapshotAll()
+		time.Sleep(3 * time.Second)
+		restore()
+		for v := range 3 {
+			n.start(v)
+		}
+		time.Sleep(3 * linkTime)
+		must(TrustDisk(t.Context(), n.members[0].dir)) // while all are in touch, which does not cover what follows
+		n.stop(2)
+		time.Sleep(linkTime)
+		for v := range 2 {
+			if _, err := TrustDisk(t.Context(), n.members[v].dir); err == nil || !strings.Contains(err.Error(), "--without 2") {
+				t.Fatalf("the order to validator %d ends with %v", v, err)
+			}
+		}
+		for v := range 2 {
+			must(TrustDisk(t.Context(), n.members[v].dir, 2))
+		}
+		n.pay(0, 0)
+	})
+}
+
 func TestAnOrderSaysWhatTheValidatorHadLocked(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newRecordingNetwork(t, 1)

@@ -48,7 +48,7 @@ type trustAnswer struct {
 var errTooEarly = errors.New("the validator has only just started, met another, or lost a read node")
 
 // TrustDisk tells the validator that is waiting on this data folder to go on with its disk as it is, and returns what it has done.
-// If the disk is empty, every absent validator must be named. The order lasts for one start only, and may undo final payments.
+// If the disk is empty, or known to be old, every absent validator must be named. The order lasts for one start only, and may undo final payments.
 // If any are absent, it takes effect only once the validator has run for consensus.MarkerLifetime.
 // The others must have been in touch for linkTime, and a read node that showed more must have been gone for returnTime. The call waits for these.
 func TrustDisk(ctx context.Context, data string, without ...chain.Validator) (outcome string, err error) {
@@ -165,9 +165,20 @@ func (n *node) copyNeedsOrder() bool {
 	return n.onACopy && !n.copyAccepted && (restart == nil || restart.Epoch <= n.recordedEpoch)
 }
 
+// diskLacksBlocks reports whether the disk is known to be behind what was once locked, which the core cannot see.
+// Nobody can vouch for it, so an order must name the absent validators, as for an empty one. It runs on the loop.
+func (n *node) diskLacksBlocks() bool {
+	return n.record != nil && !n.hasVoted && (n.onACopy || n.lacksOffered())
+}
+
 // giveWord passes an order on to the core, and puts the result into words.
 func (n *node) giveWord(without, absent []chain.Validator) (outcome string, err error) {
-	err = n.core.TrustDisk(without...)
+	unnamed := slices.DeleteFunc(slices.Clone(absent), func(v chain.Validator) bool { return slices.Contains(without, v) })
+	if len(unnamed) > 0 && n.diskLacksBlocks() {
+		err = fmt.Errorf("an old disk counts as empty, so %w", &election.AbsentError{Absent: unnamed})
+	} else {
+		err = n.core.TrustDisk(without...)
+	}
 	if unnamed, ok := errors.AsType[*election.AbsentError](err); ok {
 		return "", fmt.Errorf("%w. Bring them back. Only if they are gone for good, name them with --without, such as --without %d", err, unnamed.Absent[0])
 	}
