@@ -185,7 +185,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		}
 		return writeMessage(conn, proofsLackedBy(&theirs, network).Pack(nil))
 	}
-	listen := func() error { return d.learn(conn, known, warned.beginning) }
+	listen := func() error { return d.learn(conn, key, known, &theirs, warned.beginning) }
 	switch {
 	case ours.Restart != theirs.Restart:
 		if outrun != nil && theirs.Pending.Act == theirs.Restart { // it may have skipped our warning
@@ -298,13 +298,13 @@ func hostOf(conn net.Conn) string {
 	return host
 }
 
-func (d *Desk) learn(from net.Conn, known bool, beginning *chain.Certificate) error {
+func (d *Desk) learn(from net.Conn, key chain.PublicKey, known bool, theirs *greeting, beginning *chain.Certificate) error {
 	return d.hear(from, known, func(data []byte) error {
 		packed, err := chain.Decode[chain.PackedProofs](data)
 		if err != nil {
 			return err
 		}
-		return d.replica.LearnFromAnyone(packed.Proofs, beginning)
+		return d.replica.LearnFromVoter(packed.Proofs, beginning, key, theirs.Restart, theirs.Holds)
 	})
 }
 

@@ -489,3 +489,43 @@ func TestAnEarlierEpochsForkHaltsASideInWhichItsVotersAreStillAMajority(t *testi
 		}
 	}
 }
+
+// The same keys vote in both epochs 1, and the caller shows a lock that the removed side has yet to reach.
+func TestOnlyAVoterThatHasLockedItsRestartsBeginningStopsTheShorterSide(t *testing.T) {
+	for name, c := range map[string]struct {
+		caller        chain.Validator
+		locked, stops bool
+	}{"a voter": {0, true, true}, "another validator": {3, true, false}, "a voter that was only told": {0, false, false}} {
+		network := chaintest.NewNetwork(5, 2, 1000)
+		kept, told, removed := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+		finalize(network, removed)
+		kept.FollowSealed(removed)
+		told.FollowSealed(removed)
+		var removals []chain.Edit
+		for v := range chain.Validator(3) {
+			removals = append(removals, chain.Edit{Kind: chain.RemoveValidator, Validator: 2 + v})
+		}
+		restart := network.RestartProof(kept.LatestLock(), 1, removals...)
+		finalize(network, removed, *network.Wrap(removed.ValidatorsAct(network.Rekey(4))))
+		removed.EnterEpoch()
+		finalize(network, removed)
+		if err := kept.Learn(restart); err != nil {
+			t.Fatal(err)
+		}
+		kept.EnterEpoch()
+		for range 10 {
+			kept.Seal(true, nil)
+		}
+		finalize(network, kept)
+		caller := kept
+		if !c.locked {
+			if caller = told; told.LearnFromAnyone(chain.EpochProofs{restart}, kept.Beginning()) != nil {
+				t.Fatal("it was not told")
+			}
+		}
+		call(t, caller, removed, removed.Network().Key(c.caller), removed.Network().Key(2), new(taker))
+		if stopped := removed.Obstacle() != nil; stopped != c.stops {
+			t.Errorf("after a call from %s, the removed side says %v", name, removed.Obstacle())
+		}
+	}
+}

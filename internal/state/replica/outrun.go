@@ -152,7 +152,10 @@ func (r *Reader) ContinuationOf(restart PendingRestart) *Continuation {
 // LearnFromPeer is Learn for the proofs of a validator that has locked up to a seq.
 // It ignores a restart that has locked nothing there, and that this node's chain has gone on without.
 func (r *Reader) LearnFromPeer(locked uint64, proofs chain.EpochProofs) error {
-	err := r.learnUnless(proofs, nil, ErrOutrun, func(restart PendingRestart) bool { return locked <= restart.Seq && r.ContinuationOf(restart) != nil })
+	err := r.learnUnless(proofs, nil, ErrOutrun, func(next *chain.Network) bool {
+		restart := pendingOf(next)
+		return locked <= restart.Seq && r.ContinuationOf(restart) != nil
+	})
 	if errors.Is(err, ErrOutrun) {
 		return nil
 	}
@@ -162,20 +165,34 @@ func (r *Reader) LearnFromPeer(locked uint64, proofs chain.EpochProofs) error {
 // LearnFromAnyone is Learn for proofs whose sender need not be honest. Anyone can copy a restart that is held back. So a node
 // whose chain has gone on without one returns ErrOutrun, unless it is shown a certificate of its beginning, or has stopped anyway.
 func (r *Reader) LearnFromAnyone(proofs chain.EpochProofs, beginning *chain.Certificate) error {
-	return r.learnUnless(proofs, beginning, ErrOutrun, func(restart PendingRestart) bool {
-		return r.mayHaveOutrun(restart) && r.forks.Open() == nil && r.stoppedFor().Act != restart.Act
+	return r.learnUnless(proofs, beginning, ErrOutrun, r.goesOnWithout)
+}
+
+// LearnFromVoter is LearnFromAnyone for a validator that holds a key, and says that it has locked up to a seq since the restart with this digest.
+// It is believed about the branch on which its own vote in the certificate was cast, which this node could tell only once it had locked as much.
+func (r *Reader) LearnFromVoter(proofs chain.EpochProofs, beginning *chain.Certificate, key chain.PublicKey, restart chain.Hash, locked uint64) error {
+	return r.learnUnless(proofs, beginning, ErrOutrun, func(next *chain.Network) bool {
+		seat, seated := r.Network().SeatOf(key)
+		voted := seated && next.HasBegun(beginning) && next.Key(seat) == key && slices.ContainsFunc(beginning.Votes, func(v chain.Vote) bool { return v.Voter == seat })
+		vouched := voted && restart == next.BegunBy() && locked >= beginning.Seq && beginning.Seq > r.published.Load().locked
+		return !vouched && r.goesOnWithout(next)
 	})
+}
+
+func (r *Reader) goesOnWithout(restarted *chain.Network) bool {
+	restart := pendingOf(restarted)
+	return r.mayHaveOutrun(restart) && r.forks.Open() == nil && r.stoppedFor().Act != restart.Act
 }
 
 // LearnBegun is LearnFromAnyone for a read node, which would never hear that the chain has outrun a restart since. It returns ErrUnbegun for any that may yet be.
 func (r *Reader) LearnBegun(proofs chain.EpochProofs, beginning *chain.Certificate) error {
-	return r.learnUnless(proofs, beginning, ErrUnbegun, func(PendingRestart) bool { return true })
+	return r.learnUnless(proofs, beginning, ErrUnbegun, func(*chain.Network) bool { return true })
 }
 
 // learnUnless returns the refusal if the proofs end with a restart that is refused, and the certificate, which may be nil, does not show that it has begun.
-func (r *Reader) learnUnless(proofs chain.EpochProofs, beginning *chain.Certificate, refusal error, refused func(PendingRestart) bool) error {
+func (r *Reader) learnUnless(proofs chain.EpochProofs, beginning *chain.Certificate, refusal error, refused func(restarted *chain.Network) bool) error {
 	err := r.learn(proofs, func(next *chain.Network) error {
-		if next.Restarted() && !r.showsBeginning(beginning, next) && refused(pendingOf(next)) {
+		if next.Restarted() && !r.showsBeginning(beginning, next) && refused(next) {
 			return refusal
 		}
 		return nil
@@ -207,10 +224,21 @@ func (r *Reader) mayBeOwnVotes(c *chain.Certificate, restart *chain.Network) boo
 
 // keepBeginning saves the first lock since a restart. The latest would not do: it may stay ahead of the other side, which then could never compare it.
 func (r *Writer) keepBeginning(c *chain.Certificate) {
-	if restart := r.Network().LastRestart(); isSince(restart, c) && !isSince(restart, r.epochs.beginning.Load()) {
-		r.epochs.beginning.Store(c)
-		r.store.Put(store.Beginning, 0, c.Append(nil))
+	restart, saved := r.Network().LastRestart(), r.epochs.beginning.Load()
+	if !isSince(restart, c) || isSince(restart, saved) && saved.Seq <= c.Seq {
+		return
 	}
+	// An earlier build saved none, so the store may hold earlier locks. A damaged one is passed over.
+	oldest, _, _ := r.store.Bounds(store.Certificates)
+	from := max(oldest, restart.Base.Seq+1)
+	for seq := from; seq < min(c.Seq, from+maxTail); seq++ {
+		if earlier, _ := load[chain.Certificate](r.Reader, store.Certificates, seq); isSince(restart, earlier) {
+			c = earlier
+			break
+		}
+	}
+	r.epochs.beginning.Store(c)
+	r.store.Put(store.Beginning, 0, c.Append(nil))
 }
 
 // ForReaders returns as much of Network as LearnBegun would take, and the certificate that goes with it if it ends with a restart.

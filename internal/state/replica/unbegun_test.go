@@ -8,6 +8,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
 )
 
 func TestTheFeedTellsOfARestartsOwnLockOnlyOnceThatHasBegun(t *testing.T) {
@@ -162,5 +163,22 @@ func TestAReceiptThatARestartHasUndoneIsRevokedWhileTheRestartedChainIsShorter(t
 			t.Fatalf("with the restart begun %v, the answer is %+v: %v", begun, answer, err)
 		}
 		kept.Finalize()
+	}
+}
+
+func TestANodeFindsTheBeginningThatAnEarlierBuildDidNotSave(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	node.Finalize()
+	expectError(t, "the restart", node.Learn(network.RestartProof(node.LatestLock(), 1)), nil)
+	node.EnterEpoch()
+	first := node.Finalize().Header.Seq
+	for range 5 {
+		node.Finalize()
+	}
+	node.Store.Delete(store.Beginning, 0)
+	node.Store.Commit()
+	node.Restart()
+	if node.Finalize(); node.Beginning().Seq != first {
+		t.Errorf("it shows the lock of %d, and not of %d", node.Beginning().Seq, first)
 	}
 }
