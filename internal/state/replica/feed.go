@@ -86,13 +86,20 @@ func (r *Reader) Undone(c Cursor) (Step, bool) {
 }
 
 func (r *Reader) undone(v *view, c Cursor) bool {
-	committees, since := r.Network().Committees(), c.term.Epoch()
-	for i := len(committees) - 1; committees[i].Epoch > since; i-- {
+	network := r.Network()
+	committees, foreign := network.Committees(), c.locked > v.locked && isForeign(network, c.term)
+	for i := len(committees) - 1; i > 0 && (foreign || committees[i].Epoch > c.term.Epoch()); i-- {
 		if restart := committees[i]; restart.Restarted() && c.locked > restart.Base.Seq && v.tip(chain.Locked).Header.Term.Epoch() >= restart.Epoch {
 			return true
 		}
 	}
 	return false
+}
+
+// isForeign reports whether a term cannot be of this network, since its proposer has no seat in the epoch of that number. An undone branch may have had one too.
+func isForeign(network *chain.Network, term chain.Term) bool {
+	committee := network.CommitteeOf(term.Epoch())
+	return committee != nil && term != term.Round().Start() && !committee.Has(term.Proposer())
 }
 
 // contradicts reports whether the view is known to have locked another partial block than the cursor's latest locked one.
