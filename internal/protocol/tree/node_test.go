@@ -113,6 +113,39 @@ func TestAnUpstreamThatWithholdsCertificatesIsLeft(t *testing.T) {
 	}
 }
 
+// A snapshot from the second of two streams would be thrown away.
+func TestALateUpstreamIsRacedOnlyByANeighbourThatWillSendNoSnapshot(t *testing.T) {
+	for ahead, races := range map[uint64]bool{1: true, tree.SnapshotGain + 1: false} {
+		node, follows := tree.NewNode(1, []string{"a", "b"}, tree.Progress{}), 0
+		var links []tree.Link
+		for now := time.Second; follows < 2 && now < 5*time.Second; now += 10 * ms {
+			for _, link := range links {
+				status := tree.Status{Clock: now, Echo: now - ms, Path: []tree.ID{tree.ID(link + 1)}}
+				if follows > 0 && link != node.Upstream() {
+					status.Head = tree.Tip{Term: 1, Seq: ahead}
+				}
+				node.Heard(now, link, status)
+			}
+			actions, _ := node.Step(now)
+			for _, action := range actions {
+				switch action.Verb {
+				case tree.Dial:
+					links = append(links, action.Link)
+					node.Connected(action.Link)
+				case tree.Follow:
+					node.Answered(now, action.Link, true)
+					if follows++; follows == 2 && (node.Upstream() != action.Link) != races {
+						t.Errorf("%d behind, that it races should be %v", ahead, races)
+					}
+				}
+			}
+		}
+		if follows < 2 {
+			t.Errorf("%d behind, it stays with its upstream", ahead)
+		}
+	}
+}
+
 // A client keeps the lane that it hears on connecting, so lane 0 must not stand in for none.
 func TestTheLaneOutlastsItsUpstream(t *testing.T) {
 	const link, lane = tree.Link(1), 7

@@ -118,6 +118,11 @@ func (n *Node) chooseUpstream(now time.Duration) {
 	if n.late(now) {
 		if best := n.bestOffer(now, true, true); best != nil {
 			n.noteForced(now)
+			if best.status.Head.Seq > n.progress.Head.Seq+SnapshotGain { // It will send a snapshot, which only the upstream may.
+				n.upstream.candidate.faulted = now
+				n.ask(now, best, true, "the upstream is late, and this node is far behind")
+				return
+			}
 			if second := n.race.second; second != nil { // both have failed us
 				n.upstream.candidate.faulted = now
 				second.candidate.faulted = now
