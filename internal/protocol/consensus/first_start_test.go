@@ -309,6 +309,22 @@ func TestAnEmptyDiskWaitsForACallBeforeItFetchesFromFounders(t *testing.T) {
 	}
 }
 
+func TestStrangersWhoPutOffTheWaitForCallsDoNotKeepALargeCommitteeHalted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.run(3 * time.Second)
+	emptied := []*node{c.start(2, new(store.Memory)), c.start(3, new(store.Memory))}
+	for range 10 {
+		for _, n := range emptied {
+			n.AwaitCalls(c.now + 2*time.Second)
+		}
+		c.run(time.Second)
+	}
+	for _, n := range emptied {
+		c.expect(n.View().Voting, "validator %d does not vote, and has fetched up to %d", n.Self, n.log.Locked().Seq)
+	}
+}
+
 func TestAnActCannotAddAMajorityOfEmptyDisks(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)

@@ -32,7 +32,8 @@ const smallCommittee = 3
 // Rounds pass twice a second, so a healthy network is not disturbed at all.
 type rejoin struct {
 	bootedAt, calledBy time.Duration
-	fence              chain.Round // 0 until enough witnesses have answered
+	firstCalledBy      time.Duration // calledBy, before anything put it off
+	fence              chain.Round   // 0 until enough witnesses have answered
 	word               word
 	// RestartGrace is how long a forced restart waits once it could begin, so that the validators it removed can show that they have gone on.
 	RestartGrace time.Duration
@@ -52,16 +53,19 @@ type rejoin struct {
 }
 
 // AwaitCalls sets the steady time by which any validator of a later epoch that is in reach will have told us of it.
-func (r *rejoin) AwaitCalls(until time.Duration) { r.calledBy = until }
+func (r *rejoin) AwaitCalls(until time.Duration) {
+	r.calledBy, r.firstCalledBy = until, cmp.Or(r.firstCalledBy, until)
+}
 
 // AwaitsLaterEpochs reports whether an empty disk should fetch nothing yet. It knows only the genesis, and a founder
 // that has been removed since may hold a second chain. Only a large committee that is running is believed at once.
+// In one that is not, the wait is never put off, or any stranger could keep the chain halted.
 func (e *Election) AwaitsLaterEpochs() bool {
 	if e.Now >= e.calledBy || e.Network.Epoch > 0 || e.log.Trust > chainlog.DiskNew || e.log.Head().Seq > 0 {
 		return false
 	}
 	voting, _ := e.testimony(e.credible(), 0, func(s *State) bool { return s.Trust == chainlog.DiskRejoined })
-	return e.Network.Members() <= smallCommittee || voting.total() < e.Network.Quorum()
+	return e.Network.Members() <= smallCommittee || voting.total() < e.Network.Quorum() && e.Now < e.firstCalledBy
 }
 
 // Rejoined reports whether the validator votes.
