@@ -11,3 +11,4 @@
 **Cost.** Availability: if most validators start and their hosts then reboot, all while no record can be written, the chain waits for `disk trust`.
 
 **Test.** `TestARecordThatCannotBeReplacedIsOverwrittenOrElseRemoved` in `internal/node/validator`.
+A known copy now needs an order, so the script gives that at once, before the read node is in reach. It also requires that the backup is known for one.

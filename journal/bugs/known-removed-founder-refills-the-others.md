@@ -19,4 +19,4 @@ A node could drop the second chain by itself once it is abandoned, but it never 
 
 **Cost.** Such a disk begins to fetch up to two seconds later.
 
-**Test.** The script, and `TestAnEmptyDiskWaitsForACallBeforeItFetchesFromFounders` in `internal/protocol/consensus`.
+**Test.** The script, and `TestAnEmptyDiskWaitsForACallBeforeItFetchesFromFounders` in `internal/protocol/consensus`. `TestARemovedFounderDoesNotRefillTheOthersWithASecondChain` in `internal/node/validator` stages the whole case, which the simulator's seed 21788 no longer draws.

@@ -11,3 +11,4 @@
 **Cost.** Old copies and `disk trust` wait 6 s after each such break, as they did before that cure.
 
 **Test.** `TestAFlappingLinkOnlyHoldsUpTheWaitForAPeersReadNodes` in `internal/node/validator`.
+A known copy now needs an order, so the script gives that at once, before the read node is in reach. The read node is cut off from the fourth validator too, which would otherwise remember its lock.

@@ -11,3 +11,4 @@
 **Cost.** Such a validator resumes up to 6 s later.
 
 **Test.** `TestACopyWaitsForReadNodesOnlyWhileTheyCanLink` in `internal/node/validator`.
+A known copy now needs an order, so the script gives that at once, before the read node is in reach.

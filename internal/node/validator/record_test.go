@@ -389,6 +389,7 @@ func TestASnapshotFromAnEarlierEpochWaitsForReadNodes(t *testing.T) {
 		n.stop(0)
 		n.loseDisk(0)
 		n.check(os.Rename(snapshot, n.members[0].dir))
+		n.check(os.Remove(n.progressPath(0))) // so that only the epoch shows the copy
 		back := time.Now()
 		n.start(0)
 		n.startReader(func(config *reader.Config) { config.Data = data })

@@ -142,6 +142,43 @@ func TestANewcomerSaysThatItWaitsAndThenTakesTheSeatOfAReplacedValidator(t *test
 	})
 }
 
+// All founders are prepared again, and begin a second chain. Two are then emptied, and the one that was removed runs on. Its successor calls a moment later.
+func TestARemovedFounderDoesNotRefillTheOthersWithASecondChain(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		key, address, founders := n.NewValidatorKey(), "127.0.0.2:7401", n.peers
+		n.members, n.peers, n.ValidatorKeys = append(n.members, &member{dir: t.TempDir()}), append(founders[:3:3], address), append(n.ValidatorKeys, key)
+		n.adjust = append(n.adjust, func(v int, config *Config) { config.Join, config.Peers = v == 3, founders })
+		n.start(3)
+		defer n.stop(3)
+		n.pay(0, 0)
+		n.changeValidators(0, chain.Edit{Kind: chain.RemoveValidator, Validator: 2}, chain.Edit{Kind: chain.AddValidator, Validator: 2, Key: key.Public(), Address: address})
+		n.pay(3, 2)
+		time.Sleep(time.Second)
+		for v := range 4 {
+			n.stop(v)
+		}
+		for v := range 3 {
+			n.loseDisk(v)
+			n.check(InitDisk(n.members[v].dir, n.Genesis.Network.ID))
+			n.start(v)
+		}
+		n.pay(0, 0)
+		for v := range 2 {
+			n.stop(v)
+			n.loseDisk(v)
+		}
+		n.start(0)
+		n.start(1)
+		time.Sleep(callTime / 4)
+		n.start(3)
+		time.Sleep(3 * linkTime)
+		n.expectReason(0, "have no data")
+		must(TrustDisk(t.Context(), n.members[0].dir))
+		n.expectPaid(0, 2)
+	})
+}
+
 // The operator destroys the old key as soon as the status has the new one.
 func TestANewKeyIsReportedOnlyOnceItsEpochWouldSurviveAPowerLoss(t *testing.T) {
 	network := chaintest.NewNetwork(1, 2, 1000)
