@@ -77,6 +77,7 @@ type Daemon struct {
 	Metrics *prometheus.Registry
 
 	settings Settings
+	reads    diskReads
 }
 
 // Open opens the data folder, and calls load, if there is one, for the role's own rows. Data
@@ -172,7 +173,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	var checked func() bool
 	if !role.Backfill.OnlyRepairs {
 		checked = role.Backfill.Checked
-		blocks := fromDisk(func() uint64 { return missing(d.Replica.Reader, role.Node.Health(), role.Backfill.Checked()) }, func(last uint64) uint64 { return max(last, 1) })
+		blocks := d.reads.gauge(func() uint64 { return missing(d.Replica.Reader, role.Node.Health(), role.Backfill.Checked()) }, func(last uint64) uint64 { return max(last, 1) })
 		d.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kestrel_missing_blocks", Help: "At most so many old blocks are still to be fetched. It is at least 1 while the node cannot know, because it is not current or has yet to check its history.",
 		}, func() float64 { return float64(blocks()) }))
@@ -184,7 +185,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 			}
 			return 0
 		}))
-		lost := fromDisk(d.Replica.LostBlocks, func(last uint64) uint64 { return last })
+		lost := d.reads.gauge(d.Replica.LostBlocks, func(last uint64) uint64 { return last })
 		d.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kestrel_lost_blocks", Help: "At most so many blocks lack signed payments that no validator has. They do not count as missing.",
 		}, func() float64 { return float64(lost()) }))

@@ -1,13 +1,13 @@
 package daemon
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
 
 	"kestrel/internal/version"
@@ -39,7 +39,7 @@ func newMetrics(d *Daemon) *prometheus.Registry {
 	gauge("kestrel_past_forks", "Forks that the node holds evidence of, and that are too old to halt it.",
 		func() uint64 { return uint64(len(d.Replica.Forks().Noted())) })
 	gauge("kestrel_disk_free_bytes", "Room left on the data folder's disk, or 0 if it cannot be read.",
-		fromDisk(func() uint64 { return freeBytes(d.settings.Data) }, func(last uint64) uint64 { return last }))
+		d.reads.gauge(func() uint64 { return freeBytes(d.settings.Data) }, func(last uint64) uint64 { return last }))
 	syncs := register.NewHistogram(prometheus.HistogramOpts{
 		Name: "kestrel_disk_sync_seconds", Help: "Time to sync the store. A validator's vote waits for it.",
 		Buckets: syncBuckets,
@@ -48,19 +48,44 @@ func newMetrics(d *Daemon) *prometheus.Registry {
 	return registry
 }
 
-// diskPatience is how long a scrape waits for a value that comes from the disk.
-const diskPatience = time.Second
+// diskPatience is how long a scrape waits for the values that come from the disk, all together. Each still gets leastPatience.
+const diskPatience, leastPatience = time.Second, 20 * time.Millisecond
 
-// fromDisk keeps a hung disk from holding up the metrics that would tell of it. If read does not
-// return in time, the value is made from the last that it gave. Only one read at a time is under way.
-func fromDisk(read func() uint64, otherwise func(last uint64) uint64) func() uint64 {
-	var reading singleflight.Group
+// diskReads keeps a hung disk from holding up the metrics that would tell of it.
+type diskReads struct {
+	mu sync.Mutex
+	// Reads have been under way without a break since then.
+	underWay int
+	since    time.Time
+}
+
+// gauge returns a function that calls read, one call at a time. Once the disk has kept this or
+// other gauges waiting for diskPatience, the value is made from the last that read gave.
+func (d *diskReads) gauge(read func() uint64, otherwise func(last uint64) uint64) func() uint64 {
 	var last atomic.Uint64
+	var reading chan struct{} // guarded by d.mu
+	run := func() {
+		last.Store(read())
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		close(reading)
+		reading, d.underWay = nil, d.underWay-1
+	}
 	return func() uint64 {
+		d.mu.Lock()
+		if d.underWay == 0 {
+			d.since = time.Now()
+		}
+		if reading == nil {
+			reading, d.underWay = make(chan struct{}), d.underWay+1
+			go run()
+		}
+		done, patience := reading, diskPatience-time.Since(d.since)
+		d.mu.Unlock()
 		select {
-		case <-reading.DoChan("", func() (any, error) { last.Store(read()); return nil, nil }):
+		case <-done:
 			return last.Load()
-		case <-time.After(diskPatience):
+		case <-time.After(max(patience, leastPatience)):
 			return otherwise(last.Load())
 		}
 	}
