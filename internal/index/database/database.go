@@ -36,7 +36,9 @@ type DB struct {
 	segmentRows            uint64
 	// Each query takes one of the places in querying, and Checkpoint sometimes takes them all.
 	querying *semaphore.Weighted
-	log      walState
+	// replaying is held for one batch of a replay, and goes to the waiters in order.
+	replaying *semaphore.Weighted
+	log       walState
 	// knownEndpoints is how many the latest Writer has read.
 	knownEndpoints atomic.Int64
 }
@@ -82,7 +84,7 @@ var forPostgres = regexp.MustCompile(`^(postgres(ql)?://|\s*\w+\s*=)`)
 // Open does not connect, so it succeeds while the database is down. Call Migrate before anything else.
 func Open(config Config) (*DB, error) {
 	db := &DB{dialect: sqlite{config.Source}, segmentRows: cmp.Or(config.SegmentRows, defaultSegmentRows), querying: semaphore.NewWeighted(allQueries)}
-	db.log.limit = mostLogPages
+	db.log.limit, db.replaying = mostLogPages, semaphore.NewWeighted(1)
 	if forPostgres.MatchString(config.Source) {
 		db.dialect = postgres{config.Source}
 	} else if strings.Contains(config.Source, "://") {

@@ -160,11 +160,16 @@ func (db *DB) Replay(ctx context.Context, endpoint string, which api.WebhookRepl
 		}
 		s := &statement{db.dialect, []any{now.UnixMilli(), endpoint}}
 		text := "UPDATE messages SET state = 'pending', attempts = 0, due_ms = $1 WHERE endpoint = $2 AND " + oneOf(s, "sequence", sequences) + " AND " + chosen
+		// SQLite's one connection goes to any of its waiters, so a crowd of replays must not wait there beside the Writer.
+		if err := db.replaying.Acquire(ctx, 1); err != nil {
+			return count, err
+		}
 		err = db.update(ctx, func(tx transaction) error {
 			changed, err := execCount(ctx, tx, text, s.args...)
 			count += changed
 			return err
 		})
+		db.replaying.Release(1)
 		if err != nil || len(places) < mostChanged {
 			return count, err
 		}
