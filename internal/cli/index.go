@@ -78,6 +78,9 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		Listener: listener, Token: token, Access: holders, Explorer: web.Explorer, Log: log,
 		Guard: webhook.Guard{Allowed: c.WebhooksAllow}, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
 	})
+	if _, ok := errors.AsType[index.SettingsError](err); ok {
+		return wrongSettings(err)
+	}
 	if errors.Is(err, database.ErrIncompatible) {
 		return exitError{err, exitSettings}
 	}

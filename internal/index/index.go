@@ -63,17 +63,22 @@ type Config struct {
 	Log *slog.Logger
 }
 
+// A SettingsError says that Run could not begin with its Config.
+type SettingsError struct{ error }
+
+func (e SettingsError) Unwrap() error { return e.error }
+
 // Run serves until the context ends. It outlasts failures of the nodes and of the database, and
 // returns an error only if the settings are wrong, or the database belongs to another index.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	scope, err := database.NewScope(config.Scope)
 	if err != nil {
-		return err
+		return SettingsError{err}
 	}
 	db, err := database.Open(config.Database)
 	if err != nil {
-		return err
+		return SettingsError{err}
 	}
 	defer db.Close()
 	if config.Backoff == nil {
