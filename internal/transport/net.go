@@ -62,10 +62,12 @@ func (OS) ListenUDP(address netip.AddrPort, validators int) (datagram.Socket, er
 
 // Dialer implements Net.
 func (OS) Dialer(allow func(address string) error) DialFunc {
-	dialer := new(net.Dialer)
-	if allow != nil {
-		dialer.Control = func(_, address string, _ syscall.RawConn) error { return allow(address) }
-	}
+	dialer := &net.Dialer{Control: func(_, address string, socket syscall.RawConn) error {
+		if clampSegments(address, socket); allow == nil {
+			return nil
+		}
+		return allow(address)
+	}}
 	return dialer.DialContext
 }
 

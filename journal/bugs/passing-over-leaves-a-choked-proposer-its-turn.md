@@ -15,6 +15,6 @@ In the script, the longest gap of five episodes fell from 1,524 to 699 ms.
 
 **Two leads that came to nothing.** Two validators once logged "taking over" for one round. That line is written when one campaigns, and not when it wins. Each candidate has a term of its own, and a voter backs one in each round.
 A limit of 1,200 bytes on all links, TCP included, seemed to stall the chain for longer since d0762a25. In 16 such faults of 3 s, the longest gaps were 0.9 to 2.9 s with that commit, and 1.4 to 3.3 s on 0fdc1ac2.
-Both dropped payments in every one, since hardly a sub-block can pass between any two validators.
+Both dropped payments in every one, which was [a bug of its own](mtu-black-hole-for-both-drops-accepted.md).
 
 **Test.** `TestAChokedProposerThatNamesItselfIsReplacedAtTheFirstTry` in `internal/protocol/consensus`.

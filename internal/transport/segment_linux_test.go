@@ -1,0 +1,39 @@
+package transport
+
+import (
+	"fmt"
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestBothEndsOfAConnectionSendSmallSegments(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	listener, err := OS{}.Listen("127.0.0.1:0")
+	check(err)
+	defer listener.Close()
+	// This address leads to the same host, without being a loopback address.
+	dialled, err := OS{}.Dialer(nil)(t.Context(), "tcp", fmt.Sprint("0.0.0.0:", listener.Addr().(*net.TCPAddr).Port))
+	check(err)
+	defer dialled.Close()
+	accepted, err := listener.Accept()
+	check(err)
+	defer accepted.Close()
+	for end, conn := range map[string]net.Conn{"dialling": dialled, "accepting": accepted} {
+		raw, err := conn.(*net.TCPConn).SyscallConn()
+		check(err)
+		var size int
+		check(raw.Control(func(descriptor uintptr) {
+			size, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+		}))
+		if check(err); size > maxSegment {
+			t.Errorf("the %s end sends segments of %d bytes", end, size)
+		}
+	}
+}
