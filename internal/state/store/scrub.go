@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,9 +20,12 @@ const (
 )
 
 // A Scrub reads every row of a store that is in use, and so finds the damage that nobody asks about. That has the effects of any other read.
+// It leaves to the next Scrub what is appended to a table of history while it reads that table, since the chain may write faster than it reads.
 type Scrub struct {
 	store *Store
 	next  Key
+	// end is the last row that it will read of the table of history that it has come to.
+	end Key
 	// failingSince is when its reads began to meet errors of the machine, or zero.
 	failingSince time.Time
 	// stuckSince is the same for the database itself, and skipped the error for which it has left rows out, or nil.
@@ -64,6 +68,10 @@ func (c *Scrub) Step() (cost int, more bool) {
 			return max(cost, scrubBytes), true
 		}
 		if seriesOf[row.Table] != "" {
+			if row.N > c.endOf(row.Table) {
+				c.next = Key{Table: row.Table + 1}
+				return cost, true
+			}
 			value, err := c.read(row.Key)
 			if err != nil && !errors.Is(err, ErrUnreadable) {
 				return scrubBytes, true
@@ -76,6 +84,21 @@ func (c *Scrub) Step() (cost int, more bool) {
 		return max(cost, scrubBytes), true
 	}
 	return cost, len(rows) == scrubRows
+}
+
+// endOf returns the number that a table's last row had when the Scrub came to it.
+func (c *Scrub) endOf(table Table) uint64 {
+	if c.end.Table != table {
+		c.end = Key{Table: table, N: math.MaxUint64}
+		_ = c.store.use("read", func() error {
+			// After an error it reads on, and so meets that error itself.
+			if _, last, ok, _ := c.store.database.Bounds(table, math.MaxUint64); ok {
+				c.end.N = last
+			}
+			return nil
+		})
+	}
+	return c.end.N
 }
 
 // outOfPatience notes that the database gives errors of the machine, and reports whether it has done so for long.
