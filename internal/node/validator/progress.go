@@ -49,8 +49,9 @@ func (n *node) loadProgress() {
 	if err != nil || string(data) != string(saved.encode()) || n.record == nil {
 		return
 	}
-	if saved.Boot == n.record.Boot {
-		n.progress.Boot, n.progress.Locked = saved.Boot, saved.Locked
+	// The record's process may have ended before it saved any. What the one before had locked still counts if they had the same disk: see newBoot.
+	if saved.Boot == n.record.Boot || uint32(saved.Boot) == uint32(n.record.Boot>>32) {
+		n.progress.Boot, n.progress.Locked = n.record.Boot, saved.Locked
 	}
 	if saved.Settled == n.ForksSettledThrough {
 		n.offers.latest = saved.Offered
