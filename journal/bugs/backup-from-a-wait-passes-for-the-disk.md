@@ -8,10 +8,9 @@
 The record gets a new boot at the first vote, and `.last` up to a second later.
 
 **Fix.** The lock also counts if the record's boot descends from that of `.last`, which means that both processes had the same disk.
+That was not enough: the backup still passed where `.last` was missing, as just after an upgrade ([script](../../bugs/epochs/backup-from-a-wait-before-an-upgrade/repro)).
+So the earlier fix, which cured only a wait, is undone. A boot number that is neither the record's nor derived from it shows a copy again, whatever `.last` says.
 
-**Cost.** None that is known.
+**Cost.** Availability: an upgrade during a wait [needs an order](upgrade-during-a-wait-calls-sound-disks-copies.md) again. No format has changed.
 
-**What remains.** Without `.last`, as just after an upgrade, such a backup still passes ([script](../../bugs/epochs/known-backup-from-a-wait-before-an-upgrade/repro)): an earlier build leaves a random number on a sound disk that waited, too.
-By reading, it also passes if two runs in a row end within a second of their first vote. Writing `.last` before the record might cure that, and has not been tried.
-
-**Test.** `TestProgressOutlastsAProcessThatVotedOnTheSameDisk` in `internal/node/validator`.
+**Test.** `TestABackupIsKnownForACopyWithoutTheProgress` and `TestProgressOutlastsAProcessThatVotedOnTheSameDisk` in `internal/node/validator`.

@@ -1,4 +1,4 @@
-# An upgrade called sound disks copies, if an earlier build had waited on them
+# An upgrade calls sound disks copies, if an earlier build has waited on them
 
 **Found by** an independent test of the epochs: `epochs/upgrade-during-a-wait-calls-sound-disks-copies`. [An earlier fix](backups-resume-while-a-read-node-is-down.md) had brought it in.
 
@@ -6,9 +6,14 @@
 
 **Cause.** The disk's boot number was expected to be derived from the record's. Earlier builds draw it at random.
 
-**Fix.** A strange number shows a copy only if that process was voting, or no validator has used the disk. A process that starts on a copy marks its own number, so the verdict lasts.
-A field in the record would have said which build had run, but changes the format.
+**Tried, and undone.** A strange number was taken for a copy only if that process had been voting. That let [backups resume the chain with no order](backup-from-a-wait-passes-for-the-disk.md), and undid a final payment.
 
-**Cost.** A backup that was taken while the validator only waited is now known for a copy only by the saved progress. Where that is missing, as under an earlier build, it waits for read nodes like a disk after a reboot.
+**Still open.** Take two histories under 7ed8af3f:
 
-**Test.** `TestAnUpgradeDuringAWaitNeedsAnOrderOnlyOnACopy` in `internal/node/validator`.
+1. A validator votes, reboots, and only waits.
+2. It reboots, only waits, and is backed up. Then it votes in the same epoch, and later gets that backup.
+
+In both the record has the random number of the process that voted last, and the disk has another, of a process that only waited. That build saves nothing that says which came first.
+In the second the disk has forgotten votes, so both must wait for an order, unless enough other validators have their disks.
+
+**Test.** The script, which is expected to fail.

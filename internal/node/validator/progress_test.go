@@ -132,30 +132,30 @@ func TestRebootsNeedNoOrderHoweverOftenTheyInterruptTheWait(t *testing.T) {
 	})
 }
 
-// An earlier build gives the disk a random boot number at every start, and saves no progress. On a copy, the last process was voting.
-func TestAnUpgradeDuringAWaitNeedsAnOrderOnlyOnACopy(t *testing.T) {
-	for _, copied := range []bool{false, true} {
-		memnet.Run(t, fmt.Sprint("copied ", copied), func(t *testing.T) {
+// An earlier build saves no progress, and gives the disk a random boot number at every start.
+// So if that start only waited, the disk looks like a backup from an earlier wait, and must count as one.
+func TestABackupIsKnownForACopyWithoutTheProgress(t *testing.T) {
+	for _, fromAWait := range []bool{false, true} {
+		memnet.Run(t, fmt.Sprint("from a wait ", fromAWait), func(t *testing.T) {
 			n := newRecordingNetwork(t, 1)
 			n.pay(0, 0)
 			time.Sleep(time.Second)
-			if !copied {
+			if fromAWait {
 				n.rebootAll()
 				time.Sleep(time.Second)
 			}
-			n.stop(0)
-			earlier := must(readRecord(n.recordPath(0)))
-			earlier.Boot++ // The progress is not of that process, and so is ignored.
-			n.check(writeRecord(n.recordPath(0), earlier))
-			for range 2 { // The verdict outlasts the first start of this build.
+			restore := n.snapshotAll()
+			n.rebootAll()
+			n.pay(0, 0)
+			time.Sleep(2 * time.Second)
+			restore()
+			n.check(os.Remove(n.progressPath(0)))
+			for range 2 { // The verdict outlasts the first start.
 				n.rebootAll()
-				time.Sleep(time.Second)
-			}
-			if copied {
 				time.Sleep(3 * linkTime)
 				n.expectReason(0, "This disk is an old copy")
-				must(TrustDisk(t.Context(), n.members[0].dir))
 			}
+			must(TrustDisk(t.Context(), n.members[0].dir))
 			n.pay(0, 0)
 		})
 	}

@@ -133,27 +133,18 @@ func (n *node) recordsAnotherDisk() bool {
 	if n.record == nil || n.record.Boot == 0 {
 		return false
 	}
-	if n.daemon.Replica.Head().Header.Seq < n.progress.Locked {
-		return true
-	}
-	last, voting := chainlog.LastBoot(n.store)
-	if last == n.record.Boot || uint32(last>>32) == uint32(n.record.Boot) {
-		return false
-	}
-	// An earlier build that only waited has left a random number, which shows nothing.
-	return voting || last == 0 || uint32(last>>32) == ^uint32(n.record.Boot)
+	last, _ := chainlog.LastBoot(n.store)
+	return last != n.record.Boot && uint32(last>>32) != uint32(n.record.Boot) || n.daemon.Replica.Head().Header.Seq < n.progress.Locked
 }
 
 // newBoot returns a random number for this process. On the disk that the record knows, its upper half is the lower half of the record's.
-// So that disk is still known after any number of starts in which the validator did not get to vote. On a copy it is the complement, so that never comes to pass for the disk.
+// So that disk is still known after any number of starts in which the validator did not get to vote, and a copy never comes to pass for it.
 func (n *node) newBoot() uint64 {
 	var random [8]byte
 	rand.Read(random[:])
 	boot := binary.BigEndian.Uint64(random[:])
 	switch last, voting := chainlog.LastBoot(n.store); {
-	case n.onACopy && n.record != nil:
-		return ^n.record.Boot<<32 | boot>>32
-	case last == 0:
+	case n.onACopy || last == 0:
 		return boot
 	case n.record != nil && n.record.Boot != 0:
 		return n.record.Boot<<32 | boot>>32
