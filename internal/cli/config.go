@@ -30,12 +30,22 @@ func (configFile) BeforeResolve(parsed *kong.Context, at *kong.Path) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-		if _, set := os.LookupEnv(variableOf(flag)); set {
+		variable, set := os.LookupEnv(variableOf(flag))
+		value := values[flag.Name]
+		if variable != "" {
 			return nil, nil
 		}
-		return values[flag.Name], nil
+		if set && !isEmpty(value) { // It may be meant to clear the setting, or to say nothing. Either guess could open a closed node.
+			return nil, fmt.Errorf("%s is empty, but %s has this setting: remove one of the two", variableOf(flag), path)
+		}
+		return value, nil
 	}))
 	return nil
+}
+
+func isEmpty(setting any) bool {
+	list, isList := setting.([]any)
+	return setting == nil || setting == "" || isList && len(list) == 0
 }
 
 func readSettings(path string, flags []*kong.Flag) (values map[string]any, err error) {
@@ -77,12 +87,15 @@ func wrongSettings(err error) error {
 	return exitError{err, exitSettings}
 }
 
-// nameVariables gives each flag of a service its environment variable.
+// nameVariables gives each flag of a service its environment variable, unless that is empty: containers pass on those that nobody has set.
 func nameVariables(parser *kong.Kong) error {
 	for _, command := range parser.Model.Children {
 		if isService(command) {
 			for _, flag := range command.Flags {
 				flag.Envs = []string{variableOf(flag)}
+				if value, set := os.LookupEnv(variableOf(flag)); set && value == "" {
+					flag.Envs = nil
+				}
 				flag.Tag.Envs = flag.Envs
 			}
 		}

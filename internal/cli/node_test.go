@@ -231,6 +231,28 @@ func TestAFlagWinsOverTheEnvironmentAndThatOverTheFile(t *testing.T) {
 	}
 }
 
+func TestAnEmptyVariableClearsNoSetting(t *testing.T) {
+	o := newOperator(t)
+	var parsed commands
+	parse := func(text string, args ...string) error {
+		o.write("index.toml", text)
+		_, err := kong.Must(&parsed, kong.PostBuild(nameVariables)).Parse(append([]string{"index", "--config", "index.toml"}, args...))
+		return err
+	}
+	for _, name := range []string{"ACCESS", "LISTEN", "DATABASE"} {
+		t.Setenv("KESTREL_"+name, "")
+	}
+	if err := parse(`access = "file"`); err == nil || !strings.Contains(err.Error(), "KESTREL_ACCESS is empty") {
+		t.Errorf("against the file it gives %v, and access is %q", err, parsed.Index.Access)
+	}
+	if err := parse(`access = "file"`, "--access", "flag"); err != nil || parsed.Index.Access != "flag" {
+		t.Errorf("under a flag it gives %v, and access is %q", err, parsed.Index.Access)
+	}
+	if err := parse(`access = ""`); err != nil || parsed.Index.Listen != "127.0.0.1:7600" || parsed.Index.Database != "kestrel-index.db" {
+		t.Errorf("against the defaults it gives %v, the address %q and the database %q", err, parsed.Index.Listen, parsed.Index.Database)
+	}
+}
+
 func TestAGenesisIsAssembledFromPublicFacts(t *testing.T) {
 	o := newOperator(t)
 	line := fmt.Sprintf("genesis again --name test --accounts accounts.csv --validators %#x", o.ValidatorKeys[0].Public())
