@@ -50,7 +50,8 @@ func (b *Backfill) answerHeld(w *wantHeld) []byte {
 
 // watchArchives tells the replica how far it may prune, and how far back it must fetch.
 func (b *Backfill) watchArchives(ctx context.Context, archives *seeds) {
-	warning := rate.Sometimes{Interval: time.Minute}
+	warning, stuck := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: time.Minute}
+	var unheldBefore uint64
 	defer archives.client.CloseIdleConnections()
 	for wait.For(ctx, archivedInterval) {
 		unheld := b.Replica.LastUnheld()
@@ -64,6 +65,13 @@ func (b *Backfill) watchArchives(ctx context.Context, archives *seeds) {
 				b.Log.Warn("not pruning, because no node in archives is known to hold those blocks; mend an archive, or take it out of that setting", "blocks_overdue", overdue)
 			})
 		}
+		if unheld == unheldBefore && b.Replica.WantedForArchives(unheld) && ctx.Err() == nil {
+			stuck.Do(func() {
+				b.Log.Warn("blocks beyond the retention count as missing, because a validator keeps older ones that no node in archives is known to hold; "+
+					"if no validator has them, that lasts until an archive is running and has caught up", "latest_block", unheld)
+			})
+		}
+		unheldBefore = unheld
 	}
 }
 

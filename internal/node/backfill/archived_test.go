@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -240,7 +241,7 @@ func (w *world) awaitArchive(t *testing.T) (skipper *host, peers *[3]*Backfill, 
 	hosts[1].busy.Store(true)
 	for v, h := range hosts {
 		h.self, h.peers = chain.Validator(v), peers
-		peers[v] = New(Config{Store: h.Store, Replica: h.Reader, Host: h, Mesh: pair{h}, Seeds: []string{"http://archive"}, Log: slog.New(slog.DiscardHandler)})
+		peers[v] = New(Config{Store: h.Store, Replica: h.Reader, Host: h, Mesh: pair{h}, Seeds: []string{"http://archive"}, Log: slog.New(slog.NewTextHandler(&w.logs[v], nil))})
 	}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -260,6 +261,26 @@ func (w *world) awaitArchive(t *testing.T) (skipper *host, peers *[3]*Backfill, 
 		running.Go(func() { peer.watchArchives(t.Context(), archives) })
 	}
 	return hosts[1], peers, archive
+}
+
+// A transcript is a log that can be read while it is written.
+type transcript struct {
+	mu   sync.Mutex
+	text string
+}
+
+func (l *transcript) Write(line []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.text += string(line)
+	return len(line), nil
+}
+
+func (l *transcript) take() (text string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	text, l.text = l.text, ""
+	return text
 }
 
 // A pair is a mesh in which validator 2 is down.
@@ -325,6 +346,49 @@ func TestANewDiskFetchesOnlyItsRetentionWhileTheArchiveKeepsUp(t *testing.T) {
 			t.Errorf("it holds an old block: %v, and says that it lacks %d", w.holdsBlock(50), w.skipper.Missing())
 		}
 	})
+}
+
+func TestAWaitForAnArchiveSaysSoAndEndsWithItsReturn(t *testing.T) {
+	for _, options := range []replica.Options{{Retain: 30}, {Retain: 40, RetainBodies: 30}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(0)
+			options.CheckpointEvery, options.AwaitArchives = 2, true
+			w.skipper = w.NewNode(options)
+			w.grow(4)
+			w.follow() // It is a backup from here, and no validator has the next 20 blocks.
+			w.skip(t, 20)
+			restored, node := w.skipper, w.NewNode(replica.Options{KeepBodies: true})
+			w.skipper = w.NewNode(options)
+			w.skip(t, 60)
+			restored.FollowSealed(w.source)
+			node.FollowSealed(w.source)
+			w.source = restored
+			for _, n := range []*chaintest.Node{node, w.source, w.skipper} {
+				n.Store.Commit()
+			}
+			seed := checkedSeed(node)
+			var running sync.WaitGroup
+			t.Cleanup(running.Wait)
+			running.Go(func() { seed.serve(t.Context()) })
+			skipper, peers, archive := w.awaitArchive(t)
+			skipper.busy.Store(false)
+			removal := &chain.SetValidators{NewEpoch: chain.NewEpoch{Edits: []chain.Edit{{Kind: chain.RemoveValidator, Validator: 0}}}}
+			for _, want := range []error{ErrAwaitsArchive, nil} {
+				time.Sleep(time.Minute)
+				w.logs[1].take()
+				time.Sleep(2 * time.Minute)
+				synctest.Wait()
+				if err := peers[1].CheckChange(1, removal, nil); !errors.Is(err, want) {
+					t.Errorf("with %+v, the removal gives %v, want %v", options, err, want)
+				}
+				missing, explained := w.skipper.Missing(), strings.Contains(w.logs[1].take(), "count as missing")
+				if waits := want != nil; (missing > 0) != waits || explained != waits {
+					t.Errorf("with %+v and %v, it lacks %d blocks, and says why: %v", options, want, missing, explained)
+				}
+				archive.Store(seed)
+			}
+		})
+	}
 }
 
 func TestARemovalCountsTheBlocksThatAwaitAnArchive(t *testing.T) {

@@ -31,6 +31,8 @@ type world struct {
 	detail detail
 	// dir is the skipper's folder in a damagedWorld.
 	dir string
+	// logs are those of awaitArchive's validators.
+	logs [2]transcript
 }
 
 func newWorld(retain uint64) *world {

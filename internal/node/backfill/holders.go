@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -105,6 +106,9 @@ func (b *Backfill) newReport() *report {
 
 func (r *report) counts() bool { return r != nil && time.Since(r.heardAt) <= reportLifetime }
 
+// ErrAwaitsArchive is in CheckChange's error if only blocks beyond the retention are at stake. Nobody fetches again what it has pruned, so it may last until an archive answers.
+var ErrAwaitsArchive = errors.New("the oldest are beyond its retention, but no node in its archives has said that it holds them")
+
 // CheckChange fails if a change removes a validator whose history none of those that stay is known to hold.
 // One that is silent may hold all that it last meant to keep, or if it was never heard, everything. So then one that stays
 // must keep as much, and lack nothing. A new key that a validator has not loaded removes it too, since that key may be on another host. It does not block.
@@ -137,8 +141,12 @@ func (b *Backfill) checkChange(self chain.Validator, change *chain.SetValidators
 		case !theirs.counts() && !slices.ContainsFunc(staying, func(r *report) bool { return r.Complete && r.Outlasts(theirs.Holdings) }):
 			return fmt.Errorf("validator %d is silent, and may hold blocks that all who stay still lack, or do not retain", v)
 		case theirs.counts() && !slices.ContainsFunc(staying, func(r *report) bool { return r.Covers(theirs.Holdings) }):
-			return fmt.Errorf("validator %d keeps blocks from %d on and signed payments from block %d on, and none who stays is known to hold them all",
+			err := fmt.Errorf("validator %d keeps blocks from %d on and signed payments from block %d on, and none who stays is known to hold them all",
 				v, theirs.Blocks.Any, theirs.Bodies.Any)
+			if slices.ContainsFunc(staying, func(r *report) bool { return r.Covers(theirs.Retained(theirs.final)) }) {
+				return fmt.Errorf("%w: %w", err, ErrAwaitsArchive)
+			}
+			return err
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"errors"
 	"time"
 
 	"kestrel/api"
@@ -31,9 +32,12 @@ func (n *node) refuseRemoval(payment *chain.Payment) (refusal *api.Error, soon b
 		return nil, false // Whatever else is wrong, the lane says.
 	}
 	if err := n.backfill.CheckChange(n.self, change, n.core.HasLoaded); err != nil {
-		return api.Refusef(api.CodeActNotAllowed, "it could lose history: %v. Submit it again once kestrel_missing_blocks is 0 on one that stays "+
-			"and retains as much, or once each validator that gets a new key has loaded it. "+
-			"If an archive has that history, or nobody needs it, draft it with --give-up-history", err), false
+		cure := "kestrel_missing_blocks is 0 on one that stays and retains as much"
+		if errors.Is(err, backfill.ErrAwaitsArchive) {
+			cure = "such an archive is running and has caught up"
+		}
+		return api.Refusef(api.CodeActNotAllowed, "it could lose history: %v. Submit it again once %s, or once each validator that gets a new key has loaded it. "+
+			"If an archive has that history, or nobody needs it, draft it with --give-up-history", err, cure), false
 	}
 	if awaits, since := n.backfill.AwaitsRereading(payment.Act.Digest(), change, n.core.HasLoaded); awaits {
 		return api.Refusef(api.CodeOverloaded, "the validators that stay are reading their history back, to be sure that the act loses none. "+

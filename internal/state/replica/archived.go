@@ -56,6 +56,14 @@ func (r *Reader) LastUnheld() (block uint64) {
 	return block
 }
 
+// WantedForArchives reports whether the node would not want a block that LastUnheld returned, but for an archive that is not known to hold it.
+func (r *Reader) WantedForArchives(unheld uint64) bool {
+	if last := r.LastBodiless(math.MaxUint64); last != nil && last.Block == unheld {
+		return !r.KeepsBodies(unheld) && r.wantsBodies(unheld)
+	}
+	return unheld > r.lastUnwanted() && unheld < retainedFrom(r.options.Retain, r.Tips().Final.Block+1)
+}
+
 // heldRun returns the first unbroken run of final partial blocks that the history has from a seq on, excluding its end.
 // If a header cannot be read, it is the empty run at that seq.
 func (r *Reader) heldRun(v *view, seq uint64) (first, end uint64) {

@@ -65,6 +65,13 @@ func (h Holdings) Awaited(final uint64) Awaited {
 	return a
 }
 
+// Retained returns the holdings without what the node keeps only for an archive, given its final block.
+func (h Holdings) Retained(final uint64) Holdings {
+	next := final + 1 + expiringBlocks
+	h.Blocks.Any, h.Bodies.Any = max(h.Blocks.Any, retainedFrom(h.Retain, next)), max(h.Bodies.Any, retainedFrom(h.RetainBodies, next))
+	return h
+}
+
 // Doubt makes the holdings those of a node that is sure of none of its blocks.
 func (h *Holdings) Doubt() {
 	h.Blocks.All, h.Bodies.All, h.ButHoles, h.Complete = math.MaxUint64, math.MaxUint64, math.MaxUint64, false
