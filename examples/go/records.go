@@ -74,6 +74,7 @@ type ticket struct {
 const (
 	actionServe  = "serve"
 	actionRefund = "refund"
+	actionReview = "review"
 )
 
 func openCounter(folder string) (*counter, error) {
@@ -104,10 +105,13 @@ func (c *counter) issue(action string, r *api.Receipt) error {
 		return err
 	}
 	c.note(t)
-	if action == actionServe {
+	switch action {
+	case actionServe:
 		fmt.Println("handing over", r.Reference)
-	} else {
+	case actionRefund:
 		fmt.Println("owing a refund of", r.Amount, "to", r.Payer)
+	default:
+		fmt.Println("received", r.Amount, "as new money or a refund")
 	}
 	return nil
 }

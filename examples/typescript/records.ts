@@ -33,7 +33,7 @@ export class Book {
 
 /** Tells the staff what to do about one payment. */
 interface Ticket extends Pick<Receipt, "reference" | "id" | "payer" | "amount"> {
-  action: "serve" | "refund";
+  action: "serve" | "refund" | "review";
 }
 
 /**
@@ -63,7 +63,8 @@ export class Counter {
     fs.fsyncSync(this.#file);
     this.#note(ticket);
     if (action === "serve") console.log("handing over", reference);
-    else console.log("owing a refund of", formatAmount(amount), "to", formatAddress(payer));
+    else if (action === "refund") console.log("owing a refund of", formatAmount(amount), "to", formatAddress(payer));
+    else console.log("received", formatAmount(amount), "as new money or a refund");
   }
 
   #note({ action, reference, id }: Ticket): void {

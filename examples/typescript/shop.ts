@@ -151,7 +151,9 @@ async function settle(id: Hex): Promise<void> {
   const late = setTimeout(() => setOnline(false), 2000);
   const proven = await kestrel.wait(id, { level: "locked" }).finally(() => clearTimeout(late));
   if (proven.payee !== address) throw new Error(`a node lied about payment ${id}`);
+  // An issue and a refund cannot be refunded, but only an index can tell whether a refund is a true one.
+  const otherwise = proven.act || proven.refunds ? "review" : "refund";
   // Check 5: one ticket for each payment.
-  if (!counter.settled.has(id)) counter.issue(paysOpenOrder(proven) ? "serve" : "refund", proven);
+  if (!counter.settled.has(id)) counter.issue(paysOpenOrder(proven) ? "serve" : otherwise, proven);
   if (counter.served.has(proven.reference)) book.open.delete(proven.reference);
 }

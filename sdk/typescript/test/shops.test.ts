@@ -1,7 +1,7 @@
 // The example shops, killed again and again while customers pay them on a real network.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { EventEmitter, once, setMaxListeners } from "node:events";
 import { mkdirSync, readFileSync, watch } from "node:fs";
 import { type AddressInfo, type Socket, connect, createServer } from "node:net";
@@ -242,6 +242,47 @@ describe("an example shop that is killed at random serves each paid order exactl
   test("in Go", patient, (t) => killWhileSelling(t, "go", [devnet.build("examples/go")]));
   test("in TypeScript", patient, (t) =>
     killWhileSelling(t, "typescript", [process.execPath, join(repository, "examples/typescript/dist/shop.js")]),
+  );
+});
+
+/** The shop gets new money, a refund of what it has bought, and a payment that it never asked for. */
+async function oweOnlyCustomers(t: TestContext, name: string, program: string[]): Promise<void> {
+  const client = await sdk.Client.connect({ urls: devnet.validators });
+  const over = new AbortController();
+  t.after(() => (over.abort(), client.close()));
+  const kestrel = (...args: string[]) => execFileSync(devnet.kestrel, args, { stdio: "ignore" });
+  const [issuer, file, nodes] = [sdk.Key.generate(), join(devnet.folder, `${name}.act`), devnet.validators.join(",")];
+  kestrel("act", "draft", "cap", issuer.address, "10", "--out", file, "--node", nodes);
+  for (const i of [0, 1, 2])
+    kestrel("act", "sign", file, "--yes", "--key", join(devnet.folder, "network", "keys", `operator-${i}.key`));
+  kestrel("act", "submit", file, "--node", nodes, "--timeout", "2m");
+
+  const [shopKey, supplier, folder] = [sdk.Key.generate(), devnet.key(0), join(devnet.folder, `${name} owing`)];
+  const args = [folder, client.network.chainId, shopKey.address, devnet.readers[0]!];
+  const shop = new Shop([...program, ...args], folder, over.signal);
+  const pay = (key: sdk.Key, payee: sdk.Hex) =>
+    client.pay(key, client.prepare({ payer: key.address, payee, amount: 1n, lifetimeMs: 45_000 }));
+  const trade = async () => {
+    await shop.ringUp("open");
+    const [order, deadline] = [{ kind: "issue", amount: "1000000", to: shopKey.address } as const, 2 ** 32 - 1];
+    await client.submit(await sdk.signMoney(issuer, order, { chainId: client.network.chainId, version: 0, deadline }));
+    const bought = await pay(shopKey, supplier.address);
+    await client.refund(supplier, new sdk.Index({ url: devnet.index }), { payment: bought.id, all: true });
+    await pay(supplier, shopKey.address);
+    while (shop.tickets().length < 3) await sleep(50, null, { signal: over.signal });
+  };
+  await shop.runUntil(trade());
+  assert.deepEqual(
+    shop.tickets().map(({ action }) => action),
+    ["review", "review", "refund"],
+  );
+}
+
+describe("an example shop owes no refund for an issue or a refund", () => {
+  const patient = { timeout: 300_000 };
+  test("in Go", patient, (t) => oweOnlyCustomers(t, "go", [devnet.build("examples/go")]));
+  test("in TypeScript", patient, (t) =>
+    oweOnlyCustomers(t, "typescript", [process.execPath, join(repository, "examples/typescript/dist/shop.js")]),
   );
 });
 
