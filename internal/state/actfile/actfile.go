@@ -43,7 +43,9 @@ func Load(path string) (*File, error) {
 
 func parse(text []byte) (*File, error) {
 	var stated contents
-	if err := json.Unmarshal(text, &stated); err != nil {
+	if err := json.Unmarshal(text, &stated); errors.Is(err, chain.ErrMalformed) { // The file names no format, so the two cannot be told apart.
+		return nil, fmt.Errorf("it is damaged, or another build wrote it in a form that this one does not read: draft and sign it with this build (%w)", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if stated.Act == nil {

@@ -2,8 +2,10 @@ package actfile
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"kestrel/chain"
@@ -37,5 +39,16 @@ func TestSavingKeepsOtherFilesAndSignaturesWithOrWithoutLinks(t *testing.T) {
 		if saved, err := Load(path); err != nil || len(saved.Act.Approvals) != 1 {
 			t.Errorf("%s: after a replacement, got %+v and %v", name, saved, err)
 		}
+	}
+}
+
+func TestAChangeOfValidatorsInAnEarlierFormIsRefusedWithAdvice(t *testing.T) {
+	change := &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 1, Edits: []chain.Edit{{Kind: chain.RemoveValidator}}}}
+	act := &chain.Act{Deadline: 1, Change: change}
+	// Commit 4e16650 wrote neither Follows nor Overrules.
+	raw := strings.Replace(fmt.Sprintf("%#x", act.Append(nil)), fmt.Sprintf("%x", change.Append(nil)), fmt.Sprintf("%x00", change.NewEpoch.Append(nil)), 1)
+	_, err := parse(fmt.Appendf(nil, `{"act": {"kind": "validators", "version": 0, "raw": %q}}`, raw))
+	if !errors.Is(err, chain.ErrMalformed) || !strings.Contains(err.Error(), "another build") {
+		t.Errorf("got %v", err)
 	}
 }
