@@ -11,4 +11,4 @@ The refusals and late verdicts of that time are not listed one by one.
 
 **Cost.** The two `old-backups` scenarios fail with `--strict`. The nodes are unchanged.
 
-**Test.** `TestAWaitThatThePromiseDoesNotAllowForIsAKnownIssue` in `internal/lab/check`.
+**Test.** `TestOnlyTheWaitAfterALongStopIsPromised` and `TestAKnownIssueIsNamedAndFailsAStrictCheck` in `internal/lab/check`.

@@ -21,3 +21,4 @@ Of four in that state, the wait is 1.5 s longer. A status to a restarted validat
 
 **Test.** The scripts, and `internal/protocol/consensus/moved_test.go`. The case of two moved disks was found while fixing the others, and only that test has shown it.
 The simulator's rule for who must recover, and the table in `TestHowManyWitnessesFortyValidatorsNeed`, follow the new count.
+The checker did not at first, and took the new wait for a halt of unknown cause. `TestAMajorityCountsAsRunningAsSoonAsItHasEnoughWitnesses` in `internal/lab/check` now holds it to the same rule.

@@ -21,6 +21,8 @@ type disk uint8
 
 const (
 	sureDisk disk = iota
+	// provenDisk is that of a validator which has yet to rejoin after a short stop. It waits only if others do, so its own wait is not recorded.
+	provenDisk
 	unprovenDisk
 	emptyDisk
 )
@@ -39,7 +41,7 @@ type doubt struct {
 }
 
 func isLongStop(f *history.Fault) bool {
-	return diskAfter(f) != sureDisk && f.Until.Sub(f.From) > markerLifetime
+	return diskAfter(f) >= unprovenDisk && f.Until.Sub(f.From) > markerLifetime
 }
 
 // diskAfter returns what the fault's validators have when it ends.
@@ -49,6 +51,8 @@ func diskAfter(f *history.Fault) disk {
 		return emptyDisk
 	case f.Do == history.DoReboot || f.Do == history.DoRewind || f.Do == history.DoKill && f.Until.Sub(f.From) > markerLifetime:
 		return unprovenDisk
+	case f.Do == history.DoKill:
+		return provenDisk
 	}
 	return sureDisk
 }
@@ -62,7 +66,7 @@ func (c *checker) addWaitsForWitnesses() {
 	var all []*history.Fault
 	for i, f := range ended {
 		for _, node := range validatorsOf(f) {
-			if disks[node] = max(disks[node], diskAfter(f)); disks[node] != sureDisk && waits[node] == nil {
+			if disks[node] = max(disks[node], diskAfter(f)); disks[node] >= unprovenDisk && waits[node] == nil {
 				waits[node] = &history.Fault{Do: history.DoKill, Nodes: []string{node}, From: f.Until}
 				all = append(all, waits[node])
 				c.doubts[waits[node]] = &doubt{}
@@ -77,11 +81,14 @@ func (c *checker) addWaitsForWitnesses() {
 			continue
 		}
 		inTouch := c.inTouchAfter(f.Until)
-		for _, kind := range []disk{unprovenDisk, emptyDisk} { // the former become witnesses for the latter
+		for _, kind := range []disk{provenDisk, unprovenDisk, emptyDisk} { // each kind become witnesses for the next
 			if c.enoughWitnesses(kind, inTouch, disks) {
 				for _, node := range inTouch {
-					if disks[node] == kind {
-						waits[node].Until, waits[node], disks[node] = f.Until, nil, sureDisk
+					if disks[node] != kind {
+						continue
+					}
+					if disks[node] = sureDisk; waits[node] != nil {
+						waits[node].Until, waits[node] = f.Until, nil
 					}
 				}
 			}
@@ -139,12 +146,14 @@ func (c *checker) enoughWitnesses(own disk, inTouch []string, disks map[string]d
 	for _, node := range inTouch {
 		count[disks[node]]++
 	}
-	minority, withData := c.network.Minority(), count[sureDisk]+count[unprovenDisk]
+	sure := count[sureDisk] + count[provenDisk]
+	minority, withData := c.network.Minority(), sure+count[unprovenDisk]
 	switch {
 	case len(inTouch) == c.network.Members():
 		return withData > minority
 	case len(inTouch) < c.network.Quorum() || own == emptyDisk && withData < c.network.Quorum():
 		return false
 	}
-	return count[sureDisk]+max(count[unprovenDisk]-minority, 0) > minority
+	// A proven disk counts only among a majority that is sure, and otherwise as unproven.
+	return sure >= c.network.Quorum() || count[sureDisk]+max(count[provenDisk]+count[unprovenDisk]-minority, 0) > minority
 }

@@ -10,7 +10,7 @@ import (
 	"kestrel/internal/lab/history"
 )
 
-// Of 40 validators, 21 are a majority, and 20 that are sure of their disks are enough witnesses. Times are in seconds.
+// Of 40 validators, 21 are a majority, and 20 that have rejoined are enough witnesses. Times are in seconds.
 func TestAMajorityCountsAsRunningAsSoonAsItHasEnoughWitnesses(t *testing.T) {
 	type fault struct {
 		do          string
@@ -23,17 +23,21 @@ func TestAMajorityCountsAsRunningAsSoonAsItHasEnoughWitnesses(t *testing.T) {
 		faults      []fault
 		runningFrom uint64
 	}{
-		"6 old disks leave 19 that are sure":      {[]fault{absent, {"rewind", 20, 21, 0, 5}}, onReturn},
-		"5 old disks leave 20":                    {[]fault{absent, {"rewind", 20, 21, 0, 4}}, atOnce},
-		"6 reboots":                               {[]fault{absent, {"reboot", 20, 21, 0, 5}}, onReturn},
-		"6 reboots, in two turns":                 {[]fault{absent, {"reboot", 5, 6, 0, 2}, {"reboot", 20, 21, 3, 5}}, atOnce},
-		"6 reboots, and nobody absent":            {[]fault{{"reboot", 20, 21, 0, 5}}, atOnce},
-		"6 stops of 16 s":                         {[]fault{absent, {"kill", 5, 21, 0, 5}}, onReturn},
-		"6 stops of 14 s":                         {[]fault{absent, {"kill", 7, 21, 0, 5}}, atOnce},
-		"5 empty disks leave no majority of data": {[]fault{absent, {"wipe", 20, 21, 0, 4}}, onReturn},
-		"39 reboots, with one absent":             {[]fault{{"kill", 20, onReturn, 39, 39}, {"reboot", 20, 21, 0, 38}}, atOnce},
-		"38 reboots, with two absent":             {[]fault{{"kill", 20, onReturn, 38, 39}, {"reboot", 20, 21, 0, 37}}, onReturn},
-		"one more witness is enough":              {[]fault{{"isolate", 20, onReturn, 26, 39}, {"pause", 20, 24, 25, 25}, {"reboot", 20, 21, 0, 5}}, 24},
+		"6 old disks leave 19 that are sure":       {[]fault{absent, {"rewind", 20, 21, 0, 5}}, onReturn},
+		"5 old disks leave 20":                     {[]fault{absent, {"rewind", 20, 21, 0, 4}}, atOnce},
+		"6 reboots":                                {[]fault{absent, {"reboot", 20, 21, 0, 5}}, onReturn},
+		"6 reboots, in two turns":                  {[]fault{absent, {"reboot", 5, 6, 0, 2}, {"reboot", 20, 21, 3, 5}}, atOnce},
+		"6 reboots, and nobody absent":             {[]fault{{"reboot", 20, 21, 0, 5}}, atOnce},
+		"6 stops of 16 s":                          {[]fault{absent, {"kill", 5, 21, 0, 5}}, onReturn},
+		"6 stops of 14 s":                          {[]fault{absent, {"kill", 7, 21, 0, 5}}, atOnce},
+		"5 empty disks leave no majority of data":  {[]fault{absent, {"wipe", 20, 21, 0, 4}}, onReturn},
+		"39 reboots, with one absent":              {[]fault{{"kill", 20, onReturn, 39, 39}, {"reboot", 20, 21, 0, 38}}, atOnce},
+		"38 reboots, with two absent":              {[]fault{{"kill", 20, onReturn, 38, 39}, {"reboot", 20, 21, 0, 37}}, onReturn},
+		"one more witness is enough":               {[]fault{{"isolate", 20, onReturn, 26, 39}, {"pause", 20, 24, 25, 25}, {"reboot", 20, 21, 0, 5}}, 24},
+		"one of the 20 has just restarted":         {[]fault{absent, {"reboot", 20, 21, 0, 4}, {"kill", 20, 21, 5, 5}}, onReturn},
+		"one of 21 has just restarted":             {[]fault{absent, {"reboot", 20, 21, 0, 3}, {"kill", 20, 21, 5, 5}}, atOnce},
+		"one of the 20 restarted earlier":          {[]fault{absent, {"reboot", 20, 21, 0, 4}, {"kill", 5, 6, 5, 5}}, atOnce},
+		"one of the 20 restarted, with one absent": {[]fault{{"kill", 20, onReturn, 39, 39}, {"reboot", 20, 21, 0, 18}, {"kill", 20, 21, 19, 19}}, atOnce},
 		"one rejoined in a majority that was cut off": {
 			[]fault{{"isolate", 1, 21, 0, 24}, {"reboot", 2, 3, 0, 0}, absent, {"reboot", 20, 21, 1, 5}}, atOnce,
 		},
