@@ -12,10 +12,13 @@ It still takes the validator's disk for an old one, and is no witness for it. So
 That [was wrong](moved-disk-is-a-witness.md) for a founder's first incarnation, which is now always told.
 
 **Seed 97051.** A newcomer had rejoined by history alone, behind held links, when the next epoch began. It [must then rejoin again](../../docs/epochs.md#old-disks), since its witnesses may have forgotten later epochs.
-The simulator still counted it as sure, and so left only two others running, of five. That is the [known wait](known-majority-waits-after-stop.md).
+The simulator still counted it as sure, and so left only two others running, of five. It waits [as after a reboot](known-majority-waits-after-stop.md), which the promise does not allow for.
 The simulator excused that for a while, on the validator's own word that it had counted no votes. The promise exempts only one that has cast none, so the excuse was taken out again.
-The seed has since come to tell another story, and passes. The wait itself has not been cured.
+The seed has since come to tell another story, and passes. The wait itself has not been cured: founders on old backups also rejoin among themselves and are then sent the later epochs as history, and they must not be believed.
+
+**Still open** too: if the backup has run for over 1.5 s, and too few are sure when it hears the restarted validator, it voices its guess, and the chain waits as before. To keep silent for good would hide a guess that is right.
 
 **Cost.** A validator that has really moved, and whose only witness to that has rebooted, may learn of it 1.5 s later. It has too few witnesses meanwhile.
 
 **Test.** `TestAnOldDisksGuessCostsNoProofThatOthersVouchFor` in `internal/protocol/consensus`. `TestAWitnessThatRebootedStillTellsOfAStandInThatItNeverSawVote` guards the case in which the guess is right.
+`TestKnownIssueAValidatorThatCaughtUpByHistoryMustRejoinInTheNextEpoch` and `TestKnownIssueAnOldDisksGuessCostsAProofIfTooFewVouchForIt` show the two waits.

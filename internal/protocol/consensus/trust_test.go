@@ -508,6 +508,34 @@ func TestAnOldDisksGuessCostsNoProofThatOthersVouchFor(t *testing.T) {
 	c.expectProgress()
 }
 
+// The backup has run for over 1.5 s, and hears validator 0 again before it knows that enough others are sure.
+func TestKnownIssueAnOldDisksGuessCostsAProofIfTooFewVouchForIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7)
+	rejoining := c.restart(c.nodes[0])
+	c.until("validator 1 has saved the incarnation", func() bool {
+		seen, durable := c.nodes[1].log.Sighted(0)
+		return durable && seen == rejoining.log.Incarnation
+	})
+	backup := c.nodes[1].memory.Clone()
+	c.expectProgress()
+	c.restart(c.nodes[0])
+	c.expectProgress()
+
+	c.nodes[0].dead, c.nodes[3].dead, c.nodes[6].dead = true, true, true
+	c.start(1, backup)
+	c.start(2, new(store.Memory))
+	c.run(2 * time.Second)
+	guessedAt := c.restartProcess(c.nodes[0])
+	c.restartProcess(c.nodes[3])
+	if c.run(10 * time.Second); !guessedAt.View().Voting {
+		c.check(guessedAt.TrustDisk())
+		c.expectProgress()
+		t.Skip("expected to fail, and did: the chain waited for an order")
+	}
+	c.expectProgress()
+}
+
 // Here the guess is right, and the validator that makes it is the only one in touch who knows of the stand-in.
 func TestAWitnessThatRebootedStillTellsOfAStandInThatItNeverSawVote(t *testing.T) {
 	t.Parallel()
