@@ -479,3 +479,70 @@ func TestARepeatIsNotRefusedAsItsMinuteEndsIfTheLastResendMayExecute(t *testing.
 		})
 	}
 }
+
+// The wallet gave up waiting, or was told to send the same transfer again. If it now heard a refusal, it would pay anew.
+func TestARepeatIsNotRefusedWhileAnUnansweredSendMayExecute(t *testing.T) {
+	for _, silence := range []string{"the lane has not answered yet", "its answer was lost", "its answer was lost while the node was stale"} {
+		t.Run(silence, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture()
+				raw := f.network.Transfer(0, 0, 1, 1).Transfer.Raw
+				var first func(api.Acceptance, *api.Error)
+				f.Submit = func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+					if first == nil {
+						first = reply
+					} else {
+						reply(api.Acceptance{}, api.Refusef(api.CodeOverloaded, "no room"))
+					}
+				}
+				go f.Run(t.Context())
+				pass := func(slots int) {
+					for range slots {
+						f.node.Finalize()
+						time.Sleep(chain.SlotDuration)
+					}
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				if _, err := f.send(ctx, raw); err == nil {
+					t.Fatal("the first send was accepted")
+				}
+				lost := api.Errorf(api.CodeOutcomeUnknown, "no answer")
+				switch silence {
+				case "the lane has not answered yet":
+					pass(2 * unheardSlots)
+					expect(t, f.ask("eth_sendRawTransaction", raw), "outcome unknown")
+					first(api.Acceptance{}, lost)
+				case "its answer was lost":
+					first(api.Acceptance{}, lost)
+				default: // The slots that it catches up on may all be older than the send.
+					f.stale.Store(true)
+					first(api.Acceptance{}, lost)
+					pass(2 * unheardSlots)
+					f.stale.Store(false)
+				}
+				pass(unheardSlots - 1)
+				expect(t, f.ask("eth_sendRawTransaction", raw), "outcome unknown")
+				pass(3)
+				expect(t, f.ask("eth_sendRawTransaction", raw), "txpool is full")
+			})
+		})
+	}
+}
+
+func TestAFullOutboxRefusesNoTransferThatMayExecute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture()
+		f.Submit = func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			reply(api.Acceptance{}, api.Errorf(api.CodeOutcomeUnknown, "no answer"))
+		}
+		raw := f.network.Transfer(0, 0, 1, 1).Transfer.Raw
+		expect(t, f.ask("eth_sendRawTransaction", raw), "outcome unknown")
+		for i := range mostSent {
+			hash := chain.Hash{byte(i), byte(i >> 8)}
+			f.outbox.add(&chain.Payment{Nonce: uint64(i), Transfer: &chain.Transfer{Hash: hash}}, 0, time.Now())
+		}
+		expect(t, f.ask("eth_sendRawTransaction", raw), "outcome unknown")
+		expect(t, f.ask("eth_sendRawTransaction", f.network.Transfer(0, 0, 1, 2).Transfer.Raw), "txpool is full")
+	})
+}

@@ -17,7 +17,7 @@ const (
 	mostSent = 1 << 16
 	// resendFor is how long a transfer is sent again while its sends are dropped.
 	resendFor = time.Minute
-	// unheardSlots is for how long a send counts as open once the wait for its answer has ended.
+	// unheardSlots is for how long a send counts as open once the wait for its answer has ended, and the node is current.
 	unheardSlots = 4
 )
 
@@ -34,8 +34,10 @@ type outbox struct {
 	mu     sync.Mutex
 	byTurn map[turn]*sent
 	byHash map[chain.Hash]*sent
-	// lapsed holds those that are no longer sent, until the sends that were made have had their verdicts.
-	lapsed map[chain.Hash]*sent
+	// open has every transfer of which this node has made a send that has had no verdict, whatever its client was told.
+	open map[chain.Hash]*openSends
+	// final is the final slot at the latest review.
+	final chain.Slot
 	// offers counts, for each turn, the sends that are on their way to a lane and have had no answer.
 	offers map[turn]int
 	// awaited has a channel for each turn that a call waits for news of.
@@ -49,13 +51,23 @@ type sent struct {
 	lastSlot chain.Slot
 	// refused says that the lane found no basis for the latest send that it answered. The lock guards this too.
 	refused bool
-	// unanswered counts its resends that have had no answer, and no other send can execute after the slot openUntil. The lock guards these too.
-	unanswered int
-	openUntil  chain.Slot
 }
 
-// isOpen reports whether a send that has been made may execute after the final slot.
-func (s *sent) isOpen(final chain.Slot) bool { return s.unanswered > 0 || s.openUntil > final }
+// openSends are this node's sends of one transfer.
+type openSends struct {
+	turn turn
+	// unanswered counts those that wait for an answer.
+	unanswered int
+	// unheard says that one got none, and that its last slot has not been estimated yet.
+	unheard bool
+	// None of the others can execute after the slot until.
+	until chain.Slot
+}
+
+// mayExecuteAfter reports whether one of them may execute after the slot.
+func (s *openSends) mayExecuteAfter(slot chain.Slot) bool {
+	return s.unanswered > 0 || s.unheard || s.until > slot
+}
 
 // lacksBasis reports whether a transfer was refused for want of the money or of the transfers before it.
 func lacksBasis(refusal *api.Error) bool {
@@ -64,7 +76,7 @@ func lacksBasis(refusal *api.Error) bool {
 
 func newOutbox() *outbox {
 	return &outbox{
-		byTurn: map[turn]*sent{}, byHash: map[chain.Hash]*sent{}, lapsed: map[chain.Hash]*sent{},
+		byTurn: map[turn]*sent{}, byHash: map[chain.Hash]*sent{}, open: map[chain.Hash]*openSends{},
 		offers: map[turn]int{}, awaited: map[turn]chan struct{}{},
 	}
 }
@@ -72,7 +84,7 @@ func newOutbox() *outbox {
 func (o *outbox) add(payment *chain.Payment, lastSlot chain.Slot, now time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	t, s := turnOf(payment), &sent{Payment: payment, since: now, lastSlot: lastSlot, openUntil: lastSlot}
+	t, s := turnOf(payment), &sent{Payment: payment, since: now, lastSlot: lastSlot}
 	if replaced := o.byTurn[t]; replaced != nil {
 		o.remove(replaced)
 	}
@@ -84,14 +96,52 @@ func (o *outbox) add(payment *chain.Payment, lastSlot chain.Slot, now time.Time)
 func (o *outbox) remove(s *sent) {
 	delete(o.byTurn, turnOf(s.Payment))
 	delete(o.byHash, s.Transfer.Hash)
-	o.lapsed[s.Transfer.Hash] = s
+}
+
+// beginSend notes that a transfer is about to be submitted.
+func (o *outbox) beginSend(payment *chain.Payment) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.countSend(payment)
+}
+
+// countSend is beginSend for a caller that holds the lock.
+func (o *outbox) countSend(payment *chain.Payment) {
+	hash := payment.Transfer.Hash
+	if o.open[hash] == nil {
+		o.open[hash] = &openSends{turn: turnOf(payment)}
+	}
+	o.open[hash].unanswered++
+}
+
+// endSend takes the answer to a send that was begun.
+func (o *outbox) endSend(hash chain.Hash, acceptance api.Acceptance, refusal *api.Error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	s := o.open[hash]
+	s.unanswered, s.until = s.unanswered-1, max(s.until, acceptance.LastSlot)
+	s.unheard = s.unheard || refusal != nil && refusal.Data.Scope == "" // The lane may have accepted it.
+	if !s.mayExecuteAfter(o.final) {
+		delete(o.open, hash)
+	}
+}
+
+// dateUnheard gives a last slot to the sends that got no answer.
+func (o *outbox) dateUnheard(lastSlot chain.Slot) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, s := range o.open {
+		if s.unheard {
+			s.unheard, s.until = false, max(s.until, lastSlot)
+		}
+	}
 }
 
 // mayExecute reports whether this node still sends a transfer, or has made a send of it that has had no verdict.
 func (o *outbox) mayExecute(hash chain.Hash) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.byHash[hash] != nil || o.lapsed[hash] != nil
+	return o.byHash[hash] != nil || o.open[hash] != nil
 }
 
 // renew reports whether the outbox holds this very transfer and no lane has refused it since, and if so begins its time again.
@@ -106,11 +156,10 @@ func (o *outbox) renew(payment *chain.Payment, now time.Time) bool {
 	return true
 }
 
-// noteAnswer takes the lane's answer to a transfer that was sent again, and the last slot in which that send can execute, or 0.
-func (o *outbox) noteAnswer(s *sent, lastSlot chain.Slot, refusal *api.Error) {
+// noteAnswer takes the lane's answer to a transfer that was sent again.
+func (o *outbox) noteAnswer(s *sent, refusal *api.Error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	s.unanswered, s.openUntil = s.unanswered-1, max(s.openUntil, lastSlot)
 	if refusal == nil || lacksBasis(refusal) {
 		s.refused = refusal != nil
 	}
@@ -137,7 +186,7 @@ func (o *outbox) announce(t turn) {
 func (o *outbox) full() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.byHash)+len(o.lapsed) >= mostSent
+	return max(len(o.byHash), len(o.open)) >= mostSent
 }
 
 func (o *outbox) find(hash chain.Hash) *sent {
@@ -164,22 +213,26 @@ func (o *outbox) underWay(t turn) (_ bool, news <-chan struct{}) {
 }
 
 // review removes the transfers whose nonce is spent or whose time is up, and returns those whose latest send cannot execute after the final slot.
-// Each of those counts as sent again in that slot.
-func (o *outbox) review(final chain.Slot, now time.Time, spent func(*sent) bool) (dropped []*sent) {
+// Each of those counts as sent again in that slot, and that send has been begun.
+func (o *outbox) review(final chain.Slot, now time.Time, spent func(turn) bool) (dropped []*sent) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, waiting := range o.awaited {
 		close(waiting)
 	}
 	clear(o.awaited)
-	for _, s := range o.byTurn {
-		if spent(s) || now.Sub(s.since) > resendFor {
+	o.final = final
+	for t, s := range o.byTurn {
+		if spent(t) || now.Sub(s.since) > resendFor {
 			o.remove(s)
 		} else if s.lastSlot <= final {
-			s.lastSlot, s.unanswered, dropped = final+1, s.unanswered+1, append(dropped, s)
+			s.lastSlot, dropped = final+1, append(dropped, s)
+			o.countSend(s.Payment)
 		}
 	}
-	maps.DeleteFunc(o.lapsed, func(_ chain.Hash, s *sent) bool { return !s.isOpen(final) || spent(s) })
+	maps.DeleteFunc(o.open, func(_ chain.Hash, s *openSends) bool {
+		return !s.mayExecuteAfter(final) || s.unanswered == 0 && spent(s.turn)
+	})
 	return dropped
 }
 
@@ -192,19 +245,17 @@ func (s *Service) Run(ctx context.Context) {
 			return
 		case <-tick:
 		}
-		dropped := s.outbox.review(s.Replica.Tips().Final.Slot, time.Now(), func(transfer *sent) bool {
-			payer, _, _ := s.Replica.Account(transfer.Payer, chain.Locked)
-			return payer.Nonce > transfer.Nonce
+		if _, current := s.Health(); current { // A stale node's slot may be long before the send.
+			s.outbox.dateUnheard(s.Replica.Tips().Shown.Slot + unheardSlots)
+		}
+		dropped := s.outbox.review(s.Replica.Tips().Final.Slot, time.Now(), func(t turn) bool {
+			payer, _, _ := s.Replica.Account(t.payer, chain.Locked)
+			return payer.Nonce > t.nonce
 		})
 		slices.SortFunc(dropped, func(a, b *sent) int { return cmp.Compare(a.Nonce, b.Nonce) })
 		for _, transfer := range dropped {
 			// Whatever the answer, the next review sees what came of it.
-			s.submit(transfer.Payment, func(acceptance api.Acceptance, refusal *api.Error) {
-				if refusal != nil && refusal.Data.Scope == "" { // The lane may have accepted it.
-					acceptance.LastSlot = s.Replica.Tips().Shown.Slot + unheardSlots
-				}
-				s.outbox.noteAnswer(transfer, acceptance.LastSlot, refusal)
-			})
+			s.submit(transfer.Payment, func(_ api.Acceptance, refusal *api.Error) { s.outbox.noteAnswer(transfer, refusal) })
 		}
 	}
 }

@@ -78,7 +78,7 @@ func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) 
 	case s.Replica.JustSettled(payment.ID, 0):
 		s.adopt(payment) // Clients take this error for success.
 		return nil, errAlreadyKnown
-	case s.outbox.full():
+	case s.outbox.full() && !s.outbox.mayExecute(payment.Transfer.Hash):
 		return nil, &Error{Code: codeLimit, Message: "txpool is full"}
 	}
 	return payment, s.deliver(ctx, payment)
@@ -142,7 +142,7 @@ func (s *Service) giveUp(payment *chain.Payment, refusal *api.Error, doubtful bo
 		return &Error{Code: codeUnavailable, Message: message, Data: payment.Transfer.Hash}
 	case open:
 		// A client that heard a refusal would pay anew. The lane's words are left out, because clients match on them.
-		message := "outcome unknown: no lane takes the transaction now, but this node has sent it too, so it may execute; send the same one again"
+		message := "outcome unknown: no lane takes the transaction now, but this node has sent it too, so it may execute; send the same one again, through any node"
 		return &Error{Code: codeUnavailable, Message: message, Data: payment.Transfer.Hash}
 	case refusal.Code == api.CodeOverloaded:
 		return &Error{Code: codeLimit, Message: "txpool is full: " + refusal.Message}
@@ -155,6 +155,7 @@ func (s *Service) giveUp(payment *chain.Payment, refusal *api.Error, doubtful bo
 // offer submits a transfer to the nearest lane, and puts it in the outbox if it is accepted.
 func (s *Service) offer(ctx context.Context, payment *chain.Payment) *api.Error {
 	answered := make(chan *api.Error, 1)
+	s.outbox.beginSend(payment)
 	s.submit(payment, func(acceptance api.Acceptance, refusal *api.Error) {
 		if refusal == nil {
 			s.outbox.add(payment, acceptance.LastSlot, time.Now())
@@ -171,8 +172,12 @@ func (s *Service) offer(ctx context.Context, payment *chain.Payment) *api.Error 
 	}
 }
 
+// submit makes a send that has been begun in the outbox.
 func (s *Service) submit(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 	routed := *payment
 	routed.Lane, _ = s.Health()
-	s.Submit(&routed, reply)
+	s.Submit(&routed, func(acceptance api.Acceptance, refusal *api.Error) {
+		s.outbox.endSend(payment.Transfer.Hash, acceptance, refusal)
+		reply(acceptance, refusal)
+	})
 }
