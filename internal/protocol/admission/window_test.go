@@ -110,6 +110,15 @@ func TestABurstThatTheWindowCannotSoonTakeWaitsNoLonger(t *testing.T) {
 	}
 }
 
+// This is an entry under "Load" in docs/known-issues.md. It is expected to fail, and skips when it does.
+func TestKnownIssueTheFirstRefusalsOfAnOverloadWaitHalfASecond(t *testing.T) {
+	p := idlePath(3000, 20*ms)
+	p.run(10*ms, 3000)
+	if p.run(maxHold+2*observeInterval, 0); len(p.held) > 0 {
+		t.Skipf("expected to fail, and did: it still holds %d", len(p.held))
+	}
+}
+
 // Whoever has forwarded a payment counts on this.
 func TestNoBurstIsHeldBeyondTheLongestHold(t *testing.T) {
 	for _, roundTrip := range []time.Duration{80 * ms, 160 * ms, 300 * ms} {
