@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/wait"
 )
 
 // follow returns a function that takes events such as "partial 3 [1 2]": the type, the seq and the receipts' amounts.
@@ -366,8 +367,9 @@ func TestFollowTellsAForksShorterSideFromAGapAtANodeFromASnapshot(t *testing.T) 
 func TestFollowTellsAForksShorterSideFromAGapWhereNoRestartHasBegun(t *testing.T) {
 	for name, c := range map[string]struct {
 		undone, pending, stale, lateJump, noUpstream bool
-		// refusal is the upstream's for 5 s.
+		// refusal is the upstream's for 5 s. Each takes it so long.
 		refusal api.Code
+		takes   time.Duration
 		want    error
 	}{
 		"a restart is to come":                   {undone: true, pending: true, want: client.ErrConflict},
@@ -378,6 +380,8 @@ func TestFollowTellsAForksShorterSideFromAGapWhereNoRestartHasBegun(t *testing.T
 		"the fork was settled without a restart": {undone: true, want: client.ErrConflict},
 		"and the node jumps later":               {undone: true, lateJump: true, want: client.ErrConflict},
 		"and the node is busy":                   {undone: true, refusal: api.CodeOverloaded, want: client.ErrConflict},
+		"or its upstream limits its rate":        {undone: true, refusal: api.CodeRateLimited, want: client.ErrConflict},
+		"or is busy, and slow to say so":         {undone: true, refusal: api.CodeOverloaded, takes: 600 * time.Millisecond, want: client.ErrConflict},
 		"there was no fork":                      {want: client.ErrReset},
 		"and the upstream is of an older build":  {refusal: api.CodeInvalidParams, want: client.ErrReset},
 	} {
@@ -396,8 +400,11 @@ func TestFollowTellsAForksShorterSideFromAGapWhereNoRestartHasBegun(t *testing.T
 				survivor.Settle()
 			}
 			until := time.Now().Add(5 * time.Second)
-			f.Kept = func(_ context.Context, seq uint64, top *chain.Header) (*chain.Ancestor, *api.Error) {
+			f.Kept = func(ctx context.Context, seq uint64, top *chain.Header) (*chain.Ancestor, *api.Error) {
 				if c.refusal != 0 && time.Now().Before(until) {
+					if !wait.For(ctx, c.takes) {
+						return nil, api.Errorf(api.CodeCutOff, "no answer")
+					}
 					return nil, api.Errorf(c.refusal, "no")
 				}
 				kept, _ := survivor.Ancestry().Prove(seq, top.Seq)

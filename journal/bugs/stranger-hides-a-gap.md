@@ -12,4 +12,4 @@ An upstream that says `rate_limited`, or a later try that runs out of time, now 
 
 **Cost.** A read node may have 21 questions open, where it had 4. One source fetches 3 blocks' sub-blocks at once, and not 4. Callers behind one proxy still share their places.
 
-**Test.** `TestOneCallerCannotTakeAllQuestionsToTheUpstream` in `internal/node/reader`.
+**Test.** `TestOneCallerCannotTakeAllQuestionsToTheUpstream` in `internal/node/reader`, and two cases of `TestFollowTellsAForksShorterSideFromAGapWhereNoRestartHasBegun` in `client`.
