@@ -97,7 +97,7 @@ func (f *follower) checkRefusedNodes(ctx context.Context, err error) {
 	}
 	if restart := progress.RestartAhead(unproven.Network); restart != nil {
 		if lock, err := f.db.LastLock(ctx); err == nil && lock.Hash != restart.Base.Hash {
-			_ = f.beginConflict(ctx, 0) // It holds even if the database fails, and the next try saves it.
+			_ = f.beginConflict(ctx, 0) // It holds even if the database fails, and is saved later.
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (f *follower) checkRestart(ctx context.Context, nodes *client.Client, netwo
 		return false
 	}
 	if restart.Base.Seq < progress.Locked || f.freshness.isInDoubt() && f.lostTo(ctx, nodes, network, restart) {
-		_ = f.beginConflict(ctx, begun) // It holds even if the database fails, and the next look saves it.
+		_ = f.beginConflict(ctx, begun) // It holds even if the database fails, and is saved later.
 	}
 	return true
 }
@@ -162,21 +162,48 @@ func (f *follower) beginConflict(ctx context.Context, restart chain.Epoch) error
 	})
 }
 
-func (f *follower) changeConflict(ctx context.Context, change func(database.Conflict) database.Conflict) error {
-	saved := <-f.saved
-	defer func() { f.saved <- saved }()
-	next := change(saved)
-	if next != saved || next.Found { // A restore may have undone the last write.
-		// A stop waits for this, since the next start may reach only the undone side.
-		saving, cancel := context.WithTimeout(context.WithoutCancel(ctx), databasePatience)
-		defer cancel()
-		defer context.AfterFunc(ctx, func() { time.AfterFunc(stopPatience, cancel) })()
-		if err := f.db.SetConflict(saving, next); err != nil {
-			return fmt.Errorf("database: %w", err)
+// A heldConflict is what the index believes. It is unsaved if the latest write failed, so that the database may say otherwise.
+type heldConflict struct {
+	database.Conflict
+	unsaved bool
+}
+
+// changeConflict begins a conflict whether or not the database takes that, and ends one only if it does.
+func (f *follower) changeConflict(ctx context.Context, change func(database.Conflict) database.Conflict) (err error) {
+	held := <-f.held
+	defer func() { f.held <- held }()
+	next := change(held.Conflict)
+	if next != held.Conflict || next.Found { // A restore may have undone the last write.
+		err = f.saveConflict(ctx, next)
+		held.unsaved = err != nil
+	}
+	if err == nil || next.Found {
+		held.Conflict = next
+		f.freshness.update(func() { f.freshness.conflict = next.Found })
+	}
+	return err
+}
+
+// keepConflictSaved repeats a write that failed, until the context ends. The node that showed the conflict may never do so again.
+func (f *follower) keepConflictSaved(ctx context.Context) {
+	for wait.For(ctx, retryPause) {
+		select {
+		case held := <-f.held:
+			held.unsaved = held.unsaved && f.saveConflict(ctx, held.Conflict) != nil
+			f.held <- held
+		default: // Another is at it.
 		}
 	}
-	saved = next
-	f.freshness.update(func() { f.freshness.conflict = next.Found })
+}
+
+// saveConflict makes a stop wait, since the next start may reach only the undone side.
+func (f *follower) saveConflict(ctx context.Context, conflict database.Conflict) error {
+	saving, cancel := context.WithTimeout(context.WithoutCancel(ctx), databasePatience)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopPatience, cancel) })()
+	if err := f.db.SetConflict(saving, conflict); err != nil {
+		return fmt.Errorf("database: %w", err)
+	}
 	return nil
 }
 

@@ -183,6 +183,57 @@ func TestAConflictIsSavedEvenIfTheIndexIsStoppedAtOnce(t *testing.T) {
 	})
 }
 
+// conflictInAnOutage returns an index that has found a conflict while its database refuses to save one, and whose nodes have then gone.
+func (f *fixture) conflictInAnOutage() (s *service, paid chain.Purchase, endOutage func()) {
+	f.node.Finalize()
+	chosen, paid := f.otherSide(), f.Purchase(0, 1, 100)
+	f.node.Finalize(paid)
+	s, db := f.start(following(f.node, chosen)).catchUp(), f.sql()
+	must(db.Exec("CREATE TRIGGER outage BEFORE UPDATE OF conflict ON progress BEGIN SELECT RAISE(FAIL, 'the disk is full'); END"))
+	f.node.Stop()
+	chosen.Finalize()
+	chosen.Finalize()
+	s.awaitStatus("it knows of the conflict", func(status api.IndexStatus) bool { return status.Conflict })
+	chosen.Stop()
+	time.Sleep(5 * time.Second)
+	return s, paid, func() { must(db.Exec("DROP TRIGGER outage")) }
+}
+
+func TestAConflictIsSavedOnceTheDatabaseIsBackThoughNoNodeRepeatsIt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		s, paid, endOutage := f.conflictInAnOutage()
+		endOutage()
+		time.Sleep(time.Second)
+		_ = s.stop()
+		s = f.start()
+		time.Sleep(time.Second)
+		s.expectConflict(paid)
+	})
+}
+
+func TestKnownIssueAnIndexThatEndsBeforeItsDatabaseHasTheConflictForgetsIt(t *testing.T) {
+	var status api.IndexStatus
+	var failure *api.IndexError
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		s, paid, endOutage := f.conflictInAnOutage()
+		_ = s.stop()
+		endOutage()
+		s = f.start()
+		time.Sleep(time.Second)
+		status = get[api.IndexStatus](s, "/v1/status")
+		_, failure = try[any](s, "/v1/payments/"+f.ID(paid).String())
+	})
+	switch {
+	case failure != nil && failure.Reason == api.IndexConflict:
+	case failure == nil && status.AsOf.Stale && status.WebhooksHeld:
+		t.Skip("expected to fail, and did: it shows the undone payment")
+	default:
+		t.Errorf("it answers %v, and its status is %+v, which is worse than is known", failure, status)
+	}
+}
+
 func TestAnIndexBesideAnAbandonedNodeStopsVouchingForWhatWasUndone(t *testing.T) {
 	for name, undone := range map[string]bool{"undone": true, "kept": false} {
 		memnet.Run(t, name, func(t *testing.T) {

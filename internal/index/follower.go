@@ -43,8 +43,8 @@ type follower struct {
 	webhooks  *webhook.Dispatcher
 	// nodes is nil until one of them has answered.
 	nodes atomic.Pointer[client.Client]
-	// saved holds the conflict that the database has. Whoever changes that takes it out meanwhile.
-	saved chan database.Conflict
+	// held has the conflict. Whoever changes or saves that takes it out meanwhile.
+	held chan heldConflict
 	// kept holds the latest descent.
 	kept atomic.Value
 }
@@ -81,6 +81,12 @@ func (f *follower) run(ctx context.Context) error {
 	if err := f.persist(ctx, f.prepare); err != nil {
 		return err
 	}
+	var saver sync.WaitGroup
+	defer saver.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	saver.Go(func() { f.keepConflictSaved(ctx) })
+
 	var nodes *client.Client
 	_ = f.persist(ctx, func(ctx context.Context) (err error) {
 		config := f.config.Nodes
@@ -97,7 +103,6 @@ func (f *follower) run(ctx context.Context) error {
 
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for node, url := range f.config.Nodes.URLs {
 		watchers.Go(func() { f.freshness.watch(ctx, nodes, node, redact.URL(url)) })
@@ -138,8 +143,8 @@ func (f *follower) prepare(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("database: %w", err)
 	}
-	f.saved = make(chan database.Conflict, 1)
-	f.saved <- conflict
+	f.held = make(chan heldConflict, 1)
+	f.held <- heldConflict{Conflict: conflict}
 	f.freshness.update(func() { f.freshness.ready, f.freshness.conflict = true, conflict.Found })
 	return nil
 }

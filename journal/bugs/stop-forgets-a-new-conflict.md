@@ -10,6 +10,6 @@
 
 **Cost.** An index in conflict takes that much longer to stop if its database hangs.
 
-**What remains.** One that is killed before the database has answered has no record of the conflict, and finds it again only from a node that has the restart.
+**What remains.** One that is killed before the database has answered has no record of the conflict, and finds it again only from a node that has the restart. See [the later entry](conflict-from-an-outage-is-never-saved.md).
 
 **Test.** `TestAConflictIsSavedEvenIfTheIndexIsStoppedAtOnce`, in `internal/index`.
