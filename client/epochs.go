@@ -63,7 +63,7 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 	var answer api.Epochs
 	if known := c.Network(); l.mayOverrule(known, epoch) {
 		base := known.Base.Term.Epoch()
-		if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: base}, &answer); err != nil {
+		if err := c.askForProofs(ctx, l, base, &answer); err != nil {
 			return err
 		}
 		l.compared.Store(known.Committee)
@@ -72,7 +72,7 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 		}
 	}
 	if known := c.Network().Epoch; epoch > known {
-		if err := c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: known}, &answer); err != nil {
+		if err := c.askForProofs(ctx, l, known, &answer); err != nil {
 			return err
 		}
 	}
@@ -80,6 +80,10 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 		c.gatherLocks(ctx, l)
 	}
 	return c.learnIf(answer.Proofs, func(next *chain.Network) bool { return next.HasBegun(beginningIn(&answer)) })
+}
+
+func (c *Client) askForProofs(ctx context.Context, l *link, after chain.Epoch, answer *api.Epochs) error {
+	return api.AskForProofs(after, func(p api.EpochsParams) error { return c.call(ctx, l, 0, api.MethodEpochs, p, answer) })
 }
 
 // beginningIn returns the certificate that may show a restart to have begun. A node of an earlier build gives only its latest lock.

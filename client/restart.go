@@ -180,7 +180,7 @@ func (c *Client) RestartHasBegun(ctx context.Context, act *chain.Act) bool {
 
 // allEpochs asks a node for the proofs of all the epochs that it knows of, with any restart that it holds back.
 func (c *Client) allEpochs(ctx context.Context, l *link) (epochs api.Epochs, err error) {
-	if err = c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{}, &epochs); len(epochs.HeldBack) > 0 {
+	if err = c.askForProofs(ctx, l, 0, &epochs); len(epochs.HeldBack) > 0 {
 		epochs.Proofs = epochs.HeldBack
 	}
 	return epochs, err

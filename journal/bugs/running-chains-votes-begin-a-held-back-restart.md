@@ -21,7 +21,7 @@ An ordinary act makes the switch only once most validators have the build, and s
 We also considered demanding the epoch's first header with the certificate. Earlier builds send none, so a stranger could pose as one of them.
 
 **Cost.** A side that is the shorter one [needs a voter's word](shorter-side-runs-on-beside-a-restart-with-its-epoch.md) if the restarted side runs an earlier build, which shows its latest lock.
-Earlier nodes stop at the switch to version 2. Earlier clients work on until the next restart, and cannot follow that.
+Earlier nodes stop at the switch to version 2. Earlier clients are [now refused](old-wallet-believes-removed-validators-in-version-2.md) from then on.
 
 **Test.** `TestVotesOfTheRunningChainShowNoBeginningOfARestartWithTheSameKeys` and `TestInVersionTwoOnlyARestartsOwnVotesShowItsBeginning` in `internal/state/replica`, a test of the TypeScript SDK, and `epochs/running-chains-votes-stop-a-laggard`.
 `epochs/known-version-1-votes-stop-a-laggard` is the same script in version 1.

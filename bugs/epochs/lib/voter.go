@@ -31,7 +31,7 @@ func call(url, method string, params any) (answer api.Epochs) {
 
 func main() {
 	if os.Args[1] == "copy" {
-		heldBack := chain.EpochProofs(call(os.Args[2], api.MethodEpochs, api.EpochsParams{}).HeldBack)
+		heldBack := chain.EpochProofs(call(os.Args[2], api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}).HeldBack)
 		check(os.WriteFile("held-back", heldBack.Append(nil), 0o644))
 		return
 	}
@@ -39,7 +39,7 @@ func main() {
 	check(err)
 	params := api.RestartParams{Proofs: proofs}
 	if len(os.Args) > 3 {
-		lock := call(os.Args[3], api.MethodEpochs, api.EpochsParams{}).Lock.Certificate
+		lock := call(os.Args[3], api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}).Lock.Certificate
 		lock.Votes = lock.Votes[:2]
 		params.Beginning = lock.Append(nil)
 	}

@@ -51,6 +51,7 @@ var parameters = map[string]string{
 	"history":      "Also say which old blocks the node holds.",
 	"kept":         "The seq of a partial block, to be shown that the next forced restart has kept it.",
 	"kept_in":      "The seq of a locked partial block, which takes the place of that restart's base.",
+	"protocol":     "The latest version of the protocol that you implement. Proofs that lead to a later one are refused.",
 	"cursor":       "From an event or an answer of any node. A subscription carries on after it, and a question about a payment also reports whether the receipt that came with it was revoked.",
 	"from_seq":     "Without a cursor, start at this partial block. With neither: after the latest final block.",
 	"id":           "The purchase's id.",

@@ -50,6 +50,10 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater 
 	// A client that knew of a restart which has not begun would shun the chain that may have gone on.
 	begun, beginning := c.server.Replica.ForReaders()
 	proofs, heldBack := begun.ProofsAfter(p.After), chain.EpochProofs(nil)
+	// One that misread the restarts of a later version would go on believing the validators that they remove.
+	if len(proofs) > 0 && begun.Protocol > max(p.Protocol, chain.FirstProtocol) {
+		return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: the chain runs version %d of the protocol, which the parameter `protocol` must claim", begun.Protocol)
+	}
 	if begun.Epoch < network.Epoch {
 		heldBack = network.ProofsAfter(0)
 	}

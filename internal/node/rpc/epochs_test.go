@@ -82,3 +82,33 @@ func TestAnAbandonedNodeShowsTheBlocksThatWereUndone(t *testing.T) {
 		equal(t, conn.Call(t.Context(), api.MethodPayment, api.PaymentParams{ID: cluster.ID(undone)}, new(api.Payment)) != nil, true)
 	})
 }
+
+// A client that does not implement a version would take a restart in it for one that has not begun, and go on believing the removed validators.
+func TestOnlyAClientThatImplementsAVersionIsLedIntoIt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		node := cluster.NewNode(replica.Options{})
+		served, config := cluster.Serve(node, rpc.Limits{}), client.Config{DialContext: cluster.DialContext}
+		conn, err := client.DialWith(t.Context(), served.URL, config)
+		must(t, err)
+		defer conn.Close()
+		answers := func(p api.EpochsParams) bool {
+			return conn.Call(t.Context(), api.MethodEpochs, p, new(api.Epochs)) == nil
+		}
+		equal(t, answers(api.EpochsParams{}), true)
+
+		node.FinalizeActs(cluster.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 2}}))
+		equal(t, node.Reader.Network().Protocol, 2)
+		equal(t, answers(api.EpochsParams{}), false)
+		equal(t, answers(api.EpochsParams{Protocol: 1}), false)
+		equal(t, answers(api.EpochsParams{Protocol: 2}), true)
+		equal(t, answers(api.EpochsParams{After: chain.MaxEpoch}), true)
+
+		config.URLs = []string{served.URL}
+		updated, err := client.Connect(t.Context(), config)
+		must(t, err)
+		defer updated.Close()
+		equal(t, updated.Network().Protocol, 2)
+	})
+}

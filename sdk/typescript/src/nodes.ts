@@ -4,12 +4,15 @@ import { Canvass } from "./canvass.js";
 import { ChainClock, readDeviceClocks } from "./clock.js";
 import { Connection } from "./connection.js";
 import { followEpochs, followOverruling, isOrdinaryRestartAfter } from "./epochs.js";
-import { ClosedError, ConnectionError, WrongChainError } from "./errors.js";
+import { ClosedError, ConnectionError, RpcError, WrongChainError } from "./errors.js";
 import { type Committee, Network, checkBegun, epochOf, verifyAnchor } from "./network.js";
 import { settlesWithin } from "./wait.js";
 
 /** The least time between two questions to a node for its lane. */
 const LANE_INTERVAL_MS = 500;
+
+/** The latest version of the protocol that this library implements. Nodes refuse it the proofs of a later one. */
+const LATEST_PROTOCOL = 2;
 
 /** A connection to a node that serves our chain. */
 export interface Link {
@@ -178,7 +181,12 @@ export class Nodes {
     const latest = network.committee;
     const after = latest.restart ? network.committees.at(-2)!.epoch : latest.epoch;
     type Answer = { proofs: EpochProof[]; beginning?: Certificate; lock?: Anchor };
-    const { proofs, beginning, lock } = await connection.call<Answer>("kestrel_epochs", { after }, this.patienceMs);
+    const ask = (params: object) => connection.call<Answer>("kestrel_epochs", params, this.patienceMs);
+    const { proofs, beginning, lock } = await ask({ after, protocol: LATEST_PROTOCOL }).catch((error: unknown) => {
+      // A node of an earlier build refuses that parameter.
+      if (error instanceof RpcError && error.reason === "invalid_params") return ask({ after });
+      throw error;
+    });
     link.compared = latest;
     if (proofs.some((proof) => isOrdinaryRestartAfter(proof, latest.epoch))) await this.#gatherLocks(link);
     // A node of an earlier build gives only its latest lock.

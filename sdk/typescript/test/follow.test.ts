@@ -251,6 +251,22 @@ test("in version 2 only a restart's own votes show that it has begun", async (t)
   }
 });
 
+test("a client claims its version of the protocol, unless the node does not know the parameter", async (t) => {
+  const { restart, beginning } = vectors.epochs;
+  const claims: unknown[] = [];
+  const client = await connect(t, {
+    kestrel_status: () => ({ lane: 1, epoch: 2, as_of }),
+    kestrel_epochs: ({ protocol }) => {
+      claims.push(protocol);
+      if (protocol) throw { code: -32602, message: "unknown name", data: { reason: "invalid_params", retry: "never" } };
+      return { proofs: [restart.proof], beginning };
+    },
+    kestrel_block: () => ({}),
+  });
+  assert.ok(client.network.lastRestart);
+  assert.deepEqual(claims.slice(0, 2), [2, undefined]);
+});
+
 test("a client takes a restart from a node of an earlier build, by its latest lock", async (t) => {
   const { restart, beginning } = vectors.epochs;
   const client = await connect(t, {
