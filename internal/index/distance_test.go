@@ -3,6 +3,7 @@ package index_test
 import (
 	"context"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -95,4 +96,35 @@ func TestAFarIndexStaysCurrentOnSixtyCallsASecond(t *testing.T) {
 			t.Errorf("in the last 5 s it was stale %d times, and gave %d balances", stale, answered.Load())
 		}
 	})
+}
+
+func TestOneCallerCannotTakeAllBalances(t *testing.T) {
+	for name, limits := range map[string]rpc.Limits{"of the index's limit": {}, "of a token's ration": {SourceRate: 60}} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := newFixture(t, "sqlite", memnet.New())
+			f.node = f.Serve(f.node.Node, limits)
+			f.node.Finalize(f.Purchase(0, 1, 1))
+			s, path := f.start(following(f.node), f.at(440*time.Millisecond)).catchUp(), "/v1/accounts/"+f.Address(1).String()+"/balance"
+			var asking sync.WaitGroup
+			var strangers, refused atomic.Int64
+			for i := range 2000 {
+				asking.Go(func() {
+					if _, failure := call[api.Balance](s, http.MethodGet, path, "", ""); failure == nil {
+						strangers.Add(1)
+					}
+				})
+				if time.Sleep(time.Millisecond); i >= 1000 && i%101 == 0 {
+					asking.Go(func() {
+						if _, failure := try[api.Balance](s, path); failure != nil {
+							refused.Add(1)
+						}
+					})
+				}
+				time.Sleep(6 * time.Millisecond)
+			}
+			if asking.Wait(); refused.Load() > 0 || strangers.Load() > 16*50 {
+				t.Errorf("the shop was refused %d of 10 balances, and the stranger got %d in 14 s", refused.Load(), strangers.Load())
+			}
+		})
+	}
 }

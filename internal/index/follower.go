@@ -64,14 +64,14 @@ func (f *follower) Present(ctx context.Context) (database.Moment, error) {
 	return f.freshness.Present(ctx)
 }
 
+// AwaitRation implements httpapi.Follower.
+func (f *follower) AwaitRation(ctx context.Context) error { return f.freshness.ration.await(ctx) }
+
 // Balance implements httpapi.Follower.
 func (f *follower) Balance(ctx context.Context, account chain.Address, level chain.Level) (api.Balance, error) {
 	nodes := f.nodes.Load()
 	if nodes == nil {
 		return api.Balance{}, client.ErrStale
-	}
-	if !f.freshness.ration.allowsBalance() {
-		return api.Balance{}, httpapi.ErrRationed
 	}
 	return nodes.Balance(ctx, account, level)
 }

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -41,8 +42,13 @@ func (r *ration) note(err error, interval time.Duration) (limited bool) {
 	return true
 }
 
-func (r *ration) allowsBalance() bool {
+// await waits until there is a call to spare for a balance. It fails at once if there will be none before the context ends.
+func (r *ration) await(ctx context.Context) error {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	return time.Now().After(r.until) || r.balances.Allow()
+	until, balances := r.until, r.balances
+	r.mu.Unlock()
+	if time.Now().After(until) {
+		return nil
+	}
+	return balances.Wait(ctx)
 }

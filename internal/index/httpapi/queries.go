@@ -48,6 +48,8 @@ const (
 	mostDays          = 366
 	// balancesPerSecond keeps callers from using up the calls that the nodes allow the index.
 	balancesPerSecond = 50
+	// balancePatience is how long a request waits for its turn at those.
+	balancePatience = time.Second
 )
 
 func (q *queries) answer(plan planner) handler {
@@ -201,8 +203,21 @@ func (q *queries) status(*params) query {
 	}
 }
 
-// ErrRationed is for a Follower's Balance to return, if it has no call to spare.
-var ErrRationed = errors.New("the rate that the nodes allow the index leaves no room for more balances")
+// awaitBalance waits for a call to spare. Each caller waits for one at a time, so they take turns when calls are scarce.
+func (q *queries) awaitBalance(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, balancePatience)
+	defer cancel()
+	err := inLine(ctx, &q.shares.balances, 1, func() error {
+		if err := q.Follower.AwaitRation(ctx); err != nil {
+			return err
+		}
+		return q.balances.Wait(ctx)
+	})
+	if err != nil {
+		return failure(api.IndexUnavailable, "the index asks its nodes for at most %d balances a second, or as many as its token leaves room for", balancesPerSecond)
+	}
+	return nil
+}
 
 // balance is no planner, so that it does not hold a connection to the database while it waits for a node.
 func (q *queries) balance(r *http.Request) (any, error) {
@@ -217,15 +232,13 @@ func (q *queries) balance(r *http.Request) (any, error) {
 	if err := q.checkChainID(ctx, chainID); err != nil {
 		return nil, err
 	}
-	if !q.balances.Allow() {
-		return nil, failure(api.IndexUnavailable, "the index asks its nodes for at most %d balances a second", balancesPerSecond)
+	if err := q.awaitBalance(ctx); err != nil {
+		return nil, err
 	}
 	asking, cancel := context.WithTimeout(ctx, notBeforePatience)
 	defer cancel()
 	balance, err := q.Follower.Balance(asking, account, level)
-	if errors.Is(err, ErrRationed) {
-		return nil, failure(api.IndexUnavailable, "%v", err)
-	} else if err != nil {
+	if err != nil {
 		return nil, failure(api.IndexBehind, "no current node told the index the balance. %s", grantOf(ctx).problem(q.Follower.Health()))
 	}
 	err = q.checkHolds(ctx, balance.AsOf.Position)

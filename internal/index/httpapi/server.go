@@ -54,6 +54,8 @@ type Follower interface {
 	Health() Health
 	// Present waits for a current node to say how far the chain has got now.
 	Present(context.Context) (database.Moment, error)
+	// AwaitRation waits until the rate that the nodes allow the index has room for one Balance.
+	AwaitRation(context.Context) error
 	// Balance asks a current node, because the database has no balances.
 	Balance(context.Context, chain.Address, chain.Level) (api.Balance, error)
 }
