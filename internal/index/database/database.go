@@ -34,8 +34,8 @@ type DB struct {
 	// Queries have connections of their own, so that a crowd of slow ones cannot hold up the chain or the webhooks.
 	queries, reads, writes *sql.DB
 	segmentRows            uint64
-	// Each query takes one of the places in querying, and Checkpoint sometimes takes them all.
-	querying *semaphore.Weighted
+	// Each query takes one of the places in querying, and Checkpoint sometimes takes them all. While it waits for those, a query takes one in trying.
+	querying, trying *semaphore.Weighted
 	// replaying is held for one batch of a replay, and goes to the waiters in order.
 	replaying *semaphore.Weighted
 	log       walState
@@ -84,7 +84,7 @@ var forPostgres = regexp.MustCompile(`^(postgres(ql)?://|\s*\w+\s*=)`)
 // Open does not connect, so it succeeds while the database is down. Call Migrate before anything else.
 func Open(config Config) (*DB, error) {
 	db := &DB{dialect: sqlite{config.Source}, segmentRows: cmp.Or(config.SegmentRows, defaultSegmentRows), querying: semaphore.NewWeighted(allQueries)}
-	db.log.limit, db.replaying = mostLogPages, semaphore.NewWeighted(1)
+	db.log.limit, db.trying, db.replaying = mostLogPages, semaphore.NewWeighted(allQueries), semaphore.NewWeighted(1)
 	if forPostgres.MatchString(config.Source) {
 		db.dialect = postgres{config.Source}
 	} else if strings.Contains(config.Source, "://") {
@@ -178,10 +178,10 @@ func collect[T any](ctx context.Context, from querier, fields func(*T) []any, qu
 }
 
 // query is collect for a caller's question, which may be slow.
-func query[T any](ctx context.Context, db *DB, fields func(*T) []any, text string, args ...any) ([]T, error) {
-	if err := db.querying.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer db.querying.Release(1)
-	return collect(ctx, db.queries, fields, text, args...)
+func query[T any](ctx context.Context, db *DB, fields func(*T) []any, text string, args ...any) (all []T, err error) {
+	err = db.asQuery(ctx, func(ctx context.Context) (err error) {
+		all, err = collect(ctx, db.queries, fields, text, args...)
+		return err
+	})
+	return all, err
 }

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"context"
 	"database/sql"
 	"testing"
 	"time"
@@ -32,7 +33,7 @@ func TestATransactionNeverDeadlocksWithARestore(t *testing.T) {
 			_, err := tx.ExecContext(t.Context(), "SELECT 1 FROM "+table)
 			return err
 		}
-		check(t, db.View(t.Context(), func(v *View) error { return work(v.tx) }))
+		check(t, db.View(t.Context(), func(_ context.Context, v *View) error { return work(v.tx) }))
 		check(t, <-restored)
 		check(t, db.update(t.Context(), func(tx transaction) error { return work(tx.Tx) }))
 		check(t, <-restored)
@@ -52,7 +53,7 @@ func TestNothingReadsOrWritesWhileATableIsStillToBeRestored(t *testing.T) {
 		for _, change := range []string{"DROP CONSTRAINT " + table + "_pkey", "ADD PRIMARY KEY (" + key + ")"} {
 			_, err := db.writes.ExecContext(t.Context(), "ALTER TABLE "+table+" "+change)
 			check(t, err)
-			read, written := db.View(t.Context(), func(*View) error { return nil }), db.update(t.Context(), func(transaction) error { return nil })
+			read, written := db.View(t.Context(), func(context.Context, *View) error { return nil }), db.update(t.Context(), func(transaction) error { return nil })
 			if whole := change[0] == 'A'; (read == nil) != whole || (written == nil) != whole {
 				t.Errorf("after %s on %s, a query gives %v, and a change %v", change, table, read, written)
 			}

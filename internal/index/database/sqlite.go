@@ -61,6 +61,8 @@ const (
 	allQueries = 1 << 30
 	// restartPause follows an attempt to start the log again that a reader has foiled, such as an operator's backup.
 	restartPause = 2 * time.Second
+	// briefQuery is how long a query may take if it begins while the log waits to start again.
+	briefQuery = 250 * time.Millisecond
 )
 
 // walState is what Checkpoint knows of SQLite's write-ahead log.
@@ -87,13 +89,43 @@ func (db *DB) Checkpoint(ctx context.Context) error {
 	return err
 }
 
+// asQuery runs a caller's question. If the log is waiting for slow ones to end, a brief one need not wait with it.
+// One that turns out to be slow is broken off, and run again afterwards.
+func (db *DB) asQuery(ctx context.Context, run func(context.Context) error) error {
+	if !db.querying.TryAcquire(1) {
+		if tooSlow, err := db.tryBriefly(ctx, run); !tooSlow {
+			return err
+		}
+		if err := db.querying.Acquire(ctx, 1); err != nil {
+			return err
+		}
+	}
+	defer db.querying.Release(1)
+	return run(ctx)
+}
+
+func (db *DB) tryBriefly(ctx context.Context, run func(context.Context) error) (tooSlow bool, err error) {
+	if err := db.trying.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer db.trying.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, briefQuery)
+	defer cancel()
+	err = run(ctx)
+	return err != nil && ctx.Err() != nil, err
+}
+
 // restartLog empties the log. That needs a moment without readers, which never comes by itself while queries overlap.
-// So it holds new queries back. The Writer goes on until the running ones have ended, and waits only for the last step.
+// So it holds new slow queries back, and at last the brief ones too. The Writer goes on until the running ones have ended, and waits only for the last step.
 func (db *DB) restartLog(ctx context.Context) (restarted bool, err error) {
 	if err := db.querying.Acquire(ctx, allQueries); err != nil {
 		return false, err
 	}
 	defer db.querying.Release(allQueries)
+	if err := db.trying.Acquire(ctx, allQueries); err != nil {
+		return false, err
+	}
+	defer db.trying.Release(allQueries)
 	if _, _, err := checkpoint(ctx, db.reads, "PASSIVE"); err != nil {
 		return false, err
 	}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrel/internal/wait"
 )
 
 // The tables are in the log until a checkpoint, which must work while a transaction is being written.
@@ -70,7 +72,7 @@ func TestOverlappingQueriesCannotKeepTheLogGrowing(t *testing.T) {
 		for range 2 {
 			askers.Go(func() {
 				for ctx.Err() == nil {
-					_ = db.View(ctx, func(*View) error { time.Sleep(100 * time.Millisecond); return nil })
+					_ = db.View(ctx, func(context.Context, *View) error { time.Sleep(100 * time.Millisecond); return nil })
 				}
 			})
 			time.Sleep(50 * time.Millisecond)
@@ -85,6 +87,43 @@ func TestOverlappingQueriesCannotKeepTheLogGrowing(t *testing.T) {
 		askers.Wait()
 		if check(t, err); log.Size() > 60*4200 {
 			t.Errorf("the log has %d bytes", log.Size())
+		}
+	})
+}
+
+func TestBriefQueriesPassWhileTheLogWaitsForSlowOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "index.db")
+		db, err := Open(Config{Source: path})
+		check(t, err)
+		defer db.Close()
+		check(t, db.Migrate(t.Context()))
+		db.log.limit = 0
+
+		var work sync.WaitGroup
+		defer work.Wait()
+		ask := func(takes time.Duration) {
+			if err := db.View(t.Context(), func(ctx context.Context, _ *View) error { wait.For(ctx, takes); return ctx.Err() }); err != nil {
+				t.Error(err)
+			}
+		}
+		work.Go(func() { ask(8 * time.Second) })
+		time.Sleep(time.Millisecond)
+		work.Go(func() {
+			start := time.Now()
+			err := db.Checkpoint(t.Context())
+			if log, errLog := os.Stat(path + "-wal"); cmp.Or(err, errLog) != nil || log.Size() > 0 || time.Since(start) > 8*time.Second+briefQuery {
+				t.Errorf("the log did not start again, or only after %v: %v", time.Since(start), cmp.Or(err, errLog))
+			}
+		})
+		for i := range 100 {
+			if time.Sleep(100 * time.Millisecond); i == 10 || i == 75 {
+				work.Go(func() { ask(8 * time.Second) })
+			}
+			start := time.Now()
+			if ask(time.Millisecond); time.Since(start) > 2*briefQuery {
+				t.Errorf("a brief query took %v", time.Since(start))
+			}
 		}
 	})
 }

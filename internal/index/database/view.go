@@ -21,12 +21,12 @@ type View struct {
 
 var snapshot = &sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true}
 
-// View calls read with the latest snapshot.
-func (db *DB) View(ctx context.Context, read func(*View) error) error {
-	if err := db.querying.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer db.querying.Release(1)
+// View calls read with the latest snapshot. It may end that call's context and make another, so read must keep nothing from one to the next.
+func (db *DB) View(ctx context.Context, read func(context.Context, *View) error) error {
+	return db.asQuery(ctx, func(ctx context.Context) error { return db.view(ctx, read) })
+}
+
+func (db *DB) view(ctx context.Context, read func(context.Context, *View) error) error {
 	tx, err := db.begin(ctx, db.queries, snapshot)
 	if err != nil {
 		return err
@@ -39,7 +39,7 @@ func (db *DB) View(ctx context.Context, read func(*View) error) error {
 	if v.segments, err = loadSegments(ctx, tx); err != nil {
 		return err
 	}
-	return read(v)
+	return read(ctx, v)
 }
 
 // AtLevel returns the span of the payments that have reached a level.

@@ -26,6 +26,7 @@ type queries struct {
 }
 
 // A planner reads a request's parameters, and returns the query that answers it. The query only runs if they are right.
+// It may run twice, on different snapshots, so it must not change what the planner has read.
 type planner func(*params) query
 
 type query func(context.Context, *snapshot) (any, error)
@@ -64,7 +65,7 @@ func (q *queries) answer(plan planner) handler {
 		if !before.Ready {
 			return nil, failure(api.IndexUnavailable, "the index has not opened its database yet. %s", grantOf(ctx).problem(before))
 		}
-		err = q.view(ctx, func(v *database.View) error {
+		err = q.view(ctx, func(ctx context.Context, v *database.View) error {
 			if err := checkChain(v, chainID); err != nil {
 				return err
 			}
@@ -127,6 +128,11 @@ func newSnapshot(v *database.View, health Health, asked chain.Level) *snapshot {
 	}}
 }
 
+func narrowed(selection database.Selection, span database.Span) database.Selection {
+	selection.Span = selection.Within(span)
+	return selection
+}
+
 // page asks list for one payment more than the selection's limit, to learn whether another page follows.
 func (s *snapshot) page(ctx context.Context, selection database.Selection, list func(database.Selection) ([]api.IndexedPayment, error)) (api.PaymentPage, error) {
 	limit := selection.Limit
@@ -187,7 +193,7 @@ func (c *Config) checkChainID(ctx context.Context, id chain.Hash) error {
 	if id == (chain.Hash{}) {
 		return nil
 	}
-	return c.view(ctx, func(v *database.View) error { return checkChain(v, id) })
+	return c.view(ctx, func(_ context.Context, v *database.View) error { return checkChain(v, id) })
 }
 
 func (q *queries) status(*params) query {
@@ -248,7 +254,7 @@ func (q *queries) balance(r *http.Request) (any, error) {
 // checkHolds refuses a node's answer unless it is about the index's own chain. A node on a fork also calls itself current.
 func (q *queries) checkHolds(ctx context.Context, partial chain.Position) error {
 	health := q.await(ctx, chain.Provisional, partial.Seq)
-	return q.view(ctx, func(v *database.View) error {
+	return q.view(ctx, func(ctx context.Context, v *database.View) error {
 		holds, err := v.Holds(ctx, partial)
 		if err == nil && !holds {
 			return failure(api.IndexBehind, "a node gave the balance as of a partial block that the index does not hold. %s", grantOf(ctx).problem(health))
@@ -348,8 +354,7 @@ func (q *queries) history(p *params) query {
 		if err != nil {
 			return nil, err
 		}
-		selection.Span = selection.Within(period)
-		return s.page(ctx, selection, func(page database.Selection) ([]api.IndexedPayment, error) {
+		return s.page(ctx, narrowed(selection, period), func(page database.Selection) ([]api.IndexedPayment, error) {
 			if byReference {
 				return s.ByReference(ctx, account, reference, page)
 			}
@@ -408,8 +413,7 @@ func (q *queries) blockPayments(p *params) query {
 		if err != nil {
 			return nil, err
 		}
-		selection.Span = selection.Within(block.Span)
-		return s.page(ctx, selection, func(page database.Selection) ([]api.IndexedPayment, error) { return s.View.Payments(ctx, page) })
+		return s.page(ctx, narrowed(selection, block.Span), func(page database.Selection) ([]api.IndexedPayment, error) { return s.View.Payments(ctx, page) })
 	}
 }
 

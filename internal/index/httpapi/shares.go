@@ -58,7 +58,7 @@ func inLine(ctx context.Context, line *wait.Turns[caller], atOnce int, work func
 }
 
 // view is database.DB.View in the caller's turn.
-func (c *Config) view(ctx context.Context, read func(*database.View) error) error {
+func (c *Config) view(ctx context.Context, read func(context.Context, *database.View) error) error {
 	return c.shares.inTurn(ctx, func() error { return c.DB.View(ctx, read) })
 }
 
