@@ -559,3 +559,48 @@ func TestAWitnessThatRebootedStillTellsOfAStandInThatItNeverSawVote(t *testing.T
 	c.expectProgress()
 	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
 }
+
+// orderBesideASurvivor empties three disks of five, loses a fourth validator, and gives the order without that one.
+// Only statuses pass to and from the survivor, as on a link that is too thin to fetch its blocks in time.
+func orderBesideASurvivor(t *testing.T) (c *cluster, survivor *node, id chain.ID, acceptance api.Acceptance) {
+	c = newCluster(t, 5)
+	survivor = c.nodes[3]
+	id, acceptance = c.payFinally(survivor)
+	c.run(time.Second)
+	c.nodes[4].dead, c.wire = true, nil
+	c.lose = func(p packet) bool { return (p.from == 3 || p.to == 3) && p.data[0] != kindStatus }
+	for v := range chain.Validator(3) {
+		c.start(v, new(store.Memory))
+	}
+	c.run(3 * time.Second)
+	for _, n := range c.nodes[:3] {
+		c.check(n.TrustDisk(4))
+	}
+	return c, survivor, id, acceptance
+}
+
+func TestAnOrderGivesUpNothingOfAValidatorThatIsInTouch(t *testing.T) {
+	t.Parallel()
+	c, _, id, acceptance := orderBesideASurvivor(t)
+	c.run(10 * time.Second)
+	c.expectHalt(c.nodes[:3]...)
+	c.lose = nil
+	c.expectProgress(c.nodes[:4]...)
+	c.expectVerdict(c.nodes[:4], id, acceptance, api.StateFinal)
+}
+
+func TestASurvivorThatIsLostAfterTheOrderMustBeNamedInAnother(t *testing.T) {
+	t.Parallel()
+	c, survivor, _, _ := orderBesideASurvivor(t)
+	survivor.dead = true
+	c.run(5 * time.Second)
+	c.expectHalt(c.nodes[:3]...)
+	c.allowForks = true
+	for _, n := range c.nodes[:3] {
+		absent, refused := errors.AsType[*election.AbsentError](n.TrustDisk(4))
+		c.expect(refused && slices.Equal(absent.Absent, []chain.Validator{3}), "the refusal is %v", absent)
+		c.expect(slices.Contains(n.View().Wait.Unsure, n.Self), "it does not say that it needs an order")
+		c.check(n.TrustDisk(3, 4))
+	}
+	c.expectProgress(c.nodes[:3]...)
+}

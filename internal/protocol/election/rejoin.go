@@ -35,6 +35,8 @@ type rejoin struct {
 	firstCalledBy      time.Duration // calledBy, before anything put it off
 	fence              chain.Round   // 0 until enough witnesses have answered
 	word               word
+	// givenUp says which validators were absent when an operator vouched for the disk.
+	givenUp [chain.MaxValidators]bool
 	// RestartGrace is how long a forced restart waits once it could begin, so that the validators it removed can show that they have gone on.
 	RestartGrace time.Duration
 	// FirstKey is the one that the process began with, at the steady time FirstKeySince.
@@ -172,10 +174,11 @@ func (r *rejoin) mayJoin(round chain.Round) bool { return r.fence != 0 && round 
 
 // maySupport reports whether a candidate's log covers all that we may have forgotten: that is,
 // whether it covers the logs of enough witnesses. They must have passed our fence, so that they
-// can no longer add to a majority of an older round. One witness with a longer log cannot keep us out.
+// can no longer add to a majority of an older round. One witness with a longer log cannot keep us out,
+// unless we go by an operator's word alone.
 func (e *Election) maySupport(candidate raftlog.Place) bool {
 	if e.Sure() {
-		return true
+		return !e.wordPassesOver(candidate)
 	}
 	_, missing := e.testimony(e.witnesses(), e.fence, func(witness *State) bool { return candidate.Compare(witness.Last) >= 0 })
 	return missing == 0
@@ -324,11 +327,14 @@ func (w Wait) LacksMajority(network *chain.Network) bool {
 
 // WaitingFor returns whom we need to hear from before we may vote.
 func (e *Election) WaitingFor() (wait Wait) {
-	if e.Rejoined() || e.Sure() && e.fence != 0 {
+	needsWord := e.word == vouchedFor && e.needsAnotherWord()
+	if e.Rejoined() || e.Sure() && e.fence != 0 && !needsWord {
 		return Wait{}
 	}
 	keepsUp := func(s *State) bool { return !s.DiskStuck } // or it would never pass our fence
-	if _, wait.Missing = e.fenceTestimony(keepsUp); wait.Missing == 0 {
+	if _, wait.Missing = e.fenceTestimony(keepsUp); needsWord {
+		wait.Missing = max(wait.Missing, 1)
+	} else if wait.Missing == 0 {
 		return Wait{}
 	}
 	wait.NoChain = !e.knowsOfChain()
@@ -338,7 +344,9 @@ func (e *Election) WaitingFor() (wait Wait) {
 	}
 	for _, v := range e.Network.Voters() {
 		trust := e.peers.states[v].Trust
-		if v == e.Self {
+		if v == e.Self && needsWord {
+			trust = e.log.Trust
+		} else if v == e.Self {
 			trust = e.word.raise(e.log.Trust)
 		}
 		switch {

@@ -8,6 +8,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/raftlog"
 )
 
 // A word is what an operator has said about the disk, or predatesEpoch has made needless. It is never saved, so it ends with the process.
@@ -53,6 +54,7 @@ var (
 //
 // For a disk that has data, the order says that it has forgotten nothing. An empty disk certainly has, so it is only
 // written off, and every other validator must be heard, unless the operator names it as one to go on without.
+// Either way it gives up only what those hold that are absent now.
 func (e *Election) TrustDisk(without ...chain.Validator) error {
 	absent, empty := e.WaitingFor().Absent, e.log.Trust < chainlog.DiskUnproven
 	unnamed := slices.DeleteFunc(slices.Clone(absent), func(v chain.Validator) bool { return slices.Contains(without, v) })
@@ -62,13 +64,37 @@ func (e *Election) TrustDisk(without ...chain.Validator) error {
 	case empty && len(unnamed) > 0:
 		return &AbsentError{unnamed}
 	case len(absent) > 0:
+		if e.word != vouchedFor {
+			clear(e.givenUp[:])
+		}
 		e.word = vouchedFor
+		for _, v := range absent {
+			e.givenUp[v] = true
+		}
 	case empty:
 		e.word = max(e.word, writtenOff)
 	default:
 		return ErrDiskNotInDoubt
 	}
 	return nil
+}
+
+// wordPassesOver reports whether we are sure only by an order, and a validator that it did not give up has reported more than a log that ends here.
+func (e *Election) wordPassesOver(end raftlog.Place) bool {
+	return e.word == vouchedFor && e.log.Trust < chainlog.DiskProven && slices.ContainsFunc(e.Network.Voters(), func(v chain.Validator) bool {
+		return v != e.Self && !e.givenUp[v] && e.peers.states[v].Last.Compare(end) > 0
+	})
+}
+
+// needsAnotherWord reports whether no witness has all that the order must keep, because its holder has gone since.
+func (e *Election) needsAnotherWord() bool {
+	end := e.log.Raft.Last()
+	for _, p := range e.witnesses() {
+		if !p.DiskStuck && p.Last.Compare(end) > 0 {
+			end = p.Last
+		}
+	}
+	return e.wordPassesOver(end)
 }
 
 // An AbsentError is TrustDisk's refusal to go on from an empty disk while validators that may hold more are absent.
