@@ -109,8 +109,17 @@ func (f *follower) run(ctx context.Context) error {
 	}
 	watchers.Go(func() { f.watchRestarts(ctx, nodes) })
 	watchers.Go(func() { f.watchPendingRestarts(ctx, nodes) })
-	return f.persist(ctx, func(ctx context.Context) error { return f.follow(ctx, nodes) })
+	return f.persist(ctx, func(ctx context.Context) error {
+		for {
+			if err := f.follow(ctx, nodes); !errors.Is(err, errOldSubscription) {
+				return err
+			}
+		}
+	})
 }
+
+// errOldSubscription ends one that is from before a silence, and so can confirm nothing.
+var errOldSubscription = errors.New("the subscription is from before a silence")
 
 // holdsWebhooks reports whether a restart may have undone even final rows.
 func (f *follower) holdsWebhooks() bool {
@@ -169,10 +178,14 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 	group.Go(func() error { return f.write(ctx, writer, events) })
 	group.Go(func() error {
 		known := nodes.Network() // before the event was judged
+		silences := f.freshness.endedSilences()
 		for event, err := range nodes.Follow(ctx, f.subscription(progress.Cursor)) {
+			if err == nil && f.freshness.endedSilences() != silences {
+				return errOldSubscription
+			}
 			unsaved := f.noteConflict(ctx, known, &event, err)
 			if !event.Stale && (err == nil || errors.Is(err, client.ErrReset)) {
-				f.freshness.confirm(known)
+				f.freshness.confirm(known, silences)
 			}
 			if err := errors.Join(err, unsaved); errors.Is(err, client.ErrReset) {
 				return fmt.Errorf("no node in reach has the history that the index needs next: %w", err)

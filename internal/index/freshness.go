@@ -68,6 +68,8 @@ type freshness struct {
 	// confirmed is what the client knew when a current node found nothing against the database's rows.
 	// It is nil until one has, and again after anything that may have hidden a restart: a silence, or other rows.
 	confirmed *chain.Network
+	// silences counts those that have ended.
+	silences uint64
 	// writingSince is zero unless the follower is waiting for the database.
 	writingSince time.Time
 	// ready says that the database has this program's schema and this index's scope.
@@ -168,14 +170,31 @@ func (f *freshness) noteCurrent(at time.Time) {
 	if !at.After(f.heardAt) {
 		return
 	}
-	if f.isSilent() && !f.heardAt.IsZero() {
+	wasSilent := f.isSilent() && !f.heardAt.IsZero()
+	if f.heardAt = at; wasSilent {
 		f.confirmed = nil
 	}
-	f.heardAt = at
+	if wasSilent && !f.isSilent() {
+		f.silences++
+	}
 }
 
-// confirm notes that a current node has found nothing against the rows.
-func (f *freshness) confirm(network *chain.Network) { f.update(func() { f.confirmed = network }) }
+// endedSilences returns how many silences have ended.
+func (f *freshness) endedSilences() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.silences
+}
+
+// confirm notes that a current node has found nothing against the rows, in a subscription that began when so many silences had ended.
+// It counts only if no other has since, because the node's word may have waited in a buffer throughout that one.
+func (f *freshness) confirm(network *chain.Network, silences uint64) {
+	f.update(func() {
+		if f.silences == silences {
+			f.confirmed = network
+		}
+	})
+}
 
 // confirmAt is confirm for a verdict on the rows up to a head. It counts only if the database still ends there.
 func (f *freshness) confirmAt(head chain.Position, network *chain.Network) {

@@ -25,7 +25,7 @@ func TestEventsShowANodeToBeCurrentAsOfWhenTheyWereMade(t *testing.T) {
 				f.notePresent(steadyNow(), &api.Status{Slot: 100})
 				for slot := range chain.Slot(20) {
 					time.Sleep(test.apart)
-					f.confirm(network)
+					f.confirm(network, f.endedSilences())
 					f.hear(&api.Event{Type: api.EventPartial, Header: &chain.Header{Slot: 101 + slot}, Stale: test.stale})
 				}
 				if f.vouchesForLocks(network) != test.vouches {
@@ -41,13 +41,27 @@ func TestAfterASilenceTheRowsMustBeConfirmedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, network := new(freshness), chaintest.NewNetwork(1, 1, 100).Network
 		f.notePresent(steadyNow(), new(api.Status))
-		f.confirm(network)
+		f.confirm(network, f.endedSilences())
 		time.Sleep(silentAfter + time.Second)
 		if f.notePresent(steadyNow(), new(api.Status)); f.vouchesForLocks(network) {
 			t.Error("an answer was enough")
 		}
-		if f.confirm(network); !f.vouchesForLocks(network) {
+		if f.confirm(network, f.endedSilences()); !f.vouchesForLocks(network) {
 			t.Error("it does not vouch for confirmed rows")
+		}
+	})
+}
+
+// Its events may have waited in a buffer while the database hung, and the chain may have been undone since.
+func TestASubscriptionFromBeforeASilenceConfirmsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, network := new(freshness), chaintest.NewNetwork(1, 1, 100).Network
+		f.notePresent(steadyNow(), new(api.Status))
+		subscribed := f.endedSilences()
+		time.Sleep(silentAfter + time.Second)
+		f.notePresent(steadyNow(), new(api.Status))
+		if f.confirm(network, subscribed); f.vouchesForLocks(network) {
+			t.Error("an old event was enough")
 		}
 	})
 }
