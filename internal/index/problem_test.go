@@ -1,15 +1,19 @@
 package index_test
 
 import (
+	"context"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/internal/access"
 	"kestrel/internal/index"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
 )
@@ -52,4 +56,24 @@ func TestAnIndexSaysWhyItCannotFollow(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnIndexThatWaitsForItsFirstNodeBlamesNoRestore(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.node.Finalize(f.Purchase(0, 1, 1))
+		earlier := f.start().catchUp()
+		f.node.Finalize() // One write alone would pass for the new index's own.
+		_ = earlier.catchUp().stop()
+		s := f.start(func(c *index.Config) {
+			c.Nodes.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+		})
+		time.Sleep(300 * time.Millisecond)
+		if status := get[api.IndexStatus](s, "/v1/status"); !status.AsOf.Stale || strings.Contains(status.Problem, "restored") {
+			t.Errorf("stale is %v, and the problem is %q", status.AsOf.Stale, status.Problem)
+		}
+	})
 }

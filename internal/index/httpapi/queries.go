@@ -95,7 +95,10 @@ func healthOf(v *database.View, before, after Health) Health {
 		health.BehindMS = before.BehindMS
 	}
 	if !v.WrittenBetween(&before.Progress, &after.Progress) {
-		health.Stale, health.BehindMS, health.Problem = true, nil, cmp.Or(health.Problem, database.ErrOvertaken.Error())
+		health.Stale, health.BehindMS = true, nil
+		if before.Progress.ChainID != (chain.Hash{}) { // Otherwise the follower had yet to open the database.
+			health.Problem = cmp.Or(health.Problem, database.ErrOvertaken.Error())
+		}
 	}
 	return health
 }
