@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -232,6 +233,59 @@ func TestAnArchiveWithABadSectorInItsDatabaseLetsNobodyPrune(t *testing.T) {
 	})
 }
 
+func TestAnArchiveVouchesForWhatFollowsMoreLostRowsThanItCanList(t *testing.T) {
+	const lost = 4400
+	synctest.Test(t, func(t *testing.T) {
+		w, dir, options := newWorld(0), t.TempDir(), replica.Options{KeepBodies: true, CheckpointEvery: lost + 2}
+		w.source = w.NewNode(replica.Options{})
+		run := func(blocks int) *chaintest.Node {
+			for range blocks {
+				w.source.LockAt(w.source.Seal(true, nil).Seq)
+			}
+			archive := w.NewNodeIn(dir, options)
+			archive.FollowSealed(w.source)
+			archive.Store.Commit()
+			return archive
+		}
+		succeed(t, run(lost).Store.Close())
+		volumes, _ := filepath.Glob(filepath.Join(dir, "volumes", "bodies-*"))
+		old, err := os.ReadFile(volumes[0])
+		succeed(t, err)
+		archive := run(20)
+		t.Cleanup(func() { _ = archive.Store.Close() })
+		succeed(t, archive.Store.Tolerate(func(error) {}))
+		flipBits(t, volumes[0], bytes.Clone(old))
+		seed := New(Config{Store: archive.Store, Replica: archive.Reader, Host: spareHost{archive}, Log: slog.New(slog.DiscardHandler)})
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		running.Go(func() { seed.scrub(t.Context()) })
+		expect := func(bodiesFrom, bodiesTo uint64) {
+			t.Helper()
+			var held wantHeld
+			held.Read(chain.NewDecoder(seed.answerHeld(&wantHeld{replica.Archived{Blocks: 1, Bodies: bodiesFrom}})))
+			if want := (replica.Archived{Blocks: lost + 21, Bodies: bodiesTo}); held.Archived != want {
+				t.Fatalf("asked about sub-blocks from %d on, it holds up to %+v, want %+v", bodiesFrom, held.Archived, want)
+			}
+		}
+		time.Sleep(3 * time.Minute)
+		for range 8 { // The list holds other rows each time.
+			time.Sleep(20 * time.Second)
+			synctest.Wait()
+			for from := uint64(1); from <= lost; from += 200 {
+				expect(from, from)
+			}
+			expect(lost+1, lost+21)
+		}
+		file, err := os.OpenFile(volumes[0], os.O_WRONLY, 0)
+		succeed(t, err)
+		_, err = file.Write(old)
+		succeed(t, errors.Join(err, file.Close()))
+		time.Sleep(3 * time.Minute)
+		synctest.Wait()
+		expect(1, lost+21)
+	})
+}
+
 // awaitArchive runs the source as validator 0, and the skipper as validator 1, which is busy at first.
 // Their archive answers only once it is stored in the result.
 func (w *world) awaitArchive(t *testing.T) (skipper *host, peers *[3]*Backfill, archive *atomic.Pointer[Backfill]) {
@@ -425,6 +479,6 @@ func TestAnArchiveThatHasYetToReadItsHistoryBackLetsNobodyPrune(t *testing.T) {
 // checkedSeed returns the Backfill of an archive that has read its history back.
 func checkedSeed(archive *chaintest.Node) *Backfill {
 	seed := New(Config{Store: archive.Store, Replica: archive.Reader, Host: spareHost{archive}, Log: slog.New(slog.DiscardHandler)})
-	seed.scrubbed.Store(new(archive.Store.DamageChanges()))
+	seed.scrubbed.Store(new(archive.Store.DamageNews()))
 	return seed
 }

@@ -124,7 +124,7 @@ type Backfill struct {
 	// own and reports say what this validator and each other holds.
 	own     atomic.Pointer[report]
 	reports [chain.MaxValidators]atomic.Pointer[report]
-	// scrubbed is what Store.DamageChanges was when the last whole scrub began, or nil.
+	// scrubbed is what Store.DamageNews was when the last whole scrub began, or nil.
 	scrubbed   atomic.Pointer[int64]
 	rereadings rereadings
 }

@@ -18,7 +18,7 @@ const (
 // Until then it cannot know what it lacks, and counts as no holder.
 func (b *Backfill) Checked() bool {
 	changes := b.scrubbed.Load()
-	return changes != nil && *changes == b.Store.DamageChanges()
+	return changes != nil && *changes == b.Store.DamageNews()
 }
 
 func (b *Backfill) awaitsScrub() bool { return !b.Checked() || b.rereadings.owed() }
@@ -26,7 +26,7 @@ func (b *Backfill) awaitsScrub() bool { return !b.Checked() || b.rereadings.owed
 // scrub reads the store round and round, so that damage is mended while other nodes still have that history.
 func (b *Backfill) scrub(ctx context.Context) {
 	for ctx.Err() == nil {
-		changes := b.Store.DamageChanges()
+		changes := b.Store.DamageNews()
 		if b.rereadings.beginScrub(); !b.scrubOnce(ctx) {
 			wait.For(ctx, scrubPause)
 			continue

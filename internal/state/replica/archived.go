@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"math"
+	"slices"
 	"sort"
 
 	"kestrel/internal/state/store"
@@ -153,24 +154,33 @@ func (r *Reader) HeldFrom(a Archived) Archived {
 	if !r.options.KeepBodies || r.options.bodiesKept() != 0 || r.unsurveyed() != 0 {
 		return a
 	}
-	unbrokenFrom := func(seq uint64) uint64 {
+	listed, lastUnlisted := r.store.AllDamage()
+	unbrokenFrom := func(seq uint64, bodies bool) uint64 {
 		first, end := r.heldRun(v, seq)
 		if first != seq {
 			return seq
 		}
-		for _, key := range r.store.Damaged() {
-			if damaged, ok := seqOf(key); ok && damaged >= seq {
+		// Damaged sub-blocks must not hold back a validator that has pruned its own, and so cannot mend them.
+		matters := func(key store.Key) bool {
+			damaged, ok := seqOf(key)
+			return ok && damaged >= seq && (bodies || key.Table != store.Wholes)
+		}
+		if slices.ContainsFunc(lastUnlisted, matters) {
+			return seq
+		}
+		for _, key := range listed {
+			if damaged, _ := seqOf(key); matters(key) {
 				end = min(end, damaged)
 			}
 		}
 		return end
 	}
-	whole := sort.Search(int(unbrokenFrom(a.Bodies)-a.Bodies), func(i int) bool {
+	whole := sort.Search(int(unbrokenFrom(a.Bodies, true)-a.Bodies), func(i int) bool {
 		_, last, _ := r.store.BoundsUpTo(store.Bodiless, a.Bodies+uint64(i))
 		return last >= a.Bodies
 	})
 	if r.store.Err() != nil {
 		return a
 	}
-	return Archived{unbrokenFrom(a.Blocks), a.Bodies + uint64(whole)}
+	return Archived{unbrokenFrom(a.Blocks, false), a.Bodies + uint64(whole)}
 }

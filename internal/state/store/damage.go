@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -54,6 +55,14 @@ type unreadable struct{ error }
 
 func (u unreadable) Unwrap() error { return u.error }
 
+// ceilings hold the highest number of some rows for each table.
+type ceilings map[Table]uint64
+
+func (c ceilings) cover(key Key) bool {
+	n, ok := c[key.Table]
+	return ok && key.N <= n
+}
+
 type damageList struct {
 	// report is nil until Tolerate.
 	report func(error)
@@ -61,6 +70,11 @@ type damageList struct {
 	keys   atomic.Pointer[[]Key]
 	// changes counts the times that a row has joined or left the list.
 	changes atomic.Int64
+	// news counts the times that a row was mended, or was found damaged above the unlisted ones of its table. newsAtScrub is what it was when the latest Scrub began.
+	news        atomic.Int64
+	newsAtScrub int64
+	// unlisted bounds the damaged rows that have no place in the list. unlistedAnew is the same since the latest Scrub began, and replaces it when that has read everything.
+	unlisted, unlistedAnew ceilings
 	// goneAt says from when the value of a listed row counts as gone, if its reads go on failing as the latest did.
 	goneAt map[Key]time.Time
 }
@@ -75,6 +89,7 @@ func (s *Store) Tolerate(report func(error)) error {
 	s.damage.keys.Store(&keys)
 	s.damage.changes.Store(int64(len(keys)))
 	s.damage.report, s.damage.goneAt = report, map[Key]time.Time{}
+	s.damage.unlisted, s.damage.unlistedAnew = ceilings{}, ceilings{}
 	return err
 }
 
@@ -96,7 +111,46 @@ func (s *Store) Damaged() []Key {
 // DamageChanges returns a number that rises whenever a row joins or leaves those.
 func (s *Store) DamageChanges() int64 { return s.damage.changes.Load() }
 
-// IsDamaged reports whether a row is among those.
+// DamageNews is like DamageChanges, but stands still while lost rows only take turns in a list that is too short for them.
+func (s *Store) DamageNews() int64 { return s.damage.news.Load() }
+
+// AllDamage returns what Damaged does, and for each table that has more such rows than are listed, the last of those. Any row before that may be damaged too.
+func (s *Store) AllDamage() (listed, lastUnlisted []Key) {
+	s.damage.mu.Lock()
+	defer s.damage.mu.Unlock()
+	for table, n := range s.damage.unlisted {
+		lastUnlisted = append(lastUnlisted, Key{Table: table, N: n})
+	}
+	return s.Damaged(), lastUnlisted
+}
+
+// leaveUnlisted needs the lock.
+func (d *damageList) leaveUnlisted(key Key) {
+	d.unlisted[key.Table], d.unlistedAnew[key.Table] = max(d.unlisted[key.Table], key.N), max(d.unlistedAnew[key.Table], key.N)
+}
+
+func (d *damageList) mayBeUnlisted(key Key) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.unlisted.cover(key)
+}
+
+// beginScrub reports whether there has been news since the last one began.
+func (d *damageList) beginScrub() (news bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	before := d.newsAtScrub
+	d.newsAtScrub, d.unlistedAnew = d.news.Load(), ceilings{}
+	return d.newsAtScrub != before
+}
+
+func (d *damageList) endScrub() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unlisted = maps.Clone(d.unlistedAnew)
+}
+
+// IsDamaged reports whether a row is listed.
 func (s *Store) IsDamaged(t Table, n uint64) bool {
 	return slices.Contains(s.Damaged(), Key{Table: t, N: n})
 }
@@ -141,12 +195,19 @@ func (s *Store) relist(key Key, failure error) error {
 	if i >= 0 || room {
 		s.damage.noteCause(key, failure)
 	}
+	mended, found := failure == nil && i >= 0, failure != nil && i < 0
+	if mended || found && !s.damage.unlisted.cover(key) {
+		s.damage.news.Add(1)
+	}
 	switch {
-	case failure == nil && i >= 0:
+	case mended:
 		keys = slices.Delete(keys, i, i+1)
-	case failure != nil && i < 0 && room:
+	case found && room:
 		keys = append(keys, key)
 		s.damage.report(failure)
+	case found:
+		s.damage.leaveUnlisted(key)
+		return nil
 	default:
 		return nil
 	}
@@ -163,6 +224,7 @@ func (s *Store) makeRoom(table Table) error {
 		if surplus > 0 && sharePlaces(key.Table, table) {
 			surplus--
 			delete(s.damage.goneAt, key)
+			s.damage.leaveUnlisted(key)
 		} else {
 			kept = append(kept, key)
 		}

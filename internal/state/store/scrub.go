@@ -34,13 +34,15 @@ type Scrub struct {
 	// changes is what DamageChanges was when the list was last found full, and changedAt since when.
 	changes   int64
 	changedAt time.Time
+	// confirms says that it follows news of damage, so that the node waits for its end. It then makes no room for rows that have had their turn in the list.
+	confirms bool
 }
 
-// Scrub returns one that is at the first row. It belongs to one goroutine.
-func (s *Store) Scrub() *Scrub { return &Scrub{store: s} }
+// Scrub returns one that is at the first row. It belongs to one goroutine, and takes the place of any earlier one.
+func (s *Store) Scrub() *Scrub { return &Scrub{store: s, confirms: s.damage.beginScrub()} }
 
 // Step reads a few more rows, and returns their cost in bytes and whether any are left.
-// It stands still while no more damage could be listed. A failure of the store stops the node by way of Store.Err.
+// It stands still at damage that cannot be listed. A failure of the store stops the node by way of Store.Err.
 func (c *Scrub) Step() (cost int, more bool) {
 	s := c.store
 	if s.database == nil {
@@ -64,8 +66,8 @@ func (c *Scrub) Step() (cost int, more bool) {
 	}
 	// It goes right up to an error. If it stayed back, new rows would hide that now and then, and its patience would begin anew.
 	for _, row := range rows {
-		if c.awaitsRoom(row.Table) || cost >= scrubBytes {
-			return max(cost, scrubBytes), true
+		if cost >= scrubBytes {
+			return cost, true
 		}
 		if seriesOf[row.Table] != "" {
 			if row.N > c.endOf(row.Table) {
@@ -83,7 +85,10 @@ func (c *Scrub) Step() (cost int, more bool) {
 	if failure != nil {
 		return max(cost, scrubBytes), true
 	}
-	return cost, len(rows) == scrubRows
+	if more = len(rows) == scrubRows; !more && c.skipped == nil {
+		s.damage.endScrub()
+	}
+	return cost, more
 }
 
 // endOf returns the number that a table's last row had when the Scrub came to it.
@@ -112,15 +117,16 @@ func (c *Scrub) outOfPatience() bool {
 // Skipped returns the error for which it has left out rows that it cannot name, or nil.
 func (c *Scrub) Skipped() error { return c.skipped }
 
-func (c *Scrub) awaitsRoom(table Table) bool {
-	if seriesOf[table] == "" || hasRoom(c.store.Damaged(), table) {
+// awaitsRoom is for a row that cannot be read.
+func (c *Scrub) awaitsRoom(key Key) bool {
+	if s := c.store; hasRoom(s.Damaged(), key.Table) || s.IsDamaged(key.Table, key.N) || c.confirms && s.damage.mayBeUnlisted(key) {
 		return false
 	}
 	if changes := c.store.DamageChanges(); changes != c.changes {
 		c.changes, c.changedAt = changes, time.Now()
 	}
 	if time.Since(c.changedAt) >= fullPatience {
-		_ = c.store.makeRoom(table) // A failure stops the node by way of Store.Err.
+		_ = c.store.makeRoom(key.Table) // A failure stops the node by way of Store.Err.
 	}
 	return true
 }
@@ -128,7 +134,7 @@ func (c *Scrub) awaitsRoom(table Table) bool {
 // Failing reports whether its latest read met an error of the machine.
 func (c *Scrub) Failing() bool { return !c.failingSince.IsZero() || !c.stuckSince.IsZero() }
 
-// read is Store.committed, but at first returns an error of the machine as it is, and does not list the row.
+// read is Store.committed, but at first returns an error of the machine as it is, and does not list the row. So it does while it waits for room.
 func (c *Scrub) read(key Key) (value []byte, failure error) {
 	s := c.store
 	if err := s.use("read", func() error { value, failure = s.engine.Get(key); return nil }); err != nil {
@@ -143,6 +149,9 @@ func (c *Scrub) read(key Key) (value []byte, failure error) {
 		c.failingSince = time.Now()
 		return nil, failure
 	case time.Since(c.failingSince) < scrubPatience:
+		return nil, failure
+	}
+	if c.awaitsRoom(key) {
 		return nil, failure
 	}
 	return s.committed(key)
