@@ -3,6 +3,7 @@ package backfill
 import (
 	"context"
 	"encoding/binary"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -53,6 +54,13 @@ func (b *Backfill) watchArchives(ctx context.Context, archives *seeds) {
 	warning, stuck := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: time.Minute}
 	var unheldBefore uint64
 	defer archives.client.CloseIdleConnections()
+	var listening sync.WaitGroup
+	defer listening.Wait()
+	listening.Go(func() { // An archive that hangs must not keep the other validators' word from counting.
+		for wait.For(ctx, archivedInterval) {
+			b.Replica.SetAwaited(b.awaitedByPeers())
+		}
+	})
 	for wait.For(ctx, archivedInterval) {
 		unheld := b.Replica.LastUnheld()
 		archived := b.Replica.SkipUnheld(replica.Archived{})

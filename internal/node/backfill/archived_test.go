@@ -445,6 +445,36 @@ func TestAWaitForAnArchiveSaysSoAndEndsWithItsReturn(t *testing.T) {
 	}
 }
 
+func TestSubBlocksThatNobodyAwaitsAreNotMissingWhileTheArchiveHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		w.skipper, w.detail = w.NewNode(replica.Options{CheckpointEvery: 2, Retain: 4, AwaitArchives: true}), inBrief
+		w.skip(t, 20)
+		w.add(t, w.gap(t), 1000) // It has yet to hear from the others.
+		w.detail = withBodies
+		for seq := uint64(21); seq <= w.skipper.Tips().Final.Seq; seq++ {
+			hash, _ := w.source.FinalHash(seq)
+			pieces, err := decodeAnswer(w.skipper.Reader, w.answer(seq), seq, hash)
+			succeed(t, errors.Join(err, w.skipper.FillBodies(&pieces[0].Whole)))
+		}
+		b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Mesh: pair{&host{self: 1}}, Seeds: []string{"http://archive"}, Log: slog.New(slog.DiscardHandler)})
+		b.guests.archives.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+			<-r.Context().Done()
+			return nil, r.Context().Err()
+		})
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		running.Go(func() { b.watchArchives(t.Context(), b.guests.archives) })
+		for _, awaited := range []uint64{11, 10} { // It lacks the sub-blocks of block 10.
+			b.reports[0].Store(&report{final: 24, Holdings: replica.Holdings{RetainBodies: 4, Bodies: replica.Reach{Any: awaited}}})
+			time.Sleep(2 * archivedInterval)
+			if synctest.Wait(); (w.skipper.Missing() == 0) != (awaited == 11) {
+				t.Errorf("another keeps sub-blocks from block %d on, and it says that it lacks %d", awaited, w.skipper.Missing())
+			}
+		}
+	})
+}
+
 func TestARemovalCountsTheBlocksThatAwaitAnArchive(t *testing.T) {
 	w := newWorld(0)
 	w.source = w.NewNode(replica.Options{CheckpointEvery: 2, Retain: 30, AwaitArchives: true})

@@ -91,12 +91,25 @@ func (r *Reader) heldRun(v *view, seq uint64) (first, end uint64) {
 
 // SetArchived lets pruning go so far, and no further. It returns how many blocks that keeps beyond the retention.
 func (r *Reader) SetArchived(c ArchiveCheck) (overdue uint64) {
-	c.Awaited.Blocks = min(c.Awaited.Blocks, c.Awaited.Bodies) // Sub-blocks are kept only with their blocks.
+	c.Awaited = c.Awaited.withBlocks()
 	r.archived.Store(&c)
 	_, bodies := r.firstSpared()
 	final := r.Tips().Final.Block
 	return final - min(final, bodies+r.options.bodiesKept())
 }
+
+// SetAwaited renews that part of the latest check.
+func (r *Reader) SetAwaited(a Awaited) {
+	for {
+		old, c := r.archived.Load(), r.archiveCheck()
+		if c.Awaited = a.withBlocks(); r.archived.CompareAndSwap(old, &c) {
+			return
+		}
+	}
+}
+
+// withBlocks allows for sub-blocks being kept only with their blocks.
+func (a Awaited) withBlocks() Awaited { return Awaited{min(a.Blocks, a.Bodies), a.Bodies} }
 
 // archiveCheck returns the latest. Before the first, nothing is archived, and everything is awaited.
 func (r *Reader) archiveCheck() ArchiveCheck {

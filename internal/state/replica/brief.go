@@ -120,11 +120,14 @@ func (r *Writer) lockBodies(header *chain.Header) {
 // ArchiveLag is how long after its stream an archive may get a partial block's sub-blocks, before they count as missing.
 const ArchiveLag = 10 * time.Second
 
-// bodilessBlocks returns how many blocks lie from the first partial block without sub-blocks to the last, apart from those that are lost.
+// bodilessBlocks returns how many blocks lie from the first partial block without sub-blocks to the last, apart from those that are lost, or 0 if none is wanted any more.
 func (r *Reader) bodilessBlocks() uint64 {
 	upTo := uint64(math.MaxUint64)
 	if locked := r.Tips().Locked.Seq; r.options.WantBodies { // An archive's always come a little after its stream.
 		upTo = locked - min(locked, uint64(ArchiveLag/chain.PartialInterval))
+	}
+	if last := r.LastBodiless(upTo); last != nil && !r.wantsBodies(last.Block) {
+		return 0 // Such rows stay for as long as their blocks await an archive.
 	}
 	return r.bodilessBetween(r.Lost().Through, upTo)
 }
