@@ -16,6 +16,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/protocol/chaintime"
 	"kestrel/internal/state/store"
 )
 
@@ -43,7 +44,8 @@ func startOnStoredFolder(t *testing.T, stored string, latest bool) {
 		t.Fatalf("no stored folder has the present format: %v", err)
 	}
 	time.Sleep(2 * storedFolderAge)
-	n := newNetworkIn(t, dir, 1)
+	// The chain has stood still since the folder was saved, and by default would resume at most a day later.
+	n := newNetworkIn(t, dir, 1, func(_ int, config *Config) { config.MaxClockJump = chaintime.NoJumpLimit })
 	n.nonce = 100
 	n.expectPaid(0, 1)
 	n.pay(0, 0)
