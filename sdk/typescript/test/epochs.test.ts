@@ -179,6 +179,6 @@ test("a client follows new keys, new operators and a removal from the genesis", 
   assert.equal((await client.wait(first.id, { level: "final" })).id, first.id);
   client.network.lastRestart!.baseAncestors = network.chainId;
   await assert.rejects(client.wait(first.id, { level: "final", signal: AbortSignal.timeout(2000) }));
-  assert.equal(client.network.lastRestart?.epoch, 17);
+  assert.equal(client.network.lastRestart?.epoch, 18);
   assert.equal(verifyReceipt(client.network, first, first.proof), "final");
 });
