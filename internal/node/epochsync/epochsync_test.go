@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"testing"
 
 	"kestrel/chain"
@@ -527,5 +528,36 @@ func TestOnlyAVoterThatHasLockedItsRestartsBeginningStopsTheShorterSide(t *testi
 		if stopped := removed.Obstacle() != nil; stopped != c.stops {
 			t.Errorf("after a call from %s, the removed side says %v", name, removed.Obstacle())
 		}
+	}
+}
+
+// One that began from a snapshot shows a lock for which it has not voted.
+func TestAKeptValidatorStopsTheShorterSideWithTheVotesOfOthers(t *testing.T) {
+	network := chaintest.NewNetwork(7, 2, 1000)
+	kept, removed := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	finalize(network, removed)
+	kept.FollowSealed(removed)
+	var removals []chain.Edit
+	for v := range chain.Validator(4) {
+		removals = append(removals, chain.Edit{Kind: chain.RemoveValidator, Validator: 3 + v})
+	}
+	restart := network.RestartProof(kept.LatestLock(), 1, removals...)
+	finalize(network, removed, *network.Wrap(removed.ValidatorsAct(network.Rekey(6))))
+	removed.EnterEpoch()
+	finalize(network, removed)
+	if err := kept.Learn(restart); err != nil {
+		t.Fatal(err)
+	}
+	kept.EnterEpoch()
+	for range 10 {
+		kept.Seal(true, nil)
+	}
+	finalize(network, kept)
+	const caller = 2
+	if slices.ContainsFunc(kept.Beginning().Votes, func(v chain.Vote) bool { return v.Voter == caller }) {
+		t.Fatal("the caller has voted")
+	}
+	if call(t, kept, removed, removed.Network().Key(caller), removed.Network().Key(3), new(taker)); removed.Obstacle() == nil {
+		t.Error("the removed side runs on")
 	}
 }

@@ -169,12 +169,13 @@ func (r *Reader) LearnFromAnyone(proofs chain.EpochProofs, beginning *chain.Cert
 }
 
 // LearnFromVoter is LearnFromAnyone for a validator that holds a key, and says that it has locked up to a seq since the restart with this digest.
-// It is believed about the branch on which its own vote in the certificate was cast, which this node could tell only once it had locked as much.
+// It is believed about the branch on which the certificate's votes were cast, which this node could tell only once it had locked as much.
+// Its own need not be among them: it may have been slow, or have begun from a snapshot.
 func (r *Reader) LearnFromVoter(proofs chain.EpochProofs, beginning *chain.Certificate, key chain.PublicKey, restart chain.Hash, locked uint64) error {
 	return r.learnUnless(proofs, beginning, ErrOutrun, func(next *chain.Network) bool {
 		seat, seated := r.Network().SeatOf(key)
-		voted := seated && next.HasBegun(beginning) && next.Key(seat) == key && slices.ContainsFunc(beginning.Votes, func(v chain.Vote) bool { return v.Voter == seat })
-		vouched := voted && restart == next.BegunBy() && locked >= beginning.Seq && beginning.Seq > r.published.Load().locked
+		kept := seated && next.Key(seat) == key
+		vouched := kept && next.HasBegun(beginning) && restart == next.BegunBy() && locked >= beginning.Seq && beginning.Seq > r.published.Load().locked
 		return !vouched && r.goesOnWithout(next)
 	})
 }
