@@ -11,7 +11,17 @@ The proposer has its copy first, and names it. Some of the others then ask the o
 That reading stays until a newer sub-block replaces it, while the link is idle. The payments that are held then reach their 500 ms, and are refused.
 
 **What was tried.** Asking the owner last cured 3 of 12 failing seeds, which any change might. Cutting at 16 payments while only this lane is late cured 11.
-It was not judged on other seeds or at full load, where smaller sub-blocks cost processor time, so it was not kept. It is the next thing to try.
+It has since been judged on f32c6689, with "late" as a lane delay over 60 ms while the links are not busy and the other lanes not full. It cured all four traced seeds. On fresh ones:
+
+| runs | row | without | with |
+|---|---|---|---|
+| `hot-lane-large`, seeds 501 to 550 and 1001 to 1300 | too little carried | 72 of 350 | 18 of 350 |
+| the same | unfair | 14 of 350 | 28 of 350 |
+| `hot-lane`, `overload-uplink` and the three `thin` kinds, 50 seeds each | any miss | 37 of 250 | 36 of 250 |
+| `4-links-shrink`, `tight-links` and `region-squeezed` at full load, 2 seeds each | all | | within the noise |
+
+It was not kept. Unfair runs grew in both sets of seeds (from 2 to 6, and from 12 to 22), although each rise is within the scorecard's noise. The other kinds were not run, nor did 1,000 fresh seeds of `relays`, which show the bug itself, run to the end.
+The next thing to try is to trace an unfair run, such as seed 1025.
 
 **The other seeds** were only read, and not traced to the end.
 
