@@ -156,9 +156,8 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 			}
 			f.noteBytes(l)
 			f.refreshLock(ctx, &event)
-			err = f.take(event)
-			lookout.Heard(&event, uptime())
-			if err == nil {
+			if err = f.take(event); err == nil {
+				lookout.Heard(&event, uptime()) // An event that was refused is no step forward.
 				err = f.afterEvent()
 			}
 			silence.Reset(lookout.Stretch(patience))

@@ -232,6 +232,33 @@ func TestFollowSaysWhenACurrentChainIsFarShorterThanWhatWasFinal(t *testing.T) {
 	}
 }
 
+// The short node calls itself current, and says nothing until its first heartbeat. The other is ahead of it, and so looks better.
+func TestASilentNodeDoesNotHideAnothersConflict(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		undone, short, chosen := f.Nodes[0], f.NewNode(replica.Options{}), f.NewNode(replica.Options{})
+		undone.Finalize()
+		short.Follow(undone.Node)
+		chosen.Follow(undone.Node)
+		undone.Finalize(f.Purchase(0, 1, 1))
+		for range 10 {
+			undone.Finalize()
+			chosen.Finalize()
+			chosen.Finalize()
+		}
+		c, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{f.Serve(chosen, rpc.Limits{}).URL, f.Serve(short, rpc.Limits{}).URL}})
+		must(t, err)
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		defer cancel()
+		for _, err = range c.Follow(ctx, api.SubscribeParams{Cursor: api.Cursor(undone.Start().String())}) {
+		}
+		if !errors.Is(err, client.ErrConflict) {
+			t.Errorf("it ended with %v", err)
+		}
+	})
+}
+
 func TestFollowDoesNotBelieveAStaleNodeThatContradictsIt(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, 1)
