@@ -15,12 +15,13 @@ It has since been judged on f32c6689, with "late" as a lane delay over 60 ms whi
 
 | runs | row | without | with |
 |---|---|---|---|
+| `relays`, which shows this bug, seeds 200001 to 201000 | needless refusal | 49 of 1,000 | 7 of 1,000 |
 | `hot-lane-large`, seeds 501 to 550 and 1001 to 1300 | too little carried | 72 of 350 | 18 of 350 |
 | the same | unfair | 14 of 350 | 28 of 350 |
 | `hot-lane`, `overload-uplink` and the three `thin` kinds, 50 seeds each | any miss | 37 of 250 | 36 of 250 |
 | `4-links-shrink`, `tight-links` and `region-squeezed` at full load, 2 seeds each | all | | within the noise |
 
-It was not kept. Unfair runs grew in both sets of seeds (from 2 to 6, and from 12 to 22), although each rise is within the scorecard's noise. The other kinds were not run, nor did 1,000 fresh seeds of `relays`, which show the bug itself, run to the end.
+So it mostly cures the bug, but it has not been kept yet. Unfair runs grew in both sets of seeds (from 2 to 6, and from 12 to 22), although each rise is within the scorecard's noise. The other kinds were not run.
 The next thing to try is to trace an unfair run, such as seed 1025.
 
 **The other seeds** were only read, and not traced to the end.
