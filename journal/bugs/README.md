@@ -8,10 +8,12 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [After a restart, subscribers and the index were told that undone payments were final](abandoned-rows-become-final.md)
 - [An abandoned node could not be read if the chosen side had an epoch with its number](abandoned-side-with-the-same-epoch-number-cannot-be-read.md)
 - [Archives in place of most disks resumed the chain past a read node](archive-copy-resumes-chain-past-a-read-node.md)
+- [A backup from a start that only waited passed for the disk](backup-from-a-wait-passes-for-the-disk.md)
 - [Backups resumed the chain without an order while a read node was down](backups-resume-while-a-read-node-is-down.md)
 - [Backups on rebuilt hosts carried on an old epoch](backups-without-records-carry-on-old-epoch.md)
 - [Clients that had verified a restart went on following the side that it ended](clients-follow-the-side-they-know-is-undone.md)
 - [A read node crashed during its hand-back, and backups resumed the chain without the rest](copies-forget-a-proven-read-node.md)
+- [A backup that was restored to another path kept the permission for a first start](copy-in-another-folder-keeps-the-permission.md)
 - ["Most disks are lost" gave up blocks that a read node held, and ended in a fork](disk-trust-then-fork-halt.md)
 - [A disk that had been found old still counted as its own proven witness](distrusted-disk-is-its-own-witness.md)
 - [A restart was drafted without a slow node that held the last payments](draft-leaves-out-a-slow-node.md)
@@ -30,6 +32,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A record that could not be written made a backup pass for the current disk](full-record-volume-hides-a-copy.md)
 - [`act submit` gave a restart to read nodes, which can neither begin it nor hold it back](held-back-restart-captures-the-named-read-node.md)
 - [The holder of a half-sent restart called blocks final that the chain then replaced](held-back-restart-tells-subscribers-final.md)
+- [Removed validators ran on beside a kept one that had loaded a snapshot](kept-validator-from-a-snapshot-stops-nobody.md)
 - [A new fork below the settled seq halted nobody](known-fork-below-settled-seq.md)
 - [A fork went unnoticed on the side that had changed its validators](known-fork-unnoticed-after-change.md)
 - [Founders who were all prepared again ran a second chain](known-founders-prepared-again.md)
@@ -51,14 +54,18 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A hand-back took the losing side of a settled fork, and gave up the chosen side's read node](losing-read-node-outruns-the-chosen-in-a-handback.md)
 - [The losing side's proof of an epoch stopped a settled chain](losing-side-proof-halts-settled-chain.md)
 - [A witness that lost its disk forgot that a validator had moved](moved-and-back-past-an-emptied-witness.md)
+- [A disk that had moved and come back was a witness for other old disks](moved-disk-is-a-witness.md)
 - [A validator that moved, needed `disk trust` and moved back proved an old disk](moved-trusted-and-back.md)
 - [No evidence was kept against a seat's next key](no-evidence-against-a-seats-next-key.md)
 - [A read node could not hand its blocks back across two changes of validators](no-handback-across-two-changes.md)
 - [Below the seq of a settled fork, `disk trust` gave up what a linked read node held](no-handback-below-the-settled-seq.md)
 - [After a change of validators, nothing was handed back if all disks were lost](no-handback-if-all-disks-are-lost-after-a-change.md)
+- [An order on a known copy went on without an absent validator that nobody had named](order-on-a-copy-passes-over-an-absent-validator.md)
+- [An order undid the final blocks of a validator that was in touch](order-passes-over-a-validator-in-touch.md)
 - [A restart that the chain had outrun leaked over a link, and stopped that chain](outrun-restart-leaks-over-a-link.md)
 - [Overruling did nothing if the restart had named the next epoch](overrule-without-skip-halts-chain.md)
 - [A restart that had been overruled still began when a validator lost its disk](overruled-restart-captures-empty-disk.md)
+- [A sub-block of an overruled restart entered the chain that had overruled it](overruled-restarts-sub-block-enters-the-chain.md)
 - [A late restart began because its only validator was frozen while it waited for calls](paused-holder-begins-a-late-restart.md)
 - [The validators halted on a fork, and their read nodes did not](read-nodes-do-not-halt-if-both-sides-changed.md)
 - [A record on a read-only volume vouched for a backup of an ended epoch](read-only-record-vouches-for-a-backup.md)
@@ -72,6 +79,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [`forks-settled-through` made abandoned validators run their chain again](setting-revives-an-abandoned-side.md)
 - [With the setting, two sides that had both changed their validators ran on for ever](settled-loser-runs-on-if-both-sides-changed.md)
 - [With the setting, both sides of a fork ran on if just one had changed its validators](settled-loser-runs-on-if-one-side-changed.md)
+- [Removed validators ran on beside a restart that had begun under an earlier build](shorter-side-runs-on-beside-a-restart-with-its-epoch.md)
 - [After a fork, the side that had heard of the other's change of validators could not be chosen](side-that-heard-the-others-change-cannot-be-chosen.md)
 - [After both sides of a fork had changed their validators, the shorter side ran on](side-that-is-behind-runs-on-after-a-fork.md)
 - [The wait for read nodes ran out while a copy of the disk loaded](slow-start-resumes-a-copy-past-a-read-node.md)
@@ -128,6 +136,8 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [An archive kept asking the seed that lacked a damaged row](mend-never-asks-a-second-node.md)
 - [A folder that had been mended was set aside at the next start](mended-folder-is-set-aside.md)
 - [After resuming from an archive, `kestrel_missing_blocks` never returned to 0](missing-blocks-for-good-after-an-archive.md)
+- [Old damage in an archive stopped all pruning for good](much-old-damage-stops-all-pruning.md)
+- [A new disk counted as missing what nobody awaited](new-disk-misses-what-nobody-awaits.md)
 - [Replacing disks lost the blocks that validators kept for their archive](new-disks-lose-what-awaits-the-archive.md)
 - [No validator could be removed after the chain had resumed from an archive](no-removal-after-resuming-from-an-archive.md)
 - [A validator without a vote could call blocks lost before all had reported](non-voter-gives-up-holes-early.md)
@@ -145,10 +155,13 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [Replacing the validators by the runbook lost the old final blocks](removed-validators-take-history.md)
 - [The draft of a restart counted missing payments as held](restart-draft-counts-missing-payments-as-held.md)
 - [A restart removed the last holder of the history without a word](restart-removes-the-last-holder.md)
+- [An archive let validators prune what it had not read back](restarted-archive-vouches-unread.md)
 - [`retain = 720.0` meant 720 nanoseconds](retain-decimal-is-nanoseconds.md)
+- [The search for damage could chase a busy chain for ever](scrub-chases-a-busy-chain.md)
 - [The scrub could wait at a bad sector for ever](scrub-never-reports-a-bad-sector.md)
 - [The scrub stopped a node at a bad sector in the database](scrub-stops-the-node-at-a-bad-sector.md)
 - [Subscribers waited only for a node's first damaged row](second-damaged-row-is-not-waited-for.md)
+- [Settling a fork by the runbook left the old history on no node](settling-a-fork-empties-the-archive.md)
 - [A new key, or a restart without a silent validator, removed the last holder of the history](silent-or-rekeyed-holder-is-removed.md)
 - [A validator reported nothing missing while it lacked the hashes of skipped blocks](skipped-hashes-are-not-missing.md)
 - [An archive with two slow seeds never got its history](slow-seeds-never-fill-an-archive.md)
@@ -164,24 +177,31 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [`verify` called a sound folder damaged after its retention was raised](verify-calls-pruned-damaged.md)
 - [`verify` called the losing side's sound folder false](verify-calls-the-losing-side-false.md)
 - [`verify` failed on a sound archive that had begun on a validator's folder](verify-fails-on-an-archive-that-began-as-a-validator.md)
+- [`verify --from` passed a folder whose index was damaged](verify-from-skips-the-index.md)
 - [`verify --node` gave up at a node with the shipped rate limit](verify-gives-up-at-the-shipped-rate-limit.md)
 - [`verify --node` vouched for signed payments that the node did not hold](verify-node-passes-without-bodies.md)
 - [`verify --node` timed out on a busy chain](verify-node-times-out.md)
 - [`verify` passed a damaged archive](verify-passes-damaged-archive.md)
 - [`verify` could not open a read-only snapshot](verify-read-only-snapshot.md)
 - [`verify` left out the last minute in silence](verify-skips-last-minute.md)
+- [A wait for an archive gave a false reason, or none](wait-for-an-archive-gives-a-false-reason.md)
 
 ## Strangers
 
+- [During a halt, requests to add webhooks blocked all queries with the same token](adding-webhooks-blocks-queries.md)
 - [A source's batches of payments waited behind its batches of blocks](block-batches-starve-payment-batches.md)
 - [A few subscriptions made a node hold gigabytes](catch-up-subscriptions-ignore-backlog-limits.md)
 - [The clients printed a token that was given in a URL](clients-print-the-token-in-a-url.md)
 - [A closed node told strangers its role and its head](closed-node-tells-strangers-its-head.md)
 - [One client with thousands of connections stopped all payments through a node](costliest-client.md)
+- [An empty variable opened a closed node](empty-variable-opens-a-closed-node.md)
 - [An endpoint's URL could put terminal commands before the operator](endpoint-url-hides-from-list.md)
+- [One shop's webhook server filled the index's memory](endpoints-headers-fill-the-index.md)
 - [Calls for one Ethereum block took memory without bound](eth-block-calls-exhaust-memory.md)
 - [One transfer with a huge fee made its block unreadable to stock clients](eth-huge-fee-poisons-block.md)
+- [Four addresses denied everybody a page of the index](four-addresses-deny-every-page.md)
 - [A restart that never began could stop the chain once that had reached its epoch](held-back-restart-stops-a-chain-that-reached-its-epoch.md)
+- [A stranger's idle calls kept empty disks from fetching](idle-callers-keep-empty-disks-from-fetching.md)
 - [Idle connections made validators exit for want of files](idle-connections-kill-node-by-file-limit.md)
 - [A full node closes a WebSocket in use, and keeps idle connections](idled-flag-evicts-a-live-websocket.md)
 - [Eight addresses stopped everybody's large requests](known-eight-addresses-stop-large-requests.md)
@@ -192,18 +212,22 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A request of 1 MiB cost one call](large-requests-cost-one-call.md)
 - [Any neighbour could stop a read node with a restart that was held back](lying-neighbour-gives-a-read-node-a-held-back-restart.md)
 - [After one burst over its rate, a source's batches hung for minutes](one-burst-freezes-a-token-for-minutes.md)
+- [One caller took all of an index's balances](one-caller-takes-every-balance.md)
 - [One client kept the index from answering anybody, and filled its memory](one-client-stops-the-index-answering.md)
 - [One client took all the accounts that a node would follow](one-client-takes-all-followed-accounts.md)
 - [One seed could take every split of a gap, and hide the blocks under a hole](one-seed-takes-every-split.md)
 - [One shop's token could stop the index for all](one-shop-stops-the-index.md)
+- [One shop's replays made an index stale for all](one-shops-replays-keep-the-index-stale.md)
 - [One connection made every wait at a node hang](proof-waiters-freeze-all-waits.md)
 - [A stranger's questions held up an archive's answers to everybody](questions-hold-up-an-archive.md)
 - [Calls that were refused cost their sender nothing](refused-calls-are-free-for-the-sender.md)
 - [One call with retired keys halted a healthy chain](retired-keys-halt-a-healthy-chain.md)
 - [Sends at a source's rate shut out all its questions](sends-starve-questions.md)
+- [One caller's slow scans held up every query](slow-scans-hold-up-every-query.md)
 - [Many small strangers still shut out a proxy that had a token](small-strangers-still-shut-out-a-proxy.md)
 - [A token for two connections held them all](small-token-holds-every-connection.md)
 - [A payer's text became a formula in a statement](statement-formula-after-a-semicolon.md)
+- [One stranger kept tills from hearing of their gap](stranger-hides-a-gap.md)
 - [Anyone could stop a running chain with a restart that was held back](stranger-replays-a-held-back-restart.md)
 - [A stranger at the archive stopped every validator's pruning](stranger-stops-all-pruning.md)
 - [Idle strangers behind a proxy kept the holders of tokens out](strangers-behind-a-proxy-shut-out-tokens.md)
@@ -222,9 +246,11 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [`kestrel_act` denied an executed issue if the address had its checksum](act-not-found-for-checksummed-issuer.md)
 - [An act could not be saved on a medium without hard links](act-sign-fails-on-a-usb-stick.md)
 - [Two alerts fired without cause](alerts-that-fire-without-cause.md)
+- [The changelog promised that any network of 4e16650 could be kept](changelog-promises-to-keep-every-old-network.md)
 - [The checkers accepted zeroed marks anywhere, and any `unsettled` for an act](checkers-accepted-too-much.md)
 - [`act combine` could not drop a wrong signature](combine-cannot-drop-a-wrong-signature.md)
 - [At a modest rate a costly call was refused for ever](costly-calls-always-rate-limited.md)
+- [A change of validators was drafted for an epoch that had ended](draft-takes-the-epoch-of-an-emptied-node.md)
 - [`eth_estimateGas` refused null fields](estimate-refuses-null.md)
 - [A transfer was called "already known", and forgotten seconds later](eth-already-known-then-forgotten.md)
 - [Transfers that were sent at once went one round trip at a time](eth-burst-one-round-trip-each.md)
@@ -234,12 +260,14 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A hash with four bytes changed got a real transfer's receipt](eth-receipt-for-false-hash.md)
 - [A node sent again a transfer that it had refused](eth-refused-transfer-executes-after-a-top-up.md)
 - [A transfer that no lane would take stayed "already known"](eth-refused-transfer-stays-known.md)
+- [A node refused a transfer that it had passed on itself](eth-repeat-refused-while-an-unanswered-send-executes.md)
 - [A refused repeat made the node give up an accepted transfer](eth-repeat-that-hangs-up-loses-the-transfer.md)
 - [The zero address had a balance at old blocks](eth-zero-address-balance.md)
 - [At a rate of 500 or less, ethers could never send](ethers-can-never-send-at-a-modest-rate.md)
 - [`eth_sendRawTransactionSync` said "try again" of a transfer that had executed](executed-transfer-answered-as-busy.md)
 - [The holder of a half-sent restart gave Ethereum receipts that the chain then replaced](held-back-restart-gives-ethereum-receipts.md)
 - [A read node whose loop was stuck answered no send](hung-read-node-never-answers-sends.md)
+- [An index with a malformed setting exited with 1](index-settings-exit-with-1.md)
 - [A test of separate hosts failed now and then, although the node was right](isolated-validator-said-behind.md)
 - [Two submissions of one act both claimed to have made it take effect](known-two-submits-both-took-effect.md)
 - [A stream that ran 20 s behind its node was not marked stale](lagging-stream-called-current.md)
@@ -259,6 +287,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A stopping node closed connections on sends that it had not read](stopping-node-drops-unread-sends.md)
 - [A validator whose loop was stuck answered no send](stuck-loop-holds-sends-for-ever.md)
 - [The runbook's steps reported the previous act's success](submit-reports-previous-act.md)
+- [An undone receipt was not called revoked if its side had reached the restart's epoch](undone-receipt-of-the-restarts-epoch-is-not-revoked.md)
 - [A wait at a stale node slept through its lock](wait-misses-lock-on-stale-node.md)
 - [A node that woke from a pause told new subscribers that its old head was current](woken-node-says-current.md)
 
@@ -270,18 +299,26 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A backup from before an upgrade stopped the index](backup-from-before-an-upgrade-stops-the-index.md)
 - [After a forced restart, running clients got no balance until the chain was as long as before](balances-fail-after-a-forced-restart.md)
 - [The clients returned an undone block as final](block-by-number-comes-from-the-abandoned-branch.md)
+- [Old events from a buffer confirmed rows that had been undone](buffered-events-confirm-undone-rows.md)
+- [A busy token held up final webhooks](busy-token-holds-webhooks.md)
 - [Clients stayed on an undone side while it was shorter than the restart's base](clients-stay-on-a-shorter-undone-side.md)
 - [Clients stayed on the side of a restart that they knew to be overruled](clients-stay-on-an-overruled-restart.md)
+- [A conflict that was found while the database was down was never saved](conflict-from-an-outage-is-never-saved.md)
+- [An index whose nodes were all cut off announced undone payments](cut-off-reader-lets-undone-webhooks-out.md)
 - [Any outage of the index's database was called a lost schema](database-outage-is-called-a-lost-schema.md)
 - [A date without hyphens selected every payment, or none](date-without-hyphens-filters-nothing.md)
 - [Dead endpoints stalled the index, and other shops' webhooks](dead-endpoints-stall-index.md)
+- [One shop's dead server held up all webhooks, if PostgreSQL was far away](dead-shop-stalls-webhooks-at-a-distant-database.md)
 - [The documented restore often deadlocked with the running index](documented-restore-deadlocks-with-the-index.md)
 - [A repeat was refused while the node's last resend executed](eth-repeat-refused-as-its-minute-ends.md)
+- [The example shops owed refunds that could not be made](example-shops-owe-what-cannot-be-refunded.md)
 - [The explorer vouched for payments that had been undone](explorer-calls-a-conflict-behind.md)
 - [The explorer showed no account in a zone that the index lacks](explorer-fails-in-a-zone-the-index-lacks.md)
 - [The explorer showed no account in a time zone without a name](explorer-fails-in-an-unknown-time-zone.md)
+- [Opened during an outage, the explorer told a shop "Not yours to see"](explorer-forbids-a-shop-after-an-outage.md)
 - [The explorer kept an unfinished list for a final block](explorer-keeps-an-unfinished-list-for-a-final-block.md)
 - [The explorer's link to a request failed](explorer-request-link-fails.md)
+- [After an outage of its server, a shop's webhooks never resumed](failed-webhooks-are-never-recorded.md)
 - [A far index went over its documented rate, and so went stale](far-index-exceeds-its-documented-rate.md)
 - [An index 200 ms from its node called itself stale](far-index-hides-provisional-payments.md)
 - [One large event stopped a subscriber for good](follow-hops-for-ever-at-a-large-event.md)
@@ -290,6 +327,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A frozen node held every new purchase for 1.5 s](go-taps-wait-for-a-frozen-node.md)
 - [An index answered from a database that was half restored](half-restored-database-calls-a-paid-request-expired.md)
 - [A restart that never began stopped wallets](half-sent-restart-stops-wallets-that-list-its-holder.md)
+- [After the chain was resumed from backups, the index announced payments that were undone](index-announces-what-disk-trust-undid.md)
 - [An index forgot its conflict at a start](index-forgets-its-conflict-at-a-start.md)
 - [An index went on with the abandoned side, although it polled a node that had the restart](index-ignores-a-restart-that-its-second-node-reports.md)
 - [An index learnt of no restart from an abandoned node of an older build](index-ignores-an-older-abandoned-node.md)
@@ -304,12 +342,15 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A new client believed removed validators](known-new-client-believes-removed-validators.md)
 - [An id that was shown paid came back with another amount](known-refund-id-changes-its-amount.md)
 - [A repeated refund was the index's word, and a balance could leave it out](known-repeated-refund-is-not-checked.md)
+- [After a silence and a gap, one dead node holds the pending webhooks](known-silence-and-gap-hold-webhooks.md)
 - [A validator on a fork's losing side vouched for its chain while it held the restart](losing-validator-hides-a-restart-and-vouches.md)
 - [One node that lied could stop a client with a restart that was held back](lying-node-gives-a-client-a-held-back-restart.md)
 - [A new client ignored an older node's restart, and believed the removed validators](new-client-ignores-an-old-nodes-restart.md)
 - [After a forced restart, a new endpoint got no webhooks](new-endpoint-deaf-after-a-forced-restart.md)
 - [A new endpoint was told of earlier payments](new-endpoint-hears-earlier-payments.md)
 - [An unpaid purchase stayed undecided beside a node with a short history](no-verdict-beside-a-pruned-node.md)
+- [A silent node hid another's conflict from the Go client](old-read-node-hides-what-disk-trust-undid.md)
+- [In version 2, an earlier client believed validators that a restart had removed](old-wallet-believes-removed-validators-in-version-2.md)
 - [An older backup of the endpoints could not be loaded](older-backup-of-endpoints-cannot-be-loaded.md)
 - [After one refused poll, an index gave only five balances at once](one-refused-poll-rations-bursts-for-an-hour.md)
 - [A patient subscriber starved beside a silent node](patient-subscriber-starves-beside-a-silent-node.md)
@@ -324,6 +365,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [After a halt, a paid request was called pruned at a node that held its minute](request-wait-overshoots-after-a-halt.md)
 - [A subscription skipped payments that a node in reach still had](reset-though-a-node-has-the-history.md)
 - [After a restore, webhooks that were never sent were marked delivered](restore-marks-unsent-delivered.md)
+- [A database restored under a running index announced an undone payment](restored-database-announces-undone-payments.md)
 - [Endpoints that were restored from a backup never got a webhook](restored-endpoints-get-nothing.md)
 - [The messages of an endpoint's backlog waited for a minute](restored-endpoints-wait-a-minute.md)
 - [After one revoked tap, a till ignored another payer's final payment](revoked-payer-blinds-a-request-wait.md)
@@ -344,7 +386,9 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A stale first node decided where a wait or a new subscription began](stale-first-node-sets-the-start.md)
 - [One refusal left a purchase undecided](stale-node-ends-a-payment-with-no-such-lane.md)
 - [An index that started announced an undone payment](started-index-announces-before-it-asks.md)
+- [A starting index said that its database had been restored](starting-index-blames-a-restore.md)
 - [A statement left out final payments, and exited with 0](statement-silently-short.md)
+- [An index that was stopped just after it found a conflict forgot it](stop-forgets-a-new-conflict.md)
 - [A subscriber stayed with a slow node whose events came in bursts](subscriber-stays-behind-a-bursty-way.md)
 - [A subscriber stayed with a node whose link was too slow](subscriber-stays-behind-a-congested-node.md)
 - [A subscriber stayed with a node whose events were all a little late](subscriber-stays-behind-a-mildly-congested-node.md)
@@ -359,6 +403,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [An upgraded index vouched for payments that a restart had undone](upgraded-index-forgets-its-conflict.md)
 - [A wait for an Ethereum transfer failed at once at a node that had pruned](wait-for-a-transfer-gives-up-at-a-read-node.md)
 - [A client that only paid or waited stayed with removed validators](waiting-client-ignores-a-restart.md)
+- [A query that had waited called a stale index current](waiting-query-calls-the-index-current.md)
 - [The webhook routes ignored unknown parameters, and acted](webhook-routes-ignore-parameters.md)
 - [An index that knew of a fork still called undone payments paid](webhooks-for-undone-payments.md)
 
@@ -374,18 +419,22 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [Validators that were far apart deposed most new proposers](far-validators-depose-each-successor.md)
 - [One flapping link kept sound disks empty for as long as it flapped](flapping-link-keeps-sound-disks-empty.md)
 - [A start on a full volume removed a sound record](full-volume-loses-sound-records.md)
+- [A lock that the operators had given up halted the chain at the next reboot](given-up-lock-halts-the-next-reboot.md)
 - [A client's dead connection kept its token out for a quarter of an hour](half-open-connection-locks-token-out.md)
 - [After a forced restart, the alert for a halt paged for a healthy chain](halt-alert-fires-after-forced-restart.md)
 - [Losing most datagrams stopped the chain, although TCP was perfect](heavy-udp-loss-halts-chain.md)
 - [A validator whose disk hung counted as ready for a change](hung-disk-counts-as-ready.md)
 - [A hung disk hung the metrics, so its alert could not fire](hung-disk-hides-metrics.md)
+- [A hung disk cost every scrape a second for each gauge](hung-disk-slows-every-scrape.md)
 - [One hung disk and one reboot halted the chain, with a false diagnosis](hung-witness-blocks-trust.md)
 - [The image's documented mounts left no place for the record](image-mounts-leave-no-record.md)
 - [A kill during a start's first sync made a current disk unproven](kill-in-first-sync-loses-proof.md)
 - [After a long halt, validators with slow clocks and the survivor waited for each other](known-clocks-behind-after-halt.md)
+- [A container with a boot id of its own voids the permission for the first start](known-containers-own-boot-id-voids-the-permission.md)
 - [A key that was changed during a short stop halted the chain](known-key-changed-during-a-stop.md)
 - [A majority with sound disks waits after a reboot or a long stop](known-majority-waits-after-stop.md)
 - [Newcomers that had never voted counted as lost disks](known-newcomers-and-two-lost-disks.md)
+- [Six validators wait although only one is down](known-one-down-and-one-empty-of-six.md)
 - [A removed founder refills the emptied others with a second chain](known-removed-founder-refills-the-others.md)
 - [A validator that restarts while it hears no majority cannot rejoin, even if the chain needs it](known-restart-beside-a-cut-link.md)
 - [After a loss of power, a laggard waited for a lock whose block the others held](laggard-waits-for-a-lock-that-two-logs-hold.md)
@@ -398,14 +447,17 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A majority stood still while its laggard waited for an answer that had been lost](lost-answer-halts-catching-up.md)
 - [The alert for a majority at risk counted validators that could not vote](majority-at-risk-silent.md)
 - [A mistyped key passed the check against a halt](mistyped-key-passes-readiness.md)
+- [An MTU black hole for both TCP and UDP stalled the chain](mtu-black-hole-for-both-drops-accepted.md)
 - [A faulty path left UDP for a TCP connection that was worse](mtu-black-hole-now-halts-a-quiet-chain.md)
 - [After a slow snapshot a read node changed seed, and was sent another](next-seed-sends-another-snapshot.md)
 - [On slow disks, a validator that was cut off from the proposer alone never rejoined](no-rejoin-behind-a-proposer-that-stays.md)
 - [An old disk's guess cost a sound validator its proof, and the chain waited](old-disks-guess-costs-a-proof.md)
 - [A proposer whose sub-blocks reached nobody halted the others, again and again](one-bad-uplink-halts-chain.md)
+- [A choked proposer that named itself won the failover against it](passing-over-leaves-a-choked-proposer-its-turn.md)
 - [A loss of power in a network's first blocks halted it](power-loss-in-the-first-blocks.md)
 - [The proofs of epochs outgrew the relay's message, and no new read node could follow](proofs-of-epochs-outgrow-the-relay.md)
 - [A limit on the rate of UDP stopped the chain, although TCP was perfect](rationed-udp-still-halts-chain.md)
+- [A read node that needed a snapshot stayed with a stalled upstream](read-node-far-behind-stays-with-a-stalled-upstream.md)
 - [A read node stayed with a stale validator that kept up](read-node-stays-with-stale-validator.md)
 - [One start without its record made a sound disk empty for good](record-put-back-leaves-disk-empty.md)
 - [A lock that a read node had shown kept a forced restart from beginning](remembered-offer-holds-up-a-forced-restart.md)
@@ -423,6 +475,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [After two losses of power, sound disks waited for a lock that their logs held](two-losses-of-power-make-sound-disks-wait.md)
 - [Blocking UDP on a running chain dropped accepted payments](udp-block-drops-accepted.md)
 - [An upgrade with a stop of over 15 s counts every disk as empty](upgrade-counts-every-disk-as-empty.md)
+- [An upgrade calls sound disks copies, if an earlier build has waited on them](upgrade-during-a-wait-calls-sound-disks-copies.md)
 
 ## Load
 
@@ -438,6 +491,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [After a cut, a validator that the majority needed waited twice for nothing](known-flapping-one-way-cuts.md)
 - [A very busy lane refuses although its link has room](known-hot-lane-refuses.md)
 - [Lanes went on accepting while the majority needed validators that were far behind](known-laggards-needed.md)
+- [The first refusals of an overload wait half a second](known-refusals-wait-half-a-second.md)
 - [A slow minority made the healthy majority refuse payments](known-slow-minority.md)
 - [A lane refused a burst while its window was still opening](known-sudden-load-is-refused.md)
 - [Links that shrink still drop accepted payments](known-thin-links.md)
@@ -459,6 +513,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 
 - [The checker blamed the chain for a wait that keeps the first promise](checker-blames-the-wait-for-witnesses.md)
 - [The checker took a stale node's refusal of an expired purchase for a violation](checker-calls-expired-purchase-valid.md)
+- [The checker passed waits in silence that the first promise does not allow for](checker-hides-known-waits.md)
 - [The checkers passed runs that had broken the promises of time](checkers-excused-too-much.md)
 - [A devnet with later accounts never started](devnet-with-later-accounts-never-starts.md)
 - [The checker of histories misread where a subscription starts](history-checker-misread-where-a-subscription-starts.md)
