@@ -22,6 +22,8 @@ type halfSent struct {
 	rough bool
 	// losesDisks says that validators get old or empty disks, from the sending of the proof until the overruling.
 	losesDisks bool
+	// struck are those who did. Of the removed validators, only they may follow the restart.
+	struck []*validator
 }
 
 // when does something once a condition holds. The calm does not begin before that.
@@ -135,6 +137,7 @@ func (h *halfSent) loseDisks() {
 		v, down := pick(w.dice, victims...), w.between(ms, pick(w.dice, 300*ms, 3*time.Second))
 		w.after(w.between(0, pick(w.dice, callInterval, restartGrace, 4*restartGrace)), func() {
 			if w.healAt == forever {
+				h.struck = append(h.struck, v)
 				w.forget(v, down)
 			}
 		})
@@ -208,7 +211,10 @@ func (h *halfSent) change(epoch, overrules chain.Epoch, then func()) {
 	o.sign(c, set)
 	o.begin(c)
 	w.when("their act to take effect", func() bool {
-		return o.underWay == nil && !slices.ContainsFunc(h.removed, func(v *validator) bool { return v.locked.Term.Epoch() < epoch && !v.followsHalfSent() })
+		return o.underWay == nil && !slices.ContainsFunc(h.removed, func(v *validator) bool {
+			excused := slices.Contains(h.struck, v) && v.followsHalfSent()
+			return v.locked.Term.Epoch() < epoch && !excused
+		})
 	}, then)
 }
 
@@ -233,7 +239,7 @@ func (h *halfSent) tidyUp() {
 		_ = v.replica.Learn(h.proofs...) // It may refuse them.
 		v.actOnNews()
 	}
-	for _, v := range slices.Concat(h.kept, h.removed) { // An empty disk takes the restart from its holder.
+	for _, v := range slices.Concat(h.kept, h.struck) { // An empty disk takes the restart from its holder.
 		if v.followsHalfSent() && errors.Is(v.replica.Obstacle(), replica.ErrAbandoned) {
 			w.say("the operator of %s sets its folder aside", v.name)
 			v.stop(0, true)
