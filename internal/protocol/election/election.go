@@ -76,7 +76,11 @@ func (e *Election) Step() {
 	e.follower.Drain(e.handle)
 	e.rest.review(e.log)
 	e.rotate()
-	e.makeColdStart()
+	// A cold start turns our guess into the chain's time, if we lead and it is late enough.
+	// Everyone else waits to hear that time, since an entry can overtake a status.
+	if e.Clock.Guessing() && e.log.Raft.Leading() && !e.awaitsNextEpoch(e.log) && e.Clock.MayStart(e.Now, e.log.TimeFloor()) {
+		e.Clock.Start()
+	}
 	e.repeatRequests()
 }
 
@@ -350,7 +354,8 @@ func (e *Election) chosen(round chain.Round) bool {
 		}
 	}
 	e.holding = e.log.Raft.Last().Index - min(rank.shortest.Index, e.log.Raft.Last().Index)
-	return rank.isOurs(e.Network.Quorum(), max(e.log.Locked().Term.Round(), e.firstRound())) && (wait == 0 || e.Now-e.progressAt > wait)
+	firstRound := max(e.fence, e.Network.Epoch.FirstRound()) // the earliest that can concern this process
+	return rank.isOurs(e.Network.Quorum(), max(e.log.Locked().Term.Round(), firstRound)) && (wait == 0 || e.Now-e.progressAt > wait)
 }
 
 // opensEpoch reports whether a term is the one in which validators enter an epoch. Its
@@ -358,6 +363,3 @@ func (e *Election) chosen(round chain.Round) bool {
 func (e *Election) opensEpoch(term chain.Term) bool {
 	return e.Network.Epoch > 0 && term == e.Network.Epoch.FirstRound().Start()
 }
-
-// firstRound returns the earliest round that can concern this process.
-func (e *Election) firstRound() chain.Round { return max(e.fence, e.Network.Epoch.FirstRound()) }

@@ -238,14 +238,6 @@ func (r *rejoin) awaitsNextEpoch(log *chainlog.Log) bool {
 	return log.EpochIsOver() && !r.mayJoin(log.Head().Term.Round())
 }
 
-// makeColdStart turns our guess into the chain's time, if we lead and it is late enough.
-// Everyone else waits to hear that time, since an entry can overtake a status.
-func (e *Election) makeColdStart() {
-	if e.Clock.Guessing() && e.log.Raft.Leading() && !e.awaitsNextEpoch(e.log) && e.Clock.MayStart(e.Now, e.log.TimeFloor()) {
-		e.Clock.Start()
-	}
-}
-
 // FinishRejoining ends the wait, and reports that, once we hold an entry from above the fence, and know the chain's time.
 func (e *Election) FinishRejoining() bool {
 	round := e.log.Raft.Last().Term.Round()
