@@ -33,6 +33,8 @@ func AskForProofs(after chain.Epoch, call func(EpochsParams) error) error {
 type History struct {
 	Blocks    Reach `json:"blocks"`
 	SubBlocks Reach `json:"sub_blocks"`
+	// Unread says that the node has yet to read its history back, and so vouches for none of it.
+	Unread bool `json:"unread,omitzero"`
 }
 
 // A Reach is two block numbers. Nothing is kept from before Any, and everything is held from All on.

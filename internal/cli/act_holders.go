@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/wait"
 )
 
 // A holder is what a node says of its history. Only a validator has keys.
@@ -42,6 +45,34 @@ func (c *draftRestartCommand) askHistory(ctx context.Context, url string) (holde
 		h.keys = answer.Log.Keys
 	}
 	return h, nil
+}
+
+// readBackPatience is how long a draft waits for a node that has just started to read its history back, and readBackPoll how often it asks.
+const readBackPatience, readBackPoll = 2 * time.Minute, 500 * time.Millisecond
+
+// awaitHolders is checkHolders, but gives those that are still reading their history back time to finish before it fails.
+func (c *draftRestartCommand) awaitHolders(ctx context.Context, out io.Writer, holders []holder, latest *chain.Committee, seats []chain.Seat) (warning string, err error) {
+	for began, told := time.Now(), false; ; told = true {
+		warning, err = checkHolders(holders, latest, seats)
+		reading := slices.IndexFunc(holders, func(h holder) bool { return h.Unread })
+		if err == nil || reading < 0 || c.GiveUpHistory {
+			return warning, err
+		}
+		if !told {
+			fmt.Fprintf(out, "waiting for %s, which is still reading its history back\n", holders[reading].url)
+		}
+		if time.Since(began) >= readBackPatience || !wait.For(ctx, readBackPoll) {
+			return warning, fmt.Errorf("%w. But %s is still reading its history back, and may hold it all: try again later", err, holders[reading].url)
+		}
+		for i, h := range holders {
+			if !h.Unread {
+				continue
+			}
+			if again, err := c.askHistory(ctx, string(h.url)); err == nil {
+				holders[i] = again
+			}
+		}
+	}
 }
 
 const keepFoldersWarning = "\nWARNING: the validators that this restart leaves behind may hold old blocks that no other node does. " +

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,19 @@ func TestADraftWaitsForASlowNodeThatHoldsTheLatestLock(t *testing.T) {
 	nodes := w.Serve(behind, rpc.Limits{}).URL + "," + delayLock(t, w.Serve(ahead, rpc.Limits{}).URL, 1700*time.Millisecond)
 	w.expectOf([]string{"act", "draft", "restart", "--accept-loss", "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", nodes}, 0,
 		fmt.Sprintf("RESTART THE CHAIN after partial block %d\\b", final.Seq))
+}
+
+func TestADraftWaitsForANodeThatIsReadingItsHistoryBack(t *testing.T) {
+	w := newWallet(t)
+	var questions atomic.Int32
+	w.Checked = func() bool { return questions.Add(1) > 2 }
+	node := w.NewNode(replica.Options{KeepBodies: true})
+	for range 3 {
+		node.LockAt(node.Seal(true, nil).Seq)
+	}
+	node.Store.Commit()
+	w.expectOf([]string{"act", "draft", "restart", "--accept-loss", "--remove", "0", "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", w.Serve(node, rpc.Limits{}).URL}, 0,
+		"(?s)still reading its history back.*RESTART THE CHAIN")
 }
 
 // delayLock returns the URL of a proxy that holds back the first answer in which a node gives its lock.

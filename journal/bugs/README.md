@@ -250,6 +250,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [The checkers accepted zeroed marks anywhere, and any `unsettled` for an act](checkers-accepted-too-much.md)
 - [`act combine` could not drop a wrong signature](combine-cannot-drop-a-wrong-signature.md)
 - [At a modest rate a costly call was refused for ever](costly-calls-always-rate-limited.md)
+- [A restart's draft was refused while the nodes were reading their history back](draft-refused-while-history-is-read-back.md)
 - [A change of validators was drafted for an epoch that had ended](draft-takes-the-epoch-of-an-emptied-node.md)
 - [`eth_estimateGas` refused null fields](estimate-refuses-null.md)
 - [A transfer was called "already known", and forgotten seconds later](eth-already-known-then-forgotten.md)

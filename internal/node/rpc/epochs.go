@@ -75,11 +75,12 @@ func (c *call) history(p *api.EpochsParams) *api.History {
 	if h.Holes != 0 && h.Holes == h.Lost.Hash { // Others may have what it has not given up.
 		h.Bodies.All = h.ButHoles
 	}
-	if c.server.Checked != nil && !c.server.Checked() {
+	unread := c.server.Checked != nil && !c.server.Checked()
+	if unread {
 		next := c.server.Replica.Tips().Final.Block + 1
 		h.Blocks.All, h.Bodies.All = next, next
 	}
-	return &api.History{Blocks: api.Reach(h.Blocks), SubBlocks: api.Reach(h.Bodies)}
+	return &api.History{Blocks: api.Reach(h.Blocks), SubBlocks: api.Reach(h.Bodies), Unread: unread}
 }
 
 // logEnd returns nil unless the node is a validator that holds a partial block.
