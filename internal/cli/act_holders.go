@@ -24,7 +24,7 @@ type holder struct {
 func (c *draftRestartCommand) askHistory(ctx context.Context, url string) (holder, error) {
 	ctx, cancel := context.WithTimeout(ctx, draftPatience)
 	defer cancel()
-	config, err := c.config()
+	config, err := c.config(ctx)
 	if err != nil {
 		return holder{}, err
 	}

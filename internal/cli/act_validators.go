@@ -400,7 +400,7 @@ const draftPatience = 5 * time.Second
 func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Network, *client.RestartBase, error) {
 	ctx, cancel := context.WithTimeout(ctx, draftPatience)
 	defer cancel()
-	config, err := c.config(url)
+	config, err := c.config(ctx, url)
 	if err != nil {
 		return nil, nil, err
 	}

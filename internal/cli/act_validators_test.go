@@ -52,25 +52,26 @@ func TestADraftedRestartDoesNotGiveRemovedKeysTheirSeatsBack(t *testing.T) {
 }
 
 func TestADraftWarnsWhenNoMajorityIsReadyAndShowsAnOverride(t *testing.T) {
-	w := newWallet(t)
-	for len(w.Nodes) < rpctest.Lanes {
-		w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
-	}
-	one, two := w.Rekey(1).Key, w.Rekey(2).Key // A running chain reads the list of keys.
-	w.Run()
-	for v, node := range w.Nodes {
-		node.SetKeys(w.ValidatorKeys[v].Public(), nil)
-	}
-	draft := func(flags, pattern string) string {
-		line := fmt.Sprintf("act draft validators --rekey 1=%#x --rekey 2=%#x --out %s/act --node %s %s", one[:], two[:], t.TempDir(), strings.Join(w.URLs(), ","), flags)
-		return w.expectOf(strings.Fields(line), 0, pattern)
-	}
-	draft("", "WARNING.*only 2 of the next 4.*validator 1 has not loaded its new key.*will be refused")
-	draft("--allow-halt", "EVEN IF NO MAJORITY.*WARNING.*will halt")
-	w.Nodes[1].SetKeys(w.ValidatorKeys[1].Public(), &one)
-	if text := draft("", ""); strings.Contains(text, "WARNING") || strings.Contains(text, "EVEN IF") {
-		t.Errorf("with a majority ready, the draft says:\n%s", text)
-	}
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		for len(w.Nodes) < rpctest.Lanes {
+			w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
+		}
+		one, two := w.Rekey(1).Key, w.Rekey(2).Key // A running chain reads the list of keys.
+		w.Run()
+		for v, node := range w.Nodes {
+			node.SetKeys(w.ValidatorKeys[v].Public(), nil)
+		}
+		draft := func(flags, pattern string) string {
+			line := fmt.Sprintf("act draft validators --rekey 1=%#x --rekey 2=%#x --out %s/act --node %s %s", one[:], two[:], t.TempDir(), strings.Join(w.URLs(), ","), flags)
+			return w.expectOf(strings.Fields(line), 0, pattern)
+		}
+		draft("", "WARNING.*only 2 of the next 4.*validator 1 has not loaded its new key.*will be refused")
+		draft("--allow-halt", "EVEN IF NO MAJORITY.*WARNING.*will halt")
+		w.Nodes[1].SetKeys(w.ValidatorKeys[1].Public(), &one)
+		if text := draft("", ""); strings.Contains(text, "WARNING") || strings.Contains(text, "EVEN IF") {
+			t.Errorf("with a majority ready, the draft says:\n%s", text)
+		}
+	})
 }
 
 func TestAKeyIsRetiredOnlyOnceItsValidatorUsesTheNext(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"os"
 	"syscall"
 
@@ -65,20 +66,27 @@ func (f *caFlags) trust() (*tls.Config, error) {
 }
 
 func (f *clientFlags) dial(ctx context.Context, urls ...string) (*client.Client, error) {
-	config, err := f.config(urls...)
+	config, err := f.config(ctx, urls...)
 	if err != nil {
 		return nil, err
 	}
 	return client.Connect(ctx, config)
 }
 
-func (f *clientFlags) config(urls ...string) (client.Config, error) {
+// A dialer in a command's context opens its connections to nodes, so that a test can run it on a network in memory.
+type (
+	dialer    = func(ctx context.Context, network, address string) (net.Conn, error)
+	dialerKey struct{}
+)
+
+func (f *clientFlags) config(ctx context.Context, urls ...string) (client.Config, error) {
 	trust, err := f.trust()
 	if err != nil {
 		return client.Config{}, err
 	}
 	token, err := f.token()
-	return client.Config{URLs: urls, ChainID: f.ChainID, TLS: trust, Token: token}, err
+	dial, _ := ctx.Value(dialerKey{}).(dialer)
+	return client.Config{URLs: urls, ChainID: f.ChainID, TLS: trust, Token: token, DialContext: dial}, err
 }
 
 func (f *clientFlags) connect(ctx context.Context) (*client.Client, error) {

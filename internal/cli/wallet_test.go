@@ -20,6 +20,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/keyfile"
@@ -35,7 +36,16 @@ type wallet struct {
 
 func newWallet(t *testing.T) *wallet {
 	t.Parallel()
-	w := &wallet{Cluster: rpctest.Start(1, rpc.Limits{}), t: t, key: filepath.Join(t.TempDir(), "key")}
+	return walletOf(t, rpctest.Start(1, rpc.Limits{}))
+}
+
+// onVirtualClock makes a test whose nodes and commands share a network in memory, so that a starved machine ends no command's patience.
+func onVirtualClock(t *testing.T, test func(*testing.T, *wallet)) {
+	memnet.Test(t, func(t *testing.T) { test(t, walletOf(t, rpctest.StartOn(memnet.New(), 1, rpc.Limits{}))) })
+}
+
+func walletOf(t *testing.T, cluster *rpctest.Cluster) *wallet {
+	w := &wallet{Cluster: cluster, t: t, key: filepath.Join(t.TempDir(), "key")}
 	t.Cleanup(w.Close)
 	if err := keyfile.Save(w.key, w.AccountKeys[0]); err != nil {
 		t.Fatal(err)
@@ -58,7 +68,7 @@ func (w *wallet) expect(line string, code int, pattern string) {
 func (w *wallet) expectOf(args []string, code int, pattern string) string {
 	w.t.Helper()
 	var out strings.Builder
-	got, err := 0, run(w.t.Context(), args, &out)
+	got, err := 0, run(context.WithValue(w.t.Context(), dialerKey{}, w.DialContext), args, &out)
 	if exit, ok := errors.AsType[exitError](err); ok {
 		got = exit.code
 	} else if err != nil {
