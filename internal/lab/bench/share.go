@@ -108,7 +108,10 @@ func (s *Share) apply(ctx context.Context, in *injection) (applied Applied) {
 	if in.For != nil {
 		wait.Until(ctx, applied.From.Add(time.Duration(*in.For)))
 		unfinished = errors.Join(unfinished, in.turn.end(ctx, func() error {
-			if !applied.From.IsZero() && ctx.Err() == nil {
+			if applied.From.IsZero() {
+				return nil // The merge knows whether this host had a part in it.
+			}
+			if ctx.Err() == nil {
 				act(undo)
 				applied.Until = time.Now()
 			}
@@ -129,13 +132,11 @@ func (s *Share) aim(ctx context.Context, in *injection) bool {
 	network, at := s.run.network, s.run.start.Add(time.Duration(in.At))
 	var header *chain.Header
 	if in.Cued() {
-		// A proposer's own host is the first to know. But any host may have to change its emulated network, whatever state its nodes are in.
-		sources := network.Validators
-		if StrikesProcesses(&in.Fault) {
-			sources = network.Here()
+		if StrikesProcesses(&in.Fault) && len(network.Here()) == 0 {
+			return false
 		}
 		wait.Until(ctx, at.Add(-devnet.CueLead))
-		if header = devnet.AwaitPartial(ctx, sources, at, in.AfterPartial); header == nil {
+		if header = network.AwaitSharedCue(ctx, at, in.AfterPartial); header == nil {
 			return false
 		}
 		in.cue = new(header.Position())

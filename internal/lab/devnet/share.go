@@ -6,9 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
-	"kestrel/chain"
 	"kestrel/internal/lab/geo"
 )
 
@@ -85,34 +83,6 @@ func listenOn(address string) string {
 		return address
 	}
 	return net.JoinHostPort("0.0.0.0", port)
-}
-
-// AwaitPartial returns the header of the first partial block that is due at or after a time and is the given part of its
-// block, as soon as one of the nodes shows it. Part 0 stands for any but the last. Unlike AwaitCue it names
-// that partial block in advance, so separate hosts agree on it. It returns nil if the nodes do not show it in time.
-func AwaitPartial(ctx context.Context, nodes []*Node, notBefore time.Time, part int) *chain.Header {
-	wanted := firstDue(notBefore, uint8(part))
-	ctx, cancel := context.WithDeadline(ctx, wanted.Due().Add(2*chain.SlotDuration))
-	defer cancel()
-	c := &cue{part: wanted.Part, slot: wanted.Slot, strike: make(chan *chain.Header, 1)}
-	c.listenAt(ctx, nodes)
-	select {
-	case header := <-c.strike:
-		return header
-	case <-ctx.Done():
-		return nil
-	}
-}
-
-func firstDue(notBefore time.Time, part uint8) chain.Header {
-	for slot := chain.SlotAt(notBefore) - 1; ; slot++ {
-		for p := uint8(1); p <= chain.PartialsPerBlock; p++ {
-			header := chain.Header{Slot: slot, Part: p}
-			if (p == part || part == 0 && p < chain.PartialsPerBlock) && !header.Due().Before(notBefore) {
-				return header
-			}
-		}
-	}
 }
 
 // Metrics returns the node's /metrics.
