@@ -512,3 +512,27 @@ func checkedSeed(archive *chaintest.Node) *Backfill {
 	seed.scrubbed.Store(new(archive.Store.DamageNews()))
 	return seed
 }
+
+func TestAHungArchiveTakesOnlyPartOfTheTimeOfAValidatorThatFetches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Mesh: pair{&host{self: 1}}, Seeds: []string{"http://archive"}})
+		var waited, longestUnasked time.Duration
+		began, lastAsked := time.Now(), time.Now()
+		b.guests.archives.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+			asked := time.Now()
+			<-r.Context().Done()
+			waited, longestUnasked, lastAsked = waited+time.Since(asked), max(longestUnasked, asked.Sub(lastAsked)), time.Now()
+			return nil, r.Context().Err()
+		})
+		for time.Since(began) < 15*time.Minute { // Some peer has nothing, as another new disk.
+			if b.guests.passOver(); b.guests.atArchives {
+				b.guests.ask(t.Context(), &want{seq: 1})
+			}
+			time.Sleep(retryPause)
+		}
+		if longestUnasked = max(longestUnasked, time.Since(lastAsked)); waited > 6*time.Minute || longestUnasked > 65*time.Second {
+			t.Errorf("it waited %v for the archive, and left that unasked for up to %v", waited, longestUnasked)
+		}
+	})
+}

@@ -68,6 +68,8 @@ type guests struct {
 	// archives may have no URLs. atArchives says that they are asked.
 	archives   *seeds
 	atArchives bool
+	// archivesRest is the time until which the archives count as down, after all have failed. So those that hang take at most a third of our time.
+	archivesRest time.Time
 }
 
 func (s *guests) count() int {
@@ -89,7 +91,11 @@ func (s *guests) turns() int {
 func (s *guests) ask(ctx context.Context, w *want) (source any, answer []byte) {
 	g := s.chosen
 	if s.atArchives {
-		return s.archives.ask(ctx, w)
+		began := time.Now()
+		if source, answer = s.archives.ask(ctx, w); s.archives.unanswered >= s.archives.count() {
+			s.archivesRest = time.Now().Add(2 * time.Since(began))
+		}
+		return source, answer
 	} else if g == nil {
 		return s.peers.ask(ctx, w)
 	}
@@ -113,7 +119,7 @@ func (s *guests) passOver() {
 		s.peers.passOver()
 		s.chosen = s.present.Load()
 	}
-	s.atArchives = s.chosen == nil && s.archives.count() > 0
+	s.atArchives = s.chosen == nil && s.archives.count() > 0 && !time.Now().Before(s.archivesRest)
 }
 
 func writeSized(conn net.Conn, message []byte) error {
