@@ -18,8 +18,10 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/relay"
+	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/wait"
 )
 
 // manyAddresses gives each connection an address of its own.
@@ -108,6 +110,44 @@ func TestOneCallerCannotTakeAllQuestionsToTheUpstream(t *testing.T) {
 			if err := shop.Call(t.Context(), method, params, nil); passedOn.Load() == before {
 				t.Errorf("%s was not passed on: %v", method, err)
 			}
+		}
+	})
+}
+
+func TestTwoCallersCannotKeepAThirdFromAFarUpstreamsSubBlocks(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		network, memory := chaintest.NewNetwork(3, 2, 1000), memnet.New()
+		node := network.NewNode(replica.Options{})
+		node.Finalize()
+		far := func(_ context.Context, p api.BlockParams) (api.Block, error) {
+			time.Sleep(time.Second)
+			return node.Block(api.BlockParams{Number: p.Number})
+		}
+		url := serve(t, memory, func(ctx context.Context, listener net.Listener) error {
+			return rpc.Serve(ctx, &manyAddresses{Listener: listener}, rpc.Config{Genesis: network.Genesis, Replica: node.Reader, Node: root{}, SubBlocks: far})
+		})
+		asker := func() func() error {
+			conn, err := client.DialWith(t.Context(), url, client.Config{DialContext: memory.DialContext})
+			check(t, err)
+			t.Cleanup(conn.Close)
+			return func() error {
+				return conn.Call(t.Context(), api.MethodBlock, api.BlockParams{Number: 1, SubBlocks: true}, nil)
+			}
+		}
+		for range 2 {
+			stranger := asker()
+			for range 6 {
+				go func() {
+					for wait.For(t.Context(), 10*time.Millisecond) {
+						_ = stranger()
+					}
+				}()
+			}
+		}
+		shop := asker()
+		for range 5 {
+			time.Sleep(330 * time.Millisecond)
+			check(t, shop())
 		}
 	})
 }

@@ -32,7 +32,7 @@ func (c *call) block(p *api.BlockParams) *api.Error {
 // blockFromUpstream gives the block as it was before the wait for its sub-blocks.
 func (c *call) blockFromUpstream(ctx context.Context, p api.BlockParams) *api.Error {
 	turn := c.bodies()
-	if !turn.take(ctx, upstreamTurnWait) { // first, so that only a few hold a block
+	if !turn.take(ctx, bodiesTurnWait) { // first, so that only a few hold a block
 		return errNoTurn()
 	}
 	block, err := c.server.SubBlocks(ctx, p)

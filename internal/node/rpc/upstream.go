@@ -11,8 +11,8 @@ import (
 const (
 	mostPaths, mostPathsOfOne   = 16, 4
 	mostBodies, mostBodiesOfOne = 4, 3
-	// upstreamTurnWait leaves a question most of its time, so that a long line does not pass for a silent upstream.
-	upstreamTurnWait = keptWait / 4
+	// These waits for a place leave a question most of its time, so that a long line does not pass for a silent upstream.
+	pathTurnWait, bodiesTurnWait = keptWait / 4, defaultWait / 4
 )
 
 func (c *call) paths() share  { return share{c.caller.source.paths, c.server.paths} }
@@ -24,7 +24,7 @@ func errNoTurn() *api.Error {
 
 // keptInTurn is Config.Kept, once the caller has its turn.
 func (s *server) keptInTurn(ctx context.Context, turn share, seq uint64, top *chain.Header) (*chain.Ancestor, *api.Error) {
-	if !turn.take(ctx, upstreamTurnWait) {
+	if !turn.take(ctx, pathTurnWait) {
 		return nil, errNoTurn()
 	}
 	defer turn.give()
