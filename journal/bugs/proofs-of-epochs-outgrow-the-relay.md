@@ -18,4 +18,4 @@ Shorter lists stay whole, because a node on an abandoned branch can judge the pr
 
 **Cost.** Protocol: earlier builds cannot read a packed list. It is used only once the successions repeat 256 acts, so the messages of any younger chain are unchanged.
 
-**Test.** `TestAMessageHoldsEachActOfTheSuccessionOnce` in `internal/state/replica`. In `internal/node/relay`, `TestAFollowerProvesItsLockInStepsIfItsEpochsOutgrowAnAnswer` and `batches_test.go`. The batches have not been run on real processes.
+**Test.** `TestAMessageHoldsEachActOfTheSuccessionOnce` in `internal/state/replica`. In `internal/node/relay`, `TestAFollowerProvesItsLockInStepsIfItsEpochsOutgrowAnAnswer` and `batches_test.go`. The batches have not been run on real processes. `TestANewReadNodeFollowsAChainWhoseProofsOutgrowAMessage` has a read node get such batches.

@@ -10,4 +10,4 @@
 
 **Cost.** One more step for the operators, and a second archive's disk meanwhile.
 
-**Test.** The script follows the new procedure for an archive on either side, and verifies that from the genesis. No code changed, so there is no other test.
+**Test.** The script follows the new procedure for an archive on either side, and verifies that from the genesis. No code changed. `TestANewArchiveTakesTheCommonHistoryFromOneOfTheLosingSide` in `internal/node/backfill` holds what the new step relies on.

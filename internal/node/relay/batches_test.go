@@ -2,10 +2,12 @@ package relay
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/state/replica"
 )
 
@@ -54,4 +56,17 @@ func TestAReadNodeCanTakeEachBatchOfProofsByItself(t *testing.T) {
 	if len(batches) < 4 || follower.Network().Epoch != node.Network().Epoch {
 		t.Errorf("%d batches lead to epoch %d", len(batches), follower.Network().Epoch)
 	}
+}
+
+func TestANewReadNodeFollowsAChainWhoseProofsOutgrowAMessage(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		moves := slices.Repeat([]chain.Edit{{Kind: chain.MoveValidator, Address: strings.Repeat("a", 90) + ":7500"}}, 2*chain.MaxValidators)
+		for size := 0; size < maxDownward*11/10; size += len(r.source.Network().Proof.Append(nil)) {
+			r.source.ChangeValidators(moves...)
+		}
+		r.source.Finalize()
+		follower := r.reader(r.validator().url)
+		r.await("the latest epoch", false, func() bool { return follower.node.Network().Epoch == r.source.Network().Epoch })
+	})
 }
