@@ -13,6 +13,6 @@ If the holder has gone, the status says that the validator waits for it, and a n
 
 **Cost.** Availability: the chain resumes only once the longest log has been fetched, and needs a second order if its holder fails meanwhile. No format has changed.
 
-**Not covered,** by our reading: only a validator that took an order keeps this rule. If others that are sure of their disks but far behind, and unproven ones, make a majority without it, they can still count it as a witness and go on. That has not been shown.
+At first only a validator that took an order kept this rule, and [others could go on without it](order-lets-others-pass-over-a-validator.md).
 
 **Tests.** `TestAnOrderGivesUpNothingOfAValidatorThatIsInTouch` and `TestASurvivorThatIsLostAfterTheOrderMustBeNamedInAnother` in `internal/protocol/consensus`. The script now also requires that the chain resumes when the link is wide again.

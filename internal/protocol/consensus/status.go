@@ -97,7 +97,13 @@ func (c *Core) tellPeers() {
 		if s.ack, s.receipt, s.holdings = c.health.Ack(v, received[v]), c.election.ReceiptFor(v), nil; c.mempool.NeedsHoldings(v) {
 			s.holdings = holdings
 		}
-		c.Send(v, wire.Heartbeat, s.encode(shared))
+		common := shared
+		if state.Trust == chainlog.DiskProven && c.election.WordPassesOver(c.heard[v].state.Last) {
+			warning := s
+			warning.state.WrittenOff = true
+			common = warning.encodeShared()
+		}
+		c.Send(v, wire.Heartbeat, s.encode(common))
 	}
 }
 

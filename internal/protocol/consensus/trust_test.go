@@ -604,3 +604,52 @@ func TestASurvivorThatIsLostAfterTheOrderMustBeNamedInAnother(t *testing.T) {
 	}
 	c.expectProgress(c.nodes[:3]...)
 }
+
+// Validators 3 and 4 are sure of their disks, and far behind. With the backup that took no order they are a majority, and the one that took it is their third witness.
+func TestAnOrderLetsNoOthersPassOverAValidatorThatIsInTouch(t *testing.T) {
+	t.Parallel()
+	for _, holderReboots := range []bool{false, true} {
+		c := newCluster(t, 5)
+		backups := []*store.Memory{c.nodes[1].memory.Clone(), c.nodes[2].memory.Clone()}
+		c.isolate(c.nodes[3], c.nodes[4])
+		c.run(time.Second)
+		id, acceptance := c.payFinally(c.nodes[0])
+
+		c.nodes[4].dead, c.wire = true, nil
+		c.lose = func(p packet) bool { return (p.from == 0 || p.to == 0) && p.data[0] != kindStatus }
+		if holderReboots {
+			c.restart(c.nodes[0])
+		}
+		ordered := c.start(1, backups[0])
+		c.start(2, backups[1])
+		c.run(3 * time.Second)
+		c.check(ordered.TrustDisk())
+		c.restartProcess(c.nodes[4])
+		c.run(10 * time.Second)
+		c.expectKeptOnceLinksHeal(id, acceptance)
+	}
+}
+
+// The order makes a majority sure. The longest log is that of a validator which took none, and which must rely on it.
+func TestAnOrderLetsAnUnprovenValidatorWithTheLongestLogLead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	var backups []*store.Memory
+	for _, n := range c.nodes[:3] {
+		backups = append(backups, n.memory.Clone())
+	}
+	id, acceptance := c.payFinally(c.nodes[3])
+	c.nodes[4].dead, c.wire = true, nil
+	c.lose = func(p packet) bool { return p.data[0] != kindStatus }
+	c.restart(c.nodes[3])
+	for v, backup := range backups {
+		c.start(chain.Validator(v), backup)
+	}
+	c.run(3 * time.Second)
+	for _, n := range c.nodes[:3] {
+		c.check(n.TrustDisk())
+	}
+	c.lose = nil
+	c.expectProgress()
+	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
+}

@@ -28,6 +28,7 @@ type State struct {
 	// Stopped says that the sender has consented to a restart of the chain, and so is no witness.
 	Stopped bool
 	// WrittenOff says that the sender's disk is empty, and that its operator has given up whatever no validator holds.
+	// With a proven disk it says that the sender is sure only by an order, which must keep more than the addressee's log.
 	WrittenOff bool
 	// DiskStuck says that the sender's disk does not finish its syncs.
 	DiskStuck bool
@@ -39,6 +40,9 @@ type State struct {
 
 // CanVote reports whether a majority may count on the sender now, given that it is live.
 func (s State) CanVote() bool { return s.Trust == chainlog.DiskRejoined && !s.DiskStuck }
+
+// keepsMore reports whether the sender is sure only by an order, which must keep more than our log.
+func (s *State) keepsMore() bool { return s.WrittenOff && s.Trust == chainlog.DiskProven }
 
 // InFailover reports whether the sender wants a failover, or is in one.
 func (s State) InFailover() bool { return s.Stalled || s.Term == s.Term.Round().Start() }
@@ -107,6 +111,16 @@ func (p *peers) living() iter.Seq2[chain.Validator, *State] {
 func (p *peers) anyRejoins() bool {
 	for _, s := range p.living() {
 		if s.Trust != chainlog.DiskRejoined && s.Fence != 0 && !s.DiskStuck && !s.Stopped {
+			return true
+		}
+	}
+	return false
+}
+
+// anyHoldsMoreThan reports whether a live peer that could lead has a log which goes beyond this end.
+func (p *peers) anyHoldsMoreThan(end raftlog.Place) bool {
+	for _, s := range p.living() {
+		if s.Last.Compare(end) > 0 && !s.DiskStuck && !s.Stopped {
 			return true
 		}
 	}

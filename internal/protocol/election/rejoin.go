@@ -175,12 +175,19 @@ func (r *rejoin) mayJoin(round chain.Round) bool { return r.fence != 0 && round 
 // maySupport reports whether a candidate's log covers all that we may have forgotten: that is,
 // whether it covers the logs of enough witnesses. They must have passed our fence, so that they
 // can no longer add to a majority of an older round. One witness with a longer log cannot keep us out,
-// unless we go by an operator's word alone.
+// unless we go by an operator's word, be it at our own disk or at a witness's.
+//
+// A witness whose order must keep more than our log knows how much, and we do not. A majority that is sure can elect
+// without us, so we leave it to them. We count such a witness only among nearly all, and if none in touch has more.
 func (e *Election) maySupport(candidate raftlog.Place) bool {
 	if e.Sure() {
-		return !e.wordPassesOver(candidate)
+		return !e.WordPassesOver(candidate)
 	}
-	_, missing := e.testimony(e.witnesses(), e.fence, func(witness *State) bool { return candidate.Compare(witness.Last) >= 0 })
+	covered := func(witness *State) bool { return candidate.Compare(witness.Last) >= 0 }
+	t, missing := e.testimony(e.witnesses(), e.fence, covered)
+	if t.total() <= 2*e.Network.Minority() || e.peers.anyHoldsMoreThan(candidate) {
+		_, missing = e.testimony(e.witnesses(), e.fence, func(witness *State) bool { return covered(witness) && !witness.keepsMore() })
+	}
 	return missing == 0
 }
 

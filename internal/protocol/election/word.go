@@ -79,8 +79,8 @@ func (e *Election) TrustDisk(without ...chain.Validator) error {
 	return nil
 }
 
-// wordPassesOver reports whether we are sure only by an order, and a validator that it did not give up has reported more than a log that ends here.
-func (e *Election) wordPassesOver(end raftlog.Place) bool {
+// WordPassesOver reports whether we are sure only by an order, and a validator that it did not give up has reported more than a log that ends here.
+func (e *Election) WordPassesOver(end raftlog.Place) bool {
 	return e.word == vouchedFor && e.log.Trust < chainlog.DiskProven && slices.ContainsFunc(e.Network.Voters(), func(v chain.Validator) bool {
 		return v != e.Self && !e.givenUp[v] && e.peers.states[v].Last.Compare(end) > 0
 	})
@@ -94,7 +94,7 @@ func (e *Election) needsAnotherWord() bool {
 			end = p.Last
 		}
 	}
-	return e.wordPassesOver(end)
+	return e.WordPassesOver(end)
 }
 
 // An AbsentError is TrustDisk's refusal to go on from an empty disk while validators that may hold more are absent.
