@@ -38,6 +38,9 @@ func TestAMajorityCountsAsRunningAsSoonAsItHasEnoughWitnesses(t *testing.T) {
 		"one of 21 has just restarted":             {[]fault{absent, {"reboot", 20, 21, 0, 3}, {"kill", 20, 21, 5, 5}}, atOnce},
 		"one of the 20 restarted earlier":          {[]fault{absent, {"reboot", 20, 21, 0, 4}, {"kill", 5, 6, 5, 5}}, atOnce},
 		"one of the 20 restarted, with one absent": {[]fault{{"kill", 20, onReturn, 39, 39}, {"reboot", 20, 21, 0, 18}, {"kill", 20, 21, 19, 19}}, atOnce},
+		"one of the 20 restarted, with one absent and one empty": {
+			[]fault{{"kill", 20, onReturn, 39, 39}, {"wipe", 20, 21, 0, 0}, {"reboot", 20, 21, 1, 18}, {"kill", 20, 21, 19, 19}}, atOnce,
+		},
 		"one rejoined in a majority that was cut off": {
 			[]fault{{"isolate", 1, 21, 0, 24}, {"reboot", 2, 3, 0, 0}, absent, {"reboot", 20, 21, 1, 5}}, atOnce,
 		},

@@ -68,7 +68,11 @@ func (w *world) canRecover(group []*validator) bool {
 		}
 	}
 	sure := serving + proven
-	return sure >= w.majority() || sure+unsure >= w.majority() && serving+max(proven+unsure-w.minority(), 0) > w.minority()
+	doubtful := proven + unsure
+	if sure > w.minority() { // then the empty disks are among the minority that may be lost
+		doubtful = len(group) - serving
+	}
+	return sure >= w.majority() || sure+unsure >= w.majority() && serving+max(doubtful-w.minority(), 0) > w.minority()
 }
 
 func (w *world) checkConvergence() {

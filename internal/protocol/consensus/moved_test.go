@@ -121,3 +121,64 @@ func TestKnownIssueHalfOfTheValidatorsWaitIfOneOfThemHasRestarted(t *testing.T) 
 		t.Skip("expected to fail, and did: the chain waited for an order")
 	}
 }
+
+// Only one of the restarted and the rebooted disk can be old, since the empty one is the other of the two that may be lost.
+func TestHalfOfTheValidatorsAreEnoughIfOnlyOneIsAbsent(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{6, 8} {
+		c := newCluster(t, size)
+		c.nodes[size-1].dead = true
+		id, acceptance := c.payFinally(c.nodes[0])
+		c.restartProcess(c.nodes[0])
+		c.restart(c.nodes[size/2])
+		for v := size/2 + 1; v < size-1; v++ {
+			c.start(chain.Validator(v), new(store.Memory))
+		}
+		c.expectProgress()
+		c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
+	}
+}
+
+// As above, but the restarted or the rebooted disk is old. Only the other of them still has the payment, and nothing but its statuses gets through.
+func TestOneOldAndOneEmptyDiskOfSixUndoNothing(t *testing.T) {
+	t.Parallel()
+	for _, old := range []string{"moved", "moved after a reboot", "restored"} {
+		c := newCluster(t, 6)
+		if old == "moved after a reboot" {
+			c.restart(c.nodes[2])
+			c.expectProgress()
+		}
+		home, backup := c.nodes[2], c.nodes[3].memory.Clone()
+		c.isolate(c.nodes[0], c.nodes[1])
+		if c.run(time.Second); old != "restored" {
+			c.standIn(home)
+		}
+		id, acceptance := c.payFinally(c.nodes[5])
+
+		holder := chain.Validator(3)
+		if c.restartProcess(home); old == "restored" {
+			holder = 2
+			c.start(3, backup)
+		} else {
+			c.restart(c.nodes[3])
+		}
+		c.start(4, new(store.Memory))
+		c.nodes[5].dead, c.wire = true, nil
+		c.lose = func(p packet) bool { return (p.from == holder || p.to == holder) && p.data[0] != kindStatus }
+		c.run(5 * time.Second)
+		c.nodes[5].dead = false
+		c.lose = func(p packet) bool { return p.data[0] != kindStatus }
+		c.expectKeptOnceLinksHeal(id, acceptance)
+	}
+}
+
+// If both rebooted disks were backups, more would be lost than the promise allows. But fewer than half are sure, so nothing is staked on that.
+func TestAnEmptyDiskCountsForNothingUnlessHalfAreSure(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6)
+	c.nodes[5].dead = true
+	c.restart(c.nodes[2])
+	c.restart(c.nodes[3])
+	c.start(4, new(store.Memory))
+	c.expectHalt(c.nodes[2:5]...)
+}
