@@ -129,6 +129,9 @@ func (n *node) describeWait(w election.Wait, network *chain.Network) string {
 		return fmt.Sprintf("nobody in touch knows of any block, but the chain has begun, as %s records, so this validator has no permission to begin a chain. "+
 			"Wait until its validators are in reach, or see 'Most disks are lost' in the runbook", n.recordPath())
 	}
+	if lapse := n.permissionLapse.Load(); w.NoChain && lapse != nil {
+		return fmt.Sprintf("%s. This validator's permission has lapsed, because %v", describeFirstStart(w), *lapse)
+	}
 	if w.NoChain {
 		return describeFirstStart(w)
 	}

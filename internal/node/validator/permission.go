@@ -66,6 +66,7 @@ func (n *node) mayBeginChain() bool {
 	err := checkStamp(n.Data)
 	if err != nil && !errors.Is(err, os.ErrNotExist) && n.record == nil && n.replica.Tips().Locked.Seq == 0 {
 		n.Log.Warn("the permission for a first start has lapsed, since the chain may have begun meanwhile", "because", err)
+		n.permissionLapse.Store(&err)
 	}
 	return err == nil
 }

@@ -61,3 +61,18 @@ func TestAPermissionForTheFirstStartDoesNotComeBackWithABackup(t *testing.T) {
 		})
 	}
 }
+
+func TestAValidatorSaysWhyItsPermissionHasLapsed(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 1)
+		n.stop(0)
+		n.loseDisk(0)
+		n.check(InitDisk(n.members[0].dir, n.Genesis.Network.ID))
+		time.Sleep(permissionLifetime + time.Second)
+		for range 2 { // the first start takes the permission from the store
+			n.start(0)
+			n.expectReason(0, "permission has lapsed, because it was given over a day ago")
+			n.stop(0)
+		}
+	})
+}

@@ -124,6 +124,8 @@ type node struct {
 	offered    atomic.Pointer[relay.ProvenLock]
 	// awaitsOrder says that the disk is a known copy, which counts as empty until an operator's order.
 	awaitsOrder atomic.Bool
+	// permissionLapse is why a permission for the first start no longer counts, if the folder has had one.
+	permissionLapse atomic.Pointer[error]
 	// marker is nil without a runtime folder. Once the node serves, only the sync loop touches it.
 	marker *markerFile
 
