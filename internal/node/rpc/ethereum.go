@@ -47,7 +47,7 @@ func newEthereum(s *server) *ethereum {
 		return h.Lane, h.current()
 	}
 	return &ethereum{
-		Service: eth.New(eth.Config{Network: s.network, Replica: s.Replica, Health: health, Submit: s.Node.Submit, NextNonce: s.NextNonce}),
+		Service: eth.New(eth.Config{Network: s.network, Replica: s.Replica, Health: health, Submit: s.submit, NextNonce: s.NextNonce}),
 		calls:   make(chan struct{}, mostEthereumCalls), watchers: map[*session]map[string]*watcher{},
 	}
 }

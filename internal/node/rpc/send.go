@@ -3,6 +3,7 @@ package rpc
 import (
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/transit"
 )
 
 func (c *call) send(p *api.SendParams) *api.Error {
@@ -10,6 +11,14 @@ func (c *call) send(p *api.SendParams) *api.Error {
 	if refusal != nil {
 		return refusal
 	}
+	if refusal = c.offer(payment, p); refusal != nil && c.server.sends.IsOpen(payment) {
+		return transit.Doubt(refusal)
+	}
+	return refusal
+}
+
+// offer returns a refusal only if the payment has not been submitted.
+func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 	q := question{id: payment.ID, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS}
 	if c.chargeFor(&q); payment.Act != nil {
 		c.charge(actCost)
@@ -54,9 +63,21 @@ func (c *call) send(p *api.SendParams) *api.Error {
 			return refuse(c.unreadable(err))
 		case refusal.Code == api.CodeExpired && known.Receipt != nil && c.health.current():
 			return api.Unsettled("the purchase is too old to be sent again, and its receipt is not locked yet", retryHint)
+		case known.Receipt != nil && (known.Receipt.Lane == payment.Lane || payment.Transfer != nil) && isShortage(refusal):
+			return transit.Doubt(refusal) // These very bytes may have executed, by way of another node.
 		}
 		return c.qualify(refusal)
 	})
+}
+
+// isShortage reports whether a send was refused before its lane had looked at it.
+func isShortage(refusal *api.Error) bool {
+	return refusal.Code == api.CodeCutOff || refusal.Code == api.CodeOverloaded
+}
+
+// submit is Node.Submit for a client's payment.
+func (s *server) submit(payment *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+	s.Node.Submit(payment, s.sends.Begin(payment, reply))
 }
 
 // refuse adds to an error the promise that the send will not take effect.
@@ -144,7 +165,7 @@ func (c *call) submit(payment *chain.Payment, q question, reword func(*api.Error
 	}
 	// The reply runs on the node's goroutine, which has better things to do.
 	asOf := c.asOfHead()
-	c.server.Node.Submit(payment, func(acceptance api.Acceptance, err *api.Error) {
+	c.server.submit(payment, func(acceptance api.Acceptance, err *api.Error) {
 		switch {
 		case err != nil:
 			if err.Code == api.CodeBadSignature {
@@ -155,7 +176,11 @@ func (c *call) submit(payment *chain.Payment, q question, reword func(*api.Error
 			if waits {
 				room.release()
 			}
-			c.failAt(reword(err), asOf)
+			reworded := reword(err)
+			if err.Data.Scope == "" {
+				reworded = transit.Doubt(reworded)
+			}
+			c.failAt(reworded, asOf)
 		case waits:
 			room.enter(c, q.accepted(acceptance))
 		default:

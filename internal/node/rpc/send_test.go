@@ -173,3 +173,42 @@ func TestAnUnknownTransactionsHashIsNotTakenForAnExpiredPurchase(t *testing.T) {
 		}
 	})
 }
+
+func TestARepeatIsNotRefusedWhileAnEarlierSendOfItsBytesMayExecute(t *testing.T) {
+	for _, first := range []string{"accepted", "unanswered", "unknown", "executed by another way", "refused"} {
+		memnet.Run(t, first, func(t *testing.T) {
+			f := start(t, rpc.Limits{})
+			f.node.Finalize()
+			purchase, cutOff := f.Purchase(0, 1, 1), api.Refusef(api.CodeCutOff, "no upstream")
+			payment, submitted := f.sign(purchase), make(chan func(api.Acceptance, *api.Error), 1)
+			f.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) { submitted <- reply })
+			if first == "executed by another way" {
+				f.node.Propose(purchase)
+			} else {
+				f.conn.Send(payment.ID, payment.Append(nil), func(*api.Payment, error) {})
+				switch reply := <-submitted; first {
+				case "accepted":
+					reply(api.Acceptance{LastSlot: f.Slot + 1}, nil)
+				case "unknown":
+					reply(api.Acceptance{}, api.Errorf(api.CodeOutcomeUnknown, "no answer"))
+				case "refused":
+					reply(api.Acceptance{}, cutOff)
+				default:
+					defer reply(api.Acceptance{}, cutOff)
+				}
+			}
+			f.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) { reply(api.Acceptance{}, cutOff) })
+			if first == "refused" {
+				wantError(t, f.send(payment).err, api.CodeCutOff, api.ScopeSend)
+				return
+			}
+			wantError(t, f.send(payment).err, api.CodeCutOff, "")
+			wantError(t, f.send(new(purchase.Sign(f.Genesis.Network.ID, 1, 1, f.AccountKeys[0]))).err, api.CodeCutOff, api.ScopeSend)
+			if first == "accepted" || first == "unknown" {
+				f.Slot += 10
+				f.node.Finalize()
+				wantError(t, f.send(payment).err, api.CodeCutOff, api.ScopeSend)
+			}
+		})
+	}
+}

@@ -15,6 +15,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/node/stream"
+	"kestrel/internal/node/transit"
 	"kestrel/internal/transport/socket"
 )
 
@@ -32,6 +33,7 @@ type server struct {
 	hub      *stream.Hub
 	room     *waitingRoom
 	ethereum *ethereum
+	sends    transit.Sends
 	backlogs socket.Budget
 	// detached has a token for each call that has a goroutine of its own.
 	detached chan struct{}
@@ -81,6 +83,10 @@ func newServer(ctx context.Context, c Config) *server {
 	s := &server{Config: c, stopping: ctx, network: c.Genesis.Network, detached: make(chan struct{}, mostDetached)}
 	s.largeRequests, s.spareRequests, s.blocks = make(places, mostLargeRequests), make(places, spareLargeRequests), halfOfTheProcessors()
 	s.paths, s.bodies = make(places, mostPaths), make(places, mostBodies)
+	s.sends.Slots = func() (shown, final chain.Slot) {
+		tips := s.Replica.Tips()
+		return tips.Shown.Slot, tips.Final.Slot
+	}
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)
 	s.lobby, s.room, s.ethereum = newLobby(c.Limits, &s.backlogs, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
 	s.guard = newGuard(c.Access, c.Limits, &s.backlogs)

@@ -1,0 +1,135 @@
+package transit
+
+import (
+	"hash/maphash"
+	"maps"
+	"sync"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+const (
+	// unheardSlots is for how long a send counts as open once it is known to have had no certain answer.
+	unheardSlots = 8
+	// mostSlots bounds what a false acceptance can make a node keep.
+	mostSlots = 240
+	// Sends has so many shards, each of at most so many payments. It does not remember further ones.
+	sendShards, mostInShard = 64, 1 << 14
+)
+
+// Sends remembers the signed payments that a node has submitted, until each send has had its verdict. A client that has missed an
+// answer sends the same bytes again, and would take a refusal of that repeat for the fate of the first. It is safe for concurrent use.
+type Sends struct {
+	// Slots returns those of the node's head and of its latest final block.
+	Slots func() (shown, final chain.Slot)
+
+	shards [sendShards]sendShard
+}
+
+type sendShard struct {
+	mu sync.Mutex
+	// open goes by a hash. A collision could only turn a refusal into a doubt.
+	open map[uint64]openSends
+	// swept is the final slot at which open was last cleared of what is over.
+	swept chain.Slot
+}
+
+// openSends are the sends of one payment. None that has been answered can execute after the slot until.
+type openSends struct {
+	unanswered int
+	until      chain.Slot
+}
+
+var sendSeed = maphash.MakeSeed()
+
+func sendKey(p *chain.Payment) uint64 {
+	type signed struct {
+		id    chain.ID
+		lane  chain.Validator
+		nonce uint64
+	}
+	if p.Transfer != nil { // Its signature names no lane.
+		return maphash.Comparable(sendSeed, signed{id: p.ID})
+	}
+	return maphash.Comparable(sendSeed, signed{p.ID, p.Lane, p.Nonce})
+}
+
+// Begin notes a send, and returns the Reply to submit it with. That passes
+// the answer on, but a refusal only as a Doubt while an earlier send of the payment may execute.
+func (s *Sends) Begin(payment *chain.Payment, reply Reply) Reply {
+	key := sendKey(payment)
+	shard := &s.shards[key%sendShards]
+	_, final := s.Slots()
+	earlier, noted := shard.begin(key, final)
+	if !noted {
+		return reply
+	}
+	return func(acceptance api.Acceptance, refusal *api.Error) {
+		shown, _ := s.Slots()
+		until := min(acceptance.LastSlot, shown+mostSlots)
+		if refusal != nil && refusal.Data.Scope == "" {
+			until = shown + unheardSlots
+		}
+		// This goes by the final slot at the beginning, since the earlier send may have executed meanwhile.
+		if others := shard.end(key, until); others.until > final || earlier.unanswered > 0 && others.unanswered > 0 {
+			refusal = Doubt(refusal)
+		}
+		reply(acceptance, refusal)
+	}
+}
+
+// IsOpen reports whether a send of the payment may still execute.
+func (s *Sends) IsOpen(payment *chain.Payment) bool {
+	key := sendKey(payment)
+	shard := &s.shards[key%sendShards]
+	_, final := s.Slots()
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	return shard.open[key].mayExecuteAfter(final)
+}
+
+func (o openSends) mayExecuteAfter(slot chain.Slot) bool { return o.unanswered > 0 || o.until > slot }
+
+func (h *sendShard) begin(key uint64, final chain.Slot) (earlier openSends, noted bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.open == nil {
+		h.open = map[uint64]openSends{}
+	}
+	if final != h.swept {
+		h.swept = final
+		maps.DeleteFunc(h.open, func(_ uint64, o openSends) bool { return !o.mayExecuteAfter(final) })
+	}
+	earlier, known := h.open[key]
+	if !known && len(h.open) >= mostInShard {
+		return earlier, false
+	}
+	h.open[key] = openSends{earlier.unanswered + 1, earlier.until}
+	return earlier, true
+}
+
+// end takes one send's last slot, which is zero if it was refused, and returns the others.
+func (h *sendShard) end(key uint64, until chain.Slot) (others openSends) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	others = h.open[key]
+	others.unanswered--
+	if all := (openSends{others.unanswered, max(others.until, until)}); all == (openSends{}) {
+		delete(h.open, key)
+	} else {
+		h.open[key] = all
+	}
+	return others
+}
+
+// Doubt takes the scope from the refusal of a payment that may execute by another send. It keeps the code, which says how to retry.
+// Bytes that are no good stay refused, since they differ from that send's.
+func Doubt(refusal *api.Error) *api.Error {
+	if refusal == nil || refusal.Data.Scope != api.ScopeSend || refusal.Code == api.CodeBadSignature || refusal.Code == api.CodeMalformed {
+		return refusal
+	}
+	doubt := *refusal
+	doubt.Message, doubt.Data.Scope = refusal.Message+"; but an earlier send of this payment may take effect", ""
+	return &doubt
+}
