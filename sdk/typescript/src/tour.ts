@@ -14,6 +14,8 @@ export const BRIEFLY_MS = 1500;
 /** How long the nodes are asked what a restart has kept. Any longer, and a liar or a dead upstream could keep an undone receipt on show. */
 const KEPT_PATIENCE_MS = 10_000;
 const KEPT_PAUSE_MS = 500;
+/** No epoch follows this one. So a question after it brings no proofs, and need claim no version of the protocol. */
+const MAX_EPOCH = 4095;
 /** The first pause after a refusal without a hint, or after every node has failed. */
 const LEAST_PAUSE_MS = 25;
 /** Pauses after refusals double up to this. A node's own hint is obeyed up to LONGEST_HINT_MS. */
@@ -139,7 +141,7 @@ export class Tour {
   async #askKept({ connection }: Link, { seq, hash }: Header, restart: Committee): Promise<boolean | undefined> {
     const { kept } = await connection.call<{ kept?: { hash: Hex; path: Hex[] } }>(
       "kestrel_epochs",
-      { after: restart.epoch, kept: seq },
+      { after: MAX_EPOCH, kept: seq },
       this.nodes.patienceMs,
     );
     if (!kept) return undefined;

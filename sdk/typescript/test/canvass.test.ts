@@ -9,7 +9,7 @@ import { InDoubtError, UndecidedError } from "../src/errors.js";
 import { type Committee, Network } from "../src/network.js";
 import { type Link, type Nodes, isLeftBehind } from "../src/nodes.js";
 import { climb } from "../src/proof.js";
-import { accepted, as_of, connectWithoutHedging, settled } from "./scripted.js";
+import { accepted, as_of, connectWithoutHedging, refusal, settled } from "./scripted.js";
 import { payer, purchase, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
 
@@ -70,10 +70,11 @@ async function trackThroughARestart(t: TestContext, undone: boolean, silences: n
       if (!restarted) return settled("locked");
       return undone || asked <= silences ? { id, state: "pending", as_of } : settled("final");
     },
-    kestrel_epochs: (params) => ({
-      proofs: [],
-      ...(params.kept && ++asked > silences ? { kept } : { kept_later: asked % 2 === 1 }),
-    }),
+    kestrel_epochs: (params, node) => {
+      // The chain is in version 2, and has had an epoch since the restart.
+      if (restarted && params.after < 9 && !params.protocol) return refusal("invalid_request", "never")(params, node);
+      return { proofs: [], ...(params.kept && ++asked > silences ? { kept } : { kept_later: asked % 2 === 1 }) };
+    },
   });
   const levels = [];
   try {
