@@ -87,6 +87,8 @@ type Event struct {
 	// Conflict is set in a reset if the node's chain contradicts what the cursor was told is locked or final.
 	// That only happens after a fork, or if the cursor is from another network.
 	Conflict bool `json:"conflict,omitzero"`
+	// Kept is set in a reset if the node has the hashes to show that its chain holds all that the cursor was told is locked.
+	Kept bool `json:"kept,omitzero"`
 	// Incomplete is set in a revocation of partial blocks that this node never held. It
 	// cannot list their receipts: all that the client was shown after the position are revoked.
 	Incomplete  bool               `json:"incomplete,omitzero"`

@@ -68,6 +68,10 @@ func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Se
 // The event lists those that this loop yielded, and is Incomplete if an earlier loop may have yielded others.
 var ErrReset = errors.New("the nodes' history does not go back to the cursor")
 
+// ErrKept is an [ErrReset] that only Config.OnFollow is given, while Follow waits for a node that may have the history. It adds that
+// a current node has shown its chain to hold all that the cursor was told is locked, and that every other node has been tried, and none contradicts that.
+var ErrKept = fmt.Errorf("%w", ErrReset)
+
 // ErrConflict means that a current node's chain contradicts what a subscription was told is locked or final, and that
 // no node in reach carries on from the cursor. The chain has forked, and the subscriber followed the side that was
 // abandoned. Payments that it took for final may have been undone, so ask again for each recent one by its id.
@@ -78,6 +82,8 @@ var (
 	errMoved     = errors.New("another node is better")
 	errSilent    = errors.New("the node fell silent")
 	errNoSequel  = errors.New("the node cannot carry on from the cursor")
+	// errKept is errNoSequel from a node that gives reason for ErrKept.
+	errKept = fmt.Errorf("%w", errNoSequel)
 	// errNothingNewer is ErrStale from a node that has said how far it has got.
 	errNothingNewer = fmt.Errorf("%w", ErrStale)
 )
@@ -120,7 +126,9 @@ func (f *follower) visit(ctx context.Context) error {
 }
 
 func (f *follower) report(err error) {
-	if errors.Is(err, errNoSequel) {
+	if errors.Is(err, errKept) {
+		err = ErrKept
+	} else if errors.Is(err, errNoSequel) {
 		err = ErrReset
 	}
 	if onFollow := f.client.config.OnFollow; onFollow != nil {
@@ -291,6 +299,8 @@ func (f *follower) objection(event *api.Event) error {
 		// The abandoned side's nodes may never return, so the news of a fork does not wait for them.
 		if settle := f.poll.Unable(f.Node, event.Position.Seq, now); f.contradicted && f.poll.AllTried() {
 			return ErrConflict
+		} else if !settle && event.Kept && !event.Stale && f.poll.AllTried() {
+			return errKept
 		} else if !settle {
 			return errNoSequel
 		}

@@ -701,3 +701,58 @@ func TestAnIndexLearnsOfARestartFromAnAbandonedNodeOfAnOlderBuild(t *testing.T) 
 		})
 	}
 }
+
+func TestAGapBesideADeadNodeHoldsWebhooksOnlyUntilACurrentNodeShowsThatItHasKeptTheRows(t *testing.T) {
+	for name, test := range map[string]struct{ forked, hasHashes, stale, sends bool }{
+		"kept":                       {hasHashes: true, sends: true},
+		"kept, says a stale node":    {hasHashes: true, stale: true},
+		"undone":                     {hasHashes: true, forked: true},
+		"undone, and nobody can say": {forked: true},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := newFixture(t, "sqlite", memnet.New())
+			f.node.Finalize()
+			ahead, emptied := f.NewNode(replica.Options{CheckpointEvery: 4}), f.NewNode(replica.Options{})
+			ahead.Follow(f.node.Node)
+			s, shop, paid := f.start().catchUp(), f.newReceiver(), f.Purchase(0, 1, 100)
+			shop.answer(http.StatusServiceUnavailable)
+			s.addEndpoint(shop, paid.Payee, chain.Final)
+			f.node.Finalize(paid)
+			shop.await(1)
+			if _ = s.stop(); !test.forked {
+				ahead.Follow(f.node.Node)
+			}
+			for range 2 * ancestry.Width {
+				ahead.Finalize()
+				ahead.Settle()
+			}
+			if err := emptied.RestoreFrom(ahead); err != nil {
+				t.Fatal(err)
+			}
+			if test.hasHashes {
+				f.Kept = func(_ context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error) {
+					kept, _ := ahead.Ancestry().Prove(seq, base.Seq)
+					return kept, nil
+				}
+			}
+			live := f.Serve(emptied, rpc.Limits{})
+			live.SetHealth(true, test.stale)
+			f.node.Stop()
+			time.Sleep(time.Second)
+			before := len(shop.all())
+			s = f.start(following(f.node, live))
+			expect := func(when string) {
+				time.Sleep(10 * time.Second)
+				if held := get[api.IndexStatus](s, "/v1/status").WebhooksHeld; held == test.sends || len(shop.all()) > before != test.sends {
+					t.Errorf("%s it sent %d webhooks, and says that they are held: %v", when, len(shop.all())-before, held)
+				}
+			}
+			expect("after a start")
+			live.SetHealth(true, true)
+			time.Sleep(10 * time.Second)
+			before = len(shop.all())
+			live.SetHealth(true, test.stale)
+			expect("after a silence")
+		})
+	}
+}

@@ -47,6 +47,11 @@ type follower struct {
 	held chan heldConflict
 	// kept holds the latest descent.
 	kept atomic.Value
+	// beforeVisit is from before the subscription came to its present node. It belongs to the goroutine that follows.
+	beforeVisit struct {
+		known    *chain.Network
+		silences uint64
+	}
 }
 
 // Health implements httpapi.Follower.
@@ -90,7 +95,7 @@ func (f *follower) run(ctx context.Context) error {
 	var nodes *client.Client
 	_ = f.persist(ctx, func(ctx context.Context) (err error) {
 		config := f.config.Nodes
-		config.OnFollow = f.freshness.noteNode
+		config.OnFollow = f.noteVisit
 		nodes, err = client.Connect(ctx, config)
 		f.checkRefusedNodes(ctx, err)
 		return err
@@ -120,6 +125,20 @@ func (f *follower) run(ctx context.Context) error {
 
 // errOldSubscription ends one that is from before a silence, and so can confirm nothing.
 var errOldSubscription = errors.New("the subscription is from before a silence")
+
+// noteVisit is the client's OnFollow. A node that cannot carry on from the rows may still confirm them.
+func (f *follower) noteVisit(url string, err error) {
+	if f.freshness.noteNode(url, err); errors.Is(err, client.ErrKept) {
+		f.freshness.confirm(f.beforeVisit.known, f.beforeVisit.silences)
+	}
+	if err != nil {
+		f.expectVisit()
+	}
+}
+
+func (f *follower) expectVisit() {
+	f.beforeVisit.known, f.beforeVisit.silences = f.nodes.Load().Network(), f.freshness.endedSilences()
+}
 
 // holdsWebhooks reports whether a restart may have undone even final rows.
 func (f *follower) holdsWebhooks() bool {
@@ -179,6 +198,7 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 	group.Go(func() error {
 		known := nodes.Network() // before the event was judged
 		silences := f.freshness.endedSilences()
+		f.expectVisit()
 		for event, err := range nodes.Follow(ctx, f.subscription(progress.Cursor)) {
 			if err == nil && f.freshness.endedSilences() != silences {
 				return errOldSubscription

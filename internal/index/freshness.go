@@ -205,7 +205,7 @@ func (f *freshness) confirmAt(head chain.Position, network *chain.Network) {
 	})
 }
 
-// noteNode is the client's OnFollow.
+// noteNode notes that a node has been subscribed to, or why it was left.
 func (f *freshness) noteNode(url string, err error) {
 	f.update(func() {
 		if f.failures == nil {

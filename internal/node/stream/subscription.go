@@ -32,9 +32,9 @@ type Subscription struct {
 	// Until it is live: what it was last told.
 	told   *notice
 	cursor replica.Cursor
-	// opened is the seq of the lock that it began with, and checked of the one that Check was called for. conflict is what that found.
+	// opened is the seq of the lock that it began with, and checked of the one that Check was called for. That found a conflict, or the lock kept, or neither.
 	opened, checked uint64
-	conflict        bool
+	conflict, kept  bool
 }
 
 // Opened returns the subscription's id, and the cursor that it starts from. Call it before CatchUp.
@@ -50,7 +50,8 @@ func (s *Subscription) Unchecked() (seq uint64, top *chain.Header, suspect bool)
 // Check takes that hash. It is zero if the upstreams do not supply it, which counts as a conflict if the cursor is suspect.
 func (s *Subscription) Check(hash chain.Hash, suspect bool) {
 	if s.checked, s.conflict = s.cursor.Locked(), suspect; hash != (chain.Hash{}) {
-		s.conflict = !s.cursor.IsLockedAt(hash)
+		s.kept = s.cursor.IsLockedAt(hash)
+		s.conflict = !s.kept
 	}
 }
 
@@ -123,6 +124,9 @@ func (s *Subscription) step() bool {
 	behind := hub.behind(step.Cursor)
 	n := s.told.then(&step, stale || behind && s.told.event.Stale)
 	n.backlog = behind
+	if step.Type == api.EventReset && !step.Conflict {
+		n.event.Kept = s.kept && s.checked == s.cursor.Locked() || hub.config.Replica.HasLockOf(s.cursor)
+	}
 	matches := s.scan(n.frames)
 	if len(matches)*encode.ReceiptSize > socket.Allowance && (hub.config.Backlogs.Exhausted() || s.subscriber.socket.Rationed()) {
 		return false

@@ -111,6 +111,16 @@ func (r *Reader) contradicts(v *view, c Cursor) bool {
 	return known && !c.IsLockedAt(hash)
 }
 
+// HasLockOf reports whether the node's own hashes show that it has locked the cursor's latest locked partial block.
+func (r *Reader) HasLockOf(c Cursor) bool {
+	v := r.published.Load()
+	if c.locked > v.locked {
+		return false
+	}
+	hash, known := r.lockedHash(v, c.locked)
+	return known && c.IsLockedAt(hash)
+}
+
 func (r *Reader) lockedHash(v *view, seq uint64) (_ chain.Hash, known bool) {
 	if header, err := r.header(v, seq); err == nil {
 		return header.Hash, true

@@ -312,6 +312,8 @@ export interface NodeEvent extends Omit<ChainEvent, "type"> {
   type: ChainEvent["type"] | "reset" | "ended";
   /** Set in a reset if the node's chain contradicts what the cursor was told is locked or final. */
   conflict?: boolean;
+  /** Set in a reset if the node has the hashes to show that its chain holds all that the cursor was told is locked. */
+  kept?: boolean;
   error?: ErrorObject;
 }
 
