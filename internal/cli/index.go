@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"log/slog"
 	"net/netip"
@@ -75,7 +76,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ChainID: c.ChainID, TLS: trust, Token: nodeToken},
 		Database: database.Config{Source: c.Database},
 		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast,
-		Listener: listener, Token: token, Access: holders, Explorer: web.Explorer, Log: log,
+		ConflictFile: c.conflictFile(), Listener: listener, Token: token, Access: holders, Explorer: web.Explorer, Log: log,
 		Guard: webhook.Guard{Allowed: c.WebhooksAllow}, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
 	})
 	if _, ok := errors.AsType[index.SettingsError](err); ok {
@@ -85,6 +86,11 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		return exitError{err, exitSettings}
 	}
 	return err
+}
+
+// conflictFile is beside the token's, which several indexes may share. Its name has too little of the database's to give a password away.
+func (c *indexCommand) conflictFile() string {
+	return fmt.Sprintf("%s.conflict-%04x", c.TokenFile, uint16(crc32.ChecksumIEEE([]byte(c.Database))))
 }
 
 // loadToken reads the token, after making one if there is none.

@@ -154,12 +154,37 @@ func (f *follower) checkKept(ctx context.Context, nodes *client.Client, network 
 
 func (f *follower) beginConflict(ctx context.Context, restart chain.Epoch) error {
 	f.freshness.update(func() { f.freshness.conflict = true }) // also if the database hangs
-	return f.changeConflict(ctx, func(c database.Conflict) database.Conflict {
-		if c.Restart == database.UnknownEpoch { // It has been found again.
-			c.Restart = 0
-		}
-		return database.Conflict{Found: true, Restart: max(c.Restart, restart)}
-	})
+	f.note.begin(restart)
+	return f.changeConflict(ctx, func(c database.Conflict) database.Conflict { return withConflict(c, restart) })
+}
+
+func withConflict(c database.Conflict, restart chain.Epoch) database.Conflict {
+	if c.Restart == database.UnknownEpoch { // It has been found again.
+		c.Restart = 0
+	}
+	return database.Conflict{Found: true, Restart: max(c.Restart, restart)}
+}
+
+// recallConflict returns the conflict that the database or the note has. The note says nothing of a database without locks, which is a new one.
+func (f *follower) recallConflict(ctx context.Context) (heldConflict, error) {
+	saved, err := f.db.Conflict(ctx)
+	if err != nil {
+		return heldConflict{}, fmt.Errorf("database: %w", err)
+	}
+	noted, err := f.note.load()
+	if err != nil || !noted.Found {
+		return heldConflict{Conflict: saved}, err
+	}
+	progress, err := f.db.Progress(ctx)
+	if err != nil {
+		return heldConflict{}, fmt.Errorf("database: %w", err)
+	}
+	if progress.Locked == 0 {
+		f.note.set(database.Conflict{})
+		return heldConflict{Conflict: saved}, nil
+	}
+	conflict := withConflict(saved, noted.Restart)
+	return heldConflict{conflict, conflict != saved}, nil
 }
 
 // A heldConflict is what the index believes. It is unsaved if the latest write failed, so that the database may say otherwise.
@@ -173,12 +198,16 @@ func (f *follower) changeConflict(ctx context.Context, change func(database.Conf
 	held := <-f.held
 	defer func() { f.held <- held }()
 	next := change(held.Conflict)
+	if next.Found {
+		f.note.set(next)
+	}
 	if next != held.Conflict || next.Found { // A restore may have undone the last write.
 		err = f.saveConflict(ctx, next)
 		held.unsaved = err != nil
 	}
 	if err == nil || next.Found {
 		held.Conflict = next
+		f.note.set(next)
 		f.freshness.update(func() { f.freshness.conflict = next.Found })
 	}
 	return err

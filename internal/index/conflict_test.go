@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -212,11 +213,59 @@ func TestAConflictIsSavedOnceTheDatabaseIsBackThoughNoNodeRepeatsIt(t *testing.T
 	})
 }
 
-func TestKnownIssueAnIndexThatEndsBeforeItsDatabaseHasTheConflictForgetsIt(t *testing.T) {
+func TestAnIndexThatEndsBeforeItsDatabaseHasTheConflictRemembersIt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		s, paid, endOutage := f.conflictInAnOutage()
+		_ = s.stop()
+		s = f.start()
+		time.Sleep(time.Second)
+		s.expectConflict(paid)
+
+		endOutage()
+		time.Sleep(time.Second)
+		_ = s.stop()
+		s = f.start(func(c *index.Config) { c.ConflictFile = "" })
+		time.Sleep(time.Second)
+		s.expectConflict(paid)
+	})
+}
+
+func TestANewDatabaseDoesNotInheritAConflict(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		s, _, _ := f.conflictInAnOutage()
+		_ = s.stop()
+		f.source, f.node = filepath.Join(t.TempDir(), "new.db"), f.otherSide()
+		for range 2 {
+			s = f.start()
+			s.expectAll()
+			_ = s.stop()
+		}
+	})
+}
+
+func TestAConflictThatHasEndedDoesNotReturnAtAStart(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		s, _, endOutage := f.conflictInAnOutage()
+		_ = s.stop()
+		endOutage()
+		f.node = f.otherSide()
+		s = f.start()
+		f.node.Finalize()
+		s.expectAll()
+		_ = s.stop()
+		f.start().expectAll()
+	})
+}
+
+func TestKnownIssueAnIndexThatCanSaveAConflictNowhereForgetsIt(t *testing.T) {
 	var status api.IndexStatus
 	var failure *api.IndexError
 	memnet.Test(t, func(t *testing.T) {
 		f := newFixture(t, "sqlite", memnet.New())
+		f.conflictFile = filepath.Join(t.TempDir(), "missing", "conflict")
 		s, paid, endOutage := f.conflictInAnOutage()
 		_ = s.stop()
 		endOutage()

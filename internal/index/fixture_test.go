@@ -42,6 +42,8 @@ type fixture struct {
 	// node is the first of the nodes, on which the test writes the chain.
 	node   *rpctest.Node
 	source string
+	// conflictFile is the index's.
+	conflictFile string
 	// postgres is nil for SQLite.
 	postgres *pgtest.Server
 	// memory is nil on the real clock. http reaches servers on whichever network the test uses.
@@ -75,6 +77,7 @@ func onTheRealClock(t *testing.T, kind string, test func(*testing.T, *fixture)) 
 
 func newFixture(t *testing.T, kind string, memory *memnet.Net) *fixture {
 	f := &fixture{t: t, source: filepath.Join(t.TempDir(), "index.db"), memory: memory, http: http.DefaultClient}
+	f.conflictFile = filepath.Join(t.TempDir(), "conflict")
 	if kind == "postgres" {
 		f.postgres = pgtest.Start(t)
 		f.source = f.postgres.URL
@@ -159,7 +162,7 @@ func (f *fixture) start(changes ...func(*index.Config)) *service {
 	listener := f.listen()
 	config := index.Config{
 		Nodes: client.Config{URLs: []string{f.node.URL}}, Database: database.Config{Source: f.source, SegmentRows: 20},
-		Listener: listener, Token: token, Log: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
+		ConflictFile: f.conflictFile, Listener: listener, Token: token, Log: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 		Guard: webhook.Guard{Allowed: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}}, Backoff: slices.Repeat([]time.Duration{20 * time.Millisecond}, 100_000),
 	}
 	if f.memory != nil {

@@ -45,6 +45,7 @@ type follower struct {
 	nodes atomic.Pointer[client.Client]
 	// held has the conflict. Whoever changes or saves that takes it out meanwhile.
 	held chan heldConflict
+	note *conflictNote
 	// kept holds the latest descent.
 	kept atomic.Value
 	// beforeVisit is from before the subscription came to its present node. It belongs to the goroutine that follows.
@@ -167,13 +168,13 @@ func (f *follower) prepare(ctx context.Context) error {
 	if err := f.db.CheckScope(ctx, f.scope); err != nil {
 		return fmt.Errorf("database: %w", err)
 	}
-	conflict, err := f.db.Conflict(ctx)
+	held, err := f.recallConflict(ctx)
 	if err != nil {
-		return fmt.Errorf("database: %w", err)
+		return err
 	}
 	f.held = make(chan heldConflict, 1)
-	f.held <- heldConflict{Conflict: conflict}
-	f.freshness.update(func() { f.freshness.ready, f.freshness.conflict = true, conflict.Found })
+	f.held <- held
+	f.freshness.update(func() { f.freshness.ready, f.freshness.conflict = true, held.Found })
 	return nil
 }
 

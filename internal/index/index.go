@@ -40,6 +40,8 @@ type Config struct {
 	Scope    api.IndexScope
 	// SkipPast makes an empty database start at the latest final block, and not at the genesis.
 	SkipPast bool
+	// ConflictFile, unless it is empty, is where the index remembers a conflict even if the database is down.
+	ConflictFile string
 
 	// LaggingAfter replaces the default of 500 ms, after which provisional payments are hidden. Only tests on the real clock change it.
 	LaggingAfter time.Duration
@@ -86,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	fresh := &freshness{laggingAfter: cmp.Or(config.LaggingAfter, laggingAfter)}
 	metrics := newMetrics(fresh)
-	follow := &follower{config: config, db: db, scope: scope, freshness: fresh}
+	follow := &follower{config: config, db: db, scope: scope, freshness: fresh, note: &conflictNote{path: config.ConflictFile, log: config.Log}}
 	webhooks := webhook.NewDispatcher(webhook.Config{
 		DB: db, Guard: config.Guard, Dialer: config.WebhookDialer, Backoff: config.Backoff, Log: config.Log, Metrics: metrics,
 		Current: func() bool { return !fresh.Health().At(chain.Provisional).Stale }, Held: follow.holdsWebhooks,

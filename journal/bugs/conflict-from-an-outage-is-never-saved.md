@@ -11,8 +11,8 @@ However much later the index was stopped, its next start showed the undone payme
 
 **Cost.** None that is known.
 
-**What remains.** An index that is killed before the write, or stopped while the database is down, forgets the conflict. The database is all that it keeps, and holds the same bytes as if it had ended just before it heard.
+**What remains.** [A later fix](index-forgets-a-conflict-that-its-database-refused.md) saves the conflict in a file too. An index that ends before either write has worked forgets it. Its database then holds the same bytes as if it had ended just before it heard.
 To be safe from that, every index would have to show nothing after a start until a current node had answered, also in an ordinary halt. Even then it would believe a node of the undone side that runs on.
-Such an index says `stale` and holds its webhooks while no current node answers (`TestKnownIssueAnIndexThatEndsBeforeItsDatabaseHasTheConflictForgetsIt`).
+Such an index says `stale` and holds its webhooks while no current node answers (`TestKnownIssueAnIndexThatCanSaveAConflictNowhereForgetsIt`).
 
 **Test.** `TestAConflictIsSavedOnceTheDatabaseIsBackThoughNoNodeRepeatsIt`, in `internal/index`.
