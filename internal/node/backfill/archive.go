@@ -99,7 +99,14 @@ func (b *Backfill) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	asked := request{read, make(chan []byte, 1)}
 	select {
 	case b.requests <- asked:
-		_, _ = w.Write(<-asked.answer) // The archive asks again.
+		answer := <-asked.answer
+		if tiny && answer != nil { // It waits here, so that a hung disk holds up no other answer.
+			if answer = b.makeDurable(ctx, body, answer); answer == nil {
+				http.Error(w, "this node cannot write its history to its disk", http.StatusServiceUnavailable)
+				return
+			}
+		}
+		_, _ = w.Write(answer) // The archive asks again.
 	case <-ctx.Done():
 		http.Error(w, "this node is too busy", http.StatusServiceUnavailable)
 	}

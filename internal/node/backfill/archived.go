@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"kestrel/chain"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
 	"kestrel/internal/wait"
 )
 
@@ -26,6 +28,8 @@ const (
 	maxHeldQuestions = 32
 	// overdueBlocks is how many blocks may be kept beyond the retention before that is logged.
 	overdueBlocks = 120
+	// syncPause is the least time between two syncs for such questions.
+	syncPause = 50 * time.Millisecond
 )
 
 type wantHeld struct{ replica.Archived }
@@ -47,6 +51,51 @@ func (b *Backfill) answerHeld(w *wantHeld) []byte {
 		return nil
 	}
 	return append(held.encode(), last.Hash[:]...)
+}
+
+// makeDurable returns an answer of answerHeld once all that it vouches for is on the disk, or else nil. Whoever asked may delete the only other copy.
+func (b *Backfill) makeDurable(ctx context.Context, question, answer []byte) []byte {
+	var asked, held wantHeld
+	asked.Read(chain.NewDecoder(question))
+	d := chain.NewDecoder(answer)
+	if held.Read(d); held == asked {
+		return answer
+	}
+	if !b.Store.AwaitCommit(ctx) {
+		return nil
+	}
+	held.Bodies = min(held.Bodies, b.Replica.HeldFrom(asked.Archived).Bodies) // It sees a lack of sub-blocks only once that is committed.
+	if !b.syncs.await(ctx, b.Store) {
+		return nil
+	}
+	return append(held.encode(), d.Rest()...)
+}
+
+// sharedSyncs lets all who ask at about the same time share one sync, so that questions cannot keep the disk busy.
+type sharedSyncs struct {
+	begun atomic.Uint64
+	// turn guards the number of the latest that has succeeded, and when the latest ended.
+	turn    chan struct{}
+	done    uint64
+	endedAt time.Time
+}
+
+// await reports whether all that was committed before the call is durable.
+func (s *sharedSyncs) await(ctx context.Context, disk *store.Store) bool {
+	needed := s.begun.Load() + 1
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+	case <-ctx.Done():
+		return false
+	}
+	if s.done < needed && wait.Until(ctx, s.endedAt.Add(syncPause)) {
+		if number := s.begun.Add(1); disk.Sync() == nil {
+			s.done = number
+		}
+		s.endedAt = time.Now()
+	}
+	return s.done >= needed
 }
 
 // watchArchives tells the replica how far it may prune, and how far back it must fetch.

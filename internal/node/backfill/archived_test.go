@@ -22,6 +22,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/disktest"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
 	"kestrel/internal/wait"
 )
 
@@ -535,4 +536,41 @@ func TestAHungArchiveTakesOnlyPartOfTheTimeOfAValidatorThatFetches(t *testing.T)
 			t.Errorf("it waited %v for the archive, and left that unasked for up to %v", waited, longestUnasked)
 		}
 	})
+}
+
+// The archive's latest blocks are in its writer's batch when it is asked. They are committed a moment later, and nothing else syncs them.
+func TestAnArchiveVouchesOnlyForWhatACrashLeavesIt(t *testing.T) {
+	for _, commits := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(0)
+			archive := w.NewNode(replica.Options{KeepBodies: true})
+			w.grow(10)
+			archive.FollowSealed(w.source)
+			const hole = 15
+			header, _ := archive.Header(hole)
+			archive.Store.Delete(store.Wholes, hole)
+			archive.Store.Put(store.Bodiless, hole, header.Append(nil))
+			seed, response := checkedSeed(archive), httptest.NewRecorder()
+			var running sync.WaitGroup
+			t.Cleanup(running.Wait)
+			running.Go(func() { seed.serve(t.Context()) })
+			if commits {
+				time.AfterFunc(time.Second, archive.Store.Commit)
+			}
+			question := &wantHeld{replica.Archived{Blocks: 1, Bodies: 1}}
+			seed.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, Path, bytes.NewReader(question.encode())))
+			if answered := response.Code == http.StatusOK; answered != commits {
+				t.Fatalf("it has committed: %v, and answers with %d", commits, response.Code)
+			} else if !answered {
+				return
+			}
+			var held wantHeld
+			held.Read(chain.NewDecoder(response.Body.Bytes()))
+			archive.Disk.Crash(0)
+			archive.Restart()
+			if want := (replica.Archived{Blocks: 21, Bodies: hole}); held.Archived != want || archive.Tips().Final.Seq != 20 {
+				t.Errorf("it vouched for %+v, want %+v, and after a crash it ends at %d", held.Archived, want, archive.Tips().Final.Seq)
+			}
+		})
+	}
 }

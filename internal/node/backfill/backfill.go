@@ -119,6 +119,7 @@ type Backfill struct {
 	requests chan request
 	serving  atomic.Int32
 	turns    wait.Turns[asker]
+	syncs    sharedSyncs
 	// passing counts those that wait for the upstream.
 	passing atomic.Int32
 	// own and reports say what this validator and each other holds.
@@ -136,6 +137,7 @@ func New(config Config) *Backfill {
 		wants: make([]atomic.Pointer[want], chain.MaxValidators), wanted: make(chan struct{}, 1), requests: make(chan request),
 	}
 	b.rereadings.news, b.rereadings.due = make(chan struct{}, 1), make(chan struct{}, 1)
+	b.syncs.turn = make(chan struct{}, 1)
 	b.peers.asked.Store(rand.Uint32N(uint32(b.peers.count())))
 	b.guests.peers, b.guests.archives = b.peers, b.newSeeds()
 	if b.sources = &b.guests; config.Mesh == nil {

@@ -8,6 +8,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -48,6 +49,8 @@ type Store struct {
 	// just moved out of memory would be nowhere until the next Commit.
 	pendingMu sync.RWMutex
 	pending   map[Key][]byte
+	// nextCommit, if not nil, is closed when those are committed.
+	nextCommit chan struct{}
 
 	// Close takes openMu to wait for the calls that are inside the engine.
 	openMu sync.RWMutex
@@ -158,6 +161,29 @@ func (s *Store) Commit() {
 	s.pendingMu.Lock()
 	defer s.pendingMu.Unlock()
 	clear(s.pending)
+	if s.nextCommit != nil {
+		close(s.nextCommit)
+		s.nextCommit = nil
+	}
+}
+
+// AwaitCommit waits until the writer has committed all the rows that it has changed so far. It reports false if the context ends first.
+func (s *Store) AwaitCommit(ctx context.Context) bool {
+	s.pendingMu.Lock()
+	if len(s.pending) > 0 && s.nextCommit == nil {
+		s.nextCommit = make(chan struct{})
+	}
+	committed := s.nextCommit
+	s.pendingMu.Unlock()
+	if committed == nil {
+		return true
+	}
+	select {
+	case <-committed:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // Write applies one batch at once, beside the writer's. Any goroutine may call it, for rows that
