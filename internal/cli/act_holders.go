@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ import (
 type holder struct {
 	url  nodeURL
 	keys []chain.PublicKey
+	// final is the block with which that ends.
+	final uint64
 	api.History
 }
 
@@ -33,6 +36,10 @@ func (c *draftRestartCommand) askHistory(ctx context.Context, url string) (holde
 		return holder{}, err
 	}
 	defer conn.Close()
+	var status api.Status
+	if err := conn.Call(ctx, api.MethodStatus, nil, &status); err != nil {
+		return holder{}, err
+	}
 	var answer api.Epochs
 	if err := conn.Call(ctx, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, History: true}, &answer); err != nil {
 		return holder{}, err
@@ -40,7 +47,7 @@ func (c *draftRestartCommand) askHistory(ctx context.Context, url string) (holde
 	if answer.History == nil {
 		return holder{}, errors.New("it does not say what it holds")
 	}
-	h := holder{url: nodeURL(url), History: *answer.History}
+	h := holder{url: nodeURL(url), final: status.Final.Block, History: *answer.History}
 	if answer.Log != nil {
 		h.keys = answer.Log.Keys
 	}
@@ -51,9 +58,9 @@ func (c *draftRestartCommand) askHistory(ctx context.Context, url string) (holde
 const readBackPatience, readBackPoll = 2 * time.Minute, 500 * time.Millisecond
 
 // awaitHolders is checkHolders, but gives those that are still reading their history back time to finish before it fails.
-func (c *draftRestartCommand) awaitHolders(ctx context.Context, out io.Writer, holders []holder, latest *chain.Committee, seats []chain.Seat) (warning string, err error) {
+func (c *draftRestartCommand) awaitHolders(ctx context.Context, out io.Writer, holders []holder, latest *chain.Committee, seats []chain.Seat, base uint64) (warning string, err error) {
 	for began, told := time.Now(), false; ; told = true {
-		warning, err = checkHolders(holders, latest, seats)
+		warning, err = checkHolders(holders, latest, seats, base)
 		reading := slices.IndexFunc(holders, func(h holder) bool { return h.Unread })
 		if err == nil || reading < 0 || c.GiveUpHistory {
 			return warning, err
@@ -80,7 +87,7 @@ const keepFoldersWarning = "\nWARNING: the validators that this restart leaves b
 
 // checkHolders fails if a restart leaves a validator behind whose history none of the other holders has. A restart does not pass through a lane, which would check that.
 // One that has not answered may hold everything. Those that count are the latest committee's, whose keys the nodes have, even if the restart goes back before it.
-func checkHolders(holders []holder, latest *chain.Committee, seats []chain.Seat) (warning string, err error) {
+func checkHolders(holders []holder, latest *chain.Committee, seats []chain.Seat, base uint64) (warning string, err error) {
 	var staying, leaving []holder
 	for _, h := range holders {
 		if h.keys == nil || slices.ContainsFunc(seats, func(s chain.Seat) bool { return slices.Contains(h.keys, s.Key) }) {
@@ -90,28 +97,46 @@ func checkHolders(holders []holder, latest *chain.Committee, seats []chain.Seat)
 		}
 	}
 	held := func(blocks, bodies uint64) bool {
-		return slices.ContainsFunc(staying, func(h holder) bool { return h.Blocks.All <= blocks && h.SubBlocks.All <= bodies })
+		return holdTogether(staying, blocks, base, func(h holder) uint64 { return h.Blocks.All }) &&
+			holdTogether(staying, bodies, base, func(h holder) uint64 { return h.SubBlocks.All })
 	}
-	if held(1, 1) {
+	whole := func(h holder) bool { return h.Blocks.All <= 1 && h.SubBlocks.All <= 1 && h.final+levelBlocks >= base }
+	if held(1, 1) && slices.ContainsFunc(staying, whole) {
 		return "", nil
 	}
 	for _, h := range leaving {
 		if len(staying) > 0 && !held(h.Blocks.Any, h.SubBlocks.Any) {
 			return keepFoldersWarning, fmt.Errorf("it could lose history: %s keeps blocks from %d on and signed payments from block %d on, and no node that stays is known to hold them all. "+
-				"Name an archive with --node, or wait until a validator that stays has fetched them. If the restart cannot wait, keep that folder, and add --give-up-history",
+				"Name an archive that has caught up with --node, or wait until a validator that stays has fetched them. If the restart cannot wait, keep that folder, and add --give-up-history",
 				h.url, h.Blocks.Any, h.SubBlocks.Any)
 		}
 	}
 	for _, v := range latest.Voters() {
 		key := latest.Key(v)
 		stays := slices.ContainsFunc(seats, func(s chain.Seat) bool { return s.Key == key })
-		if len(staying) > 0 && !stays && !slices.ContainsFunc(holders, func(h holder) bool { return slices.Contains(h.keys, key) }) {
+		if len(staying) > 0 && !stays && !held(1, 1) && !slices.ContainsFunc(holders, func(h holder) bool { return slices.Contains(h.keys, key) }) {
 			return keepFoldersWarning, fmt.Errorf("it could lose history: validator %d has not said what it keeps, and no node that stays is known to hold every block and signed payment. "+
-				"Name it or an archive with --node. If it is gone, or the restart cannot wait, keep any folder of it, and add --give-up-history", v)
+				"Name it, or an archive that has caught up, with --node. If it is gone, or the restart cannot wait, keep any folder of it, and add --give-up-history", v)
 		}
 	}
 	if latest.KeysKept(seats) < latest.Members() {
 		return keepFoldersWarning, nil
 	}
 	return "", nil
+}
+
+// levelBlocks is how far apart nodes may be, and still count as level. They are not all asked at the same moment.
+const levelBlocks = 20
+
+// holdTogether reports whether the holders have every block from one on and up to the restart's base, with no hole between where one's history ends and the next one's begins.
+func holdTogether(holders []holder, from, base uint64, begins func(holder) uint64) bool {
+	next, begun := from, false
+	for _, h := range slices.SortedFunc(slices.Values(holders), func(a, b holder) int { return cmp.Compare(begins(a), begins(b)) }) {
+		if begins(h) <= next {
+			next, begun = max(next, h.final+1), true
+		} else if begins(h) <= min(h.final, base) {
+			return false
+		}
+	}
+	return begun && next+levelBlocks > base
 }

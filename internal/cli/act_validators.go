@@ -272,7 +272,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return exitError{fmt.Errorf("%w. Read 'Force a restart' in the runbook before you add --accept-loss", err), exitUsage}
 	}
-	historyWarning, err := c.awaitHolders(ctx, out, holders, network.Committee, seats)
+	historyWarning, err := c.awaitHolders(ctx, out, holders, network.Committee, seats, base.Block)
 	if err != nil && !c.GiveUpHistory {
 		return exitError{err, exitDeclined}
 	}

@@ -459,3 +459,40 @@ func TestARestartDoesNotCountMissingPaymentsAsHeld(t *testing.T) {
 	laggard.GiveUp(laggard.HolesUpTo(hole))
 	draft("", 0, "")
 }
+
+func TestARestartCountsAHolderOnlyAsFarAsItsHistoryGoes(t *testing.T) {
+	for name, c := range map[string]struct {
+		// last is the archive's last block. The validator that stays has blocks 57 to 60, or with a long retention 21 to 60.
+		last, retain uint64
+		exit         int
+		warns        bool
+	}{
+		"level":                   {last: 60, retain: 4},
+		"far behind":              {last: 6, retain: 4, exit: exitDeclined},
+		"one block short":         {last: 55, retain: 4, exit: exitDeclined},
+		"just far enough":         {last: 56, retain: 4},
+		"behind, and overlapping": {last: 30, retain: 40, warns: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onVirtualClock(t, func(t *testing.T, w *wallet) {
+				keeper, archive := w.NewNode(replica.Options{}), w.NewNode(replica.Options{KeepBodies: true})
+				pruner := w.NewNode(replica.Options{CheckpointEvery: 2, Retain: c.retain})
+				for block := range uint64(60) {
+					keeper.LockAt(keeper.Seal(true, nil).Seq)
+					pruner.FollowSealed(keeper)
+					if pruner.Settle(); block < c.last {
+						archive.FollowSealed(keeper)
+					}
+				}
+				pruner.Store.Commit()
+				archive.Store.Commit()
+				stays := w.Serve(pruner, rpc.Limits{})
+				w.WithoutVotes = true
+				line := fmt.Sprintf("act draft restart --accept-loss --remove 0 --out %s/act --node %s,%s", t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
+				if text := w.expectOf(strings.Fields(line), c.exit, ""); strings.Contains(text, "Keep their folders") != c.warns {
+					t.Errorf("the draft says:\n%s", text)
+				}
+			})
+		})
+	}
+}
