@@ -64,7 +64,7 @@ func (f *follower) watchPendingRestarts(ctx context.Context, nodes *client.Clien
 		if len(pending) == 0 {
 			f.confirmIfKept(ctx, nodes)
 		}
-		wait.For(ctx, retryPause)
+		wait.For(ctx, f.freshness.ration.restartPause())
 	}
 }
 

@@ -71,7 +71,9 @@ func (f *follower) Present(ctx context.Context) (database.Moment, error) {
 }
 
 // AwaitRation implements httpapi.Follower.
-func (f *follower) AwaitRation(ctx context.Context) error { return f.freshness.ration.await(ctx) }
+func (f *follower) AwaitRation(ctx context.Context) error {
+	return f.freshness.ration.await(ctx, f.freshness.isInDoubt())
+}
 
 // Balance implements httpapi.Follower.
 func (f *follower) Balance(ctx context.Context, account chain.Address, level chain.Level) (api.Balance, error) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,8 +15,10 @@ import (
 	"kestrel/internal/access"
 	"kestrel/internal/index"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/wait"
 )
 
 func TestAnIndexSaysWhyItCannotFollow(t *testing.T) {
@@ -74,6 +77,37 @@ func TestAnIndexThatWaitsForItsFirstNodeBlamesNoRestore(t *testing.T) {
 		time.Sleep(300 * time.Millisecond)
 		if status := get[api.IndexStatus](s, "/v1/status"); !status.AsOf.Stale || strings.Contains(status.Problem, "restored") {
 			t.Errorf("stale is %v, and the problem is %q", status.AsOf.Stale, status.Problem)
+		}
+	})
+}
+
+func TestAnIndexLeavesEnoughOfItsTokensRateToSubscribeAgainAfterAHalt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, file := newFixture(t, "sqlite", memnet.New()), filepath.Join(t.TempDir(), "access.toml")
+		f.node.Finalize()
+		writeAccess(t, file, access.Entry{Name: "index", Rate: 60})
+		f.Access = rpc.Access{List: must(access.Open(file))}
+		nodes := []*rpctest.Node{f.otherSide(), f.otherSide()}
+		s := f.start(following(nodes...), func(c *index.Config) { c.Nodes.Token = "index" }).catchUp()
+		var askers sync.WaitGroup
+		ctx, cancel := context.WithCancel(t.Context())
+		defer askers.Wait()
+		defer cancel()
+		askers.Go(func() {
+			for wait.For(ctx, 20*time.Millisecond) {
+				_, _ = try[any](s, "/v1/accounts/"+f.Purchase(0, 1, 1).Payee.String()+"/balance")
+			}
+		})
+		for round := range 3 {
+			for _, stale := range []bool{true, false} {
+				for _, node := range nodes {
+					node.SetHealth(true, stale)
+				}
+				time.Sleep(12 * time.Second)
+			}
+			if status := get[api.IndexStatus](s, "/v1/status"); status.AsOf.Stale {
+				t.Fatalf("after halt %d it is still stale: %s", round, status.Problem)
+			}
 		}
 	})
 }

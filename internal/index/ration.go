@@ -16,6 +16,9 @@ const (
 	rationedRate = 57
 	// rationFor is how long a ration lasts after the latest refusal. The token's rate may have been raised since.
 	rationFor = time.Hour
+	// An index that no node serves needs 26 calls in a row for each try to subscribe. To leave room for those, a balance then counts
+	// as doubtfulBalance calls, and the question about pending restarts, which a node counts as 50, is followed by rationedPause.
+	doubtfulBalance, rationedPause = 5, 5 * time.Second
 )
 
 // A ration keeps the balances to what a token's rate leaves of the polls, once a node has refused one. It is safe for concurrent use.
@@ -43,12 +46,25 @@ func (r *ration) note(err error, interval time.Duration) (limited bool) {
 }
 
 // await waits until there is a call to spare for a balance. It fails at once if there will be none before the context ends.
-func (r *ration) await(ctx context.Context) error {
+func (r *ration) await(ctx context.Context, inDoubt bool) error {
 	r.mu.Lock()
 	until, balances := r.until, r.balances
 	r.mu.Unlock()
 	if time.Now().After(until) {
 		return nil
 	}
+	if inDoubt {
+		return balances.WaitN(ctx, doubtfulBalance)
+	}
 	return balances.Wait(ctx)
+}
+
+// restartPause returns the time between two questions about pending restarts.
+func (r *ration) restartPause() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Now().After(r.until) {
+		return retryPause
+	}
+	return rationedPause
 }
