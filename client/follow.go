@@ -35,8 +35,13 @@ import (
 // It ends with [ErrConflict] if the nodes' chain contradicts what the cursor was told is final.
 // It also ends with an error when the context does, or if the parameters are wrong.
 func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Seq2[api.Event, error] {
+	return c.follow(ctx, params, false)
+}
+
+// follow is Follow, and with asks for a loop that asks the nodes questions of its own.
+func (c *Client) follow(ctx context.Context, params api.SubscribeParams, asks bool) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
-		f := &follower{tour: c.tour(), params: params, yield: yield, lookout: retry.NewLookout(len(c.links)), poll: retry.NewPoll(len(c.links))}
+		f := &follower{tour: c.tour(), params: params, asks: asks, yield: yield, lookout: retry.NewLookout(len(c.links)), poll: retry.NewPoll(len(c.links))}
 		for {
 			err := f.visit(ctx)
 			if errors.Is(err, errMoved) {
@@ -103,12 +108,19 @@ type follower struct {
 	contradicted bool
 	// lockDue is the uptime at which to verify another lock.
 	lockDue time.Duration
+	// asks says that the loop needs the client's shared connection. That is made first, or subscriptions could take all that a token allows.
+	asks bool
 }
 
 // visit follows one node for as long as it serves. The connection is its own,
 // so a slow loop holds up nothing but this subscription.
 func (f *follower) visit(ctx context.Context) error {
 	f.client.canvass()
+	if f.asks {
+		if _, err := f.client.link(ctx, f.Node); err != nil {
+			return err
+		}
+	}
 	l, err := f.client.dial(ctx, f.Node)
 	if err != nil {
 		return err

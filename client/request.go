@@ -124,7 +124,7 @@ func (c *Client) readRequest(ctx context.Context, request chain.Request, level c
 	}
 	slots := map[uint64]chain.Slot{} // of the blocks that are not final yet
 	var told []api.Receipt           // those that pay the request, and have not been revoked
-	for event, err := range c.Follow(ctx, api.SubscribeParams{FromSeq: first, Accounts: []chain.Address{request.Payee}, Signed: true}) {
+	for event, err := range c.follow(ctx, api.SubscribeParams{FromSeq: first, Accounts: []chain.Address{request.Payee}, Signed: true}, true) {
 		switch seq, before := event.Position.Seq, len(told); {
 		case err != nil:
 			return Receipt{}, err

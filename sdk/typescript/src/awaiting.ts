@@ -3,15 +3,17 @@
 import type { Block, Hex, PaymentRequest, ProvenReceipt, Receipt } from "./api.js";
 import type { Client, LevelOptions } from "./client.js";
 import { ClosedError, ConnectionError, RequestExpiredError, RpcError, StaleError, safeToPayAfresh } from "./errors.js";
+import { Follower } from "./follower.js";
+import { parseAddress } from "./money.js";
 import type { Link } from "./nodes.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS } from "./purchase.js";
 import { paysRequest } from "./request.js";
-import { BRIEFLY_MS, type Tour } from "./tour.js";
+import { BRIEFLY_MS, Tour } from "./tour.js";
 import { sleep, within } from "./wait.js";
 
 const GLANCE_MS = 1000;
 
-type Reader = Pick<Client, "follow" | "wait">;
+type Reader = Pick<Client, "wait">;
 
 export async function awaitRequest(
   client: Reader,
@@ -42,7 +44,8 @@ async function readRequest(
   const slots = new Map<number, number>();
   /** The receipts that pay the request, and have not been revoked. */
   let told: Receipt[] = [];
-  for await (const event of client.follow({ from_seq, accounts: [request.payee], signed: true }, options)) {
+  const params = { from_seq, accounts: [parseAddress(request.payee)], signed: true };
+  for await (const event of new Follower(new Tour(tour.nodes, options.signal), params, true).events()) {
     const [{ seq }, before] = [event.position, told.length];
     if (event.type === "partial" && event.header) {
       if (seq === from_seq && seq > 1 && event.header.slot > firstSlot) return undefined;

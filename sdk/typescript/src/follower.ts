@@ -46,6 +46,8 @@ export class Follower {
     private readonly tour: Tour,
     /** Its cursor is always that of the last event yielded. */
     private params: SubscribeParams,
+    /** The loop needs the client's shared connection. That is made first, or subscriptions could take all that a token allows. */
+    private readonly asks = false,
   ) {
     this.#lookout = new Lookout(tour.nodes.count);
     this.#poll = new Poll(tour.nodes.count);
@@ -80,6 +82,7 @@ export class Follower {
   async *#visit(): AsyncGenerator<ChainEvent, never> {
     const { nodes, node, signal } = this.tour;
     void nodes.canvass.begin();
+    if (this.asks) await abortable(nodes.link(node), signal);
     const dialing = nodes.dial(node);
     try {
       const link = await abortable(dialing, signal);

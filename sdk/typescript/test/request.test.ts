@@ -153,3 +153,22 @@ test("a start that was taken from another branch does not make a paid request ex
   });
   assert.equal((await client.waitForRequest(request, { signal: AbortSignal.timeout(30_000) })).id, valid[0]!.id);
 });
+
+test("a wait for a request restores the connection for its proof before it subscribes again", async (t) => {
+  const chain = chainUpTo(lastSlot + 10, lastSlot);
+  let [connections, subscriptions] = [0, 0];
+  let shared: { hangUp(): void } | undefined;
+  const client = await connect(t, {
+    ...chain,
+    kestrel_network: (_, node) => {
+      [connections, shared] = [connections + 1, shared ?? node];
+      return vectors.genesis;
+    },
+    kestrel_subscribe: (params, node) => {
+      if (connections - ++subscriptions >= 2) return chain.kestrel_subscribe!(params, node);
+      shared!.hangUp();
+      return node.hangUp();
+    },
+  });
+  assert.equal((await client.waitForRequest(request, { signal: AbortSignal.timeout(30_000) })).id, valid[0]!.id);
+});
