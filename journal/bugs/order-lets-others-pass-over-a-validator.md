@@ -1,6 +1,6 @@
 # One validator's order let the others undo the final blocks of one that was in touch
 
-**Found by** a reading of [an earlier fix](order-passes-over-a-validator-in-touch.md), and shown by `epochs/order-lets-others-pass-over-a-validator`.
+**Found by** a reading of [an earlier fix](order-passes-over-a-validator-in-touch.md), and shown by `epochs/order-lets-others-pass-over-a-validator`. An independent test of that fix found it too: `epochs/order-makes-a-witness-for-laggards`.
 
 **How it showed.** Of five validators two were on backups, and two were sure of their disks but far behind. The fifth had later final blocks, and was on a thin link.
 One backup took an order while one laggard was absent. When that returned, the two laggards and the other backup elected one of themselves, and the chain forked.

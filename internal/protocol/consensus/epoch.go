@@ -177,7 +177,11 @@ func (c *Core) Consent(restart replica.ConsentRequest) (api.Consent, error) {
 	if ahead >= c.Network.Quorum() && c.hears(c.Self) && !c.log.Halted() {
 		return api.Consent{}, fmt.Errorf("%w: the chain has moved on, and a majority of the validators is in touch", replica.ErrNoConsent)
 	}
-	own := replica.Standing{Sure: c.seat.held && c.election.Sure(), Empty: c.log.Trust < chainlog.DiskUnproven && !c.election.Sure(), Round: c.log.Raft.Term().Round()}
+	// A restart drops the entries that only removed validators hold, since those cannot be locked if we have forgotten nothing.
+	// An order does not vouch for that against what it must keep, if the disk is known to have forgotten, or a peer has locked more.
+	forgot := c.log.Trust < chainlog.DiskUnproven || slices.ContainsFunc(c.heard, func(s status) bool { return s.locked > restart.Certificate.Seq })
+	lacks := forgot && c.election.WordPassesOver(c.log.Raft.Last())
+	own := replica.Standing{Sure: c.seat.held && c.election.Sure() && !lacks, Empty: c.log.Trust < chainlog.DiskUnproven && !c.election.Sure(), Round: c.log.Raft.Term().Round()}
 	own.LastTerm = c.log.Raft.Last().Term
 	consent, err := c.Replica.Consent(restart, c.seat.keys, own)
 	c.followEpoch()

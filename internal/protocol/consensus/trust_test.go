@@ -653,3 +653,34 @@ func TestAnOrderLetsAnUnprovenValidatorWithTheLongestLogLead(t *testing.T) {
 	c.expectProgress()
 	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
 }
+
+func TestAnOrderLetsNoOrdinaryRestartGiveUpWhatItMustKeep(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept, survivor := c.nodes[:3], c.restoreAllBut(3)
+	c.nodes[4].dead = true
+	c.run(3 * time.Second)
+	for _, n := range kept {
+		c.check(n.TrustDisk(4))
+	}
+	survivor.dead = true
+	c.run(3 * time.Second)
+	c.expect(c.gatherConsents(c.draftOrdinary(kept[0], 8, survivor, c.nodes[4]), kept...) == 0, "a restart that accepts no loss has a consent")
+	c.check(kept[0].TrustDisk(3, 4))
+	c.expect(c.gatherConsents(c.draftOrdinary(kept[0], 8, survivor, c.nodes[4]), kept[0]) == 1, "an order that names the survivor does not count")
+}
+
+// restoreAllBut finalizes a payment, and then reboots one validator and puts all others on earlier backups. Only statuses pass to and from that one.
+func (c *cluster) restoreAllBut(survivor chain.Validator) *node {
+	var backups []*store.Memory
+	for _, n := range c.nodes {
+		backups = append(backups, n.memory.Clone())
+	}
+	c.payFinally(c.nodes[survivor])
+	c.run(time.Second)
+	c.wire, c.lose = nil, func(p packet) bool { return (p.from == survivor || p.to == survivor) && p.data[0] != kindStatus }
+	for _, n := range c.others(c.nodes[survivor]) {
+		c.start(n.Self, backups[n.Self])
+	}
+	return c.restart(c.nodes[survivor])
+}
