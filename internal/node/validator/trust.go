@@ -144,6 +144,7 @@ func (n *node) obey(order trustOrder, absent []chain.Validator) (outcome string,
 	outcome, err = n.giveWord(order.Without, absent)
 	if errors.Is(err, election.ErrDiskNotInDoubt) && (n.lacksOffered() || n.copyNeedsOrder()) { // only that has held it back
 		outcome, err, n.copyAccepted = "The validator now counts its disk as it is.", nil, true
+		n.core.AcceptCopy()
 	}
 	if err != nil {
 		return "", err

@@ -684,3 +684,27 @@ func (c *cluster) restoreAllBut(survivor chain.Validator) *node {
 	}
 	return c.restart(c.nodes[survivor])
 }
+
+// Of an even number, all but one are enough witnesses even if all their disks are unproven.
+func TestCopiesThatAreAcceptedGiveUpNothingOfAValidatorThatIsInTouch(t *testing.T) {
+	t.Parallel()
+	for _, survivorGoes := range []bool{false, true} {
+		c := newCluster(t, 4)
+		copies, survivor := c.nodes[:3], c.restoreAllBut(3)
+		for _, n := range copies {
+			n.AcceptCopy()
+		}
+		c.run(10 * time.Second)
+		c.expectHalt(copies...)
+		if survivor.dead, c.lose = survivorGoes, nil; survivorGoes {
+			c.expectHalt(copies...)
+			c.allowForks = true
+			for _, n := range copies {
+				wait := n.View().Wait
+				c.expect(slices.Equal(wait.Absent, []chain.Validator{3}) && slices.Contains(wait.Unsure, n.Self), "it waits for %+v", wait)
+				c.check(n.TrustDisk(3))
+			}
+		}
+		c.expectProgress()
+	}
+}

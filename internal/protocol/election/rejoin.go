@@ -37,6 +37,8 @@ type rejoin struct {
 	word               word
 	// givenUp says which validators were absent when an operator vouched for the disk.
 	givenUp [chain.MaxValidators]bool
+	// CopyAccepted says that an operator lets a known copy count as unproven. That gives up nothing that any validator holds.
+	CopyAccepted bool
 	// RestartGrace is how long a forced restart waits once it could begin, so that the validators it removed can show that they have gone on.
 	RestartGrace time.Duration
 	// FirstKey is the one that the process began with, at the steady time FirstKeySince.
@@ -192,7 +194,7 @@ func (e *Election) maySupport(candidate raftlog.Place) bool {
 	if t.total() <= 2*e.Network.Minority() || e.peers.anyHoldsMoreThan(candidate) {
 		_, missing = e.testimony(e.witnesses(), e.fence, func(witness *State) bool { return covered(witness) && !witness.keepsMore() })
 	}
-	return missing == 0
+	return missing == 0 && !e.WordPassesOver(candidate)
 }
 
 // knowsOfChain reports whether there is any sign that the chain has begun: an entry in anyone's log, or a later epoch.
@@ -256,6 +258,7 @@ func (e *Election) FinishRejoining() bool {
 		return false
 	}
 	e.log.Trust, e.News = chainlog.DiskRejoined, true // the others may be waiting for the time
+	e.CopyAccepted = false
 	if own := &e.log.Incarnation; own.ID != 0 {
 		own.Since = cmp.Or(own.Since, round)
 	}
@@ -330,7 +333,7 @@ func (w Wait) LacksMajority(network *chain.Network) bool {
 
 // WaitingFor returns whom we need to hear from before we may vote.
 func (e *Election) WaitingFor() (wait Wait) {
-	needsWord := e.word == vouchedFor && e.needsAnotherWord()
+	needsWord := e.ordered() && e.needsAnotherWord()
 	if e.Rejoined() || e.Sure() && e.fence != 0 && !needsWord {
 		return Wait{}
 	}

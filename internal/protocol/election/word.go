@@ -79,10 +79,13 @@ func (e *Election) TrustDisk(without ...chain.Validator) error {
 	return nil
 }
 
-// WordPassesOver reports whether we are sure only by an order, and a validator that it did not give up has reported more than a log that ends here.
+// ordered reports whether an operator has had us go on with a disk that may lack what others hold.
+func (r *rejoin) ordered() bool { return r.word == vouchedFor || r.CopyAccepted }
+
+// WordPassesOver reports whether we rely on an order, and a validator that it did not give up has reported more than a log that ends here.
 func (e *Election) WordPassesOver(end raftlog.Place) bool {
-	return e.word == vouchedFor && e.log.Trust < chainlog.DiskProven && slices.ContainsFunc(e.Network.Voters(), func(v chain.Validator) bool {
-		return v != e.Self && !e.givenUp[v] && e.peers.states[v].Last.Compare(end) > 0
+	return e.ordered() && e.log.Trust < chainlog.DiskProven && slices.ContainsFunc(e.Network.Voters(), func(v chain.Validator) bool {
+		return v != e.Self && (e.word != vouchedFor || !e.givenUp[v]) && e.peers.states[v].Last.Compare(end) > 0
 	})
 }
 
