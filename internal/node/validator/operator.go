@@ -144,6 +144,9 @@ func (n *node) describeWait(w election.Wait, network *chain.Network) string {
 	if len(w.Stuck) > 0 {
 		notes = fmt.Sprintf(". Validators [%s] are running, but their disks are stuck", listValidators(w.Stuck))
 	}
+	if len(w.CutOff) > 0 {
+		notes += fmt.Sprintf(". Validators [%s] are in touch and hold more than this one, but hear no majority. Mend their links. An order gives up what they hold only if --without names them", listValidators(w.CutOff))
+	}
 	if w.LacksMajority(network) {
 		return fmt.Sprintf("a majority is missing: in touch with only %d of %d validators, and the chain needs %d. Bring back validators [%s]%s",
 			network.Members()-len(w.Absent), network.Members(), network.Quorum(), listValidators(w.Absent), notes)

@@ -708,3 +708,31 @@ func TestCopiesThatAreAcceptedGiveUpNothingOfAValidatorThatIsInTouch(t *testing.
 		c.expectProgress()
 	}
 }
+
+// Validator 0 hears of entries that history cannot bring, since they are not locked, and their holder cannot be elected.
+func TestAHolderThatHearsNoMajorityCanBeNamedInAnotherOrder(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	for c.proposerAfter(2).Self != 3 {
+		c.proposerAfter(3)
+	}
+	most, holder := c.nodes[:3], c.nodes[3]
+	c.isolate(holder)
+	c.until("it has more than the others", func() bool { return holder.log.Durable().Last.Compare(most[0].log.Raft.Last()) > 0 })
+	for _, n := range c.running() {
+		c.restart(n)
+	}
+	c.nodes[4].dead = true
+	c.cutLinks([]chain.Validator{3, 1, 2})
+	c.run(3 * time.Second)
+	for _, n := range most {
+		c.check(n.TrustDisk(4))
+	}
+	c.expectHalt(most...)
+	wait := most[0].View().Wait
+	c.expect(slices.Contains(wait.Absent, 3) && slices.Contains(wait.Unsure, 0), "it waits for %+v", wait)
+	c.expect(most[0].TrustDisk(4) != nil, "an order gives up a validator in touch that it does not name")
+	c.expectHalt(most...)
+	c.check(most[0].TrustDisk(3, 4))
+	c.expectProgress(most...)
+}

@@ -320,6 +320,8 @@ type Wait struct {
 	Stopped []chain.Validator
 	// Stuck are those of Absent that are in touch, but whose disks do not finish their syncs.
 	Stuck []chain.Validator
+	// CutOff are those of Absent that are in touch, and hold what an order must keep, but hear no majority that could elect them.
+	CutOff []chain.Validator
 	// Empty are those of Unsure that have no data at all, nor a permission for the first start.
 	Empty []chain.Validator
 	// NoChain says that nobody in touch knows of any block.
@@ -347,6 +349,9 @@ func (e *Election) WaitingFor() (wait Wait) {
 	var isWitness [chain.MaxValidators]bool
 	for v, p := range e.witnesses() {
 		isWitness[v] = p.Term.Epoch() == e.Network.Epoch && keepsUp(p)
+		if needsWord && isWitness[v] && e.mustKeep(v) && !e.detector.Peers[v].HearsMajority() && p.Last.Compare(e.log.Raft.Last()) > 0 {
+			isWitness[v], wait.CutOff = false, append(wait.CutOff, v)
+		}
 	}
 	for _, v := range e.Network.Voters() {
 		trust := e.peers.states[v].Trust

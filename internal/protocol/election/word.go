@@ -54,13 +54,16 @@ var (
 //
 // For a disk that has data, the order says that it has forgotten nothing. An empty disk certainly has, so it is only
 // written off, and every other validator must be heard, unless the operator names it as one to go on without.
-// Either way it gives up only what those hold that are absent now.
+// Either way it gives up only what those hold that are absent now, or that it names after an earlier order has found them cut off.
 func (e *Election) TrustDisk(without ...chain.Validator) error {
-	absent, empty := e.WaitingFor().Absent, e.log.Trust < chainlog.DiskUnproven
+	wait, empty := e.WaitingFor(), e.log.Trust < chainlog.DiskUnproven
+	absent := wait.Absent
 	unnamed := slices.DeleteFunc(slices.Clone(absent), func(v chain.Validator) bool { return slices.Contains(without, v) })
 	switch {
 	case !e.knowsOfChain():
 		return ErrNoChain
+	case slices.ContainsFunc(wait.CutOff, func(v chain.Validator) bool { return slices.Contains(unnamed, v) }):
+		return fmt.Errorf("validators %d are in touch, and may hold final blocks that this one lacks. Mend their links, or give those up with --without", wait.CutOff)
 	case empty && len(unnamed) > 0:
 		return &AbsentError{unnamed}
 	case len(absent) > 0:
@@ -82,18 +85,21 @@ func (e *Election) TrustDisk(without ...chain.Validator) error {
 // ordered reports whether an operator has had us go on with a disk that may lack what others hold.
 func (r *rejoin) ordered() bool { return r.word == vouchedFor || r.CopyAccepted }
 
+// mustKeep reports whether no order has given up what a validator holds.
+func (r *rejoin) mustKeep(v chain.Validator) bool { return r.word != vouchedFor || !r.givenUp[v] }
+
 // WordPassesOver reports whether we rely on an order, and a validator that it did not give up has reported more than a log that ends here.
 func (e *Election) WordPassesOver(end raftlog.Place) bool {
 	return e.ordered() && e.log.Trust < chainlog.DiskProven && slices.ContainsFunc(e.Network.Voters(), func(v chain.Validator) bool {
-		return v != e.Self && (e.word != vouchedFor || !e.givenUp[v]) && e.peers.states[v].Last.Compare(end) > 0
+		return v != e.Self && e.mustKeep(v) && e.peers.states[v].Last.Compare(end) > 0
 	})
 }
 
-// needsAnotherWord reports whether no witness has all that the order must keep, because its holder has gone since.
+// needsAnotherWord reports whether no witness has all that the order must keep, because its holder has gone since, or hears too few to be elected.
 func (e *Election) needsAnotherWord() bool {
 	end := e.log.Raft.Last()
-	for _, p := range e.witnesses() {
-		if !p.DiskStuck && p.Last.Compare(end) > 0 {
+	for v, p := range e.witnesses() {
+		if !p.DiskStuck && e.detector.Peers[v].HearsMajority() && p.Last.Compare(end) > 0 {
 			end = p.Last
 		}
 	}
