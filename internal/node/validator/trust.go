@@ -144,10 +144,12 @@ func (n *node) obey(order trustOrder, absent []chain.Validator) (outcome string,
 	outcome, err = n.giveWord(order.Without, absent)
 	if errors.Is(err, election.ErrDiskNotInDoubt) && (n.lacksOffered() || n.copyNeedsOrder()) { // only that has held it back
 		outcome, err, n.copyAccepted = "The validator now counts its disk as it is.", nil, true
-		n.core.AcceptCopy()
 	}
 	if err != nil {
 		return "", err
+	}
+	if n.copyAccepted || n.diskLacksBlocks() {
+		n.core.AcceptCopy()
 	}
 	if n.lacksOffered() {
 		n.offers.givenUp = n.offers.latest.Seq

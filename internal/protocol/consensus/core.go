@@ -174,7 +174,7 @@ func (c *Core) AwaitCalls(until time.Duration) { c.election.AwaitCalls(until) }
 // HoldBack says whether an unproven disk must count as empty, because the chain should not resume on its word just yet.
 func (c *Core) HoldBack(held bool) { c.election.HeldBack = held }
 
-// AcceptCopy takes an operator's order to go on from a disk that is known to be old, given while no validator was waited for.
+// AcceptCopy says that an operator has ordered us to go on from a disk that is known to be old.
 func (c *Core) AcceptCopy() { c.election.CopyAccepted = true }
 
 // Receive handles a peer's message, which arrived at the given steady time.

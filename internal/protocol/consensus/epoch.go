@@ -179,7 +179,7 @@ func (c *Core) Consent(restart replica.ConsentRequest) (api.Consent, error) {
 	}
 	// A restart drops the entries that only removed validators hold, since those cannot be locked if we have forgotten nothing.
 	// An order does not vouch for that against what it must keep, if the disk is known to have forgotten, or a peer has locked more.
-	forgot := c.log.Trust < chainlog.DiskUnproven || slices.ContainsFunc(c.heard, func(s status) bool { return s.locked > restart.Certificate.Seq })
+	forgot := c.log.Trust < chainlog.DiskUnproven || c.election.CopyAccepted || slices.ContainsFunc(c.heard, func(s status) bool { return s.locked > restart.Certificate.Seq })
 	lacks := forgot && c.election.WordPassesOver(c.log.Raft.Last())
 	own := replica.Standing{Sure: c.seat.held && c.election.Sure() && !lacks, Empty: c.log.Trust < chainlog.DiskUnproven && !c.election.Sure(), Round: c.log.Raft.Term().Round()}
 	own.LastTerm = c.log.Raft.Last().Term

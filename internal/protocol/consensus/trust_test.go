@@ -736,3 +736,17 @@ func TestAHolderThatHearsNoMajorityCanBeNamedInAnotherOrder(t *testing.T) {
 	c.check(most[0].TrustDisk(3, 4))
 	c.expectProgress(most...)
 }
+
+// The removed proposer holds entries that it has not locked. A copy may have voted for them, and made them final.
+func TestAKnownCopyConsentsToNoOrdinaryRestartBeforeAnotherLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept, removed := c.starveMajority()
+	restart := c.draftOrdinary(kept[0], 8, removed...)
+	c.expect(c.gatherConsents(restart, kept[:2]...) == 2, "too few consent")
+	restored := c.start(kept[2].Self, kept[2].memory)
+	c.run(3 * time.Second)
+	c.check(restored.TrustDisk())
+	restored.AcceptCopy()
+	c.expectRefusal(restored, restart, "cannot show that its disk is current")
+}

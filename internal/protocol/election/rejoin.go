@@ -37,7 +37,7 @@ type rejoin struct {
 	word               word
 	// givenUp says which validators were absent when an operator vouched for the disk.
 	givenUp [chain.MaxValidators]bool
-	// CopyAccepted says that an operator lets a known copy count as unproven. That gives up nothing that any validator holds.
+	// CopyAccepted says that an operator has us go on from a disk that is known to be old. By itself that gives up nothing that any validator holds.
 	CopyAccepted bool
 	// RestartGrace is how long a forced restart waits once it could begin, so that the validators it removed can show that they have gone on.
 	RestartGrace time.Duration
@@ -298,7 +298,10 @@ func keptSeat(log *chainlog.Log) bool {
 // To hold the base is not enough, since anyone can be sent that as history.
 // Last, our memory is all that the seat has said only if we have kept the seat.
 func (e *Election) EnterEpoch() {
-	if restart := e.Network.LastRestart(); restart != nil && restart.Epoch > e.log.Raft.Term().Epoch() || !e.log.Confirmed || !keptSeat(e.log) {
+	restart := e.Network.LastRestart()
+	restarted := restart != nil && restart.Epoch > e.log.Raft.Term().Epoch()
+	e.CopyAccepted = e.CopyAccepted && !restarted // a restart has said what to keep
+	if restarted || !e.log.Confirmed || !keptSeat(e.log) {
 		e.DistrustDisk()
 	}
 	if !e.Rejoined() {
