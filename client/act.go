@@ -24,7 +24,7 @@ func (c *Client) Governance(ctx context.Context) (answer api.Governance, err err
 }
 
 func (c *Client) governanceAt(ctx context.Context, l *link) (answer api.Governance, err error) {
-	if err := c.call(ctx, l, 0, api.MethodGovernance, nil, &answer); err != nil {
+	if err := c.followUp(ctx, l, 0, api.MethodGovernance, nil, &answer); err != nil {
 		return api.Governance{}, err
 	}
 	if answer.Governance == nil || answer.AsOf.Stale || answer.AsOf.Seq < c.saw(chain.Final, 0) {
@@ -206,7 +206,7 @@ func (s *submission) wrap(ctx context.Context, l *link) (*chain.Payment, error) 
 // fate finds out what used up the act's version. A lane goes by provisional blocks, so the node may have no final answer yet.
 func (s *submission) fate(ctx context.Context, l *link) (Receipt, error) {
 	var answer api.Payment
-	err := s.client.call(ctx, l, 0, api.MethodAct, api.ActParams{Subject: s.act.Change.Subject(), Version: s.act.Version}, &answer)
+	err := s.client.followUp(ctx, l, 0, api.MethodAct, api.ActParams{Subject: s.act.Change.Subject(), Version: s.act.Version}, &answer)
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodePruned {
 		// The state still knows each subject's latest act. That is only the node's word, so it cannot justify another act.
 		if state, err := s.client.governanceAt(ctx, l); err == nil && errors.Is(state.Governance.CheckVersion(s.act), chain.ErrActRepeated) {
@@ -223,7 +223,7 @@ func (s *submission) fate(ctx context.Context, l *link) (Receipt, error) {
 // A certificate can show that the time is up, but not that the version is unused. So, as with a purchase, it takes two such answers.
 func (s *submission) doubtLateness(ctx context.Context, l *link) (Receipt, error) {
 	var latest api.Block
-	if err := s.client.call(ctx, l, 0, api.MethodBlock, api.BlockParams{}, &latest); err != nil {
+	if err := s.client.followUp(ctx, l, 0, api.MethodBlock, api.BlockParams{}, &latest); err != nil {
 		return Receipt{}, err
 	}
 	if err := s.client.checkTimeIsUp(s.act.Deadline, latest.Anchor); err != nil {

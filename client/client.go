@@ -207,13 +207,16 @@ func (l *link) identify(ctx context.Context, want chain.Hash, clock *chainClock)
 	if want != (chain.Hash{}) && l.network.ID != want {
 		return fmt.Errorf("%w: it serves %s, not %s", ErrWrongChain, l.network.ID, want)
 	}
-	asked, began := clock.read(), uptime()
-	if err = l.Call(ctx, api.MethodStatus, nil, &l.status); err == nil {
+	return l.waitOutRate(ctx, func() error {
+		asked, began := clock.read(), uptime()
+		if err := l.Call(ctx, api.MethodStatus, nil, &l.status); err != nil {
+			return err
+		}
 		l.roundTrip = uptime() - began
 		l.noteStatus(&l.status)
 		clock.set(&l.status, asked)
-	}
-	return err
+		return nil
+	})
 }
 
 func (l *link) noteStatus(status *api.Status) {
@@ -290,12 +293,16 @@ func (c *Client) relink(ctx context.Context, node int) error {
 // call makes one call, which the node may hold for so long. It drops a connection
 // that stays silent for longer, even if the caller has given up: it may never work again.
 func (c *Client) call(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
+	return c.checked(ctx, l, method, result, func() error { return l.call(ctx, method, params, result, c.dropAfterSilence(l, held, method)) })
+}
+
+// checked has ask fill in the result, and holds that against all that the client knows, or can learn, of epochs and restarts.
+func (c *Client) checked(ctx context.Context, l *link, method string, result any, ask func() error) error {
 	var round *errand
 	if needsCanvass(method) {
 		round = c.canvass()
 	}
-	answered := c.dropAfterSilence(l, held, method)
-	if err := l.call(ctx, method, params, result, answered); err != nil {
+	if err := ask(); err != nil {
 		return err
 	}
 	if round != nil {

@@ -83,7 +83,7 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 }
 
 func (c *Client) askForProofs(ctx context.Context, l *link, after chain.Epoch, answer *api.Epochs) error {
-	return api.AskForProofs(after, func(p api.EpochsParams) error { return c.call(ctx, l, 0, api.MethodEpochs, p, answer) })
+	return api.AskForProofs(after, func(p api.EpochsParams) error { return c.followUp(ctx, l, 0, api.MethodEpochs, p, answer) })
 }
 
 // beginningIn returns the certificate that may show a restart to have begun. A node of an earlier build gives only its latest lock.
@@ -129,7 +129,7 @@ func (c *Client) checkNotUndone(ctx context.Context, l *link, answer any) error 
 		return nil
 	}
 	if block.AsOf.Stale { // The reason may be a restart that is news to us.
-		if err := c.call(ctx, l, 0, api.MethodStatus, nil, new(api.Status)); err != nil {
+		if err := c.followUp(ctx, l, 0, api.MethodStatus, nil, new(api.Status)); err != nil {
 			return err
 		}
 	}
@@ -160,7 +160,7 @@ func (c *Client) checkKept(ctx context.Context, l *link, answer any) error {
 	if restart == nil {
 		return nil
 	}
-	err := c.askKept(ctx, l, proven, restart)
+	err := l.waitOutRate(ctx, func() error { return c.askKept(ctx, l, proven, restart) })
 	for node := 0; errors.Is(err, chain.ErrProof) && node < len(c.links) && ctx.Err() == nil; node++ {
 		if other, failure := c.link(ctx, node); failure == nil && other != l && c.askKept(ctx, other, proven, restart) == nil {
 			return nil
@@ -301,7 +301,7 @@ func (c *Client) markLeftBehind(ctx context.Context, l *link, answer any) error 
 	if asOf == nil || asOf.Stale || !l.isLeftBehind(c.Network(), asOf.Seq, false) {
 		return nil
 	}
-	err := c.call(ctx, l, 0, api.MethodStatus, nil, new(api.Status))
+	err := c.followUp(ctx, l, 0, api.MethodStatus, nil, new(api.Status))
 	asOf.Stale = l.isLeftBehind(c.Network(), asOf.Seq, false)
 	return err
 }

@@ -12,3 +12,6 @@ func ConnectWithClocks(ctx context.Context, config Config, read func() (time.Tim
 		return instant{wall, monotonic}
 	}))
 }
+
+// WaitOutRate is that of a connection which stays open.
+var WaitOutRate = (&link{Conn: new(Conn)}).waitOutRate

@@ -129,7 +129,7 @@ func (f *follower) visit(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	events := make(chan api.Event, 16)
-	if err := f.subscribe(ctx, l, events); err != nil {
+	if err := l.waitOutRate(ctx, func() error { return f.subscribe(ctx, l, events) }); err != nil {
 		return err
 	}
 	f.report(nil)

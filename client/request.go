@@ -208,7 +208,7 @@ func (c *Client) searchBack(ctx context.Context, l *link, late *api.Block, slot 
 	number := late.Number - min(uint64(late.Slot-slot), late.Number-1)
 	for low, high := number, late.Number; ; number = (low + high) / 2 {
 		var block api.Block
-		err := c.call(ctx, l, briefly, api.MethodBlock, api.BlockParams{Number: number}, &block)
+		err := c.followUp(ctx, l, briefly, api.MethodBlock, api.BlockParams{Number: number}, &block)
 		switch refusal, ok := errors.AsType[*api.Error](err); {
 		case ok && refusal.Code == api.CodePruned:
 			low, pruned = number, err

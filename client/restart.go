@@ -47,7 +47,7 @@ func (c *Client) RestartBase(ctx context.Context) (*RestartBase, error) {
 		return nil, err
 	}
 	var epochs api.Epochs
-	if err = c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs); err != nil {
+	if err = c.followUp(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs); err != nil {
 		return nil, err
 	}
 	if epochs.Lock == nil || epochs.Lock.Certificate == nil {
@@ -157,12 +157,12 @@ func (c *Client) DeliverRestart(ctx context.Context, proofs chain.EpochProofs) (
 // onlyReads reports whether a node has no part in the vote.
 func (c *Client) onlyReads(ctx context.Context, l *link) bool {
 	var epochs api.Epochs
-	return l.status.Role == api.RoleReader && (c.call(ctx, l, briefly, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs) != nil || epochs.Log == nil)
+	return l.status.Role == api.RoleReader && (c.followUp(ctx, l, briefly, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs) != nil || epochs.Log == nil)
 }
 
 func (c *Client) hasForked(ctx context.Context, l *link) bool {
 	var status api.Status
-	return c.call(ctx, l, briefly, api.MethodStatus, struct{}{}, &status) == nil && status.Fork != 0
+	return c.followUp(ctx, l, briefly, api.MethodStatus, struct{}{}, &status) == nil && status.Fork != 0
 }
 
 // RestartHasBegun reports whether any node in reach knows of the epoch that a restart has begun.
@@ -204,7 +204,7 @@ func (c *Client) WithdrawRestart(ctx context.Context, act *chain.Act, withdrawal
 	}
 	return askAll(ctx, c, func(node int, l *link) (Withdrawn, error) {
 		answer := Withdrawn{URL: c.name(node)}
-		err := c.call(ctx, l, briefly, api.MethodWithdraw, params, &answer.Withdrawn)
+		err := c.followUp(ctx, l, briefly, api.MethodWithdraw, params, &answer.Withdrawn)
 		return answer, err
 	})
 }
@@ -325,7 +325,7 @@ func (c *Client) draftProof(ctx context.Context, l *link, restart *restartOrder)
 	lock, after := &epochs.Lock.Headers[0], restart.After
 	if _, undone := epochs.Lock.Verify(network); lock.Seq > after.Seq && undone == nil {
 		var status api.Status
-		if err := c.call(ctx, l, 0, api.MethodStatus, struct{}{}, &status); err != nil || status.Fork == 0 {
+		if err := c.followUp(ctx, l, 0, api.MethodStatus, struct{}{}, &status); err != nil || status.Fork == 0 {
 			return nil, fmt.Errorf("%w: it has locked partial block %d, and the restart goes back to %d", errMovedOn, lock.Seq, after.Seq)
 		}
 	}
@@ -347,7 +347,7 @@ func (c *Client) draftProof(ctx context.Context, l *link, restart *restartOrder)
 func (c *Client) gatherConsents(ctx context.Context, next *chain.Network, params api.ConsentParams) (votes []chain.Vote, round chain.Round, err error) {
 	params.Proof = next.Proof.Append(nil)
 	consents, refusals := askAll(ctx, c, func(_ int, l *link) (consent api.Consent, err error) {
-		err = c.call(ctx, l, 2*briefly, api.MethodConsent, params, &consent)
+		err = c.followUp(ctx, l, 2*briefly, api.MethodConsent, params, &consent)
 		signed := func(digest chain.Hash, signature *chain.Signature) bool {
 			return signature != nil && next.Has(consent.Validator) && next.Key(consent.Validator).Verify(digest, *signature)
 		}
@@ -389,7 +389,7 @@ func (c *Client) giveRestart(ctx context.Context, l *link, proofs chain.EpochPro
 		return p != nil && p.Act != nil && p.Act.Digest() == proofs[len(proofs)-1].Act.Digest()
 	}
 	for count := 1; ; count = min(2*count, len(proofs)) {
-		err := c.call(ctx, l, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Pack(nil), Beginning: certificate}, &answer)
+		err := c.followUp(ctx, l, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Pack(nil), Beginning: certificate}, &answer)
 		if err == nil {
 			if answer, err = c.allEpochs(ctx, l); err != nil || slices.ContainsFunc(answer.Proofs, isOurs) {
 				return err

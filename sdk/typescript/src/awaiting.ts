@@ -118,7 +118,7 @@ async function searchBack(tour: Tour, link: Link, late: Block, slot: number): Pr
   let number = Math.max(late.number - (late.slot - slot), 1);
   for (let [low, high] = [number, late.number]; ; number = Math.floor((low + high) / 2)) {
     try {
-      const block = await tour.call<Block>(link, "kestrel_block", { number }, BRIEFLY_MS);
+      const block = await tour.followUp<Block>(link, "kestrel_block", { number }, BRIEFLY_MS);
       if (!pruned || block.slot <= slot) return block;
       high = number;
     } catch (error) {

@@ -86,7 +86,7 @@ export class Follower {
     const dialing = nodes.dial(node);
     try {
       const link = await abortable(dialing, signal);
-      const opened = await this.tour.call<{ cursor: string; as_of?: AsOf }>(link, "kestrel_subscribe", this.params);
+      const opened = await this.tour.followUp<{ cursor: string; as_of?: AsOf }>(link, "kestrel_subscribe", this.params);
       this.#opened = opened.as_of ?? { seq: 0, stale: false };
       if (!this.params.cursor) {
         await nodes.canvass.wait(signal);

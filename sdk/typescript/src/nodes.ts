@@ -5,6 +5,7 @@ import { ChainClock, readDeviceClocks } from "./clock.js";
 import { Connection } from "./connection.js";
 import { followEpochs, followOverruling, isOrdinaryRestartAfter } from "./epochs.js";
 import { ClosedError, ConnectionError, RpcError, WrongChainError } from "./errors.js";
+import { waitOutRate } from "./follow-up.js";
 import { type Committee, Network, checkBegun, epochOf, verifyAnchor } from "./network.js";
 import { settlesWithin } from "./wait.js";
 
@@ -143,10 +144,13 @@ export class Nodes {
     this.#connections.add(connection);
     try {
       await connection.opened(this.patienceMs);
-      const [asked, began] = [readDeviceClocks(), performance.now()];
-      const [{ genesis }, status] = await Promise.all([
+      const askStatus = async () => {
+        const [asked, began] = [readDeviceClocks(), performance.now()];
+        return { asked, began, status: await connection.call<Status>("kestrel_status", {}, this.patienceMs) };
+      };
+      const [{ genesis }, { asked, began, status }] = await Promise.all([
         connection.call<{ genesis: Genesis }>("kestrel_network", {}, this.patienceMs),
-        connection.call<Status>("kestrel_status", {}, this.patienceMs),
+        waitOutRate(askStatus),
       ]);
       const roundTripMs = performance.now() - began;
       let network = new Network(genesis);
@@ -181,7 +185,8 @@ export class Nodes {
     const latest = network.committee;
     const after = latest.restart ? network.committees.at(-2)!.epoch : latest.epoch;
     type Answer = { proofs: EpochProof[]; beginning?: Certificate; lock?: Anchor };
-    const ask = (params: object) => connection.call<Answer>("kestrel_epochs", params, this.patienceMs);
+    const ask = (params: object) =>
+      waitOutRate(() => connection.call<Answer>("kestrel_epochs", params, this.patienceMs));
     const { proofs, beginning, lock } = await ask({ after, protocol: LATEST_PROTOCOL }).catch((error: unknown) => {
       // A node of an earlier build refuses that parameter.
       if (error instanceof RpcError && error.reason === "invalid_params") return ask({ after });

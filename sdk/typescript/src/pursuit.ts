@@ -322,7 +322,7 @@ export class Pursuit {
    * can show that the purchase is absent. So the first such answer only sends us to the next node.
    */
   async #doubtExpiry(link: Link): Promise<Error> {
-    const { anchor } = await this.tour.call<Block>(link, "kestrel_block", {});
+    const { anchor } = await this.tour.followUp<Block>(link, "kestrel_block", {});
     const { header, level } = verifyAnchor(link.network, anchor ?? { headers: [] });
     if (level !== "final" || header.slot < lastSlot(this.id)) {
       return new ProofError("no final block is past the purchase's expiry");

@@ -29,7 +29,7 @@ export type Submitted = { repeat: false; receipt: ProvenReceipt } | { repeat: tr
 /** Asks one node for the governance state at its latest final block, which must have reached a seq. */
 export async function askGovernance(tour: Tour, link: Link, seq: number): Promise<Governance> {
   type Answer = { governance: Governance; as_of: AsOf };
-  const { governance, as_of } = await tour.call<Answer>(link, "kestrel_governance", {});
+  const { governance, as_of } = await tour.followUp<Answer>(link, "kestrel_governance", {});
   if (as_of.stale || as_of.seq < seq) throw new StaleError();
   return governance;
 }
@@ -92,7 +92,7 @@ export class Submission {
   async #fate(link: Link): Promise<Submitted> {
     const { subject, version } = this.act;
     try {
-      return this.#conclude(link, await this.tour.call<Payment>(link, "kestrel_act", { subject, version }));
+      return this.#conclude(link, await this.tour.followUp<Payment>(link, "kestrel_act", { subject, version }));
     } catch (failure) {
       if (!(failure instanceof RpcError && failure.reason === "pruned")) throw failure;
       // The state still knows each subject's latest act. That is only the node's word, so it cannot justify another act.
@@ -107,7 +107,7 @@ export class Submission {
    * A certificate can show that the time is up, but not that the version is unused. So it takes two such answers.
    */
   async #doubtLateness(link: Link): Promise<Submitted> {
-    const { anchor } = await this.tour.call<Block>(link, "kestrel_block", {});
+    const { anchor } = await this.tour.followUp<Block>(link, "kestrel_block", {});
     const { header, level } = verifyAnchor(link.network, anchor ?? { headers: [] });
     if (level !== "final" || header.slot < 2 * this.act.deadline - 1) {
       throw new ProofError("no final block is past the act's deadline");

@@ -3,6 +3,7 @@ import type { Room } from "./backlog.js";
 import { bytes32 } from "./bytes.js";
 import { needsCanvass } from "./canvass.js";
 import { ClosedError, InDoubtError, ProofError, RpcError, StaleError } from "./errors.js";
+import { waitOutRate } from "./follow-up.js";
 import type { Committee } from "./network.js";
 import { type Link, type Nodes, epochNeededFor, isLeftBehind } from "./nodes.js";
 import { Poll } from "./poll.js";
@@ -82,7 +83,8 @@ export class Tour {
     const last = method === "kestrel_block" ? (answer as Block).partials?.at(-1)?.header : undefined;
     if (asOf && (asOf.stale ? last : isLeftBehind(link, asOf.seq))) {
       // The node may have learned of a restart since it last said.
-      const status = await abortable(link.connection.call("kestrel_status", {}, this.nodes.patienceMs), this.signal);
+      const ask = () => abortable(link.connection.call("kestrel_status", {}, this.nodes.patienceMs), this.signal);
+      const status = await waitOutRate(ask, this.signal);
       await abortable(this.nodes.reachEpochOf(link, status), this.signal);
       asOf.stale ||= isLeftBehind(link, asOf.seq);
     }
@@ -93,6 +95,11 @@ export class Tour {
     return answer;
   }
 
+  /** Is `call` for one that follows another at the same node, in one step of an operation. */
+  followUp<T>(link: Link, method: string, params: object, heldMs = 0): Promise<T> {
+    return waitOutRate(() => this.call<T>(link, method, params, heldMs), this.signal);
+  }
+
   /**
    * Has the node, or else any other, show that a header from before a forced restart is of the branch which that kept.
    * The restart may have settled a fork, and the certificates of both sides stay valid below its base.
@@ -101,7 +108,7 @@ export class Tour {
     const restart = proven && this.#forcedAfter(proven);
     if (!restart) return;
     const shows = async (asked: Link) => (await this.#askKept(asked, proven, restart)) === true;
-    if (await abortable(shows(link), this.signal)) return;
+    if (await waitOutRate(() => abortable(shows(link), this.signal), this.signal)) return;
     for (let node = 0; node < this.nodes.count; node++) {
       const asking = this.nodes.link(node).then((other) => other !== link && shows(other));
       if (

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"kestrel/api"
+)
+
+// A node that is over a source's rate asks for a pause of about a second at most. followUpPatience leaves room for other
+// callers to get in first, and is all that a node gains by refusing for ever.
+const leastFollowUpPause, followUpPatience = 25 * time.Millisecond, 3 * time.Second
+
+// followUp is call for one that follows another at the same node, in one step of an operation.
+func (c *Client) followUp(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
+	ask := func() error { return l.call(ctx, method, params, result, c.dropAfterSilence(l, held, method)) }
+	return c.checked(ctx, l, method, result, func() error { return l.waitOutRate(ctx, ask) })
+}
+
+// waitOutRate repeats a call that is rate_limited, after the pause that the node asks for. The call before it
+// may have overdrawn the rate, and would do so again each time if the step began afresh.
+func (l *link) waitOutRate(ctx context.Context, call func() error) error {
+	giveUp := time.Now().Add(followUpPatience)
+	if deadline, ok := ctx.Deadline(); ok && deadline.Before(giveUp) {
+		giveUp = deadline
+	}
+	for least := leastFollowUpPause; ; least *= 2 {
+		err := call()
+		refusal, ok := errors.AsType[*api.Error](err)
+		if !ok || refusal.Code != api.CodeRateLimited {
+			return err
+		}
+		hint := min(refusal.Data.RetryAfterMS, followUpPatience.Milliseconds()) + 1 // It was rounded down.
+		pause := max(time.Duration(hint)*time.Millisecond, least)
+		if pause >= time.Until(giveUp) {
+			return err
+		}
+		select {
+		case <-time.After(pause):
+		case <-l.Done():
+			return l.Err()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
+)
+
+// atModestRates runs a test at rates that one call overdraws. Both clients ask about the same replica, and only the modest one is limited.
+func atModestRates(t *testing.T, test func(t *testing.T, f *fixture, modest *client.Client)) {
+	for _, rate := range []int{1, 10, 50} {
+		memnet.Run(t, fmt.Sprint(rate), func(t *testing.T) {
+			f := startWithABlock(t)
+			url := f.Serve(f.Nodes[0].Node, rpc.Limits{SourceRate: rate}).URL
+			modest, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{url}})
+			must(t, err)
+			defer modest.Close()
+			test(t, f, modest)
+		})
+	}
+}
+
+func TestAModestRateIsEnoughForAVerdictOnAnOldRequest(t *testing.T) {
+	atModestRates(t, func(t *testing.T, f *fixture, modest *client.Client) {
+		paid, unpaid := f.request(1), f.request(1)
+		f.Nodes[0].Finalize(paid.Purchase(f.Address(0)))
+		f.Slot += chain.Slot(time.Hour / chain.SlotDuration)
+		f.Nodes[0].Finalize()
+
+		_, err := modest.Await(f.ctx, f.ID(unpaid.Purchase(f.Address(0))), chain.Final)
+		equal(t, err, client.ErrExpired)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, err = modest.AwaitRequest(ctx, paid, chain.Final)
+		must(t, err)
+	})
+}
+
+func TestAModestRateIsEnoughToProveAPaymentAcrossAForcedRestart(t *testing.T) {
+	atModestRates(t, func(t *testing.T, f *fixture, modest *client.Client) {
+		node, before, after := f.Nodes[0], f.Purchase(0, 1, 5), f.Purchase(0, 1, 6)
+		node.Finalize(before)
+		node.Finalize()
+		must(t, node.Learn(f.RestartProof(node.LatestLock(), 8)))
+		node.EnterEpoch()
+		node.Finalize(after)
+		for _, purchase := range []chain.Purchase{after, before} {
+			_, err := modest.Await(f.ctx, f.ID(purchase), chain.Final)
+			must(t, err)
+		}
+	})
+}
+
+func TestAModestRateIsEnoughForARestart(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		node := cluster.NewNode(replica.Options{})
+		node.Finalize()
+		restartAt(t, cluster, node, rpc.Limits{SourceRate: 50})
+	})
+}
+
+func TestANodeThatLimitsTheRateForEverIsLeft(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		for _, hint := range []int64{-1, 0, 1000, 1 << 62} {
+			refusal := api.Errorf(api.CodeRateLimited, "")
+			refusal.Data.RetryAfterMS = hint
+			began, calls := time.Now(), 0
+			err := client.WaitOutRate(t.Context(), func() error { calls++; return refusal })
+			if took := time.Since(began); !errors.Is(err, refusal) || took > 3*time.Second || calls > 8 {
+				t.Errorf("with a hint of %d ms, it gives %v after %d calls and %v", hint, err, calls, took)
+			}
+		}
+	})
+}

@@ -1,0 +1,93 @@
+// A step of several calls must get through at a rate that its first call overdraws.
+
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import type { Hex } from "../src/api.js";
+import { bytes32 } from "../src/bytes.js";
+import { waitOutRate } from "../src/follow-up.js";
+import { Client, ExpiredError, RpcError } from "../src/index.js";
+import { climb } from "../src/proof.js";
+import { as_of, finalBlock, refusal, settled } from "./scripted.js";
+import { payer, purchase, vectors } from "./vectors.js";
+import { Virtual } from "./virtual.js";
+
+const limited = (retry_after_ms: number) => ({
+  code: 3001,
+  message: "scripted",
+  data: { reason: "rate_limited", retry: "later" as const, retry_after_ms },
+});
+
+/** Pays at a node where each costly call overdraws the rate by a second. */
+async function payAtAModestRate(
+  t: TestContext,
+  script: Record<string, (params: any) => unknown>,
+  prepare = (_: Client) => {},
+) {
+  const clock = new Virtual(t);
+  const methods: typeof script = {
+    kestrel_network: () => vectors.genesis,
+    kestrel_status: () => ({ lane: 0, slot: 2 * purchase(0).expiry + 100, as_of }),
+    kestrel_send: refusal("expired", "never") as () => unknown,
+    ...script,
+  };
+  let spentUntil = 0;
+  const url = clock.listen((socket) =>
+    socket.on("message", (text) => {
+      const { id, method, params } = JSON.parse(`${text}`);
+      try {
+        if (clock.now < spentUntil) throw limited(Math.floor(spentUntil - clock.now));
+        if (method !== "kestrel_send" && method !== "kestrel_status") spentUntil = clock.now + 1000;
+        socket.send(JSON.stringify({ id, result: methods[method]!(params) }));
+      } catch (error) {
+        socket.send(JSON.stringify({ id, error }));
+      }
+    }),
+  );
+  const client = await clock.until(Client.connect({ urls: [url] }));
+  const timeout = new AbortController();
+  clock.after(60_000, () => timeout.abort());
+  prepare(client);
+  try {
+    return await clock.until(client.pay(payer, purchase(0), { signal: timeout.signal }));
+  } finally {
+    client.close();
+  }
+}
+
+test("a modest rate is enough to learn that a purchase has expired", async (t) => {
+  const paying = payAtAModestRate(t, {
+    kestrel_payment: ({ id }) => ({ id, state: "expired", as_of }),
+    kestrel_block: () => finalBlock(2 * purchase(0).expiry),
+  });
+  await assert.rejects(paying, ExpiredError);
+});
+
+test("a modest rate is enough to prove a payment from before a forced restart", async (t) => {
+  const { hash, seq, slot } = settled("final").proof.headers[0];
+  const kept = { hash, path: Array<Hex>(9).fill(`0x${"cd".repeat(32)}`) };
+  const script = { kestrel_payment: () => settled("final"), kestrel_epochs: () => ({ proofs: [], kept }) };
+  const receipt = await payAtAModestRate(t, script, ({ network }) => {
+    const { committee } = network;
+    const restart = {
+      epoch: 8,
+      restart: true,
+      forced: true,
+      base: { ...committee.base, seq: 512 },
+      baseSlot: slot + 100,
+    };
+    const baseAncestors = climb(bytes32(hash), seq, 512, kept.path);
+    network.committees = [committee, { ...committee, ...restart, baseAncestors }];
+  });
+  assert.equal(receipt.outcome, "paid");
+});
+
+test("a node that limits the rate for ever is left", async (t) => {
+  const clock = new Virtual(t);
+  for (const hint of [-1, 0, 1000, 2 ** 62]) {
+    const began = clock.now;
+    let calls = 0;
+    const asking = waitOutRate(() => (calls++, Promise.reject(new RpcError(limited(hint)))));
+    await assert.rejects(clock.until(asking), RpcError);
+    assert.ok(clock.now - began <= 3000 && calls <= 8, `${calls} calls took ${clock.now - began} ms`);
+  }
+});
