@@ -41,6 +41,10 @@ func TestAMajorityCountsAsRunningAsSoonAsItHasEnoughWitnesses(t *testing.T) {
 		"one of the 20 restarted, with one absent and one empty": {
 			[]fault{{"kill", 20, onReturn, 39, 39}, {"wipe", 20, 21, 0, 0}, {"reboot", 20, 21, 1, 18}, {"kill", 20, 21, 19, 19}}, atOnce,
 		},
+		// The 21 are a majority by themselves, so only the later pause shows that the four have rejoined.
+		"three of 21 have just restarted": {
+			[]fault{absent, {"reboot", 20, 21, 0, 3}, {"kill", 20, 21, 5, 7}, {"pause", 22, onReturn, 24, 24}}, atOnce,
+		},
 		"one rejoined in a majority that was cut off": {
 			[]fault{{"isolate", 1, 21, 0, 24}, {"reboot", 2, 3, 0, 0}, absent, {"reboot", 20, 21, 1, 5}}, atOnce,
 		},
