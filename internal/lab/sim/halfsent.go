@@ -136,9 +136,12 @@ func (h *halfSent) loseDisks() {
 	for range 1 + w.IntN(4) {
 		v, down := pick(w.dice, victims...), w.between(ms, pick(w.dice, 300*ms, 3*time.Second))
 		w.after(w.between(0, pick(w.dice, callInterval, restartGrace, 4*restartGrace)), func() {
-			if w.healAt == forever {
+			if w.healAt != forever {
+				return
+			}
+			before := v.disk
+			if w.forget(v, down); v.disk != before { // It only crashes one whose loss would void the promise.
 				h.struck = append(h.struck, v)
-				w.forget(v, down)
 			}
 		})
 	}
