@@ -17,7 +17,9 @@ func (b *Backfill) repair(ctx context.Context, pace *pacer) {
 	for _, spoilt := range all {
 		failures[spoilt] = b.unrepaired[spoilt]
 	}
-	slices.SortStableFunc(all, func(x, y replica.Spoilt) int { return cmp.Compare(failures[x], failures[y]) })
+	slices.SortStableFunc(all, func(x, y replica.Spoilt) int {
+		return cmp.Or(cmp.Compare(failures[x], failures[y]), cmp.Compare(y.Seq, x.Seq)) // The newest are the likeliest to be held.
+	})
 	for _, onlyBodies := range []bool{false, true} {
 		for _, spoilt := range all {
 			if spoilt.OnlyBodies == onlyBodies && !b.askAround(ctx, pace, spoilt) {

@@ -334,3 +334,36 @@ func TestRowsThatNobodyHasDoNotHoldUpTheMendingOfOthers(t *testing.T) {
 		succeed(t, errors.Join(errorOf(s.Get(store.Certificates, 2)), errorOf(s.Get(store.Wholes, 58))))
 	})
 }
+
+// recentSources have nothing before a seq.
+type recentSources struct {
+	unevenSources
+	first uint64
+}
+
+func (s *recentSources) ask(ctx context.Context, w *want) (any, []byte) {
+	if w.seq < s.first {
+		return nil, beginAnswer(w.seq)
+	}
+	return s.unevenSources.ask(ctx, w)
+}
+
+func TestANewerRowIsMendedBeforeOlderOnesThatWereFoundLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := damagedWorld(t)
+		s := w.skipper.Store
+		paths, _ := filepath.Glob(filepath.Join(w.dir, "volumes", "receipts-*"))
+		info, err := os.Stat(paths[0])
+		succeed(t, err)
+		succeed(t, os.WriteFile(paths[0], make([]byte, info.Size()), 0o644))
+		for seq := uint64(58); seq > 0; seq -= 2 {
+			if _, err := s.Get(store.Certificates, seq); err == nil {
+				t.Fatalf("certificate %d is not damaged", seq)
+			}
+		}
+		b := New(Config{Store: s, Replica: w.skipper.Reader, Host: &host{Node: w.skipper}})
+		b.sources = &recentSources{unevenSources{world: w}, 58}
+		b.repair(t.Context(), newPacer(t.Context(), b.Host))
+		succeed(t, errorOf(s.Get(store.Certificates, 58)))
+	})
+}
