@@ -24,6 +24,9 @@ func (configFile) BeforeResolve(parsed *kong.Context, at *kong.Path) error {
 	if command == nil || !slices.Contains(command.Flags, at.Flag) {
 		return nil
 	}
+	if slices.ContainsFunc(parsed.Path, func(other *kong.Path) bool { return other != at && other.Flag == at.Flag }) {
+		return errors.New("--config is given twice: put all settings in one file")
+	}
 	path := fmt.Sprint(parsed.FlagValue(at.Flag))
 	values, err := readSettings(path, command.Flags)
 	if err != nil {
@@ -61,6 +64,9 @@ func readSettings(path string, flags []*kong.Flag) (values map[string]any, err e
 	for name, value := range values {
 		if !slices.ContainsFunc(flags, func(f *kong.Flag) bool { return f.Name == name }) {
 			return nil, fmt.Errorf("there is no setting %q", name)
+		}
+		if name == "config" {
+			return nil, errors.New("a file of settings cannot name another: put them all in one")
 		}
 		switch number := value.(type) { // As a number, retain = 24 or 24.0 would pass for 24 nanoseconds.
 		case int64:

@@ -225,10 +225,13 @@ func TestAFlagWinsOverTheEnvironmentAndThatOverTheFile(t *testing.T) {
 	if want := "flag environment file [a b] 7 3s 9 1h0m0s\n"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
-	for text, want := range map[string]string{`sedes = ["a"]`: `no setting "sedes"`, "retain = 24": "missing unit", "retain = 720.0": "missing unit"} {
+	for text, want := range map[string]string{`sedes = ["a"]`: `no setting "sedes"`, "retain = 24": "missing unit", "retain = 720.0": "missing unit",
+		`config = "other.toml"`: "cannot name another"} {
 		o.write("reader.toml", text)
 		o.expect("reader", want)
 	}
+	o.write("reader.toml", "")
+	o.expect("reader --config reader.toml --config reader.toml", "given twice")
 }
 
 func TestAnEmptyVariableClearsNoSetting(t *testing.T) {
