@@ -112,7 +112,7 @@ groups:
       - alert: KestrelDiskHung
         expr: kestrel_disk_latest_sync_seconds > 10
         labels: {severity: page}
-        annotations: {summary: "A sync on {{ $labels.instance }} has taken over 10 s. It cannot vote meanwhile."}
+        annotations: {summary: "A sync on {{ $labels.instance }} has taken over 10 s. It can neither vote nor keep the chain meanwhile."}
       - alert: KestrelNodeStale
         expr: avg_over_time(kestrel_rpc_ready[5m]) < 0.9
         for: 5m

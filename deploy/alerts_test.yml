@@ -440,7 +440,7 @@ tests:
         alertname: KestrelDiskHung
         exp_alerts:
           - exp_labels: {severity: page, instance: v0}
-            exp_annotations: {summary: "A sync on v0 has taken over 10 s. It cannot vote meanwhile."}
+            exp_annotations: {summary: "A sync on v0 has taken over 10 s. It can neither vote nor keep the chain meanwhile."}
 
   - name: an index that restarts is quiet, but one that stays down or behind pages
     interval: 15s

@@ -49,3 +49,15 @@ func TestTheAlertOnSlowSyncsDrawsItsLineAtABucketsBound(t *testing.T) {
 		t.Errorf("no bucket ends at %v s", line)
 	}
 }
+
+func TestASyncIsSeenToBeSlowBeforeItEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var syncs SyncTimer
+		go func() { _ = syncs.Time(func() error { time.Sleep(5 * time.Second); return nil }) }()
+		for _, step := range []struct{ wait, want time.Duration }{{3 * time.Second, 3 * time.Second}, {2500 * time.Millisecond, 5 * time.Second}, {time.Second, 0}} {
+			if time.Sleep(step.wait); syncs.Latest() != step.want {
+				t.Errorf("got %v, want %v", syncs.Latest(), step.want)
+			}
+		}
+	})
+}

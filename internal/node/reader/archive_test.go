@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httputil"
@@ -254,6 +255,24 @@ func TestAnArchiveGetsSubBlocksThroughAPlainReadNode(t *testing.T) {
 		check(t, errors.Join(stop(), stopPlain()))
 		if _, err := verify.Folder(t.Context(), a.network.Genesis, data, verify.Range{Last: last}); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestEveryReadNodeTimesItsSyncs(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		a := newArchiving(t)
+		for _, archive := range []bool{false, true} {
+			url, stop := a.start(t.TempDir(), archive, a.validator)
+			defer func() { check(t, stop()) }()
+			time.Sleep(time.Minute)
+			response, err := a.net.Client().Get(url + "/metrics")
+			check(t, err)
+			defer response.Body.Close()
+			page, err := io.ReadAll(response.Body)
+			if check(t, err); !bytes.Contains(page, []byte("\nkestrel_disk_latest_sync_seconds ")) || bytes.Contains(page, []byte("\nkestrel_disk_sync_seconds_count 0\n")) {
+				t.Errorf("with archive = %v, no metric would show a hung disk", archive)
+			}
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,7 @@ import (
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/socket"
 	"kestrel/internal/version"
+	"kestrel/internal/wait"
 )
 
 // retainedHashes is a week's worth. For a follower that was away longer, the proof of a snapshot comes from upstream.
@@ -82,10 +84,24 @@ func Run(ctx context.Context, config Config) error {
 	} else {
 		history.Trusts = config.Trusted.Contain
 	}
+	syncs := new(daemon.SyncTimer)
+	syncs.Register(d.Metrics)
+	group.Go(func() error { return probeDisk(ctx, d, syncs) })
 	role.Backfill = backfill.New(history)
 	group.Go(func() error { role.Backfill.Run(ctx); return nil })
 	group.Go(func() error { return d.Serve(ctx, role) })
 	return errors.Join(group.Wait(), d.Close())
+}
+
+// probeDisk syncs now and then, so that a hung disk shows in the metrics. It does not wait for the writer, which that may have stopped.
+func probeDisk(ctx context.Context, d *daemon.Daemon, syncs *daemon.SyncTimer) error {
+	const interval = 5 * time.Second
+	for wait.For(ctx, interval) {
+		if err := syncs.Time(d.Store.Sync); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // syncLocks makes all that an archive locks durable at once, since its disk may be the only one to survive. Nothing waits for that.

@@ -46,7 +46,7 @@ func (d *disk) syncLoop(ctx context.Context) error {
 		ticket := chainlog.Ticket(d.ticket.Load())
 		if ticket != synced {
 			committed := d.node.votersLock()
-			if err := d.node.syncs.time(d.node.store.Sync); err != nil {
+			if err := d.node.syncs.Time(d.node.store.Sync); err != nil {
 				return fmt.Errorf("stopping, because a sync failed: %w", err)
 			}
 			if committed != 0 {

@@ -10,6 +10,7 @@ import (
 // register exposes what only a validator knows. The API server adds what every node does.
 func (n *node) register(registry *prometheus.Registry) {
 	registry.MustRegister(peerMetrics{n.mesh, &n.peers})
+	n.syncs.Register(registry)
 	gauge := func(name, help string, value func(consensus.View) float64) {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "kestrel", Name: name, Help: help},
 			func() float64 { return value(n.currentView()) }))
@@ -22,8 +23,6 @@ func (n *node) register(registry *prometheus.Registry) {
 		func(v consensus.View) float64 { return float64(n.peers.latest().fellowVoters(v)) })
 	gauge("validator", "This validator's number, by which the others' logs and metrics name it.",
 		func(consensus.View) float64 { return float64(n.self) })
-	gauge("disk_latest_sync_seconds", "How long the latest sync took, or has taken so far. It is 0 if there has been none for a second.",
-		func(consensus.View) float64 { return n.syncs.latest().Seconds() })
 	gauge("rejoin_witnesses_missing", "How many more validators this one must hear from before it may vote.",
 		func(v consensus.View) float64 { return float64(v.Wait.Missing) })
 	gauge("clock_error_seconds", "How far this host's wall clock is ahead of chain time.",

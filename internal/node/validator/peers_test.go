@@ -7,7 +7,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"kestrel/chain"
@@ -129,18 +128,6 @@ func TestAMajorityThatCannotVoteIsGivenAsTheReason(t *testing.T) {
 	if got := w.latest().overdue; got != "a majority is in touch, but only 20 of them can vote, and the chain needs 21 (down: 0-18; not_voting: 19)" {
 		t.Error(got)
 	}
-}
-
-func TestASyncIsSeenToBeSlowBeforeItEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var syncs syncTimer
-		go func() { _ = syncs.time(func() error { time.Sleep(5 * time.Second); return nil }) }()
-		for _, step := range []struct{ wait, want time.Duration }{{3 * time.Second, 3 * time.Second}, {2500 * time.Millisecond, 5 * time.Second}, {time.Second, 0}} {
-			if time.Sleep(step.wait); syncs.latest() != step.want {
-				t.Errorf("got %v, want %v", syncs.latest(), step.want)
-			}
-		}
-	})
 }
 
 func TestOnlyValidatorsThatCanVoteCountTowardsAMajority(t *testing.T) {

@@ -136,7 +136,7 @@ type node struct {
 	backfill   *backfill.Backfill
 	standstill backfill.Standstill
 	peers      peerWatch
-	syncs      syncTimer
+	syncs      daemon.SyncTimer
 
 	mu       sync.RWMutex
 	view     consensus.View

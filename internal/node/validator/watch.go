@@ -3,7 +3,6 @@ package validator
 import (
 	"context"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"kestrel/internal/node/monitor"
@@ -36,7 +35,7 @@ func (n *node) watch(ctx context.Context) {
 		}
 		wait.For(ctx, monitor.Interval)
 		n.door.Watch()
-		now, sync := time.Now(), n.syncs.latest()
+		now, sync := time.Now(), n.syncs.Latest()
 		select {
 		case views := <-answers:
 			asked, answeredAt = false, now
@@ -66,35 +65,5 @@ func (a *alarm) observe(now time.Time, raised bool, evidence ...any) {
 	case changed || raised && a.tracker.Reported && now.Sub(a.loggedAt) >= monitor.Reminder:
 		a.loggedAt = now
 		a.log.Warn(a.begins, append(evidence, "for", a.tracker.Lasted())...)
-	}
-}
-
-// A syncTimer knows how long the disk is taking, even over a sync that never ends.
-type syncTimer struct{ last atomic.Pointer[timedSync] }
-
-// A timedSync has no end while it runs.
-type timedSync struct {
-	began, ended time.Time
-	// before is how long the one before it took, if that was recent.
-	before time.Duration
-}
-
-func (t *syncTimer) time(sync func() error) error {
-	began := time.Now()
-	t.last.Store(&timedSync{began: began, before: t.latest()})
-	err := sync()
-	t.last.Store(&timedSync{began: began, ended: time.Now()})
-	return err
-}
-
-// latest returns how long the latest sync took or has taken so far, or 0 if there has been none for a second.
-func (t *syncTimer) latest() time.Duration {
-	switch s := t.last.Load(); {
-	case s == nil || !s.ended.IsZero() && time.Since(s.ended) > time.Second:
-		return 0
-	case s.ended.IsZero():
-		return max(s.before, time.Since(s.began))
-	default:
-		return s.ended.Sub(s.began)
 	}
 }
