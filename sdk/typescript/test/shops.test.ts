@@ -24,6 +24,8 @@ const LIFETIME_SECONDS = 3;
 const DELAY_MS = 10;
 
 const devnet = new Devnet();
+/** The Ethereum wallet's next nonce. */
+let transfers = 0;
 before(() => devnet.start());
 after(() => devnet.stop());
 
@@ -111,7 +113,7 @@ class Shop {
   }
 
   /** What the shop has handed over or marked for a refund. */
-  tickets(): { action: string; reference: string; id: sdk.Hex }[] {
+  tickets(): { action: string; reference: string; id: sdk.Hex; amount: string }[] {
     const lines = readFileSync(join(this.folder, "counter.jsonl"), "utf8").split("\n");
     return lines.slice(0, -1).map((line) => JSON.parse(line));
   }
@@ -268,6 +270,7 @@ async function oweOnlyCustomers(t: TestContext, name: string, program: string[])
     await client.submit(await sdk.signMoney(issuer, order, { chainId: client.network.chainId, version: 0, deadline }));
     const bought = await pay(shopKey, supplier.address);
     await client.refund(supplier, new sdk.Index({ url: devnet.index }), { payment: bought.id, all: true });
+    await client.wait(sdk.transferId(await devnet.transfer(transfers++, shopKey.address, 0n)));
     await pay(supplier, shopKey.address);
     while (shop.tickets().length < 3) await sleep(50, null, { signal: over.signal });
   };
@@ -276,9 +279,10 @@ async function oweOnlyCustomers(t: TestContext, name: string, program: string[])
     shop.tickets().map(({ action }) => action),
     ["review", "review", "refund"],
   );
+  assert.equal(shop.tickets()[2]!.amount, "1");
 }
 
-describe("an example shop owes no refund for an issue or a refund", () => {
+describe("an example shop owes no refund for an issue, a refund or a transfer of nothing", () => {
   const patient = { timeout: 300_000 };
   test("in Go", patient, (t) => oweOnlyCustomers(t, "go", [devnet.build("examples/go")]));
   test("in TypeScript", patient, (t) =>
