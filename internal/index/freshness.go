@@ -54,6 +54,8 @@ type sighting struct {
 type freshness struct {
 	laggingAfter time.Duration
 	ration       ration
+	// started is when the index did. Until a node has been current, a silence counts from then.
+	started time.Time
 
 	mu       sync.Mutex
 	progress database.Progress
@@ -170,7 +172,7 @@ func (f *freshness) noteCurrent(at time.Time) {
 	if !at.After(f.heardAt) {
 		return
 	}
-	wasSilent := f.isSilent() && !f.heardAt.IsZero()
+	wasSilent := f.isSilent() && steadyNow().Sub(f.started) > silentAfter
 	if f.heardAt = at; wasSilent {
 		f.confirmed = nil
 	}

@@ -86,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.Backoff == nil {
 		config.Backoff = webhook.DefaultBackoff
 	}
-	fresh := &freshness{laggingAfter: cmp.Or(config.LaggingAfter, laggingAfter)}
+	fresh := &freshness{laggingAfter: cmp.Or(config.LaggingAfter, laggingAfter), started: steadyNow()}
 	metrics := newMetrics(fresh)
 	follow := &follower{config: config, db: db, scope: scope, freshness: fresh, note: &conflictNote{path: config.ConflictFile, log: config.Log}}
 	webhooks := webhook.NewDispatcher(webhook.Config{

@@ -21,7 +21,7 @@ func TestEventsShowANodeToBeCurrentAsOfWhenTheyWereMade(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f, network := new(freshness), chaintest.NewNetwork(1, 1, 100).Network
+				f, network := &freshness{started: steadyNow()}, chaintest.NewNetwork(1, 1, 100).Network
 				f.notePresent(steadyNow(), &api.Status{Slot: 100})
 				for slot := range chain.Slot(20) {
 					time.Sleep(test.apart)
@@ -39,7 +39,7 @@ func TestEventsShowANodeToBeCurrentAsOfWhenTheyWereMade(t *testing.T) {
 // The node that answers first may be on another branch than the rows.
 func TestAfterASilenceTheRowsMustBeConfirmedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, network := new(freshness), chaintest.NewNetwork(1, 1, 100).Network
+		f, network := &freshness{started: steadyNow()}, chaintest.NewNetwork(1, 1, 100).Network
 		f.notePresent(steadyNow(), new(api.Status))
 		f.confirm(network, f.endedSilences())
 		time.Sleep(silentAfter + time.Second)
@@ -55,7 +55,7 @@ func TestAfterASilenceTheRowsMustBeConfirmedAgain(t *testing.T) {
 // Its events may have waited in a buffer while the database hung, and the chain may have been undone since.
 func TestASubscriptionFromBeforeASilenceConfirmsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, network := new(freshness), chaintest.NewNetwork(1, 1, 100).Network
+		f, network := &freshness{started: steadyNow()}, chaintest.NewNetwork(1, 1, 100).Network
 		f.notePresent(steadyNow(), new(api.Status))
 		subscribed := f.endedSilences()
 		time.Sleep(silentAfter + time.Second)
@@ -64,4 +64,20 @@ func TestASubscriptionFromBeforeASilenceConfirmsNothing(t *testing.T) {
 			t.Error("an old event was enough")
 		}
 	})
+}
+
+// An index that starts during a halt has heard no current node, and may then be suspended like any other.
+func TestASilenceCountsFromTheStart(t *testing.T) {
+	for first, vouches := range map[time.Duration]bool{time.Second: true, silentAfter + time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			f, network := &freshness{started: steadyNow()}, chaintest.NewNetwork(1, 1, 100).Network
+			subscribed := f.endedSilences()
+			time.Sleep(first)
+			f.confirm(network, subscribed)
+			f.notePresent(steadyNow(), new(api.Status))
+			if f.confirm(network, subscribed); f.vouchesForLocks(network) != vouches {
+				t.Errorf("with the first answer after %v, it vouches: %v", first, !vouches)
+			}
+		})
+	}
 }

@@ -1,0 +1,14 @@
+# An index that had never heard a current node counted no silence
+
+**Found by** an independent reading of the index.
+
+**How it showed.** Only in a unit test. An index that starts during a halt, and is then suspended, could take [events from a buffer](buffered-events-confirm-undone-rows.md) as confirming rows that have since been undone.
+Three runs of that on real processes let no webhook out, so there is no script.
+
+**Cause.** A silence was counted from the last word of a current node, and there had been none.
+
+**Fix.** Until there is one, it counts from the index's start.
+
+**Cost.** An index that hears no current node in its first 5 s subscribes once more, and webhooks wait for that.
+
+**Test.** `TestASilenceCountsFromTheStart` in `internal/index`.
