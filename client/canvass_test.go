@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -205,6 +206,83 @@ func TestTrackTakesBackARemovedValidatorsReceiptAndPaysAgain(t *testing.T) {
 		}
 		if got := strings.Join(steps, " "); got != "provisional revoked final" {
 			t.Errorf("it yields %q", got)
+		}
+	})
+}
+
+// overdraw uses up a node's rate of 20 for the next second, as another client with the same token would.
+func overdraw(t *testing.T, cluster *rpctest.Cluster, node *rpctest.Node) {
+	conn, err := client.DialWith(t.Context(), node.URL, client.Config{DialContext: cluster.DialContext})
+	must(t, err)
+	defer conn.Close()
+	for _, pause := range []time.Duration{2 * time.Second, 150 * time.Millisecond} {
+		time.Sleep(pause)
+		must(t, conn.Call(t.Context(), api.MethodEpochs, api.EpochsParams{}, new(api.Epochs)))
+	}
+}
+
+func TestASpentRateDoesNotHideARestart(t *testing.T) {
+	for _, rate := range []int{1, 20} { // The client's own calls overdraw the first.
+		memnet.Run(t, fmt.Sprint(rate), func(t *testing.T) {
+			cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+			t.Cleanup(cluster.Close)
+			purchase := cluster.Purchase(0, 1, 5)
+			left, restarted := sidesOfARestart(t, cluster, purchase)
+			restarted = cluster.Serve(restarted.Node, rpc.Limits{SourceRate: rate})
+			c := connectNearAndFar(t, cluster, left, restarted, 0, new(atomic.Bool))
+			if rate == 20 {
+				overdraw(t, cluster, restarted)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			if receipt, err := c.Await(ctx, cluster.ID(purchase), chain.Final); err == nil {
+				t.Fatalf("it calls the payment %v", receipt.Level)
+			}
+		})
+	}
+}
+
+func TestASpentRateDoesNotHideTheLockThatDisprovesARestart(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		t.Cleanup(cluster.Close)
+		healthy, forked := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
+		healthy.Finalize()
+		forked.Follow(healthy)
+		healthy.Finalize()
+		must(t, forked.Learn(cluster.OrdinaryRestartProof(forked.LatestLock(), 8)))
+		forked.EnterEpoch()
+		forked.Finalize()
+		limited := cluster.Serve(healthy, rpc.Limits{SourceRate: 20})
+		c := connectNearAndFar(t, cluster, limited, cluster.Serve(forked, rpc.Limits{}), 0, new(atomic.Bool))
+		overdraw(t, cluster, limited)
+		if _, err := c.StatusOf(t.Context(), 1); err == nil || c.Network().Restarted() {
+			t.Errorf("the fork's status gives %v, in epoch %d", err, c.Network().Epoch)
+		}
+	})
+}
+
+func TestANodeThatIsAlwaysBusyHoldsOnlyAClientsFirstAnswer(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 2, rpc.Limits{})
+		t.Cleanup(cluster.Close)
+		cluster.Nodes[0].Finalize()
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			if strings.HasSuffix(cluster.Nodes[1].URL, address) {
+				return nil, api.Errorf(api.CodeRateLimited, "as ever")
+			}
+			return cluster.DialContext(ctx, network, address)
+		}
+		c, err := client.Connect(t.Context(), client.Config{DialContext: dial, URLs: cluster.URLs()})
+		must(t, err)
+		t.Cleanup(c.Close)
+		for i := range 100 {
+			began := time.Now()
+			_, err := c.Balance(t.Context(), cluster.Address(0), chain.Final)
+			if took := time.Since(began); err != nil || took > 4*time.Second || (took > 100*time.Millisecond) != (i == 0) {
+				t.Fatalf("call %d gives %v after %v", i, err, took)
+			}
+			time.Sleep(200 * time.Millisecond)
 		}
 	})
 }

@@ -49,6 +49,7 @@ type Config struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Patience is how long a node may keep silent before the client gives up its connection. The default is 1.5 s.
 	// Before a new or idle client calls anything locked or final, it waits up to two thirds of that, or 2 s, for all nodes to say if the chain was restarted.
+	// It waits up to 4 s for one that says that it is busy.
 	Patience time.Duration
 	// OnFollow, if not nil, is told when [Client.Follow] has subscribed at a node, with a nil error, and why it left
 	// or could not reach one. Follow itself only says that it is stale, so this is what a program can log. The URL has no token.
@@ -96,6 +97,8 @@ type link struct {
 	node    int // its place among the URLs
 	network *chain.Network
 	status  api.Status // as of connecting
+	// restarts is the client's.
+	restarts *canvass
 	// lane is the one that the node named in its latest status, and laneDue the uptime before which a failure need not ask for another.
 	lane    atomic.Uint32
 	laneDue atomic.Int64
@@ -182,7 +185,7 @@ func (c *Client) dial(ctx context.Context, node int) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &link{Conn: conn, node: node, askingEpochs: make(chan struct{}, 1)}
+	l := &link{Conn: conn, node: node, restarts: &c.restarts, askingEpochs: make(chan struct{}, 1)}
 	if err = l.identify(ctx, c.config.ChainID, c.clock); err == nil {
 		c.latest.CompareAndSwap(nil, l.network)
 		err = c.reachEpoch(ctx, l, l.status.Epoch)

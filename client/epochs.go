@@ -105,14 +105,19 @@ func (c *Client) isNewOrdinaryRestart(proof *chain.EpochProof) bool {
 // gatherLocks notes the latest locks of the other nodes that the client is connected to. Any of them may disprove an ordinary restart.
 // It learns no epochs from them, since they may be waiting for this node in the same way.
 func (c *Client) gatherLocks(ctx context.Context, except *link) {
-	ctx, cancel := context.WithTimeout(ctx, c.config.Patience/3)
+	ctx, cancel := context.WithTimeout(ctx, c.config.Patience*4/3) // for one that is rate_limited, and well within a dial's time
 	defer cancel()
+	ask := func(l *link, latest *api.Block) error {
+		ctx, cancel := context.WithTimeout(ctx, c.config.Patience/3)
+		defer cancel()
+		return l.Call(ctx, api.MethodBlock, api.BlockParams{}, latest)
+	}
 	var all sync.WaitGroup
 	c.mu.Lock()
 	for _, l := range c.links {
 		if l != nil && l.node != except.node {
 			all.Go(func() {
-				if latest := new(api.Block); l.Call(ctx, api.MethodBlock, api.BlockParams{}, latest) == nil {
+				if latest := new(api.Block); l.waitOutRate(ctx, func() error { return ask(l, latest) }) == nil {
 					c.takeLock(latest)
 				}
 			})

@@ -36,6 +36,7 @@ func (l *link) waitOutRate(ctx context.Context, call func() error) error {
 		if pause >= time.Until(giveUp) {
 			return err
 		}
+		l.restarts.notePause(pause)
 		select {
 		case <-time.After(pause):
 		case <-l.Done():

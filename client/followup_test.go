@@ -84,3 +84,23 @@ func TestANodeThatLimitsTheRateForEverIsLeft(t *testing.T) {
 		}
 	})
 }
+
+func TestAModestRateIsEnoughToLearnAnActsFate(t *testing.T) {
+	atModestRates(t, func(t *testing.T, f *fixture, modest *client.Client) {
+		sign := f.startIssuing()
+		executed := sign()
+		f.Nodes[0].FinalizeActs(executed)
+		unsent := sign()
+		f.Slot = unsent.Deadline.LastSlot()
+		f.Nodes[0].Finalize()
+		f.refuseActs(api.CodeActTooLate)
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for act, want := range map[*chain.Act]error{executed: chain.ErrActRepeated, unsent: chain.ErrActLate} {
+			if _, err := modest.Submit(ctx, act); !errors.Is(err, want) {
+				t.Errorf("it gives %v, and not %v", err, want)
+			}
+		}
+	})
+}

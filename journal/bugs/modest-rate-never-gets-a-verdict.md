@@ -11,4 +11,4 @@ The same held for the proofs of a new epoch, the search for a request's first bl
 
 **Cost.** No format changed. A node that serves one call and refuses the next holds the client for up to 3 s for each such call, before it tries another node.
 
-**Test.** `client/followup_test.go` and `sdk/typescript/test/follow-up.test.ts`. An act's fate at a modest rate has no test.
+**Test.** `client/followup_test.go` and `sdk/typescript/test/follow-up.test.ts`.

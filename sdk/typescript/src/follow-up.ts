@@ -12,8 +12,12 @@ const PATIENCE_MS = 3000;
  * Repeats a call that is `rate_limited`, after the pause that the node asks for. The call before it
  * may have overdrawn the rate, and would do so again each time if the step began afresh.
  */
-export async function waitOutRate<T>(call: () => Promise<T>, signal?: AbortSignal): Promise<T> {
-  const giveUp = performance.now() + PATIENCE_MS;
+export async function waitOutRate<T>(
+  call: () => Promise<T>,
+  signal?: AbortSignal,
+  { patienceMs = PATIENCE_MS, onPause = (_ms: number) => {} } = {},
+): Promise<T> {
+  const giveUp = performance.now() + Math.min(patienceMs, PATIENCE_MS);
   for (let least = LEAST_PAUSE_MS; ; least *= 2) {
     try {
       return await call();
@@ -21,6 +25,7 @@ export async function waitOutRate<T>(call: () => Promise<T>, signal?: AbortSigna
       if (!(failure instanceof RpcError && failure.reason === "rate_limited")) throw failure;
       const pause = Math.max(failure.retryAfterMs + 1, least); // The hint was rounded down.
       if (performance.now() + pause >= giveUp) throw failure;
+      onPause(pause);
       await sleep(pause, signal);
     }
   }

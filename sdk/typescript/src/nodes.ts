@@ -150,7 +150,7 @@ export class Nodes {
       };
       const [{ genesis }, { asked, began, status }] = await Promise.all([
         connection.call<{ genesis: Genesis }>("kestrel_network", {}, this.patienceMs),
-        waitOutRate(askStatus),
+        this.#waitOutRate(askStatus),
       ]);
       const roundTripMs = performance.now() - began;
       let network = new Network(genesis);
@@ -186,7 +186,7 @@ export class Nodes {
     const after = latest.restart ? network.committees.at(-2)!.epoch : latest.epoch;
     type Answer = { proofs: EpochProof[]; beginning?: Certificate; lock?: Anchor };
     const ask = (params: object) =>
-      waitOutRate(() => connection.call<Answer>("kestrel_epochs", params, this.patienceMs));
+      this.#waitOutRate(() => connection.call<Answer>("kestrel_epochs", params, this.patienceMs));
     const { proofs, beginning, lock } = await ask({ after, protocol: LATEST_PROTOCOL }).catch((error: unknown) => {
       // A node of an earlier build refuses that parameter.
       if (error instanceof RpcError && error.reason === "invalid_params") return ask({ after });
@@ -206,10 +206,22 @@ export class Nodes {
   async #gatherLocks(except: Link): Promise<void> {
     const others = [...this.#linked.values()].filter(({ connection }) => connection.url !== except.connection.url);
     const asking = others.map(async ({ connection, network }) => {
-      const { anchor } = await connection.call<Block>("kestrel_block", {}, this.patienceMs);
-      if (anchor) verifyAnchor(network, anchor);
+      const takeLock = async () => {
+        const { anchor } = await connection.call<Block>("kestrel_block", {}, this.patienceMs);
+        if (anchor) verifyAnchor(network, anchor);
+      };
+      const ask = async () => {
+        const taking = takeLock();
+        if (await settlesWithin(taking, this.patienceMs / 3)) await taking;
+      };
+      await this.#waitOutRate(ask, (this.patienceMs * 4) / 3);
     });
-    await settlesWithin(Promise.allSettled(asking), this.patienceMs / 3);
+    await Promise.allSettled(asking);
+  }
+
+  /** Keeps a round of the canvass open meanwhile. */
+  #waitOutRate<T>(call: () => Promise<T>, patienceMs = Infinity): Promise<T> {
+    return waitOutRate(call, undefined, { patienceMs, onPause: (ms) => this.canvass.notePause(ms) });
   }
 
   /** It is known once a node has answered. */

@@ -5,11 +5,13 @@ import { type TestContext, test } from "node:test";
 import type { Hex } from "../src/api.js";
 import { bytes32 } from "../src/bytes.js";
 import { Canvass } from "../src/canvass.js";
+import { followEpochs } from "../src/epochs.js";
 import { InDoubtError, UndecidedError } from "../src/errors.js";
+import { Client } from "../src/index.js";
 import { type Committee, Network } from "../src/network.js";
 import { type Link, type Nodes, isLeftBehind } from "../src/nodes.js";
 import { climb } from "../src/proof.js";
-import { accepted, as_of, connectWithoutHedging, refusal, settled } from "./scripted.js";
+import { accepted, as_of, connectWithoutHedging, finalBlock, refusal, settled } from "./scripted.js";
 import { payer, purchase, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
 
@@ -101,4 +103,62 @@ test("track asks again before it takes back a receipt, if the node's upstream ha
 
 test("track says that it cannot know, if no node ever shows what a restart kept", async (t) => {
   assert.equal(await trackThroughARestart(t, false, Infinity), "locked, in doubt");
+});
+
+/** Connects to a node without the vectors' restart and to one with it. Each refuses the calls for which it is told to. */
+async function besideARestart(
+  t: TestContext,
+  limits: (node: number, method: string, now: number) => boolean,
+  block = {},
+) {
+  const clock = new Virtual(t);
+  const restart = vectors.epochs.restart.proof;
+  const restarted = new Network(vectors.genesis.genesis);
+  followEpochs(restarted, [restart]);
+  const urls = [0, restarted.committee.epoch].map((epoch, node) => {
+    const results: Record<string, unknown> = {
+      kestrel_network: vectors.genesis,
+      kestrel_status: { lane: 0, slot: 1, epoch, as_of },
+      kestrel_epochs: { proofs: epoch ? [restart] : [], beginning: vectors.epochs.beginning },
+      kestrel_block: block,
+      kestrel_balance: { balance: `${node}`, as_of },
+    };
+    const error = {
+      code: 3001,
+      message: "scripted",
+      data: { reason: "rate_limited", retry: "later", retry_after_ms: 900 },
+    };
+    return clock.listen((socket) =>
+      socket.on("message", (text) => {
+        const { id, method } = JSON.parse(`${text}`);
+        socket.send(JSON.stringify(limits(node, method, clock.now) ? { id, error } : { id, result: results[method] }));
+      }),
+    );
+  });
+  const client = await clock.until(Client.connect({ urls }));
+  t.after(() => client.close());
+  return { clock, client, balance: async () => (await clock.until(client.balance(payer.address))).balance };
+}
+
+for (const refused of ["kestrel_network", "kestrel_status", "kestrel_epochs"]) {
+  test(`a spent rate does not hide a restart, if it refuses ${refused}`, async (t) => {
+    const { balance } = await besideARestart(t, (node, method, now) => node === 1 && method === refused && now < 1500);
+    assert.equal(await balance(), "1");
+  });
+}
+
+test("a spent rate does not hide the lock that disproves a restart", async (t) => {
+  const limits = (_: number, method: string, now: number) => method === "kestrel_block" && now < 800;
+  const { client, balance } = await besideARestart(t, limits, finalBlock(2 * purchase(0).expiry));
+  assert.deepEqual([await balance(), client.network.lastRestart], ["0", undefined]);
+});
+
+test("a node that is always busy holds only a client's first answer", async (t) => {
+  const { clock, balance } = await besideARestart(t, (node) => node === 1);
+  for (let call = 0; call < 50; call++) {
+    const began = clock.now;
+    await balance();
+    assert.ok(clock.now - began <= (call === 0 ? 4100 : 100), `call ${call} took ${clock.now - began} ms`);
+    await clock.until(new Promise((resolve) => setTimeout(resolve, 400)));
+  }
 });

@@ -2,10 +2,11 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { MoneyAct } from "../src/act.js";
 import type { Hex } from "../src/api.js";
 import { bytes32 } from "../src/bytes.js";
 import { waitOutRate } from "../src/follow-up.js";
-import { Client, ExpiredError, RpcError } from "../src/index.js";
+import { ActExpiredError, Client, ExpiredError, RpcError } from "../src/index.js";
 import { climb } from "../src/proof.js";
 import { as_of, finalBlock, refusal, settled } from "./scripted.js";
 import { payer, purchase, vectors } from "./vectors.js";
@@ -17,11 +18,13 @@ const limited = (retry_after_ms: number) => ({
   data: { reason: "rate_limited", retry: "later" as const, retry_after_ms },
 });
 
-/** Pays at a node where each costly call overdraws the rate by a second. */
-async function payAtAModestRate(
+type Script = Record<string, (params: any) => unknown>;
+
+/** Works at a node where each costly call overdraws the rate by a second. */
+async function atAModestRate<T>(
   t: TestContext,
-  script: Record<string, (params: any) => unknown>,
-  prepare = (_: Client) => {},
+  script: Script,
+  work: (client: Client, signal: AbortSignal) => Promise<T>,
 ) {
   const clock = new Virtual(t);
   const methods: typeof script = {
@@ -46,13 +49,27 @@ async function payAtAModestRate(
   const client = await clock.until(Client.connect({ urls: [url] }));
   const timeout = new AbortController();
   clock.after(60_000, () => timeout.abort());
-  prepare(client);
   try {
-    return await clock.until(client.pay(payer, purchase(0), { signal: timeout.signal }));
+    return await clock.until(work(client, timeout.signal));
   } finally {
     client.close();
   }
 }
+
+function payAtAModestRate(t: TestContext, script: Script, prepare = (_: Client) => {}) {
+  return atAModestRate(t, script, (client, signal) => (prepare(client), client.pay(payer, purchase(0), { signal })));
+}
+
+test("a modest rate is enough to learn an act's fate", async (t) => {
+  const { act } = vectors.acts[1].receipt;
+  const script = {
+    kestrel_send: refusal("act_too_late", "never") as () => unknown,
+    kestrel_block: () => finalBlock(2 * new MoneyAct(act).deadline),
+    kestrel_governance: () => ({ governance: { versions: [] }, as_of: { ...as_of, seq: 1000 } }),
+  };
+  const submitting = atAModestRate(t, script, (client, signal) => client.submit(act, { signal }));
+  await assert.rejects(submitting, ActExpiredError);
+});
 
 test("a modest rate is enough to learn that a purchase has expired", async (t) => {
   const paying = payAtAModestRate(t, {
