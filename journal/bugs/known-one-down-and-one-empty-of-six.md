@@ -1,30 +1,20 @@
-# Six validators waited although only one was down
+# Six validators wait although only one is down
 
-**Found by** an independent test of [an earlier fix](moved-disk-is-a-witness.md), which had caused it: `epochs/known-one-down-and-one-empty-of-six`.
+This is [a known issue](../../docs/known-issues.md#halts), and part of the cost of [an earlier fix](moved-disk-is-a-witness.md). `epochs/known-one-down-and-one-empty-of-six` shows it.
 
-**How it showed.** Of six validators one was down. Together, one lost its disk, one rebooted, and one's process restarted. The chain stood still until `disk trust` on the rebooted one. Nothing was lost.
+**Found by** an independent test of that fix.
 
-**Cause.** The restarted one may have moved and come back, so it counted as unproven. The rule allowed for a whole minority of old disks besides those that were known to be empty.
+**How it shows.** Of six validators one is down. Together, one loses its disk, one reboots, and one's process restarts. The chain stands still until `disk trust` on the rebooted one. Nothing is lost. 7ed8af3f resumed by itself.
 
-**Fix.** If half of the validators are sure of their disks, an empty disk counts as an unproven one. So half are enough whenever only one is absent.
+**Cause.** The restarted one may have moved and come back, so it counts only among a majority that is sure. Only three are. The rule allows for a whole minority of old disks besides those that are known to be empty.
 
-**Why that is safe.** Let *m* be the minority, so that an even committee has 2*m* + 2 members. The promise is for at most *m* disks that are lost or old, and a disk that has moved and come back is old.
+**A cure was tried, and undone.** It counted an empty disk as an unproven one whenever half of the validators were sure. That ended the wait, and lost nothing in thousands of simulated runs, or in 48 on real processes, while only a minority of the disks was bad.
+But with half of them bad it undid final payments where the chain had waited: [after one order](order-lets-copies-pass-over-a-flapping-validator.md), and [beside a known copy](copy-and-moved-disk-resume-past-a-read-node.md).
+A known copy calls itself empty, so no peer can tell it from the empty disk that the cure relies on. An order ends the wait, and nothing ends a loss, so the wait stays.
 
-- Of 2*m* + 1 witnesses, at least *m* + 1 then remember all that they have said, whichever those are. Every majority has one of them. So the fence is above any round that was open, and a log that covers all their logs has every locked entry.
-- That needs no witness to know what its disk is worth. One that only calls itself empty, for want of a record or because it is new, reports its true round and log, and is among those who remember.
-- If the restarted one has moved, those *m* + 1 are all its peers. More than *m* of its 2*m* + 1 peers saved the stand-in, so one of them is a witness. That one tells it, or is no witness of its, and it finds no fence.
-- An empty disk's own fence still needs a majority that have theirs, since it may have forgotten a restart.
+**Test.** The script, which is expected to fail. `TestOneOldAndOneEmptyDiskOfSixUndoNothing` in `internal/protocol/consensus` guards any later cure.
 
-In short, an empty disk is the oldest of backups, and the same validators already went on if that one had a backup.
-
-**Not taken.** The same count would let empty disks stand in when fewer than half are sure. The promise allows that, but an empty disk is a sign that more may be wrong, and no build has gone on there.
-
-**Cost.** Beyond the promise, a margin is gone: if the restarted one has moved and come back, the rebooted one is a backup, and the third is empty, then half of six disks are lost, and the rest go on without what only the absent one holds. 7ed8af3f did so too. No format has changed.
-
-**Tests.** The script, and `TestHalfOfTheValidatorsAreEnoughIfOnlyOneIsAbsent` in `internal/protocol/consensus`. `TestOneOldAndOneEmptyDiskOfSixUndoNothing` and `TestAnEmptyDiskCountsForNothingUnlessHalfAreSure` guard its limits. The simulator and the checker no longer excuse this wait.
-In 1,500 storms on six or eight validators the old rule then failed 7 times, and the new one never. Of 3,000 more with moves or backups none lost anything, and one met [another wait](old-disks-guess-costs-a-proof.md) that is still open.
-
-## What must still wait
+## What no cure can change
 
 With two absent, these histories of six validators look alike to 0, 3, 4 and 5. In both, 4 and 5 have been cut off for some seconds, and now 1 and 2 are out of reach.
 

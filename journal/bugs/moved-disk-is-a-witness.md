@@ -16,8 +16,7 @@ So sure validators send their sightings to all who look for witnesses, and a new
 
 **Not taken.** The stand-in could need one more witness, or wait 15 s without it. But then four validators would halt whenever one is down and another reboots.
 
-**Cost.** Availability, in even committees of six or more: if exactly half are sure, one of those has just been restarted, and two or more are absent, the chain now [waits](../../docs/known-issues.md#halts). They hear the same as in the first script.
-At first it also waited [if those were only empty](known-one-down-and-one-empty-of-six.md).
+**Cost.** Availability, in even committees of six or more: if exactly half are sure, one of those has just been restarted, and two or more are absent [or empty](known-one-down-and-one-empty-of-six.md), the chain now [waits](../../docs/known-issues.md#halts). They hear the same as in the first script.
 Of four in that state, the wait is 1.5 s longer. A status to a restarted validator carries the sightings until that has its fence. No format has changed, but earlier builds keep the bug.
 
 **Test.** The scripts, and `internal/protocol/consensus/moved_test.go`. The case of two moved disks was found while fixing the others, and only that test has shown it.

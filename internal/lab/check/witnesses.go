@@ -154,10 +154,6 @@ func (c *checker) enoughWitnesses(own disk, inTouch []string, disks map[string]d
 	case len(inTouch) < c.network.Quorum() || own == emptyDisk && withData < c.network.Quorum():
 		return false
 	}
-	// A proven disk counts only among a majority that is sure, and otherwise as unproven. So do empty ones, if half are sure.
-	doubtful := count[provenDisk] + count[unprovenDisk]
-	if sure > minority {
-		doubtful += count[emptyDisk]
-	}
-	return sure >= c.network.Quorum() || count[sureDisk]+max(doubtful-minority, 0) > minority
+	// A proven disk counts only among a majority that is sure, and otherwise as unproven.
+	return sure >= c.network.Quorum() || count[sureDisk]+max(count[provenDisk]+count[unprovenDisk]-minority, 0) > minority
 }

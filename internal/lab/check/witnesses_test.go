@@ -38,9 +38,6 @@ func TestAMajorityCountsAsRunningAsSoonAsItHasEnoughWitnesses(t *testing.T) {
 		"one of 21 has just restarted":             {[]fault{absent, {"reboot", 20, 21, 0, 3}, {"kill", 20, 21, 5, 5}}, atOnce},
 		"one of the 20 restarted earlier":          {[]fault{absent, {"reboot", 20, 21, 0, 4}, {"kill", 5, 6, 5, 5}}, atOnce},
 		"one of the 20 restarted, with one absent": {[]fault{{"kill", 20, onReturn, 39, 39}, {"reboot", 20, 21, 0, 18}, {"kill", 20, 21, 19, 19}}, atOnce},
-		"one of the 20 restarted, with one absent and one empty": {
-			[]fault{{"kill", 20, onReturn, 39, 39}, {"wipe", 20, 21, 0, 0}, {"reboot", 20, 21, 1, 18}, {"kill", 20, 21, 19, 19}}, atOnce,
-		},
 		// The 21 are a majority by themselves, so only the later pause shows that the four have rejoined.
 		"three of 21 have just restarted": {
 			[]fault{absent, {"reboot", 20, 21, 0, 3}, {"kill", 20, 21, 5, 7}, {"pause", 22, onReturn, 24, 24}}, atOnce,

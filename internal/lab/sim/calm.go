@@ -68,11 +68,7 @@ func (w *world) canRecover(group []*validator) bool {
 		}
 	}
 	sure := serving + proven
-	doubtful := proven + unsure
-	if sure > w.minority() { // then the empty disks are among the minority that may be lost
-		doubtful = len(group) - serving
-	}
-	return sure >= w.majority() || sure+unsure >= w.majority() && serving+max(doubtful-w.minority(), 0) > w.minority()
+	return sure >= w.majority() || sure+unsure >= w.majority() && serving+max(proven+unsure-w.minority(), 0) > w.minority()
 }
 
 func (w *world) checkConvergence() {

@@ -122,23 +122,6 @@ func TestKnownIssueHalfOfTheValidatorsWaitIfOneOfThemHasRestarted(t *testing.T) 
 	}
 }
 
-// Only one of the restarted and the rebooted disk can be old, since the empty one is the other of the two that may be lost.
-func TestHalfOfTheValidatorsAreEnoughIfOnlyOneIsAbsent(t *testing.T) {
-	t.Parallel()
-	for _, size := range []int{6, 8} {
-		c := newCluster(t, size)
-		c.nodes[size-1].dead = true
-		id, acceptance := c.payFinally(c.nodes[0])
-		c.restartProcess(c.nodes[0])
-		c.restart(c.nodes[size/2])
-		for v := size/2 + 1; v < size-1; v++ {
-			c.start(chain.Validator(v), new(store.Memory))
-		}
-		c.expectProgress()
-		c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
-	}
-}
-
 // As above, but the restarted or the rebooted disk is old. Only the other of them still has the payment, and nothing but its statuses gets through.
 func TestOneOldAndOneEmptyDiskOfSixUndoNothing(t *testing.T) {
 	t.Parallel()
@@ -172,13 +155,18 @@ func TestOneOldAndOneEmptyDiskOfSixUndoNothing(t *testing.T) {
 	}
 }
 
-// If both rebooted disks were backups, more would be lost than the promise allows. But fewer than half are sure, so nothing is staked on that.
-func TestAnEmptyDiskCountsForNothingUnlessHalfAreSure(t *testing.T) {
+// The copy calls itself empty, so that a read node has time to show what it lacks.
+func TestAHeldBackCopyIsNoWitnessBesideAMovedDisk(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 6)
-	c.nodes[5].dead = true
-	c.restart(c.nodes[2])
-	c.restart(c.nodes[3])
-	c.start(4, new(store.Memory))
-	c.expectHalt(c.nodes[2:5]...)
+	c := newCluster(t, 4)
+	home, backup := c.nodes[0], c.nodes[1].memory.Clone()
+	c.isolate(c.nodes[3])
+	id, acceptance := c.payFinally(c.standIn(home))
+
+	c.restartProcess(home)
+	c.start(1, backup).HoldBack(true)
+	c.wire = nil
+	c.isolate(c.nodes[2])
+	c.run(5 * time.Second)
+	c.expectKeptOnceLinksHeal(id, acceptance)
 }

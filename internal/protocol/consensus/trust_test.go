@@ -630,6 +630,54 @@ func TestAnOrderLetsNoOthersPassOverAValidatorThatIsInTouch(t *testing.T) {
 	}
 }
 
+// With the order half of the validators are sure, and all but one answer. The empty disk must still count for nothing.
+func TestAnOrderLetsNoEmptyDiskHelpToPassOverAValidator(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6)
+	id, acceptance := c.restoreHalfOfSix(new(store.Memory))
+	c.check(c.nodes[0].TrustDisk(5))
+	c.swapHolderForLaggard()
+	c.expectHalt()
+	c.nodes[3].dead, c.lose = false, nil
+	c.expectProgress()
+	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+}
+
+// Half of the disks are old, and pass for rebooted ones. All but one answer, so no order is needed.
+func TestKnownIssueHalfOfTheDisksAreOldAndPassForCurrent(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6)
+	c.restoreHalfOfSix(c.nodes[2].memory.Clone())
+	c.allowForks = true
+	if c.swapHolderForLaggard(); c.nodes[0].View().Voting {
+		t.Skip("expected to fail, and did: the chain went on without the only holder of a final payment")
+	}
+}
+
+// restoreHalfOfSix leaves a final payment with validator 3 alone, of six. Validators 0 and 1 are on backups, 2 is on the given disk,
+// and 4 and 5 are sure but behind. Only statuses pass, and 5 is absent.
+func (c *cluster) restoreHalfOfSix(disk *store.Memory) (chain.ID, api.Acceptance) {
+	disks := []*store.Memory{c.nodes[0].memory.Clone(), c.nodes[1].memory.Clone(), disk}
+	c.isolate(c.nodes[4], c.nodes[5])
+	c.run(time.Second)
+	id, acceptance := c.payFinally(c.nodes[3])
+
+	c.nodes[5].dead, c.wire = true, nil
+	c.lose = func(p packet) bool { return p.data[0] != kindStatus }
+	for v, disk := range disks {
+		c.start(chain.Validator(v), disk)
+	}
+	c.run(3 * time.Second)
+	return id, acceptance
+}
+
+func (c *cluster) swapHolderForLaggard() {
+	c.nodes[3].dead = true
+	c.run(time.Second)
+	c.nodes[5].dead, c.lose = false, nil
+	c.run(10 * time.Second)
+}
+
 // The order makes a majority sure. The longest log is that of a validator which took none, and which must rely on it.
 func TestAnOrderLetsAnUnprovenValidatorWithTheLongestLogLead(t *testing.T) {
 	t.Parallel()

@@ -109,10 +109,9 @@ func (t *testimony) total() (n int) {
 // Every majority shares a member with any set that is larger than a minority. But a whole
 // minority of disks may be old, so unproven disks count only beyond that number.
 // A proven disk is old too if another machine has had its seat. Only among a majority that are sure must one know of that.
-// Where only that doubt stands against half of the validators, an empty disk counts as the oldest of copies: it is one of that minority.
-// With 40 validators, that makes 20 witnesses who have rejoined, 21 who are sure, or 39 of whom 20 are sure or none is empty.
+// With 40 validators, that makes 20 witnesses who have rejoined, 21 who are sure, or 39 of any but the empty kind.
 // If everyone answers, then so do all who remember, and any disk that is not empty counts.
-// Empty disks never add up to anything by themselves: they may be all that is left of a committee which has since grown.
+// Empty disks never add up to anything: they may be all that is left of a committee which has since grown.
 // Even one that is written off counts only if everyone answers, so the chain goes on from the longest log of all.
 func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
 	minority := network.Minority()
@@ -122,9 +121,6 @@ func (t *testimony) missing(network *chain.Network, countUnproven bool) int {
 	if absent == 0 {
 		unproven += t.writtenOff
 		return max(minority+1-remember-unproven, 0)
-	}
-	if sure > minority {
-		unproven += t.count[chainlog.DiskEmpty] + t.count[chainlog.DiskNew]
 	}
 	if countUnproven {
 		remember += max(unproven-minority, 0)
