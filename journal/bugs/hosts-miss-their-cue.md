@@ -10,7 +10,7 @@
 A proposer that is killed on its cue may take that with it, and the other hosts must not then kill its successor. So a later one counts only when every validator that was up has gone past the earlier without showing it.
 The test, its scenario, limits and seed are unchanged.
 
-**Cost.** Each host with a node listens at every validator for such a fault, as it did for those of the network. A host that is starved applies the fault late, and the report says when.
+**Cost.** Each host with a node listens at every validator for such a fault, as it did for those of the network. A host that is starved applies the fault late, and the report says when. At first nothing failed on that: see [the sequel](late-fault-passes.md).
 If another fault strikes a validator in the very slot that is skipped, the hosts still cannot tell, and the merge fails the run.
 
 **Test.** `TestASharedCueComesAlthoughItsPartialBlockIsSkippedAndTheHostIsLate` and `TestALaterSharedCueCountsOnlyOnceNoValidatorCanHaveShownAnEarlierOne` in `internal/lab/devnet`.

@@ -32,6 +32,8 @@ type Report struct {
 	Proven *ProvenReceipt `json:"proven,omitempty"`
 	// Unmet lists the scenario's expectations that the run did not meet.
 	Unmet []string `json:"unmet,omitempty"`
+	// Tolerated lists the faults that began late on a shared machine, but that the load still tested.
+	Tolerated []string `json:"tolerated,omitempty"`
 }
 
 // ByRole is one figure for each kind of node.
@@ -128,6 +130,9 @@ func (r *Report) String() string {
 	var text strings.Builder
 	for _, unmet := range r.Unmet {
 		fmt.Fprintf(&text, "FAILED: %s\n\n", unmet)
+	}
+	for _, late := range r.Tolerated {
+		fmt.Fprintf(&text, "tolerated on a shared machine: %s\n\n", late)
 	}
 	fmt.Fprint(&text, r.Summary)
 	fmt.Fprintf(&text, "a validator: %.1f µs of CPU a payment, at most %.0f MiB\n", r.CPU.Validator, r.Memory.Validator)

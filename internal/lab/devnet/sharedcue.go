@@ -57,7 +57,7 @@ type sharedCue struct {
 }
 
 func newSharedCue(validators int, notBefore time.Time, part uint8) *sharedCue {
-	earliest := slices.Repeat([]time.Time{firstDue(notBefore, part)}, validators)
+	earliest := slices.Repeat([]time.Time{FirstDue(notBefore, part)}, validators)
 	return &sharedCue{notBefore: notBefore, part: part, strike: make(chan *chain.Header, 1), earliest: earliest}
 }
 
@@ -96,13 +96,13 @@ func (c *sharedCue) hear(v int, header *chain.Header) {
 	defer c.mu.Unlock()
 	due := header.Due()
 	if due.Before(c.notBefore) {
-		c.earliest[v] = firstDue(c.notBefore, c.part)
+		c.earliest[v] = FirstDue(c.notBefore, c.part)
 		return
 	}
 	if (header.Part == c.part || c.part == 0 && !header.Closes) && (c.first == nil || due.Before(c.first.Due())) {
 		c.first = header
 	}
-	c.earliest[v] = firstDue(due.Add(time.Nanosecond), c.part)
+	c.earliest[v] = FirstDue(due.Add(time.Nanosecond), c.part)
 	if c.first != nil && !slices.ContainsFunc(c.earliest, func(t time.Time) bool { return !t.IsZero() && t.Before(c.first.Due()) }) {
 		select {
 		case c.strike <- c.first:
@@ -124,7 +124,8 @@ func (c *sharedCue) awaits(v int) bool {
 	return !c.earliest[v].IsZero()
 }
 
-func firstDue(notBefore time.Time, part uint8) time.Time {
+// FirstDue returns when the first cue from a time on is due, if the proposers are on time.
+func FirstDue(notBefore time.Time, part uint8) time.Time {
 	for slot := chain.SlotAt(notBefore) - 1; ; slot++ {
 		for p := uint8(1); p <= chain.PartialsPerBlock; p++ {
 			due := (&chain.Header{Slot: slot, Part: p}).Due()

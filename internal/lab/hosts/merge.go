@@ -56,7 +56,8 @@ func Merge(ctx context.Context, dir string, query load.SpanQuery, limits check.L
 	}
 	report, faults := measured.Report(bench.Config{Scenario: plan.Scenario, Seed: plan.Seed, Command: plan.Command, Spans: query})
 	report.Setting.Machine = plan.describe(outcomes)
-	report.Unmet = append(report.Unmet, plan.failures(outcomes, measured.Faults)...)
+	late, tolerated := plan.lateness(outcomes, measured, limits.SharedMachine)
+	report.Unmet, report.Tolerated = slices.Concat(report.Unmet, plan.failures(outcomes, measured.Faults), late), tolerated
 
 	limits.Faults = faults
 	final, err := wholeChain(dir, outcomes)
