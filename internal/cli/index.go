@@ -88,9 +88,9 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	return err
 }
 
-// conflictFile is beside the token's, which several indexes may share. Its name has too little of the database's to give a password away.
+// conflictFile is beside the token's, which several indexes may share.
 func (c *indexCommand) conflictFile() string {
-	return fmt.Sprintf("%s.conflict-%04x", c.TokenFile, uint16(crc32.ChecksumIEEE([]byte(c.Database))))
+	return fmt.Sprintf("%s.conflict-%08x", c.TokenFile, crc32.ChecksumIEEE([]byte(database.Locate(c.Database))))
 }
 
 // loadToken reads the token, after making one if there is none.

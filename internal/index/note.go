@@ -15,15 +15,19 @@ import (
 
 // A conflictNote is a file that exists while the index is in conflict, since the database may be down just when that has to be saved.
 // It holds the conflict's restart. An index that cannot write it goes on without. It is safe for concurrent use.
+// Changes are written in the background, so that a disk which hangs does not keep a conflict from the database.
 type conflictNote struct {
 	// path is empty if there is to be no file.
 	path string
 	log  *slog.Logger
 
+	writer sync.WaitGroup
+
 	mu sync.Mutex
-	// saved is what the file says, and warned that the latest change has failed.
-	saved  database.Conflict
-	warned bool
+	// saved is what the file says, and wanted what it is to say.
+	saved, wanted database.Conflict
+	// writing says that the writer runs, and warned that the latest change has failed.
+	writing, warned bool
 }
 
 // load returns what an earlier run has left.
@@ -38,6 +42,7 @@ func (n *conflictNote) load() (database.Conflict, error) {
 	}
 	n.saved = database.Conflict{Found: true}
 	_, _ = fmt.Sscan(string(text), &n.saved.Restart) // A damaged file still shows that there was a conflict.
+	n.wanted = n.saved
 	return n.saved, nil
 }
 
@@ -45,7 +50,7 @@ func (n *conflictNote) load() (database.Conflict, error) {
 func (n *conflictNote) begin(restart chain.Epoch) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.change(withConflict(n.saved, restart))
+	n.change(withConflict(n.wanted, restart))
 }
 
 func (n *conflictNote) set(conflict database.Conflict) {
@@ -54,17 +59,35 @@ func (n *conflictNote) set(conflict database.Conflict) {
 	n.change(conflict)
 }
 
+// flush waits for the changes that have been made. No more may be made meanwhile.
+func (n *conflictNote) flush() { n.writer.Wait() }
+
 func (n *conflictNote) change(conflict database.Conflict) {
-	if n.path == "" || conflict == n.saved {
-		return
+	n.wanted = conflict
+	if n.path != "" && conflict != n.saved && !n.writing {
+		n.writing = true
+		n.writer.Go(n.catchUp)
 	}
-	err := n.write(conflict)
-	if err == nil {
-		n.saved = conflict
-	} else if !n.warned {
-		n.log.Warn("cannot change the file that remembers a conflict", "error", err)
+}
+
+// catchUp writes until it has tried what is wanted. The next change repeats a write that has failed.
+func (n *conflictNote) catchUp() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for tried := n.saved; tried != n.wanted; {
+		tried = n.wanted
+		warned := n.warned
+		n.mu.Unlock()
+		err := n.write(tried)
+		if err != nil && !warned {
+			n.log.Warn("cannot change the file that remembers a conflict", "error", err)
+		}
+		n.mu.Lock()
+		if n.warned = err != nil; err == nil {
+			n.saved = tried
+		}
 	}
-	n.warned = err != nil
+	n.writing = false
 }
 
 func (n *conflictNote) write(conflict database.Conflict) error {

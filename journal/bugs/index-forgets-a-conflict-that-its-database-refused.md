@@ -6,7 +6,7 @@
 
 **Cause.** The database was the only place where it kept anything.
 
-**Fix.** It first writes the conflict to a file beside its token's, and removes that when the conflict ends. A start believes either, and brings the database up to date.
+**Fix.** It also writes the conflict to a file beside its token's, and removes that when the conflict ends. A start believes either, and brings the database up to date.
 A database without locks is a new one, and ends the file. The file's name depends on `--database`, since indexes may share a token.
 
 **Cost.** A new file. If another index's rows are put in this one's place during a conflict, that lasts until a current node has locked more on top of them.

@@ -10,6 +10,8 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync/atomic"
@@ -80,6 +82,19 @@ var errRestoring = errors.New("a restore holds some of the tables")
 
 // forPostgres matches the start of PostgreSQL's two forms of connection string. Neither may become a file's name, since it may hold a password.
 var forPostgres = regexp.MustCompile(`^(postgres(ql)?://|\s*\w+\s*=)`)
+
+// Locate says which database a source means in this folder and environment. It leaves out passwords, and is empty if Open would fail to tell.
+func Locate(source string) string {
+	if !forPostgres.MatchString(source) {
+		path, _ := filepath.Abs(source)
+		return path
+	}
+	c, err := postgres{source}.config()
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("%q %d %q %q %q %q", c.Host, c.Port, c.Database, c.User, c.RuntimeParams["search_path"], c.RuntimeParams["options"])
+}
 
 // Open does not connect, so it succeeds while the database is down. Call Migrate before anything else.
 func Open(config Config) (*DB, error) {
