@@ -1,9 +1,9 @@
 # An index that had never heard a current node counted no silence
 
-**Found by** an independent reading of the index.
+**Found by** an independent reading of the index, and by an independent test of it: `clients/index-begun-in-a-halt-announces-from-its-buffer`.
 
-**How it showed.** Only in a unit test. An index that starts during a halt, and is then suspended, could take [events from a buffer](buffered-events-confirm-undone-rows.md) as confirming rows that have since been undone.
-Three runs of that on real processes let no webhook out, so there is no script.
+**How it showed.** An index that starts during a halt, and is then suspended, could take [events from a buffer](buffered-events-confirm-undone-rows.md) as confirming rows that have since been undone.
+In the script, 5 of 12 such indexes announced final payments that the chain had lost to `disk trust`.
 
 **Cause.** A silence was counted from the last word of a current node, and there had been none.
 
