@@ -9,7 +9,7 @@
 **Fix.** A node remembers the payments that its clients have sent, through either API, until each send's last slot is final. Meanwhile the refusal of a repeat has no scope, which has always meant that the payment may take effect.
 Nor has `cut_off` or `overloaded` if the node shows a provisional receipt of that purchase from that lane. The code stays, because `outcome_unknown` would have clients move on at once in an overload.
 
-**Cost.** An entry in a table for each send, for about a second, and at most a million of them. A send whose answer was uncertain counts as open for eight slots from the node's head.
+**Cost.** An entry in a table for each send, for about a second, and at most a million of them. A send whose answer was uncertain counts as open [until the purchase expires](repeat-is-refused-after-eight-slots.md).
 [What a node cannot know](known-repeat-is-refused-by-a-node-that-cannot-know.md) stays open.
 
 **Test.** `TestARepeatIsNotRefusedWhileAnEarlierSendOfItsBytesMayExecute`, in `internal/node/rpc`.

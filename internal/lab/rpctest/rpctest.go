@@ -104,7 +104,7 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 		Stop:   func() { cancel(); <-stopped },
 		health: rpc.Health{CaughtUp: true, Lane: chain.Validator(len(c.Nodes) % Lanes)},
 	}
-	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Reader, Node: n, Limits: limits, Access: c.Access, SubBlocks: c.SubBlocks, Kept: c.Kept, Checked: c.Checked}
+	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Reader, Node: n, Limits: limits, Access: c.Access, SubBlocks: c.SubBlocks, Kept: c.Kept, Checked: c.Checked, Now: time.Now}
 	config.Consent = func(_ context.Context, restart replica.ConsentRequest) (api.Consent, error) {
 		if n.Consent != nil {
 			return n.Consent(restart)

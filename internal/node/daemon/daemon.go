@@ -206,7 +206,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
 			Limits: d.limits(fileLimit()), Access: s.Access, PrivateMetrics: s.MetricsListener != nil,
-			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Consent: role.Consent, Voter: role.Voter, Checked: checked, Mount: mount,
+			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Consent: role.Consent, Voter: role.Voter, Checked: checked, Mount: mount, Now: s.Now,
 		})
 	})
 	return group.Wait()

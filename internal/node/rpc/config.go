@@ -57,7 +57,7 @@ type Node interface {
 	Evidence() []api.Evidence
 }
 
-// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, NextNonce, Consent, Voter and Checked are optional.
+// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, NextNonce, Consent, Voter, Checked and Now are optional.
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
@@ -83,6 +83,8 @@ type Config struct {
 	Voter func() ([]chain.PublicKey, chain.Term)
 	// Checked reports whether the node has read its history back.
 	Checked func() bool
+	// Now is the node's wall clock. Without it, only the head says what time it is.
+	Now func() time.Time
 }
 
 // The API's timing.

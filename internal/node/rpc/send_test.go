@@ -204,11 +204,39 @@ func TestARepeatIsNotRefusedWhileAnEarlierSendOfItsBytesMayExecute(t *testing.T)
 			}
 			wantError(t, f.send(payment).err, api.CodeCutOff, "")
 			wantError(t, f.send(new(purchase.Sign(f.Genesis.Network.ID, 1, 1, f.AccountKeys[0]))).err, api.CodeCutOff, api.ScopeSend)
-			if first == "accepted" || first == "unknown" {
-				f.Slot += 10
+			f.Slot += 10
+			switch first {
+			case "accepted":
 				f.node.Finalize()
 				wantError(t, f.send(payment).err, api.CodeCutOff, api.ScopeSend)
+			case "unknown":
+				f.node.Finalize()
+				wantError(t, f.send(payment).err, api.CodeCutOff, "")
+				f.Slot = payment.Expiry.LastSlot() + 1
+				f.node.Finalize()
+				wantError(t, f.send(payment).err, api.CodeExpired, api.ScopePurchase)
 			}
+		})
+	}
+}
+
+func TestASendIsNotDatedFromAStaleHead(t *testing.T) {
+	for name, answer := range map[string]*api.Error{"accepted": nil, "unknown": api.Errorf(api.CodeOutcomeUnknown, "no answer")} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := start(t, rpc.Limits{})
+			f.node.Finalize()
+			time.Sleep(10 * time.Minute)
+			f.Slot, f.conn = chain.SlotAt(time.Now()), f.dial(f.node)
+			payment := f.sign(f.Purchase(0, 1, 1))
+			f.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+				reply(api.Acceptance{LastSlot: f.Slot + 4}, answer)
+			})
+			f.send(payment)
+			f.node.Finalize()
+			f.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+				reply(api.Acceptance{}, api.Refusef(api.CodeCutOff, "no upstream"))
+			})
+			wantError(t, f.send(payment).err, api.CodeCutOff, "")
 		})
 	}
 }

@@ -83,9 +83,12 @@ func newServer(ctx context.Context, c Config) *server {
 	s := &server{Config: c, stopping: ctx, network: c.Genesis.Network, detached: make(chan struct{}, mostDetached)}
 	s.largeRequests, s.spareRequests, s.blocks = make(places, mostLargeRequests), make(places, spareLargeRequests), halfOfTheProcessors()
 	s.paths, s.bodies = make(places, mostPaths), make(places, mostBodies)
-	s.sends.Slots = func() (shown, final chain.Slot) {
+	s.sends.Slots = func() (now, final chain.Slot) {
 		tips := s.Replica.Tips()
-		return tips.Shown.Slot, tips.Final.Slot
+		if s.Now != nil {
+			now = chain.SlotAt(s.Now())
+		}
+		return max(now, tips.Shown.Slot), tips.Final.Slot
 	}
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)
 	s.lobby, s.room, s.ethereum = newLobby(c.Limits, &s.backlogs, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)

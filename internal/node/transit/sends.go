@@ -10,9 +10,7 @@ import (
 )
 
 const (
-	// unheardSlots is for how long a send counts as open once it is known to have had no certain answer.
-	unheardSlots = 8
-	// mostSlots bounds what a false acceptance can make a node keep.
+	// mostSlots bounds for how long an answered send counts as open. It is twice the longest life of a purchase.
 	mostSlots = 240
 	// Sends has so many shards, each of at most so many payments. It does not remember further ones.
 	sendShards, mostInShard = 64, 1 << 14
@@ -21,8 +19,8 @@ const (
 // Sends remembers the signed payments that a node has submitted, until each send has had its verdict. A client that has missed an
 // answer sends the same bytes again, and would take a refusal of that repeat for the fate of the first. It is safe for concurrent use.
 type Sends struct {
-	// Slots returns those of the node's head and of its latest final block.
-	Slots func() (shown, final chain.Slot)
+	// Slots returns the present one, also while the node's head is old, and that of its latest final block.
+	Slots func() (now, final chain.Slot)
 
 	shards [sendShards]sendShard
 }
@@ -65,12 +63,14 @@ func (s *Sends) Begin(payment *chain.Payment, reply Reply) Reply {
 	if !noted {
 		return reply
 	}
+	lastChance := payment.Expiry.LastSlot()
 	return func(acceptance api.Acceptance, refusal *api.Error) {
-		shown, _ := s.Slots()
-		until := min(acceptance.LastSlot, shown+mostSlots)
+		until := acceptance.LastSlot
 		if refusal != nil && refusal.Data.Scope == "" {
-			until = shown + unheardSlots
+			until = lastChance // It may be held up on its way, and the lane takes it whenever it arrives.
 		}
+		now, _ := s.Slots()
+		until = min(until, now+mostSlots)
 		// This goes by the final slot at the beginning, since the earlier send may have executed meanwhile.
 		if others := shard.end(key, until); others.until > final || earlier.unanswered > 0 && others.unanswered > 0 {
 			refusal = Doubt(refusal)
