@@ -22,9 +22,16 @@ type holder struct {
 	// final is the block with which that ends.
 	final uint64
 	api.History
+	// lock is the latest, which says what branch that is on.
+	lock chain.Header
 }
 
-func (c *draftRestartCommand) askHistory(ctx context.Context, url string) (holder, error) {
+// isOn reports whether the holder's blocks are known to be those of the network's branch. Below the base of a forced restart, they may be a fork's losing side.
+func (h holder) isOn(network *chain.Network) bool {
+	return network.VerifyHeader(&h.lock) == nil && network.ForcedAfter(h.lock.Seq) == nil
+}
+
+func (c *draftRestartCommand) askHistory(ctx context.Context, url string, lock chain.Header) (holder, error) {
 	ctx, cancel := context.WithTimeout(ctx, draftPatience)
 	defer cancel()
 	config, err := c.config(ctx)
@@ -47,7 +54,7 @@ func (c *draftRestartCommand) askHistory(ctx context.Context, url string) (holde
 	if answer.History == nil {
 		return holder{}, errors.New("it does not say what it holds")
 	}
-	h := holder{url: nodeURL(url), final: status.Final.Block, History: *answer.History}
+	h := holder{url: nodeURL(url), final: status.Final.Block, History: *answer.History, lock: lock}
 	if answer.Log != nil {
 		h.keys = answer.Log.Keys
 	}
@@ -58,7 +65,7 @@ func (c *draftRestartCommand) askHistory(ctx context.Context, url string) (holde
 const readBackPatience, readBackPoll = 2 * time.Minute, 500 * time.Millisecond
 
 // awaitHolders is checkHolders, but gives those that are still reading their history back time to finish before it fails.
-func (c *draftRestartCommand) awaitHolders(ctx context.Context, out io.Writer, holders []holder, latest *chain.Committee, seats []chain.Seat, base uint64) (warning string, err error) {
+func (c *draftRestartCommand) awaitHolders(ctx context.Context, out io.Writer, holders []holder, latest *chain.Network, seats []chain.Seat, base uint64) (warning string, err error) {
 	for began, told := time.Now(), false; ; told = true {
 		warning, err = checkHolders(holders, latest, seats, base)
 		reading := slices.IndexFunc(holders, func(h holder) bool { return h.Unread })
@@ -75,7 +82,7 @@ func (c *draftRestartCommand) awaitHolders(ctx context.Context, out io.Writer, h
 			if !h.Unread {
 				continue
 			}
-			if again, err := c.askHistory(ctx, string(h.url)); err == nil {
+			if again, err := c.askHistory(ctx, string(h.url), h.lock); err == nil {
 				holders[i] = again
 			}
 		}
@@ -87,7 +94,7 @@ const keepFoldersWarning = "\nWARNING: the validators that this restart leaves b
 
 // checkHolders fails if a restart leaves a validator behind whose history none of the other holders has. A restart does not pass through a lane, which would check that.
 // One that has not answered may hold everything. Those that count are the latest committee's, whose keys the nodes have, even if the restart goes back before it.
-func checkHolders(holders []holder, latest *chain.Committee, seats []chain.Seat, base uint64) (warning string, err error) {
+func checkHolders(holders []holder, latest *chain.Network, seats []chain.Seat, base uint64) (warning string, err error) {
 	var staying, leaving []holder
 	for _, h := range holders {
 		if h.keys == nil || slices.ContainsFunc(seats, func(s chain.Seat) bool { return slices.Contains(h.keys, s.Key) }) {
@@ -96,12 +103,13 @@ func checkHolders(holders []holder, latest *chain.Committee, seats []chain.Seat,
 			leaving = append(leaving, h)
 		}
 	}
+	onBranch := slices.DeleteFunc(slices.Clone(staying), func(h holder) bool { return !h.isOn(latest) })
 	held := func(blocks, bodies uint64) bool {
-		return holdTogether(staying, blocks, base, func(h holder) uint64 { return h.Blocks.All }) &&
-			holdTogether(staying, bodies, base, func(h holder) uint64 { return h.SubBlocks.All })
+		return holdTogether(onBranch, blocks, base, func(h holder) uint64 { return h.Blocks.All }) &&
+			holdTogether(onBranch, bodies, base, func(h holder) uint64 { return h.SubBlocks.All })
 	}
 	whole := func(h holder) bool { return h.Blocks.All <= 1 && h.SubBlocks.All <= 1 && h.final+levelBlocks >= base }
-	if held(1, 1) && slices.ContainsFunc(staying, whole) {
+	if held(1, 1) && slices.ContainsFunc(onBranch, whole) {
 		return "", nil
 	}
 	for _, h := range leaving {

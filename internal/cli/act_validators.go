@@ -240,7 +240,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 			network = known
 		}
 		offers, epoch = append(offers, offered), max(epoch, offered.Epoch)
-		if h, err := c.askHistory(ctx, url); err == nil {
+		if h, err := c.askHistory(ctx, url, offered.Header); err == nil {
 			holders = append(holders, h)
 		}
 	}
@@ -272,7 +272,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return exitError{fmt.Errorf("%w. Read 'Force a restart' in the runbook before you add --accept-loss", err), exitUsage}
 	}
-	historyWarning, err := c.awaitHolders(ctx, out, holders, network.Committee, seats, base.Block)
+	historyWarning, err := c.awaitHolders(ctx, out, holders, network, seats, base.Block)
 	if err != nil && !c.GiveUpHistory {
 		return exitError{err, exitDeclined}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/actfile"
@@ -492,6 +493,57 @@ func TestARestartCountsAHolderOnlyAsFarAsItsHistoryGoes(t *testing.T) {
 				if text := w.expectOf(strings.Fields(line), c.exit, ""); strings.Contains(text, "Keep their folders") != c.warns {
 					t.Errorf("the draft says:\n%s", text)
 				}
+			})
+		})
+	}
+}
+
+func TestARestartCountsNoHolderWhoseBlocksAnEarlierOneMayHaveUndone(t *testing.T) {
+	// The first restart goes on from block 10, and the validator keeps blocks from about 7 on.
+	for name, c := range map[string]struct{ shared, own, exit int }{
+		"beyond its base":       {shared: 10, own: 20, exit: exitDeclined},
+		"on a fork's lost side": {shared: 1, own: 7, exit: exitDeclined},
+		"that has followed it":  {shared: 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onVirtualClock(t, func(t *testing.T, w *wallet) {
+				pruner, archive := w.NewNode(replica.Options{CheckpointEvery: 2, Retain: 8}), w.NewNode(replica.Options{KeepBodies: true})
+				for block := range max(10, c.shared+c.own) {
+					if block < 10 {
+						pruner.LockAt(pruner.Seal(true, nil).Seq)
+					}
+					if block == c.shared {
+						archive.Seal(false, nil)
+					}
+					if block < c.shared {
+						archive.FollowSealed(pruner)
+					} else if block < c.shared+c.own {
+						archive.LockAt(archive.Seal(true, nil).Seq)
+					}
+				}
+				proof := w.RestartProof(pruner.LatestLock(), 8)
+				followers := []*chaintest.Node{pruner}
+				if c.own == 0 {
+					followers = append(followers, archive)
+				}
+				for _, node := range followers {
+					if err := node.Learn(proof); err != nil {
+						t.Fatal(err)
+					}
+					node.EnterEpoch()
+				}
+				for range 4 {
+					if pruner.LockAt(pruner.Seal(true, nil).Seq); c.own == 0 {
+						archive.FollowSealed(pruner)
+					}
+					pruner.Settle()
+				}
+				pruner.Store.Commit()
+				archive.Store.Commit()
+				stays := w.Serve(pruner, rpc.Limits{})
+				w.WithoutVotes = true
+				line := fmt.Sprintf("act draft restart --accept-loss --remove 0 --out %s/act --node %s,%s", t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
+				w.expectOf(strings.Fields(line), c.exit, "")
 			})
 		})
 	}
