@@ -8,7 +8,7 @@
 
 **Fix.** Having taken its answer, a node waits for its writer's next commit, looks at the signed payments again, and syncs. Only then does it send the answer. That holds for a validator that is named as an archive too.
 
-**Cost.** No format changed. Such a node syncs for these questions, at most 20 times a second however many ask. While its syncs take over 5 s, or 30 s if it is the only archive, the validators do not prune, and log that.
+**Cost.** No format changed. Such a node syncs for these questions, at most 20 times a second however many ask. While its answers take [over 30 s](slow-archives-stop-all-pruning.md), the validators do not prune, and log that.
 An archive of an earlier build still answers at once.
 
 **Test.** `TestAnArchiveVouchesOnlyForWhatACrashLeavesIt` in `internal/node/backfill`.

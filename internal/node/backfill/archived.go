@@ -153,10 +153,10 @@ func (b *Backfill) awaitedByPeers() replica.Awaited {
 	return awaited
 }
 
-// askHowFar moves the seqs past what one archive holds.
+// askHowFar moves the seqs past what one archive holds. That is silent until it has synced, and no other can answer for it, so it gets all the time that a request may take.
 func (b *Backfill) askHowFar(ctx context.Context, archives *seeds, url string, from replica.Archived) replica.Archived {
 	for range maxHeldQuestions {
-		answer, _ := archives.post(ctx, url, (&wantHeld{from}).encode())
+		answer, _ := postWith(ctx, archives.client, archives.credentials, url, (&wantHeld{from}).encode(), transferPatience)
 		var held wantHeld
 		var hash chain.Hash
 		d := chain.NewDecoder(answer)

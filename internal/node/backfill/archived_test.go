@@ -574,3 +574,39 @@ func TestAnArchiveVouchesOnlyForWhatACrashLeavesIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAValidatorWaitsForArchivesThatAreSlowToSync(t *testing.T) {
+	for _, other := range []string{"http://slow", "http://hung"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(0)
+			w.skipper = w.NewNode(replica.Options{CheckpointEvery: 2, Retain: 4, AwaitArchives: true})
+			archive := w.NewNode(replica.Options{KeepBodies: true})
+			w.grow(10)
+			w.follow()
+			archive.FollowSealed(w.source)
+			archive.Store.Commit()
+			w.skipper.Store.Commit()
+			seed := checkedSeed(archive)
+			b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Seeds: []string{other, "http://archive"}, Log: slog.New(slog.DiscardHandler)})
+			reach(b, seed)
+			direct := b.guests.archives.client.Transport
+			b.guests.archives.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+				if !wait.For(r.Context(), 2*answerPatience) || r.Host == "hung" {
+					<-r.Context().Done()
+					return nil, r.Context().Err()
+				}
+				return direct.RoundTrip(r)
+			})
+			var running sync.WaitGroup
+			t.Cleanup(running.Wait)
+			running.Go(func() { seed.serve(t.Context()) })
+			running.Go(func() { b.watchArchives(t.Context(), b.guests.archives) })
+			time.Sleep(2 * transferPatience)
+			w.grow(8)
+			w.follow()
+			if w.skipper.Store.Commit(); w.holdsBlock(1) {
+				t.Errorf("with a slow archive beside %s, it has not pruned", other)
+			}
+		})
+	}
+}
