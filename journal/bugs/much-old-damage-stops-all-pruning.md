@@ -11,5 +11,6 @@ Reading the code showed a second way: lost signed payments kept an archive from 
 The round that follows news does not wait for room for those rows, and no round waits at a sound one. Lost signed payments now count only against the signed payments.
 
 **Cost.** No format changed. The first round after a start still takes a minute for every 3,584 lost rows, and validators do not prune until a second one has ended.
+On a busy machine that has taken 154 s, where the script waits for 100, so it is [a known issue](../../docs/known-issues.md#storage-and-strangers).
 
 **Test.** `TestAnArchiveVouchesForWhatFollowsMoreLostRowsThanItCanList` in `internal/node/backfill`.
