@@ -13,6 +13,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [Backups on rebuilt hosts carried on an old epoch](backups-without-records-carry-on-old-epoch.md)
 - [Clients that had verified a restart went on following the side that it ended](clients-follow-the-side-they-know-is-undone.md)
 - [A read node crashed during its hand-back, and backups resumed the chain without the rest](copies-forget-a-proven-read-node.md)
+- [A known copy and a moved disk resumed the chain past a read node](copy-and-moved-disk-resume-past-a-read-node.md)
 - [A backup that was restored to another path kept the permission for a first start](copy-in-another-folder-keeps-the-permission.md)
 - ["Most disks are lost" gave up blocks that a read node held, and ended in a fork](disk-trust-then-fork-halt.md)
 - [A disk that had been found old still counted as its own proven witness](distrusted-disk-is-its-own-witness.md)
@@ -60,8 +61,12 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A read node could not hand its blocks back across two changes of validators](no-handback-across-two-changes.md)
 - [Below the seq of a settled fork, `disk trust` gave up what a linked read node held](no-handback-below-the-settled-seq.md)
 - [After a change of validators, nothing was handed back if all disks were lost](no-handback-if-all-disks-are-lost-after-a-change.md)
+- [After an order, an ordinary restart undid what the order had to keep](order-lets-an-ordinary-restart-undo-final.md)
+- [One order let copies that took none undo the final blocks of a validator](order-lets-copies-pass-over-a-flapping-validator.md)
+- [One validator's order let the others undo the final blocks of one that was in touch](order-lets-others-pass-over-a-validator.md)
 - [An order on a known copy went on without an absent validator that nobody had named](order-on-a-copy-passes-over-an-absent-validator.md)
 - [An order undid the final blocks of a validator that was in touch](order-passes-over-a-validator-in-touch.md)
+- [Orders on copies, with nobody absent, undid the final blocks of a validator that was in touch](orders-at-once-pass-over-a-validator-in-touch.md)
 - [A restart that the chain had outrun leaked over a link, and stopped that chain](outrun-restart-leaks-over-a-link.md)
 - [Overruling did nothing if the restart had named the next epoch](overrule-without-skip-halts-chain.md)
 - [A restart that had been overruled still began when a validator lost its disk](overruled-restart-captures-empty-disk.md)
@@ -110,6 +115,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A validator called an archive node's sound folder damaged](archive-node-copy-called-damaged.md)
 - [After a short absence, an archive on a modest link fell ever further behind](archive-on-a-thin-link-never-catches-up.md)
 - [An archive followed the chain on without the signed payments](archive-outlives-its-seeds.md)
+- [An archive vouched for blocks that were only in its memory](archive-vouches-for-unsynced-blocks.md)
 - [An archive with a bad sector in its database let validators prune](archive-with-a-bad-sector-lets-validators-prune.md)
 - [Sub-blocks just under a hole in the history were never fetched](backfill-never-fetches-what-lies-under-a-hole.md)
 - [The blocks under one that nobody had could not be fetched](blocks-under-a-lost-one.md)
@@ -126,11 +132,13 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A start on a full btrfs volume removed a sound record](full-btrfs-volume-loses-records.md)
 - [Copying the same genesis over the installed one crashed a node](genesis-recopy-crash.md)
 - [A validator counted as the holder of blocks that it was about to prune](holder-counts-what-it-is-about-to-prune.md)
+- [An archive that hung made a new disk fetch one answer every 30 s](hung-archive-slows-a-new-disk.md)
 - [An archive that was killed lost blocks which it had called final](killed-archive-loses-final-blocks.md)
 - [A chain that resumes from an archive lacks the signed payments of its last moments](known-archive-lacks-its-last-round-trip.md)
 - [A bad sector in the database stops a node again and again](known-bad-sector-in-a-table.md)
 - [A removal relied on a holder whose damage had not been read yet](known-new-damage-counts-as-held.md)
 - [A node said nothing when its log had been cut after a clean stop](log-cut-after-a-clean-stop.md)
+- [Lost rows delayed the mending of a newer one, and with it all pruning](lost-rows-delay-a-row-that-can-be-mended.md)
 - [Damaged rows that nobody had held up the mending of all others](lost-rows-hold-up-all-mending.md)
 - [A damaged manifest or a lost log made a node call final payments expired](manifest-bit-false-expired.md)
 - [An archive kept asking the seed that lacked a damaged row](mend-never-asks-a-second-node.md)
@@ -153,6 +161,8 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A transfer that was fetched again could vanish from the index](refetched-transfer-is-swept.md)
 - [A removal in a chain's first second was refused as losing history](removal-refused-in-first-second.md)
 - [Replacing the validators by the runbook lost the old final blocks](removed-validators-take-history.md)
+- [A restart's draft took an archive that was behind for the holder of everything](restart-counts-a-stale-archive-as-holder.md)
+- [A restart's draft took an archive on an undone branch for a holder](restart-counts-an-undone-archive-as-holder.md)
 - [The draft of a restart counted missing payments as held](restart-draft-counts-missing-payments-as-held.md)
 - [A restart removed the last holder of the history without a word](restart-removes-the-last-holder.md)
 - [An archive let validators prune what it had not read back](restarted-archive-vouches-unread.md)
@@ -164,6 +174,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [Settling a fork by the runbook left the old history on no node](settling-a-fork-empties-the-archive.md)
 - [A new key, or a restart without a silent validator, removed the last holder of the history](silent-or-rekeyed-holder-is-removed.md)
 - [A validator reported nothing missing while it lacked the hashes of skipped blocks](skipped-hashes-are-not-missing.md)
+- [Archives that were slow to sync stopped all pruning](slow-archives-stop-all-pruning.md)
 - [An archive with two slow seeds never got its history](slow-seeds-never-fill-an-archive.md)
 - [A validator that loaded a snapshot pruned what no archive held](snapshot-lets-pruning-outrun-the-archive.md)
 - [A kill during pruning made a sound folder look damaged later](stale-volume-row-sets-a-folder-aside.md)
@@ -223,6 +234,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [Calls that were refused cost their sender nothing](refused-calls-are-free-for-the-sender.md)
 - [One call with retired keys halted a healthy chain](retired-keys-halt-a-healthy-chain.md)
 - [Sends at a source's rate shut out all its questions](sends-starve-questions.md)
+- [A file of settings that named another was accepted, and the other ignored](settings-file-names-another.md)
 - [One caller's slow scans held up every query](slow-scans-hold-up-every-query.md)
 - [Many small strangers still shut out a proxy that had a token](small-strangers-still-shut-out-a-proxy.md)
 - [A token for two connections held them all](small-token-holds-every-connection.md)
@@ -234,6 +246,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [Strangers shut out a proxy that had a token](strangers-shut-out-a-proxy-with-a-token.md)
 - [A token in a node's URL was printed by the commands and in a read node's log](token-in-url-is-printed.md)
 - [Two addresses closed everybody's TLS handshakes](two-addresses-evict-every-handshake.md)
+- [Two sources could keep a third from a far upstream's sub-blocks](two-sources-take-all-sub-blocks.md)
 - [One address that read nothing stopped everybody's batches of payments](unread-answers-stop-others-batches.md)
 - [Eight connections that did not read blocked the metrics](unread-metrics-block-scrapes.md)
 - [An unsigned act from anybody made the validators ban each other](unsigned-act-halts-chain.md)
@@ -270,6 +283,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A read node whose loop was stuck answered no send](hung-read-node-never-answers-sends.md)
 - [An index with a malformed setting exited with 1](index-settings-exit-with-1.md)
 - [A test of separate hosts failed now and then, although the node was right](isolated-validator-said-behind.md)
+- [Bytes that one node refuses can execute through another](known-repeat-is-refused-by-a-node-that-cannot-know.md)
 - [Two submissions of one act both claimed to have made it take effect](known-two-submits-both-took-effect.md)
 - [A stream that ran 20 s behind its node was not marked stale](lagging-stream-called-current.md)
 - [Six smaller faults in what a node answers, found by reading](leads-in-the-api.md)
@@ -279,6 +293,8 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A node that lacked the history refused a paid purchase as expired](paid-purchase-refused-as-expired.md)
 - [A node without the whole history refused every transfer that came by `kestrel_send`](pruned-node-refuses-every-transfer.md)
 - [`kestrel receipt` called an Ethereum hash undecided](receipt-of-an-ethereum-hash.md)
+- [A node refused bytes that it had passed on, once eight slots had gone by](repeat-is-refused-after-eight-slots.md)
+- [A node refused bytes that it had itself passed on](repeat-is-refused-while-in-flight.md)
 - [`act submit` called a new draft safe after the issue's replacement had taken effect](replaced-issue-is-issued-twice.md)
 - [A paid purchase that was sent again was refused instead of getting its receipt](resent-paid-purchase-is-refused.md)
 - [The runbook set `join` twice](runbook-sets-join-twice.md)
@@ -322,30 +338,37 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [After an outage of its server, a shop's webhooks never resumed](failed-webhooks-are-never-recorded.md)
 - [A far index went over its documented rate, and so went stale](far-index-exceeds-its-documented-rate.md)
 - [An index 200 ms from its node called itself stale](far-index-hides-provisional-payments.md)
+- [An index that had never heard a current node counted no silence](first-silence-is-not-counted.md)
 - [One large event stopped a subscriber for good](follow-hops-for-ever-at-a-large-event.md)
 - [Go's hedges cancelled their own connection to the only live node](go-hedges-cancel-their-own-dials.md)
 - [Go's Pay charged a customer who had cancelled](go-pay-sends-after-its-context-ended.md)
 - [A frozen node held every new purchase for 1.5 s](go-taps-wait-for-a-frozen-node.md)
 - [An index answered from a database that was half restored](half-restored-database-calls-a-paid-request-expired.md)
 - [A restart that never began stopped wallets](half-sent-restart-stops-wallets-that-list-its-holder.md)
+- [A hung disk kept a conflict out of a healthy database](hung-folder-keeps-a-conflict-from-the-database.md)
 - [After the chain was resumed from backups, the index announced payments that were undone](index-announces-what-disk-trust-undid.md)
+- [An index that ended while its database was down forgot its conflict](index-forgets-a-conflict-that-its-database-refused.md)
 - [An index forgot its conflict at a start](index-forgets-its-conflict-at-a-start.md)
 - [An index went on with the abandoned side, although it polled a node that had the restart](index-ignores-a-restart-that-its-second-node-reports.md)
 - [An index learnt of no restart from an abandoned node of an older build](index-ignores-an-older-abandoned-node.md)
 - [The index panicked while a dump was being restored under it](index-panics-during-a-restore.md)
+- [After a short halt, an index used up its own token and stayed stale](index-starves-itself-after-a-short-halt.md)
 - [An index took a missing answer for a fork, for good](index-takes-no-answer-for-a-conflict.md)
 - [An index vouched for undone payments beside a node that had the restart, but not its beginning](index-vouches-beside-a-node-abandoned-before-the-beginning.md)
 - [An index beside an abandoned node vouched for undone payments](index-vouches-beside-its-abandoned-node.md)
 - [An index on the shorter side of a settled fork listed undone payments](index-vouches-for-a-settled-forks-shorter-side.md)
+- [After `disk trust` from backups, running clients get no balance until the chain is as long as before](known-balances-fail-after-disk-trust.md)
 - [An index's false conflict stayed if its list named a dead node](known-false-conflict-stays-beside-a-dead-node.md)
 - [An index 440 ms from its node called itself stale](known-far-index-is-stale.md)
+- [A halt holds all webhooks, also retries that are due](known-halt-holds-webhooks.md)
 - [The index showed a revoked payment as current for a second](known-index-shows-a-revoked-payment.md)
 - [A new client believed removed validators](known-new-client-believes-removed-validators.md)
 - [An id that was shown paid came back with another amount](known-refund-id-changes-its-amount.md)
 - [A repeated refund was the index's word, and a balance could leave it out](known-repeated-refund-is-not-checked.md)
-- [After a silence and a gap, one dead node holds the pending webhooks](known-silence-and-gap-hold-webhooks.md)
+- [After a silence and a gap, one dead node held the pending webhooks](known-silence-and-gap-hold-webhooks.md)
 - [A validator on a fork's losing side vouched for its chain while it held the restart](losing-validator-hides-a-restart-and-vouches.md)
 - [One node that lied could stop a client with a restart that was held back](lying-node-gives-a-client-a-held-back-restart.md)
+- [At a modest rate a purchase never got its verdict](modest-rate-never-gets-a-verdict.md)
 - [A new client ignored an older node's restart, and believed the removed validators](new-client-ignores-an-old-nodes-restart.md)
 - [After a forced restart, a new endpoint got no webhooks](new-endpoint-deaf-after-a-forced-restart.md)
 - [A new endpoint was told of earlier payments](new-endpoint-hears-earlier-payments.md)
@@ -378,11 +401,14 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [More mistyped URLs showed their token](sdk-prints-the-token-of-a-url-with-one-slash.md)
 - [A refund went on after its client was closed](sdk-refund-outlives-close.md)
 - [The SDK's refund never returned if its reference was too long](sdk-refund-with-long-reference-hangs.md)
+- [Nodes refused this build's SDK as too old, after a forced restart](sdk-refused-as-too-old-after-a-forced-restart.md)
+- [The example shops noted a refund of 0.00](shops-owe-a-refund-of-nothing.md)
 - [The example shops exited if their nodes were out of reach](shops-under-faults.md)
 - [A fork's shorter side was a mere gap at a node that began from a snapshot](shorter-side-is-a-mere-gap-at-a-node-from-a-snapshot.md)
 - [A fork's losing side was a mere gap unless a restart had begun](shorter-side-is-a-mere-gap-without-a-restart.md)
 - [Silent connections to PostgreSQL stopped the index for minutes](silent-connections-stop-index.md)
 - [An index whose nodes were silent announced undone payments](silent-nodes-outlast-the-webhooks-wait.md)
+- [A spent token hid a restart](spent-token-hides-a-restart.md)
 - [The index never read a stale archive that had its history](stale-archive-never-read.md)
 - [A stale first node decided where a wait or a new subscription began](stale-first-node-sets-the-start.md)
 - [One refusal left a purchase undecided](stale-node-ends-a-payment-with-no-such-lane.md)
@@ -405,6 +431,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A wait for an Ethereum transfer failed at once at a node that had pruned](wait-for-a-transfer-gives-up-at-a-read-node.md)
 - [A client that only paid or waited stayed with removed validators](waiting-client-ignores-a-restart.md)
 - [A query that had waited called a stale index current](waiting-query-calls-the-index-current.md)
+- [Waits for requests took all a token's connections, and then lacked one for their proofs](waits-take-the-connection-that-they-need.md)
 - [The webhook routes ignored unknown parameters, and acted](webhook-routes-ignore-parameters.md)
 - [An index that knew of a fork still called undone payments paid](webhooks-for-undone-payments.md)
 
@@ -427,6 +454,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A validator whose disk hung counted as ready for a change](hung-disk-counts-as-ready.md)
 - [A hung disk hung the metrics, so its alert could not fire](hung-disk-hides-metrics.md)
 - [A hung disk cost every scrape a second for each gauge](hung-disk-slows-every-scrape.md)
+- [`KestrelDiskHung` could not fire for a read node or an archive](hung-read-node-alert-silent.md)
 - [One hung disk and one reboot halted the chain, with a false diagnosis](hung-witness-blocks-trust.md)
 - [The image's documented mounts left no place for the record](image-mounts-leave-no-record.md)
 - [A kill during a start's first sync made a current disk unproven](kill-in-first-sync-loses-proof.md)
@@ -441,6 +469,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [After a loss of power, a laggard waited for a lock whose block the others held](laggard-waits-for-a-lock-that-two-logs-hold.md)
 - [A laggard waited up to 30 s for an answer that was not on its way](laggard-waits-for-an-answer-that-never-comes.md)
 - [A laggard waited for a source whose TCP alone was blocked](laggard-waits-for-blocked-source.md)
+- [A founder did not say that its permission had lapsed](lapsed-permission-is-not-explained.md)
 - [A late key still halted the chain if the validator was restarted for it](late-key-and-restart-halts.md)
 - [A key that came a moment late cost a validator its proof, and one crash then halted the chain](late-key-then-crash-halts.md)
 - [A late status from an ended process made a sound disk count as an old copy](late-status-supersedes-a-sound-disk.md)
@@ -454,6 +483,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [On slow disks, a validator that was cut off from the proposer alone never rejoined](no-rejoin-behind-a-proposer-that-stays.md)
 - [An old disk's guess cost a sound validator its proof, and the chain waited](old-disks-guess-costs-a-proof.md)
 - [A proposer whose sub-blocks reached nobody halted the others, again and again](one-bad-uplink-halts-chain.md)
+- [After their orders, a majority waited for a log that could not be elected](order-waits-for-a-tail-that-cannot-be-elected.md)
 - [A choked proposer that named itself won the failover against it](passing-over-leaves-a-choked-proposer-its-turn.md)
 - [A loss of power in a network's first blocks halted it](power-loss-in-the-first-blocks.md)
 - [The proofs of epochs outgrew the relay's message, and no new read node could follow](proofs-of-epochs-outgrow-the-relay.md)
@@ -517,7 +547,10 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [The checker passed waits in silence that the first promise does not allow for](checker-hides-known-waits.md)
 - [The checkers passed runs that had broken the promises of time](checkers-excused-too-much.md)
 - [A devnet with later accounts never started](devnet-with-later-accounts-never-starts.md)
+- [A test of a draft's warning failed on a starved machine](draft-test-on-the-real-clock.md)
 - [The checker of histories misread where a subscription starts](history-checker-misread-where-a-subscription-starts.md)
+- [On separate hosts a fault was not applied if its partial block was late](hosts-miss-their-cue.md)
+- [On separate hosts a run passed although its fault came after the load](late-fault-passes.md)
 - [The simulator found a planted bug only by luck](planted-bug-found-only-by-luck.md)
 - [The audit's recorder was slow to give up a dead connection](recorder-waits-for-a-second-ping.md)
 - [The simulator avoided the cases in which final payments had been lost](simulator-avoided-hard-cases.md)
