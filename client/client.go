@@ -121,7 +121,7 @@ type unreachableError struct{ error }
 
 func (e unreachableError) Unwrap() []error { return []error{ErrUnreachable, e.error} }
 
-// Connect returns a client once one of the nodes has answered. It tries each of them once.
+// Connect returns a client once one of the nodes has answered. It tries each of them once, and waits at one that limits its rate only if no later one answers.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	return connect(ctx, config, newChainClock(readDeviceClocks))
 }
@@ -137,27 +137,50 @@ func connect(ctx context.Context, config Config, clock *chainClock) (*Client, er
 	}
 	config.Patience = cmp.Or(config.Patience, retry.DefaultPatience)
 	c := &Client{config: config, clock: clock, links: make([]*link, len(config.URLs)), dials: make([]*errand, len(config.URLs))}
-	var failures []error
-	for node := range config.URLs {
-		l, err := c.dial(ctx, node)
-		if err != nil {
-			c.latest.Store(nil) // the next node may serve another chain
-			failures = append(failures, err)
-			continue
-		}
-		c.links[node], c.network, c.config.ChainID = l, l.network, l.network.ID
-		c.open, c.close = context.WithCancel(context.WithoutCancel(ctx))
-		c.advisor = retry.NewAdvisor(len(config.URLs), l.roundTrip)
-		for failed := range node {
-			c.advisor.Suspect(failed, uptime())
-		}
-		return c, nil
-	}
-	err := errors.Join(failures...)
+	l, err := c.dialFirst(ctx)
 	if errors.Is(err, ErrWrongChain) {
 		return nil, err
+	} else if err != nil {
+		return nil, unreachableError{err}
 	}
-	return nil, unreachableError{err}
+	c.links[l.node], c.network, c.config.ChainID = l, l.network, l.network.ID
+	c.open, c.close = context.WithCancel(context.WithoutCancel(ctx))
+	c.advisor = retry.NewAdvisor(len(config.URLs), l.roundTrip)
+	for failed := range l.node {
+		c.advisor.Suspect(failed, uptime())
+	}
+	return c, nil
+}
+
+// dialFirst returns a link to the first node that answers. A node that limits the rate is put off until the others have failed.
+// Its connection is kept meanwhile, since beginning afresh could overdraw a modest rate again.
+func (c *Client) dialFirst(ctx context.Context) (*link, error) {
+	var failures []error
+	var putOff []*link
+	defer func() {
+		for _, l := range putOff {
+			l.Close()
+		}
+	}()
+	for node := 0; node < len(c.links) || len(putOff) > 0; node++ {
+		var l *link
+		var err error
+		if node < len(c.links) {
+			l, err = c.setUp(ctx, node, nil, node < len(c.links)-1)
+		} else {
+			l, err = c.setUp(ctx, putOff[0].node, putOff[0], false)
+			putOff = putOff[1:]
+		}
+		if err == nil {
+			return l, nil
+		} else if l != nil {
+			putOff = append(putOff, l)
+		} else {
+			failures = append(failures, err)
+		}
+		c.latest.Store(nil) // the next node may serve another chain
+	}
+	return nil, errors.Join(failures...)
 }
 
 func (c *Client) isClosed() bool { return c.open.Err() != nil }
@@ -178,28 +201,42 @@ func (c *Client) Close() {
 }
 
 func (c *Client) dial(ctx context.Context, node int) (*link, error) {
+	return c.setUp(ctx, node, nil, false)
+}
+
+// setUp makes a link, or finishes l. If it is hurried and the status is rate_limited, it returns the unfinished link with that error.
+func (c *Client) setUp(ctx context.Context, node int, l *link, hurried bool) (_ *link, err error) {
 	// Setting up takes up to five round trips.
 	ctx, cancel := context.WithTimeout(ctx, 2*c.config.Patience)
 	defer cancel()
-	conn, err := DialWith(ctx, c.config.URLs[node], c.config)
-	if err != nil {
-		return nil, err
+	if l == nil {
+		var conn *Conn
+		if conn, err = DialWith(ctx, c.config.URLs[node], c.config); err != nil {
+			return nil, err
+		}
+		l = &link{Conn: conn, node: node, restarts: &c.restarts, askingEpochs: make(chan struct{}, 1)}
+		err = l.identify(ctx, c.config.ChainID)
 	}
-	l := &link{Conn: conn, node: node, restarts: &c.restarts, askingEpochs: make(chan struct{}, 1)}
-	if err = l.identify(ctx, c.config.ChainID, c.clock); err == nil {
+	if err == nil && hurried {
+		if err = l.firstStatus(ctx, c.clock); isRateLimited(err) {
+			return l, err
+		}
+	} else if err == nil {
+		err = l.waitOutRate(ctx, func() error { return l.firstStatus(ctx, c.clock) })
+	}
+	if err == nil {
 		c.latest.CompareAndSwap(nil, l.network)
 		err = c.reachEpoch(ctx, l, l.status.Epoch)
 	}
 	if err != nil {
-		conn.Close()
+		l.Close()
 		return nil, fmt.Errorf("%s: %w", c.name(node), err)
 	}
 	return l, nil
 }
 
 // identify derives the chain id from the node's genesis, so the id vouches for the validators' keys.
-// If the node serves the right chain, its status sets the clock.
-func (l *link) identify(ctx context.Context, want chain.Hash, clock *chainClock) (err error) {
+func (l *link) identify(ctx context.Context, want chain.Hash) (err error) {
 	var described api.Network
 	if err := l.Call(ctx, api.MethodNetwork, nil, &described); err != nil {
 		return err
@@ -210,16 +247,19 @@ func (l *link) identify(ctx context.Context, want chain.Hash, clock *chainClock)
 	if want != (chain.Hash{}) && l.network.ID != want {
 		return fmt.Errorf("%w: it serves %s, not %s", ErrWrongChain, l.network.ID, want)
 	}
-	return l.waitOutRate(ctx, func() error {
-		asked, began := clock.read(), uptime()
-		if err := l.Call(ctx, api.MethodStatus, nil, &l.status); err != nil {
-			return err
-		}
-		l.roundTrip = uptime() - began
-		l.noteStatus(&l.status)
-		clock.set(&l.status, asked)
-		return nil
-	})
+	return nil
+}
+
+// firstStatus asks a node that serves the right chain for its status, and sets the clock by that.
+func (l *link) firstStatus(ctx context.Context, clock *chainClock) error {
+	asked, began := clock.read(), uptime()
+	if err := l.Call(ctx, api.MethodStatus, nil, &l.status); err != nil {
+		return err
+	}
+	l.roundTrip = uptime() - began
+	l.noteStatus(&l.status)
+	clock.set(&l.status, asked)
+	return nil
 }
 
 func (l *link) noteStatus(status *api.Status) {

@@ -115,6 +115,7 @@ type follower struct {
 // visit follows one node for as long as it serves. The connection is its own,
 // so a slow loop holds up nothing but this subscription.
 func (f *follower) visit(ctx context.Context) error {
+	began := uptime()
 	f.client.canvass()
 	if f.asks {
 		if _, err := f.client.link(ctx, f.Node); err != nil {
@@ -129,7 +130,14 @@ func (f *follower) visit(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	events := make(chan api.Event, 16)
-	if err := l.waitOutRate(ctx, func() error { return f.subscribe(ctx, l, events) }); err != nil {
+	err = l.waitOutRate(ctx, func() error {
+		err := f.subscribe(ctx, l, events)
+		if isRateLimited(err) && uptime()-began > f.client.config.Patience && !f.warn() { // The chain goes on meanwhile.
+			return errLoopEnded
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	f.report(nil)

@@ -18,6 +18,11 @@ func (c *Client) followUp(ctx context.Context, l *link, held time.Duration, meth
 	return c.checked(ctx, l, method, result, func() error { return l.waitOutRate(ctx, ask) })
 }
 
+func isRateLimited(err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && refusal.Code == api.CodeRateLimited
+}
+
 // waitOutRate repeats a call that is rate_limited, after the pause that the node asks for. The call before it
 // may have overdrawn the rate, and would do so again each time if the step began afresh.
 func (l *link) waitOutRate(ctx context.Context, call func() error) error {

@@ -104,3 +104,38 @@ func TestAModestRateIsEnoughToLearnAnActsFate(t *testing.T) {
 		}
 	})
 }
+
+func TestConnectWaitsAtANodeThatLimitsItOnlyIfNoOtherAnswers(t *testing.T) {
+	for name, up := range map[string]bool{"beside an idle one": true, "beside a dead one": false} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := startWithABlock(t)
+			urls := []string{f.Serve(f.Nodes[0].Node, rpc.Limits{SourceRate: 1}).URL, "http://127.0.0.1:1"}
+			if up {
+				urls[1] = f.Nodes[0].URL
+			}
+			began := time.Now()
+			c, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: urls})
+			must(t, err)
+			defer c.Close()
+			if took := time.Since(began); (took < 100*time.Millisecond) != up {
+				t.Errorf("it took %v", took)
+			}
+		})
+	}
+}
+
+func TestFollowSaysThatItIsStaleWhileItWaitsOutARate(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithABlock(t)
+		url := f.Serve(f.Nodes[0].Node, rpc.Limits{SourceRate: 1}).URL
+		c, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{url}, Patience: 800 * time.Millisecond})
+		must(t, err)
+		defer c.Close()
+		time.Sleep(5 * time.Second)
+		for event, err := range c.Follow(f.ctx, api.SubscribeParams{}) {
+			must(t, err)
+			equal(t, event.Stale, true)
+			break
+		}
+	})
+}

@@ -85,8 +85,13 @@ export class Follower {
     if (this.asks) await abortable(nodes.link(node), signal);
     const dialing = nodes.dial(node);
     try {
-      const link = await abortable(dialing, signal);
-      const opened = await this.tour.followUp<{ cursor: string; as_of?: AsOf }>(link, "kestrel_subscribe", this.params);
+      const opening = abortable(dialing, signal).then((link) =>
+        this.tour.followUp<{ cursor: string; as_of?: AsOf }>(link, "kestrel_subscribe", this.params),
+      );
+      // The chain goes on while a node's rate is waited out.
+      if (!(await settlesWithin(opening, 2 * nodes.patienceMs))) yield* this.#warn();
+      const opened = await opening;
+      const link = await dialing;
       this.#opened = opened.as_of ?? { seq: 0, stale: false };
       if (!this.params.cursor) {
         await nodes.canvass.wait(signal);

@@ -94,15 +94,32 @@ export class Nodes {
     return this.urls.length;
   }
 
-  /** Returns a link to the first node that answers, which settles the chain if it was not pinned. */
+  /**
+   * Returns a link to the first node that answers, which settles the chain if it was not pinned. A node that limits the rate is
+   * put off until the others have failed. Its connection is kept meanwhile, since beginning afresh could overdraw a modest rate again.
+   */
   async first(): Promise<Link> {
     const failures: unknown[] = [];
-    for (let node = 0; node < this.count; node++) {
+    const putOff: { node: number; resume: () => Promise<Link> }[] = [];
+    const begin = (node: number) =>
+      new Promise<Link | undefined>((resolve, reject) => {
+        const wait = () =>
+          new Promise<void>((goOn) => {
+            putOff.push({ node, resume: () => (goOn(), dialing) });
+            resolve(undefined);
+          });
+        const dialing = this.#share(node, node < this.count - 1 ? wait : undefined);
+        dialing.then(resolve, reject);
+      });
+    for (let turn = 0; turn < this.count || putOff.length > 0; turn++) {
+      const { node, resume } = turn < this.count ? { node: turn, resume: undefined } : putOff.shift()!;
       try {
-        const link = await this.link(node);
+        const link = await (resume?.() ?? begin(node));
+        if (!link) continue;
         this.advisor = new Advisor(this.count, link.roundTripMs);
         for (let failed = 0; failed < node; failed++) this.advisor.suspect(failed, performance.now());
         this.chainId = link.network.chainId;
+        for (const other of putOff) void other.resume(); // Only now, so that they cannot settle the chain.
         return link;
       } catch (failure) {
         failures.push(failure);
@@ -123,8 +140,8 @@ export class Nodes {
     return this.#shared.get(node) === existing ? this.#share(node) : this.link(node);
   }
 
-  #share(node: number): Promise<Link> {
-    const dialing = this.dial(node);
+  #share(node: number, ifLimited?: () => Promise<void>): Promise<Link> {
+    const dialing = this.dial(node, ifLimited);
     this.#shared.set(node, dialing);
     dialing.then(
       (link) => this.#linked.set(node, link),
@@ -136,8 +153,8 @@ export class Nodes {
     return dialing;
   }
 
-  /** Makes a link for the caller alone. */
-  async dial(node: number): Promise<Link> {
+  /** Makes a link for the caller alone. If the node limits the rate, it waits for `ifLimited` before it waits that out. */
+  async dial(node: number, ifLimited?: () => Promise<void>): Promise<Link> {
     if (this.closed) throw new ClosedError();
     for (const old of this.#connections) if (old.failure) this.#connections.delete(old);
     const connection = new Connection(this.urls[node]!, this.#token);
@@ -148,9 +165,14 @@ export class Nodes {
         const [asked, began] = [readDeviceClocks(), performance.now()];
         return { asked, began, status: await connection.call<Status>("kestrel_status", {}, this.patienceMs) };
       };
+      const askPatiently = () => this.#waitOutRate(askStatus);
+      const askLater = (failure: unknown) =>
+        failure instanceof RpcError && failure.reason === "rate_limited" && !connection.failure
+          ? ifLimited!().then(askPatiently)
+          : Promise.reject(failure);
       const [{ genesis }, { asked, began, status }] = await Promise.all([
         connection.call<{ genesis: Genesis }>("kestrel_network", {}, this.patienceMs),
-        this.#waitOutRate(askStatus),
+        ifLimited ? askStatus().catch(askLater) : askPatiently(),
       ]);
       const roundTripMs = performance.now() - began;
       let network = new Network(genesis);

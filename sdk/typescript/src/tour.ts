@@ -69,11 +69,25 @@ export class Tour {
   }
 
   /** Makes one call, which the node may hold for so long, and learns the epochs that it takes to verify the answer. */
-  async call<T>(link: Link, method: string, params: object, heldMs = 0): Promise<T> {
+  call<T>(link: Link, method: string, params: object, heldMs = 0): Promise<T> {
+    return this.#checked(link, method, params, () => this.#ask<T>(link, method, params, heldMs));
+  }
+
+  /** Is `call` for one that follows another at the same node, in one step of an operation. Only a refused call is repeated. */
+  followUp<T>(link: Link, method: string, params: object, heldMs = 0): Promise<T> {
+    const ask = () => this.#ask<T>(link, method, params, heldMs);
+    return this.#checked(link, method, params, () => waitOutRate(ask, this.signal));
+  }
+
+  #ask<T>(link: Link, method: string, params: object, heldMs: number): Promise<T> {
+    return abortable(link.connection.call<T>(method, params, heldMs + this.nodes.patienceMs), this.signal);
+  }
+
+  /** Holds the answer against all that the client knows, or can learn, of epochs and restarts. */
+  async #checked<T>(link: Link, method: string, params: object, asking: () => Promise<T>): Promise<T> {
     this.signal?.throwIfAborted();
     const round = needsCanvass(method, params) ? this.nodes.canvass.begin() : undefined;
-    const calling = link.connection.call<T>(method, params, heldMs + this.nodes.patienceMs);
-    const answer = await abortable(calling, this.signal);
+    const answer = await asking();
     if (round) await abortable(round, this.signal);
     if (method === "kestrel_status") link.lane = (answer as Status).lane;
     if (epochNeededFor(answer) > link.network.committee.epoch) {
@@ -93,11 +107,6 @@ export class Tour {
     const proven = (answer as { proof?: Anchor } | undefined)?.proof?.headers?.[0];
     await this.checkKept(link, proven ?? (asOf?.stale && last?.seq ? last : undefined));
     return answer;
-  }
-
-  /** Is `call` for one that follows another at the same node, in one step of an operation. */
-  followUp<T>(link: Link, method: string, params: object, heldMs = 0): Promise<T> {
-    return waitOutRate(() => this.call<T>(link, method, params, heldMs), this.signal);
   }
 
   /**

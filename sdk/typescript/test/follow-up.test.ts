@@ -7,7 +7,9 @@ import type { Hex } from "../src/api.js";
 import { bytes32 } from "../src/bytes.js";
 import { waitOutRate } from "../src/follow-up.js";
 import { ActExpiredError, Client, ExpiredError, RpcError } from "../src/index.js";
+import { Nodes } from "../src/nodes.js";
 import { climb } from "../src/proof.js";
+import { Tour } from "../src/tour.js";
 import { as_of, finalBlock, refusal, settled } from "./scripted.js";
 import { payer, purchase, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
@@ -107,4 +109,59 @@ test("a node that limits the rate for ever is left", async (t) => {
     await assert.rejects(clock.until(asking), RpcError);
     assert.ok(clock.now - began <= 3000 && calls <= 8, `${calls} calls took ${clock.now - began} ms`);
   }
+});
+
+/** Starts a node that refuses each of these methods so many times, with a hint of 900 ms, and notes what it is asked. */
+function refusing(clock: Virtual, times: Record<string, number>, asked: string[] = [], script: Script = {}): string {
+  const methods: Script = {
+    kestrel_network: () => vectors.genesis,
+    kestrel_status: () => ({ lane: 0, slot: 100, as_of }),
+    kestrel_subscribe: () => ({ cursor: "c", as_of }),
+    ...script,
+  };
+  return clock.listen((socket) =>
+    socket.on("message", (text) => {
+      const { id, method, params } = JSON.parse(`${text}`);
+      asked.push(method);
+      const answer = times[method]!-- > 0 ? { error: limited(900) } : { result: methods[method]!(params) };
+      socket.send(JSON.stringify({ id, ...answer }));
+    }),
+  );
+}
+
+test("connecting waits at a node that limits the rate only if no other answers", async (t) => {
+  const clock = new Virtual(t);
+  for (const up of [true, false]) {
+    const urls = [refusing(clock, { kestrel_status: 3 }), refusing(clock, { kestrel_network: up ? 0 : 1 })];
+    const began = clock.now;
+    (await clock.until(Client.connect({ urls }))).close();
+    assert.equal(clock.now - began < 900, up);
+  }
+});
+
+test("a subscription says that it is stale while it waits out a rate", async (t) => {
+  const clock = new Virtual(t);
+  const times = { kestrel_status: 0, kestrel_subscribe: 3 };
+  const client = await clock.until(Client.connect({ urls: [refusing(clock, times)] }));
+  times.kestrel_status = 3;
+  const began = clock.now;
+  const first = async () => {
+    for await (const event of client.follow({})) return event;
+  };
+  assert.equal((await clock.until(first()))?.stale, true);
+  client.close();
+  assert.ok(clock.now - began < 4000, `it took ${clock.now - began} ms`);
+});
+
+test("a call that was answered is not repeated because a later one is refused", async (t) => {
+  const clock = new Virtual(t);
+  const asked: string[] = [];
+  const script = { kestrel_subscribe: () => ({ cursor: "c", epoch: 1 }) };
+  const nodes = new Nodes([refusing(clock, {}, asked, script)], 1500, undefined);
+  const link = await clock.until(nodes.first());
+  const tour = new Tour(nodes, undefined);
+  t.mock.method(nodes, "reachEpochOf", () => Promise.reject(new RpcError(limited(100))));
+  await assert.rejects(clock.until(tour.followUp(link, "kestrel_subscribe", {})), RpcError);
+  nodes.close();
+  assert.equal(asked.filter((method) => method === "kestrel_subscribe").length, 1);
 });
