@@ -117,8 +117,10 @@ type follower struct {
 func (f *follower) visit(ctx context.Context) error {
 	began := uptime()
 	f.client.canvass()
+	var shared *link
 	if f.asks {
-		if _, err := f.client.link(ctx, f.Node); err != nil {
+		var err error
+		if shared, err = f.client.link(ctx, f.Node); err != nil {
 			return err
 		}
 	}
@@ -139,6 +141,13 @@ func (f *follower) visit(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	if f.asks {
+		// The shared connection may have ended without a word, and then this one must make room. A refusal shows life too.
+		_ = shared.call(ctx, api.MethodStatus, nil, new(api.Status), f.client.dropAfterSilence(shared, 0, api.MethodStatus))
+		if err := shared.Err(); err != nil {
+			return err
+		}
 	}
 	f.report(nil)
 	f.lookout.Opened(f.Node, f.opened.Seq, uptime())

@@ -288,3 +288,32 @@ func TestWaitsForRequestsLeaveAConnectionForTheirProofsAfterABreak(t *testing.T)
 		must(t, errors.Join(<-results, <-results))
 	})
 }
+
+func TestAWaitForARequestReplacesASharedConnectionThatEndedSilently(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		f.Run()
+		cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)
+		var dials atomic.Int32
+		shop, err := client.Connect(f.ctx, client.Config{URLs: []string{cord.URL}, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			dials.Add(1)
+			return f.DialContext(ctx, network, address)
+		}})
+		must(t, err)
+		defer shop.Close()
+		ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
+		defer cancel()
+		request, result := f.request(1), make(chan error, 1)
+		go func() {
+			_, err := shop.AwaitRequest(ctx, request, chain.Locked)
+			result <- err
+		}()
+		time.Sleep(2 * time.Second)
+		cord.Silence()
+		time.Sleep(6 * time.Second)
+		before := dials.Load()
+		_, err = f.tap(request.String(), 0)
+		must(t, errors.Join(err, <-result))
+		equal(t, dials.Load(), before) // By now other waits could have taken every place.
+	})
+}

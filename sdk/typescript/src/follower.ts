@@ -82,7 +82,7 @@ export class Follower {
   async *#visit(): AsyncGenerator<ChainEvent, never> {
     const { nodes, node, signal } = this.tour;
     void nodes.canvass.begin();
-    if (this.asks) await abortable(nodes.link(node), signal);
+    const shared = this.asks ? (await abortable(nodes.link(node), signal)).connection : undefined;
     const dialing = nodes.dial(node);
     try {
       const opening = abortable(dialing, signal).then((link) =>
@@ -97,6 +97,14 @@ export class Follower {
         await nodes.canvass.wait(signal);
         if (isLeftBehind(link, this.#opened.seq, this.#opened.stale)) throw new StaleError(); // Its cursor would be on the branch that has ended.
         this.#beginAt(opened.cursor);
+      }
+      if (shared) {
+        // It may have ended without a word, and then this connection must make room. A refusal shows life too.
+        await abortable(
+          shared.call("kestrel_status", {}, nodes.patienceMs).catch(() => {}),
+          signal,
+        );
+        if (shared.failure) throw shared.failure;
       }
       this.#lookout.opened(node, this.#opened.seq, performance.now());
       for (;;) {

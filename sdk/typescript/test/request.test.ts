@@ -172,3 +172,20 @@ test("a wait for a request restores the connection for its proof before it subsc
   });
   assert.equal((await client.waitForRequest(request, { signal: AbortSignal.timeout(30_000) })).id, valid[0]!.id);
 });
+
+test("a wait for a request gives up its subscription if the connection for its proof has ended unnoticed", async (t) => {
+  const chain = chainUpTo(lastSlot + 10, lastSlot);
+  let subscriptions = 0;
+  let shared: object | undefined;
+  let start: object | undefined;
+  const client = await connect(t, {
+    ...chain,
+    kestrel_status: (_, node) => {
+      if (node === (shared ??= node) && subscriptions > 0) return void node.hangUp();
+      return { lane: 0, slot: lastSlot + 10, as_of };
+    },
+    kestrel_subscribe: (params, node) => (subscriptions++, chain.kestrel_subscribe!((start ??= params), node)),
+  });
+  assert.equal((await client.waitForRequest(request, { signal: AbortSignal.timeout(30_000) })).id, valid[0]!.id);
+  assert.ok(subscriptions > 1);
+});
