@@ -284,6 +284,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [An index with a malformed setting exited with 1](index-settings-exit-with-1.md)
 - [A test of separate hosts failed now and then, although the node was right](isolated-validator-said-behind.md)
 - [Bytes that one node refuses can execute through another](known-repeat-is-refused-by-a-node-that-cannot-know.md)
+- [A node that has just loaded a snapshot calls a final transfer unknown](known-transfer-outside-the-history-is-null.md)
 - [Two submissions of one act both claimed to have made it take effect](known-two-submits-both-took-effect.md)
 - [A stream that ran 20 s behind its node was not marked stale](lagging-stream-called-current.md)
 - [Six smaller faults in what a node answers, found by reading](leads-in-the-api.md)
