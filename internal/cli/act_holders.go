@@ -24,21 +24,27 @@ type holder struct {
 	api.History
 	// lock is the latest, which says what branch that is on.
 	lock chain.Header
+	// forked says that a node which is further on has a chain without that lock.
+	forked bool
 }
 
 // isOn reports whether the holder's blocks are known to be those of the network's branch. Below the base of a forced restart, they may be a fork's losing side.
 func (h holder) isOn(network *chain.Network) bool {
-	return network.VerifyHeader(&h.lock) == nil && network.ForcedAfter(h.lock.Seq) == nil
+	return !h.forked && network.VerifyHeader(&h.lock) == nil && network.ForcedAfter(h.lock.Seq) == nil
+}
+
+func (c *draftRestartCommand) dial(ctx context.Context, url string) (*client.Conn, error) {
+	config, err := c.config(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return client.DialWith(ctx, url, config)
 }
 
 func (c *draftRestartCommand) askHistory(ctx context.Context, url string, lock chain.Header) (holder, error) {
 	ctx, cancel := context.WithTimeout(ctx, draftPatience)
 	defer cancel()
-	config, err := c.config(ctx)
-	if err != nil {
-		return holder{}, err
-	}
-	conn, err := client.DialWith(ctx, url, config)
+	conn, err := c.dial(ctx, url)
 	if err != nil {
 		return holder{}, err
 	}
@@ -61,11 +67,45 @@ func (c *draftRestartCommand) askHistory(ctx context.Context, url string, lock c
 	return h, nil
 }
 
+// markForked finds the holders on a shorter side of a fork. Their locks are valid until a restart has settled it, so only the blocks of a longer side can tell.
+// Of the nodes that are further on, the furthest that has the block after a lock decides. If none has it, that holder's history joins none of theirs.
+func (c *draftRestartCommand) markForked(ctx context.Context, holders []holder, network *chain.Network) {
+	witnesses := slices.DeleteFunc(slices.Clone(holders), func(h holder) bool { return !h.isOn(network) })
+	slices.SortFunc(witnesses, func(a, b holder) int { return cmp.Compare(b.lock.Seq, a.lock.Seq) })
+	for i, h := range holders {
+		for j := 0; j < len(witnesses) && witnesses[j].lock.Seq > h.lock.Seq; j++ {
+			if follows, err := c.goesOnFrom(ctx, witnesses[j], h.lock); err == nil {
+				holders[i].forked = !follows
+				break
+			}
+		}
+	}
+}
+
+// goesOnFrom reports whether a lock is in the chain of a node that has locked more.
+func (c *draftRestartCommand) goesOnFrom(ctx context.Context, witness holder, lock chain.Header) (bool, error) {
+	next := lock.Child().Block
+	if next > witness.lock.Block {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, draftPatience)
+	defer cancel()
+	conn, err := c.dial(ctx, string(witness.url))
+	if err != nil {
+		return false, err
+	}
+	defer conn.Close()
+	var block api.Block
+	err = conn.Call(ctx, api.MethodBlock, api.BlockParams{Number: next}, &block)
+	return slices.ContainsFunc(block.Partials, func(p api.Partial) bool { return p.Header.Parent == lock.Hash }), err
+}
+
 // readBackPatience is how long a draft waits for a node that has just started to read its history back, and readBackPoll how often it asks.
 const readBackPatience, readBackPoll = 2 * time.Minute, 500 * time.Millisecond
 
 // awaitHolders is checkHolders, but gives those that are still reading their history back time to finish before it fails.
 func (c *draftRestartCommand) awaitHolders(ctx context.Context, out io.Writer, holders []holder, latest *chain.Network, seats []chain.Seat, base uint64) (warning string, err error) {
+	c.markForked(ctx, holders, latest)
 	for began, told := time.Now(), false; ; told = true {
 		warning, err = checkHolders(holders, latest, seats, base)
 		reading := slices.IndexFunc(holders, func(h holder) bool { return h.Unread })
@@ -83,6 +123,7 @@ func (c *draftRestartCommand) awaitHolders(ctx context.Context, out io.Writer, h
 				continue
 			}
 			if again, err := c.askHistory(ctx, string(h.url), h.lock); err == nil {
+				again.forked = h.forked
 				holders[i] = again
 			}
 		}

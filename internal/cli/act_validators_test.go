@@ -548,3 +548,44 @@ func TestARestartCountsNoHolderWhoseBlocksAnEarlierOneMayHaveUndone(t *testing.T
 		})
 	}
 }
+
+func TestARestartCountsNoHolderOnTheShorterSideOfAFork(t *testing.T) {
+	// The validator that stays has blocks 57 to 60.
+	for name, c := range map[string]struct {
+		shared, own, exit int
+		midBlock          bool
+	}{
+		"overlapping":            {shared: 10, own: 48, exit: exitDeclined},
+		"adjoining":              {shared: 10, own: 46, exit: exitDeclined},
+		"only behind":            {shared: 58},
+		"behind, within a block": {shared: 58, midBlock: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onVirtualClock(t, func(t *testing.T, w *wallet) {
+				pruner, archive := w.NewNode(replica.Options{CheckpointEvery: 2, Retain: 4}), w.NewNode(replica.Options{KeepBodies: true})
+				for block := range 60 {
+					if block == c.shared && c.midBlock {
+						pruner.LockAt(pruner.Seal(false, nil).Seq)
+						archive.FollowSealed(pruner)
+					}
+					if block == c.shared && c.own > 0 {
+						archive.Seal(false, nil)
+					}
+					pruner.LockAt(pruner.Seal(true, nil).Seq)
+					if block < c.shared {
+						archive.FollowSealed(pruner)
+					} else if block < c.shared+c.own {
+						archive.LockAt(archive.Seal(true, nil).Seq)
+					}
+					pruner.Settle()
+				}
+				pruner.Store.Commit()
+				archive.Store.Commit()
+				stays := w.Serve(pruner, rpc.Limits{})
+				w.WithoutVotes = true
+				line := fmt.Sprintf("act draft restart --accept-loss --remove 0 --out %s/act --node %s,%s", t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
+				w.expectOf(strings.Fields(line), c.exit, "")
+			})
+		})
+	}
+}
