@@ -161,6 +161,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A transfer that was fetched again could vanish from the index](refetched-transfer-is-swept.md)
 - [A removal in a chain's first second was refused as losing history](removal-refused-in-first-second.md)
 - [Replacing the validators by the runbook lost the old final blocks](removed-validators-take-history.md)
+- [A restart's draft took an archive on a fork's shorter side for a holder](restart-counts-a-losing-archive-as-holder.md)
 - [A restart's draft took an archive that was behind for the holder of everything](restart-counts-a-stale-archive-as-holder.md)
 - [A restart's draft took an archive on an undone branch for a holder](restart-counts-an-undone-archive-as-holder.md)
 - [The draft of a restart counted missing payments as held](restart-draft-counts-missing-payments-as-held.md)
@@ -318,6 +319,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [After a forced restart, running clients got no balance until the chain was as long as before](balances-fail-after-a-forced-restart.md)
 - [The clients returned an undone block as final](block-by-number-comes-from-the-abandoned-branch.md)
 - [Old events from a buffer confirmed rows that had been undone](buffered-events-confirm-undone-rows.md)
+- [A client waited at a node that limited it, beside an idle one](busy-token-delays-the-move-to-an-idle-node.md)
 - [A busy token held up final webhooks](busy-token-holds-webhooks.md)
 - [Clients stayed on an undone side while it was shorter than the restart's base](clients-stay-on-a-shorter-undone-side.md)
 - [Clients stayed on the side of a restart that they knew to be overruled](clients-stay-on-an-overruled-restart.md)
@@ -432,6 +434,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A wait for an Ethereum transfer failed at once at a node that had pruned](wait-for-a-transfer-gives-up-at-a-read-node.md)
 - [A client that only paid or waited stayed with removed validators](waiting-client-ignores-a-restart.md)
 - [A query that had waited called a stale index current](waiting-query-calls-the-index-current.md)
+- [After a silent break, waits for requests still took the connection that they needed](waits-take-the-connection-after-a-reboot.md)
 - [Waits for requests took all a token's connections, and then lacked one for their proofs](waits-take-the-connection-that-they-need.md)
 - [The webhook routes ignored unknown parameters, and acted](webhook-routes-ignore-parameters.md)
 - [An index that knew of a fork still called undone payments paid](webhooks-for-undone-payments.md)
