@@ -17,6 +17,7 @@ import (
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/wait"
 )
 
 // connectNearAndFar returns a client whose second node takes so long to dial, and cannot be dialed while down is set.
@@ -285,4 +286,42 @@ func TestANodeThatIsAlwaysBusyHoldsOnlyAClientsFirstAnswer(t *testing.T) {
 			time.Sleep(200 * time.Millisecond)
 		}
 	})
+}
+
+// believesBesideAHog reports whether a client calls an undone payment final, while another at its address keeps calling the restarted node.
+func believesBesideAHog(t *testing.T, limits rpc.Limits) (believes bool) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		t.Cleanup(cluster.Close)
+		purchase := cluster.Purchase(0, 1, 5)
+		left, restarted := sidesOfARestart(t, cluster, purchase)
+		restarted = cluster.Serve(restarted.Node, limits)
+		hog, err := client.DialWith(t.Context(), restarted.URL, client.Config{DialContext: cluster.DialContext})
+		must(t, err)
+		defer hog.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		go func() {
+			for wait.For(ctx, 2*time.Millisecond) {
+				_ = hog.Call(ctx, api.MethodEpochs, api.EpochsParams{}, nil)
+			}
+		}()
+		time.Sleep(3333 * time.Millisecond)
+		c := connectNearAndFar(t, cluster, left, restarted, 0, new(atomic.Bool))
+		_, err = c.Await(ctx, cluster.ID(purchase), chain.Final)
+		believes = err == nil
+	})
+	return believes
+}
+
+func TestAHoggedRateDoesNotHideAForcedRestart(t *testing.T) {
+	if believesBesideAHog(t, rpc.Limits{SourceRate: 20}) {
+		t.Fatal("it calls the payment final")
+	}
+}
+
+func TestKnownIssueHoggedConnectionsHideARestart(t *testing.T) {
+	if believesBesideAHog(t, rpc.Limits{SourceConnections: 1}) {
+		t.Skip("expected to fail, and did: it calls the payment final")
+	}
 }

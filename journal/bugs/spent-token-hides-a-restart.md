@@ -11,7 +11,7 @@ In the same way, a refusal hid the lock that would have disproved an ordinary re
 
 **Cost.** No format changed. A node that is always busy holds the first locked or final answer of a new or idle client for up to 4 s, and is asked up to nine times in each round. A client in use does not wait.
 
-**What remains.** If others take all of the token's rate for the whole 4 s, the client still believes the removed validators: `clients/known-hogged-token-hides-a-restart`.
-A refusal proves nothing, so waiting without end would let one node stop every client that lists it. A cure needs nodes to show a restart outside the rate, which has not been tried.
+**What remains.** If others take all of the token's rate for the whole 4 s, the client still believed the removed validators.
+A refusal proves nothing, so waiting without end would let one node stop every client that lists it. So nodes now [show a forced restart outside the rate](hogged-token-hides-a-restart.md).
 
 **Test.** Those about a spent rate and a busy node in `client/canvass_test.go` and `sdk/typescript/test/canvass.test.ts`.

@@ -46,6 +46,8 @@ type call struct {
 	paid int
 	// assured is as allowance.take has said.
 	assured bool
+	// reserved says that it was over the rate, and got in by takeReserve.
+	reserved bool
 	// answered, if set, runs once the answer has been handed to the connection.
 	answered func()
 }
@@ -165,9 +167,8 @@ func (c *call) admit(inFlight int64) (method, *api.Error) {
 	m, known := methods[c.Method]
 	var withinRate bool
 	switch c.assured, withinRate = c.allowance().take(c.cost(m.costAt(source.limits.rate))); {
-	case !withinRate:
-		c.caller.waste(1)
-		return m, source.rateLimited(c.allowance().wait())
+	case !withinRate && !c.takeReserve(m):
+		return m, c.overRate()
 	case !known:
 		return m, api.Errorf(api.CodeNoMethod, "there is no method %.64q", c.Method)
 	case inFlight > int64(limits.ConnectionCalls):
@@ -183,6 +184,12 @@ func (c *call) admit(inFlight int64) (method, *api.Error) {
 		return m, api.Errorf(api.CodeBehind, "this node is catching up: %s", c.health.Reason).After(retryHint)
 	}
 	return m, nil
+}
+
+// overRate counts the call as wasted, and returns its refusal.
+func (c *call) overRate() *api.Error {
+	c.caller.waste(1)
+	return c.caller.source.rateLimited(c.allowance().wait())
 }
 
 // charge adds to the cost of a call that has been admitted. The source's later calls wait for it.

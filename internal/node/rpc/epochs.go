@@ -10,6 +10,9 @@ import (
 )
 
 func (c *call) epochs(p *api.EpochsParams) *api.Error {
+	if c.reserved && (p.Kept != 0 || p.KeptIn != 0 || p.History) { // These read the disk, or ask other nodes.
+		return c.overRate()
+	}
 	top := c.keptIn(p)
 	if p.Kept == 0 || top == nil || top.Seq <= p.Kept {
 		return c.replyEpochs(p, nil, false)

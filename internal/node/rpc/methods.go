@@ -23,6 +23,8 @@ type method struct {
 	forensic bool
 	// ethereum says that its callers are Ethereum's libraries, which make several calls in a row and give up at the first refusal.
 	ethereum bool
+	// showsRestart says that a client needs it to learn of a restart: see takeReserve.
+	showsRestart bool
 }
 
 // costAt returns what a call costs at first, at a source's rate.
@@ -35,8 +37,8 @@ func (m method) costAt(rate int) int {
 }
 
 var methods = map[string]method{
-	api.MethodNetwork:     {serve: named((*call).network), cost: 5, early: true},
-	api.MethodStatus:      {serve: named((*call).status), early: true},
+	api.MethodNetwork:     {serve: named((*call).network), cost: 5, early: true, showsRestart: true},
+	api.MethodStatus:      {serve: named((*call).status), early: true, showsRestart: true},
 	api.MethodSend:        {serve: named((*call).send)},
 	api.MethodPayment:     {serve: named((*call).payment)},
 	api.MethodBalance:     {serve: named((*call).balance)},
@@ -44,7 +46,7 @@ var methods = map[string]method{
 	api.MethodEvidence:    {serve: named((*call).evidence), cost: 20, forensic: true},
 	api.MethodGovernance:  {serve: named((*call).governance), cost: 20, forensic: true},
 	api.MethodAct:         {serve: named((*call).act), cost: historyCost + proofCost},
-	api.MethodEpochs:      {serve: named((*call).epochs), cost: 50, early: true},
+	api.MethodEpochs:      {serve: named((*call).epochs), cost: 50, early: true, showsRestart: true},
 	api.MethodConsent:     {serve: named((*call).consent), cost: 500, early: true},
 	api.MethodWithdraw:    {serve: named((*call).withdraw), cost: 500, early: true},
 	api.MethodRestart:     {serve: named((*call).restart), cost: 500, early: true},
