@@ -12,8 +12,9 @@ import (
 const (
 	// mostSlots bounds for how long an answered send counts as open. It is twice the longest life of a purchase.
 	mostSlots = 240
-	// Sends has so many shards, each of at most so many payments. It does not remember further ones.
-	sendShards, mostInShard = 64, 1 << 14
+	// Sends has so many shards, each of at most so many payments. Further ones share the key overflow,
+	// whose sends count as every payment's.
+	sendShards, mostInShard, overflow = 64, 1 << 14, 0
 )
 
 // Sends remembers the signed payments that a node has submitted, until each send has had its verdict. A client that has missed an
@@ -59,10 +60,7 @@ func (s *Sends) Begin(payment *chain.Payment, reply Reply) Reply {
 	key := sendKey(payment)
 	shard := &s.shards[key%sendShards]
 	_, final := s.Slots()
-	earlier, noted := shard.begin(key, final)
-	if !noted {
-		return reply
-	}
+	earlier, notedAs := shard.begin(key, final)
 	lastChance := payment.Expiry.LastSlot()
 	return func(acceptance api.Acceptance, refusal *api.Error) {
 		until := acceptance.LastSlot
@@ -72,7 +70,7 @@ func (s *Sends) Begin(payment *chain.Payment, reply Reply) Reply {
 		now, _ := s.Slots()
 		until = min(until, now+mostSlots)
 		// This goes by the final slot at the beginning, since the earlier send may have executed meanwhile.
-		if others := shard.end(key, until); others.until > final || earlier.unanswered > 0 && others.unanswered > 0 {
+		if others := shard.end(key, notedAs, until); others.until > final || earlier.unanswered > 0 && others.unanswered > 0 {
 			refusal = Doubt(refusal)
 		}
 		reply(acceptance, refusal)
@@ -86,12 +84,18 @@ func (s *Sends) IsOpen(payment *chain.Payment) bool {
 	_, final := s.Slots()
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	return shard.open[key].mayExecuteAfter(final)
+	return shard.sendsOf(key).mayExecuteAfter(final)
 }
 
 func (o openSends) mayExecuteAfter(slot chain.Slot) bool { return o.unanswered > 0 || o.until > slot }
 
-func (h *sendShard) begin(key uint64, final chain.Slot) (earlier openSends, noted bool) {
+// sendsOf returns all that may be a payment's.
+func (h *sendShard) sendsOf(key uint64) openSends {
+	own, shared := h.open[key], h.open[overflow]
+	return openSends{own.unanswered + shared.unanswered, max(own.until, shared.until)}
+}
+
+func (h *sendShard) begin(key uint64, final chain.Slot) (earlier openSends, notedAs uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.open == nil {
@@ -101,24 +105,24 @@ func (h *sendShard) begin(key uint64, final chain.Slot) (earlier openSends, note
 		h.swept = final
 		maps.DeleteFunc(h.open, func(_ uint64, o openSends) bool { return !o.mayExecuteAfter(final) })
 	}
-	earlier, known := h.open[key]
-	if !known && len(h.open) >= mostInShard {
-		return earlier, false
+	earlier = h.sendsOf(key)
+	if _, known := h.open[key]; !known && len(h.open) >= mostInShard {
+		key = overflow
 	}
-	h.open[key] = openSends{earlier.unanswered + 1, earlier.until}
-	return earlier, true
+	h.open[key] = openSends{h.open[key].unanswered + 1, h.open[key].until}
+	return earlier, key
 }
 
 // end takes one send's last slot, which is zero if it was refused, and returns the others.
-func (h *sendShard) end(key uint64, until chain.Slot) (others openSends) {
+func (h *sendShard) end(key, notedAs uint64, until chain.Slot) (others openSends) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	others = h.open[key]
+	others = h.sendsOf(key)
 	others.unanswered--
-	if all := (openSends{others.unanswered, max(others.until, until)}); all == (openSends{}) {
-		delete(h.open, key)
+	if all := (openSends{h.open[notedAs].unanswered - 1, max(h.open[notedAs].until, until)}); all == (openSends{}) {
+		delete(h.open, notedAs)
 	} else {
-		h.open[key] = all
+		h.open[notedAs] = all
 	}
 	return others
 }

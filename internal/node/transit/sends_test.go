@@ -13,11 +13,47 @@ func TestKnownIssueAnUnansweredTransferIsForgottenAfterTwoMinutes(t *testing.T) 
 	slot := chain.Slot(1)
 	sends := transit.Sends{Slots: func() (now, final chain.Slot) { return slot, slot }}
 	transfer := &chain.Payment{Transfer: new(chain.Transfer), Purchase: chain.Purchase{Expiry: chain.Never}}
-	sends.Begin(transfer, func(api.Acceptance, *api.Error) {})(api.Acceptance{}, api.Errorf(api.CodeOutcomeUnknown, "no answer"))
+	sendUnanswered(&sends, transfer)
 	if slot += 239; !sends.IsOpen(transfer) {
 		t.Fatal("the send was forgotten within two minutes")
 	}
 	if slot += 2; !sends.IsOpen(transfer) {
 		t.Skip("expected to fail, and did: a repeat could now be refused with a scope")
 	}
+}
+
+func TestAnUnansweredSendIsOpenUntilItsPurchaseExpires(t *testing.T) {
+	slot := chain.Slot(1)
+	sends := transit.Sends{Slots: func() (now, final chain.Slot) { return slot, slot }}
+	payment := &chain.Payment{Purchase: chain.Purchase{Expiry: 50}}
+	sendUnanswered(&sends, payment)
+	if slot = payment.Expiry.LastSlot() - 1; !sends.IsOpen(payment) {
+		t.Error("the send is forgotten while it can execute")
+	}
+	if slot++; sends.IsOpen(payment) {
+		t.Error("the send is open after its last slot is final")
+	}
+}
+
+func TestAFullTableRefusesNoRepeatAndEmptiesInTwoMinutes(t *testing.T) {
+	slot := chain.Slot(1)
+	sends := transit.Sends{Slots: func() (now, final chain.Slot) { return slot, slot }}
+	payment := &chain.Payment{Purchase: chain.Purchase{Expiry: chain.Never}}
+	for ; payment.Nonce < 1_200_000; payment.Nonce++ {
+		sendUnanswered(&sends, payment)
+	}
+	scopeOfRepeat := func() (scope api.Scope) {
+		sends.Begin(payment, func(_ api.Acceptance, refusal *api.Error) { scope = refusal.Data.Scope })(api.Acceptance{}, api.Refusef(api.CodeCutOff, "no upstream"))
+		return scope
+	}
+	if sendUnanswered(&sends, payment); scopeOfRepeat() != "" || !sends.IsOpen(payment) {
+		t.Error("a repeat is refused while the first send may execute")
+	}
+	if slot += 240; scopeOfRepeat() != api.ScopeSend {
+		t.Error("the table never empties")
+	}
+}
+
+func sendUnanswered(sends *transit.Sends, payment *chain.Payment) {
+	sends.Begin(payment, func(api.Acceptance, *api.Error) {})(api.Acceptance{}, &api.Error{Code: api.CodeOutcomeUnknown})
 }
