@@ -2,6 +2,7 @@ package hosts
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/chain"
@@ -32,6 +33,7 @@ func (p *Plan) lateness(outcomes []outcome, m *bench.Measured, sharedMachine boo
 				began = own
 			}
 		}
+		undoneBefore := func(o outcome) bool { return !o.Faults[i].Until.IsZero() && !o.Faults[i].Until.After(began) }
 		at := m.Start.Add(time.Duration(f.At))
 		due := at
 		if f.Cued() {
@@ -44,6 +46,8 @@ func (p *Plan) lateness(outcomes []outcome, m *bench.Measured, sharedMachine boo
 			failures = append(failures, what+", after the load had ended")
 		case underLoad && late && left < loadNeeded(&f, end.Sub(at)):
 			failures = append(failures, what+", too late for the load to test it")
+		case late && byHosts && slices.ContainsFunc(outcomes, undoneBefore):
+			failures = append(failures, what+" on one host, after another had undone it")
 		case late && byHosts && sharedMachine:
 			tolerated = append(tolerated, what)
 		case late && byHosts:

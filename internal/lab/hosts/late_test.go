@@ -26,6 +26,9 @@ func mergeFault(t *testing.T, fault string, began [3]time.Duration, limits check
 		results := load.NewResults()
 		results.Duration = 9 * time.Second
 		o := outcome{Start: start, Loads: []*load.Results{results}, Faults: []bench.Applied{{Nodes: []string{"v0"}, From: start.Add(ms * time.Millisecond)}}}
+		if lasts := plan.Scenario.Faults[0].For; lasts != nil {
+			o.Faults[0].Until = o.Faults[0].From.Add(time.Duration(*lasts))
+		}
 		if err := errors.Join(os.Mkdir(hostDir(dir, host), 0o755), writeJSON(filepath.Join(hostDir(dir, host), outcomeFile), &o)); err != nil {
 			t.Fatal(err)
 		}
@@ -61,6 +64,7 @@ func TestALateFaultFailsTheRunAndASharedMachineExcusesOnlyOneThatWasTested(t *te
 		{cued, all(9300), ended},
 		{timed, all(5000), ""},
 		{timed, [3]time.Duration{4000, 5001, 4000}, late},
+		{timed, [3]time.Duration{4000, 6000, 4000}, "after another had undone it"},
 		{timed, [3]time.Duration{4000, 4000, 9000}, ended},
 		{lasting, all(5000), late},
 		{lasting, all(5001), untested},
