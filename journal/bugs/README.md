@@ -280,6 +280,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [The zero address had a balance at old blocks](eth-zero-address-balance.md)
 - [At a rate of 500 or less, ethers could never send](ethers-can-never-send-at-a-modest-rate.md)
 - [`eth_sendRawTransactionSync` said "try again" of a transfer that had executed](executed-transfer-answered-as-busy.md)
+- [With a full table of sends, a node again refused bytes that it had passed on](full-table-forgets-a-send.md)
 - [The holder of a half-sent restart gave Ethereum receipts that the chain then replaced](held-back-restart-gives-ethereum-receipts.md)
 - [A read node whose loop was stuck answered no send](hung-read-node-never-answers-sends.md)
 - [An index with a malformed setting exited with 1](index-settings-exit-with-1.md)
@@ -348,6 +349,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A frozen node held every new purchase for 1.5 s](go-taps-wait-for-a-frozen-node.md)
 - [An index answered from a database that was half restored](half-restored-database-calls-a-paid-request-expired.md)
 - [A restart that never began stopped wallets](half-sent-restart-stops-wallets-that-list-its-holder.md)
+- [A hogged token hid a restart](hogged-token-hides-a-restart.md)
 - [A hung disk kept a conflict out of a healthy database](hung-folder-keeps-a-conflict-from-the-database.md)
 - [After the chain was resumed from backups, the index announced payments that were undone](index-announces-what-disk-trust-undid.md)
 - [An index that ended while its database was down forgot its conflict](index-forgets-a-conflict-that-its-database-refused.md)
@@ -554,6 +556,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A test of a draft's warning failed on a starved machine](draft-test-on-the-real-clock.md)
 - [The checker of histories misread where a subscription starts](history-checker-misread-where-a-subscription-starts.md)
 - [On separate hosts a fault was not applied if its partial block was late](hosts-miss-their-cue.md)
+- [A run on separate hosts passed although its fault was never whole](lab-passes-a-fault-whose-shares-never-overlap.md)
 - [On separate hosts a run passed although its fault came after the load](late-fault-passes.md)
 - [The simulator found a planted bug only by luck](planted-bug-found-only-by-luck.md)
 - [The audit's recorder was slow to give up a dead connection](recorder-waits-for-a-second-ping.md)

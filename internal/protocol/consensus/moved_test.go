@@ -170,3 +170,14 @@ func TestAHeldBackCopyIsNoWitnessBesideAMovedDisk(t *testing.T) {
 	c.run(5 * time.Second)
 	c.expectKeptOnceLinksHeal(id, acceptance)
 }
+
+// If both rebooted disks were backups, more would be lost than the promise allows. Nothing is staked on that.
+func TestAnEmptyDiskCountsForNothingBesideTwoRebootedOnes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6)
+	c.nodes[5].dead = true
+	c.restart(c.nodes[2])
+	c.restart(c.nodes[3])
+	c.start(4, new(store.Memory))
+	c.expectHalt(c.nodes[2:5]...)
+}
