@@ -6,8 +6,8 @@
 
 **Cause.** The merge compared the last host's start with the end of the load, and not with the first host's undoing.
 
-**Fix.** Such a run fails, also on a shared machine.
+**Fix.** Such a run fails, also on a shared machine. At first that held only if the fault was over two slots late, which another test found: `operator/lab-passes-a-short-fault-that-was-never-whole`.
 
-**Cost.** A host that stalls for a fault's whole length fails the run. `--shared-machine` still tolerates a late fault that was whole, where 866324bc failed one that missed its cue by two slots.
+**Cost.** A host that stalls for a fault's whole length fails the run. `--shared-machine` still tolerates a late fault that was whole, however briefly, where 866324bc failed one that missed its cue by two slots.
 
-**Tests.** The script, and a case of `TestALateFaultFailsTheRunAndASharedMachineExcusesOnlyOneThatWasTested` in `internal/lab/hosts`.
+**Tests.** The scripts, and two cases of `TestALateFaultFailsTheRunAndASharedMachineExcusesOnlyOneThatWasTested` in `internal/lab/hosts`.

@@ -46,7 +46,7 @@ func (p *Plan) lateness(outcomes []outcome, m *bench.Measured, sharedMachine boo
 			failures = append(failures, what+", after the load had ended")
 		case underLoad && late && left < loadNeeded(&f, end.Sub(at)):
 			failures = append(failures, what+", too late for the load to test it")
-		case late && byHosts && slices.ContainsFunc(outcomes, undoneBefore):
+		case byHosts && slices.ContainsFunc(outcomes, undoneBefore):
 			failures = append(failures, what+" on one host, after another had undone it")
 		case late && byHosts && sharedMachine:
 			tolerated = append(tolerated, what)

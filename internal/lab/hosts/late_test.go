@@ -45,6 +45,7 @@ func TestALateFaultFailsTheRunAndASharedMachineExcusesOnlyOneThatWasTested(t *te
 	const (
 		cued    = `{"at": "1s", "do": "kill", "target": "proposer", "after_partial": 3, "for": "1s"}` // It is due at 1.3 s.
 		timed   = `{"at": "4s", "do": "isolate", "target": "validators:0", "for": "2s"}`
+		brief   = `{"at": "4s", "do": "isolate", "target": "validators:0", "for": "500ms"}`
 		lasting = `{"at": "1s", "do": "isolate", "target": "validators:0"}`
 		last    = `{"at": "8.5s", "do": "isolate", "target": "validators:0"}`
 		after   = `{"at": "10s", "do": "isolate", "target": "validators:0"}`
@@ -66,6 +67,7 @@ func TestALateFaultFailsTheRunAndASharedMachineExcusesOnlyOneThatWasTested(t *te
 		{timed, [3]time.Duration{4000, 5001, 4000}, late},
 		{timed, [3]time.Duration{4000, 6000, 4000}, "after another had undone it"},
 		{timed, [3]time.Duration{4000, 4000, 9000}, ended},
+		{brief, [3]time.Duration{4000, 4800, 4000}, "after another had undone it"},
 		{lasting, all(5000), late},
 		{lasting, all(5001), untested},
 		{last, all(8600), ""},
