@@ -392,6 +392,7 @@ Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/READ
 - [A trickle of refunds made an index fall behind for good](refunds-stall-an-index-with-a-distant-database.md)
 - [One shop's replay stalled the index](replay-stalls-index.md)
 - [After a halt, a paid request was called pruned at a node that held its minute](request-wait-overshoots-after-a-halt.md)
+- [After a forced restart, a subscriber keeps leaving an idle node for a busy one](reserve-lures-a-subscriber-to-a-busy-node.md)
 - [A subscription skipped payments that a node in reach still had](reset-though-a-node-has-the-history.md)
 - [After a restore, webhooks that were never sent were marked delivered](restore-marks-unsent-delivered.md)
 - [A database restored under a running index announced an undone payment](restored-database-announces-undone-payments.md)

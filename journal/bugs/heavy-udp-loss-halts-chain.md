@@ -10,4 +10,7 @@
 
 **Cost.** None beyond the probes'. It takes three lost probes to find the fault, and their acknowledgements are being lost too, so its first seconds are still slow.
 
+**With 40 validators it is not shown to be cured.** With `VALIDATORS=40` the script got its network started in one of three tries, on a machine whose host withheld processors. No block then became final.
+Its control did not start either, so the cause may be the one process that carries all the links. It is [a known issue](../../docs/known-issues.md#halts) until that is settled.
+
 **Test.** `TestAPathThatLosesLargeOrMostDatagramsTakesTCPUntilItIsMended`.

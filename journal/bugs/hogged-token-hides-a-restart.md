@@ -7,7 +7,7 @@
 **Cause.** A client needs three calls to learn of a restart: `kestrel_network`, `kestrel_status` and `kestrel_epochs`. Each had to win against the other till, and within 4 s, since a node that always refuses must not stop a client.
 
 **Fix.** If a node's latest restart was forced, it serves those calls from [a reserve](../../docs/api.md#limits) when they are over the rate. Each WebSocket has a small share for each method, which no other connection can use.
-A new connection has a new share, so a source's shares together are bounded too. HTTP has none, since neither client uses it. The clients have not changed, so none waits longer.
+A new connection has a new share, so a source's shares together are bounded too. HTTP has none, since neither client uses it. The clients have not changed, but a subscriber now [returns to a node that is still too busy for it](reserve-lures-a-subscriber-to-a-busy-node.md).
 
 **Cost.** No format changed. After a forced restart, a source can get up to 5,000 calls' worth a second beyond its rate, of those methods alone and without their options that read history. That is 1% of the default rate, but far more than a modest token's.
 
