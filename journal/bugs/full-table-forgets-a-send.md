@@ -11,3 +11,4 @@
 **Cost.** Until two minutes after such a flood, that node's refusals have no scope. The table is as bounded as before.
 
 **Tests.** The script, and `TestAFullTableRefusesNoRepeatAndEmptiesInTwoMinutes` in `internal/node/transit`. That and `TestAnUnansweredSendIsOpenUntilItsPurchaseExpires` also check that entries are released, which no test did since the earlier fix.
+`TestARepeatInFlightOutlivesTheEntryOfAFullTable` covers a hole that a reader of this fix found: the shared entry could be swept while a repeat was on its way.

@@ -11,7 +11,7 @@ A new connection has a new share, so a source's shares together are bounded too.
 
 **Cost.** No format changed. After a forced restart, a source can get up to 5,000 calls' worth a second beyond its rate, of those methods alone and without their options that read history. That is 1% of the default rate, but far more than a modest token's.
 
-**What remains.** A client still believes the removed validators if others hold all of its token's connections, or take both its rate and the whole reserve, which needs about 90 new connections a second, or 200 that keep asking for proofs.
+**What remains.** A client still believes the removed validators if others hold all of its token's connections, or take both its rate and the whole reserve, which needs 30 to 90 new connections a second, or 200 that keep asking for proofs.
 A source that wastes over 1,000 calls a second also has a connection held back for up to 2 s after a refusal, which can outlast a round. Any bound on a token's cost can be used up by those who hold the token.
 There is no reserve once an ordinary restart has followed: a node would then show that restart, while the nodes whose locks disprove it refuse to show those.
 

@@ -70,7 +70,7 @@ func (s *Sends) Begin(payment *chain.Payment, reply Reply) Reply {
 		now, _ := s.Slots()
 		until = min(until, now+mostSlots)
 		// This goes by the final slot at the beginning, since the earlier send may have executed meanwhile.
-		if others := shard.end(key, notedAs, until); others.until > final || earlier.unanswered > 0 && others.unanswered > 0 {
+		if others := shard.end(key, notedAs, until); max(earlier.until, others.until) > final || earlier.unanswered > 0 && others.unanswered > 0 {
 			refusal = Doubt(refusal)
 		}
 		reply(acceptance, refusal)

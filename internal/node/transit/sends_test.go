@@ -54,6 +54,27 @@ func TestAFullTableRefusesNoRepeatAndEmptiesInTwoMinutes(t *testing.T) {
 	}
 }
 
+// The first send did not fit and the repeat did. The first may have executed while the repeat was on its way.
+func TestARepeatInFlightOutlivesTheEntryOfAFullTable(t *testing.T) {
+	slot := chain.Slot(1)
+	sends := transit.Sends{Slots: func() (now, final chain.Slot) { return slot, slot }}
+	payment := &chain.Payment{Purchase: chain.Purchase{Expiry: 5}}
+	for ; payment.Nonce < 1_200_000; payment.Nonce++ {
+		sendUnanswered(&sends, payment)
+	}
+	payment.Expiry = 50
+	sendUnanswered(&sends, payment)
+	slot = 20
+	reply := sends.Begin(payment, func(_ api.Acceptance, refusal *api.Error) {
+		if refusal.Data.Scope != "" {
+			t.Error("the repeat is refused")
+		}
+	})
+	slot = 100
+	sends.Begin(payment, func(api.Acceptance, *api.Error) {}) // sweeps the shard
+	reply(api.Acceptance{}, api.Refusef(api.CodeCutOff, "no upstream"))
+}
+
 func sendUnanswered(sends *transit.Sends, payment *chain.Payment) {
 	sends.Begin(payment, func(api.Acceptance, *api.Error) {})(api.Acceptance{}, &api.Error{Code: api.CodeOutcomeUnknown})
 }
