@@ -8,17 +8,8 @@ import (
 	"strings"
 )
 
-const (
-	// FirstProtocol is the version of the protocol in epoch 0, and LatestProtocol the highest that this code implements.
-	FirstProtocol, LatestProtocol Protocol = 1, 2
-	// votesNameRestarts is the version from which a vote in a restart's epoch names that restart.
-	votesNameRestarts Protocol = 2
-	// maxSeatAddress is the most bytes of a validator's address.
-	maxSeatAddress = 100
-)
-
-// A Protocol is a version of the rules of the chain. It changes only from one epoch to the next.
-type Protocol uint32
+// maxSeatAddress is the most bytes of a validator's address.
+const maxSeatAddress = 100
 
 // A Seat is one validator's place in a committee. Its index is the validator's number, and that of its lane.
 type Seat struct {
@@ -117,7 +108,7 @@ func (c *Committee) VoteScope(chain Hash) Hash { return cmp.Or(c.branch, chain) 
 
 // prepare derives the unexported fields. It shares the tables of the keys that the previous committee, if any, has too.
 func (c *Committee) prepare(previous *Committee) {
-	if c.Restarted() && c.Protocol >= votesNameRestarts {
+	if c.Restarted() && c.Protocol.Rules().VotesNameRestarts {
 		c.branch = c.BegunBy()
 	}
 	c.members, c.voters = 0, make([]preparedKey, len(c.Seats))

@@ -12,11 +12,15 @@ import (
 type Genesis struct {
 	Name       string      `json:"name"`
 	Validators []PublicKey `json:"validators"`
-	// Accounts is the number of opening accounts, Supply the sum of their balances,
-	// and AccountsHash the plain SHA-256 of the file that lists them.
-	Accounts     uint64 `json:"accounts"`
-	Supply       Amount `json:"supply"`
-	AccountsHash Hash   `json:"accounts_hash"`
+	// BeginsIn is the version of the protocol in epoch 0, or 0 for FirstProtocol.
+	BeginsIn Protocol `json:"protocol,omitzero"`
+	// Accounts is the number of opening accounts, and Supply the sum of their balances.
+	Accounts uint64 `json:"accounts"`
+	Supply   Amount `json:"supply"`
+	// FileHash is the plain SHA-256 of the file that lists them, and AccountsHash covers FileHash and BeginsIn.
+	// A genesis that names no version has the file's hash in AccountsHash. [Genesis.WithFile] sets both.
+	AccountsHash Hash `json:"accounts_hash"`
+	FileHash     Hash `json:"file_hash,omitzero"`
 	// Currency is the code of the money, such as EUR. It is only a label.
 	Currency string `json:"currency"`
 	// Reserve, FreeAccountsPerDay and Operators are the first values of those in [Governance].
@@ -24,6 +28,18 @@ type Genesis struct {
 	FreeAccountsPerDay uint32      `json:"free_accounts_per_day"`
 	Operators          []PublicKey `json:"operators,omitempty"`
 }
+
+// WithFile returns the genesis whose file of opening accounts has this SHA-256.
+func (g Genesis) WithFile(sum Hash) Genesis {
+	g.AccountsHash, g.FileHash = sum, Hash{}
+	if g.BeginsIn != 0 {
+		g.AccountsHash, g.FileHash = TagGenesis.Sum(be.AppendUint32(sum[:], uint32(g.BeginsIn))), sum
+	}
+	return g
+}
+
+// HasFile reports whether the file of opening accounts has this SHA-256.
+func (g Genesis) HasFile(sum Hash) bool { return g.WithFile(sum).AccountsHash == g.AccountsHash }
 
 var currencyCode = regexp.MustCompile(`^[A-Z0-9]{0,12}$`)
 
@@ -50,7 +66,13 @@ func NewNetwork(g Genesis) (*Network, error) {
 	if err := checkOperators(g.Operators); err != nil {
 		return nil, err
 	}
-	first := &Committee{Protocol: FirstProtocol}
+	if g.BeginsIn != 0 && !g.HasFile(g.FileHash) {
+		return nil, errors.New("the genesis's accounts_hash does not cover its protocol and file_hash")
+	}
+	if g.BeginsIn > LatestProtocol {
+		return nil, fmt.Errorf("the chain began in version %d of the protocol, and this build implements only up to %d. Upgrade it", g.BeginsIn, LatestProtocol)
+	}
+	first := &Committee{Protocol: max(g.BeginsIn, FirstProtocol)}
 	b := AppendCount(append(AppendCount(nil, len(g.Name)), g.Name...), len(g.Validators))
 	for i, key := range g.Validators {
 		if slices.Index(g.Validators, key) != i {

@@ -69,7 +69,7 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 			genesis := c.network.Genesis
 			c.decisions = []decision{{0, wire.Governance{Operators: genesis.Operators, Supply: genesis.Supply, Reserve: genesis.Reserve, FreePerDay: genesis.FreePerDay}}}
 			c.receipts, c.marks = [][]wire.Receipt{nil}, make([]wire.Mark, len(c.network.Genesis.Validators))
-			if c.network.Genesis.AccountsHash != wire.AccountsHash(opening) {
+			if cmp.Or(c.network.Genesis.FileHash, c.network.Genesis.AccountsHash) != wire.AccountsHash(opening) {
 				c.wrong("0 the genesis has the audit's accounts", line, "it has others")
 			}
 		case e.Kind == "block" && e.Params.SubBlocks && e.Result.Level == "final" && c.headers != nil:

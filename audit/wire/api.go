@@ -10,6 +10,7 @@ type Network struct {
 		FreePerDay   uint64  `json:"free_accounts_per_day"`
 		Operators    []Bytes `json:"operators,omitzero"`
 		AccountsHash Bytes   `json:"accounts_hash"`
+		FileHash     Bytes   `json:"file_hash"`
 	} `json:"genesis,omitzero"`
 	Later [][]Bytes `json:"-"` // the committees from epoch 1 on, as the checker derives them from the acts
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -16,6 +17,7 @@ type genesisCommand struct {
 	Accounts   string            `required:"" placeholder:"FILE" help:"The opening accounts: CSV with the header address,balance and balances in units."`
 	Operators  []chain.PublicKey `placeholder:"KEY" help:"The operators' offline public keys. More than two thirds of them approve each change. Without any, nothing can ever be changed."`
 	Currency   string            `default:"XXX" placeholder:"CODE" help:"The currency's code, such as EUR (default: ${default}, which is none)."`
+	Protocol   chain.Protocol    `placeholder:"VERSION" help:"The version of the protocol in which the chain begins (default: the latest)."`
 	reserveFlags
 	JSON bool `help:"Print JSON."`
 }
@@ -43,6 +45,10 @@ func (c *genesisCommand) Run(out io.Writer) error {
 	terms := chain.Genesis{
 		Name: c.Name, Currency: c.Currency, Reserve: chain.Amount(c.Reserve), FreeAccountsPerDay: c.FreeAccountsPerDay,
 		Validators: c.Validators, Operators: c.Operators,
+	}
+	// A genesis of the first version names none, which keeps the chain id that its inputs have always had.
+	if c.Protocol != chain.FirstProtocol {
+		terms.BeginsIn = cmp.Or(c.Protocol, chain.LatestProtocol)
 	}
 	g, err := genesis.Build(terms, accounts)
 	if err != nil {

@@ -34,7 +34,13 @@ type Network struct {
 }
 
 // NewNetwork returns a network, the same for the same numbers, whose first block has this slot.
+// Its genesis names no version of the protocol, like those of the stored folders.
 func NewNetwork(validators, accounts int, slot chain.Slot) *Network {
+	return NewNetworkIn(0, validators, accounts, slot)
+}
+
+// NewNetworkIn returns such a network that begins in a version of the protocol.
+func NewNetworkIn(protocol chain.Protocol, validators, accounts int, slot chain.Slot) *Network {
 	n := &Network{Slot: slot, laterCommittees: map[chain.Hash]*chain.Committee{}}
 	var keys []chain.PublicKey
 	for i := range validators {
@@ -51,7 +57,7 @@ func NewNetwork(validators, accounts int, slot chain.Slot) *Network {
 		n.AccountKeys = append(n.AccountKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "account ", i))))
 		rows = append(rows, chain.Account{Address: n.Address(i), Balance: Funds})
 	}
-	n.Genesis = must(genesis.Build(chain.Genesis{Name: "test", Currency: "XTS", Validators: keys, Operators: operators}, rows))
+	n.Genesis = must(genesis.Build(chain.Genesis{Name: "test", BeginsIn: protocol, Currency: "XTS", Validators: keys, Operators: operators}, rows))
 	return n
 }
 

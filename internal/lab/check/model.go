@@ -41,7 +41,7 @@ type model struct {
 const rowSize = 20 + 8
 
 func newModel(g *chain.Genesis, file []byte, later []*history.Later) (*model, error) {
-	if sha256.Sum256(file) != g.AccountsHash || len(file)%rowSize != 0 || uint64(len(file)/rowSize) != g.Accounts {
+	if !g.HasFile(sha256.Sum256(file)) || len(file)%rowSize != 0 || uint64(len(file)/rowSize) != g.Accounts {
 		return nil, fmt.Errorf("%w: the chain is not preceded by the opening accounts that the genesis names", ErrIncomplete)
 	}
 	m := &model{addresses: make([]chain.Address, 0, g.Accounts), others: map[chain.Address]account{}, first: g.OpeningGovernance()}

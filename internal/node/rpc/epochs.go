@@ -54,7 +54,7 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater 
 	begun, beginning := c.server.Replica.ForReaders()
 	proofs, heldBack := begun.ProofsAfter(p.After), chain.EpochProofs(nil)
 	// One that misread the restarts of a later version would go on believing the validators that they remove.
-	if len(proofs) > 0 && begun.Protocol > max(p.Protocol, chain.FirstProtocol) {
+	if len(proofs) > 0 && begun.Protocol.Rules().OldestClient > max(p.Protocol, chain.FirstProtocol) {
 		return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: the chain runs version %d of the protocol, which the parameter `protocol` must claim", begun.Protocol)
 	}
 	if begun.Epoch < network.Epoch {

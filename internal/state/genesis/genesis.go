@@ -60,8 +60,8 @@ func assemble(terms chain.Genesis, rows []byte) (*Genesis, error) {
 		return nil, err
 	}
 	terms.Validators, terms.Operators = slices.Clone(terms.Validators), slices.Clone(terms.Operators)
-	terms.Accounts, terms.Supply, terms.AccountsHash = uint64(opening.Len()), opening.Supply(), sha256.Sum256(rows)
-	network, err := chain.NewNetwork(terms)
+	terms.Accounts, terms.Supply = uint64(opening.Len()), opening.Supply()
+	network, err := chain.NewNetwork(terms.WithFile(sha256.Sum256(rows)))
 	if err != nil {
 		return nil, err
 	}

@@ -41,6 +41,9 @@ export interface Genesis {
   accounts: number;
   supply: Amount;
   accounts_hash: Hex;
+  /** The version of the protocol in epoch 0, which is 1 if it is left out. `accounts_hash` covers it and `file_hash`. */
+  protocol?: number;
+  file_hash?: Hex;
   /** The code of the money, such as "EUR". */
   currency: string;
   /** The first values of those in `Governance`. */

@@ -51,6 +51,10 @@ export class Network {
     if (validators.length < 1 || validators.length > MOST_VALIDATORS || new Set(validators).size < validators.length) {
       throw new MalformedError(`a genesis needs 1 to ${MOST_VALIDATORS} validators with distinct keys`);
     }
+    const { protocol = 1, file_hash = accounts_hash } = genesis;
+    if ("protocol" in genesis && toHex(hash(Tag.genesis, bytes32(file_hash), u32(protocol))) !== accounts_hash) {
+      throw new MalformedError("the genesis's accounts_hash does not cover its protocol and file_hash");
+    }
     const name = utf8ToBytes(genesis.name);
     const keys = join(u32(validators.length), ...validators.map(bytes32));
     const opening = join(u64(accounts), millionths(supply), bytes32(accounts_hash));
@@ -59,7 +63,7 @@ export class Network {
     const operators = join(u32(genesis.operators?.length ?? 0), ...(genesis.operators ?? []).map(bytes32));
     this.chainId = toHex(hash(Tag.genesis, u32(name.length), name, keys, opening, money, operators));
     const base = { seq: 0, block: 0, part: 5, hash: this.chainId };
-    this.committees = [{ epoch: 0, protocol: 1, keys: validators, base, baseSlot: 0, restart: false, succession: [] }];
+    this.committees = [{ epoch: 0, protocol, keys: validators, base, baseSlot: 0, restart: false, succession: [] }];
   }
 
   /** That of the latest epoch. */

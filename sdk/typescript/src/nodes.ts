@@ -13,7 +13,7 @@ import { settlesWithin } from "./wait.js";
 const LANE_INTERVAL_MS = 500;
 
 /** The latest version of the protocol that this library implements. Nodes refuse it the proofs of a later one. */
-const LATEST_PROTOCOL = 2;
+const LATEST_PROTOCOL = 3;
 
 /** A connection to a node that serves our chain. */
 export interface Link {

@@ -1,0 +1,37 @@
+package chain
+
+// A Protocol is a version of the rules of the chain. It changes only from one epoch to the next.
+type Protocol uint32
+
+const (
+	// FirstProtocol is the version of a genesis that names none.
+	FirstProtocol Protocol = 1
+	// LatestProtocol is the highest version that this code implements. New chains begin in it.
+	LatestProtocol Protocol = 3
+)
+
+// Rules are all that differs between versions of the protocol. Code asks them, and compares no version numbers.
+type Rules struct {
+	// OldestClient is the lowest version that a client must implement to verify a chain of this version.
+	OldestClient Protocol
+	// VotesNameRestarts says that a vote in a restart's epoch names that restart: see [Committee.VoteScope].
+	VotesNameRestarts bool
+}
+
+var rules = [...]Rules{
+	1: {
+		OldestClient: 1,
+	},
+	2: {
+		OldestClient:      2,
+		VotesNameRestarts: true,
+	},
+	3: {
+		OldestClient:      2,
+		VotesNameRestarts: true,
+	},
+}
+
+// Rules returns the rules of a version. A later version than this code implements gets
+// the latest rules, which are enough to read the proof of its epoch and to stop there.
+func (p Protocol) Rules() Rules { return rules[min(int(p), len(rules)-1)] }
