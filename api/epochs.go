@@ -1,10 +1,6 @@
 package api
 
-import (
-	"errors"
-
-	"kestrel/chain"
-)
+import "kestrel/chain"
 
 // EpochsParams asks for the epochs that have followed one.
 type EpochsParams struct {
@@ -17,16 +13,6 @@ type EpochsParams struct {
 	History bool `json:"history,omitzero"`
 	// Protocol is the latest version of the protocol that the caller implements, or 0 for the first. A node refuses it the proofs of a later one.
 	Protocol chain.Protocol `json:"protocol,omitzero"`
-}
-
-// AskForProofs makes the call for the proofs of the epochs after one, in the name of this build's version of the protocol.
-// A node of an earlier build refuses that parameter, and is asked again without it.
-func AskForProofs(after chain.Epoch, call func(EpochsParams) error) error {
-	err := call(EpochsParams{After: after, Protocol: chain.LatestProtocol})
-	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Code == CodeInvalidParams {
-		return call(EpochsParams{After: after})
-	}
-	return err
 }
 
 // History says which final blocks a node holds, and of which it holds the sub-blocks too, but for the few that every validator has lost.

@@ -48,8 +48,6 @@ type Config struct {
 	// DialContext, if not nil, opens the TCP connections: through a proxy, for example, or on a test's network in memory.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Patience is how long a node may keep silent before the client gives up its connection. The default is 1.5 s.
-	// Before a new or idle client calls anything locked or final, it waits up to two thirds of that, or 2 s, for all nodes to say if the chain was restarted.
-	// It waits up to 4 s for one that says that it is busy.
 	Patience time.Duration
 	// OnFollow, if not nil, is told when [Client.Follow] has subscribed at a node, with a nil error, and why it left
 	// or could not reach one. Follow itself only says that it is stale, so this is what a program can log. The URL has no token.
@@ -75,8 +73,6 @@ type Client struct {
 	// open ends with Close. What callers share, such as a dial, runs under it, so that no caller can cut it short.
 	open  context.Context
 	close context.CancelFunc
-	// restarts keeps the client from believing validators that have been removed.
-	restarts canvass
 
 	mu    sync.Mutex
 	links []*link // by URL; nil until used
@@ -97,8 +93,6 @@ type link struct {
 	node    int // its place among the URLs
 	network *chain.Network
 	status  api.Status // as of connecting
-	// restarts is the client's.
-	restarts *canvass
 	// lane is the one that the node named in its latest status, and laneDue the uptime before which a failure need not ask for another.
 	lane    atomic.Uint32
 	laneDue atomic.Int64
@@ -214,7 +208,7 @@ func (c *Client) setUp(ctx context.Context, node int, l *link, hurried bool) (_ 
 		if conn, err = DialWith(ctx, c.config.URLs[node], c.config); err != nil {
 			return nil, err
 		}
-		l = &link{Conn: conn, node: node, restarts: &c.restarts, askingEpochs: make(chan struct{}, 1)}
+		l = &link{Conn: conn, node: node, askingEpochs: make(chan struct{}, 1)}
 		err = l.identify(ctx, c.config.ChainID)
 	}
 	if err == nil && hurried {
@@ -336,22 +330,13 @@ func (c *Client) relink(ctx context.Context, node int) error {
 // call makes one call, which the node may hold for so long. It drops a connection
 // that stays silent for longer, even if the caller has given up: it may never work again.
 func (c *Client) call(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
-	return c.checked(ctx, l, method, result, func() error { return l.call(ctx, method, params, result, c.dropAfterSilence(l, held, method)) })
+	return c.checked(ctx, l, result, func() error { return l.call(ctx, method, params, result, c.dropAfterSilence(l, held, method)) })
 }
 
 // checked has ask fill in the result, and holds that against all that the client knows, or can learn, of epochs and restarts.
-func (c *Client) checked(ctx context.Context, l *link, method string, result any, ask func() error) error {
-	var round *errand
-	if needsCanvass(method) {
-		round = c.canvass()
-	}
+func (c *Client) checked(ctx context.Context, l *link, result any, ask func() error) error {
 	if err := ask(); err != nil {
 		return err
-	}
-	if round != nil {
-		if err := round.wait(ctx); err != nil {
-			return err
-		}
 	}
 	if status, ok := result.(*api.Status); ok {
 		l.noteStatus(status)

@@ -19,6 +19,14 @@ import (
 // ever restarted the chain. Proofs of what a restart has undone then fail with [chain.ErrEpochEnded].
 func (c *Client) Network() *chain.Network { return c.latest.Load() }
 
+// lastRestart returns the epoch of the latest restart that the client knows of, or 0.
+func (c *Client) lastRestart() chain.Epoch {
+	if restart := c.Network().LastRestart(); restart != nil {
+		return restart.Epoch
+	}
+	return 0
+}
+
 // epochOf returns the latest epoch that an answer speaks of.
 func epochOf(answer any) chain.Epoch {
 	var anchor *chain.Anchor
@@ -67,7 +75,7 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 			return err
 		}
 		l.compared.Store(known.Committee)
-		if theirs, err := known.Until(base).Follow(answer.Proofs...); err == nil && theirs.HasBegun(beginningIn(&answer)) && overrules(theirs, known) {
+		if theirs, err := known.Until(base).Follow(answer.Proofs...); err == nil && theirs.HasBegun(answer.Beginning) && overrules(theirs, known) {
 			c.latest.CompareAndSwap(known, theirs)
 		}
 	}
@@ -79,19 +87,11 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 	if slices.ContainsFunc(answer.Proofs, c.isNewOrdinaryRestart) {
 		c.gatherLocks(ctx, l)
 	}
-	return c.learnIf(answer.Proofs, func(next *chain.Network) bool { return next.HasBegun(beginningIn(&answer)) })
+	return c.learnIf(answer.Proofs, func(next *chain.Network) bool { return next.HasBegun(answer.Beginning) })
 }
 
 func (c *Client) askForProofs(ctx context.Context, l *link, after chain.Epoch, answer *api.Epochs) error {
-	return api.AskForProofs(after, func(p api.EpochsParams) error { return c.followUp(ctx, l, 0, api.MethodEpochs, p, answer) })
-}
-
-// beginningIn returns the certificate that may show a restart to have begun. A node of an earlier build gives only its latest lock.
-func beginningIn(answer *api.Epochs) *chain.Certificate {
-	if answer.Beginning == nil && answer.Lock != nil {
-		return answer.Lock.Certificate
-	}
-	return answer.Beginning
+	return c.followUp(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: after, Protocol: chain.LatestProtocol}, answer)
 }
 
 func (c *Client) isNewOrdinaryRestart(proof *chain.EpochProof) bool {
@@ -216,27 +216,8 @@ func (c *Client) pendingRestart(ctx context.Context, node int) *chain.Network {
 		network, _ := c.Network().FollowFrom(c.latestLock(), epochs.HeldBack...)
 		return network
 	}
-	if err == nil { // A node of an earlier build holds nothing back.
-		err = c.reachEpoch(ctx, l, epochs.Epoch)
-	}
-	if unproven, ok := errors.AsType[*UnprovenRestartError](err); ok {
-		return unproven.Network
-	}
 	return nil
 }
-
-// An UnprovenRestartError is why the client does not use a node: that gives a restart, but nothing which shows it to have begun.
-// So does an abandoned node of an earlier build, or a liar. It is a [chain.ErrProof].
-type UnprovenRestartError struct {
-	// Network ends with the restart. Like those of PendingRestarts, it is only a reason for doubt.
-	Network *chain.Network
-}
-
-func (e *UnprovenRestartError) Error() string {
-	return fmt.Sprintf("%v: nothing shows that the restart in epoch %d has begun", chain.ErrProof, e.Network.Epoch)
-}
-
-func (*UnprovenRestartError) Unwrap() error { return chain.ErrProof }
 
 // errUndone is the only failure of CheckKept that is proven. After any other the partial block may have been kept.
 var errUndone = fmt.Errorf("%w: the restart has kept another partial block in its place", chain.ErrProof)
@@ -351,7 +332,7 @@ func (c *Client) learnIf(proofs []*chain.EpochProof, hasBegun func(*chain.Networ
 			return fmt.Errorf("%w: %w", chain.ErrProof, err)
 		}
 		if next != known && !hasBegun(next) {
-			return &UnprovenRestartError{next}
+			return fmt.Errorf("%w: nothing shows that the restart in epoch %d has begun", chain.ErrProof, next.Epoch)
 		}
 		if c.latest.CompareAndSwap(known, next) {
 			return nil

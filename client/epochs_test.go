@@ -383,23 +383,6 @@ func TestAClientDoesNotBelieveTheSideThatARestartHasEnded(t *testing.T) {
 	})
 }
 
-func TestAClientThatOnlyWaitsHearsOfARestartFromItsOtherNode(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
-		defer cluster.Close()
-		left, restarted := sidesOfARestart(t, cluster)
-		c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: []string{left.URL, restarted.URL}})
-		must(t, err)
-		defer c.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		defer cancel()
-		purchase := cluster.Purchase(0, 1, 5)
-		if _, err := c.Await(ctx, purchase.ID(c.Network().ID), chain.Final); err == nil || !c.Network().Restarted() {
-			t.Errorf("it is still in epoch %d, and gives %v", c.Network().Epoch, err)
-		}
-	})
-}
-
 func TestAClientForgetsWhatARestartHasUndone(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
@@ -610,7 +593,7 @@ func TestARestartThatMayHaveComeLateIsTakenOnlyWithItsBeginning(t *testing.T) {
 }
 
 func TestAClientTakesNoRestartThatNothingShowsToHaveBegun(t *testing.T) {
-	for _, shown := range []string{"nothing", "the base's certificate", "a forgery", "the beginning", "the base as its lock", "a later lock"} {
+	for _, shown := range []string{"nothing", "the base's certificate", "a forgery", "the beginning"} {
 		memnet.Run(t, shown, func(t *testing.T) {
 			network := chaintest.NewNetwork(2, 2, chain.SlotAt(time.Now()))
 			node, nodes := network.NewNode(replica.Options{}), retrytest.StartArchives(t, network.Network.Genesis)
@@ -623,16 +606,12 @@ func TestAClientTakesNoRestartThatNothingShowsToHaveBegun(t *testing.T) {
 				nodes.Beginning = node.LatestLock().Certificate
 			case "a forgery":
 				nodes.Beginning.Seq++
-			case "the base as its lock":
-				nodes.Beginning, nodes.Lock = nil, node.LatestLock()
-			case "a later lock": // as a node of an earlier build does
-				nodes.Beginning, nodes.Lock = nil, &chain.Anchor{Certificate: nodes.Beginning}
 			}
 			nodes.ShowRestart(0)
 			c, err := client.Connect(t.Context(), client.Config{DialContext: nodes.DialContext, URLs: nodes.URLs})
 			must(t, err)
 			defer c.Close()
-			if took := c.Network().Restarted(); took != (shown == "the beginning" || shown == "a later lock") {
+			if took := c.Network().Restarted(); took != (shown == "the beginning") {
 				t.Errorf("it has taken the restart: %v", took)
 			}
 		})

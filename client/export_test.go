@@ -14,4 +14,4 @@ func ConnectWithClocks(ctx context.Context, config Config, read func() (time.Tim
 }
 
 // WaitOutRate is that of a connection which stays open.
-var WaitOutRate = (&link{Conn: new(Conn), restarts: new(canvass)}).waitOutRate
+var WaitOutRate = (&link{Conn: new(Conn)}).waitOutRate

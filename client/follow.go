@@ -20,8 +20,6 @@ import (
 // to the first node when that is well again. It returns sooner if its link cannot carry the events from
 // another node, and then yields events with Stale set. A Quiet subscription moves only after a failure.
 //
-// Before its first event, and then every five seconds, it asks all nodes, so that it does not stay on a branch that a restart has ended.
-//
 // Events have no proofs: confirm a payment with Await before handing over goods.
 // While no current node is in reach it yields heartbeats with Stale set. A revocation lists
 // every receipt that this loop yielded and that it takes back; it is only Incomplete
@@ -116,7 +114,6 @@ type follower struct {
 // so a slow loop holds up nothing but this subscription.
 func (f *follower) visit(ctx context.Context) error {
 	began := uptime()
-	f.client.canvass()
 	var shared *link
 	if f.asks {
 		var err error
@@ -185,9 +182,6 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 		}
 		select {
 		case event := <-events:
-			if err := f.client.awaitCanvass(ctx); err != nil {
-				return err
-			}
 			if l.isLeftBehind(f.client.Network(), event.Position.Seq, event.Stale) {
 				event.Conflict, event.Stale = true, true
 			}
@@ -277,9 +271,6 @@ func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Eve
 		}
 	})
 	if f.opened = opened.AsOf; err != nil || f.params.Cursor != "" {
-		return err
-	}
-	if err := f.client.awaitCanvass(ctx); err != nil {
 		return err
 	}
 	if l.isLeftBehind(f.client.Network(), opened.AsOf.Seq, opened.AsOf.Stale) {

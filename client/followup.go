@@ -15,7 +15,7 @@ const leastFollowUpPause, followUpPatience = 25 * time.Millisecond, 3 * time.Sec
 // followUp is call for one that follows another at the same node, in one step of an operation.
 func (c *Client) followUp(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
 	ask := func() error { return l.call(ctx, method, params, result, c.dropAfterSilence(l, held, method)) }
-	return c.checked(ctx, l, method, result, func() error { return l.waitOutRate(ctx, ask) })
+	return c.checked(ctx, l, result, func() error { return l.waitOutRate(ctx, ask) })
 }
 
 func isRateLimited(err error) bool {
@@ -41,7 +41,6 @@ func (l *link) waitOutRate(ctx context.Context, call func() error) error {
 		if pause >= time.Until(giveUp) {
 			return err
 		}
-		l.restarts.notePause(pause)
 		select {
 		case <-time.After(pause):
 		case <-l.Done():

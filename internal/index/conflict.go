@@ -85,23 +85,6 @@ func (f *follower) confirmIfKept(ctx context.Context, nodes *client.Client) {
 	}
 }
 
-// checkRefusedNodes looks for a restart in the reasons why no node could be connected to. Nobody can be asked what it has kept.
-func (f *follower) checkRefusedNodes(ctx context.Context, err error) {
-	unproven, ok := errors.AsType[*client.UnprovenRestartError](err)
-	if !ok {
-		return
-	}
-	progress, err := f.db.Progress(ctx)
-	if err != nil || progress.ChainID != unproven.Network.ID {
-		return
-	}
-	if restart := progress.RestartAhead(unproven.Network); restart != nil {
-		if lock, err := f.db.LastLock(ctx); err == nil && lock.Hash != restart.Base.Hash {
-			_ = f.beginConflict(ctx, 0) // It holds even if the database fails, and is saved later.
-		}
-	}
-}
-
 // checkRestart begins a conflict if the network has a restart that has not kept the index's rows. It reports whether there was one to check.
 func (f *follower) checkRestart(ctx context.Context, nodes *client.Client, network *chain.Network, begun chain.Epoch) bool {
 	progress := f.Health().Progress

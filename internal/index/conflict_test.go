@@ -1,7 +1,6 @@
 package index_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -699,56 +698,6 @@ func TestAGapDoesNotHoldUpTheWebhooksFromBeforeIt(t *testing.T) {
 			t.Errorf("it sent %d webhooks, and its status is %+v", len(shop.all())-before, status)
 		}
 	})
-}
-
-// An olderNode is a connection that hides the fields which earlier builds did not send, by giving them other names.
-type olderNode struct{ net.Conn }
-
-func (c olderNode) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
-	for _, field := range []string{`"beginning":`, `"held_back":`, `"may_begin":`} {
-		copy(b, bytes.ReplaceAll(b[:n], []byte(field), []byte(`"something":`)))
-	}
-	return n, err
-}
-
-func TestAnIndexLearnsOfARestartFromAnAbandonedNodeOfAnOlderBuild(t *testing.T) {
-	for name, test := range map[string]struct{ undone, down bool }{
-		"undone": {true, false}, "undone while it was down": {true, true}, "kept": {false, false}, "kept while it was down": {false, true},
-	} {
-		memnet.Run(t, name, func(t *testing.T) {
-			f := newFixture(t, "sqlite", memnet.New())
-			f.node.Finalize()
-			base, paid := f.node.LatestLock(), f.Purchase(0, 1, 100)
-			if f.node.Finalize(paid); !test.undone {
-				base = f.node.LatestLock()
-			}
-			older := func(c *index.Config) {
-				c.Nodes.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-					conn, err := f.memory.DialContext(ctx, network, address)
-					if err != nil {
-						return nil, err
-					}
-					return olderNode{conn}, nil
-				}
-			}
-			s, restart := f.start(older).catchUp(), f.RestartProof(base, 8)
-			if test.down {
-				_ = s.stop()
-			}
-			if err := f.node.LearnBegun(chain.EpochProofs{restart}, f.BeginningOf(restart)); err != nil {
-				t.Fatal(err)
-			}
-			if f.node.SetHealth(false, true); test.down {
-				s = f.start(older)
-			}
-			if time.Sleep(10 * time.Second); test.undone {
-				s.expectConflict(paid)
-			} else if status := get[api.IndexStatus](s, "/v1/status"); status.Conflict || !status.AsOf.Stale {
-				t.Errorf("its status is %+v", status)
-			}
-		})
-	}
 }
 
 func TestAGapBesideADeadNodeHoldsWebhooksOnlyUntilACurrentNodeShowsThatItHasKeptTheRows(t *testing.T) {

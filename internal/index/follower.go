@@ -100,7 +100,6 @@ func (f *follower) run(ctx context.Context) error {
 		config := f.config.Nodes
 		config.OnFollow = f.noteVisit
 		nodes, err = client.Connect(ctx, config)
-		f.checkRefusedNodes(ctx, err)
 		return err
 	})
 	if nodes == nil {

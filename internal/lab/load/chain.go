@@ -122,7 +122,7 @@ func (l *Load) recordEpochs(ctx context.Context, archives []*archive) error {
 	defer cancel()
 	var epochs api.Epochs
 	furthest := slices.MaxFunc(archives, func(a, b *archive) int { return cmp.Compare(a.final, b.final) })
-	if err := api.AskForProofs(0, func(p api.EpochsParams) error { return furthest.conn.Call(ctx, api.MethodEpochs, p, &epochs) }); err != nil {
+	if err := furthest.conn.Call(ctx, api.MethodEpochs, api.EpochsParams{Protocol: chain.LatestProtocol}, &epochs); err != nil {
 		return fmt.Errorf("%s does not give the epochs: %w", furthest.name, err)
 	}
 	l.history.Write(&history.Epochs{Proofs: chain.EpochProofs(epochs.Proofs).Append(nil)})

@@ -61,8 +61,6 @@ type Archives struct {
 	// Restart is the proof of one that went back to the seq 1, and Beginning a certificate of its epoch.
 	Restart   *chain.EpochProof
 	Beginning *chain.Certificate
-	// Lock, if it is set, goes with the restart.
-	Lock *chain.Anchor
 
 	net     *memnet.Net
 	genesis chain.Genesis
@@ -238,7 +236,7 @@ func (a *Archives) answer(node int, call *request) (any, *api.Error) {
 	case call.Method == api.MethodEpochs && a.nodes[node].Load().unbegun:
 		return api.Epochs{HeldBack: []*chain.EpochProof{a.Restart}, MayBegin: true}, nil
 	case call.Method == api.MethodEpochs:
-		return api.Epochs{Proofs: []*chain.EpochProof{a.Restart}, Beginning: a.Beginning, Lock: a.Lock}, nil
+		return api.Epochs{Proofs: []*chain.EpochProof{a.Restart}, Beginning: a.Beginning}, nil
 	case call.Method == api.MethodBlock && call.Params.Number != 0:
 		header := a.Block.Partials[0].Header
 		if !asOf.Stale {

@@ -1,11 +1,11 @@
 // Finding out whether anybody paid a request. The shop does not know the payer, so it has no id to ask for.
 
 import type { Block, Hex, PaymentRequest, ProvenReceipt, Receipt } from "./api.js";
-import type { Client, LevelOptions } from "./client.js";
 import { ClosedError, ConnectionError, RequestExpiredError, RpcError, StaleError, safeToPayAfresh } from "./errors.js";
 import { Follower } from "./follower.js";
 import { parseAddress } from "./money.js";
 import type { Link } from "./nodes.js";
+import type { LevelOptions } from "./options.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS } from "./purchase.js";
 import { paysRequest } from "./request.js";
 import { BRIEFLY_MS, Tour } from "./tour.js";
@@ -13,7 +13,9 @@ import { sleep, within } from "./wait.js";
 
 const GLANCE_MS = 1000;
 
-type Reader = Pick<Client, "wait">;
+interface Reader {
+  wait(id: Hex, options: LevelOptions): Promise<ProvenReceipt>;
+}
 
 export async function awaitRequest(
   client: Reader,

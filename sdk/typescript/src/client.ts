@@ -27,6 +27,7 @@ import { LEVELS, checkLevel, rank } from "./level.js";
 import { parseAddress } from "./money.js";
 import type { Network } from "./network.js";
 import { type Link, Nodes } from "./nodes.js";
+import type { LevelOptions, Options } from "./options.js";
 import { verifyBalance } from "./proof.js";
 import { LONGEST_LIFETIME_MS, checkPayee, checkPayer, encodeTerms, purchaseId, randomSalt } from "./purchase.js";
 import { Pursuit } from "./pursuit.js";
@@ -71,16 +72,6 @@ export interface Order extends Sale {
   payer: string;
   /** How long the purchase may take to execute: 10,000 unless given, and under 60,000. */
   lifetimeMs?: number;
-}
-
-export interface Options {
-  /** Gives up, as in `AbortSignal.timeout(30_000)`. That cannot call back a payment that has been sent. */
-  signal?: AbortSignal;
-}
-
-export interface LevelOptions extends Options {
-  /** The default is final. */
-  level?: Level;
 }
 
 /**

@@ -15,7 +15,7 @@ const PATIENCE_MS = 3000;
 export async function waitOutRate<T>(
   call: () => Promise<T>,
   signal?: AbortSignal,
-  { patienceMs = PATIENCE_MS, onPause = (_ms: number) => {} } = {},
+  patienceMs = PATIENCE_MS,
 ): Promise<T> {
   const giveUp = performance.now() + Math.min(patienceMs, PATIENCE_MS);
   for (let least = LEAST_PAUSE_MS; ; least *= 2) {
@@ -25,7 +25,6 @@ export async function waitOutRate<T>(
       if (!(failure instanceof RpcError && failure.reason === "rate_limited")) throw failure;
       const pause = Math.max(failure.retryAfterMs + 1, least); // The hint was rounded down.
       if (performance.now() + pause >= giveUp) throw failure;
-      onPause(pause);
       await sleep(pause, signal);
     }
   }

@@ -81,7 +81,6 @@ export class Follower {
   /** Follows one node for as long as it serves. The connection is its own, so a slow loop holds up nothing else. */
   async *#visit(): AsyncGenerator<ChainEvent, never> {
     const { nodes, node, signal } = this.tour;
-    void nodes.canvass.begin();
     const shared = this.asks ? (await abortable(nodes.link(node), signal)).connection : undefined;
     const dialing = nodes.dial(node);
     try {
@@ -94,7 +93,6 @@ export class Follower {
       const link = await dialing;
       this.#opened = opened.as_of ?? { seq: 0, stale: false };
       if (!this.params.cursor) {
-        await nodes.canvass.wait(signal);
         if (isLeftBehind(link, this.#opened.seq, this.#opened.stale)) throw new StaleError(); // Its cursor would be on the branch that has ended.
         this.#beginAt(opened.cursor);
       }
@@ -116,7 +114,6 @@ export class Follower {
         if (!(await settlesWithin(next, 2 * this.#patienceMs))) yield* this.#warn();
         const received = await next;
         this.#lookout.arriving(link.connection.arrivingAt);
-        await nodes.canvass.wait(signal);
         const undone = isLeftBehind(link, received.position?.seq ?? 0, received.stale);
         const event = this.#take(undone ? { ...received, conflict: true, stale: true } : received);
         if (!event.stale) this.#refreshLock(node).catch(() => {}); // The stream does not depend on it.

@@ -1,6 +1,5 @@
 import type { Hex, Level, PaymentRequest } from "./api.js";
 import { bytes32, toHex } from "./bytes.js";
-import type { Options } from "./client.js";
 import { ConflictError, ConnectionError, IndexError, MalformedError, ProofError, WrongChainError } from "./errors.js";
 import type {
   DayTotals,
@@ -18,6 +17,7 @@ import type {
   WebhookReplay,
 } from "./index-api.js";
 import { parseAddress } from "./money.js";
+import type { Options } from "./options.js";
 import { formatRequest, paysRequest } from "./request.js";
 import { redact, splitUrl } from "./url.js";
 

@@ -1,6 +1,5 @@
 import { Advisor } from "./advisor.js";
 import type { Anchor, Block, Certificate, EpochProof, Genesis, Hex, Status } from "./api.js";
-import { Canvass } from "./canvass.js";
 import { ChainClock, readDeviceClocks } from "./clock.js";
 import { Connection } from "./connection.js";
 import { followEpochs, followOverruling, isOrdinaryRestartAfter } from "./epochs.js";
@@ -70,8 +69,6 @@ export class Nodes {
   closed = false;
   /** Every status from a current node sets it. */
   readonly clock = new ChainClock();
-  /** It keeps the client from believing validators that have been removed. */
-  readonly canvass = new Canvass(this);
 
   readonly #token: string | undefined;
   #network: Network | undefined;
@@ -165,7 +162,7 @@ export class Nodes {
         const [asked, began] = [readDeviceClocks(), performance.now()];
         return { asked, began, status: await connection.call<Status>("kestrel_status", {}, this.patienceMs) };
       };
-      const askPatiently = () => this.#waitOutRate(askStatus);
+      const askPatiently = () => waitOutRate(askStatus);
       const askLater = (failure: unknown) =>
         failure instanceof RpcError && failure.reason === "rate_limited" && !connection.failure
           ? ifLimited!().then(askPatiently)
@@ -206,18 +203,12 @@ export class Nodes {
     const { connection, network } = link;
     const latest = network.committee;
     const after = latest.restart ? network.committees.at(-2)!.epoch : latest.epoch;
-    type Answer = { proofs: EpochProof[]; beginning?: Certificate; lock?: Anchor };
-    const ask = (params: object) =>
-      this.#waitOutRate(() => connection.call<Answer>("kestrel_epochs", params, this.patienceMs));
-    const { proofs, beginning, lock } = await ask({ after, protocol: LATEST_PROTOCOL }).catch((error: unknown) => {
-      // A node of an earlier build refuses that parameter.
-      if (error instanceof RpcError && error.reason === "invalid_params") return ask({ after });
-      throw error;
-    });
+    type Answer = { proofs: EpochProof[]; beginning?: Certificate };
+    const ask = () => connection.call<Answer>("kestrel_epochs", { after, protocol: LATEST_PROTOCOL }, this.patienceMs);
+    const { proofs, beginning } = await waitOutRate(ask);
     link.compared = latest;
     if (proofs.some((proof) => isOrdinaryRestartAfter(proof, latest.epoch))) await this.#gatherLocks(link);
-    // A node of an earlier build gives only its latest lock.
-    const check = (next: Network) => checkBegun(next, beginning ?? lock?.certificate);
+    const check = (next: Network) => checkBegun(next, beginning);
     if (!followOverruling(network, proofs, check)) followEpochs(network, proofs, check);
   }
 
@@ -236,14 +227,9 @@ export class Nodes {
         const taking = takeLock();
         if (await settlesWithin(taking, this.patienceMs / 3)) await taking;
       };
-      await this.#waitOutRate(ask, (this.patienceMs * 4) / 3);
+      await waitOutRate(ask, undefined, (this.patienceMs * 4) / 3);
     });
     await Promise.allSettled(asking);
-  }
-
-  /** Keeps a round of the canvass open meanwhile. */
-  #waitOutRate<T>(call: () => Promise<T>, patienceMs = Infinity): Promise<T> {
-    return waitOutRate(call, undefined, { patienceMs, onPause: (ms) => this.canvass.notePause(ms) });
   }
 
   /** It is known once a node has answered. */

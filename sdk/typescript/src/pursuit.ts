@@ -121,14 +121,10 @@ export class Pursuit {
     return ours !== undefined && (ours.amount !== amount || ours.reference !== reference);
   }
 
-  /**
-   * Is `#step`, but says nothing irrevocable until the client's other nodes have had their say about restarts.
-   * A tap does not wait for that, and gets a locked receipt as a provisional one meanwhile.
-   */
+  /** Is `#step`, but drops its result if the client has learned of a restart meanwhile. */
   async #confirmedStep(level: Level): Promise<ProvenReceipt | Revocation | undefined> {
     const { nodes, signal } = this.tour;
     signal?.throwIfAborted();
-    void nodes.canvass.begin();
     let step: ProvenReceipt | Revocation | undefined;
     let failure: { cause: unknown } | undefined;
     try {
@@ -138,11 +134,6 @@ export class Pursuit {
     }
     if (step?.level === "revoked") return step;
     const expired = failure?.cause instanceof ExpiredError;
-    if (level === "provisional" && step?.level === "locked" && nodes.canvass.begin()) {
-      step.level = "provisional";
-    } else if (expired || (step && step.level !== "provisional")) {
-      await nodes.canvass.wait(signal);
-    }
     const restart = nodes.lastRestart;
     if (this.#restart !== restart) {
       const revoked = await this.#forgetUndone();

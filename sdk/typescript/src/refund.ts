@@ -2,7 +2,6 @@
 
 import type { Amount, Hex, Level, ProvenReceipt, Purchase } from "./api.js";
 import { millionths, toHex, u64 } from "./bytes.js";
-import type { Client, LevelOptions } from "./client.js";
 import {
   DeclinedError,
   ExpiredError,
@@ -20,6 +19,8 @@ import type { IndexStatus, IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
 import { checkLevel, rank } from "./level.js";
 import { formatAmount } from "./money.js";
+import type { Network } from "./network.js";
+import type { LevelOptions, Options } from "./options.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS, encodeReference, isPurchaseId, lastSlot, purchaseId } from "./purchase.js";
 import { type Signer, addressOf } from "./signer.js";
 import { isTransferId, transferId } from "./transfer.js";
@@ -42,7 +43,12 @@ export type Refund =
   | { payment: Hex; all: true; amount?: undefined; reference?: string };
 
 /** What a refunder needs of a client. `confirm` is `wait`, but gives up once the nodes in reach have pruned the payment. */
-type Chain = Pick<Client, "network" | "time" | "pay"> & { confirm(id: Hex, level: Level): Promise<ProvenReceipt> };
+interface Chain {
+  network: Network;
+  time(options: Options): Promise<number>;
+  pay(key: Signer, purchase: Purchase, options: LevelOptions): Promise<ProvenReceipt>;
+  confirm(id: Hex, level: Level): Promise<ProvenReceipt>;
+}
 
 /** One payment's refunds by their ids. All are locked or final, and paid or declined. */
 type Settled = Map<Hex, IndexedPayment>;

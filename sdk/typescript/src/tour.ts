@@ -1,7 +1,6 @@
 import type { Anchor, AsOf, Block, Header, Hex, Status } from "./api.js";
 import type { Room } from "./backlog.js";
 import { bytes32 } from "./bytes.js";
-import { needsCanvass } from "./canvass.js";
 import { ClosedError, InDoubtError, ProofError, RpcError, StaleError } from "./errors.js";
 import { waitOutRate } from "./follow-up.js";
 import type { Committee } from "./network.js";
@@ -70,13 +69,13 @@ export class Tour {
 
   /** Makes one call, which the node may hold for so long, and learns the epochs that it takes to verify the answer. */
   call<T>(link: Link, method: string, params: object, heldMs = 0): Promise<T> {
-    return this.#checked(link, method, params, () => this.#ask<T>(link, method, params, heldMs));
+    return this.#checked(link, method, () => this.#ask<T>(link, method, params, heldMs));
   }
 
   /** Is `call` for one that follows another at the same node, in one step of an operation. Only a refused call is repeated. */
   followUp<T>(link: Link, method: string, params: object, heldMs = 0): Promise<T> {
     const ask = () => this.#ask<T>(link, method, params, heldMs);
-    return this.#checked(link, method, params, () => waitOutRate(ask, this.signal));
+    return this.#checked(link, method, () => waitOutRate(ask, this.signal));
   }
 
   #ask<T>(link: Link, method: string, params: object, heldMs: number): Promise<T> {
@@ -84,11 +83,9 @@ export class Tour {
   }
 
   /** Holds the answer against all that the client knows, or can learn, of epochs and restarts. */
-  async #checked<T>(link: Link, method: string, params: object, asking: () => Promise<T>): Promise<T> {
+  async #checked<T>(link: Link, method: string, asking: () => Promise<T>): Promise<T> {
     this.signal?.throwIfAborted();
-    const round = needsCanvass(method, params) ? this.nodes.canvass.begin() : undefined;
     const answer = await asking();
-    if (round) await abortable(round, this.signal);
     if (method === "kestrel_status") link.lane = (answer as Status).lane;
     if (epochNeededFor(answer) > link.network.committee.epoch) {
       await abortable(this.nodes.reachEpochOf(link, answer), this.signal);

@@ -204,31 +204,17 @@ test("follow yields nothing from a node that has gone on without a restart that 
   await expect(client.follow(), "heartbeat stale");
 });
 
-test("a client that does not follow also hears of a restart from its other node", async (t) => {
-  const client = await connect(
-    t,
-    { kestrel_balance: () => ({ balance: "5", as_of }), kestrel_block: () => ({}) },
-    {
-      kestrel_status: () => ({ lane: 1, epoch: 2, as_of }),
-      kestrel_epochs: () => ({ proofs: [vectors.epochs.restart.proof], beginning: vectors.epochs.beginning }),
-      kestrel_balance: () => ({ balance: "7", as_of }),
-    },
-  );
-  assert.equal(String((await client.balance(payer.address)).balance), "7");
-  assert.ok(client.network.lastRestart);
-});
-
 test("a client takes no restart that nothing shows to have begun", async (t) => {
   const { restart, beginning } = vectors.epochs;
   for (const shown of [undefined, restart.proof.certificate, { ...beginning, seq: beginning.seq + 1 }]) {
     const client = await connect(
       t,
-      { kestrel_balance: () => ({ balance: "5", as_of }), kestrel_block: () => ({}) },
       {
         kestrel_status: () => ({ lane: 1, epoch: 2, as_of }),
         kestrel_epochs: () => ({ proofs: [restart.proof], beginning: shown }),
         kestrel_balance: () => ({ balance: "7", as_of }),
       },
+      { kestrel_balance: () => ({ balance: "5", as_of }), kestrel_block: () => ({}) },
     );
     assert.equal(String((await client.balance(payer.address)).balance), "5");
     assert.equal(client.network.lastRestart, undefined);
@@ -240,41 +226,30 @@ test("in version 2 only a restart's own votes show that it has begun", async (t)
   for (const shown of [beginning, vectors.epochs.beginning]) {
     const client = await connect(
       t,
-      { kestrel_balance: () => ({ balance: "5", as_of }), kestrel_block: () => ({}) },
       {
         kestrel_status: () => ({ lane: 1, epoch: 2, as_of }),
         kestrel_epochs: () => ({ proofs: [restart], beginning: shown }),
         kestrel_balance: () => ({ balance: "7", as_of }),
       },
+      { kestrel_balance: () => ({ balance: "5", as_of }), kestrel_block: () => ({}) },
     );
     assert.equal(String((await client.balance(payer.address)).balance), shown === beginning ? "7" : "5");
   }
 });
 
-test("a client claims its version of the protocol, unless the node does not know the parameter", async (t) => {
+test("a client claims its version of the protocol", async (t) => {
   const { restart, beginning } = vectors.epochs;
   const claims: unknown[] = [];
   const client = await connect(t, {
     kestrel_status: () => ({ lane: 1, epoch: 2, as_of }),
     kestrel_epochs: ({ protocol }) => {
       claims.push(protocol);
-      if (protocol) throw { code: -32602, message: "unknown name", data: { reason: "invalid_params", retry: "never" } };
       return { proofs: [restart.proof], beginning };
     },
     kestrel_block: () => ({}),
   });
   assert.ok(client.network.lastRestart);
-  assert.deepEqual(claims.slice(0, 2), [2, undefined]);
-});
-
-test("a client takes a restart from a node of an earlier build, by its latest lock", async (t) => {
-  const { restart, beginning } = vectors.epochs;
-  const client = await connect(t, {
-    kestrel_status: () => ({ lane: 1, epoch: 2, as_of }),
-    kestrel_epochs: () => ({ proofs: [restart.proof], lock: { headers: [], certificate: beginning } }),
-    kestrel_block: () => ({}),
-  });
-  assert.ok(client.network.lastRestart);
+  assert.deepEqual(claims, [2]);
 });
 
 test("a loop that stalls holds only a few megabytes of events", async (t) => {

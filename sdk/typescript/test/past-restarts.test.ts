@@ -4,12 +4,11 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import type { Hex } from "../src/api.js";
 import { bytes32 } from "../src/bytes.js";
-import { Canvass } from "../src/canvass.js";
 import { followEpochs } from "../src/epochs.js";
 import { InDoubtError, UndecidedError } from "../src/errors.js";
 import { Client } from "../src/index.js";
 import { type Committee, Network } from "../src/network.js";
-import { type Link, type Nodes, isLeftBehind } from "../src/nodes.js";
+import { type Link, isLeftBehind } from "../src/nodes.js";
 import { climb } from "../src/proof.js";
 import { accepted, as_of, connectWithoutHedging, finalBlock, refusal, settled } from "./scripted.js";
 import { payer, purchase, vectors } from "./vectors.js";
@@ -24,14 +23,6 @@ function enter(network: Network, epoch: number, baseSeq: number, how: Partial<Co
   ];
   return network;
 }
-
-test("a round ends within its grace, however patient the client is", async (t) => {
-  const clock = new Virtual(t);
-  const silent = { count: 2, urls: ["a", "b"], patienceMs: 12_000, link: () => new Promise(() => {}) };
-  const canvass = new Canvass(silent as unknown as Nodes);
-  await clock.until(canvass.wait(undefined));
-  assert.ok(clock.now < 2100, `it took ${clock.now} ms`);
-});
 
 test("a node is left behind if the operators have ended its restart", () => {
   const restart = { epoch: 8, after: as_of, act: "0x08" };
@@ -140,25 +131,10 @@ async function besideARestart(
   return { clock, client, balance: async () => (await clock.until(client.balance(payer.address))).balance };
 }
 
-for (const refused of ["kestrel_network", "kestrel_status", "kestrel_epochs"]) {
-  test(`a spent rate does not hide a restart, if it refuses ${refused}`, async (t) => {
-    const { balance } = await besideARestart(t, (node, method, now) => node === 1 && method === refused && now < 1500);
-    assert.equal(await balance(), "1");
-  });
-}
-
 test("a spent rate does not hide the lock that disproves a restart", async (t) => {
-  const limits = (_: number, method: string, now: number) => method === "kestrel_block" && now < 800;
+  // The first refusal sends the client to the other node.
+  const limits = (_: number, method: string, now: number) =>
+    (method === "kestrel_balance" && now < 500) || (method === "kestrel_block" && now < 1600);
   const { client, balance } = await besideARestart(t, limits, finalBlock(2 * purchase(0).expiry));
   assert.deepEqual([await balance(), client.network.lastRestart], ["0", undefined]);
-});
-
-test("a node that is always busy holds only a client's first answer", async (t) => {
-  const { clock, balance } = await besideARestart(t, (node) => node === 1);
-  for (let call = 0; call < 50; call++) {
-    const began = clock.now;
-    await balance();
-    assert.ok(clock.now - began <= (call === 0 ? 4100 : 100), `call ${call} took ${clock.now - began} ms`);
-    await clock.until(new Promise((resolve) => setTimeout(resolve, 400)));
-  }
 });
