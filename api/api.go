@@ -13,7 +13,7 @@ import (
 
 // The methods.
 const (
-	MethodNetwork     = "kestrel_network"     // no parameters → Network
+	MethodNetwork     = "kestrel_network"     // NetworkParams → Network
 	MethodStatus      = "kestrel_status"      // no parameters → Status
 	MethodSend        = "kestrel_send"        // SendParams → Payment
 	MethodPayment     = "kestrel_payment"     // PaymentParams → Payment
@@ -26,6 +26,7 @@ const (
 	MethodConsent     = "kestrel_consent"     // ConsentParams → Consent
 	MethodWithdraw    = "kestrel_withdraw"    // WithdrawParams → Withdrawn
 	MethodRestart     = "kestrel_restart"     // RestartParams → Epochs
+	MethodEnd         = "kestrel_end"         // EndParams → Epochs
 	MethodSubscribe   = "kestrel_subscribe"   // SubscribeParams → Subscription; WebSocket only
 	MethodUnsubscribe = "kestrel_unsubscribe" // UnsubscribeParams → true
 	// MethodDiscover describes all of these, as OpenRPC specifies.
@@ -42,6 +43,13 @@ type AsOf struct {
 	chain.Position
 	// Stale is set when the node has reason to think that the chain has moved on without it.
 	Stale bool `json:"stale"`
+}
+
+// NetworkParams asks which chain a node serves.
+type NetworkParams struct {
+	// Successor says that the caller looks at the genesis's parent. A client that does not would take a
+	// successor for the chain that it knew, and miss the loss. Set it only after CodeSuccessor.
+	Successor bool `json:"successor,omitzero"`
 }
 
 // Network describes the chain that a node serves.
@@ -83,6 +91,9 @@ type Status struct {
 	Oldest uint64 `json:"oldest"`
 	// Fork is set if the node has halted, to the seq at which it holds two conflicting certificates.
 	Fork uint64 `json:"fork,omitzero"`
+	// Ended says that the operators have ended the chain. Successor is the id of the one that goes on from it, once the node knows that.
+	Ended     bool       `json:"ended,omitzero"`
+	Successor chain.Hash `json:"successor,omitzero"`
 	// Epoch is the latest that the node knows of. Restart is set if the operators have ever restarted the chain.
 	Epoch   chain.Epoch `json:"epoch"`
 	Restart *Restart    `json:"restart,omitempty"`
@@ -128,6 +139,8 @@ type PaymentParams struct {
 	Cursor Cursor `json:"cursor,omitempty"`
 	// WhileStale lets the wait go on although the node is stale. It is for a client that has no current node to ask.
 	WhileStale bool `json:"while_stale,omitzero"`
+	// AfterEnd asks a node of an ended chain, which otherwise answers CodeEnded, what the successor has kept.
+	AfterEnd bool `json:"after_end,omitzero"`
 }
 
 // A State is what a node knows of a purchase.

@@ -36,6 +36,10 @@ type Epochs struct {
 	Validators []chain.Seat   `json:"validators"`
 	// Proofs lead there from the epoch that was asked about. After a restart they start from the genesis.
 	Proofs []*chain.EpochProof `json:"proofs"`
+	// End is set if the operators have ended the chain, and Successor once the node knows which goes on from it.
+	// See [chain.Network.VerifyEnd] and [chain.Network.VerifySuccessor].
+	End       *chain.EndProof `json:"end,omitempty"`
+	Successor *chain.Genesis  `json:"successor,omitempty"`
 	// Beginning is a certificate of the last of those epochs, if a restart began it. Anyone can copy a restart that is held back, so take none without.
 	Beginning *chain.Certificate `json:"beginning,omitempty"`
 	// HeldBack lead from the genesis to a restart that has not begun, which Proofs then leave out. Only those who restart the chain need them.
@@ -132,4 +136,12 @@ type Restart struct {
 	After chain.Position `json:"after"`
 	// Act is the digest of its act.
 	Act chain.Hash `json:"act"`
+}
+
+// EndParams tells a node that the operators have ended the chain. It has one of the two. Anyone may send it.
+type EndParams struct {
+	// End is an encoded [chain.EndProof].
+	End chain.Bytes `json:"end,omitempty"`
+	// Genesis is the JSON text of the successor's signed [chain.Genesis], which holds the end too.
+	Genesis chain.Bytes `json:"genesis,omitempty"`
 }

@@ -47,6 +47,14 @@ const (
 	CodeFalseEpoch
 )
 
+// The chain is not the one that the client takes it for.
+const (
+	// CodeEnded means that the operators have ended the chain. MethodEpochs has the proof, and the successor once there is one.
+	CodeEnded Code = iota + 1201
+	// CodeSuccessor answers MethodNetwork at a chain that has a parent, unless NetworkParams.Successor is set.
+	CodeSuccessor
+)
+
 // The node cannot serve the request now.
 const (
 	CodeOverloaded Code = iota + 2001
@@ -115,6 +123,8 @@ var Kinds = map[Code]Kind{
 	CodeActTooLate:           {"act_too_late", RetryNever},
 	CodeActNotAllowed:        {"act_not_allowed", RetryNever},
 	CodeFalseEpoch:           {"false_epoch", RetryNever},
+	CodeEnded:                {"chain_ended", RetryNever},
+	CodeSuccessor:            {"successor_chain", RetryNever},
 	CodeOverloaded:           {"overloaded", RetryLater},
 	CodeCutOff:               {"cut_off", RetryElsewhere},
 	CodeOutcomeUnknown:       {"outcome_unknown", RetryElsewhere},

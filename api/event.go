@@ -25,6 +25,8 @@ type SubscribeParams struct {
 	// Quiet leaves out the partial blocks without receipts for this subscription, and most
 	// locks and finals that cover none. A heartbeat comes after a second's silence.
 	Quiet bool `json:"quiet,omitzero"`
+	// AfterEnd asks a node of an ended chain, which otherwise answers CodeEnded, for the events up to the successor's base.
+	AfterEnd bool `json:"after_end,omitzero"`
 }
 
 // A Share is one of Of disjoint parts of all payees, for a processor that splits its shops among workers.

@@ -91,6 +91,8 @@ var changeKinds = []changeKind{
 	{5, "operators", (*SetOperators)(nil)},
 	{6, "validators", (*SetValidators)(nil)},
 	{7, "restart", (*Restart)(nil)},
+	{8, "end", (*End)(nil)},
+	{9, "successor", (*Succeed)(nil)},
 }
 
 func (a *Act) kind() changeKind {

@@ -447,16 +447,14 @@ func (c *Restart) Describe(string) string {
 
 // Append implements Change.
 func (c *Restart) Append(b []byte) []byte {
-	b = be.AppendUint64(be.AppendUint64(c.NewEpoch.Append(b), c.After.Seq), c.After.Block)
-	b = be.AppendUint64(append(append(b, c.After.Part), c.After.Hash[:]...), uint64(c.Term))
+	b = be.AppendUint64(c.After.append(c.NewEpoch.Append(b)), uint64(c.Term))
 	return AppendBool(append(c.Certified.Append(b), c.Submitter[:]...), c.AcceptLoss)
 }
 
 // Read implements Change.
 func (c *Restart) Read(d *Decoder) {
 	c.NewEpoch.Read(d)
-	c.After.Seq, c.After.Block, c.After.Part = d.Uint64(), d.Uint64(), d.Uint8()
-	d.Fill(c.After.Hash[:])
+	c.After.read(d)
 	c.Term = ReadTerm(d)
 	c.Certified.Read(d)
 	d.Fill(c.Submitter[:])

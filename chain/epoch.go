@@ -157,10 +157,7 @@ func (p *EpochProof) base() *Header { return &p.Headers[len(p.Headers)-1] }
 
 // Append appends the proof.
 func (p *EpochProof) Append(b []byte) []byte {
-	b = AppendCount(p.Act.Append(b), len(p.Succession))
-	for _, act := range p.Succession {
-		b = act.Append(b)
-	}
+	b = appendSuccession(p.Act.Append(b), p.Succession)
 	b = be.AppendUint32(be.AppendUint32(append(b, byte(p.Lane)), uint32(p.Expiry)), p.Index)
 	b = AppendCount(b, len(p.Path))
 	for i := range p.Path {
@@ -675,7 +672,7 @@ func (n *Network) checkBase(p *EpochProof) (seats []Seat, err error) {
 
 // endingWith returns the network of the same genesis that has these committees.
 func (n *Network) endingWith(committees []*Committee) *Network {
-	next := &Network{Genesis: n.Genesis, ID: n.ID, Committee: committees[len(committees)-1], committees: committees}
+	next := &Network{Genesis: n.Genesis, ID: n.ID, Committee: committees[len(committees)-1], Successor: n.Successor, committees: committees}
 	for _, seat := range next.Seats {
 		next.Validators = append(next.Validators, seat.Key)
 	}

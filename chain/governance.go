@@ -193,10 +193,7 @@ func (g *Governance) Hash() Hash { return TagGovernance.Sum(g.Append(nil)) }
 
 // Append appends the state.
 func (g *Governance) Append(b []byte) []byte {
-	b = AppendCount(appendKeys(b, g.Operators), len(g.Succession))
-	for _, act := range g.Succession {
-		b = act.Append(b)
-	}
+	b = appendSuccession(appendKeys(b, g.Operators), g.Succession)
 	b = be.AppendUint32(be.AppendUint64(be.AppendUint64(b, uint64(g.Supply)), uint64(g.Reserve)), g.FreeAccountsPerDay)
 	b = AppendCount(b, len(g.Issuers))
 	for _, issuer := range g.Issuers {
@@ -226,6 +223,14 @@ func (g *Governance) Read(d *Decoder) {
 		v.TookEffect = d.Bool()
 		g.Versions = append(g.Versions, v)
 	}
+}
+
+func appendSuccession(b []byte, succession []*Act) []byte {
+	b = AppendCount(b, len(succession))
+	for _, act := range succession {
+		b = act.Append(b)
+	}
+	return b
 }
 
 // readSuccession stops at an act of another kind. Strangers can send proofs of epochs,

@@ -16,6 +16,15 @@ type Position struct {
 	Hash  Hash   `json:"hash"`
 }
 
+func (p *Position) append(b []byte) []byte {
+	return append(append(be.AppendUint64(be.AppendUint64(b, p.Seq), p.Block), p.Part), p.Hash[:]...)
+}
+
+func (p *Position) read(d *Decoder) {
+	p.Seq, p.Block, p.Part = d.Uint64(), d.Uint64(), d.Uint8()
+	d.Fill(p.Hash[:])
+}
+
 // A Header is the signed summary of a partial block.
 type Header struct {
 	// Seq counts partial blocks since genesis, which is 0.

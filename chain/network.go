@@ -27,6 +27,8 @@ type Genesis struct {
 	Reserve            Amount      `json:"reserve"`
 	FreeAccountsPerDay uint32      `json:"free_accounts_per_day"`
 	Operators          []PublicKey `json:"operators,omitempty"`
+	// Parent is set in a successor. Its opening accounts are then the parent's, and Supply is that of the ledger which it takes over.
+	Parent *ParentChain `json:"parent,omitempty"`
 }
 
 // WithFile returns the genesis whose file of opening accounts has this SHA-256.
@@ -51,6 +53,8 @@ type Network struct {
 	// Committee is that of the latest epoch, and Validators has its keys, by seat. Genesis.Validators has those of epoch 0.
 	*Committee
 	Validators []PublicKey
+	// Successor is set once the chain is known to have one: see [Network.SucceededBy].
+	Successor *Network
 
 	committees []*Committee
 }
@@ -86,6 +90,12 @@ func NewNetwork(g Genesis) (*Network, error) {
 	b = be.AppendUint64(be.AppendUint64(b, g.Accounts), uint64(g.Supply))
 	b = append(append(append(b, g.AccountsHash[:]...), byte(len(g.Currency))), g.Currency...)
 	b = appendKeys(be.AppendUint32(be.AppendUint64(b, uint64(g.Reserve)), g.FreeAccountsPerDay), g.Operators)
+	if g.Parent != nil {
+		var err error
+		if b, err = g.Parent.appendIdentity(b); err != nil {
+			return nil, err
+		}
+	}
 	n := &Network{Genesis: g, ID: TagGenesis.Sum(b)}
 	first.Base = n.Origin().Header
 	first.prepare(nil)
@@ -118,9 +128,12 @@ func (n *Network) VerifyHeader(h *Header) error {
 }
 
 // VerifyCertificate checks that a majority of distinct validators of the ballot's epoch signed it, and that it lies within that epoch.
-// If it has no votes, it must name the base of a restart.
+// If it has no votes, it must name the base of a restart, or that of the successor.
 func (n *Network) VerifyCertificate(c *Certificate) error {
 	if c.ByRestart() {
+		if n.Successor != nil && c.Ballot == n.Successor.Parent.Base.Ballot() {
+			return nil
+		}
 		if restart := n.restartAfter(c.Hash); restart == nil || c.Ballot != restart.Base.Ballot() {
 			return fmt.Errorf("%w: partial block %d has no votes, and no known restart keeps it", ErrEpoch, c.Seq)
 		}

@@ -47,6 +47,7 @@ var parameters = map[string]string{
 	"act":          "The restart's encoded act, with its approvals.",
 	"appointments": "The encoded acts that appointed its operators, if the node has not seen them.",
 	"signature":    "The submitter's withdrawal, as docs/protocol.md defines it.",
+	"after_end":    "Ask a node of an ended chain about the history that the successor has kept.",
 	"after":        "The latest epoch that you have verified.",
 	"history":      "Also say which old blocks the node holds.",
 	"kept":         "The seq of a partial block, to be shown that the next forced restart has kept it.",

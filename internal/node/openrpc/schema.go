@@ -63,6 +63,12 @@ func (s schemas) of(t reflect.Type) object {
 		return s.of(t.Elem())
 	case t == reflect.TypeFor[chain.Act]():
 		return s.name(t, s.ofStruct(reflect.TypeFor[chain.ActJSON]()))
+	case t == reflect.TypeFor[chain.ParentChain](): // Its genesis may have a parent in turn.
+		if _, begun := s[t.Name()]; !begun {
+			s[t.Name()] = nil
+			s[t.Name()] = s.ofStruct(t)
+		}
+		return s.name(t, s[t.Name()])
 	case texts[t] != nil:
 		return s.name(t, texts[t])
 	case t.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
