@@ -126,7 +126,7 @@ func TestGoEthereumsClientPays(t *testing.T) {
 		}
 	}
 
-	n.refused(there, tx, "nonce too low")
+	must(0, there.SendTransaction(ctx, tx))
 	n.refused(there, n.sign(key, 0, payee, 1), "nonce too low")
 	n.refused(here, n.sign(key, 2, payee, 1), "nonce too high")
 	n.refused(there, n.sign(key, 1, payee, 8*chain.Unit), "insufficient funds for gas * price + value")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -33,6 +34,7 @@ func (s *Service) transactionCount(ctx context.Context, args arguments) (any, er
 		for s.outbox.taken(turn{account.Address, account.Nonce}) {
 			account.Nonce++
 		}
+		s.quoted.Add(turn{account.Address, account.Nonce}, time.Now())
 	}
 	return hexutil.Uint64(account.Nonce), err
 }

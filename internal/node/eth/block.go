@@ -59,7 +59,7 @@ func blockOf(frame *chain.Frame) *block {
 
 // ofBlock makes a method whose first argument names a block. It answers null if there is no such block.
 func ofBlock(serve func(*Service, *block, arguments) (any, error)) Method {
-	return Method{Cost: frameCost, serve: func(s *Service, ctx context.Context, args arguments) (any, error) {
+	return Method{Cost: frameCost, sized: true, serve: func(s *Service, ctx context.Context, args arguments) (any, error) {
 		var t tag
 		if err := args.into(1, &t); err != nil {
 			return nil, err
@@ -80,6 +80,7 @@ func (s *Service) withBlock(ctx context.Context, turns semaphore, header *chain.
 		}
 		defer turns.give()
 	}
+	meter(ctx, int(header.Count)/paymentsPerCall)
 	b, err := s.load(header)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -30,6 +31,8 @@ const (
 	LongestCall = 30 * time.Second
 	// mostAliases is about an hour of blocks.
 	mostAliases = 1 << 15
+	// mostQuoted is far more nonces than are asked for within nonceCache.
+	mostQuoted = 1 << 13
 	// No method reads more than mostArguments.
 	mostArguments = 4
 )
@@ -50,6 +53,11 @@ type Config struct {
 type Service struct {
 	Config
 	outbox *outbox
+	// lastCurrent is how long after started the node was last seen to be current.
+	started     time.Time
+	lastCurrent atomic.Int64
+	// quoted says when a turn was last given out as the pending nonce.
+	quoted *lru.Cache[turn, time.Time]
 	// aliases leads from the hash that go-ethereum's client computes for a header to its block.
 	aliases *lru.Cache[common.Hash, chain.Position]
 	// These are for reading an account far back, for a whole block, and for one transfer in it.
@@ -62,7 +70,7 @@ type Service struct {
 // New returns a service, which needs Run.
 func New(config Config) *Service {
 	return &Service{
-		Config: config, outbox: newOutbox(),
+		Config: config, outbox: newOutbox(), started: time.Now(), quoted: lru.NewCache[turn, time.Time](mostQuoted),
 		aliases: lru.NewCache[common.Hash, chain.Position](mostAliases),
 		undoing: make(semaphore, 1), listing: quarterOfTheProcessors(), picking: quarterOfTheProcessors(), recovering: quarterOfTheProcessors(),
 	}
@@ -90,6 +98,9 @@ const (
 // ErrBusy answers a call for which the node has no room.
 var ErrBusy = &Error{Code: codeLimit, Message: "this node is serving too many calls; try again"}
 
+// Limited words a refusal by one of the node's limits so that libraries try again.
+func Limited(message string) *Error { return &Error{Code: codeLimit, Message: message} }
+
 // ErrStale answers a call that needs a current node.
 var ErrStale = &Error{Code: codeUnavailable, Message: "this node is not current; ask another"}
 
@@ -99,7 +110,11 @@ func (s *Service) Call(ctx context.Context, method string, params []byte) (any, 
 	if len(params) > 0 && json.Unmarshal(params, &args) != nil {
 		return nil, &Error{Code: codeInvalidParams, Message: "non-array args"}
 	}
-	result, err := Methods[method].serve(s, ctx, slices.DeleteFunc(args[:], func(arg json.RawMessage) bool { return arg == nil }))
+	given := slices.DeleteFunc(args[:], func(arg json.RawMessage) bool { return arg == nil })
+	result, err := Methods[method].serve(s, ctx, given)
+	for errors.Is(err, ErrStale) && s.OutlastHalt(ctx) {
+		result, err = Methods[method].serve(s, ctx, given)
+	}
 	// The call may have waited, and have read that lock. A send's answer must stand, and rests on lookUp.
 	if !Methods[method].Early && !strings.HasPrefix(method, "eth_send") && s.LockInDoubt() {
 		return nil, ErrStale
@@ -150,31 +165,4 @@ func (s *Service) await(ctx context.Context, patience time.Duration, condition f
 			return false
 		}
 	}
-}
-
-// fresh fails unless the node is current, or soon becomes so: Ethereum's answers have no way to say "stale".
-func (s *Service) fresh(ctx context.Context) error {
-	if !s.await(ctx, briefWait, s.current) {
-		return ErrStale
-	}
-	return nil
-}
-
-// search calls look, which reports whether it has found what it wants in the chain. What is there needs no current node,
-// but a "no" does. So search fails unless the node was current before its last look began.
-func (s *Service) search(ctx context.Context, look func() (found bool)) error {
-	wasCurrent := s.current()
-	if look() || wasCurrent && s.current() {
-		return nil
-	}
-	err := s.fresh(ctx)
-	if err == nil {
-		look()
-	}
-	return err
-}
-
-func (s *Service) current() bool {
-	_, current := s.Health()
-	return current
 }

@@ -3,7 +3,6 @@ package eth
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -65,6 +64,14 @@ func expect(t *testing.T, got, part string) {
 	}
 }
 
+// expectSent sends a transfer, and wants its hash for an answer.
+func (f *fixture) expectSent(t *testing.T, transfer *chain.Transfer) {
+	t.Helper()
+	if got := f.ask("eth_sendRawTransaction", transfer.Raw); got != `"`+transfer.Hash.String()+`"` {
+		t.Errorf("got %s, want the hash", got)
+	}
+}
+
 func TestOnlyPendingShowsWhatCanBeRevoked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, payee := newFixture(), chaintest.EthereumAddress(1)
@@ -109,7 +116,7 @@ func TestTransfersReachTheLaneInOrderAndAgainIfDropped(t *testing.T) {
 			synctest.Wait()
 		}
 		expect(t, f.ask("eth_getTransactionCount", chaintest.EthereumAddress(0), "pending"), `"0x3"`)
-		expect(t, f.ask("eth_sendRawTransaction", f.network.Transfer(0, 1, 1, 1).Transfer.Raw), "already known")
+		f.expectSent(t, f.network.Transfer(0, 1, 1, 1).Transfer)
 
 		// The block of their last slot has only the first.
 		f.node.LockAt(f.node.ProposeTransfers(true, <-f.submitted).Header.Seq)
@@ -191,9 +198,7 @@ func TestATransferThatWasSeenOnlyProvisionallyIsSentAgainIfRevoked(t *testing.T)
 			time.AfterFunc(time.Millisecond, func() { answer <- f.ask("eth_sendRawTransaction", transfer.Transfer.Raw) })
 			time.Sleep(executesAfter)
 			f.node.ProposeTransfers(false, transfer)
-			if got := <-answer; !strings.Contains(got, "already known") {
-				expect(t, got, `"`+transfer.Transfer.Hash.String())
-			}
+			expect(t, <-answer, `"`+transfer.Transfer.Hash.String())
 			before := len(f.submitted)
 			f.node.Fork(1)
 			for range 3 {
@@ -332,7 +337,7 @@ func TestATransferThatIsCalledKnownIsKeptForAnotherMinute(t *testing.T) {
 		transfer := f.network.Transfer(0, 0, 1, 1).Transfer
 		expect(t, f.ask("eth_sendRawTransaction", transfer.Raw), transfer.Hash.String())
 		time.Sleep(resendFor - 3*time.Second)
-		expect(t, f.ask("eth_sendRawTransaction", transfer.Raw), "already known")
+		f.expectSent(t, transfer)
 		time.Sleep(resendFor - 3*time.Second)
 		expect(t, f.ask("eth_getTransactionByHash", transfer.Hash), `"blockHash":null`)
 		time.Sleep(4 * time.Second)
@@ -374,7 +379,7 @@ func TestATransferThatTheLaneNowRefusesIsNotCalledKnown(t *testing.T) {
 		// While the node sends it, it neither refuses it nor offers its nonce, and the repeats do not prolong that.
 		for range 3 {
 			time.Sleep(resendFor/3 - time.Second)
-			expect(t, f.ask("eth_sendRawTransaction", transfer.Raw), "outcome unknown")
+			f.expectSent(t, transfer)
 			expect(t, f.ask("eth_getTransactionCount", chaintest.EthereumAddress(0), "pending"), `"0x1"`)
 		}
 		time.Sleep(6 * time.Second)
@@ -416,7 +421,7 @@ func TestARefusedRepeatDoesNotEndTheResends(t *testing.T) {
 				drop()
 				ctx, cancel := context.WithTimeout(t.Context(), patience)
 				defer cancel()
-				if _, err := f.send(ctx, transfer.Raw); err == nil || errors.Is(err, errAlreadyKnown) {
+				if _, err := f.send(ctx, transfer.Raw); err != nil {
 					t.Fatalf("%v: the repeat got %v", code, err)
 				}
 				refusing.Store(false)
@@ -435,7 +440,7 @@ func TestARefusedRepeatDoesNotEndTheResends(t *testing.T) {
 // The money comes just after the lane has refused the repeat, and before the last resend. The refusal is slow to return.
 func TestARepeatIsNotRefusedAsItsMinuteEndsIfTheLastResendMayExecute(t *testing.T) {
 	for fate, want := range map[string]string{
-		"unanswered": "outcome unknown", "accepted": "outcome unknown", "executed": "its hash", "dropped": "insufficient funds", "refused": "insufficient funds",
+		"unanswered": `"0x`, "accepted": `"0x`, "executed": `"0x`, "dropped": "insufficient funds", "refused": "insufficient funds",
 	} {
 		t.Run(fate, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -480,19 +485,19 @@ func TestARepeatIsNotRefusedAsItsMinuteEndsIfTheLastResendMayExecute(t *testing.
 	}
 }
 
-// The wallet gave up waiting, or was told to send the same transfer again. If it now heard a refusal, it would pay anew.
+// The wallet gave up waiting. If it now heard a refusal, it would pay anew.
 func TestARepeatIsNotRefusedWhileAnUnansweredSendMayExecute(t *testing.T) {
 	for _, silence := range []string{"the lane has not answered yet", "its answer was lost", "its answer was lost while the node was stale"} {
 		t.Run(silence, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := newFixture()
-				raw := f.network.Transfer(0, 0, 1, 1).Transfer.Raw
+				transfer := f.network.Transfer(0, 0, 1, 1).Transfer
 				var first func(api.Acceptance, *api.Error)
 				f.Submit = func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 					if first == nil {
 						first = reply
 					} else {
-						reply(api.Acceptance{}, api.Refusef(api.CodeOverloaded, "no room"))
+						reply(api.Acceptance{}, api.Refusef(api.CodeInsufficientFunds, "insufficient funds"))
 					}
 				}
 				go f.Run(t.Context())
@@ -502,16 +507,21 @@ func TestARepeatIsNotRefusedWhileAnUnansweredSendMayExecute(t *testing.T) {
 						time.Sleep(chain.SlotDuration)
 					}
 				}
-				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-				defer cancel()
-				if _, err := f.send(ctx, raw); err == nil {
-					t.Fatal("the first send was accepted")
+				ctx, hangUp := context.WithCancel(t.Context())
+				time.AfterFunc(time.Second, hangUp)
+				// A caller who has hung up starts no resends, which would keep the transfer open by themselves.
+				expectInDoubt := func() {
+					t.Helper()
+					if _, err := f.send(ctx, transfer.Raw); err != nil {
+						t.Errorf("the send got %v", err)
+					}
 				}
+				expectInDoubt()
 				lost := api.Errorf(api.CodeOutcomeUnknown, "no answer")
 				switch silence {
 				case "the lane has not answered yet":
 					pass(2 * unheardSlots)
-					expect(t, f.ask("eth_sendRawTransaction", raw), "outcome unknown")
+					expectInDoubt()
 					first(api.Acceptance{}, lost)
 				case "its answer was lost":
 					first(api.Acceptance{}, lost)
@@ -522,9 +532,9 @@ func TestARepeatIsNotRefusedWhileAnUnansweredSendMayExecute(t *testing.T) {
 					f.stale.Store(false)
 				}
 				pass(unheardSlots - 1)
-				expect(t, f.ask("eth_sendRawTransaction", raw), "outcome unknown")
+				expectInDoubt()
 				pass(3)
-				expect(t, f.ask("eth_sendRawTransaction", raw), "txpool is full")
+				expect(t, f.ask("eth_sendRawTransaction", transfer.Raw), "insufficient funds")
 			})
 		})
 	}
@@ -536,13 +546,13 @@ func TestAFullOutboxRefusesNoTransferThatMayExecute(t *testing.T) {
 		f.Submit = func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
 			reply(api.Acceptance{}, api.Errorf(api.CodeOutcomeUnknown, "no answer"))
 		}
-		raw := f.network.Transfer(0, 0, 1, 1).Transfer.Raw
-		expect(t, f.ask("eth_sendRawTransaction", raw), "outcome unknown")
+		transfer := f.network.Transfer(0, 0, 1, 1).Transfer
+		f.expectSent(t, transfer)
 		for i := range mostSent {
 			hash := chain.Hash{byte(i), byte(i >> 8)}
 			f.outbox.add(&chain.Payment{Nonce: uint64(i), Transfer: &chain.Transfer{Hash: hash}}, 0, time.Now())
 		}
-		expect(t, f.ask("eth_sendRawTransaction", raw), "outcome unknown")
+		f.expectSent(t, transfer)
 		expect(t, f.ask("eth_sendRawTransaction", f.network.Transfer(0, 0, 1, 2).Transfer.Raw), "txpool is full")
 	})
 }

@@ -18,13 +18,9 @@ type Method struct {
 	Cost int
 	// Early says that it needs no chain, and so is answered before the node has caught up.
 	Early bool
+	// sized says that Cost is the most, and that a small block costs less.
+	sized bool
 }
-
-// What a call costs if it reads the index of transfers, or a whole partial block.
-const (
-	lookUpCost = 20
-	frameCost  = 500
-)
 
 // Methods lists what Service.Call serves. Subscriptions belong to the connection, which uses Service.Head.
 var Methods = map[string]Method{
@@ -73,6 +69,18 @@ const zero = hexutil.Uint64(0)
 
 func constant(result any) Method {
 	return Method{serve: func(*Service, context.Context, arguments) (any, error) { return result, nil }, Early: true}
+}
+
+// Companion answers at once a call that ethers makes beside each send. If one of those fails, it reports that the send has.
+// The block's number is old at a node that is not current, which is harmless there: ethers only begins a search from it.
+func (s *Service) Companion(method string) (result any, is bool) {
+	switch method {
+	case "eth_chainId":
+		return hexutil.Uint64(chain.EthereumID(s.Network.ID)), true
+	case "eth_blockNumber":
+		return hexutil.Uint64(s.Replica.Tips().Locked.Seq), true
+	}
+	return nil, false
 }
 
 func (s *Service) keccak(_ context.Context, args arguments) (any, error) {

@@ -15,6 +15,8 @@ import (
 const (
 	// mostSent is the size of the outbox beyond which no new call may add to it.
 	mostSent = 1 << 16
+	// mostQueued is the size beyond which it takes none that a lane has turned away. Their resends add to an overload.
+	mostQueued = 1 << 12
 	// resendFor is how long a transfer is sent again while its sends are dropped.
 	resendFor = time.Minute
 	// unheardSlots is for how long a send counts as open once the wait for its answer has ended, and the node is current.
@@ -183,10 +185,10 @@ func (o *outbox) announce(t turn) {
 	}
 }
 
-func (o *outbox) full() bool {
+func (o *outbox) size() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return max(len(o.byHash), len(o.open)) >= mostSent
+	return max(len(o.byHash), len(o.open))
 }
 
 func (o *outbox) find(hash chain.Hash) *sent {
@@ -245,13 +247,10 @@ func (s *Service) Run(ctx context.Context) {
 			return
 		case <-tick:
 		}
-		if _, current := s.Health(); current { // A stale node's slot may be long before the send.
+		if s.current() { // A stale node's slot may be long before the send.
 			s.outbox.dateUnheard(s.Replica.Tips().Shown.Slot + unheardSlots)
 		}
-		dropped := s.outbox.review(s.Replica.Tips().Final.Slot, time.Now(), func(t turn) bool {
-			payer, _, _ := s.Replica.Account(t.payer, chain.Locked)
-			return payer.Nonce > t.nonce
-		})
+		dropped := s.outbox.review(s.Replica.Tips().Final.Slot, time.Now(), s.spent)
 		slices.SortFunc(dropped, func(a, b *sent) int { return cmp.Compare(a.Nonce, b.Nonce) })
 		for _, transfer := range dropped {
 			// Whatever the answer, the next review sees what came of it.

@@ -12,6 +12,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/lane"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -19,9 +20,9 @@ const (
 	holdFor = 2 * time.Second
 	// defaultSyncWait outlasts a dropped send and the one that repeats it.
 	defaultSyncWait = 10 * time.Second
+	// nonceCache is for how long ethers 6 uses an answer again.
+	nonceCache = 250 * time.Millisecond
 )
-
-var errAlreadyKnown = errors.New("already known")
 
 func (s *Service) sendRaw(ctx context.Context, args arguments) (any, error) {
 	var raw hexutil.Bytes
@@ -31,6 +32,11 @@ func (s *Service) sendRaw(ctx context.Context, args arguments) (any, error) {
 	payment, err := s.send(ctx, raw)
 	if err != nil {
 		return nil, err
+	}
+	// A wallet that went on sooner would sign its next payment with the same nonce. If that were for
+	// the same payee and amount, it would pass for a repeat of this one.
+	if at, ok := s.quoted.Peek(turnOf(payment)); ok {
+		wait.For(ctx, nonceCache-time.Since(at))
 	}
 	return payment.Transfer.Hash, nil
 }
@@ -59,7 +65,8 @@ func (s *Service) sendRawSync(ctx context.Context, args arguments) (any, error) 
 	return receipt, nil
 }
 
-// send returns once a lane has accepted the transaction.
+// send fails only if the transfer has not executed, and will not by this node's doing. A wallet has two readings of the answer,
+// "sent" and "pay again", so a repeat and a send in doubt succeed, and the node sees them through.
 func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) {
 	if err := s.recovering.take(ctx); err != nil {
 		return nil, err
@@ -69,22 +76,39 @@ func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) 
 	if err != nil {
 		return nil, err
 	}
-	if locked, _, _ := s.Replica.Account(payment.Payer, chain.Locked); payment.Nonce < locked.Nonce {
-		return nil, fmt.Errorf("nonce too low: next nonce %d, tx nonce %d", locked.Nonce, payment.Nonce)
-	}
 	switch {
+	case s.spent(turnOf(payment)):
+		return payment, s.explainSpent(payment)
 	case s.outbox.renew(payment, time.Now()):
-		return nil, errAlreadyKnown
+		return payment, nil
 	case s.Replica.JustSettled(payment.ID, 0):
-		s.adopt(payment) // Clients take this error for success.
-		return nil, errAlreadyKnown
-	case s.outbox.full() && !s.outbox.mayExecute(payment.Transfer.Hash):
+		s.adopt(payment)
+		return payment, nil
+	case s.outbox.mayExecute(payment.Transfer.Hash):
+	case ctx.Err() != nil: // The node is stopping, or the wallet has given up.
+		return nil, ErrBusy
+	case s.outbox.size() >= mostSent:
 		return nil, &Error{Code: codeLimit, Message: "txpool is full"}
 	}
 	return payment, s.deliver(ctx, payment)
 }
 
-// adopt sees a transfer through that has executed by another way. Until it is locked, it may be revoked and need sending again.
+// spent reports whether a locked transfer has used a turn.
+func (s *Service) spent(t turn) bool {
+	payer, _, _ := s.Replica.Account(t.payer, chain.Locked)
+	return payer.Nonce > t.nonce
+}
+
+// explainSpent fails if it was another transfer that used the nonce.
+func (s *Service) explainSpent(payment *chain.Payment) error {
+	if receipt, _, err := s.lookUp(payment.Transfer.Hash); receipt != nil || err != nil {
+		return nil //nolint:nilerr // It is in doubt, and so must not look refused.
+	}
+	payer, _, _ := s.Replica.Account(payment.Payer, chain.Locked)
+	return fmt.Errorf("nonce too low: next nonce %d, tx nonce %d", payer.Nonce, payment.Nonce)
+}
+
+// adopt sees a transfer through that no lane is known to hold for this node. Even one that has executed may be revoked, and need sending again.
 func (s *Service) adopt(payment *chain.Payment) {
 	s.outbox.add(payment, s.Replica.Tips().Shown.Slot+1, time.Now())
 }
@@ -99,7 +123,7 @@ func (s *Service) deliver(ctx context.Context, payment *chain.Payment) error {
 	refusal := api.Refusef(api.CodeNonceTooHigh, "nonce too high: the payer's earlier transfers did not execute in time")
 	doubtful, patience := false, time.NewTimer(holdFor)
 	defer patience.Stop()
-	for last := false; ; {
+	for last := !s.LatelyCurrent(); ; {
 		changed := s.Replica.Changed()
 		follows, news := s.outbox.underWay(turn{payment.Payer, payment.Nonce - 1})
 		payer, exists, _ := s.Replica.Account(payment.Payer, chain.Provisional)
@@ -114,7 +138,7 @@ func (s *Service) deliver(ctx context.Context, payment *chain.Payment) error {
 			}
 			doubtful = doubtful || refusal.Data.Scope == ""
 			if last || refusal.Code != api.CodeNonceTooHigh && refusal.Data.Retry != api.RetryElsewhere {
-				return s.giveUp(payment, refusal, doubtful)
+				return s.conclude(ctx, payment, refusal, doubtful)
 			}
 		}
 		select {
@@ -125,29 +149,54 @@ func (s *Service) deliver(ctx context.Context, payment *chain.Payment) error {
 		case <-ctx.Done():
 		}
 		if ctx.Err() != nil { // Nobody would hear the answer to another offer.
-			return s.giveUp(payment, refusal, doubtful)
+			return s.conclude(ctx, payment, refusal, doubtful)
 		}
 	}
 }
 
-// giveUp explains a failure. After an offer that got no answer, a refusal of a later one promises nothing.
-func (s *Service) giveUp(payment *chain.Payment, refusal *api.Error, doubtful bool) error {
-	open := s.outbox.mayExecute(payment.Transfer.Hash) // first, because a transfer leaves the outbox after it has executed
-	switch receipt, _, _ := s.lookUp(payment.Transfer.Hash); {
+// conclude decides what to say of a transfer that no lane has accepted. After an offer that got no answer, a refusal of a later one promises nothing.
+func (s *Service) conclude(ctx context.Context, payment *chain.Payment, refusal *api.Error, doubtful bool) error {
+	hash, t := payment.Transfer.Hash, turnOf(payment)
+	open := s.outbox.mayExecute(hash) // first, because a transfer leaves the outbox after it has executed
+	if refusal.Code == api.CodeNonceTooLow {
+		// The lane is ahead of this node, and does not say which transfer used the nonce.
+		doubtful = !s.await(ctx, briefWait, func() bool { return s.spent(t) })
+	}
+	heard := !errors.Is(ctx.Err(), context.Canceled)
+	switch receipt, _, _ := s.lookUp(hash); {
+	case s.spent(t):
+		return s.explainSpent(payment)
 	case receipt != nil: // The refusal is older than that.
 		s.adopt(payment)
-		return nil
-	case doubtful:
-		message := "outcome unknown: the validator did not answer, so the transaction may execute; send the same one again"
-		return &Error{Code: codeUnavailable, Message: message, Data: payment.Transfer.Hash}
-	case open:
-		// A client that heard a refusal would pay anew. The lane's words are left out, because clients match on them.
-		message := "outcome unknown: no lane takes the transaction now, but this node has sent it too, so it may execute; send the same one again, through any node"
-		return &Error{Code: codeUnavailable, Message: message, Data: payment.Transfer.Hash}
-	case refusal.Code == api.CodeOverloaded:
+	case doubtful || open || heard && s.mayQueue(t, refusal):
+		if heard && s.outbox.find(hash) == nil { // A refused repeat does not prolong the resends.
+			s.adopt(payment)
+		}
+	default:
+		return refused(refusal)
+	}
+	return nil
+}
+
+// mayQueue reports whether to take a transfer that was turned away for a passing reason. The call may be a repeat
+// by a library or a balancer, of one that another node has passed on and has not lived to answer.
+func (s *Service) mayQueue(t turn, refusal *api.Error) bool {
+	passing := lacksRoom(refusal) || refusal.Data.Retry == api.RetryElsewhere
+	_, exists, _ := s.Replica.Account(t.payer, chain.Provisional)
+	return passing && exists && s.LatelyCurrent() && !s.outbox.taken(t) && s.outbox.size() < mostQueued
+}
+
+func lacksRoom(refusal *api.Error) bool {
+	return refusal.Code == api.CodeOverloaded || refusal.Code == api.CodeRateLimited
+}
+
+// refused words a refusal as go-ethereum does, because clients match on that.
+func refused(refusal *api.Error) error {
+	switch {
+	case lacksRoom(refusal):
 		return &Error{Code: codeLimit, Message: "txpool is full: " + refusal.Message}
 	case refusal.Data.Retry == api.RetryElsewhere:
-		return &Error{Code: codeUnavailable, Message: "this node is not in touch with a working majority; send through another"}
+		return &Error{Code: codeUnavailable, Message: "this node is not in touch with a working majority; send the same transaction through another"}
 	}
 	return errors.New(refusal.Message)
 }

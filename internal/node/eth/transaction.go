@@ -52,7 +52,7 @@ type pending object
 // ofTransfer makes a method whose argument is a transfer's hash. Its find returns nil if the node knows of no such transfer.
 // Like that, "pending" is the answer of a current node only.
 func ofTransfer(find func(*Service, context.Context, chain.Hash) (any, error)) Method {
-	return Method{Cost: frameCost, serve: func(s *Service, ctx context.Context, args arguments) (result any, err error) {
+	return Method{Cost: frameCost, sized: true, serve: func(s *Service, ctx context.Context, args arguments) (result any, err error) {
 		var hash common.Hash
 		if err := args.into(1, &hash); err != nil {
 			return nil, err

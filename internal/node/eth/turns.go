@@ -6,12 +6,8 @@ import (
 	"time"
 )
 
-const (
-	// smallBlock is how many payments a partial block may have, and be read without a turn.
-	smallBlock = 16
-	// turnWait is how long a call waits for a turn.
-	turnWait = 5 * time.Second
-)
+// smallBlock is how many payments a partial block may have, and be read without a turn.
+const smallBlock = 16
 
 // A semaphore bounds the calls that do one kind of costly work at once. Every call has a goroutine,
 // so without it thousands could each hold a whole partial block, and take every processor.
@@ -19,7 +15,7 @@ type semaphore chan struct{}
 
 func quarterOfTheProcessors() semaphore { return make(semaphore, max(runtime.GOMAXPROCS(0)/4, 1)) }
 
-// take fails with ErrBusy if no turn comes soon.
+// take fails with ErrBusy if no turn comes while the call lasts.
 func (s semaphore) take(ctx context.Context) error {
 	select {
 	case s <- struct{}{}:
@@ -29,7 +25,7 @@ func (s semaphore) take(ctx context.Context) error {
 	select {
 	case s <- struct{}{}:
 		return nil
-	case <-time.After(turnWait):
+	case <-time.After(LongestCall):
 	case <-ctx.Done():
 	}
 	return ErrBusy

@@ -14,16 +14,20 @@ import (
 // mostBatchBytes is the size of a batch's response beyond which its remaining calls are turned down.
 const mostBatchBytes = 8 << 20
 
-// A batch gathers its calls' responses, in the order in which they finish.
+// A batch gathers its calls' responses, in the order of the calls. JSON-RPC allows any, but ethers 5 goes by it.
 type batch struct {
 	deliver func([]byte)
 	// budget counts the response until it is delivered.
 	budget *socket.Budget
+	// sendsTransfer says that one of its calls seems to be an Ethereum send.
+	sendsTransfer bool
 
 	mu         sync.Mutex
 	unfinished int
-	response   []byte
-	answered   []func()
+	responses  [][]byte
+	// bytes is their size, with a separator for each.
+	bytes    int
+	answered []func()
 }
 
 func (s *server) handleBatch(message []byte, from *origin) {
@@ -37,16 +41,19 @@ func (s *server) handleBatch(message []byte, from *origin) {
 	case len(requests) > s.Limits.BatchCalls:
 		problem = api.Refusef(api.CodeOversized, "a batch may have at most %d calls", s.Limits.BatchCalls)
 	case from.caller.source.backlogs.Exhausted() && (len(requests)*smallAnswer > socket.Allowance || from.caller.inFlight.Load() > 0):
-		problem = refuse(errUnread()) // Its answers would be held, however small each is.
+		problem, from.throttled = refuse(errUnread()), true // Its answers would be held, however small each is.
 	}
 	if problem != nil {
 		from.caller.waste(1 + len(requests))
 		from.deliver(s.rejection(problem))
 		return
 	}
-	b := &batch{deliver: from.deliver, budget: &from.caller.held, unfinished: len(requests)}
-	for _, request := range requests {
-		(&call{origin: from, server: s, batch: b}).start(request)
+	b := &batch{
+		deliver: from.deliver, budget: &from.caller.held, sendsTransfer: bytes.Contains(message, []byte(sendTransfer)),
+		unfinished: len(requests), responses: make([][]byte, len(requests)),
+	}
+	for i, request := range requests {
+		(&call{origin: from, server: s, batch: b, number: uint64(i)}).start(request)
 	}
 }
 
@@ -78,23 +85,23 @@ func errLargeBatch() *api.Error {
 func (b *batch) size() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return len(b.response)
+	return b.bytes
 }
 
 // committed is the size with a small answer, which is never refused, to each unfinished call but the one that asks.
 func (b *batch) committed() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return len(b.response) + (b.unfinished-1)*smallAnswer
+	return b.bytes + (b.unfinished-1)*smallAnswer
 }
 
 func (b *batch) full() bool { return b.size() > mostBatchBytes }
 
-func (b *batch) collect(response []byte, answered func()) {
+func (b *batch) collect(number uint64, response []byte, answered func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if response != nil {
-		b.response = append(append(b.response, ','), response...)
+		b.responses[number], b.bytes = response, b.bytes+1+len(response)
 		b.budget.Spend(1 + len(response))
 	}
 	if answered != nil {
@@ -103,13 +110,24 @@ func (b *batch) collect(response []byte, answered func()) {
 	if b.unfinished--; b.unfinished > 0 {
 		return
 	}
-	defer b.budget.Spend(-len(b.response))
-	if b.response != nil {
-		b.response[0] = '['
-		b.response = append(b.response, ']')
-	}
-	b.deliver(b.response)
+	defer b.budget.Spend(-b.bytes)
+	b.deliver(b.join())
 	for _, answered := range b.answered {
 		answered()
 	}
+}
+
+// join returns the array of the responses, or nil if all the calls were notifications.
+func (b *batch) join() []byte {
+	if b.bytes == 0 {
+		return nil
+	}
+	joined := make([]byte, 0, b.bytes+1)
+	for _, response := range b.responses {
+		if response != nil {
+			joined = append(append(joined, ','), response...)
+		}
+	}
+	joined[0], b.responses = '[', nil
+	return append(joined, ']')
 }

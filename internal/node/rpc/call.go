@@ -13,7 +13,6 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/encode"
-	"kestrel/internal/node/eth"
 )
 
 // An origin is where a message came from, and where its response goes.
@@ -26,6 +25,8 @@ type origin struct {
 	intake intake
 	// serving says that the message holds one of its source's places. Only the goroutine that handles messages may use it.
 	serving bool
+	// throttled says that a whole message was turned away unread, and may be sent again.
+	throttled bool
 	// deliver is called once for each message, with nil if it needs no response. It does not block.
 	deliver func(response []byte)
 }
@@ -37,7 +38,8 @@ type call struct {
 	batch  *batch // nil unless it came in one
 	// compact is nil unless the call is a compact send, which has a number in place of an id.
 	compact *compactSends
-	number  uint64
+	// number is its place in its batch, or among its connection's compact sends.
+	number uint64
 	request
 	// health is the node's at the call's last look, and waited says that the call has waited since. Only look sets health.
 	health Health
@@ -76,6 +78,7 @@ func (s *server) handle(message []byte, from *origin) {
 	source, batch := from.caller.source, jsontext.Value(message).Kind() == '['
 	if batch || len(message) > smallMessage {
 		if refusal := from.awaitTurn(len(message), batch); refusal != nil {
+			from.throttled = true
 			from.deliver(s.rejection(refuse(refusal)))
 			return
 		}
@@ -123,14 +126,14 @@ func (c *call) begin(unreadable *api.Error) {
 		c.fail(unreadable)
 		return
 	}
-	method, err := c.admit(inFlight)
+	method, known := methods[c.Method]
+	if method.ethereum {
+		c.beginEthereum(method, inFlight)
+		return
+	}
+	err := c.admit(method, known, inFlight)
 	if err != nil && c.Method == api.MethodSend {
 		err = refuse(err)
-	}
-	if err != nil && err.Code == api.CodeBehind && strings.HasPrefix(c.Method, "eth_") {
-		c.server.countFailure(err)
-		c.finishEthereum("error", eth.ErrStale)
-		return
 	}
 	if err == nil {
 		c.server.metrics.calls[c.Method].Inc()
@@ -162,28 +165,39 @@ func (r *request) parse(message []byte) *api.Error {
 		`a request must be an object with "jsonrpc": "2.0", a method, and an id that is a number or a string of at most %d bytes`, longestID)
 }
 
-func (c *call) admit(inFlight int64) (method, *api.Error) {
-	limits, source := &c.server.Limits, c.caller.source
-	m, known := methods[c.Method]
+func (c *call) admit(m method, known bool, inFlight int64) *api.Error {
+	source := c.caller.source
 	var withinRate bool
 	switch c.assured, withinRate = c.allowance().take(c.cost(m.costAt(source.limits.rate))); {
 	case !withinRate && !c.takeReserve(m):
-		return m, c.overRate()
+		return c.overRate()
 	case !known:
-		return m, api.Errorf(api.CodeNoMethod, "there is no method %.64q", c.Method)
-	case inFlight > int64(limits.ConnectionCalls):
-		return m, api.Errorf(api.CodeRateLimited, "a connection may have %d calls in flight", limits.ConnectionCalls).After(retryHint)
-	case c.batch != nil && c.batch.full():
-		return m, errLargeBatch()
-	case c.batch != nil && c.present.Err() != nil && !c.isSend(): // The rest of it could take many seconds.
-		return m, api.Errorf(api.CodeCutOff, "the batch was given up, because its connection is closing")
+		return api.Errorf(api.CodeNoMethod, "there is no method %.64q", c.Method)
+	}
+	if err := c.checkRoom(inFlight); err != nil {
+		return err
+	}
+	switch {
 	case m.forensic && c.health.abandoned:
 	case c.health.Fork != 0 && !m.early && !m.forensic:
-		return m, api.Errorf(api.CodeBehind, "this node is %s", c.health.Reason).After(retryHint)
+		return api.Errorf(api.CodeBehind, "this node is %s", c.health.Reason).After(retryHint)
 	case c.health.Fork == 0 && !c.health.CaughtUp && !m.early:
-		return m, api.Errorf(api.CodeBehind, "this node is catching up: %s", c.health.Reason).After(retryHint)
+		return api.Errorf(api.CodeBehind, "this node is catching up: %s", c.health.Reason).After(retryHint)
 	}
-	return m, nil
+	return nil
+}
+
+// checkRoom refuses a call for which its connection or its batch has none.
+func (c *call) checkRoom(inFlight int64) *api.Error {
+	switch limits := &c.server.Limits; {
+	case inFlight > int64(limits.ConnectionCalls):
+		return api.Errorf(api.CodeRateLimited, "a connection may have %d calls in flight", limits.ConnectionCalls).After(retryHint)
+	case c.batch != nil && c.batch.full():
+		return errLargeBatch()
+	case c.batch != nil && c.present.Err() != nil && !c.isSend(): // The rest of it could take many seconds.
+		return api.Errorf(api.CodeCutOff, "the batch was given up, because its connection is closing")
+	}
+	return nil
 }
 
 // overRate counts the call as wasted, and returns its refusal.
@@ -196,7 +210,7 @@ func (c *call) overRate() *api.Error {
 func (c *call) charge(cost int) { c.allowance().spend(c.cost(cost), c.assured) }
 
 func (c *call) isSend() bool {
-	return c.Method == api.MethodSend || strings.HasPrefix(c.Method, "eth_sendRawTransaction")
+	return c.Method == api.MethodSend || strings.HasPrefix(c.Method, sendTransfer)
 }
 
 // allowance returns the one that pays for the call.
@@ -322,7 +336,7 @@ func (c *call) finish(response []byte) {
 		}
 	}
 	if c.batch != nil {
-		c.batch.collect(response, c.answered)
+		c.batch.collect(c.number, response, c.answered)
 		return
 	}
 	if c.compact != nil {

@@ -77,17 +77,19 @@ func (c *credit) worth(cost int) time.Duration {
 
 // await is take for those who can wait, for up to longestHold.
 func (c *credit) await(ctx context.Context, cost int) bool {
-	if c.take(cost) {
-		return true
-	}
+	return c.take(cost) || c.line.poll(ctx, longestHold, func() bool { return c.take(cost) }, c.wait)
+}
+
+// poll waits for a place, and keeps it while it tries take, with the pauses given. It reports whether that succeeded within the patience.
+func (p places) poll(ctx context.Context, patience time.Duration, take func() bool, pause func() time.Duration) bool {
 	began := time.Now()
-	if !c.line.take(ctx, longestHold) {
+	if !p.take(ctx, patience) {
 		return false
 	}
-	defer c.line.give()
-	for !c.take(cost) {
-		left := longestHold - time.Since(began)
-		if left <= 0 || !wait.For(ctx, min(max(c.wait(), time.Millisecond), left)) {
+	defer p.give()
+	for !take() {
+		left := patience - time.Since(began)
+		if left <= 0 || !wait.For(ctx, min(max(pause(), time.Millisecond), left)) {
 			return false
 		}
 	}
@@ -102,7 +104,7 @@ type allowance struct {
 }
 
 func allowanceOf(whole *credit) *allowance {
-	return &allowance{whole: whole, half: credit{rate: whole.rate, halved: true}}
+	return &allowance{whole: whole, half: credit{rate: whole.rate, halved: true, line: make(places, 1)}}
 }
 
 // take spends the cost if the call may begin, and says whether it came out of the half that is assured.
@@ -114,7 +116,17 @@ func (a *allowance) take(cost int) (assured, ok bool) {
 	return false, a.whole.take(cost)
 }
 
-// spend adds to the cost of a call that take has let in.
+// await is take for those who can wait. They are served in order.
+func (a *allowance) await(ctx context.Context, cost int, patience time.Duration) (assured, ok bool) {
+	const refundPoll = 5 * time.Millisecond // A call that cost less than it paid ends the wait early.
+	a.half.line.poll(ctx, patience, func() bool {
+		assured, ok = a.take(cost)
+		return ok
+	}, func() time.Duration { return min(a.wait(), refundPoll) })
+	return assured, ok
+}
+
+// spend adds to the cost of a call that take has let in. A negative cost is a refund.
 func (a *allowance) spend(cost int, assured bool) {
 	if a.whole.spend(cost); assured {
 		a.half.spend(cost)

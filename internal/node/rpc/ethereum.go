@@ -11,13 +11,7 @@ import (
 	"kestrel/internal/node/eth"
 )
 
-const (
-	// mostEthereumCalls bounds the calls in flight, each of which has a goroutine.
-	mostEthereumCalls = 8192
-	// longestEthereumParams bounds what each of them holds while it waits.
-	longestEthereumParams = 32 << 10
-	mostHeadWatchers      = 10_000
-)
+const mostHeadWatchers = 10_000
 
 // ethereum carries Ethereum's calls and subscriptions between the connections and package eth.
 type ethereum struct {
@@ -35,7 +29,7 @@ type watcher struct{ live bool }
 
 func init() {
 	for name, m := range eth.Methods {
-		methods[name] = method{serve: (*call).ethereum, cost: m.Cost, early: m.Early, ethereum: true}
+		methods[name] = method{cost: m.Cost, early: m.Early, ethereum: true}
 	}
 	methods["eth_subscribe"] = method{serve: (*call).watchHeads, cost: 20}
 	methods["eth_unsubscribe"] = method{serve: (*call).unwatchHeads}
@@ -50,50 +44,6 @@ func newEthereum(s *server) *ethereum {
 		Service: eth.New(eth.Config{Network: s.network, Replica: s.Replica, Health: health, Submit: s.submit, NextNonce: s.NextNonce}),
 		calls:   make(chan struct{}, mostEthereumCalls), watchers: map[*session]map[string]*watcher{},
 	}
-}
-
-func (c *call) ethereum() *api.Error {
-	e := c.server.ethereum
-	if len(c.Params) > longestEthereumParams {
-		return api.Errorf(api.CodeOversized, "this method's parameters must be at most %d bytes", longestEthereumParams)
-	}
-	if !c.takePlace(e.calls) {
-		c.finishEthereum("error", eth.ErrBusy)
-		return nil
-	}
-	c.server.running.start(func() {
-		defer func() { <-e.calls }()
-		if len(e.calls) > fewConnections {
-			c.caller.source.giveWay()
-		}
-		ctx, cancel := context.WithTimeout(c.present, eth.LongestCall)
-		defer cancel()
-		if result, err := e.Call(ctx, c.Method, c.Params); err != nil {
-			if c.isSend() {
-				c.caller.wasteCheck()
-			}
-			c.finishEthereum("error", err)
-		} else {
-			c.finishEthereum("result", result)
-		}
-	})
-	return nil
-}
-
-func (c *call) finishEthereum(member string, value any) {
-	c.finish(append(append(c.opening(member), encodeEthereum(value)...), '}'))
-}
-
-// encodeEthereum uses the library that go-ethereum's types are written for.
-func encodeEthereum(value any) []byte {
-	if encoded, done := value.(json.RawMessage); done {
-		return encoded
-	}
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		panic(fmt.Sprintf("rpc: encoding a %T: %v", value, err))
-	}
-	return encoded
 }
 
 // onlyText returns the one string that a subscription's calls take, if they came over a WebSocket.

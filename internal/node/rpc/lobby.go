@@ -29,6 +29,7 @@ type source struct {
 	badSignatures *rate.Limiter
 	// offended is when it last sent a bad signature, and flooded when it was last over its rate of them.
 	offended, flooded lastSeen
+	wallets           wallets
 	// backlogs is its share of the node's budget for unread answers.
 	backlogs socket.Budget
 	// These bound what it does at once: see places.go. serving is for batches and large messages.

@@ -21,7 +21,7 @@ type method struct {
 	early bool
 	// forensic says that it is also answered while a fork halts the node, or its branch is abandoned: the operators need to see what is undone.
 	forensic bool
-	// ethereum says that its callers are Ethereum's libraries, which make several calls in a row and give up at the first refusal.
+	// ethereum says that package eth serves it, in place of serve. Its callers make several calls in a row.
 	ethereum bool
 	// showsRestart says that a client needs it to learn of a restart: see takeReserve.
 	showsRestart bool

@@ -239,7 +239,7 @@ func TestAClosedNodeTellsStrangersNothingOfTheChain(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		g := startGuarded(t, rpc.Access{}, rpc.Limits{Connections: 1}, access.Entry{Name: "shop"})
 		head := g.node.Finalize().Header.Hash.String()
-		for _, status := range []int{http.StatusUnauthorized, http.StatusServiceUnavailable} {
+		for _, status := range []int{http.StatusUnauthorized, http.StatusTooManyRequests} {
 			if response, body := g.http("GET", "/", ""); response.StatusCode != status || strings.Contains(body, head) {
 				t.Errorf("got %s: %s", response.Status, body)
 			}

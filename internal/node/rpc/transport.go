@@ -37,11 +37,11 @@ func (s *server) serveAPI(w http.ResponseWriter, r *http.Request) {
 // serveRefusal tells of a limit on connections, and of the chain only to those who could have come in.
 func (s *server) serveRefusal(w http.ResponseWriter, r *http.Request, refusal *api.Error) {
 	if _, stranger := s.guard.identify(r, false); stranger != nil {
-		s.turnAway(w, http.StatusServiceUnavailable, refusal)
+		s.turnAway(w, http.StatusTooManyRequests, refusal)
 		return
 	}
 	w.Header().Set("Connection", "close")
-	s.respond(w, http.StatusServiceUnavailable, s.rejection(refusal))
+	s.respond(w, http.StatusTooManyRequests, s.rejection(refusal))
 }
 
 func (s *server) serveHint(w http.ResponseWriter, _ *http.Request) {
@@ -76,20 +76,39 @@ func (s *server) servePost(w http.ResponseWriter, r *http.Request) {
 	_, _ = control.SetReadDeadline(time.Time{}), control.SetWriteDeadline(time.Time{})
 	s.handle(request, o)
 	in.close()
-	select {
-	case <-r.Context().Done():
+	response, given := s.awaitResponse(r.Context(), answered)
+	if !given {
 		s.room.noteDeparture()
 		// There is no answer to give. An empty one would pass for a notification's.
 		panic(http.ErrAbortHandler)
-	case response := <-answered:
-		if response == nil {
-			w.WriteHeader(http.StatusNoContent)
-			return
-		}
-		from.held.Spend(len(response))
-		defer from.held.Spend(-len(response))
+	}
+	from.held.Spend(len(response))
+	defer from.held.Spend(-len(response))
+	switch {
+	case response == nil:
+		w.WriteHeader(http.StatusNoContent)
+	case o.throttled: // It is the only refusal after which ethers tries again.
+		s.respond(w, http.StatusTooManyRequests, response)
+	default:
 		s.respond(w, http.StatusOK, response)
 	}
+}
+
+// awaitResponse gives up when the client has gone. A stopping node still answers: a wallet would take silence for the failure of its send.
+func (s *server) awaitResponse(request context.Context, answered <-chan []byte) (response []byte, given bool) {
+	select {
+	case response = <-answered:
+		return response, true
+	case <-request.Done():
+	}
+	if s.stopping.Err() != nil {
+		select {
+		case response = <-answered:
+			return response, true
+		case <-time.After(farewell / 2):
+		}
+	}
+	return nil, false
 }
 
 func (s *server) respond(w http.ResponseWriter, status int, response []byte) {

@@ -33,12 +33,12 @@ test("pays, and reads it all back at another node", async () => {
   assert.equal(cast(there, "balance", to), String(2n * unit));
 });
 
-test("is told why a replay and an overdraft are refused", async () => {
+test("may repeat a send, and is told why an overdraft is refused", async () => {
   const to = stranger();
   const signed = cast(here, "mktx", to, "--value", "1ether", "--private-key", key);
   const receipt = JSON.parse(cast(here, "publish", signed));
   assert.equal(receipt.status, "0x1");
-  assert.throws(() => cast(here, "publish", signed), /nonce too low/);
+  assert.equal(JSON.parse(cast(here, "publish", signed)).transactionHash, receipt.transactionHash);
   assert.throws(() => cast(here, "send", to, "--value", "1000ether", "--private-key", key), /insufficient funds/);
   await everywhere(receipt.transactionHash);
   assert.equal(cast(there, "balance", to), String(unit));

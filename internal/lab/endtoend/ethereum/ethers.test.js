@@ -37,11 +37,13 @@ test("sends several in a row without waiting", async () => {
   assert.equal(await here.getBalance(to), 25n * millionth);
 });
 
-test("is told why a replay and an overdraft are refused", async () => {
+test("may repeat a send, and is told why a used nonce and an overdraft are refused", async () => {
   const to = Wallet.createRandom().address;
   const signed = await wallet.signTransaction(await wallet.populateTransaction({ to, value: unit }));
   const { hash } = await (await here.broadcastTransaction(signed)).wait();
-  await assert.rejects(here.broadcastTransaction(signed), { code: "NONCE_EXPIRED" });
+  const replay = await here.broadcastTransaction(signed);
+  assert.equal(replay.hash, hash);
+  await assert.rejects(wallet.sendTransaction({ to, nonce: replay.nonce }), { code: "NONCE_EXPIRED" });
   await assert.rejects(wallet.sendTransaction({ to, value: 1000n * unit }), { code: "INSUFFICIENT_FUNDS" });
   await assert.rejects(wallet.sendTransaction({ to, value: 1000n * unit, gasLimit: 21000 }), { code: "INSUFFICIENT_FUNDS" });
   await everywhere(hash);

@@ -50,13 +50,13 @@ test("sends many at once, in reverse and through every node", async () => {
   assert.equal(await there.getBalance({ address: to }), 12n * millionth);
 });
 
-test("is told why a replay, an overdraft and a call are refused", async () => {
+test("may repeat a send, and is told why a used nonce, an overdraft and a call are refused", async () => {
   const to = stranger().address;
   const serializedTransaction = await here.signTransaction(await here.prepareTransactionRequest({ to, value: unit }));
   const { transactionHash } = await here.sendRawTransactionSync({ serializedTransaction });
   await everywhere(transactionHash);
   const { nonce } = await there.getTransaction({ hash: transactionHash });
-  await assert.rejects(here.sendRawTransaction({ serializedTransaction }), /nonce too low/);
+  assert.equal(await here.sendRawTransaction({ serializedTransaction }), transactionHash);
 
   const because = (name) => (error) => error.walk((cause) => cause.name === name) !== null;
   await assert.rejects(here.sendTransaction({ to, value: 1n * millionth, nonce }), because("NonceTooLowError"));

@@ -1,0 +1,175 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"kestrel/api"
+	"kestrel/internal/node/eth"
+	"kestrel/internal/wait"
+)
+
+// Ethereum's libraries report the failure of any call around a payment as that of the payment, and the app pays again.
+// So where another call would be refused, one of theirs waits.
+
+const (
+	// sendTransfer begins the names of the methods that send one.
+	sendTransfer = "eth_sendRawTransaction"
+	// mostEthereumCalls bounds the calls in flight, each of which has a goroutine.
+	mostEthereumCalls = 8192
+	// mostOverRate bounds those of one source that wait for its rate.
+	mostOverRate = 1024
+	// longestEthereumParams bounds what each of them holds while it waits.
+	longestEthereumParams = 32 << 10
+	// ethersTimeout is how long that library waits for an answer over HTTP.
+	ethersTimeout = 5 * time.Minute
+)
+
+// wallets is what one source's Ethereum clients are doing.
+type wallets struct {
+	// overRate counts the calls that wait for the source's rate, and sending the sends that have had no answer.
+	overRate, sending atomic.Int64
+	// sent is when a send last succeeded.
+	sent lastSeen
+}
+
+func (c *call) beginEthereum(m method, inFlight int64) {
+	e, source := c.server.ethereum, c.caller.source
+	if c.batch != nil && c.batch.sendsTransfer && c.answerCompanion() {
+		c.charge(1)
+		return
+	}
+	if len(c.Params) > longestEthereumParams {
+		c.caller.waste(1)
+		c.fail(api.Errorf(api.CodeOversized, "this method's parameters must be at most %d bytes", longestEthereumParams))
+		return
+	}
+	if refusal := c.placeEthereum(inFlight); refusal != nil {
+		c.caller.waste(1)
+		c.failEthereum(refusal)
+		return
+	}
+	if c.isSend() {
+		source.wallets.sending.Add(1)
+	}
+	c.server.running.start(func() {
+		defer func() { <-e.calls }()
+		began := time.Now()
+		if len(e.calls) > fewConnections {
+			source.giveWay()
+		}
+		result, err := c.serveEthereum(m)
+		if c.isSend() {
+			if err == nil {
+				source.wallets.sent.set(time.Now())
+			} else {
+				c.caller.wasteCheck()
+			}
+			source.wallets.sending.Add(-1)
+		}
+		if err != nil {
+			c.holdCompanion(began)
+			c.failEthereum(err)
+		} else {
+			c.finishEthereum("result", result)
+		}
+	})
+}
+
+// placeEthereum takes one of the places for calls in flight, or says why not.
+func (c *call) placeEthereum(inFlight int64) *eth.Error {
+	if refusal := c.checkRoom(inFlight); refusal != nil {
+		return c.limited(refusal)
+	}
+	if !c.takePlace(c.server.ethereum.calls) {
+		return eth.ErrBusy
+	}
+	return nil
+}
+
+func (c *call) limited(refusal *api.Error) *eth.Error {
+	c.server.countFailure(refusal)
+	return eth.Limited(refusal.Error())
+}
+
+func (c *call) serveEthereum(m method) (any, *eth.Error) {
+	ctx, cancel := context.WithTimeout(c.present, eth.LongestCall)
+	defer cancel()
+	e := c.server.ethereum
+	if !c.awaitRate(ctx, c.cost(m.costAt(c.caller.source.limits.rate))) {
+		return nil, c.limited(c.overRate())
+	}
+	if !m.early && !c.server.Node.Health().CaughtUp && !e.OutlastHalt(ctx) {
+		return nil, eth.ErrStale
+	}
+	c.server.metrics.calls[c.Method].Inc()
+	result, used, err := e.Metered(ctx, c.Method, c.Params)
+	if used < c.paid {
+		c.charge(used - c.paid)
+	}
+	return result, err
+}
+
+// awaitRate pays for the call once its source can, and reports whether it came to that.
+func (c *call) awaitRate(ctx context.Context, cost int) (paid bool) {
+	waiting := &c.caller.source.wallets.overRate
+	if waiting.Load() == 0 || c.isSend() {
+		if c.assured, paid = c.allowance().take(cost); paid {
+			return true
+		}
+	}
+	defer waiting.Add(-1)
+	if waiting.Add(1) <= mostOverRate {
+		c.assured, paid = c.allowance().await(ctx, cost, eth.LongestCall)
+	}
+	return paid
+}
+
+// failEthereum answers with an error. But a companion costs no more to answer than to refuse, so no limit fails one while the node takes transfers.
+func (c *call) failEthereum(err *eth.Error) {
+	if !c.server.Node.Health().CaughtUp || !c.server.ethereum.LatelyCurrent() || !c.answerCompanion() {
+		c.finishEthereum("error", err)
+	}
+}
+
+// holdCompanion waits for the node to be current, if the call may be the companion of a send that has got in. Outside
+// a batch nothing marks it as one, so an old answer could mislead another caller, and an error would fail the send.
+func (c *call) holdCompanion(began time.Time) {
+	w := &c.caller.source.wallets
+	if _, is := c.server.ethereum.Companion(c.Method); !is {
+		return
+	}
+	for w.sending.Load() > 0 || w.sent.within(time.Since(began)+briefWait) {
+		if c.look(); c.health.current() || c.session == nil && time.Since(began) > ethersTimeout || !wait.For(c.present, healthPoll) {
+			return
+		}
+	}
+}
+
+// answerCompanion answers the call, if it is of a kind that goes with a send.
+func (c *call) answerCompanion() bool {
+	result, is := c.server.ethereum.Companion(c.Method)
+	if is {
+		c.finishEthereum("result", result)
+	}
+	return is
+}
+
+func (c *call) finishEthereum(member string, value any) {
+	c.finish(append(append(c.opening(member), encodeEthereum(value)...), '}'))
+}
+
+// encodeEthereum uses the library that go-ethereum's types are written for.
+func encodeEthereum(value any) []byte {
+	if encoded, done := value.(json.RawMessage); done {
+		return encoded
+	}
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("rpc: encoding a %T: %v", value, err))
+	}
+	return encoded
+}
