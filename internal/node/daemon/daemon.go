@@ -156,6 +156,8 @@ type Role struct {
 	Relay *relay.Server
 	// Backfill serves history to those that may follow the node.
 	Backfill *backfill.Backfill
+	// Absent is optional, as in rpc.Config.
+	Absent func(ctx context.Context, transfer chain.Hash, before uint64) bool
 	// Explain returns attributes for a line in the log that says that the node is not current.
 	Explain func() []any
 	// SubBlocks, Kept, NextNonce, Consent and Voter are optional, as in rpc.Config.
@@ -204,7 +206,8 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	}
 	group.Go(func() error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
-			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
+			Absent: role.Absent,
+			Role:   role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
 			Limits: d.limits(fileLimit()), Access: s.Access, PrivateMetrics: s.MetricsListener != nil,
 			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Consent: role.Consent, Voter: role.Voter, Checked: checked, Mount: mount, Now: s.Now,
 		})

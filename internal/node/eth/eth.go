@@ -47,6 +47,8 @@ type Config struct {
 	Submit func(payment *chain.Payment, reply func(api.Acceptance, *api.Error))
 	// NextNonce, if set, returns the nonce that follows an account's transfers in the node's own lane.
 	NextNonce func(context.Context, chain.Address) uint64
+	// Absent, if set, reports whether a node with the whole history says that a transfer did not execute before a partial block.
+	Absent func(ctx context.Context, transfer chain.Hash, before uint64) bool
 }
 
 // A Service answers calls, from any goroutine. Some of them wait.
@@ -123,7 +125,7 @@ func (s *Service) Call(ctx context.Context, method string, params []byte) (any, 
 		return result, known
 	}
 	if errors.Is(err, replica.ErrPruned) {
-		return nil, &Error{Code: codePruned, Message: "pruned history unavailable"}
+		return nil, &Error{Code: codePruned, Message: "pruned history unavailable; ask a node that keeps all of it"}
 	}
 	return nil, &Error{Code: codeDefault, Message: err.Error()}
 }

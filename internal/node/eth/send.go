@@ -12,6 +12,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/lane"
+	"kestrel/internal/state/replica"
 	"kestrel/internal/wait"
 )
 
@@ -78,7 +79,7 @@ func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) 
 	}
 	switch {
 	case s.spent(turnOf(payment)):
-		return payment, s.explainSpent(payment)
+		return payment, s.explainSpent(ctx, payment)
 	case s.outbox.renew(payment, time.Now()):
 		return payment, nil
 	case s.Replica.JustSettled(payment.ID, 0):
@@ -100,9 +101,11 @@ func (s *Service) spent(t turn) bool {
 }
 
 // explainSpent fails if it was another transfer that used the nonce.
-func (s *Service) explainSpent(payment *chain.Payment) error {
-	if receipt, _, err := s.lookUp(payment.Transfer.Hash); receipt != nil || err != nil {
-		return nil //nolint:nilerr // It is in doubt, and so must not look refused.
+func (s *Service) explainSpent(ctx context.Context, payment *chain.Payment) error {
+	receipt, _, err := s.lookUp(payment.Transfer.Hash)
+	known := err == nil || errors.Is(err, replica.ErrPruned) && s.absentFromPast(ctx, payment.Transfer.Hash, s.Replica.Tips().Locked.Seq)
+	if receipt != nil || !known {
+		return nil
 	}
 	payer, _, _ := s.Replica.Account(payment.Payer, chain.Locked)
 	return fmt.Errorf("nonce too low: next nonce %d, tx nonce %d", payer.Nonce, payment.Nonce)
@@ -165,7 +168,7 @@ func (s *Service) conclude(ctx context.Context, payment *chain.Payment, refusal 
 	heard := !errors.Is(ctx.Err(), context.Canceled)
 	switch receipt, _, _ := s.lookUp(hash); {
 	case s.spent(t):
-		return s.explainSpent(payment)
+		return s.explainSpent(ctx, payment)
 	case receipt != nil: // The refusal is older than that.
 		s.adopt(payment)
 	case doubtful || open || heard && s.mayQueue(t, refusal):

@@ -17,17 +17,23 @@ import (
 	"kestrel/internal/state/replica"
 )
 
-// lookUp returns a transfer's receipt, if it has one. As on Ethereum, a transfer
-// outside the node's history looks like one that has not executed.
+// lookUp returns a transfer's receipt, if it has one. It fails with replica.ErrPruned if the node's history cannot say.
 func (s *Service) lookUp(hash chain.Hash) (receipt *api.Receipt, locked bool, err error) {
 	answer, err := s.Replica.Payment(chain.TransferID(hash), 0, false)
-	switch {
-	case errors.Is(err, replica.ErrPruned):
-		return nil, false, nil
-	case err != nil || answer.Receipt == nil || !answer.Receipt.Transfer.Is(hash):
+	if err != nil || answer.Receipt == nil || !answer.Receipt.Transfer.Is(hash) {
 		return nil, false, err
 	}
 	return answer.Receipt, answer.State.Level() >= chain.Locked && !s.Replica.MayYetBeOutrun(answer.Receipt.Seq), nil
+}
+
+// trace is lookUp that also finds a transfer which this node is sending. While its nonce is unused, no history is needed to know that it is pending.
+func (s *Service) trace(hash chain.Hash) (sending *sent, receipt *api.Receipt, locked bool, err error) {
+	sending = s.outbox.find(hash) // first, because a transfer leaves the outbox after it is locked
+	unused := sending != nil && !s.spent(turnOf(sending.Payment))
+	if receipt, locked, err = s.lookUp(hash); unused && errors.Is(err, replica.ErrPruned) {
+		err = nil
+	}
+	return sending, receipt, locked, err
 }
 
 // awaitReceipt waits for the locked receipt of a transfer, as long as that is known to be on its way.
@@ -36,9 +42,9 @@ func (s *Service) awaitReceipt(ctx context.Context, hash chain.Hash, patience ti
 	var locked bool
 	var err error
 	s.await(ctx, patience, func() bool {
-		coming := s.outbox.find(hash) != nil // first, because a transfer leaves the outbox after it is locked
-		receipt, locked, err = s.lookUp(hash)
-		return locked || err != nil || receipt == nil && !coming
+		var sending *sent
+		sending, receipt, locked, err = s.trace(hash)
+		return locked || err != nil || receipt == nil && sending == nil
 	})
 	if !locked {
 		return nil, err
@@ -58,7 +64,7 @@ func ofTransfer(find func(*Service, context.Context, chain.Hash) (any, error)) M
 			return nil, err
 		}
 		stale := s.search(ctx, func() bool {
-			result, err = find(s, ctx, chain.Hash(hash))
+			result, err = s.beyondHistory(ctx, chain.Hash(hash), func() (any, error) { return find(s, ctx, chain.Hash(hash)) })
 			_, isPending := result.(pending)
 			return result != nil && !isPending || err != nil
 		})
@@ -72,8 +78,7 @@ func (s *Service) receiptByHash(ctx context.Context, hash chain.Hash) (any, erro
 }
 
 func (s *Service) transactionByHash(ctx context.Context, hash chain.Hash) (any, error) {
-	sent := s.outbox.find(hash)
-	switch receipt, locked, err := s.lookUp(hash); {
+	switch sent, receipt, locked, err := s.trace(hash); {
 	case err != nil:
 		return nil, err
 	case locked:

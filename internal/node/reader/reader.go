@@ -87,6 +87,7 @@ func Run(ctx context.Context, config Config) error {
 	syncs := new(daemon.SyncTimer)
 	syncs.Register(d.Metrics)
 	group.Go(func() error { return probeDisk(ctx, d, syncs) })
+	role.Absent = newTransferLookup(node, config.Seeds).absent
 	role.Backfill = backfill.New(history)
 	group.Go(func() error { role.Backfill.Run(ctx); return nil })
 	group.Go(func() error { return d.Serve(ctx, role) })

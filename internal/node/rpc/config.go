@@ -57,7 +57,7 @@ type Node interface {
 	Evidence() []api.Evidence
 }
 
-// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, NextNonce, Consent, Voter, Checked and Now are optional.
+// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, Absent, NextNonce, Consent, Voter, Checked and Now are optional.
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
@@ -75,6 +75,8 @@ type Config struct {
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
 	// Kept fetches the path from a partial block to a later header, if the replica lacks the hashes. It is nil if the upstream lacks them too, and fails if that is not known.
 	Kept func(ctx context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error)
+	// Absent is as in eth.Config.
+	Absent func(ctx context.Context, transfer chain.Hash, before uint64) bool
 	// NextNonce returns the nonce that follows an account's transfers in the node's own lane.
 	NextNonce func(context.Context, chain.Address) uint64
 	// Consent is a validator's, as in replica.Writer.

@@ -41,7 +41,7 @@ func newEthereum(s *server) *ethereum {
 		return h.Lane, h.current()
 	}
 	return &ethereum{
-		Service: eth.New(eth.Config{Network: s.network, Replica: s.Replica, Health: health, Submit: s.submit, NextNonce: s.NextNonce}),
+		Service: eth.New(eth.Config{Network: s.network, Replica: s.Replica, Health: health, Submit: s.submit, NextNonce: s.NextNonce, Absent: s.Absent}),
 		calls:   make(chan struct{}, mostEthereumCalls), watchers: map[*session]map[string]*watcher{},
 	}
 }
