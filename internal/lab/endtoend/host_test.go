@@ -2,7 +2,6 @@ package endtoend
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -38,8 +37,6 @@ type host struct {
 	debug, metrics   string
 	move             *strings.Replacer
 	service          *exec.Cmd
-	// program, while it is set, is what the service runs in place of this build.
-	program string
 }
 
 // newHosts prepares hosts that share one clone of the repository, as far as the runbook leaves that to root.
@@ -151,7 +148,7 @@ func (h *host) start(role string) {
 	words := strings.Fields(h.move.Replace(setting("ExecStart")))
 	log := must(os.OpenFile(h.dir+"/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer log.Close()
-	h.service = exec.Command(cmp.Or(h.program, words[0]), words[1:]...)
+	h.service = exec.Command(words[0], words[1:]...)
 	h.service.Env, h.service.Stderr = command(h.t).Env, log
 	if err := h.service.Start(); err != nil {
 		h.t.Fatal(err)

@@ -1,8 +1,6 @@
 package endtoend
 
 import (
-	"encoding/json"
-	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -42,40 +40,6 @@ func changeValidators(t *testing.T, book *runbook, validators []*host, joiner, r
 	validators[3].run(`sed -i 's/^peer-listen.*/peer-listen = "v4.example.com:7500"/' /etc/kestrel/validator.toml`)
 	book.follow("Restart a validator", validators[3])
 	book.follow("Wait for the network", reader)
-}
-
-// buildVersionOne returns a program that claims only the first version of the protocol.
-func buildVersionOne(t *testing.T) string {
-	const file, versions = "chain/committee.go", "LatestProtocol Protocol = 1, "
-	dir := t.TempDir()
-	edited := write(t, dir, "committee.go", strings.Replace(repositoryFile(file), versions+"2", versions+"1", 1))
-	overlay := must(json.Marshal(map[string]any{"Replace": map[string]string{must(filepath.Abs("../../../" + file)): edited}}))
-	succeed(t, build(dir, "-overlay", write(t, dir, "overlay.json", string(overlay)), "kestrel/cmd/kestreld"))
-	return dir + "/kestreld"
-}
-
-// upgradeProtocol installs a new build one validator at a time, and switches its version on. The read node is forgotten at first.
-func upgradeProtocol(t *testing.T, book *runbook, validators []*host, reader *host) {
-	install := func(h *host) {
-		h.program = ""
-		book.follow("Restart a validator", h)
-	}
-	install(validators[0])
-	install(validators[1])
-	if shown := book.follow("Switch to a new version of the protocol", validators[0])[0]; !strings.Contains(shown, "Run version 2 of the protocol") {
-		t.Errorf("the draft says %q", shown)
-	}
-	book.follow("Sign an act", validators[:3]...)
-	expectExit(t, book, validators[0], `kestrel act combine signed-*.act --out early.act && kestrel act submit early.act --node "$VALIDATORS"`, "3", "must first run a build with version 2")
-	install(validators[2])
-	install(validators[3])
-	book.follow("Wait for the network", reader)
-	book.follow("Submit an act", validators[0])
-	expectValidators(book, validators[3], "protocol version 2")
-
-	reader.run(book.steps[variables] + `until grep "program is too old" <(kestrel status --node "$SELF"); do sleep 0.2; done`)
-	reader.program = ""
-	book.follow("Restart a read node", reader)
 }
 
 // restartAfterTheft has two of the four validators stop, as a thief of their keys could make them seem to.

@@ -36,7 +36,7 @@ type runbook struct {
 const variables = "Prepare each host"
 
 func readRunbook() *runbook {
-	r := &runbook{steps: map[string]string{}, followed: map[string]bool{variables: true}}
+	r := &runbook{steps: map[string]string{}, followed: map[string]bool{variables: true, switchStep: true}}
 	heading := ""
 	for _, match := range regexp.MustCompile("(?m)^#+ (.*)$|^```sh\n([^`]*)^```").FindAllStringSubmatch(repositoryFile("docs/runbook.md"), -1) {
 		if match[1] != "" {
@@ -68,13 +68,9 @@ func TestRunbook(t *testing.T) {
 		}
 	}
 	takeTurn(t)
-	versionOne := buildVersionOne(t)
 	clone, book, payer, shop := t.TempDir(), readRunbook(), chain.NewKey([32]byte{1}), chain.Address{2}
 	write(t, clone, "accounts.csv", fmt.Sprintf("address,balance\n%v,1000.50\n%v,0\n", payer.Public().Address(), shop))
 	hosts, roots := newHosts(t, clone, "v0.example.com", "v1.example.com", "v2.example.com", "v3.example.com", "r0.example.com", "v4.example.com")
-	for _, h := range hosts {
-		h.program = versionOne
-	}
 	hosts, joiner := hosts[:5], hosts[5]
 	validators, reader, trust := hosts[:4], hosts[4], &tls.Config{RootCAs: roots}
 
@@ -101,7 +97,6 @@ func TestRunbook(t *testing.T) {
 			t.Errorf("%s complained of ordinary changes, or did not log a new address:\n%s", h.name, log)
 		}
 	}
-	upgradeProtocol(t, book, validators, reader)
 	paid := stopPaying()
 	restartAfterTheft(t, book, validators, reader)
 

@@ -1,0 +1,189 @@
+package endtoend
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"kestrel/internal/lab/history"
+	"kestrel/internal/lab/ports"
+)
+
+var founders = []string{"v0", "v1", "v2", "v3", "v4"}
+
+// A releasedNetwork was set up by the previous release, and each of its processes may run either build.
+// It has the founders, the read nodes r0 and r1, and an index that follows r0. The load leaves r1 out.
+type releasedNetwork struct {
+	t             *testing.T
+	previous, dir string
+	addresses     map[string]string
+	running       map[string]*exec.Cmd
+	faults        []history.Fault
+}
+
+// startReleasedNetwork starts one, and switches it to version 2, as that release's runbook says.
+func startReleasedNetwork(t *testing.T) *releasedNetwork {
+	previous := os.Getenv("KESTREL_TEST_PREVIOUS")
+	if previous == "" {
+		t.Skip("KESTREL_TEST_PREVIOUS must name the previous release's kestrel, as in 'scripts/test upgrade'")
+	}
+	takeTurn(t)
+	n := &releasedNetwork{t: t, previous: previous, dir: t.TempDir(), addresses: map[string]string{}, running: map[string]*exec.Cmd{}}
+	names := append([]string{"r0", "r1", "index"}, founders...)
+	claims := ports.From(0)
+	t.Cleanup(claims.Release)
+	for i, address := range must(claims.Addresses(len(names))) {
+		n.addresses[names[i]] = address
+	}
+	t.Cleanup(func() {
+		for _, name := range names {
+			n.stop(name, syscall.SIGKILL)
+			if log, _ := os.ReadFile(filepath.Join(n.dir, name+".log")); t.Failed() {
+				t.Logf("%s logged:\n%s", name, log)
+			}
+		}
+	})
+
+	n.mustRun(previous, "devnet", "--init-only", "--dir", ".", "--validators", fmt.Sprint(len(founders)), "--accounts", "2000")
+	peers := must(claims.Addresses(len(founders)))
+	for i, name := range founders {
+		write(t, n.dir, name+".toml", fmt.Sprintf(`genesis = "genesis"
+			data = "%[1]s"
+			runtime-dir = "%[1]s-run"
+			record-dir = "%[1]s-record"
+			key = "keys/validator-%[2]d.key"
+			peers = %[3]s
+			peer-listen = "%[4]s"`, name, i, must(json.Marshal(peers)), peers[i]))
+		n.mustRun(previous, "disk", "init", "--genesis", "genesis", "--data", name)
+	}
+	for _, name := range []string{"r0", "r1"} {
+		write(t, n.dir, name+".toml", fmt.Sprintf("genesis = 'genesis'\ndata = %q\nseeds = [%q, %q]", name, n.urls("v3"), n.urls("v0")))
+	}
+	write(t, n.dir, "index.toml", fmt.Sprintf("node = [%q]", n.urls("r0")))
+	for _, name := range names {
+		n.start(name, previous)
+	}
+	n.await("", previous, "status", "--node", n.urls(append([]string{"r0", "r1"}, founders...)...))
+	n.draft(previous, "act", "draft", "validators", "--protocol", "2", "--out", "change.act", "--node", n.urls(founders...))
+	n.mustRun(previous, n.submission()...)
+	return n
+}
+
+func (n *releasedNetwork) urls(names ...string) string {
+	var urls []string
+	for _, name := range names {
+		urls = append(urls, "http://"+n.addresses[name])
+	}
+	return strings.Join(urls, ",")
+}
+
+func (n *releasedNetwork) command(build string, arguments ...string) *exec.Cmd {
+	c := command(n.t, arguments...)
+	c.Path, c.Dir, c.Stderr = build, n.dir, nil
+	return c
+}
+
+// run returns a command's output, to which a failure adds its message.
+func (n *releasedNetwork) run(build string, arguments ...string) (string, error) {
+	var message strings.Builder
+	c := n.command(build, arguments...)
+	c.Stderr = &message
+	output, err := c.Output()
+	if err != nil {
+		return string(output) + message.String(), err
+	}
+	return string(output), nil
+}
+
+func (n *releasedNetwork) mustRun(build string, arguments ...string) string {
+	n.t.Helper()
+	output, err := n.run(build, arguments...)
+	if err != nil {
+		n.t.Fatalf("%s %q: %v\n%s", build, arguments, err, output)
+	}
+	return output
+}
+
+// await repeats a command until it prints some words or, if none are given, until it succeeds.
+func (n *releasedNetwork) await(words, build string, arguments ...string) {
+	n.t.Helper()
+	for began := time.Now(); ; time.Sleep(200 * time.Millisecond) {
+		output, err := n.run(build, arguments...)
+		if strings.Contains(output, words) && (words != "" || err == nil) {
+			return
+		}
+		if time.Since(began) > 90*time.Second {
+			n.t.Fatalf("%s %q: %v\n%s", build, arguments, err, output)
+		}
+	}
+}
+
+func (n *releasedNetwork) start(name, build string) {
+	role := map[byte]string{'v': "validator", 'r': "reader", 'i': "index"}[name[0]]
+	log := must(os.OpenFile(filepath.Join(n.dir, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+	defer log.Close()
+	c := n.command(build, role, "--config", name+".toml", "--listen", n.addresses[name])
+	c.Stderr = log
+	if err := c.Start(); err != nil {
+		n.t.Fatal(err)
+	}
+	n.running[name] = c
+}
+
+func (n *releasedNetwork) stop(name string, signal syscall.Signal) {
+	c := n.running[name]
+	if c == nil {
+		return
+	}
+	delete(n.running, name)
+	_ = c.Process.Signal(signal)
+	if err := c.Wait(); err != nil && c.ProcessState.Exited() {
+		n.t.Errorf("%s ended with %v", name, err)
+	}
+}
+
+// restart stops a node, records that as a fault, and waits until it is current again on a build.
+func (n *releasedNetwork) restart(name, build string, signal syscall.Signal, fault string) {
+	n.t.Helper()
+	from := time.Now()
+	n.stop(name, signal)
+	if fault == history.DoWipe {
+		if err := os.RemoveAll(filepath.Join(n.dir, name)); err != nil {
+			n.t.Fatal(err)
+		}
+	}
+	n.start(name, build)
+	n.faults = append(n.faults, history.Fault{Do: fault, Nodes: []string{name}, From: from, Until: time.Now()})
+	n.await("", build, "status", "--node", n.urls(name)+","+n.urls(founders...))
+}
+
+// underLoad takes steps while the previous release's clients pay, and checks all that they sent and got back.
+func (n *releasedNetwork) underLoad(duration time.Duration, steps func()) {
+	n.t.Helper()
+	n.faults = []history.Fault{}
+	var output strings.Builder
+	begin, record := time.Now().Unix()+4, filepath.Join(n.t.TempDir(), "history")
+	load := n.command(n.previous, "load", "--validators", n.urls(founders...), "--readers", n.urls("r0"), "--clients", "shipped", "--go-client-percent", "20",
+		"--rate", "300", "--start", fmt.Sprint(begin), "--duration", duration.String(), "--history", record, "--genesis", "genesis", "--json")
+	load.Stdout, load.Stderr = &output, n.t.Output()
+	if err := load.Start(); err != nil {
+		n.t.Fatal(err)
+	}
+	time.Sleep(time.Until(time.Unix(begin+1, 0)))
+	steps()
+	took := time.Since(time.Unix(begin, 0))
+	if n.t.Logf("the steps took %v", took); took > duration {
+		n.t.Error("the load ended before the steps did")
+	}
+	if err := load.Wait(); err != nil {
+		n.t.Fatalf("the load: %v\n%s", err, &output)
+	}
+	soundReport(n.t, output.String())
+	n.mustRun(program, "check", record, "--faults", write(n.t, n.dir, "faults.json", string(must(json.Marshal(n.faults)))))
+}

@@ -1,0 +1,106 @@
+package endtoend
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/history"
+)
+
+// switchStep is the one step of the runbook that TestRunbook leaves to this file.
+const switchStep = "Switch to a new version of the protocol"
+
+// A network of the previous release is rolled to this build under load. The load is the previous release's too, so it plays the wallets and tills that nobody updates.
+func TestUpgradeFromThePreviousRelease(t *testing.T) {
+	n := startReleasedNetwork(t)
+	previous := n.previous
+	n.underLoad(50*time.Second, func() {
+		for _, name := range []string{"r0", "v0", "v1"} {
+			n.restart(name, program, syscall.SIGTERM, history.DoKill)
+		}
+		n.restart("v3", previous, syscall.SIGKILL, history.DoKill)
+		n.restart("v0", program, syscall.SIGKILL, history.DoKill)
+		n.restart("v1", program, syscall.SIGKILL, history.DoWipe)
+		n.restart("v4", previous, syscall.SIGKILL, history.DoWipe)
+
+		draft := strings.Fields(strings.ReplaceAll(readRunbook().steps[switchStep], `"$VALIDATORS"`, n.urls(founders...)))
+		version := fmt.Sprintf("version %d of the protocol", chain.LatestProtocol)
+		if shown := n.draft(program, draft[1:]...); !strings.Contains(shown, version) {
+			t.Errorf("the draft says %q", shown)
+		}
+		if output, err := n.run(program, n.submission()...); err == nil || err.Error() != "exit status 3" || !strings.Contains(output, "must first run a build with "+version) {
+			t.Fatalf("a switch with most validators left behind gave %v: %s", err, output)
+		}
+
+		for _, build := range []string{previous, program} {
+			for _, name := range []string{"r0", "v0", "v1"} {
+				n.restart(name, build, syscall.SIGTERM, history.DoKill)
+			}
+		}
+		for _, name := range founders[2:] {
+			n.restart(name, program, syscall.SIGTERM, history.DoKill)
+		}
+		// The checker expects the operators' act only in a run that changes the validators.
+		n.faults = append(n.faults, history.Fault{Do: "rekey", From: time.Now(), Until: time.Now()})
+		n.mustRun(program, n.submission()...)
+		n.await(fmt.Sprint("protocol version ", chain.LatestProtocol), program, "validators", "--node", n.urls("v4"))
+	})
+
+	n.await("program is too old", program, "status", "--node", n.urls("r1"))
+	n.restart("r1", program, syscall.SIGTERM, history.DoKill)
+	sales := []string{n.sell(previous, "r1"), n.sell(program, "r1")}
+	for _, build := range []string{previous, program} {
+		n.stop("index", syscall.SIGTERM)
+		n.start("index", build)
+		for _, request := range sales {
+			n.await("", previous, "paid", request, "--level", "final", "--index", n.urls("index"))
+			n.await("", program, "paid", request, "--level", "final", "--index", n.urls("index"))
+		}
+	}
+	if balance := n.mustRun(previous, "balance", upgradeShop.String(), "--prove", "--node", n.urls("r1")); !strings.HasPrefix(balance, (chain.Amount(len(sales))*salePrice).String()+" ") {
+		t.Errorf("after %d sales the shop has %s", len(sales), balance)
+	}
+	for _, name := range []string{"v0", "v1", "v4"} {
+		n.await("", program, "verify", "--genesis", "genesis", "--node", n.urls(name))
+	}
+}
+
+func TestThisBuildsClientsWorkAtThePreviousReleasesNodes(t *testing.T) {
+	n := startReleasedNetwork(t)
+	request := n.sell(program, "r0")
+	n.await("", program, "paid", request, "--level", "final", "--index", n.urls("index"))
+	n.stop("index", syscall.SIGTERM)
+	n.start("index", program)
+	n.await("", program, "paid", n.sell(program, "v0"), "--level", "final", "--index", n.urls("index"))
+}
+
+var upgradeShop = chain.Address{2}
+
+const salePrice = 3 * chain.Unit
+
+// sell has one build's till make a request and get its receipt, and that build's wallet pay it.
+func (n *releasedNetwork) sell(build, node string) (request string) {
+	request = strings.TrimSpace(n.mustRun(build, "request", "--to", upgradeShop.String(), "--amount", salePrice.String(), "--node", n.urls(node)))
+	n.mustRun(build, "pay", request, "--key", "keys/account-0.key", "--node", n.urls(node))
+	n.mustRun(build, "receipt", request, "--node", n.urls(node))
+	return request
+}
+
+// draft drafts change.act, has the operators sign it, and returns what the draft showed.
+func (n *releasedNetwork) draft(build string, draft ...string) string {
+	_ = os.Remove(n.dir + "/change.act")
+	shown := n.mustRun(build, draft...)
+	for i := range 3 {
+		n.mustRun(build, "act", "sign", "change.act", "--yes", "--key", fmt.Sprintf("keys/operator-%d.key", i))
+	}
+	return shown
+}
+
+func (n *releasedNetwork) submission() []string {
+	return []string{"act", "submit", "change.act", "--node", n.urls(founders...)}
+}
