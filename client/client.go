@@ -100,11 +100,8 @@ type link struct {
 	roundTrip time.Duration
 	// askingEpochs is held by the one caller that is asking this node for proofs of epochs.
 	askingEpochs chan struct{}
-	// compared is the last restart that this node was asked about, because it did not have it.
-	compared atomic.Pointer[chain.Committee]
-	// epoch is the latest that the node is known to have reached, and restart the one in its latest status.
-	epoch   atomic.Uint32
-	restart atomic.Pointer[api.Restart]
+	// epoch is the latest that the node is known to have reached.
+	epoch atomic.Uint32
 }
 
 // ErrUnreachable matches the error of [Connect] if no node let the client in, and none serves another chain. A later try may succeed.
@@ -258,7 +255,6 @@ func (l *link) firstStatus(ctx context.Context, clock *chainClock) error {
 
 func (l *link) noteStatus(status *api.Status) {
 	l.lane.Store(uint32(status.Lane))
-	l.restart.Store(status.Restart)
 }
 
 // An errand is work that several callers may wait for, and that goes on without them.

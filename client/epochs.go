@@ -11,7 +11,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/wait"
 )
 
 // Network returns the chain's id, and the validators of every epoch that the client has verified. It learns of
@@ -59,7 +58,7 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 	if uint32(epoch) > l.epoch.Load() {
 		l.epoch.Store(uint32(epoch))
 	}
-	if epoch <= c.Network().Epoch && !l.mayOverrule(c.Network(), epoch) {
+	if epoch <= c.Network().Epoch {
 		return nil
 	}
 	select { // Many calls meet a new epoch at once, and one of them asks.
@@ -69,29 +68,15 @@ func (c *Client) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) err
 		return ctx.Err()
 	}
 	var answer api.Epochs
-	if known := c.Network(); l.mayOverrule(known, epoch) {
-		base := known.Base.Term.Epoch()
-		if err := c.askForProofs(ctx, l, base, &answer); err != nil {
-			return err
-		}
-		l.compared.Store(known.Committee)
-		if theirs, err := known.Until(base).Follow(answer.Proofs...); err == nil && theirs.HasBegun(answer.Beginning) && overrules(theirs, known) {
-			c.latest.CompareAndSwap(known, theirs)
-		}
-	}
 	if known := c.Network().Epoch; epoch > known {
-		if err := c.askForProofs(ctx, l, known, &answer); err != nil {
+		if err := c.followUp(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: known, Protocol: chain.LatestProtocol}, &answer); err != nil {
 			return err
 		}
 	}
 	if slices.ContainsFunc(answer.Proofs, c.isNewOrdinaryRestart) {
 		c.gatherLocks(ctx, l)
 	}
-	return c.learnIf(answer.Proofs, func(next *chain.Network) bool { return next.HasBegun(answer.Beginning) })
-}
-
-func (c *Client) askForProofs(ctx context.Context, l *link, after chain.Epoch, answer *api.Epochs) error {
-	return c.followUp(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: after, Protocol: chain.LatestProtocol}, answer)
+	return c.learn(&answer)
 }
 
 func (c *Client) isNewOrdinaryRestart(proof *chain.EpochProof) bool {
@@ -174,70 +159,6 @@ func (c *Client) checkKept(ctx context.Context, l *link, answer any) error {
 	return err
 }
 
-// CheckKept has a node show that the next forced restart, if there is one, has kept an earlier partial block. That restart may have settled
-// a fork. The error is a [chain.ErrProof] if nodes have answered, and none has shown it. Receipts and balances are checked so anyway.
-func (c *Client) CheckKept(ctx context.Context, partial chain.Position) error {
-	return c.CheckKeptIn(ctx, c.Network(), partial)
-}
-
-// CheckKeptIn is CheckKept for the restarts of another network than the client's, such as one of PendingRestarts.
-func (c *Client) CheckKeptIn(ctx context.Context, network *chain.Network, partial chain.Position) error {
-	restart := network.ForcedAfter(partial.Seq)
-	if restart == nil {
-		return nil
-	}
-	shown, err := askAll(ctx, c, func(_ int, l *link) (struct{}, error) { return struct{}{}, c.askKept(ctx, l, partial, restart) })
-	if len(shown) > 0 {
-		return nil
-	}
-	return err
-}
-
-// PendingRestarts returns the verified networks that end with a restart which a node holds, and which may have begun without its knowing.
-// The client follows none of them, since a liar can say so of one that came too late. They are only a reason for doubt while no node is current.
-func (c *Client) PendingRestarts(ctx context.Context) []*chain.Network {
-	pending := make([]*chain.Network, len(c.links))
-	var all sync.WaitGroup
-	for node := range pending {
-		all.Go(func() { pending[node] = c.pendingRestart(ctx, node) })
-	}
-	all.Wait()
-	return slices.DeleteFunc(pending, func(n *chain.Network) bool { return n == nil })
-}
-
-// pendingRestart returns nil if the node holds none, or does not say.
-func (c *Client) pendingRestart(ctx context.Context, node int) *chain.Network {
-	var epochs api.Epochs
-	l, err := c.link(ctx, node)
-	if err == nil {
-		err = c.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs)
-	}
-	if err == nil && epochs.MayBegin {
-		network, _ := c.Network().FollowFrom(c.latestLock(), epochs.HeldBack...)
-		return network
-	}
-	return nil
-}
-
-// errUndone is the only failure of CheckKept that is proven. After any other the partial block may have been kept.
-var errUndone = fmt.Errorf("%w: the restart has kept another partial block in its place", chain.ErrProof)
-
-// The nodes are asked again after keptPause, for keptPatience. Any longer, and a liar or a dead upstream could keep an undone receipt on show.
-const keptPause, keptPatience = 500 * time.Millisecond, 10 * time.Second
-
-// awaitKept is CheckKept, but asks until a node has proven one or the other. The error is errUndone or ErrInDoubt.
-func (c *Client) awaitKept(ctx context.Context, partial chain.Position) error {
-	for deadline := uptime() + keptPatience; ; {
-		err := c.CheckKept(ctx, partial)
-		if err == nil || errors.Is(err, errUndone) {
-			return err
-		}
-		if uptime() >= deadline || !wait.For(ctx, keptPause) {
-			return fmt.Errorf("%w: %w", ErrInDoubt, cmp.Or(ctx.Err(), err))
-		}
-	}
-}
-
 // askKept verifies a node's path from a header to a restart's base.
 func (c *Client) askKept(ctx context.Context, l *link, proven chain.Position, restart *chain.Committee) error {
 	var epochs api.Epochs
@@ -248,7 +169,7 @@ func (c *Client) askKept(ctx context.Context, l *link, proven chain.Position, re
 	case kept == nil || kept.Seq != proven.Seq || !kept.Of(&restart.Base):
 		return fmt.Errorf("%w: the node does not show that the restart in epoch %d kept partial block %d", chain.ErrProof, restart.Epoch, proven.Seq)
 	case kept.Hash != proven.Hash:
-		return errUndone
+		return fmt.Errorf("%w: the restart has kept another partial block in its place", chain.ErrProof)
 	}
 	return nil
 }
@@ -264,9 +185,7 @@ func (l *link) isLeftBehind(known *chain.Network, seq uint64, stale bool) bool {
 			return true
 		}
 	}
-	theirs := l.restart.Load()
-	return theirs != nil && (seq > theirs.After.Seq || !stale) && known.Overrules(theirs.Epoch) &&
-		!slices.ContainsFunc(known.Committees(), func(c *chain.Committee) bool { return c.BegunBy() == theirs.Act })
+	return false
 }
 
 // markLeftBehind makes the answer of such a node stale. The node may have learned of the restart since it last said, so it is asked first.
@@ -308,30 +227,15 @@ func (c *Client) forgetUndone() {
 	c.seenIn = known.Epoch
 }
 
-// mayOverrule reports whether the client's latest epoch is a restart which a node seems to have passed by. A node that
-// was down may hold one that the operators have since overruled, and the client must not hold that against the running chain.
-func (l *link) mayOverrule(known *chain.Network, epoch chain.Epoch) bool {
-	return known.Restarted() && epoch >= known.Epoch && l.compared.Load() != known.Committee &&
-		(l.status.Restart == nil || l.status.Restart.Act != known.Proof.Act.Digest())
-}
-
-func overrules(theirs, restarted *chain.Network) bool {
-	return theirs.Overrules(restarted.Epoch) && chain.Succeeds(theirs.Proof.Succession, restarted.Proof.Succession)
-}
-
-// learn takes even a restart that has not begun, so it is only for those who restart the chain.
-func (c *Client) learn(proofs []*chain.EpochProof) error {
-	return c.learnIf(proofs, func(*chain.Network) bool { return true })
-}
-
-func (c *Client) learnIf(proofs []*chain.EpochProof, hasBegun func(*chain.Network) bool) error {
+// learn verifies the proofs in an answer, and follows them.
+func (c *Client) learn(answer *api.Epochs) error {
 	for {
 		known := c.latest.Load()
-		next, err := known.FollowFrom(c.latestLock(), proofs...)
+		next, err := known.FollowFrom(c.latestLock(), answer.Proofs...)
 		if err != nil {
 			return fmt.Errorf("%w: %w", chain.ErrProof, err)
 		}
-		if next != known && !hasBegun(next) {
+		if next != known && !next.HasBegun(answer.Beginning) {
 			return fmt.Errorf("%w: nothing shows that the restart in epoch %d has begun", chain.ErrProof, next.Epoch)
 		}
 		if c.latest.CompareAndSwap(known, next) {

@@ -11,9 +11,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/memnet"
-	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
-	"kestrel/internal/state/replica"
 )
 
 // atModestRates runs a test at rates that one call overdraws. Both clients ask about the same replica, and only the modest one is limited.
@@ -58,16 +56,6 @@ func TestAModestRateIsEnoughToProveAPaymentAcrossAForcedRestart(t *testing.T) {
 			_, err := modest.Await(f.ctx, f.ID(purchase), chain.Final)
 			must(t, err)
 		}
-	})
-}
-
-func TestAModestRateIsEnoughForARestart(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
-		defer cluster.Close()
-		node := cluster.NewNode(replica.Options{})
-		node.Finalize()
-		restartAt(t, cluster, node, rpc.Limits{SourceRate: 50})
 	})
 }
 

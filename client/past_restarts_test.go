@@ -10,7 +10,6 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -69,12 +68,6 @@ func TestARestartThatHasNotBegunStopsNoClient(t *testing.T) {
 		defer cancel()
 		_, err := c.Await(ctx, cluster.ID(purchase), chain.Final)
 		must(t, err)
-		if _, err := c.ProveRestart(t.Context(), restart.Act, chaintest.Submitter); err == nil || !c.RestartHasBegun(t.Context(), restart.Act) {
-			t.Errorf("the restart could be cancelled, or given to the chain that has gone on: %v", err)
-		}
-		if base, err := c.RestartBase(t.Context()); err != nil || base.HeldBack || !base.Network.Restarted() {
-			t.Errorf("the base for another restart is %+v, %v", base, err)
-		}
 	})
 }
 
@@ -95,37 +88,6 @@ func TestANewClientAsksItsNodesToDisproveAnOrdinaryRestart(t *testing.T) {
 			t.Errorf("a balance gives %v, in epoch %d", err, c.Network().Epoch)
 		}
 	})
-}
-
-func TestAClientLeavesARestartThatTheOperatorsHaveEnded(t *testing.T) {
-	for _, by := range []string{"an act of the same epoch", "a later act", "a restart beyond its head"} {
-		memnet.Run(t, by, func(t *testing.T) {
-			cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
-			t.Cleanup(cluster.Close)
-			chosen, ended := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
-			chosen.Finalize()
-			ended.Follow(chosen)
-			must(t, ended.Learn(cluster.RestartProof(ended.LatestLock(), 8)))
-			ended.EnterEpoch()
-			ended.Finalize()
-			for range 10 {
-				chosen.Finalize()
-			}
-			if epoch := map[string]chain.Epoch{"an act of the same epoch": 8, "a later act": 13}[by]; epoch != 0 {
-				chosen.FinalizeActs(cluster.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol}, Overrules: epoch}))
-			} else {
-				must(t, chosen.Learn(cluster.RestartProof(chosen.LatestLock(), 16)))
-			}
-			chosen.EnterEpoch()
-			head := chosen.Finalize().Header.Position()
-			c := connectNearAndFar(t, cluster, cluster.Serve(ended, rpc.Limits{}), cluster.Serve(chosen, rpc.Limits{}), 0)
-			_, err := c.StatusOf(t.Context(), 1)
-			must(t, err)
-			if balance, err := c.Balance(t.Context(), cluster.Address(0), chain.Final); err != nil || balance.AsOf.Position != head {
-				t.Errorf("the balance is as of %+v: %v", balance.AsOf, err)
-			}
-		})
-	}
 }
 
 func TestTrackTakesBackARemovedValidatorsReceiptAndPaysAgain(t *testing.T) {

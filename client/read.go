@@ -35,6 +35,24 @@ func (c *Client) StatusOf(ctx context.Context, node int) (status api.Status, err
 	return status, err
 }
 
+// NodeNames returns [Config.URLs] without their tokens.
+func (c *Client) NodeNames() []string {
+	names := make([]string, len(c.config.URLs))
+	for node := range names {
+		names[node] = c.name(node)
+	}
+	return names
+}
+
+// CallNode makes any call at one node, by its place in [Config.URLs]. The node may hold it for so long. No receipt or balance in the result is verified.
+func (c *Client) CallNode(ctx context.Context, node int, held time.Duration, method string, params, result any) error {
+	l, err := c.link(ctx, node)
+	if err != nil {
+		return err
+	}
+	return c.followUp(ctx, l, held, method, params, result)
+}
+
 // Block returns a block, or as much of it as has been streamed. Unless it is asked
 // for by its number and is final, it is a stale node's only if no current one is in reach.
 // It is never one that a restart has undone, as far as the client knows of restarts.

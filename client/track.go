@@ -13,7 +13,7 @@ import (
 type Progress struct {
 	// Receipt is the one that stands. It is empty in a revocation.
 	Receipt
-	// Revoked is the receipt that has been taken back, if this step is a revocation. Only a forced restart takes back one that was locked.
+	// Revoked is the receipt that has been taken back, if this step is a revocation.
 	Revoked *Receipt `json:"revoked,omitempty"`
 }
 
@@ -23,8 +23,6 @@ type Progress struct {
 // If a provisional receipt is taken back, Track yields a revocation as soon as a node reports it, and
 // before anything that contradicts that receipt. The till must then stop showing the purchase as
 // paid. Track goes on paying, so what follows is a new receipt at any level, or an error.
-//
-// If no node can prove within 10 s whether a forced restart has kept the receipt, Track ends with an *UndecidedError whose cause is [ErrInDoubt].
 func (c *Client) Track(ctx context.Context, key Signer, purchase Purchase) iter.Seq2[Progress, error] {
 	return func(yield func(Progress, error) bool) {
 		p := c.paying(key, purchase)

@@ -11,6 +11,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/admin"
 	"kestrel/internal/state/actfile"
 )
 
@@ -64,7 +65,7 @@ func (c *actCancelCommand) Run(ctx context.Context, out io.Writer) error {
 	} else if err != nil {
 		return err
 	}
-	told, err := nodes.WithdrawRestart(ctx, file.Act, withdrawal, appointments...)
+	told, err := admin.Of(nodes).WithdrawRestart(ctx, file.Act, withdrawal, appointments...)
 	text := new(strings.Builder)
 	for _, node := range told {
 		if node.StoppedFor == 0 {
@@ -88,7 +89,7 @@ func (c *actCancelCommand) withdraw(ctx context.Context, nodes *client.Client, a
 	submitter, err := loadSubmitter(keyFile, act)
 	if err == nil && !submitter.Sent && submitter.Withdrawal == nil {
 		settle := actfile.Withdraw
-		if nodes.RestartHasBegun(ctx, act) { // by way of a copy of the key
+		if admin.Of(nodes).RestartHasBegun(ctx, act) { // by way of a copy of the key
 			settle = actfile.MarkSent
 		}
 		submitter, err = settle(keyFile, act)

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"kestrel/client"
+	"kestrel/internal/admin"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/replica"
 )
@@ -17,14 +17,14 @@ func TestARestartMayChooseTheSideThatHasHeardOfTheOthersChange(t *testing.T) {
 		long.Finalize()
 	}
 	known := short.Network()
-	offer := func(node *chaintest.Node) *client.RestartBase {
-		return &client.RestartBase{Header: node.Locked().Header, Rank: node.Locked().Header.Ballot(), Network: known}
+	offer := func(node *chaintest.Node) *admin.RestartBase {
+		return &admin.RestartBase{Header: node.Locked().Header, Rank: node.Locked().Header.Ballot(), Network: known}
 	}
-	bases, chosen, err := rankBases(known, []*client.RestartBase{offer(long), offer(long)})
+	bases, chosen, err := rankBases(known, []*admin.RestartBase{offer(long), offer(long)})
 	if err != nil || chosen.Epoch != 0 || bases[0].Header != long.Locked().Header || warnOfOtherSide(known, chosen) == "" {
 		t.Errorf("the long side alone gives %v, without a warning or in another epoch", err)
 	}
-	if _, _, err := rankBases(known, []*client.RestartBase{offer(long), offer(short)}); !errors.Is(err, errDifferentSides) {
+	if _, _, err := rankBases(known, []*admin.RestartBase{offer(long), offer(short)}); !errors.Is(err, errDifferentSides) {
 		t.Errorf("both sides give %v", err)
 	}
 }

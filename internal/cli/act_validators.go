@@ -22,6 +22,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/admin"
 	"kestrel/internal/redact"
 	"kestrel/internal/state/actfile"
 	"kestrel/internal/state/keyfile"
@@ -226,7 +227,7 @@ var errDifferentSides = errors.New("these nodes are on different sides of a fork
 
 func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	var network *chain.Network // with the latest epoch that any node knows of
-	var offers []*client.RestartBase
+	var offers []*admin.RestartBase
 	var holders []holder
 	var epoch chain.Epoch
 	for _, url := range c.Node {
@@ -289,7 +290,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 }
 
 // chooseBase returns the first of the bases that is a lock, or the log of a validator that the restart keeps. It also returns the epoch that follows.
-func (c *draftRestartCommand) chooseBase(network *chain.Network, bases []*client.RestartBase, lowest chain.Epoch) (base *client.RestartBase, next chain.NewEpoch, err error) {
+func (c *draftRestartCommand) chooseBase(network *chain.Network, bases []*admin.RestartBase, lowest chain.Epoch) (base *admin.RestartBase, next chain.NewEpoch, err error) {
 	for _, base = range bases {
 		if next, err = c.epochAfter(network, base, lowest); err != nil {
 			return nil, next, err
@@ -304,7 +305,7 @@ func (c *draftRestartCommand) chooseBase(network *chain.Network, bases []*client
 
 // epochAfter returns the epoch that the flags describe. A restart's edits apply to the
 // committee of its base. So it makes the later changes again, or removed keys would return.
-func (c *draftRestartCommand) epochAfter(network *chain.Network, base *client.RestartBase, lowest chain.Epoch) (chain.NewEpoch, error) {
+func (c *draftRestartCommand) epochAfter(network *chain.Network, base *admin.RestartBase, lowest chain.Epoch) (chain.NewEpoch, error) {
 	previous, repeated := network.Committee, network.EditsAfter(base.Term.Epoch())
 	if base.Ending != nil && network.Epoch == base.Term.Epoch() {
 		seats, err := base.Ending.Seats(previous)
@@ -319,7 +320,7 @@ func (c *draftRestartCommand) epochAfter(network *chain.Network, base *client.Re
 }
 
 // warnOfDropped returns a warning if the furthest log is not the one that the restart keeps. A node that is lost may have seen all of it become final.
-func warnOfDropped(base, furthest *client.RestartBase) string {
+func warnOfDropped(base, furthest *admin.RestartBase) string {
 	if furthest.Hash == base.Hash {
 		return ""
 	}
@@ -328,7 +329,7 @@ func warnOfDropped(base, furthest *client.RestartBase) string {
 }
 
 // warnOfHeldBack returns a warning if an earlier restart was held back by a chain that had gone on.
-func warnOfHeldBack(base *client.RestartBase, offers []*client.RestartBase) string {
+func warnOfHeldBack(base *admin.RestartBase, offers []*admin.RestartBase) string {
 	switch i := slices.IndexFunc(offers, isHeldBack); {
 	case i < 0:
 		return ""
@@ -351,53 +352,53 @@ func warnOfOtherSide(latest, chosen *chain.Network) string {
 // rankBases returns the nodes' locks and logs, the furthest first. Those that an earlier restart has undone
 // count only if no other lock is left, or if they have held that restart back. Those that the other side of a fork has left by a change count only alone.
 // It also returns the epochs as they are on their branch.
-func rankBases(network *chain.Network, offers []*client.RestartBase) ([]*client.RestartBase, *chain.Network, error) {
+func rankBases(network *chain.Network, offers []*admin.RestartBase) ([]*admin.RestartBase, *chain.Network, error) {
 	if len(offers) == 0 {
 		return nil, nil, errors.New("no node has a certified partial block to restart from")
 	}
-	undone := func(o *client.RestartBase) bool {
+	undone := func(o *admin.RestartBase) bool {
 		return network.LastRestart() != nil && o.Term.Epoch() < network.LastRestart().Epoch && network.VerifyHeader(&o.Header) != nil
 	}
-	begun := func(o *client.RestartBase) bool { return o.Term.Epoch() >= network.LastRestart().Epoch }
+	begun := func(o *admin.RestartBase) bool { return o.Term.Epoch() >= network.LastRestart().Epoch }
 	if slices.ContainsFunc(offers, isHeldBack) && slices.ContainsFunc(offers, undone) && !slices.ContainsFunc(offers, begun) {
-		offers = slices.DeleteFunc(slices.Clone(offers), func(o *client.RestartBase) bool { return !undone(o) })
+		offers = slices.DeleteFunc(slices.Clone(offers), func(o *admin.RestartBase) bool { return !undone(o) })
 	}
-	if kept := slices.DeleteFunc(slices.Clone(offers), undone); slices.ContainsFunc(kept, func(o *client.RestartBase) bool { return network.VerifyHeader(&o.Header) == nil }) {
+	if kept := slices.DeleteFunc(slices.Clone(offers), undone); slices.ContainsFunc(kept, func(o *admin.RestartBase) bool { return network.VerifyHeader(&o.Header) == nil }) {
 		offers = kept
 	} else {
 		if len(kept) > 0 {
 			offers = kept
 		}
-		latest := slices.MaxFunc(offers, func(a, b *client.RestartBase) int { return cmp.Compare(epochOf(a), epochOf(b)) })
+		latest := slices.MaxFunc(offers, func(a, b *admin.RestartBase) int { return cmp.Compare(epochOf(a), epochOf(b)) })
 		network = latest.Network.Until(epochOf(latest))
 	}
 	bases := slices.Clone(offers)
 	for i, o := range offers {
 		if network.VerifyHeader(&o.Header) != nil ||
-			slices.ContainsFunc(offers[:i], func(other *client.RestartBase) bool { return other.Seq == o.Seq && other.Hash != o.Hash }) {
+			slices.ContainsFunc(offers[:i], func(other *admin.RestartBase) bool { return other.Seq == o.Seq && other.Hash != o.Hash }) {
 			return nil, nil, errDifferentSides
 		}
 		if o.Log != nil && network.VerifyHeader(&o.Log.Header) == nil {
 			bases = append(bases, o.Log)
 		}
 	}
-	slices.SortStableFunc(bases, func(a, b *client.RestartBase) int { return b.Rank.Compare(a.Rank) })
-	if slices.ContainsFunc(offers, func(lock *client.RestartBase) bool { return lock.Seq > bases[0].Seq }) {
+	slices.SortStableFunc(bases, func(a, b *admin.RestartBase) int { return b.Rank.Compare(a.Rank) })
+	if slices.ContainsFunc(offers, func(lock *admin.RestartBase) bool { return lock.Seq > bases[0].Seq }) {
 		return nil, nil, errDifferentSides // a later term began without that lock
 	}
 	return bases, network, nil
 }
 
-func isHeldBack(offer *client.RestartBase) bool { return offer.HeldBack }
+func isHeldBack(offer *admin.RestartBase) bool { return offer.HeldBack }
 
 // epochOf returns the latest epoch that a node's chain is in.
-func epochOf(offer *client.RestartBase) chain.Epoch { return cmp.Or(offer.Log, offer).Term.Epoch() }
+func epochOf(offer *admin.RestartBase) chain.Epoch { return cmp.Or(offer.Log, offer).Term.Epoch() }
 
 // draftPatience is how long a draft waits for each node. A wallet leaves a slow node sooner, but here no other node can answer in its place.
 const draftPatience = 5 * time.Second
 
 // offer returns one node's latest lock, and the end of its log.
-func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Network, *client.RestartBase, error) {
+func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Network, *admin.RestartBase, error) {
 	ctx, cancel := context.WithTimeout(ctx, draftPatience)
 	defer cancel()
 	config, err := c.config(ctx, url)
@@ -410,16 +411,17 @@ func (c *draftRestartCommand) offer(ctx context.Context, url string) (*chain.Net
 		return nil, nil, err
 	}
 	defer node.Close()
-	base, err := node.RestartBase(ctx)
-	return node.Network(), base, err
+	operator := admin.Of(node)
+	base, err := operator.RestartBase(ctx)
+	return operator.Network(), base, err
 }
 
 func (s *actSubmitCommand) submitRestart(ctx context.Context, out io.Writer, c *client.Client, act *chain.Act) error {
 	keyFile := cmp.Or(s.Submitter, submitterFile(s.File))
 	submitter, err := loadSubmitter(keyFile, act)
 	if err != nil {
-		if proofs, unknown := c.FindRestart(ctx, act); unknown == nil { // it has been sent, so no key is needed
-			took, err := c.DeliverRestart(ctx, proofs)
+		if proofs, unknown := admin.Of(c).FindRestart(ctx, act); unknown == nil { // it has been sent, so no key is needed
+			took, err := admin.Of(c).DeliverRestart(ctx, proofs)
 			return s.reportRestart(out, act, took, err)
 		}
 	}
@@ -430,7 +432,7 @@ func (s *actSubmitCommand) submitRestart(ctx context.Context, out io.Writer, c *
 	if err != nil {
 		return err
 	}
-	proofs, err := c.ProveRestart(ctx, act, submitter.Key, appointments...)
+	proofs, err := admin.Of(c).ProveRestart(ctx, act, submitter.Key, appointments...)
 	if err != nil {
 		if now, unread := actfile.LoadSubmitter(keyFile, act); unread == nil && !now.Sent { // another command may have sent it meanwhile
 			return exitError{err, exitDeclined}
@@ -441,7 +443,7 @@ func (s *actSubmitCommand) submitRestart(ctx context.Context, out io.Writer, c *
 		if now, err := actfile.MarkSent(keyFile, act); err != nil || !now.Sent {
 			return cmp.Or[error](err, errCancelled)
 		}
-		took, err = c.DeliverRestart(ctx, proofs)
+		took, err = admin.Of(c).DeliverRestart(ctx, proofs)
 	}
 	return s.reportRestart(out, act, took, err)
 }

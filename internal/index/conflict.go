@@ -13,126 +13,35 @@ import (
 	"kestrel/internal/wait"
 )
 
-// noteConflict takes what the subscription has yielded, and what the client knew before that. A conflict lasts until
-// a current node locks more on top of what the index holds, as when a second restart has gone back to that side,
-// or reports a mere gap after a restart that is shown to have kept it.
+// noteConflict takes what the subscription has yielded, and what the client knew before that.
+// A conflict lasts until a current node locks more on top of what the index holds.
 func (f *follower) noteConflict(ctx context.Context, known *chain.Network, event *api.Event, err error) error {
 	switch {
 	case errors.Is(err, client.ErrConflict):
 		return f.beginConflict(ctx, lastRestart(f.nodes.Load().Network()))
-	case event.Stale || !f.Health().Conflict:
-		return nil
-	case errors.Is(err, client.ErrReset) && f.isKept(ctx, known):
-		f.freshness.hear(event)
-	case event.Type != api.EventLocked:
+	case event.Stale || event.Type != api.EventLocked || !f.Health().Conflict:
 		return nil
 	}
-	return f.endConflict(ctx, known)
-}
-
-func (f *follower) endConflict(ctx context.Context, known *chain.Network) error {
 	return f.changeConflict(ctx, func(c database.Conflict) database.Conflict {
-		if lastRestart(known) < c.Restart && !known.Overrules(c.Restart) {
+		if lastRestart(known) < c.Restart {
 			return c // The client is new, and cannot tell whether the node has been left behind.
 		}
 		return database.Conflict{}
 	})
 }
 
-// watchRestarts finds a conflict in a restart's own proof, until the context ends. An abandoned node has that, but serves no subscription.
+// watchRestarts finds a conflict in the proof of a forced restart that the rows are from before, until the context ends.
+// The restarted chain may be too short to contradict them, or its nodes may lack the hashes.
 func (f *follower) watchRestarts(ctx context.Context, nodes *client.Client) {
 	for wait.For(ctx, pollInterval) {
-		if network := nodes.Network(); f.checkRestart(ctx, nodes, network, lastRestart(network)) {
+		network, progress := nodes.Network(), f.Health().Progress
+		restart := progress.RestartAhead(network)
+		// Rows of an unknown epoch may be from after the restart. A current node soon shows that, by carrying on from them.
+		if restart != nil && restart.Base.Seq < progress.Locked && (progress.Epoch != database.UnknownEpoch || f.freshness.isInDoubt()) {
+			_ = f.beginConflict(ctx, lastRestart(network)) // It holds even if the database fails, and is saved later.
 			wait.For(ctx, retryPause)
 		}
 	}
-}
-
-// watchPendingRestarts does the same, while no current node serves the index, for a restart that is not known to have begun.
-// A node on the losing side may never hear that it has. The conflict is not tied to that restart, which may also have come too late.
-func (f *follower) watchPendingRestarts(ctx context.Context, nodes *client.Client) {
-	for wait.For(ctx, pollInterval) {
-		if !f.freshness.isInDoubt() {
-			continue
-		}
-		pending := nodes.PendingRestarts(ctx)
-		for _, network := range pending {
-			if f.freshness.isInDoubt() {
-				f.checkRestart(ctx, nodes, network, lastRestart(nodes.Network()))
-			}
-		}
-		if len(pending) == 0 {
-			f.confirmIfKept(ctx, nodes)
-		}
-		wait.For(ctx, f.freshness.ration.restartPause())
-	}
-}
-
-// confirmIfKept does for an index that no node can serve what a reported gap does: the client reports none while a node is out of reach.
-// If a current node's last restart descends from the rows, nothing on its chain can contradict them, whatever began the conflict.
-func (f *follower) confirmIfKept(ctx context.Context, nodes *client.Client) {
-	network, before := nodes.Network(), f.Health()
-	if !before.WebhooksHeld || before.Progress.RestartAhead(network) == nil || !f.isKept(ctx, network) {
-		return
-	}
-	asking, cancel := context.WithTimeout(ctx, staleAfter)
-	defer cancel()
-	if _, err := f.Present(asking); err != nil || nodes.Network() != network || f.Health().Progress.Locked != before.Progress.Locked {
-		return
-	}
-	if f.endConflict(ctx, network) == nil {
-		f.freshness.confirmAt(before.Progress.Head, network)
-	}
-}
-
-// checkRestart begins a conflict if the network has a restart that has not kept the index's rows. It reports whether there was one to check.
-func (f *follower) checkRestart(ctx context.Context, nodes *client.Client, network *chain.Network, begun chain.Epoch) bool {
-	progress := f.Health().Progress
-	restart := progress.RestartAhead(network)
-	// Rows of an unknown epoch may be from after the restart. A current node soon shows that, by carrying on from them.
-	if restart == nil || progress.Epoch == database.UnknownEpoch && !f.freshness.isInDoubt() {
-		return false
-	}
-	if restart.Base.Seq < progress.Locked || f.freshness.isInDoubt() && f.lostTo(ctx, nodes, network, restart) {
-		_ = f.beginConflict(ctx, begun) // It holds even if the database fails, and is saved later.
-	}
-	return true
-}
-
-// lostTo reports whether the nodes fail to show that a restart has kept the index's last lock. It may have settled a fork for a longer side.
-func (f *follower) lostTo(ctx context.Context, nodes *client.Client, network *chain.Network, restart *chain.Committee) bool {
-	lock, err := f.db.LastLock(ctx)
-	if err != nil {
-		return false
-	}
-	return lock.Seq == restart.Base.Seq && lock.Hash != restart.Base.Hash || errors.Is(f.checkKept(ctx, nodes, network, restart, lock), chain.ErrProof)
-}
-
-// isKept reports whether there is a restart ahead of the index, and it is proven to descend from the index's last lock.
-func (f *follower) isKept(ctx context.Context, network *chain.Network) bool {
-	progress := f.Health().Progress
-	restart := progress.RestartAhead(network)
-	lock, err := f.db.LastLock(ctx)
-	if err != nil || restart == nil {
-		return false
-	}
-	return lock.Hash == restart.Base.Hash || lock.Seq < restart.Base.Seq && f.checkKept(ctx, f.nodes.Load(), network, restart, lock) == nil
-}
-
-// A descent is proven: a restart's base descends from a lock.
-type descent struct{ lock, base chain.Hash }
-
-// checkKept remembers what the nodes have proven, so that their later silence begins no conflict.
-func (f *follower) checkKept(ctx context.Context, nodes *client.Client, network *chain.Network, restart *chain.Committee, lock chain.Position) error {
-	wanted := descent{lock.Hash, restart.Base.Hash}
-	if f.kept.Load() == wanted {
-		return nil
-	}
-	err := nodes.CheckKeptIn(ctx, network, lock)
-	if err == nil && network.ForcedAfter(lock.Seq) == restart {
-		f.kept.Store(wanted)
-	}
-	return err
 }
 
 func (f *follower) beginConflict(ctx context.Context, restart chain.Epoch) error {

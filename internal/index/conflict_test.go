@@ -309,60 +309,6 @@ func TestAnIndexBesideAnAbandonedNodeStopsVouchingForWhatWasUndone(t *testing.T)
 	}
 }
 
-func TestAnIndexWithNoCurrentNodeHeedsARestartThatIsNotKnownToHaveBegun(t *testing.T) {
-	for _, side := range []string{"longer", "shorter", "kept"} {
-		memnet.Run(t, side, func(t *testing.T) {
-			f := newFixture(t, "sqlite", memnet.New())
-			f.node.Finalize()
-			chosen, paid := f.otherSide(), f.Purchase(0, 1, 100)
-			f.node.Finalize(paid)
-			s := f.start(following(f.node)).catchUp()
-			switch side {
-			case "shorter":
-				for range 10 {
-					chosen.Finalize()
-				}
-			case "kept":
-				chosen = f.node
-			}
-			if err := f.node.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
-				t.Fatal(err)
-			}
-			f.node.SetHealth(false, true)
-			if time.Sleep(5 * time.Second); side != "kept" {
-				s.expectConflict(paid)
-			} else if get[api.IndexStatus](s, "/v1/status").Conflict {
-				t.Error("it reports a conflict")
-			}
-		})
-	}
-}
-
-// It may have come too late, and a liar can show it all the same.
-func TestAConflictFromARestartThatNeverBeginsEndsWhenANodeCarriesOn(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := newFixture(t, "sqlite", memnet.New())
-		f.node.Finalize()
-		holder, paid := f.otherSide(), f.Purchase(0, 1, 100)
-		if err := holder.Learn(f.RestartProof(holder.LatestLock(), 8)); err != nil {
-			t.Fatal(err)
-		}
-		holder.SetHealth(false, true)
-		f.node.Finalize(paid)
-		s := f.start(following(f.node, holder)).catchUp()
-		time.Sleep(2 * time.Second)
-		s.expectAll()
-		f.node.SetHealth(false, true)
-		time.Sleep(5 * time.Second)
-		s.expectConflict(paid)
-		f.node.SetHealth(true, false)
-		s.awaitStatus("the conflict is over", func(status api.IndexStatus) bool {
-			f.node.Finalize()
-			return !status.Conflict
-		})
-	})
-}
-
 // toSchema4 leaves a stopped index's database as an older build would have.
 func (f *fixture) toSchema4() {
 	for _, statement := range []string{"ALTER TABLE progress DROP COLUMN epoch", "ALTER TABLE progress DROP COLUMN conflict_epoch", "DELETE FROM migrations WHERE number > 4"} {
@@ -395,19 +341,13 @@ func TestAConflictOutlastsAnUpgrade(t *testing.T) {
 }
 
 func TestAnIndexThatIsUpgradedDuringAHaltVouchesOnlyOnceANodeCarriesOn(t *testing.T) {
-	for name, test := range map[string]struct{ undone, begun bool }{"undone": {true, true}, "not known to have begun": {true, false}, "after the restart": {false, true}} {
+	for name, undone := range map[string]bool{"undone": true, "after the restart": false} {
 		memnet.Run(t, name, func(t *testing.T) {
-			f, undone := newFixture(t, "sqlite", memnet.New()), test.undone
+			f := newFixture(t, "sqlite", memnet.New())
 			f.node.Finalize()
 			restart, paid := f.RestartProof(f.node.LatestLock(), 8), f.Purchase(0, 1, 100)
 			learn := func() {
-				var err error
-				if test.begun {
-					err = f.node.LearnBegun(chain.EpochProofs{restart}, f.BeginningOf(restart))
-				} else {
-					err = f.node.Learn(restart)
-				}
-				if err != nil {
+				if err := f.node.LearnBegun(chain.EpochProofs{restart}, f.BeginningOf(restart)); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -433,31 +373,6 @@ func TestAnIndexThatIsUpgradedDuringAHaltVouchesOnlyOnceANodeCarriesOn(t *testin
 			}
 		})
 	}
-}
-
-func TestAnIndexOnTheShorterSideOfASettledForkStopsVouching(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		f := newFixture(t, "sqlite", memnet.New())
-		f.node.Finalize()
-		chosen, paid := f.otherSide(), f.Purchase(0, 1, 100)
-		f.node.Finalize(paid)
-		s := f.start(following(f.node)).catchUp()
-		for range 10 {
-			chosen.Finalize()
-		}
-		restart := f.RestartProof(chosen.LatestLock(), 8)
-		if err := errors.Join(f.node.Learn(restart), chosen.Learn(restart)); err != nil {
-			t.Fatal(err)
-		}
-		chosen.EnterEpoch()
-		chosen.Finalize()
-		if err := f.node.TakeBeginning(chosen.Beginning()); err != nil {
-			t.Fatal(err)
-		}
-		f.node.SetHealth(false, true)
-		time.Sleep(10 * time.Second)
-		s.expectConflict(paid)
-	})
 }
 
 func TestAnIndexOnTheShorterSideLearnsSoFromANodeThatBeganFromASnapshot(t *testing.T) {
@@ -489,6 +404,10 @@ func TestAnIndexOnTheShorterSideLearnsSoFromANodeThatBeganFromASnapshot(t *testi
 		if err := emptied.RestoreFrom(chosen); err != nil {
 			t.Fatal(err)
 		}
+		f.Kept = func(_ context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error) {
+			kept, _ := chosen.Ancestry().Prove(seq, base.Seq)
+			return kept, nil
+		}
 		s = f.start(following(f.Serve(emptied, rpc.Limits{})))
 		time.Sleep(2 * time.Second)
 		s.expectConflict(paid)
@@ -497,54 +416,6 @@ func TestAnIndexOnTheShorterSideLearnsSoFromANodeThatBeganFromASnapshot(t *testi
 			t.Error("it still announces the payment")
 		}
 	})
-}
-
-func TestAConflictForWantOfAnAnswerEndsOnceTheRestartIsShownToHaveKeptTheRows(t *testing.T) {
-	for name, test := range map[string]struct{ dead, stale bool }{"alone": {}, "beside a dead node": {dead: true}, "not at a stale node": {true, true}} {
-		memnet.Run(t, name, func(t *testing.T) {
-			f := newFixture(t, "sqlite", memnet.New())
-			paid := f.Purchase(0, 1, 100)
-			f.node.Finalize(paid)
-			_ = f.start().catchUp().stop()
-			chosen, emptied := f.NewNode(replica.Options{CheckpointEvery: 4}), f.NewNode(replica.Options{})
-			chosen.Follow(f.node.Node)
-			for range 10 {
-				chosen.Finalize()
-			}
-			restart := f.RestartProof(chosen.LatestLock(), 8)
-			if err := errors.Join(chosen.Learn(restart), emptied.Learn(restart)); err != nil {
-				t.Fatal(err)
-			}
-			chosen.EnterEpoch()
-			for range 2 * ancestry.Width {
-				chosen.Finalize()
-				chosen.Settle()
-			}
-			if err := emptied.RestoreFrom(chosen); err != nil {
-				t.Fatal(err)
-			}
-			back := time.Now().Add(5 * time.Second)
-			f.Kept = func(_ context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error) {
-				if time.Now().Before(back) {
-					return nil, api.Errorf(api.CodeCutOff, "no upstream")
-				}
-				kept, _ := chosen.Ancestry().Prove(seq, base.Seq)
-				return kept, nil
-			}
-			nodes := []*rpctest.Node{f.Serve(emptied, rpc.Limits{})}
-			if nodes[0].SetHealth(!test.stale, test.stale); test.dead {
-				f.node.Stop()
-				nodes = append(nodes, f.node)
-			}
-			s := f.start(following(nodes...))
-			time.Sleep(4 * time.Second)
-			s.expectConflict(paid)
-			time.Sleep(10 * time.Second)
-			if status := get[api.IndexStatus](s, "/v1/status"); status.Conflict != test.stale || status.WebhooksHeld != test.stale || !status.AsOf.Stale {
-				t.Errorf("its status is %+v", status)
-			}
-		})
-	}
 }
 
 func TestAnIndexGivesNoBalanceFromAnotherChainThanItsOwn(t *testing.T) {

@@ -46,8 +46,6 @@ type follower struct {
 	// held has the conflict. Whoever changes or saves that takes it out meanwhile.
 	held chan heldConflict
 	note *conflictNote
-	// kept holds the latest descent.
-	kept atomic.Value
 	// beforeVisit is from before the subscription came to its present node. It belongs to the goroutine that follows.
 	beforeVisit struct {
 		known    *chain.Network
@@ -115,7 +113,6 @@ func (f *follower) run(ctx context.Context) error {
 		watchers.Go(func() { f.freshness.watch(ctx, nodes, node, redact.URL(url)) })
 	}
 	watchers.Go(func() { f.watchRestarts(ctx, nodes) })
-	watchers.Go(func() { f.watchPendingRestarts(ctx, nodes) })
 	return f.persist(ctx, func(ctx context.Context) error {
 		for {
 			if err := f.follow(ctx, nodes); !errors.Is(err, errOldSubscription) {

@@ -198,15 +198,6 @@ func (f *freshness) confirm(network *chain.Network, silences uint64) {
 	})
 }
 
-// confirmAt is confirm for a verdict on the rows up to a head. It counts only if the database still ends there.
-func (f *freshness) confirmAt(head chain.Position, network *chain.Network) {
-	f.update(func() {
-		if f.progress.Head == head {
-			f.confirmed = network
-		}
-	})
-}
-
 // noteNode notes that a node has been subscribed to, or why it was left.
 func (f *freshness) noteNode(url string, err error) {
 	f.update(func() {

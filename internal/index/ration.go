@@ -17,8 +17,8 @@ const (
 	// rationFor is how long a ration lasts after the latest refusal. The token's rate may have been raised since.
 	rationFor = time.Hour
 	// An index that no node serves needs 26 calls in a row for each try to subscribe. To leave room for those, a balance then counts
-	// as doubtfulBalance calls, and the question about pending restarts, which a node counts as 50, is followed by rationedPause.
-	doubtfulBalance, rationedPause = 5, 5 * time.Second
+	// as doubtfulBalance calls.
+	doubtfulBalance = 5
 )
 
 // A ration keeps the balances to what a token's rate leaves of the polls, once a node has refused one. It is safe for concurrent use.
@@ -57,14 +57,4 @@ func (r *ration) await(ctx context.Context, inDoubt bool) error {
 		return balances.WaitN(ctx, doubtfulBalance)
 	}
 	return balances.Wait(ctx)
-}
-
-// restartPause returns the time between two questions about pending restarts.
-func (r *ration) restartPause() time.Duration {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if time.Now().After(r.until) {
-		return retryPause
-	}
-	return rationedPause
 }

@@ -234,7 +234,7 @@ func (a *Archives) answer(node int, call *request) (any, *api.Error) {
 	case call.Method == api.MethodBalance:
 		return api.Balance{Balance: chain.Amount(node), Level: chain.Final, AsOf: asOf}, nil
 	case call.Method == api.MethodEpochs && a.nodes[node].Load().unbegun:
-		return api.Epochs{HeldBack: []*chain.EpochProof{a.Restart}, MayBegin: true}, nil
+		return api.Epochs{}, nil
 	case call.Method == api.MethodEpochs:
 		return api.Epochs{Proofs: []*chain.EpochProof{a.Restart}, Beginning: a.Beginning}, nil
 	case call.Method == api.MethodBlock && call.Params.Number != 0:

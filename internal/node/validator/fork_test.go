@@ -15,6 +15,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/admin"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
@@ -146,14 +147,14 @@ func TestARestartByTheOperatorsEndsAFork(t *testing.T) {
 		ahead := slices.Index(locks, max(locks[0], locks[1]))
 		operators := must(client.Connect(t.Context(), client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[ahead].url, n.members[1-ahead].url, n.members[2].url}}))
 		defer operators.Close()
-		base := must(operators.RestartBase(t.Context()))
+		base := must(admin.Of(operators).RestartBase(t.Context()))
 		restart := chain.Restart{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol}, After: base.Position(), Submitter: chaintest.Submitter.Public()}
-		if _, err := operators.ProveRestart(t.Context(), n.Act(0, new(restart)), chaintest.Submitter); err == nil || !strings.Contains(err.Error(), "halted on a fork") {
+		if _, err := admin.Of(operators).ProveRestart(t.Context(), n.Act(0, new(restart)), chaintest.Submitter); err == nil || !strings.Contains(err.Error(), "halted on a fork") {
 			t.Fatalf("an ordinary restart gives %v", err)
 		}
 		restart.AcceptLoss = true
 		act := n.Act(0, &restart)
-		if took, err := operators.DeliverRestart(t.Context(), must(operators.ProveRestart(t.Context(), act, chaintest.Submitter))); len(took) != 3 {
+		if took, err := admin.Of(operators).DeliverRestart(t.Context(), must(admin.Of(operators).ProveRestart(t.Context(), act, chaintest.Submitter))); len(took) != 3 {
 			t.Fatalf("the restart was taken by %v: %v", took, err)
 		}
 		for v := range 3 {

@@ -14,6 +14,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/admin"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/protocol/chaintime"
@@ -130,11 +131,11 @@ func (n *network) move(epoch chain.Epoch) {
 func (n *network) restartChain(epoch chain.Epoch, removals ...chain.Edit) {
 	ctx, operator := n.t.Context(), n.operator(len(removals))
 	defer operator.Close()
-	base := must(operator.RestartBase(ctx))
+	base := must(admin.Of(operator).RestartBase(ctx))
 	if log := base.Log; log != nil && log.Seq > base.Seq { // it has voted for more than it has seen locked
 		base, log.Certified = log, base.Certified
 	}
-	must(operator.DeliverRestart(ctx, must(operator.ProveRestart(ctx, n.Act(0, &chain.Restart{
+	must(admin.Of(operator).DeliverRestart(ctx, must(admin.Of(operator).ProveRestart(ctx, n.Act(0, &chain.Restart{
 		NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Succession: base.Appoint(), Edits: removals}, After: base.Position(), Term: base.Rank.Term,
 		Certified: base.Certified, Submitter: chaintest.Submitter.Public(), AcceptLoss: true,
 	}), chaintest.Submitter))))

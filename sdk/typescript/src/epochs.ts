@@ -107,7 +107,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
   const consents = proof.consents ?? [];
   let holds: boolean;
   let submitter: Hex | undefined;
-  let [forced, overrules] = [false, 0];
+  let forced = false;
   if (restart) {
     const after: Position = {
       seq: reader.number(8),
@@ -130,8 +130,7 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     holds &&= keys.every((key, v) => !key || key !== previous.keys[v] || consents.some(({ voter }) => voter === v));
   } else {
     const follows = reader.hex(32);
-    overrules = reader.number(4);
-    reader.number(1); // The checks that it waives were for the lane to make.
+    reader.hex(4 + 1); // What it overrules and waives concerns only validators.
     const receipt: Execution = plainActReceipt(proof.act, proof.lane, proof.expiry);
     const endsBlock = base.closes && base.block === proof.headers[0]!.block;
     holds = reader.code === Code.validators && verifyReceipt(before, receipt, proof) === "final";
@@ -149,7 +148,6 @@ function nextCommittee(before: Network, proof: EpochProof): Committee {
     baseAncestors: base.ancestors,
     restart,
     forced,
-    overrules,
     act: proof.act.raw,
     digest,
     succession,
@@ -208,19 +206,4 @@ export function followEpochs(network: Network, proofs: EpochProof[], check?: (ne
     check?.(next);
     network.committees = next.committees;
   });
-}
-
-/**
- * Gives up the restart that a network ends with, if the proofs lead from its base to an epoch in which the operators
- * have overruled it. It reports whether it did.
- */
-export function followOverruling(network: Network, proofs: EpochProof[], check?: (next: Network) => void): boolean {
-  const restart = network.committee;
-  if (!restart.restart) return false;
-  const theirs = network.until(network.committees.at(-2)!.epoch);
-  followEpochs(theirs, proofs);
-  if (!theirs.overrules(restart.epoch) || !succeeds(theirs.committee.succession, restart)) return false;
-  check?.(theirs);
-  network.committees = theirs.committees;
-  return true;
 }

@@ -21,8 +21,6 @@ export interface Committee {
   restart: boolean;
   /** Set if that restart accepts a loss. */
   forced?: boolean;
-  /** The epoch up to which its act overrules restarts on other branches, or 0. */
-  overrules?: number;
   /** The encoded act that began it, its digest, and each list of keys that had replaced the operators by then. */
   act?: Hex;
   digest?: Hex;
@@ -74,13 +72,6 @@ export class Network {
   /** The latest epoch that began with a restart by the operators, if any did. */
   get lastRestart(): Committee | undefined {
     return this.committees.filter((committee) => committee.restart).at(-1);
-  }
-
-  /** Reports whether the operators have chosen this branch over any restart into the epoch on another. */
-  overrules(restart: number): boolean {
-    return this.committees.some(
-      ({ epoch, forced, overrules = 0 }) => (forced && epoch > restart) || overrules >= restart,
-    );
   }
 
   /** Reports whether a restart has gone back to before this partial block, or to another in its place. */

@@ -2,10 +2,10 @@ import { Advisor } from "./advisor.js";
 import type { Anchor, Block, Certificate, EpochProof, Genesis, Hex, Status } from "./api.js";
 import { ChainClock, readDeviceClocks } from "./clock.js";
 import { Connection } from "./connection.js";
-import { followEpochs, followOverruling, isOrdinaryRestartAfter } from "./epochs.js";
+import { followEpochs, isOrdinaryRestartAfter } from "./epochs.js";
 import { ClosedError, ConnectionError, RpcError, WrongChainError } from "./errors.js";
 import { waitOutRate } from "./follow-up.js";
-import { type Committee, Network, checkBegun, epochOf, verifyAnchor } from "./network.js";
+import { Network, checkBegun, epochOf, verifyAnchor } from "./network.js";
 import { settlesWithin } from "./wait.js";
 
 /** The least time between two questions to a node for its lane. */
@@ -21,12 +21,8 @@ export interface Link {
   network: Network;
   /** Set while this node is being asked for proofs of epochs. */
   askingEpochs?: Promise<void> | undefined;
-  /** The last restart that this node was asked about. */
-  compared?: Committee;
   /** The latest epoch that the node is known to have reached. */
   epoch?: number;
-  /** The one in its latest status. */
-  restart?: Status["restart"];
   /** As of connecting. */
   status: Status;
   /** The one that the node named in its latest status, and the time before which a failure need not ask for another. */
@@ -45,21 +41,9 @@ export function epochNeededFor(answer: unknown): number {
 }
 
 /** Reports whether a node that has answered so is on a branch which the operators have ended, by what the client has verified. */
-export function isLeftBehind({ network, epoch = 0, restart }: Link, seq: number, stale = false): boolean {
-  const { committees } = network;
+export function isLeftBehind({ network, epoch = 0 }: Link, seq: number, stale = false): boolean {
   // One that is stale and short of the base may only be behind.
-  if (committees.some((later) => later.restart && later.epoch > epoch && (seq > later.base.seq || !stale))) return true;
-  if (!restart || (stale && seq <= restart.after.seq)) return false;
-  return network.overrules(restart.epoch) && !committees.some(({ digest }) => digest === restart.act);
-}
-
-/**
- * Reports whether the latest known epoch is a restart which a node seems to have passed by. A node that was down may
- * hold one that the operators have since overruled, and the client must not hold that against the running chain.
- */
-function mayOverrule({ network: { committee }, status, compared }: Link, epoch: number): boolean {
-  const hasIt = status.restart?.epoch === committee.epoch;
-  return committee.restart && epoch >= committee.epoch && compared !== committee && !hasIt;
+  return network.committees.some((later) => later.restart && later.epoch > epoch && (seq > later.base.seq || !stale));
 }
 
 /** The nodes that a client knows, and its connections to them. */
@@ -192,24 +176,21 @@ export class Nodes {
   async reachEpochOf(link: Link, answer: unknown): Promise<void> {
     const needed = epochNeededFor(answer);
     link.epoch = Math.max(link.epoch ?? 0, needed);
-    link.restart = (answer as Partial<Status> | undefined)?.restart ?? link.restart;
     // An answer that is already on its way may be too old for this epoch, so it can take two.
-    for (let tries = 0; tries < 2 && (needed > link.network.committee.epoch || mayOverrule(link, needed)); tries++) {
+    for (let tries = 0; tries < 2 && needed > link.network.committee.epoch; tries++) {
       await (link.askingEpochs ??= this.#askEpochs(link).finally(() => (link.askingEpochs = undefined)));
     }
   }
 
   async #askEpochs(link: Link): Promise<void> {
     const { connection, network } = link;
-    const latest = network.committee;
-    const after = latest.restart ? network.committees.at(-2)!.epoch : latest.epoch;
+    const after = network.committee.epoch;
     type Answer = { proofs: EpochProof[]; beginning?: Certificate };
     const ask = () => connection.call<Answer>("kestrel_epochs", { after, protocol: LATEST_PROTOCOL }, this.patienceMs);
     const { proofs, beginning } = await waitOutRate(ask);
-    link.compared = latest;
-    if (proofs.some((proof) => isOrdinaryRestartAfter(proof, latest.epoch))) await this.#gatherLocks(link);
+    if (proofs.some((proof) => isOrdinaryRestartAfter(proof, after))) await this.#gatherLocks(link);
     const check = (next: Network) => checkBegun(next, beginning);
-    if (!followOverruling(network, proofs, check)) followEpochs(network, proofs, check);
+    followEpochs(network, proofs, check);
   }
 
   /**

@@ -136,7 +136,7 @@ export class Pursuit {
     const expired = failure?.cause instanceof ExpiredError;
     const restart = nodes.lastRestart;
     if (this.#restart !== restart) {
-      const revoked = await this.#forgetUndone();
+      const revoked = this.#forgetUndone();
       this.#restart = restart;
       if (revoked) return { level: "revoked", id: this.id, revoked };
       if (!failure || expired) return undefined;
@@ -146,7 +146,7 @@ export class Pursuit {
   }
 
   /** Drops what the nodes said before the client knew of a restart. Returns the receipt that `track` has yielded, if that is undone. */
-  async #forgetUndone(): Promise<ProvenReceipt | undefined> {
+  #forgetUndone(): ProvenReceipt | undefined {
     this.#sent = this.#executed = undefined;
     this.#suspected = false;
     if (!this.#yielded) return undefined;
@@ -154,7 +154,7 @@ export class Pursuit {
     this.#executed = this.#yielded.level;
     try {
       this.tour.nodes.network?.committeeFor(header);
-      if (await this.tour.wasKept(header)) return undefined; // It may be of a fork's shorter side.
+      return undefined;
     } catch (failure) {
       if (!(failure instanceof ProofError)) throw failure;
     }

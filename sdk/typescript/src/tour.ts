@@ -1,7 +1,7 @@
 import type { Anchor, AsOf, Block, Header, Hex, Status } from "./api.js";
 import type { Room } from "./backlog.js";
 import { bytes32 } from "./bytes.js";
-import { ClosedError, InDoubtError, ProofError, RpcError, StaleError } from "./errors.js";
+import { ClosedError, ProofError, RpcError, StaleError } from "./errors.js";
 import { waitOutRate } from "./follow-up.js";
 import type { Committee } from "./network.js";
 import { type Link, type Nodes, epochNeededFor, isLeftBehind } from "./nodes.js";
@@ -11,9 +11,6 @@ import { abortable, sleep } from "./wait.js";
 
 /** How long a node may hold a query for a position or a proof. */
 export const BRIEFLY_MS = 1500;
-/** How long the nodes are asked what a restart has kept. Any longer, and a liar or a dead upstream could keep an undone receipt on show. */
-const KEPT_PATIENCE_MS = 10_000;
-const KEPT_PAUSE_MS = 500;
 /** No epoch follows this one. So a question after it brings no proofs, and need claim no version of the protocol. */
 const MAX_EPOCH = 4095;
 /** The first pause after a refusal without a hint, or after every node has failed. */
@@ -113,7 +110,7 @@ export class Tour {
   async checkKept(link: Link, proven: Header | undefined): Promise<void> {
     const restart = proven && this.#forcedAfter(proven);
     if (!restart) return;
-    const shows = async (asked: Link) => (await this.#askKept(asked, proven, restart)) === true;
+    const shows = (asked: Link) => this.#askKept(asked, proven, restart);
     if (await waitOutRate(() => abortable(shows(link), this.signal), this.signal)) return;
     for (let node = 0; node < this.nodes.count; node++) {
       const asking = this.nodes.link(node).then((other) => other !== link && shows(other));
@@ -128,39 +125,18 @@ export class Tour {
     throw new ProofError(`the node does not show that the restart kept partial block ${proven.seq}`);
   }
 
-  /** Asks all nodes until one has proven whether the next forced restart kept a header, or else throws an InDoubtError. */
-  async wasKept(proven: Header): Promise<boolean> {
-    const restart = this.#forcedAfter(proven);
-    if (!restart) return true;
-    const ask = async (node: number) => this.#askKept(await this.nodes.link(node), proven, restart);
-    try {
-      for (const deadline = performance.now() + KEPT_PATIENCE_MS; ; await sleep(KEPT_PAUSE_MS, this.signal)) {
-        const asking = Array.from({ length: this.nodes.count }, (_, node) => ask(node).catch(() => undefined));
-        const kept = (await abortable(Promise.all(asking), this.signal)).find((answer) => answer !== undefined);
-        if (kept !== undefined) return kept;
-        if (performance.now() >= deadline || this.nodes.closed) break;
-      }
-    } catch (cause) {
-      throw new InDoubtError(undefined, { cause });
-    }
-    throw new InDoubtError();
-  }
-
   #forcedAfter({ seq }: Header): Committee | undefined {
     return this.nodes.network?.committees.find(({ forced, base }) => forced && base.seq > seq);
   }
 
-  /** Returns whether a node's path to a restart's base begins with this header or another, and undefined if it has none. */
-  async #askKept({ connection }: Link, { seq, hash }: Header, restart: Committee): Promise<boolean | undefined> {
+  /** Returns whether a node has a path from this header to a restart's base. */
+  async #askKept({ connection }: Link, { seq, hash }: Header, restart: Committee): Promise<boolean> {
     const { kept } = await connection.call<{ kept?: { hash: Hex; path: Hex[] } }>(
       "kestrel_epochs",
       { after: MAX_EPOCH, kept: seq },
       this.nodes.patienceMs,
     );
-    if (!kept) return undefined;
-    const begins = (first: Hex) => climb(bytes32(first), seq, restart.base.seq, kept.path) === restart.baseAncestors;
-    if (begins(hash)) return true;
-    return begins(kept.hash) ? false : undefined;
+    return !!kept && climb(bytes32(hash), seq, restart.base.seq, kept.path) === restart.baseAncestors;
   }
 
   /**

@@ -5,7 +5,6 @@ import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { Tag, bytes32, fromHex, hash, join as concat, toHex, u32, u64, u8 } from "../src/bytes.js";
 import { Connection } from "../src/connection.js";
 import {
@@ -15,7 +14,6 @@ import {
   Key,
   Network,
   ProofError,
-  type Status,
   followEpochs,
   verifyReceipt,
 } from "../src/index.js";
@@ -157,28 +155,5 @@ test("a client follows new keys, new operators and a removal from the genesis", 
   verifyReceipt(witness, second, second.proof);
   assert.throws(() => followEpochs(witness, [coup]), /accepts no loss/);
   followEpochs(witness, [forcedCoup]);
-
-  // A client that was shown a restart into epoch 9 gives it up once an ordinary act has overruled it.
-  const misled = await Client.connect({ urls: devnet.validators });
-  t.after(() => misled.close());
-  misled.network.committees = misled.network.until(0).committees;
-  delete misled.network.lock;
-  followEpochs(misled.network, [coup]);
-  decide("overrule", ["successor.key"], "validators", "--epoch=9");
-  const purchase = await misled.prepare({ payer: key.address, payee: devnet.key(1).address, amount: "1" });
-  await misled.pay(key, purchase, { level: "final", signal: AbortSignal.timeout(20_000) });
-  assert.equal(misled.network.lastRestart, undefined);
-
-  // With two of three lost, the last validator carries on alone.
-  for (const url of devnet.validators.splice(1)) process.kill(devnet.pid(url), "SIGKILL");
-  while (!(await ask<Status>("kestrel_status")).reason?.includes("in touch with only 1")) await sleep(100);
-  decide("restart", ["successor.key"], "restart", "--remove=1", "--remove=2", "--accept-loss");
-  await pay();
-
-  // An earlier receipt now takes a path to the restart's base, which may have chosen between the sides of a fork.
-  assert.equal((await client.wait(first.id, { level: "final" })).id, first.id);
-  client.network.lastRestart!.baseAncestors = network.chainId;
-  await assert.rejects(client.wait(first.id, { level: "final", signal: AbortSignal.timeout(2000) }));
-  assert.equal(client.network.lastRestart?.epoch, 18);
-  assert.equal(verifyReceipt(client.network, first, first.proof), "final");
+  assert.equal(verifyReceipt(witness, first, first.proof), "final");
 });

@@ -2,15 +2,12 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import type { Hex } from "../src/api.js";
 import { bytes32 } from "../src/bytes.js";
 import { followEpochs } from "../src/epochs.js";
-import { InDoubtError, UndecidedError } from "../src/errors.js";
 import { Client } from "../src/index.js";
 import { type Committee, Network } from "../src/network.js";
-import { type Link, isLeftBehind } from "../src/nodes.js";
 import { climb } from "../src/proof.js";
-import { accepted, as_of, connectWithoutHedging, finalBlock, refusal, settled } from "./scripted.js";
+import { accepted, as_of, connectWithoutHedging, finalBlock, settled } from "./scripted.js";
 import { payer, purchase, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
 
@@ -23,18 +20,6 @@ function enter(network: Network, epoch: number, baseSeq: number, how: Partial<Co
   ];
   return network;
 }
-
-test("a node is left behind if the operators have ended its restart", () => {
-  const restart = { epoch: 8, after: as_of, act: "0x08" };
-  const isLeft = (epoch: number, how: Partial<Committee>, network = new Network(vectors.genesis.genesis)) =>
-    isLeftBehind({ network: enter(network, epoch, 500, how), epoch: 8, restart } as unknown as Link, 100);
-  const kept = enter(new Network(vectors.genesis.genesis), 8, 2, { restart: true, forced: true, digest: "0x08" });
-  assert.deepEqual(
-    [isLeft(8, { overrules: 8 }), isLeft(13, { overrules: 13 }), isLeft(16, { restart: true, forced: true })],
-    [true, true, true],
-  );
-  assert.deepEqual([isLeft(9, {}), isLeft(9, { restart: false, forced: false, overrules: 9 }, kept)], [false, false]);
-});
 
 test("track takes back a receipt as soon as it knows that a restart has undone it", async (t) => {
   const client = await connectWithoutHedging(t, {
@@ -50,51 +35,21 @@ test("track takes back a receipt as soon as it knows that a restart has undone i
   assert.deepEqual(levels, ["provisional", "revoked"]);
 });
 
-/** Tracks a locked receipt through a forced restart, after which its partial block is the one that was kept, or another is. */
-async function trackThroughARestart(t: TestContext, undone: boolean, silences: number): Promise<string> {
-  const header = settled("locked").proof!.headers[0]!;
-  const [path, baseSeq] = [Array<Hex>(9).fill(`0x${"cd".repeat(32)}`), 512];
-  const kept = { hash: undone ? `0x${"ab".repeat(32)}` : header.hash, path };
-  const baseAncestors = climb(bytes32(kept.hash), header.seq, baseSeq, kept.path);
-  let [restarted, asked] = [false, 0];
-  const client = await connectWithoutHedging(t, {
-    kestrel_send: () => accepted,
-    kestrel_payment: ({ id }) => {
-      if (!restarted) return settled("locked");
-      return undone || asked <= silences ? { id, state: "pending", as_of } : settled("final");
-    },
-    kestrel_epochs: (params, node) => {
-      // The chain is in version 2, and has had an epoch since the restart.
-      if (restarted && params.after < 9 && !params.protocol) return refusal("invalid_request", "never")(params, node);
-      return { proofs: [], ...(params.kept && ++asked > silences ? { kept } : { kept_later: asked % 2 === 1 }) };
-    },
+for (const kept of [true, false]) {
+  test(`a receipt from before a forced restart needs a path to its base (kept: ${kept})`, async (t) => {
+    const { id, proof } = settled("final");
+    const { seq, slot, hash } = proof.headers[0]!;
+    const shown = { hash: kept ? hash : `0x${"ab".repeat(32)}`, path: Array(9).fill(`0x${"cd".repeat(32)}`) };
+    const client = await connectWithoutHedging(t, {
+      kestrel_payment: () => settled("final"),
+      kestrel_epochs: () => ({ proofs: [], kept: shown }),
+    });
+    const baseAncestors = climb(bytes32(shown.hash), seq, 512, shown.path);
+    enter(client.network, 8, 512, { restart: true, forced: true, baseAncestors, baseSlot: slot + 100 });
+    const waiting = client.wait(id, { signal: AbortSignal.timeout(kept ? 20_000 : 500) });
+    await (kept ? waiting : assert.rejects(waiting));
   });
-  const levels = [];
-  try {
-    for await (const { level } of client.track(payer, purchase(0), { signal: AbortSignal.timeout(60_000) })) {
-      if (levels.push(level) === 2) break;
-      enter(client.network, 8, baseSeq, { restart: true, forced: true, baseAncestors, baseSlot: header.slot + 100 });
-      restarted = true;
-    }
-  } catch (failure) {
-    if (!(failure instanceof UndecidedError && failure.cause instanceof InDoubtError)) throw failure;
-    levels.push("in doubt");
-  }
-  return levels.join(", ");
 }
-
-test("track takes back a locked receipt of a fork's shorter side, below the restart's base", async (t) => {
-  assert.equal(await trackThroughARestart(t, true, 0), "locked, revoked");
-});
-
-test("track asks again before it takes back a receipt, if the node's upstream has not answered", async (t) => {
-  assert.equal(await trackThroughARestart(t, true, 2), "locked, revoked");
-  assert.equal(await trackThroughARestart(t, false, 2), "locked, final");
-});
-
-test("track says that it cannot know, if no node ever shows what a restart kept", async (t) => {
-  assert.equal(await trackThroughARestart(t, false, Infinity), "locked, in doubt");
-});
 
 /** Connects to a node without the vectors' restart and to one with it. Each refuses the calls for which it is told to. */
 async function besideARestart(

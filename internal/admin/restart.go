@@ -1,4 +1,4 @@
-package client
+package admin
 
 import (
 	"cmp"
@@ -41,25 +41,19 @@ func (b *RestartBase) Appoint(appointments ...*chain.Act) chain.Hash {
 }
 
 // RestartBase returns the latest lock of the first node, which need not be current. An earlier restart may have undone that lock.
-func (c *Client) RestartBase(ctx context.Context) (*RestartBase, error) {
-	l, err := c.link(ctx, 0)
-	if err != nil {
-		return nil, err
-	}
+func (o *Operator) RestartBase(ctx context.Context) (*RestartBase, error) {
 	var epochs api.Epochs
-	if err = c.followUp(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs); err != nil {
+	err := o.client.CallNode(ctx, 0, 0, api.MethodEpochs, api.EpochsParams{Protocol: chain.LatestProtocol}, &epochs)
+	if err != nil {
 		return nil, err
 	}
 	if epochs.Lock == nil || epochs.Lock.Certificate == nil {
 		return nil, errors.New("it holds no certificate for its latest lock")
 	}
-	if err = c.reachEpoch(ctx, l, epochs.Epoch); err != nil {
+	if err = cmp.Or(o.learn(epochs.Proofs), o.learn(epochs.HeldBack)); err != nil {
 		return nil, err
 	}
-	if err = c.learn(epochs.HeldBack); err != nil {
-		return nil, err
-	}
-	network := c.Network()
+	network := o.Network()
 	if len(epochs.Undone) > 0 {
 		if network, err = network.Until(0).Follow(epochs.Undone...); err != nil {
 			return nil, err
@@ -99,7 +93,7 @@ func checkBase(network *chain.Network, anchor chain.Anchor, succession []*chain.
 // beyond the partial block that the act names, unless that has halted on a fork. ProveRestart asks first, so that a refusal changes nothing.
 //
 // submitter is the key that the act names. appointments are as in [RestartBase.Appoint].
-func (c *Client) ProveRestart(ctx context.Context, act *chain.Act, submitter chain.PrivateKey, appointments ...*chain.Act) (chain.EpochProofs, error) {
+func (o *Operator) ProveRestart(ctx context.Context, act *chain.Act, submitter chain.PrivateKey, appointments ...*chain.Act) (chain.EpochProofs, error) {
 	restart, ok := act.Change.(*chain.Restart)
 	if !ok {
 		return nil, fmt.Errorf("the act is of the kind %q, and not a restart", act.Kind())
@@ -107,16 +101,16 @@ func (c *Client) ProveRestart(ctx context.Context, act *chain.Act, submitter cha
 	if submitter.Public() != restart.Submitter {
 		return nil, errors.New("the restart names another submitter's key")
 	}
-	return c.proveRestart(ctx, &restartOrder{act, restart, &submitter, appointments})
+	return o.proveRestart(ctx, &restartOrder{act, restart, &submitter, appointments})
 }
 
 // FindRestart returns the proofs for DeliverRestart if one of the nodes has them already, which takes no key.
-func (c *Client) FindRestart(ctx context.Context, act *chain.Act) (chain.EpochProofs, error) {
+func (o *Operator) FindRestart(ctx context.Context, act *chain.Act) (chain.EpochProofs, error) {
 	restart, ok := act.Change.(*chain.Restart)
 	if !ok {
 		return nil, fmt.Errorf("the act is of the kind %q, and not a restart", act.Kind())
 	}
-	return c.proveRestart(ctx, &restartOrder{act: act, Restart: restart})
+	return o.proveRestart(ctx, &restartOrder{act: act, Restart: restart})
 }
 
 // DeliverRestart gives the proofs to the nodes. It returns the URLs of those that took them and will pass them on, and why the others did not.
@@ -124,27 +118,30 @@ func (c *Client) FindRestart(ctx context.Context, act *chain.Act) (chain.EpochPr
 //
 // A read node passes nothing on to validators, and would never hear that the chain has outrun the restart. So until
 // the restart has locked a block, it is not counted, and is left to hear from its upstream unless it has halted on a fork.
-func (c *Client) DeliverRestart(ctx context.Context, proofs chain.EpochProofs) (took []string, err error) {
+func (o *Operator) DeliverRestart(ctx context.Context, proofs chain.EpochProofs) (took []string, err error) {
 	begun := sync.OnceValue(func() *beginning {
-		restarted, err := c.Network().Until(0).Follow(proofs...)
+		restarted, err := o.Network().Until(0).Follow(proofs...)
 		if err != nil {
 			return nil
 		}
-		return c.beginningOf(ctx, restarted)
+		return o.beginningOf(ctx, restarted)
 	})
-	give := func(l *link) error {
-		err := c.giveRestart(ctx, l, proofs, nil)
+	give := func(node int) error {
+		err := o.giveRestart(ctx, node, proofs, nil)
 		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeActNotAllowed && begun() != nil {
-			return c.giveRestart(ctx, l, begun().proofs, begun().certificate.Append(nil))
+			return o.giveRestart(ctx, node, begun().proofs, begun().certificate.Append(nil))
 		}
 		return err
 	}
-	took, err = askAll(ctx, c, func(node int, l *link) (string, error) {
-		switch {
-		case !c.onlyReads(ctx, l) || begun() != nil:
-			return c.name(node), give(l)
-		case c.hasForked(ctx, l):
-			return "", give(l)
+	took, err = askAll(o, func(node int) (string, error) {
+		var status api.Status
+		switch err := o.client.CallNode(ctx, node, briefly, api.MethodStatus, nil, &status); {
+		case err != nil:
+			return "", err
+		case !o.onlyReads(ctx, node, &status) || begun() != nil:
+			return o.names[node], give(node)
+		case status.Fork != 0:
+			return "", give(node)
 		}
 		return "", nil
 	})
@@ -155,32 +152,27 @@ func (c *Client) DeliverRestart(ctx context.Context, proofs chain.EpochProofs) (
 }
 
 // onlyReads reports whether a node has no part in the vote.
-func (c *Client) onlyReads(ctx context.Context, l *link) bool {
+func (o *Operator) onlyReads(ctx context.Context, node int, status *api.Status) bool {
 	var epochs api.Epochs
-	return l.status.Role == api.RoleReader && (c.followUp(ctx, l, briefly, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs) != nil || epochs.Log == nil)
-}
-
-func (c *Client) hasForked(ctx context.Context, l *link) bool {
-	var status api.Status
-	return c.followUp(ctx, l, briefly, api.MethodStatus, struct{}{}, &status) == nil && status.Fork != 0
+	return status.Role == api.RoleReader && (o.client.CallNode(ctx, node, briefly, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch}, &epochs) != nil || epochs.Log == nil)
 }
 
 // RestartHasBegun reports whether any node in reach knows of the epoch that a restart has begun.
-func (c *Client) RestartHasBegun(ctx context.Context, act *chain.Act) bool {
-	begun, _ := askAll(ctx, c, func(_ int, l *link) (bool, error) {
-		epochs, err := c.allEpochs(ctx, l)
+func (o *Operator) RestartHasBegun(ctx context.Context, act *chain.Act) bool {
+	begun, _ := askAll(o, func(node int) (bool, error) {
+		epochs, err := o.allEpochs(ctx, node)
 		if err != nil {
 			return false, err
 		}
-		network, err := l.network.Follow(epochs.Proofs...)
+		network, err := o.Network().Until(0).Follow(epochs.Proofs...)
 		return err == nil && slices.ContainsFunc(network.ProofsAfter(0), func(p *chain.EpochProof) bool { return p.Act.Digest() == act.Digest() }), err
 	})
 	return slices.Contains(begun, true)
 }
 
 // allEpochs asks a node for the proofs of all the epochs that it knows of, with any restart that it holds back.
-func (c *Client) allEpochs(ctx context.Context, l *link) (epochs api.Epochs, err error) {
-	if err = c.askForProofs(ctx, l, 0, &epochs); len(epochs.HeldBack) > 0 {
+func (o *Operator) allEpochs(ctx context.Context, node int) (epochs api.Epochs, err error) {
+	if err = o.client.CallNode(ctx, node, 0, api.MethodEpochs, api.EpochsParams{Protocol: chain.LatestProtocol}, &epochs); len(epochs.HeldBack) > 0 {
 		epochs.Proofs = epochs.HeldBack
 	}
 	return epochs, err
@@ -194,43 +186,19 @@ type Withdrawn struct {
 
 // WithdrawRestart frees the validators that have stopped for a restart, and keeps the others from doing so. It returns the nodes' answers, and why the others gave none.
 //
-// withdrawal is the submitter's signature of [chain.WithdrawalDigest]. Never sign that for a restart that [Client.DeliverRestart]
+// withdrawal is the submitter's signature of [chain.WithdrawalDigest]. Never sign that for a restart that [Operator.DeliverRestart]
 // has been given, nor deliver one afterwards: the freed validators could finalize blocks that the restart then undoes.
-// The act and the appointments are those that [Client.ProveRestart] was given.
-func (c *Client) WithdrawRestart(ctx context.Context, act *chain.Act, withdrawal chain.Signature, appointments ...*chain.Act) ([]Withdrawn, error) {
+// The act and the appointments are those that [Operator.ProveRestart] was given.
+func (o *Operator) WithdrawRestart(ctx context.Context, act *chain.Act, withdrawal chain.Signature, appointments ...*chain.Act) ([]Withdrawn, error) {
 	params := api.WithdrawParams{Act: act.Append(nil), Signature: withdrawal}
 	for _, appointment := range appointments {
 		params.Appointments = append(params.Appointments, appointment.Append(nil))
 	}
-	return askAll(ctx, c, func(node int, l *link) (Withdrawn, error) {
-		answer := Withdrawn{URL: c.name(node)}
-		err := c.followUp(ctx, l, briefly, api.MethodWithdraw, params, &answer.Withdrawn)
+	return askAll(o, func(node int) (Withdrawn, error) {
+		answer := Withdrawn{URL: o.names[node]}
+		err := o.client.CallNode(ctx, node, briefly, api.MethodWithdraw, params, &answer.Withdrawn)
 		return answer, err
 	})
-}
-
-// askAll puts a question to all nodes at once. It returns the answers that it got, and the other nodes' errors.
-func askAll[T any](ctx context.Context, c *Client, ask func(node int, l *link) (T, error)) (answers []T, err error) {
-	results, failures := make([]T, len(c.config.URLs)), make([]error, len(c.config.URLs))
-	var all sync.WaitGroup
-	for node := range c.config.URLs {
-		all.Go(func() {
-			l, err := c.link(ctx, node)
-			if err == nil {
-				results[node], err = ask(node, l)
-			}
-			if err != nil {
-				failures[node] = fmt.Errorf("%s: %w", c.name(node), err)
-			}
-		})
-	}
-	all.Wait()
-	for node, result := range results {
-		if failures[node] == nil {
-			answers = append(answers, result)
-		}
-	}
-	return answers, errors.Join(failures...)
 }
 
 // A restartOrder is all that the operators bring to a restart.
@@ -243,10 +211,10 @@ type restartOrder struct {
 }
 
 // proveRestart returns the verified proofs from the genesis to the restart.
-func (c *Client) proveRestart(ctx context.Context, restart *restartOrder) (chain.EpochProofs, error) {
-	drafts, failures := askAll(ctx, c, func(_ int, l *link) (*chain.Network, error) { return c.draftProof(ctx, l, restart) })
+func (o *Operator) proveRestart(ctx context.Context, restart *restartOrder) (chain.EpochProofs, error) {
+	drafts, failures := askAll(o, func(node int) (*chain.Network, error) { return o.draftProof(ctx, node, restart) })
 	if i := slices.IndexFunc(drafts, func(n *chain.Network) bool { return len(n.Proof.Consents) > 0 }); i >= 0 {
-		if errors.Is(failures, errMovedOn) && c.beginningOf(ctx, drafts[i]) == nil {
+		if errors.Is(failures, errMovedOn) && o.beginningOf(ctx, drafts[i]) == nil {
 			return nil, fmt.Errorf("the restart has locked nothing yet, and would stop nodes that have gone on without it:\n%w", failures)
 		}
 		return drafts[i].ProofsAfter(0), nil
@@ -254,7 +222,7 @@ func (c *Client) proveRestart(ctx context.Context, restart *restartOrder) (chain
 	if restart.key == nil {
 		return nil, errors.Join(errors.New("none of the nodes has the restart"), failures)
 	}
-	if known := c.Network(); known.Epoch >= restart.Epoch {
+	if known := o.Network(); known.Epoch >= restart.Epoch {
 		return nil, fmt.Errorf("the restart is refused, and nothing was changed: it would begin epoch %d, but the chain has reached epoch %d", restart.Epoch, known.Epoch)
 	}
 	if len(drafts) == 0 || errors.Is(failures, errMovedOn) {
@@ -264,13 +232,13 @@ func (c *Client) proveRestart(ctx context.Context, restart *restartOrder) (chain
 	next := slices.MaxFunc(drafts, func(a, b *chain.Network) int {
 		return cmp.Compare(len(a.Proof.Certificate.Votes), len(b.Proof.Certificate.Votes))
 	})
-	_, round, err := c.gatherConsents(ctx, next, api.ConsentParams{DryRun: true})
+	_, round, err := o.gatherConsents(ctx, next, api.ConsentParams{DryRun: true})
 	if err != nil {
 		return nil, fmt.Errorf("the restart is refused, and nothing was changed: %w", err)
 	}
 	proof := next.Proof
 	proof.Request(*restart.key, round)
-	if proof.Consents, _, failures = c.gatherConsents(ctx, next, api.ConsentParams{Round: round}); failures != nil {
+	if proof.Consents, _, failures = o.gatherConsents(ctx, next, api.ConsentParams{Round: round}); failures != nil {
 		return nil, fmt.Errorf("some validators may have stopped for the restart, so submit it again, or else cancel it: %w", failures)
 	}
 	proof.Submit(*restart.key)
@@ -284,9 +252,9 @@ type beginning struct {
 }
 
 // beginningOf returns nil if no node can show one.
-func (c *Client) beginningOf(ctx context.Context, restarted *chain.Network) *beginning {
-	shown, _ := askAll(ctx, c, func(_ int, l *link) (*beginning, error) {
-		epochs, err := c.allEpochs(ctx, l)
+func (o *Operator) beginningOf(ctx context.Context, restarted *chain.Network) *beginning {
+	shown, _ := askAll(o, func(node int) (*beginning, error) {
+		epochs, err := o.allEpochs(ctx, node)
 		if err != nil || epochs.Lock == nil {
 			return nil, err
 		}
@@ -306,16 +274,16 @@ func (c *Client) beginningOf(ctx context.Context, restarted *chain.Network) *beg
 var errMovedOn = errors.New("the chain has moved on")
 
 // draftProof returns the network that the restart has led to at this node, or would lead to if the node's latest lock, or the end of its log, is what it names.
-func (c *Client) draftProof(ctx context.Context, l *link, restart *restartOrder) (*chain.Network, error) {
-	epochs, err := c.allEpochs(ctx, l)
+func (o *Operator) draftProof(ctx context.Context, node int, restart *restartOrder) (*chain.Network, error) {
+	epochs, err := o.allEpochs(ctx, node)
 	if err != nil {
 		return nil, err
 	}
-	network, err := l.network.Follow(epochs.Proofs...)
+	network, err := o.Network().Until(0).Follow(epochs.Proofs...)
 	if err != nil {
 		return nil, err
 	}
-	_ = c.learn(epochs.Proofs) // It fails for a node on another side of a fork.
+	_ = o.learn(epochs.Proofs) // It fails for a node on another side of a fork.
 	if begun := network.CommitteeOf(restart.Epoch); begun != nil && begun.Proof != nil && begun.Proof.Act.Digest() == restart.act.Digest() {
 		return network.Until(restart.Epoch), nil
 	}
@@ -325,7 +293,7 @@ func (c *Client) draftProof(ctx context.Context, l *link, restart *restartOrder)
 	lock, after := &epochs.Lock.Headers[0], restart.After
 	if _, undone := epochs.Lock.Verify(network); lock.Seq > after.Seq && undone == nil {
 		var status api.Status
-		if err := c.followUp(ctx, l, 0, api.MethodStatus, struct{}{}, &status); err != nil || status.Fork == 0 {
+		if err := o.client.CallNode(ctx, node, 0, api.MethodStatus, struct{}{}, &status); err != nil || status.Fork == 0 {
 			return nil, fmt.Errorf("%w: it has locked partial block %d, and the restart goes back to %d", errMovedOn, lock.Seq, after.Seq)
 		}
 	}
@@ -344,10 +312,10 @@ func (c *Client) draftProof(ctx context.Context, l *link, restart *restartOrder)
 }
 
 // gatherConsents fails unless enough validators consent, and one of them has the base to give to the others. It also returns the highest of their rounds.
-func (c *Client) gatherConsents(ctx context.Context, next *chain.Network, params api.ConsentParams) (votes []chain.Vote, round chain.Round, err error) {
+func (o *Operator) gatherConsents(ctx context.Context, next *chain.Network, params api.ConsentParams) (votes []chain.Vote, round chain.Round, err error) {
 	params.Proof = next.Proof.Append(nil)
-	consents, refusals := askAll(ctx, c, func(_ int, l *link) (consent api.Consent, err error) {
-		err = c.followUp(ctx, l, 2*briefly, api.MethodConsent, params, &consent)
+	consents, refusals := askAll(o, func(node int) (consent api.Consent, err error) {
+		err = o.client.CallNode(ctx, node, 2*briefly, api.MethodConsent, params, &consent)
 		signed := func(digest chain.Hash, signature *chain.Signature) bool {
 			return signature != nil && next.Has(consent.Validator) && next.Key(consent.Validator).Verify(digest, *signature)
 		}
@@ -371,7 +339,7 @@ func (c *Client) gatherConsents(ctx context.Context, next *chain.Network, params
 	}
 	// To the proof, a validator whose key dates from after the base is a new one. But it may have been running since.
 	for _, v := range next.Voters() {
-		if err == nil && c.Network().Key(v) == next.Key(v) && !slices.ContainsFunc(votes, func(vote chain.Vote) bool { return vote.Voter == v }) {
+		if err == nil && o.Network().Key(v) == next.Key(v) && !slices.ContainsFunc(votes, func(vote chain.Vote) bool { return vote.Voter == v }) {
 			err = fmt.Errorf("the restart keeps validator %d, and needs its consent", v)
 		}
 	}
@@ -383,15 +351,15 @@ func (c *Client) gatherConsents(ctx context.Context, next *chain.Network, params
 
 // giveRestart sends a node the last of the proofs, and twice as many each time that
 // it cannot follow them. Most nodes need one, and all of a long history would not fit a request.
-func (c *Client) giveRestart(ctx context.Context, l *link, proofs chain.EpochProofs, certificate chain.Bytes) error {
+func (o *Operator) giveRestart(ctx context.Context, node int, proofs chain.EpochProofs, certificate chain.Bytes) error {
 	var answer api.Epochs
 	isOurs := func(p *chain.EpochProof) bool {
 		return p != nil && p.Act != nil && p.Act.Digest() == proofs[len(proofs)-1].Act.Digest()
 	}
 	for count := 1; ; count = min(2*count, len(proofs)) {
-		err := c.followUp(ctx, l, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Pack(nil), Beginning: certificate}, &answer)
+		err := o.client.CallNode(ctx, node, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Pack(nil), Beginning: certificate}, &answer)
 		if err == nil {
-			if answer, err = c.allEpochs(ctx, l); err != nil || slices.ContainsFunc(answer.Proofs, isOurs) {
+			if answer, err = o.allEpochs(ctx, node); err != nil || slices.ContainsFunc(answer.Proofs, isOurs) {
 				return err
 			}
 			err = fmt.Errorf("it has reached epoch %d on another branch; see 'An abandoned node' in the runbook", answer.Epoch)
