@@ -209,7 +209,7 @@ func (s *server) converse(from *caller, with *session) {
 		}
 		if problem != nil {
 			with.socket.Send(nil, s.rejection(problem))
-			with.socket.Finish()
+			with.socket.Reject()
 		}
 		if problem != nil || err != nil {
 			return

@@ -217,3 +217,18 @@ func (s *Socket) Finish() {
 	_ = s.frames.Close(websocket.StatusGoingAway, "") // The other end may be gone already.
 	s.Close()
 }
+
+// rejectGrace is how long the other end has to read a refusal. Closing with its bytes unread resets the connection, which may discard that.
+const rejectGrace = 500 * time.Millisecond
+
+// Reject is Finish for an end that has broken a limit. It reads no more, where
+// Finish would search all that the other end still sends for its goodbye. Only the goroutine that reads may call it.
+func (s *Socket) Reject() {
+	s.Drain(0)
+	select {
+	case <-time.After(rejectGrace):
+	case <-s.done:
+	}
+	_ = s.wire.SetReadDeadline(time.Now()) // It fails only if the connection is closed.
+	s.Finish()
+}

@@ -2,7 +2,9 @@ package socket
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -73,5 +75,39 @@ func TestAStalledClientUsesUpTheBudgetUntilItIsDropped(t *testing.T) {
 	}
 	if open := stalled.Drain(0); open || limits.Budget.used.Load() != 0 {
 		t.Fatalf("open: %t, with %d bytes of the budget used", open, limits.Budget.used.Load())
+	}
+}
+
+// countingConn counts the bytes that are read from it.
+type countingConn struct {
+	net.Conn
+	read int
+}
+
+func (c *countingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.read += n
+	return n, err
+}
+
+func TestTheRestOfAnOversizedMessageIsNotRead(t *testing.T) {
+	limits := roomy
+	limits.Message = 1 << 10
+	server, client := pair(t, limits)
+	counted := &countingConn{Conn: server.wire.Conn}
+	server.wire.Conn = counted
+	client.Send(nil, make([]byte, 1<<20))
+	if err := server.Read(func([]byte, bool) {}); !errors.Is(err, ErrOversized) {
+		t.Fatalf("got %v", err)
+	}
+	heard := make(chan string, 1)
+	go func() {
+		defer close(heard)
+		_ = client.Read(func(message []byte, _ bool) { heard <- string(message) })
+	}()
+	server.Send(nil, []byte("too large"))
+	server.Reject()
+	if refusal := <-heard; refusal != "too large" || counted.read > 64<<10 {
+		t.Errorf("the client heard %q, and the server read %d bytes", refusal, counted.read)
 	}
 }
