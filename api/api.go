@@ -178,7 +178,7 @@ type Scope string
 
 // The scopes.
 const (
-	// ScopeSend covers one send. It is safe to send the same purchase again, but not to pay afresh.
+	// ScopeSend covers one send, and so does not mean "not paid". Nodes use it among themselves, and tell clients Detail.Refused.
 	ScopeSend Scope = "send"
 	// ScopePurchase covers the whole purchase, for good. It is safe to pay afresh.
 	ScopePurchase Scope = "purchase"
@@ -199,7 +199,7 @@ type Receipt struct {
 type Payment struct {
 	ID    chain.ID `json:"id"`
 	State State    `json:"state"`
-	// Scope is set whenever the answer is a no: dropped, expired, or a final decline.
+	// Scope is set if the purchase will never be paid: it has expired, or its decline is final.
 	Scope      Scope               `json:"scope,omitempty"`
 	Acceptance *Acceptance         `json:"acceptance,omitempty"`
 	Receipt    *Receipt            `json:"receipt,omitempty"`

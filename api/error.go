@@ -151,8 +151,10 @@ type Detail struct {
 	Reason       string `json:"reason"`
 	Retry        Retry  `json:"retry"`
 	RetryAfterMS int64  `json:"retry_after_ms,omitzero"`
-	// Scope is set when a send was refused, and so will never take effect.
-	// After an error without it, the send may still take effect.
+	// Refused says that this call's send had no effect, and that the node knows of no other that may have. Without it,
+	// the send may still take effect. It says nothing of copies of the payment that went other ways.
+	Refused bool `json:"refused,omitzero"`
+	// Scope is ScopePurchase if no copy has executed or ever will. Within and between nodes, ScopeSend stands for Refused.
 	Scope Scope `json:"scope,omitempty"`
 	AsOf  *AsOf `json:"as_of,omitempty"`
 }
@@ -168,6 +170,19 @@ func Refusef(code Code, format string, args ...any) *Error {
 	err := Errorf(code, format, args...)
 	err.Data.Scope = ScopeSend
 	return err
+}
+
+// Refused reports whether the send that got this error had no effect. Another copy of its payment may still execute.
+func (e *Error) Refused() bool { return e.Data.Refused || e.Data.Scope != "" }
+
+// ForClient returns the error as a client may hear it. No node knows where else a payment
+// has been sent, so a refusal of one send has no scope, which clients have read as "this will never execute".
+func (e *Error) ForClient() Error {
+	told := *e
+	if told.Data.Refused = e.Refused(); told.Data.Scope == ScopeSend {
+		told.Data.Scope = ""
+	}
+	return told
 }
 
 // After adds a hint of when to retry.

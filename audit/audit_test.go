@@ -117,7 +117,7 @@ func eachPartial(change func(*wire.Partial)) func(*entry) {
 func refuse(reason, scope string) func(*entry) {
 	return func(e *entry) {
 		e.Result, e.Error = nil, &wire.Error{}
-		e.Error.Data.Reason, e.Error.Data.Scope = reason, scope
+		e.Error.Data.Reason, e.Error.Data.Scope, e.Error.Data.Refused = reason, scope, scope != ""
 	}
 }
 

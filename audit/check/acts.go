@@ -144,7 +144,7 @@ func (c *checker) trueOfAct(e record.Entry, a wire.Act) bool {
 // which uses its version, as the act itself does in another wrapping, or which changes the validators that it would change.
 func (c *checker) hasRival(e record.Entry, a wire.Act) bool {
 	return slices.ContainsFunc(c.entries, func(other record.Entry) bool {
-		if other.Kind != "send" || other.Invalid || other.Start > e.End || other.Error != nil && other.Error.Data.Scope != "" {
+		if other.Kind != "send" || other.Invalid || other.Start > e.End || other.Error != nil && other.Error.Data.Refused {
 			return false
 		}
 		rival := wire.Decode(other.Params.Payment).Decision

@@ -49,7 +49,7 @@ func (c *checker) mayExecute(line int, e record.Entry, questions []int) bool {
 		return false
 	case e.Error != nil:
 		c.refusal(line, e)
-		return e.Error.Data.Scope == ""
+		return !e.Error.Data.Refused
 	case e.Result != nil && e.Result.Acceptance != nil:
 		return c.acceptance(line, e, questions)
 	}

@@ -17,7 +17,7 @@ func refused(reason string, start, end, expiry int64) record.Entry {
 	purchase := wire.Purchase{Payer: key.Address(), Payee: key.Address(), Amount: 1, Salt: "8 bytes.", Expiry: uint64(origin+expiry) / 1000}
 	e := record.Entry{Kind: "send", Start: origin + start, End: origin + end, Error: &wire.Error{}}
 	e.Params.Payment = key.Sign(wire.Bytes(make([]byte, 32)), purchase, 0, 1)
-	e.Error.Data.Reason, e.Error.Data.Scope = reason, "send"
+	e.Error.Data.Reason, e.Error.Data.Refused = reason, true
 	return e
 }
 

@@ -63,12 +63,13 @@ type Result struct {
 	Governance *Governance `json:"governance,omitzero"`
 }
 
-// Error is a node's error. One with a scope is a refusal.
+// Error is a node's error.
 type Error struct {
 	Message string `json:"message"`
 	Data    struct {
-		Reason string `json:"reason"`
-		Scope  string `json:"scope,omitzero"`
+		Reason  string `json:"reason"`
+		Scope   string `json:"scope,omitzero"`
+		Refused bool   `json:"refused,omitzero"`
 	} `json:"data"`
 }
 

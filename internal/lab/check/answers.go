@@ -126,7 +126,7 @@ func wellFormed(id chain.ID, r *history.Reply) bool {
 			scope = api.ScopePurchase
 		}
 	case api.StateDropped:
-		scope = api.ScopeSend
+		return good && (r.Scope == "" || r.Scope == api.ScopeSend) // The previous release gives the latter.
 	case api.StateExpired:
 		scope = api.ScopePurchase
 	case api.StatePending, api.StateUnknown:

@@ -33,7 +33,7 @@ func (h *host) send(s *history.Send) {
 	}
 	var lastSlot chain.Slot
 	switch {
-	case s.Error != nil && s.Error.Data.Scope != "":
+	case s.Error != nil && s.Error.Refused():
 		h.flag(s, refused)
 	case s.Reply == nil:
 		h.flag(s, allowed)

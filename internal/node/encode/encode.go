@@ -46,6 +46,9 @@ func Error(b []byte, err *api.Error, asOf api.AsOf) []byte {
 	if err.Data.RetryAfterMS != 0 {
 		b = strconv.AppendInt(append(b, `,"retry_after_ms":`...), err.Data.RetryAfterMS, 10)
 	}
+	if err.Data.Refused {
+		b = append(b, `,"refused":true`...)
+	}
 	if err.Data.Scope != "" {
 		b = appendText(b, `,"scope":`, string(err.Data.Scope))
 	}

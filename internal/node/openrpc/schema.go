@@ -26,7 +26,7 @@ var texts = map[reflect.Type]object{
 		chain.OverCap, chain.OverOutstanding, chain.NotAllowed),
 	reflect.TypeFor[api.Role]():  oneOf("What kind of program a node is.", api.RoleValidator, api.RoleReader),
 	reflect.TypeFor[api.Retry](): oneOf("Whether and how to try again.", api.RetryNever, api.RetryLater, api.RetryElsewhere),
-	reflect.TypeFor[api.Scope](): oneOf("What a no covers. Only purchase makes it safe to pay afresh.", api.ScopeSend, api.ScopePurchase),
+	reflect.TypeFor[api.Scope](): oneOf("A no that covers every copy of a purchase, for good. Only this makes it safe to pay afresh.", api.ScopePurchase),
 	reflect.TypeFor[api.State](): oneOf("What a node knows of a purchase.", api.StateAccepted, api.StatePending,
 		api.StateProvisional, api.StateLocked, api.StateFinal, api.StateDropped, api.StateExpired, api.StateUnknown),
 	reflect.TypeFor[api.EventType](): oneOf("What an event's position means.", api.EventPartial, api.EventLocked,

@@ -70,6 +70,6 @@ func expectLimitedFollower(t *testing.T, rules rpc.Access, limits rpc.Limits, to
 		source.LockAt(source.Head().Header.Seq)
 		err = conn.Call(t.Context(), api.MethodSend, api.SendParams{Payment: network.Signed(network.Purchase(0, 1, 1))[0].Append(nil)}, nil)
 		refusal, refused := errors.AsType[*api.Error](err)
-		accepted, limited = accepted || err == nil, limited || refused && refusal.Code == api.CodeRateLimited && refusal.Data.Scope == api.ScopeSend
+		accepted, limited = accepted || err == nil, limited || refused && refusal.Code == api.CodeRateLimited && refusal.Refused()
 	}
 }

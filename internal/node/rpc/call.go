@@ -304,7 +304,7 @@ func (c *call) failAt(err *api.Error, asOf api.AsOf) {
 	}
 	c.server.countFailure(err)
 	c.caller.inFlight.Add(-1)
-	c.compact.failed(c.number, err, asOf)
+	c.compact.failed(c.number, new(err.ForClient()), asOf)
 }
 
 // accept answers a send with its acceptance.
@@ -359,7 +359,7 @@ func (s *server) rejection(err *api.Error) []byte {
 // appendFailure counts an error that is on its way out.
 func (s *server) appendFailure(b []byte, err *api.Error, asOf api.AsOf) []byte {
 	s.countFailure(err)
-	return encode.Error(b, err, asOf)
+	return encode.Error(b, new(err.ForClient()), asOf)
 }
 
 func (s *server) countFailure(err *api.Error) {

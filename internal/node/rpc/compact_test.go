@@ -102,7 +102,7 @@ func TestCompactSendsCountAgainstTheLimitsOnCalls(t *testing.T) {
 		f = start(t, rpc.Limits{SourceRate: 2})
 		until(t, "the source is limited", func() bool {
 			refusal, ok := errors.AsType[*api.Error](f.sendCompact(f.sign(f.Purchase(0, 1, 1))).err)
-			return ok && refusal.Code == api.CodeRateLimited && refusal.Data.Scope == api.ScopeSend
+			return ok && refusal.Code == api.CodeRateLimited && refusal.Data.Refused
 		})
 	})
 }

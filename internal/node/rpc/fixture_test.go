@@ -148,10 +148,15 @@ func wantState(t testing.TB, o outcome, state api.State) {
 	}
 }
 
+// wantError takes api.ScopeSend for a refusal, which a client must get without a scope.
 func wantError(t testing.TB, err error, code api.Code, scope api.Scope) {
 	t.Helper()
 	got, ok := errors.AsType[*api.Error](err)
-	if !ok || got.Code != code || got.Data.Scope != scope || got.Data.AsOf == nil {
-		t.Fatalf("got %#v, want %s with scope %q and as_of", err, api.Kinds[code].Reason, scope)
+	refused := scope != ""
+	if scope == api.ScopeSend {
+		scope = ""
+	}
+	if !ok || got.Code != code || got.Data.Refused != refused || got.Data.Scope != scope || got.Data.AsOf == nil {
+		t.Fatalf("got %#v, want %s with refused %t, scope %q and as_of", err, api.Kinds[code].Reason, refused, scope)
 	}
 }

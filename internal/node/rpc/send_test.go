@@ -3,6 +3,8 @@ package rpc_test
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
 )
 
 // countSubmissions makes the node count the payments that reach it.
@@ -119,7 +122,7 @@ func TestAFloodOfBadSignaturesIsRateLimitedAndItsNeighboursAreNot(t *testing.T) 
 		bad := forge(f.sign(f.Purchase(0, 1, 1)))
 		until(t, "the flood is limited", func() bool {
 			refusal, _ := errors.AsType[*api.Error](f.send(bad).err)
-			return refusal.Code == api.CodeRateLimited && refusal.Data.Scope == api.ScopeSend && refusal.Data.RetryAfterMS > 0
+			return refusal.Code == api.CodeRateLimited && refusal.Data.Refused && refusal.Data.RetryAfterMS > 0
 		})
 		f.conn = f.dial(f.node)
 		wantState(t, f.send(f.sign(f.Purchase(0, 1, 1))), api.StateAccepted)
@@ -239,4 +242,20 @@ func TestASendIsNotDatedFromAStaleHead(t *testing.T) {
 			wantError(t, f.send(payment).err, api.CodeCutOff, "")
 		})
 	}
+}
+
+func TestARefusalPromisesNothingOfACopyThatWentThroughAnotherNode(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		payment := f.sign(f.Purchase(0, 1, 1))
+		wantState(t, f.send(payment), api.StateAccepted)
+		f.node = f.Serve(f.NewNode(replica.Options{}), rpc.Limits{})
+		f.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			reply(api.Acceptance{}, api.Refusef(api.CodeCutOff, "no upstream"))
+		})
+		_, body := f.http("POST", "/", fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"kestrel_send","params":{"payment":"%#x"}}`, payment.Append(nil)))
+		if strings.Contains(body, `"scope"`) || !strings.Contains(body, `"refused":true`) {
+			t.Errorf("the repeat got %s", body)
+		}
+	})
 }

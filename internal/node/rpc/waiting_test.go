@@ -54,7 +54,7 @@ func TestAWaitOutlastsARevocation(t *testing.T) {
 		wantState(t, receive(t, keptWait), api.StateFinal)
 		dropped := receive(t, lostWait)
 		wantState(t, dropped, api.StateDropped)
-		equal(t, dropped.Scope, api.ScopeSend)
+		equal(t, dropped.Scope, "")
 	})
 }
 

@@ -197,7 +197,7 @@ func (n *network) expectRefusal(via, lane int, code api.Code, edit func(*chain.P
 		payment := n.sign(n.purchase(), lane)
 		edit(payment)
 		_, err := n.send(via, payment)
-		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != code || refusal.Data.Scope != api.ScopeSend {
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != code || !refusal.Refused() {
 			return errors.Join(fmt.Errorf("no refusal with code %d", code), err)
 		}
 		return nil

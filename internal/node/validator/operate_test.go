@@ -119,7 +119,7 @@ func stopWithACrowdAtTheDoor(t *testing.T, n *network) {
 	var accepted []chain.ID
 	for waiting := inFlight; waiting > 0; waiting-- {
 		o := <-outcomes
-		if refusal, ok := errors.AsType[*api.Error](o.err); !ok || refusal.Data.Scope != api.ScopeSend {
+		if refusal, ok := errors.AsType[*api.Error](o.err); !ok || !refusal.Refused() {
 			if err := client.Decode(o.result, new(api.Payment)); err != nil {
 				t.Fatalf("a payment was neither accepted nor refused: %v", errors.Join(o.err, err))
 			}

@@ -57,7 +57,7 @@ func TestAChangeOfKeyLosesNoForwardedSend(t *testing.T) {
 			n.members[via].Go(api.MethodSend, api.SendParams{Payment: n.sign(purchase, lane).Append(nil)}, func(result []byte, err error) {
 				defer calls.Done()
 				var answer api.Payment
-				if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Data.Scope == api.ScopeSend {
+				if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Refused() {
 					t.Log(refusal)
 				} else if err != nil || client.Decode(result, &answer) != nil {
 					lost.Add(1)

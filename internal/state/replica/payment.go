@@ -37,7 +37,7 @@ func (r *Reader) PaymentSince(shown Cursor, id chain.ID, lastSlot chain.Slot, pr
 	case finalSlot >= id.Expiry().LastSlot():
 		answer.State, answer.Scope = api.StateExpired, api.ScopePurchase
 	case lastSlot != 0 && finalSlot >= lastSlot:
-		answer.State, answer.Scope = api.StateDropped, api.ScopeSend
+		answer.State = api.StateDropped
 	default:
 		answer.State = api.StatePending
 	}

@@ -213,7 +213,7 @@ func (w *world) expectedPayment(tips *replica.Tips, id chain.ID, lastSlot chain.
 	case tips.Final.Slot >= id.Expiry().LastSlot():
 		return api.Payment{ID: id, State: api.StateExpired, Scope: api.ScopePurchase}
 	case tips.Final.Slot >= lastSlot:
-		return api.Payment{ID: id, State: api.StateDropped, Scope: api.ScopeSend}
+		return api.Payment{ID: id, State: api.StateDropped}
 	}
 	return api.Payment{ID: id, State: api.StatePending}
 }

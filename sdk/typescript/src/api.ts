@@ -325,5 +325,5 @@ export type Retry = "never" | "later" | "elsewhere";
 export interface ErrorObject {
   code: number;
   message: string;
-  data?: { reason: string; retry: Retry; retry_after_ms?: number; scope?: Scope; as_of?: AsOf };
+  data?: { reason: string; retry: Retry; retry_after_ms?: number; refused?: boolean; scope?: Scope; as_of?: AsOf };
 }

@@ -63,6 +63,9 @@ export class RpcError extends KestrelError {
   readonly reason: string;
   readonly retry: Retry;
   readonly retryAfterMs: number;
+  /** This call's send had no effect. Another copy of the payment may still execute. */
+  readonly refused: boolean;
+  /** Only "purchase" says that no copy has executed or ever will. */
   readonly scope: Scope | undefined;
   /** The node was not current when it answered. */
   readonly stale: boolean;
@@ -73,6 +76,7 @@ export class RpcError extends KestrelError {
     this.reason = data?.reason ?? "unknown";
     this.retry = data?.retry ?? "elsewhere";
     this.retryAfterMs = Number(data?.retry_after_ms) || 0;
+    this.refused = Boolean(data?.refused ?? data?.scope);
     this.scope = data?.scope;
     this.stale = data?.as_of?.stale ?? false;
   }

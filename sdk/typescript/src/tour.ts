@@ -173,7 +173,7 @@ export class Tour {
   #isHopeless(refusal: RpcError | undefined, now: number): boolean {
     const never = refusal?.retry === "never";
     if (
-      (never && refusal.scope && refusal.stale) ||
+      (never && refusal.refused && refusal.stale) ||
       (refusal?.reason === "pruned" && this.onPruned !== "keep asking")
     ) {
       return this.#poll.unable(this.node, 0, now) || (this.onPruned === "ask those in reach" && this.#poll.allTried);
