@@ -76,8 +76,15 @@ type RequestStatus struct {
 	// Payment is the first that paid the request, and Refunded how much of that has been given back. Only a paid request has them.
 	Payment  *IndexedPayment `json:"payment,omitempty"`
 	Refunded *Sum            `json:"refunded,omitzero"`
-	AsOf     IndexAsOf       `json:"as_of"`
+	// Extra lists the later payments of the same request, by other payers. The payee has their money too, and may want to refund it.
+	Extra []IndexedPayment `json:"extra,omitempty"`
+	// MoreExtra says that Extra has only the first MostExtraPayments. The payee's history by reference has them all.
+	MoreExtra bool      `json:"more_extra,omitzero"`
+	AsOf      IndexAsOf `json:"as_of"`
 }
+
+// MostExtraPayments bounds RequestStatus.Extra, so that strangers cannot make that answer slow.
+const MostExtraPayments = 20
 
 // PaymentAnswer holds the payment that was asked for by its id.
 type PaymentAnswer struct {

@@ -10,6 +10,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -63,7 +64,7 @@ type HistoryQuery struct {
 	From, To time.Time
 	// Direction is "in" or "out". Both are listed by default.
 	Direction string
-	// Reference, unless it is nil, keeps only the payments to the account that carry exactly this text, even if it is empty.
+	// Reference, unless it is nil, keeps only the payments that carry exactly this text, even if it is empty.
 	// Any payer can write any reference, so this cannot tell whether an order is paid: [Index.RequestStatus] does.
 	Reference *string
 	// OldestFirst reverses the order.
@@ -84,7 +85,8 @@ func (x *Index) RequestStatus(ctx context.Context, request chain.Request, level 
 	p := Query{Level: level}.parameters()
 	p.add("uri", true, request.String())
 	status, err := ask[api.RequestStatus](ctx, x, http.MethodGet, "/v1/request"+p.String(), nil)
-	if err == nil && status.State == api.RequestPaid && (status.Payment == nil || !request.PaidBy(&status.Payment.Receipt.Receipt)) {
+	unrelated := func(p api.IndexedPayment) bool { return !request.PaidBy(&p.Receipt.Receipt) }
+	if err == nil && status.State == api.RequestPaid && (status.Payment == nil || unrelated(*status.Payment) || slices.ContainsFunc(status.Extra, unrelated)) {
 		return api.RequestStatus{}, fmt.Errorf("%w: the index gave a payment that does not pay the request", chain.ErrProof)
 	}
 	return status, err

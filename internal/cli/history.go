@@ -58,7 +58,7 @@ func explainIndex(err error) error {
 type periodFlags struct {
 	From string `placeholder:"DATE" help:"The first day to cover: a date such as 2027-01-05, or today, or yesterday."`
 	To   string `placeholder:"DATE" help:"The last day to cover."`
-	TZ   string `name:"tz" default:"UTC" placeholder:"ZONE" help:"The time zone of those days, such as Europe/Berlin (default: ${default})."`
+	TZ   string `name:"tz" default:"UTC" placeholder:"ZONE" help:"The time zone of those days and of the rows, such as Europe/Berlin (default: ${default})."`
 }
 
 // A period runs from the start of one day to the end of another. A zero time leaves that side open.
@@ -108,7 +108,7 @@ func dayAfter(date string, days int, zone *time.Location) (time.Time, error) {
 type historyCommand struct {
 	Account account `arg:"" help:"An address, or a key file."`
 	periodFlags
-	Reference *string `placeholder:"TEXT" help:"Show only the payments to the account that carry this reference."`
+	Reference *string `placeholder:"TEXT" help:"Show only the payments, in or out, that carry this reference."`
 	Direction string  `enum:"in,out," default:"" placeholder:"in|out" help:"Show only what came in, or what went out."`
 	Declined  bool    `help:"Also show declined payments."`
 	Level     level   `default:"locked" placeholder:"LEVEL" help:"Show payments that are at least paid (provisional), locked or final (default: ${default})."`
@@ -153,10 +153,22 @@ func (h *historyCommand) Run(ctx context.Context, out io.Writer) error {
 	if err := show(out, h.JSON, page, describePage(&page, own, days.zone)); err != nil || h.Reference == nil || len(page.Payments) > 0 {
 		return err
 	}
-	if page.AsOf.Stale {
-		return exitError{fmt.Errorf("the index has no payment with the reference %q, but it is behind the chain", *h.Reference), exitStale}
+	return h.noneFound(page.AsOf)
+}
+
+// noneFound denies no more than was searched, since whoever reads it may pay again.
+func (h *historyCommand) noneFound(asOf api.IndexAsOf) error {
+	text := fmt.Sprintf("the index has no %v payment with the reference %q", chain.Level(h.Level), *h.Reference)
+	if h.Direction+h.From+h.To+h.Page != "" {
+		text += " among those that the other flags select"
 	}
-	return fmt.Errorf("the index has no payment with the reference %q", *h.Reference)
+	if asOf.Since != 0 {
+		text += ", but holds nothing before " + asOf.Since.Time().Format(time.RFC3339)
+	}
+	if asOf.Stale {
+		return exitError{errors.New(text + "; it is behind the chain"), exitStale}
+	}
+	return errors.New(text)
 }
 
 func describePage(page *api.PaymentPage, own chain.Address, zone *time.Location) string {

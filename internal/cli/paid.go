@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -21,7 +22,7 @@ type paidCommand struct {
 }
 
 func (*paidCommand) Help() string {
-	return `It asks an index, and answers at once, however old the request is. Other payments to the shop cannot change the answer. To wait for the payment, and get its proof from a node, use 'kestrel receipt URI'.
+	return `It asks an index, and answers at once, however old the request is. If several payers have paid the request, it lists them all. Other payments to the shop cannot change the answer. To wait for the payment, and get its proof from a node, use 'kestrel receipt URI'.
 
 Exit codes: 0 paid; 4 expired unpaid, after which the order may get a new request; 5 not paid yet; any other means that the index cannot know.`
 }
@@ -39,11 +40,7 @@ func (p *paidCommand) Run(ctx context.Context, out io.Writer) error {
 	text := ""
 	switch status.State {
 	case api.RequestPaid:
-		payment := status.Payment
-		text = fmt.Sprintf("Paid %v for %q by %v, in block %d (%v)\nPayment %v\n", payment.Amount, payment.Reference, payment.Payer, payment.Block, payment.Level, payment.ID)
-		if status.Refunded != nil && status.Refunded.Sign() > 0 {
-			text += fmt.Sprintf("%s of it has been refunded.\n", formatSum(&status.Refunded.Int))
-		}
+		text = describePaid(&status)
 	case api.RequestExpired:
 		err = exitError{client.ErrRequestExpired, exitExpired}
 	default:
@@ -51,4 +48,22 @@ func (p *paidCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	_ = show(out, p.JSON, status, text) // The exit code speaks of the money, so a failure to print must not change it.
 	return err
+}
+
+func describePaid(status *api.RequestStatus) string {
+	var text strings.Builder
+	describe := func(verb string, p *api.IndexedPayment) {
+		fmt.Fprintf(&text, "%s %v for %q by %v, in block %d (%v)\nPayment %v\n", verb, p.Amount, p.Reference, p.Payer, p.Block, p.Level, p.ID)
+		if p.Refunded != nil {
+			fmt.Fprintf(&text, "%s of it has been refunded.\n", formatSum(&p.Refunded.Int))
+		}
+	}
+	describe("Paid", status.Payment)
+	for i := range status.Extra {
+		describe("\nPaid again:", &status.Extra[i])
+	}
+	if status.MoreExtra {
+		text.WriteString("\nStill more have paid it. 'kestrel history --reference' lists them.\n")
+	}
+	return text.String()
 }

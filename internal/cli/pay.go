@@ -11,6 +11,7 @@ import (
 	"os"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/state/fsync"
@@ -28,10 +29,11 @@ type payCommand struct {
 	Timeout   time.Duration   `default:"30s" help:"How long to keep trying."`
 	JSON      bool            `help:"Print the outcome, with its proof, as JSON."`
 	clientFlags
+	indexFlags
 }
 
 func (*payCommand) Help() string {
-	return `Give a shop's request, or else --to and --amount. With a request, or with --purchase, the same command can be run again at any time and never pays twice. Without either, each run is a new payment.
+	return `Give a shop's request, or else --to and --amount. With a request, or with --purchase, the same command can be run again at any time and never pays twice. Without either, each run is a new payment. If the nodes have pruned the purchase, an index is asked what became of it.
 
 Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; 5 undecided, after which it is not; 1 and 2, this run sent nothing.`
 }
@@ -59,6 +61,8 @@ type payReport struct {
 	// Revocations counts the times that 'paid' was taken back on the way.
 	Revocations int             `json:"revocations,omitzero"`
 	Receipt     *client.Receipt `json:"receipt,omitempty"`
+	// FromIndex says that the nodes have pruned the purchase. The outcome is then an index's word, and has no proof.
+	FromIndex bool `json:"from_index,omitzero"`
 }
 
 func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
@@ -86,6 +90,14 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	// From here on the exit code speaks of the money, so a failure to print must not change it.
 	_, _ = fmt.Fprintf(progress, "Paying %v to %v\nPurchase %v\n", purchase.Amount, purchase.Payee, purchase.ID())
 	report, err := p.track(ctx, c, key, purchase, progress)
+	if isPruned(err) {
+		err = report.recall(err, &p.indexFlags, &p.caFlags, c.Network().ID, func(index *client.Index) (*api.IndexedPayment, error) {
+			return recallPurchase(ctx, index, purchase.ID(), chain.Level(p.Wait), purchase.Payer, purchase.Payee)
+		})
+		if err == nil {
+			_, _ = fmt.Fprintf(progress, "  already paid, in block %d\n%s", report.Receipt.Block, indexWord)
+		}
+	}
 	err = report.conclude(err)
 	_ = show(out, p.JSON, report, "")
 	return err
@@ -105,7 +117,11 @@ func (r *payReport) conclude(err error) error {
 		return exitError{err, exitExpired}
 	}
 	r.Outcome = "undecided"
-	return exitError{fmt.Errorf("%w\nThe money may have moved: do not pay afresh until 'kestrel receipt' with this id has said no", err), exitUndecided}
+	advice := "do not pay afresh until 'kestrel receipt' with this id has said no"
+	if isPruned(err) {
+		advice = "these nodes do not remember so far back. Before you pay afresh, run this again with an --index that holds that time, or with an archive as --node"
+	}
+	return exitError{fmt.Errorf("%w\nThe money may have moved: %s", err, advice), exitUndecided}
 }
 
 func (p *payCommand) track(ctx context.Context, c *client.Client, key chain.PrivateKey, purchase client.Purchase, progress io.Writer) (payReport, error) {

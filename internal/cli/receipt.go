@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 )
@@ -19,6 +20,7 @@ type receiptCommand struct {
 	Timeout time.Duration `default:"70s" help:"How long to wait. A purchase lives for at most a minute."`
 	JSON    bool          `help:"Print the outcome, with its proof, as JSON."`
 	clientFlags
+	indexFlags
 }
 
 // A subject is what 'kestrel receipt' asks about: one purchase, or a request.
@@ -45,8 +47,15 @@ func (s *subject) await(ctx context.Context, c *client.Client, level chain.Level
 	return c.Await(ctx, s.id, level)
 }
 
+func (s *subject) recall(ctx context.Context, index *client.Index, level chain.Level) (*api.IndexedPayment, error) {
+	if s.request.given {
+		return recallRequest(ctx, index, s.request.Request, level)
+	}
+	return recallPurchase(ctx, index, s.id, level)
+}
+
 func (*receiptCommand) Help() string {
-	return `It sends nothing, and checks a receipt against the validators' keys. For a request it shows the first payment by anybody; that nobody paid it is the word of one node.
+	return `It sends nothing, and checks a receipt against the validators' keys. For a request it shows the first payment by anybody ('kestrel paid' shows them all); that nobody paid it is the word of one node. If the nodes have pruned that time, an index is asked, whose answer has no proof.
 
 Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; any other says nothing about the money.`
 }
@@ -63,10 +72,20 @@ func (r *receiptCommand) Run(ctx context.Context, out io.Writer) error {
 	defer c.Close()
 	receipt, err := r.Subject.await(ctx, c, chain.Level(r.Wait))
 	report, text := payReport{ID: cmp.Or(receipt.ID, r.Subject.id)}, ""
-	if err = report.conclude(err); err == nil {
+	if err == nil {
 		report.Receipt = &receipt
+	} else if isPruned(err) {
+		err = report.recall(err, &r.indexFlags, &r.caFlags, c.Network().ID, func(index *client.Index) (*api.IndexedPayment, error) {
+			return r.Subject.recall(ctx, index, chain.Level(r.Wait))
+		})
+	}
+	if err = report.conclude(err); err == nil {
+		receipt := report.Receipt
 		text = fmt.Sprintf("%s: %v from %v to %v for %q, in block %d, part %d\n",
 			levelWords[receipt.Level], receipt.Amount, receipt.Payer, receipt.Payee, receipt.Reference, receipt.Block, receipt.Part)
+		if report.FromIndex {
+			text += indexWord
+		}
 	}
 	_ = show(out, r.JSON, report, text) // The exit code speaks of the money, so a failure to print must not change it.
 	return err

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"math/big"
@@ -31,19 +30,28 @@ type shop struct {
 }
 
 func newShop(t *testing.T) *shop {
-	w, claims := newWallet(t), ports.From(0)
+	w := newWallet(t)
+	if err := keyfile.Save(w.key+".shop", w.AccountKeys[1]); err != nil {
+		t.Fatal(err)
+	}
+	w.Run()
+	return w.shop("--database KEY.db")
+}
+
+// shop starts an index with some more flags.
+func (w *wallet) shop(flags string) *shop {
+	t, claims := w.t, ports.From(0)
 	t.Cleanup(claims.Release)
 	addresses, err := claims.Addresses(1)
-	if err = errors.Join(err, keyfile.Save(w.key+".shop", w.AccountKeys[1])); err != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
 	s := &shop{wallet: w, index: &client.Index{URL: "http://" + addresses[0]}}
 	s.words = strings.NewReplacer("TILL", w.key+".shop", "NODE", "--node="+w.Nodes[0].URL, "INDEX", "--index="+s.index.URL,
 		"TOKEN", "--index-token-file="+w.key+".token")
-	w.Run()
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- run(t.Context(), w.args("index --database KEY.db --token-file KEY.token --log-level error --webhooks-allow 127.0.0.0/8 --listen "+addresses[0]), io.Discard)
+		stopped <- run(t.Context(), w.args("index "+flags+" --token-file KEY.token --log-level error --webhooks-allow 127.0.0.0/8 --listen "+addresses[0]), io.Discard)
 	}()
 	t.Cleanup(func() { t.Log("the index ended with", <-stopped) })
 	s.awaitFinal(1)
@@ -105,6 +113,8 @@ func TestAShopsDay(t *testing.T) {
 
 	s.expect("refunds INDEX "+first.ID.String(), 0, `^10.00 of 10.00 has been refunded.*-3.00 +final refund +"cake".*-7.00 `)
 	s.expect("history TILL INDEX --reference order-2", 0, `ID\n[^\n]* 2.50 +final +"order-2" [^\n]*`+second.ID.String()+`\nAs of block`)
+	s.expect("history INDEX --reference order-2 "+s.key, 0, ` -2.50 +final +"order-2" `)
+	s.expect("history TILL INDEX --reference cake --direction out", 0, ` -3.00 +final refund +"cake" `)
 	s.expect("history TILL INDEX --reference order-3", exitFailure, `^No payments`)
 	s.expect("history TILL INDEX --direction out", 0, `ID\n[^\n]*-7.00[^\n]*\n[^\n]*-3.00[^\n]*\nAs of`)
 	s.expect("history TILL INDEX --limit 5000", exitUsage, `^$`)
@@ -122,6 +132,11 @@ func TestAShopsDay(t *testing.T) {
 	const statement = "statement TILL INDEX --timeout 2m --node http://127.0.0.1:1"
 	s.expect(statement+on(day), 0, fmt.Sprintf(`refunds\n[^\n]*,10.00,order-1,\n[^\n]*,2.50,order-2,\n[^\n]*,-3.00,cake,%[1]v\n[^\n]*,-7.00,refund,%[1]v\n$`, first.ID))
 	s.expect(statement+on(day.AddDate(0, 0, -1)), 0, `^time,[^\n]*\n$`)
+	inKolkata := first.Time.Time().Add(5*time.Hour + 30*time.Minute).Format("2006-01-02T15:04:05.000")
+	for _, source := range []string{statement, "statement TILL NODE"} {
+		s.expect(source+" --tz Asia/Kolkata", 0, `refunds\n`+inKolkata+`\+05:30,`)
+		s.expect(source+" --tz Nowhere", exitUsage, `^$`)
+	}
 	s.expect(statement+" --from 2027-02-30", exitUsage, `^$`)
 	s.expect(statement+" --from 2027-02-02 --to 2027-02-01", exitUsage, `^$`)
 	s.expect(statement+" --from today --from-block 1", exitUsage, `^$`)
@@ -162,6 +177,12 @@ func TestTheCommandSaysWhetherARequestIsPaid(t *testing.T) {
 	sale := decode[payReport](t, s.expectOf(s.args("pay --key KEY --json "+uri), 0, "")).Receipt
 	s.awaitFinal(sale.Seq)
 	s.expect("paid INDEX "+uri, 0, `^Paid 2.50 for "order-1".*`+sale.ID.String())
+	if err := keyfile.Save(s.key+".other", s.AccountKeys[2]); err != nil {
+		t.Fatal(err)
+	}
+	again := decode[payReport](t, s.expectOf(s.args("pay --key KEY.other --json "+uri), 0, "")).Receipt
+	s.awaitFinal(again.Seq)
+	s.expect("paid INDEX "+uri, 0, sale.ID.String()+`.*Paid again: 2.50 .*`+again.ID.String())
 	s.expect("receipt NODE "+brief, exitExpired, "")
 	s.awaitFinal(s.Nodes[0].Tips().Final.Seq)
 	s.expect("paid INDEX --json "+brief, exitExpired, `"state":"expired"`)

@@ -26,10 +26,12 @@ type statementCommand struct {
 	ToBlock   uint64        `placeholder:"N" help:"The last of those blocks (default: the latest final one)."`
 	Timeout   time.Duration `default:"30s" help:"How long to wait for an index that is behind the chain, or for a node that has fallen silent."`
 	clientFlags
+
+	days period
 }
 
 func (*statementCommand) Help() string {
-	return `Each row is a final, paid purchase, the oldest first. Money that left the account is negative, so the amounts add up to the change in its balance. The command fails rather than leave anything out. A period that is not over yet is covered up to the index's latest final block.
+	return `Each row is a final, paid purchase, the oldest first, with its time in the zone of --tz. Money that left the account is negative, so the amounts add up to the change in its balance. The command fails rather than leave anything out. A period that is not over yet is covered up to the index's latest final block.
 
 With --from, --to or --index, the rows come from an index. Otherwise, and with --from-block or --to-block, a node reads every block in the range, which is slow on a busy chain, and a refund is marked as one only if its original is in the range too.`
 }
@@ -45,7 +47,10 @@ func (s *statementCommand) Validate() error {
 
 var statementColumns = []string{"time", "block", "id", "payer", "payee", "amount", "reference", "refunds"}
 
-func (s *statementCommand) Run(ctx context.Context, out io.Writer) error {
+func (s *statementCommand) Run(ctx context.Context, out io.Writer) (err error) {
+	if s.days, err = s.period(); err != nil {
+		return err
+	}
 	if s.byBlocks() || s.From+s.To+s.Index == "" {
 		return s.fromNode(ctx, csv.NewWriter(out))
 	}
@@ -53,10 +58,7 @@ func (s *statementCommand) Run(ctx context.Context, out io.Writer) error {
 }
 
 func (s *statementCommand) fromIndex(ctx context.Context, table *csv.Writer) error {
-	days, err := s.period()
-	if err != nil {
-		return err
-	}
+	days := s.days
 	index, err := s.openIndex(s.ChainID, &s.caFlags)
 	if err != nil {
 		return err
@@ -204,7 +206,7 @@ func (s *statementCommand) row(r *api.Receipt, isRefund bool) []string {
 		refunds = r.Refunds.String()
 	}
 	return []string{
-		r.Time.Time().Format("2006-01-02T15:04:05.000Z"), strconv.FormatUint(r.Block, 10), r.ID.String(),
+		r.Time.Time().In(s.days.zone).Format("2006-01-02T15:04:05.000Z07:00"), strconv.FormatUint(r.Block, 10), r.ID.String(),
 		r.Payer.String(), r.Payee.String(), change(&r.Purchase, chain.Address(s.Account)), defuse(r.Reference), refunds,
 	}
 }

@@ -75,7 +75,10 @@ func TestHistoryAgreesWithTheChain(t *testing.T) {
 			}
 			for _, reference := range references {
 				filters["reference="+url.QueryEscape(reference)] = func(p api.IndexedPayment) bool {
-					return p.Outcome == chain.Paid && p.Payee == account && p.Reference == reference
+					return p.Outcome == chain.Paid && (p.Payee == account || p.Payer == account) && p.Reference == reference
+				}
+				filters["direction=out&reference="+url.QueryEscape(reference)] = func(p api.IndexedPayment) bool {
+					return p.Outcome == chain.Paid && p.Payer == account && p.Reference == reference
 				}
 			}
 			for query, keep := range filters {
@@ -234,7 +237,6 @@ func TestBadQueriesGetClearErrors(t *testing.T) {
 			account + "/payments?tz=Mars":                       invalid("tz"),
 			account + "/payments?reference=a%00":                invalid("reference"),
 			account + "/payments?reference=%ff":                 invalid("reference"),
-			account + "/payments?reference=a&direction=out":     invalid("direction"),
 			account + "/payments?%zz":                           invalid(""),
 			account + "/totals?from=2030-01-01":                 invalid("to"),
 			account + "/totals?from=2030-01-01&to=2031-01-02":   invalid("to"),

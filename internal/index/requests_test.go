@@ -75,6 +75,8 @@ func TestStrangersCannotChangeWhetherARequestIsPaid(t *testing.T) {
 		f.node.Finalize(f.imitations(unpaid)...)
 		if got := s.expectState(paid, chain.Final, api.RequestPaid); got.Payment.ID != f.ID(sale) || got.Refunded.String() != "200" {
 			t.Errorf("it was paid by %+v, of which %v was refunded", got.Payment, got.Refunded)
+		} else if len(got.Extra) != 1 || got.Extra[0].Payer != f.Address(3) || got.MoreExtra {
+			t.Errorf("a second payer paid it too, but the extra payments are %+v", got.Extra)
 		}
 
 		f.Slot = unpaid.Expiry.LastSlot() - 1

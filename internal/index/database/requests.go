@@ -19,10 +19,10 @@ func requestKey(p *chain.Purchase) []byte {
 	return append(binary.BigEndian.AppendUint32(make([]byte, 0, 12), uint32(p.Expiry)), sum[:8]...)
 }
 
-// PaymentOf returns the first payment in the span that paid a request, or ErrNotFound.
-func (v *View) PaymentOf(ctx context.Context, request chain.Request, within Span) (api.IndexedPayment, error) {
+// PaymentsOf lists the first payments in the span that paid a request. Each payer can pay it once.
+func (v *View) PaymentsOf(ctx context.Context, request chain.Request, within Span, limit int) ([]api.IndexedPayment, error) {
 	s, terms := &statement{dialect: v.dialect}, request.Purchase(chain.Address{})
 	where := "request_key = " + s.arg(requestKey(&terms)) + " AND payee = " + s.arg(terms.Payee[:]) + " AND salt = " + s.arg(terms.Salt[:]) +
 		" AND amount = " + s.arg(int64(terms.Amount)) + " AND reference = " + s.arg(terms.Reference)
-	return first(v.payments(ctx, s, where, "request_key", Selection{Span: within, OldestFirst: true, Limit: 1}))
+	return v.payments(ctx, s, where, "request_key", Selection{Span: within, OldestFirst: true, Limit: limit})
 }

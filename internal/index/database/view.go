@@ -87,11 +87,24 @@ func (v *View) Payments(ctx context.Context, page Selection) ([]api.IndexedPayme
 
 // History lists the payments in which an account is on one of the sides.
 func (v *View) History(ctx context.Context, account chain.Address, sides []Side, page Selection) ([]api.IndexedPayment, error) {
+	return mergeSides(sides, page, func(side Side) ([]api.IndexedPayment, error) {
+		s := &statement{dialect: v.dialect}
+		where, key := v.onSide(s, account, side, page.Span)
+		return v.payments(ctx, s, where, key, page)
+	})
+}
+
+// onSide returns the condition for an account's payments on one side, and the key of the index that serves it.
+func (v *View) onSide(s *statement, account chain.Address, side Side, within Span) (where, key string) {
+	key = string(side) + "_key"
+	return oneOf(s, key, v.segments.keys(hashOf(&account, ""), within)) + " AND " + string(side) + " = " + s.arg(account[:]), key
+}
+
+// mergeSides makes one page of the pages that list returns for each side.
+func mergeSides(sides []Side, page Selection, list func(Side) ([]api.IndexedPayment, error)) ([]api.IndexedPayment, error) {
 	all := []api.IndexedPayment{}
 	for _, side := range sides {
-		s, key := &statement{dialect: v.dialect}, string(side)+"_key"
-		where := oneOf(s, key, v.segments.keys(hashOf(&account, ""), page.Span)) + " AND " + string(side) + " = " + s.arg(account[:])
-		found, err := v.payments(ctx, s, where, key, page)
+		found, err := list(side)
 		if err != nil {
 			return nil, err
 		}
@@ -107,12 +120,17 @@ func (v *View) History(ctx context.Context, account chain.Address, sides []Side,
 	return all[:min(len(all), page.Limit)], nil
 }
 
-// ByReference lists the payments to an account that carry a reference.
-func (v *View) ByReference(ctx context.Context, payee chain.Address, reference string, page Selection) ([]api.IndexedPayment, error) {
-	s := &statement{dialect: v.dialect}
-	where := oneOf(s, "reference_key", v.segments.keys(hashOf(&payee, reference), page.Span)) +
-		" AND payee = " + s.arg(payee[:]) + " AND reference = " + s.arg(reference)
-	return v.payments(ctx, s, where, "reference_key", page)
+// ByReference is History for the payments that carry a reference. Only incoming ones have an index by reference, so the outgoing ones are scanned.
+func (v *View) ByReference(ctx context.Context, account chain.Address, sides []Side, reference string, page Selection) ([]api.IndexedPayment, error) {
+	return mergeSides(sides, page, func(side Side) ([]api.IndexedPayment, error) {
+		s, where, key := &statement{dialect: v.dialect}, "", "reference_key"
+		if side == Payee {
+			where = oneOf(s, key, v.segments.keys(hashOf(&account, reference), page.Span)) + " AND payee = " + s.arg(account[:])
+		} else {
+			where, key = v.onSide(s, account, side, page.Span)
+		}
+		return v.payments(ctx, s, where+" AND reference = "+s.arg(reference), key, page)
+	})
 }
 
 // Payment returns the payment with an id if it lies in the span, and otherwise ErrNotFound.

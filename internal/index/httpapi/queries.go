@@ -171,12 +171,8 @@ func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, e
 	if g := grantOf(ctx); !g.covers(payment.Payer) && !g.covers(payment.Payee) {
 		return api.IndexedPayment{}, database.ErrNotFound
 	}
-	return s.withRefunded(ctx, payment)
-}
-
-func (s *snapshot) withRefunded(ctx context.Context, payment api.IndexedPayment) (api.IndexedPayment, error) {
 	one := []api.IndexedPayment{payment}
-	err := s.AddRefunded(ctx, one, s.visible.To)
+	err = s.AddRefunded(ctx, one, s.visible.To)
 	return one[0], err
 }
 
@@ -295,14 +291,18 @@ func (q *queries) request(p *params) query {
 		if err := cmp.Or(checkChain(s.View, request.ChainID), q.checkAccount(ctx, request.Payee)); err != nil {
 			return nil, err
 		}
-		payment, err := s.PaymentOf(ctx, request, s.visible)
-		if errors.Is(err, database.ErrNotFound) {
-			return s.unpaid(request)
-		} else if err != nil {
+		found, err := s.PaymentsOf(ctx, request, s.visible, 1+api.MostExtraPayments+1)
+		if err != nil {
 			return nil, err
+		} else if len(found) == 0 {
+			return s.unpaid(request)
 		}
-		payment, err = s.withRefunded(ctx, payment)
-		return api.RequestStatus{State: api.RequestPaid, Payment: &payment, Refunded: cmp.Or(payment.Refunded, new(api.Sum)), AsOf: s.asOf}, err
+		err = s.AddRefunded(ctx, found, s.visible.To)
+		payment, extra := &found[0], found[1:]
+		return api.RequestStatus{
+			State: api.RequestPaid, Payment: payment, Refunded: cmp.Or(payment.Refunded, new(api.Sum)),
+			Extra: extra[:min(len(extra), api.MostExtraPayments)], MoreExtra: len(extra) > api.MostExtraPayments, AsOf: s.asOf,
+		}, err
 	}
 }
 
@@ -346,8 +346,6 @@ func (q *queries) history(p *params) query {
 	reference, byReference := p.text("reference")
 	if err := chain.CheckReference(reference); err != nil {
 		p.refuse("reference", "%v", err)
-	} else if byReference && direction == "out" {
-		p.refuse("direction", "a reference finds only the payments to the account")
 	}
 	return func(ctx context.Context, s *snapshot) (any, error) {
 		if err := q.checkAccount(ctx, account); err != nil {
@@ -359,7 +357,7 @@ func (q *queries) history(p *params) query {
 		}
 		return s.page(ctx, narrowed(selection, period), func(page database.Selection) ([]api.IndexedPayment, error) {
 			if byReference {
-				return s.ByReference(ctx, account, reference, page)
+				return s.ByReference(ctx, account, sides, reference, page)
 			}
 			return s.History(ctx, account, sides, page)
 		})

@@ -50,10 +50,19 @@ export interface IndexedPayment extends Receipt {
 
 /** Whether a payment request is paid. An index that cannot know answers with an error instead. */
 export type RequestStatus =
-  /** `payment` is the first that paid it, and `refunded` how much of that has been given back. */
-  | { state: "paid"; payment: IndexedPayment; refunded: Amount; as_of: IndexAsOf }
+  | {
+      state: "paid";
+      /** The first that paid it, and how much of that has been given back. */
+      payment: IndexedPayment;
+      refunded: Amount;
+      /** Later payments of the same request, by other payers. The payee has their money too. */
+      extra?: IndexedPayment[];
+      /** `extra` has only the first 20. The payee's history by reference has them all. */
+      more_extra?: boolean;
+      as_of: IndexAsOf;
+    }
   /** An open request may still be paid, so make no other for its order. Nobody paid an expired one, and nobody can. */
-  | { state: "open" | "expired"; payment?: undefined; refunded?: undefined; as_of: IndexAsOf };
+  | { state: "open" | "expired"; payment?: undefined; refunded?: undefined; extra?: undefined; as_of: IndexAsOf };
 
 export interface PaymentPage {
   payments: IndexedPayment[];
@@ -89,7 +98,7 @@ export interface HistoryQuery extends Query {
   tz?: string;
   direction?: "in" | "out";
   /**
-   * Keeps the payments to the account that carry exactly this text. Any payer can write any reference,
+   * Keeps the payments, in or out, that carry exactly this text. Any payer can write any reference,
    * so this cannot tell whether an order is paid: `requestStatus` does.
    */
   reference?: string;

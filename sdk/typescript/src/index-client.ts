@@ -74,7 +74,8 @@ export class Index {
     options?: Options,
   ): Promise<RequestStatus> {
     const status = await this.#get<RequestStatus>("request", { ...query, uri: formatRequest(request) }, options);
-    if (status.state === "paid" && !(status.payment && paysRequest(status.payment, request))) {
+    const payments = [status.payment, ...(status.extra ?? [])];
+    if (status.state === "paid" && !payments.every((payment) => payment && paysRequest(payment, request))) {
       throw new ProofError("the index gave a payment that does not pay the request");
     }
     return status;

@@ -71,6 +71,7 @@ test("strangers cannot change whether a request is paid, and a false refund can 
   const [paid, unpaid] = [client.newRequest(sale), client.newRequest({ ...sale, lifetimeMs: 1 })];
   assert.equal((await index.requestStatus(paid)).state, "open");
   const receipt = await client.pay(customer, client.purchaseFor(paid, customer.address));
+  const second = await client.pay(stranger, client.purchaseFor(paid, stranger.address));
   const dust = () => client.prepare({ ...sale, payer: stranger.address, amount: 1n, lifetimeMs: 55_000 });
   await Promise.all(Array.from({ length: 60 }, () => client.pay(stranger, dust())));
   const claim = await client.pay(stranger, { ...dust(), salt: `0x${"00".repeat(8)}`, refunds: receipt.id });
@@ -78,7 +79,8 @@ test("strangers cannot change whether a request is paid, and a false refund can 
   await indexed(refund);
   while ((await index.status()).as_of.final_time! < unpaid.expiry * 1000) await sleep(20);
 
-  const { state, payment, refunded } = await index.requestStatus(paid);
+  const { state, payment, refunded, extra } = await index.requestStatus(paid);
+  assert.deepEqual([extra?.length, extra?.[0]?.id], [1, second.id]);
   assert.deepEqual([state, payment?.id, refunded], ["paid", receipt.id, "0"]);
   assert.equal((await index.requestStatus(unpaid)).state, "expired");
   assert.deepEqual([refund.payee, refund.amount], [stranger.address, "1"]);

@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
+)
+
+func TestAnIndexSaysWhatBecameOfAPrunedPurchase(t *testing.T) {
+	w := newWallet(t)
+	node := w.Nodes[0]
+	request := func(amount chain.Amount) chain.Request {
+		return chain.Request{ChainID: w.Genesis.Network.ID, Payee: w.Address(1), Amount: amount, Expiry: w.Purchase(0, 1, 1).Expiry, Salt: chain.Salt{1}}
+	}
+	paid, declined, unpaid := request(5), request(2*chaintest.Funds), request(6)
+	node.Finalize(paid.Purchase(w.Address(0)), declined.Purchase(w.Address(0)))
+	for range 300 {
+		node.Finalize()
+	}
+	forgetful := w.NewNode(replica.Options{Retain: 2, CheckpointEvery: 2})
+	forgetful.Follow(node.Node)
+	flags := " INDEX --node " + w.Serve(forgetful, rpc.Limits{}).URL
+	whole, others := w.shop("--database KEY.db"), w.shop("--database KEY.others.db --token-file KEY.others.token --accounts "+w.Address(5).String())
+	whole.awaitFinal(node.Tips().Final.Seq)
+	others.awaitFinal(node.Tips().Final.Seq)
+	for request, code := range map[chain.Request]int{paid: 0, declined: exitDeclined, unpaid: exitExpired} {
+		for _, command := range []string{"pay --key " + w.key + " " + request.String(), "receipt " + w.ID(request.Purchase(w.Address(0))).String()} {
+			whole.expect(command+flags+" --json", code, `"from_index":true`)
+			others.expect(command+flags+" --json", exitUndecided, `"outcome":"undecided"`)
+		}
+	}
+	whole.expect("receipt "+paid.String()+flags, 0, `^final: 0.000005 .*the index's word`)
+	whole.expect("receipt "+unpaid.String()+flags, exitExpired, `^$`)
+	others.expect("receipt "+paid.String()+flags, exitUndecided, `^$`)
+}
