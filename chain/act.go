@@ -136,10 +136,10 @@ func compareApprovals(a, b Approval) int { return bytes.Compare(a.Key[:], b.Key[
 // Whether those keys have a say is for [Governance.Authorize].
 func (a *Act) VerifyApprovals() error {
 	var batch Batch
-	if a.addTo(&batch); batch.Verify() {
+	digest := a.Digest()
+	if batch.addAll(digest, a.Approvals); batch.Verify() {
 		return nil
 	}
-	digest := a.Digest()
 	for _, approval := range a.Approvals {
 		if !approval.Key.Verify(digest, approval.Signature) {
 			return fmt.Errorf("%w: key %#x did not sign this act", ErrSignature, approval.Key[:])
@@ -148,10 +148,9 @@ func (a *Act) VerifyApprovals() error {
 	return nil
 }
 
-func (a *Act) addTo(batch *Batch) {
-	digest := a.Digest()
-	for _, approval := range a.Approvals {
-		batch.Add(approval.Key, digest, approval.Signature)
+func (b *Batch) addAll(digest Hash, approvals []Approval) {
+	for _, approval := range approvals {
+		b.Add(approval.Key, digest, approval.Signature)
 	}
 }
 
@@ -220,45 +219,4 @@ func (a *Act) UnmarshalJSON(text []byte) error {
 	}
 	*a = *act
 	return nil
-}
-
-// Payment wraps the act for one lane. As for a purchase, the expiry is at most a minute away, and bounds
-// this attempt. Nobody signs the wrapping: another expiry gives another id, but the same act.
-func (a *Act) Payment(lane Validator, expiry Expiry) *Payment {
-	p := &Payment{Chain: a.Chain, Lane: lane, Act: a}
-	p.Purchase, p.ID = a.terms(expiry)
-	return p
-}
-
-// terms returns the money that the act moves, as its receipt shows it, and the receipt's id.
-func (a *Act) terms(expiry Expiry) (Purchase, ID) {
-	p := Purchase{Expiry: expiry}
-	switch change := a.Change.(type) {
-	case *Issue:
-		p.Payee, p.Amount, p.Reference = change.To, change.Amount, change.Reference
-	case *Redeem:
-		p.Payer, p.Amount, p.Reference = change.Issuer, change.Amount, change.Reference
-	}
-	// Hashing the terms too lets a client check a receipt without decoding the act.
-	id := ID(TagActID.Sum(p.Payer[:], p.Payee[:], be.AppendUint32(be.AppendUint64(nil, uint64(p.Amount)), uint32(expiry)),
-		appendReference(nil, p.Reference), a.Append(nil)))
-	be.PutUint32(id[:], uint32(expiry))
-	copy(id[len(id)-len(idSuffix):], idSuffix)
-	return p, id
-}
-
-// AppendWrappedAct appends an act with the expiry of its wrapping.
-func AppendWrappedAct(b []byte, a *Act, expiry Expiry) []byte {
-	return a.Append(be.AppendUint32(b, uint32(expiry)))
-}
-
-// ReadWrappedAct reads what AppendWrappedAct wrote.
-func ReadWrappedAct(d *Decoder, chain Hash) (*Act, Purchase, ID) {
-	before, expiry, a := len(d.rest), Expiry(d.Uint32()), new(Act)
-	a.Read(d)
-	d.Require(a.Chain == chain, "an act for another chain")
-	d.Require(expiry != Never, "no such expiry")
-	d.Require(len(chain)+2+before-len(d.rest) <= MaxActPaymentSize, "an oversized act")
-	purchase, id := a.terms(expiry)
-	return a, purchase, id
 }

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 )
 
@@ -45,7 +46,8 @@ func (o *Outcome) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// A Receipt records one payment's execution. Only that of a transfer or an act carries signatures.
+// A Receipt records one payment's execution, and [Receipt.Postings] lists the money that it moved.
+// Only that of a transfer or an act carries signatures.
 type Receipt struct {
 	ID ID `json:"id"`
 	Purchase
@@ -60,26 +62,19 @@ type Receipt struct {
 	Act *Act `json:"act,omitempty"`
 }
 
-// Debits reports whether the amount left the payer's account.
-func (r *Receipt) Debits() bool {
-	return r.Outcome == Paid && (r.Act == nil || r.Act.Kind() == "redeem")
-}
-
-// Credits reports whether the amount entered the payee's account.
-func (r *Receipt) Credits() bool {
-	return r.Outcome == Paid && (r.Act == nil || r.Act.Kind() == "issue")
-}
-
 // Consistent reports whether the id is that of the receipt's other fields, as its leaf assumes.
 func (r *Receipt) Consistent(chain Hash) bool {
-	if r.Act != nil {
-		purchase, id := r.Act.terms(r.Expiry)
-		return r.Act.Chain == chain && r.Transfer == nil && r.Purchase == purchase && r.ID == id
-	}
-	if r.Transfer != nil {
-		return r.Transfer.describes(chain, r)
+	if enclosure := r.Enclosure(); enclosure != nil {
+		return enclosure.describes(chain, *r)
 	}
 	return CheckReference(r.Reference) == nil && r.ID == r.Purchase.ID(chain)
+}
+
+// SamePayment reports whether two receipts agree in all but their outcomes and reasons.
+func (r *Receipt) SamePayment(other *Receipt) bool {
+	enclosure := r.Enclosure()
+	return r.ID == other.ID && r.Purchase == other.Purchase && r.Lane == other.Lane && enclosure == other.Enclosure() &&
+		(enclosure == nil || reflect.DeepEqual(r.Transfer, other.Transfer) && reflect.DeepEqual(r.Act, other.Act))
 }
 
 // Result returns the outcome and the reason in one byte.
@@ -90,7 +85,7 @@ func (r *Receipt) SetResult(result byte) { r.Outcome, r.Reason = Outcome(result&
 
 // Leaf returns the receipt's leaf in the receipts tree. The id stands for the purchase, or for most of a refund.
 func (r *Receipt) Leaf() Hash {
-	return TagReceipt.Sum(r.ID[:], r.Payer[:], []byte{byte(r.Lane), r.Result()}, r.refundTerms())
+	return TagReceipt.Sum(r.ID[:], r.Payer[:], []byte{byte(r.Lane), r.Result()}, r.termsBeyondID())
 }
 
 // Leaves returns the leaves of a partial block's receipts tree.

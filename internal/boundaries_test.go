@@ -145,6 +145,15 @@ func TestTheCheckerSharesNoCodeWithTheNodes(t *testing.T) {
 	}
 }
 
+// A program that knew the tests' kind of payment would accept blocks that the protocol does not.
+func TestOnlyTestsAddKindsOfPayment(t *testing.T) {
+	for _, f := range sources(t, "cmd", "client", "internal") {
+		if slices.Contains(f.ours(), "internal/lab/kindtest") {
+			t.Errorf("%s imports kindtest", f.path)
+		}
+	}
+}
+
 // Another module cannot name an internal type.
 func TestTheClientExposesNothingInternal(t *testing.T) {
 	for _, f := range sources(t, "client") {

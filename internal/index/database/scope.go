@@ -48,7 +48,12 @@ func (s Scope) Holds(account chain.Address) bool {
 // and of administrative acts only those are kept that issued or redeemed money.
 func (s Scope) keeps(r *api.Receipt) bool {
 	if r.Act != nil {
-		return r.Credits() && s.Holds(r.Payee) || r.Debits() && s.Holds(r.Payer)
+		for p := range r.Postings() {
+			if p.Credits() && s.Holds(p.To) || p.Debits() && s.Holds(p.From) {
+				return true
+			}
+		}
+		return false
 	}
 	return r.Outcome.Settles() && (s.Holds(r.Payee) || s.Holds(r.Payer))
 }

@@ -206,7 +206,7 @@ func paymentRow(r *api.Receipt, trueRefund bool, in segment) []any {
 	payer, payee, reference := hashOf(&r.Payer, ""), hashOf(&r.Payee, ""), hashOf(&r.Payee, r.Reference)
 	if r.Act != nil {
 		// The zero address on an act's other side is no account, so the row must not be found under that address.
-		if act = r.Act.Append(nil); r.Credits() {
+		if act = r.Act.Append(nil); r.Act.Kind() == "issue" {
 			payer ^= 1
 		} else {
 			payee, reference = payee^1, reference^1

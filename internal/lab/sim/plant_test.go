@@ -38,7 +38,7 @@ var plants = []plant{
 		{"chain/certificate.go", "b.Append(fields[:0]))", "b.Append(fields[:0])[8:])"},
 	}},
 	{"a transfer that ignores its nonce", "are not the model's", []edit{
-		{"internal/state/ledger/execute.go", "l.nonce(layer, payer) != r.Transfer.Nonce", "l.nonce(layer, payer) > r.Transfer.Nonce+1"},
+		{"internal/state/ledger/execute.go", "x.ledger.nonce(x.layer, payer) != nonce", "x.ledger.nonce(x.layer, payer) > nonce+1"},
 	}},
 	{"a lane that lets transfers overtake", "before its turn", []edit{
 		{"internal/protocol/lane/transfer.go", "p.Nonce > next || ", ""},
@@ -221,7 +221,7 @@ var moneyPlants = []plant{
 		{"chain/governance.go", "if a.Version == current {", "if a.Version <= current {"},
 	}},
 	{"a redemption that leaves the money in the account", "has a total of|balance of", []edit{
-		{"internal/state/ledger/act.go", "layer.setBalance(issuer, left)", "_, _ = issuer, left"},
+		{"internal/state/ledger/post.go", "s.after != s.before {", "s.after != s.before && x.receipt.Payee != (chain.Address{}) {"},
 	}},
 	{"a revoked issue that stays in the supply", "has a total of", []edit{
 		{"chain/governance.go", "\tif _, ok := a.Change.(*SetOperators); ok {", "\tg.Supply = next.Supply\n\tif _, ok := a.Change.(*SetOperators); ok {"},

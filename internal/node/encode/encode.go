@@ -79,20 +79,16 @@ func Receipt(b []byte, frame *chain.Frame, index int) []byte {
 	if r.IsRefund() {
 		b = appendHex(b, `,"refunds":`, r.Refunds[:])
 	}
+	if !r.Details.IsZero() {
+		b = r.Details.AppendJSON(append(b, `,"details":`...))
+	}
 	b = appendNumber(b, `,"lane":`, uint64(r.Lane))
 	b = append(append(b, `,"outcome":"`...), r.Outcome.String()...)
 	if r.Reason != 0 {
 		b = append(append(b, `","reason":"`...), r.Reason.String()...)
 	}
 	b = append(b, '"')
-	if r.Transfer != nil {
-		b = appendHex(b, `,"transfer":{"hash":`, r.Transfer.Hash[:])
-		b = appendNumber(b, `,"nonce":`, r.Transfer.Nonce)
-		b = append(appendHex(b, `,"raw":`, r.Transfer.Raw), '}')
-	}
-	if r.Act != nil {
-		b = Value(append(b, `,"act":`...), r.Act)
-	}
+	b = r.AppendEnclosedJSON(b)
 	b = appendNumber(b, `,"seq":`, frame.Header.Seq)
 	b = appendNumber(b, `,"block":`, frame.Header.Block)
 	b = appendNumber(b, `,"part":`, uint64(frame.Header.Part))

@@ -98,10 +98,6 @@ func undo(account *chain.Account, r *chain.Receipt) {
 	if r.Payer == account.Address && isTransaction(r) {
 		account.Nonce--
 	}
-	if r.Payer == account.Address && r.Debits() {
-		account.Balance += r.Amount
-	}
-	if r.Payee == account.Address && r.Credits() {
-		account.Balance -= r.Amount
-	}
+	in, out := r.Flows(account.Address)
+	account.Balance += out - in
 }

@@ -61,6 +61,8 @@ func (s schemas) of(t reflect.Type) object {
 	switch zero := reflect.Zero(t); {
 	case t.Kind() == reflect.Pointer:
 		return s.of(t.Elem())
+	case t == reflect.TypeFor[chain.Details]():
+		return s.name(t, s.ofStruct(reflect.TypeFor[chain.DetailsJSON]()))
 	case t == reflect.TypeFor[chain.Act]():
 		return s.name(t, s.ofStruct(reflect.TypeFor[chain.ActJSON]()))
 	case t == reflect.TypeFor[chain.ParentChain](): // Its genesis may have a parent in turn.

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"errors"
+
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/transit"
@@ -28,7 +30,7 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 	settled := err == nil && known.State.Level() >= chain.Locked
 	// If history cannot say, the lane still can, until the purchase expires: the ledger never lets one execute twice.
 	// A transfer never expires, and its nonce decides.
-	if err != nil && payment.Transfer == nil && !c.server.alive(payment.ID) {
+	if err != nil && payment.Kind().Expires() && !c.server.alive(payment.ID) {
 		return refuse(c.unreadable(err))
 	}
 	if !settled {
@@ -63,7 +65,7 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 			return refuse(c.unreadable(err))
 		case refusal.Code == api.CodeExpired && known.Receipt != nil && c.health.current():
 			return api.Unsettled("the purchase is too old to be sent again, and its receipt is not locked yet", retryHint)
-		case known.Receipt != nil && (known.Receipt.Lane == payment.Lane || payment.Transfer != nil) && isShortage(refusal):
+		case known.Receipt != nil && (known.Receipt.Lane == payment.Lane || payment.Scheme().AnyLane) && isShortage(refusal):
 			return transit.Doubt(refusal) // These very bytes may have executed, by way of another node.
 		}
 		return c.qualify(refusal)
@@ -103,7 +105,8 @@ func (c *call) checkPayment(payment *chain.Payment) *api.Error {
 		return refusal
 	}
 	// The genesis's money is never redeemed, so ordinary amounts need no look at the state.
-	if payment.Amount <= c.server.network.Supply || payment.Transfer != nil || payment.Act != nil {
+	// A lane looks at it anyway for a payment that needs a nonce or a version.
+	if payment.Amount <= c.server.network.Supply || payment.Kind().Guard != chain.ByID {
 		return nil
 	}
 	exceeds := func(level chain.Level) bool {
@@ -145,14 +148,17 @@ func CheckPayment(network *chain.Network, payment *chain.Payment) *api.Error {
 		return api.Refusef(api.CodeCutOff, "lane %d's validator has been removed; sign for another lane", payment.Lane)
 	case !network.Has(payment.Lane):
 		return api.Refusef(api.CodeNoSuchLane, "the lanes are 0 to %d", network.Size()-1)
-	case payment.Transfer != nil: // It may be for nothing, and the lane refuses what its payer cannot afford.
-	case payment.Act != nil: // Most move no money.
-	case payment.Amount == 0:
-		return api.Refusef(api.CodeZeroAmount, "the amount is zero")
-	case chain.CheckPayee(payment.Payee, payment.Amount) != nil: // A transfer or an issue like this does not even decode.
-		return api.Refusef(api.CodeZeroPayee, "%v", chain.ErrZeroPayee)
 	}
-	return nil
+	switch err := payment.Kind().Admits(&payment.Purchase, network.Protocol); {
+	case err == nil:
+		return nil
+	case errors.Is(err, chain.ErrZeroAmount):
+		return api.Refusef(api.CodeZeroAmount, "%v", err)
+	case errors.Is(err, chain.ErrZeroPayee):
+		return api.Refusef(api.CodeZeroPayee, "%v", err)
+	default:
+		return api.Refusef(api.CodeMalformed, "%v", err)
+	}
 }
 
 // submit passes the payment to its lane. reword may replace the lane's refusal.
@@ -170,7 +176,7 @@ func (c *call) submit(payment *chain.Payment, q question, reword func(*api.Error
 		case err != nil:
 			if err.Code == api.CodeBadSignature {
 				c.caller.offend()
-			} else if payment.Transfer != nil {
+			} else if payment.Scheme().Slow {
 				c.caller.wasteCheck()
 			}
 			if waits {

@@ -48,7 +48,7 @@ func sendKey(p *chain.Payment) uint64 {
 		lane  chain.Validator
 		nonce uint64
 	}
-	if p.Transfer != nil { // Its signature names no lane.
+	if p.Scheme().AnyLane {
 		return maphash.Comparable(sendSeed, signed{id: p.ID})
 	}
 	return maphash.Comparable(sendSeed, signed{p.ID, p.Lane, p.Nonce})

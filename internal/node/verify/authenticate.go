@@ -3,7 +3,6 @@ package verify
 import (
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"kestrel/api"
@@ -98,9 +97,4 @@ func checkReceipts(network *chain.Network, whole *chain.Whole, served []chain.Re
 	return nil
 }
 
-// samePayment compares all but the outcomes and reasons.
-func samePayment(a, b chain.Receipt) bool {
-	attachments := a.Transfer == b.Transfer && a.Act == b.Act || reflect.DeepEqual(a.Transfer, b.Transfer) && reflect.DeepEqual(a.Act, b.Act)
-	a.Transfer, b.Transfer, a.Act, b.Act, a.Outcome, a.Reason = nil, nil, nil, nil, b.Outcome, b.Reason
-	return attachments && a == b
-}
+func samePayment(a, b chain.Receipt) bool { return a.SamePayment(&b) }

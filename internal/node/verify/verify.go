@@ -193,11 +193,13 @@ func (r *replay) checkTotal(opening chain.Amount) error {
 
 func (s *Summary) countMoney(receipts []chain.Receipt) {
 	for i := range receipts {
-		switch r := &receipts[i]; {
-		case r.Credits() && !r.Debits():
-			s.Issued += r.Amount
-		case r.Debits() && !r.Credits():
-			s.Redeemed += r.Amount
+		for posting := range receipts[i].Postings() {
+			if !posting.Debits() {
+				s.Issued += posting.Amount
+			}
+			if !posting.Credits() {
+				s.Redeemed += posting.Amount
+			}
 		}
 	}
 }

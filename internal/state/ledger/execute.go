@@ -53,6 +53,9 @@ func (y *Layer) balance(number account) (balance chain.Amount, changed bool) {
 	return balance, changed
 }
 
+// Governance returns the state that acts have left after the layer.
+func (y *Layer) Governance() *chain.Governance { return y.governance }
+
 // Follows reports whether the layer was executed on top of parent.
 func (y *Layer) Follows(parent *Layer) bool { return y.parent == parent }
 
@@ -63,8 +66,9 @@ func (l *Ledger) Execute(parent *Layer, committee *chain.Committee, slot chain.S
 	if parties == nil {
 		parties = l.Resolve(nil, receipts)
 	}
+	x := l.newExecution(layer)
 	for i := range l.withBalances(parties) {
-		receipts[i].Outcome, receipts[i].Reason = l.execute(layer, &receipts[i], parties[i], uint16(i))
+		receipts[i].Outcome, receipts[i].Reason = x.execute(&receipts[i], parties[i], uint16(i))
 	}
 	return layer
 }
@@ -75,9 +79,10 @@ func (l *Ledger) Verify(parent *Layer, committee *chain.Committee, slot chain.Sl
 	if parties == nil {
 		parties = l.Resolve(nil, receipts)
 	}
+	x := l.newExecution(layer)
 	for i := range l.withBalances(parties) {
 		r := &receipts[i]
-		switch outcome, reason := l.execute(layer, r, parties[i], uint16(i)); {
+		switch outcome, reason := x.execute(r, parties[i], uint16(i)); {
 		case outcome != r.Outcome:
 			return nil, fmt.Errorf("%w: payment %d is %s, not %s", ErrFalseReceipt, i, outcome, r.Outcome)
 		case reason != r.Reason:
@@ -96,98 +101,70 @@ func (y *Layer) child(committee *chain.Committee, slot chain.Slot, payments int)
 	return child
 }
 
-func (l *Ledger) execute(layer *Layer, r *chain.Receipt, parties Parties, index uint16) (outcome chain.Outcome, reason chain.Reason) {
-	if r.Act == nil && chain.CheckPayee(r.Payee, r.Amount) != nil {
-		return chain.Void, 0
+// An execution runs one partial block's payments into its layer. It is the [chain.Ledger] that each of them sees.
+type execution struct {
+	ledger  *Ledger
+	layer   *Layer
+	version chain.Protocol
+	// receipt and parties are those of the payment that is executing.
+	receipt *chain.Receipt
+	parties Parties
+	// staged holds the balances that the payment will leave, if all its legs are allowed.
+	staged []stagedBalance
+}
+
+func (l *Ledger) newExecution(layer *Layer) *execution {
+	x := &execution{ledger: l, layer: layer, version: chain.FirstProtocol}
+	if layer.committee != nil {
+		x.version = layer.committee.Protocol
 	}
-	if r.Transfer != nil {
-		return l.executeTransfer(layer, r, parties, index)
-	}
+	return x
+}
+
+// execute applies the rules that hold for every kind of payment, and leaves the rest to the kind.
+func (x *execution) execute(r *chain.Receipt, parties Parties, index uint16) (outcome chain.Outcome, reason chain.Reason) {
+	kind, layer := r.Kind(), x.layer
 	// Expiry comes first, so that no outcome depends on how much has been forgotten yet.
-	if r.Amount == 0 && r.Act == nil || !r.Expiry.Allows(layer.slot) {
+	if kind.Admits(&r.Purchase, x.version) != nil || kind.Expires() && !r.Expiry.Allows(layer.slot) {
 		return chain.Void, 0
 	}
 	hash := hashID(&r.ID)
-	if _, settled := l.settlement(layer, &r.ID, hash); settled {
-		return chain.Duplicate, 0
+	if kind.Expires() {
+		if _, settled := x.ledger.settlement(layer, &r.ID, hash); settled {
+			return chain.Duplicate, 0
+		}
 	}
-	if r.Act == nil {
-		outcome, reason = l.pay(layer, &r.Purchase, parties)
-	} else if outcome, reason = l.executeAct(layer, r); !outcome.Settles() {
-		return outcome, 0
+	if x.receipt, x.parties = r, parties; kind.Execute == nil {
+		outcome, reason = x.Post()
+	} else {
+		outcome, reason = kind.Execute(x, r)
 	}
-	layer.settled.add(&Settlement{ID: r.ID, Seq: layer.seq, Index: index, Outcome: outcome}, hash)
+	if outcome.Settles() {
+		layer.settled.add(&Settlement{ID: r.ID, Seq: layer.seq, Index: index, Outcome: outcome}, hash)
+	}
 	return outcome, reason
 }
 
-// executeTransfer settles a transfer only if it has its payer's next nonce. One from an
-// account that does not exist is void: there is no row to count it in, and none is free.
-func (l *Ledger) executeTransfer(layer *Layer, r *chain.Receipt, parties Parties, index uint16) (outcome chain.Outcome, reason chain.Reason) {
-	payer, ok := l.findHinted(layer, r.Payer, parties.Payer)
-	if !ok || l.nonce(layer, payer) != r.Transfer.Nonce {
-		return chain.Void, 0
+// UseNonce refuses a payer without an account: there is no row to count the nonce in, and none is free.
+func (x *execution) UseNonce(nonce uint64) bool {
+	payer, ok := x.ledger.findHinted(x.layer, x.receipt.Payer, x.parties.Payer)
+	if !ok || x.ledger.nonce(x.layer, payer) != nonce {
+		return false
 	}
-	if layer.nonces == nil {
-		layer.nonces = map[account]uint64{}
+	if x.layer.nonces == nil {
+		x.layer.nonces = map[account]uint64{}
 	}
-	layer.nonces[payer] = r.Transfer.Nonce + 1
-	outcome = chain.Paid // Wallets send nothing to use up a nonce. That opens no account.
-	if r.Amount > 0 {
-		outcome, reason = l.pay(layer, &r.Purchase, parties)
-	}
-	layer.settled.add(&Settlement{ID: r.ID, Seq: layer.seq, Index: index, Outcome: outcome}, hashID(&r.ID))
-	return outcome, reason
+	x.layer.nonces[payer] = nonce + 1
+	return true
 }
 
-func (l *Ledger) pay(layer *Layer, p *chain.Purchase, parties Parties) (chain.Outcome, chain.Reason) {
-	payer, left, reason := l.afford(layer, p.Payer, parties.Payer, p.Amount)
-	if reason != 0 {
-		return chain.Declined, reason
-	}
-	if p.Payee == p.Payer {
-		return chain.Paid, 0
-	}
-	if reason := l.credit(layer, p.Payee, parties.Payee, p.Amount); reason != 0 {
-		return chain.Declined, reason
-	}
-	layer.setBalance(payer, left)
-	return chain.Paid, 0
+func (x *execution) Place() chain.Place {
+	return chain.Place{Seq: x.layer.seq, Slot: x.layer.slot, Committee: x.layer.committee}
 }
 
-// afford returns what an account would have left after paying an amount, or why it cannot.
-func (l *Ledger) afford(layer *Layer, address chain.Address, hint Hint, amount chain.Amount) (payer account, left chain.Amount, _ chain.Reason) {
-	payer, ok := l.findHinted(layer, address, hint)
-	if !ok {
-		return 0, 0, chain.InsufficientFunds
-	}
-	switch funds := l.balance(layer, payer); {
-	case funds < amount:
-		return 0, 0, chain.InsufficientFunds
-	case l.belowReserve(layer, payer, funds-amount):
-		return 0, 0, chain.PayerReserve
-	default:
-		return payer, funds - amount, 0
-	}
-}
+func (x *execution) Governance() *chain.Governance { return x.layer.governance }
 
-// credit adds to an account, which it opens if need be, or returns why it cannot.
-func (l *Ledger) credit(layer *Layer, address chain.Address, hint Hint, amount chain.Amount) chain.Reason {
-	switch payee, exists := l.findHinted(layer, address, hint); {
-	case exists:
-		// This cannot overflow, because the whole supply fits in an Amount.
-		layer.setBalance(payee, l.balance(layer, payee)+amount)
-	case l.belowReserve(layer, account(layer.accounts), amount):
-		return chain.PayeeReserve
-	default:
-		layer.open(address, amount)
-	}
-	return 0
-}
-
-// belowReserve reports whether a balance is too low for the account with this number. See [chain.Governance.FreeAccounts].
-func (l *Ledger) belowReserve(layer *Layer, number account, balance chain.Amount) bool {
-	return balance < layer.governance.Reserve && uint64(number) >= uint64(l.opening.Len())+layer.governance.FreeAccounts(layer.seq)
-}
+func (x *execution) SetGovernance(g *chain.Governance) { x.layer.governance = g }
 
 func (y *Layer) open(address chain.Address, balance chain.Amount) {
 	if y.opened == nil {

@@ -46,11 +46,18 @@ func (l *Ledger) ResolvePast(receipts []chain.Receipt) []Parties {
 	parties := l.Resolve(make([]Parties, 0, len(receipts)), receipts)
 	newest, credited := Hint(l.opening.Len()), map[Hint]bool{}
 	for i, p := range parties {
-		if p.Payer > newest && receipts[i].Debits() && !credited[p.Payer] {
-			newest = p.Payer
-		}
-		if p.Payee > newest {
-			credited[p.Payee] = true
+		r := &receipts[i]
+		for leg := range r.Legs() {
+			if p.Payer > newest && r.Outcome == chain.Paid && leg.Debits() && leg.From == r.Payer && !credited[p.Payer] {
+				newest = p.Payer
+			}
+			payee := p.Payee
+			if leg.To != r.Payee {
+				payee = l.hint(leg.To)
+			}
+			if payee > newest {
+				credited[payee] = true
+			}
 		}
 	}
 	for i := range parties {

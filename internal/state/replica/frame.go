@@ -16,12 +16,11 @@ var be = binary.BigEndian
 const minReceiptSize = 14
 
 // A receipt opens with a varint: its form times four, plus its outcome. The form is
-// formTransfer, formAct, or the length of the reference plus formPurchase or formRefund.
+// a place in chain.Enclosures, or the length of the reference plus one of these.
 const (
-	formTransfer = 0
-	formAct      = 1
 	formPurchase = 2
 	formRefund   = formPurchase + chain.MaxReference + 1
+	formDetailed = formRefund + chain.MaxReference + 1
 )
 
 // AppendFrame appends a frame of this chain in the compact form that disks and relays use. It leaves out what the
@@ -55,20 +54,19 @@ func (r *Reader) resolvePast(f *chain.Frame) []ledger.Parties {
 func appendReceipts(b []byte, receipts []chain.Receipt, parties []ledger.Parties, slot chain.Slot) []byte {
 	for i := range receipts {
 		r := &receipts[i]
-		if r.Act != nil {
-			b = chain.AppendWrappedAct(appendForm(b, formAct, r), r.Act, r.Expiry)
+		if enclosure := r.Enclosure(); enclosure != nil {
+			if b = appendForm(b, slices.Index(chain.Enclosures[:], enclosure), r); enclosure.NeedsPayer {
+				b = appendAccount(b, r.Payer, parties[i].Payer)
+			}
+			b = enclosure.Append(b, r)
 			continue
 		}
-		if r.Transfer != nil {
-			b = appendForm(b, formTransfer, r)
-			b = r.Transfer.Append(appendAccount(b, r.Payer, parties[i].Payer))
-			continue
-		}
-		if r.IsRefund() {
-			b = appendAccount(appendForm(b, formRefund+len(r.Reference), r), r.Payer, parties[i].Payer)
+		form := formOf(&r.Purchase)
+		switch b = appendAccount(appendForm(b, form+len(r.Reference), r), r.Payer, parties[i].Payer); form {
+		case formDetailed:
+			b = r.Details.Append(b)
+		case formRefund:
 			b = append(b, r.Refunds[:]...)
-		} else {
-			b = appendAccount(appendForm(b, formPurchase+len(r.Reference), r), r.Payer, parties[i].Payer)
 		}
 		b = appendAccount(b, r.Payee, parties[i].Payee)
 		b = binary.AppendUvarint(b, uint64(r.Amount))
@@ -77,11 +75,21 @@ func appendReceipts(b []byte, receipts []chain.Receipt, parties []ledger.Parties
 	}
 	// The references come last, so that one allocation can hold them all.
 	for i := range receipts {
-		if receipts[i].Act == nil {
+		if receipts[i].Enclosure() == nil {
 			b = append(b, receipts[i].Reference...)
 		}
 	}
 	return b
+}
+
+func formOf(p *chain.Purchase) int {
+	switch {
+	case !p.Details.IsZero():
+		return formDetailed
+	case p.IsRefund():
+		return formRefund
+	}
+	return formPurchase
 }
 
 func appendForm(b []byte, form int, r *chain.Receipt) []byte {
@@ -139,7 +147,7 @@ func (r *Reader) decode(parent *Executed, h *chain.Header, data []byte, runLengt
 	if count > chain.MaxPartialPayments || count*minReceiptSize > len(data) {
 		return Decoded{}, fmt.Errorf("%w: too many receipts", chain.ErrMalformed)
 	}
-	if len(data) > count*chain.MaxPaymentSize+min(count*chain.MaxActPaymentSize, chain.MaxValidators*chain.MaxLaneActBytes) {
+	if len(data) > count*(chain.MaxPaymentSize+chain.MaxDetailsSize())+min(count*chain.MaxActPaymentSize, chain.MaxValidators*chain.MaxLaneActBytes) {
 		return Decoded{}, fmt.Errorf("%w: more bytes than so many receipts can have", chain.ErrMalformed)
 	}
 	f, d := &chain.Frame{Header: *h, Receipts: make([]chain.Receipt, count)}, chain.NewDecoder(data)
@@ -172,7 +180,7 @@ func identify(f *chain.Frame, network *chain.Network) error {
 }
 
 func setID(r *chain.Receipt, network *chain.Network) {
-	if r.Transfer == nil && r.Act == nil {
+	if r.Enclosure() == nil {
 		r.ID = r.Purchase.ID(network.ID)
 	}
 }
@@ -192,18 +200,23 @@ func (r *Reader) readReceipts(d *chain.Decoder, parent *Executed, receipts []cha
 			d.Require(r.Reason <= chain.LastReason, "no such reason")
 		}
 		form := packed >> 2
-		d.Require(form <= formRefund+chain.MaxReference, "bad reference")
-		if form == formAct {
-			r.Act, r.Purchase, r.ID = chain.ReadWrappedAct(d, g.Network.ID)
+		d.Require(form <= formDetailed+chain.MaxReference, "bad reference")
+		if form < formPurchase {
+			enclosure := chain.Enclosures[form]
+			if enclosure.NeedsPayer {
+				r.Payer, parties[i].Payer = readAccount(d, g.Opening)
+				named = name(i, i+1) && named
+			}
+			enclosure.Read(d, g.Network.ID, r)
 			continue
 		}
-		if r.Payer, parties[i].Payer = readAccount(d, g.Opening); form == formTransfer {
-			named = name(i, i+1) && named // Its id depends on the payer.
-			r.Transfer, r.Purchase, r.ID = chain.ReadTransfer(d, g.Network.ID, r.Payer)
-			continue
-		}
+		r.Payer, parties[i].Payer = readAccount(d, g.Opening)
 		length := form - formPurchase
-		if form >= formRefund {
+		switch {
+		case form >= formDetailed:
+			length = form - formDetailed
+			r.Details.Read(d)
+		case form >= formRefund:
 			length, r.Refunds = form-formRefund, chain.ReadID(d)
 		}
 		r.Payee, parties[i].Payee = readAccount(d, g.Opening)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"slices"
+	"strconv"
 )
 
 const (
@@ -35,6 +36,44 @@ type Transfer struct {
 	Hash  Hash   `json:"hash"`
 	Nonce uint64 `json:"nonce"`
 	Raw   Bytes  `json:"raw"`
+}
+
+// A transfer may be of nothing: wallets send one to use up a nonce. That opens no account.
+var transferKind = Kind{
+	Name: "transfer", Guard: ByNonce,
+	Check: func(p *Purchase) error { return CheckPayee(p.Payee, p.Amount) },
+	Execute: func(l Ledger, r *Receipt) (Outcome, Reason) {
+		if !l.UseNonce(r.Transfer.Nonce) {
+			return Void, 0
+		}
+		return l.Post()
+	},
+}
+
+var transferScheme = Scheme{
+	code: 2, maxSize: MaxPaymentSize, AnyLane: true, Slow: true,
+	appendBody: func(b []byte, p Payment) []byte { return p.Transfer.Append(append(b, p.Payer[:]...)) },
+	readBody:   readTransferBody,
+	verify: func(p Payment) bool {
+		signer, err := p.Transfer.signer(p.Chain)
+		return err == nil && signer == p.Payer
+	},
+}
+
+var transferEnclosure = Enclosure{
+	NeedsPayer: true,
+	Append:     func(b []byte, r *Receipt) []byte { return r.Transfer.Append(b) },
+	Read: func(d *Decoder, chain Hash, r *Receipt) {
+		r.Transfer, r.Purchase, r.ID = ReadTransfer(d, chain, r.Payer)
+	},
+	describes: func(chain Hash, r Receipt) bool { return r.Transfer.describes(chain, &r) },
+}
+
+func readTransferBody(d *Decoder, p *Payment) {
+	d.Fill(p.Payer[:])
+	if p.Transfer, p.Purchase, p.ID = ReadTransfer(d, p.Chain, p.Payer); p.Transfer != nil {
+		p.Nonce = p.Transfer.Nonce
+	}
 }
 
 // EthereumID returns the number by which transactions name the chain (EIP-155).
@@ -183,4 +222,13 @@ func (t *Transfer) describes(chain Hash, r *Receipt) bool {
 	parsed, purchase, err := parseTransfer(chain, t.Raw)
 	purchase.Payer = r.Payer
 	return err == nil && parsed.Hash == t.Hash && parsed.Nonce == t.Nonce && purchase == r.Purchase && r.ID == TransferID(t.Hash)
+}
+
+func (t *Transfer) appendMember(b []byte) []byte {
+	if t == nil {
+		return b
+	}
+	b = appendHex(append(b, `,"transfer":{"hash":"`...), t.Hash[:])
+	b = strconv.AppendUint(append(b, `","nonce":`...), t.Nonce, 10)
+	return append(appendHex(append(b, `,"raw":"`...), t.Raw), `"}`...)
 }

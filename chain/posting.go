@@ -1,0 +1,97 @@
+package chain
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+)
+
+// A Posting is one movement of money.
+type Posting struct {
+	From   Address     `json:"from"`
+	To     Address     `json:"to"`
+	Amount Amount      `json:"amount"`
+	Type   PostingType `json:"type"`
+}
+
+// A PostingType says which of a posting's two accounts have their balance changed.
+type PostingType uint8
+
+// The types of posting.
+const (
+	// Moved money leaves one account and enters the other.
+	Moved PostingType = iota
+	// Issued money is new. From is zero, and stands for no account.
+	Issued
+	// Redeemed money is destroyed. To is zero, and stands for no account.
+	Redeemed
+	// Noted is the type of a leg that only names the accounts concerned. It never becomes a posting.
+	Noted
+)
+
+var postingTypeNames = []string{Moved: "moved", Issued: "issued", Redeemed: "redeemed", Noted: "noted"}
+
+func (t PostingType) String() string {
+	if int(t) >= len(postingTypeNames) {
+		return fmt.Sprintf("type %d", t)
+	}
+	return postingTypeNames[t]
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (t PostingType) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *PostingType) UnmarshalText(text []byte) error {
+	if i := slices.Index(postingTypeNames, string(text)); i >= 0 {
+		*t = PostingType(i)
+		return nil
+	}
+	return fmt.Errorf("%w: no type of posting is called %q", ErrMalformed, text)
+}
+
+// Debits reports whether the amount leaves the account From.
+func (p *Posting) Debits() bool { return p.Type == Moved || p.Type == Redeemed }
+
+// Credits reports whether the amount enters the account To.
+func (p *Posting) Credits() bool { return p.Type == Moved || p.Type == Issued }
+
+// Legs yields the movements that the payment asked for, whatever its outcome. They name every account that it concerns.
+func (r *Receipt) Legs() iter.Seq[Posting] {
+	return func(yield func(Posting) bool) { r.yieldLegs(true, yield) }
+}
+
+// Postings yields the money that the payment moved, in order. There is none unless the outcome is Paid.
+func (r *Receipt) Postings() iter.Seq[Posting] {
+	return func(yield func(Posting) bool) {
+		if r.Outcome == Paid {
+			r.yieldLegs(false, yield)
+		}
+	}
+}
+
+func (r *Receipt) yieldLegs(noted bool, yield func(Posting) bool) {
+	next := r.Kind().Leg
+	if next == nil {
+		yield(Posting{From: r.Payer, To: r.Payee, Amount: r.Amount})
+		return
+	}
+	for i := 0; ; i++ {
+		if leg, ok := next(r, i); !ok || (noted || leg.Type != Noted) && !yield(leg) {
+			return
+		}
+	}
+}
+
+// Flows returns how much the payment added to an account, and how much it took from it.
+func (r *Receipt) Flows(account Address) (in, out Amount) {
+	for p := range r.Postings() {
+		if p.Credits() && p.To == account {
+			in += p.Amount
+		}
+		if p.Debits() && p.From == account {
+			out += p.Amount
+		}
+	}
+	return in, out
+}
