@@ -123,7 +123,7 @@ func Run(ctx context.Context, config Config) error {
 
 func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{
-		Handler: handler, ConnState: new(httpapi.Lobby).Observe,
+		Handler: handler, ConnState: httpapi.LimitConnections(),
 		ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

@@ -9,6 +9,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/access"
+	"kestrel/internal/limit"
 )
 
 // An audience says who may call a route besides the holders of a token for all accounts.
@@ -77,7 +78,7 @@ func (c *Config) admit(r *http.Request, who audience) (grant, error) {
 		return grant{all: true, caller: "the operator"}, nil
 	}
 	if c.Access == nil && who&(public|anyone) != 0 {
-		return grant{all: true, caller: access.SourceOf(r.RemoteAddr)}, nil
+		return grant{all: true, caller: limit.SourceOf(r.RemoteAddr)}, nil
 	}
 	var holder *access.Holder
 	if c.Access != nil {
@@ -91,7 +92,7 @@ func (c *Config) admit(r *http.Request, who audience) (grant, error) {
 		}
 		return g, nil
 	case who&anyone != 0:
-		return grant{caller: access.SourceOf(r.RemoteAddr)}, nil
+		return grant{caller: limit.SourceOf(r.RemoteAddr)}, nil
 	case token == "":
 		return grant{}, failure(api.IndexUnauthorized, "this needs a token from the index's operator, in the header 'Authorization: Bearer TOKEN'")
 	}

@@ -33,11 +33,11 @@ func (c *fakeConn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func connect(l *Lobby, host byte, count int) (conns []*fakeConn) {
+func connect(observe func(net.Conn, http.ConnState), host byte, count int) (conns []*fakeConn) {
 	for range count {
 		c := &fakeConn{host: host}
-		l.Observe(c, http.StateNew)
-		l.Observe(c, http.StateActive)
+		observe(c, http.StateNew)
+		observe(c, http.StateActive)
 		conns = append(conns, c)
 	}
 	return conns
@@ -53,23 +53,24 @@ func open(conns []*fakeConn) (count int) {
 }
 
 func TestAFullIndexTakesConnectionsFromTheAddressWithMost(t *testing.T) {
-	l := new(Lobby)
-	crowd, shop := connect(l, 1, 2*MostConnections), connect(l, 2, 10)
-	crowd = append(crowd, connect(l, 1, 100)...)
+	observe := LimitConnections()
+	crowd, shop := connect(observe, 1, 2*MostConnections), connect(observe, 2, 10)
+	crowd = append(crowd, connect(observe, 1, 100)...)
 	if open(crowd) != MostConnections-10 || open(shop) != 10 {
 		t.Errorf("the crowd has %d connections, and the shop %d", open(crowd), open(shop))
 	}
 	if told := crowd[len(crowd)-1].told; !bytes.Contains(told, []byte(`"unavailable"`)) {
 		t.Errorf("a connection that was refused was told %q", told)
 	}
-	l.Observe(crowd[5], http.StateIdle)
-	if open(connect(l, 1, 2)) != 1 || !crowd[5].closed {
+	observe(crowd[5], http.StateIdle)
+	late := connect(observe, 1, 2)
+	if open(late) != 1 || !crowd[5].closed {
 		t.Error("an idle connection did not make way for one of its own address")
 	}
-	for conn := range l.places {
-		l.Observe(conn, http.StateClosed)
+	for _, conn := range append(append(crowd, shop...), late...) {
+		observe(conn, http.StateClosed)
 	}
-	if len(l.places)+len(l.sources) > 0 {
+	if open(connect(observe, 1, MostConnections)) < MostConnections {
 		t.Error("something is left of closed connections")
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/access"
+	"kestrel/internal/limit"
 	"kestrel/internal/state/store"
 	"kestrel/internal/transport"
 	"kestrel/internal/transport/socket"
@@ -78,7 +78,7 @@ func (b *Backfill) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), transferPatience)
 	defer cancel()
 	tiny := body[0] == kindWantHeld // Validators do not prune without that answer, so it waits for no large one.
-	done, err := b.turns.Take(ctx, asker{access.SourceOf(r.RemoteAddr), tiny}, maxRequestsOfOne)
+	done, err := b.turns.Take(ctx, asker{limit.SourceOf(r.RemoteAddr), tiny}, maxRequestsOfOne)
 	if err != nil {
 		http.Error(w, "this address has too many requests in progress", http.StatusServiceUnavailable)
 		return

@@ -76,10 +76,10 @@ func (s *Service) earlierAccount(ctx context.Context, address chain.Address, seq
 		return account, fmt.Errorf("historical state is not available: this node reads accounts up to %d blocks back", mostUndone)
 	}
 	if at.Seq > seq+chain.PartialsPerBlock {
-		if err := s.undoing.take(ctx); err != nil {
-			return account, err
+		if !s.undoing.Acquire(ctx, LongestCall) {
+			return account, ErrBusy
 		}
-		defer s.undoing.give()
+		defer s.undoing.Release()
 	}
 	for undone := at.Seq; undone > seq; undone-- {
 		frame, err := s.Replica.Frame(undone)

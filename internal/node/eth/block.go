@@ -10,7 +10,11 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"kestrel/chain"
+	"kestrel/internal/limit"
 )
+
+// smallBlock is how many payments a partial block may have, and be read without a turn.
+const smallBlock = 16
 
 // A block is a partial block as Ethereum's clients see it.
 type block struct {
@@ -73,12 +77,12 @@ func ofBlock(serve func(*Service, *block, arguments) (any, error)) Method {
 }
 
 // withBlock loads a block and encodes what describe makes of it, in its turn if there are turns. Only the encoding outlives the turn.
-func (s *Service) withBlock(ctx context.Context, turns semaphore, header *chain.Header, describe func(*block) (any, error)) (any, error) {
+func (s *Service) withBlock(ctx context.Context, turns limit.Semaphore, header *chain.Header, describe func(*block) (any, error)) (any, error) {
 	if header.Count > smallBlock && turns != nil {
-		if err := turns.take(ctx); err != nil {
-			return nil, err
+		if !turns.Acquire(ctx, LongestCall) {
+			return nil, ErrBusy
 		}
-		defer turns.give()
+		defer turns.Release()
 	}
 	meter(ctx, int(header.Count)/paymentsPerCall)
 	b, err := s.load(header)

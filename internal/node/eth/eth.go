@@ -21,6 +21,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/limit"
 	"kestrel/internal/state/replica"
 )
 
@@ -64,9 +65,9 @@ type Service struct {
 	aliases *lru.Cache[common.Hash, chain.Position]
 	// These are for reading an account far back, for a whole block, and for one transfer in it.
 	// They are apart so that a flood of the first two does not keep a wallet from its receipt.
-	undoing, listing, picking semaphore
+	undoing, listing, picking limit.Semaphore
 	// recovering is for finding a transfer's signer. That is done in C, where each call may get a thread of its own.
-	recovering semaphore
+	recovering limit.Semaphore
 }
 
 // New returns a service, which needs Run.
@@ -74,7 +75,7 @@ func New(config Config) *Service {
 	return &Service{
 		Config: config, outbox: newOutbox(), started: time.Now(), quoted: lru.NewCache[turn, time.Time](mostQuoted),
 		aliases: lru.NewCache[common.Hash, chain.Position](mostAliases),
-		undoing: make(semaphore, 1), listing: quarterOfTheProcessors(), picking: quarterOfTheProcessors(), recovering: quarterOfTheProcessors(),
+		undoing: make(limit.Semaphore, 1), listing: limit.PerProcessors(4), picking: limit.PerProcessors(4), recovering: limit.PerProcessors(4),
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/limit"
 	"kestrel/internal/state/replica"
 )
 
@@ -279,7 +280,7 @@ func TestLargeBlocksAreReadInTurn(t *testing.T) {
 		}
 		f.node.LockAt(f.node.ProposeTransfers(true, transfers...).Header.Seq)
 		hash := transfers[3].Transfer.Hash
-		occupy := func(turns semaphore) {
+		occupy := func(turns limit.Semaphore) {
 			for range cap(turns) {
 				turns <- struct{}{}
 			}

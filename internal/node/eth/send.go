@@ -69,11 +69,11 @@ func (s *Service) sendRawSync(ctx context.Context, args arguments) (any, error) 
 // send fails only if the transfer has not executed, and will not by this node's doing. A wallet has two readings of the answer,
 // "sent" and "pay again", so a repeat and a send in doubt succeed, and the node sees them through.
 func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) {
-	if err := s.recovering.take(ctx); err != nil {
-		return nil, err
+	if !s.recovering.Acquire(ctx, LongestCall) {
+		return nil, ErrBusy
 	}
 	payment, err := chain.NewTransfer(s.Network.ID, 0, raw)
-	s.recovering.give()
+	s.recovering.Release()
 	if err != nil {
 		return nil, err
 	}

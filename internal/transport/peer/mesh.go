@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel/chain"
+	"kestrel/internal/limit"
 	"kestrel/internal/transport"
 	"kestrel/internal/transport/datagram"
 	"kestrel/internal/transport/link"
@@ -209,18 +210,21 @@ func (m *Mesh) serve(id *identity, conn connection) (lapsed bool) {
 }
 
 func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
-	handshakes, warnings := new(lobby), &rate.Sometimes{Interval: 10 * time.Second}
+	handshakes, warnings := &limit.Connections{Max: maxHandshakes, Few: 1}, &rate.Sometimes{Interval: 10 * time.Second}
 	for ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil {
 			wait.For(ctx, redialPause) // out of descriptors, or closing
 			continue
 		}
-		handshakes.enter(conn)
+		// All are unproven, so none is refused: an older one makes way.
+		if evicted, _ := handshakes.Admit(conn, limit.Unproven); evicted != nil {
+			_ = evicted.Close() // which ends its handshake
+		}
 		m.group.Go(func() {
 			id := m.identity.Load()
 			from, err := id.accept(ctx, conn, m.config.Desk)
-			handshakes.leave(conn)
+			handshakes.Release(conn)
 			if _, genuine := errors.AsType[mismatch](err); genuine {
 				warnings.Do(func() { m.config.Log.Warn("cannot link to a validator", "peer", from.peer, "error", err) })
 			} else if err != nil {

@@ -1,4 +1,6 @@
-package access
+// Package limit bounds what callers can cost a server: their connections, their rate, and what they do at once.
+// It knows nothing of what is being served. Its types are safe for concurrent use, unless they say otherwise.
+package limit
 
 import "net/netip"
 

@@ -1,0 +1,39 @@
+package httpapi
+
+import (
+	"net"
+	"net/http"
+
+	"kestrel/api"
+	"kestrel/internal/limit"
+)
+
+// MostConnections bounds the index's connections, and so the memory for requests that are being read or wait.
+const MostConnections = 2000
+
+// tooMany is the whole response to a connection that finds no place.
+var tooMany = append([]byte("HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nRetry-After: 1\r\nConnection: close\r\n\r\n"),
+	encode(failure(api.IndexUnavailable, "the index takes %d connections, and this address has its share", MostConnections).body)...)
+
+// LimitConnections returns an http.Server's ConnState that bounds its connections.
+func LimitConnections() func(net.Conn, http.ConnState) {
+	open := &limit.Connections{Max: MostConnections, Few: 1}
+	return func(conn net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			// The index speaks plain HTTP, and a new connection has room for the refusal, so nothing here blocks.
+			if evicted, err := open.Admit(conn, limit.Idle); err != nil {
+				_, _ = conn.Write(tooMany)
+				_ = conn.Close()
+			} else if evicted != nil {
+				_ = evicted.Close()
+			}
+		case http.StateActive:
+			open.Mark(conn, limit.Active)
+		case http.StateIdle:
+			open.Mark(conn, limit.Idle)
+		case http.StateClosed, http.StateHijacked:
+			open.Release(conn)
+		}
+	}
+}

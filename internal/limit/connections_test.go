@@ -1,0 +1,73 @@
+package limit
+
+import (
+	"math/rand/v2"
+	"net"
+	"testing"
+)
+
+// A visitor is a connection from the address 192.0.2.host.
+type visitor struct {
+	net.Conn
+	host byte
+}
+
+func (v *visitor) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, v.host)} }
+
+func TestAFloodPushesOutOnlyItsOwnHandshakes(t *testing.T) {
+	l := Connections{Max: 100, Few: 1}
+	conns := []net.Conn{&visitor{host: 1}}
+	for range 2 * l.Max {
+		conns = append(conns, &visitor{host: 2})
+	}
+	for _, conn := range conns {
+		if _, err := l.Admit(conn, Unproven); err != nil {
+			t.Fatal(err)
+		}
+	}
+	_, lone := l.State(conns[0])
+	if _, first := l.State(conns[1]); !lone || first || l.Len() != l.Max {
+		t.Errorf("left: the lone one %v, the flood's first %v, and %d in all", lone, first, l.Len())
+	}
+}
+
+func TestConnectionsKeepTheirBoundsAndSpareWhatTheyShould(t *testing.T) {
+	random, l := rand.New(rand.NewPCG(1, 1)), Connections{Max: 40, MaxPerSource: 20, Few: 3}
+	var conns []net.Conn
+	states := map[net.Conn]ConnState{}
+	count := func(host byte) (all int) {
+		for conn := range states {
+			if conn.(*visitor).host == host {
+				all++
+			}
+		}
+		return all
+	}
+	for range 10_000 {
+		conn := &visitor{host: byte(random.IntN(1 + random.IntN(20)))}
+		evicted, err := l.Admit(conn, Unproven)
+		if state := states[evicted]; state == Protected || state == Active && count(evicted.(*visitor).host) <= l.Few {
+			t.Fatalf("a connection in state %d was closed", state)
+		}
+		if delete(states, evicted); err == nil {
+			conns, states[conn] = append(conns, conn), Unproven
+		}
+		if l.Len() != len(states) || l.Len() > l.Max || count(conn.host) > l.MaxPerSource {
+			t.Fatalf("%d are counted, %d are open, and %d from one source", l.Len(), len(states), count(conn.host))
+		}
+		other := conns[max(len(conns)-1-random.IntN(60), random.IntN(2)*random.IntN(len(conns)))]
+		if _, open := states[other]; open && random.IntN(4) > 0 {
+			states[other] = ConnState(random.IntN(int(Protected) + 1))
+			l.Mark(other, states[other])
+		} else {
+			delete(states, other)
+			l.Release(other)
+		}
+	}
+	for _, conn := range conns {
+		l.Release(conn)
+	}
+	if len(l.conns)+len(l.sources)+len(l.crowds) > 0 || l.all.unused() != nil {
+		t.Error("something is left of closed connections")
+	}
+}
