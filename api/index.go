@@ -222,6 +222,8 @@ type WebhookEndpoint struct {
 	Level chain.Level `json:"level,omitzero"`
 	// Secret is the key of the signatures. Only the answer that creates the endpoint has it.
 	Secret string `json:"secret,omitempty"`
+	// Paused says that the token that added the endpoint has been withdrawn, or is no longer for its account. Nothing is sent meanwhile.
+	Paused bool `json:"paused,omitzero"`
 }
 
 // WebhookEndpoints lists an index's endpoints, without their secrets.

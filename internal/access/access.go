@@ -9,6 +9,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -61,6 +62,9 @@ func NewToken() (token string, hash chain.Hash) {
 // HashOf returns the hash that stands for a token.
 func HashOf(token string) chain.Hash { return sha256.Sum256([]byte(token)) }
 
+// ID names the token in what is made with it. It lets nobody in.
+func (e Entry) ID() string { return hex.EncodeToString(e.Hash[:10]) }
+
 // Text returns the entry as it is appended to the file.
 func (e Entry) Text() ([]byte, error) {
 	if err := e.check(); err != nil {
@@ -95,12 +99,14 @@ type List struct {
 	path    string
 	text    []byte
 	holders atomic.Pointer[map[chain.Hash]*Holder]
+	byID    atomic.Pointer[map[string]*Holder]
 }
 
 // Open reads the file.
 func Open(path string) (*List, error) {
 	l := &List{path: path}
 	l.holders.Store(&map[chain.Hash]*Holder{})
+	l.byID.Store(&map[string]*Holder{})
 	_, err := l.Reload()
 	return l, err
 }
@@ -115,17 +121,18 @@ func (l *List) Reload() (changed bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", l.path, err)
 	}
-	before, after := *l.holders.Load(), map[chain.Hash]*Holder{}
+	before, after, byID := *l.holders.Load(), map[chain.Hash]*Holder{}, map[string]*Holder{}
 	for _, entry := range entries {
 		holder := before[entry.Hash]
 		if holder == nil || !reflect.DeepEqual(holder.Entry, entry) {
 			holder = &Holder{Entry: entry}
 			holder.Valid, holder.revoke = context.WithCancel(context.Background())
 		}
-		after[entry.Hash] = holder
+		after[entry.Hash], byID[entry.ID()] = holder, holder
 	}
 	l.text = text
 	l.holders.Store(&after)
+	l.byID.Store(&byID)
 	for hash, holder := range before {
 		if after[hash] != holder {
 			holder.revoke()
@@ -174,6 +181,12 @@ func (l *List) Watch(ctx context.Context, log *slog.Logger) {
 
 // Find returns the holder of a token, or nil.
 func (l *List) Find(token string) *Holder { return (*l.holders.Load())[HashOf(token)] }
+
+// Covers reports whether the token with an ID is in force, and is for an account.
+func (l *List) Covers(id string, account chain.Address) bool {
+	holder := (*l.byID.Load())[id]
+	return holder != nil && (holder.AllAccounts || slices.Contains(holder.Accounts, account))
+}
 
 // Token returns the token that a request presents, or "". It may be a bearer token; the password of basic
 // authentication, which a URL can carry; or a WebSocket subprotocol, the only header that a browser can set.

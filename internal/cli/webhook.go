@@ -63,9 +63,10 @@ type webhookListCommand struct{ webhookFlags }
 func (w *webhookListCommand) Run(ctx context.Context, out io.Writer) error {
 	return w.manage(out, func(index *client.Index) (any, string, error) {
 		endpoints, err := index.Webhooks(ctx)
-		rows := [][]any{{"ENDPOINT", "ACCOUNT", "LEVEL", "URL"}}
+		rows := [][]any{{"ENDPOINT", "STATE", "ACCOUNT", "LEVEL", "URL"}}
 		for _, endpoint := range endpoints {
-			rows = append(rows, []any{endpoint.ID, endpoint.Account, endpoint.Level, printable(endpoint.URL)})
+			state := map[bool]string{false: "active", true: "paused: token withdrawn"}[endpoint.Paused]
+			rows = append(rows, []any{endpoint.ID, state, endpoint.Account, endpoint.Level, printable(endpoint.URL)})
 		}
 		return api.WebhookEndpoints{Endpoints: endpoints}, tabulate(rows), err
 	})

@@ -91,7 +91,7 @@ func Run(ctx context.Context, config Config) error {
 	follow := &follower{config: config, db: db, scope: scope, freshness: fresh, note: &conflictNote{path: config.ConflictFile, log: config.Log}}
 	defer follow.note.flush()
 	webhooks := webhook.NewDispatcher(webhook.Config{
-		DB: db, Guard: config.Guard, Dialer: config.WebhookDialer, Backoff: config.Backoff, Log: config.Log, Metrics: metrics,
+		DB: db, Access: config.Access, Guard: config.Guard, Dialer: config.WebhookDialer, Backoff: config.Backoff, Log: config.Log, Metrics: metrics,
 		Current: func() bool { return !fresh.Health().At(chain.Provisional).Stale }, Held: follow.holdsWebhooks,
 	})
 	follow.webhooks = webhooks

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 	"testing/fstest"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -169,5 +170,39 @@ func TestABalanceComesFromACurrentNode(t *testing.T) {
 		if got, failure := try[api.Balance](s, "/v1/accounts/"+f.Address(1).String()+"/balance"); failure == nil || failure.Reason != api.IndexBehind {
 			t.Errorf("with a stale node: %+v, %v", got, failure)
 		}
+	})
+}
+
+func TestWebhooksPauseWhileTheirTokenIsWithdrawn(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		file, account := filepath.Join(t.TempDir(), "access.toml"), []chain.Address{f.Address(1)}
+		holders := []access.Entry{{Name: "kept", Accounts: account}, {Name: "stolen", Accounts: account}, {Name: "narrowed", AllAccounts: true}}
+		writeAccess(t, file, holders...)
+		f.node.Finalize()
+		withAccess := func(c *index.Config) { c.Access = must(access.Open(file)) }
+		s, receivers := f.start(withAccess).catchUp(), map[string]*receiver{}
+		for _, bearer := range []string{token, "kept", "stolen", "narrowed"} {
+			r := f.newReceiver()
+			r.endpoint, receivers[bearer] = must(s.client(bearer).CreateWebhook(t.Context(), api.WebhookEndpoint{URL: r.url, Account: account[0]})), r
+		}
+		writeAccess(t, file, holders[0], access.Entry{Name: "narrowed", Accounts: []chain.Address{f.Address(2)}})
+		time.Sleep(2 * time.Second)
+		for sales := 1; sales <= 2; sales++ {
+			f.node.Finalize(f.Purchase(0, 1, chain.Amount(sales)))
+			receivers[token].await(sales)
+			receivers["kept"].await(sales)
+			time.Sleep(time.Second)
+			_ = s.stop()
+			s = f.start(withAccess).catchUp()
+		}
+		listed := must(s.client("kept").Webhooks(t.Context()))
+		for bearer, r := range receivers {
+			paused := slices.ContainsFunc(listed, func(e api.WebhookEndpoint) bool { return e.ID == r.endpoint.ID && e.Paused })
+			if want := bearer == "stolen" || bearer == "narrowed"; paused != want || want && len(r.all()) > 0 {
+				t.Errorf("the endpoint of %q is listed as paused: %v, and got %d webhooks", bearer, paused, len(r.all()))
+			}
+		}
+		writeAccess(t, file, holders...)
+		receivers["narrowed"].await(2)
 	})
 }

@@ -31,6 +31,8 @@ type grant struct {
 	accounts []chain.Address
 	// caller is whose share the request uses.
 	caller caller
+	// token is the ID of the caller's entry in the access file, if it has one.
+	token string
 }
 
 type grantKey struct{}
@@ -86,7 +88,7 @@ func (c *Config) admit(r *http.Request, who audience) (grant, error) {
 	}
 	switch {
 	case holder != nil:
-		g := grant{all: holder.AllAccounts, accounts: holder.Accounts, caller: holder.Hash}
+		g := grant{all: holder.AllAccounts, accounts: holder.Accounts, caller: holder.Hash, token: holder.ID()}
 		if who&(tenants|anyone) == 0 {
 			return g, g.checkAll()
 		}

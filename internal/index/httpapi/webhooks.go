@@ -59,8 +59,8 @@ func (w *webhooks) add(r *http.Request) (any, error) {
 	if err := readBody(r, &endpoint); err != nil {
 		return nil, err
 	}
-	if endpoint.ID != "" || endpoint.Secret != "" {
-		return nil, failure(api.IndexInvalid, "the index chooses an endpoint's id and secret")
+	if endpoint.ID != "" || endpoint.Secret != "" || endpoint.Paused {
+		return nil, failure(api.IndexInvalid, "the index chooses an endpoint's id and secret, and whether it is paused")
 	}
 	if endpoint.Account == (chain.Address{}) {
 		return nil, badParameter("account", "must name the account whose payments the endpoint is told of")
@@ -86,7 +86,7 @@ func (w *webhooks) add(r *http.Request) (any, error) {
 		return nil, err
 	}
 	err = w.shares.managing(r.Context(), func() (err error) {
-		endpoint, err = w.Webhooks.Add(r.Context(), endpoint, present)
+		endpoint, err = w.Webhooks.Add(r.Context(), endpoint, grantOf(r.Context()).token, present)
 		return err
 	})
 	if errors.Is(err, database.ErrTooManyEndpoints) {
@@ -104,7 +104,7 @@ func (w *webhooks) list(r *http.Request) (any, error) {
 	})
 	for _, endpoint := range all {
 		if grantOf(r.Context()).covers(endpoint.Account) {
-			endpoint.Secret = ""
+			endpoint.Secret, endpoint.Paused = "", w.Webhooks.IsPaused(&endpoint.WebhookEndpoint)
 			answer.Endpoints = append(answer.Endpoints, endpoint.WebhookEndpoint)
 		}
 	}

@@ -58,6 +58,10 @@ func (c *courier) wake() {
 	}
 }
 
+func (c *courier) mustWait() bool {
+	return c.isHeld() || c.IsPaused(&c.sender.endpoint.WebhookEndpoint)
+}
+
 func (c *courier) run(ctx context.Context) {
 	defer c.sender.client.CloseIdleConnections()
 	var recordDue <-chan time.Time
@@ -95,7 +99,7 @@ func (c *courier) run(ctx context.Context) {
 // fetch fills the queue, and returns how long it is until the next fetch, if nothing else asks for one.
 // If messages are queued already, it reads only those that may have to go before some of them.
 func (c *courier) fetch(ctx context.Context) time.Duration {
-	if c.isHeld() {
+	if c.mustWait() {
 		c.queue, c.partial = nil, false
 		return 2 * recordAfter // No alarm says when that is over.
 	}
@@ -135,7 +139,7 @@ func (c *courier) fetch(ctx context.Context) time.Duration {
 
 // launch starts as many requests as may be in flight. If a queued payment may have been revoked since it was fetched, it drops the queue instead.
 func (c *courier) launch(ctx context.Context) {
-	if len(c.queue) > 0 && (c.outlook(c.sender.endpoint.Level) != c.queuedIn || c.isHeld()) {
+	if len(c.queue) > 0 && (c.outlook(c.sender.endpoint.Level) != c.queuedIn || c.mustWait()) {
 		c.queue = nil
 		c.wake()
 	}

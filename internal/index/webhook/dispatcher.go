@@ -19,6 +19,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/access"
 	"kestrel/internal/index/database"
 )
 
@@ -39,7 +40,9 @@ type Config struct {
 	// Current reports whether the index can vouch for its provisional payments.
 	Current func() bool
 	// Held, unless it is nil, reports whether even its final payments may have been undone. Nothing is sent meanwhile.
-	Held    func() bool
+	Held func() bool
+	// Access, unless it is nil, lists the tokens besides the operator's.
+	Access  *access.List
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -187,17 +190,31 @@ func (d *Dispatcher) outlook(level chain.Level) outlook {
 
 func (d *Dispatcher) isHeld() bool { return d.config.Held != nil && d.config.Held() }
 
+// IsPaused reports whether an endpoint was added with a token that no longer covers its account. Its messages wait meanwhile.
+//
+// The token is named at the end of the endpoint's id, so no backup of the endpoints can part the two.
+func (d *Dispatcher) IsPaused(endpoint *api.WebhookEndpoint) bool {
+	_, token, bound := strings.Cut(endpoint.ID, tokenSeparator)
+	return bound && (d.config.Access == nil || !d.config.Access.Covers(token, endpoint.Account))
+}
+
+const tokenSeparator = "_by_"
+
 // CheckURL says why an endpoint may not have this URL.
 func (d *Dispatcher) CheckURL(ctx context.Context, url string) error {
 	return d.config.Guard.CheckURL(ctx, url)
 }
 
 // Add gives an endpoint its id and its secret, and saves it. It is told of the payments after the present moment.
-func (d *Dispatcher) Add(ctx context.Context, endpoint api.WebhookEndpoint, present database.Moment) (api.WebhookEndpoint, error) {
+// The token is the ID of an entry in Access, or empty for the operator's.
+func (d *Dispatcher) Add(ctx context.Context, endpoint api.WebhookEndpoint, token string, present database.Moment) (api.WebhookEndpoint, error) {
 	defer d.reload()
 	var key [32]byte
 	_, _ = rand.Read(key[:]) // It never fails.
 	endpoint.ID, endpoint.Secret = "ep_"+strings.ToLower(rand.Text()), "whsec_"+base64.StdEncoding.EncodeToString(key[:])
+	if token != "" {
+		endpoint.ID += tokenSeparator + token
+	}
 	return endpoint, d.config.DB.AddEndpoint(ctx, database.Endpoint{WebhookEndpoint: endpoint, Added: present})
 }
 

@@ -93,7 +93,7 @@ func newRig(t *testing.T, memory *memnet.Net) *rig {
 }
 
 func (r *rig) add(level chain.Level, afterSeq uint64) string {
-	return must(r.Add(r.t.Context(), api.WebhookEndpoint{URL: r.url, Account: shop, Level: level}, database.Moment{Locked: afterSeq, Time: math.MaxInt64})).ID
+	return must(r.Add(r.t.Context(), api.WebhookEndpoint{URL: r.url, Account: shop, Level: level}, "", database.Moment{Locked: afterSeq, Time: math.MaxInt64})).ID
 }
 
 func (r *rig) apply(events ...api.Event) {

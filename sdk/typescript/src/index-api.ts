@@ -136,6 +136,8 @@ export interface WebhookEndpoint {
   url: string;
   account: Address;
   level: Level;
+  /** The token that added it has been withdrawn, or is no longer for its account. Nothing is sent meanwhile. */
+  paused?: boolean;
 }
 
 /** The body of a request to an endpoint. */
