@@ -404,7 +404,7 @@ func TestAnEndpointThatWasAddedOnAnUndoneBranchHearsOfTheNewOne(t *testing.T) {
 		}
 		r.apply(at(10, sales(1, 1)), at(20, sales(2, 1)))
 		undone := database.Moment{Locked: 100, Time: api.TimeOf(15)}
-		endpoint := must(r.Add(t.Context(), api.WebhookEndpoint{URL: r.url, Account: shop, Level: chain.Final}, undone)).ID
+		endpoint := must(r.Add(t.Context(), api.WebhookEndpoint{URL: r.url, Account: shop, Level: chain.Final}, "", undone)).ID
 		r.apply(at(21, sales(3, 1)), event(api.EventFinal, 3))
 		r.await(endpoint, 2, 0)
 	})
