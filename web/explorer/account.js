@@ -8,19 +8,25 @@ const dayMillis = 24 * 60 * 60 * 1000;
 
 export async function account({ from, to, direction, reference, page }, key) {
   const [address, filters] = [key.toLowerCase(), { from, to, direction, reference }];
-  // A person is typing into this view, so it is not refreshed. It therefore shows nothing that could be revoked.
+  // A shop reads this view to hand over goods, so it shows nothing that could be revoked.
   const history = await ask(`accounts/${key}/payments`, { ...filters, page, tz: zone, outcome: "any", limit: 25, level: "locked" });
   const filtered = Object.values(filters).some(Boolean);
   return {
-    title: `Account ${short(address)}`,
+    title: `Account ${short(address)}`, moves: !page, live: history.as_of.stale,
     content: [
       headline("Account", mono(address)),
       ...(await Promise.all([balance(address), totals(address, history.as_of.time ?? Date.now())])),
       card("History", faint(`As of block ${count(history.as_of.block)}`), filterForm(address, filters, filtered),
-        paymentTable(history.payments, filtered ? "No payments match." : "This account has no payments.", address),
+        paymentTable(history.payments, describeNone(filtered, history.as_of), address),
         pager(`account/${address}`, { ...filters, page }, history.next)),
     ],
   };
+}
+
+function describeNone(filtered, { stale, since }) {
+  if (stale) return "None so far, but the index is behind the chain.";
+  if (since) return `None since ${formatTime(since)}, where this index begins.`;
+  return filtered ? "No payments match." : "This account has no payments.";
 }
 
 // The balance comes from a node, so it can be missing while the history is not.
@@ -59,7 +65,6 @@ function filterForm(address, { from = "", to = "", direction = "", reference = "
   form.onsubmit = (event) => {
     event.preventDefault();
     const chosen = Object.fromEntries(new FormData(form));
-    if (chosen.reference) chosen.direction = "in";
     if (chosen.to && chosen.to < chosen.from) [chosen.from, chosen.to] = [chosen.to, chosen.from];
     const target = fragment(`account/${address}`, chosen);
     if (target === location.hash) dispatchEvent(new HashChangeEvent("hashchange"));

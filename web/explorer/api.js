@@ -15,11 +15,12 @@ export function useToken(token) {
 }
 
 // What the latest status said of the index and of the token.
-export const known = { currency: "", limited: false, heard: false };
+export const known = { currency: "", limited: false, accounts: [], someAccounts: false, since: undefined, heard: false };
 
 export async function askStatus() {
   const status = await ask("status");
-  Object.assign(known, { currency: status.currency ?? "", limited: status.limited ?? false, heard: true });
+  const { currency = "", limited = false, scope: { accounts = [], share }, as_of: { since } } = status;
+  Object.assign(known, { currency, limited, accounts, someAccounts: limited || accounts.length > 0 || Boolean(share), since, heard: true });
   return status;
 }
 

@@ -1,37 +1,44 @@
 // Wires the explorer together. What it shows follows from the URL's fragment alone, so every view is a link.
-import { byId, count, isInUse, plural, setText } from "../js/dom.js";
+import { byId, isInUse, setText } from "../js/dom.js";
 import { askStatus, hasToken, known, useToken } from "./api.js";
-import { formatTime, giveUpZone, hasOwnZone, zone } from "./parts.js";
+import { giveUpZone, hasOwnZone, zone } from "./parts.js";
+import { searchLink } from "./search.js";
+import { StatusLine } from "./status.js";
 import { failure, viewOf } from "./views.js";
 
-const refreshMillis = 1000;
+// Every view is asked for again: a live one after refreshMillis, and any other after restMillis.
+const [tickMillis, refreshMillis, restMillis] = [100, 1000, 3000];
 const main = byId("view");
-// The view on show. One that is live is asked for again, for as long as it says so.
-let shown = { live: false };
+const status = new StatusLine();
+// The view on show, or null while another is on its way.
+let shown = null;
 let visits = 0;
+let loadedAt = 0;
 
 async function load() {
-  const view = viewOf(location.hash);
-  const asked = zone;
+  const [view, asked, askedAt] = [viewOf(location.hash), zone, performance.now()];
   // The views need to know the currency, and what the token may see.
-  return (known.heard ? view() : askStatus().then(view)).catch((error) => {
+  const loaded = await (known.heard ? view() : askStatus().then(view)).catch((error) => {
     if (asked === "UTC" || !error.message.startsWith("tz:")) return failure(error);
     giveUpZone();
     showZone();
     return load();
   });
+  loadedAt = performance.now();
+  return { ...loaded, askedAt };
 }
 
 const showZone = () => setText(byId("zone"), `Times are those of the blocks, in ${hasOwnZone ? "your time zone, " : ""}${zone}.`);
 
 async function navigate() {
   const visit = ++visits;
-  shown = { live: false };
+  shown = null;
   main.ariaBusy = "true";
   const view = await load();
   if (visit !== visits) return;
   if (view.redirect) return location.replace(view.redirect);
   main.ariaBusy = "false";
+  main.replaceChildren();
   show(view);
   scrollTo(0, 0);
   // The link that led here has gone, so give the keyboard and a screen reader a place to start.
@@ -41,67 +48,49 @@ async function navigate() {
 function show(view) {
   shown = view;
   document.title = `${view.title} · Kestrel explorer`;
-  main.replaceChildren(...view.content);
+  patch(main, view.content);
+}
+
+// patch replaces only the nodes that differ, so that the focus and a half-filled form survive a refresh.
+function patch(parent, wanted) {
+  const present = [...parent.childNodes];
+  if (present.length !== wanted.length) return parent.replaceChildren(...wanted);
+  wanted.forEach((node, i) => {
+    if (node.cloneNode().isEqualNode(present[i].cloneNode())) patch(present[i], [...node.childNodes]);
+    else present[i].replaceWith(node);
+  });
 }
 
 // A list that moves is left alone while a person is choosing from it, or selecting text.
-const isHeld = () => shown.moves && ([...main.querySelectorAll("table")].some(isInUse) || isSelecting() || main.querySelector(":focus-visible") !== null);
+const isHeld = () => shown?.moves && ([...main.querySelectorAll("table")].some(isInUse) || isSelecting());
 const isSelecting = () => main.contains(getSelection().anchorNode) && !getSelection().isCollapsed;
 
 async function refresh() {
   const before = shown;
-  if (!before.live || isHeld()) return;
+  if (!before || isHeld() || performance.now() - loadedAt < (before.live || status.doubts(before) ? refreshMillis : restMillis)) return;
   const view = await load();
   // During an outage the banner speaks, and what was shown stays.
   if (shown !== before || isHeld() || (view.outage && !before.outage)) return;
   if (view.redirect) return location.replace(view.redirect);
-  const unchanged = view.content.length === main.children.length && view.content.every((part, i) => part.isEqualNode(main.children[i]));
-  if (unchanged) shown = view;
-  else show(view);
+  show(view);
 }
 
-async function showStatus() {
-  let reason;
-  const status = await askStatus().catch((error) => void (reason = error.reason));
-  let [text, tone, alarm] = [shown.live && isHeld() ? "Paused" : "Live", "good", ""];
-  if (reason === "unauthorized") {
-    [text, tone] = ["No access", "warn"];
-  } else if (!status) {
-    [text, tone, alarm] = ["Disconnected", "bad", "The index does not answer. What you see may be out of date. Trying again…"];
-  } else if (status.conflict) {
-    [text, tone, alarm] = ["In doubt", "bad", "The chain has abandoned what this index holds. Even its final payments may have been undone."];
-    shown.live = true; // A final payment's view would otherwise stay.
-  } else if (status.as_of.stale) {
-    const reached = status.as_of.final_time ? ` It has the payments up to ${formatTime(status.as_of.final_time)}.` : "";
-    [text, tone, alarm] = ["Behind", "warn", `The index is behind the chain.${reached}`];
+async function repeat(pauseMillis, work) {
+  for (;;) {
+    await new Promise((resolve) => setTimeout(resolve, pauseMillis));
+    if (!document.hidden) await work();
   }
-  setText(byId("connection"), text);
-  byId("connection").className = `state ${tone}`;
-  setText(byId("banner"), alarm);
-  byId("banner").className = tone;
-  document.body.classList.toggle("disconnected", tone === "bad");
-  byId("lists").hidden = known.limited || reason === "unauthorized";
-  if (status) setText(byId("coverage"), describeCoverage(status));
-}
-
-function describeCoverage({ chain_id, limited, scope: { accounts, share }, as_of: { since } }) {
-  if (limited) return `Your token shows the payments of ${plural(accounts?.length ?? 0, "account")}${since ? ` since ${formatTime(since)}` : ""}, on chain ${chain_id}.`;
-  let whose = "all accounts";
-  if (accounts) whose = `only ${plural(accounts.length, "account")}`;
-  if (share) whose = `only share ${share.index} of ${count(share.of)} of the accounts`;
-  return `This index holds the payments of ${whose}${since ? ` since ${formatTime(since)}` : ""}, on chain ${chain_id}.`;
 }
 
 byId("search").onsubmit = (event) => {
   event.preventDefault();
-  location.hash = `/search/${encodeURIComponent(event.target.query.value.trim())}`;
+  location.hash = searchLink(event.target.query.value.trim(), /account[/=](0x[0-9a-f]{40})/i.exec(location.hash)?.[1]);
 };
 showZone();
 Object.assign(byId("forget"), { hidden: !hasToken(), onclick: () => useToken("") });
-await showStatus();
+repeat(tickMillis, () => status.show(shown, isHeld()));
+await status.poll();
 addEventListener("hashchange", navigate);
 navigate();
-for (;;) {
-  await new Promise((resolve) => setTimeout(resolve, refreshMillis));
-  if (!document.hidden) await Promise.all([showStatus(), refresh()]);
-}
+repeat(refreshMillis, () => status.poll());
+repeat(tickMillis, refresh);

@@ -115,3 +115,7 @@ export function fragment(path, query) {
   const text = `${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`;
   return `#/${path}${text && "?"}${text}`;
 }
+
+export function notice(title, text, ...more) {
+  return { title, content: [element("section", { className: "card notice" }, element("h1", {}, title), element("p", {}, text), ...more)] };
+}

@@ -1,9 +1,10 @@
-// The explorer's views. Each returns a title and its content. It is live if asking again may
-// give something else, and it moves if its rows would then shift under the pointer.
+// The explorer's views. Each returns a title and its content. It is live if it is likely to change
+// within a second, and it moves if its rows would then shift under the pointer.
 import { count, element, formatAmount, link, plural, short, whyDeclined } from "../js/dom.js";
 import { account } from "./account.js";
 import { ask, hasToken, known, useToken } from "./api.js";
-import { badge, blockTable, card, facts, faint, headline, isAccount, kindOf, money, mono, pager, paymentTable, reference, refundState, table, time } from "./parts.js";
+import { badge, blockTable, card, facts, faint, formatTime, headline, isAccount, kindOf, money, mono, notice, pager, paymentTable, reference, refundState, table, time } from "./parts.js";
+import { search } from "./search.js";
 
 const pageSize = 25;
 
@@ -32,7 +33,11 @@ async function overview() {
   const [status, latest, recent] = await Promise.all([ask("status"), ask("blocks", { limit: 20 }), ask("payments", { limit: 8, outcome: "any" })]);
   const final = latest.blocks.filter(({ level }) => level === "final");
   const seconds = (final[0]?.time - final.at(-1)?.time) / 1000;
-  const figures = {
+  // An index of some accounts has only the blocks with their payments.
+  const figures = known.someAccounts ? {
+    "Final up to": status.as_of.final_time ? time(status.as_of.final_time) : "–",
+    "Payments in this index": count(status.payments),
+  } : {
     "Latest final block": final[0] ? link("block", final[0].number, count(final[0].number)) : "–",
     "Payments a second": seconds ? count(final.slice(0, -1).reduce((sum, one) => sum + one.payments, 0) / seconds) : "–",
     "Payments in all": count(status.payments),
@@ -43,7 +48,7 @@ async function overview() {
       element("h1", { className: "unseen" }, "Overview"),
       facts(figures, "figures"),
       card("Latest payments", element("a", { href: "#/payments" }, "All payments"), paymentTable(recent.payments, "No payments yet.")),
-      card("Latest blocks", element("a", { href: "#/blocks" }, "All blocks"), blockTable(latest.blocks.slice(0, 8))),
+      card(known.someAccounts ? "Latest blocks in this index" : "Latest blocks", element("a", { href: "#/blocks" }, "All blocks"), blockTable(latest.blocks.slice(0, 8))),
     ],
   };
 }
@@ -58,7 +63,7 @@ async function ownAccounts() {
 
 async function blocks({ page }) {
   const answer = await ask("blocks", { page, limit: pageSize });
-  return list("Blocks", page, answer.blocks, blockTable(answer.blocks), pager("blocks", { page }, answer.next));
+  return list(known.someAccounts ? "Blocks in this index" : "Blocks", page, answer.blocks, blockTable(answer.blocks), pager("blocks", { page }, answer.next));
 }
 
 async function payments({ page }) {
@@ -100,8 +105,15 @@ const levels = {
   final: "Its whole block is locked. It can never be revoked.",
 };
 
+// The payment that the page last showed, if that was provisional.
+let revocable;
+
 async function payment({ page }, id) {
-  const { payment: found, refunded, payments: refunds, next } = await ask(`payments/${id}/refunds`, { page, limit: pageSize });
+  const answer = await ask(`payments/${id}/refunds`, { page, limit: pageSize })
+    .catch((error) => (error.reason === "not_found" && id === revocable ? null : Promise.reject(error)));
+  if (!answer) return { ...notice("Not paid for now", "This payment was provisional, and may have been revoked. This page will show it if it returns."), live: true };
+  const { payment: found, refunded, payments: refunds, next } = answer;
+  revocable = found.level === "provisional" && id;
   const party = (address) => isAccount(address) && mono(link("account", address));
   const title = { payment: "Payment", refund: "Refund", issue: "Issue of money", redemption: "Redemption", act: "Administrative act" }[kindOf(found)];
   const original = found.refunds && describeOriginal(found);
@@ -136,30 +148,30 @@ function describeOriginal({ refunds, is_refund }) {
 }
 
 async function request(_, encoded) {
-  const { state, payment: found } = await ask("request", { uri: decodeURIComponent(encoded), level: "locked" });
-  if (found) return { redirect: `#/payment/${found.id}` };
+  const { state, payment: found, extra, more_extra } = await ask("request", { uri: decodeURIComponent(encoded), level: "locked" });
+  if (extra) return paidTooOften([found, ...extra], more_extra);
+  if (found) return payment({}, found.id); // The page stays with the request, since another account may yet pay it.
   if (state === "expired") return notice("Expired unpaid", "Nobody paid this request, and nobody can any more.");
   return { ...notice("Not paid yet", "This request can still be paid. This page will show the payment once it is locked."), live: true };
 }
 
-async function search(_, encoded) {
-  if (decodeURIComponent(encoded).startsWith("kestrel:")) return { redirect: `#/request/${encoded}` };
-  const text = decodeURIComponent(encoded).replace(/^#|,/g, "");
-  try {
-    const { block: number, payment: found, account: address } = await ask("search", { q: text });
-    return { redirect: number ? `#/block/${number.number}` : found ? `#/payment/${found.id}` : `#/account/${address}` };
-  } catch (error) {
-    if (error.reason !== "invalid_request") throw error;
-    return notice("Nothing looks like that",
-      "Give a block's number, an account (0x and 40 digits), or a payment's id or Ethereum hash (0x and 64 digits). To see whether an order is paid, give its payment request (kestrel:0x…).");
-  }
+function paidTooOften(all, more) {
+  const title = `Paid ${more ? "more than " : ""}${all.length} times`;
+  const advice = element("p", { className: "warn" }, "Several accounts paid this request, and each payment reached the shop. Serve the order once, and refund the others.");
+  return { title, content: [headline(title), element("section", { className: "card" }, advice, paymentTable(all))] };
+}
+
+function notFound() {
+  const limits = [known.someAccounts && " of some accounts", known.since && ` since ${formatTime(known.since)}`].filter(Boolean).join("");
+  if (limits) return notice("Not in this index", `It shows only the payments${limits}, and their blocks, so this may well be on the chain. This page will show it if it arrives here.`);
+  return notice("Not found", "The index has nothing by this name so far. This page will show it if it arrives.");
 }
 
 // failure is the view of an error.
 export function failure({ reason, message }) {
   switch (reason) {
     case "not_found":
-      return { ...notice("Not found", "The index does not hold this. It may be too new, or it may have been revoked. This page will show it if it arrives."), live: true };
+      return { ...notFound(), live: true };
     case "unauthorized":
       return askForToken();
     case "forbidden":
@@ -187,8 +199,4 @@ function askForToken() {
   };
   const text = hasToken() ? "The index does not know the token that you gave. It may have been withdrawn." : "Its operator gives them out. This tab keeps yours until you close it.";
   return notice("This index needs a token", text, form);
-}
-
-function notice(title, text, ...more) {
-  return { title, content: [element("section", { className: "card notice" }, element("h1", {}, title), element("p", {}, text), ...more)] };
 }

@@ -71,10 +71,16 @@ class Till {
     const terms = Object.fromEntries(new URL(this.#request).searchParams);
     const paysIt = (receipt) => receipt.outcome === "paid" && receipt.payee === this.#shop &&
       ["amount", "reference", "expiry", "salt"].every((name) => String(receipt[name]) === terms[name]);
-    const progress = (level, shown) => (level === "revoked" ? mark("provisional") : mark(level, shown));
+    const progress = (level, shown) => {
+      // Each payer can pay a request once, so this wallet would pay the order a second time.
+      byId("again").hidden = level !== "revoked";
+      if (level === "revoked") mark("provisional");
+      else mark(level, shown);
+    };
     const ends = [watch(this.feed, paysIt, progress, asking.signal), finalAfter(this.feed, Number(terms.expiry), asking.signal)];
     Promise.race(ends).then((receipt) => {
       asking.abort();
+      byId("again").hidden = true;
       if (!receipt) return note("The request expired unpaid.");
       mark("final", receipt);
       this.#readPurses(receipt.seq);
@@ -89,7 +95,7 @@ class Till {
     this.#request = newRequest(this.devnet.state.chain_id, await presentSlot(this.feed), order);
     byId("code").replaceChildren(qrCode(this.#request, "The shop's payment request, as a QR code"));
     setText(byId("request-uri"), this.#request);
-    byId("request").hidden = false;
+    byId("request").hidden = byId("again").hidden = false;
   }
 
   // tap pays the latest request. It does the same whether or not the wallet has paid it before.

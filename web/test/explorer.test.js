@@ -41,6 +41,12 @@ const column = (selector) => page.locator(`tbody ${selector}`).allTextContents()
 const rowCount = (n) => page.waitForFunction((want) => document.querySelectorAll(".payments tbody tr").length === want, n);
 const inKolkata = (time) => new Date(time + 5.5 * 3_600_000).toISOString().slice(0, 19).replace("T", " ");
 
+async function startIndex(t, ...flags) {
+  const index = spawn(process.env.KESTREL, ["index", "--listen", "127.0.0.1:0", "--node", devnet.validators[0], "--log-format", "json", ...flags], { cwd: devnet.dir });
+  t.after(() => (index.kill(), once(index, "exit")));
+  return JSON.parse((await once(createInterface(index.stderr), "line"))[0]).url;
+}
+
 async function search(text) {
   await page.fill("#search input", text);
   await page.keyboard.press("Enter");
@@ -86,7 +92,7 @@ test("search says whether a request is paid", async () => {
     await search(uri(changes));
     await shows("main", answer);
   }
-  assert.equal(page.url(), `${devnet.index}/#/payment/${sale.id}`);
+  await shows(".facts div", `Id${sale.id}`);
   await page.goto(`${devnet.index}/#/request/${uri({ expiry: sale.expiry + 3600 })}`);
   await shows("main", "Not paid yet");
 });
@@ -148,9 +154,7 @@ test("an order that was given back in full does not look paid, alone or in a lis
 test("an index that keeps strangers out asks for a token, and shows only its accounts", async (t) => {
   const [file, access] = [`${devnet.dir}/shop.token`, `${devnet.dir}/access.toml`];
   writeFileSync(access, execFileSync(process.env.KESTREL, ["token", "new", file, "--name", "shop", "--accounts", sale.payee]));
-  const index = spawn(process.env.KESTREL, ["index", "--listen", "127.0.0.1:0", "--node", devnet.validators[0], "--access", access, "--log-format", "json"], { cwd: devnet.dir });
-  t.after(() => (index.kill(), once(index, "exit")));
-  const { url } = JSON.parse((await once(createInterface(index.stderr), "line"))[0]);
+  const url = await startIndex(t, "--access", access);
   const shop = await browser.newPage();
   const sees = (text) => shop.locator("main", { hasText: text }).waitFor();
   const give = async (token) => (await shop.getByLabel("Token").fill(token), shop.keyboard.press("Enter"));
@@ -181,8 +185,85 @@ test("an index that keeps strangers out asks for a token, and shows only its acc
   await shop.close();
 });
 
+test("an account and a payment follow the chain, and what was typed stays", async () => {
+  await page.mouse.move(0, 0);
+  await page.goto(`${devnet.index}/#/account/${sale.payee}`);
+  await shows(".sum", "1,025.00 XTS");
+  await page.getByLabel("Reference", { exact: true }).fill("half typ");
+  const { id } = await pay(0, "--amount", "3", "--reference", "1");
+  await shows(".sum", "1,028.00 XTS");
+  await page.keyboard.type("ed");
+  assert.equal(await page.getByLabel("Reference", { exact: true }).inputValue(), "half typed");
+  await page.goto(`${devnet.index}/#/payment/${id}`);
+  await shows("main .badge", "final");
+  await kestrel("refund", id, "--json", "--timeout=2m", "--all", "--key", key(1), "--node", devnet.validators.join(), "--index", devnet.index);
+  await shows(".headline", /^Paymentrefunded$/);
+});
+
+test("a view that cannot be renewed is not called live", async () => {
+  await page.goto(`${devnet.index}/#/account/${sale.payer}`);
+  await shows("main", "Balance");
+  await page.route(/v1\/accounts/, (route) => route.abort());
+  await shows("[role=alert]", /What you see is \d+ s old/);
+  assert.notEqual(await page.textContent("#connection"), "Live");
+  await page.unroute(/v1\/accounts/);
+  await shows("#connection", "Live");
+});
+
+test("an index that hangs is not called live while the page waits for it", async () => {
+  const hung = [];
+  await page.route(/v1\/status/, (route) => hung.push(route));
+  await shows("[role=alert]", "Waiting for the index");
+  assert.equal(hung.length, 1);
+  await page.unroute(/v1\/status/);
+  await shows("#connection", "Live");
+});
+
+test("a reference finds outgoing payments too", async () => {
+  await page.goto(`${devnet.index}/#/account/${sale.payee}?direction=out`);
+  await shows("td.reference", "cold coffee");
+  await page.getByLabel("Reference", { exact: true }).fill("cold coffee");
+  await page.keyboard.press("Enter");
+  await rowCount(1);
+  assert.deepEqual([await column(".amount:not(.totals *)"), await page.getByLabel("Direction").inputValue()], [["−2.00 XTS"], "out"]);
+});
+
+test("search takes any text for a reference, even a number", async () => {
+  await page.goto(`${devnet.index}/#/account/${sale.payee}`);
+  await search("1");
+  await shows("main", /^Search1Payments of.*\+3\.00 XTS.*Block 1 has this number/);
+  await page.goto(devnet.index);
+  await search("202701080001");
+  await shows("main", "Is it a reference?");
+  assert.doesNotMatch(await page.textContent("main"), /revoked/);
+  await search("order 17");
+  await shows(".headline", "order 17");
+  await page.getByLabel("Payer or payee").fill(sale.payee);
+  await page.keyboard.press("Enter");
+  await shows("td.reference", "order 17");
+});
+
+test("a request that two accounts paid shows both payments", async () => {
+  const uri = execFileSync(process.env.KESTREL, ["request", "--node", devnet.validators[0], "--to", key(1), "--amount", "4"], { encoding: "utf8" }).trim();
+  const paid = await Promise.all([0, 2].map((payer) => kestrel("pay", "--json", "--timeout=2m", "--node", devnet.validators[0], "--key", key(payer), uri)));
+  await search(uri);
+  await shows("h1", "Paid 2 times");
+  for (const { id } of paid) await page.locator(`td a[href='#/payment/${id}']`).waitFor();
+});
+
+test("an index of some accounts does not speak for the whole chain", async (t) => {
+  const url = await startIndex(t, "--database", "some.db", "--accounts", `0x${"12".repeat(20)}`);
+  const other = await browser.newPage();
+  t.after(() => other.close());
+  await other.goto(`${url}/#/payment/${sale.id}`);
+  await other.locator("h1", { hasText: "Not in this index" }).waitFor();
+  await other.goto(`${url}/#/`);
+  await other.locator(".figures", { hasText: /^Final up to\d/ }).waitFor();
+  assert.doesNotMatch(await other.textContent("main"), /Latest final block/);
+});
+
 test("it explains what it cannot find", async () => {
-  for (const [text, answer] of [["order 17?", "Nothing looks like that"], ["99999999", "Not found"], [`0x${"12".repeat(20)}`, "has no payments"]]) {
+  for (const [text, answer] of [["order 17?", "Is it a reference?"], ["#99999999", "Not found"], [`0x${"12".repeat(20)}`, "has no payments"]]) {
     await search(text);
     await shows("main", answer);
   }

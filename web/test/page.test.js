@@ -154,6 +154,7 @@ test("another wallet pays what it reads from a picture of the till's QR code", a
   const { id } = await kestrel("pay", "--json", "--timeout=2m", "--node", devnet.validators.join(), "--key", `${devnet.dir}/keys/account-0.key`, scanned);
   await page.locator(`#till-note a[href='#/payment/${id}']`).waitFor();
   await shows("#shop", "14.595678");
+  assert.ok(await page.locator("#again").isHidden(), "the till offers to pay the order a second time");
 });
 
 test("the wallet outlives the page, under a key that no script can read", async () => {
