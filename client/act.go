@@ -16,7 +16,7 @@ import (
 // Governance returns the operators, the supply, the issuers and the subjects' versions at the latest
 // final block. It is the word of one current node.
 func (c *Client) Governance(ctx context.Context) (answer api.Governance, err error) {
-	err = c.read(ctx, func(l *link) error {
+	err = c.nodes.read(ctx, func(l *link) error {
 		answer, err = c.governanceAt(ctx, l)
 		return err
 	})
@@ -24,10 +24,10 @@ func (c *Client) Governance(ctx context.Context) (answer api.Governance, err err
 }
 
 func (c *Client) governanceAt(ctx context.Context, l *link) (answer api.Governance, err error) {
-	if err := c.followUp(ctx, l, 0, api.MethodGovernance, nil, &answer); err != nil {
+	if err := c.nodes.followUp(ctx, l, 0, api.MethodGovernance, nil, &answer); err != nil {
 		return api.Governance{}, err
 	}
-	if answer.Governance == nil || answer.AsOf.Stale || answer.AsOf.Seq < c.saw(chain.Final, 0) {
+	if answer.Governance == nil || answer.AsOf.Stale || answer.AsOf.Seq < c.known.saw(chain.Final, 0) {
 		return api.Governance{}, ErrStale
 	}
 	return answer, nil
@@ -78,7 +78,7 @@ func (c *Client) Submit(ctx context.Context, act *chain.Act) (Receipt, error) {
 	if act.Chain != c.Network().ID {
 		return Receipt{}, fmt.Errorf("%w: the act is for %s", ErrWrongChain, act.Chain)
 	}
-	s := &submission{tour: c.tour(), act: act}
+	s := &submission{tour: c.nodes.tour(), client: c, act: act}
 	for {
 		receipt, err := s.attempt(ctx)
 		if err == nil || s.decided(err) {
@@ -131,7 +131,8 @@ const (
 // A submission follows one act to its end.
 type submission struct {
 	tour
-	act *chain.Act
+	client *Client
+	act    *chain.Act
 	// expiry is that of the act's wrapping. It is renewed only when it runs out, so that the id stays the same.
 	expiry chain.Expiry
 	// accepted are the sends that lanes have accepted from this call. Another call may have had the same wrapping, but not in the same lane.
@@ -155,7 +156,7 @@ func (s *submission) decided(err error) bool {
 }
 
 func (s *submission) attempt(ctx context.Context) (Receipt, error) {
-	l, err := s.client.link(ctx, s.Node)
+	l, err := s.nodes.link(ctx, s.Node)
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -165,7 +166,7 @@ func (s *submission) attempt(ctx context.Context) (Receipt, error) {
 	}
 	var answer api.Payment
 	send := api.SendParams{Payment: payment.Append(nil), Wait: chain.Final, TimeoutMS: int(holdActFor.Milliseconds()), Proof: true}
-	err = s.client.call(ctx, l, holdActFor, api.MethodSend, send, &answer)
+	err = s.nodes.call(ctx, l, holdActFor, api.MethodSend, send, &answer)
 	if answer.Acceptance != nil {
 		s.accepted = append(s.accepted, acceptedSend{payment.ID, payment.Lane})
 	}
@@ -179,7 +180,7 @@ func (s *submission) attempt(ctx context.Context) (Receipt, error) {
 		s.expiry = 0
 		return Receipt{}, errLaneClock
 	case err != nil:
-		s.client.doubtLane(l)
+		s.nodes.doubtLane(l)
 		return Receipt{}, err
 	case answer.State != api.StateFinal:
 		return Receipt{}, fmt.Errorf("the act is %s", answer.State)
@@ -198,7 +199,7 @@ func (s *submission) wrap(ctx context.Context, l *link) (*chain.Payment, error) 
 		s.expiry = chain.ExpiryAt(now.Add(chain.MaxLifetime / 2))
 	}
 	// Any node forwards to any lane, so even a client with one URL can leave a bad lane.
-	lane := s.client.laneOf(l, s.attempts/len(s.client.links))
+	lane := s.nodes.laneOf(l, s.attempts/len(s.nodes.links))
 	s.attempts++
 	return s.act.Payment(lane, s.expiry), nil
 }
@@ -206,7 +207,7 @@ func (s *submission) wrap(ctx context.Context, l *link) (*chain.Payment, error) 
 // fate finds out what used up the act's version. A lane goes by provisional blocks, so the node may have no final answer yet.
 func (s *submission) fate(ctx context.Context, l *link) (Receipt, error) {
 	var answer api.Payment
-	err := s.client.followUp(ctx, l, 0, api.MethodAct, api.ActParams{Subject: s.act.Change.Subject(), Version: s.act.Version}, &answer)
+	err := s.nodes.followUp(ctx, l, 0, api.MethodAct, api.ActParams{Subject: s.act.Change.Subject(), Version: s.act.Version}, &answer)
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodePruned {
 		// The state still knows each subject's latest act. That is only the node's word, so it cannot justify another act.
 		if state, err := s.client.governanceAt(ctx, l); err == nil && errors.Is(state.Governance.CheckVersion(s.act), chain.ErrActRepeated) {
@@ -223,13 +224,13 @@ func (s *submission) fate(ctx context.Context, l *link) (Receipt, error) {
 // A certificate can show that the time is up, but not that the version is unused. So, as with a purchase, it takes two such answers.
 func (s *submission) doubtLateness(ctx context.Context, l *link) (Receipt, error) {
 	var latest api.Block
-	if err := s.client.followUp(ctx, l, 0, api.MethodBlock, api.BlockParams{}, &latest); err != nil {
+	if err := s.nodes.followUp(ctx, l, 0, api.MethodBlock, api.BlockParams{}, &latest); err != nil {
 		return Receipt{}, err
 	}
-	if err := s.client.checkTimeIsUp(s.act.Deadline, latest.Anchor); err != nil {
+	if err := s.nodes.known.checkTimeIsUp(s.act.Deadline, latest.Anchor); err != nil {
 		return Receipt{}, err
 	}
-	s.client.saw(chain.Final, latest.Anchor.Headers[0].Seq)
+	s.nodes.known.saw(chain.Final, latest.Anchor.Headers[0].Seq)
 	switch state, err := s.client.governanceAt(ctx, l); {
 	case err != nil:
 		return Receipt{}, err
@@ -244,7 +245,7 @@ func (s *submission) doubtLateness(ctx context.Context, l *link) (Receipt, error
 
 // conclude reads the act's fate from the receipt of whichever act used its version.
 func (s *submission) conclude(answer *api.Payment) (Receipt, error) {
-	receipt, err := s.client.checkReceipt(answer.ID, answer)
+	receipt, err := s.nodes.known.checkReceipt(answer.ID, answer)
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -252,7 +253,7 @@ func (s *submission) conclude(answer *api.Payment) (Receipt, error) {
 	if receipt.Level != chain.Final || used == nil || used.Version != s.act.Version || used.Change.Subject() != s.act.Change.Subject() {
 		return Receipt{}, fmt.Errorf("%w: it is not the final receipt for the act's version", chain.ErrProof)
 	}
-	s.client.saw(chain.Final, receipt.Seq)
+	s.nodes.known.saw(chain.Final, receipt.Seq)
 	switch {
 	case used.Digest() != s.act.Digest():
 		return Receipt{}, &ActSupersededError{By: receipt, Alike: receipt.Outcome == chain.Paid && alike(used, s.act)}

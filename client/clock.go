@@ -23,45 +23,51 @@ const freshFor = 2 * time.Second
 // It asks a current node, unless one has answered in the last two seconds. If none answers promptly,
 // it counts on from the last answer on the monotonic clock. If there has never been an answer, it
 // keeps asking until the context ends, and then returns [ErrNoTime].
-func (c *Client) Time(ctx context.Context) (time.Time, error) {
+func (c *Client) Time(ctx context.Context) (time.Time, error) { return c.time.now(ctx) }
+
+// A timekeeper asks the nodes for the time whenever their clock needs it.
+type timekeeper struct {
+	nodes  *pool
+	asking singleFlight
+}
+
+func (t *timekeeper) now(ctx context.Context) (time.Time, error) {
 	for {
-		err := c.refreshTime(ctx)
-		if now, known := c.clock.now(); known {
+		err := t.refresh(ctx)
+		if now, known := t.nodes.clock.now(); known {
 			return now, nil
 		}
-		if ctx.Err() != nil || errors.Is(err, ErrClosed) && c.isClosed() {
+		if ctx.Err() != nil || errors.Is(err, ErrClosed) && t.nodes.isClosed() {
 			return time.Time{}, fmt.Errorf("%w: %w", ErrNoTime, err)
 		}
 	}
 }
 
-// refreshTime lets a crowd of callers share one answer. While the clock can be counted on
+// refresh lets a crowd of callers share one answer. While the clock can be counted on
 // from, they wait only as long as an answer usually takes, and the question goes on without them.
-func (c *Client) refreshTime(ctx context.Context) error {
-	if c.clock.fresh() {
+func (t *timekeeper) refresh(ctx context.Context) error {
+	if t.nodes.clock.fresh() {
 		return nil
 	}
-	c.mu.Lock()
-	asking := c.share(&c.askingTime, func(ctx context.Context) error {
-		return c.read(ctx, func(l *link) error { return c.askTime(ctx, l) })
+	asking := t.asking.join(t.nodes.open, func(ctx context.Context) error {
+		return t.nodes.read(ctx, func(l *link) error { return t.nodes.askTime(ctx, l) })
 	})
-	c.mu.Unlock()
-	if c.clock.steady() {
+	if t.nodes.clock.steady() {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, asking.began+c.advisor.UsualLimit(retry.Acceptance)-uptime())
+		ctx, cancel = context.WithTimeout(ctx, asking.began+t.nodes.advisor.UsualLimit(retry.Acceptance)-uptime())
 		defer cancel()
 	}
 	return asking.wait(ctx)
 }
 
 // askTime sets the clock by one node, or fails with ErrStale if that node is not current.
-func (c *Client) askTime(ctx context.Context, l *link) error {
+func (p *pool) askTime(ctx context.Context, l *link) error {
 	var status api.Status
-	asked := c.clock.read()
-	if err := c.call(ctx, l, 0, api.MethodStatus, nil, &status); err != nil {
+	asked := p.clock.read()
+	if err := p.call(ctx, l, 0, api.MethodStatus, nil, &status); err != nil {
 		return err
 	}
-	if !c.clock.set(&status, asked) {
+	if !p.clock.set(&status, asked) {
 		return ErrStale
 	}
 	return nil

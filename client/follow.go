@@ -39,7 +39,7 @@ func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Se
 // follow is Follow, and with asks for a loop that asks the nodes questions of its own.
 func (c *Client) follow(ctx context.Context, params api.SubscribeParams, asks bool) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
-		f := &follower{tour: c.tour(), params: params, asks: asks, yield: yield, lookout: retry.NewLookout(len(c.links)), poll: retry.NewPoll(len(c.links))}
+		f := &follower{tour: c.nodes.tour(), params: params, asks: asks, yield: yield, lookout: retry.NewLookout(len(c.nodes.links)), poll: retry.NewPoll(len(c.nodes.links))}
 		for {
 			err := f.visit(ctx)
 			if errors.Is(err, errMoved) {
@@ -117,11 +117,11 @@ func (f *follower) visit(ctx context.Context) error {
 	var shared *link
 	if f.asks {
 		var err error
-		if shared, err = f.client.link(ctx, f.Node); err != nil {
+		if shared, err = f.nodes.link(ctx, f.Node); err != nil {
 			return err
 		}
 	}
-	l, err := f.client.dial(ctx, f.Node)
+	l, err := f.nodes.dial(ctx, f.Node)
 	if err != nil {
 		return err
 	}
@@ -131,7 +131,7 @@ func (f *follower) visit(ctx context.Context) error {
 	events := make(chan api.Event, 16)
 	err = l.waitOutRate(ctx, func() error {
 		err := f.subscribe(ctx, l, events)
-		if isRateLimited(err) && uptime()-began > f.client.config.Patience && !f.warn() { // The chain goes on meanwhile.
+		if isRateLimited(err) && uptime()-began > f.nodes.config.Patience && !f.warn() { // The chain goes on meanwhile.
 			return errLoopEnded
 		}
 		return err
@@ -141,7 +141,7 @@ func (f *follower) visit(ctx context.Context) error {
 	}
 	if f.asks {
 		// The shared connection may have ended without a word, and then this one must make room. A refusal shows life too.
-		_ = shared.call(ctx, api.MethodStatus, nil, new(api.Status), f.client.dropAfterSilence(shared, 0, api.MethodStatus))
+		_ = shared.call(ctx, api.MethodStatus, nil, new(api.Status), f.nodes.dropAfterSilence(shared, 0, api.MethodStatus))
 		if err := shared.Err(); err != nil {
 			return err
 		}
@@ -157,8 +157,8 @@ func (f *follower) report(err error) {
 	} else if errors.Is(err, errNoSequel) {
 		err = ErrReset
 	}
-	if onFollow := f.client.config.OnFollow; onFollow != nil {
-		onFollow(f.client.name(f.Node), err)
+	if onFollow := f.nodes.config.OnFollow; onFollow != nil {
+		onFollow(f.nodes.name(f.Node), err)
 	}
 }
 
@@ -170,7 +170,7 @@ type sighting struct {
 
 // listen takes events until the node fails or another is better.
 func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (err error) {
-	lookout, patience := f.lookout, f.client.config.Patience
+	lookout, patience := f.lookout, f.nodes.config.Patience
 	if f.params.Quiet {
 		patience += time.Second // the time between its heartbeats
 	}
@@ -182,7 +182,7 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 		}
 		select {
 		case event := <-events:
-			if l.isLeftBehind(f.client.Network(), event.Position.Seq, event.Stale) {
+			if l.isLeftBehind(f.nodes.known.network(), event.Position.Seq, event.Stale) {
 				event.Conflict, event.Stale = true, true
 			}
 			f.noteBytes(l)
@@ -194,7 +194,7 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 			silence.Reset(lookout.Stretch(patience))
 		case <-look:
 			for _, node := range lookout.Look(uptime()) {
-				go f.client.scout(ctx, node, sightings)
+				go f.nodes.scout(ctx, node, sightings)
 			}
 		case seen := <-sightings:
 			if f.noteBytes(l); len(events) == 0 && lookout.Prefers(seen.node, seen.asOf, uptime()) {
@@ -246,12 +246,12 @@ func (f *follower) refreshLock(ctx context.Context, event *api.Event) {
 		return
 	}
 	f.lockDue = uptime() + lockInterval
-	go f.client.fetchLock(context.WithoutCancel(ctx), f.Node) // it may outlast this visit, and ends within the client's patience
+	go f.nodes.fetchLock(context.WithoutCancel(ctx), f.Node) // it may outlast this visit, and ends within the client's patience
 }
 
 // scout reports how far a node has got, if it answers before the context ends.
-func (c *Client) scout(ctx context.Context, node int, sightings chan<- sighting) {
-	status, err := c.StatusOf(ctx, node)
+func (p *pool) scout(ctx context.Context, node int, sightings chan<- sighting) {
+	status, err := p.status(ctx, node)
 	if err != nil {
 		return
 	}
@@ -262,7 +262,7 @@ func (c *Client) scout(ctx context.Context, node int, sightings chan<- sighting)
 }
 
 func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Event) error {
-	opening, cancel := context.WithTimeout(ctx, f.client.config.Patience)
+	opening, cancel := context.WithTimeout(ctx, f.nodes.config.Patience)
 	defer cancel()
 	opened, err := l.Subscribe(opening, f.params, func(event api.Event) {
 		select {
@@ -273,7 +273,7 @@ func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Eve
 	if f.opened = opened.AsOf; err != nil || f.params.Cursor != "" {
 		return err
 	}
-	if l.isLeftBehind(f.client.Network(), opened.AsOf.Seq, opened.AsOf.Stale) {
+	if l.isLeftBehind(f.nodes.known.network(), opened.AsOf.Seq, opened.AsOf.Stale) {
 		return ErrStale // Its cursor would be on the branch that has ended.
 	}
 	if f.params.FromSeq == 0 && opened.AsOf.Stale && !f.poll.Stale(f.Node, opened.AsOf.Seq, uptime()) {

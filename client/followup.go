@@ -13,9 +13,9 @@ import (
 const leastFollowUpPause, followUpPatience = 25 * time.Millisecond, 3 * time.Second
 
 // followUp is call for one that follows another at the same node, in one step of an operation.
-func (c *Client) followUp(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
-	ask := func() error { return l.call(ctx, method, params, result, c.dropAfterSilence(l, held, method)) }
-	return c.checked(ctx, l, result, func() error { return l.waitOutRate(ctx, ask) })
+func (p *pool) followUp(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
+	ask := func() error { return l.call(ctx, method, params, result, p.dropAfterSilence(l, held, method)) }
+	return p.checked(ctx, l, result, func() error { return l.waitOutRate(ctx, ask) })
 }
 
 func isRateLimited(err error) bool {

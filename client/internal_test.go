@@ -39,7 +39,7 @@ func TestATrailNoticesWhatANodeMustNotSay(t *testing.T) {
 }
 
 // honest returns a client, and true answers about a locked decline and a final balance.
-func honest(t testing.TB) (*Client, api.Payment, api.Balance) {
+func honest(t testing.TB) (*verifier, api.Payment, api.Balance) {
 	network := chaintest.NewNetwork(4, 2, 1000)
 	node, declined := network.NewNode(replica.Options{}), network.Purchase(0, 1, chaintest.Funds+1)
 	node.Finalize()
@@ -142,8 +142,8 @@ func FuzzAnswer(f *testing.F) {
 	})
 }
 
-func clientOf(network *chain.Network) *Client {
-	c := &Client{network: network}
+func clientOf(network *chain.Network) *verifier {
+	c := new(verifier)
 	c.latest.Store(network)
 	return c
 }

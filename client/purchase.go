@@ -41,7 +41,7 @@ func (p Purchase) ID() chain.ID { return p.Purchase.ID(p.ChainID) }
 // The expiry follows [Client.Time], so Prepare may wait for a node, for at most four times
 // [Config.Patience]. It fails with [ErrNoTime] if no current node has ever answered this client.
 func (c *Client) Prepare(order Order) (Purchase, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), 4*c.config.Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), 4*c.nodes.config.Patience)
 	defer cancel()
 	request, err := c.NewRequest(ctx, Sale{
 		Payee: order.Payee, Amount: order.Amount, Reference: order.Reference, Lifetime: cmp.Or(order.Lifetime, chain.DefaultLifetime),

@@ -18,48 +18,52 @@ var ErrNoAccount = errors.New("the account has never held money")
 
 // Status describes the node that the client is using. That is a stale one only if no current one is in reach.
 func (c *Client) Status(ctx context.Context) (status api.Status, err error) {
-	err = c.readFurthest(ctx, func(l *link) (api.AsOf, error) {
+	err = c.nodes.readFurthest(ctx, func(l *link) (api.AsOf, error) {
 		status = api.Status{}
-		err := c.call(ctx, l, 0, api.MethodStatus, nil, &status)
+		err := c.nodes.call(ctx, l, 0, api.MethodStatus, nil, &status)
 		return status.AsOf, err
 	})
 	return status, err
 }
 
 // StatusOf asks one node, by its place in [Config.URLs]. The whole client learns of any restart that the node has.
-func (c *Client) StatusOf(ctx context.Context, node int) (status api.Status, err error) {
-	l, err := c.link(ctx, node)
+func (c *Client) StatusOf(ctx context.Context, node int) (api.Status, error) {
+	return c.nodes.status(ctx, node)
+}
+
+func (p *pool) status(ctx context.Context, node int) (status api.Status, err error) {
+	l, err := p.link(ctx, node)
 	if err == nil {
-		err = c.call(ctx, l, 0, api.MethodStatus, nil, &status)
+		err = p.call(ctx, l, 0, api.MethodStatus, nil, &status)
 	}
 	return status, err
 }
 
 // NodeNames returns [Config.URLs] without their tokens.
 func (c *Client) NodeNames() []string {
-	names := make([]string, len(c.config.URLs))
+	names := make([]string, len(c.nodes.config.URLs))
 	for node := range names {
-		names[node] = c.name(node)
+		names[node] = c.nodes.name(node)
 	}
 	return names
 }
 
 // CallNode makes any call at one node, by its place in [Config.URLs]. The node may hold it for so long. No receipt or balance in the result is verified.
 func (c *Client) CallNode(ctx context.Context, node int, held time.Duration, method string, params, result any) error {
-	l, err := c.link(ctx, node)
+	l, err := c.nodes.link(ctx, node)
 	if err != nil {
 		return err
 	}
-	return c.followUp(ctx, l, held, method, params, result)
+	return c.nodes.followUp(ctx, l, held, method, params, result)
 }
 
 // Block returns a block, or as much of it as has been streamed. Unless it is asked
 // for by its number and is final, it is a stale node's only if no current one is in reach.
 // It is never one that a restart has undone, as far as the client knows of restarts.
 func (c *Client) Block(ctx context.Context, params api.BlockParams) (block api.Block, err error) {
-	err = c.readFurthest(ctx, func(l *link) (api.AsOf, error) {
+	err = c.nodes.readFurthest(ctx, func(l *link) (api.AsOf, error) {
 		block = api.Block{}
-		if err := c.call(ctx, l, briefly, api.MethodBlock, params, &block); err != nil || params.Number != 0 && block.Level == chain.Final {
+		if err := c.nodes.call(ctx, l, briefly, api.MethodBlock, params, &block); err != nil || params.Number != 0 && block.Level == chain.Final {
 			return api.AsOf{}, err
 		}
 		return block.AsOf, nil
@@ -87,38 +91,24 @@ func (c *Client) ProvenBalance(ctx context.Context, account chain.Address) (api.
 }
 
 func (c *Client) balance(ctx context.Context, params api.BalanceParams) (balance api.Balance, err error) {
-	err = c.read(ctx, func(l *link) error {
-		balance, params.NotBefore = api.Balance{}, c.saw(params.Level, 0) // after connecting, which may tell of a restart
-		if err := c.call(ctx, l, 2*briefly, api.MethodBalance, params, &balance); err != nil {
+	err = c.nodes.read(ctx, func(l *link) error {
+		balance, params.NotBefore = api.Balance{}, c.known.saw(params.Level, 0) // after connecting, which may tell of a restart
+		if err := c.nodes.call(ctx, l, 2*briefly, api.MethodBalance, params, &balance); err != nil {
 			return err
 		}
 		if balance.AsOf.Stale {
 			return ErrStale
 		}
 		if params.Proof && (balance.Proof != nil || balance.Balance != 0) {
-			return c.checkBalance(params.Account, &balance)
+			return c.known.checkBalance(params.Account, &balance)
 		}
 		return nil
 	})
 	if err != nil {
 		return api.Balance{}, err
 	}
-	c.saw(params.Level, balance.AsOf.Seq)
+	c.known.saw(params.Level, balance.AsOf.Seq)
 	return balance, nil
-}
-
-func (c *Client) checkBalance(account chain.Address, claim *api.Balance) error {
-	if claim.Proof == nil {
-		return fmt.Errorf("%w: the node gave none", chain.ErrProof)
-	}
-	amount, block, err := claim.Proof.Verify(c.Network(), account)
-	if err != nil {
-		return err
-	}
-	if c.noteLock(&claim.Proof.Anchor); amount != claim.Balance || block != claim.AsOf.Block || claim.Proof.State.Closing != claim.AsOf.Hash {
-		return fmt.Errorf("%w: it is for another balance or block", chain.ErrProof)
-	}
-	return nil
 }
 
 func checkLevel(level chain.Level) error {

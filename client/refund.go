@@ -109,7 +109,7 @@ func (r *refunder) awaitOriginal(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if status.ChainID != r.client.network.ID {
+		if status.ChainID != r.client.Network().ID {
 			return fmt.Errorf("%w: the index follows %s", ErrWrongChain, status.ChainID)
 		}
 		found, err := r.index.Payment(ctx, r.refund.Payment, chain.Locked)
@@ -157,7 +157,7 @@ func (r *refunder) checkOriginal(isRefund bool) error {
 	case o.Payer == chain.Address{}:
 		return fmt.Errorf("%w: it issued new money, and has no payer", ErrNotRefundable)
 	// A transfer's id does not cover its payer, so only a purchase can be checked against its id.
-	case o.ID != r.refund.Payment || o.ID.Expiry() != chain.Never && !o.Consistent(r.client.network.ID):
+	case o.ID != r.refund.Payment || o.ID.Expiry() != chain.Never && !o.Consistent(r.client.Network().ID):
 		return fmt.Errorf("%w: the index gave terms that do not belong to the payment's id", chain.ErrProof)
 	case o.Outcome != chain.Paid:
 		return fmt.Errorf("%w: it was %v", ErrNotRefundable, o.Outcome)
@@ -170,7 +170,7 @@ func (r *refunder) checkOriginal(isRefund bool) error {
 }
 
 func (r *refunder) pause(ctx context.Context) error {
-	if r.client.isClosed() {
+	if r.client.nodes.isClosed() {
 		return ErrClosed
 	}
 	if !wait.For(ctx, indexPoll) {
@@ -185,7 +185,7 @@ func (r *refunder) attempt(ctx context.Context) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	purchase := Purchase{ChainID: r.client.network.ID, Purchase: chain.Purchase{
+	purchase := Purchase{ChainID: r.client.Network().ID, Purchase: chain.Purchase{
 		Payer: r.original.Payee, Payee: r.original.Payer, Reference: r.refund.Reference, Refunds: r.original.ID,
 		Expiry: chain.Expiry((finalTime.Unix()/refundWindow + 1) * refundWindow),
 	}}
@@ -233,7 +233,7 @@ func (r *refunder) repeat(ctx context.Context, earlier Receipt, left chain.Amoun
 	if r.refund.All && left > 0 || !r.refund.All && r.refund.Amount != earlier.Amount {
 		return Receipt{}, fmt.Errorf("%w: %q gave back %v", ErrReferenceUsed, earlier.Reference, earlier.Amount)
 	}
-	confirming := &pursuit{tour: r.client.tour(), id: earlier.ID}
+	confirming := &pursuit{tour: r.client.nodes.tour(), id: earlier.ID}
 	confirming.OnPruned = retry.AskThoseInReach
 	proven, err := confirming.reach(ctx, r.level)
 	switch refusal, ok := errors.AsType[*api.Error](err); {

@@ -35,7 +35,7 @@ func (c *Client) NewRequest(ctx context.Context, sale Sale) (chain.Request, erro
 	if sale.Lifetime < 0 || sale.Lifetime >= chain.MaxLifetime {
 		return chain.Request{}, fmt.Errorf("a purchase's lifetime must be under %v", chain.MaxLifetime)
 	}
-	request := chain.Request{ChainID: c.network.ID, Payee: sale.Payee, Amount: sale.Amount, Reference: cmp.Or(sale.Reference, rand.Text()[:16])}
+	request := chain.Request{ChainID: c.Network().ID, Payee: sale.Payee, Amount: sale.Amount, Reference: cmp.Or(sale.Reference, rand.Text()[:16])}
 	for request.Salt.Reserved() {
 		_, _ = rand.Read(request.Salt[:]) // It never fails.
 	}
@@ -72,7 +72,7 @@ func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer c
 }
 
 func (c *Client) checkRequest(request chain.Request) error {
-	if request.ChainID != c.network.ID {
+	if request.ChainID != c.Network().ID {
 		return fmt.Errorf("%w: the request is for %s", ErrWrongChain, request.ChainID)
 	}
 	if request.Salt.Reserved() {
@@ -118,7 +118,7 @@ var errLateStart = errors.New("the events begin after the request could first be
 
 // readRequest reads the payee's receipts over all the slots in which the request can be paid.
 func (c *Client) readRequest(ctx context.Context, request chain.Request, level chain.Level) (Receipt, error) {
-	first, err := c.seqBefore(ctx, request.Expiry.FirstSlot())
+	first, err := c.nodes.seqBefore(ctx, request.Expiry.FirstSlot())
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -168,11 +168,11 @@ func (c *Client) glance(ctx context.Context, id chain.ID, level chain.Level) (Re
 }
 
 // seqBefore returns the start of a final block that is no later than the slot, or of the chain. It waits for a node that can tell.
-func (c *Client) seqBefore(ctx context.Context, slot chain.Slot) (seq uint64, err error) {
-	for t := c.tour(); ; {
-		l, err := c.link(ctx, t.Node)
+func (p *pool) seqBefore(ctx context.Context, slot chain.Slot) (seq uint64, err error) {
+	for t := p.tour(); ; {
+		l, err := p.link(ctx, t.Node)
 		if err == nil {
-			seq, err = c.seqBeforeAt(ctx, l, slot)
+			seq, err = p.seqBeforeAt(ctx, l, slot)
 		}
 		if err == nil {
 			return seq, nil
@@ -184,9 +184,9 @@ func (c *Client) seqBefore(ctx context.Context, slot chain.Slot) (seq uint64, er
 }
 
 // seqBeforeAt asks one node. A stale one that has not reached the slot cannot tell, since its latest block may be long past.
-func (c *Client) seqBeforeAt(ctx context.Context, l *link, slot chain.Slot) (uint64, error) {
+func (p *pool) seqBeforeAt(ctx context.Context, l *link, slot chain.Slot) (uint64, error) {
 	var block api.Block
-	err := c.call(ctx, l, briefly, api.MethodBlock, api.BlockParams{}, &block)
+	err := p.call(ctx, l, briefly, api.MethodBlock, api.BlockParams{}, &block)
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeNotFound {
 		if refusal.Data.AsOf != nil && refusal.Data.AsOf.Stale {
 			return 0, ErrStale
@@ -194,7 +194,7 @@ func (c *Client) seqBeforeAt(ctx context.Context, l *link, slot chain.Slot) (uin
 		return 1, nil // No block is final yet.
 	}
 	if err == nil && block.Slot > slot {
-		return c.searchBack(ctx, l, &block, slot)
+		return p.searchBack(ctx, l, &block, slot)
 	} else if err == nil && block.AsOf.Stale {
 		err = ErrStale
 	}
@@ -203,12 +203,12 @@ func (c *Client) seqBeforeAt(ctx context.Context, l *link, slot chain.Slot) (uin
 
 // searchBack looks for a block that is no later than the slot, before one that is. A slot has at most one block, so going back so many
 // blocks goes back at least so many slots. After a halt that is too far, and if the node has pruned that block, a bisection finds a later one.
-func (c *Client) searchBack(ctx context.Context, l *link, late *api.Block, slot chain.Slot) (uint64, error) {
+func (p *pool) searchBack(ctx context.Context, l *link, late *api.Block, slot chain.Slot) (uint64, error) {
 	var pruned error
 	number := late.Number - min(uint64(late.Slot-slot), late.Number-1)
 	for low, high := number, late.Number; ; number = (low + high) / 2 {
 		var block api.Block
-		err := c.followUp(ctx, l, briefly, api.MethodBlock, api.BlockParams{Number: number}, &block)
+		err := p.followUp(ctx, l, briefly, api.MethodBlock, api.BlockParams{Number: number}, &block)
 		switch refusal, ok := errors.AsType[*api.Error](err); {
 		case ok && refusal.Code == api.CodePruned:
 			low, pruned = number, err

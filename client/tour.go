@@ -13,12 +13,12 @@ import (
 // A tour takes one operation from node to node until one of them serves it. Its Course decides where to, and when.
 type tour struct {
 	retry.Course
-	client *Client
+	nodes *pool
 	// last is the latest failure.
 	last error
 }
 
-func (c *Client) tour() tour { return tour{client: c, Course: c.advisor.Begin()} }
+func (p *pool) tour() tour { return tour{nodes: p, Course: p.advisor.Begin()} }
 
 // recover does what an error asks for: it waits, or moves to the next node. It
 // returns an error if there is no point in going on.
@@ -31,7 +31,7 @@ func (t *tour) recover(ctx context.Context, err error) error {
 	switch pause, goOn := t.Recover(refusal, uptime(), rand.Float64()); {
 	case !goOn:
 		return err
-	case t.client.isClosed():
+	case t.nodes.isClosed():
 		return ErrClosed
 	case !wait.For(ctx, pause):
 		return errors.Join(ctx.Err(), err)
@@ -47,7 +47,7 @@ func (noRoomError) Error() string { return "the connection has no room for anoth
 // findRoom is recover for a payment that was not sent.
 func (t *tour) findRoom(ctx context.Context, err noRoomError) error {
 	switch pause := t.NoRoom(retry.Room(err), uptime(), rand.Float64()); {
-	case t.client.isClosed():
+	case t.nodes.isClosed():
 		return ErrClosed
 	case !wait.For(ctx, pause):
 		return errors.Join(ctx.Err(), err)
@@ -56,16 +56,16 @@ func (t *tour) findRoom(ctx context.Context, err noRoomError) error {
 }
 
 // read runs a query until a node answers it, or all have failed three times.
-func (c *Client) read(ctx context.Context, query func(*link) error) error {
-	return c.readFurthest(ctx, func(l *link) (api.AsOf, error) { return api.AsOf{}, query(l) })
+func (p *pool) read(ctx context.Context, query func(*link) error) error {
+	return p.readFurthest(ctx, func(l *link) (api.AsOf, error) { return api.AsOf{}, query(l) })
 }
 
 // readFurthest is read for a query that a stale node can answer too. If no
 // current node is in reach, the last answer is from the one that has got furthest.
-func (c *Client) readFurthest(ctx context.Context, query func(*link) (api.AsOf, error)) error {
-	for t, poll := c.tour(), retry.NewPoll(len(c.links)); ; {
+func (p *pool) readFurthest(ctx context.Context, query func(*link) (api.AsOf, error)) error {
+	for t, poll := p.tour(), retry.NewPoll(len(p.links)); ; {
 		var asOf api.AsOf
-		l, err := c.link(ctx, t.Node)
+		l, err := p.link(ctx, t.Node)
 		if err == nil {
 			asOf, err = query(l)
 		}

@@ -1,0 +1,242 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/clienttrace"
+	"kestrel/internal/redact"
+	"kestrel/internal/retry"
+)
+
+// A pool holds a client's connections, one to each node, and makes calls on them. It is safe for concurrent use.
+type pool struct {
+	config  Config
+	known   *verifier
+	advisor *retry.Advisor
+	// clock is set by every status from a current node.
+	clock *chainClock
+	// open ends with shut. What callers share, such as a dial, runs under it, so that no caller can cut it short.
+	open  context.Context
+	close context.CancelFunc
+	dials []singleFlight // by URL
+
+	mu    sync.Mutex
+	links []*link // by URL; nil until used
+}
+
+// newPool returns once one of the nodes has answered.
+func newPool(ctx context.Context, config Config, clock *chainClock) (*pool, error) {
+	if len(config.URLs) == 0 {
+		return nil, errors.New("a client needs the URL of at least one node")
+	}
+	for _, url := range config.URLs {
+		if err := checkURL(url); err != nil {
+			return nil, err
+		}
+	}
+	config.Patience = cmp.Or(config.Patience, retry.DefaultPatience)
+	p := &pool{config: config, known: new(verifier), clock: clock, links: make([]*link, len(config.URLs)), dials: make([]singleFlight, len(config.URLs))}
+	l, err := p.dialFirst(ctx)
+	if errors.Is(err, ErrWrongChain) {
+		return nil, err
+	} else if err != nil {
+		return nil, unreachableError{err}
+	}
+	p.links[l.node], p.config.ChainID = l, l.network.ID
+	p.open, p.close = context.WithCancel(context.WithoutCancel(ctx))
+	p.advisor = retry.NewAdvisor(len(config.URLs), l.roundTrip)
+	for failed := range l.node {
+		p.advisor.Suspect(failed, uptime())
+	}
+	return p, nil
+}
+
+// dialFirst returns a link to the first node that answers. A node that limits the rate is put off until the others have failed.
+// Its connection is kept meanwhile, since beginning afresh could overdraw a modest rate again.
+func (p *pool) dialFirst(ctx context.Context) (*link, error) {
+	var failures []error
+	var putOff []*link
+	defer func() {
+		for _, l := range putOff {
+			l.Close()
+		}
+	}()
+	for node := 0; node < len(p.links) || len(putOff) > 0; node++ {
+		var l *link
+		var err error
+		if node < len(p.links) {
+			l, err = p.setUp(ctx, node, nil, node < len(p.links)-1)
+		} else {
+			l, err = p.setUp(ctx, putOff[0].node, putOff[0], false)
+			putOff = putOff[1:]
+		}
+		if err == nil {
+			return l, nil
+		} else if l != nil {
+			putOff = append(putOff, l)
+		} else {
+			failures = append(failures, err)
+		}
+		p.known.latest.Store(nil) // the next node may serve another chain
+	}
+	return nil, errors.Join(failures...)
+}
+
+func (p *pool) isClosed() bool { return p.open.Err() != nil }
+
+// name returns a node's URL without its token.
+func (p *pool) name(node int) string { return redact.URL(p.config.URLs[node]) }
+
+func (p *pool) shut() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.close()
+	for _, l := range p.links {
+		if l != nil {
+			l.Close()
+		}
+	}
+}
+
+func (p *pool) dial(ctx context.Context, node int) (*link, error) {
+	return p.setUp(ctx, node, nil, false)
+}
+
+// setUp makes a link, or finishes l. If it is hurried and the status is rate_limited, it returns the unfinished link with that error.
+func (p *pool) setUp(ctx context.Context, node int, l *link, hurried bool) (_ *link, err error) {
+	// Setting up takes up to five round trips.
+	ctx, cancel := context.WithTimeout(ctx, 2*p.config.Patience)
+	defer cancel()
+	if l == nil {
+		var conn *Conn
+		if conn, err = DialWith(ctx, p.config.URLs[node], p.config); err != nil {
+			return nil, err
+		}
+		l = &link{Conn: conn, node: node, askingEpochs: make(chan struct{}, 1)}
+		err = l.identify(ctx, p.config.ChainID)
+	}
+	if err == nil && hurried {
+		if err = l.firstStatus(ctx, p.clock); isRateLimited(err) {
+			return l, err
+		}
+	} else if err == nil {
+		err = l.waitOutRate(ctx, func() error { return l.firstStatus(ctx, p.clock) })
+	}
+	if err == nil {
+		p.known.latest.CompareAndSwap(nil, l.network)
+		err = p.reachEpoch(ctx, l, l.status.Epoch)
+	}
+	if err != nil {
+		l.Close()
+		return nil, fmt.Errorf("%s: %w", p.name(node), err)
+	}
+	return l, nil
+}
+
+// link returns the shared connection to a node, and makes it if need be.
+func (p *pool) link(ctx context.Context, node int) (*link, error) {
+	p.mu.Lock()
+	if l := p.links[node]; l != nil && l.Err() == nil {
+		p.mu.Unlock()
+		return l, nil
+	}
+	dial := p.dials[node].join(p.open, func(ctx context.Context) error { return p.relink(ctx, node) })
+	p.mu.Unlock()
+	if err := dial.wait(ctx); err != nil {
+		return nil, err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.links[node], nil
+}
+
+func (p *pool) relink(ctx context.Context, node int) error {
+	fresh, err := p.dial(ctx, node)
+	if err != nil {
+		p.advisor.Suspect(node, uptime()) // here, because every caller may have given up before the dial did
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.links[node] = fresh; p.isClosed() {
+		fresh.Close()
+	}
+	return nil
+}
+
+// call makes one call, which the node may hold for so long. It drops a connection
+// that stays silent for longer, even if the caller has given up: it may never work again.
+func (p *pool) call(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
+	return p.checked(ctx, l, result, func() error { return l.call(ctx, method, params, result, p.dropAfterSilence(l, held, method)) })
+}
+
+// checked has ask fill in the result, and holds that against all that the client knows, or can learn, of epochs and restarts.
+func (p *pool) checked(ctx context.Context, l *link, result any, ask func() error) error {
+	if err := ask(); err != nil {
+		return err
+	}
+	if status, ok := result.(*api.Status); ok {
+		l.noteStatus(status)
+	}
+	if err := p.reachEpoch(ctx, l, epochOf(result)); err != nil {
+		return err
+	}
+	if err := p.markLeftBehind(ctx, l, result); err != nil {
+		return err
+	}
+	if err := p.checkNotUndone(ctx, l, result); err != nil {
+		return err
+	}
+	return p.checkKept(ctx, l, result)
+}
+
+// send is call for a payment. It runs queued once the connection has taken that.
+func (p *pool) send(ctx context.Context, l *link, payment *chain.Payment, queued func()) (*api.Payment, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	var answer *api.Payment
+	answered, replied := p.dropAfterSilence(l, 0, api.MethodSend), make(chan error, 1)
+	report := clienttrace.Send(ctx, l.node, payment)
+	l.Send(payment.ID, payment.Append(nil), func(result *api.Payment, err error) {
+		answered()
+		report(result, err)
+		answer = result
+		replied <- err
+	})
+	queued()
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case err := <-replied:
+		return answer, err
+	}
+}
+
+// dropAfterSilence ends the connection unless answered is called in time. The time does not run out while a large message is arriving.
+func (p *pool) dropAfterSilence(l *link, held time.Duration, method string) (answered func()) {
+	var done atomic.Bool
+	var look func()
+	look = func() {
+		switch left := p.config.Patience - time.Since(l.socket.Arriving()); {
+		case done.Load():
+		case left > 0:
+			time.AfterFunc(left, look)
+		default:
+			l.fail(fmt.Errorf("%w: the node did not answer %s in time", ErrClosed, method))
+		}
+	}
+	first := time.AfterFunc(held+p.config.Patience, look)
+	return func() {
+		done.Store(true)
+		first.Stop()
+	}
+}

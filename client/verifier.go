@@ -1,0 +1,168 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// A verifier is the light client: what has been proven about the chain, and the checks against that. It asks no node.
+// It is safe for concurrent use.
+type verifier struct {
+	// latest has every epoch so far. It is nil until a node has answered.
+	latest atomic.Pointer[chain.Network]
+
+	mu sync.Mutex
+	// lock is the latest that has been verified.
+	lock chain.Ballot
+	// seen holds the latest seq that the client has reported at each level, and seenIn the latest epoch that it then knew of.
+	seen   [chain.Final + 1]uint64
+	seenIn chain.Epoch
+}
+
+func (v *verifier) network() *chain.Network { return v.latest.Load() }
+
+// lastRestart returns the epoch of the latest restart that the client knows of, or 0.
+func (v *verifier) lastRestart() chain.Epoch {
+	if restart := v.network().LastRestart(); restart != nil {
+		return restart.Epoch
+	}
+	return 0
+}
+
+// forgetUndone lowers what the client has seen to what any new restart has kept. The caller holds v.mu.
+func (v *verifier) forgetUndone() {
+	known := v.network()
+	for _, later := range slices.Backward(known.Committees()) {
+		if later.Epoch <= v.seenIn {
+			break
+		}
+		for level := range v.seen {
+			if later.Restarted() {
+				v.seen[level] = min(v.seen[level], later.Base.Seq)
+			}
+		}
+	}
+	v.seenIn = known.Epoch
+}
+
+// learn verifies the proofs in an answer, and follows them.
+func (v *verifier) learn(answer *api.Epochs) error {
+	for {
+		known := v.latest.Load()
+		next, err := known.FollowFrom(v.latestLock(), answer.Proofs...)
+		if err != nil {
+			return fmt.Errorf("%w: %w", chain.ErrProof, err)
+		}
+		if next != known && !next.HasBegun(answer.Beginning) {
+			return fmt.Errorf("%w: nothing shows that the restart in epoch %d has begun", chain.ErrProof, next.Epoch)
+		}
+		if v.latest.CompareAndSwap(known, next) {
+			return nil
+		}
+	}
+}
+
+// noteLock takes an anchor that has been verified. No ordinary restart can then take the client back before it.
+func (v *verifier) noteLock(anchor *chain.Anchor) {
+	if anchor.Certificate == nil {
+		return
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if lock := anchor.Certificate.Ballot; cmp.Or(cmp.Compare(lock.Term.Epoch(), v.lock.Term.Epoch()), cmp.Compare(lock.Seq, v.lock.Seq)) > 0 {
+		v.lock = lock
+	}
+}
+
+func (v *verifier) takeLock(latest *api.Block) {
+	if latest.Anchor == nil {
+		return
+	}
+	if _, err := latest.Anchor.Verify(v.network()); err == nil {
+		v.noteLock(latest.Anchor)
+	}
+}
+
+func (v *verifier) latestLock() chain.Ballot {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.lock
+}
+
+// laneFrom returns the lane that lies so many validators after one, which may have been removed.
+func (v *verifier) laneFrom(first chain.Validator, steps int) chain.Validator {
+	lanes := v.network().Voters()
+	at, _ := slices.BinarySearch(lanes, first)
+	return lanes[(at+steps)%len(lanes)]
+}
+func (v *verifier) isNewOrdinaryRestart(proof *chain.EpochProof) bool {
+	if proof == nil || proof.Act == nil {
+		return false
+	}
+	restart, ok := proof.Act.Change.(*chain.Restart)
+	return ok && !restart.AcceptLoss && restart.Epoch > v.network().Epoch
+}
+
+// saw records that the client has reported a seq at a level, and returns the latest such.
+func (v *verifier) saw(level chain.Level, seq uint64) uint64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.forgetUndone()
+	for lower := chain.Provisional; lower <= level; lower++ {
+		v.seen[lower] = max(v.seen[lower], seq)
+	}
+	return v.seen[level]
+}
+
+// checkReceipt returns the answer's receipt at the level that its proof establishes.
+func (v *verifier) checkReceipt(id chain.ID, answer *api.Payment) (Receipt, error) {
+	r, proof := answer.Receipt, answer.Proof
+	if r == nil || proof == nil {
+		return Receipt{}, fmt.Errorf("%w: the node gave none", chain.ErrProof)
+	}
+	level, err := proof.Verify(v.network(), &r.Receipt)
+	if err != nil {
+		return Receipt{}, err
+	}
+	v.noteLock(&proof.Anchor)
+	header := &proof.Headers[0]
+	if r.ID != id || !r.Outcome.Settles() || answer.State.Level() != level ||
+		r.Seq != header.Seq || r.Block != header.Block || r.Part != header.Part || r.Index != proof.Index || r.Time != api.TimeOf(header.Slot) {
+		return Receipt{}, fmt.Errorf("%w: it does not show what the node claims", chain.ErrProof)
+	}
+	return Receipt{Receipt: *r, Level: level, Proof: proof}, nil
+}
+
+func (v *verifier) checkBalance(account chain.Address, claim *api.Balance) error {
+	if claim.Proof == nil {
+		return fmt.Errorf("%w: the node gave none", chain.ErrProof)
+	}
+	amount, block, err := claim.Proof.Verify(v.network(), account)
+	if err != nil {
+		return err
+	}
+	if v.noteLock(&claim.Proof.Anchor); amount != claim.Balance || block != claim.AsOf.Block || claim.Proof.State.Closing != claim.AsOf.Hash {
+		return fmt.Errorf("%w: it is for another balance or block", chain.ErrProof)
+	}
+	return nil
+}
+
+func (v *verifier) checkTimeIsUp(expiry chain.Expiry, anchor *chain.Anchor) error {
+	if anchor == nil {
+		return fmt.Errorf("%w: the node gave none", chain.ErrProof)
+	}
+	level, err := anchor.Verify(v.network())
+	if err != nil {
+		return err
+	}
+	if v.noteLock(anchor); level != chain.Final || anchor.Headers[0].Slot < expiry.LastSlot() {
+		return fmt.Errorf("%w: no final block is past the expiry", chain.ErrProof)
+	}
+	return nil
+}
