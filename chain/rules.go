@@ -16,6 +16,8 @@ type Rules struct {
 	OldestClient Protocol
 	// VotesNameRestarts says that a vote in a restart's epoch names that restart: see [Committee.VoteScope].
 	VotesNameRestarts bool
+	// AnswersProbes says that a validator whose build implements the version takes probes of a link's speed, whatever version the chain runs.
+	AnswersProbes bool
 }
 
 var rules = [...]Rules{
@@ -27,6 +29,7 @@ var rules = [...]Rules{
 		VotesNameRestarts: true,
 	},
 	3: {
+		AnswersProbes:     true,
 		OldestClient:      2,
 		VotesNameRestarts: true,
 	},

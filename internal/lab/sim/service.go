@@ -234,15 +234,16 @@ func (s *service) narrate() {
 	if s.w.transcript == nil {
 		return
 	}
-	var limits, backlogs, received, sent []int
+	var links, limits, backlogs, received, sent []int
 	for _, v := range s.w.validators {
 		if p := v.process; p != nil {
 			limits, backlogs = append(limits, int(p.door.Limit())), append(backlogs, int(p.view.Load.Backlog/ms))
+			links = append(links, int(p.view.Load.LinkCapacity/1000))
 			received, sent = append(received, int(p.view.Load.Received.Lateness/ms)), append(sent, int(p.view.Load.Sent.Lateness/ms))
 		}
 	}
-	s.w.say("LOAD: %d asked, %d refused, %d locked; limits %v, backlogs %v, lateness received %v and sent %v; bytes by class %v",
-		s.recent.asked[0], s.recent.refused[0], s.recent.finalized, limits, backlogs, received, sent, s.w.network.transport.recentBytes)
+	s.w.say("LOAD: %d asked, %d refused, %d locked; limits %v, backlogs %v, lateness received %v and sent %v; links in thousands a second %v; bytes by class %v",
+		s.recent.asked[0], s.recent.refused[0], s.recent.finalized, limits, backlogs, received, sent, links, s.w.network.transport.recentBytes)
 	s.recent = tally{}
 	clear(s.w.network.transport.recentBytes[:])
 }

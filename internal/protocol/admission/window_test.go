@@ -15,6 +15,8 @@ type path struct {
 	Limiter
 	// perPayment is how long the link takes for one, and roundTrip how much later that is acknowledged.
 	perPayment, roundTrip time.Duration
+	// probed is the capacity that probes show, if any.
+	probed float64
 
 	now, freeAt time.Duration
 	// acks has the time at which each accepted payment is acknowledged.
@@ -31,7 +33,7 @@ func (p *path) run(d time.Duration, offered int) {
 			acked, _ := slices.BinarySearch(p.acks, p.now)
 			earlier, _ := slices.BinarySearch(p.acks, p.now-longestWindow)
 			sent := health.Flow{Rate: float64(acked-earlier) / longestWindow.Seconds()}
-			for _, resume := range p.Observe(p.now, health.Load{Sent: sent, InFlight: len(p.acks) - acked, Delivered: acked, RoundTrip: p.roundTrip}, true) {
+			for _, resume := range p.Observe(p.now, health.Load{Sent: sent, InFlight: len(p.acks) - acked, Delivered: acked, RoundTrip: p.roundTrip, LinkCapacity: p.probed}, true) {
 				resume()
 			}
 		}
@@ -81,16 +83,50 @@ func TestTheWindowOpensBeforeASuddenLoadWithinCapacityIsRefused(t *testing.T) {
 	}
 }
 
-// This is an entry under "Load" in docs/known-issues.md. It is expected to fail, and skips when it does.
-func TestKnownIssueABurstIsRefusedWhileItsWindowOpens(t *testing.T) {
+func TestABurstOnAnIdleLaneIsAcceptedAtOnceIfProbesShowRoom(t *testing.T) {
+	p := idlePath(50_000, 160*ms)
+	p.probed = 50_000
+	p.run(time.Minute, 0)
+	p.run(10*ms, 300)
+	if p.run(2*observeInterval, 0); len(p.acks) != 3000 {
+		t.Errorf("it accepted %d, and refused %v", len(p.acks), p.refusals)
+	}
+}
+
+func TestWithoutProbesHalfOfThatBurstGetsIn(t *testing.T) {
 	p := idlePath(50_000, 160*ms)
 	p.run(10*ms, 300)
-	p.run(2*time.Second, 0)
-	if len(p.acks) < 1500 || len(p.acks)+p.refusals[api.CodeOverloaded] != 3000 {
-		t.Fatalf("it accepted %d, and refused %v, which is worse than is known", len(p.acks), p.refusals)
+	if p.run(2*time.Second, 0); len(p.acks) < 1500 || len(p.acks)+p.refusals[api.CodeOverloaded] != 3000 {
+		t.Errorf("it accepted %d, and refused %v", len(p.acks), p.refusals)
 	}
-	if len(p.acks) != 3000 {
-		t.Skipf("expected to fail, and did: it accepted %d, and refused %v", len(p.acks), p.refusals)
+}
+
+func TestABurstBeyondWhatProbesShowIsAcceptedOnlyAsFarAsItCanReachItsBlock(t *testing.T) {
+	for _, perSecond := range []int{2000, 10_000, 25_000} {
+		p := idlePath(perSecond, 20*ms)
+		p.probed = float64(perSecond)
+		p.run(10*ms, 4000)
+		if p.run(2*time.Second, 0); p.longest > chain.SlotDuration || len(p.acks) < perSecond/2 || len(p.acks)+p.refusals[api.CodeOverloaded] != 40_000 {
+			t.Errorf("at %d a second, it accepted %d, of which one took %v, and refused %v", perSecond, len(p.acks), p.longest, p.refusals)
+		}
+	}
+}
+
+func TestProbesOpenNoWindowOnMachinesThatAreBehind(t *testing.T) {
+	var w window
+	if w.observe(&health.Load{LinkCapacity: 100_000}); w.room() != leastWindow+windowStep {
+		t.Errorf("at rest it has room for %d", w.room())
+	}
+	if w.observe(&health.Load{LinkCapacity: 100_000, OwnBacklog: health.TargetDelay}); w.room() != leastWindow {
+		t.Errorf("with a backlog it has room for %d", w.room())
+	}
+}
+
+func TestTheLateTailOfABurstDoesNotLimitALinkWithRoom(t *testing.T) {
+	var r resources
+	load := health.Load{LinkCapacity: 30_000, Sent: health.Flow{Rate: 8000, Lateness: 160 * ms}}
+	if s := r.findShare(observeInterval, &load, 12_000, false); s.limit < 30_000 {
+		t.Errorf("the limit is %.0f", s.limit)
 	}
 }
 

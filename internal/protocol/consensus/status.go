@@ -113,7 +113,7 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 			c.log.HearVote(from, vote)
 		}
 	}
-	if c.Banned(from) || !c.health.Hear(from, &s.health, &s.ack, health.Progress{Locked: s.locked, Last: s.state.Last.Index}, arrived) {
+	if c.Banned(from) || !c.health.Hear(from, &s.health, &s.ack, health.Progress{Locked: s.locked, Last: s.state.Last.Index, Protocol: s.protocol}, arrived) {
 		return
 	}
 	if c.election.Hear(from, &s.state, s.receipt); !c.election.Rejoined() {

@@ -16,6 +16,8 @@ const (
 	maxDelay = chain.SlotDuration
 	// A lane with more than busyLane times the average demand is spared from relaying.
 	busyLane = 2
+	// leastBurst is more payments than an average lane sends in one beat at full load.
+	leastBurst = 128
 	// standingQueue is well below the queue that live sub-blocks may cause, so that history gives way to them.
 	standingQueue = 15 * time.Millisecond
 	// idleDelay is the most backlog or lateness at which the chain has time to spare.
@@ -37,10 +39,18 @@ func (m *Monitor) Limited() bool { return m.own.Full || m.Saturated() || m.Conge
 // Idle reports whether processors, disks and links all have time for work that can wait.
 func (m *Monitor) Idle() bool { return max(m.load.Backlog, m.load.Received.Lateness) < idleDelay }
 
-// Rates returns how many payments a second our lane admits, how many the others do, and how many arrive here.
-func (m *Monitor) Rates() (own, others, arriving float64) {
-	return m.own.Admitting, m.load.OthersAdmitting, m.load.Received.Rate
+// SendingRates returns how many payments a second our lane sends, with those that it is about to, and how many the others do.
+// Admission's rate is 20 to 40 ms old. By then a burst has left, with a quiet lane's copy for everyone. So a burst counts at once.
+func (m *Monitor) SendingRates(payments int) (own, others float64) {
+	own = m.own.Admitting
+	if burst := m.flows.justSent(m.env.Now) + float64(payments); burst >= leastBurst {
+		own = max(own, burst/Smoothing.Seconds())
+	}
+	return own, m.load.OthersAdmitting
 }
+
+// Arriving returns how many payments a second arrive here.
+func (m *Monitor) Arriving() float64 { return m.load.Received.Rate }
 
 // Speed returns how many payments a second we can execute and write, or 0 if that is unknown.
 func (m *Monitor) Speed() float64 { return m.speed }

@@ -27,7 +27,7 @@ const (
 // its beat, and every lane would suffer for one. So a late lane's sub-blocks are named only once they have been acknowledged.
 func (m *Mempool) Select(header *chain.Header) []*chain.SubBlock {
 	// At their last chance, validators may lack as many payments as the links carry in about a beat.
-	_, _, arriving := m.health.Rates()
+	arriving := m.health.Arriving()
 	spare, lacking := leastRisk+int(arriving*chain.PartialInterval.Seconds()), make(shortfalls, m.Network.Size())
 	withhold := func(sub *chain.SubBlock, lastChance bool) bool {
 		switch {

@@ -1,0 +1,46 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/wire"
+)
+
+type addressees map[chain.Validator]bool
+
+func (a addressees) Send(to chain.Validator, _ wire.Class, _ []byte) { a[to] = true }
+
+// Such a build bans the sender of a message that it does not know.
+func TestABuildThatKnowsNoProbesIsSentNone(t *testing.T) {
+	m, probed := calmMonitor(5), addressees{}
+	m.prober.sender = probed
+	m.progress[1].Protocol, m.progress[2].Protocol, m.progress[3].Protocol = 2, 3, 4
+	for range 200 {
+		m.env.Now += 20 * ms
+		m.measureLink([]chain.Validator{1, 2, 3, 4})
+		m.HearProbe(m.prober.last.to, &Probe{role: probeAnswer, train: m.prober.last.number}, m.env.Now)
+	}
+	if len(probed) != 2 || !probed[2] || !probed[3] || m.prober.long.count == 0 {
+		t.Errorf("%d long trains and the short ones went to %v", m.prober.long.count, probed)
+	}
+}
+
+func TestABurstCountsInTheLanesRateBeforeAdmissionHasSeenIt(t *testing.T) {
+	m := calmMonitor(5)
+	m.own.Admitting = 600
+	if own, _ := m.SendingRates(64); own != 600 {
+		t.Errorf("one sub-block makes the rate %v", own)
+	}
+	for range 9 {
+		m.Sent(&chain.SubBlock{Payments: make([]chain.Payment, 64)}, 0)
+	}
+	if own, _ := m.SendingRates(64); own != 6400 {
+		t.Errorf("ten at once make it %v", own)
+	}
+	m.env.Now += time.Second
+	if own, _ := m.SendingRates(64); own != 600 {
+		t.Errorf("a second later it is %v", own)
+	}
+}
