@@ -30,6 +30,7 @@ type loadCommand struct {
 	Rate            float64          `default:"1000" help:"Purchases a second in the built-in mix, from all hosts together."`
 	Duration        time.Duration    `default:"10s" help:"How long the built-in mix runs."`
 	Surges          []scenario.Surge `placeholder:"10s-20s=60000" help:"Spans of the built-in mix that have another rate."`
+	Bursts          scenario.Bursts  `placeholder:"2500/1s" help:"Send half of the built-in mix through one lane, and so many purchases at once in each period."`
 	Seed            *uint64          `help:"The seed of the mix, the same on every host (default: a new one)."`
 	Trace           string           `type:"existingfile" help:"Send this trace instead of the mix."`
 	Clients         load.Clients     `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
@@ -105,6 +106,9 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 	if c.shared() && (c.Start == 0 || c.Seed == nil && c.Trace == "") {
 		return config, cli.UsageError(errors.New("hosts that share a schedule need the same --start, and --seed or --trace"))
 	}
+	if c.Trace != "" && c.Bursts.Size != 0 {
+		return config, cli.UsageError(errors.New("--bursts is part of the built-in mix, and cannot be added to a --trace"))
+	}
 	if c.Start != 0 {
 		config.Start = time.Unix(c.Start, 0)
 	}
@@ -121,7 +125,7 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 	}
 	mix := scenario.Scenario{
 		Validators: config.Network.Size(), Accounts: accounts, Balance: uint64(config.Balance),
-		Trace: c.Trace, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Surges: c.Surges,
+		Trace: c.Trace, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Surges: c.Surges, Bursts: c.Bursts,
 	}
 	seed := seedOrNew(c.Seed)
 	fmt.Fprintf(os.Stderr, "seed %d; chain %s\n", seed, config.Network.ID)

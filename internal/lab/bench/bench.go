@@ -222,6 +222,15 @@ func (r *run) offer(ctx context.Context) (usage map[string]devnet.Usage, err err
 			}
 		})
 	}
+	if r.Scenario.Uneven > 0 {
+		for v := range r.Scenario.Validators {
+			active.Go(func() {
+				if err := r.stealTime(ctx, v); err != nil {
+					fail(fmt.Errorf("could not slow validator %d down: %w", v, err))
+				}
+			})
+		}
+	}
 	active.Go(func() { usage = Meter(ctx, r.network.Nodes(), r.start, r.schedule.Duration) })
 	r.load.Offer(ctx)
 	active.Wait()

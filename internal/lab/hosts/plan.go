@@ -104,6 +104,9 @@ func (p *Plan) check() error {
 	if err := errors.Join(shape.Check(), p.Scenario.Check()); err != nil {
 		return err
 	}
+	if p.Scenario.Uneven > 0 {
+		return errors.New("separate hosts have speeds of their own, so a scenario for them cannot set uneven")
+	}
 	if p.Scenario.LaterAccounts > 0 {
 		return errors.New("later accounts need a snapshot that one machine makes for all, so they cannot be had on separate hosts")
 	}

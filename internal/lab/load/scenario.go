@@ -14,7 +14,8 @@ import (
 func ScheduleOf(s *scenario.Scenario, seed uint64) (Schedule, error) {
 	if s.Trace == "" {
 		shape := Shape{Validators: s.Validators, Accounts: s.Accounts + s.LaterAccounts, Balance: chain.Amount(s.Balance)}
-		return Mix(seed, s.Rate, time.Duration(s.Duration), shape, s.Surges...), scenario.CheckSurges(s.Surges, time.Duration(s.Duration))
+		mix := Mix(seed, s.Rate, time.Duration(s.Duration), shape, s.Surges...)
+		return mix.WithBursts(s.Bursts, seed, s.Validators), scenario.CheckSurges(s.Surges, time.Duration(s.Duration))
 	}
 	file, err := os.Open(s.Trace)
 	if err != nil {

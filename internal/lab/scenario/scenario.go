@@ -25,12 +25,15 @@ type Scenario struct {
 	Balance uint64 `json:"balance"`
 	// Map says where everybody is. It is no part of the file, and without it there are no distances.
 	Map *geo.Map `json:"-"`
+	// Uneven makes the validators' hosts differ in speed, and slow down now and then.
+	Uneven Unevenness `json:"uneven,omitempty"`
 
 	// The load is the trace in this file, or else the built-in mix.
 	Trace    string   `json:"trace,omitempty"`
 	Rate     float64  `json:"rate,omitempty"`
 	Duration Duration `json:"duration,omitempty"`
 	Surges   []Surge  `json:"surges,omitempty"`
+	Bursts   Bursts   `json:"bursts,omitzero"`
 
 	Faults []Fault `json:"faults,omitempty"`
 	Expect Expect  `json:"expect,omitzero"`
@@ -92,6 +95,10 @@ func (s *Scenario) Check() error {
 		return errors.New("a scenario has a trace or a rate, not both")
 	case s.Trace == "" && (s.Rate <= 0 || s.Duration <= 0):
 		return errors.New("a scenario needs a trace, or a rate and a duration")
+	case s.Trace != "" && s.Bursts.Size != 0:
+		return errors.New("bursts are part of the built-in mix, and cannot be added to a trace")
+	case !(s.Uneven >= 0 && s.Uneven <= mostUnevenness):
+		return fmt.Errorf("uneven is a share from 0 to %v, not %v", mostUnevenness, s.Uneven)
 	}
 	if err := errors.Join(s.regions().CheckValidators(s.Validators), CheckSurges(s.Surges, time.Duration(s.Duration))); err != nil {
 		return err

@@ -26,6 +26,7 @@ func Kinds() (kinds []Kind) {
 	for _, weather := range Weathers() {
 		kinds = append(kinds, Kind{Name: string(weather), Run: func(seed uint64, transcript io.Writer) Result { return Run(seed, weather, transcript) }})
 	}
+	kinds = append(kinds, smallBursts().kind("bursts-small"), unevenFlood().kind("flood-uneven"))
 	northAmerica := must(geo.Parse(mapfiles.NorthAmerica))
 	for _, file := range must(fs.Glob(scenarios.Peak, "peak/*.json")) {
 		name := strings.TrimSuffix(strings.TrimPrefix(file, "peak/"), ".json")
@@ -44,11 +45,32 @@ func Kinds() (kinds []Kind) {
 	return kinds
 }
 
+// fullSize is how many validators the main job has.
+const fullSize = 40
+
+// smallScenario has twelve validators in the five regions, for runs that are cheap enough for 100 seeds.
+func smallScenario(fields string) Scenario {
+	defaults := scenario.Scenario{Validators: 12, Accounts: 300_000, Balance: 1e9, Map: geo.Regions()}
+	return Scenario{Scenario: must(scenario.Parse([]byte("{"+fields+"}"), defaults))}
+}
+
+// smallBursts has bursts that are many times a lane's least window, on a chain with ample room.
+func smallBursts() Scenario {
+	return smallScenario(`"rate": 4000, "duration": "4s", "bursts": "2500/1s", "uneven": 0.5`)
+}
+
+// unevenFlood offers slow and very uneven hosts about three times their capacity, with wallets that send again.
+func unevenFlood() Scenario {
+	s := smallScenario(`"rate": 500, "duration": "18s", "surges": ["2s-12s=6000"], "uneven": 0.9`)
+	s.Capacity, s.execution = 3000, 12_000
+	return s
+}
+
 // onUnevenMaps are the scenarios that run on the map of North America and on drawn ones, as well as in the five regions.
 var onUnevenMaps = []string{"no-fault", "proposer-vanishes", "13-slower", "19-cut-off", "region-squeezed"}
 
 func (s Scenario) kind(name string) Kind {
-	return Kind{Name: name, FullLoad: true, Run: func(seed uint64, transcript io.Writer) Result { return must(s.Run(seed, transcript)).Result }}
+	return Kind{Name: name, FullLoad: s.Validators >= fullSize, Run: func(seed uint64, transcript io.Writer) Result { return must(s.Run(seed, transcript)).Result }}
 }
 
 // must is for the files that are built into the program, which a test has read.

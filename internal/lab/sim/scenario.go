@@ -44,6 +44,8 @@ type Scenario struct {
 	DrawMap bool
 	// Capacity replaces HostCapacity, unless it is 0. A low one overloads the validators with a load that is cheap to simulate.
 	Capacity float64
+	// execution does the same for hostExecution.
+	execution float64
 }
 
 // A scenarioRun is the part of a world that only a Scenario has.
@@ -98,10 +100,10 @@ func (s Scenario) prepare(seed uint64, transcript io.Writer) (*scenarioRun, load
 	r := &scenarioRun{Scenario: s, start: warmUp + settleTree + d.between(0, time.Duration(s.Validators)*chain.SlotDuration)}
 	r.end = r.start + schedule.Duration
 	script := &script{
-		limits: limits{checks: cmp.Or(s.Capacity, HostCapacity), execution: hostExecution, disks: hostDisk},
+		limits: limits{checks: cmp.Or(s.Capacity, HostCapacity), execution: cmp.Or(s.execution, hostExecution), disks: hostDisk},
 		queue:  linkQueue, exit: hostExit, places: cmp.Or(s.Map, regionsWithoutDistances()),
 	}
-	script.phases = r.phases(script.limits.checks)
+	script.phases = r.phases(script.limits.checks * s.Uneven.MeanSpeed())
 	r.w = newPlannedWorld(d, plan{
 		weather: fromScenario, size: s.Validators, healAt: r.end, syncTime: hostSync, skew: 5 * ms, sendGap: 100 * ms, checkpointEvery: 600, scenario: script,
 	}, false, transcript)
@@ -131,6 +133,13 @@ func (r *scenarioRun) layOut() {
 	}
 	for i, v := range w.validators {
 		r.servers[i].validator, v.server = v, r.servers[i]
+		if r.Uneven > 0 {
+			w.every(scenario.ShortestSpell, scenario.LongestSpell, func() {
+				if v.process != nil {
+					v.process.runAt(r.Uneven.Speed(i, w.size, w.Float64()))
+				}
+			})
+		}
 	}
 	w.verdicts.readNodes = r.servers[w.size:]
 	r.chooseSeeds()
