@@ -47,6 +47,9 @@ type IndexStatus struct {
 	Problem string `json:"problem,omitempty"`
 	// Conflict says that the nodes' chain contradicts what the index holds as locked or final. It then answers with IndexConflict.
 	Conflict bool `json:"conflict,omitzero"`
+	// Ended says that the operators have ended the chain. The index then answers with IndexEnded. Successor is set once its nodes know one.
+	Ended     bool       `json:"ended,omitzero"`
+	Successor chain.Hash `json:"successor,omitzero"`
 	// WebhooksHeld says that the index sends none for now, because it cannot tell that its payments still stand.
 	WebhooksHeld bool      `json:"webhooks_held,omitzero"`
 	AsOf         IndexAsOf `json:"as_of"`
@@ -56,6 +59,8 @@ type IndexStatus struct {
 type IndexedPayment struct {
 	Receipt
 	Level chain.Level `json:"level"`
+	// ChainID is set only in a payment of an ended chain, which the present one has kept. Its seq and block are that chain's.
+	ChainID chain.Hash `json:"chain_id,omitzero"`
 	// IsRefund says that the member Refunds names an earlier, paid payment, and that this one goes from its payee
 	// back to its payer. Anybody can name any payment, so without IsRefund this is a payment like any other.
 	IsRefund bool `json:"is_refund,omitzero"`
@@ -190,6 +195,8 @@ const (
 	IndexNotHeld      = "not_held"        // 404: the account, or the time, is outside this index's scope
 	IndexWrongChain   = "wrong_chain"     // 409: the index follows another chain than the question is about
 	IndexConflict     = "conflict"        // 409: payments that the index holds as final may have been undone
+	IndexEnded        = "chain_ended"     // 409: the operators have ended the chain, and the index has not adopted a successor
+	IndexLost         = "lost"            // 410: the payment was of an ended chain, and the successor has not kept it
 	IndexBehind       = "behind"          // 503: the index has not reached not_before, or is too far behind to say no
 	IndexUnavailable  = "unavailable"     // 503: the database did not answer
 )

@@ -13,7 +13,7 @@ import (
 const (
 	WebhookReceived = "payment.received" // the account was paid
 	WebhookSent     = "payment.sent"     // the account paid another, for example a refund
-	WebhookRevoked  = "payment.revoked"  // a provisional payment that may have been announced is taken back
+	WebhookRevoked  = "payment.revoked"  // a provisional or lost payment that may have been announced is taken back
 )
 
 // A Webhook is the body of a request to an endpoint.
@@ -28,11 +28,13 @@ type Webhook struct {
 	Revocation *Revocation
 }
 
-// A Revocation takes a provisional payment back. It has none of the payment's terms, and an id of its
+// A Revocation takes a payment back. It has none of the payment's terms, and an id of its
 // own, so that a handler can take it neither for a payment nor for a repeat of the announcement.
 type Revocation struct {
 	ID        string   `json:"id"`
 	PaymentID chain.ID `json:"payment_id"`
+	// Lost says that the payment was locked or final in an ended chain, and that the successor has not kept it. Endpoints of every level are told.
+	Lost bool `json:"lost,omitzero"`
 }
 
 // PaymentID returns the id of the payment that the webhook announces or takes back.

@@ -31,8 +31,10 @@ type Config struct {
 	// URLs are those of validators or read nodes, the nearest first. Put
 	// one from another region among the first few, since neighbours tend to fail together.
 	URLs []string
-	// ChainID pins the chain. If it is zero, the first node that answers decides.
+	// ChainID pins the chain. If it is zero, the first node that answers decides, but the successor of an ended chain is refused.
 	ChainID chain.Hash
+	// ParentURLs are nodes of the ended chains that this one goes on from, if any. Only they have the receipts of those.
+	ParentURLs []string
 	// TLS, if not nil, replaces the default settings for https and wss URLs.
 	TLS *tls.Config
 	// Token is shown to every node, for those that keep strangers out. Use it only with https URLs.
@@ -56,9 +58,10 @@ var ErrStale = errors.New("the node is not current")
 
 // A Client talks to a Kestrel network through whichever of its nodes works. It is safe for concurrent use.
 type Client struct {
-	nodes *pool
-	known *verifier
-	time  *timekeeper
+	nodes   *pool
+	known   *verifier
+	time    *timekeeper
+	parents parents
 }
 
 // ErrUnreachable matches the error of [Connect] if no node let the client in, and none serves another chain. A later try may succeed.
@@ -79,7 +82,7 @@ func connect(ctx context.Context, config Config, clock *chainClock) (*Client, er
 	if err != nil {
 		return nil, err
 	}
-	return &Client{nodes: nodes, known: nodes.known, time: &timekeeper{nodes: nodes}}, nil
+	return &Client{nodes: nodes, known: nodes.known, time: &timekeeper{nodes: nodes}, parents: parentsOf(nodes)}, nil
 }
 
 // Close ends the client's connections. Each Follow has one of its own, which ends with its loop.

@@ -34,6 +34,9 @@ type timekeeper struct {
 func (t *timekeeper) now(ctx context.Context) (time.Time, error) {
 	for {
 		err := t.refresh(ctx)
+		if stop := t.nodes.stopped(ctx); stop != nil {
+			return time.Time{}, stop
+		}
 		if now, known := t.nodes.clock.now(); known {
 			return now, nil
 		}

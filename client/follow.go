@@ -30,7 +30,7 @@ import (
 //
 // Without a Cursor or FromSeq it begins at the head of a current node, or if none is in reach, of the one that has got furthest.
 //
-// It ends with [ErrConflict] if the nodes' chain contradicts what the cursor was told is final.
+// It ends with [ErrConflict] if the nodes' chain contradicts what the cursor was told is final, and with [ErrEnded] if the chain ends.
 // It also ends with an error when the context does, or if the parameters are wrong.
 func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Seq2[api.Event, error] {
 	return c.follow(ctx, params, false)
@@ -182,6 +182,9 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 		}
 		select {
 		case event := <-events:
+			if err := f.nodes.known.stopped(); err != nil {
+				return err
+			}
 			if l.isLeftBehind(f.nodes.known.network(), event.Position.Seq, event.Stale) {
 				event.Conflict, event.Stale = true, true
 			}
@@ -262,14 +265,7 @@ func (p *pool) scout(ctx context.Context, node int, sightings chan<- sighting) {
 }
 
 func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Event) error {
-	opening, cancel := context.WithTimeout(ctx, f.nodes.config.Patience)
-	defer cancel()
-	opened, err := l.Subscribe(opening, f.params, func(event api.Event) {
-		select {
-		case events <- event:
-		case <-ctx.Done():
-		}
-	})
+	opened, err := l.subscribe(ctx, f.params, f.nodes.config.Patience, events)
 	if f.opened = opened.AsOf; err != nil || f.params.Cursor != "" {
 		return err
 	}

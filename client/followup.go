@@ -18,10 +18,7 @@ func (p *pool) followUp(ctx context.Context, l *link, held time.Duration, method
 	return p.checked(ctx, l, result, func() error { return l.waitOutRate(ctx, ask) })
 }
 
-func isRateLimited(err error) bool {
-	refusal, ok := errors.AsType[*api.Error](err)
-	return ok && refusal.Code == api.CodeRateLimited
-}
+func isRateLimited(err error) bool { return hasCode(err, api.CodeRateLimited) }
 
 // waitOutRate repeats a call that is rate_limited, after the pause that the node asks for. The call before it
 // may have overdrawn the rate, and would do so again each time if the step began afresh.

@@ -207,6 +207,10 @@ func ask[Answer any](ctx context.Context, x *Index, method, path string, body an
 		switch failure.Error.AsOf = failure.AsOf; failure.Error.Reason {
 		case api.IndexWrongChain:
 			return answer, fmt.Errorf("%w: %w", ErrWrongChain, failure.Error)
+		case api.IndexEnded:
+			return answer, fmt.Errorf("%w: %w", ErrEnded, failure.Error)
+		case api.IndexLost:
+			return answer, fmt.Errorf("%w: %w", ErrLost, failure.Error)
 		case api.IndexConflict:
 			return answer, fmt.Errorf("%w: %w", ErrConflict, failure.Error)
 		}

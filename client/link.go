@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -28,18 +27,28 @@ type link struct {
 }
 
 // identify derives the chain id from the node's genesis, so the id vouches for the validators' keys.
-func (l *link) identify(ctx context.Context, want chain.Hash) (err error) {
+func (l *link) identify(ctx context.Context) error {
 	var described api.Network
-	if err := l.Call(ctx, api.MethodNetwork, nil, &described); err != nil {
-		return err
+	err := l.Call(ctx, api.MethodNetwork, nil, &described)
+	if hasCode(err, api.CodeSuccessor) {
+		err = l.waitOutRate(ctx, func() error { return l.Call(ctx, api.MethodNetwork, api.NetworkParams{Successor: true}, &described) })
 	}
-	if l.network, err = chain.NewNetwork(described.Genesis); err != nil {
-		return err
+	if err == nil {
+		l.network, err = chain.NewNetwork(described.Genesis)
 	}
-	if want != (chain.Hash{}) && l.network.ID != want {
-		return fmt.Errorf("%w: it serves %s, not %s", ErrWrongChain, l.network.ID, want)
-	}
-	return nil
+	return err
+}
+
+// subscribe sends the events to a channel until the context ends.
+func (l *link) subscribe(ctx context.Context, params api.SubscribeParams, patience time.Duration, events chan<- api.Event) (api.Subscription, error) {
+	opening, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return l.Subscribe(opening, params, func(event api.Event) {
+		select {
+		case events <- event:
+		case <-ctx.Done():
+		}
+	})
 }
 
 // firstStatus asks a node that serves the right chain for its status, and sets the clock by that.

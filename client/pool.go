@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,9 +25,10 @@ type pool struct {
 	// clock is set by every status from a current node.
 	clock *chainClock
 	// open ends with shut. What callers share, such as a dial, runs under it, so that no caller can cut it short.
-	open  context.Context
-	close context.CancelFunc
-	dials []singleFlight // by URL
+	open            context.Context
+	close           context.CancelFunc
+	dials           []singleFlight // by URL
+	askingSuccessor singleFlight
 
 	mu    sync.Mutex
 	links []*link // by URL; nil until used
@@ -37,7 +39,7 @@ func newPool(ctx context.Context, config Config, clock *chainClock) (*pool, erro
 	if len(config.URLs) == 0 {
 		return nil, errors.New("a client needs the URL of at least one node")
 	}
-	for _, url := range config.URLs {
+	for _, url := range slices.Concat(config.URLs, config.ParentURLs) {
 		if err := checkURL(url); err != nil {
 			return nil, err
 		}
@@ -45,7 +47,7 @@ func newPool(ctx context.Context, config Config, clock *chainClock) (*pool, erro
 	config.Patience = cmp.Or(config.Patience, retry.DefaultPatience)
 	p := &pool{config: config, known: new(verifier), clock: clock, links: make([]*link, len(config.URLs)), dials: make([]singleFlight, len(config.URLs))}
 	l, err := p.dialFirst(ctx)
-	if errors.Is(err, ErrWrongChain) {
+	if errors.Is(err, ErrWrongChain) || errors.Is(err, ErrEnded) || errors.Is(err, ErrOutdated) {
 		return nil, err
 	} else if err != nil {
 		return nil, unreachableError{err}
@@ -85,7 +87,7 @@ func (p *pool) dialFirst(ctx context.Context) (*link, error) {
 		} else {
 			failures = append(failures, err)
 		}
-		p.known.latest.Store(nil) // the next node may serve another chain
+		p.known.reset() // the next node may serve another chain
 	}
 	return nil, errors.Join(failures...)
 }
@@ -121,7 +123,9 @@ func (p *pool) setUp(ctx context.Context, node int, l *link, hurried bool) (_ *l
 			return nil, err
 		}
 		l = &link{Conn: conn, node: node, askingEpochs: make(chan struct{}, 1)}
-		err = l.identify(ctx, p.config.ChainID)
+		if err = l.identify(ctx); err == nil {
+			err = p.checkChain(l.network)
+		}
 	}
 	if err == nil && hurried {
 		if err = l.firstStatus(ctx, p.clock); isRateLimited(err) {
@@ -131,8 +135,11 @@ func (p *pool) setUp(ctx context.Context, node int, l *link, hurried bool) (_ *l
 		err = l.waitOutRate(ctx, func() error { return l.firstStatus(ctx, p.clock) })
 	}
 	if err == nil {
-		p.known.latest.CompareAndSwap(nil, l.network)
+		p.known.begin(l.network)
 		err = p.reachEpoch(ctx, l, l.status.Epoch)
+	}
+	if err == nil {
+		err = p.hearEnd(ctx, l, &l.status)
 	}
 	if err != nil {
 		l.Close()
@@ -183,11 +190,17 @@ func (p *pool) checked(ctx context.Context, l *link, result any, ask func() erro
 	if err := ask(); err != nil {
 		return err
 	}
-	if status, ok := result.(*api.Status); ok {
-		l.noteStatus(status)
-	}
 	if err := p.reachEpoch(ctx, l, epochOf(result)); err != nil {
 		return err
+	}
+	if status, ok := result.(*api.Status); ok {
+		l.noteStatus(status)
+		if err := p.hearEnd(ctx, l, status); err != nil {
+			return err
+		}
+		if end := p.known.ended(); end != nil { // The node may run on unaware.
+			status.Ended, status.Successor, status.AsOf.Stale = true, end.Successor, true
+		}
 	}
 	if err := p.markLeftBehind(ctx, l, result); err != nil {
 		return err

@@ -56,6 +56,8 @@ func (c *Client) Prepare(order Order) (Purchase, error) {
 type Receipt struct {
 	api.Receipt
 	Level chain.Level `json:"level"`
+	// ChainID is set only if the purchase is of an ended chain, which the present one has kept.
+	ChainID chain.Hash `json:"chain_id,omitzero"`
 	// Proof has been checked, and anyone with the validators' keys can check it again.
 	Proof *chain.ReceiptProof `json:"proof,omitempty"`
 }

@@ -60,6 +60,7 @@ func (c *Client) CallNode(ctx context.Context, node int, held time.Duration, met
 // Block returns a block, or as much of it as has been streamed. Unless it is asked
 // for by its number and is final, it is a stale node's only if no current one is in reach.
 // It is never one that a restart has undone, as far as the client knows of restarts.
+// An ended chain gives blocks only by their numbers, and only [Parent.Keeps] tells whether one still counts.
 func (c *Client) Block(ctx context.Context, params api.BlockParams) (block api.Block, err error) {
 	err = c.nodes.readFurthest(ctx, func(l *link) (api.AsOf, error) {
 		block = api.Block{}
@@ -68,6 +69,9 @@ func (c *Client) Block(ctx context.Context, params api.BlockParams) (block api.B
 		}
 		return block.AsOf, nil
 	})
+	if end := c.known.ended(); end != nil && (params.Number == 0 || end.Successor != (chain.Hash{}) && params.Number > end.Base.Block) {
+		return api.Block{}, end
+	}
 	return block, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/api"
@@ -117,6 +118,9 @@ func (r *refunder) awaitOriginal(ctx context.Context) error {
 			r.original = found.Payment.Receipt.Receipt
 			return r.checkOriginal(found.Payment.IsRefund)
 		}
+		if errors.Is(err, ErrLost) {
+			return fmt.Errorf("%w: it is %s", ErrNotRefundable, ErrLost.Error())
+		}
 		// Only the answer itself says how far it holds: the status may be another index's, behind the same proxy.
 		asOf := notFound(err)
 		if asOf == nil {
@@ -157,7 +161,7 @@ func (r *refunder) checkOriginal(isRefund bool) error {
 	case o.Payer == chain.Address{}:
 		return fmt.Errorf("%w: it issued new money, and has no payer", ErrNotRefundable)
 	// A transfer's id does not cover its payer, so only a purchase can be checked against its id.
-	case o.ID != r.refund.Payment || o.ID.Expiry() != chain.Never && !o.Consistent(r.client.Network().ID):
+	case o.ID != r.refund.Payment || o.ID.Expiry() != chain.Never && !r.isConsistent(o):
 		return fmt.Errorf("%w: the index gave terms that do not belong to the payment's id", chain.ErrProof)
 	case o.Outcome != chain.Paid:
 		return fmt.Errorf("%w: it was %v", ErrNotRefundable, o.Outcome)
@@ -167,6 +171,11 @@ func (r *refunder) checkOriginal(isRefund bool) error {
 		return fmt.Errorf("%w: the key is not that of its payee, %s", ErrNotRefundable, o.Payee)
 	}
 	return nil
+}
+
+// isConsistent reports whether a receipt's id is that of its terms, in this chain or one that it goes on from.
+func (r *refunder) isConsistent(receipt *chain.Receipt) bool {
+	return slices.ContainsFunc(lineage(r.client.Network()), func(n *chain.Network) bool { return receipt.Consistent(n.ID) })
 }
 
 func (r *refunder) pause(ctx context.Context) error {
@@ -219,7 +228,7 @@ func (r *refunder) settledRefunds(ctx context.Context) (settled refunds, finalTi
 		}
 		for _, refund := range page.Payments {
 			if refund.Reverses(&r.original) {
-				settled[refund.ID] = Receipt{Receipt: refund.Receipt, Level: refund.Level}
+				settled[refund.ID] = Receipt{Receipt: refund.Receipt, Level: refund.Level, ChainID: refund.ChainID}
 			}
 		}
 		// The oldest come first, so the last page is the one that says how far the list is complete.
@@ -233,9 +242,7 @@ func (r *refunder) repeat(ctx context.Context, earlier Receipt, left chain.Amoun
 	if r.refund.All && left > 0 || !r.refund.All && r.refund.Amount != earlier.Amount {
 		return Receipt{}, fmt.Errorf("%w: %q gave back %v", ErrReferenceUsed, earlier.Reference, earlier.Amount)
 	}
-	confirming := &pursuit{tour: r.client.nodes.tour(), id: earlier.ID}
-	confirming.OnPruned = retry.AskThoseInReach
-	proven, err := confirming.reach(ctx, r.level)
+	proven, err := r.confirm(ctx, &earlier)
 	switch refusal, ok := errors.AsType[*api.Error](err); {
 	case ok && refusal.Code == api.CodePruned && earlier.Level >= r.level:
 		return earlier, nil
@@ -243,6 +250,15 @@ func (r *refunder) repeat(ctx context.Context, earlier Receipt, left chain.Amoun
 		return Receipt{}, fmt.Errorf("%w: the index lists the refund %s otherwise than the chain does", chain.ErrProof, earlier.ID)
 	}
 	return proven, err
+}
+
+func (r *refunder) confirm(ctx context.Context, earlier *Receipt) (Receipt, error) {
+	if parent := r.client.parents.of(earlier.ChainID); parent != nil {
+		return parent.Receipt(ctx, earlier.ID)
+	}
+	confirming := &pursuit{tour: r.client.nodes.tour(), id: earlier.ID}
+	confirming.OnPruned = retry.AskThoseInReach
+	return confirming.reach(ctx, r.level)
 }
 
 func (r *refunder) amount(settled refunds) (chain.Amount, error) {

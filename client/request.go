@@ -57,6 +57,10 @@ const clockTolerance = 10 * time.Second
 // payer always give the same purchase, so paying a request twice charges once. That also holds
 // after the request has expired: [Client.Pay] then returns the earlier receipt, or ErrExpired.
 func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer chain.Address) (Purchase, error) {
+	purchase := Purchase{ChainID: request.ChainID, Purchase: request.Purchase(payer)}
+	if c.parents.of(request.ChainID) != nil {
+		return purchase, nil
+	}
 	if err := c.checkRequest(request); err != nil {
 		return Purchase{}, err
 	}
@@ -68,7 +72,7 @@ func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer c
 	if left := request.Expiry.Time().Sub(now); left > chain.MaxLifetime+clockTolerance {
 		return Purchase{}, fmt.Errorf("the request expires in %v, but can only be paid in its last %v", left.Round(time.Second), chain.MaxLifetime)
 	}
-	return Purchase{ChainID: request.ChainID, Purchase: request.Purchase(payer)}, nil
+	return purchase, nil
 }
 
 func (c *Client) checkRequest(request chain.Request) error {
@@ -99,6 +103,9 @@ var ErrRequestExpired = errors.New("the request expired unpaid")
 // It is for a till whose customer is waiting: the node reads the shop's payments from a minute before the request's expiry.
 // To ask without waiting, for many orders, or after the nodes have pruned that minute, use [Index.RequestStatus].
 func (c *Client) AwaitRequest(ctx context.Context, request chain.Request, level chain.Level) (Receipt, error) {
+	if parent := c.parents.of(request.ChainID); parent != nil {
+		return parent.paymentOf(ctx, request)
+	}
 	if err := cmp.Or(c.checkRequest(request), checkLevel(level)); err != nil {
 		return Receipt{}, err
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -16,6 +17,8 @@ type tour struct {
 	nodes *pool
 	// last is the latest failure.
 	last error
+	// afterEnd says that the operation is of use even if the chain has ended.
+	afterEnd bool
 }
 
 func (p *pool) tour() tour { return tour{nodes: p, Course: p.advisor.Begin()} }
@@ -25,6 +28,12 @@ func (p *pool) tour() tour { return tour{nodes: p, Course: p.advisor.Begin()} }
 func (t *tour) recover(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
 		return errors.Join(ctx.Err(), t.last)
+	}
+	err = t.nodes.doubtEnd(ctx, t.Node, err)
+	if !t.afterEnd {
+		if stop := t.nodes.stopped(ctx); stop != nil {
+			return stop
+		}
 	}
 	t.last = err
 	refusal, _ := errors.AsType[*api.Error](err)
@@ -57,15 +66,22 @@ func (t *tour) findRoom(ctx context.Context, err noRoomError) error {
 
 // read runs a query until a node answers it, or all have failed three times.
 func (p *pool) read(ctx context.Context, query func(*link) error) error {
-	return p.readFurthest(ctx, func(l *link) (api.AsOf, error) { return api.AsOf{}, query(l) })
+	t := p.tour()
+	return t.read(ctx, func(l *link) (api.AsOf, error) { return api.AsOf{}, cmp.Or(query(l), p.known.stopped()) })
 }
 
-// readFurthest is read for a query that a stale node can answer too. If no
+// readFurthest is read for a query that a stale node, or one of an ended chain, can answer too. If no
 // current node is in reach, the last answer is from the one that has got furthest.
 func (p *pool) readFurthest(ctx context.Context, query func(*link) (api.AsOf, error)) error {
-	for t, poll := p.tour(), retry.NewPoll(len(p.links)); ; {
+	t := p.tour()
+	t.afterEnd = true
+	return t.read(ctx, query)
+}
+
+func (t *tour) read(ctx context.Context, query func(*link) (api.AsOf, error)) error {
+	for poll := retry.NewPoll(len(t.nodes.links)); ; {
 		var asOf api.AsOf
-		l, err := p.link(ctx, t.Node)
+		l, err := t.nodes.link(ctx, t.Node)
 		if err == nil {
 			asOf, err = query(l)
 		}

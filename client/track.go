@@ -25,6 +25,11 @@ type Progress struct {
 // paid. Track goes on paying, so what follows is a new receipt at any level, or an error.
 func (c *Client) Track(ctx context.Context, key Signer, purchase Purchase) iter.Seq2[Progress, error] {
 	return func(yield func(Progress, error) bool) {
+		if parent := c.parents.of(purchase.ChainID); parent != nil {
+			receipt, err := parent.receiptOf(ctx, purchase)
+			yield(Progress{Receipt: receipt}, err)
+			return
+		}
 		p := c.paying(key, purchase)
 		for level := chain.Provisional; level <= chain.Final; {
 			receipt, err := p.reach(ctx, level)
@@ -46,9 +51,9 @@ func (c *Client) Track(ctx context.Context, key Signer, purchase Purchase) iter.
 	}
 }
 
-// ErrInDoubt means that the receipt which Track has yielded may or may not stand, even if it was locked. Show
-// the purchase as neither paid nor unpaid, and pay that same purchase again to find out.
-var ErrInDoubt = errors.New("the chain has been restarted, and no node shows whether that kept the receipt")
+// ErrInDoubt matches every [EndedError]. A receipt that Track has yielded may or may not stand, even if it was locked.
+// Show the purchase as neither paid nor unpaid, and pay that same purchase again in the successor to find out.
+var ErrInDoubt = errors.New("the receipt may or may not stand")
 
 var errRevoked = errors.New("the receipt on show was revoked")
 

@@ -16,8 +16,14 @@ import (
 type verifier struct {
 	// latest has every epoch so far. It is nil until a node has answered.
 	latest atomic.Pointer[chain.Network]
+	// end and outdated say why the client cannot go on, once that is proven.
+	end      atomic.Pointer[EndedError]
+	outdated atomic.Pointer[error]
 
+	// mu is held to change any of those.
 	mu sync.Mutex
+	// offered is a successor that one node served before any had served its parent.
+	offered *chain.Network
 	// lock is the latest that has been verified.
 	lock chain.Ballot
 	// seen holds the latest seq that the client has reported at each level, and seenIn the latest epoch that it then knew of.
@@ -51,21 +57,101 @@ func (v *verifier) forgetUndone() {
 	v.seenIn = known.Epoch
 }
 
+// begin takes the genesis of the first node that answers.
+func (v *verifier) begin(network *chain.Network) {
+	v.mu.Lock()
+	first, offered := v.latest.CompareAndSwap(nil, network), v.offered
+	v.mu.Unlock()
+	if first && offered != nil {
+		_ = v.takeSuccessor(offered) // It may be another chain's.
+	}
+}
+
+// reset forgets a node that failed before the client had settled on its chain.
+func (v *verifier) reset() {
+	v.latest.Store(nil)
+	v.end.Store(nil)
+	v.outdated.Store(nil)
+}
+
 // learn verifies the proofs in an answer, and follows them.
 func (v *verifier) learn(answer *api.Epochs) error {
-	for {
-		known := v.latest.Load()
-		next, err := known.FollowFrom(v.latestLock(), answer.Proofs...)
-		if err != nil {
-			return fmt.Errorf("%w: %w", chain.ErrProof, err)
-		}
-		if next != known && !next.HasBegun(answer.Beginning) {
-			return fmt.Errorf("%w: nothing shows that the restart in epoch %d has begun", chain.ErrProof, next.Epoch)
-		}
-		if v.latest.CompareAndSwap(known, next) {
-			return nil
-		}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	known := v.network()
+	next, err := known.FollowFrom(v.lock, answer.Proofs...)
+	if err != nil {
+		return fmt.Errorf("%w: %w", chain.ErrProof, err)
 	}
+	if next != known && !next.HasBegun(answer.Beginning) {
+		return fmt.Errorf("%w: nothing shows that the restart in epoch %d has begun", chain.ErrProof, next.Epoch)
+	}
+	if next.Protocol > chain.LatestProtocol {
+		err := fmt.Errorf("%w: the chain runs version %d of the protocol, and it implements only %d", ErrOutdated, next.Protocol, chain.LatestProtocol)
+		v.outdated.Store(&err)
+		return err
+	}
+	if end := v.ended(); end != nil && next != known && next.VerifyEnd(end.Proof, nil) != nil { // Its signers had been replaced.
+		next = next.SucceededBy(nil)
+		v.end.Store(nil)
+	}
+	v.latest.Store(next)
+	return nil
+}
+
+func (v *verifier) ended() *EndedError { return v.end.Load() }
+
+// stopped returns an *EndedError, ErrOutdated or nil.
+func (v *verifier) stopped() error {
+	if end := v.ended(); end != nil {
+		return end
+	}
+	if err := v.outdated.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (v *verifier) takeEnd(proof *chain.EndProof) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err := v.network().VerifyEnd(proof, nil); err != nil {
+		return err
+	}
+	v.end.CompareAndSwap(nil, &EndedError{ChainID: v.network().ID, Proof: proof})
+	return nil
+}
+
+// takeSuccessor verifies that a chain goes on from this one, at once or through others.
+func (v *verifier) takeSuccessor(descendant *chain.Network) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	known := v.network()
+	child := childOf(known.ID, descendant)
+	if child == nil {
+		return fmt.Errorf("%w: %v does not go on from %v", ErrWrongChain, descendant.ID, known.ID)
+	}
+	if err := known.VerifySuccessor(child, nil); err != nil {
+		return err
+	}
+	if known.Successor != nil && known.Successor.ID != child.ID {
+		return fmt.Errorf("the operators have signed two successors, %v and %v", known.Successor.ID, child.ID)
+	}
+	v.latest.Store(known.SucceededBy(child))
+	v.end.Store(succeededBy(child))
+	return nil
+}
+
+// offerSuccessor is takeSuccessor, but waits for begin if need be.
+func (v *verifier) offerSuccessor(successor *chain.Network) error {
+	v.mu.Lock()
+	begun := v.network() != nil
+	v.offered = successor
+	v.mu.Unlock()
+	if !begun {
+		return nil
+	}
+	return v.takeSuccessor(successor)
 }
 
 // noteLock takes an anchor that has been verified. No ordinary restart can then take the client back before it.
@@ -87,12 +173,6 @@ func (v *verifier) takeLock(latest *api.Block) {
 	if _, err := latest.Anchor.Verify(v.network()); err == nil {
 		v.noteLock(latest.Anchor)
 	}
-}
-
-func (v *verifier) latestLock() chain.Ballot {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.lock
 }
 
 // laneFrom returns the lane that lies so many validators after one, which may have been removed.

@@ -1,0 +1,309 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// A Parent reads an ended chain as far as its successor has kept it, at the nodes of [Config.ParentURLs].
+// All that it returns is final. It is safe for concurrent use, and is closed with its client.
+type Parent struct {
+	// ChainID is the ended chain's, and Base is the last of its partial blocks that is kept.
+	ChainID chain.Hash
+	Base    chain.Header
+
+	successor *chain.Network
+	config    Config
+	open      context.Context
+	dialing   singleFlight
+
+	mu    sync.Mutex
+	nodes *pool // nil until one has answered
+}
+
+// Parents returns the ended chains that this one goes on from, the latest first. Most chains have none.
+func (c *Client) Parents() []*Parent { return c.parents }
+
+func parentsOf(nodes *pool) (parents []*Parent) {
+	for _, network := range lineage(nodes.known.network()) {
+		if ended := network.Parent; ended != nil {
+			config := nodes.config
+			config.URLs, config.ChainID = config.ParentURLs, ended.Chain
+			parents = append(parents, &Parent{ChainID: ended.Chain, Base: ended.Base, successor: network, config: config, open: nodes.open})
+		}
+	}
+	return parents
+}
+
+type parents []*Parent
+
+// of returns nil unless the id is a parent's.
+func (all parents) of(id chain.Hash) *Parent {
+	for _, parent := range all {
+		if parent.ChainID == id {
+			return parent
+		}
+	}
+	return nil
+}
+
+// find returns the receipt that any of them has kept, or ErrLost. An id does not say which chain it is of.
+func (all parents) find(ctx context.Context, id chain.ID) (Receipt, error) {
+	for _, parent := range all {
+		if receipt, err := parent.Receipt(ctx, id); !errors.Is(err, ErrLost) {
+			return receipt, err
+		}
+	}
+	return Receipt{}, ErrLost
+}
+
+// Network returns what it takes to verify the proofs of the ended chain. The losing side of a fork has true proofs too: see [Parent.Keeps].
+func (p *Parent) Network(ctx context.Context) (network *chain.Network, err error) {
+	err = p.eachNode(ctx, func(nodes *pool, _ *link) error {
+		network = nodes.known.network()
+		return nil
+	})
+	return network, err
+}
+
+// Receipt returns the proven receipt of one of the ended chain's purchases. The error is [ErrLost], a *DeclinedError or an *UndecidedError.
+// That a purchase is lost has no proof, so it takes the word of two nodes, unless only one answers.
+func (p *Parent) Receipt(ctx context.Context, id chain.ID) (receipt Receipt, err error) {
+	if !p.mayHave(id.Expiry()) {
+		return Receipt{}, ErrLost
+	}
+	denials, doubtful := 0, false
+	err = p.eachNode(ctx, func(nodes *pool, l *link) (err error) {
+		var answer api.Payment
+		if err := nodes.followUp(ctx, l, briefly, api.MethodPayment, api.PaymentParams{ID: id, Proof: true, AfterEnd: true}, &answer); err != nil {
+			return err
+		}
+		if answer.ID == id && answer.State == api.StateExpired {
+			if denials++; denials < 2 || doubtful {
+				return errSuspected
+			}
+			return nil
+		}
+		shown, err := nodes.known.checkReceipt(id, &answer)
+		if err != nil {
+			return err
+		}
+		kept, err := p.Keeps(ctx, shown.Proof.Headers[0].Position())
+		if doubtful = doubtful || err != nil; !kept {
+			return errors.Join(errors.New("its receipt is not shown to be kept"), err)
+		}
+		receipt = shown
+		receipt.Level, receipt.ChainID = chain.Final, p.ChainID
+		return nil
+	})
+	switch {
+	case receipt.Outcome == chain.Declined:
+		return Receipt{}, &DeclinedError{Receipt: receipt}
+	case receipt.Level != 0:
+		return receipt, nil
+	case denials > 0 && !doubtful && ctx.Err() == nil:
+		return Receipt{}, ErrLost
+	}
+	return Receipt{}, &UndecidedError{ID: id, Cause: err}
+}
+
+// mayHave reports whether a purchase could execute by the time of the base.
+func (p *Parent) mayHave(expiry chain.Expiry) bool {
+	return expiry == chain.Never || expiry.FirstSlot() <= p.Base.Slot
+}
+
+// receiptOf is Receipt for a payer, who knows the terms.
+func (p *Parent) receiptOf(ctx context.Context, purchase Purchase) (Receipt, error) {
+	receipt, err := p.Receipt(ctx, purchase.ID())
+	if err == nil && receipt.Purchase != purchase.Purchase {
+		return Receipt{}, &SupersededError{By: receipt}
+	}
+	return receipt, err
+}
+
+var errRequestLost = fmt.Errorf("%w, or its payment is %w", ErrRequestExpired, ErrLost)
+
+// paymentOf returns the first payment of a request that is kept.
+func (p *Parent) paymentOf(ctx context.Context, request chain.Request) (Receipt, error) {
+	if !p.mayHave(request.Expiry) {
+		return Receipt{}, errRequestLost
+	}
+	params := api.SubscribeParams{Accounts: []chain.Address{request.Payee}, Signed: true}
+	// A slot has at most one block, so going back so many blocks goes back at least so many slots.
+	first := api.BlockParams{Number: p.Base.Block - min(uint64(p.Base.Slot-request.Expiry.FirstSlot()), p.Base.Block-1)}
+	if err := p.eachNode(ctx, func(nodes *pool, l *link) (err error) {
+		var block api.Block
+		err = nodes.followUp(ctx, l, briefly, api.MethodBlock, first, &block)
+		params.FromSeq, err = firstSeq(&block, err)
+		return err
+	}); err != nil {
+		return Receipt{}, err
+	}
+	for event, err := range p.Follow(ctx, params) {
+		if err != nil {
+			return Receipt{}, err
+		}
+		for i := range event.Receipts {
+			if request.PaidBy(&event.Receipts[i].Receipt) {
+				return p.Receipt(ctx, event.Receipts[i].ID)
+			}
+		}
+		if event.Header != nil && event.Header.Slot > request.Expiry.LastSlot() {
+			break
+		}
+	}
+	return Receipt{}, errRequestLost
+}
+
+// Keeps reports whether a partial block of the ended chain is the base or leads to it. Either answer is proven.
+func (p *Parent) Keeps(ctx context.Context, partial chain.Position) (kept bool, err error) {
+	if partial.Seq >= p.Base.Seq {
+		return partial.Hash == p.Base.Hash, nil
+	}
+	question := api.EpochsParams{After: chain.MaxEpoch, Protocol: chain.LatestProtocol, Kept: partial.Seq, KeptIn: p.Base.Seq}
+	err = p.eachNode(ctx, func(nodes *pool, l *link) error {
+		var answer api.Epochs
+		if err := nodes.followUp(ctx, l, briefly, api.MethodEpochs, question, &answer); err != nil {
+			return err
+		}
+		if answer.Kept == nil || answer.Kept.Seq != partial.Seq || !p.successor.Parent.Keeps(answer.Kept) {
+			return fmt.Errorf("%w: it has no path from partial block %d to the base", chain.ErrProof, partial.Seq)
+		}
+		kept = answer.Kept.Hash == partial.Hash
+		return nil
+	})
+	return kept, err
+}
+
+// Follow yields the events of the type partial from params.FromSeq up to the base, and ends there, or with an error if no node has them.
+// With it a subscriber reads what it has missed, before it follows the successor from seq 1. Like all events, they are a node's word.
+func (p *Parent) Follow(ctx context.Context, params api.SubscribeParams) iter.Seq2[api.Event, error] {
+	return func(yield func(api.Event, error) bool) {
+		rest := params
+		rest.AfterEnd, rest.Quiet = true, false
+		var err error
+		if rest.FromSeq == 0 || rest.Cursor != "" {
+			err = errors.New("following an ended chain takes a FromSeq, and no Cursor")
+		} else if rest.FromSeq <= p.Base.Seq {
+			err = p.eachNode(ctx, func(nodes *pool, l *link) error { return p.followAt(ctx, nodes, l.node, &rest, yield) })
+		}
+		if err != nil {
+			yield(api.Event{}, err)
+		}
+	}
+}
+
+// followAt reads one node's events on a connection of its own, and advances rest.FromSeq.
+func (p *Parent) followAt(ctx context.Context, nodes *pool, node int, rest *api.SubscribeParams, yield func(api.Event, error) bool) error {
+	l, err := nodes.dial(ctx, node)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	events := make(chan api.Event, 16)
+	err = l.waitOutRate(ctx, func() error {
+		_, err := l.subscribe(ctx, *rest, nodes.config.Patience, events)
+		return err
+	})
+	for err == nil {
+		select {
+		case event := <-events:
+			switch at := event.Position; {
+			case event.Type == api.EventReset || event.Type == api.EventEnded || event.Type == api.EventRevoked:
+				return fmt.Errorf("it does not give partial block %d", rest.FromSeq)
+			case event.Type != api.EventPartial:
+			case at.Seq != rest.FromSeq || at.Seq == p.Base.Seq && at.Hash != p.Base.Hash:
+				return fmt.Errorf("it broke the sequence at partial block %d", rest.FromSeq)
+			default:
+				if rest.FromSeq++; !yield(event, nil) || at.Seq == p.Base.Seq {
+					return nil
+				}
+			}
+		case <-time.After(briefly + nodes.config.Patience):
+			if time.Since(l.socket.Arriving()) > nodes.config.Patience {
+				err = errSilent
+			}
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+// eachNode runs a query at one node after another until it succeeds. Otherwise the error has [api.CodePruned]:
+// as with any history that the nodes in reach lack, an index may know.
+func (p *Parent) eachNode(ctx context.Context, query func(*pool, *link) error) error {
+	failures := []error{api.Errorf(api.CodePruned, "that is a matter of the ended chain %v, and none of its nodes has answered", p.ChainID)}
+	nodes, err := p.connect(ctx)
+	if err != nil {
+		return errors.Join(append(failures, err)...)
+	}
+	for node := range nodes.links {
+		l, err := nodes.link(ctx, node)
+		if err == nil {
+			err = p.introduce(ctx, nodes, l)
+		}
+		if err == nil {
+			err = query(nodes, l)
+		}
+		if err == nil {
+			return nil
+		}
+		failures = append(failures, fmt.Errorf("%s: %s", nodes.name(node), err.Error()))
+	}
+	return errors.Join(append(failures, ctx.Err())...)
+}
+
+func (p *Parent) connect(ctx context.Context) (*pool, error) {
+	if len(p.config.URLs) == 0 {
+		return nil, errors.New("no parent's node is named")
+	}
+	err := p.dialing.join(p.open, func(ctx context.Context) error {
+		if p.connected() != nil {
+			return nil
+		}
+		nodes, err := newPool(ctx, p.config, newChainClock(readDeviceClocks))
+		if err != nil {
+			return errors.New(err.Error()) // It must not look as if the successor had ended.
+		}
+		context.AfterFunc(ctx, nodes.shut)
+		if err := nodes.known.takeSuccessor(p.successor); err != nil {
+			nodes.shut()
+			return err
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.nodes = nodes
+		return nil
+	}).wait(ctx)
+	return p.connected(), err
+}
+
+func (p *Parent) connected() *pool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.nodes
+}
+
+// introduce gives the successor's genesis to a node that did not know it, and so could not tell what is kept.
+func (p *Parent) introduce(ctx context.Context, nodes *pool, l *link) error {
+	if l.status.Successor == p.successor.ID {
+		return nil
+	}
+	genesis, err := json.Marshal(&p.successor.Genesis)
+	if err != nil {
+		return err
+	}
+	return nodes.followUp(ctx, l, briefly, api.MethodEnd, api.EndParams{Genesis: genesis}, new(api.Epochs))
+}
