@@ -105,8 +105,6 @@ type Backfill struct {
 	combed uint64
 	// unrepaired counts how often every source has failed on each damaged partial block.
 	unrepaired map[replica.Spoilt]int
-	// splits are the offers at which gaps have been split since the start.
-	splits []splitOffer
 	// backlogAt is when it last got old sub-blocks, or nil.
 	backlogAt atomic.Pointer[time.Time]
 	// swept is the tile at which rebuildAncestry goes on, and gained says that headers have come since it began its sweep.

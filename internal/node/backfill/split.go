@@ -69,14 +69,7 @@ type splitOffer struct {
 
 // maySplit reports whether a source has fewer splits than are left. So it cannot use them up, even while no other source is in reach.
 func (b *Backfill) maySplit(gap *replica.Gap, source string) bool {
-	b.splits = slices.DeleteFunc(b.splits, func(o splitOffer) bool { return !b.Replica.IsSplitAt(o.Slot) })
-	taken := 0
-	for _, o := range b.splits {
-		if o.source == source {
-			taken++
-		}
-	}
-	return taken < gap.SplitsLeft()
+	return b.Replica.SplitsBy(source) < gap.SplitsLeft()
 }
 
 // split cuts a gap where sources have blocks within it, and returns the lower parts, the newest first.
@@ -88,12 +81,15 @@ func (b *Backfill) split(ctx context.Context, gap *replica.Gap, pace *pacer) (pa
 			continue
 		}
 		mend, lower, err := gap.Split(offered.Header)
+		if err == nil {
+			err = b.Replica.NoteSplit(offered.Slot, offered.source)
+		}
 		if err != nil {
 			return nil, err
 		} else if !b.Host.Mend(mend) {
 			return nil, errOvertaken
 		}
-		parts, gap, b.splits = append(parts, lower), lower, append(b.splits, offered)
+		parts, gap = append(parts, lower), lower
 	}
 	return parts, nil
 }

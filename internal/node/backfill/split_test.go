@@ -3,6 +3,7 @@ package backfill
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -180,15 +181,15 @@ func TestAValidatorThatAwaitsHashesIsNoHolder(t *testing.T) {
 
 // fetchBesideASplitter runs the skipper for a while as an archive. One seed has everything, but gives only the headers
 // at which a gap can be split. The other has what a node holds, or is down if that is nil.
-func (w *world) fetchBesideASplitter(t *testing.T, node *chaintest.Node) {
+func (w *world) fetchBesideASplitter(t *testing.T, splitter string, node *chaintest.Node) {
 	t.Helper()
 	w.skipper.Store.Commit()
 	ctx, stop := context.WithTimeout(t.Context(), 20*time.Minute)
 	defer stop()
-	seeds := map[string]*chaintest.Node{"splitter": w.source, "honest": node}
+	seeds := map[string]*chaintest.Node{splitter: w.source, "honest": node}
 	b := New(Config{
 		Store: w.skipper.Store, Replica: w.skipper.Reader, Host: committingHost{spareHost{w.skipper}},
-		Seeds: []string{"http://splitter", "http://honest"}, Log: slog.New(slog.DiscardHandler),
+		Seeds: []string{"http://" + splitter, "http://honest"}, Log: slog.New(slog.DiscardHandler),
 	})
 	b.guests.archives.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
 		question, _ := io.ReadAll(r.Body)
@@ -203,18 +204,18 @@ func (w *world) fetchBesideASplitter(t *testing.T, node *chaintest.Node) {
 	b.fetch(ctx)
 }
 
-func TestASeedThatUsesUpTheSpansCannotKeepHistoryFromComing(t *testing.T) {
+func TestSeedsThatUseUpTheSpansCannotKeepHistoryFromComing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(0)
 		w.skip(t, 80)
-		for range 6 {
-			w.fetchBesideASplitter(t, nil)
+		for i := range 6 {
+			w.fetchBesideASplitter(t, fmt.Sprint("splitter", i), nil)
 		}
 		if lowest, highest := w.gap(t).SplitRange(); lowest <= highest {
 			t.Fatal("the spans are not used up")
 		}
 		w.compare(t, len(w.ids))
-		w.fetchBesideASplitter(t, w.source)
+		w.fetchBesideASplitter(t, "splitter", w.source)
 		if w.compare(t, 0); w.skipper.Missing() != 0 {
 			t.Errorf("%d blocks are missing", w.skipper.Missing())
 		}
@@ -230,9 +231,9 @@ func getsWhatLiesUnderAHole(t *testing.T, startsWithoutIt int) (got bool) {
 		succeed(t, w.skipper.RestoreFrom(w.source))
 		w.follow()
 		for range startsWithoutIt {
-			w.fetchBesideASplitter(t, nil)
+			w.fetchBesideASplitter(t, "splitter", nil)
 		}
-		w.fetchBesideASplitter(t, honest)
+		w.fetchBesideASplitter(t, "splitter", honest)
 		_, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader, verify.Range{Last: 10})
 		got = err == nil
 	})
@@ -251,8 +252,8 @@ func TestASeedCannotUseUpTheSpansWhileAnotherIsDown(t *testing.T) {
 	}
 }
 
-func TestKnownIssueASeedUsesUpTheSpansOverManyStartsWhileAnotherIsDown(t *testing.T) {
+func TestASeedCannotUseUpTheSpansOverManyStartsWhileAnotherIsDown(t *testing.T) {
 	if !getsWhatLiesUnderAHole(t, 6) {
-		t.Skip("expected to fail, and did: the blocks under the hole are missing")
+		t.Error("the blocks under the hole are missing")
 	}
 }

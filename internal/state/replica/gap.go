@@ -157,11 +157,6 @@ func (g *Gap) SplitRange() (lowest, highest uint64) {
 // SplitsLeft returns how many more splits the history has room for.
 func (g *Gap) SplitsLeft() int { return maxSpans/2 - len(g.replica.published.Load().history) }
 
-// IsSplitAt reports whether the history is still split after the block at this slot.
-func (r *Reader) IsSplitAt(slot chain.Slot) bool {
-	return slices.ContainsFunc(r.published.Load().history, func(s span) bool { return s.until == slot+1 })
-}
-
 // Top returns the header that the span over the gap follows.
 func (g *Gap) Top() (*chain.Header, error) { return g.replica.Header(g.above.after) }
 

@@ -21,6 +21,8 @@ const (
 	// archiveRow is there if an archive was the last to run on the folder. lostRow holds the Holes that were given up.
 	archiveRow
 	lostRow
+	// splitsRow says at whose offer each gap was split.
+	splitsRow
 )
 
 // A purpose is what the node that last ran on a folder meant to keep. Its numbers are in blocks, and 0 stands for all.
