@@ -101,8 +101,8 @@ func (b *Backfill) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case b.requests <- asked:
 		answer := <-asked.answer
 		if tiny && answer != nil { // It waits here, so that a hung disk holds up no other answer.
-			if answer = b.makeDurable(ctx, body, answer); answer == nil {
-				http.Error(w, "this node cannot write its history to its disk", http.StatusServiceUnavailable)
+			if answer = b.confirmHeld(ctx, body, answer); answer == nil {
+				http.Error(w, "this node cannot write its history to its disk, or read it back", http.StatusServiceUnavailable)
 				return
 			}
 		}

@@ -24,7 +24,7 @@ const kindWantHeld = 0xce
 const (
 	// archivedInterval is how often the archives are asked. Each time starts afresh, since one may have lost its disk.
 	archivedInterval = 2 * time.Second
-	// maxHeldQuestions bounds one such turn. It takes a question to get past each hole that both nodes have.
+	// maxHeldQuestions bounds one such turn. It takes a question to get past each hole that both nodes have, and each readBackSpan.
 	maxHeldQuestions = 32
 	// overdueBlocks is how many blocks may be kept beyond the retention before that is logged.
 	overdueBlocks = 120
@@ -45,7 +45,10 @@ func (w *wantHeld) Read(d *chain.Decoder) {
 }
 
 func (b *Backfill) answerHeld(w *wantHeld) []byte {
-	held := wantHeld{b.Replica.HeldFrom(w.Archived)}
+	return b.vouchFor(wantHeld{b.Replica.HeldFrom(w.Archived)})
+}
+
+func (b *Backfill) vouchFor(held wantHeld) []byte {
 	last, err := b.Replica.Header(held.Blocks - 1)
 	if err != nil || !b.Checked() { // Any row that it has not read may be damaged.
 		return nil
@@ -53,12 +56,11 @@ func (b *Backfill) answerHeld(w *wantHeld) []byte {
 	return append(held.encode(), last.Hash[:]...)
 }
 
-// makeDurable returns an answer of answerHeld once all that it vouches for is on the disk, or else nil. Whoever asked may delete the only other copy.
-func (b *Backfill) makeDurable(ctx context.Context, question, answer []byte) []byte {
+// confirmHeld cuts an answer of answerHeld down to what is synced and has been read back, or else returns nil. Whoever asked may delete the only other copy.
+func (b *Backfill) confirmHeld(ctx context.Context, question, answer []byte) []byte {
 	var asked, held wantHeld
 	asked.Read(chain.NewDecoder(question))
-	d := chain.NewDecoder(answer)
-	if held.Read(d); held == asked {
+	if held.Read(chain.NewDecoder(answer)); held == asked {
 		return answer
 	}
 	if !b.Store.AwaitCommit(ctx) {
@@ -68,7 +70,7 @@ func (b *Backfill) makeDurable(ctx context.Context, question, answer []byte) []b
 	if !b.syncs.await(ctx, b.Store) {
 		return nil
 	}
-	return append(held.encode(), d.Rest()...)
+	return b.vouchFor(wantHeld{b.readBack.confirm(ctx, asked.Archived, held.Archived)})
 }
 
 // sharedSyncs lets all who ask at about the same time share one sync, so that questions cannot keep the disk busy.
@@ -153,24 +155,35 @@ func (b *Backfill) awaitedByPeers() replica.Awaited {
 	return awaited
 }
 
-// askHowFar moves the seqs past what one archive holds. That is silent until it has synced, and no other can answer for it, so it gets all the time that a request may take.
+// askHowFar moves the seqs past what one archive holds, as far as pruning needs.
 func (b *Backfill) askHowFar(ctx context.Context, archives *seeds, url string, from replica.Archived) replica.Archived {
 	for range maxHeldQuestions {
-		answer, _ := postWith(ctx, archives.client, archives.credentials, url, (&wantHeld{from}).encode(), transferPatience)
-		var held wantHeld
-		var hash chain.Hash
-		d := chain.NewDecoder(answer)
-		held.Read(d)
-		d.Fill(hash[:])
-		if ours, known := b.Replica.FinalHash(held.Blocks - 1); d.Finish() != nil || !known || ours != hash {
-			break // It may be on another chain.
+		held := b.askHeld(ctx, archives, url, from)
+		// An answer's hash shows only that the blocks before held.Blocks are ours, and sub-blocks may be pruned far ahead of those.
+		ofBodies := held
+		if held.Blocks == from.Blocks+readBackSpan && held.Bodies > held.Blocks {
+			ofBodies = b.askHeld(ctx, archives, url, replica.Archived{Blocks: from.Bodies, Bodies: from.Bodies})
 		}
-		from = replica.Archived{Blocks: max(from.Blocks, held.Blocks), Bodies: max(from.Bodies, min(held.Bodies, held.Blocks))}
-		skipped := b.Replica.SkipUnheld(from)
-		if skipped == from {
+		moved := replica.Archived{Blocks: max(from.Blocks, held.Blocks), Bodies: max(from.Bodies, min(ofBodies.Bodies, ofBodies.Blocks))}
+		blocks, bodies := b.Replica.HoldsBack(moved)
+		needsMore := blocks && moved.Blocks == from.Blocks+readBackSpan || bodies && moved.Bodies == from.Bodies+readBackSpan
+		if from = b.Replica.SkipUnheld(moved); from == moved && !needsMore {
 			break
 		}
-		from = skipped
 	}
 	return from
+}
+
+// askHeld returns an archive's answer, or zeros. That is silent until it has synced, and no other can answer for it, so it gets all the time that a request may take.
+func (b *Backfill) askHeld(ctx context.Context, archives *seeds, url string, from replica.Archived) replica.Archived {
+	answer, _ := postWith(ctx, archives.client, archives.credentials, url, (&wantHeld{from}).encode(), transferPatience)
+	var held wantHeld
+	var hash chain.Hash
+	d := chain.NewDecoder(answer)
+	held.Read(d)
+	d.Fill(hash[:])
+	if ours, known := b.Replica.FinalHash(held.Blocks - 1); d.Finish() != nil || !known || ours != hash {
+		return replica.Archived{} // It may be on another chain.
+	}
+	return held.Archived
 }

@@ -118,6 +118,7 @@ type Backfill struct {
 	serving  atomic.Int32
 	turns    wait.Turns[asker]
 	syncs    sharedSyncs
+	readBack *readBack
 	// passing counts those that wait for the upstream.
 	passing atomic.Int32
 	// own and reports say what this validator and each other holds.
@@ -135,7 +136,7 @@ func New(config Config) *Backfill {
 		wants: make([]atomic.Pointer[want], chain.MaxValidators), wanted: make(chan struct{}, 1), requests: make(chan request),
 	}
 	b.rereadings.news, b.rereadings.due = make(chan struct{}, 1), make(chan struct{}, 1)
-	b.syncs.turn = make(chan struct{}, 1)
+	b.syncs.turn, b.readBack = make(chan struct{}, 1), newReadBack(config.Replica)
 	b.peers.asked.Store(rand.Uint32N(uint32(b.peers.count())))
 	b.guests.peers, b.guests.archives = b.peers, b.newSeeds()
 	if b.sources = &b.guests; config.Mesh == nil {

@@ -98,6 +98,13 @@ func (r *Reader) SetArchived(c ArchiveCheck) (overdue uint64) {
 	return final - min(final, bodies+r.options.bodiesKept())
 }
 
+// HoldsBack reports whether pruning may soon have to stop at each of the seqs.
+func (r *Reader) HoldsBack(a Archived) (blocks, bodies bool) {
+	firstBlock, firstBodies := r.firstUnarchived(ArchiveCheck{Archived: a})
+	soon := r.Tips().Final.Block + 2*expiringBlocks
+	return firstBlock < retainedFrom(r.options.Retain, soon), firstBodies < retainedFrom(r.options.bodiesKept(), soon)
+}
+
 // SetAwaited renews that part of the latest check.
 func (r *Reader) SetAwaited(a Awaited) {
 	for {
@@ -196,4 +203,21 @@ func (r *Reader) HeldFrom(a Archived) Archived {
 		return a
 	}
 	return Archived{unbrokenFrom(a.Blocks, false), a.Bodies + uint64(whole)}
+}
+
+// Reread reports whether a final partial block's rows, or else its sub-blocks, come back whole from the disk. Any that do not are listed as damaged.
+func (r *Reader) Reread(seq uint64, bodies bool) bool {
+	if bodies {
+		row, _ := r.store.Reread(store.Wholes, seq)
+		return row != nil
+	}
+	row, _ := r.store.Reread(store.Headers, seq)
+	if row == nil {
+		return false
+	}
+	_, err := r.store.Reread(store.Certificates, seq)
+	for key := runKey(seq, 0); row != nil && err == nil && key < runKey(seq+1, 0); key++ {
+		row, err = r.store.Reread(store.Receipts, key)
+	}
+	return err == nil
 }

@@ -166,7 +166,7 @@ func open(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, checks ...f
 		return nil, err
 	}
 	s := New(newWriteBehind(f))
-	s.lostEnd, s.database = lostEnd, f.database
+	s.lostEnd, s.database, s.volumes = lostEnd, f.database, f.mover
 	if err := errors.Join(s.claim(chainID), fsync.Folder(dir)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}

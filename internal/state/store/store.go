@@ -36,8 +36,9 @@ type Store struct {
 	engine  Engine
 	failure atomic.Pointer[error]
 	batch   []Change
-	// database is the part of the engine that a Scrub walks through. It is nil unless that is a data folder which is open for writing.
+	// database and volumes are the parts of the engine that Scrub and Reread use. They are nil unless that is a data folder which is open for writing.
 	database *database
+	volumes  *mover
 
 	timeSync func(time.Duration)
 	// format is the folder's when it was opened, or 0 if it was new.
