@@ -23,7 +23,7 @@ var saveLayout = flag.Bool("save-layout", false, "list the layout of the present
 // So each format has a list of its tables, its special rows and its decoders, which is taken from the source.
 //
 // If this fails, raise the store's formatVersion, and add its list with: go test -run TestTheLayout -save-layout
-// Edit the present list only after a renaming, or for a type that never reaches a disk.
+// Edit the present list only after a renaming, for a type that never reaches a disk, or for a new row that older builds never read and can do without.
 func TestTheLayoutChangesOnlyWithTheFormat(t *testing.T) {
 	const root = "../../../"
 	layout := []string{"tables: " + constantsFrom(root+"internal/state/store/engine.go", "identity"), "tables of the folder: " + constantsFrom(root+"internal/state/store/engine.go", "Purpose"),
