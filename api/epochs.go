@@ -44,14 +44,10 @@ type Epochs struct {
 	Beginning *chain.Certificate `json:"beginning,omitempty"`
 	// HeldBack lead from the genesis to a restart that has not begun, which Proofs then leave out. Only those who restart the chain need them.
 	HeldBack []*chain.EpochProof `json:"held_back,omitempty"`
-	// MayBegin says that the chain has not outrun that restart, as far as the node knows.
-	MayBegin bool `json:"may_begin,omitzero"`
 	// Kept leads to the Ancestors of that restart's base. It is left out if the node lacks the hashes, and no upstream supplies it.
 	Kept *chain.Ancestor `json:"kept,omitempty"`
 	// KeptLater says that Kept is left out only because the node has had no answer from its upstream.
 	KeptLater bool `json:"kept_later,omitzero"`
-	// Undone lead from the genesis to the epoch of the node's own chain, if a restart has undone that.
-	Undone []*chain.EpochProof `json:"undone,omitempty"`
 	// Lock and Succession are what the proof of a restart needs beside its act: the node's latest
 	// locked header with its certificate, if it has one, and the acts that have replaced operators.
 	Lock       *chain.Anchor `json:"lock,omitempty"`
@@ -125,8 +121,6 @@ type Withdrawn struct {
 type RestartParams struct {
 	// Proofs is an encoded [chain.PackedProofs]. Anyone may send it, and as JSON a short request could stand for a huge value.
 	Proofs chain.Bytes `json:"proofs"`
-	// Beginning is an encoded [chain.Certificate] of the restart's epoch. A read node needs it, and so does a node whose chain has gone on without the restart.
-	Beginning chain.Bytes `json:"beginning,omitempty"`
 }
 
 // A Restart says that the operators began an epoch without the chain's help. Whatever

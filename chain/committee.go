@@ -98,7 +98,7 @@ func (c *Committee) BegunBy() Hash {
 func (c *Committee) Restarted() bool { return c.Proof != nil && c.Proof.isRestart() }
 
 // Forced reports whether they did so by a restart that accepts a loss.
-func (c *Committee) Forced() bool { return c.Restarted() && c.Proof.Act.Change.(*Restart).AcceptLoss }
+func (c *Committee) Forced() bool { return c.Proof != nil && c.Proof.Forced() }
 
 // VoteScope returns what the epoch's votes name besides their ballot: see [Ballot.Digest].
 //
@@ -291,7 +291,7 @@ type SetValidators struct {
 	NewEpoch
 	// Follows is the [Committee.BegunBy] of the epoch that it ends. So it is valid on one branch only, and not on one that a restart has left.
 	Follows Hash
-	// Overrules, unless it is 0, is the operators' choice of this branch over any restart on another, into that epoch or an earlier one.
+	// Overrules, unless it is 0, was the operators' choice of this branch over a forced restart on another: see [Network.Overrules].
 	Overrules Epoch
 	// AllowHalt has a lane take the act whatever its [Readiness]. Execution ignores it.
 	AllowHalt bool
@@ -398,21 +398,23 @@ func (g *Governance) Ending(current Epoch) *SetValidators {
 	return nil
 }
 
-// Restart is the Change that begins an epoch without the chain's help: when a stolen key stalls it, it
-// has forked, or a majority is lost. It never enters a block, so its act's version and deadline mean nothing.
+// ErrForced refuses a new restart that accepts a loss.
+var ErrForced = errors.New("a restart can no longer be forced. To accept a loss, end the chain and begin a successor: see docs/recovery.md")
+
+// Restart is the Change that begins an epoch without the chain's help: when a stolen key stalls it, or it
+// waits for a validator that is gone. It never enters a block, so its act's version and deadline mean nothing.
 type Restart struct {
 	NewEpoch
 	// After is the last partial block that is kept. The edits apply to the committee of its epoch.
 	After Position
 	// Term is the latest term of the log that ends there. A validator whose own log is further, by [Ballot.Compare], does not consent.
 	Term Term
-	// Certified is the latest partial block up to After that is known to have a majority's votes. A majority may yet replace what follows it
-	// without any fork, so a chain that goes on from here has outrun the restart. The zero value stands for After.
+	// Certified is the latest partial block up to After that is known to have a majority's votes. The zero value stands for After.
 	Certified Ballot
 	// Submitter is the key without which the act cannot be used. It passes through many hands while it is signed, and has no deadline.
 	Submitter PublicKey
-	// AcceptLoss makes it a forced restart, which may undo final payments. Without it the restart is an ordinary one: it must keep
-	// a majority of that committee's keys, and their validators consent only if nothing beyond After can have been locked.
+	// AcceptLoss marks a forced restart, which may have undone final payments. Only past ones are verified: no validator consents to another.
+	// Any other restart must keep a majority of that committee's keys, whose validators consent only if nothing beyond After can have been locked.
 	AcceptLoss bool
 }
 
@@ -422,8 +424,12 @@ func (c *Restart) Keeps() Ballot { return Ballot{Term: c.Term, Seq: c.After.Seq,
 // Seats is like [NewEpoch.Seats], but an ordinary restart must keep a majority.
 func (c *Restart) Seats(previous *Committee) ([]Seat, error) {
 	seats, err := c.NewEpoch.Seats(previous)
-	if kept := previous.KeysKept(seats); err == nil && kept < previous.Quorum() && !c.AcceptLoss {
-		return nil, fmt.Errorf("it keeps the keys of only %d of %d validators, which is no majority, and does not say that it accepts a loss", kept, previous.Members())
+	switch kept := previous.KeysKept(seats); {
+	case err != nil:
+	case c.AcceptLoss && c.Protocol.Rules().OneHistory:
+		return nil, ErrForced
+	case kept < previous.Quorum() && !c.AcceptLoss:
+		return nil, fmt.Errorf("it keeps the keys of only %d of %d validators, which is no majority", kept, previous.Members())
 	}
 	return seats, err
 }

@@ -153,6 +153,9 @@ func (p *EpochProof) isRestart() bool {
 	return ok
 }
 
+// Forced reports whether the proof is that of a restart that accepts a loss.
+func (p *EpochProof) Forced() bool { return p.isRestart() && p.Act.Change.(*Restart).AcceptLoss }
+
 func (p *EpochProof) base() *Header { return &p.Headers[len(p.Headers)-1] }
 
 // Append appends the proof.
@@ -450,32 +453,24 @@ func (n *Network) EditsAfter(epoch Epoch) (edits []Edit) {
 }
 
 // Follow returns the network that the proofs lead to, or n itself if they do not lead beyond it. Their epochs must rise. They may
-// repeat epochs that n has. They may replace some only if they lead to a forced restart that is later than all of those.
+// repeat epochs that n has, and never replace one.
 func (n *Network) Follow(proofs ...*EpochProof) (*Network, error) {
 	return n.FollowFrom(Ballot{}, proofs...)
 }
 
 // FollowFrom is Follow for someone who has verified a lock.
 //
-// An ordinary restart claims that nothing was locked beyond its base. A later lock or epoch disproves that: its validators
-// had forgotten those, and have begun a fork. So only a forced restart makes anyone give up what they know.
+// A restart claims that nothing was locked beyond its base. A later lock disproves that: its validators have begun a fork.
+// A past forced restart made no such claim. Whoever follows it learns that their lock was left out.
 func (n *Network) FollowFrom(lock Ballot, proofs ...*EpochProof) (*Network, error) {
 	next, err := n.follow(proofs, nil)
-	if err != nil || next == n || next.forcedSince(n.Epoch) {
+	if err != nil || next == n {
 		return next, err
 	}
-	at := len(n.committees)
-	if len(next.committees) <= at || next.committees[at-1] != n.Committee {
-		return nil, fmt.Errorf("%w: the restart accepts no loss, but would undo our epoch %d", ErrEpochEnded, n.Epoch)
-	}
-	if c := next.committees[at]; c.Restarted() && lock.Term.Epoch() == n.Epoch && lock.Seq >= c.Base.Seq && lock.Hash != c.Base.Hash {
-		return nil, fmt.Errorf("%w: the restart accepts no loss, but would undo partial block %d", ErrEpochEnded, lock.Seq)
+	if c := next.committees[len(n.committees)]; c.Restarted() && !c.Forced() && lock.Term.Epoch() == n.Epoch && lock.Seq >= c.Base.Seq && lock.Hash != c.Base.Hash {
+		return nil, fmt.Errorf("%w: the restart would undo partial block %d", ErrEpochEnded, lock.Seq)
 	}
 	return next, nil
-}
-
-func (n *Network) forcedSince(epoch Epoch) bool {
-	return slices.ContainsFunc(n.committees, func(c *Committee) bool { return c.Epoch > epoch && c.Forced() })
 }
 
 // AfterRestart returns the network that a restart would lead to, if it had its consents and were submitted. Nothing may be verified with that.
@@ -516,52 +511,10 @@ func (n *Network) follow(proofs []*EpochProof, pending *EpochProof) (*Network, e
 			return nil, fmt.Errorf("the proof of epoch %d: %w", epoch, err)
 		}
 	}
-	switch restart := next.LastRestart(); {
-	case slices.Contains(next.committees, n.Committee):
-	case restart == nil || restart.Epoch <= n.Epoch:
+	if !slices.Contains(next.committees, n.Committee) {
 		return nil, fmt.Errorf("%w: the proofs are of another branch than our epoch %d", ErrEpochEnded, n.Epoch)
-	case !Succeeds(restart.Proof.Succession, n.Proof.Succession): // It names a block from before the operators were replaced.
-		return nil, fmt.Errorf("%w: the restart is approved by operators who have been replaced", ErrUnauthorized)
 	}
 	return next, nil
-}
-
-// Rival returns the epoch up to which the proofs' last choice of a branch rules out n's, or 0 if it does not. Such a choice is a forced
-// restart, or an act that overrules one. If n neither has it, nor can follow it, nor has overruled it, the operators have ended n's branch, or
-// have begun two. It also returns the other branch, up to that choice. The proofs must reach back to an epoch that n has.
-func (n *Network) Rival(proofs ...*EpochProof) (Epoch, *Network) {
-	for i, p := range slices.Backward(proofs) {
-		if p.decision() == nil || p.choice() == 0 {
-			continue
-		}
-		ours := n.CommitteeOf(p.decision().Epoch)
-		if n.Overrules(p.choice()) || ours != nil && ours.BegunBy() == p.Act.Digest() || p.isRestart() && p.choice() > n.Epoch {
-			return 0, nil
-		}
-		if restart := n.LastRestart(); !p.isRestart() && (restart == nil || restart.Epoch > p.choice()) {
-			continue
-		}
-		if theirs := n.branchTo(proofs[:i], p); theirs != nil {
-			return p.choice(), theirs
-		}
-		return 0, nil
-	}
-	return 0, nil
-}
-
-// branchTo returns the network that the earlier proofs and p lead to, if that parts from n's, and otherwise nil.
-func (n *Network) branchTo(earlier []*EpochProof, p *EpochProof) *Network {
-	// Anyone can send this, so it must not cost a check of the epochs that we have. Those after its base play no part.
-	news := slices.DeleteFunc(slices.Clone(earlier), func(q *EpochProof) bool {
-		return q.decision() == nil || q.decision().Epoch > p.base().Term.Epoch() || n.has(q)
-	})
-	news = append(news, p)
-	shared := n.Until(news[0].base().Term.Epoch())
-	theirs, err := shared.Follow(news...)
-	if err != nil || theirs.Proof != p || slices.Contains(theirs.committees, n.Committee) {
-		return nil
-	}
-	return theirs
 }
 
 // has reports whether the proof is that of one of n's epochs.
@@ -570,21 +523,14 @@ func (n *Network) has(p *EpochProof) bool {
 	return known != nil && known.Base.Hash == p.base().Hash && known.BegunBy() == p.Act.Digest()
 }
 
-// choice returns a forced restart's epoch, or the one that a change overrules, and otherwise 0.
-func (p *EpochProof) choice() Epoch {
-	if restart, ok := p.Act.Change.(*Restart); ok && restart.AcceptLoss {
-		return restart.Epoch
-	} else if change, ok := p.Act.Change.(*SetValidators); ok {
-		return change.Overrules
-	}
-	return 0
-}
-
-// Overrules reports whether the operators have chosen this branch over any restart into the
-// epoch on another. They do so by a later forced restart, or by a change that says so.
+// Overrules reports whether the operators once chose this branch over any restart into the
+// epoch on another. Before [Rules.OneHistory] they could, by a later forced restart or by a change that says so.
 func (n *Network) Overrules(epoch Epoch) bool {
 	return slices.ContainsFunc(n.committees[1:], func(c *Committee) bool {
-		return c.Proof.choice() > epoch || !c.Restarted() && c.Proof.choice() == epoch && epoch != 0
+		if change, ok := c.Proof.Act.Change.(*SetValidators); ok {
+			return change.Overrules >= max(epoch, 1)
+		}
+		return c.Forced() && c.Epoch > epoch
 	})
 }
 

@@ -16,6 +16,9 @@ type Rules struct {
 	OldestClient Protocol
 	// VotesNameRestarts says that a vote in a restart's epoch names that restart: see [Committee.VoteScope].
 	VotesNameRestarts bool
+	// OneHistory says that no lock has been given up since the chain reached this version, and that none will be.
+	// So a forced restart is invalid, and a fork in an epoch of an earlier version has been resolved.
+	OneHistory bool
 	// AnswersProbes says that a validator whose build implements the version takes probes of a link's speed, whatever version the chain runs.
 	AnswersProbes bool
 }
@@ -29,6 +32,7 @@ var rules = [...]Rules{
 		VotesNameRestarts: true,
 	},
 	3: {
+		OneHistory:        true,
 		AnswersProbes:     true,
 		OldestClient:      2,
 		VotesNameRestarts: true,

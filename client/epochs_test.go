@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -186,12 +187,13 @@ func TestAClientTakesAnEarlierReceiptOnlyIfAForcedRestartKeptIt(t *testing.T) {
 			}
 			restart := cluster.RestartProof(chosen.LatestLock(), 8)
 			must(t, errors.Join(served.Learn(restart), chosen.Learn(restart)))
+			urls := []string{cluster.Serve(served, rpc.Limits{}).URL}
 			if test.begun {
 				chosen.EnterEpoch()
 				chosen.Finalize()
-				must(t, served.TakeBeginning(chosen.Beginning()))
+				urls = slices.Insert(urls, 0, cluster.Serve(chosen, rpc.Limits{}).URL)
 			}
-			c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: []string{cluster.Serve(served, rpc.Limits{}).URL}})
+			c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: urls})
 			must(t, err)
 			defer c.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
@@ -199,36 +201,6 @@ func TestAClientTakesAnEarlierReceiptOnlyIfAForcedRestartKeptIt(t *testing.T) {
 			if _, err := c.Await(ctx, cluster.ID(purchase), chain.Final); (err != nil) != losing {
 				t.Errorf("%+v: the receipt gives %v", test, err)
 			}
-		}
-	})
-}
-
-// One node has the receipt but lacks the later hashes, and the other has pruned the receipt.
-func TestAClientTakesThePathToARestartFromAnyNode(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
-		defer cluster.Close()
-		holder, purchase := cluster.NewNode(replica.Options{}), cluster.Purchase(0, 1, 5)
-		pruner := cluster.NewNode(replica.Options{Retain: 1})
-		pruner.Finalize(purchase)
-		holder.Follow(pruner)
-		for range 2 * ancestry.Width {
-			pruner.Finalize()
-			pruner.Settle()
-		}
-		proof := cluster.RestartProof(pruner.LatestLock(), 8)
-		must(t, errors.Join(holder.Learn(proof), pruner.Learn(proof)))
-		pruner.EnterEpoch()
-		pruner.Finalize()
-		must(t, holder.TakeBeginning(pruner.Beginning()))
-		urls := []string{cluster.Serve(holder, rpc.Limits{}).URL, cluster.Serve(pruner, rpc.Limits{}).URL}
-		c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: urls})
-		must(t, err)
-		defer c.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		defer cancel()
-		if _, err = c.Await(ctx, cluster.ID(purchase), chain.Final); err != nil || !c.Network().Restarted() {
-			t.Errorf("the receipt gives %v, in epoch %d", err, c.Network().Epoch)
 		}
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -18,8 +17,6 @@ type RestartBase struct {
 	// Epoch is the lowest that the node would accept.
 	Epoch      chain.Epoch
 	succession []*chain.Act
-	// Network has the epochs of its branch, even if a restart has undone them.
-	Network *chain.Network
 	// Rank orders the bases that nodes offer. The act names the greatest, with its term.
 	Rank chain.Ballot
 	// Certified is the node's latest lock that has votes, for [chain.Restart].
@@ -30,8 +27,6 @@ type RestartBase struct {
 	// Ending is set if a change of the validators has executed in the header's block, and its epoch has not begun.
 	// The restart must repeat its edits, or they are lost although the act has taken effect.
 	Ending *chain.NewEpoch
-	// HeldBack says that the node's last restart never began, because others had gone on. It has undone nothing of theirs.
-	HeldBack bool
 }
 
 // Appoint returns the hash of the succession, for [chain.NewEpoch]. The appointments are the signed acts that have replaced the operators,
@@ -40,7 +35,7 @@ func (b *RestartBase) Appoint(appointments ...*chain.Act) chain.Hash {
 	return chain.SuccessionHash(chain.Appoint(b.succession, appointments))
 }
 
-// RestartBase returns the latest lock of the first node, which need not be current. An earlier restart may have undone that lock.
+// RestartBase returns the latest lock of the first node, which need not be current.
 func (o *Operator) RestartBase(ctx context.Context) (*RestartBase, error) {
 	var epochs api.Epochs
 	err := o.client.CallNode(ctx, 0, 0, api.MethodEpochs, api.EpochsParams{Protocol: chain.LatestProtocol}, &epochs)
@@ -54,16 +49,11 @@ func (o *Operator) RestartBase(ctx context.Context) (*RestartBase, error) {
 		return nil, err
 	}
 	network := o.Network()
-	if len(epochs.Undone) > 0 {
-		if network, err = network.Until(0).Follow(epochs.Undone...); err != nil {
-			return nil, err
-		}
-	}
 	base, err := checkBase(network, *epochs.Lock, epochs.Succession, epochs.Ending)
 	if err != nil {
 		return nil, err
 	}
-	base.Epoch, base.Certified, base.HeldBack = epochs.RestartEpoch, network.Certified(epochs.Lock.Certificate), len(epochs.HeldBack) > 0 && !epochs.MayBegin
+	base.Epoch, base.Certified = epochs.RestartEpoch, network.Certified(epochs.Lock.Certificate)
 	if log := epochs.Log; log != nil {
 		if base.Log, err = checkBase(network, chain.UnlockedBase(log.Header), log.Succession, log.Ending); err != nil {
 			return nil, err
@@ -80,7 +70,7 @@ func checkBase(network *chain.Network, anchor chain.Anchor, succession []*chain.
 	if _, err := network.OperatorsAfter(succession); err != nil {
 		return nil, err
 	}
-	base = &RestartBase{Header: anchor.Headers[0], Rank: network.Rank(anchor.Certificate), Network: network, succession: succession}
+	base = &RestartBase{Header: anchor.Headers[0], Rank: network.Rank(anchor.Certificate), succession: succession}
 	if len(ending) > 0 {
 		base.Ending, err = chain.Decode[chain.NewEpoch](ending)
 	}
@@ -90,7 +80,7 @@ func checkBase(network *chain.Network, anchor chain.Anchor, succession []*chain.
 // ProveRestart has validators stop for a signed act of the kind "restart", and returns the proofs for DeliverRestart. It is safe to repeat.
 //
 // Every validator that the restart keeps must be among the client's nodes, and consent. It is refused if any of those nodes has gone
-// beyond the partial block that the act names, unless that has halted on a fork. ProveRestart asks first, so that a refusal changes nothing.
+// beyond the partial block that the act names. ProveRestart asks first, so that a refusal changes nothing.
 //
 // submitter is the key that the act names. appointments are as in [RestartBase.Appoint].
 func (o *Operator) ProveRestart(ctx context.Context, act *chain.Act, submitter chain.PrivateKey, appointments ...*chain.Act) (chain.EpochProofs, error) {
@@ -116,32 +106,15 @@ func (o *Operator) FindRestart(ctx context.Context, act *chain.Act) (chain.Epoch
 // DeliverRestart gives the proofs to the nodes. It returns the URLs of those that took them and will pass them on, and why the others did not.
 // From this call on the restart cannot be taken back, even if every node fails: one may have saved it first. So note that down beforehand.
 //
-// A read node passes nothing on to validators, and would never hear that the chain has outrun the restart. So until
-// the restart has locked a block, it is not counted, and is left to hear from its upstream unless it has halted on a fork.
+// A read node passes nothing on to validators. So it is not counted, and is left to hear from its upstream.
 func (o *Operator) DeliverRestart(ctx context.Context, proofs chain.EpochProofs) (took []string, err error) {
-	begun := sync.OnceValue(func() *beginning {
-		restarted, err := o.Network().Until(0).Follow(proofs...)
-		if err != nil {
-			return nil
-		}
-		return o.beginningOf(ctx, restarted)
-	})
-	give := func(node int) error {
-		err := o.giveRestart(ctx, node, proofs, nil)
-		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeActNotAllowed && begun() != nil {
-			return o.giveRestart(ctx, node, begun().proofs, begun().certificate.Append(nil))
-		}
-		return err
-	}
 	took, err = askAll(o, func(node int) (string, error) {
 		var status api.Status
 		switch err := o.client.CallNode(ctx, node, briefly, api.MethodStatus, nil, &status); {
 		case err != nil:
 			return "", err
-		case !o.onlyReads(ctx, node, &status) || begun() != nil:
-			return o.names[node], give(node)
-		case status.Fork != 0:
-			return "", give(node)
+		case !o.onlyReads(ctx, node, &status):
+			return o.names[node], o.giveRestart(ctx, node, proofs)
 		}
 		return "", nil
 	})
@@ -214,9 +187,6 @@ type restartOrder struct {
 func (o *Operator) proveRestart(ctx context.Context, restart *restartOrder) (chain.EpochProofs, error) {
 	drafts, failures := askAll(o, func(node int) (*chain.Network, error) { return o.draftProof(ctx, node, restart) })
 	if i := slices.IndexFunc(drafts, func(n *chain.Network) bool { return len(n.Proof.Consents) > 0 }); i >= 0 {
-		if errors.Is(failures, errMovedOn) && o.beginningOf(ctx, drafts[i]) == nil {
-			return nil, fmt.Errorf("the restart has locked nothing yet, and would stop nodes that have gone on without it:\n%w", failures)
-		}
 		return drafts[i].ProofsAfter(0), nil
 	}
 	if restart.key == nil {
@@ -245,32 +215,6 @@ func (o *Operator) proveRestart(ctx context.Context, restart *restartOrder) (cha
 	return next.ProofsAfter(0), nil
 }
 
-// A beginning shows that a partial block has been locked since a restart, which then stands. The proofs lead to the certificate's epoch.
-type beginning struct {
-	proofs      chain.EpochProofs
-	certificate *chain.Certificate
-}
-
-// beginningOf returns nil if no node can show one.
-func (o *Operator) beginningOf(ctx context.Context, restarted *chain.Network) *beginning {
-	shown, _ := askAll(o, func(node int) (*beginning, error) {
-		epochs, err := o.allEpochs(ctx, node)
-		if err != nil || epochs.Lock == nil {
-			return nil, err
-		}
-		theirs, err := restarted.Follow(epochs.Proofs...)
-		if err == nil {
-			_, err = epochs.Lock.Verify(theirs)
-		}
-		lock := epochs.Lock.Certificate
-		if err != nil || lock == nil || lock.ByRestart() || lock.Term.Epoch() < restarted.Epoch {
-			return nil, err
-		}
-		return &beginning{theirs.Until(lock.Term.Epoch()).ProofsAfter(0), lock}, nil
-	})
-	return cmp.Or(shown...)
-}
-
 var errMovedOn = errors.New("the chain has moved on")
 
 // draftProof returns the network that the restart has led to at this node, or would lead to if the node's latest lock, or the end of its log, is what it names.
@@ -291,16 +235,8 @@ func (o *Operator) draftProof(ctx context.Context, node int, restart *restartOrd
 		return nil, errors.New("it holds no certificate for its latest lock")
 	}
 	lock, after := &epochs.Lock.Headers[0], restart.After
-	if _, undone := epochs.Lock.Verify(network); lock.Seq > after.Seq && undone == nil {
-		var status api.Status
-		if err := o.client.CallNode(ctx, node, 0, api.MethodStatus, struct{}{}, &status); err != nil || status.Fork == 0 {
-			return nil, fmt.Errorf("%w: it has locked partial block %d, and the restart goes back to %d", errMovedOn, lock.Seq, after.Seq)
-		}
-	}
-	if len(epochs.Undone) > 0 {
-		if network, err = network.Until(0).Follow(epochs.Undone...); err != nil {
-			return nil, err
-		}
+	if _, err := epochs.Lock.Verify(network); lock.Seq > after.Seq && err == nil {
+		return nil, fmt.Errorf("%w: it has locked partial block %d, and the restart goes back to %d", errMovedOn, lock.Seq, after.Seq)
 	}
 	if log := epochs.Log; lock.Position() != after && log != nil && log.Header.Position() == after {
 		return network.AfterRestart(chain.RestartProof(restart.act, chain.Appoint(log.Succession, restart.appointments), chain.UnlockedBase(log.Header)))
@@ -337,12 +273,6 @@ func (o *Operator) gatherConsents(ctx context.Context, next *chain.Network, para
 	if err = next.MissingConsents(votes); err == nil && !hasBase {
 		err = errors.New("none of its validators in reach holds the partial block that it names")
 	}
-	// To the proof, a validator whose key dates from after the base is a new one. But it may have been running since.
-	for _, v := range next.Voters() {
-		if err == nil && o.Network().Key(v) == next.Key(v) && !slices.ContainsFunc(votes, func(vote chain.Vote) bool { return vote.Voter == v }) {
-			err = fmt.Errorf("the restart keeps validator %d, and needs its consent", v)
-		}
-	}
 	if err != nil {
 		return nil, 0, errors.Join(err, refusals)
 	}
@@ -351,18 +281,18 @@ func (o *Operator) gatherConsents(ctx context.Context, next *chain.Network, para
 
 // giveRestart sends a node the last of the proofs, and twice as many each time that
 // it cannot follow them. Most nodes need one, and all of a long history would not fit a request.
-func (o *Operator) giveRestart(ctx context.Context, node int, proofs chain.EpochProofs, certificate chain.Bytes) error {
+func (o *Operator) giveRestart(ctx context.Context, node int, proofs chain.EpochProofs) error {
 	var answer api.Epochs
 	isOurs := func(p *chain.EpochProof) bool {
 		return p != nil && p.Act != nil && p.Act.Digest() == proofs[len(proofs)-1].Act.Digest()
 	}
 	for count := 1; ; count = min(2*count, len(proofs)) {
-		err := o.client.CallNode(ctx, node, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Pack(nil), Beginning: certificate}, &answer)
+		err := o.client.CallNode(ctx, node, briefly, api.MethodRestart, api.RestartParams{Proofs: proofs[len(proofs)-count:].Pack(nil)}, &answer)
 		if err == nil {
 			if answer, err = o.allEpochs(ctx, node); err != nil || slices.ContainsFunc(answer.Proofs, isOurs) {
 				return err
 			}
-			err = fmt.Errorf("it has reached epoch %d on another branch; see 'An abandoned node' in the runbook", answer.Epoch)
+			err = fmt.Errorf("it has reached epoch %d on another branch; see 'A fork' in docs/recovery.md", answer.Epoch)
 		} else if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeFalseEpoch {
 			return err
 		}

@@ -100,26 +100,6 @@ func TestALateRestartIsRefusedAndStopsNobody(t *testing.T) {
 	})
 }
 
-func TestARestartCanNameALockThatAnEarlierOneUndid(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
-		defer cluster.Close()
-		node := cluster.NewNode(replica.Options{})
-		node.Finalize()
-		first := cluster.RestartProof(node.LatestLock(), 1)
-		node.Finalize()
-		c := operate(t, cluster, node, rpc.Limits{})
-		for _, n := range cluster.Nodes {
-			if err := n.Learn(first); err != nil || n.Obstacle() == nil {
-				t.Fatalf("it is not abandoned: %v", err)
-			}
-		}
-		if _, err := carryOut(t, c, draftRestart(t, cluster, c)); err != nil || node.Obstacle() != nil {
-			t.Errorf("the second restart gives %v, and the node says %v", err, node.Obstacle())
-		}
-	})
-}
-
 func TestARestartFitsARequestHoweverManyEpochsCameBefore(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
@@ -130,23 +110,6 @@ func TestARestartFitsARequestHoweverManyEpochsCameBefore(t *testing.T) {
 		}
 		node.Finalize()
 		restartAt(t, cluster, node, rpc.Limits{RequestBytes: 8 << 10})
-	})
-}
-
-func TestASecondRestartCanFollowOneThatUndidAChangeOfOperators(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
-		defer cluster.Close()
-		node, successor := cluster.NewNode(replica.Options{}), chain.NewKey([32]byte{'o'})
-		node.Finalize()
-		undone := cluster.Act(0, &chain.SetOperators{Operators: []chain.PublicKey{successor.Public()}})
-		first := cluster.RestartProof(node.LatestLock(), 1)
-		cluster.Reapprove(first, []*chain.Act{undone}, successor)
-		if err := node.Learn(first); err != nil {
-			t.Fatal(err)
-		}
-		// The chain does not get going, so the state still has the former operators.
-		restartAt(t, cluster, node, rpc.Limits{}, successor)
 	})
 }
 
@@ -161,23 +124,6 @@ func TestNewOperatorsCanRestartNodesThatMissedTheirAppointment(t *testing.T) {
 		restart := *draftRestart(t, cluster, c).Change.(*chain.Restart)
 		restart.Succession = new(admin.RestartBase).Appoint(appointment)
 		if _, err := carryOut(t, c, cluster.Act(0, &restart, successor), appointment); err != nil || !node.Network().Restarted() {
-			t.Errorf("the restart gives %v", err)
-		}
-	})
-}
-
-// The restart's base is the end of an epoch, so it repeats the edit that gave validator 3 its key.
-func TestARestartNeedsAValidatorWhoseKeyIsNewerThanItsBase(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
-		defer cluster.Close()
-		node, edit := cluster.NewNode(replica.Options{}), cluster.Rekey(3)
-		node.ChangeValidators(edit)
-		c := operate(t, cluster, node, rpc.Limits{})
-		restart := *draftRestart(t, cluster, c).Change.(*chain.Restart)
-		restart.Edits = []chain.Edit{edit}
-		cluster.Nodes[3].Stop()
-		if _, err := carryOut(t, c, cluster.Act(0, &restart)); err == nil || !strings.Contains(err.Error(), "keeps validator 3") {
 			t.Errorf("the restart gives %v", err)
 		}
 	})
@@ -228,80 +174,6 @@ func TestAConsentFromAnEarlierAttemptDoesNotCount(t *testing.T) {
 			t.Errorf("the answer is %v", err)
 		}
 	})
-}
-
-func TestARestartThatTheChainHasOutrunMisleadsNoClientAndIsNotSubmittedAgainUntilItHasBegun(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
-		t.Cleanup(cluster.Close)
-		running, holder := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
-		running.Finalize()
-		holder.Follow(running)
-		restart := cluster.RestartProof(holder.LatestLock(), 8)
-		must(t, holder.Learn(restart))
-		running.Finalize()
-		must(t, holder.TakeContinuation(running.ContinuationOf(holder.Pending())))
-		cluster.Serve(holder, rpc.Limits{})
-		cluster.Serve(running, rpc.Limits{})
-		c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: cluster.URLs()})
-		must(t, err)
-		t.Cleanup(c.Close)
-		if _, err := c.Balance(t.Context(), cluster.AccountKeys[0].Public().Address(), chain.Final); err != nil || c.Network().Restarted() {
-			t.Errorf("a balance gives %v, in epoch %d", err, c.Network().Epoch)
-		}
-		if !admin.Of(c).RestartHasBegun(t.Context(), restart.Act) {
-			t.Error("the restart could be cancelled")
-		}
-		if _, err := admin.Of(c).ProveRestart(t.Context(), restart.Act, chaintest.Submitter); err == nil {
-			t.Error("it would be given to the chain that has gone on")
-		}
-		holder.EnterEpoch()
-		holder.Finalize()
-		_, err = admin.Of(c).ProveRestart(t.Context(), restart.Act, chaintest.Submitter)
-		must(t, err)
-	})
-}
-
-func TestARestartThatMayHaveComeLateIsTakenOnlyWithItsBeginning(t *testing.T) {
-	for _, at := range []string{"a validator that has gone on", "a read node at the base", "a validator, after a later change"} {
-		memnet.Run(t, at, func(t *testing.T) {
-			cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
-			t.Cleanup(cluster.Close)
-			holder, target := cluster.NewNode(replica.Options{}), cluster.NewNode(replica.Options{})
-			target.Finalize()
-			holder.Follow(target)
-			must(t, holder.Learn(cluster.RestartProof(holder.LatestLock(), 8)))
-			proofs, holderURL := holder.Network().ProofsAfter(0), cluster.Serve(holder, rpc.Limits{}).URL
-			if cluster.WithoutVotes = at == "a read node at the base"; !cluster.WithoutVotes {
-				target.Finalize()
-			}
-			targetURL := cluster.Serve(target, rpc.Limits{}).URL
-
-			stranger, err := client.DialWith(t.Context(), targetURL, client.Config{DialContext: cluster.DialContext})
-			must(t, err)
-			defer stranger.Close()
-			forged := *target.LatestLock().Certificate
-			forged.Term = holder.LatestLock().Certificate.Term + chain.Epoch(8).FirstRound().Start()
-			for _, beginning := range []chain.Bytes{nil, target.LatestLock().Certificate.Append(nil), forged.Append(nil)} {
-				err := stranger.Call(t.Context(), api.MethodRestart, api.RestartParams{Proofs: proofs.Append(nil), Beginning: beginning}, new(api.Epochs))
-				if err == nil || target.Network().Epoch != 0 {
-					t.Fatalf("the node is in epoch %d, and answered %v", target.Network().Epoch, err)
-				}
-			}
-
-			holder.EnterEpoch()
-			if holder.Finalize(); at == "a validator, after a later change" {
-				holder.ChangeValidators(cluster.Rekey(1))
-				holder.Finalize()
-			}
-			operator, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: []string{holderURL, targetURL}})
-			must(t, err)
-			defer operator.Close()
-			if took, err := admin.Of(operator).DeliverRestart(t.Context(), proofs); len(took) != 2 || target.Network().LastRestart() == nil {
-				t.Errorf("once it had begun, only %v took it: %v", took, err)
-			}
-		})
-	}
 }
 
 func TestAModestRateIsEnoughForARestart(t *testing.T) {

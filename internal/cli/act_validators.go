@@ -71,8 +71,7 @@ func (m *byValidator[Value]) Decode(ctx *kong.DecodeContext) error {
 }
 
 const (
-	// restartSkips is how many epochs a restart leaves out. Validators that are out of reach may go on with acts
-	// that were signed earlier, and a restart stops them only if its epoch is above theirs.
+	// restartSkips is how many epochs a restart leaves out, so that it takes the number of no act that was signed earlier.
 	restartSkips = 7
 	// maxEpochJump keeps a slip of the finger from using up the epochs, of which there are only 4,095.
 	maxEpochJump = 100
@@ -116,9 +115,8 @@ func (f *editFlags) newEpoch(number, lowest chain.Epoch, previous *chain.Committ
 
 type draftValidatorsCommand struct {
 	editFlags
-	Epoch         chain.Epoch `placeholder:"N" help:"Overrule any restart into this epoch or an earlier one, and free the validators that have stopped for one. The act begins a later epoch than that. Every signer is shown this."`
-	AllowHalt     bool        `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is. Every signer is shown this."`
-	GiveUpHistory bool        `help:"Make the change even if no validator that stays holds the history of those that are removed. Every signer is shown this."`
+	AllowHalt     bool `help:"Make the change even if no majority of the new validators is ready, so that the chain halts until one is. Every signer is shown this."`
+	GiveUpHistory bool `help:"Make the change even if no validator that stays holds the history of those that are removed. Every signer is shown this."`
 	draftFlags
 }
 
@@ -145,13 +143,12 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	defer connected.Close()
 	committee := connected.Network().Committee
-	// It skips an overruled epoch. What validators sign there names only its number, and would count on this branch too.
-	change := &chain.SetValidators{Follows: committee.BegunBy(), Overrules: c.Epoch, AllowHalt: c.AllowHalt, GiveUpHistory: c.GiveUpHistory}
-	if change.NewEpoch, err = c.newEpoch(max(c.Epoch, committee.Epoch)+1, committee.Epoch+1, committee); err == nil {
+	change := &chain.SetValidators{Follows: committee.BegunBy(), AllowHalt: c.AllowHalt, GiveUpHistory: c.GiveUpHistory}
+	if change.NewEpoch, err = c.newEpoch(committee.Epoch+1, committee.Epoch+1, committee); err == nil {
 		_, err = change.Seats(committee)
 	}
-	if err == nil && len(change.Edits) == 0 && change.Protocol == committee.Protocol && c.Epoch == 0 {
-		err = errors.New("name a change, with --add, --remove, --rekey, --move, --protocol or --epoch")
+	if err == nil && len(change.Edits) == 0 && change.Protocol == committee.Protocol {
+		err = errors.New("name a change, with --add, --remove, --rekey, --move or --protocol")
 	}
 	if err != nil {
 		return exitError{err, exitUsage}
@@ -193,8 +190,7 @@ func warnOfUnready(out io.Writer, change *chain.SetValidators, committee *chain.
 
 type draftRestartCommand struct {
 	Out           string      `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
-	Epoch         chain.Epoch `placeholder:"N" help:"The epoch to begin. It must be above that of every node, on either side of a fork (default: eight above that of the nodes that are asked)."`
-	AcceptLoss    bool        `help:"Force the restart, although it may undo final payments: after a fork, when half of the validators or more are lost, or when an ordinary restart is refused. Every signer is shown this."`
+	Epoch         chain.Epoch `placeholder:"N" help:"The epoch to begin. It must be above that of every node (default: eight above that of the nodes that are asked)."`
 	GiveUpHistory bool        `help:"Draft it even if a validator that it leaves behind may hold old blocks which no other node that is named does."`
 	editFlags
 	appointmentFlags
@@ -219,11 +215,11 @@ func (f *appointmentFlags) load() (acts []*chain.Act, err error) {
 }
 
 func (*draftRestartCommand) Help() string {
-	return "A restart is for a chain that cannot help itself: a stolen key stalls it, it has forked, or a majority is lost for good. " +
-		"Name every node in reach with --node, or after a fork only those of the side to keep. Read the runbook first: there are often safer ways, and with --accept-loss a restart can undo final payments."
+	return "A restart is for a chain that cannot help itself: a stolen key stalls it, or it waits for a validator that is gone. It keeps a majority, and loses nothing. " +
+		"Name every node in reach with --node. After a fork or the loss of a majority, see docs/recovery.md."
 }
 
-var errDifferentSides = errors.New("these nodes are on different sides of a fork; name only those of the side to keep")
+var errDifferentSides = errors.New("these nodes are on different sides of a fork; see docs/recovery.md")
 
 func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	var network *chain.Network // with the latest epoch that any node knows of
@@ -245,8 +241,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 			holders = append(holders, h)
 		}
 	}
-	latest := network
-	bases, network, err := rankBases(network, offers)
+	bases, err := rankBases(network, offers)
 	if err != nil {
 		return err
 	}
@@ -262,7 +257,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	var seed [32]byte
 	rand.Read(seed[:])
 	submitter := chain.NewKey(seed)
-	restart := &chain.Restart{NewEpoch: next, After: base.Position(), Term: base.Rank.Term, Submitter: submitter.Public(), AcceptLoss: c.AcceptLoss}
+	restart := &chain.Restart{NewEpoch: next, After: base.Position(), Term: base.Rank.Term, Submitter: submitter.Public()}
 	for _, b := range bases {
 		if b.Certified.Seq > restart.Certified.Seq {
 			restart.Certified = b.Certified
@@ -271,7 +266,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	previous := network.CommitteeOf(base.Term.Epoch())
 	seats, err := restart.Seats(previous)
 	if err != nil {
-		return exitError{fmt.Errorf("%w. Read 'Force a restart' in the runbook before you add --accept-loss", err), exitUsage}
+		return exitError{fmt.Errorf("%w. To go on without a majority, end the chain and begin a successor: see docs/recovery.md", err), exitUsage}
 	}
 	historyWarning, err := c.awaitHolders(ctx, out, holders, network, seats, base.Block)
 	if err != nil && !c.GiveUpHistory {
@@ -285,7 +280,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 		return errors.Join(fmt.Errorf("the submitter's key: %w", err), os.Remove(c.Out))
 	}
 	_, err = fmt.Fprintf(out, "\n%s\nWritten to %s. Next: kestrel act sign %[2]s --key FILE\n"+
-		"Keep %s to yourself: submitting the restart takes that key, and so does 'kestrel act cancel'.\n%s", file.Describe(), c.Out, submitterFile(c.Out), warnOfDropped(base, bases[0])+warnOfHeldBack(base, offers)+warnOfOtherSide(latest, network)+historyWarning)
+		"Keep %s to yourself: submitting the restart takes that key, and so does 'kestrel act cancel'.\n%s", file.Describe(), c.Out, submitterFile(c.Out), warnOfDropped(base, bases[0])+historyWarning)
 	return err
 }
 
@@ -303,11 +298,10 @@ func (c *draftRestartCommand) chooseBase(network *chain.Network, bases []*admin.
 	return base, next, nil
 }
 
-// epochAfter returns the epoch that the flags describe. A restart's edits apply to the
-// committee of its base. So it makes the later changes again, or removed keys would return.
+// epochAfter returns the epoch that the flags describe. It repeats a change whose block the restart cuts short, or removed keys would return.
 func (c *draftRestartCommand) epochAfter(network *chain.Network, base *admin.RestartBase, lowest chain.Epoch) (chain.NewEpoch, error) {
-	previous, repeated := network.Committee, network.EditsAfter(base.Term.Epoch())
-	if base.Ending != nil && network.Epoch == base.Term.Epoch() {
+	previous, repeated := network.Committee, []chain.Edit(nil)
+	if base.Ending != nil {
 		seats, err := base.Ending.Seats(previous)
 		if err != nil {
 			return chain.NewEpoch{}, err
@@ -328,55 +322,16 @@ func warnOfDropped(base, furthest *admin.RestartBase) string {
 		"The restart drops what only such validators hold. To keep that, keep the validator, or have it load its new key, and draft again.\n", furthest.Seq)
 }
 
-// warnOfHeldBack returns a warning if an earlier restart was held back by a chain that had gone on.
-func warnOfHeldBack(base *admin.RestartBase, offers []*admin.RestartBase) string {
-	switch i := slices.IndexFunc(offers, isHeldBack); {
-	case i < 0:
-		return ""
-	case base.Seq <= offers[i].Seq:
-		return "\nWARNING: an earlier restart was held back, because other validators had finalized more. None of them has answered, so this one undoes all of that.\n"
-	}
-	return "\nWARNING: an earlier restart was held back, and this one goes on from the validators that held it back. " +
-		"Those that had taken the earlier one may be unable to follow: remove them, or be ready to give them empty disks.\n"
-}
-
-// warnOfOtherSide returns a warning if the restart goes back to a branch that a change of validators has left.
-func warnOfOtherSide(latest, chosen *chain.Network) string {
-	if latest.Epoch == chosen.Epoch || latest.LastRestart() != nil && latest.LastRestart().Epoch > chosen.Epoch {
-		return ""
-	}
-	return fmt.Sprintf("\nWARNING: these nodes are on one side of a fork, and the other side has gone on to epoch %d at least. This restart undoes ALL that is final only there, "+
-		"and its changes of the validators, so keys that it retired may count again. If these nodes were only restored from old disks, do not sign it.\n", latest.Epoch)
-}
-
-// rankBases returns the nodes' locks and logs, the furthest first. Those that an earlier restart has undone
-// count only if no other lock is left, or if they have held that restart back. Those that the other side of a fork has left by a change count only alone.
-// It also returns the epochs as they are on their branch.
-func rankBases(network *chain.Network, offers []*admin.RestartBase) ([]*admin.RestartBase, *chain.Network, error) {
+// rankBases returns the nodes' locks and logs, the furthest first.
+func rankBases(network *chain.Network, offers []*admin.RestartBase) ([]*admin.RestartBase, error) {
 	if len(offers) == 0 {
-		return nil, nil, errors.New("no node has a certified partial block to restart from")
-	}
-	undone := func(o *admin.RestartBase) bool {
-		return network.LastRestart() != nil && o.Term.Epoch() < network.LastRestart().Epoch && network.VerifyHeader(&o.Header) != nil
-	}
-	begun := func(o *admin.RestartBase) bool { return o.Term.Epoch() >= network.LastRestart().Epoch }
-	if slices.ContainsFunc(offers, isHeldBack) && slices.ContainsFunc(offers, undone) && !slices.ContainsFunc(offers, begun) {
-		offers = slices.DeleteFunc(slices.Clone(offers), func(o *admin.RestartBase) bool { return !undone(o) })
-	}
-	if kept := slices.DeleteFunc(slices.Clone(offers), undone); slices.ContainsFunc(kept, func(o *admin.RestartBase) bool { return network.VerifyHeader(&o.Header) == nil }) {
-		offers = kept
-	} else {
-		if len(kept) > 0 {
-			offers = kept
-		}
-		latest := slices.MaxFunc(offers, func(a, b *admin.RestartBase) int { return cmp.Compare(epochOf(a), epochOf(b)) })
-		network = latest.Network.Until(epochOf(latest))
+		return nil, errors.New("no node has a certified partial block to restart from")
 	}
 	bases := slices.Clone(offers)
 	for i, o := range offers {
 		if network.VerifyHeader(&o.Header) != nil ||
 			slices.ContainsFunc(offers[:i], func(other *admin.RestartBase) bool { return other.Seq == o.Seq && other.Hash != o.Hash }) {
-			return nil, nil, errDifferentSides
+			return nil, errDifferentSides
 		}
 		if o.Log != nil && network.VerifyHeader(&o.Log.Header) == nil {
 			bases = append(bases, o.Log)
@@ -384,15 +339,13 @@ func rankBases(network *chain.Network, offers []*admin.RestartBase) ([]*admin.Re
 	}
 	slices.SortStableFunc(bases, func(a, b *admin.RestartBase) int { return b.Rank.Compare(a.Rank) })
 	if slices.ContainsFunc(offers, func(lock *admin.RestartBase) bool { return lock.Seq > bases[0].Seq }) {
-		return nil, nil, errDifferentSides // a later term began without that lock
+		return nil, errDifferentSides // a later term began without that lock
 	}
-	return bases, network, nil
+	if bases[0].Term.Epoch() < network.Epoch {
+		return nil, fmt.Errorf("none of these nodes has a partial block of epoch %d, so no restart can follow that. Bring its validators back, or end the chain: see docs/recovery.md", network.Epoch)
+	}
+	return bases, nil
 }
-
-func isHeldBack(offer *admin.RestartBase) bool { return offer.HeldBack }
-
-// epochOf returns the latest epoch that a node's chain is in.
-func epochOf(offer *admin.RestartBase) chain.Epoch { return cmp.Or(offer.Log, offer).Term.Epoch() }
 
 // draftPatience is how long a draft waits for each node. A wallet leaves a slow node sooner, but here no other node can answer in its place.
 const draftPatience = 5 * time.Second

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,38 +18,6 @@ import (
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
-
-func TestADraftedRestartDoesNotGiveRemovedKeysTheirSeatsBack(t *testing.T) {
-	// The base is the end of epoch 1, because epoch 2 has locked nothing. Or the node has heard of both, and is still in epoch 0.
-	for base := range chain.Epoch(2) {
-		t.Run(fmt.Sprint("after epoch ", base), func(t *testing.T) {
-			w := newWallet(t)
-			node, path := w.NewNode(replica.Options{}), filepath.Join(t.TempDir(), "restart.act")
-			node.Finalize()
-			behind := w.NewNode(replica.Options{})
-			behind.Follow(node)
-			node.ChangeValidators(w.Rekey(0))
-			node.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 3})
-			want := slices.Clone(node.Network().Seats)
-			want[1].Address = "v1.example.com:7500"
-			if err := behind.Learn(node.Network().ProofsAfter(0)...); err != nil {
-				t.Fatal(err)
-			} else if base == 0 {
-				node = behind
-			}
-
-			draft := "act draft restart --accept-loss --give-up-history --move 1=v1.example.com:7500 --out " + path + " --node " + w.Serve(node, rpc.Limits{}).URL
-			w.expectOf(strings.Fields(draft), 0, "Remove validator 3.*AS IT WAS AT THAT PARTIAL BLOCK")
-			file, err := actfile.Load(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if seats, err := file.Act.Change.(*chain.Restart).Seats(node.Network().CommitteeOf(base)); !slices.Equal(seats, want) {
-				t.Errorf("the restart leads to the seats %v, and not %v: %v", seats, want, err)
-			}
-		})
-	}
-}
 
 func TestADraftWarnsWhenNoMajorityIsReadyAndShowsAnOverride(t *testing.T) {
 	onVirtualClock(t, func(t *testing.T, w *wallet) {
@@ -99,7 +66,7 @@ func TestADraftedRestartRepeatsAChangeWhoseBlockHasNotClosed(t *testing.T) {
 	node, path, edit := w.NewNode(replica.Options{}), filepath.Join(t.TempDir(), "restart.act"), w.Rekey(0)
 	node.LockAt(node.Seal(false, nil, *w.Wrap(node.ValidatorsAct(edit))).Seq)
 
-	w.expectOf([]string{"act", "draft", "restart", "--accept-loss", "--remove", "3", "--out", path, "--node", w.Serve(node, rpc.Limits{}).URL}, 0, "epoch 9:.*Replace the key of validator 0.*Remove validator 3")
+	w.expectOf([]string{"act", "draft", "restart", "--move", "3=h:1", "--out", path, "--node", w.Serve(node, rpc.Limits{}).URL}, 0, "epoch 9:.*Replace the key of validator 0.*address of validator 3")
 	w.expectOf([]string{"act", "draft", "restart", "--epoch", "4095", "--out", path + "2", "--node", w.Nodes[len(w.Nodes)-1].URL}, exitUsage, "")
 }
 
@@ -108,11 +75,14 @@ func TestARestartKeepsWhatItsValidatorsHoldAndWarnsOfTheRest(t *testing.T) {
 	node := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
 	node.LockAt(node.Seal(false, nil).Seq)
 	voted, own := node.Seal(true, nil), fmt.Sprint(node.Health().Lane)
-	w.expectOf([]string{"act", "draft", "restart", "--accept-loss", "--remove", own, "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", node.URL}, 0,
+	w.expectOf([]string{"act", "draft", "restart", "--remove", own, "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", node.URL}, 0,
 		fmt.Sprintf("after partial block %d .*WARNING.*may have called final", voted.Seq-1))
 
+	makeSole(node)
+	node.Propose()
+	voted.Header = node.Head().Header
 	path := filepath.Join(t.TempDir(), "restart.act")
-	signed := w.draftForcedRestart(t, node, path)
+	signed := w.draftRestart(t, node, path)
 	if err := errors.Join(os.Remove(path), signed.Save(path)); err != nil {
 		t.Fatal(err)
 	}
@@ -120,54 +90,8 @@ func TestARestartKeepsWhatItsValidatorsHoldAndWarnsOfTheRest(t *testing.T) {
 	if base := node.Network().Base; base.Hash != voted.Hash {
 		t.Errorf("the chain goes on from partial block %d, and the validator had voted for %d", base.Seq, voted.Seq)
 	}
-	// A second restart finds that base still without votes.
-	w.expectOf([]string{"act", "draft", "restart", "--accept-loss", "--out", path + "2", "--node", node.URL}, 0, "")
-	again, err := actfile.Load(path + "2")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, file := range []*actfile.File{signed, again} {
-		if certified := file.Act.Change.(*chain.Restart).Certified; certified.Hash != voted.Parent {
-			t.Errorf("the act calls partial block %d certified", certified.Seq)
-		}
-	}
-}
-
-func TestARestartCanGoBackToABranchThatHadChangedItsValidators(t *testing.T) {
-	w := newWallet(t)
-	abandoned := w.NewNode(replica.Options{})
-	abandoned.Finalize()
-	mistake := w.RestartProof(abandoned.LatestLock(), 8)
-	for range 2 {
-		abandoned.ChangeValidators(w.Rekey(0))
-	}
-	final := abandoned.Finalize().Header
-	if err := abandoned.Learn(mistake); err != nil {
-		t.Fatal(err)
-	}
-	abandoned.Restart()
-	node, path := w.Serve(abandoned, rpc.Limits{}), filepath.Join(t.TempDir(), "restart.act")
-	signed := w.draftForcedRestart(t, node, path)
-	if err := errors.Join(os.Remove(path), signed.Save(path)); err != nil {
-		t.Fatal(err)
-	}
-	w.expectOf([]string{"act", "submit", path, "--node", node.URL}, 0, "have taken the restart")
-	if node.Obstacle() != nil || node.Network().Base.Hash != final.Hash {
-		t.Errorf("the chain goes on from partial block %d, and the node says %v", node.Network().Base.Seq, node.Obstacle())
-	}
-}
-
-func TestOnlyAChangeThatNamesAnEpochOverrulesARestart(t *testing.T) {
-	w := newWallet(t)
-	w.Run()
-	draft := func(pattern string, flags ...string) string {
-		return w.expectOf(append([]string{"act", "draft", "validators", "--out", filepath.Join(t.TempDir(), "change.act"), "--node", w.Nodes[0].URL}, flags...), 0, pattern)
-	}
-	for named, begun := range map[string]string{"1": "2", "8": "9"} { // so that no epoch of the chain has the restart's number
-		draft("begin epoch "+begun+".*OVERRULE EVERY RESTART INTO EPOCH "+named, "--epoch", named)
-	}
-	if text := draft("", "--remove", "3"); strings.Contains(text, "OVERRULE") {
-		t.Errorf("a routine change says:\n%s", text)
+	if certified := signed.Act.Change.(*chain.Restart).Certified; certified.Hash != voted.Parent {
+		t.Errorf("the act calls partial block %d certified", certified.Seq)
 	}
 }
 
@@ -205,20 +129,13 @@ func TestAListOfValidatorsSaysIfItsNodeIsStale(t *testing.T) {
 func TestSubmitNeverCallsARestartRefusedOnceItHasBeenSent(t *testing.T) {
 	w := newWallet(t)
 	node, path := w.NewNode(replica.Options{}), filepath.Join(t.TempDir(), "restart.act")
-	node.Finalize()
+	lost := w.Serve(node, rpc.Limits{})
+	makeSole(lost)
 	// The first node gets the restart, and is then lost. The second has gone on without it.
 	ahead := w.NewNode(replica.Options{})
 	ahead.Follow(node)
 	ahead.Finalize()
-	lost := w.Serve(node, rpc.Limits{})
-	draft := []string{"act", "draft", "restart", "--give-up-history", "--out", path, "--node", lost.URL}
-	for v := range chain.Validator(rpctest.Lanes) {
-		if v != lost.Health().Lane {
-			draft = append(draft, "--remove", fmt.Sprint(v))
-		}
-	}
-	w.expectOf(draft, exitUsage, "")
-	w.expectOf(append(draft, "--accept-loss"), 0, "RESTART.*ACCEPTS A LOSS.*MUST NEVER RUN AGAIN")
+	w.expectOf([]string{"act", "draft", "restart", "--out", path, "--node", lost.URL}, 0, "RESTART")
 	approve := func() {
 		file, err := actfile.Load(path)
 		if err != nil {
@@ -243,17 +160,20 @@ func TestSubmitNeverCallsARestartRefusedOnceItHasBeenSent(t *testing.T) {
 	w.expectOf(late, exitDeclined, "")
 }
 
-// draftForcedRestart drafts a restart that removes every validator but the node's own.
-// It returns the file with the operators' signatures, which the caller must save.
-func (w *wallet) draftForcedRestart(t *testing.T, node *rpctest.Node, path string) *actfile.File {
-	t.Helper()
-	draft := []string{"act", "draft", "restart", "--accept-loss", "--give-up-history", "--out", path, "--node", node.URL}
+// makeSole removes every validator but the node's own, whose consent is then enough for a restart.
+func makeSole(node *rpctest.Node) {
 	for v := range chain.Validator(rpctest.Lanes) {
 		if v != node.Health().Lane {
-			draft = append(draft, "--remove", fmt.Sprint(v))
+			node.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: v})
 		}
 	}
-	w.expectOf(draft, 0, "")
+	node.Finalize()
+}
+
+// draftRestart returns the file with the operators' signatures, which the caller must save.
+func (w *wallet) draftRestart(t *testing.T, node *rpctest.Node, path string) *actfile.File {
+	t.Helper()
+	w.expectOf([]string{"act", "draft", "restart", "--out", path, "--node", node.URL}, 0, "")
 	file, err := actfile.Load(path)
 	if err != nil {
 		t.Fatal(err)
@@ -265,15 +185,15 @@ func (w *wallet) draftForcedRestart(t *testing.T, node *rpctest.Node, path strin
 func TestARestartIsEitherCancelledOrSent(t *testing.T) {
 	w := newWallet(t)
 	node := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
-	node.Finalize()
+	makeSole(node)
 	// interrupt returns the file of a restart for which the validator has stopped, and a copy of its key.
 	interrupt := func() (path string, key chain.PrivateKey) {
 		path = filepath.Join(t.TempDir(), "restart.act")
-		file := w.draftForcedRestart(t, node, path)
+		file := w.draftRestart(t, node, path)
 		key, err := keyfile.Load(submitterFile(path))
 		proof := chain.RestartProof(file.Act, nil, *node.LatestLock())
 		proof.Request(key, 0)
-		_, refusal := node.Writer.Consent(replica.ConsentRequest{EpochProof: proof}, w.ValidatorKeys, replica.Standing{})
+		_, refusal := node.Writer.Consent(replica.ConsentRequest{EpochProof: proof}, w.ValidatorKeys, replica.Standing{Sure: true})
 		if err := errors.Join(err, refusal, os.Remove(path), file.Save(path)); err != nil {
 			t.Fatal(err)
 		}
@@ -289,7 +209,7 @@ func TestARestartIsEitherCancelledOrSent(t *testing.T) {
 	if err := errors.Join(node.Obstacle(), os.Remove(submitterFile(path)), keyfile.Save(submitterFile(path), key)); err != nil {
 		t.Fatal(err)
 	}
-	if w.expectOf([]string{"act", "submit", path, "--node", node.URL}, exitDeclined, ""); node.Consented() != 0 || node.Network().Epoch != 0 {
+	if w.expectOf([]string{"act", "submit", path, "--node", node.URL}, exitDeclined, ""); node.Consented() != 0 || node.Network().Restarted() {
 		t.Fatal("a cancelled restart was submitted")
 	}
 
@@ -308,9 +228,9 @@ func TestARestartIsEitherCancelledOrSent(t *testing.T) {
 func TestASentRestartCannotBeCancelledWithItsKeyUnderAnotherName(t *testing.T) {
 	w := newWallet(t)
 	node, unaware := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{}), w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
-	node.Finalize()
+	makeSole(node)
 	path := filepath.Join(t.TempDir(), "restart.act")
-	file := w.draftForcedRestart(t, node, path)
+	file := w.draftRestart(t, node, path)
 	key := submitterFile(path)
 	if err := errors.Join(os.Remove(path), file.Save(path), os.Symlink(key, key+".symlink"), os.Link(key, key+".link")); err != nil {
 		t.Fatal(err)
@@ -325,38 +245,20 @@ func TestASentRestartCannotBeCancelledWithItsKeyUnderAnotherName(t *testing.T) {
 	}
 }
 
-func TestADraftGoesOnFromTheLockThatHeldARestartBack(t *testing.T) {
-	w := newWallet(t)
-	holder, ahead := w.NewNode(replica.Options{}), w.NewNode(replica.Options{})
-	ahead.Finalize()
-	holder.Follow(ahead)
-	final := ahead.Finalize().Header
-	if err := errors.Join(holder.Learn(w.RestartProof(holder.LatestLock(), 8)), holder.TakeContinuation(ahead.ContinuationOf(holder.Pending()))); err != nil {
-		t.Fatal(err)
-	}
-	draft := func(nodes, pattern string) {
-		t.Helper()
-		w.expectOf([]string{"act", "draft", "restart", "--accept-loss", "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", nodes}, 0, pattern)
-	}
-	held := w.Serve(holder, rpc.Limits{}).URL
-	draft(held, "WARNING.*undoes all of that")
-	draft(held+","+w.Serve(ahead, rpc.Limits{}).URL, fmt.Sprintf("RESTART THE CHAIN after partial block %d\\b.*epoch 16.*WARNING.*held it back", final.Seq))
-}
-
-func TestAReadNodeIsGivenARestartOnlyOnceThatStandsAndThenWithoutTheKey(t *testing.T) {
+func TestARestartGoesOnlyToValidatorsAndCanBeRepeatedWithoutTheKey(t *testing.T) {
 	w := newWallet(t)
 	node, follower, path := w.NewNode(replica.Options{}), w.NewNode(replica.Options{}), filepath.Join(t.TempDir(), "restart.act")
-	node.Finalize()
-	follower.Follow(node)
 	validator := w.Serve(node, rpc.Limits{})
+	makeSole(validator)
+	follower.Follow(node)
 	w.WithoutVotes = true
 	reader := w.Serve(follower, rpc.Limits{})
-	signed := w.draftForcedRestart(t, validator, path)
+	signed := w.draftRestart(t, validator, path)
 	if err := errors.Join(os.Remove(path), signed.Save(path)); err != nil {
 		t.Fatal(err)
 	}
 	submit := []string{"act", "submit", path, "--node", validator.URL + "," + reader.URL}
-	if text := w.expectOf(submit, 0, "have taken the restart"); strings.Contains(text, reader.URL) || follower.Network().Epoch != 0 {
+	if text := w.expectOf(submit, 0, "have taken the restart"); strings.Contains(text, reader.URL) || follower.Network().Restarted() {
 		t.Errorf("the read node is in epoch %d, and the command says:\n%s", follower.Network().Epoch, text)
 	}
 	node.EnterEpoch()
@@ -364,9 +266,7 @@ func TestAReadNodeIsGivenARestartOnlyOnceThatStandsAndThenWithoutTheKey(t *testi
 	if err := os.Remove(submitterFile(path)); err != nil {
 		t.Fatal(err)
 	}
-	if w.expectOf(submit, 0, "have taken the restart"); follower.Network().Epoch == 0 {
-		t.Error("the read node does not know of the restart")
-	}
+	w.expectOf(submit, 0, "have taken the restart")
 }
 
 func TestARestartDoesNotLeaveTheLastHolderOfABlockBehindUnlessToldTo(t *testing.T) {
@@ -381,7 +281,7 @@ func TestARestartDoesNotLeaveTheLastHolderOfABlockBehindUnlessToldTo(t *testing.
 	pruner.Store.Commit()
 	nodes := []*rpctest.Node{w.Serve(keeper, rpc.Limits{}), w.Serve(pruner, rpc.Limits{})}
 	draft := func(removed int, flags string, exit int, pattern string) string {
-		line := fmt.Sprintf("act draft restart --accept-loss --remove %d --out %s/act --node %s,%s %s", nodes[removed].Health().Lane, t.TempDir(), nodes[0].URL, nodes[1].URL, flags)
+		line := fmt.Sprintf("act draft restart --remove %d --out %s/act --node %s,%s %s", nodes[removed].Health().Lane, t.TempDir(), nodes[0].URL, nodes[1].URL, flags)
 		return w.expectOf(strings.Fields(line), exit, pattern)
 	}
 	draft(0, "", exitDeclined, "")
@@ -403,34 +303,12 @@ func TestARestartTakesASilentValidatorToHoldEverything(t *testing.T) {
 	pruner.Store.Commit()
 	nodes := []*rpctest.Node{w.Serve(keeper, rpc.Limits{}), w.Serve(pruner, rpc.Limits{})}
 	draft := func(named int, flags string, exit int, pattern string) {
-		line := fmt.Sprintf("act draft restart --accept-loss --remove %d --out %s/act --node %s %s", nodes[1-named].Health().Lane, t.TempDir(), nodes[named].URL, flags)
+		line := fmt.Sprintf("act draft restart --remove %d --out %s/act --node %s %s", nodes[1-named].Health().Lane, t.TempDir(), nodes[named].URL, flags)
 		w.expectOf(strings.Fields(line), exit, pattern)
 	}
 	draft(1, "", exitDeclined, "")
 	draft(1, "--give-up-history", 0, "WARNING.*Keep their folders")
 	draft(0, "", 0, "")
-}
-
-// The last epoch has locked nothing, so the restart goes back to the committee before it.
-func TestARestartAsksTheLatestValidatorsWhatTheyHold(t *testing.T) {
-	for name, exit := range map[string]int{"one has a new key": 0, "one was added, and is silent": exitDeclined} {
-		t.Run(name, func(t *testing.T) {
-			w := newWallet(t)
-			pruner := w.NewNode(replica.Options{CheckpointEvery: 2, Retain: 4})
-			for range 30 {
-				pruner.Finalize()
-				pruner.Settle()
-			}
-			edit, flags := w.Rekey(0), ""
-			if seat := chain.Validator(pruner.Network().Size()); exit != 0 {
-				edit.Kind, edit.Validator, edit.Address, flags = chain.AddValidator, seat, "h:1", fmt.Sprint("--remove ", seat)
-			}
-			pruner.ChangeValidators(edit)
-			pruner.Store.Commit()
-			line := fmt.Sprintf("act draft restart --accept-loss --out %s/act --node %s %s", t.TempDir(), w.Serve(pruner, rpc.Limits{}).URL, flags)
-			w.expectOf(strings.Fields(line), exit, "")
-		})
-	}
 }
 
 func TestARestartDoesNotCountMissingPaymentsAsHeld(t *testing.T) {
@@ -452,7 +330,7 @@ func TestARestartDoesNotCountMissingPaymentsAsHeld(t *testing.T) {
 	}
 	leaves, stays := w.Serve(keeper, rpc.Limits{}), w.Serve(laggard, rpc.Limits{})
 	draft := func(flags string, exit int, pattern string) {
-		line := fmt.Sprintf("act draft restart --accept-loss --remove %d --out %s/act --node %s %s", leaves.Health().Lane, t.TempDir(), stays.URL, flags)
+		line := fmt.Sprintf("act draft restart --remove %d --out %s/act --node %s %s", leaves.Health().Lane, t.TempDir(), stays.URL, flags)
 		w.expectOf(strings.Fields(line), exit, pattern)
 	}
 	draft("", exitDeclined, "")
@@ -489,7 +367,7 @@ func TestARestartCountsAHolderOnlyAsFarAsItsHistoryGoes(t *testing.T) {
 				archive.Store.Commit()
 				stays := w.Serve(pruner, rpc.Limits{})
 				w.WithoutVotes = true
-				line := fmt.Sprintf("act draft restart --accept-loss --remove 0 --out %s/act --node %s,%s", t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
+				line := fmt.Sprintf("act draft restart --remove 0 --out %s/act --node %s,%s", t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
 				if text := w.expectOf(strings.Fields(line), c.exit, ""); strings.Contains(text, "Keep their folders") != c.warns {
 					t.Errorf("the draft says:\n%s", text)
 				}
@@ -501,7 +379,7 @@ func TestARestartCountsAHolderOnlyAsFarAsItsHistoryGoes(t *testing.T) {
 func TestARestartCountsNoHolderWhoseBlocksAnEarlierOneMayHaveUndone(t *testing.T) {
 	// The first restart goes on from block 10, and the validator keeps blocks from about 7 on.
 	for name, c := range map[string]struct{ shared, own, exit int }{
-		"beyond its base":       {shared: 10, own: 20, exit: exitDeclined},
+		"beyond its base":       {shared: 10, own: 20, exit: exitFailure},
 		"on a fork's lost side": {shared: 1, own: 7, exit: exitDeclined},
 		"that has followed it":  {shared: 10},
 	} {
@@ -542,7 +420,7 @@ func TestARestartCountsNoHolderWhoseBlocksAnEarlierOneMayHaveUndone(t *testing.T
 				archive.Store.Commit()
 				stays := w.Serve(pruner, rpc.Limits{})
 				w.WithoutVotes = true
-				line := fmt.Sprintf("act draft restart --accept-loss --remove 0 --out %s/act --node %s,%s", t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
+				line := fmt.Sprintf("act draft restart --remove 0 --out %s/act --node %s,%s", t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
 				w.expectOf(strings.Fields(line), c.exit, "")
 			})
 		})
@@ -583,7 +461,7 @@ func TestARestartCountsNoHolderOnTheShorterSideOfAFork(t *testing.T) {
 				archive.Store.Commit()
 				stays := w.Serve(pruner, rpc.Limits{})
 				w.WithoutVotes = true
-				line := fmt.Sprintf("act draft restart --accept-loss --remove 0 --out %s/act --node %s,%s", t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
+				line := fmt.Sprintf("act draft restart --remove 0 --out %s/act --node %s,%s", t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
 				w.expectOf(strings.Fields(line), c.exit, "")
 			})
 		})

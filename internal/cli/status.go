@@ -53,7 +53,7 @@ func (s *statusCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	switch err := table.Flush(); {
 	case len(restarts) > 1:
-		return exitError{errors.New("these nodes disagree on how the chain was restarted, so it has forked; see 'An abandoned node' in the runbook"), exitStale}
+		return exitError{errors.New("these nodes disagree on how the chain was restarted, so it has forked; see 'A fork' in docs/recovery.md"), exitStale}
 	case err == nil && s.staysBehind(ctx, reports):
 		return exitError{errors.New("some of these nodes are current, but stay in different epochs, so the chain has forked. Stop those in the earlier epoch: they may run on old backups"), exitStale}
 	case err != nil || unwell == 0:

@@ -282,33 +282,6 @@ func TestKnownIssueAnIndexThatCanSaveAConflictNowhereForgetsIt(t *testing.T) {
 	}
 }
 
-func TestAnIndexBesideAnAbandonedNodeStopsVouchingForWhatWasUndone(t *testing.T) {
-	for name, undone := range map[string]bool{"undone": true, "kept": false} {
-		memnet.Run(t, name, func(t *testing.T) {
-			f := newFixture(t, "sqlite", memnet.New())
-			f.node.Finalize()
-			base, paid := f.node.LatestLock(), f.Purchase(0, 1, 100)
-			if f.node.Finalize(paid); !undone {
-				base = f.node.LatestLock()
-			}
-			s := f.start().catchUp()
-			restart := f.RestartProof(base, 8)
-			if err := f.node.LearnBegun(chain.EpochProofs{restart}, f.BeginningOf(restart)); err != nil {
-				t.Fatal(err)
-			}
-			if undone {
-				time.Sleep(time.Second)
-				s.expectConflict(paid)
-				return
-			}
-			f.node.EnterEpoch()
-			f.node.Finalize()
-			time.Sleep(time.Second)
-			s.expectAll()
-		})
-	}
-}
-
 // toSchema4 leaves a stopped index's database as an older build would have.
 func (f *fixture) toSchema4() {
 	for _, statement := range []string{"ALTER TABLE progress DROP COLUMN epoch", "ALTER TABLE progress DROP COLUMN conflict_epoch", "DELETE FROM migrations WHERE number > 4"} {
@@ -338,41 +311,6 @@ func TestAConflictOutlastsAnUpgrade(t *testing.T) {
 		s.awaitStatus("it has read on", func(status api.IndexStatus) bool { return status.AsOf.Seq >= last })
 		s.expectConflict(paid)
 	})
-}
-
-func TestAnIndexThatIsUpgradedDuringAHaltVouchesOnlyOnceANodeCarriesOn(t *testing.T) {
-	for name, undone := range map[string]bool{"undone": true, "after the restart": false} {
-		memnet.Run(t, name, func(t *testing.T) {
-			f := newFixture(t, "sqlite", memnet.New())
-			f.node.Finalize()
-			restart, paid := f.RestartProof(f.node.LatestLock(), 8), f.Purchase(0, 1, 100)
-			learn := func() {
-				if err := f.node.LearnBegun(chain.EpochProofs{restart}, f.BeginningOf(restart)); err != nil {
-					t.Fatal(err)
-				}
-			}
-			if !undone {
-				learn()
-				f.node.EnterEpoch()
-			}
-			f.node.Finalize(paid)
-			_ = f.start().catchUp().stop()
-			f.toSchema4()
-			if f.node.SetHealth(false, true); undone {
-				learn()
-			}
-			s := f.start()
-			time.Sleep(5 * time.Second)
-			if s.expectConflict(paid); !undone {
-				f.node.SetHealth(true, false)
-				s.awaitStatus("the conflict is over", func(status api.IndexStatus) bool {
-					f.node.Finalize()
-					return !status.Conflict
-				})
-				s.expectAll()
-			}
-		})
-	}
 }
 
 func TestAnIndexOnTheShorterSideLearnsSoFromANodeThatBeganFromASnapshot(t *testing.T) {

@@ -4,6 +4,7 @@
 package rpctest
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -109,7 +110,7 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 		if n.Consent != nil {
 			return n.Consent(restart)
 		}
-		return prepared.Consent(restart, []chain.PrivateKey{c.KeyOf(n.Network().Key(n.health.Lane)), c.ValidatorKeys[n.health.Lane]}, replica.Standing{Sure: true, Round: chain.Round(n.health.Lane)})
+		return prepared.Consent(restart, []chain.PrivateKey{c.KeyOf(cmp.Or(n.Network().Key(n.health.Lane), c.Genesis.Network.Key(n.health.Lane))), c.ValidatorKeys[n.health.Lane]}, replica.Standing{Sure: true, Round: chain.Round(n.health.Lane)})
 	}
 	config.Voter = func() ([]chain.PublicKey, chain.Term) {
 		return []chain.PublicKey{n.Network().Key(n.Health().Lane)}, 0

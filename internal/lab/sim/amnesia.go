@@ -156,19 +156,16 @@ func (w *world) isolateWitnesses(founders []*validator) {
 	}
 }
 
-// onSecondChain reports whether a term of the validator's belongs to a chain that wrongly prepared founders have begun,
-// or a half-sent restart. The record holds none of that against them, and stray.go judges it instead.
+// onSecondChain reports whether a term of the validator's belongs to a chain that wrongly prepared founders have begun.
+// The record holds none of that against them, and stray.go judges it instead.
 func (d *disk) onSecondChain(t chain.Term) bool {
-	if r := d.w.secondChain.restart; r != nil && t.Epoch() == r.next.epoch {
-		return slices.ContainsFunc(d.w.validators, func(v *validator) bool { return v.disk == d && v.followsHalfSent() })
-	}
 	return d.secondStart && t.Epoch() == 0
 }
 
 // setAside is what an operator does for a validator that has locked something outside the chain, once it knows of the
 // chain's later epochs. First it starts the process again, which must not take the folder for damaged. Then it empties it.
 func (v *validator) setAside() {
-	if v.process == nil || !v.locked.outside || v.followsHalfSent() || v.replica.Network().Epoch < max(v.w.record.restartedIn, 1) {
+	if v.process == nil || !v.locked.outside || v.replica.Network().Epoch < max(v.w.record.restartedIn, 1) {
 		return
 	}
 	v.stop(0, true)

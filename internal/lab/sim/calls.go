@@ -17,7 +17,7 @@ import (
 const (
 	callInterval    = time.Second
 	callTime        = 2 * time.Second
-	restartGrace    = 4 * time.Second
+	pauseGrace      = 4 * time.Second
 	operatorPoll    = 100 * ms
 	firstRecordPoll = 10 * ms
 )

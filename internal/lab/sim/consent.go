@@ -9,17 +9,12 @@ import (
 
 // consent asks a validator for its consent to a restart, and judges what it does with the restart's base.
 //
-// It must offer a base that it holds in the term that the act names, because 'act submit' refuses a restart whose base nobody offers. But if it has
-// stopped for a forced restart it must not lock that, or the restart that it waits for would abandon it.
+// It must offer a base that it holds in the term that the act names, because 'act submit' refuses a restart whose base nobody offers.
 func (p *process) consent(request replica.ConsentRequest, base *partial) (api.Consent, error) {
-	bound, before := p.replica.Consented() != 0 && !p.replica.MayBeFreed(), p.core.Replica.Locked().Header.Seq
 	consent, err := p.core.Consent(request)
 	inTerm := request.Act.Change.(*chain.Restart).Term <= max(chainlog.LastTerm(p.store), base.Term, request.Certificate.Term)
 	if held := p.core.Replica.At(base.Seq); err == nil && !consent.HasBase && inTerm && held != nil && held.Header.Hash == base.Hash {
 		p.w.fail("%s holds %v, and does not offer it to a restart", p.name, base)
-	}
-	if bound && p.core.Replica.Locked().Header.Seq != before {
-		p.w.fail("%s has locked %v, though it has stopped for a forced restart", p.name, base)
 	}
 	return consent, err
 }

@@ -82,10 +82,10 @@ func (p *process) checkShowsNoForgery() {
 	}
 }
 
-// checkBlame holds a validator to shunning only those who have lied, or have spoken for a half-sent restart, whose epoch has the number of another.
+// checkBlame holds a validator to shunning only those who have lied.
 func (p *process) checkBlame(view consensus.View) {
 	for _, v := range p.w.validators {
-		if view.Banned[v.index] && !v.hasForged && !v.hasStrayed {
+		if view.Banned[v.index] && !v.hasForged {
 			p.w.fail("%s shuns honest %s", p.name, v.name)
 		}
 	}

@@ -119,7 +119,7 @@ func (p *process) speakIn(t chain.Term) {
 // It must have no say in the chain's present epochs, which speakIn checks.
 func (p *process) strays(view consensus.View) bool {
 	locked := p.w.record.find(p.replica.Tips().Locked.Hash)
-	if !p.disk.onSecondChain(view.Term) && !locked.undone && !(locked.outside && p.disk.secondStart) && !p.followsHalfSent() {
+	if !p.disk.onSecondChain(view.Term) && !(locked.outside && p.disk.secondStart) {
 		return false
 	}
 	p.locked = locked
@@ -130,7 +130,6 @@ func (p *process) strays(view consensus.View) bool {
 func (p *process) checkStep(view consensus.View) {
 	w, before := p.w, p.view
 	if p.isStray = p.strays(view); p.isStray {
-		p.hasStrayed = p.hasStrayed || p.followsHalfSent()
 		if p.strayFreshUntil = 0; view.Voting {
 			p.strayFreshUntil = view.FreshUntil
 		}
@@ -151,7 +150,7 @@ func (p *process) checkStep(view consensus.View) {
 	switch {
 	case len(p.core.Evidence()) > 0 && !p.disk.heldSecondChain:
 		w.fail("%s holds evidence against honest v%d: %s", p.name, p.core.Evidence()[0].Validator, p.core.Evidence()[0].Kind)
-	case view.Counts.Rejected > 0 && w.forgers == 0 && w.count(func(v *validator) bool { return v.hasStrayed }) == 0:
+	case view.Counts.Rejected > 0 && w.forgers == 0:
 		w.fail("%s rejected an honest peer's message", p.name)
 	case view.Voting && !before.Voting && !w.record.find(p.replica.Head().Header.Hash).extends(p.owed):
 		w.fail("%s answers without %v, which was locked before it started", p.name, p.owed)

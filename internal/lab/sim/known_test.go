@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 )
 
@@ -94,19 +93,5 @@ func TestKnownIssueALaggardOnANearlyFullLinkStaysBehind(t *testing.T) {
 		t.Fatal(result.Violation)
 	case result.Misses[NoRecovery] > 0:
 		t.Skipf("expected to fail, and did: %v", result.Violation)
-	}
-}
-
-// Few seeds show it. After a change to the protocol, find another by a sweep of this weather without skipsOverruled.
-func TestKnownIssueASubBlockCrossesBetweenEpochsOfOneNumber(t *testing.T) {
-	const seed = 2153
-	w := newWorld(seed, stormyHalfSentDisks, nil)
-	w.skipsOverruled = false
-	switch result := w.play(seed, w.run); {
-	case result.Violation == nil:
-	case strings.Contains(result.Violation.Error(), "is not what was accepted"):
-		t.Skipf("expected to fail, and did: %v", result.Violation)
-	default:
-		t.Fatal(result.Violation)
 	}
 }

@@ -31,7 +31,7 @@ func (r *record) checkEpoch(p *partial) {
 	switch {
 	case p.Term.Epoch() != p.committee.epoch:
 		r.w.fail("%v follows %v, but is not of epoch %d", p, parent, p.committee.epoch)
-	case p.committee != parent.committee && !r.isLocked(parent) && !parent.undone:
+	case p.committee != parent.committee && !r.isLocked(parent):
 		r.w.fail("%v begins an epoch before the end of the last is locked", p)
 	case !p.committee.has(p.Proposer()):
 		r.w.fail("%v is proposed from a vacant seat", p)

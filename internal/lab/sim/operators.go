@@ -271,9 +271,7 @@ func (o *operators) pursue() {
 		}
 	case w.record.tip().committee == c.next:
 		o.seatJoiners(c)
-		if o.underWay = nil; c.restart != nil && !w.restarts.unsettled() {
-			w.restarts.lost = nil
-		}
+		o.underWay = nil
 		for _, v := range w.members() {
 			if len(v.keys) > 1 && w.chance(0.5) {
 				v.keepOnly(c.next.keys[v.index])

@@ -117,17 +117,7 @@ var growthPlants = []plant{
 
 // restartPlants are bugs in restarts by the operators.
 var restartPlants = []plant{
-	{"a restart that counts although the chain has moved on", "came late", []edit{
-		{"internal/state/replica/restart.go", "case locked.Seq > base.Seq && ", "case !next.Forced() && locked.Seq > base.Seq && "},
-		{"internal/state/replica/restart.go", "case locked.Hash == base.Hash,", "case locked.Seq >= base.Seq,"},
-		{"internal/state/replica/restart.go", "case base == head, ", "case base == head, restart.AcceptLoss, "},
-		{"internal/lab/sim/restart.go", "		rs.checkKept(r)\n", ""},
-	}},
-	{"a restart that drops what its validators voted for", "which voted for that", []edit{
-		{"internal/state/replica/restart.go", "case base == head, ", "case base == head, restart.AcceptLoss, "},
-		{"internal/lab/sim/restart.go", "if end.Compare(rank) > 0 && ", "if false && "},
-	}},
-	{"a consent that does not stop its validator", "came late", []edit{
+	{"a consent that does not stop its validator", "would undo", []edit{
 		{"internal/state/replica/epochs.go", "r.Consented(); epoch != 0 {", "r.Consented(); epoch != 0 && false {"},
 	}},
 }
@@ -173,23 +163,6 @@ const astray = "second chain"
 
 // callPlants show only where validators make real calls and keep records. Most were real bugs.
 var callPlants = map[Weather][]plant{
-	stormyHalfSent: {
-		{"a restart that begins although the chain has gone on", astray, []edit{
-			{"internal/state/replica/outrun.go", "return p.Seq != 0 && lock.Seq", "return false && lock.Seq"},
-		}},
-		{"a forced restart that does not wait for calls", astray, []edit{
-			{"internal/protocol/election/rejoin.go", "+e.RestartGrace {", "+0*e.RestartGrace {"},
-		}},
-		{"a chain that has replaced the base, and is taken for a fork", astray, []edit{
-			{"internal/state/replica/outrun.go", "return p.Seq != 0 && lock.Seq", "return p.Seq != 0 && p.Certified.Hash == p.Hash && lock.Seq"},
-		}},
-		{"a feed that tells of a restart's lock too early", "a restart that has not begun", []edit{
-			{"internal/state/replica/feed.go", " && r.MayYetBeOutrun(", " && false && r.MayYetBeOutrun("},
-		}},
-		{"a second chain that ignores its overruling", "after it was told", []edit{
-			{"internal/state/replica/epochs.go", "if rival := r.Rival(); rival != 0 {", "if rival := r.Rival(); rival != 0 && false {"},
-		}},
-	},
 	stormyMoves: {
 		{"a marker that proves a disk although another host has had the seat", forgot, []edit{
 			{"internal/protocol/election/incarnation.go", "case peer.newborn() ||", "case true || peer.newborn() ||"},

@@ -29,7 +29,7 @@ func (r *reader) act() {
 	if r.replica == nil && (w.now < r.downUntil || !r.start()) {
 		return
 	}
-	if r.feed == nil || r.feed != r.upstream.replica || r.upstream.locked.outside || r.upstream.withholds() || w.chance(0.05) || w.now-r.fedAt > readerPatience {
+	if r.feed == nil || r.feed != r.upstream.replica || r.upstream.locked.outside || w.chance(0.05) || w.now-r.fedAt > readerPatience {
 		r.upstream = w.anyServer()
 		r.feed, r.cursor, r.fedAt = r.upstream.replica, r.chooser.Cursor(), w.now
 	}
@@ -46,9 +46,6 @@ func (r *reader) act() {
 	}
 	r.checkChain()
 }
-
-// withholds reports whether the node may have a half-sent restart, which a real relay keeps from its followers.
-func (n *node) withholds() bool { return n.w.secondChain.restart != nil && !n.serving }
 
 func (r *reader) start() bool {
 	if r.serving = r.open(true); r.serving {

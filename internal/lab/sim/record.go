@@ -43,8 +43,8 @@ type partial struct {
 	// forged says that it or an ancestor holds a payment that its payer did not sign.
 	forged bool
 	// outside says that a node may lock it, though it is not in the chain. It is then either of a second
-	// chain from the genesis, or undone: a majority has signed it, and the operators have restarted the chain before it.
-	outside, undone bool
+	// chain from the genesis.
+	outside bool
 	// committee is that of its epoch. next is set once an act has changed the validators in its block.
 	committee, next *committee
 	// changes counts those acts, since the genesis.
@@ -152,7 +152,7 @@ func (r *record) learn(row []byte, on *disk) *partial {
 		r.w.fail("a stored partial block does not decode: %v", err)
 	}
 	parent := r.find(header.Parent)
-	if parent.outside && !parent.undone {
+	if parent.outside {
 		r.w.fail("v%d builds on %v, which is of a second chain", header.Proposer(), parent)
 	}
 	p := &partial{Header: header, parent: parent, marks: slices.Clone(parent.marks), accounts: parent.accounts, money: parent.money, proposedAt: r.w.now}
@@ -175,8 +175,11 @@ func (r *record) learn(row []byte, on *disk) *partial {
 	if p.forged = parent.forged || slices.ContainsFunc(whole.SubBlocks, r.w.holdsForgery); p.forged {
 		r.w.reached[Forgery]++
 	}
+	if w := r.w; w.restartsInChanges && p.next != nil && parent.next == nil && !p.Closes && w.chance(0.7) {
+		w.after(w.latency+5*ms, func() { w.strike((*world).cutChangeShort, w.validators[p.Proposer()]) })
+	}
 	if w := r.w; p.successors() != p.committee {
-		if w.reach(EndOfEpoch, w.validators[p.Proposer()]); w.weather == stormy && w.secondChain.restart == nil && w.chance(0.15) {
+		if w.reach(EndOfEpoch, w.validators[p.Proposer()]); w.weather == stormy && w.chance(0.15) {
 			w.hideEpoch(p)
 		}
 	}
@@ -215,12 +218,7 @@ func (r *record) vote(voter *process, ballot chain.Ballot) {
 
 func (r *record) lock(p *partial, in chain.Term) {
 	w := r.w
-	if w.restarts.checkLock(p); in.Epoch() < r.restartedIn { // the last votes of an epoch that the operators have ended
-		for ; !r.isLocked(p); p = p.parent {
-			p.outside, p.undone = true, true
-		}
-		return
-	}
+	w.restarts.checkLock(p)
 	if !p.extends(r.tip()) {
 		w.fail("both %v and %v are locked", r.tip(), p)
 	}

@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"kestrel/chain"
@@ -18,50 +17,43 @@ type restart struct {
 	// earlier are the proofs that lead to its base's epoch.
 	earlier []*chain.EpochProof
 	proof   *chain.EpochProof
-	// forced says that it accepts a loss. removed are validators that it leaves out although they may be running.
-	forced  bool
-	removed []*validator
+	// withdrawn says that its submitter has cancelled it. removed are validators that it leaves out although they may be running.
+	withdrawn bool
+	removed   []*validator
 }
 
 // proven reports whether its submitters have collected enough consents: that of every validator that it keeps, since these restarts add no key.
-func (r *restart) proven() bool { return len(r.proof.Consents) == r.next.size() }
+func (r *restart) proven() bool { return !r.withdrawn && len(r.proof.Consents) == r.next.size() }
 
 // restarts are all that the operators have signed.
 type restarts struct {
 	w       *world
 	drafted []*restart
-	// lost are the machines that are gone for good. Every restart removes them.
-	lost []*validator
 	// asked is the highest epoch that any validator may have consented to.
 	asked chain.Epoch
-	// forced is the highest of those that was a forced restart's.
-	forced chain.Epoch
-	// empty are the disks whose validators have refused to consent because they were empty.
-	empty []*disk
 	// skip is how many epochs a draft leaves out.
 	skip chain.Epoch
-	// nextTry is when the operators follow a restart that got stuck with another.
+	// nextTry is when the operators cancel a restart that got stuck.
 	nextTry time.Duration
 }
 
-// unsettled reports whether validators may be stopped by their consent. The operators then owe them a restart that works.
+// unsettled reports whether validators may be stopped by their consent. The operators must then complete or cancel that restart.
 func (rs *restarts) unsettled() bool { return rs.asked > rs.w.record.tip().committee.epoch }
 
-// needDisks reports whether a lost disk would be beyond the promise. While only ordinary restarts wait to begin, it is not.
+// needDisks reports whether a lost disk would be beyond the promise. While a restart only gathers consents, it is not.
 func (rs *restarts) needDisks() bool {
-	return rs.forced > rs.w.record.tip().committee.epoch || rs.unsettled() && rs.w.operators.underWay != nil
+	return rs.unsettled() && rs.w.operators.underWay != nil
 }
 
 // signRestart is a fault: the operators draft a restart, whether or not the chain is stalled.
 // They submit it at once, much later, or never. Anybody may submit it again after that.
 func (w *world) signRestart(_ *validator, _ time.Duration) {
 	var removed []*validator
-	forced := w.chance(0.5)
-	if members := w.members(); !forced && len(members) > 0 { // there are none while every new key is late
+	if members := w.members(); len(members) > 0 { // there are none while every new key is late
 		removed = w.group(pick(w.dice, members...), w.size)
 		removed = slices.DeleteFunc(removed, func(v *validator) bool { return !v.isMember() })[:min(w.IntN(w.minority()+1), len(members))]
 	}
-	r := w.restarts.draft(w.group(pick(w.dice, w.validators...), pick(w.dice, 1, w.size, w.size)), forced, removed)
+	r := w.restarts.draft(w.group(pick(w.dice, w.validators...), pick(w.dice, 1, w.size, w.size)), removed)
 	if r == nil {
 		return
 	}
@@ -111,14 +103,14 @@ func (w *world) ambushRestart(first *validator, _ time.Duration) {
 	w.starve(kept, lasts)
 	rs.nextTry = w.now + lasts
 	w.after(500*ms, func() {
-		r, victim, late := rs.draft(kept, false, removed), kept[0], pick(w.dice, 0, 0, lasts-time.Second)
+		r, victim, late := rs.draft(kept, removed), kept[0], pick(w.dice, 0, 0, lasts-time.Second)
 		if r == nil {
 			return
 		}
 		rs.attempt(r, kept, func(v *validator) time.Duration { return map[bool]time.Duration{false: late}[v == victim] })
 		w.after(200*ms, func() {
 			if w.chance(0.3) {
-				if second := rs.draft(kept, false, removed[1:]); second != nil {
+				if second := rs.draft(kept, removed[1:]); second != nil {
 					rs.submit(second, w.validators)
 				}
 				return
@@ -135,44 +127,6 @@ func (w *world) ambushRestart(first *validator, _ time.Duration) {
 				}
 			})
 		})
-	})
-}
-
-// loseMajority takes a majority of the machines away. If one of the rest holds the latest
-// lock, whether or not it knows that, they are lost for good, and the operators restart the chain without them.
-func (w *world) loseMajority(first *validator, _ time.Duration) {
-	o, rs, members := &w.operators, &w.restarts, w.members()
-	if o.underWay != nil || len(members) < 3 || !first.isMember() || w.now+2*time.Second > w.healAt {
-		return
-	}
-	lost, during := w.group(first, w.majority()), w.committee()
-	for _, v := range lost {
-		w.reboot(v, time.Second)
-	}
-	w.after(time.Second-ms, func() {
-		rest := slices.DeleteFunc(members, func(v *validator) bool { return slices.Contains(lost, v) })
-		holder := slices.IndexFunc(rest, func(v *validator) bool {
-			return v.process != nil && v.replica.LatestLock() != nil && w.record.find(v.replica.Head().Header.Hash).extends(w.record.tip())
-		})
-		if holder < 0 || o.underWay != nil || w.record.tip().committee != during || w.committee() != during || rs.unsettled() ||
-			slices.ContainsFunc(w.validators, func(v *validator) bool { return v.memory != intact }) ||
-			slices.ContainsFunc(rest, func(v *validator) bool { return v.disk.virgin }) {
-			return
-		}
-		rs.lost = lost
-		r := rs.draft(rest, true, nil)
-		if r == nil {
-			rs.lost = nil
-			return
-		}
-		for _, v := range lost {
-			v.replaceMachine(o.newKey())
-		}
-		rs.asked, rs.forced, rs.nextTry = r.next.epoch, r.next.epoch, w.now+resubmitAfter
-		rs.submit(r, rest)
-		for _, v := range rest[:pick(w.dice, 0, len(rest))] {
-			w.after(5*ms, func() { w.kill(v, w.between(0, 300*ms)) })
-		}
 	})
 }
 
@@ -212,7 +166,7 @@ func latestCertified(group []*validator) (latest chain.Ballot) {
 }
 
 // draft signs a restart from the furthest log of the machines in reach. It returns nil if they have none that will do.
-func (rs *restarts) draft(reach []*validator, forced bool, removed []*validator) *restart {
+func (rs *restarts) draft(reach []*validator, removed []*validator) *restart {
 	w := rs.w
 	holder, base, rank := furthest(reach, removed)
 	if holder == nil || w.operators.changing() && !w.restartsInChanges {
@@ -221,22 +175,22 @@ func (rs *restarts) draft(reach []*validator, forced bool, removed []*validator)
 	if _, err := holder.replica.SyncedLock(); err != nil { // as kestrel_epochs does
 		return nil
 	}
-	r := &restart{change: w.operators.newChange(), base: w.record.find(rank.Hash), forced: forced, removed: removed}
+	r := &restart{change: w.operators.newChange(), base: w.record.find(rank.Hash), removed: removed}
 	if r.next.epoch = max(r.next.epoch+rs.skip, rs.asked+1); w.upgraded {
 		r.next.protocol = chain.LatestProtocol
 	}
-	decision := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: r.next.epoch, Protocol: r.next.protocol}, After: base.Headers[0].Position(), Term: rank.Term, Submitter: operatorKey.Public(), AcceptLoss: forced}
+	decision := &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: r.next.epoch, Protocol: r.next.protocol}, After: base.Headers[0].Position(), Term: rank.Term, Submitter: operatorKey.Public()}
 	if w.realCalls {
 		decision.Certified = latestCertified(reach)
 	}
-	for _, v := range slices.Concat(rs.lost, removed) {
+	for _, v := range removed {
 		r.next.keys[v.index] = chain.PublicKey{}
 	}
 	if w.restartsInChanges && !rs.settleChange(r) {
 		return nil
 	}
 	if w.restartsInChanges && base.Certificate.ByRestart() && !r.next.has(holder.index) { // the command takes a log only from one that stays
-		return rs.draft(slices.DeleteFunc(slices.Clone(reach), func(v *validator) bool { return v == holder }), forced, removed)
+		return rs.draft(slices.DeleteFunc(slices.Clone(reach), func(v *validator) bool { return v == holder }), removed)
 	}
 	for v, key := range r.base.committee.keys {
 		edit := chain.Edit{Kind: chain.RemoveValidator, Validator: chain.Validator(v), Key: r.next.keys[v]}
@@ -267,6 +221,22 @@ func (w *world) aimAtChange() {
 	} else {
 		w.traps = append(w.traps, trap{pick(w.dice, EndOfEpoch, EndOfEpoch, NewEpoch), (*world).stall})
 	}
+}
+
+// cutChangeShort stalls the chain, and has the operators sign a restart that can succeed: it removes the proposer, and the others' logs end alike.
+func (w *world) cutChangeShort(proposer *validator, _ time.Duration) {
+	const lasts = time.Second
+	if w.now+lasts > w.healAt {
+		return
+	}
+	removed := []*validator{proposer}
+	kept := slices.DeleteFunc(w.members(), func(v *validator) bool { return v == proposer })
+	w.starve(kept, lasts)
+	w.after(lasts/2, func() {
+		if r := w.restarts.draft(kept, removed); r != nil {
+			w.restarts.submit(r, kept)
+		}
+	})
 }
 
 // settleChange decides what a restart makes of the change that is under way, and reports whether any validator is left.
@@ -302,13 +272,7 @@ func (rs *restarts) submit(r *restart, to []*validator) {
 	if !r.base.extends(w.record.tip()) {
 		w.reached[LateRestart]++
 	}
-	if !r.forced {
-		rs.attempt(r, to, func(*validator) time.Duration { return pick(w.dice, 0, 0, w.between(0, 300*ms)) })
-		return
-	}
-	for _, v := range to {
-		rs.request(v, r, 0, &r.proof.Consents)
-	}
+	rs.attempt(r, to, func(*validator) time.Duration { return pick(w.dice, 0, 0, w.between(0, 300*ms)) })
 }
 
 // attempt submits an ordinary restart as the command does: only if all that it keeps would consent are any asked to, and only consents
@@ -369,9 +333,6 @@ func (rs *restarts) ask(p *process, r *restart, round chain.Round, consents *[]c
 	}
 	unsigned.Request(operatorKey, round)
 	consent, err := p.consent(replica.ConsentRequest{EpochProof: &unsigned, Round: round}, r.base)
-	if r.forced && p.replica.Consented() == r.next.epoch {
-		rs.forced = max(rs.forced, r.next.epoch)
-	}
 	if epoch := p.replica.Consented(); epoch > rs.asked { // it may have stopped, even if its disk failed before it could answer
 		if !rs.unsettled() {
 			rs.nextTry = max(rs.nextTry, w.now+pick(w.dice, resubmitAfter, w.between(resubmitAfter, 4*time.Second)))
@@ -380,9 +341,6 @@ func (rs *restarts) ask(p *process, r *restart, round chain.Round, consents *[]c
 	}
 	if err != nil {
 		w.say("%s refuses the restart of epoch %d: %v", p.name, r.next.epoch, err)
-		if strings.Contains(err.Error(), "disk was empty") && !slices.Contains(rs.empty, p.disk) {
-			rs.empty = append(rs.empty, p.disk)
-		}
 		return
 	}
 	w.say("%s consents to the restart of epoch %d", p.name, r.next.epoch)
@@ -392,27 +350,25 @@ func (rs *restarts) ask(p *process, r *restart, round chain.Round, consents *[]c
 // collect adds a consent to the others. That to an ordinary restart leaves its validator only once all is synced, as in the real driver.
 func (rs *restarts) collect(p *process, r *restart, consent chain.Vote, consents *[]chain.Vote) {
 	w := rs.w
-	if _, unsynced := p.core.Unsynced(); unsynced && !r.forced {
+	if _, unsynced := p.core.Unsynced(); unsynced {
 		w.after(ms, func() { p.post(func() { rs.collect(p, r, consent, consents) }) })
 		return
 	}
 	at, again := slices.BinarySearchFunc(*consents, p.index, func(vote chain.Vote, v chain.Validator) int { return cmp.Compare(vote.Voter, v) })
-	if again || r.proven() {
+	if again || r.proven() || r.withdrawn {
 		return
 	}
 	if *consents = slices.Insert(*consents, at, consent); len(*consents) < r.next.size() {
 		return
 	}
 	wait := pick(w.dice, 0, 0, 0, w.between(0, 3*time.Second))
-	if !r.forced {
-		if slices.ContainsFunc(rs.drafted, func(other *restart) bool {
-			return !other.forced && other.proven() && other.base.committee == r.base.committee
-		}) {
-			w.fail("two ordinary restarts of epoch %d have their consents, and each would undo the other", r.base.committee.epoch)
-		}
-		w.reached[OrdinaryRestart]++
-		wait = pick(w.dice, wait, max(rs.nextTry-w.now-ms, 0))
+	if slices.ContainsFunc(rs.drafted, func(other *restart) bool {
+		return other.proven() && other.base.committee == r.base.committee
+	}) {
+		w.fail("two ordinary restarts of epoch %d have their consents, and each would undo the other", r.base.committee.epoch)
 	}
+	w.reached[OrdinaryRestart]++
+	wait = pick(w.dice, wait, max(rs.nextTry-w.now-ms, 0))
 	r.proof.Consents = *consents
 	rs.checkLock(w.record.tip())
 	w.after(min(wait, w.healAt-w.now), func() { rs.use(r) })
@@ -422,7 +378,7 @@ func (rs *restarts) collect(p *process, r *restart, consent chain.Vote, consents
 // Nor may it undo the base of an earlier restart, but a later one has put an end to it.
 func (rs *restarts) checkLock(p *partial) {
 	for _, r := range rs.drafted {
-		if !r.forced && r.proven() && !r.base.extends(p) && p.committee == r.base.successors() && p.lockedIn.Epoch() <= r.next.epoch {
+		if r.proven() && !r.base.extends(p) && p.committee == r.base.successors() && p.lockedIn.Epoch() <= r.next.epoch {
 			rs.w.fail("an ordinary restart after %v has its consents, and would undo %v", r.base, p)
 		}
 	}
@@ -440,19 +396,19 @@ func (rs *restarts) mayUse(r *restart) bool {
 		return false
 	}
 	wanted := slices.Clone(w.committee().keys)
-	for _, v := range slices.Concat(rs.lost, r.removed) {
+	for _, v := range r.removed {
 		wanted[v.index] = chain.PublicKey{}
 	}
 	return r.next.epoch <= w.committee().epoch || !r.base.outside && slices.Equal(r.next.keys, wanted)
 }
 
-// use gives a restart that has its consents to a node. From here on, whatever followed its base is undone.
+// use gives a restart that has its consents to a node.
 func (rs *restarts) use(r *restart) {
 	w := rs.w
 	r.proof.Submit(operatorKey)
 	proofs := append(slices.Clip(r.earlier), r.proof)
 	switch {
-	case !rs.mayUse(r):
+	case r.withdrawn || !rs.mayUse(r):
 	case r.next.epoch > w.committee().epoch:
 		w.say("OPERATORS: the restart of epoch %d takes effect", r.next.epoch)
 		if w.reached[Restart]++; slices.ContainsFunc(rs.drafted, func(other *restart) bool { return other != r && len(other.proof.Consents) > 0 }) {
@@ -461,8 +417,7 @@ func (rs *restarts) use(r *restart) {
 		w.reachIf(RestartInChange, w.operators.changing())
 		r.restart, rs.nextTry = proofs, max(rs.nextTry, w.now+resubmitAfter)
 		w.operators.begin(r.change)
-		rs.checkKept(r)
-		w.record.undoAfter(r.base, r.next.epoch)
+		w.record.restartAfter(r.base, r.next.epoch)
 		w.chainClock.noteWallClocks()
 		w.operators.pursue()
 	case r.next.epoch == w.committee().epoch:
@@ -472,71 +427,37 @@ func (rs *restarts) use(r *restart) {
 	}
 }
 
-// checkKept fails if a restart undoes a lock that one of its own validators has voted for, and remembers.
-func (rs *restarts) checkKept(r *restart) {
-	w := rs.w
-	for _, p := range w.record.locked {
-		if p.committee != r.base.committee || r.base.extends(p) {
-			continue
-		}
-		voters := w.record.voters[chain.Ballot{Term: p.lockedIn, Seq: p.Seq, Hash: p.Hash}]
-		for _, v := range w.validators {
-			if voters[v.index] && r.next.has(v.index) && v.memory == intact {
-				w.fail("the restart of epoch %d would undo %v, though it keeps %s, which voted for that", r.next.epoch, p, v.name)
-			}
-		}
-	}
-}
-
-// pursue follows a restart that has stopped some validators, and has not taken effect, with a forced one. That removes those whose disks are empty.
+// pursue cancels the restarts that have stopped some validators, and have not taken effect. Any validator that is stopped for one is told so.
 func (rs *restarts) pursue() {
 	w := rs.w
-	if rs.asked > w.committee().epoch && (w.now >= rs.nextTry || w.now >= w.healAt) {
-		empty := slices.DeleteFunc(w.members(), func(v *validator) bool { return !v.disk.virgin || !slices.Contains(rs.empty, v.disk) })
-		if r := rs.draft(w.validators, true, empty); r != nil {
-			rs.submit(r, w.validators)
+	begun := w.committee().epoch
+	stuck := rs.asked > begun && (w.now >= rs.nextTry || w.now >= w.healAt)
+	for _, r := range rs.drafted {
+		if r.withdrawn = r.withdrawn || stuck && r.restart == nil; r.withdrawn {
+			rs.withdraw(r)
 		}
 	}
-	if c := w.committee(); w.count(func(v *validator) bool { return c.has(v.index) && v.locked != nil && v.locked.undone }) >= c.majority() {
-		w.fail("the restart of epoch %d came late, and has put a majority on an abandoned branch", c.epoch)
+	if stuck {
+		rs.asked = begun
 	}
 }
 
-// undoAfter makes a restart's base the end of the chain. Read nodes that had locked more are emptied, and such subscribers begin again.
-func (r *record) undoAfter(base *partial, epoch chain.Epoch) {
-	w := r.w
-	var kept []*partial // which only the restart locks
-	shared := base
-	for ; !r.isLocked(shared); shared = shared.parent {
-		kept = append(kept, shared)
-	}
-	for _, p := range r.locked[shared.Seq+1:] {
-		p.outside, p.undone = true, true
-		for _, b := range p.subBlocks {
-			b.locked = false
-		}
-		w.reached[Undone]++
-	}
-	r.locked, r.restartedIn = r.locked[:shared.Seq+1], epoch
-	for _, p := range slices.Backward(kept) {
-		p.lockedAt, p.lockedIn, r.locked = w.now, epoch.FirstRound().Start(), append(r.locked, p)
-		w.judgeLock(p)
-	}
-	for _, v := range w.validators {
-		if p := v.process; p != nil && p.owed.outside {
-			p.owed = shared
-		}
-		v.serving = v.serving && !v.locked.outside
-	}
-	for _, reader := range w.readers {
-		if reader.locked != nil && reader.locked.outside {
-			reader.close()
-			reader.disk = newDisk(w)
+func (rs *restarts) withdraw(r *restart) {
+	for _, v := range rs.w.validators {
+		if p := v.process; p != nil && p.replica.Consented() == r.next.epoch {
+			rs.w.say("OPERATORS: %s is told that the restart of epoch %d is cancelled", v.name, r.next.epoch)
+			p.post(func() {
+				p.survives(p.replica.Withdraw(r.act, operatorKey.Sign(chain.WithdrawalDigest(r.act.Digest()))))
+			})
 		}
 	}
-	for _, s := range w.subscribers {
-		if s.head != nil && s.locked.outside {
-			*s = subscriber{w: w, name: s.name}
-		}
+}
+
+// restartAfter makes a restart's base the end of the chain.
+func (r *record) restartAfter(base *partial, epoch chain.Epoch) {
+	if r.restartedIn = epoch; !r.isLocked(base) { // then only the restart locks it
+		r.restartAfter(base.parent, epoch)
+		base.lockedAt, base.lockedIn, r.locked = r.w.now, epoch.FirstRound().Start(), append(r.locked, base)
+		r.w.judgeLock(base)
 	}
 }

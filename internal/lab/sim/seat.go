@@ -115,10 +115,9 @@ func (n *network) admits(from, to *process, p parcel) bool {
 	if !links(from, to, leaseGrace) {
 		return false
 	}
-	apart := from.followsHalfSent() != to.followsHalfSent() // Their epochs may have one number, and other committees.
-	if known := to.replica.Network(); known.Epoch != p.epoch || apart {
+	if known := to.replica.Network(); known.Epoch != p.epoch {
 		_, _, err := consensus.Decode(known, from.index, p.data)
-		if err != nil && !errors.Is(err, chain.ErrEpoch) && !apart {
+		if err != nil && !errors.Is(err, chain.ErrEpoch) {
 			n.w.fail("%s, in epoch %d, takes %s, in epoch %d, for a liar: %v", to.name, known.Epoch, from.name, p.epoch, err)
 		}
 		return err == nil
@@ -137,6 +136,10 @@ func (n *network) exchangeNews() {
 				continue
 			}
 			ours, theirs := caller.replica.Network(), called.replica.Network()
+			if w.now >= w.healAt && p.view.Seated && ours.Epoch > theirs.Epoch && !ours.Has(called.index) { // as the mesh tells those left behind
+				called.learn(ours.ProofsAfter(theirs.Epoch))
+				continue
+			}
 			urgent := p.replica.Consented() != 0 || p.view.Stranded && p.locked.Seq < ours.Base.Seq
 			if !called.hasHeld(ours.Key(called.index)) || !urgent && (!p.view.Seated || called.process != nil && links(p, called.process, leaseGrace)) {
 				continue

@@ -61,10 +61,7 @@ const (
 	SecondRestart   Moment = "restart that follows another"
 	OrdinaryRestart Moment = "ordinary restart with all its consents"
 	RestartInChange Moment = "restart that cuts a change short"
-	Undone          Moment = "lock undone by a restart"
 
-	HalfSent      Moment = "restart that reached one validator"
-	Overruled     Moment = "overruled restart"
 	Misled        Moment = "final payment on a second chain"
 	BarredStart   Moment = "founders prepared again, though one has its record"
 	MovedBack     Moment = "return from another host that had rejoined"

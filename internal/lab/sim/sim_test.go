@@ -21,7 +21,7 @@ func TestPromisesHold(t *testing.T) {
 	}
 	for _, moment := range []Moment{
 		Adoption, Revocation, CatchUp, Brief, Restore, Amnesia, ProvenDisk, WrongClocks, ColdRestart, Drop, Duplicate, Transfer, VoidTransfer, Rollback, Reset, NewEpoch,
-		FoundersWiped, SecondChain, Restart, LateRestart, SecondRestart,
+		FoundersWiped, SecondChain, LateRestart,
 	} {
 		if runs := summary.Reached[moment]; runs < 10 {
 			t.Errorf("only %d runs reached %q", runs, moment)
@@ -44,7 +44,7 @@ func sweepChanges(t *testing.T, weather Weather) {
 	for _, failure := range summary.Failures {
 		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, weather, failure.Seed)
 	}
-	for _, moment := range []Moment{NewEpoch, Restart, Amnesia, Restore, Revocation} {
+	for _, moment := range []Moment{NewEpoch, Amnesia, Restore, Revocation} {
 		if seeds > 5 && summary.Reached[moment] == 0 {
 			t.Errorf("no run reached %q", moment)
 		}
@@ -86,7 +86,7 @@ func TestNoOrdinaryRestartUndoesALock(t *testing.T) {
 }
 
 func TestPromisesHoldThroughRestartsDuringAChange(t *testing.T) {
-	seeds, wanted := uint64(150), 30
+	seeds, wanted := uint64(500), 30
 	if testing.Short() || raceDetector {
 		seeds, wanted = 3, 0
 	}
@@ -105,12 +105,9 @@ func TestPromisesHoldWithRealCallsAndRecords(t *testing.T) {
 		seeds, wanted = 2, 0
 	}
 	for weather, moments := range map[Weather][]Moment{
-		stormyHalfSent:       {HalfSent, Overruled, Misled},
-		stormyHalfSentFaults: {HalfSent, Overruled},
-		stormyHalfSentDisks:  {HalfSent, Overruled, Misled, Amnesia},
-		stormyMoves:          {MovedBack},
-		stormyOldEpochs:      {PastCommittee},
-		stormyFounders:       {BarredStart, SecondChain},
+		stormyMoves:     {MovedBack},
+		stormyOldEpochs: {PastCommittee},
+		stormyFounders:  {BarredStart, SecondChain},
 	} {
 		summary := Sweep(t.Context(), weather, 1, seeds, 10)
 		for _, failure := range summary.Failures {

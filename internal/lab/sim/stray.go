@@ -12,7 +12,7 @@ import (
 // Its last lock may still be fresh for that long.
 const strayLimit = time.Second
 
-// A second chain is one that founders who were prepared again have begun, or a restart that the operators then overrule.
+// A second chain is one that founders who were prepared again have begun.
 // Nothing can keep its clients from being misled if its validators have no record and are cut off. That is all that may happen:
 //
 //   - It does not begin at all if they could have known.
@@ -22,8 +22,6 @@ const strayLimit = time.Second
 type secondChain struct {
 	// barredBy says why none may begin, or is empty if one may.
 	barredBy string
-	// restart is the one that only some validators were given, or nil.
-	restart *restart
 	// accepted are the payments that its validators took.
 	accepted []strayPayment
 }
@@ -33,38 +31,11 @@ type strayPayment struct {
 	lastSlot chain.Slot
 }
 
-// followsHalfSent reports whether the validator's latest restart is one that the chain has left aside.
-func (v *validator) followsHalfSent() bool {
-	r := v.w.secondChain.restart
-	return r != nil && v.replica != nil && v.replica.Network().BegunBy() == r.next.act
-}
-
-// noteWarning notes that the validator has had a call with another, if that one knows of a later epoch, or of the overruling.
+// noteWarning notes that the validator has had a call with another, if that one knows of a later epoch.
 func (v *validator) noteWarning(by *validator) {
-	p, r := v.process, v.w.secondChain.restart
-	if p == nil || p.warnedAt != 0 || by.followsHalfSent() {
-		return
-	}
-	if epoch := by.replica.Network().Epoch; r == nil && epoch > 0 || r != nil && epoch >= r.next.epoch {
+	if p := v.process; p != nil && p.warnedAt == 0 && by.replica.Network().Epoch > 0 {
 		p.warnedAt = v.w.now
 	}
-}
-
-// watchLocks is a subscriber that stays with the validator, whatever that says of itself. It must hear of no lock that the chain lacks.
-func (v *validator) watchLocks() {
-	w, cursor := v.w, v.replica.Start()
-	w.every(0, 100*ms, func() {
-		for v.replica != nil {
-			step, ok := v.replica.Next(cursor)
-			if !ok {
-				return
-			}
-			cursor = step.Cursor
-			if p := w.record.find(step.Position.Hash); step.Type != api.EventPartial && step.Type != api.EventRevoked && !w.record.isLocked(p) {
-				w.fail("%s tells a subscriber %q at %v, for a restart that has not begun", v.name, step.Type, p)
-			}
-		}
-	})
 }
 
 // shopAstray is a client that uses a validator of a second chain.

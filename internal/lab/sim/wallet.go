@@ -94,7 +94,7 @@ func (ws *wallets) sign(purchase chain.Purchase, lane chain.Validator) chain.Pay
 
 func (ws *wallets) submit(payment chain.Payment) {
 	w, owner := ws.w, ws.w.validators[payment.Lane].process
-	if owner == nil || owner.disk.onSecondChain(owner.view.Term) || owner.locked.outside || owner.followsHalfSent() {
+	if owner == nil || owner.disk.onSecondChain(owner.view.Term) || owner.locked.outside {
 		return
 	}
 	owner.submit(&payment, func(acceptance api.Acceptance, refusal *api.Error) {

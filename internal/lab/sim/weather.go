@@ -47,12 +47,6 @@ const (
 
 // In these storms validators call each other with the code that ships, and keep records outside their data folders. They run only if asked for.
 const (
-	// Here a forced restart reaches only validators that it keeps, the others carry on, and the operators overrule it.
-	stormyHalfSent Weather = "storm-half-sent"
-	// This is the same while the kept validators crash, pause and have slow or failing disks, and one of the others pauses.
-	stormyHalfSentFaults Weather = "storm-half-sent-faults"
-	// This is a half-sent restart while validators on either side get old or empty disks.
-	stormyHalfSentDisks Weather = "storm-half-sent-disks"
 	// Here a validator moves to another host and back.
 	stormyMoves Weather = "storm-moves"
 	// Here a network grows, and then a majority of a past committee gets old or empty disks.
@@ -101,7 +95,7 @@ const beginningsShare = 0.24
 var (
 	lightWeathers = []Weather{
 		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyForgers, fortyForgers,
-		stormyHalfSent, stormyHalfSentFaults, stormyMoves, stormyOldEpochs, stormyFounders, stormyHalfSentDisks, stormyRestartsInChanges,
+		stormyMoves, stormyOldEpochs, stormyFounders, stormyRestartsInChanges,
 	}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -22,7 +21,7 @@ func (d *Daemon) reportEpochs(ctx context.Context) {
 			facts := []any{"epoch", network.Epoch, "validators", network.Members(), "protocol", network.Protocol, "after_block", network.Base.Block}
 			d.settings.Log.Info("an epoch has begun", append(facts, describeEdits(network.EditsAfter(reported))...)...)
 		}
-		if obstacle := cmp.Or(d.Replica.Obstacle(), d.Replica.Outrun()); obstacle != nil {
+		if obstacle := d.Replica.Obstacle(); obstacle != nil {
 			d.settings.Log.Error(obstacle.Error())
 		}
 		reported = network.Epoch

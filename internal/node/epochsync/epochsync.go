@@ -5,7 +5,7 @@
 // certified history need no link, because they certify themselves. So such nodes call each other, and in each call:
 //
 //  1. Both send a greeting.
-//  2. Both send their warnings: evidence of a fork, their side of one, and that a restart has begun or the chain has gone on without it.
+//  2. Both send their warnings: evidence of a fork, and their side of one.
 //  3. If their restarts differ, or their bases of one epoch, both send their proofs. If only their epochs do, the later one does.
 //  4. Otherwise, if one is stranded and the other holds more of the chain, that one sends it, in runs.
 //  5. Otherwise, if the caller has lost its seat, the other may ask it for older blocks that it lacks.
@@ -89,8 +89,7 @@ type greeting struct {
 	// Restarted is the epoch of the sender's last restart of the chain, and Restart the digest of its act.
 	Restarted chain.Epoch
 	Restart   chain.Hash
-	// Pending is a restart that the sender waits to begin.
-	Pending replica.PendingRestart
+	_         [pendingSize]byte
 	// Holds is the last seq that the sender can give. Wants is the first that it lacks, or 0 unless it is stranded.
 	Holds, Wants uint64
 	// Unsure says that the sender's chain may be the losing side of a settled fork.
@@ -110,7 +109,7 @@ func (g *greeting) needs(other *greeting) bool { return g.Wants != 0 && g.Wants 
 // It is urgent too while a restart has yet to begin, or a fork has stopped the validator, which may then hear or say nothing on its links.
 // And so it is until the validator knows that it has fetched the chosen side of a settled fork.
 func (d *Desk) Urgent() bool {
-	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq || d.replica.Pending().Seq != 0 ||
+	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq || d.replica.Consented() != 0 ||
 		d.replica.Forks().Stopping() != nil || d.replica.Forks().UnsureOfSide()
 }
 
@@ -132,7 +131,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	network, held := d.replica.Network(), catchup.Certified(d.replica, d.store)
-	ours, theirs := greeting{Chain: network.ID, Epoch: network.Epoch, Base: network.Base.Hash, Pending: d.replica.Pending(), Holds: held.Last()}, greeting{}
+	ours, theirs := greeting{Chain: network.ID, Epoch: network.Epoch, Base: network.Base.Hash, Holds: held.Last()}, greeting{}
 	if restart := network.LastRestart(); restart != nil {
 		ours.Restarted, ours.Restart = restart.Epoch, restart.BegunBy()
 	}
@@ -163,20 +162,15 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		return slices.ContainsFunc(all[max(len(all)-latest, 0):], func(c *chain.Committee) bool { _, ok := c.SeatOf(key); return ok })
 	}
 	known := dialled || seatedIn(len(network.Committees()))
-	// The holder of a restart may have a key that only the restart names, so a stranger is told too. It has named a hash of our chain.
-	outrun := d.replica.ContinuationOf(theirs.Pending)
 	var warned warnings
 	heed := func() error {
 		// The other side of a fork may have only keys that we do not know.
 		if !known && (theirs.within(network) || network.Epoch == 0 && !d.replica.Forks().HasSettlement()) {
-			if theirs.Restart == ours.Restart {
-				return skipMessage(conn)
-			}
-			return d.hear(conn, known, warned.decode) // for the beginning of its restart
+			return skipMessage(conn)
 		}
 		return d.hear(conn, known, func(data []byte) error { return d.heed(data, known, &warned) })
 	}
-	if err := inTurn(dialled, func() error { return d.warn(conn, &theirs, outrun, known) }, heed); err != nil {
+	if err := inTurn(dialled, func() error { return d.warn(conn, &theirs, known) }, heed); err != nil {
 		return err
 	}
 	tell := func() error {
@@ -185,13 +179,10 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		}
 		return writeMessage(conn, proofsLackedBy(&theirs, network).Pack(nil))
 	}
-	listen := func() error { return d.learn(conn, key, known, &theirs, warned.beginning) }
+	listen := func() error { return d.learn(conn, known) }
 	switch {
 	case ours.Restart != theirs.Restart:
-		if outrun != nil && theirs.Pending.Act == theirs.Restart { // it may have skipped our warning
-			listen = func() error { return skipMessage(conn) }
-		}
-		return inTurn(dialled, func() error { return writeMessage(conn, d.proofsFor(&theirs, known).Pack(nil)) }, listen)
+		return inTurn(dialled, func() error { return writeMessage(conn, proofsOfRestart(network).Pack(nil)) }, listen)
 	case theirs.Epoch > ours.Epoch:
 		return listen()
 	case theirs.Epoch < ours.Epoch:
@@ -227,14 +218,12 @@ func proofsLackedBy(theirs *greeting, network *chain.Network) chain.EpochProofs 
 	return network.ProofsAfter(theirs.Epoch)
 }
 
-// proofsFor returns what to tell a node whose last restart differs from ours.
-func (d *Desk) proofsFor(theirs *greeting, known bool) chain.EpochProofs {
-	switch network := d.replica.Network(); {
-	case d.replica.IsOutrun() || d.replica.Rival() != 0: // our restart would stop the chain that is to go on
-	case network.LastRestart() != nil, known && network.Overrules(theirs.Restarted): // we know no key that was added on another branch, so a stranger is told too
-		return network.ProofsAfter(0)
+// proofsOfRestart returns what to tell a node whose last restart differs from ours. Its key may be one that we do not know.
+func proofsOfRestart(network *chain.Network) chain.EpochProofs {
+	if network.LastRestart() == nil {
+		return nil
 	}
-	return nil
+	return network.ProofsAfter(0)
 }
 
 // writeMessage sends data after its length.
@@ -298,13 +287,13 @@ func hostOf(conn net.Conn) string {
 	return host
 }
 
-func (d *Desk) learn(from net.Conn, key chain.PublicKey, known bool, theirs *greeting, beginning *chain.Certificate) error {
+func (d *Desk) learn(from net.Conn, known bool) error {
 	return d.hear(from, known, func(data []byte) error {
 		packed, err := chain.Decode[chain.PackedProofs](data)
 		if err != nil {
 			return err
 		}
-		return d.replica.LearnFromVoter(packed.Proofs, beginning, key, theirs.Restart, theirs.Holds)
+		return d.replica.Learn(packed.Proofs...)
 	})
 }
 

@@ -3,10 +3,8 @@ package epochsync
 import (
 	"encoding/binary"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
-	"slices"
 	"testing"
 
 	"kestrel/chain"
@@ -103,37 +101,6 @@ func TestHistoryGoesOnlyToAStrandedValidatorAndComesOnlyFromRecentKeys(t *testin
 	}
 }
 
-func TestANodeBeyondARestartGivesItsHistoryUpToTheBase(t *testing.T) {
-	network := chaintest.NewNetwork(3, 2, 1000)
-	node := network.NewNode(replica.Options{})
-	finalize(network, node)
-	base := node.LatestLock()
-	finalize(network, node)
-	if err := node.Learn(network.RestartProof(base, 1)); err != nil {
-		t.Fatal(err)
-	}
-	if got, want := offer(t, network, node, network.Network.Key(0), network.Network.Key(1), true), base.Headers[0].Seq; got != want {
-		t.Errorf("the history went up to %d, want %d", got, want)
-	}
-}
-
-func TestAValidatorThatWasAddedOnAnUndoneBranchHearsOfTheRestart(t *testing.T) {
-	network := chaintest.NewNetwork(3, 2, 1000)
-	kept, undone := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
-	kept.Finalize()
-	undone.Follow(kept)
-	newcomer := network.NewValidatorKey().Public()
-	undone.ChangeValidators(chain.Edit{Kind: chain.AddValidator, Validator: 3, Key: newcomer, Address: "h:1"})
-	if err := kept.Learn(network.RestartProof(kept.LatestLock(), 8)); err != nil {
-		t.Fatal(err)
-	}
-	kept.EnterEpoch()
-	kept.Finalize()
-	if call(t, undone, kept, newcomer, network.Network.Key(0), new(taker)); undone.Obstacle() == nil {
-		t.Errorf("it carries on in epoch %d", undone.Network().Epoch)
-	}
-}
-
 type callFrom struct {
 	net.Conn
 	host byte
@@ -192,113 +159,6 @@ func halfSent(t *testing.T, network *chaintest.Network, changes int) (holder, ru
 	return holder, running
 }
 
-func TestARestartThatTheChainHasOutrunStopsNobodyUntilItHasBegun(t *testing.T) {
-	for changes := range 2 {
-		for _, holderDials := range []bool{false, true} {
-			network := chaintest.NewNetwork(3, 2, 1000)
-			holder, running := halfSent(t, network, changes)
-			meet := func() {
-				if holderDials {
-					call(t, holder, running, network.Network.Key(0), network.Network.Key(2), new(taker))
-				} else {
-					call(t, running, holder, network.Network.Key(2), network.Network.Key(0), new(taker))
-				}
-			}
-			meet()
-			if holder.Restart(); !holder.IsOutrun() || running.Obstacle() != nil {
-				t.Fatalf("the holder says %v, and the running chain %v", holder.Outrun(), running.Obstacle())
-			}
-			holder.EnterEpoch() // Others have begun it all the same.
-			holder.Finalize()
-			if meet(); holder.IsOutrun() || running.Obstacle() == nil {
-				t.Errorf("once it has begun, the holder says %v, and the removed validator %v", holder.Outrun(), running.Obstacle())
-			}
-		}
-	}
-}
-
-// The restart gives its holder a key that the running chain has never heard of.
-func TestAStrangersRestartThatTheChainHasOutrunStopsNobody(t *testing.T) {
-	for _, holderDials := range []bool{false, true} {
-		network := chaintest.NewNetwork(3, 2, 1000)
-		holder, running := halfSent(t, network, 0)
-		stranger := network.NewValidatorKey().Public()
-		if holderDials {
-			call(t, holder, running, stranger, network.Network.Key(2), new(taker))
-		} else { // and then it is the caller whom the holder does not know
-			call(t, running, holder, stranger, network.Network.Key(0), new(taker))
-		}
-		if holder.IsOutrun() != holderDials || running.Obstacle() != nil {
-			t.Errorf("the holder says %v, and the running chain %v", holder.Outrun(), running.Obstacle())
-		}
-	}
-}
-
-// The caller has a key of its own, and does not say that its restart has yet to begin.
-func TestAStrangerNeedsTheBeginningOfARestartThatTheChainHasOutrun(t *testing.T) {
-	network := chaintest.NewNetwork(3, 2, 1000)
-	holder, running := halfSent(t, network, 0)
-	stranger, restarted := network.NewValidatorKey().Public(), holder.Network()
-	for _, lie := range []greeting{{Restarted: 8, Restart: restarted.BegunBy()}, {}} {
-		lie.Chain, lie.Epoch = restarted.ID, 8
-		theirs, ours := net.Pipe()
-		go func() { _, _ = io.Copy(io.Discard, theirs) }()
-		go func() {
-			_ = binary.Write(theirs, binary.BigEndian, &lie)
-			_ = writeMessage(theirs, new(warnings).append(nil))
-			_ = writeMessage(theirs, restarted.ProofsAfter(0).Append(nil))
-		}()
-		err := New(running.Reader, running.Store, new(taker), slog.New(slog.DiscardHandler)).Exchange(t.Context(), ours, stranger, false)
-		if !errors.Is(err, replica.ErrOutrun) || running.Obstacle() != nil {
-			t.Fatalf("the call ended with %v, and the running chain says %v", err, running.Obstacle())
-		}
-	}
-	holder.EnterEpoch()
-	holder.Finalize()
-	if call(t, holder, running, stranger, network.Network.Key(2), new(taker)); running.Obstacle() == nil {
-		t.Error("the removed validator runs on, although the restart has begun")
-	}
-}
-
-func TestACallerWhomTheRestartedChainDoesNotKnowIsShownItsBeginning(t *testing.T) {
-	network := chaintest.NewNetwork(3, 2, 1000)
-	holder, running := halfSent(t, network, 1)
-	holder.EnterEpoch()
-	holder.Finalize()
-	if call(t, running, holder, running.Network().Key(1), network.Network.Key(0), new(taker)); running.Obstacle() == nil {
-		t.Error("the validator runs on")
-	}
-}
-
-func TestTheLosingSideOfAForkDoesNotOutrunARestart(t *testing.T) {
-	network := chaintest.NewNetwork(3, 2, 1000)
-	kept, loser := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
-	kept.Finalize(network.Purchase(0, 1, 1))
-	for range 3 {
-		loser.Finalize()
-	}
-	if err := kept.Learn(network.RestartProof(kept.LatestLock(), 8)); err != nil {
-		t.Fatal(err)
-	}
-	if call(t, loser, kept, network.Network.Key(2), network.Network.Key(0), new(taker)); kept.IsOutrun() || loser.Obstacle() == nil {
-		t.Errorf("the kept side says %v, and the other %v", kept.Outrun(), loser.Obstacle())
-	}
-}
-
-func TestTheHolderOfAnOverruledRestartLearnsThatAndPassesItToNobody(t *testing.T) {
-	network := chaintest.NewNetwork(3, 2, 1000)
-	holder, running := halfSent(t, network, 0)
-	holder.EnterEpoch()
-	holder.Finalize()
-	running.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 8, Protocol: 1}, Overrules: 8}))
-	call(t, running, holder, network.Network.Key(2), network.Network.Key(0), new(taker))
-	empty := network.NewNode(replica.Options{})
-	call(t, empty, holder, network.Network.Key(1), network.Network.Key(0), new(taker))
-	if holder.Obstacle() == nil || running.Obstacle() != nil || empty.Network().Epoch != 0 {
-		t.Errorf("the holder says %v, the running chain %v, and an empty disk is in epoch %d", holder.Obstacle(), running.Obstacle(), empty.Network().Epoch)
-	}
-}
-
 func TestTheLosingSideTellsOfAnEarlierEpochsForkAndHaltsNoEmptyDisk(t *testing.T) {
 	network := chaintest.NewNetwork(3, 2, 1000)
 	loser, winner, empty := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
@@ -353,29 +213,6 @@ func TestASideThatOnlyRetiredKeysHaveSignedIsNotedAndHaltsNobody(t *testing.T) {
 	call(t, forged, honest, network.Network.Key(0), network.Network.Key(2), new(taker))
 	if len(honest.Forks().Noted()) != 1 || honest.Forks().Open() != nil {
 		t.Errorf("it has noted %v, and halted on %v", honest.Forks().Noted(), honest.Forks().Open())
-	}
-}
-
-func TestAnAbandonedNodeDoesNotCallARestartLateThatHasBegun(t *testing.T) {
-	network := chaintest.NewNetwork(3, 2, 1000)
-	holder, removed := halfSent(t, network, 0)
-	emptied, misled := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
-	for _, node := range []*chaintest.Node{emptied, misled} {
-		if err := node.Learn(holder.Network().ProofsAfter(0)...); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if call(t, misled, removed, network.Network.Key(1), network.Network.Key(2), new(taker)); !misled.IsOutrun() {
-		t.Fatal("the chain has not outrun the restart")
-	}
-	holder.EnterEpoch()
-	holder.Finalize()
-	call(t, holder, removed, network.Network.Key(0), network.Network.Key(2), new(taker))
-	removed.Restart()
-	for name, node := range map[string]*chaintest.Node{"emptied": emptied, "misled": misled} {
-		if call(t, node, removed, network.Network.Key(1), network.Network.Key(2), new(taker)); node.IsOutrun() {
-			t.Errorf("the %s validator says that %v", name, node.Outrun())
-		}
 	}
 }
 
@@ -488,76 +325,5 @@ func TestAnEarlierEpochsForkHaltsASideInWhichItsVotersAreStillAMajority(t *testi
 				}
 			}
 		}
-	}
-}
-
-// The same keys vote in both epochs 1, and the caller shows a lock that the removed side has yet to reach.
-func TestOnlyAVoterThatHasLockedItsRestartsBeginningStopsTheShorterSide(t *testing.T) {
-	for name, c := range map[string]struct {
-		caller        chain.Validator
-		locked, stops bool
-	}{"a voter": {0, true, true}, "another validator": {3, true, false}, "a voter that was only told": {0, false, false}} {
-		network := chaintest.NewNetwork(5, 2, 1000)
-		kept, told, removed := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
-		finalize(network, removed)
-		kept.FollowSealed(removed)
-		told.FollowSealed(removed)
-		var removals []chain.Edit
-		for v := range chain.Validator(3) {
-			removals = append(removals, chain.Edit{Kind: chain.RemoveValidator, Validator: 2 + v})
-		}
-		restart := network.RestartProof(kept.LatestLock(), 1, removals...)
-		finalize(network, removed, *network.Wrap(removed.ValidatorsAct(network.Rekey(4))))
-		removed.EnterEpoch()
-		finalize(network, removed)
-		if err := kept.Learn(restart); err != nil {
-			t.Fatal(err)
-		}
-		kept.EnterEpoch()
-		for range 10 {
-			kept.Seal(true, nil)
-		}
-		finalize(network, kept)
-		caller := kept
-		if !c.locked {
-			if caller = told; told.LearnFromAnyone(chain.EpochProofs{restart}, kept.Beginning()) != nil {
-				t.Fatal("it was not told")
-			}
-		}
-		call(t, caller, removed, removed.Network().Key(c.caller), removed.Network().Key(2), new(taker))
-		if stopped := removed.Obstacle() != nil; stopped != c.stops {
-			t.Errorf("after a call from %s, the removed side says %v", name, removed.Obstacle())
-		}
-	}
-}
-
-// One that began from a snapshot shows a lock for which it has not voted.
-func TestAKeptValidatorStopsTheShorterSideWithTheVotesOfOthers(t *testing.T) {
-	network := chaintest.NewNetwork(7, 2, 1000)
-	kept, removed := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
-	finalize(network, removed)
-	kept.FollowSealed(removed)
-	var removals []chain.Edit
-	for v := range chain.Validator(4) {
-		removals = append(removals, chain.Edit{Kind: chain.RemoveValidator, Validator: 3 + v})
-	}
-	restart := network.RestartProof(kept.LatestLock(), 1, removals...)
-	finalize(network, removed, *network.Wrap(removed.ValidatorsAct(network.Rekey(6))))
-	removed.EnterEpoch()
-	finalize(network, removed)
-	if err := kept.Learn(restart); err != nil {
-		t.Fatal(err)
-	}
-	kept.EnterEpoch()
-	for range 10 {
-		kept.Seal(true, nil)
-	}
-	finalize(network, kept)
-	const caller = 2
-	if slices.ContainsFunc(kept.Beginning().Votes, func(v chain.Vote) bool { return v.Voter == caller }) {
-		t.Fatal("the caller has voted")
-	}
-	if call(t, kept, removed, removed.Network().Key(caller), removed.Network().Key(3), new(taker)); removed.Obstacle() == nil {
-		t.Error("the removed side runs on")
 	}
 }

@@ -10,10 +10,8 @@ import (
 
 // warnings are what keeps a node from running a second chain. Any may be nil.
 type warnings struct {
-	fork         *chain.Fork
-	side         *replica.Side
-	continuation *replica.Continuation
-	beginning    *chain.Certificate
+	fork *chain.Fork
+	side *replica.Side
 }
 
 type part[T any] interface {
@@ -38,21 +36,18 @@ func readOptional[T any, P part[T]](d *chain.Decoder) (p P) {
 }
 
 func (w *warnings) append(b []byte) []byte {
-	return appendOptional(appendOptional(appendOptional(appendOptional(b, w.fork), w.side), w.continuation), w.beginning)
+	return appendRetiredWarnings(appendOptional(appendOptional(b, w.fork), w.side))
 }
 
 func (w *warnings) decode(data []byte) error {
 	d := chain.NewDecoder(data)
 	w.fork, w.side = readOptional[chain.Fork](d), readOptional[replica.Side](d)
-	w.continuation, w.beginning = readOptional[replica.Continuation](d), readOptional[chain.Certificate](d)
+	skipRetiredWarnings(d)
 	return d.Finish()
 }
 
-func (d *Desk) warn(conn net.Conn, theirs *greeting, outrun *replica.Continuation, known bool) error {
-	own, network, forks := warnings{continuation: outrun}, d.replica.Network(), d.replica.Forks()
-	if known || !theirs.within(network) || theirs.Epoch < network.Epoch { // a stranger is told of a restart too, and may need this to take it
-		own.beginning = d.replica.Beginning()
-	}
+func (d *Desk) warn(conn net.Conn, theirs *greeting, known bool) error {
+	own, network, forks := warnings{}, d.replica.Network(), d.replica.Forks()
 	if !known {
 		return writeMessage(conn, own.append(nil))
 	}
@@ -78,12 +73,6 @@ func (d *Desk) heed(data []byte, known bool, theirs *warnings) error {
 	err := theirs.decode(data)
 	if err == nil && theirs.side != nil {
 		err = unlessEarly(d.replica.Forks().Compare(theirs.side))
-	}
-	if err == nil && known && theirs.beginning != nil {
-		err = unlessEarly(d.replica.TakeBeginning(theirs.beginning))
-	}
-	if err == nil && known && theirs.continuation != nil {
-		err = d.replica.TakeContinuation(theirs.continuation)
 	}
 	if err == nil && known && theirs.fork != nil {
 		err = d.replica.Forks().Record(theirs.fork)

@@ -66,7 +66,6 @@ var parameters = map[string]string{
 	"round":        "The highest round in the validators' answers to a dry run.",
 	"dry_run":      "Only ask whether the validator would consent.",
 	"proofs":       "The proofs of the epochs from the genesis to the restart.",
-	"beginning":    "A certificate of the restart's epoch, which shows that it has begun.",
 	"quiet":        "Leave out the events that do not concern the receipts kept.",
 	"local":        "Give only sub-blocks that this node holds itself.",
 	"receipts":     "Add each partial block's receipts.",

@@ -46,11 +46,11 @@ func TestAReadNodeCanTakeEachBatchOfProofsByItself(t *testing.T) {
 		node.EnterEpoch()
 		node.Finalize()
 	}
-	known, beginning := node.ForReaders()
+	known := node.Network()
 	batches := inBatches(known.ProofsAfter(0), 0)
-	for i, batch := range batches {
-		if err := follower.LearnBegun(batch, map[bool]*chain.Certificate{true: beginning}[i == len(batches)-1]); err != nil {
-			t.Fatalf("batch %d: %v", i, err)
+	for _, batch := range batches {
+		if err := follower.Learn(batch...); err != nil {
+			t.Fatal(err)
 		}
 	}
 	if len(batches) < 4 || follower.Network().Epoch != node.Network().Epoch {

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"testing"
@@ -181,21 +180,6 @@ func TestAReaderHearsOfARestartOnlyOnceThatHasBegun(t *testing.T) {
 	})
 }
 
-func TestAReaderTakesNoRestartFromALiarUntilThatHasBegun(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		r := newRig(t, replica.Options{})
-		r.source.Finalize()
-		heldBack := chain.EpochProofs{r.network.RestartProof(r.source.LatestLock(), 8)}
-		for _, beginning := range []*chain.Certificate{nil, r.source.LatestLock().Certificate} {
-			reader := r.reader(r.liar((&epochs{heldBack, beginning}).encode()))
-			time.Sleep(5 * time.Second)
-			if epoch := reader.node.Network().Epoch; epoch != 0 {
-				t.Fatalf("the read node is in epoch %d", epoch)
-			}
-		}
-	})
-}
-
 func TestAReaderKeepsItsUpstreamWhileARestartHasOnlyProposed(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, replica.Options{})
@@ -214,21 +198,5 @@ func TestAReaderKeepsItsUpstreamWhileARestartHasOnlyProposed(t *testing.T) {
 		if moves := count(reader.moves); moves != 1 {
 			t.Errorf("it has taken an upstream %v times", moves)
 		}
-	})
-}
-
-// Its clients take the restart only with that.
-func TestAReaderThatHasARestartFromTheOperatorsIsSentItsBeginning(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		r := newRig(t, replica.Options{})
-		r.source.Finalize()
-		abandoned, restart := r.branchOff(2), r.network.RestartProof(r.source.LatestLock(), 8)
-		if err := cmp.Or(r.source.Learn(restart), abandoned.Learn(restart)); err != nil {
-			t.Fatal(err)
-		}
-		r.source.EnterEpoch()
-		r.source.Finalize()
-		r.readerOn(abandoned, r.validator().url)
-		r.await("the beginning", false, func() bool { return abandoned.Beginning() != nil })
 	})
 }

@@ -57,7 +57,7 @@ func (d *downstream) handBack(want wantBack) int {
 	if want.from != 0 {
 		run = catchup.Certified(r, d.follower.config.Store).ReadReceipts(want.from)
 	}
-	proofs, certificate := firstStep(r.Begun(), want.epoch, lock.Certificate)
+	proofs, certificate := firstStep(r.Network(), want.epoch, lock.Certificate)
 	answer := run.Append(certificate.Append(proofs.Pack(nil)))
 	for part := range slices.Chunk(answer, pieceSize) {
 		d.send(piece{data: part}.encode())
@@ -218,7 +218,7 @@ func verifyLock(r *replica.Reader, proofs chain.EpochProofs, certificate *chain.
 	if r.Forks().MayHaveLost(certificate.Seq) {
 		theirs, err = r.Network().Follow(proofs...)
 	} else {
-		err = r.LearnFromAnyone(proofs, certificate)
+		err = r.Learn(proofs...)
 		theirs = r.Network()
 	}
 	if err != nil {

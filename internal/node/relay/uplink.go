@@ -92,8 +92,7 @@ type downstream struct {
 func (u *uplink) run(ctx context.Context, f *Follower) {
 	d := &downstream{uplink: u, follower: f, name: rand.Text()}
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { d.socket = info.Conn }}
-	known, _ := f.config.Replica.ForReaders() // A node that has a restart from the operators still needs its beginning.
-	opened, referred, err := f.dialler.dial(httptrace.WithClientTrace(ctx, trace), u.url, d.name, known.Epoch)
+	opened, referred, err := f.dialler.dial(httptrace.WithClientTrace(ctx, trace), u.url, d.name, f.config.Replica.Network().Epoch)
 	if err != nil {
 		d.post(ctx, referred)
 		d.post(ctx, closed{err})
@@ -196,7 +195,7 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 	case wantBack:
 		return d.pay(ctx, d.handBack(message))
 	case *epochs:
-		return reject(r.LearnBegun(message.proofs, message.beginning))
+		return reject(r.Learn(message.proofs...))
 	case *fork.Message:
 		receive := fork.Receive
 		if d.followed.Load() {

@@ -48,8 +48,6 @@ type call struct {
 	paid int
 	// assured is as allowance.take has said.
 	assured bool
-	// reserved says that it was over the rate, and got in by takeReserve.
-	reserved bool
 	// answered, if set, runs once the answer has been handed to the connection.
 	answered func()
 }
@@ -169,7 +167,7 @@ func (c *call) admit(m method, known bool, inFlight int64) *api.Error {
 	source := c.caller.source
 	var withinRate bool
 	switch c.assured, withinRate = c.allowance().take(c.cost(m.costAt(source.limits.rate))); {
-	case !withinRate && !c.takeReserve(m):
+	case !withinRate:
 		return c.overRate()
 	case !known:
 		return api.Errorf(api.CodeNoMethod, "there is no method %.64q", c.Method)

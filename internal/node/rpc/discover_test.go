@@ -189,7 +189,8 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 		equal(t, bytes.Contains(balance, []byte(`"proof"`)), true)
 		d.node.ChangeValidators(d.Rekey(0))
 		answered(api.MethodAct, api.ActParams{Subject: "validators"})
-		restart := d.RestartProof(d.node.LatestLock(), 2)
+		d.node.Finalize()
+		restart := d.OrdinaryRestartProof(d.node.LatestLock(), 2)
 		request := *restart
 		request.Request(chaintest.Submitter, 0)
 		answered(api.MethodConsent, api.ConsentParams{Proof: request.Append(nil), DryRun: true})

@@ -2,7 +2,7 @@ package rpc
 
 import (
 	"context"
-	"errors"
+	"slices"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -10,9 +10,6 @@ import (
 )
 
 func (c *call) epochs(p *api.EpochsParams) *api.Error {
-	if c.reserved && (p.Kept != 0 || p.KeptIn != 0 || p.History) { // These read the disk, or ask other nodes.
-		return c.overRate()
-	}
 	top := c.keptIn(p)
 	if p.Kept == 0 || top == nil || top.Seq <= p.Kept {
 		return c.replyEpochs(p, nil, false)
@@ -46,11 +43,6 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater 
 	if !c.health.current() {
 		lock, _ = c.server.Replica.SyncedLock() // A node whose disk has failed offers none.
 	}
-	var undone []*chain.EpochProof
-	if own := c.server.Replica.UndoneBranch(); own != nil {
-		undone = own.ProofsAfter(0)
-	}
-	// A client that knew of a restart which has not begun would shun the chain that may have gone on.
 	begun, beginning := c.server.Replica.ForReaders()
 	proofs, heldBack := begun.ProofsAfter(p.After), chain.EpochProofs(nil)
 	// One that misread the restarts of a later version would go on believing the validators that they remove.
@@ -61,7 +53,7 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater 
 		heldBack = network.ProofsAfter(0)
 	}
 	return c.reply(api.Epochs{
-		Kept: kept, KeptLater: keptLater, Undone: undone, Beginning: beginning, HeldBack: heldBack, MayBegin: heldBack != nil && !c.server.Replica.IsOutrun(), History: c.history(p),
+		Kept: kept, KeptLater: keptLater, Beginning: beginning, HeldBack: heldBack, History: c.history(p),
 		Ending: encodeEnding(c.server.Replica.LockedEnding()), Log: c.logEnd(),
 		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
 		RestartEpoch: c.server.Replica.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
@@ -152,10 +144,7 @@ func (c *call) restart(p *api.RestartParams) *api.Error {
 	c.server.restarting.Lock()
 	err := c.learnRestart(p)
 	c.server.restarting.Unlock()
-	switch {
-	case errors.Is(err, replica.ErrOutrun), errors.Is(err, replica.ErrUnbegun):
-		return api.Errorf(api.CodeActNotAllowed, "%v, and nothing shows that the restart has begun", err)
-	case err != nil:
+	if err != nil {
 		return api.Errorf(api.CodeFalseEpoch, "%v", err)
 	}
 	return c.epochs(&api.EpochsParams{After: chain.MaxEpoch})
@@ -163,17 +152,13 @@ func (c *call) restart(p *api.RestartParams) *api.Error {
 
 func (c *call) learnRestart(p *api.RestartParams) error {
 	packed, err := chain.Decode[chain.PackedProofs](p.Proofs)
-	var beginning *chain.Certificate
-	if err == nil && len(p.Beginning) > 0 {
-		beginning, err = chain.Decode[chain.Certificate](p.Beginning)
-	}
 	if err != nil {
 		return err
 	}
-	if c.server.Voter == nil && c.health.Fork == 0 {
-		return c.server.Replica.LearnBegun(packed.Proofs, beginning)
+	if slices.ContainsFunc(packed.Proofs[max(len(packed.Proofs)-1, 0):], (*chain.EpochProof).Forced) {
+		return chain.ErrForced
 	}
-	return c.server.Replica.LearnFromAnyone(packed.Proofs, beginning)
+	return c.server.Replica.Learn(packed.Proofs...)
 }
 
 // lastRestart returns nil if the operators have never restarted the chain.

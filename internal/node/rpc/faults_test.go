@@ -218,7 +218,7 @@ func openEveryStream(f *fixture, payee chain.Address, served bool) func(source *
 		{FromSeq: 1}, {Cursor: api.Cursor(f.node.Start().String())},
 	}
 	for field := range reflect.TypeFor[api.SubscribeParams]().Fields() {
-		if !slices.ContainsFunc(kinds, func(p api.SubscribeParams) bool { return !reflect.ValueOf(p).FieldByIndex(field.Index).IsZero() }) {
+		if field.Name != "AfterEnd" && !slices.ContainsFunc(kinds, func(p api.SubscribeParams) bool { return !reflect.ValueOf(p).FieldByIndex(field.Index).IsZero() }) {
 			f.t.Errorf("no subscription has %s", field.Name)
 		}
 	}

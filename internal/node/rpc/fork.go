@@ -13,8 +13,6 @@ import (
 type haltingNode struct {
 	Node
 	replica *replica.Reader
-	// votes says that it is a validator, and so tells clients of no restart that has not begun.
-	votes bool
 }
 
 // Health implements Node.
@@ -26,20 +24,12 @@ func (n haltingNode) Health() Health {
 	if fork := n.replica.Forks().Open(); fork != nil {
 		return Health{
 			Stale: true, Lane: health.Lane, Key: health.Key, Upstream: health.Upstream, Fork: fork.Seq(),
-			Reason: fmt.Sprintf("halted by a fork: two certificates conflict at partial block %d, and the operators must choose a side", fork.Seq()),
+			Reason: fmt.Sprintf("halted by a fork: two certificates conflict at partial block %d, and the operators must end the chain and begin a successor", fork.Seq()),
 		}
 	}
-	if health.CaughtUp && n.votes && n.mayBeOnLosingSide() {
+	if network := n.replica.Network(); health.CaughtUp && network.Forced() && n.replica.Tips().Locked.Seq < network.Base.Seq {
 		health.CaughtUp, health.Stale, health.abandoned = false, true, true
-		health.Reason = "a forced restart goes on from a later partial block than this node has, which may be on another side of a fork"
+		health.Reason = "a forced restart went on from a later partial block than this node has, which may be on another side of a fork"
 	}
 	return health
-}
-
-// mayBeOnLosingSide reports whether the node lacks the base of a forced restart that it keeps from its clients.
-// It cannot tell whether that restart keeps its chain, and they do not know to ask.
-func (n haltingNode) mayBeOnLosingSide() bool {
-	network := n.replica.Network()
-	return network.Forced() && n.replica.Begun().Epoch < network.Epoch &&
-		n.replica.Tips().Locked.Seq < network.Base.Seq && !n.replica.IsOutrun()
 }

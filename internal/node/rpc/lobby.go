@@ -24,9 +24,7 @@ type source struct {
 	sends, questions *allowance
 	// waste pays for the calls that are unreadable or over the rate, which cost the node something too. kibibytes pays for parsing large messages.
 	waste, kibibytes credit
-	// reserve pays for the calls over the rate that show a forced restart.
-	reserve       credit
-	badSignatures *rate.Limiter
+	badSignatures    *rate.Limiter
 	// offended is when it last sent a bad signature, and flooded when it was last over its rate of them.
 	offended, flooded lastSeen
 	wallets           wallets
@@ -59,7 +57,6 @@ func newSource(l sourceLimits, backlogs *socket.Budget) *source {
 		limits:   l, questions: allowanceOf(calls), sends: allowanceOf(calls),
 		waste:     credit{rate: max(l.rate, leastWaste), line: make(places, 1)},
 		kibibytes: credit{rate: max(l.rate, leastKibibytes), line: make(places, 1)},
-		reserve:   credit{rate: reserveRate},
 		yielding:  make(places, fewConnections), serving: halfOfTheProcessors(), blocks: halfOfTheProcessors(),
 		largeRequests: make(places, mostLargeRequestsOfOne), spareRequest: make(places, 1),
 		paths: make(places, mostPathsOfOne), bodies: make(places, mostBodiesOfOne),

@@ -23,8 +23,6 @@ type method struct {
 	forensic bool
 	// ethereum says that package eth serves it, in place of serve. Its callers make several calls in a row.
 	ethereum bool
-	// showsRestart says that a client needs it to learn of a restart: see takeReserve.
-	showsRestart bool
 }
 
 // costAt returns what a call costs at first, at a source's rate.
@@ -37,8 +35,8 @@ func (m method) costAt(rate int) int {
 }
 
 var methods = map[string]method{
-	api.MethodNetwork:     {serve: named((*call).network), cost: 5, early: true, showsRestart: true},
-	api.MethodStatus:      {serve: named((*call).status), early: true, showsRestart: true},
+	api.MethodNetwork:     {serve: named((*call).network), cost: 5, early: true},
+	api.MethodStatus:      {serve: named((*call).status), early: true},
 	api.MethodSend:        {serve: named((*call).send)},
 	api.MethodPayment:     {serve: named((*call).payment)},
 	api.MethodBalance:     {serve: named((*call).balance)},
@@ -46,7 +44,7 @@ var methods = map[string]method{
 	api.MethodEvidence:    {serve: named((*call).evidence), cost: 20, forensic: true},
 	api.MethodGovernance:  {serve: named((*call).governance), cost: 20, forensic: true},
 	api.MethodAct:         {serve: named((*call).act), cost: historyCost + proofCost},
-	api.MethodEpochs:      {serve: named((*call).epochs), cost: 50, early: true, showsRestart: true},
+	api.MethodEpochs:      {serve: named((*call).epochs), cost: 50, early: true},
 	api.MethodConsent:     {serve: named((*call).consent), cost: 500, early: true},
 	api.MethodWithdraw:    {serve: named((*call).withdraw), cost: 500, early: true},
 	api.MethodRestart:     {serve: named((*call).restart), cost: 500, early: true},
@@ -143,9 +141,9 @@ func (c *call) notBefore(seq uint64, level chain.Level, then func() *api.Error) 
 	})
 }
 
-// lockInDoubt reports whether the node's latest lock is that of a restart which may yet be outrun.
+// lockInDoubt reports whether the node's latest lock is that of a restart which has not begun.
 func (c *call) lockInDoubt() bool {
-	return c.server.Replica.MayYetBeOutrun(c.server.Replica.Tips().Locked.Seq)
+	return c.server.Replica.AwaitsRestart(c.server.Replica.Tips().Locked.Seq)
 }
 
 // await tries the condition after each change to the replica, and reports whether it came to hold.

@@ -73,7 +73,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 }
 
 func newServer(ctx context.Context, c Config) *server {
-	c.Limits, c.Node = c.Limits.withDefaults(), haltingNode{c.Node, c.Replica, c.Voter != nil}
+	c.Limits, c.Node = c.Limits.withDefaults(), haltingNode{c.Node, c.Replica}
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}

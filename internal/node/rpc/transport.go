@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"kestrel/api"
 	"kestrel/api/compact"
 	"kestrel/internal/node/stream"
@@ -132,8 +130,6 @@ type session struct {
 	socket     *socket.Socket
 	subscriber *stream.Subscriber
 	compact    compactSends
-	// reserve is by method. Only the goroutine that handles messages may use it.
-	reserve map[string]*rate.Limiter
 }
 
 // awaitRoom keeps the node from reading more from a client that does not read its answers. It reports whether to go on.

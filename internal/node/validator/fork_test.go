@@ -7,16 +7,12 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"kestrel/api"
-	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/admin"
-	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/reader"
@@ -120,56 +116,6 @@ func TestAForkHaltsEveryNodeUntilTheOperatorsChooseASide(t *testing.T) {
 		n.pay(2, 2)
 		n.expectPaid(2, 2)
 		n.expectPage(n.members[0].url+"/metrics", http.StatusOK, "\nkestrel_forked 0\n")
-		for v := range 3 {
-			n.stop(v) // before the folders of this test are removed
-		}
-	})
-}
-
-// The fork is made in the same way, and the operators end it with their offline keys and no setting.
-func TestARestartByTheOperatorsEndsAFork(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		n, twins := newNetwork(t, 3), newNetwork(t, 3)
-		n.pay(0, 0)
-		twins.pay(2, 2)
-		twins.pay(2, 2)
-		for v := range 3 {
-			twins.stop(v)
-		}
-		n.stop(2)
-		n.members[2].dir = twins.members[2].dir
-		n.start(2)
-		var locks []uint64
-		for _, m := range n.members {
-			locks = append(locks, n.expectHalted(m.url))
-		}
-
-		ahead := slices.Index(locks, max(locks[0], locks[1]))
-		operators := must(client.Connect(t.Context(), client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[ahead].url, n.members[1-ahead].url, n.members[2].url}}))
-		defer operators.Close()
-		base := must(admin.Of(operators).RestartBase(t.Context()))
-		restart := chain.Restart{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol}, After: base.Position(), Submitter: chaintest.Submitter.Public()}
-		if _, err := admin.Of(operators).ProveRestart(t.Context(), n.Act(0, new(restart)), chaintest.Submitter); err == nil || !strings.Contains(err.Error(), "halted on a fork") {
-			t.Fatalf("an ordinary restart gives %v", err)
-		}
-		restart.AcceptLoss = true
-		act := n.Act(0, &restart)
-		if took, err := admin.Of(operators).DeliverRestart(t.Context(), must(admin.Of(operators).ProveRestart(t.Context(), act, chaintest.Submitter))); len(took) != 3 {
-			t.Fatalf("the restart was taken by %v: %v", took, err)
-		}
-		for v := range 3 {
-			n.stop(v)
-			n.start(v)
-		}
-		n.expectPage(n.members[2].url+"/readyz", http.StatusServiceUnavailable, "on an abandoned branch")
-		n.stop(2)
-		n.members[2].dir = t.TempDir()
-		n.start(2)
-		n.pay(2, 2)
-		for v, m := range n.members {
-			n.expectPaid(v, 2) // one from before the fork's end, and none of the twins'
-			n.expectPage(m.url+"/metrics", http.StatusOK, "\nkestrel_forked 0\n")
-		}
 		for v := range 3 {
 			n.stop(v) // before the folders of this test are removed
 		}

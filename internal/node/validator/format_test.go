@@ -137,6 +137,6 @@ func (n *network) restartChain(epoch chain.Epoch, removals ...chain.Edit) {
 	}
 	must(admin.Of(operator).DeliverRestart(ctx, must(admin.Of(operator).ProveRestart(ctx, n.Act(0, &chain.Restart{
 		NewEpoch: chain.NewEpoch{Epoch: epoch, Protocol: chain.FirstProtocol, Succession: base.Appoint(), Edits: removals}, After: base.Position(), Term: base.Rank.Term,
-		Certified: base.Certified, Submitter: chaintest.Submitter.Public(), AcceptLoss: true,
+		Certified: base.Certified, Submitter: chaintest.Submitter.Public(),
 	}), chaintest.Submitter))))
 }

@@ -77,7 +77,7 @@ func (n *node) handle(first func()) {
 	if now := n.steady(); n.stepDue == 0 {
 		n.linkedBy = now + linkTime
 	} else if now-n.stepDue > pausedAfter {
-		n.calledAfterPause, n.linkedBy = now+restartGrace, now+linkTime
+		n.calledAfterPause, n.linkedBy = now+pauseGrace, now+linkTime
 	}
 	n.core.AwaitCalls(max(time.Duration(n.calledBy.Load()), n.calledAfterPause))
 	waiting := len(n.events)

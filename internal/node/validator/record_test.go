@@ -251,36 +251,6 @@ func TestAValidatorThatKeepsCrashingDoesNotStopAColdStart(t *testing.T) {
 	})
 }
 
-// Three of five validators are gone, so the others cannot take the read node's blocks, and the operators give those up.
-func TestALockThatARestartLeavesOutHoldsNoDiskBack(t *testing.T) {
-	for _, linked := range []bool{true, false} {
-		memnet.Run(t, fmt.Sprint("linked ", linked), func(t *testing.T) {
-			n, data := newRecordingNetwork(t, 5), t.TempDir()
-			n.pay(0, 0)
-			n.stop(1)
-			time.Sleep(time.Second)
-			n.stop(0)
-			_, stopReader := n.startReader(func(config *reader.Config) { config.Data, config.Seeds = data, []string{n.members[2].url} })
-			n.pay(2, 2)
-			time.Sleep(20 * time.Second)
-			stopReader()
-			var removals []chain.Edit
-			for v := 2; v < 5; v++ {
-				n.stop(v)
-				removals = append(removals, chain.Edit{Kind: chain.RemoveValidator, Validator: chain.Validator(v)})
-			}
-			n.start(0)
-			n.start(1)
-			_, stopReader = n.startReader(func(config *reader.Config) { config.Data = data })
-			if time.Sleep(8 * time.Second); !linked {
-				stopReader()
-			}
-			n.restartChain(8, removals...)
-			n.pay(0, 0)
-		})
-	}
-}
-
 // Once the others are enough, the validator waits for nobody. Its disk must not count as empty again for one that stays down.
 func TestAValidatorThatIsDownHasNotJustBeenMet(t *testing.T) {
 	n, now := &node{peers: peerWatch{log: slog.New(slog.DiscardHandler)}}, time.Unix(1e9, 0)
@@ -737,9 +707,9 @@ func (n *network) consentToRestart(v int) {
 		if end := epochs.Log.Header; end.Hash != base.Certificate.Hash { // It may have proposed more as the other one stopped.
 			base = chain.UnlockedBase(end)
 		}
-		request := n.RestartProof(&base, 8)
-		request.Request(chaintest.Submitter, 0)
-		return n.members[v].Call(n.t.Context(), api.MethodConsent, api.ConsentParams{Proof: request.Append(nil)}, new(api.Consent))
+		request := n.OrdinaryRestartProof(&base, 8)
+		request.Request(chaintest.Submitter, 1<<30)
+		return n.members[v].Call(n.t.Context(), api.MethodConsent, api.ConsentParams{Proof: request.Append(nil), Round: 1 << 30}, new(api.Consent))
 	})
 }
 

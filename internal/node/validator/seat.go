@@ -206,8 +206,8 @@ func (k *keyring) describeNoSeat(network *chain.Network, ending *chain.SetValida
 // callTime is how long a validator that has started allows for the others to reach it. They try at least once a second.
 const callTime = 2 * time.Second
 
-// restartGrace is as in consensus.Config. It outlasts a call that began before the way was open, and the pause after it.
-const restartGrace = 4 * time.Second
+// pauseGrace is callTime after a pause. It outlasts a call that began before the way was open, and the wait after it.
+const pauseGrace = 4 * time.Second
 
 func (n *node) awaitsCalls() bool { return n.steady() < time.Duration(n.calledBy.Load()) }
 
@@ -250,7 +250,7 @@ func (n *node) consent(ctx context.Context, restart replica.ConsentRequest) (api
 	})
 	select {
 	case err := <-decided:
-		if err == nil && !restart.Act.Change.(*chain.Restart).AcceptLoss {
+		if err == nil {
 			err = n.awaitMarker(ctx)
 		}
 		return consent, err

@@ -217,7 +217,7 @@ func (idler) Urgent() bool { return true }
 func (i idler) Exchange(ctx context.Context, conn net.Conn, _ chain.PublicKey, _ bool) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	greeting := slices.Concat(i.chain[:], []byte{0, 0, 0, 9}, make([]byte, 85+binary.Size(replica.PendingRestart{})), []byte{0, 0, 0, 2, 0, 0})
+	greeting := slices.Concat(i.chain[:], []byte{0, 0, 0, 9}, make([]byte, 85+binary.Size([132]byte{})), []byte{0, 0, 0, 2, 0, 0})
 	_, err := io.Copy(io.Discard, io.MultiReader(io.TeeReader(bytes.NewReader(greeting), conn), conn))
 	return err
 }

@@ -213,8 +213,7 @@ func (n *node) makeCore() (err error) {
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.boot, Predecessor: n.openMarker(),
 		ChainBegun: !n.mayBeginChain(), Unrecorded: n.lacksRecord() || n.doubtsSide(),
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
-		RestartGrace: restartGrace,
-		Beside:       func(call func()) { go call() },
+		Beside: func(call func()) { go call() },
 	}, n.now())
 	if err != nil {
 		return err
@@ -394,8 +393,6 @@ func (n *node) Health() rpc.Health {
 		health.Reason = "this validator can neither write nor remove its record, so it cannot vote. Make record-dir writable"
 	case view.DiskStuck:
 		health.Reason = "this validator's disk is stuck, so it cannot vote"
-	case n.replica.IsOutrun():
-		health.Reason = fmt.Sprint(n.replica.Outrun())
 	case len(view.AcrossFork) > 0:
 		health.Reason = describeSettledFork(view.AcrossFork)
 	case view.Wait.Missing > 0:

@@ -113,8 +113,8 @@ func (l *Log) at(seq uint64) *chain.Partial {
 // Halted reports whether the validator holds evidence of a fork.
 func (l *Log) Halted() bool { return l.Replica.Forks().Open() != nil }
 
-// HasBase reports whether we have locked all that came before our epoch. We have not if it is a restart's, and the chain has gone on without it.
-func (l *Log) HasBase() bool { return l.Locked().Seq >= l.Network.Base.Seq && !l.Replica.IsOutrun() }
+// HasBase reports whether we have locked all that came before our epoch.
+func (l *Log) HasBase() bool { return l.Locked().Seq >= l.Network.Base.Seq }
 
 // EpochIsOver reports whether the head is the last partial block of our epoch. All that remains is to lock it.
 func (l *Log) EpochIsOver() bool {

@@ -1,15 +1,12 @@
 package consensus
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/state/replica"
-	"kestrel/internal/state/store"
 )
 
 // propose has a validator's lane take the operators' decision on the next epoch, whether or not its validators are ready.
@@ -155,30 +152,6 @@ func TestAProposerCannotStreamBeyondTheEndOfItsEpoch(t *testing.T) {
 	for _, honest := range l.honest {
 		c.expect(honest.epochIsOver() && honest.Counts.Rejected == 1, "validator %d took a partial block after the end", honest.Self)
 	}
-}
-
-func TestARestartGoesOnWithAMinorityAndStopsThoseBeyondIt(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	c.allowForks = true
-	c.proposerAfter(2)
-	kept, beyond := c.nodes[:2], c.nodes[2]
-	c.isolate(kept...)
-	c.expectProgress(c.nodes[2:]...)
-
-	c.nodes[3].dead, c.nodes[4].dead, c.lose = true, true, nil
-	remove := func(v chain.Validator) chain.Edit { return chain.Edit{Kind: chain.RemoveValidator, Validator: v} }
-	restart := c.RestartProof(kept[0].Replica.LatestLock(), 1, remove(3), remove(4))
-	for _, n := range c.running() {
-		c.check(n.Replica.Learn(restart))
-	}
-	c.step()
-	c.expect(!kept[0].election.Rejoined(), "a validator trusts its disk across a restart")
-	c.expect(!beyond.View().Seated && errors.Is(beyond.Replica.Obstacle(), replica.ErrAbandoned), "a validator that has locked more takes part")
-
-	emptied := c.start(beyond.Self, new(store.Memory))
-	c.expectProgress()
-	c.expect(c.header(emptied, restart.Headers[0].Seq+1).Term.Epoch() == 1, "the chain kept what the restart left out")
 }
 
 func TestAProtocolIsSwitchedOnOnlyAfterMostHaveUpgraded(t *testing.T) {

@@ -91,22 +91,18 @@ func (c *Core) sendCatchUp(to chain.Validator, m catchup.Message) []byte {
 }
 
 // hearsWhileStopped reports whether a validator that has stopped for a restart needs the message: to serve history, or to be freed by it.
-func (c *Core) hearsWhileStopped(message Message) bool {
-	if m, ok := message.(*catchUpMessage); ok {
-		_, wantsHistory := m.body.(*catchup.Request)
-		_, wantsTiles := m.body.(*catchup.TileRequest)
-		return wantsHistory || wantsTiles || c.Replica.MayBeFreed()
+func hearsWhileStopped(message Message) bool {
+	switch message.(type) {
+	case *catchUpMessage, *status:
+		return true
 	}
-	_, ok := message.(*status)
-	return ok
+	return false
 }
 
 // fetchWhileStopped looks for a lock beyond an ordinary restart's base. With one, the validator takes its seat again, and rejoins.
 func (c *Core) fetchWhileStopped() {
-	if c.Replica.MayBeFreed() {
-		c.fetcher.TakeAnswer(c.Now)
-		c.fetcher.Step(c.Now)
-	}
+	c.fetcher.TakeAnswer(c.Now)
+	c.fetcher.Step(c.Now)
 	if c.Replica.Consented() == 0 {
 		c.followEpoch()
 		c.takeSeat()

@@ -14,7 +14,7 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// draftRestart returns a signed, forced restart, which nobody has consented to. It goes
+// draftRestart returns a signed restart, which nobody has consented to. It goes
 // on from a validator's lock, or from the furthest log among those that run and are kept.
 func (c *cluster) draftRestart(after *node, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
 	base, rank := *after.Replica.LatestLock(), after.Replica.LatestLock().Certificate.Ballot
@@ -42,7 +42,7 @@ func (c *cluster) draftAfterLock(after *node, epoch chain.Epoch, edits ...chain.
 }
 
 func (c *cluster) draftAfter(base *chain.Anchor, term chain.Term, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
-	proof := c.RestartProof(base, epoch, edits...)
+	proof := c.OrdinaryRestartProof(base, epoch, edits...)
 	restart := *proof.Act.Change.(*chain.Restart)
 	restart.Term = term
 	proof.Act = c.Act(0, &restart)
@@ -58,7 +58,7 @@ func (c *cluster) request(restart *chain.EpochProof) replica.ConsentRequest {
 	return request
 }
 
-// draftOrdinary is the same for a restart that accepts no loss.
+// draftOrdinary is draftAfterLock for a restart that only removes validators.
 func (c *cluster) draftOrdinary(after *node, epoch chain.Epoch, removed ...*node) *chain.EpochProof {
 	var edits []chain.Edit
 	for _, n := range removed {
@@ -68,16 +68,7 @@ func (c *cluster) draftOrdinary(after *node, epoch chain.Epoch, removed ...*node
 }
 
 func (c *cluster) editOrdinary(after *node, epoch chain.Epoch, edits ...chain.Edit) *chain.EpochProof {
-	return c.ordinary(c.draftAfterLock(after, epoch, edits...))
-}
-
-// ordinary turns a draft into one that accepts no loss.
-func (c *cluster) ordinary(proof *chain.EpochProof) *chain.EpochProof {
-	restart := *proof.Act.Change.(*chain.Restart)
-	restart.AcceptLoss = false
-	proof.Act = c.Act(0, &restart)
-	proof.Submit(chaintest.Submitter)
-	return proof
+	return c.draftAfterLock(after, epoch, edits...)
 }
 
 // gatherConsents adds the consents of those validators that give one, and returns how many the proof then has.
@@ -132,7 +123,7 @@ func TestARestartIsRefusedOnceTheChainHasMovedOn(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)
 	c.stall()
-	restart := c.draftRestart(c.nodes[0], 8)
+	restart := c.draftAfterLock(c.nodes[4], 8)
 	c.isolate(c.nodes[4])
 	c.expectProgress(c.nodes[:4]...)
 	id, acceptance := c.pay(c.nodes[0])
@@ -157,27 +148,13 @@ func TestARestartIsRefusedOnceTheChainHasMovedOn(t *testing.T) {
 	c.expectProgress()
 }
 
-// The restart would remove two of four, so one that is still at the base is half of what is left.
-func TestOneLaggardCannotCompleteALateRestart(t *testing.T) {
-	c := newCluster(t, 4)
-	c.stall()
-	restart := c.draftRestart(c.nodes[0], 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 2}, chain.Edit{Kind: chain.RemoveValidator, Validator: 3})
-	c.isolate(c.nodes[1])
-	c.expectProgress(c.others(c.nodes[1])...)
-	c.expect(c.gatherConsents(restart, c.nodes...) == 1, "the consents are %v", restart.Consents)
-	for _, n := range c.nodes {
-		c.expect(errors.Is(n.Replica.Learn(restart), chain.ErrUnauthorized), "validator %d took the restart", n.Self)
-	}
-}
-
 func TestAnOrdinaryRestartKeepsAMajority(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	c.stall()
 	c.expectRefusal(c.nodes[0], c.draftOrdinary(c.nodes[0], 8, c.nodes[2:]...), "no majority")
 	c.expectRefusal(c.nodes[0], c.editOrdinary(c.nodes[0], 8, c.Rekey(2), chain.Edit{Kind: chain.RemoveValidator, Validator: 3}), "no majority")
-	forced := c.draftRestart(c.nodes[0], 8, chain.Edit{Kind: chain.RemoveValidator, Validator: 2}, chain.Edit{Kind: chain.RemoveValidator, Validator: 3})
-	c.expect(c.gatherConsents(forced, c.nodes[:2]...) == 2, "too few consent once it is forced")
+	c.expectRefusal(c.nodes[0], c.RestartProof(c.nodes[0].Replica.LatestLock(), 8, removal(2), removal(3)), "can no longer be forced")
 }
 
 func TestAnOrdinaryRestartEndsAStall(t *testing.T) {
@@ -204,7 +181,6 @@ func TestAValidatorThatMayHaveForgottenFinalBlocksDoesNotConsent(t *testing.T) {
 			disk = new(store.Memory)
 		}
 		restart := c.draftOrdinary(c.nodes[0], 8, c.nodes[3:]...)
-		forced := c.draftRestart(c.nodes[0], 8, restart.Act.Change.(*chain.Restart).Edits...)
 		c.isolate(c.nodes[:2]...)
 		c.expectProgress(c.nodes[2:]...)
 		c.isolate(c.nodes[3:]...)
@@ -213,7 +189,6 @@ func TestAValidatorThatMayHaveForgottenFinalBlocksDoesNotConsent(t *testing.T) {
 		c.until("it is at the base", func() bool { return forgetful.locked().Hash == restart.Certificate.Hash })
 		if empty {
 			c.expectRefusal(forgetful, restart, "disk was empty")
-			c.expectRefusal(forgetful, forced, "disk was empty")
 		} else {
 			c.expectRefusal(forgetful, restart, "cannot show that its disk is current")
 		}
@@ -236,7 +211,7 @@ func TestNoOrdinaryRestartFollowsTheEndOfAnEpoch(t *testing.T) {
 	c.proposerAfter(1)
 	c.expect(c.propose(c.nodes[0], 1, c.rekey(c.nodes[0])) == nil, "the act was refused")
 	c.until("the epoch begins", func() bool { return c.nodes[1].Network.Epoch == 1 })
-	c.expectRefusal(c.nodes[1], c.draftOrdinary(c.nodes[1], 8), "another epoch has begun")
+	c.expectRefusal(c.nodes[1], c.draftOrdinary(c.nodes[1], 8), "another branch than our epoch 1")
 }
 
 func TestAValidatorConsentsToOnlyOneOrdinaryRestart(t *testing.T) {
@@ -246,7 +221,6 @@ func TestAValidatorConsentsToOnlyOneOrdinaryRestart(t *testing.T) {
 	first := c.draftOrdinary(kept[0], 8, removed...)
 	c.expect(c.gatherConsents(first, kept[0], kept[0]) == 2, "it does not repeat its consent")
 	c.expectRefusal(kept[0], c.draftOrdinary(kept[0], 16, kept[1:]...), "has consented to another restart")
-	c.expect(c.gatherConsents(c.draftRestart(kept[0], 16), kept[0]) == 1, "no forced restart can follow")
 }
 
 func TestValidatorsThatHaveStoppedVouchForNobody(t *testing.T) {
@@ -327,17 +301,6 @@ func TestALaterEpochFreesAValidatorThatStoppedForAnOrdinaryRestart(t *testing.T)
 	c.expectProgress()
 }
 
-func TestNoLockFreesAValidatorThatStoppedForAForcedRestart(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
-	stopped, _ := c.stopOne()
-	forced := c.draftAfterLock(stopped, 16)
-	c.expect(c.gatherConsents(forced, stopped) == 1, "it does not consent")
-	c.lose = nil
-	c.run(3 * time.Second)
-	c.expect(errors.Is(stopped.Replica.Obstacle(), replica.ErrConsented) && stopped.locked().Hash == forced.Certificate.Hash, "it has gone on")
-}
-
 func TestAValidatorThatRebootsBeforeItsConsentCanFinishTheRestart(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)
@@ -365,28 +328,10 @@ func TestAnOrdinaryRestartLeavesAMajorityAtItsAddresses(t *testing.T) {
 	c.expect(c.gatherConsents(c.editOrdinary(kept[0], 8, moves[:2]...), kept[0]) == 1, "it refuses to move a minority")
 }
 
-func TestTheOnlyCopyOfTheChainOnANewDiskConsentsWithANewKey(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
-	c.stall()
-	c.nodes[2].dead, c.lose = true, nil
-	last := c.start(0, new(store.Memory))
-	c.until("it has the chain", func() bool { return last.locked().Hash == c.nodes[1].locked().Hash })
-	c.nodes[1].dead = true
-	edits := []chain.Edit{{Kind: chain.RemoveValidator, Validator: 1}, {Kind: chain.RemoveValidator, Validator: 2}}
-	c.expectRefusal(last, c.draftRestart(last, 8, edits...), "disk was empty")
-	restart := c.draftRestart(last, 8, append(edits, c.rekey(last))...)
-	c.expect(c.gatherConsents(restart, last) == 1, "it does not consent with a new key")
-	c.check(last.Replica.Learn(restart))
-	c.run(time.Second)
-	c.check(last.TrustDisk())
-	c.expectProgress(last)
-}
-
 func TestAValidatorAtTheBaseRefusesWhileItHearsAMajorityBeyondIt(t *testing.T) {
 	c := newCluster(t, 3)
 	c.proposerAfter(2)
-	restart := c.draftAfterLock(c.nodes[0], 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 1}, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
+	restart := c.draftAfterLock(c.nodes[0], 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
 	backup := c.nodes[0].memory.Clone()
 	c.lose = nil
 	c.expectProgress()
@@ -403,87 +348,44 @@ func TestAValidatorThatHasStoppedStillBringsOthersToTheBase(t *testing.T) {
 	c.run(3 * time.Second)
 	c.proposerAfter(2)
 	restart := c.draftRestart(c.nodes[0], 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
-	c.gatherConsents(restart, c.nodes[0])
+	c.expect(c.gatherConsents(restart, c.nodes[0]) == 1, "it does not consent")
 	c.nodes[2].dead, c.lose = true, nil
 	restored := c.start(1, backup)
 	c.until("it has the base", func() bool { return restored.locked().Hash == restart.Certificate.Hash })
-	c.expect(c.gatherConsents(restart, restored) == 2, "it does not consent")
 }
 
 func TestConsentsStayGoodHoweverLongTheyAreKept(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)
-	c.stall()
-	restart := c.draftRestart(c.nodes[0], 1)
-	c.expect(c.gatherConsents(restart, c.nodes...) == 5, "too few consent")
-	c.restart(c.nodes[0])
-	c.restartProcess(c.nodes[1])
+	kept, removed := c.starveMajority()
+	restart := c.draftOrdinary(kept[0], 1, removed...)
+	c.expect(c.gatherConsents(restart, kept...) == 3, "too few consent")
+	kept[0] = c.restart(kept[0])
+	c.restartProcess(kept[1])
+	kept[1] = c.nodes[kept[1].Self]
 	c.lose = nil
-	c.expectHalt(c.nodes...)
-	c.expect(errors.Is(c.nodes[0].Replica.Obstacle(), replica.ErrConsented), "it does not say why it has stopped")
+	c.expectHalt(kept...)
+	c.expect(errors.Is(kept[0].Replica.Obstacle(), replica.ErrConsented), "it does not say why it has stopped")
 
 	for _, n := range c.nodes {
 		c.check(n.Replica.Learn(restart))
 	}
-	c.expectProgress()
+	c.expectProgress(kept...)
 }
 
 func TestADryRunStopsNobody(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3)
-	c.stall()
-	restart := c.draftRestart(c.nodes[0], 1)
+	c := newCluster(t, 5)
+	kept, removed := c.starveMajority()
+	restart := c.draftOrdinary(kept[0], 1, removed...)
 	offered := false
-	for _, n := range c.nodes {
+	for _, n := range kept {
 		consent, err := n.Consent(replica.ConsentRequest{EpochProof: restart, DryRun: true})
 		c.expect(err == nil && consent.HasBase == n.log.Holds(restart.Certificate.Seq, restart.Certificate.Hash) && consent.Signature == nil, "it answers %+v, %v", consent, err)
 		offered = offered || consent.HasBase
 	}
 	c.expect(offered, "nobody offers the base")
 	c.lose = nil
-	c.expectProgress()
-}
-
-func TestASecondRestartFollowsOneThatStoppedOnlySome(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	c.stall()
-	c.gatherConsents(c.draftRestart(c.nodes[0], 1), c.nodes[:2]...)
-	c.lose = nil
-	c.expectProgress(c.nodes[2:]...)
-	id, acceptance := c.pay(c.nodes[2])
-	c.expectVerdict(c.nodes[2:], id, acceptance, api.StateFinal)
-	c.nodes[3].dead, c.nodes[4].dead = true, true
-	c.run(time.Second)
-
-	edits := []chain.Edit{{Kind: chain.RemoveValidator, Validator: 3}, {Kind: chain.RemoveValidator, Validator: 4}}
-	c.expect(c.gatherConsents(c.draftRestart(c.nodes[2], 1, edits...), c.nodes[:2]...) == 0, "a validator consents to two restarts into one epoch")
-	second := c.draftRestart(c.nodes[2], 2, edits...)
-	c.gatherConsents(second, c.running()...)
-	for _, n := range c.running() {
-		c.check(n.Replica.Learn(second))
-	}
-	c.expectProgress()
-	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
-}
-
-func TestASecondRestartFollowsOneThatNeverGotGoing(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	c.stall()
-	c.nodes[3].dead, c.nodes[4].dead, c.lose = true, true, nil
-	edits := []chain.Edit{c.Rekey(3), c.Rekey(4)}
-	for epoch := range chain.Epoch(2) {
-		restart := c.draftRestart(c.nodes[0], 1+epoch, edits...)
-		c.gatherConsents(restart, c.running()...)
-		for _, n := range c.running() {
-			c.check(n.Replica.Learn(restart))
-		}
-		if epoch == 0 {
-			c.expectHalt(c.running()...) // it waits for the two that were to be rebuilt
-			edits = []chain.Edit{{Kind: chain.RemoveValidator, Validator: 3}, {Kind: chain.RemoveValidator, Validator: 4}}
-		}
-	}
 	c.expectProgress()
 }
 
@@ -496,7 +398,6 @@ func TestARestartCannotTakeTheNumberOfAnEpochThatItsValidatorsVotedFor(t *testin
 	c.lose = func(p packet) bool { return p.data[0] == kindStatus && p.to != 2 }
 	c.until("one has counted the votes for the epoch's end", func() bool { return c.nodes[2].Network.Epoch == 1 })
 	c.expect(c.gatherConsents(c.draftRestart(c.nodes[0], 1), c.nodes[:2]...) == 0, "epoch 1 can begin twice")
-	c.expect(c.gatherConsents(c.draftRestart(c.nodes[0], c.nodes[0].Replica.RestartEpoch()), c.nodes[:2]...) == 2, "too few consent")
 }
 
 func TestValidatorsCatchUpWithABaseThatOnlyALostNodeHadLocked(t *testing.T) {
@@ -515,55 +416,6 @@ func TestValidatorsCatchUpWithABaseThatOnlyALostNodeHadLocked(t *testing.T) {
 	c.expectProgress()
 }
 
-// stopShortOfALock has four of five validators stop for a forced restart, while they hold a later partial block that the fifth has locked.
-// It returns that restart, with its consents, and the draft of another from the later lock. The fifth is then lost.
-func (c *cluster) stopShortOfALock() (first, second *chain.EpochProof) {
-	lost := c.proposerAfter(2)
-	c.lose = func(p packet) bool { return p.data[0] == kindStatus && p.to != lost.Self }
-	c.until("one has locked more", func() bool { return lost.locked().Part == 3 })
-	remove := chain.Edit{Kind: chain.RemoveValidator, Validator: lost.Self}
-	lost.dead = true
-	first, second = c.draftRestart(c.running()[0], 8, remove), c.draftRestart(lost, 16, remove)
-	c.expect(c.gatherConsents(first, c.running()...) == 4, "too few consent")
-	c.lose = nil
-	c.run(time.Second)
-	return first, second
-}
-
-func TestASecondRestartKeepsALockThatStoppedValidatorsHold(t *testing.T) {
-	t.Parallel()
-	for _, firstArrives := range []bool{false, true} {
-		c := newCluster(t, 5)
-		first, second := c.stopShortOfALock()
-		for _, n := range c.running() {
-			consent, err := n.Consent(replica.ConsentRequest{EpochProof: second, DryRun: true})
-			c.expect(err == nil && consent.HasBase, "validator %d answers %+v, %v", n.Self, consent, err)
-		}
-		c.expect(c.gatherConsents(second, c.running()...) == 4, "too few consent")
-		for _, n := range c.running() {
-			if firstArrives {
-				c.check(n.Replica.Learn(first))
-				c.run(100 * time.Millisecond)
-			}
-			c.check(c.restart(n).Replica.Learn(second))
-		}
-		c.expectProgress()
-		hash, _ := c.running()[0].Replica.Ancestry().Hash(second.Certificate.Seq)
-		c.expect(hash == second.Certificate.Hash, "the later lock is not in the chain")
-	}
-}
-
-// Anyone can ask for a dry run. If that made stopped validators lock, the restart that they have stopped for would abandon them.
-func TestALaterLockDoesNotStrandValidatorsThatStoppedForAForcedRestart(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	first, second := c.stopShortOfALock()
-	for _, n := range c.running() {
-		_, err := n.Consent(replica.ConsentRequest{EpochProof: second, DryRun: true})
-		c.check(errors.Join(err, n.Replica.Learn(first), n.Replica.Obstacle()))
-	}
-}
-
 func (c *cluster) withdraw(restart *chain.EpochProof, n *node) {
 	c.t.Helper()
 	c.check(n.Replica.Withdraw(restart.Act, chaintest.Submitter.Sign(chain.WithdrawalDigest(restart.Act.Digest()))))
@@ -572,36 +424,31 @@ func (c *cluster) withdraw(restart *chain.EpochProof, n *node) {
 // One validator stops for a restart. The others finalize a block, and the only one that sees that loses its disk. No lock is left to free the first.
 func TestAWithdrawnRestartCostsNoFinalBlock(t *testing.T) {
 	t.Parallel()
-	for _, forced := range []bool{false, true} {
-		c := newCluster(t, 3)
-		proposer := c.proposerAfter(4)
-		stopped, survivor := c.others(proposer)[0], c.others(proposer)[1]
-		restart := c.draftOrdinary(stopped, 8)
-		if forced {
-			restart = c.draftRestart(stopped, 8)
-		}
-		c.expect(c.gatherConsents(restart, stopped) == 1, "it does not consent")
-		c.lose = func(p packet) bool { return p.data[0] == kindStatus && p.from == proposer.Self }
-		c.until("the block is final at one", func() bool { return proposer.locked().Part == 5 })
-		final := proposer.locked().Header
-		c.wire, c.lose = nil, nil
-		c.start(proposer.Self, new(store.Memory))
-		c.run(10 * time.Second)
-		c.expect(survivor.locked().Seq < final.Seq, "a lock is left")
+	c := newCluster(t, 3)
+	proposer := c.proposerAfter(4)
+	stopped, survivor := c.others(proposer)[0], c.others(proposer)[1]
+	restart := c.draftOrdinary(stopped, 8)
+	c.expect(c.gatherConsents(restart, stopped) == 1, "it does not consent")
+	c.lose = func(p packet) bool { return p.data[0] == kindStatus && p.from == proposer.Self }
+	c.until("the block is final at one", func() bool { return proposer.locked().Part == 5 })
+	final := proposer.locked().Header
+	c.wire, c.lose = nil, nil
+	c.start(proposer.Self, new(store.Memory))
+	c.run(10 * time.Second)
+	c.expect(survivor.locked().Seq < final.Seq, "a lock is left")
 
-		c.withdraw(restart, stopped)
-		c.expectProgress()
-		hash, _ := stopped.Replica.Ancestry().Hash(final.Seq)
-		c.expect(hash == final.Hash, "the final block is lost")
-	}
+	c.withdraw(restart, stopped)
+	c.expectProgress()
+	hash, _ := stopped.Replica.Ancestry().Hash(final.Seq)
+	c.expect(hash == final.Hash, "the final block is lost")
 }
 
 func TestAWithdrawalFreesEveryValidatorForGood(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3)
-	c.stall()
-	restart := c.draftRestart(c.nodes[0], 8)
-	c.expect(c.gatherConsents(restart, c.nodes...) == 3, "too few consent")
+	c := newCluster(t, 5)
+	kept, removed := c.starveMajority()
+	restart := c.draftOrdinary(kept[0], 8, removed...)
+	c.expect(c.gatherConsents(restart, kept...) == 3, "too few consent")
 	c.lose = nil
 	for _, n := range c.nodes {
 		c.withdraw(restart, n)
@@ -617,7 +464,7 @@ func TestOnlyTheSubmitterWithdrawsARestartAndOnlyThatOne(t *testing.T) {
 	c.stall()
 	n := c.nodes[0]
 	first, second := c.draftRestart(n, 8), c.draftRestart(n, 16)
-	c.expect(c.gatherConsents(first, n)+c.gatherConsents(second, n) == 2, "it does not consent")
+	c.expect(c.gatherConsents(first, n) == 1, "it does not consent")
 	n, act := c.restart(n), second.Act.Digest()
 	for _, forged := range []chain.Signature{n.Key.Sign(chain.WithdrawalDigest(act)), c.request(second).Submission, second.Submission} {
 		c.expect(errors.Is(n.Replica.Withdraw(second.Act, forged), chain.ErrUnauthorized), "it takes a false withdrawal")

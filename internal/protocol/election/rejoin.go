@@ -39,15 +39,11 @@ type rejoin struct {
 	givenUp [chain.MaxValidators]bool
 	// CopyAccepted says that an operator has us go on from a disk that is known to be old. By itself that gives up nothing that any validator holds.
 	CopyAccepted bool
-	// RestartGrace is how long a forced restart waits once it could begin, so that the validators it removed can show that they have gone on.
-	RestartGrace time.Duration
 	// FirstKey is the one that the process began with, at the steady time FirstKeySince.
 	FirstKey      chain.PublicKey
 	FirstKeySince time.Duration
 	// BeganAfter is a steady time at which our epoch had not begun, or 0 if we know of none.
 	BeganAfter time.Duration
-	// shortAt is when the witnesses were last too few for a fence.
-	shortAt time.Duration
 	// knownTo says which peers have saved our incarnation, and outdated whose own has been superseded.
 	knownTo, outdated [chain.MaxValidators]bool
 	// replaced has the id of each peer's incarnation before the latest, whose statuses may still be on their way.
@@ -226,9 +222,7 @@ func (e *Election) findFence() {
 	if e.fence != 0 || e.Clock.Early() { // without fences no round opens, and so nobody makes a cold start
 		return
 	}
-	if witnesses, missing := e.fenceTestimony(anyWitness); missing > 0 {
-		e.shortAt = e.Now
-	} else if !e.Network.Forced() || e.log.Locked().Seq > e.Network.Base.Seq || e.Now >= max(e.shortAt, e.bootedAt)+e.RestartGrace {
+	if witnesses, missing := e.fenceTestimony(anyWitness); missing <= 0 {
 		e.fence = witnesses.round + 2
 		e.Logger.Info("catching up before voting", "from_round", e.fence, "locked", e.log.Locked().Seq)
 	}
@@ -304,7 +298,6 @@ func (e *Election) EnterEpoch() {
 		e.fence = 0
 	}
 	e.log.EnterEpoch()
-	e.shortAt = e.Now
 	e.peers.states, e.progressAt, e.holding = env.Resized(e.peers.states, e.Network.Size()), e.Now, 0
 }
 

@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"errors"
 	"testing"
 
 	"kestrel/api"
@@ -9,38 +8,6 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/replica"
 )
-
-func TestAChangeThatFollowsARestartIsDeclinedOnTheBranchThatItLeft(t *testing.T) {
-	network, removed := newNode(replica.Options{})
-	grow(network, removed, 1)
-	kept := network.NewNode(replica.Options{})
-	kept.Follow(removed)
-	restart := network.RestartProof(kept.LatestLock(), 8)
-	expectError(t, "the restart", kept.Learn(restart), nil)
-	kept.EnterEpoch()
-	routine := kept.ValidatorsAct(network.Rekey(0))
-	expectOutcomes(t, removed.FinalizeActs(routine), chain.Declined)
-	expectOutcomes(t, kept.FinalizeActs(routine), chain.Paid)
-	expectError(t, "the removed side", errors.Join(removed.Learn(restart), removed.Obstacle()), replica.ErrAbandoned)
-}
-
-func TestOnlyAnActThatSaysSoOverrulesARestartAndBothSidesActOnIt(t *testing.T) {
-	for _, test := range []struct{ restart, change, overrules chain.Epoch }{{1, 1, 1}, {8, 8, 8}, {8, 9, 8}, {8, 9, 0}} {
-		network, running := newNode(replica.Options{})
-		grow(network, running, 1)
-		holder := network.NewNode(replica.Options{})
-		holder.Follow(running)
-		restart := network.RestartProof(holder.LatestLock(), test.restart)
-		expectError(t, "the restart", holder.Learn(restart), nil)
-		running.FinalizeActs(network.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: test.change, Protocol: 1}, Overrules: test.overrules}))
-
-		_, _ = running.Learn(restart), holder.Learn(running.Network().Proof)
-		holder.Restart()
-		if overruled := test.overrules != 0; (running.Obstacle() == nil) != overruled || (holder.Obstacle() != nil) != overruled {
-			t.Errorf("%+v: the running chain says %v, and the restart's holder %v", test, running.Obstacle(), holder.Obstacle())
-		}
-	}
-}
 
 func TestACertificateWithoutVotesHoldsOnlyForTheBaseOfAKnownRestart(t *testing.T) {
 	network, node := newNode(replica.Options{})

@@ -14,7 +14,7 @@ import (
 
 // The reasons why a node cannot follow the latest epoch.
 var (
-	// ErrAbandoned follows a restart by the operators, or a fork.
+	// ErrAbandoned means that an epoch has begun on another side of a fork.
 	ErrAbandoned = errors.New("this node is on an abandoned branch of the chain")
 	ErrOutdated  = errors.New("this node's program is too old")
 	ErrConsented = errors.New("this validator has consented to a restart of the chain")
@@ -31,13 +31,7 @@ type epochs struct {
 	consents   atomic.Pointer[consents]
 	// sureOfConsent says that this process gave the latest consent, or that an operator has vouched for the disk that holds it.
 	sureOfConsent atomic.Bool
-	// rival is the highest epoch that chain.Network.Rival has returned.
-	rival   atomic.Uint32
-	outruns atomic.Pointer[[]*outrun]
-	// beginning is the latest certificate that TakeBeginning or keepBeginning has saved, or nil.
-	beginning atomic.Pointer[chain.Certificate]
-	// undone is what the node knew before a restart undid the epoch of its own chain, or nil.
-	undone atomic.Pointer[chain.Network]
+	abandoned     abandonment
 }
 
 type knownEpochs struct {
@@ -70,7 +64,7 @@ func (r *Reader) Branch() *chain.Network {
 // networkWith returns Network, unless the epoch is one of the node's own chain that a restart has undone.
 func (r *Reader) networkWith(epoch chain.Epoch) *chain.Network {
 	network := r.Network()
-	if undone := r.epochs.undone.Load(); undone != nil && lacksEpoch(network, undone.CommitteeOf(epoch)) {
+	if undone := r.epochs.abandoned.branch; undone != nil && lacksEpoch(network, undone.CommitteeOf(epoch)) {
 		return undone
 	}
 	return network
@@ -83,14 +77,6 @@ func lacksEpoch(network *chain.Network, c *chain.Committee) bool {
 	}
 	same := network.CommitteeOf(c.Epoch)
 	return same == nil || same.Base.Hash != c.Base.Hash
-}
-
-// UndoneBranch returns Branch if a restart has undone its last epoch, and otherwise nil.
-func (r *Reader) UndoneBranch() *chain.Network {
-	if own := r.Branch(); lacksEpoch(r.Network(), own.Committee) {
-		return own
-	}
-	return nil
 }
 
 func (r *Reader) committeeOf(epoch chain.Epoch) *chain.Committee {
@@ -111,66 +97,31 @@ func loadAll[T any, P interface {
 	}
 }
 
-func (r *Reader) loadBranch() error {
-	proofs, err := load[chain.EpochProofs](r, store.Branch, 0)
-	if proofs == nil || err != nil {
-		return err
-	}
-	undone, err := r.genesis.Network.Follow(*proofs...)
-	r.epochs.undone.Store(undone)
-	return r.damaged(err)
-}
-
 func (r *Reader) loadEpochs() error {
 	proofs, err := loadAll[chain.EpochProof](r, store.Epochs)
 	if err != nil {
 		return err
 	}
-	outruns, err := loadAll[outrun](r, store.Outruns)
-	beginning, unread := load[chain.Certificate](r, store.Beginning, 0)
-	if err = cmp.Or(err, unread, r.loadBranch()); err != nil {
+	if r.epochs.abandoned, err = r.loadAbandonment(); err != nil {
 		return err
 	}
-	r.epochs.beginning.Store(beginning)
-	r.epochs.outruns.Store(&outruns)
 	given, err := load[consents](r, store.Consent, 0)
 	if err != nil {
 		return err
 	}
 	r.epochs.consents.Store(cmp.Or(given, new(consents)))
-	row, err := r.store.Get(store.Rival, 0)
-	if err != nil {
-		return err
-	}
-	r.epochs.rival.Store(chain.NewDecoder(row).Uint32())
 	network, err := r.genesis.Network.Follow(proofs...)
 	r.epochs.latest.Store(&knownEpochs{network, make(chan struct{})})
 	return r.damaged(err)
 }
 
-// Learn verifies proofs of epochs, and keeps those that are new. They are on the disk before anything that the writer commits afterwards.
-// It takes even a restart that will never begin, so proofs from another node go to LearnFromPeer, LearnFromAnyone or LearnBegun.
+// Learn verifies proofs of epochs, from anyone, and keeps those that are new. They are on the disk before anything that the writer commits afterwards.
 func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
-	return r.learn(proofs, func(*chain.Network) error { return nil })
-}
-
-// learn asks admit before it follows a network, or stops for one that it cannot follow.
-func (r *Reader) learn(proofs chain.EpochProofs, admit func(*chain.Network) error) error {
 	for {
 		known := r.epochs.latest.Load()
-		locked := &r.published.Load().tip(chain.Locked).Header
-		next, err := known.network.FollowFrom(chain.Ballot{Term: locked.Term, Seq: locked.Seq, Hash: locked.Hash}, proofs...)
+		next, err := known.network.FollowFrom(r.published.Load().tip(chain.Locked).Header.Ballot(), proofs...)
 		if err != nil || next == known.network {
-			if rival, theirs := known.network.Rival(proofs...); rival != 0 && r.checkRestarters(theirs.Proof.Succession) == nil {
-				if refusal := admit(furthest(theirs, proofs)); refusal != nil {
-					return refusal
-				}
-				return r.stopForRival(rival, err)
-			}
 			r.forks.checkOtherEnding(known.network, proofs)
-			return err
-		}
-		if err := admit(next); err != nil {
 			return err
 		}
 		if err := r.forks.checkEpochs(known.network, next); err != nil {
@@ -180,14 +131,6 @@ func (r *Reader) learn(proofs chain.EpochProofs, admit func(*chain.Network) erro
 			return err
 		}
 	}
-}
-
-// furthest returns the network that the proofs lead to from a branch, or the branch if they are false or lead off it.
-func furthest(branch *chain.Network, proofs chain.EpochProofs) *chain.Network {
-	if later, err := branch.Follow(proofs...); err == nil && hasAct(later, branch.BegunBy()) {
-		return later
-	}
-	return branch
 }
 
 var errSuperseded = errors.New("the node has learned of other epochs meanwhile")
@@ -207,18 +150,10 @@ func (r *Reader) adopt(known *knownEpochs, next *chain.Network) error {
 		}
 	}
 	rows := epochRows(known.network.Committees()[1:], next.Committees()[1:])
-	own := r.head.Load().Header.Term.Epoch()
-	if next.CommitteeOf(own) != nil { // A node that has locked nothing in its epoch may yet follow the other of that number.
-		own = r.published.Load().tip(chain.Locked).Header.Term.Epoch()
-	}
-	if r.networkWith(own) == known.network && lacksEpoch(next, known.network.CommitteeOf(own)) {
-		rows = append(rows, store.Change{Key: store.Key{Table: store.Branch}, Value: known.network.ProofsAfter(0).Append(nil)})
-		r.epochs.undone.Store(known.network)
-	}
 	if err := r.store.Write(rows); err != nil {
 		return err
 	}
-	if restarts { // its operators may stop the node next, and expect it to come back past a fork
+	if restarts { // no block holds its proof, and its submitter takes our answer for a receipt
 		if err := r.store.Sync(); err != nil {
 			return err
 		}
@@ -333,26 +268,18 @@ func (r *Reader) Obstacle() error {
 	if network.Protocol > r.Protocol() {
 		return fmt.Errorf("%w: epoch %d runs version %d of the protocol, and this build implements only up to %d. Upgrade it", ErrOutdated, network.Epoch, network.Protocol, r.Protocol())
 	}
-	if rival := r.Rival(); rival != 0 {
-		return fmt.Errorf("%w, or the chain has forked: the operators chose another branch in epoch %d, by a restart or by overruling one, and this one has reached epoch %d without that. "+
-			"Only a restart into a later epoch than both can settle that. See 'An abandoned node' in the runbook", ErrAbandoned, rival, network.Epoch)
+	if err := r.epochs.abandoned.obstacle(network, locked); err != nil {
+		return err
 	}
 	if locked.Term.Epoch() != network.Epoch {
 		_, err := network.CommitteeFor(locked.Term, locked.Seq, locked.Hash)
-		if err != nil || lacksEpoch(network, r.committeeOf(locked.Term.Epoch())) || r.forks.Contradicts(network.Base.Seq, network.Base.Hash) || r.forks.lostToRestart() {
-			return fmt.Errorf("%w: epoch %d goes on from partial block %d, %v, and leaves out some that this node has locked. Its data folder is the record "+
-				"of the payments that were undone. See 'An abandoned node' in the runbook before you replace it", ErrAbandoned, network.Epoch, network.Base.Seq, network.Base.Hash)
+		if err != nil || lacksEpoch(network, r.committeeOf(locked.Term.Epoch())) || r.forks.Contradicts(network.Base.Seq, network.Base.Hash) {
+			return fmt.Errorf("%w: epoch %d goes on from partial block %d, %v, and leaves out some that this node has locked. "+
+				"Keep its data folder, and see 'A fork' in docs/recovery.md", ErrAbandoned, network.Epoch, network.Base.Seq, network.Base.Hash)
 		}
 	}
 	if epoch := r.Consented(); epoch != 0 {
-		if outrun := r.Outrun(); outrun != nil {
-			return fmt.Errorf("%w, but %w", ErrConsented, outrun)
-		}
-		free := fmt.Sprintf("free it with 'kestrel act draft validators --epoch %d'", epoch)
-		if r.MayBeFreed() {
-			free = "it will rejoin by itself"
-		}
-		return fmt.Errorf("%w, and has stopped until epoch %d begins. If the chain is running, %s. Otherwise submit that restart again, end it with 'kestrel act cancel', or force another", ErrConsented, epoch, free)
+		return fmt.Errorf("%w, and has stopped until epoch %d begins. If the chain is running, it will rejoin by itself. Otherwise submit that restart again, or end it with 'kestrel act cancel'", ErrConsented, epoch)
 	}
 	return nil
 }

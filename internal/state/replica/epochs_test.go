@@ -8,7 +8,6 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/replica"
-	"kestrel/internal/state/store"
 )
 
 func expectError(t *testing.T, what string, got, want error) {
@@ -216,41 +215,7 @@ func TestRetiredKeysCannotHaltANode(t *testing.T) {
 	}
 }
 
-func TestARestartChoosesASideOfAFork(t *testing.T) {
-	network, kept := newNode(replica.Options{})
-	lost, behind := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
-	grow(network, kept, 2)
-	grow(network, lost, 1)
-	if err := kept.Forks().Record(forkOf(t, kept, lost, 1)); err != nil || kept.Forks().Open() == nil {
-		t.Fatalf("the fork halts nobody: %v", err)
-	}
-	lost.ChangeValidators(network.Rekey(0))
-	grow(network, lost, 1)
-	undone := lost.LatestLock()
-
-	early := network.RestartProof(kept.LatestLock(), 1)
-	if err := lost.Learn(early); err != nil || lost.Network().Restarted() {
-		t.Errorf("a restart took the number of an epoch that had begun: %v", err)
-	}
-	restart := network.RestartProof(kept.LatestLock(), 2, chain.Edit{Kind: chain.RemoveValidator})
-	for node, obstacle := range map[*chaintest.Node]error{kept: nil, behind: nil, lost: replica.ErrAbandoned} {
-		expectError(t, "learning", node.Learn(overTheWire(t, chain.EpochProofs{restart})...), nil)
-		expectError(t, "the obstacle", node.Obstacle(), obstacle)
-	}
-	_, err := undone.Verify(lost.Network())
-	expectError(t, "a proof from the abandoned side", err, chain.ErrEpochEnded)
-
-	if kept.Restart(); kept.Forks().Open() != nil || len(kept.Forks().Evidence()) != 1 {
-		t.Fatal("the restart did not settle the fork, or lost its evidence")
-	}
-	kept.EnterEpoch()
-	grow(network, kept, 1)
-	if behind.Follow(kept); behind.Tips().Final != kept.Tips().Final {
-		t.Error("a node that was behind does not follow")
-	}
-}
-
-func TestAShortLosingSideLearnsThatItIsAbandonedFromTheRestartedChain(t *testing.T) {
+func TestTheLosingSideOfAPastForcedRestartHaltsOnlyItself(t *testing.T) {
 	network, kept := newNode(replica.Options{})
 	lost := network.NewNode(replica.Options{})
 	grow(network, lost, 1)
@@ -263,45 +228,28 @@ func TestAShortLosingSideLearnsThatItIsAbandonedFromTheRestartedChain(t *testing
 
 	theirs, _ := kept.Forks().Prove(lost.Tips().Locked.Seq)
 	expectError(t, "the restarted chain", lost.Forks().Check(theirs), replica.ErrFork)
-	expectError(t, "the obstacle", lost.Obstacle(), replica.ErrAbandoned)
 	if _ = kept.Forks().Record(lost.Forks().Open()); kept.Forks().Open() != nil {
 		t.Error("the losing side has halted the restarted chain")
 	}
 }
 
-func TestARestartBeforeANodesLockAbandonsIt(t *testing.T) {
+func TestNoRestartUndoesALockOrAnEpoch(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	grow(network, node, 1)
-	restart := network.RestartProof(node.LatestLock(), 1)
+	restart, forced := network.OrdinaryRestartProof(node.LatestLock(), 8), network.RestartProof(node.LatestLock(), 8)
 	grow(network, node, 1)
-	expectError(t, "learning", node.Learn(restart), nil)
-	node.Restart()
-	expectError(t, "the obstacle", node.Obstacle(), replica.ErrAbandoned)
+	expectError(t, "a later lock", node.Learn(restart), chain.ErrEpochEnded)
+	node.ChangeValidators(network.Rekey(0))
+	expectError(t, "a later epoch", node.Learn(forced), chain.ErrEpochEnded)
+	expectError(t, "the obstacle", node.Obstacle(), nil)
 }
 
-func TestAnAbandonedNodeKeepsItsData(t *testing.T) {
-	for epochs := range 3 {
-		for _, checkpointEvery := range []uint64{2, 1000} {
-			network, node := newNode(replica.Options{CheckpointEvery: checkpointEvery})
-			grow(network, node, 1)
-			restart := network.RestartProof(node.LatestLock(), 9)
-			for range epochs {
-				node.ChangeValidators(network.Rekey(0))
-			}
-			grow(network, node, 8)
-			expectError(t, "learning", node.Learn(restart), nil)
-			node.Store.Commit()
-
-			reopened, err := replica.Open(network.Genesis, node.Store, replica.Options{})
-			if err != nil {
-				t.Fatalf("it cannot start, and offer its lock for another restart: %v", err)
-			}
-			err = reopened.Obstacle()
-			if !errors.Is(err, replica.ErrAbandoned) || errors.Is(err, store.ErrCorrupt) {
-				t.Errorf("after %d undone epochs, with a checkpoint every %d blocks: %v", epochs, checkpointEvery, err)
-			}
-		}
-	}
+func TestAForcedRestartVerifiesOnlyBeforeVersionThree(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	grow(network, node, 1)
+	restart := network.RestartProof(node.LatestLock(), 8)
+	expectError(t, "version 3", node.Learn(network.InVersion(3, restart)), chain.ErrForced)
+	expectError(t, "version 2", node.Learn(network.InVersion(2, restart)), nil)
 }
 
 func TestARestartCountsOnlyWithTheConsentOfItsValidators(t *testing.T) {
@@ -330,7 +278,7 @@ func TestARestartCountsOnlyWithTheConsentOfItsValidators(t *testing.T) {
 		restart := network.RestartProof(base, 2, []chain.Edit{network.Rekey(0), network.Rekey(1)}[:rekeyed]...)
 		restart.Consents = restart.Consents[rekeyed:]
 		restart.Submit(chaintest.Submitter)
-		_, err := node.Network().Follow(restart)
+		_, err := node.Network().Until(0).Follow(restart)
 		expectError(t, "with new keys", err, want)
 	}
 }
@@ -353,7 +301,7 @@ func TestHalfOfItsValidatorsCannotBeginARestart(t *testing.T) {
 func TestOnlyItsSubmitterCanUseARestart(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	grow(network, node, 1)
-	restart := network.RestartProof(node.LatestLock(), 8)
+	restart := network.OrdinaryRestartProof(node.LatestLock(), 8)
 	request := *restart
 	request.Consents = nil
 	request.Request(network.AccountKeys[0], 0)
@@ -367,35 +315,6 @@ func TestOnlyItsSubmitterCanUseARestart(t *testing.T) {
 	restart.Submission = request.Submission
 	expectError(t, "a stranger completes it", node.Learn(restart), chain.ErrUnauthorized)
 	expectError(t, "the obstacle", node.Obstacle(), nil)
-}
-
-func TestARestartThatCannotBeFollowedStopsTheOtherBranch(t *testing.T) {
-	for name, goOn := range map[string]func(*chaintest.Network, *chaintest.Node){
-		"the same number": func(n *chaintest.Network, node *chaintest.Node) { node.ChangeValidators(n.Rekey(0)) },
-		"a later number": func(n *chaintest.Network, node *chaintest.Node) {
-			node.ChangeValidators(n.Rekey(0))
-			node.ChangeValidators(n.Rekey(1))
-		},
-		"a rival restart": func(n *chaintest.Network, node *chaintest.Node) {
-			_ = node.Learn(n.RestartProof(node.LatestLock(), 1, n.Rekey(0)))
-		},
-	} {
-		network, node := newNode(replica.Options{})
-		grow(network, node, 1)
-		restart := network.RestartProof(node.LatestLock(), 1)
-		goOn(network, node)
-		forged := *restart
-		forged.Submission[0]++
-		_ = node.Learn(&forged)
-		expectError(t, name+", forged", node.Obstacle(), nil)
-		_ = node.Learn(restart)
-		node.Restart()
-		expectError(t, name, node.Obstacle(), replica.ErrAbandoned)
-
-		expectError(t, name+", settling", node.Learn(network.RestartProof(node.LatestLock(), 9)), nil)
-		_ = node.Learn(restart)
-		expectError(t, name+", settled", node.Obstacle(), nil)
-	}
 }
 
 func TestAnOrdinaryRestartUndoesNothingThatANodeHasLocked(t *testing.T) {
@@ -533,8 +452,9 @@ func TestFormerOperatorsCannotRestartThroughASuccessionOfTheirOwn(t *testing.T) 
 	for name, proof := range map[string]*chain.EpochProof{
 		"in the latest epoch": coup(node.LatestLock()), "in an earlier epoch": coup(beforeHandOver), "with no succession": network.RestartProof(beforeHandOver, 9),
 	} {
-		_, err := node.Network().Follow(proof)
-		expectError(t, "a client, shown a restart "+name, err, chain.ErrUnauthorized)
+		if _, err := node.Network().Follow(proof); err == nil {
+			t.Errorf("a client takes a restart %s", name)
+		}
 	}
 }
 

@@ -44,7 +44,7 @@ func (r *Reader) Next(c Cursor) (Step, bool) {
 		step = r.reset(c)
 	}
 	// Any other error is a failure of the store, which stops the node by way of Store.Err.
-	if step == nil || step.Type != api.EventPartial && step.Type != api.EventRevoked && r.MayYetBeOutrun(step.Position.Seq) {
+	if step == nil || step.Type != api.EventPartial && step.Type != api.EventRevoked && r.AwaitsRestart(step.Position.Seq) {
 		return Step{}, false
 	}
 	// Every other kind of step has compared the cursor's hashes with the chain already.
@@ -56,17 +56,6 @@ func (r *Reader) Next(c Cursor) (Step, bool) {
 		return Step{}, false
 	}
 	return *step, true
-}
-
-// MayYetBeOutrun reports whether the node has locked a partial block only for a restart that has not begun.
-// The validators that the restart removes may still replace it, so no client must hear of that lock.
-func (r *Reader) MayYetBeOutrun(seq uint64) bool {
-	v := r.published.Load()
-	if seq > v.locked || v.tip(chain.Locked).Header.Term.Epoch() >= r.Network().Epoch || seq <= r.Pending().Certified.Seq {
-		return false
-	}
-	c, _ := r.savedCertificate(v, v.locked) // A failure of the store stops the node.
-	return c != nil && c.ByRestart() && r.Begun().VerifyCertificate(c) != nil
 }
 
 func (v *view) conflict() Step {
@@ -139,11 +128,7 @@ func (r *Reader) Unchecked(c Cursor) (top *chain.Header, suspect bool) {
 	if _, known := r.lockedHash(v, c.locked); known {
 		return nil, false
 	}
-	network := r.Network()
-	if r.IsOutrun() {
-		network, _ = r.ForReaders()
-	}
-	if restart := network.ForcedAfter(c.locked - 1); restart != nil {
+	if restart := r.Network().ForcedAfter(c.locked - 1); restart != nil {
 		return &restart.Base, true
 	}
 	return &v.tip(chain.Locked).Header, r.forks.Open() != nil

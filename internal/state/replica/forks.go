@@ -76,13 +76,6 @@ func (f *Forks) restartedSince(p *chain.LockProof) bool {
 
 func epochOf(p *chain.LockProof) chain.Epoch { return p.Certificate.Term.Epoch() }
 
-// lostToRestart reports whether the open fork is between our chain from before the last restart, and the chain after it.
-// That is how a node learns that it was on the losing side, if its lock is below the restart's base.
-func (f *Forks) lostToRestart() bool {
-	fork, restart := f.Open(), f.replica.Network().LastRestart()
-	return fork != nil && restart != nil && fork.First.Certificate.Term.Epoch() < restart.Epoch && fork.Second.Certificate.Term.Epoch() >= restart.Epoch
-}
-
 // Evidence returns every fork on record, whether it is open, settled or only noted.
 func (f *Forks) Evidence() []chain.Fork {
 	var all []chain.Fork

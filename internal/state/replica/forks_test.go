@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
@@ -85,31 +84,6 @@ func TestAnEmptiedReadNodeGivesUpTheLosingSideOnceTheOtherHasPassedTheSettledSeq
 		proof, _ := winner.Forks().Prove(1)
 		if err := misled.Forks().Check(proof); errors.Is(err, replica.ErrLosingSide) != (seq > 2) {
 			t.Errorf("a lock at %d gives %v", seq, err)
-		}
-	}
-}
-
-func TestAnAbandonedNodeKeepsItsEpochThoughTheChosenSideHasOneWithThatNumber(t *testing.T) {
-	for _, checkpointEvery := range []uint64{0, 2} {
-		for _, lead := range []int{0, 12} {
-			network, loser := newNode(replica.Options{CheckpointEvery: checkpointEvery})
-			winner := network.NewNode(replica.Options{})
-			loser.ChangeValidators(network.Rekey(0))
-			grow(network, loser, 8)
-			last, own := loser.Locked().Header, loser.Network().Base.Hash
-			grow(network, winner, 1+lead)
-			winner.ChangeValidators(network.Rekey(1))
-			grow(network, winner, 12) // so the restart's base is beyond the loser's lock
-			for _, epoch := range []chain.Epoch{8, 16} {
-				restart := network.RestartProof(winner.LatestLock(), epoch)
-				if err := errors.Join(winner.Learn(restart), loser.Learn(winner.Network().ProofsAfter(0)...)); err != nil {
-					t.Fatal(err)
-				}
-				loser.Restart()
-				if undone := loser.UndoneBranch(); loser.Locked().Header != last || undone == nil || undone.Base.Hash != own || !errors.Is(loser.Obstacle(), replica.ErrAbandoned) {
-					t.Fatalf("after the restart into epoch %d it has locked %d, and says %v", epoch, loser.Locked().Header.Seq, loser.Obstacle())
-				}
-			}
 		}
 	}
 }

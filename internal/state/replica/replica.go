@@ -310,7 +310,6 @@ func (r *Writer) Lock(c *chain.Certificate) {
 	for seq := r.draft.locked + 1; seq <= c.Seq && r.options.WantBodies; seq++ {
 		r.lockBodies(&r.At(seq).Header)
 	}
-	r.keepBeginning(c)
 	r.lock(c)
 	r.saveProgress()
 }

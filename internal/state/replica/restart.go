@@ -17,9 +17,13 @@ var ErrNoConsent = errors.New("this validator does not consent")
 // A consent is a validator's promise to lock nothing more until an epoch has begun. Without
 // that promise, whoever had gathered the consents could keep them until the chain had moved on.
 type consent struct {
-	PendingRestart
-	epoch  chain.Epoch
-	forced bool
+	// Act is the restart's digest, Ballot the end of the log that it keeps, and During the epoch of that.
+	Act chain.Hash
+	chain.Ballot
+	During, epoch chain.Epoch
+	// certified and forced repeat the act's fields.
+	certified chain.Ballot
+	forced    bool
 	// withdrawn says that the restart will never be completed. The consent then binds no longer, and is never given, or given again.
 	withdrawn bool
 }
@@ -31,7 +35,7 @@ func (all consents) append(b []byte) []byte {
 	b = chain.AppendCount(b, len(all))
 	for _, c := range all {
 		b = chain.AppendBool(append(be.AppendUint32(b, uint32(c.epoch)), c.Act[:]...), c.withdrawn)
-		b = chain.AppendBool(c.Certified.Append(c.Ballot.Append(be.AppendUint32(b, uint32(c.During)))), c.forced)
+		b = chain.AppendBool(c.certified.Append(c.Ballot.Append(be.AppendUint32(b, uint32(c.During)))), c.forced)
 	}
 	return b
 }
@@ -44,14 +48,14 @@ func (all *consents) Read(d *chain.Decoder) {
 		d.Fill(c.Act[:])
 		c.withdrawn, c.During = d.Bool(), chain.Epoch(d.Uint32())
 		c.Ballot.Read(d)
-		c.Certified.Read(d)
+		c.certified.Read(d)
 		c.forced = d.Bool()
 	}
 }
 
 // binds reports whether a consent still keeps the validator stopped.
 //
-// A lock or an epoch beyond its base frees the validator from an ordinary restart. One of those whose consent
+// A lock or an epoch beyond its base frees the validator from the restart. One of those whose consent
 // that needs has voted for it, and so the restart can never be completed. Nor would this node follow it.
 func (r *Reader) binds(c consent) bool {
 	latest := r.Network().Epoch
@@ -70,12 +74,6 @@ func (r *Reader) stoppedFor() consent {
 
 // Consented returns the epoch of the restart for which the validator has stopped, or 0.
 func (r *Reader) Consented() chain.Epoch { return r.stoppedFor().epoch }
-
-// MayBeFreed reports whether the validator has stopped for an ordinary restart, and so should still fetch any later lock.
-func (r *Reader) MayBeFreed() bool {
-	c := r.stoppedFor()
-	return c.epoch != 0 && !c.forced
-}
 
 // saveConsent puts a consent in place of any other to its act, and forgets those that no longer matter. The caller holds epochs.mu.
 func (r *Reader) saveConsent(added consent) error {
@@ -124,7 +122,7 @@ func (r *Reader) Withdraw(act *chain.Act, withdrawal chain.Signature, appointmen
 		defer r.wakeWatchers()
 		r.epochs.sureOfConsent.Store(false) // an earlier consent may be on an old copy of the disk
 	}
-	return r.saveConsent(consent{PendingRestart: PendingRestart{Act: digest}, epoch: restart.Epoch, withdrawn: true})
+	return r.saveConsent(consent{Act: digest, epoch: restart.Epoch, withdrawn: true})
 }
 
 // isPast reports whether no request for a restart can be granted any more, because its epoch has begun or its operators have been replaced.
@@ -148,20 +146,18 @@ func (r *Reader) wakeWatchers() {
 // RestartEpoch returns the lowest epoch that a new restart may name. Two epochs must never get one number, so it is above any
 // that this validator has consented to, and any that its votes may have begun without its knowing.
 func (r *Reader) RestartEpoch() chain.Epoch {
-	taken := max(r.Network().Epoch, r.Consented(), r.Rival())
+	taken := max(r.Network().Epoch, r.Consented())
 	if ending := r.head.Load().Ending(); ending != nil {
 		taken = max(taken, ending.Epoch)
 	}
 	return taken + 1
 }
 
-// AfterRestart is as in chain.Network. The restart may also go back to the node's own branch, in an epoch that an earlier one has undone.
+// AfterRestart is as in chain.Network, but refuses a forced restart.
 func (r *Reader) AfterRestart(proof *chain.EpochProof) (*chain.Network, error) {
 	next, err := r.Network().AfterRestart(proof)
-	if errors.Is(err, chain.ErrEpochEnded) {
-		if back, refused := r.Branch().AfterRestart(proof); refused == nil && back.Forced() && back.Epoch > r.Network().Epoch {
-			return back, nil
-		}
+	if err == nil && next.Forced() {
+		return nil, chain.ErrForced
 	}
 	return next, err
 }
@@ -205,18 +201,17 @@ func (r *Writer) Consent(request ConsentRequest, keys []chain.PrivateKey, own St
 	if i < 0 {
 		return api.Consent{}, fmt.Errorf("%w: it holds no key of the restart's validators", ErrNoConsent)
 	}
-	promise := consent{PendingRestart: pendingOf(next), epoch: next.Epoch, forced: next.Forced()}
+	restart := proof.Act.Change.(*chain.Restart)
+	promise := consent{Act: next.BegunBy(), Ballot: restart.Keeps(), During: next.Base.Term.Epoch(), epoch: next.Epoch, certified: cmp.Or(restart.Certified, restart.Keeps())}
 	if _, kept := r.Network().SeatOf(keys[i].Public()); !kept { // a new key speaks for no earlier vote, and this may be the only copy of the chain
 		own.Empty = false
 	}
-	if err = cmp.Or(r.objection(next, promise, own), r.wouldDrop(proof, own)); err == nil && !next.Forced() {
-		err = cmp.Or(r.riskOfLoss(request, &next.Base, promise, own), checkAddresses(r.Network(), next))
-	}
+	err = cmp.Or(r.objection(next, promise, own), r.wouldDrop(proof, own), r.riskOfLoss(request, &next.Base, promise, own), checkAddresses(r.Network(), next))
 	if err != nil {
 		return api.Consent{}, fmt.Errorf("%w: %w", ErrNoConsent, err)
 	}
 	// The base need not be locked: whoever holds it locks it on entering the epoch. But somebody must bear out the term that the act claims for it.
-	borneOut := max(r.lastVote(own.LastTerm).Term, proof.Certificate.Term) >= proof.Act.Change.(*chain.Restart).Term
+	borneOut := max(r.lastVote(own.LastTerm).Term, proof.Certificate.Term) >= restart.Term
 	answer := api.Consent{HasBase: r.held(&next.Base) != nil && borneOut, Round: own.Round}
 	r.epochs.mu.Lock() // so that no withdrawal comes between this check and the promise
 	defer r.epochs.mu.Unlock()
@@ -235,10 +230,7 @@ func (r *Writer) Consent(request ConsentRequest, keys []chain.PrivateKey, own St
 	return answer, nil
 }
 
-// objection says why the validator consents to no restart of this base and epoch, not even a forced one, or returns nil.
-//
-// One that has not locked the base may be behind a chain that has long moved on. So it consents only if it cannot
-// find that out by catching up: because it has stopped anyway, or because the base has no certificate to fetch it with.
+// objection says why the validator consents to no restart of this base and epoch, or returns nil.
 func (r *Writer) objection(next *chain.Network, promise consent, own Standing) error {
 	locked, base := &r.Locked().Header, &next.Base
 	switch {
@@ -248,19 +240,14 @@ func (r *Writer) objection(next *chain.Network, promise consent, own Standing) e
 		return fmt.Errorf("the chain has moved on: it has locked partial block %d, and the restart goes back to %d", locked.Seq, base.Seq)
 	case promise.epoch < r.RestartEpoch() && r.stoppedFor() != promise:
 		return fmt.Errorf("epoch %d may have begun in another way, so the restart must name epoch %d or later", promise.epoch, r.RestartEpoch())
-	case r.outrunOf(promise.Act) != nil:
-		return ErrOutrun
 	case own.Empty:
-		return errors.New("its disk was empty, and it has not voted since. Draft the restart again, and remove this validator or give it a new key. " +
-			"That takes --accept-loss if others have stopped for this restart, or if no majority would keep its keys")
-	case locked.Hash == base.Hash, r.forks.Open() != nil, r.Obstacle() != nil:
-		return nil
-	case locked.Seq >= base.Seq:
+		return errors.New("its disk was empty, and it has not voted since. Draft the restart again, and remove this validator or give it a new key")
+	case r.forks.Contradicts(base.Seq, base.Hash):
 		return errors.New("it is on another branch than the restart names")
-	case next.Proof.Certificate.ByRestart():
-		return nil
+	case locked.Seq < base.Seq && !next.Proof.Certificate.ByRestart() && r.Consented() == 0:
+		return fmt.Errorf("it has locked only partial block %d, and must first catch up with %d", locked.Seq, base.Seq)
 	}
-	return fmt.Errorf("it has locked only partial block %d, and must first catch up with %d", locked.Seq, base.Seq)
+	return nil
 }
 
 // held returns the partial block with this header, if it is in the log and not before the final one, or else nil.
@@ -284,15 +271,12 @@ func (r *Writer) lastVote(lastTerm chain.Term) chain.Ballot {
 // wouldDrop objects to a restart that leaves out something which the validator has voted for, and which others may therefore have called final.
 //
 // It is the rule of any election: a log that is at least as far as ours holds all of ours that can have been locked.
-// Only a validator whose whole branch the operators give up, after a fork or an earlier restart, lets more go.
 func (r *Writer) wouldDrop(proof *chain.EpochProof, own Standing) error {
 	restart, head, base := proof.Act.Change.(*chain.Restart), r.Head(), r.held(&proof.Headers[0])
 	switch {
 	case base != nil && !chain.Succeeds(proof.Succession, base.Governance().Succession):
 		return errors.New("the partial blocks that the restart keeps have replaced the operators who approved it. Draft it again")
 	case base == head, r.lastVote(own.LastTerm).Compare(restart.Keeps()) <= 0:
-		return nil
-	case base == nil && (r.forks.Open() != nil || errors.Is(r.Obstacle(), ErrAbandoned)):
 		return nil
 	case head == r.Locked() && !proof.Certificate.ByRestart():
 		return nil // both are locks, which objection has compared
@@ -307,14 +291,14 @@ func (r *Writer) wouldDrop(proof *chain.EpochProof, own Standing) error {
 // none beyond the base if each of them remembers its votes and, by wouldDrop, has none there, and there never will be, since each then stops.
 // One that loses its disk afterwards can rejoin only if another goes on to a later round, which the request's round rules out.
 func (r *Writer) riskOfLoss(request ConsentRequest, base *chain.Header, promise consent, own Standing) error {
-	const force = "As a last resort, draft a restart with --accept-loss"
+	const force = "As a last resort, end the chain and begin a successor"
 	held, stopped := r.held(base), r.Consented() != 0
 	if stopped {
 		own.Sure = r.epochs.sureOfConsent.Load()
 	}
 	switch {
 	case r.forks.Open() != nil:
-		return errors.New("it has halted on a fork, and choosing a side undoes the other. That takes a restart with --accept-loss")
+		return errors.New("it has halted on a fork, and choosing a side undoes the other. That takes a successor: see docs/recovery.md")
 	case stopped && r.stoppedFor() != promise:
 		return fmt.Errorf("it has consented to another restart, of epoch %d, which may have begun elsewhere. Submit that one again, or cancel it. %s", r.Consented(), force)
 	case base.Term.Epoch() < r.Network().Epoch || held != nil && held.EndsEpoch():
@@ -356,34 +340,24 @@ func (r *Reader) LockedEnding() *chain.SetValidators {
 	return nil
 }
 
-// Rival returns the epoch in which the operators chose another branch than the one whose epochs this node knows, or 0.
-func (r *Reader) Rival() chain.Epoch {
-	if rival := chain.Epoch(r.epochs.rival.Load()); rival != 0 && !r.Network().Overrules(rival) {
-		return rival
+// ForReaders returns the epochs that read nodes and clients are told of. They take a restart only
+// once it has begun, so if the last of those is a restart's, it also returns a certificate of that epoch.
+func (r *Reader) ForReaders() (*chain.Network, *chain.Certificate) {
+	n, lock := r.Network(), r.published.Load().lockAnchor.Certificate
+	for ; n.Restarted(); n = n.Until(n.Base.Term.Epoch()) {
+		if lock != nil && !lock.ByRestart() && lock.Term.Epoch() == n.Epoch {
+			return n, lock
+		}
 	}
-	return 0
+	return n, nil
 }
 
-// stopForRival makes Obstacle stop the node. If it knows of such a rival already, it returns the other error.
-func (r *Reader) stopForRival(rival chain.Epoch, otherwise error) error {
-	r.epochs.mu.Lock()
-	defer r.epochs.mu.Unlock()
-	if uint32(rival) <= r.epochs.rival.Load() {
-		return otherwise
+// AwaitsRestart reports whether the node has locked a partial block only for a restart that has not begun. No client could verify that lock.
+func (r *Reader) AwaitsRestart(seq uint64) bool {
+	lock := r.published.Load().lockAnchor.Certificate
+	if lock == nil || !lock.ByRestart() || seq > lock.Seq || seq <= r.Network().Certified(lock).Seq {
+		return false
 	}
-	r.epochs.rival.Store(uint32(rival))
-	r.wakeWatchers()
-	row := store.Change{Key: store.Key{Table: store.Rival}, Value: be.AppendUint32(nil, uint32(rival))}
-	return errors.Join(r.store.Write([]store.Change{row}), r.store.Sync())
-}
-
-// keepRecord turns damage into an ErrAbandoned if a restart of the chain may be all that is wrong. What the node had executed may
-// no longer fit the epochs that it knows. A node sets damaged data aside by itself, but this may be the only record of what was undone.
-func (r *Reader) keepRecord(err error, locked chain.Term) error {
-	restart := r.Network().LastRestart()
-	if !errors.Is(err, store.ErrCorrupt) || restart == nil || locked.Epoch() >= restart.Epoch {
-		return err
-	}
-	return fmt.Errorf("%w, or its data is damaged: it cannot be loaded since the restart in epoch %d (%s). "+
-		"Nothing in the folder was changed. Keep it, and start the node with an empty one", ErrAbandoned, restart.Epoch, err.Error())
+	told, _ := r.ForReaders()
+	return told.VerifyCertificate(lock) != nil
 }

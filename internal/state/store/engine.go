@@ -43,19 +43,15 @@ const (
 	Acts
 	// Consent has one row: the restarts of the chain that a validator has consented to, or knows to be withdrawn.
 	Consent
-	// Rival has one row: the epoch of a restart on another branch, which the node could not follow.
+	// Only the previous release wrote the next four: see replica/previous_release.go.
 	Rival
-	// Outruns holds, by their index, the proofs that the chain went on without a restart that had yet to begin.
 	Outruns
-	// Branch has one row: the proofs of the epochs that the node's own chain is in, if a restart has undone those.
 	Branch
-	// Settlement has one row: which forks the operators have settled, and when.
 	Settlement
 	// NotedForks holds, by its index, the evidence of forks that does not halt the node.
 	NotedForks
-	// Beginning has one row: a certificate from after the last restart, on a node that has locked nothing since.
+	// The previous release's rows in the next two mean nothing now.
 	Beginning
-	// OtherSides holds, by the index of its evidence in Forks, the proof of a side that has halted the node.
 	OtherSides
 )
 

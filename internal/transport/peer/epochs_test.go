@@ -169,7 +169,7 @@ func TestAKeyThatHasHadASeatSendsProofsOnOneConnectionAtATime(t *testing.T) {
 		near, far := net.Pipe()
 		t.Cleanup(func() { _ = near.Close() })
 		go func() { _ = desk.Exchange(t.Context(), tls.Server(far, id.tls), network.Network.Key(0), false) }()
-		conn, greeting := tls.Client(near, id.tls), append(chain.AppendCount(network.Network.ID[:], 1), make([]byte, 4+2*len(chain.Hash{})+binary.Size(replica.PendingRestart{})+17)...)
+		conn, greeting := tls.Client(near, id.tls), append(chain.AppendCount(network.Network.ID[:], 1), make([]byte, 4+2*len(chain.Hash{})+binary.Size([132]byte{})+17)...)
 		if _, err := io.ReadFull(conn, make([]byte, len(greeting))); err != nil {
 			t.Fatal(err)
 		}

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel/chain"
+	"kestrel/internal/state/store"
+)
+
+// The previous release could give up locks under one chain id, by a forced restart or by a setting.
+// This file reads the rows which that has left in its folders. Nothing writes them any more.
+
+// An abandonment is what a folder says about the forced restarts that have left its chain aside.
+type abandonment struct {
+	// branch has the epochs of the node's own chain, if a restart has undone those.
+	branch *chain.Network
+	// rival is the epoch of a restart on another branch, which the node could not follow.
+	rival chain.Epoch
+	// late are the restarts that the chain had gone on without.
+	late []*lateRestart
+}
+
+// A lateRestart is the digest of its act.
+type lateRestart chain.Hash
+
+func (l *lateRestart) Read(d *chain.Decoder) {
+	d.Fill(l[:])
+	d.Rest()
+}
+
+func (r *Reader) loadAbandonment() (a abandonment, err error) {
+	rival, unread := r.store.Get(store.Rival, 0)
+	a.rival = chain.Epoch(chain.NewDecoder(rival).Uint32())
+	if a.late, err = loadAll[lateRestart](r, store.Outruns); err != nil || unread != nil {
+		return a, cmp.Or(err, unread)
+	}
+	proofs, err := load[chain.EpochProofs](r, store.Branch, 0)
+	if proofs == nil || err != nil {
+		return a, err
+	}
+	a.branch, err = r.genesis.Network.Follow(*proofs...)
+	return a, r.damaged(err)
+}
+
+// obstacle keeps a node stopped that the previous release had stopped.
+func (a *abandonment) obstacle(network *chain.Network, locked *chain.Header) error {
+	isOurs := func(l *lateRestart) bool {
+		return locked.Seq <= network.Base.Seq && chain.Hash(*l) == network.BegunBy()
+	}
+	if a.rival != 0 && !network.Overrules(a.rival) || slices.ContainsFunc(a.late, isOurs) {
+		return fmt.Errorf("%w: the chain has gone on without its epoch %d. Keep its data folder, and start it with an empty one", ErrAbandoned, network.Epoch)
+	}
+	return nil
+}
+
+// keepRecord turns damage into an ErrAbandoned if a restart of the chain may be all that is wrong. What the node had executed may
+// no longer fit the epochs that it knows. A node sets damaged data aside by itself, but this may be the only record of what was undone.
+func (r *Reader) keepRecord(err error, locked chain.Term) error {
+	restart := r.Network().LastRestart()
+	if !errors.Is(err, store.ErrCorrupt) || restart == nil || locked.Epoch() >= restart.Epoch {
+		return err
+	}
+	return fmt.Errorf("%w, or its data is damaged: it cannot be loaded since the restart in epoch %d (%s). "+
+		"Nothing in the folder was changed. Keep it, and start the node with an empty one", ErrAbandoned, restart.Epoch, err.Error())
+}
