@@ -61,6 +61,8 @@ type IndexedPayment struct {
 	Level chain.Level `json:"level"`
 	// ChainID is set only in a payment of an ended chain, which the present one has kept. Its seq and block are that chain's.
 	ChainID chain.Hash `json:"chain_id,omitzero"`
+	// Parts repeats the postings of a paid payment that has Details, for readers of JSON who cannot decode those.
+	Parts []chain.Posting `json:"postings,omitempty"`
 	// IsRefund says that the member Refunds names an earlier, paid payment, and that this one goes from its payee
 	// back to its payer. Anybody can name any payment, so without IsRefund this is a payment like any other.
 	IsRefund bool `json:"is_refund,omitzero"`

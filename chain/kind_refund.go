@@ -17,8 +17,9 @@ func refundIdentity(p Purchase) Purchase {
 // that the named payment exists, who paid it, or that its refunds add up to no more than its amount.
 func (p *Purchase) IsRefund() bool { return p.Refunds != ID{} }
 
-// Reverses reports whether the purchase is a refund of the original that goes from its payee back to its payer.
+// Reverses reports whether the purchase is a refund of the original that goes from one of its payees back to its payer.
 // Anybody can name any payment, so only such refunds count towards what has been given back.
 func (p *Purchase) Reverses(original *Receipt) bool {
-	return p.IsRefund() && p.Refunds == original.ID && p.Payer == original.Payee && p.Payee == original.Payer
+	_, wasPayee := original.PartFor(p.Payer)
+	return wasPayee && p.IsRefund() && p.Refunds == original.ID && p.Payee == original.Payer
 }

@@ -95,3 +95,22 @@ func (r *Receipt) Flows(account Address) (in, out Amount) {
 	}
 	return in, out
 }
+
+// PartFor returns how much the payment asks to move from its payer to a payee, and whether it has such a leg.
+func (r *Receipt) PartFor(payee Address) (part Amount, found bool) {
+	for leg := range r.Legs() {
+		if leg.Type == Moved && leg.From == r.Payer && leg.To == payee {
+			part, found = part+leg.Amount, true
+		}
+	}
+	return part, found
+}
+
+// HasLeg reports whether one of the payment's legs passes a test.
+func (r *Receipt) HasLeg(passes func(Posting) bool) (found bool) {
+	r.yieldLegs(true, func(leg Posting) bool {
+		found = passes(leg)
+		return !found
+	})
+	return found
+}

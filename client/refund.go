@@ -101,6 +101,8 @@ type refunder struct {
 	began time.Time
 
 	original chain.Receipt
+	// received is the part of the original that went to the owner of the key.
+	received chain.Amount
 }
 
 // awaitOriginal finds the payment, which may be so new that the index does not have it yet.
@@ -156,7 +158,8 @@ func (r *refunder) checkHeld(ctx context.Context, status *api.IndexStatus, asOf 
 }
 
 func (r *refunder) checkOriginal(isRefund bool) error {
-	o := &r.original
+	o, isPayee := &r.original, false
+	r.received, isPayee = o.PartFor(r.key.Public().Address())
 	switch {
 	case o.Payer == chain.Address{}:
 		return fmt.Errorf("%w: it issued new money, and has no payer", ErrNotRefundable)
@@ -167,7 +170,7 @@ func (r *refunder) checkOriginal(isRefund bool) error {
 		return fmt.Errorf("%w: it was %v", ErrNotRefundable, o.Outcome)
 	case isRefund:
 		return fmt.Errorf("%w: it is a refund itself", ErrNotRefundable)
-	case o.Payee != r.key.Public().Address():
+	case !isPayee:
 		return fmt.Errorf("%w: the key is not that of its payee, %s", ErrNotRefundable, o.Payee)
 	}
 	return nil
@@ -195,7 +198,7 @@ func (r *refunder) attempt(ctx context.Context) (Receipt, error) {
 		return Receipt{}, err
 	}
 	purchase := Purchase{ChainID: r.client.Network().ID, Purchase: chain.Purchase{
-		Payer: r.original.Payee, Payee: r.original.Payer, Reference: r.refund.Reference, Refunds: r.original.ID,
+		Payer: r.key.Public().Address(), Payee: r.original.Payer, Reference: r.refund.Reference, Refunds: r.original.ID,
 		Expiry: chain.Expiry((finalTime.Unix()/refundWindow + 1) * refundWindow),
 	}}
 	for number := uint64(0); ; number++ {
@@ -204,7 +207,7 @@ func (r *refunder) attempt(ctx context.Context) (Receipt, error) {
 			continue
 		}
 		if earlier, found := settled.named(r.refund.Reference); found {
-			return r.repeat(ctx, earlier, settled.leftOf(r.original.Amount))
+			return r.repeat(ctx, earlier, settled.leftOf(r.received))
 		}
 		if purchase.Amount, err = r.amount(settled); err != nil {
 			return Receipt{}, err
@@ -262,9 +265,9 @@ func (r *refunder) confirm(ctx context.Context, earlier *Receipt) (Receipt, erro
 }
 
 func (r *refunder) amount(settled refunds) (chain.Amount, error) {
-	left := settled.leftOf(r.original.Amount)
+	left := settled.leftOf(r.received)
 	if left == 0 || r.refund.Amount > left {
-		return 0, fmt.Errorf("%w: %v of %v", ErrExceedsPayment, left, r.original.Amount)
+		return 0, fmt.Errorf("%w: %v of %v", ErrExceedsPayment, left, r.received)
 	}
 	if r.refund.All {
 		return left, nil

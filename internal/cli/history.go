@@ -175,7 +175,7 @@ func describePage(page *api.PaymentPage, own chain.Address, zone *time.Location)
 	rows := [][]any{{"TIME", "AMOUNT", "STATE", "REFERENCE", "OTHER ACCOUNT", "ID"}}
 	for i := range page.Payments {
 		p := &page.Payments[i]
-		state, other := p.Level.String(), p.Payer
+		state := p.Level.String()
 		if p.Outcome != chain.Paid {
 			state = p.Outcome.String()
 		}
@@ -185,10 +185,15 @@ func describePage(page *api.PaymentPage, own chain.Address, zone *time.Location)
 		if p.Reason != 0 {
 			state += fmt.Sprintf(" (%v)", p.Reason)
 		}
-		if other == own {
-			other = p.Payee
+		for leg := range p.Legs() {
+			other := leg.From
+			if other == own {
+				other = leg.To
+			}
+			if amount, concerned := change(&leg, own); concerned {
+				rows = append(rows, []any{p.Time.Time().In(zone).Format(time.DateTime), amount, state, fmt.Sprintf("%q", p.Reference), other, p.ID})
+			}
 		}
-		rows = append(rows, []any{p.Time.Time().In(zone).Format(time.DateTime), change(&p.Purchase, own), state, fmt.Sprintf("%q", p.Reference), other, p.ID})
 	}
 	text := tabulate(rows)
 	if len(page.Payments) == 0 {
@@ -200,15 +205,15 @@ func describePage(page *api.PaymentPage, own chain.Address, zone *time.Location)
 	return text + describeAsOf(page.AsOf)
 }
 
-// change returns what a purchase, if it is paid, adds to an account's balance.
-func change(p *chain.Purchase, own chain.Address) string {
-	switch {
-	case p.Payer == p.Payee:
-		return chain.Amount(0).String()
-	case p.Payer == own:
-		return "-" + p.Amount.String()
+// change returns what a leg, if it is paid, adds to an account's balance, and whether it names the account.
+func change(leg *chain.Posting, own chain.Address) (amount string, concerned bool) {
+	switch in, out := leg.Credits() && leg.To == own, leg.Debits() && leg.From == own; {
+	case in == out:
+		return chain.Amount(0).String(), in || leg.Type == chain.Noted && (leg.From == own || leg.To == own)
+	case out:
+		return "-" + leg.Amount.String(), true
 	}
-	return p.Amount.String()
+	return leg.Amount.String(), true
 }
 
 func describeAsOf(asOf api.IndexAsOf) string {

@@ -75,7 +75,9 @@ func (s *statementCommand) fromIndex(ctx context.Context, table *csv.Writer) err
 			return err
 		}
 		for i := range page.Payments {
-			_ = table.Write(s.row(&page.Payments[i].Receipt, page.Payments[i].IsRefund))
+			for _, row := range s.rowsOf(&page.Payments[i].Receipt, page.Payments[i].IsRefund) {
+				_ = table.Write(row)
+			}
 		}
 		query.Page, more = page.Next, page.Next != "" && table.Error() == nil
 	}
@@ -193,22 +195,28 @@ func (s *statementCommand) rows(event *api.Event, earlier map[chain.ID]*chain.Re
 	for i := range event.Receipts {
 		if r := &event.Receipts[i]; r.Outcome == chain.Paid {
 			original := earlier[r.Refunds]
-			rows = append(rows, s.row(r, original != nil && r.Reverses(original)))
-			earlier[r.ID] = &chain.Receipt{ID: r.ID, Purchase: chain.Purchase{Payer: r.Payer, Payee: r.Payee}}
+			rows = append(rows, s.rowsOf(r, original != nil && r.Reverses(original))...)
+			earlier[r.ID] = new(r.Receipt)
 		}
 	}
 	return rows
 }
 
-func (s *statementCommand) row(r *api.Receipt, isRefund bool) []string {
+// rowsOf returns a row for each posting that concerns the account.
+func (s *statementCommand) rowsOf(r *api.Receipt, isRefund bool) (rows [][]string) {
 	refunds := ""
 	if isRefund {
 		refunds = r.Refunds.String()
 	}
-	return []string{
-		r.Time.Time().In(s.days.zone).Format("2006-01-02T15:04:05.000Z07:00"), strconv.FormatUint(r.Block, 10), r.ID.String(),
-		r.Payer.String(), r.Payee.String(), change(&r.Purchase, chain.Address(s.Account)), defuse(r.Reference), refunds,
+	for p := range r.Postings() {
+		if amount, concerned := change(&p, chain.Address(s.Account)); concerned {
+			rows = append(rows, []string{
+				r.Time.Time().In(s.days.zone).Format("2006-01-02T15:04:05.000Z07:00"), strconv.FormatUint(r.Block, 10), r.ID.String(),
+				p.From.String(), p.To.String(), amount, defuse(r.Reference), refunds,
+			})
+		}
 	}
+	return rows
 }
 
 // defuse keeps a spreadsheet from running a reference, which any payer can choose, as a formula.

@@ -100,11 +100,16 @@ func (c *commentator) describePayments(event *api.Event, say func(word, format s
 		if r.Reason != 0 {
 			why = ": " + r.Reason.Explain()
 		}
-		if r.Act != nil {
-			say(word, "%12v  %s, version %d of %q%s", r.Amount, r.Act.Kind(), r.Act.Version, r.Act.Change.Subject(), why)
-			return
+		for leg := range r.Legs() {
+			var about []string
+			if leg.Type == chain.Moved {
+				about = append(about, fmt.Sprintf("%v → %v  %q", leg.From, leg.To, r.Reference))
+			}
+			if describe := r.Kind().Describe; describe != nil {
+				about = append(about, describe(&r.Receipt))
+			}
+			say(word, "%12v  %s%s", leg.Amount, strings.Join(about, "  "), why)
 		}
-		say(word, "%12v  %v → %v  %q%s", r.Amount, r.Payer, r.Payee, r.Reference, why)
 	}
 	if event.Incomplete {
 		say("revoked", "everything shown after this")

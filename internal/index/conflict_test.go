@@ -284,7 +284,7 @@ func TestKnownIssueAnIndexThatCanSaveAConflictNowhereForgetsIt(t *testing.T) {
 
 // toSchema4 leaves a stopped index's database as an older build would have.
 func (f *fixture) toSchema4() {
-	for _, statement := range []string{"ALTER TABLE progress DROP COLUMN epoch", "ALTER TABLE progress DROP COLUMN conflict_epoch", "DELETE FROM migrations WHERE number > 4"} {
+	for _, statement := range []string{"ALTER TABLE progress DROP COLUMN epoch", "ALTER TABLE progress DROP COLUMN conflict_epoch", "ALTER TABLE payments DROP COLUMN details", "DELETE FROM migrations WHERE number > 4"} {
 		must(f.sql().Exec(statement))
 	}
 }

@@ -69,7 +69,7 @@ class Till {
     note("Scan the code within 50 seconds, or give the request to “kestrel pay”.");
     const asking = (this.#asking = new AbortController());
     const terms = Object.fromEntries(new URL(this.#request).searchParams);
-    const paysIt = (receipt) => receipt.outcome === "paid" && receipt.payee === this.#shop &&
+    const paysIt = (receipt) => receipt.outcome === "paid" && !receipt.details && receipt.payee === this.#shop &&
       ["amount", "reference", "expiry", "salt"].every((name) => String(receipt[name]) === terms[name]);
     const progress = (level, shown) => {
       // Each payer can pay a request once, so this wallet would pay the order a second time.

@@ -45,6 +45,33 @@ func (into amountInto) Scan(value any) error {
 	return nil
 }
 
+func detailsColumn(details chain.Details) any {
+	if details.IsZero() {
+		return nil
+	}
+	return details.Append(nil)
+}
+
+// detailsInto scans what detailsColumn wrote.
+type detailsInto struct{ *chain.Details }
+
+func (into detailsInto) Scan(value any) error {
+	encoded, ok := value.([]byte)
+	if !ok {
+		return nil
+	}
+	d := chain.NewDecoder(encoded)
+	into.Read(d)
+	return d.Finish()
+}
+
+func actColumn(a *chain.Act) any {
+	if a == nil {
+		return nil
+	}
+	return a.Append(nil)
+}
+
 // actInto scans an encoded administrative act, or NULL.
 type actInto struct{ act **chain.Act }
 
@@ -56,7 +83,10 @@ func (into actInto) Scan(value any) (err error) {
 }
 
 // transferColumn encodes an Ethereum transaction after its hash and its nonce, so that reading need not parse it.
-func transferColumn(t *chain.Transfer) []byte {
+func transferColumn(t *chain.Transfer) any {
+	if t == nil {
+		return nil
+	}
 	return slices.Concat(t.Hash[:], binary.BigEndian.AppendUint64(nil, t.Nonce), t.Raw)
 }
 

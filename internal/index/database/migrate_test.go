@@ -1,13 +1,17 @@
 package database
 
 import (
+	"context"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
+	"kestrel/chain"
 	"kestrel/internal/lab/pgtest"
 )
 
@@ -33,6 +37,38 @@ func TestAnOldSchemaIsUpgradedAndKeepsItsRows(t *testing.T) {
 			if progress, err := loadProgress(t.Context(), db.reads); err != nil || progress.Head.Seq != 17 {
 				t.Errorf("got %+v and %v", progress, err)
 			}
+		})
+	}
+}
+
+func TestAPaymentOfSchema5IsStillFoundAndCounted(t *testing.T) {
+	for name, source := range map[string]func(*testing.T) string{
+		"sqlite":   func(t *testing.T) string { return filepath.Join(t.TempDir(), "index.db") },
+		"postgres": func(t *testing.T) string { return pgtest.Start(t).URL },
+	} {
+		t.Run(name, func(t *testing.T) {
+			db, err := Open(Config{Source: source(t)})
+			check(t, err)
+			defer db.Close()
+			names, err := fs.Glob(migrations, "migrations/*.sql")
+			check(t, errors.Join(err, db.migrate(t.Context(), names[:5])))
+			payer, payee := chain.Address{1}, chain.Address{2}
+			_, err = db.writes.Exec(`INSERT INTO payments (position, time_ms, amount, payer_key, payee_key, reference_key, lane, is_refund, outcome, id, payer, payee, salt, reference)
+				VALUES (65536, 1000, 7, $1, $2, $3, 0, 0, 'paid', $4, $5, $6, $7, 'tea')`,
+				hashOf(&payer, ""), hashOf(&payee, ""), hashOf(&payee, "tea"), make([]byte, 32), payer[:], payee[:], make([]byte, 8))
+			check(t, err)
+			_, err = db.writes.Exec("INSERT INTO partials VALUES (1, 1, 1000, 1, 1, 0, ''); UPDATE progress SET seq = 1, locked_seq = 1, final_seq = 1")
+			check(t, errors.Join(err, db.Migrate(t.Context())))
+			check(t, db.View(t.Context(), func(ctx context.Context, v *View) error {
+				found, err := v.ByReference(ctx, payee, []Side{Payee}, "tea", Selection{Span: v.AtLevel(chain.Final), Limit: 10})
+				check(t, err)
+				days, err := v.DailyTotals(ctx, payer, []time.Time{time.Unix(0, 0), time.Unix(86_400, 0)})
+				check(t, err)
+				if len(found) != 1 || found[0].Amount != 7 || !found[0].Details.IsZero() || days[0].Out.Amount.Int64() != 7 {
+					t.Errorf("found %+v, with the totals %+v", found, days)
+				}
+				return nil
+			}))
 		})
 	}
 }

@@ -50,11 +50,12 @@ func (o *outbox) refresh(ctx context.Context, tx transaction, version, head uint
 
 // announce adds a message for each endpoint that a receipt concerns. count is the latest sequence number.
 func (o *outbox) announce(r *api.Receipt, isRefund bool, count *uint64) {
-	if r.Outcome != chain.Paid {
-		return
-	}
-	for _, account := range slices.Compact([]chain.Address{r.Payee, r.Payer}) {
-		for _, e := range o.endpoints[account] {
+	parties := partiesOf(r)
+	for i, p := range parties {
+		if !p.posted || slices.ContainsFunc(parties[:i], func(told party) bool { return told.posted && told.account == p.account }) {
+			continue
+		}
+		for _, e := range o.endpoints[p.account] {
 			if e.Added.precedes(r) {
 				o.tell(&e, r, isRefund, count)
 			}
@@ -62,16 +63,26 @@ func (o *outbox) announce(r *api.Receipt, isRefund bool, count *uint64) {
 	}
 }
 
-// tell adds the message about a paid payment from or to an endpoint's account.
+// tell adds the message about a payment, if it has a posting from or to an endpoint's account.
+// An account that is on both sides has received the payment, unless it ends with less.
 func (o *outbox) tell(e *Endpoint, r *api.Receipt, isRefund bool, count *uint64) {
-	payment, kind := api.IndexedPayment{Receipt: *r, Level: e.Level, IsRefund: isRefund}, api.WebhookSent
-	if payment.Transfer = nil; r.Payee == e.Account {
+	var most party
+	for _, p := range partiesOf(r) {
+		if p.posted && p.account == e.Account && (!most.posted || p.amount > most.amount) {
+			most = p
+		}
+	}
+	if !most.posted {
+		return
+	}
+	payment, kind := api.IndexedPayment{Receipt: *r, Level: e.Level, IsRefund: isRefund, Parts: partsOf(r)}, api.WebhookSent
+	if payment.Transfer = nil; most.side == Payee {
 		kind = api.WebhookReceived
 	}
-	o.add(e.ID, r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Payment: &payment}, count)
+	o.add(e.ID, r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Payment: &payment}, priorityOf(most.amount), count)
 }
 
-func (o *outbox) add(endpoint string, seq uint64, message api.Webhook, count *uint64) {
+func (o *outbox) add(endpoint string, seq uint64, message api.Webhook, priority int64, count *uint64) {
 	*count++
 	message.Sequence = *count
 	id, payment := messageID(endpoint, &message), message.PaymentID()
@@ -80,7 +91,7 @@ func (o *outbox) add(endpoint string, seq uint64, message api.Webhook, count *ui
 	}
 	body, _ := json.Marshal(&message) // It came from JSON, so it can be encoded.
 	o.rows = append(o.rows, []any{
-		endpoint, int64(*count), id, message.Type, int64(seq), message.Timestamp.UnixMilli(), payment[:], string(body), priorityOf(&message),
+		endpoint, int64(*count), id, message.Type, int64(seq), message.Timestamp.UnixMilli(), payment[:], string(body), priority,
 	})
 	o.notified[endpoint] = max(o.notified[endpoint], seq)
 }
@@ -89,14 +100,9 @@ func (o *outbox) add(endpoint string, seq uint64, message api.Webhook, count *ui
 const revocationPriority = 21
 
 // priorityOf decides which of an endpoint's messages go first when it cannot keep up. A payment's priority is the number
-// of digits in its amount. So whoever wants to delay a sale's message must pay the shop over a tenth of its price for each
+// of digits in the account's part. So whoever wants to delay a sale's message must pay the shop over a tenth of its price for each
 // message of their own, while sales of about one size keep their order. Revocations go before all that may contradict them.
-func priorityOf(message *api.Webhook) int64 {
-	if message.Revocation != nil {
-		return revocationPriority
-	}
-	return int64(len(strconv.FormatUint(uint64(message.Payment.Amount), 10)))
-}
+func priorityOf(amount chain.Amount) int64 { return int64(len(strconv.FormatUint(uint64(amount), 10))) }
 
 // messageID is the same if a database that was restored from a backup makes a locked or final payment's message again.
 // A provisional payment can be announced, revoked and announced again, and each of those needs its own id.
@@ -127,7 +133,7 @@ func (o *outbox) revoke(ctx context.Context, tx transaction, seq uint64, count *
 		return err
 	}
 	for _, r := range cancelled {
-		o.add(r.endpoint, seq, api.Webhook{Type: api.WebhookRevoked, Timestamp: r.time.Time(), Revocation: &api.Revocation{PaymentID: r.payment}}, count)
+		o.add(r.endpoint, seq, api.Webhook{Type: api.WebhookRevoked, Timestamp: r.time.Time(), Revocation: &api.Revocation{PaymentID: r.payment}}, revocationPriority, count)
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ func (named originals) findRefunds(receipts []api.Receipt) map[int]bool {
 	return refunds
 }
 
-// loadOriginals looks up what the events' refunds name, up to the next revocation, and fills in the id, payer and payee. No payments
+// loadOriginals looks up what the events' refunds name, up to the next revocation, and fills in the id and what the legs need. No payments
 // may be waiting to be inserted. A query for each partial block would cost round trips that no batch can share, and anybody can send a refund.
 func (w *Writer) loadOriginals(ctx context.Context, tx transaction, events []api.Event) error {
 	named := originals{}
@@ -53,8 +53,8 @@ func (w *Writer) loadOriginals(ctx context.Context, tx transaction, events []api
 			prefixes[i] = s.arg(ids[i][:12])
 		}
 		found, err := collect(ctx, tx, func(r *chain.Receipt) []any {
-			return []any{bytesInto(r.ID[:]), bytesInto(r.Payer[:]), bytesInto(r.Payee[:])}
-		}, "SELECT id, payer, payee FROM payments WHERE substr(id, 1, 12) IN ("+strings.Join(prefixes, ", ")+") AND outcome = 'paid' AND act IS NULL", s.args...)
+			return []any{bytesInto(r.ID[:]), bytesInto(r.Payer[:]), bytesInto(r.Payee[:]), amountInto{&r.Amount}, detailsInto{&r.Details}}
+		}, "SELECT id, payer, payee, amount, details FROM payments WHERE substr(id, 1, 12) IN ("+strings.Join(prefixes, ", ")+") AND outcome = 'paid' AND act IS NULL", s.args...)
 		if err != nil {
 			return err
 		}

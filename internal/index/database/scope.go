@@ -44,18 +44,9 @@ func (s Scope) Holds(account chain.Address) bool {
 	return s.accounts == nil || s.accounts[account]
 }
 
-// keeps reports whether a receipt gets a row. Duplicate and void receipts say nothing about their purchase,
-// and of administrative acts only those are kept that issued or redeemed money.
+// keeps reports whether a receipt gets a row. Duplicate and void receipts say nothing about their purchase.
 func (s Scope) keeps(r *api.Receipt) bool {
-	if r.Act != nil {
-		for p := range r.Postings() {
-			if p.Credits() && s.Holds(p.To) || p.Debits() && s.Holds(p.From) {
-				return true
-			}
-		}
-		return false
-	}
-	return r.Outcome.Settles() && (s.Holds(r.Payee) || s.Holds(r.Payer))
+	return r.Outcome.Settles() && slices.ContainsFunc(partiesOf(r), func(p party) bool { return s.Holds(p.account) })
 }
 
 // String is the same for equal scopes. The database remembers it.

@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"kestrel/api"
@@ -47,10 +48,17 @@ func fieldsOfSubtotal(s *subtotal) []any {
 
 // addUp computes the subtotals of the paid payments that have one of the keys on a side, and lie in the span.
 func addUp(ctx context.Context, from querier, s *statement, side Side, keys []int64, within Span) ([]subtotal, error) {
-	key := string(side) + "_key"
-	text := "SELECT " + key + ", " + string(side) + ", time_ms / 900000, is_refund, " + tallyColumns +
-		" FROM payments WHERE outcome = 'paid' AND " + oneOf(s, key, keys) +
-		" AND position >= " + s.arg(int64(within.From)) + " AND position < " + s.arg(int64(within.To)) + " GROUP BY 1, 2, 3, 4"
+	var rows []string
+	for _, in := range side.sources() {
+		refund := "is_refund"
+		if in.table != "payments" {
+			refund = "0" // A refund has no details.
+		}
+		rows = append(rows, "SELECT "+in.key+" AS account_key, "+in.account+" AS account, time_ms, "+refund+" AS refund, amount FROM "+in.table+
+			" WHERE "+in.only+" AND outcome = 'paid' AND amount IS NOT NULL AND "+oneOf(s, in.key, keys)+
+			" AND position >= "+s.arg(int64(within.From))+" AND position < "+s.arg(int64(within.To)))
+	}
+	text := "SELECT account_key, account, time_ms / 900000, refund, " + tallyColumns + " FROM (" + strings.Join(rows, " UNION ALL ") + ") moved GROUP BY 1, 2, 3, 4"
 	return collect(ctx, from, fieldsOfSubtotal, text, s.args...)
 }
 
@@ -158,12 +166,15 @@ func (db *DB) appendBusyTotals(ctx context.Context, rows [][]any, side Side, in,
 	if err := checkFinal(ctx, tx, in, next); err != nil {
 		return nil, err
 	}
-	key := string(side) + "_key"
-	busy, err := collect(ctx, tx, func(key *int64) []any { return []any{key} },
-		"SELECT "+key+" FROM payments WHERE "+key+" >= $1 AND "+key+" < $2 GROUP BY 1 HAVING COUNT(*) >= $3",
-		in.key(0), next.key(0), max(db.segmentRows/busyShare, 2))
-	if err != nil {
-		return nil, err
+	var busy []int64
+	for _, from := range side.sources() {
+		keys, err := collect(ctx, tx, func(key *int64) []any { return []any{key} },
+			"SELECT "+from.key+" FROM "+from.table+" WHERE "+from.only+" AND "+from.key+" >= $1 AND "+from.key+" < $2 GROUP BY 1 HAVING COUNT(*) >= $3",
+			in.key(0), next.key(0), max(db.segmentRows/busyShare, 2))
+		if err != nil {
+			return nil, err
+		}
+		busy = append(busy, keys...)
 	}
 	subtotals, err := addUp(ctx, tx, &statement{dialect: db.dialect}, side, busy, Span{PositionOf(in.firstSeq, 0), PositionOf(next.firstSeq, 0)})
 	for _, s := range subtotals {

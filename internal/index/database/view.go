@@ -87,28 +87,44 @@ func (v *View) Payments(ctx context.Context, page Selection) ([]api.IndexedPayme
 
 // History lists the payments in which an account is on one of the sides.
 func (v *View) History(ctx context.Context, account chain.Address, sides []Side, page Selection) ([]api.IndexedPayment, error) {
-	return mergeSides(sides, page, func(side Side) ([]api.IndexedPayment, error) {
+	return mergeSides(sides, page, func(in source) ([]api.IndexedPayment, error) {
 		s := &statement{dialect: v.dialect}
-		where, key := v.onSide(s, account, side, page.Span)
-		return v.payments(ctx, s, where, key, page)
+		return v.paymentsIn(ctx, s, in, v.ofAccount(s, in, in.key, hashOf(&account, ""), account, page.Span), in.key, page)
 	})
 }
 
-// onSide returns the condition for an account's payments on one side, and the key of the index that serves it.
-func (v *View) onSide(s *statement, account chain.Address, side Side, within Span) (where, key string) {
-	key = string(side) + "_key"
-	return oneOf(s, key, v.segments.keys(hashOf(&account, ""), within)) + " AND " + string(side) + " = " + s.arg(account[:]), key
+// A source is one of the two places where the parties on one side are found. See [party].
+type source struct {
+	table, key, account string
+	// only is a condition that leaves out the other side.
+	only string
+	// byReference says that reference_key serves this side.
+	byReference bool
 }
 
-// mergeSides makes one page of the pages that list returns for each side.
-func mergeSides(sides []Side, page Selection, list func(Side) ([]api.IndexedPayment, error)) ([]api.IndexedPayment, error) {
+func (side Side) sources() [2]source {
+	return [2]source{
+		{"payments", string(side) + "_key", string(side), "TRUE", side == Payee},
+		{"parties", "account_key", "account", "side = '" + string(side) + "'", true},
+	}
+}
+
+// ofAccount returns the condition for an account's rows that have a hash in the column key.
+func (v *View) ofAccount(s *statement, in source, key string, hash int64, account chain.Address, within Span) string {
+	return in.only + " AND " + oneOf(s, key, v.segments.keys(hash, within)) + " AND " + in.account + " = " + s.arg(account[:])
+}
+
+// mergeSides makes one page of the pages that list returns for each source of each side.
+func mergeSides(sides []Side, page Selection, list func(source) ([]api.IndexedPayment, error)) ([]api.IndexedPayment, error) {
 	all := []api.IndexedPayment{}
 	for _, side := range sides {
-		found, err := list(side)
-		if err != nil {
-			return nil, err
+		for _, in := range side.sources() {
+			found, err := list(in)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, found...)
 		}
-		all = append(all, found...)
 	}
 	slices.SortFunc(all, func(a, b api.IndexedPayment) int {
 		return cmp.Compare(PositionOf(a.Seq, a.Index), PositionOf(b.Seq, b.Index))
@@ -122,14 +138,13 @@ func mergeSides(sides []Side, page Selection, list func(Side) ([]api.IndexedPaym
 
 // ByReference is History for the payments that carry a reference. Only incoming ones have an index by reference, so the outgoing ones are scanned.
 func (v *View) ByReference(ctx context.Context, account chain.Address, sides []Side, reference string, page Selection) ([]api.IndexedPayment, error) {
-	return mergeSides(sides, page, func(side Side) ([]api.IndexedPayment, error) {
-		s, where, key := &statement{dialect: v.dialect}, "", "reference_key"
-		if side == Payee {
-			where = oneOf(s, key, v.segments.keys(hashOf(&account, reference), page.Span)) + " AND payee = " + s.arg(account[:])
-		} else {
-			where, key = v.onSide(s, account, side, page.Span)
+	return mergeSides(sides, page, func(in source) ([]api.IndexedPayment, error) {
+		s, key, hash := &statement{dialect: v.dialect}, in.key, hashOf(&account, "")
+		if in.byReference {
+			key, hash = "reference_key", hashOf(&account, reference)
 		}
-		return v.payments(ctx, s, where+" AND reference = "+s.arg(reference), key, page)
+		where := v.ofAccount(s, in, key, hash, account, page.Span)
+		return v.paymentsIn(ctx, s, in, where+" AND reference = "+s.arg(reference), key, page)
 	})
 }
 
@@ -176,6 +191,21 @@ func (v *View) AddRefunded(ctx context.Context, payments []api.IndexedPayment, b
 
 // payments lists a page in the order of the index that starts with the column key. Keys rise with the segment, so that is the chain's order.
 func (v *View) payments(ctx context.Context, s *statement, where, key string, page Selection) ([]api.IndexedPayment, error) {
+	text := page.narrow(s, where, key)
+	return v.scanPayments(ctx, text, s.args...)
+}
+
+// paymentsIn is like payments for the rows of a source, but may return the page in any order.
+func (v *View) paymentsIn(ctx context.Context, s *statement, in source, where, key string, page Selection) ([]api.IndexedPayment, error) {
+	text := page.narrow(s, where, key)
+	if in.table != "payments" {
+		text = "position IN (SELECT position FROM " + in.table + " WHERE " + text + ")"
+	}
+	return v.scanPayments(ctx, text, s.args...)
+}
+
+// narrow adds the page's own conditions, its order and its limit.
+func (page Selection) narrow(s *statement, where, key string) string {
 	where += " AND position >= " + s.arg(int64(page.From)) + " AND position < " + s.arg(int64(page.To))
 	if page.Outcome != 0 {
 		where += " AND outcome = " + s.arg(page.Outcome.String())
@@ -188,8 +218,7 @@ func (v *View) payments(ctx context.Context, s *statement, where, key string, pa
 	if key != "" {
 		order = key + direction + ", " + order
 	}
-	text := where + " ORDER BY " + order + " LIMIT " + s.arg(page.Limit)
-	return v.scanPayments(ctx, text, s.args...)
+	return where + " ORDER BY " + order + " LIMIT " + s.arg(page.Limit)
 }
 
 func (v *View) scanPayments(ctx context.Context, where string, args ...any) ([]api.IndexedPayment, error) {
@@ -197,13 +226,13 @@ func (v *View) scanPayments(ctx context.Context, where string, args ...any) ([]a
 		return []any{
 			&p.Seq, &p.Index, &p.Block, &p.Part, &p.Time, amountInto{&p.Amount}, &p.Lane, textInto{&p.Outcome}, textInto{&p.Reason}, bytesInto(p.ID[:]),
 			bytesInto(p.Payer[:]), bytesInto(p.Payee[:]), bytesInto(p.Salt[:]), &p.Reference, bytesInto(p.Refunds[:]), actInto{&p.Act},
-			transferInto{&p.Transfer}, &p.IsRefund,
+			transferInto{&p.Transfer}, detailsInto{&p.Details}, &p.IsRefund,
 		}
 	}, `SELECT position / 65536, position % 65536,
 		(SELECT block FROM partials WHERE seq = position / 65536), (SELECT part FROM partials WHERE seq = position / 65536),
-		time_ms, amount, lane, outcome, reason, id, payer, payee, salt, reference, refunds, act, transfer, is_refund FROM payments WHERE `+where, args...)
+		time_ms, amount, lane, outcome, reason, id, payer, payee, salt, reference, refunds, act, transfer, details, is_refund FROM payments WHERE `+where, args...)
 	for i := range found {
-		found[i].Expiry, found[i].Level = found[i].ID.Expiry(), v.levelOf(found[i].Seq)
+		found[i].Expiry, found[i].Level, found[i].Parts = found[i].ID.Expiry(), v.levelOf(found[i].Seq), partsOf(&found[i].Receipt)
 	}
 	return found, err
 }

@@ -23,8 +23,8 @@ type Writer struct {
 	outbox   outbox
 	// originals is for the events that are being applied.
 	originals originals
-	// partials and payments are rows that wait to be inserted together.
-	partials, payments [][]any
+	// partials, payments and parties are rows that wait to be inserted together.
+	partials, payments, parties [][]any
 }
 
 // ErrOvertaken means that the database is not as a Writer left it. Either a second index
@@ -123,9 +123,11 @@ func (w *Writer) begin(ctx context.Context, tx transaction) error {
 
 // Rows returns about how many rows an event would add: its payments, and their messages.
 func (w *Writer) Rows(event *api.Event) int {
-	rows := len(event.Receipts)
+	rows := 0
 	for i := range event.Receipts {
-		rows += len(w.outbox.endpoints[event.Receipts[i].Payee]) + len(w.outbox.endpoints[event.Receipts[i].Payer])
+		for leg := range event.Receipts[i].Legs() {
+			rows += 1 + len(w.outbox.endpoints[leg.To]) + len(w.outbox.endpoints[leg.From])
+		}
 	}
 	return rows
 }
@@ -152,7 +154,7 @@ var (
 	partialColumns = []string{"seq", "block", "time_ms", "payments", "part", "proposer", "hash"}
 	paymentColumns = []string{
 		"position", "time_ms", "amount", "payer_key", "payee_key", "reference_key",
-		"lane", "is_refund", "outcome", "reason", "id", "payer", "payee", "salt", "reference", "refunds", "act", "transfer", "request_key",
+		"lane", "is_refund", "outcome", "reason", "id", "payer", "payee", "salt", "reference", "refunds", "act", "transfer", "details", "request_key",
 	}
 )
 
@@ -176,7 +178,7 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 	for i := range event.Receipts {
 		if r := &event.Receipts[i]; w.scope.keeps(r) {
 			kept++
-			w.payments = append(w.payments, paymentRow(r, refunds[i], in))
+			w.payments, w.parties = append(w.payments, paymentRow(r, refunds[i], in)), appendPartyRows(w.parties, r, in)
 			w.outbox.announce(r, refunds[i], &p.messages)
 		}
 	}
@@ -186,7 +188,7 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 }
 
 func paymentRow(r *api.Receipt, trueRefund bool, in segment) []any {
-	var reason, refunds, act, transfer, request any
+	var reason, refunds, request any
 	var isRefund int64
 	if r.Reason != 0 {
 		reason = r.Reason.String()
@@ -197,25 +199,15 @@ func paymentRow(r *api.Receipt, trueRefund bool, in segment) []any {
 	if trueRefund {
 		isRefund = 1
 	}
-	if r.Transfer != nil {
-		transfer = transferColumn(r.Transfer)
-	}
 	if r.Outcome == chain.Paid && !r.Salt.Reserved() {
 		request = requestKey(&r.Purchase)
 	}
-	payer, payee, reference := hashOf(&r.Payer, ""), hashOf(&r.Payee, ""), hashOf(&r.Payee, r.Reference)
-	if r.Act != nil {
-		// The zero address on an act's other side is no account, so the row must not be found under that address.
-		if act = r.Act.Append(nil); r.Act.Kind() == "issue" {
-			payer ^= 1
-		} else {
-			payee, reference = payee^1, reference^1
-		}
-	}
+	payer, payee, reference := rowHashes(r)
 	return []any{
 		int64(PositionOf(r.Seq, r.Index)), int64(r.Time), int64(r.Amount),
 		in.key(payer), in.key(payee), in.key(reference),
-		int64(r.Lane), isRefund, r.Outcome.String(), reason, r.ID[:], r.Payer[:], r.Payee[:], r.Salt[:], r.Reference, refunds, act, transfer, request,
+		int64(r.Lane), isRefund, r.Outcome.String(), reason, r.ID[:], r.Payer[:], r.Payee[:], r.Salt[:], r.Reference, refunds,
+		actColumn(r.Act), transferColumn(r.Transfer), detailsColumn(r.Details), request,
 	}
 }
 
@@ -243,6 +235,9 @@ func (w *Writer) revoke(ctx context.Context, tx transaction, to chain.Position) 
 	}
 	deleted, err := execCount(ctx, tx, "DELETE FROM payments WHERE position >= $1", int64(PositionOf(to.Seq+1, 0)))
 	if err != nil {
+		return err
+	}
+	if _, err := tx.ExecContext(ctx, "DELETE FROM parties WHERE position >= $1", int64(PositionOf(to.Seq+1, 0))); err != nil {
 		return err
 	}
 	if _, err := tx.ExecContext(ctx, "DELETE FROM partials WHERE seq > $1", to.Seq); err != nil {
@@ -290,7 +285,10 @@ func (w *Writer) flush(ctx context.Context, tx transaction) error {
 		name    string
 		columns []string
 		rows    *[][]any
-	}{{"partials", partialColumns, &w.partials}, {"payments", paymentColumns, &w.payments}, {"messages", messageColumns, &w.outbox.rows}} {
+	}{
+		{"partials", partialColumns, &w.partials}, {"payments", paymentColumns, &w.payments},
+		{"parties", partyColumns, &w.parties}, {"messages", messageColumns, &w.outbox.rows},
+	} {
 		if len(*table.rows) > 0 {
 			if err := w.db.insert(ctx, tx, table.name, table.columns, *table.rows); err != nil {
 				return fmt.Errorf("inserting %s: %w", table.name, err)

@@ -168,7 +168,7 @@ func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, e
 	if err != nil {
 		return api.IndexedPayment{}, err
 	}
-	if g := grantOf(ctx); !g.covers(payment.Payer) && !g.covers(payment.Payee) {
+	if g := grantOf(ctx); !payment.HasLeg(func(leg chain.Posting) bool { return g.covers(leg.From) || g.covers(leg.To) }) {
 		return api.IndexedPayment{}, database.ErrNotFound
 	}
 	one := []api.IndexedPayment{payment}

@@ -36,7 +36,7 @@ func Checksum(p *chain.Purchase, block uint64, part uint8, at api.Timestamp) uin
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(p.Amount)), uint32(p.Expiry))
 	b = append(binary.BigEndian.AppendUint64(b, block), part)
 	b = append(binary.BigEndian.AppendUint64(b, uint64(at)), p.Refunds[:]...)
-	return crc32.Checksum(append(b, p.Reference...), castagnoli)
+	return crc32.Checksum(append(append(b, p.Details.Data()...), p.Reference...), castagnoli)
 }
 
 // A Reply is an api.Payment with its receipt in brief, and without its proof.

@@ -75,16 +75,19 @@ func (d *directory) match(frames []*chain.Frame) (matched []*audience) {
 		if d.byAccount[account] == nil {
 			return
 		}
-		if lists[account] == nil {
+		list := lists[account]
+		if list == nil {
 			busy = append(busy, account)
 		}
-		lists[account] = append(lists[account], m)
+		if list == nil || list[len(list)-1] != m { // A receipt may name an account several times.
+			lists[account] = append(list, m)
+		}
 	}
 	for _, frame := range frames {
 		for i := 0; i < len(frame.Receipts) && len(d.byAccount) > 0; i++ {
-			r := &frame.Receipts[i]
-			if offer(r.Payee, match{frame, i}); r.Payer != r.Payee {
-				offer(r.Payer, match{frame, i})
+			for leg := range frame.Receipts[i].Legs() {
+				offer(leg.To, match{frame, i})
+				offer(leg.From, match{frame, i})
 			}
 		}
 	}

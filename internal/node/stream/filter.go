@@ -85,10 +85,12 @@ func (f *filter) scan(frames []*chain.Frame) (matches []match) {
 }
 
 func (f *filter) keeps(r *chain.Receipt) bool {
-	if f.accounts == nil {
-		return api.ShareOf(r.Payee, f.share.Of) == f.share.Index
+	for leg := range r.Legs() {
+		if f.accounts == nil && api.ShareOf(leg.To, f.share.Of) == f.share.Index || f.follows(&leg.From) || f.follows(&leg.To) {
+			return true
+		}
 	}
-	return f.follows(&r.Payer) || f.follows(&r.Payee)
+	return false
 }
 
 func (f *filter) follows(account *chain.Address) (found bool) {

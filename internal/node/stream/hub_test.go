@@ -14,6 +14,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/kindtest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/socket"
@@ -207,5 +208,40 @@ func TestFiltersWithOneBusyAccountShareItsReceipts(t *testing.T) {
 	matched := d.match([]*chain.Frame{&frame})
 	if len(matched) != 2 || len(matched[0].matches()) != 2 || &matched[0].matches()[0] != &matched[1].matches()[0] {
 		t.Error("each filter has its own copy of the matches")
+	}
+}
+
+func TestAReceiptWithSeveralPostingsReachesEachOfItsAccountsOnce(t *testing.T) {
+	network := chaintest.NewNetwork(1, 4, 1000)
+	paid, declined := network.Purchase(0, 1, 10), network.Purchase(0, 1, 2*chaintest.Funds)
+	paid.Details, declined.Details = kindtest.Tip(network.Address(2), 1), kindtest.Tip(network.Address(2), 1)
+	frames := []*chain.Frame{&network.NewNode(replica.Options{}).Propose(paid, declined).Frame}
+	both := []match{{frames[0], 0}, {frames[0], 1}}
+	accounts := func(numbers ...int) (p api.SubscribeParams) {
+		for _, number := range numbers {
+			p.Accounts = append(p.Accounts, network.Address(number))
+		}
+		return p
+	}
+	share := func(number int) api.SubscribeParams {
+		return api.SubscribeParams{Share: &api.Share{Index: api.ShareOf(network.Address(number), 1000), Of: 1000}}
+	}
+	for name, c := range map[string]struct {
+		params api.SubscribeParams
+		want   []match
+	}{
+		"the payer": {accounts(0), both}, "the second payee": {accounts(2), both}, "all three": {accounts(0, 1, 2), both}, "a stranger": {accounts(3), nil},
+		"the second payee's share": {share(2), both}, "the payer's share": {share(0), nil},
+	} {
+		f, _ := newFilter(&c.params)
+		d := newDirectory()
+		d.gather(f)
+		var live []match
+		for _, a := range d.match(frames) {
+			live = a.matches()
+		}
+		if scanned := f.scan(frames); !slices.Equal(live, c.want) || !slices.Equal(scanned, c.want) {
+			t.Errorf("%s gets %v live and %v from the backlog", name, live, scanned)
+		}
 	}
 }

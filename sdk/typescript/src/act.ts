@@ -4,6 +4,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import type { Act, Amount, Execution, Hex } from "./api.js";
 import { Tag, bytes20, bytes32, fromHex, hash, join, millionths, toBigInt, toHex, u32, u64, u8 } from "./bytes.js";
 import { MalformedError } from "./errors.js";
+import type { Kind } from "./kind.js";
 import { parseAddress } from "./money.js";
 import { checkPayee, encodeReference, idOf } from "./purchase.js";
 import { type Signer, addressOf } from "./signer.js";
@@ -17,6 +18,19 @@ const NO_SALT = "0x0000000000000000";
 const [VERSION_AT, DEADLINE_AT, CODE_AT, CHANGE_AT] = [32, 40, 44, 45];
 /** An issuer's act ends with a list of one key and its signature. */
 const ONE_APPROVAL = 4 + 32 + 64;
+
+export const actKind: Kind = {
+  name: "act",
+  legs: ({ act, payer, payee, amount }) => [
+    {
+      from: payer,
+      to: payee,
+      amount,
+      type: act!.kind === "issue" ? "issued" : act!.kind === "redeem" ? "redeemed" : "noted",
+    },
+  ],
+  describes: (receipt) => !receipt.transfer && describesAct(receipt.act!, receipt),
+};
 
 export interface MoneyOrder {
   kind: "issue" | "redeem";
@@ -126,6 +140,7 @@ export function describesAct(act: Act, receipt: Execution): boolean {
     act.version === Number(toBigInt(raw.slice(VERSION_AT, DEADLINE_AT))) &&
     receipt.salt === NO_SALT &&
     receipt.refunds === undefined &&
+    receipt.details === undefined &&
     receipt.id === actId(receipt, encodeReference(receipt.reference, 0), raw)
   );
 }

@@ -120,6 +120,17 @@ export interface Terms {
   salt: Hex;
   /** The id of the payment that this one gives back. That is its payer's claim: the ledger does not check it. */
   refunds?: Hex;
+  /** The terms that only one kind of payment understands. `postings` says what such a payment moved. */
+  details?: { kind: string; raw: Hex };
+}
+
+/** One movement of money. */
+export interface Posting {
+  from: Address;
+  to: Address;
+  amount: Amount;
+  /** Issued money comes from no account, and redeemed money goes to none. A noted leg only names accounts. */
+  type: "moved" | "issued" | "redeemed" | "noted";
 }
 
 /** An order with its identity fixed. However often it is paid, the money moves at most once. It holds no secret. */
@@ -131,7 +142,7 @@ export interface Purchase extends Terms {
  * A shop's request to be paid for one order. It fixes all of a purchase but the payer, so a payer who pays it again
  * only repeats the same purchase. Two different payers make two purchases. See `formatRequest` and `parseRequest`.
  */
-export type PaymentRequest = Omit<Purchase, "payer" | "refunds">;
+export type PaymentRequest = Omit<Purchase, "payer" | "refunds" | "details">;
 
 /** A signed Ethereum transaction that moves value. */
 export interface Transfer {

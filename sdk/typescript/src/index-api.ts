@@ -1,7 +1,7 @@
 // The values of an index's HTTP API, as docs/index.md and docs/webhooks.md describe them.
 // Every time is a number of milliseconds since 1970, unless it says otherwise.
 
-import type { Address, Amount, Hex, Level, Position, Receipt } from "./api.js";
+import type { Address, Amount, Hex, Level, Position, Posting, Receipt } from "./api.js";
 
 /** How much of the chain an index's answer reflects. The position is that of its latest partial block. */
 export interface IndexAsOf extends Position {
@@ -39,6 +39,8 @@ export interface IndexStatus {
 /** A receipt, paid or declined, with the level that it has reached. */
 export interface IndexedPayment extends Receipt {
   level: Level;
+  /** What `postings` returns, if the payment has details and was paid. */
+  postings?: Posting[];
   /**
    * Set if `refunds` names an earlier, paid payment, and this one goes from its payee back to its payer.
    * Anybody can name any payment, so without `is_refund` this is a payment like any other.

@@ -16,6 +16,7 @@ export { Key } from "./key.js";
 export { formatAddress, formatAmount, parseAddress, parseAmount } from "./money.js";
 export { followEpochs } from "./epochs.js";
 export { type Committee, Network } from "./network.js";
+export { legs, postings } from "./postings.js";
 export { verifyBalance, verifyReceipt } from "./proof.js";
 export { purchaseId, signPayment, signPaymentAsync } from "./purchase.js";
 export type { Refund } from "./refund.js";

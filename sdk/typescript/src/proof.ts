@@ -1,14 +1,13 @@
 // Proofs of receipts and balances, as docs/protocol.md defines them.
 
-import { describesAct } from "./act.js";
 import type { Account, Amount, BalanceProof, Execution, Hex, Level, ReceiptProof } from "./api.js";
 import { Tag, bytes20, bytes32, hash, join, millionths, toHex, u64, u8 } from "./bytes.js";
 import { ProofError } from "./errors.js";
 import { parseAddress } from "./money.js";
 import { type Network, verifyAnchor } from "./network.js";
-import { purchaseId, refundTerms } from "./purchase.js";
+import { kindOf } from "./postings.js";
+import { purchaseId, termsBeyondId } from "./purchase.js";
 import { REASONS } from "./reason.js";
-import { describes } from "./transfer.js";
 
 const LIFETIME_SLOTS = 120;
 const PAGE_SIZE = 16;
@@ -42,7 +41,7 @@ export function receiptLeaf(receipt: Execution): Uint8Array {
     bytes20(payer),
     u8(lane),
     u8(OUTCOMES.indexOf(outcome) + 1 + 16 * why),
-    refundTerms(receipt),
+    termsBeyondId(receipt),
   );
 }
 
@@ -63,7 +62,11 @@ export function verifyReceipt(network: Network, receipt: Execution, proof: Recei
     }
     // Otherwise retired keys could put a new purchase into their own epoch. A transfer's id does not cover its expiry.
     const slotsLeft = 2 * receipt.expiry - 1 - header.slot;
-    if (receipt.outcome !== "void" && !receipt.transfer && !(slotsLeft >= 0 && slotsLeft <= LIFETIME_SLOTS)) {
+    if (
+      receipt.outcome !== "void" &&
+      !kindOf(receipt).neverExpires &&
+      !(slotsLeft >= 0 && slotsLeft <= LIFETIME_SLOTS)
+    ) {
       throw new ProofError(`the purchase could not have executed in partial block ${header.seq}`);
     }
     return level;
@@ -71,9 +74,7 @@ export function verifyReceipt(network: Network, receipt: Execution, proof: Recei
 }
 
 function consistent(network: Network, receipt: Execution): boolean {
-  if (receipt.act) return !receipt.transfer && describesAct(receipt.act, receipt);
-  if (receipt.transfer) return describes(receipt.transfer, receipt);
-  return receipt.id === purchaseId({ ...receipt, chain_id: network.chainId });
+  return kindOf(receipt).describes?.(receipt) ?? receipt.id === purchaseId({ ...receipt, chain_id: network.chainId });
 }
 
 /** Returns an account's balance and the final block at whose end it held, or throws a ProofError. */

@@ -3,9 +3,24 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Hex, Purchase, Terms } from "./api.js";
-import { Tag, bytes8, bytes20, bytes32, hash, join, millionths, toBigInt, toHex, u32, u64, u8 } from "./bytes.js";
+import {
+  Tag,
+  bytes8,
+  bytes20,
+  bytes32,
+  fromHex,
+  hash,
+  join,
+  millionths,
+  toBigInt,
+  toHex,
+  u32,
+  u64,
+  u8,
+} from "./bytes.js";
 import { MalformedError, SignerError } from "./errors.js";
 import { Key } from "./key.js";
+import { kindOfTerms } from "./kinds.js";
 import { type Signer, addressOf } from "./signer.js";
 
 export const SLOT_MS = 500;
@@ -16,6 +31,9 @@ const ID_SUFFIX = utf8ToBytes("pay");
 
 /** Is added to the length of the reference when the id of a refunded payment follows. */
 const REFUND_FLAG = 0x80;
+
+/** Stands where the length of the reference would, when details come first. */
+const DETAILS_MARKER = 0x7f;
 
 const MAX_REFERENCE_BYTES = 64;
 /** What could command a terminal, break a line or reverse text. Also half a surrogate pair, which UTF-8 cannot hold. */
@@ -52,23 +70,37 @@ export function checkPayee(payee: Hex): Hex {
   return payee;
 }
 
+function encodeDetails(details: Terms["details"]): Uint8Array {
+  if (details === undefined) return new Uint8Array();
+  const raw = fromHex(details.raw);
+  const length = raw.length < 128 ? u8(raw.length) : join(u8(128 + (raw.length % 128)), u8(raw.length >> 7)); // LEB128
+  return join(u8(DETAILS_MARKER), length, raw);
+}
+
 /** Encodes every field but the payer, and so checks each. */
-export function encodeTerms({ payee, amount, expiry, salt, reference, refunds }: Omit<Terms, "payer">): Uint8Array {
-  const fixed = join(bytes20(payee), millionths(amount), u32(expiry), bytes8(salt));
+export function encodeTerms({
+  payee,
+  amount,
+  expiry,
+  salt,
+  reference,
+  refunds,
+  details,
+}: Omit<Terms, "payer">): Uint8Array {
+  const fixed = join(bytes20(payee), millionths(amount), u32(expiry), bytes8(salt), encodeDetails(details));
   if (refunds === undefined) return join(fixed, encodeReference(reference, 0));
   if (!isReserved(salt)) throw new MalformedError("a refund's salt must begin with four zero bytes");
   return join(fixed, encodeReference(reference, REFUND_FLAG), bytes32(refunds));
 }
 
-/** Returns what a signature and a receipt's leaf cover besides the id: a refund's terms, and otherwise nothing. */
-export function refundTerms(terms: Terms): Uint8Array {
-  return terms.refunds === undefined ? new Uint8Array() : encodeTerms(terms);
+/** Returns what a signature and a receipt's leaf cover besides the id: nothing if the id covers all the terms. */
+export function termsBeyondId(terms: Terms): Uint8Array {
+  return kindOfTerms(terms).identity ? encodeTerms(terms) : new Uint8Array();
 }
 
 /** Returns the name under which any node reports on a purchase. */
 export function purchaseId(purchase: Purchase): Hex {
-  // Rival refunds share an id, so that the ledger executes only one of them.
-  const identity: Terms = purchase.refunds === undefined ? purchase : { ...purchase, amount: "0", reference: "" };
+  const identity = kindOfTerms(purchase).identity?.(purchase) ?? purchase;
   const sum = hash(Tag.purchase, bytes32(purchase.chain_id), bytes20(purchase.payer), encodeTerms(identity));
   return idOf(purchase.expiry, sum);
 }
@@ -98,7 +130,7 @@ const randomNonce = () => toBigInt(randomBytes(8));
 /** Returns what the payer signs, and a function that makes the payment from that signature. */
 function unsigned(purchase: Purchase, signer: Signer, lane: number, nonce: bigint) {
   checkPayer(purchase, signer);
-  const digest = hash(Tag.payment, bytes32(purchaseId(purchase)), u8(lane), u64(nonce), refundTerms(purchase));
+  const digest = hash(Tag.payment, bytes32(purchaseId(purchase)), u8(lane), u64(nonce), termsBeyondId(purchase));
   const body = join(u8(KIND_ED25519), bytes32(signer.publicKey), u64(nonce), encodeTerms(purchase));
   const opening = join(bytes32(purchase.chain_id), u8(lane), body);
   return { digest, finish: (signature: Uint8Array) => toHex(join(opening, signature)) };

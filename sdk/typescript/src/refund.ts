@@ -21,6 +21,7 @@ import { checkLevel, rank } from "./level.js";
 import { formatAmount } from "./money.js";
 import type { Network } from "./network.js";
 import type { LevelOptions, Options } from "./options.js";
+import { partFor } from "./postings.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS, encodeReference, isPurchaseId, lastSlot, purchaseId } from "./purchase.js";
 import { type Signer, addressOf } from "./signer.js";
 import { isTransferId, transferId } from "./transfer.js";
@@ -137,6 +138,10 @@ export class Refunder {
       await this.index.history(addressOf(this.key.publicKey), { limit: 1 }, this.#options);
   }
 
+  get #refunder(): Hex {
+    return addressOf(this.key.publicKey);
+  }
+
   #checkOriginal(original: IndexedPayment): void {
     if (BigInt(original.payer) === 0n)
       throw new RefundError("not_refundable", "the payment issued new money, and has no payer");
@@ -149,7 +154,7 @@ export class Refunder {
     }
     if (original.outcome !== "paid") throw new RefundError("not_refundable", `the payment was ${original.outcome}`);
     if (original.is_refund) throw new RefundError("not_refundable", "the payment is a refund itself");
-    if (original.payee !== addressOf(this.key.publicKey)) {
+    if (partFor(original, this.#refunder) === undefined) {
       throw new RefundError("not_refundable", `the key is not that of the payee, ${original.payee}`);
     }
   }
@@ -159,7 +164,7 @@ export class Refunder {
     const { settled, finalTime } = await this.#settledRefunds(original);
     const terms = {
       chain_id: this.client.network.chainId,
-      payer: original.payee,
+      payer: this.#refunder,
       payee: original.payer,
       reference: this.#reference,
       expiry: (Math.floor(finalTime / 1000 / WINDOW_SECONDS) + 1) * WINDOW_SECONDS,
@@ -172,7 +177,7 @@ export class Refunder {
       const paid = [...settled.values()].filter(({ outcome }) => outcome === "paid");
       const earlier = paid.find(({ reference }) => reference === this.#reference);
       // Refunds that were made by hand may have gone beyond the payment.
-      const left = paid.reduce((rest, { amount }) => rest - BigInt(amount), BigInt(original.amount));
+      const left = paid.reduce((rest, { amount }) => rest - BigInt(amount), partFor(original, this.#refunder)!);
       if (earlier) return this.#repeat(earlier, left);
       purchase.amount = this.#amountWithin(left, original);
       if ((await this.client.time(this.#options)) >= terms.expiry * 1000) throw new ExpiredError(id);
@@ -194,7 +199,7 @@ export class Refunder {
       const query = { level: "locked", outcome: "any", limit: 1000, page } as const;
       const { payments, next, as_of } = await this.index.refunds(original.id, query, this.#options);
       for (const refund of payments) {
-        if (refund.payer === original.payee && refund.payee === original.payer) settled.set(refund.id, refund);
+        if (refund.payer === this.#refunder && refund.payee === original.payer) settled.set(refund.id, refund);
       }
       // The oldest come first, so the last page is the one that says how far the list is complete.
       if (!next) return { settled, finalTime: as_of.final_time ?? 0 };
@@ -227,7 +232,7 @@ export class Refunder {
     if (left <= 0n || (this.#amount ?? 0n) > left) {
       throw new RefundError(
         "exceeds_payment",
-        `${formatAmount(left > 0n ? left : 0n)} of ${formatAmount(original.amount)} is left to refund`,
+        `${formatAmount(left > 0n ? left : 0n)} of ${formatAmount(partFor(original, this.#refunder)!)} is left to refund`,
       );
     }
     return `${this.#amount ?? left}`;

@@ -4,11 +4,18 @@ import { RLP } from "@ethereumjs/rlp";
 import { keccak_256 } from "@noble/hashes/sha3.js";
 import type { Execution, Hex, Transfer } from "./api.js";
 import { bytes32, fromHex, join, toBigInt, toHex, u32 } from "./bytes.js";
+import type { Kind } from "./kind.js";
 
 const NEVER = 0xffffffff;
 const NO_SALT = "0x0000000000000000";
 const WEI_PER_MILLIONTH = 10n ** 12n;
 const TYPE_DYNAMIC_FEE = 2;
+
+export const transferKind: Kind = {
+  name: "transfer",
+  neverExpires: true,
+  describes: (receipt) => describes(receipt.transfer!, receipt),
+};
 
 /** Returns the id of the transfer with this transaction hash, for `Client.wait`. */
 export function transferId(transactionHash: Hex): Hex {
@@ -20,7 +27,7 @@ export function isTransferId(id: Hex): boolean {
 }
 
 /** Whether a receipt's id and terms are those of its transaction. The payer is in the receipt's leaf. */
-export function describes(transfer: Transfer, receipt: Execution): boolean {
+function describes(transfer: Transfer, receipt: Execution): boolean {
   const raw = fromHex(transfer.raw);
   const { nonce, to, value } = readTransaction(raw);
   return (
@@ -32,6 +39,7 @@ export function describes(transfer: Transfer, receipt: Execution): boolean {
     receipt.expiry === NEVER &&
     receipt.salt === NO_SALT &&
     receipt.refunds === undefined &&
+    receipt.details === undefined &&
     receipt.reference === ""
   );
 }

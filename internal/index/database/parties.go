@@ -1,0 +1,92 @@
+package database
+
+import (
+	"slices"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// A party is one account on one side of a payment, however many of its legs name the account there.
+//
+// A payment without details has at most one on each side, and its own row has their keys. Those of any
+// other payment have a row each in the table parties. So a plain payment costs one row.
+type party struct {
+	side    Side
+	account chain.Address
+	amount  chain.Amount
+	// posted says that the amount did move.
+	posted bool
+}
+
+// appendParties lists the payees before the payers. An issue or a redemption has a party only if it took effect.
+func appendParties(parties []party, r *api.Receipt) []party {
+	paid := r.Outcome == chain.Paid
+	for _, side := range [...]Side{Payee, Payer} {
+		for leg := range r.Legs() {
+			account, moves := leg.To, leg.Credits()
+			if side == Payer {
+				account, moves = leg.From, leg.Debits()
+			}
+			named := leg.Type == chain.Moved || moves && paid || leg.Type == chain.Noted && account != chain.Address{}
+			if !named {
+				continue
+			}
+			at := slices.IndexFunc(parties, func(p party) bool { return p.side == side && p.account == account })
+			if at < 0 {
+				at, parties = len(parties), append(parties, party{side: side, account: account})
+			}
+			if moves && paid {
+				parties[at].amount, parties[at].posted = parties[at].amount+leg.Amount, true
+			}
+		}
+	}
+	return parties
+}
+
+// partiesOf allocates nothing for a plain payment, as long as it is inlined.
+func partiesOf(r *api.Receipt) []party { return appendParties(make([]party, 0, 2), r) }
+
+var partyColumns = []string{"position", "time_ms", "amount", "account_key", "reference_key", "side", "outcome", "account", "reference"}
+
+func appendPartyRows(rows [][]any, r *api.Receipt, in segment) [][]any {
+	if r.Details.IsZero() {
+		return rows
+	}
+	for _, p := range partiesOf(r) {
+		var amount any
+		if p.posted {
+			amount = int64(p.amount)
+		}
+		rows = append(rows, []any{
+			int64(PositionOf(r.Seq, r.Index)), int64(r.Time), amount, in.key(hashOf(&p.account, "")), in.key(hashOf(&p.account, r.Reference)),
+			string(p.side), r.Outcome.String(), p.account[:], r.Reference,
+		})
+	}
+	return rows
+}
+
+// rowHashes returns the hashes in the keys of a payment's own row. On a side where
+// the row stands for no party, the last bit is flipped, so that no query for the address finds it.
+func rowHashes(r *api.Receipt) (payer, payee, reference int64) {
+	payer, payee, reference = hashOf(&r.Payer, "")^1, hashOf(&r.Payee, "")^1, hashOf(&r.Payee, r.Reference)^1
+	if !r.Details.IsZero() {
+		return payer, payee, reference
+	}
+	for _, p := range partiesOf(r) {
+		if p.side == Payer {
+			payer ^= 1
+		} else {
+			payee, reference = payee^1, reference^1
+		}
+	}
+	return payer, payee, reference
+}
+
+// partsOf returns api.IndexedPayment.Parts.
+func partsOf(r *api.Receipt) []chain.Posting {
+	if r.Details.IsZero() {
+		return nil
+	}
+	return slices.Collect(r.Postings())
+}

@@ -1,0 +1,22 @@
+// The table of the kinds of payment in which the payer signs a purchase.
+
+import type { Terms } from "./api.js";
+import { fromHex } from "./bytes.js";
+import { MalformedError } from "./errors.js";
+import type { Kind } from "./kind.js";
+
+const purchase: Kind = { name: "purchase" };
+
+/** Rival refunds share an id, so that the ledger executes only one of them. */
+const refund: Kind = { name: "refund", identity: (terms) => ({ ...terms, amount: "0", reference: "" }) };
+
+export const KINDS: Kind[] = [purchase, refund];
+
+/** Refuses a kind that this library does not know, which may not be a payment at all. */
+export function kindOfTerms({ details, refunds }: Pick<Terms, "details" | "refunds">): Kind {
+  if (details === undefined) return refunds === undefined ? purchase : refund;
+  const [code = 0] = fromHex(details.raw);
+  const kind = KINDS.find((kind) => kind.code === code && kind.name === details.kind);
+  if (!kind) throw new MalformedError(`this library knows no payment of the kind ${JSON.stringify(details.kind)}`);
+  return kind;
+}
