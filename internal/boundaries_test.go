@@ -136,7 +136,7 @@ func TestNodesReadTheWallClockInOnePlace(t *testing.T) {
 
 // A checker that ran the ledger would agree with the ledger's mistakes.
 func TestTheCheckerSharesNoCodeWithTheNodes(t *testing.T) {
-	judges := []string{"internal/lab/check", "internal/lab/history"}
+	judges := []string{"internal/lab/check", "internal/lab/history", "internal/lab/reference"}
 	for _, f := range sources(t, judges...) {
 		for _, target := range f.ours() {
 			if !within(target, "chain", "api") && !within(target, judges...) {

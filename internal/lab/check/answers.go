@@ -56,9 +56,9 @@ func (c *checker) compareReceipt(node string, r *history.Receipt, promise Promis
 		c.violate(promise, "a receipt is not in the chain at its place", "%s showed %v at %d of partial block %d", node, r.ID, r.Index, r.Seq)
 		return nil
 	}
-	c.compareOutcome(node, r.ID, r.Seq, r.Outcome, p.outcome)
-	if r.Outcome == p.outcome && r.Reason != p.reason {
-		c.violate(SoundLedger, falseReason, "%s has %v for %v in partial block %d, and the model %v", node, r.Reason, r.ID, r.Seq, p.reason)
+	c.compareOutcome(node, r.ID, r.Seq, r.Outcome, p.Outcome)
+	if r.Outcome == p.Outcome && r.Reason != p.Reason {
+		c.violate(SoundLedger, falseReason, "%s has %v for %v in partial block %d, and the model %v", node, r.Reason, r.ID, r.Seq, p.Reason)
 	}
 	if r.Rest != p.checksum || r.Lane != c.subBlocks[p.subBlock].lane {
 		c.violate(SoundLedger, "a receipt differs from the signed payment", "%s showed %v in partial block %d", node, r.ID, r.Seq)

@@ -29,7 +29,7 @@ func (c *checker) checkEpoch(h *chain.Header) {
 	if committee == nil {
 		return // its signature cannot be verified, which is reported
 	}
-	ended, changed := parent.Closes && c.model.governance.Ending(parent.Term.Epoch()) != nil, committee.Epoch != parent.Term.Epoch()
+	ended, changed := parent.Closes && c.model.Governance.Ending(parent.Term.Epoch()) != nil, committee.Epoch != parent.Term.Epoch()
 	if ended != changed && !(changed && committee.Restarted()) {
 		c.violate(Durable, "an epoch does not end with the block that changed the validators", "partial block %d is of epoch %d", h.Seq, committee.Epoch)
 	}

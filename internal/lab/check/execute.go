@@ -104,7 +104,8 @@ func (c *checker) statedMarks() []chain.Mark {
 func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 	h, before := &p.Header, c.payments
 	at := chain.Place{Seq: h.Seq, Slot: h.Slot, Committee: c.network.CommitteeOf(h.Term.Epoch())}
-	c.model.governance = c.model.governance.During(at.Committee)
+	c.model.Governance = c.model.Governance.During(at.Committee)
+	context := contextOf(at)
 	var receipts []chain.Receipt
 	for _, sub := range subs {
 		name := laneMark{sub.Lane, sub.Mark}
@@ -113,24 +114,21 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 		for i := range sub.Payments {
 			signed := &sub.Payments[i]
 			entry := payment{
-				key: keyOf(signed.ID), expiry: signed.Expiry, nonce: signed.Nonce, amount: signed.Amount, transfer: signed.Transfer != nil,
-				payer: c.model.number(signed.Payer), payee: c.model.number(signed.Payee),
+				key: keyOf(signed.ID), expiry: signed.Expiry, nonce: signed.Nonce, changesValidators: signed.Act != nil && signed.Act.Kind() == "validators",
 				checksum: history.Checksum(&signed.Purchase, h.Block, h.Part, api.TimeOf(h.Slot)), subBlock: uint32(len(c.subBlocks) - 1),
 			}
-			if signed.Act != nil {
-				entry.act = &executedAct{Act: signed.Act}
-			}
-			entry.outcome, entry.reason = c.model.decide(&entry, at, c.settlement(signed.ID) != nil)
-			if entry.transfer && entry.nonce > c.model.nonces[entry.payer] {
+			context.Settled = c.settlement(signed.ID) != nil
+			entry.Effect = c.model.Decide(signed, context)
+			if entry.ByNonce && entry.nonce > c.model.Nonce(c.model.number(signed.Payer)) {
 				c.early = append(c.early, early{signed.ID, h.Slot})
 			}
-			if signed.Act != nil && statedOutcome(p, len(receipts), entry.outcome) == chain.Paid {
+			if signed.Act != nil && statedOutcome(p, len(receipts), entry.Outcome) == chain.Paid {
 				c.tallyAct(signed.Act, h.Seq)
 			}
-			c.model.apply(&entry)
+			c.model.Apply(&entry.Effect)
 			c.add(entry)
-			c.settled.add(signed.ID, h.Seq, len(receipts), entry.outcome)
-			receipts = append(receipts, chain.Receipt{ID: signed.ID, Purchase: signed.Purchase, Lane: sub.Lane, Outcome: entry.outcome, Reason: entry.reason})
+			c.settled.add(signed.ID, h.Seq, len(receipts), entry.Outcome)
+			receipts = append(receipts, chain.Receipt{ID: signed.ID, Purchase: signed.Purchase, Lane: sub.Lane, Outcome: entry.Outcome, Reason: entry.Reason})
 		}
 	}
 	executed := partial{header: *h, before: before, count: c.payments - before}

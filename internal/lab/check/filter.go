@@ -2,7 +2,10 @@ package check
 
 import (
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/lab/history"
+	"kestrel/internal/lab/reference"
+	"slices"
 )
 
 // A filter chooses a subscription's receipts.
@@ -18,17 +21,20 @@ func (c *checker) newFilter(p *api.SubscribeParams) filter {
 	}
 	f := filter{all: p.Accounts == nil && p.Share == nil, accounts: map[account]bool{}, share: p.Share}
 	for _, address := range p.Accounts {
-		f.accounts[c.model.number(address)] = true
+		if f.accounts[c.model.number(address)] = true; address == (chain.Address{}) {
+			f.accounts[reference.Outside] = true
+		}
 	}
 	return f
 }
 
 func (c *checker) keeps(f *filter, p *payment) bool {
-	return f.all || f.accounts[p.payer] || f.accounts[p.payee] || f.share != nil && c.shareOf(p, f.share.Of) == f.share.Index
-}
-
-func (c *checker) shareOf(p *payment, of uint32) uint32 {
-	return api.ShareOf(c.model.addresses[p.payee], of)
+	for leg := range p.Legs {
+		if f.all || f.accounts[leg.From] || f.accounts[leg.To] || f.share != nil && api.ShareOf(c.model.address(leg.To), f.share.Of) == f.share.Index {
+			return true
+		}
+	}
+	return false
 }
 
 type shareKey struct {
@@ -51,7 +57,12 @@ func (c *checker) countKept(f *filter, seq uint64) (count int) {
 	if c.shares[key] == nil {
 		counts := map[uint32]int{}
 		for _, p := range c.paymentsIn(seq) {
-			counts[c.shareOf(p, key.of)]++
+			counted := make([]uint32, 0, 4)
+			for leg := range p.Legs {
+				if share := api.ShareOf(c.model.address(leg.To), key.of); !slices.Contains(counted, share) {
+					counts[share], counted = counts[share]+1, append(counted, share)
+				}
+			}
 		}
 		c.shares[key] = counts
 	}

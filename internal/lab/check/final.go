@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/reference"
 )
 
 // finalChain is the recorded chain, in a form small enough to keep whole.
@@ -45,23 +46,19 @@ type subBlock struct {
 }
 
 // A payment is one entry of the chain, with what the second pass learns of it.
-// It has no pointers, so the garbage collector need not read millions of them.
 type payment struct {
-	key          uint64 // of its id
-	nonce        uint64
-	amount       chain.Amount
-	payer, payee account
-	expiry       chain.Expiry
-	checksum     uint32
-	subBlock     uint32
-	previous     uint32 // payment of the same purchase, or 0
+	key   uint64 // of its id
+	nonce uint64
+	reference.Effect
+	expiry   chain.Expiry
+	checksum uint32
+	subBlock uint32
+	previous uint32 // payment of the same purchase, or 0
 	// In the payment that settled a purchase: its first acceptance, and its first verdict.
 	accepted, told moment
-	outcome        chain.Outcome
-	reason         chain.Reason
 	sends          sendFlags
-	transfer       bool
-	act            *executedAct // nil for all but a few
+	// changesValidators says that it is an act which the operators may have sent without a record.
+	changesValidators bool
 }
 
 const pageSize = 1 << 14
@@ -128,7 +125,7 @@ func (f *finalChain) paymentsOf(id chain.ID) iter.Seq[*payment] {
 // settlement returns the payment that paid or declined a purchase, or nil.
 func (f *finalChain) settlement(id chain.ID) *payment {
 	for p := range f.paymentsOf(id) {
-		if p.outcome.Settles() {
+		if p.Outcome.Settles() {
 			return p
 		}
 	}

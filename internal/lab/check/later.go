@@ -86,12 +86,3 @@ func (m *model) findLater(address chain.Address) (account, bool) {
 	}
 	return 0, false
 }
-
-func (m *model) openLater() {
-	for i := range m.later.byPrefix {
-		number := account(len(m.opening) + i)
-		m.balances[m.later.treasury] -= m.later.balance
-		m.balances[number] = m.later.balance
-		m.open(number)
-	}
-}

@@ -4,26 +4,18 @@ import (
 	"math/big"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/reference"
 )
 
-// governanceAfter returns the state after an act, with the outcome that the accounts allow.
-// The rules of versions, signatures and caps are package chain's; moneyTally holds them to the promises.
-func (m *model) governanceAfter(p *payment, at chain.Place) (*chain.Governance, chain.Outcome, chain.Reason) {
-	next, outcome, err := m.governance.Execute(p.act.Act, at)
-	if reason := m.obstacle(p, at.Seq); outcome == chain.Paid && reason != 0 {
-		return m.governance.Decline(p.act.Act), chain.Declined, reason
-	}
-	return next, outcome, chain.ReasonFor(outcome, err)
+// contextOf leaves the rules for changing the operators and the validators to package chain, as the checker does the proofs of epochs.
+func contextOf(at chain.Place) reference.Context {
+	return reference.Context{Seq: at.Seq, Slot: at.Slot, Enact: func(act *chain.Act, before, _ *chain.Governance) *chain.Governance {
+		if next, outcome, _ := before.Execute(act, at); outcome == chain.Paid {
+			return next
+		}
+		return nil
+	}}
 }
-
-// An executedAct is an act with the state that it left.
-type executedAct struct {
-	*chain.Act
-	after *chain.Governance
-}
-
-func (p *payment) debits() bool  { return p.act == nil || p.act.Kind() == "redeem" }
-func (p *payment) credits() bool { return p.act == nil || p.act.Kind() == "issue" }
 
 // A moneyTally counts what the chain's receipts say was issued and redeemed, apart from any ledger.
 type moneyTally struct {
@@ -69,10 +61,10 @@ func (c *checker) checkTotal() {
 	for _, outstanding := range c.money.outstanding {
 		want.Add(want, term.SetUint64(uint64(outstanding)))
 	}
-	for _, balance := range c.model.balances {
-		total.Add(total, term.SetUint64(uint64(balance)))
+	for _, number := range c.model.Opened() {
+		total.Add(total, term.SetUint64(uint64(c.model.Balance(number))))
 	}
-	if supply := c.model.governance.Supply; total.Cmp(want) != 0 || want.Cmp(term.SetUint64(uint64(supply))) != 0 {
+	if supply := c.model.Governance.Supply; total.Cmp(want) != 0 || want.Cmp(term.SetUint64(uint64(supply))) != 0 {
 		c.violate(SoundLedger, "the total is not the genesis plus issued minus redeemed",
 			"the balances add up to %v millionths and the state's supply is %d, but should be %v", total, supply, want)
 	}

@@ -134,7 +134,7 @@ func (c *checker) checkOrigins() {
 		for i, p := range c.paymentsIn(seq) {
 			switch lane := c.subBlocks[p.subBlock].lane; {
 			case p.sends&allowed != 0:
-			case p.sends == 0 && p.act != nil && p.act.Kind() == "validators" && c.changedValidators(): // the operators sent it
+			case p.sends == 0 && p.changesValidators && c.changedValidators(): // the operators sent it
 			case p.sends == 0:
 				c.violate(SoundLedger, "the chain holds a payment that nobody sent", evidence, i, seq, p.nonce, lane)
 			case p.sends&acceptedElsewhere != 0:

@@ -54,7 +54,7 @@ func (c *checker) checkState() {
 	claims := c.balances
 	slices.SortStableFunc(claims, func(a, b balanceClaim) int { return cmp.Compare(a.seq, b.seq) })
 	roots, last := map[uint64]chain.Hash{}, c.tip().StateBlock
-	stride := 1 + last*uint64(len(c.model.opened))/rootBudget
+	stride := 1 + last*uint64(len(c.model.Opened()))/rootBudget
 	for i := range c.partials {
 		if h := &c.partials[i].header; h.StateBlock > 0 && (last-h.StateBlock)%stride == 0 {
 			roots[h.StateBlock] = h.StateRoot
@@ -63,7 +63,7 @@ func (c *checker) checkState() {
 	c.model.rewind()
 	for seq := range uint64(len(c.partials)) {
 		for _, p := range c.paymentsIn(seq) {
-			c.model.apply(p)
+			c.model.Apply(&p.Effect)
 		}
 		for ; len(claims) > 0 && claims[0].seq == seq; claims = claims[1:] {
 			c.compareBalance(&claims[0])
@@ -77,7 +77,7 @@ func (c *checker) checkState() {
 
 func (c *checker) compareBalance(claim *balanceClaim) {
 	number := c.model.number(claim.address)
-	if want := c.model.balances[number]; claim.balance != want {
+	if want := c.model.Balance(number); claim.balance != want {
 		c.violate(SoundLedger, "a balance differs from the model's",
 			"%s gave %v %v as of partial block %d, and the model %v", claim.node, claim.address, claim.balance, claim.seq, want)
 	}
@@ -87,7 +87,7 @@ func (c *checker) compareBalance(claim *balanceClaim) {
 func (c *checker) compareRoot(closing *partial, root chain.Hash) {
 	const pagesPerJob = 4096
 	m := c.model
-	leaves := make([]chain.Hash, (len(m.opened)+chain.PageSize-1)/chain.PageSize)
+	leaves := make([]chain.Hash, (len(m.Opened())+chain.PageSize-1)/chain.PageSize)
 	for first := 0; first < len(leaves); first += pagesPerJob {
 		c.workers.start(func() {
 			for i := first; i < min(first+pagesPerJob, len(leaves)); i++ {
@@ -97,7 +97,7 @@ func (c *checker) compareRoot(closing *partial, root chain.Hash) {
 	}
 	c.workers.wait()
 	c.figures.StateRoots++
-	state := chain.State{Closing: closing.header.Hash, Accounts: uint64(len(m.opened)), Replay: closing.replay, Governance: m.governance.Hash()}
+	state := chain.State{Closing: closing.header.Hash, Accounts: uint64(len(m.Opened())), Replay: closing.replay, Governance: m.Governance.Hash()}
 	if state.Root(chain.NewTree(leaves).Root()) != root {
 		c.violate(SoundLedger, "a state root differs from the model's", "that of block %d", closing.header.Block)
 	}
@@ -105,8 +105,8 @@ func (c *checker) compareRoot(closing *partial, root chain.Hash) {
 
 func (m *model) pageLeaf(i int) chain.Hash {
 	page := make([]chain.Account, 0, chain.PageSize)
-	for _, number := range m.opened[i*chain.PageSize : min((i+1)*chain.PageSize, len(m.opened))] {
-		page = append(page, chain.Account{Address: m.addresses[number], Balance: m.balances[number], Nonce: m.nonces[number]})
+	for _, number := range m.Opened()[i*chain.PageSize : min((i+1)*chain.PageSize, len(m.Opened()))] {
+		page = append(page, chain.Account{Address: m.addresses[number], Balance: m.Balance(number), Nonce: m.Nonce(number)})
 	}
 	return chain.PageLeaf(page)
 }

@@ -21,7 +21,7 @@ const (
 	// sendBytes is the size of a send, and answerBytes that of its answer.
 	sendBytes, answerBytes = 165, 30
 	// reference makes a payment as long as one of a benchmark.
-	reference = "order 123456"
+	orderReference = "order 123456"
 	// A transcript tells the story of a purchase that waits longer than slowPurchase, but of only one in each storyGap.
 	slowPurchase, storyGap = 400 * ms, 20 * ms
 )
@@ -187,7 +187,7 @@ func (p *purchase) payment(lane chain.Validator) *chain.Payment {
 	c.nonce++
 	payment := &chain.Payment{Chain: c.w.genesis.Network.ID, Lane: lane, Nonce: c.nonce}
 	binary.BigEndian.PutUint32(payment.Key[:], p.payer)
-	payment.Purchase = chain.Purchase{Payer: payment.Key.Address(), Payee: c.w.addresses[0], Amount: 1, Expiry: p.expiry, Reference: reference}
+	payment.Purchase = chain.Purchase{Payer: payment.Key.Address(), Payee: c.w.addresses[0], Amount: 1, Expiry: p.expiry, Reference: orderReference}
 	binary.BigEndian.PutUint64(payment.Salt[:], uint64(p.index))
 	payment.ID = payment.Purchase.ID(payment.Chain)
 	return payment

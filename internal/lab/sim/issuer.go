@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"kestrel/chain"
@@ -54,77 +52,6 @@ func (i *issuer) draft(state *chain.Governance) *chain.Act {
 	return act
 }
 
-// money is the model's idea of what acts have decided.
-type money struct {
-	versions         map[string]uint64 // shared with the parent until it changes
-	cap, reserve     chain.Amount
-	issued, redeemed chain.Amount
-	// free is how many later accounts need no reserve. No run is long enough for that to grow.
-	free int
-}
-
-// movesMoney reports whether an act is one of an issuer's run, as opposed to a change of the validators.
-func movesMoney(act *chain.Act) bool {
-	return slices.Contains([]string{"cap", "reserve", "issue", "redeem"}, act.Kind())
-}
-
-// decide executes an act on the model.
-func (r *record) decide(p *partial, act *chain.Act) (chain.Outcome, chain.Reason) {
-	subject, m := act.Change.Subject(), &p.money
-	if _, mayIssue := m.versions[(&chain.SetCap{Issuer: r.w.addresses[issuerAccount]}).Subject()]; act.Version != m.versions[subject] ||
-		subject == chain.MoneySubject(r.w.addresses[issuerAccount]) && !mayIssue {
-		r.w.reached[StaleAct]++
-		return chain.Void, 0
-	}
-	versions := map[string]uint64{}
-	maps.Copy(versions, m.versions)
-	versions[subject]++
-	m.versions = versions
-	switch outstanding := m.issued - m.redeemed; c := act.Change.(type) {
-	case *chain.SetCap:
-		m.cap = c.Cap
-	case *chain.SetReserve:
-		m.reserve, m.free = c.Reserve, int(c.FreeAccountsPerDay)
-	case *chain.Issue:
-		payee := slices.Index(r.w.addresses, c.To)
-		if outstanding+c.Amount > m.cap {
-			return chain.Declined, chain.OverCap
-		}
-		if !p.accepts(payee, c.Amount) {
-			return chain.Declined, chain.PayeeReserve
-		}
-		m.issued += c.Amount
-		p.credit(payee, c.Amount)
-		r.w.reached[Issue]++
-	case *chain.Redeem:
-		if c.Amount > outstanding {
-			return chain.Declined, chain.OverOutstanding
-		}
-		if c.Amount > p.balances[issuerAccount] {
-			return chain.Declined, chain.InsufficientFunds
-		}
-		m.redeemed, p.balances[issuerAccount] = m.redeemed+c.Amount, p.balances[issuerAccount]-c.Amount
-		r.w.reached[Redemption]++
-	}
-	return chain.Paid, 0
-}
-
-// keepsReserve reports whether an account that can afford an amount may part with it.
-func (p *partial) keepsReserve(payer int, amount chain.Amount) bool {
-	return amount == 0 || p.ranks[payer] <= p.money.free || p.balances[payer]-amount >= p.money.reserve
-}
-
-// accepts reports whether an account exists, or may be opened with an amount.
-func (p *partial) accepts(payee int, amount chain.Amount) bool {
-	return amount == 0 || p.opened[payee] || slices.Max(p.ranks[:]) < p.money.free || amount >= p.money.reserve
-}
-
-func (p *partial) credit(payee int, amount chain.Amount) {
-	if p.balances[payee] += amount; !p.opened[payee] && amount > 0 {
-		p.opened[payee], p.ranks[payee] = true, slices.Max(p.ranks[:])+1
-	}
-}
-
 // checkTotal holds a node's balances, and the supply that it states, to the genesis plus issued minus redeemed.
 func (n *node) checkTotal(at *partial, level chain.Level) {
 	var total chain.Amount
@@ -133,7 +60,7 @@ func (n *node) checkTotal(at *partial, level chain.Level) {
 		total += balance
 	}
 	state, _ := n.replica.Governance(level)
-	if want := n.w.genesis.Network.Supply + at.money.issued - at.money.redeemed; total != want || state.Supply != want {
+	if want := at.ledger.Governance.Supply; total != want || state.Supply != want {
 		n.w.fail("%s has a total of %d and a supply of %d at %v, not %d", n.name, total, state.Supply, at, want)
 	}
 }

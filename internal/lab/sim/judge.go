@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/reference"
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/state/replica"
 )
@@ -53,11 +54,11 @@ func (n *node) checkTips() {
 // checkBalance compares one of the node's answers with the model.
 func (n *node) checkBalance(account int, level chain.Level) {
 	at := map[chain.Level]*partial{chain.Provisional: n.shown, chain.Locked: n.locked, chain.Final: n.locked.final()}[level]
-	if balance, position := n.replica.Balance(n.w.addresses[account], level); balance != at.balances[account] || position.Hash != at.Hash {
-		n.w.fail("%s gives account %d a %v balance of %d at %d, not %d at %v", n.name, account, level, balance, position.Seq, at.balances[account], at)
+	if balance, position := n.replica.Balance(n.w.addresses[account], level); balance != at.ledger.Balance(reference.Account(account)) || position.Hash != at.Hash {
+		n.w.fail("%s gives account %d a %v balance of %d at %d, not %d at %v", n.name, account, level, balance, position.Seq, at.ledger.Balance(reference.Account(account)), at)
 	}
-	if row, _, _ := n.replica.Account(n.w.addresses[account], level); row.Nonce != at.nonces[account] {
-		n.w.fail("%s gives account %d a %v nonce of %d, not %d at %v", n.name, account, level, row.Nonce, at.nonces[account], at)
+	if row, _, _ := n.replica.Account(n.w.addresses[account], level); row.Nonce != at.ledger.Nonce(reference.Account(account)) {
+		n.w.fail("%s gives account %d a %v nonce of %d, not %d at %v", n.name, account, level, row.Nonce, at.ledger.Nonce(reference.Account(account)), at)
 	}
 	n.checkTotal(at, level)
 }

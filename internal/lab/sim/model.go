@@ -5,6 +5,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/reference"
 )
 
 func (r *record) checkNumbering(p *partial) {
@@ -20,7 +21,7 @@ func (r *record) checkNumbering(p *partial) {
 // validators, or where the operators restart the chain, and the next begins only when that is locked.
 func (r *record) checkEpoch(p *partial) {
 	parent := p.parent
-	if p.committee, p.changes = parent.successors(), parent.changes; !parent.Closes {
+	if p.committee = parent.successors(); !parent.Closes {
 		p.next = parent.next
 	}
 	for _, restart := range r.w.restarts.drafted {
@@ -73,54 +74,59 @@ func (r *record) include(p *partial, sub *chain.SubBlock) *subBlock {
 	return b
 }
 
-func (r *record) pay(p *partial, s *send) (chain.Outcome, chain.Reason) {
-	payer, payee := slices.Index(r.w.addresses, s.Payer), slices.Index(r.w.addresses, s.Payee)
-	switch left := s.Expiry.Time().Sub(p.Slot.Start()); {
-	case s.Transfer != nil:
-		if !r.takeTurn(p, payer, s.Nonce) {
-			return chain.Void, 0
+// openingLedger numbers the accounts as w.addresses does. The crowd's payers share one more number, since none is ever paid.
+func (w *world) openingLedger() *reference.Ledger {
+	number := func(address chain.Address) reference.Account {
+		if i := slices.Index(w.addresses, address); i >= 0 {
+			return reference.Account(i)
 		}
-	case left <= 0 || left > chain.MaxLifetime+chain.SlotDuration:
-		return chain.Void, 0
-	case r.settlement(s.ID, p) != nil:
-		r.w.reached[Duplicate]++
-		return chain.Duplicate, 0
-	case s.Act != nil && movesMoney(s.Act):
-		return r.decide(p, s.Act)
-	case s.Act != nil && s.Act.Version != p.changes:
-		return chain.Void, 0
-	case s.Act != nil && s.Act.Change.(*chain.SetValidators).Follows != p.committee.act: // a restart came between
-		p.changes++
-		return chain.Declined, chain.NotAllowed
-	case s.Act != nil:
-		p.changes, p.next = p.changes+1, r.w.operators.drafted(s.Act.Change.(*chain.SetValidators).Epoch)
-		return chain.Paid, 0
+		return allAccounts
 	}
-	switch {
-	case fromCrowd(s.Payment) || p.balances[payer] < s.Amount:
-		return chain.Declined, chain.InsufficientFunds
-	case !p.keepsReserve(payer, s.Amount):
-		return chain.Declined, chain.PayerReserve
-	case !p.accepts(payee, s.Amount):
-		return chain.Declined, chain.PayeeReserve
+	opening := w.genesis.Opening
+	l := reference.New(number, opening.Len(), w.genesis.Network.OpeningGovernance())
+	for i := range opening.Len() {
+		l.Credit(number(opening.Address(i)), openingBalance)
 	}
-	p.balances[payer] -= s.Amount
-	p.credit(payee, s.Amount)
-	return chain.Paid, 0
+	return l
 }
 
-// takeTurn uses up a transfer's nonce in the model, if it is the payer's next.
-func (r *record) takeTurn(p *partial, payer int, nonce uint64) bool {
-	switch {
-	case nonce > p.nonces[payer] && r.w.weather == fair:
-		r.w.fail("%v holds account %d's transfer %d before its turn, without a fault", p, payer, nonce)
-	case nonce != p.nonces[payer] || !p.opened[payer]:
-		r.w.reached[VoidTransfer]++
-		return false
+func (r *record) pay(p *partial, s *send) (chain.Outcome, chain.Reason) {
+	if s.Transfer != nil && r.w.weather == fair && s.Nonce > p.ledger.Nonce(reference.Account(slices.Index(r.w.addresses, s.Payer))) {
+		r.w.fail("%v holds transfer %d of %v before its turn, without a fault", p, s.Nonce, s.Payer)
 	}
-	r.w.reached[Transfer]++
-	p.nonces[payer]++
-	return true
+	effect := p.ledger.Decide(&s.Payment, reference.Context{
+		Seq: p.Seq, Slot: p.Slot, Settled: r.settlement(s.ID, p) != nil,
+		Enact: func(act *chain.Act, _, after *chain.Governance) *chain.Governance {
+			change := act.Change.(*chain.SetValidators)
+			if change.Follows != p.committee.act { // a restart came between
+				return nil
+			}
+			p.next = r.w.operators.drafted(change.Epoch)
+			return after
+		},
+	})
+	p.ledger.Apply(&effect)
+	r.count(&s.Payment, effect.Outcome)
+	return effect.Outcome, effect.Reason
+}
+
+// count notes the rare things that payments have done, so that tests can tell that runs reach them.
+func (r *record) count(p *chain.Payment, outcome chain.Outcome) {
+	switch reached := r.w.reached; {
+	case outcome == chain.Duplicate:
+		reached[Duplicate]++
+	case p.Transfer != nil && outcome == chain.Void:
+		reached[VoidTransfer]++
+	case p.Transfer != nil:
+		reached[Transfer]++
+	case p.Act == nil || p.Act.Kind() == "validators":
+	case outcome == chain.Void:
+		reached[StaleAct]++
+	case outcome == chain.Paid && p.Act.Kind() == "issue":
+		reached[Issue]++
+	case outcome == chain.Paid && p.Act.Kind() == "redeem":
+		reached[Redemption]++
+	}
 }
 
 // settlement returns the receipt that settles a purchase in the chain that ends at tip, or nil.

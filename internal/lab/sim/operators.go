@@ -218,7 +218,7 @@ func (o *operators) edit(c *change, v *validator) []chain.Edit {
 
 func (o *operators) sign(c *change, decision chain.Change) {
 	w := o.w
-	c.act = &chain.Act{Chain: w.genesis.Network.ID, Version: w.record.tip().changes, Deadline: chain.Never - 1, Change: decision}
+	c.act = &chain.Act{Chain: w.genesis.Network.ID, Version: w.record.tip().ledger.Governance.Version("validators"), Deadline: chain.Never - 1, Change: decision}
 	c.act.Approve(operatorKey)
 	c.next.act = c.act.Digest()
 	w.say("OPERATORS: %s", decision.Describe(""))

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/reference"
 )
 
 // The record knows every partial block that was ever signed and every vote
@@ -38,8 +39,7 @@ type partial struct {
 	parent    *partial
 	subBlocks []*subBlock
 	marks     []chain.Mark
-	accounts
-	money money
+	ledger    *reference.Ledger
 	// forged says that it or an ancestor holds a payment that its payer did not sign.
 	forged bool
 	// outside says that a node may lock it, though it is not in the chain. It is then either of a second
@@ -47,21 +47,10 @@ type partial struct {
 	outside bool
 	// committee is that of its epoch. next is set once an act has changed the validators in its block.
 	committee, next *committee
-	// changes counts those acts, since the genesis.
-	changes    uint64
-	proposedAt time.Duration
+	proposedAt      time.Duration
 	// lockedAt and lockedIn are when, and in which term, a majority first signed it or a descendant.
 	lockedAt time.Duration
 	lockedIn chain.Term
-}
-
-// accounts is the model's ledger.
-type accounts struct {
-	balances [allAccounts]chain.Amount
-	nonces   [allAccounts]uint64
-	opened   [allAccounts]bool
-	// ranks numbers the accounts that were opened after the genesis, from 1.
-	ranks [allAccounts]int
 }
 
 func (p *partial) String() string {
@@ -101,11 +90,7 @@ func (p *partial) final() *partial {
 
 func newRecord(w *world) record {
 	origin := &partial{Header: w.genesis.Network.Origin().Header, marks: make([]chain.Mark, w.size), committee: w.operators.committees[0]}
-	for i, address := range w.addresses {
-		if _, origin.opened[i] = w.genesis.Opening.Find(address); origin.opened[i] {
-			origin.balances[i] = openingBalance
-		}
-	}
+	origin.ledger = w.openingLedger()
 	return record{
 		w: w, partials: map[chain.Hash]*partial{origin.Hash: origin}, locked: []*partial{origin},
 		voters: map[chain.Ballot]map[chain.Validator]bool{}, settlements: map[chain.ID][]settlement{}, rows: sharedRows{},
@@ -155,7 +140,7 @@ func (r *record) learn(row []byte, on *disk) *partial {
 	if parent.outside {
 		r.w.fail("v%d builds on %v, which is of a second chain", header.Proposer(), parent)
 	}
-	p := &partial{Header: header, parent: parent, marks: slices.Clone(parent.marks), accounts: parent.accounts, money: parent.money, proposedAt: r.w.now}
+	p := &partial{Header: header, parent: parent, marks: slices.Clone(parent.marks), ledger: parent.ledger.Clone(), proposedAt: r.w.now}
 	r.w.say("v%d proposes %v on %x with %d payments", p.Proposer(), p, p.Parent[:2], p.Count)
 	for _, other := range r.proposals {
 		if other.Term == p.Term && other.Seq == p.Seq {

@@ -175,3 +175,37 @@ func FuzzOpening(f *testing.F) {
 		}
 	})
 }
+
+func plainPayments(accounts, count int) []chain.Receipt {
+	receipts := make([]chain.Receipt, count)
+	for i := range receipts {
+		receipts[i] = payment(1+i*7919%accounts, 1+i*i%accounts%(1+i%3*accounts), 1, 1010) // A third go to one shop.
+	}
+	return receipts
+}
+
+func TestAPlainPaymentAllocatesNothing(t *testing.T) {
+	l, receipts := ledger.New(opening(5000), new(chain.Governance)), plainPayments(5000, 2500)
+	parties := l.Resolve(nil, receipts)
+	allocations := testing.AllocsPerRun(3, func() {
+		l.Execute(l.Base(), nil, now, receipts, parties)
+		for i := range receipts {
+			r := &receipts[i]
+			if in, _ := r.Flows(r.Payee); in != 1 || !r.Consistent(chain.Hash{}) || r.Leaf() == (chain.Hash{}) {
+				t.Fatalf("payment %d is %v", i, r.Outcome)
+			}
+		}
+	})
+	if allocations > 50 {
+		t.Errorf("%d payments took %v allocations", len(receipts), allocations)
+	}
+}
+
+func BenchmarkExecute(b *testing.B) {
+	l, receipts := ledger.New(opening(60_000), new(chain.Governance)), plainPayments(60_000, 2500)
+	parties := l.Resolve(nil, receipts)
+	for b.Loop() {
+		l.Execute(l.Base(), nil, now, receipts, parties)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(receipts)), "ns/payment")
+}

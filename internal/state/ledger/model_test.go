@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -9,44 +10,96 @@ import (
 	"pgregory.net/rapid"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/kindtest"
+	"kestrel/internal/lab/reference"
 	"kestrel/internal/state/ledger"
 )
 
-// A model is the plainest possible ledger. It is copied whole for every
-// partial block, never forgets, and computes its root as docs/state.md says.
+// A model is the reference ledger, copied whole for every partial block.
+// It never forgets, and computes its root as docs/state.md says.
 type model struct {
-	accounts []chain.Account
-	settled  []ledger.Settlement
-	seq      uint64
-	slot     chain.Slot
+	*reference.Ledger
+	settled []ledger.Settlement
+	seq     uint64
+	slot    chain.Slot
+}
+
+// The issuer's account has the number after those of the others.
+var (
+	operator, issuer = chain.NewKey([32]byte{1}), chain.NewKey([32]byte{2})
+	issuerAddress    = issuer.Public().Address()
+)
+
+func numberOf(a chain.Address) reference.Account {
+	if a == issuerAddress {
+		return someAccounts + 1
+	}
+	return reference.Account(binary.BigEndian.Uint16(a[:]))
+}
+
+func addressOf(number int) chain.Address {
+	if number > someAccounts {
+		return issuerAddress
+	}
+	return address(number)
 }
 
 func (m model) child(slot chain.Slot) model {
-	return model{slices.Clone(m.accounts), slices.Clone(m.settled), m.seq + 1, slot}
+	return model{m.Clone(), slices.Clone(m.settled), m.seq + 1, slot}
 }
 
-func (m *model) find(address chain.Address) int {
-	return slices.IndexFunc(m.accounts, func(a chain.Account) bool { return a.Address == address })
+func (m *model) accounts() (all []chain.Account) {
+	for _, a := range m.Opened() {
+		all = append(all, chain.Account{Address: addressOf(int(a)), Balance: m.Balance(a), Nonce: m.Nonce(a)})
+	}
+	return all
 }
 
-func (m *model) execute(r *chain.Receipt, index int) chain.Outcome {
-	if r.Amount == 0 || r.Payee == (chain.Address{}) || !r.Expiry.Allows(m.slot) {
-		return chain.Void
+func (m *model) execute(p *chain.Payment, index int) (chain.Outcome, chain.Reason) {
+	settled := slices.ContainsFunc(m.settled, func(s ledger.Settlement) bool { return s.ID == p.ID })
+	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Settled: settled})
+	if m.Apply(&effect); effect.Outcome.Settles() && p.Transfer == nil {
+		m.settled = append(m.settled, ledger.Settlement{ID: p.ID, Seq: m.seq, Index: uint16(index), Outcome: effect.Outcome})
 	}
-	if slices.ContainsFunc(m.settled, func(s ledger.Settlement) bool { return s.ID == r.ID }) {
-		return chain.Duplicate
+	return effect.Outcome, effect.Reason
+}
+
+// draw returns a payment of any kind, which may or may not be possible.
+func (m *model) draw(t *rapid.T) chain.Payment {
+	account := func(label string) chain.Address { // A few are busy, so that the accounts of one payment often coincide.
+		return addressOf(rapid.OneOf(rapid.IntRange(0, someAccounts+1), rapid.SampledFrom([]int{1, 2, someAccounts - 1, someAccounts, someAccounts + 1})).Draw(t, label))
 	}
-	outcome := chain.Declined
-	if payer := m.find(r.Payer); payer >= 0 && m.accounts[payer].Balance >= r.Amount {
-		if m.find(r.Payee) < 0 {
-			m.accounts = append(m.accounts, chain.Account{Address: r.Payee})
-		}
-		m.accounts[payer].Balance -= r.Amount
-		m.accounts[m.find(r.Payee)].Balance += r.Amount
-		outcome = chain.Paid
+	amount := func() chain.Amount { return chain.Amount(rapid.IntRange(0, 120).Draw(t, "amount")) }
+	early := func() uint64 { return rapid.SampledFrom([]uint64{0, 0, 0, 1}).Draw(t, "early") }
+	p := chain.Payment{Purchase: chain.Purchase{
+		Payer: account("payer"), Payee: account("payee"), Amount: amount(), Expiry: chain.Expiry(m.slot/2) + chain.Expiry(rapid.IntRange(0, 62).Draw(t, "life")),
+	}}
+	act := func(key chain.PrivateKey, change chain.Change) chain.Payment {
+		a := &chain.Act{Version: m.Governance.Version(change.Subject()) + early(), Deadline: p.Expiry - chain.Expiry(early()), Change: change}
+		a.Approve(rapid.SampledFrom([]chain.PrivateKey{key, key, key, operator, issuer}).Draw(t, "signer"))
+		return *a.Payment(0, p.Expiry)
 	}
-	m.settled = append(m.settled, ledger.Settlement{ID: r.ID, Seq: m.seq, Index: uint16(index), Outcome: outcome})
-	return outcome
+	switch rapid.SampledFrom([]string{"purchase", "tipped", "purchase", "tipped", "refund", "transfer", "cap", "issue", "redeem", "reserve"}).Draw(t, "kind") {
+	case "tipped":
+		p.Details = kindtest.Tip(account("waiter"), amount()/2)
+	case "refund":
+		p.Refunds = chain.ID{1}
+	case "transfer":
+		p.Nonce, p.Expiry = m.Nonce(numberOf(p.Payer))+early(), chain.Never
+		p.Transfer = &chain.Transfer{Nonce: p.Nonce}
+		p.ID = chain.TransferID(chain.TagPayment.Sum(p.Payer[:], []byte{byte(p.Nonce)}))
+		return p
+	case "cap":
+		return act(operator, &chain.SetCap{Issuer: issuerAddress, Cap: 3 * p.Amount})
+	case "issue":
+		return act(issuer, &chain.Issue{Issuer: issuerAddress, To: cmp.Or(p.Payee, issuerAddress), Amount: p.Amount + 1})
+	case "redeem":
+		return act(issuer, &chain.Redeem{Issuer: issuerAddress, Amount: p.Amount + 1})
+	case "reserve":
+		return act(operator, &chain.SetReserve{Reserve: p.Amount / 4, FreeAccountsPerDay: uint32(p.Amount % 5)})
+	}
+	p.ID = p.Purchase.ID(p.Chain)
+	return p
 }
 
 func (m *model) root() chain.Hash {
@@ -63,10 +116,10 @@ func (m *model) root() chain.Hash {
 		all = append(be.AppendUint32(be.AppendUint32(all, uint32(expiry)), uint32(len(buckets[expiry])/39)), digest[:]...)
 	}
 	var leaves []chain.Hash
-	for page := range slices.Chunk(m.accounts, chain.PageSize) {
+	for page := range slices.Chunk(m.accounts(), chain.PageSize) {
 		leaves = append(leaves, chain.PageLeaf(page))
 	}
-	state := chain.State{Accounts: uint64(len(m.accounts)), Replay: chain.TagReplay.Sum(all), Governance: new(chain.Governance).Hash()}
+	state := chain.State{Accounts: uint64(len(m.Opened())), Replay: chain.TagReplay.Sum(all), Governance: m.Governance.Hash()}
 	return state.Root(chain.NewTree(leaves).Root())
 }
 
@@ -76,7 +129,7 @@ type twins struct {
 	ledger  *ledger.Ledger
 	layers  []*ledger.Layer
 	models  []model
-	sent    []chain.Receipt
+	sent    []chain.Payment
 }
 
 const someAccounts = 150
@@ -84,23 +137,38 @@ const someAccounts = 150
 func (w *twins) execute(t *rapid.T) {
 	top := len(w.layers) - 1
 	m := w.models[top].child(max(w.models[top].slot, now) + rapid.SampledFrom([]chain.Slot{1, 1, 2, 30}).Draw(t, "slots"))
-	receipts := make([]chain.Receipt, rapid.IntRange(0, 30).Draw(t, "payments"))
-	for i := range receipts {
-		w.sent = append(w.sent, payment(
-			rapid.IntRange(1, someAccounts).Draw(t, "payer"), rapid.IntRange(0, someAccounts).Draw(t, "payee"),
-			chain.Amount(rapid.IntRange(0, 120).Draw(t, "amount")), chain.Expiry(m.slot/2)+chain.Expiry(rapid.IntRange(0, 62).Draw(t, "life")),
-		))
-		if receipts[i] = w.sent[len(w.sent)-1]; rapid.IntRange(0, 3).Draw(t, "fresh") == 0 {
-			receipts[i] = rapid.SampledFrom(w.sent).Draw(t, "repeat")
+	want := make([]chain.Receipt, rapid.IntRange(0, 30).Draw(t, "payments"))
+	var receipts []chain.Receipt
+	for i := range want {
+		p := m.draw(t)
+		if w.sent = append(w.sent, p); rapid.IntRange(0, 3).Draw(t, "fresh") == 3 {
+			p = rapid.SampledFrom(w.sent).Draw(t, "repeat")
 		}
+		receipts, want[i] = append(receipts, p.Unexecuted()), p.Unexecuted()
+		want[i].Outcome, want[i].Reason = m.execute(&p, i)
 	}
 	layer := w.ledger.Execute(w.layers[top], nil, m.slot, receipts, nil)
-	for i := range receipts {
-		if want := m.execute(&receipts[i], i); receipts[i].Outcome != want {
-			t.Fatalf("payment %d is %s, want %s", i, receipts[i].Outcome, want)
+	for i, r := range receipts {
+		if r != want[i] {
+			t.Fatalf("payment %d, a %s, is %s for %s, want %s for %s", i, r.Kind().Name, r.Outcome, r.Reason, want[i].Outcome, want[i].Reason)
 		}
 	}
+	w.comparePostings(t, w.layers[top], layer, receipts)
 	w.layers, w.models = append(w.layers, layer), append(w.models, m)
+}
+
+// comparePostings holds every change of a balance to the receipts' postings, which are all that shops and indexes see.
+func (w *twins) comparePostings(t *rapid.T, parent, layer *ledger.Layer, receipts []chain.Receipt) {
+	for number := range someAccounts + 2 {
+		want, _ := w.ledger.Balance(parent, addressOf(number))
+		for i := range receipts {
+			in, out := receipts[i].Flows(addressOf(number))
+			want += in - out
+		}
+		if got, _ := w.ledger.Balance(layer, addressOf(number)); got != want {
+			t.Fatalf("account %d has %d, and by the postings %d", number, got, want)
+		}
+	}
 }
 
 func (w *twins) undo(t *rapid.T) {
@@ -136,7 +204,7 @@ func (w *twins) compareRoots(t *rapid.T) {
 	if root != w.models[0].root() {
 		t.Fatal("the roots differ")
 	}
-	for _, account := range w.models[0].accounts {
+	for _, account := range w.models[0].accounts() {
 		proof, _ := w.ledger.Prove(account.Address)
 		top, ok := chain.Climb(chain.PageLeaf(proof.Page), proof.PageIndex, (state.Accounts+chain.PageSize-1)/chain.PageSize, proof.Path)
 		if !ok || state.Root(top) != root || !slices.Contains(proof.Page, account) {
@@ -148,14 +216,14 @@ func (w *twins) compareRoots(t *rapid.T) {
 func (w *twins) compareLayers(t *rapid.T) {
 	for i, layer := range w.layers {
 		var total chain.Amount
-		for _, account := range w.models[i].accounts {
+		for _, account := range w.models[i].accounts() {
 			got, _ := w.ledger.Account(layer, account.Address)
 			balance, _ := w.ledger.Balance(layer, account.Address)
 			if total += balance; got != account || balance != account.Balance {
 				t.Fatalf("%v is %v, and has %d, in layer %d", account, got, balance, i)
 			}
 		}
-		if total != w.opening.Supply() {
+		if total != w.models[i].Governance.Supply || layer.Governance().Hash() != w.models[i].Governance.Hash() {
 			t.Fatalf("the total is %d", total)
 		}
 		for _, want := range w.models[i].settled {
@@ -169,10 +237,14 @@ func (w *twins) compareLayers(t *rapid.T) {
 func TestLedgerAgreesWithTheModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := &twins{opening: opening(rapid.IntRange(0, 70).Draw(t, "accounts")).WithSmallSections(), models: []model{{}}}
-		w.ledger = ledger.New(w.opening, new(chain.Governance))
+		governance := &chain.Governance{
+			Operators: []chain.PublicKey{operator.Public()}, Supply: w.opening.Supply(),
+			Reserve: rapid.SampledFrom([]chain.Amount{0, 3, 20}).Draw(t, "reserve"), FreeAccountsPerDay: rapid.Uint32Range(0, 4).Draw(t, "free accounts"),
+		}
+		w.ledger, w.models[0].Ledger = ledger.New(w.opening, governance), reference.New(numberOf, w.opening.Len(), governance)
 		w.layers = []*ledger.Layer{w.ledger.Base()}
 		for i := range w.opening.Len() {
-			w.models[0].accounts = append(w.models[0].accounts, chain.Account{Address: address(i + 1), Balance: 100})
+			w.models[0].Credit(reference.Account(i+1), 100)
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"execute": w.execute, "execute more": w.execute, "undo": w.undo, "finalize": w.finalize,
