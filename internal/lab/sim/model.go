@@ -82,10 +82,14 @@ func (w *world) openingLedger() *reference.Ledger {
 		}
 		return allAccounts
 	}
-	opening := w.genesis.Opening
-	l := reference.New(number, opening.Len(), w.genesis.Network.OpeningGovernance())
-	for i := range opening.Len() {
-		l.Credit(number(opening.Address(i)), openingBalance)
+	// The idle accounts of the genesis take no part, and are left out.
+	opening := slices.DeleteFunc(slices.Clone(w.addresses), func(address chain.Address) bool {
+		_, found := w.genesis.Opening.Find(address)
+		return !found
+	})
+	l := reference.New(number, len(opening), w.genesis.Network.OpeningGovernance())
+	for _, address := range opening {
+		l.Credit(number(address), openingBalance)
 	}
 	return l
 }
