@@ -1,5 +1,7 @@
 package chain
 
+import "time"
+
 // A Protocol is a version of the rules of the chain. It changes only from one epoch to the next.
 type Protocol uint32
 
@@ -21,19 +23,27 @@ type Rules struct {
 	OneHistory bool
 	// AnswersProbes says that a validator whose build implements the version takes probes of a link's speed, whatever version the chain runs.
 	AnswersProbes bool
+	// MarkerLifetime is how long a validator may be stopped, and still prove that its disk is current.
+	MarkerLifetime time.Duration
+	// ColdStartOrders says that every validator takes part in an order to resume the chain, and saves the freeze that follows it.
+	ColdStartOrders bool
 }
 
 var rules = [...]Rules{
 	1: {
-		OldestClient: 1,
+		MarkerLifetime: 15 * time.Second,
+		OldestClient:   1,
 	},
 	2: {
+		MarkerLifetime:    15 * time.Second,
 		OldestClient:      2,
 		VotesNameRestarts: true,
 	},
 	3: {
 		OneHistory:        true,
 		AnswersProbes:     true,
+		MarkerLifetime:    15 * time.Minute,
+		ColdStartOrders:   true,
 		OldestClient:      2,
 		VotesNameRestarts: true,
 	},

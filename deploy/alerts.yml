@@ -128,6 +128,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has restarted, and may not vote until it hears from {{ $value }} more validators. Its log names them."}
+      - alert: KestrelColdStart
+        expr: max by (reason) (kestrel_rejoin_wait{reason!~"no_majority|witnesses_absent"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "All validators are in touch, and the chain waits for its operators ({{ $labels.reason }}). See docs/recovery.md."}
       # After a start, reading a long history back takes hours.
       - alert: KestrelHistoryMissing
         expr: |

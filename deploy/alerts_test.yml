@@ -364,6 +364,21 @@ tests:
             exp_annotations: {summary: "v1 has restarted, and may not vote until it hears from 3 more validators. Its log names them."}
       - {eval_time: 5m, alertname: KestrelRejoinBlocked}
 
+  - name: a cold start pages once, however many validators wait for it
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_rejoin_wait{instance="v0", reason="no_order"}', values: 1x8 0x8}
+      - {series: 'kestrel_rejoin_wait{instance="v1", reason="no_order"}', values: 1x8 0x8}
+      - {series: 'kestrel_rejoin_wait{instance="v2", reason="witnesses_absent"}', values: 1x16}
+    alert_rule_test:
+      - {eval_time: 15s, alertname: KestrelColdStart}
+      - eval_time: 90s
+        alertname: KestrelColdStart
+        exp_alerts:
+          - exp_labels: {severity: page, reason: no_order}
+            exp_annotations: {summary: "All validators are in touch, and the chain waits for its operators (no_order). See docs/recovery.md."}
+      - {eval_time: 3m30s, alertname: KestrelColdStart}
+
   - name: a muted validator is named, and those that it blames are not
     interval: 15s
     input_series:

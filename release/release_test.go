@@ -154,8 +154,7 @@ func TestTheImageRunsAValidator(t *testing.T) {
 		field() { sed -E 's/.*"'$1'":"([^"]*)".*/\1/'; }
 		key=$($KESTRELD key new validator.key --json)
 		printf 'address,balance\n%s,1\n' "$(field address <<<"$key")" > accounts.csv
-		$KESTRELD genesis genesis --name image --accounts accounts.csv --validators "$(field public_key <<<"$key")"
-		$KESTRELD disk init --genesis genesis --data data`, "KESTRELD="+program)
+		$KESTRELD genesis genesis --name image --accounts accounts.csv --validators "$(field public_key <<<"$key")"`, "KESTRELD="+program)
 	api, peer := freeAddresses()
 	validator := exec.CommandContext(t.Context(), program, "validator", "--genesis", "genesis", "--data", "data", "--key", "validator.key",
 		"--runtime-dir", "run", "--listen", api, "--peer-listen", peer, "--peers", peer)
@@ -164,6 +163,7 @@ func TestTheImageRunsAValidator(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = validator.Wait() })
+	shell(t, dir, "$KESTRELD resume --first --data data", "KESTRELD="+program)
 	for deadline := time.Now().Add(time.Minute); get("http://"+api+"/readyz") == ""; time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the validator did not become ready")

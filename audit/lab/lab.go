@@ -60,7 +60,15 @@ func Start(ctx context.Context, binary, dir string, validators, readers int, opt
 		return l, err
 	}
 	l.start(l.all()...)
+	l.resume(ctx, "--first")
 	return l, l.settle(ctx)
+}
+
+// resume gives the order for a cold start, as an operator would.
+func (l *Lab) resume(ctx context.Context, order string) {
+	if output, err := exec.CommandContext(ctx, l.binary, "resume", order, "--timeout", "2m", "--data", l.path(0, "data")).CombinedOutput(); err != nil {
+		l.note(fmt.Errorf("kestrel resume: %w: %s", err, output))
+	}
 }
 
 // Stop kills every node, and reports any that had ended by itself.
@@ -109,11 +117,6 @@ func (l *Lab) genesis() error {
 	output, err := exec.Command(l.binary, args...).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("kestrel genesis: %w: %s", err, output)
-	}
-	for i := range l.validators {
-		if output, err := exec.Command(l.binary, "disk", "init", "--genesis", filepath.Join(l.dir, "genesis"), "--data", l.path(i, "data")).CombinedOutput(); err != nil {
-			return fmt.Errorf("kestrel disk init: %w: %s", err, output)
-		}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"net"
+	"time"
 
 	"kestrel/internal/lab/netem"
 	"kestrel/internal/node/daemon"
@@ -10,13 +11,14 @@ import (
 
 // emulationFlags are how a devnet puts its validators and read nodes on an emulated network.
 type emulationFlags struct {
-	Emulate   string `placeholder:"FILE" and:"emulate" help:"Join a devnet's emulated network."`
-	EmulateAs string `placeholder:"NAME" and:"emulate" help:"This node's name there, such as v3 or r17."`
+	Emulate        string        `placeholder:"FILE" and:"emulate" help:"Join a devnet's emulated network."`
+	EmulateAs      string        `placeholder:"NAME" and:"emulate" help:"This node's name there, such as v3 or r17."`
+	MarkerLifetime time.Duration `hidden:"" help:"For tests: replaces the 15 minutes for which a marker lasts. All validators need the same."`
 }
 
 // Apply implements cli.NodePlugin.
 func (f *emulationFlags) Apply(s *daemon.Settings, api net.Listener) (net.Listener, error) {
-	if f.Emulate == "" {
+	if s.MarkerLifetime = f.MarkerLifetime; f.Emulate == "" {
 		return api, nil
 	}
 	emulator, err := netem.Open(transport.OS{}, f.Emulate, f.EmulateAs)

@@ -49,7 +49,8 @@ type OperatorCommands struct {
 	Token      tokenCommand      `cmd:"" group:"Operators" help:"Make a token for nodes that keep strangers out."`
 	Validator  validatorCommand  `cmd:"" group:"Operators" help:"Run a validator."`
 	Reader     readerCommand     `cmd:"" group:"Operators" help:"Run a read node."`
-	Disk       diskCommand       `cmd:"" group:"Operators" help:"Say whether a validator's disk is current."`
+	Resume     resumeCommand     `cmd:"" group:"Operators" help:"Begin a new chain, or resume one after most validators' hosts have rebooted."`
+	Disk       diskCommand       `cmd:"" group:"Operators" help:"Say that a validator's disk is no longer current."`
 	Verify     verifyCommand     `cmd:"" group:"Operators" help:"Replay the chain from its genesis, and check all of it."`
 	Index      indexCommand      `cmd:"" group:"Operators" help:"Run an index: payment history in an SQL database, with an HTTP API and webhooks."`
 }

@@ -29,7 +29,7 @@ type validatorCommand struct {
 	RetainBodies time.Duration `default:"0" help:"How long to keep the signed payments, which are three quarters of the history; 0 keeps them as long as their receipts."`
 	Archives     []string      `placeholder:"URL" help:"Archive nodes to ask for history that the other validators lack. With any, only what one of them holds is pruned."`
 	RuntimeDir   string        `placeholder:"DIR" help:"A folder in the host's memory, which outlives the process but not a reboot. It lets a restart prove that its disk is current, and must be in no backup (default on Linux: /dev/shm/kestrel-UID)."`
-	RecordDir    string        `placeholder:"DIR" help:"Where to record the latest epoch, so that an old or empty disk cannot carry on an earlier one. It must outlive the data folder, and never be restored with it (default: the key's folder)."`
+	RecordDir    string        `placeholder:"DIR" help:"Where to note how far the validator has locked, so that the chain is never resumed from less. It must outlive the data folder, and never be restored with it (default: the key's folder)."`
 	ClockDrift   uint32        `placeholder:"PPM" help:"How fast chain time may drift towards the wall clocks, in parts per million, up to 50000. The chain uses the highest that a majority sets. Raise it only to mend a wrong chain time (default: 500)."`
 	MaxClockJump time.Duration `placeholder:"DURATION" help:"How far beyond its last block the chain may resume, when all validators have stopped and only the wall clocks can tell the time (default: 24h)."`
 	trustFlags
@@ -60,7 +60,7 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 	}
 	recordDir := cmp.Or(c.RecordDir, filepath.Dir(c.Key))
 	if err := checkWritable(recordDir); err != nil {
-		return exitError{fmt.Errorf("without its record this validator's disk would count as empty, so set --record-dir to a lasting folder that it can write: %w", err), exitSettings}
+		return exitError{fmt.Errorf("this validator cannot note how far it has locked, so set --record-dir to a lasting folder that it can write: %w", err), exitSettings}
 	}
 	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
 		s.RetainBodies = c.RetainBodies

@@ -22,7 +22,6 @@ import (
 	"kestrel/internal/lab/geo"
 	"kestrel/internal/lab/netem"
 	"kestrel/internal/lab/ports"
-	"kestrel/internal/node/validator"
 	"kestrel/internal/protocol/chaintime"
 	"kestrel/internal/state/genesis"
 )
@@ -95,6 +94,10 @@ type Network struct {
 	stop      func() error
 	// operating is held for a change of the validators.
 	operating sync.Mutex
+	// attendants are the calls of attend, which end with running.
+	attendants sync.WaitGroup
+	running    context.Context
+	halt       context.CancelFunc
 }
 
 // Start starts every node and returns when all are ready.
@@ -108,6 +111,7 @@ func Start(ctx context.Context, config Config) (*Network, error) {
 	}
 	n := &Network{config: config, folder: folder, ports: ports.From(config.FirstPort)}
 	n.exits = make(chan *Exit, config.Validators+config.Readers+1)
+	n.running, n.halt = context.WithCancel(context.WithoutCancel(ctx))
 	n.stop = sync.OnceValue(n.shutDown)
 	if err := n.start(ctx); err != nil {
 		return nil, errors.Join(err, n.Stop())
@@ -130,33 +134,36 @@ func (n *Network) start(ctx context.Context) (err error) {
 	if err := n.layOut(); err != nil {
 		return err
 	}
-	if n.Fresh() {
-		if err := n.prepareDisks(ctx); err != nil {
-			return err
+	if n.Fresh() && n.config.LaterAccounts > 0 {
+		err := n.inventPast(ctx)
+		if debug.FreeOSMemory(); err != nil { // It has held two whole ledgers.
+			return fmt.Errorf("opening the later accounts: %w", err)
 		}
 	}
+	if err := n.startValidators(ctx); err != nil {
+		return err
+	}
 	// Read nodes start second, so that they can choose among seeds that are all up.
-	for _, nodes := range [][]*Node{n.Validators, n.Readers} {
-		if err := each(n.OnlyHere(nodes), (*Node).start); err != nil {
-			return err
-		}
-		if err := n.AwaitReady(ctx, nodes...); err != nil {
-			return err
-		}
+	if err := each(n.OnlyHere(n.Readers), (*Node).start); err != nil {
+		return err
+	}
+	if err := n.AwaitReady(ctx, n.Readers...); err != nil {
+		return err
 	}
 	return n.AwaitReady(ctx, n.Nodes()...)
 }
 
-// prepareDisks lets the chain begin, once in the folder's life. A disk that is emptied later stays empty, as on a real network.
-func (n *Network) prepareDisks(ctx context.Context) (err error) {
-	if n.config.LaterAccounts > 0 {
-		err = n.inventPast(ctx)
-		debug.FreeOSMemory() // It has held two whole ledgers.
-	} else {
-		err = each(n.OnlyHere(n.Validators), func(v *Node) error { return validator.InitDisk(v.data, n.Genesis.Network.ID) })
+// startValidators begins the chain only once in the folder's life. Disks that are all emptied later stay empty, as on a real network.
+func (n *Network) startValidators(ctx context.Context) error {
+	here := n.OnlyHere(n.Validators)
+	if err := each(here, (*Node).start); err != nil {
+		return err
 	}
-	if err != nil {
-		return fmt.Errorf("preparing the first start: %w", err)
+	if len(here) > 0 {
+		n.attendants.Go(func() { n.attend(n.running, here[0], n.Fresh() && n.Past == nil) })
+	}
+	if err := n.AwaitReady(ctx, n.Validators...); err != nil {
+		return err
 	}
 	return os.WriteFile(n.Path(begunMark), nil, 0o600)
 }
@@ -178,6 +185,8 @@ func (n *Network) Stop() error { return n.stop() }
 
 // Halt ends every node for good.
 func (n *Network) Halt() {
+	n.halt()
+	n.attendants.Wait()
 	if n.Index != nil {
 		n.Index.retire(!n.folder.temporary)
 	}

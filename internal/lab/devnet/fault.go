@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"kestrel/api"
 	"kestrel/internal/transport"
 )
 
@@ -50,10 +51,14 @@ func (n *Network) Rewind(nodes ...*Node) error {
 }
 
 // Restart undoes a Kill, Reboot, Wipe or Rewind. It does not wait until the nodes are ready.
+// If they need an order for a cold start, they get it.
 func (n *Network) Restart(nodes ...*Node) error {
 	return eachLocked(nodes, func(node *Node) error {
 		if node.kills = max(node.kills-1, 0); node.kills > 0 {
 			return nil
+		}
+		if node.Role == api.RoleValidator {
+			n.attendants.Go(func() { n.attend(n.running, node, false) })
 		}
 		return node.launch()
 	})

@@ -22,7 +22,7 @@ const (
 	lockName         = "devnet.lock"
 	// temporaryMark is in a folder that nobody asked to keep.
 	temporaryMark = "temporary"
-	// begunMark is in a folder whose validators have been prepared for their first start.
+	// begunMark is in a folder whose chain has begun.
 	begunMark = "begun"
 	// walletCount is how many accounts get a key file.
 	walletCount = 5

@@ -8,7 +8,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/node/validator"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/replica"
@@ -69,11 +68,6 @@ func (n *Network) inventPast(ctx context.Context) error {
 	nodes := n.Nodes()
 	if err := plant(n.Genesis, nodes[0].data, source.Reader, second); err != nil {
 		return err
-	}
-	for i := range n.Validators { // Without their records, these disks would count as empty.
-		if err := validator.PlantRecord(n.folder.validatorKey(i), n.Genesis.Network.ID); err != nil {
-			return err
-		}
 	}
 	// Gigabytes that were still on their way to the disk would hold up the first votes.
 	defer syscall.Sync()

@@ -26,7 +26,7 @@ import (
 	"kestrel/client"
 )
 
-// A runbook holds the shell commands of docs/runbook.md, by heading.
+// A runbook holds the shell commands of docs/runbook.md and docs/recovery.md, by heading.
 type runbook struct {
 	steps    map[string]string
 	followed map[string]bool
@@ -38,7 +38,7 @@ const variables = "Prepare each host"
 func readRunbook() *runbook {
 	r := &runbook{steps: map[string]string{}, followed: map[string]bool{variables: true, switchStep: true}}
 	heading := ""
-	for _, match := range regexp.MustCompile("(?m)^#+ (.*)$|^```sh\n([^`]*)^```").FindAllStringSubmatch(repositoryFile("docs/runbook.md"), -1) {
+	for _, match := range regexp.MustCompile("(?m)^#+ (.*)$|^```sh\n([^`]*)^```").FindAllStringSubmatch(repositoryFile("docs/runbook.md")+repositoryFile("docs/recovery.md"), -1) {
 		if match[1] != "" {
 			heading = match[1]
 		} else {
@@ -79,8 +79,8 @@ func TestRunbook(t *testing.T) {
 	if printed := slices.Compact(book.follow("Assemble the genesis", hosts...)); len(printed) != 1 {
 		t.Fatalf("the hosts disagree on the genesis: %q", printed)
 	}
-	book.follow("Prepare the first start", validators...)
 	book.follow("Start the validators", validators...)
+	book.follow("Begin the chain", validators[0])
 	book.follow("Start a read node", reader)
 	book.follow("Wait for the network", reader)
 
@@ -99,6 +99,7 @@ func TestRunbook(t *testing.T) {
 	}
 	paid := stopPaying()
 	restartAfterTheft(t, book, validators, reader)
+	resumeAfterPowerCut(t, book, validators, reader)
 
 	balance := reader.run(fmt.Sprintf("%skestrel balance %v --prove --node $SELF,$VALIDATORS", book.steps[variables], shop))
 	if t.Logf("%d payments", paid); !strings.HasPrefix(balance, paid.String()+" ") {

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"kestrel/chain"
-	"kestrel/internal/protocol/chainlog"
-	"kestrel/internal/state/store"
 )
 
 // forget restarts a validator on an empty or an old disk, right up to the limits of what is promised.
@@ -17,17 +15,11 @@ func (w *world) forget(v *validator, lasts time.Duration) {
 		if backup := v.backups[pick(w.dice, len(v.backups)-1, w.IntN(len(v.backups)))]; w.mayLose(rewound, backup.epoch, v) {
 			w.say("FAULT: %s gets an old disk", v.name)
 			v.replaceDisk(backup.backUp(), rewound)
-			w.noteRestoredPermissions()
 			return
 		}
 	}
 	if w.mayLose(wiped, 0, v) {
 		v.wipe()
-		// Its operator may take this for a first start. That must be harmless while another founder remembers.
-		remembers := func(other *validator) bool { return other.memory == intact && !other.disk.virgin && other.isFounder() }
-		if v.isFounder() && slices.ContainsFunc(w.validators, remembers) && w.chance(0.2) {
-			v.prepare()
-		}
 	}
 }
 
@@ -74,26 +66,20 @@ func (w *world) losses() (losses []loss) {
 // Every majority of the present committee must keep a member who remembers, and at most a minority of its disks may be old.
 // During a change that goes for both committees, and those who leave count as lost: they may be among the few that hold the base.
 //
-// A past committee may lose any number of disks, as long as they come back empty. But an old disk is a
-// witness for the epoch that it is from, and for any that it catches up to, so with one the same limits hold there, unless validators keep records.
+// A past committee may lose any disks.
 func (o *operators) tolerates(losses []loss, c *change) bool {
 	present, leaving := []*committee{o.w.record.tip().committee}, 0
 	if c != nil {
 		present, leaving = append(present, c.next), len(c.leaving)
 	}
-	for _, committee := range slices.Concat(o.committees, present) {
-		forgetful, old := 0, 0
+	for _, committee := range present {
+		forgetful, old := leaving, 0
 		for v, l := range losses {
 			if committee.has(chain.Validator(v)) && (l.memory != intact || o.awaits(o.w.validators[v], c)) {
 				if forgetful++; l.memory == rewound && l.from <= committee.epoch {
 					old++
 				}
 			}
-		}
-		if slices.Contains(present, committee) {
-			forgetful += leaving
-		} else if old == 0 || o.w.losesPast {
-			continue
 		}
 		if forgetful >= committee.majority() || old > committee.minority() {
 			return false
@@ -102,23 +88,20 @@ func (o *operators) tolerates(losses []loss, c *change) bool {
 	return true
 }
 
-// awaits reports whether careful operators count a validator as lost, because it has yet to rejoin for the first time.
-// Nobody can tell its disk from a lost one, so the chain would wait for them if too many more were lost meanwhile.
+// awaits reports whether a newcomer counts as lost, because it has yet to rejoin for the first time. Nobody can tell its disk from a lost one.
 func (o *operators) awaits(v *validator, c *change) bool {
-	return o.w.careful && (v.disk.virgin || c != nil && !v.holds(c.next.keys[v.index]))
+	if c != nil {
+		if _, arrives := c.arriving[v]; arrives {
+			return true
+		}
+	}
+	return v.disk.virgin && !v.isFounder()
 }
 
 func (v *validator) isFounder() bool { return v.holds(v.w.operators.committees[0].keys[v.index]) }
 
-// prepare is an operator's permitting the first start, on a machine that is down.
-func (v *validator) prepare() {
-	v.w.say("%s is prepared for a first start", v.name)
-	v.survives(chainlog.PermitFirstStart(store.New(v.disk)))
-	v.disk.prepared = true
-}
-
 // wipeFounders empties the disks of all validators of the genesis at once, if they are a minority by now.
-// They may be cut off from the rest meanwhile, and their operators may wrongly prepare some or all for a first start.
+// They may be cut off from the rest meanwhile, and their operators may wrongly order a first start.
 func (w *world) wipeFounders(_ *validator, lasts time.Duration) {
 	founders := w.validators[:w.size-w.spares]
 	if !w.mayLose(wiped, 0, founders...) {
@@ -132,19 +115,17 @@ func (w *world) wipeFounders(_ *validator, lasts time.Duration) {
 			w.after(away-ms, func() { w.isolateWitnesses(founders) })
 		}
 	}
-	prepared := pick(w.dice, 0, 0, len(founders)-1, len(founders), len(founders))
-	for i, v := range founders {
+	mistaken := w.chance(0.5)
+	for _, v := range founders {
 		w.crash(v, w.between(0, 100*ms))
-		if v.wipe(); i < prepared {
-			v.prepare()
-		}
+		v.wipe()
 	}
 	for _, v := range founders {
-		v.disk.secondStart = prepared == len(founders)
+		v.disk.secondStart = mistaken
 	}
-	if w.secondChain.barredBy = ""; w.realCalls && w.loseRecords(founders) {
-		w.secondChain.barredBy = "a founder had its record"
-		w.reachIf(BarredStart, prepared == len(founders))
+	if w.secondChain.barredBy = ""; w.loseProgress(founders) {
+		w.secondChain.barredBy = "a founder had noted its progress"
+		w.reachIf(BarredStart, mistaken)
 	}
 }
 
@@ -156,7 +137,7 @@ func (w *world) isolateWitnesses(founders []*validator) {
 	}
 }
 
-// onSecondChain reports whether a term of the validator's belongs to a chain that wrongly prepared founders have begun.
+// onSecondChain reports whether a term of the validator's belongs to a chain that founders have begun on a mistaken order.
 // The record holds none of that against them, and stray.go judges it instead.
 func (d *disk) onSecondChain(t chain.Term) bool {
 	return d.secondStart && t.Epoch() == 0
@@ -176,40 +157,4 @@ func (v *validator) setAside() {
 		v.replaceDisk(newDisk(v.w), wiped)
 	}
 	v.w.after(0, v.start)
-}
-
-// assist does what the runbook asks of operators when every validator is up, and too few have disks that ever
-// rejoined. If the validators know of no chain, and indeed nothing was ever locked, they prepare the empty disks again. If they know of one,
-// they vouch for those that were never lost, or for all in a restart's epoch that has locked nothing, since no disk is lost while a restart is under way.
-// They vouch for nothing before the first proposal, or validators that wrongly say that a chain exists would go unnoticed.
-// Founders who have lost nothing get no help. Nor does a change that a lane has checked, unless a disk was lost.
-func (w *world) assist() {
-	if c := w.operators.underWay; c != nil && c.checked && w.reached[Amnesia] == 0 {
-		return
-	}
-	members := w.members()
-	lost := func(v *validator) bool { return v.memory != intact }
-	c := w.committee()
-	if c != w.record.tip().committee && w.operators.changing() && !slices.ContainsFunc(w.validators, func(v *validator) bool { return v.process != nil && v.replica.Network().Epoch >= c.epoch }) {
-		c = w.record.tip().committee
-		members = slices.DeleteFunc(slices.Clone(w.validators), func(v *validator) bool { return !v.holds(c.keys[v.index]) })
-	}
-	if w.count(func(v *validator) bool { return slices.Contains(members, v) && !v.disk.virgin }) > c.minority() || w.committee().epoch == 0 && !slices.ContainsFunc(members, lost) {
-		return
-	}
-	for _, v := range members {
-		switch p := v.process; {
-		case p == nil || p.steady() < helpAfter || p.view.Wait.Missing == 0:
-		case p.view.Wait.NoChain:
-			if w.record.tip().Seq == 0 && slices.Contains(p.view.Wait.Empty, v.index) {
-				v.stop(0, true)
-				v.prepare()
-				v.start()
-			}
-		case len(w.record.proposals) > 0 && (!lost(v) || w.committee().epoch > w.record.tip().committee.epoch && w.committee().epoch == w.record.restartedIn):
-			w.say("the operator of %s vouches for its disk", v.name)
-			w.reached[Vouched]++
-			p.post(func() { _ = p.core.TrustDisk(p.view.Wait.Absent...) }) // If it refuses, the operator tries again.
-		}
-	}
 }

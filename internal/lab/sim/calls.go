@@ -15,22 +15,15 @@ import (
 
 // These are as in packages validator and peer. They hold only in a run that makes real calls.
 const (
-	callInterval    = time.Second
-	callTime        = 2 * time.Second
-	pauseGrace      = 4 * time.Second
-	operatorPoll    = 100 * ms
-	firstRecordPoll = 10 * ms
+	callInterval = time.Second
+	callTime     = 2 * time.Second
+	pauseGrace   = 4 * time.Second
 )
 
 // keepCalling has every validator call the others when the real mesh would. The calls themselves are the code that ships.
 func (w *world) keepCalling() {
 	for _, caller := range w.validators {
-		w.every(operatorPoll, operatorPoll, caller.keepRecord)
-		w.every(firstRecordPoll, firstRecordPoll, func() {
-			if !caller.recorded.saysBegun() {
-				caller.keepRecord()
-			}
-		})
+		w.every(time.Second, time.Second, caller.noteProgress)
 		for _, called := range w.validators {
 			if caller != called {
 				w.every(callInterval-100*ms, callInterval+100*ms, func() { caller.mayCall(called) })
@@ -151,35 +144,3 @@ func (c *callEnd) Write(p []byte) (int, error) { return c.other.unread.Write(p) 
 func (c *callEnd) Close() error                { c.closed = true; return nil }
 func (c *callEnd) SetDeadline(time.Time) error { return nil }
 func (c *callEnd) RemoteAddr() net.Addr        { return &net.TCPAddr{} }
-
-// A hostRecord is the real driver's note outside the data folder, as in package validator.
-type hostRecord struct {
-	begun bool
-	epoch chain.Epoch
-}
-
-func (r *hostRecord) saysBegun() bool { return r != nil && r.begun }
-
-// writeFirstRecord does what cannot wait for keepRecord.
-func (v *validator) writeFirstRecord(diskCounts bool) {
-	if v.w.realCalls && v.recorded == nil && diskCounts {
-		v.recorded = new(hostRecord)
-		v.keepRecord()
-	}
-}
-
-// keepRecord notes the latest epoch in which the validator has locked something.
-func (v *validator) keepRecord() {
-	if v.process == nil || v.w.now < v.process.pausedUntil || v.recorded == nil {
-		return
-	}
-	locked := v.replica.Tips().Locked
-	if r := v.recorded; locked.Seq > 0 && (!r.begun || r.epoch < locked.Term.Epoch()) && v.store.Sync() == nil {
-		r.begun, r.epoch = true, locked.Term.Epoch()
-	}
-}
-
-// hasLostEpoch reports whether the record keeps the validator from its seat.
-func (v *validator) hasLostEpoch() bool {
-	return v.recorded != nil && v.recorded.epoch > v.replica.Network().Epoch
-}

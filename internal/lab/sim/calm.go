@@ -11,9 +11,6 @@ import (
 // convergeLimit is how long after the last fault everything must be well again.
 const convergeLimit = 12 * time.Second
 
-// helpAfter is how long the operators let validators wait for witnesses in the calm, before they step in.
-const helpAfter = 2 * time.Second
-
 // calm is the end of a run. Faults have stopped, but a minority may stay dead.
 type calm struct {
 	survivors []*validator
@@ -51,7 +48,6 @@ func (w *world) heal() {
 		}
 	}
 	w.every(100*ms, 100*ms, w.checkConvergence)
-	w.every(helpAfter, helpAfter, w.assist)
 }
 
 // canRecover reports whether these validators are a majority without their empty disks, with enough
@@ -68,7 +64,7 @@ func (w *world) canRecover(group []*validator) bool {
 		}
 	}
 	sure := serving + proven
-	return sure >= w.majority() || sure+unsure >= w.majority() && serving+max(proven+unsure-w.minority(), 0) > w.minority()
+	return sure >= w.majority() || sure+unsure >= w.majority() && serving > w.minority()
 }
 
 func (w *world) checkConvergence() {

@@ -33,7 +33,7 @@ type cast struct {
 	addresses                  []chain.Address
 }
 
-func newCast(size, spares int, transfers bool) *cast {
+func newCast(protocol chain.Protocol, size, spares int, transfers bool) *cast {
 	c := new(cast)
 	var validators []chain.PublicKey
 	var accounts []chain.Account
@@ -54,7 +54,7 @@ func newCast(size, spares int, transfers bool) *cast {
 		accounts = append(accounts, chain.Account{Address: chain.Address{byte(len(accounts))}})
 	}
 	var err error
-	if c.genesis, err = genesis.Build(chain.Genesis{Name: "simulated", Validators: validators[:size-spares], Operators: []chain.PublicKey{operatorKey.Public()}}, accounts); err != nil {
+	if c.genesis, err = genesis.Build(chain.Genesis{Name: "simulated", BeginsIn: protocol, Validators: validators[:size-spares], Operators: []chain.PublicKey{operatorKey.Public()}}, accounts); err != nil {
 		panic(err)
 	}
 	c.genesis.Opening = c.genesis.Opening.WithSmallSections()

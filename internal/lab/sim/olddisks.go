@@ -46,7 +46,7 @@ func (w *world) reachIf(moment Moment, reached bool) {
 }
 
 // restorePastCommittee gives a majority of a committee that the network has outgrown their backups from that time, or empty disks,
-// and cuts them off. One that has missed the later epochs keeps its disk. Only their records, or the lack of those, keep them from carrying it on.
+// and cuts them off. One that has missed the later epochs keeps its disk. Only the epoch in the operators' order keeps them from carrying it on.
 func (w *world) restorePastCommittee(_ *validator, lasts time.Duration) {
 	past := pick(w.dice, w.operators.committees[0], pick(w.dice, w.operators.committees...))
 	if past.epoch >= w.record.tip().committee.epoch {
@@ -65,39 +65,23 @@ func (w *world) restorePastCommittee(_ *validator, lasts time.Duration) {
 		case v.disk.epoch == past.epoch:
 		case len(backups) > 0 && w.chance(0.7):
 			w.say("FAULT: %s gets a disk from epoch %d", v.name, past.epoch)
-			if v.replaceDisk(backups[len(backups)-1].backUp(), rewound); w.chance(0.4) {
-				w.say("FAULT: %s has lost its record too", v.name)
-				v.recorded = nil
+			if v.replaceDisk(backups[len(backups)-1].backUp(), rewound); w.chance(0.8) {
+				w.say("FAULT: %s is an image of the whole host", v.name)
+				v.onceLocked, v.marker = 0, nil
+				w.chainClock.noteLoss()
 			}
 		default:
 			v.wipe()
 		}
 	}
-	w.noteRestoredPermissions()
 }
 
-// noteRestoredPermissions allows for a second chain once every founder has lost its record, and has a backup from before it first voted.
-// Those hold the permission, which is why the runbook forbids them. It is the same as preparing all founders again.
-func (w *world) noteRestoredPermissions() {
-	founders := w.validators[:w.size-w.spares]
-	remembers := func(v *validator) bool {
-		return v.memory != rewound || !v.disk.prepared || !v.disk.virgin || v.recorded.saysBegun()
-	}
-	if !w.losesPast || slices.ContainsFunc(founders, remembers) {
-		return
-	}
-	for _, v := range founders {
-		v.disk.secondStart = true
-	}
-	w.secondChain.barredBy = ""
-}
-
-// loseRecords is the loss of some founders' whole hosts, but for their keys. It reports whether any record is left.
-func (w *world) loseRecords(founders []*validator) (left bool) {
+// loseProgress is the loss of some founders' whole hosts, but for their keys. It reports whether any note of their progress is left.
+func (w *world) loseProgress(founders []*validator) (left bool) {
 	for _, v := range founders[pick(w.dice, 0, 0, 1, len(founders)):] {
-		v.recorded = nil
+		v.onceLocked = 0
 	}
-	return slices.ContainsFunc(founders, func(v *validator) bool { return v.recorded.saysBegun() })
+	return slices.ContainsFunc(founders, func(v *validator) bool { return v.onceLocked > 0 })
 }
 
 // crashUnderLoad takes the proposer, or up to a minority, out of a loaded weather for a while.

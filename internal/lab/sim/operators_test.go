@@ -12,10 +12,8 @@ func staged(size int) *world {
 	}, false, nil)
 }
 
-// The first proposer loses its disk before anyone has heard from it, and so does another founder. The validators then say
-// that no chain exists, and ask for 'disk init'. The operators once went by the simulator's own record of the
-// proposal, which nobody else could know of, and vouched for a disk instead. A validator refuses that.
-func TestOperatorsPrepareTheFirstStartAgainIfNobodyRemembersItsFirstProposal(t *testing.T) {
+// The first proposer loses its disk before anyone has heard from it, and so does another founder. The chain must begin all the same.
+func TestOperatorsOrderTheFirstStartAgainIfNobodyRemembersItsFirstProposal(t *testing.T) {
 	t.Parallel()
 	w := staged(3)
 	struck := false
@@ -34,8 +32,8 @@ func TestOperatorsPrepareTheFirstStartAgainIfNobodyRemembersItsFirstProposal(t *
 		}
 	})
 	asked := false
-	w.after(w.healAt+helpAfter-ms, func() {
-		asked = len(w.record.proposals) > 0 && w.count(func(v *validator) bool { return v.process.view.Wait.NoChain }) == w.size
+	w.every(ms, ms, func() {
+		asked = asked || len(w.record.proposals) > 0 && w.count(func(v *validator) bool { return v.process != nil && v.process.view.Wait.NoChain }) == w.size
 	})
 	if result := w.play(1, w.run); !asked || result.Violation != nil {
 		t.Errorf("all ask for a first start after a proposal: %t; the run gives: %v", asked, result.Violation)

@@ -47,19 +47,19 @@ var plants = []plant{
 		{"internal/state/replica/feed.go", "return v.revocation(c, fork), nil", "return r.next(v, v.revocation(c, fork).Cursor)"},
 	}},
 	{"no fence on rejoining", forgot, []edit{
-		{"internal/protocol/election/rejoin.go", "witnesses.round + 2", "min(witnesses.round, 0) + 1"},
+		{"internal/protocol/recovery/evidence.go", "w.Term.Round()+2", "min(w.Term.Round(), 0)+1"},
 	}},
 	{"a fence one round too low", forgot, []edit{
-		{"internal/protocol/election/rejoin.go", "witnesses.round + 2", "witnesses.round + 1"},
+		{"internal/protocol/recovery/evidence.go", "w.Term.Round()+2", "w.Term.Round()+1"},
 	}},
 	{"support for a short log", forgot, []edit{
-		{"internal/protocol/election/rejoin.go", "\tif e.Sure() {", "\tif true {"},
+		{"internal/protocol/election/rejoin.go", "return e.Sure() || ", "return true || "},
 	}},
 	{"old disks taken on trust", forgot, []edit{
-		{"internal/protocol/election/rejoin.go", "max(unproven-minority", "max(unproven"},
+		{"internal/protocol/recovery/evidence.go", "e.atLeast(chainlog.DiskProven))", "e.atLeast(chainlog.DiskUnproven))"},
 	}},
 	{"only an eighth of the disks may be old", forgot, []edit{
-		{"internal/protocol/election/rejoin.go", "max(unproven-minority", "max(unproven-(network.Size()+7)/8"},
+		{"internal/protocol/recovery/evidence.go", "e.atLeast(chainlog.DiskProven))", "e.atLeast(chainlog.DiskProven), e.Network.Minority()+1+(e.Network.Size()+7)/8-e.atLeast(chainlog.DiskUnproven))"},
 	}},
 	{"a marker that vouches for an older disk", forgot, []edit{
 		{"internal/protocol/chainlog/open.go", " && m.Ticket >= other.Ticket", ""},
@@ -103,7 +103,7 @@ var readinessPlants = []plant{
 // growthPlants show once the founders have become a minority. All were real bugs, and so was that of restartPlants.
 var growthPlants = []plant{
 	{"empty disks that go on if everyone answers", forgot, []edit{
-		{"internal/protocol/election/rejoin.go", "return max(minority+1-remember-unproven, 0)", "return 0"},
+		{"internal/protocol/recovery/evidence.go", "return w.Ordered == e.Roll", "return true"},
 	}},
 	{"a say in an epoch for founders who come from another chain", "which is not in the chain|" + forgot, []edit{
 		{"internal/protocol/election/rejoin.go", " || !e.log.Confirmed", ""},
@@ -161,26 +161,24 @@ var ordinaryRestartPlants = []plant{
 // astray matches the ways in which a second chain shows.
 const astray = "second chain"
 
-// callPlants show only where validators make real calls and keep records. Most were real bugs.
+// callPlants show only where validators make real calls and note their progress. Most were real bugs.
 var callPlants = map[Weather][]plant{
 	stormyMoves: {
 		{"a marker that proves a disk although another host has had the seat", forgot, []edit{
 			{"internal/protocol/election/incarnation.go", "case peer.newborn() ||", "case true || peer.newborn() ||"},
 		}},
 	},
-	// The record itself is the driver's, so the first is planted in the simulator's copy.
 	stormyOldEpochs: {
-		{"a seat in an earlier epoch than the record's", forgot + "|are locked", []edit{
-			{"internal/lab/sim/validator.go", " || v.hasLostEpoch()", ""},
+		{"images that resume by themselves if all answer", forgot + "|are locked", []edit{
+			{"internal/protocol/recovery/evidence.go", "return w.Ordered == e.Roll", "return w.Ordered == e.Roll || w.Trust >= chainlog.DiskUnproven"},
 		}},
-		{"a backup without a record that is taken for a disk", forgot + "|are locked", []edit{
-			{"internal/protocol/consensus/core.go", "config.Unrecorded", "false"},
+		{"an order that is taken whatever its epoch", forgot + "|are locked", []edit{
+			{"internal/protocol/recovery/order.go", "return epoch == e.Network.Epoch ||", "return true ||"},
 		}},
 	},
 	stormyFounders: {
-		{"a first start although the record says that the chain has begun", astray, []edit{
-			{"internal/lab/sim/validator.go", " || v.hasLostEpoch()", ""},
-			{"internal/protocol/consensus/core.go", "config.ChainBegun", "false"},
+		{"a first start although a founder has noted its progress", astray, []edit{
+			{"internal/protocol/consensus/core.go", "config.OnceLocked", "0"},
 		}},
 		{"founders who stay in their own epoch", "after it was told", []edit{
 			{"internal/protocol/consensus/epoch.go", "latest != c.Network {", "latest != c.Network && (c.Network.Epoch > 0 || latest.Epoch < 2) {"},
@@ -306,7 +304,7 @@ func TestPlantedBugsInGrowthAndRestartsAreFound(t *testing.T) {
 	findPlants(t, stormyRestartsInChanges, 100, cutShortPlants)
 }
 
-func TestPlantedBugsInCallsAndRecordsAreFound(t *testing.T) {
+func TestPlantedBugsInCallsAndColdStartsAreFound(t *testing.T) {
 	t.Parallel()
 	for weather, plants := range callPlants {
 		findPlants(t, weather, 500, plants)

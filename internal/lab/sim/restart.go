@@ -294,7 +294,7 @@ func (rs *restarts) poll(proof *chain.EpochProof, base *partial, enough int, agr
 		if p := v.process; p != nil && !p.disk.secondStart {
 			p.post(func() {
 				consent, err := p.consent(replica.ConsentRequest{EpochProof: proof, DryRun: true}, base)
-				if err != nil {
+				if err != nil || p.outwaitedALoss() {
 					return
 				}
 				if willing, round = willing+1, max(round, consent.Round); willing == base.committee.majority() && !base.extends(tip) && !base.outside && !tip.outside {
@@ -315,7 +315,7 @@ func (w *world) probeRestart() {
 		return
 	}
 	lock := v.replica.LatestLock()
-	act := &chain.Act{Chain: w.genesis.Network.ID, Change: &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: chain.MaxEpoch, Protocol: chain.FirstProtocol}, After: lock.Headers[0].Position(), Term: lock.Certificate.Term}}
+	act := &chain.Act{Chain: w.genesis.Network.ID, Change: &chain.Restart{NewEpoch: chain.NewEpoch{Epoch: chain.MaxEpoch, Protocol: chain.LatestProtocol}, After: lock.Headers[0].Position(), Term: lock.Certificate.Term}}
 	act.Approve(operatorKey)
 	w.restarts.poll(chain.RestartProof(act, nil, *lock), w.record.find(lock.Headers[0].Hash), 0, nil)
 }
@@ -328,7 +328,7 @@ func (rs *restarts) request(v *validator, r *restart, round chain.Round, consent
 
 func (rs *restarts) ask(p *process, r *restart, round chain.Round, consents *[]chain.Vote) {
 	w, unsigned := rs.w, *r.proof
-	if unsigned.Consents = nil; !rs.mayUse(r) || w.now >= w.healAt && rs.asked == 0 { // the calm begins no new trouble
+	if unsigned.Consents = nil; !rs.mayUse(r) || p.outwaitedALoss() || w.now >= w.healAt && rs.asked == 0 { // the calm begins no new trouble
 		return
 	}
 	unsigned.Request(operatorKey, round)

@@ -54,7 +54,7 @@ const (
 
 	FoundersWiped Moment = "empty disks on all founders"
 	SecondChain   Moment = "second chain"
-	Vouched       Moment = "disk that its operator had to vouch for"
+	Ordered       Moment = "order for a cold start"
 
 	Restart         Moment = "restart by the operators"
 	LateRestart     Moment = "restart submitted after the chain had moved on"
@@ -63,7 +63,7 @@ const (
 	RestartInChange Moment = "restart that cuts a change short"
 
 	Misled        Moment = "final payment on a second chain"
-	BarredStart   Moment = "founders prepared again, though one has its record"
+	BarredStart   Moment = "mistaken first start, though a founder has noted its progress"
 	MovedBack     Moment = "return from another host that had rejoined"
 	PastCommittee Moment = "old or empty disks on a majority of a past committee"
 	LoadedCrash   Moment = "crash under load"

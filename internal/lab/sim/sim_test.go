@@ -99,7 +99,7 @@ func TestPromisesHoldThroughRestartsDuringAChange(t *testing.T) {
 	}
 }
 
-func TestPromisesHoldWithRealCallsAndRecords(t *testing.T) {
+func TestPromisesHoldWithRealCalls(t *testing.T) {
 	seeds, wanted := uint64(100), 5
 	if testing.Short() || raceDetector {
 		seeds, wanted = 2, 0

@@ -12,8 +12,8 @@ import (
 // Its last lock may still be fresh for that long.
 const strayLimit = time.Second
 
-// A second chain is one that founders who were prepared again have begun.
-// Nothing can keep its clients from being misled if its validators have no record and are cut off. That is all that may happen:
+// A second chain is one that founders with empty disks have begun, on a mistaken order for a first start.
+// Nothing can keep its clients from being misled if its validators have no note of their progress and are cut off. That is all that may happen:
 //
 //   - It does not begin at all if they could have known.
 //   - It stops serving as soon as they hear of the chain.

@@ -58,7 +58,9 @@ type Settings struct {
 	Net transport.Net
 	// WallClock replaces the host's wall clock, so that a devnet can set it wrong. Read it through Now.
 	WallClock func() time.Time
-	Log       *slog.Logger
+	// MarkerLifetime, if not 0, replaces the protocol's, so that a test need not wait that long.
+	MarkerLifetime time.Duration
+	Log            *slog.Logger
 }
 
 // Now returns the time on the node's wall clock, and is the only way that a node reads it.

@@ -111,9 +111,6 @@ func (s *specimen) start(dir string) (got start) {
 	inFolders(&config, dir)
 	config.Clock, config.WallClock, config.Log = s, func() time.Time { return s.at }, slog.New(slog.DiscardHandler)
 	n := newNode(config)
-	if got.refusal = n.loadRecord(); got.refusal != nil {
-		return got
-	}
 	d, err := daemon.Open(config.Settings, replica.Options{KeepBodies: true}, func(d *daemon.Daemon) error {
 		row, _ := d.Store.Get(store.Raft, 0)
 		got.vote, got.promises = voteIn(row), map[store.Key][]byte{}
@@ -157,8 +154,8 @@ func (s *specimen) try(t *testing.T, file string, harm func(path string) (cure f
 	if broken && got.proven {
 		t.Error("it has lost a vote, an epoch or a consent, and vouches for its disk")
 	}
-	if got.seated && got.epoch < sound.epoch {
-		t.Errorf("it takes its seat in epoch %d", got.epoch)
+	if got.proven && got.epoch < sound.epoch {
+		t.Errorf("it vouches for its disk in epoch %d", got.epoch)
 	}
 	// After a kill, a log that has lost its end cannot be told from an older one.
 	if strings.HasPrefix(file, "0/") && unverified == nil && (got.refusal != nil || store.HasSetAside(data) || forgot && s.sealed) {

@@ -31,11 +31,11 @@ func (d *disk) request(core *consensus.Core) {
 }
 
 // syncLoop syncs for all the tickets that have gathered during the last sync.
-// It keeps the marker fresh while there is nothing to sync, as during a halt. While the record is stuck, the core hears of no sync.
+// It keeps the marker fresh while there is nothing to sync, as during a halt.
 func (d *disk) syncLoop(ctx context.Context) error {
 	refresh := time.NewTicker(time.Second)
 	defer refresh.Stop()
-	var synced, released chainlog.Ticket
+	var synced chainlog.Ticket
 	for {
 		select {
 		case <-ctx.Done():
@@ -45,21 +45,15 @@ func (d *disk) syncLoop(ctx context.Context) error {
 		}
 		ticket := chainlog.Ticket(d.ticket.Load())
 		if ticket != synced {
-			committed := d.node.votersLock()
 			if err := d.node.syncs.Time(d.node.store.Sync); err != nil {
 				return fmt.Errorf("stopping, because a sync failed: %w", err)
 			}
-			if committed != 0 {
-				d.node.syncedLock.Store(committed)
-			}
-			d.node.prepareRecord()
-			synced = ticket
 		}
 		if err := d.node.saveMarker(ticket); err != nil {
 			return err
 		}
-		if ticket != released && !d.node.recorder.stuck.Load() {
-			released = ticket
+		if ticket != synced {
+			synced = ticket
 			d.node.post(func() { d.node.core.Synced(ticket) })
 		}
 	}

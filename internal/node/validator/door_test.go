@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/protocol/admission"
 	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/state/replica"
 )
 
@@ -29,12 +30,12 @@ func (n *network) open(v int) *node {
 func TestAReplayDoesNotCountAgainstItsPayer(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		alone := &network{Network: chaintest.NewNetwork(1, 2, 0), t: t, net: memnet.New(), peers: []string{"127.0.0.1:0"}, members: []*member{{dir: t.TempDir()}}}
-		must(0, InitDisk(alone.members[0].dir, alone.Genesis.Network.ID))
 		n := alone.open(0)
 		ctx, cancel := context.WithCancel(t.Context())
 		ended := make(chan error)
 		go func() { ended <- errors.Join(n.serve(ctx), n.daemon.Close()) }()
 		defer func() { cancel(); must(0, <-ended) }()
+		alone.resume(recovery.Order{First: true})
 
 		var first, replay admission.Answer
 		alone.eventually(func() error {

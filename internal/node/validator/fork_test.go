@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/reader"
+	"kestrel/internal/protocol/recovery"
 )
 
 // startReader returns the URL of a new read node that follows validator 0. Stopping it returns its log.
@@ -113,6 +114,7 @@ func TestAForkHaltsEveryNodeUntilTheOperatorsChooseASide(t *testing.T) {
 		for v := range 3 {
 			n.start(v)
 		}
+		n.resume(recovery.Order{})
 		n.pay(2, 2)
 		n.expectPaid(2, 2)
 		n.expectPage(n.members[0].url+"/metrics", http.StatusOK, "\nkestrel_forked 0\n")

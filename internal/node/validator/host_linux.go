@@ -28,13 +28,6 @@ func readClock(id int32) time.Duration {
 // hostBootID returns a text that changes whenever the host boots.
 func hostBootID() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") }
 
-// keepInPlace asks btrfs to overwrite an empty file's future contents where they lie, which needs no room. It reports whether the file system agreed.
-func keepInPlace(file *os.File) bool {
-	const noCopyOnWrite = 0x00800000 // FS_NOCOW_FL
-	flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS)
-	return err == nil && unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWrite)) == nil
-}
-
 // checkOwnFolder fails if another user could put files in the folder.
 func checkOwnFolder(dir string) error {
 	var stat unix.Stat_t
@@ -45,13 +38,4 @@ func checkOwnFolder(dir string) error {
 		return fmt.Errorf("%s is not a folder that only this user can write to", dir)
 	}
 	return nil
-}
-
-// birthTime returns when a file was made, in nanoseconds, or 0 if its file system does not say. No copy can keep that.
-func birthTime(path string) int64 {
-	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
-		return 0
-	}
-	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano()
 }

@@ -4,7 +4,6 @@ package validator
 
 import (
 	"errors"
-	"os"
 	"time"
 )
 
@@ -19,8 +18,4 @@ func (c osClock) Uptime() time.Duration { return c.Elapsed() }
 
 func hostBootID() ([]byte, error) { return nil, errors.ErrUnsupported }
 
-func keepInPlace(*os.File) bool { return false }
-
 func checkOwnFolder(string) error { return nil }
-
-func birthTime(string) int64 { return 0 }

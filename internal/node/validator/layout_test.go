@@ -9,7 +9,6 @@ import (
 	"go/types"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -27,7 +26,7 @@ var saveLayout = flag.Bool("save-layout", false, "list the layout of the present
 func TestTheLayoutChangesOnlyWithTheFormat(t *testing.T) {
 	const root = "../../../"
 	layout := []string{"tables: " + constantsFrom(root+"internal/state/store/engine.go", "identity"), "tables of the folder: " + constantsFrom(root+"internal/state/store/engine.go", "Purpose"),
-		"rows of Purpose: " + constantsFrom(root+"internal/state/replica/purpose.go", "purposeRow"), "record: " + fieldsOf[storedRecord]()}
+		"rows of Purpose: " + constantsFrom(root+"internal/state/replica/purpose.go", "purposeRow")}
 	for _, dir := range []string{"chain", "internal/state/ledger", "internal/state/replica", "internal/protocol/chainlog"} {
 		layout = append(layout, decodersIn(root+dir)...)
 	}
@@ -57,16 +56,6 @@ func constantsFrom(path, first string) string {
 			for _, spec := range group.Specs {
 				names = append(names, spec.(*ast.ValueSpec).Names[0].Name)
 			}
-		}
-	}
-	return strings.Join(names, " ")
-}
-
-func fieldsOf[T any]() string {
-	var names []string
-	for _, field := range reflect.VisibleFields(reflect.TypeFor[T]()) {
-		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" {
-			names = append(names, name)
 		}
 	}
 	return strings.Join(names, " ")

@@ -59,7 +59,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		if err := n.store.Err(); err != nil {
 			return fmt.Errorf("stopping, because the disk failed: %w", err)
 		}
-		n.publish() // first, since the view says what to record with the sync
+		n.publish()
 		disk.request(n.core)
 		disk.save(n.core.Replica.Checkpoint())
 		now := n.steady()
@@ -74,10 +74,8 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 func (n *node) handle(first func()) {
 	n.core.SetTime(n.now())
 	// Nobody could call meanwhile, so a wait for calls must not end by that. Larger committees wait anyway, to meet again.
-	if now := n.steady(); n.stepDue == 0 {
-		n.linkedBy = now + linkTime
-	} else if now-n.stepDue > pausedAfter {
-		n.calledAfterPause, n.linkedBy = now+pauseGrace, now+linkTime
+	if now := n.steady(); n.stepDue != 0 && now-n.stepDue > pausedAfter {
+		n.calledAfterPause = now + pauseGrace
 	}
 	n.core.AwaitCalls(max(time.Duration(n.calledBy.Load()), n.calledAfterPause))
 	waiting := len(n.events)
@@ -85,7 +83,6 @@ func (n *node) handle(first func()) {
 	for range waiting {
 		(<-n.events)()
 	}
-	n.core.HoldBack(n.diskAwaitsReadNodes())
 }
 
 func (n *node) publish() {

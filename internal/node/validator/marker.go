@@ -24,11 +24,13 @@ import (
 type markerFile struct {
 	file   *os.File
 	bootID []byte
+	// renewedAt is the uptime from which the marker's age counts.
+	renewedAt time.Duration
 }
 
 type markerRecord struct {
 	chainlog.SyncMarker
-	// Uptime is the host's when the record was written, and ChainTime the chain's, or 0 if that was not known.
+	// Uptime is the host's when the marker was last renewed, and ChainTime the chain's at that moment, or 0 if that was not known.
 	Uptime, ChainTime time.Duration
 }
 
@@ -42,22 +44,22 @@ func openMarkerFile(dir string, chainID chain.Hash, seat chain.Validator) (*mark
 		return nil, err
 	}
 	file, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf("%x-%d.marker", chainID[:8], seat)), os.O_RDWR|os.O_CREATE, 0o600)
-	return &markerFile{file, bootID}, err
+	return &markerFile{file: file, bootID: bootID}, err
 }
 
-// read returns what the previous process left, or nil if that is missing, damaged, or was last
-// written too long before this process started. Loading a large ledger does not count against it.
-// Both times are uptimes of the host.
+// read returns what the previous process left, or nil if that is missing or damaged.
+// Loading a large ledger does not count against its age. Both times are uptimes of the host.
 func (m *markerFile) read(startedAt, now time.Duration) *consensus.Predecessor {
 	var record markerRecord
 	data, err := io.ReadAll(io.NewSectionReader(m.file, 0, 1024))
 	if err == nil {
 		_, err = binary.Decode(data, binary.BigEndian, &record)
 	}
-	if err != nil || !bytes.Equal(data, m.encode(record)) || startedAt-record.Uptime > consensus.MarkerLifetime {
+	if err != nil || !bytes.Equal(data, m.encode(record)) {
 		return nil
 	}
-	predecessor := &consensus.Predecessor{SyncMarker: record.SyncMarker}
+	m.renewedAt = record.Uptime
+	predecessor := &consensus.Predecessor{SyncMarker: record.SyncMarker, Age: startedAt - record.Uptime}
 	if record.ChainTime != 0 {
 		predecessor.ChainTime = time.Unix(0, int64(record.ChainTime+now-record.Uptime))
 	}
@@ -103,9 +105,13 @@ func (n *node) saveMarker(ticket chainlog.Ticket) error {
 	if n.marker == nil {
 		return nil
 	}
-	record := markerRecord{SyncMarker: chainlog.SyncMarker{Boot: n.boot, Ticket: ticket}, Uptime: n.Clock.Uptime()}
-	if view := n.currentView(); view.ClockRunning {
-		record.ChainTime = n.steady() + view.ChainOffset
+	view, now := n.currentView(), n.Clock.Uptime()
+	if view.RenewsMarker {
+		n.marker.renewedAt = now
+	}
+	record := markerRecord{SyncMarker: chainlog.SyncMarker{Boot: n.boot, Ticket: ticket}, Uptime: n.marker.renewedAt}
+	if view.ClockRunning {
+		record.ChainTime = n.steady() + view.ChainOffset - (now - record.Uptime)
 	}
 	err := n.marker.write(record)
 	if err == nil {

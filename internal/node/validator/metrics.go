@@ -5,6 +5,7 @@ import (
 
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/recovery"
 )
 
 // register exposes what only a validator knows. The API server adds what every node does.
@@ -25,6 +26,15 @@ func (n *node) register(registry *prometheus.Registry) {
 		func(consensus.View) float64 { return float64(n.self) })
 	gauge("rejoin_witnesses_missing", "How many more validators this one must hear from before it may vote.",
 		func(v consensus.View) float64 { return float64(v.Wait.Missing) })
+	for _, reason := range recovery.Reasons {
+		options := prometheus.GaugeOpts{Namespace: "kestrel", Name: "rejoin_wait", Help: "1 for the reason why this validator may not vote yet.", ConstLabels: prometheus.Labels{"reason": string(reason)}}
+		registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 {
+			if n.currentView().Wait.Because == reason {
+				return 1
+			}
+			return 0
+		}))
+	}
 	gauge("clock_error_seconds", "How far this host's wall clock is ahead of chain time.",
 		func(v consensus.View) float64 { return n.clockError(v).Seconds() })
 	gauge("round", "The current round.",

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,7 +20,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/ports"
 	"kestrel/internal/node/daemon"
-	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/transport"
 )
 
@@ -80,6 +82,8 @@ func startNetwork(t *testing.T, on transport.Net, peers []string, dir string, ad
 	for v := range size {
 		n.members = append(n.members, &member{dir: filepath.Join(dir, fmt.Sprint(v)), runtimeDir: t.TempDir()})
 	}
+	_, err := os.Stat(n.members[0].dir)
+	first := err != nil
 	t.Cleanup(func() {
 		for _, m := range n.members {
 			m.cancel()
@@ -89,12 +93,25 @@ func startNetwork(t *testing.T, on transport.Net, peers []string, dir string, ad
 		}
 	})
 	for v := range size {
-		if err := InitDisk(n.members[v].dir, n.Genesis.Network.ID); err != nil && !errors.Is(err, chainlog.ErrDiskUsed) {
-			t.Fatal(err)
-		}
 		n.start(v)
 	}
+	status := n.expectStatus(0, "asks for an order", func(s api.Status) bool { return strings.Contains(s.Reason, "kestrel resume") })
+	n.resume(recovery.Order{First: first, Epoch: status.Epoch})
 	return n
+}
+
+func (n *network) resume(order recovery.Order) {
+	n.t.Helper()
+	ctx, cancel := context.WithTimeout(n.t.Context(), patience)
+	defer cancel()
+	if _, err := Resume(ctx, n.members[0].dir, order); err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+// keepOrdering has the order for epoch 0 stand from now on. A payment shows whether it has worked.
+func (n *network) keepOrdering() {
+	go func() { _, _ = Resume(n.t.Context(), n.members[0].dir, recovery.Order{}) }()
 }
 
 func (n *network) listen() net.Listener { return must(n.net.Listen("127.0.0.1:0")) }

@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/node/monitor"
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/transport/peer"
 )
 
@@ -79,7 +80,6 @@ type peerSample struct {
 	// A peerWatch adds these.
 	state          peerState
 	losses         int
-	liveFor        time.Duration
 	usualRoundTrip time.Duration
 }
 
@@ -107,9 +107,6 @@ func (r *peerReport) inTouch() int { return r.count(func(p *peerSample) bool { r
 func (r *peerReport) voters() int {
 	return r.count(func(p *peerSample) bool { return p.Live && p.Voting })
 }
-
-// lacksVoters reports whether too few of them can vote for the chain to run.
-func (r *peerReport) lacksVoters() bool { return r.voters() < r.quorum }
 
 // fellowVoters counts the others that can vote together with this validator. If its loop is stuck, the report grows old, and there are none.
 func (r *peerReport) fellowVoters(own consensus.View) int {
@@ -140,7 +137,7 @@ func (r *peerReport) summarize() {
 			}
 		}
 		if len(list) > 0 {
-			groups = append(groups, peerStates[state].label+": "+listValidators(list))
+			groups = append(groups, peerStates[state].label+": "+recovery.List(list))
 		}
 	}
 	if len(groups) > 0 {
@@ -148,7 +145,8 @@ func (r *peerReport) summarize() {
 	}
 	r.overdue = overdue + r.faults
 	if voting := r.voters(); voting < r.quorum && r.inTouch() >= r.quorum {
-		r.overdue = fmt.Sprintf("a majority is in touch, but only %d of them can vote, and the chain needs %d", voting, r.quorum) + r.faults
+		r.overdue = fmt.Sprintf("a majority is in touch, but only %d of them can vote, and the chain needs %d", voting, r.quorum) + r.faults +
+			". The status of one that does not vote says what to do"
 	}
 }
 
@@ -198,40 +196,6 @@ type peerHistory struct {
 	// least holds the least round trip since periodAt, and that of the period before.
 	least    [2]time.Duration
 	periodAt time.Time
-	uptime   liveTime
-}
-
-// longBreak is how long a peer may be out of touch before its read nodes may have to link again.
-const longBreak = 2 * time.Second
-
-// A liveTime adds up how long a peer's present process has been in touch since its last long break. A short one only holds it up.
-type liveTime struct {
-	boot  uint64
-	total time.Duration
-	// cutShort adds up the spells before this one that ended within linkTime, since the last that did not.
-	cutShort time.Duration
-	// liveAt is the time of the last sample in which the peer was in touch, and broken says that there was a later one.
-	liveAt time.Time
-	broken bool
-}
-
-// observe returns the total, or 0 for a peer that is out of touch.
-// One that keeps crashing or being cut off will give its read nodes no longer, so its short spells count once they add up to linkTime.
-func (l *liveTime) observe(now time.Time, boot uint64, live bool) time.Duration {
-	if !live {
-		l.broken = true
-		return 0
-	}
-	if since := now.Sub(l.liveAt); boot != l.boot || since > longBreak {
-		if l.cutShort += l.total; l.total >= linkTime {
-			l.cutShort = 0
-		}
-		l.total = 0
-	} else if !l.broken {
-		l.total += since
-	}
-	l.boot, l.liveAt, l.broken = boot, now, false
-	return l.total + max(0, l.cutShort-linkTime)
 }
 
 func (h *peerHistory) usualRoundTrip(now time.Time, latest time.Duration) time.Duration {
@@ -288,7 +252,7 @@ func (w *peerWatch) observe(now time.Time, r *peerReport) {
 		if p.state = r.classify(p); h.flapping(now, p.Live) {
 			p.state = peerFlapping
 		}
-		p.losses, p.liveFor = h.losses, h.uptime.observe(now, p.Boot, p.Live)
+		p.losses = h.losses
 		if h.Observe(now, p.state); h.Reported == p.state {
 			h.shown = *p
 		}

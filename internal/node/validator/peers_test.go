@@ -125,7 +125,7 @@ func TestAMajorityThatCannotVoteIsGivenAsTheReason(t *testing.T) {
 			lose(p, syscall.ECONNREFUSED)
 		}
 	})
-	if got := w.latest().overdue; got != "a majority is in touch, but only 20 of them can vote, and the chain needs 21 (down: 0-18; not_voting: 19)" {
+	if got := w.latest().overdue; got != "a majority is in touch, but only 20 of them can vote, and the chain needs 21 (down: 0-18; not_voting: 19). The status of one that does not vote says what to do" {
 		t.Error(got)
 	}
 }
@@ -139,32 +139,5 @@ func TestOnlyValidatorsThatCanVoteCountTowardsAMajority(t *testing.T) {
 	}
 	if own.DiskStuck = true; report.fellowVoters(own) != 0 {
 		t.Error("one that cannot vote itself counts others")
-	}
-}
-
-func TestAFlappingLinkOnlyHoldsUpTheWaitForAPeersReadNodes(t *testing.T) {
-	watch, now := &peerWatch{log: slog.New(slog.DiscardHandler)}, time.Unix(1e9, 0)
-	observe := func(seconds int, boot uint64, live bool) time.Duration {
-		for range seconds {
-			var sample peerSample
-			sample.Validator, sample.Boot, sample.Live = 1, boot, live
-			now = now.Add(time.Second)
-			watch.observe(now, &peerReport{peers: []peerSample{sample}})
-		}
-		return watch.latest().peers[0].liveFor
-	}
-	observe(4, 1, true)
-	observe(1, 1, false)
-	if got := observe(4, 1, true); got != 6*time.Second {
-		t.Errorf("twice 3 s in touch count as %v", got)
-	}
-	for _, seconds := range []int{2, 9} {
-		observe(seconds, 1, false)
-		if got := observe(3, 1, true); got != 2*time.Second {
-			t.Errorf("the first 2 s after a cut of %d s count as %v", seconds, got)
-		}
-	}
-	if got := observe(2, 2, true); got != time.Second {
-		t.Errorf("the first second of a new process counts as %v", got)
 	}
 }

@@ -74,15 +74,10 @@ func (k *keyring) report(network *chain.Network, whyNone string) *seatReport {
 	return report
 }
 
-// findSeat reports whether the latest epoch has a seat for one of our keys, and is not older than our record. Only until the core exists may it be called.
+// findSeat reports whether the latest epoch has a seat for one of our keys. Only until the core exists may it be called.
 func (n *node) findSeat() bool {
 	n.keys.refresh()
 	network := n.replica.Network()
-	if why := n.describeLostEpoch(network); why != "" {
-		n.onACopy = true // a record is never ahead of its disk
-		n.seat.Store(&seatReport{whyNone: why})
-		return false
-	}
 	seat, _, ok := n.keys.seatIn(network.Committee)
 	if ok {
 		n.self = seat

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
+	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/peer"
 )
@@ -142,7 +144,7 @@ func TestANewcomerSaysThatItWaitsAndThenTakesTheSeatOfAReplacedValidator(t *test
 	})
 }
 
-// All founders are prepared again, and begin a second chain. Two are then emptied, and the one that was removed runs on. Its successor calls a moment later.
+// All founders get the order for a first start again, and begin a second chain. Two are then emptied, and the one that was removed runs on. Its successor calls a moment later.
 func TestARemovedFounderDoesNotRefillTheOthersWithASecondChain(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newNetwork(t, 3)
@@ -160,9 +162,9 @@ func TestARemovedFounderDoesNotRefillTheOthersWithASecondChain(t *testing.T) {
 		}
 		for v := range 3 {
 			n.loseDisk(v)
-			n.check(InitDisk(n.members[v].dir, n.Genesis.Network.ID))
 			n.start(v)
 		}
+		n.resume(recovery.Order{First: true})
 		n.pay(0, 0)
 		for v := range 2 {
 			n.stop(v)
@@ -172,10 +174,9 @@ func TestARemovedFounderDoesNotRefillTheOthersWithASecondChain(t *testing.T) {
 		n.start(1)
 		time.Sleep(callTime / 4)
 		n.start(3)
-		time.Sleep(3 * linkTime)
 		n.expectReason(0, "have no data")
-		must(TrustDisk(t.Context(), n.members[0].dir))
-		n.expectPaid(0, 2)
+		real := n.expectStatus(3, "answers", func(api.Status) bool { return true }).Locked
+		n.expectStatus(0, "has the real chain", func(s api.Status) bool { return s.Locked.Hash == real.Hash })
 	})
 }
 
@@ -237,6 +238,7 @@ func TestAFounderDoesNotResumeWhileItTurnsCallersAway(t *testing.T) {
 				Desk: idler{n.Genesis.Network.ID}, Net: n.net, Log: slog.New(slog.DiscardHandler),
 			})))
 		}
+		n.keepOrdering()
 		time.Sleep(3 * callTime)
 		var status api.Status
 		if err := n.members[0].Call(t.Context(), api.MethodStatus, nil, &status); err != nil || status.Voting {
@@ -247,5 +249,45 @@ func TestAFounderDoesNotResumeWhileItTurnsCallersAway(t *testing.T) {
 		}
 		n.pay(0, 0)
 		n.stop(0) // before the folders of this test are removed
+	})
+}
+func (n *network) check(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+// loseDisk is for a validator that has stopped.
+func (n *network) loseDisk(v int) {
+	n.t.Helper()
+	n.check(os.RemoveAll(n.members[v].dir))
+	n.check(os.RemoveAll(n.members[v].runtimeDir))
+}
+
+func TestAValidatorWithoutASeatCountsNoPeers(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		n.expectPage(n.members[2].url+"/metrics", http.StatusOK, "\nkestrel_live_peers 2\n")
+		n.changeValidators(0, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
+		n.expectPage(n.members[2].url+"/metrics", http.StatusOK, "\nkestrel_live_peers 0\n")
+		n.expectPage(n.members[0].url+"/metrics", http.StatusOK, "\nkestrel_live_peers 1\n")
+	})
+}
+
+func (n *network) consentToRestart(v int) {
+	n.eventually(func() error {
+		var epochs api.Epochs
+		if err := n.members[v].Call(n.t.Context(), api.MethodEpochs, api.EpochsParams{}, &epochs); err != nil {
+			return err
+		}
+		base := *epochs.Lock
+		if end := epochs.Log.Header; end.Hash != base.Certificate.Hash { // It may have proposed more as the other one stopped.
+			base = chain.UnlockedBase(end)
+		}
+		request := n.OrdinaryRestartProof(&base, 8)
+		const round = 1000
+		request.Request(chaintest.Submitter, round)
+		return n.members[v].Call(n.t.Context(), api.MethodConsent, api.ConsentParams{Proof: request.Append(nil), Round: round}, new(api.Consent))
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,7 +56,7 @@ type Config struct {
 	// RuntimeDir is a folder in the host's memory: it outlives the process, but not a reboot,
 	// and is in no backup. It is empty if the validator has none.
 	RuntimeDir string
-	// RecordPrefix begins the name of the file in which the validator records the latest epoch. It is outside the data folder, or empty for none.
+	// RecordPrefix begins the name of the file in which the validator notes how far it has locked. It is outside the data folder, or empty for none.
 	RecordPrefix string
 	// Clock is the operating system's if it is nil.
 	Clock HostClock
@@ -94,8 +95,6 @@ type node struct {
 	calledBy atomic.Int64
 	// stepDue is when the loop should next run, and calledAfterPause is like calledBy for the last time that it was far later. Both are the loop's.
 	stepDue, calledAfterPause time.Duration
-	// linkedBy is when read nodes will have had time to link, since the loop began or was last paused. It too is the loop's.
-	linkedBy time.Duration
 	// steady returns the time since the process began.
 	steady  func() time.Duration
 	daemon  *daemon.Daemon
@@ -105,27 +104,10 @@ type node struct {
 	relays  *relay.Server
 
 	// Only the loop's goroutine touches the core, which holds the replica's Writer. Everything else sends it events.
-	core   *consensus.Core
-	events chan func()
-	done   <-chan struct{}
-	// onACopy says that the disk is not the one that the record knows, copyAccepted that an operator has ordered us to go on
-	// with it, and hasVoted that this no longer matters. They too belong to the loop.
-	onACopy, copyAccepted, hasVoted bool
-	offers                          offerBook
-
-	// record is as it was at the start, or nil if there was none.
-	record *record
-	// recordedEpoch is its epoch, even if a settled fork may have given that up.
-	recordedEpoch chain.Epoch
-	recorder      recorder
-	// progress is as it was at the start, but for the offer. syncedLock and offered are what to save of it next.
-	progress   progress
-	syncedLock atomic.Uint64
-	offered    atomic.Pointer[relay.ProvenLock]
-	// awaitsOrder says that the disk is a known copy, which counts as empty until an operator's order.
-	awaitsOrder atomic.Bool
-	// permissionLapse is why a permission for the first start no longer counts, if the folder has had one.
-	permissionLapse atomic.Pointer[error]
+	core     *consensus.Core
+	events   chan func()
+	done     <-chan struct{}
+	progress progressFile
 	// marker is nil without a runtime folder. Once the node serves, only the sync loop touches it.
 	marker *markerFile
 
@@ -157,10 +139,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 	n := newNode(config)
-	if err := n.loadRecord(); err != nil {
-		return err
-	}
-	n.loadProgress()
+	n.progress = openProgress(config.RecordPrefix, network.ID, config.Log)
 	defer func() {
 		if n.marker != nil {
 			n.marker.file.Close()
@@ -169,9 +148,6 @@ func Run(ctx context.Context, config Config) error {
 	// The phase has the validators save their checkpoints one at a time.
 	options := replica.Options{KeepBodies: true, KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
 	options.AwaitArchives = len(config.Archives) > 0
-	if n.recordsSettlement() {
-		options.SettledAt = n.record.SettledAt
-	}
 	if _, err := daemon.Open(config.Settings, options, n.load); err != nil {
 		return err
 	}
@@ -207,11 +183,10 @@ func (n *node) load(d *daemon.Daemon) error {
 
 // makeCore also syncs the store.
 func (n *node) makeCore() (err error) {
-	n.onACopy = n.onACopy || n.recordsAnotherDisk()
-	n.boot = n.newBoot()
+	n.boot = rand.Uint64()
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.boot, Predecessor: n.openMarker(),
-		ChainBegun: !n.mayBeginChain(), Unrecorded: n.lacksRecord() || n.doubtsSide(),
+		OnceLocked: n.progress.read(), MarkerLifetime: n.MarkerLifetime,
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
 		Beside: func(call func()) { go call() },
 	}, n.now())
@@ -235,7 +210,7 @@ func (n *node) serve(stop context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.done, n.backfill = ctx.Done(), n.newBackfill()
 	n.relays = relay.NewServer(relay.ServerConfig{
-		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit, Recipient: n, Allowed: n.RelayTo, Trusted: n.Trusted,
+		Genesis: n.Genesis, Replica: n.replica, Health: n.Health, Submit: n.Submit, Allowed: n.RelayTo, Trusted: n.Trusted,
 		Net: n.Net, Log: n.Log, Metrics: n.daemon.Metrics,
 	})
 	group.Go(func() error {
@@ -296,8 +271,7 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 	group.Go(func() error { n.forward.run(ctx); return nil })
 	group.Go(func() error { n.backfill.Run(ctx); return nil })
 	group.Go(func() error { n.serveOperator(ctx); return nil })
-	group.Go(func() error { n.keepRecord(ctx); return nil })
-	group.Go(func() error { n.keepProgress(ctx); return nil })
+	group.Go(func() error { n.progress.keep(ctx, n.votersLock); return nil })
 	group.Go(func() error { n.watch(ctx); return nil })
 	group.Go(func() error { return n.followSeat(ctx, network) })
 	disk := newDisk(n)
@@ -343,7 +317,7 @@ func (n *node) receive(from chain.Validator, data []byte) {
 		if backfill.Owns(data) {
 			take = n.backfill.Receive
 		} else if data[0] == kindOffer {
-			take = n.hearOffer
+			return
 		}
 		if err := take(from, data); err != nil {
 			n.post(func() { n.core.Reject(from, err) })
@@ -389,14 +363,12 @@ func (n *node) Health() rpc.Health {
 	case !health.Stale:
 	case seat.whyNone != "":
 		health.Reason = seat.whyNone
-	case view.DiskStuck && n.recorder.stuck.Load():
-		health.Reason = "this validator can neither write nor remove its record, so it cannot vote. Make record-dir writable"
 	case view.DiskStuck:
 		health.Reason = "this validator's disk is stuck, so it cannot vote"
 	case len(view.AcrossFork) > 0:
 		health.Reason = describeSettledFork(view.AcrossFork)
-	case view.Wait.Missing > 0:
-		health.Reason = n.describeWait(view.Wait, network)
+	case view.Wait.Waiting():
+		health.Reason = view.Wait.Describe(network)
 		for _, v := range view.Wait.Absent {
 			health.WaitingFor = append(health.WaitingFor, int(v))
 		}

@@ -67,6 +67,7 @@ func TestAPauseDoesNotEndTheWaitForCalls(t *testing.T) {
 		n.stop(0)
 		n.check(os.RemoveAll(n.members[0].runtimeDir))
 		n.start(0)
+		n.keepOrdering()
 		time.Sleep(callTime / 4)
 		n.members[0].suspended.Add(int64(time.Minute))
 		time.Sleep(callTime)
@@ -174,6 +175,7 @@ func TestALoneValidatorWaitsForCallsHoweverLongItsDiskTookToLoad(t *testing.T) {
 		})
 		loaded := time.Now().Add(loading)
 		n.start(0)
+		n.keepOrdering()
 		n.pay(0, 0)
 		if waited := time.Since(loaded); waited < callTime {
 			t.Errorf("a payment was final only %v after it began to listen", waited)

@@ -37,9 +37,7 @@ type disk struct {
 	ticket, synced Ticket
 	// inherited is the marker that proved the disk at this start, if any did.
 	inherited SyncMarker
-	// withRecord is the trust that only a missing record has taken away. It stays saved, since the record may be put back.
-	withRecord Trust
-	waiting    []unsynced
+	waiting   []unsynced
 }
 
 // A Ticket numbers the commits that need a sync.
@@ -124,7 +122,8 @@ func (l *Log) Commit() {
 func (l *Log) save() {
 	saved := savedLog{
 		marker: SyncMarker{l.Boot, l.disk.ticket}, inherited: l.disk.inherited, term: l.Raft.Term(), locked: l.Locked().Index, tail: l.Raft.Tail(),
-		trust: max(l.Trust, l.disk.withRecord), confirmed: l.Confirmed, earlyKey: l.EarlyKey, keyDueBy: l.KeyDueBy, incarnation: l.Incarnation, sightings: l.sightings[:l.Network.Size()],
+		trust: l.Trust, confirmed: l.Confirmed, earlyKey: l.EarlyKey, keyDueBy: l.KeyDueBy, frozenFor: l.FrozenFor,
+		incarnation: l.Incarnation, sightings: l.sightings[:l.Network.Size()],
 	}
 	l.Store.Put(store.Raft, 0, saved.encode())
 	l.Store.Commit()

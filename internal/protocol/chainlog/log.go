@@ -46,11 +46,6 @@ type Config struct {
 	// Pool holds the sub-blocks that partial blocks name.
 	Pool     *lane.Pool
 	Observer Observer
-	// ChainBegun says that the chain exists, or may have begun since the store was prepared, whatever the store holds. A permission for the first start is then void.
-	ChainBegun bool
-	// Unrecorded says that the host lacks the record which it would have if this disk had voted there. So the disk may be
-	// a backup from an epoch that has ended, in which old disks are not sure to be a minority. Unless it is proven, it counts as empty.
-	Unrecorded bool
 }
 
 // A Log keeps three views of one chain, which change together: the Raft log, the partial blocks, and the replica's state.
@@ -67,7 +62,9 @@ type Log struct {
 	// So another machine has had no more time to use it than during a short stop. It and Incarnation are decided and saved like the two above.
 	EarlyKey chain.PublicKey
 	// KeyDueBy is the chain time, in nanoseconds, by which a next key must come, or 0. It too is kept with a proven disk.
-	KeyDueBy    int64
+	KeyDueBy int64
+	// FrozenFor is how much longer the validators may not be changed, and is kept in the same way.
+	FrozenFor   time.Duration
 	Incarnation Incarnation
 	Evidence    Evidence
 

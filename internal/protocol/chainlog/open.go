@@ -2,8 +2,8 @@ package chainlog
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/env"
@@ -19,8 +19,7 @@ type Trust uint8
 const (
 	// DiskEmpty means that the validator started without data, and has not caught up since.
 	DiskEmpty Trust = iota
-	// DiskNew means that it is empty, but holds an operator's unused permission for the network's first start.
-	DiskNew
+	_               // an empty disk that the previous release had prepared for a first start
 	// DiskUnproven means that it started on a disk that may be an old copy, and has not caught up since.
 	DiskUnproven
 	// DiskProven means that it started on a disk that has forgotten nothing, and has not caught up since.
@@ -56,8 +55,9 @@ type savedLog struct {
 	earlyKey    chain.PublicKey
 	incarnation Incarnation
 	sightings   []sighting
-	// keyDueBy is left out if it is 0.
-	keyDueBy int64
+	// These are left out from the end while they are 0.
+	keyDueBy  int64
+	frozenFor time.Duration
 }
 
 // provenBy reports whether the row is as new as the last marker, and its writer was sure of the disk. A process that was killed
@@ -77,8 +77,11 @@ func (s *savedLog) encode() []byte {
 	for _, seen := range s.sightings {
 		b = seen.Append(b)
 	}
-	if s.keyDueBy != 0 {
+	if s.keyDueBy != 0 || s.frozenFor != 0 {
 		b = wire.AppendNumbers(b, uint64(s.keyDueBy))
+	}
+	if s.frozenFor != 0 {
+		b = wire.AppendVarints(b, wire.Micros(s.frozenFor))
 	}
 	return b
 }
@@ -102,6 +105,9 @@ func (s *savedLog) Read(d *chain.Decoder) {
 	}
 	if d.More() {
 		s.keyDueBy = int64(d.Uint64())
+	}
+	if d.More() {
+		s.frozenFor = wire.ReadMicros(d)
 	}
 }
 
@@ -130,33 +136,6 @@ func LastTerm(s *store.Store) chain.Term {
 	return 0
 }
 
-// LastBoot returns the boot number of the last process that used the store, or 0 if no validator has, and whether that was voting when it ended.
-func LastBoot(s *store.Store) (boot uint64, voting bool) {
-	if saved, err := readLog(s); err == nil {
-		return saved.marker.Boot, saved.trust == DiskRejoined
-	}
-	return 0, false
-}
-
-// ErrDiskUsed is PermitFirstStart's refusal.
-var ErrDiskUsed = errors.New("it has been used on a chain already")
-
-// PermitFirstStart records an operator's word that the network has never run. A validator cannot
-// know that by itself, since a disk that was lost looks the same. It refuses a store that shows otherwise.
-func PermitFirstStart(s *store.Store) error {
-	saved, err := readLog(s)
-	if err != nil {
-		return err
-	}
-	if saved.trust > DiskNew || len(saved.tail) > 0 || s.HasRows(store.Headers) || s.HasRows(store.Epochs) {
-		return ErrDiskUsed
-	}
-	saved.trust = DiskNew
-	s.Put(store.Raft, 0, saved.encode())
-	s.Commit()
-	return s.Sync()
-}
-
 // Open rebuilds the log from the store, to match the replica. previous is what the last process on this host
 // left behind, or nil. forged checks the payers' signatures in a sub-block.
 func Open(e *env.Env, config Config, previous *SyncMarker, forged func(*chain.SubBlock) bool) (*Log, error) {
@@ -171,14 +150,9 @@ func Open(e *env.Env, config Config, previous *SyncMarker, forged func(*chain.Su
 	l.disk, l.Trust, l.Incarnation = disk{}, min(saved.trust, DiskUnproven), Incarnation{ID: max(uint32(l.Boot), 1)}
 	if previous != nil && saved.provenBy(*previous) {
 		l.Trust, l.Confirmed, l.EarlyKey, l.disk.inherited = DiskProven, saved.confirmed, saved.earlyKey, *previous
-		l.Incarnation, l.KeyDueBy = saved.incarnation, saved.keyDueBy
-	} else if l.Unrecorded && l.Head().Seq > 0 {
-		l.Trust, l.disk.withRecord = DiskEmpty, l.Trust
-	}
-	if l.Trust == DiskNew && l.ChainBegun {
+		l.Incarnation, l.KeyDueBy, l.FrozenFor = saved.incarnation, saved.keyDueBy, saved.frozenFor
+	} else if l.Trust < DiskUnproven {
 		l.Trust = DiskEmpty
-	} else if l.Trust == DiskNew {
-		l.Incarnation = Incarnation{}
 	}
 	copy(l.sightings[:], saved.sightings)
 	l.disk.written, l.disk.durable = l.hardState(), l.hardState()

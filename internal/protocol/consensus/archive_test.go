@@ -33,12 +33,10 @@ func TestTheChainResumesFromAnArchiveNodesFolder(t *testing.T) {
 		archive, last := c.nodes[0].asArchive(), c.nodes[0].locked().Seq
 		c.wire = nil
 		c.start(0, archive)
-		c.start(1, new(store.Memory))
+		c.start(1, archive.Clone())
 		c.start(2, new(store.Memory))
 		c.until("all hold what the archive did", func() bool { return c.nodes[1].locked().Seq == last && c.nodes[2].locked().Seq == last })
-		for _, n := range c.nodes {
-			_ = n.TrustDisk() // It refuses where it is not needed.
-		}
+		c.resume()
 		c.until("the chain has resumed", func() bool {
 			return c.nodes[1].log.Trust == chainlog.DiskRejoined && c.nodes[1].locked().Seq > last+2*chain.PartialsPerBlock
 		})

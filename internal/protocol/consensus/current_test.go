@@ -1,17 +1,15 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/protocol/election"
 )
 
-// leaveAClockBehind cuts the last validator off, and has the others make a cold start with clocks that are ahead. It returns both sides.
+// leaveAClockBehind cuts the last validator off, and has the others go on with a time that is ahead. It returns both sides.
 func (c *cluster) leaveAClockBehind(skew time.Duration) (behind *node, rest []*node) {
 	c.t.Helper()
 	last := len(c.nodes) - 1
@@ -20,13 +18,11 @@ func (c *cluster) leaveAClockBehind(skew time.Duration) (behind *node, rest []*n
 	c.run(time.Second)
 	c.skew = skew
 	for _, n := range rest {
-		c.restart(n)
+		ahead := n.asPredecessor()
+		ahead.ChainTime = ahead.ChainTime.Add(skew)
+		c.startAfter(ahead, n.Self, n.memory)
 	}
-	c.run(5 * time.Second)
-	for _, n := range rest {
-		err := n.TrustDisk()
-		c.expect(err == nil || errors.Is(err, election.ErrDiskNotInDoubt), "validator %d refuses its operator's word: %v", n.Self, err)
-	}
+	c.attended = true
 	c.expectProgress(rest...)
 	return behind, rest
 }
@@ -112,6 +108,7 @@ func TestValidatorsThatHaveWaitedLongerTakeTheTimeOfAColdStart(t *testing.T) {
 	for first := range 3 {
 		c := newCluster(t, 3)
 		c.cutPower(c.nodes)
+		c.attended = true
 		c.skew = -time.Hour
 		c.restart(c.nodes[first])
 		c.run(10 * time.Second)

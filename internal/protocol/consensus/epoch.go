@@ -82,7 +82,7 @@ func (c *Core) noteOpenEpoch() {
 		return
 	}
 	c.seat.openAt = max(c.seat.openAt, c.readIndex.levelAt)
-	c.seat.keyDueBy = c.seat.openAt + MarkerLifetime
+	c.seat.keyDueBy = c.seat.openAt + c.election.MarkerLifetime()
 	c.log.KeyDueBy = c.Clock.At(c.seat.keyDueBy).UnixNano()
 	c.noteKey()
 }
@@ -177,17 +177,26 @@ func (c *Core) Consent(restart replica.ConsentRequest) (api.Consent, error) {
 	if ahead >= c.Network.Quorum() && c.hears(c.Self) && !c.log.Halted() {
 		return api.Consent{}, fmt.Errorf("%w: the chain has moved on, and a majority of the validators is in touch", replica.ErrNoConsent)
 	}
-	// A restart drops the entries that only removed validators hold, since those cannot be locked if we have forgotten nothing.
-	// An order does not vouch for that against what it must keep, if the disk is known to have forgotten, or a peer has locked more.
-	forgot := c.log.Trust < chainlog.DiskUnproven || c.election.CopyAccepted || slices.ContainsFunc(c.heard, func(s status) bool { return s.locked > restart.Certificate.Seq })
-	lacks := forgot && c.election.WordPassesOver(c.log.Raft.Last())
-	own := replica.Standing{Sure: c.seat.held && c.election.Sure() && !lacks, Empty: c.log.Trust < chainlog.DiskUnproven && !c.election.Sure(), Round: c.log.Raft.Term().Round()}
-	own.LastTerm = c.log.Raft.Last().Term
-	consent, err := c.Replica.Consent(restart, c.seat.keys, own)
+	if err := c.election.Freeze.Check(c.Now); err != nil {
+		return api.Consent{}, fmt.Errorf("%w: %w", replica.ErrNoConsent, err)
+	}
+	consent, err := c.Replica.Consent(restart, c.seat.keys, replica.Standing{
+		Sure: c.seat.held && c.election.Sure(), Empty: c.log.Trust == chainlog.DiskEmpty, OnceLocked: c.election.Report().OnceLocked,
+		Waited: c.hasWaitedAt(restart.Certificate.Seq), Round: c.log.Raft.Term().Round(), LastTerm: c.log.Raft.Last().Term,
+	})
+	if err == nil && !restart.DryRun {
+		c.election.NoteConsent(restart.Act.Digest())
+	}
 	c.followEpoch()
 	c.takeSeat()
 	c.commit()
 	return consent, err
+}
+
+// hasWaitedAt reports whether we have had our seat for a marker's lifetime, with no sign that the chain runs or has locked more than this seq.
+func (c *Core) hasWaitedAt(seq uint64) bool {
+	return (c.seat.held || c.election.Stopped) && c.Now-max(c.seat.addedAt, c.seat.openAt) > c.election.MarkerLifetime() &&
+		!slices.ContainsFunc(c.heard, func(s status) bool { return s.locked > seq })
 }
 
 // losesSeat reports whether the open block removes us, so that our lane had better accept no more.
@@ -202,6 +211,9 @@ func (c *Core) refuseChange(act *chain.Act) *api.Error {
 	change, ok := act.Change.(*chain.SetValidators)
 	if !ok || c.Replica.Head().Governance().Ending(c.Network.Epoch) != nil {
 		return nil // if the epoch is ending, the lane says what is wrong
+	}
+	if err := c.election.Freeze.Check(c.Now); err != nil {
+		return api.Refusef(api.CodeActNotAllowed, "%v. Submit the same act again then", err)
 	}
 	if refusal := c.refuseEarlyProtocol(change); refusal != nil || change.AllowHalt {
 		return refusal

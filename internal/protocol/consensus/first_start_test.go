@@ -10,7 +10,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
-	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/state/store"
 )
 
@@ -38,128 +38,51 @@ func (c *cluster) expectNoChain(nodes ...*node) {
 	}
 }
 
-func TestAChainBeginsOnlyWhenEveryFounderHasPermission(t *testing.T) {
+func TestAChainBeginsOnlyOnAnOrderWithEveryFounderInTouch(t *testing.T) {
 	t.Parallel()
-	for _, size := range []int{1, 2, 4, 5} {
+	for _, size := range []int{2, 4, 5} {
 		c := unstartedCluster(t, size)
-		last := chain.Validator(size - 1)
-		for v := range last {
-			c.start(v, c.preparedDisk())
+		for v := range size {
+			c.start(chain.Validator(v), new(store.Memory))
 		}
-		forgotten := c.start(last, new(store.Memory))
-		c.expect(forgotten.TrustDisk() != nil, "the order was taken")
 		c.expectNoChain(c.nodes...)
-		for _, n := range c.nodes {
-			wait := n.View().Wait
-			c.expect(wait.Missing > 0 && wait.NoChain && slices.Equal(wait.Empty, []chain.Validator{last}), "of %d, validator %d waits for %+v", size, n.Self, wait)
-		}
-
-		c.check(chainlog.PermitFirstStart(forgotten.Store))
-		prepared := c.restart(forgotten)
-		prepared.paused = true
-		c.expectNoChain(c.nodes...)
-		prepared.paused = false
+		c.expect(errors.Is(c.nodes[0].Resume(recovery.Order{}), recovery.ErrRefused), "an order for epoch 0 begins a chain")
+		c.nodes[1].paused = true
+		c.run(time.Second)
+		c.expect(c.nodes[0].Resume(recovery.Order{First: true}) != nil, "the order was taken")
+		c.nodes[1].paused = false
+		c.order(c.nodes[0], recovery.Order{First: true})
 		c.expectProgress()
-		for _, n := range c.nodes {
-			c.expect(errors.Is(chainlog.PermitFirstStart(n.Store), chainlog.ErrDiskUsed), "a disk that has been used was prepared again")
-		}
 	}
 }
 
-// The founders use their permissions at different moments, and any of them may stop in between.
-func TestAFirstStartSurvivesARebootAtAnyMoment(t *testing.T) {
+// Before the first lock any founder may lose its power or its disk, and at worst the order is needed again.
+func TestAFirstStartCanBeFinishedAfterAnyInterruption(t *testing.T) {
 	t.Parallel()
-	for after := time.Duration(0); after < time.Second; after += after/4 + tick {
-		for _, rebooted := range []int{1, 2, 3} {
+	for after := time.Duration(0); after < time.Second; after += after/2 + tick {
+		for _, struck := range []int{1, 2, 3} {
 			c := unstartedCluster(t, 3)
-			for v := range chain.Validator(3) {
-				c.start(v, c.preparedDisk()).delay = time.Duration(v) * 10 * time.Millisecond
+			c.begin()
+			for _, n := range c.nodes {
+				n.delay = time.Duration(n.Self) * 10 * time.Millisecond
 			}
 			c.run(after)
-			for _, n := range c.nodes[:rebooted] {
+			for _, n := range c.nodes[:struck] {
+				if c.wire = nil; len(c.held) == 1 {
+					n.memory = new(store.Memory)
+				}
 				c.restart(n)
+			}
+			c.run(2 * time.Second)
+			if wait := c.nodes[0].View().Wait; wait.Waiting() {
+				c.order(c.nodes[0], recovery.Order{First: wait.NoChain})
 			}
 			c.expectProgress()
 		}
 	}
 }
 
-// The first leader loses its disk while its entries are on their way. Nobody shows any, so it is prepared again.
-// Its vote for them still counts, so it must not help to elect a leader who lacks them.
-func TestAFounderPreparedAgainHasNoProvenDisk(t *testing.T) {
-	t.Parallel()
-	c := unstartedCluster(t, 3)
-	for v := range chain.Validator(3) {
-		c.start(v, c.preparedDisk())
-	}
-	var leader *node
-	c.lose = func(p packet) bool {
-		if leader == nil && p.isRaft(raftlog.KindAppend) {
-			leader = c.nodes[p.from]
-		}
-		return leader != nil && p.from == leader.Self
-	}
-	c.until("there is a leader", func() bool { return leader != nil })
-	holder, other := c.others(leader)[0], c.others(leader)[1]
-	c.lose = func(p packet) bool {
-		return p.from == leader.Self && (p.to == other.Self || !p.isRaft(raftlog.KindAppend))
-	}
-	holder.diskHangs = true
-	c.until("one follower has an entry", func() bool { return holder.log.Raft.Last().Term.Round() > 0 })
-
-	again := c.start(leader.Self, c.preparedDisk())
-	c.lose, c.wire = nil, nil
-	c.until("it has used its permission", func() bool { return again.log.Trust > chainlog.DiskNew })
-	holder.paused = true
-	c.run(5 * time.Second)
-	c.expect(other.locked().Seq == 0, "two founders went on without the one that holds the first entries")
-
-	holder.paused, holder.diskHangs = false, false
-	c.expectProgress()
-}
-
-// The first entry voids the permission of a founder that has not used it. If another disk is then lost, only one is not empty.
-func TestOperatorsCanEndAWaitBeforeTheFirstLock(t *testing.T) {
-	t.Parallel()
-	c := unstartedCluster(t, 3)
-	for v := range chain.Validator(3) {
-		c.start(v, c.preparedDisk())
-	}
-	late := c.nodes[2]
-	c.lose = func(p packet) bool {
-		return p.to == late.Self && p.from == 1 && c.now > tick || p.isRaft(raftlog.KindAppend)
-	}
-	c.until("there is a leader", func() bool { return c.nodes[0].log.Raft.Leading() || c.nodes[1].log.Raft.Leading() })
-	lost := c.nodes[0]
-	if lost.log.Raft.Leading() {
-		lost = c.nodes[1]
-	}
-	c.start(lost.Self, new(store.Memory))
-	c.lose, c.wire = nil, nil
-	c.run(5 * time.Second)
-	wait := late.View().Wait
-	c.expect(late.locked().Seq == 0 && wait.Missing > 0 && !wait.NoChain, "it waits for %+v", wait)
-
-	c.check(late.TrustDisk())
-	c.expectProgress()
-}
-
-func TestASignOfTheChainVoidsThePermissionForGood(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
-	c.lose = func(p packet) bool { return p.from == 0 || p.to == 0 && p.data[0] != kindStatus }
-	mistaken := c.start(0, c.preparedDisk())
-	c.run(time.Second)
-
-	c.lose = nil
-	c.restart(mistaken)
-	c.start(1, c.preparedDisk())
-	c.start(2, c.preparedDisk())
-	c.wire = nil
-	c.expectNoChain(c.nodes...)
-}
-
-func TestAMajorityOfEmptyDisksNeverGoesOnByItself(t *testing.T) {
+func TestAMajorityOfEmptyDisksNeverGoesOn(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	c.isolate(c.nodes[2])
@@ -167,35 +90,32 @@ func TestAMajorityOfEmptyDisksNeverGoesOnByItself(t *testing.T) {
 	c.start(0, new(store.Memory))
 	c.start(1, new(store.Memory))
 	c.lose, c.wire = nil, nil
+	c.untilWait(c.nodes[0], recovery.DisksLost)
+	c.run(time.Second)
+	for _, n := range c.nodes {
+		c.expect(n.Resume(recovery.Order{}) != nil && n.Resume(recovery.Order{First: true}) != nil, "validator %d takes an order", n.Self)
+	}
 	c.expectHalt(c.nodes[:2]...)
-	wait := c.nodes[0].View().Wait
-	c.expect(wait.Missing == 1 && !wait.NoChain && slices.Equal(wait.Empty, []chain.Validator{0, 1}), "it waits for %+v", wait)
-
-	c.allowForks = true // the operator accepts the loss of what only those disks held
-	c.check(c.nodes[0].TrustDisk())
-	c.expectProgress()
 }
 
 // The validators of the genesis have become a minority. With one more they finalize a payment, and then forget everything while cut off.
 // Whatever they do among themselves, they must not help those who never saw the payment to go on without it.
 func TestFoundersThatForgetUndoNothing(t *testing.T) {
 	t.Parallel()
-	prepared := func(c *cluster, _ *store.Memory) *store.Memory { return c.preparedDisk() }
-	backup := func(_ *cluster, backup *store.Memory) *store.Memory { return backup }
 	rejoined := func(n *node) bool { return n.election.Rejoined() }
 	voting := func(n *node) bool { return n.View().Voting }
 	for name, test := range map[string]struct {
-		disk func(*cluster, *store.Memory) *store.Memory
-		// They hear of the present epoch once they have all come this far, or else have stood still for a while.
+		backups bool
+		// They hear of the present epoch once a mistaken order has brought them all this far, or else have stood still for a while.
 		reached        func(*node) bool
 		restartProcess bool
 	}{
-		"empty disks":                               {disk: func(*cluster, *store.Memory) *store.Memory { return new(store.Memory) }},
-		"prepared again, before a lock":             {disk: prepared, reached: rejoined},
-		"prepared again, and restarted":             {disk: prepared, reached: rejoined, restartProcess: true},
-		"prepared again, with a chain of their own": {disk: prepared, reached: voting},
-		"backups, before a lock":                    {disk: backup, reached: rejoined},
-		"backups, with a chain of their own":        {disk: backup, reached: voting},
+		"empty disks":                            {},
+		"begun again, before a lock":             {reached: rejoined},
+		"begun again, and restarted":             {reached: rejoined, restartProcess: true},
+		"begun again, with a chain of their own": {reached: voting},
+		"backups, before a lock":                 {backups: true, reached: rejoined},
+		"backups, with a chain of their own":     {backups: true, reached: voting},
 	} {
 		for _, size := range []int{1, 2, 3} {
 			t.Run(fmt.Sprint(name, "/", size), func(t *testing.T) {
@@ -215,11 +135,15 @@ func TestFoundersThatForgetUndoNothing(t *testing.T) {
 
 				knower.paused, c.allowForks, c.wire = true, true, nil
 				for v := range founders {
-					c.start(chain.Validator(v), test.disk(c, backups[v]))
+					if !test.backups {
+						backups[v] = new(store.Memory)
+					}
+					c.start(chain.Validator(v), backups[v])
 				}
 				if c.isolate(founders...); test.reached == nil {
 					c.expectNoChain(founders...)
 				} else {
+					c.order(founders[0], recovery.Order{First: !test.backups})
 					c.until("the founders have found each other", func() bool {
 						return !slices.ContainsFunc(founders, func(n *node) bool { return !test.reached(n) })
 					})
@@ -266,8 +190,8 @@ func TestHoldingTheBaseCarriesNothingIntoAnEpoch(t *testing.T) {
 	c.expectProgress()
 
 	c.allowForks, c.wire = true, nil
-	forgetful := c.start(0, c.preparedDisk())
-	c.start(1, c.preparedDisk())
+	c.begin()
+	forgetful := c.nodes[0]
 	c.until("validator 0 has rejoined", forgetful.election.Rejoined)
 	c.start(1, atBase)
 	c.wire, c.lose = nil, func(p packet) bool { return p.data[0] == kindEpochs }

@@ -24,6 +24,7 @@ func splitWithTwin(t *testing.T) (left, right *cluster) {
 	for v, n := range left.nodes {
 		right.start(chain.Validator(v), n.memory.Clone())
 	}
+	right.resume()
 	right.expectProgress()
 	left.nodes[3].dead, left.nodes[4].dead, right.nodes[0].dead, right.nodes[1].dead = true, true, true, true
 	for _, c := range []*cluster{left, right} {
@@ -135,6 +136,7 @@ func TestTheChainResumesOnceTheOperatorsHaveChosenASide(t *testing.T) {
 	}
 	c.start(3, new(store.Memory))
 	c.start(4, new(store.Memory))
+	c.resume()
 	c.expectProgress()
 	for _, n := range c.nodes {
 		c.check(n.Replica.Forks().Record(evidence)) // anyone may have kept a copy

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/state/store"
 )
 
@@ -92,10 +93,15 @@ func TestOneMovedDiskIsNoWitnessForAnother(t *testing.T) {
 	c.expectKeptOnceLinksHeal(id, acceptance)
 }
 
-// A founder's first incarnation needs no receipts, so it would take a silent peer for a witness.
+// The first incarnation of a founder of the previous release needs no receipts, so it would take a silent peer for a witness.
 func TestAWitnessThatHasJustRebootedTellsAFounderOfItsStandInAtOnce(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 4)
+	c := unstartedCluster(t, 4)
+	for v := range chain.Validator(4) {
+		c.start(v, new(store.Memory)).log.Incarnation.ID = 0
+	}
+	c.order(c.nodes[0], recovery.Order{First: true})
+	c.expectProgress()
 	home, knower := c.nodes[0], c.nodes[2]
 	c.start(0, home.memory.Clone())
 	c.until("the witness has saved the stand-in", func() bool {
@@ -115,11 +121,8 @@ func TestKnownIssueHalfOfTheValidatorsWaitIfOneOfThemHasRestarted(t *testing.T) 
 	c.nodes[1].dead, c.nodes[2].dead = true, true
 	c.restartProcess(c.nodes[0])
 	rebooted := c.restart(c.nodes[3])
-	if c.run(5 * time.Second); !rebooted.View().Voting {
-		c.check(rebooted.TrustDisk())
-		c.expectProgress()
-		t.Skip("expected to fail, and did: the chain waited for an order")
-	}
+	c.expectHalt(rebooted)
+	c.replaceDeadAndResume()
 }
 
 // As above, but the restarted or the rebooted disk is old. Only the other of them still has the payment, and nothing but its statuses gets through.
@@ -155,8 +158,7 @@ func TestOneOldAndOneEmptyDiskOfSixUndoNothing(t *testing.T) {
 	}
 }
 
-// The copy calls itself empty, so that a read node has time to show what it lacks.
-func TestAHeldBackCopyIsNoWitnessBesideAMovedDisk(t *testing.T) {
+func TestACopyIsNoWitnessBesideAMovedDisk(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	home, backup := c.nodes[0], c.nodes[1].memory.Clone()
@@ -164,7 +166,7 @@ func TestAHeldBackCopyIsNoWitnessBesideAMovedDisk(t *testing.T) {
 	id, acceptance := c.payFinally(c.standIn(home))
 
 	c.restartProcess(home)
-	c.start(1, backup).HoldBack(true)
+	c.start(1, backup)
 	c.wire = nil
 	c.isolate(c.nodes[2])
 	c.run(5 * time.Second)

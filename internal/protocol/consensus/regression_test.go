@@ -154,9 +154,8 @@ func TestAFollowerAsksForTheSubBlocksOfALongTailThatNobodyHasLocked(t *testing.T
 	c.within(chain.PartialInterval, "the follower asks for the last partial block's sub-block", func() bool { return asked })
 }
 
-// A validator that is still in an earlier epoch is no witness, however well it is linked. While it did not count as absent
-// either, the others took everyone for present, and so made nothing of their operators' word.
-func TestOperatorsCanVouchForTheirDisksBesideAPeerInAnEarlierEpoch(t *testing.T) {
+// A validator that is still in an earlier epoch is no witness, however well it is linked.
+func TestAPeerInAnEarlierEpochCountsAsAbsent(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	behind := c.nodes[2]
@@ -172,10 +171,9 @@ func TestOperatorsCanVouchForTheirDisksBesideAPeerInAnEarlierEpoch(t *testing.T)
 
 	wait := rebooted[0].View().Wait
 	c.expect(wait.Missing > 0 && slices.Equal(wait.Absent, []chain.Validator{behind.Self}), "it waits for %+v", wait)
-	for _, n := range rebooted {
-		c.check(n.TrustDisk())
-	}
-	c.expectProgress(rebooted...)
+	c.lose = nil
+	c.resume()
+	c.expectProgress()
 }
 
 // Chain time once resumed wherever the wall clocks put it, even before an acceptance. The payment's last slot
@@ -186,6 +184,7 @@ func TestAfterAColdStartACurrentValidatorHasEveryOverdueVerdict(t *testing.T) {
 	for _, behind := range []time.Duration{time.Hour, outage, outage - time.Second} {
 		for part := uint8(1); part <= chain.PartialsPerBlock; part++ {
 			c := newCluster(t, 3)
+			c.attended = true
 			c.proposerAfter(part)
 			c.lose = func(p packet) bool { return p.data[0] != kindStatus && p.data[0] != wire.KindPulse }
 			c.until("the lane is about to close", func() bool { return c.now+2*tick >= c.nodes[0].View().AcceptUntil })

@@ -51,7 +51,7 @@ func TestOldDisksOfAMinorityUndoNothing(t *testing.T) {
 			c.lose = nil
 			c.expectProgress()
 			c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
-			c.expect(c.nodes[0].View().Wait.Missing == 0, "it still waits")
+			c.expect(!c.nodes[0].View().Wait.Waiting(), "it still waits")
 		})
 	}
 }
@@ -92,7 +92,7 @@ func TestARestartDoesNotMakeAnUnprovenDiskProven(t *testing.T) {
 	c.expectHalt(c.nodes[:2]...)
 }
 
-func TestOperatorsCanVouchForTheirDisks(t *testing.T) {
+func TestAColdStartGoesOnWithEmptyDisksInPlaceOfLostHosts(t *testing.T) {
 	t.Parallel()
 	c := bareMajority(t)
 	id, acceptance := c.pay(c.nodes[0])
@@ -100,12 +100,8 @@ func TestOperatorsCanVouchForTheirDisks(t *testing.T) {
 	for _, n := range c.running() {
 		c.restart(n)
 	}
-	for _, n := range c.nodes[:3] {
-		c.check(n.TrustDisk())
-	}
 	c.expectHalt(c.running()...)
-	c.check(c.nodes[3].TrustDisk())
-	c.expectProgress()
+	c.replaceDeadAndResume()
 	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
 }
 

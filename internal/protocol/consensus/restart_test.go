@@ -259,8 +259,8 @@ func TestAConsentThatWasForgottenCannotBeCompleted(t *testing.T) {
 	_, err := kept[0].Consent(late)
 	c.expect(err != nil && strings.Contains(err.Error(), "later round"), "a witness answers %v", err)
 	c.expectRefusal(restored, restart, "cannot show that its disk is current")
-	restored.Replica.TrustConsent()
-	c.expect(c.gatherConsents(restart, restored) == 2, "its operator's word does not count")
+	c.run(markerLifetime)
+	c.expect(c.gatherConsents(restart, restored) == 2, "it does not consent once it has waited")
 }
 
 // stopOne interrupts an ordinary restart after one validator's consent, and lets the others go on.
@@ -283,7 +283,7 @@ func TestALockBeyondTheBaseFreesAValidatorThatStoppedForAnOrdinaryRestart(t *tes
 	lost.dead, c.lose = true, nil
 	c.run(2 * time.Second)
 	c.expect(stopped.Replica.Obstacle() == nil, "it is still stopped")
-	c.check(stopped.TrustDisk()) // it rejoins as usual, and one witness is too few
+	c.replaceDeadAndResume() // it rejoins as usual, and one witness is too few
 	c.expectProgress(stopped, survivor)
 	c.expectVerdict([]*node{stopped, survivor}, id, acceptance, api.StateFinal)
 	c.expectRefusal(stopped, restart, "moved on")
@@ -311,8 +311,8 @@ func TestAValidatorThatRebootsBeforeItsConsentCanFinishTheRestart(t *testing.T) 
 	c.run(3 * time.Second)
 	wait := rebooted.View().Wait
 	c.expect(wait.Missing > 0 && slices.Contains(wait.Absent, kept[0].Self) && slices.Contains(wait.Absent, kept[1].Self), "it waits for %+v", wait)
-	c.check(rebooted.TrustDisk())
-	c.expect(c.gatherConsents(restart, rebooted) == 3, "its operator's word does not count")
+	c.run(markerLifetime)
+	c.expect(c.gatherConsents(restart, rebooted) == 3, "it does not consent once it has waited")
 }
 
 func TestAnOrdinaryRestartLeavesAMajorityAtItsAddresses(t *testing.T) {
@@ -438,6 +438,7 @@ func TestAWithdrawnRestartCostsNoFinalBlock(t *testing.T) {
 	c.expect(survivor.locked().Seq < final.Seq, "a lock is left")
 
 	c.withdraw(restart, stopped)
+	c.resume()
 	c.expectProgress()
 	hash, _ := stopped.Replica.Ancestry().Hash(final.Seq)
 	c.expect(hash == final.Hash, "the final block is lost")
@@ -492,6 +493,7 @@ func TestARequestThatArrivesAfterItsWithdrawalStopsNobody(t *testing.T) {
 		c.expect(errors.Is(err, replica.ErrNoConsent) && n.Replica.Consented() == 0, "validator %d has stopped for a withdrawn restart: %v", n.Self, err)
 	}
 	c.lose = nil
+	c.resume()
 	c.expectProgress()
 }
 

@@ -102,6 +102,7 @@ func TestRemovedValidatorsHandOverTheLastBlock(t *testing.T) {
 func TestAKeyThatIsRetiredBeforeItsEpochIsKnownLosesNothing(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7)
+	c.attended = true
 	rekeyed, restored := c.nodes[5], []*node{c.nodes[3], c.nodes[4], c.nodes[6]}
 	var backups []*store.Memory
 	for _, n := range restored {
@@ -130,6 +131,7 @@ func TestAKeyThatIsRetiredBeforeItsEpochIsKnownLosesNothing(t *testing.T) {
 	}
 
 	c.start(rekeyed.Self, rekeyed.memory).AddKey(c.KeyOf(edit.Key)) // the old key is put back
+	c.run(markerLifetime)                                           // for a cold start that finishes a change
 	c.expectProgress()
 	c.expect(c.nodes[0].Network.Base.Hash == base.Hash, "the chain has gone on without the final block that ended the epoch")
 }

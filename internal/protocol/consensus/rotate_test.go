@@ -230,6 +230,7 @@ func TestAValidatorOnAnEmptyDiskCatchesUpBeforeItVotes(t *testing.T) {
 func TestAPowerCutEverywhereLosesNothingFinal(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
+	c.attended = true
 	id, acceptance := c.pay(c.nodes[1])
 	c.expectVerdict(c.nodes[:1], id, acceptance, api.StateFinal)
 	for _, n := range c.nodes {

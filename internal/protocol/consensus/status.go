@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/protocol/election"
 	"kestrel/internal/protocol/health"
 	"kestrel/internal/protocol/mempool"
+	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/protocol/wire"
 )
 
@@ -30,6 +31,8 @@ type status struct {
 	ack      health.Ack
 	receipt  election.Receipt
 	holdings mempool.Holdings
+	// report is left out if it is zero, as it is while all is well.
+	report recovery.Report
 }
 
 // encodeShared returns what all addressees get. Every validator sends about 400 statuses a second, so the numbers are packed.
@@ -43,7 +46,11 @@ func (s *status) encodeShared() []byte {
 }
 
 func (s *status) encode(shared []byte) []byte {
-	return s.holdings.Append(s.receipt.Append(s.ack.Append(shared)))
+	b := s.holdings.Append(s.receipt.Append(s.ack.Append(shared)))
+	if s.report != (recovery.Report{}) {
+		b = s.report.Append(b)
+	}
+	return b
 }
 
 func (s *status) Read(d *chain.Decoder) {
@@ -62,7 +69,9 @@ func (s *status) Read(d *chain.Decoder) {
 	}
 	s.ack.Read(d)
 	s.receipt.Read(d)
-	s.holdings.Read(d)
+	if s.holdings.Read(d); d.More() {
+		s.report.Read(d)
+	}
 }
 
 // statusInterval is short during a failover, which waits for statuses and has no votes to repeat them.
@@ -97,14 +106,17 @@ func (c *Core) tellPeers() {
 		if s.ack, s.receipt, s.holdings = c.health.Ack(v, received[v]), c.election.ReceiptFor(v), nil; c.mempool.NeedsHoldings(v) {
 			s.holdings = holdings
 		}
-		common := shared
-		if state.Trust == chainlog.DiskProven && c.election.WordPassesOver(c.heard[v].state.Last) {
-			warning := s
-			warning.state.WrittenOff = true
-			common = warning.encodeShared()
-		}
-		c.Send(v, wire.Heartbeat, s.encode(common))
+		s.report = c.reportFor(v)
+		c.Send(v, wire.Heartbeat, s.encode(shared))
 	}
+}
+
+// reportFor returns our report, if a peer may need it for a cold start or to rejoin.
+func (c *Core) reportFor(v chain.Validator) recovery.Report {
+	if c.election.Rejoined() && c.heard[v].state.Trust == chainlog.DiskRejoined && !c.log.LockIsStale() || c.mayRunPreviousRelease(v) {
+		return recovery.Report{}
+	}
+	return c.election.Report()
 }
 
 func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) {
@@ -116,7 +128,7 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 	if c.Banned(from) || !c.health.Hear(from, &s.health, &s.ack, health.Progress{Locked: s.locked, Last: s.state.Last.Index, Protocol: s.protocol}, arrived) {
 		return
 	}
-	if c.election.Hear(from, &s.state, s.receipt); !c.election.Rejoined() {
+	if c.election.Hear(from, &s.state, s.receipt, c.reportIn(s)); !c.election.Rejoined() {
 		c.mempool.CloseLane()
 	}
 	c.heard[from] = *s

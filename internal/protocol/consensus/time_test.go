@@ -61,6 +61,7 @@ func TestACrashOfEveryProcessKeepsChainTimeUnderWrongClocks(t *testing.T) {
 func TestAColdStartDoesNotWaitForClocksThatAreBehind(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)
+	c.attended = true
 	c.skew = -time.Hour
 	for _, n := range c.nodes {
 		c.restart(n)
@@ -73,6 +74,7 @@ func TestAColdStartAfterAShortOutageDoesNotPutChainTimeAhead(t *testing.T) {
 	t.Parallel()
 	for _, skew := range []time.Duration{0, -time.Hour} {
 		c := newCluster(t, 3)
+		c.attended = true
 		c.skew = skew
 		for range 3 {
 			for _, n := range c.nodes {
@@ -91,6 +93,7 @@ func TestAColdStartWaitsAgainIfItFindsANewerBlock(t *testing.T) {
 	t.Parallel()
 	for _, skew := range []time.Duration{0, -time.Hour} {
 		c := newCluster(t, 3)
+		c.attended = true
 		c.now += time.Minute
 		for _, n := range c.nodes {
 			c.restart(n)
@@ -118,6 +121,7 @@ func TestAColdStartWaitsAgainIfItFindsANewerBlock(t *testing.T) {
 func TestAColdStartAfterALongOutageDoesNotWait(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
+	c.attended = true
 	c.now += verdictsDue
 	for _, n := range c.nodes {
 		c.restart(n)
@@ -132,6 +136,7 @@ func TestAColdStartTakesTheFirstLeadersTimeEvenIfTheWallClocksJump(t *testing.T)
 	for name, jump := range map[string]time.Duration{"ahead": 20 * time.Minute, "back": -5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 3)
+			c.attended = true
 			c.now += time.Minute
 			for _, n := range c.nodes {
 				c.restart(n)
@@ -199,14 +204,13 @@ func TestAColdStartWithClocksThatAreWrongByCenturiesCanSettlePayments(t *testing
 			"of a new network": func(t *testing.T) *cluster {
 				c := unstartedCluster(t, 3)
 				c.skew = skew
-				for v := range chain.Validator(3) {
-					c.start(v, c.preparedDisk())
-				}
+				c.begin()
 				c.expectProgress()
 				return c
 			},
 			"after a reboot of all": func(t *testing.T) *cluster {
 				c := newCluster(t, 3)
+				c.attended = true
 				c.skew = skew
 				for _, n := range c.nodes {
 					c.restart(n)
@@ -235,6 +239,7 @@ func TestSurvivorsGiveUpATimeThatNoMajorityWouldBelieve(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{3, 5} {
 		c := newCluster(t, size)
+		c.attended = true
 		c.maxClockJump = 5 * time.Second
 		for _, n := range c.nodes {
 			c.restartProcess(n)

@@ -9,8 +9,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/protocol/chainlog"
-	"kestrel/internal/protocol/election"
 	"kestrel/internal/state/store"
 )
 
@@ -32,83 +30,6 @@ func (c *cluster) restartWithKey(n *node, key chain.PrivateKey, peer *node) *nod
 	return c.restartProcess(n)
 }
 
-func TestAnOrderToTrustADiskEndsWithItsProcess(t *testing.T) {
-	t.Parallel()
-	c := bareMajority(t)
-	for _, n := range c.running() {
-		c.restart(n)
-	}
-	c.run(3 * time.Second)
-	c.check(c.nodes[0].TrustDisk())
-	c.run(time.Second)
-	c.restartProcess(c.nodes[0])
-	c.run(time.Second)
-	for _, n := range c.nodes[1:4] {
-		c.check(n.TrustDisk())
-	}
-	c.expectHalt(c.running()...)
-}
-
-func TestAnOrderToWriteADiskOffEndsWithItsProcess(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	for v := range chain.Validator(4) {
-		c.start(v, new(store.Memory))
-	}
-	c.run(3 * time.Second)
-	c.check(c.nodes[0].TrustDisk())
-	c.run(time.Second)
-	c.restart(c.nodes[0])
-	c.run(time.Second)
-	c.check(c.nodes[1].TrustDisk())
-	c.expectHalt(c.nodes[:4]...)
-	c.check(c.nodes[0].TrustDisk())
-	c.expectProgress()
-}
-
-func TestAFenceFallsWithTheWordThatItRestedOn(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	c.nodes[3].dead, c.nodes[4].dead = true, true
-	mistaken, other := c.restart(c.nodes[0]), c.restart(c.nodes[1])
-	c.lose = func(p packet) bool { return p.data[0] == kindRaft }
-	c.run(3 * time.Second)
-	c.check(mistaken.TrustDisk())
-	c.nodes[3].dead = false
-	c.until("the other has a fence", func() bool { return other.fence() != 0 })
-	c.restartProcess(mistaken)
-	c.run(time.Second)
-	c.expect(other.fence() == 0, "it keeps the fence %d", other.fence())
-}
-
-func TestEmptyDisksGoOnWithoutASurvivorOnlyIfItIsNamed(t *testing.T) {
-	t.Parallel()
-	for _, size := range []int{3, 4} {
-		c := newCluster(t, size)
-		survivor, empty := c.nodes[0], c.nodes[1:]
-		for _, n := range empty {
-			c.start(n.Self, new(store.Memory))
-		}
-		c.run(3 * time.Second)
-		for _, n := range empty {
-			c.check(n.TrustDisk())
-		}
-		survivor.paused, c.wire = true, nil
-		c.expectHalt(empty...)
-		for _, n := range empty {
-			absent, refused := errors.AsType[*election.AbsentError](n.TrustDisk())
-			c.expect(refused && slices.Equal(absent.Absent, []chain.Validator{survivor.Self}), "the refusal is %v", absent)
-		}
-		c.expectHalt(empty...)
-
-		c.allowForks = true
-		for _, n := range empty {
-			c.check(n.TrustDisk(survivor.Self))
-		}
-		c.expectProgress(empty...)
-	}
-}
-
 // Validator 0 is cut off while a stand-in with another key has its seat. It is then given that key, and finds only the validator that is behind.
 // After a short absence it relies on its disk, as after a short stop, but cannot find witnesses who do not know better.
 func TestADiskThatMissedAStandInIsOld(t *testing.T) {
@@ -117,7 +38,7 @@ func TestADiskThatMissedAStandInIsOld(t *testing.T) {
 		"as its next key": func(_ *cluster, n *node, key chain.PrivateKey) *node { n.AddKey(key); return n },
 		"at a new start":  func(c *cluster, n *node, key chain.PrivateKey) *node { return c.restartWithKey(n, key, c.nodes[1]) },
 	} {
-		for _, away := range []time.Duration{0, MarkerLifetime} {
+		for _, away := range []time.Duration{0, markerLifetime} {
 			t.Run(fmt.Sprint(name, " after ", away), func(t *testing.T) {
 				c := newCluster(t, 3)
 				home, knower, behind, edit := c.nodes[0], c.nodes[1], c.nodes[2], c.Rekey(0)
@@ -268,8 +189,8 @@ func TestAWitnessWhoseDiskHangsIsWaitedForByName(t *testing.T) {
 		c.run(10 * time.Second)
 		wait := rebooted.View().Wait
 		c.expect(slices.Equal(wait.Absent, []chain.Validator{0}) && slices.Equal(wait.Stuck, wait.Absent), "it waits for %+v", wait)
-		c.check(rebooted.TrustDisk())
-		c.expectProgress(c.others(hung)...)
+		hung.dead = true
+		c.replaceDeadAndResume()
 	}
 }
 
@@ -287,15 +208,6 @@ func TestAValidatorWhoseDiskHangsIsNotReadyForAChange(t *testing.T) {
 	hung.diskHangs = false
 	c.expectProgress()
 	c.expect(c.offer(c.nodes[1], change) == nil, "the act is still refused")
-}
-
-func TestAPermissionIsVoidIfTheChainIsKnownToHaveBegun(t *testing.T) {
-	t.Parallel()
-	c := unstartedCluster(t, 1)
-	c.chainBegun = true
-	n := c.start(0, c.preparedDisk())
-	c.expectNoChain(n)
-	c.expect(n.log.Trust == chainlog.DiskEmpty, "its disk counts as %d", n.log.Trust)
 }
 
 // Validator 3 is a witness to a stand-in, and then loses its disk. With validator 4, which never met the stand-in, it would vouch for the first host.
@@ -327,14 +239,14 @@ func TestAWitnessThatLosesItsDiskIsToldOfTheStandInAgain(t *testing.T) {
 
 func TestAKeyThatComesLateIsForgivenForAsLongAsAStop(t *testing.T) {
 	t.Parallel()
-	for _, late := range []time.Duration{MarkerLifetime - 2*time.Second, MarkerLifetime} {
+	for _, late := range []time.Duration{markerLifetime - 2*time.Second, markerLifetime} {
 		c := newCluster(t, 3)
 		n, edit := c.nodes[2], c.Rekey(2)
 		c.expect(c.propose(c.nodes[0], 1, edit) == nil, "the act was refused")
 		c.untilEpoch(1)
 		c.run(late)
 		c.nodes[1].dead = true
-		if n.AddKey(c.KeyOf(edit.Key)); late < MarkerLifetime {
+		if n.AddKey(c.KeyOf(edit.Key)); late < markerLifetime {
 			c.expectProgress()
 			c.payFinally(n)
 		} else {
@@ -345,7 +257,7 @@ func TestAKeyThatComesLateIsForgivenForAsLongAsAStop(t *testing.T) {
 
 func TestALateKeyIsForgivenAcrossARestart(t *testing.T) {
 	t.Parallel()
-	for _, late := range []time.Duration{MarkerLifetime - 2*time.Second, MarkerLifetime} {
+	for _, late := range []time.Duration{markerLifetime - 2*time.Second, markerLifetime} {
 		c := newCluster(t, 3)
 		edit := c.Rekey(2)
 		c.expect(c.propose(c.nodes[0], 1, edit) == nil, "the act was refused")
@@ -353,7 +265,7 @@ func TestALateKeyIsForgivenAcrossARestart(t *testing.T) {
 		c.run(late)
 		c.nodes[1].dead, c.ValidatorKeys[2] = true, c.KeyOf(edit.Key)
 		c.check(c.nodes[2].Store.Sync())
-		if n := c.restartProcess(c.nodes[2]); late < MarkerLifetime {
+		if n := c.restartProcess(c.nodes[2]); late < markerLifetime {
 			c.expectProgress()
 			c.payFinally(n)
 		} else {
@@ -368,7 +280,7 @@ func TestAKeyThatIsChangedDuringAnAbsenceIsForgivenForAsLongAsAStop(t *testing.T
 		"as its next key": func(_ *cluster, n *node, key chain.PrivateKey) *node { n.AddKey(key); return n },
 		"at a new start":  func(c *cluster, n *node, key chain.PrivateKey) *node { return c.restartWithKey(n, key, c.nodes[0]) },
 	} {
-		for _, away := range []time.Duration{MarkerLifetime - time.Second, MarkerLifetime} {
+		for _, away := range []time.Duration{markerLifetime - time.Second, markerLifetime} {
 			t.Run(fmt.Sprint(name, " after ", away), func(t *testing.T) {
 				c := newCluster(t, 3)
 				n, edit, cutAt := c.nodes[2], c.Rekey(2), c.now
@@ -379,7 +291,7 @@ func TestAKeyThatIsChangedDuringAnAbsenceIsForgivenForAsLongAsAStop(t *testing.T
 				c.nodes[1].dead = true
 				n, c.lose = giveKey(c, n, c.KeyOf(edit.Key)), nil
 				c.check(n.Replica.Learn(c.nodes[0].Network.ProofsAfter(0)...))
-				if away < MarkerLifetime {
+				if away < markerLifetime {
 					c.payFinally(n)
 				} else {
 					c.expectHalt(n)
@@ -480,11 +392,9 @@ func TestNewcomersThatHaveWaitedSinceBeforeTheirEpochHaveLostNothing(t *testing.
 			c.expectHalt(c.nodes[2:]...)
 			continue
 		}
-		c.nodes[1].dead = true // It may hold the longest log.
-		c.expectHalt(c.nodes[2:]...)
-		c.nodes[1].dead = false
+		c.nodes[1].dead = true
 		c.expectProgress()
-		c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+		c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
 	}
 }
 
@@ -528,11 +438,8 @@ func TestKnownIssueAnOldDisksGuessCostsAProofIfTooFewVouchForIt(t *testing.T) {
 	c.run(2 * time.Second)
 	guessedAt := c.restartProcess(c.nodes[0])
 	c.restartProcess(c.nodes[3])
-	if c.run(10 * time.Second); !guessedAt.View().Voting {
-		c.check(guessedAt.TrustDisk())
-		c.expectProgress()
-		t.Skip("expected to fail, and did: the chain waited for an order")
-	}
+	c.expectHalt(guessedAt)
+	c.nodes[6].dead = false
 	c.expectProgress()
 }
 
@@ -558,243 +465,4 @@ func TestAWitnessThatRebootedStillTellsOfAStandInThatItNeverSawVote(t *testing.T
 	c.lose = nil
 	c.expectProgress()
 	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
-}
-
-// orderBesideASurvivor empties three disks of five, loses a fourth validator, and gives the order without that one.
-// Only statuses pass to and from the survivor, as on a link that is too thin to fetch its blocks in time.
-func orderBesideASurvivor(t *testing.T) (c *cluster, survivor *node, id chain.ID, acceptance api.Acceptance) {
-	c = newCluster(t, 5)
-	survivor = c.nodes[3]
-	id, acceptance = c.payFinally(survivor)
-	c.run(time.Second)
-	c.nodes[4].dead, c.wire = true, nil
-	c.lose = func(p packet) bool { return (p.from == 3 || p.to == 3) && p.data[0] != kindStatus }
-	for v := range chain.Validator(3) {
-		c.start(v, new(store.Memory))
-	}
-	c.run(3 * time.Second)
-	for _, n := range c.nodes[:3] {
-		c.check(n.TrustDisk(4))
-	}
-	return c, survivor, id, acceptance
-}
-
-func TestAnOrderGivesUpNothingOfAValidatorThatIsInTouch(t *testing.T) {
-	t.Parallel()
-	c, _, id, acceptance := orderBesideASurvivor(t)
-	c.run(10 * time.Second)
-	c.expectHalt(c.nodes[:3]...)
-	c.lose = nil
-	c.expectProgress(c.nodes[:4]...)
-	c.expectVerdict(c.nodes[:4], id, acceptance, api.StateFinal)
-}
-
-func TestASurvivorThatIsLostAfterTheOrderMustBeNamedInAnother(t *testing.T) {
-	t.Parallel()
-	c, survivor, _, _ := orderBesideASurvivor(t)
-	survivor.dead = true
-	c.run(5 * time.Second)
-	c.expectHalt(c.nodes[:3]...)
-	c.allowForks = true
-	for _, n := range c.nodes[:3] {
-		absent, refused := errors.AsType[*election.AbsentError](n.TrustDisk(4))
-		c.expect(refused && slices.Equal(absent.Absent, []chain.Validator{3}), "the refusal is %v", absent)
-		c.expect(slices.Contains(n.View().Wait.Unsure, n.Self), "it does not say that it needs an order")
-		c.check(n.TrustDisk(3, 4))
-	}
-	c.expectProgress(c.nodes[:3]...)
-}
-
-// Validators 3 and 4 are sure of their disks, and far behind. With the backup that took no order they are a majority, and the one that took it is their third witness.
-func TestAnOrderLetsNoOthersPassOverAValidatorThatIsInTouch(t *testing.T) {
-	t.Parallel()
-	for _, holderReboots := range []bool{false, true} {
-		c := newCluster(t, 5)
-		backups := []*store.Memory{c.nodes[1].memory.Clone(), c.nodes[2].memory.Clone()}
-		c.isolate(c.nodes[3], c.nodes[4])
-		c.run(time.Second)
-		id, acceptance := c.payFinally(c.nodes[0])
-
-		c.nodes[4].dead, c.wire = true, nil
-		c.lose = func(p packet) bool { return (p.from == 0 || p.to == 0) && p.data[0] != kindStatus }
-		if holderReboots {
-			c.restart(c.nodes[0])
-		}
-		ordered := c.start(1, backups[0])
-		c.start(2, backups[1])
-		c.run(3 * time.Second)
-		c.check(ordered.TrustDisk())
-		c.restartProcess(c.nodes[4])
-		c.run(10 * time.Second)
-		c.expectKeptOnceLinksHeal(id, acceptance)
-	}
-}
-
-// With the order half of the validators are sure, and all but one answer. The empty disk must still count for nothing.
-func TestAnOrderLetsNoEmptyDiskHelpToPassOverAValidator(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 6)
-	id, acceptance := c.restoreHalfOfSix(new(store.Memory))
-	c.check(c.nodes[0].TrustDisk(5))
-	c.swapHolderForLaggard()
-	c.expectHalt()
-	c.nodes[3].dead, c.lose = false, nil
-	c.expectProgress()
-	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
-}
-
-// Half of the disks are old, and pass for rebooted ones. All but one answer, so no order is needed.
-func TestKnownIssueHalfOfTheDisksAreOldAndPassForCurrent(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 6)
-	c.restoreHalfOfSix(c.nodes[2].memory.Clone())
-	c.allowForks = true
-	if c.swapHolderForLaggard(); c.nodes[0].View().Voting {
-		t.Skip("expected to fail, and did: the chain went on without the only holder of a final payment")
-	}
-}
-
-// restoreHalfOfSix leaves a final payment with validator 3 alone, of six. Validators 0 and 1 are on backups, 2 is on the given disk,
-// and 4 and 5 are sure but behind. Only statuses pass, and 5 is absent.
-func (c *cluster) restoreHalfOfSix(disk *store.Memory) (chain.ID, api.Acceptance) {
-	disks := []*store.Memory{c.nodes[0].memory.Clone(), c.nodes[1].memory.Clone(), disk}
-	c.isolate(c.nodes[4], c.nodes[5])
-	c.run(time.Second)
-	id, acceptance := c.payFinally(c.nodes[3])
-
-	c.nodes[5].dead, c.wire = true, nil
-	c.lose = func(p packet) bool { return p.data[0] != kindStatus }
-	for v, disk := range disks {
-		c.start(chain.Validator(v), disk)
-	}
-	c.run(3 * time.Second)
-	return id, acceptance
-}
-
-func (c *cluster) swapHolderForLaggard() {
-	c.nodes[3].dead = true
-	c.run(time.Second)
-	c.nodes[5].dead, c.lose = false, nil
-	c.run(10 * time.Second)
-}
-
-// The order makes a majority sure. The longest log is that of a validator which took none, and which must rely on it.
-func TestAnOrderLetsAnUnprovenValidatorWithTheLongestLogLead(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	var backups []*store.Memory
-	for _, n := range c.nodes[:3] {
-		backups = append(backups, n.memory.Clone())
-	}
-	id, acceptance := c.payFinally(c.nodes[3])
-	c.nodes[4].dead, c.wire = true, nil
-	c.lose = func(p packet) bool { return p.data[0] != kindStatus }
-	c.restart(c.nodes[3])
-	for v, backup := range backups {
-		c.start(chain.Validator(v), backup)
-	}
-	c.run(3 * time.Second)
-	for _, n := range c.nodes[:3] {
-		c.check(n.TrustDisk())
-	}
-	c.lose = nil
-	c.expectProgress()
-	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
-}
-
-func TestAnOrderLetsNoOrdinaryRestartGiveUpWhatItMustKeep(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	kept, survivor := c.nodes[:3], c.restoreAllBut(3)
-	c.nodes[4].dead = true
-	c.run(3 * time.Second)
-	for _, n := range kept {
-		c.check(n.TrustDisk(4))
-	}
-	survivor.dead = true
-	c.run(3 * time.Second)
-	c.expect(c.gatherConsents(c.draftOrdinary(kept[0], 8, survivor, c.nodes[4]), kept...) == 0, "a restart that accepts no loss has a consent")
-	c.check(kept[0].TrustDisk(3, 4))
-	c.expect(c.gatherConsents(c.draftOrdinary(kept[0], 8, survivor, c.nodes[4]), kept[0]) == 1, "an order that names the survivor does not count")
-}
-
-// restoreAllBut finalizes a payment, and then reboots one validator and puts all others on earlier backups. Only statuses pass to and from that one.
-func (c *cluster) restoreAllBut(survivor chain.Validator) *node {
-	var backups []*store.Memory
-	for _, n := range c.nodes {
-		backups = append(backups, n.memory.Clone())
-	}
-	c.payFinally(c.nodes[survivor])
-	c.run(time.Second)
-	c.wire, c.lose = nil, func(p packet) bool { return (p.from == survivor || p.to == survivor) && p.data[0] != kindStatus }
-	for _, n := range c.others(c.nodes[survivor]) {
-		c.start(n.Self, backups[n.Self])
-	}
-	return c.restart(c.nodes[survivor])
-}
-
-// Of an even number, all but one are enough witnesses even if all their disks are unproven.
-func TestCopiesThatAreAcceptedGiveUpNothingOfAValidatorThatIsInTouch(t *testing.T) {
-	t.Parallel()
-	for _, survivorGoes := range []bool{false, true} {
-		c := newCluster(t, 4)
-		copies, survivor := c.nodes[:3], c.restoreAllBut(3)
-		for _, n := range copies {
-			n.AcceptCopy()
-		}
-		c.run(10 * time.Second)
-		c.expectHalt(copies...)
-		if survivor.dead, c.lose = survivorGoes, nil; survivorGoes {
-			c.expectHalt(copies...)
-			c.allowForks = true
-			for _, n := range copies {
-				wait := n.View().Wait
-				c.expect(slices.Equal(wait.Absent, []chain.Validator{3}) && slices.Contains(wait.Unsure, n.Self), "it waits for %+v", wait)
-				c.check(n.TrustDisk(3))
-			}
-		}
-		c.expectProgress()
-	}
-}
-
-// Validator 0 hears of entries that history cannot bring, since they are not locked, and their holder cannot be elected.
-func TestAHolderThatHearsNoMajorityCanBeNamedInAnotherOrder(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	for c.proposerAfter(2).Self != 3 {
-		c.proposerAfter(3)
-	}
-	most, holder := c.nodes[:3], c.nodes[3]
-	c.isolate(holder)
-	c.until("it has more than the others", func() bool { return holder.log.Durable().Last.Compare(most[0].log.Raft.Last()) > 0 })
-	for _, n := range c.running() {
-		c.restart(n)
-	}
-	c.nodes[4].dead = true
-	c.cutLinks([]chain.Validator{3, 1, 2})
-	c.run(3 * time.Second)
-	for _, n := range most {
-		c.check(n.TrustDisk(4))
-	}
-	c.expectHalt(most...)
-	wait := most[0].View().Wait
-	c.expect(slices.Contains(wait.Absent, 3) && slices.Contains(wait.Unsure, 0), "it waits for %+v", wait)
-	c.expect(most[0].TrustDisk(4) != nil, "an order gives up a validator in touch that it does not name")
-	c.expectHalt(most...)
-	c.check(most[0].TrustDisk(3, 4))
-	c.expectProgress(most...)
-}
-
-// The removed proposer holds entries that it has not locked. A copy may have voted for them, and made them final.
-func TestAKnownCopyConsentsToNoOrdinaryRestartBeforeAnotherLog(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	kept, removed := c.starveMajority()
-	restart := c.draftOrdinary(kept[0], 8, removed...)
-	c.expect(c.gatherConsents(restart, kept[:2]...) == 2, "too few consent")
-	restored := c.start(kept[2].Self, kept[2].memory)
-	c.run(3 * time.Second)
-	c.check(restored.TrustDisk())
-	restored.AcceptCopy()
-	c.expectRefusal(restored, restart, "cannot show that its disk is current")
 }

@@ -37,10 +37,8 @@ func TestKnownIssueAValidatorThatCaughtUpByHistoryMustRejoinInTheNextEpoch(t *te
 	t.Parallel()
 	c, away := missChange(t, func(*node) bool { return true })
 	c.expect(!away.log.Confirmed, "it was cut off too late for this test")
-	if c.run(10 * time.Second); !away.View().Voting {
-		c.check(away.TrustDisk())
-		c.expectProgress()
-		t.Skip("expected to fail, and did: the chain waited for an order")
-	}
+	c.run(3 * time.Second)
+	c.expectHalt(away)
+	c.nodes[2].dead = false
 	c.expectProgress()
 }

@@ -7,9 +7,9 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
-	"kestrel/internal/protocol/election"
 	"kestrel/internal/protocol/env"
 	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/recovery"
 )
 
 // freshFor is how long after a partial block was due it still counts as current. A lock does for longer:
@@ -27,14 +27,15 @@ type View struct {
 	Voting bool
 	// DiskStuck says that it cannot vote now all the same, because its disk does not finish its syncs.
 	DiskStuck bool
-	// DiskCounts says that the disk does not count as empty. The driver must have a record of that before it next calls Synced.
-	DiskCounts bool
+	// RenewsMarker says that a sync marker may be dated now. Otherwise it keeps the date of the one that proved the disk: a
+	// host that the validator has left must not keep its marker valid by starting a process that never rejoins.
+	RenewsMarker bool
 	// Seated says that the latest committee has one of the validator's keys in its seat, and builds on its chain.
 	Seated bool
 	// Stranded says that it stands still, and that no live peer has locked more. A node without a seat may have.
 	Stranded bool
-	// Wait says whom the validator must hear from before it may vote.
-	Wait election.Wait
+	// Wait says what keeps the validator from voting.
+	Wait recovery.Wait
 	// AcrossFork lists the validators that are known to be on another side of a settled fork.
 	AcrossFork []chain.Validator
 	// ChainOffset leads from the steady clock to chain time. ClockRunning says that it is no longer a guess.
@@ -85,7 +86,7 @@ func (c *Core) View() View {
 		Idle:  c.health.Idle(), Lapsed: c.log.Lapsed(), Term: c.log.Raft.Term(), Peers: c.health.Alive - 1, Counts: c.Counts,
 	}
 	view.Head, view.Locked, view.HeadTerm = c.log.Head().Seq, c.log.Locked().Seq, c.log.Raft.Last().Term
-	view.DiskCounts = c.log.Trust >= chainlog.DiskUnproven
+	view.RenewsMarker = c.log.Trust != chainlog.DiskProven
 	view.Load, view.Queue = c.health.Figures()
 	view.Awaited, _, _ = c.follower.Next()
 	view.AwaitsRoot = view.Awaited != nil && view.Awaited.StateBlock > c.log.Head().StateBlock && !c.Replica.RootReady(view.Awaited.StateBlock)

@@ -39,6 +39,7 @@ type Election struct {
 	detector *health.Detector
 	peers    peers
 	rejoin
+	coldStart
 	retries
 
 	progressAt time.Duration
@@ -58,20 +59,22 @@ type Election struct {
 	Leaving bool
 	// Stopped says that it has consented to a restart of the chain. It then only gives and takes certified history.
 	Stopped bool
-	// HeldBack says that its disk is known to be an old copy, and must count as empty for now.
-	HeldBack bool
 }
 
 // New returns the election of a validator that has just started.
-func New(log *chainlog.Log, follower *chainlog.Follower, detector *health.Detector) *Election {
-	return &Election{
+func New(log *chainlog.Log, follower *chainlog.Follower, detector *health.Detector, host Host) *Election {
+	e := &Election{
 		Env: log.Env, log: log, follower: follower, detector: detector, progressAt: log.Now,
 		peers: peers{detector: detector, states: make([]State, log.Network.Size())}, rejoin: rejoin{bootedAt: log.Now},
+		coldStart: coldStart{Env: log.Env, log: log, detector: detector, host: host, startedAt: log.Now},
 	}
+	e.Freeze.Extend(log.Now, log.FrozenFor)
+	return e
 }
 
 // Step follows the pending messages, starts whatever change of proposer is due, and repeats overdue requests.
 func (e *Election) Step() {
+	e.reviewColdStart()
 	e.findFence()
 	e.follower.Drain(e.handle)
 	e.rest.review(e.log)
@@ -154,16 +157,13 @@ func (e *Election) suspects(v chain.Validator) bool {
 func (e *Election) State() State {
 	s := State{
 		HardState: e.log.Durable(), Incarnation: e.log.Incarnation, Fence: e.fence, Stopped: e.Stopped, Stalled: e.stalled(),
-		WrittenOff: e.word == writtenOff && !e.Rejoined(), DiskStuck: e.log.DiskIsStuck(), Choked: e.Now < e.rest.until,
+		DiskStuck: e.log.DiskIsStuck(), Choked: e.Now < e.rest.until,
 		PeerRejoins: e.peers.anyRejoins(),
 	}
 	s.Trust = min(s.Trust, e.log.Trust) // It is gained only by a sync, but lost at once.
-	s.Trust, s.Fit = e.word.raise(s.Trust), e.Rejoined() && !e.Leaving && e.detector.HasMajority() && !e.slow && !s.DiskStuck && !s.Choked
-	if e.HeldBack && s.Trust == chainlog.DiskUnproven {
-		s.Trust = chainlog.DiskEmpty
-	}
+	s.Fit = e.Rejoined() && !e.Leaving && e.detector.HasMajority() && !e.slow && !s.DiskStuck && !s.Choked
 	if !e.log.HasBase() { // what we remember may be of another chain
-		s.Trust, s.Fence, s.Fit, s.WrittenOff = chainlog.DiskEmpty, 0, false, false
+		s.Trust, s.Fence, s.Fit = chainlog.DiskEmpty, 0, false
 	}
 	return s
 }

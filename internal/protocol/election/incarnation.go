@@ -11,6 +11,9 @@ import (
 	"kestrel/internal/protocol/wire"
 )
 
+// guessGrace is how long a validator that has started waits for better witnesses, before it tells a peer its guess that a disk is old.
+const guessGrace = 1500 * time.Millisecond
+
 // A Receipt answers the incarnation in a peer's State.
 //
 // A disk and its marker cannot show that another machine has had the seat since. But that machine found its fence only
@@ -106,7 +109,7 @@ func (r *rejoin) hasReplaced(v chain.Validator, i chainlog.Incarnation) bool {
 func (e *Election) ReceiptFor(v chain.Validator) Receipt {
 	peer := &e.peers.states[v]
 	switch latest, durable := e.log.Sighted(v); {
-	case e.outdated[v] && peer.Incarnation.ID != 0 && latest.Since == 0 && !e.Sure() && (e.Now-e.bootedAt <= stragglerGrace || e.peers.canJudge(v)):
+	case e.outdated[v] && peer.Incarnation.ID != 0 && latest.Since == 0 && !e.Sure() && (e.Now-e.bootedAt <= guessGrace || e.peers.canJudge(v)):
 		// We only guess, and from a disk that may be old itself. To say nothing is as safe as a cut link: we are no witness of the peer's.
 		// A founder's first incarnation would count us all the same, and it takes no guess that any other came later.
 	case e.outdated[v]:
@@ -184,7 +187,7 @@ func (e *Election) hearReceipt(from chain.Validator, r Receipt) {
 			takeSightings(e.log, &e.peers, r.Sightings)
 		}
 		if e.knownTo[from] = true; e.predatesEpoch(from, r.EpochAge) {
-			e.word = max(e.word, writtenOff)
+			e.log.Trust = chainlog.DiskProven
 		}
 	case r.Verdict == Superseded && e.detector.Peers[from].Live:
 		e.Logger.Warn("another machine may have run this validator since this disk was last used, so it counts as an old copy", "witness", from)

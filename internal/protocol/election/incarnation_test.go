@@ -12,7 +12,7 @@ func TestAFoundersFirstIncarnationIsNotTakenForNewWhileItFetchesABase(t *testing
 	t.Parallel()
 	later := chainlog.Incarnation{ID: 7, Since: 30}
 	fetching := State{HardState: chainlog.HardState{Term: chain.Epoch(1).FirstRound().Start(), Trust: chainlog.DiskEmpty}}
-	prepared := State{HardState: chainlog.HardState{Trust: chainlog.DiskNew}}
+	prepared := State{HardState: chainlog.HardState{Trust: chainlog.DiskEmpty}}
 	if !superseded(&fetching, later) || superseded(&prepared, later) {
 		t.Error("only the one that is prepared for a first start claims no memory")
 	}

@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/protocol/health"
 	"kestrel/internal/protocol/raftlog"
+	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/protocol/wire"
 )
 
@@ -27,9 +28,8 @@ type State struct {
 	Fit bool
 	// Stopped says that the sender has consented to a restart of the chain, and so is no witness.
 	Stopped bool
-	// WrittenOff says that the sender's disk is empty, and that its operator has given up whatever no validator holds.
-	// With a proven disk it says that the sender is sure only by an order, which must keep more than the addressee's log.
-	WrittenOff bool
+	// trustedByHand is set only by the previous release.
+	trustedByHand bool
 	// DiskStuck says that the sender's disk does not finish its syncs.
 	DiskStuck bool
 	// Choked says that the sender was lately deposed because its sub-blocks reached nobody.
@@ -40,9 +40,6 @@ type State struct {
 
 // CanVote reports whether a majority may count on the sender now, given that it is live.
 func (s State) CanVote() bool { return s.Trust == chainlog.DiskRejoined && !s.DiskStuck }
-
-// keepsMore reports whether the sender is sure only by an order, which must keep more than our log.
-func (s *State) keepsMore() bool { return s.WrittenOff && s.Trust == chainlog.DiskProven }
 
 // InFailover reports whether the sender wants a failover, or is in one.
 func (s State) InFailover() bool { return s.Stalled || s.Term == s.Term.Round().Start() }
@@ -71,7 +68,7 @@ func (s *State) Append(b []byte) []byte {
 
 // flags lists those that share a byte, from its lowest bit.
 func (s *State) flags() [7]*bool {
-	return [...]*bool{&s.Stalled, &s.Fit, &s.Stopped, &s.WrittenOff, &s.DiskStuck, &s.Choked, &s.PeerRejoins}
+	return [...]*bool{&s.Stalled, &s.Fit, &s.Stopped, &s.trustedByHand, &s.DiskStuck, &s.Choked, &s.PeerRejoins}
 }
 
 // Read reads what Append wrote.
@@ -87,12 +84,14 @@ func (s *State) Read(d *chain.Decoder) {
 	d.Require(s.Trust <= chainlog.DiskRejoined, "unknown trust in a disk")
 	d.Require(s.Last.Term <= s.Term, "an entry from a later term")
 	d.Require(s.Last.Index < 1<<62, "index out of range")
+	s.dropManualTrust()
 }
 
 // peers holds the state that each validator last reported.
 type peers struct {
 	detector *health.Detector
 	states   []State
+	reports  [chain.MaxValidators]recovery.Report
 	// round is the median of the live peers' rounds, which no one of several can move.
 	round chain.Round
 }
@@ -117,23 +116,14 @@ func (p *peers) anyRejoins() bool {
 	return false
 }
 
-// anyHoldsMoreThan reports whether a live peer that could lead has a log which goes beyond this end.
-func (p *peers) anyHoldsMoreThan(end raftlog.Place) bool {
-	for _, s := range p.living() {
-		if s.Last.Compare(end) > 0 && !s.DiskStuck && !s.Stopped {
-			return true
-		}
-	}
-	return false
-}
-
-// Hear takes a peer's latest state, in which it corrects what we know better, and its receipt.
-func (e *Election) Hear(from chain.Validator, s *State, receipt Receipt) {
+// Hear takes a peer's latest state, in which it corrects what we know better, and its receipt and report.
+func (e *Election) Hear(from chain.Validator, s *State, receipt Receipt, report recovery.Report) {
 	e.noteIncarnation(from, s)
 	before := e.peers.states[from]
-	e.peers.states[from] = *s
+	e.peers.states[from], e.peers.reports[from] = *s, report
 	e.hearReceipt(from, receipt)
-	if before.Trust == chainlog.DiskProven && s.Trust < before.Trust || before.WrittenOff && !s.WrittenOff && s.Trust < chainlog.DiskUnproven {
+	e.hearReport(report)
+	if before.Trust == chainlog.DiskProven && s.Trust < before.Trust {
 		e.reviewFence()
 	}
 }

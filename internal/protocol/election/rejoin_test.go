@@ -24,7 +24,7 @@ func onEmptyDisk(t *testing.T) *Election {
 	if err != nil {
 		t.Fatal(err)
 	}
-	e := New(log, chainlog.NewFollower(log), health.NewDetector(shared.Network, 0, 1))
+	e := New(log, chainlog.NewFollower(log), health.NewDetector(shared.Network, 0, 1), Host{})
 	return e
 }
 
@@ -56,34 +56,6 @@ func TestARejoiningValidatorSupportsOnlyLogsThatCoverItsWitnesses(t *testing.T) 
 	short, long := raftlog.Place{Index: 5}, raftlog.Place{Index: 6}
 	if supports(8, long) || supports(9, short) || !supports(9, long) {
 		t.Error("it should support only the longer log, and only once its witnesses have passed the fence")
-	}
-}
-
-func TestHowManyWitnessesFortyValidatorsNeed(t *testing.T) {
-	t.Parallel()
-	network := chaintest.NewNetwork(40, 1, 0).Network
-	for _, test := range []struct{ empty, unproven, proven, rejoined, missing int }{
-		{unproven: 8, rejoined: 20},
-		{proven: 21},
-		{proven: 20, unproven: 18, missing: 1},
-		{proven: 1, rejoined: 19, unproven: 18, missing: 1},
-		{proven: 1, rejoined: 19, unproven: 19},
-		{proven: 2, rejoined: 19},
-		{unproven: 39},
-		{empty: 19, unproven: 21},
-		{empty: 20, unproven: 20},
-		{empty: 21, unproven: 19, missing: 1},
-		{empty: 40, missing: 20},
-		{unproven: 38, missing: 1},
-		{unproven: 6, rejoined: 19, missing: 1},
-		{unproven: 19, rejoined: 19, missing: 1},
-		{unproven: 21, missing: 18},
-		{empty: 30, unproven: 5, missing: 5},
-	} {
-		witnesses := testimony{count: [...]int{chainlog.DiskEmpty: test.empty, chainlog.DiskUnproven: test.unproven, chainlog.DiskProven: test.proven, chainlog.DiskRejoined: test.rejoined}}
-		if missing := witnesses.missing(network, true); missing != test.missing {
-			t.Errorf("%+v: %d are missing", test, missing)
-		}
 	}
 }
 

@@ -108,3 +108,6 @@ func (m *recentMinimum) add(now, length, value time.Duration) {
 }
 
 func (m *recentMinimum) value() time.Duration { return min(m.least[0], m.least[1]) }
+
+// Boot returns the boot number in the peer's last heartbeat.
+func (p *Peer) Boot() uint64 { return p.last.Boot }

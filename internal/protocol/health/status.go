@@ -92,8 +92,6 @@ func (a *Ack) Read(d *chain.Decoder) {
 // A PeerView is what has been measured of one validator. It is for the log and the metrics.
 type PeerView struct {
 	Live bool
-	// Boot is that of its last heartbeat.
-	Boot uint64
 	// Silence is the time since its last heartbeat. Reach and Backlog are by its own word.
 	Silence, RoundTrip, Reach, Backlog time.Duration
 }
@@ -104,7 +102,7 @@ func (m *Monitor) View(v chain.Validator) PeerView {
 		return PeerView{Reach: m.reach, Backlog: m.own.Backlog}
 	}
 	p := &m.Peers[v]
-	view := PeerView{Live: p.Live, Boot: p.last.Boot, Silence: m.env.Now - p.HeardAt, Reach: p.last.Reach, Backlog: m.flows.peers[v].Backlog}
+	view := PeerView{Live: p.Live, Silence: m.env.Now - p.HeardAt, Reach: p.last.Reach, Backlog: m.flows.peers[v].Backlog}
 	if p.Measured() {
 		view.RoundTrip = p.RoundTrip()
 	}

@@ -175,13 +175,14 @@ type Standing struct {
 	Sure bool
 	// Empty says that it has not voted since it had an empty disk, whatever it has fetched meanwhile.
 	Empty bool
-	Round chain.Round
+	// Waited says that it has had its seat, and seen the chain stand still, for as long as a marker on another host can last.
+	Waited bool
+	// OnceLocked is as in recovery.Report.
+	OnceLocked uint64
+	Round      chain.Round
 	// LastTerm is that of the last entry in its log, which need not be a partial block.
 	LastTerm chain.Term
 }
-
-// TrustConsent takes an operator's word that the disk of a validator that has stopped for a restart is not an old copy.
-func (r *Reader) TrustConsent() { r.epochs.sureOfConsent.Store(true) }
 
 // Consent signs the consent to a restart, with whichever of the keys its committee names. From then on
 // Obstacle stops the node, so the caller must have committed its writes, and must lock nothing more. A dry run changes nothing.
@@ -222,7 +223,7 @@ func (r *Writer) Consent(request ConsentRequest, keys []chain.PrivateKey, own St
 		answer.RoundSignature = new(keys[i].Sign(proof.DryRunDigest(own.Round)))
 		return answer, nil
 	}
-	r.TrustConsent()
+	r.epochs.sureOfConsent.Store(true)
 	answer.Signature, answer.RoundSignature = new(keys[i].Sign(proof.ConsentDigest())), new(keys[i].Sign(proof.RequestDigest(request.Round)))
 	if err := r.saveConsent(promise); err != nil {
 		return api.Consent{}, err
@@ -290,8 +291,12 @@ func (r *Writer) wouldDrop(proof *chain.EpochProof, own Standing) error {
 // Its consents are a Raft election, held at the base. Every lock needs the vote of one of the majority that it keeps. So there is
 // none beyond the base if each of them remembers its votes and, by wouldDrop, has none there, and there never will be, since each then stops.
 // One that loses its disk afterwards can rejoin only if another goes on to a later round, which the request's round rules out.
+//
+// Validators that cannot prove their disks can hold no election without the absent ones. They consent all the same once they
+// have waited, which loses nothing while those that are removed and those with old disks are a minority together.
 func (r *Writer) riskOfLoss(request ConsentRequest, base *chain.Header, promise consent, own Standing) error {
 	const force = "As a last resort, end the chain and begin a successor"
+	later := fmt.Sprintf("Otherwise submit the restart again once this validator has waited for %v", r.Network().Protocol.Rules().MarkerLifetime)
 	held, stopped := r.held(base), r.Consented() != 0
 	if stopped {
 		own.Sure = r.epochs.sureOfConsent.Load()
@@ -303,12 +308,12 @@ func (r *Writer) riskOfLoss(request ConsentRequest, base *chain.Header, promise 
 		return fmt.Errorf("it has consented to another restart, of epoch %d, which may have begun elsewhere. Submit that one again, or cancel it. %s", r.Consented(), force)
 	case base.Term.Epoch() < r.Network().Epoch || held != nil && held.EndsEpoch():
 		return fmt.Errorf("another epoch has begun, or may have, after partial block %d, whose validators may have locked more without this one. Bring those back. %s", base.Seq, force)
-	case held == nil: // or one lost disk could take the only copy
-		return fmt.Errorf("it does not hold partial block %d, which nobody has seen locked. "+
-			"Let a majority finish that, with 'kestrel disk trust' if they wait, and then make an ordinary change. %s", base.Seq, force)
-	case !own.Sure:
-		return errors.New("it cannot show that its disk is current, so it may have forgotten final blocks. " +
-			"Bring the others back, or run 'kestrel disk trust' if this disk was never restored or replaced. " + force)
+	case own.OnceLocked > base.Seq:
+		return fmt.Errorf("it once locked partial block %d, so its disk is old, and a restart after %d would undo final blocks", own.OnceLocked, base.Seq)
+	case held == nil && !own.Waited: // or one lost disk could take the only copy
+		return fmt.Errorf("it does not hold partial block %d, which nobody has seen locked. Let a majority finish that, and then make an ordinary change. %s", base.Seq, later)
+	case !own.Sure && !own.Waited:
+		return errors.New("it cannot show that its disk is current, so it may have forgotten final blocks. Bring the others back. " + later)
 	case !request.DryRun && own.Round > request.Round:
 		return errors.New("it has gone on to a later round since the validators were first asked. Submit the restart again")
 	}

@@ -1,0 +1,25 @@
+package endtoend
+
+import (
+	"strings"
+	"testing"
+)
+
+// resumeAfterPowerCut reboots every validator's host, of which one loses its disk.
+func resumeAfterPowerCut(t *testing.T, book *runbook, validators []*host, reader *host) {
+	const step = "Resume the chain"
+	epoch := strings.TrimSpace(validators[0].run(book.steps[variables] + `until kestrel status --json --node "$SELF" > status.json; do sleep 0.2; done; jq '.epoch // 0' status.json`))
+	for _, h := range validators {
+		h.run("systemctl stop kestrel@validator; rm -r /run/kestrel")
+	}
+	validators[3].run("rm -r /var/lib/kestrel/validator")
+	for _, h := range validators {
+		h.start("validator")
+	}
+	expectExit(t, book, validators[1], "kestrel resume --epoch 0 --data /var/lib/kestrel/validator", "1", "the disks are not of epoch 0")
+	book.steps[step] = "EPOCH=" + epoch + "\n" + book.steps[step]
+	if said := book.follow(step, validators[1])[0]; said != "The chain is running.\n" {
+		t.Errorf("the command says %q", said)
+	}
+	book.follow("Wait for the network", reader)
+}

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"slices"
+
+	"kestrel/internal/protocol/recovery"
+)
+
+// attend is an operator who gives the order for a cold start as soon as a validator asks for it, also to old disks that are cut off.
+func (w *world) attend() {
+	for _, v := range w.validators {
+		if p := v.process; p != nil && p.view.Wait.Because == recovery.NoOrder {
+			p.post(func() { p.reachIf(Ordered, p.core.Resume(w.orderFor(p)) == nil) })
+		}
+	}
+}
+
+// orderFor returns what the operators know, which a validator may refuse. Their only mistake is to take founders who have lost their disks for a new network.
+// That must be harmless while another founder remembers.
+func (w *world) orderFor(p *process) recovery.Order {
+	remembers := func(v *validator) bool { return v.memory == intact && !v.disk.virgin && v.isFounder() }
+	if p.view.Wait.NoChain && (w.record.tip().Seq == 0 || p.disk.secondStart) || slices.ContainsFunc(w.validators, remembers) && w.chance(0.1) {
+		return recovery.Order{First: true}
+	}
+	return recovery.Order{Epoch: w.committee().epoch}
+}
+
+// noteProgress is the real driver's note outside the data folder.
+func (v *validator) noteProgress() {
+	if p := v.process; p != nil && p.view.Voting {
+		v.onceLocked = p.view.Locked
+	}
+}
+
+// outwaitedALoss reports whether a validator would consent to a restart although its disk has forgotten something.
+// The restarts here may remove a whole minority besides, which is beyond the promise.
+func (p *process) outwaitedALoss() bool {
+	return p.memory != intact && p.steady() > p.w.markerLifetime()
+}

@@ -1,0 +1,135 @@
+package validator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"kestrel/internal/protocol/recovery"
+	"kestrel/internal/wait"
+)
+
+// orderLifetime is how long one request stands. The command repeats it, so none outlives a command that was killed.
+const orderLifetime = time.Second
+
+// An orderRequest is the contents of orderFile. Until also tells it from other requests.
+type orderRequest struct {
+	recovery.Order
+	Until time.Time
+}
+
+// An orderAnswer is the contents of answerFile.
+type orderAnswer struct {
+	Until time.Time
+	// Taken says that the validator holds the order, and Running that the chain runs.
+	Taken, Running bool
+	// Obstacle says why it does not, and Refused that to ask again is of no use.
+	Obstacle string
+	Refused  bool
+}
+
+// Resume gives the order for a cold start to the validator that runs on a data folder, and returns once the chain runs.
+// It waits for that validator and the others until the context ends. needed is false if they had no use for the order.
+func Resume(ctx context.Context, data string, order recovery.Order) (needed bool, err error) {
+	request, reply := filepath.Join(data, orderFile), filepath.Join(data, answerFile)
+	defer os.Remove(request)
+	defer os.Remove(reply)
+	obstacle := fmt.Sprintf("no validator with a seat has answered on %s. If one is running there, 'kestrel status' says what it waits for", data)
+	for wait.For(ctx, operatorPoll/20) {
+		until := time.Now().Add(orderLifetime)
+		if err := writeJSON(request, orderRequest{order, until}); errors.Is(err, os.ErrNotExist) {
+			continue // the validator may be about to make its folder
+		} else if err != nil {
+			return needed, err
+		}
+		answer, answered := awaitAnswer(ctx, reply, until)
+		switch needed = needed || answer.Taken && !answer.Running; {
+		case answer.Refused && needed && answer.Running: // it has finished a change of validators since
+			return true, nil
+		case answer.Refused && needed:
+			obstacle = "the order was taken, and no longer holds. If a change of validators was under way, it has taken effect: give the order again with its epoch"
+		case answer.Refused:
+			return needed, errors.New(answer.Obstacle)
+		case answer.Running:
+			return needed, nil
+		case answered:
+			obstacle = answer.Obstacle
+		}
+	}
+	return needed, fmt.Errorf("the chain has not resumed: %s", obstacle)
+}
+
+func awaitAnswer(ctx context.Context, path string, until time.Time) (answer orderAnswer, answered bool) {
+	for time.Now().Before(until) && wait.For(ctx, operatorPoll/20) {
+		if readJSON(path, &answer) == nil && answer.Until.Equal(until) {
+			return answer, true
+		}
+	}
+	return orderAnswer{}, false
+}
+
+// answerOrder answers the request in a data folder, if there is one.
+func answerOrder(ctx context.Context, data string, decide func(context.Context, recovery.Order) (orderAnswer, bool)) error {
+	var request orderRequest
+	path := filepath.Join(data, orderFile)
+	err := readJSON(path, &request)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err = errors.Join(err, removeIfPresent(path)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(ctx, request.Until)
+	defer cancel()
+	answer, decided := decide(ctx, request.Order)
+	if answer.Until = request.Until; !decided {
+		return nil
+	}
+	return writeJSON(filepath.Join(data, answerFile), answer)
+}
+
+// resume gives the core an order, unless the context ends first.
+func (n *node) resume(ctx context.Context, order recovery.Order) (answer orderAnswer, decided bool) {
+	result := make(chan error, 1)
+	n.postUntil(ctx.Done(), func() {
+		if ctx.Err() == nil {
+			result <- n.core.Resume(order)
+		}
+	})
+	select {
+	case err := <-result:
+		health := n.Health()
+		answer = orderAnswer{Taken: err == nil, Running: !health.Stale, Obstacle: health.Reason, Refused: errors.Is(err, recovery.ErrRefused)}
+		if err != nil && !errors.Is(err, recovery.ErrNotNeeded) {
+			answer.Obstacle = err.Error()
+		}
+		return answer, true
+	case <-ctx.Done():
+		return orderAnswer{}, false
+	}
+}
+
+func readJSON(path string, value any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, value)
+}
+
+// writeJSON replaces a file in one step. Any user may read it, since the operator's may not be the validator's.
+func writeJSON(path string, value any) error {
+	draft, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	if err := errors.Join(json.NewEncoder(draft).Encode(value), draft.Chmod(0o644), draft.Close()); err != nil {
+		return err
+	}
+	return os.Rename(draft.Name(), path)
+}

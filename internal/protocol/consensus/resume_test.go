@@ -1,0 +1,243 @@
+package consensus
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/protocol/recovery"
+	"kestrel/internal/state/store"
+)
+
+// markerLifetime is that of every cluster, whatever its protocol.
+const markerLifetime = 15 * time.Second
+
+// order waits until a validator asks for an order, and gives it.
+func (c *cluster) order(n *node, order recovery.Order) {
+	c.t.Helper()
+	c.untilWait(n, recovery.NoOrder)
+	c.check(n.Resume(order))
+}
+
+func (c *cluster) untilWait(n *node, because recovery.Reason) {
+	c.t.Helper()
+	c.until("the reason to wait is "+string(because), func() bool { return n.View().Wait.Because == because })
+}
+
+// begin starts the validators of the genesis on empty disks, and gives the order for a first start.
+func (c *cluster) begin() {
+	c.t.Helper()
+	for v := range c.Genesis.Network.Size() {
+		c.start(chain.Validator(v), new(store.Memory))
+	}
+	c.order(c.nodes[0], recovery.Order{First: true})
+}
+
+// resume gives the order for a cold start to a validator that does not vote, and names that one's epoch.
+func (c *cluster) resume() {
+	c.t.Helper()
+	n := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return !n.election.Sure() })]
+	c.order(n, recovery.Order{Epoch: n.Network.Epoch})
+}
+
+// replaceDeadAndResume does what the operators of lost hosts do.
+func (c *cluster) replaceDeadAndResume() {
+	c.t.Helper()
+	for _, n := range c.nodes {
+		if n.dead {
+			c.start(n.Self, new(store.Memory))
+		}
+	}
+	c.resume()
+	c.expectProgress()
+}
+
+func latestCluster(t failer, size int) *cluster {
+	t.Helper()
+	c := unstartedCluster(t, size)
+	c.Network = chaintest.NewNetworkIn(chain.LatestProtocol, size, 8, firstSlot)
+	c.begin()
+	c.expectProgress()
+	return c
+}
+
+func (c *cluster) rebootAll() {
+	c.wire = nil
+	for _, n := range c.nodes {
+		c.restart(n)
+	}
+}
+
+// offerMove offers a lane the least change of validators that there is.
+func (c *cluster) offerMove(n *node) *api.Error {
+	return c.propose(n, chain.LatestProtocol, chain.Edit{Kind: chain.MoveValidator, Validator: 1, Address: "h:1"})
+}
+
+func (c *cluster) expectFrozen() {
+	c.t.Helper()
+	for _, n := range c.nodes {
+		refusal := c.offerMove(n)
+		c.expect(refusal != nil && strings.Contains(refusal.Message, "cannot be changed for another"), "validator %d answers a change with %v", n.Self, refusal)
+	}
+}
+
+func TestAColdStartTakesOneOrderAtAnyValidator(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 2, 4, 5} {
+		c := latestCluster(t, size)
+		id, acceptance := c.payFinally(c.nodes[0])
+		rebooted := c.nodes[:size/2+1]
+		for _, n := range rebooted {
+			c.restart(n)
+		}
+		c.expectHalt(rebooted...)
+		last := c.nodes[size-1] // of four or five, it has never stopped
+		for _, wrong := range []recovery.Order{{First: true}, {Epoch: 1}, {AtLeast: last.head().Seq + 100}} {
+			c.expect(errors.Is(last.Resume(wrong), recovery.ErrRefused), "%+v is not refused", wrong)
+		}
+		c.check(last.Resume(recovery.Order{AtLeast: last.locked().Seq}))
+		c.expectProgress()
+		c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+	}
+}
+
+func TestAnOrderThatIsNotNeededFreezesNothing(t *testing.T) {
+	t.Parallel()
+	c := latestCluster(t, 3)
+	for _, n := range c.nodes {
+		c.restartProcess(n)
+	}
+	c.run(200 * time.Millisecond)
+	c.expect(errors.Is(c.nodes[0].Resume(recovery.Order{}), recovery.ErrNotNeeded), "proven disks take an order")
+	c.expectProgress()
+	c.expect(c.offerMove(c.nodes[0]) == nil, "the change is refused")
+}
+
+func TestAnOrderCoversOnlyTheProcessesThatWereInTouch(t *testing.T) {
+	t.Parallel()
+	for restarted := range 2 {
+		c := latestCluster(t, 3)
+		c.rebootAll()
+		c.order(c.nodes[0], recovery.Order{})
+		c.restartProcess(c.nodes[restarted])
+		c.expectHalt(c.nodes...)
+		c.resume()
+		c.expectProgress()
+	}
+}
+
+// Half of the disks are old, and the only other holder of a payment is down. All but one once sufficed in an even committee.
+func TestNoOrderPassesOverAnAbsentValidator(t *testing.T) {
+	t.Parallel()
+	c := latestCluster(t, 6)
+	backups := []*store.Memory{c.nodes[0].memory.Clone(), c.nodes[1].memory.Clone(), c.nodes[2].memory.Clone()}
+	c.isolate(c.nodes[4], c.nodes[5])
+	c.run(time.Second)
+	id, acceptance := c.payFinally(c.nodes[3])
+	c.nodes[3].dead, c.wire, c.lose = true, nil, nil
+	for v, backup := range backups {
+		c.start(chain.Validator(v), backup)
+	}
+	c.expectHalt(c.nodes[:3]...)
+	err := c.nodes[0].Resume(recovery.Order{})
+	c.expect(err != nil && strings.Contains(err.Error(), "waiting for validators [3]"), "the order gets %v", err)
+	c.nodes[3].dead = false
+	c.expectProgress()
+	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+}
+
+func TestTheFreezeOutlastsRestartsAndLostDisks(t *testing.T) {
+	t.Parallel()
+	c := latestCluster(t, 3)
+	c.restart(c.nodes[0])
+	c.restart(c.nodes[1])
+	c.resume()
+	thawsAt := c.now + markerLifetime
+	c.expectProgress()
+	c.expectFrozen()
+	c.skew = time.Hour
+	for _, n := range c.nodes {
+		c.restartProcess(n)
+	}
+	c.expectProgress()
+	c.expectFrozen()
+	for _, n := range c.nodes {
+		c.start(n.Self, new(store.Memory))
+		c.expectProgress()
+	}
+	c.run(thawsAt - tick - c.now)
+	c.expectFrozen()
+	c.run(time.Second)
+	c.expect(c.offerMove(c.nodes[0]) == nil, "the freeze does not end")
+}
+
+func TestTheFreezeHoldsForARestartToo(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.rebootAll()
+	c.resume()
+	c.expectProgress()
+	kept, removed := c.starveMajority()
+	c.expectRefusal(kept[0], c.draftOrdinary(kept[0], 8, removed...), "cannot be changed for another")
+}
+
+// No lane could refuse that change any more.
+func TestAColdStartThatWouldFinishAChangeWaitsUntilMarkersHaveExpired(t *testing.T) {
+	t.Parallel()
+	c := latestCluster(t, 3)
+	c.proposerAfter(1)
+	c.expect(c.offerMove(c.nodes[0]) == nil, "the change is refused")
+	c.until("the act is locked", func() bool { return c.nodes[0].Replica.LockedEnding() != nil })
+	c.rebootAll()
+	c.untilWait(c.nodes[0], recovery.ChangeUnderWay)
+	c.run(markerLifetime - time.Second)
+	c.expect(c.nodes[0].Resume(recovery.Order{}) != nil, "the order is taken")
+	c.resume()
+	c.expectProgress()
+	c.untilEpoch(1)
+}
+
+// All hosts lose power while their logs differ, and one key is gone for good.
+func TestARestartRemovesALostKeyAndStandsForTheOrder(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	id, acceptance := c.payFinally(c.nodes[0])
+	ahead := c.proposerAfter(2)
+	lost := c.others(ahead)[0].Self
+	c.isolate(ahead)
+	c.until("one log is longer", func() bool { return ahead.log.Durable().Last.Index > ahead.locked().Index })
+	c.rebootAll()
+	c.nodes[lost].dead, c.lose, ahead = true, nil, c.nodes[ahead.Self]
+	c.run(markerLifetime - time.Second)
+	restart := c.draftRestart(ahead, 8, chain.Edit{Kind: chain.RemoveValidator, Validator: lost})
+	c.expectRefusal(ahead, restart, "has waited for")
+	c.run(2 * time.Second)
+	c.expect(c.gatherConsents(restart, c.running()...) == 3, "too few consent")
+	for _, n := range c.running() {
+		c.check(n.Replica.Learn(restart))
+	}
+	c.expectProgress()
+	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
+
+	for _, n := range c.running()[1:] {
+		c.restart(n)
+	}
+	c.expectHalt(c.running()[1:]...) // it stands for one order only
+}
+
+func TestAValidatorThatOnceLockedMoreConsentsToNoRestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	backups := []*store.Memory{c.nodes[0].memory.Clone(), c.nodes[1].memory.Clone()}
+	c.payFinally(c.nodes[0])
+	c.nodes[2].dead, c.wire, c.onceLocked = true, nil, c.nodes[0].locked().Seq
+	c.start(0, backups[0])
+	c.start(1, backups[1])
+	c.run(markerLifetime + time.Second)
+	c.expectRefusal(c.nodes[0], c.draftOrdinary(c.nodes[0], 8, c.nodes[2]), "once locked")
+}

@@ -1,0 +1,118 @@
+package election
+
+import (
+	"cmp"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/health"
+	"kestrel/internal/protocol/recovery"
+)
+
+// Host is what a validator's machine adds to the evidence of its disk.
+type Host struct {
+	// OnceLocked is as in recovery.Report.
+	OnceLocked uint64
+	// MarkerLifetime, if not 0, replaces the protocol's. All validators must have the same.
+	MarkerLifetime time.Duration
+}
+
+// Lifetime returns how long a sync marker counts after it was last renewed. It must end, because a validator that
+// moves to another host and later back finds a marker and a disk that agree, and are both old.
+func (h Host) Lifetime(network *chain.Network) time.Duration {
+	return cmp.Or(h.MarkerLifetime, network.Protocol.Rules().MarkerLifetime)
+}
+
+// coldStart is a validator's part in an order to resume the chain. Only the freeze outlives the process.
+type coldStart struct {
+	*env.Env
+	log       *chainlog.Log
+	detector  *health.Detector
+	host      Host
+	startedAt time.Duration
+	// ordered is the roll of the last order that we took, from the operator or from a peer.
+	ordered recovery.Roll
+	// consented is the act of a restart to which this process has consented. It stands for the first order of its epoch.
+	consented chain.Hash
+	Freeze    recovery.Freeze
+}
+
+// MarkerLifetime is Host.Lifetime for the present epoch.
+func (c *coldStart) MarkerLifetime() time.Duration { return c.host.Lifetime(c.Network) }
+
+// NoteConsent is called when the validator has signed its consent to a restart.
+func (c *coldStart) NoteConsent(act chain.Hash) { c.consented = act }
+
+// Report returns what to tell the peers.
+func (c *coldStart) Report() recovery.Report {
+	ending := c.log.Replica.Head().Ending()
+	report := recovery.Report{
+		Head: c.log.Head().Seq, Locked: c.log.Locked().Seq, Ordered: c.ordered, FrozenFor: c.Freeze.Left(c.Now),
+		Changing: ending != nil && ending.Epoch > c.Network.Epoch,
+	}
+	if report.Changing && c.log.EpochIsOver() {
+		report.Begins = ending.Epoch
+	}
+	if c.log.Trust < chainlog.DiskProven {
+		report.OnceLocked, report.MayHaveMoved = c.host.OnceLocked, c.Now-c.startedAt <= c.MarkerLifetime()
+	}
+	return report
+}
+
+func (c *coldStart) roll() recovery.Roll {
+	return recovery.NewRoll(c.Network, func(v chain.Validator) uint64 {
+		if v == c.Self {
+			return c.Boot
+		}
+		return c.detector.Peers[v].Boot()
+	})
+}
+
+// Resume takes an operator's order, or returns why not. It covers the processes that are now in touch, and our reports pass it on.
+func (e *Election) Resume(order recovery.Order) error {
+	evidence := e.evidence(e.credible()).Where(e.peers.keepsUp)
+	if e.ordered == evidence.Roll && order.Epoch == e.Network.Epoch && evidence.Complete() {
+		return nil
+	}
+	if err := evidence.Check(order); err != nil {
+		return err
+	}
+	if order.First {
+		e.takeOrder(0) // nobody has a marker yet
+	} else {
+		e.takeOrder(e.MarkerLifetime())
+	}
+	return nil
+}
+
+func (c *coldStart) takeOrder(freeze time.Duration) {
+	c.ordered, c.consented, c.News = c.roll(), chain.Hash{}, true
+	c.Freeze.Extend(c.Now, freeze)
+	if freeze == 0 && recovery.IsNewcomer(c.Network, c.Self) { // the epoch is only beginning, so this disk has lost nothing
+		c.log.Trust = max(c.log.Trust, chainlog.DiskUnproven)
+	}
+	c.Logger.Info("making a cold start on the operators' order")
+}
+
+// hearReport takes an order that covers the processes we know, and the freeze that we may have missed or forgotten.
+func (c *coldStart) hearReport(r recovery.Report) {
+	freeze := min(r.FrozenFor, c.MarkerLifetime())
+	if r.Ordered != 0 && r.Ordered != c.ordered && r.Ordered == c.roll() {
+		c.takeOrder(freeze)
+	} else if c.log.Trust != chainlog.DiskRejoined {
+		c.Freeze.Extend(c.Now, freeze)
+	}
+}
+
+// reviewColdStart gives the order that a restart stands for, once all are in touch, and has the next commit save the freeze.
+// The restart's epoch cannot have begun before, since that takes an order which we hold too. So nobody has a marker of it.
+func (e *Election) reviewColdStart() {
+	if e.consented != (chain.Hash{}) && e.consented == e.Network.BegunBy() && e.evidence(e.credible()).Complete() {
+		e.takeOrder(0)
+	}
+	if e.Network.Protocol.Rules().ColdStartOrders {
+		e.log.FrozenFor = e.Freeze.Left(e.Now)
+	}
+}
