@@ -79,6 +79,8 @@ type Config struct {
 	Upstream func() (url string, client *http.Client)
 	// Trusts is for a read node that is no archive. It reports whether a caller's requests for sub-blocks may be passed to the upstream.
 	Trusts func(hostPort string) bool
+	// Copied is for a validator, and optional. It is told every second whether the others hold all its history.
+	Copied func(bool)
 	// Net reaches the seeds. It is the operating system's if it is nil.
 	Net transport.Net
 	Log *slog.Logger

@@ -54,6 +54,7 @@ func (b *Backfill) tell(ctx context.Context) {
 		if own == nil || time.Since(own.heardAt) >= tellInterval || !own.Complete && b.Checked() && b.Replica.Missing() == 0 {
 			own = b.newReport()
 			b.own.Store(own)
+			b.noteCopies(own)
 		}
 		news := before == nil || own.Complete != before.Complete
 		for peer := range chain.Validator(b.peers.count()) {

@@ -102,6 +102,7 @@ func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemo
 		d, err = open(s, options, load)
 	}
 	if err != nil {
+		store.NoteFailedRead(s.Data, err)
 		return nil, err
 	}
 	if err := d.Store.LostEnd(); err != nil {
@@ -241,6 +242,7 @@ func (d *Daemon) Close() error {
 		err = d.Store.Sync()
 	}
 	closing := d.Store.Close()
+	store.NoteFailedRead(d.settings.Data, errors.Join(d.Store.Err(), closing))
 	if errors.Is(errors.Join(d.Store.Err(), closing), store.ErrCorrupt) {
 		err = errors.Join(err, store.Suspect(d.settings.Data))
 	}

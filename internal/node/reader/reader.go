@@ -48,6 +48,13 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.check(); err != nil {
 		return fmt.Errorf("%w: %w", daemon.ErrSettings, err)
 	}
+	credentials := socket.Credentials{TLS: config.TLS, Token: config.Token}
+	isSpare := func() bool {
+		return backfill.SeedsCanRefill(ctx, config.Net, config.Seeds, credentials, config.Archive)
+	}
+	if err := daemon.SetAsideBadSector(config.Settings, isSpare); err != nil {
+		return err
+	}
 	// A random phase keeps the read nodes from all saving at the same moment.
 	options := replica.Options{CheckpointPhase: uint64(rand.Uint32()), LazyRoots: true, RetainHashes: retainedHashes}
 	if config.Archive {
@@ -71,7 +78,7 @@ func Run(ctx context.Context, config Config) error {
 	asWriter := func(call func()) { follower.AsWriter(ctx, call) }
 	history := backfill.Config{
 		Store: d.Store, Replica: d.Replica.Reader, Seeds: config.Seeds, OnlyRepairs: !config.Archive, Net: config.Net, Log: config.Log,
-		Credentials: socket.Credentials{TLS: config.TLS, Token: config.Token},
+		Credentials: credentials,
 		Host:        &backfillHost{follower: follower, replica: d.Replica, asWriter: asWriter},
 		Upstream: func() (string, *http.Client) {
 			url := follower.Health().Upstream

@@ -17,6 +17,7 @@ const rereadingHold, rereadingPoll = 400 * time.Millisecond, 20 * time.Milliseco
 func (n *node) newBackfill() *backfill.Backfill {
 	return backfill.New(backfill.Config{
 		Store: n.store, Replica: n.replica, Host: n, Mesh: n, Seeds: n.Archives, Credentials: n.ArchiveCredentials, Net: n.Net, Log: n.Log,
+		Copied: n.noteCopied,
 	})
 }
 

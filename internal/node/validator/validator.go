@@ -138,6 +138,9 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("%w: %w", daemon.ErrSettings, err)
 		}
 	}
+	if err := daemon.SetAsideBadSector(config.Settings, func() bool { return config.isSpare(ctx) }); err != nil {
+		return err
+	}
 	n := newNode(config)
 	n.progress = openProgress(config.RecordPrefix, network.ID, config.Log)
 	defer func() {

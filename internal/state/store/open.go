@@ -119,7 +119,7 @@ func SetAside(dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	for _, name := range []string{sealFile, checkpointsName, volumesName, rowsName} {
+	for _, name := range []string{sealFile, checkpointsName, volumesName, rowsName, failedReadsFile, copiedFile} {
 		err := os.Rename(filepath.Join(dir, name), filepath.Join(aside, name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
