@@ -42,6 +42,7 @@ func (b *Backfill) scrub(ctx context.Context) {
 // On a busy node it slows down, but never stops, for the node may be busy for ever.
 func (b *Backfill) scrubOnce(ctx context.Context) bool {
 	scrub, pace, began := b.Store.Scrub(), newPacer(ctx, b.Host), time.Now()
+	scrub.FromDisk = b.rereadings.owed() // A validator is to be removed on the word of this round.
 	for ctx.Err() == nil {
 		skipped := scrub.Skipped()
 		cost, more := scrub.Step()

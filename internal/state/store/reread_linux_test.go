@@ -2,40 +2,77 @@ package store
 
 import (
 	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"kestrel/chain"
 )
 
-// BenchmarkReread also reports how much of each value came from the disk, and not from the kernel's cache.
-func BenchmarkReread(b *testing.B) {
-	dir, value := b.TempDir(), bytes.Repeat([]byte{1}, 400<<10) // a partial block at 25,000 payments a second
-	reopen := func() *Store {
-		s, err := open(dir, [32]byte{1}, vfs.Default, usualSizes)
-		if err != nil {
-			b.Fatal(err)
+// largeValue is as large as a partial block at 25,000 payments a second.
+var largeValue = bytes.Repeat([]byte{1}, 400<<10)
+
+// withLargeValue returns a store whose only volume holds that, as row 1 of Wholes.
+func withLargeValue(tb testing.TB) (s *Store, volume string) {
+	dir := tb.TempDir()
+	s, err := Open(dir, chain.Hash{1})
+	if err == nil {
+		s.Put(Wholes, 1, largeValue)
+		s.Commit()
+		err = s.Close()
+	}
+	s, reopening := Open(dir, chain.Hash{1})
+	if err := errors.Join(err, reopening); err != nil {
+		tb.Fatal(err)
+	}
+	tb.Cleanup(func() { _ = s.Close() })
+	volumes, _ := filepath.Glob(filepath.Join(dir, volumesName, "*"))
+	return s, volumes[0]
+}
+
+func bytesFromDisk(during func()) int {
+	var before, after syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)
+	during()
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
+	return 512 * int(after.Inblock-before.Inblock)
+}
+
+func TestRereadingGoesPastTheKernelsCache(t *testing.T) {
+	s, volume := withLargeValue(t)
+	file, err := os.Open(volume)
+	check(t, err)
+	check(t, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+	if bytesFromDisk(func() { _, _ = os.ReadFile(volume) }) < len(largeValue) {
+		t.Skip("this file system has no disk, or does not count its reads")
+	}
+	for name, read := range map[string]func(){
+		"Reread": func() { _, _ = s.Reread(Wholes, 1) },
+		"a scrub": func() {
+			scrub := s.Scrub()
+			scrub.FromDisk = true
+			scrub.Step()
+		},
+	} {
+		if got := bytesFromDisk(read); got < len(largeValue) {
+			t.Errorf("%s has read %d of %d bytes from the disk", name, got, len(largeValue))
 		}
-		return s
 	}
-	s := reopen()
-	s.Put(Wholes, 1, value)
-	if s.Commit(); s.Close() != nil {
-		b.Fatal(s.Err())
-	}
-	s = reopen()
-	defer s.Close()
-	for name, read := range map[string]func(Table, uint64) ([]byte, error){"get": s.GetCommitted, "reread": s.Reread} {
+}
+
+func BenchmarkReread(b *testing.B) {
+	s, _ := withLargeValue(b)
+	for name, read := range map[string]func(Table, uint64) ([]byte, error){"cache": s.GetCommitted, "disk": s.Reread} {
 		b.Run(name, func(b *testing.B) {
-			var before, after syscall.Rusage
-			_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)
 			for b.Loop() {
-				if got, err := read(Wholes, 1); !bytes.Equal(got, value) {
+				if got, err := read(Wholes, 1); !bytes.Equal(got, largeValue) {
 					b.Fatal(err)
 				}
 			}
-			_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
-			b.ReportMetric(float64(after.Inblock-before.Inblock)/2/float64(b.N), "disk-KiB/op")
 		})
 	}
 }

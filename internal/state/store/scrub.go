@@ -22,6 +22,9 @@ const (
 // A Scrub reads every row of a store that is in use, and so finds the damage that nobody asks about. That has the effects of any other read.
 // It leaves to the next Scrub what is appended to a table of history while it reads that table, since the chain may write faster than it reads.
 type Scrub struct {
+	// FromDisk makes it read the values in volumes as Reread does. That costs a seek for each row, and the node its cache.
+	FromDisk bool
+
 	store *Store
 	next  Key
 	// end is the last row that it will read of the table of history that it has come to.
@@ -137,7 +140,13 @@ func (c *Scrub) Failing() bool { return !c.failingSince.IsZero() || !c.stuckSinc
 // read is Store.committed, but at first returns an error of the machine as it is, and does not list the row. So it does while it waits for room.
 func (c *Scrub) read(key Key) (value []byte, failure error) {
 	s := c.store
-	if err := s.use("read", func() error { value, failure = s.engine.Get(key); return nil }); err != nil {
+	if err := s.use("read", func() error {
+		if c.FromDisk {
+			_ = s.volumes.evict(key) // The read meets the same error.
+		}
+		value, failure = s.engine.Get(key)
+		return nil
+	}); err != nil {
 		return nil, err
 	}
 	switch {
