@@ -1,6 +1,6 @@
 # A bad sector in the database stops a node again and again
 
-**Still open.** It costs one node until its operator replaces the disk, and no data.
+**Since fixed,** by [asking who needs the data](../giving-up-a-copy.md). What follows is the first attempt.
 
 **Found by** an independent test of damaged disks: `operator/known-bad-sector-in-a-table`.
 
@@ -12,4 +12,4 @@
 a passing error on most validators halts the chain until their operators put the folders back. Until it passes, such an error looks just like a bad sector, so any count of starts or minutes only chooses which of the two is mistaken.
 We also weighed listing the row, as for a volume. That covers only some tables, and writing the row again leads to a compaction of the bad table, after which the node could not run at all.
 
-**Test.** The script, which is expected to fail.
+**Test.** `TestAValidatorGetsPastABadSectorUnlessItsDataIsNeeded` and its twin for read nodes, in `internal/node/validator`.

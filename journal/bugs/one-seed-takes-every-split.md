@@ -9,10 +9,12 @@
 **Fix.** When one source makes an offer, every seed is asked, and the gap is split at each one's.
 That still let a seed use up the spans while the honest ones were down. So a source gets another split only while it has fewer than are left.
 
-**What is left.** That count begins anew at each start. So about five starts while the honest seeds are down, or five hostile seeds, still use up the spans. That hides only what lies under a hole which no honest source can fill, and a new archive gets it.
-Saving the count in a row cured the first in our test, but needs a new format, and so waits for the next. A follower is no source, and cannot do this.
+The count is saved, since at first about five starts used up the spans all the same.
+
+**What is left.** Five hostile seeds can still use them up. That hides only what lies under a hole which no honest source can fill, and a new archive gets it.
+A follower is no source, and cannot do this.
 
 **Cost.** One more question to each seed for each split. Between two starts, a single source can lead past half as many holes.
 
 **Test.** `TestASeedThatSplitsCannotHideWhatAnotherHasUnderAHole`, `TestASeedCannotUseUpTheSpansWhileAnotherIsDown` and `TestASeedThatUsesUpTheSpansCannotKeepHistoryFromComing` in `internal/node/backfill`.
-`TestKnownIssueASeedUsesUpTheSpansOverManyStartsWhileAnotherIsDown` shows what is left.
+`TestASeedCannotUseUpTheSpansOverManyStartsWhileAnotherIsDown` covers the saved count.
