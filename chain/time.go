@@ -51,3 +51,6 @@ func (e Expiry) Allows(slot Slot) bool {
 func (h *Header) Due() time.Time {
 	return h.Slot.Start().Add(time.Duration(h.Part) * PartialInterval)
 }
+
+// Second returns the second in which the slot lies.
+func (s Slot) Second() Expiry { return Expiry(s / 2) }

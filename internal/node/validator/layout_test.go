@@ -27,7 +27,7 @@ func TestTheLayoutChangesOnlyWithTheFormat(t *testing.T) {
 	const root = "../../../"
 	layout := []string{"tables: " + constantsFrom(root+"internal/state/store/engine.go", "identity"), "tables of the folder: " + constantsFrom(root+"internal/state/store/engine.go", "Purpose"),
 		"rows of Purpose: " + constantsFrom(root+"internal/state/replica/purpose.go", "purposeRow")}
-	for _, dir := range []string{"chain", "internal/state/ledger", "internal/state/replica", "internal/protocol/chainlog"} {
+	for _, dir := range []string{"chain", "internal/state/ledger", "internal/state/receiptblock", "internal/state/replica", "internal/protocol/chainlog"} {
 		layout = append(layout, decodersIn(root+dir)...)
 	}
 	path := fmt.Sprintf("testdata/layouts/%d.txt", store.Format())

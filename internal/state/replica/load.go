@@ -92,7 +92,7 @@ func (r *Reader) ScanIndexes(block uint64) error {
 		return nil // Reading that block says why.
 	}
 	return cmp.Or(
-		r.store.ScanValues(store.Purchases, uint64(secondOf(first.Slot))),
+		r.store.ScanValues(store.Purchases, uint64(first.Slot.Second())),
 		r.store.ScanValues(store.Ledgers, pieceKey(first.Seq-1, 0)),
 		r.store.ScanValues(store.Addresses, 0),
 	)

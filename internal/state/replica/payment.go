@@ -5,6 +5,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/state/receiptblock"
 )
 
 // Payment tells what became of a purchase, as of the shown chain. With a last slot
@@ -101,7 +102,7 @@ func (r *Reader) receiptAt(v *view, at place) (*api.Receipt, error) {
 		return nil, err
 	}
 	receipt.Receipt = run[index%runLength]
-	setID(&receipt.Receipt, r.genesis.Network)
+	receiptblock.SetID(&receipt.Receipt, r.genesis.Network)
 	return receipt, nil
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/receiptblock"
 	"kestrel/internal/state/store"
 )
 
@@ -24,7 +25,7 @@ func (r *Reader) frameRows(f *chain.Frame, parties []ledger.Parties, scratch []b
 	put(store.Headers, f.Header.Seq, f.Header.Append(scratch[:0]))
 	for run := range runCount(&f.Header) {
 		first, end := run*runLength, min((run+1)*runLength, len(f.Receipts))
-		scratch = appendReceipts(scratch[:0], f.Receipts[first:end], parties[first:end], f.Header.Slot)
+		scratch = receiptblock.Append(scratch[:0], f.Receipts[first:end], parties[first:end], f.Header.Slot)
 		put(store.Receipts, runKey(f.Header.Seq, run), scratch)
 	}
 	actRows(f, put)
