@@ -37,9 +37,9 @@ const (
 	kindAncestor
 	// Downwards.
 	kindEpochs
-	// Downwards, and its answer.
+	// Only the previous release sends these two.
 	kindWantBack
-	kindPiece
+	_
 )
 
 const (
@@ -135,7 +135,7 @@ func readFork(d *chain.Decoder) *fork.Message {
 	return m
 }
 
-// decodeUpward returns a ping, *follow, unfollow, *submit, *fork.Message, wantAncestor or piece.
+// decodeUpward returns a ping, *follow, unfollow, *submit, *fork.Message or wantAncestor.
 func decodeUpward(data []byte) (message any, err error) {
 	d := chain.NewDecoder(data)
 	switch d.Uint8() {
@@ -160,8 +160,6 @@ func decodeUpward(data []byte) (message any, err error) {
 		message = readFork(d)
 	case kindWantAncestor:
 		message = readWantAncestor(d)
-	case kindPiece:
-		message = piece{last: d.Bool(), data: d.Rest()}
 	default:
 		d.Require(false, "unknown kind of message")
 	}
@@ -320,7 +318,8 @@ func decodeDownward(data []byte, r *replica.Reader) (message any, err error) {
 	case kindEpochs:
 		message = readEpochs(d)
 	case kindWantBack:
-		message = wantBack{epoch: chain.Epoch(d.Uint32()), from: d.Uvarint()}
+		d.Rest()
+		message = wantBack{}
 	default:
 		d.Require(false, "unknown kind of message")
 	}

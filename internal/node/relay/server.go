@@ -31,15 +31,13 @@ const (
 	readerCatchUp    = 64 << 20
 )
 
-// ServerConfig is what a Server needs. Recipient, Allowed, Trusted, Net and Metrics are optional.
+// ServerConfig is what a Server needs. Allowed, Trusted, Net and Metrics are optional.
 type ServerConfig struct {
 	Genesis *genesis.Genesis
 	Replica *replica.Reader
 	// Health and Submit are those of the validator's rpc.Node.
 	Health func() rpc.Health
 	Submit func(payment *chain.Payment, reply func(api.Acceptance, *api.Error))
-	// Recipient is a validator's. It is handed the locked blocks that only followers hold.
-	Recipient Recipient
 	// Allowed, unless it is empty, holds the only addresses that may link. Others are referred onwards.
 	Allowed []netip.Prefix
 	// Trusted holds the callers whose advertised addresses are passed on.
@@ -125,7 +123,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	session := newSession(s, request.Header.Get(headerLink), s.advertised(request))
 	session.charge = func(p *chain.Payment) *api.Error { return rpc.ChargeSend(request.Context(), p) }
 	known, _ := strconv.ParseUint(request.Header.Get(headerEpoch), 10, 32) // Without it, the follower gets every proof.
-	session.knownEpoch, session.from = chain.Epoch(known), request.RemoteAddr
+	session.knownEpoch = chain.Epoch(known)
 	if allowed := s.allows(request.RemoteAddr); !allowed || !s.enter(session) {
 		why := "this node has no room for another link"
 		if !allowed {
@@ -145,18 +143,6 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		err = session.run(request.Context())
 	}
 	s.config.Log.Debug("a read node's link ended", "from", request.RemoteAddr, "error", err)
-}
-
-// FurthestFollower returns the address of the linked read node that has proven the latest lock to a waiting validator, and that lock.
-func (s *Server) FurthestFollower() (address string, furthest ProvenLock) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for session := range s.sessions {
-		if lock := session.handback.proven(); lock.Seq > furthest.Seq && !lock.UndoneIn(s.config.Replica.Network()) {
-			address, furthest = session.from, lock
-		}
-	}
-	return address, furthest
 }
 
 // passOn offers a partial block to the followers that have its parent.

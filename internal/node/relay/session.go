@@ -32,9 +32,6 @@ type session struct {
 	link       *stripe.Sender
 	name       string
 	advertised string
-	// from is the follower's address.
-	from     string
-	handback handback
 	// The server's mutex guards these two.
 	seated   bool
 	subflows int
@@ -86,8 +83,6 @@ func (s *session) receive(data []byte) error {
 	case *submit:
 		s.submit(request)
 		return nil
-	case piece:
-		return s.takePiece(request)
 	}
 	if !s.requests.Allow() {
 		return errors.New("too many requests")
@@ -119,16 +114,7 @@ func (s *session) receive(data []byte) error {
 
 // compareChains also answers a lock with our own announcement: the follower may be the one that is ahead.
 func (s *session) compareChains(theirs *fork.Message) error {
-	if theirs.IsLock() {
-		s.askBack(theirs.LockedSeq())
-	}
 	reply, err := fork.Receive(s.server.config.Replica, theirs)
-	if err == nil && theirs.Contradicts(s.server.config.Replica) {
-		s.handback.across = true
-	}
-	if s.hasLost(s.handback.proven().Seq) {
-		s.handback.lock.Store(nil)
-	}
 	if reply == nil && (theirs.IsLock() || s.server.halted()) {
 		reply = fork.Announce(s.server.config.Replica)
 	}

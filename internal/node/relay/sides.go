@@ -113,7 +113,8 @@ func (f *Follower) fetchSide(ctx context.Context, url, which string, judge func(
 	if response.StatusCode != http.StatusOK {
 		return refusal(response)
 	}
-	data, err := io.ReadAll(io.LimitReader(response.Body, maxHandback))
+	const maxSide = 4 << 20
+	data, err := io.ReadAll(io.LimitReader(response.Body, maxSide))
 	if err == nil {
 		err = f.learning.Acquire(ctx, 1)
 	}

@@ -42,50 +42,6 @@ func TestANewReadNodeLearnsFromASeedThatItIsOnTheLosingSide(t *testing.T) {
 	})
 }
 
-func TestAReadNodeOfTheLosingSideOffersAWaitingValidatorNothing(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		for _, changes := range []bool{false, true} {
-			r := newRig(t, replica.Options{ForksSettledThrough: 1000})
-			loser := r.branchOff(3)
-			if r.source.Finalize(); changes {
-				loser.ChangeValidators(r.network.Rekey(0))
-				loser.Finalize()
-			}
-			config := r.validator().config
-			config.Recipient = waiter{}
-			server := NewServer(config)
-			url, _ := r.serve(r.server(), server)
-			r.readerOn(loser, url)
-			time.Sleep(5 * time.Second)
-			// One in other epochs cannot prove that it is on another side, so its lock counts whenever it has just linked.
-			if _, proven := server.FurthestFollower(); proven.Seq != 0 && !changes || r.source.Network().Epoch != 0 || r.source.Forks().Open() != nil {
-				t.Errorf("its lock counts as %d, and the validator is in epoch %d, and has halted on %v", proven, r.source.Network().Epoch, r.source.Forks().Open())
-			}
-		}
-	})
-}
-
-func TestAReadNodeBeyondTheSettledSeqCountsForAValidatorOfTheLosingSide(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		const through = 20
-		r := newRig(t, replica.Options{})
-		chosen := r.branchOff(through)
-		r.source.Finalize()
-		r.source.Options.ForksSettledThrough = through
-		r.source.Restart()
-		config := r.validator().config
-		config.Recipient = waiter{}
-		server := NewServer(config)
-		url, _ := r.serve(r.server(), server)
-		chosen.Finalize()
-		r.readerOn(chosen, url)
-		time.Sleep(5 * time.Second)
-		if _, proven := server.FurthestFollower(); proven.Seq <= through {
-			t.Errorf("its lock counts as %d", proven)
-		}
-	})
-}
-
 func TestReadNodesHaltWithAValidatorWhoseSettledForkHasGoneOn(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		settled := replica.Options{ForksSettledThrough: 20}

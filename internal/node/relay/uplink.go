@@ -193,7 +193,7 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 		d.pending.Answer(message.id, message.acceptance, message.err)
 		return nil
 	case wantBack:
-		return d.pay(ctx, d.handBack(message))
+		return nil
 	case *epochs:
 		return reject(r.Learn(message.proofs...))
 	case *fork.Message:

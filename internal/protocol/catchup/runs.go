@@ -95,19 +95,6 @@ func (s *Source) ReadBrief(from uint64, limit int) *StoredHistory {
 	return run
 }
 
-// ReadReceipts is like ReadBrief, for a read node, which may have only the headers and the receipts.
-func (s *Source) ReadReceipts(from uint64) *StoredHistory {
-	run := s.readRun(from, briefRun, func(seq uint64) []byte {
-		header, err := s.replica.Header(seq)
-		if err != nil {
-			return nil
-		}
-		return s.withReceipts(header.Append(nil), header)
-	})
-	run.Brief, run.Bare = true, true
-	return run
-}
-
 func (s *Source) readBrief(seq uint64) []byte {
 	partial, _ := s.replica.Bodiless(seq)
 	if partial == nil {

@@ -241,3 +241,18 @@ func TestAValidatorThatOnceLockedMoreConsentsToNoRestart(t *testing.T) {
 	c.run(markerLifetime + time.Second)
 	c.expectRefusal(c.nodes[0], c.draftOrdinary(c.nodes[0], 8, c.nodes[2]), "once locked")
 }
+
+// In earlier versions the empty disk may have forgotten a forced restart that removed that half.
+func TestHalfOfTheValidatorsTakeBackAnEmptyDiskOnceNoRestartCanBeForced(t *testing.T) {
+	t.Parallel()
+	for _, c := range []*cluster{newCluster(t, 4), latestCluster(t, 4)} {
+		id, acceptance := c.payFinally(c.nodes[2])
+		c.nodes[3].dead = true
+		if emptied := c.start(2, new(store.Memory)); emptied.Network.Protocol == chain.FirstProtocol {
+			c.expectHalt(emptied)
+		} else {
+			c.expectProgress()
+			c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
+		}
+	}
+}

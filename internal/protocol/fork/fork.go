@@ -78,9 +78,6 @@ func ReceiveFromUpstream(r *replica.Reader, m *Message) (reply *Message, err err
 // IsLock reports whether the message only announces a lock.
 func (m *Message) IsLock() bool { return m.lock != nil }
 
-// LockedSeq returns the seq of the lock that the message announces, if IsLock.
-func (m *Message) LockedSeq() uint64 { return m.lock.seq }
-
 // Contradicts reports whether the message proves a lock that the replica's chain contradicts. Call it only
 // after Receive has accepted the message. If the node has not halted, that fork was declared settled.
 func (m *Message) Contradicts(r *replica.Reader) bool {

@@ -83,7 +83,7 @@ func (e Evidence) ordered() bool {
 // They must also be a majority, without which nothing can be locked anyway. Otherwise one of two validators would be its own witness.
 func (e Evidence) lacksWitnesses(own chainlog.Trust) int {
 	lacks := max(e.lacksMemory(), e.Network.Quorum()-len(e.Witnesses))
-	if own < chainlog.DiskUnproven { // it may have forgotten a forced restart that removed half of the validators
+	if own < chainlog.DiskUnproven && !e.Network.Protocol.Rules().OneHistory { // it may have forgotten a forced restart that removed half of the validators
 		lacks = max(lacks, min(e.Network.Quorum()-e.atLeast(chainlog.DiskUnproven), len(e.absent())))
 	}
 	return lacks
