@@ -27,6 +27,9 @@ func (c *Client) governanceAt(ctx context.Context, l *link) (answer api.Governan
 	if err := c.nodes.followUp(ctx, l, 0, api.MethodGovernance, nil, &answer); err != nil {
 		return api.Governance{}, err
 	}
+	if answer.AsOf.Stale { // The reason may be an end that is news to us.
+		_ = c.nodes.followUp(ctx, l, 0, api.MethodStatus, nil, new(api.Status))
+	}
 	if answer.Governance == nil || answer.AsOf.Stale || answer.AsOf.Seq < c.known.saw(chain.Final, 0) {
 		return api.Governance{}, ErrStale
 	}

@@ -140,7 +140,7 @@ func (p *pool) checkKept(ctx context.Context, l *link, answer any) error {
 // askKept verifies a node's path from a header to a restart's base.
 func (p *pool) askKept(ctx context.Context, l *link, proven chain.Position, restart *chain.Committee) error {
 	var epochs api.Epochs
-	if err := p.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, Kept: proven.Seq}, &epochs); err != nil {
+	if err := p.call(ctx, l, 0, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, Protocol: chain.LatestProtocol, Kept: proven.Seq}, &epochs); err != nil {
 		return err
 	}
 	switch kept := epochs.Kept; {

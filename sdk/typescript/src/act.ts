@@ -6,6 +6,7 @@ import { Tag, bytes20, bytes32, fromHex, hash, join, millionths, toBigInt, toHex
 import { MalformedError } from "./errors.js";
 import type { Kind } from "./kind.js";
 import { parseAddress } from "./money.js";
+import { checkMembers } from "./options.js";
 import { checkPayee, encodeReference, idOf } from "./purchase.js";
 import { type Signer, addressOf } from "./signer.js";
 
@@ -55,8 +56,15 @@ export function moneySubject(issuer: Hex): string {
   return `money of ${issuer}`;
 }
 
+export function checkMoneyOrder(order: MoneyOrder): void {
+  checkMembers(order, { kind: 1, amount: 1, to: 1, reference: 1 });
+  if (order.kind === "redeem" && order.to !== undefined) throw new MalformedError("a redemption has no `to`");
+}
+
 /** Signs an issue or a redemption. It needs no node; `Client.signMoney` looks the version up. */
 export async function signMoney(key: Signer, order: MoneyOrder, frame: ActFrame): Promise<Act> {
+  checkMoneyOrder(order);
+  checkMembers(frame, { chainId: 1, version: 1, deadline: 1, salt: 1 });
   const [{ kind, amount, to, reference = "" }, issuer] = [order, addressOf(key.publicKey)];
   if (!CODES[kind] || amount === "0") throw new MalformedError("want an issue or a redemption of more than nothing");
   const payee = kind === "issue" ? bytes20(checkPayee(parseAddress(to ?? issuer))) : new Uint8Array();

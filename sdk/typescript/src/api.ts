@@ -50,6 +50,14 @@ export interface Genesis {
   reserve: Amount;
   free_accounts_per_day: number;
   operators?: Hex[];
+  /** Set in a successor, which begins with the ledger of an ended chain as it was at `base`. */
+  parent?: { chain_id: Hex; genesis: Genesis; base: Header; ledger: Hex; nonce: Hex; end: EndProof; act?: Act };
+}
+
+/** Shows that the operators have ended a chain. */
+export interface EndProof {
+  act: Act;
+  succession?: Act[];
 }
 
 /** A signed administrative act, such as an issue of money. `kind` and `version` repeat what `raw` says. */
@@ -87,6 +95,9 @@ export interface Status {
   oldest: number;
   /** Set if the node has halted, to the seq at which it holds two conflicting certificates. */
   fork?: number;
+  /** Set if the operators have ended the chain, and then to the id of the one that goes on, once that is known. */
+  ended?: boolean;
+  successor?: Hex;
   /** The latest epoch that the node knows of. */
   epoch?: number;
   /** The key with which a validator holds its seat. It is absent while it has none. */
@@ -178,13 +189,15 @@ export interface Receipt extends Execution {
 export interface ProvenReceipt extends Receipt {
   level: Level;
   proof: ReceiptProof;
+  /** Set only if the purchase is of an ended chain, which the present one has kept. */
+  chain_id?: Hex;
 }
 
 /** A step of `Client.track` which says that the purchase is not paid after all. It may yet be paid again. */
 export interface Revocation {
   level: "revoked";
   id: Hex;
-  /** The receipt that has been taken back. Only a forced restart takes back one that was locked. */
+  /** The receipt that has been taken back. */
   revoked: ProvenReceipt;
 }
 

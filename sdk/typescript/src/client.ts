@@ -1,5 +1,5 @@
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
-import { MoneyAct, type MoneyOrder, moneySubject, signMoney } from "./act.js";
+import { MoneyAct, type MoneyOrder, checkMoneyOrder, moneySubject, signMoney } from "./act.js";
 import type {
   Act,
   Amount,
@@ -19,6 +19,7 @@ import type {
 } from "./api.js";
 import { awaitRequest } from "./awaiting.js";
 import { bytes32, toHex } from "./bytes.js";
+import { endOf, lineage, takeSuccessor } from "./ending.js";
 import { ClosedError, MalformedError, NoAccountError, ProofError, StaleError, WrongChainError } from "./errors.js";
 import { Follower } from "./follower.js";
 import type { IndexedPayment } from "./index-api.js";
@@ -27,7 +28,16 @@ import { LEVELS, checkLevel, rank } from "./level.js";
 import { parseAddress } from "./money.js";
 import type { Network } from "./network.js";
 import { type Link, Nodes } from "./nodes.js";
-import type { LevelOptions, Options } from "./options.js";
+import {
+  LEVEL_OPTIONS,
+  type LevelOptions,
+  type Members,
+  OPTIONS,
+  type Options,
+  SUBSCRIPTION,
+  checkMembers,
+} from "./options.js";
+import { Parent, waitInLineage } from "./parent.js";
 import { verifyBalance } from "./proof.js";
 import { LONGEST_LIFETIME_MS, checkPayee, checkPayer, encodeTerms, purchaseId, randomSalt } from "./purchase.js";
 import { Pursuit } from "./pursuit.js";
@@ -47,8 +57,10 @@ const ACT_LIFETIME_MS = 3_600_000;
 export interface Config {
   /** Validators or read nodes, the nearest first. Put one from another region among the first few. */
   urls: readonly string[];
-  /** Pins the chain, so that no node can forge a receipt. Without it, the first node that answers decides. */
+  /** Pins the chain, so that no node can forge a receipt. Without it, the first node that answers decides, but a successor is refused. */
   chainId?: string;
+  /** Nodes of the ended chains that this one goes on from, if any. Only they have the receipts of those. */
+  parentUrls?: readonly string[];
   /** Is shown to every node, for those that keep strangers out. Use it only with https URLs. */
   token?: string;
   /** How long a node may keep silent before the client gives up its connection. The default is 1,500. */
@@ -74,6 +86,9 @@ export interface Order extends Sale {
   lifetimeMs?: number;
 }
 
+const CONFIG: Members<Config> = { urls: 1, chainId: 1, parentUrls: 1, token: 1, patienceMs: 1, hedge: 1 };
+const SALE: Members<Sale> = { payee: 1, amount: 1, reference: 1, lifetimeMs: 1 };
+
 /**
  * Talks to a Kestrel network through whichever of its nodes works.
  *
@@ -82,8 +97,10 @@ export interface Order extends Sale {
  */
 export class Client {
   readonly network: Network;
+  /** The ended chains that this one goes on from, the latest first. Most chains have none. */
+  readonly parents: readonly Parent[];
   readonly #nodes: Nodes;
-  readonly #hedge: boolean;
+  readonly #config: Config;
   readonly #timekeeper: Timekeeper;
   /** The latest seq that the client has reported at each level. */
   readonly #seen: Record<Level, number> = { provisional: 0, locked: 0, final: 0 };
@@ -92,8 +109,17 @@ export class Client {
   /** Each stops a refund that is under way, which may be waiting for its index and for no node. */
   readonly #refunds = new Set<AbortController>();
 
-  private constructor(nodes: Nodes, { network }: Link, hedge: boolean) {
-    this.#hedge = hedge;
+  private constructor(nodes: Nodes, { network }: Link, config: Config) {
+    this.#config = config;
+    this.parents = lineage(network)
+      .slice(0, -1)
+      .map((successor) => {
+        const { parentUrls = [], token } = config;
+        return new Parent(
+          successor,
+          new Nodes([...parentUrls], nodes.patienceMs, successor.genesis.parent!.chain_id, token),
+        );
+      });
     this.#nodes = nodes;
     this.network = network;
     this.#timekeeper = new Timekeeper(nodes);
@@ -103,21 +129,46 @@ export class Client {
    * Returns a client once one of the nodes has answered. If none is current, it first waits up to twice the patience
    * for one to tell the chain's time, which `prepare` needs.
    */
-  static async connect({ urls, chainId, token, patienceMs = 1500, hedge = true }: Config): Promise<Client> {
+  static async connect(config: Config): Promise<Client> {
+    const { urls, chainId, parentUrls = [], token, patienceMs = 1500 } = checkMembers(config, CONFIG);
     if (urls.length === 0) throw new MalformedError("a client needs the URL of at least one node");
-    urls.forEach(checkNodeUrl);
+    [...urls, ...parentUrls].forEach(checkNodeUrl);
     if (token !== undefined && !/^\w+$/.test(token))
       throw new MalformedError("a token is one word, with no line break");
     const pinned = chainId === undefined ? undefined : toHex(bytes32(chainId));
     const nodes = new Nodes([...urls], patienceMs, pinned, token);
-    const client = new Client(nodes, await nodes.first(), hedge);
+    const client = new Client(nodes, await nodes.first(), { ...config });
     await client.#timekeeper.start();
     return client;
+  }
+
+  /**
+   * Returns a client of the chain that goes on from this one, which has ended. Calling it accepts the loss of whatever
+   * that has not kept, so take the successor's id from the operators, and not only from an EndedError. For the next
+   * start, save the id as `chainId`, and this client's URLs as `parentUrls`. This client stays open.
+   *
+   * Then pay or wait for every open or recent purchase again, with the new client. That sends nothing: it gives the old
+   * receipt, or throws a LostError.
+   */
+  async adopt(successor: string, urls: readonly string[] = this.#nodes.urls): Promise<Client> {
+    const [chainId, parentUrls] = [
+      toHex(bytes32(successor)),
+      [...this.#nodes.urls, ...(this.#config.parentUrls ?? [])],
+    ];
+    const next = await Client.connect({ ...this.#config, urls, chainId, parentUrls });
+    try {
+      takeSuccessor(this.network, next.network);
+    } catch (failure) {
+      next.close();
+      throw failure;
+    }
+    return next;
   }
 
   /** Ends every connection and operation. */
   close(): void {
     this.#nodes.close();
+    for (const parent of this.parents) parent.close();
     this.#timekeeper.stop();
     for (const refund of this.#refunds) refund.abort(new ClosedError());
   }
@@ -129,7 +180,8 @@ export class Client {
    * counts on from the last answer. If there has never been an answer, it keeps asking until the signal aborts,
    * and then throws a NoTimeError.
    */
-  time({ signal }: Options = {}): Promise<number> {
+  async time(options: Options = {}): Promise<number> {
+    const { signal } = checkMembers(options, OPTIONS);
     return this.#timekeeper.time(signal);
   }
 
@@ -141,7 +193,8 @@ export class Client {
    * The expiry follows the chain's time, which the client keeps in the background. It throws a NoTimeError if no
    * current node has ever answered. A browser cannot tell how long it has slept, so there, await `time` first.
    */
-  newRequest({ payee, amount, reference, lifetimeMs = 50_000 }: Sale): PaymentRequest {
+  newRequest(sale: Sale): PaymentRequest {
+    const { payee, amount, reference, lifetimeMs = 50_000 } = checkMembers(sale, SALE);
     if (!(lifetimeMs > 0 && lifetimeMs < LONGEST_LIFETIME_MS)) {
       throw new MalformedError(`a purchase's lifetime must be under ${LONGEST_LIFETIME_MS} ms`);
     }
@@ -163,6 +216,7 @@ export class Client {
    * expired: `pay` then returns the earlier receipt, or throws an ExpiredError. It needs the chain's time, as `newRequest` does.
    */
   purchaseFor(request: PaymentRequest, payer: string): Purchase {
+    if (this.#parentOf(request)) return purchaseOf(request, parseAddress(payer));
     this.#checkRequest(request);
     // Validators would hold such a purchase off until its last minute, and charge it then, long after the tap.
     if (request.expiry * 1000 - this.#timekeeper.now() > LONGEST_LIFETIME_MS + CLOCK_TOLERANCE_MS) {
@@ -177,7 +231,8 @@ export class Client {
    * A wallet that may crash saves the result as JSON before it pays, and pays that again when it comes back.
    * It needs the chain's time, as `newRequest` does.
    */
-  prepare({ payer, lifetimeMs = 10_000, ...sale }: Order): Purchase {
+  prepare(order: Order): Purchase {
+    const { payer, lifetimeMs = 10_000, ...sale } = checkMembers(order, { payer: 1, ...SALE });
     return purchaseOf(this.newRequest({ ...sale, lifetimeMs }), parseAddress(payer));
   }
 
@@ -190,7 +245,10 @@ export class Client {
    * Any other error is about the arguments or the signer, and means that this call sent nothing.
    * If the signer fails after a send, it stops sending and waits for what becomes of that one.
    */
-  async pay(key: Signer, purchase: Purchase, { level = "final", signal }: LevelOptions = {}): Promise<ProvenReceipt> {
+  async pay(key: Signer, purchase: Purchase, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
+    const parent = this.#parentOf(purchase);
+    if (parent) return parent.receiptOf(purchase, { signal });
     return this.#reach(this.#paying(key, purchase, signal), level);
   }
 
@@ -201,7 +259,10 @@ export class Client {
    * and before anything that contradicts the receipt. The till must then stop showing the purchase as paid.
    * It goes on paying, so what follows is a new receipt at any level, or one of the errors of `pay`.
    */
-  async *track(key: Signer, purchase: Purchase, { signal }: Options = {}): AsyncGenerator<Progress, void> {
+  async *track(key: Signer, purchase: Purchase, options: Options = {}): AsyncGenerator<Progress, void> {
+    const { signal } = checkMembers(options, OPTIONS);
+    const parent = this.#parentOf(purchase);
+    if (parent) return void (yield parent.receiptOf(purchase, { signal }));
     for await (const step of this.#paying(key, purchase, signal).track()) {
       if (step.level !== "revoked") this.#saw(step.level, step.seq);
       yield step;
@@ -221,9 +282,12 @@ export class Client {
    * It throws a RefundError, one of the errors of `pay`, or one of the index's.
    */
   async refund(key: Signer, index: Index, refund: Refund, options: LevelOptions = {}): Promise<IndexedPayment> {
+    checkMembers(options, LEVEL_OPTIONS);
     const stop = new AbortController();
     if (this.#nodes.closed) throw new ClosedError();
-    const confirm = (id: Hex, level: Level) => {
+    const confirm = ({ id, chain_id }: IndexedPayment, level: Level) => {
+      const parent = this.#parentOf({ chain_id });
+      if (parent) return parent.receipt(id, { signal: stop.signal });
       const tour = new Tour(this.#nodes, stop.signal);
       tour.onPruned = "ask those in reach";
       return this.#reach(new Pursuit(tour, id), level);
@@ -238,8 +302,11 @@ export class Client {
    * Waits for somebody else's purchase to be paid at the level or higher. It throws as `pay` does.
    * A refund is only returned once it is locked: until then its id does not fix its amount or its reference.
    */
-  async wait(id: Hex, { level = "final", signal }: LevelOptions = {}): Promise<ProvenReceipt> {
-    return this.#reach(new Pursuit(new Tour(this.#nodes, signal), toHex(bytes32(id))), level);
+  async wait(id: Hex, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
+    const pursuit = new Pursuit(new Tour(this.#nodes, signal), toHex(bytes32(id)));
+    const wait = () => this.#reach(pursuit, level);
+    return this.parents.length === 0 ? wait() : waitInLineage(this.parents, new Tour(this.#nodes, signal), id, wait);
   }
 
   /**
@@ -249,10 +316,10 @@ export class Client {
    * It is for a till whose customer is waiting: the node reads the shop's payments from a minute before the request's expiry.
    * To ask without waiting, for many orders, or after the nodes have pruned that minute, use `Index.requestStatus`.
    */
-  async waitForRequest(
-    request: PaymentRequest,
-    { level = "final", signal }: LevelOptions = {},
-  ): Promise<ProvenReceipt> {
+  async waitForRequest(request: PaymentRequest, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
+    const parent = this.#parentOf(request);
+    if (parent) return parent.paymentOf(request, { signal });
     this.#checkRequest(request);
     checkLevel(level);
     return awaitRequest(this, new Tour(this.#nodes, signal), { ...request }, { level, signal });
@@ -268,27 +335,32 @@ export class Client {
    * A node that is out of reach may have the events, so it waits for that one.
    * If the nodes' chain contradicts what the cursor was told is final, it throws a ConflictError.
    */
-  follow(params: SubscribeParams = {}, { signal }: Options = {}): AsyncGenerator<ChainEvent, void> {
-    const accounts = params.accounts?.map(parseAddress);
+  follow(params: SubscribeParams = {}, options: Options = {}): AsyncGenerator<ChainEvent, void> {
+    const { signal } = checkMembers(options, OPTIONS);
+    const accounts = checkMembers(params, SUBSCRIPTION).accounts?.map(parseAddress);
     return new Follower(new Tour(this.#nodes, signal), { ...params, accounts }).events();
   }
 
   /** Returns a balance from a current node. It reflects all that this client has returned at that level. */
-  async balance(account: string, { level = "final", signal }: LevelOptions = {}): Promise<Balance> {
+  async balance(account: string, options: LevelOptions = {}): Promise<Balance> {
+    const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
     checkLevel(level);
     return this.#balance(account, level, false, signal);
   }
 
   /** Returns a final balance, checked against the validators' keys. That takes about half a second. */
-  async provenBalance(account: string, { signal }: Options = {}): Promise<Balance> {
+  async provenBalance(account: string, options: Options = {}): Promise<Balance> {
+    const { signal } = checkMembers(options, OPTIONS);
     const balance = await this.#balance(account, "final", true, signal);
     if (!balance.proof) throw new NoAccountError();
     return balance;
   }
 
   /** Describes the node that the client is using. That is a stale one only if no current one is in reach. */
-  status({ signal }: Options = {}): Promise<Status> {
+  async status(options: Options = {}): Promise<Status> {
+    const { signal } = checkMembers(options, OPTIONS);
     const tour = new Tour(this.#nodes, signal);
+    tour.afterEnd = true;
     return tour.read(
       (link) => tour.call<Status>(link, "kestrel_status", {}),
       ({ as_of }) => as_of,
@@ -298,17 +370,25 @@ export class Client {
   /**
    * Returns a block, or as much of it as has been streamed. Unless it is asked for by its number and is final,
    * it is a stale node's only if no current one is in reach. It is never one that a known restart has undone.
+   * An ended chain gives blocks only by their numbers, and only `Parent.keeps` tells whether one still counts.
    */
-  block(params: BlockParams = {}, { signal }: Options = {}): Promise<Block> {
+  async block(params: BlockParams = {}, options: Options = {}): Promise<Block> {
+    const { signal } = checkMembers(options, OPTIONS);
     const tour = new Tour(this.#nodes, signal);
-    return tour.read(
+    const { number = 0 } = checkMembers(params, { number: 1, receipts: 1, sub_blocks: 1, local: 1 });
+    tour.afterEnd = number > 0;
+    const block = await tour.read(
       (link) => tour.call<Block>(link, "kestrel_block", params, BRIEFLY_MS),
       ({ level, as_of }) => (params.number && level === "final" ? undefined : as_of),
     );
+    const end = endOf(this.network);
+    if (end?.base && number > end.base.block) throw end;
+    return block;
   }
 
   /** Returns the operators, the supply and the issuers at the latest final block. It is the word of one current node. */
-  governance({ signal }: Options = {}): Promise<Governance> {
+  async governance(options: Options = {}): Promise<Governance> {
+    const { signal } = checkMembers(options, OPTIONS);
     const tour = new Tour(this.#nodes, signal);
     return tour.read((link) => askGovernance(tour, link, this.#latestSeen("final")));
   }
@@ -319,6 +399,7 @@ export class Client {
    * that same act again. Sign another in its place only if `safeToSignAfresh` says so.
    */
   async signMoney(issuer: Signer, order: MoneyOrder, options: Options = {}): Promise<Act> {
+    checkMoneyOrder(order);
     const { versions } = await this.governance(options);
     const version = versions.find((v) => v.subject === moneySubject(addressOf(issuer.publicKey)))?.version ?? 0;
     const deadline = Math.ceil(((await this.time(options)) + ACT_LIFETIME_MS) / 1000);
@@ -330,11 +411,16 @@ export class Client {
    * effect, now or earlier. A DeclinedError, an ActSupersededError or an ActExpiredError means that it never did and never
    * will; see `safeToSignAfresh`. After any other error, such as a lane's refusal, it may have taken effect or may yet.
    */
-  async submit(signed: Act, { signal }: Options = {}): Promise<Submitted> {
+  async submit(signed: Act, options: Options = {}): Promise<Submitted> {
+    const { signal } = checkMembers(options, OPTIONS);
     const act = new MoneyAct(signed);
     if (act.chainId !== this.network.chainId) throw new WrongChainError(`the act is for chain ${act.chainId}`);
     const submission = new Submission(new Tour(this.#nodes, signal), act, () => this.time({ signal }));
     return submission.run().finally(() => this.#saw("final", submission.settledAt));
+  }
+
+  #parentOf({ chain_id }: { chain_id?: Hex }): Parent | undefined {
+    return this.parents.find(({ chainId }) => chainId === chain_id);
   }
 
   #checkRequest(request: PaymentRequest): void {
@@ -353,7 +439,7 @@ export class Client {
     checkPayee(purchase.payee);
     if (BigInt(purchase.amount) === 0n) throw new MalformedError("an amount must be above zero");
     // A copy, because a change between two sends would make a second purchase.
-    const wallet = { key, purchase: { ...purchase }, hedge: this.#hedge };
+    const wallet = { key, purchase: { ...purchase }, hedge: this.#config.hedge ?? true };
     return new Pursuit(new Tour(this.#nodes, signal), purchaseId(purchase), wallet);
   }
 

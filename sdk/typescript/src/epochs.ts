@@ -3,15 +3,23 @@
 import { plainActReceipt } from "./act.js";
 import type { Act, EpochProof, Execution, Hex, Position } from "./api.js";
 import { Tag, bytes64, fromHex, hash, toBigInt, toHex, u32, u8 } from "./bytes.js";
-import { ProofError } from "./errors.js";
-import { type Committee, type Network, epochOf, signed, verifyAnchor, verifyVotes } from "./network.js";
+import { OutdatedError, ProofError } from "./errors.js";
+import {
+  type Committee,
+  LATEST_PROTOCOL,
+  type Network,
+  epochOf,
+  signed,
+  verifyAnchor,
+  verifyVotes,
+} from "./network.js";
 import { strictly, verifyReceipt } from "./proof.js";
 
 const Code = { operators: 5, validators: 6, restart: 7 } as const;
 const Edit = { add: 1, remove: 2, rekey: 3, move: 4 } as const;
 
 /** Reads the fields of an encoded act in turn. */
-class ActReader {
+export class ActReader {
   readonly chainId: Hex;
   readonly version: number;
   readonly code: number;
@@ -41,10 +49,12 @@ class ActReader {
     return items;
   }
 
-  /** Reads the rest, and returns the act's digest if more than two thirds of the operators have signed it, and nobody else. */
-  approvedBy(network: Network, operators: readonly Hex[]): Hex {
+  /** Reads the rest, and returns the act's digest if more than two thirds of the operators have signed it. */
+  approvedBy(network: Network, operators: readonly Hex[], company: "alone" | "among others" = "alone"): Hex {
     const digest = hash(Tag.act, this.#raw.slice(0, this.#at));
-    const approvals = this.list(() => ({ key: this.hex(32), signature: this.hex(64) }));
+    const approvals = this.list(() => ({ key: this.hex(32), signature: this.hex(64) })).filter(
+      ({ key }) => company === "alone" || operators.includes(key),
+    );
     const valid = approvals.every(
       ({ key, signature }, i) =>
         key > (approvals[i - 1]?.key ?? "") && operators.includes(key) && signed(key, digest, signature),
@@ -82,6 +92,14 @@ function operatorsAfter(
 /** Being as long is not enough: former operators can still sign a rival succession, which leads to keys of their own. */
 function succeeds(succession: readonly string[], known: Committee): boolean {
   return known.succession.every((list, i) => list === succession[i]);
+}
+
+/** Returns those of a claimed succession only if that goes on from the latest epoch's. So retired keys appoint nobody. */
+export function operatorsInOffice(network: Network, claimed: Act[]): readonly Hex[] {
+  const { operators, succession } = operatorsAfter(network, claimed);
+  return succeeds(succession, network.committee)
+    ? operators
+    : (network.committee.succession.at(-1)!.split(",") as Hex[]);
 }
 
 /** Reads an act's edits, and returns the keys that they lead to. Execution has checked that they make sense. */
@@ -204,6 +222,7 @@ export function followEpochs(network: Network, proofs: EpochProof[], check?: (ne
       throw new ProofError("the restart is approved by operators who have been replaced");
     }
     check?.(next);
+    if (next.committee.protocol > LATEST_PROTOCOL) throw new OutdatedError(next.committee.protocol);
     network.committees = next.committees;
   });
 }

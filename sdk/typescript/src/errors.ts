@@ -161,7 +161,11 @@ export class SupersededError extends KestrelError {
  */
 export class RequestExpiredError extends KestrelError {
   override name = "RequestExpiredError";
-  override message = "the request expired unpaid";
+
+  /** `lost` says that its chain has ended, and that the successor has kept no payment of it, whether or not it had one. */
+  constructor(readonly lost = false) {
+    super(`the request expired unpaid${lost ? ", or its payment was lost when its chain ended" : ""}`);
+  }
 }
 
 /**
@@ -181,12 +185,55 @@ export class UndecidedError extends KestrelError {
 }
 
 /**
- * The cause of an UndecidedError from `track`. The receipt that it has yielded may or may not stand, even if that was locked.
- * Show the purchase as neither paid nor unpaid, and pay that same purchase again to find out.
+ * A receipt that `track` has yielded may or may not stand, even if it was locked. Show the purchase as neither paid
+ * nor unpaid, and pay that same purchase again in the successor to find out.
  */
 export class InDoubtError extends KestrelError {
   override name = "InDoubtError";
-  override message = "the chain has been restarted, and no node shows whether that kept the receipt";
+}
+
+/**
+ * The operators have ended the chain for good, after a fork or the loss of most validators. Even a final payment may be
+ * lost. Go on with `Client.adopt`. For a purchase it is the `cause` of an UndecidedError: see `endedBy`.
+ */
+export class EndedError extends InDoubtError {
+  override name = "EndedError";
+  /** The last partial block that the successor keeps. */
+  readonly base: Position | undefined;
+
+  /** The successor is set once a node in reach knows it. An index gives only a message, and has the rest in its status. */
+  constructor(
+    readonly chainId?: Hex,
+    readonly successor?: Hex,
+    base?: Position,
+  ) {
+    const sequel = base
+      ? `. Its successor, ${successor}, keeps it up to partial block ${base.seq}, and all else is lost`
+      : "";
+    super(`the operators have ended the chain${chainId ? ` ${chainId}` : ""}${sequel}`);
+    this.base = base && { seq: base.seq, block: base.block, part: base.part, hash: base.hash };
+  }
+}
+
+/** Returns the end of the chain, if that is why a call failed. */
+export function endedBy(error: unknown): EndedError | undefined {
+  const cause = error instanceof UndecidedError ? error.cause : error;
+  return cause instanceof EndedError ? cause : undefined;
+}
+
+/** The successor of an ended chain has not kept the purchase, whatever receipt it had there. It is safe to pay afresh. */
+export class LostError extends ExpiredError {
+  override name = "LostError";
+  override message = `purchase ${this.id} is lost: its chain has ended, and the successor has not kept it`;
+}
+
+/** The chain runs a version of the protocol that this library does not implement. */
+export class OutdatedError extends ProofError {
+  override name = "OutdatedError";
+
+  constructor(readonly protocol: number) {
+    super(`this client is too old, so update it: the chain runs version ${protocol} of the protocol`);
+  }
 }
 
 /**

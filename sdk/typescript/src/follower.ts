@@ -114,6 +114,7 @@ export class Follower {
         if (!(await settlesWithin(next, 2 * this.#patienceMs))) yield* this.#warn();
         const received = await next;
         this.#lookout.arriving(link.connection.arrivingAt);
+        if (nodes.stop) throw nodes.stop;
         const undone = isLeftBehind(link, received.position?.seq ?? 0, received.stale);
         const event = this.#take(undone ? { ...received, conflict: true, stale: true } : received);
         if (!event.stale) this.#refreshLock(node).catch(() => {}); // The stream does not depend on it.

@@ -31,6 +31,9 @@ export interface IndexStatus {
   problem?: string;
   /** Set if the nodes' chain contradicts what the index holds as final. It then answers nothing about payments. */
   conflict?: true;
+  /** Set if the operators have ended the chain, until the index adopts the `successor`. It then answers nothing about payments. */
+  ended?: true;
+  successor?: Hex;
   /** Set while the index sends no webhooks, because it cannot tell that its payments still stand. */
   webhooks_held?: true;
   as_of: IndexAsOf;
@@ -46,6 +49,8 @@ export interface IndexedPayment extends Receipt {
    * Anybody can name any payment, so without `is_refund` this is a payment like any other.
    */
   is_refund?: true;
+  /** Set only in a payment of an ended chain, which the present one has kept. Its seq and block are that chain's. */
+  chain_id?: Hex;
   /** How much of this payment has been given back, if any has, by refunds of the level that was asked for. */
   refunded?: Amount;
 }
@@ -154,12 +159,14 @@ export type Webhook = {
 );
 
 /**
- * Takes a provisional payment back. It has none of the payment's terms, and an id of its own,
+ * Takes a payment back. It has none of the payment's terms, and an id of its own,
  * so that a handler can take it neither for a payment nor for a repeat of the announcement.
  */
 export interface WebhookRevocation {
   id: string;
   payment_id: Hex;
+  /** The payment was locked or final in an ended chain, and the successor has not kept it. Endpoints of every level are told. */
+  lost?: true;
 }
 
 /** What became of one webhook. */

@@ -1,6 +1,15 @@
 import type { Hex, Level, PaymentRequest } from "./api.js";
 import { bytes32, toHex } from "./bytes.js";
-import { ConflictError, ConnectionError, IndexError, MalformedError, ProofError, WrongChainError } from "./errors.js";
+import {
+  ConflictError,
+  ConnectionError,
+  EndedError,
+  IndexError,
+  LostError,
+  MalformedError,
+  ProofError,
+  WrongChainError,
+} from "./errors.js";
 import type {
   DayTotals,
   Days,
@@ -17,12 +26,16 @@ import type {
   WebhookReplay,
 } from "./index-api.js";
 import { parseAddress } from "./money.js";
-import type { Options } from "./options.js";
+import { type Members, OPTIONS, type Options, checkMembers } from "./options.js";
 import { formatRequest, paysRequest } from "./request.js";
 import { redact, splitUrl } from "./url.js";
 
 /** This is longer than an index waits for its database, so that its own error arrives first. */
 const PATIENCE_MS = 15_000;
+
+const PLACE = { level: 1, not_before: 1 } as const;
+const QUERY: Members<Query> = { ...PLACE, outcome: 1, limit: 1, page: 1 };
+const HISTORY: Members<HistoryQuery> = { ...QUERY, from: 1, to: 1, tz: 1, direction: 1, reference: 1, order: 1 };
 
 /**
  * Asks a `kestrel index` service about past payments, and manages its webhooks.
@@ -44,7 +57,8 @@ export class Index {
    * The token is shown with every call. Managing webhooks needs one, and so does everything at an index that keeps strangers out.
    * Whoever has it can manage its accounts' webhooks, so keep it out of pages that customers load.
    */
-  constructor({ url, chainId, token }: { url: string; chainId?: string; token?: string }) {
+  constructor(config: { url: string; chainId?: string; token?: string }) {
+    const { url, chainId, token } = checkMembers(config, { url: 1, chainId: 1, token: 1 });
     this.#chainId = chainId === undefined ? undefined : toHex(bytes32(chainId));
     this.url = redact(url).replace(/\/$/, "");
     // fetch refuses a URL with a password, and quotes it. A page may name its own index by a path.
@@ -73,7 +87,11 @@ export class Index {
     query: Pick<Query, "level" | "not_before"> = {},
     options?: Options,
   ): Promise<RequestStatus> {
-    const status = await this.#get<RequestStatus>("request", { ...query, uri: formatRequest(request) }, options);
+    const status = await this.#get<RequestStatus>(
+      "request",
+      { ...checkMembers(query, PLACE), uri: formatRequest(request) },
+      options,
+    );
     const payments = [status.payment, ...(status.extra ?? [])];
     if (status.state === "paid" && !payments.every((payment) => payment && paysRequest(payment, request))) {
       throw new ProofError("the index gave a payment that does not pay the request");
@@ -87,11 +105,12 @@ export class Index {
     query: Pick<Query, "level" | "not_before"> = {},
     options?: Options,
   ): Promise<{ payment: IndexedPayment; as_of: IndexAsOf }> {
-    return this.#get(`payments/${toHex(bytes32(id))}`, query, options);
+    return this.#get(`payments/${toHex(bytes32(id))}`, checkMembers(query, PLACE), options);
   }
 
   /** Returns one page of an account's payments, the newest first. */
   async history(account: string, query: HistoryQuery = {}, options?: Options): Promise<PaymentPage> {
+    checkMembers(query, HISTORY);
     // Leaving the filter out would pass other orders' payments off as this one's.
     if ("reference" in query && typeof query.reference !== "string")
       throw new MalformedError("the reference to look for is not a string");
@@ -108,7 +127,7 @@ export class Index {
     query: HistoryQuery = {},
     options?: Options,
   ): AsyncGenerator<IndexedPayment, void> {
-    let { page, not_before } = query;
+    let { page, not_before } = checkMembers(query, HISTORY);
     let first: IndexAsOf | undefined;
     do {
       const { payments, next, as_of } = await this.history(account, { ...query, page, not_before }, options);
@@ -124,23 +143,27 @@ export class Index {
 
   /** Returns a payment, the sum that its payee has given back, and one page of those refunds, the oldest first. */
   async refunds(id: Hex, query: Query = {}, options?: Options): Promise<RefundPage> {
-    return this.#get(`payments/${toHex(bytes32(id))}/refunds`, query, options);
+    return this.#get(`payments/${toHex(bytes32(id))}/refunds`, checkMembers(query, QUERY), options);
   }
 
   /** Adds up an account's final payments for each day. A day's totals can still grow until it is `complete`. */
   async dailyTotals(account: string, days: Days, options?: Options): Promise<{ days: DayTotals[]; as_of: IndexAsOf }> {
-    return this.#get(`accounts/${parseAddress(account)}/totals`, days, options);
+    return this.#get(
+      `accounts/${parseAddress(account)}/totals`,
+      checkMembers(days, { from: 1, to: 1, tz: 1 }),
+      options,
+    );
   }
 
   /**
    * Has the index tell a URL of an account's payments from now on, once they reach the level, which is final by default.
    * Save the `secret` of the result, because no later answer has it.
    */
-  createWebhook(
+  async createWebhook(
     endpoint: { url: string; account: string; level?: Level },
     options?: Options,
   ): Promise<WebhookEndpoint & { secret: string }> {
-    return this.#ask("POST", "webhooks", endpoint, options);
+    return this.#ask("POST", "webhooks", checkMembers(endpoint, { url: 1, account: 1, level: 1 }), options);
   }
 
   async webhooks(options?: Options): Promise<WebhookEndpoint[]> {
@@ -153,16 +176,17 @@ export class Index {
   }
 
   /** Returns one page of an endpoint's messages, the newest first. */
-  webhookMessages(
+  async webhookMessages(
     id: string,
     query: { state?: WebhookMessage["state"]; limit?: number; page?: string } = {},
     options?: Options,
   ): Promise<{ messages: WebhookMessage[]; next?: string }> {
-    return this.#get(`${webhookPath(id)}/messages`, query, options);
+    return this.#get(`${webhookPath(id)}/messages`, checkMembers(query, { state: 1, limit: 1, page: 1 }), options);
   }
 
   /** Sends some of an endpoint's messages again, under their old ids, and returns how many. */
   async replayWebhooks(id: string, which: WebhookReplay, options?: Options): Promise<number> {
+    checkMembers<object>(which, { message: 1, from: 1, only_failed: 1 });
     return (await this.#ask<{ messages: number }>("POST", `${webhookPath(id)}/replay`, which, options)).messages;
   }
 
@@ -172,7 +196,8 @@ export class Index {
     return this.#ask("GET", `${path}?${new URLSearchParams(texts)}`, undefined, options);
   }
 
-  async #ask<T>(method: string, path: string, body: object | undefined, { signal }: Options = {}): Promise<T> {
+  async #ask<T>(method: string, path: string, body: object | undefined, options: Options = {}): Promise<T> {
+    const { signal } = checkMembers(options, OPTIONS);
     // The errors of fetch would quote either.
     if (this.#base === undefined) throw new MalformedError(`an index's URL cannot be ${this.url}`);
     if (/[^ -~]/.test(this.#token ?? "")) throw new MalformedError("a token is one line of ASCII");
@@ -202,6 +227,8 @@ export class Index {
     }
     if (response.ok) return answer;
     if (answer?.error?.reason === "wrong_chain") throw new WrongChainError(answer.error.message);
+    if (answer?.error?.reason === "chain_ended") throw new EndedError();
+    if (answer?.error?.reason === "lost") throw new LostError(/0x\w+/.exec(path)?.[0] as Hex);
     if (answer?.error?.reason === "conflict") throw new ConflictError();
     if (answer?.error?.reason) throw new IndexError(answer.error, answer.as_of);
     throw new ConnectionError(`${this.url} answered ${response.status}, and not as an index does`);

@@ -17,6 +17,7 @@ export { formatAddress, formatAmount, parseAddress, parseAmount } from "./money.
 export { followEpochs } from "./epochs.js";
 export { type Committee, Network } from "./network.js";
 export { legs, postings } from "./postings.js";
+export type { Parent } from "./parent.js";
 export { verifyBalance, verifyReceipt } from "./proof.js";
 export { purchaseId, signPayment, signPaymentAsync } from "./purchase.js";
 export type { Refund } from "./refund.js";

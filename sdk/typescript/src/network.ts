@@ -1,10 +1,14 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
-import type { Anchor, Ballot, Certificate, Genesis, Header, Hex, Level, Position } from "./api.js";
+import type { Anchor, Ballot, Certificate, EndProof, Genesis, Header, Hex, Level, Position } from "./api.js";
 import { Tag, bytes32, bytes64, flag, hash, join, millionths, toHex, u32, u64, u8 } from "./bytes.js";
-import { MalformedError, ProofError } from "./errors.js";
+import { MalformedError, OutdatedError, ProofError } from "./errors.js";
 
 const MOST_VALIDATORS = 128;
+/** The latest version of the protocol that this library implements. */
+export const LATEST_PROTOCOL = 3;
+/** No epoch follows this one, so a question after it brings no proofs. */
+export const MAX_EPOCH = 4095;
 
 /** The validators of one epoch. */
 export interface Committee {
@@ -43,6 +47,9 @@ export class Network {
   committees: readonly Committee[];
   /** The latest lock that has been verified. No ordinary restart can take the network back before it. */
   lock?: Ballot;
+  /** Set once a client has verified that the operators have ended the chain, and which goes on from it. */
+  end?: EndProof;
+  successor?: Network;
 
   constructor(readonly genesis: Genesis) {
     const { validators, accounts, supply, accounts_hash } = genesis;
@@ -53,13 +60,16 @@ export class Network {
     if ("protocol" in genesis && toHex(hash(Tag.genesis, bytes32(file_hash), u32(protocol))) !== accounts_hash) {
       throw new MalformedError("the genesis's accounts_hash does not cover its protocol and file_hash");
     }
+    if (protocol > LATEST_PROTOCOL) throw new OutdatedError(protocol);
     const name = utf8ToBytes(genesis.name);
     const keys = join(u32(validators.length), ...validators.map(bytes32));
     const opening = join(u64(accounts), millionths(supply), bytes32(accounts_hash));
     const currency = utf8ToBytes(genesis.currency);
     const money = join(u8(currency.length), currency, millionths(genesis.reserve), u32(genesis.free_accounts_per_day));
     const operators = join(u32(genesis.operators?.length ?? 0), ...(genesis.operators ?? []).map(bytes32));
-    this.chainId = toHex(hash(Tag.genesis, u32(name.length), name, keys, opening, money, operators));
+    this.chainId = toHex(
+      hash(Tag.genesis, u32(name.length), name, keys, opening, money, operators, parentage(genesis)),
+    );
     const base = { seq: 0, block: 0, part: 5, hash: this.chainId };
     this.committees = [{ epoch: 0, protocol, keys: validators, base, baseSlot: 0, restart: false, succession: [] }];
   }
@@ -122,6 +132,17 @@ export class Network {
   }
 }
 
+/** Checks what a successor's id takes on trust, and returns what it covers. */
+function parentage({ parent }: Genesis): Uint8Array {
+  if (!parent) return new Uint8Array();
+  const { chain_id, base, ledger, nonce } = parent;
+  const isOrigin = base.hash === chain_id && base.seq === 0 && base.block === 0 && base.slot === 0;
+  if (new Network(parent.genesis).chainId !== chain_id || !(isOrigin || base.hash === headerHash(base))) {
+    throw new MalformedError("the parent's genesis or base does not have the hash that it states");
+  }
+  return join(...[chain_id, base.hash, ledger, nonce].map(bytes32));
+}
+
 export function headerHash(h: Header): Hex {
   const place = join(u64(h.seq), u64(h.block), u8(h.part), flag(h.closes), u64(h.slot), u64(h.term), u64(h.index));
   const links = join(u8(h.next), bytes32(h.parent), bytes32(h.ancestors), bytes32(h.contents));
@@ -166,7 +187,9 @@ export function signed(key: Hex, digest: Uint8Array, signature: Hex): boolean {
 function verifyCertificate(network: Network, certificate: Certificate): void {
   const committee = network.committeeFor(certificate);
   if (certificate.votes.length === 0) {
-    // It refers to the proof of a restart, whose base nobody had seen locked.
+    // It refers to a successor, or to the proof of a restart, whose base nobody had seen locked.
+    const base = network.successor?.genesis.parent!.base;
+    if (base?.hash === certificate.hash && base.seq === certificate.seq) return;
     const next = network.committees[network.committees.indexOf(committee) + 1];
     if (next?.restart && next.base.hash === certificate.hash && next.base.seq === certificate.seq) return;
   }

@@ -1,18 +1,24 @@
 import { Advisor } from "./advisor.js";
-import type { Anchor, Block, Certificate, EpochProof, Genesis, Hex, Status } from "./api.js";
+import type { Anchor, Block, Certificate, EndProof, EpochProof, Genesis, Hex, Status } from "./api.js";
 import { ChainClock, readDeviceClocks } from "./clock.js";
 import { Connection } from "./connection.js";
+import { endOf, lineage, reviewEnd, takeSuccessor, verifyEnd } from "./ending.js";
 import { followEpochs, isOrdinaryRestartAfter } from "./epochs.js";
-import { ClosedError, ConnectionError, RpcError, WrongChainError } from "./errors.js";
+import {
+  ClosedError,
+  ConnectionError,
+  EndedError,
+  KestrelError,
+  OutdatedError,
+  RpcError,
+  WrongChainError,
+} from "./errors.js";
 import { waitOutRate } from "./follow-up.js";
-import { Network, checkBegun, epochOf, verifyAnchor } from "./network.js";
+import { LATEST_PROTOCOL, MAX_EPOCH, Network, checkBegun, epochOf, verifyAnchor } from "./network.js";
 import { settlesWithin } from "./wait.js";
 
 /** The least time between two questions to a node for its lane. */
 const LANE_INTERVAL_MS = 500;
-
-/** The latest version of the protocol that this library implements. Nodes refuse it the proofs of a later one. */
-const LATEST_PROTOCOL = 3;
 
 /** A connection to a node that serves our chain. */
 export interface Link {
@@ -56,6 +62,8 @@ export class Nodes {
 
   readonly #token: string | undefined;
   #network: Network | undefined;
+  #outdated: OutdatedError | undefined;
+  #askingSuccessor: Promise<unknown> | undefined;
   readonly #shared = new Map<number, Promise<Link>>();
   /** The latest of those that has been made, for each node. */
   readonly #linked = new Map<number, Link>();
@@ -107,8 +115,9 @@ export class Nodes {
       }
     }
     throw (
-      failures.find((failure) => failure instanceof WrongChainError) ??
-      new ConnectionError(`no node is in reach:\n${failures.join("\n")}`, { cause: new AggregateError(failures) })
+      failures.find((failure) =>
+        [WrongChainError, EndedError, OutdatedError].some((kind) => failure instanceof kind),
+      ) ?? new ConnectionError(`no node is in reach:\n${failures.join("\n")}`, { cause: new AggregateError(failures) })
     );
   }
 
@@ -152,16 +161,11 @@ export class Nodes {
           ? ifLimited!().then(askPatiently)
           : Promise.reject(failure);
       const [{ genesis }, { asked, began, status }] = await Promise.all([
-        connection.call<{ genesis: Genesis }>("kestrel_network", {}, this.patienceMs),
+        this.#askGenesis(connection),
         ifLimited ? askStatus().catch(askLater) : askPatiently(),
       ]);
       const roundTripMs = performance.now() - began;
-      let network = new Network(genesis);
-      if (this.chainId && network.chainId !== this.chainId) {
-        throw new WrongChainError(`${connection.url} serves chain ${network.chainId}, not ${this.chainId}`);
-      }
-      if (this.#network?.chainId === network.chainId) network = this.#network;
-      this.#network = network;
+      const network = this.#admit(new Network(genesis), connection.url);
       this.clock.set(status, asked);
       const link = { connection, network, status, lane: status.lane, laneDue: 0, roundTripMs };
       await this.reachEpochOf(link, status);
@@ -172,7 +176,58 @@ export class Nodes {
     }
   }
 
-  /** Verifies the node's proofs of the epochs that its answer speaks of, unless they are known. */
+  #askGenesis(connection: Connection): Promise<{ genesis: Genesis }> {
+    const ask = (params: object) => connection.call<{ genesis: Genesis }>("kestrel_network", params, this.patienceMs);
+    return ask({}).catch((failure) => {
+      if (!(failure instanceof RpcError && failure.reason === "successor_chain")) throw failure;
+      return waitOutRate(() => ask({ successor: true }));
+    });
+  }
+
+  /** Returns the client's network, or throws if a node serves another. If none is pinned, that cannot be a successor. */
+  #admit(served: Network, url: string): Network {
+    const chains = lineage(served);
+    const wanted = this.chainId ? chains.find(({ chainId }) => chainId === this.chainId) : (chains[1] ?? served);
+    if (!wanted) throw new WrongChainError(`${url} serves chain ${served.chainId}, not ${this.chainId}`);
+    const network = this.#network?.chainId === wanted.chainId ? this.#network : wanted;
+    if (chains[1]) takeSuccessor(wanted === served ? chains[1] : network, served);
+    this.#network = network;
+    if (wanted !== served) throw endOf(network);
+    return network;
+  }
+
+  /** Verifies a node's claim that the chain has ended, unless the client knows all that it says. */
+  async hearEnd(
+    { connection, network }: Link,
+    { ended, successor }: Pick<Status, "ended" | "successor">,
+  ): Promise<void> {
+    if (!ended || (network.end && (network.successor || !successor))) return;
+    const question = { after: MAX_EPOCH, protocol: LATEST_PROTOCOL };
+    const answer = await waitOutRate(() =>
+      connection.call<{ end: EndProof; successor?: Genesis }>("kestrel_epochs", question, this.patienceMs),
+    );
+    if (answer.successor) return takeSuccessor(network, new Network(answer.successor));
+    verifyEnd(network, answer.end);
+    network.end ??= answer.end;
+  }
+
+  /** Why the client cannot go on with its chain, if it cannot. */
+  get stop(): KestrelError | undefined {
+    return (this.#network && endOf(this.#network)) ?? this.#outdated;
+  }
+
+  /** Throws `stop`. While an end has no successor, it first asks all nodes for one. */
+  async throwIfStopped(): Promise<void> {
+    if (this.#network?.end && !this.#network.successor) {
+      const askAll = () => Promise.allSettled(this.urls.map(async (_, node) => this.askTime(await this.link(node))));
+      await (this.#askingSuccessor ??= settlesWithin(askAll(), this.patienceMs / 3).finally(
+        () => (this.#askingSuccessor = undefined),
+      ));
+    }
+    if (this.stop) throw this.stop;
+  }
+
+  /** Verifies the node's proofs of the epochs and the end that its answer speaks of, unless they are known. */
   async reachEpochOf(link: Link, answer: unknown): Promise<void> {
     const needed = epochNeededFor(answer);
     link.epoch = Math.max(link.epoch ?? 0, needed);
@@ -180,6 +235,7 @@ export class Nodes {
     for (let tries = 0; tries < 2 && needed > link.network.committee.epoch; tries++) {
       await (link.askingEpochs ??= this.#askEpochs(link).finally(() => (link.askingEpochs = undefined)));
     }
+    await this.hearEnd(link, answer ?? {});
   }
 
   async #askEpochs(link: Link): Promise<void> {
@@ -190,7 +246,13 @@ export class Nodes {
     const { proofs, beginning } = await waitOutRate(ask);
     if (proofs.some((proof) => isOrdinaryRestartAfter(proof, after))) await this.#gatherLocks(link);
     const check = (next: Network) => checkBegun(next, beginning);
-    followEpochs(network, proofs, check);
+    try {
+      followEpochs(network, proofs, check);
+    } catch (failure) {
+      if (failure instanceof OutdatedError) this.#outdated = failure;
+      throw failure;
+    }
+    reviewEnd(network);
   }
 
   /**

@@ -1,4 +1,5 @@
-import type { Level } from "./api.js";
+import type { Level, SubscribeParams } from "./api.js";
+import { MalformedError } from "./errors.js";
 
 export interface Options {
   /** Gives up, as in `AbortSignal.timeout(30_000)`. That cannot call back a payment that has been sent. */
@@ -8,4 +9,34 @@ export interface Options {
 export interface LevelOptions extends Options {
   /** The default is final. */
   level?: Level;
+}
+
+/** Names each member of a type. The compiler notices one that is missing. */
+export type Members<T> = Record<keyof T, 1>;
+
+export const OPTIONS: Members<Options> = { signal: 1 };
+export const LEVEL_OPTIONS: Members<LevelOptions> = { level: 1, signal: 1 };
+export const SUBSCRIPTION: Members<SubscribeParams> = {
+  cursor: 1,
+  from_seq: 1,
+  accounts: 1,
+  share: 1,
+  no_receipts: 1,
+  signed: 1,
+  quiet: 1,
+};
+
+/**
+ * Returns a caller's options, or throws a MalformedError if they have a member that would be ignored.
+ * Plain JavaScript has no compiler to notice a misspelt one, and a payment cannot be called back.
+ */
+export function checkMembers<T extends object>(options: T, members: Members<T>): T {
+  const known = () => Object.keys(members).join(", ");
+  if (Object.prototype.toString.call(options) !== "[object Object]") {
+    throw new MalformedError(`want an object with some of these members: ${known()}`);
+  }
+  for (const name in options) {
+    if (!Object.hasOwn(members, name)) throw new MalformedError(`there is no option "${name}" here, only ${known()}`);
+  }
+  return options;
 }

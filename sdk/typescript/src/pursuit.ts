@@ -3,7 +3,6 @@ import { NoRoom } from "./backlog.js";
 import {
   DeclinedError,
   ExpiredError,
-  InDoubtError,
   KestrelError,
   ProofError,
   RpcError,
@@ -121,10 +120,11 @@ export class Pursuit {
     return ours !== undefined && (ours.amount !== amount || ours.reference !== reference);
   }
 
-  /** Is `#step`, but drops its result if the client has learned of a restart meanwhile. */
+  /** Is `#step`, but drops its result if the client has learned of a restart or an end meanwhile. */
   async #confirmedStep(level: Level): Promise<ProvenReceipt | Revocation | undefined> {
     const { nodes, signal } = this.tour;
     signal?.throwIfAborted();
+    if (nodes.stop) throw nodes.stop;
     let step: ProvenReceipt | Revocation | undefined;
     let failure: { cause: unknown } | undefined;
     try {
@@ -132,6 +132,7 @@ export class Pursuit {
     } catch (cause) {
       failure = { cause };
     }
+    if (nodes.stop) throw nodes.stop;
     if (step?.level === "revoked") return step;
     const expired = failure?.cause instanceof ExpiredError;
     const restart = nodes.lastRestart;
@@ -326,7 +327,6 @@ export class Pursuit {
   /** Prepares the next step. Sending again without waiting for the last send's verdict is safe, and saves a second. */
   async #setBack(failure: unknown): Promise<undefined> {
     if (failure instanceof ExpiredError || failure instanceof SignerError) throw failure;
-    if (failure instanceof InDoubtError) throw new UndecidedError(this.id, failure, this.#refusal);
     const node = this.tour.node;
     try {
       if (failure instanceof NoRoom) {

@@ -2,16 +2,16 @@
 
 import type { Amount, Hex, Level, ProvenReceipt, Purchase } from "./api.js";
 import { millionths, toHex, u64 } from "./bytes.js";
+import { lineage } from "./ending.js";
 import {
   DeclinedError,
   ExpiredError,
   IndexError,
+  LostError,
   MalformedError,
   ProofError,
   RefundError,
-  RpcError,
   SupersededError,
-  UndecidedError,
   WrongChainError,
   safeToPayAfresh,
 } from "./errors.js";
@@ -20,8 +20,9 @@ import type { Index } from "./index-client.js";
 import { checkLevel, rank } from "./level.js";
 import { formatAmount } from "./money.js";
 import type { Network } from "./network.js";
-import type { LevelOptions, Options } from "./options.js";
 import { partFor } from "./postings.js";
+import { type LevelOptions, type Options, checkMembers } from "./options.js";
+import { isPruned } from "./parent.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS, encodeReference, isPurchaseId, lastSlot, purchaseId } from "./purchase.js";
 import { type Signer, addressOf } from "./signer.js";
 import { isTransferId, transferId } from "./transfer.js";
@@ -48,7 +49,7 @@ interface Chain {
   network: Network;
   time(options: Options): Promise<number>;
   pay(key: Signer, purchase: Purchase, options: LevelOptions): Promise<ProvenReceipt>;
-  confirm(id: Hex, level: Level): Promise<ProvenReceipt>;
+  confirm(payment: IndexedPayment, level: Level): Promise<ProvenReceipt>;
 }
 
 /** One payment's refunds by their ids. All are locked or final, and paid or declined. */
@@ -66,19 +67,18 @@ export class Refunder {
   /** It is undefined for all that is left. */
   readonly #amount: bigint | undefined;
   readonly #reference: string;
-  readonly #options: LevelOptions & { level: Level };
+  readonly #level: Level;
+  readonly #options: Options;
 
   constructor(
     private readonly client: Chain,
     private readonly key: Signer,
     private readonly index: Pick<Index, "status" | "payment" | "refunds" | "history">,
-    { payment, amount, all, reference, ...unknown }: Refund,
+    refund: Refund,
     { level = "final", signal }: LevelOptions,
   ) {
     checkLevel(level);
-    // A refund cannot be undone, and plain JavaScript has no compiler to notice a missing or misspelt member.
-    const [misspelt] = Object.keys(unknown);
-    if (misspelt) throw new MalformedError(`a refund has no member "${misspelt}"`);
+    const { payment, amount, all, reference } = checkMembers(refund, { payment: 1, amount: 1, all: 1, reference: 1 });
     if (amount === undefined ? all !== true : all !== undefined) {
       throw new MalformedError("a refund needs either an amount, or `all: true` to give back all that is left");
     }
@@ -92,7 +92,8 @@ export class Refunder {
     this.#payment = isPurchaseId(payment) ? payment : transferId(payment);
     this.#reference = reference === undefined || reference === "" ? "refund" : reference;
     encodeReference(this.#reference, 0);
-    this.#options = { level, signal };
+    this.#level = level;
+    this.#options = { signal };
   }
 
   async run(): Promise<IndexedPayment> {
@@ -118,6 +119,7 @@ export class Refunder {
       try {
         return (await this.index.payment(this.#payment, { level: "locked" }, this.#options)).payment;
       } catch (error) {
+        if (error instanceof LostError) throw new RefundError("not_refundable", error.message);
         if (!isNotFound(error)) throw error;
         // Only the answer itself says how far it holds: the status may be another index's, behind the same proxy.
         if ((error.asOf?.final_time ?? 0) <= began + SLOT_MS) continue;
@@ -146,10 +148,8 @@ export class Refunder {
     if (BigInt(original.payer) === 0n)
       throw new RefundError("not_refundable", "the payment issued new money, and has no payer");
     // A transfer's id does not cover its payer, so only a purchase can be checked against its id.
-    const id = isTransferId(original.id)
-      ? original.id
-      : purchaseId({ ...original, chain_id: this.client.network.chainId });
-    if (original.id !== this.#payment || id !== this.#payment) {
+    const isOf = ({ chainId }: Network) => purchaseId({ ...original, chain_id: chainId }) === original.id;
+    if (original.id !== this.#payment || !(isTransferId(original.id) || lineage(this.client.network).some(isOf))) {
       throw new ProofError("the index gave terms that do not belong to the payment's id");
     }
     if (original.outcome !== "paid") throw new RefundError("not_refundable", `the payment was ${original.outcome}`);
@@ -182,7 +182,7 @@ export class Refunder {
       purchase.amount = this.#amountWithin(left, original);
       if ((await this.client.time(this.#options)) >= terms.expiry * 1000) throw new ExpiredError(id);
       try {
-        return await this.client.pay(this.key, purchase, this.#options);
+        return await this.client.pay(this.key, purchase, { ...this.#options, level: this.#level });
       } catch (error) {
         if (error instanceof SupersededError) settled.set(id, error.by);
         // An earlier call may have sent the same terms. Since then the account may have been topped up, or the refund made.
@@ -216,13 +216,11 @@ export class Refunder {
       );
     }
     try {
-      const proven = await this.client.confirm(earlier.id, this.#options.level);
+      const proven = await this.client.confirm(earlier, this.#level);
       const terms = ["amount", "reference", "payer", "payee", "refunds"] as const;
       if (terms.every((term) => proven[term] === earlier[term])) return { ...earlier, ...proven };
     } catch (error) {
-      const pruned =
-        error instanceof UndecidedError && error.cause instanceof RpcError && error.cause.reason === "pruned";
-      if (pruned && rank(earlier.level) >= rank(this.#options.level)) return earlier;
+      if (isPruned(error) && rank(earlier.level) >= rank(this.#level)) return earlier;
       if (!safeToPayAfresh(error)) throw error;
     }
     throw new ProofError(`the index lists the refund ${earlier.id} otherwise than the chain does`);

@@ -24,7 +24,8 @@ export class Timekeeper {
   async start(): Promise<void> {
     let patient = true;
     const giveUp = setTimeout(() => (patient = false), 2 * this.nodes.patienceMs);
-    while (this.nodes.clock.now() === undefined && !(await this.#refresh()) && patient) await sleep(LOOK_MS, undefined);
+    while (this.nodes.clock.now() === undefined && !this.nodes.stop && !(await this.#refresh()) && patient)
+      await sleep(LOOK_MS, undefined);
     clearTimeout(giveUp);
     this.#schedule(LOOK_MS);
   }
@@ -51,12 +52,13 @@ export class Timekeeper {
         for (let tries = 0; tries < 2 && !this.nodes.clock.isFresh(FRESH_MS); tries++) {
           if (!(await abortable(this.#refreshPromptly(), signal))) break;
         }
-        if (this.nodes.clock.now() !== undefined) break;
+        if (this.nodes.clock.now() !== undefined || this.nodes.stop) break;
       }
     } catch (failure) {
       if (!signal?.aborted) throw failure;
     }
     if (this.nodes.closed) throw new ClosedError();
+    if (this.nodes.stop) await this.nodes.throwIfStopped();
     return this.#known();
   }
 
@@ -70,6 +72,7 @@ export class Timekeeper {
   }
 
   #known(): number {
+    if (this.nodes.stop) throw this.nodes.stop;
     const now = this.nodes.clock.now();
     if (now === undefined) throw new NoTimeError();
     return now;

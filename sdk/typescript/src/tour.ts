@@ -1,9 +1,9 @@
 import type { Anchor, AsOf, Block, Header, Hex, Status } from "./api.js";
 import type { Room } from "./backlog.js";
 import { bytes32 } from "./bytes.js";
-import { ClosedError, ProofError, RpcError, StaleError } from "./errors.js";
+import { ClosedError, KestrelError, ProofError, RpcError, StaleError } from "./errors.js";
 import { waitOutRate } from "./follow-up.js";
-import type { Committee } from "./network.js";
+import { type Committee, LATEST_PROTOCOL, MAX_EPOCH } from "./network.js";
 import { type Link, type Nodes, epochNeededFor, isLeftBehind } from "./nodes.js";
 import { Poll } from "./poll.js";
 import { climb } from "./proof.js";
@@ -11,8 +11,6 @@ import { abortable, sleep } from "./wait.js";
 
 /** How long a node may hold a query for a position or a proof. */
 export const BRIEFLY_MS = 1500;
-/** No epoch follows this one. So a question after it brings no proofs, and need claim no version of the protocol. */
-const MAX_EPOCH = 4095;
 /** The first pause after a refusal without a hint, or after every node has failed. */
 const LEAST_PAUSE_MS = 25;
 /** Pauses after refusals double up to this. A node's own hint is obeyed up to LONGEST_HINT_MS. */
@@ -33,6 +31,8 @@ export class Tour {
    * who has another source; or never, for a payment without an expiry, which a node that calls it pruned may yet see.
    */
   onPruned: "ask all" | "ask those in reach" | "keep asking" = "ask all";
+  /** The operation is of use even if the chain has ended. */
+  afterEnd = false;
   readonly #poll: Poll;
   #refusals = 0;
   #backedUp = 0;
@@ -83,14 +83,19 @@ export class Tour {
   async #checked<T>(link: Link, method: string, asking: () => Promise<T>): Promise<T> {
     this.signal?.throwIfAborted();
     const answer = await asking();
-    if (method === "kestrel_status") link.lane = (answer as Status).lane;
-    if (epochNeededFor(answer) > link.network.committee.epoch) {
+    const status = method === "kestrel_status" ? (answer as Status) : undefined;
+    if (status) link.lane = status.lane;
+    if (status?.ended || epochNeededFor(answer) > link.network.committee.epoch) {
       await abortable(this.nodes.reachEpochOf(link, answer), this.signal);
+    }
+    if (status && link.network.end) {
+      // The node may run on unaware.
+      [status.ended, status.successor, status.as_of.stale] = [true, link.network.successor?.chainId, true];
     }
     const asOf = (answer as { as_of?: AsOf } | undefined)?.as_of;
     const last = method === "kestrel_block" ? (answer as Block).partials?.at(-1)?.header : undefined;
-    if (asOf && (asOf.stale ? last : isLeftBehind(link, asOf.seq))) {
-      // The node may have learned of a restart since it last said.
+    if (asOf && (asOf.stale ? last || method === "kestrel_governance" : isLeftBehind(link, asOf.seq))) {
+      // The node may have learned of a restart or an end since it last said.
       const ask = () => abortable(link.connection.call("kestrel_status", {}, this.nodes.patienceMs), this.signal);
       const status = await waitOutRate(ask, this.signal);
       await abortable(this.nodes.reachEpochOf(link, status), this.signal);
@@ -133,7 +138,7 @@ export class Tour {
   async #askKept({ connection }: Link, { seq, hash }: Header, restart: Committee): Promise<boolean> {
     const { kept } = await connection.call<{ kept?: { hash: Hex; path: Hex[] } }>(
       "kestrel_epochs",
-      { after: MAX_EPOCH, kept: seq },
+      { after: MAX_EPOCH, protocol: LATEST_PROTOCOL, kept: seq },
       this.nodes.patienceMs,
     );
     return !!kept && climb(bytes32(hash), seq, restart.base.seq, kept.path) === restart.baseAncestors;
@@ -146,6 +151,14 @@ export class Tour {
   async recover(failure: unknown, lifeMs = 0): Promise<void> {
     this.signal?.throwIfAborted();
     if (this.nodes.closed) throw new ClosedError();
+    if (failure instanceof RpcError && failure.reason === "chain_ended") {
+      // Without a proof, that answer is a failure like any other.
+      await this.link()
+        .then((link) => this.nodes.hearEnd(link, { ended: true }))
+        .catch(() => {});
+      failure = new KestrelError("the node says that the chain has ended, but has not proven it");
+    }
+    if (this.nodes.stop && !this.afterEnd) await this.nodes.throwIfStopped();
     this.failures++;
     const refusal = failure instanceof RpcError ? failure : undefined;
     const [{ advisor, count }, now] = [this.nodes, performance.now()];
@@ -244,6 +257,7 @@ export class Tour {
       let failure: unknown;
       try {
         const answer = await query(await this.link());
+        if (this.nodes.stop && !this.afterEnd) throw this.nodes.stop;
         const at = asOf?.(answer);
         if (!at?.stale || poll.stale(this.node, at.seq, performance.now())) return answer;
         failure = new StaleError();

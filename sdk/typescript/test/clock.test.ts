@@ -13,7 +13,7 @@ import {
   serve,
   testBothModes,
 } from "./scripted.js";
-import { payer, purchase } from "./vectors.js";
+import { order, payer } from "./vectors.js";
 
 const HOUR = 3_600_000;
 
@@ -32,7 +32,7 @@ function stopClocks(t: TestContext) {
     },
     /** Whether a new purchase has its default ten seconds by the chain's time, rounded up. */
     hasFullLifetime(client: sdk.Client): boolean {
-      const leftMs = client.prepare(purchase(0)).expiry * 1000 - slot() * 500;
+      const leftMs = client.prepare(order).expiry * 1000 - slot() * 500;
       return leftMs >= 10_000 && leftMs <= 12_000;
     },
   };
@@ -82,7 +82,7 @@ test("the time comes only from a current node", async (t) => {
 
   let node = stale;
   const client = await connect(t, { kestrel_status: (...call) => node.kestrel_status!(...call) });
-  assert.throws(() => client.prepare(purchase(0)), sdk.NoTimeError);
+  assert.throws(() => client.prepare(order), sdk.NoTimeError);
   await assert.rejects(client.time({ signal: AbortSignal.timeout(300) }), sdk.NoTimeError);
   node = clocks.node;
   await client.time();
@@ -116,7 +116,7 @@ testBothModes("a purchase that expired during an unnoticed sleep ends, and sets 
     kestrel_payment: ({ id }) => ({ id, state: "expired", as_of }),
     kestrel_block: () => finalBlock(clocks.slot()),
   });
-  const late = client.prepare(purchase(0));
+  const late = client.prepare(order);
   clocks.move({ chain: HOUR });
   await assert.rejects(client.pay(payer, late, { signal: AbortSignal.timeout(10_000) }), sdk.ExpiredError);
   assert.ok(clocks.hasFullLifetime(client));
@@ -130,7 +130,7 @@ test("a refusal as too far off sets the clock", async (t) => {
     ...clocks.node,
     kestrel_send: (...call) => refusals.shift()!(...call),
   });
-  const early = client.prepare(purchase(0));
+  const early = client.prepare(order);
   clocks.move({ chain: -HOUR });
   await assert.rejects(client.pay(payer, early, { signal: secondSend.signal }), sdk.UndecidedError);
   assert.ok(clocks.hasFullLifetime(client));

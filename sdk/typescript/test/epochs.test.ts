@@ -5,7 +5,6 @@ import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { Tag, bytes32, fromHex, hash, join as concat, toHex, u32, u64, u8 } from "../src/bytes.js";
 import { Connection } from "../src/connection.js";
 import {
   type Anchor,
@@ -17,6 +16,7 @@ import {
   followEpochs,
   verifyReceipt,
 } from "../src/index.js";
+import { signRestart } from "./acts.js";
 import { Devnet } from "./devnet.js";
 
 const devnet = new Devnet();
@@ -50,50 +50,16 @@ async function ask<T>(method: string): Promise<T> {
   }
 }
 
-/** Signs a restart into epoch 9, with no edits, after an anchor's certified header. The first validators consent. */
 function restartProof(
   network: Network,
-  { headers, certificate }: Anchor,
+  base: Anchor,
   operators: string[],
   consenting: number,
   forced = false,
 ): EpochProof {
-  const base = headers.at(-1)!;
-  const submitter = devnet.key(0);
-  const after = [u64(base.seq), u64(base.block), u8(base.part), bytes32(base.hash), u64(base.term)];
-  const newEpoch = [u32(9), u32(1), new Uint8Array(32), u32(0)];
-  const unsigned = concat(
-    bytes32(network.chainId),
-    u64(0),
-    u32(0),
-    u8(7),
-    ...newEpoch,
-    ...after,
-    new Uint8Array(48),
-    bytes32(submitter.publicKey),
-    u8(forced ? 1 : 0),
-  );
-  const keys = operators.map((name) => Key.fromSeed(readFileSync(keyFile(name), "utf8")));
-  keys.sort((a, b) => (a.publicKey < b.publicKey ? -1 : 1));
-  const approvals = keys.map((key) => concat(bytes32(key.publicKey), key.sign(hash(Tag.act, unsigned))));
-  const act = { kind: "restart", version: 0, raw: toHex(concat(unsigned, u32(keys.length), ...approvals)) };
-  const consents = Array.from({ length: consenting }, (_, voter) => {
-    const key = Key.fromSeed(readFileSync(keyFile(`validator-${voter}.key`), "utf8"));
-    return { voter, signature: toHex(key.sign(hash(Tag.consent, hash(Tag.act, unsigned)))) };
-  });
-  const list = consents.flatMap(({ voter, signature }) => [u8(voter), fromHex(signature)]);
-  const submission = toHex(submitter.sign(hash(Tag.submission, hash(Tag.act, unsigned), u32(consenting), ...list)));
-  return {
-    act,
-    lane: 0,
-    expiry: 0,
-    index: 0,
-    path: [],
-    headers: [base],
-    certificate: certificate!,
-    consents,
-    submission,
-  };
+  const load = (name: string) => Key.fromSeed(readFileSync(keyFile(name), "utf8"));
+  const validators = Array.from({ length: consenting }, (_, voter) => load(`validator-${voter}.key`));
+  return signRestart(network, base, operators.map(load), validators, { forced });
 }
 
 test("a client follows new keys, new operators and a removal from the genesis", async (t) => {

@@ -15,7 +15,7 @@ import {
   settled,
   testBothModes,
 } from "./scripted.js";
-import { network, payer, purchase, vectors } from "./vectors.js";
+import { order, network, payer, purchase, vectors } from "./vectors.js";
 
 const id = sdk.purchaseId(purchase(0));
 const lastSlot = 2 * purchase(0).expiry - 1;
@@ -239,7 +239,7 @@ testBothModes("another chain, another key or a wrong amount sends nothing", asyn
   await assert.rejects(client.pay(sdk.Key.generate(), purchase(0)), sdk.MalformedError);
   await assert.rejects(sdk.Client.connect({ urls: [await serve(t, 0, {})], chainId: otherChain }), sdk.WrongChainError);
   for (const amount of [0n, -1n, 2n ** 64n, "1.50", 1.5]) {
-    assert.throws(() => client.prepare({ ...purchase(0), amount: amount as bigint }), sdk.MalformedError);
+    assert.throws(() => client.prepare({ ...order, amount: amount as bigint }), sdk.MalformedError);
   }
   assert.deepEqual(lanes, []);
 });

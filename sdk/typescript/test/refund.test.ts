@@ -65,7 +65,12 @@ class Shop {
   }
 
   async ask(what: object): Promise<sdk.IndexedPayment> {
-    const client = { network, time: async () => this.now, pay: this.#pay, confirm: (id: sdk.Hex) => this.confirm(id) };
+    const client = {
+      network,
+      time: async () => this.now,
+      pay: this.#pay,
+      confirm: ({ id }: sdk.IndexedPayment) => this.confirm(id),
+    };
     return new Refunder(client, this.key, this.#index as any, { payment: this.sale, ...what } as sdk.Refund, {}).run();
   }
 

@@ -13,3 +13,5 @@ export const payer = Key.fromSeed(vectors.keys.payer.seed);
 export function purchase(index: number): Purchase {
   return { chain_id: network.chainId, ...vectors.payments[index].purchase };
 }
+
+export const order = { payer: payer.address, payee: purchase(0).payee, amount: purchase(0).amount };

@@ -1,0 +1,271 @@
+// Reading an ended chain. client/parent.go is its twin.
+
+import type {
+  Block,
+  ChainEvent,
+  Header,
+  Hex,
+  Payment,
+  PaymentRequest,
+  ProvenReceipt,
+  Purchase,
+  SubscribeParams,
+} from "./api.js";
+import { bytes32, toHex } from "./bytes.js";
+import {
+  ConnectionError,
+  DeclinedError,
+  ExpiredError,
+  KestrelError,
+  LostError,
+  MalformedError,
+  ProofError,
+  RequestExpiredError,
+  RpcError,
+  SupersededError,
+  UndecidedError,
+} from "./errors.js";
+import { takeSuccessor } from "./ending.js";
+import { waitOutRate } from "./follow-up.js";
+import { parseAddress } from "./money.js";
+import { LATEST_PROTOCOL, MAX_EPOCH, type Network } from "./network.js";
+import type { Link, Nodes } from "./nodes.js";
+import { OPTIONS, type Options, SUBSCRIPTION, checkMembers } from "./options.js";
+import { climb } from "./proof.js";
+import { LONGEST_LIFETIME_MS, SLOT_MS, lastSlot, purchaseId } from "./purchase.js";
+import { checkReceipt } from "./pursuit.js";
+import { paysRequest } from "./request.js";
+import { BRIEFLY_MS, Tour } from "./tour.js";
+import { isTransferId } from "./transfer.js";
+import { abortable } from "./wait.js";
+
+const LIFETIME_SLOTS = LONGEST_LIFETIME_MS / SLOT_MS;
+
+/**
+ * Reads an ended chain as far as its successor has kept it, at the nodes of `parentUrls`. All that it returns is final.
+ * If none of them answers, the error is an RpcError with the reason "pruned": an index may still know.
+ */
+export class Parent {
+  readonly chainId: Hex;
+  /** The last partial block that is kept. */
+  readonly base: Header;
+  readonly #successor: Network;
+  readonly #nodes: Nodes;
+
+  constructor(successor: Network, nodes: Nodes) {
+    ({ chain_id: this.chainId, base: this.base } = successor.genesis.parent!);
+    this.#successor = successor;
+    this.#nodes = nodes;
+  }
+
+  /** Returns what `verifyReceipt` needs for the ended chain. The losing side of a fork has true proofs too: see `keeps`. */
+  async network(options: Options = {}): Promise<Network> {
+    return this.#eachNode(options, async (link) => link.network);
+  }
+
+  /**
+   * Returns the proven receipt of one of the ended chain's purchases, or throws a LostError, a DeclinedError or an
+   * UndecidedError. That a purchase is lost has no proof, so it takes the word of two nodes, unless only one answers.
+   */
+  async receipt(id: Hex, options: Options = {}): Promise<ProvenReceipt> {
+    checkMembers(options, OPTIONS);
+    if (!isTransferId(id) && lastSlot(id) - LIFETIME_SLOTS > this.base.slot) throw new LostError(id);
+    let [denials, doubtful] = [0, false];
+    const receipt = await this.#eachNode(options, async (link, tour) => {
+      const answer = await tour.followUp<Payment>(
+        link,
+        "kestrel_payment",
+        { id, proof: true, after_end: true },
+        BRIEFLY_MS,
+      );
+      if (answer.id === id && answer.state === "expired") {
+        if (++denials < 2 || doubtful) throw new KestrelError("one node says that the purchase is lost");
+        return undefined;
+      }
+      const shown = checkReceipt(link.network, id, answer);
+      const kept = await this.keeps(shown.proof.headers[0]!, options).catch(() => void (doubtful = true));
+      if (!kept) throw new ProofError("its receipt is not shown to be kept");
+      return { ...shown, level: "final", chain_id: this.chainId } satisfies ProvenReceipt;
+    }).catch((cause) => {
+      if (denials === 0 || doubtful || options.signal?.aborted) throw new UndecidedError(id, cause);
+    });
+    if (!receipt) throw new LostError(id);
+    if (receipt.outcome === "declined") throw new DeclinedError(receipt);
+    return receipt;
+  }
+
+  /** Reports whether a partial block of the ended chain is the base or leads to it. Either answer is proven. */
+  async keeps({ seq, hash }: { seq: number; hash: Hex }, options: Options = {}): Promise<boolean> {
+    checkMembers(options, OPTIONS);
+    if (seq >= this.base.seq) return hash === this.base.hash;
+    const question = { after: MAX_EPOCH, protocol: LATEST_PROTOCOL, kept: seq, kept_in: this.base.seq };
+    return this.#eachNode(options, async (link, tour) => {
+      const { kept } = await tour.followUp<{ kept?: { hash: Hex; path: Hex[] } }>(
+        link,
+        "kestrel_epochs",
+        question,
+        BRIEFLY_MS,
+      );
+      if (!kept || climb(bytes32(kept.hash), seq, this.base.seq, kept.path ?? []) !== this.base.ancestors) {
+        throw new ProofError(`it has no path from partial block ${seq} to the base`);
+      }
+      return kept.hash === hash;
+    });
+  }
+
+  /**
+   * Yields the events of the type "partial" from `from_seq` up to the base, and ends there. With it a subscriber reads
+   * what it has missed, before it follows the successor from seq 1. Like all events, they are a node's word.
+   */
+  async *follow(params: SubscribeParams, options: Options = {}): AsyncGenerator<ChainEvent, void> {
+    const { signal } = checkMembers(options, OPTIONS);
+    let { from_seq = 0 } = checkMembers(params, SUBSCRIPTION);
+    if (!from_seq || params.cursor)
+      throw new MalformedError("following an ended chain takes a from_seq, and no cursor");
+    const filter = { ...params, accounts: params.accounts?.map(parseAddress), quiet: false, after_end: true };
+    while (from_seq <= this.base.seq) {
+      // A node counts as serving once it has given the first event. If it fails later, all are tried again from there.
+      const { link, first } = await this.#eachNode(options, async (_, tour) => {
+        const link = await this.#nodes.dial(tour.node);
+        try {
+          await tour.followUp(link, "kestrel_subscribe", { ...filter, from_seq });
+          return { link, first: await this.#nextPartial(link, from_seq, signal) };
+        } catch (failure) {
+          link.connection.close();
+          throw failure;
+        }
+      });
+      try {
+        for (let event: ChainEvent | void = first; event;) {
+          yield event;
+          if (++from_seq > this.base.seq) return;
+          event = await this.#nextPartial(link, from_seq, signal).catch(() => {});
+        }
+      } finally {
+        link.connection.close();
+      }
+    }
+  }
+
+  async #nextPartial({ connection }: Link, seq: number, signal: AbortSignal | undefined): Promise<ChainEvent> {
+    for (;;) {
+      const event = await abortable(connection.nextEvent(BRIEFLY_MS + this.#nodes.patienceMs), signal);
+      const { type, position } = event;
+      if (type === "locked" || type === "final" || type === "heartbeat") continue;
+      if (type !== "partial" || position.seq !== seq || (seq === this.base.seq && position.hash !== this.base.hash)) {
+        throw new ConnectionError(`it does not give partial block ${seq}`);
+      }
+      return { ...event, type };
+    }
+  }
+
+  /** Is `receipt` for a payer, who knows the terms. @internal */
+  async receiptOf(purchase: Purchase, options: Options): Promise<ProvenReceipt> {
+    const receipt = await this.receipt(purchaseId(purchase), options);
+    if (receipt.amount !== purchase.amount || receipt.reference !== purchase.reference)
+      throw new SupersededError(receipt);
+    return receipt;
+  }
+
+  /** Returns the first payment of a request that is kept. @internal */
+  async paymentOf(request: PaymentRequest, options: Options): Promise<ProvenReceipt> {
+    const last = request.expiry * (1000 / SLOT_MS) - 1;
+    const slotsBack = this.base.slot - (last - LIFETIME_SLOTS);
+    if (slotsBack >= 0) {
+      // A slot has at most one block, so going back so many blocks goes back at least so many slots.
+      const number = Math.max(this.base.block - slotsBack, 1);
+      const from_seq = await this.#eachNode(options, async (link, tour) => {
+        return (await tour.followUp<Block>(link, "kestrel_block", { number }, BRIEFLY_MS)).partials[0]!.header.seq;
+      });
+      for await (const { receipts, header } of this.follow(
+        { from_seq, accounts: [request.payee], signed: true },
+        options,
+      )) {
+        const paid = receipts?.find((receipt) => paysRequest(receipt, request));
+        if (paid) return this.receipt(paid.id, options);
+        if (header && header.slot > last) break;
+      }
+    }
+    throw new RequestExpiredError(true);
+  }
+
+  /** @internal */
+  close(): void {
+    this.#nodes.close();
+  }
+
+  /** Runs a query at one node after another until it succeeds. */
+  async #eachNode<T>(options: Options, query: (link: Link, tour: Tour) => Promise<T>): Promise<T> {
+    const tour = new Tour(this.#nodes, checkMembers(options, OPTIONS).signal);
+    const failures = [
+      `that is a matter of the ended chain ${this.chainId}, and none of its nodes (parentUrls) has answered`,
+    ];
+    for (tour.node = 0; tour.node < this.#nodes.count; tour.node++) {
+      try {
+        const link = await tour.link();
+        if (link.network.successor?.chainId !== this.#successor.chainId) takeSuccessor(link.network, this.#successor);
+        await this.#introduce(link, tour.signal);
+        return await query(link, tour);
+      } catch (failure) {
+        tour.signal?.throwIfAborted();
+        failures.push(`${failure}`);
+      }
+    }
+    throw new RpcError({ code: 0, message: failures.join("\n"), data: { reason: "pruned", retry: "elsewhere" } });
+  }
+
+  /** Gives the successor's genesis to a node that did not know it, and so could not tell what is kept. */
+  async #introduce({ connection, status }: Link, signal: AbortSignal | undefined): Promise<void> {
+    if (status.successor === this.#successor.chainId) return;
+    const genesis = toHex(new TextEncoder().encode(JSON.stringify(this.#successor.genesis)));
+    await waitOutRate(() => connection.call("kestrel_end", { genesis }, BRIEFLY_MS + this.#nodes.patienceMs), signal);
+    status.successor = this.#successor.chainId;
+  }
+}
+
+/** Returns the receipt that any of them has kept, or nothing. An id does not say which chain it is of. */
+async function findKept(parents: readonly Parent[], id: Hex, options: Options): Promise<ProvenReceipt | undefined> {
+  for (const parent of parents) {
+    try {
+      return await parent.receipt(id, options);
+    } catch (error) {
+      if (!(error instanceof LostError)) throw error;
+    }
+  }
+  return undefined;
+}
+
+/** Is `Client.wait` in a successor, given how to wait in the successor alone. */
+export async function waitInLineage(
+  parents: readonly Parent[],
+  tour: Tour,
+  id: Hex,
+  wait: () => Promise<ProvenReceipt>,
+): Promise<ProvenReceipt> {
+  const { signal, nodes } = tour;
+  if (isTransferId(id)) {
+    // A successor would keep it pending for ever.
+    const glance = findKept(parents, id, { signal: AbortSignal.timeout(nodes.patienceMs) });
+    const kept = await abortable(glance, signal).catch((error) => {
+      if (error instanceof DeclinedError) throw error;
+    });
+    return kept || wait();
+  }
+  try {
+    return await wait();
+  } catch (error) {
+    const expired = error instanceof ExpiredError;
+    if (!expired && !isPruned(error)) throw error;
+    const kept = await findKept(parents, id, { signal });
+    if (kept) return kept;
+    const first = await tour
+      .read((link) => tour.call<Block>(link, "kestrel_block", { number: 1 }, BRIEFLY_MS))
+      .catch(() => {});
+    throw first && lastSlot(id) - (expired ? LIFETIME_SLOTS : 0) < first.slot ? new LostError(id) : error;
+  }
+}
+
+/** Whether a purchase is undecided only because the nodes in reach lack its time. */
+export function isPruned(error: unknown): boolean {
+  return error instanceof UndecidedError && error.cause instanceof RpcError && error.cause.reason === "pruned";
+}
