@@ -335,7 +335,7 @@ func TestARestartDoesNotCountMissingPaymentsAsHeld(t *testing.T) {
 	}
 	draft("", exitDeclined, "")
 	draft("--give-up-history", 0, "WARNING.*Keep their folders")
-	laggard.GiveUp(laggard.HolesUpTo(hole))
+	laggard.History.GiveUp(laggard.History.HolesUpTo(hole))
 	draft("", 0, "")
 }
 

@@ -153,7 +153,7 @@ func (n *Node) follow(source *Node, last uint64, adopted func(seq uint64)) {
 
 // RestoreFrom loads another node's latest snapshot, with the proof of it if that node has one.
 func (n *Node) RestoreFrom(source *Node) error {
-	seq, _, _ := source.Snapshot()
+	seq, _, _ := source.Snapshots.Snapshot()
 	proof, _ := source.Ancestry().Prove(n.Locked().Header.Seq, seq)
 	at, data := source.LatestSnapshot()
 	return n.Load(at, data, proof)
@@ -169,6 +169,6 @@ func (n *Node) Load(at replica.SnapshotCursor, data []byte, proof *chain.Ancesto
 
 // LatestSnapshot returns the start and the whole of the node's latest snapshot, or nil.
 func (n *Node) LatestSnapshot() (replica.SnapshotCursor, []byte) {
-	offer, _ := n.OfferSnapshot(0, replica.SnapshotCursor{})
-	return offer.From, n.ReadSnapshot(offer.From, int(offer.Left))
+	offer, _ := n.Snapshots.OfferSnapshot(0, replica.SnapshotCursor{})
+	return offer.From, n.Snapshots.ReadSnapshot(offer.From, int(offer.Left))
 }

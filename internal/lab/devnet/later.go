@@ -129,9 +129,9 @@ func plant(g *genesis.Genesis, dir string, source *replica.Reader, next *chain.W
 		return err
 	}
 	download := w.Download()
-	offer, _ := source.OfferSnapshot(0, download.Resume())
+	offer, _ := source.Snapshots.OfferSnapshot(0, download.Resume())
 	for at := offer.From; at.Offset < offer.Left; at = download.Cursor() {
-		if err := download.Add(at, source.ReadSnapshot(at, 1<<20)); err != nil {
+		if err := download.Add(at, source.Snapshots.ReadSnapshot(at, 1<<20)); err != nil {
 			return err
 		}
 	}

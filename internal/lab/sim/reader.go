@@ -103,9 +103,9 @@ func (r *reader) apply(step *replica.Step) error {
 func (r *reader) download() error {
 	source, download := r.feed, r.replica.Download()
 	r.feed = nil
-	offer, ok := source.OfferSnapshot(r.replica.Locked().Header.Seq, download.Resume())
+	offer, ok := source.Snapshots.OfferSnapshot(r.replica.Locked().Header.Seq, download.Resume())
 	for at := offer.From; ok && (r.w.now >= r.w.healAt || !r.w.chance(0.1)); at = download.Cursor() {
-		if err := download.Add(at, source.ReadSnapshot(at, 1+r.w.IntN(int(offer.Left)))); err != nil {
+		if err := download.Add(at, source.Snapshots.ReadSnapshot(at, 1+r.w.IntN(int(offer.Left)))); err != nil {
 			return err
 		}
 		if download.Complete() {

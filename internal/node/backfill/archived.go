@@ -45,7 +45,7 @@ func (w *wantHeld) Read(d *chain.Decoder) {
 }
 
 func (b *Backfill) answerHeld(w *wantHeld) []byte {
-	return b.vouchFor(wantHeld{b.Replica.HeldFrom(w.Archived)})
+	return b.vouchFor(wantHeld{b.Replica.History.HeldFrom(w.Archived)})
 }
 
 func (b *Backfill) vouchFor(held wantHeld) []byte {
@@ -66,7 +66,7 @@ func (b *Backfill) confirmHeld(ctx context.Context, question, answer []byte) []b
 	if !b.Store.AwaitCommit(ctx) {
 		return nil
 	}
-	held.Bodies = min(held.Bodies, b.Replica.HeldFrom(asked.Archived).Bodies) // It sees a lack of sub-blocks only once that is committed.
+	held.Bodies = min(held.Bodies, b.Replica.History.HeldFrom(asked.Archived).Bodies) // It sees a lack of sub-blocks only once that is committed.
 	if !b.syncs.await(ctx, b.Store) {
 		return nil
 	}
@@ -109,22 +109,22 @@ func (b *Backfill) watchArchives(ctx context.Context, archives *seeds) {
 	defer listening.Wait()
 	listening.Go(func() { // An archive that hangs must not keep the other validators' word from counting.
 		for wait.For(ctx, archivedInterval) {
-			b.Replica.SetAwaited(b.awaitedByPeers())
+			b.Replica.History.SetAwaited(b.awaitedByPeers())
 		}
 	})
 	for wait.For(ctx, archivedInterval) {
-		unheld := b.Replica.LastUnheld()
-		archived := b.Replica.SkipUnheld(replica.Archived{})
+		unheld := b.Replica.History.LastUnheld()
+		archived := b.Replica.History.SkipUnheld(replica.Archived{})
 		for _, url := range archives.urls {
 			archived = b.askHowFar(ctx, archives, url, archived)
 		}
-		check := replica.ArchiveCheck{Archived: archived, LastUnheld: max(unheld, b.Replica.LastUnheld()), Awaited: b.awaitedByPeers()}
-		if overdue := b.Replica.SetArchived(check); overdue > overdueBlocks && ctx.Err() == nil {
+		check := replica.ArchiveCheck{Archived: archived, LastUnheld: max(unheld, b.Replica.History.LastUnheld()), Awaited: b.awaitedByPeers()}
+		if overdue := b.Replica.History.SetArchived(check); overdue > overdueBlocks && ctx.Err() == nil {
 			warning.Do(func() {
 				b.Log.Warn("not pruning, because no node in archives is known to hold those blocks; mend an archive, or take it out of that setting", "blocks_overdue", overdue)
 			})
 		}
-		if unheld == unheldBefore && b.Replica.WantedForArchives(unheld) && ctx.Err() == nil {
+		if unheld == unheldBefore && b.Replica.History.WantedForArchives(unheld) && ctx.Err() == nil {
 			stuck.Do(func() {
 				b.Log.Warn("blocks beyond the retention count as missing, because a validator keeps older ones that no node in archives is known to hold; "+
 					"if no validator has them, that lasts until an archive is running and has caught up", "latest_block", unheld)
@@ -165,9 +165,9 @@ func (b *Backfill) askHowFar(ctx context.Context, archives *seeds, url string, f
 			ofBodies = b.askHeld(ctx, archives, url, replica.Archived{Blocks: from.Bodies, Bodies: from.Bodies})
 		}
 		moved := replica.Archived{Blocks: max(from.Blocks, held.Blocks), Bodies: max(from.Bodies, min(ofBodies.Bodies, ofBodies.Blocks))}
-		blocks, bodies := b.Replica.HoldsBack(moved)
+		blocks, bodies := b.Replica.History.HoldsBack(moved)
 		needsMore := blocks && moved.Blocks == from.Blocks+readBackSpan || bodies && moved.Bodies == from.Bodies+readBackSpan
-		if from = b.Replica.SkipUnheld(moved); from == moved && !needsMore {
+		if from = b.Replica.History.SkipUnheld(moved); from == moved && !needsMore {
 			break
 		}
 	}

@@ -349,7 +349,7 @@ func TestANewDiskFetchesWhatTheOthersKeepForTheirArchive(t *testing.T) {
 			w := newWorld(0)
 			options.CheckpointEvery, options.AwaitArchives = 2, true
 			w.source, w.skipper = w.NewNode(options), w.NewNode(options)
-			w.source.SetArchived(replica.ArchiveCheck{Archived: replica.Archived{Blocks: 11, Bodies: 11}, Awaited: replica.NoneAwaited})
+			w.source.History.SetArchived(replica.ArchiveCheck{Archived: replica.Archived{Blocks: 11, Bodies: 11}, Awaited: replica.NoneAwaited})
 			w.skip(t, 80)
 			w.source.Store.Commit()
 			w.skipper.Store.Commit()
@@ -367,8 +367,8 @@ func TestANewDiskFetchesWhatTheOthersKeepForTheirArchive(t *testing.T) {
 				w.skipper.Store.Commit()
 			}
 			time.Sleep(time.Minute)
-			if synctest.Wait(); !w.holdsBlock(6) || w.skipper.Missing() != 0 {
-				t.Errorf("with %+v, it holds the first block that the archive lacks: %v, and says that it lacks %d", options, w.holdsBlock(6), w.skipper.Missing())
+			if synctest.Wait(); !w.holdsBlock(6) || w.skipper.History.Missing() != 0 {
+				t.Errorf("with %+v, it holds the first block that the archive lacks: %v, and says that it lacks %d", options, w.holdsBlock(6), w.skipper.History.Missing())
 			}
 		})
 	}
@@ -397,8 +397,8 @@ func TestANewDiskFetchesOnlyItsRetentionWhileTheArchiveKeepsUp(t *testing.T) {
 		time.Sleep(time.Minute)
 		skipper.busy.Store(false)
 		time.Sleep(time.Minute)
-		if synctest.Wait(); w.holdsBlock(50) || w.skipper.Missing() != 0 {
-			t.Errorf("it holds an old block: %v, and says that it lacks %d", w.holdsBlock(50), w.skipper.Missing())
+		if synctest.Wait(); w.holdsBlock(50) || w.skipper.History.Missing() != 0 {
+			t.Errorf("it holds an old block: %v, and says that it lacks %d", w.holdsBlock(50), w.skipper.History.Missing())
 		}
 	})
 }
@@ -436,7 +436,7 @@ func TestAWaitForAnArchiveSaysSoAndEndsWithItsReturn(t *testing.T) {
 				if err := peers[1].CheckChange(1, removal, nil); !errors.Is(err, want) {
 					t.Errorf("with %+v, the removal gives %v, want %v", options, err, want)
 				}
-				missing, explained := w.skipper.Missing(), strings.Contains(w.logs[1].take(), "count as missing")
+				missing, explained := w.skipper.History.Missing(), strings.Contains(w.logs[1].take(), "count as missing")
 				if waits := want != nil; (missing > 0) != waits || explained != waits {
 					t.Errorf("with %+v and %v, it lacks %d blocks, and says why: %v", options, want, missing, explained)
 				}
@@ -456,7 +456,7 @@ func TestSubBlocksThatNobodyAwaitsAreNotMissingWhileTheArchiveHangs(t *testing.T
 		for seq := uint64(21); seq <= w.skipper.Tips().Final.Seq; seq++ {
 			hash, _ := w.source.FinalHash(seq)
 			pieces, err := decodeAnswer(w.skipper.Reader, w.answer(seq), seq, hash)
-			succeed(t, errors.Join(err, w.skipper.FillBodies(&pieces[0].Whole)))
+			succeed(t, errors.Join(err, w.skipper.Bodies.FillBodies(&pieces[0].Whole)))
 		}
 		b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Mesh: pair{&host{self: 1}}, Seeds: []string{"http://archive"}, Log: slog.New(slog.DiscardHandler)})
 		b.guests.archives.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
@@ -469,8 +469,8 @@ func TestSubBlocksThatNobodyAwaitsAreNotMissingWhileTheArchiveHangs(t *testing.T
 		for _, awaited := range []uint64{11, 10} { // It lacks the sub-blocks of block 10.
 			b.reports[0].Store(&report{final: 24, Holdings: replica.Holdings{RetainBodies: 4, Bodies: replica.Reach{Any: awaited}}})
 			time.Sleep(2 * archivedInterval)
-			if synctest.Wait(); (w.skipper.Missing() == 0) != (awaited == 11) {
-				t.Errorf("another keeps sub-blocks from block %d on, and it says that it lacks %d", awaited, w.skipper.Missing())
+			if synctest.Wait(); (w.skipper.History.Missing() == 0) != (awaited == 11) {
+				t.Errorf("another keeps sub-blocks from block %d on, and it says that it lacks %d", awaited, w.skipper.History.Missing())
 			}
 		}
 	})
@@ -484,7 +484,7 @@ func TestARemovalCountsTheBlocksThatAwaitAnArchive(t *testing.T) {
 	w.follow()
 	w.source.Store.Commit()
 	w.skipper.Store.Commit()
-	if w.skipper.Holdings().Covers(w.source.Holdings()) {
+	if w.skipper.History.Holdings().Covers(w.source.History.Holdings()) {
 		t.Error("a validator that has pruned them covers one that keeps them")
 	}
 }

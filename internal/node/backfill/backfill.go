@@ -191,7 +191,7 @@ func (b *Backfill) Run(ctx context.Context) {
 	if b.Mesh != nil {
 		all.Go(func() { b.tell(ctx) })
 	}
-	if b.Replica.AwaitsArchives() {
+	if b.Replica.History.AwaitsArchives() {
 		all.Go(func() { b.watchArchives(ctx, b.newSeeds()) })
 	}
 	all.Wait()
@@ -205,7 +205,7 @@ func (b *Backfill) fetch(ctx context.Context) {
 		if b.repair(ctx, pace); b.OnlyRepairs {
 			continue
 		}
-		for ctx.Err() == nil && b.Replica.Survey() {
+		for ctx.Err() == nil && b.Replica.History.Survey() {
 			pace.rest(0)
 		}
 		b.fetchBodies(ctx, pace)
@@ -213,10 +213,10 @@ func (b *Backfill) fetch(ctx context.Context) {
 		if b.Mesh == nil {
 			b.askWhatIsLost(ctx, b.guests.archives)
 		}
-		if gap, _ := b.Replica.Gap(pace.rest); gap != nil {
-			b.Log.Info("fetching missing history", "blocks", b.Replica.Missing())
+		if gap, _ := b.Replica.History.Gap(pace.rest); gap != nil {
+			b.Log.Info("fetching missing history", "blocks", b.Replica.History.Missing())
 			if err := b.fill(ctx, gap, pace); err == nil {
-				b.Log.Info("fetched missing history", "blocks_left", b.Replica.Missing())
+				b.Log.Info("fetched missing history", "blocks_left", b.Replica.History.Missing())
 			} else if errors.Is(err, replica.ErrFork) {
 				b.Log.Error("the missing history does not lead to the older history, so it stays missing", "error", err)
 				return

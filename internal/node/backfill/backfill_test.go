@@ -71,7 +71,7 @@ func (w *world) answer(seq uint64) []byte {
 }
 
 func (w *world) gap(t rapid.TB) *replica.Gap {
-	gap, err := w.skipper.Gap(func(int) {})
+	gap, err := w.skipper.History.Gap(func(int) {})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -151,7 +151,7 @@ func TestGapsCloseThroughCrashesJumpsAndPruning(t *testing.T) {
 		for gap := w.gap(t); gap != nil; gap = w.gap(t) {
 			w.add(t, gap, 1000)
 		}
-		if missing := w.skipper.Missing(); missing != 0 {
+		if missing := w.skipper.History.Missing(); missing != 0 {
 			t.Fatalf("%d blocks are missing", missing)
 		}
 		w.skipper.Restart()
@@ -178,7 +178,7 @@ func TestPrunedHistoryComesBackWhenTheRetentionIsRaised(t *testing.T) {
 	w.follow()
 	w.skipper.Options.Retain = 0
 	w.skipper.Restart()
-	if w.skipper.Missing() == 0 {
+	if w.skipper.History.Missing() == 0 {
 		t.Fatal("nothing was pruned")
 	}
 	w.add(t, w.gap(t), 1000)
@@ -349,7 +349,7 @@ func TestWhatLiesUnderAHoleIsFetched(t *testing.T) {
 		peers[1].fetch(ctx)
 		running.Wait()
 		for seq := uint64(1); seq <= 70; seq++ {
-			if lacks := w.skipper.LacksBodies(seq) != nil; lacks != inHole(seq) {
+			if lacks := w.skipper.Bodies.LacksBodies(seq) != nil; lacks != inHole(seq) {
 				t.Errorf("partial block %d lacks its sub-blocks: %v", seq, lacks)
 			}
 		}
@@ -373,17 +373,17 @@ func testFilling(t *testing.T, leaveOut func(*world)) {
 		for _, peer := range peers {
 			running.Go(func() { peer.Run(ctx) })
 		}
-		missing := w.skipper.Missing()
+		missing := w.skipper.History.Missing()
 		time.Sleep(time.Minute)
-		if now := w.skipper.Missing(); now != missing || missing == 0 {
+		if now := w.skipper.History.Missing(); now != missing || missing == 0 {
 			t.Errorf("a busy validator went from %d missing blocks to %d", missing, now)
 		}
 		hosts[1].busy.Store(false)
 		time.Sleep(time.Minute)
 		stop()
 		running.Wait()
-		if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader, verify.Range{}); err != nil || w.skipper.Missing() != 0 {
-			t.Errorf("%d blocks are missing: %v", w.skipper.Missing(), err)
+		if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader, verify.Range{}); err != nil || w.skipper.History.Missing() != 0 {
+			t.Errorf("%d blocks are missing: %v", w.skipper.History.Missing(), err)
 		}
 	})
 }
@@ -414,8 +414,8 @@ func TestOldBodiesAreDroppedAndTheirReceiptsKept(t *testing.T) {
 		w.follow()
 	}
 	w.skipper.Restart()
-	if count := w.bodies(t, w.skipper); count != 8 || w.skipper.Missing() != 0 {
-		t.Errorf("%d blocks have their sub-blocks, and %d are missing", count, w.skipper.Missing())
+	if count := w.bodies(t, w.skipper); count != 8 || w.skipper.History.Missing() != 0 {
+		t.Errorf("%d blocks have their sub-blocks, and %d are missing", count, w.skipper.History.Missing())
 	}
 	w.compareReceipts(t)
 }
@@ -439,8 +439,8 @@ func TestReceiptsComeBackFromPeersThatHaveDroppedTheBodies(t *testing.T) {
 		w.skipper.Restart()
 		w.skip(t, 26)
 		w.add(t, w.gap(t), 1000)
-		if count := w.bodies(t, w.skipper); count != 8 || (w.skipper.Missing() > 0) != missing {
-			t.Errorf("keeping %d, it has the sub-blocks of %d blocks, and %d are missing", kept, count, w.skipper.Missing())
+		if count := w.bodies(t, w.skipper); count != 8 || (w.skipper.History.Missing() > 0) != missing {
+			t.Errorf("keeping %d, it has the sub-blocks of %d blocks, and %d are missing", kept, count, w.skipper.History.Missing())
 		}
 		w.compareReceipts(t)
 	}
@@ -469,7 +469,7 @@ func TestThePaymentsInAGapThatIsOnlyPartlyFilledAreFoundByTheirIDs(t *testing.T)
 		skipper, _ := w.link(t)
 		skipper.busy.Store(false)
 		time.Sleep(time.Minute)
-		if w.skipper.Missing() == 0 {
+		if w.skipper.History.Missing() == 0 {
 			t.Fatal("the source has pruned nothing")
 		}
 		w.findAllByID(t)
@@ -524,7 +524,7 @@ func TestEverySourceIsAskedForWhatLiesUnderAHole(t *testing.T) {
 			for range 20 {
 				b.fetchBodies(t.Context(), newPacer(t.Context(), b.Host))
 			}
-			if w.skipper.LacksBodies(10) != nil {
+			if w.skipper.Bodies.LacksBodies(10) != nil {
 				t.Errorf("under a hole of %d, it never gets what one source has", hole+1)
 			}
 		})
@@ -604,7 +604,7 @@ func TestAGapThatNobodyCanFillDoesNotHoldUpAnOlderOne(t *testing.T) {
 		if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader, verify.Range{Last: last.Block}); err != nil {
 			t.Error(err)
 		}
-		if w.skipper.Missing() < 10 {
+		if w.skipper.History.Missing() < 10 {
 			t.Error("it no longer reports the newer gap")
 		}
 	})

@@ -30,7 +30,7 @@ func (b *Backfill) fetchBodies(ctx context.Context, pace *pacer) {
 // When every source in turn has had nothing it returns how far it got, so that the gaps get their turn.
 func (b *Backfill) walkBodies(ctx context.Context, pace *pacer, top uint64, tries int, stride func(failures int) uint64) (next uint64) {
 	for failures := 0; (failures < max(b.sources.count(), leastTries) || failures%tries != 0) && ctx.Err() == nil; {
-		wanted := b.Replica.LastBodiless(top)
+		wanted := b.Replica.Bodies.LastBodiless(top)
 		if wanted == nil {
 			return 0
 		}
@@ -72,7 +72,7 @@ func (b *Backfill) walkBodies(ctx context.Context, pace *pacer, top uint64, trie
 func (b *Backfill) wantBodies(newest *chain.Header) *want {
 	w := &want{seq: newest.Seq, lowest: newest.Seq, detail: withBodies}
 	for payments := newest.Count; w.seq-w.lowest < maxPieces; w.lowest-- {
-		older := b.Replica.LacksBodies(w.lowest - 1)
+		older := b.Replica.Bodies.LacksBodies(w.lowest - 1)
 		if older == nil {
 			break
 		}
@@ -89,8 +89,8 @@ func (b *Backfill) fillBodies(pieces []*replica.Piece) (filled uint64, err error
 		if piece.Brief || err != nil {
 			break
 		}
-		if filled++; b.Replica.LacksBodies(piece.Seq) != nil {
-			err = b.Replica.FillBodies(&piece.Whole)
+		if filled++; b.Replica.Bodies.LacksBodies(piece.Seq) != nil {
+			err = b.Replica.Bodies.FillBodies(&piece.Whole)
 		}
 	}
 	return filled, err

@@ -48,8 +48,8 @@ func TestAGapThatLeadsToAnotherBranchIsNotJoined(t *testing.T) {
 			w.skipper.Mend(mend)
 		}
 	}
-	if kept, _ := w.skipper.Header(own.Seq); !errors.Is(err, replica.ErrFork) || w.skipper.Missing() == 0 || *kept != own {
-		t.Fatalf("got %v, with %d blocks missing", err, w.skipper.Missing())
+	if kept, _ := w.skipper.Header(own.Seq); !errors.Is(err, replica.ErrFork) || w.skipper.History.Missing() == 0 || *kept != own {
+		t.Fatalf("got %v, with %d blocks missing", err, w.skipper.History.Missing())
 	}
 	expectEvidence(t, w)
 }
@@ -70,11 +70,11 @@ func TestHistoryFromTheOtherSideOfAForkHaltsTheValidator(t *testing.T) {
 		for _, peer := range peers {
 			running.Go(func() { peer.Run(ctx) })
 		}
-		missing := w.skipper.Missing()
+		missing := w.skipper.History.Missing()
 		time.Sleep(time.Minute)
 		stop()
 		running.Wait()
-		if w.skipper.Missing() != missing {
+		if w.skipper.History.Missing() != missing {
 			t.Error("it took the other side's history")
 		}
 		expectEvidence(t, w)
@@ -103,7 +103,7 @@ func TestANewArchiveTakesTheCommonHistoryFromOneOfTheLosingSide(t *testing.T) {
 		if header, err := w.skipper.Header(2*common + 1); err == nil {
 			t.Errorf("it took %v from the losing side", header.Hash)
 		}
-		if w.fetchFrom(t, validator); w.skipper.Missing() == 0 {
+		if w.fetchFrom(t, validator); w.skipper.History.Missing() == 0 {
 			t.Fatal("the validator has not pruned")
 		}
 		w.fetchFrom(t, old)

@@ -51,7 +51,7 @@ func (b *Backfill) tell(ctx context.Context) {
 		if before != nil && before.Holes != 0 {
 			b.giveUpCommonHoles()
 		}
-		if own == nil || time.Since(own.heardAt) >= tellInterval || !own.Complete && b.Checked() && b.Replica.Missing() == 0 {
+		if own == nil || time.Since(own.heardAt) >= tellInterval || !own.Complete && b.Checked() && b.Replica.History.Missing() == 0 {
 			own = b.newReport()
 			b.own.Store(own)
 			b.noteCopies(own)
@@ -70,35 +70,35 @@ func (b *Backfill) tell(ctx context.Context) {
 
 // giveUpCommonHoles stops counting as missing the sub-blocks that every validator lacks, as after resuming from an archive. They are still asked for.
 func (b *Backfill) giveUpCommonHoles() {
-	holes, alike := b.Replica.HolesUpTo(math.MaxUint64), true
-	if holes == b.Replica.Lost() {
+	holes, alike := b.Replica.History.HolesUpTo(math.MaxUint64), true
+	if holes == b.Replica.History.Lost() {
 		return
 	}
 	for _, v := range b.Replica.Network().Voters() {
 		r := b.reports[v].Load()
 		if r.counts() {
-			b.Replica.GiveUp(r.Lost)
+			b.Replica.History.GiveUp(r.Lost)
 		}
 		alike = alike && (v == b.Mesh.Self() || r.counts() && r.Holes == holes.Hash)
 	}
 	if alike {
-		b.Replica.GiveUp(holes)
+		b.Replica.History.GiveUp(holes)
 	}
 }
 
 // askWhatIsLost is how an archive learns of those.
 func (b *Backfill) askWhatIsLost(ctx context.Context, from *seeds) {
-	if b.Replica.HolesUpTo(math.MaxUint64) == (replica.Holes{}) || b.Replica.Missing() == 0 {
+	if b.Replica.History.HolesUpTo(math.MaxUint64) == (replica.Holes{}) || b.Replica.History.Missing() == 0 {
 		return
 	}
 	_, answer := from.askNext(ctx, []byte{kindReport})
 	if r, err := chain.Decode[report](answer); err == nil {
-		b.Replica.GiveUp(r.Lost)
+		b.Replica.History.GiveUp(r.Lost)
 	}
 }
 
 func (b *Backfill) newReport() *report {
-	r := &report{final: b.Replica.Tips().Final.Block, Holdings: b.Replica.Holdings(), heardAt: time.Now()}
+	r := &report{final: b.Replica.Tips().Final.Block, Holdings: b.Replica.History.Holdings(), heardAt: time.Now()}
 	if !b.Checked() {
 		r.Doubt()
 	}

@@ -54,7 +54,7 @@ func TestAValidatorMayLeaveOnlyOnceAnotherHoldsItsHistory(t *testing.T) {
 			for _, fetched := range []bool{false, true} {
 				skipper.busy.Store(!fetched)
 				time.Sleep(2 * time.Minute)
-				if missing := w.skipper.Missing(); (missing == 0) != fetched {
+				if missing := w.skipper.History.Missing(); (missing == 0) != fetched {
 					t.Errorf("without %s, %d blocks are missing", name, missing)
 				}
 				for asked := range chain.Validator(2) {
@@ -80,10 +80,10 @@ func TestAHoleThatBothHaveDoesNotKeepAValidatorFromLeaving(t *testing.T) {
 		lose(t, w.source, seq)
 		lose(t, w.skipper, seq)
 	}
-	if !w.skipper.Holdings().Covers(w.source.Holdings()) {
+	if !w.skipper.History.Holdings().Covers(w.source.History.Holdings()) {
 		t.Error("it does not cover a node that holds the same")
 	}
-	if lose(t, w.skipper, 9); w.skipper.Holdings().Covers(w.source.Holdings()) {
+	if lose(t, w.skipper, 9); w.skipper.History.Holdings().Covers(w.source.History.Holdings()) {
 		t.Error("it covers a node that holds more")
 	}
 }
@@ -154,7 +154,7 @@ func TestWhatEveryValidatorLacksIsLostUntilAnArchiveHasIt(t *testing.T) {
 		expect := func(b *Backfill, missing, lost uint64, when string) {
 			t.Helper()
 			time.Sleep(time.Minute)
-			if m, l := b.Replica.Missing(), b.Replica.LostBlocks(); m != missing || l != lost {
+			if m, l := b.Replica.History.Missing(), b.Replica.History.LostBlocks(); m != missing || l != lost {
 				t.Fatalf("%s, %d blocks are missing and %d lost", when, m, l)
 			}
 		}
@@ -197,12 +197,12 @@ func TestAValidatorThatIsNoVoterWaitsForEveryVotersHoles(t *testing.T) {
 		lose(t, w.skipper, 7)
 		b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Mesh: &host{self: 3}})
 		for v := range 3 {
-			if b.giveUpCommonHoles(); w.skipper.LostBlocks() != 0 {
+			if b.giveUpCommonHoles(); w.skipper.History.LostBlocks() != 0 {
 				t.Fatalf("it gives up after hearing %d of 3 voters", v)
 			}
 			b.reports[v].Store(b.newReport())
 		}
-		if b.giveUpCommonHoles(); w.skipper.LostBlocks() == 0 {
+		if b.giveUpCommonHoles(); w.skipper.History.LostBlocks() == 0 {
 			t.Error("it does not give up")
 		}
 	})
@@ -216,14 +216,14 @@ func TestBlocksThatAreAboutToBePrunedDoNotCountAsHeld(t *testing.T) {
 		w.grow(27)
 		w.follow()
 		w.skipper.Store.Commit()
-		earlier := w.skipper.Holdings()
+		earlier := w.skipper.History.Holdings()
 		w.grow(6)
 		w.follow()
 		w.skipper.Store.Commit()
-		if w.skipper.Holdings().Covers(w.source.Holdings()) {
+		if w.skipper.History.Holdings().Covers(w.source.History.Holdings()) {
 			t.Errorf("with %+v it covers a node that keeps everything", options)
 		}
-		if !w.skipper.Holdings().Covers(earlier) {
+		if !w.skipper.History.Holdings().Covers(earlier) {
 			t.Errorf("with %+v it does not cover a node that keeps the same, and reported a little earlier", options)
 		}
 	}
@@ -234,9 +234,9 @@ func TestWhatIsLostIsRememberedThroughARestart(t *testing.T) {
 	w.grow(5)
 	w.follow()
 	lose(t, w.skipper, 3)
-	w.skipper.GiveUp(w.skipper.HolesUpTo(3))
+	w.skipper.History.GiveUp(w.skipper.History.HolesUpTo(3))
 	w.skipper.Restart()
-	if missing, lost := w.skipper.Missing(), w.skipper.LostBlocks(); missing != 0 || lost != 1 {
+	if missing, lost := w.skipper.History.Missing(), w.skipper.History.LostBlocks(); missing != 0 || lost != 1 {
 		t.Errorf("%d blocks are missing, and %d lost", missing, lost)
 	}
 }
@@ -250,7 +250,7 @@ func TestAFolderKnowsWhetherAnArchiveRanOnItLast(t *testing.T) {
 	for _, archive := range []bool{false, true, false} {
 		w.skipper.Options.KeepBodies, w.skipper.Options.WantBodies = true, archive
 		w.skipper.Restart()
-		if w.skipper.Store.Commit(); w.skipper.WasStreamed() != archive {
+		if w.skipper.Store.Commit(); w.skipper.Bodies.WasStreamed() != archive {
 			t.Errorf("after a run as an archive %v, it says %v", archive, !archive)
 		}
 	}

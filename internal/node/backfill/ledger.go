@@ -37,7 +37,7 @@ func (w *wantLedger) Read(d *chain.Decoder) {
 }
 
 func (b *Backfill) answerLedger(w *wantLedger) []byte {
-	block, parts := b.Replica.PastParts(w.before, int(w.part), answerSize)
+	block, parts := b.Replica.Snapshots.PastParts(w.before, int(w.part), answerSize)
 	answer := binary.BigEndian.AppendUint64(nil, block)
 	for _, part := range parts {
 		answer = append(chain.AppendCount(answer, len(part)), part...)

@@ -65,7 +65,7 @@ func (r *readBack) isSound(ctx context.Context, unit readUnit) bool {
 		r.sweptAt = time.Now()
 	}
 	if time.Since(r.readAt[unit]) >= readBackLifetime {
-		if !r.replica.Reread(unit.seq, unit.bodies) {
+		if !r.replica.History.Reread(unit.seq, unit.bodies) {
 			return false
 		}
 		r.readAt[unit] = time.Now()

@@ -30,7 +30,7 @@ func TestAnArchiveThatWasDamagedSinceItsScrubLetsNobodyPrune(t *testing.T) {
 			defer archive.Store.Close()
 			succeed(t, archive.Store.Tolerate(func(error) {}))
 			seed, first := checkedSeed(archive), replica.Archived{Blocks: 1, Bodies: 1}
-			seed.readBack.confirm(t.Context(), first, archive.HeldFrom(first))
+			seed.readBack.confirm(t.Context(), first, archive.History.HeldFrom(first))
 			for _, volume := range volumes {
 				data, err := os.ReadFile(volume)
 				succeed(t, err)

@@ -65,7 +65,7 @@ func TestAValidatorAsksForFewPaymentsAtOnce(t *testing.T) {
 	}
 	for mesh, lowest := range map[Mesh]uint64{new(frontier): 7, nil: 1} {
 		b := &Backfill{Config: Config{Replica: w.skipper.Reader, Mesh: mesh}}
-		if got := b.wantBodies(b.Replica.LacksBodies(10)).lowest; got != lowest {
+		if got := b.wantBodies(b.Replica.Bodies.LacksBodies(10)).lowest; got != lowest {
 			t.Errorf("it asks down to seq %d, want %d", got, lowest)
 		}
 	}
@@ -108,7 +108,7 @@ func TestFetchingSubBlocksRestsOnlyIfLiveMessagesQueue(t *testing.T) {
 			began := time.Now()
 			h.own.fetchBodies(t.Context(), newPacer(t.Context(), h))
 			share := float64(h.answers) * answerTime.Seconds() / time.Since(began).Seconds()
-			if missing := w.skipper.Missing(); missing > 0 || share < 0.9*wantShare || share > 1.1*wantShare {
+			if missing := w.skipper.History.Missing(); missing > 0 || share < 0.9*wantShare || share > 1.1*wantShare {
 				t.Errorf("queueing is %v: it fetched for %.2f of the time, and lacks %d blocks", queueing, share, missing)
 			}
 		})

@@ -13,7 +13,7 @@ import (
 // repair fetches the partial blocks again that have damaged rows. So that those which nobody has do not hold up the others,
 // it begins with the ones that have failed least often, and gives sub-blocks, which other nodes prune first, a turn of their own.
 func (b *Backfill) repair(ctx context.Context, pace *pacer) {
-	all, failures := b.Replica.Repair(), map[replica.Spoilt]int{}
+	all, failures := b.Replica.History.Repair(), map[replica.Spoilt]int{}
 	for _, spoilt := range all {
 		failures[spoilt] = b.unrepaired[spoilt]
 	}
@@ -56,7 +56,7 @@ func (b *Backfill) fetchAgain(ctx context.Context, pace *pacer, spoilt replica.S
 	if err != nil {
 		b.Log.Warn("a node sent history that is not ours", "peer", source, "error", err)
 	}
-	if len(pieces) == 0 || b.Replica.Rewrite(pieces[0]) != nil {
+	if len(pieces) == 0 || b.Replica.History.Rewrite(pieces[0]) != nil {
 		return false
 	}
 	b.gained = true

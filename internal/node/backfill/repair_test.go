@@ -66,7 +66,7 @@ func TestDamagedHistoryIsRefusedRememberedAndMended(t *testing.T) {
 
 		start()
 		t.Cleanup(func() { _ = w.skipper.Store.Close() })
-		if w.skipper.Missing() == 0 {
+		if w.skipper.History.Missing() == 0 {
 			t.Error("the damage is forgotten")
 		}
 		skipper, _ := w.link(t)
@@ -80,7 +80,7 @@ func TestDamagedHistoryIsRefusedRememberedAndMended(t *testing.T) {
 			}
 			time.Sleep(time.Minute)
 		}
-		if w.compare(t, 0); w.skipper.Missing() != 0 {
+		if w.compare(t, 0); w.skipper.History.Missing() != 0 {
 			t.Errorf("still damaged: %v", w.skipper.Store.Damaged())
 		}
 	})
@@ -151,7 +151,7 @@ func TestDamageThatNobodyReadsIsFoundAndMended(t *testing.T) {
 		time.Sleep(time.Minute)
 		harm()
 		time.Sleep(time.Minute)
-		if !peers[1].Checked() || w.skipper.Missing() != 0 {
+		if !peers[1].Checked() || w.skipper.History.Missing() != 0 {
 			t.Error("it is not sure of its history")
 		}
 		succeed(t, errorOf(w.skipper.Store.Get(store.Wholes, 1)))
@@ -162,7 +162,7 @@ func TestAHolderCountsOnlyOnceItHasReadItsHistoryBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, harm := damagedWorld(t)
 		harm()
-		if r := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader}).newReport(); r.Complete || r.Covers(w.source.Holdings()) {
+		if r := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader}).newReport(); r.Complete || r.Covers(w.source.History.Holdings()) {
 			t.Error("it counts before it has read anything")
 		}
 		skipper, peers := w.link(t)
@@ -208,9 +208,9 @@ func TestAnErrorOfTheMachineCostsNoRow(t *testing.T) {
 			t.Fatalf("%v can be read", row)
 		}
 	}
-	w.skipper.Repair()
+	w.skipper.History.Repair()
 	frame, _ := w.source.Frame(2)
-	succeed(t, w.skipper.Rewrite(&replica.Piece{Whole: chain.Whole{Partial: chain.Partial{Header: frame.Header}}, Brief: true, Receipts: frame.Receipts}))
+	succeed(t, w.skipper.History.Rewrite(&replica.Piece{Whole: chain.Whole{Partial: chain.Partial{Header: frame.Header}}, Brief: true, Receipts: frame.Receipts}))
 	restore()
 	for _, row := range rows {
 		if value, err := w.skipper.Store.Get(row.Table, row.N); value == nil {
@@ -259,10 +259,10 @@ func TestADamagedRowOfTheIndexDoesNotBlockItsGap(t *testing.T) {
 				if gap := w.gap(t); gap != nil {
 					w.add(t, gap, 1000)
 				}
-				w.skipper.Repair()
+				w.skipper.History.Repair()
 			}
 			w.compare(t, len(w.ids)) // It finds the rest of the damage.
-			w.skipper.Repair()
+			w.skipper.History.Repair()
 			w.compare(t, 0)
 		}
 	}

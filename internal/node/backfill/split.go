@@ -69,7 +69,7 @@ type splitOffer struct {
 
 // maySplit reports whether a source has fewer splits than are left. So it cannot use them up, even while no other source is in reach.
 func (b *Backfill) maySplit(gap *replica.Gap, source string) bool {
-	return b.Replica.SplitsBy(source) < gap.SplitsLeft()
+	return b.Replica.History.SplitsBy(source) < gap.SplitsLeft()
 }
 
 // split cuts a gap where sources have blocks within it, and returns the lower parts, the newest first.
@@ -82,7 +82,7 @@ func (b *Backfill) split(ctx context.Context, gap *replica.Gap, pace *pacer) (pa
 		}
 		mend, lower, err := gap.Split(offered.Header)
 		if err == nil {
-			err = b.Replica.NoteSplit(offered.Slot, offered.source)
+			err = b.Replica.History.NoteSplit(offered.Slot, offered.source)
 		}
 		if err != nil {
 			return nil, err

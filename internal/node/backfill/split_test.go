@@ -73,13 +73,13 @@ func TestBlocksUnderOneThatNobodyHasAreFetched(t *testing.T) {
 				if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader, verify.Range{Last: 10}); err != nil {
 					t.Fatal(err)
 				}
-				if w.compare(t, len(w.ids)); w.skipper.Missing() == 0 {
+				if w.compare(t, len(w.ids)); w.skipper.History.Missing() == 0 {
 					t.Error("it no longer reports the lost blocks")
 				}
 				w.skipper.Store.Commit()
 				w.skipper.Restart()
 				w.fetchFrom(t, w.source)
-				if w.compare(t, 0); w.skipper.Missing() != 0 {
+				if w.compare(t, 0); w.skipper.History.Missing() != 0 {
 					t.Error("the hole is not closed when its blocks turn up")
 				}
 			})
@@ -173,7 +173,7 @@ func TestAValidatorThatAwaitsHashesIsNoHolder(t *testing.T) {
 	w.skipper.Store.Commit()
 	for _, awaited := range []bool{true, false} {
 		w.skipper.AwaitHashes(awaited)
-		if missing, covers := w.skipper.Missing(), w.skipper.Holdings().Covers(w.source.Holdings()); (missing > 0) != awaited || covers == awaited {
+		if missing, covers := w.skipper.History.Missing(), w.skipper.History.Holdings().Covers(w.source.History.Holdings()); (missing > 0) != awaited || covers == awaited {
 			t.Errorf("awaiting hashes %v, %d blocks are missing, and it covers the other: %v", awaited, missing, covers)
 		}
 	}
@@ -216,8 +216,8 @@ func TestSeedsThatUseUpTheSpansCannotKeepHistoryFromComing(t *testing.T) {
 		}
 		w.compare(t, len(w.ids))
 		w.fetchBesideASplitter(t, "splitter", w.source)
-		if w.compare(t, 0); w.skipper.Missing() != 0 {
-			t.Errorf("%d blocks are missing", w.skipper.Missing())
+		if w.compare(t, 0); w.skipper.History.Missing() != 0 {
+			t.Errorf("%d blocks are missing", w.skipper.History.Missing())
 		}
 	})
 }

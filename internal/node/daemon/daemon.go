@@ -190,7 +190,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 			}
 			return 0
 		}))
-		lost := d.reads.gauge(d.Replica.LostBlocks, func(last uint64) uint64 { return last })
+		lost := d.reads.gauge(d.Replica.History.LostBlocks, func(last uint64) uint64 { return last })
 		d.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kestrel_lost_blocks", Help: "At most so many blocks lack signed payments that no validator has. They do not count as missing.",
 		}, func() float64 { return float64(lost()) }))
@@ -221,9 +221,9 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 // missing never says that nothing is, unless the node knows where the chain ends, and has checked what it holds.
 func missing(r *replica.Reader, health rpc.Health, checked bool) uint64 {
 	if !health.CaughtUp || health.Stale || !checked {
-		return max(r.Missing(), 1)
+		return max(r.History.Missing(), 1)
 	}
-	return r.Missing()
+	return r.History.Missing()
 }
 
 // limits returns the settings' limits, lowered to fit the limit on open files.

@@ -121,7 +121,7 @@ func syncLocks(ctx context.Context, d *daemon.Daemon, asWriter func(func())) err
 	var synced state
 	for {
 		changed, locked := d.Replica.Changed(), d.Replica.Tips().Locked.Seq
-		if now := (state{locked, d.Replica.LacksBodies(locked) != nil}); now != synced {
+		if now := (state{locked, d.Replica.Bodies.LacksBodies(locked) != nil}); now != synced {
 			asWriter(d.Store.Commit)
 			if err := d.Store.Sync(); err != nil {
 				return err

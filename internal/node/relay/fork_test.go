@@ -83,7 +83,7 @@ func TestAReaderThatStartedFromASnapshotBringsOnOneThatStoppedBefore(t *testing.
 		r.growBy(3 * ancestry.Width)
 		middle := r.reader(r.validator().url)
 		r.awaitCurrent(middle)
-		seq, _, _ := middle.node.Snapshot()
+		seq, _, _ := middle.node.Snapshots.Snapshot()
 		if _, ok := middle.node.Ancestry().Prove(1, seq); ok {
 			t.Fatal("the read node in the middle needs no help")
 		}

@@ -178,7 +178,7 @@ func TestHistoryFollowsASnapshotEvenIfThereIsANewerOne(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, replica.Options{CheckpointEvery: 4})
 		r.growBy(2 * snapshotGain)
-		first, _, _ := r.source.Snapshot()
+		first, _, _ := r.source.Snapshots.Snapshot()
 		v := r.validator()
 		reader := r.reader(r.narrowProxy(v.url))
 		for count(v.sent.WithLabelValues("snapshot")) == 0 {

@@ -132,7 +132,7 @@ func (p *pump) takeOrder(ctx context.Context) error {
 	r := p.server.config.Replica
 	// On a thin link there may be a newer snapshot whenever one has arrived, so what follows one is history.
 	loaded := p.snapshot != 0 && order.locked == p.snapshot
-	if offer, ok := r.OfferSnapshot(order.locked, order.snapshot); ok && !loaded && r.BeatsHistory(offer, order.locked, snapshotGain+order.snapshotCost) {
+	if offer, ok := r.Snapshots.OfferSnapshot(order.locked, order.snapshot); ok && !loaded && r.Snapshots.BeatsHistory(offer, order.locked, snapshotGain+order.snapshotCost) {
 		return p.sendSnapshot(ctx)
 	}
 	p.cursor = new(order.cursor)
@@ -192,7 +192,7 @@ func (p *pump) spares(seq uint64) bool {
 // sendSnapshot ends the stream. The follower asks again once it has loaded the snapshot.
 func (p *pump) sendSnapshot(ctx context.Context) error {
 	p.cursor = nil
-	offer, ok := p.server.config.Replica.OfferSnapshot(p.serving.locked, p.serving.snapshot)
+	offer, ok := p.server.config.Replica.Snapshots.OfferSnapshot(p.serving.locked, p.serving.snapshot)
 	if !ok {
 		return errors.New("neither history nor a snapshot reaches the follower")
 	}
@@ -204,7 +204,7 @@ func (p *pump) sendSnapshot(ctx context.Context) error {
 			if err := p.spendAllowance(ctx, snapshotRead); err != nil {
 				return err
 			}
-			read = p.server.config.Replica.ReadSnapshot(at, snapshotRead)
+			read = p.server.config.Replica.Snapshots.ReadSnapshot(at, snapshotRead)
 		}
 		if len(read) == 0 {
 			return errors.New("the snapshot was replaced while it was being sent")

@@ -36,7 +36,7 @@ func Folder(ctx context.Context, g *genesis.Genesis, dir string, blocks Range) (
 		err = r.CheckCheckpoints()
 	}
 	if err == nil && blocks.First > 1 {
-		err = r.ScanIndexes(blocks.First)
+		err = r.History.ScanIndexes(blocks.First)
 	}
 	if err != nil {
 		return Summary{}, s.ExplainAge(err)
@@ -53,7 +53,7 @@ func Folder(ctx context.Context, g *genesis.Genesis, dir string, blocks Range) (
 func isLostRow(r *replica.Reader, err error) bool {
 	tips := r.Tips()
 	if errors.Is(err, replica.ErrNoBodies) {
-		return r.OwesAllBodies() && r.LastBodiless(tips.Final.Seq) == nil
+		return r.History.OwesAllBodies() && r.Bodies.LastBodiless(tips.Final.Seq) == nil
 	}
 	return errors.Is(err, replica.ErrPruned) && tips.Oldest == 1
 }
@@ -63,7 +63,7 @@ func Replica(ctx context.Context, g *genesis.Genesis, r *replica.Reader, blocks 
 	tips := r.Tips()
 	final := tips.Final.Block
 	// An archive's sub-blocks come a little after its stream, so it stops without the very latest.
-	if blocks.Last == 0 && !blocks.SkipBodies && r.WasStreamed() {
+	if blocks.Last == 0 && !blocks.SkipBodies && r.Bodies.WasStreamed() {
 		for block := final - min(final, archiveLag) + 1; block <= final; block++ {
 			if block > 1 && awaitsBodies(r, block) {
 				final = block - 1
@@ -79,7 +79,7 @@ func Replica(ctx context.Context, g *genesis.Genesis, r *replica.Reader, blocks 
 	summary, err := Run(ctx, g, Source{
 		Network: network, Final: final,
 		Block:  func(_ context.Context, params api.BlockParams) (api.Block, error) { return r.Block(params) },
-		Ledger: func(_ context.Context, before uint64) (*replica.Past, error) { return r.PastBefore(before) },
+		Ledger: func(_ context.Context, before uint64) (*replica.Past, error) { return r.Snapshots.PastBefore(before) },
 	}, blocks)
 	summary.LeftOut, summary.Abandoned = tips.Final.Block-final, abandoned
 	return summary, err
@@ -90,5 +90,5 @@ const archiveLag = uint64(time.Minute / chain.SlotDuration)
 
 func awaitsBodies(r *replica.Reader, block uint64) bool {
 	b, _ := r.Block(api.BlockParams{Number: block}) // An error shows when the block is verified.
-	return slices.ContainsFunc(b.Partials, func(p api.Partial) bool { return r.LacksBodies(p.Header.Seq) != nil })
+	return slices.ContainsFunc(b.Partials, func(p api.Partial) bool { return r.Bodies.LacksBodies(p.Header.Seq) != nil })
 }

@@ -96,7 +96,7 @@ func (s *Source) ReadBrief(from uint64, limit int) *StoredHistory {
 }
 
 func (s *Source) readBrief(seq uint64) []byte {
-	partial, _ := s.replica.Bodiless(seq)
+	partial, _ := s.replica.Bodies.Bodiless(seq)
 	if partial == nil {
 		whole, _ := s.store.Get(store.Wholes, seq)
 		if whole == nil {
@@ -109,7 +109,7 @@ func (s *Source) readBrief(seq uint64) []byte {
 }
 
 func (s *Source) readBare(seq uint64) []byte {
-	header := s.replica.LacksBodies(seq)
+	header := s.replica.Bodies.LacksBodies(seq)
 	if s.store.IsDamaged(store.Wholes, seq) {
 		header, _ = s.replica.Header(seq)
 	}

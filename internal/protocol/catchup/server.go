@@ -186,13 +186,13 @@ func (s *Server) turnsAway(now time.Duration, asker *feed, from uint64) bool {
 // sendFirst opens a feed, or sends part of a snapshot if that is much nearer or all we have. It returns the answer's size.
 // A snapshot comes without a proof only if we have no history for the asker either. The asker then logs that.
 func (s *Server) sendFirst(now time.Duration, to chain.Validator, want *Request) int {
-	offer, ok := s.replica.OfferSnapshot(want.Seq-1, want.Snapshot)
+	offer, ok := s.replica.Snapshots.OfferSnapshot(want.Seq-1, want.Snapshot)
 	var proof *chain.Ancestor
 	if ok && want.Locked > 0 {
 		proof, _ = s.replica.Ancestry().Prove(want.Locked, offer.Seq)
 	}
 	unproven := want.Locked > 0 && proof == nil
-	if f := &s.feeds[to]; !ok || unproven || !s.replica.BeatsHistory(offer, want.Seq-1, snapshotGap) {
+	if f := &s.feeds[to]; !ok || unproven || !s.replica.Snapshots.BeatsHistory(offer, want.Seq-1, snapshotGap) {
 		f.brief = false
 		if answer := s.nextAnswer(now, f, want.Seq); answer != nil {
 			return len(s.send(to, answer))

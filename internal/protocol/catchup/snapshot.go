@@ -79,7 +79,7 @@ const leastChunkCharge = 64 << 10
 // serveSnapshot sends a chunk of a snapshot, and returns what to charge for it. It reads the disk beside the caller.
 func (s *Server) serveSnapshot(to chain.Validator, offer replica.SnapshotOffer, proof *chain.Ancestor, limit int) int {
 	s.Beside(func() {
-		if data := s.replica.ReadSnapshot(offer.From, limit); data != nil {
+		if data := s.replica.Snapshots.ReadSnapshot(offer.From, limit); data != nil {
 			s.send(to, &SnapshotChunk{At: offer.From, Proof: proof, Data: data})
 		} else {
 			s.send(to, new(StoredHistory))

@@ -30,7 +30,7 @@ func newLoading(t *testing.T) (l *loading, size int) {
 	l = &loading{fetching: newFetching(t, 2000), node: network.NewNode(replica.Options{}), served: map[chain.Validator]int{}}
 	l.locked, l.download = 0, l.node.Download()
 	l.server = NewServer(source.Writer, source.Store, l.monitor, l.stage.send, 0)
-	_, whole, _ := source.Snapshot()
+	_, whole, _ := source.Snapshots.Snapshot()
 	return l, int(whole)
 }
 

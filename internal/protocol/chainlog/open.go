@@ -207,7 +207,7 @@ func (l *Log) loadPartial(seq uint64) (*chain.Partial, []*chain.SubBlock, error)
 		return l.Network.Origin(), nil, nil
 	}
 	header := l.Replica.At(seq).Header
-	if partial, err := l.Replica.Bodiless(seq); partial != nil || err != nil {
+	if partial, err := l.Replica.Bodies.Bodiless(seq); partial != nil || err != nil {
 		return partial, nil, err
 	}
 	row, err := l.Store.Get(store.Wholes, seq)

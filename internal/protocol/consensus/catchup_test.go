@@ -38,10 +38,10 @@ func TestAValidatorCatchesUpFromASnapshotWithinItsTail(t *testing.T) {
 			c.check(n.Store.Sync())
 			n.dead, c.lose = true, nil
 			for _, peer := range c.running() {
-				c.until("the checkpoint is saved", func() bool { seq, _, _ := peer.Replica.Snapshot(); return seq > n.locked().Seq })
+				c.until("the checkpoint is saved", func() bool { seq, _, _ := peer.Replica.Snapshots.Snapshot(); return seq > n.locked().Seq })
 			}
 			c.noSnapshots = true
-			snapshot, _, _ := c.running()[0].Replica.Snapshot()
+			snapshot, _, _ := c.running()[0].Replica.Snapshots.Snapshot()
 			c.expect(snapshot <= n.head().Seq, "the snapshot at %d is beyond the tail", snapshot)
 			for _, peer := range c.running() {
 				peer.Store.DeleteBelow(store.Wholes, snapshot)
@@ -87,7 +87,7 @@ func TestAValidatorThatCaughtUpInBriefAnswersVotesAndPassesItOn(t *testing.T) {
 	c.lose = nil
 	c.expectProgress()
 	c.expectFinal(away, ids)
-	c.expect(away.Replica.Missing() > 0, "it does not count the blocks whose sub-blocks it lacks")
+	c.expect(away.Replica.History.Missing() > 0, "it does not count the blocks whose sub-blocks it lacks")
 
 	wiped := c.start(1, new(store.Memory))
 	c.lose = func(p packet) bool { return p.to == wiped.Self && p.from != away.Self && p.data[0] == kindHistory }
@@ -102,7 +102,7 @@ func TestAChainThatWaitsForAValidatorGoesOnFromABriefHeadAfterARestart(t *testin
 	c.nodes[3].dead, c.nodes[4].dead = true, true
 	c.lose = func(p packet) bool { return p.data[0] == kindRaft }
 	c.until("it is level", func() bool { return away.locked().Seq == c.nodes[1].locked().Seq })
-	head, _ := away.Replica.Bodiless(away.head().Seq)
+	head, _ := away.Replica.Bodies.Bodiless(away.head().Seq)
 	c.expect(head != nil, "its head came whole")
 	c.run(10 * tick)
 	c.check(away.Store.Sync())

@@ -277,11 +277,11 @@ func TestOnlyATrueSnapshotIsLoaded(t *testing.T) {
 			c.run(3 * time.Second)
 			l := c.corruptFollower()
 			victim := l.catchUpThrough(func(want *catchup.Request) []byte {
-				offer, ok := l.Replica.OfferSnapshot(want.Seq-1, want.Snapshot)
+				offer, ok := l.Replica.Snapshots.OfferSnapshot(want.Seq-1, want.Snapshot)
 				if !ok {
 					return encodeHistory(l.readHistory(want.Seq, catchup.ChunkSize))
 				}
-				chunk := &catchup.SnapshotChunk{At: offer.From, Data: l.Replica.ReadSnapshot(offer.From, catchup.ChunkSize)}
+				chunk := &catchup.SnapshotChunk{At: offer.From, Data: l.Replica.Snapshots.ReadSnapshot(offer.From, catchup.ChunkSize)}
 				edit(chunk)
 				return encodeCatchUp(chunk)
 			})

@@ -217,7 +217,7 @@ func (h hostile) body(victim *node) {
 
 func (h hostile) request(victim *node) {
 	seq, offset := h.near(victim.locked().Seq, "seq"), h.near(0, "offset")
-	offer, _ := victim.Replica.OfferSnapshot(0, replica.SnapshotCursor{})
+	offer, _ := victim.Replica.Snapshots.OfferSnapshot(0, replica.SnapshotCursor{})
 	at := replica.SnapshotCursor{ID: offer.From.ID, Held: uint32(h.near(0, "held")), Offset: offset}
 	messages := [][]byte{
 		encodeCatchUp(&catchup.Request{Seq: seq, Snapshot: at}),

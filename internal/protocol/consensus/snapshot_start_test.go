@@ -13,14 +13,14 @@ func TestHashesCountAsMissingWhileAValidatorMayHaveThem(t *testing.T) {
 	c.lose = func(p packet) bool { return p.data[0] == kindTiles }
 	holder := replaceDisksBehind(c)
 	n := c.nodes[1]
-	c.expect(n.Replica.AwaitsHashes(), "it lacks the skipped tiles, and does not say so")
+	c.expect(n.Replica.History.AwaitsHashes(), "it lacks the skipped tiles, and does not say so")
 	c.lose = nil
 	c.run(5 * time.Second)
-	c.expect(n.Replica.AwaitsHashes(), "it gave up while a validator was silent")
+	c.expect(n.Replica.History.AwaitsHashes(), "it gave up while a validator was silent")
 	c.start(holder.Self, new(store.Memory))
 	c.run(10 * time.Second)
 	_, wanted := n.Replica.AncestryLog().Want()
-	c.expect(wanted && !n.Replica.AwaitsHashes(), "it still awaits what nobody has")
+	c.expect(wanted && !n.Replica.History.AwaitsHashes(), "it still awaits what nobody has")
 }
 
 // The partial block at which a snapshot ends comes without its marks. The only other survivor holds later ones, which nobody has locked.

@@ -28,46 +28,48 @@ type ArchiveCheck struct {
 }
 
 // AwaitsArchives reports whether the node prunes, and only what an archive holds.
-func (r *Reader) AwaitsArchives() bool { return r.options.AwaitArchives && r.options.bodiesKept() != 0 }
+func (hs *History) AwaitsArchives() bool {
+	return hs.options.AwaitArchives && hs.options.bodiesKept() != 0
+}
 
 // SkipUnheld moves each seq past what the node does not hold itself, and so has no need to keep.
-func (r *Reader) SkipUnheld(a Archived) Archived {
-	v := r.published.Load()
-	firstWhole, _, _ := r.store.Bounds(store.Wholes)
-	a.Blocks, _ = r.heldRun(v, a.Blocks)
+func (hs *History) SkipUnheld(a Archived) Archived {
+	v := hs.blocks.published.Load()
+	firstWhole, _, _ := hs.store.Bounds(store.Wholes)
+	a.Blocks, _ = hs.heldRun(v, a.Blocks)
 	for a.Bodies = max(a.Bodies, firstWhole); ; a.Bodies++ {
-		if a.Bodies, _ = r.heldRun(v, a.Bodies); a.Bodies > v.final || !r.store.Has(store.Bodiless, a.Bodies) {
+		if a.Bodies, _ = hs.heldRun(v, a.Bodies); a.Bodies > v.final || !hs.store.Has(store.Bodiless, a.Bodies) {
 			return a
 		}
 	}
 }
 
 // LastUnheld returns the latest block that the node has yet to fetch, or whose sub-blocks it has yet to, or else 0.
-func (r *Reader) LastUnheld() (block uint64) {
-	if v := r.published.Load(); len(v.history) > 1 {
-		top, err := r.header(v, v.history.latest().after)
+func (hs *History) LastUnheld() (block uint64) {
+	if v := hs.blocks.published.Load(); len(v.history) > 1 {
+		top, err := hs.blocks.header(v, v.history.latest().after)
 		if err != nil {
-			return r.Tips().Final.Block
+			return hs.blocks.Tips().Final.Block
 		}
 		block = top.Block
 	}
-	if last := r.LastBodiless(math.MaxUint64); last != nil && last.Seq > r.Lost().Through {
+	if last := hs.bodies.LastBodiless(math.MaxUint64); last != nil && last.Seq > hs.Lost().Through {
 		block = max(block, last.Block)
 	}
 	return block
 }
 
 // WantedForArchives reports whether the node would not want a block that LastUnheld returned, but for an archive that is not known to hold it.
-func (r *Reader) WantedForArchives(unheld uint64) bool {
-	if last := r.LastBodiless(math.MaxUint64); last != nil && last.Block == unheld {
-		return !r.KeepsBodies(unheld) && r.wantsBodies(unheld)
+func (hs *History) WantedForArchives(unheld uint64) bool {
+	if last := hs.bodies.LastBodiless(math.MaxUint64); last != nil && last.Block == unheld {
+		return !hs.bodies.KeepsBodies(unheld) && hs.wantsBodies(unheld)
 	}
-	return unheld > r.lastUnwanted() && unheld < retainedFrom(r.options.Retain, r.Tips().Final.Block+1)
+	return unheld > hs.lastUnwanted() && unheld < retainedFrom(hs.options.Retain, hs.blocks.Tips().Final.Block+1)
 }
 
 // heldRun returns the first unbroken run of final partial blocks that the history has from a seq on, excluding its end.
 // If a header cannot be read, it is the empty run at that seq.
-func (r *Reader) heldRun(v *view, seq uint64) (first, end uint64) {
+func (hs *History) heldRun(v *view, seq uint64) (first, end uint64) {
 	for i, s := range v.history[:len(v.history)-1] {
 		first, next := max(seq, s.after+1), v.history[i+1].after
 		if first > next {
@@ -75,7 +77,7 @@ func (r *Reader) heldRun(v *view, seq uint64) (first, end uint64) {
 		}
 		readable := true
 		end = first + uint64(sort.Search(int(next-first), func(n int) bool {
-			header, err := r.header(v, first+uint64(n))
+			header, err := hs.blocks.header(v, first+uint64(n))
 			readable = readable && (err == nil || errors.Is(err, ErrPruned) && !errors.Is(err, store.ErrUnreadable))
 			return err != nil || header.Slot >= s.until
 		}))
@@ -90,26 +92,26 @@ func (r *Reader) heldRun(v *view, seq uint64) (first, end uint64) {
 }
 
 // SetArchived lets pruning go so far, and no further. It returns how many blocks that keeps beyond the retention.
-func (r *Reader) SetArchived(c ArchiveCheck) (overdue uint64) {
+func (hs *History) SetArchived(c ArchiveCheck) (overdue uint64) {
 	c.Awaited = c.Awaited.withBlocks()
-	r.archived.Store(&c)
-	_, bodies := r.firstSpared()
-	final := r.Tips().Final.Block
-	return final - min(final, bodies+r.options.bodiesKept())
+	hs.archived.Store(&c)
+	_, bodies := hs.firstSpared()
+	final := hs.blocks.Tips().Final.Block
+	return final - min(final, bodies+hs.options.bodiesKept())
 }
 
 // HoldsBack reports whether pruning may soon have to stop at each of the seqs.
-func (r *Reader) HoldsBack(a Archived) (blocks, bodies bool) {
-	firstBlock, firstBodies := r.firstUnarchived(ArchiveCheck{Archived: a})
-	soon := r.Tips().Final.Block + 2*expiringBlocks
-	return firstBlock < retainedFrom(r.options.Retain, soon), firstBodies < retainedFrom(r.options.bodiesKept(), soon)
+func (hs *History) HoldsBack(a Archived) (blocks, bodies bool) {
+	firstBlock, firstBodies := hs.firstUnarchived(ArchiveCheck{Archived: a})
+	soon := hs.blocks.Tips().Final.Block + 2*expiringBlocks
+	return firstBlock < retainedFrom(hs.options.Retain, soon), firstBodies < retainedFrom(hs.options.bodiesKept(), soon)
 }
 
 // SetAwaited renews that part of the latest check.
-func (r *Reader) SetAwaited(a Awaited) {
+func (hs *History) SetAwaited(a Awaited) {
 	for {
-		old, c := r.archived.Load(), r.archiveCheck()
-		if c.Awaited = a.withBlocks(); r.archived.CompareAndSwap(old, &c) {
+		old, c := hs.archived.Load(), hs.archiveCheck()
+		if c.Awaited = a.withBlocks(); hs.archived.CompareAndSwap(old, &c) {
 			return
 		}
 	}
@@ -119,27 +121,27 @@ func (r *Reader) SetAwaited(a Awaited) {
 func (a Awaited) withBlocks() Awaited { return Awaited{min(a.Blocks, a.Bodies), a.Bodies} }
 
 // archiveCheck returns the latest. Before the first, nothing is archived, and everything is awaited.
-func (r *Reader) archiveCheck() ArchiveCheck {
-	if c := r.archived.Load(); c != nil {
+func (hs *History) archiveCheck() ArchiveCheck {
+	if c := hs.archived.Load(); c != nil {
 		return *c
 	}
 	return ArchiveCheck{}
 }
 
-func (r *Reader) awaited() Awaited {
-	if !r.AwaitsArchives() {
+func (hs *History) awaited() Awaited {
+	if !hs.AwaitsArchives() {
 		return NoneAwaited
 	}
-	return r.archiveCheck().Awaited
+	return hs.archiveCheck().Awaited
 }
 
 // firstUnarchived returns the first block that the node held at a check and no archive did, and the same for sub-blocks.
-func (r *Reader) firstUnarchived(c ArchiveCheck) (blocks, bodies uint64) {
-	if !r.AwaitsArchives() {
+func (hs *History) firstUnarchived(c ArchiveCheck) (blocks, bodies uint64) {
+	if !hs.AwaitsArchives() {
 		return math.MaxUint64, math.MaxUint64
 	}
 	blockOf := func(seq uint64) uint64 {
-		if header, err := r.Header(min(seq, r.Tips().Final.Seq)); err == nil {
+		if header, err := hs.blocks.Header(min(seq, hs.blocks.Tips().Final.Seq)); err == nil {
 			return header.Block
 		}
 		return 0
@@ -149,19 +151,19 @@ func (r *Reader) firstUnarchived(c ArchiveCheck) (blocks, bodies uint64) {
 
 // firstSpared returns the first block that pruning must spare, and the first whose sub-blocks it must.
 // Other validators hold it back only while the node has yet to fetch something that they keep.
-func (r *Reader) firstSpared() (blocks, bodies uint64) {
-	c := r.archiveCheck()
-	if blocks, bodies = r.firstUnarchived(c); r.AwaitsArchives() && c.LastUnheld >= c.Awaited.Blocks {
+func (hs *History) firstSpared() (blocks, bodies uint64) {
+	c := hs.archiveCheck()
+	if blocks, bodies = hs.firstUnarchived(c); hs.AwaitsArchives() && c.LastUnheld >= c.Awaited.Blocks {
 		return min(blocks, c.Awaited.Blocks), min(bodies, c.Awaited.Bodies)
 	}
 	return blocks, bodies
 }
 
 // keptForArchives returns from where on the node keeps blocks and sub-blocks, whatever its retention. No archive has been asked about those that came after the check.
-func (r *Reader) keptForArchives() (blocks, bodies uint64) {
-	c := r.archiveCheck()
-	if blocks, bodies = r.firstUnarchived(c); c.LastUnheld > 0 {
-		if unheld := r.LastUnheld(); unheld < c.LastUnheld && c.LastUnheld >= c.Awaited.Blocks {
+func (hs *History) keptForArchives() (blocks, bodies uint64) {
+	c := hs.archiveCheck()
+	if blocks, bodies = hs.firstUnarchived(c); c.LastUnheld > 0 {
+		if unheld := hs.LastUnheld(); unheld < c.LastUnheld && c.LastUnheld >= c.Awaited.Blocks {
 			blocks, bodies = min(blocks, max(unheld+1, c.Awaited.Blocks)), min(bodies, max(unheld+1, c.Awaited.Bodies))
 		}
 	}
@@ -169,14 +171,14 @@ func (r *Reader) keptForArchives() (blocks, bodies uint64) {
 }
 
 // HeldFrom is an archive's side of that. It moves each seq past all that the node holds from there on, and means to keep for ever.
-func (r *Reader) HeldFrom(a Archived) Archived {
-	v := r.published.Load()
-	if !r.options.KeepBodies || r.options.bodiesKept() != 0 || r.unsurveyed() != 0 {
+func (hs *History) HeldFrom(a Archived) Archived {
+	v := hs.blocks.published.Load()
+	if !hs.options.KeepBodies || hs.options.bodiesKept() != 0 || hs.unsurveyed() != 0 {
 		return a
 	}
-	listed, lastUnlisted := r.store.AllDamage()
+	listed, lastUnlisted := hs.store.AllDamage()
 	unbrokenFrom := func(seq uint64, bodies bool) uint64 {
-		first, end := r.heldRun(v, seq)
+		first, end := hs.heldRun(v, seq)
 		if first != seq {
 			return seq
 		}
@@ -196,28 +198,28 @@ func (r *Reader) HeldFrom(a Archived) Archived {
 		return end
 	}
 	whole := sort.Search(int(unbrokenFrom(a.Bodies, true)-a.Bodies), func(i int) bool {
-		_, last, _ := r.store.BoundsUpTo(store.Bodiless, a.Bodies+uint64(i))
+		_, last, _ := hs.store.BoundsUpTo(store.Bodiless, a.Bodies+uint64(i))
 		return last >= a.Bodies
 	})
-	if r.store.Err() != nil {
+	if hs.store.Err() != nil {
 		return a
 	}
 	return Archived{unbrokenFrom(a.Blocks, false), a.Bodies + uint64(whole)}
 }
 
 // Reread reports whether a final partial block's rows, or else its sub-blocks, come back whole from the disk. Any that do not are listed as damaged.
-func (r *Reader) Reread(seq uint64, bodies bool) bool {
+func (hs *History) Reread(seq uint64, bodies bool) bool {
 	if bodies {
-		row, _ := r.store.Reread(store.Wholes, seq)
+		row, _ := hs.store.Reread(store.Wholes, seq)
 		return row != nil
 	}
-	row, _ := r.store.Reread(store.Headers, seq)
+	row, _ := hs.store.Reread(store.Headers, seq)
 	if row == nil {
 		return false
 	}
-	_, err := r.store.Reread(store.Certificates, seq)
+	_, err := hs.store.Reread(store.Certificates, seq)
 	for key := runKey(seq, 0); row != nil && err == nil && key < runKey(seq+1, 0); key++ {
-		row, err = r.store.Reread(store.Receipts, key)
+		row, err = hs.store.Reread(store.Receipts, key)
 	}
 	return err == nil
 }

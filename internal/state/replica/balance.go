@@ -87,7 +87,7 @@ func (p *PendingProof) Result() (balance api.Balance, done bool, err error) {
 	if path == nil || v.tip(chain.Locked).Header.StateBlock < path.closing.Block {
 		return api.Balance{}, false, nil
 	}
-	signing, err := r.signingSeq(v, &path.closing, path.root)
+	signing, err := r.Snapshots.signingSeq(v, &path.closing, path.root)
 	if err != nil {
 		return api.Balance{}, false, err
 	}

@@ -138,7 +138,7 @@ func benchFollow(b *testing.B, g *genesis.Genesis, frames [][]byte, certificates
 		size += len(data)
 	}
 	payments := float64(len(frames) * benchPayments)
-	_, snapshot, _ := r.Snapshot()
+	_, snapshot, _ := r.Snapshots.Snapshot()
 	b.ReportMetric(float64((cpuTime()-cpu).Nanoseconds())/payments, "cpu-ns/payment")
 	b.ReportMetric(float64(size)/payments, "frame-B/payment")
 	b.ReportMetric(float64(bytesWritten()-written)/payments, "written-B/payment")

@@ -11,15 +11,15 @@ import (
 
 // Block returns as much of a block as is shown. It fails with ErrNotFound for one that has not
 // begun, with ErrPruned, or with ErrNoBodies if sub-blocks are wanted and store.Wholes lacks them.
-func (r *Reader) Block(params api.BlockParams) (api.Block, error) {
-	v := r.published.Load()
-	first, err := r.firstPart(v, cmp.Or(params.Number, v.tip(chain.Final).Header.Block))
+func (bs *Blocks) Block(params api.BlockParams) (api.Block, error) {
+	v := bs.published.Load()
+	first, err := bs.firstPart(v, cmp.Or(params.Number, v.tip(chain.Final).Header.Block))
 	if err != nil {
 		return api.Block{}, err
 	}
 	block := api.Block{Number: first.Block, Slot: first.Slot, AsOf: api.AsOf{Position: v.tip(chain.Provisional).Header.Position()}}
 	for seq := first.Seq; seq <= v.shown && block.Anchor == nil; seq++ {
-		partial, err := r.partial(v, seq, params)
+		partial, err := bs.partial(v, seq, params)
 		if err != nil {
 			return api.Block{}, err
 		}
@@ -30,7 +30,7 @@ func (r *Reader) Block(params api.BlockParams) (api.Block, error) {
 		if block.Level != chain.Final {
 			break
 		}
-		anchor, err := r.anchor(v, seq, seq)
+		anchor, err := bs.anchor(v, seq, seq)
 		if err != nil {
 			return api.Block{}, err
 		}
@@ -40,7 +40,7 @@ func (r *Reader) Block(params api.BlockParams) (api.Block, error) {
 }
 
 // firstPart returns the header of a block's first partial block.
-func (r *Reader) firstPart(v *view, block uint64) (*chain.Header, error) {
+func (bs *Blocks) firstPart(v *view, block uint64) (*chain.Header, error) {
 	if block == 0 || block > v.tip(chain.Provisional).Header.Block {
 		return nil, fmt.Errorf("block %d: %w", block, ErrNotFound)
 	}
@@ -49,42 +49,42 @@ func (r *Reader) firstPart(v *view, block uint64) (*chain.Header, error) {
 			return &e.Header, nil
 		}
 	}
-	row, err := r.store.Get(store.Blocks, block)
+	row, err := bs.store.Get(store.Blocks, block)
 	switch {
 	case err != nil:
 		return nil, err
 	case row == nil:
 		return nil, fmt.Errorf("block %d is %w", block, ErrPruned)
 	case len(row) != 8:
-		return nil, r.damaged(fmt.Errorf("block %d has no first partial block", block))
+		return nil, bs.damaged(fmt.Errorf("block %d has no first partial block", block))
 	}
-	return r.header(v, be.Uint64(row))
+	return bs.header(v, be.Uint64(row))
 }
 
-func (r *Reader) partial(v *view, seq uint64, params api.BlockParams) (api.Partial, error) {
-	header, err := r.header(v, seq)
+func (bs *Blocks) partial(v *view, seq uint64, params api.BlockParams) (api.Partial, error) {
+	header, err := bs.header(v, seq)
 	if err != nil {
 		return api.Partial{}, err
 	}
 	partial := api.Partial{Header: *header}
-	if partial.Certificate, err = r.certificate(v, seq); err != nil {
+	if partial.Certificate, err = bs.certificate(v, seq); err != nil {
 		return api.Partial{}, err
 	}
 	if params.Receipts {
-		frame, err := r.frame(v, seq)
+		frame, err := bs.frame(v, seq)
 		if err != nil {
 			return api.Partial{}, err
 		}
 		partial.Receipts = frame.Receipts
 	}
 	if params.SubBlocks {
-		err = r.addBodies(&partial)
+		err = bs.addBodies(&partial)
 	}
 	return partial, err
 }
 
-func (r *Reader) addBodies(partial *api.Partial) error {
-	whole, err := load[chain.Whole](r, store.Wholes, partial.Header.Seq)
+func (bs *Blocks) addBodies(partial *api.Partial) error {
+	whole, err := load[chain.Whole](bs.folder, store.Wholes, partial.Header.Seq)
 	if whole == nil {
 		return cmp.Or(err, ErrNoBodies)
 	}

@@ -14,50 +14,38 @@ import (
 // is enough to execute them and takes about a fifth of the bytes. Until it has fetched the sub-blocks too, such a partial
 // block has a row in store.Bodiless and none in store.Wholes. If it came without even the list of its sub-blocks, that row is only its header.
 
-// StoredReceipts returns a locked partial block's receipts as they lie on the disk, for another node's DecodeReceipts.
-func (r *Reader) StoredReceipts(h *chain.Header) ([]byte, error) {
-	var receipts []byte
-	for run := range runCount(h) {
-		row, err := r.storedRun(h, run)
-		if err != nil {
-			return nil, err
-		}
-		receipts = append(receipts, row...)
-	}
-	return receipts, nil
-}
-
-// DecodeReceipts is like DecodeFrame, for what StoredReceipts returned.
-func (r *Reader) DecodeReceipts(h *chain.Header, data []byte) (Decoded, error) {
-	return r.decode(nil, h, data, runLength)
+// Bodies knows which partial blocks are still without their sub-blocks, and takes those in.
+type Bodies struct {
+	*folder
+	blocks *Blocks
 }
 
 // Bodiless returns the partial block at a seq if the replica is still without its sub-blocks but has their list, and otherwise nil.
-func (r *Reader) Bodiless(seq uint64) (*chain.Partial, error) {
-	row, err := r.store.Get(store.Bodiless, seq)
+func (bd *Bodies) Bodiless(seq uint64) (*chain.Partial, error) {
+	row, err := bd.store.Get(store.Bodiless, seq)
 	if len(row) <= chain.HeaderSize {
 		return nil, err
 	}
 	partial, err := chain.Decode[chain.Partial](row)
-	return partial, r.damaged(err)
+	return partial, bd.damaged(err)
 }
 
 // LacksBodies returns the header at a seq if the replica has yet to fetch its sub-blocks, and otherwise nil.
 // A failure of the store stops the node by way of Store.Err.
-func (r *Reader) LacksBodies(seq uint64) *chain.Header {
-	row, _ := r.store.Get(store.Bodiless, seq)
+func (bd *Bodies) LacksBodies(seq uint64) *chain.Header {
+	row, _ := bd.store.Get(store.Bodiless, seq)
 	if row == nil {
 		return nil
 	}
 	header, err := chain.Decode[chain.Header](row[:min(len(row), chain.HeaderSize)])
-	_ = r.damaged(err)
+	_ = bd.damaged(err)
 	return header
 }
 
 // LastBodiless returns the latest header up to a seq whose sub-blocks are yet to be fetched, or nil.
-func (r *Reader) LastBodiless(atMost uint64) *chain.Header {
-	if _, last, ok := r.store.BoundsUpTo(store.Bodiless, atMost); ok {
-		return r.LacksBodies(last)
+func (bd *Bodies) LastBodiless(atMost uint64) *chain.Header {
+	if _, last, ok := bd.store.BoundsUpTo(store.Bodiless, atMost); ok {
+		return bd.LacksBodies(last)
 	}
 	return nil
 }
@@ -65,7 +53,7 @@ func (r *Reader) LastBodiless(atMost uint64) *chain.Header {
 // checkArchive refuses to go on as an archive from a folder that has never held sub-blocks. What any other lacks is found by a survey.
 func (r *Writer) checkArchive() error {
 	seq := r.draft.locked
-	if !r.options.WantBodies || seq == r.draft.history.latest().after || r.LacksBodies(seq) != nil {
+	if !r.options.WantBodies || seq == r.draft.history.latest().after || r.Bodies.LacksBodies(seq) != nil {
 		return nil
 	}
 	if r.store.HasRows(store.Wholes) || r.store.Err() != nil {
@@ -75,19 +63,19 @@ func (r *Writer) checkArchive() error {
 }
 
 // WasStreamed reports whether the latest partial blocks came as a read node's do, before their sub-blocks. An archive may have begun on a validator's folder.
-func (r *Reader) WasStreamed() bool {
-	return !r.store.HasRows(store.Raft) || r.store.Has(store.Purpose, archiveRow) || r.LacksBodies(r.Tips().Locked.Seq) != nil
+func (bd *Bodies) WasStreamed() bool {
+	return !bd.store.HasRows(store.Raft) || bd.store.Has(store.Purpose, archiveRow) || bd.LacksBodies(bd.blocks.Tips().Locked.Seq) != nil
 }
 
 // KeepsBodies reports whether a block is young enough for the replica to keep its sub-blocks.
-func (r *Reader) KeepsBodies(block uint64) bool {
-	kept := r.options.bodiesKept()
-	return kept == 0 || block+kept > r.Tips().Final.Block
+func (bd *Bodies) KeepsBodies(block uint64) bool {
+	kept := bd.options.bodiesKept()
+	return kept == 0 || block+kept > bd.blocks.Tips().Final.Block
 }
 
 // FillBodies stores the sub-blocks of a partial block that was without them. The caller has verified them. It need not be the writer.
-func (r *Reader) FillBodies(whole *chain.Whole) error {
-	return r.store.Write([]store.Change{
+func (bd *Bodies) FillBodies(whole *chain.Whole) error {
+	return bd.store.Write([]store.Change{
 		{Key: store.Key{Table: store.Wholes, N: whole.Seq}, Value: whole.Append(nil)},
 		{Key: store.Key{Table: store.Bodiless, N: whole.Seq}},
 	})
@@ -99,7 +87,7 @@ func (r *Writer) TakeBodies(wholes []*chain.Whole) {
 	for _, whole := range wholes {
 		if whole.Seq > r.draft.locked {
 			r.early = append(slices.DeleteFunc(r.early, func(old *chain.Whole) bool { return old.Seq == whole.Seq }), whole)
-		} else if header := r.LacksBodies(whole.Seq); header != nil && header.Hash == whole.Hash {
+		} else if header := r.Bodies.LacksBodies(whole.Seq); header != nil && header.Hash == whole.Hash {
 			r.store.Put(store.Wholes, whole.Seq, whole.Append(nil))
 			r.store.Delete(store.Bodiless, whole.Seq)
 			r.publish()
@@ -121,24 +109,24 @@ func (r *Writer) lockBodies(header *chain.Header) {
 const ArchiveLag = 10 * time.Second
 
 // bodilessBlocks returns how many blocks lie from the first partial block without sub-blocks to the last, apart from those that are lost, or 0 if none is wanted any more.
-func (r *Reader) bodilessBlocks() uint64 {
+func (hs *History) bodilessBlocks() uint64 {
 	upTo := uint64(math.MaxUint64)
-	if locked := r.Tips().Locked.Seq; r.options.WantBodies { // An archive's always come a little after its stream.
+	if locked := hs.blocks.Tips().Locked.Seq; hs.options.WantBodies { // An archive's always come a little after its stream.
 		upTo = locked - min(locked, uint64(ArchiveLag/chain.PartialInterval))
 	}
-	if last := r.LastBodiless(upTo); last != nil && !r.wantsBodies(last.Block) {
+	if last := hs.bodies.LastBodiless(upTo); last != nil && !hs.wantsBodies(last.Block) {
 		return 0 // Such rows stay for as long as their blocks await an archive.
 	}
-	return r.bodilessBetween(r.Lost().Through, upTo)
+	return hs.bodies.bodilessBetween(hs.Lost().Through, upTo)
 }
 
 // bodilessBetween returns at most how many blocks have a row in store.Bodiless after one seq, which has one or is 0, and up to another.
-func (r *Reader) bodilessBetween(after, upTo uint64) uint64 {
-	first, last, ok := r.store.BoundsUpTo(store.Bodiless, upTo)
+func (bd *Bodies) bodilessBetween(after, upTo uint64) uint64 {
+	first, last, ok := bd.store.BoundsUpTo(store.Bodiless, upTo)
 	if !ok || last <= after {
 		return 0
 	}
-	oldest, newest := r.LacksBodies(max(first, after)), r.LacksBodies(last)
+	oldest, newest := bd.LacksBodies(max(first, after)), bd.LacksBodies(last)
 	if oldest == nil || newest == nil {
 		return 1 // one has just been filled
 	}

@@ -28,8 +28,13 @@ const (
 	maxSpared, maxInUse = 120, 5
 )
 
-// checkpoints tracks the snapshots on the disk, and the one on its way there.
-type checkpoints struct {
+// Snapshots saves, loads and serves the checkpoints on the disk, and tracks the one on its way there.
+type Snapshots struct {
+	*folder
+	blocks      *Blocks
+	forks       *Forks
+	networkWith func(chain.Epoch) *chain.Network
+
 	// These are the writer's. captured waits for its root to be certified.
 	// Since it was taken, so many checkpoints were skipped, and so many payments locked.
 	captured          *Checkpoint
@@ -47,23 +52,23 @@ type checkpoints struct {
 }
 
 // list leaves out those that have been found damaged.
-func (c *checkpoints) list() []*savedSnapshot {
-	saved, isSpoilt := *c.saved.Load(), func(s *savedSnapshot) bool { return s.spoilt.Load() }
+func (sn *Snapshots) list() []*savedSnapshot {
+	saved, isSpoilt := *sn.saved.Load(), func(s *savedSnapshot) bool { return s.spoilt.Load() }
 	if slices.ContainsFunc(saved, isSpoilt) {
 		return slices.DeleteFunc(slices.Clone(saved), isSpoilt)
 	}
 	return saved
 }
 
-func (c *checkpoints) latest() *savedSnapshot {
-	if saved := c.list(); len(saved) > 0 {
+func (sn *Snapshots) latest() *savedSnapshot {
+	if saved := sn.list(); len(saved) > 0 {
 		return saved[len(saved)-1]
 	}
 	return nil
 }
 
-func (c *checkpoints) find(id uint64) *savedSnapshot {
-	for _, s := range c.list() {
+func (sn *Snapshots) find(id uint64) *savedSnapshot {
+	for _, s := range sn.list() {
 		if s.id == id {
 			return s
 		}
@@ -72,22 +77,22 @@ func (c *checkpoints) find(id uint64) *savedSnapshot {
 }
 
 // reliesOn reports whether a saved checkpoint shares the addresses of section i, and they can be read.
-func (r *Reader) reliesOn(i int) bool {
-	s := r.checkpoints.latest()
-	return s != nil && i < len(s.manifest.Pieces) && s.manifest.Pieces[i].Shared > 0 && !r.store.IsDamaged(store.Addresses, uint64(i))
+func (sn *Snapshots) reliesOn(i int) bool {
+	s := sn.latest()
+	return s != nil && i < len(s.manifest.Pieces) && s.manifest.Pieces[i].Shared > 0 && !sn.store.IsDamaged(store.Addresses, uint64(i))
 }
 
 // A Checkpoint is the ledger at the end of a final block, ready to be saved.
 // Saved, it is where Open starts from, and the snapshot that other nodes load.
 type Checkpoint struct {
-	replica *Reader
-	closing chain.Header
-	image   *ledger.Image
+	snapshots *Snapshots
+	closing   chain.Header
+	image     *ledger.Image
 }
 
 // checkpointDue is called once for each final block.
 func (r *Writer) checkpointDue(block uint64) bool {
-	c, every, ratio := &r.checkpoints, r.options.CheckpointEvery, accountsPerPayment
+	c, every, ratio := r.Snapshots, r.options.CheckpointEvery, accountsPerPayment
 	if r.options.LazyRoots {
 		ratio = lazyAccountsPerPayment
 	}
@@ -104,7 +109,7 @@ func (r *Writer) certified(c *Checkpoint) bool {
 }
 
 func (r *Writer) captureBase() *Chore {
-	captured := &Checkpoint{replica: r.Reader, closing: r.backlog.base}
+	captured := &Checkpoint{snapshots: r.Snapshots, closing: r.backlog.base}
 	step := func() (done bool) {
 		r.ledgerMu.Lock()
 		defer r.ledgerMu.Unlock()
@@ -112,18 +117,18 @@ func (r *Writer) captureBase() *Chore {
 		return true
 	}
 	return &Chore{step: step, finish: func() {
-		c := &r.checkpoints
+		c := r.Snapshots
 		c.captured, c.skipped, c.payments, r.backlog.capture = captured, 0, 0, false
 	}}
 }
 
 // Checkpoint returns a checkpoint that is ready, once, or nil. It is cheap.
 func (r *Writer) Checkpoint() *Checkpoint {
-	c := r.checkpoints.captured
+	c := r.Snapshots.captured
 	if c == nil || !r.certified(c) {
 		return nil
 	}
-	r.checkpoints.captured = nil
+	r.Snapshots.captured = nil
 	return c
 }
 
@@ -133,7 +138,7 @@ func (c *Checkpoint) Save() error { return c.SaveSlowly(func() bool { return tru
 
 // SaveSlowly is like Save, but calls rest after about each millisecond of work, and gives up if that returns false.
 func (c *Checkpoint) SaveSlowly(rest func() (goOn bool)) error {
-	all := &c.replica.checkpoints
+	all := c.snapshots
 	all.saveMu.Lock()
 	defer all.saveMu.Unlock()
 	if latest := all.latest(); latest != nil && latest.seq() >= c.closing.Seq {
@@ -143,8 +148,8 @@ func (c *Checkpoint) SaveSlowly(rest func() (goOn bool)) error {
 	defer all.saving.Store(false)
 	goOn := func() bool { return all.overtaken.Load() < c.closing.Seq && rest() }
 	err := c.save(goOn)
-	if err == nil && c.replica.options.KeepLedgers {
-		err = c.replica.keepLedger(all.latest(), goOn)
+	if err == nil && c.snapshots.options.KeepLedgers {
+		err = c.snapshots.keepLedger(all.latest(), goOn)
 	}
 	if errors.Is(err, store.ErrAbandoned) {
 		return nil
@@ -153,23 +158,23 @@ func (c *Checkpoint) SaveSlowly(rest func() (goOn bool)) error {
 }
 
 func (c *Checkpoint) save(rest func() bool) error {
-	r, lock := c.replica, c.replica.ledgerMu.RLocker()
+	sn, lock := c.snapshots, c.snapshots.blocks.ledgerMu.RLocker()
 	head, certified, err := c.head()
 	if err != nil {
 		return err
 	}
 	for i, piece := range head.manifest.Pieces {
-		if piece.Shared == 0 || r.reliesOn(i) {
+		if piece.Shared == 0 || sn.reliesOn(i) {
 			continue
 		}
 		if !rest() {
 			return store.ErrAbandoned
 		}
-		if err := r.saveAddresses(i, c.image.Shared(i, lock)); err != nil {
+		if err := sn.saveAddresses(i, c.image.Shared(i, lock)); err != nil {
 			return err
 		}
 	}
-	return r.saveSnapshot(c.closing.Seq, func(w io.Writer) (_ *savedSnapshot, err error) {
+	return sn.saveSnapshot(c.closing.Seq, func(w io.Writer) (_ *savedSnapshot, err error) {
 		var piece []byte
 		for range head.manifest.Pieces {
 			ok := rest()
@@ -184,7 +189,7 @@ func (c *Checkpoint) save(rest func() bool) error {
 			}
 		}
 		if root, _ := head.manifest.Root(c.closing.Hash); root != certified {
-			return nil, r.divergedAt(&c.closing)
+			return nil, sn.divergedAt(&c.closing)
 		}
 		return newSavedSnapshot(head, head.encode()), nil
 	})
@@ -192,66 +197,65 @@ func (c *Checkpoint) save(rest func() bool) error {
 
 // head returns the checkpoint's head, whose manifest is yet to be filled in, and the root that the validators certified.
 func (c *Checkpoint) head() (*snapshotHead, chain.Hash, error) {
-	r := c.replica
-	v := r.published.Load()
-	signing, err := r.signingSeq(v, &c.closing, chain.Hash{})
+	sn := c.snapshots
+	v := sn.blocks.published.Load()
+	signing, err := sn.signingSeq(v, &c.closing, chain.Hash{})
 	if err != nil {
 		return nil, chain.Hash{}, err
 	}
-	anchor, err := r.anchor(v, c.closing.Seq, signing)
+	anchor, err := sn.blocks.anchor(v, c.closing.Seq, signing)
 	if err != nil {
 		return nil, chain.Hash{}, err
 	}
 	ancestors, ok := v.ancestry.EdgeAt(c.closing.Seq)
 	if !ok {
-		return nil, chain.Hash{}, r.damaged(fmt.Errorf("the hashes before partial block %d are missing", c.closing.Seq))
+		return nil, chain.Hash{}, sn.damaged(fmt.Errorf("the hashes before partial block %d are missing", c.closing.Seq))
 	}
 	return &snapshotHead{anchor, ancestors, c.image.Manifest()}, anchor.Headers[signing-c.closing.Seq].StateRoot, nil
 }
 
 // signingSeq returns the seq of the first header that signs a block's root, which must be certified.
 // It compares the signed root with ours, unless that is zero.
-func (r *Reader) signingSeq(v *view, closing *chain.Header, root chain.Hash) (uint64, error) {
+func (sn *Snapshots) signingSeq(v *view, closing *chain.Header, root chain.Hash) (uint64, error) {
 	var signed chain.Hash
-	seq, err := r.seek(v, closing.Seq+1, func(h *chain.Header) bool {
+	seq, err := sn.blocks.seek(v, closing.Seq+1, func(h *chain.Header) bool {
 		signed = h.StateRoot
 		return h.StateBlock >= closing.Block
 	})
 	if err == nil && root != (chain.Hash{}) && signed != root {
-		err = r.divergedAt(closing)
+		err = sn.divergedAt(closing)
 	}
 	return seq, err
 }
 
-func (r *Reader) divergedAt(closing *chain.Header) error {
-	return r.damaged(fmt.Errorf("this node's ledger at block %d is not the one that the validators certified", closing.Block))
+func (sn *Snapshots) divergedAt(closing *chain.Header) error {
+	return sn.damaged(fmt.Errorf("this node's ledger at block %d is not the one that the validators certified", closing.Block))
 }
 
 // saveAddresses stores the shared start of section i. Sections come in order, so the rows have no holes.
 // One that a checkpoint relies on is left alone: it could differ only in a snapshot that Restore will refuse.
-func (r *Reader) saveAddresses(i int, addresses []byte) (err error) {
-	c := &r.checkpoints
-	if !r.reliesOn(i) {
-		err = r.store.Write([]store.Change{{Key: store.Key{Table: store.Addresses, N: uint64(i)}, Value: addresses}})
+func (sn *Snapshots) saveAddresses(i int, addresses []byte) (err error) {
+	if !sn.reliesOn(i) {
+		err = sn.store.Write([]store.Change{{Key: store.Key{Table: store.Addresses, N: uint64(i)}, Value: addresses}})
 	}
-	if held := c.held.Load(); uint32(i) >= held {
-		c.held.CompareAndSwap(held, uint32(i)+1)
+	if held := sn.held.Load(); uint32(i) >= held {
+		sn.held.CompareAndSwap(held, uint32(i)+1)
 	}
 	return err
 }
 
 // saveSnapshot saves a snapshot that is later than all in use, given a function that writes its pieces.
 // It removes those that are no longer needed. The caller holds saveMu, and has written the addresses.
-func (r *Reader) saveSnapshot(seq uint64, pieces func(io.Writer) (*savedSnapshot, error)) error {
-	durable, err := r.committedProgress()
+func (sn *Snapshots) saveSnapshot(seq uint64, pieces func(io.Writer) (*savedSnapshot, error)) error {
+	durable, err := sn.blocks.committedProgress()
 	if err != nil {
 		return err
 	}
-	if err := r.store.Sync(); err != nil {
+	if err := sn.store.Sync(); err != nil {
 		return err
 	}
 	var saved *savedSnapshot
-	err = r.store.WriteCheckpoint(seq, func(w io.Writer) (err error) {
+	err = sn.store.WriteCheckpoint(seq, func(w io.Writer) (err error) {
 		if saved, err = pieces(w); err == nil {
 			_, err = w.Write(saved.trailer())
 		}
@@ -260,8 +264,8 @@ func (r *Reader) saveSnapshot(seq uint64, pieces func(io.Writer) (*savedSnapshot
 	if err != nil {
 		return err
 	}
-	r.checkpoints.saved.Store(new(append(stillNeeded(r.checkpoints.list(), durable.indexed), saved)))
-	return r.removeUnused()
+	sn.saved.Store(new(append(stillNeeded(sn.list(), durable.indexed), saved)))
+	return sn.removeUnused()
 }
 
 // stillNeeded returns the checkpoints to keep beside a new one. Open uses only one that the rows have
@@ -277,11 +281,11 @@ func stillNeeded(saved []*savedSnapshot, indexed uint64) (keep []*savedSnapshot)
 	return keep
 }
 
-func (r *Reader) removeUnused() error {
-	files, err := r.store.Checkpoints()
+func (sn *Snapshots) removeUnused() error {
+	files, err := sn.store.Checkpoints()
 	for _, file := range files {
-		if !slices.ContainsFunc(r.checkpoints.list(), func(s *savedSnapshot) bool { return s.seq() == file.Seq }) {
-			err = cmp.Or(err, r.store.RemoveCheckpoint(file.Seq))
+		if !slices.ContainsFunc(sn.list(), func(s *savedSnapshot) bool { return s.seq() == file.Seq }) {
+			err = cmp.Or(err, sn.store.RemoveCheckpoint(file.Seq))
 		}
 	}
 	return err

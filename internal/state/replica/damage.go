@@ -23,11 +23,11 @@ type Spoilt struct {
 // the partial blocks to fetch for Rewrite, the last to be found first. It belongs to the goroutine that fills gaps.
 //
 // A section's addresses are written again with the next checkpoint.
-func (r *Reader) Repair() (wanted []Spoilt) {
+func (hs *History) Repair() (wanted []Spoilt) {
 	var seqs []uint64
 	onlyBodies := map[uint64]bool{}
-	for _, key := range slices.Backward(r.store.Damaged()) {
-		if _, err := r.store.Get(key.Table, key.N); err == nil {
+	for _, key := range slices.Backward(hs.store.Damaged()) {
+		if _, err := hs.store.Get(key.Table, key.N); err == nil {
 			continue
 		}
 		if seq, ok := seqOf(key); ok {
@@ -39,16 +39,16 @@ func (r *Reader) Repair() (wanted []Spoilt) {
 		}
 		switch key.Table {
 		case store.Purchases:
-			r.indexAgain(chain.Expiry(key.N), r.published.Load().history.latest().after)
+			hs.indexAgain(chain.Expiry(key.N), hs.blocks.published.Load().history.latest().after)
 		case store.Ledgers:
-			if r.store.IsGone(key.Table, key.N) { // Without its head that copy is not used, and an earlier one serves.
-				_ = r.store.Write([]store.Change{{Key: key}, {Key: store.Key{Table: key.Table, N: key.N | headPiece}}})
+			if hs.store.IsGone(key.Table, key.N) { // Without its head that copy is not used, and an earlier one serves.
+				_ = hs.store.Write([]store.Change{{Key: key}, {Key: store.Key{Table: key.Table, N: key.N | headPiece}}})
 			}
 		default:
 		}
 	}
 	for _, seq := range seqs {
-		if hash, ok := r.FinalHash(seq); ok {
+		if hash, ok := hs.blocks.FinalHash(seq); ok {
 			wanted = append(wanted, Spoilt{seq, hash, onlyBodies[seq]})
 		}
 	}
@@ -68,13 +68,13 @@ func seqOf(key store.Key) (seq uint64, ok bool) {
 }
 
 // FinalHash returns the hash of a final partial block, by whichever way can be read.
-func (r *Reader) FinalHash(seq uint64) (chain.Hash, bool) {
-	v := r.published.Load()
+func (bs *Blocks) FinalHash(seq uint64) (chain.Hash, bool) {
+	v := bs.published.Load()
 	hash, known := v.ancestry.Hash(seq)
 	if !known {
-		if child, err := r.header(v, seq+1); err == nil {
+		if child, err := bs.header(v, seq+1); err == nil {
 			hash, known = child.Parent, true
-		} else if own, err := r.header(v, seq); err == nil {
+		} else if own, err := bs.header(v, seq); err == nil {
 			hash, known = own.Hash, true
 		}
 	}
@@ -82,33 +82,33 @@ func (r *Reader) FinalHash(seq uint64) (chain.Hash, bool) {
 }
 
 // Rewrite replaces the damaged rows of a partial block, which the caller has verified.
-func (r *Reader) Rewrite(p *Piece) error {
+func (hs *History) Rewrite(p *Piece) error {
 	var rows []store.Change
 	put := func(t store.Table, n uint64, value []byte) {
-		if r.store.IsDamaged(t, n) {
+		if hs.store.IsDamaged(t, n) {
 			rows = append(rows, store.Change{Key: store.Key{Table: t, N: n}, Value: slices.Clone(value)})
 		}
 	}
 	frame := &chain.Frame{Header: p.Header, Receipts: p.Receipts}
-	r.frameRows(frame, r.resolvePast(frame), nil, put)
+	hs.blocks.frameRows(frame, hs.blocks.resolvePast(frame), nil, put)
 	if !p.Brief {
 		put(store.Wholes, p.Seq, p.Whole.Append(nil))
 	}
 	if p.Certificate != nil {
 		put(store.Certificates, p.Seq, p.Certificate.Append(nil))
-	} else if r.store.IsGone(store.Certificates, p.Seq) { // Without one for this very partial block, proofs lead on to the next.
+	} else if hs.store.IsGone(store.Certificates, p.Seq) { // Without one for this very partial block, proofs lead on to the next.
 		put(store.Certificates, p.Seq, nil)
 	}
-	return r.store.Write(rows)
+	return hs.store.Write(rows)
 }
 
 // indexAgain writes the index's row for an expiry, from the frames after a seq, which are all stored. It reports false
 // unless those include every frame that can have settled such a purchase, and can be read.
-func (r *Reader) indexAgain(expiry chain.Expiry, after uint64) bool {
-	v, last, readable := r.published.Load(), expiry.LastSlot(), true
+func (hs *History) indexAgain(expiry chain.Expiry, after uint64) bool {
+	v, last, readable := hs.blocks.published.Load(), expiry.LastSlot(), true
 	// first is the earliest partial block, from after on, that is late enough to have settled one.
 	first := after + uint64(sort.Search(int(v.final-after), func(i int) bool {
-		header, err := r.header(v, after+uint64(i))
+		header, err := hs.blocks.header(v, after+uint64(i))
 		readable = readable && err == nil
 		return err != nil || header.Slot+lifetimeSlots >= last
 	}))
@@ -117,12 +117,12 @@ func (r *Reader) indexAgain(expiry chain.Expiry, after uint64) bool {
 	}
 	row := []byte{}
 	for seq := max(first, 1); seq <= v.final; seq++ {
-		frame, err := r.storedFrame(v, seq)
+		frame, err := hs.blocks.storedFrame(v, seq)
 		if err != nil {
 			return false
 		}
 		if frame.Header.Slot > last {
-			return r.store.Write([]store.Change{{Key: store.Key{Table: store.Purchases, N: uint64(expiry)}, Value: row}}) == nil
+			return hs.store.Write([]store.Change{{Key: store.Key{Table: store.Purchases, N: uint64(expiry)}, Value: row}}) == nil
 		}
 		for i := range frame.Receipts {
 			if receipt := &frame.Receipts[i]; receipt.Outcome.Settles() && receipt.Expiry == expiry {
@@ -134,15 +134,15 @@ func (r *Reader) indexAgain(expiry chain.Expiry, after uint64) bool {
 }
 
 // storedFrame is like frame, but also reads what a Gap has stored, and the history has yet to include.
-func (r *Reader) storedFrame(v *view, seq uint64) (*chain.Frame, error) {
+func (bs *Blocks) storedFrame(v *view, seq uint64) (*chain.Frame, error) {
 	if seq > v.first() {
-		return r.frame(v, seq)
+		return bs.frame(v, seq)
 	}
-	header, err := r.header(v, seq)
+	header, err := bs.header(v, seq)
 	if err != nil {
 		return nil, err
 	}
-	return r.loadFrame(header)
+	return bs.loadFrame(header)
 }
 
 // mendPatience is for how many blocks subscribers wait for a damaged row to be fetched again.

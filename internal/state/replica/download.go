@@ -19,8 +19,8 @@ import (
 //
 // It belongs to the writer.
 type Download struct {
-	replica *Reader
-	cursor  SnapshotCursor
+	snapshots *Snapshots
+	cursor    SnapshotCursor
 	// unchecked is the start of the head or of the next piece.
 	unchecked []byte
 
@@ -38,7 +38,7 @@ func (r *Writer) Download() *Download { return &r.download }
 // Resume returns the cursor from which to ask a new source. It lies before what
 // has not been checked, so that the source cannot be blamed for another's bytes.
 func (d *Download) Resume() SnapshotCursor {
-	at := SnapshotCursor{Held: d.replica.checkpoints.held.Load()}
+	at := SnapshotCursor{Held: d.snapshots.held.Load()}
 	if d.saved != nil && !d.Complete() { // A complete one waits only for a proof, which comes with a source's first bytes.
 		at.ID, at.Offset = d.saved.id, d.saved.offsetOf(len(d.own), at.Held)
 	}
@@ -49,7 +49,7 @@ func (d *Download) Resume() SnapshotCursor {
 func (d *Download) Cursor() SnapshotCursor { return d.cursor }
 
 // Discard forgets the snapshot, except for its addresses.
-func (d *Download) Discard() { *d = Download{replica: d.replica} }
+func (d *Download) Discard() { *d = Download{snapshots: d.snapshots} }
 
 // Position returns the partial block at which the snapshot is, once that is known to be certified.
 func (d *Download) Position() (at chain.Position, ok bool) {
@@ -114,10 +114,10 @@ func (d *Download) takeHead() error {
 	if len(rest) < size {
 		return nil
 	}
-	r, encoded := d.replica, slices.Clone(rest[:size])
-	head, err := decodeSnapshotHead(encoded, r.genesis.Opening)
+	sn, encoded := d.snapshots, slices.Clone(rest[:size])
+	head, err := decodeSnapshotHead(encoded, sn.genesis.Opening)
 	if err == nil {
-		d.backlog, err = head.verify(r.Network())
+		d.backlog, err = head.verify(sn.blocks.network())
 	}
 	if err == nil && snapshotID(encoded) != d.cursor.ID {
 		err = errors.New("it has another's id")
@@ -125,18 +125,18 @@ func (d *Download) takeHead() error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
 	}
-	if head.closing().Seq <= r.published.Load().locked {
-		return cmp.Or(r.forks.CheckAnchor(head.anchor), ErrOldSnapshot)
+	if head.closing().Seq <= sn.blocks.published.Load().locked {
+		return cmp.Or(sn.forks.CheckAnchor(head.anchor), ErrOldSnapshot)
 	}
-	d.saved, d.loader, d.unchecked = newSavedSnapshot(head, encoded), ledger.NewLoader(r.genesis.Opening, head.manifest), rest[size:]
+	d.saved, d.loader, d.unchecked = newSavedSnapshot(head, encoded), ledger.NewLoader(sn.genesis.Opening, head.manifest), rest[size:]
 	return nil
 }
 
 func (d *Download) takePiece(i int, data []byte) error {
-	r, piece := d.replica, d.saved.manifest.Pieces[i]
+	sn, piece := d.snapshots, d.saved.manifest.Pieces[i]
 	leftOut := len(data) < piece.Shared+piece.Own
 	if leftOut {
-		addresses, err := r.store.Get(store.Addresses, uint64(i))
+		addresses, err := sn.store.Get(store.Addresses, uint64(i))
 		if err != nil && !errors.Is(err, ErrPruned) { // Addresses that cannot be read are like any that do not fit.
 			return err
 		}
@@ -145,7 +145,7 @@ func (d *Download) takePiece(i int, data []byte) error {
 	switch err := d.loader.Add(i, data); {
 	case err != nil && leftOut:
 		// Our addresses may be those of a branch that the operators have abandoned. The next try will tell.
-		r.checkpoints.held.Store(min(uint32(i), r.checkpoints.held.Load()))
+		sn.held.Store(min(uint32(i), sn.held.Load()))
 		return fmt.Errorf("%w, and it does not fit the addresses that this node has", ErrUnprovenSnapshot)
 	case err != nil:
 		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
@@ -155,7 +155,7 @@ func (d *Download) takePiece(i int, data []byte) error {
 	if leftOut || piece.Shared == 0 {
 		return nil
 	}
-	return r.saveAddresses(i, slices.Clone(data[:piece.Shared]))
+	return sn.saveAddresses(i, slices.Clone(data[:piece.Shared]))
 }
 
 // discardThrough frees a snapshot that the locked chain has reached.

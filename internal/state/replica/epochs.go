@@ -87,7 +87,7 @@ func (r *Reader) committeeOf(epoch chain.Epoch) *chain.Committee {
 func loadAll[T any, P interface {
 	*T
 	Read(*chain.Decoder)
-}](r *Reader, table store.Table) (rows []*T, err error) {
+}](r *folder, table store.Table) (rows []*T, err error) {
 	for {
 		row, err := load[T, P](r, table, uint64(len(rows)))
 		if row == nil || err != nil {
@@ -98,14 +98,14 @@ func loadAll[T any, P interface {
 }
 
 func (r *Reader) loadEpochs() error {
-	proofs, err := loadAll[chain.EpochProof](r, store.Epochs)
+	proofs, err := loadAll[chain.EpochProof](r.folder, store.Epochs)
 	if err != nil {
 		return err
 	}
 	if r.epochs.abandoned, err = r.loadAbandonment(); err != nil {
 		return err
 	}
-	given, err := load[consents](r, store.Consent, 0)
+	given, err := load[consents](r.folder, store.Consent, 0)
 	if err != nil {
 		return err
 	}

@@ -44,8 +44,8 @@ func (r *Reader) Forks() *Forks { return &r.forks }
 
 func (f *Forks) load(r *Reader) error {
 	f.replica, f.halted = r, make(chan struct{})
-	evidence, unread := loadAll[chain.Fork](r, store.Forks)
-	noted, err := loadAll[chain.Fork](r, store.NotedForks)
+	evidence, unread := loadAll[chain.Fork](r.folder, store.Forks)
+	noted, err := loadAll[chain.Fork](r.folder, store.NotedForks)
 	f.evidence.Store(&evidence)
 	f.noted.Store(&noted)
 	if err = cmp.Or(unread, err); err != nil {
@@ -55,7 +55,7 @@ func (f *Forks) load(r *Reader) error {
 	for i, fork := range evidence {
 		settled := i < int(f.settled.onRecord) && fork.Seq() <= f.settled.through
 		if !settled && !f.restartedSince(&fork.Second) && f.Open() == nil {
-			side, unread := load[OpposedSide](r, store.OtherSides, uint64(i))
+			side, unread := load[OpposedSide](r.folder, store.OtherSides, uint64(i))
 			err = cmp.Or(err, unread)
 			f.otherSide.Store((*Side)(side))
 			f.halt(fork)

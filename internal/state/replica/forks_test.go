@@ -17,7 +17,7 @@ func TestASnapshotNeedsProofThatItExtendsTheLastLock(t *testing.T) {
 	node.Follow(source)
 	locked := node.Locked().Header
 	grow(network, source, 2*ancestry.Width) // and it prunes all of that but the hashes
-	seq, _, _ := source.Snapshot()
+	seq, _, _ := source.Snapshots.Snapshot()
 	ofFinal, _ := source.Ancestry().Prove(node.Final().Header.Seq, seq)
 	bent, _ := source.Ancestry().Prove(locked.Seq, seq)
 	bent.Hash[0]++

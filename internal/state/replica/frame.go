@@ -14,30 +14,30 @@ var be = binary.BigEndian
 
 // AppendFrame appends a frame of this chain in the compact form that disks and relays use. It leaves out what the
 // reader can work out: ids, and the addresses of accounts that existed before the frame, which it gives by number.
-func (r *Reader) AppendFrame(b []byte, f *chain.Frame) []byte {
-	return receiptblock.Append(f.Header.Append(b), f.Receipts, r.partiesOf(f), f.Header.Slot)
+func (bs *Blocks) AppendFrame(b []byte, f *chain.Frame) []byte {
+	return receiptblock.Append(f.Header.Append(b), f.Receipts, bs.partiesOf(f), f.Header.Slot)
 }
 
-func (r *Reader) partiesOf(f *chain.Frame) []ledger.Parties {
-	for _, e := range r.published.Load().entries {
+func (bs *Blocks) partiesOf(f *chain.Frame) []ledger.Parties {
+	for _, e := range bs.published.Load().entries {
 		if &e.Frame == f {
 			return e.parties
 		}
 	}
-	parties := r.resolvePast(f)
+	parties := bs.resolvePast(f)
 	// A frame that has just been revoked may have accounts which this chain has since opened under other numbers.
-	if shown, err := r.Header(f.Header.Seq); err != nil || shown.Hash != f.Header.Hash {
+	if shown, err := bs.Header(f.Header.Seq); err != nil || shown.Hash != f.Header.Hash {
 		for i := range parties {
-			parties[i].KeepFirst(r.genesis.Opening.Len())
+			parties[i].KeepFirst(bs.genesis.Opening.Len())
 		}
 	}
 	return parties
 }
 
-func (r *Reader) resolvePast(f *chain.Frame) []ledger.Parties {
-	r.ledgerMu.RLock()
-	defer r.ledgerMu.RUnlock()
-	return r.ledger.ResolvePast(f.Receipts)
+func (bs *Blocks) resolvePast(f *chain.Frame) []ledger.Parties {
+	bs.ledgerMu.RLock()
+	defer bs.ledgerMu.RUnlock()
+	return bs.ledger.ResolvePast(f.Receipts)
 }
 
 // A Decoded is a frame with the numbers by which its encoding named the accounts, so that execution need not look for them.
@@ -57,14 +57,14 @@ func (d Decoded) Postponed() bool { return d.postponed != nil }
 
 // DecodeFrame reads what AppendFrame wrote, and checks the receipts against the header unless that has to be postponed.
 // It checks neither the signature nor the outcomes, and does not keep data.
-func (r *Reader) DecodeFrame(data []byte) (Decoded, error) {
+func (bs *Blocks) DecodeFrame(data []byte) (Decoded, error) {
 	header, d := new(chain.Header), chain.NewDecoder(data)
 	header.Read(d)
 	receipts := d.Rest()
 	if err := d.Finish(); err != nil {
 		return Decoded{}, err
 	}
-	return r.decode(nil, header, receipts, chain.MaxPartialPayments)
+	return bs.decode(nil, header, receipts, chain.MaxPartialPayments)
 }
 
 // Complete returns a child of parent with receipts that are known to be those of its header, or an error that wraps chain.ErrMalformed.
@@ -82,7 +82,7 @@ func (r *Writer) Complete(parent *Executed, frame Decoded) (Decoded, error) {
 var errNoSuchAccount = fmt.Errorf("%w: a receipt has the number of no account", chain.ErrMalformed)
 
 // decode reads a header's receipts, which lie in runs of so many. It knows the accounts of parent, or if that is nil of the final block.
-func (r *Reader) decode(parent *Executed, h *chain.Header, data []byte, runLength int) (Decoded, error) {
+func (bs *Blocks) decode(parent *Executed, h *chain.Header, data []byte, runLength int) (Decoded, error) {
 	count := int(h.Count)
 	if err := receiptblock.CheckSize(count, len(data)); err != nil {
 		return Decoded{}, err
@@ -91,7 +91,7 @@ func (r *Reader) decode(parent *Executed, h *chain.Header, data []byte, runLengt
 	parties, named := make([]ledger.Parties, count), true
 	for first := 0; first < count; first += runLength {
 		end := min(first+runLength, count)
-		named = r.readReceipts(d, parent, f.Receipts[first:end], parties[first:end], h.Slot) && named
+		named = bs.readReceipts(d, parent, f.Receipts[first:end], parties[first:end], h.Slot) && named
 	}
 	if err := d.Finish(); err != nil {
 		return Decoded{}, err
@@ -99,26 +99,26 @@ func (r *Reader) decode(parent *Executed, h *chain.Header, data []byte, runLengt
 	if !named {
 		return Decoded{Frame: &chain.Frame{Header: *h}, postponed: slices.Clone(data), runLength: runLength}, nil
 	}
-	if err := receiptblock.Identify(f, r.genesis.Network); err != nil {
+	if err := receiptblock.Identify(f, bs.genesis.Network); err != nil {
 		return Decoded{}, err
 	}
 	return Decoded{Frame: f, parties: parties}, nil
 }
 
 // readReceipts is receiptblock.Reader.Read with the accounts of parent, or if that is nil of the final block.
-func (r *Reader) readReceipts(d *chain.Decoder, parent *Executed, receipts []chain.Receipt, parties []ledger.Parties, slot chain.Slot) (named bool) {
+func (bs *Blocks) readReceipts(d *chain.Decoder, parent *Executed, receipts []chain.Receipt, parties []ledger.Parties, slot chain.Slot) (named bool) {
 	name := func(receipts []chain.Receipt, parties []ledger.Parties) bool {
-		return r.name(parent, receipts, parties)
+		return bs.name(parent, receipts, parties)
 	}
-	return receiptblock.Reader{Chain: r.genesis.Network.ID, Opening: r.genesis.Opening, Name: name}.Read(d, receipts, parties, slot)
+	return receiptblock.Reader{Chain: bs.genesis.Network.ID, Opening: bs.genesis.Opening, Name: name}.Read(d, receipts, parties, slot)
 }
 
 // name is ledger.Name after parent, or if that is nil after the final block.
-func (r *Reader) name(parent *Executed, receipts []chain.Receipt, parties []ledger.Parties) bool {
-	r.ledgerMu.RLock()
-	defer r.ledgerMu.RUnlock()
+func (bs *Blocks) name(parent *Executed, receipts []chain.Receipt, parties []ledger.Parties) bool {
+	bs.ledgerMu.RLock()
+	defer bs.ledgerMu.RUnlock()
 	if parent == nil {
-		parent = r.published.Load().tip(chain.Final)
+		parent = bs.published.Load().tip(chain.Final)
 	}
-	return r.ledger.Name(parent.layer, receipts, parties)
+	return bs.ledger.Name(parent.layer, receipts, parties)
 }

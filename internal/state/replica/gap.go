@@ -15,37 +15,37 @@ const lifetimeSlots = chain.Slot(chain.MaxLifetime / chain.SlotDuration)
 // Missing returns how many blocks lie between the history that leads to the head and the
 // oldest block that the replica should hold. A jump to a snapshot leaves them behind.
 // It also counts the blocks that are still without their sub-blocks, or may be, and one for each damaged row. It is at least 1 while hashes are awaited.
-func (r *Reader) Missing() uint64 {
-	v := r.published.Load()
-	top, err := r.header(v, v.history.latest().after)
+func (hs *History) Missing() uint64 {
+	v := hs.blocks.published.Load()
+	top, err := hs.blocks.header(v, v.history.latest().after)
 	if err != nil {
 		return 1 // It has just been pruned, or cannot be read.
 	}
-	missing := top.Block - min(top.Block, r.lastUnwanted()) + max(r.bodilessBlocks(), r.unsurveyedBlock()) + uint64(len(r.store.Damaged()))
-	if r.AwaitsHashes() {
+	missing := top.Block - min(top.Block, hs.lastUnwanted()) + max(hs.bodilessBlocks(), hs.unsurveyedBlock()) + uint64(len(hs.store.Damaged()))
+	if hs.AwaitsHashes() {
 		return max(missing, 1)
 	}
 	return missing
 }
 
 // AwaitHashes says whether another validator may yet give tiles of the ancestry that a snapshot skipped. They outlast the blocks, and so may take longer to fetch.
-func (r *Writer) AwaitHashes(awaited bool) { r.awaitsHashes.Store(awaited) }
+func (r *Writer) AwaitHashes(awaited bool) { r.History.awaitsHashes.Store(awaited) }
 
 // AwaitsHashes returns what AwaitHashes was last given.
-func (r *Reader) AwaitsHashes() bool { return r.awaitsHashes.Load() }
+func (hs *History) AwaitsHashes() bool { return hs.awaitsHashes.Load() }
 
 // lastUnwanted returns the latest block that lies beyond the retention, and does not await an archive.
-func (r *Reader) lastUnwanted() uint64 {
-	final, retain := r.Tips().Final.Block, r.options.Retain
+func (hs *History) lastUnwanted() uint64 {
+	final, retain := hs.blocks.Tips().Final.Block, hs.options.Retain
 	if retain == 0 || final <= retain {
 		return 0
 	}
-	awaited := r.awaited().Blocks
+	awaited := hs.awaited().Blocks
 	if awaited > final-retain {
 		return final - retain
 	}
-	v, pruned := r.published.Load(), uint64(0) // What we have pruned ourselves had reached an archive.
-	if header, err := r.header(v, v.history[0].after); err == nil {
+	v, pruned := hs.blocks.published.Load(), uint64(0) // What we have pruned ourselves had reached an archive.
+	if header, err := hs.blocks.header(v, v.history[0].after); err == nil {
 		pruned = header.Block
 	}
 	return min(final-retain, max(pruned+1, awaited)-1)
@@ -55,7 +55,7 @@ func (r *Reader) lastUnwanted() uint64 {
 // goroutine, which need not be the writer: it writes its rows straight to the store, where
 // they count for nothing until the writer applies a Mend.
 type Gap struct {
-	replica *Reader
+	history *History
 	rest    func(bytes int)
 	// above is the span over the gap, as the writer will have it once it has applied every Mend so far. below is the one under it, or zero.
 	above, below span
@@ -94,31 +94,31 @@ type Mend struct {
 
 // Gap returns the newest gap in the history, or nil. The gap calls rest after
 // each read or write, so that its owner can keep it out of the payments' way.
-func (r *Reader) Gap(rest func(bytes int)) (*Gap, error) { return r.gapUnder(endless, rest) }
+func (hs *History) Gap(rest func(bytes int)) (*Gap, error) { return hs.gapUnder(endless, rest) }
 
 // Older returns the next gap under this one, or nil. Both can be filled by turns, until one joins the other's span.
-func (g *Gap) Older() (*Gap, error) { return g.replica.gapUnder(g.below.until, g.rest) }
+func (g *Gap) Older() (*Gap, error) { return g.history.gapUnder(g.below.until, g.rest) }
 
 // gapUnder returns the gap under the span that ends at a slot.
-func (r *Reader) gapUnder(until chain.Slot, rest func(bytes int)) (*Gap, error) {
+func (hs *History) gapUnder(until chain.Slot, rest func(bytes int)) (*Gap, error) {
 	// What a jump deletes is committed with its progress, and so cannot land on top of our rows.
-	stored, err := r.committedProgress()
+	stored, err := hs.blocks.committedProgress()
 	if err != nil {
 		return nil, err
 	}
-	h, v := stored.history, r.published.Load()
+	h, v := stored.history, hs.blocks.published.Load()
 	i := slices.IndexFunc(h, func(s span) bool { return s.until == until })
 	if i < 0 || h[i].after == 0 {
 		return nil, nil
 	}
-	last, err := r.header(v, h[i].after)
-	if err != nil || last.Block <= r.lastUnwanted() {
+	last, err := hs.blocks.header(v, h[i].after)
+	if err != nil || last.Block <= hs.lastUnwanted() {
 		return nil, err
 	}
-	g := &Gap{replica: r, rest: rest, above: h[i], below: h.under(i), latest: h.latest().after, want: last.Position(), unindexed: map[chain.Expiry][]byte{}}
+	g := &Gap{history: hs, rest: rest, above: h[i], below: h.under(i), latest: h.latest().after, want: last.Position(), unindexed: map[chain.Expiry][]byte{}}
 	// An earlier Gap may have ended with entries of the oldest frames unindexed.
 	for last.Seq < v.final && (!last.Closes || last.Slot+1 < until) {
-		frame, err := r.frame(v, last.Seq+1)
+		frame, err := hs.blocks.frame(v, last.Seq+1)
 		if err != nil {
 			return nil, err
 		}
@@ -134,15 +134,15 @@ func (r *Reader) gapUnder(until chain.Slot, rest func(bytes int)) (*Gap, error) 
 // Want returns the seq and hash of the next partial block to add,
 // unless the gap is closed, or a jump has opened a newer one.
 func (g *Gap) Want() (seq uint64, hash chain.Hash, ok bool) {
-	jumped := g.replica.published.Load().history.latest().after > g.latest
-	return g.want.Seq, g.want.Hash, !jumped && g.want.Block > g.replica.lastUnwanted()
+	jumped := g.history.blocks.published.Load().history.latest().after > g.latest
+	return g.want.Seq, g.want.Hash, !jumped && g.want.Block > g.history.lastUnwanted()
 }
 
 // WantsBodies reports whether the next partial block's sub-blocks would be kept.
-func (g *Gap) WantsBodies() bool { return g.replica.wantsBodies(g.want.Block) }
+func (g *Gap) WantsBodies() bool { return g.history.wantsBodies(g.want.Block) }
 
-func (r *Reader) wantsBodies(block uint64) bool {
-	return r.KeepsBodies(block) || block >= r.awaited().Bodies
+func (hs *History) wantsBodies(block uint64) bool {
+	return hs.bodies.KeepsBodies(block) || block >= hs.awaited().Bodies
 }
 
 // SplitRange returns the seqs at which the gap may be split, both included. There are none if lowest is above highest.
@@ -155,14 +155,14 @@ func (g *Gap) SplitRange() (lowest, highest uint64) {
 }
 
 // SplitsLeft returns how many more splits the history has room for.
-func (g *Gap) SplitsLeft() int { return maxSpans/2 - len(g.replica.published.Load().history) }
+func (g *Gap) SplitsLeft() int { return maxSpans/2 - len(g.history.blocks.published.Load().history) }
 
 // Top returns the header that the span over the gap follows.
-func (g *Gap) Top() (*chain.Header, error) { return g.replica.Header(g.above.after) }
+func (g *Gap) Top() (*chain.Header, error) { return g.history.blocks.Header(g.above.after) }
 
 // Fits reports whether a header closes a block that lies within the gap, and is wanted.
 func (g *Gap) Fits(h *chain.Header) bool {
-	return h.Closes && h.Seq < g.want.Seq && h.Slot >= g.below.until && h.Block > g.replica.lastUnwanted()
+	return h.Closes && h.Seq < g.want.Seq && h.Slot >= g.below.until && h.Block > g.history.lastUnwanted()
 }
 
 // Split cuts the gap in two at the end of a block, so that what lies under a block that nobody has can still be filled in.
@@ -171,7 +171,7 @@ func (g *Gap) Split(closing *chain.Header) (*Mend, *Gap, error) {
 	// It covers no expiry yet. Those from above.from on are in the index already, wherever they were settled.
 	empty := span{after: closing.Seq, from: g.above.from, until: closing.Slot + 1}
 	m := &Mend{block: closing.Block, old: g.above, belowUntil: g.below.until, split: &empty}
-	lower := &Gap{replica: g.replica, rest: g.rest, above: empty, below: g.below, latest: g.latest, want: closing.Position(), unindexed: map[chain.Expiry][]byte{}}
+	lower := &Gap{history: g.history, rest: g.rest, above: empty, below: g.below, latest: g.latest, want: closing.Position(), unindexed: map[chain.Expiry][]byte{}}
 	g.below = empty
 	return m, lower, g.write(store.Change{Key: store.Key{Table: store.Headers, N: closing.Seq}, Value: closing.Append(nil)})
 }
@@ -191,10 +191,10 @@ func (g *Gap) Add(p *Piece) (*Mend, error) {
 	put := func(t store.Table, n uint64, value []byte) {
 		rows = append(rows, store.Change{Key: store.Key{Table: t, N: n}, Value: slices.Clone(value)})
 	}
-	g.replica.frameRows(frame, g.replica.resolvePast(frame), nil, put)
+	g.history.blocks.frameRows(frame, g.history.blocks.resolvePast(frame), nil, put)
 	if !p.Brief {
 		put(store.Wholes, p.Seq, p.Whole.Append(nil))
-	} else if g.replica.wantsBodies(p.Block) {
+	} else if g.history.wantsBodies(p.Block) {
 		put(store.Bodiless, p.Seq, p.Header.Append(nil))
 	}
 	if p.Certificate != nil {
@@ -217,9 +217,9 @@ func (g *Gap) Add(p *Piece) (*Mend, error) {
 // checkJoin compares a piece's parent with the header that the replica locked at that seq before it jumped, if any.
 // The jump proved the two equal, unless the majority that certified the snapshot signed false ancestors.
 func (g *Gap) checkJoin(p *Piece) error {
-	r := g.replica
+	r := g.history.blocks
 	v := r.published.Load()
-	older, err := load[chain.Header](r, store.Headers, p.Seq-1)
+	older, err := load[chain.Header](r.folder, store.Headers, p.Seq-1)
 	if older == nil || older.Hash == p.Parent {
 		return err
 	}
@@ -227,18 +227,18 @@ func (g *Gap) checkJoin(p *Piece) error {
 		Ancestor: chain.Ancestor{Seq: older.Seq, Hash: p.Parent}, Anchor: chain.Anchor{Headers: []chain.Header{p.Header}, Certificate: p.Certificate},
 	}
 	if p.Certificate == nil {
-		above, ok := r.forks.proveByHeaders(v, p.Seq+1)
+		above, ok := g.history.forks.proveByHeaders(v, p.Seq+1)
 		if !ok {
 			return ErrFork
 		}
 		theirs.Headers, theirs.Certificate = append(theirs.Headers, above.Headers...), above.Certificate
 	}
-	return r.forks.conflict(g.proveOlder(older), &theirs)
+	return g.history.forks.conflict(g.proveOlder(older), &theirs)
 }
 
 // proveOlder returns the proof of the last lock before a jump, or nil if that lock came from a snapshot itself.
 func (g *Gap) proveOlder(older *chain.Header) *chain.LockProof {
-	certificate := g.replica.Certificate(older.Seq)
+	certificate := g.history.blocks.Certificate(older.Seq)
 	if certificate == nil {
 		return nil
 	}
@@ -251,7 +251,7 @@ func (g *Gap) write(rows ...store.Change) error {
 		size += len(row.Value)
 	}
 	defer g.rest(size)
-	return g.replica.store.Write(rows)
+	return g.history.store.Write(rows)
 }
 
 // note remembers where a frame settled the purchases that the index does not cover.
@@ -296,12 +296,12 @@ func (g *Gap) indexPurchases(from chain.Slot, storedAfter uint64) error {
 			continue
 		}
 		key := store.Key{Table: store.Purchases, N: uint64(expiry)}
-		row, err := g.replica.store.Get(key.Table, key.N)
+		row, err := g.history.store.Get(key.Table, key.N)
 		if err == nil {
 			// After a crash this repeats entries, which does no harm.
 			err = g.write(store.Change{Key: key, Value: slices.Concat(row, g.unindexed[expiry])})
-		} else if g.replica.indexAgain(expiry, storedAfter) {
-			_, err = g.replica.store.Get(key.Table, key.N) // So it leaves the list of damage.
+		} else if g.history.indexAgain(expiry, storedAfter) {
+			_, err = g.history.store.Get(key.Table, key.N) // So it leaves the list of damage.
 		}
 		if err != nil {
 			return err
@@ -317,7 +317,7 @@ func (r *Writer) Mend(m *Mend) bool {
 	h := r.draft.history
 	i := slices.Index(h, m.old)
 	// The index's rows for the transfers of a block beyond the retention may have been swept.
-	if i < 0 || h.under(i).until != m.belowUntil || m.block <= r.lastUnwanted() {
+	if i < 0 || h.under(i).until != m.belowUntil || m.block <= r.History.lastUnwanted() {
 		return false
 	}
 	if m.split != nil {

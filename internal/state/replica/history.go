@@ -3,10 +3,24 @@ package replica
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"kestrel/chain"
 	"kestrel/internal/state/store"
 )
+
+// History knows how much of the past a replica holds, owes to an archive, lacks or has found damaged, and fills in what it lacks.
+type History struct {
+	*folder
+	blocks *Blocks
+	bodies *Bodies
+	forks  *Forks
+
+	// archived is what SetArchived was last given, or nil.
+	archived atomic.Pointer[ArchiveCheck]
+	// awaitsHashes says that skipped tiles of the ancestry are still to come.
+	awaitsHashes atomic.Bool
+}
 
 // A span is an unbroken stretch of history. Each jump to a snapshot starts a new one, and so does Gap.Split.
 type span struct {
@@ -90,11 +104,11 @@ func (p *progress) Read(d *chain.Decoder) {
 	}
 }
 
-func (r *Reader) committedProgress() (*progress, error) {
-	row, err := r.store.GetCommitted(store.Progress, 0)
+func (bs *Blocks) committedProgress() (*progress, error) {
+	row, err := bs.store.GetCommitted(store.Progress, 0)
 	if row == nil {
 		return &progress{history: history{{until: endless}}}, err
 	}
 	p, err := chain.Decode[progress](row)
-	return p, r.damaged(err)
+	return p, bs.damaged(err)
 }

@@ -93,46 +93,46 @@ func (h *Holdings) Read(d *chain.Decoder) {
 }
 
 // Holdings reads the store, and may wait for its writes. In doubt, it makes Any lower and All higher.
-func (r *Reader) Holdings() Holdings {
-	v := r.published.Load()
+func (hs *History) Holdings() Holdings {
+	v := hs.blocks.published.Load()
 	next := v.tip(chain.Final).Header.Block + 1
 	blockOf := func(seq, inDoubt uint64) uint64 {
-		if header, err := r.header(v, seq); err == nil {
+		if header, err := hs.blocks.header(v, seq); err == nil {
 			return header.Block
 		}
 		return inDoubt
 	}
-	unarchived, unarchivedBodies := r.keptForArchives()
+	unarchived, unarchivedBodies := hs.keptForArchives()
 	// These give the first block that is still kept when so many more have been made.
-	blocksFrom := func(more uint64) uint64 { return min(retainedFrom(r.options.Retain, next+more), unarchived) }
+	blocksFrom := func(more uint64) uint64 { return min(retainedFrom(hs.options.Retain, next+more), unarchived) }
 	bodiesFrom := func(more uint64) uint64 {
-		return min(retainedFrom(r.options.bodiesKept(), next+more), unarchivedBodies)
+		return min(retainedFrom(hs.options.bodiesKept(), next+more), unarchivedBodies)
 	}
-	h := Holdings{Blocks: Reach{next, blockOf(v.history.latest().after, next) + 1}, Bodies: Reach{next, next}, Complete: r.Missing() == 0}
-	h.Retain, h.RetainBodies, h.Lost = r.options.Retain, r.options.bodiesKept(), r.Lost()
-	if first, _, ok := r.store.Bounds(store.Blocks); ok {
+	h := Holdings{Blocks: Reach{next, blockOf(v.history.latest().after, next) + 1}, Bodies: Reach{next, next}, Complete: hs.Missing() == 0}
+	h.Retain, h.RetainBodies, h.Lost = hs.options.Retain, hs.options.bodiesKept(), hs.Lost()
+	if first, _, ok := hs.store.Bounds(store.Blocks); ok {
 		h.Blocks.Any = max(first, blocksFrom(expiringBlocks))
 	}
-	if first, _, ok := r.store.Bounds(store.Wholes); ok {
+	if first, _, ok := hs.store.Bounds(store.Wholes); ok {
 		h.Bodies = Reach{max(blockOf(first, 1), bodiesFrom(expiringBlocks)), blockOf(first, next)}
 	}
-	if len(r.store.Damaged()) > 0 || r.AwaitsHashes() {
+	if len(hs.store.Damaged()) > 0 || hs.AwaitsHashes() {
 		h.Blocks.All = next
 	}
 	// What is not kept may be pruned at any moment.
 	h.Blocks.All = max(h.Blocks.All, blocksFrom(0))
-	h.Bodies.All = max(h.Bodies.All, h.Blocks.All, bodiesFrom(0), r.unsurveyedBlock()+1)
-	if last := r.LastBodiless(math.MaxUint64); last != nil {
-		h.Holes, h.ButHoles, h.Bodies.All = r.HolesUpTo(last.Seq).Hash, h.Bodies.All, max(h.Bodies.All, last.Block+1)
+	h.Bodies.All = max(h.Bodies.All, h.Blocks.All, bodiesFrom(0), hs.unsurveyedBlock()+1)
+	if last := hs.bodies.LastBodiless(math.MaxUint64); last != nil {
+		h.Holes, h.ButHoles, h.Bodies.All = hs.HolesUpTo(last.Seq).Hash, h.Bodies.All, max(h.Bodies.All, last.Block+1)
 	}
 	return h
 }
 
 // HolesUpTo names the rows of store.Bodiless up to a seq, unless there are many.
-func (r *Reader) HolesUpTo(atMost uint64) Holes {
+func (hs *History) HolesUpTo(atMost uint64) Holes {
 	const few = 256
 	var seqs []byte
-	for _, seq, more := r.store.BoundsUpTo(store.Bodiless, atMost); more; _, seq, more = r.store.BoundsUpTo(store.Bodiless, seq-1) {
+	for _, seq, more := hs.store.BoundsUpTo(store.Bodiless, atMost); more; _, seq, more = hs.store.BoundsUpTo(store.Bodiless, seq-1) {
 		if seqs = be.AppendUint64(seqs, seq); len(seqs) > 8*few {
 			return Holes{}
 		}
@@ -145,27 +145,27 @@ func (r *Reader) HolesUpTo(atMost uint64) Holes {
 }
 
 // GiveUp notes that every validator has these holes. If the replica has just the same, they count as lost, and no longer as missing.
-func (r *Reader) GiveUp(holes Holes) {
-	if holes != (Holes{}) && holes != r.givenUp() && r.HolesUpTo(holes.Through) == holes {
+func (hs *History) GiveUp(holes Holes) {
+	if holes != (Holes{}) && holes != hs.givenUp() && hs.HolesUpTo(holes.Through) == holes {
 		row := be.AppendUint64(be.AppendUint64(nil, holes.Through), holes.Hash)
-		_ = r.store.Write([]store.Change{{Key: store.Key{Table: store.Purpose, N: lostRow}, Value: row}}) // A failure stops the node by way of Store.Err.
+		_ = hs.store.Write([]store.Change{{Key: store.Key{Table: store.Purpose, N: lostRow}, Value: row}}) // A failure stops the node by way of Store.Err.
 	}
 }
 
 // givenUp is saved, because the validators forget their holes when they prune them.
-func (r *Reader) givenUp() Holes {
-	row, _ := r.store.Get(store.Purpose, lostRow)
+func (hs *History) givenUp() Holes {
+	row, _ := hs.store.Get(store.Purpose, lostRow)
 	d := chain.NewDecoder(row)
 	return Holes{d.Uint64(), d.Uint64()}
 }
 
 // Lost returns the holes that were given up, unless any of them has been filled or pruned since.
-func (r *Reader) Lost() Holes {
-	if lost := r.givenUp(); lost != (Holes{}) && r.HolesUpTo(lost.Through) == lost {
+func (hs *History) Lost() Holes {
+	if lost := hs.givenUp(); lost != (Holes{}) && hs.HolesUpTo(lost.Through) == lost {
 		return lost
 	}
 	return Holes{}
 }
 
 // LostBlocks returns how many blocks lie from the first of those holes to the last.
-func (r *Reader) LostBlocks() uint64 { return r.bodilessBetween(0, r.Lost().Through) }
+func (hs *History) LostBlocks() uint64 { return hs.bodies.bodilessBetween(0, hs.Lost().Through) }

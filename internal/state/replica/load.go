@@ -28,18 +28,18 @@ func (r *Writer) loadCheckpoint() error {
 	var saved []*savedSnapshot
 	var damage error
 	for _, file := range slices.DeleteFunc(files, func(c store.Checkpoint) bool { return c.Seq > r.indexed }) {
-		if s, err := r.readHead(file); err == nil {
+		if s, err := r.Snapshots.readHead(file); err == nil {
 			saved = append(saved, s)
 		} else {
 			damage = err
 		}
 	}
-	r.checkpoints.saved.Store(&saved)
+	r.Snapshots.saved.Store(&saved)
 	if _, last, ok := r.store.Bounds(store.Addresses); ok {
-		r.checkpoints.held.Store(uint32(last) + 1)
+		r.Snapshots.held.Store(uint32(last) + 1)
 	}
 	for _, s := range slices.Backward(saved) {
-		loaded, backlog, err := r.loadSaved(s)
+		loaded, backlog, err := r.Snapshots.loadSaved(s)
 		if err == nil {
 			r.startAt(loaded, backlog, s.snapshotHead)
 			return r.store.Err()
@@ -58,15 +58,15 @@ func (r *Writer) loadCheckpoint() error {
 	return nil
 }
 
-func (r *Reader) loadSaved(s *savedSnapshot) (*ledger.Ledger, backlog, error) {
-	certified, err := s.verify(r.networkWith(s.anchor.Certificate.Term.Epoch()))
+func (sn *Snapshots) loadSaved(s *savedSnapshot) (*ledger.Ledger, backlog, error) {
+	certified, err := s.verify(sn.networkWith(s.anchor.Certificate.Term.Epoch()))
 	if errors.Is(err, chain.ErrEpoch) { // a restart has undone it since, which Obstacle will report
 		certified, err = s.backlog()
 	}
 	if err != nil {
 		return nil, certified, err
 	}
-	loaded, err := r.loadLedger(s.snapshotHead, r.ownParts(s))
+	loaded, err := sn.loadLedger(s.snapshotHead, sn.ownParts(s))
 	return loaded, certified, err
 }
 
@@ -78,38 +78,38 @@ func (r *Writer) CheckCheckpoints() error {
 			break
 		}
 		var s *savedSnapshot
-		if s, err = r.readHead(file); err == nil {
-			_, _, err = r.loadSaved(s)
+		if s, err = r.Snapshots.readHead(file); err == nil {
+			_, _, err = r.Snapshots.loadSaved(s)
 		}
 	}
 	return r.damaged(err)
 }
 
 // ScanIndexes reads the rows in volumes that belong to the blocks from one on, and that reading those blocks leaves out. It is for a store that is open read-only.
-func (r *Reader) ScanIndexes(block uint64) error {
-	first, err := r.firstPart(r.published.Load(), block)
+func (hs *History) ScanIndexes(block uint64) error {
+	first, err := hs.blocks.firstPart(hs.blocks.published.Load(), block)
 	if err != nil {
 		return nil // Reading that block says why.
 	}
 	return cmp.Or(
-		r.store.ScanValues(store.Purchases, uint64(first.Slot.Second())),
-		r.store.ScanValues(store.Ledgers, pieceKey(first.Seq-1, 0)),
-		r.store.ScanValues(store.Addresses, 0),
+		hs.store.ScanValues(store.Purchases, uint64(first.Slot.Second())),
+		hs.store.ScanValues(store.Ledgers, pieceKey(first.Seq-1, 0)),
+		hs.store.ScanValues(store.Addresses, 0),
 	)
 }
 
 // readHead reads the end of a checkpoint's file.
-func (r *Reader) readHead(file store.Checkpoint) (*savedSnapshot, error) {
+func (sn *Snapshots) readHead(file store.Checkpoint) (*savedSnapshot, error) {
 	var encoded []byte
-	length, err := r.store.ReadCheckpoint(file.Seq, file.Size-lengthSize, lengthSize)
+	length, err := sn.store.ReadCheckpoint(file.Seq, file.Size-lengthSize, lengthSize)
 	if len(length) == lengthSize {
 		size := int(be.Uint32(length))
-		encoded, err = r.store.ReadCheckpoint(file.Seq, file.Size-lengthSize-size, size)
+		encoded, err = sn.store.ReadCheckpoint(file.Seq, file.Size-lengthSize-size, size)
 	}
 	if err != nil {
 		return nil, err
 	}
-	head, err := decodeSnapshotHead(encoded, r.genesis.Opening)
+	head, err := decodeSnapshotHead(encoded, sn.genesis.Opening)
 	if err == nil && head.closing().Seq != file.Seq {
 		err = fmt.Errorf("it is that of partial block %d", head.closing().Seq)
 	}
@@ -120,31 +120,31 @@ func (r *Reader) readHead(file store.Checkpoint) (*savedSnapshot, error) {
 }
 
 // ownParts returns a function that reads a checkpoint's pieces, without their shared parts.
-func (r *Reader) ownParts(s *savedSnapshot) func(i int) ([]byte, error) {
+func (sn *Snapshots) ownParts(s *savedSnapshot) func(i int) ([]byte, error) {
 	offsets := make([]int, len(s.manifest.Pieces)+1)
 	for i, piece := range s.manifest.Pieces {
 		offsets[i+1] = offsets[i] + piece.Own
 	}
 	return func(i int) ([]byte, error) {
-		return r.store.ReadCheckpoint(s.seq(), offsets[i], offsets[i+1]-offsets[i])
+		return sn.store.ReadCheckpoint(s.seq(), offsets[i], offsets[i+1]-offsets[i])
 	}
 }
 
 // wholePiece reads piece i with its shared start.
-func (r *Reader) wholePiece(i int, piece ledger.Piece, own func(i int) ([]byte, error)) ([]byte, error) {
+func (sn *Snapshots) wholePiece(i int, piece ledger.Piece, own func(i int) ([]byte, error)) ([]byte, error) {
 	data, err := own(i)
 	if err != nil || piece.Shared == 0 {
 		return data, err
 	}
-	addresses, err := r.store.Get(store.Addresses, uint64(i))
+	addresses, err := sn.store.Get(store.Addresses, uint64(i))
 	return slices.Concat(addresses, data), err
 }
 
 // loadLedger reads and checks every piece. It indexes some pieces while it checks the next.
-func (r *Reader) loadLedger(head *snapshotHead, own func(i int) ([]byte, error)) (*ledger.Ledger, error) {
-	pieces, loader := head.manifest.Pieces, ledger.NewLoader(r.genesis.Opening, head.manifest)
+func (sn *Snapshots) loadLedger(head *snapshotHead, own func(i int) ([]byte, error)) (*ledger.Ledger, error) {
+	pieces, loader := head.manifest.Pieces, ledger.NewLoader(sn.genesis.Opening, head.manifest)
 	load := func(i int) error {
-		data, err := r.wholePiece(i, pieces[i], own)
+		data, err := sn.wholePiece(i, pieces[i], own)
 		if err != nil {
 			return err
 		}
@@ -152,7 +152,7 @@ func (r *Reader) loadLedger(head *snapshotHead, own func(i int) ([]byte, error))
 	}
 	for added, indexed := 0, 0; indexed < len(pieces); {
 		failures := make([]error, min(len(pieces)-added, piecesAtOnce))
-		r.sideBySide(indexShares+len(failures), func(j int) {
+		sn.sideBySide(indexShares+len(failures), func(j int) {
 			if j >= indexShares {
 				failures[j-indexShares] = load(added + j - indexShares)
 				return
@@ -167,15 +167,4 @@ func (r *Reader) loadLedger(head *snapshotHead, own func(i int) ([]byte, error))
 		added, indexed = added+len(failures), added
 	}
 	return loader.Ledger(head.closing()), nil
-}
-
-// sideBySide makes the calls for 0 to n-1, at once if the options allow.
-func (r *Reader) sideBySide(n int, call func(i int)) {
-	if r.options.SideBySide != nil {
-		r.options.SideBySide(n, call)
-		return
-	}
-	for i := range n {
-		call(i)
-	}
 }

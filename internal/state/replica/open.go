@@ -20,8 +20,8 @@ const framesAhead = 16
 // or not. Only the locked ones are shown. If the data is bad, the error wraps store.ErrCorrupt.
 func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	o.CheckpointEvery = cmp.Or(o.CheckpointEvery, 60)
-	r := &Writer{Reader: &Reader{genesis: g, store: s, options: o}}
-	r.download.replica = r.Reader
+	r := &Writer{Reader: newReader(&folder{genesis: g, store: s, options: o})}
+	r.download.snapshots = r.Snapshots
 	stored, err := r.committedProgress()
 	if err != nil {
 		return nil, err
@@ -33,7 +33,7 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	if err := r.loadEpochs(); err != nil {
 		return nil, err
 	}
-	locked, err := load[chain.Header](r.Reader, store.Headers, stored.locked)
+	locked, err := load[chain.Header](r.folder, store.Headers, stored.locked)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	}
 	// Only now that all has loaded may anything be removed.
 	if err = r.checkArchive(); err == nil {
-		err = cmp.Or(r.recordPurpose(), r.removeUnused())
+		err = cmp.Or(r.recordPurpose(), r.Snapshots.removeUnused())
 	}
 	if err != nil {
 		return nil, err
@@ -93,7 +93,7 @@ func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshotHead) {
 	v.lockAnchor = from.anchor
 	v.entries = []entry{{Executed: &Executed{Frame: chain.Frame{Header: b.base}, layer: l.Base(), ancestors: from.ancestors.Accumulator()}}}
 	v.final, v.locked, v.shown, v.term = b.base.Seq, b.base.Seq, b.base.Seq, b.base.Term
-	r.backlog, r.checkpoints.captured = b, nil
+	r.backlog, r.Snapshots.captured = b, nil
 	r.ledgerMu.Lock()
 	defer r.ledgerMu.Unlock()
 	r.ledger = l
@@ -124,7 +124,7 @@ func (r *Writer) replay(locked, signed uint64) error {
 func (r *Writer) readAhead(from uint64) ([]Decoded, error) {
 	var headers []*chain.Header
 	for seq := from; len(headers) < framesAhead; seq++ {
-		header, err := load[chain.Header](r.Reader, store.Headers, seq)
+		header, err := load[chain.Header](r.folder, store.Headers, seq)
 		if err != nil {
 			return nil, err
 		}

@@ -22,15 +22,15 @@ const (
 func pieceKey(seq uint64, piece int) uint64 { return seq<<pieceBits | uint64(piece) }
 
 // keepLedger copies a checkpoint into store.Ledgers if that is due. It stops early if rest returns false.
-func (r *Reader) keepLedger(s *savedSnapshot, rest func() bool) error {
+func (sn *Snapshots) keepLedger(s *savedSnapshot, rest func() bool) error {
 	size := s.size(math.MaxUint32)
-	if r.PaymentsBetween(r.lastKept(s.seq())+1, s.seq())*receiptSize < keepRatio*size {
+	if sn.blocks.PaymentsBetween(sn.lastKept(s.seq())+1, s.seq())*receiptSize < keepRatio*size {
 		return nil
 	}
 	write := func(piece int, value []byte) error {
-		return r.store.Write([]store.Change{{Key: store.Key{Table: store.Ledgers, N: pieceKey(s.seq(), piece)}, Value: value}})
+		return sn.store.Write([]store.Change{{Key: store.Key{Table: store.Ledgers, N: pieceKey(s.seq(), piece)}, Value: value}})
 	}
-	own := r.ownParts(s)
+	own := sn.ownParts(s)
 	for i := range s.manifest.Pieces {
 		if !rest() {
 			return store.ErrAbandoned
@@ -47,9 +47,9 @@ func (r *Reader) keepLedger(s *savedSnapshot, rest func() bool) error {
 }
 
 // lastKept returns the seq of the latest whole checkpoint in store.Ledgers that is not after a seq, or 0.
-func (r *Reader) lastKept(atMost uint64) uint64 {
+func (sn *Snapshots) lastKept(atMost uint64) uint64 {
 	for {
-		_, last, ok := r.store.BoundsUpTo(store.Ledgers, pieceKey(atMost, headPiece))
+		_, last, ok := sn.store.BoundsUpTo(store.Ledgers, pieceKey(atMost, headPiece))
 		if !ok || last&headPiece == headPiece {
 			return last >> pieceBits
 		}
@@ -75,39 +75,39 @@ type storedLedger struct {
 }
 
 // ledgerBefore returns the latest ledger that the replica has from before a block, or nil.
-func (r *Reader) ledgerBefore(block uint64) (*storedLedger, error) {
-	first, err := r.firstPart(r.published.Load(), block)
+func (sn *Snapshots) ledgerBefore(block uint64) (*storedLedger, error) {
+	first, err := sn.blocks.firstPart(sn.blocks.published.Load(), block)
 	if err != nil {
 		return nil, err
 	}
-	seq := r.lastKept(first.Seq - 1)
-	for _, s := range slices.Backward(r.checkpoints.list()) {
+	seq := sn.lastKept(first.Seq - 1)
+	for _, s := range slices.Backward(sn.list()) {
 		if seq <= s.seq() && s.seq() < first.Seq {
 			s.read.Store(true)
-			return &storedLedger{s.snapshotHead, r.ownParts(s)}, nil
+			return &storedLedger{s.snapshotHead, sn.ownParts(s)}, nil
 		}
 	}
-	own := func(i int) ([]byte, error) { return r.store.Get(store.Ledgers, pieceKey(seq, i)) }
+	own := func(i int) ([]byte, error) { return sn.store.Get(store.Ledgers, pieceKey(seq, i)) }
 	row, err := own(headPiece)
 	if row == nil {
 		return nil, err
 	}
-	head, err := decodeSnapshotHead(row, r.genesis.Opening)
-	return &storedLedger{head, own}, r.damaged(err)
+	head, err := decodeSnapshotHead(row, sn.genesis.Opening)
+	return &storedLedger{head, own}, sn.damaged(err)
 }
 
 // PastBefore loads the latest ledger that the replica has from before a block, or returns nil if it has none. It is heavy.
-func (r *Reader) PastBefore(block uint64) (*Past, error) {
-	stored, err := r.ledgerBefore(block)
+func (sn *Snapshots) PastBefore(block uint64) (*Past, error) {
+	stored, err := sn.ledgerBefore(block)
 	if stored == nil || err != nil {
 		return nil, err
 	}
-	certified, err := stored.verify(r.networkWith(stored.anchor.Certificate.Term.Epoch()))
+	certified, err := stored.verify(sn.networkWith(stored.anchor.Certificate.Term.Epoch()))
 	if err != nil {
-		return nil, r.damaged(err)
+		return nil, sn.damaged(err)
 	}
-	loaded, err := r.loadLedger(stored.snapshotHead, stored.own)
-	return stored.past(loaded, &certified), r.damaged(err)
+	loaded, err := sn.loadLedger(stored.snapshotHead, stored.own)
+	return stored.past(loaded, &certified), sn.damaged(err)
 }
 
 func (h *snapshotHead) past(l *ledger.Ledger, certified *backlog) *Past {
@@ -116,9 +116,9 @@ func (h *snapshotHead) past(l *ledger.Ledger, certified *backlog) *Past {
 
 // PastParts returns about so many bytes of the ledger that PastBefore would load, from one part on, and that ledger's block.
 // Part 0 is its head, and the pieces follow. It returns no parts if there is no such ledger, or it has just been removed.
-func (r *Reader) PastParts(before uint64, from, limit int) (block uint64, parts [][]byte) {
+func (sn *Snapshots) PastParts(before uint64, from, limit int) (block uint64, parts [][]byte) {
 	// A failure of the store stops the node by way of Store.Err.
-	stored, err := r.ledgerBefore(before)
+	stored, err := sn.ledgerBefore(before)
 	if stored == nil || err != nil {
 		return 0, nil
 	}
@@ -127,7 +127,7 @@ func (r *Reader) PastParts(before uint64, from, limit int) (block uint64, parts 
 	}
 	for i := from - 1; i < len(stored.manifest.Pieces) && limit > 0; i++ {
 		piece := stored.manifest.Pieces[i]
-		data, _ := r.wholePiece(i, piece, stored.own)
+		data, _ := sn.wholePiece(i, piece, stored.own)
 		if len(data) != piece.Shared+piece.Own {
 			break
 		}

@@ -34,10 +34,10 @@ func (l *lateRestart) Read(d *chain.Decoder) {
 func (r *Reader) loadAbandonment() (a abandonment, err error) {
 	rival, unread := r.store.Get(store.Rival, 0)
 	a.rival = chain.Epoch(chain.NewDecoder(rival).Uint32())
-	if a.late, err = loadAll[lateRestart](r, store.Outruns); err != nil || unread != nil {
+	if a.late, err = loadAll[lateRestart](r.folder, store.Outruns); err != nil || unread != nil {
 		return a, cmp.Or(err, unread)
 	}
-	proofs, err := load[chain.EpochProofs](r, store.Branch, 0)
+	proofs, err := load[chain.EpochProofs](r.folder, store.Branch, 0)
 	if proofs == nil || err != nil {
 		return a, err
 	}

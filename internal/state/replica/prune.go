@@ -8,7 +8,7 @@ import (
 // prune deletes the blocks beyond the retention, and the sub-blocks beyond theirs. It keeps all
 // that follows a saved checkpoint: Open replays that, and so does a peer that loads it.
 func (r *Writer) prune() {
-	c, o, final := &r.checkpoints, &r.options, r.Final().Header.Block
+	c, o, final := r.Snapshots, &r.options, r.Final().Header.Block
 	shortest, saved := o.bodiesKept(), c.list()
 	if shortest == 0 || final <= shortest || final < c.nextPrune || len(saved) == 0 {
 		return
@@ -23,7 +23,7 @@ func (r *Writer) prune() {
 		first, _ := r.firstPart(r.published.Load(), min(final-retain+1, saved[0].closing().Block, unarchived))
 		return first
 	}
-	blocks, bodies := r.firstSpared()
+	blocks, bodies := r.History.firstSpared()
 	if first := firstKept(o.Retain, min(blocks, bodies)); first != nil && first.Seq > r.draft.history[0].after+1 {
 		r.deleteBefore(first)
 	}

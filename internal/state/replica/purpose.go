@@ -49,13 +49,13 @@ func shorter(a, b uint64) bool { return a != 0 && (b == 0 || a < b) }
 // CheckPurpose fails with ErrPurpose if a node with these options would delete history that a store was meant to keep. It changes nothing.
 // confirmed is the shortest retention that the operator has agreed to, in blocks, or 0.
 func CheckPurpose(s *store.Store, o Options, confirmed uint64) error {
-	r, now := &Reader{store: s}, o.purpose()
-	before, err := load[purpose](r, store.Purpose, purposeRow)
+	r, now := newReader(&folder{store: s}), o.purpose()
+	before, err := load[purpose](r.folder, store.Purpose, purposeRow)
 	if err != nil || !s.HasRows(store.Headers) {
 		return cmp.Or(err, s.Err())
 	}
 	if before == nil {
-		if before = r.guessPurpose(); before.bodies && !now.bodies { // however young it is
+		if before = r.History.guessPurpose(); before.bodies && !now.bodies { // however young it is
 			before.retainBodies = 0
 		}
 	}
@@ -81,14 +81,14 @@ func describeRetention(blocks uint64) string {
 }
 
 // guessPurpose judges a folder from before purposes were recorded by what it holds.
-func (r *Reader) guessPurpose() *purpose {
-	oldest, latest, _ := r.store.Bounds(store.Blocks)
+func (hs *History) guessPurpose() *purpose {
+	oldest, latest, _ := hs.store.Bounds(store.Blocks)
 	// Pruning waits for checkpoints, so a node holds somewhat more than it means to.
 	const slack = 2 * (maxSkipped + 1) * 60
 	since := func(block uint64) uint64 { return max(latest-min(latest, block+slack), 1) }
 	p := &purpose{retain: since(oldest)}
-	if seq, _, ok := r.store.Bounds(store.Wholes); ok {
-		if first, _ := load[chain.Header](r, store.Headers, seq); first != nil {
+	if seq, _, ok := hs.store.Bounds(store.Wholes); ok {
+		if first, _ := load[chain.Header](hs.folder, store.Headers, seq); first != nil {
 			p.bodies, p.retainBodies = true, since(first.Block)
 		}
 	}
@@ -97,7 +97,7 @@ func (r *Reader) guessPurpose() *purpose {
 
 // recordPurpose notes what the node keeps. If that includes sub-blocks which the folder was not meant to hold, it starts a survey.
 func (r *Writer) recordPurpose() error {
-	before, err := load[purpose](r.Reader, store.Purpose, purposeRow)
+	before, err := load[purpose](r.folder, store.Purpose, purposeRow)
 	now := r.options.purpose()
 	if err != nil {
 		return err
@@ -115,8 +115,8 @@ func (r *Writer) recordPurpose() error {
 }
 
 // unsurveyed returns the seq at which the survey stands, or 0 if there is none.
-func (r *Reader) unsurveyed() uint64 {
-	row, _ := r.store.Get(store.Purpose, unsurveyedRow) // A failure stops the node by way of Store.Err.
+func (hs *History) unsurveyed() uint64 {
+	row, _ := hs.store.Get(store.Purpose, unsurveyedRow) // A failure stops the node by way of Store.Err.
 	if len(row) != 8 {
 		return 0
 	}
@@ -125,21 +125,21 @@ func (r *Reader) unsurveyed() uint64 {
 
 // Survey lists a few more of the partial blocks that lack their sub-blocks unnoticed, from the newest down, and
 // reports whether it has more to do. It belongs to the goroutine that calls FillBodies.
-func (r *Reader) Survey() (more bool) {
+func (hs *History) Survey() (more bool) {
 	const atOnce = 256
-	seq := r.unsurveyed()
+	seq := hs.unsurveyed()
 	if seq == 0 {
 		return false
 	}
 	var rows []store.Change
 	for left := atOnce; left > 0 && seq > 0; left-- {
-		_, seq, _ = r.store.BoundsUpTo(store.Headers, seq)
+		_, seq, _ = hs.store.BoundsUpTo(store.Headers, seq)
 		if seq == 0 {
 			break
 		}
-		if !r.store.Has(store.Wholes, seq) && !r.store.Has(store.Bodiless, seq) {
-			header, err := r.storedHeader(r.published.Load(), seq)
-			if err == nil && !r.KeepsBodies(header.Block) {
+		if !hs.store.Has(store.Wholes, seq) && !hs.store.Has(store.Bodiless, seq) {
+			header, err := hs.blocks.storedHeader(hs.blocks.published.Load(), seq)
+			if err == nil && !hs.bodies.KeepsBodies(header.Block) {
 				seq = 0
 				break
 			} else if err == nil {
@@ -149,24 +149,24 @@ func (r *Reader) Survey() (more bool) {
 		seq--
 	}
 	rows = append(rows, store.Change{Key: store.Key{Table: store.Purpose, N: unsurveyedRow}, Value: be.AppendUint64(nil, seq)})
-	return r.store.Write(rows) == nil && seq > 0
+	return hs.store.Write(rows) == nil && seq > 0
 }
 
 // unsurveyedBlock returns the block at which the survey stands, or 0 if there is none.
-func (r *Reader) unsurveyedBlock() uint64 {
-	seq := r.unsurveyed()
+func (hs *History) unsurveyedBlock() uint64 {
+	seq := hs.unsurveyed()
 	if seq == 0 {
 		return 0
 	}
-	if header, err := r.Header(seq); err == nil {
+	if header, err := hs.blocks.Header(seq); err == nil {
 		return header.Block
 	}
 	return seq // No block has a higher number than its partial blocks.
 }
 
 // OwesAllBodies reports whether the last node on this folder meant to hold every sub-block, and had listed all that it lacked.
-func (r *Reader) OwesAllBodies() bool {
-	row, _ := r.store.GetCommitted(store.Purpose, purposeRow)
+func (hs *History) OwesAllBodies() bool {
+	row, _ := hs.store.GetCommitted(store.Purpose, purposeRow)
 	p, err := chain.Decode[purpose](row)
-	return err == nil && p.bodies && p.retainBodies == 0 && r.unsurveyed() == 0
+	return err == nil && p.bodies && p.retainBodies == 0 && hs.unsurveyed() == 0
 }

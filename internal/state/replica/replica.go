@@ -13,12 +13,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/state/ancestry"
-	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/store"
 )
@@ -97,31 +95,26 @@ func (e *Executed) Governance() *chain.Governance { return e.layer.Governance() 
 
 // A Reader answers questions about a node's copy of the chain. Any goroutine may use it.
 type Reader struct {
-	genesis *genesis.Genesis
-	store   *store.Store
-	options Options
+	*Blocks
+	Bodies    *Bodies
+	History   *History
+	Snapshots *Snapshots
 
-	// published is the latest copy of the Writer's draft.
-	published atomic.Pointer[view]
-	// head is the Writer's Head, which that copy lacks until it is shown.
-	head atomic.Pointer[Executed]
+	forks   Forks
+	epochs  epochs
+	proofs  proofQueue
+	mending mending
+	frames  recall[chain.Frame]
+	trees   recall[chain.Tree]
+}
 
-	// ledgerMu is held to change the ledger's base, and by readers to look an entry up.
-	ledgerMu sync.RWMutex
-	ledger   *ledger.Ledger
-
-	// archived is what SetArchived was last given, or nil.
-	archived atomic.Pointer[ArchiveCheck]
-	// awaitsHashes says that skipped tiles of the ancestry are still to come.
-	awaitsHashes atomic.Bool
-
-	forks       Forks
-	epochs      epochs
-	proofs      proofQueue
-	mending     mending
-	checkpoints checkpoints
-	frames      recall[chain.Frame]
-	trees       recall[chain.Tree]
+func newReader(f *folder) *Reader {
+	r := &Reader{Blocks: &Blocks{folder: f}}
+	r.Bodies = &Bodies{folder: f, blocks: r.Blocks}
+	r.History = &History{folder: f, blocks: r.Blocks, bodies: r.Bodies, forks: &r.forks}
+	r.Snapshots = &Snapshots{folder: f, blocks: r.Blocks, forks: &r.forks, networkWith: r.networkWith}
+	r.network = r.Network
+	return r
 }
 
 // A Writer changes a node's copy of the chain. It belongs to one goroutine, which gives all others only the Reader.
@@ -160,7 +153,7 @@ func (r *Writer) At(seq uint64) *Executed {
 }
 
 // Ancestry returns the hashes of the locked chain.
-func (r *Reader) Ancestry() *ancestry.Tree { return &r.published.Load().ancestry }
+func (bs *Blocks) Ancestry() *ancestry.Tree { return &bs.published.Load().ancestry }
 
 // AncestryLog is for fetching the hashes that a snapshot skipped.
 func (r *Writer) AncestryLog() *ancestry.Log { return r.ancestry }
@@ -319,7 +312,7 @@ func (r *Writer) lock(c *chain.Certificate) {
 	for seq := v.locked + 1; seq <= c.Seq; seq++ {
 		executed := r.At(seq)
 		r.ancestry.Append(executed.Header.Hash)
-		r.checkpoints.payments += int(executed.Header.Count)
+		r.Snapshots.payments += int(executed.Header.Count)
 		if executed.Header.Closes {
 			v.final = seq
 			r.backlog.unmerged = append(r.backlog.unmerged, executed)
@@ -350,4 +343,4 @@ func (r *Writer) publish() {
 
 // Changed returns a channel that is closed at the next change that readers can see.
 // Take it before looking, so that no change slips in between.
-func (r *Reader) Changed() <-chan struct{} { return r.published.Load().changed }
+func (bs *Blocks) Changed() <-chan struct{} { return bs.published.Load().changed }

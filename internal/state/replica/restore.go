@@ -44,10 +44,10 @@ func (r *Writer) Restore(proof *chain.Ancestor) error {
 	if _, err := s.anchor.Verify(r.Network()); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnprovenSnapshot, err)
 	}
-	r.checkpoints.overtaken.Store(closing.Seq)
-	r.checkpoints.saveMu.Lock()
-	defer r.checkpoints.saveMu.Unlock()
-	err := r.saveSnapshot(closing.Seq, func(w io.Writer) (*savedSnapshot, error) {
+	r.Snapshots.overtaken.Store(closing.Seq)
+	r.Snapshots.saveMu.Lock()
+	defer r.Snapshots.saveMu.Unlock()
+	err := r.Snapshots.saveSnapshot(closing.Seq, func(w io.Writer) (*savedSnapshot, error) {
 		for _, piece := range d.own {
 			if _, err := w.Write(piece); err != nil {
 				return nil, err

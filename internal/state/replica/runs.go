@@ -21,7 +21,7 @@ func runKey(seq uint64, run int) uint64 { return seq*runsPerFrame + uint64(run) 
 func runCount(h *chain.Header) int { return (int(h.Count) + runLength - 1) / runLength }
 
 // frameRows encodes each of a frame's rows in turn into the scratch space, which it returns.
-func (r *Reader) frameRows(f *chain.Frame, parties []ledger.Parties, scratch []byte, put func(store.Table, uint64, []byte)) []byte {
+func (bs *Blocks) frameRows(f *chain.Frame, parties []ledger.Parties, scratch []byte, put func(store.Table, uint64, []byte)) []byte {
 	put(store.Headers, f.Header.Seq, f.Header.Append(scratch[:0]))
 	for run := range runCount(&f.Header) {
 		first, end := run*runLength, min((run+1)*runLength, len(f.Receipts))
@@ -40,19 +40,19 @@ func (r *Writer) deleteFrame(h *chain.Header) {
 }
 
 // loadRun returns one run of a stored frame's receipts, with their ids unset.
-func (r *Reader) loadRun(h *chain.Header, run int) ([]chain.Receipt, error) {
-	row, err := r.storedRun(h, run)
+func (bs *Blocks) loadRun(h *chain.Header, run int) ([]chain.Receipt, error) {
+	row, err := bs.storedRun(h, run)
 	if err != nil {
 		return nil, err
 	}
 	d, count := chain.NewDecoder(row), min(int(h.Count)-run*runLength, runLength)
 	receipts := make([]chain.Receipt, count)
-	d.Require(r.readReceipts(d, nil, receipts, make([]ledger.Parties, count), h.Slot), "no such account")
-	return receipts, r.damaged(d.Finish())
+	d.Require(bs.readReceipts(d, nil, receipts, make([]ledger.Parties, count), h.Slot), "no such account")
+	return receipts, bs.damaged(d.Finish())
 }
 
-func (r *Reader) storedRun(h *chain.Header, run int) ([]byte, error) {
-	row, err := r.store.Get(store.Receipts, runKey(h.Seq, run))
+func (bs *Blocks) storedRun(h *chain.Header, run int) ([]byte, error) {
+	row, err := bs.store.Get(store.Receipts, runKey(h.Seq, run))
 	if err == nil && row == nil {
 		err = fmt.Errorf("partial block %d is %w", h.Seq, ErrPruned)
 	}
@@ -60,20 +60,38 @@ func (r *Reader) storedRun(h *chain.Header, run int) ([]byte, error) {
 }
 
 // loadDecoded reads a stored header's receipts, which during a replay may be ahead of the ledger.
-func (r *Reader) loadDecoded(h *chain.Header) (Decoded, error) {
-	data, err := r.StoredReceipts(h)
+func (bs *Blocks) loadDecoded(h *chain.Header) (Decoded, error) {
+	data, err := bs.StoredReceipts(h)
 	if err != nil {
 		return Decoded{}, err
 	}
-	frame, err := r.DecodeReceipts(h, data)
-	return frame, r.damaged(err)
+	frame, err := bs.DecodeReceipts(h, data)
+	return frame, bs.damaged(err)
 }
 
 // loadFrame reads a final header's receipts, and checks them against it.
-func (r *Reader) loadFrame(h *chain.Header) (*chain.Frame, error) {
-	frame, err := r.loadDecoded(h)
+func (bs *Blocks) loadFrame(h *chain.Header) (*chain.Frame, error) {
+	frame, err := bs.loadDecoded(h)
 	if frame.Postponed() {
-		return nil, r.damaged(errNoSuchAccount)
+		return nil, bs.damaged(errNoSuchAccount)
 	}
 	return frame.Frame, err
+}
+
+// StoredReceipts returns a locked partial block's receipts as they lie on the disk, for another node's DecodeReceipts.
+func (bs *Blocks) StoredReceipts(h *chain.Header) ([]byte, error) {
+	var receipts []byte
+	for run := range runCount(h) {
+		row, err := bs.storedRun(h, run)
+		if err != nil {
+			return nil, err
+		}
+		receipts = append(receipts, row...)
+	}
+	return receipts, nil
+}
+
+// DecodeReceipts is like DecodeFrame, for what StoredReceipts returned.
+func (bs *Blocks) DecodeReceipts(h *chain.Header, data []byte) (Decoded, error) {
+	return bs.decode(nil, h, data, runLength)
 }

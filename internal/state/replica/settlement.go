@@ -38,7 +38,7 @@ func (s *settlement) Read(d *chain.Decoder) {
 
 // loadSettlement brings the saved settlement up to date with the options. The writer's next commit saves it.
 func (r *Reader) loadSettlement(onRecord int) (settlement, error) {
-	row, err := load[settlement](r, store.Settlement, 0)
+	row, err := load[settlement](r.folder, store.Settlement, 0)
 	saved := *cmp.Or(row, new(settlement))
 	if saved.lost {
 		return saved, ErrLosingSide

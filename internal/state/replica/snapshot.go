@@ -170,10 +170,10 @@ type SnapshotOffer struct {
 
 // OfferSnapshot returns the rest of the snapshot that another node has begun, or if that is not here, all of the latest.
 // It reports false if there is none beyond the seq that the node has locked.
-func (r *Reader) OfferSnapshot(locked uint64, asked SnapshotCursor) (SnapshotOffer, bool) {
-	s, from := r.checkpoints.find(asked.ID), asked
+func (sn *Snapshots) OfferSnapshot(locked uint64, asked SnapshotCursor) (SnapshotOffer, bool) {
+	s, from := sn.find(asked.ID), asked
 	if s == nil || s.seq() <= locked || asked.Offset >= s.size(asked.Held) {
-		if s = r.checkpoints.latest(); s == nil || s.seq() <= locked {
+		if s = sn.latest(); s == nil || s.seq() <= locked {
 			return SnapshotOffer{}, false
 		}
 		from = SnapshotCursor{ID: s.id, Held: asked.Held}
@@ -184,17 +184,17 @@ func (r *Reader) OfferSnapshot(locked uint64, asked SnapshotCursor) (SnapshotOff
 // BeatsHistory reports whether a node that has locked a seq is better served by the offer than by history:
 // if it has begun the snapshot, or that saves it more than leastGain partial blocks and some bytes.
 // Counting bytes keeps a node whose download was slow from being sent one snapshot after another.
-func (r *Reader) BeatsHistory(offer SnapshotOffer, locked, leastGain uint64) bool {
+func (sn *Snapshots) BeatsHistory(offer SnapshotOffer, locked, leastGain uint64) bool {
 	return offer.From.Offset > 0 ||
-		offer.Seq-locked > leastGain && offer.Left <= smallSnapshot+receiptSize*r.PaymentsBetween(locked+1, offer.Seq)
+		offer.Seq-locked > leastGain && offer.Left <= smallSnapshot+receiptSize*sn.blocks.PaymentsBetween(locked+1, offer.Seq)
 }
 
 // PaymentsBetween estimates, by a few samples, how many payments the replica holds from one seq to another.
-func (r *Reader) PaymentsBetween(first, last uint64) (payments uint64) {
+func (bs *Blocks) PaymentsBetween(first, last uint64) (payments uint64) {
 	const samples = 8
 	count := last + 1 - min(first, last+1)
 	for i := range uint64(samples) {
-		if header, err := r.Header(first + i*count/samples); err == nil {
+		if header, err := bs.Header(first + i*count/samples); err == nil {
 			payments += uint64(header.Count)
 		}
 	}
@@ -202,8 +202,8 @@ func (r *Reader) PaymentsBetween(first, last uint64) (payments uint64) {
 }
 
 // Snapshot returns the seq of the latest saved checkpoint, and its size for a node that has nothing.
-func (r *Reader) Snapshot() (seq, size uint64, ok bool) {
-	s := r.checkpoints.latest()
+func (sn *Snapshots) Snapshot() (seq, size uint64, ok bool) {
+	s := sn.latest()
 	if s == nil {
 		return 0, 0, false
 	}
@@ -212,8 +212,8 @@ func (r *Reader) Snapshot() (seq, size uint64, ok bool) {
 
 // ReadSnapshot reads at most limit bytes of a snapshot, which is then kept for a while longer.
 // It returns nil past the end, or if the snapshot is gone. One that proves damaged is gone from then on.
-func (r *Reader) ReadSnapshot(at SnapshotCursor, limit int) []byte {
-	s := r.checkpoints.find(at.ID)
+func (sn *Snapshots) ReadSnapshot(at SnapshotCursor, limit int) []byte {
+	s := sn.find(at.ID)
 	if s == nil {
 		return nil
 	}
@@ -224,15 +224,15 @@ func (r *Reader) ReadSnapshot(at SnapshotCursor, limit int) []byte {
 	// A failure of the store stops the node by way of Store.Err.
 	for i, piece := range s.manifest.Pieces {
 		// A receiver that is sent a false piece asks for it from its start again, so checking it there is enough.
-		if w.skip == 0 && w.room > 0 && !r.checkPiece(s, i, inFile) {
+		if w.skip == 0 && w.room > 0 && !sn.checkPiece(s, i, inFile) {
 			return nil
 		}
 		w.take(sentSize(i, piece, at.Held)-piece.Own, func(from, n int) []byte {
-			row, _ := r.store.Get(store.Addresses, uint64(i))
+			row, _ := sn.store.Get(store.Addresses, uint64(i))
 			return row[min(from, len(row)):min(from+n, len(row))]
 		})
 		w.take(piece.Own, func(from, n int) []byte {
-			data, _ := r.store.ReadCheckpoint(s.seq(), inFile+from, n)
+			data, _ := sn.store.ReadCheckpoint(s.seq(), inFile+from, n)
 			return data
 		})
 		inFile += piece.Own
@@ -241,21 +241,21 @@ func (r *Reader) ReadSnapshot(at SnapshotCursor, limit int) []byte {
 }
 
 // checkPiece reports whether piece i, which lies at an offset in the file, is sound. After the first time that takes only a checksum.
-func (r *Reader) checkPiece(s *savedSnapshot, i, offset int) bool {
+func (sn *Snapshots) checkPiece(s *savedSnapshot, i, offset int) bool {
 	piece := s.manifest.Pieces[i]
-	own, damage := r.store.ReadCheckpoint(s.seq(), offset, piece.Own)
-	data, err := r.wholePiece(i, piece, func(int) ([]byte, error) { return own, nil })
+	own, damage := sn.store.ReadCheckpoint(s.seq(), offset, piece.Own)
+	data, err := sn.wholePiece(i, piece, func(int) ([]byte, error) { return own, nil })
 	if err != nil {
 		return false // Every checkpoint shares those addresses.
 	}
 	sum := 1<<32 | uint64(crc32.ChecksumIEEE(data))
 	if damage == nil && s.sums[i].Load() != sum {
-		damage = s.manifest.CheckPiece(r.genesis.Opening, i, data)
+		damage = s.manifest.CheckPiece(sn.genesis.Opening, i, data)
 	}
 	if damage != nil {
-		if r.checkpoints.find(s.id) != nil { // or it has just been replaced
+		if sn.find(s.id) != nil { // or it has just been replaced
 			s.spoilt.Store(true)
-			r.store.Report(fmt.Errorf("checkpoint %d is given up: %w", s.seq(), damage))
+			sn.store.Report(fmt.Errorf("checkpoint %d is given up: %w", s.seq(), damage))
 		}
 		return false
 	}

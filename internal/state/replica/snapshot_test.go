@@ -47,9 +47,9 @@ func newCrowd(t *testing.T) *crowd {
 // fetch sends a node up to limit bytes of the source's snapshot, as a new link would, and returns how many.
 func (c *crowd) fetch(node *chaintest.Node, limit int) (sent int, err error) {
 	download := node.Download()
-	offer, _ := c.source.OfferSnapshot(node.Locked().Header.Seq, download.Resume())
+	offer, _ := c.source.Snapshots.OfferSnapshot(node.Locked().Header.Seq, download.Resume())
 	for at := offer.From; err == nil && sent < min(limit, int(offer.Left)); at = download.Cursor() {
-		data := c.source.ReadSnapshot(at, 100)
+		data := c.source.Snapshots.ReadSnapshot(at, 100)
 		if len(data) == 0 {
 			c.Fatal("the snapshot is gone")
 		}
@@ -99,7 +99,7 @@ func TestASnapshotResumesAfterABreak(t *testing.T) {
 				t.Fatal(err)
 			}
 			test.interrupt(c, node)
-			_, whole, _ := c.source.Snapshot()
+			_, whole, _ := c.source.Snapshots.Snapshot()
 			if sent := c.finish(node); sent > int(whole)-test.saved {
 				t.Errorf("%d of %d bytes were still sent", sent, whole)
 			}
@@ -111,7 +111,7 @@ func TestASnapshotOutlivesLaterOnesWhileItIsReadButNotForEver(t *testing.T) {
 	c := newCrowd(t)
 	at, _ := c.source.LatestSnapshot()
 	outlived := 0
-	for ; outlived < 1000 && c.source.ReadSnapshot(at, 1) != nil; outlived++ {
+	for ; outlived < 1000 && c.source.Snapshots.ReadSnapshot(at, 1) != nil; outlived++ {
 		grow(c.network, c.source, 2)
 	}
 	if files, _ := c.source.Store.Checkpoints(); outlived < 100 || outlived == 1000 || len(files) > 2 {
@@ -137,10 +137,10 @@ func TestAddressesThatDoNotFitAreFetchedAgainWithoutBlame(t *testing.T) {
 
 func TestALargeSnapshotIsSentOnlyIfItIsShorterThanTheHistory(t *testing.T) {
 	c := newCrowd(t)
-	offer, _ := c.source.OfferSnapshot(0, replica.SnapshotCursor{})
-	small := c.source.BeatsHistory(offer, 0, 1)
+	offer, _ := c.source.Snapshots.OfferSnapshot(0, replica.SnapshotCursor{})
+	small := c.source.Snapshots.BeatsHistory(offer, 0, 1)
 	offer.Left = 1 << 32
-	if large := c.source.BeatsHistory(offer, 0, 1); !small || large {
+	if large := c.source.Snapshots.BeatsHistory(offer, 0, 1); !small || large {
 		t.Errorf("the small one beats history: %v; the large one: %v", small, large)
 	}
 }
@@ -158,7 +158,7 @@ func TestASaveMayBeCutShortAtAnyStep(t *testing.T) {
 		grow(c.network, c.source, 1)
 		checkpoint = followWithoutSaving(node, c.source)
 	}
-	before, _, _ := node.Snapshot()
+	before, _, _ := node.Snapshots.Snapshot()
 	var crashed []*store.Memory
 	err := checkpoint.SaveSlowly(func() bool {
 		grow(c.network, c.source, 1)
@@ -169,7 +169,7 @@ func TestASaveMayBeCutShortAtAnyStep(t *testing.T) {
 		}
 		return true
 	})
-	if after, _, _ := node.Snapshot(); err != nil || after == before {
+	if after, _, _ := node.Snapshots.Snapshot(); err != nil || after == before {
 		t.Fatalf("nothing was saved: %v", err)
 	}
 	for _, node.Disk = range slices.Insert(crashed, 0, node.Disk) {
@@ -183,7 +183,7 @@ func TestAnAbandonedSaveLeavesTheStoreWorking(t *testing.T) {
 	node := c.network.NewNode(replica.Options{CheckpointEvery: 4})
 	steps := 0
 	err := followWithoutSaving(node, c.source).SaveSlowly(func() bool { steps++; return steps < 40 })
-	if _, _, saved := node.Snapshot(); err != nil || saved || steps != 40 || node.Store.Err() != nil {
+	if _, _, saved := node.Snapshots.Snapshot(); err != nil || saved || steps != 40 || node.Store.Err() != nil {
 		t.Fatalf("after %d steps, saved is %v, and the errors are %v and %v", steps, saved, err, node.Store.Err())
 	}
 	grow(c.network, c.source, 4)
@@ -287,7 +287,7 @@ func TestADamagedCheckpointGivesWayToTheOneBefore(t *testing.T) {
 		}
 		source.Store.Commit()
 		source.LatestSnapshot() // It was sound when it was first served.
-		latest, size, _ := source.Snapshot()
+		latest, size, _ := source.Snapshots.Snapshot()
 		data, _ := source.Store.ReadCheckpoint(latest, 0, int(size))
 		data[1] ^= 1
 		if err := source.Store.WriteCheckpoint(latest, store.Bytes(data)); err != nil {

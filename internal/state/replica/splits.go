@@ -22,9 +22,9 @@ func hashSource(name string) uint64 {
 }
 
 // splits returns those that the history still has.
-func (r *Reader) splits() (open []split) {
-	row, _ := r.store.Get(store.Purpose, splitsRow) // A failure stops the node by way of Store.Err.
-	history := r.published.Load().history
+func (hs *History) splits() (open []split) {
+	row, _ := hs.store.Get(store.Purpose, splitsRow) // A failure stops the node by way of Store.Err.
+	history := hs.blocks.published.Load().history
 	for ; len(row) >= 16; row = row[16:] {
 		noted := split{chain.Slot(be.Uint64(row)), be.Uint64(row[8:])}
 		if slices.ContainsFunc(history, func(s span) bool { return s.until == noted.slot+1 }) {
@@ -35,15 +35,15 @@ func (r *Reader) splits() (open []split) {
 }
 
 // SplitsBy counts the history's splits that NoteSplit has put down to a source.
-func (r *Reader) SplitsBy(source string) int {
-	return len(slices.DeleteFunc(r.splits(), func(s split) bool { return s.source != hashSource(source) }))
+func (hs *History) SplitsBy(source string) int {
+	return len(slices.DeleteFunc(hs.splits(), func(s split) bool { return s.source != hashSource(source) }))
 }
 
 // NoteSplit comes just before a split is applied, so that no crash keeps the split without it. It belongs to the goroutine that fills gaps.
-func (r *Reader) NoteSplit(slot chain.Slot, source string) error {
+func (hs *History) NoteSplit(slot chain.Slot, source string) error {
 	var row []byte
-	for _, s := range append(r.splits(), split{slot, hashSource(source)}) {
+	for _, s := range append(hs.splits(), split{slot, hashSource(source)}) {
 		row = be.AppendUint64(be.AppendUint64(row, uint64(s.slot)), s.source)
 	}
-	return r.store.Write([]store.Change{{Key: store.Key{Table: store.Purpose, N: splitsRow}, Value: row}})
+	return hs.store.Write([]store.Change{{Key: store.Key{Table: store.Purpose, N: splitsRow}, Value: row}})
 }

@@ -49,7 +49,7 @@ type transferLists struct{ swept, written uint64 }
 func (q *transferLists) Read(d *chain.Decoder) { q.swept, q.written = d.Uint64(), d.Uint64() }
 
 func (r *Writer) loadTransferLists() error {
-	lists, err := load[transferLists](r.Reader, store.TransferLists, 0)
+	lists, err := load[transferLists](r.folder, store.TransferLists, 0)
 	if lists != nil {
 		r.lists = *lists
 	}
@@ -112,5 +112,5 @@ func (r *Writer) sweepTransfers() {
 // wantsOlderBlocks reports whether the retention reaches under the history, as after it was raised. A Gap may then be writing the very rows that a list names.
 func (r *Writer) wantsOlderBlocks() bool {
 	oldest, err := r.header(&r.draft, r.draft.history[0].after)
-	return err != nil || oldest.Block > r.lastUnwanted()
+	return err != nil || oldest.Block > r.History.lastUnwanted()
 }

@@ -98,7 +98,7 @@ func TestNoncesAndReceiptsOutliveRestartsAndSnapshots(t *testing.T) {
 }
 
 func fillGap(t *testing.T, node, source *chaintest.Node) {
-	gap, err := node.Gap(func(int) {})
+	gap, err := node.History.Gap(func(int) {})
 	if err != nil {
 		t.Fatal(err)
 	}

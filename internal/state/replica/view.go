@@ -79,8 +79,8 @@ func (t *Tips) At(level chain.Level) *chain.Header {
 }
 
 // Tips returns the ends of the chain.
-func (r *Reader) Tips() Tips {
-	v := r.published.Load()
+func (bs *Blocks) Tips() Tips {
+	v := bs.published.Load()
 	return Tips{
 		Shown: v.entry(v.shown).Header, Locked: v.entry(v.locked).Header, Final: v.entry(v.final).Header,
 		Oldest: v.history.latest().after + 1,

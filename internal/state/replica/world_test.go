@@ -141,7 +141,7 @@ func (w *world) follow(t *rapid.T) {
 
 func (w *world) restore(t *rapid.T) {
 	m, source := w.pick(t), w.pick(t)
-	if _, _, ok := source.Snapshot(); !ok {
+	if _, _, ok := source.Snapshots.Snapshot(); !ok {
 		return
 	}
 	if err := m.RestoreFrom(source.Node); err == nil {
