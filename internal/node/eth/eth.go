@@ -28,7 +28,7 @@ import (
 const (
 	// briefWait is for what a healthy node has within a failover: a lock, or being current again.
 	briefWait = 1500 * time.Millisecond
-	// LongestCall bounds every call.
+	// LongestCall bounds every call that is not Method.Patient.
 	LongestCall = 30 * time.Second
 	// mostAliases is about an hour of blocks.
 	mostAliases = 1 << 15

@@ -9,6 +9,9 @@ import (
 // around a payment for its failure, and pays again. Later the node is probably cut off alone, and sends its clients elsewhere.
 const shortHalt = 20 * time.Second
 
+// LongHalt is how long a node stands by a transfer whose hash it has given: it keeps it, and holds the questions about it. ethers waits no longer for an answer.
+const LongHalt = 5 * time.Minute
+
 func (s *Service) current() bool {
 	_, current := s.Health()
 	if current {
@@ -17,19 +20,21 @@ func (s *Service) current() bool {
 	return current
 }
 
-// haltLeft is how much longer a halt counts as short. The node's start begins one.
-func (s *Service) haltLeft() time.Duration {
-	return time.Duration(s.lastCurrent.Load()) + shortHalt - time.Since(s.started)
+// haltLeft is how much longer a halt may last, and still be within a length. The node's start begins one.
+func (s *Service) haltLeft(length time.Duration) time.Duration {
+	return time.Duration(s.lastCurrent.Load()) + length - time.Since(s.started)
 }
 
 // LatelyCurrent reports whether the node is current, or in a short halt.
-func (s *Service) LatelyCurrent() bool { return s.current() || s.haltLeft() > 0 }
+func (s *Service) LatelyCurrent() bool { return s.current() || s.haltLeft(shortHalt) > 0 }
 
 // OutlastHalt waits for the end of a short halt, and reports whether the node is current.
-func (s *Service) OutlastHalt(ctx context.Context) bool {
+func (s *Service) OutlastHalt(ctx context.Context) bool { return s.outlast(ctx, shortHalt) }
+
+func (s *Service) outlast(ctx context.Context, halt time.Duration) bool {
 	// Health can change while the replica does not, so no single wait is long.
-	for ctx.Err() == nil && s.LatelyCurrent() {
-		if s.await(ctx, min(briefWait, s.haltLeft()), s.current) {
+	for ctx.Err() == nil && (s.current() || s.haltLeft(halt) > 0) {
+		if s.await(ctx, min(briefWait, s.haltLeft(halt)), s.current) {
 			return true
 		}
 	}

@@ -114,3 +114,22 @@ func TestASendOutlastsEthersCacheOfItsNonce(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeStandsByAHashThroughALongHalt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, calls := newFixture(), new(sync.WaitGroup)
+		transfer := f.network.Transfer(0, 0, 1, 1)
+		f.refuseWhileStale(api.Refusef(api.CodeCutOff, "no majority"))
+		go f.Run(t.Context())
+		f.expectSent(t, transfer.Transfer)
+		calls.Go(func() { expect(t, f.ask("eth_getTransactionReceipt", transfer.Transfer.Hash), `"status":"0x1"`) })
+		time.Sleep(LongHalt - time.Minute)
+		f.stale.Store(false)
+		f.node.Finalize()
+		if time.Sleep(time.Second); len(f.submitted) == 0 {
+			t.Error("the transfer was forgotten")
+		}
+		f.node.LockAt(f.node.ProposeTransfers(true, transfer).Header.Seq)
+		calls.Wait()
+	})
+}

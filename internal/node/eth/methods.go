@@ -18,6 +18,8 @@ type Method struct {
 	Cost int
 	// Early says that it needs no chain, and so is answered before the node has caught up.
 	Early bool
+	// Patient says that it may wait for LongHalt.
+	Patient bool
 	// sized says that Cost is the most, and that a small block costs less.
 	sized bool
 }

@@ -158,6 +158,15 @@ func (o *outbox) renew(payment *chain.Payment, now time.Time) bool {
 	return true
 }
 
+// renewAll begins every transfer's time again, so that a halt does not use it up.
+func (o *outbox) renewAll(now time.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, s := range o.byTurn {
+		s.since = now
+	}
+}
+
 // noteAnswer takes the lane's answer to a transfer that was sent again.
 func (o *outbox) noteAnswer(s *sent, refusal *api.Error) {
 	o.mu.Lock()
@@ -249,6 +258,8 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		if s.current() { // A stale node's slot may be long before the send.
 			s.outbox.dateUnheard(s.Replica.Tips().Shown.Slot + unheardSlots)
+		} else if s.haltLeft(LongHalt) > 0 {
+			s.outbox.renewAll(time.Now())
 		}
 		dropped := s.outbox.review(s.Replica.Tips().Final.Slot, time.Now(), s.spent)
 		slices.SortFunc(dropped, func(a, b *sent) int { return cmp.Compare(a.Nonce, b.Nonce) })

@@ -58,16 +58,21 @@ type pending object
 // ofTransfer makes a method whose argument is a transfer's hash. Its find returns nil if the node knows of no such transfer.
 // Like that, "pending" is the answer of a current node only.
 func ofTransfer(find func(*Service, context.Context, chain.Hash) (any, error)) Method {
-	return Method{Cost: frameCost, sized: true, serve: func(s *Service, ctx context.Context, args arguments) (result any, err error) {
+	return Method{Cost: frameCost, sized: true, Patient: true, serve: func(s *Service, ctx context.Context, args arguments) (result any, err error) {
 		var hash common.Hash
 		if err := args.into(1, &hash); err != nil {
 			return nil, err
 		}
-		stale := s.search(ctx, func() bool {
+		look := func() bool {
 			result, err = s.beyondHistory(ctx, chain.Hash(hash), func() (any, error) { return find(s, ctx, chain.Hash(hash)) })
 			_, isPending := result.(pending)
 			return result != nil && !isPending || err != nil
-		})
+		}
+		own := s.outbox.find(chain.Hash(hash)) != nil
+		stale := s.search(ctx, look)
+		for stale != nil && own && s.outlast(ctx, LongHalt) {
+			stale = s.search(ctx, look)
+		}
 		return result, cmp.Or(stale, err)
 	}}
 }

@@ -21,11 +21,9 @@ const (
 	// mostEthereumCalls bounds the calls in flight, each of which has a goroutine.
 	mostEthereumCalls = 8192
 	// mostOverRate bounds those of one source that wait for its rate.
-	mostOverRate = 1024
+	mostOverRate = 2048
 	// longestEthereumParams bounds what each of them holds while it waits.
 	longestEthereumParams = 32 << 10
-	// ethersTimeout is how long that library waits for an answer over HTTP.
-	ethersTimeout = 5 * time.Minute
 )
 
 // wallets is what one source's Ethereum clients are doing.
@@ -96,7 +94,11 @@ func (c *call) limited(refusal *api.Error) *eth.Error {
 }
 
 func (c *call) serveEthereum(m method) (any, *eth.Error) {
-	ctx, cancel := context.WithTimeout(c.present, eth.LongestCall)
+	patience := eth.LongestCall
+	if eth.Methods[c.Method].Patient {
+		patience = eth.LongHalt
+	}
+	ctx, cancel := context.WithTimeout(c.present, patience)
 	defer cancel()
 	e := c.server.ethereum
 	if !c.awaitRate(ctx, c.cost(m.costAt(c.caller.source.limits.rate))) {
@@ -122,7 +124,7 @@ func (c *call) awaitRate(ctx context.Context, cost int) (paid bool) {
 		}
 	}
 	defer waiting.Add(-1)
-	if waiting.Add(1) <= mostOverRate {
+	if waiting.Add(1) <= int64(c.quota(mostOverRate)) {
 		c.assured, paid = c.allowance().await(ctx, cost, eth.LongestCall)
 	}
 	return paid
@@ -143,7 +145,7 @@ func (c *call) holdCompanion(began time.Time) {
 		return
 	}
 	for w.sending.Load() > 0 || w.sent.within(time.Since(began)+briefWait) {
-		if c.look(); c.health.current() || c.session == nil && time.Since(began) > ethersTimeout || !wait.For(c.present, healthPoll) {
+		if c.look(); c.health.current() || c.session == nil && time.Since(began) > eth.LongHalt || !wait.For(c.present, healthPoll) {
 			return
 		}
 	}
