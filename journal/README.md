@@ -72,6 +72,9 @@ Bugs have [a journal of their own](bugs/README.md).
 | [concurrent-pay](concurrent-pay.md) | A busy TypeScript client took its own delay for a silent node. |
 | [payment-requests](payment-requests.md) | A salt keeps two orders apart, and the shop's request makes two taps one purchase. |
 | [silent-connections](silent-connections.md) | A power loss closes no connection, and two Go clients kept theirs. |
+| [stock-wallets-pay-once](stock-wallets-pay-once.md) | A transfer that may execute gets its hash, and the calls around it wait instead of failing. |
+| [cannot-know-is-not-no](cannot-know-is-not-no.md) | A refusal of one send has no scope, and a node without history asks before it says `null`. |
+| [one-connection-limiter](one-connection-limiter.md) | The API, the index and the peers' port share one rule for who loses a connection. |
 | [ethereum](ethereum.md) | Ethereum transfers as a thin edge. |
 | [ids-and-hashes](ids-and-hashes.md) | An id ends with a fixed suffix, so that a transaction's hash is never called expired. |
 | [devnet-page](devnet-page.md) | Letting a person see a revocation. |

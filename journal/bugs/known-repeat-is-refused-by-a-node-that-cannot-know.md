@@ -1,6 +1,6 @@
 # Bytes that one node refuses can execute through another
 
-This is [a known issue](../../docs/known-issues.md#clients). `clients/known-repeat-is-refused-by-a-node-that-cannot-know` shows it.
+This has [since been mended](../cannot-know-is-not-no.md).
 
 **Found by** a comparison of the documents with the earlier promise that a refused send never takes effect.
 

@@ -1,6 +1,6 @@
 # A node that has just loaded a snapshot calls a final transfer unknown
 
-This is [a known issue](../../docs/known-issues.md#clients). `readers/every-question-under-faults` shows it by chance.
+This has [since been mended](../cannot-know-is-not-no.md).
 
 **Found by** that script, in a run of all scripts on a busy machine: one of 22,199 answers and events.
 

@@ -10,6 +10,6 @@
 Nor has `cut_off` or `overloaded` if the node shows a provisional receipt of that purchase from that lane. The code stays, because `outcome_unknown` would have clients move on at once in an overload.
 
 **Cost.** An entry in a table for each send, for about a second, and at most a million of them. A send whose answer was uncertain counts as open [until the purchase expires](repeat-is-refused-after-eight-slots.md).
-[What a node cannot know](known-repeat-is-refused-by-a-node-that-cannot-know.md) stays open.
+[What a node cannot know](known-repeat-is-refused-by-a-node-that-cannot-know.md) stayed open.
 
 **Test.** `TestARepeatIsNotRefusedWhileAnEarlierSendOfItsBytesMayExecute`, in `internal/node/rpc`.
