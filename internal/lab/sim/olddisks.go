@@ -39,6 +39,56 @@ func (w *world) moveAndBack(_ *validator, _ time.Duration) {
 	})
 }
 
+// A spareHost is the one of a validator's two hosts on which it does not run now.
+type spareHost struct {
+	v      *validator
+	disk   *disk
+	marker *marker
+}
+
+func (h *spareHost) swap() {
+	v := h.v
+	v.w.kill(v, v.w.between(0, 50*ms))
+	v.w.say("FAULT: %s moves to its other host", v.name)
+	if h.disk == nil {
+		h.disk = v.disk.backUp()
+	}
+	v.disk, v.marker, h.disk, h.marker = h.disk, h.marker, v.disk, v.marker
+	v.w.chainClock.noteLoss()
+}
+
+// moveMajority moves a majority of the founders to other hosts at once, which takes a cold start. Each may try its first host again for a moment, alone.
+// As soon as the network has grown so far that they are a minority, they all return there, and are cut off together.
+func (w *world) moveMajority() {
+	movers := w.validators[:w.operators.committees[0].majority()]
+	var hosts []*spareHost
+	returnsFrom, tries := w.now+w.markerLifetime()/4, w.chance(0.5)
+	for _, v := range movers {
+		h := &spareHost{v: v}
+		hosts = append(hosts, h)
+		if h.swap(); tries {
+			returnsFrom = w.now + w.markerLifetime()
+			w.after(w.markerLifetime()-2*time.Second, func() {
+				w.partition([]*validator{v}, time.Second)
+				w.after(400*ms, h.swap)
+				w.after(700*ms, h.swap)
+			})
+		}
+	}
+	w.every(50*ms, 200*ms, func() {
+		if w.now < returnsFrom || w.now > w.healAt-3*time.Second || !w.mayLose(rewound, 0, movers...) {
+			return
+		}
+		returnsFrom = forever
+		w.reached[MovedBack]++
+		w.partition(movers, 3*time.Second)
+		for _, h := range hosts {
+			h.swap()
+			h.v.replaceDisk(h.v.disk, rewound)
+		}
+	})
+}
+
 func (w *world) reachIf(moment Moment, reached bool) {
 	if reached {
 		w.reached[moment]++

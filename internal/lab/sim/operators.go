@@ -100,7 +100,7 @@ func (o *operators) drafted(epoch chain.Epoch) *committee {
 func (o *operators) start() {
 	w := o.w
 	if w.grows {
-		w.every(50*ms, 300*ms, o.grow)
+		w.after(w.growsAt, func() { w.every(50*ms, 300*ms, o.grow) })
 	}
 	w.after(pick(w.dice, 500*ms, warmUp), func() { w.every(100*ms, w.changeGap, o.draft) })
 	w.every(resubmitAfter, resubmitAfter, o.pursue)

@@ -168,6 +168,23 @@ var callPlants = map[Weather][]plant{
 			{"internal/protocol/election/incarnation.go", "case peer.newborn() ||", "case true || peer.newborn() ||"},
 		}},
 	},
+	stormyMovedMajority: {
+		{"a change of validators just after a cold start", forgot + "|are locked", []edit{
+			{"internal/protocol/recovery/freeze.go", "left > 0 {", "left < 0 {"},
+		}},
+		{"a marker that a process renews without rejoining", forgot + "|are locked", []edit{
+			{"internal/protocol/consensus/view.go", "c.log.Trust != chainlog.DiskProven", "true"},
+		}},
+		{"a marker that never expires", forgot + "|are locked", []edit{
+			{"internal/protocol/consensus/core.go", " && p.Age <= host.Lifetime(network)", ""},
+		}},
+		{"a cold start that finishes a change of validators at once", forgot + "|are locked", []edit{
+			{"internal/protocol/recovery/evidence.go", "return w.Changing }", "return false }"},
+		}},
+		{"a freeze that only the lanes enforce", forgot + "|are locked", []edit{
+			{"internal/protocol/consensus/epoch.go", "return sub.ActBytes() > 0 &&", "return false &&"},
+		}},
+	},
 	stormyOldEpochs: {
 		{"images that resume by themselves if all answer", forgot + "|are locked", []edit{
 			{"internal/protocol/recovery/evidence.go", "return w.Ordered == e.Roll", "return w.Ordered == e.Roll || w.Trust >= chainlog.DiskUnproven"},

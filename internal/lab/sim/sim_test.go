@@ -105,9 +105,10 @@ func TestPromisesHoldWithRealCalls(t *testing.T) {
 		seeds, wanted = 2, 0
 	}
 	for weather, moments := range map[Weather][]Moment{
-		stormyMoves:     {MovedBack},
-		stormyOldEpochs: {PastCommittee},
-		stormyFounders:  {BarredStart, SecondChain},
+		stormyMoves:         {MovedBack},
+		stormyMovedMajority: {MovedBack},
+		stormyOldEpochs:     {PastCommittee},
+		stormyFounders:      {BarredStart, SecondChain},
 	} {
 		summary := Sweep(t.Context(), weather, 1, seeds, 10)
 		for _, failure := range summary.Failures {

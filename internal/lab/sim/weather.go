@@ -45,13 +45,15 @@ const (
 	fortyForgers Weather = "forty-forgers"
 )
 
-// In these storms validators call each other with the code that ships, and keep records outside their data folders. They run only if asked for.
+// In these storms validators call each other with the code that ships, and note their progress outside their data folders. They run only if asked for.
 const (
 	// Here a validator moves to another host and back.
 	stormyMoves Weather = "storm-moves"
-	// Here a network grows, and then a majority of a past committee gets old or empty disks.
+	// Here most founders move at once, the network grows, and they move back.
+	stormyMovedMajority Weather = "storm-moved-majority"
+	// Here a network grows, and then a majority of a past committee gets old or empty disks, or images of its hosts.
 	stormyOldEpochs Weather = "storm-old-epochs"
-	// Here a network grows, and then its founders are prepared again, with or without their records. Clients use the second chain.
+	// Here a network grows, and then its founders lose their disks, and get the order for a first start. Clients use the second chain.
 	stormyFounders Weather = "storm-founders"
 )
 
@@ -95,7 +97,7 @@ const beginningsShare = 0.24
 var (
 	lightWeathers = []Weather{
 		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyForgers, fortyForgers,
-		stormyMoves, stormyOldEpochs, stormyFounders, stormyRestartsInChanges,
+		stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyRestartsInChanges,
 	}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}

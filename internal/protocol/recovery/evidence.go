@@ -76,7 +76,7 @@ func (e Evidence) lacksMemory() int {
 
 // ordered reports whether the third testimony holds. A process that has started since the order is not on its roll, and so ends it.
 func (e Evidence) ordered() bool {
-	return len(e.list(func(w Witness) bool { return w.Ordered == e.Roll })) == e.Network.Members()
+	return len(e.list(func(w Witness) bool { return w.Ordered == e.Roll })) == e.Network.Members() && !e.wouldChangeTooSoon()
 }
 
 // lacksWitnesses returns how many more witnesses a validator with such a disk needs, at best, to go on without an order.

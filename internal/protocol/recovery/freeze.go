@@ -11,7 +11,7 @@ import (
 // markers, and together would carry the epoch on. That takes a majority of old disks, but after a change they might be a minority.
 //
 // It runs on steady clocks alone. Every validator has it before the chain resumes, since all must hold the order. What is left of it
-// is saved with the log, and a validator that starts takes it from its witnesses too.
+// is saved with the log, and a validator that starts takes it from its witnesses too. Lanes refuse a change meanwhile, and proposers leave out one that was accepted before.
 type Freeze struct{ until time.Duration }
 
 // Extend makes the freeze last at least so long from now.
