@@ -12,6 +12,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [forgetful-disks](forgetful-disks.md) | No start trusts its disk: it sits out every round that an earlier run can have touched. |
 | [old-disks](old-disks.md) | A whole minority of disks may be old. A marker in the host's memory lets most restarts prove that theirs is not. |
 | [first-start](first-start.md) | A chain begins only on an operator's permission, and empty disks never add up to a quorum. |
+| [cold-start](cold-start.md) | Disks that cannot prove themselves go on only if all answer and an operator names the epoch. That replaced the permission, the record and `disk trust`. |
 | [restart-consent](restart-consent.md) | A restart by the operators' keys counts only once the validators that it keeps have stopped at its base. |
 | [checking-growth](checking-growth.md) | An independent check of growing networks under load: no wrong answer, but a slow minority makes the rest refuse. |
 | [chain-time](chain-time.md) | Chain time runs on monotonic clocks, and wall clocks can only make it drift. |

@@ -13,9 +13,6 @@ import (
 // enough witnesses. See "Rejoining" in docs/consensus.md. The first promise allows for that only after a long stop.
 // Any other such wait is a known issue, and is reported as one.
 
-// markerLifetime is how long a process may be down, and still prove its disk.
-const markerLifetime = 15 * time.Second
-
 // A disk is what a validator can show of its memory.
 type disk uint8
 
@@ -40,16 +37,16 @@ type doubt struct {
 	promisedFrom time.Time
 }
 
-func isLongStop(f *history.Fault) bool {
-	return diskAfter(f) >= unprovenDisk && f.Until.Sub(f.From) > markerLifetime
+func (c *checker) isLongStop(f *history.Fault) bool {
+	return c.diskAfter(f) >= unprovenDisk && f.Until.Sub(f.From) > c.network.Protocol.Rules().MarkerLifetime
 }
 
 // diskAfter returns what the fault's validators have when it ends.
-func diskAfter(f *history.Fault) disk {
+func (c *checker) diskAfter(f *history.Fault) disk {
 	switch {
 	case f.Do == history.DoWipe:
 		return emptyDisk
-	case f.Do == history.DoReboot || f.Do == history.DoRewind || f.Do == history.DoKill && f.Until.Sub(f.From) > markerLifetime:
+	case f.Do == history.DoReboot || f.Do == history.DoRewind || f.Do == history.DoKill && f.Until.Sub(f.From) > c.network.Protocol.Rules().MarkerLifetime:
 		return unprovenDisk
 	case f.Do == history.DoKill:
 		return provenDisk
@@ -66,13 +63,13 @@ func (c *checker) addWaitsForWitnesses() {
 	var all []*history.Fault
 	for i, f := range ended {
 		for _, node := range validatorsOf(f) {
-			if disks[node] = max(disks[node], diskAfter(f)); disks[node] >= unprovenDisk && waits[node] == nil {
+			if disks[node] = max(disks[node], c.diskAfter(f)); disks[node] >= unprovenDisk && waits[node] == nil {
 				waits[node] = &history.Fault{Do: history.DoKill, Nodes: []string{node}, From: f.Until}
 				all = append(all, waits[node])
 				c.doubts[waits[node]] = &doubt{}
 			}
 			if d := c.doubts[waits[node]]; d != nil {
-				if d.disk = disks[node]; d.promisedFrom.IsZero() && isLongStop(f) {
+				if d.disk = disks[node]; d.promisedFrom.IsZero() && c.isLongStop(f) {
 					d.promisedFrom = f.Until
 				}
 			}
@@ -149,11 +146,11 @@ func (c *checker) enoughWitnesses(own disk, inTouch []string, disks map[string]d
 	sure := count[sureDisk] + count[provenDisk]
 	minority, withData := c.network.Minority(), sure+count[unprovenDisk]
 	switch {
-	case len(inTouch) == c.network.Members():
+	case len(inTouch) == c.network.Members(): // the lab gives the order
 		return withData > minority
-	case len(inTouch) < c.network.Quorum() || own == emptyDisk && withData < c.network.Quorum():
+	case len(inTouch) < c.network.Quorum() || own == emptyDisk && withData < c.network.Quorum() && !c.network.Protocol.Rules().OneHistory:
 		return false
 	}
-	// A proven disk counts only among a majority that is sure, and otherwise as unproven.
-	return sure >= c.network.Quorum() || count[sureDisk]+max(count[provenDisk]+count[unprovenDisk]-minority, 0) > minority
+	// A proven disk counts only among a majority that is sure.
+	return sure >= c.network.Quorum() || count[sureDisk] > minority
 }

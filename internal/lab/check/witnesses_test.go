@@ -31,13 +31,13 @@ func TestAMajorityCountsAsRunningAsSoonAsItHasEnoughWitnesses(t *testing.T) {
 		"6 stops of 16 s":                          {[]fault{absent, {"kill", 5, 21, 0, 5}}, onReturn},
 		"6 stops of 14 s":                          {[]fault{absent, {"kill", 7, 21, 0, 5}}, atOnce},
 		"5 empty disks leave no majority of data":  {[]fault{absent, {"wipe", 20, 21, 0, 4}}, onReturn},
-		"39 reboots, with one absent":              {[]fault{{"kill", 20, onReturn, 39, 39}, {"reboot", 20, 21, 0, 38}}, atOnce},
+		"39 reboots, with one absent":              {[]fault{{"kill", 20, onReturn, 39, 39}, {"reboot", 20, 21, 0, 38}}, onReturn},
 		"38 reboots, with two absent":              {[]fault{{"kill", 20, onReturn, 38, 39}, {"reboot", 20, 21, 0, 37}}, onReturn},
 		"one more witness is enough":               {[]fault{{"isolate", 20, onReturn, 26, 39}, {"pause", 20, 24, 25, 25}, {"reboot", 20, 21, 0, 5}}, 24},
 		"one of the 20 has just restarted":         {[]fault{absent, {"reboot", 20, 21, 0, 4}, {"kill", 20, 21, 5, 5}}, onReturn},
 		"one of 21 has just restarted":             {[]fault{absent, {"reboot", 20, 21, 0, 3}, {"kill", 20, 21, 5, 5}}, atOnce},
 		"one of the 20 restarted earlier":          {[]fault{absent, {"reboot", 20, 21, 0, 4}, {"kill", 5, 6, 5, 5}}, atOnce},
-		"one of the 20 restarted, with one absent": {[]fault{{"kill", 20, onReturn, 39, 39}, {"reboot", 20, 21, 0, 18}, {"kill", 20, 21, 19, 19}}, atOnce},
+		"one of the 20 restarted, with one absent": {[]fault{{"kill", 20, onReturn, 39, 39}, {"reboot", 20, 21, 0, 18}, {"kill", 20, 21, 19, 19}}, onReturn},
 		// The 21 are a majority by themselves, so only the later pause shows that the four have rejoined.
 		"three of 21 have just restarted": {
 			[]fault{absent, {"reboot", 20, 21, 0, 3}, {"kill", 20, 21, 5, 7}, {"pause", 22, onReturn, 24, 24}}, atOnce,

@@ -16,6 +16,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -94,6 +95,8 @@ type Network struct {
 	stop      func() error
 	// operating is held for a change of the validators.
 	operating sync.Mutex
+	// lostProofs says that a node has lost its disk or its marker.
+	lostProofs atomic.Bool
 	// attendants are the calls of attend, which end with running.
 	attendants sync.WaitGroup
 	running    context.Context
