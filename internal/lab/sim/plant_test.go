@@ -182,7 +182,7 @@ var callPlants = map[Weather][]plant{
 			{"internal/protocol/recovery/evidence.go", "return w.Changing }", "return false }"},
 		}},
 		{"a freeze that only the lanes enforce", forgot + "|are locked", []edit{
-			{"internal/protocol/consensus/epoch.go", "return sub.ActBytes() > 0 &&", "return false &&"},
+			{"internal/protocol/consensus/propose.go", "c.election.Freeze.Check(c.Now) != nil", "false"},
 		}},
 	},
 	stormyOldEpochs: {

@@ -232,9 +232,8 @@ func (c *Core) refuseChange(act *chain.Act) *api.Error {
 	return api.Refusef(api.CodeActNotAllowed, "it would halt the chain: %v. Submit it again once they are ready, or draft it with --allow-halt", readiness)
 }
 
-// breaksFreeze reports whether a sub-block must not be proposed, because its lane accepted a change of validators just before a cold start.
-func (c *Core) breaksFreeze(sub *chain.SubBlock) bool {
-	return sub.ActBytes() > 0 && c.election.Freeze.Check(c.Now) != nil && slices.ContainsFunc(sub.Payments, func(p chain.Payment) bool {
+func changesValidators(sub *chain.SubBlock) bool {
+	return slices.ContainsFunc(sub.Payments, func(p chain.Payment) bool {
 		if p.Act == nil {
 			return false
 		}
