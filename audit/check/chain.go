@@ -236,22 +236,39 @@ func allows(expiry, slot uint64) bool { return slot < 2*expiry && 2*expiry-1-slo
 
 func (m *model) execute(r wire.Receipt, slot uint64) wire.Receipt {
 	_, used := m.settled[r.ID]
-	reason := cmp.Or(m.cannotPay(r.Payer, r.Amount, r.Seq), m.cannotReceive(r.Payee, r.Amount, r.Seq))
-	switch funds := m.balanceAt(r.Payer, r.Seq); {
-	case r.Amount == 0 || r.Payee == wire.ZeroAddress || !allows(r.Expiry, slot):
+	switch legs, allowed := r.Legs(); {
+	case !allowed || !allows(r.Expiry, slot):
 		r.Outcome = "void"
 	case used:
 		r.Outcome = "duplicate"
-	case reason != "":
-		r.Outcome, r.Reason = "declined", reason
-		m.settled[r.ID] = r
-		m.used.Add(r)
 	default:
-		r.Outcome = "paid"
+		if r.Outcome, r.Reason = "paid", m.move(legs, r.Seq); r.Reason != "" {
+			r.Outcome = "declined"
+		}
 		m.settled[r.ID] = r
 		m.used.Add(r)
-		m.balances[r.Payer] = append(m.balances[r.Payer], balance{r.Seq, funds - r.Amount})
-		m.credit(r.Payee, r.Amount, r.Seq)
 	}
 	return r
+}
+
+// move moves the legs in turn. If one cannot move, it takes the earlier ones back, and gives the reason.
+func (m *model) move(legs []wire.Leg, seq uint64) (reason string) {
+	if len(legs) == 0 {
+		return ""
+	}
+	leg := legs[0]
+	if reason = cmp.Or(m.cannotPay(leg.From, leg.Amount, seq), m.cannotReceive(leg.To, leg.Amount, seq)); reason != "" {
+		return reason
+	}
+	from, to := m.balances[leg.From], m.balances[leg.To]
+	m.balances[leg.From] = append(m.balances[leg.From], balance{seq, m.balanceAt(leg.From, seq) - leg.Amount})
+	m.credit(leg.To, leg.Amount, seq)
+	if reason = m.move(legs[1:], seq); reason != "" {
+		if m.balances[leg.From], m.balances[leg.To] = from, to; to == nil {
+			m.accounts = m.accounts[:len(m.accounts)-1]
+			delete(m.balances, leg.To)
+			delete(m.later, leg.To)
+		}
+	}
+	return reason
 }

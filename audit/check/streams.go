@@ -26,10 +26,13 @@ type stream struct {
 }
 
 func (s *stream) keeps(r wire.Receipt) bool {
-	if share := s.filter.Share; share != nil {
-		return (int(r.Payee[17])<<16|int(r.Payee[18])<<8|int(r.Payee[19]))%share.Of == share.Index
-	}
-	return s.filter.Accounts == nil || slices.Contains(s.filter.Accounts, r.Payer) || slices.Contains(s.filter.Accounts, r.Payee)
+	legs, _ := r.Legs()
+	return slices.ContainsFunc(legs, func(leg wire.Leg) bool {
+		if share := s.filter.Share; share != nil {
+			return (int(leg.To[17])<<16|int(leg.To[18])<<8|int(leg.To[19]))%share.Of == share.Index
+		}
+		return s.filter.Accounts == nil || slices.Contains(s.filter.Accounts, leg.From) || slices.Contains(s.filter.Accounts, leg.To)
+	})
 }
 
 // contradicts says whether the subscriber was shown another partial block at that seq.

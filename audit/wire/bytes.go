@@ -100,6 +100,7 @@ type Purchase struct {
 	Salt      Bytes     `json:"salt"`
 	Reference string    `json:"reference"`
 	Refunds   Bytes     `json:"refunds,omitzero"`
+	Details   Details   `json:"details,omitzero"`
 	Act       SignedAct `json:"act,omitzero"`
 }
 
@@ -108,7 +109,7 @@ func (p Purchase) terms() Bytes {
 	if p.Refunds != "" {
 		length += 128
 	}
-	return p.Payee + u64(p.Amount) + u32(p.Expiry) + p.Salt + u8(length) + Bytes(p.Reference) + p.Refunds
+	return p.Payee + u64(p.Amount) + u32(p.Expiry) + p.Salt + p.Details.encoded() + u8(length) + Bytes(p.Reference) + p.Refunds
 }
 
 func (p Purchase) refundTerms() Bytes {
@@ -204,6 +205,11 @@ func (d *decoder) body(chain Bytes, lane int) Payment {
 	p := Payment{Lane: lane, key: d.take(32), nonce: d.number(8)}
 	p.Purchase = Purchase{Payer: address(p.key), Payee: d.take(20), Amount: d.number(8), Expiry: d.number(4), Salt: d.take(8)}
 	length := int(d.number(1))
+	if length == detailsMarker {
+		p.Details = d.details()
+		length = int(d.number(1))
+		d.failed = d.failed || length >= detailsMarker
+	}
 	p.Reference = string(d.take(length % 128))
 	if length >= 128 {
 		p.Refunds = d.take(32)

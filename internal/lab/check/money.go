@@ -9,7 +9,11 @@ import (
 
 // contextOf leaves the rules for changing the operators and the validators to package chain, as the checker does the proofs of epochs.
 func contextOf(at chain.Place) reference.Context {
-	return reference.Context{Seq: at.Seq, Slot: at.Slot, Enact: func(act *chain.Act, before, _ *chain.Governance) *chain.Governance {
+	var version chain.Protocol
+	if at.Committee != nil {
+		version = at.Committee.Protocol
+	}
+	return reference.Context{Seq: at.Seq, Slot: at.Slot, Protocol: version, Enact: func(act *chain.Act, before, _ *chain.Governance) *chain.Governance {
 		if next, outcome, _ := before.Execute(act, at); outcome == chain.Paid {
 			return next
 		}

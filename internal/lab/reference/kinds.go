@@ -11,6 +11,8 @@ import (
 type Context struct {
 	Seq  uint64
 	Slot chain.Slot
+	// Protocol is the version that the chain runs. A payment of a kind that it lacks is void.
+	Protocol chain.Protocol
 	// Settled says that an earlier payment with the same id was paid or declined.
 	Settled bool
 	// Enact decides an authorized act that does not concern money, such as a change of the

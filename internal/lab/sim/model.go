@@ -99,7 +99,7 @@ func (r *record) pay(p *partial, s *send) (chain.Outcome, chain.Reason) {
 		r.w.fail("%v holds transfer %d of %v before its turn, without a fault", p, s.Nonce, s.Payer)
 	}
 	effect := p.ledger.Decide(&s.Payment, reference.Context{
-		Seq: p.Seq, Slot: p.Slot, Settled: r.settlement(s.ID, p) != nil,
+		Seq: p.Seq, Slot: p.Slot, Protocol: r.w.genesis.Network.Protocol, Settled: r.settlement(s.ID, p) != nil,
 		Enact: func(act *chain.Act, _, after *chain.Governance) *chain.Governance {
 			change := act.Change.(*chain.SetValidators)
 			if change.Follows != p.committee.act { // a restart came between
