@@ -1,6 +1,11 @@
 package api
 
-import "kestrel/chain"
+import (
+	"bytes"
+	"math"
+
+	"kestrel/chain"
+)
 
 // EpochsParams asks for the epochs that have followed one.
 type EpochsParams struct {
@@ -138,4 +143,16 @@ type EndParams struct {
 	End chain.Bytes `json:"end,omitempty"`
 	// Genesis is the JSON text of the successor's signed [chain.Genesis], which holds the end too.
 	Genesis chain.Bytes `json:"genesis,omitempty"`
+}
+
+// Append appends the form in which nodes store it, and pass it on.
+func (p *EndParams) Append(b []byte) []byte {
+	b = append(chain.AppendCount(b, len(p.End)), p.End...)
+	return append(chain.AppendCount(b, len(p.Genesis)), p.Genesis...)
+}
+
+// Read reads what Append wrote.
+func (p *EndParams) Read(d *chain.Decoder) {
+	p.End = bytes.Clone(d.Take(d.Count(math.MaxInt32, 1)))
+	p.Genesis = bytes.Clone(d.Take(d.Count(math.MaxInt32, 1)))
 }

@@ -40,6 +40,12 @@ func (g Genesis) WithFile(sum Hash) Genesis {
 	return g
 }
 
+// InVersion returns the genesis that has the same opening accounts, and begins in another version of the protocol.
+func (g Genesis) InVersion(version Protocol) Genesis {
+	g.BeginsIn = version
+	return g.WithFile(cmp.Or(g.FileHash, g.AccountsHash))
+}
+
 // HasFile reports whether the file of opening accounts has this SHA-256.
 func (g Genesis) HasFile(sum Hash) bool { return g.WithFile(sum).AccountsHash == g.AccountsHash }
 

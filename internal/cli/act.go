@@ -131,6 +131,12 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	switch file.Act.Change.(type) {
+	case *chain.End:
+		return s.submitEnd(ctx, out, file.Act)
+	case *chain.Succeed:
+		return s.submitSuccessor(ctx, out, file.Act)
+	}
 	c, err := s.connect(ctx)
 	if err != nil {
 		return err

@@ -22,6 +22,7 @@ type actDraftCommand struct {
 	Operators  draftOperatorsCommand  `cmd:"" help:"Replace the operators' keys."`
 	Validators draftValidatorsCommand `cmd:"" help:"Add, remove, re-key or move validators, or switch the protocol's version, on the running chain."`
 	Restart    draftRestartCommand    `cmd:"" help:"Restart a chain that cannot help itself, from a certified partial block."`
+	End        draftEndCommand        `cmd:"" help:"End the chain for good, after a fork or the loss of a majority."`
 }
 
 // draftFlags are common to all kinds of act.
@@ -49,10 +50,18 @@ func (f *draftFlags) draft(ctx context.Context, out io.Writer, change chain.Chan
 	if f.FromVersion != nil {
 		file.Act.Version = *f.FromVersion
 	}
-	if err := file.Create(f.Out); err != nil {
+	return createDraft(out, file, f.Out)
+}
+
+func createDraft(out io.Writer, file *actfile.File, path string) error {
+	if err := file.Create(path); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(out, "%s\nWritten to %s. Next: kestrel act sign %[2]s --key FILE\n", file.Describe(), f.Out)
+	return showDraft(out, file, path)
+}
+
+func showDraft(out io.Writer, file *actfile.File, path string) error {
+	_, err := fmt.Fprintf(out, "%s\nWritten to %s. Next: kestrel act sign %[2]s --key FILE\n", file.Describe(), path)
 	return err
 }
 
@@ -70,12 +79,12 @@ func (f *draftFlags) composeOffline(_ context.Context, change chain.Change) (*ac
 	if f.FromVersion == nil {
 		return nil, exitError{errors.New("--genesis needs --from-version"), exitUsage}
 	}
-	g, err := genesis.Load(f.Genesis)
+	network, err := genesis.LoadNetwork(f.Genesis)
 	if err != nil {
 		return nil, err
 	}
-	act := client.NewAct(g.Network.ID, *f.FromVersion, time.Now().Add(f.ValidFor), change)
-	return &actfile.File{Network: g.Network, Act: act}, nil
+	act := client.NewAct(network.ID, *f.FromVersion, time.Now().Add(f.ValidFor), change)
+	return &actfile.File{Network: network, Act: act}, nil
 }
 
 type draftIssueCommand struct {

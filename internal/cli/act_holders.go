@@ -11,7 +11,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/client"
 	"kestrel/internal/wait"
 )
 
@@ -33,28 +32,13 @@ func (h holder) isOn(network *chain.Network) bool {
 	return !h.forked && network.VerifyHeader(&h.lock) == nil && network.ForcedAfter(h.lock.Seq) == nil
 }
 
-func (c *draftRestartCommand) dial(ctx context.Context, url string) (*client.Conn, error) {
-	config, err := c.config(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return client.DialWith(ctx, url, config)
-}
-
 func (c *draftRestartCommand) askHistory(ctx context.Context, url string, lock chain.Header) (holder, error) {
-	ctx, cancel := context.WithTimeout(ctx, draftPatience)
-	defer cancel()
-	conn, err := c.dial(ctx, url)
-	if err != nil {
-		return holder{}, err
-	}
-	defer conn.Close()
 	var status api.Status
-	if err := conn.Call(ctx, api.MethodStatus, nil, &status); err != nil {
+	if err := c.call(ctx, url, api.MethodStatus, nil, &status); err != nil {
 		return holder{}, err
 	}
 	var answer api.Epochs
-	if err := conn.Call(ctx, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, History: true}, &answer); err != nil {
+	if err := c.call(ctx, url, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, History: true}, &answer); err != nil {
 		return holder{}, err
 	}
 	if answer.History == nil {
@@ -88,15 +72,8 @@ func (c *draftRestartCommand) goesOnFrom(ctx context.Context, witness holder, lo
 	if next > witness.lock.Block {
 		return false, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, draftPatience)
-	defer cancel()
-	conn, err := c.dial(ctx, string(witness.url))
-	if err != nil {
-		return false, err
-	}
-	defer conn.Close()
 	var block api.Block
-	err = conn.Call(ctx, api.MethodBlock, api.BlockParams{Number: next}, &block)
+	err := c.call(ctx, string(witness.url), api.MethodBlock, api.BlockParams{Number: next}, &block)
 	return slices.ContainsFunc(block.Partials, func(p api.Partial) bool { return p.Header.Parent == lock.Hash }), err
 }
 

@@ -200,7 +200,7 @@ type draftRestartCommand struct {
 func submitterFile(act string) string { return act + ".key" }
 
 type appointmentFlags struct {
-	Appointments []string `placeholder:"FILE" help:"For a restart: the signed acts that have replaced the operators, in order, if the nodes that are left never saw them."`
+	Appointments []string `placeholder:"FILE" help:"For a restart or an end: the signed acts that have replaced the operators, in order, if the nodes that are left never saw them."`
 }
 
 func (f *appointmentFlags) load() (acts []*chain.Act, err error) {

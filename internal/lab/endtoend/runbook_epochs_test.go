@@ -3,6 +3,7 @@ package endtoend
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 // expectValidators waits until a host's node has verified a committee that is described with these words.
@@ -42,19 +43,27 @@ func changeValidators(t *testing.T, book *runbook, validators []*host, joiner, r
 	book.follow("Wait for the network", reader)
 }
 
-// restartAfterTheft has two of the four validators stop, as a thief of their keys could make them seem to.
+// restartAfterTheft removes a validator from a chain that stands still, and adds it again with a new key.
 func restartAfterTheft(t *testing.T, book *runbook, validators []*host, reader *host) {
-	book.follow("Make new keys for the stolen ones", validators[2:]...)
-	for _, h := range validators[:2] {
-		h.run(book.steps[variables] + `until grep "only 2 of 4" <(kestrel status --node "$SELF"); do sleep 0.2; done`)
+	book.follow("Make new keys for the stolen ones", validators[3])
+	for _, h := range validators[:3] { // After a power cut, the chain waits for that seat.
+		h.run("systemctl stop kestrel@validator; rm -r /run/kestrel")
 	}
+	for _, h := range validators {
+		h.markerLifetime = 5 * time.Second
+	}
+	for _, h := range validators[:3] {
+		h.start("validator")
+	}
+	time.Sleep(validators[0].markerLifetime + 2*time.Second)
 	book.follow("Draft a restart", reader)
 	if shown := book.follow("Sign an act", validators[:3]...)[0]; !strings.Contains(shown, "RESTART THE CHAIN after partial block") {
 		t.Errorf("the signer was shown %q", shown)
 	}
 	book.follow("Submit a restart", reader)
 	validators[3].run(`sed -i 's/^peer-listen.*/peer-listen = "v3.example.com:7500"/' /etc/kestrel/validator.toml`) // it had moved
-	book.follow("Start the rebuilt validators", validators[2:]...)
+	book.follow("Start the rebuilt validators", validators[3])
+	time.Sleep(validators[3].markerLifetime + 2*time.Second) // No change is taken for so long after a cold start.
 	book.follow("Add the removed validator again", reader)
 	approve(book, validators[:3]...)
 	book.follow("Wait for the network", reader)
@@ -65,4 +74,7 @@ func restartAfterTheft(t *testing.T, book *runbook, validators []*host, reader *
 		t.Error("a validator did not log the restart")
 	}
 	reader.run(book.steps[variables] + `until kestrel verify --genesis /etc/kestrel/genesis --node https://v0.example.com:7400; do [ $? = 1 ]; sleep 0.2; done`) // 1 is for a node that is stale just then
+	for _, h := range validators {
+		h.markerLifetime = 0
+	}
 }

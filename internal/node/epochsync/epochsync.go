@@ -89,7 +89,9 @@ type greeting struct {
 	// Restarted is the epoch of the sender's last restart of the chain, and Restart the digest of its act.
 	Restarted chain.Epoch
 	Restart   chain.Hash
-	_         [pendingSize]byte
+	Pending   [pendingSize]byte
+	// Protocol is the latest version that the sender implements. It means something else in the previous release: see knowsEnds.
+	Protocol chain.Protocol
 	// Holds is the last seq that the sender can give. Wants is the first that it lacks, or 0 unless it is stranded.
 	Holds, Wants uint64
 	// Unsure says that the sender's chain may be the losing side of a settled fork.
@@ -109,7 +111,7 @@ func (g *greeting) needs(other *greeting) bool { return g.Wants != 0 && g.Wants 
 // It is urgent too while a restart has yet to begin, or a fork has stopped the validator, which may then hear or say nothing on its links.
 // And so it is until the validator knows that it has fetched the chosen side of a settled fork.
 func (d *Desk) Urgent() bool {
-	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq || d.replica.Consented() != 0 ||
+	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq || d.replica.Consented() != 0 || d.replica.Ending().End() != nil ||
 		d.replica.Forks().Stopping() != nil || d.replica.Forks().UnsureOfSide()
 }
 
@@ -131,7 +133,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	network, held := d.replica.Network(), catchup.Certified(d.replica, d.store)
-	ours, theirs := greeting{Chain: network.ID, Epoch: network.Epoch, Base: network.Base.Hash, Holds: held.Last()}, greeting{}
+	ours, theirs := greeting{Chain: network.ID, Epoch: network.Epoch, Base: network.Base.Hash, Protocol: chain.LatestProtocol, Holds: held.Last()}, greeting{}
 	if restart := network.LastRestart(); restart != nil {
 		ours.Restarted, ours.Restart = restart.Epoch, restart.BegunBy()
 	}

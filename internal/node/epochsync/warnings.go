@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/state/replica"
 )
@@ -12,6 +13,7 @@ import (
 type warnings struct {
 	fork *chain.Fork
 	side *replica.Side
+	end  *api.EndParams
 }
 
 type part[T any] interface {
@@ -36,18 +38,27 @@ func readOptional[T any, P part[T]](d *chain.Decoder) (p P) {
 }
 
 func (w *warnings) append(b []byte) []byte {
-	return appendRetiredWarnings(appendOptional(appendOptional(b, w.fork), w.side))
+	if b = appendRetiredWarnings(appendOptional(appendOptional(b, w.fork), w.side)); w.end != nil {
+		b = w.end.Append(b)
+	}
+	return b
 }
 
 func (w *warnings) decode(data []byte) error {
 	d := chain.NewDecoder(data)
 	w.fork, w.side = readOptional[chain.Fork](d), readOptional[replica.Side](d)
-	skipRetiredWarnings(d)
+	if skipRetiredWarnings(d); d.More() {
+		w.end = new(api.EndParams)
+		w.end.Read(d)
+	}
 	return d.Finish()
 }
 
 func (d *Desk) warn(conn net.Conn, theirs *greeting, known bool) error {
 	own, network, forks := warnings{}, d.replica.Network(), d.replica.Forks()
+	if end := d.replica.Ending().End(); end != nil && theirs.knowsEnds() { // The other side of a fork may have only keys that we do not know.
+		own.end = &end.Notice
+	}
 	if !known {
 		return writeMessage(conn, own.append(nil))
 	}
@@ -71,6 +82,9 @@ func (d *Desk) warn(conn net.Conn, theirs *greeting, known bool) error {
 // heed decodes the other's warnings, and takes them. Of a stranger's it takes only the side, since they take time to check.
 func (d *Desk) heed(data []byte, known bool, theirs *warnings) error {
 	err := theirs.decode(data)
+	if err == nil && theirs.end != nil {
+		_ = d.replica.Ending().Take(*theirs.end) // One whose signers have been replaced must still be told of our epochs.
+	}
 	if err == nil && theirs.side != nil {
 		err = unlessEarly(d.replica.Forks().Compare(theirs.side))
 	}

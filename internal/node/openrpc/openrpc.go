@@ -23,7 +23,7 @@ type method struct {
 type none struct{}
 
 var methods = []method{
-	{api.MethodNetwork, "Returns the genesis, whose hash is the chain id.", none{}, api.Network{}},
+	{api.MethodNetwork, "Returns the genesis, whose hash is the chain id.", api.NetworkParams{}, api.Network{}},
 	{api.MethodStatus, "Describes the node and its view of the chain.", none{}, api.Status{}},
 	{api.MethodSend, "Hands a signed payment to its lane. Sending the same purchase again is always safe.", api.SendParams{}, api.Payment{}},
 	{api.MethodPayment, "Tells what became of a purchase.", api.PaymentParams{}, api.Payment{}},
@@ -36,6 +36,7 @@ var methods = []method{
 	{api.MethodConsent, "Asks a validator to stop for a restart of the chain, and to sign that it has.", api.ConsentParams{}, api.Consent{}},
 	{api.MethodWithdraw, "Ends a restart on its submitter's word, and frees a validator that has stopped for it.", api.WithdrawParams{}, api.Withdrawn{}},
 	{api.MethodRestart, "Gives the node the operators' order to restart the chain.", api.RestartParams{}, api.Epochs{}},
+	{api.MethodEnd, "Tells the node that the operators have ended the chain, or which successor they have named.", api.EndParams{}, api.Epochs{}},
 	{api.MethodSubscribe, "Follows the chain, over a WebSocket. Each " + api.MethodEvent + " that follows has a Notification as its params.", api.SubscribeParams{}, api.Subscription{}},
 	{api.MethodUnsubscribe, "Ends a subscription.", api.UnsubscribeParams{}, true},
 }
@@ -48,6 +49,9 @@ var parameters = map[string]string{
 	"appointments": "The encoded acts that appointed its operators, if the node has not seen them.",
 	"signature":    "The submitter's withdrawal, as docs/protocol.md defines it.",
 	"after_end":    "Ask a node of an ended chain about the history that the successor has kept.",
+	"end":          "The encoded proof of the chain's end.",
+	"genesis":      "The JSON text of the successor's signed genesis.",
+	"successor":    "You look at the genesis's parent, and so will not take a successor for the chain that it goes on from.",
 	"after":        "The latest epoch that you have verified.",
 	"history":      "Also say which old blocks the node holds.",
 	"kept":         "The seq of a partial block, to be shown that the next forced restart has kept it.",

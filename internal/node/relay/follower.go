@@ -257,6 +257,9 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 		f.group.Go(func() { to.run(ctx, f) })
 	case tree.Ping:
 		to.send(ping(now).encode())
+		if news := to.end.news(f.config.Replica.Reader); news != nil && len(news) <= maxUpward {
+			to.send(news)
+		}
 		to.sendFork(fork.Announce(f.config.Replica.Reader))
 		for _, noted := range f.config.Replica.Forks().Noted()[to.forksTold:] {
 			if to.forksTold++; noted.First.Certificate.Term.Epoch() == f.config.Replica.Network().Epoch {
@@ -310,6 +313,7 @@ func (f *Follower) progress() tree.Progress {
 // maintain does the replica's deferred work while no event waits, and always a
 // little of it, so that a long backfill cannot pile it up.
 func (f *Follower) maintain(ctx context.Context) {
+	f.config.Replica.LockBase()
 	for more := true; more; more = f.config.Replica.Work() && len(f.events) == 0 {
 		if len(f.events) == 0 {
 			runtime.Gosched() // on one thread, followers and clients must hear first

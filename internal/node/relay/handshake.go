@@ -35,6 +35,8 @@ const (
 	headerEmulated  = "Kestrel-Emulated"
 	// headerEpoch is the latest that the follower knows of, so that it is sent only the proofs that it lacks.
 	headerEpoch = "Kestrel-Epoch"
+	// headerProtocol is the latest version of the chain's protocol that its sender implements. Both ends send it.
+	headerProtocol = "Kestrel-Protocol"
 	// A follower gives each link a random name, by which its subflows can join it.
 	headerLink = "Kestrel-Link"
 	headerJoin = "Kestrel-Join"
@@ -121,20 +123,30 @@ func (a authorizing) RoundTrip(request *http.Request) (*http.Response, error) {
 // A mismatch is a refusal that no retry will cure, which the operator should hear of.
 type mismatch struct{ error }
 
+// A dialledLink has the headers with which the other node accepted it.
+type dialledLink struct {
+	*link.Link
+	header http.Header
+}
+
 // dial returns a link, or else whom a node without room referred us to.
-func (d *dialler) dial(ctx context.Context, address, name string, known chain.Epoch) (*link.Link, referrals, error) {
+func (d *dialler) dial(ctx context.Context, address, name string, known chain.Epoch) (*dialledLink, referrals, error) {
 	return d.connect(ctx, address, http.Header{headerAdvertise: {d.advertise}, headerLink: {name}, headerEpoch: {fmt.Sprint(known)}}, followerLimits)
 }
 
 // join returns a subflow of the named link.
 func (d *dialler) join(ctx context.Context, address, name string) (*link.Link, error) {
 	subflow, _, err := d.connect(ctx, address, http.Header{headerJoin: {name}}, followerSubflowLimits)
-	return subflow, err
+	if err != nil {
+		return nil, err
+	}
+	return subflow.Link, nil
 }
 
-func (d *dialler) connect(ctx context.Context, address string, header http.Header, limits link.Limits) (*link.Link, referrals, error) {
+func (d *dialler) connect(ctx context.Context, address string, header http.Header, limits link.Limits) (*dialledLink, referrals, error) {
 	header.Set(headerChain, d.chain.String())
 	header.Set(headerEmulated, d.net.Name())
+	header.Set(headerProtocol, fmt.Sprint(chain.LatestProtocol))
 	//nolint:bodyclose // The library closes it.
 	socket, response, err := websocket.Dial(ctx, address+Path, &websocket.DialOptions{
 		HTTPClient: d.client(address), HTTPHeader: header, Subprotocols: []string{protocol},
@@ -163,7 +175,7 @@ func (d *dialler) connect(ctx context.Context, address string, header http.Heade
 		return nil, nil, delayed
 	}
 	opened, err := open(socket, d.net, remote, limits)
-	return opened, nil, err
+	return &dialledLink{opened, response.Header}, nil, err
 }
 
 func refusal(response *http.Response) error {

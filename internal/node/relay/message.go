@@ -42,6 +42,9 @@ const (
 	_
 )
 
+// kindEnd goes both ways, and only to a neighbour that knows it.
+const kindEnd byte = 18
+
 const (
 	maxReferrals = 12
 	maxURL       = 256
@@ -135,7 +138,7 @@ func readFork(d *chain.Decoder) *fork.Message {
 	return m
 }
 
-// decodeUpward returns a ping, *follow, unfollow, *submit, *fork.Message or wantAncestor.
+// decodeUpward returns a ping, *follow, unfollow, *submit, *fork.Message, *api.EndParams or wantAncestor.
 func decodeUpward(data []byte) (message any, err error) {
 	d := chain.NewDecoder(data)
 	switch d.Uint8() {
@@ -156,6 +159,8 @@ func decodeUpward(data []byte) (message any, err error) {
 		s := &submit{id: d.Uvarint()}
 		s.payment.Read(d)
 		message = s
+	case kindEnd:
+		message = readEnd(d)
 	case kindFork:
 		message = readFork(d)
 	case kindWantAncestor:
@@ -283,7 +288,7 @@ func readAnswer(d *chain.Decoder) *answer {
 }
 
 // decodeDownward returns a *status, grant, frame, *chain.Certificate, *chunk, referrals, *answer,
-// *fork.Message, *ancestorAnswer, *epochs or wantBack.
+// *fork.Message, *api.EndParams, *ancestorAnswer, *epochs or wantBack.
 func decodeDownward(data []byte, r *replica.Reader) (message any, err error) {
 	d := chain.NewDecoder(data)
 	switch d.Uint8() {
@@ -311,6 +316,8 @@ func decodeDownward(data []byte, r *replica.Reader) (message any, err error) {
 		message = readReferrals(d)
 	case kindAnswer:
 		message = readAnswer(d)
+	case kindEnd:
+		message = readEnd(d)
 	case kindFork:
 		message = readFork(d)
 	case kindAncestor:

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -112,6 +113,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		return
 	}
 	w.Header().Set(headerEmulated, s.config.Net.Name())
+	w.Header().Set(headerProtocol, fmt.Sprint(chain.LatestProtocol))
 	if name := request.Header.Get(headerJoin); name != "" {
 		s.serveSubflow(w, request, name)
 		return
@@ -123,7 +125,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	session := newSession(s, request.Header.Get(headerLink), s.advertised(request))
 	session.charge = func(p *chain.Payment) *api.Error { return rpc.ChargeSend(request.Context(), p) }
 	known, _ := strconv.ParseUint(request.Header.Get(headerEpoch), 10, 32) // Without it, the follower gets every proof.
-	session.knownEpoch = chain.Epoch(known)
+	session.knownEpoch, session.end = chain.Epoch(known), newEndTeller(request.Header)
 	if allowed := s.allows(request.RemoteAddr); !allowed || !s.enter(session) {
 		why := "this node has no room for another link"
 		if !allowed {
@@ -202,8 +204,10 @@ func (s *Server) admitSubflow(name string) *stripe.Sender {
 	return nil
 }
 
-// halted reports whether the node holds evidence of a fork. It then passes on nothing but that.
-func (s *Server) halted() bool { return s.config.Replica.Forks().Open() != nil }
+// halted reports whether the node holds evidence of a fork. It then passes on no blocks, until a successor has chosen a side.
+func (s *Server) halted() bool {
+	return s.config.Replica.Forks().Open() != nil && s.config.Replica.Ending().Base() == nil
+}
 
 // proveAncestor calls reply once, perhaps later, with the proof or nil.
 func (s *Server) proveAncestor(want wantAncestor, reply func(*chain.Ancestor)) {

@@ -39,8 +39,9 @@ type session struct {
 	// lastHeader is the latest that was sent, in a status or a partial block. Its mutex is held while sending one.
 	lastHeader  chain.Header
 	headerMutex sync.Mutex
-	// knownEpoch is the latest that the follower has the proof of. headerMutex guards it too.
+	// knownEpoch is the latest that the follower has the proof of. headerMutex guards it too, and end.
 	knownEpoch chain.Epoch
+	end        endTeller
 
 	// charge counts a payment against the follower's token or address, and may refuse it.
 	charge   func(*chain.Payment) *api.Error
@@ -104,6 +105,8 @@ func (s *session) receive(data []byte) error {
 	case unfollow:
 		s.order.Store(nil)
 		s.server.unseat(s)
+	case *api.EndParams:
+		return takeEnd(s.server.config.Replica, request)
 	case *fork.Message:
 		return s.compareChains(request)
 	case wantAncestor:
@@ -189,7 +192,7 @@ func (s *session) sendFrame(header *chain.Header, message []byte) {
 	s.sendUrgent(message)
 }
 
-// sendEpochs comes before every header, which the follower could not verify without them. The caller holds headerMutex.
+// sendEpochs comes before every header, which the follower could not verify without them. It also tells of the chain's end. The caller holds headerMutex.
 func (s *session) sendEpochs() {
 	if network, beginning := s.server.config.Replica.ForReaders(); network.Epoch > s.knownEpoch {
 		batches := inBatches(network.ProofsAfter(s.knownEpoch), maxDownward)
@@ -198,6 +201,9 @@ func (s *session) sendEpochs() {
 		}
 		s.sendUrgent((&epochs{batches[len(batches)-1], beginning}).encode())
 		s.knownEpoch = network.Epoch
+	}
+	if news := s.end.news(s.server.config.Replica); news != nil {
+		s.sendUrgent(news)
 	}
 }
 

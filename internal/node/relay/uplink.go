@@ -36,8 +36,9 @@ type uplink struct {
 	id     tree.Link
 	url    string
 	cancel context.CancelFunc
-	// link is set before the connected event.
+	// link and end are set before the connected event.
 	link *link.Link
+	end  endTeller
 	// forksTold counts the noted forks that we have passed on. It is for the validators to say whether those are settled.
 	forksTold int
 
@@ -98,11 +99,11 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 		d.post(ctx, closed{err})
 		return
 	}
-	u.link = opened
+	u.link, u.end = opened.Link, newEndTeller(opened.header)
 	linked, unlink := context.WithCancel(ctx)
 	f.group.Go(func() { d.sweep(linked) })
 	d.post(ctx, connected{})
-	d.receiver = stripe.NewReceiver(opened, maxDownward, func(data []byte) error { return d.take(linked, data) })
+	d.receiver = stripe.NewReceiver(u.link, maxDownward, func(data []byte) error { return d.take(linked, data) })
 	err = d.receiver.Run(linked)
 	unlink()
 	u.pending.Abandon()
@@ -196,6 +197,8 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 		return nil
 	case *epochs:
 		return reject(r.Learn(message.proofs...))
+	case *api.EndParams:
+		return reject(takeEnd(r, message))
 	case *fork.Message:
 		receive := fork.Receive
 		if d.followed.Load() {

@@ -176,7 +176,9 @@ func (c *call) admit(m method, known bool, inFlight int64) *api.Error {
 		return err
 	}
 	switch {
-	case m.forensic && c.health.abandoned:
+	case c.health.ended && !m.early && !m.forensic && !m.afterEnd:
+		return api.Errorf(api.CodeEnded, "%s", c.health.Reason)
+	case c.health.ended, m.forensic && c.health.abandoned:
 	case c.health.Fork != 0 && !m.early && !m.forensic:
 		return api.Errorf(api.CodeBehind, "this node is %s", c.health.Reason).After(retryHint)
 	case c.health.Fork == 0 && !c.health.CaughtUp && !m.early:

@@ -41,6 +41,8 @@ type Health struct {
 	Fork uint64
 	// abandoned says that the operators have left the node's branch, or may have.
 	abandoned bool
+	// ended says that they have ended the chain.
+	ended bool
 }
 
 func (h *Health) current() bool { return h.CaughtUp && !h.Stale }

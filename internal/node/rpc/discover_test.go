@@ -199,6 +199,9 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 		answered(api.MethodWithdraw, api.WithdrawParams{Act: restart.Act.Append(nil), Signature: chaintest.Submitter.Sign(chain.WithdrawalDigest(restart.Act.Digest()))})
 		answered(api.MethodRestart, api.RestartParams{Proofs: chain.EpochProofs{restart}.Append(nil)})
 		answered(api.MethodEpochs, api.EpochsParams{})
+		successor, err := json.Marshal(d.SuccessorAt(d.node.Head().Header).Genesis)
+		must(t, err)
+		answered(api.MethodEnd, api.EndParams{Genesis: successor})
 		answered(api.MethodStatus, struct{}{})
 		equal(t, strings.Join(slices.Sorted(maps.Keys(d.called)), " "), strings.Join(rpc.KestrelMethods(), " "))
 

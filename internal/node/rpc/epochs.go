@@ -10,6 +10,9 @@ import (
 )
 
 func (c *call) epochs(p *api.EpochsParams) *api.Error {
+	if ended := c.server.ended(); ended != nil && p.Kept == 0 && !p.Protocol.Rules().OneHistory { // It would not look at the end.
+		return ended
+	}
 	top := c.keptIn(p)
 	if p.Kept == 0 || top == nil || top.Seq <= p.Kept {
 		return c.replyEpochs(p, nil, false)
@@ -52,13 +55,19 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater 
 	if begun.Epoch < network.Epoch {
 		heldBack = network.ProofsAfter(0)
 	}
-	return c.reply(api.Epochs{
+	answer := api.Epochs{
 		Kept: kept, KeptLater: keptLater, Beginning: beginning, HeldBack: heldBack, History: c.history(p),
 		Ending: encodeEnding(c.server.Replica.LockedEnding()), Log: c.logEnd(),
 		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
 		RestartEpoch: c.server.Replica.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
 		Proofs: append([]*chain.EpochProof{}, proofs...), AsOf: c.asOfHead(),
-	})
+	}
+	if end := c.server.Replica.Ending().End(); end != nil {
+		if answer.End = end.Proof; end.Successor != nil {
+			answer.Successor = &end.Successor.Genesis
+		}
+	}
+	return c.reply(answer)
 }
 
 // history returns nil unless it was asked for, since it reads the disk.

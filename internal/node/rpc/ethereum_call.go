@@ -104,6 +104,9 @@ func (c *call) serveEthereum(m method) (any, *eth.Error) {
 	if !c.awaitRate(ctx, c.cost(m.costAt(c.caller.source.limits.rate))) {
 		return nil, c.limited(c.overRate())
 	}
+	if ended := c.server.ended(); ended != nil && !m.early {
+		return nil, &eth.Error{Code: eth.ErrStale.Code, Message: ended.Message}
+	}
 	if !m.early && !c.server.Node.Health().CaughtUp && !e.OutlastHalt(ctx) {
 		return nil, eth.ErrStale
 	}

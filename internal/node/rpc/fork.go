@@ -19,7 +19,10 @@ type haltingNode struct {
 func (n haltingNode) Health() Health {
 	health := n.Node.Health()
 	if obstacle := n.replica.Obstacle(); obstacle != nil {
-		return Health{Stale: true, Lane: health.Lane, Key: health.Key, Upstream: health.Upstream, Reason: obstacle.Error(), abandoned: errors.Is(obstacle, replica.ErrAbandoned)}
+		return Health{
+			Stale: true, Lane: health.Lane, Key: health.Key, Upstream: health.Upstream, Reason: obstacle.Error(),
+			abandoned: errors.Is(obstacle, replica.ErrAbandoned), ended: errors.Is(obstacle, replica.ErrEnded),
+		}
 	}
 	if fork := n.replica.Forks().Open(); fork != nil {
 		return Health{

@@ -21,6 +21,8 @@ type method struct {
 	early bool
 	// forensic says that it is also answered while a fork halts the node, or its branch is abandoned: the operators need to see what is undone.
 	forensic bool
+	// afterEnd says that it decides for itself what to answer once the chain has ended.
+	afterEnd bool
 	// ethereum says that package eth serves it, in place of serve. Its callers make several calls in a row.
 	ethereum bool
 }
@@ -38,18 +40,19 @@ var methods = map[string]method{
 	api.MethodNetwork:     {serve: named((*call).network), cost: 5, early: true},
 	api.MethodStatus:      {serve: named((*call).status), early: true},
 	api.MethodSend:        {serve: named((*call).send)},
-	api.MethodPayment:     {serve: named((*call).payment)},
+	api.MethodPayment:     {serve: named((*call).payment), afterEnd: true},
 	api.MethodBalance:     {serve: named((*call).balance)},
 	api.MethodBlock:       {serve: named((*call).block), cost: 20, forensic: true},
 	api.MethodEvidence:    {serve: named((*call).evidence), cost: 20, forensic: true},
 	api.MethodGovernance:  {serve: named((*call).governance), cost: 20, forensic: true},
-	api.MethodAct:         {serve: named((*call).act), cost: historyCost + proofCost},
+	api.MethodAct:         {serve: named((*call).act), cost: historyCost + proofCost, afterEnd: true},
 	api.MethodEpochs:      {serve: named((*call).epochs), cost: 50, early: true},
 	api.MethodConsent:     {serve: named((*call).consent), cost: 500, early: true},
 	api.MethodWithdraw:    {serve: named((*call).withdraw), cost: 500, early: true},
 	api.MethodRestart:     {serve: named((*call).restart), cost: 500, early: true},
-	api.MethodSubscribe:   {serve: named((*call).subscribe), cost: 20},
-	api.MethodUnsubscribe: {serve: named((*call).unsubscribe)},
+	api.MethodEnd:         {serve: named((*call).end), cost: 500, early: true},
+	api.MethodSubscribe:   {serve: named((*call).subscribe), cost: 20, afterEnd: true},
+	api.MethodUnsubscribe: {serve: named((*call).unsubscribe), afterEnd: true},
 	api.MethodDiscover:    {serve: named((*call).discover), cost: 50, early: true},
 }
 
@@ -68,13 +71,21 @@ func (c *call) discover(*struct{}) *api.Error {
 	return nil
 }
 
-func (c *call) network(*struct{}) *api.Error {
+func (c *call) network(p *api.NetworkParams) *api.Error {
+	if parent := c.server.network.Parent; parent != nil && !p.Successor {
+		return api.Errorf(api.CodeSuccessor, "the operators have ended chain %v, and this node serves its successor, %v. Update this client, and then tell it to adopt that", parent.Chain, c.server.network.ID)
+	}
 	return c.reply(api.Network{ChainID: c.server.network.ID, Genesis: c.server.network.Genesis, AsOf: c.asOfHead()})
 }
 
 func (c *call) status(*struct{}) *api.Error {
 	tips, health, network := c.server.Replica.Tips(), &c.health, c.server.Replica.Network()
+	var successor chain.Hash
+	if health.ended && network.Successor != nil {
+		successor = network.Successor.ID
+	}
 	return c.reply(api.Status{
+		Ended: health.ended, Successor: successor,
 		Role: c.server.Role, Lane: offeredLane(network, health.Lane), Voting: health.Voting, Upstream: health.Upstream, Reason: health.Reason,
 		Proposer: tips.Shown.Proposer(), NextProposer: tips.Shown.Next, Slot: tips.Shown.Slot,
 		Locked: tips.Locked.Position(), Final: tips.Final.Position(), Oldest: tips.Oldest, Fork: health.Fork, WaitingFor: health.WaitingFor,
@@ -102,7 +113,14 @@ func (c *call) act(p *api.ActParams) *api.Error {
 		return api.Errorf(api.CodeInvalidParams, "params: %v", err)
 	}
 	tips := c.server.Replica.Tips()
+	kept, refusal := c.server.kept(true)
+	if refusal != nil {
+		return refusal
+	}
 	answer, err := c.server.Replica.Act(subject, p.Version)
+	if kept != nil && (errors.Is(err, replica.ErrNotFound) || err == nil && !kept.Has(answer.Receipt)) {
+		return c.server.ended()
+	}
 	if errors.Is(err, replica.ErrNotFound) { // That covers only the final blocks, and its as_of must not claim more.
 		c.failAt(c.unreadable(err), c.asOf(tips.Final.Position()))
 		return nil

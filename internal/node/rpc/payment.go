@@ -23,6 +23,7 @@ type question struct {
 	level      chain.Level
 	timeoutMS  int
 	whileStale bool
+	afterEnd   bool
 }
 
 func (q question) accepted(a api.Acceptance) question {
@@ -39,7 +40,7 @@ func (q *question) timeout() time.Duration {
 // may still come, but another node will give it sooner, if the client has one.
 func (q *question) settledBy(answer *api.Payment) bool {
 	switch {
-	case answer.Revoked, answer.AsOf.Stale && !q.whileStale:
+	case answer.Revoked, answer.AsOf.Stale && (!q.whileStale || q.afterEnd):
 		return true
 	case answer.Receipt != nil:
 		return answer.State.Level() >= q.level
@@ -52,7 +53,7 @@ func (c *call) payment(p *api.PaymentParams) *api.Error {
 		// It would otherwise be taken for a purchase that expired in 1970, and is safe to pay afresh.
 		return api.Errorf(api.CodeInvalidParams, "params: give either an id or a transaction")
 	}
-	q := question{id: p.ID, lastSlot: p.LastSlot, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS, whileStale: p.WhileStale}
+	q := question{id: p.ID, lastSlot: p.LastSlot, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS, whileStale: p.WhileStale, afterEnd: p.AfterEnd}
 	if p.Cursor != "" {
 		var err error
 		if q.shown, err = replica.ParseCursor(string(p.Cursor)); err != nil {
@@ -67,6 +68,9 @@ func (c *call) payment(p *api.PaymentParams) *api.Error {
 		return api.Errorf(api.CodeInvalidParams, "params/id: no payment has such an id. If it is the hash of an Ethereum transaction, give it as transaction")
 	}
 	c.chargeFor(&q)
+	if c.health.ended {
+		return c.ask(q)
+	}
 	return c.notBefore(p.NotBefore, chain.Provisional, func() *api.Error { return c.ask(q) })
 }
 
@@ -119,6 +123,11 @@ func (c *call) answer(q *question, urgent bool) (found finding, settled bool, er
 // lookUp gives the replica's answer, less what a stale node cannot vouch for.
 func (c *call) lookUp(q *question, proof bool) (found finding, _ *api.Error) {
 	answer, err := c.server.Replica.PaymentSince(q.shown, q.id, q.lastSlot, proof)
+	if kept, refusal := c.server.kept(q.afterEnd); refusal != nil {
+		return found, refusal
+	} else if kept != nil {
+		answer, err = kept.Payment(q.id, proof)
+	}
 	switch {
 	case err != nil:
 		return found, c.unreadable(err)

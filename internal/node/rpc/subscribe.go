@@ -28,6 +28,9 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 	if c.session == nil || len(c.ID) == 0 {
 		return api.Errorf(api.CodeInvalidRequest, "a subscription needs a WebSocket, and a request with an id")
 	}
+	if _, refusal := c.server.kept(p.AfterEnd); refusal != nil {
+		return refusal
+	}
 	c.session.subscriber.InCrowd = c.caller.source.isCrowd()
 	s, err := c.session.subscriber.Subscribe(p)
 	if refusal, ok := errors.AsType[*api.Error](err); ok {

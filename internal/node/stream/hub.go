@@ -63,6 +63,10 @@ func (h *Hub) Run(ctx context.Context) {
 func (h *Hub) advance() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if ended := h.ended(); ended != nil {
+		h.closeAll(ended)
+		return false
+	}
 	wasStale := h.stale() // Health comes first, or a node that catches up would vouch for what was read before.
 	if step, ok := h.config.Replica.Next(h.cursor); ok {
 		h.publish(h.told.then(&step, wasStale || h.staleAt(step.Cursor)))
@@ -113,10 +117,7 @@ func (h *Hub) serve(a *audience, n *notice) {
 func (h *Hub) evict(s *Subscription, stale bool) {
 	h.remove(s)
 	h.config.Evictions.Inc()
-	n := h.told.repeat(api.EventEnded, stale)
-	n.event.Error = api.Errorf(api.CodeTooSlow, "this connection fell too far behind: resume from the cursor").After(resumeHint)
-	n.event.Error.Data.AsOf = &api.AsOf{Position: n.head, Stale: n.event.Stale}
-	s.tell(n, nil)
+	s.tell(h.told.closing(api.Errorf(api.CodeTooSlow, "this connection fell too far behind: resume from the cursor").After(resumeHint), stale), nil)
 }
 
 // add counts a new subscription, which is not live yet, and gives it an id.

@@ -28,6 +28,8 @@ type Subscription struct {
 
 	// hush is nil unless it is quiet.
 	hush *hush
+	// afterEnd is as in api.SubscribeParams.
+	afterEnd bool
 
 	// Until it is live: what it was last told.
 	told   *notice
@@ -100,12 +102,9 @@ func (s *Subscription) pull(ctx context.Context) (more bool) {
 func (s *Subscription) step() bool {
 	hub := s.subscriber.hub
 	stale := hub.stale()
-	step, ok := hub.config.Replica.Undone(s.cursor) // first, or a gap in the history would hide it
+	step, ok := s.next()
 	if !ok {
-		step, ok = hub.config.Replica.Next(s.cursor)
-	}
-	if !ok {
-		if stale || s.cursor.Locked() <= hub.config.Replica.Tips().Shown.Seq+mostAhead {
+		if stale || s.removed.Load() || s.cursor.Locked() <= hub.config.Replica.Tips().Shown.Seq+mostAhead {
 			return false
 		}
 		step = hub.config.Replica.Conflict() // The chain has gone on without that lock, as from backups.
@@ -136,14 +135,28 @@ func (s *Subscription) step() bool {
 	return true
 }
 
+// next returns the event that follows the cursor. Once the chain has ended and there is none, it ends the subscription.
+func (s *Subscription) next() (replica.Step, bool) {
+	hub := s.subscriber.hub
+	r, ended := hub.config.Replica, hub.ended()
+	if ended == nil {
+		if step, undone := r.Undone(s.cursor); undone { // first, or a gap in the history would hide it
+			return step, true
+		}
+		return r.Next(s.cursor)
+	}
+	if kept, err := r.Ending().Kept(); err == nil && s.afterEnd {
+		if step, ok := kept.Next(s.cursor); ok {
+			return step, true
+		}
+	}
+	s.close(ended, true)
+	return replica.Step{}, false
+}
+
 // startOver ends a subscription that needs a Check, because the node has loaded a snapshot or learnt of a restart since it began.
 func (s *Subscription) startOver(stale bool) {
-	if s.subscriber.Unsubscribe(s.id) {
-		n := s.told.repeat(api.EventEnded, stale)
-		n.event.Error = api.Errorf(api.CodeBehind, "this node must check the cursor against its chain: resume from it").After(resumeHint)
-		n.event.Error.Data.AsOf = &api.AsOf{Position: n.head, Stale: stale}
-		s.tell(n, nil)
-	}
+	s.close(api.Errorf(api.CodeBehind, "this node must check the cursor against its chain: resume from it").After(resumeHint), stale)
 }
 
 // reassure sends a heartbeat, if one is due, to a subscription that is getting nowhere: it is waiting

@@ -101,7 +101,7 @@ func (n *node) awaitSeat(stop context.Context) (seated bool, err error) {
 	defer calls.Close()
 	for warning := (reminder{}); ; {
 		network, superseded := n.replica.WatchNetwork()
-		if n.findSeat() {
+		if n.daemon.Replica.LockBase(); n.findSeat() {
 			n.startedAt = n.Clock.Uptime() // another machine may have had the seat while we waited
 			return true, nil
 		}

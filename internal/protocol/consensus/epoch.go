@@ -113,7 +113,7 @@ func (c *Core) takeSeat() {
 		c.log.EarlyKey = chain.PublicKey{}
 	}
 	i, obstacle := c.seat.find(c.Network.Key(c.Self)), c.Replica.Obstacle()
-	c.election.Stopped = i >= 0 && errors.Is(obstacle, replica.ErrConsented) && c.log.Raft.Term().Epoch() == c.Network.Epoch
+	c.election.Stopped = i >= 0 && (errors.Is(obstacle, replica.ErrConsented) || errors.Is(obstacle, replica.ErrEnded)) && c.log.Raft.Term().Epoch() == c.Network.Epoch
 	if i < 0 || obstacle != nil {
 		c.leaveSeat(obstacle == nil && c.Network.Has(c.Self))
 		return

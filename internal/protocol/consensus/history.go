@@ -99,11 +99,11 @@ func hearsWhileStopped(message Message) bool {
 	return false
 }
 
-// fetchWhileStopped looks for a lock beyond an ordinary restart's base. With one, the validator takes its seat again, and rejoins.
+// fetchWhileStopped takes the locks that peers have. If those disprove the restart or the end that it has stopped for, the validator rejoins.
 func (c *Core) fetchWhileStopped() {
 	c.fetcher.TakeAnswer(c.Now)
 	c.fetcher.Step(c.Now)
-	if c.Replica.Consented() == 0 {
+	if c.Replica.Obstacle() == nil {
 		c.followEpoch()
 		c.takeSeat()
 	}

@@ -141,7 +141,7 @@ func (f *File) Describe() string {
 	act, text := f.Act, new(strings.Builder)
 	fmt.Fprintf(text, "%s\n\n", act.Change.Describe(f.Network.Currency))
 	fmt.Fprintf(text, "network    %+q, chain id %v\n", f.Network.Name, act.Chain)
-	if _, restart := act.Change.(*chain.Restart); !restart { // whose version and deadline mean nothing
+	if _, err := chain.ParseSubject(act.Change.Subject()); err == nil { // Other acts never enter a block.
 		fmt.Fprintf(text, "changes    version %d of %q, and so takes effect at most once\n", act.Version, act.Change.Subject())
 		fmt.Fprintf(text, "deadline   %s\n", act.Deadline.Time().UTC().Format(time.RFC3339))
 	}

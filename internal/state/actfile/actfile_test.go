@@ -9,12 +9,14 @@ import (
 	"testing"
 
 	"kestrel/chain"
-	"kestrel/internal/lab/chaintest"
 )
 
 func TestSavingKeepsOtherFilesAndSignaturesWithOrWithoutLinks(t *testing.T) {
 	defer func() { link = os.Link }()
-	network := chaintest.NewNetwork(1, 1, 1).Genesis.Network
+	network, err := chain.NewNetwork(chain.Genesis{Validators: []chain.PublicKey{chain.NewKey([32]byte{9}).Public()}})
+	if err != nil {
+		t.Fatal(err)
+	}
 	signed := func(version uint64, signer byte) *File {
 		key := chain.NewKey([32]byte{signer})
 		act := &chain.Act{Chain: network.ID, Version: version, Deadline: 1, Change: &chain.SetOperators{Operators: []chain.PublicKey{chain.NewKey([32]byte{9}).Public()}}}

@@ -30,10 +30,15 @@ const (
 type Genesis struct {
 	Network *chain.Network
 	Opening *ledger.Opening
+	// inheritance is nil unless it is a successor's.
+	inheritance *ledger.Inheritance
 }
 
 // NewLedger returns the ledger of block 0.
 func (g *Genesis) NewLedger() *ledger.Ledger {
+	if g.inheritance != nil {
+		return g.inheritance.Ledger()
+	}
 	return ledger.New(g.Opening, g.Network.OpeningGovernance())
 }
 
@@ -60,7 +65,9 @@ func assemble(terms chain.Genesis, rows []byte) (*Genesis, error) {
 		return nil, err
 	}
 	terms.Validators, terms.Operators = slices.Clone(terms.Validators), slices.Clone(terms.Operators)
-	terms.Accounts, terms.Supply = uint64(opening.Len()), opening.Supply()
+	if terms.Accounts = uint64(opening.Len()); terms.Parent == nil {
+		terms.Supply = opening.Supply()
+	}
 	network, err := chain.NewNetwork(terms.WithFile(sha256.Sum256(rows)))
 	if err != nil {
 		return nil, err
@@ -110,13 +117,9 @@ func load(dir string, contents func(*os.File, int) ([]byte, error)) (_ *Genesis,
 			err = fmt.Errorf("genesis in %s: %w", dir, err)
 		}
 	}()
-	text, err := os.ReadFile(filepath.Join(dir, networkFile))
+	stated, err := readTerms(dir)
 	if err != nil {
 		return nil, err
-	}
-	var stated chain.Genesis
-	if err := json.Unmarshal(text, &stated); err != nil {
-		return nil, fmt.Errorf("%s: %w", networkFile, err)
 	}
 	rows, err := readRows(filepath.Join(dir, accountsFile), contents)
 	if err != nil {
@@ -129,7 +132,21 @@ func load(dir string, contents func(*os.File, int) ([]byte, error)) (_ *Genesis,
 	if n := g.Network; n.AccountsHash != stated.AccountsHash || n.Accounts != stated.Accounts || n.Supply != stated.Supply {
 		return nil, fmt.Errorf("%s is not the file that %s describes", accountsFile, networkFile)
 	}
+	if stated.Parent != nil {
+		return g.loadSuccessor(dir)
+	}
 	return g, nil
+}
+
+func readTerms(dir string) (terms chain.Genesis, err error) {
+	text, err := os.ReadFile(filepath.Join(dir, networkFile))
+	if err != nil {
+		return terms, err
+	}
+	if err := json.Unmarshal(text, &terms); err != nil {
+		return terms, fmt.Errorf("%s: %w", networkFile, err)
+	}
+	return terms, nil
 }
 
 func readRows(path string, contents func(*os.File, int) ([]byte, error)) ([]byte, error) {

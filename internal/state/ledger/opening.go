@@ -29,6 +29,8 @@ type Opening struct {
 	shift  int
 	// Every ledger on these accounts has sections of 1<<sectionBits accounts.
 	sectionBits uint8
+	// age is [chain.Genesis.Age].
+	age uint64
 }
 
 // A section of 16,384 accounts takes under a millisecond to hash, and a snapshot of 100 million has 6,104.
@@ -63,6 +65,13 @@ func (o *Opening) WithSmallSections() *Opening {
 	small := *o
 	small.sectionBits = uint8(bits.Len(chain.PageSize))
 	return &small
+}
+
+// Aged returns the same accounts for a successor. The accounts that had come to need no reserve in its parents need none in it either.
+func (o *Opening) Aged(age uint64) *Opening {
+	aged := *o
+	aged.age = age
+	return &aged
 }
 
 func (o *Opening) sectionSize() int { return 1 << o.sectionBits }

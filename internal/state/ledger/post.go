@@ -88,5 +88,5 @@ func (x *execution) open(address *chain.Address, balance chain.Amount) *stagedBa
 // belowReserve reports whether a balance is too low for its account. See [chain.Governance.FreeAccounts].
 func (x *execution) belowReserve(s *stagedBalance) bool {
 	g := x.layer.governance
-	return s.after < g.Reserve && uint64(s.number) >= uint64(x.ledger.opening.Len())+g.FreeAccounts(x.layer.seq)
+	return s.after < g.Reserve && uint64(s.number) >= uint64(x.ledger.opening.Len())+g.FreeAccounts(x.ledger.opening.age+x.layer.seq)
 }

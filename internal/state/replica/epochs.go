@@ -227,7 +227,7 @@ func epochRows(old, next []*chain.Committee) (changes []store.Change) {
 // beginEpoch learns the next epoch, if the certificate locks the end of the latest.
 func (r *Writer) beginEpoch(c *chain.Certificate) {
 	base := r.draft.entry(c.Seq).Executed
-	if !base.EndsEpoch() || base.Header.Term.Epoch() < r.Network().Epoch {
+	if !base.EndsEpoch() || c.ByRestart() || base.Header.Term.Epoch() < r.Network().Epoch {
 		return
 	}
 	proof := &chain.EpochProof{ReceiptProof: chain.ReceiptProof{Anchor: chain.Anchor{Certificate: c}}}
@@ -262,11 +262,14 @@ func successionBefore(e *Executed, index int) []*chain.Act {
 // Protocol returns the highest version of the protocol that the node implements.
 func (r *Reader) Protocol() chain.Protocol { return cmp.Or(r.options.Protocol, chain.LatestProtocol) }
 
-// Obstacle returns nil if the node can follow the latest epoch, and otherwise an ErrAbandoned, ErrOutdated or ErrConsented that tells its operator what to do.
+// Obstacle returns nil if the node can follow the latest epoch, and otherwise an ErrEnded, ErrAbandoned, ErrOutdated or ErrConsented that tells its operator what to do.
 func (r *Reader) Obstacle() error {
 	network, locked := r.Network(), &r.published.Load().tip(chain.Locked).Header
-	if network.Protocol > r.Protocol() {
-		return fmt.Errorf("%w: epoch %d runs version %d of the protocol, and this build implements only up to %d. Upgrade it", ErrOutdated, network.Epoch, network.Protocol, r.Protocol())
+	if err := r.outdated(); err != nil {
+		return err
+	}
+	if end := r.ending.End(); end != nil {
+		return end.Err()
 	}
 	if err := r.epochs.abandoned.obstacle(network, locked); err != nil {
 		return err
@@ -280,6 +283,13 @@ func (r *Reader) Obstacle() error {
 	}
 	if epoch := r.Consented(); epoch != 0 {
 		return fmt.Errorf("%w, and has stopped until epoch %d begins. If the chain is running, it will rejoin by itself. Otherwise submit that restart again, or end it with 'kestrel act cancel'", ErrConsented, epoch)
+	}
+	return nil
+}
+
+func (r *Reader) outdated() error {
+	if network := r.Network(); network.Protocol > r.Protocol() {
+		return fmt.Errorf("%w: epoch %d runs version %d of the protocol, and this build implements only up to %d. Upgrade it", ErrOutdated, network.Epoch, network.Protocol, r.Protocol())
 	}
 	return nil
 }

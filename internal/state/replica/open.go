@@ -38,11 +38,14 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 		return nil, err
 	}
 	locked = cmp.Or(locked, &g.Network.Origin().Header)
-	if err = cmp.Or(r.forks.load(r.Reader), r.loadTransferLists(), r.loadCheckpoint()); err == nil {
+	if err = cmp.Or(r.forks.load(r.Reader), r.ending.load(r.Reader), r.loadTransferLists(), r.loadCheckpoint()); err == nil {
 		err = r.replay(stored.locked, locked.StateBlock)
 	}
 	if err != nil {
 		return nil, r.keepRecord(err, locked.Term)
+	}
+	if r.ending.Base() != nil {
+		r.wakeWatchers()
 	}
 	// Only now that all has loaded may anything be removed.
 	if err = r.checkArchive(); err == nil {
@@ -141,7 +144,7 @@ func (r *Writer) readAhead(from uint64) ([]Decoded, error) {
 func (r *Writer) replayFrame(frame Decoded) error {
 	executed, err := r.VerifyDecoded(r.Head(), frame)
 	if errors.Is(err, ErrOutdated) {
-		return r.Obstacle() // a later build wrote the data, which is not damaged
+		return r.outdated() // a later build wrote the data, which is not damaged
 	} else if err != nil {
 		return r.damaged(err)
 	}

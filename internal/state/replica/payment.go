@@ -35,6 +35,8 @@ func (r *Reader) PaymentSince(shown Cursor, id chain.ID, lastSlot chain.Slot, pr
 		if answer.State == api.StateFinal && receipt.Outcome == chain.Declined {
 			answer.Scope = api.ScopePurchase
 		}
+	case finalSlot >= id.Expiry().LastSlot() && r.mayBeOfParent(id):
+		return api.Payment{}, fmt.Errorf("the purchase may be one of the ended chain %v, whose history is %w. Ask a node of that chain", r.genesis.Network.Parent.Chain, ErrPruned)
 	case finalSlot >= id.Expiry().LastSlot():
 		answer.State, answer.Scope = api.StateExpired, api.ScopePurchase
 	case lastSlot != 0 && finalSlot >= lastSlot:
@@ -46,6 +48,16 @@ func (r *Reader) PaymentSince(shown Cursor, id chain.ID, lastSlot chain.Slot, pr
 		answer.Proof, err = r.proveReceipt(v, receipt)
 	}
 	return answer, err
+}
+
+// mayBeOfParent reports whether this chain has taken over a ledger in which the purchase could have been paid. An id does not show its chain.
+func (r *Reader) mayBeOfParent(id chain.ID) bool {
+	for parent := r.genesis.Network.Parent; parent != nil; parent = parent.Genesis.Parent {
+		if id.Expiry().FirstSlot() <= parent.Base.Slot {
+			return true
+		}
+	}
+	return false
 }
 
 // JustSettled reports whether the shown chain has settled a transfer so lately that it is still in memory, and that a lane

@@ -11,7 +11,7 @@ import (
 )
 
 // The previous release could give up locks under one chain id, by a forced restart or by a setting.
-// This file reads the rows which that has left in its folders. Nothing writes them any more.
+// This file reads the rows which that has left in its folders.
 
 // An abandonment is what a folder says about the forced restarts that have left its chain aside.
 type abandonment struct {
@@ -50,7 +50,7 @@ func (a *abandonment) obstacle(network *chain.Network, locked *chain.Header) err
 	isOurs := func(l *lateRestart) bool {
 		return locked.Seq <= network.Base.Seq && chain.Hash(*l) == network.BegunBy()
 	}
-	if a.rival != 0 && !network.Overrules(a.rival) || slices.ContainsFunc(a.late, isOurs) {
+	if a.rival != 0 && a.rival != endedRival && !network.Overrules(a.rival) || slices.ContainsFunc(a.late, isOurs) {
 		return fmt.Errorf("%w: the chain has gone on without its epoch %d. Keep its data folder, and start it with an empty one", ErrAbandoned, network.Epoch)
 	}
 	return nil
@@ -65,4 +65,12 @@ func (r *Reader) keepRecord(err error, locked chain.Term) error {
 	}
 	return fmt.Errorf("%w, or its data is damaged: it cannot be loaded since the restart in epoch %d (%s). "+
 		"Nothing in the folder was changed. Keep it, and start the node with an empty one", ErrAbandoned, restart.Epoch, err.Error())
+}
+
+// endedRival is an epoch that no restart can have had.
+const endedRival = chain.MaxEpoch + 1
+
+// stopPreviousRelease returns the row that keeps a node of an ended chain stopped, if it is rolled back to a build that knows of no ends.
+func stopPreviousRelease() store.Change {
+	return store.Change{Key: store.Key{Table: store.Rival}, Value: be.AppendUint32(nil, uint32(endedRival))}
 }

@@ -101,6 +101,7 @@ type Reader struct {
 	Snapshots *Snapshots
 
 	forks   Forks
+	ending  Ending
 	epochs  epochs
 	proofs  proofQueue
 	mending mending

@@ -136,10 +136,10 @@ func (r *Reader) isPast(restart *chain.Restart) bool {
 	return restart.Epoch <= r.Network().Epoch
 }
 
-// wakeWatchers replaces the network with a copy, so that all who watch it look again. The caller holds epochs.mu.
+// wakeWatchers replaces the network with a copy that knows of any successor, so that all who watch it look again. The caller holds epochs.mu.
 func (r *Reader) wakeWatchers() {
 	known := r.epochs.latest.Load()
-	r.epochs.latest.Store(&knownEpochs{new(*known.network), make(chan struct{})})
+	r.epochs.latest.Store(&knownEpochs{r.ending.addTo(known.network), make(chan struct{})})
 	close(known.superseded)
 }
 
@@ -235,6 +235,8 @@ func (r *Writer) Consent(request ConsentRequest, keys []chain.PrivateKey, own St
 func (r *Writer) objection(next *chain.Network, promise consent, own Standing) error {
 	locked, base := &r.Locked().Header, &next.Base
 	switch {
+	case r.ending.End() != nil:
+		return ErrEnded
 	case next.Protocol > r.Protocol():
 		return ErrOutdated
 	case locked.Seq > base.Seq && !r.forks.Contradicts(base.Seq, base.Hash):

@@ -53,6 +53,8 @@ const (
 	// The previous release's rows in the next two mean nothing now.
 	Beginning
 	OtherSides
+	// End has one row: the end of the chain, or the genesis of its successor.
+	End
 )
 
 // The tables about the folder itself.

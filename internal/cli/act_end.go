@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/actfile"
+	"kestrel/internal/state/genesis"
+)
+
+type draftEndCommand struct {
+	Genesis string `required:"" placeholder:"DIR" help:"The genesis folder of the chain to end."`
+	Out     string `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
+}
+
+func (*draftEndCommand) Help() string {
+	return "It needs no node. Read docs/recovery.md first: an end cannot be withdrawn, and every wallet, till and index must then be told to adopt the successor."
+}
+
+func (c *draftEndCommand) Run(out io.Writer) error {
+	network, err := genesis.LoadNetwork(c.Genesis)
+	if err != nil {
+		return err
+	}
+	return createDraft(out, &actfile.File{Network: network, Act: &chain.Act{Chain: network.ID, Change: &chain.End{Nonce: newNonce()}}}, c.Out)
+}
+
+func newNonce() (nonce chain.Hash) {
+	rand.Read(nonce[:])
+	return nonce
+}
+
+// submitEnd gives each node the end, with the succession of operators that the node itself knows.
+func (s *actSubmitCommand) submitEnd(ctx context.Context, out io.Writer, act *chain.Act) error {
+	appointments, err := s.load()
+	if err != nil {
+		return err
+	}
+	return s.tellEach(ctx, out, "has stopped for good", func(ctx context.Context, url string) error {
+		var known api.Epochs
+		if err := s.call(ctx, url, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, Protocol: chain.LatestProtocol}, &known); err != nil {
+			return err
+		}
+		end := chain.EndProof{Act: act, Succession: chain.Appoint(known.Succession, appointments)}
+		return s.call(ctx, url, api.MethodEnd, api.EndParams{End: end.Append(nil)}, nil)
+	})
+}
+
+// submitSuccessor gives each node of the ended chain the genesis that the act lies beside.
+func (s *actSubmitCommand) submitSuccessor(ctx context.Context, out io.Writer, act *chain.Act) error {
+	successor, err := genesis.LoadNetwork(filepath.Dir(s.File))
+	if err == nil && (successor.Parent == nil || successor.Parent.Act.Digest() != act.Digest()) {
+		err = fmt.Errorf("that folder is the genesis of chain %v", successor.ID)
+	}
+	if err != nil {
+		return exitError{fmt.Errorf("submit the signed %s in the folder that 'kestrel export' made: %w", genesis.ActFile, err), exitDeclined}
+	}
+	text, err := json.Marshal(successor.Genesis)
+	if err != nil {
+		return err
+	}
+	return s.tellEach(ctx, out, "knows the successor", func(ctx context.Context, url string) error {
+		return s.call(ctx, url, api.MethodEnd, api.EndParams{Genesis: text}, nil)
+	})
+}
+
+// tellEach says which nodes took a notice, and fails unless all did.
+func (s *actSubmitCommand) tellEach(ctx context.Context, out io.Writer, took string, tell func(context.Context, string) error) error {
+	text, told, failures := new(strings.Builder), []nodeURL{}, map[string]string{}
+	for i, err := range s.eachNode(ctx, func(ctx context.Context, i int) error { return tell(ctx, s.Node[i]) }) {
+		url := nodeURL(s.Node[i])
+		if err != nil {
+			failures[url.String()] = err.Error()
+			fmt.Fprintf(text, "%s: %v\n", url, err)
+			continue
+		}
+		told = append(told, url)
+		fmt.Fprintf(text, "%s %s\n", url, took)
+	}
+	if err := show(out, s.JSON, map[string]any{"nodes": told, "failures": failures}, text.String()); err != nil || len(failures) == 0 {
+		return err
+	}
+	return exitError{fmt.Errorf("%d of %d nodes have not taken the act. Submit it to them again, unless they are gone for good", len(failures), len(s.Node)), exitUndecided}
+}

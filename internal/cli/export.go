@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/successor"
+	"kestrel/internal/state/actfile"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+type exportCommand struct {
+	Dir        string            `arg:"" help:"The successor's genesis folder. It must not exist."`
+	Genesis    string            `required:"" placeholder:"DIR" help:"The ended chain's genesis folder."`
+	Data       string            `required:"" placeholder:"DIR" help:"The data folder of a stopped validator, read node or archive. Nothing in it is changed."`
+	End        string            `required:"" placeholder:"FILE" help:"The signed act that has ended the chain."`
+	Validators []chain.PublicKey `required:"" placeholder:"KEY" help:"The public keys of the successor's validators, in order. Its first start needs all of them."`
+	Others     []string          `required:"" xor:"others" placeholder:"URL" help:"The other nodes whose chains are to be kept. The export is refused if any of them has not ended, or holds more than this folder."`
+	Alone      bool              `required:"" xor:"others" help:"No other node is left."`
+	appointmentFlags
+	trustFlags
+}
+
+func (*exportCommand) Help() string {
+	return "'kestrel compare' says which folder is the best. Folders with the same base give the same ledger, so a signer can check the act's root against an export of their own."
+}
+
+func (c *exportCommand) Run(ctx context.Context, out io.Writer) (err error) {
+	end, err := actfile.Load(c.End)
+	if err != nil {
+		return err
+	}
+	appointments, err := c.load()
+	if err != nil {
+		return err
+	}
+	parent, err := genesis.Load(c.Genesis)
+	if err != nil {
+		return err
+	}
+	disk, err := store.OpenReadOnly(c.Data, parent.Network.ID)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disk.Close()) }()
+	folder, err := replica.Open(parent, disk, replica.Options{LazyRoots: true})
+	if err != nil {
+		return disk.ExplainAge(err)
+	}
+	if folder.Network().Successor != nil {
+		return exitError{errHasSuccessor, exitDeclined}
+	}
+	source := successor.From(folder, disk, chainlog.LastTerm(disk))
+	if err := c.checkOthers(ctx, parent.Network, source); err != nil {
+		return exitError{fmt.Errorf("%w\nNothing was exported. Export from the folder that 'kestrel compare' names. To give up what only a node holds, leave it out of --others", err), exitDeclined}
+	}
+	act, err := parent.SaveSuccessor(c.Dir, func(inheritance io.Writer) (*chain.Network, error) {
+		return source.Draft(successor.Terms{End: end.Act, Appointments: appointments, Validators: c.Validators, Nonce: newNonce()}, inheritance)
+	})
+	if err != nil {
+		return err
+	}
+	return showDraft(out, act, filepath.Join(c.Dir, genesis.ActFile))
+}
+
+func (c *exportCommand) checkOthers(ctx context.Context, network *chain.Network, source *successor.Source) error {
+	others, refusals := (&clientFlags{Node: c.Others, trustFlags: c.trustFlags}).survey(ctx, network)
+	for _, other := range others {
+		err := source.Covers(other.Standing)
+		if !other.ended {
+			err = errors.New("it has not been shown the end, and may still lock more")
+		}
+		if err != nil {
+			refusals = errors.Join(refusals, fmt.Errorf("%s: %w", other.url, err))
+		}
+	}
+	return refusals
+}

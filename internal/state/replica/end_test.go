@@ -1,0 +1,58 @@
+package replica_test
+
+import (
+	"encoding/json"
+	"testing"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+)
+
+func TestAnEndAndItsOneSuccessorOutlastARestart(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	grow(network, node, 1)
+	expectError(t, "the end", node.EndChain(), nil)
+	node.Restart()
+	expectError(t, "the obstacle", node.Obstacle(), replica.ErrEnded)
+	first := network.SuccessorAt(node.Head().Header)
+	expectError(t, "the successor", node.Succeed(first), nil)
+	node.Restart()
+	expectError(t, "the end again", node.EndChain(), nil)
+	expectError(t, "another successor", node.Succeed(network.SuccessorAt(network.Network.Origin().Header)), replica.ErrSecondSuccessor)
+	if known := node.Network().Successor; known == nil || known.ID != first.ID {
+		t.Error("it has forgotten the successor")
+	}
+}
+
+func TestAnEndByRetiredOperatorsStopsANodeOnlyUntilItHasCaughtUp(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	node.FinalizeActs(network.Act(0, &chain.SetOperators{Operators: []chain.PublicKey{network.AccountKeys[0].Public()}}))
+	expectError(t, "a current node", node.EndChain(), chain.ErrUnauthorized)
+
+	newcomer := network.NewNode(replica.Options{})
+	expectError(t, "a new node", newcomer.EndChain(), nil)
+	newcomer.Follow(node)
+	expectError(t, "once it has caught up", newcomer.Obstacle(), nil)
+	newcomer.Restart()
+	expectError(t, "after a restart", newcomer.Obstacle(), nil)
+
+	inOffice := api.EndParams{End: network.EndProof(network.AccountKeys[0]).Append(nil)}
+	expectError(t, "the operators in office", newcomer.Ending().Take(inOffice), nil)
+	expectError(t, "the obstacle", newcomer.Obstacle(), replica.ErrEnded)
+}
+
+func FuzzEndNotice(f *testing.F) {
+	network, _ := newNode(replica.Options{})
+	successor, _ := json.Marshal(network.SuccessorAt(network.Network.Origin().Header).Genesis)
+	f.Add((&api.EndParams{End: network.EndProof().Append(nil)}).Append(nil))
+	f.Add((&api.EndParams{Genesis: successor}).Append(nil))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		notice, err := chain.Decode[api.EndParams](encoded)
+		if node := network.NewNode(replica.Options{}); err == nil && node.Ending().Take(*notice) == nil {
+			if node.Restart(); node.Ending().End().Proof.Act.Digest() != network.EndProof().Act.Digest() {
+				t.Fatal("it has taken an end that the operators never signed")
+			}
+		}
+	})
+}

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"errors"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// ErrLacksBase means that the node cannot say what the successor has kept.
+var ErrLacksBase = errors.New("this node's chain does not reach the base of the successor, or is on another side of a fork")
+
+// Kept is the history of an ended chain as its successor has kept it. The node may have locked more, which no longer counts.
+type Kept struct {
+	replica *Reader
+	base    *chain.Header
+}
+
+// Kept fails with ErrEnded while the node knows of no successor, and then with ErrLacksBase until it has locked the base.
+func (e *Ending) Kept() (*Kept, error) {
+	base := e.Base()
+	if base == nil {
+		return nil, ErrEnded
+	}
+	if own, ok := e.replica.forks.lockedAt(base.Seq); !ok || own != base.Hash {
+		return nil, ErrLacksBase
+	}
+	return &Kept{e.replica, base}, nil
+}
+
+// Has reports whether there is such a receipt of the node's, and the successor has kept it.
+func (k *Kept) Has(receipt *api.Receipt) bool { return receipt != nil && receipt.Seq <= k.base.Seq }
+
+// Payment is as in Reader. A purchase without a receipt up to the base has expired, whatever its expiry: nothing more executes.
+func (k *Kept) Payment(id chain.ID, proof bool) (api.Payment, error) {
+	answer, err := k.replica.Payment(id, 0, proof)
+	if err != nil {
+		return answer, err
+	}
+	if !k.Has(answer.Receipt) {
+		answer = api.Payment{ID: id, State: api.StateExpired}
+	}
+	if answer.Receipt == nil || answer.Receipt.Outcome == chain.Declined {
+		answer.Scope = api.ScopePurchase
+	}
+	answer.AsOf.Position = k.base.Position()
+	return answer, nil
+}
+
+// Next is as in Reader, and ends with the lock of the base.
+func (k *Kept) Next(c Cursor) (Step, bool) {
+	r, base := k.replica, k.base
+	if _, undone := r.Undone(c); undone || c.locked > base.Seq {
+		return k.reset(true), true
+	}
+	step, ok := r.Next(c)
+	switch {
+	case ok && step.Position.Seq <= base.Seq && (step.Type != api.EventLocked || c.Head() <= base.Seq):
+		return step, true
+	case ok && step.Type == api.EventReset:
+		return k.reset(step.Conflict), step.Conflict || c.locked < base.Seq
+	case c.Head() > base.Seq:
+		return *r.published.Load().revocation(c, base), true
+	case c.Head() == base.Seq && c.locked < base.Seq:
+		lock := newStep(api.EventLocked, base, c.lock(base.Seq))
+		lock.Certificate = r.ending.BaseLock()
+		return *lock, true
+	}
+	return Step{}, false
+}
+
+func (k *Kept) reset(conflict bool) Step {
+	step := newStep(api.EventReset, k.base, cursorAfter(k.base))
+	step.Conflict = conflict
+	return *step
+}
