@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"kestrel/api"
+	"kestrel/internal/limit"
 	"kestrel/internal/state/replica"
 )
 
@@ -12,11 +13,11 @@ func (c *call) block(p *api.BlockParams) *api.Error {
 	if p.Receipts || p.SubBlocks {
 		c.charge(bodiesCost)
 		defer c.stepAside()()
-		turn := share{c.caller.source.blocks, c.server.blocks}
-		if !turn.take(c.present, longestHold) {
+		turn := limit.Nested{Own: c.caller.source.blocks, All: c.server.blocks}
+		if !turn.Acquire(c.present, longestHold) {
 			return api.Errorf(api.CodeOverloaded, "too many blocks are being read").After(retryHint)
 		}
-		defer turn.give()
+		defer turn.Release()
 		c.look()
 	}
 	block, err := c.server.Replica.Block(*p)
@@ -32,11 +33,11 @@ func (c *call) block(p *api.BlockParams) *api.Error {
 // blockFromUpstream gives the block as it was before the wait for its sub-blocks.
 func (c *call) blockFromUpstream(ctx context.Context, p api.BlockParams) *api.Error {
 	turn := c.bodies()
-	if !turn.take(ctx, bodiesTurnWait) { // first, so that only a few hold a block
+	if !turn.Acquire(ctx, bodiesTurnWait) { // first, so that only a few hold a block
 		return errNoTurn()
 	}
 	block, err := c.server.SubBlocks(ctx, p)
-	turn.give()
+	turn.Release()
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal
 	} else if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/limit"
 	"kestrel/internal/node/encode"
 )
 
@@ -21,8 +22,8 @@ type origin struct {
 	session *session // nil over HTTP
 	// present ends when the client has gone, or the server stops.
 	present context.Context
-	// intake has read the message.
-	intake intake
+	// reader has read the message.
+	reader limit.RequestReader
 	// serving says that the message holds one of its source's places. Only the goroutine that handles messages may use it.
 	serving bool
 	// throttled says that a whole message was turned away unread, and may be sent again.
@@ -46,7 +47,7 @@ type call struct {
 	waited bool
 	// paid is what it has cost its source so far.
 	paid int
-	// assured is as allowance.take has said.
+	// assured is as limit.Class.Take has said.
 	assured bool
 	// answered, if set, runs once the answer has been handed to the connection.
 	answered func()
@@ -81,7 +82,7 @@ func (s *server) handle(message []byte, from *origin) {
 			return
 		}
 		from.serving = true
-		defer func() { from.serving = false; source.serving.give() }()
+		defer func() { from.serving = false; source.serving.Release() }()
 	}
 	if batch {
 		s.handleBatch(message, from)
@@ -92,12 +93,12 @@ func (s *server) handle(message []byte, from *origin) {
 
 // awaitTurn holds a batch or a large message, for longestHold in all, until its source can pay for it and has a place to serve it.
 func (o *origin) awaitTurn(size int, batch bool) *api.Error {
-	ctx, cancel := context.WithTimeout(o.present, longestHold-o.intake.held)
+	ctx, cancel := context.WithTimeout(o.present, longestHold-o.reader.Waited())
 	defer cancel()
 	switch source := o.caller.source; {
 	case !o.caller.afford(ctx, size, batch):
-		return source.rateLimited(source.kibibytes.wait())
-	case !source.serving.take(ctx, longestHold):
+		return source.rateLimited(source.kibibytes.Delay())
+	case !source.serving.Acquire(ctx, longestHold):
 		return api.Errorf(api.CodeRateLimited, "%s has too many batches and large requests being served at once", source.limits.who).After(retryHint)
 	}
 	return nil
@@ -109,7 +110,7 @@ func (o *origin) stepAside() (resume func()) {
 	if !o.serving {
 		return func() {}
 	}
-	o.caller.source.serving.give()
+	o.caller.source.serving.Release()
 	return func() { o.caller.source.serving <- struct{}{} }
 }
 
@@ -166,7 +167,7 @@ func (r *request) parse(message []byte) *api.Error {
 func (c *call) admit(m method, known bool, inFlight int64) *api.Error {
 	source := c.caller.source
 	var withinRate bool
-	switch c.assured, withinRate = c.allowance().take(c.cost(m.costAt(source.limits.rate))); {
+	switch c.assured, withinRate = c.rateClass().Take(c.cost(m.costAt(source.limits.rate))); {
 	case !withinRate:
 		return c.overRate()
 	case !known:
@@ -203,18 +204,18 @@ func (c *call) checkRoom(inFlight int64) *api.Error {
 // overRate counts the call as wasted, and returns its refusal.
 func (c *call) overRate() *api.Error {
 	c.caller.waste(1)
-	return c.caller.source.rateLimited(c.allowance().wait())
+	return c.caller.source.rateLimited(c.rateClass().Delay())
 }
 
 // charge adds to the cost of a call that has been admitted. The source's later calls wait for it.
-func (c *call) charge(cost int) { c.allowance().spend(c.cost(cost), c.assured) }
+func (c *call) charge(cost int) { c.rateClass().Spend(c.cost(cost), c.assured) }
 
 func (c *call) isSend() bool {
 	return c.Method == api.MethodSend || strings.HasPrefix(c.Method, sendTransfer)
 }
 
-// allowance returns the one that pays for the call.
-func (c *call) allowance() *allowance {
+// rateClass returns the one that pays for the call.
+func (c *call) rateClass() *limit.Class {
 	if c.isSend() {
 		return c.caller.source.sends
 	}
@@ -274,7 +275,7 @@ func (c *call) invalidParams(err error) *api.Error {
 // detach finishes the call on a goroutine of its own, so that the connection's
 // other calls need not wait. The work's context ends after the patience.
 func (c *call) detach(patience time.Duration, work func(context.Context) *api.Error) *api.Error {
-	if !c.takePlace(c.server.detached) {
+	if !c.tryAcquire(c.server.detached) {
 		return api.Errorf(api.CodeOverloaded, "too many calls are already waiting for this node").After(retryHint)
 	}
 	c.waited = true
@@ -284,7 +285,7 @@ func (c *call) detach(patience time.Duration, work func(context.Context) *api.Er
 		if err := work(ctx); err != nil {
 			c.fail(err)
 		}
-		<-c.server.detached
+		c.server.detached.Release()
 	})
 	return nil
 }

@@ -21,7 +21,7 @@ func TestAConnectionWhoseClientHasVanishedEndsAfterTheWritePatience(t *testing.T
 	}
 	defer conn.Close()
 	limits, got := Limits{}.withDefaults(), 0
-	newLobby(limits, new(socket.Budget), false).enter(t.Context(), conn)
+	newConnections(limits, new(socket.Budget), false).enter(t.Context(), conn)
 	raw, err := conn.(*net.TCPConn).SyscallConn()
 	if err == nil {
 		err = raw.Control(func(descriptor uintptr) {

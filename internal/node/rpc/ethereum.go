@@ -8,6 +8,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/limit"
 	"kestrel/internal/node/eth"
 )
 
@@ -16,7 +17,7 @@ const mostHeadWatchers = 10_000
 // ethereum carries Ethereum's calls and subscriptions between the connections and package eth.
 type ethereum struct {
 	*eth.Service
-	calls chan struct{}
+	calls limit.Semaphore
 
 	mu       sync.Mutex
 	watchers map[*session]map[string]*watcher
@@ -42,7 +43,7 @@ func newEthereum(s *server) *ethereum {
 	}
 	return &ethereum{
 		Service: eth.New(eth.Config{Network: s.network, Replica: s.Replica, Health: health, Submit: s.submit, NextNonce: s.NextNonce, Absent: s.Absent}),
-		calls:   make(chan struct{}, mostEthereumCalls), watchers: map[*session]map[string]*watcher{},
+		calls:   make(limit.Semaphore, mostEthereumCalls), watchers: map[*session]map[string]*watcher{},
 	}
 }
 

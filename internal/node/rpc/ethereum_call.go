@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/internal/limit"
 	"kestrel/internal/node/eth"
 	"kestrel/internal/wait"
 )
@@ -31,7 +32,7 @@ type wallets struct {
 	// overRate counts the calls that wait for the source's rate, and sending the sends that have had no answer.
 	overRate, sending atomic.Int64
 	// sent is when a send last succeeded.
-	sent lastSeen
+	sent limit.LastSeen
 }
 
 func (c *call) beginEthereum(m method, inFlight int64) {
@@ -54,15 +55,15 @@ func (c *call) beginEthereum(m method, inFlight int64) {
 		source.wallets.sending.Add(1)
 	}
 	c.server.running.start(func() {
-		defer func() { <-e.calls }()
+		defer e.calls.Release()
 		began := time.Now()
 		if len(e.calls) > fewConnections {
-			source.giveWay()
+			source.yielding.Yield()
 		}
 		result, err := c.serveEthereum(m)
 		if c.isSend() {
 			if err == nil {
-				source.wallets.sent.set(time.Now())
+				source.wallets.sent.Note()
 			} else {
 				c.caller.wasteCheck()
 			}
@@ -82,7 +83,7 @@ func (c *call) placeEthereum(inFlight int64) *eth.Error {
 	if refusal := c.checkRoom(inFlight); refusal != nil {
 		return c.limited(refusal)
 	}
-	if !c.takePlace(c.server.ethereum.calls) {
+	if !c.tryAcquire(c.server.ethereum.calls) {
 		return eth.ErrBusy
 	}
 	return nil
@@ -122,13 +123,13 @@ func (c *call) serveEthereum(m method) (any, *eth.Error) {
 func (c *call) awaitRate(ctx context.Context, cost int) (paid bool) {
 	waiting := &c.caller.source.wallets.overRate
 	if waiting.Load() == 0 || c.isSend() {
-		if c.assured, paid = c.allowance().take(cost); paid {
+		if c.assured, paid = c.rateClass().Take(cost); paid {
 			return true
 		}
 	}
 	defer waiting.Add(-1)
 	if waiting.Add(1) <= int64(c.quota(mostOverRate)) {
-		c.assured, paid = c.allowance().await(ctx, cost, eth.LongestCall)
+		c.assured, paid = c.rateClass().Wait(ctx, cost, eth.LongestCall)
 	}
 	return paid
 }
@@ -147,7 +148,7 @@ func (c *call) holdCompanion(began time.Time) {
 	if _, is := c.server.ethereum.Companion(c.Method); !is {
 		return
 	}
-	for w.sending.Load() > 0 || w.sent.within(time.Since(began)+briefWait) {
+	for w.sending.Load() > 0 || w.sent.Within(time.Since(began)+briefWait) {
 		if c.look(); c.health.current() || c.session == nil && time.Since(began) > eth.LongHalt || !wait.For(c.present, healthPoll) {
 			return
 		}

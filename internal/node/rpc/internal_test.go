@@ -87,7 +87,7 @@ func TestAWaitHearsOfARevocationOfWhatTheRoomsFeedNeverShowed(t *testing.T) {
 		params := api.PaymentParams{ID: network.ID(purchase), LastSlot: network.Slot + 1, Wait: chain.Final}
 		responses := make(chan string, 1)
 		s.handle(fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, api.MethodPayment, encode.Value(nil, params)),
-			&origin{caller: &caller{source: s.lobby.sourceOf(&net.TCPAddr{})}, present: t.Context(), deliver: func(response []byte) { responses <- string(response) }})
+			&origin{caller: newCaller(nil, s.connections.sourceOf(&net.TCPAddr{})), present: t.Context(), deliver: func(response []byte) { responses <- string(response) }})
 		s.room.seatArrivals()
 		s.room.answerWoken()
 
@@ -113,7 +113,7 @@ func TestOneConnectionsWaitsDoNotHoldUpAnothers(t *testing.T) {
 		request := fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, api.MethodPayment, encode.Value(nil, params))
 		answered := make(chan string, 5001)
 		from := func(name string) *origin {
-			return &origin{caller: &caller{source: s.lobby.sourceOf(&net.TCPAddr{})}, present: t.Context(), deliver: func([]byte) { answered <- name }}
+			return &origin{caller: newCaller(nil, s.connections.sourceOf(&net.TCPAddr{})), present: t.Context(), deliver: func([]byte) { answered <- name }}
 		}
 		greedy := from("greedy")
 		for range 5000 {
@@ -137,9 +137,9 @@ func TestABatchThatWaitsForABlockHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := chaintest.NewNetwork(4, 2, 1000)
 		s := newServer(t.Context(), Config{Genesis: network.Genesis, Replica: network.NewNode(replica.Options{}).Reader, Node: currentNode{}})
-		source := s.lobby.sourceOf(&net.TCPAddr{})
+		source := s.connections.sourceOf(&net.TCPAddr{})
 		handle := func(batch string) {
-			s.handle([]byte(batch), &origin{caller: &caller{source: source}, present: t.Context(), deliver: func([]byte) {}})
+			s.handle([]byte(batch), &origin{caller: newCaller(nil, source), present: t.Context(), deliver: func([]byte) {}})
 		}
 		for range cap(s.blocks) {
 			s.blocks <- struct{}{}
@@ -183,7 +183,7 @@ func FuzzMessage(f *testing.F) {
 	s := newServer(stopped, Config{Genesis: network.Genesis, Replica: node.Reader, Node: staleNode{}})
 	s.running.closed = true
 	go s.room.run(f.Context())
-	from := &caller{source: s.lobby.sourceOf(&net.TCPAddr{})}
+	from := newCaller(nil, s.connections.sourceOf(&net.TCPAddr{}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		with := s.newSession(new(socket.Socket))
 		responses := make(chan []byte, 2)
@@ -209,16 +209,16 @@ func TestAnswersThatCannotBeRefusedAreNotChargedToOthers(t *testing.T) {
 		network := chaintest.NewNetwork(4, 2, 1000)
 		node := network.NewNode(replica.Options{})
 		s := newServer(t.Context(), Config{Genesis: network.Genesis, Replica: node.Reader, Node: currentNode{}})
-		source := s.lobby.sourceOf(&net.TCPAddr{})
-		over := s.lobby.backlogs.Limit * 7 / 8
+		source := s.connections.sourceOf(&net.TCPAddr{})
+		over := s.connections.backlogs.Limit * 7 / 8
 		source.backlogs.Spend(int(over))
 		params := api.PaymentParams{ID: network.ID(network.Purchase(0, 1, 1)), Wait: chain.Final}
 		batch := fmt.Appendf(nil, `[{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, api.MethodPayment, encode.Value(nil, params))
 		batch = append(batch, strings.Repeat(`,{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`, 2)...)
 		batch = append(batch, strings.Repeat(`,{"jsonrpc":"2.0","id":1,"method":"kestrel_status"}`, 29)...)
 		s.handle(append(batch, ']'), &origin{caller: newCaller(nil, source), present: t.Context(), deliver: func([]byte) { t.Error("the batch does not wait") }})
-		if synctest.Wait(); s.lobby.backlogs.Used() != over {
-			t.Errorf("a source over its share took %d bytes more", s.lobby.backlogs.Used()-over)
+		if synctest.Wait(); s.connections.backlogs.Used() != over {
+			t.Errorf("a source over its share took %d bytes more", s.connections.backlogs.Used()-over)
 		}
 	})
 }

@@ -35,7 +35,7 @@ func newMetrics(s *server) *metrics {
 		Name: "kestrel_rpc_publish_seconds", Help: "Time to queue one event for all live subscriptions.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 10),
 	})
-	gauge("kestrel_rpc_connections", "Open client connections.", s.lobby.count)
+	gauge("kestrel_rpc_connections", "Open client connections.", s.connections.count)
 	gauge("kestrel_rpc_subscriptions", "Open subscriptions.", func() int { open, _ := s.hub.Held(); return open })
 	gauge("kestrel_rpc_waiting_calls", "Calls that wait for a payment.", func() int { return int(s.room.seated.Load()) })
 	gauge("kestrel_rpc_ready", "1 while /readyz succeeds.", func() int {

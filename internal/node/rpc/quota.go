@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"kestrel/api"
+	"kestrel/internal/limit"
 	"kestrel/internal/transport/socket"
 )
 
@@ -24,17 +25,9 @@ func (c *call) quota(places int) int {
 	return places
 }
 
-// takePlace puts a token in the channel, if the call's quota allows.
-func (c *call) takePlace(places places) bool {
-	if len(places) >= c.quota(cap(places)) {
-		return false
-	}
-	select {
-	case places <- struct{}{}:
-		return true
-	default:
-		return false
-	}
+// tryAcquire takes a permit, if the call's quota allows.
+func (c *call) tryAcquire(permits limit.Semaphore) bool {
+	return permits.TryAcquire(c.quota(cap(permits)))
 }
 
 // hold says why the node cannot keep a large answer until its client has read it. Refusing to read

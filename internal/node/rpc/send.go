@@ -41,11 +41,11 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 	if payment.Act != nil {
 		// The lane checks this too, but does not say whose signature is bad.
 		if err := payment.Act.VerifyApprovals(); err != nil {
-			c.caller.offend()
+			c.caller.probation.Offend()
 			return api.Refusef(api.CodeBadSignature, "%v", err)
 		}
 	}
-	if settled || c.caller.onProbation() {
+	if settled || c.caller.probation.Applies() {
 		if refusal := c.caller.verify(payment); refusal != nil {
 			return refusal
 		}
@@ -175,7 +175,7 @@ func (c *call) submit(payment *chain.Payment, q question, reword func(*api.Error
 		switch {
 		case err != nil:
 			if err.Code == api.CodeBadSignature {
-				c.caller.offend()
+				c.caller.probation.Offend()
 			} else if payment.Scheme().Slow {
 				c.caller.wasteCheck()
 			}

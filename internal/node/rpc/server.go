@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kestrel/chain"
+	"kestrel/internal/limit"
 	"kestrel/internal/node/stream"
 	"kestrel/internal/node/transit"
 	"kestrel/internal/transport/socket"
@@ -25,21 +26,21 @@ const farewell = 500 * time.Millisecond
 type server struct {
 	Config
 	// stopping ends with the server. Work that outlives one request hangs from it.
-	stopping context.Context
-	network  *chain.Network
-	metrics  *metrics
-	lobby    *lobby
-	guard    *guard
-	hub      *stream.Hub
-	room     *waitingRoom
-	ethereum *ethereum
-	sends    transit.Sends
-	backlogs socket.Budget
+	stopping    context.Context
+	network     *chain.Network
+	metrics     *metrics
+	connections *connections
+	guard       *guard
+	hub         *stream.Hub
+	room        *waitingRoom
+	ethereum    *ethereum
+	sends       transit.Sends
+	backlogs    socket.Budget
 	// detached has a token for each call that has a goroutine of its own.
-	detached chan struct{}
+	detached limit.Semaphore
 	running  tasks
 	// These are the node's side of a share.
-	largeRequests, spareRequests, blocks, paths, bodies places
+	largeRequests, spareRequests, blocks, paths, bodies limit.Semaphore
 	// restarting is held to read and verify the proofs of a restart. Anyone may send those, and must not get every core for it.
 	restarting sync.Mutex
 }
@@ -55,16 +56,16 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	s.running.start(func() { s.room.run(ctx) })
 	s.running.start(func() { s.ethereum.Run(ctx) })
 	s.running.start(func() { s.ethereum.announceHeads(ctx) })
-	s.running.start(func() { s.lobby.forgetSources(ctx) })
-	s.running.start(func() { s.lobby.reclaimBacklogs(ctx) })
+	s.running.start(func() { s.connections.forgetSources(ctx) })
+	s.running.start(func() { s.connections.reclaimBacklogs(ctx) })
 	if c.Access.List != nil {
 		s.running.start(func() { c.Access.List.Watch(ctx, s.Log) })
 	}
 	return serveUntil(ctx, listener, &http.Server{
 		Handler:           s.routes(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       s.lobby.enter,
-		ConnState:         s.lobby.observe,
+		ConnContext:       s.connections.enter,
+		ConnState:         s.connections.observe,
 		ReadHeaderTimeout: s.Limits.ReadPatience,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
@@ -80,9 +81,9 @@ func newServer(ctx context.Context, c Config) *server {
 	if c.Metrics == nil {
 		c.Metrics = prometheus.NewRegistry()
 	}
-	s := &server{Config: c, stopping: ctx, network: c.Genesis.Network, detached: make(chan struct{}, mostDetached)}
-	s.largeRequests, s.spareRequests, s.blocks = make(places, mostLargeRequests), make(places, spareLargeRequests), halfOfTheProcessors()
-	s.paths, s.bodies = make(places, mostPaths), make(places, mostBodies)
+	s := &server{Config: c, stopping: ctx, network: c.Genesis.Network, detached: make(limit.Semaphore, mostDetached)}
+	s.largeRequests, s.spareRequests, s.blocks = make(limit.Semaphore, mostLargeRequests), make(limit.Semaphore, spareLargeRequests), limit.PerProcessors(2)
+	s.paths, s.bodies = make(limit.Semaphore, mostPaths), make(limit.Semaphore, mostBodies)
 	s.sends.Slots = func() (now, final chain.Slot) {
 		tips := s.Replica.Tips()
 		if s.Now != nil {
@@ -91,7 +92,7 @@ func newServer(ctx context.Context, c Config) *server {
 		return max(now, tips.Shown.Slot), tips.Final.Slot
 	}
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)
-	s.lobby, s.room, s.ethereum = newLobby(c.Limits, &s.backlogs, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
+	s.connections, s.room, s.ethereum = newConnections(c.Limits, &s.backlogs, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
 	s.guard = newGuard(c.Access, c.Limits, &s.backlogs)
 	s.metrics = newMetrics(s)
 	s.hub = newHub(s)
@@ -136,7 +137,7 @@ func (s *server) routes() http.Handler {
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if source := callerOf(r).source; source.isCrowd() {
-			source.giveWay()
+			source.yielding.Yield()
 		}
 		// The API trusts no cookies, so any page may call it.
 		w.Header().Set("Access-Control-Allow-Origin", "*")

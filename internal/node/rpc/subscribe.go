@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/limit"
 	"kestrel/internal/node/stream"
 	"kestrel/internal/wait"
 )
@@ -77,7 +78,7 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 // hashBefore returns the hash at a seq of the chain that ends with a header, or zero if the upstreams lack it.
 // It returns false if they have not said before the context ends. Unless the cursor is suspect, it waits only for its turn to ask:
 // an upstream of an earlier build will never answer, and that must not hide an ordinary gap for ever.
-func (s *server) hashBefore(ctx context.Context, turn share, seq uint64, top *chain.Header, suspect bool) (_ chain.Hash, answered bool) {
+func (s *server) hashBefore(ctx context.Context, turn limit.Nested, seq uint64, top *chain.Header, suspect bool) (_ chain.Hash, answered bool) {
 	if seq == top.Seq {
 		return top.Hash, true
 	}

@@ -10,6 +10,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/api/compact"
+	"kestrel/internal/limit"
 	"kestrel/internal/node/stream"
 	"kestrel/internal/transport/socket"
 )
@@ -55,15 +56,15 @@ func (s *server) servePost(w http.ResponseWriter, r *http.Request) {
 	}
 	defer from.finish()
 	answered := make(chan []byte, 1)
-	o := &origin{caller: from, present: r.Context(), intake: s.newIntake(r.Context(), from), deliver: func(response []byte) { answered <- response }}
-	in := &o.intake
-	defer in.close()
-	request, err := io.ReadAll(in.of(http.MaxBytesReader(w, r.Body, int64(s.Limits.RequestBytes))))
+	o := &origin{caller: from, present: r.Context(), reader: s.newRequestReader(r.Context(), from), deliver: func(response []byte) { answered <- response }}
+	in := &o.reader
+	defer in.Release()
+	request, err := io.ReadAll(in.Begin(http.MaxBytesReader(w, r.Body, int64(s.Limits.RequestBytes))))
 	if _, oversized := errors.AsType[*http.MaxBytesError](err); oversized {
 		s.respond(w, http.StatusRequestEntityTooLarge, s.rejection(s.oversized()))
 		return
-	} else if errors.Is(err, errNoPlace) {
-		s.respond(w, http.StatusServiceUnavailable, s.rejection(noPlace()))
+	} else if errors.Is(err, limit.ErrTooManyLarge) {
+		s.respond(w, http.StatusServiceUnavailable, s.rejection(tooManyLarge()))
 		return
 	} else if err != nil {
 		s.respond(w, http.StatusRequestTimeout, s.rejection(api.Errorf(api.CodeInvalidRequest, "the request did not arrive in time")))
@@ -73,7 +74,7 @@ func (s *server) servePost(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	_, _ = control.SetReadDeadline(time.Time{}), control.SetWriteDeadline(time.Time{})
 	s.handle(request, o)
-	in.close()
+	in.Release()
 	response, given := s.awaitResponse(r.Context(), answered)
 	if !given {
 		s.room.noteDeparture()
@@ -121,8 +122,8 @@ func (s *server) oversized() *api.Error {
 	return api.Refusef(api.CodeOversized, "a request must be at most %d bytes", s.Limits.RequestBytes)
 }
 
-func noPlace() *api.Error {
-	return refuse(api.Errorf(api.CodeOverloaded, "%v", errNoPlace).After(retryHint))
+func tooManyLarge() *api.Error {
+	return refuse(api.Errorf(api.CodeOverloaded, "%v", limit.ErrTooManyLarge).After(retryHint))
 }
 
 // A session is one WebSocket connection.
@@ -156,7 +157,7 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	// Returning frees the request, and the deep stack that parsed it.
 	s.running.start(func() {
-		defer s.lobby.leave(connection)
+		defer s.connections.leave(connection)
 		defer from.finish()
 		s.converse(from, s.newSession(opened))
 	})
@@ -180,7 +181,7 @@ func (s *server) converse(from *caller, with *session) {
 			s.room.noteDeparture()
 		}
 	}()
-	o := &origin{caller: from, session: with, present: present, intake: s.newIntake(present, from), deliver: func(response []byte) {
+	o := &origin{caller: from, session: with, present: present, reader: s.newRequestReader(present, from), deliver: func(response []byte) {
 		if response != nil {
 			with.socket.Send(nil, response)
 		}
@@ -188,7 +189,7 @@ func (s *server) converse(from *caller, with *session) {
 	var problem *api.Error
 	handle := func(message []byte, binary bool) {
 		if from.source.isCrowd() {
-			from.source.giveWay()
+			from.source.yielding.Yield()
 		}
 		if !binary {
 			s.handle(message, o)
@@ -196,12 +197,12 @@ func (s *server) converse(from *caller, with *session) {
 			problem = api.Errorf(api.CodeParse, "a binary message is %v", err)
 		}
 	}
-	for in := &o.intake; with.awaitRoom(); {
-		err := with.socket.ReadThrough(in.of, handle)
-		if in.close(); errors.Is(err, socket.ErrOversized) {
+	for in := &o.reader; with.awaitRoom(); {
+		err := with.socket.ReadThrough(in.Begin, handle)
+		if in.Release(); errors.Is(err, socket.ErrOversized) {
 			problem = s.oversized()
-		} else if errors.Is(err, errNoPlace) {
-			problem = noPlace()
+		} else if errors.Is(err, limit.ErrTooManyLarge) {
+			problem = tooManyLarge()
 		}
 		if problem != nil {
 			with.socket.Send(nil, s.rejection(problem))

@@ -5,6 +5,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/limit"
 )
 
 // A read node asks its upstream for what it lacks. Each kind of question has places of its own, and no source may take them all.
@@ -15,18 +16,22 @@ const (
 	pathTurnWait, bodiesTurnWait = keptWait / 4, defaultWait / 4
 )
 
-func (c *call) paths() share  { return share{c.caller.source.paths, c.server.paths} }
-func (c *call) bodies() share { return share{c.caller.source.bodies, c.server.bodies} }
+func (c *call) paths() limit.Nested {
+	return limit.Nested{Own: c.caller.source.paths, All: c.server.paths}
+}
+func (c *call) bodies() limit.Nested {
+	return limit.Nested{Own: c.caller.source.bodies, All: c.server.bodies}
+}
 
 func errNoTurn() *api.Error {
 	return api.Errorf(api.CodeOverloaded, "too many questions are waiting for the upstream").After(retryHint)
 }
 
 // keptInTurn is Config.Kept, once the caller has its turn.
-func (s *server) keptInTurn(ctx context.Context, turn share, seq uint64, top *chain.Header) (*chain.Ancestor, *api.Error) {
-	if !turn.take(ctx, pathTurnWait) {
+func (s *server) keptInTurn(ctx context.Context, turn limit.Nested, seq uint64, top *chain.Header) (*chain.Ancestor, *api.Error) {
+	if !turn.Acquire(ctx, pathTurnWait) {
 		return nil, errNoTurn()
 	}
-	defer turn.give()
+	defer turn.Release()
 	return s.Kept(ctx, seq, top)
 }

@@ -8,6 +8,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/limit"
 	"kestrel/internal/state/replica"
 )
 
@@ -77,7 +78,7 @@ type waitingRoom struct {
 	// watchers hold a receipt that may yet be revoked, perhaps on a branch that the feed never shows. They are woken
 	// at every change once the node has reached the lock that their cursor starts from, which is their key.
 	watchers agenda
-	woken    fairQueue
+	woken    limit.FairQueue[*caller, *waiter]
 	// swept is when the room last looked for waiters whose clients have gone.
 	swept time.Time
 }
@@ -135,7 +136,7 @@ func (r *waitingRoom) run(ctx context.Context) {
 			tick, more := clock.C, (<-chan struct{})(nil)
 			if len(r.byID) == 0 {
 				tick = nil // a ticker that nobody waits for wakes nothing
-			} else if !r.woken.empty() {
+			} else if !r.woken.Empty() {
 				more = closed
 			}
 			select {
@@ -241,7 +242,7 @@ func (r *waitingRoom) wakeOne(w *waiter) {
 		w.agenda.remove(w.milestone, w)
 		r.watchers.remove(w.watchFrom, w)
 		r.deadlines(w).remove(w.deadline, w)
-		r.woken.push(w)
+		r.woken.Push(w.caller, w)
 	}
 }
 
@@ -249,8 +250,8 @@ func (r *waitingRoom) wakeOne(w *waiter) {
 func (r *waitingRoom) answerWoken() {
 	// The tips are read before the answers, so that no lock can slip in between unnoticed.
 	tips := r.server.Replica.Tips()
-	for served := 0; served < answersPerRound && !r.woken.empty(); served++ {
-		w := r.woken.pop()
+	for served := 0; served < answersPerRound && !r.woken.Empty(); served++ {
+		w := r.woken.Pop()
 		if w.woken = false; w.present.Err() != nil {
 			r.dismiss(w)
 			w.fail(api.Errorf(api.CodeCutOff, "the wait was given up, because its connection is closing"))

@@ -20,7 +20,7 @@ func (c *idleConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192,
 func (c *idleConn) Close() error         { return nil }
 
 // fill connects from an address until it is refused, and returns the callers that got in.
-func fill(t *testing.T, l *lobby, host byte, token bool) (admitted []*caller) {
+func fill(t *testing.T, l *connections, host byte, token bool) (admitted []*caller) {
 	for {
 		c := l.enter(t.Context(), &idleConn{host: host}).Value(callerKey{}).(*caller)
 		if c.refusal != nil {
@@ -32,8 +32,8 @@ func fill(t *testing.T, l *lobby, host byte, token bool) (admitted []*caller) {
 	}
 }
 
-func TestAFullLobbyTakesFromItsLargestCrowd(t *testing.T) {
-	l := newLobby(Limits{Connections: 600}.withDefaults(), new(socket.Budget), true)
+func TestAFullNodeTakesFromItsLargestCrowd(t *testing.T) {
+	l := newConnections(Limits{Connections: 600}.withDefaults(), new(socket.Budget), true)
 	first := fill(t, l, 1, false)
 	for i, want := range []int{300, 200, 150} {
 		if got := len(fill(t, l, byte(2+i), false)); got != want || l.count() != 600 {
@@ -45,8 +45,8 @@ func TestAFullLobbyTakesFromItsLargestCrowd(t *testing.T) {
 	}
 }
 
-func TestAFullLobbyTakesNothingFromTokensOrFromAnAddressWithAFewConnections(t *testing.T) {
-	l := newLobby(Limits{Connections: 4 * fewConnections}.withDefaults(), new(socket.Budget), true)
+func TestAFullNodeTakesNothingFromTokensOrFromAnAddressWithAFewConnections(t *testing.T) {
+	l := newConnections(Limits{Connections: 4 * fewConnections}.withDefaults(), new(socket.Budget), true)
 	fill(t, l, 1, true)
 	fill(t, l, 2, false)
 	if got := len(fill(t, l, 3, false)); got != 0 {
@@ -56,7 +56,7 @@ func TestAFullLobbyTakesNothingFromTokensOrFromAnAddressWithAFewConnections(t *t
 
 func TestALastingShortageClosesTheLargestHoldersFurthestBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newLobby(Limits{}.withDefaults(), &socket.Budget{Limit: 64 << 20}, false)
+		l := newConnections(Limits{}.withDefaults(), &socket.Budget{Limit: 64 << 20}, false)
 		hold := func(host byte, mib int) *caller {
 			c := l.enter(t.Context(), &idleConn{host: host}).Value(callerKey{}).(*caller)
 			c.serving.Store(c)
@@ -70,14 +70,15 @@ func TestALastingShortageClosesTheLargestHoldersFurthestBehind(t *testing.T) {
 		if time.Sleep(shortLooks*reclaimInterval - time.Millisecond); l.count() != 3 {
 			t.Error("a short shortage closed a connection")
 		}
-		if time.Sleep(2 * time.Millisecond); l.count() != 2 || l.callers[furthest.conn] != nil {
+		time.Sleep(2 * time.Millisecond)
+		if _, open := l.admitted.State(furthest.conn); open || l.count() != 2 {
 			t.Errorf("%d connections are left, and the one furthest behind should not be", l.count())
 		}
 	})
 }
 
 func TestACrowdCannotCloseAnotherAddressInItsHandshake(t *testing.T) {
-	l := newLobby(Limits{Connections: 600}.withDefaults(), new(socket.Budget), true)
+	l := newConnections(Limits{Connections: 600}.withDefaults(), new(socket.Budget), true)
 	fill(t, l, 1, false)
 	fill(t, l, 2, false)
 	wallet := &idleConn{host: 3}
@@ -90,7 +91,7 @@ func TestACrowdCannotCloseAnotherAddressInItsHandshake(t *testing.T) {
 }
 
 func TestATokenDoesNotProtectIdleConnections(t *testing.T) {
-	l := newLobby(Limits{Connections: 600}.withDefaults(), new(socket.Budget), true)
+	l := newConnections(Limits{Connections: 600}.withDefaults(), new(socket.Budget), true)
 	for _, c := range append(fill(t, l, 1, true), fill(t, l, 2, true)...) {
 		l.observe(c.conn, http.StateIdle)
 	}
@@ -102,7 +103,7 @@ func TestATokenDoesNotProtectIdleConnections(t *testing.T) {
 func TestCrowdsOfStrangersDoNotShutOutAProxyWithAToken(t *testing.T) {
 	for _, shape := range []struct{ idle, addresses int }{{40, 16}, {200, 16}, {40, 55}, {200, 55}} {
 		idle := shape.idle
-		l := newLobby(Limits{Connections: 2000}.withDefaults(), new(socket.Budget), true)
+		l := newConnections(Limits{Connections: 2000}.withDefaults(), new(socket.Budget), true)
 		enter := func(host byte) *caller {
 			return l.enter(t.Context(), &idleConn{host: host}).Value(callerKey{}).(*caller)
 		}
@@ -125,7 +126,7 @@ func TestCrowdsOfStrangersDoNotShutOutAProxyWithAToken(t *testing.T) {
 }
 
 func TestAConnectionThatIsUsedAgainIsNotClosedAsIdle(t *testing.T) {
-	l := newLobby(Limits{Connections: 2000}.withDefaults(), new(socket.Budget), true)
+	l := newConnections(Limits{Connections: 2000}.withDefaults(), new(socket.Budget), true)
 	enter := func(host byte) *caller {
 		return l.enter(t.Context(), &idleConn{host: host}).Value(callerKey{}).(*caller)
 	}

@@ -118,7 +118,7 @@ func (s *server) authenticate(w http.ResponseWriter, r *http.Request, follower b
 		}
 	}
 	connection.serving.Store(from)
-	s.lobby.vouchFor(connection, holder != nil)
+	s.connections.vouchFor(connection, holder != nil)
 	return from
 }
 
@@ -150,8 +150,8 @@ func ChargeSend(request context.Context, payment *chain.Payment) *api.Error {
 		cost += actCost
 	}
 	if s, ok := request.Value(sourceKey{}).(*source); ok {
-		if _, ok := s.sends.take(min(cost, s.limits.rate)); !ok {
-			return refuse(s.rateLimited(s.sends.wait()))
+		if _, ok := s.sends.Take(min(cost, s.limits.rate)); !ok {
+			return refuse(s.rateLimited(s.sends.Delay()))
 		}
 	}
 	return nil
