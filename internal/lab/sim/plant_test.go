@@ -173,7 +173,7 @@ var callPlants = map[Weather][]plant{
 			{"internal/protocol/recovery/freeze.go", "left > 0 {", "left < 0 {"},
 		}},
 		{"a marker that a process renews without rejoining", forgot + "|are locked", []edit{
-			{"internal/protocol/consensus/view.go", "c.log.Trust != chainlog.DiskProven", "true"},
+			{"internal/protocol/consensus/view.go", "RenewsMarker = c.election.Rejoined()", "RenewsMarker = true"},
 		}},
 		{"a marker that never expires", forgot + "|are locked", []edit{
 			{"internal/protocol/consensus/core.go", " && p.Age <= host.Lifetime(network)", ""},

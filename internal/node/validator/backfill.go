@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -53,12 +54,6 @@ func (n *node) Self() chain.Validator { return n.self }
 // SendBulk implements backfill.Mesh.
 func (n *node) SendBulk(to chain.Validator, message []byte) { n.Send(to, wire.Bulk, message) }
 
-// Live implements backfill.Mesh.
-func (n *node) Live(peer chain.Validator) bool { return n.currentView().Live[peer] }
-
-// Queueing implements backfill.Mesh.
-func (n *node) Queueing(peer chain.Validator) bool { return n.currentView().Queueing[peer] }
-
 // Distance implements backfill.Mesh.
 func (n *node) Distance(peer chain.Validator) time.Duration {
 	for _, p := range n.peers.latest().peers {
@@ -77,12 +72,6 @@ func (n *node) Idle() bool {
 
 // Mend implements backfill.Host. The rows go to the disk with the core's next commit.
 func (n *node) Mend(mend *replica.Mend) bool {
-	applied := make(chan bool, 1)
-	n.post(func() { applied <- n.core.Replica.Mend(mend) })
-	select {
-	case ok := <-applied:
-		return ok
-	case <-n.done:
-		return false
-	}
+	applied, _ := ask(context.Background(), &n.mailbox, func() (bool, error) { return n.core.Replica.Mend(mend), nil })
+	return applied
 }

@@ -26,7 +26,7 @@ func TestTheSubBlocksThatTheCoreWaitsForPassABacklog(t *testing.T) {
 
 // The node has no core, so a sub-block that got as far as a check would end the test, whether good or bad.
 func TestALapsedSubBlockIsForgottenUnchecked(t *testing.T) {
-	n := &node{events: make(chan func(), 1)}
+	n := &node{mailbox: mailbox{events: make(chan func(), 1)}}
 	n.replica = chaintest.NewNetwork(2, 2, 0).NewNode(replica.Options{}).Reader
 	b, sub := newBodies(n), &chain.SubBlock{Lane: 1, LastSlot: 9}
 	if b.add(body{SubBlock: sub, from: 1}); !b.holds(sub.Lane, sub.Mark) {
@@ -41,7 +41,7 @@ func TestALapsedSubBlockIsForgottenUnchecked(t *testing.T) {
 }
 
 func TestASubBlockThatArrivesLapsedIsNotQueued(t *testing.T) {
-	b, sub := newBodies(&node{view: consensus.View{Lapsed: 10}}), &chain.SubBlock{Lane: 1, LastSlot: 9}
+	b, sub := newBodies(&node{published: published{view: consensus.View{Lapsed: 10}}}), &chain.SubBlock{Lane: 1, LastSlot: 9}
 	if b.add(body{SubBlock: sub, from: 1}); b.holds(sub.Lane, sub.Mark) || len(b.queue) > 0 {
 		t.Error("it waits for a check")
 	}

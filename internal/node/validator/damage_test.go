@@ -121,9 +121,7 @@ func (s *specimen) start(dir string) (got start) {
 		}
 		return n.load(d)
 	})
-	if n.marker != nil {
-		n.marker.file.Close()
-	}
+	n.marker.close()
 	if err != nil {
 		return start{refusal: err}
 	}

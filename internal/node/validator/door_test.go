@@ -21,8 +21,7 @@ import (
 
 // open returns a validator that has yet to serve, for a test to reach into.
 func (n *network) open(v int) *node {
-	opened := &node{Config: n.config(v), self: chain.Validator(v), steady: newSteadyClock(n.members[v]), events: make(chan func(), maxEvents)}
-	opened.keys.keys = []chain.PrivateKey{opened.Key}
+	opened := newNode(n.config(v))
 	must(daemon.Open(opened.Settings, replica.Options{}, opened.load))
 	return opened
 }
@@ -171,7 +170,7 @@ func TestTheDoorLetsInNoMoreOfARushAfterAHaltThanItCanCheckInTime(t *testing.T) 
 
 func TestNoRequestWaitsForRoomInTheQueueOfALoopThatIsStuck(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		n, began := &node{events: make(chan func())}, time.Now()
+		n, began := &node{mailbox: mailbox{events: make(chan func())}}, time.Now()
 		if nonce := n.nextNonce(t.Context(), chain.Address{}); nonce != 0 || time.Since(began) > stuckAfter {
 			t.Errorf("the nonce is %d after %v", nonce, time.Since(began))
 		}

@@ -8,26 +8,8 @@ import (
 	"kestrel/internal/protocol/health"
 )
 
-const (
-	// maxEvents bounds the events that wait for the loop. Beyond it, their senders wait.
-	maxEvents = 4096
-	// leaveLimit is how long a stopping validator waits to hand over its turn.
-	leaveLimit = 2 * time.Second
-	// pausedAfter is how late a step must be for the process to count as having been paused.
-	pausedAfter = time.Second
-)
-
-// post queues a call on the core. It waits for room, unless the node is stopping.
-func (n *node) post(call func()) { n.postUntil(nil, call) }
-
-// postUntil is post for a caller that may give up, as on a loop that is stuck.
-func (n *node) postUntil(givenUp <-chan struct{}, call func()) {
-	select {
-	case n.events <- call:
-	case <-givenUp:
-	case <-n.done:
-	}
-}
+// leaveLimit is how long a stopping validator waits to hand over its turn.
+const leaveLimit = 2 * time.Second
 
 // loop drives the core until it has left after stop, or the node has failed.
 func (n *node) loop(stop <-chan struct{}, disk *disk) error {
@@ -55,7 +37,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 		n.door.observe(&pace)
 		n.chores.assign(n.core.Replica.Chore())
 		wake := n.core.Advance()
-		n.stepDue = max(wake, began)
+		n.calls.stepDue = max(wake, began)
 		if err := n.store.Err(); err != nil {
 			return fmt.Errorf("stopping, because the disk failed: %w", err)
 		}
@@ -73,11 +55,7 @@ func (n *node) loop(stop <-chan struct{}, disk *disk) error {
 // time, or a core that has been busy would take its peers for silent.
 func (n *node) handle(first func()) {
 	n.core.SetTime(n.now())
-	// Nobody could call meanwhile, so a wait for calls must not end by that. Larger committees wait anyway, to meet again.
-	if now := n.steady(); n.stepDue != 0 && now-n.stepDue > pausedAfter {
-		n.calledAfterPause = now + pauseGrace
-	}
-	n.core.AwaitCalls(max(time.Duration(n.calledBy.Load()), n.calledAfterPause))
+	n.core.AwaitCalls(n.calls.end(n.steady()))
 	waiting := len(n.events)
 	first()
 	for range waiting {
@@ -86,10 +64,7 @@ func (n *node) handle(first func()) {
 }
 
 func (n *node) publish() {
-	view := n.core.View()
-	n.mu.Lock()
-	n.view, n.evidence = view, n.core.Evidence()
-	n.mu.Unlock()
+	view := n.update(n.core)
 	n.bodies.follow(&view)
 	n.chores.urgent.Store(view.AwaitsRoot)
 }

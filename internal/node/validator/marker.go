@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -80,48 +81,67 @@ func (m *markerFile) encode(record markerRecord) []byte {
 // discard empties the file and closes it. A marker that is no longer kept up to date would vouch for an old disk.
 func (m *markerFile) discard() error { return errors.Join(m.file.Truncate(0), m.file.Close()) }
 
-// openMarker opens the node's marker and returns what the previous process left in it.
-// A validator works without one, but may have to wait for more of its peers after a restart.
-func (n *node) openMarker() *consensus.Predecessor {
-	if n.RuntimeDir == "" {
-		return nil
-	}
-	if n.marker == nil {
-		marker, err := openMarkerFile(n.RuntimeDir, n.Genesis.Network.ID, n.self)
-		if err != nil {
-			n.Log.Warn("cannot use the runtime folder, so the next start cannot prove that its disk is current", "error", err)
-			return nil
-		}
-		n.marker = marker
-	}
-	if _, err := os.Stat(filepath.Join(n.Data, retiredFile)); !errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return n.marker.read(n.startedAt, n.Clock.Uptime())
+// A markerKeeper keeps the marker of one process. A validator works without one, but may have to wait for more of its peers after a restart.
+// Once the node serves, only the sync loop touches it.
+type markerKeeper struct {
+	// dir is Config.RuntimeDir.
+	dir   string
+	clock HostClock
+	log   *slog.Logger
+	// boot tells this process from all others. startedAt is the host's uptime when it began, or ended its wait for a seat.
+	boot      uint64
+	startedAt time.Duration
+	// marker is nil unless it is open, and up to date.
+	marker *markerFile
 }
 
-// saveMarker records that the disk is synced up to the ticket. Until it has returned, nothing that the ticket covers may be sent.
-func (n *node) saveMarker(ticket chainlog.Ticket) error {
-	if n.marker == nil {
+// open returns what the previous process left, unless the data folder has been retired since.
+func (k *markerKeeper) open(data string, chainID chain.Hash, seat chain.Validator) *consensus.Predecessor {
+	if k.dir == "" {
 		return nil
 	}
-	view, now := n.currentView(), n.Clock.Uptime()
+	if k.marker == nil {
+		marker, err := openMarkerFile(k.dir, chainID, seat)
+		if err != nil {
+			k.log.Warn("cannot use the runtime folder, so the next start cannot prove that its disk is current", "error", err)
+			return nil
+		}
+		k.marker = marker
+	}
+	if _, err := os.Stat(filepath.Join(data, retiredFile)); !errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return k.marker.read(k.startedAt, k.clock.Uptime())
+}
+
+// save records that the disk is synced up to the ticket. Until it has returned, nothing that the ticket covers may be sent.
+func (k *markerKeeper) save(ticket chainlog.Ticket, view consensus.View, steady time.Duration) error {
+	marker := k.marker
+	if marker == nil {
+		return nil
+	}
+	now := k.clock.Uptime()
 	if view.RenewsMarker {
-		n.marker.renewedAt = now
+		marker.renewedAt = now
 	}
-	record := markerRecord{SyncMarker: chainlog.SyncMarker{Boot: n.boot, Ticket: ticket}, Uptime: n.marker.renewedAt}
+	record := markerRecord{SyncMarker: chainlog.SyncMarker{Boot: k.boot, Ticket: ticket}, Uptime: marker.renewedAt}
 	if view.ClockRunning {
-		record.ChainTime = n.steady() + view.ChainOffset - (now - record.Uptime)
+		record.ChainTime = steady + view.ChainOffset - (now - record.Uptime)
 	}
-	err := n.marker.write(record)
+	err := marker.write(record)
 	if err == nil {
 		return nil
 	}
-	n.Log.Warn("cannot write to the runtime folder, so the next start cannot prove that its disk is current", "error", err)
-	marker := n.marker
-	n.marker = nil
+	k.log.Warn("cannot write to the runtime folder, so the next start cannot prove that its disk is current", "error", err)
+	k.marker = nil
 	if err := marker.discard(); err != nil {
-		return fmt.Errorf("stopping, because an outdated marker cannot be removed from %s: %w", n.RuntimeDir, err)
+		return fmt.Errorf("stopping, because an outdated marker cannot be removed from %s: %w", k.dir, err)
 	}
 	return nil
+}
+
+func (k *markerKeeper) close() {
+	if k.marker != nil {
+		k.marker.file.Close()
+	}
 }

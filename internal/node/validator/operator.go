@@ -58,7 +58,7 @@ func (n *node) serveOperator(ctx context.Context) {
 		if waitWarning.due(now, view.Wait.Waiting()) {
 			n.Log.Warn(view.Wait.Describe(n.replica.Network()))
 		}
-		if callWarning.due(now, !view.Voting && n.awaitsCalls()) {
+		if callWarning.due(now, !view.Voting && n.calls.isOpen(now)) {
 			n.Log.Warn("more unknown callers claim a later epoch than can be heard, and this validator may be waiting for them. If they are strangers, shut them out at the firewall")
 		}
 		if forkWarning.due(now, len(view.AcrossFork) > 0) {

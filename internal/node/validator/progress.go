@@ -107,13 +107,3 @@ func unlessHung(ctx context.Context, write func() error) error {
 		return ctx.Err()
 	}
 }
-
-// votersLock returns the seq of our lock, or 0 unless the validator votes.
-func (n *node) votersLock() uint64 {
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	if !n.view.Voting {
-		return 0
-	}
-	return n.view.Locked
-}

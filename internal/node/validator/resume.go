@@ -73,7 +73,7 @@ func awaitAnswer(ctx context.Context, path string, until time.Time) (answer orde
 }
 
 // answerOrder answers the request in a data folder, if there is one.
-func answerOrder(ctx context.Context, data string, decide func(context.Context, recovery.Order) (orderAnswer, bool)) error {
+func answerOrder(ctx context.Context, data string, decide func(context.Context, recovery.Order) (orderAnswer, error)) error {
 	var request orderRequest
 	path := filepath.Join(data, orderFile)
 	err := readJSON(path, &request)
@@ -85,32 +85,26 @@ func answerOrder(ctx context.Context, data string, decide func(context.Context, 
 	}
 	ctx, cancel := context.WithDeadline(ctx, request.Until)
 	defer cancel()
-	answer, decided := decide(ctx, request.Order)
-	if answer.Until = request.Until; !decided {
-		return nil
+	answer, err := decide(ctx, request.Order)
+	if answer.Until = request.Until; err != nil {
+		return fmt.Errorf("it was not taken in time: %w", err)
 	}
 	return writeJSON(filepath.Join(data, answerFile), answer)
 }
 
 // resume gives the core an order, unless the context ends first.
-func (n *node) resume(ctx context.Context, order recovery.Order) (answer orderAnswer, decided bool) {
-	result := make(chan error, 1)
-	n.postUntil(ctx.Done(), func() {
-		if ctx.Err() == nil {
-			result <- n.core.Resume(order)
+func (n *node) resume(ctx context.Context, order recovery.Order) (orderAnswer, error) {
+	return ask(ctx, &n.mailbox, func() (orderAnswer, error) {
+		if err := ctx.Err(); err != nil {
+			return orderAnswer{}, err
 		}
-	})
-	select {
-	case err := <-result:
-		health := n.Health()
-		answer = orderAnswer{Taken: err == nil, Running: !health.Stale, Obstacle: health.Reason, Refused: errors.Is(err, recovery.ErrRefused)}
+		err, health := n.core.Resume(order), n.Health()
+		answer := orderAnswer{Taken: err == nil, Running: !health.Stale, Obstacle: health.Reason, Refused: errors.Is(err, recovery.ErrRefused)}
 		if err != nil && !errors.Is(err, recovery.ErrNotNeeded) {
 			answer.Obstacle = err.Error()
 		}
-		return answer, true
-	case <-ctx.Done():
-		return orderAnswer{}, false
-	}
+		return answer, nil
+	})
 }
 
 func readJSON(path string, value any) error {

@@ -102,7 +102,7 @@ func (n *node) awaitSeat(stop context.Context) (seated bool, err error) {
 	for warning := (reminder{}); ; {
 		network, superseded := n.replica.WatchNetwork()
 		if n.daemon.Replica.LockBase(); n.findSeat() {
-			n.startedAt = n.Clock.Uptime() // another machine may have had the seat while we waited
+			n.marker.startedAt = n.Clock.Uptime() // another machine may have had the seat while we waited
 			return true, nil
 		}
 		if warning.due(n.steady(), true) {
@@ -198,18 +198,10 @@ func (k *keyring) describeNoSeat(network *chain.Network, ending *chain.SetValida
 		"and if the key has replaced another, put the old key back, and this one beside it as the next key"
 }
 
-// callTime is how long a validator that has started allows for the others to reach it. They try at least once a second.
-const callTime = 2 * time.Second
-
-// pauseGrace is callTime after a pause. It outlasts a call that began before the way was open, and the wait after it.
-const pauseGrace = 4 * time.Second
-
-func (n *node) awaitsCalls() bool { return n.steady() < time.Duration(n.calledBy.Load()) }
-
 // TurnedAway implements epochsync.Chain. The caller may have been a validator, so if callTime has not passed, it begins again.
 func (n *node) TurnedAway() {
-	if n.awaitsCalls() {
-		n.calledBy.Store(int64(n.steady() + callTime))
+	if now := n.steady(); n.calls.isOpen(now) {
+		n.calls.open(now)
 	}
 }
 
@@ -224,15 +216,12 @@ func (n *node) voter() (keys []chain.PublicKey, last chain.Term) {
 
 // consent answers a request to consent to a restart. A validator that waits for a seat can, since the restart may give it one.
 func (n *node) consent(ctx context.Context, restart replica.ConsentRequest) (api.Consent, error) {
-	for n.awaitsCalls() { // if its disk is old, it hears of the running chain meanwhile
+	for n.calls.isOpen(n.steady()) { // if its disk is old, it hears of the running chain meanwhile
 		if !wait.For(ctx, operatorPoll) {
 			return api.Consent{}, ctx.Err()
 		}
 	}
-	var consent api.Consent
-	decided := make(chan error, 1)
-	n.postUntil(ctx.Done(), func() {
-		var err error
+	consent, err := ask(ctx, &n.mailbox, func() (consent api.Consent, err error) {
 		if n.core != nil {
 			consent, err = n.core.Consent(restart)
 		} else {
@@ -241,35 +230,25 @@ func (n *node) consent(ctx context.Context, restart replica.ConsentRequest) (api
 		if err == nil && !restart.DryRun {
 			n.Log.Warn("consented to a restart of the chain, and stopped until it begins", "epoch", n.replica.Consented(), "act", restart.Act.Digest())
 		}
-		decided <- err
-	})
-	select {
-	case err := <-decided:
-		if err == nil {
-			err = n.awaitMarker(ctx)
-		}
 		return consent, err
-	case <-ctx.Done():
-		return api.Consent{}, ctx.Err()
+	})
+	if err != nil {
+		return api.Consent{}, err
 	}
+	return consent, n.awaitMarker(ctx)
 }
 
 // awaitMarker waits until the sync marker covers all that the core has committed. Until then, an older copy of the disk would pass for current.
 func (n *node) awaitMarker(ctx context.Context) error {
-	for unsynced := make(chan bool, 1); wait.For(ctx, time.Millisecond); {
-		n.postUntil(ctx.Done(), func() {
-			waiting := n.core != nil
-			if waiting {
-				_, waiting = n.core.Unsynced()
+	for wait.For(ctx, time.Millisecond) {
+		unsynced, err := ask(ctx, &n.mailbox, func() (unsynced bool, _ error) {
+			if n.core != nil {
+				_, unsynced = n.core.Unsynced()
 			}
-			unsynced <- waiting
+			return unsynced, nil
 		})
-		select {
-		case waiting := <-unsynced:
-			if !waiting {
-				return nil
-			}
-		case <-ctx.Done():
+		if !unsynced {
+			return err
 		}
 	}
 	return ctx.Err()
@@ -286,12 +265,6 @@ func (n *node) Stranded() bool { return n.currentView().Stranded }
 
 // TakeHistory implements epochsync.Chain.
 func (n *node) TakeHistory(run []chainlog.Fetched, certificate *chain.Certificate) error {
-	taken := make(chan error, 1)
-	n.post(func() { taken <- n.core.TakeHistory(run, certificate) })
-	select {
-	case err := <-taken:
-		return err
-	case <-n.done:
-		return context.Canceled
-	}
+	_, err := ask(context.Background(), &n.mailbox, func() (struct{}, error) { return struct{}{}, n.core.TakeHistory(run, certificate) })
+	return err
 }

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -87,14 +86,7 @@ type node struct {
 	seat atomic.Pointer[seatReport]
 	// running is set once the node has had a seat. Until then the API must not touch self, the core or the mesh.
 	running atomic.Bool
-	// boot tells this process from all others. startedAt is the host's uptime when it began, or ended its wait for a seat.
-	boot      uint64
-	startedAt time.Duration
-	// calledBy is callTime after the disk was loaded, by the steady clock. Nobody can call while it loads.
-	// TurnedAway puts it off.
-	calledBy atomic.Int64
-	// stepDue is when the loop should next run, and calledAfterPause is like calledBy for the last time that it was far later. Both are the loop's.
-	stepDue, calledAfterPause time.Duration
+	calls   callWindow
 	// steady returns the time since the process began.
 	steady  func() time.Duration
 	daemon  *daemon.Daemon
@@ -103,13 +95,13 @@ type node struct {
 	mesh    *peer.Mesh
 	relays  *relay.Server
 
-	// Only the loop's goroutine touches the core, which holds the replica's Writer. Everything else sends it events.
-	core     *consensus.Core
-	events   chan func()
-	done     <-chan struct{}
+	// Only the loop's goroutine touches the core, which holds the replica's Writer. The others write to the mailbox, and read what is published.
+	core *consensus.Core
+	mailbox
+	published
+
 	progress progressFile
-	// marker is nil without a runtime folder. Once the node serves, only the sync loop touches it.
-	marker *markerFile
+	marker   markerKeeper
 
 	bodies     *bodies
 	chores     *chores
@@ -119,10 +111,6 @@ type node struct {
 	standstill backfill.Standstill
 	peers      peerWatch
 	syncs      daemon.SyncTimer
-
-	mu       sync.RWMutex
-	view     consensus.View
-	evidence []api.Evidence
 }
 
 // Run runs a validator until the context ends, when it hands over its turn and
@@ -143,11 +131,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n := newNode(config)
 	n.progress = openProgress(config.RecordPrefix, network.ID, config.Log)
-	defer func() {
-		if n.marker != nil {
-			n.marker.file.Close()
-		}
-	}()
+	defer n.marker.close()
 	// The phase has the validators save their checkpoints one at a time.
 	options := replica.Options{KeepBodies: true, KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
 	options.AwaitArchives = len(config.Archives) > 0
@@ -162,7 +146,8 @@ func Run(ctx context.Context, config Config) error {
 
 func newNode(config Config) *node {
 	config.Clock = cmp.Or[HostClock](config.Clock, osClock{})
-	n := &node{Config: config, steady: newSteadyClock(config.Clock), startedAt: config.Clock.Uptime(), events: make(chan func(), maxEvents)}
+	n := &node{Config: config, steady: newSteadyClock(config.Clock), mailbox: mailbox{events: make(chan func(), maxEvents)}}
+	n.marker = markerKeeper{dir: config.RuntimeDir, clock: config.Clock, log: config.Log, boot: rand.Uint64(), startedAt: config.Clock.Uptime()}
 	n.keys.keys, n.keys.load = []chain.PrivateKey{config.Key}, config.NextKey
 	return n
 }
@@ -177,7 +162,7 @@ func checkpointPhase(genesis *chain.Network, key chain.PublicKey) uint64 {
 
 func (n *node) load(d *daemon.Daemon) error {
 	n.daemon, n.store, n.replica = d, d.Store, d.Replica.Reader
-	n.calledBy.Store(int64(n.steady() + callTime))
+	n.calls.open(n.steady()) // nobody could call while the disk loaded
 	if !n.findSeat() {
 		return nil
 	}
@@ -186,10 +171,10 @@ func (n *node) load(d *daemon.Daemon) error {
 
 // makeCore also syncs the store.
 func (n *node) makeCore() (err error) {
-	n.boot = rand.Uint64()
 	n.core, err = consensus.New(consensus.Config{
-		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.boot, Predecessor: n.openMarker(),
-		OnceLocked: n.progress.read(), MarkerLifetime: n.MarkerLifetime,
+		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.marker.boot,
+		Predecessor: n.marker.open(n.Data, n.Genesis.Network.ID, n.self),
+		OnceLocked:  n.progress.read(), MarkerLifetime: n.MarkerLifetime,
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
 		Beside: func(call func()) { go call() },
 	}, n.now())
@@ -197,10 +182,7 @@ func (n *node) makeCore() (err error) {
 		return err
 	}
 	n.seat.Store(n.keys.report(n.core.Network, ""))
-	n.mu.Lock()
-	n.view = n.core.View()
-	n.mu.Unlock()
-	if err := n.saveMarker(0); err != nil {
+	if err := n.marker.save(0, n.update(n.core), n.steady()); err != nil {
 		return err
 	}
 	return n.clearOrders()
@@ -347,12 +329,6 @@ func (n *node) receive(from chain.Validator, data []byte) {
 	}
 }
 
-func (n *node) currentView() consensus.View {
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	return n.view
-}
-
 // Health implements rpc.Node.
 func (n *node) Health() rpc.Health {
 	seat := n.seat.Load()
@@ -395,11 +371,4 @@ func (n *node) Submit(payment *chain.Payment, reply func(api.Acceptance, *api.Er
 	default:
 		n.forward.send(payment, reply)
 	}
-}
-
-// Evidence implements rpc.Node.
-func (n *node) Evidence() []api.Evidence {
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	return n.evidence
 }
