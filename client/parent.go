@@ -66,6 +66,9 @@ func (all parents) find(ctx context.Context, id chain.ID) (Receipt, error) {
 	return Receipt{}, ErrLost
 }
 
+// End says how the chain ended, and which goes on from it.
+func (p *Parent) End() *EndedError { return succeededBy(p.successor) }
+
 // Network returns what it takes to verify the proofs of the ended chain. The losing side of a fork has true proofs too: see [Parent.Keeps].
 func (p *Parent) Network(ctx context.Context) (network *chain.Network, err error) {
 	err = p.eachNode(ctx, func(nodes *pool, _ *link) error {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -21,14 +22,15 @@ import (
 
 // clientFlags say which nodes a client command talks to.
 type clientFlags struct {
-	Node []string `env:"KESTREL_NODE" default:"http://127.0.0.1:7400" placeholder:"URL" help:"Nodes to use, the nearest first (default: ${default})."`
+	Node       []string `env:"KESTREL_NODE" default:"http://127.0.0.1:7400" placeholder:"URL" help:"Nodes to use, the nearest first (default: ${default})."`
+	ParentNode []string `env:"KESTREL_PARENT_NODE" placeholder:"URL" help:"In the successor of an ended chain: nodes of that chain, for its payments."`
 	chainFlags
 	trustFlags
 }
 
 // chainFlags say which chain a command is about.
 type chainFlags struct {
-	ChainID chain.Hash `name:"chain-id" env:"KESTREL_CHAIN_ID" placeholder:"ID" help:"Refuse a node or an index that serves any other chain."`
+	ChainID chain.Hash `name:"chain-id" env:"KESTREL_CHAIN_ID" placeholder:"ID" help:"Refuse a node or an index that serves any other chain. Naming the successor of an ended chain adopts it."`
 }
 
 // caFlags say whose TLS certificates to accept.
@@ -86,7 +88,7 @@ func (f *clientFlags) config(ctx context.Context, urls ...string) (client.Config
 	}
 	token, err := f.token()
 	dial, _ := ctx.Value(dialerKey{}).(dialer)
-	return client.Config{URLs: urls, ChainID: f.ChainID, TLS: trust, Token: token, DialContext: dial}, err
+	return client.Config{URLs: urls, ParentURLs: f.ParentNode, ChainID: f.ChainID, TLS: trust, Token: token, DialContext: dial}, err
 }
 
 func (f *clientFlags) connect(ctx context.Context) (*client.Client, error) {
@@ -95,6 +97,26 @@ func (f *clientFlags) connect(ctx context.Context) (*client.Client, error) {
 		err = fmt.Errorf("%w\nStart a network with 'kestrel devnet', or name a node with --node", err)
 	}
 	return c, err
+}
+
+// connectFor is connect for a command that may have been given a request. That names a chain, but only the user can adopt a successor.
+func (f *clientFlags) connectFor(ctx context.Context, request chain.Request) (*client.Client, error) {
+	pinned := f.ChainID != chain.Hash{}
+	f.ChainID = cmp.Or(f.ChainID, request.ChainID)
+	c, err := f.connect(ctx)
+	if err == nil && !pinned && len(c.Parents()) > 0 {
+		c.Close()
+		return nil, c.Parents()[0].End()
+	}
+	return c, err
+}
+
+// explainEnd adds to the news of a chain's end how to go on.
+func explainEnd(err error) error {
+	if !errors.Is(err, client.ErrEnded) {
+		return err
+	}
+	return fmt.Errorf("%w\nOnce the operators have confirmed the successor's id, adopt it: run this again with that --chain-id and its --node, and with the old nodes as --parent-node", err)
 }
 
 // units is an amount as people write it, such as 1.50.

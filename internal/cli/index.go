@@ -73,7 +73,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	log := (&nodeFlags{LogFormat: c.LogFormat, LogLevel: c.LogLevel}).logger()
 	log.Info("serving", "url", "http://"+listener.Addr().String(), "build", version.Current().String(), "queries_need_a_token", holders != nil)
 	err = index.Run(ctx, index.Config{
-		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ChainID: c.ChainID, TLS: trust, Token: nodeToken},
+		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ParentURLs: c.ParentNode, ChainID: c.ChainID, TLS: trust, Token: nodeToken},
 		Database: database.Config{Source: c.Database},
 		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast,
 		ConflictFile: c.conflictFile(), Listener: listener, Token: token, Access: holders, Explorer: web.Explorer, Log: log,

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"kestrel/api"
@@ -54,6 +54,8 @@ type payReport struct {
 	ID chain.ID `json:"id,omitzero"`
 	// Outcome is paid, declined, expired or undecided.
 	Outcome string `json:"outcome"`
+	// Lost says that it is expired because its chain has ended, and the successor has not kept it.
+	Lost bool `json:"lost,omitzero"`
 	// Reason says why it was declined.
 	Reason chain.Reason `json:"reason,omitzero"`
 	// Milliseconds says when each level was seen.
@@ -73,8 +75,7 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
 	defer cancel()
-	p.ChainID = cmp.Or(p.ChainID, p.Request.ChainID)
-	c, err := p.connect(ctx)
+	c, err := p.connectFor(ctx, p.Request.Request)
 	if err != nil {
 		return err
 	}
@@ -113,13 +114,13 @@ func (r *payReport) conclude(err error) error {
 		r.Outcome, r.Reason, r.Receipt = "declined", decline.Receipt.Reason, &decline.Receipt
 		return exitError{err, exitDeclined}
 	case errors.Is(err, client.ErrExpired), errors.Is(err, client.ErrRequestExpired):
-		r.Outcome = "expired"
+		r.Outcome, r.Lost = "expired", errors.Is(err, client.ErrLost)
 		return exitError{err, exitExpired}
 	}
 	r.Outcome = "undecided"
 	advice := "do not pay afresh until 'kestrel receipt' with this id has said no"
 	if isPruned(err) {
-		advice = "these nodes do not remember so far back. Before you pay afresh, run this again with an --index that holds that time, or with an archive as --node"
+		advice = "these nodes do not remember so far back. Before you pay afresh, run this again with an --index that holds that time, or with an archive as --node (or as --parent-node, for an ended chain)"
 	}
 	return exitError{fmt.Errorf("%w\nThe money may have moved: %s", err, advice), exitUndecided}
 }
@@ -192,7 +193,8 @@ func (p *payCommand) loadPurchase(c *client.Client, payer chain.Address) (client
 	if err != nil {
 		return saved, fmt.Errorf("reading the purchase in %s: %w", p.Purchase, err)
 	}
-	if saved.ChainID != c.Network().ID || saved.Payer != payer || p.To != nil && saved.Payee != chain.Address(*p.To) ||
+	ofParent := slices.ContainsFunc(c.Parents(), func(parent *client.Parent) bool { return parent.ChainID == saved.ChainID })
+	if saved.ChainID != c.Network().ID && !ofParent || saved.Payer != payer || p.To != nil && saved.Payee != chain.Address(*p.To) ||
 		p.Amount != nil && saved.Amount != chain.Amount(*p.Amount) || p.Reference != "" && saved.Reference != p.Reference {
 		return saved, exitError{fmt.Errorf("%s holds another purchase: %v to %v", p.Purchase, saved.Amount, saved.Payee), exitUsage}
 	}

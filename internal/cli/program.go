@@ -95,7 +95,7 @@ func (p Program) Main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for a clean stop, and a second one kills.
 	context.AfterFunc(ctx, stop)
-	err := p.run(ctx, os.Args[1:], os.Stdout)
+	err := explainEnd(p.run(ctx, os.Args[1:], os.Stdout))
 	if err == nil {
 		return
 	}

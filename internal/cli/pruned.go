@@ -33,7 +33,7 @@ func (r *payReport) recall(pruned error, flags *indexFlags, trust *caFlags, chai
 	if r.FromIndex = true; err != nil {
 		return err
 	}
-	r.ID, r.Receipt = payment.ID, &client.Receipt{Receipt: payment.Receipt, Level: payment.Level}
+	r.ID, r.Receipt = payment.ID, &client.Receipt{Receipt: payment.Receipt, Level: payment.Level, ChainID: payment.ChainID}
 	if payment.Outcome != chain.Paid {
 		return &client.DeclinedError{Receipt: *r.Receipt}
 	}

@@ -64,8 +64,7 @@ func (r *receiptCommand) Run(ctx context.Context, out io.Writer) error {
 	outliveOutput()
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
-	r.ChainID = cmp.Or(r.ChainID, r.Subject.request.ChainID)
-	c, err := r.connect(ctx)
+	c, err := r.connectFor(ctx, r.Subject.request.Request)
 	if err != nil {
 		return err
 	}

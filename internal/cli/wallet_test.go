@@ -301,3 +301,30 @@ func TestAStatementIsNotCutShortByAnIndexThatIsBehind(t *testing.T) {
 	defer proxy.Close()
 	w.expect("statement SHOP --timeout 1ms --index "+proxy.URL, exitStale, `^$`)
 }
+
+func TestAWalletGoesOnInASuccessorOnlyWhenItIsNamed(t *testing.T) {
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		w.Run()
+		const pay = "pay --key KEY --to SHOP --amount 1 --purchase KEY."
+		chosen, old := w.NewNode(replica.Options{}), w.Nodes[0]
+		w.expect(pay+"kept", 0, `final`)
+		chosen.Follow(old.Node)
+		w.expect(pay+"lost", 0, `final`)
+		old.SetHealth(true, true) // which stops it
+		time.Sleep(2 * time.Minute)
+		if err := old.EndChain(); err != nil {
+			t.Fatal(err)
+		}
+		w.expect(pay+"kept", exitUndecided, ``)
+
+		w.Cluster = w.Successor(chosen)
+		t.Cleanup(w.Close)
+		w.Run()
+		adopt := " --chain-id " + w.Network.Network.ID.String() + " --parent-node " + old.URL
+		request := regexp.MustCompile(`kestrel:[^\s']+`).FindString(w.expectOf(w.args("request --to SHOP --amount 1"+adopt), 0, ``))
+		w.expectOf(append(w.args("pay --key KEY"), request), exitFailure, `^$`)
+		w.expectOf(append(w.args("pay --key KEY"+adopt), request), 0, `final`)
+		w.expect(pay+"kept --json"+adopt, 0, `"outcome":"paid".*"chain_id".*"proof"`)
+		w.expect(pay+"lost --json"+adopt, exitExpired, `"lost":true`)
+	})
+}

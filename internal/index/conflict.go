@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,12 +19,12 @@ import (
 func (f *follower) noteConflict(ctx context.Context, known *chain.Network, event *api.Event, err error) error {
 	switch {
 	case errors.Is(err, client.ErrConflict):
-		return f.beginConflict(ctx, lastRestart(f.nodes.Load().Network()))
+		return f.beginConflict(ctx, database.Conflict{Restart: lastRestart(f.nodes.Load().Network())})
 	case event.Stale || event.Type != api.EventLocked || !f.Health().Conflict:
 		return nil
 	}
 	return f.changeConflict(ctx, func(c database.Conflict) database.Conflict {
-		if lastRestart(known) < c.Restart {
+		if lastRestart(known) < c.Restart || c.End != "" {
 			return c // The client is new, and cannot tell whether the node has been left behind.
 		}
 		return database.Conflict{}
@@ -38,23 +39,23 @@ func (f *follower) watchRestarts(ctx context.Context, nodes *client.Client) {
 		restart := progress.RestartAhead(network)
 		// Rows of an unknown epoch may be from after the restart. A current node soon shows that, by carrying on from them.
 		if restart != nil && restart.Base.Seq < progress.Locked && (progress.Epoch != database.UnknownEpoch || f.freshness.isInDoubt()) {
-			_ = f.beginConflict(ctx, lastRestart(network)) // It holds even if the database fails, and is saved later.
+			_ = f.beginConflict(ctx, database.Conflict{Restart: lastRestart(network)}) // It holds even if the database fails, and is saved later.
 			wait.For(ctx, retryPause)
 		}
 	}
 }
 
-func (f *follower) beginConflict(ctx context.Context, restart chain.Epoch) error {
-	f.freshness.update(func() { f.freshness.conflict = true }) // also if the database hangs
-	f.note.begin(restart)
-	return f.changeConflict(ctx, func(c database.Conflict) database.Conflict { return withConflict(c, restart) })
+func (f *follower) beginConflict(ctx context.Context, found database.Conflict) error {
+	f.freshness.update(func() { f.freshness.conflict = withConflict(f.freshness.conflict, found) }) // also if the database hangs
+	f.note.begin(found)
+	return f.changeConflict(ctx, func(c database.Conflict) database.Conflict { return withConflict(c, found) })
 }
 
-func withConflict(c database.Conflict, restart chain.Epoch) database.Conflict {
+func withConflict(c, found database.Conflict) database.Conflict {
 	if c.Restart == database.UnknownEpoch { // It has been found again.
 		c.Restart = 0
 	}
-	return database.Conflict{Found: true, Restart: max(c.Restart, restart)}
+	return database.Conflict{Found: true, Restart: max(c.Restart, found.Restart), End: cmp.Or(found.End, c.End)}
 }
 
 // recallConflict returns the conflict that the database or the note has. The note says nothing of a database without locks, which is a new one.
@@ -75,7 +76,7 @@ func (f *follower) recallConflict(ctx context.Context) (heldConflict, error) {
 		f.note.set(database.Conflict{})
 		return heldConflict{Conflict: saved}, nil
 	}
-	conflict := withConflict(saved, noted.Restart)
+	conflict := withConflict(saved, noted)
 	return heldConflict{conflict, conflict != saved}, nil
 }
 
@@ -100,7 +101,7 @@ func (f *follower) changeConflict(ctx context.Context, change func(database.Conf
 	if err == nil || next.Found {
 		held.Conflict = next
 		f.note.set(next)
-		f.freshness.update(func() { f.freshness.conflict = next.Found })
+		f.freshness.update(func() { f.freshness.conflict = next })
 	}
 	return err
 }
@@ -115,6 +116,16 @@ func (f *follower) keepConflictSaved(ctx context.Context) {
 		default: // Another is at it.
 		}
 	}
+}
+
+// markStopped lets the next start trust the database, unless this run knows of a conflict that is not there, or an earlier one may have.
+func (f *follower) markStopped(ctx context.Context) {
+	if held := <-f.held; held.unsaved || f.Health().Unconfirmed {
+		return
+	}
+	saving, cancel := context.WithTimeout(context.WithoutCancel(ctx), staleAfter)
+	defer cancel()
+	_ = f.db.MarkStopped(saving) // Otherwise the next start waits for a node.
 }
 
 // saveConflict makes a stop wait, since the next start may reach only the undone side.

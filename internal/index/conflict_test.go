@@ -259,32 +259,40 @@ func TestAConflictThatHasEndedDoesNotReturnAtAStart(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAnIndexThatCanSaveAConflictNowhereForgetsIt(t *testing.T) {
-	var status api.IndexStatus
-	var failure *api.IndexError
+func TestAnIndexThatCouldSaveAConflictNowhereWaitsForANodeToConfirmItsRows(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := newFixture(t, "sqlite", memnet.New())
 		f.conflictFile = filepath.Join(t.TempDir(), "missing", "conflict")
 		s, paid, endOutage := f.conflictInAnOutage()
 		_ = s.stop()
 		endOutage()
+		path := "/v1/payments/" + f.ID(paid).String()
+		for range 2 { // A clean stop in between proves nothing.
+			s = f.start()
+			time.Sleep(time.Second)
+			if answer, failure := try[any](s, path); failure == nil || failure.Reason != api.IndexBehind {
+				t.Fatalf("it answers %v, %v", answer, failure)
+			}
+			_ = s.stop()
+		}
+		f.node = f.otherSide()
+		s = f.start()
+		s.expectAll()
+
+		// After a clean stop it needs no node.
+		_ = s.stop()
+		f.node.Stop()
 		s = f.start()
 		time.Sleep(time.Second)
-		status = get[api.IndexStatus](s, "/v1/status")
-		_, failure = try[any](s, "/v1/payments/"+f.ID(paid).String())
+		get[any](s, "%s", path)
 	})
-	switch {
-	case failure != nil && failure.Reason == api.IndexConflict:
-	case failure == nil && status.AsOf.Stale && status.WebhooksHeld:
-		t.Skip("expected to fail, and did: it shows the undone payment")
-	default:
-		t.Errorf("it answers %v, and its status is %+v, which is worse than is known", failure, status)
-	}
 }
+
+const undoSchema7 = "ALTER TABLE progress DROP COLUMN lineage; ALTER TABLE progress DROP COLUMN end_proof; ALTER TABLE progress DROP COLUMN running"
 
 // toSchema4 leaves a stopped index's database as an older build would have.
 func (f *fixture) toSchema4() {
-	for _, statement := range []string{"ALTER TABLE progress DROP COLUMN epoch", "ALTER TABLE progress DROP COLUMN conflict_epoch", "ALTER TABLE payments DROP COLUMN details", "DELETE FROM migrations WHERE number > 4"} {
+	for _, statement := range []string{"ALTER TABLE progress DROP COLUMN epoch", "ALTER TABLE progress DROP COLUMN conflict_epoch", "ALTER TABLE payments DROP COLUMN details; " + undoSchema7, "DELETE FROM migrations WHERE number > 4"} {
 		must(f.sql().Exec(statement))
 	}
 }

@@ -312,7 +312,7 @@ func TestABackupFromAnOlderSchemaIsUpgradedUnderARunningIndex(t *testing.T) {
 		s := f.start().catchUp()
 		// A restore puts back the older dump's tables, and leaves the later one.
 		must(f.sql().Exec("DROP INDEX messages_by_endpoint; DELETE FROM migrations WHERE number > 3; UPDATE progress SET version = 0; " +
-			"ALTER TABLE progress DROP COLUMN conflict_epoch; ALTER TABLE progress DROP COLUMN epoch; ALTER TABLE payments DROP COLUMN details"))
+			"ALTER TABLE progress DROP COLUMN conflict_epoch; ALTER TABLE progress DROP COLUMN epoch; ALTER TABLE payments DROP COLUMN details; " + undoSchema7))
 		f.node.Finalize(f.Purchase(0, 1, 1))
 		s.expectAll()
 		var version int

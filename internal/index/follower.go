@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,9 @@ type follower struct {
 	// held has the conflict. Whoever changes or saves that takes it out meanwhile.
 	held chan heldConflict
 	note *conflictNote
+	// holds is the database's chain, and hasAdopted says that it was a successor at the start. Both belong to the goroutine that runs.
+	holds      chain.Hash
+	hasAdopted bool
 	// beforeVisit is from before the subscription came to its present node. It belongs to the goroutine that follows.
 	beforeVisit struct {
 		known    *chain.Network
@@ -87,6 +91,10 @@ func (f *follower) run(ctx context.Context) error {
 	if err := f.persist(ctx, f.prepare); err != nil {
 		return err
 	}
+	if f.held == nil { // It was stopped first.
+		return nil
+	}
+	defer f.markStopped(ctx)
 	var saver sync.WaitGroup
 	defer saver.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -97,6 +105,9 @@ func (f *follower) run(ctx context.Context) error {
 	_ = f.persist(ctx, func(ctx context.Context) (err error) {
 		config := f.config.Nodes
 		config.OnFollow = f.noteVisit
+		if f.hasAdopted {
+			config.ChainID = cmp.Or(config.ChainID, f.holds)
+		}
 		nodes, err = client.Connect(ctx, config)
 		return err
 	})
@@ -153,6 +164,7 @@ func (f *follower) persist(ctx context.Context, step func(context.Context) error
 			return err
 		}
 		if ctx.Err() == nil {
+			f.noteEnd(ctx, err)
 			f.freshness.fail(err)
 		}
 	}
@@ -170,26 +182,35 @@ func (f *follower) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	progress, err := f.db.Progress(ctx)
+	if err != nil {
+		return fmt.Errorf("database: %w", err)
+	}
+	unclean, err := f.db.MarkRunning(ctx)
+	if err != nil {
+		return fmt.Errorf("database: %w", err)
+	}
 	f.held = make(chan heldConflict, 1)
 	f.held <- held
-	f.freshness.update(func() { f.freshness.ready, f.freshness.conflict = true, held.Found })
+	f.holds, f.hasAdopted = progress.ChainID, len(progress.Lineage) > 0
+	f.freshness.update(func() {
+		f.freshness.ready, f.freshness.conflict, f.freshness.unconfirmed = true, held.Conflict, unclean && progress.Locked > 0
+	})
 	return nil
 }
 
 // follow goes on until something fails. It decodes the next events while the database writes the last ones.
 func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
-	opening, cancel := context.WithTimeout(ctx, databasePatience)
-	defer cancel()
-	if err := f.db.Upgrade(opening); err != nil {
-		return fmt.Errorf("database: %w", err)
-	}
-	writer, err := f.db.NewWriter(opening, nodes.Network().ID, f.scope)
+	writer, err := f.openWriter(ctx, nodes)
 	if err != nil {
-		return fmt.Errorf("database: %w", err)
+		return err
 	}
 	progress := writer.Progress()
 	f.freshness.resume(progress)
 	f.webhooks.Resume(progress)
+	if err := f.checkEnd(ctx, nodes); err != nil {
+		return err
+	}
 
 	events := make(chan api.Event, 64)
 	group, ctx := errgroup.WithContext(ctx)
@@ -198,7 +219,7 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 		known := nodes.Network() // before the event was judged
 		silences := f.freshness.endedSilences()
 		f.expectVisit()
-		for event, err := range nodes.Follow(ctx, f.subscription(progress.Cursor)) {
+		for event, err := range nodes.Follow(ctx, f.subscription(&progress)) {
 			if err == nil && f.freshness.endedSilences() != silences {
 				return errOldSubscription
 			}
@@ -226,12 +247,12 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 
 // subscription asks for at least the receipts in scope. A node's own shares go by payee alone and
 // would leave out what the share's accounts pay, so an index of a share takes all, and keeps some.
-func (f *follower) subscription(cursor api.Cursor) api.SubscribeParams {
-	params := api.SubscribeParams{Cursor: cursor, Signed: true}
+func (f *follower) subscription(from *database.Progress) api.SubscribeParams {
+	params := api.SubscribeParams{Cursor: from.Cursor, Signed: true}
 	if accounts := f.config.Scope.Accounts; len(accounts) > 0 && len(accounts) <= mostFiltered {
 		params.Accounts = accounts
 	}
-	if cursor == "" && !f.config.SkipPast {
+	if from.Cursor == "" && (!f.config.SkipPast || from.Time != 0) {
 		params.FromSeq = 1
 	}
 	return params

@@ -76,8 +76,11 @@ type freshness struct {
 	writingSince time.Time
 	// ready says that the database has this program's schema and this index's scope.
 	ready bool
-	// conflict says that the nodes' chain contradicts what the database holds as locked.
-	conflict bool
+	// conflict says that the nodes' chain contradicts what the database holds as locked, or has ended. successor goes on from it then.
+	conflict  database.Conflict
+	successor chain.Hash
+	// unconfirmed says that the last run may have known of a conflict, and that no current node has confirmed the rows since.
+	unconfirmed bool
 	// problem is why the index stopped following. doubt is set while its node is stale, and revocations is the
 	// count that the database will have once it has applied those that the node has announced.
 	problem     string
@@ -98,13 +101,15 @@ func steadyNow() time.Time { return time.Now().Add(suspend.Total()) }
 func (f *freshness) healthAt(now time.Time) httpapi.Health {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	health := httpapi.Health{Ready: f.ready, Progress: f.progress, Problem: f.problem, Stale: true}
+	health := httpapi.Health{Ready: f.ready, Progress: f.progress, Problem: f.problem, Stale: true, Unconfirmed: f.unconfirmed}
 	if !f.reached.IsZero() {
 		behind := max(now.Sub(f.reached), 0)
 		health.BehindMS, health.Lagging = new(behind.Milliseconds()), behind > f.laggingAfter
 		health.Stale = behind > staleAfter || f.problem != "" || f.doubt || f.progress.Revocations < f.revocations
 	}
-	if f.conflict {
+	if f.conflict.End != "" {
+		health.Ended, health.Successor, health.Stale, health.Problem = true, f.successor, true, cmp.Or(f.problem, client.ErrEnded.Error())
+	} else if f.conflict.Found {
 		health.Conflict, health.Stale, health.Problem = true, true, cmp.Or(f.problem, client.ErrConflict.Error())
 	}
 	if health.Stale && health.Problem == "" && !f.writingSince.IsZero() && now.Sub(f.writingSince) > slowWrite {
@@ -142,6 +147,10 @@ func describe(err error) string {
 	switch refusal, refused := errors.AsType[*api.Error](err); {
 	case refused && refusal.Code == api.CodeUnauthorized:
 		return text + " (give the index a token with --node-token)"
+	case refused && refusal.Code == api.CodePruned:
+		return text + " (name nodes of the ended chain with --parent-node)"
+	case errors.Is(err, client.ErrEnded):
+		return text + " (to adopt the successor, start the index with its --chain-id and --node, and with the old nodes as --parent-node)"
 	case errors.Is(err, client.ErrReset):
 		return text + " (name a node that keeps the whole chain with --archive)"
 	case errors.Is(err, client.ErrStale):
@@ -162,7 +171,7 @@ func (f *freshness) isInDoubt() bool {
 func (f *freshness) vouchesForLocks(network *chain.Network) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return !f.conflict && f.confirmed != nil && lastRestart(f.confirmed) == lastRestart(network) && !f.isSilent()
+	return !f.conflict.Found && f.confirmed != nil && lastRestart(f.confirmed) == lastRestart(network) && !f.isSilent()
 }
 
 func (f *freshness) isSilent() bool { return steadyNow().Sub(f.heardAt) > silentAfter }
@@ -193,7 +202,7 @@ func (f *freshness) endedSilences() uint64 {
 func (f *freshness) confirm(network *chain.Network, silences uint64) {
 	f.update(func() {
 		if f.silences == silences {
-			f.confirmed = network
+			f.confirmed, f.unconfirmed = network, false
 		}
 	})
 }
@@ -234,10 +243,10 @@ func (f *freshness) see(s sighting) {
 	})
 }
 
-func (f *freshness) notePresent(asked time.Time, status *api.Status) {
+func (f *freshness) notePresent(asked time.Time, present database.Moment) {
 	f.update(func() {
 		if f.noteCurrent(asked); asked.After(f.presentAt) {
-			f.present, f.presentAt = database.Moment{Locked: status.Locked.Seq, Time: api.TimeOf(status.Slot)}, asked
+			f.present, f.presentAt = present, asked
 		}
 	})
 }
@@ -336,8 +345,9 @@ func (f *freshness) watch(ctx context.Context, nodes *client.Client, node int, n
 			if failed.Store(err != nil && !limited); err == nil && status.AsOf.Stale {
 				err = fmt.Errorf("%s: %w", name, client.ErrStale)
 			} else if err == nil {
-				f.see(sighting{asked, status.AsOf.Seq, status.Locked.Seq})
-				f.notePresent(asked, &status)
+				origin := nodes.Network().Age() // The database counts on from any ended chain.
+				f.see(sighting{asked, origin + status.AsOf.Seq, origin + status.Locked.Seq})
+				f.notePresent(asked, database.Moment{Locked: origin + status.Locked.Seq, Time: api.TimeOf(status.Slot)})
 			}
 			f.update(func() { f.unheard = err })
 			return nil

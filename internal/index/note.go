@@ -9,12 +9,11 @@ import (
 	"path/filepath"
 	"sync"
 
-	"kestrel/chain"
 	"kestrel/internal/index/database"
 )
 
 // A conflictNote is a file that exists while the index is in conflict, since the database may be down just when that has to be saved.
-// It holds the conflict's restart. An index that cannot write it goes on without. It is safe for concurrent use.
+// It holds the conflict's restart and end. An index that cannot write it goes on without. It is safe for concurrent use.
 // Changes are written in the background, so that a disk which hangs does not keep a conflict from the database.
 type conflictNote struct {
 	// path is empty if there is to be no file.
@@ -41,16 +40,16 @@ func (n *conflictNote) load() (database.Conflict, error) {
 		return database.Conflict{}, err
 	}
 	n.saved = database.Conflict{Found: true}
-	_, _ = fmt.Sscan(string(text), &n.saved.Restart) // A damaged file still shows that there was a conflict.
+	_, _ = fmt.Sscan(string(text), &n.saved.Restart, &n.saved.End) // A damaged file still shows that there was a conflict.
 	n.wanted = n.saved
 	return n.saved, nil
 }
 
 // begin is set for a caller that does not know whether there is a conflict already.
-func (n *conflictNote) begin(restart chain.Epoch) {
+func (n *conflictNote) begin(found database.Conflict) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.change(withConflict(n.wanted, restart))
+	n.change(withConflict(n.wanted, found))
 }
 
 func (n *conflictNote) set(conflict database.Conflict) {
@@ -98,7 +97,7 @@ func (n *conflictNote) write(conflict database.Conflict) error {
 		return syncPath(filepath.Dir(n.path))
 	}
 	draft := n.path + ".new"
-	if err := os.WriteFile(draft, fmt.Appendln(nil, uint32(conflict.Restart)), 0o600); err != nil {
+	if err := os.WriteFile(draft, fmt.Appendln(nil, uint32(conflict.Restart), conflict.End), 0o600); err != nil {
 		return err
 	}
 	return errors.Join(syncPath(draft), os.Rename(draft, n.path), syncPath(filepath.Dir(n.path)))

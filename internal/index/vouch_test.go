@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/index/database"
 	"kestrel/internal/lab/chaintest"
 )
 
@@ -22,7 +23,7 @@ func TestEventsShowANodeToBeCurrentAsOfWhenTheyWereMade(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f, network := &freshness{started: steadyNow()}, chaintest.NewNetwork(1, 1, 100).Network
-				f.notePresent(steadyNow(), &api.Status{Slot: 100})
+				f.notePresent(steadyNow(), database.Moment{Time: api.TimeOf(100)})
 				for slot := range chain.Slot(20) {
 					time.Sleep(test.apart)
 					f.confirm(network, f.endedSilences())
@@ -40,10 +41,10 @@ func TestEventsShowANodeToBeCurrentAsOfWhenTheyWereMade(t *testing.T) {
 func TestAfterASilenceTheRowsMustBeConfirmedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, network := &freshness{started: steadyNow()}, chaintest.NewNetwork(1, 1, 100).Network
-		f.notePresent(steadyNow(), new(api.Status))
+		f.notePresent(steadyNow(), database.Moment{})
 		f.confirm(network, f.endedSilences())
 		time.Sleep(silentAfter + time.Second)
-		if f.notePresent(steadyNow(), new(api.Status)); f.vouchesForLocks(network) {
+		if f.notePresent(steadyNow(), database.Moment{}); f.vouchesForLocks(network) {
 			t.Error("an answer was enough")
 		}
 		if f.confirm(network, f.endedSilences()); !f.vouchesForLocks(network) {
@@ -56,10 +57,10 @@ func TestAfterASilenceTheRowsMustBeConfirmedAgain(t *testing.T) {
 func TestASubscriptionFromBeforeASilenceConfirmsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, network := &freshness{started: steadyNow()}, chaintest.NewNetwork(1, 1, 100).Network
-		f.notePresent(steadyNow(), new(api.Status))
+		f.notePresent(steadyNow(), database.Moment{})
 		subscribed := f.endedSilences()
 		time.Sleep(silentAfter + time.Second)
-		f.notePresent(steadyNow(), new(api.Status))
+		f.notePresent(steadyNow(), database.Moment{})
 		if f.confirm(network, subscribed); f.vouchesForLocks(network) {
 			t.Error("an old event was enough")
 		}
@@ -74,7 +75,7 @@ func TestASilenceCountsFromTheStart(t *testing.T) {
 			subscribed := f.endedSilences()
 			time.Sleep(first)
 			f.confirm(network, subscribed)
-			f.notePresent(steadyNow(), new(api.Status))
+			f.notePresent(steadyNow(), database.Moment{})
 			if f.confirm(network, subscribed); f.vouchesForLocks(network) != vouches {
 				t.Errorf("with the first answer after %v, it vouches: %v", first, !vouches)
 			}

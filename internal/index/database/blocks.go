@@ -16,22 +16,23 @@ type Block struct {
 // inEmptyBlock is the condition that a row of partials belongs to a block without any payments in the index's scope.
 const inEmptyBlock = "(SELECT MAX(payments) FROM partials sibling WHERE sibling.block = partials.block) = 0"
 
-// Blocks lists the blocks up to a number, the newest first. Each is summarised as far as it has reached the level.
+// Blocks lists the present chain's blocks up to a number, the newest first. Each is summarised as far as it has reached the level.
 func (v *View) Blocks(ctx context.Context, newest int64, level chain.Level, limit int) ([]Block, error) {
 	type partial struct {
 		api.IndexedBlock
 		seq uint64
 	}
-	listed := "TRUE"
+	listed, origin := "TRUE", v.Origin().Block
 	if v.scope != (Scope{}).String() {
 		listed = "(seq + 0 > (SELECT final_seq FROM progress) OR NOT " + inEmptyBlock + ")"
 	}
 	partials, err := collect(ctx, v.tx, func(p *partial) []any {
 		return []any{&p.seq, &p.Number, &p.Parts, &p.Time, &p.Proposer, bytesInto(p.Hash[:]), &p.Payments}
-	}, `SELECT seq, block, part, time_ms, proposer, hash, payments FROM partials WHERE block <= $1 AND seq + 0 <= $2 AND `+listed+`
-		ORDER BY block DESC, seq DESC LIMIT $3`, newest, v.Reached(level), limit*chain.PartialsPerBlock)
+	}, `SELECT seq, block, part, time_ms, proposer, hash, payments FROM partials WHERE block <= $1 AND block > $4 AND seq + 0 <= $2 AND `+listed+`
+		ORDER BY block DESC, seq DESC LIMIT $3`, min(newest, int64(v.Head.Block))+int64(origin), v.Reached(level), limit*chain.PartialsPerBlock, origin)
 	blocks := []Block{}
 	for _, p := range partials {
+		p.Number -= origin
 		if last := len(blocks) - 1; last >= 0 && blocks[last].Number == p.Number {
 			blocks[last].Payments += p.Payments
 			blocks[last].Span.From = PositionOf(p.seq, 0)
@@ -55,6 +56,6 @@ func (v *View) Block(ctx context.Context, number int64, level chain.Level) (Bloc
 // Holds reports whether a partial block is on the index's chain.
 func (v *View) Holds(ctx context.Context, partial chain.Position) (bool, error) {
 	var count int
-	err := v.tx.QueryRowContext(ctx, "SELECT COUNT(*) FROM partials WHERE seq = $1 AND hash = $2", partial.Seq, partial.Hash[:]).Scan(&count)
-	return count > 0 || partial.Seq == 0 && v.Head.Seq == 0, err
+	err := v.tx.QueryRowContext(ctx, "SELECT COUNT(*) FROM partials WHERE seq = $1 AND hash = $2", v.Origin().Seq+partial.Seq, partial.Hash[:]).Scan(&count)
+	return count > 0 || partial.Seq == 0 && v.Head.Seq == v.Origin().Seq, err
 }

@@ -23,7 +23,8 @@ type outbox struct {
 	// known is where the outbox tells NoticeEndpoints how many it has.
 	known *atomic.Int64
 	// owing says that some endpoint may have a backlog.
-	owing bool
+	owing   bool
+	lineage Lineage
 
 	rows     [][]any
 	notified map[string]uint64
@@ -79,6 +80,7 @@ func (o *outbox) tell(e *Endpoint, r *api.Receipt, isRefund bool, count *uint64)
 	if payment.Transfer = nil; most.side == Payee {
 		kind = api.WebhookReceived
 	}
+	o.lineage.Localize(&payment)
 	o.add(e.ID, r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Payment: &payment}, priorityOf(most.amount), count)
 }
 
@@ -119,21 +121,29 @@ func messageID(endpoint string, message *api.Webhook) string {
 // deleted. Provisional ones may have been sent: each is cancelled, so that it is not sent again, and is followed by a revocation.
 func (o *outbox) revoke(ctx context.Context, tx transaction, seq uint64, count *uint64) error {
 	const affected = " WHERE seq > $1 AND type <> '" + api.WebhookRevoked + "' AND state <> 'cancelled'"
+	if _, err := tx.ExecContext(ctx, "DELETE FROM messages"+affected+" AND endpoint NOT IN (SELECT id FROM endpoints WHERE level = 'provisional')", seq); err != nil {
+		return err
+	}
+	return o.takeBack(ctx, tx, seq, false, count, "UPDATE messages SET state = 'cancelled'"+affected+" RETURNING endpoint, payment, time_ms", seq)
+}
+
+// announceLost tells every endpoint that has had a message about one of an ancestor's lost payments.
+func (o *outbox) announceLost(ctx context.Context, tx transaction, ended Ancestor, count *uint64) error {
+	return o.takeBack(ctx, tx, ended.Seq, true, count,
+		"SELECT DISTINCT endpoint, payment, lost.time_ms FROM lost JOIN messages m ON m.time_ms = lost.time_ms AND payment = lost.id WHERE chain_id = $1", ended.ChainID[:])
+}
+
+// takeBack adds a revocation for each endpoint, payment and time that a statement returns.
+func (o *outbox) takeBack(ctx context.Context, tx transaction, seq uint64, lost bool, count *uint64, statement string, arg any) error {
 	type row struct {
 		endpoint string
 		payment  chain.ID
 		time     api.Timestamp
 	}
-	if _, err := tx.ExecContext(ctx, "DELETE FROM messages"+affected+" AND endpoint NOT IN (SELECT id FROM endpoints WHERE level = 'provisional')", seq); err != nil {
-		return err
+	rows, err := collect(ctx, tx, func(r *row) []any { return []any{&r.endpoint, bytesInto(r.payment[:]), &r.time} }, statement, arg)
+	for _, r := range rows {
+		revocation := &api.Revocation{PaymentID: r.payment, Lost: lost}
+		o.add(r.endpoint, seq, api.Webhook{Type: api.WebhookRevoked, Timestamp: r.time.Time(), Revocation: revocation}, revocationPriority, count)
 	}
-	cancelled, err := collect(ctx, tx, func(r *row) []any { return []any{&r.endpoint, bytesInto(r.payment[:]), &r.time} },
-		"UPDATE messages SET state = 'cancelled'"+affected+" RETURNING endpoint, payment, time_ms", seq)
-	if err != nil {
-		return err
-	}
-	for _, r := range cancelled {
-		o.add(r.endpoint, seq, api.Webhook{Type: api.WebhookRevoked, Timestamp: r.time.Time(), Revocation: &api.Revocation{PaymentID: r.payment}}, revocationPriority, count)
-	}
-	return nil
+	return err
 }

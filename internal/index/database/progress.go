@@ -7,10 +7,11 @@ import (
 	"kestrel/chain"
 )
 
-// Progress is the database's one row about itself: how far it has followed which chain.
+// Progress is the database's one row about itself: how far it has followed which chain. Its seqs count on from those of any [Ancestor].
 type Progress struct {
 	ChainID chain.Hash
-	Cursor  api.Cursor
+	Lineage
+	Cursor api.Cursor
 	// Head is the latest partial block that stands, and Time its time.
 	Head          chain.Position
 	Time          api.Timestamp
@@ -66,9 +67,9 @@ func (p *Progress) levelOf(seq uint64) chain.Level {
 
 func loadProgress(ctx context.Context, from querier) (p Progress, err error) {
 	err = from.QueryRowContext(ctx, `SELECT chain_id, scope, version, node_cursor, seq, block, part, hash, time_ms,
-		locked_seq, final_seq, final_time_ms, since_ms, payments, revocations, messages, epoch FROM progress`).Scan(
+		locked_seq, final_seq, final_time_ms, since_ms, payments, revocations, messages, epoch, lineage FROM progress`).Scan(
 		bytesInto(p.ChainID[:]), &p.scope, &p.version, &p.Cursor, &p.Head.Seq, &p.Head.Block, &p.Head.Part, bytesInto(p.Head.Hash[:]), &p.Time,
-		&p.Locked, &p.Final, &p.FinalTime, &p.Since, &p.Payments, &p.Revocations, &p.messages, &p.Epoch)
+		&p.Locked, &p.Final, &p.FinalTime, &p.Since, &p.Payments, &p.Revocations, &p.messages, &p.Epoch, &p.Lineage)
 	return p, err
 }
 
@@ -83,22 +84,18 @@ func (p *Progress) save(ctx context.Context, tx transaction) error {
 // Progress returns what the database holds.
 func (db *DB) Progress(ctx context.Context) (Progress, error) { return loadProgress(ctx, db.reads) }
 
-// LastLock returns the seq and the hash of the latest locked partial block.
-func (db *DB) LastLock(ctx context.Context) (at chain.Position, err error) {
-	err = db.reads.QueryRowContext(ctx, "SELECT seq, hash FROM partials WHERE seq = (SELECT locked_seq FROM progress)").Scan(&at.Seq, bytesInto(at.Hash[:]))
-	return at, err
-}
-
-// A Conflict says whether the nodes' chain was found to contradict the rows.
+// A Conflict says whether the nodes' chain was found to contradict the rows, or to have ended.
 type Conflict struct {
 	Found bool
 	// Restart is the epoch of the last restart that the index then knew of, 0 or UnknownEpoch. The rows' own side may run on without it.
 	Restart chain.Epoch
+	// End is empty, or a [chain.EndProof] in hexadecimal.
+	End string
 }
 
 // Conflict returns what SetConflict last saved.
 func (db *DB) Conflict(ctx context.Context) (c Conflict, err error) {
-	err = db.reads.QueryRowContext(ctx, "SELECT conflict, conflict_epoch FROM progress").Scan(&c.Found, &c.Restart)
+	err = db.reads.QueryRowContext(ctx, "SELECT conflict, conflict_epoch, end_proof FROM progress").Scan(&c.Found, &c.Restart, &c.End)
 	return c, err
 }
 
@@ -109,7 +106,25 @@ func (db *DB) SetConflict(ctx context.Context, c Conflict) error {
 		found = 1
 	}
 	return db.update(ctx, func(tx transaction) error {
-		_, err := tx.ExecContext(ctx, "UPDATE progress SET conflict = $1, conflict_epoch = $2", found, int64(c.Restart))
+		_, err := tx.ExecContext(ctx, "UPDATE progress SET conflict = $1, conflict_epoch = $2, end_proof = $3", found, int64(c.Restart), c.End)
+		return err
+	})
+}
+
+// MarkRunning notes that an index is at work, and reports whether the last one left without MarkStopped. That one may have known of a conflict.
+func (db *DB) MarkRunning(ctx context.Context) (unclean bool, err error) {
+	err = db.update(ctx, func(tx transaction) error {
+		marked, err := execCount(ctx, tx, "UPDATE progress SET running = 1 WHERE running = 0")
+		unclean = marked == 0
+		return err
+	})
+	return unclean, err
+}
+
+// MarkStopped notes that the database has all that the index knew.
+func (db *DB) MarkStopped(ctx context.Context) error {
+	return db.update(ctx, func(tx transaction) error {
+		_, err := tx.ExecContext(ctx, "UPDATE progress SET running = 0")
 		return err
 	})
 }

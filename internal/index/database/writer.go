@@ -74,14 +74,11 @@ func (p *Progress) checkScope(scope Scope) error {
 // Progress returns what the database holds.
 func (w *Writer) Progress() Progress { return w.progress }
 
-// Apply writes events of the types partial, locked, final and revoked, all or none. Partial events must have their headers.
+// Apply writes events of the types partial, locked, final and revoked, all or none. Partial events must have their headers. It may change the events.
 // It returns the endpoints that got webhook messages, each with the latest seq that its messages wait for.
 func (w *Writer) Apply(ctx context.Context, events []api.Event) (notified map[string]uint64, err error) {
-	w.outbox.notified = map[string]uint64{}
-	err = w.db.update(ctx, func(tx transaction) error {
-		if err := w.begin(ctx, tx); err != nil {
-			return err
-		}
+	w.progress.recount(events)
+	err = w.change(ctx, func(tx transaction) error {
 		finalBefore := w.progress.Final
 		for i := range events {
 			if i == 0 || events[i-1].Type == api.EventRevoked {
@@ -96,12 +93,26 @@ func (w *Writer) Apply(ctx context.Context, events []api.Event) (notified map[st
 		if err := w.flush(ctx, tx); err != nil {
 			return err
 		}
-		if err := w.settle(ctx, tx, finalBefore); err != nil {
+		return w.settle(ctx, tx, finalBefore)
+	})
+	return w.outbox.notified, err
+}
+
+// change runs one of the Writer's transactions.
+func (w *Writer) change(ctx context.Context, write func(transaction) error) error {
+	w.outbox.notified = map[string]uint64{}
+	return w.db.update(ctx, func(tx transaction) error {
+		if err := w.begin(ctx, tx); err != nil {
+			return err
+		}
+		if err := write(tx); err != nil {
+			return err
+		}
+		if err := w.flush(ctx, tx); err != nil {
 			return err
 		}
 		return w.progress.save(ctx, tx)
 	})
-	return w.outbox.notified, err
 }
 
 // begin locks the row of progress, and makes sure that the events follow on from it. It then attends to new endpoints.
@@ -115,6 +126,7 @@ func (w *Writer) begin(ctx context.Context, tx transaction) error {
 		return err
 	}
 	w.progress.version++
+	w.outbox.lineage = w.progress.Lineage
 	if err = w.outbox.refresh(ctx, tx, endpointsVersion, w.progress.Head.Seq); err == nil && w.outbox.owing {
 		w.outbox.owing, err = w.announceBacklogs(ctx, tx)
 	}
@@ -164,7 +176,7 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 		return fmt.Errorf("partial block %d came without its header", at.Seq)
 	}
 	time := api.TimeOf(event.Header.Slot)
-	if p.Head.Seq == 0 && at.Seq > 1 { // The subscription began after a final block, not at the genesis.
+	if p.Head.Seq == p.Origin().Seq && at.Seq > p.Head.Seq+1 { // The subscription began after a final block, not at the genesis.
 		p.Since, p.Locked, p.Final = time, at.Seq-1, at.Seq-1
 	} else if at.Seq != p.Head.Seq+1 {
 		return fmt.Errorf("partial block %d does not follow %d", at.Seq, p.Head.Seq)

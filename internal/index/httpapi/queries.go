@@ -35,12 +35,10 @@ type query func(context.Context, *snapshot) (any, error)
 type snapshot struct {
 	*database.View
 	// level is the least that the request may be shown, and visible the payments that have reached it.
-	level                  chain.Level
-	visible                database.Span
-	asOf                   api.IndexAsOf
-	problem                string
-	conflict, webhooksHeld bool
-	currency               string
+	level   chain.Level
+	visible database.Span
+	asOf    api.IndexAsOf
+	health  Health
 }
 
 const (
@@ -72,7 +70,7 @@ func (q *queries) answer(plan planner) handler {
 			health := healthOf(v, before, q.Follower.Health().At(level))
 			health.Problem = grantOf(ctx).problem(health)
 			s := newSnapshot(v, health, level)
-			if reached := v.Reached(s.level); reached < notBefore {
+			if reached := v.Reached(s.level) - v.Origin().Seq; reached < notBefore {
 				return failure(api.IndexBehind, "the index has %v partial blocks only up to seq %d", s.level, reached)
 			}
 			if answer, err = run(ctx, s); errors.Is(err, database.ErrNotFound) {
@@ -103,13 +101,18 @@ func healthOf(v *database.View, before, after Health) Health {
 	return health
 }
 
-// await waits a little for the index to reach a seq.
+// await waits a little for the index to reach a seq of its present chain.
 func (q *queries) await(ctx context.Context, level chain.Level, seq uint64) Health {
+	return q.awaitHealth(ctx, func(h Health) bool {
+		return h.Progress.Reached(shownLevel(h.At(level), level))-h.Progress.Origin().Seq >= seq
+	}).At(level)
+}
+
+func (c *Config) awaitHealth(ctx context.Context, enough func(Health) bool) Health {
 	ctx, cancel := context.WithTimeout(ctx, notBeforePatience)
 	defer cancel()
 	for {
-		health := q.Follower.Health().At(level)
-		if health.Progress.Reached(shownLevel(health, level)) >= seq || !wait.For(ctx, 5*time.Millisecond) {
+		if health := c.Follower.Health(); enough(health) || !wait.For(ctx, 5*time.Millisecond) {
 			return health
 		}
 	}
@@ -124,9 +127,10 @@ func shownLevel(health Health, asked chain.Level) chain.Level {
 }
 
 func newSnapshot(v *database.View, health Health, asked chain.Level) *snapshot {
-	level := shownLevel(health, asked)
-	return &snapshot{View: v, level: level, visible: v.AtLevel(level), problem: health.Problem, conflict: health.Conflict, webhooksHeld: health.WebhooksHeld, currency: health.Currency, asOf: api.IndexAsOf{
-		Position: v.Head, Time: v.Time, Locked: v.Locked, Final: v.Final, FinalTime: v.FinalTime, Since: v.Since,
+	level, origin, head := shownLevel(health, asked), v.Origin(), v.Head
+	head.Seq, head.Block = head.Seq-origin.Seq, head.Block-origin.Block
+	return &snapshot{View: v, level: level, visible: v.AtLevel(level), health: health, asOf: api.IndexAsOf{
+		Position: head, Time: v.Time, Locked: v.Locked - origin.Seq, Final: v.Final - origin.Seq, FinalTime: v.FinalTime, Since: v.Since,
 		BehindMS: health.BehindMS, Stale: health.Stale,
 	}}
 }
@@ -141,8 +145,8 @@ func (s *snapshot) page(ctx context.Context, selection database.Selection, list 
 	limit := selection.Limit
 	selection.Span, selection.Limit = selection.Within(s.visible), limit+1
 	found, err := list(selection)
-	if err == nil {
-		err = s.AddRefunded(ctx, found, s.visible.To)
+	if err != nil {
+		return api.PaymentPage{}, err
 	}
 	page := api.PaymentPage{Payments: found, AsOf: s.asOf}
 	if len(found) > limit {
@@ -152,7 +156,30 @@ func (s *snapshot) page(ctx context.Context, selection database.Selection, list 
 		}
 		page.Payments, page.Next = found[:limit], strconv.FormatInt(int64(boundary), 10)
 	}
-	return page, err
+	return page, s.present(ctx, page.Payments)
+}
+
+// present prepares payments for an answer.
+func (s *snapshot) present(ctx context.Context, payments []api.IndexedPayment) error {
+	for i := range payments {
+		s.Localize(&payments[i])
+	}
+	return s.AddRefunded(ctx, payments, s.visible.To)
+}
+
+// whyMissing returns the error for a payment that the snapshot lacks.
+func (s *snapshot) whyMissing(ctx context.Context, id chain.ID) error {
+	if len(s.Lineage) == 0 {
+		return database.ErrNotFound
+	}
+	if !id.WellFormed() {
+		id = chain.TransferID(chain.Hash(id))
+	}
+	lost, err := s.Lost(ctx, id)
+	if g := grantOf(ctx); err != nil || !g.covers(lost.Payer) && !g.covers(lost.Payee) {
+		return cmp.Or(err, database.ErrNotFound)
+	}
+	return failure(api.IndexLost, "the payment was made in a chain that has ended, and the successor has not kept it")
 }
 
 // find returns the payment with an id or an Ethereum transaction's hash. One between other people's accounts
@@ -165,6 +192,9 @@ func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, e
 			err = database.ErrNotFound
 		}
 	}
+	if errors.Is(err, database.ErrNotFound) {
+		err = s.whyMissing(ctx, id)
+	}
 	if err != nil {
 		return api.IndexedPayment{}, err
 	}
@@ -172,7 +202,7 @@ func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, e
 		return api.IndexedPayment{}, database.ErrNotFound
 	}
 	one := []api.IndexedPayment{payment}
-	err = s.AddRefunded(ctx, one, s.visible.To)
+	err = s.present(ctx, one)
 	return one[0], err
 }
 
@@ -183,6 +213,9 @@ func checkChain(v *database.View, id chain.Hash) error {
 		return nil
 	case v.ChainID == chain.Hash{}:
 		return failure(api.IndexBehind, "the index has not heard from a node yet, so it does not know its chain")
+	}
+	if _, ended := v.SpanOf(id); ended {
+		return failure(api.IndexEnded, "the chain %v has ended, and the index has adopted its successor %v", id, v.ChainID)
 	}
 	return failure(api.IndexWrongChain, "the index follows the chain %v, and not %v", v.ChainID, id)
 }
@@ -197,7 +230,10 @@ func (c *Config) checkChainID(ctx context.Context, id chain.Hash) error {
 
 func (q *queries) status(*params) query {
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		status := api.IndexStatus{ChainID: s.ChainID, Currency: s.currency, Problem: s.problem, Conflict: s.conflict, WebhooksHeld: s.webhooksHeld, AsOf: s.asOf}
+		h := &s.health
+		status := api.IndexStatus{
+			ChainID: s.ChainID, Currency: h.Currency, Problem: h.Problem, Conflict: h.Conflict, Ended: h.Ended, Successor: h.Successor, WebhooksHeld: h.WebhooksHeld, AsOf: s.asOf,
+		}
 		if g := grantOf(ctx); g.all {
 			status.Scope, status.Payments = q.Described, s.Progress.Payments
 		} else {
@@ -288,16 +324,21 @@ func (q *queries) request(p *params) query {
 		if request.ChainID == (chain.Hash{}) {
 			return nil, badParameter("uri", "the request names no chain")
 		}
-		if err := cmp.Or(checkChain(s.View, request.ChainID), q.checkAccount(ctx, request.Payee)); err != nil {
+		within, ended := s.SpanOf(request.ChainID)
+		var otherChain error
+		if !ended {
+			within, otherChain = database.Span{From: database.PositionOf(s.Origin().Seq+1, 0), To: s.visible.To}, checkChain(s.View, request.ChainID)
+		}
+		if err := cmp.Or(otherChain, q.checkAccount(ctx, request.Payee)); err != nil {
 			return nil, err
 		}
-		found, err := s.PaymentsOf(ctx, request, s.visible, 1+api.MostExtraPayments+1)
+		found, err := s.PaymentsOf(ctx, request, within, 1+api.MostExtraPayments+1)
 		if err != nil {
 			return nil, err
 		} else if len(found) == 0 {
 			return s.unpaid(request)
 		}
-		err = s.AddRefunded(ctx, found, s.visible.To)
+		err = s.present(ctx, found)
 		payment, extra := &found[0], found[1:]
 		return api.RequestStatus{
 			State: api.RequestPaid, Payment: payment, Refunded: cmp.Or(payment.Refunded, new(api.Sum)),
@@ -310,10 +351,10 @@ func (q *queries) request(p *params) query {
 func (s *snapshot) unpaid(request chain.Request) (any, error) {
 	switch {
 	case s.asOf.Stale || s.Head.Seq == 0:
-		return nil, failure(api.IndexBehind, "the index is not current, so it cannot tell whether the request was paid. %s", s.problem)
+		return nil, failure(api.IndexBehind, "the index is not current, so it cannot tell whether the request was paid. %s", s.health.Problem)
 	case s.Since > api.TimeOf(request.Expiry.FirstSlot()):
 		return nil, failure(api.IndexNotHeld, "the request may have been paid before %s, where this index begins", s.Since.Time().Format(time.RFC3339))
-	case s.FinalTime >= api.TimeOf(request.Expiry.LastSlot()):
+	case s.FinalTime >= api.TimeOf(request.Expiry.LastSlot()) || request.ChainID != s.ChainID:
 		return api.RequestStatus{State: api.RequestExpired, AsOf: s.asOf}, nil
 	}
 	return api.RequestStatus{State: api.RequestOpen, AsOf: s.asOf}, nil

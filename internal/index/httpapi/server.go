@@ -34,10 +34,14 @@ type Health struct {
 	Progress database.Progress
 	// Lagging says that the index is too far behind to vouch for provisional payments. That comes well before it is stale.
 	Lagging bool
+	// Unconfirmed says that the index may have forgotten a conflict, because it did not stop cleanly. It lasts until a current node confirms the rows.
+	Unconfirmed bool
 	// The rest are as in api.IndexAsOf and api.IndexStatus.
 	BehindMS     *int64
 	Stale        bool
 	Conflict     bool
+	Ended        bool
+	Successor    chain.Hash
 	WebhooksHeld bool
 	Problem      string
 	Currency     string
@@ -99,15 +103,24 @@ var openInConflict = []string{"GET /v1/status", "GET /metrics", "GET /v1/webhook
 // checkConflict refuses a request while the index knows that its final payments may have been undone.
 // A flag in the answer would not do, since 'paid' from an index that is merely stale is still true.
 func (c *Config) checkConflict(r *http.Request) error {
-	if !c.Follower.Health().Conflict || slices.Contains(openInConflict, r.Pattern) {
-		return nil
+	switch health := c.Follower.Health(); {
+	case slices.Contains(openInConflict, r.Pattern):
+	case health.Ended:
+		return failure(api.IndexEnded, "the operators have ended the chain, and the index has not adopted a successor yet")
+	case health.Conflict:
+		return failure(api.IndexConflict, "the index holds a branch of the chain that the nodes have abandoned. Ask a current node, or an index with a new database")
+	case health.Unconfirmed:
+		return failure(api.IndexBehind, "the index did not stop cleanly, and no current node has confirmed its payments since. %s", grantOf(r.Context()).problem(health))
 	}
-	return failure(api.IndexConflict, "the index holds a branch of the chain that the nodes have abandoned. Ask a current node, or an index with a new database")
+	return nil
 }
 
 // unlessConflict checks before any work is done. A query checks again once it has its answer.
 func (c *Config) unlessConflict(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		if c.Follower.Health().Unconfirmed && !slices.Contains(openInConflict, r.Pattern) {
+			c.awaitHealth(r.Context(), func(h Health) bool { return !h.Unconfirmed || h.Ended || h.Conflict })
+		}
 		if err := c.checkConflict(r); err != nil {
 			c.respond(nil, 0, func(*http.Request) (any, error) { return nil, err })(w, r)
 		} else {
@@ -225,6 +238,7 @@ func badParameter(name, format string, args ...any) error {
 var statuses = map[string]int{
 	api.IndexInvalid: http.StatusBadRequest, api.IndexUnauthorized: http.StatusUnauthorized, api.IndexForbidden: http.StatusForbidden,
 	api.IndexNotFound: http.StatusNotFound, api.IndexNotHeld: http.StatusNotFound, api.IndexWrongChain: http.StatusConflict, api.IndexConflict: http.StatusConflict,
+	api.IndexEnded: http.StatusConflict, api.IndexLost: http.StatusGone,
 	api.IndexBehind: http.StatusServiceUnavailable, api.IndexUnavailable: http.StatusServiceUnavailable,
 }
 

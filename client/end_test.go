@@ -1,0 +1,253 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/retrytest"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
+)
+
+// A disaster is a fork. Each side has made payments of its own final, and the losing one is the shorter.
+type disaster struct {
+	*rpctest.Cluster
+	t                    *testing.T
+	ctx                  context.Context
+	losing, chosen       *rpctest.Node
+	kept, lost, declined client.Purchase
+}
+
+func onDisaster(t *testing.T, test func(*testing.T, *disaster)) {
+	memnet.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		d := &disaster{Cluster: rpctest.StartOn(memnet.New(), 2, rpc.Limits{}), t: t, ctx: ctx}
+		t.Cleanup(d.Close)
+		d.losing, d.chosen, d.kept, d.lost, d.declined = d.Nodes[0], d.Nodes[1], d.purchase(5), d.purchase(7), d.purchase(1<<60)
+		d.losing.Finalize(d.lost.Purchase)
+		d.chosen.Finalize(d.kept.Purchase, d.declined.Purchase)
+		d.chosen.Finalize()
+		test(t, d)
+	})
+}
+
+func (d *disaster) purchase(amount chain.Amount) client.Purchase {
+	purchase := client.Purchase{ChainID: d.Network.Network.ID, Purchase: d.Purchase(0, 1, amount)}
+	purchase.Salt = chain.Salt{1}
+	return purchase
+}
+
+func requestOf(p client.Purchase) chain.Request {
+	return chain.Request{ChainID: p.ChainID, Payee: p.Payee, Amount: p.Amount, Reference: p.Reference, Expiry: p.Expiry, Salt: p.Salt}
+}
+
+func (d *disaster) connect(urls ...string) *client.Client {
+	d.t.Helper()
+	c, err := client.Connect(d.ctx, client.Config{DialContext: d.DialContext, URLs: urls})
+	must(d.t, err)
+	d.t.Cleanup(c.Close)
+	return c
+}
+
+// succeed starts the chosen side's successor, ten minutes later.
+func (d *disaster) succeed() *rpctest.Cluster {
+	next := d.Successor(d.chosen.Node)
+	d.t.Cleanup(next.Close)
+	time.Sleep(10 * time.Minute)
+	next.Run()
+	time.Sleep(time.Second)
+	return next
+}
+
+func (d *disaster) adopt(c *client.Client) *client.Client {
+	d.t.Helper()
+	next := d.succeed()
+	adopted, err := c.Adopt(d.ctx, next.Network.Network.ID, next.URLs()...)
+	must(d.t, err)
+	d.t.Cleanup(adopted.Close)
+	return adopted
+}
+
+func errorOf[T any](_ T, err error) error { return err }
+
+// misleading returns the calls that must fail once the chain has ended.
+func (d *disaster) misleading() map[string]func(*client.Client) error {
+	return map[string]func(*client.Client) error{
+		"Pay":   func(c *client.Client) error { return errorOf(c.Pay(d.ctx, d.AccountKeys[0], d.lost, chain.Final)) },
+		"Await": func(c *client.Client) error { return errorOf(c.Await(d.ctx, d.lost.ID(), chain.Final)) },
+		"AwaitRequest": func(c *client.Client) error {
+			return errorOf(c.AwaitRequest(d.ctx, requestOf(d.lost), chain.Final))
+		},
+		"NewRequest": func(c *client.Client) error {
+			return errorOf(c.NewRequest(d.ctx, client.Sale{Payee: d.Address(1), Amount: 1}))
+		},
+		"Balance":    func(c *client.Client) error { return errorOf(c.Balance(d.ctx, d.Address(0), chain.Final)) },
+		"Block":      func(c *client.Client) error { return errorOf(c.Block(d.ctx, api.BlockParams{})) },
+		"Governance": func(c *client.Client) error { return errorOf(c.Governance(d.ctx)) },
+		"Submit":     func(c *client.Client) error { return errorOf(c.Submit(d.ctx, d.losing.ValidatorsAct(d.Rekey(0)))) },
+		"Follow": func(c *client.Client) (err error) {
+			for event, err := range c.Follow(d.ctx, api.SubscribeParams{FromSeq: 1}) {
+				if !event.Stale {
+					return err
+				}
+			}
+			return nil
+		},
+	}
+}
+
+func TestEveryCallThatWouldMisleadReportsTheEndAndLaterTheSuccessor(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		clients := map[string]*client.Client{}
+		for name := range d.misleading() {
+			clients[name] = d.connect(d.losing.URL)
+		}
+		expect := func(successor chain.Hash, base chain.Position) {
+			time.Sleep(3 * time.Second) // until the clients ask for the time again
+			for name, call := range d.misleading() {
+				err := call(clients[name])
+				if end, ok := errors.AsType[*client.EndedError](err); !ok || end.Successor != successor || end.Base != base || client.SafeToPayAfresh(err) {
+					t.Errorf("%s gives %v", name, err)
+				}
+			}
+		}
+		must(t, d.losing.EndChain())
+		expect(chain.Hash{}, chain.Position{})
+		successor := d.SuccessorAt(d.chosen.Head().Header)
+		must(t, d.losing.Succeed(successor))
+		expect(successor.ID, successor.Parent.Base.Position())
+	})
+}
+
+func TestANodeThatRunsOnIsNotBelievedOnceAnotherHasShownTheEnd(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		must(t, d.chosen.EndChain())
+		for _, witness := range []string{d.chosen.URL, d.succeed().Nodes[0].URL} {
+			for name, call := range d.misleading() {
+				if err := call(d.connect(witness, d.losing.URL)); !errors.Is(err, client.ErrEnded) {
+					t.Errorf("%s gives %v", name, err)
+				}
+			}
+		}
+	})
+}
+
+func TestRetiredOperatorsEndNothingForAClientThatKnowsBetter(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		operator := chain.NewKey([32]byte{'o'})
+		appointment := d.Act(0, &chain.SetOperators{Operators: []chain.PublicKey{operator.Public()}})
+		d.chosen.FinalizeActs(appointment)
+		d.chosen.FinalizeActs(d.Act(0, d.chosen.ValidatorsAct(d.Rekey(3)).Change, operator))
+		d.chosen.EnterEpoch()
+		d.chosen.Finalize()
+		must(t, d.losing.EndChain())
+		_, err := d.connect(d.losing.URL, d.chosen.URL).Balance(d.ctx, d.Address(0), chain.Final)
+		must(t, err)
+	})
+}
+
+func TestASuccessorIsRefusedUnlessItIsNamed(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		next := d.succeed()
+		for _, pinned := range []chain.Hash{{}, d.kept.ChainID} {
+			_, err := client.Connect(d.ctx, client.Config{DialContext: d.DialContext, URLs: next.URLs(), ChainID: pinned})
+			if end, ok := errors.AsType[*client.EndedError](err); !ok || end.Successor != next.Network.Network.ID || errors.Is(err, client.ErrUnreachable) {
+				t.Errorf("with the id %v it gives %v", pinned, err)
+			}
+		}
+		c := d.connect(d.losing.URL)
+		for _, id := range []chain.Hash{{}, d.kept.ChainID} {
+			if _, err := c.Adopt(d.ctx, id); err == nil {
+				t.Errorf("it adopts %v", id)
+			}
+		}
+	})
+}
+
+func TestAfterAdoptingAnOldPurchaseIsKeptOrLostAndMovesNoMoreMoney(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		unlocked := d.purchase(11)
+		d.chosen.Propose(unlocked.Purchase) // Nobody has seen the base locked.
+		d.Slot += 400
+		late := d.purchase(13)
+		for _, purchases := range [][]chain.Purchase{nil, nil, nil, {late.Purchase}} {
+			d.losing.Finalize(purchases...)
+		}
+		c := d.adopt(d.connect(d.URLs()...))
+		before, err := c.Balance(d.ctx, d.Address(1), chain.Final)
+		must(t, err)
+		parent, err := c.Parents()[0].Network(d.ctx)
+		must(t, err)
+		for name, ask := range map[string]func(client.Purchase) (client.Receipt, error){
+			"Await": func(p client.Purchase) (client.Receipt, error) { return c.Await(d.ctx, p.ID(), chain.Final) },
+			"AwaitRequest": func(p client.Purchase) (client.Receipt, error) {
+				return c.AwaitRequest(d.ctx, requestOf(p), chain.Final)
+			},
+			"Pay": func(p client.Purchase) (client.Receipt, error) {
+				again, err := c.PurchaseFor(d.ctx, requestOf(p), p.Payer)
+				must(t, err)
+				return c.Pay(d.ctx, d.AccountKeys[0], again, chain.Final)
+			},
+		} {
+			for _, kept := range []client.Purchase{d.kept, unlocked} {
+				receipt, err := ask(kept)
+				if err != nil || receipt.Level != chain.Final || receipt.ChainID != kept.ChainID {
+					t.Fatalf("%s gives %+v, %v", name, receipt, err)
+				}
+				must(t, errorOf(receipt.Proof.Verify(parent, &receipt.Receipt.Receipt)))
+			}
+			for _, lost := range []client.Purchase{d.lost, late} {
+				if _, err := ask(lost); !errors.Is(err, client.ErrLost) || !client.SafeToPayAfresh(err) {
+					t.Errorf("%s of %v gives %v", name, lost.Amount, err)
+				}
+			}
+		}
+		if _, err := c.Await(d.ctx, d.declined.ID(), chain.Final); !errors.Is(err, client.ErrDeclined) {
+			t.Errorf("the declined one gives %v", err)
+		}
+		afresh, err := c.Prepare(client.Order{Payer: d.Address(0), Payee: d.Address(1), Amount: 100})
+		must(t, err)
+		must(t, errorOf(c.Pay(d.ctx, d.AccountKeys[0], afresh, chain.Final)))
+		if after, err := c.Balance(d.ctx, d.Address(1), chain.Final); err != nil || after.Balance != before.Balance+100 {
+			t.Errorf("the shop had %v, and now has %v: %v", before.Balance, after.Balance, err)
+		}
+	})
+}
+
+func TestAnOldPurchaseStaysUndecidedWithoutANodeOfTheKeptSide(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		c := d.adopt(d.connect(d.losing.URL))
+		for range 2 {
+			for _, purchase := range []client.Purchase{d.kept, d.lost} {
+				_, err := c.Await(d.ctx, purchase.ID(), chain.Final)
+				if _, undecided := errors.AsType[*client.UndecidedError](err); !undecided || client.SafeToPayAfresh(err) || errors.Is(err, client.ErrEnded) {
+					t.Errorf("it gives %v", err)
+				}
+			}
+			d.losing.Stop()
+		}
+	})
+}
+
+func TestAClientRefusesAnEpochOfAVersionThatItDoesNotKnow(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		nodes := retrytest.StartArchives(t, d.Network.Network.Genesis)
+		nodes.Restart = d.InVersion(chain.LatestProtocol+1, d.OrdinaryRestartProof(d.chosen.LatestLock(), 8))
+		nodes.Beginning = d.BeginningOf(nodes.Restart)
+		c, err := client.Connect(d.ctx, client.Config{DialContext: nodes.DialContext, URLs: nodes.URLs})
+		must(t, err)
+		defer c.Close()
+		nodes.ShowRestart(0)
+		_, _ = c.StatusOf(d.ctx, 0)
+		if _, err := c.Balance(d.ctx, d.Address(0), chain.Final); !errors.Is(err, client.ErrOutdated) || c.Network().Epoch != 0 {
+			t.Errorf("in epoch %d it gives %v", c.Network().Epoch, err)
+		}
+	})
+}

@@ -1,0 +1,167 @@
+package database
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// An Ancestor is an ended chain that the index's chain goes on from.
+//
+// Each chain counts its partial blocks and blocks from 1, but the database counts on through all of them. So nothing has to know
+// of ancestors, except where events come in and answers go out. Seq and Block are those of the base, by the database's count.
+type Ancestor struct {
+	ChainID chain.Hash `json:"chain_id"`
+	Seq     uint64     `json:"seq"`
+	Block   uint64     `json:"block"`
+	// Time is that of the base.
+	Time api.Timestamp `json:"time"`
+}
+
+// A Lineage is all the ancestors, the oldest first.
+type Lineage []Ancestor
+
+// Scan implements sql.Scanner.
+func (l *Lineage) Scan(value any) error {
+	if text, _ := value.(string); text != "[]" {
+		return json.Unmarshal([]byte(text), l)
+	}
+	*l = nil
+	return nil
+}
+
+// Origin returns where the present chain begins. It is zero if there is no ancestor.
+func (l Lineage) Origin() Ancestor {
+	if len(l) == 0 {
+		return Ancestor{}
+	}
+	return l[len(l)-1]
+}
+
+// SpanOf returns the positions of an ancestor's payments.
+func (l Lineage) SpanOf(chainID chain.Hash) (span Span, isAncestor bool) {
+	i := slices.IndexFunc(l, func(a Ancestor) bool { return a.ChainID == chainID })
+	if i < 0 {
+		return Span{}, false
+	}
+	return Span{PositionOf(l[:i].Origin().Seq+1, 0), PositionOf(l[i].Seq+1, 0)}, true
+}
+
+// Localize gives a payment the seq and the block that it has in its own chain, and names that if it is an ancestor.
+func (l Lineage) Localize(p *api.IndexedPayment) {
+	if i := slices.IndexFunc(l, func(a Ancestor) bool { return p.Seq <= a.Seq }); i >= 0 {
+		p.ChainID, l = l[i].ChainID, l[:i]
+	}
+	origin := l.Origin()
+	p.Seq, p.Block = p.Seq-origin.Seq, p.Block-origin.Block
+}
+
+// recount changes events of the present chain to the database's count.
+func (l Lineage) recount(events []api.Event) {
+	origin := l.Origin()
+	for i := 0; i < len(events) && origin.Seq > 0; i++ {
+		at, receipts := &events[i].Position, events[i].Receipts
+		at.Seq, at.Block = at.Seq+origin.Seq, at.Block+origin.Block
+		for j := range receipts {
+			receipts[j].Seq, receipts[j].Block = receipts[j].Seq+origin.Seq, receipts[j].Block+origin.Block
+		}
+	}
+}
+
+// LastKept returns the latest stored partial block of the present chain that a successor keeps, or else the chain's origin.
+// It asks keeps about a few of them, by the chain's own count.
+func (w *Writer) LastKept(ctx context.Context, base uint64, keeps func(context.Context, chain.Position) (bool, error)) (chain.Position, error) {
+	origin := w.progress.Origin()
+	last := chain.Position{Seq: origin.Seq, Block: origin.Block, Hash: w.progress.ChainID}
+	for high, probe := origin.Seq+base, origin.Seq+base; last.Seq < high; probe = (last.Seq + high + 1) / 2 {
+		// An index of some accounts has gaps, so this takes the nearest row, and prefers one that is not above the probe.
+		const stored = "SELECT seq, block, part, hash FROM partials WHERE seq = COALESCE(" +
+			"(SELECT MAX(seq) FROM partials WHERE seq > $1 AND seq <= $2), (SELECT MIN(seq) FROM partials WHERE seq > $2 AND seq <= $3))"
+		found, err := collect(ctx, w.db.reads, func(p *chain.Position) []any {
+			return []any{&p.Seq, &p.Block, &p.Part, bytesInto(p.Hash[:])}
+		}, stored, last.Seq, probe, high)
+		if err != nil || len(found) == 0 {
+			return last, err
+		}
+		switch kept, err := keeps(ctx, chain.Position{Seq: found[0].Seq - origin.Seq, Hash: found[0].Hash}); {
+		case err != nil:
+			return last, err
+		case kept:
+			last = found[0]
+		default:
+			high = found[0].Seq - 1
+		}
+	}
+	return last, nil
+}
+
+// Rewind deletes all that follows a position of LastKept, even if it was final. It notes the locked payments among that as lost.
+// Nobody is told before Adopt, since the other side of a fork may have them too.
+func (w *Writer) Rewind(ctx context.Context, to chain.Position) error {
+	p := &w.progress
+	if to.Seq >= p.Head.Seq {
+		return nil
+	}
+	return w.change(ctx, func(tx transaction) error {
+		in := w.segments.of(to.Seq + 1)
+		err := execAll(ctx, tx, []any{`INSERT INTO lost SELECT id, (SELECT chain_id FROM progress), time_ms, amount, payer, payee, reference FROM payments
+				WHERE position >= $1 AND position < $2 AND outcome = 'paid' ON CONFLICT DO NOTHING`, int64(PositionOf(to.Seq+1, 0)), int64(PositionOf(p.Locked+1, 0))},
+			[]any{"UPDATE messages SET state = 'cancelled' WHERE seq > $1 AND seq <= $2 AND type <> $3", to.Seq, p.Locked, api.WebhookRevoked},
+			[]any{"DELETE FROM totals WHERE account_key >= $1", in.key(0)},
+			[]any{"UPDATE segments SET totalled = 0 WHERE number >= $1", in.number})
+		if err != nil {
+			return err
+		}
+		p.Locked, p.Final = min(p.Locked, to.Seq), min(p.Final, to.Seq)
+		return w.revoke(ctx, tx, to)
+	})
+}
+
+// Adopt makes the database hold the successor of its chain, and tells the endpoints of the lost payments. All that it holds is then final.
+// Unless that ends with the base, the index lacks payments from before the successor, and says so.
+func (w *Writer) Adopt(ctx context.Context, successor chain.Hash, base *chain.Header) error {
+	return w.change(ctx, func(tx transaction) error {
+		p := &w.progress
+		ended := Ancestor{ChainID: p.ChainID, Seq: p.Origin().Seq + base.Seq, Block: p.Origin().Block + base.Block, Time: api.TimeOf(base.Slot)}
+		if p.Head.Seq > ended.Seq {
+			return fmt.Errorf("partial block %d is beyond the base", p.Head.Seq)
+		} else if p.Head.Seq < ended.Seq {
+			p.Since = ended.Time + 1
+		}
+		err := execAll(ctx, tx,
+			[]any{"DELETE FROM lost WHERE EXISTS (SELECT 1 FROM payments p WHERE substr(p.id, 1, 12) = substr(lost.id, 1, 12) AND p.id = lost.id AND outcome = 'paid')"},
+			[]any{"UPDATE endpoints SET after_seq = $1 WHERE after_seq > $1", ended.Seq},
+			[]any{"UPDATE progress SET chain_id = $1, endpoints_version = endpoints_version + 1", successor[:]})
+		if err != nil {
+			return err
+		}
+		p.ChainID, p.Lineage, p.Cursor, p.Epoch = successor, append(slices.Clone(p.Lineage), ended), "", 0
+		p.Head, p.Locked, p.Final, p.FinalTime = chain.Position{Seq: ended.Seq, Block: ended.Block, Hash: successor}, ended.Seq, ended.Seq, ended.Time
+		lineage, _ := json.Marshal(p.Lineage) // It has only numbers and hashes.
+		if _, err := tx.ExecContext(ctx, "UPDATE progress SET lineage = $1", string(lineage)); err != nil {
+			return err
+		}
+		return w.outbox.announceLost(ctx, tx, ended, &p.messages)
+	})
+}
+
+// execAll runs statements, each of which is its text and then its arguments.
+func execAll(ctx context.Context, tx transaction, statements ...[]any) error {
+	for _, s := range statements {
+		if _, err := tx.ExecContext(ctx, s[0].(string), s[1:]...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Lost returns the payer and the payee of a payment that was paid in an ancestor and is not kept, or ErrNotFound.
+func (v *View) Lost(ctx context.Context, id chain.ID) (chain.Purchase, error) {
+	return first(collect(ctx, v.tx, func(p *chain.Purchase) []any { return []any{bytesInto(p.Payer[:]), bytesInto(p.Payee[:])} },
+		"SELECT payer, payee FROM lost WHERE id = $1", id[:]))
+}
