@@ -1,5 +1,8 @@
 // The last minute of the chain, as the feed told it.
-import { proposerOf, settles, slotMillis } from "./protocol.js";
+import { slotMillis } from "./sdk.js";
+
+export const proposerOf = (header) => (header.term % 256) - 1;
+const settles = (receipt) => receipt.outcome === "paid" || receipt.outcome === "declined";
 
 const blocksKept = 130;
 

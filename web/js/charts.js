@@ -1,7 +1,7 @@
 // Throughput and waits over the last minute, with the faults marked.
 import { isCurrent } from "./devnet.js";
 import { byId, count, millis, setText } from "./dom.js";
-import { slotMillis } from "./protocol.js";
+import { slotMillis } from "./sdk.js";
 
 const span = 60;
 const height = 190;

@@ -1,5 +1,5 @@
 // The dashboard's own server: the devnet's state, and its controls.
-import { sleep } from "./rpc.js";
+import { sleep } from "./sdk.js";
 
 const pollMillis = 400;
 

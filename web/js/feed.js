@@ -1,6 +1,6 @@
-// The chain's events, followed as a shop would: at one node, and with a cursor at another when that one fails.
+// The chain's events. The page chooses the node itself, and not the SDK, because it shows that choice and aims faults by it.
 import { isCurrent } from "./devnet.js";
-import { Connection, connectionTo, sleep } from "./rpc.js";
+import { Client, Connection, ResetError, sleep } from "./sdk.js";
 
 const silenceMillis = 1500;
 // A node that is stale for a moment is not worth leaving.
@@ -12,19 +12,26 @@ export class Feed extends EventTarget {
   live = false;
   #devnet;
   #cursor;
-  #leave = () => {};
+  #visiting = new AbortController();
 
   constructor(devnet) {
     super();
     this.#devnet = devnet;
     // After a fault, go back to a read node.
     devnet.addEventListener("change", () => {
-      if (this.node?.role === "validator" && !devnet.state.fault && this.#candidates()[0].role === "reader") this.#leave();
+      if (this.node?.role === "validator" && !devnet.state.fault && this.#candidates()[0].role === "reader") this.#visiting.abort();
     });
   }
 
-  call(method, params, patience) {
-    return connectionTo(this.node).call(method, params, patience);
+  // call asks the node that is being followed what it knows now.
+  async call(method, params) {
+    const connection = new Connection(this.node.url);
+    try {
+      await connection.opened(silenceMillis);
+      return await connection.call(`kestrel_${method}`, params, silenceMillis);
+    } finally {
+      connection.close();
+    }
   }
 
   async follow() {
@@ -46,36 +53,34 @@ export class Feed extends EventTarget {
 
   // It follows this.node until that fails, and returns whether it was ever current.
   async #visit() {
-    const connection = new Connection(this.node.url);
-    const left = new Promise((resolve) => (this.#leave = resolve));
-    let served = false;
-    let timer;
+    const visiting = (this.#visiting = new AbortController());
+    let [served, timer, client] = [false];
     const leaveIn = (ms) => {
       clearTimeout(timer);
-      timer = setTimeout(this.#leave, ms);
+      timer = setTimeout(() => visiting.abort(), ms);
     };
-    connection.onEvent = (event) => {
-      if (event.type === "ended") return this.#restart();
-      if (!event.stale) leaveIn(silenceMillis);
-      else if (this.live) leaveIn(staleMillis);
-      served ||= !event.stale;
-      this.#cursor = event.cursor;
-      this.#setLive(!event.stale);
-      this.dispatchEvent(new CustomEvent("event", { detail: event }));
-    };
-    leaveIn(silenceMillis);
-    connection.call("subscribe", { signed: true, cursor: this.#cursor }).catch(this.#leave);
-    await Promise.race([left, connection.closed]);
+    try {
+      client = await Client.connect({ urls: [this.node.url], chainId: this.#devnet.state.chain_id });
+      leaveIn(silenceMillis);
+      for await (const event of client.follow({ signed: true, cursor: this.#cursor }, { signal: visiting.signal })) {
+        if (!event.stale) leaveIn(silenceMillis);
+        else if (this.live) leaveIn(staleMillis);
+        served ||= !event.stale;
+        this.#cursor = event.cursor;
+        this.#setLive(!event.stale);
+        this.dispatchEvent(new CustomEvent("event", { detail: event }));
+      }
+    } catch (error) {
+      if (error instanceof ResetError) this.#skipAhead();
+    }
     clearTimeout(timer);
-    connection.close();
+    client?.close();
     this.#setLive(false);
     return served;
   }
 
-  // A page that fell too far behind has no use for the backlog.
-  #restart() {
+  #skipAhead() {
     this.#cursor = undefined;
-    this.#leave();
     this.dispatchEvent(new CustomEvent("event", { detail: { type: "reset" } }));
   }
 

@@ -45,4 +45,4 @@ showCharts(devnet, chain);
 showNodes(devnet, chain);
 showControls(devnet, feed, chain);
 showSearch(feed, devnet.state.index);
-showTill(devnet, feed);
+showTill(devnet);

@@ -1,15 +1,13 @@
 // The till: a wallet that lives in this page, and a shop that it pays.
 import { byId, formatAmount, isBusy, link, millis, setBusy, setText, short, whyDeclined } from "./dom.js";
-import { finalAfter, pay, presentSlot, watch } from "./pay.js";
-import { newRequest, parseAmount, purchaseFor, randomHex } from "./protocol.js";
 import { qrCode } from "./qr.js";
-import { connectionTo } from "./rpc.js";
+import { Client, DeclinedError, RequestExpiredError, WebCryptoKey, formatRequest, parseAmount } from "./sdk.js";
 import { openWallet } from "./wallet.js";
 
 const levels = ["provisional", "locked", "final"];
 const note = (...children) => byId("till-note").replaceChildren(...children);
 
-export async function showTill(devnet, feed) {
+export async function showTill(devnet) {
   const form = byId("tap");
   const buttons = [form.querySelector("button"), byId("ask"), byId("faucet"), byId("again")];
   const wallet = await openWallet().catch(() => null);
@@ -18,7 +16,7 @@ export async function showTill(devnet, feed) {
     form.onsubmit = () => false;
     return note("This browser cannot sign with Ed25519. Chrome 137, Firefox 129 and Safari 17 can.");
   }
-  const till = new Till(devnet, feed, wallet);
+  const till = new Till(devnet, wallet, (await WebCryptoKey.generate()).address);
   const oneAtATime = (act) => async (event) => {
     event.preventDefault();
     if (isBusy(buttons[0])) return;
@@ -33,22 +31,28 @@ export async function showTill(devnet, feed) {
 }
 
 class Till {
-  #shop = randomHex(20);
+  #connecting;
   #orders = 0;
   #funded = false;
   #request; // for the latest order
-  #settled; // the id of the latest purchase that has ended
+  #settled; // the latest request whose purchase has ended
   #asking = new AbortController(); // ends the wait for another wallet
 
-  constructor(devnet, feed, wallet) {
-    Object.assign(this, { devnet, feed, wallet });
+  constructor(devnet, wallet, shop) {
+    Object.assign(this, { devnet, wallet, shop });
     this.#readPurses();
+  }
+
+  #client() {
+    const config = { urls: this.devnet.validators.map(({ url }) => url), chainId: this.devnet.state.chain_id };
+    return (this.#connecting ??= Client.connect(config).catch((error) => {
+      this.#connecting = null;
+      throw error;
+    }));
   }
 
   async topUp() {
     note("Asking the faucet…");
-    // A wallet's connections are open before it reaches the till.
-    this.devnet.validators.forEach(connectionTo);
     const amount = await this.devnet.control("faucet", { account: this.wallet.address });
     this.#funded = true;
     note(`The faucet gave the wallet ${formatAmount(amount)}.`);
@@ -68,33 +72,36 @@ class Till {
     setText(byId("again"), "Pay it here");
     note("Scan the code within 50 seconds, or give the request to “kestrel pay”.");
     const asking = (this.#asking = new AbortController());
-    const terms = Object.fromEntries(new URL(this.#request).searchParams);
-    const paysIt = (receipt) => receipt.outcome === "paid" && !receipt.details && receipt.payee === this.#shop &&
-      ["amount", "reference", "expiry", "salt"].every((name) => String(receipt[name]) === terms[name]);
-    const progress = (level, shown) => {
-      // Each payer can pay a request once, so this wallet would pay the order a second time.
-      byId("again").hidden = level !== "revoked";
-      if (level === "revoked") mark("provisional");
-      else mark(level, shown);
-    };
-    const ends = [watch(this.feed, paysIt, progress, asking.signal), finalAfter(this.feed, Number(terms.expiry), asking.signal)];
-    Promise.race(ends).then((receipt) => {
-      asking.abort();
+    this.#awaitOtherWallet(asking.signal).catch((error) => {
+      if (asking.signal.aborted) return;
       byId("again").hidden = true;
-      if (!receipt) return note("The request expired unpaid.");
-      mark("final", receipt);
-      this.#readPurses(receipt.seq);
-      note("Payment ", link("payment", receipt.id, short(receipt.id)), " came from ", link("account", receipt.payer, short(receipt.payer)), ".");
+      mark("provisional");
+      note(error instanceof RequestExpiredError ? "The request expired unpaid." : `That did not work: ${error.message}.`);
     });
+  }
+
+  async #awaitOtherWallet(signal) {
+    const [request, client] = [this.#request, await this.#client()];
+    let receipt;
+    for (const level of levels) {
+      receipt = await client.waitForRequest(request, { level, signal });
+      // Each payer can pay a request once, so this wallet would pay the order a second time.
+      byId("again").hidden = true;
+      mark(level, receipt);
+    }
+    this.#readPurses();
+    note("Payment ", link("payment", receipt.id, short(receipt.id)), " came from ", link("account", receipt.payer, short(receipt.payer)), ".");
   }
 
   async #showRequest(amount, lifetimeSeconds) {
     this.#asking.abort();
     for (const level of levels) mark(level);
-    const order = { payee: this.#shop, amount, reference: `till ${++this.#orders}`, lifetimeSeconds };
-    this.#request = newRequest(this.devnet.state.chain_id, await presentSlot(this.feed), order);
-    byId("code").replaceChildren(qrCode(this.#request, "The shop's payment request, as a QR code"));
-    setText(byId("request-uri"), this.#request);
+    const client = await this.#client();
+    await client.time({ signal: AbortSignal.timeout(10_000) });
+    this.#request = client.newRequest({ payee: this.shop, amount, reference: `till ${++this.#orders}`, lifetimeMs: 1000 * lifetimeSeconds });
+    const uri = formatRequest(this.#request);
+    byId("code").replaceChildren(qrCode(uri, "The shop's payment request, as a QR code"));
+    setText(byId("request-uri"), uri);
     byId("request").hidden = byId("again").hidden = false;
   }
 
@@ -104,22 +111,13 @@ class Till {
     if (!this.#funded) await this.topUp();
     setText(byId("again"), "Pay it again");
     note("Paying…");
-    const slot = await presentSlot(this.feed);
     const began = performance.now();
-    const purchase = await purchaseFor(this.#request, slot, this.wallet);
-    let revoked = false;
-    const receipt = await pay(this.devnet, this.feed, purchase, (level, shown) => {
-      if (level !== "revoked") return mark(level, shown, performance.now() - began);
-      revoked = true;
-      mark("provisional");
-      note("That was revoked. Sending the same purchase again…");
-    });
-    this.#readPurses(receipt.seq);
-    if (receipt.id === this.#settled) {
+    const { receipt, revoked } = await this.#pay((level, shown) => this.#request === this.#settled || mark(level, shown, performance.now() - began));
+    this.#readPurses();
+    if (this.#request === this.#settled) {
       return note("The same request is the same purchase, ", link("payment", receipt.id, short(receipt.id)), ", so no money moved this time.");
     }
-    this.#settled = receipt.id;
-    mark("final", receipt, performance.now() - began);
+    this.#settled = this.#request;
     note(
       receipt.outcome === "paid" ? "Payment " : `${whyDeclined(receipt)} Payment `,
       link("payment", receipt.id, short(receipt.id)),
@@ -128,9 +126,31 @@ class Till {
     );
   }
 
-  #readPurses(seq) {
-    const read = (account) => this.feed.call("balance", { account, level: "provisional", not_before: seq });
-    Promise.all([read(this.wallet.address), read(this.#shop)]).then(
+  // #pay calls reached for each level, and returns the final receipt, paid or declined.
+  async #pay(reached) {
+    const client = await this.#client();
+    let [next, revoked, receipt] = [0, false];
+    const show = (shown) => {
+      for (receipt = shown; next <= levels.indexOf(shown.level); next++) reached(levels[next], shown);
+    };
+    try {
+      for await (const step of client.track(this.wallet, client.purchaseFor(this.#request, this.wallet.address))) {
+        if (step.level === "revoked") {
+          [next, revoked] = [0, true];
+          mark("provisional");
+          note("That was revoked. Sending the same purchase again…");
+        } else show(step);
+      }
+    } catch (error) {
+      if (!(error instanceof DeclinedError)) throw error;
+      show(error.receipt);
+    }
+    return { receipt, revoked };
+  }
+
+  #readPurses() {
+    const read = async (account) => (await this.#client()).balance(account, { level: "provisional" });
+    Promise.all([read(this.wallet.address), read(this.shop)]).then(
       ([wallet, shop]) => {
         this.#funded ||= wallet.balance !== "0";
         this.#showPurses(wallet.balance, shop.balance);
@@ -142,7 +162,7 @@ class Till {
   #showPurses(wallet, shop) {
     const figure = (balance) => ` ${balance ? formatAmount(balance) : "unknown"}`;
     byId("wallet").replaceChildren(link("account", this.wallet.address, "Wallet"), figure(wallet));
-    byId("shop").replaceChildren(link("account", this.#shop, "Shop"), figure(shop));
+    byId("shop").replaceChildren(link("account", this.shop, "Shop"), figure(shop));
   }
 }
 

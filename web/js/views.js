@@ -1,6 +1,7 @@
 // What a search shows of a payment, an account or a block.
 import { count, element, formatAmount, laneChip, link, plural, short, whyDeclined } from "./dom.js";
-import { proposerOf, slotMillis } from "./protocol.js";
+import { proposerOf } from "./chain.js";
+import { slotMillis } from "./sdk.js";
 
 export const views = { payment, account, block };
 

@@ -1,10 +1,10 @@
 // The till's wallet. Its key is made in the browser and stays there: scripts can sign with it, but cannot read it.
-import { signerOf } from "./protocol.js";
+import { WebCryptoKey } from "./sdk.js";
 
 export async function openWallet() {
-  const fresh = await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]);
+  const fresh = await WebCryptoKey.generate();
   // Where storage is forbidden, the wallet ends with the page.
-  return signerOf(await keep(fresh).catch(() => fresh));
+  return keep(fresh.pair).then(WebCryptoKey.fromPair, () => fresh);
 }
 
 // keep returns the pair of keys that IndexedDB holds, after storing this one if it holds none.
