@@ -14,6 +14,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [first-start](first-start.md) | A chain begins only on an operator's permission, and empty disks never add up to a quorum. |
 | [cold-start](cold-start.md) | Disks that cannot prove themselves go on only if all answer and an operator names the epoch. That replaced the permission, the record and `disk trust`. |
 | [restart-consent](restart-consent.md) | A restart by the operators' keys counts only once the validators that it keeps have stopped at its base. |
+| [adopting-a-successor](adopting-a-successor.md) | Clients poll for nothing, stop at a signed end, and go on only when the successor is named. An index counts on through both chains. |
 | [checking-growth](checking-growth.md) | An independent check of growing networks under load: no wrong answer, but a slow minority makes the rest refuse. |
 | [chain-time](chain-time.md) | Chain time runs on monotonic clocks, and wall clocks can only make it drift. |
 | [suspended-hosts](suspended-hosts.md) | The clocks count a suspension, so a node that wakes knows that it is stale. |

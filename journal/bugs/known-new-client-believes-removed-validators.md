@@ -6,7 +6,7 @@
 
 **Cause.** A client asked one other node every 5 s, beginning 5 s after it had connected, and no answer waited for that.
 
-**Fix.** In both libraries a client asks all its nodes at once, and says nothing irrevocable until [a recent round](../../docs/retries.md#asking-every-node-about-restarts) has ended. A payment forgets what it was told before a restart, and is sent again.
+**Fix.** In both libraries a client asks all its nodes at once, and says nothing irrevocable until a recent round has ended. A payment forgets what it was told before a restart, and is sent again.
 A new client can now hear of a restart before it has verified any lock. So before it follows an ordinary restart, it asks its other nodes for their latest locks, which may disprove that.
 
 **Cost.** Every client in use has a connection to each of its nodes, and asks each once in 5 s. The first locked or final answer of a new client, or of one that was idle for 2 to 7 s, waits for the slowest node, and for 1 s if one is silent.

@@ -7,7 +7,7 @@
 **Cause.** The round that asks every node about restarts took `rate_limited` for a node that is down. It also ended after a second, while the client was still waiting out the rate in order to connect, or to get the proofs.
 In the same way, a refusal hid the lock that would have disproved an ordinary restart.
 
-**Fix.** In both clients [the round](../../docs/retries.md#asking-every-node-about-restarts) asks a busy node again for up to 4 s, and stays open meanwhile if the client is new or idle. The question for a lock waits out the rate for up to 2 s.
+**Fix.** In both clients the round asks a busy node again for up to 4 s, and stays open meanwhile if the client is new or idle. The question for a lock waits out the rate for up to 2 s.
 
 **Cost.** No format changed. A node that is always busy holds the first locked or final answer of a new or idle client for up to 4 s, and is asked up to nine times in each round. A client in use does not wait.
 
