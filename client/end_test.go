@@ -60,6 +60,7 @@ func (d *disaster) connect(urls ...string) *client.Client {
 func (d *disaster) succeed() *rpctest.Cluster {
 	next := d.Successor(d.chosen.Node)
 	d.t.Cleanup(next.Close)
+	must(d.t, d.chosen.Succeed(next.Network.Network))
 	time.Sleep(10 * time.Minute)
 	next.Run()
 	time.Sleep(time.Second)

@@ -23,6 +23,7 @@ func (f *fixture) succeed(from *rpctest.Node) func(*index.Config) {
 	f.Cluster = f.Successor(from.Node)
 	f.t.Cleanup(f.Close)
 	f.node = f.Nodes[0]
+	must(0, from.Succeed(f.Network.Network))
 	return func(c *index.Config) {
 		c.Nodes.ChainID, c.Nodes.ParentURLs = f.Network.Network.ID, append(c.Nodes.ParentURLs, from.URL)
 	}
@@ -175,7 +176,12 @@ func adoptAtRandom(t *testing.T, f *fixture, seed uint64) {
 
 // believed returns the payments that a shop holds for paid, if it drops repeated messages and lets the highest sequence win.
 func (r *receiver) believed() (paid []chain.ID) {
-	messages := r.messages()
+	var messages []request
+	for _, got := range r.all() {
+		if !slices.ContainsFunc(messages, func(first request) bool { return first.id == got.id }) {
+			messages = append(messages, got)
+		}
+	}
 	slices.SortFunc(messages, func(a, b request) int { return int(a.Sequence) - int(b.Sequence) })
 	for _, m := range messages {
 		if paid = slices.DeleteFunc(paid, func(id chain.ID) bool { return id == m.PaymentID() }); m.Revocation == nil {
