@@ -17,6 +17,7 @@ const (
 	MethodStatus      = "kestrel_status"      // no parameters → Status
 	MethodSend        = "kestrel_send"        // SendParams → Payment
 	MethodPayment     = "kestrel_payment"     // PaymentParams → Payment
+	MethodRequest     = "kestrel_request"     // RequestParams → Payment
 	MethodBalance     = "kestrel_balance"     // BalanceParams → Balance
 	MethodBlock       = "kestrel_block"       // BlockParams → Block
 	MethodEvidence    = "kestrel_evidence"    // no parameters → EvidenceList

@@ -30,8 +30,13 @@ func (r Request) Purchase(payer Address) Purchase {
 
 // PaidBy reports whether the receipt says that somebody paid this request. It checks no proof.
 func (r Request) PaidBy(receipt *Receipt) bool {
+	return receipt.Outcome == Paid && r.AttemptedBy(receipt)
+}
+
+// AttemptedBy reports whether the receipt is that of an attempt to pay this request, whatever its outcome.
+func (r Request) AttemptedBy(receipt *Receipt) bool {
 	purchase := r.Purchase(receipt.Payer)
-	return receipt.Outcome == Paid && receipt.Purchase == purchase && receipt.ID == purchase.ID(r.ChainID)
+	return receipt.Purchase == purchase && receipt.ID == purchase.ID(r.ChainID)
 }
 
 // String returns the request's URI. The last field has a fixed length, so a URI

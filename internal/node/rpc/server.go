@@ -15,6 +15,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/limit"
+	"kestrel/internal/node/requests"
 	"kestrel/internal/node/stream"
 	"kestrel/internal/node/transit"
 	"kestrel/internal/transport/socket"
@@ -34,6 +35,8 @@ type server struct {
 	hub         *stream.Hub
 	room        *waitingRoom
 	ethereum    *ethereum
+	requests    *requests.Index
+	tills       *requests.Watcher
 	sends       transit.Sends
 	backlogs    socket.Budget
 	// detached has a token for each call that has a goroutine of its own.
@@ -54,6 +57,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	defer stop()
 	s.running.start(func() { s.hub.Run(ctx) })
 	s.running.start(func() { s.room.run(ctx) })
+	s.running.start(func() { s.tills.Run(ctx) })
 	s.running.start(func() { s.ethereum.Run(ctx) })
 	s.running.start(func() { s.ethereum.announceHeads(ctx) })
 	s.running.start(func() { s.connections.forgetSources(ctx) })
@@ -95,7 +99,8 @@ func newServer(ctx context.Context, c Config) *server {
 	s.connections, s.room, s.ethereum = newConnections(c.Limits, &s.backlogs, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
 	s.guard = newGuard(c.Access, c.Limits, &s.backlogs)
 	s.metrics = newMetrics(s)
-	s.hub = newHub(s)
+	s.hub, s.requests = newHub(s), requests.NewIndex(c.Replica)
+	s.tills = requests.NewWatcher(s.requests, func() bool { return new(s.Node.Health()).current() })
 	return s
 }
 

@@ -95,6 +95,17 @@ func (r *Reader) findReceipt(id chain.ID, lastSlot chain.Slot) (*view, *api.Rece
 	return v, receipt, err
 }
 
+// ReceiptAt returns one receipt of a partial block, without reading the rest. It fails with ErrNotFound unless the shown chain has it.
+func (r *Reader) ReceiptAt(in chain.Position, index int) (*api.Receipt, error) {
+	v := r.published.Load()
+	if header, err := r.header(v, in.Seq); err != nil {
+		return nil, err
+	} else if header.Hash != in.Hash || index >= int(header.Count) {
+		return nil, fmt.Errorf("receipt %d of partial block %s: %w", index, in.Hash, ErrNotFound)
+	}
+	return r.receiptAt(v, placeOf(in.Seq, uint16(index)))
+}
+
 func (r *Reader) receiptAt(v *view, at place) (*api.Receipt, error) {
 	seq, index := at.seq(), at.index()
 	header, err := r.storedHeader(v, seq)

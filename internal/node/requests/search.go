@@ -1,0 +1,194 @@
+package requests
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+)
+
+// mostDeclines bounds the declined attempts that a search reads and keeps, since anyone can make those for nothing.
+const mostDeclines = 16
+
+// A Search looks for the attempts to pay one request, and remembers how far it has got. It is not safe for concurrent use.
+type Search struct {
+	index   *Index
+	request chain.Request
+	key     key
+	// through is the hash of a locked partial block, and found has the attempts up to it. It is zero before the first look.
+	through chain.Hash
+	found   attempts
+	// changed is closed once the replica has changed since the last look.
+	changed <-chan struct{}
+}
+
+// attempts are in the chain's order, but the latest first.
+type attempts []attempt
+
+type attempt struct {
+	id   chain.ID
+	seq  uint64
+	paid bool
+}
+
+// A Result is what one view of the chain says about a request.
+type Result struct {
+	// Paid is the first purchase that paid it, or zero.
+	Paid chain.ID
+	// Declined are the latest purchases that were declined, in the chain's order.
+	Declined []chain.ID
+	// Expired says that nobody has paid it, and that a final block is past its expiry.
+	Expired bool
+	AsOf    chain.Position
+}
+
+// Search begins a search.
+func (x *Index) Search(request chain.Request) *Search {
+	return &Search{index: x, request: request, key: keyOf(x.seed, new(request.Purchase(chain.Address{})))}
+}
+
+// IsOld reports whether the request's lifetime began before the tables that the index keeps, so that the disk has to be read.
+func (s *Search) IsOld() bool {
+	return s.request.Expiry.FirstSlot()+chain.Slot(keptTables/chain.PartialsPerBlock) < s.index.replica.Tips().Shown.Slot
+}
+
+// Look brings the search up to the chain's head. If it finds no payment, and the history
+// lacks some of the request's lifetime, it fails with replica.ErrPruned.
+func (s *Search) Look(ctx context.Context) (Result, error) {
+	for {
+		s.changed = s.index.replica.Changed()
+		tips := s.index.replica.Tips()
+		found, err := s.walk(ctx, &tips)
+		result := found.result(tips.Shown.Position())
+		switch paid := result.Paid != (chain.ID{}); {
+		case errors.Is(err, replica.ErrNotFound) && s.index.replica.Tips().Shown.Hash != tips.Shown.Hash:
+			continue // A revocation came in between.
+		case errors.Is(err, replica.ErrPruned) && paid:
+			return result, nil
+		case err != nil:
+			return Result{}, err
+		default:
+			s.through = tips.Locked.Hash
+			s.found = slices.DeleteFunc(found, func(a attempt) bool { return a.seq > tips.Locked.Seq })
+			result.Expired = !paid && s.isOver(&tips)
+			return result, nil
+		}
+	}
+}
+
+func (s *Search) isOver(tips *replica.Tips) bool {
+	return tips.Final.Slot >= s.request.Expiry.LastSlot()
+}
+
+// walk goes back through the request's lifetime, until it meets an earlier look. With an error it returns what it had found by then.
+func (s *Search) walk(ctx context.Context, tips *replica.Tips) (found attempts, _ error) {
+	top, err := s.top(tips)
+	if err != nil {
+		return nil, err
+	}
+	first := s.request.Expiry.FirstSlot()
+	for seq, hash := top.Seq, top.Hash; seq > 0; seq-- {
+		if hash == s.through {
+			return found.followedBy(s.found), nil
+		}
+		cache := s.index.cacheFor(seq, tips)
+		t := cache.get(seq, hash)
+		if t == nil {
+			// The history has one header more than it has partial blocks.
+			if header, err := s.index.replica.Header(seq); err == nil && header.Hash == hash && header.Slot < first {
+				break
+			}
+			if t, err = s.index.load(ctx, cache, seq, hash); err != nil {
+				return found, err
+			}
+		}
+		if found, err = s.collect(t, found); err != nil || t.slot < first || t.slot == first && t.at.Part == 0 {
+			return found, err
+		}
+		hash = t.parent
+	}
+	return found, nil
+}
+
+// top returns where a walk begins: at the head, or if that is well past the expiry, at the last partial block before it.
+func (s *Search) top(tips *replica.Tips) (*chain.Header, error) {
+	last := s.request.Expiry.LastSlot()
+	if tips.Final.Slot <= last {
+		return &tips.Shown, nil
+	}
+	low, high := uint64(0), tips.Final.Seq
+	for high-low > 1 {
+		middle := (low + high) / 2
+		switch header, err := s.index.replica.Header(middle); {
+		case errors.Is(err, replica.ErrPruned), err == nil && header.Slot <= last:
+			low = middle
+		case err != nil:
+			return nil, err
+		default:
+			high = middle
+		}
+	}
+	return s.index.replica.Header(low)
+}
+
+// collect adds the attempts in one partial block.
+func (s *Search) collect(t *table, found attempts) (attempts, error) {
+	for index, paid := range t.candidates(s.key) {
+		if !found.hasRoom(paid) {
+			continue
+		}
+		receipt, err := s.index.replica.ReceiptAt(t.at, index)
+		if err != nil {
+			return found, err
+		}
+		if s.request.AttemptedBy(&receipt.Receipt) {
+			found = append(found, attempt{receipt.ID, receipt.Seq, paid})
+		}
+	}
+	return found, nil
+}
+
+// skim moves the search over the latest tables, which begin at the head. It
+// reports false, and stays where it is, if a Look might have something to tell.
+func (s *Search) skim(latest []*table, tips *replica.Tips) bool {
+	if s.isOver(tips) || slices.ContainsFunc(s.found, func(a attempt) bool { return a.paid }) {
+		return false
+	}
+	next := &tips.Shown.Hash
+	for _, t := range latest {
+		if *next == s.through || t.mayHold(s.key) {
+			break
+		}
+		next = &t.parent
+	}
+	if *next != s.through {
+		return false
+	}
+	s.through = tips.Locked.Hash
+	return true
+}
+
+func (found attempts) hasRoom(paid bool) bool { return paid || len(found) < mostDeclines }
+
+func (found attempts) followedBy(earlier attempts) attempts {
+	for _, a := range earlier {
+		if found.hasRoom(a.paid) {
+			found = append(found, a)
+		}
+	}
+	return found
+}
+
+func (found attempts) result(asOf chain.Position) Result {
+	result := Result{AsOf: asOf}
+	for _, a := range slices.Backward(found) {
+		if a.paid {
+			result.Paid = a.id
+			break
+		}
+		result.Declined = append(result.Declined, a.id)
+	}
+	return result
+}

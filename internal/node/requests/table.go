@@ -1,0 +1,81 @@
+package requests
+
+import (
+	"hash/maphash"
+	"iter"
+	"math/bits"
+
+	"kestrel/chain"
+)
+
+// A key is a hash of the terms that a request fixes. Its seed is secret, so nobody can aim at another's bucket.
+type key uint64
+
+func keyOf(seed maphash.Seed, p *chain.Purchase) key {
+	type terms struct {
+		amount chain.Amount
+		salt   chain.Salt
+		payee  chain.Address
+		expiry chain.Expiry
+	}
+	return key(maphash.Comparable(seed, terms{p.Amount, p.Salt, p.Payee, p.Expiry}) ^ maphash.String(seed, p.Reference))
+}
+
+// A table finds the paid and declined receipts of one partial block by their key. It takes six bytes for each, and never changes.
+// Its buckets are chains, so that many attempts at one request cost no more to add than any others.
+type table struct {
+	at     chain.Position
+	parent chain.Hash
+	slot   chain.Slot
+	// buckets has a link to each chain's last receipt. A link is an index plus one, or zero at the chain's end.
+	buckets []uint32
+	// entries has, for each receipt, paidBit, as much of its key as fits, and under linkMask the link to the one before.
+	entries  []uint32
+	linkMask uint32
+}
+
+const paidBit = 1 << 31
+
+func newTable(seed maphash.Seed, frame *chain.Frame) *table {
+	count := len(frame.Receipts)
+	t := &table{
+		at: frame.Header.Position(), parent: frame.Header.Parent, slot: frame.Header.Slot,
+		buckets: make([]uint32, count/2+1), entries: make([]uint32, count), linkMask: 1<<bits.Len(uint(count)) - 1,
+	}
+	for i := range frame.Receipts {
+		r := &frame.Receipts[i]
+		if !r.Outcome.Settles() {
+			continue
+		}
+		k := keyOf(seed, &r.Purchase)
+		bucket := t.bucket(k)
+		t.entries[i], *bucket = t.fingerprint(uint32(k))|*bucket, uint32(i+1)
+		if r.Outcome == chain.Paid {
+			t.entries[i] |= paidBit
+		}
+	}
+	return t
+}
+
+func (t *table) bucket(k key) *uint32 { return &t.buckets[uint64(k>>32)*uint64(len(t.buckets))>>32] }
+
+func (t *table) fingerprint(word uint32) uint32 { return word &^ (paidBit | t.linkMask) }
+
+// candidates yields the index of each receipt with the key, and rarely of another, and whether it was paid. The last comes first.
+func (t *table) candidates(k key) iter.Seq2[int, bool] {
+	return func(yield func(int, bool) bool) {
+		for link := *t.bucket(k); link != 0; link = t.entries[link-1] & t.linkMask {
+			entry := t.entries[link-1]
+			if t.fingerprint(entry) == t.fingerprint(uint32(k)) && !yield(int(link-1), entry&paidBit != 0) {
+				return
+			}
+		}
+	}
+}
+
+func (t *table) mayHold(k key) bool {
+	for range t.candidates(k) {
+		return true
+	}
+	return false
+}
