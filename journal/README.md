@@ -53,6 +53,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [history-index](history-index.md) | An id starts with its expiry, so history is indexed without random writes. |
 | [feed-cursors](feed-cursors.md) | The feed keeps nothing for a subscriber; the cursor says it all. |
 | [backfill](backfill.md) | A validator gets its history back after a snapshot. |
+| [giving-up-a-copy](giving-up-a-copy.md) | An archive reads a range before it vouches for it, and a node with a bad sector starts afresh only if others have its data. |
 | [administrative-acts](administrative-acts.md) | An act travels as a payment and names the version that it changes; a reserve bounds new accounts. |
 | [free-accounts](free-accounts.md) | Only accounts that are opened faster than a daily allowance keep the reserve, and a decline carries a proven reason. |
 | [fate-of-an-act](fate-of-an-act.md) | Each issue has a salt, and a node proves which act used a version. |
@@ -86,6 +87,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [index-exactly-once](index-exactly-once.md) | One transaction holds the index's rows, its webhooks and its cursor, and every failure is handled as a crash. |
 | [sqlite-checkpoints](sqlite-checkpoints.md) | A second connection copies SQLite's log into the database, so that no commit holds up the webhooks. |
 | [shops-at-one-index](shops-at-one-index.md) | Tokens keep each shop to its own accounts, a new route is closed by default, and the index says why it does not follow. |
+| [saying-no-more-than-is-known](saying-no-more-than-is-known.md) | Commands and pages deny only what they have looked for, and webhooks end with their token. |
 | [zero-address](zero-address.md) | The door refuses a payment to the zero address, and the ledger voids it. |
 | [explorer](explorer.md) | The index serves the explorer, and moving lists hold still under the pointer. |
 | [epochs](epochs.md) | The validators change without a pause, and an old disk cannot forget what it promised in the next epoch. |
