@@ -28,6 +28,7 @@ The chain halts for 1.6 to 12 s, validators and a read node are killed, and anot
 | | bills | errors | wallets that paid wrongly |
 |---|---|---|---|
 | before | 1,000 | about 13,000 | unknown: it had not ended after eight minutes |
+| before, without the other app and ethers 5's batches | 140 | 56 | 4 of 14, with 6 payments too many |
 | after | 1,000 | 0 | 0 of 50 |
 
 The changes were not measured one by one. Each has a test of its own in `internal/node/eth` or `internal/node/rpc`.

@@ -45,7 +45,9 @@ func disturb(ctx context.Context, n *processes.Network) error {
 		}
 		err := begin(nodes...)
 		wait.For(ctx, span)
-		return errors.Join(err, end(nodes...), n.AwaitReady(context.WithoutCancel(ctx), nodes...))
+		patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
+		defer cancel()
+		return errors.Join(err, end(nodes...), n.AwaitReady(patience, nodes...))
 	}
 	halts := []time.Duration{2600 * time.Millisecond, 6 * time.Second, 1600 * time.Millisecond, 12 * time.Second}
 	for round := 0; ctx.Err() == nil; round++ {
