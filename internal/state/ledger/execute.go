@@ -109,8 +109,9 @@ type execution struct {
 	// receipt and parties are those of the payment that is executing.
 	receipt *chain.Receipt
 	parties Parties
-	// staged holds the balances that the payment will leave, if all its legs are allowed.
+	// staged and opened hold the balances that the payment will leave and the accounts that it will open, if all its legs are allowed.
 	staged []stagedBalance
+	opened []chain.Address
 }
 
 func (l *Ledger) newExecution(layer *Layer) *execution {
@@ -147,7 +148,7 @@ func (x *execution) execute(r *chain.Receipt, parties Parties, index uint16) (ou
 
 // UseNonce refuses a payer without an account: there is no row to count the nonce in, and none is free.
 func (x *execution) UseNonce(nonce uint64) bool {
-	payer, ok := x.ledger.findHinted(x.layer, x.receipt.Payer, x.parties.Payer)
+	payer, ok := x.ledger.findHinted(x.layer, &x.receipt.Payer, x.parties.Payer)
 	if !ok || x.ledger.nonce(x.layer, payer) != nonce {
 		return false
 	}
@@ -166,11 +167,11 @@ func (x *execution) Governance() *chain.Governance { return x.layer.governance }
 
 func (x *execution) SetGovernance(g *chain.Governance) { x.layer.governance = g }
 
-func (y *Layer) open(address chain.Address, balance chain.Amount) {
+func (y *Layer) open(address chain.Address) {
 	if y.opened == nil {
 		y.opened = map[chain.Address]account{}
 	}
 	y.opened[address], y.addresses = account(y.accounts), append(y.addresses, address)
-	y.setBalance(account(y.accounts), balance)
+	y.setBalance(account(y.accounts), 0)
 	y.accounts++
 }

@@ -117,11 +117,11 @@ func (l *Ledger) hint(address chain.Address) Hint {
 }
 
 // findHinted looks for an account only if the hint does not name it. It may have been opened since.
-func (l *Ledger) findHinted(at *Layer, address chain.Address, hint Hint) (account, bool) {
+func (l *Ledger) findHinted(at *Layer, address *chain.Address, hint Hint) (account, bool) {
 	if hint != 0 {
 		return account(hint - 1), true
 	}
-	return l.find(at, address)
+	return l.find(at, *address)
 }
 
 // withBalances yields the payments' indexes, having fetched their balances into the caches as warmed does for addresses.
