@@ -150,7 +150,7 @@ func (h *historyCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return explainIndex(err)
 	}
-	if err := show(out, h.JSON, page, describePage(&page, own, days.zone)); err != nil || h.Reference == nil || len(page.Payments) > 0 {
+	if err := show(out, h.JSON, page, describePage(&page, func(*api.IndexedPayment) chain.Address { return own }, days.zone)); err != nil || h.Reference == nil || len(page.Payments) > 0 {
 		return err
 	}
 	return h.noneFound(page.AsOf)
@@ -171,11 +171,12 @@ func (h *historyCommand) noneFound(asOf api.IndexAsOf) error {
 	return errors.New(text)
 }
 
-func describePage(page *api.PaymentPage, own chain.Address, zone *time.Location) string {
+// describePage shows each payment as it looks to one of its accounts.
+func describePage(page *api.PaymentPage, viewer func(*api.IndexedPayment) chain.Address, zone *time.Location) string {
 	rows := [][]any{{"TIME", "AMOUNT", "STATE", "REFERENCE", "OTHER ACCOUNT", "ID"}}
 	for i := range page.Payments {
 		p := &page.Payments[i]
-		state := p.Level.String()
+		state, own := p.Level.String(), viewer(p)
 		if p.Outcome != chain.Paid {
 			state = p.Outcome.String()
 		}

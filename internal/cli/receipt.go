@@ -80,8 +80,10 @@ func (r *receiptCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	if err = report.conclude(err); err == nil {
 		receipt := report.Receipt
-		text = fmt.Sprintf("%s: %v from %v to %v for %q, in block %d, part %d\n",
-			levelWords[receipt.Level], receipt.Amount, receipt.Payer, receipt.Payee, receipt.Reference, receipt.Block, receipt.Part)
+		for leg := range receipt.Legs() {
+			text += fmt.Sprintf("%s: %v from %v to %v for %q, in block %d, part %d\n",
+				levelWords[receipt.Level], leg.Amount, leg.From, leg.To, receipt.Reference, receipt.Block, receipt.Part)
+		}
 		if report.FromIndex {
 			text += indexWord
 		}

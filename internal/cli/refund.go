@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/state/keyfile"
@@ -106,5 +107,5 @@ func (r *refundsCommand) Run(ctx context.Context, out io.Writer) error {
 		return explainIndex(err)
 	}
 	text := fmt.Sprintf("%s of %v has been refunded.\n", formatSum(&page.Refunded.Int), page.Payment.Amount)
-	return show(out, r.JSON, page, text+describePage(&page.PaymentPage, page.Payment.Payee, time.UTC))
+	return show(out, r.JSON, page, text+describePage(&page.PaymentPage, func(p *api.IndexedPayment) chain.Address { return p.Payer }, time.UTC))
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/big"
@@ -238,6 +239,12 @@ func TestAPaymentWithSeveralPostingsIsListedAndRefundedByItsParts(t *testing.T) 
 	}
 	s.expect("history TILL INDEX", 0, ` 2.00 +final +"dinner".* -4.00 +final +"lunch".* -1.00 +final +"lunch"`)
 	s.expect("refund "+tipped.ID.String()+" --all --key TILL INDEX NODE", 0, ` 2.00 to `+s.Address(0).String())
+	s.expect("receipt "+tipped.ID.String()+" NODE", 0, `: 7.00 from .*: 2.00 from `)
+	greedy := client.Purchase{ChainID: s.Genesis.Network.ID, Purchase: tipped.Purchase}
+	greedy.Amount = chain.Unit
+	if _, err := kestrel.Pay(t.Context(), s.AccountKeys[0], greedy, chain.Final); err == nil || errors.Is(err, client.ErrExpired) || !strings.Contains(err.Error(), "a tip must") {
+		t.Errorf("terms that their kind refuses gave %v", err)
+	}
 }
 
 func TestManagingAndVerifyingWebhooks(t *testing.T) {

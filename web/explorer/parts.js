@@ -99,10 +99,14 @@ export function paymentTable(payments, ifEmpty, account) {
   ], payments, ifEmpty);
 }
 
-function amountOf({ amount, outcome, payer, payee }, account) {
+function amountOf({ amount, outcome, payer, payee, postings }, account) {
   if (outcome !== "paid") return element("s", { className: "faint" }, formatAmount(amount));
-  if (!account || payer === payee) return formatAmount(amount);
-  return payee === account ? element("span", { className: "good" }, `+${formatAmount(amount)}`) : `−${formatAmount(amount)}`;
+  let gain = 0n;
+  for (const part of postings ?? [{ from: payer, to: payee, amount }]) {
+    gain += BigInt(part.amount) * BigInt((part.to === account) - (part.from === account));
+  }
+  if (gain === 0n) return formatAmount(amount);
+  return gain > 0n ? element("span", { className: "good" }, `+${formatAmount(`${gain}`)}`) : `−${formatAmount(`${-gain}`)}`;
 }
 
 // pager links to the next page of a list and back to its first. The browser's Back button leads to the one before.
