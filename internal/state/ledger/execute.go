@@ -17,9 +17,9 @@ type Layer struct {
 	seq      uint64
 	slot     chain.Slot
 	accounts int // how many exist after it
-	balances map[account]chain.Amount
+	balances balances
 	// written has a bit for each of the balances, by the low bits of its account. Most look-ups
-	// miss in most layers, and this is small enough to stay in the caches, unlike the map.
+	// miss in most layers, and this is small enough to stay in the caches, unlike the table.
 	written []uint64
 	nonces  map[account]uint64
 	opened  map[chain.Address]account
@@ -41,14 +41,15 @@ func (y *Layer) below() *Layer {
 }
 
 func (y *Layer) setBalance(number account, balance chain.Amount) {
-	y.balances[number] = balance
+	y.balances.set(number, balance)
 	y.written[int(number/64)&(len(y.written)-1)] |= 1 << (number % 64)
 }
 
 // balance returns an account's balance, if this very layer has changed it.
 func (y *Layer) balance(number account) (balance chain.Amount, changed bool) {
 	if y.written[int(number/64)&(len(y.written)-1)]&(1<<(number%64)) != 0 {
-		balance, changed = y.balances[number]
+		c := y.balances.cell(number)
+		balance, changed = c.balance, c.taken
 	}
 	return balance, changed
 }
@@ -95,7 +96,7 @@ func (l *Ledger) Verify(parent *Layer, committee *chain.Committee, slot chain.Sl
 func (y *Layer) child(committee *chain.Committee, slot chain.Slot, payments int) *Layer {
 	child := &Layer{
 		parent: y, seq: y.seq + 1, slot: slot, accounts: y.accounts, governance: y.governance.During(committee), committee: committee,
-		balances: make(map[account]chain.Amount, payments*3/2), written: make([]uint64, 1<<bits.Len(uint(payments/4))),
+		balances: newBalances(2 * payments), written: make([]uint64, 1<<bits.Len(uint(payments/4))),
 	}
 	child.settled.reserve(payments)
 	return child

@@ -104,7 +104,7 @@ func (l *Ledger) merge(layer *Layer) {
 	for i := range layer.addresses {
 		l.accounts.open(&layer.addresses[i])
 	}
-	for number, balance := range layer.balances {
+	for number, balance := range layer.balances.all {
 		l.accounts.setBalance(number, balance)
 	}
 	for number, nonce := range layer.nonces {
@@ -113,7 +113,7 @@ func (l *Ledger) merge(layer *Layer) {
 	for i := range layer.settled.list {
 		l.replay.remember(&layer.settled.list[i])
 	}
-	layer.parent, layer.balances, layer.written, layer.nonces, layer.settled = nil, nil, nil, nil, settlements{}
+	layer.parent, layer.balances, layer.written, layer.nonces, layer.settled = nil, balances{}, nil, nil, settlements{}
 	layer.opened, layer.addresses = nil, nil
 }
 
