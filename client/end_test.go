@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -218,6 +220,35 @@ func TestAfterAdoptingAnOldPurchaseIsKeptOrLostAndMovesNoMoreMoney(t *testing.T)
 		must(t, errorOf(c.Pay(d.ctx, d.AccountKeys[0], afresh, chain.Final)))
 		if after, err := c.Balance(d.ctx, d.Address(1), chain.Final); err != nil || after.Balance != before.Balance+100 {
 			t.Errorf("the shop had %v, and now has %v: %v", before.Balance, after.Balance, err)
+		}
+	})
+}
+
+// A swapping connection replaces one text with another of the same length in all that it reads.
+type swapping struct {
+	net.Conn
+	from, to string
+}
+
+func (c swapping) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	copy(b, strings.ReplaceAll(string(b[:n]), c.from, c.to))
+	return n, err
+}
+
+func TestATrueReceiptOfTheLosingSideIsNotTakenForKept(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		rival, next := d.SuccessorAt(d.losing.Head().Header), d.succeed()
+		must(t, d.losing.Succeed(rival)) // So it calls its own side kept, and seems to mean the real successor.
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := d.DialContext(ctx, network, address)
+			return swapping{conn, rival.ID.String(), next.Network.Network.ID.String()}, err
+		}
+		c, err := client.Connect(d.ctx, client.Config{DialContext: dial, URLs: next.URLs(), ChainID: next.Network.Network.ID, ParentURLs: []string{d.chosen.URL, d.losing.URL}})
+		must(t, err)
+		defer c.Close()
+		if _, err := c.Await(d.ctx, d.lost.ID(), chain.Final); !errors.Is(err, client.ErrLost) {
+			t.Errorf("it gives %v", err)
 		}
 	})
 }

@@ -69,6 +69,7 @@ func (c *Client) follow(ctx context.Context, params api.SubscribeParams, asks bo
 // ErrReset means that a subscription has a gap. Payments up to the event's position may have been
 // missed, and a receipt that was not locked may or may not have survived: no later event speaks for it.
 // The event lists those that this loop yielded, and is Incomplete if an earlier loop may have yielded others.
+// Unless it is Kept, nothing shows that the node is on the cursor's side of any fork.
 var ErrReset = errors.New("the nodes' history does not go back to the cursor")
 
 // ErrKept is an [ErrReset] that only Config.OnFollow is given, while Follow waits for a node that may have the history. It adds that
@@ -295,6 +296,9 @@ func (f *follower) take(event api.Event) error {
 	var gap error
 	if event.Type == api.EventReset {
 		gap = fmt.Errorf("%w: it starts after block %d", ErrReset, event.Position.Block)
+		if !event.Kept {
+			gap = fmt.Errorf("%w. The gap is unverified: no node shows that its chain holds what came before", gap)
+		}
 	}
 	if !f.yield(event, gap) {
 		return errLoopEnded

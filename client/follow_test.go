@@ -468,7 +468,9 @@ func TestFollowTellsAForksShorterSideFromAGapWhereNoRestartHasBegun(t *testing.T
 	}
 }
 
-func TestKnownIssueALosingSideIsAMereGapIfNobodyInReachHasTheHashes(t *testing.T) {
+// The node holds the same bytes as if there had been no fork, so it must claim neither a conflict nor that the cursor is kept.
+func TestAGapIsUnverifiedIfNobodyInReachHasTheHashes(t *testing.T) {
+	var last api.Event
 	var ending error
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, 1)
@@ -485,17 +487,13 @@ func TestKnownIssueALosingSideIsAMereGapIfNobodyInReachHasTheHashes(t *testing.T
 		shop, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{f.Serve(emptied, rpc.Limits{}).URL}})
 		must(t, err)
 		defer shop.Close()
-		for _, ending = range shop.Follow(f.ctx, api.SubscribeParams{Cursor: cursor}) {
+		for last, ending = range shop.Follow(f.ctx, api.SubscribeParams{Cursor: cursor}) {
 			if ending != nil {
 				return
 			}
 		}
 	})
-	switch {
-	case errors.Is(ending, client.ErrConflict):
-	case errors.Is(ending, client.ErrReset):
-		t.Skipf("expected to fail, and did: %v", ending)
-	default:
-		t.Errorf("it ended with %v, which is worse than is known", ending)
+	if !errors.Is(ending, client.ErrReset) || last.Kept || !strings.Contains(ending.Error(), "unverified") {
+		t.Errorf("it ended with %v", ending)
 	}
 }

@@ -249,12 +249,15 @@ export class ResetError extends KestrelError {
   readonly inDoubt: Receipt[];
   /** Set if an earlier loop may have yielded others. */
   readonly incomplete: boolean;
+  /** Unless this is set, the gap is unverified: nothing shows that the node is on the cursor's side of any fork. */
+  readonly kept: boolean;
 
   constructor(event: NodeEvent) {
     super(`the nodes' history only starts after block ${event.position.block}`);
     this.cursor = event.cursor;
     this.position = event.position;
     this.inDoubt = event.receipts ?? [];
+    this.kept = event.kept ?? false;
     this.incomplete = event.incomplete ?? false;
   }
 }

@@ -15,7 +15,7 @@ import { type Hex, Key } from "../src/index.js";
 import { repository } from "./vectors.js";
 
 /** A child process, and what it prints. */
-class Program {
+export class Program {
   readonly process: ChildProcess;
   readonly #lines: AsyncIterator<string>;
   readonly #ended: Promise<unknown>;
