@@ -224,6 +224,24 @@ func TestAfterAdoptingAnOldPurchaseIsKeptOrLostAndMovesNoMoreMoney(t *testing.T)
 	})
 }
 
+func TestACursorOfTheEndedChainDoesNotCarryOnInTheSuccessor(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		var params api.SubscribeParams
+		old := d.connect(d.chosen.URL)
+		for event, err := range old.Follow(d.ctx, api.SubscribeParams{FromSeq: 2}) {
+			must(t, err)
+			if params.Cursor = event.Cursor; event.Type == api.EventFinal {
+				break
+			}
+		}
+		for event, err := range d.adopt(old).Follow(d.ctx, params) {
+			if !event.Stale && !errors.Is(err, client.ErrConflict) {
+				t.Fatalf("it yields %q, %v", describe(event), err)
+			}
+		}
+	})
+}
+
 // A swapping connection replaces one text with another of the same length in all that it reads.
 type swapping struct {
 	net.Conn

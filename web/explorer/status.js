@@ -38,6 +38,7 @@ export class StatusLine {
     const status = this.#status;
     if (this.#reason === "unauthorized") return ["No access", "warn"];
     if (this.#reason) return ["Disconnected", "bad", "The index does not answer. What you see may be out of date. Trying again…"];
+    if (status?.ended) return ["Ended", "bad", "The operators have ended this chain. Even its final payments may be lost."];
     if (status?.conflict) return ["In doubt", "bad", "The chain has abandoned what this index holds. Even its final payments may have been undone."];
     if (performance.now() - this.#heardAt > silenceMillis) return ["Waiting", "warn", "Waiting for the index. What you see may be out of date."];
     if (!status) return ["Connecting", ""];

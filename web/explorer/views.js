@@ -129,7 +129,7 @@ async function payment({ page }, id) {
         To: party(found.payee),
         Reference: found.reference && reference(found.reference),
         Refunds: original,
-        Block: element("span", {}, link("block", found.block, count(found.block)), faint(`, part ${found.part}, through validator ${found.lane}`)),
+        Block: element("span", {}, found.chain_id ? `${count(found.block)} of an ended chain` : link("block", found.block, count(found.block)), faint(`, part ${found.part}, through validator ${found.lane}`)),
         Id: mono(found.id),
         "Ethereum hash": found.transfer && mono(found.transfer.hash),
       })),
@@ -182,6 +182,10 @@ export function failure({ reason, message }) {
       return notice("Another chain", `This index cannot know: ${message}.`);
     case "conflict":
       return { ...notice("In doubt", "This index holds a branch of the chain that was abandoned. Ask another index, or a current node."), live: true };
+    case "chain_ended":
+      return { ...notice("In doubt", "The chain has ended. This index cannot say what still counts until it has adopted the successor."), live: true };
+    case "lost":
+      return notice("Lost", "This payment was made in a chain that has ended, and the successor has not kept it. The payer has the money.");
     case "unreachable": case "unavailable": case "behind":
       return { ...notice("No answer", "The index cannot answer just now. This page keeps trying."), live: true, outage: true };
     default:

@@ -335,6 +335,20 @@ test("it stops vouching for a final payment when the index's chain is undone", a
   await shows("main .badge", "final");
 });
 
+test("it says when the chain has ended, and then that a payment is lost", async () => {
+  let reason = "chain_ended";
+  await page.route(/v1\/payments/, (route) => route.fulfill({ status: 409, json: { error: { reason, message: "" } } }));
+  await page.route(/v1\/status/, (route) => route.fulfill({ json: { ended: true, scope: {}, as_of: { stale: true, final_time: sale.time } } }));
+  await shows("[role=alert]", "have ended this chain");
+  await shows("main", "The chain has ended");
+  reason = "lost";
+  await page.unroute(/v1\/status/);
+  await shows("main", "has not kept it");
+  await page.unroute(/v1\/payments/);
+  await page.reload();
+  await shows("main .badge", "final");
+});
+
 test("it says when the index is behind, and when it is gone", async () => {
   await page.route(/v1\/status/, (route) => route.fulfill({ json: { scope: { share: { index: 1, of: 4 } }, as_of: { stale: true, final_time: sale.time } } }));
   await shows("[role=alert]", `behind the chain. It has the payments up to ${inKolkata(sale.time)}`);

@@ -243,14 +243,12 @@ export async function waitInLineage(
   wait: () => Promise<ProvenReceipt>,
 ): Promise<ProvenReceipt> {
   const { signal, nodes } = tour;
-  if (isTransferId(id)) {
-    // A successor would keep it pending for ever.
-    const glance = findKept(parents, id, { signal: AbortSignal.timeout(nodes.patienceMs) });
-    const kept = await abortable(glance, signal).catch((error) => {
-      if (error instanceof DeclinedError) throw error;
-    });
-    return kept || wait();
-  }
+  // A successor would keep it pending until its expiry, which a transfer does not have.
+  const glance = findKept(parents, id, { signal: AbortSignal.timeout(nodes.patienceMs) });
+  const found = await abortable(glance, signal).catch((error) => {
+    if (error instanceof DeclinedError) throw error;
+  });
+  if (found) return found;
   try {
     return await wait();
   } catch (error) {
