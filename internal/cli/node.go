@@ -36,7 +36,6 @@ type nodeFlags struct {
 	Trusted       []netip.Prefix `name:"trusted-networks" placeholder:"CIDR" help:"Where your validators and read nodes run. Apart from its seeds, a node dials no other address, and refers nobody to one (default: the loopback and private networks, which are not shown a read node's token)."`
 	Access        string         `placeholder:"FILE" help:"Serve only the holders of the tokens that this file lists; see 'kestrel token new'. It is read again when it changes."`
 	OpenTo        []string       `enum:"clients,followers" placeholder:"WHOM" help:"With --access, also let in clients, or followers, that have no token."`
-	Settled       uint64         `name:"forks-settled-through" placeholder:"SEQ" help:"Carry on despite the forks that there have been up to this partial block, once the operators have chosen a side (see the runbook)."`
 	ConfirmRetain time.Duration  `placeholder:"DURATION" help:"Agree to delete all but so much history from a folder that has kept more. Without it, such a start is refused."`
 	TLSCert       string         `name:"tls-cert" placeholder:"FILE" help:"Serve over TLS, with this PEM certificate chain. SIGHUP loads it and its key again."`
 	TLSKey        string         `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
@@ -45,6 +44,7 @@ type nodeFlags struct {
 	MetricsListen string         `placeholder:"HOST:PORT" help:"Serve /metrics on this private address, without TLS or tokens, and not beside the API."`
 	DebugListen   string         `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
 	Limits        rpc.Limits     `embed:"" prefix:"limit-" group:"Limits on clients (0 is the default)"`
+	retiredFlags
 	// Each plugin is a NodePlugin.
 	kong.Plugins
 }
@@ -53,10 +53,11 @@ type nodeFlags struct {
 var lastingErrors = []error{daemon.ErrSettings, store.ErrWrongChain, store.ErrNewerFormat, store.ErrOlderFormat, replica.ErrPurpose, replica.ErrOutdated, replica.ErrAbandoned}
 
 func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(context.Context, daemon.Settings) error) (err error) {
-	s := daemon.Settings{Data: f.Data, Retain: retain, ForksSettledThrough: f.Settled, RelayTo: f.RelayTo, Limits: f.Limits, Log: f.logger()}
+	s := daemon.Settings{Data: f.Data, Retain: retain, RelayTo: f.RelayTo, Limits: f.Limits, Log: f.logger()}
 	if err := errors.Join(f.Limits.Check(), checkAddresses("--metrics-listen", f.MetricsListen), checkAddresses("--debug-listen", f.DebugListen)); err != nil {
 		return wrongSettings(err)
 	}
+	f.warnOfRetired(s.Log)
 	s.Trusted, s.ConfirmRetain = f.Trusted, f.ConfirmRetain
 	if s.Access, err = f.access(); err != nil {
 		return wrongSettings(err)

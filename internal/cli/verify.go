@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,6 +82,9 @@ func (v *verifyCommand) replay(ctx context.Context, g *genesis.Genesis) (verify.
 	blocks := verify.Range{First: v.From, Last: v.To, SkipBodies: v.SkipBodies, SkipExecution: v.SkipExecution}
 	if v.Data != "" {
 		return verify.Folder(ctx, g, v.Data, blocks)
+	}
+	if g.Network.Parent != nil { // To name a successor's genesis is to adopt it.
+		v.ChainID = cmp.Or(v.ChainID, g.Network.ID)
 	}
 	c, err := v.connect(ctx)
 	if err != nil {

@@ -67,7 +67,7 @@ func restartAfterTheft(t *testing.T, book *runbook, validators []*host, reader *
 	book.follow("Add the removed validator again", reader)
 	approve(book, validators[:3]...)
 	book.follow("Wait for the network", reader)
-	if status := reader.run(book.steps[variables] + `until kestrel status --node "$SELF"; do sleep 0.2; done`); !strings.Contains(status, "the operators restarted the chain in epoch 13") {
+	if status := reader.run(book.steps[variables] + `until kestrel status --node "$SELF"; do sleep 0.2; done`); !strings.Contains(status, "the operators restarted the chain in epoch 12") {
 		t.Errorf("the read node's status is %q", status)
 	}
 	if log := validators[0].log(); !strings.Contains(log, "the operators have restarted the chain") {

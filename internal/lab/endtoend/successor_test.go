@@ -76,8 +76,10 @@ func TestHalfOfTheValidatorsGoOnInASuccessor(t *testing.T) {
 	pay := fmt.Sprintf("kestrel pay --to %v --amount 1 --key payer.key --node ", shop)
 	expect(run("! %s 2>&1", pay+reader.url), "ended")
 	expect(run("! %s 2>&1", pay+best.url), "successor")
-	adopted := fmt.Sprintf("%s --chain-id %s", best.url, id)
+	adopted := fmt.Sprintf("%s --chain-id %s --parent-node %s", best.url, id, archive.url)
 	expect(run("%s", pay+adopted), "final")
+	expect(run(`kestrel paid "$(head -1 request.txt)" --node %s`, adopted), "^paid")
+	run(`kestrel pay "$(head -1 request.txt)" --key payer.key --node %s || true`, adopted) // It must not be paid twice.
 	expect(run("kestrel balance %v --prove --node %s", shop, adopted), `^8\.00 `)
 	expect(run("kestrel verify --genesis successor --node %s", best.url), "verified")
 	for _, step := range successorSteps {

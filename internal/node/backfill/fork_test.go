@@ -11,7 +11,6 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/node/verify"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -78,40 +77,5 @@ func TestHistoryFromTheOtherSideOfAForkHaltsTheValidator(t *testing.T) {
 			t.Error("it took the other side's history")
 		}
 		expectEvidence(t, w)
-	})
-}
-
-// This is the runbook's last step after a fork. The validators have pruned, and only the losing side's archive has the old blocks.
-func TestANewArchiveTakesTheCommonHistoryFromOneOfTheLosingSide(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const common, apart = 10, 6
-		w := newWorld(0)
-		w.grow(common)
-		old := w.NewNode(replica.Options{KeepBodies: true})
-		old.FollowSealed(w.source)
-		for range 6 * apart { // It is the longer side.
-			old.LockAt(old.Seal(true, nil).Seq)
-		}
-		old.Store.Commit()
-		w.grow(apart)
-		w.skipper = w.NewNode(replica.Options{CheckpointEvery: 2, KeepBodies: true, ForksSettledThrough: old.Tips().Locked.Seq + 1})
-		w.skip(t, 0)
-		validator := w.NewNode(replica.Options{CheckpointEvery: 2, Retain: apart + 6})
-		validator.FollowSealed(w.source)
-		validator.Store.Commit()
-		w.fetchFrom(t, old)
-		if header, err := w.skipper.Header(2*common + 1); err == nil {
-			t.Errorf("it took %v from the losing side", header.Hash)
-		}
-		if w.fetchFrom(t, validator); w.skipper.History.Missing() == 0 {
-			t.Fatal("the validator has not pruned")
-		}
-		w.fetchFrom(t, old)
-		if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader, verify.Range{}); err != nil {
-			t.Error(err)
-		}
-		if fork := w.skipper.Forks().Open(); fork != nil {
-			t.Errorf("the settled fork halts it: %+v", fork)
-		}
 	})
 }

@@ -32,7 +32,7 @@ import (
 // ErrSettings is wrapped by an error that only other settings can cure.
 var ErrSettings = errors.New("wrong settings")
 
-// Settings are those that every node has. Retain, RetainBodies, ConfirmRetain, ForksSettledThrough, RelayTo, Trusted, Access, Limits, Net and WallClock are optional.
+// Settings are those that every node has. Retain, RetainBodies, ConfirmRetain, RelayTo, Trusted, Access, Limits, Net and WallClock are optional.
 type Settings struct {
 	Genesis *genesis.Genesis
 	// Data is the folder that the node keeps the chain in.
@@ -47,8 +47,6 @@ type Settings struct {
 	RetainBodies time.Duration
 	// ConfirmRetain is the shortest retention that the operator has agreed to, for a folder that was meant to keep more.
 	ConfirmRetain time.Duration
-	// ForksSettledThrough is as in replica.Options.
-	ForksSettledThrough uint64
 	// RelayTo holds the only addresses whose read nodes may follow this node. Empty allows all.
 	RelayTo []netip.Prefix
 	Trusted relay.Networks
@@ -83,17 +81,16 @@ type Daemon struct {
 }
 
 // Open opens the data folder, and calls load, if there is one, for the role's own rows. Data
-// that any of them finds damaged, or that came from the losing side of a fork, is set aside, and the node catches up as if it had none.
-// The settings decide the options' Retain, RetainBodies, ForksSettledThrough, Started and SideBySide.
+// that any of them finds damaged is set aside, and the node catches up as if it had none.
+// The settings decide the options' Retain, RetainBodies and SideBySide.
 func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemon, error) {
 	if shortest := min(s.Retain, s.RetainBodies, s.ConfirmRetain); shortest < 0 {
 		return nil, fmt.Errorf("%w: cannot retain %s of history", ErrSettings, shortest)
 	}
 	options.Retain, options.RetainBodies = blocksIn(s.Retain), blocksIn(s.RetainBodies)
-	options.SideBySide, options.ForksSettledThrough = sideBySide, s.ForksSettledThrough
-	options.Started = chain.SlotAt(s.Now())
+	options.SideBySide = sideBySide
 	d, err := open(s, options, load)
-	if errors.Is(err, store.ErrCorrupt) || errors.Is(err, replica.ErrLosingSide) {
+	if errors.Is(err, store.ErrCorrupt) {
 		aside, failure := store.SetAside(s.Data)
 		if failure != nil {
 			return nil, fmt.Errorf("%w; setting it aside failed: %w", err, failure)
@@ -196,8 +193,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 		}, func() float64 { return float64(lost()) }))
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { d.reportFork(ctx); return nil })
-	group.Go(func() error { d.reportNotedForks(ctx); return nil })
+	group.Go(func() error { d.reportForks(ctx); return nil })
 	group.Go(func() error { d.reportEpochs(ctx); return nil })
 	progress := newProgress(s.Log, role.Explain, d.Metrics)
 	group.Go(func() error { d.reportProgress(ctx, progress, role.Node); return nil })

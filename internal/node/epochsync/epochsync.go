@@ -5,7 +5,7 @@
 // certified history need no link, because they certify themselves. So such nodes call each other, and in each call:
 //
 //  1. Both send a greeting.
-//  2. Both send their warnings: evidence of a fork, and their side of one.
+//  2. Both send their warnings: evidence of a fork, a lock that may show one, and the chain's end.
 //  3. If their restarts differ, or their bases of one epoch, both send their proofs. If only their epochs do, the later one does.
 //  4. Otherwise, if one is stranded and the other holds more of the chain, that one sends it, in runs.
 //  5. Otherwise, if the caller has lost its seat, the other may ask it for older blocks that it lacks.
@@ -94,8 +94,7 @@ type greeting struct {
 	Protocol chain.Protocol
 	// Holds is the last seq that the sender can give. Wants is the first that it lacks, or 0 unless it is stranded.
 	Holds, Wants uint64
-	// Unsure says that the sender's chain may be the losing side of a settled fork.
-	Unsure bool
+	_            bool // only the previous release's
 }
 
 // within reports whether the sender's latest epoch is one of the network's.
@@ -108,11 +107,10 @@ func (g *greeting) needs(other *greeting) bool { return g.Wants != 0 && g.Wants 
 
 // Urgent reports whether the validator cannot begin its epoch for want of the base.
 // A node that takes no part in the epoch may hold that, and still have its links.
-// It is urgent too while a restart has yet to begin, or a fork has stopped the validator, which may then hear or say nothing on its links.
-// And so it is until the validator knows that it has fetched the chosen side of a settled fork.
+// It is urgent too while a restart, an end or a fork has stopped the validator, which may then hear or say nothing on its links.
 func (d *Desk) Urgent() bool {
 	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq || d.replica.Consented() != 0 || d.replica.Ending().End() != nil ||
-		d.replica.Forks().Stopping() != nil || d.replica.Forks().UnsureOfSide()
+		d.replica.Forks().Stopping() != nil
 }
 
 // Exchange conducts one call with the holder of a key, and closes the connection.
@@ -137,7 +135,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	if restart := network.LastRestart(); restart != nil {
 		ours.Restarted, ours.Restart = restart.Epoch, restart.BegunBy()
 	}
-	if ours.Unsure = d.replica.Forks().UnsureOfSide(); d.chain.Stranded() {
+	if d.chain.Stranded() {
 		ours.Wants = d.replica.Tips().Locked.Seq + 1
 	}
 	if err := errors.Join(conn.SetDeadline(time.Now().Add(callPatience)), binary.Write(conn, binary.BigEndian, &ours)); err != nil {
@@ -167,7 +165,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	var warned warnings
 	heed := func() error {
 		// The other side of a fork may have only keys that we do not know.
-		if !known && (theirs.within(network) || network.Epoch == 0 && !d.replica.Forks().HasSettlement()) {
+		if !known && (theirs.within(network) || network.Epoch == 0) {
 			return skipMessage(conn)
 		}
 		return d.hear(conn, known, func(data []byte) error { return d.heed(data, known, &warned) })

@@ -2,7 +2,6 @@ package epochsync
 
 import (
 	"encoding/binary"
-	"errors"
 	"log/slog"
 	"net"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/state/replica"
-	"kestrel/internal/state/store"
 )
 
 // A taker notes how far the history that it is given goes.
@@ -213,57 +211,6 @@ func TestASideThatOnlyRetiredKeysHaveSignedIsNotedAndHaltsNobody(t *testing.T) {
 	call(t, forged, honest, network.Network.Key(0), network.Network.Key(2), new(taker))
 	if len(honest.Forks().Noted()) != 1 || honest.Forks().Open() != nil {
 		t.Errorf("it has noted %v, and halted on %v", honest.Forks().Noted(), honest.Forks().Open())
-	}
-}
-
-func TestOnlyAnEmptiedNodeGivesUpTheLosingSideOfASettledFork(t *testing.T) {
-	const through = 4
-	for name, c := range map[string]struct {
-		winnerChanges, loserChanges, fetches bool
-	}{
-		"its epoch":                         {loserChanges: true},
-		"its epoch, against another":        {winnerChanges: true, loserChanges: true},
-		"its blocks":                        {fetches: true},
-		"its blocks, against a later epoch": {winnerChanges: true, fetches: true},
-	} {
-		network, settled := chaintest.NewNetwork(3, 2, 1000), replica.Options{ForksSettledThrough: through}
-		winner, loser := network.NewNode(settled), network.NewNode(replica.Options{})
-		winner.Finalize(network.Purchase(0, 1, 1))
-		if loser.Finalize(); c.loserChanges {
-			loser.ChangeValidators(network.Rekey(1))
-		}
-		if c.winnerChanges {
-			winner.ChangeValidators(network.Rekey(2))
-		}
-		misled, sound := network.NewNode(settled), network.NewNode(settled)
-		if c.fetches {
-			misled.Follow(loser)
-		} else if err := misled.Learn(loser.Network().ProofsAfter(0)...); err != nil {
-			t.Fatal(err)
-		}
-		sound.Follow(winner)
-		loser.Settle()
-		loser.Options = settled
-		loser.Restart()
-		meet := func(node *chaintest.Node) error {
-			node.Settle()
-			call(t, winner, node, network.Network.Key(0), network.Network.Key(0), new(taker))
-			return node.Store.Err()
-		}
-		if err := meet(misled); err != nil {
-			t.Errorf("%s: it was given up for a side that may have lost: %v", name, err)
-		}
-		for range through {
-			winner.Finalize()
-		}
-		if err := errors.Join(meet(sound), meet(loser)); err != nil {
-			t.Errorf("%s: a node on the chosen side, or one with its own record, stops with: %v", name, err)
-		}
-		stopped := meet(misled)
-		_, opened := replica.Open(network.Genesis, store.New(misled.Disk), settled)
-		if !errors.Is(stopped, replica.ErrLosingSide) || !errors.Is(opened, replica.ErrLosingSide) {
-			t.Errorf("%s: the node stops with %v, and opens with %v", name, stopped, opened)
-		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package epochsync
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -93,49 +94,6 @@ func TestOfTwoSidesThatHaveMetAtMostOneRunsOn(t *testing.T) {
 	}
 }
 
-func TestASettledSideRunsOnWhateverTheOtherShowsIt(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(forkSeeds) {
-		network, sides := drawFork(seed)
-		chosen, own := sides[0], sides[0].Network().Base.Hash
-		if meet(t, sides); chosen.Network().Base.Hash != own {
-			continue // see "cannot forget that epoch" in docs/known-issues.md
-		}
-		chosen.Options.ForksSettledThrough, chosen.Options.Started = 1000, network.Slot
-		if chosen.Restart(); !runs(chosen) {
-			t.Errorf("seed %d: it does not start: %v, %v", seed, chosen.Obstacle(), chosen.Forks().Open())
-			continue
-		}
-		network.Slot += 10
-		chosen.Finalize()
-		if meet(t, sides); !runs(chosen) {
-			t.Errorf("seed %d: the losing side has stopped it: %v, %v", seed, chosen.Obstacle(), chosen.Forks().Open())
-		}
-	}
-}
-
-func TestOfTwoSidesThatBothGoOnAfterASettlementAtMostOneRuns(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(forkSeeds) {
-		network, sides := drawFork(seed)
-		if sides[0].Network().Base.Hash == sides[1].Network().Base.Hash {
-			continue
-		}
-		for _, side := range sides {
-			side.Options.ForksSettledThrough, side.Options.Started = 1000, network.Slot
-			side.Restart()
-		}
-		network.Slot += 10
-		for range 3 {
-			sides[0].Finalize()
-			sides[1].Finalize()
-		}
-		if meet(t, sides); runs(sides[0]) && runs(sides[1]) {
-			t.Errorf("seed %d: both sides run on, in epochs %d and %d", seed, sides[0].Network().Epoch, sides[1].Network().Epoch)
-		}
-	}
-}
-
 // The thief has retired keys, and executes the operators' true act in a false block. Its epoch then has our committee.
 func TestOurOwnLockAfterAForgedBaseHaltsNobody(t *testing.T) {
 	network := chaintest.NewNetwork(3, 2, 1000)
@@ -150,11 +108,24 @@ func TestOurOwnLockAfterAForgedBaseHaltsNobody(t *testing.T) {
 	}
 	laggard.Follow(honest)
 	honest.Finalize()
-	side := honest.Forks().OwnSide(honest.Tips().Locked.Seq)
-	side.Epochs = forged.Network().ProofsAfter(0)
+	lock, _ := honest.Forks().Prove(honest.Tips().Locked.Seq)
+	epochs := forged.Network().ProofsAfter(0)
 	for name, node := range map[string]*chaintest.Node{"a validator that holds the lock": honest, "one that is behind": laggard} {
-		if _ = node.Forks().Compare(side); len(side.Epochs) != 1 || node.Forks().Open() != nil {
-			t.Errorf("%s has halted, on a side of %d epochs", name, len(side.Epochs))
+		if _ = node.Forks().CheckRival(&replica.Rival{Epochs: epochs, Lock: *lock}); len(epochs) != 1 || node.Forks().Open() != nil {
+			t.Errorf("%s has halted, on a side of %d epochs", name, len(epochs))
+		}
+	}
+}
+
+func TestTheEndReachesTheOtherSideOfAFork(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(forkSeeds) {
+		_, sides := drawFork(seed)
+		if err := sides[0].EndChain(); err != nil {
+			t.Fatal(err)
+		}
+		if meet(t, sides); !errors.Is(sides[1].Obstacle(), replica.ErrEnded) {
+			t.Errorf("seed %d: the other side says %v", seed, sides[1].Obstacle())
 		}
 	}
 }

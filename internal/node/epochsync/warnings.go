@@ -12,8 +12,24 @@ import (
 // warnings are what keeps a node from running a second chain. Any may be nil.
 type warnings struct {
 	fork *chain.Fork
-	side *replica.Side
+	lock *replica.Rival
 	end  *api.EndParams
+}
+
+// lockFor returns nil unless the other may be on another side of a fork, and have no link on which to find that out.
+func (d *Desk) lockFor(theirs *greeting) *replica.Rival {
+	network, forks := d.replica.Network(), d.replica.Forks()
+	if !theirs.within(network) {
+		return forks.AsRival(theirs.Holds)
+	}
+	if forks.HaltedBy() != nil || theirs.Epoch < network.Epoch || theirs.Holds == 0 || theirs.Holds >= network.Base.Seq {
+		return forks.HaltedBy()
+	}
+	own := forks.AsRival(theirs.Holds) // It took our epoch without being able to compare the base.
+	if own != nil {
+		own.Epochs = nil
+	}
+	return own
 }
 
 type part[T any] interface {
@@ -38,7 +54,7 @@ func readOptional[T any, P part[T]](d *chain.Decoder) (p P) {
 }
 
 func (w *warnings) append(b []byte) []byte {
-	if b = appendRetiredWarnings(appendOptional(appendOptional(b, w.fork), w.side)); w.end != nil {
+	if b = appendRetiredWarnings(appendOptional(appendOptional(b, w.fork), w.lock)); w.end != nil {
 		b = w.end.Append(b)
 	}
 	return b
@@ -46,7 +62,7 @@ func (w *warnings) append(b []byte) []byte {
 
 func (w *warnings) decode(data []byte) error {
 	d := chain.NewDecoder(data)
-	w.fork, w.side = readOptional[chain.Fork](d), readOptional[replica.Side](d)
+	w.fork, w.lock = readOptional[chain.Fork](d), readOptional[replica.Rival](d)
 	if skipRetiredWarnings(d); d.More() {
 		w.end = new(api.EndParams)
 		w.end.Read(d)
@@ -66,27 +82,18 @@ func (d *Desk) warn(conn net.Conn, theirs *greeting, known bool) error {
 	if theirs.Epoch >= network.Epoch {
 		own.fork = forks.Stopping()
 	}
-	// One that has settled a fork may refuse our epochs, and must then see that our side still runs.
-	mayRefuse := theirs.Epoch < network.Epoch && theirs.Holds > 0
-	if own.side = forks.OtherSide(); theirs.Unsure || !theirs.within(network) || own.side == nil && mayRefuse {
-		own.side = forks.OwnSide(theirs.Holds)
-	} else if own.side == nil && theirs.Epoch == network.Epoch && 0 < theirs.Holds && theirs.Holds < network.Base.Seq {
-		// It took our epoch without being able to compare the base, and may have no seat, and so no link on which to compare anything else.
-		if own.side = forks.OwnSide(theirs.Holds); own.side != nil {
-			own.side.Epochs = nil
-		}
-	}
+	own.lock = d.lockFor(theirs)
 	return writeMessage(conn, own.append(nil))
 }
 
-// heed decodes the other's warnings, and takes them. Of a stranger's it takes only the side, since they take time to check.
+// heed decodes the other's warnings, and takes them. Of a stranger's it takes no evidence, since that takes time to check.
 func (d *Desk) heed(data []byte, known bool, theirs *warnings) error {
 	err := theirs.decode(data)
 	if err == nil && theirs.end != nil {
 		_ = d.replica.Ending().Take(*theirs.end) // One whose signers have been replaced must still be told of our epochs.
 	}
-	if err == nil && theirs.side != nil {
-		err = unlessEarly(d.replica.Forks().Compare(theirs.side))
+	if err == nil && theirs.lock != nil {
+		_ = d.replica.Forks().CheckRival(theirs.lock) // It records a fork.
 	}
 	if err == nil && known && theirs.fork != nil {
 		err = d.replica.Forks().Record(theirs.fork)

@@ -60,7 +60,6 @@ func Run(ctx context.Context, config Config) error {
 	if config.Archive {
 		config.Retain, options.KeepBodies, options.WantBodies, options.KeepLedgers = 0, true, true, true
 	}
-	options.DefersOldForks = true
 	d, err := daemon.Open(config.Settings, options, nil)
 	if err != nil {
 		return err

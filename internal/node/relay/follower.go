@@ -90,17 +90,16 @@ type Follower struct {
 	unstripedUntil atomic.Int64
 
 	// The rest belongs to the goroutine of Run.
-	node       *tree.Node
-	chooser    *branch.Chooser
-	uplinks    map[tree.Link]*uplink
-	download   download
-	snapshots  snapshotTimer
-	standstill standstill
-	verified   chain.Header // the last one from a status, which several neighbours will send
-	swept      time.Duration
-	committed  time.Duration
-	complaint  string
-	refusals   rate.Sometimes // keeps a node that is sent what it cannot take from filling its log
+	node      *tree.Node
+	chooser   *branch.Chooser
+	uplinks   map[tree.Link]*uplink
+	download  download
+	snapshots snapshotTimer
+	verified  chain.Header // the last one from a status, which several neighbours will send
+	swept     time.Duration
+	committed time.Duration
+	complaint string
+	refusals  rate.Sometimes // keeps a node that is sent what it cannot take from filling its log
 }
 
 // NewFollower returns a Follower that has yet to Run.
@@ -132,7 +131,6 @@ func NewFollower(config FollowerConfig) *Follower {
 	}, tree.ReaderCapacity, readerCatchUp)
 	f.server.askUpstream = f.askUpstream
 	f.node = tree.NewNode(f.server.id, config.Seeds, f.progress())
-	f.standstill.since = f.server.now()
 	f.publish(f.server.now())
 	if config.Metrics != nil {
 		config.Metrics.MustRegister(f.moves, f.lies, f.stripings, f.falseOutcomes, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
@@ -238,7 +236,6 @@ func (f *Follower) step(ctx context.Context) (again time.Duration) {
 	f.publish(now)
 	if now-f.swept > expirySweep {
 		f.swept = now
-		f.checkSides(ctx, now)
 		if upstream == nil {
 			// The first node to reach a seed is referred to nobody, but later ones are referred to it.
 			f.node.Referred(now, f.server.guests())
@@ -261,11 +258,6 @@ func (f *Follower) perform(ctx context.Context, now time.Duration, action tree.A
 			to.send(news)
 		}
 		to.sendFork(fork.Announce(f.config.Replica.Reader))
-		for _, noted := range f.config.Replica.Forks().Noted()[to.forksTold:] {
-			if to.forksTold++; noted.First.Certificate.Term.Epoch() == f.config.Replica.Network().Epoch {
-				to.sendFork(fork.Evidence(noted))
-			}
-		}
 	case tree.Follow:
 		f.config.Log.Info("asking to follow", "url", action.URL, "reason", action.Reason)
 		f.follow(to, action.Urgent)

@@ -40,8 +40,6 @@ const (
 	// A follower gives each link a random name, by which its subflows can join it.
 	headerLink = "Kestrel-Link"
 	headerJoin = "Kestrel-Join"
-	// headerSide asks for no link, but for proof of the node's chain up to this seq, or of the side that has halted it.
-	headerSide = "Kestrel-Side"
 
 	// dialRoundTrips counts those of TCP and the upgrade.
 	dialRoundTrips = 2

@@ -39,8 +39,6 @@ type uplink struct {
 	// link and end are set before the connected event.
 	link *link.Link
 	end  endTeller
-	// forksTold counts the noted forks that we have passed on. It is for the validators to say whether those are settled.
-	forksTold int
 
 	// followed says that we have asked for the stream, and still want it.
 	followed atomic.Bool
@@ -86,7 +84,6 @@ type downstream struct {
 	losses     lossWatch
 	gains      gainWatch
 	striped    bool
-	sideDue    time.Duration
 }
 
 // run dials, and then decodes messages until the link ends.
@@ -200,16 +197,9 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 	case *api.EndParams:
 		return reject(takeEnd(r, message))
 	case *fork.Message:
-		receive := fork.Receive
-		if d.followed.Load() {
-			receive = fork.ReceiveFromUpstream
-		}
-		reply, err := receive(r, message)
+		reply, err := fork.Receive(r, message)
 		if reply != nil {
 			d.sendFork(reply)
-		}
-		if err == nil && !message.IsLock() && r.Forks().Open() == nil {
-			d.checkOtherSide(ctx)
 		}
 		return reject(err)
 	case frame:

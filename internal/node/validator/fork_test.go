@@ -16,7 +16,6 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/reader"
-	"kestrel/internal/protocol/recovery"
 )
 
 // startReader returns the URL of a new read node that follows validator 0. Stopping it returns its log.
@@ -53,8 +52,8 @@ func (n *network) expectPage(url string, status int, text string) {
 	})
 }
 
-// expectHalted checks all that a client or an operator sees of a halted node, and returns the seq of its last lock.
-func (n *network) expectHalted(url string) (locked uint64) {
+// expectHalted checks all that a client or an operator sees of a halted node.
+func (n *network) expectHalted(url string) {
 	n.t.Helper()
 	n.expectPage(url+"/readyz", http.StatusServiceUnavailable, "halted by a fork")
 	n.expectPage(url+"/metrics", http.StatusOK, "\nkestrel_forked 1\n")
@@ -78,11 +77,10 @@ func (n *network) expectHalted(url string) (locked uint64) {
 			n.t.Errorf("%s answers %s with %v", url, method, refusal)
 		}
 	}
-	return status.Locked.Seq
 }
 
 // The same three keys run twice, and then one validator of the first network gets its twin's disk.
-func TestAForkHaltsEveryNodeUntilTheOperatorsChooseASide(t *testing.T) {
+func TestAForkHaltsEveryNodeForGood(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n, twins := newNetwork(t, 3), newNetwork(t, 3)
 		n.pay(0, 0)
@@ -96,12 +94,12 @@ func TestAForkHaltsEveryNodeUntilTheOperatorsChooseASide(t *testing.T) {
 		n.stop(2)
 		n.members[2].dir = twins.members[2].dir
 		n.start(2)
-		highest := n.expectHalted(readerURL)
+		n.expectHalted(readerURL)
 		if log := stopReader(); !strings.Contains(log, "the chain has forked") {
 			t.Errorf("the read node's log is:\n%s", log)
 		}
 		for _, m := range n.members {
-			highest = max(highest, n.expectHalted(m.url))
+			n.expectHalted(m.url)
 		}
 		for v := range 3 {
 			n.stop(v)
@@ -109,42 +107,5 @@ func TestAForkHaltsEveryNodeUntilTheOperatorsChooseASide(t *testing.T) {
 		n.start(0)
 		n.expectHalted(n.members[0].url)
 		n.stop(0)
-
-		n.forksSettled, n.members[2].dir = highest+100, t.TempDir()
-		for v := range 3 {
-			n.start(v)
-		}
-		n.resume(recovery.Order{})
-		n.pay(2, 2)
-		n.expectPaid(2, 2)
-		n.expectPage(n.members[0].url+"/metrics", http.StatusOK, "\nkestrel_forked 0\n")
-		for v := range 3 {
-			n.stop(v) // before the folders of this test are removed
-		}
-	})
-}
-
-func TestAValidatorOnTheAbandonedSideOfASettledForkSaysSo(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		n, twins := newNetwork(t, 3), newNetwork(t, 3)
-		n.pay(0, 0)
-		twins.pay(2, 2)
-		for v := range 3 {
-			twins.stop(v)
-			n.stop(v)
-		}
-		n.forksSettled = 1 << 20
-		for v := range 3 {
-			n.start(v)
-		}
-		n.pay(0, 0)
-		n.pay(1, 1)
-		n.stop(2)
-		n.members[2].dir = twins.members[2].dir
-		n.start(2)
-		n.expectPage(n.members[2].url+"/readyz", http.StatusServiceUnavailable, "on another side of a settled fork than validators [0-1]")
-		for v := range 3 {
-			n.stop(v) // before the folders of this test are removed
-		}
 	})
 }

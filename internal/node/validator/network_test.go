@@ -35,8 +35,6 @@ type network struct {
 	members []*member
 	peers   []string
 	nonce   uint64
-	// forksSettled is the setting of the validators that start from now on.
-	forksSettled uint64
 	// adjust changes each validator's settings before it starts.
 	adjust []func(v int, config *Config)
 }
@@ -120,7 +118,7 @@ func (n *network) config(v int) Config {
 	m := n.members[v]
 	return Config{
 		Settings: daemon.Settings{
-			Genesis: n.Genesis, Data: m.dir, Net: n.net, Listener: n.listen(), ForksSettledThrough: n.forksSettled,
+			Genesis: n.Genesis, Data: m.dir, Net: n.net, Listener: n.listen(),
 			Log: slog.New(slog.NewTextHandler(n.t.Output(), nil)).With("validator", v),
 		},
 		Key: n.ValidatorKeys[v], PeerListen: n.peers[v], Peers: n.peers, RuntimeDir: m.runtimeDir,

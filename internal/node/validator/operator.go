@@ -3,7 +3,6 @@ package validator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -11,7 +10,6 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/consensus"
-	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/state/store"
 	"kestrel/internal/wait"
 )
@@ -52,7 +50,7 @@ func removeIfPresent(path string) error {
 
 // serveOperator logs what needs an operator's attention, and takes the order to resume the chain.
 func (n *node) serveOperator(ctx context.Context) {
-	waitWarning, callWarning, forkWarning, skewWarning := reminder{after: firstWarning}, reminder{after: firstWarning}, reminder{}, reminder{}
+	waitWarning, callWarning, skewWarning := reminder{after: firstWarning}, reminder{after: firstWarning}, reminder{}
 	for wait.For(ctx, operatorPoll) {
 		view, now := n.currentView(), n.steady()
 		if waitWarning.due(now, view.Wait.Waiting()) {
@@ -60,9 +58,6 @@ func (n *node) serveOperator(ctx context.Context) {
 		}
 		if callWarning.due(now, !view.Voting && n.calls.isOpen(now)) {
 			n.Log.Warn("more unknown callers claim a later epoch than can be heard, and this validator may be waiting for them. If they are strangers, shut them out at the firewall")
-		}
-		if forkWarning.due(now, len(view.AcrossFork) > 0) {
-			n.Log.Warn(describeSettledFork(view.AcrossFork))
 		}
 		if err := answerOrder(ctx, n.Data, n.resume); err != nil {
 			n.Log.Warn("cannot take an order to resume the chain", "error", err)
@@ -98,12 +93,6 @@ func (n *node) clockError(view consensus.View) time.Duration {
 		return 0
 	}
 	return n.Now().Sub(time.Unix(0, int64(n.steady()+view.ChainOffset)))
-}
-
-// describeSettledFork says that the validator cannot catch up with the others, and what to do.
-func describeSettledFork(others []chain.Validator) string {
-	return fmt.Sprintf("on another side of a settled fork than validators [%s], and will never join their chain. If theirs is the chosen side, "+
-		"stop every node of this side, read nodes too, and empty them all before starting any again", recovery.List(others))
 }
 
 // A reminder is due once a condition has lasted for a while, and then every warningInterval.

@@ -344,8 +344,6 @@ func (n *node) Health() rpc.Health {
 		health.Reason = seat.whyNone
 	case view.DiskStuck:
 		health.Reason = "this validator's disk is stuck, so it cannot vote"
-	case len(view.AcrossFork) > 0:
-		health.Reason = describeSettledFork(view.AcrossFork)
 	case view.Wait.Waiting():
 		health.Reason = view.Wait.Describe(network)
 		for _, v := range view.Wait.Absent {

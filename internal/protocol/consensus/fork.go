@@ -25,19 +25,6 @@ type forkWatch struct {
 	// What the last announcement was made for: so many live validators, and whether we had halted.
 	alive     int
 	wasHalted bool
-	// acrossUntil says until when each peer counts as being on another side of a settled fork.
-	// Such a peer proves that anew in reply to each announcement.
-	acrossUntil [chain.MaxValidators]time.Duration
-}
-
-// across returns the peers that have lately proven a lock which contradicts ours, without halting us.
-func (w *forkWatch) across() (peers []chain.Validator) {
-	for v, until := range &w.acrossUntil {
-		if w.Now < until {
-			peers = append(peers, chain.Validator(v))
-		}
-	}
-	return peers
 }
 
 // halted reports whether the validator holds evidence of a fork. It then does nothing but announce that.
@@ -67,9 +54,6 @@ func (w *forkWatch) hear(from chain.Validator, sender *health.Credit, m *fork.Me
 		return nil // it will be announced again
 	}
 	reply, err := fork.Receive(w.replica, m)
-	if err == nil && !w.halted() && m.Contradicts(w.replica) {
-		w.acrossUntil[from] = w.Now + 3*announceInterval
-	}
 	if reply != nil {
 		w.Send(from, wire.Reliable, sender.Charge(w.Now, encodeFork(reply)))
 	}

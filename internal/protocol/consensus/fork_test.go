@@ -123,31 +123,6 @@ func TestEveryRouteRevealsAConflictingCertificate(t *testing.T) {
 	})
 }
 
-func TestTheChainResumesOnceTheOperatorsHaveChosenASide(t *testing.T) {
-	t.Parallel()
-	c, right := splitWithTwin(t)
-	right.run(5 * time.Second)
-	reconnect(c, right)
-	c.run(3 * time.Second)
-	evidence, chosen := c.nodes[3].Replica.Forks().Open(), c.nodes[0].locked().Header
-	c.forksSettled, c.wire = c.nodes[3].locked().Seq, nil
-	for _, n := range c.nodes[:3] {
-		c.restart(n)
-	}
-	c.start(3, new(store.Memory))
-	c.start(4, new(store.Memory))
-	c.resume()
-	c.expectProgress()
-	for _, n := range c.nodes {
-		c.check(n.Replica.Forks().Record(evidence)) // anyone may have kept a copy
-	}
-	c.run(10 * time.Second)
-	c.expectProgress()
-	hash, _ := c.nodes[3].Replica.Ancestry().Hash(chosen.Seq)
-	c.expect(hash == chosen.Hash, "the wiped validator is not on the chosen side")
-	c.expect(len(c.nodes[0].Replica.Forks().Evidence()) == 1, "the evidence was not kept")
-}
-
 func TestALiarCannotFakeAFork(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)

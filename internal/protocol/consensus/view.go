@@ -36,8 +36,6 @@ type View struct {
 	Stranded bool
 	// Wait says what keeps the validator from voting.
 	Wait recovery.Wait
-	// AcrossFork lists the validators that are known to be on another side of a settled fork.
-	AcrossFork []chain.Validator
 	// ChainOffset leads from the steady clock to chain time. ClockRunning says that it is no longer a guess.
 	ChainOffset  time.Duration
 	ClockRunning bool
@@ -79,7 +77,7 @@ type View struct {
 func (c *Core) View() View {
 	proposer, known := c.election.Proposer()
 	view := View{
-		Voting: c.election.CaughtUp() && !c.log.Halted(), DiskStuck: c.log.DiskIsStuck(), Seated: c.seat.held, Stranded: c.stranded(), AcrossFork: c.forks.across(),
+		Voting: c.election.CaughtUp() && !c.log.Halted(), DiskStuck: c.log.DiskIsStuck(), Seated: c.seat.held, Stranded: c.stranded(),
 		ChainOffset: time.Duration(c.Clock.At(0).UnixNano()), ClockRunning: c.Clock.Running(), AcceptUntil: c.acceptUntil(),
 		// A candidate hurries too. One that is elected late cuts at once, and whatever it has left unchecked misses that partial block.
 		Hurry: c.follower.Busy() || known && proposer == c.Self,

@@ -45,9 +45,6 @@ func Announce(r *replica.Reader) *Message {
 	return &Message{lock: &lock{seq: locked.Seq, hash: locked.Hash}}
 }
 
-// Evidence returns the message that passes evidence on.
-func Evidence(fork *chain.Fork) *Message { return &Message{evidence: fork} }
-
 // Receive handles a peer's message, and returns the reply, or nil. It fails only if the peer lied.
 func Receive(r *replica.Reader, m *Message) (reply *Message, err error) {
 	forks := r.Forks()
@@ -67,22 +64,8 @@ func Receive(r *replica.Reader, m *Message) (reply *Message, err error) {
 	return reply, err
 }
 
-// ReceiveFromUpstream is Receive for a read node, and a message from the node whose stream it follows.
-func ReceiveFromUpstream(r *replica.Reader, m *Message) (reply *Message, err error) {
-	if m.evidence != nil {
-		return nil, r.Forks().RecordHalt(m.evidence)
-	}
-	return Receive(r, m)
-}
-
 // IsLock reports whether the message only announces a lock.
 func (m *Message) IsLock() bool { return m.lock != nil }
-
-// Contradicts reports whether the message proves a lock that the replica's chain contradicts. Call it only
-// after Receive has accepted the message. If the node has not halted, that fork was declared settled.
-func (m *Message) Contradicts(r *replica.Reader) bool {
-	return m.proof != nil && r.Forks().Contradicts(m.proof.Seq, m.proof.Hash)
-}
 
 // Append appends the message.
 func (m *Message) Append(b []byte) []byte {

@@ -35,35 +35,24 @@ func forked(options replica.Options, ours, theirs int) (network *chaintest.Netwo
 	return network, node, other
 }
 
-func TestASettlementCoversOnlyTheForksThatHadHappened(t *testing.T) {
-	for _, later := range []bool{false, true} {
-		network, node, other := forked(replica.Options{}, 1, 1)
-		node.Options.ForksSettledThrough, node.Options.Started = 5000, network.Slot
-		node.Restart()
-		network.Slot += 100
-		node.Store.Commit()
-		node.Options.Started = network.Slot
-		node.Restart()
-		if grow(network, node, 1); later {
-			grow(network, other, 1)
-		}
-		expectError(t, "the evidence", node.Forks().Record(forkOf(t, node, other, other.Tips().Locked.Seq)), nil)
-		if node.Restart(); (node.Forks().Open() != nil) != later {
-			t.Errorf("the other side ran after the settlement: %v, and the open fork is %v", later, node.Forks().Open())
-		}
+func TestFromVersionThreeOnAnEarlierForkHaltsNobody(t *testing.T) {
+	network, chosen, loser := forked(replica.Options{}, 1, 1)
+	evidence, upgrade := forkOf(t, chosen, loser, loser.Tips().Locked.Seq), chosen.ValidatorsAct().Change.(*chain.SetValidators)
+	upgrade.Protocol = 3
+	chosen.FinalizeActs(network.Act(0, upgrade))
+	chosen.EnterEpoch()
+	newcomer := network.NewNode(replica.Options{})
+	for _, node := range []*chaintest.Node{chosen, newcomer} {
+		expectError(t, "the evidence", node.Forks().Record(evidence), nil)
 	}
-}
-
-func TestTheLosingSidesEpochDoesNotStopASettledChain(t *testing.T) {
-	for _, blocks := range []int{1, 10} { // the chosen side is shorter, or longer
-		network, node, loser := forked(replica.Options{ForksSettledThrough: 5000}, 0, 3)
-		loser.ChangeValidators(network.Rekey(0))
-		network.Slot += 10
-		grow(network, node, blocks)
-		expectError(t, "the proof", node.Learn(loser.Network().Proof), chain.ErrEpochEnded)
-		if node.Network().Epoch != 0 || node.Obstacle() != nil || node.Forks().Open() != nil {
-			t.Errorf("after %d blocks the node is in epoch %d, and says %v", blocks, node.Network().Epoch, node.Obstacle())
-		}
+	if newcomer.Follow(chosen); chosen.Forks().Open() != nil || newcomer.Forks().Open() != nil {
+		t.Fatal("a node that knows of version 3 has halted")
+	}
+	grow(network, chosen, 1)
+	newcomer.EnterEpoch()
+	grow(network, newcomer, 1)
+	if _ = chosen.Forks().Record(forkOf(t, chosen, newcomer, newcomer.Tips().Locked.Seq)); chosen.Forks().Open() == nil {
+		t.Error("a fork in version 3 halts nobody")
 	}
 }
 
@@ -80,23 +69,6 @@ func TestBothSidesKeepEvidenceOfAForkThoughOneHasChangedItsValidators(t *testing
 	}
 	if changed.Restart(); len(changed.Forks().Evidence()) != 1 || changed.Forks().Open() != nil {
 		t.Errorf("the other side has the evidence %v, and the open fork %v", changed.Forks().Evidence(), changed.Forks().Open())
-	}
-}
-
-func TestAReadNodeLeavesAForkFromBeforeItsTimeToTheValidators(t *testing.T) {
-	network, chosen, loser := forked(replica.Options{}, 1, 1)
-	seq := loser.Tips().Locked.Seq
-	network.Slot += 10
-	reader := network.NewNode(replica.Options{DefersOldForks: true, Started: network.Slot})
-	grow(network, chosen, 1)
-	reader.Follow(chosen)
-	expectError(t, "old evidence", reader.Forks().Record(forkOf(t, chosen, loser, seq)), nil)
-	if reader.Restart(); reader.Forks().Open() != nil || len(reader.Forks().Noted()) != 1 {
-		t.Fatalf("the open fork is %v, and %d are noted", reader.Forks().Open(), len(reader.Forks().Noted()))
-	}
-	grow(network, loser, 1)
-	if _ = reader.Forks().Record(forkOf(t, chosen, loser, seq)); reader.Forks().Open() == nil {
-		t.Error("it carries on, though the other side still runs")
 	}
 }
 

@@ -128,6 +128,9 @@ func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
 			return err
 		}
 		if err := r.adopt(known, next); !errors.Is(err, errSuperseded) {
+			if r.forks.Open() != nil { // A node that is catching up may have been shown a fork that these epochs have resolved.
+				r.forks.review()
+			}
 			return err
 		}
 	}

@@ -17,16 +17,13 @@ import (
 var ErrFork = errors.New("a certificate conflicts with this node's locked chain")
 
 // Forks compares what other nodes have certified with the replica's locked chain, and keeps the
-// evidence of any conflict. Evidence halts the node, also after a restart, until its operator
-// declares the fork settled with Options.ForksSettledThrough.
+// evidence of any conflict. Evidence halts the node for good: the operators must end the chain, and begin a successor.
 //
 // Any goroutine may use it. It records nothing that it has not verified itself,
 // so its callers may pass on whatever a stranger sends.
 //
 // Only a majority of the latest validators can halt a node. Retired keys may have been thrown away carelessly, and enough
 // of them can sign any past. So a conflict that others have signed is only noted: kept and reported, for people to judge.
-// Compare halts the node on one all the same, if both sides have changed their validators and might run on.
-// A restart of the chain settles the forks that were found before it.
 type Forks struct {
 	replica *Reader
 	settled settlement
@@ -34,16 +31,14 @@ type Forks struct {
 	mu              sync.Mutex
 	evidence, noted atomic.Pointer[[]*chain.Fork]
 	open            atomic.Pointer[chain.Fork]
-	otherSide       atomic.Pointer[Side]
-	otherLife       otherLife
-	halted          chan struct{}
+	rival           atomic.Pointer[Rival]
 }
 
 // Forks returns the replica's guard against forks.
 func (r *Reader) Forks() *Forks { return &r.forks }
 
 func (f *Forks) load(r *Reader) error {
-	f.replica, f.halted = r, make(chan struct{})
+	f.replica = r
 	evidence, unread := loadAll[chain.Fork](r.folder, store.Forks)
 	noted, err := loadAll[chain.Fork](r.folder, store.NotedForks)
 	f.evidence.Store(&evidence)
@@ -51,27 +46,29 @@ func (f *Forks) load(r *Reader) error {
 	if err = cmp.Or(unread, err); err != nil {
 		return err
 	}
-	f.settled, err = r.loadSettlement(len(evidence))
-	for i, fork := range evidence {
-		settled := i < int(f.settled.onRecord) && fork.Seq() <= f.settled.through
-		if !settled && !f.restartedSince(&fork.Second) && f.Open() == nil {
-			side, unread := load[OpposedSide](r.folder, store.OtherSides, uint64(i))
-			err = cmp.Or(err, unread)
-			f.otherSide.Store((*Side)(side))
-			f.halt(fork)
-		}
-	}
+	f.settled, err = r.loadSettlement()
+	f.review()
 	return err
 }
 
-func (f *Forks) halt(fork *chain.Fork) {
-	f.open.Store(fork)
-	close(f.halted)
+// review finds the fork that halts the node, given the epochs that it knows.
+func (f *Forks) review() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i, fork := range *f.evidence.Load() {
+		if !f.settled.coversRecorded(i, fork) && !f.resolvedSince(&fork.Second) {
+			f.open.Store(fork)
+			return
+		}
+	}
+	f.open.Store(nil)
 }
 
-func (f *Forks) restartedSince(p *chain.LockProof) bool {
-	restart := f.replica.Network().LastRestart()
-	return restart != nil && epochOf(p) < restart.Epoch
+// resolvedSince reports whether the operators have confirmed this side since the proof's epoch: by a restart, or by switching to one history.
+func (f *Forks) resolvedSince(p *chain.LockProof) bool {
+	network := f.replica.Network()
+	restart, then := network.LastRestart(), network.Until(epochOf(p))
+	return restart != nil && epochOf(p) < restart.Epoch || network.Protocol.Rules().OneHistory && !then.Protocol.Rules().OneHistory
 }
 
 func epochOf(p *chain.LockProof) chain.Epoch { return p.Certificate.Term.Epoch() }
@@ -103,18 +100,9 @@ func (f *Forks) Stopping() *chain.Fork {
 // Open returns the fork that has halted the node, or nil.
 func (f *Forks) Open() *chain.Fork { return f.open.Load() }
 
-// Halted returns a channel that is closed once there is an open fork.
-func (f *Forks) Halted() <-chan struct{} { return f.halted }
-
-// Record makes evidence of a fork durable, and halts the node on it or notes it. It ignores
-// a settled fork, and any while another is open. It fails if the evidence is false.
-func (f *Forks) Record(fork *chain.Fork) error { return f.take(fork, f.settled.born) }
-
-// RecordHalt is Record for the evidence on which a read node's own upstream has halted. However old that is, it has not been settled.
-func (f *Forks) RecordHalt(fork *chain.Fork) error { return f.take(fork, 0) }
-
-// take only notes a fork that is dated before a slot.
-func (f *Forks) take(fork *chain.Fork, since chain.Slot) error {
+// Record makes evidence of a fork durable, and halts the node on it or notes it.
+// It ignores any while another is open. It fails if the evidence is false.
+func (f *Forks) Record(fork *chain.Fork) error {
 	if fork.First.Certificate == nil || fork.Second.Certificate == nil {
 		return fork.Verify(f.replica.Network())
 	}
@@ -124,16 +112,16 @@ func (f *Forks) take(fork *chain.Fork, since chain.Slot) error {
 	if f.isRetired(&fork.First) && !f.holds(&fork.First) {
 		return f.note(fork)
 	}
-	return f.record(fork, since)
+	return f.record(fork)
 }
 
-// isRetired reports whether a restart has followed the proof's epoch, or a committee of which its voters were no majority.
+// isRetired reports whether the proof's epoch is resolved, or a committee has followed it of which its voters were no majority.
 // The proof need not have been verified.
 func (f *Forks) isRetired(p *chain.LockProof) bool {
 	network := f.replica.Network()
 	signed := network.CommitteeOf(epochOf(p))
-	return slices.ContainsFunc(network.Committees(), func(c *chain.Committee) bool {
-		return c.Epoch > epochOf(p) && (signed == nil || c.Restarted() || seatsIn(c, votersOf(signed, p.Certificate)) < c.Quorum())
+	return f.resolvedSince(p) || slices.ContainsFunc(network.Committees(), func(c *chain.Committee) bool {
+		return c.Epoch > epochOf(p) && (signed == nil || seatsIn(c, votersOf(signed, p.Certificate)) < c.Quorum())
 	})
 }
 
@@ -159,9 +147,9 @@ func (f *Forks) isNews(fork *chain.Fork) bool {
 	return f.Open() == nil && !f.settled.covers(fork.Seq(), dateOf(fork))
 }
 
-// record is take for evidence whose first proof may be of any epoch, because it is of our own chain.
-func (f *Forks) record(fork *chain.Fork, since chain.Slot) error {
-	if f.isRetired(&fork.Second) || dateOf(fork) < since {
+// record is Record for evidence whose first proof may be of any epoch, because it is of our own chain.
+func (f *Forks) record(fork *chain.Fork) error {
+	if f.isRetired(&fork.Second) {
 		return f.note(fork)
 	}
 	return f.haltOn(fork)
@@ -179,7 +167,7 @@ func (f *Forks) haltOn(fork *chain.Fork) error {
 	defer f.mu.Unlock()
 	if f.isNews(fork) {
 		f.save(store.Forks, &f.evidence, fork)
-		f.halt(fork)
+		f.open.Store(fork)
 		_ = f.replica.store.Sync()
 	}
 	return nil
@@ -191,7 +179,7 @@ func (f *Forks) note(fork *chain.Fork) error {
 	isKnown := func() bool {
 		return slices.ContainsFunc(f.Noted(), func(known *chain.Fork) bool { return earlier(known) == earlier(fork) })
 	}
-	if !f.isNews(fork) || isKnown() || f.restartedSince(&fork.First) || f.restartedSince(&fork.Second) {
+	if restart := f.replica.Network().LastRestart(); !f.isNews(fork) || isKnown() || restart != nil && earlier(fork) < restart.Epoch {
 		return nil
 	}
 	if err := fork.Verify(f.replica.Network()); err != nil {
@@ -248,14 +236,13 @@ func (f *Forks) checkOtherEnding(known *chain.Network, proofs []*chain.EpochProo
 	}
 }
 
-// noteBase keeps the evidence of an epoch's base that contradicts the locked chain, if that is true and our own rows prove ours.
 func (f *Forks) noteBase(base *chain.Header, certificate *chain.Certificate) {
 	if fork := f.forkAt(base, certificate); fork != nil {
 		_ = f.note(fork)
 	}
 }
 
-// forkAt returns that evidence, which has yet to be verified, or nil.
+// forkAt returns the evidence of an epoch's base that contradicts the locked chain, which has yet to be verified. It is nil unless our own rows prove ours.
 func (f *Forks) forkAt(base *chain.Header, certificate *chain.Certificate) *chain.Fork {
 	ours, ok := f.Prove(base.Seq)
 	if !ok || ours.Hash == base.Hash {
@@ -324,12 +311,9 @@ func (f *Forks) conflict(ours, theirs *chain.LockProof) error {
 	if err := theirs.VerifyInEpoch(f.replica.Network()); err != nil {
 		return err
 	}
-	if f.UnsureOfSide() && theirs.Certificate.Seq > f.settled.through {
-		return f.giveUpSide()
-	}
 	if ours != nil {
 		// This fails only if our own rows prove nothing, which is no fault of the sender's.
-		_ = f.record(&chain.Fork{First: *ours, Second: *theirs}, f.settled.born)
+		_ = f.record(&chain.Fork{First: *ours, Second: *theirs})
 	}
 	return fmt.Errorf("%w at partial block %d", ErrFork, theirs.Seq)
 }

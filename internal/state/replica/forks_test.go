@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
 )
@@ -38,7 +37,7 @@ func TestASnapshotNeedsProofThatItExtendsTheLastLock(t *testing.T) {
 }
 
 // The two sides share every final block of the loser, and differ only in a partial block that it has locked since.
-func TestASnapshotOfAnotherBranchIsKeptAsEvidenceUntilItIsSettled(t *testing.T) {
+func TestASnapshotOfAnotherBranchIsKeptAsEvidence(t *testing.T) {
 	network, winner := newNode(replica.Options{CheckpointEvery: 4})
 	grow(network, winner, 2)
 	loser := network.NewNode(replica.Options{})
@@ -50,16 +49,15 @@ func TestASnapshotOfAnotherBranchIsKeptAsEvidenceUntilItIsSettled(t *testing.T) 
 	if err := loser.RestoreFrom(winner); !errors.Is(err, replica.ErrFork) || loser.Locked().Header != own {
 		t.Fatalf("got %v, at partial block %d", err, loser.Locked().Header.Seq)
 	}
-	for settled, halts := range map[uint64]bool{0: true, own.Seq - 1: true, own.Seq: false} {
+	for range 2 {
 		loser.Disk.Crash(0)
-		loser.Options.ForksSettledThrough = settled
 		loser.Restart()
 		evidence := loser.Forks().Evidence()
-		if len(evidence) != 1 || evidence[0].Verify(network.Network) != nil || (loser.Forks().Open() != nil) != halts {
-			t.Fatalf("settled through %d: the evidence is %+v, and the open fork %v", settled, evidence, loser.Forks().Open())
+		if len(evidence) != 1 || evidence[0].Verify(network.Network) != nil || loser.Forks().Open() == nil {
+			t.Fatalf("the evidence is %+v, and the open fork %v", evidence, loser.Forks().Open())
 		}
 		if err := loser.RestoreFrom(winner); !errors.Is(err, replica.ErrFork) {
-			t.Fatalf("settled through %d: the other side's snapshot gave %v", settled, err)
+			t.Fatalf("the other side's snapshot gave %v", err)
 		}
 	}
 }
@@ -71,19 +69,5 @@ func TestAPartialBlockWithFalseAncestorsIsRefused(t *testing.T) {
 	frame.Header.Ancestors[0]++
 	if _, err := node.Verify(node.Head(), &frame); err == nil {
 		t.Fatal("it was accepted")
-	}
-}
-
-func TestAnEmptiedReadNodeGivesUpTheLosingSideOnceTheOtherHasPassedTheSettledSeq(t *testing.T) {
-	network := chaintest.NewNetwork(3, 2, 1000)
-	winner, loser, misled := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{ForksSettledThrough: 2})
-	loser.Finalize(network.Purchase(0, 1, 1))
-	misled.Follow(loser)
-	for seq := 1; seq <= 3; seq++ {
-		winner.Finalize()
-		proof, _ := winner.Forks().Prove(1)
-		if err := misled.Forks().Check(proof); errors.Is(err, replica.ErrLosingSide) != (seq > 2) {
-			t.Errorf("a lock at %d gives %v", seq, err)
-		}
 	}
 }

@@ -74,3 +74,46 @@ const endedRival = chain.MaxEpoch + 1
 func stopPreviousRelease() store.Change {
 	return store.Change{Key: store.Key{Table: store.Rival}, Value: be.AppendUint32(nil, uint32(endedRival))}
 }
+
+// A settlement says which forks the operator had declared resolved, with the setting forks-settled-through.
+type settlement struct {
+	// through is that seq. at is when the node first started with it, and onRecord how many forks it then knew of.
+	through  uint64
+	at       chain.Slot
+	onRecord uint32
+	// lost says that the folder was filled from the losing side afterwards, and holds nothing of its own.
+	lost bool
+}
+
+func (s *settlement) Read(d *chain.Decoder) {
+	s.through, s.at, s.onRecord, _ = d.Uint64(), chain.Slot(d.Uint64()), d.Uint32(), d.Uint64()
+	if d.More() {
+		_, s.lost = d.Bool(), d.Bool()
+	}
+}
+
+func (r *Reader) loadSettlement() (settlement, error) {
+	saved, err := load[settlement](r.folder, store.Settlement, 0)
+	if saved != nil && saved.lost {
+		err = r.damaged(errors.New("it was filled from the losing side of a fork"))
+	}
+	return *cmp.Or(saved, new(settlement)), err
+}
+
+// coversRecorded reports whether the evidence with this index is settled.
+func (s *settlement) coversRecorded(index int, fork *chain.Fork) bool {
+	return index < int(s.onRecord) && fork.Seq() <= s.through
+}
+
+// covers reports whether a conflict is settled, given its seq and the date of the side that ended first.
+func (s *settlement) covers(seq uint64, date chain.Slot) bool {
+	return seq <= s.through && date <= s.at
+}
+
+// dateOf returns the last slot at which the evidence shows both sides alive. That is 0 if it has a bare certificate.
+func dateOf(fork *chain.Fork) chain.Slot {
+	if len(fork.First.Headers) == 0 || len(fork.Second.Headers) == 0 {
+		return 0
+	}
+	return min(fork.First.Headers[0].Slot, fork.Second.Headers[0].Slot)
+}

@@ -51,14 +51,6 @@ type Options struct {
 	// RetainHashes is how many of the latest partial blocks' hashes outlast the history (default: 90 days' worth).
 	// It is how long a peer can have been away for this node to prove a snapshot to it.
 	RetainHashes uint64
-	// ForksSettledThrough is a seq. The operators have dealt with the forks up to it that there were when it was set, so those no longer halt the node.
-	ForksSettledThrough uint64
-	// Started is the slot that the wall clock shows. It dates a new ForksSettledThrough, which without it covers later forks too.
-	Started chain.Slot
-	// SettledAt, if not 0, is what Forks.SettledAt said about the same ForksSettledThrough on an earlier disk. It takes the place of a new date.
-	SettledAt chain.Slot
-	// DefersOldForks leaves it to the validators to halt on a fork that had ended before this node first started. It is for read nodes.
-	DefersOldForks bool
 	// LazyRoots computes a state root only when a proof or a checkpoint needs it.
 	LazyRoots bool
 	// Origin, if set, takes the place of the ledger of block 0. It lets the lab make a chain that begins with many later accounts.
