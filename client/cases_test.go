@@ -27,7 +27,7 @@ func TestTheRecordedCases(t *testing.T) {
 			proposer, nodes := network.NewNode(replica.Options{}), retrytest.StartNodes(t, network.Network.Genesis)
 			proposer.Propose(purchase.Purchase)
 			var err error
-			nodes.Receipt, err = proposer.PaymentSince(replica.Cursor{}, purchase.ID(), 0, true)
+			nodes.Receipt, err = proposer.Payments.PaymentSince(replica.Cursor{}, purchase.ID(), 0, true)
 			must(t, err)
 
 			wallet, err := client.Connect(t.Context(), client.Config{URLs: nodes.URLs, DialContext: nodes.DialContext, NoHedging: c.NoHedging})
@@ -60,7 +60,7 @@ func TestTheRecordedHistories(t *testing.T) {
 			network.Slot = purchase.Expiry.LastSlot()
 			proposer.Finalize()
 			var err error
-			nodes.Receipt, err = proposer.Payment(network.ID(purchase), 0, true)
+			nodes.Receipt, err = proposer.Payments.Payment(network.ID(purchase), 0, true)
 			must(t, err)
 			nodes.Block, err = proposer.Block(api.BlockParams{})
 			must(t, err)

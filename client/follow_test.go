@@ -225,7 +225,7 @@ func TestFollowSaysWhenACurrentChainIsFarShorterThanWhatWasFinal(t *testing.T) {
 			defer c.Close()
 			ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
 			defer cancel()
-			for _, err = range c.Follow(ctx, api.SubscribeParams{Cursor: api.Cursor(undone.Start().String())}) {
+			for _, err = range c.Follow(ctx, api.SubscribeParams{Cursor: api.Cursor(undone.Feed.Start().String())}) {
 			}
 			equal(t, errors.Is(err, client.ErrConflict), test.conflict)
 		})
@@ -251,7 +251,7 @@ func TestASilentNodeDoesNotHideAnothersConflict(t *testing.T) {
 		defer c.Close()
 		ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
 		defer cancel()
-		for _, err = range c.Follow(ctx, api.SubscribeParams{Cursor: api.Cursor(undone.Start().String())}) {
+		for _, err = range c.Follow(ctx, api.SubscribeParams{Cursor: api.Cursor(undone.Feed.Start().String())}) {
 		}
 		if !errors.Is(err, client.ErrConflict) {
 			t.Errorf("it ended with %v", err)

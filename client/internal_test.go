@@ -50,7 +50,7 @@ func honest(t testing.TB) (*verifier, api.Payment, api.Balance) {
 	node.Settle()
 	node.LockAt(node.Propose(declined, network.Purchase(0, 1, 1)).Header.Seq)
 	balance, done, err := pending.Result()
-	payment, err2 := node.Payment(network.ID(declined), 0, true)
+	payment, err2 := node.Payments.Payment(network.ID(declined), 0, true)
 	if !done || err != nil || err2 != nil {
 		t.Fatal(done, err, err2)
 	}

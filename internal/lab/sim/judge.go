@@ -67,7 +67,7 @@ func (n *node) checkBalance(account int, level chain.Level) {
 // reports whether the node has said its last word.
 func (n *node) checkVerdict(s *send) (decided bool) {
 	w := n.w
-	answer, err := n.replica.Payment(s.ID, s.subBlock.lastSlot, false)
+	answer, err := n.replica.Payments.Payment(s.ID, s.subBlock.lastSlot, false)
 	if errors.Is(err, replica.ErrPruned) && n.replica.Tips().Oldest > 1 {
 		return true
 	}

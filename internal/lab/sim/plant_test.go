@@ -44,7 +44,7 @@ var plants = []plant{
 		{"internal/protocol/lane/transfer.go", "p.Nonce > next || ", ""},
 	}},
 	{"a skipped revocation", `told s\d "partial"`, []edit{
-		{"internal/state/replica/feed.go", "return v.revocation(c, fork), nil", "return r.next(v, v.revocation(c, fork).Cursor)"},
+		{"internal/state/replica/feed.go", "return v.revocation(c, fork), nil", "return fd.next(v, v.revocation(c, fork).Cursor)"},
 	}},
 	{"no fence on rejoining", forgot, []edit{
 		{"internal/protocol/recovery/evidence.go", "w.Term.Round()+2", "min(w.Term.Round(), 0)+1"},

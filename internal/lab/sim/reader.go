@@ -56,7 +56,7 @@ func (r *reader) start() bool {
 
 // pull takes one step of the upstream's feed, and reports whether there was one.
 func (r *reader) pull() bool {
-	step, ok := r.feed.Next(r.cursor)
+	step, ok := r.feed.Feed.Next(r.cursor)
 	if !ok {
 		return false
 	}

@@ -75,7 +75,7 @@ func (p *process) misleads(how string) {
 
 func (p *process) checkStrayVerdict(s strayPayment) {
 	w := p.w
-	answer, err := p.replica.Payment(s.id, s.lastSlot, false)
+	answer, err := p.replica.Payments.Payment(s.id, s.lastSlot, false)
 	if err != nil || answer.State != api.StateFinal {
 		return
 	}

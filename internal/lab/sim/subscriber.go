@@ -38,7 +38,7 @@ func (s *subscriber) act() {
 	}
 	// It often stops in the middle of a backlog, so cursors of every kind travel.
 	for range pick(w.dice, 1, 3, 10, 100) {
-		step, ok := s.source.replica.Next(s.cursor)
+		step, ok := s.source.replica.Feed.Next(s.cursor)
 		if !ok {
 			return
 		}
@@ -49,7 +49,7 @@ func (s *subscriber) act() {
 
 func (s *subscriber) resume() {
 	if s.head == nil {
-		s.cursor = s.source.replica.Start()
+		s.cursor = s.source.replica.Feed.Start()
 		s.jumpTo(s.source.locked.final())
 	}
 	var err error

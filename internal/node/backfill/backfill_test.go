@@ -105,8 +105,8 @@ func (w *world) add(t rapid.TB, gap *replica.Gap, partials int) bool {
 // About purchases from sure on, and blocks after sure/3, it must answer.
 func (w *world) compare(t rapid.TB, sure int) {
 	for i, id := range w.ids {
-		want, _ := w.source.Payment(id, 0, true)
-		got, err := w.skipper.Payment(id, 0, true)
+		want, _ := w.source.Payments.Payment(id, 0, true)
+		got, err := w.skipper.Payments.Payment(id, 0, true)
 		if excused := errors.Is(err, replica.ErrPruned) && i < sure; !excused && !reflect.DeepEqual(got, want) {
 			t.Fatalf("purchase %d: got %+v and %v, want %+v", i, got, err, want)
 		}
@@ -191,7 +191,7 @@ func TestTransfersAreFoundAgain(t *testing.T) {
 	w.source.LockAt(w.source.Seal(true, nil, append(w.Signed(w.Fund(0, 5)), *transfer, *transfer)...).Seq)
 	w.skip(t, 0)
 	w.add(t, w.gap(t), 1000)
-	if answer, err := w.skipper.Payment(transfer.ID, 0, false); answer.State != api.StateFinal || answer.Receipt.Outcome != chain.Paid {
+	if answer, err := w.skipper.Payments.Payment(transfer.ID, 0, false); answer.State != api.StateFinal || answer.Receipt.Outcome != chain.Paid {
 		t.Errorf("got %+v and %v", answer, err)
 	}
 	if _, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader, verify.Range{}); err != nil {
@@ -423,8 +423,8 @@ func TestOldBodiesAreDroppedAndTheirReceiptsKept(t *testing.T) {
 func (w *world) compareReceipts(t *testing.T) {
 	t.Helper()
 	for i, id := range w.ids {
-		want, _ := w.source.Payment(id, 0, true)
-		if got, err := w.skipper.Payment(id, 0, true); !reflect.DeepEqual(got, want) {
+		want, _ := w.source.Payments.Payment(id, 0, true)
+		if got, err := w.skipper.Payments.Payment(id, 0, true); !reflect.DeepEqual(got, want) {
 			t.Fatalf("purchase %d: got %+v and %v, want %+v", i, got, err, want)
 		}
 	}
@@ -450,12 +450,12 @@ func TestAFilledGapSaysWhichActUsedAVersion(t *testing.T) {
 	w := newWorld(0)
 	w.source.LockAt(w.source.Seal(true, nil, *w.Wrap(w.Act(0, &chain.SetReserve{}))).Seq)
 	w.skip(t, 2)
-	if _, err := w.skipper.Act("reserve", 0); !errors.Is(err, replica.ErrPruned) {
+	if _, err := w.skipper.Payments.Act("reserve", 0); !errors.Is(err, replica.ErrPruned) {
 		t.Fatalf("before the gap is filled: %v", err)
 	}
 	w.add(t, w.gap(t), 1000)
-	want, _ := w.source.Act("reserve", 0)
-	if got, err := w.skipper.Act("reserve", 0); err != nil || !reflect.DeepEqual(got, want) {
+	want, _ := w.source.Payments.Act("reserve", 0)
+	if got, err := w.skipper.Payments.Act("reserve", 0); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v and %v, want %+v", got, err, want)
 	}
 }
@@ -483,7 +483,7 @@ func (w *world) findAllByID(t *testing.T) {
 		frame, err := w.skipper.Frame(seq)
 		succeed(t, err)
 		for _, receipt := range frame.Receipts {
-			if _, err := w.skipper.Payment(receipt.ID, 0, true); err != nil {
+			if _, err := w.skipper.Payments.Payment(receipt.ID, 0, true); err != nil {
 				t.Errorf("a payment in partial block %d: %v", seq, err)
 			}
 		}
@@ -638,7 +638,7 @@ func TestATransferThatIsFetchedAgainIsNotSweptOutOfTheIndex(t *testing.T) {
 		w.follow()
 	}
 	for i, id := range transfers {
-		if answer, err := w.skipper.Payment(id, 0, false); answer.State != api.StateFinal {
+		if answer, err := w.skipper.Payments.Payment(id, 0, false); answer.State != api.StateFinal {
 			t.Errorf("transfer %d is %q: %v", i, answer.State, err)
 		}
 	}

@@ -161,8 +161,8 @@ func (s *specimen) compare(t *testing.T, r *replica.Reader) (refusal error) {
 	t.Helper()
 	final := r.Tips().Final.Block
 	for i, id := range s.ids {
-		want, _ := s.truth.Payment(id, 0, false)
-		got, err := r.Payment(id, 0, false)
+		want, _ := s.truth.Payments.Payment(id, 0, false)
+		got, err := r.Payments.Payment(id, 0, false)
 		if refusal = errors.Join(refusal, err); err != nil || got.State == api.StatePending && final < s.truth.Final().Header.Block {
 			continue
 		}

@@ -87,7 +87,7 @@ func (s *stopwatch) run(ctx context.Context) {
 
 // look records the levels that a payment has reached since the last look, and reports whether it has ended.
 func (s *stopwatch) look(p *sample) (ended bool) {
-	answer, err := s.replica.Payment(p.id, p.lastSlot, false)
+	answer, err := s.replica.Payments.Payment(p.id, p.lastSlot, false)
 	for ; p.reached < answer.State.Level(); p.reached++ {
 		s.waits[p.reached+1].Observe(time.Since(p.arrived).Seconds())
 	}

@@ -82,7 +82,7 @@ func (s *Service) send(ctx context.Context, raw []byte) (*chain.Payment, error) 
 		return payment, s.explainSpent(ctx, payment)
 	case s.outbox.renew(payment, time.Now()):
 		return payment, nil
-	case s.Replica.JustSettled(payment.ID, 0):
+	case s.Replica.Payments.JustSettled(payment.ID, 0):
 		s.adopt(payment)
 		return payment, nil
 	case s.outbox.mayExecute(payment.Transfer.Hash):

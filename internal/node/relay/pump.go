@@ -86,7 +86,7 @@ func (p *pump) drain(ctx context.Context) error {
 		if err := p.takeOrder(ctx); err != nil || p.cursor == nil || p.server.halted() {
 			return err
 		}
-		step, ok := p.server.config.Replica.Next(*p.cursor)
+		step, ok := p.server.config.Replica.Feed.Next(*p.cursor)
 		if !ok {
 			return p.sendAhead()
 		}

@@ -139,7 +139,7 @@ func (s *Search) collect(t *table, found attempts) (attempts, error) {
 		if !found.hasRoom(paid) {
 			continue
 		}
-		receipt, err := s.index.replica.ReceiptAt(t.at, index)
+		receipt, err := s.index.replica.Payments.ReceiptAt(t.at, index)
 		if err != nil {
 			return found, err
 		}

@@ -70,10 +70,10 @@ func TestAnEndedNodeTellsExactlyWhatTheSuccessorHasKept(t *testing.T) {
 			node.Propose(last)
 			successor := f.SuccessorAt(node.Head().Header)
 			node.Propose(lost)
-			cursors := map[api.Cursor]string{api.Cursor(node.End().String()): "revoked 2, locked 2"}
+			cursors := map[api.Cursor]string{api.Cursor(node.Feed.End().String()): "revoked 2, locked 2"}
 			if lockedMore {
 				node.Finalize()
-				cursors[api.Cursor(node.End().String())] = "conflict true"
+				cursors[api.Cursor(node.Feed.End().String())] = "conflict true"
 			}
 			must(t, node.Succeed(successor))
 

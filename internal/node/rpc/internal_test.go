@@ -169,7 +169,7 @@ func FuzzMessage(f *testing.F) {
 		api.MethodPayment:     api.PaymentParams{ID: network.ID(purchase), Proof: true, NotBefore: 1},
 		api.MethodBalance:     api.BalanceParams{Account: purchase.Payee, Level: chain.Final, Proof: true},
 		api.MethodBlock:       api.BlockParams{Number: 1, Receipts: true, SubBlocks: true},
-		api.MethodSubscribe:   api.SubscribeParams{Cursor: api.Cursor(node.Start().String()), Share: &api.Share{Of: 2}},
+		api.MethodSubscribe:   api.SubscribeParams{Cursor: api.Cursor(node.Feed.Start().String()), Share: &api.Share{Of: 2}},
 		api.MethodUnsubscribe: api.UnsubscribeParams{Subscription: 1},
 		api.MethodStatus:      nil,
 	} {

@@ -118,7 +118,7 @@ func (c *call) act(p *api.ActParams) *api.Error {
 	if refusal != nil {
 		return refusal
 	}
-	answer, err := c.server.Replica.Act(subject, p.Version)
+	answer, err := c.server.Replica.Payments.Act(subject, p.Version)
 	if kept != nil && (errors.Is(err, replica.ErrNotFound) || err == nil && !kept.Has(answer.Receipt)) {
 		return c.server.ended()
 	}

@@ -122,7 +122,7 @@ func (c *call) answer(q *question, urgent bool) (found finding, settled bool, er
 
 // lookUp gives the replica's answer, less what a stale node cannot vouch for.
 func (c *call) lookUp(q *question, proof bool) (found finding, _ *api.Error) {
-	answer, err := c.server.Replica.PaymentSince(q.shown, q.id, q.lastSlot, proof)
+	answer, err := c.server.Replica.Payments.PaymentSince(q.shown, q.id, q.lastSlot, proof)
 	if kept, refusal := c.server.kept(q.afterEnd); refusal != nil {
 		return found, refusal
 	} else if kept != nil {

@@ -26,7 +26,7 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 		c.charge(actCost)
 	}
 	// The look-up comes first: a purchase that has executed gets its receipt, whatever has changed since.
-	known, err := c.server.Replica.Payment(payment.ID, 0, false)
+	known, err := c.server.Replica.Payments.Payment(payment.ID, 0, false)
 	settled := err == nil && known.State.Level() >= chain.Locked
 	// If history cannot say, the lane still can, until the purchase expires: the ledger never lets one execute twice.
 	// A transfer never expires, and its nonce decides.

@@ -85,7 +85,7 @@ type waitingRoom struct {
 
 func newWaitingRoom(s *server) *waitingRoom {
 	return &waitingRoom{
-		server: s, arrived: make(chan struct{}, 1), opened: time.Now(), cursor: s.Replica.Start(), byID: index[chain.ID]{},
+		server: s, arrived: make(chan struct{}, 1), opened: time.Now(), cursor: s.Replica.Feed.Start(), byID: index[chain.ID]{},
 		locked: agenda{}, final: agenda{}, slot: agenda{}, time: agenda{}, patient: agenda{}, watchers: agenda{},
 	}
 }
@@ -177,7 +177,7 @@ func (r *waitingRoom) deadlines(w *waiter) agenda {
 
 func (r *waitingRoom) wakeAffected() {
 	everyone := false
-	for step, ok := r.server.Replica.Next(r.cursor); ok; step, ok = r.server.Replica.Next(r.cursor) {
+	for step, ok := r.server.Replica.Feed.Next(r.cursor); ok; step, ok = r.server.Replica.Feed.Next(r.cursor) {
 		r.cursor = step.Cursor
 		everyone = everyone || step.Type == api.EventReset || step.Incomplete
 		if step.Type == api.EventPartial {

@@ -58,7 +58,7 @@ func NewChooser(r *replica.Writer) *Chooser {
 // Cursor says what the chain holds, so that an upstream can send just what follows or replaces it.
 func (c *Chooser) Cursor() replica.Cursor {
 	c.replica.Show(c.replica.Head().Header.Seq) // after a restart, the stored tail is not yet shown
-	return c.replica.End()
+	return c.replica.Feed.End()
 }
 
 // Frame takes a partial block from Reader.DecodeFrame, and keeps it. One that the

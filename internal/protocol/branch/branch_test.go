@@ -269,7 +269,7 @@ func TestARelayThatWithholdsCertificatesCannotGrowTheTailForEver(t *testing.T) {
 		}
 	}
 	// The next relay starts from the same cursor, and brings the locks first.
-	for step, ok := s.old.Next(s.chooser.Cursor()); ok; step, ok = s.old.Next(step.Cursor) {
+	for step, ok := s.old.Feed.Next(s.chooser.Cursor()); ok; step, ok = s.old.Feed.Next(step.Cursor) {
 		if step.Certificate != nil {
 			s.must(s.chooser.Certificate(step.Certificate))
 		} else if step.Type == api.EventPartial {

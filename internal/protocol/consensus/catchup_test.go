@@ -76,7 +76,7 @@ func briefCluster(t *testing.T) (c *cluster, away *node, ids []chain.ID) {
 func (c *cluster) expectFinal(n *node, ids []chain.ID) {
 	c.t.Helper()
 	for _, id := range ids {
-		payment, err := n.Replica.Payment(id, 0, false)
+		payment, err := n.Replica.Payments.Payment(id, 0, false)
 		c.expect(err == nil && payment.State == api.StateFinal, "validator %d says %s, %v", n.Self, payment.State, err)
 	}
 }

@@ -132,7 +132,7 @@ func TestVerdictsComeInTimeOnSlowDisks(t *testing.T) {
 			n := c.nodes[i%len(c.nodes)]
 			id, acceptance := c.pay(n)
 			c.within(3*chain.SlotDuration, fmt.Sprint("it is final, with syncs of ", syncTime), func() bool {
-				payment, err := n.Replica.Payment(id, acceptance.LastSlot, false)
+				payment, err := n.Replica.Payments.Payment(id, acceptance.LastSlot, false)
 				return err == nil && payment.State == api.StateFinal
 			})
 		}

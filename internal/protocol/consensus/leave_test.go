@@ -41,7 +41,7 @@ func TestALeavingValidatorStaysUntilItsPaymentsAreLocked(t *testing.T) {
 	id, acceptance := c.pay(leaver)
 	leaver.Leave()
 	c.until("it has left", leaver.Left)
-	payment, err := leaver.Replica.Payment(id, acceptance.LastSlot, false)
+	payment, err := leaver.Replica.Payments.Payment(id, acceptance.LastSlot, false)
 	c.check(err)
 	c.expect(payment.State == api.StateLocked || payment.State == api.StateFinal, "it left while its payment was %s", payment.State)
 }

@@ -150,7 +150,7 @@ func TestACutOffMinorityRevokesWhatItShowed(t *testing.T) {
 	c.isolate(proposer, companion)
 	id, acceptance := c.pay(companion)
 	c.run(2 * time.Second)
-	payment, err := companion.Replica.Payment(id, 0, false)
+	payment, err := companion.Replica.Payments.Payment(id, 0, false)
 	c.expect(err == nil && payment.State == api.StateProvisional, "the companion says %s, %v", payment.State, err)
 
 	c.lose = nil

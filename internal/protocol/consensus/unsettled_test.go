@@ -27,7 +27,7 @@ func TestALaneSaysNeverOnlyOfWhatIsLocked(t *testing.T) {
 		c.expect(refusal == nil, "the first rival was refused: %v", refusal)
 		reach := func(level chain.Level) *api.Error {
 			c.until("the first rival is "+level.String(), func() bool {
-				answer, _ := n.Replica.Payment(rivals[0].ID, 0, false)
+				answer, _ := n.Replica.Payments.Payment(rivals[0].ID, 0, false)
 				return answer.State.Level() >= level
 			})
 			_, refusal := n.Admit(rivals[1])

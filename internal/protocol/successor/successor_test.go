@@ -144,10 +144,10 @@ func TestASuccessorNeverCallsAPurchaseOfItsParentExpired(t *testing.T) {
 	unpaid := next.Purchase(0, 1, 5)
 	next.Slot += 1000
 	heir.Finalize()
-	if answer, err := heir.Payment(network.ID(paid), 0, false); !errors.Is(err, replica.ErrPruned) {
+	if answer, err := heir.Payments.Payment(network.ID(paid), 0, false); !errors.Is(err, replica.ErrPruned) {
 		t.Errorf("a purchase that the parent paid is %s: %v", answer.State, err)
 	}
-	if answer, err := heir.Payment(next.ID(unpaid), 0, false); answer.State != api.StateExpired {
+	if answer, err := heir.Payments.Payment(next.ID(unpaid), 0, false); answer.State != api.StateExpired {
 		t.Errorf("a purchase of its own is %s: %v", answer.State, err)
 	}
 }

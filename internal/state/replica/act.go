@@ -26,14 +26,14 @@ func actRows(f *chain.Frame, put func(store.Table, uint64, []byte)) {
 
 // Act returns the final receipt of the act that used a version of a subject, with its proof. It fails with
 // ErrNotFound if no final block has used that version, and with ErrPruned if the history lacks the one that did.
-func (r *Reader) Act(subject string, version uint64) (api.Payment, error) {
-	v := r.published.Load()
+func (ps *Payments) Act(subject string, version uint64) (api.Payment, error) {
+	v := ps.blocks.published.Load()
 	final := v.tip(chain.Final)
 	if final.Governance().Version(subject) <= version {
 		return api.Payment{}, fmt.Errorf("a final act on version %d of %q: %w", version, subject, ErrNotFound)
 	}
 	missing := fmt.Errorf("version %d of %q was used %w", version, subject, ErrPruned)
-	row, err := r.store.Get(store.Acts, actKey(subject, version))
+	row, err := ps.store.Get(store.Acts, actKey(subject, version))
 	if err != nil {
 		return api.Payment{}, err
 	}
@@ -41,17 +41,17 @@ func (r *Reader) Act(subject string, version uint64) (api.Payment, error) {
 		return api.Payment{}, missing
 	}
 	at := readPlace(row)
-	frame, err := r.frame(v, at.seq())
+	frame, err := ps.blocks.frame(v, at.seq())
 	if errors.Is(err, ErrPruned) || err == nil && !usesVersion(frame, at.index(), subject, version) {
 		return api.Payment{}, missing
 	} else if err != nil {
 		return api.Payment{}, err
 	}
-	receipt, err := r.receiptAt(v, at)
+	receipt, err := ps.receiptAt(v, at)
 	if err != nil {
 		return api.Payment{}, err
 	}
-	proof, err := r.proveReceipt(v, receipt)
+	proof, err := ps.proveReceipt(v, receipt)
 	return api.Payment{ID: receipt.ID, State: api.StateFinal, Receipt: receipt, Proof: proof, AsOf: api.AsOf{Position: final.Header.Position()}}, err
 }
 

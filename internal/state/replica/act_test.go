@@ -87,7 +87,7 @@ func TestANodeNamesOnlyTheFinalActOnAVersion(t *testing.T) {
 	node.Seal(false, nil, *n.Wrap(revoked))
 	restored := n.NewNode(replica.Options{})
 	restored.Follow(node)
-	if _, err := node.Act("reserve", 0); !errors.Is(err, replica.ErrNotFound) {
+	if _, err := node.Payments.Act("reserve", 0); !errors.Is(err, replica.ErrNotFound) {
 		t.Errorf("while the act is provisional: %v", err)
 	}
 	node.Fork(node.Tips().Locked.Seq)
@@ -99,7 +99,7 @@ func TestANodeNamesOnlyTheFinalActOnAVersion(t *testing.T) {
 	}
 	node.Restart()
 	for version, want := range []*chain.Act{first, second} {
-		answer, err := node.Act("reserve", uint64(version))
+		answer, err := node.Payments.Act("reserve", uint64(version))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -110,7 +110,7 @@ func TestANodeNamesOnlyTheFinalActOnAVersion(t *testing.T) {
 	if err := restored.RestoreFrom(node); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := restored.Act("reserve", 0); !errors.Is(err, replica.ErrPruned) {
+	if _, err := restored.Payments.Act("reserve", 0); !errors.Is(err, replica.ErrPruned) {
 		t.Errorf("a node that saw the revoked act, and then jumped to a snapshot: %v", err)
 	}
 }

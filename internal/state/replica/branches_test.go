@@ -80,12 +80,12 @@ func TestASubscriberOfAnUndoneBranchIsNotToldThatItIsFinal(t *testing.T) {
 	for range 4 {
 		lost.LockAt(lost.Propose(network.Purchase(0, 1, 1)).Header.Seq)
 	}
-	cursor := lost.End()
+	cursor := lost.Feed.End()
 	expectError(t, "the restart", survivor.Learn(network.RestartProof(survivor.LatestLock(), 8)), nil)
 	survivor.EnterEpoch()
 	for range 6 {
 		survivor.Finalize() // a block of one part
-		if step, ok := survivor.Next(cursor); ok && (step.Type != api.EventReset || !step.Conflict) {
+		if step, ok := survivor.Feed.Next(cursor); ok && (step.Type != api.EventReset || !step.Conflict) {
 			t.Fatalf("the subscriber is told %s at partial block %d", step.Type, step.Position.Seq)
 		}
 	}

@@ -48,7 +48,7 @@ func TestAnswersAreTrueAfterEveryStepOfAChore(t *testing.T) {
 			t.Fatalf("the balance is %s", balance)
 		}
 		for i, id := range ids {
-			if payment, err := node.Payment(id, 0, false); err != nil || payment.State != api.StateFinal {
+			if payment, err := node.Payments.Payment(id, 0, false); err != nil || payment.State != api.StateFinal {
 				t.Fatalf("purchase %d is %s: %v", i, payment.State, err)
 			}
 		}

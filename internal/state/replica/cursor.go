@@ -35,16 +35,18 @@ func cursorAfter(header *chain.Header) Cursor {
 }
 
 // Start returns the cursor just after the latest final block.
-func (r *Reader) Start() Cursor { return cursorAfter(&r.published.Load().tip(chain.Final).Header) }
+func (fd *Feed) Start() Cursor {
+	return cursorAfter(&fd.blocks.published.Load().tip(chain.Final).Header)
+}
 
 // CursorAt returns the cursor just after a locked partial block, so that the next one told
 // is seq+1. It fails with ErrNotFound if seq is not locked yet, or with ErrPruned.
-func (r *Reader) CursorAt(seq uint64) (Cursor, error) {
-	v := r.published.Load()
+func (fd *Feed) CursorAt(seq uint64) (Cursor, error) {
+	v := fd.blocks.published.Load()
 	if seq > v.locked {
 		return Cursor{}, fmt.Errorf("locked partial block %d: %w", seq, ErrNotFound)
 	}
-	header, err := r.header(v, seq)
+	header, err := fd.blocks.header(v, seq)
 	if err != nil {
 		return Cursor{}, err
 	}
@@ -53,8 +55,8 @@ func (r *Reader) CursorAt(seq uint64) (Cursor, error) {
 
 // End returns the cursor of a subscriber who has been told all that the replica shows.
 // With it a read node asks its upstream for the rest.
-func (r *Reader) End() Cursor {
-	v := r.published.Load()
+func (fd *Feed) End() Cursor {
+	v := fd.blocks.published.Load()
 	return v.cursorThrough(v.shown)
 }
 

@@ -166,16 +166,16 @@ func (m *mending) goesOn(changes int64, final uint64) bool {
 }
 
 // skipDamage returns nil while a cursor's next event may yet be mended. After that it resets the cursor to the next end of a block that can be read.
-func (r *Reader) skipDamage(v *view, c Cursor) *Step {
-	if r.mending.goesOn(r.store.DamageChanges(), v.tip(chain.Final).Header.Block) {
+func (fd *Feed) skipDamage(v *view, c Cursor) *Step {
+	if fd.mending.goesOn(fd.store.DamageChanges(), v.tip(chain.Final).Header.Block) {
 		return nil
 	}
 	for seq := c.Head() + 1; seq <= v.final; seq++ {
-		header, err := r.header(v, seq)
+		header, err := fd.blocks.header(v, seq)
 		if err == nil && header.Closes {
 			return newStep(api.EventReset, header, cursorAfter(header))
 		} else if err != nil && !errors.Is(err, store.ErrUnreadable) {
-			return r.reset(c)
+			return fd.reset(c)
 		}
 	}
 	return nil

@@ -33,10 +33,10 @@ func TestADamagedRowCostsASubscriberOneBlockAtMost(t *testing.T) {
 		if err := errors.Join(err, node.Store.Tolerate(func(error) {})); err != nil {
 			t.Fatal(err)
 		}
-		cursor, _ := node.CursorAt(1)
+		cursor, _ := node.Feed.CursorAt(1)
 		partials, resets := 0, 0
 		follow := func() {
-			for step, ok := node.Next(cursor); ok; step, ok = node.Next(cursor) {
+			for step, ok := node.Feed.Next(cursor); ok; step, ok = node.Feed.Next(cursor) {
 				if cursor = step.Cursor; step.Type == api.EventPartial {
 					partials++
 				} else if step.Type == api.EventReset {
@@ -80,9 +80,9 @@ func TestSubscribersWaitForEachDamagedRow(t *testing.T) {
 	if err := errors.Join(err, node.Store.Tolerate(func(error) {})); err != nil {
 		t.Fatal(err)
 	}
-	cursor, _ := node.CursorAt(1)
+	cursor, _ := node.Feed.CursorAt(1)
 	for _, seq := range spoilt {
-		for step, ok := node.Next(cursor); ok; step, ok = node.Next(cursor) {
+		for step, ok := node.Feed.Next(cursor); ok; step, ok = node.Feed.Next(cursor) {
 			if cursor = step.Cursor; step.Type == api.EventReset {
 				t.Fatalf("it did not wait for partial block %d", seq)
 			}

@@ -50,7 +50,7 @@ func TestTheGenesisAndTheProofsOfEpochsVerifyOldAndNewReceipts(t *testing.T) {
 		t.Fatalf("got %+v, %v", followed, err)
 	}
 	for purchase, byGenesisAlone := range map[chain.Purchase]error{before: nil, after: chain.ErrUnknownEpoch} {
-		answer, err := node.Payment(network.ID(purchase), 0, true)
+		answer, err := node.Payments.Payment(network.ID(purchase), 0, true)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -9,6 +9,17 @@ import (
 	"kestrel/internal/state/store"
 )
 
+// A Feed tells the events of a replica, in order, after any cursor.
+type Feed struct {
+	*folder
+	blocks        *Blocks
+	forks         *Forks
+	awaitsRestart func(seq uint64) bool
+
+	frames  recall[chain.Frame]
+	mending mending
+}
+
 // A Step is one event of the feed. Nothing that it points to may be changed.
 type Step struct {
 	// Type is partial, locked, final, revoked or reset.
@@ -35,20 +46,20 @@ func newStep(kind api.EventType, header *chain.Header, next Cursor) *Step {
 
 // Next returns the event that follows a cursor, or false if there is none yet. The cursor
 // may come from any node. If it is ahead of this one, or on a branch that may be newer, it waits.
-func (r *Reader) Next(c Cursor) (Step, bool) {
-	v := r.published.Load()
-	step, err := r.next(v, c)
+func (fd *Feed) Next(c Cursor) (Step, bool) {
+	v := fd.blocks.published.Load()
+	step, err := fd.next(v, c)
 	if errors.Is(err, store.ErrUnreadable) {
-		step = r.skipDamage(v, c)
+		step = fd.skipDamage(v, c)
 	} else if errors.Is(err, ErrPruned) {
-		step = r.reset(c)
+		step = fd.reset(c)
 	}
 	// Any other error is a failure of the store, which stops the node by way of Store.Err.
-	if step == nil || step.Type != api.EventPartial && step.Type != api.EventRevoked && r.AwaitsRestart(step.Position.Seq) {
+	if step == nil || step.Type != api.EventPartial && step.Type != api.EventRevoked && fd.awaitsRestart(step.Position.Seq) {
 		return Step{}, false
 	}
 	// Every other kind of step has compared the cursor's hashes with the chain already.
-	if (step.Type == api.EventFinal || step.Type == api.EventReset) && r.contradicts(v, c) {
+	if (step.Type == api.EventFinal || step.Type == api.EventReset) && fd.contradicts(v, c) {
 		return v.conflict(), true
 	}
 	// A final event speaks of the subscriber's own partial blocks, which are not known to be ours until we have shown as much.
@@ -67,15 +78,15 @@ func (v *view) conflict() Step {
 
 // Undone returns the reset for a cursor that was told of a lock which a restart has undone, once this node follows that restart.
 // Next finds the same by the hashes, but only if the node has those, and the restarted chain has grown as long.
-func (r *Reader) Undone(c Cursor) (Step, bool) {
-	if v := r.published.Load(); r.undone(v, c) {
+func (fd *Feed) Undone(c Cursor) (Step, bool) {
+	if v := fd.blocks.published.Load(); fd.undone(v, c) {
 		return v.conflict(), true
 	}
 	return Step{}, false
 }
 
-func (r *Reader) undone(v *view, c Cursor) bool {
-	network := r.Network()
+func (fd *Feed) undone(v *view, c Cursor) bool {
+	network := fd.blocks.network()
 	committees, foreign := network.Committees(), c.locked > v.locked && isForeign(network, c.term)
 	for i := len(committees) - 1; i > 0 && (foreign || committees[i].Epoch > c.term.Epoch()); i-- {
 		if restart := committees[i]; restart.Restarted() && c.locked > restart.Base.Seq && v.tip(chain.Locked).Header.Term.Epoch() >= restart.Epoch {
@@ -92,26 +103,26 @@ func isForeign(network *chain.Network, term chain.Term) bool {
 }
 
 // contradicts reports whether the view is known to have locked another partial block than the cursor's latest locked one.
-func (r *Reader) contradicts(v *view, c Cursor) bool {
+func (fd *Feed) contradicts(v *view, c Cursor) bool {
 	if c.hashes == "" || c.locked > v.locked {
 		return false
 	}
-	hash, known := r.lockedHash(v, c.locked)
+	hash, known := fd.lockedHash(v, c.locked)
 	return known && !c.IsLockedAt(hash)
 }
 
 // HasLockOf reports whether the node's own hashes show that it has locked the cursor's latest locked partial block.
-func (r *Reader) HasLockOf(c Cursor) bool {
-	v := r.published.Load()
+func (fd *Feed) HasLockOf(c Cursor) bool {
+	v := fd.blocks.published.Load()
 	if c.locked > v.locked {
 		return false
 	}
-	hash, known := r.lockedHash(v, c.locked)
+	hash, known := fd.lockedHash(v, c.locked)
 	return known && c.IsLockedAt(hash)
 }
 
-func (r *Reader) lockedHash(v *view, seq uint64) (_ chain.Hash, known bool) {
-	if header, err := r.header(v, seq); err == nil {
+func (fd *Feed) lockedHash(v *view, seq uint64) (_ chain.Hash, known bool) {
+	if header, err := fd.blocks.header(v, seq); err == nil {
 		return header.Hash, true
 	}
 	return v.ancestry.Hash(seq)
@@ -120,35 +131,35 @@ func (r *Reader) lockedHash(v *view, seq uint64) (_ chain.Hash, known bool) {
 // Unchecked returns nil unless the node has passed a cursor's lock and lacks its hash. The cursor may then be from the other side of a fork, and a
 // path from that seq to the header that is returned would tell. With suspect the node has a reason to think so, and a reset must not pass for a mere gap
 // without that path: it has halted on a fork, or the header is the base of a forced restart, which may have settled one.
-func (r *Reader) Unchecked(c Cursor) (top *chain.Header, suspect bool) {
-	v := r.published.Load()
+func (fd *Feed) Unchecked(c Cursor) (top *chain.Header, suspect bool) {
+	v := fd.blocks.published.Load()
 	if c.locked == 0 || c.locked > v.locked || c.hashes == "" {
 		return nil, false
 	}
-	if _, known := r.lockedHash(v, c.locked); known {
+	if _, known := fd.lockedHash(v, c.locked); known {
 		return nil, false
 	}
-	if restart := r.Network().ForcedAfter(c.locked - 1); restart != nil {
+	if restart := fd.blocks.network().ForcedAfter(c.locked - 1); restart != nil {
 		return &restart.Base, true
 	}
-	return &v.tip(chain.Locked).Header, r.forks.Open() != nil
+	return &v.tip(chain.Locked).Header, fd.forks.Open() != nil
 }
 
 // Conflict returns the reset for a cursor whose lock is not on this chain.
-func (r *Reader) Conflict() Step { return r.published.Load().conflict() }
+func (fd *Feed) Conflict() Step { return fd.blocks.published.Load().conflict() }
 
 // next tells the oldest news first, so that a cursor's tail stays short in a backlog.
-func (r *Reader) next(v *view, c Cursor) (*Step, error) {
+func (fd *Feed) next(v *view, c Cursor) (*Step, error) {
 	if c.hashes == "" {
 		return nil, ErrPruned
 	}
-	if step, err := r.nextFinal(v, c); step != nil || err != nil {
+	if step, err := fd.nextFinal(v, c); step != nil || err != nil {
 		return step, err
 	}
 	if c.locked > v.shown {
 		return nil, nil
 	}
-	fork, err := r.fork(v, c)
+	fork, err := fd.fork(v, c)
 	switch {
 	case err != nil:
 		return nil, err
@@ -161,15 +172,15 @@ func (r *Reader) next(v *view, c Cursor) (*Step, error) {
 	case fork.Seq < c.Head() && v.supersedes(c, fork.Seq+1):
 		return v.revocation(c, fork), nil
 	}
-	if step, err := r.nextLock(v, c, fork.Seq); step != nil || err != nil || fork.Seq < c.Head() {
+	if step, err := fd.nextLock(v, c, fork.Seq); step != nil || err != nil || fork.Seq < c.Head() {
 		return step, err
 	}
-	return r.nextPartial(v, c)
+	return fd.nextPartial(v, c)
 }
 
-func (r *Reader) nextFinal(v *view, c Cursor) (*Step, error) {
+func (fd *Feed) nextFinal(v *view, c Cursor) (*Step, error) {
 	for seq := c.final + 1; seq <= min(c.locked, v.locked); seq++ {
-		header, err := r.header(v, seq)
+		header, err := fd.blocks.header(v, seq)
 		if err != nil {
 			return nil, err
 		}
@@ -182,9 +193,9 @@ func (r *Reader) nextFinal(v *view, c Cursor) (*Step, error) {
 }
 
 // fork returns the latest header that the cursor shares with the shown chain, or nil.
-func (r *Reader) fork(v *view, c Cursor) (*chain.Header, error) {
+func (fd *Feed) fork(v *view, c Cursor) (*chain.Header, error) {
 	for seq := min(c.Head(), v.shown); ; seq-- {
-		header, err := r.header(v, seq)
+		header, err := fd.blocks.header(v, seq)
 		if err != nil || string(header.Hash[:shortSize]) == c.hash(seq) {
 			return header, err
 		}
@@ -196,14 +207,14 @@ func (r *Reader) fork(v *view, c Cursor) (*chain.Header, error) {
 
 // revoked reports whether the view knows that the cursor's latest partial block has been replaced.
 // It judges as the feed does, so a question about a payment and a subscription agree.
-func (r *Reader) revoked(v *view, c Cursor) (bool, error) {
-	if r.undone(v, c) {
+func (fd *Feed) revoked(v *view, c Cursor) (bool, error) {
+	if fd.undone(v, c) {
 		return true, nil
 	}
 	if c.hashes == "" || c.locked > v.shown {
 		return false, nil
 	}
-	fork, err := r.fork(v, c)
+	fork, err := fd.fork(v, c)
 	switch {
 	case errors.Is(err, ErrPruned):
 		return false, nil
@@ -249,16 +260,16 @@ func (v *view) revocation(c Cursor, fork *chain.Header) *Step {
 }
 
 // nextLock tells the latest certificate for what the cursor shares with the chain.
-func (r *Reader) nextLock(v *view, c Cursor, shared uint64) (*Step, error) {
+func (fd *Feed) nextLock(v *view, c Cursor, shared uint64) (*Step, error) {
 	for seq := min(shared, v.locked); seq > c.locked; seq-- {
-		certificate, err := r.certificate(v, seq)
+		certificate, err := fd.blocks.certificate(v, seq)
 		if err != nil {
 			return nil, err
 		}
 		if certificate == nil && seq < c.locked+maxTail {
 			continue
 		}
-		header, err := r.header(v, seq)
+		header, err := fd.blocks.header(v, seq)
 		if err != nil {
 			return nil, err
 		}
@@ -269,17 +280,17 @@ func (r *Reader) nextLock(v *view, c Cursor, shared uint64) (*Step, error) {
 	return nil, nil
 }
 
-func (r *Reader) nextPartial(v *view, c Cursor) (*Step, error) {
+func (fd *Feed) nextPartial(v *view, c Cursor) (*Step, error) {
 	seq := c.Head() + 1
 	// What a node of an older term has beyond the lock may be just what the subscriber saw revoked.
 	if seq > v.shown || seq > v.locked && v.term < c.term || seq > c.locked+maxTail {
 		return nil, nil
 	}
-	header, err := r.header(v, seq)
+	header, err := fd.blocks.header(v, seq)
 	if err != nil {
 		return nil, err
 	}
-	frame, err := r.frames.get(header, func() (*chain.Frame, error) { return r.frame(v, seq) })
+	frame, err := fd.frames.get(header, func() (*chain.Frame, error) { return fd.blocks.frame(v, seq) })
 	if err != nil {
 		return nil, err
 	}
@@ -293,12 +304,12 @@ func (r *Reader) nextPartial(v *view, c Cursor) (*Step, error) {
 }
 
 // reset moves a cursor over a gap in the history, to the start of the next span.
-func (r *Reader) reset(c Cursor) *Step {
-	v := r.published.Load()
+func (fd *Feed) reset(c Cursor) *Step {
+	v := fd.blocks.published.Load()
 	header := &v.tip(chain.Final).Header
 	if i := slices.IndexFunc(v.history, func(s span) bool { return s.after > c.final }); i >= 0 {
 		// If even that has just been pruned, the latest final block will do.
-		if start, err := r.header(v, v.history[i].after); err == nil {
+		if start, err := fd.blocks.header(v, v.history[i].after); err == nil {
 			header = start
 		}
 	}
@@ -309,7 +320,7 @@ func (r *Reader) reset(c Cursor) *Step {
 			return newStep(api.EventFinal, header, c)
 		}
 		// An earlier block's final event is lost. That takes a reset, which only ever moves forward.
-		if header = r.finalAfter(v, c.locked); header == nil {
+		if header = fd.finalAfter(v, c.locked); header == nil {
 			return nil
 		}
 	}
@@ -319,9 +330,9 @@ func (r *Reader) reset(c Cursor) *Step {
 }
 
 // finalAfter returns the first header beyond a seq that closes a final block, or nil if there is none yet.
-func (r *Reader) finalAfter(v *view, seq uint64) *chain.Header {
+func (fd *Feed) finalAfter(v *view, seq uint64) *chain.Header {
 	for seq++; seq < v.final; seq++ {
-		header, err := r.header(v, seq)
+		header, err := fd.blocks.header(v, seq)
 		if err != nil {
 			break
 		}

@@ -41,7 +41,7 @@ func TestOnlyOneOfTwoRivalRefundsExecutes(t *testing.T) {
 	if receipts[0].Outcome != chain.Paid || receipts[1].Outcome != chain.Duplicate {
 		t.Fatalf("got %v", receipts)
 	}
-	if answer, err := node.Payment(network.ID(rival), 0, false); err != nil || answer.Receipt.Purchase != first {
+	if answer, err := node.Payments.Payment(network.ID(rival), 0, false); err != nil || answer.Receipt.Purchase != first {
 		t.Fatalf("the loser is told %+v, %v, and not of the refund that executed", answer.Receipt, err)
 	}
 }

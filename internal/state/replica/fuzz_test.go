@@ -34,14 +34,14 @@ func FuzzCursor(f *testing.F) {
 	for range 20 {
 		grow(network, node, 1)
 		node.Propose()
-		f.Add(node.End().String())
+		f.Add(node.Feed.End().String())
 		node.Fork(node.Locked().Header.Seq)
 	}
 	node.Propose()
 	f.Fuzz(func(t *testing.T, text string) {
 		cursor, _ := replica.ParseCursor(text) // the zero cursor must be harmless too
 		for range 1000 {
-			step, ok := node.Next(cursor)
+			step, ok := node.Feed.Next(cursor)
 			if !ok {
 				return
 			}

@@ -45,18 +45,18 @@ func appendIndexEntry(row []byte, id *chain.ID, at place) []byte {
 func fingerprint(id *chain.ID) uint64 { return be.Uint64(id[4:]) }
 
 // searchPurchases looks for a purchase that the ledger has forgotten.
-func (r *Reader) searchPurchases(v *view, id chain.ID) (*api.Receipt, error) {
-	row, err := r.store.Get(store.Purchases, uint64(id.Expiry()))
+func (ps *Payments) searchPurchases(v *view, id chain.ID) (*api.Receipt, error) {
+	row, err := ps.store.Get(store.Purchases, uint64(id.Expiry()))
 	if err != nil {
 		return nil, err
 	}
 	// The latest view counts here: the row may have been pruned since v was taken.
-	certain := r.published.Load().history.covers(id.Expiry())
+	certain := ps.blocks.published.Load().history.covers(id.Expiry())
 	for want := fingerprint(&id); len(row) >= indexEntrySize; row = row[indexEntrySize:] {
 		if be.Uint64(row) != want {
 			continue
 		}
-		receipt, err := r.receiptAt(v, readPlace(row[8:]))
+		receipt, err := ps.receiptAt(v, readPlace(row[8:]))
 		switch {
 		case errors.Is(err, ErrPruned):
 			certain = false

@@ -33,7 +33,7 @@ func (k *Kept) Has(receipt *api.Receipt) bool { return receipt != nil && receipt
 
 // Payment is as in Reader. A purchase without a receipt up to the base has expired, whatever its expiry: nothing more executes.
 func (k *Kept) Payment(id chain.ID, proof bool) (api.Payment, error) {
-	answer, err := k.replica.Payment(id, 0, proof)
+	answer, err := k.replica.Payments.Payment(id, 0, proof)
 	if err != nil {
 		return answer, err
 	}
@@ -50,10 +50,10 @@ func (k *Kept) Payment(id chain.ID, proof bool) (api.Payment, error) {
 // Next is as in Reader, and ends with the lock of the base.
 func (k *Kept) Next(c Cursor) (Step, bool) {
 	r, base := k.replica, k.base
-	if _, undone := r.Undone(c); undone || c.locked > base.Seq {
+	if _, undone := r.Feed.Undone(c); undone || c.locked > base.Seq {
 		return k.reset(true), true
 	}
-	step, ok := r.Next(c)
+	step, ok := r.Feed.Next(c)
 	switch {
 	case ok && step.Position.Seq <= base.Seq && (step.Type != api.EventLocked || c.Head() <= base.Seq):
 		return step, true

@@ -88,21 +88,22 @@ func (e *Executed) Governance() *chain.Governance { return e.layer.Governance() 
 // A Reader answers questions about a node's copy of the chain. Any goroutine may use it.
 type Reader struct {
 	*Blocks
+	Feed      *Feed
+	Payments  *Payments
 	Bodies    *Bodies
 	History   *History
 	Snapshots *Snapshots
 
-	forks   Forks
-	ending  Ending
-	epochs  epochs
-	proofs  proofQueue
-	mending mending
-	frames  recall[chain.Frame]
-	trees   recall[chain.Tree]
+	forks  Forks
+	ending Ending
+	epochs epochs
+	proofs proofQueue
 }
 
 func newReader(f *folder) *Reader {
 	r := &Reader{Blocks: &Blocks{folder: f}}
+	r.Feed = &Feed{folder: f, blocks: r.Blocks, forks: &r.forks, awaitsRestart: r.AwaitsRestart}
+	r.Payments = &Payments{folder: f, blocks: r.Blocks, feed: r.Feed}
 	r.Bodies = &Bodies{folder: f, blocks: r.Blocks}
 	r.History = &History{folder: f, blocks: r.Blocks, bodies: r.Bodies, forks: &r.forks}
 	r.Snapshots = &Snapshots{folder: f, blocks: r.Blocks, forks: &r.forks, networkWith: r.networkWith}

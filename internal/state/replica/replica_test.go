@@ -27,7 +27,7 @@ func grow(network *chaintest.Network, node *chaintest.Node, blocks int) {
 
 // drain returns the steps that follow a cursor.
 func drain(node *chaintest.Node, c replica.Cursor) (steps []replica.Step, end replica.Cursor) {
-	for step, ok := node.Next(c); ok; step, ok = node.Next(c) {
+	for step, ok := node.Feed.Next(c); ok; step, ok = node.Feed.Next(c) {
 		steps, c = append(steps, step), step.Cursor
 	}
 	return steps, c
@@ -37,7 +37,7 @@ func TestReadersSeeOnlyWhatIsShown(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	purchase, changed := network.Purchase(0, 1, 5), node.Changed()
 	node.Adopt(node.Build(false, purchase))
-	payment, _ := node.Payment(network.ID(purchase), 0, false)
+	payment, _ := node.Payments.Payment(network.ID(purchase), 0, false)
 	balance, _ := node.Balance(network.Address(1), chain.Provisional)
 	if _, err := node.Frame(1); !errors.Is(err, replica.ErrNotFound) || payment.State != api.StatePending || balance != chaintest.Funds {
 		t.Fatalf("before Show: %v, %s, %s", err, payment.State, balance)
@@ -81,8 +81,8 @@ func TestRevocationListsItsReceiptsAndWaitsAtANodeThatIsBehind(t *testing.T) {
 	node.Propose()
 	behind.Follow(node)
 	node.Propose(purchase)
-	_, cursor := drain(node, node.Start())
-	if steps, _ := drain(behind, cursor); len(steps) > 0 || cursor != node.End() {
+	_, cursor := drain(node, node.Feed.Start())
+	if steps, _ := drain(behind, cursor); len(steps) > 0 || cursor != node.Feed.End() {
 		t.Fatalf("a node that is behind said %v", steps)
 	}
 	node.Fork(1)
@@ -99,7 +99,7 @@ func TestRevocationListsItsReceiptsAndWaitsAtANodeThatIsBehind(t *testing.T) {
 
 func TestCursorsStayBoundedWhenCertificatesAreRare(t *testing.T) {
 	_, node := newNode(replica.Options{})
-	start := node.Start()
+	start := node.Feed.Start()
 	for range 600 {
 		node.Propose()
 	}
@@ -110,7 +110,7 @@ func TestCursorsStayBoundedWhenCertificatesAreRare(t *testing.T) {
 			t.Fatalf("at %s %d: %v", step.Type, step.Position.Seq, err)
 		}
 	}
-	if end != node.Start() {
+	if end != node.Feed.Start() {
 		t.Fatalf("the feed ended at %d", end.Head())
 	}
 }
@@ -198,7 +198,7 @@ func TestEveryAlteredSnapshotIsRejected(t *testing.T) {
 	if executed := node.Propose(opening); executed.Receipts[0].Outcome != chain.Duplicate {
 		t.Fatalf("after the snapshot, a repeat is %s", executed.Receipts[0].Outcome)
 	}
-	if _, err := node.Payment(network.ID(opening), firstSlot, false); !errors.Is(err, replica.ErrPruned) {
+	if _, err := node.Payments.Payment(network.ID(opening), firstSlot, false); !errors.Is(err, replica.ErrPruned) {
 		t.Fatalf("a purchase from before the snapshot: %v", err)
 	}
 }
@@ -246,7 +246,7 @@ func TestACheckpointThatOutrunsTheIndexIsNotUsed(t *testing.T) {
 	}
 	node.Restart()
 	node.Settle()
-	if payment, err := node.Payment(network.ID(purchase), 0, false); payment.State != api.StateFinal {
+	if payment, err := node.Payments.Payment(network.ID(purchase), 0, false); payment.State != api.StateFinal {
 		t.Fatalf("a paid purchase is %q, %v", payment.State, err)
 	}
 }
@@ -284,8 +284,8 @@ func TestAPaidPurchaseNeverLooksUnpaidWhileTheWriterMovesIt(t *testing.T) {
 	var readers sync.WaitGroup
 	for range 3 {
 		readers.Go(func() {
-			for cursor := node.Start(); ; _, cursor = drain(node, cursor) {
-				if payment, err := node.Payment(id, firstSlot, true); payment.State != api.StateFinal && !errors.Is(err, replica.ErrPruned) {
+			for cursor := node.Feed.Start(); ; _, cursor = drain(node, cursor) {
+				if payment, err := node.Payments.Payment(id, firstSlot, true); payment.State != api.StateFinal && !errors.Is(err, replica.ErrPruned) {
 					t.Errorf("got %+v, %v", payment, err)
 				}
 				node.Balance(purchase.Payee, chain.Provisional)
@@ -300,7 +300,7 @@ func TestAPaidPurchaseNeverLooksUnpaidWhileTheWriterMovesIt(t *testing.T) {
 	grow(network, node, 100)
 	close(stop)
 	readers.Wait()
-	if _, err := node.Payment(id, 0, false); !errors.Is(err, replica.ErrPruned) {
+	if _, err := node.Payments.Payment(id, 0, false); !errors.Is(err, replica.ErrPruned) {
 		t.Fatalf("beyond the retention: %v", err)
 	}
 }
@@ -318,7 +318,7 @@ func TestANodeOnTheSecondBranchCannotRevokeWhatTheThirdBroughtBack(t *testing.T)
 	first.Fork(1)
 	first.Propose()
 	witness.FollowUpTo(first, 1)
-	_, cursor := drain(witness, witness.Start())
+	_, cursor := drain(witness, witness.Feed.Start())
 	if steps, _ := drain(second, cursor); cursor.Head() != 1 || len(steps) > 0 {
 		t.Fatalf("at %d, a node that is behind said %+v", cursor.Head(), steps)
 	}
@@ -341,7 +341,7 @@ func TestANodeCannotRevokeWhatASubscriberHasFromTheSameTerm(t *testing.T) {
 	witness.Follow(second)
 	witness.Revoke(0, third.Term)
 	witness.Follow(first)
-	_, cursor := drain(third, third.Start())
+	_, cursor := drain(third, third.Feed.Start())
 	if steps, _ := drain(witness, cursor); cursor.Head() != 2 || witness.Tips().Shown.Seq != 2 || len(steps) > 0 {
 		t.Fatalf("at %d, a node with a replaced tail said %+v", cursor.Head(), steps)
 	}
@@ -357,7 +357,7 @@ func TestEveryReceiptOfAFullPartialBlockIsFoundOnTheDisk(t *testing.T) {
 	grow(network, node, 20)
 	node.Store.Commit()
 	for i, purchase := range purchases {
-		answer, err := node.Payment(network.ID(purchase), 0, false)
+		answer, err := node.Payments.Payment(network.ID(purchase), 0, false)
 		if err != nil || answer.Receipt == nil || answer.Receipt.Purchase != purchase || answer.Receipt.Index != uint32(i) {
 			t.Fatalf("purchase %d: got %+v, %v", i, answer.Receipt, err)
 		}
@@ -366,7 +366,7 @@ func TestEveryReceiptOfAFullPartialBlockIsFoundOnTheDisk(t *testing.T) {
 
 func TestALostFinalEventIsAGap(t *testing.T) {
 	network, source := newNode(replica.Options{CheckpointEvery: 10, CheckpointPhase: 2})
-	cursor := source.Start()
+	cursor := source.Feed.Start()
 	source.CloseBlock()
 	source.Finalize()
 	steps, _ := drain(source, cursor)
@@ -377,7 +377,7 @@ func TestALostFinalEventIsAGap(t *testing.T) {
 		t.Fatal(err)
 	}
 	restored.Follow(source)
-	if step, _ := restored.Next(cursor); step.Type != api.EventReset || step.Position.Block != 3 {
+	if step, _ := restored.Feed.Next(cursor); step.Type != api.EventReset || step.Position.Block != 3 {
 		t.Errorf("a subscriber that is owed the final events of blocks 1 and 2 got %q at block %d", step.Type, step.Position.Block)
 	}
 }
@@ -394,7 +394,7 @@ func TestTheLastPaymentOfAFullPartialBlockIsFoundAfterARestart(t *testing.T) {
 	node.Settle()
 	node.Restart()
 	id := network.ID(purchases[len(purchases)-1])
-	if payment, err := node.Payment(id, 0, false); payment.State != api.StateFinal || payment.Receipt.ID != id || int(payment.Receipt.Index) != len(purchases)-1 {
+	if payment, err := node.Payments.Payment(id, 0, false); payment.State != api.StateFinal || payment.Receipt.ID != id || int(payment.Receipt.Index) != len(purchases)-1 {
 		t.Fatalf("got %+v, %v", payment, err)
 	}
 }

@@ -23,7 +23,7 @@ func (s *subscriber) read(t *rapid.T, w *world, m *member, events int) {
 		if err != nil || cursor != s.cursor {
 			t.Fatalf("the cursor %v came back as %v, %v", s.cursor, cursor, err)
 		}
-		step, ok := m.Next(cursor)
+		step, ok := m.Feed.Next(cursor)
 		if !ok {
 			return
 		}

@@ -23,19 +23,19 @@ func nameOf(id *chain.ID) []byte { return id[len(id)-nameSize:] }
 
 // searchTransfers looks for a transfer that the ledger has let go of. The id says nothing
 // about when it ran, so silence counts only from a whole history, or about a recent send.
-func (r *Reader) searchTransfers(v *view, id chain.ID, lastSlot chain.Slot) (*api.Receipt, error) {
-	row, err := r.store.GetNamed(store.Transfers, nameOf(&id))
+func (ps *Payments) searchTransfers(v *view, id chain.ID, lastSlot chain.Slot) (*api.Receipt, error) {
+	row, err := ps.store.GetNamed(store.Transfers, nameOf(&id))
 	if err != nil {
 		return nil, err
 	}
 	// A row beyond the view's final block was written after the view was taken, perhaps for another branch.
 	if len(row) == placeSize && readPlace(row).seq() <= v.final {
-		if receipt, err := r.receiptAt(v, readPlace(row)); err != nil || receipt.ID == id {
+		if receipt, err := ps.receiptAt(v, readPlace(row)); err != nil || receipt.ID == id {
 			return receipt, err
 		}
 	}
 	// The latest view counts here: the row may have been swept since v was taken.
-	if latest := r.published.Load().history.latest(); latest.from > 0 && lastSlot < latest.from+sendWindow {
+	if latest := ps.blocks.published.Load().history.latest(); latest.from > 0 && lastSlot < latest.from+sendWindow {
 		return nil, fmt.Errorf("the transfer may lie %w", ErrPruned)
 	}
 	return nil, nil

@@ -70,7 +70,7 @@ func TestNoncesAndReceiptsOutliveRestartsAndSnapshots(t *testing.T) {
 		node.Finalize()
 	}
 	node.Restart()
-	answer, err := node.Payment(transfer.ID, 0, true)
+	answer, err := node.Payments.Payment(transfer.ID, 0, true)
 	if err != nil || answer.State != api.StateFinal {
 		t.Fatalf("got %+v, %v", answer, err)
 	}
@@ -78,7 +78,7 @@ func TestNoncesAndReceiptsOutliveRestartsAndSnapshots(t *testing.T) {
 		t.Errorf("the proof shows %v, %v", level, err)
 	}
 	unsent := network.Transfer(0, 1, 1, 4)
-	if answer, err := node.Payment(unsent.ID, 0, false); answer.State != api.StatePending {
+	if answer, err := node.Payments.Payment(unsent.ID, 0, false); answer.State != api.StatePending {
 		t.Errorf("a transfer that never ran is %q, %v", answer.State, err)
 	}
 
@@ -87,12 +87,12 @@ func TestNoncesAndReceiptsOutliveRestartsAndSnapshots(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectAccount(t, newcomer, 0, 6, 1, true)
-	if answer, err := newcomer.Payment(transfer.ID, network.Slot-29, false); !errors.Is(err, replica.ErrPruned) {
+	if answer, err := newcomer.Payments.Payment(transfer.ID, network.Slot-29, false); !errors.Is(err, replica.ErrPruned) {
 		t.Errorf("a node without the history says %q, %v", answer.State, err)
 	}
 	newcomer.Follow(node)
 	fillGap(t, newcomer, node)
-	if got, err := newcomer.Payment(transfer.ID, 0, false); !reflect.DeepEqual(got.Receipt, answer.Receipt) {
+	if got, err := newcomer.Payments.Payment(transfer.ID, 0, false); !reflect.DeepEqual(got.Receipt, answer.Receipt) {
 		t.Errorf("with the history fetched, it says %+v, %v", got, err)
 	}
 }
@@ -125,7 +125,7 @@ func TestTheIndexOfTransfersIsPruned(t *testing.T) {
 	}
 	for nonce, transfer := range transfers {
 		row, _ := node.Store.GetNamed(store.Transfers, transfer.ID[4:])
-		answer, err := node.Payment(transfer.ID, 0, false)
+		answer, err := node.Payments.Payment(transfer.ID, 0, false)
 		if nonce < 15 && (row != nil || !errors.Is(err, replica.ErrPruned)) || nonce >= 26 && answer.State != api.StateFinal {
 			t.Errorf("transfer %d has row %x and is %q, %v", nonce, row, answer.State, err)
 		}
@@ -141,7 +141,7 @@ func TestALaneTakesASettledTransferAgainOnlyWhileNoNodeWouldCallItDropped(t *tes
 	node.LockAt(settled.Seq)
 	var taken []chain.Slot
 	for lastSlot := settled.Slot + 1; lastSlot < settled.Slot+30; lastSlot++ {
-		if node.JustSettled(transfer.ID, lastSlot) {
+		if node.Payments.JustSettled(transfer.ID, lastSlot) {
 			taken = append(taken, lastSlot)
 		}
 	}
@@ -158,7 +158,7 @@ func TestALaneTakesASettledTransferAgainOnlyWhileNoNodeWouldCallItDropped(t *tes
 		t.Errorf("it is taken again only for the last slots %v", taken)
 	}
 	for _, lastSlot := range taken {
-		if answer, _ := restored.Payment(transfer.ID, lastSlot, false); answer.State == api.StateDropped {
+		if answer, _ := restored.Payments.Payment(transfer.ID, lastSlot, false); answer.State == api.StateDropped {
 			t.Fatalf("a send %d slots after it is accepted, and called dropped although it is final", lastSlot-settled.Slot)
 		}
 	}
@@ -170,7 +170,7 @@ func TestARowThatIsNewerThanTheViewIsNoDamage(t *testing.T) {
 	node, id := network.NewNode(replica.Options{}), network.Transfer(0, 0, 1, 1).ID
 	node.Propose()
 	node.Store.PutNamed(store.Transfers, id[4:], binary.BigEndian.AppendUint64(nil, 1<<16|5))
-	if answer, err := node.Payment(id, 0, false); err != nil || answer.State != api.StatePending || node.Store.Err() != nil {
+	if answer, err := node.Payments.Payment(id, 0, false); err != nil || answer.State != api.StatePending || node.Store.Err() != nil {
 		t.Errorf("got %s, %v and %v", answer.State, err, node.Store.Err())
 	}
 }

@@ -12,10 +12,10 @@ import (
 func TestTheFeedTellsOfARestartsOwnLockOnlyOnceThatHasBegun(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	grow(network, node, 1)
-	cursor := node.Start()
+	cursor := node.Feed.Start()
 	base := node.CloseBlock().Header.Seq
 	toldFinal := func() (final bool) {
-		for step, ok := node.Next(cursor); ok; step, ok = node.Next(cursor) {
+		for step, ok := node.Feed.Next(cursor); ok; step, ok = node.Feed.Next(cursor) {
 			cursor, final = step.Cursor, final || step.Type != api.EventPartial && step.Position.Seq == base
 		}
 		return final
@@ -43,14 +43,14 @@ func TestAReceiptThatARestartHasUndoneIsRevokedWhileTheRestartedChainIsShorter(t
 	}
 	purchase := network.Purchase(0, 1, chain.Unit)
 	lost.Propose(purchase)
-	receipt, err := lost.Payment(network.ID(purchase), 0, false)
+	receipt, err := lost.Payments.Payment(network.ID(purchase), 0, false)
 	expectError(t, "the receipt", err, nil)
 	shown, err := replica.ParseCursor(string(receipt.Cursor))
 	expectError(t, "its cursor", err, nil)
 	expectError(t, "the restart", kept.Learn(network.RestartProof(kept.LatestLock(), 8)), nil)
 	kept.EnterEpoch()
 	for _, begun := range []bool{false, true} {
-		if answer, err := kept.PaymentSince(shown, network.ID(purchase), 0, false); err != nil || answer.Revoked != begun {
+		if answer, err := kept.Payments.PaymentSince(shown, network.ID(purchase), 0, false); err != nil || answer.Revoked != begun {
 			t.Fatalf("with the restart begun %v, the answer is %+v: %v", begun, answer, err)
 		}
 		kept.Finalize()

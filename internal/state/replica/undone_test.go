@@ -21,7 +21,7 @@ func undoneInTheRestartsEpoch(t *testing.T, proposer chain.Validator) (revoked b
 	}
 	purchase := network.Purchase(0, 1, chain.Unit)
 	lost.Propose(purchase)
-	receipt, err := lost.Payment(network.ID(purchase), 0, false)
+	receipt, err := lost.Payments.Payment(network.ID(purchase), 0, false)
 	expectError(t, "the receipt", err, nil)
 	shown, err := replica.ParseCursor(string(receipt.Cursor))
 	expectError(t, "its cursor", err, nil)
@@ -32,10 +32,10 @@ func undoneInTheRestartsEpoch(t *testing.T, proposer chain.Validator) (revoked b
 	expectError(t, "the restart", laggard.Learn(kept.Network().ProofsAfter(0)...), nil)
 	laggard.Follow(kept)
 	kept.Finalize()
-	if _, undone := laggard.Undone(kept.End()); undone {
+	if _, undone := laggard.Feed.Undone(kept.Feed.End()); undone {
 		t.Fatal("a cursor that is merely ahead counts as undone")
 	}
-	answer, err := kept.PaymentSince(shown, network.ID(purchase), 0, false)
+	answer, err := kept.Payments.PaymentSince(shown, network.ID(purchase), 0, false)
 	expectError(t, "the answer", err, nil)
 	return answer.Revoked
 }

@@ -47,7 +47,7 @@ func newWorld() *world {
 	}
 	origin := w.network.Network.Origin().Header
 	w.frames[origin.Hash] = &chain.Frame{Header: origin}
-	w.client = subscriber{cursor: w.archive.Start(), head: &origin, revokedBy: map[chain.Hash]chain.Term{}}
+	w.client = subscriber{cursor: w.archive.Feed.Start(), head: &origin, revokedBy: map[chain.Hash]chain.Term{}}
 	return w
 }
 
@@ -167,7 +167,7 @@ func (w *world) checkPayments(t *rapid.T) {
 	for i, purchase := range w.purchases {
 		id, lastSlot := w.network.ID(purchase), purchase.Expiry.LastSlot()-17
 		want := w.expectedPayment(&tips, id, lastSlot)
-		got, err := m.Payment(id, lastSlot, i%4 == 0)
+		got, err := m.Payments.Payment(id, lastSlot, i%4 == 0)
 		if errors.Is(err, replica.ErrPruned) && m.lossy && w.mayBePruned(&tips, &want) {
 			continue
 		}
