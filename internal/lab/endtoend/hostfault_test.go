@@ -2,7 +2,7 @@ package endtoend
 
 import (
 	"os"
-	"strings"
+	"regexp"
 	"testing"
 	"time"
 
@@ -73,7 +73,7 @@ func TestAWipedFounderWaitsAndSaysWhy(t *testing.T) {
 	succeed(t, network.Restart(validator))
 	for {
 		status, err := validator.Status(t.Context())
-		if err == nil && (status.Voting || strings.Contains(status.Reason, "no permission to begin a chain")) {
+		if err == nil && (status.Voting || regexp.MustCompile("have no data|Only if it has never run").MatchString(status.Reason)) {
 			if status.Voting {
 				t.Error("it has begun the chain again")
 			}

@@ -72,10 +72,11 @@ func (o *operators) tolerates(losses []loss, c *change) bool {
 	if c != nil {
 		present, leaving = append(present, c.next), len(c.leaving)
 	}
+	anyLost := slices.ContainsFunc(losses, func(l loss) bool { return l.memory != intact })
 	for _, committee := range present {
 		forgetful, old := leaving, 0
 		for v, l := range losses {
-			if committee.has(chain.Validator(v)) && (l.memory != intact || o.awaits(o.w.validators[v], c)) {
+			if committee.has(chain.Validator(v)) && (l.memory != intact || o.w.validators[v].isUntried() || anyLost && c.brings(o.w.validators[v])) {
 				if forgetful++; l.memory == rewound && l.from <= committee.epoch {
 					old++
 				}
@@ -88,14 +89,16 @@ func (o *operators) tolerates(losses []loss, c *change) bool {
 	return true
 }
 
-// awaits reports whether a newcomer counts as lost, because it has yet to rejoin for the first time. Nobody can tell its disk from a lost one.
-func (o *operators) awaits(v *validator, c *change) bool {
-	if c != nil {
-		if _, arrives := c.arriving[v]; arrives {
-			return true
-		}
+// isUntried reports whether a newcomer has yet to rejoin for the first time. Nobody can tell its disk from a lost one.
+func (v *validator) isUntried() bool { return v.disk.virgin && !v.isFounder() && v.isMember() }
+
+// brings reports whether a change, which may be nil, gives a seat to a new machine.
+func (c *change) brings(v *validator) bool {
+	if c == nil {
+		return false
 	}
-	return v.disk.virgin && !v.isFounder()
+	_, arrives := c.arriving[v]
+	return arrives || v.disk.virgin && !v.isFounder()
 }
 
 func (v *validator) isFounder() bool { return v.holds(v.w.operators.committees[0].keys[v.index]) }

@@ -135,7 +135,7 @@ func (e Evidence) coldStart() Wait {
 
 // knowsOfChain reports whether there is any sign that the chain has begun. The origin is of round 0.
 func (e Evidence) knowsOfChain() bool {
-	return e.Network.Epoch > 0 || slices.ContainsFunc(e.Witnesses, func(w Witness) bool { return w.Last.Term.Round() > 0 || w.OnceLocked > 0 })
+	return e.Network.Epoch > 0 || slices.ContainsFunc(e.Witnesses, func(w Witness) bool { return w.Last.Term.Round() > 0 || w.Head > 0 || w.OnceLocked > 0 })
 }
 
 // longestLog returns the witness whose log would win the election.
