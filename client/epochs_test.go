@@ -31,7 +31,7 @@ func TestAClientRefusesAnOrdinaryRestartFromBeforeWhatItHasVerified(t *testing.T
 			healthy.Finalize()
 			forked.Follow(healthy)
 			if restarted { // so the other restart looks like one that overrules this
-				_ = healthy.Learn(cluster.RestartProof(healthy.LatestLock(), 2))
+				_ = healthy.Epochs.Learn(cluster.RestartProof(healthy.LatestLock(), 2))
 				healthy.EnterEpoch()
 			}
 			purchase := cluster.Purchase(0, 1, 1)
@@ -41,7 +41,7 @@ func TestAClientRefusesAnOrdinaryRestartFromBeforeWhatItHasVerified(t *testing.T
 				t.Fatal(err)
 			}
 			restart := cluster.OrdinaryRestartProof(forked.LatestLock(), 8)
-			if err := forked.Learn(restart); err != nil {
+			if err := forked.Epochs.Learn(restart); err != nil {
 				t.Fatal(err)
 			}
 			cluster.Nodes[0].Stop() // so only what the client remembers can disprove it
@@ -92,7 +92,7 @@ func TestAClientThatOnlyFollowsRefusesAnOrdinaryRestartFromBeforeItsEvents(t *te
 					time.Sleep(time.Minute)
 				}
 				restart := cluster.OrdinaryRestartProof(forked.LatestLock(), 8)
-				if err := forked.Learn(restart); err != nil {
+				if err := forked.Epochs.Learn(restart); err != nil {
 					t.Fatal(err)
 				}
 				cluster.Nodes[0].Stop() // so only what the client remembers can disprove it
@@ -115,7 +115,7 @@ func sidesOfARestart(t *testing.T, cluster *rpctest.Cluster, undone ...chain.Pur
 	for range 9 {
 		old.Finalize()
 	}
-	if err := kept.Learn(cluster.RestartProof(kept.LatestLock(), 8)); err != nil {
+	if err := kept.Epochs.Learn(cluster.RestartProof(kept.LatestLock(), 8)); err != nil {
 		t.Fatal(err)
 	}
 	kept.EnterEpoch()
@@ -186,7 +186,7 @@ func TestAClientTakesAnEarlierReceiptOnlyIfAForcedRestartKeptIt(t *testing.T) {
 				chosen.Settle()
 			}
 			restart := cluster.RestartProof(chosen.LatestLock(), 8)
-			must(t, errors.Join(served.Learn(restart), chosen.Learn(restart)))
+			must(t, errors.Join(served.Epochs.Learn(restart), chosen.Epochs.Learn(restart)))
 			urls := []string{cluster.Serve(served, rpc.Limits{}).URL}
 			if test.begun {
 				chosen.EnterEpoch()

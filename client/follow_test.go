@@ -307,14 +307,14 @@ func TestFollowReportsARestartThoughTheNodeBeganFromASnapshot(t *testing.T) {
 		abandoned.Finalize(f.Purchase(0, 1, 1))
 		cursor := f.follow(api.SubscribeParams{FromSeq: 2})("partial 2 [1], locked 2, final 2").Cursor
 		restart := f.RestartProof(survivor.LatestLock(), 8)
-		must(t, survivor.Learn(restart))
+		must(t, survivor.Epochs.Learn(restart))
 		survivor.EnterEpoch()
 		for range 2 * ancestry.Width {
 			survivor.Finalize()
 			survivor.Settle()
 		}
 		emptied := f.NewNode(replica.Options{})
-		must(t, emptied.Learn(restart))
+		must(t, emptied.Epochs.Learn(restart))
 		must(t, emptied.RestoreFrom(survivor))
 		c, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{f.Serve(emptied, rpc.Limits{}).URL}})
 		must(t, err)
@@ -353,7 +353,7 @@ func TestFollowTellsAForksShorterSideFromAGapAtANodeFromASnapshot(t *testing.T) 
 				survivor.Finalize()
 			}
 			restart := f.RestartProof(survivor.LatestLock(), 8)
-			must(t, survivor.Learn(restart))
+			must(t, survivor.Epochs.Learn(restart))
 			survivor.EnterEpoch()
 			for range 2 * ancestry.Width {
 				survivor.Finalize()
@@ -370,7 +370,7 @@ func TestFollowTellsAForksShorterSideFromAGapAtANodeFromASnapshot(t *testing.T) 
 				return kept, nil
 			}
 			emptied := f.NewNode(replica.Options{})
-			jump := func() { must(t, errors.Join(emptied.Learn(restart), emptied.RestoreFrom(survivor))) }
+			jump := func() { must(t, errors.Join(emptied.Epochs.Learn(restart), emptied.RestoreFrom(survivor))) }
 			if !c.lateJump {
 				jump()
 			}
@@ -443,7 +443,7 @@ func TestFollowTellsAForksShorterSideFromAGapWhereNoRestartHasBegun(t *testing.T
 			jump := sync.OnceFunc(func() {
 				must(t, emptied.RestoreFrom(survivor))
 				if emptied.Follow(survivor); c.pending {
-					must(t, emptied.Learn(f.RestartProof(survivor.LatestLock(), 8)))
+					must(t, emptied.Epochs.Learn(f.RestartProof(survivor.LatestLock(), 8)))
 				}
 			})
 			if !c.lateJump {

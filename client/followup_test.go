@@ -49,7 +49,7 @@ func TestAModestRateIsEnoughToProveAPaymentAcrossAForcedRestart(t *testing.T) {
 		node, before, after := f.Nodes[0], f.Purchase(0, 1, 5), f.Purchase(0, 1, 6)
 		node.Finalize(before)
 		node.Finalize()
-		must(t, node.Learn(f.RestartProof(node.LatestLock(), 8)))
+		must(t, node.Epochs.Learn(f.RestartProof(node.LatestLock(), 8)))
 		node.EnterEpoch()
 		node.Finalize(after)
 		for _, purchase := range []chain.Purchase{after, before} {

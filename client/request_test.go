@@ -205,7 +205,7 @@ func TestAnotherBranchCannotMakeAPaidRequestExpired(t *testing.T) {
 			defer cluster.Close()
 			left, restarted := sidesOfARestart(t, cluster)
 			if aware {
-				must(t, left.Learn(restarted.Network().Proof))
+				must(t, left.Epochs.Learn(restarted.Network().Proof))
 			}
 			request := chain.Request{ChainID: cluster.Network.Network.ID, Payee: cafe, Amount: chain.Unit, Reference: "tea", Salt: chain.Salt{1}}
 			request.Expiry = chain.Expiry(cluster.Slot/2 + 100)

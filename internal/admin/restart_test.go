@@ -92,8 +92,8 @@ func TestALateRestartIsRefusedAndStopsNobody(t *testing.T) {
 				t.Errorf("the answer is %v", err)
 			}
 			for _, n := range cluster.Nodes {
-				if n.Obstacle() != nil || n.Network().Epoch != 0 {
-					t.Errorf("a node is in epoch %d: %v", n.Network().Epoch, n.Obstacle())
+				if n.Epochs.Obstacle() != nil || n.Network().Epoch != 0 {
+					t.Errorf("a node is in epoch %d: %v", n.Network().Epoch, n.Epochs.Obstacle())
 				}
 			}
 		}

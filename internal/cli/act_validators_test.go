@@ -206,10 +206,10 @@ func TestARestartIsEitherCancelledOrSent(t *testing.T) {
 	}
 	w.expectOf([]string{"act", "submit", path, "--node", node.URL}, exitDeclined, "")
 	// An earlier copy of the key does not say that the restart is cancelled, but the validator knows.
-	if err := errors.Join(node.Obstacle(), os.Remove(submitterFile(path)), keyfile.Save(submitterFile(path), key)); err != nil {
+	if err := errors.Join(node.Epochs.Obstacle(), os.Remove(submitterFile(path)), keyfile.Save(submitterFile(path), key)); err != nil {
 		t.Fatal(err)
 	}
-	if w.expectOf([]string{"act", "submit", path, "--node", node.URL}, exitDeclined, ""); node.Consented() != 0 || node.Network().Restarted() {
+	if w.expectOf([]string{"act", "submit", path, "--node", node.URL}, exitDeclined, ""); node.Epochs.Consented() != 0 || node.Network().Restarted() {
 		t.Fatal("a cancelled restart was submitted")
 	}
 
@@ -405,7 +405,7 @@ func TestARestartCountsNoHolderWhoseBlocksAnEarlierOneMayHaveUndone(t *testing.T
 					followers = append(followers, archive)
 				}
 				for _, node := range followers {
-					if err := node.Learn(proof); err != nil {
+					if err := node.Epochs.Learn(proof); err != nil {
 						t.Fatal(err)
 					}
 					node.EnterEpoch()

@@ -96,7 +96,7 @@ func TestAnIndexLearnsAtOnceThatARestartUndidItsChain(t *testing.T) {
 		s := f.start(following(f.node, chosen)).catchUp()
 		f.node.Stop()
 		time.Sleep(3 * time.Second) // It moves to the other node, which so far is only behind.
-		if err := chosen.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+		if err := chosen.Epochs.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
 			t.Fatal(err)
 		}
 		chosen.EnterEpoch()
@@ -115,7 +115,7 @@ func TestAnIndexLeavesAChainThatRunsOnOnceAnotherNodeHasARestart(t *testing.T) {
 		s := f.start(following(f.node, chosen)).catchUp()
 		for i := range 20 {
 			if i == 10 {
-				if err := chosen.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+				if err := chosen.Epochs.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
 					t.Fatal(err)
 				}
 				chosen.EnterEpoch()
@@ -134,7 +134,7 @@ func TestAConflictOutlastsAStartThatReachesOnlyTheUndoneSide(t *testing.T) {
 		chosen, paid := f.otherSide(), f.Purchase(0, 1, 100)
 		f.node.Finalize(paid)
 		s := f.start(following(f.node, chosen)).catchUp()
-		if err := chosen.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+		if err := chosen.Epochs.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
 			t.Fatal(err)
 		}
 		chosen.EnterEpoch()
@@ -149,7 +149,7 @@ func TestAConflictOutlastsAStartThatReachesOnlyTheUndoneSide(t *testing.T) {
 		s.expectConflict(paid)
 
 		// A second restart goes back to that side.
-		if err := f.node.Learn(f.RestartProof(f.node.LatestLock(), 16)); err != nil {
+		if err := f.node.Epochs.Learn(f.RestartProof(f.node.LatestLock(), 16)); err != nil {
 			t.Fatal(err)
 		}
 		f.node.EnterEpoch()
@@ -168,7 +168,7 @@ func TestAConflictIsSavedEvenIfTheIndexIsStoppedAtOnce(t *testing.T) {
 		s, db := f.start(following(f.node, chosen)).catchUp(), f.sql()
 		slow := must(db.Begin())
 		must(slow.Exec("UPDATE progress SET conflict = 0"))
-		if err := chosen.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+		if err := chosen.Epochs.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
 			t.Fatal(err)
 		}
 		chosen.EnterEpoch()
@@ -304,7 +304,7 @@ func TestAConflictOutlastsAnUpgrade(t *testing.T) {
 		chosen, paid := f.otherSide(), f.Purchase(0, 1, 100)
 		f.node.Finalize(paid)
 		s := f.start(following(f.node, chosen)).catchUp()
-		if err := chosen.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+		if err := chosen.Epochs.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
 			t.Fatal(err)
 		}
 		chosen.EnterEpoch()
@@ -339,7 +339,7 @@ func TestAnIndexOnTheShorterSideLearnsSoFromANodeThatBeganFromASnapshot(t *testi
 			chosen.Finalize()
 		}
 		restart := f.RestartProof(chosen.LatestLock(), 8)
-		if err := errors.Join(chosen.Learn(restart), emptied.Learn(restart)); err != nil {
+		if err := errors.Join(chosen.Epochs.Learn(restart), emptied.Epochs.Learn(restart)); err != nil {
 			t.Fatal(err)
 		}
 		chosen.EnterEpoch()
@@ -394,7 +394,7 @@ func TestARestartedIndexHearsFromItsNodesBeforeItSendsWhatIsPending(t *testing.T
 			if side == "kept" {
 				chosen.Follow(f.node.Node)
 			}
-			if err := chosen.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+			if err := chosen.Epochs.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
 				t.Fatal(err)
 			}
 			chosen.EnterEpoch()

@@ -36,7 +36,7 @@ func TestRowsThatAreRestoredUnderARunningIndexWaitForANodeToConfirmThem(t *testi
 			if _ = s.stop(); test.kept {
 				chosen.Follow(f.node.Node)
 			}
-			if err := chosen.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+			if err := chosen.Epochs.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
 				t.Fatal(err)
 			}
 			chosen.EnterEpoch()

@@ -25,7 +25,7 @@ func TestAConflictReachesTheDatabaseWhileItsFileHangs(t *testing.T) {
 			defer otherEnd.Close()
 			_ = s.stop()
 		}()
-		if err := chosen.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
+		if err := chosen.Epochs.Learn(f.RestartProof(chosen.LatestLock(), 8)); err != nil {
 			t.Fatal(err)
 		}
 		chosen.EnterEpoch()

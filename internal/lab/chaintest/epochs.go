@@ -97,7 +97,7 @@ func (n *Node) RestartAfterHead(epoch chain.Epoch) error {
 	network, base := n.network, chain.UnlockedBase(n.Head().Header)
 	restart := *network.RestartProof(&base, epoch).Act.Change.(*chain.Restart)
 	restart.Certified = n.LatestLock().Certificate.Ballot
-	err := n.Learn(network.consent(chain.RestartProof(network.Act(0, &restart), nil, base)))
+	err := n.Epochs.Learn(network.consent(chain.RestartProof(network.Act(0, &restart), nil, base)))
 	if err == nil {
 		n.Lock(base.Certificate)
 		n.Settle()

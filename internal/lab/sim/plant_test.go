@@ -118,7 +118,7 @@ var growthPlants = []plant{
 // restartPlants are bugs in restarts by the operators.
 var restartPlants = []plant{
 	{"a consent that does not stop its validator", "would undo", []edit{
-		{"internal/state/replica/epochs.go", "r.Consented(); epoch != 0 {", "r.Consented(); epoch != 0 && false {"},
+		{"internal/state/replica/epochs.go", "ep.Consented(); epoch != 0 {", "ep.Consented(); epoch != 0 && false {"},
 	}},
 }
 
@@ -144,7 +144,7 @@ var ordinaryRestartPlants = []plant{
 		{"internal/state/replica/restart.go", "case base.Term.Epoch() < r.Network().Epoch || held != nil && held.EndsEpoch():", "case held != nil && false:"},
 	}},
 	{"consents to two ordinary restarts", "two ordinary restarts", []edit{
-		{"internal/state/replica/restart.go", "case stopped && r.stoppedFor()", "case false && r.stoppedFor()"},
+		{"internal/state/replica/restart.go", "case stopped && r.Epochs.stoppedFor()", "case false && r.Epochs.stoppedFor()"},
 	}},
 	{"a witness that has stopped", "would undo", []edit{
 		{"internal/protocol/consensus/status.go", "\n\tif !c.election.Stopped {", "\n\tif true {"},
@@ -154,7 +154,7 @@ var ordinaryRestartPlants = []plant{
 		{"internal/state/replica/restart.go", "own.Round > request.Round:", "false:"},
 	}},
 	{"a consent that is repeated from an old disk", "would undo", []edit{
-		{"internal/state/replica/restart.go", "own.Sure = r.epochs.sureOfConsent.Load()", "own.Sure = true"},
+		{"internal/state/replica/restart.go", "own.Sure = r.Epochs.sureOfConsent.Load()", "own.Sure = true"},
 	}},
 }
 

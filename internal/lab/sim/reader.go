@@ -62,7 +62,7 @@ func (r *reader) pull() bool {
 	}
 	r.cursor, r.fedAt = step.Cursor, r.w.now
 	if theirs, ours := r.feed.Network(), r.replica.Network(); theirs.Epoch > ours.Epoch {
-		r.survives(r.replica.Learn(theirs.ProofsAfter(ours.Epoch)...))
+		r.survives(r.replica.Epochs.Learn(theirs.ProofsAfter(ours.Epoch)...))
 	}
 	switch err := r.apply(&step); {
 	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot) || errors.Is(err, replica.ErrUnprovenSnapshot) || errors.Is(err, chain.ErrEpoch):

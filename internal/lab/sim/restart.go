@@ -141,7 +141,7 @@ func furthest(reach, removed []*validator) (holder *validator, base chain.Anchor
 			holder, base = v, *lock
 			rank = slices.MaxFunc([]chain.Ballot{rank, network.Rank(lock.Certificate)}, chain.Ballot.Compare)
 		}
-		head, _ := v.replica.LogEnd()
+		head, _ := v.replica.Epochs.LogEnd()
 		end := head.Header.Ballot()
 		end.Term = max(end.Term, chainlog.LastTerm(v.process.store))
 		if end.Compare(rank) > 0 && v.isMember() && network.VerifyHeader(&head.Header) == nil {
@@ -172,7 +172,7 @@ func (rs *restarts) draft(reach []*validator, removed []*validator) *restart {
 	if holder == nil || w.operators.changing() && !w.restartsInChanges {
 		return nil
 	}
-	if _, err := holder.replica.SyncedLock(); err != nil { // as kestrel_epochs does
+	if _, err := holder.replica.Epochs.SyncedLock(); err != nil { // as kestrel_epochs does
 		return nil
 	}
 	r := &restart{change: w.operators.newChange(), base: w.record.find(rank.Hash), removed: removed}
@@ -333,7 +333,7 @@ func (rs *restarts) ask(p *process, r *restart, round chain.Round, consents *[]c
 	}
 	unsigned.Request(operatorKey, round)
 	consent, err := p.consent(replica.ConsentRequest{EpochProof: &unsigned, Round: round}, r.base)
-	if epoch := p.replica.Consented(); epoch > rs.asked { // it may have stopped, even if its disk failed before it could answer
+	if epoch := p.replica.Epochs.Consented(); epoch > rs.asked { // it may have stopped, even if its disk failed before it could answer
 		if !rs.unsettled() {
 			rs.nextTry = max(rs.nextTry, w.now+pick(w.dice, resubmitAfter, w.between(resubmitAfter, 4*time.Second)))
 		}
@@ -444,10 +444,10 @@ func (rs *restarts) pursue() {
 
 func (rs *restarts) withdraw(r *restart) {
 	for _, v := range rs.w.validators {
-		if p := v.process; p != nil && p.replica.Consented() == r.next.epoch {
+		if p := v.process; p != nil && p.replica.Epochs.Consented() == r.next.epoch {
 			rs.w.say("OPERATORS: %s is told that the restart of epoch %d is cancelled", v.name, r.next.epoch)
 			p.post(func() {
-				p.survives(p.replica.Withdraw(r.act, operatorKey.Sign(chain.WithdrawalDigest(r.act.Digest()))))
+				p.survives(p.replica.Epochs.Withdraw(r.act, operatorKey.Sign(chain.WithdrawalDigest(r.act.Digest()))))
 			})
 		}
 	}

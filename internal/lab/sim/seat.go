@@ -48,7 +48,7 @@ func (v *validator) learn(proofs []*chain.EpochProof) {
 	if v.replica == nil {
 		return
 	}
-	switch ok := v.survives(v.replica.Learn(proofs...)); {
+	switch ok := v.survives(v.replica.Epochs.Learn(proofs...)); {
 	case v.process != nil:
 		v.process.wakeIn(0)
 	case ok:
@@ -140,7 +140,7 @@ func (n *network) exchangeNews() {
 				called.learn(ours.ProofsAfter(theirs.Epoch))
 				continue
 			}
-			urgent := p.replica.Consented() != 0 || p.view.Stranded && p.locked.Seq < ours.Base.Seq
+			urgent := p.replica.Epochs.Consented() != 0 || p.view.Stranded && p.locked.Seq < ours.Base.Seq
 			if !called.hasHeld(ours.Key(called.index)) || !urgent && (!p.view.Seated || called.process != nil && links(p, called.process, leaseGrace)) {
 				continue
 			}

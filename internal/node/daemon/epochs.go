@@ -21,7 +21,7 @@ func (d *Daemon) reportEpochs(ctx context.Context) {
 			facts := []any{"epoch", network.Epoch, "validators", network.Members(), "protocol", network.Protocol, "after_block", network.Base.Block}
 			d.settings.Log.Info("an epoch has begun", append(facts, describeEdits(network.EditsAfter(reported))...)...)
 		}
-		if obstacle := d.Replica.Obstacle(); obstacle != nil {
+		if obstacle := d.Replica.Epochs.Obstacle(); obstacle != nil {
 			d.settings.Log.Error(obstacle.Error())
 		}
 		reported = network.Epoch

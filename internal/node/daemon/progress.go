@@ -64,7 +64,7 @@ func newProgress(log *slog.Logger, explain func() []any, registry *prometheus.Re
 // reportProgress runs until the context ends. It is silent while reportFork or reportEpochs says what has stopped the node.
 func (d *Daemon) reportProgress(ctx context.Context, p *progress, node rpc.Node) {
 	for wait.For(ctx, monitor.Interval) {
-		if d.Replica.Forks().Open() == nil && d.Replica.Obstacle() == nil {
+		if d.Replica.Forks().Open() == nil && d.Replica.Epochs.Obstacle() == nil {
 			p.observe(time.Now(), node.Health(), d.Replica.Tips().Final.Block)
 		} else {
 			p.sampledAt = time.Now()

@@ -109,7 +109,7 @@ func (g *greeting) needs(other *greeting) bool { return g.Wants != 0 && g.Wants 
 // A node that takes no part in the epoch may hold that, and still have its links.
 // It is urgent too while a restart, an end or a fork has stopped the validator, which may then hear or say nothing on its links.
 func (d *Desk) Urgent() bool {
-	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq || d.replica.Consented() != 0 || d.replica.Ending().End() != nil ||
+	return d.chain.Stranded() && d.replica.Tips().Locked.Seq < d.replica.Network().Base.Seq || d.replica.Epochs.Consented() != 0 || d.replica.Ending().End() != nil ||
 		d.replica.Forks().Stopping() != nil
 }
 
@@ -293,7 +293,7 @@ func (d *Desk) learn(from net.Conn, known bool) error {
 		if err != nil {
 			return err
 		}
-		return d.replica.Learn(packed.Proofs...)
+		return d.replica.Epochs.Learn(packed.Proofs...)
 	})
 }
 

@@ -33,7 +33,7 @@ func (t *taker) TakeHistory(run []chainlog.Fetched, certificate *chain.Certifica
 // offer has a node call one that knows its epochs but has no blocks, and returns how far that one gets.
 func offer(t *testing.T, network *chaintest.Network, giver *chaintest.Node, giverKey, takerKey chain.PublicKey, stranded bool) uint64 {
 	empty, taken := network.NewNode(replica.Options{}), &taker{stranded: stranded}
-	if err := empty.Learn(giver.Network().ProofsAfter(0)...); err != nil {
+	if err := empty.Epochs.Learn(giver.Network().ProofsAfter(0)...); err != nil {
 		t.Fatal(err)
 	}
 	call(t, giver, empty, giverKey, takerKey, taken)
@@ -147,7 +147,7 @@ func halfSent(t *testing.T, network *chaintest.Network, changes int) (holder, ru
 	holder, running = network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
 	running.Finalize()
 	holder.Follow(running)
-	if err := holder.Learn(network.RestartProof(holder.LatestLock(), 8, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})); err != nil {
+	if err := holder.Epochs.Learn(network.RestartProof(holder.LatestLock(), 8, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})); err != nil {
 		t.Fatal(err)
 	}
 	for range changes {
@@ -167,8 +167,8 @@ func TestTheLosingSideTellsOfAnEarlierEpochsForkAndHaltsNoEmptyDisk(t *testing.T
 	for _, other := range []*chaintest.Node{winner, winner, empty, empty} {
 		call(t, loser, other, network.Network.Key(1), network.Network.Key(2), new(taker))
 	}
-	if len(winner.Forks().Noted()) != 1 || winner.Forks().Open() != nil || empty.Forks().Open() != nil || loser.Obstacle() == nil {
-		t.Errorf("the winner has noted %v, the empty disk has halted on %v, and the loser says %v", winner.Forks().Noted(), empty.Forks().Open(), loser.Obstacle())
+	if len(winner.Forks().Noted()) != 1 || winner.Forks().Open() != nil || empty.Forks().Open() != nil || loser.Epochs.Obstacle() == nil {
+		t.Errorf("the winner has noted %v, the empty disk has halted on %v, and the loser says %v", winner.Forks().Noted(), empty.Forks().Open(), loser.Epochs.Obstacle())
 	}
 }
 

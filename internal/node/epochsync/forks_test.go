@@ -53,7 +53,7 @@ func drawFork(seed uint64) (network *chaintest.Network, sides [2]*chaintest.Node
 func meet(t *testing.T, sides [2]*chaintest.Node) {
 	var keys [2]chain.PublicKey
 	for i, side := range sides {
-		own := side.Branch()
+		own := side.Epochs.Branch()
 		keys[i] = own.Key(slices.Max(own.Voters()))
 	}
 	for turn := range 4 {
@@ -64,7 +64,7 @@ func meet(t *testing.T, sides [2]*chaintest.Node) {
 
 // runs reports whether a node could still lock a block.
 func runs(node *chaintest.Node) bool {
-	return node.Forks().Open() == nil && node.Obstacle() == nil && node.Tips().Locked.Seq >= node.Network().Base.Seq
+	return node.Forks().Open() == nil && node.Epochs.Obstacle() == nil && node.Tips().Locked.Seq >= node.Network().Base.Seq
 }
 
 func TestOfTwoSidesThatHaveMetAtMostOneRunsOn(t *testing.T) {
@@ -124,8 +124,8 @@ func TestTheEndReachesTheOtherSideOfAFork(t *testing.T) {
 		if err := sides[0].EndChain(); err != nil {
 			t.Fatal(err)
 		}
-		if meet(t, sides); !errors.Is(sides[1].Obstacle(), replica.ErrEnded) {
-			t.Errorf("seed %d: the other side says %v", seed, sides[1].Obstacle())
+		if meet(t, sides); !errors.Is(sides[1].Epochs.Obstacle(), replica.ErrEnded) {
+			t.Errorf("seed %d: the other side says %v", seed, sides[1].Epochs.Obstacle())
 		}
 	}
 }

@@ -132,7 +132,9 @@ func (s *Service) Call(ctx context.Context, method string, params []byte) (any, 
 }
 
 // LockInDoubt reports whether the node's latest lock is that of a restart which may yet be outrun. No client must hear of it.
-func (s *Service) LockInDoubt() bool { return s.Replica.AwaitsRestart(s.Replica.Tips().Locked.Seq) }
+func (s *Service) LockInDoubt() bool {
+	return s.Replica.Epochs.AwaitsRestart(s.Replica.Tips().Locked.Seq)
+}
 
 // arguments are a call's positional parameters.
 type arguments []json.RawMessage

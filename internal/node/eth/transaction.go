@@ -23,7 +23,7 @@ func (s *Service) lookUp(hash chain.Hash) (receipt *api.Receipt, locked bool, er
 	if err != nil || answer.Receipt == nil || !answer.Receipt.Transfer.Is(hash) {
 		return nil, false, err
 	}
-	return answer.Receipt, answer.State.Level() >= chain.Locked && !s.Replica.AwaitsRestart(answer.Receipt.Seq), nil
+	return answer.Receipt, answer.State.Level() >= chain.Locked && !s.Replica.Epochs.AwaitsRestart(answer.Receipt.Seq), nil
 }
 
 // trace is lookUp that also finds a transfer which this node is sending. While its nonce is unused, no history is needed to know that it is pending.

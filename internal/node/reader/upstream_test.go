@@ -115,7 +115,7 @@ func TestAReadNodeThatSkippedTheHashesGetsThePathToARestartFromItsUpstream(t *te
 			source.Settle()
 		}
 		base := source.LatestLock()
-		check(t, source.Learn(network.RestartProof(base, 8)))
+		check(t, source.Epochs.Learn(network.RestartProof(base, 8)))
 		source.EnterEpoch()
 		upstream := serve(t, memory, func(ctx context.Context, listener net.Listener) error {
 			relays := relay.NewServer(relay.ServerConfig{Genesis: network.Genesis, Replica: source.Reader, Health: root{}.Health, Log: log})

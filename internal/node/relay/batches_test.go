@@ -40,7 +40,7 @@ func TestAReadNodeCanTakeEachBatchOfProofsByItself(t *testing.T) {
 		node.ChangeValidators(network.Rekey(0))
 		node.ChangeValidators(network.Rekey(1))
 		node.Finalize()
-		if err := node.Learn(network.RestartProof(node.LatestLock(), node.Network().Epoch+8)); err != nil {
+		if err := node.Epochs.Learn(network.RestartProof(node.LatestLock(), node.Network().Epoch+8)); err != nil {
 			t.Fatal(err)
 		}
 		node.EnterEpoch()
@@ -49,7 +49,7 @@ func TestAReadNodeCanTakeEachBatchOfProofsByItself(t *testing.T) {
 	known := node.Network()
 	batches := inBatches(known.ProofsAfter(0), 0)
 	for _, batch := range batches {
-		if err := follower.Learn(batch...); err != nil {
+		if err := follower.Epochs.Learn(batch...); err != nil {
 			t.Fatal(err)
 		}
 	}

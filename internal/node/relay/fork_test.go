@@ -167,16 +167,16 @@ func TestAReaderHearsOfARestartOnlyOnceThatHasBegun(t *testing.T) {
 		r := newRig(t, replica.Options{})
 		r.source.Finalize()
 		ahead := r.branchOff(2)
-		if err := r.source.Learn(r.network.RestartProof(r.source.LatestLock(), 8)); err != nil {
+		if err := r.source.Epochs.Learn(r.network.RestartProof(r.source.LatestLock(), 8)); err != nil {
 			t.Fatal(err)
 		}
 		r.readerOn(ahead, r.validator().url)
-		if time.Sleep(10 * time.Second); ahead.Obstacle() != nil {
-			t.Fatal(ahead.Obstacle())
+		if time.Sleep(10 * time.Second); ahead.Epochs.Obstacle() != nil {
+			t.Fatal(ahead.Epochs.Obstacle())
 		}
 		r.source.EnterEpoch()
 		r.source.Finalize()
-		r.await("it is abandoned", false, func() bool { return ahead.Obstacle() != nil })
+		r.await("it is abandoned", false, func() bool { return ahead.Epochs.Obstacle() != nil })
 	})
 }
 
@@ -185,7 +185,7 @@ func TestAReaderKeepsItsUpstreamWhileARestartHasOnlyProposed(t *testing.T) {
 		r := newRig(t, replica.Options{})
 		reader := r.reader(r.validator().url)
 		r.awaitCurrent(reader)
-		if err := r.source.Learn(r.network.RestartProof(r.source.LatestLock(), 8)); err != nil {
+		if err := r.source.Epochs.Learn(r.network.RestartProof(r.source.LatestLock(), 8)); err != nil {
 			t.Fatal(err)
 		}
 		r.source.EnterEpoch()

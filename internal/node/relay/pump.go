@@ -102,7 +102,7 @@ func (p *pump) drain(ctx context.Context) error {
 
 // awaitsRestart reports whether the follower could verify a step only with a restart, of which it hears once that has begun.
 func (p *pump) awaitsRestart(step *replica.Step) bool {
-	network, _ := p.server.config.Replica.ForReaders()
+	network, _ := p.server.config.Replica.Epochs.ForReaders()
 	if c := step.Certificate; c != nil && c.ByRestart() {
 		return network.VerifyCertificate(c) != nil
 	}

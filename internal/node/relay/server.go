@@ -233,7 +233,7 @@ func (s *Server) status() *status {
 	}
 	tips := s.config.Replica.Tips()
 	result.header, result.Oldest, result.Path, result.Lane = tips.Shown, tips.Oldest, []tree.ID{s.id}, health.Lane
-	if told, _ := s.config.Replica.ForReaders(); tips.Shown.Term.Epoch() > told.Epoch { // a restart has proposed, and locked nothing yet
+	if told, _ := s.config.Replica.Epochs.ForReaders(); tips.Shown.Term.Epoch() > told.Epoch { // a restart has proposed, and locked nothing yet
 		result.header, result.Age = s.config.Replica.Network().Base, tree.MaxAge
 	}
 	return result

@@ -193,7 +193,7 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 	case wantBack:
 		return nil
 	case *epochs:
-		return reject(r.Learn(message.proofs...))
+		return reject(r.Epochs.Learn(message.proofs...))
 	case *api.EndParams:
 		return reject(takeEnd(r, message))
 	case *fork.Message:

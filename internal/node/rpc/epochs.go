@@ -44,9 +44,9 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater 
 	network, lock := c.server.Replica.Network(), c.server.Replica.LatestLock()
 	// Clients of a running chain should not wait for the disk, which soon has this lock anyway.
 	if !c.health.current() {
-		lock, _ = c.server.Replica.SyncedLock() // A node whose disk has failed offers none.
+		lock, _ = c.server.Replica.Epochs.SyncedLock() // A node whose disk has failed offers none.
 	}
-	begun, beginning := c.server.Replica.ForReaders()
+	begun, beginning := c.server.Replica.Epochs.ForReaders()
 	proofs, heldBack := begun.ProofsAfter(p.After), chain.EpochProofs(nil)
 	// One that misread the restarts of a later version would go on believing the validators that they remove.
 	if len(proofs) > 0 && begun.Protocol.Rules().OldestClient > max(p.Protocol, chain.FirstProtocol) {
@@ -57,9 +57,9 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater 
 	}
 	answer := api.Epochs{
 		Kept: kept, KeptLater: keptLater, Beginning: beginning, HeldBack: heldBack, History: c.history(p),
-		Ending: encodeEnding(c.server.Replica.LockedEnding()), Log: c.logEnd(),
-		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Succession()...),
-		RestartEpoch: c.server.Replica.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
+		Ending: encodeEnding(c.server.Replica.Epochs.LockedEnding()), Log: c.logEnd(),
+		Lock: lock, Succession: append([]*chain.Act{}, c.server.Replica.Epochs.Succession()...),
+		RestartEpoch: c.server.Replica.Epochs.RestartEpoch(), Epoch: network.Epoch, Protocol: network.Protocol, Validators: network.Seats,
 		Proofs: append([]*chain.EpochProof{}, proofs...), AsOf: c.asOfHead(),
 	}
 	if end := c.server.Replica.Ending().End(); end != nil {
@@ -93,7 +93,7 @@ func (c *call) logEnd() *api.LogEnd {
 		return nil
 	}
 	keys, term := c.server.Voter()
-	head, succession := c.server.Replica.LogEnd()
+	head, succession := c.server.Replica.Epochs.LogEnd()
 	if head.Header.Seq == 0 {
 		return nil
 	}
@@ -117,7 +117,7 @@ func (c *call) consent(p *api.ConsentParams) *api.Error {
 	}
 	proof, err := chain.Decode[chain.EpochProof](p.Proof)
 	if err == nil { // here, so that a stranger cannot keep the validator's loop busy
-		_, err = c.server.Replica.AfterRestart(proof)
+		_, err = c.server.Replica.Epochs.AfterRestart(proof)
 	}
 	if err != nil {
 		return api.Errorf(api.CodeFalseEpoch, "%v", err)
@@ -142,10 +142,10 @@ func (c *call) withdraw(p *api.WithdrawParams) *api.Error {
 		}
 		acts = append(acts, act)
 	}
-	if err := c.server.Replica.Withdraw(acts[0], p.Signature, acts[1:]...); err != nil {
+	if err := c.server.Replica.Epochs.Withdraw(acts[0], p.Signature, acts[1:]...); err != nil {
 		return api.Errorf(api.CodeActNotAllowed, "%v", err)
 	}
-	return c.reply(api.Withdrawn{StoppedFor: c.server.Replica.Consented(), AsOf: c.asOfHead()})
+	return c.reply(api.Withdrawn{StoppedFor: c.server.Replica.Epochs.Consented(), AsOf: c.asOfHead()})
 }
 
 // restart needs none either.
@@ -167,7 +167,7 @@ func (c *call) learnRestart(p *api.RestartParams) error {
 	if slices.ContainsFunc(packed.Proofs[max(len(packed.Proofs)-1, 0):], (*chain.EpochProof).Forced) {
 		return chain.ErrForced
 	}
-	return c.server.Replica.Learn(packed.Proofs...)
+	return c.server.Replica.Epochs.Learn(packed.Proofs...)
 }
 
 // lastRestart returns nil if the operators have never restarted the chain.

@@ -72,7 +72,7 @@ func TestAnAbandonedNodeShowsTheBlocksThatWereUndone(t *testing.T) {
 		otherSide, undone := cluster.NewNode(replica.Options{}), cluster.Purchase(0, 1, 5)
 		node.Finalize(undone)
 		otherSide.ChangeValidators(cluster.Rekey(0))
-		must(t, node.Learn(otherSide.Network().Proof))
+		must(t, node.Epochs.Learn(otherSide.Network().Proof))
 		conn, err := client.DialWith(t.Context(), cluster.Serve(node, rpc.Limits{}).URL, client.Config{DialContext: cluster.DialContext})
 		must(t, err)
 		defer conn.Close()

@@ -18,7 +18,7 @@ type haltingNode struct {
 // Health implements Node.
 func (n haltingNode) Health() Health {
 	health := n.Node.Health()
-	if obstacle := n.replica.Obstacle(); obstacle != nil {
+	if obstacle := n.replica.Epochs.Obstacle(); obstacle != nil {
 		return Health{
 			Stale: true, Lane: health.Lane, Key: health.Key, Upstream: health.Upstream, Reason: obstacle.Error(),
 			abandoned: errors.Is(obstacle, replica.ErrAbandoned), ended: errors.Is(obstacle, replica.ErrEnded),

@@ -228,7 +228,7 @@ func (n *node) consent(ctx context.Context, restart replica.ConsentRequest) (api
 			consent, err = n.daemon.Replica.Consent(restart, n.keys.keys, replica.Standing{LastTerm: chainlog.LastTerm(n.store)})
 		}
 		if err == nil && !restart.DryRun {
-			n.Log.Warn("consented to a restart of the chain, and stopped until it begins", "epoch", n.replica.Consented(), "act", restart.Act.Digest())
+			n.Log.Warn("consented to a restart of the chain, and stopped until it begins", "epoch", n.replica.Epochs.Consented(), "act", restart.Act.Digest())
 		}
 		return consent, err
 	})

@@ -72,9 +72,9 @@ func Replica(ctx context.Context, g *genesis.Genesis, r *replica.Reader, blocks 
 	}
 	network := r.Network()
 	// A node that a restart has removed may not know that it is abandoned, though a later epoch rules its lock out.
-	abandoned := errors.Is(r.Obstacle(), replica.ErrAbandoned) || tips.Locked.Seq > 0 && errors.Is(network.VerifyHeader(&tips.Locked), chain.ErrEpochEnded)
+	abandoned := errors.Is(r.Epochs.Obstacle(), replica.ErrAbandoned) || tips.Locked.Seq > 0 && errors.Is(network.VerifyHeader(&tips.Locked), chain.ErrEpochEnded)
 	if abandoned { // it is the record of what was undone
-		network = r.Branch()
+		network = r.Epochs.Branch()
 	}
 	summary, err := Run(ctx, g, Source{
 		Network: network, Final: final,

@@ -167,7 +167,7 @@ func TestASideThatARestartLeftOutVerifiesAndIsCalledAbandoned(t *testing.T) {
 	chosen, loser := grow(network, network.NewNode(replica.Options{}), nil), network.NewNode(replica.Options{})
 	network.Slot += 100
 	loser.LockAt(loser.Seal(true, nil).Seq)
-	check(t, loser.Learn(network.RestartProof(chosen.LatestLock(), 8)))
+	check(t, loser.Epochs.Learn(network.RestartProof(chosen.LatestLock(), 8)))
 	if summary, err := Replica(t.Context(), network.Genesis, loser.Reader, Range{}); err != nil || !summary.Abandoned {
 		t.Errorf("got %+v and %v", summary, err)
 	}

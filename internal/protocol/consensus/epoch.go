@@ -112,7 +112,7 @@ func (c *Core) takeSeat() {
 	if c.seat.find(c.log.EarlyKey) < 0 { // an earlier process had it
 		c.log.EarlyKey = chain.PublicKey{}
 	}
-	i, obstacle := c.seat.find(c.Network.Key(c.Self)), c.Replica.Obstacle()
+	i, obstacle := c.seat.find(c.Network.Key(c.Self)), c.Replica.Epochs.Obstacle()
 	c.election.Stopped = i >= 0 && (errors.Is(obstacle, replica.ErrConsented) || errors.Is(obstacle, replica.ErrEnded)) && c.log.Raft.Term().Epoch() == c.Network.Epoch
 	if i < 0 || obstacle != nil {
 		c.leaveSeat(obstacle == nil && c.Network.Has(c.Self))
@@ -257,7 +257,7 @@ func (c *Core) refuseEarlyProtocol(change *chain.SetValidators) *api.Error {
 	}
 	var lacking []int
 	for _, v := range c.Network.Voters() {
-		if p := &c.heard[v]; v == c.Self && c.Replica.Protocol() < change.Protocol || v != c.Self && (!c.health.Peers[v].Live || p.protocol < change.Protocol) {
+		if p := &c.heard[v]; v == c.Self && c.Replica.Epochs.Protocol() < change.Protocol || v != c.Self && (!c.health.Peers[v].Live || p.protocol < change.Protocol) {
 			lacking = append(lacking, int(v))
 		}
 	}

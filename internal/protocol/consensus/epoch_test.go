@@ -101,7 +101,7 @@ func TestAMajorityThatLacksTheBaseWaitsForIt(t *testing.T) {
 	c.until("the epoch has ended", func() bool { return holder.Network.Epoch == 1 })
 	holder.paused, c.lose = true, nil
 	for _, n := range behind {
-		c.check(n.Replica.Learn(holder.Network.Proof))
+		c.check(n.Replica.Epochs.Learn(holder.Network.Proof))
 	}
 	c.run(3 * time.Second)
 	for _, n := range behind {

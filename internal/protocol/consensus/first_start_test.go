@@ -23,7 +23,7 @@ func (c *cluster) grow(size int) {
 		c.lose = func(p packet) bool { return p.to >= v }
 		c.untilEpoch(epoch)
 		memory := new(store.Memory)
-		c.check(c.open(store.New(memory)).Learn(c.nodes[0].Network.ProofsAfter(0)...))
+		c.check(c.open(store.New(memory)).Epochs.Learn(c.nodes[0].Network.ProofsAfter(0)...))
 		c.ValidatorKeys, c.nodes, c.lose = append(c.ValidatorKeys[:v:v], key), append(c.nodes, nil), nil
 		c.start(v, memory)
 		c.expectProgress()
@@ -153,7 +153,7 @@ func TestFoundersThatForgetUndoNothing(t *testing.T) {
 						c.advance(n)
 						n = c.restartProcess(n)
 					}
-					c.check(n.Replica.Learn(knower.Network.ProofsAfter(0)...))
+					c.check(n.Replica.Epochs.Learn(knower.Network.ProofsAfter(0)...))
 				}
 				c.step()
 				c.lose = func(p packet) bool {
@@ -208,7 +208,7 @@ func TestALoneFounderOnABackupWaitsForACallBeforeItGoesOn(t *testing.T) {
 	c.isolate(founder)
 	c.run(1900 * time.Millisecond)
 	c.expect(!founder.election.Rejoined(), "it carries on epoch 0")
-	c.check(founder.Replica.Learn(c.nodes[1].Network.ProofsAfter(0)...))
+	c.check(founder.Replica.Epochs.Learn(c.nodes[1].Network.ProofsAfter(0)...))
 	c.lose = nil
 	c.expectProgress()
 }

@@ -103,7 +103,7 @@ func hearsWhileStopped(message Message) bool {
 func (c *Core) fetchWhileStopped() {
 	c.fetcher.TakeAnswer(c.Now)
 	c.fetcher.Step(c.Now)
-	if c.Replica.Obstacle() == nil {
+	if c.Replica.Epochs.Obstacle() == nil {
 		c.followEpoch()
 		c.takeSeat()
 	}

@@ -132,7 +132,7 @@ func TestARestartIsRefusedOnceTheChainHasMovedOn(t *testing.T) {
 	c.start(3, new(store.Memory)) // it has not gone beyond the base either, as far as it knows
 	c.expect(c.gatherConsents(restart, c.nodes...) == 1, "the consents are %v, but only the last validator is still at the base", restart.Consents)
 	for _, n := range c.nodes {
-		c.expect(errors.Is(n.Replica.Learn(restart), chain.ErrUnauthorized), "validator %d took the restart", n.Self)
+		c.expect(errors.Is(n.Replica.Epochs.Learn(restart), chain.ErrUnauthorized), "validator %d took the restart", n.Self)
 	}
 	c.lose = nil
 	c.expectProgress(c.nodes[:4]...)
@@ -144,7 +144,7 @@ func TestARestartIsRefusedOnceTheChainHasMovedOn(t *testing.T) {
 	_, refusal := c.nodes[payment.Lane].Admit(payment)
 	c.expect(refusal == nil, "the act was refused: %v", refusal)
 	c.until("the epoch begins", func() bool { return c.nodes[0].Network.Epoch == 8 })
-	c.check(c.nodes[4].Replica.Learn(c.nodes[0].Network.Proof))
+	c.check(c.nodes[4].Replica.Epochs.Learn(c.nodes[0].Network.Proof))
 	c.expectProgress()
 }
 
@@ -165,7 +165,7 @@ func TestAnOrdinaryRestartEndsAStall(t *testing.T) {
 	c.expect(c.gatherConsents(restart, kept...) == 3, "too few consent")
 	c.lose = nil
 	for _, n := range c.nodes {
-		c.check(n.Replica.Learn(restart))
+		c.check(n.Replica.Epochs.Learn(restart))
 	}
 	c.expectProgress(kept...)
 }
@@ -237,7 +237,7 @@ func TestValidatorsThatHaveStoppedVouchForNobody(t *testing.T) {
 	}
 	c.isolate(removed...)
 	for _, n := range c.nodes {
-		c.check(n.Replica.Learn(restart))
+		c.check(n.Replica.Epochs.Learn(restart))
 	}
 	c.expectProgress(kept[0], kept[1], c.nodes[kept[2].Self])
 }
@@ -282,7 +282,7 @@ func TestALockBeyondTheBaseFreesAValidatorThatStoppedForAnOrdinaryRestart(t *tes
 	c.expectVerdict([]*node{lost}, id, acceptance, api.StateFinal)
 	lost.dead, c.lose = true, nil
 	c.run(2 * time.Second)
-	c.expect(stopped.Replica.Obstacle() == nil, "it is still stopped")
+	c.expect(stopped.Replica.Epochs.Obstacle() == nil, "it is still stopped")
 	c.replaceDeadAndResume() // it rejoins as usual, and one witness is too few
 	c.expectProgress(stopped, survivor)
 	c.expectVerdict([]*node{stopped, survivor}, id, acceptance, api.StateFinal)
@@ -296,7 +296,7 @@ func TestALaterEpochFreesAValidatorThatStoppedForAnOrdinaryRestart(t *testing.T)
 	running := c.others(stopped)[0]
 	c.expect(c.propose(running, 1, c.rekey(running)) == nil, "the act was refused")
 	c.until("the epoch begins", func() bool { return running.Network.Epoch == 1 })
-	c.check(stopped.Replica.Learn(running.Network.Proof))
+	c.check(stopped.Replica.Epochs.Learn(running.Network.Proof))
 	c.lose = nil
 	c.expectProgress()
 }
@@ -365,10 +365,10 @@ func TestConsentsStayGoodHoweverLongTheyAreKept(t *testing.T) {
 	kept[1] = c.nodes[kept[1].Self]
 	c.lose = nil
 	c.expectHalt(kept...)
-	c.expect(errors.Is(kept[0].Replica.Obstacle(), replica.ErrConsented), "it does not say why it has stopped")
+	c.expect(errors.Is(kept[0].Replica.Epochs.Obstacle(), replica.ErrConsented), "it does not say why it has stopped")
 
 	for _, n := range c.nodes {
-		c.check(n.Replica.Learn(restart))
+		c.check(n.Replica.Epochs.Learn(restart))
 	}
 	c.expectProgress(kept...)
 }
@@ -410,7 +410,7 @@ func TestValidatorsCatchUpWithABaseThatOnlyALostNodeHadLocked(t *testing.T) {
 	lost.dead = true
 	c.expect(c.gatherConsents(restart, c.running()...) == 4, "too few consent")
 	for _, n := range c.running() {
-		c.check(n.Replica.Learn(restart))
+		c.check(n.Replica.Epochs.Learn(restart))
 	}
 	c.lose = nil
 	c.expectProgress()
@@ -418,7 +418,7 @@ func TestValidatorsCatchUpWithABaseThatOnlyALostNodeHadLocked(t *testing.T) {
 
 func (c *cluster) withdraw(restart *chain.EpochProof, n *node) {
 	c.t.Helper()
-	c.check(n.Replica.Withdraw(restart.Act, chaintest.Submitter.Sign(chain.WithdrawalDigest(restart.Act.Digest()))))
+	c.check(n.Replica.Epochs.Withdraw(restart.Act, chaintest.Submitter.Sign(chain.WithdrawalDigest(restart.Act.Digest()))))
 }
 
 // One validator stops for a restart. The others finalize a block, and the only one that sees that loses its disk. No lock is left to free the first.
@@ -468,13 +468,13 @@ func TestOnlyTheSubmitterWithdrawsARestartAndOnlyThatOne(t *testing.T) {
 	c.expect(c.gatherConsents(first, n) == 1, "it does not consent")
 	n, act := c.restart(n), second.Act.Digest()
 	for _, forged := range []chain.Signature{n.Key.Sign(chain.WithdrawalDigest(act)), c.request(second).Submission, second.Submission} {
-		c.expect(errors.Is(n.Replica.Withdraw(second.Act, forged), chain.ErrUnauthorized), "it takes a false withdrawal")
+		c.expect(errors.Is(n.Replica.Epochs.Withdraw(second.Act, forged), chain.ErrUnauthorized), "it takes a false withdrawal")
 	}
 	c.withdraw(second, n)
 	n = c.restart(n)
-	c.expect(n.Replica.Consented() == 8, "it has stopped for epoch %d, though the first restart may be complete", n.Replica.Consented())
+	c.expect(n.Replica.Epochs.Consented() == 8, "it has stopped for epoch %d, though the first restart may be complete", n.Replica.Epochs.Consented())
 	c.withdraw(first, n)
-	c.check(c.restart(n).Replica.Obstacle())
+	c.check(c.restart(n).Replica.Epochs.Obstacle())
 }
 
 func TestARequestThatArrivesAfterItsWithdrawalStopsNobody(t *testing.T) {
@@ -490,7 +490,7 @@ func TestARequestThatArrivesAfterItsWithdrawalStopsNobody(t *testing.T) {
 	c.run(5 * time.Second)
 	for _, n := range c.nodes {
 		_, err := n.Consent(c.request(restart))
-		c.expect(errors.Is(err, replica.ErrNoConsent) && n.Replica.Consented() == 0, "validator %d has stopped for a withdrawn restart: %v", n.Self, err)
+		c.expect(errors.Is(err, replica.ErrNoConsent) && n.Replica.Epochs.Consented() == 0, "validator %d has stopped for a withdrawn restart: %v", n.Self, err)
 	}
 	c.lose = nil
 	c.resume()
@@ -505,7 +505,7 @@ func TestAValidatorNotesNoWithdrawalOfAnActThatTheOperatorsHaveNotSigned(t *test
 	n, restart := c.nodes[0], c.draftRestart(c.nodes[0], 8)
 	unsigned := *restart.Act
 	unsigned.Approvals = nil
-	err := n.Replica.Withdraw(&unsigned, chaintest.Submitter.Sign(chain.WithdrawalDigest(unsigned.Digest())))
+	err := n.Replica.Epochs.Withdraw(&unsigned, chaintest.Submitter.Sign(chain.WithdrawalDigest(unsigned.Digest())))
 	c.expect(errors.Is(err, chain.ErrUnauthorized), "it answers %v", err)
 	c.expect(c.gatherConsents(restart, n) == 1, "it has noted the withdrawal")
 }

@@ -8,7 +8,7 @@ import (
 
 func (c *cluster) deliver(restart *chain.EpochProof, nodes ...*node) {
 	for _, n := range nodes {
-		c.check(n.Replica.Learn(restart))
+		c.check(n.Replica.Epochs.Learn(restart))
 	}
 }
 

@@ -192,7 +192,7 @@ func TestAColdStartThatWouldFinishAChangeWaitsUntilMarkersHaveExpired(t *testing
 	c := latestCluster(t, 3)
 	c.proposerAfter(1)
 	c.expect(c.offerMove(c.nodes[0]) == nil, "the change is refused")
-	c.until("the act is locked", func() bool { return c.nodes[0].Replica.LockedEnding() != nil })
+	c.until("the act is locked", func() bool { return c.nodes[0].Replica.Epochs.LockedEnding() != nil })
 	c.rebootAll()
 	c.untilWait(c.nodes[0], recovery.ChangeUnderWay)
 	c.run(markerLifetime - time.Second)
@@ -219,7 +219,7 @@ func TestARestartRemovesALostKeyAndStandsForTheOrder(t *testing.T) {
 	c.run(2 * time.Second)
 	c.expect(c.gatherConsents(restart, c.running()...) == 3, "too few consent")
 	for _, n := range c.running() {
-		c.check(n.Replica.Learn(restart))
+		c.check(n.Replica.Epochs.Learn(restart))
 	}
 	c.expectProgress()
 	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)

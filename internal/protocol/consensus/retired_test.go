@@ -15,7 +15,7 @@ import (
 // answerCalls does what package epochsync does in the calls of a node that has no links. It needs no core of that node.
 func (c *cluster) answerCalls(r *replica.Reader, s *store.Store) {
 	for _, n := range c.running() {
-		c.check(n.Replica.Learn(r.Network().ProofsAfter(0)...))
+		c.check(n.Replica.Epochs.Learn(r.Network().ProofsAfter(0)...))
 		if n.Advance(); n.View().Stranded {
 			c.giveHistory(n, r, s)
 		}
@@ -81,11 +81,11 @@ func TestRemovedValidatorsHandOverTheLastBlock(t *testing.T) {
 				r, s = c.withoutSeat(holder)
 			}
 			c.until("the epoch has ended", func() bool { return c.nodes[0].Network.Epoch == 1 && (!locks || holder.Network.Epoch == 1) })
-			c.check(r.Learn(c.nodes[0].Network.Proof))
+			c.check(r.Epochs.Learn(c.nodes[0].Network.Proof))
 			c.start(0, new(store.Memory))
 			holder.dead, c.nodes[4].dead, c.lose = true, true, nil
 			for _, n := range c.running() {
-				c.check(n.Replica.Learn(r.Network().Proof))
+				c.check(n.Replica.Epochs.Learn(r.Network().Proof))
 			}
 			c.run(2 * time.Second)
 			c.expect(!c.nodes[1].hasBase(), "the new committee did not need the removed validators")

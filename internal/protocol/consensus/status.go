@@ -90,7 +90,7 @@ func (c *Core) tellPeers() {
 	}
 	s := status{
 		health: c.health.Status(c.Clock.Report(c.time, c.log.TimeFloor())), state: state, locked: c.log.Locked().Seq,
-		protocol: c.Replica.Protocol(), nextKey: c.seat.nextKey(c.Key), lane: c.mempool.LaneEnd(), votes: c.log.VotesToTell(),
+		protocol: c.Replica.Epochs.Protocol(), nextKey: c.seat.nextKey(c.Key), lane: c.mempool.LaneEnd(), votes: c.log.VotesToTell(),
 	}
 	if toAll {
 		c.told, c.toldAt, c.News = state, c.Now, false

@@ -25,7 +25,7 @@ func (c *cluster) payFinally(n *node) (chain.ID, api.Acceptance) {
 func (c *cluster) restartWithKey(n *node, key chain.PrivateKey, peer *node) *node {
 	n.memory.Crash(0)
 	s := store.New(n.memory)
-	c.check(errors.Join(c.open(s).Learn(peer.Network.ProofsAfter(0)...), s.Sync()))
+	c.check(errors.Join(c.open(s).Epochs.Learn(peer.Network.ProofsAfter(0)...), s.Sync()))
 	c.ValidatorKeys[n.Self] = key
 	return c.restartProcess(n)
 }
@@ -48,7 +48,7 @@ func TestADiskThatMissedAStandInIsOld(t *testing.T) {
 				c.untilEpoch(1)
 				c.ValidatorKeys[0] = c.KeyOf(edit.Key)
 				memory := new(store.Memory)
-				c.check(c.open(store.New(memory)).Learn(knower.Network.ProofsAfter(0)...))
+				c.check(c.open(store.New(memory)).Epochs.Learn(knower.Network.ProofsAfter(0)...))
 				c.start(0, memory)
 				c.expectProgress()
 				c.run(away)
@@ -59,7 +59,7 @@ func TestADiskThatMissedAStandInIsOld(t *testing.T) {
 				c.nodes[0], home.dead, c.wire = home, false, nil
 				home.SetTime(c.time())
 				home = giveKey(c, home, c.KeyOf(edit.Key))
-				c.check(home.Replica.Learn(knower.Network.ProofsAfter(0)...))
+				c.check(home.Replica.Epochs.Learn(knower.Network.ProofsAfter(0)...))
 				home.Advance()
 				c.expect(!home.election.Rejoined() && (away == 0 || !home.election.Sure()), "it relies on its disk")
 				c.isolate(knower)
@@ -85,7 +85,7 @@ func TestAValidatorThatMissedItsRemovalOpensANewLane(t *testing.T) {
 		c.until("the epoch has a lock", func() bool { return int(c.nodes[0].locked().Term.Epoch()) > i })
 		c.expectProgress(c.others(away)...)
 	}
-	c.check(away.Replica.Learn(c.nodes[0].Network.ProofsAfter(0)...))
+	c.check(away.Replica.Epochs.Learn(c.nodes[0].Network.ProofsAfter(0)...))
 	c.lose = nil
 	c.expectProgress()
 	_, acceptance := c.payFinally(away)
@@ -290,7 +290,7 @@ func TestAKeyThatIsChangedDuringAnAbsenceIsForgivenForAsLongAsAStop(t *testing.T
 				c.run(cutAt + away + 10*tick - c.now)
 				c.nodes[1].dead = true
 				n, c.lose = giveKey(c, n, c.KeyOf(edit.Key)), nil
-				c.check(n.Replica.Learn(c.nodes[0].Network.ProofsAfter(0)...))
+				c.check(n.Replica.Epochs.Learn(c.nodes[0].Network.ProofsAfter(0)...))
 				if away < markerLifetime {
 					c.payFinally(n)
 				} else {
@@ -310,7 +310,7 @@ func TestAKeyThatComesLateFromAStandInLeavesTheDiskOld(t *testing.T) {
 	c.run(100 * time.Millisecond)
 	c.ValidatorKeys[0] = c.KeyOf(edit.Key)
 	memory := new(store.Memory)
-	c.check(c.open(store.New(memory)).Learn(knower.Network.ProofsAfter(0)...))
+	c.check(c.open(store.New(memory)).Epochs.Learn(knower.Network.ProofsAfter(0)...))
 	c.start(0, memory)
 	c.expectProgress()
 	c.isolate(c.nodes[2])
@@ -345,7 +345,7 @@ func TestNewcomersCountAsLostDisks(t *testing.T) {
 		startEmpty := func(from chain.Validator) {
 			for v := from; v < 7; v++ {
 				memory := new(store.Memory)
-				c.check(c.open(store.New(memory)).Learn(c.nodes[0].Network.ProofsAfter(0)...))
+				c.check(c.open(store.New(memory)).Epochs.Learn(c.nodes[0].Network.ProofsAfter(0)...))
 				c.start(v, memory)
 			}
 		}
@@ -382,7 +382,7 @@ func TestNewcomersThatHaveWaitedSinceBeforeTheirEpochHaveLostNothing(t *testing.
 		c.nodes, c.lose = append(c.nodes, nil, nil, nil), nil
 		for v := chain.Validator(2); v < 7; v++ {
 			memory := new(store.Memory)
-			c.check(c.open(store.New(memory)).Learn(c.nodes[0].Network.ProofsAfter(0)...))
+			c.check(c.open(store.New(memory)).Epochs.Learn(c.nodes[0].Network.ProofsAfter(0)...))
 			if v >= 4 {
 				c.waited = c.now - startedAt
 			}

@@ -73,7 +73,7 @@ type Terms struct {
 
 // Draft writes the successor's first ledger, and returns its network, which has yet to be signed. The replica is of no use afterwards.
 func (s *Source) Draft(terms Terms, inheritance io.Writer) (*chain.Network, error) {
-	parent, executed := s.replica.Network(), s.replica.Succession()
+	parent, executed := s.replica.Network(), s.replica.Epochs.Succession()
 	end := chain.EndProof{Act: terms.End, Succession: chain.Appoint(executed, terms.Appointments)}
 	if err := parent.VerifyEnd(&end, executed); err != nil {
 		return nil, fmt.Errorf("the end of the chain: %w", err)

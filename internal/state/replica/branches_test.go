@@ -16,7 +16,7 @@ func TestACertificateWithoutVotesHoldsOnlyForTheBaseOfAKnownRestart(t *testing.T
 	base := chain.UnlockedBase(node.CloseBlock().Header)
 	_, err := base.Verify(node.Network())
 	expectError(t, "before the restart", err, chain.ErrEpoch)
-	expectError(t, "the restart", node.Learn(overTheWire(t, chain.EpochProofs{network.RestartProof(&base, 8)})...), nil)
+	expectError(t, "the restart", node.Epochs.Learn(overTheWire(t, chain.EpochProofs{network.RestartProof(&base, 8)})...), nil)
 	if level, err := base.Verify(node.Network()); level != chain.Final {
 		t.Errorf("the base is %v: %v", level, err)
 	}
@@ -59,7 +59,7 @@ func TestFromVersionThreeOnAnEarlierForkHaltsNobody(t *testing.T) {
 func TestBothSidesKeepEvidenceOfAForkThoughOneHasChangedItsValidators(t *testing.T) {
 	network, unchanged, changed := forked(replica.Options{}, 5, 1)
 	changed.ChangeValidators(network.Rekey(0))
-	expectError(t, "the proof", unchanged.Learn(changed.Network().Proof), nil)
+	expectError(t, "the proof", unchanged.Epochs.Learn(changed.Network().Proof), nil)
 	evidence := unchanged.Forks().Stopping()
 	if evidence == nil {
 		t.Fatal("the side without the change knows of no fork")
@@ -81,7 +81,7 @@ func TestASubscriberOfAnUndoneBranchIsNotToldThatItIsFinal(t *testing.T) {
 		lost.LockAt(lost.Propose(network.Purchase(0, 1, 1)).Header.Seq)
 	}
 	cursor := lost.Feed.End()
-	expectError(t, "the restart", survivor.Learn(network.RestartProof(survivor.LatestLock(), 8)), nil)
+	expectError(t, "the restart", survivor.Epochs.Learn(network.RestartProof(survivor.LatestLock(), 8)), nil)
 	survivor.EnterEpoch()
 	for range 6 {
 		survivor.Finalize() // a block of one part

@@ -31,9 +31,9 @@ const (
 // Snapshots saves, loads and serves the checkpoints on the disk, and tracks the one on its way there.
 type Snapshots struct {
 	*folder
-	blocks      *Blocks
-	forks       *Forks
-	networkWith func(chain.Epoch) *chain.Network
+	blocks *Blocks
+	forks  *Forks
+	epochs *Epochs
 
 	// These are the writer's. captured waits for its root to be certified.
 	// Since it was taken, so many checkpoints were skipped, and so many payments locked.

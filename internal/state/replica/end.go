@@ -105,7 +105,7 @@ func (e *Ending) End() *End {
 	if saved == nil {
 		return nil
 	}
-	if executed := e.replica.Succession(); len(executed) != saved.appointments {
+	if executed := e.replica.Epochs.Succession(); len(executed) != saved.appointments {
 		judged := &judgedEnd{saved.End, len(executed), saved.verify(e.replica.Network(), executed) == nil}
 		e.saved.CompareAndSwap(saved, judged)
 		saved = judged
@@ -122,7 +122,7 @@ func (e *Ending) Take(notice api.EndParams) error {
 	if known := e.End(); known != nil && (len(notice.Genesis) == 0 || string(notice.Genesis) == string(known.Notice.Genesis)) {
 		return nil // Nodes repeat it to each other.
 	}
-	executed := r.Succession()
+	executed := r.Epochs.Succession()
 	end, err := parseEnd(notice)
 	if err == nil {
 		err = end.verify(r.Network(), executed)
@@ -130,8 +130,8 @@ func (e *Ending) Take(notice api.EndParams) error {
 	if err != nil {
 		return err
 	}
-	r.epochs.mu.Lock()
-	defer r.epochs.mu.Unlock()
+	r.Epochs.mu.Lock()
+	defer r.Epochs.mu.Unlock()
 	if known := e.End(); known != nil && known.Successor != nil {
 		if end.Successor != nil && end.Successor.ID != known.Successor.ID {
 			return fmt.Errorf("%w, %v. To replace that, end it in turn", ErrSecondSuccessor, known.Successor.ID)
@@ -143,7 +143,7 @@ func (e *Ending) Take(notice api.EndParams) error {
 		return err
 	}
 	e.saved.Store(&judgedEnd{end, len(executed), true})
-	r.wakeWatchers()
+	r.Epochs.wakeWatchers()
 	return nil
 }
 

@@ -14,7 +14,7 @@ func TestAnEndAndItsOneSuccessorOutlastARestart(t *testing.T) {
 	grow(network, node, 1)
 	expectError(t, "the end", node.EndChain(), nil)
 	node.Restart()
-	expectError(t, "the obstacle", node.Obstacle(), replica.ErrEnded)
+	expectError(t, "the obstacle", node.Epochs.Obstacle(), replica.ErrEnded)
 	first := network.SuccessorAt(node.Head().Header)
 	expectError(t, "the successor", node.Succeed(first), nil)
 	node.Restart()
@@ -33,13 +33,13 @@ func TestAnEndByRetiredOperatorsStopsANodeOnlyUntilItHasCaughtUp(t *testing.T) {
 	newcomer := network.NewNode(replica.Options{})
 	expectError(t, "a new node", newcomer.EndChain(), nil)
 	newcomer.Follow(node)
-	expectError(t, "once it has caught up", newcomer.Obstacle(), nil)
+	expectError(t, "once it has caught up", newcomer.Epochs.Obstacle(), nil)
 	newcomer.Restart()
-	expectError(t, "after a restart", newcomer.Obstacle(), nil)
+	expectError(t, "after a restart", newcomer.Epochs.Obstacle(), nil)
 
 	inOffice := api.EndParams{End: network.EndProof(network.AccountKeys[0]).Append(nil)}
 	expectError(t, "the operators in office", newcomer.Ending().Take(inOffice), nil)
-	expectError(t, "the obstacle", newcomer.Obstacle(), replica.ErrEnded)
+	expectError(t, "the obstacle", newcomer.Epochs.Obstacle(), replica.ErrEnded)
 }
 
 func FuzzEndNotice(f *testing.F) {

@@ -20,9 +20,14 @@ var (
 	ErrConsented = errors.New("this validator has consented to a restart of the chain")
 )
 
-// epochs holds the committees that the node knows of. Their proofs certify
+// Epochs holds the committees that the node knows of, and its consents to restarts. Their proofs certify
 // themselves, so it may know of epochs that its own chain has yet to reach.
-type epochs struct {
+type Epochs struct {
+	*folder
+	blocks *Blocks
+	forks  *Forks
+	ending *Ending
+
 	// mu is held to learn, and to change the consents.
 	mu     sync.Mutex
 	latest atomic.Pointer[knownEpochs]
@@ -47,24 +52,26 @@ func (e *Executed) EndsEpoch() bool { return e.Header.Closes && e.Ending() != ni
 func (e *Executed) Ending() *chain.SetValidators { return e.Governance().Ending(e.Header.Term.Epoch()) }
 
 // Network returns the genesis, with all the epochs that the node knows of.
-func (r *Reader) Network() *chain.Network { return r.epochs.latest.Load().network }
+func (r *Reader) Network() *chain.Network { return r.Epochs.network() }
+
+func (ep *Epochs) network() *chain.Network { return ep.latest.Load().network }
 
 // WatchNetwork is like Network, and also returns a channel that is closed when the node knows more.
 func (r *Reader) WatchNetwork() (*chain.Network, <-chan struct{}) {
-	known := r.epochs.latest.Load()
+	known := r.Epochs.latest.Load()
 	return known.network, known.superseded
 }
 
 // Branch returns the epochs of the node's own chain, up to its head. They verify that chain even if a restart has abandoned it.
-func (r *Reader) Branch() *chain.Network {
-	epoch := r.head.Load().Header.Term.Epoch()
-	return r.networkWith(epoch).Until(epoch)
+func (ep *Epochs) Branch() *chain.Network {
+	epoch := ep.blocks.head.Load().Header.Term.Epoch()
+	return ep.networkWith(epoch).Until(epoch)
 }
 
 // networkWith returns Network, unless the epoch is one of the node's own chain that a restart has undone.
-func (r *Reader) networkWith(epoch chain.Epoch) *chain.Network {
-	network := r.Network()
-	if undone := r.epochs.abandoned.branch; undone != nil && lacksEpoch(network, undone.CommitteeOf(epoch)) {
+func (ep *Epochs) networkWith(epoch chain.Epoch) *chain.Network {
+	network := ep.network()
+	if undone := ep.abandoned.branch; undone != nil && lacksEpoch(network, undone.CommitteeOf(epoch)) {
 		return undone
 	}
 	return network
@@ -79,8 +86,8 @@ func lacksEpoch(network *chain.Network, c *chain.Committee) bool {
 	return same == nil || same.Base.Hash != c.Base.Hash
 }
 
-func (r *Reader) committeeOf(epoch chain.Epoch) *chain.Committee {
-	return r.networkWith(epoch).CommitteeOf(epoch)
+func (ep *Epochs) committeeOf(epoch chain.Epoch) *chain.Committee {
+	return ep.networkWith(epoch).CommitteeOf(epoch)
 }
 
 // loadAll returns the rows of a table that numbers them from 0.
@@ -97,39 +104,39 @@ func loadAll[T any, P interface {
 	}
 }
 
-func (r *Reader) loadEpochs() error {
-	proofs, err := loadAll[chain.EpochProof](r.folder, store.Epochs)
+func (ep *Epochs) loadEpochs() error {
+	proofs, err := loadAll[chain.EpochProof](ep.folder, store.Epochs)
 	if err != nil {
 		return err
 	}
-	if r.epochs.abandoned, err = r.loadAbandonment(); err != nil {
+	if ep.abandoned, err = ep.loadAbandonment(); err != nil {
 		return err
 	}
-	given, err := load[consents](r.folder, store.Consent, 0)
+	given, err := load[consents](ep.folder, store.Consent, 0)
 	if err != nil {
 		return err
 	}
-	r.epochs.consents.Store(cmp.Or(given, new(consents)))
-	network, err := r.genesis.Network.Follow(proofs...)
-	r.epochs.latest.Store(&knownEpochs{network, make(chan struct{})})
-	return r.damaged(err)
+	ep.consents.Store(cmp.Or(given, new(consents)))
+	network, err := ep.genesis.Network.Follow(proofs...)
+	ep.latest.Store(&knownEpochs{network, make(chan struct{})})
+	return ep.damaged(err)
 }
 
 // Learn verifies proofs of epochs, from anyone, and keeps those that are new. They are on the disk before anything that the writer commits afterwards.
-func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
+func (ep *Epochs) Learn(proofs ...*chain.EpochProof) error {
 	for {
-		known := r.epochs.latest.Load()
-		next, err := known.network.FollowFrom(r.published.Load().tip(chain.Locked).Header.Ballot(), proofs...)
+		known := ep.latest.Load()
+		next, err := known.network.FollowFrom(ep.blocks.published.Load().tip(chain.Locked).Header.Ballot(), proofs...)
 		if err != nil || next == known.network {
-			r.forks.checkOtherEnding(known.network, proofs)
+			ep.forks.checkOtherEnding(known.network, proofs)
 			return err
 		}
-		if err := r.forks.checkEpochs(known.network, next); err != nil {
+		if err := ep.forks.checkEpochs(known.network, next); err != nil {
 			return err
 		}
-		if err := r.adopt(known, next); !errors.Is(err, errSuperseded) {
-			if r.forks.Open() != nil { // A node that is catching up may have been shown a fork that these epochs have resolved.
-				r.forks.review()
+		if err := ep.adopt(known, next); !errors.Is(err, errSuperseded) {
+			if ep.forks.Open() != nil { // A node that is catching up may have been shown a fork that these epochs have resolved.
+				ep.forks.review()
 			}
 			return err
 		}
@@ -139,38 +146,38 @@ func (r *Reader) Learn(proofs ...*chain.EpochProof) error {
 var errSuperseded = errors.New("the node has learned of other epochs meanwhile")
 
 // adopt replaces what is known. The consensus loop needs the same mutex, so no signature is checked under it.
-func (r *Reader) adopt(known *knownEpochs, next *chain.Network) error {
-	r.epochs.mu.Lock()
-	defer r.epochs.mu.Unlock()
-	if r.epochs.latest.Load() != known {
+func (ep *Epochs) adopt(known *knownEpochs, next *chain.Network) error {
+	ep.mu.Lock()
+	defer ep.mu.Unlock()
+	if ep.latest.Load() != known {
 		return errSuperseded
 	}
 	restart := next.LastRestart()
 	restarts := restart != nil && restart.Epoch > known.network.Epoch
 	if restarts {
-		if err := r.checkRestarters(restart.Proof.Succession); err != nil {
+		if err := ep.checkRestarters(restart.Proof.Succession); err != nil {
 			return err
 		}
 	}
 	rows := epochRows(known.network.Committees()[1:], next.Committees()[1:])
-	if err := r.store.Write(rows); err != nil {
+	if err := ep.store.Write(rows); err != nil {
 		return err
 	}
 	if restarts { // no block holds its proof, and its submitter takes our answer for a receipt
-		if err := r.store.Sync(); err != nil {
+		if err := ep.store.Sync(); err != nil {
 			return err
 		}
 	}
-	r.epochs.latest.Store(&knownEpochs{next, make(chan struct{})})
+	ep.latest.Store(&knownEpochs{next, make(chan struct{})})
 	close(known.superseded)
 	return nil
 }
 
 // checkRestarters compares the succession of a restart with the node's own chain. A restart needs
 // no validator's signature, so nothing else would stop operators who are not, or never were, in office.
-func (r *Reader) checkRestarters(succession []*chain.Act) error {
-	locked := r.published.Load().tip(chain.Locked)
-	known := latestSuccession(r.Network(), locked)
+func (ep *Epochs) checkRestarters(succession []*chain.Act) error {
+	locked := ep.blocks.published.Load().tip(chain.Locked)
+	known := latestSuccession(ep.network(), locked)
 	if !chain.Succeeds(succession, known) {
 		return fmt.Errorf("%w: the restart is approved by operators who have been replaced", chain.ErrUnauthorized)
 	}
@@ -185,21 +192,21 @@ func (r *Reader) checkRestarters(succession []*chain.Act) error {
 
 // SyncedLock is LatestLock, for those who would restart the chain from it. A node shows a lock once a majority
 // has it on disk, perhaps without this node. If that majority is then lost, ours is the only copy, so it is synced first.
-func (r *Reader) SyncedLock() (*chain.Anchor, error) {
-	lock := r.LatestLock()
-	if lock == nil || r.epochs.syncedLock.Load() == lock.Headers[0].Seq {
+func (ep *Epochs) SyncedLock() (*chain.Anchor, error) {
+	lock := ep.blocks.LatestLock()
+	if lock == nil || ep.syncedLock.Load() == lock.Headers[0].Seq {
 		return lock, nil
 	}
-	if err := r.store.Sync(); err != nil {
+	if err := ep.store.Sync(); err != nil {
 		return nil, err
 	}
-	r.epochs.syncedLock.Store(lock.Headers[0].Seq)
+	ep.syncedLock.Store(lock.Headers[0].Seq)
 	return lock, nil
 }
 
 // Succession returns the acts that lead from the genesis to the operators who may restart the chain.
-func (r *Reader) Succession() []*chain.Act {
-	return latestSuccession(r.Network(), r.published.Load().tip(chain.Locked))
+func (ep *Epochs) Succession() []*chain.Act {
+	return latestSuccession(ep.network(), ep.blocks.published.Load().tip(chain.Locked))
 }
 
 // latestSuccession prefers that of the latest epoch's proof if the state's is
@@ -246,7 +253,7 @@ func (r *Writer) beginEpoch(c *chain.Certificate) {
 			proof.Succession = successionBefore(frame, i)
 		}
 	}
-	if err := r.Learn(proof); err != nil {
+	if err := r.Epochs.Learn(proof); err != nil {
 		_ = r.store.Fail(fmt.Errorf("cannot begin the epoch after partial block %d: %w", c.Seq, err)) // Store.Err stops the node.
 	}
 }
@@ -263,36 +270,36 @@ func successionBefore(e *Executed, index int) []*chain.Act {
 }
 
 // Protocol returns the highest version of the protocol that the node implements.
-func (r *Reader) Protocol() chain.Protocol { return cmp.Or(r.options.Protocol, chain.LatestProtocol) }
+func (ep *Epochs) Protocol() chain.Protocol { return cmp.Or(ep.options.Protocol, chain.LatestProtocol) }
 
 // Obstacle returns nil if the node can follow the latest epoch, and otherwise an ErrEnded, ErrAbandoned, ErrOutdated or ErrConsented that tells its operator what to do.
-func (r *Reader) Obstacle() error {
-	network, locked := r.Network(), &r.published.Load().tip(chain.Locked).Header
-	if err := r.outdated(); err != nil {
+func (ep *Epochs) Obstacle() error {
+	network, locked := ep.network(), &ep.blocks.published.Load().tip(chain.Locked).Header
+	if err := ep.outdated(); err != nil {
 		return err
 	}
-	if end := r.ending.End(); end != nil {
+	if end := ep.ending.End(); end != nil {
 		return end.Err()
 	}
-	if err := r.epochs.abandoned.obstacle(network, locked); err != nil {
+	if err := ep.abandoned.obstacle(network, locked); err != nil {
 		return err
 	}
 	if locked.Term.Epoch() != network.Epoch {
 		_, err := network.CommitteeFor(locked.Term, locked.Seq, locked.Hash)
-		if err != nil || lacksEpoch(network, r.committeeOf(locked.Term.Epoch())) || r.forks.Contradicts(network.Base.Seq, network.Base.Hash) {
+		if err != nil || lacksEpoch(network, ep.committeeOf(locked.Term.Epoch())) || ep.forks.Contradicts(network.Base.Seq, network.Base.Hash) {
 			return fmt.Errorf("%w: epoch %d goes on from partial block %d, %v, and leaves out some that this node has locked. "+
 				"Keep its data folder, and see 'A fork' in docs/recovery.md", ErrAbandoned, network.Epoch, network.Base.Seq, network.Base.Hash)
 		}
 	}
-	if epoch := r.Consented(); epoch != 0 {
+	if epoch := ep.Consented(); epoch != 0 {
 		return fmt.Errorf("%w, and has stopped until epoch %d begins. If the chain is running, it will rejoin by itself. Otherwise submit that restart again, or end it with 'kestrel act cancel'", ErrConsented, epoch)
 	}
 	return nil
 }
 
-func (r *Reader) outdated() error {
-	if network := r.Network(); network.Protocol > r.Protocol() {
-		return fmt.Errorf("%w: epoch %d runs version %d of the protocol, and this build implements only up to %d. Upgrade it", ErrOutdated, network.Epoch, network.Protocol, r.Protocol())
+func (ep *Epochs) outdated() error {
+	if network := ep.network(); network.Protocol > ep.Protocol() {
+		return fmt.Errorf("%w: epoch %d runs version %d of the protocol, and this build implements only up to %d. Upgrade it", ErrOutdated, network.Epoch, network.Protocol, ep.Protocol())
 	}
 	return nil
 }

@@ -73,7 +73,7 @@ func TestANodeLearnsEpochsFromBlocksOrFromProofs(t *testing.T) {
 	}
 	newcomer := network.NewNode(replica.Options{})
 	expectError(t, "a snapshot before the proof", newcomer.RestoreFrom(source), chain.ErrUnknownEpoch)
-	expectError(t, "the proof", newcomer.Learn(source.Network().ProofsAfter(0)...), nil)
+	expectError(t, "the proof", newcomer.Epochs.Learn(source.Network().ProofsAfter(0)...), nil)
 	expectError(t, "a snapshot after the proof", newcomer.RestoreFrom(source), nil)
 }
 
@@ -181,7 +181,7 @@ func TestFalseProofsOfAnEpochAreRefused(t *testing.T) {
 	} {
 		proof := overTheWire(t, node.Network().ProofsAfter(0))[0]
 		test.forge(proof)
-		expectError(t, name, network.NewNode(replica.Options{}).Learn(proof), test.want)
+		expectError(t, name, network.NewNode(replica.Options{}).Epochs.Learn(proof), test.want)
 	}
 }
 
@@ -221,8 +221,8 @@ func TestTheLosingSideOfAPastForcedRestartHaltsOnlyItself(t *testing.T) {
 	grow(network, lost, 1)
 	grow(network, kept, 3)
 	restart := network.RestartProof(kept.LatestLock(), 1)
-	expectError(t, "learning", errors.Join(kept.Learn(restart), lost.Learn(restart)), nil)
-	expectError(t, "before it can tell", lost.Obstacle(), nil)
+	expectError(t, "learning", errors.Join(kept.Epochs.Learn(restart), lost.Epochs.Learn(restart)), nil)
+	expectError(t, "before it can tell", lost.Epochs.Obstacle(), nil)
 	kept.EnterEpoch()
 	grow(network, kept, 1)
 
@@ -238,18 +238,18 @@ func TestNoRestartUndoesALockOrAnEpoch(t *testing.T) {
 	grow(network, node, 1)
 	restart, forced := network.OrdinaryRestartProof(node.LatestLock(), 8), network.RestartProof(node.LatestLock(), 8)
 	grow(network, node, 1)
-	expectError(t, "a later lock", node.Learn(restart), chain.ErrEpochEnded)
+	expectError(t, "a later lock", node.Epochs.Learn(restart), chain.ErrEpochEnded)
 	node.ChangeValidators(network.Rekey(0))
-	expectError(t, "a later epoch", node.Learn(forced), chain.ErrEpochEnded)
-	expectError(t, "the obstacle", node.Obstacle(), nil)
+	expectError(t, "a later epoch", node.Epochs.Learn(forced), chain.ErrEpochEnded)
+	expectError(t, "the obstacle", node.Epochs.Obstacle(), nil)
 }
 
 func TestAForcedRestartVerifiesOnlyBeforeVersionThree(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	grow(network, node, 1)
 	restart := network.RestartProof(node.LatestLock(), 8)
-	expectError(t, "version 3", node.Learn(network.InVersion(3, restart)), chain.ErrForced)
-	expectError(t, "version 2", node.Learn(network.InVersion(2, restart)), nil)
+	expectError(t, "version 3", node.Epochs.Learn(network.InVersion(3, restart)), chain.ErrForced)
+	expectError(t, "version 2", node.Epochs.Learn(network.InVersion(2, restart)), nil)
 }
 
 func TestARestartCountsOnlyWithTheConsentOfItsValidators(t *testing.T) {
@@ -266,7 +266,7 @@ func TestARestartCountsOnlyWithTheConsentOfItsValidators(t *testing.T) {
 	} {
 		unused, newcomer := network.RestartProof(base, 1), network.NewNode(replica.Options{})
 		unused.Consents = forge(unused.Consents)
-		if unused.Submit(chaintest.Submitter); newcomer.Learn(unused) == nil {
+		if unused.Submit(chaintest.Submitter); newcomer.Epochs.Learn(unused) == nil {
 			t.Errorf("%s: a new node took the restart", name)
 		}
 		if newcomer.Follow(node); newcomer.Tips().Final != node.Tips().Final {
@@ -313,8 +313,8 @@ func TestOnlyItsSubmitterCanUseARestart(t *testing.T) {
 	_, err = node.Consent(replica.ConsentRequest{EpochProof: &request, Round: 1000}, network.ValidatorKeys[:1], replica.Standing{})
 	expectError(t, "a stranger raises the round", err, chain.ErrUnauthorized)
 	restart.Submission = request.Submission
-	expectError(t, "a stranger completes it", node.Learn(restart), chain.ErrUnauthorized)
-	expectError(t, "the obstacle", node.Obstacle(), nil)
+	expectError(t, "a stranger completes it", node.Epochs.Learn(restart), chain.ErrUnauthorized)
+	expectError(t, "the obstacle", node.Epochs.Obstacle(), nil)
 }
 
 func TestAnOrdinaryRestartUndoesNothingThatANodeHasLocked(t *testing.T) {
@@ -325,9 +325,11 @@ func TestAnOrdinaryRestartUndoesNothingThatANodeHasLocked(t *testing.T) {
 			ahead := n.NewNode(replica.Options{})
 			ahead.Follow(node)
 			ahead.ChangeValidators(n.Rekey(0))
-			_ = node.Learn(ahead.Network().Proof)
+			_ = node.Epochs.Learn(ahead.Network().Proof)
 		},
-		"a forced restart": func(n *chaintest.Network, node *chaintest.Node) { _ = node.Learn(n.RestartProof(node.LatestLock(), 2)) },
+		"a forced restart": func(n *chaintest.Network, node *chaintest.Node) {
+			_ = node.Epochs.Learn(n.RestartProof(node.LatestLock(), 2))
+		},
 	} {
 		for _, epoch := range []chain.Epoch{1, 8} {
 			network, node := newNode(replica.Options{})
@@ -336,11 +338,11 @@ func TestAnOrdinaryRestartUndoesNothingThatANodeHasLocked(t *testing.T) {
 			atBase.Follow(node)
 			goOn(network, node)
 			before := node.Network()
-			_ = node.Learn(restart)
-			if node.Network() != before || node.Obstacle() != nil {
-				t.Errorf("%s: it is in epoch %d after a restart into %d, and says %v", name, node.Network().Epoch, epoch, node.Obstacle())
+			_ = node.Epochs.Learn(restart)
+			if node.Network() != before || node.Epochs.Obstacle() != nil {
+				t.Errorf("%s: it is in epoch %d after a restart into %d, and says %v", name, node.Network().Epoch, epoch, node.Epochs.Obstacle())
 			}
-			if err := atBase.Learn(restart); err != nil || atBase.Network().Epoch != epoch {
+			if err := atBase.Epochs.Learn(restart); err != nil || atBase.Network().Epoch != epoch {
 				t.Errorf("%s: a node at the base answers %v", name, err)
 			}
 		}
@@ -360,8 +362,8 @@ func TestANodeKnowsOfPartialBlocksThatItHoldsAndHasNotShown(t *testing.T) {
 	node.Adopt(end)
 	node.Store.Commit()
 	for _, when := range []string{"as it runs", "after a start"} {
-		if head, _ := node.LogEnd(); head.Header.Hash != end.Header.Hash || node.RestartEpoch() != 2 {
-			t.Errorf("%s, its log ends at %d, and it lets a restart begin epoch %d", when, head.Header.Seq, node.RestartEpoch())
+		if head, _ := node.Epochs.LogEnd(); head.Header.Hash != end.Header.Hash || node.Epochs.RestartEpoch() != 2 {
+			t.Errorf("%s, its log ends at %d, and it lets a restart begin epoch %d", when, head.Header.Seq, node.Epochs.RestartEpoch())
 		}
 		node.Restart()
 	}
@@ -376,7 +378,7 @@ func TestAnActThatSaysSoOverrulesARestartForGood(t *testing.T) {
 	grow(network, node, 1)
 	for range 2 {
 		before := node.Tips().Final
-		expectError(t, "learning", errors.Join(node.Learn(restart), node.Obstacle()), nil)
+		expectError(t, "learning", errors.Join(node.Epochs.Learn(restart), node.Epochs.Obstacle()), nil)
 		follower := network.NewNode(replica.Options{})
 		if follower.Follow(node); follower.Network().LastRestart() != nil || follower.Tips().Final != before {
 			t.Errorf("a new node ends at %v in epoch %d", follower.Tips().Final, follower.Network().Epoch)
@@ -396,7 +398,9 @@ func TestAFalseRestartCostsNoCheckOfTheKnownEpochs(t *testing.T) {
 			node.ChangeValidators(network.Rekey(0))
 		}
 		proofs := append(node.Network().ProofsAfter(0)[:epochs-1], restart)
-		return testing.AllocsPerRun(3, func() { expectError(t, "learning", errors.Join(node.Learn(proofs...), node.Obstacle()), nil) })
+		return testing.AllocsPerRun(3, func() {
+			expectError(t, "learning", errors.Join(node.Epochs.Learn(proofs...), node.Epochs.Obstacle()), nil)
+		})
 	}
 	if few, many := cost(2), cost(20); many > few+20 {
 		t.Errorf("it takes %v allocations after 2 epochs, and %v after 20", few, many)
@@ -407,7 +411,7 @@ func TestAChangeThatWasSignedBeforeARestartIsDeclinedAfterIt(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	grow(network, node, 1)
 	late := node.ValidatorsAct(network.Rekey(0))
-	expectError(t, "learning", node.Learn(network.RestartProof(node.LatestLock(), 1)), nil)
+	expectError(t, "learning", node.Epochs.Learn(network.RestartProof(node.LatestLock(), 1)), nil)
 	node.EnterEpoch()
 	expectOutcomes(t, node.FinalizeActs(late), chain.Declined)
 }
@@ -422,9 +426,9 @@ func TestOnlyThePresentOperatorsCanChangeOrRestart(t *testing.T) {
 	grow(network, node, 1)
 
 	restart := network.RestartProof(node.LatestLock(), 2)
-	expectError(t, "the former operators", node.Learn(restart), chain.ErrUnauthorized)
+	expectError(t, "the former operators", node.Epochs.Learn(restart), chain.ErrUnauthorized)
 	network.Reapprove(restart, slices.Clone(node.Head().Governance().Succession), successor)
-	if expectError(t, "the present operators", node.Learn(restart), nil); node.Network().Epoch != 2 {
+	if expectError(t, "the present operators", node.Epochs.Learn(restart), nil); node.Network().Epoch != 2 {
 		t.Errorf("the node is in epoch %d", node.Network().Epoch)
 	}
 }
@@ -443,7 +447,7 @@ func TestFormerOperatorsCannotRestartThroughASuccessionOfTheirOwn(t *testing.T) 
 		return restart
 	}
 	node.FinalizeActs(handTo(successor))
-	expectError(t, "a node that has locked the true succession", node.Learn(coup(node.LatestLock())), chain.ErrUnauthorized)
+	expectError(t, "a node that has locked the true succession", node.Epochs.Learn(coup(node.LatestLock())), chain.ErrUnauthorized)
 
 	// A client has no state, but learns the true succession with the next epoch.
 	node.FinalizeActs(network.Act(0, node.ValidatorsAct(network.Rekey(0)).Change, successor))
@@ -468,7 +472,7 @@ func TestOperatorsWhoRestartFromBeforeTheirAppointmentStayInOffice(t *testing.T)
 	// The operators were replaced on a branch that the new ones then abandon.
 	restart := network.RestartProof(node.LatestLock(), 1)
 	network.Reapprove(restart, []*chain.Act{handTo(successor)}, successor)
-	expectError(t, "the restart", node.Learn(restart), nil)
+	expectError(t, "the restart", node.Epochs.Learn(restart), nil)
 	node.EnterEpoch()
 
 	// If the former operators could appoint others, no later proof would suit both the state and this restart.
@@ -479,7 +483,7 @@ func TestOperatorsWhoRestartFromBeforeTheirAppointmentStayInOffice(t *testing.T)
 		t.Errorf("the node is in epoch %d: %v", node.Network().Epoch, node.Store.Err())
 	}
 	follower := network.NewNode(replica.Options{})
-	expectError(t, "the proofs", follower.Learn(overTheWire(t, node.Network().ProofsAfter(0))...), nil)
+	expectError(t, "the proofs", follower.Epochs.Learn(overTheWire(t, node.Network().ProofsAfter(0))...), nil)
 	if follower.Follow(node); follower.Tips().Final != node.Tips().Final {
 		t.Error("another node does not reach the same state")
 	}
@@ -493,8 +497,8 @@ func TestANodeStopsAtAProtocolThatItDoesNotImplement(t *testing.T) {
 	upgraded.EnterEpoch()
 	_, err := old.Verify(old.Head(), &upgraded.Finalize().Frame)
 	expectError(t, "a frame", err, replica.ErrOutdated)
-	expectError(t, "the old build", old.Obstacle(), replica.ErrOutdated)
-	expectError(t, "the new build", upgraded.Obstacle(), nil)
+	expectError(t, "the old build", old.Epochs.Obstacle(), replica.ErrOutdated)
+	expectError(t, "the new build", upgraded.Epochs.Obstacle(), nil)
 
 	old.Options.Protocol = chain.LatestProtocol + 1
 	old.Restart()
@@ -547,7 +551,7 @@ func TestAMessageHoldsEachActOfTheSuccessionOnce(t *testing.T) {
 	}
 	decoded, _ := chain.Decode[chain.PackedProofs](all.Pack(nil))
 	follower := network.NewNode(replica.Options{})
-	if expectError(t, "learning", follower.Learn(decoded.Proofs...), nil); follower.Network().Epoch != 30 {
+	if expectError(t, "learning", follower.Epochs.Learn(decoded.Proofs...), nil); follower.Network().Epoch != 30 {
 		t.Errorf("a new node reaches epoch %d", follower.Network().Epoch)
 	}
 }
@@ -557,7 +561,7 @@ func TestProofsOfEpochsMustRise(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	node.ChangeValidators(network.Rekey(0))
 	proof := node.Network().ProofsAfter(0)[0]
-	expectError(t, "one proof twice", network.NewNode(replica.Options{}).Learn(proof, proof), chain.ErrProof)
+	expectError(t, "one proof twice", network.NewNode(replica.Options{}).Epochs.Learn(proof, proof), chain.ErrProof)
 }
 
 // Validators on backups can also begin their fork with an ordinary change. Its proof is taken, but a later lock is not given up for it.
@@ -568,6 +572,6 @@ func TestANodeStopsIfAnOrdinaryChangeLeavesOutItsLock(t *testing.T) {
 	for node.Tips().Locked.Seq <= fork.Network().Base.Seq {
 		node.Finalize()
 	}
-	expectError(t, "learning", node.Learn(fork.Network().Proof), nil)
-	expectError(t, "the obstacle", node.Obstacle(), replica.ErrAbandoned)
+	expectError(t, "learning", node.Epochs.Learn(fork.Network().Proof), nil)
+	expectError(t, "the obstacle", node.Epochs.Obstacle(), replica.ErrAbandoned)
 }

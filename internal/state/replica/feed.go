@@ -12,9 +12,9 @@ import (
 // A Feed tells the events of a replica, in order, after any cursor.
 type Feed struct {
 	*folder
-	blocks        *Blocks
-	forks         *Forks
-	awaitsRestart func(seq uint64) bool
+	blocks *Blocks
+	forks  *Forks
+	epochs *Epochs
 
 	frames  recall[chain.Frame]
 	mending mending
@@ -55,7 +55,7 @@ func (fd *Feed) Next(c Cursor) (Step, bool) {
 		step = fd.reset(c)
 	}
 	// Any other error is a failure of the store, which stops the node by way of Store.Err.
-	if step == nil || step.Type != api.EventPartial && step.Type != api.EventRevoked && fd.awaitsRestart(step.Position.Seq) {
+	if step == nil || step.Type != api.EventPartial && step.Type != api.EventRevoked && fd.epochs.AwaitsRestart(step.Position.Seq) {
 		return Step{}, false
 	}
 	// Every other kind of step has compared the cursor's hashes with the chain already.

@@ -21,7 +21,7 @@ func TestARestartWithUnsignedExtrasIsRefused(t *testing.T) {
 		grow(network, node, 1)
 		restart := network.RestartProof(node.LatestLock(), 1)
 		pad(restart)
-		expectError(t, name, node.Learn(restart), chain.ErrProof)
+		expectError(t, name, node.Epochs.Learn(restart), chain.ErrProof)
 		node.Restart() // It panics if the node cannot read what it has stored.
 	}
 }
@@ -39,8 +39,8 @@ func TestTheSuccessionInAProofCannotBeSwapped(t *testing.T) {
 	newcomer := network.NewNode(replica.Options{})
 	early := overTheWire(t, node.Network().ProofsAfter(0))[0]
 	early.Succession = slices.Clone(node.Head().Governance().Succession)
-	expectError(t, "a later succession", newcomer.Learn(early), chain.ErrUnauthorized)
-	expectError(t, "the genuine proofs afterwards", newcomer.Learn(node.Network().ProofsAfter(0)...), nil)
+	expectError(t, "a later succession", newcomer.Epochs.Learn(early), chain.ErrUnauthorized)
+	expectError(t, "the genuine proofs afterwards", newcomer.Epochs.Learn(node.Network().ProofsAfter(0)...), nil)
 
 	// Without its succession, a proof would leave its reader open to the former operators.
 	stripped := overTheWire(t, node.Network().ProofsAfter(0))
@@ -66,7 +66,7 @@ func TestKeysFromAnAbandonedActCannotRestart(t *testing.T) {
 
 	coup := network.RestartProof(node.LatestLock(), 1)
 	network.Reapprove(coup, []*chain.Act{abandoned}, candidate)
-	expectError(t, "learning", node.Learn(coup), chain.ErrActLate)
+	expectError(t, "learning", node.Epochs.Learn(coup), chain.ErrActLate)
 }
 
 func TestRetiredKeysCannotProveALaterPurchase(t *testing.T) {

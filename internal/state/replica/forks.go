@@ -46,7 +46,7 @@ func (f *Forks) load(r *Reader) error {
 	if err = cmp.Or(unread, err); err != nil {
 		return err
 	}
-	f.settled, err = r.loadSettlement()
+	f.settled, err = r.Epochs.loadSettlement()
 	f.review()
 	return err
 }
@@ -91,7 +91,7 @@ func (f *Forks) Noted() []*chain.Fork { return *f.noted.Load() }
 
 // Stopping returns the fork that has halted the node, or else the last that it noted if it is abandoned, or nil. The other side must hear of that.
 func (f *Forks) Stopping() *chain.Fork {
-	if noted := f.Noted(); f.Open() == nil && len(noted) > 0 && errors.Is(f.replica.Obstacle(), ErrAbandoned) {
+	if noted := f.Noted(); f.Open() == nil && len(noted) > 0 && errors.Is(f.replica.Epochs.Obstacle(), ErrAbandoned) {
 		return noted[len(noted)-1]
 	}
 	return f.Open()

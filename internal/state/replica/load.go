@@ -59,7 +59,7 @@ func (r *Writer) loadCheckpoint() error {
 }
 
 func (sn *Snapshots) loadSaved(s *savedSnapshot) (*ledger.Ledger, backlog, error) {
-	certified, err := s.verify(sn.networkWith(s.anchor.Certificate.Term.Epoch()))
+	certified, err := s.verify(sn.epochs.networkWith(s.anchor.Certificate.Term.Epoch()))
 	if errors.Is(err, chain.ErrEpoch) { // a restart has undone it since, which Obstacle will report
 		certified, err = s.backlog()
 	}

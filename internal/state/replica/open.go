@@ -30,7 +30,7 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 		return nil, err
 	}
 	r.draft.history, r.indexed = stored.history, stored.indexed
-	if err := r.loadEpochs(); err != nil {
+	if err := r.Epochs.loadEpochs(); err != nil {
 		return nil, err
 	}
 	locked, err := load[chain.Header](r.folder, store.Headers, stored.locked)
@@ -42,10 +42,10 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 		err = r.replay(stored.locked, locked.StateBlock)
 	}
 	if err != nil {
-		return nil, r.keepRecord(err, locked.Term)
+		return nil, r.Epochs.keepRecord(err, locked.Term)
 	}
 	if r.ending.Base() != nil {
-		r.wakeWatchers()
+		r.Epochs.wakeWatchers()
 	}
 	// Only now that all has loaded may anything be removed.
 	if err = r.checkArchive(); err == nil {
@@ -144,7 +144,7 @@ func (r *Writer) readAhead(from uint64) ([]Decoded, error) {
 func (r *Writer) replayFrame(frame Decoded) error {
 	executed, err := r.VerifyDecoded(r.Head(), frame)
 	if errors.Is(err, ErrOutdated) {
-		return r.outdated() // a later build wrote the data, which is not damaged
+		return r.Epochs.outdated() // a later build wrote the data, which is not damaged
 	} else if err != nil {
 		return r.damaged(err)
 	}

@@ -102,7 +102,7 @@ func (sn *Snapshots) PastBefore(block uint64) (*Past, error) {
 	if stored == nil || err != nil {
 		return nil, err
 	}
-	certified, err := stored.verify(sn.networkWith(stored.anchor.Certificate.Term.Epoch()))
+	certified, err := stored.verify(sn.epochs.networkWith(stored.anchor.Certificate.Term.Epoch()))
 	if err != nil {
 		return nil, sn.damaged(err)
 	}

@@ -31,18 +31,18 @@ func (l *lateRestart) Read(d *chain.Decoder) {
 	d.Rest()
 }
 
-func (r *Reader) loadAbandonment() (a abandonment, err error) {
-	rival, unread := r.store.Get(store.Rival, 0)
+func (ep *Epochs) loadAbandonment() (a abandonment, err error) {
+	rival, unread := ep.store.Get(store.Rival, 0)
 	a.rival = chain.Epoch(chain.NewDecoder(rival).Uint32())
-	if a.late, err = loadAll[lateRestart](r.folder, store.Outruns); err != nil || unread != nil {
+	if a.late, err = loadAll[lateRestart](ep.folder, store.Outruns); err != nil || unread != nil {
 		return a, cmp.Or(err, unread)
 	}
-	proofs, err := load[chain.EpochProofs](r.folder, store.Branch, 0)
+	proofs, err := load[chain.EpochProofs](ep.folder, store.Branch, 0)
 	if proofs == nil || err != nil {
 		return a, err
 	}
-	a.branch, err = r.genesis.Network.Follow(*proofs...)
-	return a, r.damaged(err)
+	a.branch, err = ep.genesis.Network.Follow(*proofs...)
+	return a, ep.damaged(err)
 }
 
 // obstacle keeps a node stopped that the previous release had stopped.
@@ -58,8 +58,8 @@ func (a *abandonment) obstacle(network *chain.Network, locked *chain.Header) err
 
 // keepRecord turns damage into an ErrAbandoned if a restart of the chain may be all that is wrong. What the node had executed may
 // no longer fit the epochs that it knows. A node sets damaged data aside by itself, but this may be the only record of what was undone.
-func (r *Reader) keepRecord(err error, locked chain.Term) error {
-	restart := r.Network().LastRestart()
+func (ep *Epochs) keepRecord(err error, locked chain.Term) error {
+	restart := ep.network().LastRestart()
 	if !errors.Is(err, store.ErrCorrupt) || restart == nil || locked.Epoch() >= restart.Epoch {
 		return err
 	}
@@ -92,10 +92,10 @@ func (s *settlement) Read(d *chain.Decoder) {
 	}
 }
 
-func (r *Reader) loadSettlement() (settlement, error) {
-	saved, err := load[settlement](r.folder, store.Settlement, 0)
+func (ep *Epochs) loadSettlement() (settlement, error) {
+	saved, err := load[settlement](ep.folder, store.Settlement, 0)
 	if saved != nil && saved.lost {
-		err = r.damaged(errors.New("it was filled from the losing side of a fork"))
+		err = ep.damaged(errors.New("it was filled from the losing side of a fork"))
 	}
 	return *cmp.Or(saved, new(settlement)), err
 }

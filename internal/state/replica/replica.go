@@ -86,8 +86,10 @@ func (e *Executed) lineage() chain.Accumulator { return e.ancestors.With(e.Heade
 func (e *Executed) Governance() *chain.Governance { return e.layer.Governance() }
 
 // A Reader answers questions about a node's copy of the chain. Any goroutine may use it.
+// It only holds the parts together, and reads the ledger. Give a caller the part that it needs.
 type Reader struct {
 	*Blocks
+	Epochs    *Epochs
 	Feed      *Feed
 	Payments  *Payments
 	Bodies    *Bodies
@@ -96,18 +98,18 @@ type Reader struct {
 
 	forks  Forks
 	ending Ending
-	epochs epochs
 	proofs proofQueue
 }
 
 func newReader(f *folder) *Reader {
 	r := &Reader{Blocks: &Blocks{folder: f}}
-	r.Feed = &Feed{folder: f, blocks: r.Blocks, forks: &r.forks, awaitsRestart: r.AwaitsRestart}
+	r.Epochs = &Epochs{folder: f, blocks: r.Blocks, forks: &r.forks, ending: &r.ending}
+	r.Feed = &Feed{folder: f, blocks: r.Blocks, forks: &r.forks, epochs: r.Epochs}
 	r.Payments = &Payments{folder: f, blocks: r.Blocks, feed: r.Feed}
 	r.Bodies = &Bodies{folder: f, blocks: r.Blocks}
 	r.History = &History{folder: f, blocks: r.Blocks, bodies: r.Bodies, forks: &r.forks}
-	r.Snapshots = &Snapshots{folder: f, blocks: r.Blocks, forks: &r.forks, networkWith: r.networkWith}
-	r.network = r.Network
+	r.Snapshots = &Snapshots{folder: f, blocks: r.Blocks, forks: &r.forks, epochs: r.Epochs}
+	r.network = r.Epochs.network
 	return r
 }
 
@@ -168,7 +170,7 @@ func (r *Writer) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, r
 	}
 	executed := &Executed{parties: all.parties, ancestors: parent.lineage()}
 	r.executing.Lock()
-	executed.layer = r.ledger.Execute(parent.layer, r.committeeOf(epoch), slot, receipts, all.parties)
+	executed.layer = r.ledger.Execute(parent.layer, r.Epochs.committeeOf(epoch), slot, receipts, all.parties)
 	r.executing.Unlock()
 	executed.Receipts, executed.Header.Ancestors = receipts, executed.ancestors.Root()
 	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), all.receiptsRoot(receipts)
@@ -180,7 +182,7 @@ func (r *Writer) CheckLink(parent *Executed, header *chain.Header) error {
 	if err := header.Follows(&parent.Header); err != nil {
 		return err
 	}
-	if committee := r.Network().CommitteeOf(header.Term.Epoch()); committee != nil && committee.Protocol > r.Protocol() {
+	if committee := r.Network().CommitteeOf(header.Term.Epoch()); committee != nil && committee.Protocol > r.Epochs.Protocol() {
 		return fmt.Errorf("%w: %w", chain.ErrEpoch, ErrOutdated)
 	}
 	if parent.EndsEpoch() && header.Term.Epoch() == parent.Header.Term.Epoch() {
@@ -212,7 +214,7 @@ func (r *Writer) VerifyDecoded(parent *Executed, frame Decoded) (*Executed, erro
 	parties := make([]ledger.Parties, len(frame.Receipts))
 	copy(parties, frame.parties)
 	r.ledger.Complete(parties, frame.Receipts)
-	layer, err := r.ledger.Verify(parent.layer, r.committeeOf(frame.Header.Term.Epoch()), frame.Header.Slot, frame.Receipts, parties)
+	layer, err := r.ledger.Verify(parent.layer, r.Epochs.committeeOf(frame.Header.Term.Epoch()), frame.Header.Slot, frame.Receipts, parties)
 	if err != nil {
 		return nil, fmt.Errorf("partial block %d: %w", frame.Header.Seq, err)
 	}

@@ -57,15 +57,15 @@ func (all *consents) Read(d *chain.Decoder) {
 //
 // A lock or an epoch beyond its base frees the validator from the restart. One of those whose consent
 // that needs has voted for it, and so the restart can never be completed. Nor would this node follow it.
-func (r *Reader) binds(c consent) bool {
-	latest := r.Network().Epoch
-	return !c.withdrawn && c.epoch > latest && (c.forced || latest <= c.During && r.published.Load().locked <= c.Seq)
+func (ep *Epochs) binds(c consent) bool {
+	latest := ep.network().Epoch
+	return !c.withdrawn && c.epoch > latest && (c.forced || latest <= c.During && ep.blocks.published.Load().locked <= c.Seq)
 }
 
 // stoppedFor returns the latest consent that binds the validator, or the zero value.
-func (r *Reader) stoppedFor() consent {
-	for _, c := range slices.Backward(*r.epochs.consents.Load()) {
-		if r.binds(c) {
+func (ep *Epochs) stoppedFor() consent {
+	for _, c := range slices.Backward(*ep.consents.Load()) {
+		if ep.binds(c) {
 			return c
 		}
 	}
@@ -73,22 +73,22 @@ func (r *Reader) stoppedFor() consent {
 }
 
 // Consented returns the epoch of the restart for which the validator has stopped, or 0.
-func (r *Reader) Consented() chain.Epoch { return r.stoppedFor().epoch }
+func (ep *Epochs) Consented() chain.Epoch { return ep.stoppedFor().epoch }
 
 // saveConsent puts a consent in place of any other to its act, and forgets those that no longer matter. The caller holds epochs.mu.
-func (r *Reader) saveConsent(added consent) error {
-	all := slices.DeleteFunc(slices.Clone(*r.epochs.consents.Load()), func(c consent) bool {
-		return c.Act == added.Act || c.epoch <= r.Network().Epoch || !c.withdrawn && !r.binds(c)
+func (ep *Epochs) saveConsent(added consent) error {
+	all := slices.DeleteFunc(slices.Clone(*ep.consents.Load()), func(c consent) bool {
+		return c.Act == added.Act || c.epoch <= ep.network().Epoch || !c.withdrawn && !ep.binds(c)
 	})
 	all = append(all, added)
-	r.epochs.consents.Store(&all)
+	ep.consents.Store(&all)
 	row := store.Change{Key: store.Key{Table: store.Consent}, Value: all.append(nil)}
-	return errors.Join(r.store.Write([]store.Change{row}), r.store.Sync())
+	return errors.Join(ep.store.Write([]store.Change{row}), ep.store.Sync())
 }
 
 // consentTo returns what the validator has saved about an act, or the zero value.
-func (r *Reader) consentTo(act chain.Hash) consent {
-	for _, c := range *r.epochs.consents.Load() {
+func (ep *Epochs) consentTo(act chain.Hash) consent {
+	for _, c := range *ep.consents.Load() {
 		if c.Act == act {
 			return c
 		}
@@ -101,61 +101,61 @@ func (r *Reader) consentTo(act chain.Hash) consent {
 //
 // The validators cannot always tell by themselves that a restart will never be completed: one that has lost
 // its disk may have consented, or have voted for a block that became final. But only the submitter can complete it.
-func (r *Reader) Withdraw(act *chain.Act, withdrawal chain.Signature, appointments ...*chain.Act) error {
+func (ep *Epochs) Withdraw(act *chain.Act, withdrawal chain.Signature, appointments ...*chain.Act) error {
 	restart, ok := act.Change.(*chain.Restart)
 	digest := act.Digest()
 	if !ok || !restart.Submitter.Verify(chain.WithdrawalDigest(digest), withdrawal) {
 		return fmt.Errorf("%w: the restart is not withdrawn with the key that it names", chain.ErrUnauthorized)
 	}
-	if r.consentTo(digest).epoch == 0 {
-		if r.isPast(restart) {
+	if ep.consentTo(digest).epoch == 0 {
+		if ep.isPast(restart) {
 			return nil
 		}
 		// Or any stranger could fill the disk.
-		if err := r.Network().CheckApproval(act, &restart.NewEpoch, chain.Appoint(r.Succession(), appointments)); err != nil {
+		if err := ep.network().CheckApproval(act, &restart.NewEpoch, chain.Appoint(ep.Succession(), appointments)); err != nil {
 			return fmt.Errorf("it is not stopped for this restart, but can refuse it later only if it is shown the signed act, and any appointments: %w", err)
 		}
 	}
-	r.epochs.mu.Lock()
-	defer r.epochs.mu.Unlock()
-	if r.binds(r.consentTo(digest)) {
-		defer r.wakeWatchers()
-		r.epochs.sureOfConsent.Store(false) // an earlier consent may be on an old copy of the disk
+	ep.mu.Lock()
+	defer ep.mu.Unlock()
+	if ep.binds(ep.consentTo(digest)) {
+		defer ep.wakeWatchers()
+		ep.sureOfConsent.Store(false) // an earlier consent may be on an old copy of the disk
 	}
-	return r.saveConsent(consent{Act: digest, epoch: restart.Epoch, withdrawn: true})
+	return ep.saveConsent(consent{Act: digest, epoch: restart.Epoch, withdrawn: true})
 }
 
 // isPast reports whether no request for a restart can be granted any more, because its epoch has begun or its operators have been replaced.
-func (r *Reader) isPast(restart *chain.Restart) bool {
-	succession := r.Succession()
+func (ep *Epochs) isPast(restart *chain.Restart) bool {
+	succession := ep.Succession()
 	for n := range succession {
 		if chain.SuccessionHash(succession[:n]) == restart.Succession {
 			return true
 		}
 	}
-	return restart.Epoch <= r.Network().Epoch
+	return restart.Epoch <= ep.network().Epoch
 }
 
 // wakeWatchers replaces the network with a copy that knows of any successor, so that all who watch it look again. The caller holds epochs.mu.
-func (r *Reader) wakeWatchers() {
-	known := r.epochs.latest.Load()
-	r.epochs.latest.Store(&knownEpochs{r.ending.addTo(known.network), make(chan struct{})})
+func (ep *Epochs) wakeWatchers() {
+	known := ep.latest.Load()
+	ep.latest.Store(&knownEpochs{ep.ending.addTo(known.network), make(chan struct{})})
 	close(known.superseded)
 }
 
 // RestartEpoch returns the lowest epoch that a new restart may name. Two epochs must never get one number, so it is above any
 // that this validator has consented to, and any that its votes may have begun without its knowing.
-func (r *Reader) RestartEpoch() chain.Epoch {
-	taken := max(r.Network().Epoch, r.Consented())
-	if ending := r.head.Load().Ending(); ending != nil {
+func (ep *Epochs) RestartEpoch() chain.Epoch {
+	taken := max(ep.network().Epoch, ep.Consented())
+	if ending := ep.blocks.head.Load().Ending(); ending != nil {
 		taken = max(taken, ending.Epoch)
 	}
 	return taken + 1
 }
 
 // AfterRestart is as in chain.Network, but refuses a forced restart.
-func (r *Reader) AfterRestart(proof *chain.EpochProof) (*chain.Network, error) {
-	next, err := r.Network().AfterRestart(proof)
+func (ep *Epochs) AfterRestart(proof *chain.EpochProof) (*chain.Network, error) {
+	next, err := ep.network().AfterRestart(proof)
 	if err == nil && next.Forced() {
 		return nil, chain.ErrForced
 	}
@@ -188,9 +188,9 @@ type Standing struct {
 // Obstacle stops the node, so the caller must have committed its writes, and must lock nothing more. A dry run changes nothing.
 func (r *Writer) Consent(request ConsentRequest, keys []chain.PrivateKey, own Standing) (api.Consent, error) {
 	proof, dryRun := request.EpochProof, request.DryRun
-	next, err := r.AfterRestart(proof)
+	next, err := r.Epochs.AfterRestart(proof)
 	if err == nil {
-		err = r.checkRestarters(proof.Succession)
+		err = r.Epochs.checkRestarters(proof.Succession)
 	}
 	if err == nil && !dryRun { // A dry run is not signed, so whoever sees one cannot turn it into a request.
 		err = proof.CheckRequest(request.Round)
@@ -214,18 +214,18 @@ func (r *Writer) Consent(request ConsentRequest, keys []chain.PrivateKey, own St
 	// The base need not be locked: whoever holds it locks it on entering the epoch. But somebody must bear out the term that the act claims for it.
 	borneOut := max(r.lastVote(own.LastTerm).Term, proof.Certificate.Term) >= restart.Term
 	answer := api.Consent{HasBase: r.held(&next.Base) != nil && borneOut, Round: own.Round}
-	r.epochs.mu.Lock() // so that no withdrawal comes between this check and the promise
-	defer r.epochs.mu.Unlock()
-	if r.consentTo(promise.Act).withdrawn {
+	r.Epochs.mu.Lock() // so that no withdrawal comes between this check and the promise
+	defer r.Epochs.mu.Unlock()
+	if r.Epochs.consentTo(promise.Act).withdrawn {
 		return api.Consent{}, fmt.Errorf("%w: the restart has been cancelled", ErrNoConsent)
 	}
 	if answer.Validator, _ = next.SeatOf(keys[i].Public()); dryRun {
 		answer.RoundSignature = new(keys[i].Sign(proof.DryRunDigest(own.Round)))
 		return answer, nil
 	}
-	r.epochs.sureOfConsent.Store(true)
+	r.Epochs.sureOfConsent.Store(true)
 	answer.Signature, answer.RoundSignature = new(keys[i].Sign(proof.ConsentDigest())), new(keys[i].Sign(proof.RequestDigest(request.Round)))
-	if err := r.saveConsent(promise); err != nil {
+	if err := r.Epochs.saveConsent(promise); err != nil {
 		return api.Consent{}, err
 	}
 	return answer, nil
@@ -237,17 +237,17 @@ func (r *Writer) objection(next *chain.Network, promise consent, own Standing) e
 	switch {
 	case r.ending.End() != nil:
 		return ErrEnded
-	case next.Protocol > r.Protocol():
+	case next.Protocol > r.Epochs.Protocol():
 		return ErrOutdated
 	case locked.Seq > base.Seq && !r.forks.Contradicts(base.Seq, base.Hash):
 		return fmt.Errorf("the chain has moved on: it has locked partial block %d, and the restart goes back to %d", locked.Seq, base.Seq)
-	case promise.epoch < r.RestartEpoch() && r.stoppedFor() != promise:
-		return fmt.Errorf("epoch %d may have begun in another way, so the restart must name epoch %d or later", promise.epoch, r.RestartEpoch())
+	case promise.epoch < r.Epochs.RestartEpoch() && r.Epochs.stoppedFor() != promise:
+		return fmt.Errorf("epoch %d may have begun in another way, so the restart must name epoch %d or later", promise.epoch, r.Epochs.RestartEpoch())
 	case own.Empty:
 		return errors.New("its disk was empty, and it has not voted since. Draft the restart again, and remove this validator or give it a new key")
 	case r.forks.Contradicts(base.Seq, base.Hash):
 		return errors.New("it is on another branch than the restart names")
-	case locked.Seq < base.Seq && !next.Proof.Certificate.ByRestart() && r.Consented() == 0:
+	case locked.Seq < base.Seq && !next.Proof.Certificate.ByRestart() && r.Epochs.Consented() == 0:
 		return fmt.Errorf("it has locked only partial block %d, and must first catch up with %d", locked.Seq, base.Seq)
 	}
 	return nil
@@ -299,15 +299,15 @@ func (r *Writer) wouldDrop(proof *chain.EpochProof, own Standing) error {
 func (r *Writer) riskOfLoss(request ConsentRequest, base *chain.Header, promise consent, own Standing) error {
 	const force = "As a last resort, end the chain and begin a successor"
 	later := fmt.Sprintf("Otherwise submit the restart again once this validator has waited for %v", r.Network().Protocol.Rules().MarkerLifetime)
-	held, stopped := r.held(base), r.Consented() != 0
+	held, stopped := r.held(base), r.Epochs.Consented() != 0
 	if stopped {
-		own.Sure = r.epochs.sureOfConsent.Load()
+		own.Sure = r.Epochs.sureOfConsent.Load()
 	}
 	switch {
 	case r.forks.Open() != nil:
 		return errors.New("it has halted on a fork, and choosing a side undoes the other. That takes a successor: see docs/recovery.md")
-	case stopped && r.stoppedFor() != promise:
-		return fmt.Errorf("it has consented to another restart, of epoch %d, which may have begun elsewhere. Submit that one again, or cancel it. %s", r.Consented(), force)
+	case stopped && r.Epochs.stoppedFor() != promise:
+		return fmt.Errorf("it has consented to another restart, of epoch %d, which may have begun elsewhere. Submit that one again, or cancel it. %s", r.Epochs.Consented(), force)
 	case base.Term.Epoch() < r.Network().Epoch || held != nil && held.EndsEpoch():
 		return fmt.Errorf("another epoch has begun, or may have, after partial block %d, whose validators may have locked more without this one. Bring those back. %s", base.Seq, force)
 	case own.OnceLocked > base.Seq:
@@ -334,14 +334,14 @@ func checkAddresses(now, next *chain.Network) error {
 }
 
 // LogEnd returns the latest partial block that the node holds, whether or not it has locked or shown it, and the operators' succession after it.
-func (r *Reader) LogEnd() (*Executed, []*chain.Act) {
-	head := r.head.Load()
-	return head, latestSuccession(r.Network(), head)
+func (ep *Epochs) LogEnd() (*Executed, []*chain.Act) {
+	head := ep.blocks.head.Load()
+	return head, latestSuccession(ep.network(), head)
 }
 
 // LockedEnding returns the change of validators that has been locked, if its block has not.
-func (r *Reader) LockedEnding() *chain.SetValidators {
-	if locked := r.published.Load().tip(chain.Locked); !locked.Header.Closes {
+func (ep *Epochs) LockedEnding() *chain.SetValidators {
+	if locked := ep.blocks.published.Load().tip(chain.Locked); !locked.Header.Closes {
 		return locked.Ending()
 	}
 	return nil
@@ -349,8 +349,8 @@ func (r *Reader) LockedEnding() *chain.SetValidators {
 
 // ForReaders returns the epochs that read nodes and clients are told of. They take a restart only
 // once it has begun, so if the last of those is a restart's, it also returns a certificate of that epoch.
-func (r *Reader) ForReaders() (*chain.Network, *chain.Certificate) {
-	n, lock := r.Network(), r.published.Load().lockAnchor.Certificate
+func (ep *Epochs) ForReaders() (*chain.Network, *chain.Certificate) {
+	n, lock := ep.network(), ep.blocks.published.Load().lockAnchor.Certificate
 	for ; n.Restarted(); n = n.Until(n.Base.Term.Epoch()) {
 		if lock != nil && !lock.ByRestart() && lock.Term.Epoch() == n.Epoch {
 			return n, lock
@@ -360,11 +360,11 @@ func (r *Reader) ForReaders() (*chain.Network, *chain.Certificate) {
 }
 
 // AwaitsRestart reports whether the node has locked a partial block only for a restart that has not begun. No client could verify that lock.
-func (r *Reader) AwaitsRestart(seq uint64) bool {
-	lock := r.published.Load().lockAnchor.Certificate
-	if lock == nil || !lock.ByRestart() || seq > lock.Seq || seq <= r.Network().Certified(lock).Seq {
+func (ep *Epochs) AwaitsRestart(seq uint64) bool {
+	lock := ep.blocks.published.Load().lockAnchor.Certificate
+	if lock == nil || !lock.ByRestart() || seq > lock.Seq || seq <= ep.network().Certified(lock).Seq {
 		return false
 	}
-	told, _ := r.ForReaders()
+	told, _ := ep.ForReaders()
 	return told.VerifyCertificate(lock) != nil
 }

@@ -31,7 +31,7 @@ func (f *Forks) AsRival(seq uint64) *Rival {
 	if !ok || lock.Certificate == nil {
 		return nil
 	}
-	own := f.replica.Branch().Until(epochOf(lock))
+	own := f.replica.Epochs.Branch().Until(epochOf(lock))
 	rival := &Rival{Epochs: own.ProofsAfter(0), Lock: *lock}
 	if next := slices.IndexFunc(own.Committees(), func(c *chain.Committee) bool { return c.Base.Seq > lock.Seq }); next >= 0 {
 		if path, ok := f.replica.Ancestry().Prove(lock.Seq, own.Committees()[next].Base.Seq); ok {

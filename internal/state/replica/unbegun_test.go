@@ -47,7 +47,7 @@ func TestAReceiptThatARestartHasUndoneIsRevokedWhileTheRestartedChainIsShorter(t
 	expectError(t, "the receipt", err, nil)
 	shown, err := replica.ParseCursor(string(receipt.Cursor))
 	expectError(t, "its cursor", err, nil)
-	expectError(t, "the restart", kept.Learn(network.RestartProof(kept.LatestLock(), 8)), nil)
+	expectError(t, "the restart", kept.Epochs.Learn(network.RestartProof(kept.LatestLock(), 8)), nil)
 	kept.EnterEpoch()
 	for _, begun := range []bool{false, true} {
 		if answer, err := kept.Payments.PaymentSince(shown, network.ID(purchase), 0, false); err != nil || answer.Revoked != begun {

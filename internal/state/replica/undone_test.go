@@ -25,11 +25,11 @@ func undoneInTheRestartsEpoch(t *testing.T, proposer chain.Validator) (revoked b
 	expectError(t, "the receipt", err, nil)
 	shown, err := replica.ParseCursor(string(receipt.Cursor))
 	expectError(t, "its cursor", err, nil)
-	expectError(t, "the restart", kept.Learn(network.RestartProof(kept.LatestLock(), 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})), nil)
+	expectError(t, "the restart", kept.Epochs.Learn(network.RestartProof(kept.LatestLock(), 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})), nil)
 	kept.EnterEpoch()
 	kept.Finalize()
 	laggard := network.NewNode(replica.Options{})
-	expectError(t, "the restart", laggard.Learn(kept.Network().ProofsAfter(0)...), nil)
+	expectError(t, "the restart", laggard.Epochs.Learn(kept.Network().ProofsAfter(0)...), nil)
 	laggard.Follow(kept)
 	kept.Finalize()
 	if _, undone := laggard.Feed.Undone(kept.Feed.End()); undone {

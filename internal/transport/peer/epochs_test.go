@@ -188,7 +188,7 @@ func TestAValidatorThatARestartRemovedIsCalledUntilItKnows(t *testing.T) {
 		network, lan := chaintest.NewNetwork(2, 1, 1000), newLAN()
 		kept := startMember(t, network, 0, lan)
 		kept.chain.Finalize()
-		if err := kept.chain.Learn(network.RestartProof(kept.chain.LatestLock(), 8, chain.Edit{Kind: chain.RemoveValidator, Validator: 1})); err != nil {
+		if err := kept.chain.Epochs.Learn(network.RestartProof(kept.chain.LatestLock(), 8, chain.Edit{Kind: chain.RemoveValidator, Validator: 1})); err != nil {
 			t.Fatal(err)
 		}
 		kept.update(t)
