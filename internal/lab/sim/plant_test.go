@@ -249,7 +249,7 @@ var loadPlants = map[Weather][]plant{
 			{"internal/protocol/admission/share.go", "s.wanted), room), leastLimit)", "s.wanted), leastOffer), leastLimit)"},
 		}},
 		{"overload answered with cut_off", "without a fault: cut_off", []edit{
-			{"internal/protocol/admission/limiter.go", "case now >= l.crowdedUntil:", "case true:"},
+			{"internal/protocol/admission/limiter.go", "if now >= l.crowdedUntil {", "if true {"},
 		}},
 	},
 	diskOverload: {

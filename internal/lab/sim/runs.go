@@ -61,7 +61,7 @@ func smallBursts() Scenario {
 
 // unevenFlood offers slow and very uneven hosts about three times their capacity, with wallets that send again.
 func unevenFlood() Scenario {
-	s := smallScenario(`"rate": 500, "duration": "18s", "surges": ["2s-12s=6000"], "uneven": 0.9`)
+	s := smallScenario(`"rate": 500, "duration": "16s", "surges": ["2s-12s=6000"], "uneven": 0.9`)
 	s.Capacity, s.execution = 3000, 12_000
 	return s
 }

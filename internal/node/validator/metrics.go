@@ -47,6 +47,8 @@ func (n *node) register(registry *prometheus.Registry) {
 		func(v consensus.View) float64 { return v.Load.Throughput })
 	gauge("lane_delay_seconds", "How late this lane's own sub-blocks reach them.",
 		func(v consensus.View) float64 { return v.Load.Sent.Lateness.Seconds() })
+	gauge("link_capacity", "This lane's payments a second that probes show room for on its link. It is 0 on a thin or full link, where bursts must wait.",
+		func(v consensus.View) float64 { return v.Load.LinkCapacity })
 	gauge("lane_limit", "Payments a second that this lane admits under overload, or 0 without a limit.",
 		func(consensus.View) float64 { return n.door.Limit() })
 	gauge("evidence", "Proofs held that a validator signed two conflicting things.",

@@ -28,6 +28,8 @@ type Door struct {
 
 	mu      sync.Mutex
 	limiter Limiter
+	// newExpiry is the earliest that a new purchase of the default lifetime can have.
+	newExpiry time.Time
 }
 
 // A Caller is a payment, and the way to answer it.
@@ -68,6 +70,7 @@ func (d *Door) decide(c Caller, acceptUntil, checkWait time.Duration) {
 	now := d.Now()
 	request := Request{Payer: c.Payment.Payer, LaneOpen: now < acceptUntil, Stopping: d.stopping.Load(), CheckWait: checkWait}
 	d.mu.Lock()
+	request.Age = max(d.newExpiry.Sub(c.Payment.Expiry.Time()), 0)
 	refusal, hold := d.limiter.Decide(now, request)
 	if hold {
 		d.limiter.Hold(now, c.Payment.Payer, func(refusal *api.Error) { d.proceed(c, refusal) })
@@ -119,8 +122,9 @@ func (d *Door) Observe(acceptUntil time.Duration, measure func(*Limiter) health.
 	if now := d.Now(); now-d.observedAt >= observeInterval {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		resumes = d.limiter.Observe(now, measure(&d.limiter), now < acceptUntil)
-		d.observedAt = now
+		load := measure(&d.limiter)
+		resumes = d.limiter.Observe(now, load, now < acceptUntil)
+		d.observedAt, d.newExpiry = now, (load.Slot - 1).Start().Add(chain.DefaultLifetime)
 	}
 	return resumes
 }

@@ -226,6 +226,36 @@ func TestABlockStaysOpenBrieflyForADueSubBlockThatIsBeingChecked(t *testing.T) {
 	}
 }
 
+func TestInAnOverloadABlockStaysOpenForWhatIsBeingCheckedButNotForEver(t *testing.T) {
+	t.Parallel()
+	for checkedAfter, want := range map[time.Duration]api.State{400 * time.Millisecond: api.StateFinal, time.Hour: api.StateDropped} {
+		c := newCluster(t, 5)
+		var full admission.Limiter
+		full.Observe(time.Second, health.Load{}, true)
+		full.Decide(time.Second, admission.Request{LaneOpen: true, CheckWait: time.Second})
+		owner := c.nodes[(int(c.proposerAfter(1).Self)+4)%5]
+		c.lose = func(p packet) bool { return p.data[0] == kindSubBlock || mempool.Relayed(p.data) != nil }
+		id, acceptance := c.pay(owner)
+		owner.Leave() // or it would take over, and propose the sub-block itself
+		ref := chain.Ref{Lane: owner.Self, Mark: acceptance.Mark}
+		for _, n := range c.others(owner) {
+			n.verifying = []chain.Ref{ref}
+		}
+		c.until("the check is done, or the block is final", func() bool {
+			for _, n := range c.nodes {
+				n.MeasureLoad(0, &health.Meter{Sample: 1}, &full)
+			}
+			return owner.ChainTime().After((acceptance.LastSlot + 1).Start().Add(checkedAfter)) || owner.Replica.Tips().Final.Slot >= acceptance.LastSlot
+		})
+		if c.lose = nil; want == api.StateFinal {
+			for _, n := range c.others(owner) {
+				n.receive(owner.Self, mempool.EncodeSubBlock(owner.log.Pool.Get(ref)))
+			}
+		}
+		c.expectVerdict(c.nodes, id, acceptance, want)
+	}
+}
+
 // A validator's queues empty whenever it has executed a partial block, though the chain is still far behind.
 func TestAnOldLockIsABacklogOnlyWhileTheMachinesAreOverloaded(t *testing.T) {
 	t.Parallel()

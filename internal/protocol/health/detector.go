@@ -68,9 +68,10 @@ type Detector struct {
 
 	// Alive counts the live validators, ourselves included. It and the fields below are as of the last review.
 	Alive int
-	// Slow says that most validators take clearly less than our reach, which is as in Heartbeat.
-	Slow  bool
-	reach time.Duration
+	// Slow says that most validators take clearly less than our reach, which is as in Heartbeat, or that we are backlogged.
+	// It only makes us a worse candidate, and bears on no suspicion or timeout.
+	Slow, backlogged bool
+	reach            time.Duration
 	// majorityRoundTrip is the part of that which is not our sync, or 0 without a majority.
 	majorityRoundTrip time.Duration
 	// syncTime is a running average of how long our disk takes to sync.
@@ -215,7 +216,7 @@ func (d *Detector) Review(now time.Duration) {
 		d.reach = d.majorityRoundTrip + d.syncTime
 	}
 	reaches = append(reaches, d.reach)
-	d.Slow = d.reach > sortedAt(reaches, len(reaches)/2)+slowMargin
+	d.Slow = d.backlogged || d.reach > sortedAt(reaches, len(reaches)/2)+slowMargin
 	if d.majoritySync = 0; d.HasMajority() && reaches[d.quorum-1] < Unreachable {
 		d.majoritySync = min(reaches[d.quorum-1]-roundTrips[d.quorum-1], stalledSync)
 	}

@@ -37,7 +37,7 @@ func (m *Monitor) Saturated() bool { return m.load.OthersFull }
 func (m *Monitor) Limited() bool { return m.own.Full || m.Saturated() || m.Congested() }
 
 // Idle reports whether processors, disks and links all have time for work that can wait.
-func (m *Monitor) Idle() bool { return max(m.load.Backlog, m.load.Received.Lateness) < idleDelay }
+func (m *Monitor) Idle() bool { return m.load.HasTimeToSpare() }
 
 // SendingRates returns how many payments a second our lane sends, with those that it is about to, and how many the others do.
 // Admission's rate is 20 to 40 ms old. By then a burst has left, with a quiet lane's copy for everyone. So a burst counts at once.
@@ -79,6 +79,12 @@ func (m *Monitor) Successor(candidates iter.Seq[chain.Validator]) chain.Validato
 		}
 	}
 	return best
+}
+
+// isBacklogged reports whether clearly more work waits for us than for most validators. As the proposer we would hold them all up.
+func (m *Monitor) isBacklogged() bool {
+	usual := median(m.Detector, m.own.Backlog, func(v chain.Validator) time.Duration { return m.flows.peers[v].Backlog })
+	return m.own.Backlog > max(usual, idleDelay)+slowMargin
 }
 
 // Absent reports whether a peer is so long silent, or so far behind our lock, that it will need history and not our sub-blocks.

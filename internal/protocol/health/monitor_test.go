@@ -144,3 +144,17 @@ func TestAnAcknowledgementIsDueByTheRoundTripToAMajority(t *testing.T) {
 		t.Errorf("with two of five down it is %v late", load.Unconfirmed)
 	}
 }
+
+func TestOnlyABacklogThatMostValidatorsLackMakesUsAWorseCandidate(t *testing.T) {
+	for theirs, slow := range map[time.Duration]bool{0: true, 150 * ms: true, 400 * ms: false} {
+		m := calmMonitor(5)
+		for v := range m.Others() {
+			m.flows.peers[v].Backlog = theirs
+		}
+		m.env.Clock = chaintime.New(chaintime.Config{}, chaintime.Time{})
+		m.Measure(Work{Unchecked: 400 * ms, Loop: &Meter{Sample: 1}, Locked: ourLock})
+		if m.Review(m.env.Now); m.Slow != slow {
+			t.Errorf("beside backlogs of %v, slow is %v", theirs, m.Slow)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/protocol/health"
+)
+
+// pauseAfter returns what a lane tells a purchase of this age, once the chain has been offered a multiple of its capacity for a while.
+func pauseAfter(d time.Duration, load float64, age time.Duration) time.Duration {
+	m := newModel()
+	m.run(d, even(load)...)
+	return time.Duration(m.limiters[0].refusal(m.now, false, age).Data.RetryAfterMS) * ms
+}
+
+func TestRefusedWalletsWaitLongerTheMoreWereTurnedAway(t *testing.T) {
+	slight, brief, lasting := pauseAfter(2*time.Second, 1.4, 0), pauseAfter(time.Second, 4, 0), pauseAfter(10*time.Second, 4, 0)
+	if slight != chain.SlotDuration || brief < time.Second || brief > 3*time.Second || lasting != longestPause {
+		t.Errorf("the pauses are %v, %v and %v", slight, brief, lasting)
+	}
+	if pause := pauseAfter(10*time.Second, 4, chain.DefaultLifetime-3*time.Second); pause != 1500*ms {
+		t.Errorf("a purchase with 3 s left is told to wait %v", pause)
+	}
+}
+
+func TestALastingOverloadIsRefusedWithoutAHold(t *testing.T) {
+	for _, load := range []float64{2, 4} {
+		m, flows := newModel(), even(load)
+		m.run(3*time.Second, flows...)
+		for range 200 {
+			m.run(observeInterval, flows...)
+			for i := range m.limiters {
+				if held := m.limiters[i].held; len(held) > 0 {
+					t.Fatalf("at %v times the capacity, lane %d holds %d", load, i, len(held))
+				}
+			}
+		}
+	}
+}
+
+func TestAfterARushOldPurchasesGetOnlyTheTimeThatNewOnesLeave(t *testing.T) {
+	const slot = chain.Slot(4_000_000_000)
+	for _, test := range []struct {
+		left, backlog      time.Duration
+		refusing, admitted bool
+	}{
+		{chain.DefaultLifetime, 100 * ms, true, true},
+		{chain.DefaultLifetime - 2*time.Second, 100 * ms, true, false},
+		{chain.DefaultLifetime - 2*time.Second, 20 * ms, true, true},
+		{time.Second, 100 * ms, false, true},
+	} {
+		admitted := false
+		d := Door{Now: func() time.Duration { return time.Minute }, Check: func(Caller) bool { admitted = true; return true }}
+		d.Observe(time.Hour, func(*Limiter) health.Load { return health.Load{Slot: slot, Backlog: test.backlog} })
+		if test.refusing {
+			d.limiter.refusingUntil = time.Hour
+		}
+		purchase := chain.Purchase{Amount: 1, Expiry: chain.ExpiryAt(slot.Start().Add(test.left))}
+		d.Enter(Caller{Payment: &chain.Payment{Purchase: purchase}, Reply: func(api.Acceptance, *api.Error) {}}, time.Hour, 0)
+		if admitted != test.admitted {
+			t.Errorf("%+v: admitted is %v", test, admitted)
+		}
+	}
+}
