@@ -79,7 +79,7 @@ func endPiece(b []byte, certificate *chain.Certificate, parent *chain.Header) []
 
 // decodeAnswer returns an answer's pieces, if they lead down from the partial
 // block with this seq and hash. An answer to an earlier question has none.
-func decodeAnswer(r *replica.Reader, message []byte, seq uint64, hash chain.Hash) (pieces []*replica.Piece, err error) {
+func decodeAnswer(r decoder, message []byte, seq uint64, hash chain.Hash) (pieces []*replica.Piece, err error) {
 	d := chain.NewDecoder(message)
 	if d.Uint8() != kindAnswer || d.Uint64() != seq {
 		return nil, nil
@@ -131,7 +131,7 @@ func unread(d chain.Decoder) int { return len(d.Rest()) }
 
 // readPiece keeps payments only of the partial block with the wanted hash, whose header vouches for their number.
 // Those of any other could take thirty times as much memory as they have bytes.
-func readPiece(d *chain.Decoder, r *replica.Reader, wanted chain.Hash) *replica.Piece {
+func readPiece(d *chain.Decoder, r decoder, wanted chain.Hash) *replica.Piece {
 	p := &replica.Piece{Brief: d.Bool()}
 	p.Header.Read(new(*d)) // from a copy, so the header is still to come
 	switch {
@@ -200,4 +200,10 @@ func check(network *chain.Network, p *replica.Piece, hash chain.Hash) error {
 		err = network.VerifyHeader(p.Before)
 	}
 	return err
+}
+
+// A decoder is all of a replica that reading an answer needs.
+type decoder interface {
+	replica.ReceiptDecoder
+	Network() *chain.Network
 }

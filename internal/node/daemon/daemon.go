@@ -170,7 +170,7 @@ type Role struct {
 
 // Serve serves the API until the context ends.
 func (d *Daemon) Serve(ctx context.Context, role Role) error {
-	s, timed := &d.settings, newStopwatch(role.Node, d.Replica.Reader, d.Metrics)
+	s, timed := &d.settings, newStopwatch(role.Node, d.Replica.Blocks, d.Replica.Payments, d.Metrics)
 	mount := map[string]http.Handler{relay.Path: role.Relay, backfill.Path: role.Relay.OnlyFollowers(role.Backfill)}
 	var checked func() bool
 	if !role.Backfill.OnlyRepairs {

@@ -25,7 +25,8 @@ const (
 // from their arrival until its own chain shows them at each level.
 type stopwatch struct {
 	rpc.Node
-	replica  *replica.Reader
+	blocks   *replica.Blocks
+	payments *replica.Payments
 	accepted chan sample
 	waits    [chain.Final + 1]prometheus.Observer // by level, after one for acceptance
 }
@@ -37,12 +38,12 @@ type sample struct {
 	reached  chain.Level
 }
 
-func newStopwatch(node rpc.Node, r *replica.Reader, registry *prometheus.Registry) *stopwatch {
+func newStopwatch(node rpc.Node, blocks *replica.Blocks, payments *replica.Payments, registry *prometheus.Registry) *stopwatch {
 	waits := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "kestrel_payment_wait_seconds", Help: "Time from a payment's arrival here until it reaches a level here, for a sample.",
 		Buckets: []float64{0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.6, 0.75, 1, 1.5, 3},
 	}, []string{"level"})
-	s := &stopwatch{Node: node, replica: r, accepted: make(chan sample, maxSamples)}
+	s := &stopwatch{Node: node, blocks: blocks, payments: payments, accepted: make(chan sample, maxSamples)}
 	s.waits[0] = waits.WithLabelValues(string(api.StateAccepted))
 	for level := chain.Provisional; level <= chain.Final; level++ {
 		s.waits[level] = waits.WithLabelValues(level.String())
@@ -72,7 +73,7 @@ func (s *stopwatch) Submit(payment *chain.Payment, reply func(api.Acceptance, *a
 func (s *stopwatch) run(ctx context.Context) {
 	var samples []*sample
 	for {
-		changed := s.replica.Changed()
+		changed := s.blocks.Changed()
 		for len(s.accepted) > 0 && len(samples) < maxSamples {
 			samples = append(samples, new(<-s.accepted))
 		}
@@ -87,7 +88,7 @@ func (s *stopwatch) run(ctx context.Context) {
 
 // look records the levels that a payment has reached since the last look, and reports whether it has ended.
 func (s *stopwatch) look(p *sample) (ended bool) {
-	answer, err := s.replica.Payments.Payment(p.id, p.lastSlot, false)
+	answer, err := s.payments.Payment(p.id, p.lastSlot, false)
 	for ; p.reached < answer.State.Level(); p.reached++ {
 		s.waits[p.reached+1].Observe(time.Since(p.arrived).Seconds())
 	}

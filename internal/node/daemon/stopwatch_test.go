@@ -24,7 +24,7 @@ func TestAPaymentIsTimedOnceAtEachLevel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, registry := chaintest.NewNetwork(1, 2, 1000), prometheus.NewRegistry()
 		node, purchase := network.NewNode(replica.Options{}), network.Purchase(0, 1, 1)
-		s := newStopwatch(acceptsAll{}, node.Reader, registry)
+		s := newStopwatch(acceptsAll{}, node.Blocks, node.Payments, registry)
 		for len(s.accepted) == 0 {
 			s.Submit(&network.Signed(purchase)[0], func(api.Acceptance, *api.Error) {})
 		}

@@ -289,7 +289,7 @@ func readAnswer(d *chain.Decoder) *answer {
 
 // decodeDownward returns a *status, grant, frame, *chain.Certificate, *chunk, referrals, *answer,
 // *fork.Message, *api.EndParams, *ancestorAnswer, *epochs or wantBack.
-func decodeDownward(data []byte, r *replica.Reader) (message any, err error) {
+func decodeDownward(data []byte, r frameDecoder) (message any, err error) {
 	d := chain.NewDecoder(data)
 	switch d.Uint8() {
 	case kindStatus:
@@ -343,4 +343,8 @@ func readTime(d *chain.Decoder) time.Duration {
 	microseconds := d.Uvarint()
 	d.Require(microseconds < maxMicroseconds, "a time out of range")
 	return time.Duration(microseconds) * time.Microsecond
+}
+
+type frameDecoder interface {
+	DecodeFrame(data []byte) (replica.Decoded, error)
 }

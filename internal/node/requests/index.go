@@ -20,8 +20,9 @@ const keptTables = uint64((chain.MaxLifetime + 90*time.Second) / chain.PartialIn
 
 // An Index holds the tables. It is safe for concurrent use.
 type Index struct {
-	replica *replica.Reader
-	seed    maphash.Seed
+	blocks   *replica.Blocks
+	payments *replica.Payments
+	seed     maphash.Seed
 	// Questions about old requests have a cache of their own, so that they neither displace nor delay the tills'.
 	recent, old cache
 }
@@ -42,8 +43,8 @@ func (c *cache) get(seq uint64, hash chain.Hash) *table {
 func (c *cache) put(t *table) { c.tables[t.at.Seq%keptTables].Store(t) }
 
 // NewIndex returns an empty index. A [Watcher] keeps it up to date.
-func NewIndex(r *replica.Reader) *Index {
-	x := &Index{replica: r, seed: maphash.MakeSeed()}
+func NewIndex(blocks *replica.Blocks, payments *replica.Payments) *Index {
+	x := &Index{blocks: blocks, payments: payments, seed: maphash.MakeSeed()}
 	x.recent.loading, x.old.loading = make(chan struct{}, 1), make(chan struct{}, 1)
 	return x
 }
@@ -71,7 +72,7 @@ func (x *Index) ensure(c *cache, seq uint64, hash chain.Hash) (*table, error) {
 	if t := c.get(seq, hash); t != nil {
 		return t, nil
 	}
-	frame, err := x.replica.Frame(seq)
+	frame, err := x.blocks.Frame(seq)
 	if err != nil {
 		return nil, err
 	}

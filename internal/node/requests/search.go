@@ -51,19 +51,19 @@ func (x *Index) Search(request chain.Request) *Search {
 
 // IsOld reports whether the request's lifetime began before the tables that the index keeps, so that the disk has to be read.
 func (s *Search) IsOld() bool {
-	return s.request.Expiry.FirstSlot()+chain.Slot(keptTables/chain.PartialsPerBlock) < s.index.replica.Tips().Shown.Slot
+	return s.request.Expiry.FirstSlot()+chain.Slot(keptTables/chain.PartialsPerBlock) < s.index.blocks.Tips().Shown.Slot
 }
 
 // Look brings the search up to the chain's head. If it finds no payment, and the history
 // lacks some of the request's lifetime, it fails with replica.ErrPruned.
 func (s *Search) Look(ctx context.Context) (Result, error) {
 	for {
-		s.changed = s.index.replica.Changed()
-		tips := s.index.replica.Tips()
+		s.changed = s.index.blocks.Changed()
+		tips := s.index.blocks.Tips()
 		found, err := s.walk(ctx, &tips)
 		result := found.result(tips.Shown.Position())
 		switch paid := result.Paid != (chain.ID{}); {
-		case errors.Is(err, replica.ErrNotFound) && s.index.replica.Tips().Shown.Hash != tips.Shown.Hash:
+		case errors.Is(err, replica.ErrNotFound) && s.index.blocks.Tips().Shown.Hash != tips.Shown.Hash:
 			continue // A revocation came in between.
 		case errors.Is(err, replica.ErrPruned) && paid:
 			return result, nil
@@ -97,7 +97,7 @@ func (s *Search) walk(ctx context.Context, tips *replica.Tips) (found attempts, 
 		t := cache.get(seq, hash)
 		if t == nil {
 			// The history has one header more than it has partial blocks.
-			if header, err := s.index.replica.Header(seq); err == nil && header.Hash == hash && header.Slot < first {
+			if header, err := s.index.blocks.Header(seq); err == nil && header.Hash == hash && header.Slot < first {
 				break
 			}
 			if t, err = s.index.load(ctx, cache, seq, hash); err != nil {
@@ -121,7 +121,7 @@ func (s *Search) top(tips *replica.Tips) (*chain.Header, error) {
 	low, high := uint64(0), tips.Final.Seq
 	for high-low > 1 {
 		middle := (low + high) / 2
-		switch header, err := s.index.replica.Header(middle); {
+		switch header, err := s.index.blocks.Header(middle); {
 		case errors.Is(err, replica.ErrPruned), err == nil && header.Slot <= last:
 			low = middle
 		case err != nil:
@@ -130,7 +130,7 @@ func (s *Search) top(tips *replica.Tips) (*chain.Header, error) {
 			high = middle
 		}
 	}
-	return s.index.replica.Header(low)
+	return s.index.blocks.Header(low)
 }
 
 // collect adds the attempts in one partial block.
@@ -139,7 +139,7 @@ func (s *Search) collect(t *table, found attempts) (attempts, error) {
 		if !found.hasRoom(paid) {
 			continue
 		}
-		receipt, err := s.index.replica.Payments.ReceiptAt(t.at, index)
+		receipt, err := s.index.payments.ReceiptAt(t.at, index)
 		if err != nil {
 			return found, err
 		}

@@ -40,7 +40,7 @@ type Watcher struct {
 
 // NewWatcher returns a Watcher that has yet to Run. Every wait ends while current reports false.
 func NewWatcher(index *Index, current func() bool) *Watcher {
-	return &Watcher{index: index, current: current, locked: index.replica.Tips().Locked.Seq}
+	return &Watcher{index: index, current: current, locked: index.blocks.Tips().Locked.Seq}
 }
 
 // Add hands the wait's search over, until its Wake.
@@ -58,7 +58,7 @@ func (w *Watcher) Add(wait Wait) {
 // Run serves the waits until the context ends.
 func (w *Watcher) Run(ctx context.Context) {
 	for ctx.Err() == nil {
-		changed := w.index.replica.Changed()
+		changed := w.index.blocks.Changed()
 		w.sweep(changed)
 		select {
 		case <-ctx.Done():
@@ -73,7 +73,7 @@ func (w *Watcher) sweep(state <-chan struct{}) {
 	w.mu.Lock()
 	w.waits, w.arrivals = append(w.waits, w.arrivals...), nil
 	w.mu.Unlock()
-	tips, now, current := w.index.replica.Tips(), time.Now(), w.current()
+	tips, now, current := w.index.blocks.Tips(), time.Now(), w.current()
 	latest := w.index.latest(&tips.Shown, min(tips.Shown.Seq-min(w.locked, tips.Locked.Seq), mostPerSweep))
 	w.locked = tips.Locked.Seq
 	w.waits = slices.DeleteFunc(w.waits, func(wait Wait) bool {

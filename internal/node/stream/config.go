@@ -17,7 +17,8 @@ import (
 
 // Config is what a Hub needs.
 type Config struct {
-	Replica *replica.Reader
+	Replica Replica
+	Feed    *replica.Feed
 	// Health says whether the node is current, and how long it expects to stay so without news, if it can say.
 	Health func() (current bool, currentFor time.Duration)
 	Limits Limits
@@ -47,3 +48,11 @@ const (
 	// resumeHint is how long an evicted subscriber is asked to stay away.
 	resumeHint = 100 * time.Millisecond
 )
+
+// A Replica is what a hub asks of the node's chain, beside its feed.
+type Replica interface {
+	Changed() <-chan struct{}
+	Tips() replica.Tips
+	Header(seq uint64) (*chain.Header, error)
+	Ending() *replica.Ending
+}

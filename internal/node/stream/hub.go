@@ -32,7 +32,7 @@ func NewHub(config Config) *Hub {
 	h := &Hub{
 		config: config, shortTurns: newTurns(), longTurns: newTurns(), rested: make(chan struct{}), directory: newDirectory(),
 	}
-	h.cursor = config.Replica.Feed.Start()
+	h.cursor = config.Feed.Start()
 	h.told = startingAt(h.cursor, h.positionAt(h.cursor), false)
 	return h
 }
@@ -68,7 +68,7 @@ func (h *Hub) advance() bool {
 		return false
 	}
 	wasStale := h.stale() // Health comes first, or a node that catches up would vouch for what was read before.
-	if step, ok := h.config.Replica.Feed.Next(h.cursor); ok {
+	if step, ok := h.config.Feed.Next(h.cursor); ok {
 		h.publish(h.told.then(&step, wasStale || h.staleAt(step.Cursor)))
 		h.cursor = step.Cursor
 		return true

@@ -36,7 +36,7 @@ func newRig(t *testing.T) *rig {
 	r := &rig{t: t, network: chaintest.NewNetwork(4, 2, 1000), budget: socket.Budget{Limit: 1 << 30}}
 	r.node = r.network.NewNode(replica.Options{})
 	r.Hub = NewHub(Config{
-		Replica: r.node.Reader, Health: func() (bool, time.Duration) { return !r.nodeStale.Load(), 0 }, Backlogs: &r.budget,
+		Replica: r.node.Reader, Feed: r.node.Feed, Health: func() (bool, time.Duration) { return !r.nodeStale.Load(), 0 }, Backlogs: &r.budget,
 		Limits:     Limits{Subscriptions: 400, Accounts: 4000, ConnectionSubscriptions: 400},
 		Publishing: prometheus.ObserverFunc(func(float64) {}),
 	})

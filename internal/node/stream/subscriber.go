@@ -81,13 +81,13 @@ func (h *Hub) startOf(p *api.SubscribeParams) (replica.Cursor, chain.Position, e
 		// The cursor may be on a branch that this node has never seen.
 		return cursor, chain.Position{Seq: cursor.Head()}, nil
 	case p.FromSeq != 0:
-		cursor, err := h.config.Replica.Feed.CursorAt(p.FromSeq - 1)
+		cursor, err := h.config.Feed.CursorAt(p.FromSeq - 1)
 		if err != nil {
 			return cursor, chain.Position{}, err
 		}
 		return cursor, h.positionAt(cursor), nil
 	}
-	cursor := h.config.Replica.Feed.Start()
+	cursor := h.config.Feed.Start()
 	return cursor, h.positionAt(cursor), nil
 }
 

@@ -45,7 +45,7 @@ func (s *Subscription) Opened() (id uint64, start api.Cursor) { return s.id, s.t
 // Unchecked returns the seq of its cursor's lock, and what [replica.Feed.Unchecked] says of that. If there is a header,
 // the caller should find out which hash the chain has at that seq, and call Check before CatchUp.
 func (s *Subscription) Unchecked() (seq uint64, top *chain.Header, suspect bool) {
-	top, suspect = s.subscriber.hub.config.Replica.Feed.Unchecked(s.cursor)
+	top, suspect = s.subscriber.hub.config.Feed.Unchecked(s.cursor)
 	return s.cursor.Locked(), top, suspect
 }
 
@@ -107,7 +107,7 @@ func (s *Subscription) step() bool {
 		if stale || s.removed.Load() || s.cursor.Locked() <= hub.config.Replica.Tips().Shown.Seq+mostAhead {
 			return false
 		}
-		step = hub.config.Replica.Feed.Conflict() // The chain has gone on without that lock, as from backups.
+		step = hub.config.Feed.Conflict() // The chain has gone on without that lock, as from backups.
 	}
 	if step.Type == api.EventReset && !step.Conflict {
 		switch seq, top, suspect := s.Unchecked(); {
@@ -116,7 +116,7 @@ func (s *Subscription) step() bool {
 			s.startOver(stale)
 			return false
 		case seq == s.checked && s.conflict:
-			step = hub.config.Replica.Feed.Conflict()
+			step = hub.config.Feed.Conflict()
 		}
 	}
 	// A backlog is old by nature, so being behind does not mark its events. But nothing in it may say that the stream is current.
@@ -124,7 +124,7 @@ func (s *Subscription) step() bool {
 	n := s.told.then(&step, stale || behind && s.told.event.Stale)
 	n.backlog = behind
 	if step.Type == api.EventReset && !step.Conflict {
-		n.event.Kept = s.kept && s.checked == s.cursor.Locked() || hub.config.Replica.Feed.HasLockOf(s.cursor)
+		n.event.Kept = s.kept && s.checked == s.cursor.Locked() || hub.config.Feed.HasLockOf(s.cursor)
 	}
 	matches := s.scan(n.frames)
 	if len(matches)*encode.ReceiptSize > socket.Allowance && (hub.config.Backlogs.Exhausted() || s.subscriber.socket.Rationed()) {
@@ -138,14 +138,14 @@ func (s *Subscription) step() bool {
 // next returns the event that follows the cursor. Once the chain has ended and there is none, it ends the subscription.
 func (s *Subscription) next() (replica.Step, bool) {
 	hub := s.subscriber.hub
-	r, ended := hub.config.Replica, hub.ended()
+	feed, ended := hub.config.Feed, hub.ended()
 	if ended == nil {
-		if step, undone := r.Feed.Undone(s.cursor); undone { // first, or a gap in the history would hide it
+		if step, undone := feed.Undone(s.cursor); undone { // first, or a gap in the history would hide it
 			return step, true
 		}
-		return r.Feed.Next(s.cursor)
+		return feed.Next(s.cursor)
 	}
-	if kept, err := r.Ending().Kept(); err == nil && s.afterEnd {
+	if kept, err := hub.config.Replica.Ending().Kept(); err == nil && s.afterEnd {
 		if step, ok := kept.Next(s.cursor); ok {
 			return step, true
 		}

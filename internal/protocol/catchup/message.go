@@ -107,7 +107,7 @@ func (m *History) Read(d *chain.Decoder) {
 }
 
 // DecodeReceipts fills Frames, and checks them against the headers as far as it can yet. It is safe to call from any goroutine.
-func (m *History) DecodeReceipts(r *replica.Reader) (err error) {
+func (m *History) DecodeReceipts(r replica.ReceiptDecoder) (err error) {
 	m.Frames = make([]replica.Decoded, len(m.Receipts))
 	for i := 0; i < len(m.Receipts) && err == nil; i++ {
 		m.Frames[i], err = r.DecodeReceipts(&m.Wholes[i].Header, m.Receipts[i])

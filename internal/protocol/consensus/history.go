@@ -43,7 +43,7 @@ func (m *catchUpMessage) Check(network *chain.Network, _ chain.Validator) error 
 
 // Prepare does the decoding that needs the ledger, unless that is done already. The core would do it too, but it is a quarter
 // of the work of catching up, and safe on any goroutine. So a driver calls it after Decode, and rejects the message if it fails.
-func Prepare(r *replica.Reader, message Message) error {
+func Prepare(r replica.ReceiptDecoder, message Message) error {
 	if m, ok := message.(*catchUpMessage); ok {
 		if history, ok := m.body.(*catchup.History); ok && history.Frames == nil {
 			return history.DecodeReceipts(r)

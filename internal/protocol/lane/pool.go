@@ -100,7 +100,7 @@ func (p *Pool) MarkForged(sub *chain.SubBlock) {
 func (p *Pool) Forged(sub *chain.SubBlock) bool { return p.byID[sub.ID].forged }
 
 // Prepared returns what was prepared of a sub-block, or prepares it now.
-func (p *Pool) Prepared(sub *chain.SubBlock, r *replica.Reader) replica.Prepared {
+func (p *Pool) Prepared(sub *chain.SubBlock, r Preparer) replica.Prepared {
 	if prepared := p.byID[sub.ID].prepared; prepared.Len() > 0 {
 		return prepared
 	}

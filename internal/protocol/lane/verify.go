@@ -14,7 +14,7 @@ type Verified struct {
 }
 
 // Prepare does the part of the sub-block's execution that need not wait for its turn. It is safe to call from any goroutine.
-func (v Verified) Prepare(r *replica.Reader) Verified {
+func (v Verified) Prepare(r Preparer) Verified {
 	return Verified{v.sub, r.Prepare(v.sub.Payments), v.forged}
 }
 
@@ -89,4 +89,9 @@ func sift[T any](items []T, add func(T), batch *chain.Batch, report func(T, bool
 	for size := (len(items) + 7) / 8; len(items) > 0; items = items[min(size, len(items)):] {
 		sift(items[:min(size, len(items))], add, batch, report)
 	}
+}
+
+// A Preparer does the work on payments that does not depend on their place in the chain.
+type Preparer interface {
+	Prepare([]chain.Payment) replica.Prepared
 }

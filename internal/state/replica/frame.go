@@ -40,6 +40,11 @@ func (bs *Blocks) resolvePast(f *chain.Frame) []ledger.Parties {
 	return bs.ledger.ResolvePast(f.Receipts)
 }
 
+// A ReceiptDecoder is all of a replica that is needed to read another node's stored receipts.
+type ReceiptDecoder interface {
+	DecodeReceipts(h *chain.Header, data []byte) (Decoded, error)
+}
+
 // A Decoded is a frame with the numbers by which its encoding named the accounts, so that execution need not look for them.
 //
 // A node that is catching up decodes frames before it has executed their parents, and so may meet the number of an account
