@@ -158,7 +158,8 @@ func (r *refunder) checkHeld(ctx context.Context, status *api.IndexStatus, asOf 
 }
 
 func (r *refunder) checkOriginal(isRefund bool) error {
-	o, isPayee := &r.original, false
+	o := &r.original
+	var isPayee bool
 	r.received, isPayee = o.PartFor(r.key.Public().Address())
 	switch {
 	case o.Payer == chain.Address{}:

@@ -15,11 +15,13 @@ import (
 	"kestrel/internal/lab/pgtest"
 )
 
+var sources = map[string]func(*testing.T) string{
+	"sqlite":   func(t *testing.T) string { return filepath.Join(t.TempDir(), "an odd name?#%.db") },
+	"postgres": func(t *testing.T) string { return pgtest.Start(t).URL },
+}
+
 func TestAnOldSchemaIsUpgradedAndKeepsItsRows(t *testing.T) {
-	for name, source := range map[string]func(*testing.T) string{
-		"sqlite":   func(t *testing.T) string { return filepath.Join(t.TempDir(), "an odd name?#%.db") },
-		"postgres": func(t *testing.T) string { return pgtest.Start(t).URL },
-	} {
+	for name, source := range sources {
 		t.Run(name, func(t *testing.T) {
 			db, err := Open(Config{Source: source(t)})
 			check(t, err)
@@ -42,10 +44,7 @@ func TestAnOldSchemaIsUpgradedAndKeepsItsRows(t *testing.T) {
 }
 
 func TestAPaymentOfSchema5IsStillFoundAndCounted(t *testing.T) {
-	for name, source := range map[string]func(*testing.T) string{
-		"sqlite":   func(t *testing.T) string { return filepath.Join(t.TempDir(), "index.db") },
-		"postgres": func(t *testing.T) string { return pgtest.Start(t).URL },
-	} {
+	for name, source := range sources {
 		t.Run(name, func(t *testing.T) {
 			db, err := Open(Config{Source: source(t)})
 			check(t, err)
@@ -74,10 +73,7 @@ func TestAPaymentOfSchema5IsStillFoundAndCounted(t *testing.T) {
 }
 
 func TestOnlyADatabaseThatAnswersIsSaidToHaveLostItsSchema(t *testing.T) {
-	for name, source := range map[string]func(*testing.T) string{
-		"sqlite":   func(t *testing.T) string { return filepath.Join(t.TempDir(), "index.db") },
-		"postgres": func(t *testing.T) string { return pgtest.Start(t).URL },
-	} {
+	for name, source := range sources {
 		t.Run(name, func(t *testing.T) {
 			db, err := Open(Config{Source: source(t)})
 			check(t, err)

@@ -14,7 +14,7 @@ import (
 	"kestrel/internal/transport/socket"
 )
 
-// Executing old payments again takes the ledger from before them, which a node serves at Path only. The parts are those of replica.Reader.PastParts.
+// Executing old payments again takes the ledger from before them, which a node serves at Path only. The parts are those of replica.Snapshots.PastParts.
 //
 //	want ledger = kind ‖ the block that it must be before u64 ‖ first part u32
 //	its answer  = the ledger's block u64 ‖ (length u32 ‖ part) for some parts from the first on
