@@ -73,10 +73,11 @@ func (o *operators) tolerates(losses []loss, c *change) bool {
 		present, leaving = append(present, c.next), len(c.leaving)
 	}
 	anyLost := slices.ContainsFunc(losses, func(l loss) bool { return l.memory != intact })
+	guarded := c != nil && c.checked && !anyLost // the lane must see to it that enough validators are ready
 	for _, committee := range present {
 		forgetful, old := leaving, 0
 		for v, l := range losses {
-			if committee.has(chain.Validator(v)) && (l.memory != intact || o.w.validators[v].isUntried() || anyLost && c.brings(o.w.validators[v])) {
+			if committee.has(chain.Validator(v)) && (l.memory != intact || !guarded && o.w.validators[v].isUntried() || anyLost && c.brings(o.w.validators[v])) {
 				if forgetful++; l.memory == rewound && l.from <= committee.epoch {
 					old++
 				}

@@ -169,8 +169,8 @@ func (o *operators) grow() {
 // propose begins a change, unless the ledger would refuse it, or the disks that are lost already would be too many for it.
 func (o *operators) propose(c *change, set *chain.SetValidators) {
 	staying := o.w.committee().size() - len(c.leaving)
+	c.checked = o.w.checked && staying >= c.next.majority()
 	if len(set.Edits) > 0 && staying > c.next.minority() && o.tolerates(o.w.losses(), c) {
-		c.checked = o.w.checked && staying >= c.next.majority()
 		set.AllowHalt = !c.checked // keys and machines may come late
 		o.sign(c, set)
 		o.begin(c)

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"kestrel/chain"
 	"kestrel/internal/protocol/recovery"
 )
 
@@ -10,8 +11,17 @@ import (
 func (w *world) attend() {
 	for _, v := range w.validators {
 		if p := v.process; p != nil && p.view.Wait.Because == recovery.NoOrder {
+			w.checkNeedForOrder(p)
 			p.post(func() { p.reachIf(Ordered, p.core.Resume(w.orderFor(p)) == nil) })
 		}
+	}
+}
+
+// checkNeedForOrder fails if a change that a lane has checked needs an order because of its newcomers alone.
+func (w *world) checkNeedForOrder(p *process) {
+	tried := func(v chain.Validator) bool { return !w.validators[v].isUntried() }
+	if c := w.operators.underWay; c != nil && c.checked && w.reached[Amnesia] == 0 && p.view.Term.Epoch() == c.next.epoch && !slices.ContainsFunc(p.view.Wait.Unsure, tried) {
+		w.miss(NoRecovery, "epoch %d has locked nothing, and needs an order only because too few were ready for it", c.next.epoch)
 	}
 }
 
