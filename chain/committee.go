@@ -251,9 +251,14 @@ func (e *NewEpoch) Touches(v Validator, kinds ...EditKind) bool {
 	return slices.ContainsFunc(e.Edits, func(edit Edit) bool { return edit.Validator == v && slices.Contains(kinds, edit.Kind) })
 }
 
+// DescribeProtocol returns the line of an act's description that names the version. The act alone does not show whether that is a switch.
+func (e *NewEpoch) DescribeProtocol() string {
+	return fmt.Sprintf("\n  That epoch is in version %d of the protocol.", e.Protocol)
+}
+
 // describeEdits ends with the sentence about the validators that no edit names.
 func (e *NewEpoch) describeEdits(others string) string {
-	text := fmt.Sprintf("\n  Run version %d of the protocol.", e.Protocol)
+	text := e.DescribeProtocol()
 	for i := range e.Edits {
 		text += "\n  " + e.Edits[i].describe()
 	}

@@ -64,6 +64,17 @@ func (s *sample) actVectors() (acts []object) {
 	return acts
 }
 
+// successorVector goes on from the sample's first partial block. Its ledger's root is made up.
+func (s *sample) successorVector() object {
+	end, terms := &EndProof{Act: &Act{Chain: s.network.ID, Change: &End{Nonce: Hash{1}}}}, s.network.Genesis
+	end.Act.Approve(sampleOperator)
+	terms.Parent = &ParentChain{Chain: s.network.ID, Genesis: terms, Base: s.whole.Header, Ledger: Hash{2}, Nonce: Hash{3}, End: end}
+	successor := must(NewNetwork(terms))
+	terms.Parent.Act = successor.SuccessorAct()
+	terms.Parent.Act.Approve(sampleOperator)
+	return object{"end": Bytes(end.Append(nil)), "genesis": terms, "chain_id": successor.ID}
+}
+
 // epochVectors are on another branch from the sample's genesis. Its one block hands over to a
 // new operator, who changes the validators. That operator then restarts the chain after the same block.
 func (s *sample) epochVectors() object {
@@ -162,6 +173,7 @@ func (s *sample) vectors() object {
 		"payments":    payments,
 		"refund":      refundVector(s.refund()),
 		"acts":        s.actVectors(),
+		"successor":   s.successorVector(),
 		"epochs":      s.epochVectors(),
 		"sub_block":   subBlock,
 		"partial":     object{"refs": s.whole.Refs, "marks": s.whole.Marks, "encoded": Bytes(s.whole.Partial.Append(nil))},

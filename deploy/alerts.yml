@@ -6,7 +6,7 @@ groups:
     rules:
       # This looks for a sign of life, a block higher than any seen a minute ago, and fires without one.
       # A rule that looked for a sign of a halt would go quiet when the last validator's series vanished.
-      # A forced restart can put the blocks' numbers back, so a validator that is current is a sign of life too.
+      # A successor puts the blocks' numbers back, so a validator that is current is a sign of life too.
       - alert: KestrelChainHalted
         expr: |
           absent(

@@ -42,6 +42,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
 | [shared-checks](shared-checks.md) | Superseded. On a busy chain each payer's signature was checked by only some validators. Both designs were built and measured, and a rule for overload turned out to be a trap. |
 | [previews](previews.md) | Superseded. A proposer named the sub-blocks of a long execution ahead, so that all validators executed side by side. |
+| [successors](successors.md) | Why a loss ends the chain id, and the holes that attacking that design found. |
 | [forks](forks.md) | Every header commits to all its ancestors, so that no snapshot can hide a fork; a node that finds one halts. |
 | **State** | |
 | [ledger-layers](ledger-layers.md) | Undo is dropping a layer, and heavy work lags behind finality. |

@@ -16,13 +16,6 @@ import (
 	"kestrel/internal/state/replica"
 )
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // operate serves the node and a copy of it for each other validator, and connects to them all.
 func operate(t *testing.T, cluster *rpctest.Cluster, node *chaintest.Node, limits rpc.Limits) *admin.Operator {
 	t.Helper()

@@ -43,7 +43,7 @@ func (c *actShowCommand) Run(out io.Writer) error {
 	}
 	return show(out, c.JSON, map[string]any{
 		"chain_id": act.Chain, "digest": act.Digest(), "kind": act.Kind(), "subject": act.Change.Subject(), "version": act.Version,
-		"deadline": act.Deadline, "description": act.Change.Describe(file.Network.Currency), "signers": signers,
+		"deadline": act.Deadline, "description": file.Effect(), "signers": signers,
 	}, file.Describe())
 }
 
@@ -150,7 +150,7 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 	receipt, err := c.Submit(ctx, file.Act)
 	refusal, refused := errors.AsType[*api.Error](err)
 	superseded, hasRival := errors.AsType[*client.ActSupersededError](err)
-	switch digest, what := file.Act.Digest(), file.Act.Change.Describe(file.Network.Currency); {
+	switch digest, what := file.Act.Digest(), file.Effect(); {
 	case err == nil:
 		return show(out, s.JSON, map[string]any{"digest": digest, "description": what, "repeat": false, "receipt": receipt},
 			fmt.Sprintf("the act took effect in block %d, which is final:\n%s\n", receipt.Block, what))

@@ -467,3 +467,16 @@ func TestARestartCountsNoHolderOnTheShorterSideOfAFork(t *testing.T) {
 		})
 	}
 }
+
+func TestAnActShowsASwitchOfVersionOnlyIfItMakesOne(t *testing.T) {
+	w := newWallet(t)
+	node := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
+	upgrade := node.ValidatorsAct().Change.(*chain.SetValidators)
+	upgrade.Protocol = 2
+	node.FinalizeActs(w.Act(0, upgrade))
+	for flag, want := range map[string]string{"--remove=3": "epoch 2:\n  Remove validator 3.\n  Every", "--protocol=3": "SWITCH THE PROTOCOL from version 2 to 3"} {
+		path := filepath.Join(t.TempDir(), "change.act")
+		w.expectOf([]string{"act", "draft", "validators", flag, "--out", path, "--node", node.URL}, 0, want)
+		w.expectOf([]string{"act", "show", path}, 0, want)
+	}
+}

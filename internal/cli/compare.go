@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -47,7 +46,7 @@ func (c *compareCommand) Run(ctx context.Context, out io.Writer) error {
 	if _, err := io.WriteString(out, text.String()+advice); err != nil || failures == nil {
 		return err
 	}
-	return exitError{errors.Join(errors.New("these nodes may hold more:"), failures), exitStale}
+	return exitError{fmt.Errorf("these nodes may hold more:\n%w", failures), exitStale}
 }
 
 // sides groups the nodes whose locks lie on one chain. The first of each group has locked the most.

@@ -78,7 +78,7 @@ func TestHalfOfTheValidatorsGoOnInASuccessor(t *testing.T) {
 	expect(run("! %s 2>&1", pay+best.url), "successor")
 	adopted := fmt.Sprintf("%s --chain-id %s --parent-node %s", best.url, id, archive.url)
 	expect(run("%s", pay+adopted), "final")
-	expect(run(`kestrel paid "$(head -1 request.txt)" --node %s`, adopted), "^paid")
+	expect(run(`kestrel receipt "$(head -1 request.txt)" --node %s`, adopted), `^final: 7\.00 `)
 	run(`kestrel pay "$(head -1 request.txt)" --key payer.key --node %s || true`, adopted) // It must not be paid twice.
 	expect(run("kestrel balance %v --prove --node %s", shop, adopted), `^8\.00 `)
 	expect(run("kestrel verify --genesis successor --node %s", best.url), "verified")

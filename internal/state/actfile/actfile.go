@@ -21,11 +21,15 @@ import (
 type File struct {
 	Network *chain.Network
 	Act     *chain.Act
+	// follows is as in contents.
+	follows *chain.Act
 }
 
 type contents struct {
 	Genesis chain.Genesis `json:"genesis"`
 	Act     *chain.Act    `json:"act"`
+	// Follows began the epoch that a change of validators ends. The change names its digest, so it proves the present version of the protocol.
+	Follows *chain.Act `json:"follows,omitempty"`
 }
 
 // Load reads a file, and checks that its genesis is the act's and that its signatures are good.
@@ -58,7 +62,7 @@ func parse(text []byte) (*File, error) {
 	if network.ID != stated.Act.Chain {
 		return nil, errors.New("its genesis is not that of the act's chain")
 	}
-	return &File{Network: network, Act: stated.Act}, stated.Act.VerifyApprovals()
+	return &File{Network: network, Act: stated.Act, follows: stated.Follows}, stated.Act.VerifyApprovals()
 }
 
 // Create writes a new file. It fails if there is one.
@@ -114,7 +118,7 @@ func nameNew(draft, path string) error {
 
 // write syncs the file before it gets its name. An issuer that lost it in a crash would draft a second act.
 func (f *File) write(path string, name func(draft, path string) error) error {
-	text, err := json.MarshalIndent(contents{f.Network.Genesis, f.Act}, "", "  ")
+	text, err := json.MarshalIndent(contents{f.Network.Genesis, f.Act, f.predecessor()}, "", "  ")
 	if err != nil {
 		return err
 	}
@@ -139,7 +143,7 @@ func (f *File) write(path string, name func(draft, path string) error) error {
 // Describe says in plain words all that a signature of the act agrees to, and who has given one.
 func (f *File) Describe() string {
 	act, text := f.Act, new(strings.Builder)
-	fmt.Fprintf(text, "%s\n\n", act.Change.Describe(f.Network.Currency))
+	fmt.Fprintf(text, "%s\n\n", f.Effect())
 	fmt.Fprintf(text, "network    %+q, chain id %v\n", f.Network.Name, act.Chain)
 	if _, err := chain.ParseSubject(act.Change.Subject()); err == nil { // Other acts never enter a block.
 		fmt.Fprintf(text, "changes    version %d of %q, and so takes effect at most once\n", act.Version, act.Change.Subject())
@@ -150,4 +154,49 @@ func (f *File) Describe() string {
 		fmt.Fprintf(text, "signed by  %#x\n", approval.Key[:])
 	}
 	return text.String()
+}
+
+// Effect says what the act does. It speaks of the protocol's version only if the act may switch that.
+func (f *File) Effect() string {
+	text := f.Act.Change.Describe(f.Network.Currency)
+	change, ok := f.Act.Change.(*chain.SetValidators)
+	if !ok {
+		return text
+	}
+	switch present := f.presentProtocol(change); present {
+	case 0:
+		return text
+	case change.Protocol:
+		return strings.Replace(text, change.DescribeProtocol(), "", 1)
+	default:
+		return strings.Replace(text, change.DescribeProtocol(), fmt.Sprintf("\n  SWITCH THE PROTOCOL from version %d to %d.", present, change.Protocol), 1)
+	}
+}
+
+// presentProtocol returns 0 if the file does not prove it.
+func (f *File) presentProtocol(change *chain.SetValidators) chain.Protocol {
+	if change.Follows == (chain.Hash{}) {
+		return f.Network.CommitteeOf(0).Protocol
+	}
+	if act := f.predecessor(); act != nil {
+		switch began := act.Change.(type) {
+		case *chain.SetValidators:
+			return began.Protocol
+		case *chain.Restart:
+			return began.Protocol
+		}
+	}
+	return 0
+}
+
+// predecessor returns the act that a change of validators follows, or nil.
+func (f *File) predecessor() *chain.Act {
+	act := f.follows
+	if f.Network.Proof != nil {
+		act = f.Network.Proof.Act
+	}
+	if change, ok := f.Act.Change.(*chain.SetValidators); !ok || act == nil || act.Digest() != change.Follows {
+		return nil
+	}
+	return act
 }

@@ -21,7 +21,7 @@ func TestSavingKeepsOtherFilesAndSignaturesWithOrWithoutLinks(t *testing.T) {
 		key := chain.NewKey([32]byte{signer})
 		act := &chain.Act{Chain: network.ID, Version: version, Deadline: 1, Change: &chain.SetOperators{Operators: []chain.PublicKey{chain.NewKey([32]byte{9}).Public()}}}
 		act.Approve(key)
-		return &File{network, act}
+		return &File{Network: network, Act: act}
 	}
 	for name, links := range map[string]func(string, string) error{"ext4": os.Link, "FAT": func(string, string) error { return os.ErrPermission }} {
 		link = links

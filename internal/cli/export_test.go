@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"archive/zip"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/keyfile"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+// The previous release wrote these folders. Its one validator ran twice, and paid a shop 5.00 on one side and 7.00 on the other.
+// The second side halted, and then went on by forks-settled-through, or by a forced restart, which abandoned a read node of the first.
+func TestFoldersThatHaveBeenThroughAForkOpenAsTheyWereAndCanBeExported(t *testing.T) {
+	w, dir := newWallet(t), t.TempDir()
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	run := func(line string) { w.expectOf(strings.Fields(strings.ReplaceAll(line, "./", dir+"/")), 0, "") }
+	zipped, err := zip.OpenReader("testdata/forks.zip")
+	check(err)
+	check(errors.Join(os.CopyFS(dir, zipped), zipped.Close(), keyfile.Save(filepath.Join(dir, "operator.key"), chain.NewKey([32]byte{2}))))
+	parent, err := genesis.Load(filepath.Join(dir, "genesis"))
+	check(err)
+	run("act draft end --genesis ./genesis --out ./end.act")
+	run("act sign ./end.act --key ./operator.key --yes")
+	for name, paid := range map[string]chain.Amount{"halted": 7, "settled": 7, "restarted": 7, "abandoned": 5} {
+		disk, err := store.OpenReadOnly(filepath.Join(dir, name), parent.Network.ID)
+		check(err)
+		folder, err := replica.Open(parent, disk, replica.Options{})
+		check(err)
+		if halted, obstacle := folder.Forks().Open() != nil, folder.Epochs.Obstacle(); halted != (name == "halted") || (obstacle != nil) != (name == "abandoned") {
+			t.Errorf("%s: halted is %v, and the obstacle %v", name, halted, obstacle)
+		}
+		check(disk.Close())
+
+		run(fmt.Sprintf("export ./after-%s --genesis ./genesis --data ./%[1]s --end ./end.act --alone --validators %#x", name, w.Network.Network.Validators[0][:]))
+		run(fmt.Sprintf("act sign ./after-%s/successor.act --key ./operator.key --yes", name))
+		next, err := genesis.Load(filepath.Join(dir, "after-"+name))
+		check(err)
+		ledger := next.NewLedger()
+		if balance, _ := ledger.Balance(ledger.Base(), chain.Address{2}); balance != paid*chain.Unit {
+			t.Errorf("%s: the shop has %v", name, balance)
+		}
+	}
+}
+
+func TestCompareSortsNodesIntoSides(t *testing.T) {
+	w := newWallet(t)
+	behind, best, forked := w.NewNode(replica.Options{}), w.NewNode(replica.Options{}), w.NewNode(replica.Options{})
+	forked.Finalize(w.Purchase(0, 1, 1))
+	best.Finalize()
+	behind.Follow(best)
+	best.Finalize()
+	urls := []string{w.Serve(behind, rpc.Limits{}).URL, w.Serve(forked, rpc.Limits{}).URL, w.Serve(best, rpc.Limits{}).URL}
+	dir := t.TempDir()
+	if err := w.Genesis.Save(dir); err != nil {
+		t.Fatal(err)
+	}
+	w.expectOf([]string{"compare", "--genesis", dir, "--node", strings.Join(urls, ",")}, 0,
+		fmt.Sprintf("\n1 +%[3]s .*\n1 +%[1]s .*\n2 +%[2]s .*side 1 is that of %[3]s\n", urls[0], urls[1], urls[2]))
+}
