@@ -48,7 +48,7 @@ type AsOf struct {
 
 // NetworkParams asks which chain a node serves.
 type NetworkParams struct {
-	// Successor says that the caller looks at the genesis's parent. A client that does not would take a
+	// Successor says that the caller knows of ends, and looks at the genesis's parent. A client that does not would take a
 	// successor for the chain that it knew, and miss the loss. Set it only after CodeSuccessor.
 	Successor bool `json:"successor,omitzero"`
 }

@@ -51,7 +51,7 @@ const (
 const (
 	// CodeEnded means that the operators have ended the chain. MethodEpochs has the proof, and the successor once there is one.
 	CodeEnded Code = iota + 1201
-	// CodeSuccessor answers MethodNetwork at a chain that has a parent, unless NetworkParams.Successor is set.
+	// CodeSuccessor answers MethodNetwork at a chain that has a parent or has ended, unless NetworkParams.Successor is set.
 	CodeSuccessor
 )
 

@@ -36,6 +36,7 @@ The first sketch was: sign an end, export balances and issuers into a new genesi
 | A wallet asks the successor about an open purchase, hears `expired`, and pays again. | A successor answers `pruned` for any id whose lifetime had begun at its base. |
 | An ended node has locked more than the base, and calls that final. | It answers only callers who know of the end, and only up to the base. |
 | An old wallet that pins no id ignores the genesis's parent. | `kestrel_network` refuses it. |
+| At an ended node, the previous release's wallet only waited for a current one. | So it does there. |
 | An ended validator is rolled back to the previous release. | The end is saved with a row that makes that release stop. |
 
 ## What did not go

@@ -33,6 +33,9 @@ func (*exportCommand) Help() string {
 }
 
 func (c *exportCommand) Run(ctx context.Context, out io.Writer) (err error) {
+	if len(c.Others) == 0 && !c.Alone { // as when a script's variable is not set
+		return exitError{errors.New("--others names no node. If none is left, give --alone instead"), exitUsage}
+	}
 	end, err := actfile.Load(c.End)
 	if err != nil {
 		return err

@@ -35,6 +35,7 @@ func TestFoldersThatHaveBeenThroughAForkOpenAsTheyWereAndCanBeExported(t *testin
 	check(err)
 	run("act draft end --genesis ./genesis --out ./end.act")
 	run("act sign ./end.act --key ./operator.key --yes")
+	w.expectOf(strings.Fields(fmt.Sprintf("export %s/unchecked --genesis %[1]s/genesis --data %[1]s/halted --end %[1]s/end.act --others= --validators %#x", dir, parent.Network.Validators[0][:])), exitUsage, "")
 	for name, paid := range map[string]chain.Amount{"halted": 7, "settled": 7, "restarted": 7, "abandoned": 5} {
 		disk, err := store.OpenReadOnly(filepath.Join(dir, name), parent.Network.ID)
 		check(err)

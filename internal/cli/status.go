@@ -14,6 +14,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/client"
 	"kestrel/internal/redact"
 	"kestrel/internal/wait"
 )
@@ -89,6 +90,11 @@ func (f *clientFlags) askAll(ctx context.Context) []nodeReport {
 
 func (f *clientFlags) ask(ctx context.Context, url string) nodeReport {
 	c, err := f.dial(ctx, url)
+	if ended, ok := errors.AsType[*client.EndedError](err); ok && f.ChainID == (chain.Hash{}) { // A status says nothing about money.
+		adopting := *f
+		adopting.ChainID = ended.Successor
+		c, err = adopting.dial(ctx, url)
+	}
 	if err != nil {
 		return nodeReport{URL: nodeURL(url), Error: redact.Text(err.Error())}
 	}

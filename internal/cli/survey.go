@@ -26,7 +26,11 @@ func (f *clientFlags) call(ctx context.Context, url, method string, params, resu
 		return err
 	}
 	defer conn.Close()
-	return conn.Call(ctx, method, params, result)
+	err = conn.Call(ctx, method, params, result)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeNoMethod {
+		return fmt.Errorf("upgrade this node first: %w", err)
+	}
+	return err
 }
 
 // eachNode does something for all the named nodes at once, and returns the errors in their order.

@@ -69,6 +69,7 @@ func TestHalfOfTheValidatorsGoOnInASuccessor(t *testing.T) {
 	}
 	book.follow("Start the successor", validators[:2]...)
 	book.follow("Begin the chain", best)
+	awaitStatus(best, "  current")
 	archive.run("cp -r " + best.dir + "/validator.ended /var/lib/kestrel/reader")
 	book.follow("Keep the old history", archive)
 	awaitStatus(archive, id)

@@ -32,6 +32,7 @@ func TestAnEndedNodeSaysSoToEveryoneWhoWouldGoOn(t *testing.T) {
 			api.MethodBalance:   api.BalanceParams{Account: f.Address(1)},
 			api.MethodSubscribe: api.SubscribeParams{},
 			api.MethodEpochs:    api.EpochsParams{Protocol: 2},
+			api.MethodNetwork:   nil,
 			"eth_getBalance":    []any{f.Address(1), "latest"},
 		} {
 			if err := conn.Call(ctx, method, params, nil); err == nil || !strings.Contains(err.Error(), "ended this chain") {

@@ -73,6 +73,9 @@ func (c *call) discover(*struct{}) *api.Error {
 }
 
 func (c *call) network(p *api.NetworkParams) *api.Error {
+	if ended := c.server.ended(); ended != nil && !p.Successor { // It would only wait for a current node.
+		return api.Errorf(api.CodeSuccessor, "%s. Update this client, and then tell it to adopt the successor", ended.Message)
+	}
 	if parent := c.server.network.Parent; parent != nil && !p.Successor {
 		return api.Errorf(api.CodeSuccessor, "the operators have ended chain %v, and this node serves its successor, %v. Update this client, and then tell it to adopt that", parent.Chain, c.server.network.ID)
 	}
