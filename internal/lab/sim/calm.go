@@ -21,12 +21,6 @@ type calm struct {
 	over bool
 }
 
-// healIn sets the end of a storm that had none.
-func (w *world) healIn(wait time.Duration) {
-	w.healAt = w.now + wait
-	w.after(wait, w.heal)
-}
-
 func (w *world) heal() {
 	for _, v := range w.validators {
 		if v.replica != nil && v.store.Err() != nil {

@@ -142,21 +142,6 @@ func TestIdleStrangersDoNotKeepTheLaterValidatorsFromAnOldDisk(t *testing.T) {
 	}
 }
 
-// halfSent returns a node that has taken a restart, and one that has finalized more without it.
-func halfSent(t *testing.T, network *chaintest.Network, changes int) (holder, running *chaintest.Node) {
-	holder, running = network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
-	running.Finalize()
-	holder.Follow(running)
-	if err := holder.Epochs.Learn(network.RestartProof(holder.LatestLock(), 8, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})); err != nil {
-		t.Fatal(err)
-	}
-	for range changes {
-		running.ChangeValidators(network.Rekey(1))
-	}
-	running.Finalize()
-	return holder, running
-}
-
 func TestTheLosingSideTellsOfAnEarlierEpochsForkAndHaltsNoEmptyDisk(t *testing.T) {
 	network := chaintest.NewNetwork(3, 2, 1000)
 	loser, winner, empty := network.NewNode(replica.Options{}), network.NewNode(replica.Options{}), network.NewNode(replica.Options{})

@@ -6,20 +6,6 @@ import (
 	"kestrel/chain"
 )
 
-func (c *cluster) deliver(restart *chain.EpochProof, nodes ...*node) {
-	for _, n := range nodes {
-		c.check(n.Replica.Epochs.Learn(restart))
-	}
-}
-
-func (c *cluster) expectInChain(final chain.Header, nodes ...*node) {
-	c.t.Helper()
-	for _, n := range nodes {
-		hash, _ := n.Replica.Ancestry().Hash(final.Seq)
-		c.expect(hash == final.Hash, "validator %d has lost the final block", n.Self)
-	}
-}
-
 // The longer log is of an earlier term, and a majority has replaced it.
 func TestARestartGoesOnFromTheLatestTermAndNotFromTheLongestLog(t *testing.T) {
 	t.Parallel()
