@@ -142,6 +142,8 @@ type PaymentParams struct {
 	WhileStale bool `json:"while_stale,omitzero"`
 	// AfterEnd asks a node of an ended chain, which otherwise answers CodeEnded, what the successor has kept.
 	AfterEnd bool `json:"after_end,omitzero"`
+	// IgnoreParents lets a successor say expired of an id that an ended chain may have paid, in place of CodePruned. The caller asks that chain itself.
+	IgnoreParents bool `json:"ignore_parents,omitzero"`
 }
 
 // A State is what a node knows of a purchase.

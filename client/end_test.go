@@ -242,6 +242,33 @@ func TestACursorOfTheEndedChainDoesNotCarryOnInTheSuccessor(t *testing.T) {
 	})
 }
 
+// These purchases were alive at the time of the base, so a node cannot tell by an id alone which chain it is of.
+func TestPurchasesGetTheirAnswersInASuccessorThatBeginsAtOnce(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		middle := d.Successor(d.chosen.Node)
+		defer middle.Close()
+		must(t, d.chosen.Succeed(middle.Network.Network))
+		own := client.Purchase{ChainID: middle.Network.Network.ID, Purchase: middle.Purchase(0, 1, 3)}
+		for range 30 {
+			middle.Nodes[0].Finalize()
+		}
+		c, err := d.connect(d.chosen.URL).Adopt(d.ctx, own.ChainID, middle.URLs()...)
+		must(t, err)
+		defer c.Close()
+		expect := func(c *client.Client) {
+			t.Helper()
+			_, kept := c.Await(d.ctx, d.kept.ID(), chain.Final)
+			_, lost := c.Await(d.ctx, d.lost.ID(), chain.Final)
+			if _, late := c.Pay(d.ctx, d.AccountKeys[0], own, chain.Final); kept != nil || !errors.Is(lost, client.ErrLost) || !errors.Is(late, client.ErrExpired) {
+				t.Errorf("the kept purchase gives %v, the lost one %v, and the successor's own %v", kept, lost, late)
+			}
+		}
+		expect(c)
+		d.Cluster, d.chosen = middle, middle.Nodes[0]
+		expect(d.adopt(c))
+	})
+}
+
 // A swapping connection replaces one text with another of the same length in all that it reads.
 type swapping struct {
 	net.Conn

@@ -87,7 +87,7 @@ func (p *Parent) Receipt(ctx context.Context, id chain.ID) (receipt Receipt, err
 	denials, doubtful := 0, false
 	err = p.eachNode(ctx, func(nodes *pool, l *link) (err error) {
 		var answer api.Payment
-		if err := nodes.followUp(ctx, l, briefly, api.MethodPayment, api.PaymentParams{ID: id, Proof: true, AfterEnd: true}, &answer); err != nil {
+		if err := nodes.followUp(ctx, l, briefly, api.MethodPayment, api.PaymentParams{ID: id, Proof: true, AfterEnd: true, IgnoreParents: true}, &answer); err != nil {
 			return err
 		}
 		if answer.ID == id && answer.State == api.StateExpired {

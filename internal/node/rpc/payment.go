@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"kestrel/api"
@@ -20,10 +21,10 @@ type question struct {
 	// shown is the cursor of a provisional receipt that the client holds, or else zero.
 	shown replica.Cursor
 	// level is the one to wait for, if any.
-	level      chain.Level
-	timeoutMS  int
-	whileStale bool
-	afterEnd   bool
+	level                   chain.Level
+	timeoutMS               int
+	whileStale              bool
+	afterEnd, ignoreParents bool
 }
 
 func (q question) accepted(a api.Acceptance) question {
@@ -53,7 +54,7 @@ func (c *call) payment(p *api.PaymentParams) *api.Error {
 		// It would otherwise be taken for a purchase that expired in 1970, and is safe to pay afresh.
 		return api.Errorf(api.CodeInvalidParams, "params: give either an id or a transaction")
 	}
-	q := question{id: p.ID, lastSlot: p.LastSlot, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS, whileStale: p.WhileStale, afterEnd: p.AfterEnd}
+	q := question{id: p.ID, lastSlot: p.LastSlot, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS, whileStale: p.WhileStale, afterEnd: p.AfterEnd, ignoreParents: p.IgnoreParents}
 	if p.Cursor != "" {
 		var err error
 		if q.shown, err = replica.ParseCursor(string(p.Cursor)); err != nil {
@@ -127,6 +128,9 @@ func (c *call) lookUp(q *question, proof bool) (found finding, _ *api.Error) {
 		return found, refusal
 	} else if kept != nil {
 		answer, err = kept.Payment(q.id, proof)
+	}
+	if q.ignoreParents && errors.Is(err, replica.ErrOfParent) {
+		answer, err = api.Payment{ID: q.id, State: api.StateExpired, Scope: api.ScopePurchase, AsOf: c.asOfHead()}, nil
 	}
 	switch {
 	case err != nil:

@@ -45,7 +45,7 @@ func (ps *Payments) PaymentSince(shown Cursor, id chain.ID, lastSlot chain.Slot,
 			answer.Scope = api.ScopePurchase
 		}
 	case finalSlot >= id.Expiry().LastSlot() && ps.mayBeOfParent(id):
-		return api.Payment{}, fmt.Errorf("the purchase may be one of the ended chain %v, whose history is %w. Ask a node of that chain", ps.genesis.Network.Parent.Chain, ErrPruned)
+		return api.Payment{}, fmt.Errorf("%w. Ask a node of that chain, %v", ErrOfParent, ps.genesis.Network.Parent.Chain)
 	case finalSlot >= id.Expiry().LastSlot():
 		answer.State, answer.Scope = api.StateExpired, api.ScopePurchase
 	case lastSlot != 0 && finalSlot >= lastSlot:
@@ -58,6 +58,9 @@ func (ps *Payments) PaymentSince(shown Cursor, id chain.ID, lastSlot chain.Slot,
 	}
 	return answer, err
 }
+
+// ErrOfParent is the ErrPruned for a purchase that has expired without executing in this chain, but may have in one that it goes on from.
+var ErrOfParent = fmt.Errorf("the purchase may be one of an ended chain, whose history is %w", ErrPruned)
 
 // mayBeOfParent reports whether this chain has taken over a ledger in which the purchase could have been paid. An id does not show its chain.
 func (ps *Payments) mayBeOfParent(id chain.ID) bool {

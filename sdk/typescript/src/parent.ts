@@ -75,7 +75,7 @@ export class Parent {
       const answer = await tour.followUp<Payment>(
         link,
         "kestrel_payment",
-        { id, proof: true, after_end: true },
+        { id, proof: true, after_end: true, ignore_parents: true },
         BRIEFLY_MS,
       );
       if (answer.id === id && answer.state === "expired") {

@@ -216,7 +216,7 @@ export class Pursuit {
     const answer = await tour.call<Payment>(
       link,
       "kestrel_payment",
-      { ...about, wait, timeout_ms, while_stale, proof: true },
+      { ...about, wait, timeout_ms, while_stale, proof: true, ignore_parents: link.network.genesis.parent && true },
       timeout_ms,
     );
     if (touring) tour.waitedMs += performance.now() - began;

@@ -16,6 +16,7 @@ import {
   followEpochs,
   verifyReceipt,
 } from "../src/index.js";
+import { LATEST_PROTOCOL } from "../src/network.js";
 import { signRestart } from "./acts.js";
 import { Devnet } from "./devnet.js";
 
@@ -44,7 +45,7 @@ async function ask<T>(method: string): Promise<T> {
   const connection = new Connection(devnet.validators[0]!);
   try {
     await connection.opened(30_000);
-    return await connection.call<T>(method, {}, 30_000);
+    return await connection.call<T>(method, { protocol: LATEST_PROTOCOL }, 30_000);
   } finally {
     connection.close();
   }

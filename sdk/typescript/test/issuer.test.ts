@@ -34,7 +34,12 @@ async function whenCurrent<T>(ask: () => Promise<T>): Promise<T> {
 test("issues and redemptions have the bytes of the vectors", async () => {
   for (const { digest, encoded, receipt } of vectors.acts.slice(1)) {
     const { kind, version } = receipt.act;
-    const order = { kind, amount: receipt.amount, to: receipt.payee, reference: receipt.reference };
+    const order = {
+      kind,
+      amount: receipt.amount,
+      to: kind === "issue" ? receipt.payee : undefined,
+      reference: receipt.reference,
+    };
     const salt = kind === "issue" ? "0x0102030405060708" : "0xf00000000000000f";
     const frame = { chainId: network.chainId, version, deadline: 1_800_003_600, salt } as const;
     const signed = await sdk.signMoney(payer, order, frame);

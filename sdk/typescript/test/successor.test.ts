@@ -113,6 +113,9 @@ test("a shop adopts a successor, hears of what is lost, and refunds what is kept
   assert.equal((await next.wait(kept.id, { signal })).seq, kept.seq);
   await assert.rejects(next.pay(payer, next.purchaseFor(lost.request, payer.address), { signal }), sdk.LostError);
 
+  const brief = next.prepare({ payer: payer.address, payee: shop.address, amount: 1n, lifetimeMs: 1 });
+  await assert.rejects(next.wait(sdk.purchaseId(brief), { signal }), sdk.ExpiredError);
+
   const adopting = ["--chain-id", successor, "--node", `http://${node}`, "--parent-node", urls.join()];
   await kestrel("receipt", sdk.formatRequest(kept.request), ...adopting);
   await assert.rejects(kestrel("receipt", sdk.formatRequest(lost.request), ...adopting), { code: 4, stderr: /lost/ });
