@@ -308,16 +308,18 @@ func TestAWalletGoesOnInASuccessorOnlyWhenItIsNamed(t *testing.T) {
 		const pay = "pay --key KEY --to SHOP --amount 1 --purchase KEY."
 		chosen, old := w.NewNode(replica.Options{}), w.Nodes[0]
 		w.expect(pay+"kept", 0, `final`)
-		chosen.Follow(old.Node)
+		w.BetweenSteps(func() { chosen.Follow(old.Node) })
 		w.expect(pay+"lost", 0, `final`)
 		old.SetHealth(true, true) // which stops it
 		time.Sleep(2 * time.Minute)
-		if err := old.EndChain(); err != nil {
-			t.Fatal(err)
-		}
+		w.BetweenSteps(func() {
+			if err := old.EndChain(); err != nil {
+				t.Fatal(err)
+			}
+		})
 		w.expect(pay+"kept", exitUndecided, ``)
 
-		w.Cluster = w.Successor(chosen)
+		w.BetweenSteps(func() { w.Cluster = w.Successor(chosen) })
 		t.Cleanup(w.Close)
 		w.Run()
 		adopt := " --chain-id " + w.Network.Network.ID.String() + " --parent-node " + old.URL

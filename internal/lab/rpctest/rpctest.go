@@ -165,6 +165,13 @@ func (c *Cluster) Run() {
 	})
 }
 
+// BetweenSteps lets a test touch the chain and its nodes after Run.
+func (c *Cluster) BetweenSteps(do func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	do()
+}
+
 // step locks the latest partial block and streams the next.
 func (c *Cluster) step(proposer *chaintest.Node) {
 	c.mu.Lock()
