@@ -53,7 +53,8 @@ func TestTheRecordedHistories(t *testing.T) {
 	for _, h := range retrytest.Histories() {
 		memnet.Run(t, h.Name, func(t *testing.T) {
 			network := chaintest.NewNetwork(2, 2, chain.SlotAt(time.Now()))
-			proposer, nodes, purchase := network.NewNode(replica.Options{}), retrytest.StartArchives(t, network.Network.Genesis), network.Purchase(0, 1, 1)
+			proposer, nodes, purchase := network.NewNode(replica.Options{}), retrytest.StartArchives(t, h.Nodes, network.Network.Genesis), network.Purchase(0, 1, 1)
+			purchase.Salt = chain.Salt{1}
 			proposer.Finalize(purchase)
 			nodes.Restart = network.RestartProof(proposer.LatestLock(), 8)
 			nodes.Beginning = network.BeginningOf(nodes.Restart)
@@ -71,8 +72,25 @@ func TestTheRecordedHistories(t *testing.T) {
 			nodes.Play(t, h, func(ctx context.Context, verb string, numbers []uint64) string {
 				switch verb {
 				case "status":
-					status, _ := shop.Status(ctx)
-					return fmt.Sprint("node ", status.Lane)
+					return nodeInUse(ctx, shop)
+				case "wake":
+					_, err := shop.Time(ctx)
+					return fmt.Sprint(cmp.Or[any](err, nodeInUse(ctx, shop)))
+				case "connect":
+					fresh, err := client.Connect(ctx, client.Config{URLs: nodes.URLs, DialContext: nodes.DialContext})
+					if err != nil {
+						return err.Error()
+					}
+					defer fresh.Close()
+					return nodeInUse(ctx, fresh)
+				case "till":
+					p := &purchase
+					request := chain.Request{ChainID: network.Network.ID, Payee: p.Payee, Amount: p.Amount, Reference: p.Reference, Expiry: p.Expiry, Salt: p.Salt}
+					return outcomeOf(shop.AwaitRequest(ctx, request, chain.Provisional))
+				case "sale":
+					if _, err := shop.NewRequest(ctx, client.Sale{Payee: cafe, Amount: 1}); err != nil {
+						return err.Error()
+					}
 				case "block":
 					block, err := shop.Block(ctx, api.BlockParams{Number: 2})
 					if errors.Is(err, client.ErrStale) {
@@ -95,7 +113,7 @@ func TestTheRecordedHistories(t *testing.T) {
 				case "transfer":
 					return outcomeOf(shop.Await(ctx, chain.TransferID(chain.Hash{9: 1}), chain.Provisional))
 				}
-				return followAsRecorded(ctx, shop, append(numbers, 0, 0, 0))
+				return followAsRecorded(ctx, shop, verb == "quiet" || verb == "sale", append(numbers, 0, 0, 0))
 			})
 		})
 	}
@@ -120,6 +138,11 @@ func TestTheRecordedURLsShowNoToken(t *testing.T) {
 	})
 }
 
+func nodeInUse(ctx context.Context, c *client.Client) string {
+	status, _ := c.Status(ctx)
+	return fmt.Sprint("node ", status.Lane)
+}
+
 func outcomeOf(_ client.Receipt, err error) string {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal.Data.Reason
@@ -131,8 +154,8 @@ func outcomeOf(_ client.Receipt, err error) string {
 	return "paid"
 }
 
-func followAsRecorded(ctx context.Context, shop *client.Client, numbers []uint64) string {
-	var params api.SubscribeParams
+func followAsRecorded(ctx context.Context, shop *client.Client, quiet bool, numbers []uint64) string {
+	params := api.SubscribeParams{Quiet: quiet}
 	from, until, each := numbers[0], numbers[1], time.Duration(numbers[2])*time.Millisecond
 	if from != 0 {
 		params.Cursor = api.Cursor(fmt.Sprint(from))

@@ -72,7 +72,8 @@ type unreachableError struct{ error }
 
 func (e unreachableError) Unwrap() []error { return []error{ErrUnreachable, e.error} }
 
-// Connect returns a client once one of the nodes has answered. It tries each of them once, and waits at one that limits its rate only if no later one answers.
+// Connect returns a client once one of the nodes has answered. Each has a head start of 100 ms over the next.
+// While a node or its proxy says to try later, Connect does so until the context's deadline, or without one for 10 s.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	return connect(ctx, config, newChainClock(readDeviceClocks))
 }

@@ -52,15 +52,33 @@ func (t *timekeeper) refresh(ctx context.Context) error {
 	if t.nodes.clock.fresh() {
 		return nil
 	}
-	asking := t.asking.join(t.nodes.open, func(ctx context.Context) error {
-		return t.nodes.read(ctx, func(l *link) error { return t.nodes.askTime(ctx, l) })
-	})
+	asking := t.asking.join(t.nodes.open, t.ask)
 	if t.nodes.clock.steady() {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, asking.began+t.nodes.advisor.UsualLimit(retry.Acceptance)-uptime())
+		ctx, cancel = context.WithTimeout(ctx, asking.began+max(t.nodes.advisor.UsualLimit(retry.Acceptance), 2*retry.HeadStart)-uptime())
 		defer cancel()
 	}
 	return asking.wait(ctx)
+}
+
+// ask goes round the nodes until one tells the time. Whenever a head start passes without an answer, it begins another round at
+// the next node. This is an idle client's first call, so the payment or the wait that follows is spared a node that has fallen silent.
+func (t *timekeeper) ask(ctx context.Context) error {
+	nodes := t.nodes
+	results := make(chan error, len(nodes.links))
+	for round := 1; ; round++ {
+		first := nodes.advisor.Begin().Node
+		go func() { results <- nodes.read(ctx, func(l *link) error { return nodes.askTime(ctx, l) }) }()
+		if round == len(nodes.links) {
+			return <-results
+		}
+		select {
+		case err := <-results:
+			return err
+		case <-time.After(nodes.watches[first].headStart()):
+			nodes.advisor.Unanswered(first, uptime())
+		}
+	}
 }
 
 // askTime sets the clock by one node, or fails with ErrStale if that node is not current.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -88,9 +89,7 @@ func dial(ctx context.Context, url string, config Config, subprotocols ...string
 	}
 	s, err := socket.Dial(ctx, config.DialContext, url, socket.Credentials{TLS: config.TLS, Token: config.Token}, connLimits, subprotocols...)
 	if refused, ok := errors.AsType[*socket.RefusedError](err); ok {
-		if answer := new(incoming); Decode(refused.Body, answer) == nil && answer.Error != nil {
-			err = answer.Error
-		}
+		err = explainRefusal(refused)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("connecting to %s: %w", redact.URL(url), err)
@@ -101,6 +100,19 @@ func dial(ctx context.Context, url string, config Config, subprotocols ...string
 	}
 	go c.read()
 	return c, nil
+}
+
+// explainRefusal returns a node's own error, or the one that stands for a proxy's "try later".
+func explainRefusal(refused *socket.RefusedError) error {
+	if answer := new(incoming); Decode(refused.Body, answer) == nil && answer.Error != nil && answer.Error.Data.Retry != "" {
+		return answer.Error
+	}
+	switch refused.Code {
+	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		seconds, _ := strconv.ParseUint(refused.RetryAfter, 10, 16) // A date counts as no hint.
+		return api.Errorf(api.CodeOverloaded, "%v", refused).After(time.Duration(seconds) * time.Second)
+	}
+	return refused
 }
 
 // checkURL refuses what cannot be a node's URL. The parser's own error would quote the token.
@@ -161,6 +173,13 @@ func (c *Conn) call(ctx context.Context, method string, params, result any, ende
 		ended()
 		return err
 	}
+	return c.begin(method, params, result, ended)(ctx)
+}
+
+// A pendingCall waits for a call's answer, and decodes it.
+type pendingCall func(context.Context) error
+
+func (c *Conn) begin(method string, params, result any, ended func()) pendingCall {
 	var answer []byte
 	replied := make(chan error, 1)
 	c.Go(method, params, func(result []byte, err error) {
@@ -168,14 +187,16 @@ func (c *Conn) call(ctx context.Context, method string, params, result any, ende
 		answer = result
 		replied <- err
 	})
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case err := <-replied:
-		if err != nil || result == nil {
-			return err
+	return func(ctx context.Context) error {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case err := <-replied:
+			if err != nil || result == nil {
+				return err
+			}
+			return Decode(answer, result)
 		}
-		return Decode(answer, result)
 	}
 }
 

@@ -315,7 +315,7 @@ func TestAnOldPurchaseStaysUndecidedWithoutANodeOfTheKeptSide(t *testing.T) {
 
 func TestAClientRefusesAnEpochOfAVersionThatItDoesNotKnow(t *testing.T) {
 	onDisaster(t, func(t *testing.T, d *disaster) {
-		nodes := retrytest.StartArchives(t, d.Network.Network.Genesis)
+		nodes := retrytest.StartArchives(t, 2, d.Network.Network.Genesis)
 		nodes.Restart = d.InVersion(chain.LatestProtocol+1, d.OrdinaryRestartProof(d.chosen.LatestLock(), 8))
 		nodes.Beginning = d.BeginningOf(nodes.Restart)
 		c, err := client.Connect(d.ctx, client.Config{DialContext: nodes.DialContext, URLs: nodes.URLs})

@@ -209,7 +209,7 @@ func TestAClientTakesNoRestartThatNothingShowsToHaveBegun(t *testing.T) {
 	for _, shown := range []string{"nothing", "the base's certificate", "a forgery", "the beginning"} {
 		memnet.Run(t, shown, func(t *testing.T) {
 			network := chaintest.NewNetwork(2, 2, chain.SlotAt(time.Now()))
-			node, nodes := network.NewNode(replica.Options{}), retrytest.StartArchives(t, network.Network.Genesis)
+			node, nodes := network.NewNode(replica.Options{}), retrytest.StartArchives(t, 2, network.Network.Genesis)
 			node.Finalize()
 			nodes.Restart = network.RestartProof(node.LatestLock(), 8)
 			switch nodes.Beginning = network.BeginningOf(nodes.Restart); shown {

@@ -15,3 +15,6 @@ func ConnectWithClocks(ctx context.Context, config Config, read func() (time.Tim
 
 // WaitOutRate is that of a connection which stays open.
 var WaitOutRate = (&link{Conn: new(Conn)}).waitOutRate
+
+// ReplayRequest is AwaitRequest at nodes of the previous release.
+var ReplayRequest = (*Client).replayRequest

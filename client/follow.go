@@ -18,7 +18,8 @@ import (
 //
 // A silence of two partial blocks is enough to make it move, if another node has them. It returns
 // to the first node when that is well again. It returns sooner if its link cannot carry the events from
-// another node, and then yields events with Stale set. A Quiet subscription moves only after a failure.
+// another node, and then yields events with Stale set.
+// A Quiet subscription leaves a silent node within half a second while a request of [Client.NewRequest] is unpaid, and else within 1.5 s.
 //
 // Events have no proofs: confirm a payment with Await before handing over goods.
 // While no current node is in reach it yields heartbeats with Stale set. A revocation lists
@@ -172,8 +173,10 @@ type sighting struct {
 // listen takes events until the node fails or another is better.
 func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (err error) {
 	lookout, patience := f.lookout, f.nodes.config.Patience
+	moves := make(chan int)
 	if f.params.Quiet {
 		patience += time.Second // the time between its heartbeats
+		defer f.nodes.watches[f.Node].join(func(better int) { offer(moves, better) })()
 	}
 	silence, sightings := time.NewTimer(lookout.Stretch(patience)), make(chan sighting)
 	for err == nil {
@@ -204,6 +207,8 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 			if f.noteBytes(l); len(events) == 0 && lookout.Prefers(seen.node, seen.asOf, uptime()) {
 				f.Node, err = seen.node, errMoved
 			}
+		case f.Node = <-moves:
+			err = errMoved
 		case <-silence.C:
 			left := lookout.Stretch(patience) - time.Since(l.socket.Arriving())
 			if silence.Reset(left); left <= 0 {
@@ -219,6 +224,14 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 		}
 	}
 	return err
+}
+
+// offer sends only to a receiver that is waiting.
+func offer(to chan<- int, node int) {
+	select {
+	case to <- node:
+	default:
+	}
 }
 
 // afterEvent acts on what the lookout saw while an event was arriving.
@@ -293,6 +306,10 @@ func (f *follower) take(event api.Event) error {
 		f.contradicted = false
 	}
 	f.params.Cursor, f.stale = event.Cursor, event.Stale
+	if f.params.Quiet {
+		f.nodes.watches[f.Node].heard(f.trail.head.Seq)
+		f.nodes.sales.notePaid(event.Receipts)
+	}
 	var gap error
 	if event.Type == api.EventReset {
 		gap = fmt.Errorf("%w: it starts after block %d", ErrReset, event.Position.Block)

@@ -18,25 +18,52 @@ type link struct {
 	// lane is the one that the node named in its latest status, and laneDue the uptime before which a failure need not ask for another.
 	lane    atomic.Uint32
 	laneDue atomic.Int64
-	// roundTrip is how long the first status took.
-	roundTrip time.Duration
+	// The first status was asked for at askedStatus, and took roundTrip.
+	askedStatus instant
+	roundTrip   time.Duration
 	// askingEpochs is held by the one caller that is asking this node for proofs of epochs.
 	askingEpochs chan struct{}
 	// epoch is the latest that the node is known to have reached.
 	epoch atomic.Uint32
 }
 
-// identify derives the chain id from the node's genesis, so the id vouches for the validators' keys.
-func (l *link) identify(ctx context.Context) error {
+// introduce asks for the node's genesis and status, in one round trip. It derives the chain id from that genesis, so the id vouches for the validators' keys.
+func (l *link) introduce(ctx context.Context, readClocks func() instant, putOff func()) (err error) {
 	var described api.Network
-	err := l.Call(ctx, api.MethodNetwork, nil, &described)
-	if hasCode(err, api.CodeSuccessor) {
+	awaitNetwork := l.ahead(ctx, putOff, func() pendingCall { return l.begin(api.MethodNetwork, nil, &described, func() {}) })
+	awaitStatus := l.ahead(ctx, putOff, func() pendingCall {
+		began := uptime()
+		l.askedStatus = readClocks()
+		return l.begin(api.MethodStatus, nil, &l.status, func() { l.roundTrip = uptime() - began })
+	})
+	if err = awaitNetwork(); hasCode(err, api.CodeSuccessor) {
 		err = l.waitOutRate(ctx, func() error { return l.Call(ctx, api.MethodNetwork, api.NetworkParams{Successor: true}, &described) })
 	}
 	if err == nil {
 		l.network, err = chain.NewNetwork(described.Genesis)
 	}
+	if err == nil {
+		err = awaitStatus()
+	}
+	l.noteStatus(&l.status)
 	return err
+}
+
+// ahead begins a call now, and returns the wait for it, which begins it again while it is rate_limited.
+func (l *link) ahead(ctx context.Context, putOff func(), begin func() pendingCall) (await func() error) {
+	pending := begin()
+	return func() error {
+		return l.waitOutRate(ctx, func() error {
+			if pending == nil {
+				pending = begin()
+			}
+			err := pending(ctx)
+			if pending = nil; isRateLimited(err) {
+				putOff()
+			}
+			return err
+		})
+	}
 }
 
 // subscribe sends the events to a channel until the context ends.
@@ -49,18 +76,6 @@ func (l *link) subscribe(ctx context.Context, params api.SubscribeParams, patien
 		case <-ctx.Done():
 		}
 	})
-}
-
-// firstStatus asks a node that serves the right chain for its status, and sets the clock by that.
-func (l *link) firstStatus(ctx context.Context, clock *chainClock) error {
-	asked, began := clock.read(), uptime()
-	if err := l.Call(ctx, api.MethodStatus, nil, &l.status); err != nil {
-		return err
-	}
-	l.roundTrip = uptime() - began
-	l.noteStatus(&l.status)
-	clock.set(&l.status, asked)
-	return nil
 }
 
 func (l *link) noteStatus(status *api.Status) {

@@ -29,6 +29,8 @@ type pool struct {
 	close           context.CancelFunc
 	dials           []singleFlight // by URL
 	askingSuccessor singleFlight
+	watches         []*watch // by URL
+	sales           openSales
 
 	mu    sync.Mutex
 	links []*link // by URL; nil until used
@@ -46,50 +48,30 @@ func newPool(ctx context.Context, config Config, clock *chainClock) (*pool, erro
 	}
 	config.Patience = cmp.Or(config.Patience, retry.DefaultPatience)
 	p := &pool{config: config, known: new(verifier), clock: clock, links: make([]*link, len(config.URLs)), dials: make([]singleFlight, len(config.URLs))}
-	l, err := p.dialFirst(ctx)
-	if errors.Is(err, ErrWrongChain) || errors.Is(err, ErrEnded) || errors.Is(err, ErrOutdated) {
+	for node := range p.links {
+		p.watches = append(p.watches, newWatch(p, node))
+	}
+	p.advisor = retry.NewAdvisor(len(config.URLs), 0)
+	l, failures := p.dialFirst(ctx)
+	switch err := errors.Join(failures...); {
+	case l != nil:
+	case errors.Is(err, ErrWrongChain), errors.Is(err, ErrEnded), errors.Is(err, ErrOutdated):
 		return nil, err
-	} else if err != nil {
+	default:
 		return nil, unreachableError{err}
 	}
-	p.links[l.node], p.config.ChainID = l, l.network.ID
+	p.config.ChainID, p.sales.until = l.network.ID, map[chain.Salt]time.Duration{}
 	p.open, p.close = context.WithCancel(context.WithoutCancel(ctx))
-	p.advisor = retry.NewAdvisor(len(config.URLs), l.roundTrip)
-	for failed := range l.node {
-		p.advisor.Suspect(failed, uptime())
+	p.advisor.Expect(l.roundTrip)
+	for node, failure := range failures {
+		if failure != nil {
+			p.advisor.Suspect(node, uptime())
+		} else if node < l.node {
+			p.advisor.Unanswered(node, uptime())
+		}
 	}
+	p.keep(l)
 	return p, nil
-}
-
-// dialFirst returns a link to the first node that answers. A node that limits the rate is put off until the others have failed.
-// Its connection is kept meanwhile, since beginning afresh could overdraw a modest rate again.
-func (p *pool) dialFirst(ctx context.Context) (*link, error) {
-	var failures []error
-	var putOff []*link
-	defer func() {
-		for _, l := range putOff {
-			l.Close()
-		}
-	}()
-	for node := 0; node < len(p.links) || len(putOff) > 0; node++ {
-		var l *link
-		var err error
-		if node < len(p.links) {
-			l, err = p.setUp(ctx, node, nil, node < len(p.links)-1)
-		} else {
-			l, err = p.setUp(ctx, putOff[0].node, putOff[0], false)
-			putOff = putOff[1:]
-		}
-		if err == nil {
-			return l, nil
-		} else if l != nil {
-			putOff = append(putOff, l)
-		} else {
-			failures = append(failures, err)
-		}
-		p.known.reset() // the next node may serve another chain
-	}
-	return nil, errors.Join(failures...)
 }
 
 func (p *pool) isClosed() bool { return p.open.Err() != nil }
@@ -106,46 +88,6 @@ func (p *pool) shut() {
 			l.Close()
 		}
 	}
-}
-
-func (p *pool) dial(ctx context.Context, node int) (*link, error) {
-	return p.setUp(ctx, node, nil, false)
-}
-
-// setUp makes a link, or finishes l. If it is hurried and the status is rate_limited, it returns the unfinished link with that error.
-func (p *pool) setUp(ctx context.Context, node int, l *link, hurried bool) (_ *link, err error) {
-	// Setting up takes up to five round trips.
-	ctx, cancel := context.WithTimeout(ctx, 2*p.config.Patience)
-	defer cancel()
-	if l == nil {
-		var conn *Conn
-		if conn, err = DialWith(ctx, p.config.URLs[node], p.config); err != nil {
-			return nil, err
-		}
-		l = &link{Conn: conn, node: node, askingEpochs: make(chan struct{}, 1)}
-		if err = l.identify(ctx); err == nil {
-			err = p.checkChain(l.network)
-		}
-	}
-	if err == nil && hurried {
-		if err = l.firstStatus(ctx, p.clock); isRateLimited(err) {
-			return l, err
-		}
-	} else if err == nil {
-		err = l.waitOutRate(ctx, func() error { return l.firstStatus(ctx, p.clock) })
-	}
-	if err == nil {
-		p.known.begin(l.network)
-		err = p.reachEpoch(ctx, l, l.status.Epoch)
-	}
-	if err == nil {
-		err = p.hearEnd(ctx, l, &l.status)
-	}
-	if err != nil {
-		l.Close()
-		return nil, fmt.Errorf("%s: %w", p.name(node), err)
-	}
-	return l, nil
 }
 
 // link returns the shared connection to a node, and makes it if need be.
@@ -169,14 +111,38 @@ func (p *pool) relink(ctx context.Context, node int) error {
 	fresh, err := p.dial(ctx, node)
 	if err != nil {
 		p.advisor.Suspect(node, uptime()) // here, because every caller may have given up before the dial did
+		if errors.Is(err, context.DeadlineExceeded) {
+			p.advisor.Unanswered(node, uptime())
+		}
 		return err
 	}
+	p.keep(fresh)
+	return nil
+}
+
+// keep makes a link the shared one to its node.
+func (p *pool) keep(l *link) {
+	p.watches[l.node].linked(l)
+	p.heard(l.node, l.status.AsOf)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.links[node] = fresh; p.isClosed() {
-		fresh.Close()
+	if p.links[l.node] = l; p.isClosed() {
+		l.Close()
 	}
-	return nil
+}
+
+// heard notes that a node has told its status.
+func (p *pool) heard(node int, asOf api.AsOf) {
+	if p.watches[node].heard(asOf.Seq); !asOf.Stale {
+		p.advisor.Answered(node)
+	}
+}
+
+// recall asks in the background whether the nearer nodes that did not answer are back.
+func (p *pool) recall() {
+	for _, node := range p.advisor.Recall(uptime()) {
+		go p.status(p.open, node) //nolint:errcheck // An answer is noted on its way.
+	}
 }
 
 // call makes one call, which the node may hold for so long. It drops a connection
@@ -195,6 +161,7 @@ func (p *pool) checked(ctx context.Context, l *link, result any, ask func() erro
 	}
 	if status, ok := result.(*api.Status); ok {
 		l.noteStatus(status)
+		p.heard(l.node, status.AsOf)
 		if err := p.hearEnd(ctx, l, status); err != nil {
 			return err
 		}
@@ -244,6 +211,7 @@ func (p *pool) dropAfterSilence(l *link, held time.Duration, method string) (ans
 		case left > 0:
 			time.AfterFunc(left, look)
 		default:
+			p.advisor.Unanswered(l.node, uptime())
 			l.fail(fmt.Errorf("%w: the node did not answer %s in time", ErrClosed, method))
 		}
 	}

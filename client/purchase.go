@@ -43,7 +43,7 @@ func (p Purchase) ID() chain.ID { return p.Purchase.ID(p.ChainID) }
 func (c *Client) Prepare(order Order) (Purchase, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 4*c.nodes.config.Patience)
 	defer cancel()
-	request, err := c.NewRequest(ctx, Sale{
+	request, err := c.newRequest(ctx, Sale{
 		Payee: order.Payee, Amount: order.Amount, Reference: order.Reference, Lifetime: cmp.Or(order.Lifetime, chain.DefaultLifetime),
 	})
 	if err != nil {

@@ -36,6 +36,16 @@ func (f *fixture) request(amount chain.Amount) chain.Request {
 	return request
 }
 
+type wayToAwait = func(*client.Client, context.Context, chain.Request, chain.Level) (client.Receipt, error)
+
+var waysToAwait = map[string]wayToAwait{"by look-up": (*client.Client).AwaitRequest, "by replay": client.ReplayRequest}
+
+func testEachWayToAwait(t *testing.T, test func(*testing.T, wayToAwait)) {
+	for name, await := range waysToAwait {
+		memnet.Run(t, name, func(t *testing.T) { test(t, await) })
+	}
+}
+
 // tap pays a URI as a wallet does that has just been started, and remembers nothing.
 func (f *fixture) tap(uri string, payer int) (client.Receipt, error) {
 	wallet, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: f.URLs()})
@@ -68,7 +78,7 @@ func TestEachRequestChargesEachPayerOnce(t *testing.T) {
 }
 
 func TestLongAfterItsExpiryARequestGivesItsOneAnswer(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
+	testEachWayToAwait(t, func(t *testing.T, await wayToAwait) {
 		f := startWithABlock(t)
 		node, paid, unpaid := f.Nodes[0], f.request(1), f.request(1)
 		seq := node.Finalize(paid.Purchase(f.Address(0))).Header.Seq
@@ -78,19 +88,19 @@ func TestLongAfterItsExpiryARequestGivesItsOneAnswer(t *testing.T) {
 		receipt, err := f.tap(paid.String(), 0)
 		must(t, err)
 		equal(t, receipt.Seq, seq)
-		receipt, err = f.AwaitRequest(f.ctx, paid, chain.Final)
+		receipt, err = await(f.Client, f.ctx, paid, chain.Final)
 		must(t, err)
 		equal(t, receipt.Seq, seq)
 
 		_, err = f.tap(unpaid.String(), 0)
 		equal(t, err, client.ErrExpired)
-		_, err = f.AwaitRequest(f.ctx, unpaid, chain.Final)
+		_, err = await(f.Client, f.ctx, unpaid, chain.Final)
 		equal(t, err, client.ErrRequestExpired)
 	})
 }
 
 func TestAwaitRequestFindsAPaymentAnywhereInItsLifetime(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
+	testEachWayToAwait(t, func(t *testing.T, await wayToAwait) {
 		f := startWithABlock(t)
 		node, early, late := f.Nodes[0], f.request(1), f.request(1)
 		early.Expiry += 20 // so that its first slot is still to come
@@ -106,7 +116,7 @@ func TestAwaitRequestFindsAPaymentAnywhereInItsLifetime(t *testing.T) {
 			}
 		}
 		for _, request := range []chain.Request{early, late} {
-			receipt, err := f.AwaitRequest(f.ctx, request, chain.Final)
+			receipt, err := await(f.Client, f.ctx, request, chain.Final)
 			must(t, err)
 			equal(t, receipt.Salt, request.Salt)
 		}
@@ -114,7 +124,7 @@ func TestAwaitRequestFindsAPaymentAnywhereInItsLifetime(t *testing.T) {
 }
 
 func TestARequestIsNotExpiredUntilItsLastSlotIsFinal(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
+	testEachWayToAwait(t, func(t *testing.T, await wayToAwait) {
 		f := startWithABlock(t)
 		node, request := f.Nodes[0], f.request(chaintest.Funds+1)
 		f.Slot = request.Expiry.LastSlot() - 1
@@ -122,11 +132,11 @@ func TestARequestIsNotExpiredUntilItsLastSlotIsFinal(t *testing.T) {
 		node.CloseBlock()
 		ctx, cancel := context.WithTimeout(f.ctx, time.Second)
 		defer cancel()
-		if _, err := f.AwaitRequest(ctx, request, chain.Provisional); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := await(f.Client, ctx, request, chain.Provisional); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatal(err)
 		}
 		node.LockAt(node.Head().Header.Seq)
-		_, err := f.AwaitRequest(f.ctx, request, chain.Provisional)
+		_, err := await(f.Client, f.ctx, request, chain.Provisional)
 		equal(t, err, client.ErrRequestExpired)
 	})
 }
@@ -166,7 +176,7 @@ func TestAnIndexCannotPassAnotherPaymentOffAsARequests(t *testing.T) {
 }
 
 func TestAfterAHaltARequestIsFoundAtANodeThatHoldsItsMinute(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
+	testEachWayToAwait(t, func(t *testing.T, await wayToAwait) {
 		f := startWithABlock(t)
 		node, request := f.NewNode(replica.Options{Retain: 150, CheckpointEvery: 2}), f.request(1)
 		request.Expiry += 200
@@ -177,13 +187,13 @@ func TestAfterAHaltARequestIsFoundAtANodeThatHoldsItsMinute(t *testing.T) {
 		f.Slot += 200
 		node.Finalize()
 		f.reconnect(client.Config{URLs: []string{f.Serve(node, rpc.Limits{}).URL}})
-		_, err := f.AwaitRequest(f.ctx, request, chain.Final)
+		_, err := await(f.Client, f.ctx, request, chain.Final)
 		must(t, err)
 	})
 }
 
 func TestARevokedPaymentDoesNotHideAnotherPayersFromARequest(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
+	testEachWayToAwait(t, func(t *testing.T, await wayToAwait) {
 		f := startWithABlock(t)
 		node, request := f.Nodes[0], f.request(1)
 		seq := node.Propose(request.Purchase(f.Address(0))).Header.Seq
@@ -191,7 +201,7 @@ func TestARevokedPaymentDoesNotHideAnotherPayersFromARequest(t *testing.T) {
 			node.Fork(seq - 1)
 			node.Finalize(request.Purchase(f.Address(1)))
 		})
-		receipt, err := f.AwaitRequest(f.ctx, request, chain.Final)
+		receipt, err := await(f.Client, f.ctx, request, chain.Final)
 		must(t, err)
 		equal(t, receipt.Payer, f.Address(1))
 	})
@@ -199,38 +209,40 @@ func TestARevokedPaymentDoesNotHideAnotherPayersFromARequest(t *testing.T) {
 
 // The abandoned branch has ten more partial blocks before the request's minute, so its seq for that minute lies beyond the payment.
 func TestAnotherBranchCannotMakeAPaidRequestExpired(t *testing.T) {
-	for name, aware := range map[string]bool{"abandoned": true, "unaware, and then gone": false} {
-		memnet.Run(t, name, func(t *testing.T) {
-			cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
-			defer cluster.Close()
-			left, restarted := sidesOfARestart(t, cluster)
-			if aware {
-				must(t, left.Epochs.Learn(restarted.Network().Proof))
-			}
-			request := chain.Request{ChainID: cluster.Network.Network.ID, Payee: cafe, Amount: chain.Unit, Reference: "tea", Salt: chain.Salt{1}}
-			request.Expiry = chain.Expiry(cluster.Slot/2 + 100)
-			for cluster.Slot = request.Expiry.FirstSlot() - 2; cluster.Slot <= request.Expiry.FirstSlot()+2; cluster.Slot++ {
-				left.Finalize()
-			}
-			restarted.Finalize(request.Purchase(cluster.Address(0)))
-			for ; cluster.Slot <= request.Expiry.LastSlot(); cluster.Slot++ {
-				restarted.Finalize()
-			}
-			var dials atomic.Int32
-			dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-				if !aware && strings.HasSuffix(left.URL, address) && dials.Add(1) > 1 {
-					return nil, errors.New("out of reach")
+	for way, await := range waysToAwait {
+		for name, aware := range map[string]bool{"abandoned": true, "unaware, and then gone": false} {
+			memnet.Run(t, name+", "+way, func(t *testing.T) {
+				cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+				defer cluster.Close()
+				left, restarted := sidesOfARestart(t, cluster)
+				if aware {
+					must(t, left.Epochs.Learn(restarted.Network().Proof))
 				}
-				return cluster.DialContext(ctx, network, address)
-			}
-			c, err := client.Connect(t.Context(), client.Config{DialContext: dial, URLs: []string{left.URL, restarted.URL}})
-			must(t, err)
-			defer c.Close()
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			_, err = c.AwaitRequest(ctx, request, chain.Final)
-			must(t, err)
-		})
+				request := chain.Request{ChainID: cluster.Network.Network.ID, Payee: cafe, Amount: chain.Unit, Reference: "tea", Salt: chain.Salt{1}}
+				request.Expiry = chain.Expiry(cluster.Slot/2 + 100)
+				for cluster.Slot = request.Expiry.FirstSlot() - 2; cluster.Slot <= request.Expiry.FirstSlot()+2; cluster.Slot++ {
+					left.Finalize()
+				}
+				restarted.Finalize(request.Purchase(cluster.Address(0)))
+				for ; cluster.Slot <= request.Expiry.LastSlot(); cluster.Slot++ {
+					restarted.Finalize()
+				}
+				var dials atomic.Int32
+				dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+					if !aware && strings.HasSuffix(left.URL, address) && dials.Add(1) > 1 {
+						return nil, errors.New("out of reach")
+					}
+					return cluster.DialContext(ctx, network, address)
+				}
+				c, err := client.Connect(t.Context(), client.Config{DialContext: dial, URLs: []string{left.URL, restarted.URL}})
+				must(t, err)
+				defer c.Close()
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				_, err = await(c, ctx, request, chain.Final)
+				must(t, err)
+			})
+		}
 	}
 }
 
@@ -246,7 +258,7 @@ func (c countedConn) Close() error {
 }
 
 func TestWaitsForRequestsLeaveAConnectionForTheirProofsAfterABreak(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
+	testEachWayToAwait(t, func(t *testing.T, await wayToAwait) {
 		f := start(t, 1)
 		f.Run()
 		places, opened := make(chan struct{}, 2), make(chan net.Conn, 100)
@@ -272,7 +284,7 @@ func TestWaitsForRequestsLeaveAConnectionForTheirProofsAfterABreak(t *testing.T)
 		requests, results := []chain.Request{f.request(1), f.request(2)}, make(chan error, 2)
 		for _, request := range requests {
 			go func() {
-				_, err := shop.AwaitRequest(ctx, request, chain.Locked)
+				_, err := await(shop, ctx, request, chain.Locked)
 				results <- err
 			}()
 		}
@@ -290,7 +302,7 @@ func TestWaitsForRequestsLeaveAConnectionForTheirProofsAfterABreak(t *testing.T)
 }
 
 func TestAWaitForARequestReplacesASharedConnectionThatEndedSilently(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
+	testEachWayToAwait(t, func(t *testing.T, await wayToAwait) {
 		f := start(t, 1)
 		f.Run()
 		cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)
@@ -305,7 +317,7 @@ func TestAWaitForARequestReplacesASharedConnectionThatEndedSilently(t *testing.T
 		defer cancel()
 		request, result := f.request(1), make(chan error, 1)
 		go func() {
-			_, err := shop.AwaitRequest(ctx, request, chain.Locked)
+			_, err := await(shop, ctx, request, chain.Locked)
 			result <- err
 		}()
 		time.Sleep(2 * time.Second)

@@ -21,7 +21,10 @@ type tour struct {
 	afterEnd bool
 }
 
-func (p *pool) tour() tour { return tour{nodes: p, Course: p.advisor.Begin()} }
+func (p *pool) tour() tour {
+	p.recall()
+	return tour{nodes: p, Course: p.advisor.Begin()}
+}
 
 // recover does what an error asks for: it waits, or moves to the next node. It
 // returns an error if there is no point in going on.

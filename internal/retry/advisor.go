@@ -2,7 +2,8 @@
 // The Go client and the load generator's shipped clients both run it, so a benchmark measures what users get.
 //
 // An [Advisor] holds what one client has learned. A [Course] applies that to one operation, and a [Lookout] to
-// one subscription. A [Poll] keeps what each node has said. A [Backlog] watches one connection. Nodes are indexes into the client's list, the nearest first.
+// one subscription. A [Watchdog] guards the quiet waits at one node.
+// A [Poll] keeps what each node has said. A [Backlog] watches one connection. Nodes are indexes into the client's list, the nearest first.
 // The package sends nothing and reads no clock: each "now" is the time since any fixed moment.
 package retry
 
@@ -73,27 +74,36 @@ type suspicion struct {
 	failedAt, probeAt, interval time.Duration
 	// shutUntil is when the node is worth asking again, or zero if it has accepted a payment since it last refused one or was silent.
 	shutUntil time.Duration
+	// unanswered says that the node has left a question open for too long. No payment probes it: it is asked for its status, from recallAt on.
+	unanswered bool
+	recallAt   time.Duration
 }
 
-func (s suspicion) held() bool { return s.interval > 0 }
+func (s suspicion) held() bool { return s.interval > 0 || s.unanswered }
 
 // milder reports whether its node is a better bet than the other's. When the whole chain has
 // been slow every node is suspected, and those that still accept payments must then come first.
 func (s suspicion) milder(other suspicion) bool {
+	if s.unanswered != other.unanswered {
+		return other.unanswered
+	}
 	return cmp.Or(s.shutUntil-other.shutUntil, s.failedAt-other.failedAt) < 0
 }
 
 // NewAdvisor returns the advisor of a client with so many nodes. Until it has
 // timed some payments, it goes by the round trip to the first node that answered.
 func NewAdvisor(nodes int, roundTrip time.Duration) *Advisor {
+	a := &Advisor{nodes: make([]suspicion, nodes), aliveUntil: make([]time.Duration, nodes), triedUntil: make([]time.Duration, nodes)}
+	a.Expect(roundTrip)
+	return a
+}
+
+// Expect starts the estimates of a payment's waits afresh, from a round trip.
+func (a *Advisor) Expect(roundTrip time.Duration) {
 	const ms = time.Millisecond
-	return &Advisor{
-		nodes:      make([]suspicion, nodes),
-		aliveUntil: make([]time.Duration, nodes),
-		triedUntil: make([]time.Duration, nodes),
-		acceptance: newEstimate(50*ms+roundTrip, 50*ms, 100*ms),
-		receipt:    newEstimate(150*ms+2*roundTrip, 50*ms, 200*ms),
-	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.acceptance, a.receipt = newEstimate(50*ms+roundTrip, 50*ms, 100*ms), newEstimate(150*ms+2*roundTrip, 50*ms, 200*ms)
 }
 
 // Suspect spares later operations a node that has failed.
@@ -103,12 +113,38 @@ func (a *Advisor) Suspect(node int, now time.Duration) {
 	a.suspect(node, silent, now)
 }
 
+// Unanswered spares later operations a node whose answer is overdue, until Answered.
+func (a *Advisor) Unanswered(node int, now time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.nodes[node].unanswered, a.nodes[node].recallAt = true, now
+}
+
+// Answered notes that a node has told its status, and is current.
+func (a *Advisor) Answered(node int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.nodes[node].unanswered = false
+}
+
+// Recall returns the nodes to ask for their status now: those that left a question unanswered, and are nearer than the one in use.
+func (a *Advisor) Recall(now time.Duration) (nodes []int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for node := 0; node < len(a.nodes) && a.nodes[node].held(); node++ {
+		if s := &a.nodes[node]; s.unanswered && now >= s.recallAt {
+			s.recallAt, nodes = now+firstProbe, append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 func (a *Advisor) suspect(node int, how failure, now time.Duration) {
 	s := &a.nodes[node]
 	if s.failedAt = now; how != slow {
 		s.shutUntil = now + time.Duration(how)
 	}
-	if !s.held() {
+	if s.interval == 0 {
 		s.probeAt, s.interval = now+firstProbe, firstProbe
 	}
 }
@@ -145,7 +181,7 @@ func (a *Advisor) best(except int) int {
 func (a *Advisor) bestOrProbe(now time.Duration) int {
 	best := a.best(-1)
 	for node := range best {
-		if s := &a.nodes[node]; now >= s.probeAt {
+		if s := &a.nodes[node]; now >= s.probeAt && !s.unanswered {
 			s.interval = min(2*s.interval, lastProbe)
 			s.probeAt = now + s.interval
 			return node

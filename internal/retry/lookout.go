@@ -13,7 +13,7 @@ const (
 	lead = 2
 	// firstLook is the silence after which a node that is well would have that lead.
 	firstLook = lead*chain.PartialInterval + chain.PartialInterval/5
-	// mostCandidates is how many other nodes are asked at each look.
+	// mostCandidates is how many other nodes are asked at first.
 	mostCandidates = 3
 	// homeInterval is how often a subscriber that has moved asks whether its nearest node is well again.
 	homeInterval = 2 * time.Second
@@ -46,7 +46,8 @@ const (
 // A large event can look like a silence, and the next node would begin it afresh. So while its bytes arrive, a move waits for its end.
 // Where they cannot be seen, as in a browser, each visit that ends in silence doubles the waits, and each step forward halves them.
 type Lookout struct {
-	node, nodes int
+	node   int
+	others candidates
 	// head is the latest partial block that the node is known to have, and heardAt when it last showed one.
 	head                    uint64
 	heardAt, lookAt, homeAt time.Duration
@@ -71,7 +72,7 @@ type Lookout struct {
 }
 
 // NewLookout returns the lookout of a subscriber with so many nodes.
-func NewLookout(nodes int) *Lookout { return &Lookout{nodes: nodes} }
+func NewLookout(nodes int) *Lookout { return &Lookout{others: candidates{nodes: nodes}} }
 
 // Opened begins a visit to a node that had reached the seq head.
 func (l *Lookout) Opened(node int, head uint64, now time.Duration) {
@@ -153,11 +154,7 @@ func (l *Lookout) Look(now time.Duration) (nodes []int) {
 		}
 		l.slowUntil = now + slowSpell
 		l.lookAt = max(now+(now-l.heardAt)*2/5, l.heardAt+l.Stretch(firstLook))
-		for node := 0; node < l.nodes && len(nodes) < mostCandidates; node++ {
-			if node != l.node {
-				nodes = append(nodes, node)
-			}
-		}
+		nodes = l.others.next(l.node)
 	case l.node != 0 && now >= l.homeAt:
 		l.homeAt, nodes = now+homeInterval, []int{0}
 	}
@@ -166,6 +163,7 @@ func (l *Lookout) Look(now time.Duration) (nodes []int) {
 
 // Prefers reports whether to move to a node that has answered as of a position. If so, the subscriber must move.
 func (l *Lookout) Prefers(node int, asOf api.AsOf, now time.Duration) bool {
+	l.others.unanswered = 0
 	switch {
 	case l.Stays(now):
 		return false

@@ -28,13 +28,17 @@ const (
 	// StartSeq is the chain's head when a history's case begins.
 	StartSeq = 2000
 	// purchaseSeq is the partial block that a node needs to answer about the purchase.
-	purchaseSeq = 100
-	thinByte    = 10 * time.Microsecond
+	purchaseSeq  = 100
+	mostArchives = 8
+	// A quiet subscription gets one partial block in quietStep.
+	quietStep = 10
+	thinByte  = 10 * time.Microsecond
 )
 
 // A History is one case of histories.txt. Each step is the words of its line.
 type History struct {
 	Name  string
+	Nodes int
 	steps [][]string
 }
 
@@ -44,7 +48,9 @@ func Histories() (cases []*History) {
 		switch words := strings.Fields(line); {
 		case len(words) == 0 || words[0] == "#":
 		case words[0] == "case":
-			cases = append(cases, &History{Name: strings.Join(words[1:], " ")})
+			cases = append(cases, &History{Name: strings.Join(words[1:], " "), Nodes: 2})
+		case words[0] == "nodes":
+			cases[len(cases)-1].Nodes = int(numbersIn(words)[0])
 		default:
 			cases[len(cases)-1].steps = append(cases[len(cases)-1].steps, words)
 		}
@@ -65,25 +71,27 @@ type Archives struct {
 	net     *memnet.Net
 	genesis chain.Genesis
 	began   time.Time
-	thin    [2]atomic.Bool
+	thin    [mostArchives]atomic.Bool
 	unpaid  atomic.Bool
+	tapped  chan struct{}
 	// bursts and far hold each node's milliseconds.
-	bursts, far [2]atomic.Uint64
+	bursts, far [mostArchives]atomic.Uint64
 	// nodes holds each node's archive, large the sizes of events by their seqs, and hidden their delays.
-	nodes         [2]atomic.Pointer[archive]
+	nodes         [mostArchives]atomic.Pointer[archive]
 	large, hidden sync.Map
 }
 
 // An archive holds the seqs from oldest on. It is stale if it has a last one.
 type archive struct {
+	frozen, proxied           bool
 	down, hasRestart, unbegun bool
 	oldest, last              uint64
 }
 
 // StartArchives starts the nodes, which the end of the test stops.
-func StartArchives(t *testing.T, genesis chain.Genesis) *Archives {
-	a := &Archives{net: memnet.New(), genesis: genesis, began: time.Now()}
-	for node := range a.nodes {
+func StartArchives(t *testing.T, nodes int, genesis chain.Genesis) *Archives {
+	a := &Archives{net: memnet.New(), genesis: genesis, began: time.Now(), tapped: make(chan struct{})}
+	for node := range nodes {
 		a.nodes[node].Store(&archive{oldest: 1})
 		server := a.net.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { a.serve(node, w, r) }))
 		t.Cleanup(server.Close)
@@ -123,6 +131,8 @@ func (a *Archives) Play(t *testing.T, h *History, call func(ctx context.Context,
 			a.bursts[numbers[0]].Store(numbers[1])
 		case "far":
 			a.far[numbers[0]].Store(numbers[1])
+		case "tap":
+			close(a.tapped)
 		case "unpaid":
 			a.unpaid.Store(true)
 		case "large":
@@ -158,7 +168,7 @@ func archiveOf(state string, seq uint64) *archive {
 	case "abandoned":
 		return &archive{hasRestart: true, oldest: 1, last: StartSeq}
 	}
-	return &archive{down: state == "down", oldest: seq}
+	return &archive{down: state == "down", frozen: state == "frozen", proxied: state == "later", oldest: seq}
 }
 
 // DialContext connects to the nodes.
@@ -191,6 +201,11 @@ func (a *Archives) asOf(node int) api.AsOf {
 }
 
 func (a *Archives) serve(node int, w http.ResponseWriter, r *http.Request) {
+	if a.nodes[node].Load().proxied {
+		w.Header().Set("Retry-After", "1")
+		http.Error(w, "no healthy upstream", http.StatusServiceUnavailable)
+		return
+	}
 	s, err := socket.Accept(w, r, socket.Limits{Message: 1 << 20, Backlog: 1 << 30, ReadPatience: time.Minute, WritePatience: time.Minute})
 	if err != nil {
 		return
@@ -206,14 +221,20 @@ func (a *Archives) serve(node int, w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		result, refusal := a.answer(node, &call)
-		reply := func() { send(s, map[string]any{"id": call.ID, "result": result, "error": refusal}) }
-		if far := a.far[node].Load(); far > 0 && call.Method == api.MethodStatus {
+		reply := func() {
+			if !a.nodes[node].Load().frozen {
+				send(s, map[string]any{"id": call.ID, "result": result, "error": refusal})
+			}
+		}
+		if call.Method == api.MethodRequest {
+			go func() { <-a.tapped; reply() }()
+		} else if far := a.far[node].Load(); far > 0 && call.Method == api.MethodStatus {
 			time.AfterFunc(time.Duration(far)*time.Millisecond, reply)
 		} else {
 			reply()
 		}
 		if opened, ok := result.(api.Subscription); ok {
-			go a.stream(node, s, numbersIn([]string{string(opened.Cursor)})[0])
+			go a.stream(node, s, numbersIn([]string{string(opened.Cursor)})[0], call.Params.Quiet)
 		}
 	}
 	for err == nil {
@@ -259,8 +280,9 @@ func (a *Archives) answer(node int, call *request) (any, *api.Error) {
 }
 
 // stream sends the partial blocks after a seq, or a heartbeat while there is none.
-func (a *Archives) stream(node int, s *socket.Socket, seq uint64) {
+func (a *Archives) stream(node int, s *socket.Socket, seq uint64, quiet bool) {
 	defer s.Close()
+	told := seq
 	for has := a.nodes[node].Load(); !has.down; has = a.nodes[node].Load() {
 		asOf, kind, pause := a.asOf(node), api.EventPartial, time.Duration(0)
 		switch {
@@ -289,6 +311,11 @@ func (a *Archives) stream(node int, s *socket.Socket, seq uint64) {
 		case <-time.After(pause + time.Millisecond/4):
 		}
 		event := api.Event{Type: kind, Position: chain.Position{Seq: seq}, Cursor: api.Cursor(fmt.Sprint(seq)), Stale: asOf.Stale}
+		if a.nodes[node].Load().frozen || quiet && (kind != api.EventPartial || seq%quietStep != 0) {
+			continue
+		} else if quiet {
+			event.Skipped, told = seq-told-1, seq
+		}
 		send(s, map[string]any{"params": api.Notification{Event: event}, "padding": padding})
 	}
 }

@@ -79,6 +79,7 @@ type request struct {
 		api.PaymentParams
 		// Number is that of a block.
 		Number uint64 `json:"number"`
+		Quiet  bool   `json:"quiet"`
 	} `json:"params"`
 }
 

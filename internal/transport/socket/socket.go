@@ -89,8 +89,11 @@ func (h *hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 
 // A RefusedError means that the server answered over HTTP instead of upgrading.
 type RefusedError struct {
+	Code   int
 	Status string
-	Body   []byte
+	// RetryAfter is the header of that name.
+	RetryAfter string
+	Body       []byte
 }
 
 func (e *RefusedError) Error() string { return "no WebSocket here: " + e.Status }
@@ -138,7 +141,7 @@ func Dial(ctx context.Context, dial DialFunc, url string, credentials Credential
 	}
 	if response != nil && response.Body != nil {
 		body, _ := io.ReadAll(response.Body) // The library has already copied its start to memory.
-		return nil, &RefusedError{Status: response.Status, Body: body}
+		return nil, &RefusedError{Code: response.StatusCode, Status: response.Status, RetryAfter: response.Header.Get("Retry-After"), Body: body}
 	}
 	if cause, ok := errors.AsType[*net.OpError](err); ok {
 		return nil, cause

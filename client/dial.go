@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"kestrel/api"
+	"kestrel/internal/retry"
+	"kestrel/internal/wait"
+)
+
+// A greeting is the end of one node's part in the race for the first link.
+type greeting struct {
+	node int
+	link *link
+	err  error
+}
+
+// dialFirst returns a link to the first node that answers, and why each other has failed, if it has.
+// The nodes race, and each has a head start over the next.
+func (p *pool) dialFirst(ctx context.Context) (_ *link, failures []error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	failures = make([]error, len(p.links))
+	greetings, started, ended := make(chan greeting, len(p.links)), 0, 0
+	defer func() { go closeLosers(greetings, started-ended) }()
+	for ended < len(p.links) {
+		var headStart <-chan struct{}
+		if node := started; node < len(p.links) {
+			started, headStart = started+1, p.enterRace(ctx, node, greetings)
+		}
+		select {
+		case <-headStart:
+		case g := <-greetings:
+			if ended++; g.err == nil {
+				g.err = p.admit(ctx, g.link)
+			}
+			if g.err == nil {
+				return g.link, failures
+			}
+			failures[g.node] = g.err
+			p.known.reset() // the next node may serve another chain
+		}
+	}
+	return nil, failures
+}
+
+// enterRace greets a node in the background. The channel is closed when its head start is over, or it has said to try later.
+func (p *pool) enterRace(ctx context.Context, node int, greetings chan<- greeting) <-chan struct{} {
+	headStart := make(chan struct{})
+	yield := sync.OnceFunc(func() { close(headStart) })
+	timer := time.AfterFunc(retry.HeadStart, yield)
+	go func() {
+		defer timer.Stop()
+		l, err := p.greetPatiently(ctx, node, yield)
+		greetings <- greeting{node, l, err}
+	}()
+	return headStart
+}
+
+func closeLosers(greetings <-chan greeting, count int) {
+	for range count {
+		if g := <-greetings; g.err == nil {
+			g.link.Close()
+		}
+	}
+}
+
+// greetPatiently repeats greet for as long as the node, or a proxy before it, says to try later.
+func (p *pool) greetPatiently(ctx context.Context, node int, putOff func()) (*link, error) {
+	giveUp, limited := ctx.Deadline()
+	if !limited {
+		giveUp = time.Now().Add(retry.ConnectPatience)
+	}
+	for refusals := 0; ; refusals++ {
+		l, err := p.greet(ctx, node, putOff)
+		if !saysLater(err) {
+			return l, err
+		}
+		putOff()
+		refusal, _ := errors.AsType[*api.Error](err)
+		if pause := retry.RedialPause(refusal, refusals, rand.Float64()); pause >= time.Until(giveUp) || !wait.For(ctx, pause) {
+			return nil, err
+		}
+	}
+}
+
+// dial makes a link for the caller alone.
+func (p *pool) dial(ctx context.Context, node int) (*link, error) {
+	l, err := p.greet(ctx, node, func() {})
+	if err != nil {
+		return nil, err
+	}
+	return l, p.admit(ctx, l)
+}
+
+// greet connects to a node, and asks what it serves. It changes nothing in the client. It calls putOff before it waits out a rate.
+func (p *pool) greet(ctx context.Context, node int, putOff func()) (*link, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*p.config.Patience) // for up to four round trips
+	defer cancel()
+	conn, err := DialWith(ctx, p.config.URLs[node], p.config)
+	if err != nil {
+		return nil, err
+	}
+	l := &link{Conn: conn, node: node, askingEpochs: make(chan struct{}, 1)}
+	return l, p.closeOnError(l, l.introduce(ctx, p.clock.read, putOff))
+}
+
+// admit checks that a node which has been greeted serves our chain, and learns what it knows of that.
+func (p *pool) admit(ctx context.Context, l *link) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*p.config.Patience)
+	defer cancel()
+	err := p.checkChain(l.network)
+	if err == nil {
+		p.clock.set(&l.status, l.askedStatus)
+		p.known.begin(l.network)
+		err = p.reachEpoch(ctx, l, l.status.Epoch)
+	}
+	if err == nil {
+		err = p.hearEnd(ctx, l, &l.status)
+	}
+	return p.closeOnError(l, err)
+}
+
+func (p *pool) closeOnError(l *link, err error) error {
+	if err == nil {
+		return nil
+	}
+	l.Close()
+	return fmt.Errorf("%s: %w", p.name(l.node), err)
+}

@@ -1,0 +1,153 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/retry"
+)
+
+// ErrRequestExpired means that nobody paid a request and nobody can any more, so the shop may make
+// another for the same order. Like the events of [Client.Follow], it is the word of one node.
+var ErrRequestExpired = errors.New("the request expired unpaid")
+
+// AwaitRequest waits until somebody has paid a request at the level or higher, and returns the first
+// such receipt, checked against the validators' keys. Any error but [ErrRequestExpired] leaves open
+// whether the request was paid.
+//
+// A till may call it at any time, also after a restart of its own. For requests
+// that expired minutes ago, [Index.RequestStatus] is much quicker, and outlasts the nodes' history.
+func (c *Client) AwaitRequest(ctx context.Context, request chain.Request, level chain.Level) (Receipt, error) {
+	return c.awaitRequest(ctx, request, level, nil)
+}
+
+// TrackRequest is [Client.AwaitRequest] for a till that also shows declines. It yields the receipt of each declined
+// attempt at once, at any level, and ends with the paid one or with an error. Their Outcome tells them apart.
+//
+// A decline does not end the sale: anyone who has seen the request can make one, and the customer may pay from another account.
+// Nodes of the previous release tell of no declines.
+func (c *Client) TrackRequest(ctx context.Context, request chain.Request, level chain.Level) iter.Seq2[Receipt, error] {
+	return func(yield func(Receipt, error) bool) {
+		receipt, err := c.awaitRequest(ctx, request, level, func(declined Receipt) bool { return yield(declined, nil) })
+		if !errors.Is(err, errLoopEnded) {
+			yield(receipt, err)
+		}
+	}
+}
+
+func (c *Client) awaitRequest(ctx context.Context, request chain.Request, level chain.Level, declined func(Receipt) bool) (Receipt, error) {
+	if parent := c.parents.of(request.ChainID); parent != nil {
+		return parent.paymentOf(ctx, request)
+	}
+	if err := cmp.Or(c.checkRequest(request), checkLevel(level)); err != nil {
+		return Receipt{}, err
+	}
+	c.nodes.sales.open(request.Salt, chain.MaxLifetime)
+	defer c.nodes.sales.close(request.Salt)
+	t := &till{tour: c.nodes.tour(), request: request, level: level, declined: declined, told: map[chain.ID]bool{}}
+	receipt, err := t.await(ctx)
+	if hasCode(err, api.CodeNoMethod) {
+		return c.replayRequest(ctx, request, level)
+	}
+	return receipt, err
+}
+
+// requestHold is how long a node is asked to hold a question about a request. The node's watch notices a silence long before.
+const requestHold = 10 * time.Second
+
+// A till follows one request to its end.
+type till struct {
+	tour
+	request chain.Request
+	level   chain.Level
+	// declined, if not nil, takes each declined attempt, and reports whether to go on.
+	declined    func(Receipt) bool
+	told        map[chain.ID]bool
+	lastDecline chain.ID
+}
+
+func (t *till) await(ctx context.Context) (Receipt, error) {
+	for {
+		receipt, err := t.step(ctx)
+		if stop := t.nodes.stopped(ctx); stop != nil {
+			return Receipt{}, stop
+		}
+		switch {
+		case receipt.Outcome == chain.Paid && receipt.Level >= t.level:
+			t.nodes.known.saw(receipt.Level, receipt.Seq)
+			return receipt, nil
+		case receipt.Outcome == chain.Declined && !t.tell(receipt):
+			return Receipt{}, errLoopEnded
+		case err == nil:
+			t.Served()
+		case errors.Is(err, ErrRequestExpired):
+			return Receipt{}, err
+		case !errors.Is(err, errMoved):
+			// A node that lacks the start of the request's lifetime can still see it paid.
+			t.OnPruned = retry.AskAll
+			if now, known := t.nodes.clock.now(); known && now.Before(t.request.Expiry.Time()) {
+				t.OnPruned = retry.KeepAsking
+			}
+			if err := t.recover(ctx, err); err != nil {
+				return Receipt{}, err
+			}
+		}
+	}
+}
+
+func (t *till) tell(declined Receipt) (goOn bool) {
+	repeated := t.told[declined.ID]
+	t.lastDecline, t.told[declined.ID] = declined.ID, true
+	return repeated || t.declined == nil || t.declined(declined)
+}
+
+// step asks once. The receipt is empty while there is none.
+func (t *till) step(ctx context.Context) (receipt Receipt, err error) {
+	if err := t.nodes.known.stopped(); err != nil {
+		return Receipt{}, err
+	}
+	question := api.RequestParams{
+		Request: t.request, Wait: t.level, TimeoutMS: int(requestHold.Milliseconds()), Proof: true, Declines: t.declined != nil, AfterDecline: t.lastDecline,
+	}
+	t.Node, err = t.nodes.watches[t.Node].during(ctx, func(ctx context.Context) error {
+		l, err := t.nodes.link(ctx, t.Node)
+		if err != nil {
+			return err
+		}
+		var answer api.Payment
+		if err = t.nodes.call(ctx, l, requestHold, api.MethodRequest, question, &answer); err == nil {
+			receipt, err = t.judge(l, &answer)
+		}
+		return err
+	})
+	return receipt, err
+}
+
+func (t *till) judge(l *link, answer *api.Payment) (Receipt, error) {
+	switch stale := answer.AsOf.Stale; {
+	case answer.State.Level() != 0:
+	// A stale node may be on an abandoned branch, so the others are asked first.
+	case answer.State == api.StateExpired && (!stale || t.Laps() > 0 && !l.isLeftBehind(t.nodes.known.network(), answer.AsOf.Seq, stale)):
+		return Receipt{}, ErrRequestExpired
+	case answer.State == api.StatePending && !stale:
+		return Receipt{}, nil
+	default:
+		return Receipt{}, ErrStale
+	}
+	receipt, err := t.nodes.known.checkReceipt(answer.ID, answer)
+	switch {
+	case err != nil:
+		return Receipt{}, err
+	case !t.request.AttemptedBy(&receipt.Receipt.Receipt):
+		return Receipt{}, fmt.Errorf("%w: it is for another request", chain.ErrProof)
+	case answer.AsOf.Stale && receipt.Level < t.level: // A stale node answers at once, so asking it again would only spin.
+		return Receipt{}, ErrStale
+	}
+	return receipt, nil
+}

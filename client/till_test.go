@@ -1,0 +1,86 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/transport/socket"
+)
+
+func TestATillHearsOfADeclineAtOnceAndGoesOnWaiting(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithABlock(t)
+		node, request, stranger := f.Nodes[0], f.request(1), chain.Address{7}
+		due := time.Now().Add(time.Second)
+		time.AfterFunc(time.Until(due), func() {
+			node.Propose(request.Purchase(stranger))
+			time.Sleep(time.Second)
+			node.Finalize()
+			time.Sleep(12 * time.Second) // longer than a node holds one question
+			node.Finalize(request.Purchase(f.Address(0)))
+		})
+		var heard []client.Receipt
+		for receipt, err := range f.TrackRequest(f.ctx, request, chain.Final) {
+			must(t, err)
+			if heard = append(heard, receipt); len(heard) == 1 && time.Since(due) > 10*time.Millisecond {
+				t.Errorf("the decline took %v", time.Since(due))
+			}
+		}
+		equal(t, len(heard), 2)
+		equal(t, heard[0].Outcome, chain.Declined)
+		equal(t, heard[0].Payer, stranger)
+		equal(t, heard[1].Outcome, chain.Paid)
+	})
+}
+
+// rewriting returns the URL of a way to the first node, on which one text in the client's calls is replaced by another.
+func (f *fixture) rewriting(text, by string) string {
+	limits := socket.Limits{Message: 1 << 20, Backlog: 1 << 20, ReadPatience: time.Minute, WritePatience: time.Minute}
+	pump := func(to, from *socket.Socket, text string) {
+		defer to.Close()
+		for from.Read(func(message []byte, _ bool) { to.Send(nil, bytes.ReplaceAll(message, []byte(text), []byte(by))) }) == nil {
+		}
+	}
+	server := f.net.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		far, dialErr := socket.Dial(f.ctx, f.DialContext, f.Nodes[0].URL, socket.Credentials{}, limits)
+		near, err := socket.Accept(w, r, limits)
+		if err := errors.Join(dialErr, err); err != nil {
+			f.t.Error(err)
+			return
+		}
+		go pump(near, far, by)
+		pump(far, near, text)
+	}))
+	f.t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestATillWorksAtANodeThatCannotLookRequestsUp(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithABlock(t)
+		request := f.request(1)
+		f.Nodes[0].Finalize(request.Purchase(f.Address(0)))
+		f.reconnect(client.Config{URLs: []string{f.rewriting(api.MethodRequest, "kestrel_unknown")}})
+		_, err := f.AwaitRequest(f.ctx, request, chain.Final)
+		must(t, err)
+	})
+}
+
+func TestANodeCannotPassAnotherPaymentOffAsARequests(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithABlock(t)
+		request, other := f.request(1), f.request(1)
+		f.Nodes[0].Finalize(other.Purchase(f.Address(0)))
+		f.reconnect(client.Config{URLs: []string{f.rewriting(request.Salt.String(), other.Salt.String())}})
+		if _, err := f.AwaitRequest(f.ctx, request, chain.Final); !errors.Is(err, chain.ErrProof) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
