@@ -84,6 +84,10 @@ function milder(a: Suspicion, b: Suspicion): boolean {
 /** Remembers which of a client's nodes have failed, how long payments usually take, and how many hedges it can afford. */
 export class Advisor {
   readonly #suspicions = new Map<number, Suspicion>();
+  /** The nodes that have left a question open for too long. No payment probes one: it is asked for its status, from this time on. */
+  readonly #recallAt = new Map<number, number>();
+  /** Each is told of such a node. */
+  readonly onUnanswered = new Set<(node: number) => void>();
   /** Until these times, each node counts as having just accepted a payment, and as having just been sent a hedge. */
   readonly #aliveUntil: number[] = [];
   readonly #triedUntil: number[] = [];
@@ -112,6 +116,29 @@ export class Advisor {
     this.#suspicions.set(node, { ...earlier, failedAt: now, shutUntil });
   }
 
+  /** Spares later operations a node whose answer is overdue, until `answered`. */
+  unanswered(node: number, now: number): void {
+    const known = this.#recallAt.has(node);
+    this.#recallAt.set(node, now);
+    if (!known) for (const tell of this.onUnanswered) tell(node);
+  }
+
+  /** Notes that a node has told its status, and is current. */
+  answered(node: number): void {
+    this.#recallAt.delete(node);
+  }
+
+  /** The nodes to ask for their status now: those that left a question unanswered, and are nearer than the one in use. */
+  recall(now: number): number[] {
+    const due = [];
+    for (let node = 0; this.#recallAt.has(node) || this.#suspicions.has(node); node++) {
+      if (now < (this.#recallAt.get(node) ?? Infinity)) continue;
+      this.#recallAt.set(node, now + FIRST_PROBE_MS);
+      due.push(node);
+    }
+    return due;
+  }
+
   isShut(node: number, now: number): boolean {
     return now < (this.#suspicions.get(node)?.shutUntil ?? 0);
   }
@@ -127,9 +154,10 @@ export class Advisor {
 
   /** The nearest node that is not suspected, or else the one with the mildest failure. It is `except` only if there is no other. */
   best(except?: number): number {
+    const others = Array.from({ length: this.count }, (_, node) => node).filter((node) => node !== except);
+    const answering = others.filter((node) => !this.#recallAt.has(node));
     let best: { node: number; suspicion: Suspicion } | undefined;
-    for (let node = 0; node < this.count; node++) {
-      if (node === except) continue;
+    for (const node of answering.length > 0 ? answering : others) {
       const suspicion = this.#suspicions.get(node);
       if (!suspicion) return node;
       if (!best || milder(suspicion, best.suspicion)) best = { node, suspicion };
@@ -142,7 +170,7 @@ export class Advisor {
     const best = this.best();
     for (let node = 0; node < best; node++) {
       const suspicion = this.#suspicions.get(node)!;
-      if (now < suspicion.probeAt) continue;
+      if (this.#recallAt.has(node) || now < suspicion.probeAt) continue;
       suspicion.interval = Math.min(2 * suspicion.interval, LAST_PROBE_MS);
       suspicion.probeAt = now + suspicion.interval;
       return node;
@@ -157,7 +185,7 @@ export class Advisor {
   hedgeTarget(except: number, now: number): number {
     let untried: number | undefined;
     for (let node = 0; node < this.count; node++) {
-      if (node === except || this.#suspicions.has(node)) continue;
+      if (node === except || this.#suspicions.has(node) || this.#recallAt.has(node)) continue;
       if (now < (this.#aliveUntil[node] ?? 0)) return node;
       if (now >= (this.#triedUntil[node] ?? 0)) untried ??= node;
     }

@@ -17,10 +17,17 @@ import type {
   Status,
   SubscribeParams,
 } from "./api.js";
-import { awaitRequest } from "./awaiting.js";
 import { bytes32, toHex } from "./bytes.js";
 import { endOf, lineage, takeSuccessor } from "./ending.js";
-import { ClosedError, MalformedError, NoAccountError, ProofError, StaleError, WrongChainError } from "./errors.js";
+import {
+  ClosedError,
+  MalformedError,
+  NoAccountError,
+  ProofError,
+  RpcError,
+  StaleError,
+  WrongChainError,
+} from "./errors.js";
 import { Follower } from "./follower.js";
 import type { IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
@@ -34,10 +41,13 @@ import {
   type Members,
   OPTIONS,
   type Options,
+  REQUEST_OPTIONS,
+  type RequestOptions,
   SUBSCRIPTION,
   checkMembers,
 } from "./options.js";
 import { Parent, waitInLineage } from "./parent.js";
+import { replayRequest } from "./previous-release.js";
 import { verifyBalance } from "./proof.js";
 import { LONGEST_LIFETIME_MS, checkPayee, checkPayer, encodeTerms, purchaseId, randomSalt } from "./purchase.js";
 import { Pursuit } from "./pursuit.js";
@@ -45,6 +55,7 @@ import { type Refund, Refunder } from "./refund.js";
 import { checkRequest, purchaseOf } from "./request.js";
 import { type Signer, addressOf } from "./signer.js";
 import { Submission, type Submitted, askGovernance } from "./submission.js";
+import { Till } from "./till.js";
 import { Timekeeper } from "./timekeeper.js";
 import { BRIEFLY_MS, Tour } from "./tour.js";
 import { checkNodeUrl } from "./url.js";
@@ -52,6 +63,7 @@ import { within } from "./wait.js";
 
 /** How far a shop's idea of the chain's time may be ahead of a wallet's. */
 const CLOCK_TOLERANCE_MS = 10_000;
+const REQUEST_LIFETIME_MS = 50_000;
 const ACT_LIFETIME_MS = 3_600_000;
 
 export interface Config {
@@ -194,7 +206,13 @@ export class Client {
    * current node has ever answered. A browser cannot tell how long it has slept, so there, await `time` first.
    */
   newRequest(sale: Sale): PaymentRequest {
-    const { payee, amount, reference, lifetimeMs = 50_000 } = checkMembers(sale, SALE);
+    const request = this.#newRequest(sale);
+    this.#nodes.sales.open(request.salt, sale.lifetimeMs ?? REQUEST_LIFETIME_MS);
+    return request;
+  }
+
+  #newRequest(sale: Sale): PaymentRequest {
+    const { payee, amount, reference, lifetimeMs = REQUEST_LIFETIME_MS } = checkMembers(sale, SALE);
     if (!(lifetimeMs > 0 && lifetimeMs < LONGEST_LIFETIME_MS)) {
       throw new MalformedError(`a purchase's lifetime must be under ${LONGEST_LIFETIME_MS} ms`);
     }
@@ -233,7 +251,7 @@ export class Client {
    */
   prepare(order: Order): Purchase {
     const { payer, lifetimeMs = 10_000, ...sale } = checkMembers(order, { payer: 1, ...SALE });
-    return purchaseOf(this.newRequest({ ...sale, lifetimeMs }), parseAddress(payer));
+    return purchaseOf(this.#newRequest({ ...sale, lifetimeMs }), parseAddress(payer));
   }
 
   /**
@@ -313,16 +331,27 @@ export class Client {
    * Waits until somebody has paid a request at the level or higher, and returns the first such receipt.
    * Any error but a RequestExpiredError leaves open whether the request was paid.
    *
-   * It is for a till whose customer is waiting: the node reads the shop's payments from a minute before the request's expiry.
-   * To ask without waiting, for many orders, or after the nodes have pruned that minute, use `Index.requestStatus`.
+   * A till may call it at any time, also after a restart of its own. For requests that expired
+   * minutes ago, `Index.requestStatus` is much quicker, and outlasts the nodes' history.
    */
-  async waitForRequest(request: PaymentRequest, options: LevelOptions = {}): Promise<ProvenReceipt> {
-    const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
+  async waitForRequest(request: PaymentRequest, options: RequestOptions = {}): Promise<ProvenReceipt> {
+    const { level = "final", signal, onDeclined } = checkMembers(options, REQUEST_OPTIONS);
     const parent = this.#parentOf(request);
     if (parent) return parent.paymentOf(request, { signal });
     this.#checkRequest(request);
     checkLevel(level);
-    return awaitRequest(this, new Tour(this.#nodes, signal), { ...request }, { level, signal });
+    const terms = { ...request };
+    this.#nodes.sales.open(terms.salt, LONGEST_LIFETIME_MS);
+    try {
+      const receipt = await new Till(new Tour(this.#nodes, signal), terms, level, onDeclined).wait();
+      this.#saw(receipt.level, receipt.seq);
+      return receipt;
+    } catch (failure) {
+      if (!(failure instanceof RpcError && failure.reason === "no_method")) throw failure;
+      return await replayRequest(this, new Tour(this.#nodes, signal), terms, { level, signal });
+    } finally {
+      this.#nodes.sales.close(terms.salt);
+    }
   }
 
   /**

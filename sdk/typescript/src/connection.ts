@@ -12,6 +12,10 @@ const SLOW_MESSAGE_MS = 10;
 /** Long enough for the event loop to read the socket once more. */
 export const LAST_LOOK_MS = 10;
 
+/** The HTTP statuses by which a node, or a proxy before it, says to try later, and the code of the error that stands for them. */
+const TRY_LATER = [429, 502, 503, 504];
+const OVERLOADED = 2001;
+
 /** The node fell silent. */
 export class Silence extends ConnectionError {}
 
@@ -36,6 +40,8 @@ export class Connection {
   readonly url: string;
   /** Why the connection ended, once it has. */
   failure: Error | undefined;
+  /** Is called if the connection is dropped for its silence. */
+  onSilence: (() => void) | undefined;
   readonly backlog = new Backlog();
   /**
    * When bytes last came of a message that was slow to arrive. Such a message holds up all that follow it, so the node
@@ -70,6 +76,16 @@ export class Connection {
     this.#socket.once?.("upgrade", ({ socket }) =>
       this.#socket.once("open", () => socket.prependListener("data", () => this.#noteBytes())),
     );
+    // A browser hides the answer to a WebSocket that was refused.
+    this.#socket.once?.("unexpected-response", (_, { statusCode = 0, headers }) => {
+      if (!TRY_LATER.includes(statusCode)) return this.#drop(`Unexpected server response: ${statusCode}`);
+      const data = {
+        reason: "overloaded",
+        retry: "later",
+        retry_after_ms: 1000 * Number(headers["retry-after"]),
+      } as const;
+      this.close(new RpcError({ code: OVERLOADED, message: `${this.url} answers ${statusCode}`, data }));
+    });
     this.#socket.onopen = () => this.#waiters.get("open")?.resolve(undefined);
     this.#socket.onmessage = ({ data }) => this.#receive(data);
     // Browsers give no message.
@@ -103,6 +119,7 @@ export class Connection {
   close(failure: Error = new ConnectionError(`${this.url}: the connection was closed`)): void {
     if (this.failure) return;
     this.failure = failure;
+    if (failure instanceof Silence) this.onSilence?.();
     for (const waiter of this.#waiters.values()) waiter.reject(failure);
     // In Node, a polite close would keep the process alive until a dead peer answered.
     if (typeof this.#socket.terminate === "function") this.#socket.terminate();

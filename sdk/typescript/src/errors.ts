@@ -69,6 +69,8 @@ export class RpcError extends KestrelError {
   readonly scope: Scope | undefined;
   /** The node was not current when it answered. */
   readonly stale: boolean;
+  /** The latest partial block that the node had then. */
+  readonly seq: number | undefined;
 
   constructor({ code, message, data }: ErrorObject) {
     super(data ? `${data.reason}: ${message}` : message);
@@ -78,6 +80,7 @@ export class RpcError extends KestrelError {
     this.retryAfterMs = Number(data?.retry_after_ms) || 0;
     this.refused = Boolean(data?.refused ?? data?.scope);
     this.scope = data?.scope;
+    this.seq = data?.as_of?.seq;
     this.stale = data?.as_of?.stale ?? false;
   }
 }

@@ -8,19 +8,13 @@ import { Poll } from "./poll.js";
 import type { Tour } from "./tour.js";
 import { Trail } from "./trail.js";
 import { abortable, settlesWithin } from "./wait.js";
+import { Moved } from "./watch.js";
 
 /** The time between a quiet subscription's heartbeats. */
 const QUIET_MS = 1000;
 
 /** How often a lock is verified. It takes operators far longer to sign a restart. */
 const LOCK_INTERVAL_MS = 60_000;
-
-/** Ends a visit because another node is better. */
-class Moved extends Error {
-  constructor(readonly node: number) {
-    super("another node is better");
-  }
-}
 
 /** Ends a visit because the node has nothing that follows the cursor, which the poll has noted. */
 class NoSequel extends Error {}
@@ -144,11 +138,11 @@ export class Follower {
     return this.tour.nodes.patienceMs + (this.params.quiet ? QUIET_MS : 0);
   }
 
-  /** Waits for an event, and meanwhile asks other nodes how far they have got. A quiet subscription cannot compare. */
+  /** Waits for an event, and meanwhile asks other nodes how far they have got. */
   async #nextEvent(connection: Connection): Promise<NodeEvent> {
     const lookout = this.#lookout;
     const next = abortable(connection.nextEvent(lookout.stretch(this.#patienceMs)), this.tour.signal);
-    if (this.params.quiet) return next;
+    if (this.params.quiet) return this.#watch(next);
     let timer: ReturnType<typeof setTimeout> | undefined;
     const plan = () => (timer = setTimeout(look, Math.max(lookout.nextLook - performance.now(), 0)));
     const look = () => {
@@ -164,6 +158,15 @@ export class Follower {
       this.#waitingOn = undefined;
       clearTimeout(timer);
     }
+  }
+
+  /** Has the node's watch guard a quiet subscription's wait. */
+  async #watch(next: Promise<NodeEvent>): Promise<NodeEvent> {
+    const { nodes, node } = this.tour;
+    const event = await nodes.watches[node]!.during(next);
+    if (event.type === "partial" || event.type === "heartbeat") nodes.watches[node]!.heard(event.position.seq);
+    nodes.sales.notePaid(event.receipts);
+    return event;
   }
 
   /**

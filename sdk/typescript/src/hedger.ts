@@ -69,8 +69,13 @@ export class Hedger {
     if (!this.active) return promise;
     const leftMs = this.#leftMs(stage);
     let timer: ReturnType<typeof setTimeout> | undefined;
+    const { onUnanswered } = this.tour.nodes.advisor;
+    let leave = (_: number) => {};
     const overdue = new Promise<never>((_, reject) => {
       const decide = () => this.#hedge(stage) && reject(new Hedged());
+      // An idle wallet pays while it asks for the time, and that question is the first to be overdue.
+      leave = (node) => void (node === this.tour.node && stage !== "receipt" && decide());
+      onUnanswered.add(leave);
       // If this process was busy, the answer may lie unread in the socket. So it looks once more.
       timer = setTimeout(() => (timer = setTimeout(decide, LAST_LOOK_MS)), Math.max(leftMs - LAST_LOOK_MS, 0));
     });
@@ -78,6 +83,7 @@ export class Hedger {
       return await Promise.race([promise, overdue]);
     } finally {
       clearTimeout(timer);
+      onUnanswered.delete(leave);
     }
   }
 

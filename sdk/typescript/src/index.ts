@@ -8,7 +8,7 @@
 export type * from "./api.js";
 export { signMoney, type ActFrame, type MoneyOrder } from "./act.js";
 export { Client, type Config, type Order, type Sale } from "./client.js";
-export type { LevelOptions, Options } from "./options.js";
+export type { LevelOptions, Options, RequestOptions } from "./options.js";
 export * from "./errors.js";
 export type * from "./index-api.js";
 export { Index } from "./index-client.js";

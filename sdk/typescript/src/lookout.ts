@@ -1,14 +1,8 @@
 import type { AsOf, ChainEvent } from "./api.js";
+import { Candidates, LEAD } from "./watchdog.js";
 
-/**
- * How many partial blocks another node must be ahead by. When the whole chain has been
- * silent, some node is always one ahead for an instant, and every shop would rush there.
- */
-const LEAD = 2;
 /** The silence after which a node that is well would have that lead. */
 const FIRST_LOOK_MS = 220;
-/** How many other nodes are asked at each look. */
-const MOST_CANDIDATES = 3;
 /** How often a subscriber that has moved asks whether its nearest node is well again. */
 const HOME_INTERVAL_MS = 2000;
 /**
@@ -71,7 +65,11 @@ export class Lookout {
   #restMs = 0;
   #restUntil = 0;
 
-  constructor(private readonly count: number) {}
+  readonly #others: Candidates;
+
+  constructor(count: number) {
+    this.#others = new Candidates(count);
+  }
 
   /** Begins a visit to a node that had reached the seq `head`. */
   opened(node: number, head: number, now: number): void {
@@ -142,8 +140,7 @@ export class Lookout {
       if (this.#slipMs >= SLIP_LIMIT_MS) this.#slipMs = 0;
       this.#slowUntil = now + SLOW_SPELL_MS;
       this.#lookAt = Math.max(now + (now - this.#heardAt) * 0.4, this.#heardAt + this.stretch(FIRST_LOOK_MS));
-      const all = Array.from({ length: this.count }, (_, node) => node);
-      return all.filter((node) => node !== this.#node).slice(0, MOST_CANDIDATES);
+      return this.#others.next(this.#node);
     }
     if (now < this.#homeAt) return [];
     this.#homeAt = now + HOME_INTERVAL_MS;
@@ -152,6 +149,7 @@ export class Lookout {
 
   /** Whether to move to a node that has answered as of a position. If so, the subscriber must move. */
   prefers(node: number, { seq, stale }: AsOf, now: number): boolean {
+    this.#others.unanswered = 0;
     if (this.stays(now)) return false;
     if (stale) {
       if (node !== 0 || !this.#losesGround(seq, now)) return false;

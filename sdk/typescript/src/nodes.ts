@@ -15,13 +15,20 @@ import {
 } from "./errors.js";
 import { waitOutRate } from "./follow-up.js";
 import { LATEST_PROTOCOL, MAX_EPOCH, Network, checkBegun, epochOf, verifyAnchor } from "./network.js";
-import { settlesWithin } from "./wait.js";
+import { doubled, hintOf, spread } from "./pause.js";
+import { settlesWithin, sleep } from "./wait.js";
+import { OpenSales, Watch } from "./watch.js";
+import { HEAD_START_MS } from "./watchdog.js";
 
+/** How long a new client waits out "try later". */
+const CONNECT_PATIENCE_MS = 10_000;
 /** The least time between two questions to a node for its lane. */
 const LANE_INTERVAL_MS = 500;
 
 /** A connection to a node that serves our chain. */
 export interface Link {
+  /** Its place among the URLs. */
+  node: number;
   connection: Connection;
   /** Shared by all links. */
   network: Network;
@@ -36,6 +43,12 @@ export interface Link {
   laneDue: number;
   /** How long the first status took. */
   roundTripMs: number;
+}
+
+/** What a node has said of itself, before any of it is checked. */
+interface Greeting extends Pick<Link, "node" | "connection" | "status" | "roundTripMs"> {
+  genesis: Genesis;
+  asked: ReturnType<typeof readDeviceClocks>;
 }
 
 /** Returns the latest epoch that an answer speaks of: that of a status, a proof or an anchor. */
@@ -59,6 +72,8 @@ export class Nodes {
   closed = false;
   /** Every status from a current node sets it. */
   readonly clock = new ChainClock();
+  readonly sales = new OpenSales();
+  readonly watches: readonly Watch[];
 
   readonly #token: string | undefined;
   #network: Network | undefined;
@@ -77,6 +92,7 @@ export class Nodes {
   ) {
     this.#token = token;
     this.advisor = new Advisor(urls.length, 0);
+    this.watches = urls.map((_, node) => new Watch(this, node));
   }
 
   get count(): number {
@@ -84,35 +100,33 @@ export class Nodes {
   }
 
   /**
-   * Returns a link to the first node that answers, which settles the chain if it was not pinned. A node that limits the rate is
-   * put off until the others have failed. Its connection is kept meanwhile, since beginning afresh could overdraw a modest rate again.
+   * Returns a link to the first node that answers, which settles the chain if it was not pinned.
+   * The nodes race, and each has a head start over the next, unless it says to try later.
    */
   async first(): Promise<Link> {
-    const failures: unknown[] = [];
-    const putOff: { node: number; resume: () => Promise<Link> }[] = [];
-    const begin = (node: number) =>
-      new Promise<Link | undefined>((resolve, reject) => {
-        const wait = () =>
-          new Promise<void>((goOn) => {
-            putOff.push({ node, resume: () => (goOn(), dialing) });
-            resolve(undefined);
-          });
-        const dialing = this.#share(node, node < this.count - 1 ? wait : undefined);
-        dialing.then(resolve, reject);
+    const [failures, race] = [[] as unknown[], new AbortController()];
+    const greetings = new Map<number, Promise<Greeting>>();
+    const fail = (node: number, failure: unknown) => void (failures[node] = failure);
+    for (let next = 0; next < this.count || greetings.size > 0; next++) {
+      let timer: ReturnType<typeof setTimeout> | undefined;
+      const headStart = new Promise<void>((over) => {
+        if (next >= this.count) return;
+        timer = setTimeout(over, HEAD_START_MS);
+        greetings.set(next, this.#greetPatiently(next, over, race.signal));
       });
-    for (let turn = 0; turn < this.count || putOff.length > 0; turn++) {
-      const { node, resume } = turn < this.count ? { node: turn, resume: undefined } : putOff.shift()!;
-      try {
-        const link = await (resume?.() ?? begin(node));
-        if (!link) continue;
-        this.advisor = new Advisor(this.count, link.roundTripMs);
-        for (let failed = 0; failed < node; failed++) this.advisor.suspect(failed, performance.now());
-        this.chainId = link.network.chainId;
-        for (const other of putOff) void other.resume(); // Only now, so that they cannot settle the chain.
-        return link;
-      } catch (failure) {
-        failures.push(failure);
-      }
+      const endings = [...greetings].map(([node, greeting]) => Promise.allSettled([greeting]).then(() => node));
+      const node = await Promise.race([headStart, ...endings]);
+      clearTimeout(timer);
+      if (node === undefined) continue;
+      const link = await greetings
+        .get(node)!
+        .then((greeting) => this.#finish(greeting))
+        .catch((failure) => fail(node, failure));
+      greetings.delete(node);
+      if (!link) continue;
+      race.abort();
+      this.#beginWith(link, failures);
+      return link;
     }
     throw (
       failures.find((failure) =>
@@ -130,11 +144,23 @@ export class Nodes {
     return this.#shared.get(node) === existing ? this.#share(node) : this.link(node);
   }
 
-  #share(node: number, ifLimited?: () => Promise<void>): Promise<Link> {
-    const dialing = this.dial(node, ifLimited);
+  #beginWith(link: Link, failures: unknown[]): void {
+    for (const loser of this.#connections) if (loser !== link.connection) loser.close();
+    this.chainId = link.network.chainId;
+    this.advisor = new Advisor(this.count, link.roundTripMs);
+    for (let node = 0; node < this.count; node++) {
+      if (failures[node]) this.advisor.suspect(node, performance.now());
+      else if (node < link.node) this.advisor.unanswered(node, performance.now());
+    }
+    this.#shared.set(link.node, Promise.resolve(link));
+    this.#keep(link);
+  }
+
+  #share(node: number): Promise<Link> {
+    const dialing = this.dial(node);
     this.#shared.set(node, dialing);
     dialing.then(
-      (link) => this.#linked.set(node, link),
+      (link) => this.#keep(link),
       () => {
         this.#shared.delete(node);
         this.advisor.suspect(node, performance.now()); // Here, because every caller may have given up before the dial did.
@@ -143,31 +169,81 @@ export class Nodes {
     return dialing;
   }
 
-  /** Makes a link for the caller alone. If the node limits the rate, it waits for `ifLimited` before it waits that out. */
-  async dial(node: number, ifLimited?: () => Promise<void>): Promise<Link> {
+  #keep(link: Link): void {
+    this.#linked.set(link.node, link);
+    this.watches[link.node]!.roundTripMs = link.roundTripMs;
+    this.heard(link, link.status);
+  }
+
+  /** Notes that a node has told its status. */
+  heard(link: Link, { lane, as_of }: Status): void {
+    link.lane = lane;
+    this.watches[link.node]!.heard(as_of.seq);
+    if (!as_of.stale) this.advisor.answered(link.node);
+  }
+
+  /** Asks in the background whether the nearer nodes that did not answer are back. */
+  recall(): void {
+    for (const node of this.advisor.recall(performance.now())) {
+      this.statusOf(node).catch(() => {}); // It stays unanswered.
+    }
+  }
+
+  /** Makes a link for the caller alone. */
+  async dial(node: number): Promise<Link> {
+    return this.#finish(await this.#greet(node));
+  }
+
+  /** Repeats `#greet` for as long as the node, or a proxy before it, says to try later. */
+  async #greetPatiently(node: number, putOff: () => void, signal: AbortSignal): Promise<Greeting> {
+    for (let refusals = 0, giveUp = performance.now() + CONNECT_PATIENCE_MS; ; refusals++) {
+      try {
+        return await this.#greet(node, putOff, signal);
+      } catch (failure) {
+        if (!(failure instanceof RpcError && failure.retry === "later")) throw failure;
+        putOff();
+        const pause = spread(Math.max(doubled(hintOf(failure), refusals), hintOf(failure)));
+        if (performance.now() + pause >= giveUp) throw failure;
+        await sleep(pause, signal);
+      }
+    }
+  }
+
+  /** Connects to a node, and asks what it serves. That changes nothing in the client. It calls `putOff` before it waits out a rate. */
+  async #greet(node: number, putOff?: () => void, signal?: AbortSignal): Promise<Greeting> {
     if (this.closed) throw new ClosedError();
     for (const old of this.#connections) if (old.failure) this.#connections.delete(old);
     const connection = new Connection(this.urls[node]!, this.#token);
+    connection.onSilence = () => this.advisor.unanswered(node, performance.now());
     this.#connections.add(connection);
+    const noteLimit = (failure: unknown) => {
+      if (failure instanceof RpcError && failure.reason === "rate_limited") putOff?.();
+      throw failure;
+    };
+    const askStatus = async () => {
+      const [asked, began] = [readDeviceClocks(), performance.now()];
+      const status = await connection.call<Status>("kestrel_status", {}, this.patienceMs);
+      return { asked, status, roundTripMs: performance.now() - began };
+    };
     try {
       await connection.opened(this.patienceMs);
-      const askStatus = async () => {
-        const [asked, began] = [readDeviceClocks(), performance.now()];
-        return { asked, began, status: await connection.call<Status>("kestrel_status", {}, this.patienceMs) };
-      };
-      const askPatiently = () => waitOutRate(askStatus);
-      const askLater = (failure: unknown) =>
-        failure instanceof RpcError && failure.reason === "rate_limited" && !connection.failure
-          ? ifLimited!().then(askPatiently)
-          : Promise.reject(failure);
-      const [{ genesis }, { asked, began, status }] = await Promise.all([
-        this.#askGenesis(connection),
-        ifLimited ? askStatus().catch(askLater) : askPatiently(),
+      const [{ genesis }, told] = await Promise.all([
+        waitOutRate(() => this.#askGenesis(connection).catch(noteLimit), signal),
+        waitOutRate(() => askStatus().catch(noteLimit), signal),
       ]);
-      const roundTripMs = performance.now() - began;
+      return { node, connection, genesis, ...told };
+    } catch (failure) {
+      connection.close();
+      throw failure;
+    }
+  }
+
+  /** Checks that a node which has been greeted serves our chain, and learns what it knows of that. */
+  async #finish({ node, connection, genesis, asked, status, roundTripMs }: Greeting): Promise<Link> {
+    try {
       const network = this.#admit(new Network(genesis), connection.url);
       this.clock.set(status, asked);
-      const link = { connection, network, status, lane: status.lane, laneDue: 0, roundTripMs };
+      const link = { node, connection, network, status, lane: status.lane, laneDue: 0, roundTripMs };
       await this.reachEpochOf(link, status);
       return link;
     } catch (failure) {
@@ -287,12 +363,24 @@ export class Nodes {
 
   /** Sets the clock by one node, and takes its lane and its epoch. It returns false if that node is not current. */
   async askTime(link: Link): Promise<boolean> {
+    return (await this.#askStatus(link)).current;
+  }
+
+  /** Returns a node's status. That is stale if the node is on a branch which has ended. */
+  async statusOf(node: number): Promise<Status> {
+    const link = await this.link(node);
+    const { status } = await this.#askStatus(link);
+    status.as_of.stale ||= isLeftBehind(link, status.as_of.seq);
+    return status;
+  }
+
+  async #askStatus(link: Link): Promise<{ status: Status; current: boolean }> {
     const asked = readDeviceClocks();
     const status = await link.connection.call<Status>("kestrel_status", {}, this.patienceMs);
     const current = this.clock.set(status, asked);
-    link.lane = status.lane;
+    this.heard(link, status);
     await this.reachEpochOf(link, status);
-    return current;
+    return { status, current };
   }
 
   /** Asks a node in the background which lane it offers now, and so also learns of new validators. */

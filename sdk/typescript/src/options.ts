@@ -1,4 +1,4 @@
-import type { Level, SubscribeParams } from "./api.js";
+import type { Level, ProvenReceipt, SubscribeParams } from "./api.js";
 import { MalformedError } from "./errors.js";
 
 export interface Options {
@@ -11,11 +11,20 @@ export interface LevelOptions extends Options {
   level?: Level;
 }
 
+export interface RequestOptions extends LevelOptions {
+  /**
+   * Is given each declined attempt at once, at any level. The wait goes on: anyone who has seen the request can make
+   * one, and the customer may pay from another account. Nodes of the previous release tell of none.
+   */
+  onDeclined?: (receipt: ProvenReceipt) => void;
+}
+
 /** Names each member of a type. The compiler notices one that is missing. */
 export type Members<T> = Record<keyof T, 1>;
 
 export const OPTIONS: Members<Options> = { signal: 1 };
 export const LEVEL_OPTIONS: Members<LevelOptions> = { level: 1, signal: 1 };
+export const REQUEST_OPTIONS: Members<RequestOptions> = { ...LEVEL_OPTIONS, onDeclined: 1 };
 export const SUBSCRIPTION: Members<SubscribeParams> = {
   cursor: 1,
   from_seq: 1,

@@ -1,4 +1,4 @@
-// Finding out whether anybody paid a request. The shop does not know the payer, so it has no id to ask for.
+// Nodes of the previous release lack kestrel_request. At those, a till reads its shop's payments over the request's whole lifetime.
 
 import type { Block, Hex, PaymentRequest, ProvenReceipt, Receipt } from "./api.js";
 import { ClosedError, ConnectionError, RequestExpiredError, RpcError, StaleError, safeToPayAfresh } from "./errors.js";
@@ -17,7 +17,7 @@ interface Reader {
   wait(id: Hex, options: LevelOptions): Promise<ProvenReceipt>;
 }
 
-export async function awaitRequest(
+export async function replayRequest(
   client: Reader,
   tour: Tour,
   request: PaymentRequest,

@@ -53,9 +53,13 @@ export function purchaseOf({ chain_id, payee, amount, reference, expiry, salt }:
 
 /** Whether a receipt says that somebody paid this request. It checks no proof. */
 export function paysRequest(receipt: Execution, request: PaymentRequest): boolean {
+  return receipt.outcome === "paid" && attemptsRequest(receipt, request);
+}
+
+/** Whether a receipt is that of an attempt to pay this request, whatever its outcome. */
+export function attemptsRequest(receipt: Execution, request: PaymentRequest): boolean {
   const fields = ["payee", "amount", "reference", "expiry", "salt"] as const;
   return (
-    receipt.outcome === "paid" &&
     fields.every((field) => receipt[field] === request[field]) &&
     receipt.id === purchaseId(purchaseOf(request, receipt.payer))
   );

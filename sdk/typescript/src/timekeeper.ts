@@ -1,3 +1,4 @@
+import { LAST_LOOK_MS } from "./connection.js";
 import { ClosedError, NoTimeError } from "./errors.js";
 import type { Nodes } from "./nodes.js";
 import { abortable, settlesWithin, sleep } from "./wait.js";
@@ -90,13 +91,34 @@ export class Timekeeper {
     return (this.#asking ??= this.#askEachNode().finally(() => (this.#asking = undefined)));
   }
 
-  async #askEachNode(): Promise<boolean> {
+  /**
+   * Each node has a head start over the next. This is an idle client's first call, so the
+   * payment or the wait that follows is spared a node that has fallen silent.
+   */
+  #askEachNode(): Promise<boolean> {
     const { nodes } = this;
+    const first = nodes.advisor.best();
     this.#askedAt = performance.now();
-    for (let tried = 0, first = nodes.advisor.best(); tried < nodes.count; tried++) {
-      const asking = nodes.link((first + tried) % nodes.count).then((link) => nodes.askTime(link));
-      if (await asking.catch(() => false)) return true;
-    }
-    return false;
+    return new Promise((resolve) => {
+      let [asked, failed] = [0, 0];
+      const askNext = async (): Promise<void> => {
+        if (asked === nodes.count) return;
+        const node = (first + asked++) % nodes.count;
+        const asking = nodes.link(node).then((link) => nodes.askTime(link));
+        const overdue =
+          !(await settlesWithin(asking, nodes.watches[node]!.headStartMs - LAST_LOOK_MS)) &&
+          !(await settlesWithin(asking, LAST_LOOK_MS));
+        if (overdue && asked < nodes.count) {
+          nodes.advisor.unanswered(node, performance.now());
+          void askNext();
+        }
+        if (await asking.catch(() => false)) {
+          asked = nodes.count;
+          resolve(true);
+        } else if (++failed === nodes.count) resolve(false);
+        else if (!overdue) void askNext();
+      };
+      void askNext();
+    });
   }
 }

@@ -5,17 +5,13 @@ import { ClosedError, KestrelError, ProofError, RpcError, StaleError } from "./e
 import { waitOutRate } from "./follow-up.js";
 import { type Committee, LATEST_PROTOCOL, MAX_EPOCH } from "./network.js";
 import { type Link, type Nodes, epochNeededFor, isLeftBehind } from "./nodes.js";
+import { LEAST_PAUSE_MS, doubled, hintOf, spread } from "./pause.js";
 import { Poll } from "./poll.js";
 import { climb } from "./proof.js";
 import { abortable, sleep } from "./wait.js";
 
 /** How long a node may hold a query for a position or a proof. */
 export const BRIEFLY_MS = 1500;
-/** The first pause after a refusal without a hint, or after every node has failed. */
-const LEAST_PAUSE_MS = 25;
-/** Pauses after refusals double up to this. A node's own hint is obeyed up to LONGEST_HINT_MS. */
-const LONGEST_PAUSE_MS = 2000;
-const LONGEST_HINT_MS = 10_000;
 /** A pause after "later" takes at most the purchase's remaining life divided by this, unless the hint is longer. */
 const LIFE_SHARE = 3;
 
@@ -44,6 +40,7 @@ export class Tour {
     readonly nodes: Nodes,
     readonly signal: AbortSignal | undefined,
   ) {
+    nodes.recall();
     this.node = nodes.advisor.best();
     this.#poll = new Poll(nodes.count);
   }
@@ -84,7 +81,7 @@ export class Tour {
     this.signal?.throwIfAborted();
     const answer = await asking();
     const status = method === "kestrel_status" ? (answer as Status) : undefined;
-    if (status) link.lane = status.lane;
+    if (status) this.nodes.heard(link, status);
     if (status?.ended || epochNeededFor(answer) > link.network.committee.epoch) {
       await abortable(this.nodes.reachEpochOf(link, answer), this.signal);
     }
@@ -209,8 +206,8 @@ export class Tour {
       this.#doubted = true;
       return 0;
     }
-    const hint = Math.min(refusal.retryAfterMs, LONGEST_HINT_MS);
-    let pause = Math.min(Math.max(hint, LEAST_PAUSE_MS) * 2 ** this.#refusals++, LONGEST_PAUSE_MS);
+    const hint = hintOf(refusal);
+    let pause = doubled(hint, this.#refusals++);
     if (lifeMs > 0) pause = Math.min(pause, lifeMs / LIFE_SHARE);
     return Math.max(pause, hint, LEAST_PAUSE_MS);
   }
@@ -243,9 +240,8 @@ export class Tour {
     if (times % count === 0) await this.#pause(LEAST_PAUSE_MS << Math.min(times / count, 4));
   }
 
-  /** The jitter keeps a crowd that was turned away together from returning together. */
   async #pause(ms: number): Promise<void> {
-    if (ms > 0) await sleep(ms * (1 + Math.random() / 2), this.signal);
+    if (ms > 0) await sleep(spread(ms), this.signal);
   }
 
   /**

@@ -52,7 +52,7 @@ test("a payment that finds no room tries every node that is not shut", async () 
   const advisor = new Advisor(4, 0);
   for (const near of [0, 3]) advisor.suspect(near, performance.now(), "refusing");
   await sleep(600); // until they are no longer shut
-  const [tour, tried] = [new Tour({ advisor, count: 4 } as Nodes, undefined), new Set<number>()];
+  const [tour, tried] = [new Tour({ recall() {}, advisor, count: 4 } as Nodes, undefined), new Set<number>()];
   for (let i = 0; i < 2 * 4; i++) {
     await tour.findRoom("backed up");
     tried.add(tour.node);

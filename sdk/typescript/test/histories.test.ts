@@ -10,12 +10,14 @@ import { Network } from "../src/network.js";
 import { lastSlot } from "../src/purchase.js";
 import { sleep } from "../src/wait.js";
 import { as_of, finalBlock, settled } from "./scripted.js";
-import { repository, vectors } from "./vectors.js";
+import { purchase, repository, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
 
 const START_SEQ = 2000;
 /** The partial block that a node needs to answer about the purchase. */
 const PURCHASE_SEQ = 100;
+/** A quiet subscription gets one partial block in so many. */
+const QUIET_STEP = 10;
 const paid = settled("provisional");
 const pastExpiry = finalBlock(lastSlot(paid.id));
 const restart = vectors.epochs.restart.proof;
@@ -26,6 +28,8 @@ const restartEpoch = restarted.committee.epoch;
 /** It holds the seqs from `oldest` on, and is stale if it has a `last` one. */
 interface Archive {
   down?: boolean;
+  frozen?: boolean;
+  proxied?: boolean;
   hasRestart?: boolean;
   unbegun?: boolean;
   oldest: number;
@@ -33,7 +37,7 @@ interface Archive {
 }
 
 class Archives {
-  readonly nodes: Archive[] = [{ oldest: 1 }, { oldest: 1 }];
+  readonly nodes: Archive[];
   readonly urls: string[];
   /** The sizes and the delays of events, by their seqs. */
   readonly large = new Map<number, number>();
@@ -42,20 +46,29 @@ class Archives {
   readonly bursts = new Map<number, number>();
   readonly far = new Map<number, number>();
   unpaid = false;
+  tap = () => {};
+  readonly #tapped = new Promise<void>((resolve) => (this.tap = resolve));
   hadRestart = false;
 
-  constructor(private readonly clock: Virtual) {
+  constructor(
+    private readonly clock: Virtual,
+    count: number,
+  ) {
+    this.nodes = Array.from({ length: count }, () => ({ oldest: 1 }));
     this.urls = this.nodes.map((_, node) =>
-      clock.listen((socket) =>
-        socket.on("message", (text) => {
-          if (this.nodes[node]!.down) return socket.close();
-          const { id, method, params } = JSON.parse(`${text}`);
-          const answer = this.#answer(node, method, params);
-          const reply = () => socket.send(JSON.stringify({ id, ...answer }));
-          if (method === "kestrel_status" && this.far.has(node)) clock.after(this.far.get(node)!, reply);
-          else reply();
-          if (method === "kestrel_subscribe") this.#stream(node, socket, Number(answer.result.cursor));
-        }),
+      clock.listen(
+        (socket) =>
+          socket.on("message", (text) => {
+            if (this.nodes[node]!.down) return socket.close();
+            const { id, method, params } = JSON.parse(`${text}`);
+            const answer = this.#answer(node, method, params);
+            const reply = () => this.nodes[node]!.frozen || socket.send(JSON.stringify({ id, ...answer }));
+            if (method === "kestrel_request") void this.#tapped.then(reply);
+            else if (method === "kestrel_status" && this.far.has(node)) clock.after(this.far.get(node)!, reply);
+            else reply();
+            if (method === "kestrel_subscribe") this.#stream(node, socket, Number(answer.result.cursor), params.quiet);
+          }),
+        () => Boolean(this.nodes[node]!.proxied),
       ),
     );
   }
@@ -92,7 +105,7 @@ class Archives {
   }
 
   /** Sends the partial blocks after a seq, or a heartbeat while there is none. */
-  #stream(node: number, socket: WebSocket, after: number): void {
+  #stream(node: number, socket: WebSocket, after: number, quiet: boolean, told = after): void {
     const [{ down, oldest }, { seq: head, stale }] = [this.nodes[node]!, this.#asOf(node)];
     if (down || socket.readyState !== socket.OPEN) return socket.close();
     const type = after + 1 < oldest ? "reset" : after < head ? "partial" : "heartbeat";
@@ -100,16 +113,25 @@ class Archives {
     const padding = "x".repeat((type === "partial" && (this.large.get(seq) ?? this.large.get(0))) || 0);
     const pause = (type === "partial" && seq % 3 === 0 && this.bursts.get(node)) || 0;
     this.clock.after(type === "heartbeat" ? 100 : pause + (this.hidden.get(seq) ?? 0.25), () => {
-      socket.send(JSON.stringify({ params: { event: { type, position: { seq }, cursor: `${seq}`, stale } }, padding }));
-      this.#stream(node, socket, seq);
+      const tells = !this.nodes[node]!.frozen && (!quiet || (type === "partial" && seq % QUIET_STEP === 0));
+      const event = { type, position: { seq }, cursor: `${seq}`, stale, skipped: quiet ? seq - told - 1 : undefined };
+      if (tells) socket.send(JSON.stringify({ params: { event }, padding }));
+      this.#stream(node, socket, seq, quiet, tells ? seq : told);
     });
   }
 }
 
 /** Makes one of the file's calls, and returns what that gives. */
-async function call(client: Client, verb: string, [from, until, eachMs]: number[]): Promise<string> {
+async function call(client: Client, urls: string[], verb: string, [from, until, eachMs]: number[]): Promise<string> {
   try {
-    if (verb === "status") return `node ${(await client.status()).lane}`;
+    if (verb === "connect") {
+      const fresh = await Client.connect({ urls });
+      return await call(fresh, urls, "status", []).finally(() => fresh.close());
+    }
+    if (verb === "till") return (await client.waitForRequest(purchase(0), { level: "provisional" })).outcome;
+    if (verb === "sale") client.newRequest({ payee: paid.receipt.payee, amount: 1n });
+    if (verb === "wake") await client.time();
+    if (verb === "status" || verb === "wake") return `node ${(await client.status()).lane}`;
     if (verb === "block") return `node ${(await client.block({ number: 2 })).slot}`;
     if (verb === "balance") return `node ${(await client.balance(paid.receipt.payer)).balance}`;
     if (verb === "wait" || verb === "final" || verb === "transfer") {
@@ -117,7 +139,10 @@ async function call(client: Client, verb: string, [from, until, eachMs]: number[
       await client.wait(verb === "transfer" ? transferId(paid.id) : paid.id, { level });
       return "paid";
     }
-    for await (const { type, position, stale } of client.follow({ cursor: from?.toString() })) {
+    for await (const { type, position, stale } of client.follow({
+      cursor: from?.toString(),
+      quiet: verb === "quiet" || verb === "sale",
+    })) {
       if (stale && verb === "worry") return "stale";
       if (type === "partial" && verb === "begin") return position.seq > START_SEQ ? "new" : "old";
       if (type === "partial" && position.seq === until) break;
@@ -131,8 +156,8 @@ async function call(client: Client, verb: string, [from, until, eachMs]: number[
   }
 }
 
-async function play(steps: string[][], clock: Virtual): Promise<void> {
-  const archives = new Archives(clock);
+async function play(steps: string[][], nodes: number, clock: Virtual): Promise<void> {
+  const archives = new Archives(clock, nodes);
   const client = await Client.connect({ urls: archives.urls });
   let result = new Promise<string>(() => {});
   try {
@@ -144,6 +169,8 @@ async function play(steps: string[][], clock: Virtual): Promise<void> {
       const [first = 0, second = 0, seq = 0] = numbers;
       const state = {
         stale: { oldest: 1, last: seq },
+        frozen: { frozen: true, oldest: 1 },
+        later: { proxied: true, oldest: 1 },
         restarted: { hasRestart: true, oldest: 1 },
         holding: { hasRestart: true, unbegun: true, oldest: 1, last: 1 },
         abandoned: { hasRestart: true, oldest: 1, last: START_SEQ },
@@ -151,10 +178,11 @@ async function play(steps: string[][], clock: Virtual): Promise<void> {
       archives.hadRestart ||= "hasRestart" in state;
       if (verb === "node") archives.nodes[first] = state;
       else if (verb === "thin") for (const node of words.length ? numbers : [0, 1]) clock.bytesPerMs[node] = 100;
+      else if (verb === "tap") archives.tap();
       else if (verb === "unpaid") archives.unpaid = true;
       else if (verb === "large" || verb === "hidden" || verb === "bursts" || verb === "far")
         archives[verb].set(first, second);
-      else if (verb !== "waits") result = call(client, verb!, numbers);
+      else if (verb !== "waits") result = call(client, archives.urls, verb!, numbers);
     }
   } finally {
     client.close();
@@ -168,6 +196,6 @@ for (const text of recorded.split(/^case /m).slice(1)) {
   test(name!, (t) => {
     t.mock.method(Math, "random", () => 0.5);
     const clock = new Virtual(t);
-    return clock.until(play(steps, clock));
+    return clock.until(play(steps, Number(/^nodes (\d+)/m.exec(text)?.[1] ?? 2), clock));
   });
 }

@@ -54,6 +54,7 @@ export async function serve(t: TestContext, lane: number, script: Script): Promi
   const methods: Script = {
     kestrel_network: () => vectors.genesis,
     kestrel_status: () => ({ lane, slot: vectors.headers[0].header.slot, as_of }),
+    kestrel_request: refusal("no_method", "never"), // as in the previous release
     ...script,
   };
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });

@@ -54,10 +54,13 @@ export class Virtual {
     return promise;
   }
 
-  /** Starts a WebSocket server, and returns its URL. */
-  listen(serve: (socket: WebSocket) => void): string {
+  /** Starts a WebSocket server, and returns its URL. While `busy`, its proxy asks new clients to come back in a second. */
+  listen(serve: (socket: WebSocket) => void, busy = () => false): string {
     const server = createServer();
-    new WebSocketServer({ server }).on("connection", serve);
+    new WebSocketServer({
+      server,
+      verifyClient: (_, decide) => decide(!busy(), 503, undefined, { "Retry-After": 1 }),
+    }).on("connection", serve);
     return `http://127.0.0.1:${this.#servers.push(server)}`;
   }
 

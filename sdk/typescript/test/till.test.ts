@@ -1,0 +1,47 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type ProvenReceipt, RequestExpiredError } from "../src/index.js";
+import { as_of, connect, inTurn, refusal, settled } from "./scripted.js";
+import { purchase } from "./vectors.js";
+
+const [pending, expired] = [
+  { state: "pending", as_of },
+  { state: "expired", as_of },
+];
+
+test("a till waits until the request is paid at its level", async (t) => {
+  const client = await connect(t, { kestrel_request: inTurn(pending, settled("provisional"), settled("locked")) });
+  assert.equal((await client.waitForRequest(purchase(0), { level: "locked" })).level, "locked");
+});
+
+test("a till hears of a decline once, and goes on waiting", async (t) => {
+  const [declined, heard, after] = [settled("provisional", 1), [] as ProvenReceipt[], [] as unknown[]];
+  const answer = inTurn(declined, settled("final", 1), expired);
+  const client = await connect(t, {
+    kestrel_request: (params, node) => (after.push(params.after_decline), answer(params, node)),
+  });
+  await assert.rejects(
+    client.waitForRequest(purchase(1), { onDeclined: (receipt) => heard.push(receipt) }),
+    RequestExpiredError,
+  );
+  assert.deepEqual(
+    heard.map(({ outcome }) => outcome),
+    ["declined"],
+  );
+  assert.deepEqual(after, [undefined, declined.id, declined.id]);
+});
+
+test("a till takes neither a stale node's no, nor a short history, for an answer", async (t) => {
+  const client = await connect(
+    t,
+    { kestrel_request: () => ({ ...expired, as_of: { ...as_of, stale: true } }) },
+    { kestrel_request: refusal("pruned", "elsewhere") },
+    { kestrel_request: () => settled("final") },
+  );
+  assert.equal((await client.waitForRequest(purchase(0))).outcome, "paid");
+});
+
+test("a node cannot pass another payment off as a request's", async (t) => {
+  const client = await connect(t, { kestrel_request: () => settled("final") }, { kestrel_request: () => expired });
+  await assert.rejects(client.waitForRequest({ ...purchase(0), reference: "another" }), RequestExpiredError);
+});
