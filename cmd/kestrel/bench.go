@@ -29,6 +29,7 @@ type benchCommand struct {
 	EthShare        float64             `help:"The share of purchases, from 0 to 1, that are sent as Ethereum transfers."`
 	Clients         load.Clients        `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
 	GoClientPercent int                 `placeholder:"N" help:"With shipped clients, have the Go client itself pay so many percent of the purchases."`
+	TapPercent      float64             `default:"0.3" help:"With shipped clients, make so many percent of the purchases whole sales by the Go client, with connected, idle and new wallets and tills."`
 	JSONSends       bool                `name:"json-sends" help:"Send payments in JSON, and not in the compact binary encoding."`
 	Scenario        string              `type:"existingfile" help:"Take the network, the load and the faults from this file."`
 	Seed            *uint64             `help:"The seed of the mix and of random faults (default: a new one)."`
@@ -51,7 +52,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 			LaterAccounts: shape.LaterAccounts, Map: shape.Map, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Bursts: c.Bursts, Uneven: c.Uneven,
 		},
 		Seed: seedOrNew(c.Seed), EthShare: c.EthShare, RandomFaults: c.RandomFaults, Dir: shape.Dir,
-		History: c.History, Clients: c.Clients, GoClientPercent: c.GoClientPercent, JSONSends: c.JSONSends, Spans: c.Spans, Limits: c.Rigour.limits(), Progress: os.Stderr,
+		History: c.History, Clients: c.Clients, GoClientPercent: c.GoClientPercent, TapPercent: c.TapPercent, JSONSends: c.JSONSends, Spans: c.Spans, Limits: c.Rigour.limits(), Progress: os.Stderr,
 		Command: "kestrel " + strings.Join(os.Args[1:], " "),
 	}
 	if c.Scenario != "" {

@@ -35,6 +35,7 @@ type loadCommand struct {
 	Trace           string           `type:"existingfile" help:"Send this trace instead of the mix."`
 	Clients         load.Clients     `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
 	GoClientPercent int              `placeholder:"N" help:"With shipped clients, have the Go client itself pay so many percent of the purchases."`
+	TapPercent      float64          `default:"0.3" help:"With shipped clients, make so many percent of the purchases whole sales by the Go client, with connected, idle and new wallets and tills."`
 	JSONSends       bool             `name:"json-sends" help:"Send payments in JSON, and not in the compact binary encoding."`
 	Later           int              `name:"later-accounts" placeholder:"N" help:"How many funded accounts the devnet opened after its genesis."`
 	Balance         uint64           `help:"Each account's opening balance, in millionths (default: the genesis's mean)."`
@@ -95,7 +96,7 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 		return config, err
 	}
 	config = load.Config{
-		Balance: chain.Amount(c.Balance), Clients: c.Clients, GoClientPercent: c.GoClientPercent, JSONSends: c.JSONSends, Region: c.Region, Progress: os.Stderr,
+		Balance: chain.Amount(c.Balance), Clients: c.Clients, GoClientPercent: c.GoClientPercent, TapPercent: c.TapPercent, JSONSends: c.JSONSends, Region: c.Region, Progress: os.Stderr,
 	}
 	if err := c.place(&config, access); err != nil {
 		return config, err

@@ -34,8 +34,9 @@ type Config struct {
 	// EthShare is the share of purchases that are sent as Ethereum transfers.
 	EthShare float64
 	Clients  load.Clients
-	// GoClientPercent and JSONSends are as in load.Config.
+	// GoClientPercent, TapPercent and JSONSends are as in load.Config.
 	GoClientPercent int
+	TapPercent      float64
 	JSONSends       bool
 	// RandomFaults adds faults drawn from the seed.
 	RandomFaults bool
@@ -173,7 +174,7 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 	r.load, err = load.Prepare(ctx, load.Config{
 		Network: r.network.Genesis.Network, Validators: Endpoints(r.network.Validators), Readers: Endpoints(r.network.Readers),
 		LaterAccounts: r.Scenario.LaterAccounts, Map: r.Scenario.Map, FarDialer: r.network.ClientDialer,
-		Schedule: r.schedule, Balance: chain.Amount(r.Scenario.Balance), Clients: r.Clients, GoClientPercent: r.GoClientPercent, JSONSends: r.JSONSends, History: history, Progress: r.Progress,
+		Schedule: r.schedule, Balance: chain.Amount(r.Scenario.Balance), Clients: r.Clients, GoClientPercent: r.GoClientPercent, TapPercent: r.TapPercent, JSONSends: r.JSONSends, History: history, Progress: r.Progress,
 	})
 	if err != nil {
 		return nil, err

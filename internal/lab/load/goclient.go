@@ -35,10 +35,7 @@ func (l *Load) connectGoClients(ctx context.Context) error {
 	errs := make([]error, len(l.validators))
 	var all sync.WaitGroup
 	for i, home := range l.validators {
-		config := client.Config{ChainID: l.network.ID, TLS: home.TLS, Token: home.Token, DialContext: dialerFor(l.wallets[i].nodes)}
-		for _, n := range l.wallets[i].nodes {
-			config.URLs = append(config.URLs, n.URL)
-		}
+		config := l.clientConfig(l.wallets[i].nodes)
 		if l.markets[home.clientSite].homes > 0 {
 			all.Go(func() { l.goClients.byHome[i], errs[i] = client.Connect(ctx, config) })
 		}
@@ -48,6 +45,14 @@ func (l *Load) connectGoClients(ctx context.Context) error {
 		return fmt.Errorf("connecting the Go clients: %w", err)
 	}
 	return nil
+}
+
+func (l *Load) clientConfig(nodes []*node) client.Config {
+	config := client.Config{ChainID: l.network.ID, TLS: nodes[0].TLS, Token: nodes[0].Token, DialContext: dialerFor(nodes)}
+	for _, n := range nodes {
+		config.URLs = append(config.URLs, n.URL)
+	}
+	return config
 }
 
 // dialerFor returns a way to connect to each of the nodes as the load itself does.
@@ -72,14 +77,17 @@ func (g *goClients) close() {
 	g.unrecorded.Wait()
 }
 
-// forGoClient reports whether a Go client pays the row. It sends no Ethereum transfers, and the schedule's repeats go where that says.
+// forGoClient reports whether a Go client pays the row.
 func (l *Load) forGoClient(row *signedRow) bool {
 	draw := binary.BigEndian.Uint32(row.id[8:]) % 100 // That part of the id is a hash.
-	return int(draw) < l.config.GoClientPercent && !row.Transfer && row.Rows == 1
+	return int(draw) < l.config.GoClientPercent && row.suitsGoClient()
 }
 
-// payByGoClient returns when the client has an answer, or the load gives up.
-func (l *Load) payByGoClient(ctx context.Context, p *purchase, home chain.Validator) {
+// suitsGoClient is false for Ethereum transfers, which it does not send, and for the schedule's repeats, which go where that says.
+func (row *signedRow) suitsGoClient() bool { return !row.Transfer && row.Rows == 1 }
+
+// payBy returns when the client has an answer, or the load gives up.
+func (l *Load) payBy(ctx context.Context, wallet *client.Client, p *purchase, home chain.Validator) {
 	l.tally.update(func(r *Results) { r.ByGoClient++ })
 	ctx, cancel := context.WithTimeout(ctx, l.expiry(p)+abandonAfter-l.now())
 	defer cancel()
@@ -95,7 +103,11 @@ func (l *Load) payByGoClient(ctx context.Context, p *purchase, home chain.Valida
 	key, terms := l.keys.key(p.Payer), l.terms(&p.Order)
 	terms.Payer = key.Public().Address()
 	// Its result comes from the answers that the hooks have seen.
-	_, _ = l.goClients.byHome[home].Pay(ctx, key, client.Purchase{ChainID: l.network.ID, Purchase: terms}, chain.Final)
+	_, _ = wallet.Pay(ctx, key, client.Purchase{ChainID: l.network.ID, Purchase: terms}, chain.Final)
+	l.stopPaying(p)
+}
+
+func (l *Load) stopPaying(p *purchase) {
 	l.change(p, func(time.Duration) { p.paying, p.moving = false, false })
 }
 

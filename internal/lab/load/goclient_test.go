@@ -19,6 +19,16 @@ import (
 
 // Lane 0 never answers, so the Go client gives up sends that the history must have all the same.
 func TestEverySendOfTheGoClientsIsInTheHistory(t *testing.T) {
+	payAllByGoClients(t, 0)
+}
+
+func TestTapsAreTimedAtTheirTillsAndAreInTheHistory(t *testing.T) {
+	if waits, timed := payAllByGoClients(t, 100).Summary(nil).Taps["new"]; !timed || waits.Max == Forever {
+		t.Errorf("new tills waited %+v", waits)
+	}
+}
+
+func payAllByGoClients(t *testing.T, tapPercent float64) *Results {
 	cluster := rpctest.Start(rpctest.Lanes, rpc.Limits{})
 	defer cluster.Close()
 	var arrived sync.Map // by nonce
@@ -38,7 +48,7 @@ func TestEverySendOfTheGoClientsIsInTheHistory(t *testing.T) {
 	var record bytes.Buffer
 	config := Config{
 		Network: cluster.Network.Network, Schedule: Schedule{Rows: slices.Values(rows), Duration: ms},
-		Clients: Shipped, GoClientPercent: 100, History: &record, Progress: io.Discard,
+		Clients: Shipped, GoClientPercent: 100 - int(tapPercent), TapPercent: tapPercent, History: &record, Progress: io.Discard,
 	}
 	for i, url := range cluster.URLs() {
 		config.Validators = append(config.Validators, Endpoint{Name: fmt.Sprint("v", i), URL: url})
@@ -51,7 +61,8 @@ func TestEverySendOfTheGoClientsIsInTheHistory(t *testing.T) {
 	}
 	l.Offer(ctx)
 	await(ctx, time.Minute, func() bool { return l.counts().Open() == 0 })
-	if c := l.Stop(ctx).Counts; c.ByGoClient != len(rows) || c.Paid+c.Declined != len(rows) || c.SentTwice+c.SentElsewhere < 2 {
+	results := l.Stop(ctx)
+	if c := results.Counts; c.ByGoClient != len(rows) || c.Paid+c.Declined != len(rows) || c.SentTwice+c.SentElsewhere < 2 {
 		t.Errorf("got %+v", c)
 	}
 	if err := l.Close(); err != nil {
@@ -76,4 +87,5 @@ func TestEverySendOfTheGoClientsIsInTheHistory(t *testing.T) {
 	if answers == 0 {
 		t.Error("the history has no answer to a question")
 	}
+	return results
 }

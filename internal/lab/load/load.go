@@ -54,6 +54,8 @@ type Config struct {
 	Clients Clients
 	// GoClientPercent is the share of Shipped wallets' purchases that the Go client itself pays.
 	GoClientPercent int
+	// TapPercent is the share of them that are whole sales by the Go client, from the request to the till's receipt.
+	TapPercent float64
 	// JSONSends makes the wallets send in JSON even to nodes that take the compact encoding.
 	JSONSends bool
 
@@ -88,6 +90,7 @@ type Load struct {
 	lanesFrom       [][][]*node      // for each validator, all of them by distance from its wallets
 	wallets         []*shippedClient // for each validator, if the clients are Shipped
 	goClients       goClients
+	tappers         *tappers
 	markets         []market // by site
 	shops           []*shop
 	witnesses       []*witness
@@ -144,6 +147,8 @@ func (c *Config) check() error {
 		return fmt.Errorf("regions are 0 to %d", sites-1)
 	case c.GoClientPercent < 0 || c.GoClientPercent > 100 || c.GoClientPercent > 0 && c.Clients != Shipped:
 		return errors.New("the Go client's share is from 0 to 100 percent, and only for shipped clients")
+	case !(c.TapPercent >= 0 && c.TapPercent <= 100):
+		return errors.New("the share of taps is from 0 to 100 percent")
 	case c.Schedule.Duration <= 0:
 		return errors.New("the load has no duration")
 	}
@@ -163,7 +168,7 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 		config: config, network: config.Network, sites: config.sites(), chainAhead: chainAhead, created: time.Now(), book: newBook(), keys: make(keyring, keptKeys),
 		survey:  config.Schedule.survey(Shape{Accounts: config.FundedAccounts(), Balance: config.Balance}),
 		history: history.NewWriter(config.History, run),
-		tally:   tally{results: NewResults()}, talkers: newCrew(ctx), connections: newCrew(ctx),
+		tally:   tally{results: NewResults()}, tappers: newTappers(), talkers: newCrew(ctx), connections: newCrew(ctx),
 	}
 	l.start.Store(new(time.Now().Add(24 * time.Hour)))
 	l.layOut()
@@ -237,6 +242,7 @@ func (l *Load) Drain(ctx context.Context, patience time.Duration) {
 func (l *Load) Stop(ctx context.Context) *Results {
 	end := l.now()
 	l.talkers.stop()
+	l.tappers.close()
 	l.goClients.close()
 	asking, cancel := context.WithTimeout(ctx, replyPatience)
 	defer cancel()
@@ -264,6 +270,7 @@ func (l *Load) Stop(ctx context.Context) *Results {
 // Close ends the history.
 func (l *Load) Close() error {
 	l.talkers.stop()
+	l.tappers.close()
 	l.goClients.close()
 	l.connections.stop()
 	return l.history.Close()

@@ -17,6 +17,8 @@ type Results struct {
 
 	Locked  Waits `json:"locked"`
 	Verdict Waits `json:"verdict"`
+	// Taps holds the tills' waits, by [Presence].
+	Taps [presences]Waits `json:"taps"`
 	// Lag is how late the generator itself sent each row.
 	Lag     Waits    `json:"lag"`
 	Seconds []Second `json:"seconds"`
@@ -137,6 +139,9 @@ func (r *Results) Merge(other *Results) {
 	r.Locked.Merge(&other.Locked)
 	r.Verdict.Merge(&other.Verdict)
 	r.Lag.Merge(&other.Lag)
+	for presence := range presences {
+		r.Taps[presence].Merge(&other.Taps[presence])
+	}
 	for i := range other.Seconds {
 		element(&r.Seconds, i).merge(&other.Seconds[i])
 	}

@@ -25,8 +25,10 @@ type Summary struct {
 	Refusals map[string]int  `json:"refusals"`
 	Seconds  []SecondSummary `json:"seconds"`
 	Sites    []SiteSummary   `json:"sites,omitempty"`
-	Spans    []SpanSummary   `json:"spans,omitempty"`
-	Events   []EventSummary  `json:"events,omitempty"`
+	// Taps has the waits of the tills that made the real calls, by the names of their [Presence].
+	Taps   map[string]Percentiles `json:"taps_ms,omitempty"`
+	Spans  []SpanSummary          `json:"spans,omitempty"`
+	Events []EventSummary         `json:"events,omitempty"`
 }
 
 // A SiteSummary sums up the purchases whose wallets and shops were at one site.
@@ -66,6 +68,7 @@ func (r *Results) Summary(excused []string) Summary {
 	for i := range all.ByLane {
 		s.WorstValidator = max(s.WorstValidator, all.ByLane[i].Quantile(0.99))
 	}
+	s.Taps = r.tapSummary()
 	for site, name := range r.SiteNames {
 		if site < len(r.BySite) && !r.BySite[site].empty() {
 			s.Sites = append(s.Sites, SiteSummary{Site: site, Name: name, Provisional: r.BySite[site].Percentiles()})
@@ -81,6 +84,16 @@ func (r *Results) Summary(excused []string) Summary {
 		}
 	}
 	return s
+}
+
+func (r *Results) tapSummary() map[string]Percentiles {
+	taps := map[string]Percentiles{}
+	for presence := range presences {
+		if waits := &r.Taps[presence]; !waits.empty() {
+			taps[presence.String()] = waits.Percentiles()
+		}
+	}
+	return taps
 }
 
 func (s Summary) String() string {
@@ -100,6 +113,11 @@ func (s Summary) String() string {
 	}
 	row("send to locked", s.Locked)
 	row("send to final", s.Final)
+	for presence := range presences {
+		if waits, measured := s.Taps[presence.String()]; measured {
+			row(fmt.Sprint("tap to till, ", presence), waits)
+		}
+	}
 	row("acceptance to verdict", s.Verdict)
 	row("the generator's lag", s.Lag)
 	fmt.Fprintf(&text, "\nworst validator's provisional p99: %s\nlongest silence at a read node: %s\n", s.WorstValidator, s.LongestSilence)
