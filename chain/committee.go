@@ -450,9 +450,10 @@ func (c *Restart) Describe(string) string {
 			"On its branch, that can only be what none of the validators that it keeps has voted for.\n" +
 			"The validators that it removes or gives new keys MUST NEVER RUN AGAIN with their old keys: they could finalize other payments."
 	}
-	return fmt.Sprintf("RESTART THE CHAIN after partial block %d (block %d, part %d), whose hash is %v, as of term %d.\n%s\n"+
+	return fmt.Sprintf("RESTART THE CHAIN after partial block %d (block %d, part %d), whose hash is %v, as of term %d.\n"+
+		"That is in epoch %d. DO NOT SIGN if a later one has begun: that would make a second chain.\n%s\n"+
 		"Only the holder of the key %#x can submit it, and only while the validators that it keeps have not voted beyond that partial block. It begins epoch %d:%s",
-		c.After.Seq, c.After.Block, c.After.Part, c.After.Hash, c.Term, risk, c.Submitter[:], c.Epoch,
+		c.After.Seq, c.After.Block, c.After.Part, c.After.Hash, c.Term, c.Term.Epoch(), risk, c.Submitter[:], c.Epoch,
 		c.describeEdits("Every other validator is AS IT WAS AT THAT PARTIAL BLOCK. A key that was removed or replaced since then gets its seat back, unless that change is listed above."))
 }
 

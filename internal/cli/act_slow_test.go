@@ -23,7 +23,7 @@ func TestADraftWaitsForASlowNodeThatHoldsTheLatestLock(t *testing.T) {
 	behind.Follow(ahead)
 	final := ahead.Finalize().Header
 	nodes := w.Serve(behind, rpc.Limits{}).URL + "," + delayLock(t, w.Serve(ahead, rpc.Limits{}).URL, 1700*time.Millisecond)
-	w.expectOf([]string{"act", "draft", "restart", "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", nodes}, 0,
+	w.expectOf([]string{"act", "draft", "restart", "--after-epoch=0", "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", nodes}, 0,
 		fmt.Sprintf("RESTART THE CHAIN after partial block %d\\b", final.Seq))
 }
 
@@ -36,7 +36,7 @@ func TestADraftWaitsForANodeThatIsReadingItsHistoryBack(t *testing.T) {
 		node.LockAt(node.Seal(true, nil).Seq)
 	}
 	node.Store.Commit()
-	w.expectOf([]string{"act", "draft", "restart", "--remove", "0", "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", w.Serve(node, rpc.Limits{}).URL}, 0,
+	w.expectOf([]string{"act", "draft", "restart", "--after-epoch=0", "--remove", "0", "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", w.Serve(node, rpc.Limits{}).URL}, 0,
 		"(?s)still reading its history back.*RESTART THE CHAIN")
 }
 

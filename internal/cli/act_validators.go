@@ -190,6 +190,7 @@ func warnOfUnready(out io.Writer, change *chain.SetValidators, committee *chain.
 
 type draftRestartCommand struct {
 	Out           string      `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
+	AfterEpoch    chain.Epoch `required:"" placeholder:"N" help:"The epoch that the last change of validators began, or 0 if there was none. Take it from the operators' own record, never from a node."`
 	Epoch         chain.Epoch `placeholder:"N" help:"The epoch to begin. It must be above that of every node (default: eight above that of the nodes that are asked)."`
 	GiveUpHistory bool        `help:"Draft it even if a validator that it leaves behind may hold old blocks which no other node that is named does."`
 	editFlags
@@ -232,7 +233,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 			fmt.Fprintf(out, "%s: %v\n", nodeURL(url), redact.Text(err.Error()))
 			continue
 		}
-		fmt.Fprintf(out, "%s: epoch %d, partial block %d, %v\n", nodeURL(url), known.Epoch, offered.Seq, offered.Hash)
+		fmt.Fprintf(out, "%s: partial block %d, %v\n", nodeURL(url), offered.Seq, offered.Hash)
 		if network == nil || known.Epoch > network.Epoch {
 			network = known
 		}
@@ -244,6 +245,10 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	bases, err := rankBases(network, offers)
 	if err != nil {
 		return err
+	}
+	if network.Epoch != c.AfterEpoch { // A restart stands for the order of a cold start, so it needs the same word.
+		return exitError{fmt.Errorf("the nodes that answer are not in epoch %d. If the chain was in that epoch when it stopped, their disks are old, and its present validators must be reached. "+
+			"Do not try other numbers: an earlier epoch would be carried on as a second chain", c.AfterEpoch), exitDeclined}
 	}
 	appointments, err := c.load()
 	if err != nil {

@@ -66,8 +66,19 @@ func TestADraftedRestartRepeatsAChangeWhoseBlockHasNotClosed(t *testing.T) {
 	node, path, edit := w.NewNode(replica.Options{}), filepath.Join(t.TempDir(), "restart.act"), w.Rekey(0)
 	node.LockAt(node.Seal(false, nil, *w.Wrap(node.ValidatorsAct(edit))).Seq)
 
-	w.expectOf([]string{"act", "draft", "restart", "--move", "3=h:1", "--out", path, "--node", w.Serve(node, rpc.Limits{}).URL}, 0, "epoch 9:.*Replace the key of validator 0.*address of validator 3")
-	w.expectOf([]string{"act", "draft", "restart", "--epoch", "4095", "--out", path + "2", "--node", w.Nodes[len(w.Nodes)-1].URL}, exitUsage, "")
+	w.expectOf([]string{"act", "draft", "restart", "--after-epoch=0", "--move", "3=h:1", "--out", path, "--node", w.Serve(node, rpc.Limits{}).URL}, 0, "epoch 9:.*Replace the key of validator 0.*address of validator 3")
+	w.expectOf([]string{"act", "draft", "restart", "--after-epoch=0", "--epoch", "4095", "--out", path + "2", "--node", w.Nodes[len(w.Nodes)-1].URL}, exitUsage, "")
+}
+
+// The nodes may be images from before the epoch that the operators know of.
+func TestARestartIsDraftedOnlyInTheEpochThatTheOperatorsName(t *testing.T) {
+	w := newWallet(t)
+	node := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
+	node.Finalize()
+	draft := []string{"act", "draft", "restart", "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", node.URL}
+	w.expectOf(draft, exitUsage, "^$")
+	w.expectOf(append(draft, "--after-epoch=2"), exitDeclined, "")
+	w.expectOf(append(draft, "--after-epoch=0"), 0, "That is in epoch 0. DO NOT SIGN")
 }
 
 func TestARestartKeepsWhatItsValidatorsHoldAndWarnsOfTheRest(t *testing.T) {
@@ -75,7 +86,7 @@ func TestARestartKeepsWhatItsValidatorsHoldAndWarnsOfTheRest(t *testing.T) {
 	node := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
 	node.LockAt(node.Seal(false, nil).Seq)
 	voted, own := node.Seal(true, nil), fmt.Sprint(node.Health().Lane)
-	w.expectOf([]string{"act", "draft", "restart", "--remove", own, "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", node.URL}, 0,
+	w.expectOf([]string{"act", "draft", "restart", "--after-epoch=0", "--remove", own, "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", node.URL}, 0,
 		fmt.Sprintf("after partial block %d .*WARNING.*may have called final", voted.Seq-1))
 
 	makeSole(node)
@@ -135,7 +146,7 @@ func TestSubmitNeverCallsARestartRefusedOnceItHasBeenSent(t *testing.T) {
 	ahead := w.NewNode(replica.Options{})
 	ahead.Follow(node)
 	ahead.Finalize()
-	w.expectOf([]string{"act", "draft", "restart", "--out", path, "--node", lost.URL}, 0, "RESTART")
+	w.expectOf([]string{"act", "draft", "restart", fmt.Sprint("--after-epoch=", node.Network().Epoch), "--out", path, "--node", lost.URL}, 0, "RESTART")
 	approve := func() {
 		file, err := actfile.Load(path)
 		if err != nil {
@@ -155,7 +166,7 @@ func TestSubmitNeverCallsARestartRefusedOnceItHasBeenSent(t *testing.T) {
 	if err := errors.Join(os.Remove(path), os.Remove(submitterFile(path))); err != nil {
 		t.Fatal(err)
 	}
-	w.expectOf([]string{"act", "draft", "restart", "--out", path, "--node", late[len(late)-1]}, 0, "")
+	w.expectOf([]string{"act", "draft", "restart", fmt.Sprint("--after-epoch=", ahead.Network().Epoch), "--out", path, "--node", late[len(late)-1]}, 0, "")
 	approve()
 	w.expectOf(late, exitDeclined, "")
 }
@@ -173,7 +184,7 @@ func makeSole(node *rpctest.Node) {
 // draftRestart returns the file with the operators' signatures, which the caller must save.
 func (w *wallet) draftRestart(t *testing.T, node *rpctest.Node, path string) *actfile.File {
 	t.Helper()
-	w.expectOf([]string{"act", "draft", "restart", "--out", path, "--node", node.URL}, 0, "")
+	w.expectOf([]string{"act", "draft", "restart", fmt.Sprint("--after-epoch=", node.Network().Epoch), "--out", path, "--node", node.URL}, 0, "")
 	file, err := actfile.Load(path)
 	if err != nil {
 		t.Fatal(err)
@@ -281,7 +292,7 @@ func TestARestartDoesNotLeaveTheLastHolderOfABlockBehindUnlessToldTo(t *testing.
 	pruner.Store.Commit()
 	nodes := []*rpctest.Node{w.Serve(keeper, rpc.Limits{}), w.Serve(pruner, rpc.Limits{})}
 	draft := func(removed int, flags string, exit int, pattern string) string {
-		line := fmt.Sprintf("act draft restart --remove %d --out %s/act --node %s,%s %s", nodes[removed].Health().Lane, t.TempDir(), nodes[0].URL, nodes[1].URL, flags)
+		line := fmt.Sprintf("act draft restart --after-epoch=0 --remove %d --out %s/act --node %s,%s %s", nodes[removed].Health().Lane, t.TempDir(), nodes[0].URL, nodes[1].URL, flags)
 		return w.expectOf(strings.Fields(line), exit, pattern)
 	}
 	draft(0, "", exitDeclined, "")
@@ -303,7 +314,7 @@ func TestARestartTakesASilentValidatorToHoldEverything(t *testing.T) {
 	pruner.Store.Commit()
 	nodes := []*rpctest.Node{w.Serve(keeper, rpc.Limits{}), w.Serve(pruner, rpc.Limits{})}
 	draft := func(named int, flags string, exit int, pattern string) {
-		line := fmt.Sprintf("act draft restart --remove %d --out %s/act --node %s %s", nodes[1-named].Health().Lane, t.TempDir(), nodes[named].URL, flags)
+		line := fmt.Sprintf("act draft restart --after-epoch=0 --remove %d --out %s/act --node %s %s", nodes[1-named].Health().Lane, t.TempDir(), nodes[named].URL, flags)
 		w.expectOf(strings.Fields(line), exit, pattern)
 	}
 	draft(1, "", exitDeclined, "")
@@ -330,7 +341,7 @@ func TestARestartDoesNotCountMissingPaymentsAsHeld(t *testing.T) {
 	}
 	leaves, stays := w.Serve(keeper, rpc.Limits{}), w.Serve(laggard, rpc.Limits{})
 	draft := func(flags string, exit int, pattern string) {
-		line := fmt.Sprintf("act draft restart --remove %d --out %s/act --node %s %s", leaves.Health().Lane, t.TempDir(), stays.URL, flags)
+		line := fmt.Sprintf("act draft restart --after-epoch=0 --remove %d --out %s/act --node %s %s", leaves.Health().Lane, t.TempDir(), stays.URL, flags)
 		w.expectOf(strings.Fields(line), exit, pattern)
 	}
 	draft("", exitDeclined, "")
@@ -367,7 +378,7 @@ func TestARestartCountsAHolderOnlyAsFarAsItsHistoryGoes(t *testing.T) {
 				archive.Store.Commit()
 				stays := w.Serve(pruner, rpc.Limits{})
 				w.WithoutVotes = true
-				line := fmt.Sprintf("act draft restart --remove 0 --out %s/act --node %s,%s", t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
+				line := fmt.Sprintf("act draft restart --after-epoch=0 --remove 0 --out %s/act --node %s,%s", t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
 				if text := w.expectOf(strings.Fields(line), c.exit, ""); strings.Contains(text, "Keep their folders") != c.warns {
 					t.Errorf("the draft says:\n%s", text)
 				}
@@ -420,7 +431,7 @@ func TestARestartCountsNoHolderWhoseBlocksAnEarlierOneMayHaveUndone(t *testing.T
 				archive.Store.Commit()
 				stays := w.Serve(pruner, rpc.Limits{})
 				w.WithoutVotes = true
-				line := fmt.Sprintf("act draft restart --remove 0 --out %s/act --node %s,%s", t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
+				line := fmt.Sprintf("act draft restart --after-epoch=%d --remove 0 --out %s/act --node %s,%s", stays.Network().Epoch, t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
 				w.expectOf(strings.Fields(line), c.exit, "")
 			})
 		})
@@ -461,7 +472,7 @@ func TestARestartCountsNoHolderOnTheShorterSideOfAFork(t *testing.T) {
 				archive.Store.Commit()
 				stays := w.Serve(pruner, rpc.Limits{})
 				w.WithoutVotes = true
-				line := fmt.Sprintf("act draft restart --remove 0 --out %s/act --node %s,%s", t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
+				line := fmt.Sprintf("act draft restart --after-epoch=0 --remove 0 --out %s/act --node %s,%s", t.TempDir(), stays.URL, w.Serve(archive, rpc.Limits{}).URL)
 				w.expectOf(strings.Fields(line), c.exit, "")
 			})
 		})

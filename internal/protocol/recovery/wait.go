@@ -78,7 +78,7 @@ func (w Wait) describeReason(network *chain.Network) string {
 			network.Members()-len(w.Absent), network.Members(), network.Quorum(), List(w.Absent), lostHost)
 	case w.Because == WitnessesAbsent:
 		return fmt.Sprintf("waiting for validators [%s], which may hold final blocks that nobody in touch remembers: validators [%s] cannot show that their disks are current. "+
-			"Bring them back. %s. If a key is gone too, remove that validator: see 'A key is lost' in docs/recovery.md", List(w.Absent), List(w.Unsure), lostHost)
+			"Bring them back, or reach the present validators if those have been changed since. %s. If a key is gone too, remove that validator: see 'A key is lost' in docs/recovery.md", List(w.Absent), List(w.Unsure), lostHost)
 	case w.Because == DisksLost:
 		return fmt.Sprintf("validators [%s] have no data, and are a majority. %s", List(w.Empty), lossAdvice)
 	case w.Because == BlocksLost:
