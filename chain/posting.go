@@ -56,6 +56,10 @@ func (p *Posting) Debits() bool { return p.Type == Moved || p.Type == Redeemed }
 // Credits reports whether the amount enters the account To.
 func (p *Posting) Credits() bool { return p.Type == Moved || p.Type == Issued }
 
+// IsPlain reports whether the payment's one leg is sure to be its amount, from its payer to its payee.
+// A loop that spends nanoseconds on each receipt asks this before it asks for the legs.
+func (r *Receipt) IsPlain() bool { return r.Details.IsZero() && r.Act == nil }
+
 // Legs yields the movements that the payment asked for, whatever its outcome. They name every account that it concerns.
 func (r *Receipt) Legs() iter.Seq[Posting] {
 	return func(yield func(Posting) bool) { r.yieldLegs(true, yield) }

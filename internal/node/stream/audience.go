@@ -85,7 +85,13 @@ func (d *directory) match(frames []*chain.Frame) (matched []*audience) {
 	}
 	for _, frame := range frames {
 		for i := 0; i < len(frame.Receipts) && len(d.byAccount) > 0; i++ {
-			for leg := range frame.Receipts[i].Legs() {
+			r := &frame.Receipts[i]
+			if r.IsPlain() {
+				offer(r.Payee, match{frame, i})
+				offer(r.Payer, match{frame, i})
+				continue
+			}
+			for leg := range r.Legs() {
 				offer(leg.To, match{frame, i})
 				offer(leg.From, match{frame, i})
 			}

@@ -76,7 +76,7 @@ func (f *filter) scan(frames []*chain.Frame) (matches []match) {
 	}
 	for _, frame := range frames {
 		for i := range frame.Receipts {
-			if f.keeps(&frame.Receipts[i]) {
+			if r := &frame.Receipts[i]; r.IsPlain() && f.keepsLeg(&r.Payer, &r.Payee) || !r.IsPlain() && f.keeps(r) {
 				matches = append(matches, match{frame, i})
 			}
 		}
@@ -85,12 +85,14 @@ func (f *filter) scan(frames []*chain.Frame) (matches []match) {
 }
 
 func (f *filter) keeps(r *chain.Receipt) bool {
-	for leg := range r.Legs() {
-		if f.accounts == nil && api.ShareOf(leg.To, f.share.Of) == f.share.Index || f.follows(&leg.From) || f.follows(&leg.To) {
-			return true
-		}
+	return r.HasLeg(func(leg chain.Posting) bool { return f.keepsLeg(&leg.From, &leg.To) })
+}
+
+func (f *filter) keepsLeg(from, to *chain.Address) bool {
+	if f.accounts == nil {
+		return api.ShareOf(*to, f.share.Of) == f.share.Index
 	}
-	return false
+	return f.follows(from) || f.follows(to)
 }
 
 func (f *filter) follows(account *chain.Address) (found bool) {

@@ -24,7 +24,7 @@ type party struct {
 func (x *execution) Post() (chain.Outcome, chain.Reason) {
 	x.staged, x.opened = x.staged[:0], x.opened[:0]
 	var reason chain.Reason
-	if r := x.receipt; r.Kind().Leg == nil { // Copying and comparing the addresses would add half to the cost of a plain payment.
+	if r := x.receipt; r.IsPlain() { // Copying and comparing the addresses would add half to the cost of a plain payment.
 		reason = x.stage(party{&r.Payer, x.parties.Payer}, party{&r.Payee, x.parties.Payee}, r.Amount)
 	} else {
 		reason = x.stageLegs()

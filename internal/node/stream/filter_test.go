@@ -1,0 +1,29 @@
+package stream
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// Every share tries every receipt, and so does each subscription that reads a backlog.
+func BenchmarkScan(b *testing.B) {
+	frame, random := &chain.Frame{Receipts: make([]chain.Receipt, 2500)}, rand.NewChaCha8([32]byte{})
+	for i := range frame.Receipts {
+		_, _ = random.Read(frame.Receipts[i].Payer[:])
+		_, _ = random.Read(frame.Receipts[i].Payee[:])
+	}
+	for name, params := range map[string]api.SubscribeParams{
+		"share": {Share: &api.Share{Of: 300}}, "account": {Accounts: []chain.Address{frame.Receipts[0].Payee}},
+	} {
+		f, _ := newFilter(&params)
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				f.scan([]*chain.Frame{frame})
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(frame.Receipts)), "ns/receipt")
+		})
+	}
+}
