@@ -58,6 +58,8 @@ Bugs have [a journal of their own](bugs/README.md).
 | [administrative-acts](administrative-acts.md) | An act travels as a payment and names the version that it changes; a reserve bounds new accounts. |
 | [free-accounts](free-accounts.md) | Only accounts that are opened faster than a daily allowance keep the reserve, and a decline carries a proven reason. |
 | [fate-of-an-act](fate-of-an-act.md) | Each issue has a salt, and a node proves which act used a version. |
+| [kinds-of-payment](kinds-of-payment.md) | Who signed, what is asked and what happened are kept apart. A kind's own terms travel unread, and one function moves money. |
+| [taking-the-replica-apart](taking-the-replica-apart.md) | The replica's reader became seven types, each with its own state. |
 | **Read nodes and clients** | |
 | [keeping-strangers-out](keeping-strangers-out.md) | Bearer tokens with their own limits, and gossip only within trusted networks. |
 | [relay-tree](relay-tree.md) | How the tree forms, repairs itself, and knows that it is stale. |
