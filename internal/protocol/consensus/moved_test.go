@@ -183,3 +183,26 @@ func TestAnEmptyDiskCountsForNothingBesideTwoRebootedOnes(t *testing.T) {
 	c.start(4, new(store.Memory))
 	c.expectHalt(c.nodes[2:5]...)
 }
+
+// Only validators 1 to 3 know of the stand-in. Once two of them are removed, the old disk and validator 4 are a majority.
+func TestAMarkerProvesNothingToACommitteeWithOtherMembers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	home := c.nodes[0]
+	c.cutLinks([]chain.Validator{0, 4})
+	standIn := c.standIn(home)
+	refusal := c.propose(c.nodes[3], home.Network.Protocol, chain.Edit{Kind: chain.RemoveValidator, Validator: 1}, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
+	c.expect(refusal == nil, "the change is refused: %v", refusal)
+	c.untilEpoch(1)
+	c.nodes[1].dead, c.nodes[2].dead = true, true
+	c.isolate(c.nodes[4])
+	c.run(2 * time.Second)
+	id, acceptance := c.payFinally(standIn)
+
+	c.restartProcess(home)
+	c.cutLinks([]chain.Validator{3, 0, 4})
+	c.expectHalt()
+	c.lose = nil
+	c.expectProgress()
+	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
+}

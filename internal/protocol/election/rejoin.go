@@ -31,6 +31,8 @@ type rejoin struct {
 	bootedAt, calledBy time.Duration
 	firstCalledBy      time.Duration // calledBy, before anything put it off
 	fence              chain.Round   // 0 until enough witnesses have answered
+	// witnessed says that they have, at some time since the process started.
+	witnessed bool
 	// FirstKey is the one that the process began with, at the steady time FirstKeySince.
 	FirstKey      chain.PublicKey
 	FirstKeySince time.Duration
@@ -114,7 +116,7 @@ func (e *Election) findFence() {
 		return
 	}
 	if evidence := e.evidence(e.witnesses()); !evidence.Decide(e.log.Trust).Waiting() {
-		e.fence = evidence.Fence()
+		e.fence, e.witnessed = evidence.Fence(), true
 		e.Logger.Info("catching up before voting", "from_round", e.fence, "locked", e.log.Locked().Seq)
 	}
 }
@@ -169,6 +171,13 @@ func keptSeat(log *chainlog.Log) bool {
 	})
 }
 
+// keptMembers reports whether no validator has been added or removed in the epochs after the log's.
+func keptMembers(log *chainlog.Log) bool {
+	return !slices.ContainsFunc(log.Network.EditsAfter(log.Raft.Term().Epoch()), func(edit chain.Edit) bool {
+		return edit.Kind == chain.AddValidator || edit.Kind == chain.RemoveValidator
+	})
+}
+
 // EnterEpoch joins the latest epoch's Raft group.
 //
 // A validator that has rejoined stays so, and the chain does not pause: FinishRejoining has made sure that no
@@ -176,11 +185,12 @@ func keptSeat(log *chainlog.Log) bool {
 // And it took the word of witnesses, who may all have forgotten the same later epochs. So the chain
 // itself must bear it out: we have confirmed a partial block that the base has to descend from.
 // To hold the base is not enough, since anyone can be sent that as history.
-// Last, our memory is all that the seat has said only if we have kept the seat.
+// Last, our memory is all that the seat has said only if we have kept the seat. A marker cannot show that without
+// witnesses, and a majority of other members need not include any that knew of another machine.
 func (e *Election) EnterEpoch() {
 	restart := e.Network.LastRestart()
 	restarted := restart != nil && restart.Epoch > e.log.Raft.Term().Epoch()
-	if restarted || !e.log.Confirmed || !keptSeat(e.log) {
+	if restarted || !e.log.Confirmed || !keptSeat(e.log) || !e.witnessed && !keptMembers(e.log) {
 		e.DistrustDisk()
 	}
 	if !e.Rejoined() {
