@@ -12,23 +12,23 @@
  *   NEW_ROUNDS         how many rounds the second has
  *   CHANGE_BY          the last round whose leader may propose the change
  *   FAULTY, FAULTS     whose disks may be lost, as a bit mask, and how often in all
- *   DISK               what takes a lost disk's place: OLD, EMPTY, or PREPARED for an empty one that is wrongly
- *                      prepared for a first start. With OLD the chain is running already, and otherwise it has yet to start.
+ *   DISK               what takes a lost disk's place: OLD, EMPTY, or AGAIN for an empty one whose operators wrongly
+ *                      order a first start. With OLD the chain is running already, and otherwise it has yet to start.
  * and any of these to put a known mistake back:
  *   FIRST_RULE         assume that only an eighth of the disks are old, as commit 2e989bc did
  *   NO_LOG_CHECK       let a restarted validator support a candidate by its own log alone
  *   FINISH_AFTER_BASE  finish rejoining in an epoch that may have ended before the restart
  *   KEEP_FENCE         carry the fence of an unfinished rejoining into the next epoch
- *   ALL_ANSWER         go on if everyone answers, whatever their disks hold, as commit 7961096 did
- *   PERMIT_PROVES      take a disk for proven once it has used its permission for a first start
+ *   ALL_ANSWER         go on without an order if everyone answers, as commit 7961096 did
+ *   FIRST_PROVES       take a disk for proven once it holds the order for a first start
  *   ALWAYS_CARRY       stay rejoined in the next epoch without having confirmed anything
  *   BASE_CARRIES       stay rejoined in the next epoch if one holds its base, however that came
  *   NO_BASE_NEEDED     be a witness and a voter in an epoch without having locked its base
  */
 
-#define OLD      0
-#define EMPTY    1
-#define PREPARED 2
+#define OLD   0
+#define EMPTY 1
+#define AGAIN 2
 
 #define N      5
 #define FIRST  (OLD_ROUNDS + 1) /* the second epoch's first round */
@@ -50,8 +50,8 @@
 byte round[N], tip[N];
 /* In its memory: its fence, or 0 while it has none. Those in the set have rejoined. */
 byte fence[N], rejoined;
-/* Of those that have not: whose disks are empty, which of these hold the permission for a first start, and whose are proven. */
-byte blank, prepared, proven;
+/* Of those that have not, whose disks count as proven. Only a mistake puts any here: recovery.pml has the markers. */
+byte proven;
 /* Who has seen a lock form by votes from above its fence. */
 byte confirmed;
 
@@ -63,19 +63,21 @@ short bases;          /* the blocks that carry the change of epoch */
 short locked;         /* the longest locked chain */
 
 byte old;             /* the validators whose disks have forgotten something, until they have rejoined */
-byte again;           /* the founders who were all prepared again, and so may run a second chain in the first epoch */
+byte again;           /* the founders who all got the order for a first start again, and so may run a second chain in the first epoch */
 short second;         /* that chain's blocks */
 byte strayed;         /* who has locked one of them */
 byte faults;
 
-hidden byte i, set, counted, sure, unsure, enough, supporters, w;
+hidden byte i, set, counted, enough, supporters, w;
 
 #define MINE          round[me]
 #define MY_EPOCH      EPOCH(MINE)
 #define BASE_IN(r)    (blocks[r] & bases)
-#define HOLDS_BASE    (BASE_IN(tip[me]) & locked)
+#define HAS_BASE(v)   ((BASE_IN(tip[v]) & locked) != 0)
+#define HOLDS_BASE    HAS_BASE(me)
 #define ON_SECOND     (MY_EPOCH == 0 && HAS(again, me))
 #define HAS_ENTRY(v)  (tip[v] != 0 || EPOCH(round[v]))
+#define NO_CHAIN      ((THOSE(HAS_ENTRY) & OLD_SET) == 0)
 #define GROWN         (DISK != OLD && locked >> FIRST != 0)
 #define IN_EPOCH(v)   (EPOCH(round[v]) == MY_EPOCH && HAS(MEMBERS(MY_EPOCH), v))
 #define MAY_JOIN(v)   (IN_EPOCH(v) && TAKES_PART(v) && fence[v] != 0 && round[v] >= fence[v])
@@ -86,13 +88,14 @@ hidden byte i, set, counted, sure, unsure, enough, supporters, w;
 #ifdef NO_BASE_NEEDED
 #define TAKES_PART(v) true
 #else
-#define TAKES_PART(v) (!EPOCH(round[v]) || (BASE_IN(tip[v]) & locked) != 0)
+#define TAKES_PART(v) (!EPOCH(round[v]) || HAS_BASE(v))
 #endif
 
+/* Evidence.Check: the operators give the order whenever it would be taken. It names the latest epoch whose base is locked. */
 #ifdef ALL_ANSWER
-#define ENOUGH_OF_ALL true
+#define ORDERED true
 #else
-#define ENOUGH_OF_ALL (sure + unsure > MINORITY(MY_EPOCH))
+#define ORDERED (MY_EPOCH == 1 || !(locked & bases) || THOSE(HAS_BASE) & OLD_SET || again)
 #endif
 
 #if defined(ALWAYS_CARRY) || DISK == OLD
@@ -104,9 +107,9 @@ hidden byte i, set, counted, sure, unsure, enough, supporters, w;
 #endif
 
 #ifdef FIRST_RULE
-#define MAYBE_OLD ((COUNT(MY_EPOCH) + 7) / 8)
+#define REMEMBER (SIZE(counted & rejoined) > MINORITY(MY_EPOCH) || SIZE(counted) - (COUNT(MY_EPOCH) + 7) / 8 > MINORITY(MY_EPOCH))
 #else
-#define MAYBE_OLD MINORITY(MY_EPOCH)
+#define REMEMBER (SIZE(counted & rejoined) > MINORITY(MY_EPOCH) || SIZE(counted & (rejoined | proven)) >= QUORUM(MY_EPOCH))
 #endif
 
 #ifdef FINISH_AFTER_BASE
@@ -115,12 +118,10 @@ hidden byte i, set, counted, sure, unsure, enough, supporters, w;
 #define MAY_HAVE_ENDED (MY_EPOCH == 0 && BASE_IN(MINE) && BASE_IN(MINE) < BIT(fence[me]))
 #endif
 
-/* testimony.missing: does every majority that ever was include a witness in the set who remembers? */
+/* The three testimonies of package recovery: does every majority that ever was include a witness in the set who remembers? */
 inline weigh() {
-	counted = set & THOSE(TAKES_PART) & ~blank;
-	sure = SIZE(counted & (rejoined | proven));
-	unsure = SIZE(counted) - sure;
-	enough = set == MEMBERS(MY_EPOCH) && ENOUGH_OF_ALL || sure + (unsure > MAYBE_OLD -> unsure - MAYBE_OLD : 0) > MINORITY(MY_EPOCH)
+	counted = set & THOSE(TAKES_PART);
+	enough = REMEMBER || set == MEMBERS(MY_EPOCH) && ORDERED
 }
 
 /* Round r + 1 opens only after a majority has synced round r. Those with old disks may have, and forgotten. */
@@ -190,7 +191,6 @@ inline finishRejoining() {
 	:: !MAY_HAVE_ENDED ->
 		rejoined = rejoined | BIT(me);
 		fence[me] = 1;
-		blank = blank & ~BIT(me);
 		proven = proven & ~BIT(me);
 		old = old & ~(ON_SECOND -> 0 : BIT(me))
 	:: else
@@ -217,16 +217,6 @@ inline confirm() {
 	strayed = strayed | (blocks[tip[me]] & second -> BIT(me) : 0)
 }
 
-/* usePermission: every founder answers, and none has an empty disk without a permission, or holds an entry. */
-inline usePermission() {
-	printf("validator %d uses its permission for a first start\n", me);
-	prepared = prepared & ~BIT(me);
-#ifdef PERMIT_PROVES
-	proven = proven | BIT(me);
-#endif
-	blank = blank & ~BIT(me)
-}
-
 /* Drops what follows the base in the old epoch's log, or fetches the base. */
 inline startFromBase() {
 	tip[me] = 0;
@@ -244,7 +234,6 @@ inline enter() {
 	:: !CARRIES -> rejoined = rejoined & ~BIT(me); proven = proven & ~BIT(me)
 	:: else
 	fi;
-	prepared = prepared & ~BIT(me);
 	confirmed = confirmed & ~BIT(me); /* there is no third epoch for it to matter in */
 	sync(FIRST);
 #ifndef KEEP_FENCE
@@ -267,12 +256,10 @@ inline forget() {
 	rejoined = rejoined & ~BIT(me);
 	old = old | BIT(me);
 #if DISK != OLD
-	blank = blank | BIT(me);
-	prepared = prepared & ~BIT(me) | (DISK == PREPARED && HAS(OLD_SET, me) -> BIT(me) : 0);
 	proven = proven & ~BIT(me);
 	confirmed = confirmed & ~BIT(me);
 	strayed = strayed & ~BIT(me);
-	again = (GROWN && (prepared & OLD_SET) == OLD_SET -> OLD_SET : again)
+	again = (DISK == AGAIN && GROWN && NO_CHAIN -> OLD_SET : again)
 #endif
 }
 
@@ -282,7 +269,6 @@ inline forget() {
  */
 #define MAY_FORGET   (HAS(FAULTY, me) && faults < FAULTS && (GROWN || SIZE((old | BIT(me)) & OLD_SET) <= MINORITY(0)) \
                       && (NEW_SET == 0 || SIZE((old | BIT(me)) & NEW_SET) <= MINORITY(1)))
-#define MAY_START    (HAS(prepared, me) && (blank & ~prepared & OLD_SET) == 0 && (THOSE(HAS_ENTRY) & OLD_SET) == 0)
 #define MAY_CAMPAIGN (blocks[MINE] == 0 && MAY_JOIN(me))
 /* The leaders of the first chain died with their disks, before a second could begin. */
 #define MAY_FOLLOW   (blocks[MINE] != 0 && tip[me] < MINE && MAY_JOIN(me) && (!ON_SECOND || HAS(second, MINE)))
@@ -294,7 +280,9 @@ proctype validator(byte me) {
 end:
 	do
 	:: d_step { MAY_FORGET -> forget() }
-	:: d_step { MAY_START -> usePermission() }
+#ifdef FIRST_PROVES
+	:: d_step { NO_CHAIN -> proven = proven | BIT(me) }
+#endif
 	:: d_step { MY_EPOCH == 0 && HAS(NEW_SET, me) && (locked & bases) -> enter() }
 	:: d_step { MY_EPOCH == 1 && MAY_FETCH -> startFromBase() }
 	:: d_step { ON_SECOND && MAY_FETCH -> startFromBase(); enter() } /* it hears of the epoch only by being sent the history */
@@ -307,7 +295,7 @@ end:
 	od
 }
 
-/* Block 0 is the genesis. The first epoch's validators are either running, or prepared for their first start. A joiner has not rejoined. */
+/* Block 0 is the genesis. The first epoch's validators are either running, or about to make their first start. A joiner has not rejoined. */
 init {
 	byte v;
 	atomic {
@@ -316,8 +304,6 @@ init {
 		opened[0] = 1;
 		opened[1] = FIRST;
 		rejoined = (DISK == OLD -> OLD_SET : 0);
-		prepared = OLD_SET & ~rejoined;
-		blank = prepared;
 		for (v : 0 .. N - 1) {
 			fence[v] = HAS(rejoined, v);
 			if
