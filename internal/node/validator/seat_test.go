@@ -86,6 +86,8 @@ func TestARemovedValidatorHandsOverItsHistory(t *testing.T) {
 				n.start(v)
 			}
 			n.expectReason(3, "has been removed")
+			n.expectReason(1, "this is a cold start") // Had 1 run elsewhere meanwhile, none of these three would know.
+			n.resume(recovery.Order{Epoch: 1})
 			n.expectPaid(1, 2)
 			n.pay(0, 2)
 		})
