@@ -81,6 +81,9 @@ func (w *world) checkConvergence() {
 // lacking says what has not converged yet, and prods the lanes that have not shown that they work.
 func (w *world) lacking() string {
 	c := &w.calm
+	if w.ending != nil {
+		return w.ending.lacking()
+	}
 	if w.operators.underWay != nil {
 		return fmt.Sprintf("epoch %d has locked nothing", w.operators.underWay.next.epoch)
 	}

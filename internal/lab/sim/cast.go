@@ -38,7 +38,7 @@ func newCast(protocol chain.Protocol, size, spares int, transfers bool) *cast {
 	var validators []chain.PublicKey
 	var accounts []chain.Account
 	for i := range size {
-		c.validatorKeys = append(c.validatorKeys, chain.NewKey(sha256.Sum256(fmt.Append(nil, "validator ", i))))
+		c.validatorKeys = append(c.validatorKeys, validatorKey(i))
 		validators = append(validators, c.validatorKeys[i].Public())
 	}
 	for i := range accountCount {
@@ -59,6 +59,10 @@ func newCast(protocol chain.Protocol, size, spares int, transfers bool) *cast {
 	}
 	c.genesis.Opening = c.genesis.Opening.WithSmallSections()
 	return c
+}
+
+func validatorKey(i int) chain.PrivateKey {
+	return chain.NewKey(sha256.Sum256(fmt.Append(nil, "validator ", i)))
 }
 
 // addEthereum gives the cast its Ethereum keys, and returns the opening accounts among them.

@@ -84,6 +84,9 @@ func (p *process) checkShowsNoForgery() {
 
 // checkBlame holds a validator to shunning only those who have lied.
 func (p *process) checkBlame(view consensus.View) {
+	if p.w.split.begun() {
+		return
+	}
 	for _, v := range p.w.validators {
 		if view.Banned[v.index] && !v.hasForged {
 			p.w.fail("%s shuns honest %s", p.name, v.name)

@@ -17,6 +17,7 @@ const staleLimit = 2 * time.Second
 
 // checkChain holds the node's chain against the record, and the node to the verdicts that it owes.
 func (n *node) checkChain() {
+	n.checkEnd()
 	n.checkTips()
 	n.checkOverdue()
 }
@@ -28,7 +29,9 @@ func (p *process) callsItselfCurrent() bool {
 
 func (n *node) checkTips() {
 	if fork := n.replica.Forks().Open(); fork != nil {
-		n.w.fail("%s reports a fork at #%d, though nobody lied", n.name, fork.Seq())
+		if n.w.reached[Halted]++; !n.w.record.forked() {
+			n.w.fail("%s reports a fork at #%d, though there is none", n.name, fork.Seq())
+		}
 	}
 	if n.changed != nil {
 		select {
@@ -104,7 +107,7 @@ func (r *record) trueVerdict(s *send, shown, locked *partial) (api.State, *api.R
 // speakIn checks the fence: a process cannot know what earlier ones promised, so it must keep out of their rounds.
 // Each epoch is a Raft group of its own, so what it promised in one says nothing of another.
 func (p *process) speakIn(t chain.Term) {
-	if p.disk.onSecondChain(t) {
+	if p.disk.onSecondChain(t) || p.w.split.begun() {
 		return
 	}
 	if p.locked.outside && t.Epoch() >= max(p.w.record.restartedIn, 1) {
@@ -146,9 +149,11 @@ func (p *process) checkStep(view consensus.View) {
 	}
 	wasLocked := p.locked
 	p.checkChain()
+	p.checkStopped()
 	p.checkShowsNoForgery()
 	p.checkBlame(view)
 	switch {
+	case w.split.begun():
 	case len(p.core.Evidence()) > 0 && !p.disk.heldSecondChain:
 		w.fail("%s holds evidence against honest v%d: %s", p.name, p.core.Evidence()[0].Validator, p.core.Evidence()[0].Kind)
 	case view.Counts.Rejected > 0 && w.forgers == 0:

@@ -76,6 +76,9 @@ func (r *record) include(p *partial, sub *chain.SubBlock) *subBlock {
 
 // openingLedger numbers the accounts as w.addresses does. The crowd's payers share one more number, since none is ever paid.
 func (w *world) openingLedger() *reference.Ledger {
+	if w.heir != nil {
+		return w.heir.ledger()
+	}
 	number := func(address chain.Address) reference.Account {
 		if i := slices.Index(w.addresses, address); i >= 0 {
 			return reference.Account(i)

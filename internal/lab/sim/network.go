@@ -130,12 +130,12 @@ func (n *network) sendOverLink(from *process, to chain.Validator, class wire.Cla
 func (n *network) carry(from *process, to chain.Validator, p parcel, arrival time.Duration) {
 	w, l, sentAt := n.w, &n.links[from.index][to], n.w.now
 	w.after(arrival-w.now, func() {
-		switch addressee := w.validators[to].process; {
+		switch addressee := w.addressee(from.validator, to); {
 		case w.now < l.heldUntil:
 			n.carry(from, to, p, l.heldUntil)
 		case w.now < l.cutUntil || addressee == nil:
 		case from.dead && from.diedAt-sentAt < sendBuffer && w.chance(0.5):
-		case w.changesValidators() && !n.admits(from, addressee, p):
+		case (w.changesValidators() || w.ending != nil) && !n.admits(from, addressee, p):
 		default:
 			addressee.receive(from.index, p)
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
@@ -51,19 +52,20 @@ func (n *node) survives(err error) bool {
 	return err == nil
 }
 
-// servers returns the nodes that answer clients.
-func (w *world) servers() (nodes []*node) {
+// nodes returns the validators, and then the read nodes.
+func (w *world) nodes() (nodes []*node) {
 	for _, v := range w.validators {
-		if v.serving {
-			nodes = append(nodes, v.node)
-		}
+		nodes = append(nodes, v.node)
 	}
 	for _, r := range w.readers {
-		if r.serving {
-			nodes = append(nodes, r.node)
-		}
+		nodes = append(nodes, r.node)
 	}
 	return nodes
+}
+
+// servers returns the nodes that answer clients.
+func (w *world) servers() []*node {
+	return slices.DeleteFunc(w.nodes(), func(n *node) bool { return !n.serving })
 }
 
 // anyServer returns nil if there is none.

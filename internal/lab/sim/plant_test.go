@@ -193,6 +193,46 @@ var callPlants = map[Weather][]plant{
 			{"internal/protocol/recovery/order.go", "return epoch == e.Network.Epoch ||", "return true ||"},
 		}},
 	},
+	stormyEnds: {
+		{"an order that is taken although most disks are lost", forgot + "|are locked", []edit{
+			{"internal/protocol/recovery/evidence.go", "case len(wait.Empty) >= e.Network.Quorum():", "case false:"},
+		}},
+		{"an end that anyone can sign", "have not signed", []edit{
+			{"internal/state/replica/end.go", "return network.VerifyEnd(e.Proof, executed)", "return nil"},
+		}},
+		{"an end that is not synced", "forgotten the end", []edit{
+			{"internal/state/replica/end.go", "r.store.Write(rows), r.store.Sync()", "r.store.Write(rows)"},
+		}},
+		{"a validator that runs on after the end", "after the end", []edit{
+			{"internal/protocol/consensus/epoch.go", "if i < 0 || obstacle != nil {", "if i < 0 || obstacle != nil && !errors.Is(obstacle, replica.ErrEnded) {"},
+		}},
+		{"an end that is not passed on", "nobody has told", []edit{
+			{"internal/node/epochsync/warnings.go", "own.end = &end.Notice", "own.end = nil"},
+		}},
+		{"an export that gives up what another validator has voted for", "without a word", []edit{
+			{"internal/protocol/successor/standing.go", "case other.Rank.Compare(s.rank) > 0 &&", "case false &&"},
+		}},
+		{"an export that keeps only what its folder has locked", "is refused", []edit{
+			{"internal/protocol/successor/source.go", "return batch.Verify() &&", "return false &&"},
+		}},
+		{"a successor with the ledger of the last final block", "the successor (gives|has a total)", []edit{
+			{"internal/protocol/successor/source.go", "Bequeath(s.base,", "Bequeath(s.replica.At(s.replica.Tips().Final.Seq),"},
+		}},
+		{"a successor in which an issuer's acts count from 0 again", "has the settings", []edit{
+			{"internal/protocol/successor/source.go", "return v.Subject == new(chain.SetOperators)", "return true || v.Subject == new(chain.SetOperators)"},
+		}},
+		{"a payment beyond the base that is called kept", "has kept", []edit{
+			{"internal/state/replica/kept.go", " && receipt.Seq <= k.base.Seq", ""},
+		}},
+	},
+	stormyForks: {
+		{"validators that do not compare their locks", "runs on beside", []edit{
+			{"internal/protocol/consensus/fork.go", "if sender.Overdrawn(w.Now) {", "if true {"},
+		}},
+		{"a validator that runs on with the evidence of a fork", "after a fork", []edit{
+			{"internal/protocol/chainlog/log.go", "return l.Replica.Forks().Open() != nil", "return false"},
+		}},
+	},
 	stormyFounders: {
 		{"a first start although a founder has noted its progress", astray, []edit{
 			{"internal/protocol/consensus/core.go", "config.OnceLocked", "0"},

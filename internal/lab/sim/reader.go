@@ -38,6 +38,7 @@ func (r *reader) act() {
 			break
 		}
 	}
+	r.replica.LockBase()
 	for r.replica.Work() {
 	}
 	r.store.Commit()
@@ -64,7 +65,12 @@ func (r *reader) pull() bool {
 	if theirs, ours := r.feed.Network(), r.replica.Network(); theirs.Epoch > ours.Epoch {
 		r.survives(r.replica.Epochs.Learn(theirs.ProofsAfter(ours.Epoch)...))
 	}
+	if end := r.feed.Ending().End(); end != nil {
+		r.survives(r.replica.Ending().Take(end.Notice))
+	}
 	switch err := r.apply(&step); {
+	case (errors.Is(err, replica.ErrFork) || errors.Is(err, replica.ErrFalseSnapshot)) && r.w.record.forked(): // The other side may have supplied the ancestor's proof.
+		r.feed = nil
 	case errors.Is(err, branch.ErrDetached) || errors.Is(err, replica.ErrOldSnapshot) || errors.Is(err, replica.ErrUnprovenSnapshot) || errors.Is(err, chain.ErrEpoch):
 		r.feed = nil
 	case err != nil:

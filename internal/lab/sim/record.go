@@ -45,6 +45,8 @@ type partial struct {
 	// outside says that a node may lock it, though it is not in the chain. It is then either of a second
 	// chain from the genesis.
 	outside bool
+	// lockedAside says that it is locked on the other side of a fork, or only by a successor.
+	lockedAside bool
 	// committee is that of its epoch. next is set once an act has changed the validators in its block.
 	committee, next *committee
 	proposedAt      time.Duration
@@ -100,7 +102,9 @@ func newRecord(w *world) record {
 func (r *record) origin() *partial { return r.locked[0] }
 func (r *record) tip() *partial    { return r.locked[len(r.locked)-1] }
 
-func (r *record) isLocked(p *partial) bool { return p.Seq <= r.tip().Seq && r.locked[p.Seq] == p }
+func (r *record) isLocked(p *partial) bool {
+	return p.lockedAside || p.Seq <= r.tip().Seq && r.locked[p.Seq] == p
+}
 
 // lockedFor returns how long ago a seq was locked, or 0 if it is not.
 func (r *record) lockedFor(seq uint64) time.Duration {
@@ -137,13 +141,16 @@ func (r *record) learn(row []byte, on *disk) *partial {
 		r.w.fail("a stored partial block does not decode: %v", err)
 	}
 	parent := r.find(header.Parent)
+	if on.endedAt != nil {
+		r.w.fail("v%d proposes after the end", header.Proposer())
+	}
 	if parent.outside {
 		r.w.fail("v%d builds on %v, which is of a second chain", header.Proposer(), parent)
 	}
 	p := &partial{Header: header, parent: parent, marks: slices.Clone(parent.marks), ledger: parent.ledger.Clone(), proposedAt: r.w.now}
 	r.w.say("v%d proposes %v on %x with %d payments", p.Proposer(), p, p.Parent[:2], p.Count)
 	for _, other := range r.proposals {
-		if other.Term == p.Term && other.Seq == p.Seq {
+		if other.Term == p.Term && other.Seq == p.Seq && r.w.split.twins[p.Proposer()] == nil {
 			r.w.fail("v%d signed both %v and %v", p.Proposer(), other, p)
 		}
 	}
@@ -191,6 +198,8 @@ func (r *record) vote(voter *process, ballot chain.Ballot) {
 		w.fail("%s votes for %v, in term %v, without a seat in its epoch", voter.name, p, term(ballot.Term))
 	case voter.disk.stored[p.Hash] > voter.disk.durable:
 		w.fail("%s votes for %v before it is synced", voter.name, p)
+	case voter.disk.endedAt != nil && !voter.disk.endedAt.extends(p):
+		w.fail("%s votes for %v after the end", voter.name, p)
 	case !p.extends(voter.owed) && !p.endsEpochBefore(voter.owed):
 		w.fail("%s votes for %v without %v, which was locked before it started", voter.name, p, voter.owed)
 	}
@@ -205,7 +214,8 @@ func (r *record) lock(p *partial, in chain.Term) {
 	w := r.w
 	w.restarts.checkLock(p)
 	if !p.extends(r.tip()) {
-		w.fail("both %v and %v are locked", r.tip(), p)
+		r.lockRival(p)
+		return
 	}
 	if p.forged {
 		w.fail("%v is locked, with a forged payment in its chain", p)
@@ -231,7 +241,7 @@ func (r *record) lock(p *partial, in chain.Term) {
 
 // checkKept finds a lost lock as soon as a later proposer signs anything without it, whether or not anyone follows.
 func (r *record) checkKept(locked, proposal *partial) {
-	if proposal.Term > locked.lockedIn && proposal.Term.Epoch() >= r.restartedIn && !proposal.extends(locked) {
+	if proposal.Term > locked.lockedIn && proposal.Term.Epoch() >= r.restartedIn && locked.Seq <= r.undisputed().Seq && !proposal.extends(locked) {
 		r.w.fail("%v leaves out %v, which was locked in term %v", proposal, locked, term(locked.lockedIn))
 	}
 }

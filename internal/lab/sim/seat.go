@@ -115,7 +115,7 @@ func (n *network) admits(from, to *process, p parcel) bool {
 	if !links(from, to, leaseGrace) {
 		return false
 	}
-	if known := to.replica.Network(); known.Epoch != p.epoch {
+	if known := to.replica.Network(); known.Epoch != p.epoch || known.Successor == nil && from.core.Network.Successor != nil {
 		_, _, err := consensus.Decode(known, from.index, p.data)
 		if err != nil && !errors.Is(err, chain.ErrEpoch) {
 			n.w.fail("%s, in epoch %d, takes %s, in epoch %d, for a liar: %v", to.name, known.Epoch, from.name, p.epoch, err)
@@ -187,7 +187,7 @@ func (v *validator) hasHeld(key chain.PublicKey) bool {
 
 func (n *network) isOpen(from, to *validator) bool {
 	l := &n.links[from.index][to.index]
-	return n.w.now >= max(l.cutUntil, l.heldUntil) && (from.process == nil || n.w.now >= from.process.pausedUntil)
+	return n.w.now >= max(l.cutUntil, l.heldUntil) && !n.w.apart(from, to) && (from.process == nil || n.w.now >= from.process.pausedUntil)
 }
 
 // changesSeat reports whether a process has just been added, or is being removed, so that its lane may be closed.

@@ -68,6 +68,16 @@ const (
 	PastCommittee Moment = "old or empty disks on a majority of a past committee"
 	LoadedCrash   Moment = "crash under load"
 
+	Fork            Moment = "two locked chains"
+	Halted          Moment = "halt on a fork"
+	LostMajority    Moment = "lost disks or keys of a majority"
+	Ended           Moment = "stop for the end of the chain"
+	RefusedExport   Moment = "refused export"
+	UnlockedBase    Moment = "successor's base that nobody has locked"
+	GivenUp         Moment = "answer from a node that has locked more than the successor keeps"
+	Successor       Moment = "successor"
+	SecondSuccessor Moment = "successor of a successor"
+
 	Issue      Moment = "issue of money"
 	Redemption Moment = "redemption"
 	StaleAct   Moment = "act on a version that is not current"

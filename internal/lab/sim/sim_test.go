@@ -109,6 +109,8 @@ func TestPromisesHoldWithRealCalls(t *testing.T) {
 		stormyMovedMajority: {MovedBack},
 		stormyOldEpochs:     {PastCommittee},
 		stormyFounders:      {BarredStart, SecondChain},
+		stormyEnds:          {LostMajority, Ended, RefusedExport, UnlockedBase, Successor},
+		stormyForks:         {Fork, Halted, Successor},
 	} {
 		summary := Sweep(t.Context(), weather, 1, seeds, 10)
 		for _, failure := range summary.Failures {

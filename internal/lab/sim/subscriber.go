@@ -88,7 +88,8 @@ func (s *subscriber) take(step *replica.Step) {
 		s.head = p
 		w.reached[Rollback]++
 	case api.EventReset:
-		expect(p.Closes && w.record.isLocked(p) && p.Seq > s.locked.Seq && s.facesGap())
+		across := !s.source.locked.extends(s.locked) && !s.locked.extends(s.source.locked)
+		expect(p.Closes && w.record.isLocked(p) && (step.Conflict && across || p.Seq > s.locked.Seq && s.facesGap()))
 		s.jumpTo(p)
 		w.reached[Reset]++
 	default:

@@ -146,7 +146,7 @@ func (ws *wallets) enquire() {
 // dropped notes that a node has said that a send will never take effect.
 func (ws *wallets) dropped(s *send) {
 	// An expired purchase may still be included, as void.
-	if s.subBlock.lastSlot < s.Expiry.LastSlot() && ws.w.record.settlement(s.ID, ws.w.record.tip()) == nil {
+	if s.subBlock.lastSlot < s.Expiry.LastSlot() && ws.w.record.settlement(s.ID, ws.w.record.tip()) == nil && !ws.w.split.begun() {
 		s.subBlock.dropped = true
 		ws.w.reached[Drop]++
 	}

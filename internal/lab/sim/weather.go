@@ -55,6 +55,10 @@ const (
 	stormyOldEpochs Weather = "storm-old-epochs"
 	// Here a network grows, and then its founders lose their disks, and get the order for a first start. Clients use the second chain.
 	stormyFounders Weather = "storm-founders"
+	// Here the operators end the chain, mostly after a majority has lost its disks or its keys. Its successor then runs.
+	stormyEnds Weather = "storm-ends"
+	// Here they do so after a key has run twice, on both sides of a partition.
+	stormyForks Weather = "storm-forks"
 )
 
 // loadedCrashes is a loaded weather in which up to a minority crashes, perhaps with its disks. It runs only if asked for.
@@ -97,7 +101,7 @@ const beginningsShare = 0.24
 var (
 	lightWeathers = []Weather{
 		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyForgers, fortyForgers,
-		stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyRestartsInChanges,
+		stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyRestartsInChanges, stormyEnds, stormyForks,
 	}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}
