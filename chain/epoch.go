@@ -303,6 +303,11 @@ func (n *Network) LastRestart() *Committee {
 	return nil
 }
 
+// ForcedSince reports whether a forced restart has followed an epoch.
+func (n *Network) ForcedSince(epoch Epoch) bool {
+	return slices.ContainsFunc(n.committees, func(c *Committee) bool { return c.Epoch > epoch && c.Forced() })
+}
+
 // HasBegun reports whether the latest epoch stands: either no restart began it, or the certificate, which may be nil, has its validators' votes.
 // Until a restart has locked a partial block, the chain may go on without it.
 func (n *Network) HasBegun(c *Certificate) bool {

@@ -30,7 +30,7 @@ func (p *LockProof) Verify(n *Network) error {
 
 // VerifyInEpoch is Verify for one side of a fork, which may have gone on beyond the change of validators that ended its epoch on the other.
 func (p *LockProof) VerifyInEpoch(n *Network) error {
-	if restart := n.LastRestart(); p.Certificate != nil && (restart == nil || restart.Epoch <= p.Certificate.Term.Epoch()) && n.CommitteeOf(p.Certificate.Term.Epoch()) != nil {
+	if p.Certificate != nil && !p.Certificate.ByRestart() && !n.ForcedSince(p.Certificate.Term.Epoch()) && n.CommitteeOf(p.Certificate.Term.Epoch()) != nil {
 		n = n.Until(p.Certificate.Term.Epoch())
 	}
 	return p.Verify(n)

@@ -55,6 +55,16 @@ func (g *Genesis) Age() uint64 {
 	return g.Parent.Base.Seq + g.Parent.Genesis.Age()
 }
 
+// HeirOf returns the genesis that goes on from a chain, if that is one of this chain's ancestors, and otherwise nil.
+func (g *Genesis) HeirOf(ancestor Hash) *Genesis {
+	for ; g.Parent != nil; g = &g.Parent.Genesis {
+		if g.Parent.Chain == ancestor {
+			return g
+		}
+	}
+	return nil
+}
+
 // Succeed is the Change by which the operators of an ended chain name its successor. It never enters a block.
 // The id covers the other fields. They are repeated so that signers can read them.
 type Succeed struct {

@@ -37,6 +37,7 @@ The first sketch was: sign an end, export balances and issuers into a new genesi
 | An ended node has locked more than the base, and calls that final. | It answers only callers who know of the end, and only up to the base. |
 | An old wallet that pins no id ignores the genesis's parent. | `kestrel_network` refuses it. |
 | At an ended node, the previous release's wallet only waited for a current one. | So it does there. |
+| Lost validators come back after all ended nodes have moved to the successor, and run on. | Nodes of a successor answer a caller from its ancestors with the signed genesis. |
 | An ended validator is rolled back to the previous release. | The end is saved with a row that makes that release stop. |
 
 ## What did not go

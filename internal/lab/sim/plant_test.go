@@ -142,6 +142,7 @@ var ordinaryRestartPlants = []plant{
 	}},
 	{"an ordinary restart after the end of an epoch", "would undo", []edit{
 		{"internal/state/replica/restart.go", "case base.Term.Epoch() < r.Network().Epoch || held != nil && held.EndsEpoch():", "case held != nil && false:"},
+		{"chain/epoch.go", "if !slices.Contains(next.committees, n.Committee) {", "if false {"},
 	}},
 	{"consents to two ordinary restarts", "two ordinary restarts", []edit{
 		{"internal/state/replica/restart.go", "case stopped && r.Epochs.stoppedFor()", "case false && r.Epochs.stoppedFor()"},

@@ -145,6 +145,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		return err
 	}
 	if theirs.Chain != ours.Chain {
+		d.meetOtherChain(conn, &theirs, dialled)
 		return errors.New("it is on another chain")
 	}
 	if dialled && !atSeat && (theirs.Epoch != ours.Epoch || theirs.Base != ours.Base || theirs.Restart != ours.Restart) {
@@ -200,6 +201,15 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		d.OldHistory.Borrow(ctx, conn)
 	}
 	return nil
+}
+
+// meetOtherChain lets a validator that has missed its chain's end hear of it, when it calls an address that now runs a successor.
+func (d *Desk) meetOtherChain(conn net.Conn, theirs *greeting, dialled bool) {
+	if dialled {
+		_ = d.hear(conn, true, d.replica.Ending().TakeEncoded) // The call fails anyway.
+	} else if notice := d.replica.Ending().NoticeFor(theirs.Chain); notice != nil {
+		_ = writeMessage(conn, notice)
+	}
 }
 
 // inTurn has the one that dialled speak first. The other speaks even if it refuses what it has heard, since its answer may be the reason.

@@ -129,3 +129,37 @@ func TestTheEndReachesTheOtherSideOfAFork(t *testing.T) {
 		}
 	}
 }
+
+func TestAValidatorThatMissedTheEndHearsOfItFromALaterGeneration(t *testing.T) {
+	network := chaintest.NewNetwork(3, 2, 1000)
+	late := network.NewNode(replica.Options{})
+	heir := late.Successor()
+	call(t, late, heir.NewNode(replica.Options{}).Successor().NewNode(replica.Options{}), network.Network.Key(0), network.Network.Key(1), new(taker))
+	if known := late.Network().Successor; known == nil || known.ID != heir.Network.ID {
+		t.Error("it does not know its chain's successor")
+	}
+}
+
+// Validators on old images have consented to a restart from a partial block that the chain had long left.
+func TestARestartedSideHaltsWhenItMeetsTheChainThatHadGoneOn(t *testing.T) {
+	for _, changed := range []bool{false, true} {
+		network := chaintest.NewNetwork(3, 2, 1000)
+		genuine, images := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+		genuine.Finalize()
+		images.Follow(genuine)
+		if genuine.Finalize(network.Purchase(0, 1, 1)); changed {
+			genuine.ChangeValidators(network.Rekey(1), network.Rekey(2))
+		}
+		if err := images.Epochs.Learn(network.OrdinaryRestartProof(images.LatestLock(), 8, chain.Edit{Kind: chain.RemoveValidator})); err != nil {
+			t.Fatal(err)
+		}
+		images.EnterEpoch()
+		for range 3 {
+			genuine.Finalize()
+			images.Finalize()
+		}
+		if meet(t, [2]*chaintest.Node{genuine, images}); runs(images) || !runs(genuine) {
+			t.Errorf("with a change of validators: %v, the images run: %v, and the chain runs: %v", changed, runs(images), runs(genuine))
+		}
+	}
+}

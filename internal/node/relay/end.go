@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"context"
 	"errors"
+	"io"
 	"net/http"
 	"strconv"
 
@@ -9,6 +11,9 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/state/replica"
 )
+
+// maxNotice holds the genesis of a tenth successor, each signed by the most operators.
+const maxNotice = 1 << 20
 
 // An endTeller passes the chain's end on to one neighbour, and later its successor. One goroutine at a time uses it.
 type endTeller struct {
@@ -46,4 +51,42 @@ func takeEnd(r *replica.Reader, notice *api.EndParams) error {
 		return nil
 	}
 	return err
+}
+
+// tellOfSuccessor answers a node that has missed the end of one of this chain's ancestors, and reports whether it was such a one.
+func tellOfSuccessor(w http.ResponseWriter, request *http.Request, r *replica.Reader) bool {
+	var theirs chain.Hash
+	if theirs.UnmarshalText([]byte(request.Header.Get(headerChain))) != nil || !newEndTeller(request.Header).understood {
+		return false
+	}
+	notice := r.Ending().NoticeFor(theirs)
+	if notice != nil {
+		w.WriteHeader(http.StatusGone)
+		_, _ = w.Write(notice)
+	}
+	return notice != nil
+}
+
+// A successorError is that answer, which has yet to be verified.
+type successorError struct{ notice []byte }
+
+func (successorError) Error() string { return "it says that it serves a successor of this chain" }
+
+// fetchSuccessor repeats a refused request, since the WebSocket's library keeps only the start of the answer.
+func (d *dialler) fetchSuccessor(ctx context.Context, address string, header http.Header) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address+Path, nil)
+	if err != nil {
+		return err
+	}
+	request.Header = header
+	response, err := d.client(address).Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	notice, err := io.ReadAll(io.LimitReader(response.Body, maxNotice))
+	if err != nil {
+		return err
+	}
+	return successorError{notice}
 }

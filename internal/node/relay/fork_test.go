@@ -200,3 +200,16 @@ func TestAReaderKeepsItsUpstreamWhileARestartHasOnlyProposed(t *testing.T) {
 		}
 	})
 }
+
+func TestAReaderThatMissedTheEndHearsOfItFromANodeOfTheSuccessor(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		parent, late := r.network, r.network.NewNode(replica.Options{})
+		r.network = r.source.Successor()
+		r.source = r.network.NewNode(replica.Options{})
+		url := r.validator().url
+		r.network = parent
+		r.readerOn(late, url)
+		r.await("it knows the successor", false, func() bool { return late.Ending().Base() != nil })
+	})
+}

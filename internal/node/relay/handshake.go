@@ -160,6 +160,8 @@ func (d *dialler) connect(ctx context.Context, address string, header http.Heade
 	case err == nil:
 	case delayed != nil:
 		return nil, nil, delayed
+	case response.StatusCode == http.StatusGone:
+		return nil, nil, d.fetchSuccessor(ctx, address, header)
 	case response.StatusCode == http.StatusServiceUnavailable:
 		urls := slices.DeleteFunc(response.Header.Values(headerReferral), func(url string) bool { return CheckURL(url) != nil })
 		return nil, urls[:min(len(urls), maxReferrals)], refusal(response)

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"net"
 	"net/http/httptrace"
 	"sync"
@@ -91,6 +92,9 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 	d := &downstream{uplink: u, follower: f, name: rand.Text()}
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { d.socket = info.Conn }}
 	opened, referred, err := f.dialler.dial(httptrace.WithClientTrace(ctx, trace), u.url, d.name, f.config.Replica.Network().Epoch)
+	if gone, ok := errors.AsType[successorError](err); ok {
+		err = mismatch{errors.Join(err, f.config.Replica.Ending().TakeEncoded(gone.notice))}
+	}
 	if err != nil {
 		d.post(ctx, referred)
 		d.post(ctx, closed{err})

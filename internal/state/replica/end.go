@@ -147,6 +147,25 @@ func (e *Ending) Take(notice api.EndParams) error {
 	return nil
 }
 
+// NoticeFor returns the encoded notice for a node that has missed the end of one of this chain's ancestors, or nil for any other chain.
+func (e *Ending) NoticeFor(ancestor chain.Hash) []byte {
+	heir := e.replica.Network().HeirOf(ancestor)
+	if heir == nil {
+		return nil
+	}
+	text, _ := json.Marshal(heir) // Plain values cannot fail.
+	return (&api.EndParams{Genesis: text}).Append(nil)
+}
+
+// TakeEncoded is Take for what NoticeFor returns.
+func (e *Ending) TakeEncoded(encoded []byte) error {
+	notice, err := chain.Decode[api.EndParams](encoded)
+	if err != nil {
+		return err
+	}
+	return e.Take(*notice)
+}
+
 // Base returns the last partial block that the successor keeps, or nil while the node knows of no successor.
 func (e *Ending) Base() *chain.Header {
 	if end := e.End(); end != nil && end.Successor != nil {

@@ -64,11 +64,11 @@ func (f *Forks) review() {
 	f.open.Store(nil)
 }
 
-// resolvedSince reports whether the operators have confirmed this side since the proof's epoch: by a restart, or by switching to one history.
+// resolvedSince reports whether the operators have confirmed this side since the proof's epoch: by a forced restart, or by switching to one history.
 func (f *Forks) resolvedSince(p *chain.LockProof) bool {
 	network := f.replica.Network()
-	restart, then := network.LastRestart(), network.Until(epochOf(p))
-	return restart != nil && epochOf(p) < restart.Epoch || network.Protocol.Rules().OneHistory && !then.Protocol.Rules().OneHistory
+	then := network.Until(epochOf(p))
+	return network.ForcedSince(epochOf(p)) || network.Protocol.Rules().OneHistory && !then.Protocol.Rules().OneHistory
 }
 
 func epochOf(p *chain.LockProof) chain.Epoch { return p.Certificate.Term.Epoch() }
@@ -116,12 +116,12 @@ func (f *Forks) Record(fork *chain.Fork) error {
 }
 
 // isRetired reports whether the proof's epoch is resolved, or a committee has followed it of which its voters were no majority.
-// The proof need not have been verified.
+// A restart retires none, since it keeps a voter of every majority. The proof need not have been verified.
 func (f *Forks) isRetired(p *chain.LockProof) bool {
 	network := f.replica.Network()
 	signed := network.CommitteeOf(epochOf(p))
 	return f.resolvedSince(p) || slices.ContainsFunc(network.Committees(), func(c *chain.Committee) bool {
-		return c.Epoch > epochOf(p) && (signed == nil || seatsIn(c, votersOf(signed, p.Certificate)) < c.Quorum())
+		return c.Epoch > epochOf(p) && (signed == nil || !c.Restarted() && seatsIn(c, votersOf(signed, p.Certificate)) < c.Quorum())
 	})
 }
 
@@ -179,7 +179,7 @@ func (f *Forks) note(fork *chain.Fork) error {
 	isKnown := func() bool {
 		return slices.ContainsFunc(f.Noted(), func(known *chain.Fork) bool { return earlier(known) == earlier(fork) })
 	}
-	if restart := f.replica.Network().LastRestart(); !f.isNews(fork) || isKnown() || restart != nil && earlier(fork) < restart.Epoch {
+	if !f.isNews(fork) || isKnown() || f.replica.Network().ForcedSince(earlier(fork)) {
 		return nil
 	}
 	if err := fork.Verify(f.replica.Network()); err != nil {
