@@ -30,7 +30,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 
 		draft := strings.Fields(strings.ReplaceAll(readRunbook().steps[switchStep], `"$VALIDATORS"`, n.urls(founders...)))
 		version := fmt.Sprintf("version %d of the protocol", chain.LatestProtocol)
-		if shown := n.draft(program, draft[1:]...); !strings.Contains(shown, version) {
+		if shown := n.draft(program, draft[1:]...); !strings.Contains(shown, fmt.Sprint("SWITCH THE PROTOCOL from version 2 to ", chain.LatestProtocol)) {
 			t.Errorf("the draft says %q", shown)
 		}
 		if output, err := n.run(program, n.submission()...); err == nil || err.Error() != "exit status 3" || !strings.Contains(output, "must first run a build with "+version) {
