@@ -77,11 +77,14 @@ func NewAct(chainID chain.Hash, version uint64, deadline time.Time, change chain
 //   - An [*ActSupersededError] whose other act is Alike: this act never will take effect, but what it was for may be done.
 //   - Any other: the act may have taken effect, or may yet, so submit the same one again. An *api.Error says
 //     why a lane refuses it for now, or with [api.CodePruned] that no node in reach remembers so far back.
+//
+// An act of an ended chain is not sent to its successor. The error says what became of it, and may also be [ErrLost].
 func (c *Client) Submit(ctx context.Context, act *chain.Act) (Receipt, error) {
-	if act.Chain != c.Network().ID {
+	parent := c.parents.of(act.Chain)
+	if act.Chain != c.Network().ID && parent == nil {
 		return Receipt{}, fmt.Errorf("%w: the act is for %s", ErrWrongChain, act.Chain)
 	}
-	s := &submission{tour: c.nodes.tour(), client: c, act: act}
+	s := &submission{tour: c.nodes.tour(), client: c, act: act, parent: parent}
 	for {
 		receipt, err := s.attempt(ctx)
 		if err == nil || s.decided(err) {
@@ -99,7 +102,7 @@ func SafeToDraftAfresh(err error) bool {
 	if superseded, ok := errors.AsType[*ActSupersededError](err); ok {
 		return !superseded.Alike
 	}
-	return errors.Is(err, ErrDeclined) || errors.Is(err, chain.ErrActLate)
+	return errors.Is(err, ErrDeclined) || errors.Is(err, chain.ErrActLate) || errors.Is(err, ErrLost)
 }
 
 // An ActSupersededError means that another act used this one's version. It wraps [chain.ErrActSuperseded].
@@ -136,6 +139,8 @@ type submission struct {
 	tour
 	client *Client
 	act    *chain.Act
+	// parent is set if the act is of an ended chain.
+	parent *Parent
 	// expiry is that of the act's wrapping. It is renewed only when it runs out, so that the id stays the same.
 	expiry chain.Expiry
 	// accepted are the sends that lanes have accepted from this call. Another call may have had the same wrapping, but not in the same lane.
@@ -162,6 +167,9 @@ func (s *submission) attempt(ctx context.Context) (Receipt, error) {
 	l, err := s.nodes.link(ctx, s.Node)
 	if err != nil {
 		return Receipt{}, err
+	}
+	if s.parent != nil {
+		return s.recall(ctx, l)
 	}
 	payment, err := s.wrap(ctx, l)
 	if err != nil {
@@ -223,6 +231,28 @@ func (s *submission) fate(ctx context.Context, l *link) (Receipt, error) {
 	return s.conclude(&answer)
 }
 
+// recall finds the fate of an ended chain's act. The successor has inherited the versions, so one that is unused here was not used up to the base.
+func (s *submission) recall(ctx context.Context, l *link) (Receipt, error) {
+	switch state, err := s.client.governanceAt(ctx, l); {
+	case err != nil:
+		return Receipt{}, err
+	case state.Governance.Version(s.act.Change.Subject()) > s.act.Version:
+	case s.suspected:
+		return Receipt{}, fmt.Errorf("the act is %w", ErrLost)
+	default:
+		s.suspected = true
+		return Receipt{}, errors.New("one node says that the act is lost")
+	}
+	if _, err := s.fate(ctx, l); !hasCode(err, api.CodePruned) {
+		return Receipt{}, err
+	}
+	used, err := s.parent.act(ctx, api.ActParams{Subject: s.act.Change.Subject(), Version: s.act.Version})
+	if err != nil {
+		return Receipt{}, err
+	}
+	return s.judge(used)
+}
+
 // doubtLateness checks a lane's claim that the deadline has passed, because an earlier send may still be on its way into a block.
 // A certificate can show that the time is up, but not that the version is unused. So, as with a purchase, it takes two such answers.
 func (s *submission) doubtLateness(ctx context.Context, l *link) (Receipt, error) {
@@ -252,11 +282,15 @@ func (s *submission) conclude(answer *api.Payment) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
+	s.nodes.known.saw(receipt.Level, receipt.Seq)
+	return s.judge(receipt)
+}
+
+func (s *submission) judge(receipt Receipt) (Receipt, error) {
 	used := receipt.Act
 	if receipt.Level != chain.Final || used == nil || used.Version != s.act.Version || used.Change.Subject() != s.act.Change.Subject() {
 		return Receipt{}, fmt.Errorf("%w: it is not the final receipt for the act's version", chain.ErrProof)
 	}
-	s.nodes.known.saw(chain.Final, receipt.Seq)
 	switch {
 	case used.Digest() != s.act.Digest():
 		return Receipt{}, &ActSupersededError{By: receipt, Alike: receipt.Outcome == chain.Paid && alike(used, s.act)}

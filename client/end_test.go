@@ -269,6 +269,32 @@ func TestPurchasesGetTheirAnswersInASuccessorThatBeginsAtOnce(t *testing.T) {
 	})
 }
 
+func TestAnActOfTheEndedChainIsKeptLostOrReplaced(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		var acts []*chain.Act
+		for version := range uint64(3) {
+			acts = append(acts, d.Act(version, &chain.SetCap{Issuer: d.Address(2), Cap: chain.Amount(1 + version)}))
+		}
+		d.chosen.FinalizeActs(acts[0])
+		d.chosen.FinalizeActs(acts[1])
+		next := d.Successor(d.chosen.Node)
+		defer next.Close()
+		next.Nodes[0].Finalize()
+		c, err := d.connect(d.URLs()...).Adopt(d.ctx, next.Network.Network.ID, next.URLs()...)
+		must(t, err)
+		defer c.Close()
+		for i, want := range []error{chain.ErrActRepeated, chain.ErrActRepeated, client.ErrLost} {
+			if _, err := c.Submit(d.ctx, acts[i]); !errors.Is(err, want) || client.SafeToDraftAfresh(err) != (i == 2) {
+				t.Errorf("act %d gives %v", i, err)
+			}
+		}
+		next.Nodes[0].FinalizeActs(next.Act(2, acts[2].Change))
+		if _, err := c.Submit(d.ctx, acts[2]); !errors.Is(err, chain.ErrActSuperseded) || client.SafeToDraftAfresh(err) {
+			t.Errorf("once it has been made afresh, it gives %v", err)
+		}
+	})
+}
+
 // A swapping connection replaces one text with another of the same length in all that it reads.
 type swapping struct {
 	net.Conn

@@ -96,17 +96,9 @@ func (p *Parent) Receipt(ctx context.Context, id chain.ID) (receipt Receipt, err
 			}
 			return nil
 		}
-		shown, err := nodes.known.checkReceipt(id, &answer)
-		if err != nil {
-			return err
-		}
-		kept, err := p.Keeps(ctx, shown.Proof.Headers[0].Position())
-		if doubtful = doubtful || err != nil; !kept {
-			return errors.Join(errors.New("its receipt is not shown to be kept"), err)
-		}
-		receipt = shown
-		receipt.Level, receipt.ChainID = chain.Final, p.ChainID
-		return nil
+		receipt, err = p.checkKept(ctx, nodes, id, &answer)
+		doubtful = doubtful || errors.Is(err, errNoPath)
+		return err
 	})
 	switch {
 	case receipt.Outcome == chain.Declined:
@@ -117,6 +109,35 @@ func (p *Parent) Receipt(ctx context.Context, id chain.ID) (receipt Receipt, err
 		return Receipt{}, ErrLost
 	}
 	return Receipt{}, &UndecidedError{ID: id, Cause: err}
+}
+
+var errNoPath = errors.New("no node shows whether its receipt is kept")
+
+// checkKept returns an answer's receipt if it is proven, and so is that the successor keeps it.
+func (p *Parent) checkKept(ctx context.Context, nodes *pool, id chain.ID, answer *api.Payment) (Receipt, error) {
+	receipt, err := nodes.known.checkReceipt(id, answer)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if kept, err := p.Keeps(ctx, receipt.Proof.Headers[0].Position()); err != nil {
+		return Receipt{}, errors.Join(errNoPath, err)
+	} else if !kept {
+		return Receipt{}, errors.New("its receipt is not kept")
+	}
+	receipt.Level, receipt.ChainID = chain.Final, p.ChainID
+	return receipt, nil
+}
+
+// act returns the kept receipt of the act that used a version.
+func (p *Parent) act(ctx context.Context, params api.ActParams) (receipt Receipt, err error) {
+	err = p.eachNode(ctx, func(nodes *pool, l *link) (err error) {
+		var answer api.Payment
+		if err = nodes.followUp(ctx, l, briefly, api.MethodAct, params, &answer); err == nil {
+			receipt, err = p.checkKept(ctx, nodes, answer.ID, &answer)
+		}
+		return err
+	})
+	return receipt, err
 }
 
 // mayHave reports whether a purchase could execute by the time of the base.

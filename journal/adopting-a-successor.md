@@ -20,6 +20,7 @@ with an epoch, so retired keys and one lying node can show it a false successor.
 **The usual calls answer for the ended chain.** The alternative was `ErrWrongChain` and a separate look-up. But every wallet already pays its saved purchase again after a crash,
 and already pays afresh after `ErrExpired`. So `Pay` gives the old receipt or `ErrLost`, which is an `ErrExpired`, and no recovery code changes.
 The trap was `Await`: an id does not name its chain, so a successor would call a kept purchase expired. It now asks the parent's nodes, and is undecided without them.
+Nodes guard against that too, by answering `pruned`. That first left every unpaid purchase of a successor's first minute undecided, so clients that ask the parent now say `ignore_parents`.
 
 **A kept receipt needs a path to the base.** A fork's losing side has true certificates below the base, so comparing seqs is not enough. That a purchase is lost has no proof, and takes two nodes' word, like an expiry.
 

@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"kestrel/chain"
+	"kestrel/client"
 	"kestrel/internal/node/backfill"
 	"kestrel/internal/node/verify"
 	"kestrel/internal/state/genesis"
@@ -98,8 +99,14 @@ func (v *verifyCommand) replay(ctx context.Context, g *genesis.Genesis) (verify.
 	if err != nil {
 		return verify.Summary{}, err
 	}
-	if status.AsOf.Stale {
+	if status.AsOf.Stale && !status.Ended {
 		return verify.Summary{}, fmt.Errorf("the node is not current: %s", status.Reason)
+	}
+	if status.Ended {
+		_, err := c.Time(ctx)
+		if end, ok := errors.AsType[*client.EndedError](err); ok && end.Successor != (chain.Hash{}) { // Later blocks are lost.
+			status.Final.Block = min(status.Final.Block, end.Base.Block)
+		}
 	}
 	return verify.Run(ctx, g, verify.Source{
 		Network: c.Network(), Final: status.Final.Block, Block: verify.Remote(c.Block, status.Final.Block),

@@ -439,12 +439,15 @@ export class Client {
    * Sends an issuer's act until it is final. It is safe to call again at any later time. It resolves if the act has taken
    * effect, now or earlier. A DeclinedError, an ActSupersededError or an ActExpiredError means that it never did and never
    * will; see `safeToSignAfresh`. After any other error, such as a lane's refusal, it may have taken effect or may yet.
+   * An act of an ended chain is not sent to its successor. If that has not kept it, this throws a LostError.
    */
   async submit(signed: Act, options: Options = {}): Promise<Submitted> {
     const { signal } = checkMembers(options, OPTIONS);
     const act = new MoneyAct(signed);
-    if (act.chainId !== this.network.chainId) throw new WrongChainError(`the act is for chain ${act.chainId}`);
-    const submission = new Submission(new Tour(this.#nodes, signal), act, () => this.time({ signal }));
+    const parent = this.#parentOf({ chain_id: act.chainId });
+    if (act.chainId !== this.network.chainId && !parent)
+      throw new WrongChainError(`the act is for chain ${act.chainId}`);
+    const submission = new Submission(new Tour(this.#nodes, signal), act, () => this.time({ signal }), parent);
     return submission.run().finally(() => this.#saw("final", submission.settledAt));
   }
 

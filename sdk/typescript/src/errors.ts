@@ -227,7 +227,7 @@ export function endedBy(error: unknown): EndedError | undefined {
 /** The successor of an ended chain has not kept the purchase, whatever receipt it had there. It is safe to pay afresh. */
 export class LostError extends ExpiredError {
   override name = "LostError";
-  override message = `purchase ${this.id} is lost: its chain has ended, and the successor has not kept it`;
+  override message = `${this.id} is lost: its chain has ended, and the successor has not kept it`;
 }
 
 /** The chain runs a version of the protocol that this library does not implement. */
@@ -310,7 +310,9 @@ export class ActExpiredError extends KestrelError {
 }
 
 /** Whether an error from `submit` means that the act never took effect and never will, nor one like it, so that another may take its place. */
-export function safeToSignAfresh(error: unknown): error is DeclinedError | ActSupersededError | ActExpiredError {
+export function safeToSignAfresh(
+  error: unknown,
+): error is DeclinedError | ActSupersededError | ActExpiredError | LostError {
   if (error instanceof ActSupersededError) return !error.alike;
-  return error instanceof DeclinedError || error instanceof ActExpiredError;
+  return error instanceof DeclinedError || error instanceof ActExpiredError || error instanceof LostError;
 }

@@ -189,6 +189,16 @@ export class Parent {
     throw new RequestExpiredError(true);
   }
 
+  /** Returns the kept receipt of the act that used a version. @internal */
+  act(subject: string, version: number, options: Options): Promise<ProvenReceipt> {
+    return this.#eachNode(options, async (link, tour) => {
+      const answer = await tour.followUp<Payment>(link, "kestrel_act", { subject, version }, BRIEFLY_MS);
+      const shown = checkReceipt(link.network, answer.id, answer);
+      if (!(await this.keeps(shown.proof.headers[0]!, options))) throw new ProofError("its receipt is not kept");
+      return { ...shown, level: "final", chain_id: this.chainId };
+    });
+  }
+
   /** @internal */
   close(): void {
     this.#nodes.close();

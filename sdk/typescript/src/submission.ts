@@ -7,6 +7,7 @@ import {
   ActSupersededError,
   DeclinedError,
   KestrelError,
+  LostError,
   ProofError,
   RpcError,
   StaleError,
@@ -14,6 +15,7 @@ import {
 } from "./errors.js";
 import { verifyAnchor } from "./network.js";
 import type { Link } from "./nodes.js";
+import type { Parent } from "./parent.js";
 import { checkReceipt } from "./pursuit.js";
 import type { Tour } from "./tour.js";
 
@@ -50,6 +52,8 @@ export class Submission {
     readonly tour: Tour,
     readonly act: MoneyAct,
     readonly chainTime: () => Promise<number>,
+    /** Set if the act is of an ended chain. */
+    readonly parent?: Parent,
   ) {}
 
   async run(): Promise<Submitted> {
@@ -66,6 +70,7 @@ export class Submission {
   }
 
   async #attempt(link: Link): Promise<Submitted> {
+    if (this.parent) return this.#recall(link, this.parent);
     const now = await this.chainTime();
     if (this.#expiry * 1000 - now < 1000) this.#expiry = Math.ceil((now + WRAPPING_LIFETIME_MS) / 1000);
     // Any node forwards to any lane, so even a client with one URL can leave a bad lane.
@@ -86,6 +91,22 @@ export class Submission {
     if (answer.state !== "final") throw new KestrelError(`the act is ${answer.state}`);
     if (!answer.acceptance) return this.#fate(link); // The receipt is that of an earlier send, and may be void.
     return this.#conclude(link, answer);
+  }
+
+  /** Finds the fate of an ended chain's act. The successor has inherited the versions, so one that is unused here was not used up to the base. */
+  async #recall(link: Link, parent: Parent): Promise<Submitted> {
+    const { subject, version, digest } = this.act;
+    if (((await this.#latest(link, 0))?.version ?? 0) <= version) {
+      if (this.#suspected) throw new LostError(digest);
+      this.#suspected = true;
+      throw new KestrelError("one node says that the act is lost");
+    }
+    try {
+      return await this.#fate(link);
+    } catch (failure) {
+      if (!(failure instanceof RpcError && failure.reason === "pruned")) throw failure;
+      return this.#judge(await parent.act(subject, version, { signal: this.tour.signal }));
+    }
   }
 
   /** Finds out what used up the act's version. A lane goes by provisional blocks, so there may be no final answer yet. */
@@ -125,11 +146,15 @@ export class Submission {
   /** Reads the act's fate from the receipt of whichever act used its version. */
   #conclude(link: Link, answer: Payment): Submitted {
     const receipt = checkReceipt(link.network, answer.id, answer);
+    if (receipt.level === "final") this.settledAt = receipt.seq;
+    return this.#judge(receipt);
+  }
+
+  #judge(receipt: ProvenReceipt): Submitted {
     const used = receipt.act && new MoneyAct(receipt.act);
     if (receipt.level !== "final" || used?.version !== this.act.version || used.subject !== this.act.subject) {
       throw new ProofError("it is not the final receipt for the act's version");
     }
-    this.settledAt = receipt.seq;
     if (used.digest !== this.act.digest) {
       throw new ActSupersededError(receipt, receipt.outcome === "paid" && used.isLike(this.act));
     }

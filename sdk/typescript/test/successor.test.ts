@@ -71,13 +71,24 @@ test("a shop adopts a successor, hears of what is lost, and refunds what is kept
     return { request, ...(await old.pay(payer, old.purchaseFor(request, payer.address), { signal })) };
   };
 
+  await kestrel("act", "draft", "cap", shop.address, "100", "--node", urls.join(), "--out", at("issuer.act"));
+  await sign("issuer.act");
+  await kestrel("act", "submit", at("issuer.act"), "--node", urls.join());
+  const issue = async (amount: sdk.Amount) => {
+    const act = await old.signMoney(shop, { kind: "issue", amount });
+    return old.submit(act, { signal }).then(() => act);
+  };
+  const keptIssues = [await issue("1"), await issue("2")];
+
   // The successor goes on from a validator that died before the last sale.
   const kept = await sell(100n);
   const refund = await old.refund(shop, index, { payment: kept.id, amount: 30n, reference: "cold" }, { signal });
   await kestrel("receipt", (await sell(1n)).id, "--node", devnet.validators[3]!);
   process.kill(devnet.pid(devnet.validators[3]!), "SIGKILL");
-  const lost = await sell(50n);
+  const [lost, lostIssue] = [await sell(50n), await issue("3")];
   await until(async () => webhooks.some(({ data }) => data.id === lost.id));
+  const announcedIssue = () => webhooks.find(({ data }) => "act" in data && data.act?.raw === lostIssue.raw)?.data.id;
+  await until(async () => announcedIssue());
 
   await kestrel("act", "draft", "end", "--genesis", at("genesis"), "--out", at("end.act"));
   await sign("end.act");
@@ -119,13 +130,16 @@ test("a shop adopts a successor, hears of what is lost, and refunds what is kept
   const adopting = ["--chain-id", successor, "--node", `http://${node}`, "--parent-node", urls.join()];
   await kestrel("receipt", sdk.formatRequest(kept.request), ...adopting);
   await assert.rejects(kestrel("receipt", sdk.formatRequest(lost.request), ...adopting), { code: 4, stderr: /lost/ });
+  await kestrel("act", "submit", at("issuer.act"), ...adopting);
+  for (const act of keptIssues) assert.deepEqual(await next.submit(act, { signal }), { repeat: true });
+  await assert.rejects(next.submit(lostIssue, { signal }), sdk.LostError);
+  await kestrel("verify", "--genesis", at("genesis"), "--node", urls[0]!);
   index = await startIndex(...adopting);
   await assert.rejects(index.payment(lost.id), sdk.LostError);
-  await until(async () => webhooks.some(({ type }) => type === "payment.revoked"));
-  assert.deepEqual(
-    webhooks.flatMap(({ type, data }) => (type === "payment.revoked" ? [data.payment_id, data.lost] : [])),
-    [lost.id, true],
-  );
+  const revoked = () =>
+    webhooks.flatMap(({ type, data }) => (type === "payment.revoked" ? [data.lost && data.payment_id] : []));
+  await until(async () => revoked().length >= 2);
+  assert.deepEqual(revoked().sort(), [lost.id, announcedIssue()].sort());
   assert.equal(
     (await next.refund(shop, index, { payment: kept.id, amount: 30n, reference: "cold" }, { signal })).id,
     refund.id,
