@@ -23,7 +23,10 @@ const (
 	// An answer that is lostAnswer later still is waited for no longer, and its tail counts as having taken that long.
 	lostAnswer = 500 * time.Millisecond
 	// spareTime is how long the peer of a slow train is sent no other. The thin link may be its own.
-	spareTime = 5 * time.Second
+	spareTime = 15 * time.Second
+
+	// mostHurried is enough to grow from the least padding to the largest.
+	mostHurried = 5
 
 	// These are in bytes.
 	leastPadding, mostFiller = 1200, 8 * largestPadding
@@ -47,6 +50,8 @@ type prober struct {
 	last             train
 	dueAt, longDueAt time.Duration
 	sparedUntil      [chain.MaxValidators]time.Duration
+	// hurried counts the latest short trains that were sent at once, to settle a doubt.
+	hurried int
 	// alarmed says that the latest train is late, or was far too slow. That counts at once, until the next result.
 	alarmed bool
 }
@@ -77,6 +82,8 @@ type speedSamples struct {
 
 func (s *speedSamples) complete() bool { return s.count >= len(s.latest) }
 
+func (s *speedSamples) isThin() bool { return s.complete() && s.median() < thinLink }
+
 func (s *speedSamples) forget() { *s = speedSamples{peer: s.peer} }
 
 func (s *speedSamples) median() float64 {
@@ -84,10 +91,13 @@ func (s *speedSamples) median() float64 {
 	return sortedAt(speeds[:], 1)
 }
 
-// add reports whether the speed is so far from the median that another sample must settle the matter.
+// best returns the highest speed, as far as the median bears it out. A busy host at either end makes a train slower far more often than faster.
+func (s *speedSamples) best() float64 { return min(slices.Max(s.latest[:]), 3*s.median()) }
+
+// add reports whether the speed is so far from the others that another sample must settle the matter.
 func (s *speedSamples) add(peer chain.Validator, speed float64) (surprising bool) {
 	*s = speedSamples{[3]float64{speed, s.latest[0], s.latest[1]}, s.count + 1, peer}
-	return speed > 2*s.median() || 2*speed < s.median()
+	return speed > 2*s.median() || 2*speed < s.best()
 }
 
 // speed returns the bytes a second that our link is known to carry, or 0.
@@ -95,17 +105,17 @@ func (p *prober) speed() float64 {
 	if p.isThin() || p.alarmed || !p.long.complete() {
 		return 0
 	}
-	return min(p.short.median(), p.lasting())
+	return min(p.short.best(), p.lasting())
 }
 
-func (p *prober) isThin() bool { return min(p.short.median(), p.lasting()) < thinLink }
+func (p *prober) isThin() bool { return p.short.median() < thinLink || p.long.isThin() }
 
 // lasting returns the speed that long trains show, or +Inf before there are enough.
 func (p *prober) lasting() float64 {
 	if !p.long.complete() {
 		return math.Inf(1)
 	}
-	return p.long.median()
+	return p.long.best()
 }
 
 // doubt is called while the traffic itself shows a full link. The speed must then be found afresh, beginning with a harmless train.
@@ -183,13 +193,14 @@ func (p *prober) conclude(now, whole, tail time.Duration) {
 	if p.alarmed { // a new shaper must be measured soon, and not be flooded
 		p.longDueAt, p.filler = now, min(p.filler, largestPadding)
 	}
-	switch {
-	case p.short.add(t.to, speed) || p.alarmed:
-		p.dueAt = now
+	// Behind a shaper, trains in quick succession never agree, and would fill the link.
+	switch unsettled := p.short.add(t.to, speed) || p.alarmed; {
+	case unsettled && p.hurried < mostHurried && !p.long.isThin():
+		p.dueAt, p.hurried = now, p.hurried+1
 	case p.isThin():
-		p.dueAt = now + thinProbeInterval
+		p.dueAt, p.hurried = now+thinProbeInterval, 0
 	default:
-		p.dueAt = t.sentAt + probeInterval
+		p.dueAt, p.hurried = t.sentAt+probeInterval, 0
 	}
 }
 
@@ -204,11 +215,15 @@ func (p *prober) concludeLong(now time.Duration, speed float64, whole, tail time
 	if !p.long.add(t.to, speed) && valid {
 		pause = longInterval
 	}
-	p.longDueAt = now + min(max(pause, time.Duration(size/(longShare*p.lasting())*float64(time.Second))), 4*longInterval)
+	lasting := p.lasting()
+	if p.long.isThin() {
+		lasting = p.long.median()
+	}
+	p.longDueAt = now + min(max(pause, time.Duration(size/(longShare*lasting)*float64(time.Second))), 4*longInterval)
 	if excess := whole - fillerTime; excess > 0 {
 		size -= excess.Seconds() * speed
 	} else {
-		size = max(size, 1.125*float64(t.filler))
+		size += min(float64(t.filler)/2, lasting*slowTail.Seconds())
 	}
 	p.filler = int(min(max(size, 0), mostFiller))
 }
