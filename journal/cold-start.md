@@ -49,6 +49,7 @@ The model took the freeze as given. As a refusal in the lanes, for 15 minutes of
   Otherwise they would learn to try the earlier number. The risk is a whole old committee on images, of which the longest holds a base that a failover replaced.
 - **A newcomer that has been running since before its epoch counts as proven.** Otherwise one crash just after doubling the committee would need an order. A lost disk of an earlier member cannot count so, since its last host may have a marker.
 - **A validator that has waited may consent to a restart without holding its base.** After a power cut the logs differ, and no election can even them out.
+- **A restart's draft names the last epoch too.** We first let it stand for the order without that. Drafted at images of an outgrown committee, it carried their epoch on, on real processes.
 - **The freeze is saved only in version 3,** so that the previous release can open the folder until then. Its markers last 15 s.
 
 ## What it costs
