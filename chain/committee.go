@@ -346,7 +346,7 @@ func (c *SetValidators) Describe(string) string {
 		text += fmt.Sprintf("\n  OVERRULE EVERY RESTART INTO EPOCH %d OR AN EARLIER ONE that this branch does not have. Nodes that follow one stop, and whatever was paid there is undone.", c.Overrules)
 	}
 	if c.AllowHalt {
-		text += "\n  DO THIS EVEN IF NO MAJORITY OF THE NEW VALIDATORS IS READY. The chain then halts until one is, and if newcomers and lost disks are then a majority, until operators vouch for them."
+		text += "\n  DO THIS EVEN IF NO MAJORITY OF THE NEW VALIDATORS IS READY. The chain then halts until one is, and if newcomers and lost disks are then a majority, until all are in touch and an operator resumes it."
 	}
 	if c.GiveUpHistory {
 		text += "\n  DO THIS EVEN IF NO VALIDATOR THAT STAYS HOLDS THE HISTORY OF THOSE THAT ARE REMOVED. Old blocks may then be lost for good."

@@ -45,7 +45,7 @@ func (w *world) mayLose(m memory, from chain.Epoch, victims ...*validator) bool 
 	for _, v := range victims {
 		losses[v.index] = loss{m, from}
 	}
-	return !w.restarts.needDisks() && w.operators.tolerates(losses, w.operators.underWay)
+	return w.restarts.tolerates(losses) && w.operators.tolerates(losses, w.operators.underWay)
 }
 
 // A loss is what one validator's disk has forgotten. An old disk is from an epoch.

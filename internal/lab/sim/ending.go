@@ -30,7 +30,9 @@ func endAfter(disaster fault) func(*world) {
 		e := &ending{w: w}
 		w.ending = e
 		strikesIn := w.healAt - w.now - w.between(2500*ms, 4*time.Second)
-		w.after(strikesIn, func() { disaster(w, pick(w.dice, w.members()...), w.between(1500*ms, w.healAt-w.now-ms)) })
+		w.after(strikesIn, func() {
+			disaster(w, pick(w.dice, w.validators[:w.size-w.spares]...), w.between(1500*ms, w.healAt-w.now-ms))
+		})
 		w.after(w.between(0, strikesIn), e.forge)
 		if w.chance(0.7) {
 			w.after(strikesIn+w.between(0, 3*time.Second), e.sign)
@@ -46,6 +48,12 @@ func (e *ending) duringStorm(do func()) {
 	}
 }
 
+// ruinAhead first lets the others run ahead of the survivor.
+func (w *world) ruinAhead(survivor *validator, lasts time.Duration) {
+	w.cutOff(survivor, lasts/3)
+	w.after(lasts/3-ms, func() { w.ruin(survivor, lasts/2) })
+}
+
 // ruin takes a majority's disks, whole hosts or keys. No order may bring the chain back, so one survivor must know that its epoch has begun.
 func (w *world) ruin(survivor *validator, lasts time.Duration) {
 	if !survivor.serving || survivor.memory != intact || w.operators.underWay != nil ||
@@ -53,15 +61,14 @@ func (w *world) ruin(survivor *validator, lasts time.Duration) {
 		return
 	}
 	w.reached[LostMajority]++
-	victims := w.group(survivor, w.committee().size())[1:]
+	victims, wholeHosts := w.group(survivor, w.committee().size())[1:], w.chance(0.6)
 	for _, v := range victims[:min(len(victims), w.majority()+w.IntN(2))] {
-		switch w.reboot(v, w.between(0, lasts)); w.IntN(4) {
-		case 0:
+		if w.reboot(v, w.between(0, lasts)); w.chance(0.15) {
 			v.lose()
-		case 1, 2:
+		}
+		if v.wipe(); wholeHosts {
 			v.onceLocked = 0
 		}
-		v.wipe()
 	}
 }
 

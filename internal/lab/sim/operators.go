@@ -63,6 +63,8 @@ type operators struct {
 	committees []*committee
 	underWay   *change
 	keysMade   int
+	// reseatedIn is the latest epoch that adds or removes a validator. No marker from before it proves a disk.
+	reseatedIn chain.Epoch
 }
 
 var operatorKey = chain.NewKey(sha256.Sum256([]byte("operator")))
@@ -178,6 +180,18 @@ func (o *operators) propose(c *change, set *chain.SetValidators) {
 	}
 }
 
+// checkReadiness is told of each act that a lane accepts. Unless that allows a halt, a majority of the next committee must be seated, and have their keys.
+func (o *operators) checkReadiness(owner *process, act *chain.Act) {
+	c := o.underWay
+	if c == nil || c.act != act || !c.checked {
+		return
+	}
+	ready := o.w.count(func(v *validator) bool { return c.previous.has(v.index) && v.holds(c.next.keys[v.index]) })
+	if ready < c.next.majority() {
+		o.w.fail("%s takes a change although only %d of the next %d validators are ready", owner.name, ready, c.next.size())
+	}
+}
+
 func (o *operators) add(c *change, v *validator) chain.Edit {
 	key := o.newKey()
 	c.next.keys[v.index], c.arriving[v] = key.Public(), key
@@ -227,6 +241,9 @@ func (o *operators) sign(c *change, decision chain.Change) {
 func (o *operators) begin(c *change) {
 	w := o.w
 	o.underWay, o.committees = c, append(o.committees, c.next)
+	if len(c.leaving)+len(c.arriving) > 0 {
+		o.reseatedIn = c.next.epoch
+	}
 	for _, v := range w.validators {
 		if w.losesPast {
 			v.backUp()

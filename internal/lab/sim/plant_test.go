@@ -95,7 +95,7 @@ var epochPlants = []plant{
 
 // readinessPlants show only where no act overrides the check.
 var readinessPlants = []plant{
-	{"a change for which no majority is ready", "has locked nothing", []edit{
+	{"a change for which no majority is ready", "takes a change although", []edit{
 		{"internal/protocol/consensus/epoch.go", "err != nil || readiness.Acceptable()", "err != nil || readiness.Acceptable() || true"},
 	}},
 }
@@ -227,8 +227,8 @@ var callPlants = map[Weather][]plant{
 		}},
 	},
 	stormyForks: {
-		{"validators that do not compare their locks", "runs on beside", []edit{
-			{"internal/protocol/consensus/fork.go", "if sender.Overdrawn(w.Now) {", "if true {"},
+		{"a fork that is only noted", "runs on beside", []edit{
+			{"internal/state/replica/forks.go", "if f.isRetired(&fork.First) && !f.holds(&fork.First) {", "if true {"},
 		}},
 		{"a validator that runs on with the evidence of a fork", "after a fork", []edit{
 			{"internal/protocol/chainlog/log.go", "return l.Replica.Forks().Open() != nil", "return false"},

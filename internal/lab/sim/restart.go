@@ -40,9 +40,14 @@ type restarts struct {
 // unsettled reports whether validators may be stopped by their consent. The operators must then complete or cancel that restart.
 func (rs *restarts) unsettled() bool { return rs.asked > rs.w.record.tip().committee.epoch }
 
-// needDisks reports whether a lost disk would be beyond the promise. While a restart only gathers consents, it is not.
-func (rs *restarts) needDisks() bool {
-	return rs.unsettled() && rs.w.operators.underWay != nil
+// tolerates reports whether lost disks, by seat, are within the promise. None is while a restart's epoch is beginning.
+// While it only gathers consents, all but a majority of those that it keeps may be.
+func (rs *restarts) tolerates(losses []loss) bool {
+	w := rs.w
+	return !rs.unsettled() || w.operators.underWay == nil && !slices.ContainsFunc(rs.drafted, func(r *restart) bool {
+		lost := w.count(func(v *validator) bool { return r.next.has(v.index) && losses[v.index].memory != intact })
+		return r.next.epoch == rs.asked && !r.withdrawn && lost >= r.next.majority()
+	})
 }
 
 // signRestart is a fault: the operators draft a restart, whether or not the chain is stalled.

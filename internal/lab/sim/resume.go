@@ -29,7 +29,7 @@ func (w *world) checkNeedForOrder(p *process) {
 // That must be harmless while another founder remembers.
 func (w *world) orderFor(p *process) recovery.Order {
 	remembers := func(v *validator) bool { return v.memory == intact && !v.disk.virgin && v.isFounder() }
-	if p.view.Wait.NoChain && (w.record.tip().Seq == 0 || p.disk.secondStart) || slices.ContainsFunc(w.validators, remembers) && w.chance(0.1) {
+	if p.view.Wait.NoChain && (w.record.tip().Seq == 0 || p.disk.secondStart && w.now < w.healAt) || slices.ContainsFunc(w.validators, remembers) && w.chance(0.1) {
 		return recovery.Order{First: true}
 	}
 	return recovery.Order{Epoch: w.committee().epoch}

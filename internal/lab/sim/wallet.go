@@ -112,6 +112,7 @@ func (ws *wallets) submit(payment chain.Payment) {
 }
 
 func (ws *wallets) accepted(owner *process, payment chain.Payment, acceptance api.Acceptance) {
+	ws.w.operators.checkReadiness(owner, payment.Act)
 	b := ws.subBlockOf(owner, acceptance)
 	if !slices.ContainsFunc(b.sends, func(s *send) bool { return s.is(payment) }) {
 		s := &send{payment, b}
