@@ -275,6 +275,8 @@ func TestAGenesisIsAssembledFromPublicFacts(t *testing.T) {
 		o.expect(line, want)
 	}
 	o.write("accounts.csv", accounts("address,balance\nB, 100\nA,100.00\n"))
-	o.expect(line, o.Genesis.Network.ID.String())
+	o.expect(strings.Replace(line, "again", "first", 1)+" --protocol 1", o.Genesis.Network.ID.String())
+	latest := chaintest.NewNetworkIn(chain.LatestProtocol, len(o.ValidatorKeys), len(o.AccountKeys), 0)
+	o.expect(line, latest.Genesis.Network.ID.String())
 	o.expect(line, "exists")
 }
