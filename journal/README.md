@@ -103,6 +103,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [past-100000](past-100000.md) | Following the bottleneck on separate hosts. |
 | **Knowing that it works** | |
 | [simulator](simulator.md) | The seeded simulator, and the bugs that it found. |
+| [checking-recovery](checking-recovery.md) | A coarse model and two storms for recovery. The model found a fork: a marker outlived the witnesses of a move. |
 | [model-checking](model-checking.md) | Rejoining and the change of epoch in spin, and what had to be left out for it to finish. |
 | [simulating-forks](simulating-forks.md) | Drawn forks, faults during a half-sent restart, and what 15,000 more seeds found. |
 | [simulating-growth](simulating-growth.md) | Why neither checker saw founders outgrown or restarts come late, and what they find now. |
