@@ -121,7 +121,7 @@ func TestKnownIssueHalfOfTheValidatorsWaitIfOneOfThemHasRestarted(t *testing.T) 
 	c.nodes[1].dead, c.nodes[2].dead = true, true
 	c.restartProcess(c.nodes[0])
 	rebooted := c.restart(c.nodes[3])
-	c.expectHalt(rebooted)
+	c.expectKnownHalt(rebooted)
 	c.replaceDeadAndResume()
 }
 

@@ -7,19 +7,31 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/store"
 )
 
 // expectHalt runs for a while, in which none of the validators may lock anything.
 func (c *cluster) expectHalt(nodes ...*node) {
 	c.t.Helper()
-	c.run(time.Second) // for the history that some have locked to reach the rest
-	locked := len(c.locked)
-	c.run(8 * time.Second)
-	c.expect(len(c.locked) == locked, "the chain has gone on")
+	c.expect(c.standsStill(), "the chain has gone on")
 	for _, n := range nodes {
 		c.expect(!n.View().Voting, "validator %d votes", n.Self)
 	}
+}
+
+// expectKnownHalt is expectHalt for a wait that is a known issue.
+func (c *cluster) expectKnownHalt(waiting *node) {
+	c.t.Helper()
+	knownissue.Expect(c.t, "the chain waits for a validator that runs", c.standsStill() && !waiting.View().Voting)
+}
+
+// standsStill runs for a while, and reports whether nothing was locked.
+func (c *cluster) standsStill() bool {
+	c.run(time.Second) // for the history that some have locked to reach the rest
+	locked := len(c.locked)
+	c.run(8 * time.Second)
+	return len(c.locked) == locked
 }
 
 // A bare majority finalizes a purchase alone. As many of them as the promise allows then restart

@@ -438,7 +438,7 @@ func TestKnownIssueAnOldDisksGuessCostsAProofIfTooFewVouchForIt(t *testing.T) {
 	c.run(2 * time.Second)
 	guessedAt := c.restartProcess(c.nodes[0])
 	c.restartProcess(c.nodes[3])
-	c.expectHalt(guessedAt)
+	c.expectKnownHalt(guessedAt)
 	c.nodes[6].dead = false
 	c.expectProgress()
 }

@@ -38,7 +38,7 @@ func TestKnownIssueAValidatorThatCaughtUpByHistoryMustRejoinInTheNextEpoch(t *te
 	c, away := missChange(t, func(*node) bool { return true })
 	c.expect(!away.log.Confirmed, "it was cut off too late for this test")
 	c.run(3 * time.Second)
-	c.expectHalt(away)
+	c.expectKnownHalt(away)
 	c.nodes[2].dead = false
 	c.expectProgress()
 }

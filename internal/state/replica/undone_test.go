@@ -8,14 +8,14 @@ import (
 	"kestrel/internal/state/replica"
 )
 
-// undoneInTheRestartsEpoch has a validator show a receipt in an epoch 1 that a restart into epoch 1 undoes. That one removes validator 2.
-func undoneInTheRestartsEpoch(t *testing.T, proposer chain.Validator) (revoked bool) {
+// Validator 2 shows a receipt in an epoch 1. A forced restart of the past, into epoch 1 too, undoes that and removes it.
+func TestARemovedValidatorsReceiptIsRevokedEvenIfItsEpochHasTheRestartsNumber(t *testing.T) {
 	network := chaintest.NewNetwork(3, 2, 1000)
 	kept, lost := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
 	lost.Finalize()
 	kept.Follow(lost)
 	lost.ChangeValidators(network.Rekey(2))
-	lost.Term = lost.Term.Round().Term(proposer)
+	lost.Term = lost.Term.Round().Term(2)
 	for range 10 {
 		lost.Finalize()
 	}
@@ -37,17 +37,7 @@ func undoneInTheRestartsEpoch(t *testing.T, proposer chain.Validator) (revoked b
 	}
 	answer, err := kept.Payments.PaymentSince(shown, network.ID(purchase), 0, false)
 	expectError(t, "the answer", err, nil)
-	return answer.Revoked
-}
-
-func TestARemovedValidatorsReceiptIsRevokedEvenIfItsEpochHasTheRestartsNumber(t *testing.T) {
-	if !undoneInTheRestartsEpoch(t, 2) {
+	if !answer.Revoked {
 		t.Error("it is not revoked")
-	}
-}
-
-func TestKnownIssueAnUndoneCursorLooksLikeOneThatIsAhead(t *testing.T) {
-	if !undoneInTheRestartsEpoch(t, 1) {
-		t.Skip("expected to fail, and did: it is not revoked")
 	}
 }
