@@ -198,7 +198,7 @@ func sources(t *testing.T, folders ...string) (files []source) {
 			switch {
 			case err != nil:
 				return err
-			case entry.IsDir() && name != "." && (entry.Name() == "node_modules" || entry.Name() == "testdata" || name == "bugs" || entry.Name()[0] == '.'):
+			case entry.IsDir() && name != "." && (entry.Name() == "node_modules" || entry.Name() == "testdata" || entry.Name()[0] == '.'):
 				return fs.SkipDir
 			case !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go"):
 				return nil

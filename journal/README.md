@@ -116,6 +116,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [scorecard](scorecard.md) | A simulator's judge that counts every kind of miss and times verdicts at current nodes, and a table that knows its noise. |
 | [audit-excuses](audit-excuses.md) | When the audit accepts `overloaded` and an early `expired`. |
 | [intermittent-tests](intermittent-tests.md) | Sixty thousand runs of the tests, and the bugs behind their rare failures. |
+| [bug-scripts](bug-scripts.md) | Why the scripts that showed bugs were deleted, and what their last run found. |
 | [test-time](test-time.md) | Running the tests side by side without starving those on the real clock. |
 | [virtual-time](virtual-time.md) | Whole nodes under `testing/synctest`, on a network in memory, and whether any test became weaker. |
 | [attack-review](attack-review.md) | An independent attack on the API, the relay, the peer port and the page. |

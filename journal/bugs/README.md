@@ -1,7 +1,8 @@
 # Bugs
 
 One file for each bug that has been fixed or attempted: who found it, how it showed, its cause, the fix, what that cost, and its test. An entry says so if a part is still open.
-Names such as `index/replay-stalls-index` are those of [scripts](../../bugs/README.md). What is open is in the [known issues](../../docs/known-issues.md), and decisions of design are [one folder up](../README.md).
+Names such as `index/replay-stalls-index` are those of scripts, which are in `bugs/` at commit 248c536e. So are the tests of features that have since been deleted.
+What is open is in the [known issues](../../docs/known-issues.md), and decisions of design are [one folder up](../README.md).
 
 ## Final payments, restarts and forks
 

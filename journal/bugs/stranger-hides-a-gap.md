@@ -1,6 +1,6 @@
 # One stranger kept tills from hearing of their gap
 
-**Found by** an independent test of the clients ([script](../../bugs/clients/stranger-hides-a-gap/repro)). It came with [an earlier fix](shorter-side-is-a-mere-gap-without-a-restart.md).
+**Found by** an independent test of the clients (`clients/stranger-hides-a-gap`). It came with [an earlier fix](shorter-side-is-a-mere-gap-without-a-restart.md).
 
 **How it showed.** 30 tills resumed from an old cursor at a current read node that had begun from a snapshot. One address sent it batches of `kestrel_epochs` with `kept_in`.
 After 16 s, 11 to 21 tills had neither events nor a reset, and said that no current node was in reach.
