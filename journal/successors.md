@@ -44,7 +44,8 @@ The first sketch was: sign an end, export balances and issuers into a new genesi
 
 We meant to delete all comparing of sides. Without it, `TestOfTwoSidesThatHaveMetAtMostOneRunsOn` has nothing to stop two sides that have both changed their validators.
 A first, smaller replacement failed that test and two others: it halted neither the shorter side nor validators that had met only their own.
-So `replica/rival.go` keeps that one comparison. Read nodes no longer make it, and only go stale.
+So `replica/rival.go` keeps that one comparison.
+We also thought that read nodes could do without it, and only go stale. On real processes, those of both sides then gave final receipts for the two halves of a double spend. So they ask a halted neighbour for its proof again.
 
 The simulator reaches fewer restarts now, since most had been forced. In `storm-restarts-in-changes`, 4 of 150 seeds cut a change short, and 12 with a fault aimed at that.
 Its test runs 500 seeds to reach the same 30.

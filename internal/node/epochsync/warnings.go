@@ -22,8 +22,11 @@ func (d *Desk) lockFor(theirs *greeting) *replica.Rival {
 	if !theirs.within(network) {
 		return forks.AsRival(theirs.Holds)
 	}
-	if forks.HaltedBy() != nil || theirs.Epoch < network.Epoch || theirs.Holds == 0 || theirs.Holds >= network.Base.Seq {
-		return forks.HaltedBy()
+	if halt := forks.Halt(); halt != nil {
+		return &halt.Rival
+	}
+	if theirs.Epoch < network.Epoch || theirs.Holds == 0 || theirs.Holds >= network.Base.Seq {
+		return nil
 	}
 	own := forks.AsRival(theirs.Holds) // It took our epoch without being able to compare the base.
 	if own != nil {

@@ -74,12 +74,7 @@ func (successorError) Error() string { return "it says that it serves a successo
 
 // fetchSuccessor repeats a refused request, since the WebSocket's library keeps only the start of the answer.
 func (d *dialler) fetchSuccessor(ctx context.Context, address string, header http.Header) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address+Path, nil)
-	if err != nil {
-		return err
-	}
-	request.Header = header
-	response, err := d.client(address).Do(request)
+	response, err := d.get(ctx, address, header)
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,8 @@ const (
 	// A follower gives each link a random name, by which its subflows can join it.
 	headerLink = "Kestrel-Link"
 	headerJoin = "Kestrel-Join"
+	// headerSide asks for no link, but for the side of a fork that has halted the node.
+	headerSide = "Kestrel-Side"
 
 	// dialRoundTrips counts those of TCP and the upgrade.
 	dialRoundTrips = 2
@@ -104,6 +106,16 @@ func (d *dialler) client(address string) *http.Client {
 		way = authorizing{way, d.credentials}
 	}
 	return &http.Client{Transport: way, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+}
+
+// get makes a request that opens no link.
+func (d *dialler) get(ctx context.Context, address string, header http.Header) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address+Path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header = header
+	return d.client(address).Do(request)
 }
 
 // authorizing adds a token to each request.

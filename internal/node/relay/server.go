@@ -56,6 +56,7 @@ type Server struct {
 	started   time.Time
 	suspended func() time.Duration // suspend.Total, except in tests
 	catchUp   *rate.Limiter
+	halts     *rate.Limiter
 	forgeries *forgeries
 	frames    frameCache
 	// These keep strangers from filling the log.
@@ -89,7 +90,7 @@ func newServer(config ServerConfig, capacity tree.Capacity, catchUp rate.Limit) 
 	config.Net = transport.OrOS(config.Net)
 	s := &Server{
 		config: config, id: tree.ID(rand.Uint64()), seats: tree.Seats{Capacity: capacity}, started: time.Now(), suspended: suspend.Total,
-		catchUp: rate.NewLimiter(catchUp, catchUpBurst), forgeries: newForgeries(), sessions: map[*session]struct{}{},
+		catchUp: rate.NewLimiter(catchUp, catchUpBurst), halts: rate.NewLimiter(haltRate, haltRate), forgeries: newForgeries(), sessions: map[*session]struct{}{},
 		ignored: rate.Sometimes{Interval: time.Minute}, turnedAway: rate.Sometimes{Interval: time.Minute},
 		sent: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "kestrel_relay_sent_bytes_total", Help: "Bytes of the chain sent to followers.",
@@ -118,6 +119,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	w.Header().Set(headerProtocol, fmt.Sprint(chain.LatestProtocol))
 	if name := request.Header.Get(headerJoin); name != "" {
 		s.serveSubflow(w, request, name)
+		return
+	}
+	if request.Header.Get(headerSide) == otherSide {
+		s.serveHalt(w, request)
 		return
 	}
 	session := newSession(s, request.Header.Get(headerLink), s.advertised(request))

@@ -85,6 +85,7 @@ type downstream struct {
 	losses     lossWatch
 	gains      gainWatch
 	striped    bool
+	haltDue    time.Duration
 }
 
 // run dials, and then decodes messages until the link ends.
@@ -204,6 +205,9 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 		reply, err := fork.Receive(r, message)
 		if reply != nil {
 			d.sendFork(reply)
+		}
+		if err == nil && !message.IsLock() && r.Forks().Open() == nil {
+			d.checkHalt(ctx)
 		}
 		return reject(err)
 	case frame:

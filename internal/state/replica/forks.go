@@ -31,7 +31,7 @@ type Forks struct {
 	mu              sync.Mutex
 	evidence, noted atomic.Pointer[[]*chain.Fork]
 	open            atomic.Pointer[chain.Fork]
-	rival           atomic.Pointer[Rival]
+	halt            atomic.Pointer[Halt]
 }
 
 // Forks returns the replica's guard against forks.
@@ -48,7 +48,7 @@ func (f *Forks) load(r *Reader) error {
 	}
 	f.settled, err = r.Epochs.loadSettlement()
 	f.review()
-	return err
+	return cmp.Or(err, f.loadHalt())
 }
 
 // review finds the fork that halts the node, given the epochs that it knows.

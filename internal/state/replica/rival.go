@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrel/chain"
+	"kestrel/internal/state/store"
 )
 
 // A Rival proves a node's lock to one that may be on another side of a fork, and in other epochs.
@@ -25,6 +26,35 @@ func (r *Rival) Read(d *chain.Decoder) {
 	r.ToBase.Read(d)
 }
 
+// A Halt shows other nodes of a side why a rival has halted one of them. The evidence alone would halt none, since its keys are retired.
+type Halt struct {
+	Rival
+	// Ours is that side's own lock at the rival's seq, for a node that has not reached it. It may be nil.
+	Ours *chain.LockProof
+}
+
+// Append appends the halt, which must end a message or a row.
+func (h *Halt) Append(b []byte) []byte {
+	if b = h.Rival.Append(b); h.Ours == nil || h.Ours.Certificate == nil {
+		return b
+	}
+	return h.Ours.Append(b)
+}
+
+// Read reads what Append wrote. It checks no signature.
+func (h *Halt) Read(d *chain.Decoder) {
+	if h.Rival.Read(d); d.More() {
+		h.Ours = new(chain.LockProof)
+		h.Ours.Read(d)
+	}
+}
+
+// showsConflict reports whether Ours proves that the latest validators of a network have locked something else than the rival.
+func (h *Halt) showsConflict(network *chain.Network) bool {
+	p := h.Ours
+	return p != nil && p.Seq == h.Lock.Seq && p.Hash != h.Lock.Hash && epochOf(p) == network.Epoch && p.Verify(network) == nil
+}
+
 // AsRival returns proof of our chain for a node that has locked up to a seq, or nil if there is none.
 func (f *Forks) AsRival(seq uint64) *Rival {
 	lock, ok := f.Prove(min(seq, f.replica.published.Load().locked))
@@ -41,19 +71,27 @@ func (f *Forks) AsRival(seq uint64) *Rival {
 	return rival
 }
 
-// HaltedBy returns the rival that has halted this process, or nil. The evidence alone would halt no other node.
-func (f *Forks) HaltedBy() *Rival { return f.rival.Load() }
+// Halt returns nil unless a rival has halted the node.
+func (f *Forks) Halt() *Halt {
+	if f.Open() == nil {
+		return nil
+	}
+	return f.halt.Load()
+}
 
 // CheckRival is Check for a lock that may come with its epochs. If both sides of a fork have changed their validators,
 // neither change stops the other side. So the node halts, unless retired keys could have signed all of the other.
-func (f *Forks) CheckRival(rival *Rival) error {
-	epochs, lock := rival.Epochs, &rival.Lock
+func (f *Forks) CheckRival(rival *Rival) error { return f.CheckHalt(&Halt{Rival: *rival}) }
+
+// CheckHalt is CheckRival for a rival that has halted another node of our side.
+func (f *Forks) CheckHalt(halt *Halt) error {
+	epochs, lock := halt.Epochs, &halt.Lock
 	if len(epochs) == 0 {
 		return f.Check(lock)
 	}
 	ours := f.replica.Network()
 	shared := sharedEpochs(ours, epochs)
-	if shared == ours || epochOf(lock) <= shared.Epoch || f.HaltedBy() != nil || !f.Contradicts(lock.Seq, lock.Hash) {
+	if shared == ours || epochOf(lock) <= shared.Epoch || f.Halt() != nil || !f.Contradicts(lock.Seq, lock.Hash) && !halt.showsConflict(ours) {
 		return nil
 	}
 	theirs, err := shared.Follow(epochs...)
@@ -63,28 +101,65 @@ func (f *Forks) CheckRival(rival *Rival) error {
 	if err != nil {
 		return err
 	}
-	switch fork := f.forkWith(rival, theirs.Committees()[len(shared.Committees())]); {
+	switch fork := f.forkWith(&halt.Rival, theirs.Committees()[len(shared.Committees())]); {
 	case fork == nil:
 		return nil
 	case f.resolvedSince(&fork.Second) || mayIgnore(ours, theirs, lock.Certificate):
 		return f.note(fork)
 	default:
-		f.rival.Store(rival)
-		return f.haltOn(fork)
+		return f.haltOnRival(*halt, fork)
 	}
+}
+
+// haltOnRival halts the node, unless it has halted, and keeps the verified rival beside the open evidence.
+func (f *Forks) haltOnRival(halt Halt, fork *chain.Fork) error {
+	if err := f.haltOn(fork); err != nil {
+		return err
+	}
+	if ours, ok := f.Prove(halt.Lock.Seq); ok {
+		halt.Ours = ours
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if index, ok := f.openIndex(); ok {
+		_ = f.replica.store.Write([]store.Change{{Key: store.Key{Table: store.OtherSides, N: index}, Value: halt.Append(nil)}})
+		f.halt.Store(&halt)
+		_ = f.replica.store.Sync()
+	}
+	return nil
+}
+
+// loadHalt reads what haltOnRival saved.
+func (f *Forks) loadHalt() error {
+	index, ok := f.openIndex()
+	if !ok {
+		return nil
+	}
+	halt, err := load[Halt](f.replica.folder, store.OtherSides, index)
+	f.halt.Store(halt)
+	return err
+}
+
+// openIndex returns the place of the open fork among the evidence.
+func (f *Forks) openIndex() (uint64, bool) {
+	index := slices.Index(*f.evidence.Load(), f.Open())
+	return uint64(index), index >= 0
 }
 
 // forkWith returns evidence against the base of the rival's first epoch, which any node of our side can verify, or nil.
 func (f *Forks) forkWith(rival *Rival, first *chain.Committee) *chain.Fork {
-	if fork := f.forkAt(&first.Base, first.Proof.Certificate); fork != nil || rival.ToBase.Seq == 0 {
+	if fork := f.forkAt(&first.Base, first.Proof.Certificate); fork != nil {
 		return fork
 	}
-	ours, ok := f.Prove(rival.ToBase.Seq) // Our chain is shorter than that.
-	if !ok || ours.Hash == rival.ToBase.Hash || !rival.ToBase.Of(&first.Base) {
-		return nil
+	if ours, ok := f.Prove(rival.ToBase.Seq); rival.ToBase.Seq != 0 && ok && ours.Hash != rival.ToBase.Hash && rival.ToBase.Of(&first.Base) { // Our chain is shorter than that.
+		anchor := chain.Anchor{Headers: []chain.Header{first.Base}, Certificate: first.Proof.Certificate}
+		return &chain.Fork{First: *ours, Second: chain.LockProof{Ancestor: rival.ToBase, Anchor: anchor}}
 	}
-	anchor := chain.Anchor{Headers: []chain.Header{first.Base}, Certificate: first.Proof.Certificate}
-	return &chain.Fork{First: *ours, Second: chain.LockProof{Ancestor: rival.ToBase, Anchor: anchor}}
+	noted := f.Noted() // A node whose chain is longer than ours may have made it.
+	if i := slices.IndexFunc(noted, func(fork *chain.Fork) bool { return fork.Second.Certificate.Hash == first.Base.Hash }); i >= 0 {
+		return noted[i]
+	}
+	return nil
 }
 
 // mayIgnore reports whether our side may run on although another has a certificate. Retired keys could have signed all of it,

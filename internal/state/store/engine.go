@@ -50,8 +50,9 @@ const (
 	Settlement
 	// NotedForks holds, by its index, the evidence of forks that does not halt the node.
 	NotedForks
-	// The previous release's rows in the next two mean nothing now.
+	// The previous release's rows in Beginning mean nothing now.
 	Beginning
+	// OtherSides holds, by the index of its evidence in Forks, the proof of a side that has halted the node.
 	OtherSides
 	// End has one row: the end of the chain, or the genesis of its successor.
 	End
