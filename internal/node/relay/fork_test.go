@@ -180,6 +180,21 @@ func TestAReaderHearsOfARestartOnlyOnceThatHasBegun(t *testing.T) {
 	})
 }
 
+func TestAReaderTakesNoRestartFromALiarUntilThatHasBegun(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t, replica.Options{})
+		r.source.Finalize()
+		heldBack := chain.EpochProofs{r.network.RestartProof(r.source.LatestLock(), 8)}
+		for _, beginning := range []*chain.Certificate{nil, r.source.LatestLock().Certificate} {
+			reader := r.reader(r.liar((&epochs{heldBack, beginning}).encode()))
+			time.Sleep(5 * time.Second)
+			if epoch := reader.node.Network().Epoch; epoch != 0 {
+				t.Fatalf("the read node is in epoch %d", epoch)
+			}
+		}
+	})
+}
+
 func TestAReaderKeepsItsUpstreamWhileARestartHasOnlyProposed(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t, replica.Options{})

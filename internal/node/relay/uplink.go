@@ -17,6 +17,7 @@ import (
 	"kestrel/internal/node/transit"
 	"kestrel/internal/protocol/fork"
 	"kestrel/internal/protocol/tree"
+	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/link"
 	"kestrel/internal/transport/stripe"
 	"kestrel/internal/wait"
@@ -198,7 +199,7 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 	case wantBack:
 		return nil
 	case *epochs:
-		return reject(r.Epochs.Learn(message.proofs...))
+		return reject(takeEpochs(r, message))
 	case *api.EndParams:
 		return reject(takeEnd(r, message))
 	case *fork.Message:
@@ -319,4 +320,13 @@ func errCrowded() *api.Error {
 
 func errNoUpstream() *api.Error {
 	return api.Refusef(api.CodeCutOff, "this read node has no upstream")
+}
+
+// takeEpochs refuses a restart that has not begun. The chain may have gone on without it, and a node never forgets an epoch.
+func takeEpochs(r *replica.Reader, told *epochs) error {
+	known := r.Network()
+	if next, err := known.Follow(told.proofs...); err == nil && next.Epoch > known.Epoch && !next.HasBegun(told.beginning) {
+		return errors.New("nothing shows that the restart has begun")
+	}
+	return r.Epochs.Learn(told.proofs...)
 }
