@@ -205,6 +205,42 @@ func TestAClientTakesAnEarlierReceiptOnlyIfAForcedRestartKeptIt(t *testing.T) {
 	})
 }
 
+// One node has the receipt but lacks the later hashes, and the other has pruned the receipt.
+func TestAClientTakesThePathToARestartFromAnyNode(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		holder, purchase := cluster.NewNode(replica.Options{}), cluster.Purchase(0, 1, 5)
+		pruner := cluster.NewNode(replica.Options{Retain: 1, CheckpointEvery: 4})
+		pruner.Finalize(purchase)
+		holder.Follow(pruner)
+		for range 2 * ancestry.Width {
+			pruner.Finalize()
+			pruner.Settle()
+		}
+		proof := cluster.RestartProof(pruner.LatestLock(), 8)
+		must(t, errors.Join(holder.Epochs.Learn(proof), pruner.Epochs.Learn(proof)))
+		pruner.EnterEpoch()
+		for range 2 * ancestry.Width {
+			pruner.Finalize()
+			pruner.Settle()
+		}
+		must(t, holder.RestoreFrom(pruner))
+		if _, ok := holder.Ancestry().Prove(1, proof.Certificate.Seq); ok {
+			t.Fatal("the first node needs no help")
+		}
+		urls := []string{cluster.Serve(holder, rpc.Limits{}).URL, cluster.Serve(pruner, rpc.Limits{}).URL}
+		c, err := client.Connect(t.Context(), client.Config{DialContext: cluster.DialContext, URLs: urls})
+		must(t, err)
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if _, err = c.Await(ctx, cluster.ID(purchase), chain.Final); err != nil || !c.Network().Restarted() {
+			t.Errorf("the receipt gives %v, in epoch %d", err, c.Network().Epoch)
+		}
+	})
+}
+
 func TestAClientTakesNoRestartThatNothingShowsToHaveBegun(t *testing.T) {
 	for _, shown := range []string{"nothing", "the base's certificate", "a forgery", "the beginning"} {
 		memnet.Run(t, shown, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
+	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/state/store"
 )
@@ -80,6 +81,41 @@ func TestAFirstStartCanBeFinishedAfterAnyInterruption(t *testing.T) {
 			c.expectProgress()
 		}
 	}
+}
+
+// The first leader loses its disk while its entries are on their way. Nobody shows any, so the order is given again.
+// Its vote for them still counts, so it must not help to elect a leader who lacks them.
+func TestAFounderThatGetsASecondOrderHasNoProvenDisk(t *testing.T) {
+	t.Parallel()
+	c := unstartedCluster(t, 3)
+	c.begin()
+	var leader *node
+	c.lose = func(p packet) bool {
+		if leader == nil && p.isRaft(raftlog.KindAppend) {
+			leader = c.nodes[p.from]
+		}
+		return leader != nil && p.from == leader.Self
+	}
+	c.until("there is a leader", func() bool { return leader != nil })
+	holder, other := c.others(leader)[0], c.others(leader)[1]
+	c.lose = func(p packet) bool {
+		return p.from == leader.Self && (p.to == other.Self || !p.isRaft(raftlog.KindAppend))
+	}
+	holder.diskHangs = true
+	c.until("one follower has an entry", func() bool { return holder.log.Raft.Last().Term.Round() > 0 })
+
+	again := c.start(leader.Self, new(store.Memory))
+	c.lose, c.wire = nil, nil
+	for range time.Second / tick {
+		_ = again.Resume(recovery.Order{First: true}) // The command repeats an order that is not taken.
+		c.step()
+	}
+	holder.paused = true
+	c.run(5 * time.Second)
+	c.expect(other.locked().Seq == 0, "two founders went on without the one that holds the first entries")
+
+	holder.paused, holder.diskHangs, c.attended = false, false, true
+	c.expectProgress()
 }
 
 func TestAMajorityOfEmptyDisksNeverGoesOn(t *testing.T) {

@@ -352,6 +352,8 @@ func TestAValidatorThatHasStoppedStillBringsOthersToTheBase(t *testing.T) {
 	c.nodes[2].dead, c.lose = true, nil
 	restored := c.start(1, backup)
 	c.until("it has the base", func() bool { return restored.locked().Hash == restart.Certificate.Hash })
+	c.run(markerLifetime + time.Second)
+	c.expect(c.gatherConsents(restart, restored) == 2, "it does not consent once it has waited")
 }
 
 func TestConsentsStayGoodHoweverLongTheyAreKept(t *testing.T) {
@@ -398,6 +400,7 @@ func TestARestartCannotTakeTheNumberOfAnEpochThatItsValidatorsVotedFor(t *testin
 	c.lose = func(p packet) bool { return p.data[0] == kindStatus && p.to != 2 }
 	c.until("one has counted the votes for the epoch's end", func() bool { return c.nodes[2].Network.Epoch == 1 })
 	c.expect(c.gatherConsents(c.draftRestart(c.nodes[0], 1), c.nodes[:2]...) == 0, "epoch 1 can begin twice")
+	c.expectRefusal(c.nodes[0], c.draftRestart(c.nodes[0], 1), "may have begun in another way")
 }
 
 func TestValidatorsCatchUpWithABaseThatOnlyALostNodeHadLocked(t *testing.T) {

@@ -9,6 +9,18 @@ import (
 	"kestrel/internal/state/replica"
 )
 
+func TestAChangeThatFollowsARestartIsDeclinedOnTheBranchThatItLeft(t *testing.T) {
+	network, removed := newNode(replica.Options{})
+	grow(network, removed, 1)
+	kept := network.NewNode(replica.Options{})
+	kept.Follow(removed)
+	expectError(t, "the restart", kept.Epochs.Learn(network.OrdinaryRestartProof(kept.LatestLock(), 8)), nil)
+	kept.EnterEpoch()
+	routine := kept.ValidatorsAct(network.Rekey(0))
+	expectOutcomes(t, removed.FinalizeActs(routine), chain.Declined)
+	expectOutcomes(t, kept.FinalizeActs(routine), chain.Paid)
+}
+
 func TestACertificateWithoutVotesHoldsOnlyForTheBaseOfAKnownRestart(t *testing.T) {
 	network, node := newNode(replica.Options{})
 	grow(network, node, 1)

@@ -460,6 +460,8 @@ func TestFormerOperatorsCannotRestartThroughASuccessionOfTheirOwn(t *testing.T) 
 			t.Errorf("a client takes a restart %s", name)
 		}
 	}
+	_, err := node.Network().Follow(coup(node.LatestLock()))
+	expectError(t, "the reason, where no epoch would be undone", err, chain.ErrUnauthorized)
 }
 
 func TestOperatorsWhoRestartFromBeforeTheirAppointmentStayInOffice(t *testing.T) {
