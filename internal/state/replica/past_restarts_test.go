@@ -53,3 +53,34 @@ func TestAFolderThatAPastRestartUndidIsNeverCalledDamaged(t *testing.T) {
 		}
 	}
 }
+
+// Each side of a fork has begun an epoch 1, and a forced restart chose the other.
+func TestAnAbandonedFolderOpensWithTheEpochsOfItsOwnSide(t *testing.T) {
+	for _, checkpointEvery := range []uint64{2, 1000} {
+		network, loser := newNode(replica.Options{CheckpointEvery: checkpointEvery})
+		winner := network.NewNode(replica.Options{})
+		loser.ChangeValidators(network.Rekey(0))
+		grow(network, loser, 8)
+		grow(network, winner, 1)
+		winner.ChangeValidators(network.Rekey(1))
+		grow(network, winner, 12)
+		expectError(t, "the restart", winner.Epochs.Learn(network.RestartProof(winner.LatestLock(), 8)), nil)
+
+		own, last := loser.Network().ProofsAfter(0), loser.Tips().Locked
+		rows := []store.Change{{Key: store.Key{Table: store.Branch}, Value: own.Append(nil)}}
+		for i, proof := range winner.Network().ProofsAfter(0) {
+			rows = append(rows, store.Change{Key: store.Key{Table: store.Epochs, N: uint64(i)}, Value: proof.Append(nil)})
+		}
+		expectError(t, "writing what the previous release did", loser.Store.Write(rows), nil)
+		loser.Store.Commit()
+
+		reopened, err := replica.Open(network.Genesis, loser.Store, replica.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectError(t, "running it", reopened.Epochs.Obstacle(), replica.ErrAbandoned)
+		if got := reopened.Tips().Locked; got.Hash != last.Hash {
+			t.Errorf("it ends at partial block %d, and not at %d", got.Seq, last.Seq)
+		}
+	}
+}
