@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAnAbandonedNodeKeepsItsEpochThoughTheChosenSideHasOneWithThatNumber` in `internal/state/replica`.
+**Test.** `TestAnAbandonedFolderOpensWithTheEpochsOfItsOwnSide`.

@@ -13,4 +13,4 @@ So the earlier fix, which cured only a wait, is undone. A boot number that is ne
 
 **Cost.** Availability: an upgrade during a wait [needs an order](upgrade-during-a-wait-calls-sound-disks-copies.md) again. No format has changed.
 
-**Test.** `TestABackupIsKnownForACopyWithoutTheProgress` and `TestProgressOutlastsAProcessThatVotedOnTheSameDisk` in `internal/node/validator`.
+**Test.** `TestWaitingOnABackupDoesNotMakeItPassForTheDisk`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more row on the disk, and one more field in the API.
 
-**Test.** `TestARestartCanGoBackToABranchThatHadChangedItsValidators` and `TestAnAbandonedNodeKeepsItsData`.
+**Test.** `TestAFolderThatAPastRestartUndidIsNeverCalledDamaged`.

@@ -23,5 +23,5 @@ We also considered demanding the epoch's first header with the certificate. Earl
 **Cost.** A side that is the shorter one [needs a voter's word](shorter-side-runs-on-beside-a-restart-with-its-epoch.md) if the restarted side runs an earlier build, which shows its latest lock.
 Earlier nodes stop at the switch to version 2. Earlier clients are [now refused](old-wallet-believes-removed-validators-in-version-2.md) from then on.
 
-**Test.** `TestVotesOfTheRunningChainShowNoBeginningOfARestartWithTheSameKeys` and `TestInVersionTwoOnlyARestartsOwnVotesShowItsBeginning` in `internal/state/replica`, a test of the TypeScript SDK, and `epochs/running-chains-votes-stop-a-laggard`.
+**Test.** `TestOnlyARestartsOwnVotesShowThatItHasBegun`.
 `epochs/known-version-1-votes-stop-a-laggard` is the same script in version 1.

@@ -53,10 +53,16 @@ func (n *network) expectReason(v int, words string) {
 // changeValidators has a validator's lane take the act that begins epoch 1, and waits until it knows of that epoch.
 func (n *network) changeValidators(via int, edits ...chain.Edit) {
 	n.t.Helper()
+	n.beginEpochIn(chain.FirstProtocol, via, edits...)
+}
+
+// beginEpochIn is changeValidators for any version of the protocol.
+func (n *network) beginEpochIn(version chain.Protocol, via int, edits ...chain.Edit) {
+	n.t.Helper()
 	ctx, cancel := context.WithTimeout(n.t.Context(), patience)
 	defer cancel()
 	n.Slot = chain.SlotAt(time.Now())
-	act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol, Edits: edits}, AllowHalt: true, GiveUpHistory: true})
+	act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: version, Edits: edits}, AllowHalt: true, GiveUpHistory: true})
 	c := must(client.Connect(ctx, client.Config{DialContext: n.net.Dialer(nil), URLs: []string{n.members[via].url}, Patience: patience}))
 	defer c.Close()
 	go func() { _, _ = c.Submit(ctx, act) }() // The chain may stop before it has answered.
