@@ -147,10 +147,16 @@ func (d *disk) onSecondChain(t chain.Term) bool {
 	return d.secondStart && t.Epoch() == 0
 }
 
-// setAside is what an operator does for a validator that has locked something outside the chain, once it knows of the
+// metSecondChain reports whether a founder that has lost its disk holds locks of both chains in the first epoch. That evidence is true.
+func (n *node) metSecondChain(fork *chain.Fork) bool {
+	r := &n.w.record
+	return fork != nil && n.disk.secondStart && r.find(fork.First.Certificate.Hash).outside != r.find(fork.Second.Certificate.Hash).outside
+}
+
+// setAside is what an operator does for a validator that has locked something outside the chain, or has halted on it, once it knows of the
 // chain's later epochs. First it starts the process again, which must not take the folder for damaged. Then it empties it.
 func (v *validator) setAside() {
-	if v.process == nil || !v.locked.outside || v.replica.Network().Epoch < max(v.w.record.restartedIn, 1) {
+	if v.process == nil || !v.locked.outside && !v.metSecondChain(v.replica.Forks().Open()) || v.replica.Network().Epoch < max(v.w.record.restartedIn, 1) {
 		return
 	}
 	v.stop(0, true)

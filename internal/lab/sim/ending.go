@@ -132,6 +132,9 @@ func (e *ending) lacking() string {
 	w := e.w
 	members := slices.DeleteFunc(w.members(), func(v *validator) bool { return v.process == nil })
 	if e.act == nil {
+		if w.now < w.healAt+callTime+time.Second {
+			return "the operators are still trying to resume the chain"
+		}
 		if v := w.unhalted(members); v != nil {
 			return fmt.Sprintf("%s runs on beside another side of a fork", v.name)
 		}
@@ -143,6 +146,11 @@ func (e *ending) lacking() string {
 	if e.heir == nil {
 		e.export()
 		return "no successor has been announced"
+	}
+	for _, v := range w.validators {
+		if v.replica != nil && v.process == nil { // as the real driver does while it waits for a seat
+			v.replica.LockBase()
+		}
 	}
 	for _, n := range w.nodes() {
 		if n.replica != nil && !n.checkKept(e.heir.base) && w.record.find(n.replica.Head().Header.Hash).extends(e.heir.base) {

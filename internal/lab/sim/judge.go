@@ -29,7 +29,7 @@ func (p *process) callsItselfCurrent() bool {
 
 func (n *node) checkTips() {
 	if fork := n.replica.Forks().Open(); fork != nil {
-		if n.w.reached[Halted]++; !n.w.record.forked() {
+		if n.w.reached[Halted]++; !n.w.record.forked() && !n.metSecondChain(fork) {
 			n.w.fail("%s reports a fork at #%d, though there is none", n.name, fork.Seq())
 		}
 	}
