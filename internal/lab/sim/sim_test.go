@@ -80,8 +80,10 @@ func TestNoOrdinaryRestartUndoesALock(t *testing.T) {
 	for _, failure := range summary.Failures {
 		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, stormyRestarts, failure.Seed)
 	}
-	if runs := summary.Reached[OrdinaryRestart]; runs < wanted {
-		t.Errorf("only %d runs reached %q", runs, OrdinaryRestart)
+	for _, moment := range []Moment{OrdinaryRestart, Restart} {
+		if runs := summary.Reached[moment]; runs < wanted {
+			t.Errorf("only %d runs reached %q", runs, moment)
+		}
 	}
 }
 
