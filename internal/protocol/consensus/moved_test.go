@@ -93,15 +93,21 @@ func TestOneMovedDiskIsNoWitnessForAnother(t *testing.T) {
 	c.expectKeptOnceLinksHeal(id, acceptance)
 }
 
-// The first incarnation of a founder of the previous release needs no receipts, so it would take a silent peer for a witness.
-func TestAWitnessThatHasJustRebootedTellsAFounderOfItsStandInAtOnce(t *testing.T) {
-	t.Parallel()
-	c := unstartedCluster(t, 4)
-	for v := range chain.Validator(4) {
-		c.start(v, new(store.Memory)).log.Incarnation.ID = 0
+// foundedByThePreviousRelease returns a cluster whose first incarnations have no ids.
+func foundedByThePreviousRelease(t failer, size int) *cluster {
+	c := unstartedCluster(t, size)
+	for v := range size {
+		c.start(chain.Validator(v), new(store.Memory)).log.Incarnation.ID = 0
 	}
 	c.order(c.nodes[0], recovery.Order{First: true})
 	c.expectProgress()
+	return c
+}
+
+// The first incarnation of a founder of the previous release needs no receipts, so it would take a silent peer for a witness.
+func TestAWitnessThatHasJustRebootedTellsAFounderOfItsStandInAtOnce(t *testing.T) {
+	t.Parallel()
+	c := foundedByThePreviousRelease(t, 4)
 	home, knower := c.nodes[0], c.nodes[2]
 	c.start(0, home.memory.Clone())
 	c.until("the witness has saved the stand-in", func() bool {
@@ -205,4 +211,16 @@ func TestAMarkerProvesNothingToACommitteeWithOtherMembers(t *testing.T) {
 	c.lose = nil
 	c.expectProgress()
 	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
+}
+
+// It needs no receipt to rejoin, but it becomes a witness, and must know what the others do.
+func TestAFounderThatRestartsIsToldOfAStandInThatItMissed(t *testing.T) {
+	t.Parallel()
+	c := foundedByThePreviousRelease(t, 5)
+	c.cutLinks([]chain.Validator{0, 4})
+	standIn := c.standIn(c.nodes[0])
+	c.restartProcess(c.nodes[4])
+	c.until("the founder votes again", c.nodes[4].election.Rejoined)
+	seen, _ := c.nodes[4].log.Sighted(0)
+	c.expect(seen.ID == standIn.log.Incarnation.ID, "it knows of %+v", seen)
 }

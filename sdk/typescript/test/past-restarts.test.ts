@@ -42,7 +42,8 @@ for (const kept of [true, false]) {
     const shown = { hash: kept ? hash : `0x${"ab".repeat(32)}`, path: Array(9).fill(`0x${"cd".repeat(32)}`) };
     const client = await connectWithoutHedging(t, {
       kestrel_payment: () => settled("final"),
-      kestrel_epochs: () => ({ proofs: [], kept: shown }),
+      // A real node refuses a client that claims no version, if a later epoch has a newer one.
+      kestrel_epochs: ({ protocol }) => ({ proofs: [], kept: protocol ? shown : undefined }),
     });
     const baseAncestors = climb(bytes32(shown.hash), seq, 512, shown.path);
     enter(client.network, 8, 512, { restart: true, forced: true, baseAncestors, baseSlot: slot + 100 });
