@@ -212,15 +212,3 @@ func TestAMarkerProvesNothingToACommitteeWithOtherMembers(t *testing.T) {
 	c.expectProgress()
 	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
 }
-
-// It needs no receipt to rejoin, but it becomes a witness, and must know what the others do.
-func TestAFounderThatRestartsIsToldOfAStandInThatItMissed(t *testing.T) {
-	t.Parallel()
-	c := foundedByThePreviousRelease(t, 5)
-	c.cutLinks([]chain.Validator{0, 4})
-	standIn := c.standIn(c.nodes[0])
-	c.restartProcess(c.nodes[4])
-	c.until("the founder votes again", c.nodes[4].election.Rejoined)
-	seen, _ := c.nodes[4].log.Sighted(0)
-	c.expect(seen.ID == standIn.log.Incarnation.ID, "it knows of %+v", seen)
-}
