@@ -77,20 +77,22 @@ func TestAnEmptyDiskBelievesAWitnessThatAPeerHasMoved(t *testing.T) {
 // Validators 0 and 1 both move and return. Validator 2 knows only of the first move, and is heard only by the old disk of the second.
 func TestOneMovedDiskIsNoWitnessForAnother(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 5)
-	first, second := c.nodes[0], c.nodes[1]
-	c.cutLinks([]chain.Validator{0, 1})
-	firstStandIn := c.standIn(first)
-	c.cutLinks([]chain.Validator{1, 2})
-	c.standIn(second)
-	c.isolate(c.nodes[2], c.nodes[3])
-	c.run(2 * time.Second)
-	id, acceptance := c.payFinally(firstStandIn)
+	for _, found := range []func(failer, int) *cluster{newCluster, foundedByThePreviousRelease} {
+		c := found(t, 5)
+		first, second := c.nodes[0], c.nodes[1]
+		c.cutLinks([]chain.Validator{0, 1})
+		firstStandIn := c.standIn(first)
+		c.cutLinks([]chain.Validator{1, 2})
+		c.standIn(second)
+		c.isolate(c.nodes[2], c.nodes[3])
+		c.run(2 * time.Second)
+		id, acceptance := c.payFinally(firstStandIn)
 
-	c.restartProcess(first)
-	c.restartProcess(second)
-	c.cutLinks([]chain.Validator{4, 0, 1, 2, 3}, []chain.Validator{3, 0, 1}, []chain.Validator{2, 0})
-	c.expectKeptOnceLinksHeal(id, acceptance)
+		c.restartProcess(first)
+		c.restartProcess(second)
+		c.cutLinks([]chain.Validator{4, 0, 1, 2, 3}, []chain.Validator{3, 0, 1}, []chain.Validator{2, 0})
+		c.expectKeptOnceLinksHeal(id, acceptance)
+	}
 }
 
 // foundedByThePreviousRelease returns a cluster whose first incarnations have no ids.
