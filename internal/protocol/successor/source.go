@@ -41,7 +41,7 @@ func From(r *replica.Writer, s *store.Store, lastTerm chain.Term) *Source {
 // mayKeep judges a partial block that no majority is known to have voted for. So nobody vouches for its payers' signatures, which a
 // read node does not even hold. Nor may it replace the operators, since those who have ended the chain must name its successor.
 func (s *Source) mayKeep(partial *replica.Executed, disk *store.Store) bool {
-	network := s.replica.Network()
+	network := s.replica.Epochs.Branch() // A later epoch may have begun on another side of a fork.
 	row, _ := disk.Get(store.Wholes, partial.Header.Seq)
 	whole, err := chain.Decode[chain.Whole](row)
 	if err != nil || whole.Hash != partial.Header.Hash || network.VerifyHeader(&whole.Header) != nil {

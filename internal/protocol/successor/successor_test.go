@@ -100,6 +100,22 @@ func TestTheBaseIsTheLastVoteWhosePayersHaveAllSigned(t *testing.T) {
 	}
 }
 
+func TestAValidatorThatHasHeardOfAnotherSidesEpochKeepsItsVotes(t *testing.T) {
+	network, validator := newNode()
+	other := network.NewNode(replica.Options{})
+	for range 3 {
+		validator.LockAt(validator.Seal(false, nil).Seq)
+	}
+	voted := validator.Seal(false, nil, network.Signed(network.Purchase(0, 1, 5))...)
+	other.ChangeValidators(network.Rekey(1))
+	if err := validator.Epochs.Learn(other.Network().ProofsAfter(0)...); err != nil || validator.Network().Epoch != 1 {
+		t.Fatalf("it has not learned the epoch: %v", err)
+	}
+	if base := successor.From(validator.Writer, validator.Store, 0).Base(); base.Hash != voted.Hash {
+		t.Errorf("its base is %d, and it has voted for %d", base.Seq, voted.Seq)
+	}
+}
+
 func TestAFolderCoversOnlyTheNodesWhoseChainsItHolds(t *testing.T) {
 	network, node := newNode()
 	standing := func(n *chaintest.Node) successor.Standing {
