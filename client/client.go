@@ -48,6 +48,9 @@ type Config struct {
 	OnFollow func(url string, err error)
 	// NoHedging makes Pay and Track send a purchase again only after a failure, and never because a node is slow.
 	NoHedging bool
+
+	// ofParent says that the nodes may be on any side of a fork, so that the epochs of one must not be held against another.
+	ofParent bool
 }
 
 // ErrWrongChain means that a node, an index or a saved purchase belongs to another chain.

@@ -224,6 +224,38 @@ func TestAfterAdoptingAnOldPurchaseIsKeptOrLostAndMovesNoMoreMoney(t *testing.T)
 	})
 }
 
+func TestAKeptPurchaseGetsItsReceiptWhateverEpochsTheLosingSideBegan(t *testing.T) {
+	for changes, name := range []string{"the kept side has fewer", "it has as many", "it has more"} {
+		t.Run(name, func(t *testing.T) {
+			onDisaster(t, func(t *testing.T, d *disaster) {
+				d.losing.ChangeValidators(d.Rekey(0))
+				d.losing.Finalize()
+				for range changes {
+					d.chosen.ChangeValidators(d.Rekey(1))
+				}
+				kept := d.purchase(11)
+				d.chosen.Finalize(kept.Purchase)
+				d.chosen.Finalize()
+				next := d.succeed()
+				dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+					if strings.HasSuffix(d.chosen.URL, address) {
+						time.Sleep(100 * time.Millisecond) // The losing side answers first.
+					}
+					return d.DialContext(ctx, network, address)
+				}
+				c, err := client.Connect(d.ctx, client.Config{DialContext: dial, URLs: next.URLs(), ChainID: next.Network.Network.ID, ParentURLs: d.URLs()})
+				must(t, err)
+				defer c.Close()
+				receipt, err := c.Parents()[0].Receipt(d.ctx, kept.ID())
+				must(t, err)
+				parent, err := c.Parents()[0].Network(d.ctx)
+				must(t, err)
+				must(t, errorOf(receipt.Proof.Verify(parent, &receipt.Receipt.Receipt)))
+			})
+		})
+	}
+}
+
 func TestACursorOfTheEndedChainDoesNotCarryOnInTheSuccessor(t *testing.T) {
 	onDisaster(t, func(t *testing.T, d *disaster) {
 		var params api.SubscribeParams

@@ -44,7 +44,7 @@ func (p *pool) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) error
 	if uint32(epoch) > l.epoch.Load() {
 		l.epoch.Store(uint32(epoch))
 	}
-	if epoch <= p.known.network().Epoch {
+	if epoch <= p.known.network().Epoch || p.config.ofParent {
 		return nil
 	}
 	select { // Many calls meet a new epoch at once, and one of them asks.

@@ -25,6 +25,8 @@ type link struct {
 	askingEpochs chan struct{}
 	// epoch is the latest that the node is known to have reached.
 	epoch atomic.Uint32
+	// side has the epochs that a node of an ended chain has proven: see sideOf.
+	side atomic.Pointer[chain.Network]
 }
 
 // introduce asks for the node's genesis and status, in one round trip. It derives the chain id from that genesis, so the id vouches for the validators' keys.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,7 @@ func parentsOf(nodes *pool) (parents []*Parent) {
 	for _, network := range lineage(nodes.known.network()) {
 		if ended := network.Parent; ended != nil {
 			config := nodes.config
-			config.URLs, config.ChainID = config.ParentURLs, ended.Chain
+			config.URLs, config.ChainID, config.ofParent = config.ParentURLs, ended.Chain, true
 			parents = append(parents, &Parent{ChainID: ended.Chain, Base: ended.Base, successor: network, config: config, open: nodes.open})
 		}
 	}
@@ -71,11 +72,34 @@ func (p *Parent) End() *EndedError { return succeededBy(p.successor) }
 
 // Network returns what it takes to verify the proofs of the ended chain. The losing side of a fork has true proofs too: see [Parent.Keeps].
 func (p *Parent) Network(ctx context.Context) (network *chain.Network, err error) {
-	err = p.eachNode(ctx, func(nodes *pool, _ *link) error {
-		network = nodes.known.network()
-		return nil
+	err = p.eachNode(ctx, func(nodes *pool, l *link) error {
+		side, err := sideOf(ctx, nodes, l, p.Base.Term.Epoch())
+		if err == nil && p.Base.Seq > 0 {
+			err = side.VerifyHeader(&p.Base)
+		}
+		if err == nil {
+			network = side
+		}
+		return err
 	})
 	return network, err
+}
+
+// sideOf returns one node's epochs, up to one. Each side of a fork may have begun its own, and a node may have heard of the other side's later ones.
+func sideOf(ctx context.Context, nodes *pool, l *link, until chain.Epoch) (*chain.Network, error) {
+	side := cmp.Or(l.side.Load(), nodes.known.network())
+	if side.Epoch < until {
+		var answer api.Epochs
+		err := nodes.followUp(ctx, l, briefly, api.MethodEpochs, api.EpochsParams{After: side.Epoch, Protocol: chain.LatestProtocol}, &answer)
+		if err == nil {
+			side, err = side.Follow(answer.Proofs...)
+		}
+		if err != nil {
+			return nil, err
+		}
+		l.side.Store(side)
+	}
+	return side.Until(until), nil
 }
 
 // Receipt returns the proven receipt of one of the ended chain's purchases. The error is [ErrLost], a *DeclinedError or an *UndecidedError.
@@ -96,7 +120,7 @@ func (p *Parent) Receipt(ctx context.Context, id chain.ID) (receipt Receipt, err
 			}
 			return nil
 		}
-		receipt, err = p.checkKept(ctx, nodes, id, &answer)
+		receipt, err = p.checkKept(ctx, nodes, l, id, &answer)
 		doubtful = doubtful || errors.Is(err, errNoPath)
 		return err
 	})
@@ -114,8 +138,16 @@ func (p *Parent) Receipt(ctx context.Context, id chain.ID) (receipt Receipt, err
 var errNoPath = errors.New("no node shows whether its receipt is kept")
 
 // checkKept returns an answer's receipt if it is proven, and so is that the successor keeps it.
-func (p *Parent) checkKept(ctx context.Context, nodes *pool, id chain.ID, answer *api.Payment) (Receipt, error) {
-	receipt, err := nodes.known.checkReceipt(id, answer)
+func (p *Parent) checkKept(ctx context.Context, nodes *pool, l *link, id chain.ID, answer *api.Payment) (Receipt, error) {
+	epoch := p.Base.Term.Epoch()
+	if answer.Proof != nil && answer.Proof.Certificate != nil {
+		epoch = max(epoch, answer.Proof.Certificate.Term.Epoch())
+	}
+	side, err := sideOf(ctx, nodes, l, epoch)
+	if err != nil {
+		return Receipt{}, err
+	}
+	receipt, err := checkReceipt(side, id, answer)
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -133,7 +165,7 @@ func (p *Parent) act(ctx context.Context, params api.ActParams) (receipt Receipt
 	err = p.eachNode(ctx, func(nodes *pool, l *link) (err error) {
 		var answer api.Payment
 		if err = nodes.followUp(ctx, l, briefly, api.MethodAct, params, &answer); err == nil {
-			receipt, err = p.checkKept(ctx, nodes, answer.ID, &answer)
+			receipt, err = p.checkKept(ctx, nodes, l, answer.ID, &answer)
 		}
 		return err
 	})

@@ -202,15 +202,22 @@ func (v *verifier) saw(level chain.Level, seq uint64) uint64 {
 
 // checkReceipt returns the answer's receipt at the level that its proof establishes.
 func (v *verifier) checkReceipt(id chain.ID, answer *api.Payment) (Receipt, error) {
+	receipt, err := checkReceipt(v.network(), id, answer)
+	if err == nil {
+		v.noteLock(&receipt.Proof.Anchor)
+	}
+	return receipt, err
+}
+
+func checkReceipt(network *chain.Network, id chain.ID, answer *api.Payment) (Receipt, error) {
 	r, proof := answer.Receipt, answer.Proof
 	if r == nil || proof == nil {
 		return Receipt{}, fmt.Errorf("%w: the node gave none", chain.ErrProof)
 	}
-	level, err := proof.Verify(v.network(), &r.Receipt)
+	level, err := proof.Verify(network, &r.Receipt)
 	if err != nil {
 		return Receipt{}, err
 	}
-	v.noteLock(&proof.Anchor)
 	header := &proof.Headers[0]
 	if r.ID != id || !r.Outcome.Settles() || answer.State.Level() != level ||
 		r.Seq != header.Seq || r.Block != header.Block || r.Part != header.Part || r.Index != proof.Index || r.Time != api.TimeOf(header.Slot) {

@@ -70,6 +70,8 @@ export class Nodes {
   /** Which node to use. It starts afresh when the first node answers. */
   advisor: Advisor;
   closed = false;
+  /** The nodes may be on any side of a fork, so the epochs of one must not be held against another. */
+  ofParent = false;
   /** Every status from a current node sets it. */
   readonly clock = new ChainClock();
   readonly sales = new OpenSales();
@@ -305,7 +307,7 @@ export class Nodes {
 
   /** Verifies the node's proofs of the epochs and the end that its answer speaks of, unless they are known. */
   async reachEpochOf(link: Link, answer: unknown): Promise<void> {
-    const needed = epochNeededFor(answer);
+    const needed = this.ofParent ? 0 : epochNeededFor(answer);
     link.epoch = Math.max(link.epoch ?? 0, needed);
     // An answer that is already on its way may be too old for this epoch, so it can take two.
     for (let tries = 0; tries < 2 && needed > link.network.committee.epoch; tries++) {

@@ -3,6 +3,7 @@
 import type {
   Block,
   ChainEvent,
+  EpochProof,
   Header,
   Hex,
   Payment,
@@ -26,9 +27,10 @@ import {
   UndecidedError,
 } from "./errors.js";
 import { takeSuccessor } from "./ending.js";
+import { followEpochs } from "./epochs.js";
 import { waitOutRate } from "./follow-up.js";
 import { parseAddress } from "./money.js";
-import { LATEST_PROTOCOL, MAX_EPOCH, type Network } from "./network.js";
+import { LATEST_PROTOCOL, MAX_EPOCH, type Network, epochOf, verifyAnchor } from "./network.js";
 import type { Link, Nodes } from "./nodes.js";
 import { OPTIONS, type Options, SUBSCRIPTION, checkMembers } from "./options.js";
 import { climb } from "./proof.js";
@@ -51,16 +53,39 @@ export class Parent {
   readonly base: Header;
   readonly #successor: Network;
   readonly #nodes: Nodes;
+  /** The epochs that each node has proven. */
+  readonly #sides = new WeakMap<Link, Network>();
 
   constructor(successor: Network, nodes: Nodes) {
     ({ chain_id: this.chainId, base: this.base } = successor.genesis.parent!);
     this.#successor = successor;
     this.#nodes = nodes;
+    nodes.ofParent = true;
   }
 
   /** Returns what `verifyReceipt` needs for the ended chain. The losing side of a fork has true proofs too: see `keeps`. */
   async network(options: Options = {}): Promise<Network> {
-    return this.#eachNode(options, async (link) => link.network);
+    return this.#eachNode(options, async (link, tour) => {
+      const side = await this.#sideOf(link, tour);
+      if (this.base.seq > 0) verifyAnchor(side, { headers: [this.base] });
+      return side;
+    });
+  }
+
+  /**
+   * Returns one node's epochs, up to that of the base or of an answer's certificate.
+   * Each side of a fork may have begun its own, and a node may have heard of the other side's later ones.
+   */
+  async #sideOf(link: Link, tour: Tour, answer?: Payment): Promise<Network> {
+    const until = Math.max(epochOf(this.base.term), epochOf(answer?.proof?.certificate?.term ?? 0));
+    const side = this.#sides.get(link) ?? link.network.until(0);
+    if (side.committee.epoch < until) {
+      const question = { after: side.committee.epoch, protocol: LATEST_PROTOCOL };
+      const { proofs } = await tour.followUp<{ proofs: EpochProof[] }>(link, "kestrel_epochs", question, BRIEFLY_MS);
+      followEpochs(side, proofs);
+      this.#sides.set(link, side);
+    }
+    return Object.assign(side.until(until), { end: link.network.end, successor: this.#successor });
   }
 
   /**
@@ -82,7 +107,7 @@ export class Parent {
         if (++denials < 2 || doubtful) throw new KestrelError("one node says that the purchase is lost");
         return undefined;
       }
-      const shown = checkReceipt(link.network, id, answer);
+      const shown = checkReceipt(await this.#sideOf(link, tour, answer), id, answer);
       const kept = await this.keeps(shown.proof.headers[0]!, options).catch(() => void (doubtful = true));
       if (!kept) throw new ProofError("its receipt is not shown to be kept");
       return { ...shown, level: "final", chain_id: this.chainId } satisfies ProvenReceipt;
@@ -193,7 +218,7 @@ export class Parent {
   act(subject: string, version: number, options: Options): Promise<ProvenReceipt> {
     return this.#eachNode(options, async (link, tour) => {
       const answer = await tour.followUp<Payment>(link, "kestrel_act", { subject, version }, BRIEFLY_MS);
-      const shown = checkReceipt(link.network, answer.id, answer);
+      const shown = checkReceipt(await this.#sideOf(link, tour, answer), answer.id, answer);
       if (!(await this.keeps(shown.proof.headers[0]!, options))) throw new ProofError("its receipt is not kept");
       return { ...shown, level: "final", chain_id: this.chainId };
     });

@@ -138,6 +138,21 @@ test("after adopting, an old purchase or request is kept or lost, and is never s
   assert.ok(await client.pay(payer, unkept).catch(sdk.safeToPayAfresh));
 });
 
+test("a kept purchase gets its receipt, though the node has heard of the losing side's epoch", async (t) => {
+  const validators = vectors.keys.validators.map(({ seed }: { seed: string }) => sdk.Key.fromSeed(seed));
+  const proofs = [signRestart(network, settled("locked").proof, operators, validators)];
+  const kestrel_status = () => ({ lane: 0, epoch: 8, ended: true, successor, as_of: { ...as_of, stale: true } });
+  const [parent] = (
+    await adopt(
+      t,
+      ended(undefined, { kestrel_payment: refusal("behind", "elsewhere") }),
+      ended({ successor: genesis, proofs }, { kestrel_status }),
+    )
+  ).parents;
+  const receipt = await parent!.receipt(settled("final").id, patiently());
+  assert.equal(sdk.verifyReceipt(await parent!.network(), receipt, receipt.proof), "final");
+});
+
 test("one node's denial hides no kept purchase", async (t) => {
   const liar = ended(undefined, { kestrel_payment: ({ id }) => ({ id, state: "expired", as_of }) });
   assert.equal((await (await adopt(t, liar, ended())).pay(payer, purchase(0))).level, "final");
