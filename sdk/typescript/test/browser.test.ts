@@ -20,7 +20,7 @@ test("the bundle for browsers pays with nothing but what a page has", async (t) 
   t.diagnostic(`${outputFiles[0]!.contents.length} bytes`);
 
   const url = await serve(t, 0, { kestrel_send: () => accepted, kestrel_payment: () => settled("final") });
-  const page = { WebSocket, crypto, TextEncoder, performance, setTimeout, clearTimeout };
+  const page = { WebSocket, AbortController, crypto, TextEncoder, performance, setTimeout, clearTimeout };
   const level = await runInNewContext(
     `${outputFiles[0]!.text}
     sdk.Client.connect({ urls: ["${url}"] }).then((client) =>
