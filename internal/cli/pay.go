@@ -93,7 +93,7 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	report, err := p.track(ctx, c, key, purchase, progress)
 	if isPruned(err) {
 		err = report.recall(err, &p.indexFlags, &p.caFlags, c.Network().ID, func(index *client.Index) (*api.IndexedPayment, error) {
-			return recallPurchase(ctx, index, purchase.ID(), chain.Level(p.Wait), purchase.Payer, purchase.Payee)
+			return recallOwn(ctx, index, purchase, chain.Level(p.Wait))
 		})
 		if err == nil {
 			_, _ = fmt.Fprintf(progress, "  already paid, in block %d\n%s", report.Receipt.Block, indexWord)

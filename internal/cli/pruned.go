@@ -27,17 +27,21 @@ func (r *payReport) recall(pruned error, flags *indexFlags, trust *caFlags, chai
 	if err == nil {
 		payment, err = ask(index)
 	}
-	if err != nil && !errors.Is(err, client.ErrExpired) && !errors.Is(err, client.ErrRequestExpired) {
+	if _, superseded := errors.AsType[*client.SupersededError](err); err != nil && !superseded && !errors.Is(err, client.ErrExpired) && !errors.Is(err, client.ErrRequestExpired) {
 		return fmt.Errorf("%w\nThe index cannot tell either: %w", pruned, err)
 	}
 	if r.FromIndex = true; err != nil {
 		return err
 	}
-	r.ID, r.Receipt = payment.ID, &client.Receipt{Receipt: payment.Receipt, Level: payment.Level, ChainID: payment.ChainID}
+	r.ID, r.Receipt = payment.ID, new(unprovenReceipt(payment))
 	if payment.Outcome != chain.Paid {
 		return &client.DeclinedError{Receipt: *r.Receipt}
 	}
 	return nil
+}
+
+func unprovenReceipt(payment *api.IndexedPayment) client.Receipt {
+	return client.Receipt{Receipt: payment.Receipt, Level: payment.Level, ChainID: payment.ChainID}
 }
 
 func recallRequest(ctx context.Context, index *client.Index, request chain.Request, level chain.Level) (*api.IndexedPayment, error) {
@@ -49,6 +53,15 @@ func recallRequest(ctx context.Context, index *client.Index, request chain.Reque
 		return nil, client.ErrRequestExpired
 	}
 	return nil, errors.New("it has not reached the request's expiry")
+}
+
+// recallOwn is recallPurchase for a payer, who knows the terms. A refund's id does not fix them all.
+func recallOwn(ctx context.Context, index *client.Index, purchase client.Purchase, level chain.Level) (*api.IndexedPayment, error) {
+	payment, err := recallPurchase(ctx, index, purchase.ID(), level, purchase.Payer, purchase.Payee)
+	if err == nil && payment.Purchase != purchase.Purchase {
+		return nil, &client.SupersededError{By: unprovenReceipt(payment)}
+	}
+	return payment, err
 }
 
 // recallPurchase fails with client.ErrExpired only if the index would have had the payment. The parties are those that the caller knows.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrel/chain"
+	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
@@ -16,7 +17,9 @@ func TestAnIndexSaysWhatBecameOfAPrunedPurchase(t *testing.T) {
 		return chain.Request{ChainID: w.Genesis.Network.ID, Payee: w.Address(1), Amount: amount, Expiry: w.Purchase(0, 1, 1).Expiry, Salt: chain.Salt{1}}
 	}
 	paid, declined, unpaid := request(5), request(2*chaintest.Funds), request(6)
-	node.Finalize(paid.Purchase(w.Address(0)), declined.Purchase(w.Address(0)))
+	refund := w.Purchase(0, 1, 7)
+	refund.Refunds, refund.Salt = w.ID(paid.Purchase(w.Address(2))), chain.Salt{}
+	node.Finalize(paid.Purchase(w.Address(0)), declined.Purchase(w.Address(0)), refund)
 	for range 300 {
 		node.Finalize()
 	}
@@ -35,4 +38,14 @@ func TestAnIndexSaysWhatBecameOfAPrunedPurchase(t *testing.T) {
 	whole.expect("receipt "+paid.String()+flags, 0, `^final: 0.000005 .*the index's word`)
 	whole.expect("receipt "+unpaid.String()+flags, exitExpired, `^$`)
 	others.expect("receipt "+paid.String()+flags, exitUndecided, `^$`)
+
+	// Refunds of different amounts share an id, and only one of them was paid.
+	for amount, code := range map[chain.Amount]int{7: 0, 8: exitUndecided} {
+		saved, path := client.Purchase{ChainID: w.Genesis.Network.ID, Purchase: refund}, t.TempDir()+"/refund"
+		saved.Amount = amount
+		if err := savePurchase(path, saved); err != nil {
+			t.Fatal(err)
+		}
+		whole.expect("pay --key "+w.key+" --purchase "+path+flags+" --json", code, `"outcome"`)
+	}
 }
