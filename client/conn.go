@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -107,10 +106,8 @@ func explainRefusal(refused *socket.RefusedError) error {
 	if answer := new(incoming); Decode(refused.Body, answer) == nil && answer.Error != nil && answer.Error.Data.Retry != "" {
 		return answer.Error
 	}
-	switch refused.Code {
-	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-		seconds, _ := strconv.ParseUint(refused.RetryAfter, 10, 16) // A date counts as no hint.
-		return api.Errorf(api.CodeOverloaded, "%v", refused).After(time.Duration(seconds) * time.Second)
+	if refusal := retry.ProxyRefusal(refused.Code, refused.RetryAfter, refused.Error()); refusal != nil {
+		return refusal
 	}
 	return refused
 }

@@ -35,7 +35,7 @@ func (f *indexFlags) openIndex(chainID chain.Hash, trust *caFlags) (*client.Inde
 		token, err = keyfile.LoadToken(f.IndexTokenFile)
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: config, IdleConnTimeout: time.Minute}
-	return &client.Index{URL: cmp.Or(f.Index, fmt.Sprint("http://127.0.0.1:", indexPort)), ChainID: chainID, Token: token, HTTP: &http.Client{Transport: transport}}, err
+	return &client.Index{URL: cmp.Or(f.Index, fmt.Sprint("http://127.0.0.1:", indexPort)), ChainID: chainID, Token: token, HTTP: &http.Client{Transport: patientTransport{transport}}}, err
 }
 
 // explainIndex adds advice, or an exit code, to the error of a question to an index.
