@@ -13,11 +13,12 @@ import (
 func pauseAfter(d time.Duration, load float64, age time.Duration) time.Duration {
 	m := newModel()
 	m.run(d, even(load)...)
-	return time.Duration(m.limiters[0].refusal(m.now, false, age).Data.RetryAfterMS) * ms
+	refusal, _ := m.limiters[0].Decide(m.now, Request{Payer: chain.Address{9}, LaneOpen: true, Age: age, CheckWait: time.Second})
+	return time.Duration(refusal.Data.RetryAfterMS) * ms
 }
 
 func TestRefusedWalletsWaitLongerTheMoreWereTurnedAway(t *testing.T) {
-	slight, brief, lasting := pauseAfter(2*time.Second, 1.4, 0), pauseAfter(time.Second, 4, 0), pauseAfter(10*time.Second, 4, 0)
+	slight, brief, lasting := pauseAfter(2*time.Second, 1.4, 0), pauseAfter(2*time.Second, 4, 0), pauseAfter(10*time.Second, 4, 0)
 	if slight != chain.SlotDuration || brief < time.Second || brief > 3*time.Second || lasting != longestPause {
 		t.Errorf("the pauses are %v, %v and %v", slight, brief, lasting)
 	}
@@ -44,8 +45,8 @@ func TestALastingOverloadIsRefusedWithoutAHold(t *testing.T) {
 func TestAfterARushOldPurchasesGetOnlyTheTimeThatNewOnesLeave(t *testing.T) {
 	const slot = chain.Slot(4_000_000_000)
 	for _, test := range []struct {
-		left, backlog      time.Duration
-		refusing, admitted bool
+		left, backlog       time.Duration
+		afterRush, admitted bool
 	}{
 		{chain.DefaultLifetime, 100 * ms, true, true},
 		{chain.DefaultLifetime - 2*time.Second, 100 * ms, true, false},
@@ -55,8 +56,8 @@ func TestAfterARushOldPurchasesGetOnlyTheTimeThatNewOnesLeave(t *testing.T) {
 		admitted := false
 		d := Door{Now: func() time.Duration { return time.Minute }, Check: func(Caller) bool { admitted = true; return true }}
 		d.Observe(time.Hour, func(*Limiter) health.Load { return health.Load{Slot: slot, Backlog: test.backlog} })
-		if test.refusing {
-			d.limiter.refusingUntil = time.Hour
+		if d.limiter.refusingUntil = time.Hour; test.afterRush {
+			d.limiter.excess = excess{refused: 5000, admitted: 1000, returning: 2000}
 		}
 		purchase := chain.Purchase{Amount: 1, Expiry: chain.ExpiryAt(slot.Start().Add(test.left))}
 		d.Enter(Caller{Payment: &chain.Payment{Purchase: purchase}, Reply: func(api.Acceptance, *api.Error) {}}, time.Hour, 0)
@@ -64,4 +65,15 @@ func TestAfterARushOldPurchasesGetOnlyTheTimeThatNewOnesLeave(t *testing.T) {
 			t.Errorf("%+v: admitted is %v", test, admitted)
 		}
 	}
+}
+
+func TestRefusalsOfShortLivedPurchasesDoNotKeepEachOtherGoing(t *testing.T) {
+	l := Limiter{excess: excess{refused: 5000, admitted: 1000, returning: 2000}, refusingUntil: memory, crowdedUntil: time.Hour}
+	for now := observeInterval; now < time.Minute; now += observeInterval {
+		l.Observe(now, health.Load{Backlog: 100 * ms}, true)
+		if refusal, _ := l.Decide(now, Request{LaneOpen: true, Age: time.Second}); refusal == nil {
+			return
+		}
+	}
+	t.Error("a minute after a rush, it still refuses them")
 }
