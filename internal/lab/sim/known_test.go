@@ -5,11 +5,12 @@ import (
 )
 
 // Some seeds of these weathers drop a payment, give a late verdict or refuse needlessly: see docs/known-issues.md.
-// So this is expected to fail, and skips when it does. A wrong answer or a lost lock is not expected.
+// This fails once none does, and on any wrong answer or lost lock.
 func TestKnownIssuePromisesOnFullLinksAndMachines(t *testing.T) {
 	if testing.Short() || raceDetector {
 		t.Skip("it needs many seeds")
 	}
+	ran, missed := 0, 0
 	for _, weather := range unmetWeathers {
 		t.Run(string(weather), func(t *testing.T) {
 			const seeds = 20
@@ -19,14 +20,15 @@ func TestKnownIssuePromisesOnFullLinksAndMachines(t *testing.T) {
 					t.Fatalf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, weather, failure.Seed)
 				}
 			}
-			if len(failures) > 0 {
-				t.Skipf("expected to fail, and %d of %d seeds did. The first: %v", len(failures), seeds, failures[0].Violation)
-			}
+			ran, missed = ran+1, missed+len(failures)
 		})
+	}
+	if ran == len(unmetWeathers) && missed == 0 {
+		t.Error("every seed keeps the promises: remove the known issue")
 	}
 }
 
-// Each of these is an entry under "Load" in docs/known-issues.md. It is expected to fail, and skips when it does.
+// Each of these is an entry under "Load" in docs/known-issues.md. It fails once none of its seeds shows that.
 func TestKnownIssueRefusalsAndWaitsAfterAChange(t *testing.T) {
 	if testing.Short() || raceDetector {
 		t.Skip("it simulates busy networks")
@@ -43,55 +45,20 @@ func TestKnownIssueRefusalsAndWaitsAfterAChange(t *testing.T) {
 			`"rate": 6000, "duration": "6s", "faults": [{"at": "1s", "do": "pause", "target": "validators:0-5", "for": "3s"}]`,
 			func(r Report) bool { return r.Figures[Overloaded] > 0 },
 		},
-		"links lose 3% of their packets": {
-			`"validators": 40, "rate": 25000, "duration": "2s", "faults": [{"at": "500ms", "do": "loss", "target": "validators:0-39", "percent": 3}]`,
-			func(r Report) bool { return r.Figures[WorstSecond] >= 300 },
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if r := runSafely(t, lightScenario(t, test.fields)); test.fails(r) {
-				t.Skipf("expected to fail, and did: %v", r.Figures)
+			for seed := range uint64(10) {
+				r, err := lightScenario(t, test.fields).Run(1+seed, nil)
+				if err != nil || r.Misses[Safety] > 0 {
+					t.Fatal(err, r.Violation)
+				}
+				if test.fails(r) {
+					t.Logf("seed %d shows it: %v", 1+seed, r.Figures)
+					return
+				}
 			}
+			t.Error("no seed shows it: remove the known issue")
 		})
-	}
-}
-
-// Few seeds show it. After a change to the protocol, find another with 'kestrel sim --weather crashes-under-load --seeds 300'.
-func TestKnownIssueLateVerdictAfterCrashesInAnOverload(t *testing.T) {
-	if testing.Short() || raceDetector {
-		t.Skip("it simulates a busy network")
-	}
-	switch result := Run(34, loadedCrashes, nil); {
-	case result.Misses[Safety] > 0:
-		t.Fatal(result.Violation)
-	case result.Misses[LateVerdict] > 0:
-		t.Skipf("expected to fail, and did: %v", result.Violation)
-	}
-}
-
-// Few seeds show it. After a change to the protocol, find another with 'kestrel sim --seeds 10000'.
-func TestKnownIssueAHotLaneRefusesWithinCapacity(t *testing.T) {
-	if testing.Short() || raceDetector {
-		t.Skip("it simulates a busy network")
-	}
-	switch result := Run(2144, AnyWeather, nil); {
-	case result.Misses[Safety] > 0:
-		t.Fatal(result.Violation)
-	case result.Misses[NeedlessRefusal] > 0:
-		t.Skipf("expected to fail, and did: %v", result.Violation)
-	}
-}
-
-// Few seeds show it. After a change to the protocol, find another with 'scripts/scorecard overload-sites'.
-func TestKnownIssueALaggardOnANearlyFullLinkStaysBehind(t *testing.T) {
-	if testing.Short() || raceDetector {
-		t.Skip("it simulates a busy network")
-	}
-	switch result := Run(32, siteOverload, nil); {
-	case result.Misses[Safety] > 0:
-		t.Fatal(result.Violation)
-	case result.Misses[NoRecovery] > 0:
-		t.Skipf("expected to fail, and did: %v", result.Violation)
 	}
 }

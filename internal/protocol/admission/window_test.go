@@ -146,12 +146,12 @@ func TestABurstThatTheWindowCannotSoonTakeWaitsNoLonger(t *testing.T) {
 	}
 }
 
-// This is an entry under "Load" in docs/known-issues.md. It is expected to fail, and skips when it does.
+// This is an entry under "Load" in docs/known-issues.md. It fails once that no longer shows.
 func TestKnownIssueTheFirstRefusalsOfAnOverloadWaitHalfASecond(t *testing.T) {
 	p := idlePath(3000, 20*ms)
 	p.run(10*ms, 3000)
-	if p.run(maxHold+2*observeInterval, 0); len(p.held) > 0 {
-		t.Skipf("expected to fail, and did: it still holds %d", len(p.held))
+	if p.run(maxHold+2*observeInterval, 0); len(p.held) == 0 {
+		t.Error("it holds none: remove the known issue")
 	}
 }
 

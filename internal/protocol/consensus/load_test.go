@@ -232,7 +232,8 @@ func TestInAnOverloadABlockStaysOpenForWhatIsBeingCheckedButNotForEver(t *testin
 		c := newCluster(t, 5)
 		var full admission.Limiter
 		full.Observe(time.Second, health.Load{}, true)
-		full.Decide(time.Second, admission.Request{LaneOpen: true, CheckWait: time.Second})
+		refusal, _ := full.Decide(time.Second, admission.Request{LaneOpen: true, CheckWait: time.Second})
+		c.expect(refusal != nil && full.State().Full, "the lane has room")
 		owner := c.nodes[(int(c.proposerAfter(1).Self)+4)%5]
 		c.lose = func(p packet) bool { return p.data[0] == kindSubBlock || mempool.Relayed(p.data) != nil }
 		id, acceptance := c.pay(owner)
