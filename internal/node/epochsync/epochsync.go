@@ -167,6 +167,9 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	heed := func() error {
 		// The other side of a fork may have only keys that we do not know.
 		if !known && (theirs.within(network) || network.Epoch == 0) {
+			if theirs.Restart != ours.Restart {
+				return d.hear(conn, known, warned.decode) // for the beginning of its restart
+			}
 			return skipMessage(conn)
 		}
 		return d.hear(conn, known, func(data []byte) error { return d.heed(data, known, &warned) })
@@ -180,7 +183,7 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		}
 		return writeMessage(conn, proofsLackedBy(&theirs, network).Pack(nil))
 	}
-	listen := func() error { return d.learn(conn, known) }
+	listen := func() error { return d.learn(conn, known, warned.beginning) }
 	switch {
 	case ours.Restart != theirs.Restart:
 		return inTurn(dialled, func() error { return writeMessage(conn, proofsOfRestart(network).Pack(nil)) }, listen)
@@ -297,9 +300,12 @@ func hostOf(conn net.Conn) string {
 	return host
 }
 
-func (d *Desk) learn(from net.Conn, known bool) error {
+func (d *Desk) learn(from net.Conn, known bool, beginning *chain.Certificate) error {
 	return d.hear(from, known, func(data []byte) error {
 		packed, err := chain.Decode[chain.PackedProofs](data)
+		if err == nil {
+			err = checkBegun(d.replica.Network(), packed.Proofs, beginning)
+		}
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,8 @@ type warnings struct {
 	fork *chain.Fork
 	lock *replica.Rival
 	end  *api.EndParams
+	// beginning is as in checkBegun.
+	beginning *chain.Certificate
 }
 
 // lockFor returns nil unless the other may be on another side of a fork, and have no link on which to find that out.
@@ -57,7 +59,7 @@ func readOptional[T any, P part[T]](d *chain.Decoder) (p P) {
 }
 
 func (w *warnings) append(b []byte) []byte {
-	if b = appendRetiredWarnings(appendOptional(appendOptional(b, w.fork), w.lock)); w.end != nil {
+	if b = w.appendRetired(appendOptional(appendOptional(b, w.fork), w.lock)); w.end != nil {
 		b = w.end.Append(b)
 	}
 	return b
@@ -66,7 +68,7 @@ func (w *warnings) append(b []byte) []byte {
 func (w *warnings) decode(data []byte) error {
 	d := chain.NewDecoder(data)
 	w.fork, w.lock = readOptional[chain.Fork](d), readOptional[replica.Rival](d)
-	if skipRetiredWarnings(d); d.More() {
+	if w.readRetired(d); d.More() {
 		w.end = new(api.EndParams)
 		w.end.Read(d)
 	}
@@ -74,7 +76,7 @@ func (w *warnings) decode(data []byte) error {
 }
 
 func (d *Desk) warn(conn net.Conn, theirs *greeting, known bool) error {
-	own, network, forks := warnings{}, d.replica.Network(), d.replica.Forks()
+	own, network, forks := warnings{beginning: d.forcedBeginning()}, d.replica.Network(), d.replica.Forks()
 	if end := d.replica.Ending().End(); end != nil && theirs.knowsEnds() { // The other side of a fork may have only keys that we do not know.
 		own.end = &end.Notice
 	}
