@@ -29,8 +29,11 @@ func (l *Lane) AdmitAct(p *chain.Payment, slot chain.Slot, state *chain.Governan
 	if _, _, err := state.Execute(p.Act, chain.Place{Seq: head + 1, Slot: slot, Committee: committee}); err != nil {
 		return api.Acceptance{}, refuseAct(err)
 	}
-	if waiting && earlier.version == p.Act.Version || l.actBytes()-earlier.size+size > chain.MaxLaneActBytes {
-		return api.Acceptance{}, api.Refusef(api.CodeOverloaded, "the lane is busy with another send of an act").After(chain.SlotDuration)
+	if waiting && earlier.version == p.Act.Version {
+		return api.Acceptance{}, api.Unsettled("the lane has accepted another send for this version, which may yet be dropped", chain.SlotDuration)
+	}
+	if l.actBytes()-earlier.size+size > chain.MaxLaneActBytes {
+		return api.Acceptance{}, api.Refusef(api.CodeOverloaded, "the lane has no room for another act").After(chain.SlotDuration)
 	}
 	acceptance := l.place(p, slot)
 	l.acts[subject] = actSend{acceptance.LastSlot, p.Act.Version, size}

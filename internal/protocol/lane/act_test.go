@@ -23,8 +23,8 @@ func TestALaneHoldsOneActForEachSubject(t *testing.T) {
 		{n.Wrap(n.Act(0, act.Change, n.OperatorKeys[0])), 100, api.CodeActUnauthorized, 0},
 		{n.Wrap(n.Act(1, act.Change)), 100, api.CodeActTooEarly, 0},
 		{first, 100, 0, 1},
-		{first, 101, api.CodeOverloaded, 1},
-		{act.Payment(0, first.Expiry+1), 101, api.CodeOverloaded, 1},
+		{first, 101, api.CodeUnsettled, 1},
+		{act.Payment(0, first.Expiry+1), 101, api.CodeUnsettled, 1},
 		{n.Wrap(n.Act(0, &chain.SetCap{})), 101, 0, 2},
 		{act.Payment(0, first.Expiry+1), 102, 0, 3}, // The first send was dropped.
 	} {
