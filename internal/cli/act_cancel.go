@@ -44,8 +44,7 @@ func (c *actCancelCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	restart, ok := file.Act.Change.(*chain.Restart)
-	if !ok {
+	if _, ok := file.Act.Change.(*chain.Restart); !ok {
 		return exitError{errors.New("only a restart can be cancelled. To cancel another act, have a different one use its version"), exitUsage}
 	}
 	appointments, err := c.load()
@@ -61,7 +60,7 @@ func (c *actCancelCommand) Run(ctx context.Context, out io.Writer) error {
 	defer cancel()
 	withdrawal, err := c.withdraw(ctx, nodes, file.Act)
 	if errors.Is(err, errSent) {
-		return exitError{fmt.Errorf("%w. If the chain stands still, submit it again, or force another. If it runs, overrule it with 'kestrel act draft validators --epoch %d'", err, restart.Epoch), exitDeclined}
+		return exitError{fmt.Errorf("%w. Submit it again until the validators have taken it", err), exitDeclined}
 	} else if err != nil {
 		return err
 	}

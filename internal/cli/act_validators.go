@@ -410,8 +410,7 @@ func (s *actSubmitCommand) submitRestart(ctx context.Context, out io.Writer, c *
 func (s *actSubmitCommand) reportRestart(out io.Writer, act *chain.Act, took []string, err error) error {
 	if len(took) == 0 {
 		return exitError{fmt.Errorf("THE RESTART HAS BEEN SENT, now or earlier, and may have begun on a node that is down. It can no longer be cancelled. "+
-			"If the chain stands still, submit it again, or force another. If it runs, overrule it at once with 'kestrel act draft validators --epoch %d'. This attempt ended with:\n%w",
-			act.Change.(*chain.Restart).Epoch, err), exitUndecided}
+			"Submit it again until the validators have taken it. This attempt ended with:\n%w", err), exitUndecided}
 	}
 	text, others := fmt.Sprintf("these nodes have taken the restart, and pass it on: %s\n", strings.Join(took, ", ")), ""
 	if err != nil {
