@@ -287,7 +287,7 @@ type Evidence struct {
 // EvidenceList is all the evidence that a node holds.
 type EvidenceList struct {
 	Evidence []Evidence `json:"evidence"`
-	// Forks holds conflicting certificates. It keeps those of a fork that the operators have settled.
+	// Forks holds conflicting certificates. It also has those of a past fork, which halts nobody.
 	Forks []chain.Fork `json:"forks"`
 	AsOf  AsOf         `json:"as_of"`
 }

@@ -128,8 +128,8 @@ type RestartParams struct {
 	Proofs chain.Bytes `json:"proofs"`
 }
 
-// A Restart says that the operators began an epoch without the chain's help. Whatever
-// had followed the partial block After was undone, even if it was final.
+// A Restart says that the operators began an epoch without the chain's help, after the partial block After.
+// Only a forced one, before version 3, can have undone what was final.
 type Restart struct {
 	Epoch chain.Epoch    `json:"epoch"`
 	After chain.Position `json:"after"`

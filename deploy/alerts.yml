@@ -31,7 +31,7 @@ groups:
       - alert: KestrelChainForked
         expr: max(kestrel_forked) > 0
         labels: {severity: page}
-        annotations: {summary: "Two majorities locked different chains. Nodes have halted until the operators choose a side."}
+        annotations: {summary: "Two majorities locked different chains. Nodes have halted, and the operators must end the chain and begin a successor."}
       - alert: KestrelChainForkedEarlier
         expr: max(delta(kestrel_past_forks{job="kestrel-validator"}[1h])) > 0
         labels: {severity: page}

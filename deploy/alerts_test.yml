@@ -114,7 +114,7 @@ tests:
       - {eval_time: 5m, alertname: KestrelMajorityAtRisk}
       - {eval_time: 7m, alertname: KestrelMajorityAtRisk, exp_alerts: *atRisk}
 
-  - name: one read node finds a fork, which is later settled
+  - name: one read node finds a fork, and later runs a successor
     interval: 15s
     input_series:
       - {series: 'kestrel_forked{job="kestrel-validator", instance="v0"}', values: 0x60}
@@ -125,7 +125,7 @@ tests:
         alertname: KestrelChainForked
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: "Two majorities locked different chains. Nodes have halted until the operators choose a side."}
+            exp_annotations: {summary: "Two majorities locked different chains. Nodes have halted, and the operators must end the chain and begin a successor."}
       - {eval_time: 11m, alertname: KestrelChainForked}
 
   - name: a validator is shown a fork of an earlier epoch

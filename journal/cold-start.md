@@ -52,6 +52,20 @@ The model took the freeze as given. As a refusal in the lanes, for 15 minutes of
 - **A restart's draft names the last epoch too.** We first let it stand for the order without that. Drafted at images of an outgrown committee, it carried their epoch on, on real processes.
 - **The freeze is saved only in version 3,** so that the previous release can open the folder until then. Its markers last 15 s.
 
+## How long it takes
+
+Three runs of `kestrel bench --regions --scenario scenarios/power-cut.json` at b39217c8, on a quiet 32-core AMD EPYC. Times are in ms from the start of the last process, and so include loading the ledger.
+
+| seed | 21 killed for 60 s: final | all vote | 40 rebooted: final | all vote | dropped | refused as overload | violations |
+|---|---|---|---|---|---|---|---|
+| 2240789459 | 1,264 | 1,634 | 2,600 | 3,113 | 487 | 72,470 | 0 |
+| 621492047 | 1,485 | 1,573 | 2,463 | 2,520 | 1,409 | 64,335 | 0 |
+| 3271083192 | 1,310 | 1,589 | 2,296 | 2,593 | 622 | 65,059 | 0 |
+
+The host withheld 25, 3 and 6 s of processor time. Drops and refusals are of about 600,000 sends in each run, and we did not trace when they fell.
+The 21 got no order: the lab's operator attends only after a reboot, a lost disk or a stop of over 7.5 minutes.
+Unsynced writes survive this reboot, and the read nodes stayed up. Cold disks on separate hosts have not been timed.
+
 ## What it costs
 
 After most hosts reboot, the chain waits for all validators, where all but one of an even number used to do. A host that is gone must be replaced by an empty one.

@@ -38,6 +38,7 @@ The first sketch was: sign an end, export balances and issuers into a new genesi
 | An old wallet that pins no id ignores the genesis's parent. | `kestrel_network` refuses it. |
 | At an ended node, the previous release's wallet only waited for a current one. | So it does there. |
 | Lost validators come back after all ended nodes have moved to the successor, and run on. | Nodes of a successor answer a caller from its ancestors with the signed genesis. |
+| The losing side has begun an epoch, and the kept side has heard of it. By those validators, the kept votes and receipts are false. | The export checks by the folder's own epochs, and clients by those of the node that answers, up to the base. |
 | An ended validator is rolled back to the previous release. | The end is saved with a row that makes that release stop. |
 
 ## What did not go
@@ -46,6 +47,8 @@ We meant to delete all comparing of sides. Without it, `TestOfTwoSidesThatHaveMe
 A first, smaller replacement failed that test and two others: it halted neither the shorter side nor validators that had met only their own.
 So `replica/rival.go` keeps that one comparison.
 We also thought that read nodes could do without it, and only go stale. On real processes, those of both sides then gave final receipts for the two halves of a double spend. So they ask a halted neighbour for its proof again.
+
+The proof that a forced restart has begun stayed too. No later lock disproves such a restart, so one that was sent and never began could otherwise stop the chain that went on.
 
 The simulator reaches fewer restarts now, since most had been forced. In `storm-restarts-in-changes`, 4 of 150 seeds cut a change short, and 12 with a fault aimed at that.
 Its test runs 500 seeds to reach the same 30.

@@ -127,7 +127,7 @@ func (n *node) kept(ctx context.Context, seq uint64, base *chain.Header) (*chain
 	}
 	question := api.EpochsParams{After: chain.MaxEpoch, Kept: seq, KeptIn: base.Seq}
 	if restart := n.replica.Network().ForcedAfter(seq); restart != nil && restart.Base.Hash == base.Hash {
-		question.KeptIn = 0 // An earlier build knows only this question.
+		question.KeptIn = 0 // The upstream may have pruned that header, but has it in the restart's proof.
 	}
 	err := n.ask(ctx, api.MethodEpochs, question, &theirs)
 	switch {

@@ -34,7 +34,7 @@ type Epochs struct {
 	// syncedLock is the seq that SyncedLock last returned.
 	syncedLock atomic.Uint64
 	consents   atomic.Pointer[consents]
-	// sureOfConsent says that this process gave the latest consent, or that an operator has vouched for the disk that holds it.
+	// sureOfConsent says that this process gave the latest consent. An earlier one may be on an old copy of the disk.
 	sureOfConsent atomic.Bool
 	abandoned     abandonment
 }

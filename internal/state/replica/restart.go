@@ -297,7 +297,7 @@ func (r *Writer) wouldDrop(proof *chain.EpochProof, own Standing) error {
 // Validators that cannot prove their disks can hold no election without the absent ones. They consent all the same once they
 // have waited, which loses nothing while those that are removed and those with old disks are a minority together.
 func (r *Writer) riskOfLoss(request ConsentRequest, base *chain.Header, promise consent, own Standing) error {
-	const force = "As a last resort, end the chain and begin a successor"
+	const lastResort = "As a last resort, end the chain and begin a successor"
 	later := fmt.Sprintf("Otherwise submit the restart again once this validator has waited for %v", r.Network().Protocol.Rules().MarkerLifetime)
 	held, stopped := r.held(base), r.Epochs.Consented() != 0
 	if stopped {
@@ -307,9 +307,9 @@ func (r *Writer) riskOfLoss(request ConsentRequest, base *chain.Header, promise 
 	case r.forks.Open() != nil:
 		return errors.New("it has halted on a fork, and choosing a side undoes the other. That takes a successor: see docs/recovery.md")
 	case stopped && r.Epochs.stoppedFor() != promise:
-		return fmt.Errorf("it has consented to another restart, of epoch %d, which may have begun elsewhere. Submit that one again, or cancel it. %s", r.Epochs.Consented(), force)
+		return fmt.Errorf("it has consented to another restart, of epoch %d, which may have begun elsewhere. Submit that one again, or cancel it. %s", r.Epochs.Consented(), lastResort)
 	case base.Term.Epoch() < r.Network().Epoch || held != nil && held.EndsEpoch():
-		return fmt.Errorf("another epoch has begun, or may have, after partial block %d, whose validators may have locked more without this one. Bring those back. %s", base.Seq, force)
+		return fmt.Errorf("another epoch has begun, or may have, after partial block %d, whose validators may have locked more without this one. Bring those back. %s", base.Seq, lastResort)
 	case own.OnceLocked > base.Seq:
 		return fmt.Errorf("it once locked partial block %d, so its disk is old, and a restart after %d would undo final blocks", own.OnceLocked, base.Seq)
 	case held == nil && !own.Waited: // or one lost disk could take the only copy
