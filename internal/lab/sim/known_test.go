@@ -2,6 +2,8 @@ package sim
 
 import (
 	"testing"
+
+	"kestrel/internal/lab/knownissue"
 )
 
 // Some seeds of these weathers drop a payment, give a late verdict or refuse needlessly: see docs/known-issues.md.
@@ -23,8 +25,8 @@ func TestKnownIssuePromisesOnFullLinksAndMachines(t *testing.T) {
 			ran, missed = ran+1, missed+len(failures)
 		})
 	}
-	if ran == len(unmetWeathers) && missed == 0 {
-		t.Error("every seed keeps the promises: remove the known issue")
+	if ran == len(unmetWeathers) {
+		knownissue.Expect(t, "some seeds break a promise", missed > 0)
 	}
 }
 
@@ -48,17 +50,28 @@ func TestKnownIssueRefusalsAndWaitsAfterAChange(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(10) {
-				r, err := lightScenario(t, test.fields).Run(1+seed, nil)
+			shows := false
+			for seed := uint64(1); seed <= 10 && !shows; seed++ {
+				r, err := lightScenario(t, test.fields).Run(seed, nil)
 				if err != nil || r.Misses[Safety] > 0 {
 					t.Fatal(err, r.Violation)
 				}
-				if test.fails(r) {
-					t.Logf("seed %d shows it: %v", 1+seed, r.Figures)
-					return
-				}
+				shows = test.fails(r)
 			}
-			t.Error("no seed shows it: remove the known issue")
+			knownissue.Expect(t, "payments are refused", shows)
 		})
+	}
+}
+
+// These seeds once showed a late verdict, a needless refusal, and a validator that stayed behind.
+func TestSeedsThatOnceBrokeAPromiseAreSafe(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates busy networks")
+	}
+	t.Parallel()
+	for seed, weather := range map[uint64]Weather{34: loadedCrashes, 2144: AnyWeather, 32: siteOverload} {
+		if result := Run(seed, weather, nil); result.Misses[Safety] > 0 {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/protocol/health"
 )
 
@@ -146,13 +147,11 @@ func TestABurstThatTheWindowCannotSoonTakeWaitsNoLonger(t *testing.T) {
 	}
 }
 
-// This is an entry under "Load" in docs/known-issues.md. It fails once that no longer shows.
 func TestKnownIssueTheFirstRefusalsOfAnOverloadWaitHalfASecond(t *testing.T) {
 	p := idlePath(3000, 20*ms)
 	p.run(10*ms, 3000)
-	if p.run(maxHold+2*observeInterval, 0); len(p.held) == 0 {
-		t.Error("it holds none: remove the known issue")
-	}
+	p.run(maxHold+2*observeInterval, 0)
+	knownissue.Expect(t, "payments are still held", len(p.held) > 0)
 }
 
 // Whoever has forwarded a payment counts on this.
