@@ -38,10 +38,21 @@ One test, in which all three remaining validators had missed a removal or lost t
 A twin is a second machine in one seat, with a copy of the disk and the marker. From then on the record allows a second locked chain, and keeps a reference ledger for both, so that either can become the successor.
 The successor is a run of its own, with the base's reference ledger as its origin. So every usual check also checks the inheritance. A seed costs about 0.3 processor-seconds.
 
-Twelve planted bugs are found, one after 53 seeds and the rest within 15. Two first attempts were not found in 500:
+Twelve planted bugs are found, two after 53 and 209 seeds and the rest within 7. Two first attempts were not found in 500:
 
 - An order that is taken although most disks are lost did no harm while the survivor had every block. The victims now sometimes run ahead first, and the operators try the order for a while.
 - Validators that ignore each other's announced locks still halted, since a fork shows in other ways too. The plant is now in the one place that records a fork.
 
 An older plant, a change for which no majority is ready, had stopped showing: an order now mends the halt that it causes. The judge now looks at the acceptance itself.
 A storm in which nobody gave orders was tried first, and halted rightly in 36 of 200 seeds.
+
+## The sweep
+
+The first 52,000 fresh seeds, weighted to the storms of recovery, lost no lock. Eight failed in other ways, and the simulator was changed for each:
+
+| seeds | cause |
+|---|---|
+| 5 | Its own mistakes. It drew from an empty list, and did not lock the base at a validator without a seat, as the driver does. |
+| 1 | Its operators repeated a mistaken first start all through the calm. |
+| 1 | The calm left a validator dead while two others had lost their proofs to a change of members. That is the price of the cure above. |
+| 1 | A restored founder met a second chain, and halted on evidence that the judge took for false. |
