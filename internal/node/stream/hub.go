@@ -14,6 +14,7 @@ type Hub struct {
 	config Config
 	// These are for subscriptions that are not live yet, by the length of their backlog.
 	shortTurns, longTurns turns
+	replayed              replayCache
 
 	mu sync.Mutex
 	// told is what the live subscriptions were last told.
@@ -71,6 +72,7 @@ func (h *Hub) advance() bool {
 	if step, ok := h.config.Feed.Next(h.cursor); ok {
 		h.publish(h.told.then(&step, wasStale || h.staleAt(step.Cursor)))
 		h.cursor = step.Cursor
+		h.replayed.pass(h.cursor.Head())
 		return true
 	}
 	stale := wasStale || h.staleAt(h.cursor)

@@ -126,6 +126,7 @@ func (s *Subscription) step() bool {
 	if step.Type == api.EventReset && !step.Conflict {
 		n.event.Kept = s.kept && s.checked == s.cursor.Locked() || hub.config.Feed.HasLockOf(s.cursor)
 	}
+	hub.replayed.keep(s, step.Frame)
 	matches := s.scan(n.frames)
 	if len(matches)*encode.ReceiptSize > socket.Allowance && (hub.config.Backlogs.Exhausted() || s.subscriber.socket.Rationed()) {
 		return false

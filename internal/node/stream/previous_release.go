@@ -1,0 +1,32 @@
+package stream
+
+import (
+	"sync/atomic"
+
+	"kestrel/chain"
+)
+
+const (
+	// replayedFrames covers the ten seconds that a till of the previous release reads for each sale of the default lifetime.
+	replayedFrames = 128
+	// largestReplayed bounds the memory at about half a million receipts.
+	largestReplayed = 4096
+)
+
+// A replayCache holds on to the recent frames that such tills have read, so that the replica need not decode them again for the next.
+type replayCache [replayedFrames]atomic.Pointer[chain.Frame]
+
+func (c *replayCache) keep(s *Subscription, frame *chain.Frame) {
+	isTill := s.signed && len(s.accounts) == 1
+	if isTill && frame != nil && len(frame.Receipts) <= largestReplayed && frame.Header.Seq+replayedFrames > s.subscriber.hub.config.Replica.Tips().Shown.Seq {
+		c[frame.Header.Seq%replayedFrames].Store(frame)
+	}
+}
+
+// pass lets go of the frame that a new head has made too old.
+func (c *replayCache) pass(head uint64) {
+	cell := &c[head%replayedFrames]
+	if old := cell.Load(); old != nil && old.Header.Seq != head {
+		cell.CompareAndSwap(old, nil)
+	}
+}
