@@ -76,6 +76,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [tracking-revocations](tracking-revocations.md) | A question about a payment carries a cursor, so a wallet hears of a revocation. |
 | [client-clock](client-clock.md) | Expiries follow the chain's time, whatever the device's clocks do. |
 | [concurrent-pay](concurrent-pay.md) | A busy TypeScript client took its own delay for a silent node. |
+| [looking-requests-up](looking-requests-up.md) | Tills replayed the chain for each sale. Nodes now find a request by its terms. |
 | [payment-requests](payment-requests.md) | A salt keeps two orders apart, and the shop's request makes two taps one purchase. |
 | [silent-connections](silent-connections.md) | A power loss closes no connection, and two Go clients kept theirs. |
 | [stock-wallets-pay-once](stock-wallets-pay-once.md) | A transfer that may execute gets its hash, and the calls around it wait instead of failing. |
@@ -125,6 +126,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [load-under-overload](load-under-overload.md) | A load generator that does not feed the overload. |
 | [lost-purchases](lost-purchases.md) | The purchases that ended unanswered or dropped were lost by the load generators, and not by the nodes. |
 | [hedging](hedging.md) | Clients that hedge, and leave silent nodes early. |
+| [silent-nodes](silent-nodes.md) | Racing dials, and a watchdog for tills and quiet subscriptions. |
 | [multiplied-sends](multiplied-sends.md) | A client waits out a short halt, and leaves a node at its first refusal. A lane that returns numbers afresh. |
 | [recorded-cases](recorded-cases.md) | One set of cases for four copies of the client, the Go client in the load, and readable tests in place of the simulator's seed numbers. |
 | [emulated-distance](emulated-distance.md) | Regions on one machine. |
