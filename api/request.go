@@ -14,4 +14,6 @@ type RequestParams struct {
 	// has paid. They leave the request open. AfterDecline is the id of the last one that the caller was told.
 	Declines     bool     `json:"declines,omitzero"`
 	AfterDecline chain.ID `json:"after_decline,omitzero"`
+	// AfterEnd asks a node of an ended chain, which otherwise answers CodeEnded, whether the successor has kept a payment.
+	AfterEnd bool `json:"after_end,omitzero"`
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -256,6 +258,38 @@ func TestAKeptPurchaseGetsItsReceiptWhateverEpochsTheLosingSideBegan(t *testing.
 	}
 }
 
+func TestManyOldRequestsGetTheirAnswersOverFewConnections(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		next := d.Successor(d.chosen.Node)
+		defer next.Close()
+		next.Nodes[0].Finalize()
+		afterBase := d.purchase(11)
+		d.chosen.Finalize(afterBase.Purchase)
+		var dials atomic.Int64
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			dials.Add(1)
+			return d.DialContext(ctx, network, address)
+		}
+		c, err := client.Connect(d.ctx, client.Config{DialContext: dial, URLs: next.URLs(), ChainID: next.Network.Network.ID, ParentURLs: d.URLs()})
+		must(t, err)
+		defer c.Close()
+		var tills sync.WaitGroup
+		for range 300 {
+			for purchase, want := range map[client.Purchase]error{d.kept: nil, d.declined: client.ErrLost, afterBase: client.ErrLost} {
+				tills.Go(func() {
+					if _, err := c.AwaitRequest(d.ctx, requestOf(purchase), chain.Final); !errors.Is(err, want) {
+						t.Errorf("the request for %v gives %v", purchase.Amount, err)
+					}
+				})
+			}
+		}
+		tills.Wait()
+		if dials.Load() > 10 {
+			t.Errorf("they took %d connections", dials.Load())
+		}
+	})
+}
+
 func TestACursorOfTheEndedChainDoesNotCarryOnInTheSuccessor(t *testing.T) {
 	onDisaster(t, func(t *testing.T, d *disaster) {
 		var params api.SubscribeParams
@@ -352,6 +386,9 @@ func TestATrueReceiptOfTheLosingSideIsNotTakenForKept(t *testing.T) {
 		defer c.Close()
 		if _, err := c.Await(d.ctx, d.lost.ID(), chain.Final); !errors.Is(err, client.ErrLost) {
 			t.Errorf("it gives %v", err)
+		}
+		if _, err := c.AwaitRequest(d.ctx, requestOf(d.lost), chain.Final); !errors.Is(err, client.ErrLost) {
+			t.Errorf("its request gives %v", err)
 		}
 	})
 }

@@ -104,41 +104,52 @@ func sideOf(ctx context.Context, nodes *pool, l *link, until chain.Epoch) (*chai
 
 // Receipt returns the proven receipt of one of the ended chain's purchases. The error is [ErrLost], a *DeclinedError or an *UndecidedError.
 // That a purchase is lost has no proof, so it takes the word of two nodes, unless only one answers.
-func (p *Parent) Receipt(ctx context.Context, id chain.ID) (receipt Receipt, err error) {
+func (p *Parent) Receipt(ctx context.Context, id chain.ID) (Receipt, error) {
 	if !p.mayHave(id.Expiry()) {
 		return Receipt{}, ErrLost
 	}
+	question := api.PaymentParams{ID: id, Proof: true, AfterEnd: true, IgnoreParents: true}
+	receipt, err := p.lookUp(ctx, api.MethodPayment, question, func(answer *api.Payment) bool { return answer.ID == id })
+	switch {
+	case receipt.Outcome == chain.Declined:
+		return Receipt{}, &DeclinedError{Receipt: receipt}
+	case err == nil || errors.Is(err, ErrLost):
+		return receipt, err
+	}
+	return Receipt{}, &UndecidedError{ID: id, Cause: err}
+}
+
+// lookUp asks until a node proves a kept receipt, or else gives ErrLost if enough deny one. It ignores answers that do not fit the question.
+func (p *Parent) lookUp(ctx context.Context, method string, question any, fits func(*api.Payment) bool) (receipt Receipt, err error) {
 	denials, doubtful := 0, false
 	err = p.eachNode(ctx, func(nodes *pool, l *link) (err error) {
 		var answer api.Payment
-		if err := nodes.followUp(ctx, l, briefly, api.MethodPayment, api.PaymentParams{ID: id, Proof: true, AfterEnd: true, IgnoreParents: true}, &answer); err != nil {
+		if err := nodes.followUp(ctx, l, briefly, method, question, &answer); err != nil {
 			return err
 		}
-		if answer.ID == id && answer.State == api.StateExpired {
+		if !fits(&answer) {
+			return fmt.Errorf("%w: it is for another payment", chain.ErrProof)
+		}
+		if answer.State == api.StateExpired {
 			if denials++; denials < 2 || doubtful {
 				return errSuspected
 			}
 			return nil
 		}
-		receipt, err = p.checkKept(ctx, nodes, l, id, &answer)
+		receipt, err = p.checkKept(ctx, nodes, l, &answer)
 		doubtful = doubtful || errors.Is(err, errNoPath)
 		return err
 	})
-	switch {
-	case receipt.Outcome == chain.Declined:
-		return Receipt{}, &DeclinedError{Receipt: receipt}
-	case receipt.Level != 0:
-		return receipt, nil
-	case denials > 0 && !doubtful && ctx.Err() == nil:
-		return Receipt{}, ErrLost
+	if receipt.Level == 0 && denials > 0 && !doubtful {
+		err = cmp.Or(ctx.Err(), ErrLost)
 	}
-	return Receipt{}, &UndecidedError{ID: id, Cause: err}
+	return receipt, err
 }
 
 var errNoPath = errors.New("no node shows whether its receipt is kept")
 
 // checkKept returns an answer's receipt if it is proven, and so is that the successor keeps it.
-func (p *Parent) checkKept(ctx context.Context, nodes *pool, l *link, id chain.ID, answer *api.Payment) (Receipt, error) {
+func (p *Parent) checkKept(ctx context.Context, nodes *pool, l *link, answer *api.Payment) (Receipt, error) {
 	epoch := p.Base.Term.Epoch()
 	if answer.Proof != nil && answer.Proof.Certificate != nil {
 		epoch = max(epoch, answer.Proof.Certificate.Term.Epoch())
@@ -147,7 +158,7 @@ func (p *Parent) checkKept(ctx context.Context, nodes *pool, l *link, id chain.I
 	if err != nil {
 		return Receipt{}, err
 	}
-	receipt, err := checkReceipt(side, id, answer)
+	receipt, err := checkReceipt(side, answer.ID, answer)
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -165,7 +176,7 @@ func (p *Parent) act(ctx context.Context, params api.ActParams) (receipt Receipt
 	err = p.eachNode(ctx, func(nodes *pool, l *link) (err error) {
 		var answer api.Payment
 		if err = nodes.followUp(ctx, l, briefly, api.MethodAct, params, &answer); err == nil {
-			receipt, err = p.checkKept(ctx, nodes, l, answer.ID, &answer)
+			receipt, err = p.checkKept(ctx, nodes, l, &answer)
 		}
 		return err
 	})
@@ -193,31 +204,14 @@ func (p *Parent) paymentOf(ctx context.Context, request chain.Request) (Receipt,
 	if !p.mayHave(request.Expiry) {
 		return Receipt{}, errRequestLost
 	}
-	params := api.SubscribeParams{Accounts: []chain.Address{request.Payee}, Signed: true}
-	// A slot has at most one block, so going back so many blocks goes back at least so many slots.
-	first := api.BlockParams{Number: p.Base.Block - min(uint64(p.Base.Slot-request.Expiry.FirstSlot()), p.Base.Block-1)}
-	if err := p.eachNode(ctx, func(nodes *pool, l *link) (err error) {
-		var block api.Block
-		err = nodes.followUp(ctx, l, briefly, api.MethodBlock, first, &block)
-		params.FromSeq, err = firstSeq(&block, err)
-		return err
-	}); err != nil {
-		return Receipt{}, err
+	question := api.RequestParams{Request: request, TimeoutMS: int(briefly.Milliseconds()), Proof: true, AfterEnd: true}
+	receipt, err := p.lookUp(ctx, api.MethodRequest, question, func(answer *api.Payment) bool {
+		return answer.Receipt == nil || request.PaidBy(&answer.Receipt.Receipt)
+	})
+	if errors.Is(err, ErrLost) {
+		err = errRequestLost
 	}
-	for event, err := range p.Follow(ctx, params) {
-		if err != nil {
-			return Receipt{}, err
-		}
-		for i := range event.Receipts {
-			if request.PaidBy(&event.Receipts[i].Receipt) {
-				return p.Receipt(ctx, event.Receipts[i].ID)
-			}
-		}
-		if event.Header != nil && event.Header.Slot > request.Expiry.LastSlot() {
-			break
-		}
-	}
-	return Receipt{}, errRequestLost
+	return receipt, err
 }
 
 // Keeps reports whether a partial block of the ended chain is the base or leads to it. Either answer is proven.
@@ -297,6 +291,9 @@ func (p *Parent) followAt(ctx context.Context, nodes *pool, node int, rest *api.
 	return err
 }
 
+// After an end, every shop asks about its open orders at once. So a busy node is asked again, after the others.
+const busyPause, busyPatience = 250 * time.Millisecond, 15 * time.Second
+
 // eachNode runs a query at one node after another until it succeeds. Otherwise the error has [api.CodePruned]:
 // as with any history that the nodes in reach lack, an index may know.
 func (p *Parent) eachNode(ctx context.Context, query func(*pool, *link) error) error {
@@ -305,7 +302,18 @@ func (p *Parent) eachNode(ctx context.Context, query func(*pool, *link) error) e
 	if err != nil {
 		return errors.Join(append(failures, err)...)
 	}
-	for node := range nodes.links {
+	queue := make([]int, len(nodes.links))
+	for node := range queue {
+		queue[node] = node
+	}
+	for turn, began := 0, time.Now(); turn < len(queue) && ctx.Err() == nil; turn++ {
+		if turn >= len(nodes.links) {
+			select {
+			case <-time.After(busyPause):
+			case <-ctx.Done():
+			}
+		}
+		node := queue[turn]
 		l, err := nodes.link(ctx, node)
 		if err == nil {
 			err = p.introduce(ctx, nodes, l)
@@ -315,6 +323,10 @@ func (p *Parent) eachNode(ctx context.Context, query func(*pool, *link) error) e
 		}
 		if err == nil {
 			return nil
+		}
+		if (isRateLimited(err) || hasCode(err, api.CodeOverloaded)) && time.Since(began) < busyPatience {
+			queue = append(queue, node)
+			continue
 		}
 		failures = append(failures, fmt.Errorf("%s: %s", nodes.name(node), err.Error()))
 	}

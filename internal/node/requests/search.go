@@ -78,6 +78,17 @@ func (s *Search) Look(ctx context.Context) (Result, error) {
 	}
 }
 
+// LookUntil is Look in an ended chain, whose history counts only up to a base that the node has locked.
+func (s *Search) LookUntil(ctx context.Context, base *chain.Header) (Result, error) {
+	found, err := s.walk(ctx, &replica.Tips{Shown: *base, Final: *base})
+	result := found.result(base.Position())
+	result.Expired = result.Paid == chain.ID{}
+	if err != nil && (result.Expired || !errors.Is(err, replica.ErrPruned)) {
+		return Result{}, err
+	}
+	return result, nil
+}
+
 func (s *Search) isOver(tips *replica.Tips) bool {
 	return tips.Final.Slot >= s.request.Expiry.LastSlot()
 }

@@ -41,7 +41,7 @@ var methods = map[string]method{
 	api.MethodStatus:      {serve: named((*call).status), early: true},
 	api.MethodSend:        {serve: named((*call).send)},
 	api.MethodPayment:     {serve: named((*call).payment), afterEnd: true},
-	api.MethodRequest:     {serve: named((*call).paymentRequest), cost: 5},
+	api.MethodRequest:     {serve: named((*call).paymentRequest), cost: 5, afterEnd: true},
 	api.MethodBalance:     {serve: named((*call).balance)},
 	api.MethodBlock:       {serve: named((*call).block), cost: 20, forensic: true},
 	api.MethodEvidence:    {serve: named((*call).evidence), cost: 20, forensic: true},

@@ -8,6 +8,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/requests"
+	"kestrel/internal/state/replica"
 )
 
 // searchPatience is the least time that a call is given to read the history. What it has read is kept for the next.
@@ -44,7 +45,11 @@ func (r *requestCall) answerOrWait(ctx context.Context) *api.Error {
 		return api.Errorf(api.CodeCutOff, "the wait was given up, because its connection is closing")
 	}
 	r.look()
-	result, err := r.search.Look(ctx)
+	kept, refusal := r.server.kept(r.params.AfterEnd)
+	if refusal != nil {
+		return refusal
+	}
+	result, err := r.searchIn(ctx, kept)
 	if err != nil && ctx.Err() != nil {
 		return api.Errorf(api.CodeOverloaded, "this node is still reading the blocks of the request's lifetime").After(retryHint)
 	} else if err != nil {
@@ -63,9 +68,17 @@ func (r *requestCall) answerOrWait(ctx context.Context) *api.Error {
 	return r.reply(&answer)
 }
 
+// searchIn takes nil while the chain has not ended.
+func (r *requestCall) searchIn(ctx context.Context, kept *replica.Kept) (requests.Result, error) {
+	if kept != nil {
+		return r.search.LookUntil(ctx, kept.Base())
+	}
+	return r.search.Look(ctx)
+}
+
 // judge returns the answer to a result, and whether it ends the wait.
 func (r *requestCall) judge(result *requests.Result, urgent bool) (_ api.Payment, settled bool, _ *api.Error) {
-	q := question{id: result.Paid, level: r.params.Wait, proof: r.params.Proof}
+	q := question{id: result.Paid, level: r.params.Wait, proof: r.params.Proof, afterEnd: r.params.AfterEnd}
 	unheard := result.Declined[slices.Index(result.Declined, r.params.AfterDecline)+1:]
 	if q.id == (chain.ID{}) && r.params.Declines && len(unheard) > 0 {
 		q.id, q.level = unheard[0], chain.Provisional

@@ -28,6 +28,9 @@ func (e *Ending) Kept() (*Kept, error) {
 	return &Kept{e.replica, base}, nil
 }
 
+// Base returns the last partial block that is kept.
+func (k *Kept) Base() *chain.Header { return k.base }
+
 // Has reports whether there is such a receipt of the node's, and the successor has kept it.
 func (k *Kept) Has(receipt *api.Receipt) bool { return receipt != nil && receipt.Seq <= k.base.Seq }
 

@@ -36,12 +36,14 @@ import { OPTIONS, type Options, SUBSCRIPTION, checkMembers } from "./options.js"
 import { climb } from "./proof.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS, lastSlot, purchaseId } from "./purchase.js";
 import { checkReceipt } from "./pursuit.js";
-import { paysRequest } from "./request.js";
+import { paysRequest, termsOf } from "./request.js";
 import { BRIEFLY_MS, Tour } from "./tour.js";
 import { isTransferId } from "./transfer.js";
-import { abortable } from "./wait.js";
+import { abortable, sleep } from "./wait.js";
 
 const LIFETIME_SLOTS = LONGEST_LIFETIME_MS / SLOT_MS;
+/** After an end, every shop asks about its open orders at once. So a busy node is asked again, after the others. */
+const [BUSY_PAUSE_MS, BUSY_PATIENCE_MS] = [250, 15_000];
 
 /**
  * Reads an ended chain as far as its successor has kept it, at the nodes of `parentUrls`. All that it returns is final.
@@ -95,28 +97,40 @@ export class Parent {
   async receipt(id: Hex, options: Options = {}): Promise<ProvenReceipt> {
     checkMembers(options, OPTIONS);
     if (!isTransferId(id) && lastSlot(id) - LIFETIME_SLOTS > this.base.slot) throw new LostError(id);
-    let [denials, doubtful] = [0, false];
-    const receipt = await this.#eachNode(options, async (link, tour) => {
-      const answer = await tour.followUp<Payment>(
-        link,
-        "kestrel_payment",
-        { id, proof: true, after_end: true, ignore_parents: true },
-        BRIEFLY_MS,
-      );
-      if (answer.id === id && answer.state === "expired") {
-        if (++denials < 2 || doubtful) throw new KestrelError("one node says that the purchase is lost");
-        return undefined;
-      }
-      const shown = checkReceipt(await this.#sideOf(link, tour, answer), id, answer);
-      const kept = await this.keeps(shown.proof.headers[0]!, options).catch(() => void (doubtful = true));
-      if (!kept) throw new ProofError("its receipt is not shown to be kept");
-      return { ...shown, level: "final", chain_id: this.chainId } satisfies ProvenReceipt;
-    }).catch((cause) => {
-      if (denials === 0 || doubtful || options.signal?.aborted) throw new UndecidedError(id, cause);
-    });
+    const question = { id, ignore_parents: true };
+    const receipt = await this.#lookUp("kestrel_payment", question, (answer) => answer.id === id, options).catch(
+      (cause) => {
+        throw new UndecidedError(id, cause);
+      },
+    );
     if (!receipt) throw new LostError(id);
     if (receipt.outcome === "declined") throw new DeclinedError(receipt);
     return receipt;
+  }
+
+  /** Asks until a node proves a kept receipt, or gives nothing if enough deny one. It ignores answers that do not fit. */
+  #lookUp(
+    method: string,
+    question: object,
+    fits: (answer: Payment) => boolean,
+    options: Options,
+  ): Promise<ProvenReceipt | void> {
+    let [denials, doubtful] = [0, false];
+    return this.#eachNode(options, async (link, tour) => {
+      const params = { ...question, proof: true, after_end: true };
+      const answer = await tour.followUp<Payment>(link, method, params, BRIEFLY_MS);
+      if (!fits(answer)) throw new ProofError("its answer is for another payment");
+      if (answer.state === "expired") {
+        if (++denials < 2 || doubtful) throw new KestrelError("one node says that the purchase is lost");
+        return undefined;
+      }
+      const shown = checkReceipt(await this.#sideOf(link, tour, answer), answer.id, answer);
+      const kept = await this.keeps(shown.proof.headers[0]!, options).catch(() => void (doubtful = true));
+      if (!kept) throw new ProofError("its receipt is not shown to be kept");
+      return { ...shown, level: "final", chain_id: this.chainId } satisfies ProvenReceipt;
+    }).catch((error) => {
+      if (denials === 0 || doubtful || options.signal?.aborted) throw error;
+    });
   }
 
   /** Reports whether a partial block of the ended chain is the base or leads to it. Either answer is proven. */
@@ -195,21 +209,11 @@ export class Parent {
   /** Returns the first payment of a request that is kept. @internal */
   async paymentOf(request: PaymentRequest, options: Options): Promise<ProvenReceipt> {
     const last = request.expiry * (1000 / SLOT_MS) - 1;
-    const slotsBack = this.base.slot - (last - LIFETIME_SLOTS);
-    if (slotsBack >= 0) {
-      // A slot has at most one block, so going back so many blocks goes back at least so many slots.
-      const number = Math.max(this.base.block - slotsBack, 1);
-      const from_seq = await this.#eachNode(options, async (link, tour) => {
-        return (await tour.followUp<Block>(link, "kestrel_block", { number }, BRIEFLY_MS)).partials[0]!.header.seq;
-      });
-      for await (const { receipts, header } of this.follow(
-        { from_seq, accounts: [request.payee], signed: true },
-        options,
-      )) {
-        const paid = receipts?.find((receipt) => paysRequest(receipt, request));
-        if (paid) return this.receipt(paid.id, options);
-        if (header && header.slot > last) break;
-      }
+    if (last - LIFETIME_SLOTS <= this.base.slot) {
+      const question = { request: termsOf(request), timeout_ms: BRIEFLY_MS };
+      const fits = ({ receipt }: Payment) => !receipt || paysRequest(receipt, request);
+      const receipt = await this.#lookUp("kestrel_request", question, fits, options);
+      if (receipt) return receipt;
     }
     throw new RequestExpiredError(true);
   }
@@ -235,7 +239,11 @@ export class Parent {
     const failures = [
       `that is a matter of the ended chain ${this.chainId}, and none of its nodes (parentUrls) has answered`,
     ];
-    for (tour.node = 0; tour.node < this.#nodes.count; tour.node++) {
+    const queue = [...Array(this.#nodes.count).keys()];
+    const giveUp = performance.now() + BUSY_PATIENCE_MS;
+    for (const [turn, node] of queue.entries()) {
+      if (turn >= this.#nodes.count) await sleep(BUSY_PAUSE_MS, tour.signal);
+      tour.node = node;
       try {
         const link = await tour.link();
         if (link.network.successor?.chainId !== this.#successor.chainId) takeSuccessor(link.network, this.#successor);
@@ -243,7 +251,9 @@ export class Parent {
         return await query(link, tour);
       } catch (failure) {
         tour.signal?.throwIfAborted();
-        failures.push(`${failure}`);
+        const busy = failure instanceof RpcError && ["overloaded", "rate_limited"].includes(failure.reason);
+        if (busy && performance.now() < giveUp) queue.push(node);
+        else failures.push(`${failure}`);
       }
     }
     throw new RpcError({ code: 0, message: failures.join("\n"), data: { reason: "pruned", retry: "elsewhere" } });

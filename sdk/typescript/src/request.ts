@@ -64,3 +64,8 @@ export function attemptsRequest(receipt: Execution, request: PaymentRequest): bo
     receipt.id === purchaseId(purchaseOf(request, receipt.payer))
   );
 }
+
+/** Leaves out any other members, which a node would refuse. */
+export function termsOf({ chain_id, payee, amount, reference, expiry, salt }: PaymentRequest): PaymentRequest {
+  return { chain_id, payee, amount, reference, expiry, salt };
+}

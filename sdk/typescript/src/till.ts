@@ -5,7 +5,7 @@ import { ProofError, RequestExpiredError, StaleError } from "./errors.js";
 import { rank } from "./level.js";
 import { type Link, isLeftBehind } from "./nodes.js";
 import { checkReceipt } from "./pursuit.js";
-import { attemptsRequest } from "./request.js";
+import { attemptsRequest, termsOf } from "./request.js";
 import type { Tour } from "./tour.js";
 import { Moved } from "./watch.js";
 
@@ -46,8 +46,7 @@ export class Till {
   }
 
   async #ask(): Promise<ProvenReceipt | undefined> {
-    const { chain_id, payee, amount, reference, expiry, salt } = this.request;
-    const request = { chain_id, payee, amount, reference, expiry, salt };
+    const request = termsOf(this.request);
     const declines = this.onDeclined && { declines: true, after_decline: this.#lastDecline };
     const question = { request, wait: this.level, timeout_ms: HOLD_MS, proof: true, ...declines };
     const link = await this.tour.link();

@@ -27,6 +27,8 @@ function ended(shown: object = { successor: genesis }, more: Script = {}): Scrip
     }),
     kestrel_epochs: () => ({ proofs: [], kept: { hash: first.hash, path: [network.chainId] }, ...shown }),
     kestrel_payment: (params, node) => (params.after_end ? kept(params.id) : refuse(params, node)),
+    kestrel_request: (params, node) =>
+      params.after_end ? kept(sdk.purchaseId({ ...params.request, payer: payer.address })) : refuse(params, node),
     kestrel_block: () => ({ ...finalBlock(base.slot), level: "final", partials: [{ header: first }], as_of }),
     kestrel_subscribe: (params, node) => {
       if (!params.after_end) return refuse(params, node);
@@ -151,6 +153,24 @@ test("a kept purchase gets its receipt, though the node has heard of the losing 
   ).parents;
   const receipt = await parent!.receipt(settled("final").id, patiently());
   assert.equal(sdk.verifyReceipt(await parent!.network(), receipt, receipt.proof), "final");
+});
+
+test("an old request outlasts a busy node, and takes no other request's receipt", async (t) => {
+  let asked = 0;
+  const busy = refusal("overloaded", "later");
+  const client = await adopt(
+    t,
+    ended(undefined, { kestrel_request: (...call) => (asked++ < 2 ? busy(...call) : settled("final")) }),
+  );
+  assert.equal((await client.waitForRequest(purchase(0), patiently())).id, settled("final").id);
+  await assert.rejects(client.waitForRequest(unkept, patiently()), /for another payment/);
+});
+
+test("a parent's events end with the base", async (t) => {
+  const seqs = [];
+  for await (const { position } of (await adopt(t, ended())).parents[0]!.follow({ from_seq: first.seq }, patiently()))
+    seqs.push(position.seq);
+  assert.deepEqual(seqs, [first.seq, base.seq]);
 });
 
 test("one node's denial hides no kept purchase", async (t) => {
