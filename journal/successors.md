@@ -38,7 +38,7 @@ The first sketch was: sign an end, export balances and issuers into a new genesi
 | An old wallet that pins no id ignores the genesis's parent. | `kestrel_network` refuses it. |
 | At an ended node, the previous release's wallet only waited for a current one. | So it does there. |
 | Lost validators come back after all ended nodes have moved to the successor, and run on. | Nodes of a successor answer a caller from its ancestors with the signed genesis. |
-| The losing side has begun an epoch, and the kept side has heard of it. By those validators, the kept votes and receipts are false. | The export checks by the folder's own epochs, and clients by those of the node that answers, up to the base. |
+| The losing side has begun an epoch, and the kept side has heard of it. By those validators, the kept votes and receipts are false. | The export checks by the folder's own epochs, and clients by those of the node that answers, up to the base. Nodes set aside epochs that contradict the base, or they could never fetch it. |
 | An ended validator is rolled back to the previous release. | The end is saved with a row that makes that release stop. |
 
 ## What did not go

@@ -14,7 +14,7 @@ func (d *Daemon) reportEpochs(ctx context.Context) {
 	for reported := chain.Epoch(0); ctx.Err() == nil; {
 		network, superseded := d.Replica.WatchNetwork()
 		if restart := network.LastRestart(); restart != nil && restart.Epoch > reported {
-			d.settings.Log.Warn("the operators have restarted the chain; whatever had followed this partial block is undone",
+			d.settings.Log.Warn("the operators have restarted the chain after this partial block",
 				"epoch", restart.Epoch, "seq", restart.Base.Seq, "block", restart.Base.Block, "hash", restart.Base.Hash)
 		}
 		if network.Epoch > reported {

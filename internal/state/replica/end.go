@@ -188,7 +188,24 @@ func (e *Ending) addTo(network *chain.Network) *chain.Network {
 	if end := e.End(); end != nil {
 		successor = end.Successor
 	}
-	return network.SucceededBy(successor)
+	return e.withoutLostEpochs(network).SucceededBy(successor)
+}
+
+// withoutLostEpochs leaves out later epochs that contradict the successor's base. They began on a side
+// of a fork that is given up, and would keep a node of the kept side from fetching the rest of that.
+func (e *Ending) withoutLostEpochs(network *chain.Network) *chain.Network {
+	base := e.Base()
+	if base == nil {
+		return network
+	}
+	epoch := base.Term.Epoch()
+	if network.Epoch <= epoch || e.replica.Epochs.Branch().Epoch > epoch || network.VerifyHeader(base) == nil {
+		return network
+	}
+	if kept := network.Until(epoch); kept.VerifyHeader(base) == nil {
+		return kept
+	}
+	return network
 }
 
 // LockBase locks the successor's base, if the node holds it.

@@ -42,6 +42,25 @@ func TestAnEndByRetiredOperatorsStopsANodeOnlyUntilItHasCaughtUp(t *testing.T) {
 	expectError(t, "the obstacle", newcomer.Epochs.Obstacle(), replica.ErrEnded)
 }
 
+func TestEpochsThatContradictTheSuccessorsBaseAreSetAside(t *testing.T) {
+	network, kept, losing := forked(replica.Options{}, 5, 1)
+	node := network.NewNode(replica.Options{})
+	node.Follow(kept)
+	for range 2 {
+		losing.ChangeValidators(network.Rekey(0))
+	}
+	expectError(t, "the losing side's epochs", node.Epochs.Learn(losing.Network().ProofsAfter(0)...), nil)
+	expectError(t, "the successor", node.Succeed(network.SuccessorAt(kept.Head().Header)), nil)
+	if node.Restart(); node.Network().Epoch != 0 {
+		t.Fatalf("it is in epoch %d", node.Network().Epoch)
+	}
+	kept.ChangeValidators(network.Rekey(1)) // It has run on out of reach.
+	expectError(t, "the kept side's epoch", node.Epochs.Learn(kept.Network().ProofsAfter(0)...), nil)
+	if node.Restart(); node.Network().Base.Hash != kept.Network().Base.Hash {
+		t.Errorf("it is in another epoch %d", node.Network().Epoch)
+	}
+}
+
 func FuzzEndNotice(f *testing.F) {
 	network, _ := newNode(replica.Options{})
 	successor, _ := json.Marshal(network.SuccessorAt(network.Network.Origin().Header).Genesis)

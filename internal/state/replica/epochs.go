@@ -131,6 +131,9 @@ func (ep *Epochs) Learn(proofs ...*chain.EpochProof) error {
 			ep.forks.checkOtherEnding(known.network, proofs)
 			return err
 		}
+		if next = ep.ending.withoutLostEpochs(next); next.Epoch <= known.network.Epoch {
+			return nil
+		}
 		if err := ep.forks.checkEpochs(known.network, next); err != nil {
 			return err
 		}
@@ -160,6 +163,9 @@ func (ep *Epochs) adopt(known *knownEpochs, next *chain.Network) error {
 		}
 	}
 	rows := epochRows(known.network.Committees()[1:], next.Committees()[1:])
+	if next.Successor != nil { // The rows of lost epochs may follow.
+		rows = append(rows, store.Change{Key: store.Key{Table: store.Epochs, N: uint64(len(next.Committees()) - 1)}})
+	}
 	if err := ep.store.Write(rows); err != nil {
 		return err
 	}
