@@ -6,6 +6,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/transit"
+	"kestrel/internal/state/replica"
 )
 
 func (c *call) send(p *api.SendParams) *api.Error {
@@ -21,12 +22,15 @@ func (c *call) send(p *api.SendParams) *api.Error {
 
 // offer returns a refusal only if the payment has not been submitted.
 func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
-	q := question{id: payment.ID, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS}
+	q := question{id: payment.ID, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS, ignoreParents: true}
 	if c.chargeFor(&q); payment.Act != nil {
 		c.charge(actCost)
 	}
 	// The look-up comes first: a purchase that has executed gets its receipt, whatever has changed since.
 	known, err := c.server.Replica.Payments.Payment(payment.ID, 0, false)
+	if errors.Is(err, replica.ErrOfParent) { // Unlike an id, a payment names its chain.
+		known.State, err = api.StateExpired, nil
+	}
 	settled := err == nil && known.State.Level() >= chain.Locked
 	// If history cannot say, the lane still can, until the purchase expires: the ledger never lets one execute twice.
 	// A transfer never expires, and its nonce decides.
