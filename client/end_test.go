@@ -29,10 +29,14 @@ type disaster struct {
 }
 
 func onDisaster(t *testing.T, test func(*testing.T, *disaster)) {
+	onDisasterWith(t, rpc.Limits{}, test)
+}
+
+func onDisasterWith(t *testing.T, limits rpc.Limits, test func(*testing.T, *disaster)) {
 	memnet.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		d := &disaster{Cluster: rpctest.StartOn(memnet.New(), 2, rpc.Limits{}), t: t, ctx: ctx}
+		d := &disaster{Cluster: rpctest.StartOn(memnet.New(), 2, limits), t: t, ctx: ctx}
 		t.Cleanup(d.Close)
 		d.losing, d.chosen, d.kept, d.lost, d.declined = d.Nodes[0], d.Nodes[1], d.purchase(5), d.purchase(7), d.purchase(1<<60)
 		d.losing.Finalize(d.lost.Purchase)
@@ -258,8 +262,8 @@ func TestAKeptPurchaseGetsItsReceiptWhateverEpochsTheLosingSideBegan(t *testing.
 	}
 }
 
-func TestManyOldRequestsGetTheirAnswersOverFewConnections(t *testing.T) {
-	onDisaster(t, func(t *testing.T, d *disaster) {
+func TestManyOldRequestsGetTheirAnswersFromABusyNodeOverFewConnections(t *testing.T) {
+	onDisasterWith(t, rpc.Limits{SourceRate: 6000}, func(t *testing.T, d *disaster) {
 		next := d.Successor(d.chosen.Node)
 		defer next.Close()
 		next.Nodes[0].Finalize()
@@ -330,6 +334,11 @@ func TestPurchasesGetTheirAnswersInASuccessorThatBeginsAtOnce(t *testing.T) {
 			}
 		}
 		expect(c)
+		// A send names its chain, so there the node can tell.
+		err = c.CallNode(d.ctx, 0, 0, api.MethodSend, api.SendParams{Payment: middle.Signed(own.Purchase)[0].Append(nil)}, new(api.Payment))
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeExpired {
+			t.Errorf("a late send gives %v", err)
+		}
 		d.Cluster, d.chosen = middle, middle.Nodes[0]
 		expect(d.adopt(c))
 	})

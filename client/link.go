@@ -27,6 +27,9 @@ type link struct {
 	epoch atomic.Uint32
 	// side has the epochs that a node of an ended chain has proven: see sideOf.
 	side atomic.Pointer[chain.Network]
+	// announced says that such a node has been given the successor's genesis.
+	announced  atomic.Bool
+	announcing singleFlight
 }
 
 // introduce asks for the node's genesis and status, in one round trip. It derives the chain id from that genesis, so the id vouches for the validators' keys.

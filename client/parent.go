@@ -366,12 +366,15 @@ func (p *Parent) connected() *pool {
 
 // introduce gives the successor's genesis to a node that did not know it, and so could not tell what is kept.
 func (p *Parent) introduce(ctx context.Context, nodes *pool, l *link) error {
-	if l.status.Successor == p.successor.ID {
+	if l.status.Successor == p.successor.ID || l.announced.Load() {
 		return nil
 	}
-	genesis, err := json.Marshal(&p.successor.Genesis)
-	if err != nil {
+	return l.announcing.join(p.open, func(ctx context.Context) error {
+		genesis, err := json.Marshal(&p.successor.Genesis)
+		if err == nil {
+			err = nodes.followUp(ctx, l, briefly, api.MethodEnd, api.EndParams{Genesis: genesis}, new(api.Epochs))
+		}
+		l.announced.Store(err == nil)
 		return err
-	}
-	return nodes.followUp(ctx, l, briefly, api.MethodEnd, api.EndParams{Genesis: genesis}, new(api.Epochs))
+	}).wait(ctx)
 }

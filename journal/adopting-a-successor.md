@@ -23,6 +23,10 @@ The trap was `Await`: an id does not name its chain, so a successor would call a
 Nodes guard against that too, by answering `pruned`. That first left every unpaid purchase of a successor's first minute undecided, so clients that ask the parent now say `ignore_parents`.
 
 **A kept receipt needs a path to the base.** A fork's losing side has true certificates below the base, so comparing seqs is not enough. That a purchase is lost has no proof, and takes two nodes' word, like an expiry.
+Each side may also have begun epochs of its own, so a receipt is verified by the epochs of the node that gave it.
+
+**Old requests are looked up, not scanned.** A scan took a connection and a minute of events for each, and every shop asks at once: 900 requests opened 1,803 connections.
+`kestrel_request` with `after_end` shares one connection to each node.
 
 **The index counts on.** A successor's seqs begin at 1 again.
 

@@ -57,6 +57,7 @@ export class Parent {
   readonly #nodes: Nodes;
   /** The epochs that each node has proven. */
   readonly #sides = new WeakMap<Link, Network>();
+  readonly #announcing = new WeakMap<Link, Promise<unknown>>();
 
   constructor(successor: Network, nodes: Nodes) {
     ({ chain_id: this.chainId, base: this.base } = successor.genesis.parent!);
@@ -260,11 +261,17 @@ export class Parent {
   }
 
   /** Gives the successor's genesis to a node that did not know it, and so could not tell what is kept. */
-  async #introduce({ connection, status }: Link, signal: AbortSignal | undefined): Promise<void> {
-    if (status.successor === this.#successor.chainId) return;
-    const genesis = toHex(new TextEncoder().encode(JSON.stringify(this.#successor.genesis)));
-    await waitOutRate(() => connection.call("kestrel_end", { genesis }, BRIEFLY_MS + this.#nodes.patienceMs), signal);
-    status.successor = this.#successor.chainId;
+  async #introduce(link: Link, signal: AbortSignal | undefined): Promise<void> {
+    if (link.status.successor === this.#successor.chainId) return;
+    if (!this.#announcing.has(link)) {
+      const genesis = toHex(new TextEncoder().encode(JSON.stringify(this.#successor.genesis)));
+      const announce = () => link.connection.call("kestrel_end", { genesis }, BRIEFLY_MS + this.#nodes.patienceMs);
+      const announced = waitOutRate(announce).finally(() => this.#announcing.delete(link));
+      announced.catch(() => {}); // Every caller may have left.
+      this.#announcing.set(link, announced);
+    }
+    await abortable(this.#announcing.get(link)!, signal);
+    link.status.successor = this.#successor.chainId;
   }
 }
 

@@ -166,6 +166,13 @@ test("an old request outlasts a busy node, and takes no other request's receipt"
   await assert.rejects(client.waitForRequest(unkept, patiently()), /for another payment/);
 });
 
+test("a crowd of calls tells a node of the successor once", async (t) => {
+  let told = 0;
+  const client = await adopt(t, ended({ end: signEnd(network, operators) }, { kestrel_end: () => (told++, {}) }));
+  await Promise.all([1, 2, 3].map(() => client.waitForRequest(purchase(0), patiently())));
+  assert.equal(told, 1);
+});
+
 test("a parent's events end with the base", async (t) => {
   const seqs = [];
   for await (const { position } of (await adopt(t, ended())).parents[0]!.follow({ from_seq: first.seq }, patiently()))
