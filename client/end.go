@@ -98,7 +98,7 @@ func childOf(id chain.Hash, descendant *chain.Network) *chain.Network {
 
 // checkChain refuses a node that does not serve the client's chain. If none is pinned, that cannot be a successor.
 func (p *pool) checkChain(served *chain.Network) error {
-	want := p.config.ChainID
+	want := p.chainID
 	if served.ID == want || want == (chain.Hash{}) && served.Parent == nil {
 		return served.VerifyParent()
 	}

@@ -19,7 +19,9 @@ import (
 
 // A pool holds a client's connections, one to each node, and makes calls on them. It is safe for concurrent use.
 type pool struct {
-	config  Config
+	config Config
+	// chainID is the one that config pins, or else that of the first node to answer.
+	chainID chain.Hash
 	known   *verifier
 	advisor *retry.Advisor
 	// clock is set by every status from a current node.
@@ -47,7 +49,7 @@ func newPool(ctx context.Context, config Config, clock *chainClock) (*pool, erro
 		}
 	}
 	config.Patience = cmp.Or(config.Patience, retry.DefaultPatience)
-	p := &pool{config: config, known: new(verifier), clock: clock, links: make([]*link, len(config.URLs)), dials: make([]singleFlight, len(config.URLs))}
+	p := &pool{config: config, chainID: config.ChainID, known: new(verifier), clock: clock, links: make([]*link, len(config.URLs)), dials: make([]singleFlight, len(config.URLs))}
 	for node := range p.links {
 		p.watches = append(p.watches, newWatch(p, node))
 	}
@@ -60,7 +62,7 @@ func newPool(ctx context.Context, config Config, clock *chainClock) (*pool, erro
 	default:
 		return nil, unreachableError{err}
 	}
-	p.config.ChainID, p.sales.until = l.network.ID, map[chain.Salt]time.Duration{}
+	p.chainID, p.sales.until = l.network.ID, map[chain.Salt]time.Duration{}
 	p.open, p.close = context.WithCancel(context.WithoutCancel(ctx))
 	p.advisor.Expect(l.roundTrip)
 	for node, failure := range failures {
