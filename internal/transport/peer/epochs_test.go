@@ -191,6 +191,8 @@ func TestAValidatorThatARestartRemovedIsCalledUntilItKnows(t *testing.T) {
 		if err := kept.chain.Epochs.Learn(network.RestartProof(kept.chain.LatestLock(), 8, chain.Edit{Kind: chain.RemoveValidator, Validator: 1})); err != nil {
 			t.Fatal(err)
 		}
+		kept.chain.EnterEpoch()
+		kept.chain.Finalize()
 		kept.update(t)
 		time.Sleep(time.Minute)
 		// It returns, and knows no address of the other side.
