@@ -141,7 +141,7 @@ func (p *process) checkStep(view consensus.View) {
 		p.view, p.serving = view, false
 		return
 	}
-	p.view, p.serving = view, view.Voting
+	p.view, p.serving, p.disk.hasVoted = view, view.Voting, p.disk.hasVoted || view.Voting
 	p.marker.provesDisk = p.marker.provesDisk && view.Seated
 	locked := p.replica.Locked().Header
 	if c := p.replica.Certificate(locked.Seq); c != nil && len(c.Votes) == 1 && c.Votes[0].Voter == p.index && !w.record.isLocked(w.record.find(c.Hash)) {

@@ -19,7 +19,7 @@ func (w *world) attend() {
 
 // checkNeedForOrder fails if a change that a lane has checked needs an order because of its newcomers alone.
 func (w *world) checkNeedForOrder(p *process) {
-	tried := func(v chain.Validator) bool { return !w.validators[v].isUntried() }
+	tried := func(v chain.Validator) bool { return !w.validators[v].isUntried() || w.validators[v].disk.hasVoted }
 	if c := w.operators.underWay; c != nil && c.checked && w.reached[Amnesia] == 0 && p.view.Term.Epoch() == c.next.epoch && !slices.ContainsFunc(p.view.Wait.Unsure, tried) {
 		w.miss(NoRecovery, "epoch %d has locked nothing, and needs an order only because too few were ready for it", c.next.epoch)
 	}
