@@ -214,3 +214,37 @@ func TestAMarkerProvesNothingToACommitteeWithOtherMembers(t *testing.T) {
 	c.expectProgress()
 	c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
 }
+
+// The price of that rule: a process that was only stopped looks just like the old host.
+func TestKnownIssueAShortStopAcrossAChangeOfMembersCostsAProof(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	stopped := c.nodes[1]
+	stopped.dead = true
+	c.run(time.Second)
+	c.removeLast()
+	c.run(time.Second)
+	c.nodes[2].dead = true
+	c.expectKnownHalt(c.restartProcess(stopped))
+	c.expectProgress(c.restartProcess(c.nodes[2]))
+}
+
+func TestKnownIssueCrashesJustAsTheMembersChangeNeedAnOrder(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.removeLast()
+	for _, n := range c.nodes {
+		c.restartProcess(n)
+	}
+	c.expectKnownHalt(c.nodes[0])
+	c.attended = true
+	c.expectProgress(c.nodes[:4]...)
+}
+
+// removeLast returns as soon as all know that the last founder has been removed.
+func (c *cluster) removeLast() {
+	c.t.Helper()
+	refusal := c.propose(c.nodes[0], c.nodes[0].Network.Protocol, chain.Edit{Kind: chain.RemoveValidator, Validator: chain.Validator(len(c.nodes) - 1)})
+	c.expect(refusal == nil, "the change is refused: %v", refusal)
+	c.untilEpoch(1)
+}

@@ -5,17 +5,18 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/replica"
 )
 
-// Validator 2 shows a receipt in an epoch 1. A forced restart of the past, into epoch 1 too, undoes that and removes it.
-func TestARemovedValidatorsReceiptIsRevokedEvenIfItsEpochHasTheRestartsNumber(t *testing.T) {
+// undoneInTheRestartsEpoch has a validator show a receipt in an epoch 1 that a past forced restart into epoch 1 undoes. That one removes validator 2.
+func undoneInTheRestartsEpoch(t *testing.T, proposer chain.Validator) (revoked bool) {
 	network := chaintest.NewNetwork(3, 2, 1000)
 	kept, lost := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
 	lost.Finalize()
 	kept.Follow(lost)
 	lost.ChangeValidators(network.Rekey(2))
-	lost.Term = lost.Term.Round().Term(2)
+	lost.Term = lost.Term.Round().Term(proposer)
 	for range 10 {
 		lost.Finalize()
 	}
@@ -37,7 +38,15 @@ func TestARemovedValidatorsReceiptIsRevokedEvenIfItsEpochHasTheRestartsNumber(t 
 	}
 	answer, err := kept.Payments.PaymentSince(shown, network.ID(purchase), 0, false)
 	expectError(t, "the answer", err, nil)
-	if !answer.Revoked {
+	return answer.Revoked
+}
+
+func TestARemovedValidatorsReceiptIsRevokedEvenIfItsEpochHasTheRestartsNumber(t *testing.T) {
+	if !undoneInTheRestartsEpoch(t, 2) {
 		t.Error("it is not revoked")
 	}
+}
+
+func TestKnownIssueAnUndoneCursorLooksLikeOneThatIsAhead(t *testing.T) {
+	knownissue.Expect(t, "the receipt is not called revoked", !undoneInTheRestartsEpoch(t, 1))
 }
