@@ -5,7 +5,7 @@
 **How it showed.** The sole founder of a network that had grown signed a second first block.
 
 **Cause.** The simulator was wrong. It gave that founder a backup from between `disk init` and its first start, took its record away, and cut it off.
-The [runbook](../../docs/runbook.md#prepare-the-first-start) forbids such a backup. The founder then holds the same bytes and hears the same messages as at the real first start, so no rule could stop it.
+The runbook forbade such a backup. The founder then holds the same bytes and hears the same messages as at the real first start, so no rule could stop it.
 
 **Fix.** When that has happened to every founder, the simulator judges them as founders who were all prepared again. They may begin a second chain, which must not touch the first, and must stop once they hear of it.
 
@@ -20,4 +20,4 @@ A copy is not noticed either if its file system keeps no time of birth. The rebo
 
 **Cost.** A founder that reboots before the first start, or is started over a day late, must be prepared again. So must an unused folder that an earlier build has prepared.
 
-**Test.** `TestABackupThatHoldsThePermissionIsJudgedAsASecondStart` in `internal/lab/sim`. `TestAPermissionForTheFirstStartDoesNotComeBackWithABackup` and `TestAPreparedFolderCanBeRenamed` in `internal/node/validator`.
+**Test.** `TestPromisesHoldInASeedThatRestoresAPastCommittee` in `internal/lab/sim` runs the seed. The permission has since been [replaced](../cold-start.md).

@@ -82,13 +82,16 @@ func (p *process) checkShowsNoForgery() {
 	}
 }
 
-// checkBlame holds a validator to shunning only those who have lied.
+// checkBlame holds a validator to accusing and shunning only those who have lied, or whose keys have run twice.
 func (p *process) checkBlame(view consensus.View) {
-	if p.w.split.begun() {
-		return
+	twins := p.w.split.twins
+	for _, evidence := range p.core.Evidence() {
+		if !p.disk.heldSecondChain && twins[evidence.Validator] == nil {
+			p.w.fail("%s holds evidence against honest v%d: %s", p.name, evidence.Validator, evidence.Kind)
+		}
 	}
 	for _, v := range p.w.validators {
-		if view.Banned[v.index] && !v.hasForged {
+		if view.Banned[v.index] && !v.hasForged && twins[v.index] == nil {
 			p.w.fail("%s shuns honest %s", p.name, v.name)
 		}
 	}

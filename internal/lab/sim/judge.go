@@ -154,8 +154,6 @@ func (p *process) checkStep(view consensus.View) {
 	p.checkBlame(view)
 	switch {
 	case w.split.begun():
-	case len(p.core.Evidence()) > 0 && !p.disk.heldSecondChain:
-		w.fail("%s holds evidence against honest v%d: %s", p.name, p.core.Evidence()[0].Validator, p.core.Evidence()[0].Kind)
 	case view.Counts.Rejected > 0 && w.forgers == 0:
 		w.fail("%s rejected an honest peer's message", p.name)
 	case view.Voting && !before.Voting && !w.record.find(p.replica.Head().Header.Hash).extends(p.owed):

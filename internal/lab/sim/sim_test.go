@@ -230,8 +230,8 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 	}
 }
 
-// The sole founder gets a backup from before its first start, has lost its record, and is cut off.
-func TestABackupThatHoldsThePermissionIsJudgedAsASecondStart(t *testing.T) {
+// This seed lies beyond the sweep of TestPromisesHoldWithRealCalls.
+func TestPromisesHoldInASeedThatRestoresAPastCommittee(t *testing.T) {
 	for _, failure := range Sweep(t.Context(), stormyOldEpochs, 627, 1, 10).Failures {
 		t.Error(failure.Violation)
 	}
