@@ -25,7 +25,7 @@ Every step of the second is in the runbook, the key never runs twice, and only o
 A snapshot of a volume keeps every inode, with its generation and its change time. Validator 2 has heard nothing in either, and only 1 knows of the incarnation on B.
 `epochs/snapshot-from-before-a-move` runs the second history. It holds, and on a build whose markers never expire the same money was final twice.
 
-With more validators, let any minority of the stopped ones be such. They and the absent ones are a majority exactly when [the present rule](../../docs/runbook.md#restarting-everything) waits, so no lower count of witnesses is safe either.
+With more validators, let any minority of the stopped ones be such. They and the absent ones are a majority exactly when [the present rule](../../docs/consensus.md#which-witnesses-can-be-believed) waits, so no lower count of witnesses is safe either.
 
 Three ways round were considered.
 
