@@ -1,6 +1,6 @@
 # Giving up a copy of history
 
-Three decisions give up a copy on another node's word: pruning, removing a validator, and setting a folder aside. A review found the first too trusting, and the last never taken for a bad sector.
+Three decisions give up a copy on another node's word: pruning, removing a validator, and setting a folder aside. We found the first too trusting, and the last never taken for a bad sector.
 
 ## Pruning: read first, then vouch
 

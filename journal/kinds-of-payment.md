@@ -2,7 +2,7 @@
 
 ## The problem
 
-A payment was a purchase with two optional pointers and a flag. A review of 248c536e counted about 100 lines in over 30 files that tested for a kind, and 51 files that read the single payee.
+A payment was a purchase with two optional pointers and a flag. At 248c536e we counted about 100 lines in over 30 files that tested for a kind, and 51 files that read the single payee.
 Refunds added one field, and their first commit changed 38 files. There were five reference ledgers. Splits, holds, added keys and freezes were about to be built side by side.
 
 ## The design
@@ -12,7 +12,7 @@ The options on the right were weighed, and not built.
 
 | choice | in place of | why |
 |---|---|---|
-| A kind's own terms are a string, `Details` | an interface value in the payment, which the review proposed | Purchases stay comparable with `==`, on which clients and requests rely. Sub-blocks, stored receipts, JSON and the index carry the string unread. |
+| A kind's own terms are a string, `Details` | an interface value in the payment | Purchases stay comparable with `==`, on which clients and requests rely. Sub-blocks, stored receipts, JSON and the index carry the string unread. |
 | Postings are derived from the terms and the outcome | storing them in the receipt | No byte, leaf or proof changes. The price is that a kind must state its amounts: a capture cannot say "whatever is left". |
 | `Ledger.Post` takes no arguments | `Move(from, to, amount)` | A kind cannot move other money than its receipt lists, and "all or nothing" is written once. |
 | A posting has a type | the zero address for "no account" | A false receipt with a zero payer would have made money on a read node. |

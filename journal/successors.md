@@ -4,7 +4,7 @@
 
 There were three ways to give up final blocks under one chain id: `disk trust`, a forced restart, and the setting `forks-settled-through`.
 After any of them two histories had true certificates under the same id, and every node, client and index had to guess which one counted.
-A review ran the scripts of the known losses, and all 14 showed their bug. Five came from that guessing: a settled loser's proof still verified, clients believed removed validators,
+We ran the scripts of the known losses, and all 14 showed their bug. Five came from that guessing: a settled loser's proof still verified, clients believed removed validators,
 a losing side looked like a gap, an undone receipt was not revoked, and an index gave no balances. By keyword, about 130 of the 537 entries in `bugs/` involve the three.
 Clients also asked every node about restarts before they called anything locked, which added 1 to 4 s to a payment.
 
