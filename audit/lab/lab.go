@@ -169,8 +169,10 @@ func (l *Lab) connect(ctx context.Context) error {
 			}
 		}
 		if l.Governed { // An old disk may not know of the validator's present key.
-			l.args[i] = append(l.args[i], "--join", "--runtime-dir", l.path(i, "run"))
+			l.args[i] = append(l.args[i], "--join")
 		}
+		// Labs on one machine have the same chain id, so in the default folder they would overwrite each other's markers.
+		l.args[i] = append(l.args[i], "--runtime-dir", l.path(i, "run"))
 		l.args[i] = append([]string{"validator", "--key", l.path(i, "key"), "--peer-listen", peer(i), "--peers", strings.Join(peers, ",")}, l.args[i]...)
 	}
 	return nil

@@ -59,6 +59,9 @@ func (a Act) Subject() string {
 	return actNames[a.Kind]
 }
 
+// protocolVersion is the one in which a new chain begins. An act may not lower it.
+const protocolVersion = 3
+
 func text(s string) Bytes { return u8(len(s)) + Bytes(s) }
 
 func zeros(n int) Bytes { return Bytes(make([]byte, n)) }
@@ -72,7 +75,7 @@ func (a Act) change() Bytes {
 	case Reserve:
 		return u64(a.Amount) + u32(a.FreePerDay)
 	}
-	change := u32(a.Epoch) + u32(1) + zeros(32) + u32(uint64(len(a.Keys)))
+	change := u32(a.Epoch) + u32(protocolVersion) + zeros(32) + u32(uint64(len(a.Keys)))
 	for _, seat := range slices.Sorted(maps.Keys(a.Keys)) {
 		change += u8(changeKey) + u8(seat) + a.Keys[seat]
 	}
