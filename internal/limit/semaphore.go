@@ -52,14 +52,6 @@ func (s Semaphore) TryAcquire(quota int) bool {
 // Release gives a permit back.
 func (s Semaphore) Release() { <-s }
 
-// Yield lets all else that is ready run first. Only as many goroutines as there are permits do so at a time, and the
-// rest sleep meanwhile, so the scheduler's queue stays short. It costs next to nothing while a processor is free.
-func (s Semaphore) Yield() {
-	s <- struct{}{}
-	runtime.Gosched()
-	s.Release()
-}
-
 // Nested is a source's own semaphore and the server's. A caller needs the first to queue for the second, so no source can fill that queue.
 type Nested struct{ Own, All Semaphore }
 

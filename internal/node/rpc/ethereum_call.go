@@ -58,7 +58,7 @@ func (c *call) beginEthereum(m method, inFlight int64) {
 		defer e.calls.Release()
 		began := time.Now()
 		if len(e.calls) > fewConnections {
-			source.yielding.Yield()
+			source.turns.Yield()
 		}
 		result, err := c.serveEthereum(m)
 		if c.isSend() {

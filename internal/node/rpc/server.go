@@ -142,7 +142,7 @@ func (s *server) routes() http.Handler {
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if source := callerOf(r).source; source.isCrowd() {
-			source.yielding.Yield()
+			source.turns.Yield()
 		}
 		// The API trusts no cookies, so any page may call it.
 		w.Header().Set("Access-Control-Allow-Origin", "*")

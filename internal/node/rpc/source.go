@@ -36,7 +36,9 @@ type source struct {
 	// backlogs is its share of the node's budget for unread answers.
 	backlogs socket.Budget
 	// These bound what it does at once. serving is for batches and large messages.
-	yielding, serving, largeRequests, spareRequest, blocks, paths, bodies limit.Semaphore
+	serving, largeRequests, spareRequest, blocks, paths, bodies limit.Semaphore
+	// turns is for its connections, while they are a crowd.
+	turns *limit.Turns
 
 	// These change only under the lock of its owner: the server's connections, or for a token its guard.
 	connections atomic.Int64
@@ -58,7 +60,7 @@ func newSource(l sourceLimits, backlogs *socket.Budget) *source {
 		backlogs: socket.Budget{Whole: backlogs},
 		limits:   l, questions: limit.NewClass(calls), sends: limit.NewClass(calls),
 		waste: limit.NewBucket(max(l.rate, leastWaste)), kibibytes: limit.NewBucket(max(l.rate, leastKibibytes)),
-		yielding: make(limit.Semaphore, fewConnections), serving: limit.PerProcessors(2), blocks: limit.PerProcessors(2),
+		turns: limit.NewTurns(fewConnections), serving: limit.PerProcessors(2), blocks: limit.PerProcessors(2),
 		largeRequests: make(limit.Semaphore, mostLargeRequestsOfOne), spareRequest: make(limit.Semaphore, 1),
 		paths: make(limit.Semaphore, mostPathsOfOne), bodies: make(limit.Semaphore, mostBodiesOfOne),
 		badSignatures: limit.NewOffences(l.badSignatures),

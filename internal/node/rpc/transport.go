@@ -187,9 +187,11 @@ func (s *server) converse(from *caller, with *session) {
 		}
 	}}
 	var problem *api.Error
+	var turnEnds time.Time
 	handle := func(message []byte, binary bool) {
-		if from.source.isCrowd() {
-			from.source.yielding.Yield()
+		// With only one message for each turn, a busy node would leave sends unread, where admission cannot refuse them.
+		if from.source.isCrowd() && !time.Now().Before(turnEnds) {
+			turnEnds = from.source.turns.Yield()
 		}
 		if !binary {
 			s.handle(message, o)
