@@ -46,7 +46,7 @@ func fingerprint(id *chain.ID) uint64 { return be.Uint64(id[4:]) }
 
 // searchPurchases looks for a purchase that the ledger has forgotten.
 func (ps *Payments) searchPurchases(v *view, id chain.ID) (*api.Receipt, error) {
-	row, err := ps.store.Get(store.Purchases, uint64(id.Expiry()))
+	row, err := ps.purchasesRow(v, id.Expiry())
 	if err != nil {
 		return nil, err
 	}
@@ -68,4 +68,23 @@ func (ps *Payments) searchPurchases(v *view, id chain.ID) (*api.Receipt, error) 
 		return nil, fmt.Errorf("the purchase's lifetime is %w", ErrPruned)
 	}
 	return nil, nil
+}
+
+// purchasesRow reads the index of one second, which the caller must not change. In an overload thousands
+// of sends arrive just after their expiry, and reading the row for each would take half of a processor.
+func (ps *Payments) purchasesRow(v *view, expiry chain.Expiry) ([]byte, error) {
+	if !v.history.covers(expiry) { // Backfill may still add to it.
+		return ps.store.Get(store.Purchases, uint64(expiry))
+	}
+	row, err := ps.rows.getAsOf(uint64(expiry), v.tip(chain.Final).Header.Hash, func() (*[]byte, error) {
+		row, err := ps.store.Get(store.Purchases, uint64(expiry))
+		if err != nil || len(row) == 0 { // It may just have been pruned, and come back.
+			return nil, err
+		}
+		return &row, nil
+	})
+	if row == nil {
+		return nil, err
+	}
+	return *row, nil
 }
