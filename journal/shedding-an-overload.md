@@ -39,22 +39,39 @@ These are the hosts of [the bursts' runs](bursts.md), whose capacity was about 7
 | 220,000 for 30 s | 75,000, falling to about 38,000 | 0; 0; 0 | 7.4 s | 8.7 s |
 
 Both failed the check: the first with 1,026 sends unanswered at its end, and the second with late verdicts. After the first, the median was 324 ms within 3 s, but the p99 took 14 s to recover.
-Many sends arrived after their expiry, 380,000 and 1.7 million, so they had queued for seconds in the load or in a validator's connection. That is not traced. The search of the history is the first suspect.
+Many sends arrived after their expiry, 380,000 and 1.7 million, so they had queued for seconds in the load or in a validator's connection. [Two causes](#one-core-each-sends-that-wait-unread) have since been mended, but these runs have not been repeated.
 
 A flood of 80,000 a second on one lane gave the other lanes a p99 of 3.3 s, and 1.2 s if it came from one payer. The check saw no verdict over 1 s, and the load ran 0.6 s late.
 
-## One core each: not cured
+## One core each: sends that wait unread
 
-Three validators with one core each were offered 56,000 a second for 15 s by shipped clients, on a quiet machine.
+Three validators with one core each were offered 56,000 a second for 15 s by shipped clients. They hardly refused, and sends waited for seconds in their sockets, where admission cannot see them.
+We first blamed the changes above. But the load had changed too, and 248c536e does the same under the new one. There were two causes.
 
-| | final a second: early, then late | sends refused as `overloaded` |
-|---|---|---|
-| 248c536e | 18,300, then 9,600; 16,200, then 5,600; a third run's load was starved | 1.1 to 1.3 million |
-| with these changes | 25,000, then 15,600; two more runs had not ended after 75 s | 29,000 |
+- **A crowd's connection read one message for each pass of the scheduler.** An address with over 32 connections gave way to all other work before each message, and the load's taps make its address such a crowd. So would a proxy's clients.
+  A connection now keeps its turn for 10 ms, and for less if over 32 are waiting, so a crowd gets what 32 connections would. Exempting sends would let thousands of connections starve the node again.
+- **Each expired send read its whole second of the index,** about 400 KB. That took 26 to 55% of the core late in the rush, and made more sends late. The row is now kept until the next final block or garbage collection.
+  Refusing without the look-up would deny a paid purchase its receipt.
 
-More is carried, but the queue has moved. The validators hardly refused, the median wait grew by about a second in each, and new purchases still waited seconds 14 s after the rush, which is longer than before.
-It seems that a validator whose only core is full stops reading its connections, so that admission never sees the excess. We have not shown that, nor which change brought it on.
-Admission should count the time that a send has waited unread.
+Each row is one run, with the same load program. 'Dropped' is the load's count, which includes purchases whose only answer was `expired`. The last column counts the seconds, of the 15 after the rush, whose median wait was over 1 s.
+
+| validators | taps | final a second: early, then late | `overloaded`, thousands | dropped | slow seconds |
+|---|---|---|---|---|---|
+| 248c536e | yes | 28,200, then 15,500 | 35 | 13,877 | 12 |
+| | yes | 24,000, then 7,300 | 18 | 1,115 | 15 |
+| | no | 20,400, then 5,800 | 1,128 | 48,097 | 9 |
+| | no | 21,600, then 7,700 | 1,103 | 15,458 | 12 |
+| the changes above | yes | 36,700, then 22,100 | 2 | 78,144 | 9 |
+| | no | 26,100, then 6,900 | 1,115 | 9,027 | 4 |
+| and turns | yes | 20,900, then 10,900 | 834 | 33,739 | 11 |
+| **and the kept row** | yes | 27,400, then 12,600 | 1,280 | 0 | 3 |
+| | yes | 18,000, then 21,300 | 909 | 1,774 | 4 |
+| | no | 28,800, then 9,700 | 1,410 | 0 | 0 |
+| | no | 25,100, then 10,700 | 1,312 | 0 | 1 |
+
+The machine was busy with other work, and in seven of these runs, the last five among them, the load's own p99 lag was over 100 ms. So the rates are rough.
+Refusing costs goodput: the run that refused least carried most. Goodput still falls late in the rush, up to 1.3 MB still lay unread at times, and 92,000 to 173,000 sends were still answered `expired`.
+Admission does not yet count the time that a send has waited unread.
 
 ## On 32 cores, the hidden queue is the load's own
 
