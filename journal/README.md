@@ -136,4 +136,6 @@ Bugs have [a journal of their own](bugs/README.md).
 | [diagnosing-halts](diagnosing-halts.md) | Each node samples itself and its peers, names what is wrong with each, and damps what it logs. |
 | [devnet-processes](devnet-processes.md) | Ports and processes that leave nothing behind. |
 | [structure](structure.md) | Layers, words, and the test that holds them. |
+| [real-upgrades](real-upgrades.md) | Testing an upgrade with the previous release's own programs. |
+| [cost-of-each-release](cost-of-each-release.md) | Each release timed against the one before it. |
 | [releasing](releasing.md) | Two programs, a client without go-ethereum, reproducible builds with C, and what an answer may cost a client. |

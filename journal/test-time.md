@@ -27,6 +27,22 @@ Go's cache of test results is now off, since it does not know of the programs th
 A bug is now built into a program that holds only the simulator, without the debugger's tables. Leaving out only the tables gave 71 and 22 s for the first two rows.
 One bug is still built into all of `kestrel`, to show that `kestrel sim` reports it. The hunts, the consensus tests and the SDK's files run side by side.
 
+## A process for each test
+
+By 248c536e the run had grown to 2,053 s. The validator's tests took 744 s of that, on the one core to which a crash in the race detector confines tests on a virtual clock.
+
+| change | before | after |
+|---|---|---|
+| Each test on a virtual clock gets its own process, 32 at a time. | over 900 s | 147 and 166 s |
+| The hunts for planted bugs move to `scripts/test mutants`. The default run still checks that each applies. | 3,440 processor seconds | none |
+| The scripts that were expected to fail leave the run, which passed whatever they did. | 4 minutes or more | none |
+| The consensus tests, which have no goroutines, lose the race detector. | over four times as long | about 80 s, beside other steps |
+| The simulations run side by side, so that none waits for another's slowest seed. | 313 s | 243 s |
+| The slowest fuzzer starts first. | 269 s | 210 s |
+
+Other work shared the machine in these runs. The tests of real processes use a quarter of 32 cores for their 240 s, so overlapping them with the last stage would save about 150 s.
+We did not: they were given a stage of their own because a fault once missed its moment beside those steps.
+
 ## Measured on 32 cores
 
 At 4e16650, with warm caches, both aims were met:
