@@ -45,11 +45,19 @@ func (t Details) IsZero() bool { return t.encoded == "" }
 // Kind returns the kind that understands the details, or nil if there are none.
 func (t Details) Kind() *Kind {
 	for _, kind := range kinds {
-		if kind.Code != 0 && !t.IsZero() && kind.Code == t.encoded[0] {
+		if kind.Code != 0 && kind.Code == t.code() {
 			return kind
 		}
 	}
 	return nil
+}
+
+// code returns the kind's code, or 0 if there are no details.
+func (t Details) code() uint8 {
+	if t.IsZero() {
+		return 0
+	}
+	return t.encoded[0]
 }
 
 // Data returns the kind's own bytes, without copying them.

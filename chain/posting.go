@@ -27,9 +27,13 @@ const (
 	Redeemed
 	// Noted is the type of a leg that only names the accounts concerned. It never becomes a posting.
 	Noted
+	// Held money stays in the account From, where only To can capture it. Nobody has received it.
+	Held
+	// Captured money leaves what was held in the account From, and enters the other.
+	Captured
 )
 
-var postingTypeNames = []string{Moved: "moved", Issued: "issued", Redeemed: "redeemed", Noted: "noted"}
+var postingTypeNames = []string{Moved: "moved", Issued: "issued", Redeemed: "redeemed", Noted: "noted", Held: "held", Captured: "captured"}
 
 func (t PostingType) String() string {
 	if int(t) >= len(postingTypeNames) {
@@ -51,10 +55,10 @@ func (t *PostingType) UnmarshalText(text []byte) error {
 }
 
 // Debits reports whether the amount leaves the account From.
-func (p *Posting) Debits() bool { return p.Type == Moved || p.Type == Redeemed }
+func (p *Posting) Debits() bool { return p.Type == Moved || p.Type == Redeemed || p.Type == Captured }
 
 // Credits reports whether the amount enters the account To.
-func (p *Posting) Credits() bool { return p.Type == Moved || p.Type == Issued }
+func (p *Posting) Credits() bool { return p.Type == Moved || p.Type == Issued || p.Type == Captured }
 
 // IsPlain reports whether the payment's one leg is sure to be its amount, from its payer to its payee.
 // A loop that spends nanoseconds on each receipt asks this before it asks for the legs.

@@ -27,6 +27,8 @@ type Rules struct {
 	MarkerLifetime time.Duration
 	// ColdStartOrders says that every validator takes part in an order to resume the chain, and saves the freeze that follows it.
 	ColdStartOrders bool
+	// Sales says that a purchase may have the terms of a [Sale], and Holds that it may be a hold, a capture or a release.
+	Sales, Holds bool
 }
 
 var rules = [...]Rules{
@@ -40,6 +42,7 @@ var rules = [...]Rules{
 		VotesNameRestarts: true,
 	},
 	3: {
+		Sales:             true,
 		OneHistory:        true,
 		AnswersProbes:     true,
 		MarkerLifetime:    15 * time.Minute,

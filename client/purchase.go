@@ -20,6 +20,10 @@ type Order struct {
 	Reference string
 	// Lifetime is how long the purchase may take to execute: 10 s unless given, and under 60 s.
 	Lifetime time.Duration
+	// Parts come out of the amount and go to other payees. All are paid, or none.
+	Parts []chain.Part
+	// HoldFor, unless it is zero, only reserves the amount for so long. The payee then captures or releases it.
+	HoldFor time.Duration
 }
 
 // A Purchase is an order with its identity fixed. However often it is paid, and from
@@ -49,7 +53,12 @@ func (c *Client) Prepare(order Order) (Purchase, error) {
 	if err != nil {
 		return Purchase{}, err
 	}
-	return Purchase{ChainID: request.ChainID, Purchase: request.Purchase(order.Payer)}, nil
+	sale := chain.Sale{Parts: order.Parts}
+	if sale.HoldUntil, err = c.holdUntil(ctx, order.HoldFor); err != nil {
+		return Purchase{}, err
+	}
+	terms, err := request.Purchase(order.Payer).WithSale(sale)
+	return Purchase{ChainID: request.ChainID, Purchase: terms}, err
 }
 
 // A Receipt says that a purchase was paid, and how far that can be trusted.

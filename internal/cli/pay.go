@@ -28,6 +28,7 @@ type payCommand struct {
 	Purchase  string          `placeholder:"FILE" help:"Save the purchase here before sending it. If the file exists, pay that purchase instead of a new one; --to and --amount may then be left out."`
 	Timeout   time.Duration   `default:"30s" help:"How long to keep trying."`
 	JSON      bool            `help:"Print the outcome, with its proof, as JSON."`
+	saleFlags
 	clientFlags
 	indexFlags
 }
@@ -40,8 +41,8 @@ Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afre
 
 func (p *payCommand) Validate() error {
 	switch {
-	case p.Request.given && (p.To != nil || p.Amount != nil || p.Reference != "" || p.Purchase != ""):
-		return errors.New("a request fixes the whole purchase, so it takes no --to, --amount, --reference or --purchase")
+	case p.Request.given && (p.To != nil || p.Amount != nil || p.Reference != "" || p.Purchase != "" || p.saleFlags.given()):
+		return errors.New("a request fixes the whole purchase, so it takes no --to, --amount, --reference, --split, --hold or --purchase")
 	case !p.Request.given && p.Purchase == "" && (p.To == nil || p.Amount == nil):
 		return errors.New("give a payment request, both --to and --amount, or a saved --purchase")
 	}
@@ -89,7 +90,7 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 		progress = io.Discard
 	}
 	// From here on the exit code speaks of the money, so a failure to print must not change it.
-	_, _ = fmt.Fprintf(progress, "Paying %v to %v\nPurchase %v\n", purchase.Amount, purchase.Payee, purchase.ID())
+	_, _ = fmt.Fprintf(progress, "%sPurchase %v\n", describePurchase(&purchase.Purchase), purchase.ID())
 	report, err := p.track(ctx, c, key, purchase, progress)
 	if isPruned(err) {
 		err = report.recall(err, &p.indexFlags, &p.caFlags, c.Network().ID, func(index *client.Index) (*api.IndexedPayment, error) {
@@ -167,7 +168,9 @@ func (p *payCommand) prepare(ctx context.Context, c *client.Client, payer chain.
 	if _, err := c.Time(ctx); err != nil {
 		return client.Purchase{}, err
 	}
-	purchase, err := c.Prepare(client.Order{Payer: payer, Payee: chain.Address(*p.To), Amount: chain.Amount(*p.Amount), Reference: p.Reference})
+	purchase, err := c.Prepare(client.Order{
+		Payer: payer, Payee: chain.Address(*p.To), Amount: chain.Amount(*p.Amount), Reference: p.Reference, Parts: p.parts(), HoldFor: time.Duration(p.Hold),
+	})
 	if err != nil {
 		return purchase, exitError{err, exitUsage}
 	}
@@ -195,8 +198,8 @@ func (p *payCommand) loadPurchase(c *client.Client, payer chain.Address) (client
 	}
 	ofParent := slices.ContainsFunc(c.Parents(), func(parent *client.Parent) bool { return parent.ChainID == saved.ChainID })
 	if saved.ChainID != c.Network().ID && !ofParent || saved.Payer != payer || p.To != nil && saved.Payee != chain.Address(*p.To) ||
-		p.Amount != nil && saved.Amount != chain.Amount(*p.Amount) || p.Reference != "" && saved.Reference != p.Reference {
-		return saved, exitError{fmt.Errorf("%s holds another purchase: %v to %v", p.Purchase, saved.Amount, saved.Payee), exitUsage}
+		p.Amount != nil && saved.Total() != chain.Amount(*p.Amount) || p.Reference != "" && saved.Reference != p.Reference || p.contradict(&saved.Purchase) {
+		return saved, exitError{fmt.Errorf("%s holds another purchase: %v to %v", p.Purchase, saved.Total(), saved.Payee), exitUsage}
 	}
 	return saved, nil
 }

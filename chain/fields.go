@@ -1,0 +1,48 @@
+package chain
+
+// fields reads a kind's details as a [Decoder] reads bytes. It allocates nothing, since legs are asked for many times.
+type fields struct {
+	rest   string
+	failed bool
+}
+
+func (f *fields) require(ok bool) {
+	if !ok {
+		f.rest, f.failed = "", true
+	}
+}
+
+// done reports whether all was read, and well formed.
+func (f *fields) done() bool { return !f.failed && f.rest == "" }
+
+func (f *fields) take(n int) (taken string) {
+	if f.require(n <= len(f.rest)); !f.failed {
+		taken, f.rest = f.rest[:n], f.rest[n:]
+	}
+	return taken
+}
+
+func (f *fields) fill(field []byte) { copy(field, f.take(len(field))) }
+
+func (f *fields) uint8() uint8 {
+	var b [1]byte
+	f.fill(b[:])
+	return b[0]
+}
+
+func (f *fields) uint32() uint32 {
+	var b [4]byte
+	f.fill(b[:])
+	return be.Uint32(b[:])
+}
+
+func (f *fields) uint64() uint64 {
+	var b [8]byte
+	f.fill(b[:])
+	return be.Uint64(b[:])
+}
+
+func (f *fields) address() (a Address) {
+	f.fill(a[:])
+	return a
+}

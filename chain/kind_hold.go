@@ -1,0 +1,45 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// MaxHold is the longest that a hold can last beyond its purchase's expiry.
+const MaxHold = 31 * 24 * time.Hour
+
+const holdCode = 2
+
+// A hold reserves a sale's price in the payer's account, for the payee to capture. Its own amount is zero.
+var holdKind = Kind{
+	Name: "hold", Code: holdCode, MaxDetails: maxSaleSize,
+	WellFormed: func(details string) bool {
+		terms, ok := readSale(details)
+		return ok && terms.holdUntil != 0
+	},
+	Allowed: func(r Rules) bool { return r.Holds },
+	Check:   checkHold,
+	Leg: func(r *Receipt, i int) (Posting, bool) {
+		return Posting{From: r.Payer, To: r.Payee, Amount: r.saleTerms().held, Type: Held}, i == 0
+	},
+}
+
+// IsHold reports whether the purchase only reserves money. If its outcome is Paid, the hold is in place, and nobody has received anything.
+func (p *Purchase) IsHold() bool { return p.Details.code() == holdCode }
+
+func checkHold(p *Purchase) error {
+	switch terms := p.saleTerms(); {
+	case terms.held == 0:
+		return ErrZeroAmount
+	case p.Amount != 0:
+		return errors.New("a hold pays nothing until it is captured, so its own amount must be zero")
+	case terms.parts.sum() >= terms.held:
+		return errors.New("the parts leave the payee nothing of the hold")
+	case terms.holdUntil.Time().Sub(p.Expiry.Time()) > MaxHold:
+		return fmt.Errorf("a hold can last at most %d days", MaxHold/(24*time.Hour))
+	default:
+		return cmp.Or(CheckPayee(p.Payee, terms.held), terms.parts.check(p.Payee))
+	}
+}

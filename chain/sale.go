@@ -1,0 +1,129 @@
+package chain
+
+import (
+	"errors"
+	"math/bits"
+)
+
+// A Sale holds the optional terms of a purchase. They combine freely. The zero value leaves a plain purchase.
+//
+// Whatever the terms, [Purchase.Amount] is what the payee receives once the purchase is paid: the price less the parts, and
+// nothing for a hold. So a program that knows only plain purchases cannot overrate one. [Purchase.Total] gives the price.
+type Sale struct {
+	// Parts come out of the price and go to others than the payee, such as a processor's fee. All are paid, or none.
+	Parts []Part `json:"parts,omitempty"`
+	// HoldUntil, unless it is zero, only reserves the price until then, for the payee to capture.
+	HoldUntil Expiry `json:"hold_until,omitzero"`
+	// Request, unless it is empty, holds what the purchase says of the request that it pays: at most 32 bytes.
+	Request string `json:"-"`
+}
+
+// The first byte of a sale's details announces the terms that follow it, in this order.
+const (
+	saleHasParts   = 1 << iota // a count, and each part's payee and amount
+	saleHasHold                // the deadline and the price
+	saleHasRequest             // a length, and so many bytes
+	saleFlagsEnd
+)
+
+const (
+	maxSaleRequest = 32
+	maxSaleSize    = 1 + maxPartsSize + 4 + 8 + 1 + maxSaleRequest
+)
+
+// WithSale returns a plain purchase, whose amount is the whole price, with a sale's terms added.
+func (p Purchase) WithSale(s Sale) (Purchase, error) {
+	if !p.Details.IsZero() || p.IsRefund() {
+		return Purchase{}, errors.New("only a plain purchase can be given the terms of a sale")
+	}
+	own, err := leftAfter(s.Parts, p.Amount)
+	if err != nil {
+		return Purchase{}, err
+	}
+	kind, data := &saleKind, []byte{0}
+	if len(s.Parts) > 0 {
+		data[0] |= saleHasParts
+		data = appendParts(data, s.Parts)
+	}
+	if s.HoldUntil != 0 {
+		data[0] |= saleHasHold
+		data = be.AppendUint64(be.AppendUint32(data, uint32(s.HoldUntil)), uint64(p.Amount))
+		kind, own = &holdKind, 0
+	}
+	if s.Request != "" {
+		data[0] |= saleHasRequest
+		data = append(append(data, byte(len(s.Request))), s.Request...)
+	}
+	if data[0] != 0 {
+		p.Amount = own
+		if p.Details, err = NewDetails(kind, data); err != nil {
+			return Purchase{}, err
+		}
+	}
+	if err := p.kind().Check(&p); err != nil {
+		return Purchase{}, err
+	}
+	return p, nil
+}
+
+// Sale undoes WithSale. It is zero for any other kind of purchase.
+func (p *Purchase) Sale() Sale {
+	terms := p.saleTerms()
+	return Sale{Parts: terms.parts.list(), HoldUntil: terms.holdUntil, Request: terms.request}
+}
+
+// Total returns all that the purchase asks to move or to hold: its amount, and the parts that go to others.
+func (p *Purchase) Total() (total Amount) {
+	if p.Details.IsZero() {
+		return p.Amount
+	}
+	for leg := range (&Receipt{Purchase: *p}).Legs() {
+		if leg.Type != Noted {
+			total = addCapped(total, leg.Amount)
+		}
+	}
+	return total
+}
+
+// saleTerms are a sale's details, read without copying them.
+type saleTerms struct {
+	parts     encodedParts
+	holdUntil Expiry
+	held      Amount
+	request   string
+}
+
+func (p *Purchase) saleTerms() (terms saleTerms) {
+	if code := p.Details.code(); code == saleCode || code == holdCode {
+		terms, _ = readSale(p.Details.Data())
+	}
+	return terms
+}
+
+func readSale(details string) (terms saleTerms, ok bool) {
+	f := fields{rest: details}
+	flags := f.uint8()
+	if flags&saleHasParts != 0 {
+		terms.parts = f.parts()
+		f.require(terms.parts.len() > 0)
+	}
+	if flags&saleHasHold != 0 {
+		terms.holdUntil, terms.held = Expiry(f.uint32()), Amount(f.uint64())
+		f.require(terms.holdUntil != 0)
+	}
+	if flags&saleHasRequest != 0 {
+		terms.request = f.take(int(f.uint8()))
+		f.require(terms.request != "" && len(terms.request) <= maxSaleRequest)
+	}
+	return terms, f.done() && flags != 0 && flags < saleFlagsEnd
+}
+
+// maxAmount is more than any account can pay.
+const maxAmount = ^Amount(0)
+
+func addCapped(a, b Amount) Amount {
+	if sum, carry := bits.Add64(uint64(a), uint64(b), 0); carry == 0 {
+		return Amount(sum)
+	}
+	return maxAmount
+}

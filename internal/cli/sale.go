@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"kestrel/chain"
+)
+
+// saleFlags are the optional terms of a sale.
+type saleFlags struct {
+	Split []split      `sep:"none" placeholder:"ADDRESS=UNITS" help:"Give so much of --amount to another payee, such as a processor. Repeat it for up to 8 parts. All are paid, or none."`
+	Hold  longDuration `placeholder:"DURATION" help:"Only reserve the amount for so long, such as 30m, 24h or 7d. The payee then captures or releases it."`
+}
+
+// A split is a part as the command line spells it. Its payee is an address or a key file.
+type split chain.Part
+
+func (s *split) UnmarshalText(text []byte) error {
+	at := strings.LastIndexByte(string(text), '=')
+	if at < 0 {
+		return errors.New("a part is a payee and an amount, such as 0x12…=1.50")
+	}
+	return errors.Join((*account)(&s.Payee).UnmarshalText(text[:at]), (*units)(&s.Amount).UnmarshalText(text[at+1:]))
+}
+
+// A longDuration is a duration above zero, which may also be a number of days.
+type longDuration time.Duration
+
+func (p *longDuration) UnmarshalText(text []byte) error {
+	d, err := time.ParseDuration(string(text))
+	if days, inDays := strings.CutSuffix(string(text), "d"); inDays {
+		var n uint64
+		n, err = strconv.ParseUint(days, 10, 16)
+		d = time.Duration(n) * 24 * time.Hour
+	}
+	if err != nil || d <= 0 {
+		return fmt.Errorf("%q is not a duration above zero, such as 30m, 24h or 7d", text)
+	}
+	*p = longDuration(d)
+	return nil
+}
+
+func (f *saleFlags) given() bool { return len(f.Split) > 0 || f.Hold != 0 }
+
+func (f *saleFlags) parts() (parts []chain.Part) {
+	for _, part := range f.Split {
+		parts = append(parts, chain.Part(part))
+	}
+	return parts
+}
+
+// contradict reports whether the flags ask for terms that a saved purchase lacks.
+func (f *saleFlags) contradict(saved *chain.Purchase) bool {
+	return len(f.Split) > 0 && !slices.Equal(f.parts(), saved.Sale().Parts) || f.Hold != 0 && !saved.IsHold()
+}
+
+// describePurchase tells a payer what it is about to sign.
+func describePurchase(p *chain.Purchase) string {
+	sale := p.Sale()
+	var text strings.Builder
+	if p.IsHold() {
+		fmt.Fprintf(&text, "Holding %v for %v until %s\n", p.Total(), p.Payee, sale.HoldUntil.Time().Format(time.RFC3339))
+	} else {
+		fmt.Fprintf(&text, "Paying %v to %v\n", p.Total(), p.Payee)
+	}
+	for _, part := range sale.Parts {
+		fmt.Fprintf(&text, "  of which %v goes to %v\n", part.Amount, part.Payee)
+	}
+	return text.String()
+}
