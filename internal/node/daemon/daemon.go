@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +20,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/backfill"
+	"kestrel/internal/node/parallel"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/genesis"
@@ -88,7 +88,7 @@ func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemo
 		return nil, fmt.Errorf("%w: cannot retain %s of history", ErrSettings, shortest)
 	}
 	options.Retain, options.RetainBodies = blocksIn(s.Retain), blocksIn(s.RetainBodies)
-	options.SideBySide = sideBySide
+	options.SideBySide = parallel.For
 	d, err := open(s, options, load)
 	if errors.Is(err, store.ErrCorrupt) {
 		aside, failure := store.SetAside(s.Data)
@@ -111,14 +111,6 @@ func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemo
 
 func blocksIn(d time.Duration) uint64 {
 	return uint64((d + chain.SlotDuration - 1) / chain.SlotDuration)
-}
-
-func sideBySide(n int, call func(i int)) {
-	var calls sync.WaitGroup
-	for i := range n {
-		calls.Go(func() { call(i) })
-	}
-	calls.Wait()
 }
 
 func open(s Settings, options replica.Options, load func(*Daemon) error) (d *Daemon, err error) {

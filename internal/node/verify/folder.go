@@ -9,6 +9,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/parallel"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
@@ -25,7 +26,7 @@ func Folder(ctx context.Context, g *genesis.Genesis, dir string, blocks Range) (
 	if err := s.Scan(blocks.First <= 1); err != nil {
 		return Summary{}, err
 	}
-	options := replica.Options{LazyRoots: true, SideBySide: sideBySide}
+	options := replica.Options{LazyRoots: true, SideBySide: parallel.For}
 	if s.WasOlder() {
 		if err := replica.CheckOlder(g, s, options); err != nil {
 			return Summary{}, s.ExplainAge(err)

@@ -15,6 +15,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/parallel"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/replica"
@@ -249,7 +250,7 @@ func (r *replay) apply(b *block) (err error) {
 	var layer *ledger.Layer
 	if r.ledger != nil {
 		layer = r.ledger.Base()
-		sideBySide(len(b.partials), func(i int) { b.partials[i].parties = r.ledger.Resolve(nil, b.partials[i].receipts) })
+		parallel.For(len(b.partials), func(i int) { b.partials[i].parties = r.ledger.Resolve(nil, b.partials[i].receipts) })
 	}
 	summary := r.summary
 	for i := range b.partials {
@@ -268,21 +269,13 @@ func (r *replay) apply(b *block) (err error) {
 	}
 	if layer != nil {
 		r.ledger.Finalize(layer)
-		r.ledger.HashSideBySide(runtime.GOMAXPROCS(0), sideBySide)
+		r.ledger.HashSideBySide(runtime.GOMAXPROCS(0), parallel.For)
 		r.roots[r.parent.Block], _ = r.ledger.Root(r.parent.Hash)
 		summary.Supply = layer.Governance().Supply
 	}
 	summary.Last, summary.Certificates = r.parent.Position(), summary.Certificates+b.certificates
 	r.summary = summary
 	return nil
-}
-
-func sideBySide(n int, call func(i int)) {
-	var calls sync.WaitGroup
-	for i := range n {
-		calls.Go(func() { call(i) })
-	}
-	calls.Wait()
 }
 
 // execute checks all that takes the state after a partial block's parent.
