@@ -32,7 +32,6 @@ type Committee struct {
 	Proof *EpochProof
 
 	members int
-	voters  []preparedKey
 	// branch is what its votes name in place of the chain id, or zero.
 	branch Hash
 }
@@ -106,22 +105,16 @@ func (c *Committee) Forced() bool { return c.Proof != nil && c.Proof.Forced() }
 // So from version 2 of the protocol it is the digest of the restart, which covers the chain id.
 func (c *Committee) VoteScope(chain Hash) Hash { return cmp.Or(c.branch, chain) }
 
-// prepare derives the unexported fields. It shares the tables of the keys that the previous committee, if any, has too.
-func (c *Committee) prepare(previous *Committee) {
+// prepare derives the unexported fields.
+func (c *Committee) prepare() {
 	if c.Restarted() && c.Protocol.Rules().VotesNameRestarts {
 		c.branch = c.BegunBy()
 	}
-	c.members, c.voters = 0, make([]preparedKey, len(c.Seats))
-	for i, seat := range c.Seats {
-		switch v := Validator(i); {
-		case !c.Has(v):
-			continue
-		case previous != nil && previous.Key(v) == seat.Key:
-			c.voters[i] = previous.voters[i]
-		default:
-			c.voters[i] = seat.Key.prepare()
+	c.members = 0
+	for i := range c.Seats {
+		if c.Has(Validator(i)) {
+			c.members++
 		}
-		c.members++
 	}
 }
 

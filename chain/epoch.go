@@ -554,7 +554,7 @@ func (n *Network) with(p *EpochProof) (*Network, error) {
 		return nil, err
 	}
 	c := &Committee{Epoch: p.decision().Epoch, Protocol: p.decision().Protocol, Seats: seats, Base: *p.base(), Proof: p}
-	c.prepare(before.Committee)
+	c.prepare()
 	return n.endingWith(append(slices.Clip(before.committees), c)), nil
 }
 

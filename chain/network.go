@@ -104,7 +104,7 @@ func NewNetwork(g Genesis) (*Network, error) {
 	}
 	n := &Network{Genesis: g, ID: TagGenesis.Sum(b)}
 	first.Base = n.Origin().Header
-	first.prepare(nil)
+	first.prepare()
 	return n.endingWith([]*Committee{first}), nil
 }
 
@@ -170,7 +170,7 @@ func (c *Committee) verifyVotes(digest Hash, votes []Vote) error {
 		if !c.Has(vote.Voter) || i > 0 && vote.Voter <= votes[i-1].Voter {
 			return fmt.Errorf("%w: unknown or repeated voter %d", ErrSignature, vote.Voter)
 		}
-		batch.addPrepared(c.voters[vote.Voter], digest, vote.Signature)
+		batch.Add(c.Key(vote.Voter), digest, vote.Signature)
 	}
 	if !batch.Verify() {
 		return ErrSignature

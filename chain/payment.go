@@ -52,7 +52,7 @@ func (p *Payment) AddTo(batch *Batch) {
 	case scheme == &ed25519Scheme:
 		batch.Add(p.Key, p.Digest(), p.Signature)
 	case scheme.Slow:
-		batch.spoiled = batch.spoiled || !p.Verify()
+		batch.addVerdict(p.Verify())
 	default:
 		batch.addAll(scheme.signatures(*p))
 	}

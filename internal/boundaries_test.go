@@ -54,7 +54,7 @@ var pure = []string{"chain", "api", "internal/state/ancestry", "internal/state/l
 var (
 	impureImports = []string{"net", "os", "syscall", "io/fs", "io/ioutil", "context", "crypto/rand", "crypto/tls", "golang.org/x/sys", "golang.org/x/sync"}
 	clockReadings = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
-	seededRandom  = []string{"Rand", "New", "NewPCG", "NewChaCha8"}
+	seededRandom  = []string{"Rand", "New", "NewPCG", "ChaCha8", "NewChaCha8"}
 )
 
 func TestLayersPointOneWay(t *testing.T) {
@@ -79,7 +79,7 @@ func TestLayersPointOneWay(t *testing.T) {
 func TestPureCodeHasNoSocketsFilesClocksGoroutinesOrGlobalRandomness(t *testing.T) {
 	for _, f := range sources(t, pure...) {
 		for _, target := range f.imports {
-			if within(target, impureImports...) {
+			if within(target, impureImports...) && !isForSignatures(f.path, target) {
 				t.Errorf("%s imports %s", f.path, target)
 			}
 		}
@@ -96,6 +96,11 @@ func TestPureCodeHasNoSocketsFilesClocksGoroutinesOrGlobalRandomness(t *testing.
 			return true
 		})
 	}
+}
+
+// A batch of signatures needs secret weights and the processor's features. Neither changes a verdict.
+func isForSignatures(path, target string) bool {
+	return within(path, "chain/internal/wide") && within(target, "crypto/rand", "golang.org/x/sys/cpu")
 }
 
 // A node reads the wall clock only through daemon.Settings.Now, so that a devnet can set it wrong. Everywhere

@@ -26,22 +26,23 @@ func Recalled(sub *chain.SubBlock) Verified { return Verified{sub: sub} }
 
 // VerifySubBlocks checks every signature in sub-blocks of the network's lanes in one batch, and sorts the good from the bad.
 func VerifySubBlocks(network *chain.Network, batch *chain.Batch, subs []*chain.SubBlock) (good []Verified, bad []*chain.SubBlock) {
-	owners := make(map[*chain.SubBlock]chain.PublicKey, len(subs))
-	var owned []*chain.SubBlock
+	owned := make([]*chain.SubBlock, 0, len(subs))
 	for _, sub := range subs {
 		if owner, err := network.OwnerOf(sub); err == nil {
-			owned, owners[sub] = append(owned, sub), owner
+			owned = append(owned, sub)
+			sub.AddTo(batch, owner)
+			batch.EndItem()
 		} else {
 			bad = append(bad, sub)
 		}
 	}
-	sift(owned, func(sub *chain.SubBlock) { sub.AddTo(batch, owners[sub]) }, batch, func(sub *chain.SubBlock, ok bool) {
+	for i, ok := range batch.VerifyItems() {
 		if ok {
-			good = append(good, Verified{sub: sub})
+			good = append(good, Verified{sub: owned[i]})
 		} else {
-			bad = append(bad, sub)
+			bad = append(bad, owned[i])
 		}
-	})
+	}
 	return good, bad
 }
 
@@ -69,26 +70,11 @@ func HoldsForgery(sub *chain.SubBlock) bool {
 
 // VerifyPayments checks payers' signatures in one batch, and reports each in order.
 func VerifyPayments(batch *chain.Batch, payments []*chain.Payment) []bool {
-	good := make([]bool, 0, len(payments))
-	sift(payments, func(p *chain.Payment) { p.AddTo(batch) }, batch, func(_ *chain.Payment, ok bool) { good = append(good, ok) })
-	return good
-}
-
-// sift checks items together, and splits a bad batch until it has found the culprits.
-// Eight ways, not two, so that a batch that is all bad costs only a few passes.
-func sift[T any](items []T, add func(T), batch *chain.Batch, report func(T, bool)) {
-	for _, item := range items {
-		add(item)
+	for _, p := range payments {
+		p.AddTo(batch)
+		batch.EndItem()
 	}
-	if ok := batch.Verify(); ok || len(items) == 1 {
-		for _, item := range items {
-			report(item, ok)
-		}
-		return
-	}
-	for size := (len(items) + 7) / 8; len(items) > 0; items = items[min(size, len(items)):] {
-		sift(items[:min(size, len(items))], add, batch, report)
-	}
+	return batch.VerifyItems()
 }
 
 // A Preparer does the work on payments that does not depend on their place in the chain.

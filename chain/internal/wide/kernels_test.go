@@ -1,0 +1,186 @@
+package wide
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/bits"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+func assembly(t *testing.T) string {
+	text, err := os.ReadFile("kernels_amd64.s")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func TestTheAssemblyIsCurrent(t *testing.T) {
+	if generated, err := exec.CommandContext(t.Context(), "go", "run", "./gen").Output(); err != nil || string(generated) != assembly(t) {
+		t.Errorf("kernels_amd64.s is not what its generator prints (%v): run go generate", err)
+	}
+}
+
+// fieldKernels returns the instructions of each kernel that works on limbs.
+func fieldKernels(t *testing.T) map[string]string {
+	kernels := map[string]string{}
+	for _, text := range strings.Split(assembly(t), "\nTEXT ·")[1:] {
+		name, _, _ := strings.Cut(text, "(")
+		_, body, _ := strings.Cut(text, "\n")
+		if body, _, _ = strings.Cut(body, "\tRET\n"); !strings.HasPrefix(name, "sha") {
+			kernels[name] = body
+		}
+	}
+	return kernels
+}
+
+// This runs the assembly itself on intervals. For all inputs within maxLimb, it proves that no sum or product wraps, that
+// no difference is negative, that IFMA is given at most 52 bits, and that every output is within maxLimb again.
+func TestLimbsStayInBounds(t *testing.T) {
+	kernels := fieldKernels(t)
+	if len(kernels) != 11 {
+		t.Errorf("found %d kernels", len(kernels))
+	}
+	for name, body := range kernels {
+		if err := checkBounds(body); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestTheCheckOfBoundsFindsMutants(t *testing.T) {
+	for _, mutant := range []struct{ kernel, pattern, replacement, want string }{
+		{"addRows", `0xffffffffffffe00`, "0xffffffffffffe", "negative"},
+		{"multiply", `\tVPANDQ Z31, Z2, Z2\n`, "", "above maxLimb"},
+		{"double", `\tVPANDQ Z31, Z4, Z4\n`, "", "52 bits"},
+		{"addPoints", `\$0x13,`, "$$0x1300,", "wrap"},
+		{"squarePair", `\tVPANDQ Z31, Z0, Z0\n`, "", "grows"},
+		{"add", `\tVPBROADCASTQ AX, Z31\n`, "", "no value"},
+	} {
+		body := regexp.MustCompile(mutant.pattern).ReplaceAllString(fieldKernels(t)[mutant.kernel], mutant.replacement)
+		if err := checkBounds(body); err == nil || !strings.Contains(err.Error(), mutant.want) {
+			t.Errorf("%v: got %v", mutant, err)
+		}
+	}
+}
+
+// An interval holds every lane of a vector.
+type interval struct{ low, high uint64 }
+
+// A machine has an interval for each register and scratch vector. Other memory belongs to the caller, and always holds limbs.
+type machine struct {
+	values, atLabel map[string]interval
+	err             error
+}
+
+func checkBounds(body string) error {
+	m := machine{values: map[string]interval{}}
+	for line := range strings.Lines(body) {
+		name, operands, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if m.step(name, strings.Split(operands, ", ")); m.err != nil {
+			return fmt.Errorf("%s %s: %w", name, operands, m.err)
+		}
+	}
+	return nil
+}
+
+func (m *machine) require(ok bool, fault string) {
+	if !ok && m.err == nil {
+		m.err = errors.New(fault)
+	}
+}
+
+func isCallers(operand string) bool {
+	return strings.Contains(operand, "(") && !strings.HasSuffix(operand, "(BX)")
+}
+
+func (m *machine) read(operand string) interval {
+	if literal, ok := strings.CutPrefix(operand, "$"); ok {
+		v, err := strconv.ParseUint(literal, 0, 64)
+		m.require(err == nil, "bad number")
+		return interval{v, v}
+	}
+	if isCallers(operand) {
+		return interval{0, maxLimb}
+	}
+	v, ok := m.values[operand]
+	m.require(ok, operand+" has no value")
+	return v
+}
+
+func (m *machine) sum(a, b interval) interval {
+	m.require(a.high+b.high >= a.high, "the sum may wrap")
+	return interval{a.low + b.low, a.high + b.high}
+}
+
+func (m *machine) step(name string, operands []string) {
+	in := func(i int) interval { return m.read(operands[i]) }
+	target := operands[len(operands)-1]
+	var out interval
+	switch name {
+	case "MOVQ", "MOVL", "LEAQ", "ANDQ", "SHLQ", "ADDQ", "DECQ", "KMOVB", "VZEROUPPER":
+		if delete(m.values, target); name != "MOVQ" || !strings.HasPrefix(operands[0], "$") {
+			return
+		}
+		out = in(0)
+	case "again:":
+		m.atLabel = maps.Clone(m.values)
+		return
+	case "JNZ": // If a round ends within the intervals that it began with, so does every later one.
+		for place, before := range m.atLabel {
+			now, ok := m.values[place]
+			m.require(place == "AX" || ok && before.low <= now.low && now.high <= before.high, place+" grows in the loop")
+		}
+		return
+	case "VMOVDQU64", "VPBROADCASTQ":
+		m.require(len(operands) == 2 || isCallers(target), "a mask keeps old lanes")
+		out = in(0)
+	case "VPUNPCKLQDQ", "VPUNPCKHQDQ", "VSHUFI64X2":
+		a, b := in(len(operands)-3), in(len(operands)-2)
+		out = interval{min(a.low, b.low), max(a.high, b.high)}
+	case "VPXORQ":
+		m.require(operands[0] == operands[1], "not a clearing")
+	case "VPANDQ":
+		out.high = min(in(0).high, in(1).high)
+	case "VPSRLQ":
+		out = interval{in(1).low >> in(0).high, in(1).high >> in(0).low}
+	case "VPADDQ":
+		out = m.sum(in(0), in(1))
+	case "VPSUBQ":
+		m.require(in(1).low >= in(0).high, "the difference may be negative")
+		out = interval{in(1).low - in(0).high, in(1).high - in(0).low}
+	case "VPMULLQ":
+		over, high := bits.Mul64(in(0).high, in(1).high)
+		m.require(over == 0, "the product may wrap")
+		out = interval{in(0).low * in(1).low, high}
+	case "VPMADD52LUQ", "VPMADD52HUQ":
+		out = m.sum(in(2), m.halfProduct(in(0), in(1), name == "VPMADD52HUQ"))
+	default:
+		m.require(false, "unknown instruction")
+	}
+	if isCallers(target) {
+		m.require(out.high <= maxLimb, "an output may be above maxLimb")
+	} else {
+		m.values[target] = out
+	}
+}
+
+func (m *machine) halfProduct(a, b interval, upper bool) interval {
+	m.require(max(a.high, b.high) < 1<<52, "a factor may have more than 52 bits")
+	high, low := bits.Mul64(a.high, b.high)
+	top := high<<12 | low>>52
+	switch {
+	case upper:
+		return interval{0, top}
+	case top == 0:
+		return interval{0, low}
+	}
+	m.require(a.low != a.high, "a constant's product has an upper half, which no kernel adds")
+	return interval{0, 1<<52 - 1}
+}
