@@ -22,7 +22,8 @@ const module = "kestrel/"
 var layers = map[string][]string{
 	"chain":                {},
 	"api":                  {"chain"},
-	"internal/state":       {"chain", "api"},
+	"internal/table":       {"chain"},
+	"internal/state":       {"chain", "api", "internal/table"},
 	"internal/protocol":    {"chain", "api", "internal/state"},
 	"internal/wait":        {},
 	"internal/redact":      {},
@@ -38,7 +39,7 @@ var layers = map[string][]string{
 	"internal/node":        {"chain", "api", "internal/state", "internal/protocol", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "internal/transport", "client"},
 	"internal/index":       {"chain", "api", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "client"},
 	"internal/lab":         {"chain", "api", "internal/state", "internal/protocol", "internal/wait", "internal/transport", "internal/retry", "internal/clienttrace", "client", "internal/node", "internal/index", "web", "maps", "scenarios"},
-	"internal/cli":         {"chain", "api", "internal/state", "internal/protocol", "internal/wait", "internal/redact", "internal/access", "internal/version", "internal/transport", "internal/retry", "client", "internal/admin", "internal/node", "internal/index", "web"},
+	"internal/cli":         {"chain", "api", "internal/table", "internal/state", "internal/protocol", "internal/wait", "internal/redact", "internal/access", "internal/version", "internal/transport", "internal/retry", "client", "internal/admin", "internal/node", "internal/index", "web"},
 	"cmd":                  {"chain", "api", "internal", "client", "web"},
 	"examples":             {"chain", "api", "client"},
 	"release":              {},

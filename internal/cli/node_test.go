@@ -265,7 +265,7 @@ func TestAGenesisIsAssembledFromPublicFacts(t *testing.T) {
 	}
 	accounts := strings.NewReplacer("A", o.Address(0).String(), "B", o.Address(1).String()).Replace
 	for text, want := range map[string]string{
-		"A,100\n":                        "the first line",
+		"A,100\n":                        "no column is named address or balance",
 		"address,balance\n":              "no accounts",
 		"address,balance\nA,1\nB,-1\n":   "line 3",
 		"address,balance\nA,1\nA,2\n":    "repeated",

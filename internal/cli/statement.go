@@ -8,13 +8,12 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"strings"
 	"time"
-	"unicode"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/table"
 	"kestrel/internal/wait"
 )
 
@@ -212,30 +211,9 @@ func (s *statementCommand) rowsOf(r *api.Receipt, isRefund bool) (rows [][]strin
 		if amount, concerned := change(&p, chain.Address(s.Account)); concerned {
 			rows = append(rows, []string{
 				r.Time.Time().In(s.days.zone).Format("2006-01-02T15:04:05.000Z07:00"), strconv.FormatUint(r.Block, 10), r.ID.String(),
-				p.From.String(), p.To.String(), amount, defuse(r.Reference), refunds,
+				p.From.String(), p.To.String(), amount, table.Defuse(r.Reference), refunds,
 			})
 		}
 	}
 	return rows
-}
-
-// defuse keeps a spreadsheet from running a reference, which any payer can choose, as a formula.
-// A spreadsheet may skip what is invisible, and may take the full-width signs for the plain ones.
-// It may also begin a new cell at a semicolon, and then at a comma too, since it no longer sees the field's quotes.
-func defuse(reference string) string {
-	var safe strings.Builder
-	split := strings.Contains(reference, ";")
-	for at, begins := 0, true; at < len(reference); at++ {
-		if begins && mayBeFormula(reference[at:]) {
-			safe.WriteByte('\'')
-		}
-		safe.WriteByte(reference[at])
-		begins = reference[at] == ';' || split && reference[at] == ','
-	}
-	return safe.String()
-}
-
-func mayBeFormula(cell string) bool {
-	visible := strings.TrimLeftFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) || r == '"' })
-	return strings.IndexAny(visible, "=+-@'＝＋－＠") == 0
 }

@@ -1,40 +1,26 @@
 package genesis
 
 import (
-	"encoding/csv"
 	"errors"
-	"fmt"
 	"io"
-	"slices"
 
 	"kestrel/chain"
+	"kestrel/internal/table"
 )
 
-// ReadAccounts reads opening accounts from CSV with the header address,balance.
+// ReadAccounts reads opening accounts from a table with the columns address and balance.
 // Balances are in units, such as 12.50.
 func ReadAccounts(from io.Reader) ([]chain.Account, error) {
-	rows := csv.NewReader(from)
-	rows.TrimLeadingSpace = true
-	if header, err := rows.Read(); err != nil || !slices.Equal(header, []string{"address", "balance"}) {
-		return nil, errors.New("the first line must be address,balance")
+	rows, err := table.Read(from, table.Layout{Amount: "balance"})
+	if err != nil {
+		return nil, err
 	}
-	var accounts []chain.Account
-	for {
-		row, err := rows.Read()
-		switch {
-		case errors.Is(err, io.EOF) && len(accounts) == 0:
-			return nil, errors.New("there are no accounts; list at least one, whose balance may be 0")
-		case errors.Is(err, io.EOF):
-			return accounts, nil
-		case err != nil:
-			return nil, err
-		}
-		var account chain.Account
-		account.Balance, err = chain.ParseAmount(row[1])
-		if err := errors.Join(account.Address.UnmarshalText([]byte(row[0])), err); err != nil {
-			line, _ := rows.FieldPos(0)
-			return nil, fmt.Errorf("line %d: %w", line, err)
-		}
-		accounts = append(accounts, account)
+	if len(rows) == 0 {
+		return nil, errors.New("there are no accounts; list at least one, whose balance may be 0")
 	}
+	accounts := make([]chain.Account, len(rows))
+	for i, row := range rows {
+		accounts[i] = chain.Account{Address: row.Address, Balance: row.Amount}
+	}
+	return accounts, nil
 }

@@ -1,0 +1,111 @@
+package table
+
+import (
+	"fmt"
+	"math/big"
+	"regexp"
+	"strings"
+
+	"golang.org/x/text/currency"
+
+	"kestrel/chain"
+)
+
+// A notation is a way to write numbers.
+type notation struct {
+	pattern *regexp.Regexp
+	// plain leaves the digits, a decimal point and the exponent.
+	plain *strings.Replacer
+}
+
+var withPoint, withComma = newNotation(".", ","), newNotation(",", ".")
+
+// newNotation allows groups of three digits, and India's of two. It allows no exponent
+// above 10, since a spreadsheet has then dropped digits to make the number fit its cell.
+func newNotation(decimal, group string) notation {
+	groups := []string{group, " ", "\u00a0", "\u202f", "'", "’"}
+	replacements := []string{decimal, "."}
+	for _, g := range groups {
+		replacements = append(replacements, g, "")
+	}
+	grouped := fmt.Sprintf(`([1-9]\d{0,2}(%[1]s\d{3})+|[1-9]\d?(%[1]s\d\d)+%[1]s\d{3})`, "["+strings.Join(groups, "")+"]")
+	fraction, exponent := `([`+decimal+`]\d+)?`, `([eE](-0?\d|\+?(0?\d|10)))?`
+	pattern := `^(\d+` + fraction + exponent + `|` + grouped + fraction + `)$`
+	return notation{regexp.MustCompile(pattern), strings.NewReplacer(replacements...)}
+}
+
+// read never rounds.
+func (n notation) read(text string) (chain.Amount, bool) {
+	if !n.pattern.MatchString(text) {
+		return 0, false
+	}
+	text = n.plain.Replace(text)
+	if amount, err := chain.ParseAmount(text); err == nil {
+		return amount, true
+	}
+	value, ok := new(big.Rat).SetString(text)
+	if !ok {
+		return 0, false
+	}
+	value.Mul(value, big.NewRat(int64(chain.Unit), 1))
+	return chain.Amount(value.Num().Uint64()), value.IsInt() && value.Num().IsUint64()
+}
+
+// An amountColumn reads amounts. One such as 1.250 can be read in two ways, so it waits for the others to show the file's notation.
+type amountColumn struct {
+	units                []string
+	separator            rune
+	sawPoints, sawCommas bool
+	ambiguous            []ambiguity
+}
+
+type ambiguity struct {
+	row                  int
+	text                 string
+	withPoint, withComma chain.Amount
+}
+
+func newAmountColumn(code string, separator rune) *amountColumn {
+	c := &amountColumn{units: []string{code}, separator: separator}
+	if unit, err := currency.ParseISO(code); err == nil {
+		c.units = append(c.units, fmt.Sprint(currency.NarrowSymbol(unit)))
+	}
+	return c
+}
+
+func (c *amountColumn) read(cell string, row int) (chain.Amount, error) {
+	text := cell
+	for _, unit := range c.units {
+		text = strings.TrimSpace(strings.TrimSuffix(strings.TrimPrefix(text, unit), unit))
+	}
+	byPoint, isPoint := withPoint.read(text)
+	byComma, isComma := withComma.read(text)
+	switch {
+	case !isPoint && !isComma:
+		return 0, fmt.Errorf("%.60q is not an amount: write it in full, such as 1250.50, with at most 6 decimals, no sign and no other currency", cell)
+	case !isPoint:
+		c.sawCommas = true
+		return byComma, nil
+	case !isComma:
+		c.sawPoints = true
+	case byPoint != byComma:
+		c.ambiguous = append(c.ambiguous, ambiguity{row, cell, byPoint, byComma})
+	}
+	return byPoint, nil
+}
+
+// resolve decides the ambiguous amounts once all rows are read.
+func (c *amountColumn) resolve(rows []Row) ([]Row, error) {
+	points := c.sawPoints || c.separator == ','
+	for _, a := range c.ambiguous {
+		// A comma in a file of whole numbers says nothing, even if commas also separate its cells.
+		if points == c.sawCommas || points && !c.sawPoints && strings.Contains(a.text, ",") {
+			return nil, fmt.Errorf("line %d: the amount %q may mean %v or %v: write it without a thousands separator, and with two or four decimals",
+				rows[a.row].Line, a.text, min(a.withPoint, a.withComma), max(a.withPoint, a.withComma))
+		}
+		if c.sawCommas {
+			rows[a.row].Amount = a.withComma
+		}
+	}
+	return rows, nil
+}

@@ -1,0 +1,217 @@
+// Package table reads lists of addresses and amounts as spreadsheets save them, and makes text safe to open in one.
+//
+// Cells may be separated by commas, semicolons or tabs. Columns are found by name, in any order and letter case.
+// Other columns, empty rows and whatever stands above the header are skipped. What could be read in two ways is an error.
+package table
+
+import (
+	"bufio"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
+
+	"kestrel/chain"
+)
+
+// A Layout says what a table must have besides the column "address".
+type Layout struct {
+	// Amount names the column of amounts, and Reference that of references, if there is one.
+	Amount, Reference string
+	// Currency is the code, such as EUR, of the only currency that may be named beside an amount.
+	Currency string
+}
+
+// A Row is one entry of a table.
+type Row struct {
+	// Line is where the row begins in the file, from 1.
+	Line      int
+	Address   chain.Address
+	Amount    chain.Amount
+	Reference string
+}
+
+// Read returns a table's rows in order, or an error that names the first line that is wrong.
+func Read(from io.Reader, layout Layout) ([]Row, error) {
+	names := []string{"address", layout.Amount}
+	if layout.Reference != "" {
+		names = append(names, layout.Reference)
+	}
+	text := bufio.NewReader(&lineEnds{from: transform.NewReader(from, unicode.BOMOverride(transform.Nop))})
+	head, err := findHeader(text, names)
+	if err != nil {
+		return nil, err
+	}
+	var rows []Row
+	records, amounts := newRecords(text, head.separator), newAmountColumn(layout.Currency, head.separator)
+	for {
+		cells, err := records.Read()
+		if broken, ok := errors.AsType[*csv.ParseError](err); ok {
+			return nil, fmt.Errorf("line %d: %w", head.line+broken.StartLine, broken.Err)
+		}
+		switch {
+		case errors.Is(err, io.EOF):
+			return amounts.resolve(rows)
+		case err != nil:
+			return nil, err
+		case !tidy(cells):
+			continue
+		}
+		line, _ := records.FieldPos(0)
+		row := Row{Line: head.line + line}
+		if cells, err = head.pick(cells); err == nil {
+			err = row.fill(cells, amounts, len(rows))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", row.Line, err)
+		}
+		rows = append(rows, row)
+	}
+}
+
+func (r *Row) fill(cells []string, amounts *amountColumn, index int) (err error) {
+	if r.Address, err = parseAddress(cells[0]); err != nil {
+		return err
+	}
+	if r.Amount, err = amounts.read(cells[1], index); err != nil || len(cells) == 2 {
+		return err
+	}
+	if !utf8.ValidString(cells[2]) {
+		return errors.New("the file is not in UTF-8: save it as \"CSV UTF-8\"")
+	}
+	// Systems store accents in different ways, and a reference must stay the same when another saves the file.
+	r.Reference = norm.NFC.String(cells[2])
+	return chain.CheckReference(r.Reference)
+}
+
+func parseAddress(cell string) (address chain.Address, _ error) {
+	if !strings.HasPrefix(cell, "0x") && !strings.HasPrefix(cell, "0X") {
+		return address, fmt.Errorf("%.60q is not an address: if this row holds a total or a note, delete it", cell)
+	}
+	if digits := cell[2:]; digits == strings.ToUpper(digits) { // Only mixed case carries a checksum.
+		cell = strings.ToLower(cell)
+	}
+	if err := address.UnmarshalText([]byte(cell)); err != nil {
+		return address, fmt.Errorf("%.60q is not an address: %w", cell, err)
+	}
+	return address, nil
+}
+
+func newRecords(from io.Reader, separator rune) *csv.Reader {
+	records := csv.NewReader(from)
+	records.Comma, records.FieldsPerRecord = separator, -1
+	records.TrimLeadingSpace = separator != '\t' // It would swallow empty cells.
+	return records
+}
+
+// tidy trims the cells, and reports whether any holds something.
+func tidy(cells []string) (filled bool) {
+	for i := range cells {
+		cells[i] = strings.TrimSpace(cells[i])
+		filled = filled || cells[i] != ""
+	}
+	return filled
+}
+
+// A header is the line that names the columns.
+type header struct {
+	line      int
+	separator rune
+	width     int
+	// columns has the place of each name that was asked for.
+	columns []int
+}
+
+// mostTitleLines is how far down the header may stand.
+const mostTitleLines = 100
+
+// findHeader reads up to the first line that holds all the names.
+func findHeader(text *bufio.Reader, names []string) (*header, error) {
+	fewestMissing, title := names, []string{}
+	for number := 1; number <= mostTitleLines; number++ {
+		line, err := text.ReadString('\n')
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		} else if line == "" && number == 1 {
+			return nil, errors.New("the file is empty")
+		}
+		for _, separator := range ",;\t" {
+			cells := cellsOf(line, separator)
+			missing := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(cells, name) })
+			if len(missing) == 0 {
+				return newHeader(title, separator, cells, names)
+			} else if len(missing) < len(fewestMissing) {
+				fewestMissing = missing
+			}
+		}
+		title = append(title, line)
+	}
+	return nil, fmt.Errorf("no column is named %s: a line above the rows must name the columns, such as %s",
+		strings.Join(fewestMissing, " or "), strings.Join(names, ","))
+}
+
+// cellsOf returns a line's cells in lower case.
+func cellsOf(line string, separator rune) []string {
+	cells, _ := newRecords(strings.NewReader(strings.ToLower(line)), separator).Read() // A title need not be CSV.
+	tidy(cells)
+	return cells
+}
+
+func newHeader(title []string, separator rune, cells, names []string) (*header, error) {
+	h := &header{line: len(title) + 1, separator: separator, width: len(cells)}
+	for _, name := range names {
+		column := slices.Index(cells, name)
+		if slices.Contains(cells[column+1:], name) {
+			return nil, fmt.Errorf("line %d: two columns are named %s", h.line, name)
+		}
+		h.columns = append(h.columns, column)
+	}
+	for i, line := range title { // Sorting a sheet can move its header down.
+		if cells, err := h.pick(cellsOf(line, separator)); err == nil && strings.HasPrefix(cells[0], "0x") {
+			return nil, fmt.Errorf("line %d: a row stands above the header, which is on line %d", i+1, h.line)
+		}
+	}
+	return h, nil
+}
+
+// pick returns the cells that were asked for. A row of another width may have an amount that was split or cut short.
+func (h *header) pick(cells []string) ([]string, error) {
+	switch {
+	case len(cells) > h.width:
+		return nil, fmt.Errorf("it has %d cells, but the header has %d: put quotes around a cell that holds %q", len(cells), h.width, h.separator)
+	case len(cells) < h.width:
+		return nil, fmt.Errorf("it has only %d of the header's %d cells: %.60q", len(cells), h.width, strings.Join(cells, string(h.separator)))
+	}
+	picked := make([]string, len(h.columns))
+	for i, column := range h.columns {
+		picked[i] = cells[column]
+	}
+	return picked, nil
+}
+
+// lineEnds turns CR and CR LF into LF. Package csv does not know the first, which Excel's "CSV (Macintosh)" has.
+type lineEnds struct {
+	from    io.Reader
+	afterCR bool
+}
+
+func (l *lineEnds) Read(buffer []byte) (int, error) {
+	n, err := l.from.Read(buffer)
+	kept := buffer[:0]
+	for _, b := range buffer[:n] {
+		if b == '\r' {
+			kept = append(kept, '\n')
+		} else if b != '\n' || !l.afterCR {
+			kept = append(kept, b)
+		}
+		l.afterCR = b == '\r'
+	}
+	return len(kept), err
+}

@@ -1,0 +1,100 @@
+package table
+
+import (
+	"encoding/csv"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"kestrel/chain"
+)
+
+var (
+	payroll  = Layout{Amount: "amount", Reference: "reference", Currency: "EUR"}
+	ann, bob = chain.Address{0xab, 0xcd}, chain.Address{0xef, 0xfe}
+	expand   = strings.NewReplacer("ANN", ann.String(), "BOB", bob.String(), "UPPER", strings.ToUpper(ann.String())).Replace
+)
+
+func sameEntry(a, b Row) bool { a.Line = b.Line; return a == b }
+
+var spellings = map[string]string{
+	"clean":           "address,amount,reference\nANN,1250.50,Müller\nBOB,2000,\n",
+	"byte order mark": "\ufeffaddress,amount,reference\r\nANN,1250.50,Müller\r\nBOB,2000,",
+	"old Macintosh":   "address,amount,reference\rANN,1250.50,Mu\u0308ller\rBOB,2000,\r",
+	"German":          "sep=;\nGehalt \"Januar\";;\n;;\nAddress;AMOUNT ;Reference\nANN;1.250,50 €;Müller\n;;\n  \nBOB;2.000;\n;;\n",
+	"French":          "address;amount;reference\nANN;1\u202f250,5;Müller\nBOB;2\u00a0000 EUR;\n",
+	"English":         "address, amount, reference\nUPPER, \"€1,250.50\", Müller\nBOB, \"2,000\",\n",
+	"tabs, reordered": "reference\tname\tamount\taddress\t\nMüller\t\t1250.50\tANN\t\n\tB\t2000\tBOB\t\n",
+	"exponents":       "address,amount,reference\nANN,1.2505E+03,Müller\nBOB,2.000e3,\n",
+}
+
+func TestEverySpellingGivesTheSameRows(t *testing.T) {
+	check := func(name, text string) {
+		rows, err := Read(iotest.OneByteReader(strings.NewReader(text)), payroll)
+		if err != nil || !slices.EqualFunc(rows, []Row{{0, ann, 1250_500000, "Müller"}, {0, bob, 2000 * chain.Unit, ""}}, sameEntry) {
+			t.Errorf("%s: got %v, %v", name, rows, err)
+		}
+	}
+	for name, text := range spellings {
+		check(name, expand(text))
+	}
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(expand(spellings["tabs, reordered"]))
+	check("Excel's Unicode text", wide)
+}
+
+func TestADoubtfulFileIsRefusedWithItsCause(t *testing.T) {
+	const commas, semicolons = "address,amount,reference\n", "title\n\naddress;amount;reference\n"
+	for text, want := range map[string]string{
+		"":                                    "the file is empty",
+		"address,amount,ref\n":                "no column is named reference",
+		"ANN,1,x\n":                           "no column is named address or amount or reference",
+		"ANN,1,x\n" + commas + "BOB,1,y":      "line 1: a row stands above the header",
+		"address,amount,Amount,reference\n":   "two columns are named amount",
+		commas + "ANN,12,50,\n":               "line 2: it has 4 cells",
+		commas + "ANN,12":                     "line 2: it has only 2",
+		commas + "ANN,1,\"x\nBOB,2,y\n":       "line 2: extraneous or missing \"",
+		commas + "ANN,\"1,250\",x":            `line 2: the amount "1,250" may mean 1.25 or 1250.00`,
+		semicolons + "BOB;7;x\nANN;1.250;x":   `line 5: the amount "1.250" may mean`,
+		commas + "BOB,\"7,5\",x\nANN,1.250,x": `line 3: the amount "1.250" may mean`,
+		commas + "ANN,$5,x":                   `"$5" is not an amount`,
+		commas + "ANN,-5,x":                   "is not an amount",
+		commas + "ANN,12 50,x":                "is not an amount",
+		commas + "ANN,0.0000001,x":            "is not an amount",
+		commas + "ANN,1.23457E+11,x":          "is not an amount",
+		commas + "ANN,18446744073710,x":       "is not an amount",
+		commas + "ANN,1,x\nTotal,1,":          `line 3: "Total" is not an address`,
+		commas + "ANN,1,M\xfcller":            "not in UTF-8",
+		commas + "ANN,1,\"a\nb\"":             "line breaks",
+	} {
+		if rows, err := Read(strings.NewReader(expand(text)), payroll); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, %v, want %q", text, rows, err, want)
+		}
+	}
+}
+
+// Whatever is read reads the same when it is written out plainly.
+func FuzzRead(f *testing.F) {
+	for _, text := range spellings {
+		f.Add(expand(text))
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		rows, err := Read(strings.NewReader(text), payroll)
+		if err != nil {
+			return
+		}
+		records := [][]string{{"address", "amount", "reference"}}
+		for _, row := range rows {
+			records = append(records, []string{row.Address.String(), row.Amount.String(), row.Reference})
+		}
+		var plain strings.Builder
+		if err := csv.NewWriter(&plain).WriteAll(records); err != nil {
+			t.Fatal(err)
+		}
+		if again, err := Read(strings.NewReader(plain.String()), payroll); err != nil || !slices.EqualFunc(rows, again, sameEntry) {
+			t.Fatalf("read %v, and then %v, %v", rows, again, err)
+		}
+	})
+}
