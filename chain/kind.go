@@ -36,7 +36,7 @@ type Kind struct {
 	Describe func(*Receipt) string
 }
 
-var kinds = []*Kind{&purchaseKind, &refundKind, &transferKind, &actKind, &saleKind, &holdKind}
+var kinds = []*Kind{&purchaseKind, &refundKind, &transferKind, &actKind, &saleKind, &holdKind, &captureKind, &releaseKind}
 
 // RegisterKind adds a row to the table of kinds, so that a test can try one that the protocol lacks.
 // Call it only from an init function.

@@ -21,5 +21,5 @@ func (p *Purchase) IsRefund() bool { return p.Refunds != ID{} }
 // Anybody can name any payment, so only such refunds count towards what has been given back.
 func (p *Purchase) Reverses(original *Receipt) bool {
 	_, wasPayee := original.PartFor(p.Payer)
-	return wasPayee && p.IsRefund() && p.Refunds == original.ID && p.Payee == original.Payer
+	return wasPayee && p.IsRefund() && p.Refunds == original.ID && p.Payee == original.Source()
 }

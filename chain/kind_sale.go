@@ -15,14 +15,14 @@ var saleKind = Kind{
 		return ok && terms.holdUntil == 0
 	},
 	Allowed: func(r Rules) bool { return r.Sales },
-	Check:   checkSale,
+	Check:   func(p *Purchase) error { return checkPaidParts(p, p.saleTerms().parts) },
 	Leg: func(r *Receipt, i int) (Posting, bool) {
 		return r.saleTerms().parts.leg(Posting{From: r.Payer, To: r.Payee, Amount: r.Amount}, i)
 	},
 }
 
-func checkSale(p *Purchase) error {
-	parts := p.saleTerms().parts
+// checkPaidParts checks a purchase that pays its amount and some parts.
+func checkPaidParts(p *Purchase, parts encodedParts) error {
 	if addCapped(p.Amount, parts.sum()) == maxAmount {
 		return errors.New("the parts add up to more than all the money there is")
 	}

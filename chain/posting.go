@@ -104,10 +104,10 @@ func (r *Receipt) Flows(account Address) (in, out Amount) {
 	return in, out
 }
 
-// PartFor returns how much the payment asks to move from its payer to a payee, and whether it has such a leg.
+// PartFor returns how much the payment asks to move from its [Purchase.Source] to a payee, and whether it has such a leg.
 func (r *Receipt) PartFor(payee Address) (part Amount, found bool) {
 	for leg := range r.Legs() {
-		if leg.Type == Moved && leg.From == r.Payer && leg.To == payee {
+		if leg.Debits() && leg.Credits() && leg.From == r.Source() && leg.To == payee {
 			part, found = part+leg.Amount, true
 		}
 	}

@@ -1,7 +1,7 @@
 package chain
 
 import (
-	"errors"
+	"fmt"
 	"math/bits"
 )
 
@@ -33,9 +33,6 @@ const (
 
 // WithSale returns a plain purchase, whose amount is the whole price, with a sale's terms added.
 func (p Purchase) WithSale(s Sale) (Purchase, error) {
-	if !p.Details.IsZero() || p.IsRefund() {
-		return Purchase{}, errors.New("only a plain purchase can be given the terms of a sale")
-	}
 	own, err := leftAfter(s.Parts, p.Amount)
 	if err != nil {
 		return Purchase{}, err
@@ -54,13 +51,22 @@ func (p Purchase) WithSale(s Sale) (Purchase, error) {
 		data[0] |= saleHasRequest
 		data = append(append(data, byte(len(s.Request))), s.Request...)
 	}
-	if data[0] != 0 {
-		p.Amount = own
-		if p.Details, err = NewDetails(kind, data); err != nil {
-			return Purchase{}, err
-		}
+	if data[0] == 0 {
+		return p, CheckPurchase(&p)
 	}
-	if err := p.kind().Check(&p); err != nil {
+	p.Amount = own
+	return p.withDetails(kind, data)
+}
+
+// withDetails makes a plain purchase one of another kind, if that allows its terms.
+func (p Purchase) withDetails(kind *Kind, data []byte) (_ Purchase, err error) {
+	if !p.Details.IsZero() || p.IsRefund() {
+		return Purchase{}, fmt.Errorf("only a plain purchase can be given the terms of a %s", kind.Name)
+	}
+	if p.Details, err = NewDetails(kind, data); err == nil {
+		err = kind.Check(&p)
+	}
+	if err != nil {
 		return Purchase{}, err
 	}
 	return p, nil

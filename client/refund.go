@@ -199,7 +199,7 @@ func (r *refunder) attempt(ctx context.Context) (Receipt, error) {
 		return Receipt{}, err
 	}
 	purchase := Purchase{ChainID: r.client.Network().ID, Purchase: chain.Purchase{
-		Payer: r.key.Public().Address(), Payee: r.original.Payer, Reference: r.refund.Reference, Refunds: r.original.ID,
+		Payer: r.key.Public().Address(), Payee: r.original.Source(), Reference: r.refund.Reference, Refunds: r.original.ID,
 		Expiry: chain.Expiry((finalTime.Unix()/refundWindow + 1) * refundWindow),
 	}}
 	for number := uint64(0); ; number++ {

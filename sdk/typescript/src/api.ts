@@ -140,8 +140,11 @@ export interface Posting {
   from: Address;
   to: Address;
   amount: Amount;
-  /** Issued money comes from no account, and redeemed money goes to none. A noted leg only names accounts. */
-  type: "moved" | "issued" | "redeemed" | "noted";
+  /**
+   * Issued money comes from no account, and redeemed money goes to none. A noted leg only names accounts.
+   * Held money stays in the account `from`: nobody has received it until it is captured.
+   */
+  type: "moved" | "issued" | "redeemed" | "noted" | "held" | "captured";
 }
 
 /** An order with its identity fixed. However often it is paid, the money moves at most once. It holds no secret. */

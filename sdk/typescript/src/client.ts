@@ -47,12 +47,14 @@ import {
   checkMembers,
 } from "./options.js";
 import { Parent, waitInLineage } from "./parent.js";
+import { type PartOrder, parseParts } from "./parts.js";
 import { replayRequest } from "./previous-release.js";
 import { verifyBalance } from "./proof.js";
 import { LONGEST_LIFETIME_MS, checkPayee, checkPayer, encodeTerms, purchaseId, randomSalt } from "./purchase.js";
 import { Pursuit } from "./pursuit.js";
 import { type Refund, Refunder } from "./refund.js";
 import { checkRequest, purchaseOf } from "./request.js";
+import { checkHoldMs, withSale } from "./sale.js";
 import { type Signer, addressOf } from "./signer.js";
 import { Submission, type Submitted, askGovernance } from "./submission.js";
 import { Till } from "./till.js";
@@ -96,10 +98,15 @@ export interface Order extends Sale {
   payer: string;
   /** How long the purchase may take to execute: 10,000 unless given, and under 60,000. */
   lifetimeMs?: number;
+  /** They come out of the amount, and go to other payees. All are paid, or none. */
+  parts?: readonly PartOrder[];
+  /** Only reserves the amount for so long. The payee then captures or releases it. */
+  holdMs?: number;
 }
 
 const CONFIG: Members<Config> = { urls: 1, chainId: 1, parentUrls: 1, token: 1, patienceMs: 1, hedge: 1 };
 const SALE: Members<Sale> = { payee: 1, amount: 1, reference: 1, lifetimeMs: 1 };
+const ORDER: Members<Order> = { payer: 1, ...SALE, parts: 1, holdMs: 1 };
 
 /**
  * Talks to a Kestrel network through whichever of its nodes works.
@@ -250,8 +257,10 @@ export class Client {
    * It needs the chain's time, as `newRequest` does.
    */
   prepare(order: Order): Purchase {
-    const { payer, lifetimeMs = 10_000, ...sale } = checkMembers(order, { payer: 1, ...SALE });
-    return purchaseOf(this.#newRequest({ ...sale, lifetimeMs }), parseAddress(payer));
+    const { payer, lifetimeMs = 10_000, parts, holdMs, ...sale } = checkMembers(order, ORDER);
+    const plain = purchaseOf(this.#newRequest({ ...sale, lifetimeMs }), parseAddress(payer));
+    const until = holdMs === undefined ? undefined : Math.ceil((this.#timekeeper.now() + checkHoldMs(holdMs)) / 1000);
+    return withSale(plain, { parts: parseParts(parts), hold_until: until });
   }
 
   /**
@@ -469,7 +478,7 @@ export class Client {
     checkPayer(purchase, key);
     encodeTerms(purchase); // A refund's id does not cover all of them.
     checkPayee(purchase.payee);
-    if (BigInt(purchase.amount) === 0n) throw new MalformedError("an amount must be above zero");
+    if (!purchase.details && BigInt(purchase.amount) === 0n) throw new MalformedError("an amount must be above zero");
     // A copy, because a change between two sends would make a second purchase.
     const wallet = { key, purchase: { ...purchase }, hedge: this.#config.hedge ?? true };
     return new Pursuit(new Tour(this.#nodes, signal), purchaseId(purchase), wallet);

@@ -3,14 +3,16 @@
 import type { Terms } from "./api.js";
 import { fromHex } from "./bytes.js";
 import { MalformedError } from "./errors.js";
+import { captureKind, releaseKind } from "./kind-capture.js";
 import type { Kind } from "./kind.js";
+import { holdKind, saleKind } from "./sale.js";
 
 const purchase: Kind = { name: "purchase" };
 
 /** Rival refunds share an id, so that the ledger executes only one of them. */
 const refund: Kind = { name: "refund", identity: (terms) => ({ ...terms, amount: "0", reference: "" }) };
 
-export const KINDS: Kind[] = [purchase, refund];
+export const KINDS: Kind[] = [purchase, refund, saleKind, holdKind, captureKind, releaseKind];
 
 /** Refuses a kind that this library does not know, which may not be a payment at all. */
 export function kindOfTerms({ details, refunds }: Pick<Terms, "details" | "refunds">): Kind {

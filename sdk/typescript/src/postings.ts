@@ -1,10 +1,13 @@
 // What a receipt of any kind asked for, and what it moved.
 
 import { actKind } from "./act.js";
-import type { Address, Execution, Posting } from "./api.js";
+import type { Address, Amount, Execution, Posting, Terms } from "./api.js";
 import { fromHex } from "./bytes.js";
+import { sourceOf } from "./kind-capture.js";
 import type { Kind } from "./kind.js";
 import { kindOfTerms } from "./kinds.js";
+import { parseAddress } from "./money.js";
+import { sumOf } from "./parts.js";
 import { transferKind } from "./transfer.js";
 
 export function kindOf(receipt: Execution): Kind {
@@ -29,6 +32,19 @@ export function postings(receipt: Execution): Posting[] {
 
 /** Returns how much a payment asks to move from its payer to a payee, if it has such a leg. */
 export function partFor(receipt: Execution, payee: Address): bigint | undefined {
-  const own = legs(receipt).filter(({ from, to, type }) => type === "moved" && from === receipt.payer && to === payee);
+  const own = legs(receipt).filter(
+    ({ from, to, type }) => (type === "moved" || type === "captured") && from === sourceOf(receipt) && to === payee,
+  );
   return own.length === 0 ? undefined : own.reduce((sum, { amount }) => sum + BigInt(amount), 0n);
+}
+
+/** Returns all that a purchase asks to move or to hold: its amount, and the parts that go to others. */
+export function totalOf(terms: Terms): Amount {
+  return `${sumOf(legs({ id: "0x", lane: 0, outcome: "paid", ...terms }).filter(({ type }) => type !== "noted"))}`;
+}
+
+/** Returns how much an account has received by a payment: nothing unless it was paid, and nothing by a hold. It checks no proof. */
+export function receivedBy(receipt: Execution, account: string): Amount {
+  const address = parseAddress(account);
+  return `${sumOf(postings(receipt).filter(({ to, type }) => to === address && type !== "held"))}`;
 }

@@ -17,6 +17,7 @@ import {
 } from "./errors.js";
 import type { IndexStatus, IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
+import { sourceOf } from "./kind-capture.js";
 import { checkLevel, rank } from "./level.js";
 import { formatAmount } from "./money.js";
 import type { Network } from "./network.js";
@@ -165,7 +166,7 @@ export class Refunder {
     const terms = {
       chain_id: this.client.network.chainId,
       payer: this.#refunder,
-      payee: original.payer,
+      payee: sourceOf(original),
       reference: this.#reference,
       expiry: (Math.floor(finalTime / 1000 / WINDOW_SECONDS) + 1) * WINDOW_SECONDS,
       refunds: original.id,
@@ -199,7 +200,7 @@ export class Refunder {
       const query = { level: "locked", outcome: "any", limit: 1000, page } as const;
       const { payments, next, as_of } = await this.index.refunds(original.id, query, this.#options);
       for (const refund of payments) {
-        if (refund.payer === this.#refunder && refund.payee === original.payer) settled.set(refund.id, refund);
+        if (refund.payer === this.#refunder && refund.payee === sourceOf(original)) settled.set(refund.id, refund);
       }
       // The oldest come first, so the last page is the one that says how far the list is complete.
       if (!next) return { settled, finalTime: as_of.final_time ?? 0 };

@@ -1,0 +1,131 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+)
+
+const (
+	captureCode = 3
+	releaseCode = 4
+
+	// holdNameSize counts a hold's id and its payer, with which the details of both kinds begin.
+	holdNameSize = len(ID{}) + len(Address{})
+)
+
+// A Capture holds the terms by which a hold's payee takes money of it. The payee signs, so it is
+// the purchase's payer too. As in a [Sale], the purchase's amount is what the payee itself receives.
+type Capture struct {
+	// Hold is the id of the hold, and From is its payer.
+	Hold ID      `json:"hold"`
+	From Address `json:"from"`
+	// Parts go to others than the payee. They include the hold's own: see [Hold.PartsOf].
+	Parts []Part `json:"parts,omitempty"`
+	// KeepOpen leaves the rest held for later captures, in place of releasing it.
+	KeepOpen bool `json:"keep_open,omitzero"`
+}
+
+var captureKind = Kind{
+	Name: "capture", Code: captureCode, MaxDetails: holdNameSize + 1 + maxPartsSize,
+	WellFormed: func(details string) bool {
+		_, ok := readCapture(details)
+		return ok
+	},
+	Allowed: func(r Rules) bool { return r.Holds },
+	Check:   checkCapture,
+	Leg: func(r *Receipt, i int) (Posting, bool) {
+		terms := r.captureTerms()
+		return terms.parts.leg(Posting{From: terms.from, To: r.Payee, Amount: r.Amount, Type: Captured}, i)
+	},
+}
+
+// A release gives all that is left of a hold back to its payer. The hold's payee signs it, and its amount is zero.
+var releaseKind = Kind{
+	Name: "release", Code: releaseCode, MaxDetails: holdNameSize,
+	WellFormed: func(details string) bool { return len(details) == holdNameSize },
+	Allowed:    func(r Rules) bool { return r.Holds },
+	Check: func(p *Purchase) error {
+		if p.Amount != 0 {
+			return errors.New("a release pays nothing, so its amount must be zero")
+		}
+		return checkHoldName(p)
+	},
+	Leg: func(r *Receipt, i int) (Posting, bool) {
+		return Posting{From: r.captureTerms().from, To: r.Payee, Type: Noted}, i == 0
+	},
+}
+
+// WithCapture turns a plain purchase, whose amount is all that is to be taken, into a capture.
+func (p Purchase) WithCapture(c Capture) (_ Purchase, err error) {
+	if p.Amount, err = leftAfter(c.Parts, p.Amount); err != nil {
+		return Purchase{}, err
+	}
+	return p.withDetails(&captureKind, appendParts(AppendBool(append(c.Hold[:], c.From[:]...), c.KeepOpen), c.Parts))
+}
+
+// WithRelease turns a plain purchase of nothing into the release of the hold that an account has placed.
+func (p Purchase) WithRelease(hold ID, from Address) (Purchase, error) {
+	return p.withDetails(&releaseKind, append(hold[:], from[:]...))
+}
+
+// IsCapture reports whether the purchase takes money of a hold.
+func (p *Purchase) IsCapture() bool { return p.Details.code() == captureCode }
+
+// IsRelease reports whether the purchase gives up a hold.
+func (p *Purchase) IsRelease() bool { return p.Details.code() == releaseCode }
+
+// Capture undoes WithCapture and WithRelease. It is zero for any other kind of purchase.
+func (p *Purchase) Capture() Capture {
+	terms := p.captureTerms()
+	return Capture{Hold: terms.hold, From: terms.from, Parts: terms.parts.list(), KeepOpen: terms.keepOpen}
+}
+
+// Source returns the account whose money the purchase is about: its payer, or for a capture and a release the hold's.
+func (p *Purchase) Source() Address {
+	if p.IsCapture() || p.IsRelease() {
+		return p.captureTerms().from
+	}
+	return p.Payer
+}
+
+// captureTerms are the details of a capture or a release, read without copying them.
+type captureTerms struct {
+	hold     ID
+	from     Address
+	keepOpen bool
+	parts    encodedParts
+}
+
+func (p *Purchase) captureTerms() (terms captureTerms) {
+	if p.IsCapture() || p.IsRelease() {
+		terms, _ = readCapture(p.Details.Data()) // A release ends after the hold's name.
+	}
+	return terms
+}
+
+func readCapture(details string) (terms captureTerms, ok bool) {
+	f := fields{rest: details}
+	f.fill(terms.hold[:])
+	terms.from = f.address()
+	keepOpen := f.uint8()
+	terms.keepOpen, terms.parts = keepOpen == 1, f.parts()
+	return terms, f.done() && keepOpen <= 1
+}
+
+func checkHoldName(p *Purchase) error {
+	switch hold := p.captureTerms().hold; {
+	case p.Payer != p.Payee:
+		return errors.New("the payee of a hold is both the payer and the payee of its capture or release")
+	case !hold.WellFormed() || hold.Expiry() == Never:
+		return errors.New("that is not the id of a hold")
+	}
+	return nil
+}
+
+func checkCapture(p *Purchase) error {
+	terms := p.captureTerms()
+	if terms.keepOpen && p.Reference == "" {
+		return errors.New("a capture that keeps its hold open needs a reference, which tells a retry from a second capture")
+	}
+	return cmp.Or(checkHoldName(p), checkPaidParts(p, terms.parts))
+}

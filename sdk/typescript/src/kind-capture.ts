@@ -1,0 +1,59 @@
+// The two kinds by which a hold's payee takes money of it, or gives it up.
+
+import type { Address, Hex, Terms } from "./api.js";
+import { bytes20, bytes32, flag, fromHex } from "./bytes.js";
+import type { Kind } from "./kind.js";
+import { Fields, type Part, encodeParts, leftAfter, legsWithParts } from "./parts.js";
+import { detailsOf } from "./sale.js";
+
+/** The terms of a capture or a release. The hold's payee signs it, and so is its `payer` as well as its `payee`. */
+export interface CaptureTerms {
+  hold: Hex;
+  /** The hold's payer. */
+  from: Address;
+  /** The rest stays held for later captures, and is not released. */
+  keep_open: boolean;
+  parts: Part[];
+}
+
+function readCapture(details: Uint8Array): CaptureTerms {
+  const fields = new Fields(details);
+  const name = { hold: fields.hex(32), from: fields.hex(20) };
+  if (!fields.more) return { ...name, keep_open: false, parts: [] };
+  return { ...name, keep_open: fields.number(1) === 1, parts: fields.parts() };
+}
+
+export const captureKind = {
+  name: "capture",
+  code: 3,
+  legs({ payee, amount }, details) {
+    const { from, parts } = readCapture(details);
+    return legsWithParts({ from, to: payee, amount, type: "captured" }, parts);
+  },
+} satisfies Kind;
+
+export const releaseKind = {
+  name: "release",
+  code: 4,
+  legs: ({ payee }, details) => [{ from: readCapture(details).from, to: payee, amount: "0", type: "noted" }],
+} satisfies Kind;
+
+/** Turns a plain purchase, whose amount is all that is to be taken, into a capture. */
+export function withCapture<T extends Terms>(plain: T, { hold, from, keep_open, parts }: CaptureTerms): T {
+  const details = detailsOf(captureKind, bytes32(hold), bytes20(from), flag(keep_open), encodeParts(parts));
+  return { ...plain, amount: leftAfter(parts, plain.amount, plain.payee), details };
+}
+
+/** Turns a plain purchase into the release of the hold that an account has placed. */
+export function withRelease<T extends Terms>(plain: T, hold: Hex, from: Address): T {
+  return { ...plain, amount: "0", details: detailsOf(releaseKind, bytes32(hold), bytes20(from)) };
+}
+
+/** Returns the terms of a capture or a release. */
+export function captureOf({ details }: Pick<Terms, "details">): CaptureTerms | undefined {
+  const raw = fromHex(details?.raw ?? "0x");
+  return raw[0] === captureKind.code || raw[0] === releaseKind.code ? readCapture(raw.subarray(1)) : undefined;
+}
+
+/** Returns the account whose money a payment is about: its payer, or for a capture and a release the hold's. */
+export const sourceOf = (terms: Terms): Address => captureOf(terms)?.from ?? terms.payer;
