@@ -490,6 +490,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [After a slow snapshot a read node changed seed, and was sent another](next-seed-sends-another-snapshot.md)
 - [On slow disks, a validator that was cut off from the proposer alone never rejoined](no-rejoin-behind-a-proposer-that-stays.md)
 - [An old disk's guess cost a sound validator its proof, and the chain waited](old-disks-guess-costs-a-proof.md)
+- [Two honest validators were shunned, and one was left out of a cold start](three-seeds-in-a-sweep.md)
 - [A proposer whose sub-blocks reached nobody halted the others, again and again](one-bad-uplink-halts-chain.md)
 - [After their orders, a majority waited for a log that could not be elected](order-waits-for-a-tail-that-cannot-be-elected.md)
 - [A choked proposer that named itself won the failover against it](passing-over-leaves-a-choked-proposer-its-turn.md)

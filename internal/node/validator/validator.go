@@ -317,7 +317,7 @@ func (n *node) receive(from chain.Validator, data []byte) {
 		message, sub, err = consensus.Decode(network, from, data)
 	}
 	if err == nil {
-		err = consensus.Prepare(n.replica, message)
+		consensus.Prepare(n.replica, message)
 	}
 	switch {
 	case err != nil:

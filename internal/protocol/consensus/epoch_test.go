@@ -192,3 +192,13 @@ func TestStatusesRepeatNoVoteOfAnEarlierEpoch(t *testing.T) {
 	c.until("the epoch has begun", func() bool { return c.nodes[0].Network.Epoch == 1 })
 	c.expectProgress()
 }
+
+// Such a proposer names any peer that is not gone, and one that has just been removed was heard a moment ago.
+func TestAProposerOnAFullLinkNamesNoRemovedValidator(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.expect(c.propose(c.nodes[0], 1, chain.Edit{Kind: chain.RemoveValidator, Validator: 1}) == nil, "the act was refused")
+	c.untilEpoch(1)
+	successors := slices.Collect(c.nodes[0].election.Successors(nil, true))
+	c.expect(slices.Equal(successors, []chain.Validator{2, 3}), "it would name %v", successors)
+}

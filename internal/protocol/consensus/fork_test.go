@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/protocol/catchup"
 	"kestrel/internal/protocol/chainlog"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
@@ -193,4 +194,19 @@ func TestASnapshotThatNobodyCanProveIsNotLoaded(t *testing.T) {
 	c.run(5 * time.Second)
 	c.expect(absent.Counts.Restored == 0 && !absent.View().Voting && c.total(rejections) == 0, "it loaded the snapshot, or blamed a peer")
 	c.expect(strings.Count(log.String(), replica.ErrUnprovenSnapshot.Error()) == 1, "its log is:\n%s", &log)
+}
+
+// After a fork each side gives new accounts its own numbers, so an honest peer's receipts can seem to differ from their header.
+func TestUnreadableReceiptsAreALieOnlyIfTheyExtendOurChain(t *testing.T) {
+	t.Parallel()
+	left, right := splitWithTwin(t)
+	n := left.nodes[0]
+	for side, lies := range map[*cluster]bool{left: true, right: false} {
+		sender := side.others(n)[1]
+		child := sender.head().Child()
+		child.Parent, child.Count = sender.head().Hash, 1
+		history := &catchup.History{Wholes: []chain.Whole{{Partial: chain.Partial{Header: child}}}, Receipts: [][]byte{{0}}}
+		n.Receive(sender.Self, &catchUpMessage{body: history}, n.Now)
+		left.expect(n.Banned(sender.Self) == lies, "validator %d lies: %v, but is shunned: %v", sender.Self, lies, !lies)
+	}
 }

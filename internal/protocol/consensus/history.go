@@ -15,20 +15,22 @@ import (
 // A catchUpMessage carries a message of package catchup.
 type catchUpMessage struct {
 	body interface{ Read(*chain.Decoder) }
+	// unreadable is why Prepare could not decode a history's receipts.
+	unreadable error
 }
 
 func newCatchUpMessage(kind uint8) *catchUpMessage {
 	switch kind {
 	case wire.KindWantHistory:
-		return &catchUpMessage{new(catchup.Request)}
+		return &catchUpMessage{body: new(catchup.Request)}
 	case wire.KindHistory:
-		return &catchUpMessage{new(catchup.History)}
+		return &catchUpMessage{body: new(catchup.History)}
 	case wire.KindSnapshotChunk:
-		return &catchUpMessage{new(catchup.SnapshotChunk)}
+		return &catchUpMessage{body: new(catchup.SnapshotChunk)}
 	case wire.KindWantTiles:
-		return &catchUpMessage{new(catchup.TileRequest)}
+		return &catchUpMessage{body: new(catchup.TileRequest)}
 	default:
-		return &catchUpMessage{new(catchup.Tiles)}
+		return &catchUpMessage{body: new(catchup.Tiles)}
 	}
 }
 
@@ -42,14 +44,13 @@ func (m *catchUpMessage) Check(network *chain.Network, _ chain.Validator) error 
 }
 
 // Prepare does the decoding that needs the ledger, unless that is done already. The core would do it too, but it is a quarter
-// of the work of catching up, and safe on any goroutine. So a driver calls it after Decode, and rejects the message if it fails.
-func Prepare(r replica.ReceiptDecoder, message Message) error {
+// of the work of catching up, and safe on any goroutine. So a driver calls it after Decode.
+func Prepare(r replica.ReceiptDecoder, message Message) {
 	if m, ok := message.(*catchUpMessage); ok {
 		if history, ok := m.body.(*catchup.History); ok && history.Frames == nil {
-			return history.DecodeReceipts(r)
+			m.unreadable = history.DecodeReceipts(r)
 		}
 	}
-	return nil
 }
 
 func encodeCatchUp(m catchup.Message) []byte {
@@ -115,11 +116,14 @@ func (c *Core) onCatchUp(from chain.Validator, message *catchUpMessage) {
 	case *catchup.Request:
 		c.server.Hear(c.Now, from, m, !c.log.LockIsStale())
 	case *catchup.History:
-		if err := Prepare(c.Replica.Reader, message); err != nil {
-			c.Reject(from, err)
-			return
+		switch Prepare(c.Replica.Reader, message); {
+		case message.unreadable == nil:
+			c.fetcher.HearHistory(c.Now, from, m)
+		case c.log.Holds(m.Wholes[0].Seq-1, m.Wholes[0].Parent):
+			c.Reject(from, message.unreadable)
+		default: // Receipts name accounts by number, and the other side of a fork has its own numbers. So this is no lie, but no answer either.
+			c.fetcher.HearHistory(c.Now, from, new(catchup.History))
 		}
-		c.fetcher.HearHistory(c.Now, from, m)
 	case *catchup.SnapshotChunk:
 		if lie := c.fetcher.HearChunk(c.Now, from, m); lie != nil {
 			c.Reject(from, lie)

@@ -256,3 +256,32 @@ func TestHalfOfTheValidatorsTakeBackAnEmptyDiskOnceNoRestartCanBeForced(t *testi
 		}
 	}
 }
+
+// Most get backups from a moment when validator 0 was rejoining, and so guess that its proven disk is old.
+// While they keep that to themselves, it has no witnesses, and cannot rejoin with them.
+func TestAWrongGuessKeepsNobodyOutOfAColdStart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	rejoining := c.restart(c.nodes[0])
+	c.until("all have saved the incarnation", func() bool {
+		return !slices.ContainsFunc(c.nodes[1:], func(n *node) bool {
+			seen, durable := n.log.Sighted(0)
+			return !durable || seen != rejoining.log.Incarnation
+		})
+	})
+	backups := map[chain.Validator]*store.Memory{}
+	for _, n := range c.nodes[1:] {
+		backups[n.Self] = n.memory.Clone()
+	}
+	c.expectProgress()
+	c.restart(c.nodes[0])
+	c.expectProgress()
+
+	c.wire = nil
+	for v, backup := range backups {
+		c.startAfter(c.nodes[v].asPredecessor(), v, backup)
+	}
+	guessedAt := c.restartProcess(c.nodes[0])
+	c.resume()
+	c.within(chain.SlotDuration, "it votes", guessedAt.election.Rejoined)
+}

@@ -181,7 +181,7 @@ func (e *Election) Successors(ending *chain.SetValidators, newsIsOld bool) iter.
 		for step := 1; step < steps; step++ {
 			v := chain.Validator((int(e.Self) + step) % size)
 			switch p := &e.peers.states[v]; {
-			case v == e.Self || (e.Now < e.passOverUntil[v]) != (step > size):
+			case v == e.Self || !e.Network.Has(v) || (e.Now < e.passOverUntil[v]) != (step > size):
 			case ending != nil && ending.Touches(v, chain.RemoveValidator, chain.RekeyValidator):
 			case e.detector.Gone(v, e.Now) || !p.Fit:
 			case !newsIsOld && (!e.detector.Peers[v].Live || e.suspects(v) || p.Last.Index+maxSuccessorLag < e.log.Raft.Last().Index):

@@ -109,7 +109,7 @@ func (r *rejoin) hasReplaced(v chain.Validator, i chainlog.Incarnation) bool {
 func (e *Election) ReceiptFor(v chain.Validator) Receipt {
 	peer := &e.peers.states[v]
 	switch latest, durable := e.log.Sighted(v); {
-	case e.outdated[v] && peer.Incarnation.ID != 0 && latest.Since == 0 && !e.Sure() && (e.Now-e.bootedAt <= guessGrace || e.peers.canJudge(v)):
+	case e.outdated[v] && peer.Incarnation.ID != 0 && latest.Since == 0 && e.withholdsGuess(v):
 		// We only guess, and from a disk that may be old itself. To say nothing is as safe as a cut link: we are no witness of the peer's.
 		// A founder's first incarnation would count us all the same, and it takes no guess that any other came later.
 	case e.outdated[v]:
@@ -129,6 +129,12 @@ func (e *Election) ReceiptFor(v chain.Validator) Receipt {
 		}
 	}
 	return Receipt{}
+}
+
+// withholdsGuess reports whether better witnesses may yet judge a peer's disk. In a cold start there are none to wait for,
+// and the peer needs no proof: our silence would only keep it from rejoining with the rest.
+func (e *Election) withholdsGuess(peer chain.Validator) bool {
+	return !e.Sure() && e.ordered != e.roll() && (e.Now-e.bootedAt <= guessGrace || e.peers.canJudge(peer))
 }
 
 // sightings returns the latest incarnation that we know of in each seat.
