@@ -26,6 +26,9 @@ func (s Schedule) WithBursts(bursts scenario.Bursts, seed uint64, validators int
 	heldShare := float64(bursts.Size) * float64(s.Duration) / float64(bursts.Every) / float64(rows) / (1 - repeatShare) * (1 + repeatShare)
 	return Schedule{Duration: s.Duration, Rows: func(yield func(Row) bool) {
 		g := gateway{random: rand.New(rand.NewPCG(seed, 1)), validators: validators, every: bursts.Every, end: s.Duration - 1}
+		if bursts.Pinned {
+			g.hot, g.hotUntil = chain.Validator(bursts.Lane%validators), s.Duration
+		}
 		g.plan()
 		for row := range s.Rows {
 			if !g.flush(row.At, yield) {

@@ -97,6 +97,8 @@ func (s *Scenario) Check() error {
 		return errors.New("a scenario needs a trace, or a rate and a duration")
 	case s.Trace != "" && s.Bursts.Size != 0:
 		return errors.New("bursts are part of the built-in mix, and cannot be added to a trace")
+	case s.Bursts.Pinned && s.Bursts.Lane >= s.Validators:
+		return fmt.Errorf("the busiest lane cannot be %d among %d validators", s.Bursts.Lane, s.Validators)
 	case !(s.Uneven >= 0 && s.Uneven <= mostUnevenness):
 		return fmt.Errorf("uneven is a share from 0 to %v, not %v", mostUnevenness, s.Uneven)
 	}
