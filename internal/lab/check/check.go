@@ -1,11 +1,9 @@
 package check
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"kestrel/chain"
@@ -181,21 +179,4 @@ type host struct {
 	// When any node, and when each node, was first heard to call a block final.
 	finals       timeline
 	finalsByNode map[string]*timeline
-}
-
-func read(ctx context.Context, path string, kinds []history.Kind, visit func(history.Record) error) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	for record, err := range history.Read(file, kinds...) {
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return err
-		}
-		if err := visit(record); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -24,9 +24,9 @@ type model struct {
 	first *chain.Governance
 
 	// The genesis's accounts come first, sorted. A map of millions would take seconds to fill,
-	// so starts says where those with each two-byte prefix begin, and later and others find the rest.
+	// so starts says where those with each prefix begin, and later and others find the rest.
 	opening []chain.Amount
-	starts  [1<<16 + 1]account
+	starts  [1<<prefixBits + 1]account
 	later   laterAccounts
 	others  map[chain.Address]account
 }
@@ -61,7 +61,11 @@ func newModel(g *chain.Genesis, file []byte, later []*history.Later) (*model, er
 	return m, nil
 }
 
-func prefix(address chain.Address) int { return int(binary.BigEndian.Uint16(address[:])) }
+const prefixBits = 20
+
+func prefix(address chain.Address) int {
+	return int(binary.BigEndian.Uint32(address[:]) >> (32 - prefixBits))
+}
 
 func compareAddresses(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) }
 

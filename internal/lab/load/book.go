@@ -1,7 +1,9 @@
 package load
 
 import (
+	"slices"
 	"sync"
+	"time"
 
 	"kestrel/chain"
 )
@@ -13,6 +15,41 @@ type book [256]shard
 type shard struct {
 	sync.Mutex
 	purchases map[chain.ID]*purchase
+	alarms    []alarm
+	rung      []*purchase
+}
+
+// An alarm is when a purchase next needs a look. It is void unless the purchase still has that time.
+type alarm struct {
+	at       time.Duration
+	purchase *purchase
+}
+
+// setAlarm makes sure that a purchase gets a look by this time.
+func (s *shard) setAlarm(p *purchase, at time.Duration) {
+	if !p.hasAlarm || at < p.alarmAt {
+		p.hasAlarm, p.alarmAt = true, at
+		s.alarms = append(s.alarms, alarm{at, p})
+	}
+}
+
+// ring calls the function for every purchase whose alarm is due, with its shard locked. That may set the next.
+func (b *book) ring(now time.Duration, visit func(*shard, *purchase)) {
+	for i := range b {
+		s := &b[i]
+		s.Lock()
+		s.alarms = slices.DeleteFunc(s.alarms, func(a alarm) bool {
+			if p := a.purchase; a.at <= now && p.hasAlarm && p.alarmAt == a.at {
+				p.hasAlarm, s.rung = false, append(s.rung, p)
+			}
+			return a.at <= now
+		})
+		for _, p := range s.rung {
+			visit(s, p)
+		}
+		s.rung = slices.Delete(s.rung, 0, len(s.rung))
+		s.Unlock()
+	}
 }
 
 func newBook() *book {

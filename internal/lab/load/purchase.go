@@ -31,6 +31,9 @@ type purchase struct {
 	// askAt is the earliest time for the next question about it.
 	askAt time.Duration
 	asks  int
+	// If hasAlarm is set, the first sweep from alarmAt on looks at it.
+	hasAlarm bool
+	alarmAt  time.Duration
 
 	// reached is the highest level that its shop has been shown, and reachedAt when each came.
 	reached   chain.Level
@@ -87,6 +90,11 @@ func (p *purchase) closed() bool { return p.outcome.Settles() || p.expired }
 
 // heldBack reports whether a shipped wallet has found no way to send it. At the expiry it asks the nodes, as the Go client does.
 func (p *purchase) heldBack() bool { return p.pursuit != nil && len(p.sends) == 0 }
+
+// onCourse reports whether its shop has been shown it, and nothing else can become due before its verdict.
+func (p *purchase) onCourse() bool {
+	return p.reached > 0 && !p.closed() && !p.moving && !p.Transfer
+}
 
 // addSend notes a send that the wallet itself has decided on.
 func (p *purchase) addSend(s *send) {

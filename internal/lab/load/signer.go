@@ -20,8 +20,8 @@ const (
 	batchSize = 128
 	// signedAhead is the most rows that wait, signed, for their time. A shorter run is signed
 	// before it starts, which keeps that work off the cores that the nodes are measured on.
-	signedAhead = 1 << 20
-	longestLead = 10 * time.Second
+	signedAhead = 1 << 22
+	longestLead = 20 * time.Second
 	// pacers is how many goroutines send. One manages well under 200,000 rows a second.
 	pacers = 8
 	// keptKeys is few enough that the garbage collector does not notice them.
