@@ -38,6 +38,9 @@ const (
 	TagSubmission
 )
 
+// TagRecords begins every hash of the log of records.
+const TagRecords Tag = 32
+
 // Sum hashes the tag followed by the parts.
 func (t Tag) Sum(parts ...[]byte) Hash {
 	var small [256]byte

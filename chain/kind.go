@@ -63,8 +63,13 @@ const (
 // Expires reports whether payments of this kind can execute only in the slots that their expiry allows.
 func (k *Kind) Expires() bool { return k.Guard != ByNonce }
 
-// A Ledger is the state as one payment sees it while it executes.
+// A Ledger is the state as one payment sees it while it executes. What the payment does to money, accounts and records
+// takes effect only if it is Paid, and if the records' owners can afford them: the ledger declines it otherwise.
 type Ledger interface {
+	Accounts
+	Records
+	// Settled reports whether a purchase that has not expired was paid or declined.
+	Settled(ID) bool
 	// Post moves the money of all the payment's legs and returns Paid, or moves none and returns Declined.
 	// It is the only way to move money, and a payment is Paid only if one call of it was.
 	Post() (Outcome, Reason)

@@ -15,13 +15,13 @@ const (
 	// PayerReserve and PayeeReserve occur only when accounts are opened faster than [Governance.FreeAccounts] grows.
 	PayerReserve
 	PayeeReserve
-	// The rest occur only for acts.
+	// The next three occur only for acts.
 	OverCap
 	OverOutstanding
 	NotAllowed
 
-	// LastReason is the highest that there is.
-	LastReason = NotAllowed
+	// StorageReserve occurs only for an account that owns more records than it may have for free: see [ReservesFor].
+	StorageReserve Reason = 15
 )
 
 var reasons = [...]struct{ name, explanation string }{
@@ -31,13 +31,15 @@ var reasons = [...]struct{ name, explanation string }{
 	OverCap:           {"over_cap", "the issue would exceed the issuer's cap, or the largest possible supply"},
 	OverOutstanding:   {"over_outstanding", "the redemption is more than the issuer has outstanding"},
 	NotAllowed:        {"not_allowed", "the change cannot follow the present validators or operators"},
+	StorageReserve:    {"storage_reserve", "the account must keep more in its balance for the holds, keys and other records that it has"},
 }
 
-func (r Reason) known() bool { return r >= InsufficientFunds && r <= LastReason }
+// Known reports whether there is a reason with this number.
+func (r Reason) Known() bool { return int(r) < len(reasons) && reasons[r].name != "" }
 
 // String returns the reason's name in JSON, such as "insufficient_funds".
 func (r Reason) String() string {
-	if !r.known() {
+	if !r.Known() {
 		return fmt.Sprintf("reason %d", r)
 	}
 	return reasons[r].name
@@ -45,7 +47,7 @@ func (r Reason) String() string {
 
 // Explain returns the reason in plain words.
 func (r Reason) Explain() string {
-	if !r.known() {
+	if !r.Known() {
 		return r.String()
 	}
 	return reasons[r].explanation
@@ -56,8 +58,8 @@ func (r Reason) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (r *Reason) UnmarshalText(text []byte) error {
-	for reason := InsufficientFunds; reason <= LastReason; reason++ {
-		if reasons[reason].name == string(text) {
+	for reason := range Reason(len(reasons)) {
+		if reason.Known() && reasons[reason].name == string(text) {
 			*r = reason
 			return nil
 		}

@@ -52,6 +52,7 @@ const reasons = {
   payer_reserve: "The payer's account is new, and must keep the reserve for now.",
   payee_reserve: "The payee has no account, and for now opening one takes at least the reserve.",
   over_cap: "The issue would exceed the issuer's cap, or the largest possible supply.",
+  storage_reserve: "The account must keep more in its balance for its holds, keys and other records.",
   over_outstanding: "The redemption is more than the issuer has outstanding.",
   not_allowed: "The change cannot follow the present validators or operators.",
 };

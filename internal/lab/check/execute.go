@@ -131,6 +131,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 			receipts = append(receipts, chain.Receipt{ID: signed.ID, Purchase: signed.Purchase, Lane: sub.Lane, Outcome: entry.Outcome, Reason: entry.Reason})
 		}
 	}
+	c.model.EndPartial(h.Slot)
 	executed := partial{header: *h, before: before, count: c.payments - before}
 	if h.Closes {
 		executed.replay = c.settled.close(h.Slot)

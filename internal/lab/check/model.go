@@ -56,7 +56,7 @@ func newModel(g *chain.Genesis, file []byte, later []*history.Later) (*model, er
 	if err := m.addLater(later); err != nil {
 		return nil, err
 	}
-	m.Ledger = reference.New(m.number, len(m.opening), m.first)
+	m.Ledger = reference.New(m.number, m.address, len(m.opening), m.first)
 	m.rewind()
 	return m, nil
 }

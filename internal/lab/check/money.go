@@ -66,7 +66,7 @@ func (c *checker) checkTotal() {
 		want.Add(want, term.SetUint64(uint64(outstanding)))
 	}
 	for _, number := range c.model.Opened() {
-		total.Add(total, term.SetUint64(uint64(c.model.Balance(number))))
+		total.Add(total, term.SetUint64(uint64(c.model.Balance(number)+c.model.Held(number))))
 	}
 	if supply := c.model.Governance.Supply; total.Cmp(want) != 0 || want.Cmp(term.SetUint64(uint64(supply))) != 0 {
 		c.violate(SoundLedger, "the total is not the genesis plus issued minus redeemed",

@@ -65,6 +65,7 @@ func (c *checker) checkState() {
 		for _, p := range c.paymentsIn(seq) {
 			c.model.Apply(&p.Effect)
 		}
+		c.model.EndPartial(c.partials[seq].header.Slot)
 		for ; len(claims) > 0 && claims[0].seq == seq; claims = claims[1:] {
 			c.compareBalance(&claims[0])
 		}
@@ -97,7 +98,7 @@ func (c *checker) compareRoot(closing *partial, root chain.Hash) {
 	}
 	c.workers.wait()
 	c.figures.StateRoots++
-	state := chain.State{Closing: closing.header.Hash, Accounts: uint64(len(m.Opened())), Replay: closing.replay, Governance: m.Governance.Hash()}
+	state := chain.State{Closing: closing.header.Hash, Accounts: uint64(len(m.Opened())), Replay: m.WithRecords(closing.replay), Governance: m.Governance.Hash()}
 	if state.Root(chain.NewTree(leaves).Root()) != root {
 		c.violate(SoundLedger, "a state root differs from the model's", "that of block %d", closing.header.Block)
 	}

@@ -31,9 +31,11 @@ func (l *Ledger) Decide(p *chain.Payment, at Context) Effect {
 		e.Outcome = chain.Duplicate
 	case p.Act != nil:
 		l.decideAct(p.Act, at, &e)
+	case !l.fits(p, at, &e):
 	default:
 		e.conclude(l.obstacle(&e, at.Seq))
 	}
+	l.checkStorage(p, at, &e)
 	return e
 }
 
@@ -61,7 +63,17 @@ func (l *Ledger) read(p *chain.Payment, e *Effect) bool {
 		waiter, tip := chain.Address(details), chain.Amount(binary.BigEndian.Uint64(details[20:]))
 		e.first.Amount, e.rest = p.Amount-tip, &rest{legs: []Leg{{tip, e.first.From, l.number(waiter)}}}
 		return 0 < tip && tip < p.Amount && p.Payee != nobody && waiter != nobody
+	case "locker": // likewise
+		return p.Amount > 0 && p.Payee != nobody
 	default:
 		panic(fmt.Sprintf("reference: no case for a payment of the kind %q", name))
 	}
+}
+
+// fits has a case for each kind of payment that depends on records. It completes the effect, and reports false if the payment is void.
+func (l *Ledger) fits(p *chain.Payment, at Context, e *Effect) bool {
+	if !p.Details.IsZero() && p.Details.Kind().Name == "locker" {
+		return l.useLocker(p, at.Slot, e)
+	}
+	return true
 }

@@ -19,8 +19,11 @@ type Account uint32
 type Ledger struct {
 	// Governance is what acts have left. The value that it points to never changes.
 	Governance *chain.Governance
+	// Crowding is counted as bytes of records beside those that there are, so that a test can meet the rule about them.
+	Crowding uint64
 
-	number func(chain.Address) Account
+	number  func(chain.Address) Account
+	address func(Account) chain.Address
 	// balances and exists are indexed by Account, and end after the last that is open.
 	balances []chain.Amount
 	exists   []bool
@@ -30,11 +33,19 @@ type Ledger struct {
 	genesis int
 	// ranks holds each account's place in opened, unless that is its number.
 	ranks map[Account]int
+
+	standings map[Account]chain.Standing
+	records   records
+	log       recordLog
+	// stored is the size of all records that have an owner.
+	stored uint64
 }
 
 // New returns a ledger without accounts. The first so many that are credited count as those of the genesis.
-func New(number func(chain.Address) Account, genesisAccounts int, governance *chain.Governance) *Ledger {
-	return &Ledger{Governance: governance, number: number, genesis: genesisAccounts, nonces: map[Account]uint64{}, ranks: map[Account]int{}}
+func New(number func(chain.Address) Account, address func(Account) chain.Address, genesisAccounts int, governance *chain.Governance) *Ledger {
+	l := &Ledger{number: number, address: address, genesis: genesisAccounts}
+	l.Reset(governance, 0)
+	return l
 }
 
 // Clone returns a ledger that can go its own way.
@@ -42,15 +53,15 @@ func (l *Ledger) Clone() *Ledger {
 	c := *l
 	c.balances, c.exists, c.opened = slices.Clone(l.balances), slices.Clone(l.exists), slices.Clone(l.opened)
 	c.nonces, c.ranks = maps.Clone(l.nonces), maps.Clone(l.ranks)
+	c.standings, c.records, c.log = maps.Clone(l.standings), l.records.clone(), l.log.clone()
 	return &c
 }
 
 // Reset closes all accounts, and keeps room for so many.
 func (l *Ledger) Reset(governance *chain.Governance, room int) {
 	l.balances, l.exists, l.opened = slices.Grow(l.balances[:0], room), slices.Grow(l.exists[:0], room), slices.Grow(l.opened[:0], room)
-	l.Governance = governance
-	clear(l.nonces)
-	clear(l.ranks)
+	l.Governance, l.nonces, l.ranks = governance, map[Account]uint64{}, map[Account]int{}
+	l.standings, l.records, l.log, l.stored = map[Account]chain.Standing{}, newRecords(), newRecordLog(), 0
 }
 
 // Exists reports whether an account has been opened.
@@ -98,6 +109,7 @@ type Effect struct {
 type rest struct {
 	legs       []Leg
 	governance *chain.Governance
+	lasting
 }
 
 // A Leg is a movement that a payment asks for.
@@ -128,12 +140,19 @@ func (l *Ledger) Apply(e *Effect) {
 		if e.Outcome != chain.Paid || leg.Amount == 0 {
 			continue
 		}
-		if leg.From != Outside {
+		if e.Captures() {
+			l.restate(leg.From, func(s *chain.Standing) { s.Held -= leg.Amount })
+		} else if leg.From != Outside {
 			l.balances[leg.From] -= leg.Amount
 		}
-		if leg.To != Outside {
+		if e.Holds() {
+			l.restate(leg.From, func(s *chain.Standing) { s.Held += leg.Amount })
+		} else if leg.To != Outside {
 			l.Credit(leg.To, leg.Amount)
 		}
+	}
+	if e.rest != nil && (e.Outcome == chain.Paid || e.rest.governance != nil) { // An act keeps its records even if it is declined.
+		l.applyLasting(&e.rest.lasting)
 	}
 }
 
@@ -147,12 +166,15 @@ func (l *Ledger) obstacle(e *Effect, seq uint64) chain.Reason {
 		if leg.Amount == 0 {
 			continue
 		}
+		leg = e.ofBalances(leg)
 		switch funds, rank, _ := l.after(done, leg.From); {
 		case leg.From == Outside:
 		case leg.Amount > funds:
 			return chain.InsufficientFunds
 		case funds-leg.Amount < reserve && rank >= free:
 			return chain.PayerReserve
+		case !l.keeps(funds-leg.Amount, l.standings[leg.From].Reserves):
+			return chain.StorageReserve
 		}
 		if _, rank, exists := l.after(done, leg.To); leg.To != Outside && !exists && leg.Amount < reserve && rank >= free {
 			return chain.PayeeReserve

@@ -56,7 +56,8 @@ func (i *issuer) draft(state *chain.Governance) *chain.Act {
 func (n *node) checkTotal(at *partial, level chain.Level) {
 	var total chain.Amount
 	for _, address := range n.w.addresses {
-		balance, _ := n.replica.Balance(address, level)
+		standing, balance, _ := n.replica.Standing(address, level)
+		balance += standing.Held
 		total += balance
 	}
 	state, _ := n.replica.Governance(level)

@@ -54,6 +54,7 @@ func (r *record) execute(p *partial, subs []*chain.SubBlock) {
 			receipts = append(receipts, receipt)
 		}
 	}
+	p.ledger.EndPartial(p.Slot)
 	if chain.ReceiptsRoot(receipts) != p.Receipts {
 		r.w.fail("the receipts of %v are not the model's: %+v", p, receipts)
 	}
@@ -90,7 +91,8 @@ func (w *world) openingLedger() *reference.Ledger {
 		_, found := w.genesis.Opening.Find(address)
 		return !found
 	})
-	l := reference.New(number, len(opening), w.genesis.Network.OpeningGovernance())
+	address := func(a reference.Account) chain.Address { return w.addresses[a] }
+	l := reference.New(number, address, len(opening), w.genesis.Network.OpeningGovernance())
 	for _, address := range opening {
 		l.Credit(number(address), openingBalance)
 	}

@@ -14,7 +14,7 @@ type accounts struct {
 	count    int
 	sections []section
 	// index finds the later accounts. The opening ones are sorted, and need none.
-	index addressIndex
+	index shardedIndex[account]
 	// tree has the sections' roots as its leaves.
 	tree merkleTree
 	// image, if not nil, is told what each write is about to overwrite.
@@ -27,6 +27,8 @@ type section struct {
 	balances []chain.Amount
 	// nonces is nil until one is above zero, so a chain without transfers spends nothing on them.
 	nonces []uint64
+	// flags repeats those of the accounts' standings. It too is nil until one is set.
+	flags []chain.Flags
 	// later holds the addresses of its later accounts, the first of which is firstLater. It only grows.
 	later      []byte
 	firstLater account
@@ -71,9 +73,12 @@ func (a *accounts) find(address *chain.Address) (account, bool) {
 	})
 }
 
-func (a *accounts) balance(number account) chain.Amount {
+func (a *accounts) funds(number account) funds {
 	s := a.sectionOf(number)
-	return s.balances[number-s.first]
+	if s.flags == nil {
+		return funds{balance: s.balances[number-s.first]}
+	}
+	return funds{s.balances[number-s.first], s.flags[number-s.first]}
 }
 
 // nonce also takes an account that is open only in some layer.
@@ -104,9 +109,10 @@ func (a *accounts) add(address *chain.Address) account {
 	return number
 }
 
-func (a *accounts) setBalance(number account, balance chain.Amount) {
+func (a *accounts) setFunds(number account, f funds) {
 	s, row := a.touch(number)
-	s.balances[row] = balance
+	s.balances[row] = f.balance
+	s.setFlags(row, f.flags)
 }
 
 func (a *accounts) setNonce(number account, nonce uint64) {
@@ -143,6 +149,15 @@ func (s *section) setNonce(row int, nonce uint64) {
 		s.nonces = make([]uint64, cap(s.balances))
 	}
 	s.nonces[row] = nonce
+}
+
+func (s *section) setFlags(row int, flags chain.Flags) {
+	if s.flags == nil && flags != 0 {
+		s.flags = make([]chain.Flags, cap(s.balances))
+	}
+	if s.flags != nil {
+		s.flags[row] = flags
+	}
 }
 
 func (s *section) pages() int { return (len(s.balances) + chain.PageSize - 1) / chain.PageSize }

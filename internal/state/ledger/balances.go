@@ -7,6 +7,12 @@ import (
 	"kestrel/chain"
 )
 
+// funds is all that a plain payment needs to know of an account.
+type funds struct {
+	balance chain.Amount
+	flags   chain.Flags
+}
+
 // balances is a hash table of the balances that one layer has changed. It never deletes, which makes it much quicker than a map.
 type balances struct {
 	// At most three quarters of the cells are in use, and their number is a power of two.
@@ -16,6 +22,7 @@ type balances struct {
 
 type balanceCell struct {
 	taken   bool
+	flags   chain.Flags
 	number  account
 	balance chain.Amount
 }
@@ -37,24 +44,24 @@ func (b *balances) cell(number account) *balanceCell {
 	}
 }
 
-func (b *balances) set(number account, balance chain.Amount) {
+func (b *balances) set(number account, f funds) {
 	c := b.cell(number)
 	if !c.taken {
 		b.used++
 	}
-	if *c = (balanceCell{true, number, balance}); 4*b.used > 3*len(b.cells) {
+	if *c = (balanceCell{true, f.flags, number, f.balance}); 4*b.used > 3*len(b.cells) {
 		larger := newBalances(len(b.cells))
-		for number, balance := range b.all {
-			larger.set(number, balance)
+		for number, f := range b.all {
+			larger.set(number, f)
 		}
 		*b = larger
 	}
 }
 
 // all yields the balances in no particular order.
-func (b *balances) all(yield func(account, chain.Amount) bool) {
+func (b *balances) all(yield func(account, funds) bool) {
 	for _, c := range b.cells {
-		if c.taken && !yield(c.number, c.balance) {
+		if c.taken && !yield(c.number, funds{c.balance, c.flags}) {
 			return
 		}
 	}

@@ -26,6 +26,11 @@ type Layer struct {
 	// addresses lists the opened accounts by number.
 	addresses []chain.Address
 	settled   settlements
+	records   recordChanges
+	// stored is the size of all records that have an owner.
+	stored uint64
+	// swept is the latest record that a sweep has removed, if that is known. No earlier one with a deadline is left.
+	swept stored
 	// governance is shared with the parent, unless an act has changed it.
 	governance *chain.Governance
 	// committee is that of the partial block's epoch, which an act may change.
@@ -40,18 +45,18 @@ func (y *Layer) below() *Layer {
 	return y.parent
 }
 
-func (y *Layer) setBalance(number account, balance chain.Amount) {
-	y.balances.set(number, balance)
+func (y *Layer) setFunds(number account, f funds) {
+	y.balances.set(number, f)
 	y.written[int(number/64)&(len(y.written)-1)] |= 1 << (number % 64)
 }
 
-// balance returns an account's balance, if this very layer has changed it.
-func (y *Layer) balance(number account) (balance chain.Amount, changed bool) {
+// funds returns an account's funds, if this very layer has changed them.
+func (y *Layer) funds(number account) (f funds, changed bool) {
 	if y.written[int(number/64)&(len(y.written)-1)]&(1<<(number%64)) != 0 {
 		c := y.balances.cell(number)
-		balance, changed = c.balance, c.taken
+		f, changed = funds{c.balance, c.flags}, c.taken
 	}
-	return balance, changed
+	return f, changed
 }
 
 // Governance returns the state that acts have left after the layer.
@@ -71,6 +76,7 @@ func (l *Ledger) Execute(parent *Layer, committee *chain.Committee, slot chain.S
 	for i := range l.withBalances(parties) {
 		receipts[i].Outcome, receipts[i].Reason = x.execute(&receipts[i], parties[i], uint16(i))
 	}
+	x.sweep()
 	return layer
 }
 
@@ -90,12 +96,14 @@ func (l *Ledger) Verify(parent *Layer, committee *chain.Committee, slot chain.Sl
 			return nil, fmt.Errorf("%w: payment %d is %s for %s, not %s", ErrFalseReceipt, i, outcome, reason, r.Reason)
 		}
 	}
+	x.sweep()
 	return layer, nil
 }
 
 func (y *Layer) child(committee *chain.Committee, slot chain.Slot, payments int) *Layer {
 	child := &Layer{
 		parent: y, seq: y.seq + 1, slot: slot, accounts: y.accounts, governance: y.governance.During(committee), committee: committee,
+		stored: y.stored, swept: y.swept,
 		balances: newBalances(2 * payments), written: make([]uint64, 1<<bits.Len(uint(payments/4))),
 	}
 	child.settled.reserve(payments)
@@ -110,9 +118,10 @@ type execution struct {
 	// receipt and parties are those of the payment that is executing.
 	receipt *chain.Receipt
 	parties Parties
-	// staged and opened hold the balances that the payment will leave and the accounts that it will open, if all its legs are allowed.
-	staged []stagedBalance
-	opened []chain.Address
+	staged  staging
+	// created counts the records that the payments have created.
+	created int
+	buffer  []byte
 }
 
 func (l *Ledger) newExecution(layer *Layer) *execution {
@@ -136,13 +145,27 @@ func (x *execution) execute(r *chain.Receipt, parties Parties, index uint16) (ou
 			return chain.Duplicate, 0
 		}
 	}
-	if x.receipt, x.parties = r, parties; kind.Execute == nil {
+	if outcome, reason = x.decide(kind, r, parties); outcome.Settles() {
+		layer.settled.add(&Settlement{ID: r.ID, Seq: layer.seq, Index: index, Outcome: outcome}, hash)
+	}
+	return outcome, reason
+}
+
+// decide runs a payment that is neither expired nor a duplicate, and keeps what it has staged only if it is paid.
+// A declined one that uses up a version keeps what it staged after its Post failed.
+func (x *execution) decide(kind *chain.Kind, r *chain.Receipt, parties Parties) (outcome chain.Outcome, reason chain.Reason) {
+	if kind.Execute == nil && r.IsPlain() && x.postPlain(r.Amount, parties) {
+		return chain.Paid, 0
+	}
+	if x.begin(r, parties); kind.Execute == nil {
 		outcome, reason = x.Post()
 	} else {
 		outcome, reason = kind.Execute(x, r)
 	}
-	if outcome.Settles() {
-		layer.settled.add(&Settlement{ID: r.ID, Seq: layer.seq, Index: index, Outcome: outcome}, hash)
+	if outcome == chain.Paid || outcome == chain.Declined && kind.Guard == chain.ByVersion {
+		if refusal := x.commit(); refusal != 0 {
+			return chain.Declined, refusal
+		}
 	}
 	return outcome, reason
 }
@@ -160,6 +183,11 @@ func (x *execution) UseNonce(nonce uint64) bool {
 	return true
 }
 
+func (x *execution) Settled(id chain.ID) bool {
+	_, settled := x.ledger.settlement(x.layer, &id, hashID(&id))
+	return settled && id.Expiry().Allows(x.layer.slot) // Nodes forget an expired one at different times.
+}
+
 func (x *execution) Place() chain.Place {
 	return chain.Place{Seq: x.layer.seq, Slot: x.layer.slot, Committee: x.layer.committee}
 }
@@ -173,6 +201,6 @@ func (y *Layer) open(address chain.Address) {
 		y.opened = map[chain.Address]account{}
 	}
 	y.opened[address], y.addresses = account(y.accounts), append(y.addresses, address)
-	y.setBalance(account(y.accounts), 0)
+	y.setFunds(account(y.accounts), funds{})
 	y.accounts++
 }

@@ -15,6 +15,7 @@ type Image struct {
 	live     *accounts
 	manifest Manifest
 	buckets  []Bucket
+	segments []segment
 	// overwritten lists each section's former values, the oldest first. It is nil once the image is closed.
 	overwritten [][]formerRow
 	// encoded counts the pieces that are done.
@@ -34,7 +35,7 @@ func (l *Ledger) Capture() *Image {
 	if a.image != nil {
 		a.image.overwritten = nil
 	}
-	a.image = &Image{live: a, buckets: l.Remembered(), overwritten: make([][]formerRow, len(a.sections))}
+	a.image = &Image{live: a, buckets: l.Remembered(), segments: l.records.capture(), overwritten: make([][]formerRow, len(a.sections))}
 	m := Manifest{Accounts: a.count, governance: l.base.governance, sections: len(a.sections)}
 	for i := range a.sections {
 		piece := Piece{Shared: a.opening.sharedSize(i, a.count)}
@@ -46,6 +47,7 @@ func (l *Ledger) Capture() *Image {
 	for _, bucket := range a.image.buckets {
 		m.Pieces = append(m.Pieces, Piece{expiry: bucket.Expiry})
 	}
+	m.buckets, m.Pieces = len(a.image.buckets), append(m.Pieces, make([]Piece, len(a.image.segments))...)
 	a.image.manifest = m
 	return a.image
 }
@@ -81,6 +83,9 @@ func (m *Image) AppendNext(b []byte, lock sync.Locker) (_ []byte, ok bool) {
 	switch {
 	case !ok:
 		return b, false
+	case i >= m.manifest.firstSegment():
+		g := &m.segments[i-m.manifest.firstSegment()]
+		b, *g = g.appendPiece(b, piece), segment{} // The ledger may have dropped it.
 	case s == nil:
 		settled := m.buckets[i-m.manifest.sections].Settled
 		for j := range settled {

@@ -1,17 +1,21 @@
 package ledger
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"iter"
+	"runtime"
+)
 
-// An addressIndex is a hash table from addresses to account numbers. It does not hold the addresses,
-// and takes 10 to 12.5 bytes for each account, where a Go map would take 30 to 60.
+// A shardedIndex is a hash table from keys to numbers, such as from addresses to accounts. It does not hold the keys,
+// and takes 10 to 12.5 bytes for each, where a Go map would take 30 to 60.
 //
 // It is split into shards that grow separately, so that no insertion ever moves more than a thousandth of it.
-type addressIndex struct{ shards []shard }
+type shardedIndex[T ~uint32] struct{ shards []shard }
 
 const shardBits = 10
 
 // A shard is a table with linear probing, at most four fifths full.
-// A cell is 0, or the low half of an address's hash above its account's number plus one.
+// A cell is 0, or the low half of a key's hash above its number plus one.
 type shard struct {
 	cells []uint64
 	used  int
@@ -20,45 +24,45 @@ type shard struct {
 // A payer can grind addresses, so their own bits would make a poor hash.
 func hashAddress(address []byte) uint64 { return maphash.Bytes(seed, address) }
 
-// newAddressIndex returns an index with room for about so many accounts.
-func newAddressIndex(accounts int) addressIndex {
-	x := addressIndex{make([]shard, 1<<shardBits)}
+// newShardedIndex returns an index with room for about so many keys.
+func newShardedIndex[T ~uint32](keys int) shardedIndex[T] {
+	x := shardedIndex[T]{make([]shard, 1<<shardBits)}
 	for i := range x.shards {
-		x.shards[i].cells = make([]uint64, accounts>>shardBits*4/3)
+		x.shards[i].cells = make([]uint64, keys>>shardBits*4/3)
 	}
 	return x
 }
 
 func shardNumber(hash uint64) int { return int(hash >> (64 - shardBits)) }
 
-func (x *addressIndex) shardOf(hash uint64) *shard { return &x.shards[shardNumber(hash)] }
+func (x *shardedIndex[T]) shardOf(hash uint64) *shard { return &x.shards[shardNumber(hash)] }
 
-// find returns the first account with this hash for which matches is true.
-func (x *addressIndex) find(hash uint64, matches func(account) bool) (account, bool) {
+// find returns the first number with this hash for which matches is true.
+func (x *shardedIndex[T]) find(hash uint64, matches func(T) bool) (T, bool) {
 	if x.shards == nil {
 		return 0, false
 	}
 	s := x.shardOf(hash)
 	for i := s.home(uint32(hash)); s.used > 0 && s.cells[i] != 0; i = s.after(i) {
-		if cell := s.cells[i]; uint32(cell>>32) == uint32(hash) && matches(account(cell)-1) {
-			return account(cell) - 1, true
+		if cell := s.cells[i]; uint32(cell>>32) == uint32(hash) && matches(T(cell)-1) {
+			return T(cell) - 1, true
 		}
 	}
 	return 0, false
 }
 
 // peek reads the cell at which a search for this hash begins.
-func (x *addressIndex) peek(hash uint64) uint64 {
+func (x *shardedIndex[T]) peek(hash uint64) uint64 {
 	if s := x.shardOf(hash); len(s.cells) > 0 {
 		return s.cells[s.home(uint32(hash))]
 	}
 	return 0
 }
 
-// add takes an account that is not in the index yet.
-func (x *addressIndex) add(hash uint64, number account) {
+// add takes a key that is not in the index yet.
+func (x *shardedIndex[T]) add(hash uint64, number T) {
 	if x.shards == nil {
-		*x = newAddressIndex(0)
+		*x = newShardedIndex[T](0)
 	}
 	s := x.shardOf(hash)
 	if s.used++; 5*s.used > 4*len(s.cells) {
@@ -70,7 +74,71 @@ func (x *addressIndex) add(hash uint64, number account) {
 			}
 		}
 	}
-	s.place(hash<<32 | uint64(number+1))
+	s.place(cellOf(hash, number))
+}
+
+// addShare adds those of some new keys, given by their hashes, that fall into one of so many shares of the shards.
+func (x *shardedIndex[T]) addShare(share, shares int, keys iter.Seq2[uint64, T]) {
+	hashes, numbers := make([]uint64, 0, 2*warmRun), make([]T, 0, 2*warmRun)
+	flush := func() {
+		var sum uint64
+		for _, hash := range hashes { // As in warmed, reading ahead lets the cache misses overlap.
+			sum += x.peek(hash)
+		}
+		runtime.KeepAlive(sum)
+		for i, hash := range hashes {
+			x.add(hash, numbers[i])
+		}
+		hashes, numbers = hashes[:0], numbers[:0]
+	}
+	for hash, number := range keys {
+		if shardNumber(hash)*shares>>shardBits != share {
+			continue
+		}
+		if hashes, numbers = append(hashes, hash), append(numbers, number); len(hashes) == cap(hashes) {
+			flush()
+		}
+	}
+	flush()
+}
+
+func cellOf[T ~uint32](hash uint64, number T) uint64 { return hash<<32 | uint64(number+1) }
+
+// replace gives a key another number.
+func (x *shardedIndex[T]) replace(hash uint64, old, number T) {
+	s := x.shardOf(hash)
+	s.cells[s.seek(cellOf(hash, old))] = cellOf(hash, number)
+}
+
+// remove takes a key out. It moves up the later cells that the hole would hide, and so leaves no mark.
+func (x *shardedIndex[T]) remove(hash uint64, number T) {
+	s := x.shardOf(hash)
+	hole := s.seek(cellOf(hash, number))
+	for i := s.after(hole); s.cells[i] != 0; i = s.after(i) {
+		if s.distance(s.home(uint32(s.cells[i]>>32)), i) >= s.distance(hole, i) {
+			s.cells[hole], hole = s.cells[i], i
+		}
+	}
+	s.cells[hole] = 0
+	s.used--
+}
+
+// seek returns the place of a cell that is in the table.
+func (s *shard) seek(cell uint64) int {
+	i := s.home(uint32(cell >> 32))
+	for ; s.cells[i] != cell; i = s.after(i) {
+		if s.cells[i] == 0 {
+			panic("ledger: an index has lost a key")
+		}
+	}
+	return i
+}
+
+func (s *shard) distance(from, to int) int {
+	if to < from {
+		return to + len(s.cells) - from
+	}
+	return to - from
 }
 
 // home scales a hash to the table. That keeps the cells nearly in order, so growing reads and writes memory in sequence.

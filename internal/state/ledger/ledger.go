@@ -1,4 +1,4 @@
-// Package ledger owns the balances, the nonces, the replay memory and the governance state, and executes payments and acts on them.
+// Package ledger owns the balances, the nonces, the records, the replay memory and the governance state, and executes payments and acts on them.
 //
 // The state at the end of one final block, the base, lives in dense arrays.
 // Every later partial block is an immutable Layer on top of it, so undoing one
@@ -14,6 +14,7 @@ import "kestrel/chain"
 type Ledger struct {
 	opening  *Opening
 	accounts accounts
+	records  recordLog
 	replay   replayMemory
 	base     *Layer
 }
@@ -39,7 +40,7 @@ func (l *Ledger) Balance(at *Layer, address chain.Address) (chain.Amount, bool) 
 	if !ok {
 		return 0, false
 	}
-	return l.balance(at, number), true
+	return l.funds(at, number).balance, true
 }
 
 // Account returns an account's row after a layer, and whether the account exists there.
@@ -48,7 +49,7 @@ func (l *Ledger) Account(at *Layer, address chain.Address) (chain.Account, bool)
 	if !ok {
 		return chain.Account{Address: address}, false
 	}
-	return chain.Account{Address: address, Balance: l.balance(at, number), Nonce: l.nonce(at, number)}, true
+	return chain.Account{Address: address, Balance: l.funds(at, number).balance, Nonce: l.nonce(at, number)}, true
 }
 
 // Settlement says where a purchase was settled, in a layer or before it.
@@ -61,12 +62,15 @@ func (l *Ledger) Settlement(at *Layer, id chain.ID) (Settlement, bool) {
 // It does so once no block after the base could execute them.
 func (l *Ledger) Forgot(expiry chain.Expiry) bool { return expiry.LastSlot() <= l.base.slot }
 
-// Total adds up the base's balances. It reads every account.
+// Total adds up the base's balances and held money. It reads every account and record.
 func (l *Ledger) Total() (total chain.Amount) {
 	for i := range l.accounts.sections {
 		for _, balance := range l.accounts.sections[i].balances {
 			total += balance
 		}
+	}
+	for _, standing := range l.records.standings {
+		total += standing.Held
 	}
 	return total
 }
@@ -104,8 +108,8 @@ func (l *Ledger) merge(layer *Layer) {
 	for i := range layer.addresses {
 		l.accounts.open(&layer.addresses[i])
 	}
-	for number, balance := range layer.balances.all {
-		l.accounts.setBalance(number, balance)
+	for number, f := range layer.balances.all {
+		l.accounts.setFunds(number, f)
 	}
 	for number, nonce := range layer.nonces {
 		l.accounts.setNonce(number, nonce)
@@ -113,8 +117,9 @@ func (l *Ledger) merge(layer *Layer) {
 	for i := range layer.settled.list {
 		l.replay.remember(&layer.settled.list[i])
 	}
+	l.records.merge(&layer.records)
 	layer.parent, layer.balances, layer.written, layer.nonces, layer.settled = nil, balances{}, nil, nil, settlements{}
-	layer.opened, layer.addresses = nil, nil
+	layer.opened, layer.addresses, layer.records = nil, nil, recordChanges{}
 }
 
 func (l *Ledger) find(at *Layer, address chain.Address) (account, bool) {
@@ -129,13 +134,13 @@ func (l *Ledger) find(at *Layer, address chain.Address) (account, bool) {
 	return 0, false
 }
 
-func (l *Ledger) balance(at *Layer, number account) chain.Amount {
+func (l *Ledger) funds(at *Layer, number account) funds {
 	for layer := at; layer != l.base; layer = layer.below() {
-		if balance, ok := layer.balance(number); ok {
-			return balance
+		if f, ok := layer.funds(number); ok {
+			return f
 		}
 	}
-	return l.accounts.balance(number)
+	return l.accounts.funds(number)
 }
 
 func (l *Ledger) nonce(at *Layer, number account) uint64 {

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"fmt"
-	"runtime"
+	"slices"
 
 	"kestrel/chain"
 )
@@ -12,17 +12,31 @@ type Loader struct {
 	manifest *Manifest
 	accounts accounts
 	buckets  []*second
+	records  recordLog
 }
 
 // NewLoader returns a loader without pieces. The caller has compared the manifest's root with a certified one.
 func NewLoader(opening *Opening, m *Manifest) *Loader {
-	l := &Loader{manifest: m, buckets: make([]*second, len(m.Pieces)-m.sections)}
-	l.accounts = accounts{opening: opening, count: m.Accounts, sections: make([]section, m.sections)}
+	l, records := newLoader(opening, m), 0
+	for _, piece := range m.Pieces {
+		records += int(piece.segment.Count)
+	}
+	if records > 0 {
+		l.records.index = newShardedIndex[location](records)
+	}
 	l.accounts.tree.plant(m.sections)
 	if m.Accounts > opening.Len() {
-		l.accounts.index = newAddressIndex(m.Accounts - opening.Len())
+		l.accounts.index = newShardedIndex[account](m.Accounts - opening.Len())
 	}
 	return l
+}
+
+// newLoader leaves out what only Index and Ledger need.
+func newLoader(opening *Opening, m *Manifest) *Loader {
+	return &Loader{
+		manifest: m, accounts: accounts{opening: opening, count: m.Accounts, sections: make([]section, m.sections)},
+		buckets: make([]*second, m.buckets), records: recordLog{segments: make([]*segment, len(m.Pieces)-m.firstSegment())},
+	}
 }
 
 var errFalsePiece = fmt.Errorf("%w: it is not the certified one", chain.ErrProof)
@@ -33,6 +47,8 @@ func (l *Loader) Add(i int, data []byte) error {
 	add := l.addBucket
 	if i < l.manifest.sections {
 		add = l.addSection
+	} else if i >= l.manifest.firstSegment() {
+		add = l.addSegment
 	}
 	if err := add(i, data); err != nil {
 		return fmt.Errorf("piece %d of the ledger: %w", i, err)
@@ -42,9 +58,7 @@ func (l *Loader) Add(i int, data []byte) error {
 
 // CheckPiece is Add without a Loader.
 func (m *Manifest) CheckPiece(opening *Opening, i int, data []byte) error {
-	l := &Loader{manifest: m, buckets: make([]*second, len(m.Pieces)-m.sections)}
-	l.accounts = accounts{opening: opening, count: m.Accounts, sections: make([]section, m.sections)}
-	return l.Add(i, data)
+	return newLoader(opening, m).Add(i, data)
 }
 
 // addSection has to decode a section to hash it. The work is bounded by its number of accounts, whatever the bytes are.
@@ -87,46 +101,49 @@ func (l *Loader) addBucket(i int, data []byte) error {
 	return d.Finish()
 }
 
-// Index makes the accounts of a piece findable. It must follow the piece's Add, once, and calls of it must take turns.
+func (l *Loader) addSegment(i int, data []byte) error {
+	g, err := readSegment(data, l.manifest.Pieces[i].segment)
+	if err == nil {
+		g.handle = uint32(i - l.manifest.firstSegment())
+		l.records.segments[g.handle] = g
+	}
+	return err
+}
+
+// Index makes the accounts or records of a piece findable. It must follow the piece's Add, once, and calls of it must take turns.
 func (l *Loader) Index(i int) { l.IndexShare(i, 0, 1) }
 
 // IndexShare does one of so many shares of Index. Calls for different shares may run side by side.
 func (l *Loader) IndexShare(i, share, shares int) {
 	if i < l.manifest.sections {
-		l.accounts.index.addSection(&l.accounts.sections[i], share, shares)
+		l.accounts.sections[i].addTo(&l.accounts.index, share, shares)
+	} else if first := l.manifest.firstSegment(); i >= first {
+		l.records.segments[i-first].addTo(&l.records.index, share, shares)
 	}
 }
 
-// addSection adds those of a section's later accounts that fall into one share of the shards.
-func (x *addressIndex) addSection(s *section, share, shares int) {
-	hashes, numbers := make([]uint64, 0, 2*warmRun), make([]account, 0, 2*warmRun)
-	var sum uint64
-	for next, end := s.firstLater, s.first+account(len(s.balances)); next < end; hashes, numbers = hashes[:0], numbers[:0] {
-		for ; next < end && len(hashes) < cap(hashes); next++ {
-			address := s.laterAddress(next)
-			if hash := hashAddress(address[:]); shardNumber(hash)*shares>>shardBits == share {
-				hashes, numbers = append(hashes, hash), append(numbers, next)
+// addTo adds those of the section's later accounts that fall into one share of an index's shards.
+func (s *section) addTo(x *shardedIndex[account], share, shares int) {
+	x.addShare(share, shares, func(yield func(uint64, account) bool) {
+		for number := s.firstLater; number < s.first+account(len(s.balances)); number++ {
+			if address := s.laterAddress(number); !yield(hashAddress(address[:]), number) {
+				return
 			}
 		}
-		for _, hash := range hashes { // As in warmed, reading ahead lets the cache misses overlap.
-			sum += x.peek(hash)
-		}
-		for i, hash := range hashes {
-			x.add(hash, numbers[i])
-		}
-	}
-	runtime.KeepAlive(sum)
+	})
 }
 
 // Ledger returns the ledger whose base has this closing header, once every piece has been added and indexed.
 func (l *Loader) Ledger(closing *chain.Header) *Ledger {
 	loaded := &Ledger{
-		opening: l.accounts.opening, accounts: l.accounts, replay: replayMemory{seconds: map[chain.Expiry]*second{}},
+		opening: l.accounts.opening, accounts: l.accounts, records: l.records, replay: replayMemory{seconds: map[chain.Expiry]*second{}},
 		base: &Layer{seq: closing.Seq, slot: closing.Slot, accounts: l.manifest.Accounts, governance: l.manifest.governance},
 	}
 	for i, bucket := range l.buckets {
 		loaded.replay.seconds[l.manifest.Pieces[l.manifest.sections+i].expiry] = bucket
 	}
+	loaded.records.handles = slices.Clone(l.records.segments)
+	loaded.deriveFromStandings()
 	loaded.finishHashing()
 	return loaded
 }
@@ -136,13 +153,13 @@ func (l *Loader) Ledger(closing *chain.Header) *Ledger {
 func (l *Ledger) OpenAccounts(funder chain.Address, addresses []chain.Address, balance chain.Amount) {
 	a := &l.accounts
 	for i := range addresses {
-		a.setBalance(a.add(&addresses[i]), balance)
+		a.setFunds(a.add(&addresses[i]), funds{balance: balance})
 	}
-	a.index = newAddressIndex(len(addresses))
+	a.index = newShardedIndex[account](len(addresses))
 	for i := range a.sections {
-		a.index.addSection(&a.sections[i], 0, 1)
+		a.sections[i].addTo(&a.index, 0, 1)
 	}
 	number, _ := a.find(&funder)
-	a.setBalance(number, a.balance(number)-balance*chain.Amount(len(addresses)))
+	a.setFunds(number, funds{balance: a.funds(number).balance - balance*chain.Amount(len(addresses))})
 	l.base.accounts = a.count
 }

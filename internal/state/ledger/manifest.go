@@ -6,8 +6,8 @@ import (
 	"kestrel/chain"
 )
 
-// A Manifest lists the pieces of a ledger's image: each section of the accounts, and then each bucket of the
-// replay memory. The state root follows from the manifest alone. So once that root is known to be
+// A Manifest lists the pieces of a ledger's image: each section of the accounts, each bucket of the
+// replay memory, and each segment of the records. The state root follows from the manifest alone. So once that root is known to be
 // certified, each piece can be checked by itself. No size has to be taken on trust: the root
 // commits to that of each bucket, and to the number of accounts, which bounds that of each section.
 //
@@ -17,8 +17,8 @@ type Manifest struct {
 	Accounts   int
 	Pieces     []Piece
 	governance *chain.Governance
-	// sections is how many of the pieces are sections.
-	sections int
+	// sections and buckets say how many of the pieces are those.
+	sections, buckets int
 }
 
 // A Piece describes one part of an image.
@@ -27,6 +27,7 @@ type Piece struct {
 	Shared, Own int
 	digest      chain.Hash
 	expiry      chain.Expiry // of a bucket
+	segment     chain.Segment
 }
 
 const (
@@ -38,16 +39,22 @@ const (
 
 // Append appends what ReadManifest reads.
 func (m *Manifest) Append(b []byte) []byte {
-	b = chain.AppendCount(chain.AppendCount(b, m.Accounts), len(m.Pieces))
-	for i, piece := range m.Pieces {
+	b = chain.AppendCount(chain.AppendCount(b, m.Accounts), m.firstSegment())
+	for i, piece := range m.Pieces[:m.firstSegment()] {
 		if b = append(be.AppendUint64(b, uint64(piece.Own)), piece.digest[:]...); i >= m.sections {
 			b = be.AppendUint32(b, uint32(piece.expiry))
 		}
 	}
-	return m.governance.Append(b)
+	b = m.governance.Append(b)
+	for _, piece := range m.Pieces[m.firstSegment():] {
+		b = piece.segment.Append(b)
+	}
+	return b
 }
 
-// ReadManifest reads the manifest of a ledger with these opening accounts. It checks only the form.
+func (m *Manifest) firstSegment() int { return m.sections + m.buckets }
+
+// ReadManifest reads the manifest of a ledger with these opening accounts. It checks only the form, and reads to the end.
 func ReadManifest(d *chain.Decoder, opening *Opening) *Manifest {
 	m := &Manifest{Accounts: int(d.Uint32()), governance: new(chain.Governance)}
 	m.sections = opening.sectionsFor(m.Accounts)
@@ -64,20 +71,37 @@ func ReadManifest(d *chain.Decoder, opening *Opening) *Manifest {
 		d.Require(own > 0 && own <= uint64(most), "a piece of impossible size")
 		piece.Own = int(own)
 	}
-	m.governance.Read(d)
+	m.buckets = len(m.Pieces) - m.sections
+	for m.governance.Read(d); d.More(); {
+		m.Pieces = append(m.Pieces, readSegmentPiece(d))
+		d.Require(len(m.Pieces)-m.firstSegment() <= maxSegments, "too many segments")
+	}
 	return m
+}
+
+func readSegmentPiece(d *chain.Decoder) (piece Piece) {
+	piece.segment.Read(d)
+	size, rows := int(piece.segment.Size), int(piece.segment.Count)
+	d.Require(rows > 0 && rows*chain.RecordOverhead <= size && size <= segmentSize, "a segment of impossible size")
+	piece.Own = size + (rows+7)/8
+	return piece
 }
 
 // Root returns the state root of the ledger that the manifest describes, and what that commits to.
 func (m *Manifest) Root(closing chain.Hash) (chain.Hash, chain.State) {
 	roots, replay := make([]chain.Hash, m.sections), []byte{digestOfMemory}
+	var segments []chain.Hash
 	for i, piece := range m.Pieces {
-		if i < m.sections {
+		switch {
+		case i < m.sections:
 			roots[i] = piece.digest
-		} else {
+		case i < m.firstSegment():
 			replay = append(appendBucketName(replay, piece.expiry, piece.Own/settlementSize), piece.digest[:]...)
+		default:
+			segments = append(segments, piece.segment.Leaf())
 		}
 	}
-	state := chain.State{Closing: closing, Accounts: uint64(m.Accounts), Replay: chain.TagReplay.Sum(replay), Governance: m.governance.Hash()}
+	state := chain.State{Closing: closing, Accounts: uint64(m.Accounts), Governance: m.governance.Hash()}
+	state.Replay = chain.WithRecords(chain.TagReplay.Sum(replay), uint32(len(segments)), chain.NewTree(segments).Root())
 	return state.Root(chain.NewTree(roots).Root()), state
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -79,9 +80,20 @@ func (m *model) draw(t *rapid.T) chain.Payment {
 		a.Approve(rapid.SampledFrom([]chain.PrivateKey{key, key, key, operator, issuer}).Draw(t, "signer"))
 		return *a.Payment(0, p.Expiry)
 	}
-	switch rapid.SampledFrom([]string{"purchase", "tipped", "purchase", "tipped", "refund", "transfer", "cap", "issue", "redeem", "reserve"}).Draw(t, "kind") {
+	switch rapid.SampledFrom([]string{"purchase", "locker", "tipped", "locker", "locker", "purchase", "tipped", "refund", "transfer", "cap", "issue", "redeem", "reserve"}).Draw(t, "kind") {
 	case "tipped":
 		p.Details = kindtest.Tip(account("waiter"), amount()/2)
+	case "locker":
+		small := func(label string, most uint8) uint8 { return rapid.Uint8Max(most).Draw(t, label) }
+		action := rapid.SampledFrom([]kindtest.Action{kindtest.Lock, kindtest.Take, kindtest.Lock, kindtest.Take, kindtest.Unlock, kindtest.Flag}).Draw(t, "action")
+		life := small("life", 4)
+		if action == kindtest.Flag {
+			life <<= 6 // No kind of the protocol sets bit 6.
+		}
+		p.Amount, p.Details = p.Amount/4, kindtest.Locker(action, small("locker", 12), life, small("padding", 255))
+		if old, exists := m.Record(kindtest.LockerKey(&p.Purchase), m.slot); exists && action == kindtest.Take {
+			p.Payee, p.Amount = old.Owner, 1+p.Amount/8
+		}
 	case "refund":
 		p.Refunds = chain.ID{1}
 	case "transfer":
@@ -119,7 +131,7 @@ func (m *model) root() chain.Hash {
 	for page := range slices.Chunk(m.accounts(), chain.PageSize) {
 		leaves = append(leaves, chain.PageLeaf(page))
 	}
-	state := chain.State{Accounts: uint64(len(m.Opened())), Replay: chain.TagReplay.Sum(all), Governance: m.Governance.Hash()}
+	state := chain.State{Accounts: uint64(len(m.Opened())), Replay: m.WithRecords(chain.TagReplay.Sum(all)), Governance: m.Governance.Hash()}
 	return state.Root(chain.NewTree(leaves).Root())
 }
 
@@ -147,6 +159,7 @@ func (w *twins) execute(t *rapid.T) {
 		receipts, want[i] = append(receipts, p.Unexecuted()), p.Unexecuted()
 		want[i].Outcome, want[i].Reason = m.execute(&p, i)
 	}
+	m.EndPartial(m.slot)
 	layer := w.ledger.Execute(w.layers[top], nil, m.slot, receipts, nil)
 	for i, r := range receipts {
 		if r != want[i] {
@@ -161,6 +174,7 @@ func (w *twins) execute(t *rapid.T) {
 func (w *twins) comparePostings(t *rapid.T, parent, layer *ledger.Layer, receipts []chain.Receipt) {
 	for number := range someAccounts + 2 {
 		want, _ := w.ledger.Balance(parent, addressOf(number))
+		want += w.ledger.Standing(parent, addressOf(number)).Held - w.ledger.Standing(layer, addressOf(number)).Held
 		for i := range receipts {
 			in, out := receipts[i].Flows(addressOf(number))
 			want += in - out
@@ -222,7 +236,12 @@ func (w *twins) compareLayers(t *rapid.T) {
 			if total += balance; got != account || balance != account.Balance {
 				t.Fatalf("%v is %v, and has %d, in layer %d", account, got, balance, i)
 			}
+			standing, want := w.ledger.Standing(layer, account.Address), w.models[i].Standing(numberOf(account.Address))
+			if total += standing.Held; standing != want {
+				t.Fatalf("%v has the standing %+v in layer %d, want %+v", account, standing, i, want)
+			}
 		}
+		w.compareRecords(t, layer, &w.models[i])
 		if total != w.models[i].Governance.Supply || layer.Governance().Hash() != w.models[i].Governance.Hash() {
 			t.Fatalf("the total is %d", total)
 		}
@@ -234,6 +253,23 @@ func (w *twins) compareLayers(t *rapid.T) {
 	}
 }
 
+func (w *twins) lockerKeys(yield func(chain.RecordKey) bool) {
+	for number := range uint8(13) {
+		if !yield(kindtest.LockerKey(&chain.Purchase{Details: kindtest.Locker(kindtest.Lock, number, 0, 0)})) {
+			return
+		}
+	}
+}
+
+func (w *twins) compareRecords(t *rapid.T, layer *ledger.Layer, m *model) {
+	for key := range w.lockerKeys {
+		got, _ := w.ledger.Record(layer, key)
+		if want, _ := m.Record(key, m.slot); !reflect.DeepEqual(got, want) {
+			t.Fatalf("partial block %d leaves the record %v, want %v", m.seq, got, want)
+		}
+	}
+}
+
 func TestLedgerAgreesWithTheModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := &twins{opening: opening(rapid.IntRange(0, 70).Draw(t, "accounts")).WithSmallSections(), models: []model{{}}}
@@ -241,8 +277,10 @@ func TestLedgerAgreesWithTheModel(t *testing.T) {
 			Operators: []chain.PublicKey{operator.Public()}, Supply: w.opening.Supply(),
 			Reserve: rapid.SampledFrom([]chain.Amount{0, 3, 20}).Draw(t, "reserve"), FreeAccountsPerDay: rapid.Uint32Range(0, 4).Draw(t, "free accounts"),
 		}
-		w.ledger, w.models[0].Ledger = ledger.New(w.opening, governance), reference.New(numberOf, w.opening.Len(), governance)
-		w.layers = []*ledger.Layer{w.ledger.Base()}
+		crowding := rapid.SampledFrom([]uint64{0, 14 << 27, 1 << 32}).Draw(t, "crowding")
+		w.opening = w.opening.Crowded(crowding)
+		w.ledger, w.models[0].Ledger = ledger.New(w.opening, governance), reference.New(numberOf, func(a reference.Account) chain.Address { return addressOf(int(a)) }, w.opening.Len(), governance)
+		w.layers, w.models[0].Crowding = []*ledger.Layer{w.ledger.Base()}, crowding
 		for i := range w.opening.Len() {
 			w.models[0].Credit(reference.Account(i+1), 100)
 		}

@@ -31,6 +31,8 @@ type Opening struct {
 	sectionBits uint8
 	// age is [chain.Genesis.Age].
 	age uint64
+	// crowding is counted as bytes of records beside those that there are.
+	crowding uint64
 }
 
 // A section of 16,384 accounts takes under a millisecond to hash, and a snapshot of 100 million has 6,104.
@@ -65,6 +67,14 @@ func (o *Opening) WithSmallSections() *Opening {
 	small := *o
 	small.sectionBits = uint8(bits.Len(chain.PageSize))
 	return &small
+}
+
+// Crowded returns the same accounts for ledgers that ask for reserves as if they held so many more bytes of records.
+// It lets a test meet that rule without gigabytes.
+func (o *Opening) Crowded(bytes uint64) *Opening {
+	crowded := *o
+	crowded.crowding = bytes
+	return &crowded
 }
 
 // Aged returns the same accounts for a successor. The accounts that had come to need no reserve in its parents need none in it either.

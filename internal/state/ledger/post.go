@@ -1,123 +1,95 @@
 package ledger
 
-import (
-	"slices"
+import "kestrel/chain"
 
-	"kestrel/chain"
-)
+// This file is the only place that changes a balance or held money, and holds every rule about moving it.
 
-// This file is the only place that changes a balance, and holds every rule about moving money.
-
-// A stagedBalance is what an account will have if the payment is paid.
-type stagedBalance struct {
-	number        account // the layer's next numbers are for the accounts that the payment opens
-	before, after chain.Amount
-}
-
-// A party is an account on one side of a leg. It has no address if the money comes from outside the ledger, or leaves it.
-type party struct {
-	address *chain.Address
-	hint    Hint
-}
-
-// Post tries the legs in order, each on the balances that the earlier ones leave. It writes nothing unless all are allowed.
+// Post tries the legs in order, each on the balances that the earlier ones leave.
 func (x *execution) Post() (chain.Outcome, chain.Reason) {
-	x.staged, x.opened = x.staged[:0], x.opened[:0]
-	var reason chain.Reason
-	if r := x.receipt; r.IsPlain() { // Copying and comparing the addresses would add half to the cost of a plain payment.
-		reason = x.stage(party{&r.Payer, x.parties.Payer}, party{&r.Payee, x.parties.Payee}, r.Amount)
-	} else {
-		reason = x.stageLegs()
-	}
-	if reason != 0 {
-		return chain.Declined, reason
-	}
-	for i := range x.opened {
-		x.layer.open(x.opened[i])
-	}
-	for _, s := range x.staged {
-		if s.after != s.before {
-			x.layer.setBalance(s.number, s.after)
+	for leg := range x.receipt.Legs() {
+		if reason := x.stage(&leg); reason != 0 {
+			x.begin(x.receipt, x.parties)
+			return chain.Declined, reason
 		}
 	}
 	return chain.Paid, 0
 }
 
-func (x *execution) stageLegs() (reason chain.Reason) {
-	for leg := range x.receipt.Legs() {
-		if reason = x.stage(x.party(&leg.From, leg.Debits()), x.party(&leg.To, leg.Credits()), leg.Amount); reason != 0 {
-			break
-		}
+// stage adds one leg to the staged accounts, or returns why it is not allowed.
+func (x *execution) stage(leg *chain.Posting) (reason chain.Reason) {
+	if leg.Amount == 0 {
+		return 0
+	}
+	if leg.Debits() || leg.Type == chain.Held {
+		reason = x.debit(leg)
+	}
+	if reason == 0 && leg.Credits() {
+		reason = x.credit(leg)
 	}
 	return reason
 }
 
-func (x *execution) party(address *chain.Address, inLedger bool) party {
-	switch {
-	case !inLedger:
-		return party{}
-	case *address == x.receipt.Payer:
-		return party{address, x.parties.Payer}
-	case *address == x.receipt.Payee:
-		return party{address, x.parties.Payee}
+func (x *execution) debit(leg *chain.Posting) chain.Reason {
+	payer := x.find(&leg.From)
+	if payer == nil {
+		return chain.InsufficientFunds
 	}
-	return party{address: address}
-}
-
-// stage adds one leg to the staged balances, or returns why it is not allowed.
-func (x *execution) stage(from, to party, amount chain.Amount) chain.Reason {
-	if amount == 0 {
-		return 0
+	source := &payer.after
+	if leg.Type == chain.Captured {
+		source = &x.loadStanding(payer).Held
 	}
-	if from.address != nil {
-		payer := x.find(from)
-		if payer == nil || payer.after < amount {
-			return chain.InsufficientFunds
-		}
-		if payer.after -= amount; x.belowReserve(payer) {
-			return chain.PayerReserve
-		}
+	if *source < leg.Amount {
+		return chain.InsufficientFunds
 	}
-	if to.address != nil {
-		payee := x.find(to)
-		opens := payee == nil
-		if opens {
-			x.opened = append(x.opened, *to.address)
-			payee = x.find(to)
-		}
-		// This cannot overflow, because the whole supply fits in an Amount.
-		if payee.after += amount; opens && x.belowReserve(payee) {
-			return chain.PayeeReserve
-		}
+	switch *source -= leg.Amount; {
+	case leg.Type == chain.Captured:
+	case x.belowReserve(payer.number, payer.after):
+		return chain.PayerReserve
+	case x.belowStorageReserve(payer):
+		return chain.StorageReserve
+	case leg.Type == chain.Held:
+		x.loadStanding(payer).Held += leg.Amount
 	}
 	return 0
 }
 
-// find returns an account's staged balance, or nil if there is no such account. It is good until the next call.
-func (x *execution) find(p party) *stagedBalance {
-	number, exists := x.ledger.findHinted(x.layer, p.address, p.hint)
-	if !exists {
-		i := slices.Index(x.opened, *p.address)
-		if i < 0 {
-			return nil
-		}
-		number = account(x.layer.accounts + i)
-	}
-	for i := range x.staged {
-		if x.staged[i].number == number {
-			return &x.staged[i]
+func (x *execution) credit(leg *chain.Posting) chain.Reason {
+	payee := x.find(&leg.To)
+	if payee == nil {
+		if payee = x.open(&leg.To); x.belowReserve(payee.number, leg.Amount) {
+			return chain.PayeeReserve
 		}
 	}
-	var balance chain.Amount
-	if exists {
-		balance = x.ledger.balance(x.layer, number)
+	payee.after += leg.Amount // This cannot overflow, because the whole supply fits in an Amount.
+	return 0
+}
+
+// Release gives back no more than is held, so no kind's mistake can create money.
+func (x *execution) Release(address chain.Address, amount chain.Amount) {
+	if a := x.find(&address); a != nil {
+		amount = min(amount, x.loadStanding(a).Held)
+		a.standing.Held, a.after = a.standing.Held-amount, a.after+amount
 	}
-	x.staged = append(x.staged, stagedBalance{number, balance, balance})
-	return &x.staged[len(x.staged)-1]
 }
 
 // belowReserve reports whether a balance is too low for its account. See [chain.Governance.FreeAccounts].
-func (x *execution) belowReserve(s *stagedBalance) bool {
+func (x *execution) belowReserve(number account, balance chain.Amount) bool {
 	g := x.layer.governance
-	return s.after < g.Reserve && uint64(s.number) >= uint64(x.ledger.opening.Len())+g.FreeAccounts(x.ledger.opening.age+x.layer.seq)
+	return balance < g.Reserve && uint64(number) >= uint64(x.ledger.opening.Len())+g.FreeAccounts(x.ledger.opening.age+x.layer.seq)
+}
+
+// postPlain pays a plain payment between two known accounts without flags, unless a rule may forbid it.
+// That is nearly every payment, and it needs no staging.
+func (x *execution) postPlain(amount chain.Amount, p Parties) (paid bool) {
+	if p.Payer == 0 || p.Payee == 0 || p.Payer == p.Payee {
+		return false
+	}
+	payer, payee := account(p.Payer-1), account(p.Payee-1)
+	from, to := x.ledger.funds(x.layer, payer), x.ledger.funds(x.layer, payee)
+	if from.flags|to.flags != 0 || from.balance < amount || x.belowReserve(payer, from.balance-amount) {
+		return false
+	}
+	x.layer.setFunds(payer, funds{balance: from.balance - amount})
+	x.layer.setFunds(payee, funds{balance: to.balance + amount})
+	return true
 }

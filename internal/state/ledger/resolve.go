@@ -142,7 +142,8 @@ func (l *Ledger) warmBalances(parties []Parties) {
 	var sum chain.Amount
 	for _, p := range parties {
 		if p.Payer != 0 && p.Payee != 0 {
-			sum += l.accounts.balance(account(p.Payer-1)) + l.accounts.balance(account(p.Payee-1))
+			payer, payee := l.accounts.funds(account(p.Payer-1)), l.accounts.funds(account(p.Payee-1))
+			sum += payer.balance + payee.balance + chain.Amount(payer.flags+payee.flags)
 		}
 	}
 	runtime.KeepAlive(sum)

@@ -105,7 +105,7 @@ func (from Reader) Read(d *chain.Decoder, receipts []chain.Receipt, parties []le
 		d.Require(r.Lane < chain.MaxValidators, "no such lane")
 		if r.Outcome == chain.Declined {
 			r.Reason = chain.Reason(d.Uint8())
-			d.Require(r.Reason <= chain.LastReason, "no such reason")
+			d.Require(r.Reason == 0 || r.Reason.Known(), "no such reason")
 		}
 		form := packed >> 2
 		d.Require(form <= formDetailed+chain.MaxReference, "bad reference")

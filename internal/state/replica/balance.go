@@ -34,6 +34,24 @@ func (r *Reader) Account(a chain.Address, level chain.Level) (account chain.Acco
 	return account, exists, tip.Header.Position()
 }
 
+// Record returns a record at the latest partial block of a level, unless it is absent or expired there, and that partial block.
+func (r *Reader) Record(key chain.RecordKey, level chain.Level) (record chain.Record, exists bool, at chain.Position) {
+	r.ledgerMu.RLock()
+	defer r.ledgerMu.RUnlock()
+	tip := r.published.Load().tip(level)
+	record, exists = r.ledger.Record(tip.layer, key)
+	return record, exists, tip.Header.Position()
+}
+
+// Standing returns an account's standing and balance at the latest partial block of a level, and that partial block.
+func (r *Reader) Standing(a chain.Address, level chain.Level) (chain.Standing, chain.Amount, chain.Position) {
+	r.ledgerMu.RLock()
+	defer r.ledgerMu.RUnlock()
+	tip := r.published.Load().tip(level)
+	balance, _ := r.ledger.Balance(tip.layer, a)
+	return r.ledger.Standing(tip.layer, a), balance, tip.Header.Position()
+}
+
 // Governance returns the state that acts have left at the latest partial block of a level, and that partial block.
 func (r *Reader) Governance(level chain.Level) (*chain.Governance, chain.Position) {
 	tip := r.published.Load().tip(level)

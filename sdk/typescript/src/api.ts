@@ -17,7 +17,13 @@ export type Outcome = "paid" | "declined" | "duplicate" | "void";
 
 /** Why a payment was declined. The last three occur only for administrative acts. */
 export type Reason =
-  "insufficient_funds" | "payer_reserve" | "payee_reserve" | "over_cap" | "over_outstanding" | "not_allowed";
+  | "insufficient_funds"
+  | "payer_reserve"
+  | "payee_reserve"
+  | "over_cap"
+  | "over_outstanding"
+  | "not_allowed"
+  | "storage_reserve";
 
 /** What a no covers: one send, or the whole purchase. */
 export type Scope = "send" | "purchase";

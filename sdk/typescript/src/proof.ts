@@ -7,7 +7,7 @@ import { parseAddress } from "./money.js";
 import { type Network, verifyAnchor } from "./network.js";
 import { kindOf } from "./postings.js";
 import { purchaseId, termsBeyondId } from "./purchase.js";
-import { REASONS } from "./reason.js";
+import { REASON_NUMBERS } from "./reason.js";
 
 const LIFETIME_SLOTS = 120;
 const PAGE_SIZE = 16;
@@ -33,7 +33,7 @@ export function climb(node: Uint8Array, index: number, count: number, path: Hex[
 export function receiptLeaf(receipt: Execution): Uint8Array {
   const { id, payer, lane, outcome, reason } = receipt;
   if (!OUTCOMES.includes(outcome)) throw new ProofError(`no outcome is called ${outcome}`);
-  const why = reason === undefined ? 0 : Object.keys(REASONS).indexOf(reason) + 1;
+  const why = reason !== undefined && Object.hasOwn(REASON_NUMBERS, reason) ? REASON_NUMBERS[reason] : 0;
   if (reason !== undefined && why === 0) throw new ProofError(`no reason is called ${reason}`);
   return hash(
     Tag.receipt,

@@ -1,6 +1,6 @@
 import type { Reason } from "./api.js";
 
-/** Each reason for a decline in plain words, in the order of their numbers in docs/protocol.md. */
+/** Each reason for a decline in plain words. */
 export const REASONS: Readonly<Record<Reason, string>> = {
   insufficient_funds: "the payer has too little",
   payer_reserve: "the payer's account is new, and must keep the reserve for now",
@@ -8,4 +8,16 @@ export const REASONS: Readonly<Record<Reason, string>> = {
   over_cap: "the issue would exceed the issuer's cap, or the largest possible supply",
   over_outstanding: "the redemption is more than the issuer has outstanding",
   not_allowed: "the change cannot follow the present validators or operators",
+  storage_reserve: "the account must keep more in its balance for the holds, keys and other records that it has",
+};
+
+/** Each reason's number in docs/protocol.md. */
+export const REASON_NUMBERS: Readonly<Record<Reason, number>> = {
+  insufficient_funds: 1,
+  payer_reserve: 2,
+  payee_reserve: 3,
+  over_cap: 4,
+  over_outstanding: 5,
+  not_allowed: 6,
+  storage_reserve: 15,
 };

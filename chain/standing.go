@@ -1,0 +1,64 @@
+package chain
+
+// StandingTable has a record for each account whose [Standing] is not zero. Its key is the address. Only the ledger writes it.
+const StandingTable Table = 0
+
+// Flags say that an account's payments need more than its balance. A payment between accounts without any looks up no record.
+type Flags uint8
+
+// KeepsReserves is set while [Standing.Reserves] is above zero. The other flags belong to the kinds that set them.
+const KeepsReserves Flags = 1 << 7
+
+// A Standing is what the ledger knows of an account beyond its row.
+type Standing struct {
+	// Held is the money that the account owns beside its balance, and cannot spend.
+	Held Amount `json:"held"`
+	// Stored is the size of the records that it owns.
+	Stored uint64 `json:"stored"`
+	// Reserves is how many times [Governance.Reserve] it must keep in its balance for those.
+	Reserves uint32 `json:"reserves"`
+	Flags    Flags  `json:"flags"`
+}
+
+// Append appends the value of the standing's record.
+func (s *Standing) Append(b []byte) []byte {
+	b = be.AppendUint64(be.AppendUint64(b, uint64(s.Held)), s.Stored)
+	return append(be.AppendUint32(b, s.Reserves), byte(s.Flags))
+}
+
+// Read reads what Append wrote.
+func (s *Standing) Read(d *Decoder) {
+	s.Held, s.Stored, s.Reserves, s.Flags = Amount(d.Uint64()), d.Uint64(), d.Uint32(), Flags(d.Uint8())
+}
+
+// The terms of [ReservesFor], in bytes.
+const (
+	mostFreeBytes   = 16 << 20
+	freeBytesHalve  = 128 << 20
+	bytesPerReserve = 2 << 10
+	// MaxStored is the total size at which no account can add to its own, whatever it has.
+	MaxStored = 8 << 30
+)
+
+// ReservesFor returns how many times [Governance.Reserve] an account must keep in order to own records
+// of this size, when those of all accounts have the total size. The money is never taken from it.
+//
+// Each account has 16 MiB for free, and that halves with each 128 MiB of the total. So in ordinary times nobody meets
+// the rule. Filling the 2 GiB that can be had for free takes a million accounts, and then costs others one reserve for each 2 KiB.
+func ReservesFor(owned, total uint64) uint32 {
+	free := uint64(mostFreeBytes) >> (total / freeBytesHalve)
+	return uint32((owned - min(owned, free) + bytesPerReserve - 1) / bytesPerReserve)
+}
+
+// Accounts is the part of a [Ledger] that holds the accounts' standings.
+type Accounts interface {
+	// Available returns an account's balance, and whether the account exists.
+	Available(Address) (Amount, bool)
+	// Release moves held money back to its account's balance.
+	Release(Address, Amount)
+	Flags(Address) Flags
+	// SetFlags sets all flags but KeepsReserves. If the account does not exist, the payment is declined.
+	SetFlags(Address, Flags)
+	// Open opens an account, unless it exists. It asks for no reserve, so only acts may use it.
+	Open(Address)
+}

@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"bytes"
+
+	"kestrel/chain"
+)
+
+// recordChanges holds the records that one layer has put, and the tombstones of those that it has removed.
+type recordChanges struct {
+	data []byte
+	// list has the latest change for each key, and places finds it.
+	list   []recordChange
+	places placeTable
+	// earliest is no later than any deadline among the records, or 0 if none has one.
+	earliest chain.Expiry
+}
+
+type recordChange struct {
+	hash       uint64
+	start, end uint32 // in data
+}
+
+func (c *recordChanges) at(i int) stored { return c.data[c.list[i].start:c.list[i].end] }
+
+func (c *recordChanges) place(key []byte, hash uint64) (int, bool) {
+	return c.places.find(uint32(hash), func(i int) bool { return bytes.Equal(c.at(i).key(), key) })
+}
+
+// set copies a record or a tombstone.
+func (c *recordChanges) set(s stored) {
+	hash := hashKey(s.key())
+	i, known := c.place(s.key(), hash)
+	if !known {
+		i, c.list = len(c.list), append(c.list, recordChange{})
+		c.places.add(uint32(hash), i)
+	}
+	c.list[i] = recordChange{hash, uint32(len(c.data)), uint32(len(c.data) + len(s))}
+	c.data = append(c.data, s...)
+	if d := s.deadline(); d != 0 && s.orNone() != nil && (c.earliest == 0 || d < c.earliest) {
+		c.earliest = d
+	}
+}
+
+// Record returns a record as it is after a layer, unless there is none or it has expired.
+func (l *Ledger) Record(at *Layer, key chain.RecordKey) (chain.Record, bool) {
+	record, found := l.storedAt(at, key).recordIn(at.slot)
+	record.Value = bytes.Clone(record.Value)
+	return record, found
+}
+
+// Standing returns an account's standing after a layer.
+func (l *Ledger) Standing(at *Layer, address chain.Address) chain.Standing {
+	return l.storedAt(at, chain.StandingTable.Key(address[:])).standing()
+}
+
+// storedAt also finds a record that has expired, until it is swept.
+func (l *Ledger) storedAt(at *Layer, key chain.RecordKey) stored {
+	var room keyRoom
+	encoded := key.Append(room[:0])
+	hash := hashKey(encoded)
+	if s := l.changeAt(at, encoded, hash); s != nil {
+		return s.orNone()
+	}
+	_, s := l.records.find(encoded, hash)
+	return s
+}
+
+// changeAt returns a key's latest record or tombstone in the layers above the base, or nil.
+func (l *Ledger) changeAt(at *Layer, key []byte, hash uint64) stored {
+	for layer := at; layer != l.base; layer = layer.below() {
+		if i, ok := layer.records.place(key, hash); ok {
+			return layer.records.at(i)
+		}
+	}
+	return nil
+}

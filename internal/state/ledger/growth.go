@@ -1,0 +1,73 @@
+package ledger
+
+import (
+	"math/bits"
+
+	"kestrel/chain"
+)
+
+// This file holds the one rule that bounds the records of all tables: see [chain.ReservesFor].
+
+// chargeOwners brings the staged accounts' standings in line with the staged records, and returns why that is not allowed, or 0.
+func (x *execution) chargeOwners() (reason chain.Reason) {
+	for _, r := range x.staged.records {
+		if owner := x.owner(r.before); owner != nil {
+			owner.standing.Stored -= uint64(len(r.before))
+		}
+		if owner := x.owner(r.after.orNone()); owner != nil {
+			owner.standing.Stored += uint64(len(r.after))
+			// Another account may add to a record for free, so that a capture never fails for its payer's balance.
+			gained := r.before == nil || *r.before.owner() != owner.address
+			owner.charged = owner.charged || gained || len(r.after) > len(r.before) && owner.address == x.receipt.Payer
+		}
+	}
+	for i := range x.staged.accounts {
+		if a := &x.staged.accounts[i]; a.loaded && a.standing.Stored != a.stood.Stored && !x.setReserves(a) {
+			reason = chain.StorageReserve
+		}
+	}
+	if x.staged.unopened {
+		return chain.InsufficientFunds
+	}
+	return reason
+}
+
+// owner returns the account that answers for a record, with its standing, or nil.
+func (x *execution) owner(s stored) *stagedAccount {
+	if s == nil || *s.owner() == (chain.Address{}) {
+		return nil
+	}
+	a := x.find(s.owner())
+	if a == nil {
+		x.staged.unopened = true
+		return nil
+	}
+	x.loadStanding(a)
+	return a
+}
+
+// setReserves reports whether an account can afford its records. Its reserves rise
+// only when it stores more, so what others store never ties up money that it has.
+func (x *execution) setReserves(a *stagedAccount) (allowed bool) {
+	s, needed := &a.standing, uint32(0)
+	if x.layer.governance.Reserve > 0 {
+		needed = chain.ReservesFor(s.Stored, x.layer.stored+x.ledger.opening.crowding)
+	}
+	grows := a.charged && s.Stored > a.stood.Stored
+	if grows || needed < s.Reserves {
+		s.Reserves = needed
+	}
+	if s.Flags &^= chain.KeepsReserves; s.Reserves > 0 {
+		s.Flags |= chain.KeepsReserves
+	}
+	return !grows || x.layer.stored < chain.MaxStored && !x.belowStorageReserve(a)
+}
+
+// belowStorageReserve reports whether a balance is too low for its account's records.
+func (x *execution) belowStorageReserve(a *stagedAccount) bool {
+	if a.standing.Flags&chain.KeepsReserves == 0 {
+		return false
+	}
+	overflow, least := bits.Mul64(uint64(x.loadStanding(a).Reserves), uint64(x.layer.governance.Reserve))
+	return overflow > 0 || uint64(a.after) < least
+}

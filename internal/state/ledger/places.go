@@ -1,0 +1,55 @@
+package ledger
+
+import "math/bits"
+
+// A placeTable is a hash table that finds an item's place in a list which only grows.
+type placeTable struct {
+	// A cell is 0, or an item's hash above its place, counted from 1.
+	// At most half of the cells are in use, and their number is a power of two.
+	cells []uint64
+}
+
+// find returns the first place with this hash for which matches is true.
+func (t *placeTable) find(hash uint32, matches func(place int) bool) (place int, found bool) {
+	if len(t.cells) == 0 {
+		return 0, false
+	}
+	mask := uint32(len(t.cells) - 1)
+	for i := hash & mask; t.cells[i] != 0; i = (i + 1) & mask {
+		if cell := t.cells[i]; uint32(cell>>32) == hash && matches(int(uint32(cell)-1)) {
+			return int(uint32(cell) - 1), true
+		}
+	}
+	return 0, false
+}
+
+// add takes the item that has just been appended to the list.
+func (t *placeTable) add(hash uint32, place int) {
+	if 2*place >= len(t.cells) {
+		t.reserve(place + 1)
+	}
+	t.put(uint64(hash)<<32 | uint64(place+1))
+}
+
+// reserve makes room for so many items in all.
+func (t *placeTable) reserve(items int) {
+	if 2*items <= len(t.cells) {
+		return
+	}
+	old := t.cells
+	t.cells = make([]uint64, 1<<bits.Len(uint(2*items-1)))
+	for _, cell := range old {
+		if cell != 0 {
+			t.put(cell)
+		}
+	}
+}
+
+func (t *placeTable) put(cell uint64) {
+	mask := uint32(len(t.cells) - 1)
+	i := uint32(cell>>32) & mask
+	for t.cells[i] != 0 {
+		i = (i + 1) & mask
+	}
+	t.cells[i] = cell
+}
