@@ -129,7 +129,7 @@ func TestAnyPaymentSurvivesTheWire(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		purchase := rapid.Make[Purchase]().Draw(t, "purchase")
 		purchase.Reference = rapid.StringMatching(`[ -~]{0,64}|[ -~é注🍰]{0,16}`).Draw(t, "reference")
-		size := MaxPaymentSize - MaxReference + len(purchase.Reference)
+		size := MaxPaymentSize - len(Address{}) - MaxReference + len(purchase.Reference)
 		if purchase.Refunds = purchase.ID(Hash{}); rapid.Bool().Draw(t, "ordinary") {
 			purchase.Refunds, size = ID{}, 179+len(purchase.Reference)
 		} else {

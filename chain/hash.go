@@ -36,6 +36,7 @@ const (
 	TagSuccession
 	TagConsent
 	TagSubmission
+	TagSigners
 )
 
 // TagRecords begins every hash of the log of records.

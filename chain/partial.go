@@ -13,14 +13,14 @@ type Partial struct {
 	Marks []Mark
 }
 
-// ContentsHash returns what Header.Contents must be.
-func (p *Partial) ContentsHash() Hash { return TagContents.Sum(p.appendContents(nil)) }
+// ListsHash returns the hash of the refs and the marks, for [SealContents].
+func (p *Partial) ListsHash() Hash { return TagContents.Sum(p.appendContents(nil)) }
 
 // IsBlank reports whether the header is that of a partial block without sub-blocks, in which the marks of so many lanes are zero.
 // After a halt it may follow any marks: they only keep a sub-block from being included twice, and all that they covered have expired.
 // So a chain can go on from a partial block whose marks are lost, such as the last that an archive node holds.
 func (h *Header) IsBlank(lanes int) bool {
-	return h.Count == 0 && h.Contents == (&Partial{Marks: make([]Mark, lanes)}).ContentsHash()
+	return h.Count == 0 && h.HasLists(&Partial{Marks: make([]Mark, lanes)})
 }
 
 // EarliestAfterBlank returns the least slot that a block can begin with, once a blank child has zeroed this partial block's marks.
@@ -57,7 +57,7 @@ func (p *Partial) Read(d *Decoder) {
 	for i := range p.Marks {
 		p.Marks[i] = readMark(d)
 	}
-	d.Require(p.Contents == p.ContentsHash(), "contents differ from the header")
+	d.Require(p.HasLists(p), "contents differ from the header")
 }
 
 // A Whole is a partial block with the bodies of its sub-blocks: all that is

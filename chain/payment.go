@@ -7,6 +7,8 @@ type Payment struct {
 	// Nonce only has to be unique for this payer and lane until the expiry.
 	Nonce uint64
 	Purchase
+	// Signer is the address of the key that signs, or zero if that is the payer's first.
+	Signer    Address
 	Key       PublicKey
 	Signature Signature
 	// Transfer, if set, takes the place of the key and the signature, and gives the nonce and the terms.
@@ -24,13 +26,13 @@ type Payment struct {
 const minPaymentBody = transferPrefixSize + 20 + 7
 
 // MaxPaymentSize is the most bytes that an encoded payment can have, unless it carries an act or details.
-const MaxPaymentSize = 32 + 1 + (1 + 32 + 8 + maxTermsSize + 64)
+const MaxPaymentSize = 32 + 1 + (1 + len(Address{}) + 32 + 8 + maxTermsSize + 64)
 
 // SizeLimit returns the most bytes that a payment which starts with these can have.
 func SizeLimit(encoded []byte) int {
 	const codeAt = len(Hash{}) + 1
 	if len(encoded) > codeAt {
-		if scheme := schemeWithCode(encoded[codeAt]); scheme != nil {
+		if scheme := schemeWithCode(encoded[codeAt] &^ forAccount); scheme != nil {
 			return scheme.maxSize + MaxDetailsSize()
 		}
 	}
@@ -68,7 +70,7 @@ func (p *Payment) Signatures() int {
 
 // Unexecuted returns the payment's receipt, without an outcome.
 func (p *Payment) Unexecuted() Receipt {
-	return Receipt{ID: p.ID, Purchase: p.Purchase, Lane: p.Lane, Transfer: p.Transfer, Act: p.Act}
+	return Receipt{ID: p.ID, Purchase: p.Purchase, Signer: p.Signer, Lane: p.Lane, Transfer: p.Transfer, Act: p.Act}
 }
 
 // Append appends the payment as a wallet sends it.
@@ -86,12 +88,20 @@ func (p *Payment) Read(d *Decoder) {
 // appendBody leaves out the chain and the lane, which a sub-block states once.
 func (p *Payment) appendBody(b []byte) []byte {
 	scheme := p.Scheme()
+	if p.HasSigner() {
+		return scheme.appendBody(append(append(b, scheme.code|forAccount), p.Payer[:]...), *p)
+	}
 	return scheme.appendBody(append(b, scheme.code), *p)
 }
 
 func (p *Payment) readBody(d *Decoder) {
-	scheme := schemeWithCode(d.Uint8())
+	code := d.Uint8()
+	scheme, named := schemeWithCode(code&^forAccount), code&forAccount != 0
+	if p.Payer, p.Signer = (Address{}), (Address{}); named {
+		d.Fill(p.Payer[:])
+	}
 	if d.Require(scheme != nil, "unknown kind of payment"); scheme != nil {
 		scheme.readBody(d, p)
 	}
+	d.Require(named == p.HasSigner(), "an account is named that needs no naming")
 }

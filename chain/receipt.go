@@ -51,6 +51,8 @@ func (o *Outcome) UnmarshalText(text []byte) error {
 type Receipt struct {
 	ID ID `json:"id"`
 	Purchase
+	// Signer is the address of the key that signed, or zero if that was the payer's first. The header commits to it, but a [ReceiptProof] does not.
+	Signer  Address   `json:"signer,omitzero"`
 	Lane    Validator `json:"lane"`
 	Outcome Outcome   `json:"outcome"`
 	// Reason is set if the outcome is Declined.
@@ -73,7 +75,7 @@ func (r *Receipt) Consistent(chain Hash) bool {
 // SamePayment reports whether two receipts agree in all but their outcomes and reasons.
 func (r *Receipt) SamePayment(other *Receipt) bool {
 	enclosure := r.Enclosure()
-	return r.ID == other.ID && r.Purchase == other.Purchase && r.Lane == other.Lane && enclosure == other.Enclosure() &&
+	return r.ID == other.ID && r.Purchase == other.Purchase && r.Signer == other.Signer && r.Lane == other.Lane && enclosure == other.Enclosure() &&
 		(enclosure == nil || reflect.DeepEqual(r.Transfer, other.Transfer) && reflect.DeepEqual(r.Act, other.Act))
 }
 

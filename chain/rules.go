@@ -29,6 +29,8 @@ type Rules struct {
 	ColdStartOrders bool
 	// Sales says that a purchase may have the terms of a [Sale], and Holds that it may be a hold, a capture or a release.
 	Sales, Holds bool
+	// AccountKeys says that an account may have other keys than its first, and a guardian, and that headers commit to signers.
+	AccountKeys bool
 }
 
 var rules = [...]Rules{
@@ -43,6 +45,7 @@ var rules = [...]Rules{
 	},
 	3: {
 		Sales:             true,
+		AccountKeys:       true,
 		OneHistory:        true,
 		AnswersProbes:     true,
 		MarkerLifetime:    15 * time.Minute,
@@ -55,3 +58,11 @@ var rules = [...]Rules{
 // Rules returns the rules of a version. A later version than this code implements gets
 // the latest rules, which are enough to read the proof of its epoch and to stop there.
 func (p Protocol) Rules() Rules { return rules[min(int(p), len(rules)-1)] }
+
+// Version returns the committee's version of the protocol, or the first if there is no committee.
+func (c *Committee) Version() Protocol {
+	if c == nil {
+		return FirstProtocol
+	}
+	return c.Protocol
+}

@@ -74,13 +74,13 @@ func (s *sample) addFirst() {
 	s.accounts[PageSize+1].Balance -= purchase.Amount
 
 	w.Slot, w.Term, w.Index, w.Next = sampleSlot, Round(1).Term(1), 3, 2
-	w.Contents, w.Count, w.Receipts = w.ContentsHash(), 3, ReceiptsRoot(s.receipts)
+	w.Contents, w.Count, w.Receipts = w.ListsHash(), 3, ReceiptsRoot(s.receipts)
 	w.Ancestors = s.network.ID
 	w.Sign(s.network.ID, s.validators[1])
 }
 
 func (s *sample) addRest() {
-	empty := (&Partial{Marks: s.whole.Marks}).ContentsHash()
+	empty := (&Partial{Marks: s.whole.Marks}).ListsHash()
 	closing := s.whole.Child()
 	closing.Closes, closing.Term, closing.Index, closing.Next, closing.Contents = true, s.whole.Term, 4, 2, empty
 	closing.Ancestors = NewTree([]Hash{s.network.ID, s.whole.Hash}).Root()

@@ -10,7 +10,7 @@ import (
 
 // The protocol has no such scheme. Its credential is the code, an uncompressed P-256 key, and a signature after its length.
 func TestANewSchemeNeedsOnlyItsRow(t *testing.T) {
-	const code, keySize = 200, 65
+	const code, keySize = 100, 65
 	derive := func(p *Payment) {
 		owner := TagAddress.Sum([]byte(p.credential[:1+keySize]))
 		p.Payer = Address(owner[:])

@@ -153,14 +153,14 @@ func (r *refunder) checkHeld(ctx context.Context, status *api.IndexStatus, asOf 
 	if !status.Limited && status.Scope.Share == nil && len(status.Scope.Accounts) == 0 {
 		return nil
 	}
-	_, err := r.index.History(ctx, r.key.Public().Address(), HistoryQuery{Query: Query{Limit: 1}}) // It refuses an account that it does not show.
+	_, err := r.index.History(ctx, r.key.Account(), HistoryQuery{Query: Query{Limit: 1}}) // It refuses an account that it does not show.
 	return err
 }
 
 func (r *refunder) checkOriginal(isRefund bool) error {
 	o := &r.original
 	var isPayee bool
-	r.received, isPayee = o.PartFor(r.key.Public().Address())
+	r.received, isPayee = o.PartFor(r.key.Account())
 	switch {
 	case o.Payer == chain.Address{}:
 		return fmt.Errorf("%w: it issued new money, and has no payer", ErrNotRefundable)
@@ -199,7 +199,7 @@ func (r *refunder) attempt(ctx context.Context) (Receipt, error) {
 		return Receipt{}, err
 	}
 	purchase := Purchase{ChainID: r.client.Network().ID, Purchase: chain.Purchase{
-		Payer: r.key.Public().Address(), Payee: r.original.Source(), Reference: r.refund.Reference, Refunds: r.original.ID,
+		Payer: r.key.Account(), Payee: r.original.Source(), Reference: r.refund.Reference, Refunds: r.original.ID,
 		Expiry: chain.Expiry((finalTime.Unix()/refundWindow + 1) * refundWindow),
 	}}
 	for number := uint64(0); ; number++ {

@@ -18,10 +18,29 @@ import (
 // The client asks for a signature for each lane that it tries, so one purchase may need several.
 // If each needs a person's consent, set [Config.NoHedging], which leaves only the retries after a failure.
 type Signer interface {
-	Public() chain.PublicKey
-	// SignDigest returns the plain Ed25519 signature of the digest's 32 bytes. It may block: when
-	// the payment's context ends, the client stops waiting and never sends the result.
-	SignDigest(digest chain.Hash) (chain.Signature, error)
+	// Account returns the account that it signs for.
+	Account() chain.Address
+	// SignPayment adds a key and its signature to a payment of that account, as with [chain.Payment.SetSignature].
+	// It may block: when the payment's context ends, the client stops waiting and never sends the result.
+	SignPayment(payment *chain.Payment) error
+}
+
+// OnBehalfOf returns a signer that uses a key for an account whose owner has authorized it.
+func OnBehalfOf(account chain.Address, key Signer) Signer { return addedKey{key, account} }
+
+type addedKey struct {
+	Signer
+	account chain.Address
+}
+
+func (k addedKey) Account() chain.Address { return k.account }
+
+// bare returns the key that a signer uses, for that key's own account.
+func bare(signer Signer) Signer {
+	if added, ok := signer.(addedKey); ok {
+		return bare(added.Signer)
+	}
+	return signer
 }
 
 // LoadKey reads a key file, as 'kestrel key new' writes one. It refuses a file that other users can read.
@@ -44,12 +63,15 @@ type standardSigner struct {
 	public chain.PublicKey
 }
 
-func (s standardSigner) Public() chain.PublicKey { return s.public }
+func (s standardSigner) Account() chain.Address { return s.public.Address() }
 
-func (s standardSigner) SignDigest(digest chain.Hash) (signature chain.Signature, err error) {
+func (s standardSigner) SignPayment(payment *chain.Payment) error {
+	var signature chain.Signature
+	digest := payment.Digest()
 	signed, err := s.key.Sign(rand.Reader, digest[:], crypto.Hash(0))
 	copy(signature[:], signed)
-	return signature, err
+	payment.SetSignature(s.public, signature)
+	return err
 }
 
 // sign makes a payment of the purchase for one lane. The signer must be the purchase's payer.
@@ -57,15 +79,16 @@ func sign(ctx context.Context, signer Signer, purchase Purchase, lane chain.Vali
 	if err := ctx.Err(); err != nil {
 		return chain.Payment{}, err // Nobody is asked to consent to what has been cancelled.
 	}
-	if key, local := signer.(chain.PrivateKey); local {
-		return purchase.Sign(purchase.ChainID, lane, nonce, key), nil // It cannot block or fail.
+	payment := purchase.Unsigned(purchase.ChainID, lane, nonce)
+	if key, local := bare(signer).(chain.PrivateKey); local {
+		err := key.SignPayment(&payment) // It cannot block.
+		return payment, err
 	}
-	payment := chain.Payment{Chain: purchase.ChainID, Lane: lane, Nonce: nonce, Purchase: purchase.Purchase, Key: signer.Public(), ID: purchase.ID()}
 	done := make(chan error, 1)
 	go func() {
-		var err error
+		err := signer.SignPayment(&payment)
 		// Nodes hold a bad signature against the connection that sent it, so it is better caught here.
-		if payment.Signature, err = signer.SignDigest(payment.Digest()); err == nil && !payment.Verify() {
+		if err == nil && !payment.Verify() {
 			err = chain.ErrSignature
 		}
 		done <- err

@@ -20,7 +20,11 @@ type remoteSigner struct {
 	sign func(chain.Hash) (chain.Signature, error)
 }
 
-func (s remoteSigner) SignDigest(digest chain.Hash) (chain.Signature, error) { return s.sign(digest) }
+func (s remoteSigner) SignPayment(payment *chain.Payment) error {
+	signature, err := s.sign(payment.Digest())
+	payment.SetSignature(s.Public(), signature)
+	return err
+}
 
 var errCancelled = errors.New("the customer cancelled")
 

@@ -83,7 +83,7 @@ func (c *checker) decodeSubBlocks(p *history.Partial) []*chain.SubBlock {
 	if h.Slot < c.resumesAt && (h.Part == 1 || !h.Closes) {
 		c.violate(WholeSubBlocks, "marks were zeroed without a halt", "partial block %d has slot %d", h.Seq, h.Slot)
 	}
-	if contents.ContentsHash() != h.Contents || !slices.Equal(p.Marks, c.statedMarks()) {
+	if !h.HasLists(&contents) || !slices.Equal(p.Marks, c.statedMarks()) {
 		c.violate(WholeSubBlocks, "sub-blocks or marks differ from what the header commits to", "partial block %d", h.Seq)
 	}
 	return subs
@@ -128,10 +128,13 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 			c.model.Apply(&entry.Effect)
 			c.add(entry)
 			c.settled.add(signed.ID, h.Seq, len(receipts), entry.Outcome)
-			receipts = append(receipts, chain.Receipt{ID: signed.ID, Purchase: signed.Purchase, Lane: sub.Lane, Outcome: entry.Outcome, Reason: entry.Reason})
+			receipts = append(receipts, chain.Receipt{ID: signed.ID, Purchase: signed.Purchase, Signer: signed.Signer, Lane: sub.Lane, Outcome: entry.Outcome, Reason: entry.Reason})
 		}
 	}
 	c.model.EndPartial(h.Slot)
+	if h.CheckSigners(receipts, at.Committee.Version()) != nil {
+		c.violate(WholeSubBlocks, "signers differ from what the header commits to", "partial block %d", h.Seq)
+	}
 	executed := partial{header: *h, before: before, count: c.payments - before}
 	if h.Closes {
 		executed.replay = c.settled.close(h.Slot)

@@ -131,7 +131,7 @@ func (r *run) sign(w *chain.Whole, receipts []chain.Receipt) {
 	for _, sub := range w.SubBlocks {
 		w.Refs, w.Marks[sub.Lane] = append(w.Refs, sub.Ref()), sub.Mark
 	}
-	w.Contents, w.Count, w.Receipts = w.ContentsHash(), uint32(len(receipts)), chain.ReceiptsRoot(receipts)
+	w.Contents, w.Count, w.Receipts = w.ListsHash(), uint32(len(receipts)), chain.ReceiptsRoot(receipts)
 	w.Sign(r.network.ID, r.validators[w.Proposer()])
 }
 

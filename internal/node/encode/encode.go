@@ -82,6 +82,9 @@ func Receipt(b []byte, frame *chain.Frame, index int) []byte {
 	if !r.Details.IsZero() {
 		b = r.Details.AppendJSON(append(b, `,"details":`...))
 	}
+	if r.HasSigner() {
+		b = appendHex(b, `,"signer":`, r.Signer[:])
+	}
 	b = appendNumber(b, `,"lane":`, uint64(r.Lane))
 	b = append(append(b, `,"outcome":"`...), r.Outcome.String()...)
 	if r.Reason != 0 {

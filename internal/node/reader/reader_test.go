@@ -83,7 +83,7 @@ func TestBodiesMustBeTheHeadersOwn(t *testing.T) {
 	genuine, spoilt := signed(1), signed(1)
 	spoilt.Signature[0]++
 	partial := chain.Partial{Refs: []chain.Ref{genuine.Ref()}, Marks: []chain.Mark{genuine.Mark}}
-	header := chain.Header{Contents: partial.ContentsHash()}
+	header := chain.Header{Contents: partial.ListsHash()}
 	for i, bodies := range [][]chain.Bytes{{genuine.Append(nil)}, {signed(2).Append(nil)}, {spoilt.Append(nil)}, {{1, 2}}, nil} {
 		if got := commitsTo(network.Network, &header, &api.Partial{Marks: partial.Marks, SubBlocks: bodies}); got != (i == 0) {
 			t.Errorf("bodies %d: accepted is %v", i, got)

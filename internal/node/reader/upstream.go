@@ -116,7 +116,7 @@ func commitsTo(network *chain.Network, header *chain.Header, theirs *api.Partial
 		}
 		partial.Refs = append(partial.Refs, sub.Ref())
 	}
-	return partial.ContentsHash() == header.Contents
+	return header.HasLists(&partial)
 }
 
 // kept returns the upstream's path from a partial block to a later header, if that leads there.

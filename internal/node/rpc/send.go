@@ -153,7 +153,7 @@ func CheckPayment(network *chain.Network, payment *chain.Payment) *api.Error {
 	case !network.Has(payment.Lane):
 		return api.Refusef(api.CodeNoSuchLane, "the lanes are 0 to %d", network.Size()-1)
 	}
-	switch err := payment.Kind().Admits(&payment.Purchase, network.Protocol); {
+	switch err := payment.Admissible(network.Protocol); {
 	case err == nil:
 		return nil
 	case errors.Is(err, chain.ErrZeroAmount):

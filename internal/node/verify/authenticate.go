@@ -79,7 +79,7 @@ func addBodies(network *chain.Network, batch *chain.Batch, whole *chain.Whole, p
 		}
 		whole.SubBlocks, whole.Refs = append(whole.SubBlocks, sub), append(whole.Refs, sub.Ref())
 	}
-	if whole.ContentsHash() != whole.Contents {
+	if !whole.HasLists(&whole.Partial) {
 		return errors.New("its sub-blocks are not those of its header")
 	}
 	if _, bad := lane.VerifySubBlocks(network, batch, whole.SubBlocks); len(bad) > 0 {

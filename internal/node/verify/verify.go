@@ -294,7 +294,11 @@ func (r *replay) execute(parent *ledger.Layer, p *partial, summary *Summary) (*l
 	if err := r.checkEpoch(parent.Governance(), &p.Header); err != nil {
 		return nil, err
 	}
-	layer, err := r.ledger.Verify(parent, r.Network.CommitteeOf(p.Term.Epoch()), p.Slot, p.receipts, p.parties)
+	committee := r.Network.CommitteeOf(p.Term.Epoch())
+	if err := p.CheckSigners(p.receipts, committee.Version()); err != nil {
+		return nil, err
+	}
+	layer, err := r.ledger.Verify(parent, committee, p.Slot, p.receipts, p.parties)
 	if err != nil {
 		return nil, fmt.Errorf("executing partial block %d does not give its receipts root: %w", p.Seq, err)
 	}

@@ -194,7 +194,7 @@ func (f *Follower) gatherBodies(p *Pending, marks []chain.Mark, partials []*chai
 			subs[i] = f.log.Pool.Get(ref)
 			found.Refs, found.Marks[ref.Lane] = append(found.Refs, subs[i].Ref()), ref.Mark
 		}
-		if partial.Marks == nil && found.ContentsHash() != partial.Contents {
+		if partial.Marks == nil && !partial.HasLists(&found) {
 			f.askForLists(p, partial.Seq)
 			return nil, false
 		}

@@ -221,7 +221,8 @@ func (l *Log) build(parent built, header chain.Header, subs []*chain.SubBlock) (
 	}
 	executed := l.Replica.Execute(parent.executed, header.Term.Epoch(), header.Slot, whole.Unexecuted(), prepared...)
 	l.Counts.Work += uint64(count)
-	whole.Contents, whole.Count, whole.Receipts = whole.ContentsHash(), executed.Header.Count, executed.Header.Receipts
+	whole.Contents = chain.SealContents(whole.ListsHash(), executed.Receipts, executed.Protocol())
+	whole.Count, whole.Receipts = executed.Header.Count, executed.Header.Receipts
 	whole.Ancestors = executed.Header.Ancestors
 	executed.Header = whole.Header
 	return built{whole, executed}, nil

@@ -62,6 +62,9 @@ func (y *Layer) funds(number account) (f funds, changed bool) {
 // Governance returns the state that acts have left after the layer.
 func (y *Layer) Governance() *chain.Governance { return y.governance }
 
+// Protocol returns the version under which the layer was executed.
+func (y *Layer) Protocol() chain.Protocol { return y.committee.Version() }
+
 // Follows reports whether the layer was executed on top of parent.
 func (y *Layer) Follows(parent *Layer) bool { return y.parent == parent }
 
@@ -136,7 +139,7 @@ func (l *Ledger) newExecution(layer *Layer) *execution {
 func (x *execution) execute(r *chain.Receipt, parties Parties, index uint16) (outcome chain.Outcome, reason chain.Reason) {
 	kind, layer := r.Kind(), x.layer
 	// Expiry comes first, so that no outcome depends on how much has been forgotten yet.
-	if kind.Admits(&r.Purchase, x.version) != nil || kind.Expires() && !r.Expiry.Allows(layer.slot) {
+	if r.HasSigner() || kind.Admits(&r.Purchase, x.version) != nil || kind.Expires() && !r.Expiry.Allows(layer.slot) {
 		return chain.Void, 0
 	}
 	hash := hashID(&r.ID)

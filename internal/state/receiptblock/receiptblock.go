@@ -25,6 +25,9 @@ const (
 	formDetailed = formRefund + chain.MaxReference + 1
 )
 
+// signerFlag is added to the lane when the address of the key that signed follows.
+const signerFlag = chain.MaxValidators
+
 // Append appends a run of receipts of one slot. The parties say which accounts to give by number.
 func Append(b []byte, receipts []chain.Receipt, parties []ledger.Parties, slot chain.Slot) []byte {
 	for i := range receipts {
@@ -69,6 +72,10 @@ func formOf(p *chain.Purchase) int {
 
 func appendForm(b []byte, form int, r *chain.Receipt) []byte {
 	b = append(binary.AppendUvarint(b, uint64(form)<<2|uint64(r.Outcome-chain.Paid)), byte(r.Lane))
+	if r.HasSigner() {
+		b[len(b)-1] |= signerFlag
+		b = append(b, r.Signer[:]...)
+	}
 	if r.Outcome == chain.Declined {
 		b = append(b, byte(r.Reason))
 	}
@@ -102,7 +109,11 @@ func (from Reader) Read(d *chain.Decoder, receipts []chain.Receipt, parties []le
 	for i := range receipts {
 		r, packed := &receipts[i], d.Uvarint()
 		r.Outcome, r.Lane = chain.Paid+chain.Outcome(packed&3), chain.Validator(d.Uint8())
-		d.Require(r.Lane < chain.MaxValidators, "no such lane")
+		if r.Lane >= signerFlag {
+			r.Lane -= signerFlag
+			d.Fill(r.Signer[:])
+			d.Require(r.HasSigner(), "no such signer")
+		}
 		if r.Outcome == chain.Declined {
 			r.Reason = chain.Reason(d.Uint8())
 			d.Require(r.Reason == 0 || r.Reason.Known(), "no such reason")

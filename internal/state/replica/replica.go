@@ -177,6 +177,9 @@ func (r *Writer) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, r
 	return executed
 }
 
+// Protocol returns the version under which the partial block was executed.
+func (e *Executed) Protocol() chain.Protocol { return e.layer.Protocol() }
+
 // CheckLink fails unless a header may follow parent. It does not check the proposer's signature.
 func (r *Writer) CheckLink(parent *Executed, header *chain.Header) error {
 	if err := header.Follows(&parent.Header); err != nil {
@@ -209,12 +212,16 @@ func (r *Writer) VerifyDecoded(parent *Executed, frame Decoded) (*Executed, erro
 	if err != nil {
 		return nil, err
 	}
+	committee := r.Epochs.committeeOf(frame.Header.Term.Epoch())
+	if err := frame.Header.CheckSigners(frame.Receipts, committee.Version()); err != nil {
+		return nil, err
+	}
 	r.executing.Lock()
 	defer r.executing.Unlock()
 	parties := make([]ledger.Parties, len(frame.Receipts))
 	copy(parties, frame.parties)
 	r.ledger.Complete(parties, frame.Receipts)
-	layer, err := r.ledger.Verify(parent.layer, r.Epochs.committeeOf(frame.Header.Term.Epoch()), frame.Header.Slot, frame.Receipts, parties)
+	layer, err := r.ledger.Verify(parent.layer, committee, frame.Header.Slot, frame.Receipts, parties)
 	if err != nil {
 		return nil, fmt.Errorf("partial block %d: %w", frame.Header.Seq, err)
 	}

@@ -174,6 +174,8 @@ export interface Transfer {
 /** What one payment did. */
 export interface Execution extends Terms {
   id: Hex;
+  /** The address of the key that signed, unless that was the payer's first. A proof of the receipt does not cover it. */
+  signer?: Address;
   lane: number;
   outcome: Outcome;
   /** Set if the outcome is `declined`. A proof of the receipt covers it. */

@@ -25,7 +25,7 @@ export { verifyBalance, verifyReceipt } from "./proof.js";
 export { purchaseId, signPayment, signPaymentAsync } from "./purchase.js";
 export type { Refund } from "./refund.js";
 export { formatRequest, parseRequest, paysRequest } from "./request.js";
-export { type Signer, WebCryptoKey, addressOf } from "./signer.js";
+export { type Signer, WebCryptoKey, accountOf, addressOf, onBehalfOf } from "./signer.js";
 export type { Submitted } from "./submission.js";
 export { transferId } from "./transfer.js";
 export { type WebhookHeaders, verifyWebhook } from "./webhook.js";

@@ -21,11 +21,13 @@ import {
 import { MalformedError, SignerError } from "./errors.js";
 import { Key } from "./key.js";
 import { kindOfTerms } from "./kinds.js";
-import { type Signer, addressOf } from "./signer.js";
+import { type Signer, accountOf, bare, keyAddress } from "./signer.js";
 
 export const SLOT_MS = 500;
 export const LONGEST_LIFETIME_MS = 60_000;
 const KIND_ED25519 = 1;
+/** Is added to the kind of key when it signs for another account than its own, whose address then follows. */
+const FOR_ACCOUNT = 0x80;
 /** Ends every purchase's id, so that no node takes a transaction's hash for one. */
 const ID_SUFFIX = utf8ToBytes("pay");
 
@@ -119,19 +121,25 @@ export function lastSlot(id: Hex): number {
 }
 
 /** Refuses another's key, whose signature would make another purchase, with another id. */
-export function checkPayer(purchase: Purchase, { publicKey }: Signer): void {
-  if (addressOf(publicKey) !== purchase.payer) {
+export function checkPayer(purchase: Purchase, signer: Signer): void {
+  if (accountOf(signer) !== purchase.payer) {
     throw new MalformedError(`the key is not that of the payer, ${purchase.payer}`);
   }
 }
 
 const randomNonce = () => toBigInt(randomBytes(8));
 
+/** Returns what opens a payment's body: the kind of key, and the payer unless that is the key's own account. */
+function openBody(kind: number, payer: Hex, key: Hex): Uint8Array {
+  return key === payer ? u8(kind) : join(u8(kind + FOR_ACCOUNT), bytes20(payer));
+}
+
 /** Returns what the payer signs, and a function that makes the payment from that signature. */
 function unsigned(purchase: Purchase, signer: Signer, lane: number, nonce: bigint) {
   checkPayer(purchase, signer);
   const digest = hash(Tag.payment, bytes32(purchaseId(purchase)), u8(lane), u64(nonce), termsBeyondId(purchase));
-  const body = join(u8(KIND_ED25519), bytes32(signer.publicKey), u64(nonce), encodeTerms(purchase));
+  const kind = openBody(KIND_ED25519, purchase.payer, keyAddress(signer));
+  const body = join(kind, bytes32(signer.publicKey), u64(nonce), encodeTerms(purchase));
   const opening = join(bytes32(purchase.chain_id), u8(lane), body);
   return { digest, finish: (signature: Uint8Array) => toHex(join(opening, signature)) };
 }
@@ -149,8 +157,9 @@ export async function signPaymentAsync(
   lane: number,
   nonce = randomNonce(),
 ): Promise<Hex> {
-  if (signer instanceof Key) return signPayment(purchase, signer, lane, nonce);
   const { digest, finish } = unsigned(purchase, signer, lane, nonce);
+  const key = bare(signer);
+  if (key instanceof Key) return finish(key.sign(digest));
   try {
     const signature = await signer.sign(digest);
     // Nodes hold a bad signature against the connection that sent it, so it is better caught here.

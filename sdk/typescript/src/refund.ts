@@ -25,7 +25,7 @@ import { partFor } from "./postings.js";
 import { type LevelOptions, type Options, checkMembers } from "./options.js";
 import { isPruned } from "./parent.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS, encodeReference, isPurchaseId, lastSlot, purchaseId } from "./purchase.js";
-import { type Signer, addressOf } from "./signer.js";
+import { type Signer, accountOf } from "./signer.js";
 import { isTransferId, transferId } from "./transfer.js";
 import { sleep } from "./wait.js";
 
@@ -138,11 +138,11 @@ export class Refunder {
     }
     // It refuses an account that it does not show.
     if (limited || scope.share || scope.accounts?.length)
-      await this.index.history(addressOf(this.key.publicKey), { limit: 1 }, this.#options);
+      await this.index.history(accountOf(this.key), { limit: 1 }, this.#options);
   }
 
   get #refunder(): Hex {
-    return addressOf(this.key.publicKey);
+    return accountOf(this.key);
   }
 
   #checkOriginal(original: IndexedPayment): void {

@@ -1,5 +1,6 @@
 import type { Address, Hex } from "./api.js";
 import { Tag, bytes32, hash, toHex } from "./bytes.js";
+import { parseAddress } from "./money.js";
 
 /**
  * Signs payments for one account. A `Key` is one, and so is a `WebCryptoKey`. Your own may ask a key service or a device.
@@ -9,6 +10,8 @@ import { Tag, bytes32, hash, toHex } from "./bytes.js";
  */
 export interface Signer {
   readonly publicKey: Hex;
+  /** The account that it signs for, if that is not the key's own. See `onBehalfOf`. */
+  readonly account?: Address;
   /** Returns the plain Ed25519 signature of the digest's 32 bytes. */
   sign(digest: Uint8Array): Uint8Array | Promise<Uint8Array>;
 }
@@ -17,6 +20,35 @@ export interface Signer {
 export function addressOf(publicKey: Hex): Address {
   return toHex(hash(Tag.address, bytes32(publicKey)).slice(-20));
 }
+
+/** Returns the address by which receipts and an account's table name a signer's key. */
+export const keyAddress = (signer: Signer): Address => addressOf(signer.publicKey);
+
+/** Returns the account that a signer signs for. */
+export const accountOf = (signer: Signer): Address => signer.account ?? keyAddress(signer);
+
+class AddedKey implements Signer {
+  readonly publicKey: Hex;
+
+  constructor(
+    readonly account: Address,
+    readonly key: Signer,
+  ) {
+    this.publicKey = key.publicKey;
+  }
+
+  sign(digest: Uint8Array) {
+    return this.key.sign(digest);
+  }
+}
+
+/** Returns a signer that uses a key for an account whose owner has authorized it. */
+export function onBehalfOf(account: string, key: Signer): Signer {
+  return new AddedKey(parseAddress(account), bare(key));
+}
+
+/** Returns the key that a signer uses, for that key's own account. */
+export const bare = (signer: Signer): Signer => (signer instanceof AddedKey ? signer.key : signer);
 
 /** A payer's key that the platform holds, so that no script can read its secret, not even the page's own. */
 export class WebCryptoKey implements Signer {

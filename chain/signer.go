@@ -1,0 +1,103 @@
+package chain
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+)
+
+// A key of any scheme is named by its address. An account's first key is the one with the account's own address.
+
+// forAccount is added to a scheme's code when the key signs for another account than its own. That account's address then follows the code.
+const forAccount = 0x80
+
+// SignedBy returns the address of the key that signed.
+func (r *Receipt) SignedBy() Address {
+	if r.HasSigner() {
+		return r.Signer
+	}
+	return r.Payer
+}
+
+// HasSigner reports whether another key signed than the payer's first.
+func (r *Receipt) HasSigner() bool { return r.Signer != Address{} }
+
+// HasSigner reports whether another key signed than the payer's first.
+func (p *Payment) HasSigner() bool { return p.Signer != Address{} }
+
+// Unsigned returns the payment of a purchase through one lane, for a key's SignPayment to complete.
+func (p Purchase) Unsigned(chain Hash, lane Validator, nonce uint64) Payment {
+	return Payment{Chain: chain, Lane: lane, Nonce: nonce, Purchase: p, ID: p.ID(chain)}
+}
+
+// nameSigner records which key signs for the payer. A scheme calls it as it signs.
+func (p *Payment) nameSigner(key Address) {
+	if p.Signer = key; key == p.Payer {
+		p.Signer = Address{}
+	}
+}
+
+// identify sets the payer, the signer and the id. A scheme calls it once it has read the key and the terms.
+func (p *Payment) identify(key Address) {
+	if p.Payer == (Address{}) {
+		p.Payer = key
+	}
+	p.nameSigner(key)
+	p.ID = p.Purchase.ID(p.Chain)
+}
+
+// Admissible returns why no state could allow the payment in a version of the protocol, or nil.
+func (p *Payment) Admissible(version Protocol) error {
+	if p.HasSigner() && !version.Rules().AccountKeys {
+		return fmt.Errorf("the chain runs version %d of the protocol, in which only an account's first key can sign", version)
+	}
+	return p.Kind().Admits(&p.Purchase, version)
+}
+
+// listsBytes is how much of Header.Contents stands for the lists in every version. With [Rules.AccountKeys] the rest stands for the signers.
+// They are not in the receipts' leaves, so a till that knows nothing of added keys can still verify what one pays.
+const listsBytes = 16
+
+// SealContents returns what Header.Contents must be, given [Partial.ListsHash] and the receipts.
+func SealContents(lists Hash, receipts []Receipt, version Protocol) Hash {
+	if version.Rules().AccountKeys {
+		signers := signersHash(receipts)
+		copy(lists[listsBytes:], signers[:])
+	}
+	return lists
+}
+
+// signersHash is zero if only first keys have signed.
+func signersHash(receipts []Receipt) (sum Hash) {
+	var rows []byte
+	for i := range receipts {
+		if r := &receipts[i]; r.HasSigner() {
+			if rows == nil {
+				rows = []byte{byte(TagSigners)}
+			}
+			rows = append(be.AppendUint32(rows, uint32(i)), r.Signer[:]...)
+		}
+	}
+	if rows != nil {
+		sum = sha256.Sum256(rows)
+	}
+	return sum
+}
+
+// HasLists reports whether the header commits to the refs and marks of a partial block.
+func (h *Header) HasLists(p *Partial) bool {
+	lists := p.ListsHash()
+	return bytes.Equal(h.Contents[:listsBytes], lists[:listsBytes])
+}
+
+// CheckSigners fails unless the header commits to the receipts' signers.
+func (h *Header) CheckSigners(receipts []Receipt, version Protocol) error {
+	var stated [len(Hash{}) - listsBytes]byte
+	if version.Rules().AccountKeys {
+		copy(stated[:], h.Contents[listsBytes:])
+	}
+	if signers := signersHash(receipts); !bytes.HasPrefix(signers[:], stated[:]) {
+		return fmt.Errorf("%w: the signers in partial block %d differ from its header", ErrMalformed, h.Seq)
+	}
+	return nil
+}
