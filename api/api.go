@@ -19,6 +19,7 @@ const (
 	MethodPayment     = "kestrel_payment"     // PaymentParams → Payment
 	MethodRequest     = "kestrel_request"     // RequestParams → Payment
 	MethodBalance     = "kestrel_balance"     // BalanceParams → Balance
+	MethodRecords     = "kestrel_records"     // RecordsParams → Records
 	MethodBlock       = "kestrel_block"       // BlockParams → Block
 	MethodEvidence    = "kestrel_evidence"    // no parameters → EvidenceList
 	MethodGovernance  = "kestrel_governance"  // no parameters → Governance
@@ -225,8 +226,11 @@ type BalanceParams struct {
 
 // Balance is an account's balance. AsOf is the node's latest partial block at that level.
 type Balance struct {
-	Account chain.Address       `json:"account"`
+	Account chain.Address `json:"account"`
+	// Balance is what the account can spend. It also owns what is Held.
 	Balance chain.Amount        `json:"balance"`
+	Held    chain.Amount        `json:"held,omitzero"`
+	Flags   chain.Flags         `json:"flags,omitzero"`
 	Level   chain.Level         `json:"level"`
 	Proof   *chain.BalanceProof `json:"proof,omitempty"`
 	AsOf    AsOf                `json:"as_of"`

@@ -37,6 +37,16 @@ var reasons = [...]struct{ name, explanation string }{
 // Known reports whether there is a reason with this number.
 func (r Reason) Known() bool { return int(r) < len(reasons) && reasons[r].name != "" }
 
+// Reasons lists all that there are.
+func Reasons() (all []Reason) {
+	for r := range Reason(len(reasons)) {
+		if r.Known() {
+			all = append(all, r)
+		}
+	}
+	return all
+}
+
 // String returns the reason's name in JSON, such as "insufficient_funds".
 func (r Reason) String() string {
 	if !r.Known() {
@@ -58,8 +68,8 @@ func (r Reason) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (r *Reason) UnmarshalText(text []byte) error {
-	for reason := range Reason(len(reasons)) {
-		if reason.Known() && reasons[reason].name == string(text) {
+	for _, reason := range Reasons() {
+		if reasons[reason].name == string(text) {
 			*r = reason
 			return nil
 		}

@@ -95,24 +95,32 @@ func (c *Client) ProvenBalance(ctx context.Context, account chain.Address) (api.
 }
 
 func (c *Client) balance(ctx context.Context, params api.BalanceParams) (balance api.Balance, err error) {
-	err = c.nodes.read(ctx, func(l *link) error {
-		balance, params.NotBefore = api.Balance{}, c.known.saw(params.Level, 0) // after connecting, which may tell of a restart
-		if err := c.nodes.call(ctx, l, 2*briefly, api.MethodBalance, params, &balance); err != nil {
-			return err
+	err = c.readLedger(ctx, params.Level, func(l *link, notBefore uint64) (api.AsOf, error) {
+		balance, params.NotBefore = api.Balance{}, notBefore
+		err := c.nodes.call(ctx, l, 2*briefly, api.MethodBalance, params, &balance)
+		if err == nil && params.Proof && (balance.Proof != nil || balance.Balance != 0) {
+			err = c.known.checkBalance(params.Account, &balance)
 		}
-		if balance.AsOf.Stale {
-			return ErrStale
-		}
-		if params.Proof && (balance.Proof != nil || balance.Balance != 0) {
-			return c.known.checkBalance(params.Account, &balance)
-		}
-		return nil
+		return balance.AsOf, err
 	})
 	if err != nil {
 		return api.Balance{}, err
 	}
-	c.known.saw(params.Level, balance.AsOf.Seq)
 	return balance, nil
+}
+
+// readLedger asks nodes until a current one answers. The answer reflects all that this client has returned at the level.
+func (c *Client) readLedger(ctx context.Context, level chain.Level, ask func(l *link, notBefore uint64) (api.AsOf, error)) error {
+	return c.nodes.read(ctx, func(l *link) error {
+		asOf, err := ask(l, c.known.saw(level, 0)) // after connecting, which may tell of a restart
+		if asOf.Stale {
+			return ErrStale
+		}
+		if err == nil {
+			c.known.saw(level, asOf.Seq)
+		}
+		return err
+	})
 }
 
 func checkLevel(level chain.Level) error {

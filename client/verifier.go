@@ -234,7 +234,12 @@ func (v *verifier) checkBalance(account chain.Address, claim *api.Balance) error
 	if err != nil {
 		return err
 	}
-	if v.noteLock(&claim.Proof.Anchor); amount != claim.Balance || block != claim.AsOf.Block || claim.Proof.State.Closing != claim.AsOf.Hash {
+	standing, err := claim.Proof.VerifyStanding(account)
+	if err != nil {
+		return err
+	}
+	same := amount == claim.Balance && standing.Held == claim.Held && standing.Flags == claim.Flags
+	if v.noteLock(&claim.Proof.Anchor); !same || block != claim.AsOf.Block || claim.Proof.State.Closing != claim.AsOf.Hash {
 		return fmt.Errorf("%w: it is for another balance or block", chain.ErrProof)
 	}
 	return nil

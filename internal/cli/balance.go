@@ -45,5 +45,9 @@ func (b *balanceCommand) Run(ctx context.Context, out io.Writer) error {
 	} else if err != nil {
 		return err
 	}
-	return show(out, b.JSON, balance, fmt.Sprintf("%v (%s, as of block %d, part %d)\n", balance.Balance, trust, balance.AsOf.Block, balance.AsOf.Part))
+	amounts := balance.Balance.String()
+	if balance.Held > 0 {
+		amounts += fmt.Sprintf(" available, and %v held", balance.Held)
+	}
+	return show(out, b.JSON, balance, fmt.Sprintf("%s (%s, as of block %d, part %d)\n", amounts, trust, balance.AsOf.Block, balance.AsOf.Part))
 }

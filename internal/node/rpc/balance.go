@@ -28,8 +28,8 @@ func (c *call) balance(p *balanceParams) *api.Error {
 		c.charge(proofCost)
 	}
 	return c.notBefore(p.NotBefore, level, func() *api.Error {
-		amount, position := c.server.Replica.Balance(*p.Account, level)
-		balance := api.Balance{Account: *p.Account, Balance: amount, Level: level, AsOf: c.asOf(position)}
+		standing, amount, position := c.server.Replica.Standing(*p.Account, level)
+		balance := api.Balance{Account: *p.Account, Balance: amount, Held: standing.Held, Flags: standing.Flags, Level: level, AsOf: c.asOf(position)}
 		if p.Proof {
 			return c.prove(balance)
 		}
@@ -44,8 +44,13 @@ func (c *call) prove(unproven api.Balance) *api.Error {
 	} else if err != nil {
 		return c.unreadable(err)
 	}
+	return replyWhenProven(c, pending, func(proven *api.Balance) *api.AsOf { return &proven.AsOf })
+}
+
+func replyWhenProven[Answer any](c *call, pending *replica.PendingProof[Answer], asOf func(*Answer) *api.AsOf) *api.Error {
 	return c.detach(briefWait, func(ctx context.Context) *api.Error {
-		var proven api.Balance
+		var proven Answer
+		var err error
 		if !c.await(ctx, func() (done bool) {
 			proven, done, err = pending.Result()
 			return done || err != nil
@@ -54,7 +59,7 @@ func (c *call) prove(unproven api.Balance) *api.Error {
 		} else if err != nil {
 			return c.unreadable(err)
 		}
-		proven.AsOf = c.asOf(proven.AsOf.Position)
+		*asOf(&proven) = c.asOf(asOf(&proven).Position)
 		return c.reply(proven)
 	})
 }

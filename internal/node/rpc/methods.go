@@ -42,6 +42,7 @@ var methods = map[string]method{
 	api.MethodSend:        {serve: named((*call).send)},
 	api.MethodPayment:     {serve: named((*call).payment), afterEnd: true},
 	api.MethodRequest:     {serve: named((*call).paymentRequest), cost: 5, afterEnd: true},
+	api.MethodRecords:     {serve: named((*call).records)},
 	api.MethodBalance:     {serve: named((*call).balance)},
 	api.MethodBlock:       {serve: named((*call).block), cost: 20, forensic: true},
 	api.MethodEvidence:    {serve: named((*call).evidence), cost: 20, forensic: true},

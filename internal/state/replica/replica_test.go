@@ -124,7 +124,7 @@ func TestBalanceProofsVerifyWithAndWithoutLazyRoots(t *testing.T) {
 	}
 	closing := leader.Finalize(purchase)
 	reader.Follow(leader)
-	var proofs []*replica.PendingProof
+	var proofs []*replica.PendingProof[api.Balance]
 	for _, node := range []*chaintest.Node{leader, reader} {
 		pending, err := node.ProveBalance(purchase.Payee)
 		if err != nil {

@@ -39,7 +39,7 @@ func (r *Writer) nextChore() *Chore {
 	case b.state == nil && (proving || r.owesRoot()):
 		return r.hashBase()
 	case proving:
-		return r.proveBalances()
+		return r.takePaths()
 	case b.capture:
 		return r.captureBase()
 	case len(b.unmerged) > 0:

@@ -262,7 +262,52 @@ export interface BalanceProof extends Anchor {
   page: Account[];
   page_index: number;
   path: Hex[];
-  state: { closing: Hex; accounts: number; replay: Hex; governance: Hex };
+  state: LedgerState;
+  /** Leads to the account's held money and flags, if it has any. */
+  standing?: RecordPath;
+}
+
+export interface LedgerState {
+  closing: Hex;
+  accounts: number;
+  replay: Hex;
+  governance: Hex;
+}
+
+/** A piece of state that outlasts a payment, such as a hold or an account's key. */
+export interface LedgerRecord {
+  key: Hex;
+  owner: Address;
+  /** The second from which the record counts as absent. */
+  deadline?: number;
+  value: Hex;
+}
+
+export interface RecordPath {
+  page: Hex;
+  row: number;
+  page_path: Hex[];
+  size: number;
+  count: number;
+  live: Hex;
+  segment: number;
+  segments: number;
+  segment_path: Hex[];
+  memory: Hex;
+}
+
+export interface RecordProof extends Anchor {
+  path: RecordPath;
+  state: LedgerState;
+  accounts_root: Hex;
+}
+
+export interface Records {
+  /** Those that exist, in the order of the keys. */
+  records: LedgerRecord[];
+  level: Level;
+  proof?: RecordProof;
+  as_of: AsOf;
 }
 
 export interface Acceptance {
@@ -288,7 +333,11 @@ export interface Payment {
 
 export interface Balance {
   account: Address;
+  /** What the account can spend. */
   balance: Amount;
+  /** What it owns beside that, unless that is nothing. */
+  held?: Amount;
+  flags?: number;
   level: Level;
   proof?: BalanceProof;
   as_of: AsOf;

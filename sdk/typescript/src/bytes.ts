@@ -25,6 +25,7 @@ export const Tag = {
   succession: 18,
   consent: 19,
   submission: 20,
+  records: 32,
 } as const;
 
 export function hash(tag: (typeof Tag)[keyof typeof Tag], ...parts: Uint8Array[]): Uint8Array {

@@ -14,6 +14,7 @@ import type {
   Progress,
   ProvenReceipt,
   Purchase,
+  Records,
   Status,
   SubscribeParams,
 } from "./api.js";
@@ -23,6 +24,7 @@ import {
   ClosedError,
   MalformedError,
   NoAccountError,
+  NoRecordError,
   ProofError,
   RpcError,
   StaleError,
@@ -51,6 +53,7 @@ import { type PartOrder, parseParts } from "./parts.js";
 import { replayRequest } from "./previous-release.js";
 import { verifyBalance } from "./proof.js";
 import { LONGEST_LIFETIME_MS, checkPayee, checkPayer, encodeTerms, purchaseId, randomSalt } from "./purchase.js";
+import { MAX_RECORD_KEYS, checkRecord } from "./records.js";
 import { Pursuit } from "./pursuit.js";
 import { type Refund, Refunder } from "./refund.js";
 import { checkRequest, purchaseOf } from "./request.js";
@@ -394,6 +397,28 @@ export class Client {
     return balance;
   }
 
+  /** Returns those of some records that exist at a level. Many keys take several calls, and `as_of` is then that of the first. */
+  async records(keys: Hex[], options: LevelOptions = {}): Promise<Records> {
+    const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
+    checkLevel(level);
+    const params = { keys: keys.slice(0, MAX_RECORD_KEYS), level };
+    const found = await this.#readLedger<Records>("kestrel_records", params, signal, (answer) => answer);
+    if (keys.length <= MAX_RECORD_KEYS) return found;
+    const more = await this.records(keys.slice(MAX_RECORD_KEYS), options);
+    return { ...found, records: found.records.concat(more.records) };
+  }
+
+  /** Returns a final record, checked against the validators' keys. That takes about half a second. */
+  async provenRecord(key: Hex, options: Options = {}): Promise<Records> {
+    const { signal } = checkMembers(options, OPTIONS);
+    const params = { keys: [key], level: "final" as const, proof: true };
+    const found = await this.#readLedger<Records>("kestrel_records", params, signal, (answer) =>
+      answer.records.length > 0 ? checkRecord(this.network, key, answer) : answer,
+    );
+    if (found.records.length === 0) throw new NoRecordError();
+    return found;
+  }
+
   /** Describes the node that the client is using. That is a stale one only if no current one is in reach. */
   async status(options: Options = {}): Promise<Status> {
     const { signal } = checkMembers(options, OPTIONS);
@@ -492,17 +517,29 @@ export class Client {
   }
 
   async #balance(account: string, level: Level, proof: boolean, signal: AbortSignal | undefined): Promise<Balance> {
-    const address = parseAddress(account);
-    const tour = new Tour(this.#nodes, signal);
-    const balance = await tour.read(async (link) => {
-      const params = { account: address, level, proof, not_before: this.#latestSeen(level) };
-      const answer = await tour.call<Balance>(link, "kestrel_balance", params, 2 * BRIEFLY_MS);
-      if (answer.as_of.stale || answer.as_of.seq < params.not_before) throw new StaleError();
+    const params = { account: parseAddress(account), level, proof };
+    return this.#readLedger<Balance>("kestrel_balance", params, signal, (answer) => {
       if (proof && (answer.proof || answer.balance !== "0")) checkBalance(this.network, account, answer);
       return answer;
     });
-    this.#saw(level, balance.as_of.seq);
-    return balance;
+  }
+
+  /** Asks nodes until a current one answers. The answer reflects all that this client has returned at the level. */
+  async #readLedger<T extends Balance | Records>(
+    method: string,
+    question: { level: Level },
+    signal: AbortSignal | undefined,
+    checked: (answer: T) => T,
+  ): Promise<T> {
+    const tour = new Tour(this.#nodes, signal);
+    const found = await tour.read(async (link) => {
+      const params = { ...question, not_before: this.#latestSeen(question.level) };
+      const answer = await tour.call<T>(link, method, params, 2 * BRIEFLY_MS);
+      if (answer.as_of.stale || answer.as_of.seq < params.not_before) throw new StaleError();
+      return checked(answer);
+    });
+    this.#saw(question.level, found.as_of.seq);
+    return found;
   }
 
   /** Returns the latest seq that the client has reported at a level, and that no restart has undone since. */
@@ -521,10 +558,12 @@ export class Client {
   }
 }
 
-function checkBalance(network: Network, account: string, { balance, proof, as_of }: Balance): void {
+function checkBalance(network: Network, account: string, claim: Balance): void {
+  const { balance, held = "0", flags = 0, proof, as_of } = claim;
   if (!proof) throw new ProofError("the node gave no proof");
   const proven = verifyBalance(network, account, proof);
-  if (proven.balance !== balance || proven.block !== as_of.block || proof.state.closing !== as_of.hash) {
+  const same = proven.balance === balance && (proven.held ?? "0") === held && (proven.flags ?? 0) === flags;
+  if (!same || proven.block !== as_of.block || proof.state.closing !== as_of.hash) {
     throw new ProofError("the proof is for another balance or block");
   }
 }

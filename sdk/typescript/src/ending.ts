@@ -5,7 +5,7 @@ import { bytes32, join, toHex, u32, u64, u8 } from "./bytes.js";
 import { ActReader, operatorsInOffice } from "./epochs.js";
 import { EndedError, ProofError, WrongChainError } from "./errors.js";
 import { Network } from "./network.js";
-import { strictly } from "./proof.js";
+import { strictly } from "./merkle.js";
 
 const Code = { end: 8, successor: 9 } as const;
 

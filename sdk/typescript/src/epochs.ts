@@ -13,7 +13,8 @@ import {
   verifyAnchor,
   verifyVotes,
 } from "./network.js";
-import { strictly, verifyReceipt } from "./proof.js";
+import { strictly } from "./merkle.js";
+import { verifyReceipt } from "./proof.js";
 
 const Code = { operators: 5, validators: 6, restart: 7 } as const;
 const Edit = { add: 1, remove: 2, rekey: 3, move: 4 } as const;

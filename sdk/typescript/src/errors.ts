@@ -56,6 +56,12 @@ export class NoAccountError extends KestrelError {
   override message = "the account has never held money";
 }
 
+/** A node knows no such record, or it has expired. Absence has no proof. */
+export class NoRecordError extends KestrelError {
+  override name = "NoRecordError";
+  override message = "the ledger has no such record";
+}
+
 /** A node's own answer. docs/api.md lists the reasons, and what to do about each. */
 export class RpcError extends KestrelError {
   override name = "RpcError";

@@ -23,6 +23,7 @@ export { type SaleTerms, saleOf } from "./sale.js";
 export type { Parent } from "./parent.js";
 export { verifyBalance, verifyReceipt } from "./proof.js";
 export { purchaseId, signPayment, signPaymentAsync } from "./purchase.js";
+export { recordKey, verifyRecord } from "./records.js";
 export type { Refund } from "./refund.js";
 export { formatRequest, parseRequest, paysRequest } from "./request.js";
 export { type Signer, WebCryptoKey, accountOf, addressOf, onBehalfOf } from "./signer.js";

@@ -33,7 +33,7 @@ import { parseAddress } from "./money.js";
 import { LATEST_PROTOCOL, MAX_EPOCH, type Network, epochOf, verifyAnchor } from "./network.js";
 import type { Link, Nodes } from "./nodes.js";
 import { OPTIONS, type Options, SUBSCRIPTION, checkMembers } from "./options.js";
-import { climb } from "./proof.js";
+import { climb } from "./merkle.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS, lastSlot, purchaseId } from "./purchase.js";
 import { checkReceipt } from "./pursuit.js";
 import { paysRequest, termsOf } from "./request.js";

@@ -1,34 +1,19 @@
 // Proofs of receipts and balances, as docs/protocol.md defines them.
 
-import type { Account, Amount, BalanceProof, Execution, Hex, Level, ReceiptProof } from "./api.js";
-import { Tag, bytes20, bytes32, hash, join, millionths, toHex, u64, u8 } from "./bytes.js";
+import type { Account, Amount, BalanceProof, Execution, Level, ReceiptProof } from "./api.js";
+import { Tag, bytes20, bytes32, fromHex, hash, join, millionths, toBigInt, u64, u8 } from "./bytes.js";
 import { ProofError } from "./errors.js";
+import { PAGE_SIZE, climb, strictly, verifyState } from "./merkle.js";
 import { parseAddress } from "./money.js";
 import { type Network, verifyAnchor } from "./network.js";
 import { kindOf } from "./postings.js";
 import { purchaseId, termsBeyondId } from "./purchase.js";
 import { REASON_NUMBERS } from "./reason.js";
+import { recordKey, verifyPath } from "./records.js";
 
 const LIFETIME_SLOTS = 120;
-const PAGE_SIZE = 16;
+const STANDINGS = 0;
 const OUTCOMES = ["paid", "declined", "duplicate", "void"];
-
-/** Returns the root of a tree of `count` leaves that has this leaf and path. */
-export function climb(node: Uint8Array, index: number, count: number, path: Hex[]): Hex {
-  if (!Number.isSafeInteger(index) || index < 0 || index >= count) throw new ProofError("the index is out of range");
-  const siblings = path.map(bytes32);
-  const take = () => {
-    const sibling = siblings.shift();
-    if (!sibling) throw new ProofError("the path is too short");
-    return sibling;
-  };
-  for (; count > 1; index = Math.floor(index / 2), count = Math.ceil(count / 2)) {
-    if (index % 2 === 1) node = hash(Tag.branch, take(), node);
-    else if (index + 1 < count) node = hash(Tag.branch, node, take());
-  }
-  if (siblings.length > 0) throw new ProofError("the path is too long");
-  return toHex(node);
-}
 
 export function receiptLeaf(receipt: Execution): Uint8Array {
   const { id, payer, lane, outcome, reason } = receipt;
@@ -77,32 +62,23 @@ function consistent(network: Network, receipt: Execution): boolean {
   return kindOf(receipt).describes?.(receipt) ?? receipt.id === purchaseId({ ...receipt, chain_id: network.chainId });
 }
 
-/** Returns an account's balance and the final block at whose end it held, or throws a ProofError. */
+/**
+ * Returns an account's balance and the final block at whose end it had that, or throws a ProofError.
+ * It adds the held money and the flags if the proof has them. That there are none cannot be proved.
+ */
 export function verifyBalance(
   network: Network,
   account: string,
   proof: BalanceProof,
-): { balance: Amount; block: number } {
+): { balance: Amount; block: number; held?: Amount; flags?: number } {
   const address = parseAddress(account);
   return strictly(() => {
-    const { header, level } = verifyAnchor(network, proof);
-    const { closing, accounts, replay, governance } = proof.state;
-    const count = u64(accounts);
-    const pages = climb(pageLeaf(proof.page), proof.page_index, Math.ceil(accounts / PAGE_SIZE), proof.path);
-    const root = toHex(hash(Tag.state, bytes32(closing), count, bytes32(pages), bytes32(replay), bytes32(governance)));
+    const count = Math.ceil(proof.state.accounts / PAGE_SIZE);
+    const block = verifyState(network, proof, climb(pageLeaf(proof.page), proof.page_index, count, proof.path));
     const row = proof.page.find((a) => a.address === address);
-    if (level === "provisional" || root !== header.state_root || !row) {
-      throw new ProofError("the account is not under a certified state root");
-    }
-    return { balance: row.balance, block: header.state_block };
+    if (!row) throw new ProofError("the account is not under a certified state root");
+    if (!proof.standing) return { balance: row.balance, block };
+    const standing = fromHex(verifyPath(proof.state, recordKey(STANDINGS, bytes20(address)), proof.standing).value);
+    return { balance: row.balance, block, held: `${toBigInt(standing.subarray(0, 8))}`, flags: standing.at(-1)! };
   });
-}
-
-/** A proof of the wrong shape is a bad proof like any other. */
-export function strictly<T>(verify: () => T): T {
-  try {
-    return verify();
-  } catch (cause) {
-    throw cause instanceof ProofError ? cause : new ProofError(`the proof is malformed: ${cause}`, { cause });
-  }
 }

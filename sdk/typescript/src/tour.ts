@@ -7,7 +7,7 @@ import { type Committee, LATEST_PROTOCOL, MAX_EPOCH } from "./network.js";
 import { type Link, type Nodes, epochNeededFor, isLeftBehind } from "./nodes.js";
 import { LEAST_PAUSE_MS, doubled, hintOf, spread } from "./pause.js";
 import { Poll } from "./poll.js";
-import { climb } from "./proof.js";
+import { climb } from "./merkle.js";
 import { abortable, sleep } from "./wait.js";
 
 /** How long a node may hold a query for a position or a proof. */

@@ -8,7 +8,7 @@ import { bytes32 } from "../src/bytes.js";
 import { waitOutRate } from "../src/follow-up.js";
 import { ActExpiredError, Client, ExpiredError, RpcError } from "../src/index.js";
 import { Nodes } from "../src/nodes.js";
-import { climb } from "../src/proof.js";
+import { climb } from "../src/merkle.js";
 import { Tour } from "../src/tour.js";
 import { as_of, finalBlock, refusal, settled } from "./scripted.js";
 import { payer, purchase, vectors } from "./vectors.js";

@@ -55,6 +55,8 @@ test("a client refuses an option that it does not know, in every call", { timeou
     waitForRequest: [purchase(0), none],
     follow: [none, none],
     balance: [payer.address, none],
+    records: [[], none],
+    provenRecord: ["0x00", none],
     provenBalance: [payer.address, none],
     status: [none],
     block: [none, none],

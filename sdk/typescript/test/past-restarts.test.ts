@@ -6,7 +6,7 @@ import { bytes32 } from "../src/bytes.js";
 import { followEpochs } from "../src/epochs.js";
 import { Client } from "../src/index.js";
 import { type Committee, Network } from "../src/network.js";
-import { climb } from "../src/proof.js";
+import { climb } from "../src/merkle.js";
 import { accepted, as_of, connectWithoutHedging, finalBlock, settled } from "./scripted.js";
 import { payer, purchase, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";

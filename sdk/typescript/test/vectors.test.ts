@@ -5,7 +5,8 @@ import { inspect, isDeepStrictEqual } from "node:util";
 import { bytes32, fromHex, toHex } from "../src/bytes.js";
 import * as sdk from "../src/index.js";
 import { headerHash, proposalDigest, verifyAnchor, voteDigest } from "../src/network.js";
-import { climb, pageLeaf, receiptLeaf } from "../src/proof.js";
+import { climb } from "../src/merkle.js";
+import { pageLeaf, receiptLeaf } from "../src/proof.js";
 import { network, payer, purchase, vectors } from "./vectors.js";
 
 const paid = vectors.receipts.receipts[0];
@@ -187,4 +188,16 @@ test("a certificate without votes holds only for the base of a known restart", (
   assert.throws(() => sdk.followEpochs(changed, [{ ...vectors.epochs.change.proof, ...anchor }]), sdk.ProofError);
   sdk.followEpochs(changed, [vectors.epochs.change.proof]);
   assert.throws(() => verifyAnchor(changed, anchor), sdk.ProofError);
+});
+
+test("a record and a balance's held part are proven, and no part of their proofs can be changed", () => {
+  const { record, proof, balance_proof } = vectors.records;
+  assert.deepEqual(sdk.verifyRecord(network, record.key, proof), { record, block: 1 });
+  assert.throws(() => sdk.verifyRecord(network, sdk.recordKey(200, Uint8Array.of(0)), proof), sdk.ProofError);
+  for (const [path, copy] of spoiled(proof)) {
+    assert.throws(() => sdk.verifyRecord(network, record.key, copy), sdk.ProofError, path);
+  }
+  const proven = { balance: "7500000", block: 1, held: "3000000", flags: 128 };
+  assert.deepEqual(sdk.verifyBalance(network, payer.address, balance_proof), proven);
+  assert.throws(() => sdk.verifyBalance(network, balance_proof.page[0].address, balance_proof), sdk.ProofError);
 });

@@ -1,0 +1,76 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// ErrNoRecord means that a node knows no such record, or that it has expired. Absence has no proof.
+var ErrNoRecord = errors.New("the ledger has no such record")
+
+// Records returns those of some records that exist at a level, such as holds or keys. It is a current node's word, as
+// [Client.Balance] is. Many keys take several calls, and AsOf is then that of the first.
+func (c *Client) Records(ctx context.Context, level chain.Level, keys ...chain.RecordKey) (api.Records, error) {
+	all := api.Records{Level: level}
+	if err := checkLevel(level); err != nil {
+		return api.Records{}, err
+	}
+	for some := range slices.Chunk(keys, api.MaxRecordKeys) {
+		found, err := c.records(ctx, api.RecordsParams{Keys: some, Level: level})
+		if err != nil {
+			return api.Records{}, err
+		}
+		if all.Records = append(all.Records, found.Records...); all.AsOf == (api.AsOf{}) {
+			all.AsOf = found.AsOf
+		}
+	}
+	return all, nil
+}
+
+// ProvenRecord returns a final record, checked against the validators' keys. Like [Client.ProvenBalance] it takes about half a second.
+func (c *Client) ProvenRecord(ctx context.Context, key chain.RecordKey) (api.Records, error) {
+	found, err := c.records(ctx, api.RecordsParams{Keys: []chain.RecordKey{key}, Level: chain.Final, Proof: true})
+	if err == nil && len(found.Records) == 0 {
+		return api.Records{}, ErrNoRecord
+	}
+	return found, err
+}
+
+func (c *Client) records(ctx context.Context, params api.RecordsParams) (found api.Records, err error) {
+	err = c.readLedger(ctx, params.Level, func(l *link, notBefore uint64) (api.AsOf, error) {
+		found, params.NotBefore = api.Records{}, notBefore
+		err := c.nodes.call(ctx, l, 2*briefly, api.MethodRecords, params, &found)
+		if err == nil && params.Proof && len(found.Records) > 0 {
+			err = c.known.checkRecord(params.Keys[0], &found)
+		}
+		return found.AsOf, err
+	})
+	if err != nil {
+		return api.Records{}, err
+	}
+	return found, nil
+}
+
+func (v *verifier) checkRecord(key chain.RecordKey, claim *api.Records) error {
+	if claim.Proof == nil {
+		return fmt.Errorf("%w: the node gave none", chain.ErrProof)
+	}
+	record, block, err := claim.Proof.Verify(v.network(), key)
+	if err != nil {
+		return err
+	}
+	same := len(claim.Records) == 1 && bytes.Equal(record.Append(nil), claim.Records[0].Append(nil))
+	if v.noteLock(&claim.Proof.Anchor); !same || block != claim.AsOf.Block || claim.Proof.State.Closing != claim.AsOf.Hash {
+		return fmt.Errorf("%w: it is for another record or block", chain.ErrProof)
+	}
+	if record.Expired(claim.Proof.Headers[0].Slot) { // The ledger has it until it is swept.
+		claim.Records = nil
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+package rpc
+
+import (
+	"cmp"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// keysPerCall is how many records cost as much to read as a plain call.
+const keysPerCall = 4
+
+func (c *call) records(p *api.RecordsParams) *api.Error {
+	level := cmp.Or(p.Level, chain.Final)
+	switch {
+	case len(p.Keys) == 0 || len(p.Keys) > api.MaxRecordKeys:
+		return api.Errorf(api.CodeInvalidParams, "params/keys: want 1 to %d keys", api.MaxRecordKeys)
+	case p.Proof && (level != chain.Final || len(p.Keys) > 1):
+		return api.Errorf(api.CodeInvalidParams, "only a single final record has a proof")
+	case p.Proof:
+		c.charge(proofCost)
+	}
+	c.charge(len(p.Keys) / keysPerCall)
+	return c.notBefore(p.NotBefore, level, func() *api.Error {
+		records, position := c.server.Replica.Records(p.Keys, level)
+		if !p.Proof || len(records) == 0 {
+			return c.reply(api.Records{Records: records, Level: level, AsOf: c.asOf(position)})
+		}
+		pending, err := c.server.Replica.ProveRecord(p.Keys[0])
+		if err != nil {
+			return c.unreadable(err)
+		}
+		return replyWhenProven(c, pending, func(proven *api.Records) *api.AsOf { return &proven.AsOf })
+	})
+}
