@@ -85,6 +85,9 @@ func (m *Image) AppendNext(b []byte, lock sync.Locker) (_ []byte, ok bool) {
 		return b, false
 	case i >= m.manifest.firstSegment():
 		g := &m.segments[i-m.manifest.firstSegment()]
+		if i < len(m.manifest.Pieces)-1 {
+			piece.Sealed = len(g.data)
+		}
 		b, *g = g.appendPiece(b, piece), segment{} // The ledger may have dropped it.
 	case s == nil:
 		settled := m.buckets[i-m.manifest.sections].Settled

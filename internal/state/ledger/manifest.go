@@ -25,10 +25,15 @@ type Manifest struct {
 type Piece struct {
 	// Shared is the size of the addresses that it begins with, if it is a full section, and Own that of the rest.
 	Shared, Own int
-	digest      chain.Hash
-	expiry      chain.Expiry // of a bucket
-	segment     chain.Segment
+	// Sealed is the size of the records that its own part begins with, if it is a segment that no longer grows.
+	Sealed  int
+	digest  chain.Hash
+	expiry  chain.Expiry // of a bucket
+	segment chain.Segment
 }
+
+// Name is a hash of the piece's sealed records.
+func (p *Piece) Name() chain.Hash { return p.segment.Pages }
 
 const (
 	maxBuckets = int(chain.MaxLifetime/chain.SlotDuration) + 1
@@ -83,7 +88,9 @@ func readSegmentPiece(d *chain.Decoder) (piece Piece) {
 	piece.segment.Read(d)
 	size, rows := int(piece.segment.Size), int(piece.segment.Count)
 	d.Require(rows > 0 && rows*chain.RecordOverhead <= size && size <= segmentSize, "a segment of impossible size")
-	piece.Own = size + (rows+7)/8
+	if piece.Own = size + (rows+7)/8; d.More() {
+		piece.Sealed = size
+	}
 	return piece
 }
 

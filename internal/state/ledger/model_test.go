@@ -21,6 +21,7 @@ import (
 type model struct {
 	*reference.Ledger
 	settled []ledger.Settlement
+	used    map[chain.ID]bool
 	seq     uint64
 	slot    chain.Slot
 }
@@ -46,7 +47,7 @@ func addressOf(number int) chain.Address {
 }
 
 func (m model) child(slot chain.Slot) model {
-	return model{m.Clone(), slices.Clone(m.settled), m.seq + 1, slot}
+	return model{m.Clone(), slices.Clone(m.settled), maps.Clone(m.used), m.seq + 1, slot}
 }
 
 func (m *model) accounts() (all []chain.Account) {
@@ -57,9 +58,9 @@ func (m *model) accounts() (all []chain.Account) {
 }
 
 func (m *model) execute(p *chain.Payment, index int) (chain.Outcome, chain.Reason) {
-	settled := slices.ContainsFunc(m.settled, func(s ledger.Settlement) bool { return s.ID == p.ID })
-	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Settled: settled})
+	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Settled: m.used[p.ID]})
 	if m.Apply(&effect); effect.Outcome.Settles() && p.Transfer == nil {
+		m.used[p.ID] = true
 		m.settled = append(m.settled, ledger.Settlement{ID: p.ID, Seq: m.seq, Index: uint16(index), Outcome: effect.Outcome})
 	}
 	return effect.Outcome, effect.Reason
@@ -146,16 +147,35 @@ type twins struct {
 
 const someAccounts = 150
 
+// failer is a test of either sort.
+type failer interface {
+	Fatal(...any)
+	Fatalf(string, ...any)
+}
+
+// next returns the model of a partial block that comes so many slots after the last.
+func (w *twins) next(slots chain.Slot) *model {
+	top := w.models[len(w.models)-1]
+	return new(top.child(max(top.slot, now) + slots))
+}
+
 func (w *twins) execute(t *rapid.T) {
-	top := len(w.layers) - 1
-	m := w.models[top].child(max(w.models[top].slot, now) + rapid.SampledFrom([]chain.Slot{1, 1, 2, 30}).Draw(t, "slots"))
-	want := make([]chain.Receipt, rapid.IntRange(0, 30).Draw(t, "payments"))
-	var receipts []chain.Receipt
-	for i := range want {
+	m := w.next(rapid.SampledFrom([]chain.Slot{1, 1, 2, 30}).Draw(t, "slots"))
+	w.run(t, m, rapid.IntRange(0, 30).Draw(t, "payments"), func() chain.Payment {
 		p := m.draw(t)
 		if w.sent = append(w.sent, p); rapid.IntRange(0, 3).Draw(t, "fresh") == 3 {
 			p = rapid.SampledFrom(w.sent).Draw(t, "repeat")
 		}
+		return p
+	})
+}
+
+// run executes a partial block of so many payments in both.
+func (w *twins) run(t failer, m *model, payments int, draw func() chain.Payment) {
+	top, want := len(w.layers)-1, make([]chain.Receipt, payments)
+	var receipts []chain.Receipt
+	for i := range want {
+		p := draw()
 		receipts, want[i] = append(receipts, p.Unexecuted()), p.Unexecuted()
 		want[i].Outcome, want[i].Reason = m.execute(&p, i)
 	}
@@ -167,11 +187,11 @@ func (w *twins) execute(t *rapid.T) {
 		}
 	}
 	w.comparePostings(t, w.layers[top], layer, receipts)
-	w.layers, w.models = append(w.layers, layer), append(w.models, m)
+	w.layers, w.models = append(w.layers, layer), append(w.models, *m)
 }
 
 // comparePostings holds every change of a balance to the receipts' postings, which are all that shops and indexes see.
-func (w *twins) comparePostings(t *rapid.T, parent, layer *ledger.Layer, receipts []chain.Receipt) {
+func (w *twins) comparePostings(t failer, parent, layer *ledger.Layer, receipts []chain.Receipt) {
 	for number := range someAccounts + 2 {
 		want, _ := w.ledger.Balance(parent, addressOf(number))
 		want += w.ledger.Standing(parent, addressOf(number)).Held - w.ledger.Standing(layer, addressOf(number)).Held
@@ -186,25 +206,33 @@ func (w *twins) comparePostings(t *rapid.T, parent, layer *ledger.Layer, receipt
 }
 
 func (w *twins) undo(t *rapid.T) {
-	keep := rapid.IntRange(1, len(w.layers)).Draw(t, "keep")
-	w.layers, w.models = w.layers[:keep], w.models[:keep]
+	w.keep(rapid.IntRange(1, len(w.layers)).Draw(t, "keep"))
 }
 
+func (w *twins) keep(layers int) { w.layers, w.models = w.layers[:layers], w.models[:layers] }
+
 func (w *twins) finalize(t *rapid.T) {
-	i := rapid.IntRange(0, len(w.layers)-1).Draw(t, "closing")
+	w.finalizeAt(rapid.IntRange(0, len(w.layers)-1).Draw(t, "closing"))
+}
+
+func (w *twins) finalizeAt(i int) {
 	w.ledger.Finalize(w.layers[i])
 	w.layers, w.models = w.layers[i:], w.models[i:]
 }
 
-// restore goes back to an image, which is encoded while the ledger moves on.
 func (w *twins) restore(t *rapid.T) {
-	was := w.models[0]
-	manifest, pieces := encode(w.ledger.Capture(), func() {
+	w.restoreAfter(t, func() {
 		if rapid.Bool().Draw(t, "meanwhile") {
 			w.execute(t)
 			w.finalize(t)
 		}
 	})
+}
+
+// restoreAfter goes back to an image, which is encoded while the ledger moves on.
+func (w *twins) restoreAfter(t failer, meanwhile func()) {
+	was := w.models[0]
+	manifest, pieces := encode(w.ledger.Capture(), meanwhile)
 	restored, err := load(w.opening, &chain.Header{Seq: was.seq, Slot: was.slot}, manifest, pieces)
 	if err != nil {
 		t.Fatal(err)
@@ -213,7 +241,7 @@ func (w *twins) restore(t *rapid.T) {
 	w.compareRoots(t)
 }
 
-func (w *twins) compareRoots(t *rapid.T) {
+func (w *twins) compareRoots(t failer) {
 	root, state := w.ledger.Root(chain.Hash{})
 	if root != w.models[0].root() {
 		t.Fatal("the roots differ")
@@ -227,7 +255,7 @@ func (w *twins) compareRoots(t *rapid.T) {
 	}
 }
 
-func (w *twins) compareLayers(t *rapid.T) {
+func (w *twins) compareLayers(t failer) {
 	for i, layer := range w.layers {
 		var total chain.Amount
 		for _, account := range w.models[i].accounts() {
@@ -261,7 +289,7 @@ func (w *twins) lockerKeys(yield func(chain.RecordKey) bool) {
 	}
 }
 
-func (w *twins) compareRecords(t *rapid.T, layer *ledger.Layer, m *model) {
+func (w *twins) compareRecords(t failer, layer *ledger.Layer, m *model) {
 	for key := range w.lockerKeys {
 		got, _ := w.ledger.Record(layer, key)
 		if want, _ := m.Record(key, m.slot); !reflect.DeepEqual(got, want) {
@@ -270,23 +298,29 @@ func (w *twins) compareRecords(t *rapid.T, layer *ledger.Layer, m *model) {
 	}
 }
 
+func newTwins(opening *ledger.Opening, reserve chain.Amount, freeAccounts uint32, crowding uint64) *twins {
+	governance := &chain.Governance{Operators: []chain.PublicKey{operator.Public()}, Supply: opening.Supply(), Reserve: reserve, FreeAccountsPerDay: freeAccounts}
+	m := model{used: map[chain.ID]bool{}}
+	m.Ledger = reference.New(numberOf, func(a reference.Account) chain.Address { return addressOf(int(a)) }, opening.Len(), governance)
+	m.Crowding = crowding
+	for i := range opening.Len() {
+		m.Credit(reference.Account(i+1), opening.Balance(i))
+	}
+	w := &twins{opening: opening.Crowded(crowding), models: []model{m}}
+	w.ledger = ledger.New(w.opening, governance)
+	w.layers = []*ledger.Layer{w.ledger.Base()}
+	return w
+}
+
 func TestLedgerAgreesWithTheModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		w := &twins{opening: opening(rapid.IntRange(0, 70).Draw(t, "accounts")).WithSmallSections(), models: []model{{}}}
-		governance := &chain.Governance{
-			Operators: []chain.PublicKey{operator.Public()}, Supply: w.opening.Supply(),
-			Reserve: rapid.SampledFrom([]chain.Amount{0, 3, 20}).Draw(t, "reserve"), FreeAccountsPerDay: rapid.Uint32Range(0, 4).Draw(t, "free accounts"),
-		}
-		crowding := rapid.SampledFrom([]uint64{0, 14 << 27, 1 << 32}).Draw(t, "crowding")
-		w.opening = w.opening.Crowded(crowding)
-		w.ledger, w.models[0].Ledger = ledger.New(w.opening, governance), reference.New(numberOf, func(a reference.Account) chain.Address { return addressOf(int(a)) }, w.opening.Len(), governance)
-		w.layers, w.models[0].Crowding = []*ledger.Layer{w.ledger.Base()}, crowding
-		for i := range w.opening.Len() {
-			w.models[0].Credit(reference.Account(i+1), 100)
-		}
+		w := newTwins(
+			opening(rapid.IntRange(0, 70).Draw(t, "accounts")).WithSmallSections(), rapid.SampledFrom([]chain.Amount{0, 3, 20}).Draw(t, "reserve"),
+			rapid.Uint32Range(0, 4).Draw(t, "free accounts"), rapid.SampledFrom([]uint64{0, 14 << 27, 1 << 32}).Draw(t, "crowding"),
+		)
 		t.Repeat(map[string]func(*rapid.T){
 			"execute": w.execute, "execute more": w.execute, "undo": w.undo, "finalize": w.finalize,
-			"restore": w.restore, "root": w.compareRoots, "": w.compareLayers,
+			"restore": w.restore, "root": func(t *rapid.T) { w.compareRoots(t) }, "": func(t *rapid.T) { w.compareLayers(t) },
 		})
 	})
 }

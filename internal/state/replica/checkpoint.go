@@ -43,6 +43,7 @@ type Snapshots struct {
 
 	// saveMu is held to change the files. saved lists those in use, by rising seq.
 	saveMu sync.Mutex
+	saves  int
 	saved  atomic.Pointer[[]*savedSnapshot]
 	// saving is true during a Save, which gives up if it is below overtaken, the seq of a snapshot that we have loaded.
 	saving    atomic.Bool
@@ -174,9 +175,9 @@ func (c *Checkpoint) save(rest func() bool) error {
 			return err
 		}
 	}
-	return sn.saveSnapshot(c.closing.Seq, func(w io.Writer) (_ *savedSnapshot, err error) {
+	return sn.saveSnapshot(c.closing.Seq, func(write pieceWriter) (_ *savedSnapshot, err error) {
 		var piece []byte
-		for range head.manifest.Pieces {
+		for i := range head.manifest.Pieces {
 			ok := rest()
 			if ok {
 				piece, ok = c.image.AppendNext(piece[:0], lock)
@@ -184,7 +185,7 @@ func (c *Checkpoint) save(rest func() bool) error {
 			if !ok {
 				return nil, store.ErrAbandoned
 			}
-			if _, err := w.Write(piece); err != nil {
+			if err := write(head.manifest.Pieces[i], piece); err != nil {
 				return nil, err
 			}
 		}
@@ -246,7 +247,7 @@ func (sn *Snapshots) saveAddresses(i int, addresses []byte) (err error) {
 
 // saveSnapshot saves a snapshot that is later than all in use, given a function that writes its pieces.
 // It removes those that are no longer needed. The caller holds saveMu, and has written the addresses.
-func (sn *Snapshots) saveSnapshot(seq uint64, pieces func(io.Writer) (*savedSnapshot, error)) error {
+func (sn *Snapshots) saveSnapshot(seq uint64, pieces func(pieceWriter) (*savedSnapshot, error)) error {
 	durable, err := sn.blocks.committedProgress()
 	if err != nil {
 		return err
@@ -256,7 +257,7 @@ func (sn *Snapshots) saveSnapshot(seq uint64, pieces func(io.Writer) (*savedSnap
 	}
 	var saved *savedSnapshot
 	err = sn.store.WriteCheckpoint(seq, func(w io.Writer) (err error) {
-		if saved, err = pieces(w); err == nil {
+		if saved, err = pieces(sn.newPieceWriter(w)); err == nil {
 			_, err = w.Write(saved.trailer())
 		}
 		return err
@@ -288,5 +289,5 @@ func (sn *Snapshots) removeUnused() error {
 			err = cmp.Or(err, sn.store.RemoveCheckpoint(file.Seq))
 		}
 	}
-	return err
+	return cmp.Or(err, sn.store.KeepSegments(segmentsOf(sn.list())))
 }

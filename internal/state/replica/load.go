@@ -123,10 +123,10 @@ func (sn *Snapshots) readHead(file store.Checkpoint) (*savedSnapshot, error) {
 func (sn *Snapshots) ownParts(s *savedSnapshot) func(i int) ([]byte, error) {
 	offsets := make([]int, len(s.manifest.Pieces)+1)
 	for i, piece := range s.manifest.Pieces {
-		offsets[i+1] = offsets[i] + piece.Own
+		offsets[i+1] = offsets[i] + inFile(piece)
 	}
 	return func(i int) ([]byte, error) {
-		return sn.store.ReadCheckpoint(s.seq(), offsets[i], offsets[i+1]-offsets[i])
+		return sn.readOwn(s, s.manifest.Pieces[i], offsets[i])
 	}
 }
 

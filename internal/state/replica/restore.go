@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"io"
 
 	"kestrel/chain"
 	"kestrel/internal/state/store"
@@ -47,9 +46,9 @@ func (r *Writer) Restore(proof *chain.Ancestor) error {
 	r.Snapshots.overtaken.Store(closing.Seq)
 	r.Snapshots.saveMu.Lock()
 	defer r.Snapshots.saveMu.Unlock()
-	err := r.Snapshots.saveSnapshot(closing.Seq, func(w io.Writer) (*savedSnapshot, error) {
-		for _, piece := range d.own {
-			if _, err := w.Write(piece); err != nil {
+	err := r.Snapshots.saveSnapshot(closing.Seq, func(write pieceWriter) (*savedSnapshot, error) {
+		for i, piece := range d.own {
+			if err := write(s.manifest.Pieces[i], piece); err != nil {
 				return nil, err
 			}
 		}

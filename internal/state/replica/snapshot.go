@@ -220,22 +220,26 @@ func (sn *Snapshots) ReadSnapshot(at SnapshotCursor, limit int) []byte {
 	s.read.Store(true)
 	w := window{skip: at.Offset, room: limit}
 	w.take(len(s.start), func(from, n int) []byte { return s.start[from:][:n] })
-	inFile := 0
+	offset := 0
 	// A failure of the store stops the node by way of Store.Err.
 	for i, piece := range s.manifest.Pieces {
 		// A receiver that is sent a false piece asks for it from its start again, so checking it there is enough.
-		if w.skip == 0 && w.room > 0 && !sn.checkPiece(s, i, inFile) {
+		if w.skip == 0 && w.room > 0 && !sn.checkPiece(s, i, offset) {
 			return nil
 		}
 		w.take(sentSize(i, piece, at.Held)-piece.Own, func(from, n int) []byte {
 			row, _ := sn.store.Get(store.Addresses, uint64(i))
 			return row[min(from, len(row)):min(from+n, len(row))]
 		})
-		w.take(piece.Own, func(from, n int) []byte {
-			data, _ := sn.store.ReadCheckpoint(s.seq(), inFile+from, n)
+		w.take(piece.Sealed, func(from, n int) []byte {
+			data, _ := sn.store.ReadSegment(piece.Name(), from, n)
 			return data
 		})
-		inFile += piece.Own
+		w.take(inFile(piece), func(from, n int) []byte {
+			data, _ := sn.store.ReadCheckpoint(s.seq(), offset+from, n)
+			return data
+		})
+		offset += inFile(piece)
 	}
 	return w.data
 }
@@ -243,7 +247,7 @@ func (sn *Snapshots) ReadSnapshot(at SnapshotCursor, limit int) []byte {
 // checkPiece reports whether piece i, which lies at an offset in the file, is sound. After the first time that takes only a checksum.
 func (sn *Snapshots) checkPiece(s *savedSnapshot, i, offset int) bool {
 	piece := s.manifest.Pieces[i]
-	own, damage := sn.store.ReadCheckpoint(s.seq(), offset, piece.Own)
+	own, damage := sn.readOwn(s, piece, offset)
 	data, err := sn.wholePiece(i, piece, func(int) ([]byte, error) { return own, nil })
 	if err != nil {
 		return false // Every checkpoint shares those addresses.

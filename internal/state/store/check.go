@@ -166,7 +166,7 @@ func holdsData(files vfs.FS, dir string) bool {
 // syncAll makes a folder durable as it is. It may be a copy that is still only in the kernel's cache.
 func syncAll(files vfs.FS, dir string) error {
 	paths := []string{dir, files.PathJoin(dir, "..")}
-	for _, folder := range []string{rowsName, volumesName, checkpointsName} {
+	for _, folder := range []string{rowsName, volumesName, checkpointsName, files.PathJoin(checkpointsName, segmentsName)} {
 		names, err := files.List(files.PathJoin(dir, folder))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -33,8 +34,8 @@ func Bytes(data []byte) Content {
 // In the database, tens of megabytes at once would stall the batches that votes wait for.
 type checkpointFolder struct {
 	dir string
-	// draftMu guards the one draft. With a fixed name, crashes cannot pile drafts up.
-	draftMu sync.Mutex
+	// These guard the one draft of a checkpoint, and that of a segment. With a fixed name, crashes cannot pile drafts up.
+	draftMu, segmentMu sync.Mutex
 }
 
 func (f *checkpointFolder) path(seq uint64) string {
@@ -44,23 +45,36 @@ func (f *checkpointFolder) path(seq uint64) string {
 func (f *checkpointFolder) WriteCheckpoint(seq uint64, content Content) error {
 	f.draftMu.Lock()
 	defer f.draftMu.Unlock()
-	name := filepath.Join(f.dir, "draft")
-	file, err := vfs.Default.Create(name, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	draft := filepath.Join(f.dir, "draft")
+	if err := writeSynced(draft, content); err != nil {
 		return err
 	}
-	draft := vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-	if err := errors.Join(content(draft), draft.Sync(), draft.Close()); err != nil {
-		return err
+	if _, err := os.Stat(f.segmentPath(".")); err == nil { // The names of its segments must not be lost if its own is kept.
+		if err := cmp.Or(fsync.Folder(f.segmentPath(".")), fsync.Folder(f.dir)); err != nil {
+			return err
+		}
 	}
-	if err := os.Rename(name, f.path(seq)); err != nil {
+	if err := os.Rename(draft, f.path(seq)); err != nil {
 		return err
 	}
 	return fsync.Folder(f.dir)
 }
 
+func writeSynced(path string, content Content) error {
+	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	syncing := vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	return errors.Join(content(syncing), syncing.Sync(), syncing.Close())
+}
+
 func (f *checkpointFolder) ReadCheckpoint(seq uint64, offset, limit int) ([]byte, error) {
-	file, err := vfs.Default.Open(f.path(seq))
+	return readPart(f.path(seq), offset, limit)
+}
+
+func readPart(path string, offset, limit int) ([]byte, error) {
+	file, err := vfs.Default.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

@@ -1,5 +1,7 @@
 package store
 
+import "kestrel/chain"
+
 // A Table is a set of rows, each named by a number. The values are part of the disk's format.
 type Table byte
 
@@ -108,6 +110,13 @@ type Engine interface {
 	// Checkpoints lists the checkpoints by rising seq.
 	Checkpoints() ([]Checkpoint, error)
 	RemoveCheckpoint(seq uint64) error
+
+	// WriteSegment does not keep the data. A crash leaves all of the segment or nothing, and all once WriteCheckpoint has returned.
+	WriteSegment(name chain.Hash, data []byte) error
+	// ReadSegment is like ReadCheckpoint.
+	ReadSegment(name chain.Hash, offset, limit int) ([]byte, error)
+	// KeepSegments deletes all others.
+	KeepSegments(names map[chain.Hash]bool) error
 
 	Close() error
 }

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"kestrel/chain"
 )
 
 // Memory is an Engine for simulations, which can lose what a real disk can.
@@ -15,6 +17,7 @@ type Memory struct {
 	// unsynced holds, for each batch that is not durable, the changes that would undo it.
 	unsynced    [][]Change
 	checkpoints map[uint64][]byte
+	segments    map[chain.Hash][]byte
 }
 
 // Unsynced returns the number of batches that a crash could lose.
@@ -40,7 +43,7 @@ func (m *Memory) Crash(survivors int) {
 func (m *Memory) Clone() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &Memory{rows: maps.Clone(m.rows), unsynced: slices.Clone(m.unsynced), checkpoints: maps.Clone(m.checkpoints)}
+	return &Memory{rows: maps.Clone(m.rows), unsynced: slices.Clone(m.unsynced), checkpoints: maps.Clone(m.checkpoints), segments: maps.Clone(m.segments)}
 }
 
 // Get implements Engine.
@@ -126,11 +129,14 @@ func (m *Memory) WriteCheckpoint(seq uint64, content Content) error {
 func (m *Memory) ReadCheckpoint(seq uint64, offset, limit int) ([]byte, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	data := m.checkpoints[seq]
+	return partOf(m.checkpoints[seq], offset, limit), nil
+}
+
+func partOf(data []byte, offset, limit int) []byte {
 	if offset >= len(data) {
-		return nil, nil
+		return nil
 	}
-	return slices.Clone(data[offset:][:min(limit, len(data)-offset)]), nil
+	return slices.Clone(data[offset:][:min(limit, len(data)-offset)])
 }
 
 // Checkpoints implements Engine.
@@ -149,6 +155,32 @@ func (m *Memory) RemoveCheckpoint(seq uint64) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.checkpoints, seq)
+	return nil
+}
+
+// WriteSegment implements Engine.
+func (m *Memory) WriteSegment(name chain.Hash, data []byte) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.segments == nil {
+		m.segments = map[chain.Hash][]byte{}
+	}
+	m.segments[name] = slices.Clone(data)
+	return nil
+}
+
+// ReadSegment implements Engine.
+func (m *Memory) ReadSegment(name chain.Hash, offset, limit int) ([]byte, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return partOf(m.segments[name], offset, limit), nil
+}
+
+// KeepSegments implements Engine.
+func (m *Memory) KeepSegments(names map[chain.Hash]bool) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.segments, func(name chain.Hash, _ []byte) bool { return !names[name] })
 	return nil
 }
 

@@ -210,13 +210,17 @@ func (s *Store) WriteCheckpoint(seq uint64, content Content) error {
 }
 
 // ReadCheckpoint returns at most limit bytes of a checkpoint from offset on, or nil if there are none.
-func (s *Store) ReadCheckpoint(seq uint64, offset, limit int) (data []byte, err error) {
+func (s *Store) ReadCheckpoint(seq uint64, offset, limit int) ([]byte, error) {
+	return s.readOfCheckpoint(offset, limit, func() ([]byte, error) { return s.engine.ReadCheckpoint(seq, offset, limit) })
+}
+
+func (s *Store) readOfCheckpoint(offset, limit int, read func() ([]byte, error)) (data []byte, err error) {
 	if offset < 0 || limit <= 0 {
 		return nil, nil
 	}
 	var tolerated error
 	err = s.use("read a checkpoint", func() error {
-		if data, err = s.engine.ReadCheckpoint(seq, offset, limit); s.damage.report != nil {
+		if data, err = read(); s.damage.report != nil {
 			tolerated, err = err, nil
 		}
 		return err

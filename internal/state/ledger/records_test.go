@@ -1,0 +1,126 @@
+package ledger_test
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/kindtest"
+	"kestrel/internal/state/ledger"
+)
+
+func lockerPayment(action kindtest.Action, payer, payee chain.Address, locker uint64, life, padding uint8, slot chain.Slot) chain.Payment {
+	p := chain.Payment{Purchase: chain.Purchase{Payer: payer, Payee: payee, Amount: 1, Expiry: slot.Second() + 1, Details: kindtest.Locker(action, 0, life, padding)}}
+	binary.BigEndian.PutUint64(p.Salt[:], locker)
+	p.ID = p.Purchase.ID(p.Chain)
+	return p
+}
+
+func richOpening(accounts int) *ledger.Opening {
+	var rows []byte
+	for i := range accounts {
+		rows = ledger.AppendRow(rows, address(i+1), 1<<40)
+	}
+	o, _ := ledger.NewOpening(rows)
+	return o
+}
+
+const manyLockers = 9000
+
+// drawLocker returns a payment that makes, changes or removes one of many records.
+func (m *model) drawLocker(random *rand.Rand) chain.Payment {
+	payer, locker := address(1+random.IntN(someAccounts)), random.Uint64N(manyLockers)
+	p := lockerPayment(kindtest.Lock, payer, payer, locker, []uint8{0, 2, 9, 9, 9, 30}[random.IntN(6)], uint8(random.IntN(100)), m.slot)
+	if old, exists := m.Record(kindtest.LockerKey(&p.Purchase), m.slot); exists {
+		p = lockerPayment([]kindtest.Action{kindtest.Take, kindtest.Unlock}[random.IntN(2)], payer, old.Owner, locker, 0, uint8(random.IntN(100)), m.slot)
+	}
+	return p
+}
+
+// The other model's ledgers never fill a segment, or have more to sweep than one partial block takes.
+func TestManyRecordsAgreeWithTheModel(t *testing.T) {
+	for seed := range uint64(3) {
+		random, w := rand.New(rand.NewPCG(seed, 0)), newTwins(richOpening(someAccounts), 0, 0, 0)
+		for range 60 {
+			switch top := len(w.layers) - 1; random.IntN(12) {
+			case 0:
+				w.keep(max(top, 1))
+			case 1, 2, 3:
+				w.finalizeAt(random.IntN(top + 1))
+				w.compareRoots(t)
+			case 4:
+				w.restoreAfter(t, func() { w.finalizeAt(min(1, len(w.layers)-1)) })
+			}
+			m := w.next([]chain.Slot{0, 1, 1, 8}[random.IntN(4)])
+			w.run(t, m, []int{0, 0, 30, 600, 3000}[random.IntN(5)], func() chain.Payment { return m.drawLocker(random) })
+		}
+		w.finalizeAt(len(w.layers) - 1)
+		w.compareRoots(t)
+		w.compareLayers(t)
+		w.proveLockers(t)
+	}
+}
+
+func (w *twins) proveLockers(t *testing.T) {
+	root, state := w.ledger.Root(chain.Hash{})
+	for locker := range uint64(manyLockers) {
+		key := kindtest.LockerKey(new(lockerPayment(kindtest.Lock, address(1), address(1), locker, 0, 0, 0).Purchase))
+		want, exists := w.models[0].Record(key, w.models[0].slot)
+		proof, proven := w.ledger.ProveRecord(key)
+		if got, _ := proof.Path.Verify(&state, key); proven != exists || !reflect.DeepEqual(got, want) || proven && state.Root(proof.AccountsRoot) != root {
+			t.Fatalf("the proof of locker %d shows %v, want %v", locker, got, want)
+		}
+	}
+	if total := w.ledger.Total(); total != w.opening.Supply() {
+		t.Fatalf("available and held money add up to %d", total)
+	}
+}
+
+func TestExpiredRecordsAreAbsentAtOnceAndSweptAtABoundedRate(t *testing.T) {
+	const lockers = 2*chain.SweptPerPartial + 5
+	l := ledger.New(richOpening(1), new(chain.Governance))
+	receipts := make([]chain.Receipt, lockers)
+	for i := range receipts {
+		receipts[i] = new(lockerPayment(kindtest.Lock, address(1), address(1), uint64(i), 2, 0, now)).Unexecuted()
+	}
+	l.Finalize(l.Execute(l.Base(), nil, now, receipts, nil))
+	at := l.Base()
+	for i, held := range []chain.Amount{lockers, chain.SweptPerPartial + 5, 5, 0} {
+		at = l.Execute(at, nil, now+1+chain.Slot(i), nil, nil)
+		_, exists := l.Record(at, kindtest.LockerKey(&receipts[lockers-1].Purchase))
+		if got := l.Standing(at, address(1)).Held; got != held || exists != (i == 0) {
+			t.Fatalf("after %d slots %d is held, and the last locker exists is %v", i+1, got, exists)
+		}
+	}
+}
+
+func TestRecordsBeyondTheFreeShareTieUpReservesAndTakeNothing(t *testing.T) {
+	const reserve, crowded = 30, 2 << 30
+	l := ledger.New(opening(2).Crowded(crowded), &chain.Governance{Reserve: reserve})
+	locker := func(action kindtest.Action, number uint64, padding uint8) chain.Receipt {
+		return new(lockerPayment(action, address(1), address(1), number, 0, padding, now)).Unexecuted()
+	}
+	at := l.Base()
+	for _, step := range []struct {
+		name    string
+		receipt chain.Receipt
+		reason  chain.Reason
+		balance chain.Amount
+	}{
+		{"a small record is free", locker(kindtest.Lock, 0, 0), 0, 99},
+		{"a large one needs one reserve", locker(kindtest.Lock, 1, 255), 0, 98},
+		{"which cannot be spent", payment(1, 2, 69, 1010), chain.StorageReserve, 98},
+		{"unlike the rest", payment(1, 2, 58, 1010), 0, 40},
+		{"a second reserve is too much", locker(kindtest.Lock, 2, 255), chain.StorageReserve, 40},
+		{"removing the record frees the first", locker(kindtest.Unlock, 1, 0), 0, 41},
+		{"and all can be spent", payment(1, 2, 41, 1010), 0, 0},
+	} {
+		receipts := []chain.Receipt{step.receipt}
+		at = l.Execute(at, nil, now, receipts, nil)
+		if balance, _ := l.Balance(at, address(1)); receipts[0].Reason != step.reason || balance != step.balance {
+			t.Fatalf("%s: %v for %v leaves %d", step.name, receipts[0].Outcome, receipts[0].Reason, balance)
+		}
+	}
+}
