@@ -2,12 +2,13 @@ package store
 
 import (
 	"errors"
+	"io"
 	"slices"
 	"sync"
 )
 
-// maxBehind bounds the bytes that wait for the disk: about ten seconds of a read node's at full load.
-const maxBehind = 16 << 20
+// maxBehind bounds the bytes that wait for the disk: at 250,000 payments a second, two seconds of a validator's or ten of a read node's.
+const maxBehind = 96 << 20
 
 // writeBehind applies batches beside the writer.
 //
@@ -19,7 +20,7 @@ type writeBehind struct {
 
 	mu      sync.Mutex
 	moved   sync.Cond  // whenever a batch has left the queue
-	queue   [][]Change // the first is being applied
+	queue   [][]Change // the first ones are being applied
 	bytes   int
 	applied uint64 // batches so far
 	err     error
@@ -48,17 +49,18 @@ func (w *writeBehind) Apply(batch []Change) error {
 	return nil
 }
 
-// drain leaves a batch that failed in the queue, so that no later one is applied.
+// drain applies the batches that have gathered behind another as one, so that they share any sync.
+// It leaves those that failed in the queue, so that no later one is applied.
 func (w *writeBehind) drain() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for len(w.queue) > 0 && w.err == nil {
-		batch := w.queue[0]
+	for count := 1; count > 0 && w.err == nil; count = len(w.queue) {
+		batch := slices.Concat(w.queue[:count]...)
 		w.mu.Unlock()
 		err := w.Engine.Apply(batch)
 		w.mu.Lock()
 		if w.err = err; err == nil {
-			w.queue, w.bytes, w.applied = slices.Delete(w.queue, 0, 1), w.bytes-sizeOf(batch), w.applied+1
+			w.queue, w.bytes, w.applied = slices.Delete(w.queue, 0, count), w.bytes-sizeOf(batch), w.applied+uint64(count)
 		}
 		w.moved.Broadcast()
 	}
@@ -69,6 +71,14 @@ func (w *writeBehind) Get(key Key) ([]byte, error) {
 		return value, nil
 	}
 	return w.Engine.Get(key)
+}
+
+func (w *writeBehind) Browse(key Key, read func(*io.SectionReader)) error {
+	if value, ok := w.queued(key); ok {
+		browse(value, read)
+		return nil
+	}
+	return w.Engine.Browse(key, read)
 }
 
 // queued returns what the last waiting change to a row makes of it.

@@ -1,6 +1,9 @@
 package store
 
-import "kestrel/chain"
+import (
+	"io"
+	"kestrel/chain"
+)
 
 // A Table is a set of rows, each named by a number. The values are part of the disk's format.
 type Table byte
@@ -95,6 +98,8 @@ type Checkpoint struct {
 type Engine interface {
 	// Get returns a row, or nil if there is none.
 	Get(key Key) ([]byte, error)
+	// Browse is as in Store.
+	Browse(key Key, read func(*io.SectionReader)) error
 	// Bounds returns the numbers of a table's first and last rows up to atMost, if it has any.
 	Bounds(table Table, atMost uint64) (first, last uint64, ok bool, err error)
 	// Apply makes the changes, in order, as one batch. A crash may lose the

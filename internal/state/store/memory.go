@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -51,6 +52,13 @@ func (m *Memory) Get(key Key) ([]byte, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.rows[key], nil
+}
+
+// Browse implements Engine.
+func (m *Memory) Browse(key Key, read func(*io.SectionReader)) error {
+	value, err := m.Get(key)
+	browse(value, read)
+	return err
 }
 
 // Bounds implements Engine.

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"kestrel/chain"
 )
@@ -21,13 +22,15 @@ type sizes struct {
 	// Rows are moved once they add up to move bytes. That is well below a memtable, so most are
 	// gone before Pebble would write them to a table.
 	move int
+	// A batch's rows for one series go straight to a volume if they add up to direct bytes.
+	direct int
 	// A volume is closed at a sixteenth of its series' size, within these bounds. So a node that prunes has under
 	// twenty in a series, and one that keeps everything gains about eleven each time that its history doubles.
 	leastVolume, largestVolume int64
 	memtable                   uint64
 }
 
-var usualSizes = sizes{move: 1 << 20, leastVolume: 64 << 20, largestVolume: 1 << 40, memtable: 8 << 20}
+var usualSizes = sizes{move: 1 << 20, direct: 256 << 10, leastVolume: 64 << 20, largestVolume: 1 << 40, memtable: 8 << 20}
 
 // maxUnmoved bounds the memory of the rows that wait to be moved. Beyond it, new rows stay in the database.
 const maxUnmoved = 256 << 20
@@ -35,9 +38,10 @@ const maxUnmoved = 256 << 20
 // A mover keeps the database small, by moving the bulk of the chain into a few large files, the volumes.
 // Pebble alone makes several files for each memtable, and must open them all when it starts.
 //
-// Every row is first written to the database, so a batch is still atomic and a vote waits for one sync. Soon after,
+// A small batch is written to the database whole, so that it is atomic and a vote waits for one sync. Soon after,
 // a goroutine appends the value to a volume, syncs that, and only then replaces the row with a pointer.
 // A crash can undo a move at any point, and leaves only some rows in the database and some unused bytes in a volume.
+// A large batch's values are appended and synced first, and the database gets only their pointers. So they are written once.
 type mover struct {
 	*database
 	files vfs.FS
@@ -51,8 +55,11 @@ type mover struct {
 	// pruned says that rows have been deleted since the last look for volumes to remove.
 	pruned bool
 
-	// volumes are in the order of their numbers, and belong to the goroutine.
-	volumes    []*volume
+	// volumesMu is held from a write to a volume until the database has its pointers, and is taken before mu.
+	volumesMu sync.Mutex
+	// volumes are in the order of their numbers.
+	volumes []*volume
+
 	wake, done chan struct{}
 }
 
@@ -123,17 +130,43 @@ func (m *mover) Get(key Key) ([]byte, error) {
 	return row, err
 }
 
+func (m *mover) Browse(key Key, read func(*io.SectionReader)) error {
+	row, err := m.database.Get(key)
+	switch {
+	case seriesOf[key.Table] == "" || len(row) == 0:
+		browse(row, read)
+	case row[0] == valueFollows:
+		browse(row[1:], read)
+	default:
+		if p, err := chain.Decode[pointer](row); err == nil {
+			p.browse(m.files, m.dir, key, read)
+		}
+	}
+	return err
+}
+
 func (m *mover) Apply(batch []Change) error {
 	batch = slices.Clone(batch)
+	var written placement
+	if bulk := m.bulkOf(batch); len(bulk) > 0 {
+		m.volumesMu.Lock()
+		defer m.volumesMu.Unlock()
+		var err error
+		if written, err = m.place(bulk); err != nil {
+			m.fail(err)
+			return err
+		}
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for i, change := range batch {
-		if seriesOf[change.Table] == "" {
-			continue
-		}
-		m.note(change)
-		if change.Value != nil {
-			batch[i].Value = append([]byte{valueFollows}, change.Value...)
+		if p, ok := written.pointers[&batch[i]]; ok {
+			m.forget(change.Key)
+			batch[i].Value = p.encode()
+		} else if seriesOf[change.Table] != "" {
+			if m.note(change); change.Value != nil {
+				batch[i].Value = append([]byte{valueFollows}, change.Value...)
+			}
 		}
 	}
 	if m.unmovedBytes >= m.sizes.move || m.pruned {
@@ -142,7 +175,21 @@ func (m *mover) Apply(batch []Change) error {
 		default:
 		}
 	}
-	return m.database.Apply(batch)
+	return m.database.Apply(append(batch, written.contents...))
+}
+
+// bulkOf returns the rows of a batch that are worth a sync of their own.
+func (m *mover) bulkOf(batch []Change) (rows []*Change) {
+	size := map[series]int{}
+	for i := range batch {
+		size[seriesOf[batch[i].Table]] += len(batch[i].Value)
+	}
+	for i := range batch {
+		if s := seriesOf[batch[i].Table]; s != "" && batch[i].Value != nil && size[s] >= m.sizes.direct {
+			rows = append(rows, &batch[i])
+		}
+	}
+	return rows
 }
 
 // note keeps unmoved in step with a change.
@@ -193,25 +240,49 @@ func (m *mover) run() {
 }
 
 func (m *mover) moveRows() error {
+	m.volumesMu.Lock()
+	defer m.volumesMu.Unlock()
 	m.mu.Lock()
 	rows := slices.Collect(maps.Values(m.unmoved))
 	m.mu.Unlock()
 	slices.SortFunc(rows, func(a, b *Change) int { return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.N, b.N)) })
+	written, err := m.place(rows)
+	if err != nil || len(rows) == 0 {
+		return err
+	}
+	return m.repoint(rows, written)
+}
+
+// A placement says where some rows' values lie, and has the rows that record the volumes' new contents.
+type placement struct {
+	pointers map[*Change]pointer
+	contents []Change
+}
+
+// place writes the rows' values to their series' volumes, all of which it syncs at once.
+func (m *mover) place(rows []*Change) (placement, error) {
 	bySeries := map[series][]*Change{}
 	for _, row := range rows {
 		bySeries[seriesOf[row.Table]] = append(bySeries[seriesOf[row.Table]], row)
 	}
+	var mu sync.Mutex
+	var writes errgroup.Group
+	placed := placement{pointers: make(map[*Change]pointer, len(rows))}
 	for s, rows := range bySeries {
 		v := m.volumeFor(s)
-		pointers, err := m.write(v, rows)
-		if err == nil {
-			err = m.repoint(v, rows, pointers)
-		}
-		if err != nil {
+		writes.Go(func() error {
+			pointers, err := m.write(v, rows)
+			mu.Lock()
+			defer mu.Unlock()
+			for i, p := range pointers {
+				placed.pointers[rows[i]] = p
+			}
+			placed.contents = append(placed.contents, v.contents())
 			return err
-		}
+		})
 	}
-	return nil
+	err := writes.Wait()
+	return placed, err
 }
 
 // volumeFor returns the volume that a series' next rows go to. It has no file yet if it is new.
@@ -254,37 +325,47 @@ func (m *mover) write(v *volume, rows []*Change) ([]pointer, error) {
 }
 
 // repoint replaces the rows with their pointers, except for those that have changed since they were written.
-func (m *mover) repoint(v *volume, rows []*Change, pointers []pointer) error {
-	batch := []Change{v.contents()}
+func (m *mover) repoint(rows []*Change, written placement) error {
+	batch := written.contents
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for i, row := range rows {
-		if m.unmoved[row.Key] == row {
+	for _, row := range rows {
+		if p := written.pointers[row]; m.unmoved[row.Key] == row {
 			m.forget(row.Key)
-			batch = append(batch, Change{Key: row.Key, Value: pointers[i].encode()})
+			batch = append(batch, Change{Key: row.Key, Value: p.encode()})
 		}
 	}
 	return m.database.Apply(batch)
 }
 
-// removeEmptied removes the volumes whose rows have all been deleted. It keeps the last, so that no number is used twice.
+// removeEmptied removes the volumes whose rows have all been deleted.
 func (m *mover) removeEmptied() error {
+	emptied, err := m.takeEmptied()
+	for _, v := range emptied { // without the lock, since a large file may take seconds
+		if err == nil {
+			err = m.remove(v)
+		}
+	}
+	return err
+}
+
+// takeEmptied takes those volumes off the list. It keeps the last, so that no number is used twice.
+func (m *mover) takeEmptied() (taken []*volume, _ error) {
+	m.volumesMu.Lock()
+	defer m.volumesMu.Unlock()
 	m.mu.Lock()
 	pruned := m.pruned
 	m.pruned = false
 	m.mu.Unlock()
 	for i := len(m.volumes) - 2; pruned && i >= 0; i-- {
-		v := m.volumes[i]
-		emptied, err := m.emptied(v)
-		if emptied {
+		if emptied, err := m.emptied(m.volumes[i]); err != nil {
+			return nil, err
+		} else if emptied {
+			taken = append(taken, m.volumes[i])
 			m.volumes = slices.Delete(m.volumes, i, i+1)
-			err = m.remove(v)
-		}
-		if err != nil {
-			return err
 		}
 	}
-	return nil
+	return taken, nil
 }
 
 func (m *mover) emptied(v *volume) (bool, error) {

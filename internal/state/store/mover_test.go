@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
@@ -17,7 +18,7 @@ import (
 	"kestrel/chain"
 )
 
-var tinySizes = sizes{move: 1 << 10, leastVolume: 4 << 10, largestVolume: 1 << 40, memtable: 64 << 10}
+var tinySizes = sizes{move: 1 << 10, direct: 800, leastVolume: 4 << 10, largestVolume: 1 << 40, memtable: 64 << 10}
 
 func openTiny(t testing.TB, dir string, files vfs.FS) *Store {
 	t.Helper()
@@ -174,5 +175,23 @@ func TestTheNumberOfFilesDoesNotGrowWithTheChain(t *testing.T) {
 	}
 	if counts := growChain(t, 8000, 2000, 0); counts[3] > counts[1]+60 {
 		t.Errorf("a store that keeps everything has %v files", counts)
+	}
+}
+
+func TestALargeBatchIsWrittenOnce(t *testing.T) {
+	files, dir := vfs.NewMem(), t.TempDir()
+	s := openTiny(t, dir, files)
+	defer s.Close()
+	value := bytes.Repeat([]byte("0123456789"), 2000)
+	s.Put(Wholes, 1, value)
+	s.Commit()
+	check(t, s.Sync())
+	if logged := s.database.db.Metrics().WAL.BytesIn; logged > 1000 {
+		t.Errorf("the database took %d bytes for a row of %d", logged, len(value))
+	}
+	part := make([]byte, 4)
+	s.Browse(Wholes, 1, func(row *io.SectionReader) { _, _ = row.ReadAt(part, 10_003) })
+	if row, err := s.Get(Wholes, 1); err != nil || !bytes.Equal(row, value) || string(part) != "3456" {
+		t.Errorf("the row has %d bytes and the part %q: %v", len(row), part, err)
 	}
 }

@@ -8,9 +8,11 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -66,6 +68,9 @@ func (s *Store) Put(t Table, n uint64, value []byte) {
 	s.change(Key{Table: t, N: n}, append([]byte{}, value...))
 }
 
+// PutShared is Put without the copy. The value must not be nil, and nobody may change it any more.
+func (s *Store) PutShared(t Table, n uint64, value []byte) { s.change(Key{Table: t, N: n}, value) }
+
 // Delete removes a row.
 func (s *Store) Delete(t Table, n uint64) { s.change(Key{Table: t, N: n}, nil) }
 
@@ -98,13 +103,34 @@ func (s *Store) GetNamed(t Table, name []byte) ([]byte, error) {
 }
 
 func (s *Store) get(key Key) ([]byte, error) {
-	s.pendingMu.RLock()
-	value, ok := s.pending[key]
-	s.pendingMu.RUnlock()
-	if ok {
+	if value, ok := s.uncommitted(key); ok {
 		return value, nil
 	}
 	return s.committed(key)
+}
+
+func (s *Store) uncommitted(key Key) (value []byte, changed bool) {
+	s.pendingMu.RLock()
+	defer s.pendingMu.RUnlock()
+	value, changed = s.pending[key]
+	return value, changed
+}
+
+// Browse lets read fetch parts of a large row. Nothing checks them, so they need checksums of their own, and read must not use the store.
+// It is not called for a row that is missing or cannot be opened. Get tells those apart, and notes any damage.
+func (s *Store) Browse(t Table, n uint64, read func(*io.SectionReader)) {
+	key := Key{Table: t, N: n}
+	if value, ok := s.uncommitted(key); ok {
+		browse(value, read)
+	} else {
+		_ = s.use("read", func() error { return s.engine.Browse(key, read) })
+	}
+}
+
+func browse(value []byte, read func(*io.SectionReader)) {
+	if value != nil {
+		read(io.NewSectionReader(bytes.NewReader(value), 0, int64(len(value))))
+	}
 }
 
 // GetCommitted is like Get, but leaves out the changes since the last Commit.

@@ -164,23 +164,29 @@ func TestDamagedDataIsSetAsideAndKept(t *testing.T) {
 func TestAFullDiskIsALastingErrorNotAnExit(t *testing.T) {
 	// The disk fills up for every file, or only for those that Pebble writes in the background.
 	for _, pattern := range []string{"*", "*.log", "*.sst", "MANIFEST-*", "receipts-*"} {
-		var full atomic.Bool
-		files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if match, _ := filepath.Match(pattern, filepath.Base(op.Path)); match && full.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				return syscall.ENOSPC
-			}
-			return nil
-		}))
-		s := mustOpen(t, t.TempDir(), files)
-		full.Store(true)
-		for n := uint64(0); n < 200 && s.Sync() == nil; n++ {
-			s.Put(Receipts, n, make([]byte, 1<<20))
-			s.Commit()
+		fillDisk(t, pattern, 1<<20)               // straight to a volume
+		fillDisk(t, pattern, usualSizes.direct/2) // by way of the database
+	}
+}
+
+func fillDisk(t *testing.T, pattern string, rowSize int) {
+	var full atomic.Bool
+	files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if match, _ := filepath.Match(pattern, filepath.Base(op.Path)); match && full.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return syscall.ENOSPC
 		}
-		full.Store(false)
-		if err := s.Sync(); !errors.Is(err, ErrDiskFull) {
-			t.Errorf("with %s full: %v", pattern, err)
-		}
+		return nil
+	}))
+	s := mustOpen(t, t.TempDir(), files)
+	full.Store(true)
+	for n := uint64(0); n < 200 && s.Sync() == nil; n++ {
+		s.Put(Receipts, n, make([]byte, rowSize))
+		s.Put(TransferLists, n, make([]byte, 1<<20)) // These stay in the database, and so make it write tables.
+		s.Commit()
+	}
+	full.Store(false)
+	if err := s.Sync(); !errors.Is(err, ErrDiskFull) {
+		t.Errorf("with %s full, and rows of %d bytes: %v", pattern, rowSize, err)
 	}
 }
 

@@ -123,3 +123,11 @@ func (p *pointer) follow(files vfs.FS, dir string, key Key) ([]byte, error) {
 	}
 	return value, nil
 }
+
+// browse gives read the value without checking it, unless the file cannot be opened.
+func (p *pointer) browse(files vfs.FS, dir string, key Key, read func(*io.SectionReader)) {
+	if file, err := files.Open(files.PathJoin(dir, volumeName(seriesOf[key.Table], p.volume))); err == nil {
+		defer file.Close()
+		read(io.NewSectionReader(file, p.offset, int64(p.size)))
+	}
+}
