@@ -8,6 +8,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/state/indexrow"
 	"kestrel/internal/state/store"
 )
 
@@ -122,7 +123,7 @@ func (hs *History) indexAgain(expiry chain.Expiry, after uint64) bool {
 			return false
 		}
 		if frame.Header.Slot > last {
-			return hs.store.Write([]store.Change{{Key: store.Key{Table: store.Purchases, N: uint64(expiry)}, Value: row}}) == nil
+			return hs.store.Write([]store.Change{{Key: store.Key{Table: store.Purchases, N: uint64(expiry)}, Value: indexrow.Build(expiry, row)}}) == nil
 		}
 		for i := range frame.Receipts {
 			if receipt := &frame.Receipts[i]; receipt.Outcome.Settles() && receipt.Expiry == expiry {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrel/chain"
+	"kestrel/internal/state/indexrow"
 	"kestrel/internal/state/store"
 )
 
@@ -299,7 +300,7 @@ func (g *Gap) indexPurchases(from chain.Slot, storedAfter uint64) error {
 		row, err := g.history.store.Get(key.Table, key.N)
 		if err == nil {
 			// After a crash this repeats entries, which does no harm.
-			err = g.write(store.Change{Key: key, Value: slices.Concat(row, g.unindexed[expiry])})
+			err = g.write(store.Change{Key: key, Value: indexrow.Build(expiry, slices.Concat(row, g.unindexed[expiry]))})
 		} else if g.history.indexAgain(expiry, storedAfter) {
 			_, err = g.history.store.Get(key.Table, key.N) // So it leaves the list of damage.
 		}

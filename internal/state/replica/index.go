@@ -3,9 +3,11 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/state/indexrow"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/store"
 )
@@ -23,40 +25,31 @@ func (p place) append(b []byte) []byte { return be.AppendUint64(b, uint64(p)) }
 func (p place) seq() uint64            { return uint64(p >> 16) }
 func (p place) index() int             { return int(uint16(p)) }
 
-// An entry of the index is eight bytes of an id, then its receipt's place.
-const indexEntrySize = 8 + placeSize
-
-// indexPurchases writes where one second's purchases were settled, as one row. It is not
-// sorted, because scanning the row costs less than reading it from the disk.
+// indexPurchases writes where one second's purchases were settled, as one row.
 func (r *Writer) indexPurchases(bucket ledger.Bucket) {
 	row := r.encoded[:0]
 	for i := range bucket.Settled {
 		s := &bucket.Settled[i]
 		row = appendIndexEntry(row, &s.ID, placeOf(s.Seq, s.Index))
 	}
-	r.store.Put(store.Purchases, uint64(bucket.Expiry), row)
+	r.store.PutShared(store.Purchases, uint64(bucket.Expiry), indexrow.Build(bucket.Expiry, row))
 	r.encoded = row
 }
 
-func appendIndexEntry(row []byte, id *chain.ID, at place) []byte {
-	return at.append(be.AppendUint64(row, fingerprint(id)))
+func appendIndexEntry(entries []byte, id *chain.ID, at place) []byte {
+	return indexrow.AppendEntry(entries, id, uint64(at))
 }
-
-func fingerprint(id *chain.ID) uint64 { return be.Uint64(id[4:]) }
 
 // searchPurchases looks for a purchase that the ledger has forgotten.
 func (ps *Payments) searchPurchases(v *view, id chain.ID) (*api.Receipt, error) {
-	row, err := ps.purchasesRow(v, id.Expiry())
+	places, err := ps.indexed(&id)
 	if err != nil {
 		return nil, err
 	}
 	// The latest view counts here: the row may have been pruned since v was taken.
 	certain := ps.blocks.published.Load().history.covers(id.Expiry())
-	for want := fingerprint(&id); len(row) >= indexEntrySize; row = row[indexEntrySize:] {
-		if be.Uint64(row) != want {
-			continue
-		}
-		receipt, err := ps.receiptAt(v, readPlace(row[8:]))
+	for _, at := range places {
+		receipt, err := ps.receiptAt(v, place(at))
 		switch {
 		case errors.Is(err, ErrPruned):
 			certain = false
@@ -70,21 +63,14 @@ func (ps *Payments) searchPurchases(v *view, id chain.ID) (*api.Receipt, error) 
 	return nil, nil
 }
 
-// purchasesRow reads the index of one second, which the caller must not change. In an overload thousands
-// of sends arrive just after their expiry, and reading the row for each would take half of a processor.
-func (ps *Payments) purchasesRow(v *view, expiry chain.Expiry) ([]byte, error) {
-	if !v.history.covers(expiry) { // Backfill may still add to it.
-		return ps.store.Get(store.Purchases, uint64(expiry))
+// indexed returns the places at which a purchase may have been settled. In an overload thousands of sends
+// arrive just after their expiry, so it reads the whole row only if its pages cannot say.
+func (ps *Payments) indexed(id *chain.ID) (places []uint64, err error) {
+	var searched bool
+	ps.store.Browse(store.Purchases, uint64(id.Expiry()), func(row *io.SectionReader) { places, searched = indexrow.Search(row, id) })
+	if searched {
+		return places, nil
 	}
-	row, err := ps.rows.getAsOf(uint64(expiry), v.tip(chain.Final).Header.Hash, func() (*[]byte, error) {
-		row, err := ps.store.Get(store.Purchases, uint64(expiry))
-		if err != nil || len(row) == 0 { // It may just have been pruned, and come back.
-			return nil, err
-		}
-		return &row, nil
-	})
-	if row == nil {
-		return nil, err
-	}
-	return *row, nil
+	row, err := ps.store.Get(store.Purchases, uint64(id.Expiry()))
+	return indexrow.Scan(nil, row, id), err
 }

@@ -15,7 +15,6 @@ type Payments struct {
 	feed   *Feed
 
 	trees recall[chain.Tree]
-	rows  recall[[]byte]
 }
 
 // Payment tells what became of a purchase, as of the shown chain. With a last slot
