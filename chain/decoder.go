@@ -34,8 +34,17 @@ func NewDecoder(data []byte) *Decoder { return &Decoder{rest: data} }
 
 // Require fails the decoding unless ok holds.
 func (d *Decoder) Require(ok bool, otherwise string) {
-	if !ok && d.err == nil {
-		d.rest, d.err = nil, fmt.Errorf("%w: %s", ErrMalformed, otherwise)
+	if !ok {
+		d.fail(otherwise)
+	}
+}
+
+// fail is apart so that its callers can be inlined.
+//
+//go:noinline
+func (d *Decoder) fail(why string) {
+	if d.err == nil {
+		d.rest, d.err = nil, fmt.Errorf("%w: %s", ErrMalformed, why)
 	}
 }
 
@@ -54,7 +63,7 @@ func (d *Decoder) More() bool { return len(d.rest) > 0 }
 // Take returns the next n bytes without copying them, or nil.
 func (d *Decoder) Take(n int) []byte {
 	if n < 0 || n > len(d.rest) {
-		d.Require(false, "truncated")
+		d.fail("truncated")
 		return nil
 	}
 	taken := d.rest[:n:n]
@@ -70,32 +79,36 @@ func (d *Decoder) Fill(field []byte) { copy(field, d.Take(len(field))) }
 
 // Uint8 reads one byte.
 func (d *Decoder) Uint8() uint8 {
-	var b [1]byte
-	d.Fill(b[:])
-	return b[0]
+	if b := d.Take(1); b != nil {
+		return b[0]
+	}
+	return 0
 }
 
 // Uint32 reads four bytes.
 func (d *Decoder) Uint32() uint32 {
-	var b [4]byte
-	d.Fill(b[:])
-	return binary.BigEndian.Uint32(b[:])
+	if b := d.Take(4); b != nil {
+		return be.Uint32(b)
+	}
+	return 0
 }
 
 // Uint64 reads eight bytes.
 func (d *Decoder) Uint64() uint64 {
-	var b [8]byte
-	d.Fill(b[:])
-	return binary.BigEndian.Uint64(b[:])
+	if b := d.Take(8); b != nil {
+		return be.Uint64(b)
+	}
+	return 0
 }
 
 // Uvarint reads an unsigned LEB128 number in its shortest form.
 func (d *Decoder) Uvarint() uint64 {
 	value, n := binary.Uvarint(d.rest)
-	d.Require(n == 1 || n > 1 && d.rest[n-1] != 0, "bad varint")
-	if d.Take(n) == nil {
+	if n < 1 || n > 1 && d.rest[n-1] == 0 {
+		d.fail("bad varint")
 		return 0
 	}
+	d.rest = d.rest[n:]
 	return value
 }
 

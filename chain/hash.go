@@ -46,10 +46,24 @@ const TagRecords Tag = 32
 func (t Tag) Sum(parts ...[]byte) Hash {
 	var small [256]byte
 	message := append(small[:0], byte(t))
-	for _, part := range parts {
+	for i, part := range parts {
+		if len(message)+len(part) > len(small) {
+			return sumLong(message, parts[i:])
+		}
 		message = append(message, part...)
 	}
 	return sha256.Sum256(message)
+}
+
+// sumLong hashes a message without copying it.
+func sumLong(start []byte, rest [][]byte) (sum Hash) {
+	hasher := sha256.New()
+	hasher.Write(start)
+	for _, part := range rest {
+		hasher.Write(part)
+	}
+	hasher.Sum(sum[:0])
+	return sum
 }
 
 func (h Hash) String() string { return string(appendHex(nil, h[:])) }

@@ -55,9 +55,31 @@ func (id ID) WellFormed() bool {
 func (p *Purchase) ID(chain Hash) ID {
 	var fields [maxTermsSize]byte
 	id := ID(TagPurchase.Sum(chain[:], p.Payer[:], p.appendIdentity(fields[:0])))
-	be.PutUint32(id[:], uint32(p.Expiry))
-	copy(id[len(id)-len(idSuffix):], idSuffix)
+	id.label(p.Expiry)
 	return id
+}
+
+// label turns a purchase's hash into its id.
+func (id *ID) label(expiry Expiry) {
+	be.PutUint32(id[:], uint32(expiry))
+	copy(id[len(id)-len(idSuffix):], idSuffix)
+}
+
+// identifyAll is [Purchase.ID] for so many purchases. at returns the place for each one's id, or nil to leave it out.
+func identifyAll(chain Hash, count int, at func(i int) (*ID, *Purchase)) {
+	var fields [maxTermsSize]byte
+	sums := NewSums()
+	for i := range count {
+		if id, p := at(i); id != nil {
+			sums.Sum((*Hash)(id), TagPurchase, chain[:], p.Payer[:], p.appendIdentity(fields[:0]))
+		}
+	}
+	sums.Release()
+	for i := range count {
+		if id, p := at(i); id != nil {
+			id.label(p.Expiry)
+		}
+	}
 }
 
 // appendIdentity appends the terms that the purchase's id is made from.

@@ -86,21 +86,44 @@ func (r *Receipt) Result() byte { return byte(r.Reason)<<4 | byte(r.Outcome) }
 func (r *Receipt) SetResult(result byte) { r.Outcome, r.Reason = Outcome(result&15), Reason(result>>4) }
 
 // Leaf returns the receipt's leaf in the receipts tree. The id stands for the purchase, or for most of a refund.
-func (r *Receipt) Leaf() Hash {
-	return TagReceipt.Sum(r.ID[:], r.Payer[:], []byte{byte(r.Lane), r.Result()}, r.termsBeyondID())
+func (r *Receipt) Leaf() Hash { return TagReceipt.Sum(r.appendLeaf(make([]byte, 0, 64))) }
+
+// ReceiptLeaf is like [Receipt.Leaf].
+func (s *Sums) ReceiptLeaf(place *Hash, r *Receipt) {
+	s.Sum(place, TagReceipt, r.appendLeaf(make([]byte, 0, 64)))
+}
+
+func (r *Receipt) appendLeaf(b []byte) []byte {
+	b = append(append(b, r.ID[:]...), r.Payer[:]...)
+	return append(append(b, byte(r.Lane), r.Result()), r.termsBeyondID()...)
 }
 
 // Leaves returns the leaves of a partial block's receipts tree.
-func Leaves(receipts []Receipt) []Hash {
-	leaves := make([]Hash, len(receipts))
+func Leaves(receipts []Receipt) []Hash { return AppendLeaves(nil, receipts) }
+
+// AppendLeaves appends the receipts' leaves.
+func AppendLeaves(leaves []Hash, receipts []Receipt) []Hash {
+	sums, first := NewSums(), len(leaves)
+	defer sums.Release()
+	leaves = append(leaves, make([]Hash, len(receipts))...)
 	for i := range receipts {
-		leaves[i] = receipts[i].Leaf()
+		sums.ReceiptLeaf(&leaves[first+i], &receipts[i])
 	}
 	return leaves
 }
 
+// Identify sets the ids of the receipts that hold purchases. Enclosures bring their own.
+func Identify(receipts []Receipt, chain Hash) {
+	identifyAll(chain, len(receipts), func(i int) (*ID, *Purchase) {
+		if r := &receipts[i]; r.Enclosure() == nil {
+			return &r.ID, &r.Purchase
+		}
+		return nil, nil
+	})
+}
+
 // ReceiptsRoot returns what Header.Receipts must be.
-func ReceiptsRoot(receipts []Receipt) Hash { return NewTree(Leaves(receipts)).Root() }
+func ReceiptsRoot(receipts []Receipt) Hash { return Fold(Leaves(receipts)) }
 
 // A Frame is a partial block as read nodes and shops see it: the signed header,
 // and the receipts that it commits to.

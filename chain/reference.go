@@ -14,12 +14,22 @@ func CheckReference(reference string) error {
 	switch {
 	case len(reference) > MaxReference:
 		return fmt.Errorf("%w: a reference must be at most %d bytes of UTF-8", ErrMalformed, MaxReference)
+	case isPrintableASCII(reference):
 	case !utf8.ValidString(reference):
 		return fmt.Errorf("%w: a reference must be valid UTF-8", ErrMalformed)
 	case strings.ContainsFunc(reference, controlsDisplay):
 		return fmt.Errorf("%w: a reference cannot hold control characters or line breaks", ErrMalformed)
 	}
 	return nil
+}
+
+func isPrintableASCII(text string) bool {
+	for i := range len(text) {
+		if text[i] < ' ' || text[i] > '~' {
+			return false
+		}
+	}
+	return true
 }
 
 // controlsDisplay reports whether a character could command a terminal, start a new line in a log,

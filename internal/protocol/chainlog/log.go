@@ -214,12 +214,12 @@ func (l *Log) build(parent built, header chain.Header, subs []*chain.SubBlock) (
 		}
 		whole.Marks[sub.Lane] = sub.Mark
 		whole.Refs = append(whole.Refs, sub.Ref())
-		count, prepared = count+len(sub.Payments), append(prepared, l.Pool.Prepared(sub, l.Replica.Reader))
+		count, prepared = count+len(sub.Payments), append(prepared, l.Pool.Prepared(sub))
 	}
 	if count > chain.MaxPartialPayments {
 		return built{}, errors.New("too many payments")
 	}
-	executed := l.Replica.Execute(parent.executed, header.Term.Epoch(), header.Slot, whole.Unexecuted(), prepared...)
+	executed := l.Replica.ExecuteSubBlocks(parent.executed, header.Term.Epoch(), header.Slot, subs, prepared)
 	l.Counts.Work += uint64(count)
 	whole.Contents = chain.SealContents(whole.ListsHash(), executed.Receipts, executed.Protocol())
 	whole.Count, whole.Receipts = executed.Header.Count, executed.Header.Receipts
@@ -231,7 +231,7 @@ func (l *Log) build(parent built, header chain.Header, subs []*chain.SubBlock) (
 // extend makes a built partial block the head.
 func (l *Log) extend(b built) {
 	l.adopt(&b.whole.Partial, b.executed)
-	l.Store.Put(store.Wholes, b.whole.Seq, b.whole.Append(make([]byte, 0, 1024+200*len(b.whole.Refs)+160*int(b.whole.Count))))
+	l.Store.PutShared(store.Wholes, b.whole.Seq, l.Replica.Bodies.EncodeWhole(b.whole))
 }
 
 func (l *Log) adopt(partial *chain.Partial, executed *replica.Executed) {

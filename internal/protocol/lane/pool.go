@@ -99,13 +99,8 @@ func (p *Pool) MarkForged(sub *chain.SubBlock) {
 // Forged reports whether a sub-block has been marked so.
 func (p *Pool) Forged(sub *chain.SubBlock) bool { return p.byID[sub.ID].forged }
 
-// Prepared returns what was prepared of a sub-block, or prepares it now.
-func (p *Pool) Prepared(sub *chain.SubBlock, r Preparer) replica.Prepared {
-	if prepared := p.byID[sub.ID].prepared; prepared.Len() > 0 {
-		return prepared
-	}
-	return r.Prepare(sub.Payments)
-}
+// Prepared returns what was prepared of a sub-block, or the zero value.
+func (p *Pool) Prepared(sub *chain.SubBlock) replica.Prepared { return p.byID[sub.ID].prepared }
 
 // Missing returns the marks, beyond the included one and up to the latest
 // that the owner has issued, for which the pool has no sub-block.

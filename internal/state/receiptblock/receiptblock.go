@@ -102,7 +102,7 @@ type Reader struct {
 }
 
 // Read fills the receipts and their parties from what Append wrote, but leaves the ids of purchases unset.
-// It reports whether it knew every account's number.
+// It also leaves to Name the addresses that are given by number, except for those that it needs itself, and reports whether it knew those.
 func (from Reader) Read(d *chain.Decoder, receipts []chain.Receipt, parties []ledger.Parties, slot chain.Slot) (named bool) {
 	lengths := make([]uint8, len(receipts))
 	named = true
@@ -146,7 +146,7 @@ func (from Reader) Read(d *chain.Decoder, receipts []chain.Receipt, parties []le
 		d.Fill(r.Salt[:])
 	}
 	readReferences(d, receipts, lengths)
-	return named && from.Name(receipts, parties)
+	return named
 }
 
 func readReferences(d *chain.Decoder, receipts []chain.Receipt, lengths []uint8) {
@@ -183,22 +183,4 @@ func readAccount(d *chain.Decoder, opening *ledger.Opening) (address chain.Addre
 		d.Require(!found, "an opening account given by its address")
 	}
 	return address, ledger.Hint(n)
-}
-
-// Identify sets the receipts' ids, and checks the receipts against the header.
-func Identify(f *chain.Frame, network *chain.Network) error {
-	for i := range f.Receipts {
-		SetID(&f.Receipts[i], network)
-	}
-	if chain.ReceiptsRoot(f.Receipts) != f.Header.Receipts {
-		return fmt.Errorf("%w: the receipts of partial block %d differ from its header", chain.ErrMalformed, f.Header.Seq)
-	}
-	return nil
-}
-
-// SetID sets the id of a receipt that has been read.
-func SetID(r *chain.Receipt, network *chain.Network) {
-	if r.Enclosure() == nil {
-		r.ID = r.Purchase.ID(network.ID)
-	}
 }

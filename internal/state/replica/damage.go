@@ -87,11 +87,11 @@ func (hs *History) Rewrite(p *Piece) error {
 	var rows []store.Change
 	put := func(t store.Table, n uint64, value []byte) {
 		if hs.store.IsDamaged(t, n) {
-			rows = append(rows, store.Change{Key: store.Key{Table: t, N: n}, Value: slices.Clone(value)})
+			rows = append(rows, store.Change{Key: store.Key{Table: t, N: n}, Value: value})
 		}
 	}
 	frame := &chain.Frame{Header: p.Header, Receipts: p.Receipts}
-	hs.blocks.frameRows(frame, hs.blocks.resolvePast(frame), nil, put)
+	hs.blocks.pastRows(frame, put)
 	if !p.Brief {
 		put(store.Wholes, p.Seq, p.Whole.Append(nil))
 	}

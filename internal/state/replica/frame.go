@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"kestrel/chain"
 	"kestrel/internal/state/ledger"
@@ -15,13 +16,15 @@ var be = binary.BigEndian
 // AppendFrame appends a frame of this chain in the compact form that disks and relays use. It leaves out what the
 // reader can work out: ids, and the addresses of accounts that existed before the frame, which it gives by number.
 func (bs *Blocks) AppendFrame(b []byte, f *chain.Frame) []byte {
-	return receiptblock.Append(f.Header.Append(b), f.Receipts, bs.partiesOf(f), f.Header.Slot)
+	return receiptblock.AppendJoined(f.Header.Append(b), bs.runsOf(f))
 }
 
-func (bs *Blocks) partiesOf(f *chain.Frame) []ledger.Parties {
+func (bs *Blocks) runsOf(f *chain.Frame) []receiptblock.Run {
 	for _, e := range bs.published.Load().entries {
-		if &e.Frame == f {
-			return e.parties
+		if &e.Frame == f && e.runs != nil {
+			return e.runs
+		} else if &e.Frame == f {
+			return bs.encodeRuns(f, e.parties)
 		}
 	}
 	parties := bs.resolvePast(f)
@@ -31,7 +34,7 @@ func (bs *Blocks) partiesOf(f *chain.Frame) []ledger.Parties {
 			parties[i].KeepFirst(bs.genesis.Opening.Len())
 		}
 	}
-	return parties
+	return bs.encodeRuns(f, parties)
 }
 
 func (bs *Blocks) resolvePast(f *chain.Frame) []ledger.Parties {
@@ -101,13 +104,34 @@ func (bs *Blocks) decode(parent *Executed, h *chain.Header, data []byte, runLeng
 	if err := d.Finish(); err != nil {
 		return Decoded{}, err
 	}
+	decoded, root := Decoded{Frame: f, parties: parties}, chain.Hash{}
+	if named {
+		root, named = bs.identify(parent, decoded)
+	}
 	if !named {
 		return Decoded{Frame: &chain.Frame{Header: *h}, postponed: slices.Clone(data), runLength: runLength}, nil
 	}
-	if err := receiptblock.Identify(f, bs.genesis.Network); err != nil {
-		return Decoded{}, err
+	if root != h.Receipts {
+		return Decoded{}, fmt.Errorf("%w: the receipts of partial block %d differ from its header", chain.ErrMalformed, h.Seq)
 	}
-	return Decoded{Frame: f, parties: parties}, nil
+	return decoded, nil
+}
+
+// identify sets the addresses and ids of receipts that have been read, and returns their root. It reports whether it knew every account's number.
+func (bs *Blocks) identify(parent *Executed, f Decoded) (root chain.Hash, named bool) {
+	var unknown atomic.Bool
+	root = bs.rootInShares(len(f.Receipts), func(first, end int) chain.Hash {
+		receipts := f.Receipts[first:end]
+		if unknown.Load() || !bs.name(parent, receipts, f.parties[first:end]) {
+			unknown.Store(true)
+			return chain.Hash{}
+		}
+		chain.Identify(receipts, bs.genesis.Network.ID)
+		leaves := idleLeaves.Get().(*[shareLength]chain.Hash)
+		defer idleLeaves.Put(leaves)
+		return chain.Fold(chain.AppendLeaves(leaves[:0], receipts))
+	})
+	return root, !unknown.Load()
 }
 
 // readReceipts is receiptblock.Reader.Read with the accounts of parent, or if that is nil of the final block.

@@ -190,9 +190,9 @@ func (g *Gap) Add(p *Piece) (*Mend, error) {
 	frame := &chain.Frame{Header: p.Header, Receipts: p.Receipts}
 	var rows []store.Change
 	put := func(t store.Table, n uint64, value []byte) {
-		rows = append(rows, store.Change{Key: store.Key{Table: t, N: n}, Value: slices.Clone(value)})
+		rows = append(rows, store.Change{Key: store.Key{Table: t, N: n}, Value: value})
 	}
-	g.history.blocks.frameRows(frame, g.history.blocks.resolvePast(frame), nil, put)
+	g.history.blocks.pastRows(frame, put)
 	if !p.Brief {
 		put(store.Wholes, p.Seq, p.Whole.Append(nil))
 	} else if g.history.wantsBodies(p.Block) {

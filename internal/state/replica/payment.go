@@ -5,7 +5,6 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/state/receiptblock"
 )
 
 // Payments finds the receipts of a replica, in its ledger or its indexes, and proves them.
@@ -136,8 +135,9 @@ func (ps *Payments) receiptAt(v *view, at place) (*api.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipt.Receipt = run[index%runLength]
-	receiptblock.SetID(&receipt.Receipt, ps.genesis.Network)
+	run = run[index%runLength:][:1]
+	chain.Identify(run, ps.genesis.Network.ID)
+	receipt.Receipt = run[0]
 	return receipt, nil
 }
 

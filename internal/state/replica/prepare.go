@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	"kestrel/chain"
@@ -17,45 +18,88 @@ type Prepared struct {
 
 // Prepare does that work. The result stays valid for this replica, whatever happens to its chain.
 func (r *Reader) Prepare(payments []chain.Payment) Prepared {
-	p := Prepared{make([]ledger.Parties, 0, len(payments)), make([]chain.Hash, 0, len(payments))}
+	p := Prepared{make([]ledger.Parties, len(payments)), make([]chain.Hash, len(payments))}
 	var room [64]chain.Receipt
-	for run := range slices.Chunk(payments, len(room)) {
+	for first := 0; first < len(payments); first += len(room) {
+		run := room[:min(len(room), len(payments)-first)]
 		for i := range run {
-			room[i] = run[i].Unexecuted()
+			run[i] = payments[first+i].Unexecuted()
 		}
-		r.prepare(&p, room[:len(run)])
+		r.prepare(p.part(first, first+len(run)), run)
 	}
 	return p
 }
 
-func (r *Reader) prepare(p *Prepared, receipts []chain.Receipt) {
-	for _, receipt := range receipts {
-		receipt.Outcome = chain.Paid
-		p.leaves = append(p.leaves, receipt.Leaf())
+// prepare fills p, and leaves the receipts as if they were paid.
+func (r *Reader) prepare(p Prepared, receipts []chain.Receipt) {
+	sums := chain.NewSums()
+	for i := range receipts {
+		receipts[i].Outcome, receipts[i].Reason = chain.Paid, 0
+		sums.ReceiptLeaf(&p.leaves[i], &receipts[i])
 	}
+	sums.Release()
 	r.ledgerMu.RLock()
 	defer r.ledgerMu.RUnlock()
-	p.parties = r.ledger.Resolve(p.parties, receipts)
+	r.ledger.Resolve(p.parties[:0], receipts)
 }
 
-// Len returns the number of payments.
-func (p Prepared) Len() int { return len(p.parties) }
+func (p Prepared) part(first, end int) Prepared {
+	return Prepared{p.parties[first:end:end], p.leaves[first:end:end]}
+}
 
-// join returns a copy of the parts, one after the other.
-func join(parts []Prepared, payments int) Prepared {
-	all := Prepared{make([]ledger.Parties, 0, payments), make([]chain.Hash, 0, payments)}
-	for _, part := range parts {
-		all.parties, all.leaves = append(all.parties, part.parties...), append(all.leaves, part.leaves...)
-	}
+// newPrepared returns room for a partial block's payments. Its leaves are good until the next call.
+func (r *Writer) newPrepared(count int) Prepared {
+	r.leaves = slices.Grow(r.leaves[:0], count)
+	return Prepared{make([]ledger.Parties, count), r.leaves[:count]}
+}
+
+func (r *Writer) prepareAll(receipts []chain.Receipt) Prepared {
+	all := r.newPrepared(len(receipts))
+	r.inShares(len(receipts), func(_, first, end int) { r.prepare(all.part(first, end), receipts[first:end]) })
 	return all
 }
 
-// receiptsRoot is chain.ReceiptsRoot for the payments' receipts. It uses up the leaves.
-func (p Prepared) receiptsRoot(receipts []chain.Receipt) chain.Hash {
-	for i := range receipts {
-		if receipts[i].Outcome != chain.Paid {
-			p.leaves[i] = receipts[i].Leaf()
-		}
+// gather returns the sub-blocks' receipts, and joins what was prepared of them. It prepares those that were not.
+func (r *Writer) gather(subs []*chain.SubBlock, prepared []Prepared) ([]chain.Receipt, Prepared) {
+	starts, count := make([]int, len(subs)), 0
+	for i, sub := range subs {
+		starts[i], count = count, count+len(sub.Payments)
 	}
-	return chain.NewTree(p.leaves).Root()
+	receipts, all := make([]chain.Receipt, count), r.newPrepared(count)
+	r.inShares(count, func(_, first, end int) {
+		for i, _ := slices.BinarySearch(starts, first); i < len(subs) && starts[i] < end; i++ {
+			from, to := starts[i], starts[i]+len(subs[i].Payments)
+			r.gatherOne(receipts[from:to], all.part(from, to), subs[i].Payments, prepared[i])
+		}
+	})
+	return receipts, all
+}
+
+func (r *Writer) gatherOne(receipts []chain.Receipt, into Prepared, payments []chain.Payment, prepared Prepared) {
+	for i := range payments {
+		receipts[i] = payments[i].Unexecuted()
+	}
+	switch len(prepared.parties) {
+	case 0:
+		r.prepare(into, receipts)
+	case len(payments):
+		copy(into.parties, prepared.parties)
+		copy(into.leaves, prepared.leaves)
+	default:
+		panic(fmt.Sprintf("replica: %d payments are prepared, of %d", len(prepared.parties), len(payments)))
+	}
+}
+
+// receiptsRoot is chain.ReceiptsRoot for the prepared payments' receipts. It uses up the leaves.
+func (r *Writer) receiptsRoot(p Prepared, receipts []chain.Receipt) chain.Hash {
+	return r.rootInShares(len(receipts), func(first, end int) chain.Hash {
+		sums := chain.NewSums()
+		for i := first; i < end; i++ {
+			if receipts[i].Outcome != chain.Paid {
+				sums.ReceiptLeaf(&p.leaves[i], &receipts[i])
+			}
+		}
+		sums.Release()
+		return chain.Fold(p.leaves[first:end])
+	})
 }

@@ -18,6 +18,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/ledger"
+	"kestrel/internal/state/receiptblock"
 	"kestrel/internal/state/store"
 )
 
@@ -74,6 +75,8 @@ type Executed struct {
 	layer *ledger.Layer
 	// parties saves finding the accounts again, to encode the frame.
 	parties []ledger.Parties
+	// runs is that encoding, once the frame is adopted. Frames that were loaded from the disk have none.
+	runs []receiptblock.Run
 	// ancestors covers the partial blocks before this one.
 	ancestors chain.Accumulator
 }
@@ -129,6 +132,7 @@ type Writer struct {
 	lists    transferLists
 	early    []*chain.Whole // see TakeBodies
 	encoded  []byte         // scratch space
+	leaves   []chain.Hash   // likewise
 }
 
 // Head returns the latest adopted partial block, shown or not.
@@ -158,22 +162,23 @@ func (r *Writer) AncestryLog() *ancestry.Log { return r.ancestry }
 // not. It keeps the receipts and overwrites their outcomes, and changes nothing else.
 // Of the header it sets only Ancestors, Count and Receipts: the caller stores the whole one
 // in the result before adopting it.
-//
-// If anything is prepared, then its parts must cover exactly these payments, in order.
-func (r *Writer) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt, prepared ...Prepared) *Executed {
-	all := join(prepared, len(receipts))
-	if len(prepared) == 0 {
-		r.prepare(&all, receipts)
-	}
-	if all.Len() != len(receipts) {
-		panic(fmt.Sprintf("replica: %d payments are prepared, of %d", all.Len(), len(receipts)))
-	}
+func (r *Writer) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt) *Executed {
+	return r.execute(parent, epoch, slot, receipts, r.prepareAll(receipts))
+}
+
+// ExecuteSubBlocks is Execute for the payments of sub-blocks. Each comes with what Prepare returned for it, or with the zero value.
+func (r *Writer) ExecuteSubBlocks(parent *Executed, epoch chain.Epoch, slot chain.Slot, subs []*chain.SubBlock, prepared []Prepared) *Executed {
+	receipts, all := r.gather(subs, prepared)
+	return r.execute(parent, epoch, slot, receipts, all)
+}
+
+func (r *Writer) execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt, all Prepared) *Executed {
 	executed := &Executed{parties: all.parties, ancestors: parent.lineage()}
 	r.executing.Lock()
 	executed.layer = r.ledger.Execute(parent.layer, r.Epochs.committeeOf(epoch), slot, receipts, all.parties)
 	r.executing.Unlock()
 	executed.Receipts, executed.Header.Ancestors = receipts, executed.ancestors.Root()
-	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), all.receiptsRoot(receipts)
+	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), r.receiptsRoot(all, receipts)
 	return executed
 }
 
@@ -230,9 +235,10 @@ func (r *Writer) VerifyDecoded(parent *Executed, frame Decoded) (*Executed, erro
 
 // Adopt makes a child of Head the head. Readers see it after Show.
 func (r *Writer) Adopt(executed *Executed) {
+	executed.runs = r.encodeRuns(&executed.Frame, executed.parties)
 	r.extend(executed)
 	header := &executed.Header
-	r.encoded = r.frameRows(&executed.Frame, executed.parties, r.encoded, r.store.Put)
+	frameRows(&executed.Frame, executed.runs, r.store.PutShared)
 	if header.Part == 1 {
 		r.store.Put(store.Blocks, header.Block, be.AppendUint64(nil, header.Seq))
 	}

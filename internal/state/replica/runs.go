@@ -20,16 +20,32 @@ func runKey(seq uint64, run int) uint64 { return seq*runsPerFrame + uint64(run) 
 
 func runCount(h *chain.Header) int { return (int(h.Count) + runLength - 1) / runLength }
 
-// frameRows encodes each of a frame's rows in turn into the scratch space, which it returns.
-func (bs *Blocks) frameRows(f *chain.Frame, parties []ledger.Parties, scratch []byte, put func(store.Table, uint64, []byte)) []byte {
-	put(store.Headers, f.Header.Seq, f.Header.Append(scratch[:0]))
-	for run := range runCount(&f.Header) {
-		first, end := run*runLength, min((run+1)*runLength, len(f.Receipts))
-		scratch = receiptblock.Append(scratch[:0], f.Receipts[first:end], parties[first:end], f.Header.Slot)
-		put(store.Receipts, runKey(f.Header.Seq, run), scratch)
+// encodeRuns encodes a frame's receipts. The parties say which accounts to give by number.
+func (bs *Blocks) encodeRuns(f *chain.Frame, parties []ledger.Parties) []receiptblock.Run {
+	runs := make([]receiptblock.Run, (len(f.Receipts)+runLength-1)/runLength)
+	bs.inShares(len(f.Receipts), func(_, first, end int) {
+		scratch := idleBuffers.Get().(*[]byte)
+		defer idleBuffers.Put(scratch)
+		for ; first < end; first += runLength {
+			last := min(first+runLength, end)
+			runs[first/runLength] = receiptblock.NewRun(scratch, f.Receipts[first:last], parties[first:last], f.Header.Slot)
+		}
+	})
+	return runs
+}
+
+// frameRows gives each of a frame's rows to put, which may keep it.
+func frameRows(f *chain.Frame, runs []receiptblock.Run, put func(store.Table, uint64, []byte)) {
+	put(store.Headers, f.Header.Seq, f.Header.Append(make([]byte, 0, chain.HeaderSize)))
+	for i, run := range runs {
+		put(store.Receipts, runKey(f.Header.Seq, i), run.Bytes)
 	}
 	actRows(f, put)
-	return scratch
+}
+
+// pastRows is frameRows for a final frame that the ledger has passed.
+func (bs *Blocks) pastRows(f *chain.Frame, put func(store.Table, uint64, []byte)) {
+	frameRows(f, bs.encodeRuns(f, bs.resolvePast(f)), put)
 }
 
 func (r *Writer) deleteFrame(h *chain.Header) {
@@ -46,8 +62,8 @@ func (bs *Blocks) loadRun(h *chain.Header, run int) ([]chain.Receipt, error) {
 		return nil, err
 	}
 	d, count := chain.NewDecoder(row), min(int(h.Count)-run*runLength, runLength)
-	receipts := make([]chain.Receipt, count)
-	d.Require(bs.readReceipts(d, nil, receipts, make([]ledger.Parties, count), h.Slot), "no such account")
+	receipts, parties := make([]chain.Receipt, count), make([]ledger.Parties, count)
+	d.Require(bs.readReceipts(d, nil, receipts, parties, h.Slot) && bs.name(nil, receipts, parties), "no such account")
 	return receipts, bs.damaged(d.Finish())
 }
 
