@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
@@ -108,6 +109,19 @@ func appendText(b []byte, before, text string) []byte {
 	return b
 }
 
+// hexPairs has each byte's two digits.
+var hexPairs = func() (pairs [256][2]byte) {
+	for i := range pairs {
+		hex.Encode(pairs[i][:], []byte{byte(i)})
+	}
+	return pairs
+}()
+
 func appendHex(b []byte, before string, value []byte) []byte {
-	return append(hex.AppendEncode(append(append(b, before...), `"0x`...), value), '"')
+	b = slices.Grow(append(append(b, before...), `"0x`...), 2*len(value))
+	digits := b[len(b) : len(b)+2*len(value)]
+	for i, v := range value {
+		*(*[2]byte)(digits[2*i:]) = hexPairs[v]
+	}
+	return append(b[:len(b)+len(digits)], '"')
 }

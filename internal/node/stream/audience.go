@@ -3,9 +3,11 @@ package stream
 import (
 	"cmp"
 	"crypto/sha256"
+	"iter"
 	"slices"
 
 	"kestrel/chain"
+	"kestrel/internal/node/parallel"
 )
 
 // An audience is the live subscriptions that have the same filter, and so get the same bytes.
@@ -104,12 +106,54 @@ func (d *directory) match(frames []*chain.Frame) (matched []*audience) {
 			}
 		}
 	}
+	return append(matched, d.scan(frames)...)
+}
+
+// scan is match for the audiences that cannot be looked up.
+func (d *directory) scan(frames []*chain.Frame) []*audience {
+	var sharing []*audience
 	for a := range d.scanning {
-		if matches := a.scan(frames); len(matches) > 0 {
-			a.hits, matched = [][]match{matches}, append(matched, a)
+		if a.share.Of > 0 && len(frames) > 0 {
+			sharing = append(sharing, a)
 		}
 	}
-	return matched
+	parallel.For(len(sharing), func(i int) {
+		if matches := sharing[i].scan(frames); len(matches) > 0 {
+			sharing[i].hits = [][]match{matches}
+		}
+	})
+	return slices.DeleteFunc(sharing, func(a *audience) bool { return a.hits == nil })
+}
+
+// waveSize is about how many receipts are encoded before any is sent. Until then their bytes count against no limit.
+const waveSize = 8192
+
+// inWaves cuts audiences into groups whose events are encoded side by side.
+func inWaves(matched []*audience) iter.Seq[[]*audience] {
+	return func(yield func([]*audience) bool) {
+		for len(matched) > 0 {
+			count := 0
+			for receipts := 0; count < len(matched) && receipts < waveSize; count++ {
+				for _, list := range matched[count].hits {
+					receipts += len(list)
+				}
+			}
+			if !yield(matched[:count]) {
+				return
+			}
+			matched = matched[count:]
+		}
+	}
+}
+
+// hasRoom reports whether any member can take another event.
+func (a *audience) hasRoom() bool {
+	for member := range a.members {
+		if !member.subscriber.socket.Full() {
+			return true
+		}
+	}
+	return false
 }
 
 // matches merges the audience's hits, in the chain's order.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/internal/node/parallel"
 	"kestrel/internal/state/replica"
 )
 
@@ -87,20 +88,28 @@ func (h *Hub) advance() bool {
 // publish serves those with receipts first: a shopper may be standing at their till.
 func (h *Hub) publish(n *notice) {
 	h.published++
-	for _, a := range h.directory.match(n.frames) {
-		h.serve(a, n)
+	for wave := range inWaves(h.directory.match(n.frames)) {
+		bodies := make([][]byte, len(wave))
+		parallel.For(len(wave), func(i int) {
+			if a := wave[i]; a.hasRoom() {
+				bodies[i] = n.body(a.signed, a.matches())
+			}
+		})
+		for i, a := range wave {
+			h.serve(a, n, bodies[i])
+		}
 	}
 	for _, a := range h.directory.byFilter {
 		if a.served != h.published {
-			h.serve(a, n)
+			h.serve(a, n, nil)
 		}
 	}
 	h.told = n
 	h.config.Publishing.Observe(time.Since(n.at).Seconds())
 }
 
-func (h *Hub) serve(a *audience, n *notice) {
-	var body []byte
+// serve encodes the body if that is nil.
+func (h *Hub) serve(a *audience, n *notice, body []byte) {
 	for member := range a.members {
 		if member.subscriber.socket.Full() {
 			h.evict(member, n.event.Stale)

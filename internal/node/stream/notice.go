@@ -2,11 +2,13 @@ package stream
 
 import (
 	"bytes"
+	"sync"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/encode"
+	"kestrel/internal/node/parallel"
 	"kestrel/internal/state/replica"
 )
 
@@ -22,7 +24,8 @@ type notice struct {
 	// backlog says that the node has much more to tell after this.
 	backlog bool
 
-	// These are made when first needed.
+	// These are made when first needed. mu guards the encodings.
+	mu             sync.Mutex
 	signed, simple []byte
 	beat           *notice
 }
@@ -70,15 +73,38 @@ func (n *notice) body(signed bool, matches []match) []byte {
 	if len(matches) == 0 {
 		return bare
 	}
-	b := make([]byte, 0, len(bare)+len(matches)*encode.ReceiptSize+16)
-	b = append(append(b, bytes.TrimSuffix(bare, []byte(noticeEnd))...), `,"receipts":[`...)
-	for _, m := range matches {
-		b = append(encode.Receipt(b, m.frame, m.index), ',')
+	// Each piece is encoded in a buffer that is still in the caches, and the body gets just the room that it needs.
+	buffers := make([]*[]byte, (len(matches)+pieceSize-1)/pieceSize)
+	pieces := make([][]byte, len(buffers))
+	parallel.For(len(pieces), func(i int) {
+		buffers[i] = idleBuffers.Get().(*[]byte)
+		b := (*buffers[i])[:0]
+		if i == 0 {
+			b = append(append(b, bytes.TrimSuffix(bare, []byte(noticeEnd))...), `,"receipts":[`...)
+		}
+		for _, m := range matches[i*pieceSize : min((i+1)*pieceSize, len(matches))] {
+			b = append(encode.Receipt(b, m.frame, m.index), ',')
+		}
+		if i == len(pieces)-1 {
+			b = append(b[:len(b)-1], "]"+noticeEnd...)
+		}
+		*buffers[i], pieces[i] = b, b
+	})
+	body := bytes.Join(pieces, nil)
+	for _, buffer := range buffers {
+		idleBuffers.Put(buffer)
 	}
-	return append(b[:len(b)-1], "]"+noticeEnd...)
+	return body
 }
 
+// pieceSize is how many receipts of one event a processor encodes at a time.
+const pieceSize = 512
+
+var idleBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func (n *notice) bare(signed bool) []byte {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	cache := &n.simple
 	if signed {
 		cache = &n.signed
