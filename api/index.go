@@ -63,11 +63,24 @@ type IndexedPayment struct {
 	ChainID chain.Hash `json:"chain_id,omitzero"`
 	// Parts repeats the postings of a paid payment that has Details, for readers of JSON who cannot decode those.
 	Parts []chain.Posting `json:"postings,omitempty"`
+	// Received is what a payment with Details gave the account whose history or webhook this is.
+	Received *chain.Amount `json:"received,omitzero"`
+	// Hold is the status of the hold that the payment has placed, and OfHold holds the terms of a capture or a release.
+	Hold   *HoldStatus    `json:"hold,omitzero"`
+	OfHold *chain.Capture `json:"of_hold,omitzero"`
 	// IsRefund says that the member Refunds names an earlier, paid payment, and that this one goes from its payee
 	// back to its payer. Anybody can name any payment, so without IsRefund this is a payment like any other.
 	IsRefund bool `json:"is_refund,omitzero"`
 	// Refunded, unless it is nil, is how much of this payment has been given back, by refunds of the level that was asked for.
 	Refunded *Sum `json:"refunded,omitzero"`
+}
+
+// NoteReceived sets Received for an account.
+func (p *IndexedPayment) NoteReceived(account chain.Address) {
+	if !p.Details.IsZero() {
+		received, _ := p.Flows(account)
+		p.Received = &received
+	}
 }
 
 // The states of a payment request.

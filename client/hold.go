@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 )
 
@@ -18,4 +20,13 @@ func (c *Client) holdUntil(ctx context.Context, period time.Duration) (chain.Exp
 	}
 	now, err := c.Time(ctx)
 	return chain.ExpiryAt(now.Add(period)), err
+}
+
+// Hold returns what has become of a hold, with its captures. Unlike a node, an index also knows those that are closed.
+func (x *Index) Hold(ctx context.Context, id chain.ID, level chain.Level) (api.HoldAnswer, error) {
+	return x.hold(ctx, id, Query{Level: level})
+}
+
+func (x *Index) hold(ctx context.Context, id chain.ID, query Query) (api.HoldAnswer, error) {
+	return ask[api.HoldAnswer](ctx, x, http.MethodGet, "/v1/holds/"+id.String()+query.parameters().String(), nil)
 }

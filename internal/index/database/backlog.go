@@ -59,7 +59,7 @@ func (w *Writer) announceBacklogs(ctx context.Context, tx transaction) (more boo
 	if err != nil {
 		return false, err
 	}
-	view, room := View{Progress: w.progress, tx: tx.Tx, dialect: w.db.dialect, segments: w.segments}, backlogPayments
+	view, room := w.view(tx), backlogPayments
 	for i := 0; i < len(owed) && room > 0; i++ {
 		endpoint := owed[i].Endpoint
 		found, err := view.History(ctx, endpoint.Account, []Side{Payee, Payer}, Selection{Span: owed[i].Span, Outcome: chain.Paid, OldestFirst: true, Limit: room})

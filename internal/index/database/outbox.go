@@ -51,9 +51,12 @@ func (o *outbox) refresh(ctx context.Context, tx transaction, version, head uint
 
 // announce adds a message for each endpoint that a receipt concerns. count is the latest sequence number.
 func (o *outbox) announce(r *api.Receipt, isRefund bool, count *uint64) {
+	if r.Outcome != chain.Paid || len(o.endpoints) == 0 {
+		return
+	}
 	parties := partiesOf(r)
 	for i, p := range parties {
-		if !p.posted || slices.ContainsFunc(parties[:i], func(told party) bool { return told.posted && told.account == p.account }) {
+		if slices.ContainsFunc(parties[:i], func(told party) bool { return told.account == p.account }) {
 			continue
 		}
 		for _, e := range o.endpoints[p.account] {
@@ -64,24 +67,46 @@ func (o *outbox) announce(r *api.Receipt, isRefund bool, count *uint64) {
 	}
 }
 
-// tell adds the message about a payment, if it has a posting from or to an endpoint's account.
-// An account that is on both sides has received the payment, unless it ends with less.
+// tell adds the message about a paid payment, if there is one for an endpoint's account.
 func (o *outbox) tell(e *Endpoint, r *api.Receipt, isRefund bool, count *uint64) {
+	kind, moved := webhookFor(e.Account, r)
+	if kind == "" {
+		return
+	}
+	payment := api.IndexedPayment{Receipt: *r, Level: e.Level, IsRefund: isRefund}
+	if payment.Transfer = nil; r.IsHold() {
+		payment.Hold = openHold(&r.Purchase)
+	}
+	spellOut(&payment)
+	payment.NoteReceived(e.Account)
+	o.lineage.Localize(&payment)
+	o.add(e.ID, r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Payment: &payment}, priorityOf(moved), count)
+}
+
+// webhookFor returns the type of the message about a paid payment that an account gets, if any, and how much of its money moved.
+// An account that is on both sides has received the payment, unless it ends with less.
+// A hold costs its payer nothing, so its amount must not let it overtake the messages about sales.
+func webhookFor(account chain.Address, r *api.Receipt) (kind string, moved chain.Amount) {
 	var most party
 	for _, p := range partiesOf(r) {
-		if p.posted && p.account == e.Account && (!most.posted || p.amount > most.amount) {
+		if p.posted && p.account == account && (!most.posted || p.amount > most.amount) {
 			most = p
 		}
 	}
-	if !most.posted {
-		return
-	}
-	payment, kind := api.IndexedPayment{Receipt: *r, Level: e.Level, IsRefund: isRefund, Parts: partsOf(r)}, api.WebhookSent
-	if payment.Transfer = nil; most.side == Payee {
+	switch {
+	case r.IsHold():
+		kind = api.WebhookHoldPlaced
+	case r.IsRelease():
+		kind = api.WebhookHoldReleased
+	case !most.posted:
+	case most.side == Payer:
+		kind = api.WebhookSent
+	case account != r.Payee:
+		kind = api.WebhookPartReceived
+	default:
 		kind = api.WebhookReceived
 	}
-	o.lineage.Localize(&payment)
-	o.add(e.ID, r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Payment: &payment}, priorityOf(most.amount), count)
+	return kind, most.amount
 }
 
 func (o *outbox) add(endpoint string, seq uint64, message api.Webhook, priority int64, count *uint64) {

@@ -28,7 +28,7 @@ func appendParties(parties []party, r *api.Receipt) []party {
 			if side == Payer {
 				account, moves = leg.From, leg.Debits()
 			}
-			named := leg.Type == chain.Moved || moves && paid || leg.Type == chain.Noted && account != chain.Address{}
+			named := leg.Type == chain.Moved || moves && paid || leg.Debits() == leg.Credits() && account != chain.Address{}
 			if !named {
 				continue
 			}
@@ -83,10 +83,12 @@ func rowHashes(r *api.Receipt) (payer, payee, reference int64) {
 	return payer, payee, reference
 }
 
-// partsOf returns api.IndexedPayment.Parts.
-func partsOf(r *api.Receipt) []chain.Posting {
-	if r.Details.IsZero() {
-		return nil
+// spellOut sets the members that repeat a payment's details for readers of JSON.
+func spellOut(p *api.IndexedPayment) {
+	if p.Details.IsZero() {
+		return
 	}
-	return slices.Collect(r.Postings())
+	if p.Parts = slices.Collect(p.Postings()); p.IsCapture() || p.IsRelease() {
+		p.OfHold = new(p.Capture())
+	}
 }

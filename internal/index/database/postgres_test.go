@@ -48,7 +48,7 @@ func TestNothingReadsOrWritesWhileATableIsStillToBeRestored(t *testing.T) {
 	check(t, db.Migrate(t.Context()))
 	for table, key := range map[string]string{
 		"partials": "seq", "segments": "number", "payments": "position", "totals": "account_key, side, account, quarter, refund",
-		"messages": "endpoint, sequence", "backlogs": "endpoint", "parties": "position, side, account", "lost": "id",
+		"messages": "endpoint, sequence", "backlogs": "endpoint", "parties": "position, side, account", "lost": "id", "holds": "position",
 	} {
 		for _, change := range []string{"DROP CONSTRAINT " + table + "_pkey", "ADD PRIMARY KEY (" + key + ")"} {
 			_, err := db.writes.ExecContext(t.Context(), "ALTER TABLE "+table+" "+change)

@@ -232,7 +232,8 @@ func (v *View) scanPayments(ctx context.Context, where string, args ...any) ([]a
 		(SELECT block FROM partials WHERE seq = position / 65536), (SELECT part FROM partials WHERE seq = position / 65536),
 		time_ms, amount, lane, outcome, reason, id, payer, payee, salt, reference, refunds, act, transfer, details, is_refund FROM payments WHERE `+where, args...)
 	for i := range found {
-		found[i].Expiry, found[i].Level, found[i].Parts = found[i].ID.Expiry(), v.levelOf(found[i].Seq), partsOf(&found[i].Receipt)
+		found[i].Expiry, found[i].Level = found[i].ID.Expiry(), v.levelOf(found[i].Seq)
+		spellOut(&found[i])
 	}
 	return found, err
 }

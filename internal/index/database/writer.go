@@ -23,8 +23,8 @@ type Writer struct {
 	outbox   outbox
 	// originals is for the events that are being applied.
 	originals originals
-	// partials, payments and parties are rows that wait to be inserted together.
-	partials, payments, parties [][]any
+	// These are rows that wait to be inserted together.
+	partials, payments, parties, holds [][]any
 }
 
 // ErrOvertaken means that the database is not as a Writer left it. Either a second index
@@ -191,6 +191,7 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 		if r := &event.Receipts[i]; w.scope.keeps(r) {
 			kept++
 			w.payments, w.parties = append(w.payments, paymentRow(r, refunds[i], in)), appendPartyRows(w.parties, r, in)
+			w.holds = appendHoldRow(w.holds, r)
 			w.outbox.announce(r, refunds[i], &p.messages)
 		}
 	}
@@ -259,6 +260,9 @@ func (w *Writer) revoke(ctx context.Context, tx transaction, to chain.Position) 
 	if p.Time, err = w.timeOf(ctx, tx, to.Seq); err != nil {
 		return err
 	}
+	if err := revokeHolds(ctx, tx, to.Seq, p.Time); err != nil {
+		return err
+	}
 	if err := cutBacklogs(ctx, tx, to.Seq); err != nil {
 		return err
 	}
@@ -275,12 +279,20 @@ func (w *Writer) settle(ctx context.Context, tx transaction, finalBefore uint64)
 	if p.Final == finalBefore {
 		return nil
 	}
-	if p.FinalTime, err = w.timeOf(ctx, tx, p.Final); err != nil || w.scope.All() {
+	if p.FinalTime, err = w.timeOf(ctx, tx, p.Final); err != nil {
+		return err
+	}
+	if err := w.announceExpiries(ctx, tx); err != nil || w.scope.All() {
 		return err
 	}
 	_, err = tx.ExecContext(ctx, "DELETE FROM partials WHERE seq > $1 AND seq <= $2 AND "+inEmptyBlock,
 		int64(finalBefore)-recentPartials, int64(p.Final)-recentPartials)
 	return err
+}
+
+// view reads what a transaction has written so far.
+func (w *Writer) view(tx transaction) *View {
+	return &View{Progress: w.progress, tx: tx.Tx, dialect: w.db.dialect, segments: w.segments}
 }
 
 // timeOf returns the time of a partial block that is no older than the last one that was settled.
@@ -299,7 +311,7 @@ func (w *Writer) flush(ctx context.Context, tx transaction) error {
 		rows    *[][]any
 	}{
 		{"partials", partialColumns, &w.partials}, {"payments", paymentColumns, &w.payments},
-		{"parties", partyColumns, &w.parties}, {"messages", messageColumns, &w.outbox.rows},
+		{"parties", partyColumns, &w.parties}, {"holds", holdColumns, &w.holds}, {"messages", messageColumns, &w.outbox.rows},
 	} {
 		if len(*table.rows) > 0 {
 			if err := w.db.insert(ctx, tx, table.name, table.columns, *table.rows); err != nil {

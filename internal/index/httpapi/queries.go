@@ -164,6 +164,9 @@ func (s *snapshot) present(ctx context.Context, payments []api.IndexedPayment) e
 	for i := range payments {
 		s.Localize(&payments[i])
 	}
+	if err := s.AddHoldStatus(ctx, payments, s.visible.To); err != nil {
+		return err
+	}
 	return s.AddRefunded(ctx, payments, s.visible.To)
 }
 
@@ -396,12 +399,16 @@ func (q *queries) history(p *params) query {
 		if err != nil {
 			return nil, err
 		}
-		return s.page(ctx, narrowed(selection, period), func(page database.Selection) ([]api.IndexedPayment, error) {
+		page, err := s.page(ctx, narrowed(selection, period), func(page database.Selection) ([]api.IndexedPayment, error) {
 			if byReference {
 				return s.ByReference(ctx, account, sides, reference, page)
 			}
 			return s.History(ctx, account, sides, page)
 		})
+		for i := range page.Payments {
+			page.Payments[i].NoteReceived(account)
+		}
+		return page, err
 	}
 }
 

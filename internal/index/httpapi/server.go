@@ -152,6 +152,7 @@ func routes(config Config) map[string]route {
 		"GET /v1/request":                     {ask(q.request), public | tenants},
 		"GET /v1/payments/{id}":               {ask(q.payment), public | tenants},
 		"GET /v1/payments/{id}/refunds":       {ask(q.refunds), public | tenants},
+		"GET /v1/holds/{id}":                  {ask(q.hold), public | tenants},
 		"GET /v1/accounts/{account}/payments": {ask(q.history), public | tenants},
 		"GET /v1/accounts/{account}/totals":   {ask(q.totals), public | tenants},
 		"GET /v1/accounts/{account}/balance":  {plain(q.balance), public | tenants},

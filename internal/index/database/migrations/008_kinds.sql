@@ -1,0 +1,16 @@
+-- Restoring an older dump leaves a later table in place, with rows from another state.
+DROP TABLE IF EXISTS holds;
+-- A row for each paid hold, which has a deadline, and for each paid capture or release, which names its hold.
+CREATE TABLE holds (
+    position BIGINT NOT NULL PRIMARY KEY,
+    deadline BIGINT,
+    hold     BYTES,
+    payer    BYTES,
+    payee    BYTES
+);
+CREATE INDEX holds_by_deadline ON holds (deadline, position) WHERE deadline IS NOT NULL;
+CREATE INDEX holds_by_hold ON holds (hold) WHERE hold IS NOT NULL;
+
+-- The last hold, in the order of holds_by_deadline, whose expiry the webhooks have dealt with.
+ALTER TABLE progress ADD COLUMN expired_deadline BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE progress ADD COLUMN expired_position BIGINT NOT NULL DEFAULT 0;
