@@ -31,8 +31,10 @@ var captureKind = Kind{
 		_, ok := readCapture(details)
 		return ok
 	},
-	Allowed: func(r Rules) bool { return r.Holds },
-	Check:   checkCapture,
+	Allowed:  func(r Rules) bool { return r.Holds },
+	Check:    checkCapture,
+	Execute:  executeCapture,
+	Describe: func(r *Receipt) string { return "capture of " + r.captureTerms().hold.String() },
 	Leg: func(r *Receipt, i int) (Posting, bool) {
 		terms := r.captureTerms()
 		return terms.parts.leg(Posting{From: terms.from, To: r.Payee, Amount: r.Amount, Type: Captured}, i)
@@ -53,6 +55,8 @@ var releaseKind = Kind{
 	Leg: func(r *Receipt, i int) (Posting, bool) {
 		return Posting{From: r.captureTerms().from, To: r.Payee, Type: Noted}, i == 0
 	},
+	Execute:  executeCapture,
+	Describe: func(r *Receipt) string { return "release of " + r.captureTerms().hold.String() },
 }
 
 // WithCapture turns a plain purchase, whose amount is all that is to be taken, into a capture.
@@ -128,4 +132,38 @@ func checkCapture(p *Purchase) error {
 		return errors.New("a capture that keeps its hold open needs a reference, which tells a retry from a second capture")
 	}
 	return cmp.Or(checkHoldName(p), checkPaidParts(p, terms.parts))
+}
+
+// namedHold returns the open hold that a capture or a release is about, if that is between the same two accounts.
+func namedHold(l Ledger, r *Receipt) (Hold, bool) {
+	terms := r.captureTerms()
+	record, found := l.Record(HoldKey(terms.hold))
+	if !found {
+		return Hold{}, false
+	}
+	hold, err := ReadHold(record)
+	return hold, err == nil && hold.Payer == terms.from && hold.Payee == r.Payee
+}
+
+// executeCapture also executes a release, which takes nothing and does not keep the hold open.
+func executeCapture(l Ledger, r *Receipt) (Outcome, Reason) {
+	terms := r.captureTerms()
+	hold, open := namedHold(l, r)
+	switch {
+	case !open && l.Place().Slot <= terms.hold.Expiry().LastSlot() && !l.Settled(terms.hold):
+		return Void, 0 // It has overtaken its hold. Its id stays unused, so it can be sent again.
+	case !open:
+		return Declined, HoldClosed
+	case r.IsCapture() && hold.Fits(&r.Purchase) != nil:
+		return Declined, CaptureMismatch
+	}
+	taken := r.Total()
+	if hold.Held -= taken; terms.keepOpen && hold.Held > 0 {
+		hold.Captures = append(hold.Captures, PastCapture{r.ID, taken, nameOfCapture(r.Reference)})
+		l.Put(hold.record(l.Buffer()))
+	} else {
+		l.Delete(HoldKey(hold.ID))
+		l.Release(hold.Payer, hold.Held)
+	}
+	return l.Post()
 }

@@ -21,8 +21,12 @@ var holdKind = Kind{
 	},
 	Allowed: func(r Rules) bool { return r.Holds },
 	Check:   checkHold,
+	Execute: executeHold,
 	Leg: func(r *Receipt, i int) (Posting, bool) {
 		return Posting{From: r.Payer, To: r.Payee, Amount: r.saleTerms().held, Type: Held}, i == 0
+	},
+	Describe: func(r *Receipt) string {
+		return "held until " + r.saleTerms().holdUntil.Time().UTC().Format(time.RFC3339)
 	},
 }
 
@@ -42,4 +46,17 @@ func checkHold(p *Purchase) error {
 	default:
 		return cmp.Or(CheckPayee(p.Payee, terms.held), terms.parts.check(p.Payee))
 	}
+}
+
+func executeHold(l Ledger, r *Receipt) (Outcome, Reason) {
+	terms := r.saleTerms()
+	if terms.holdUntil <= l.Place().Slot.Second() {
+		return Declined, HoldClosed
+	}
+	hold := Hold{
+		ID: r.ID, Payer: r.Payer, Payee: r.Payee, Reference: r.Reference,
+		Until: terms.holdUntil, Amount: terms.held, Held: terms.held, Parts: terms.parts.list(),
+	}
+	l.Put(hold.record(l.Buffer()))
+	return l.Post()
 }

@@ -20,6 +20,10 @@ const (
 	OverOutstanding
 	NotAllowed
 
+	// HoldClosed and CaptureMismatch occur only for holds, captures and releases. [Hold.Fits] tells the mismatches apart.
+	HoldClosed      Reason = 12
+	CaptureMismatch Reason = 13
+
 	// StorageReserve occurs only for an account that owns more records than it may have for free: see [ReservesFor].
 	StorageReserve Reason = 15
 )
@@ -31,6 +35,8 @@ var reasons = [...]struct{ name, explanation string }{
 	OverCap:           {"over_cap", "the issue would exceed the issuer's cap, or the largest possible supply"},
 	OverOutstanding:   {"over_outstanding", "the redemption is more than the issuer has outstanding"},
 	NotAllowed:        {"not_allowed", "the change cannot follow the present validators or operators"},
+	HoldClosed:        {"hold_closed", "the payee has no such open hold: it was captured or released, has expired, or was never placed"},
+	CaptureMismatch:   {"capture_mismatch", "the capture does not fit its hold: it repeats a reference, takes more than is left, leaves out a part, or is one too many"},
 	StorageReserve:    {"storage_reserve", "the account must keep more in its balance for the holds, keys and other records that it has"},
 }
 

@@ -44,6 +44,7 @@ var rules = [...]Rules{
 		VotesNameRestarts: true,
 	},
 	3: {
+		Holds:             true,
 		Sales:             true,
 		AccountKeys:       true,
 		OneHistory:        true,

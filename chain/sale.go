@@ -79,16 +79,16 @@ func (p *Purchase) Sale() Sale {
 }
 
 // Total returns all that the purchase asks to move or to hold: its amount, and the parts that go to others.
-func (p *Purchase) Total() (total Amount) {
-	if p.Details.IsZero() {
-		return p.Amount
+func (p *Purchase) Total() Amount {
+	switch p.Details.code() {
+	case saleCode:
+		return addCapped(p.Amount, p.saleTerms().parts.sum())
+	case holdCode:
+		return p.saleTerms().held
+	case captureCode:
+		return addCapped(p.Amount, p.captureTerms().parts.sum())
 	}
-	for leg := range (&Receipt{Purchase: *p}).Legs() {
-		if leg.Type != Noted {
-			total = addCapped(total, leg.Amount)
-		}
-	}
-	return total
+	return p.Amount
 }
 
 // saleTerms are a sale's details, read without copying them.

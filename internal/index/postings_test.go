@@ -10,22 +10,21 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/index"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/kindtest"
 )
 
 const guest, restaurant, waiter, stranger = 0, 1, 2, 3
 
 func (f *fixture) dinner(amount, tip chain.Amount) chain.Purchase {
 	p := f.Purchase(guest, restaurant, amount)
-	p.Reference, p.Details = "table 4", kindtest.Tip(f.Address(waiter), tip)
+	p.Reference = "table 4"
 	p.Salt[0] = 1 // as a request's may be
-	return p
+	return must(p.WithSale(chain.Sale{Parts: []chain.Part{{Payee: f.Address(waiter), Amount: tip}}}))
 }
 
 func amountsOf(payments []api.IndexedPayment) string {
 	var amounts []uint64
 	for _, p := range payments {
-		amounts = append(amounts, uint64(p.Amount))
+		amounts = append(amounts, uint64(p.Total()))
 	}
 	return fmt.Sprint(amounts)
 }
@@ -73,7 +72,7 @@ func TestEachAccountOfAPaymentWithSeveralPostingsSeesItsOwnPart(t *testing.T) {
 		}
 
 		parts := []chain.Posting{{From: first.Payer, To: first.Payee, Amount: 90}, {From: first.Payer, To: f.Address(waiter), Amount: 10}}
-		for r, want := range map[*receiver]string{tips: api.WebhookReceived, bills: api.WebhookSent} {
+		for r, want := range map[*receiver]string{tips: api.WebhookPartReceived, bills: api.WebhookSent} {
 			s.drain(r)
 			told := slices.DeleteFunc(r.messages(), func(m request) bool { return m.Payment.ID != f.ID(first) })
 			if len(told) != 1 || told[0].Type != want || !slices.Equal(told[0].Payment.Parts, parts) || !told[0].Payment.Consistent(f.Genesis.Network.ID) {
@@ -81,7 +80,7 @@ func TestEachAccountOfAPaymentWithSeveralPostingsSeesItsOwnPart(t *testing.T) {
 			}
 		}
 
-		// The restaurant asked for 100, and got 90.
+		// The restaurant has its 90, but not by the terms that it asked for.
 		asked := chain.Request{ChainID: f.Genesis.Network.ID, Payee: first.Payee, Amount: first.Amount, Reference: first.Reference, Expiry: first.Expiry, Salt: first.Salt}
 		if status := must(s.client(token).RequestStatus(t.Context(), asked, chain.Final)); status.State == api.RequestPaid {
 			t.Error("a request was paid by a purchase with other terms")

@@ -66,6 +66,9 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 		s.catchUp()
 		sale, account := f.payments()[1], f.Address(shop).String()
 		message := get[api.WebhookMessagePage](s, "/v1/webhooks/%s/messages", hook).Messages[0].ID
+		hold := must(f.Purchase(customer, shop, 5).WithSale(chain.Sale{HoldUntil: request.Expiry + 100}))
+		f.node.Finalize(hold)
+		s.catchUp()
 
 		// Each call is about the shop. Its statuses are those for a stranger, for the rival and for the shop itself.
 		type trial struct {
@@ -80,6 +83,7 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 			"GET /v1/request":               {{"GET /v1/request?uri=" + url.QueryEscape(request.String()), 401, 403, 200}},
 			"GET /v1/payments/{id}":         {{"GET /v1/payments/" + sale.ID.String(), 401, 404, 200}},
 			"GET /v1/payments/{id}/refunds": {{"GET /v1/payments/" + sale.ID.String() + "/refunds", 401, 404, 200}},
+			"GET /v1/holds/{id}":            {{"GET /v1/holds/" + f.ID(hold).String(), 401, 404, 200}},
 			"GET /v1/accounts/{account}/payments": {
 				{"GET /v1/accounts/" + account + "/payments", 401, 403, 200},
 				{"GET /v1/accounts/" + account + "/payments?reference=a+secret+order", 401, 403, 200},

@@ -106,6 +106,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 	at := chain.Place{Seq: h.Seq, Slot: h.Slot, Committee: c.network.CommitteeOf(h.Term.Epoch())}
 	c.model.Governance = c.model.Governance.During(at.Committee)
 	context := contextOf(at)
+	context.HasSettled = func(id chain.ID) bool { return c.settlement(id) != nil }
 	var receipts []chain.Receipt
 	for _, sub := range subs {
 		name := laneMark{sub.Lane, sub.Mark}

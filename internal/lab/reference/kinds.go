@@ -1,7 +1,6 @@
 package reference
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"kestrel/chain"
@@ -15,6 +14,8 @@ type Context struct {
 	Protocol chain.Protocol
 	// Settled says that an earlier payment with the same id was paid or declined.
 	Settled bool
+	// HasSettled says the same of any other id.
+	HasSettled func(chain.ID) bool
 	// Enact decides an authorized act that does not concern money, such as a change of the
 	// validators. It gets the state before, and as it would be with the version used. It returns the state after, or nil to decline.
 	Enact func(act *chain.Act, before, after *chain.Governance) *chain.Governance
@@ -25,7 +26,7 @@ func (l *Ledger) Decide(p *chain.Payment, at Context) Effect {
 	e := Effect{first: Leg{p.Amount, l.number(p.Payer), l.number(p.Payee)}, Outcome: chain.Void}
 	left := p.Expiry.Time().Sub(at.Slot.Start())
 	switch {
-	case !l.read(p, &e):
+	case !l.read(p, at.Protocol, &e):
 	case !e.ByNonce && (left <= 0 || left > chain.MaxLifetime+chain.SlotDuration):
 	case at.Settled:
 		e.Outcome = chain.Duplicate
@@ -46,7 +47,7 @@ func (e *Effect) conclude(obstacle chain.Reason) {
 }
 
 // read has a case for each kind of payment. It completes the legs, and reports whether the payment keeps its kind's own rules.
-func (l *Ledger) read(p *chain.Payment, e *Effect) bool {
+func (l *Ledger) read(p *chain.Payment, version chain.Protocol, e *Effect) bool {
 	var nobody chain.Address
 	switch {
 	case p.Act != nil:
@@ -58,22 +59,40 @@ func (l *Ledger) read(p *chain.Payment, e *Effect) bool {
 	case p.Details.IsZero(): // a purchase or a refund
 		return p.Amount > 0 && p.Payee != nobody
 	}
-	switch name, details := p.Details.Kind().Name, []byte(p.Details.Data()); name {
-	case "tipped": // Only tests have it: see package kindtest.
-		waiter, tip := chain.Address(details), chain.Amount(binary.BigEndian.Uint64(details[20:]))
-		e.first.Amount, e.rest = p.Amount-tip, &rest{legs: []Leg{{tip, e.first.From, l.number(waiter)}}}
-		return 0 < tip && tip < p.Amount && p.Payee != nobody && waiter != nobody
-	case "locker": // likewise
+	switch name := p.Details.Kind().Name; name {
+	case "sale":
+		return l.addParts(p, saleOf(p).parts, e) && version.Rules().Sales
+	case "hold":
+		return readHold(p, e) && version.Rules().Holds
+	case "capture", "release":
+		return l.readCapture(p, name == "release", e) && version.Rules().Holds
+	case "locker": // Only tests have it: see package kindtest.
 		return p.Amount > 0 && p.Payee != nobody
 	default:
 		panic(fmt.Sprintf("reference: no case for a payment of the kind %q", name))
 	}
 }
 
-// fits has a case for each kind of payment that depends on records. It completes the effect, and reports false if the payment is void.
+// fits has a case for each kind of payment that depends on records. It completes the effect, and reports false if the payment is void or declined.
 func (l *Ledger) fits(p *chain.Payment, at Context, e *Effect) bool {
-	if !p.Details.IsZero() && p.Details.Kind().Name == "locker" {
+	if p.Details.IsZero() {
+		return true
+	}
+	switch p.Details.Kind().Name {
+	case "hold":
+		return e.unless(placeHold(p, at, e))
+	case "capture", "release":
+		return !l.overtakes(p, at) && e.unless(l.useHold(p, at, e))
+	case "locker":
 		return l.useLocker(p, at.Slot, e)
 	}
 	return true
+}
+
+// unless declines the payment if there is an obstacle, and reports whether there is none.
+func (e *Effect) unless(obstacle chain.Reason) bool {
+	if obstacle != 0 {
+		e.conclude(obstacle)
+	}
+	return obstacle == 0
 }

@@ -10,7 +10,10 @@ import (
 
 // expire has a case for each table whose records do something when they have outlived their deadline.
 func (l *Ledger) expire(r chain.Record, e *Effect) {
-	if r.Key.Table() == lockersTable {
+	switch r.Key.Table() {
+	case holdsTable:
+		e.Release(l.number(r.Owner), holdIn(r).held)
+	case lockersTable:
 		l.emptyLocker(r, e)
 	}
 }

@@ -105,6 +105,7 @@ func (r *record) pay(p *partial, s *send) (chain.Outcome, chain.Reason) {
 	}
 	effect := p.ledger.Decide(&s.Payment, reference.Context{
 		Seq: p.Seq, Slot: p.Slot, Protocol: r.w.genesis.Network.Protocol, Settled: r.settlement(s.ID, p) != nil,
+		HasSettled: func(id chain.ID) bool { return r.settlement(id, p) != nil },
 		Enact: func(act *chain.Act, _, after *chain.Governance) *chain.Governance {
 			change := act.Change.(*chain.SetValidators)
 			if change.Follows != p.committee.act { // a restart came between

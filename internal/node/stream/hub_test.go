@@ -14,7 +14,6 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/kindtest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/transport/socket"
@@ -213,8 +212,9 @@ func TestFiltersWithOneBusyAccountShareItsReceipts(t *testing.T) {
 
 func TestAReceiptWithSeveralPostingsReachesEachOfItsAccountsOnce(t *testing.T) {
 	network := chaintest.NewNetwork(1, 4, 1000)
-	paid, declined := network.Purchase(0, 1, 10), network.Purchase(0, 1, 2*chaintest.Funds)
-	paid.Details, declined.Details = kindtest.Tip(network.Address(2), 1), kindtest.Tip(network.Address(2), 1)
+	fee := chain.Sale{Parts: []chain.Part{{Payee: network.Address(2), Amount: 1}}}
+	paid, _ := network.Purchase(0, 1, 10).WithSale(fee)
+	declined, _ := network.Purchase(0, 1, 2*chaintest.Funds).WithSale(fee)
 	frames := []*chain.Frame{&network.NewNode(replica.Options{}).Propose(paid, declined).Frame}
 	both := []match{{frames[0], 0}, {frames[0], 1}}
 	accounts := func(numbers ...int) (p api.SubscribeParams) {

@@ -24,6 +24,7 @@ type model struct {
 	used    map[chain.ID]bool
 	seq     uint64
 	slot    chain.Slot
+	holds   []chain.Hold
 }
 
 // The issuer's account has the number after those of the others.
@@ -47,7 +48,7 @@ func addressOf(number int) chain.Address {
 }
 
 func (m model) child(slot chain.Slot) model {
-	return model{m.Clone(), slices.Clone(m.settled), maps.Clone(m.used), m.seq + 1, slot}
+	return model{m.Clone(), slices.Clone(m.settled), maps.Clone(m.used), m.seq + 1, slot, m.holds}
 }
 
 func (m *model) accounts() (all []chain.Account) {
@@ -58,7 +59,9 @@ func (m *model) accounts() (all []chain.Account) {
 }
 
 func (m *model) execute(p *chain.Payment, index int) (chain.Outcome, chain.Reason) {
-	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Settled: m.used[p.ID]})
+	settled := func(id chain.ID) bool { return m.used[id] }
+	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Protocol: chain.LatestProtocol, Settled: settled(p.ID), HasSettled: settled})
+	m.noteHold(p, effect.Outcome)
 	if m.Apply(&effect); effect.Outcome.Settles() && p.Transfer == nil {
 		m.used[p.ID] = true
 		m.settled = append(m.settled, ledger.Settlement{ID: p.ID, Seq: m.seq, Index: uint16(index), Outcome: effect.Outcome})
@@ -81,9 +84,13 @@ func (m *model) draw(t *rapid.T) chain.Payment {
 		a.Approve(rapid.SampledFrom([]chain.PrivateKey{key, key, key, operator, issuer}).Draw(t, "signer"))
 		return *a.Payment(0, p.Expiry)
 	}
-	switch rapid.SampledFrom([]string{"purchase", "locker", "tipped", "locker", "locker", "purchase", "tipped", "refund", "transfer", "cap", "issue", "redeem", "reserve"}).Draw(t, "kind") {
-	case "tipped":
-		p.Details = kindtest.Tip(account("waiter"), amount()/2)
+	switch rapid.SampledFrom([]string{"purchase", "locker", "capture", "hold", "sale", "locker", "locker", "purchase", "sale", "capture", "hold", "refund", "transfer", "cap", "issue", "redeem", "reserve"}).Draw(t, "kind") {
+	case "sale":
+		drawSale(t, &p, account)
+	case "hold":
+		m.drawHold(t, &p, account)
+	case "capture":
+		m.drawCapture(t, &p, account)
 	case "locker":
 		small := func(label string, most uint8) uint8 { return rapid.Uint8Max(most).Draw(t, label) }
 		action := rapid.SampledFrom([]kindtest.Action{kindtest.Lock, kindtest.Take, kindtest.Lock, kindtest.Take, kindtest.Unlock, kindtest.Flag}).Draw(t, "action")
@@ -180,7 +187,7 @@ func (w *twins) run(t failer, m *model, payments int, draw func() chain.Payment)
 		want[i].Outcome, want[i].Reason = m.execute(&p, i)
 	}
 	m.EndPartial(m.slot)
-	layer := w.ledger.Execute(w.layers[top], nil, m.slot, receipts, nil)
+	layer := w.ledger.Execute(w.layers[top], &chain.Committee{Protocol: chain.LatestProtocol}, m.slot, receipts, nil)
 	for i, r := range receipts {
 		if r != want[i] {
 			t.Fatalf("payment %d, a %s, is %s for %s, want %s for %s", i, r.Kind().Name, r.Outcome, r.Reason, want[i].Outcome, want[i].Reason)

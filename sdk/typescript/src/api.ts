@@ -23,6 +23,8 @@ export type Reason =
   | "over_cap"
   | "over_outstanding"
   | "not_allowed"
+  | "hold_closed"
+  | "capture_mismatch"
   | "storage_reserve";
 
 /** What a no covers: one send, or the whole purchase. */

@@ -8,6 +8,9 @@ export const REASONS: Readonly<Record<Reason, string>> = {
   over_cap: "the issue would exceed the issuer's cap, or the largest possible supply",
   over_outstanding: "the redemption is more than the issuer has outstanding",
   not_allowed: "the change cannot follow the present validators or operators",
+  hold_closed: "the payee has no such open hold: it was captured or released, has expired, or was never placed",
+  capture_mismatch:
+    "the capture does not fit its hold: it repeats a reference, takes more than is left, leaves out a part, or is one too many",
   storage_reserve: "the account must keep more in its balance for the holds, keys and other records that it has",
 };
 
@@ -19,5 +22,7 @@ export const REASON_NUMBERS: Readonly<Record<Reason, number>> = {
   over_cap: 4,
   over_outstanding: 5,
   not_allowed: 6,
+  hold_closed: 12,
+  capture_mismatch: 13,
   storage_reserve: 15,
 };

@@ -2,7 +2,7 @@
 DROP TABLE IF EXISTS holds;
 -- A row for each paid hold, which has a deadline, and for each paid capture or release, which names its hold.
 CREATE TABLE holds (
-    position BIGINT NOT NULL PRIMARY KEY,
+    position ROWKEY,
     deadline BIGINT,
     hold     BYTES,
     payer    BYTES,

@@ -1,0 +1,133 @@
+package reference
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/big"
+	"slices"
+
+	"kestrel/chain"
+)
+
+const (
+	holdsTable chain.Table = 1
+	// pastCaptureSize is what a hold's record spends on each capture that has kept it open: an id, a name and an amount.
+	pastCaptureSize = 32 + 8 + 8
+)
+
+func readHold(p *chain.Payment, e *Effect) bool {
+	const longest = 31 * 24 * 60 * 60
+	s := saleOf(p)
+	e.first.Amount = s.held
+	e.Hold()
+	parts, allowed := addUp(append(s.parts, part{p.Payee, 1})) // The payee must be left something.
+	return allowed && parts <= s.held && p.Amount == 0 && int64(s.until)-int64(p.Expiry) <= longest
+}
+
+// placeHold returns the reason for a decline, or zero.
+func placeHold(p *chain.Payment, at Context, e *Effect) chain.Reason {
+	s := saleOf(p)
+	if passed(s.until, at.Slot) {
+		return chain.HoldClosed
+	}
+	held := binary.BigEndian.AppendUint64(nil, uint64(s.held))
+	value := slices.Concat(held, held, p.Payee[:], []byte{byte(len(p.Reference))}, []byte(p.Reference), []byte{byte(len(s.parts))})
+	for _, each := range s.parts {
+		value = binary.BigEndian.AppendUint64(append(value, each.payee[:]...), uint64(each.amount))
+	}
+	e.Put(chain.Record{Key: holdsTable.Key(p.ID[:]), Owner: p.Payer, Deadline: s.until, Value: value})
+	return 0
+}
+
+// A hold is the value of a hold's record.
+type hold struct {
+	held, amount chain.Amount
+	payee        chain.Address
+	parts        []part
+	captures     [][]byte
+}
+
+func holdIn(r chain.Record) (h hold) {
+	d := chain.NewDecoder(r.Value)
+	h.held, h.amount = chain.Amount(d.Uint64()), chain.Amount(d.Uint64())
+	d.Fill(h.payee[:])
+	d.Take(int(d.Uint8()))
+	h.parts = readParts(d)
+	h.captures = slices.Collect(slices.Chunk(d.Rest(), pastCaptureSize))
+	return h
+}
+
+// due returns the least that a capture of so much must give to one of the hold's parts.
+func (h *hold) due(p part, taken chain.Amount) chain.Amount {
+	exact := new(big.Int).Mul(new(big.Int).SetUint64(uint64(p.amount)), new(big.Int).SetUint64(uint64(taken)))
+	due := chain.Amount(exact.Div(exact, new(big.Int).SetUint64(uint64(h.amount))).Uint64())
+	if p.amount%10_000 == 0 {
+		return due / 10_000 * 10_000
+	}
+	return due
+}
+
+// A capture holds the details of the kinds "capture" and "release".
+type capture struct {
+	hold     chain.ID
+	from     chain.Address
+	keepOpen bool
+	parts    []part
+}
+
+func captureOf(p *chain.Payment) (c capture) {
+	d := chain.NewDecoder([]byte(p.Details.Data()))
+	d.Fill(c.hold[:])
+	if d.Fill(c.from[:]); d.More() {
+		c.keepOpen, c.parts = d.Bool(), readParts(d)
+	}
+	return c
+}
+
+func (l *Ledger) readCapture(p *chain.Payment, isRelease bool, e *Effect) bool {
+	c := captureOf(p)
+	e.first.From = l.number(c.from)
+	e.Capture()
+	allowed := isRelease && p.Amount == 0 || !isRelease && l.addParts(p, c.parts, e) && (!c.keepOpen || p.Reference != "")
+	return allowed && p.Payer == p.Payee && string(c.hold[29:]) == "pay" && c.hold.Expiry() != chain.Never
+}
+
+// overtakes reports whether a capture or a release names a hold that may yet be placed.
+func (l *Ledger) overtakes(p *chain.Payment, at Context) bool {
+	id := captureOf(p).hold
+	_, _, open := l.holdFor(p, at.Slot)
+	return !open && at.Slot.Start().Before(id.Expiry().Time()) && !at.HasSettled(id)
+}
+
+func (l *Ledger) holdFor(p *chain.Payment, slot chain.Slot) (r chain.Record, h hold, open bool) {
+	c := captureOf(p)
+	r, found := l.Record(holdsTable.Key(c.hold[:]), slot)
+	h = holdIn(r)
+	return r, h, found && r.Owner == c.from && h.payee == p.Payee
+}
+
+// useHold completes a capture or a release. It returns the reason for a decline, or zero.
+func (l *Ledger) useHold(p *chain.Payment, at Context, e *Effect) chain.Reason {
+	r, h, open := l.holdFor(p, at.Slot)
+	if !open {
+		return chain.HoldClosed
+	}
+	c, sum := captureOf(p), sha256.Sum256([]byte(p.Reference))
+	taken, _ := addUp(append(c.parts, part{p.Payee, p.Amount})) // That is nothing for a release.
+	staysOpen := c.keepOpen && taken < h.held
+	switch {
+	case taken > h.held, staysOpen && len(h.captures) == 32,
+		taken > 0 && slices.ContainsFunc(h.captures, func(past []byte) bool { return bytes.Equal(past[32:40], sum[:8]) }),
+		slices.ContainsFunc(h.parts, func(each part) bool { return partOf(c.parts, each.payee) < h.due(each, taken) }):
+		return chain.CaptureMismatch
+	case staysOpen:
+		be := binary.BigEndian
+		r.Value = slices.Concat(be.AppendUint64(nil, uint64(h.held-taken)), r.Value[8:], p.ID[:], sum[:8], be.AppendUint64(nil, uint64(taken)))
+		e.Put(r)
+	default:
+		e.Delete(r.Key)
+		e.Release(e.first.From, h.held-taken)
+	}
+	return 0
+}
