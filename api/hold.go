@@ -1,6 +1,11 @@
 package api
 
-import "kestrel/chain"
+import (
+	"fmt"
+	"time"
+
+	"kestrel/chain"
+)
 
 // The states of a hold.
 const (
@@ -25,6 +30,13 @@ type HoldStatus struct {
 	Held     chain.Amount `json:"held"`
 	Captured chain.Amount `json:"captured"`
 	Released chain.Amount `json:"released"`
+}
+
+func (s *HoldStatus) String() string {
+	if s.State == HoldOpen {
+		return fmt.Sprintf("open until %s: of %v, %v is captured and %v held", s.Until.Time().UTC().Format(time.RFC3339), s.Amount, s.Captured, s.Held)
+	}
+	return fmt.Sprintf("%s: of %v, %v was captured and %v released", s.State, s.Amount, s.Captured, s.Released)
 }
 
 // A HoldAnswer is an index's account of one hold.

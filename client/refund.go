@@ -171,6 +171,8 @@ func (r *refunder) checkOriginal(isRefund bool) error {
 		return fmt.Errorf("%w: it was %v", ErrNotRefundable, o.Outcome)
 	case isRefund:
 		return fmt.Errorf("%w: it is a refund itself", ErrNotRefundable)
+	case o.IsHold() || o.IsRelease():
+		return fmt.Errorf("%w: a %s pays nobody; refund a capture by its own id", ErrNotRefundable, o.Kind().Name)
 	case !isPayee:
 		return fmt.Errorf("%w: the key is not that of its payee, %s", ErrNotRefundable, o.Payee)
 	}
@@ -231,7 +233,7 @@ func (r *refunder) settledRefunds(ctx context.Context) (settled refunds, finalTi
 			return nil, time.Time{}, err
 		}
 		for _, refund := range page.Payments {
-			if refund.Reverses(&r.original) {
+			if refund.Reverses(&r.original) && refund.Payer == r.key.Account() { // Each payee refunds its own part.
 				settled[refund.ID] = Receipt{Receipt: refund.Receipt, Level: refund.Level, ChainID: refund.ChainID}
 			}
 		}
@@ -246,23 +248,28 @@ func (r *refunder) repeat(ctx context.Context, earlier Receipt, left chain.Amoun
 	if r.refund.All && left > 0 || !r.refund.All && r.refund.Amount != earlier.Amount {
 		return Receipt{}, fmt.Errorf("%w: %q gave back %v", ErrReferenceUsed, earlier.Reference, earlier.Amount)
 	}
-	proven, err := r.confirm(ctx, &earlier)
-	switch refusal, ok := errors.AsType[*api.Error](err); {
-	case ok && refusal.Code == api.CodePruned && earlier.Level >= r.level:
-		return earlier, nil
-	case SafeToPayAfresh(err), err == nil && proven.Purchase != earlier.Purchase:
-		return Receipt{}, fmt.Errorf("%w: the index lists the refund %s otherwise than the chain does", chain.ErrProof, earlier.ID)
+	return r.client.confirmIndexed(ctx, earlier, r.level)
+}
+
+// confirmIndexed returns the proven receipt of a payment that an index lists, or the index's word if the nodes in reach have pruned it.
+func (c *Client) confirmIndexed(ctx context.Context, listed Receipt, level chain.Level) (Receipt, error) {
+	proven, err := c.confirm(ctx, &listed, level)
+	switch {
+	case hasCode(err, api.CodePruned) && listed.Level >= level:
+		return listed, nil
+	case SafeToPayAfresh(err), err == nil && proven.Purchase != listed.Purchase:
+		return Receipt{}, fmt.Errorf("%w: the index lists the %s %s otherwise than the chain does", chain.ErrProof, listed.Kind().Name, listed.ID)
 	}
 	return proven, err
 }
 
-func (r *refunder) confirm(ctx context.Context, earlier *Receipt) (Receipt, error) {
-	if parent := r.client.parents.of(earlier.ChainID); parent != nil {
-		return parent.Receipt(ctx, earlier.ID)
+func (c *Client) confirm(ctx context.Context, listed *Receipt, level chain.Level) (Receipt, error) {
+	if parent := c.parents.of(listed.ChainID); parent != nil {
+		return parent.Receipt(ctx, listed.ID)
 	}
-	confirming := &pursuit{tour: r.client.nodes.tour(), id: earlier.ID}
+	confirming := &pursuit{tour: c.nodes.tour(), id: listed.ID}
 	confirming.OnPruned = retry.AskThoseInReach
-	return confirming.reach(ctx, r.level)
+	return confirming.reach(ctx, level)
 }
 
 func (r *refunder) amount(settled refunds) (chain.Amount, error) {

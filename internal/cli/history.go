@@ -183,7 +183,7 @@ func describePage(page *api.PaymentPage, viewer func(*api.IndexedPayment) chain.
 		if p.IsRefund {
 			state += " refund"
 		}
-		if p.Reason != 0 {
+		if state += holdNote(p); p.Reason != 0 {
 			state += fmt.Sprintf(" (%v)", p.Reason)
 		}
 		for leg := range p.Legs() {
@@ -210,7 +210,7 @@ func describePage(page *api.PaymentPage, viewer func(*api.IndexedPayment) chain.
 func change(leg *chain.Posting, own chain.Address) (amount string, concerned bool) {
 	switch in, out := leg.Credits() && leg.To == own, leg.Debits() && leg.From == own; {
 	case in == out:
-		return chain.Amount(0).String(), in || leg.Type == chain.Noted && (leg.From == own || leg.To == own)
+		return chain.Amount(0).String(), in || !leg.Debits() && !leg.Credits() && (leg.From == own || leg.To == own)
 	case out:
 		return "-" + leg.Amount.String(), true
 	}

@@ -145,7 +145,7 @@ func (p *payCommand) track(ctx context.Context, c *client.Client, key chain.Priv
 		report.Receipt = &receipt
 		for ms := time.Since(began).Milliseconds(); next <= receipt.Level; next++ {
 			report.Milliseconds[next] = ms
-			_, _ = fmt.Fprintf(progress, "  %-6s %5d ms   block %d, part %d\n", levelWords[next], ms, receipt.Block, receipt.Part)
+			_, _ = fmt.Fprintf(progress, "  %-6s %5d ms   block %d, part %d\n", levelWord(next, &receipt.Purchase), ms, receipt.Block, receipt.Part)
 		}
 		if receipt.Level >= chain.Level(p.Wait) {
 			break

@@ -30,6 +30,9 @@ type WalletCommands struct {
 	Watch     watchCommand     `cmd:"" group:"Wallets and shops" help:"Follow payments as they happen."`
 	History   historyCommand   `cmd:"" group:"Wallets and shops" help:"List an account's payments, by date or by reference."`
 	Totals    totalsCommand    `cmd:"" group:"Wallets and shops" help:"Add up an account's payments for each day."`
+	Capture   captureCommand   `cmd:"" group:"Wallets and shops" help:"Take all or part of a hold."`
+	Release   releaseCommand   `cmd:"" group:"Wallets and shops" help:"Give up a hold."`
+	Hold      holdCommand      `cmd:"" group:"Wallets and shops" help:"Show what has become of a hold."`
 	Refund    refundCommand    `cmd:"" group:"Wallets and shops" help:"Give back all or part of a payment."`
 	Refunds   refundsCommand   `cmd:"" group:"Wallets and shops" help:"List the refunds of a payment."`
 	Webhook   webhookCommand   `cmd:"" group:"Wallets and shops" help:"Manage an index's webhooks."`

@@ -106,6 +106,6 @@ func (r *refundsCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return explainIndex(err)
 	}
-	text := fmt.Sprintf("%s of %v has been refunded.\n", formatSum(&page.Refunded.Int), page.Payment.Amount)
+	text := fmt.Sprintf("%s of %v has been refunded.\n", formatSum(&page.Refunded.Int), page.Payment.Total())
 	return show(out, r.JSON, page, text+describePage(&page.PaymentPage, func(p *api.IndexedPayment) chain.Address { return p.Payer }, time.UTC))
 }

@@ -8,13 +8,18 @@ import (
 	"strings"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 )
 
 // saleFlags are the optional terms of a sale.
 type saleFlags struct {
-	Split []split      `sep:"none" placeholder:"ADDRESS=UNITS" help:"Give so much of --amount to another payee, such as a processor. Repeat it for up to 8 parts. All are paid, or none."`
-	Hold  longDuration `placeholder:"DURATION" help:"Only reserve the amount for so long, such as 30m, 24h or 7d. The payee then captures or releases it."`
+	splitFlags
+	Hold longDuration `placeholder:"DURATION" help:"Only reserve the amount for so long, such as 30m, 24h or 7d. The payee then captures or releases it."`
+}
+
+type splitFlags struct {
+	Split []split `sep:"none" placeholder:"ADDRESS=UNITS" help:"Give so much of --amount to another payee, such as a processor. Repeat it for up to 8 parts. All are paid, or none."`
 }
 
 // A split is a part as the command line spells it. Its payee is an address or a key file.
@@ -47,7 +52,7 @@ func (p *longDuration) UnmarshalText(text []byte) error {
 
 func (f *saleFlags) given() bool { return len(f.Split) > 0 || f.Hold != 0 }
 
-func (f *saleFlags) parts() (parts []chain.Part) {
+func (f *splitFlags) parts() (parts []chain.Part) {
 	for _, part := range f.Split {
 		parts = append(parts, chain.Part(part))
 	}
@@ -62,14 +67,51 @@ func (f *saleFlags) contradict(saved *chain.Purchase) bool {
 // describePurchase tells a payer what it is about to sign.
 func describePurchase(p *chain.Purchase) string {
 	sale := p.Sale()
-	var text strings.Builder
 	if p.IsHold() {
-		fmt.Fprintf(&text, "Holding %v for %v until %s\n", p.Total(), p.Payee, sale.HoldUntil.Time().Format(time.RFC3339))
-	} else {
-		fmt.Fprintf(&text, "Paying %v to %v\n", p.Total(), p.Payee)
+		return fmt.Sprintf("Holding %v for %v until %s\n%s", p.Total(), p.Payee, sale.HoldUntil.Time().Format(time.RFC3339), describeParts(sale.Parts))
 	}
-	for _, part := range sale.Parts {
+	return fmt.Sprintf("Paying %v to %v\n%s", p.Total(), p.Payee, describeParts(sale.Parts))
+}
+
+func describeParts(parts []chain.Part) string {
+	var text strings.Builder
+	for _, part := range parts {
 		fmt.Fprintf(&text, "  of which %v goes to %v\n", part.Amount, part.Payee)
 	}
 	return text.String()
+}
+
+// legWords tell the legs of holds from money that is simply paid.
+var legWords = map[chain.PostingType]string{chain.Held: " held", chain.Captured: " captured"}
+
+// successWord says what a payment has done whose outcome is Paid. A hold has paid nobody.
+func successWord(p *chain.Purchase) string {
+	switch {
+	case p.IsHold():
+		return "held"
+	case p.IsRelease():
+		return "released"
+	}
+	return "paid"
+}
+
+// levelWord names the level that a payment has reached.
+func levelWord(level chain.Level, p *chain.Purchase) string {
+	if level == chain.Provisional {
+		return successWord(p)
+	}
+	return levelWords[level]
+}
+
+// holdNote adds to a payment's state in a list what it has to do with a hold.
+func holdNote(p *api.IndexedPayment) string {
+	switch {
+	case p.Hold != nil:
+		return fmt.Sprintf(" hold of %v, %s", p.Total(), p.Hold.State)
+	case p.IsHold():
+		return fmt.Sprintf(" hold of %v", p.Total())
+	case p.OfHold != nil:
+		return " " + p.Kind().Name
+	}
+	return ""
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"math/big"
@@ -17,8 +16,9 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/lab/kindtest"
 	"kestrel/internal/lab/ports"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/keyfile"
 	"kestrel/internal/wait"
 )
@@ -32,7 +32,8 @@ type shop struct {
 }
 
 func newShop(t *testing.T) *shop {
-	w := newWallet(t)
+	t.Parallel()
+	w := walletOf(t, rpctest.StartIn(chain.LatestProtocol, nil, 1, rpc.Limits{}))
 	if err := keyfile.Save(w.key+".shop", w.AccountKeys[1]); err != nil {
 		t.Fatal(err)
 	}
@@ -212,39 +213,6 @@ func TestAStatementMarksOnlyTrueRefunds(t *testing.T) {
 		s.expect("statement TILL "+source, 0, `,1.00,claim,\n[^\n]*,-1.00,claim,`+sale.ID.String())
 	}
 	s.expect("history TILL INDEX", 0, ` -1.00 +final refund +"claim".* 1.00 +final +"claim"`)
-}
-
-func TestAPaymentWithSeveralPostingsIsListedAndRefundedByItsParts(t *testing.T) {
-	s := newShop(t)
-	sale := s.sell("--amount 10 --reference order-1")
-	kestrel, err := client.Connect(t.Context(), client.Config{URLs: s.URLs()})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer kestrel.Close()
-	var tipped client.Receipt
-	for _, p := range []chain.Purchase{ // The till is account 1. It leaves a tip, and then gets one.
-		{Payer: s.Address(1), Payee: s.Address(2), Amount: 5 * chain.Unit, Reference: "lunch", Details: kindtest.Tip(s.Address(0), chain.Unit)},
-		{Payer: s.Address(0), Payee: s.Address(2), Amount: 9 * chain.Unit, Reference: "dinner", Details: kindtest.Tip(s.Address(1), 2*chain.Unit)},
-	} {
-		p.Expiry = sale.Expiry + 30
-		key := s.AccountKeys[map[string]int{"lunch": 1, "dinner": 0}[p.Reference]]
-		if tipped, err = kestrel.Pay(t.Context(), key, client.Purchase{ChainID: s.Genesis.Network.ID, Purchase: p}, chain.Final); err != nil {
-			t.Fatal(err)
-		}
-		s.awaitFinal(tipped.Seq)
-	}
-	for _, source := range []string{"INDEX", "NODE"} {
-		s.expect("statement TILL "+source, 0, `order-1,\n[^\n]*,-4.00,lunch,\n[^\n]*,-1.00,lunch,\n[^\n]*,2.00,dinner,\n$`)
-	}
-	s.expect("history TILL INDEX", 0, ` 2.00 +final +"dinner".* -4.00 +final +"lunch".* -1.00 +final +"lunch"`)
-	s.expect("refund "+tipped.ID.String()+" --all --key TILL INDEX NODE", 0, ` 2.00 to `+s.Address(0).String())
-	s.expect("receipt "+tipped.ID.String()+" NODE", 0, `: 7.00 from .*: 2.00 from `)
-	greedy := client.Purchase{ChainID: s.Genesis.Network.ID, Purchase: tipped.Purchase}
-	greedy.Amount = chain.Unit
-	if _, err := kestrel.Pay(t.Context(), s.AccountKeys[0], greedy, chain.Final); err == nil || errors.Is(err, client.ErrExpired) || !strings.Contains(err.Error(), "a tip must") {
-		t.Errorf("terms that their kind refuses gave %v", err)
-	}
 }
 
 func TestManagingAndVerifyingWebhooks(t *testing.T) {

@@ -201,14 +201,14 @@ func (s *statementCommand) rows(event *api.Event, earlier map[chain.ID]*chain.Re
 	return rows
 }
 
-// rowsOf returns a row for each posting that concerns the account.
+// rowsOf returns a row for each posting that concerns the account. Held money is still its payer's, so a hold has none.
 func (s *statementCommand) rowsOf(r *api.Receipt, isRefund bool) (rows [][]string) {
 	refunds := ""
 	if isRefund {
 		refunds = r.Refunds.String()
 	}
 	for p := range r.Postings() {
-		if amount, concerned := change(&p, chain.Address(s.Account)); concerned {
+		if amount, concerned := change(&p, chain.Address(s.Account)); concerned && p.Type != chain.Held {
 			rows = append(rows, []string{
 				r.Time.Time().In(s.days.zone).Format("2006-01-02T15:04:05.000Z07:00"), strconv.FormatUint(r.Block, 10), r.ID.String(),
 				p.From.String(), p.To.String(), amount, table.Defuse(r.Reference), refunds,

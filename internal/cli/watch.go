@@ -102,7 +102,7 @@ func (c *commentator) describePayments(event *api.Event, say func(word, format s
 		}
 		for leg := range r.Legs() {
 			var about []string
-			if leg.Type == chain.Moved {
+			if leg.Type == chain.Moved || !r.Details.IsZero() {
 				about = append(about, fmt.Sprintf("%v → %v  %q", leg.From, leg.To, r.Reference))
 			}
 			if describe := r.Kind().Describe; describe != nil {
@@ -119,11 +119,11 @@ func (c *commentator) describePayments(event *api.Event, say func(word, format s
 		case !r.Outcome.Settles():
 		case event.Type == api.EventRevoked:
 			mention("revoked", &r)
+		case r.Outcome == chain.Paid:
+			mention(successWord(&r.Purchase), &r)
+			c.open = append(c.open, r)
 		default:
 			mention(r.Outcome.String(), &r)
-			if r.Outcome == chain.Paid {
-				c.open = append(c.open, r)
-			}
 		}
 	}
 	c.open = slices.DeleteFunc(c.open, func(r api.Receipt) bool {

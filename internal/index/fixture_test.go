@@ -31,6 +31,7 @@ import (
 	"kestrel/internal/lab/pgtest"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/transport"
 )
 
 const token = "the token"
@@ -89,6 +90,17 @@ func newFixture(t *testing.T, kind string, memory *memnet.Net) *fixture {
 	f.node = f.Nodes[0]
 	t.Cleanup(f.Close)
 	return f
+}
+
+// inLatestProtocol replaces the chain with one that has every kind of payment.
+func (f *fixture) inLatestProtocol() {
+	var on transport.Net
+	if f.memory != nil {
+		on = f.memory
+	}
+	f.Cluster = rpctest.StartIn(chain.LatestProtocol, on, 2, rpc.Limits{})
+	f.node = f.Nodes[0]
+	f.t.Cleanup(f.Close)
 }
 
 func (f *fixture) startNodes(count int) *rpctest.Cluster {

@@ -31,6 +31,7 @@ func amountsOf(payments []api.IndexedPayment) string {
 
 func TestEachAccountOfAPaymentWithSeveralPostingsSeesItsOwnPart(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
 		s, tips, bills := f.start(func(c *index.Config) { c.Database.SegmentRows = 4 }).catchUp(), f.newReceiver(), f.newReceiver()
 		s.addEndpoint(tips, f.Address(waiter), chain.Final)
 		s.addEndpoint(bills, f.Address(guest), chain.Final)
@@ -90,6 +91,7 @@ func TestEachAccountOfAPaymentWithSeveralPostingsSeesItsOwnPart(t *testing.T) {
 
 func TestAnIndexOfOneAccountKeepsThePaymentsThatGiveItAPart(t *testing.T) {
 	onSQLite(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
 		f.node.Finalize(f.dinner(100, 10), f.Purchase(guest, restaurant, 5))
 		s := f.start(func(c *index.Config) { c.Scope.Accounts = []chain.Address{f.Address(waiter)} }).catchUp()
 		if got := amountsOf(s.list("/v1/payments?")); got != "[100]" {

@@ -48,6 +48,7 @@ func (s *service) raw(call, bearer string) (status int, text string) {
 func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, f *fixture) {
 		const customer, shop, rival = 0, 1, 2
+		f.inLatestProtocol()
 		file := filepath.Join(t.TempDir(), "access.toml")
 		writeAccess(t, file,
 			access.Entry{Name: "shop", Accounts: []chain.Address{f.Address(shop)}}, access.Entry{Name: "rival", Accounts: []chain.Address{f.Address(rival)}},

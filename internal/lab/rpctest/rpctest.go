@@ -72,19 +72,25 @@ type Node struct {
 type Interceptor func(payment *chain.Payment, reply func(api.Acceptance, *api.Error))
 
 // Start starts so many nodes, at most Lanes, on loopback. No other process can take the port of one that is stopped.
-func Start(nodes int, limits rpc.Limits) *Cluster {
-	claims := ports.From(0)
-	return start(&Cluster{net: transport.OS{}, listen: claims.Listen, release: claims.Release}, nodes, limits)
-}
+func Start(nodes int, limits rpc.Limits) *Cluster { return StartIn(0, nil, nodes, limits) }
 
 // StartOn is Start on a network in memory. Clients reach the nodes through DialContext.
 func StartOn(on transport.Net, nodes int, limits rpc.Limits) *Cluster {
-	listen := func() (net.Listener, error) { return on.Listen("127.0.0.1:0") }
-	return start(&Cluster{net: on, listen: listen, release: func() {}}, nodes, limits)
+	return StartIn(0, on, nodes, limits)
 }
 
-func start(c *Cluster, nodes int, limits rpc.Limits) *Cluster {
-	c.Network = chaintest.NewNetwork(Lanes, Accounts, chain.SlotAt(time.Now()))
+// StartIn is StartOn, or Start if there is no network, for a chain that begins in a version of the protocol.
+func StartIn(protocol chain.Protocol, on transport.Net, nodes int, limits rpc.Limits) *Cluster {
+	c := &Cluster{net: on, listen: func() (net.Listener, error) { return on.Listen("127.0.0.1:0") }, release: func() {}}
+	if on == nil {
+		claims := ports.From(0)
+		c.net, c.listen, c.release = transport.OS{}, claims.Listen, claims.Release
+	}
+	return start(c, protocol, nodes, limits)
+}
+
+func start(c *Cluster, protocol chain.Protocol, nodes int, limits rpc.Limits) *Cluster {
+	c.Network = chaintest.NewNetworkIn(protocol, Lanes, Accounts, chain.SlotAt(time.Now()))
 	c.stopping, c.stop = context.WithCancel(context.Background())
 	for range nodes {
 		c.Serve(c.NewNode(replica.Options{}), limits)

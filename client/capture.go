@@ -1,0 +1,245 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/wait"
+)
+
+// A Capture takes all or part of a hold.
+type Capture struct {
+	// Hold is the id of the purchase that placed the hold.
+	Hold chain.ID
+	// Amount is how much to take, with the parts. It must be above zero, unless All is set.
+	Amount chain.Amount
+	// All, in place of an Amount, takes all that is still held.
+	All bool
+	// KeepOpen leaves the rest held for later captures. Otherwise the rest is released.
+	KeepOpen bool
+	// Reference is the shop's name for this capture, and its idempotency key: a hold gets one capture under each name.
+	// KeepOpen needs one. Otherwise the default is the hold's own.
+	Reference string
+	// Parts come out of the amount. Those that the hold names are paid in proportion, and need not be listed.
+	Parts []chain.Part
+}
+
+func (c *Capture) check() error {
+	switch {
+	case c.All == (c.Amount != 0):
+		return errors.New("a capture needs either an Amount above zero, or All to take all that is held")
+	case c.KeepOpen && c.All:
+		return errors.New("a capture of All leaves nothing to keep open")
+	case c.KeepOpen && c.Reference == "":
+		return errors.New("a capture that keeps its hold open needs a reference, which tells a retry from a second capture")
+	}
+	return chain.CheckReference(c.Reference)
+}
+
+// The errors of [Client.Capture] and [Client.Release], beside a [HoldClosedError].
+var (
+	// ErrCaptureRefused means that the call does not fit the hold, and took nothing. It may wrap [chain.ErrExceedsHold] and its like.
+	ErrCaptureRefused = errors.New("refused")
+	// ErrCapturedBefore means that an earlier call has made this very capture, and that nobody in reach has its receipt any more.
+	ErrCapturedBefore = errors.New("this capture was made earlier, and the nodes have pruned its receipt")
+)
+
+// Capture takes money of a hold, and returns once that has reached the level. The key signs for the hold's payee.
+// If the hold is still on its way, Capture waits for it.
+//
+// It is safe to call again after any error, however late, and from several processes at once: the ledger takes nothing twice.
+// A repeated call returns the first one's receipt. Once the hold is closed, only an index can find that. So if
+// the index is nil or cannot tell, the error is a [*HoldClosedError] that leaves open what closed the hold.
+//
+// Any other error is one of the two above, or one of [Client.Pay]'s.
+func (c *Client) Capture(ctx context.Context, key Signer, index *Index, capture Capture, level chain.Level) (Receipt, error) {
+	if err := capture.check(); err != nil {
+		return Receipt{}, fmt.Errorf("%w: %w", ErrCaptureRefused, err)
+	}
+	return (&capturer{c, key, index, capture, level}).run(ctx)
+}
+
+// Release gives all that is left of a hold back to its payer. Otherwise it is like [Client.Capture].
+func (c *Client) Release(ctx context.Context, key Signer, index *Index, hold chain.ID, level chain.Level) (Receipt, error) {
+	return (&capturer{c, key, index, Capture{Hold: hold}, level}).run(ctx)
+}
+
+// A capturer makes one capture. A release is one that takes nothing.
+type capturer struct {
+	client *Client
+	key    Signer
+	index  *Index
+	Capture
+	level chain.Level
+}
+
+func (c *capturer) releases() bool { return !c.All && c.Amount == 0 }
+
+// errHoldChanged means that an attempt took nothing, because the hold was no longer as it had been read.
+var errHoldChanged = errors.New("the hold has changed")
+
+func (c *capturer) run(ctx context.Context) (Receipt, error) {
+	if err := cmp.Or(checkLevel(c.level), checkHoldID(c.Hold)); err != nil {
+		return Receipt{}, fmt.Errorf("%w: %w", ErrCaptureRefused, err)
+	}
+	for {
+		if receipt, err := c.attempt(ctx); !errors.Is(err, errHoldChanged) {
+			return receipt, err
+		}
+		if !wait.For(ctx, chain.PartialInterval) {
+			return Receipt{}, ctx.Err()
+		}
+	}
+}
+
+func (c *capturer) attempt(ctx context.Context) (Receipt, error) {
+	hold, err := c.client.Hold(ctx, c.Hold, chain.Provisional)
+	if errors.Is(err, ErrHoldClosed) {
+		hold, err = c.awaitHold(ctx)
+	}
+	switch {
+	case errors.Is(err, ErrHoldClosed):
+		return c.recall(ctx)
+	case err != nil:
+		return Receipt{}, err
+	case hold.Payee != c.key.Account():
+		return Receipt{}, notThePayee(hold.Payee)
+	}
+	if earlier, found := hold.CaptureNamed(c.Reference); found {
+		return c.repeat(ctx, &hold, earlier)
+	}
+	return c.pay(ctx, &hold)
+}
+
+func notThePayee(payee chain.Address) error {
+	return fmt.Errorf("%w: the key is not that of the hold's payee, %v", ErrCaptureRefused, payee)
+}
+
+// awaitHold waits for a hold that the ledger does not show. It fails with ErrHoldClosed only once that is final.
+func (c *capturer) awaitHold(ctx context.Context) (chain.Hold, error) {
+	if hold, err := c.placedHold(ctx, chain.Provisional); !errors.Is(err, ErrHoldClosed) {
+		return hold, err
+	}
+	_, err := c.placedHold(ctx, chain.Final)
+	return chain.Hold{}, cmp.Or(err, errHoldChanged) // What has closed it may yet be revoked.
+}
+
+// placedHold reads the hold once its purchase has reached a level.
+func (c *capturer) placedHold(ctx context.Context, level chain.Level) (chain.Hold, error) {
+	switch placed, err := c.client.Await(ctx, c.Hold, level); {
+	case SafeToPayAfresh(err):
+		return chain.Hold{}, fmt.Errorf("%w: no hold was placed with this id (%s)", ErrCaptureRefused, err.Error())
+	case err == nil && !placed.IsHold():
+		return chain.Hold{}, fmt.Errorf("%w: that is the id of a %s, and not of a hold", ErrCaptureRefused, placed.Kind().Name)
+	case err != nil && !hasCode(err, api.CodePruned):
+		return chain.Hold{}, err
+	}
+	return c.client.Hold(ctx, c.Hold, level)
+}
+
+func (c *capturer) pay(ctx context.Context, hold *chain.Hold) (Receipt, error) {
+	now, err := c.client.Time(ctx)
+	if err != nil {
+		return Receipt{}, err
+	}
+	terms, err := c.terms(hold, chain.ExpiryAt(now.Add(chain.DefaultLifetime)))
+	if err != nil {
+		return Receipt{}, fmt.Errorf("%w: %w", ErrCaptureRefused, err)
+	}
+	paying := c.client.paying(c.key, Purchase{ChainID: c.client.Network().ID, Purchase: terms})
+	receipt, err := paying.reach(ctx, c.level)
+	if decline, ok := errors.AsType[*DeclinedError](err); ok && (decline.Receipt.Reason == chain.HoldClosed || decline.Receipt.Reason == chain.CaptureMismatch) {
+		c.client.known.saw(chain.Final, decline.Receipt.Seq)
+		return Receipt{}, errHoldChanged
+	}
+	return receipt, err
+}
+
+func (c *capturer) terms(hold *chain.Hold, expiry chain.Expiry) (chain.Purchase, error) {
+	plain := chain.Purchase{Payer: hold.Payee, Payee: hold.Payee, Amount: c.Amount, Reference: c.Reference, Expiry: expiry}
+	_, _ = rand.Read(plain.Salt[4:]) // It never fails. The first bytes stay zero, as no request's are.
+	if _, taken := hold.CaptureNamed(hold.Reference); !taken {
+		plain.Reference = cmp.Or(c.Reference, hold.Reference)
+	}
+	if c.releases() {
+		return plain.WithRelease(hold.ID, hold.Payer)
+	}
+	if c.All {
+		plain.Amount = hold.Held
+	}
+	if plain.Amount > hold.Held {
+		return chain.Purchase{}, fmt.Errorf("%w: %v of %v", chain.ErrExceedsHold, hold.Held, hold.Amount)
+	}
+	due := slices.DeleteFunc(hold.PartsOf(plain.Amount), func(due chain.Part) bool {
+		return slices.ContainsFunc(c.Parts, func(named chain.Part) bool { return named.Payee == due.Payee })
+	})
+	terms, err := plain.WithCapture(chain.Capture{Hold: hold.ID, From: hold.Payer, Parts: append(due, c.Parts...), KeepOpen: c.KeepOpen})
+	if err == nil {
+		err = hold.Fits(&terms)
+	}
+	return terms, err
+}
+
+// repeat answers a call whose reference an open hold remembers.
+func (c *capturer) repeat(ctx context.Context, hold *chain.Hold, earlier chain.PastCapture) (Receipt, error) {
+	if earlier.Amount != c.Amount || !c.KeepOpen {
+		return Receipt{}, fmt.Errorf("%w: %w, which took %v; %v is still held", ErrCaptureRefused, chain.ErrCaptureRepeated, earlier.Amount, hold.Held)
+	}
+	receipt, err := c.client.Await(ctx, earlier.ID, c.level)
+	switch {
+	case SafeToPayAfresh(err): // It has been revoked.
+		return Receipt{}, errHoldChanged
+	case hasCode(err, api.CodePruned):
+		if receipt, err = c.recall(ctx); err != nil {
+			err = ErrCapturedBefore
+		}
+	}
+	return receipt, err
+}
+
+// recall asks the index for the receipt of an earlier call like this one.
+func (c *capturer) recall(ctx context.Context) (Receipt, error) {
+	known, err := c.askIndex(ctx)
+	if err != nil {
+		return Receipt{}, &HoldClosedError{Unknown: err}
+	} else if known.Payment.Payee != c.key.Account() {
+		return Receipt{}, notThePayee(known.Payment.Payee)
+	}
+	i := slices.IndexFunc(known.Steps, func(step api.IndexedPayment) bool { return c.madeBy(&step.Purchase, known.Payment.Hold) })
+	if i < 0 {
+		return Receipt{}, &HoldClosedError{Status: known.Payment.Hold}
+	}
+	step := &known.Steps[i]
+	return c.client.confirmIndexed(ctx, Receipt{Receipt: step.Receipt, Level: step.Level, ChainID: step.ChainID}, c.level)
+}
+
+// askIndex waits until the index has all that the client knows to be final.
+func (c *capturer) askIndex(ctx context.Context) (api.HoldAnswer, error) {
+	if c.index == nil {
+		return api.HoldAnswer{}, errors.New("none was named")
+	}
+	index := *c.index
+	index.ChainID = c.client.Network().ID
+	for query := (Query{NotBefore: c.client.known.saw(chain.Final, 0)}); ; {
+		known, err := index.hold(ctx, c.Hold, query)
+		if failure, ok := errors.AsType[*api.IndexError](err); !ok || failure.Reason != api.IndexBehind || !wait.For(ctx, indexPoll) {
+			return known, err
+		}
+	}
+}
+
+// madeBy reports whether a step of the hold did what this call asks for.
+func (c *capturer) madeBy(step *chain.Purchase, status *api.HoldStatus) bool {
+	terms := step.Capture()
+	sameAmount := step.Total() == c.Amount
+	if c.All {
+		sameAmount = status.Released == 0
+	}
+	return terms.Hold == c.Hold && sameAmount && terms.KeepOpen == c.KeepOpen && (c.Reference == "" || c.Reference == step.Reference)
+}
