@@ -19,6 +19,7 @@ import type {
   SubscribeParams,
 } from "./api.js";
 import { bytes32, toHex } from "./bytes.js";
+import { type Capture, Capturer, type HoldChain, type Step, captureStep, releaseStep } from "./capture.js";
 import { endOf, lineage, takeSuccessor } from "./ending.js";
 import {
   ClosedError,
@@ -31,6 +32,7 @@ import {
   WrongChainError,
 } from "./errors.js";
 import { Follower } from "./follower.js";
+import { type Hold, holdKey, readHold } from "./hold.js";
 import type { IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
 import { LEVELS, checkLevel, rank } from "./level.js";
@@ -128,8 +130,8 @@ export class Client {
   readonly #seen: Record<Level, number> = { provisional: 0, locked: 0, final: 0 };
   #seenIn = 0;
 
-  /** Each stops a refund that is under way, which may be waiting for its index and for no node. */
-  readonly #refunds = new Set<AbortController>();
+  /** Each stops a refund or a capture that is under way, which may be waiting for its index and for no node. */
+  readonly #indexCalls = new Set<AbortController>();
 
   private constructor(nodes: Nodes, { network }: Link, config: Config) {
     this.#config = config;
@@ -192,7 +194,7 @@ export class Client {
     this.#nodes.close();
     for (const parent of this.parents) parent.close();
     this.#timekeeper.stop();
-    for (const refund of this.#refunds) refund.abort(new ClosedError());
+    for (const call of this.#indexCalls) call.abort(new ClosedError());
   }
 
   /**
@@ -313,19 +315,69 @@ export class Client {
    */
   async refund(key: Signer, index: Index, refund: Refund, options: LevelOptions = {}): Promise<IndexedPayment> {
     checkMembers(options, LEVEL_OPTIONS);
+    return this.#withIndex(options.signal, (chain, signal) =>
+      new Refunder(chain, key, index, refund, { ...options, signal }).run(),
+    );
+  }
+
+  /**
+   * Takes money of a hold, and returns once that has reached the level. The key signs for the hold's payee.
+   * If the hold is still on its way, this waits for it.
+   *
+   * It is safe to call again after any error, however late, and from several processes at once: the ledger takes nothing
+   * twice. A repeated call returns the first one's receipt. Once the hold is closed, only an index can find that.
+   * So without one, it throws a HoldClosedError that leaves open what closed the hold.
+   *
+   * It may also throw a CaptureError, or one of the errors of `pay`.
+   */
+  async capture(
+    key: Signer,
+    index: Index | undefined,
+    capture: Capture,
+    options: LevelOptions = {},
+  ): Promise<IndexedPayment> {
+    return this.#useHold(key, index, captureStep(capture), options);
+  }
+
+  /** Gives all that is left of a hold back to its payer. Otherwise it is like `capture`. */
+  async release(key: Signer, index: Index | undefined, hold: Hex, options: LevelOptions = {}): Promise<IndexedPayment> {
+    return this.#useHold(key, index, releaseStep(hold), options);
+  }
+
+  /** Returns a hold as it stands at a level, if it is open. It is a current node's word, as `balance` is. */
+  async hold(id: Hex, options: LevelOptions = {}): Promise<Hold | undefined> {
+    const { records } = await this.records([holdKey(id)], options);
+    return records.filter(({ key }) => key === holdKey(id)).map(readHold)[0];
+  }
+
+  #useHold(key: Signer, index: Index | undefined, step: Step, options: LevelOptions): Promise<IndexedPayment> {
+    const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
+    return this.#withIndex(signal, (chain, stop) => new Capturer(chain, key, index, step, level, stop).run());
+  }
+
+  async #withIndex<T>(
+    signal: AbortSignal | undefined,
+    work: (chain: HoldChain, stop: AbortSignal) => Promise<T>,
+  ): Promise<T> {
     const stop = new AbortController();
     if (this.#nodes.closed) throw new ClosedError();
-    const confirm = ({ id, chain_id }: IndexedPayment, level: Level) => {
-      const parent = this.#parentOf({ chain_id });
-      if (parent) return parent.receipt(id, { signal: stop.signal });
-      const tour = new Tour(this.#nodes, stop.signal);
-      tour.onPruned = "ask those in reach";
-      return this.#reach(new Pursuit(tour, id), level);
+    const chain: HoldChain = {
+      network: this.network,
+      time: this.time.bind(this),
+      pay: this.pay.bind(this),
+      wait: this.wait.bind(this),
+      hold: this.hold.bind(this),
+      finalSeq: () => this.#latestSeen("final"),
+      confirm: ({ id, chain_id }, level) => {
+        const parent = this.#parentOf({ chain_id });
+        if (parent) return parent.receipt(id, { signal: stop.signal });
+        const tour = new Tour(this.#nodes, stop.signal);
+        tour.onPruned = "ask those in reach";
+        return this.#reach(new Pursuit(tour, id), level);
+      },
     };
-    const chain = { network: this.network, time: this.time.bind(this), pay: this.pay.bind(this), confirm };
-    const refunder = new Refunder(chain, key, index, refund, { ...options, signal: stop.signal });
-    this.#refunds.add(stop);
-    return within(options.signal, stop, () => refunder.run()).finally(() => this.#refunds.delete(stop));
+    this.#indexCalls.add(stop);
+    return within(signal, stop, async () => work(chain, stop.signal)).finally(() => this.#indexCalls.delete(stop));
   }
 
   /**

@@ -1,5 +1,5 @@
 import type { ErrorObject, Hex, NodeEvent, Position, ProvenReceipt, Reason, Receipt, Retry, Scope } from "./api.js";
-import type { IndexAsOf } from "./index-api.js";
+import type { HoldStatus, IndexAsOf } from "./index-api.js";
 import { REASONS } from "./reason.js";
 
 /** The base of every error that this library makes. */
@@ -123,6 +123,36 @@ export class RefundError extends KestrelError {
     message: string,
   ) {
     super(message);
+  }
+}
+
+/** `capture` or `release` refused, and moved no money. With "captured_before", an earlier call has made this very capture. */
+export class CaptureError extends KestrelError {
+  override name = "CaptureError";
+
+  constructor(
+    readonly reason: "not_capturable" | "exceeds_hold" | "reference_used" | "captured_before",
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/** A call took and released nothing, because its hold had been closed or had expired. That is final. */
+export class HoldClosedError extends KestrelError {
+  override name = "HoldClosedError";
+
+  /** `status` is the index's account of the hold. Without it, `cause` says why, and an earlier call may have done the same as this one. */
+  constructor(
+    readonly status?: HoldStatus,
+    cause?: unknown,
+  ) {
+    super(
+      status
+        ? `the hold is already ${status.state}`
+        : `the hold is no longer open, and only an index can tell why: ${cause}`,
+      { cause },
+    );
   }
 }
 

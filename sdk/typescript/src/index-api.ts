@@ -44,6 +44,12 @@ export interface IndexedPayment extends Receipt {
   level: Level;
   /** What `postings` returns, if the payment has details and was paid. */
   postings?: Posting[];
+  /** What a payment with `details` gave the account whose history or webhook this is. */
+  received?: Amount;
+  /** The status of the hold that the payment has placed. */
+  hold?: HoldStatus;
+  /** The terms of a capture or a release. `from` is the hold's payer. */
+  of_hold?: { hold: Hex; from: Address; keep_open?: true; parts?: { payee: Address; amount: Amount }[] };
   /**
    * Set if `refunds` names an earlier, paid payment, and this one goes from its payee back to its payer.
    * Anybody can name any payment, so without `is_refund` this is a payment like any other.
@@ -70,6 +76,24 @@ export type RequestStatus =
     }
   /** An open request may still be paid, so make no other for its order. Nobody paid an expired one, and nobody can. */
   | { state: "open" | "expired"; payment?: undefined; refunded?: undefined; extra?: undefined; as_of: IndexAsOf };
+
+/** What has become of a hold. `held`, `captured` and `released` add up to its `amount`. */
+export interface HoldStatus {
+  state: "open" | "captured" | "released" | "expired";
+  /** In seconds since 1970. */
+  until: number;
+  amount: Amount;
+  held: Amount;
+  captured: Amount;
+  released: Amount;
+}
+
+export interface HoldAnswer {
+  payment: IndexedPayment & { hold: HoldStatus };
+  /** The paid captures and any release, the oldest first. */
+  steps: IndexedPayment[];
+  as_of: IndexAsOf;
+}
 
 export interface PaymentPage {
   payments: IndexedPayment[];
@@ -154,7 +178,8 @@ export type Webhook = {
   /** Of two messages about one payment, the one with the higher sequence holds. */
   sequence: number;
 } & (
-  | { type: "payment.received" | "payment.sent"; data: IndexedPayment }
+  | { type: "payment.received" | "payment.part_received" | "payment.sent"; data: IndexedPayment }
+  | { type: "hold.placed" | "hold.released" | "hold.expired"; data: IndexedPayment }
   | { type: "payment.revoked"; data: WebhookRevocation }
 );
 

@@ -14,6 +14,7 @@ import type {
   DayTotals,
   Days,
   HistoryQuery,
+  HoldAnswer,
   IndexAsOf,
   IndexStatus,
   IndexedPayment,
@@ -144,6 +145,11 @@ export class Index {
   /** Returns a payment, the sum that its payee has given back, and one page of those refunds, the oldest first. */
   async refunds(id: Hex, query: Query = {}, options?: Options): Promise<RefundPage> {
     return this.#get(`payments/${toHex(bytes32(id))}/refunds`, checkMembers(query, QUERY), options);
+  }
+
+  /** Returns what has become of a hold, with its captures. Unlike a node, an index also knows those that are closed. */
+  async hold(id: Hex, query: Pick<Query, "level" | "not_before"> = {}, options?: Options): Promise<HoldAnswer> {
+    return this.#get(`holds/${toHex(bytes32(id))}`, checkMembers(query, PLACE), options);
   }
 
   /** Adds up an account's final payments for each day. A day's totals can still grow until it is `complete`. */

@@ -7,6 +7,8 @@
  */
 export type * from "./api.js";
 export { signMoney, type ActFrame, type MoneyOrder } from "./act.js";
+export type { Capture } from "./capture.js";
+export { type Hold, holdKey, readHold } from "./hold.js";
 export { Client, type Config, type Order, type Sale } from "./client.js";
 export type { LevelOptions, Options, RequestOptions } from "./options.js";
 export * from "./errors.js";

@@ -1,6 +1,6 @@
 // Refunds that are safe to repeat, and stay within their payment. docs/refunds.md explains how.
 
-import type { Amount, Hex, Level, ProvenReceipt, Purchase } from "./api.js";
+import type { Amount, Hex, Level, Purchase } from "./api.js";
 import { millionths, toHex, u64 } from "./bytes.js";
 import { lineage } from "./ending.js";
 import {
@@ -13,17 +13,16 @@ import {
   RefundError,
   SupersededError,
   WrongChainError,
-  safeToPayAfresh,
 } from "./errors.js";
 import type { IndexStatus, IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
+import { type Chain, INDEX_POLL_MS, confirmIndexed } from "./indexed.js";
 import { sourceOf } from "./kind-capture.js";
-import { checkLevel, rank } from "./level.js";
+import { checkLevel } from "./level.js";
 import { formatAmount } from "./money.js";
 import type { Network } from "./network.js";
 import { partFor } from "./postings.js";
 import { type LevelOptions, type Options, checkMembers } from "./options.js";
-import { isPruned } from "./parent.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS, encodeReference, isPurchaseId, lastSlot, purchaseId } from "./purchase.js";
 import { type Signer, accountOf } from "./signer.js";
 import { isTransferId, transferId } from "./transfer.js";
@@ -31,8 +30,6 @@ import { sleep } from "./wait.js";
 
 /** All refunds expire at a multiple of this, in every client. */
 const WINDOW_SECONDS = 30;
-/** The pause before asking an index again that is behind. */
-const INDEX_POLL_MS = 100;
 
 /**
  * Gives back an `amount` of a payment, or with `all: true` all that has not been refunded yet.
@@ -44,14 +41,6 @@ const INDEX_POLL_MS = 100;
 export type Refund =
   | { payment: Hex; amount: Amount | bigint; all?: undefined; reference: string }
   | { payment: Hex; all: true; amount?: undefined; reference?: string };
-
-/** What a refunder needs of a client. `confirm` is `wait`, but gives up once the nodes in reach have pruned the payment. */
-interface Chain {
-  network: Network;
-  time(options: Options): Promise<number>;
-  pay(key: Signer, purchase: Purchase, options: LevelOptions): Promise<ProvenReceipt>;
-  confirm(payment: IndexedPayment, level: Level): Promise<ProvenReceipt>;
-}
 
 /** One payment's refunds by their ids. All are locked or final, and paid or declined. */
 type Settled = Map<Hex, IndexedPayment>;
@@ -155,6 +144,9 @@ export class Refunder {
     }
     if (original.outcome !== "paid") throw new RefundError("not_refundable", `the payment was ${original.outcome}`);
     if (original.is_refund) throw new RefundError("not_refundable", "the payment is a refund itself");
+    if (original.details?.kind === "hold") {
+      throw new RefundError("not_refundable", "a hold pays nobody; refund a capture by its own id");
+    }
     if (partFor(original, this.#refunder) === undefined) {
       throw new RefundError("not_refundable", `the key is not that of the payee, ${original.payee}`);
     }
@@ -216,15 +208,7 @@ export class Refunder {
         `the refund "${earlier.reference}" gave back ${formatAmount(earlier.amount)}`,
       );
     }
-    try {
-      const proven = await this.client.confirm(earlier, this.#level);
-      const terms = ["amount", "reference", "payer", "payee", "refunds"] as const;
-      if (terms.every((term) => proven[term] === earlier[term])) return { ...earlier, ...proven };
-    } catch (error) {
-      if (isPruned(error) && rank(earlier.level) >= rank(this.#level)) return earlier;
-      if (!safeToPayAfresh(error)) throw error;
-    }
-    throw new ProofError(`the index lists the refund ${earlier.id} otherwise than the chain does`);
+    return confirmIndexed(this.client, earlier, this.#level);
   }
 
   #amountWithin(left: bigint, original: IndexedPayment): Amount {

@@ -1,0 +1,210 @@
+// Captures and releases that are safe to repeat. docs/payments.md explains how.
+
+import type { Amount, Hex, Level, ProvenReceipt, Purchase } from "./api.js";
+import { CaptureError, DeclinedError, HoldClosedError, IndexError, MalformedError, safeToPayAfresh } from "./errors.js";
+import { type Hold, MAX_OPEN_CAPTURES, captureNamed, partsDue } from "./hold.js";
+import type { HoldAnswer, HoldStatus, IndexedPayment } from "./index-api.js";
+import type { Index } from "./index-client.js";
+import { type Chain, INDEX_POLL_MS, confirmIndexed } from "./indexed.js";
+import { captureOf, withCapture, withRelease } from "./kind-capture.js";
+import { checkLevel } from "./level.js";
+import { formatAmount } from "./money.js";
+import { type LevelOptions, type Members, checkMembers } from "./options.js";
+import { isPruned } from "./parent.js";
+import { type Part, type PartOrder, parseParts, positive } from "./parts.js";
+import { totalOf } from "./postings.js";
+import { encodeReference, isPurchaseId, randomSalt } from "./purchase.js";
+import { type Signer, accountOf } from "./signer.js";
+import { sleep } from "./wait.js";
+
+/** Takes an `amount` of a hold, or with `all: true` all that is still held. */
+export interface Capture {
+  /** The id of the purchase that placed the hold. */
+  hold: Hex;
+  amount?: Amount | bigint;
+  all?: true;
+  /** Leaves the rest held for later captures. Otherwise the rest is released. */
+  keepOpen?: boolean;
+  /**
+   * The shop's name for this capture, and its idempotency key: a hold gets one capture under each name.
+   * `keepOpen` needs one. Otherwise the default is the hold's own.
+   */
+  reference?: string;
+  /** They come out of the amount. Those that the hold names are paid in proportion, and need not be listed. */
+  parts?: readonly PartOrder[];
+}
+
+/** A capture that has been checked. A release is one that takes nothing. */
+export interface Step {
+  hold: Hex;
+  takes: bigint | "all";
+  keepOpen: boolean;
+  reference: string;
+  parts: Part[];
+}
+
+const CAPTURE: Members<Capture> = { hold: 1, amount: 1, all: 1, keepOpen: 1, reference: 1, parts: 1 };
+const LIFETIME_MS = 10_000;
+const RETRY_MS = 100;
+
+export function releaseStep(hold: Hex): Step {
+  if (!isPurchaseId(hold)) throw new MalformedError(`${hold} is not the id of a hold`);
+  return { hold, takes: 0n, keepOpen: false, reference: "", parts: [] };
+}
+
+export function captureStep(capture: Capture): Step {
+  const { hold, amount, all, keepOpen = false, reference = "", parts } = checkMembers(capture, CAPTURE);
+  if (amount === undefined ? all !== true : all !== undefined) {
+    throw new MalformedError("a capture needs either an amount, or `all: true` to take all that is held");
+  }
+  if (keepOpen && (all || !reference)) {
+    throw new MalformedError("keepOpen needs an amount, and a reference, which tells a retry from a second capture");
+  }
+  encodeReference(reference, 0);
+  const takes = amount === undefined ? "all" : positive(amount);
+  return { ...releaseStep(hold), takes, keepOpen, reference, parts: parseParts(parts) };
+}
+
+/** What a capturer needs of a client. `finalSeq` is the latest that it has reported as final. */
+export interface HoldChain extends Chain {
+  hold(id: Hex, options: LevelOptions): Promise<Hold | undefined>;
+  wait(id: Hex, options: LevelOptions): Promise<ProvenReceipt>;
+  finalSeq(): number;
+}
+
+/** Makes one capture or release. An attempt gives undefined if it took nothing, because the hold was no longer as it had been read. */
+export class Capturer {
+  constructor(
+    private readonly client: HoldChain,
+    private readonly key: Signer,
+    private readonly index: Pick<Index, "hold"> | undefined,
+    private readonly step: Step,
+    private readonly level: Level,
+    private readonly signal: AbortSignal,
+  ) {
+    checkLevel(level);
+  }
+
+  async run(): Promise<IndexedPayment> {
+    for (; ; await sleep(RETRY_MS, this.signal)) {
+      const receipt = await this.#attempt();
+      if (receipt) return receipt;
+    }
+  }
+
+  #at(level: Level): LevelOptions {
+    return { level, signal: this.signal };
+  }
+
+  async #attempt(): Promise<IndexedPayment | undefined> {
+    const hold =
+      (await this.client.hold(this.step.hold, this.#at("provisional"))) ?? (await this.#placedHold("provisional"));
+    // Until it is final, what has closed the hold may yet be revoked.
+    if (!hold) return (await this.#placedHold("final")) ? undefined : this.#recall();
+    this.#checkPayee(hold);
+    const earlier = captureNamed(hold, this.step.reference);
+    if (earlier) return this.#repeat(earlier);
+    const now = await this.client.time({ signal: this.signal });
+    try {
+      return await this.client.pay(this.key, this.#terms(hold, now), this.#at(this.level));
+    } catch (error) {
+      if (error instanceof DeclinedError && ["hold_closed", "capture_mismatch"].includes(error.reason))
+        return undefined;
+      throw error;
+    }
+  }
+
+  #checkPayee({ payee }: { payee: Hex }): void {
+    if (payee !== accountOf(this.key)) {
+      throw new CaptureError("not_capturable", `the key is not that of the hold's payee, ${payee}`);
+    }
+  }
+
+  /** Reads the hold once its purchase has reached a level. */
+  async #placedHold(level: Level): Promise<Hold | undefined> {
+    const noHold = new CaptureError("not_capturable", `no hold was placed with the id ${this.step.hold}`);
+    try {
+      if ((await this.client.wait(this.step.hold, this.#at(level))).details?.kind !== "hold") throw noHold;
+    } catch (error) {
+      if (!isPruned(error)) throw safeToPayAfresh(error) ? noHold : error;
+    }
+    return this.client.hold(this.step.hold, this.#at(level));
+  }
+
+  #terms(hold: Hold, now: number): Purchase {
+    const { takes, keepOpen, reference, parts } = this.step;
+    const amount = takes === "all" ? BigInt(hold.held) : takes;
+    const plain: Purchase = {
+      chain_id: this.client.network.chainId,
+      payer: hold.payee,
+      payee: hold.payee,
+      amount: `${amount}`,
+      reference: reference || (captureNamed(hold, hold.reference) ? "" : hold.reference),
+      expiry: Math.ceil((now + LIFETIME_MS) / 1000),
+      salt: randomSalt(),
+    };
+    if (amount === 0n) return withRelease(plain, hold.id, hold.payer);
+    if (amount > BigInt(hold.held)) {
+      throw new CaptureError("exceeds_hold", `only ${formatAmount(hold.held)} is left of the hold`);
+    }
+    if (keepOpen && amount < BigInt(hold.held) && hold.captures.length >= MAX_OPEN_CAPTURES) {
+      throw new CaptureError("not_capturable", `after ${MAX_OPEN_CAPTURES} captures, the next must close the hold`);
+    }
+    const unnamed = partsDue(hold, amount).filter((due) => {
+      const named = parts.find(({ payee }) => payee === due.payee);
+      if (named && BigInt(named.amount) < BigInt(due.amount)) {
+        throw new CaptureError("not_capturable", `the hold gives ${due.payee} at least ${formatAmount(due.amount)}`);
+      }
+      return !named;
+    });
+    return withCapture(plain, { hold: hold.id, from: hold.payer, keep_open: keepOpen, parts: [...unnamed, ...parts] });
+  }
+
+  /** Answers a call whose reference an open hold remembers. */
+  async #repeat({ id, amount }: { id: Hex; amount: Amount }): Promise<IndexedPayment | undefined> {
+    if (BigInt(amount) !== this.step.takes || !this.step.keepOpen) {
+      throw new CaptureError("reference_used", `the capture "${this.step.reference}" took ${formatAmount(amount)}`);
+    }
+    try {
+      return await this.client.wait(id, this.#at(this.level));
+    } catch (error) {
+      if (safeToPayAfresh(error)) return undefined; // It has been revoked.
+      if (!isPruned(error)) throw error;
+    }
+    return this.#recall().catch(() => {
+      throw new CaptureError("captured_before", "this capture was made earlier, and the nodes have pruned its receipt");
+    });
+  }
+
+  /** Asks the index for the receipt of an earlier call like this one. */
+  async #recall(): Promise<IndexedPayment> {
+    const { payment, steps } = await this.#askIndex().catch((cause) => {
+      throw new HoldClosedError(undefined, cause);
+    });
+    this.#checkPayee(payment);
+    const earlier = steps.find((step) => this.#madeBy(step, payment.hold));
+    if (!earlier) throw new HoldClosedError(payment.hold);
+    return confirmIndexed(this.client, earlier, this.level);
+  }
+
+  /** Waits until the index has all that the client knows to be final. */
+  async #askIndex(): Promise<HoldAnswer> {
+    if (!this.index) throw new Error("none was named");
+    for (const place = { not_before: this.client.finalSeq() }; ; await sleep(INDEX_POLL_MS, this.signal)) {
+      try {
+        return await this.index.hold(this.step.hold, place, { signal: this.signal });
+      } catch (error) {
+        if (!(error instanceof IndexError && error.reason === "behind")) throw error;
+      }
+    }
+  }
+
+  /** Whether a step of the hold did what this call asks for. */
+  #madeBy(step: IndexedPayment, { released }: HoldStatus): boolean {
+    const [{ hold, takes, keepOpen, reference }, terms] = [this.step, captureOf(step)];
+    const sameAmount = takes === "all" ? released === "0" : BigInt(totalOf(step)) === takes;
+    return (
+      terms?.hold === hold && sameAmount && terms.keep_open === keepOpen && [step.reference, ""].includes(reference)
+    );
+  }
+}
