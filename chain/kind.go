@@ -32,6 +32,10 @@ type Kind struct {
 	// Execute decides a payment that has passed Check, and is neither expired nor a duplicate. If its
 	// outcome is Void, it must have changed nothing. Without it the outcome is that of [Ledger.Post].
 	Execute func(Ledger, *Receipt) (Outcome, Reason)
+	// Right is what the key that signs must have, if not [MayPay].
+	Right Rights
+	// Spending returns what counts against that key's limits, and whose it would be. Without it that is every leg.
+	Spending func(View, *Receipt) []Part
 	// Describe says in a few words what the legs do not show.
 	Describe func(*Receipt) string
 }

@@ -26,13 +26,14 @@ type Capture struct {
 }
 
 var captureKind = Kind{
-	Name: "capture", Code: captureCode, MaxDetails: holdNameSize + 1 + maxPartsSize,
+	Name: "capture", Code: captureCode, Right: MayCapture, MaxDetails: holdNameSize + 1 + maxPartsSize,
 	WellFormed: func(details string) bool {
 		_, ok := readCapture(details)
 		return ok
 	},
 	Allowed:  func(r Rules) bool { return r.Holds },
 	Check:    checkCapture,
+	Spending: partsBeyondHold,
 	Execute:  executeCapture,
 	Describe: func(r *Receipt) string { return "capture of " + r.captureTerms().hold.String() },
 	Leg: func(r *Receipt, i int) (Posting, bool) {
@@ -43,7 +44,7 @@ var captureKind = Kind{
 
 // A release gives all that is left of a hold back to its payer. The hold's payee signs it, and its amount is zero.
 var releaseKind = Kind{
-	Name: "release", Code: releaseCode, MaxDetails: holdNameSize,
+	Name: "release", Code: releaseCode, Right: MayCapture, MaxDetails: holdNameSize,
 	WellFormed: func(details string) bool { return len(details) == holdNameSize },
 	Allowed:    func(r Rules) bool { return r.Holds },
 	Check: func(p *Purchase) error {
@@ -135,7 +136,7 @@ func checkCapture(p *Purchase) error {
 }
 
 // namedHold returns the open hold that a capture or a release is about, if that is between the same two accounts.
-func namedHold(l Ledger, r *Receipt) (Hold, bool) {
+func namedHold(l View, r *Receipt) (Hold, bool) {
 	terms := r.captureTerms()
 	record, found := l.Record(HoldKey(terms.hold))
 	if !found {
@@ -143,6 +144,15 @@ func namedHold(l Ledger, r *Receipt) (Hold, bool) {
 	}
 	hold, err := ReadHold(record)
 	return hold, err == nil && hold.Payer == terms.from && hold.Payee == r.Payee
+}
+
+// partsBeyondHold returns what a capture gives away of the payee's own money: its parts, less those that the hold demands.
+func partsBeyondHold(state View, r *Receipt) []Part {
+	hold, open := namedHold(state, r)
+	if !open {
+		return nil // It will move nothing.
+	}
+	return partsBeyond(r.captureTerms().parts.list(), hold.PartsOf(r.Total()))
 }
 
 // executeCapture also executes a release, which takes nothing and does not keep the hold open.

@@ -22,6 +22,10 @@ var holdKind = Kind{
 	Allowed: func(r Rules) bool { return r.Holds },
 	Check:   checkHold,
 	Execute: executeHold,
+	Spending: func(_ View, r *Receipt) []Part {
+		terms := r.saleTerms()
+		return append(terms.parts.list(), Part{r.Payee, terms.held - terms.parts.sum()})
+	},
 	Leg: func(r *Receipt, i int) (Posting, bool) {
 		return Posting{From: r.Payer, To: r.Payee, Amount: r.saleTerms().held, Type: Held}, i == 0
 	},

@@ -1,7 +1,7 @@
 package chain
 
 // A refund is a purchase that names the payment which it gives back.
-var refundKind = Kind{Name: "refund", Check: CheckPurchase, Identity: refundIdentity}
+var refundKind = Kind{Name: "refund", Right: MayRefund, Check: CheckPurchase, Identity: refundIdentity}
 
 // refundIdentity leaves the amount and the reference out of a refund's id. Two tills that refund one payment at the same
 // time, with the same expiry and salt, then make the same id, and the ledger executes only one of them.

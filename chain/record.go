@@ -16,6 +16,8 @@ type TableInfo struct {
 var tables = [256]TableInfo{
 	StandingTable: {Name: "standing"},
 	HoldsTable:    {Name: "hold", Expire: expireHold},
+	KeyringsTable: {Name: "keyrings"},
+	KeysTable:     {Name: "keys"},
 }
 
 // RegisterTable adds a table, so that a test can try one that the protocol lacks. Call it only from an init function.

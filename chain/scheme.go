@@ -11,6 +11,8 @@ type Scheme struct {
 
 	// code opens a payment's body, and is part of the protocol.
 	code uint8
+	// allowed reports whether a version of the protocol has the scheme. Without it every version does.
+	allowed func(Rules) bool
 	// maxSize is the most bytes of a payment without details.
 	maxSize int
 	// appendBody appends what follows the code. readBody reads that, and sets all that is derived from it.
@@ -24,7 +26,7 @@ type Scheme struct {
 }
 
 // The functions take payments by value because a pointer that is passed to one would move its payment to the heap.
-var schemes = []*Scheme{&ed25519Scheme, &transferScheme, &actScheme}
+var schemes = []*Scheme{&ed25519Scheme, &transferScheme, &actScheme, &ethereumScheme}
 
 func schemeWithCode(code uint8) *Scheme {
 	for _, scheme := range schemes {

@@ -51,6 +51,9 @@ func (p *Payment) Admissible(version Protocol) error {
 	if p.HasSigner() && !version.Rules().AccountKeys {
 		return fmt.Errorf("the chain runs version %d of the protocol, in which only an account's first key can sign", version)
 	}
+	if allowed := p.Scheme().allowed; allowed != nil && !allowed(version.Rules()) {
+		return fmt.Errorf("the chain runs version %d of the protocol, which does not have this way to sign", version)
+	}
 	return p.Kind().Admits(&p.Purchase, version)
 }
 

@@ -80,15 +80,22 @@ func (tx *transaction) digest() Hash {
 
 // signer rejects a high S, so nobody but the payer can give a transfer a second hash.
 func (tx *transaction) signer() (Address, error) {
+	if tx.parity.BitLen() > 1 {
+		return Address{}, errSignatureValues
+	}
+	return recoverAddress(tx.digest(), tx.r, tx.s, byte(tx.parity.Bit(0)))
+}
+
+// recoverAddress returns the address of the Ethereum key that signed a digest. It refuses a high S.
+func recoverAddress(digest Hash, rBytes, sBytes []byte, parity byte) (Address, error) {
 	var r, s secp256k1.ModNScalar
-	if tx.parity.BitLen() > 1 || max(len(tx.r), len(tx.s)) > 32 || r.SetByteSlice(tx.r) || s.SetByteSlice(tx.s) || r.IsZero() || s.IsZero() || s.IsOverHalfOrder() {
+	if parity > 1 || max(len(rBytes), len(sBytes)) > 32 || r.SetByteSlice(rBytes) || s.SetByteSlice(sBytes) || r.IsZero() || s.IsZero() || s.IsOverHalfOrder() {
 		return Address{}, errSignatureValues
 	}
 	signature := make([]byte, 65)
 	r.PutBytesUnchecked(signature)
 	s.PutBytesUnchecked(signature[32:])
-	signature[64] = byte(tx.parity.Bit(0))
-	digest := tx.digest()
+	signature[64] = parity
 	key, err := recoverKey(digest[:], signature)
 	if err != nil {
 		return Address{}, err

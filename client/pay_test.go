@@ -26,9 +26,11 @@ type fixture struct {
 	ctx context.Context
 }
 
-func start(t *testing.T, nodes int) *fixture {
+func start(t *testing.T, nodes int) *fixture { return startIn(t, 0, nodes) }
+
+func startIn(t *testing.T, protocol chain.Protocol, nodes int) *fixture {
 	memory := memnet.New()
-	f := &fixture{Cluster: rpctest.StartOn(memory, nodes, rpc.Limits{}), net: memory, t: t}
+	f := &fixture{Cluster: rpctest.StartIn(protocol, memory, nodes, rpc.Limits{}), net: memory, t: t}
 	t.Cleanup(f.Cluster.Close)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	t.Cleanup(cancel)

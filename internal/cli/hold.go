@@ -10,7 +10,6 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/state/keyfile"
 )
 
 // holdFlags are what 'capture' and 'release' share.
@@ -20,6 +19,7 @@ type holdFlags struct {
 	Wait    level         `default:"final" placeholder:"LEVEL" help:"Return once it is paid (provisional), locked or final (default: ${default})."`
 	Timeout time.Duration `default:"60s" help:"How long to keep trying."`
 	JSON    bool          `help:"Print the receipt as JSON."`
+	fromFlag
 	indexFlags
 	clientFlags
 }
@@ -31,7 +31,7 @@ type holdCall func(context.Context, *client.Client, client.Signer, *client.Index
 
 func (f *holdFlags) run(ctx context.Context, out io.Writer, call holdCall) error {
 	outliveOutput()
-	key, err := keyfile.Load(f.Key)
+	key, err := f.signer(f.Key)
 	if err != nil {
 		return err
 	}

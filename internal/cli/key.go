@@ -12,9 +12,17 @@ import (
 )
 
 type keyCommand struct {
-	New    keyNewCommand    `cmd:"" help:"Make a key in a new file that only you can read."`
-	Show   keyShowCommand   `cmd:"" help:"Show a key's address and public half."`
-	Retire keyRetireCommand `cmd:"" help:"Put a validator's next key in place of its old one, once the validator will never need that again."`
+	New       keyNewCommand       `cmd:"" help:"Make a key in a new file that only you can read."`
+	Show      keyShowCommand      `cmd:"" help:"Show a key's address and public half."`
+	List      keyListCommand      `cmd:"" help:"Show an account's keys, what they may do, and its guardian."`
+	Authorize keyAuthorizeCommand `cmd:"" help:"Let another key sign for your account, within limits."`
+	Revoke    keyRevokeCommand    `cmd:"" help:"Take a key or a mandate off your account."`
+	Guardian  keyGuardianCommand  `cmd:"" help:"Name who can stop your account and give it a new key, if you lose yours."`
+	Object    keyObjectCommand    `cmd:"" help:"Cancel a recovery of your account."`
+	Stop      keyStopCommand      `cmd:"" help:"As a guardian: stop an account's payments at once."`
+	Resume    keyResumeCommand    `cmd:"" help:"As a guardian: end an account's stop, and cancel its recovery."`
+	Recover   keyRecoverCommand   `cmd:"" help:"As a guardian: give an account a new key, after its delay."`
+	Retire    keyRetireCommand    `cmd:"" help:"Put a validator's next key in place of its old one, once the validator will never need that again."`
 }
 
 type keyShowCommand struct {

@@ -15,7 +15,6 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/state/fsync"
-	"kestrel/internal/state/keyfile"
 )
 
 type payCommand struct {
@@ -28,6 +27,7 @@ type payCommand struct {
 	Purchase  string          `placeholder:"FILE" help:"Save the purchase here before sending it. If the file exists, pay that purchase instead of a new one; --to and --amount may then be left out."`
 	Timeout   time.Duration   `default:"30s" help:"How long to keep trying."`
 	JSON      bool            `help:"Print the outcome, with its proof, as JSON."`
+	fromFlag
 	saleFlags
 	clientFlags
 	indexFlags
@@ -36,7 +36,7 @@ type payCommand struct {
 func (*payCommand) Help() string {
 	return `Give a shop's request, or else --to and --amount. With a request, or with --purchase, the same command can be run again at any time and never pays twice. Without either, each run is a new payment. If the nodes have pruned the purchase, an index is asked what became of it.
 
-Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; 5 undecided, after which it is not; 1 and 2, this run sent nothing.`
+Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; 5 undecided, after which it is not; 9 denied, because the key has no authority for it; 1 and 2, this run sent nothing.`
 }
 
 func (p *payCommand) Validate() error {
@@ -53,12 +53,14 @@ func (p *payCommand) Validate() error {
 type payReport struct {
 	// ID is left out for a request that nobody is known to have paid.
 	ID chain.ID `json:"id,omitzero"`
-	// Outcome is paid, declined, expired or undecided.
+	// Outcome is paid, declined, expired, denied or undecided.
 	Outcome string `json:"outcome"`
 	// Lost says that it is expired because its chain has ended, and the successor has not kept it.
 	Lost bool `json:"lost,omitzero"`
 	// Reason says why it was declined.
 	Reason chain.Reason `json:"reason,omitzero"`
+	// Denial says why the key has no authority.
+	Denial string `json:"denial,omitzero"`
 	// Milliseconds says when each level was seen.
 	Milliseconds map[chain.Level]int64 `json:"ms,omitempty"`
 	// Revocations counts the times that 'paid' was taken back on the way.
@@ -70,7 +72,7 @@ type payReport struct {
 
 func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	outliveOutput()
-	key, err := keyfile.Load(p.Key)
+	key, err := p.signer(p.Key)
 	if err != nil {
 		return err
 	}
@@ -81,7 +83,7 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
-	purchase, err := p.prepare(ctx, c, key.Public().Address())
+	purchase, err := p.prepare(ctx, c, key.Account())
 	if err != nil {
 		return err
 	}
@@ -107,6 +109,10 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 
 // conclude notes how a purchase ended, and gives the error its exit code.
 func (r *payReport) conclude(err error) error {
+	if denial, denied := errors.AsType[chain.Denial](err); denied {
+		r.Outcome, r.Denial = "denied", denial.Name()
+		return explainDenial(err)
+	}
 	switch decline, declined := errors.AsType[*client.DeclinedError](err); {
 	case err == nil:
 		r.Outcome = "paid"
@@ -126,7 +132,7 @@ func (r *payReport) conclude(err error) error {
 	return exitError{fmt.Errorf("%w\nThe money may have moved: %s", err, advice), exitUndecided}
 }
 
-func (p *payCommand) track(ctx context.Context, c *client.Client, key chain.PrivateKey, purchase client.Purchase, progress io.Writer) (payReport, error) {
+func (p *payCommand) track(ctx context.Context, c *client.Client, key client.Signer, purchase client.Purchase, progress io.Writer) (payReport, error) {
 	report := payReport{ID: purchase.ID(), Milliseconds: map[chain.Level]int64{}}
 	began, next := time.Now(), chain.Provisional
 	for step, err := range c.Track(ctx, key, purchase) {

@@ -41,7 +41,7 @@ type WalletCommands struct {
 
 // OperatorCommands run and administer a network. Both programs have them.
 type OperatorCommands struct {
-	Key        keyCommand        `cmd:"" group:"Everyone" help:"Make or inspect a key file."`
+	Key        keyCommand        `cmd:"" group:"Everyone" help:"Make a key, or manage an account's keys, mandates and guardian."`
 	Validators validatorsCommand `cmd:"" group:"Everyone" help:"List the present validators, verified from the genesis."`
 	Status     statusCommand     `cmd:"" group:"Everyone" help:"Show whether nodes are current, and where they stand."`
 	Completion completionCommand `cmd:"" group:"Everyone" help:"Print a completion script for a shell."`
@@ -70,6 +70,7 @@ const (
 	exitStale      = 6
 	exitFalseChain = 7
 	exitReplaced   = 8
+	exitDenied     = 9
 	// exitSettings takes the place of exitUsage for the commands that run as services. Go exits with 2
 	// after a panic, and a supervisor must tell that from a mistake which no restart cures. It is EX_CONFIG of sysexits.h.
 	exitSettings = 78

@@ -10,7 +10,6 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
-	"kestrel/internal/state/keyfile"
 )
 
 type refundCommand struct {
@@ -22,6 +21,7 @@ type refundCommand struct {
 	Wait      level         `default:"final" placeholder:"LEVEL" help:"Return once the refund is paid (provisional), locked or final (default: ${default})."`
 	Timeout   time.Duration `default:"60s" help:"How long to keep trying."`
 	JSON      bool          `help:"Print the refund's receipt as JSON."`
+	fromFlag
 	indexFlags
 	clientFlags
 }
@@ -46,7 +46,7 @@ func (r *refundCommand) Validate() error {
 
 func (r *refundCommand) Run(ctx context.Context, out io.Writer) error {
 	outliveOutput()
-	key, err := keyfile.Load(r.Key)
+	key, err := r.signer(r.Key)
 	if err != nil {
 		return err
 	}
@@ -76,6 +76,9 @@ func (r *refundCommand) Run(ctx context.Context, out io.Writer) error {
 }
 
 func explainRefund(err error) error {
+	if denied := explainDenial(err); denied != nil {
+		return denied
+	}
 	_, undecided := errors.AsType[*client.UndecidedError](err)
 	switch {
 	case undecided:

@@ -83,6 +83,11 @@ func (n *Node) Propose(purchases ...chain.Purchase) *replica.Executed {
 	return n.stream(n.Build(false, purchases...))
 }
 
+// ProposeReceipts is like Propose, for receipts without outcomes.
+func (n *Node) ProposeReceipts(receipts []chain.Receipt) *replica.Executed {
+	return n.stream(n.build(false, receipts))
+}
+
 // CloseBlock is like Propose, but the partial block closes its block.
 func (n *Node) CloseBlock(purchases ...chain.Purchase) *replica.Executed {
 	return n.stream(n.Build(true, purchases...))

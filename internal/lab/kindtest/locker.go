@@ -72,7 +72,7 @@ func executeLocker(l chain.Ledger, r *chain.Receipt) (chain.Outcome, chain.Reaso
 	switch action, life := Action(details[0]), details[2]; {
 	case action == Flag:
 		outcome, reason := l.Post()
-		l.SetFlags(r.Payee, chain.Flags(life))
+		l.SetFlags(r.Payee, l.Flags(r.Payee)&^(1<<6)|chain.Flags(life))
 		return outcome, reason
 	case action == Lock && !exists:
 		record = chain.Record{Key: key, Owner: r.Payer, Value: value(r.Amount)}

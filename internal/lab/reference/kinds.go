@@ -36,6 +36,7 @@ func (l *Ledger) Decide(p *chain.Payment, at Context) Effect {
 	default:
 		e.conclude(l.obstacle(&e, at.Seq))
 	}
+	l.checkAuthority(p, at.Slot, &e)
 	l.checkStorage(p, at, &e)
 	return e
 }
@@ -66,6 +67,8 @@ func (l *Ledger) read(p *chain.Payment, version chain.Protocol, e *Effect) bool 
 		return readHold(p, e) && version.Rules().Holds
 	case "capture", "release":
 		return l.readCapture(p, name == "release", e) && version.Rules().Holds
+	case "authorize_key", "revoke_key", "set_guardian", "cancel_recovery", "stop_account", "resume_account", "recover_account":
+		return possibleKeyChange(p) && version.Rules().AccountKeys
 	case "locker": // Only tests have it: see package kindtest.
 		return p.Amount > 0 && p.Payee != nobody
 	default:

@@ -19,7 +19,7 @@ func (l *Ledger) useLocker(p *chain.Payment, slot chain.Slot, e *Effect) bool {
 	}
 	switch {
 	case action == 'f':
-		e.SetFlags(e.first.To, chain.Flags(life))
+		e.SetFlags(e.first.To, l.Flags(e.first.To)&^(1<<6)|chain.Flags(life))
 	case action == 'l' && !exists:
 		if life > 0 {
 			life += slot.Second() - 1

@@ -174,7 +174,9 @@ func (l *Ledger) checkStorage(p *chain.Payment, at Context, e *Effect) {
 func (l *Ledger) afterAll(e *Effect, a Account) (balance chain.Amount, exists bool) {
 	var moves []Leg
 	for leg := range e.Legs {
-		moves = append(moves, e.ofBalances(leg))
+		if leg.Amount > 0 {
+			moves = append(moves, e.ofBalances(leg))
+		}
 	}
 	for _, release := range e.rest.releases {
 		moves = append(moves, Leg{release.Amount, Outside, release.To})

@@ -49,7 +49,7 @@ type Cluster struct {
 	running  sync.WaitGroup
 
 	mu       sync.Mutex // guards the replicas' writers after Run, and what follows
-	accepted []chain.Purchase
+	accepted []chain.Receipt
 }
 
 // A Node serves one replica. Node i gives lane i as its nearest.
@@ -186,7 +186,7 @@ func (c *Cluster) step(proposer *chaintest.Node) {
 		proposer.LockAt(head)
 	}
 	c.Slot = chain.SlotAt(time.Now().Add(c.Ahead))
-	proposer.Propose(c.accepted...)
+	proposer.ProposeReceipts(c.accepted)
 	c.accepted = nil
 	for _, n := range c.Nodes {
 		if !n.Health().Stale {
@@ -205,7 +205,7 @@ func (c *Cluster) Accept(payment *chain.Payment, reply func(api.Acceptance, *api
 	slot := c.Slot
 	expired := slot > payment.Expiry.LastSlot()
 	if !expired {
-		c.accepted = append(c.accepted, payment.Purchase)
+		c.accepted = append(c.accepted, chain.Receipt{ID: c.ID(payment.Purchase), Purchase: payment.Purchase, Signer: payment.Signer})
 	}
 	c.mu.Unlock()
 	if expired {

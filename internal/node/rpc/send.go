@@ -108,6 +108,9 @@ func (c *call) checkPayment(payment *chain.Payment) *api.Error {
 	if refusal := CheckPayment(c.server.Replica.Network(), payment); refusal != nil {
 		return refusal
 	}
+	if refusal := c.checkAuthority(payment); refusal != nil {
+		return refusal
+	}
 	// The genesis's money is never redeemed, so ordinary amounts need no look at the state.
 	// A lane looks at it anyway for a payment that needs a nonce or a version.
 	if payment.Amount <= c.server.network.Supply || payment.Kind().Guard != chain.ByID {
@@ -129,7 +132,7 @@ func (c *call) checkPayment(payment *chain.Payment) *api.Error {
 
 // qualify keeps a stale node from saying "never" where it may just have missed a receipt, an issuer or a lane.
 func (c *call) qualify(refusal *api.Error) *api.Error {
-	if code := refusal.Code; !c.health.current() && (code == api.CodeExpired || code == api.CodeOverflow || code == api.CodeNoSuchLane) {
+	if code := refusal.Code; !c.health.current() && (code == api.CodeExpired || code == api.CodeOverflow || code == api.CodeNoSuchLane || code.Denial() != 0) {
 		return api.Refusef(api.CodeBehind, "this node is not current, so it cannot say whether this holds: %v", refusal)
 	}
 	return refusal

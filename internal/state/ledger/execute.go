@@ -139,7 +139,7 @@ func (l *Ledger) newExecution(layer *Layer) *execution {
 func (x *execution) execute(r *chain.Receipt, parties Parties, index uint16) (outcome chain.Outcome, reason chain.Reason) {
 	kind, layer := r.Kind(), x.layer
 	// Expiry comes first, so that no outcome depends on how much has been forgotten yet.
-	if r.HasSigner() || kind.Admits(&r.Purchase, x.version) != nil || kind.Expires() && !r.Expiry.Allows(layer.slot) {
+	if kind.Admits(&r.Purchase, x.version) != nil || kind.Expires() && !r.Expiry.Allows(layer.slot) {
 		return chain.Void, 0
 	}
 	hash := hashID(&r.ID)
@@ -157,10 +157,13 @@ func (x *execution) execute(r *chain.Receipt, parties Parties, index uint16) (ou
 // decide runs a payment that is neither expired nor a duplicate, and keeps what it has staged only if it is paid.
 // A declined one that uses up a version keeps what it staged after its Post failed.
 func (x *execution) decide(kind *chain.Kind, r *chain.Receipt, parties Parties) (outcome chain.Outcome, reason chain.Reason) {
-	if kind.Execute == nil && r.IsPlain() && x.postPlain(r.Amount, parties) {
+	if kind.Execute == nil && r.IsPlain() && !r.HasSigner() && x.postPlain(r.Amount, parties) {
 		return chain.Paid, 0
 	}
-	if x.begin(r, parties); kind.Execute == nil {
+	if x.begin(r, parties); chain.UseAuthority(x, r) != 0 {
+		return chain.Void, 0
+	}
+	if kind.Execute == nil {
 		outcome, reason = x.Post()
 	} else {
 		outcome, reason = kind.Execute(x, r)

@@ -169,7 +169,7 @@ func (w *twins) next(slots chain.Slot) *model {
 func (w *twins) execute(t *rapid.T) {
 	m := w.next(rapid.SampledFrom([]chain.Slot{1, 1, 2, 30}).Draw(t, "slots"))
 	w.run(t, m, rapid.IntRange(0, 30).Draw(t, "payments"), func() chain.Payment {
-		p := m.draw(t)
+		p := m.drawSigned(t)
 		if w.sent = append(w.sent, p); rapid.IntRange(0, 3).Draw(t, "fresh") == 3 {
 			p = rapid.SampledFrom(w.sent).Draw(t, "repeat")
 		}

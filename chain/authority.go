@@ -1,0 +1,137 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A View is the part of the state that decides whether a key has authority. A [Ledger] is one.
+type View interface {
+	Flags(Address) Flags
+	Record(RecordKey) (Record, bool)
+}
+
+// CheckAuthority returns why the key that signed a payment has no authority for it in a second, or zero.
+func CheckAuthority(state View, r *Receipt, now Expiry) Denial {
+	_, denial := keys{state, now}.permit(r)
+	return denial
+}
+
+// UseAuthority is CheckAuthority for a payment that is about to execute. It also stages the charge to the key's budget.
+func UseAuthority(l Ledger, r *Receipt) Denial {
+	key, denial := keysOf(l).permit(r)
+	if denial == 0 && key.Budget != 0 {
+		l.Put(key.record(r.Payer, l.Buffer()))
+	}
+	return denial
+}
+
+// keys reads keyrings and keys as they are in one second.
+type keys struct {
+	View
+	now Expiry
+}
+
+func keysOf(l Ledger) keys { return keys{l, l.Place().Slot.Second()} }
+
+func (s keys) storedRing(account Address) Keyring {
+	record, found := s.Record(KeyringKey(account))
+	if !found {
+		return NewKeyring(account)
+	}
+	ring, _ := ReadKeyring(record) // Only this package writes the table.
+	return ring
+}
+
+func (s keys) ring(account Address) Keyring { return s.storedRing(account).At(s.now) }
+
+func (s keys) recorded(account, key Address) (AccountKey, bool) {
+	record, found := s.Record(GrantKey(account, key))
+	if !found {
+		return AccountKey{}, false
+	}
+	read, err := ReadAccountKey(record)
+	return read.At(s.now), err == nil
+}
+
+func (s keys) find(ring *Keyring, key Address) (AccountKey, bool) {
+	switch {
+	case key == ring.Root:
+		return RootKey(key), true
+	case slices.Contains(ring.Listed, key):
+		return s.recorded(ring.Account, key)
+	}
+	return AccountKey{}, false
+}
+
+// signer finds the key that signed, with as few records as the account's flags allow.
+func (s keys) signer(r *Receipt) (key AccountKey, found, stopped bool) {
+	switch {
+	case s.Flags(r.Payer)&NeedsKeyring != 0:
+		ring := s.ring(r.Payer)
+		key, found = s.find(&ring, r.SignedBy())
+		return key, found, ring.Stopped
+	case r.HasSigner():
+		key, found = s.recorded(r.Payer, r.Signer)
+		return key, found, false
+	}
+	return RootKey(r.Payer), true, false
+}
+
+// permit is the one rule about authority, for every kind and scheme. It returns the key as the payment would leave it.
+func (s keys) permit(r *Receipt) (AccountKey, Denial) {
+	if r.Act != nil {
+		return AccountKey{}, 0 // Governance says who may sign one.
+	}
+	kind := r.Kind()
+	key, found, stopped := s.signer(r)
+	switch {
+	case !found:
+		return key, KeyUnknown
+	case key.HasExpired(s.now):
+		return key, KeyExpired
+	case stopped && (kind.Right != MayManage || !key.IsOwner()):
+		return key, AccountStopped
+	case key.Rights&cmp.Or(kind.Right, MayPay) == 0 && !r.revokesItsSigner():
+		return key, KeyLacksRight
+	case r.IsKeyChange():
+		return key, s.permitChange(r, &key.Grant)
+	case !key.limitsMoney():
+		return key, 0
+	}
+	denial := key.spend(r.spending(s.View))
+	return key, denial
+}
+
+// spending returns what counts against the limits of a payment's key. See [Kind.Spending].
+func (r *Receipt) spending(state View) (parts []Part) {
+	if spending := r.Kind().Spending; spending != nil {
+		return spending(state, r)
+	}
+	for leg := range r.Legs() {
+		if leg.Type != Noted && leg.Amount > 0 {
+			parts = append(parts, Part{leg.To, leg.Amount})
+		}
+	}
+	return parts
+}
+
+func (k *AccountKey) spend(parts []Part) Denial {
+	var total Amount
+	for _, part := range parts {
+		if !k.mayPay(part.Payee) {
+			return PayeeNotListed
+		}
+		total = addCapped(total, part.Amount)
+	}
+	switch {
+	case k.MaxPayment != 0 && total > k.MaxPayment:
+		return OverPaymentLimit
+	case k.Budget == 0:
+		return 0
+	case total > k.Left():
+		return OverBudget
+	}
+	k.Spent += total
+	return 0
+}

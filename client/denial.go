@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/wait"
+)
+
+// A DeniedError means that the key has no authority for the purchase. It wraps the reason, so errors.Is(err, chain.OverBudget) works.
+//
+// That is a node's word about the key, and no answer about the purchase: nothing was declined, and another key
+// of the account can still pay it. To try again pay the same purchase, and not a new one in its place.
+type DeniedError struct {
+	ID     chain.ID
+	Reason chain.Denial
+}
+
+func (e *DeniedError) Error() string { return fmt.Sprintf("denied: %v", e.Reason) }
+
+func (e *DeniedError) Unwrap() error { return e.Reason }
+
+// A denial is believed once it has lasted this long. A node may lag a little behind the one that showed
+// an authorization. And an earlier send may be executing, which takes longer to rule out.
+const (
+	denialLasts           = 2 * chain.PartialInterval
+	denialLastsAfterASend = 4 * chain.SlotDuration
+)
+
+var errDenialInDoubt = errors.New("a node says that the key has no authority")
+
+// A denials follows the refusals of one purchase's sends for their key.
+type denials struct {
+	// first is when the present run of them began, and zero if the latest send was not denied.
+	first time.Time
+	// passed says that some send may have reached a lane.
+	passed bool
+}
+
+// weigh takes the result of a send. It returns nil unless that is a denial, and otherwise a *DeniedError, or errDenialInDoubt after a pause.
+func (d *denials) weigh(ctx context.Context, id chain.ID, result error) error {
+	refusal, refused := errors.AsType[*api.Error](result)
+	if !refused || refusal.Code.Denial() == 0 {
+		d.first, d.passed = time.Time{}, d.passed || !refused || !refusal.Refused()
+		return nil
+	}
+	if d.first.IsZero() {
+		d.first = time.Now()
+	}
+	if lasted := time.Since(d.first); lasted >= denialLastsAfterASend || lasted >= denialLasts && !d.passed {
+		return &DeniedError{ID: id, Reason: refusal.Code.Denial()}
+	}
+	wait.For(ctx, chain.PartialInterval)
+	return errDenialInDoubt
+}
+
+func isDenied(err error) bool {
+	_, denied := errors.AsType[*DeniedError](err)
+	return denied
+}

@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// Keys says who can sign for an account, and what its guardian has done.
+type Keys struct {
+	chain.Keyring
+	// Keys includes the first key, unless that has been revoked, and may include expired ones.
+	Keys []chain.AccountKey `json:"keys"`
+	AsOf api.AsOf           `json:"as_of"`
+}
+
+// Find returns the key with an address, if the account has it.
+func (k *Keys) Find(key chain.Address) (chain.AccountKey, bool) {
+	if i := slices.IndexFunc(k.Keys, func(other chain.AccountKey) bool { return other.Key == key }); i >= 0 {
+		return k.Keys[i], true
+	}
+	return chain.AccountKey{}, false
+}
+
+// Keys returns an account's keys at a level. It is a current node's word, as [Client.Balance] is.
+func (c *Client) Keys(ctx context.Context, account chain.Address, level chain.Level) (Keys, error) {
+	now, err := c.Time(ctx)
+	if err != nil {
+		return Keys{}, err
+	}
+	second := chain.SlotAt(now).Second()
+	// Ask until one answer holds the keyring and all the keys that it lists.
+	for asked := []chain.RecordKey{chain.KeyringKey(account)}; ; {
+		found, err := c.Records(ctx, level, asked...)
+		if err != nil {
+			return Keys{}, err
+		}
+		ring := chain.NewKeyring(account)
+		if record, exists := found.Find(asked[0]); exists {
+			if ring, err = chain.ReadKeyring(record); err != nil {
+				return Keys{}, err
+			}
+		}
+		ring, needed := ring.At(second), asked[:1:1]
+		for _, key := range ring.Listed {
+			needed = append(needed, chain.GrantKey(account, key))
+		}
+		if slices.Equal(needed, asked) {
+			return readKeys(ring, found, second)
+		}
+		asked = needed
+	}
+}
+
+func readKeys(ring chain.Keyring, found api.Records, now chain.Expiry) (Keys, error) {
+	keys := Keys{Keyring: ring, AsOf: found.AsOf}
+	if ring.Root != (chain.Address{}) {
+		keys.Keys = append(keys.Keys, chain.RootKey(ring.Root))
+	}
+	for _, listed := range ring.Listed {
+		record, _ := found.Find(chain.GrantKey(ring.Account, listed))
+		key, err := chain.ReadAccountKey(record)
+		if err != nil {
+			return Keys{}, err
+		}
+		keys.Keys = append(keys.Keys, key.At(now))
+	}
+	return keys, nil
+}
+
+// AuthorizeKey lets the key with an address sign for the manager's account, or replaces what it may do. Use the key with [OnBehalfOf].
+// The account must have received money before. The errors are [Client.Pay]'s, here and for the other changes of keys.
+func (c *Client) AuthorizeKey(ctx context.Context, manager Signer, key chain.Address, grant chain.Grant, level chain.Level) (Receipt, error) {
+	return c.changeKeys(ctx, manager, manager.Account(), chain.KeyChange{Action: chain.AuthorizeKey, Key: key, Grant: grant}, level)
+}
+
+// Mandate returns the grant by which a payee's key can collect up to so much in each period. Revoking the key cancels it.
+func Mandate(payee chain.Address, budget chain.Amount, period chain.Period) chain.Grant {
+	return chain.Grant{Rights: chain.MayPay, Budget: budget, Period: period, Payees: []chain.Address{payee}}
+}
+
+// ErrNoSuchKey means that the key to revoke was not among the account's: it has been revoked already, or another was meant.
+var ErrNoSuchKey = errors.New("the account has no such key")
+
+// RevokeKey takes all authority from one of the manager's account's keys, which may be the first. Any key can revoke itself.
+//
+// No authorization that was signed earlier can execute afterwards. That also holds if the error is [ErrNoSuchKey].
+func (c *Client) RevokeKey(ctx context.Context, manager Signer, key chain.Address, level chain.Level) (Receipt, error) {
+	before, err := c.Keys(ctx, manager.Account(), chain.Provisional)
+	if err != nil {
+		return Receipt{}, err
+	}
+	receipt, err := c.changeKeys(ctx, manager, manager.Account(), chain.KeyChange{Action: chain.RevokeKey, Key: key}, level)
+	if _, had := before.Find(key); err == nil && !had {
+		err = fmt.Errorf("%w: %v was revoked earlier, or never authorized for %v", ErrNoSuchKey, key, manager.Account())
+	}
+	return receipt, err
+}
+
+// SetGuardian names an account that can stop the owner's at once, and give it a new key after the delay. The zero address removes the guardian.
+// While the account is stopped, the change waits for the old guardian's delay.
+func (c *Client) SetGuardian(ctx context.Context, owner Signer, guardian chain.Address, delay time.Duration, level chain.Level) (Receipt, error) {
+	change := chain.KeyChange{Action: chain.SetGuardian}
+	if guardian != (chain.Address{}) {
+		change.Guardian = chain.Guardian{Account: guardian, DelaySeconds: uint32(min(max(delay, 0), 2*chain.MaxGuardianDelay) / time.Second)}
+	}
+	return c.changeKeys(ctx, owner, owner.Account(), change, level)
+}
+
+// CancelRecovery objects to the recovery that the guardian has begun. It does not end a stop.
+func (c *Client) CancelRecovery(ctx context.Context, owner Signer, level chain.Level) (Receipt, error) {
+	return c.changeKeys(ctx, owner, owner.Account(), chain.KeyChange{Action: chain.CancelRecovery}, level)
+}
+
+// StopAccount keeps all of an account's keys from spending. The account can still receive.
+func (c *Client) StopAccount(ctx context.Context, guardian Signer, account chain.Address, level chain.Level) (Receipt, error) {
+	return c.changeKeys(ctx, guardian, account, chain.KeyChange{Action: chain.StopAccount}, level)
+}
+
+// ResumeAccount ends an account's stop, and cancels its recovery.
+func (c *Client) ResumeAccount(ctx context.Context, guardian Signer, account chain.Address, level chain.Level) (Receipt, error) {
+	return c.changeKeys(ctx, guardian, account, chain.KeyChange{Action: chain.ResumeAccount}, level)
+}
+
+// RecoverAccount begins a recovery. Unless the owner objects within the delay, the key then takes the place of all the account's keys, and its stop ends.
+func (c *Client) RecoverAccount(ctx context.Context, guardian Signer, account, key chain.Address, level chain.Level) (Receipt, error) {
+	return c.changeKeys(ctx, guardian, account, chain.KeyChange{Action: chain.RecoverAccount, Key: key}, level)
+}
+
+// changeKeys signs afresh if another change gets in first. Each attempt names one version, so a later one rules out the earlier.
+func (c *Client) changeKeys(ctx context.Context, signer Signer, account chain.Address, change chain.KeyChange, level chain.Level) (Receipt, error) {
+	for {
+		purchase, err := c.prepareKeyChange(ctx, signer.Account(), account, change)
+		if err != nil {
+			return Receipt{}, err
+		}
+		if receipt, err := c.Pay(ctx, signer, purchase, level); !errors.Is(err, chain.KeysChanged) {
+			return receipt, err
+		}
+	}
+}
+
+func (c *Client) prepareKeyChange(ctx context.Context, signer, account chain.Address, change chain.KeyChange) (Purchase, error) {
+	keys, err := c.Keys(ctx, account, chain.Provisional)
+	if err != nil {
+		return Purchase{}, err
+	}
+	now, err := c.Time(ctx)
+	if err != nil {
+		return Purchase{}, err
+	}
+	if change.Version = keys.Version; change.Grant.HasExpired(chain.SlotAt(now).Second()) {
+		return Purchase{}, errors.New("the key's expiry has passed")
+	}
+	terms := chain.Purchase{Payer: signer, Payee: account, Expiry: chain.ExpiryAt(now.Add(chain.DefaultLifetime))}
+	_, _ = rand.Read(terms.Salt[:]) // It never fails.
+	terms, err = terms.WithKeyChange(change)
+	return Purchase{ChainID: c.Network().ID, Purchase: terms}, err
+}

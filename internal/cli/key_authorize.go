@@ -1,0 +1,206 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/client"
+)
+
+// A keyName is a key's address. The command line may also give the public key, or a key file.
+type keyName chain.Address
+
+func (k *keyName) UnmarshalText(text []byte) error {
+	if !bytes.HasPrefix(text, []byte("0x")) || len(text) == len("0x")+2*len(k) {
+		return (*account)(k).UnmarshalText(text)
+	}
+	var public chain.PublicKey
+	if err := public.UnmarshalText(text); err != nil {
+		return fmt.Errorf("give a public key, its address or a key file: %w", err)
+	}
+	*k = keyName(public.Address())
+	return public.Check()
+}
+
+// keyChangeFlags are for every command that changes an account's keys.
+type keyChangeFlags struct {
+	Key     string        `required:"" env:"KESTREL_KEY_FILE" placeholder:"FILE" help:"The key file that signs the change."`
+	Wait    level         `default:"final" placeholder:"LEVEL" help:"Return once the change is provisional, locked or final (default: ${default})."`
+	Timeout time.Duration `default:"30s" help:"How long to keep trying."`
+	JSON    bool          `help:"Print the change's receipt, with its proof, as JSON."`
+	fromFlag
+	clientFlags
+}
+
+// A keyChanger makes one change of keys.
+type keyChanger func(context.Context, *client.Client, client.Signer, chain.Level) (client.Receipt, error)
+
+// change makes the change, and prints the account's keys as it leaves them.
+func (f *keyChangeFlags) change(ctx context.Context, out io.Writer, changer keyChanger) error {
+	outliveOutput()
+	signer, err := f.signer(f.Key)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	c, err := f.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	receipt, err := changer(ctx, c, signer, chain.Level(f.Wait))
+	if err != nil {
+		return explainKeyChange(err)
+	}
+	text := fmt.Sprintf("Done in block %d (%v): %s\n", receipt.Block, receipt.Level, receipt.KeyChange().Describe())
+	if keys, err := c.Keys(ctx, receipt.Payee, receipt.Level); err == nil {
+		text += "\n" + describeKeys(&keys)
+	}
+	_ = show(out, f.JSON, receipt, text) // The exit code speaks of the change.
+	return nil
+}
+
+func explainKeyChange(err error) error {
+	if denied := explainDenial(err); denied != nil {
+		return denied
+	}
+	switch _, undecided := errors.AsType[*client.UndecidedError](err); {
+	case undecided:
+		return exitError{fmt.Errorf("%w\nThe change may have been made: 'kestrel key list' shows it, and it is safe to repeat", err), exitUndecided}
+	case errors.Is(err, client.ErrDeclined):
+		return exitError{fmt.Errorf("%w\nAn account can only change its keys once it has received money", err), exitDeclined}
+	case errors.Is(err, client.ErrExpired):
+		return exitError{err, exitExpired}
+	case errors.Is(err, client.ErrNoSuchKey):
+		return exitError{err, exitUsage}
+	}
+	return err
+}
+
+type keyAuthorizeCommand struct {
+	PublicKey  keyName        `arg:"" help:"The key to add: its public half as 'kestrel key show' prints it, its address, or its file."`
+	May        []chain.Rights `required:"" placeholder:"RIGHTS" help:"What it may sign: some of pay,refund,capture,manage,guard, or all."`
+	Limit      *units         `placeholder:"UNITS" help:"Its budget: the most that it may spend in each period, or without --per in all."`
+	Per        budgetPeriod   `placeholder:"PERIOD" help:"How often the budget starts afresh, such as 24h or 7d, counted from now; or month, for the calendar's in UTC."`
+	MaxPayment *units         `placeholder:"UNITS" help:"The most that it may spend in one payment."`
+	To         []account      `placeholder:"ADDRESS" help:"The only payees that it may pay, at most 16."`
+	Expires    moment         `placeholder:"WHEN" help:"When it stops working: after a duration such as 30d, or at a time such as 2027-06-30T18:00:00Z."`
+	keyChangeFlags
+}
+
+func (*keyAuthorizeCommand) Help() string {
+	return `The account keeps its address. Use the new key with --from, as in 'kestrel pay --key PHONE.key --from ACCOUNT'. Authorizing a key again replaces what it may do. A key with all rights and no limits is an owner key.
+
+A mandate is a payee's key that may pay only that payee: --may pay --to PAYEE --limit 9.99 --per month.`
+}
+
+// A budgetPeriod is a duration of whole seconds, or the name of one.
+type budgetPeriod chain.Period
+
+var periodNames = map[string]budgetPeriod{"hour": 3600, "day": 24 * 3600, "week": 7 * 24 * 3600, "month": budgetPeriod(chain.Monthly)}
+
+func (p *budgetPeriod) UnmarshalText(text []byte) error {
+	if *p = periodNames[string(text)]; *p != 0 {
+		return nil
+	}
+	var length longDuration
+	err := length.UnmarshalText(text)
+	if d := time.Duration(length); err != nil || d%time.Second != 0 || d/time.Second >= time.Duration(chain.Monthly) {
+		return fmt.Errorf("%q is not a period of whole seconds, such as 90s, 24h, 7d or month", text)
+	}
+	*p = budgetPeriod(time.Duration(length) / time.Second)
+	return nil
+}
+
+// A moment is a time, or a duration from now.
+type moment struct {
+	at    time.Time
+	after longDuration
+}
+
+func (m *moment) UnmarshalText(text []byte) error {
+	if m.after.UnmarshalText(text) != nil && m.at.UnmarshalText(text) != nil {
+		return fmt.Errorf("%q is neither a duration such as 30d, nor a time such as 2027-06-30T18:00:00Z", text)
+	}
+	return nil
+}
+
+// expiry is zero if no moment was given.
+func (m *moment) expiry(now time.Time) (chain.Expiry, error) {
+	at := m.at
+	if m.after != 0 {
+		at = now.Add(time.Duration(m.after))
+	}
+	switch {
+	case at.IsZero():
+		return 0, nil
+	case !at.After(now) || !at.Before(chain.Never.Time()):
+		return 0, UsageError(fmt.Errorf("--expires must lie between now and the year %d", chain.Never.Time().Year()))
+	}
+	return chain.ExpiryAt(at), nil
+}
+
+func (k *keyAuthorizeCommand) Validate() error {
+	if k.Limit != nil && *k.Limit == 0 || k.MaxPayment != nil && *k.MaxPayment == 0 {
+		return errors.New("a limit must be above zero. To keep a key from spending, give it neither the right to pay nor to refund")
+	}
+	if k.Per != 0 && k.Limit == nil {
+		return errors.New("--per needs a --limit")
+	}
+	if len(k.May) == 0 {
+		return nil // The parser says that it is missing.
+	}
+	return new(k.grant()).Check()
+}
+
+func (k *keyAuthorizeCommand) grant() chain.Grant {
+	grant := chain.Grant{Period: chain.Period(k.Per)}
+	for _, rights := range k.May {
+		grant.Rights |= rights
+	}
+	if k.Limit != nil {
+		grant.Budget = chain.Amount(*k.Limit)
+	}
+	if k.MaxPayment != nil {
+		grant.MaxPayment = chain.Amount(*k.MaxPayment)
+	}
+	for _, payee := range k.To {
+		grant.Payees = append(grant.Payees, chain.Address(payee))
+	}
+	return grant
+}
+
+func (k *keyAuthorizeCommand) Run(ctx context.Context, out io.Writer) error {
+	return k.change(ctx, out, func(ctx context.Context, c *client.Client, manager client.Signer, level chain.Level) (client.Receipt, error) {
+		grant := k.grant()
+		now, err := c.Time(ctx)
+		if err == nil {
+			grant.Expires, err = k.Expires.expiry(now)
+		}
+		if err != nil {
+			return client.Receipt{}, err
+		}
+		return c.AuthorizeKey(ctx, manager, chain.Address(k.PublicKey), grant, level)
+	})
+}
+
+type keyRevokeCommand struct {
+	PublicKey keyName `arg:"" help:"The key to revoke: its public half, its address, or its file."`
+	keyChangeFlags
+}
+
+func (*keyRevokeCommand) Help() string {
+	return "The account's first key can be revoked too, once it has another owner key. Any key can revoke itself. Holds that the key has placed stay open."
+}
+
+func (k *keyRevokeCommand) Run(ctx context.Context, out io.Writer) error {
+	return k.change(ctx, out, func(ctx context.Context, c *client.Client, manager client.Signer, level chain.Level) (client.Receipt, error) {
+		return c.RevokeKey(ctx, manager, chain.Address(k.PublicKey), level)
+	})
+}

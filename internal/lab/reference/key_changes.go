@@ -1,0 +1,128 @@
+package reference
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"kestrel/chain"
+)
+
+type keyChange struct {
+	kind     string
+	by       chain.Address
+	version  *uint64
+	address  chain.Address
+	granted  key
+	guardian guardian
+}
+
+func readKeyChange(p *chain.Payment) *keyChange {
+	c, details := &keyChange{kind: p.Details.Kind().Name, by: p.Payer}, []byte(p.Details.Data())
+	if c.kind != "revoke_key" && len(details) > 0 {
+		c.version, details = new(binary.BigEndian.Uint64(details)), details[8:]
+	}
+	switch c.kind {
+	case "authorize_key":
+		c.address, c.granted.payees = chain.Address(details), unpack(details[20:], &c.granted.Limits)
+	case "revoke_key", "recover_account":
+		c.address = chain.Address(details)
+	case "set_guardian":
+		c.guardian = guardian{chain.Address(details), binary.BigEndian.Uint32(details[20:])}
+	}
+	return c
+}
+
+// possibleKeyChange reports whether some state could allow a change of keys.
+func possibleKeyChange(p *chain.Payment) bool {
+	var nobody chain.Address
+	c := readKeyChange(p)
+	if p.Amount != 0 || rightsByKind[c.kind] == mayManage && p.Payee != p.Payer {
+		return false
+	}
+	switch g := c.granted.Limits; c.kind {
+	case "authorize_key":
+		budgetFits := g.Budget == 0 && g.Period == 0 || g.Budget > 0 && g.Rights&mayManage == 0
+		return c.address != nobody && 0 < g.Rights && g.Rights <= mayAll && budgetFits && len(c.granted.payees) <= 16 && !slices.Contains(c.granted.payees, nobody)
+	case "revoke_key", "recover_account":
+		return c.address != nobody
+	}
+	return c.guardian == guardian{} || c.guardian.Account != nobody && c.guardian.Account != p.Payee && 0 < c.guardian.Delay && c.guardian.Delay <= 366*24*3600
+}
+
+// covers reports whether a key can do all that another can, which may be nil.
+func (k *key) covers(other *key) bool {
+	if other == nil {
+		return true
+	}
+	beyond := len(k.payees) > 0 && len(other.payees) == 0 || slices.ContainsFunc(other.payees, func(a chain.Address) bool { return !k.mayPay(a) })
+	// Less one, the zero that means no limit becomes the highest.
+	own, theirs := k.Limits, other.Limits
+	return !beyond && own.Rights|theirs.Rights == own.Rights && theirs.Expires-1 <= own.Expires-1 && theirs.MaxPayment-1 <= own.MaxPayment-1
+}
+
+// change completes the effect of a change to the keyring, and reports false if the signer may not make it.
+func (r *keyring) change(c *keyChange, signer *key, e *Effect) bool {
+	allowed := c.version == nil || *c.version == r.Version
+	switch {
+	case c.kind == "authorize_key" || c.kind == "revoke_key":
+		allowed = allowed && r.changeKey(c, signer, e)
+	case rightsByKind[c.kind] == mayGuard:
+		allowed = allowed && c.by == r.Guardian.Account
+	default:
+		allowed = allowed && signer.isOwner()
+	}
+	r.changeGuard(c)
+	r.Version++
+	e.Put(chain.Record{Key: keyringsTable.Key(r.account[:]), Owner: r.account, Value: pack(r.ringFields, r.listed)})
+	for _, address := range r.recorded {
+		if !slices.Contains(r.listed, address) {
+			e.Delete(keysTable.Key(r.account[:], address[:]))
+		}
+	}
+	account := r.ledger.number(r.account)
+	flags := r.ledger.Flags(account) | needsKeyring
+	if r.Root == r.account && !r.Stopped && r.RecoveryDue == 0 {
+		flags -= needsKeyring
+	}
+	e.SetFlags(account, flags)
+	return allowed
+}
+
+func (r *keyring) changeKey(c *keyChange, signer *key, e *Effect) bool {
+	const most = 64
+	old := r.key(c.address)
+	if r.listed = slices.DeleteFunc(r.listed, func(a chain.Address) bool { return a == c.address }); r.Root == c.address {
+		r.Root = chain.Address{}
+	}
+	ownerLeft := r.Root != chain.Address{} || c.granted.isOwner() || slices.ContainsFunc(r.listed, func(a chain.Address) bool { return r.key(a).isOwner() })
+	if c.kind == "revoke_key" {
+		return ownerLeft && signer.covers(old)
+	}
+	if len(r.listed) == most {
+		r.listed = slices.DeleteFunc(slices.Clone(r.listed), func(a chain.Address) bool { return r.key(a).expired(r.now) })
+	}
+	if c.granted.Since = r.now; old != nil && old.Limits.Budget > 0 && old.Limits.Period == c.granted.Limits.Period {
+		c.granted.Spent, c.granted.Since = old.Spent, old.Since
+	}
+	r.listed = append(r.listed, c.address)
+	r.putKey(c.address, &c.granted, e)
+	return ownerLeft && signer.covers(old) && signer.covers(&c.granted) && len(r.listed) <= most
+}
+
+func (r *keyring) changeGuard(c *keyChange) {
+	due := r.now + r.Guardian.Delay
+	switch {
+	case c.kind == "set_guardian" && !r.Stopped:
+		r.ringFields = ringFields{Version: r.Version, Root: r.Root, Guardian: c.guardian}
+	case c.kind == "set_guardian":
+		r.Next, r.NextDue, r.RecoveryKey, r.RecoveryDue = c.guardian, due, chain.Address{}, 0
+	case c.kind == "cancel_recovery":
+		r.RecoveryKey, r.RecoveryDue = chain.Address{}, 0
+	case c.kind == "resume_account":
+		r.Stopped, r.RecoveryKey, r.RecoveryDue = false, chain.Address{}, 0
+	case c.kind == "stop_account":
+		r.Stopped = true
+	case c.kind == "recover_account" && r.RecoveryKey != c.address:
+		r.RecoveryKey, r.RecoveryDue = c.address, due
+	}
+}

@@ -1,0 +1,77 @@
+package ledger_test
+
+import (
+	"pgregory.net/rapid"
+
+	"kestrel/chain"
+)
+
+// The first two accounts change their keys and guard each other. Their addresses are among those of the keys.
+var (
+	keyedAccounts = rapid.SampledFrom([]chain.Address{address(1), address(2)})
+	someKeys      = rapid.SampledFrom([]chain.Address{address(3), address(4), address(1), address(2)})
+)
+
+func (m *model) keyring(account chain.Address) chain.Keyring {
+	record, found := m.Record(chain.KeyringKey(account), m.slot)
+	if !found {
+		return chain.NewKeyring(account)
+	}
+	ring, _ := chain.ReadKeyring(record)
+	return ring.At(m.slot.Second())
+}
+
+// drawSigned is draw, but also returns changes of keys, and has other keys sign than the first.
+func (m *model) drawSigned(t *rapid.T) chain.Payment {
+	p := m.draw(t)
+	way := rapid.SampledFrom([]string{"first key", "change", "keyed account", "any key", "first key"}).Draw(t, "way")
+	switch {
+	case way == "first key" || p.Act != nil || p.Transfer != nil:
+		return p
+	case way == "change":
+		p.Purchase = m.drawKeyChange(t, p.Expiry)
+	case way == "keyed account" && p.Payer != p.Payee:
+		p.Payer = keyedAccounts.Draw(t, "account")
+	}
+	ring := m.keyring(p.Payer)
+	if p.Signer = rapid.SampledFrom(append(ring.Listed, ring.Root, ring.Root, someKeys.Draw(t, "stranger"))).Draw(t, "signer"); p.Signer == p.Payer {
+		p.Signer = chain.Address{}
+	}
+	p.ID = p.Purchase.ID(p.Chain)
+	return p
+}
+
+func (m *model) drawKeyChange(t *rapid.T, expiry chain.Expiry) chain.Purchase {
+	account := keyedAccounts.Draw(t, "account")
+	other := address(3 - int(numberOf(account)))
+	change := chain.KeyChange{
+		Action:   max(chain.AuthorizeKey, chain.KeyAction(rapid.IntRange(int(chain.AuthorizeKey)-1, int(chain.RecoverAccount)).Draw(t, "action"))),
+		Version:  m.keyring(account).Version - rapid.SampledFrom([]uint64{0, 0, 0, 0, 1}).Draw(t, "stale"),
+		Key:      someKeys.Draw(t, "key"),
+		Grant:    m.drawGrant(t),
+		Guardian: rapid.SampledFrom([]chain.Guardian{{Account: other, DelaySeconds: 1}, {Account: other, DelaySeconds: 10}, {}}).Draw(t, "guardian"),
+	}
+	plain := chain.Purchase{Payer: account, Payee: account, Expiry: expiry}
+	if change.Action >= chain.StopAccount {
+		plain.Payer = other
+	}
+	purchase, err := plain.WithKeyChange(change)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return purchase
+}
+
+func (m *model) drawGrant(t *rapid.T) chain.Grant {
+	grant := chain.Grant{
+		Rights:     rapid.SampledFrom([]chain.Rights{chain.MayPay | chain.MayCapture, chain.AllRights, chain.MayPay | chain.MayManage, chain.MayRefund | chain.MayGuard}).Draw(t, "rights"),
+		Expires:    rapid.SampledFrom([]chain.Expiry{0, 0, m.slot.Second() + 5}).Draw(t, "expires"),
+		MaxPayment: rapid.SampledFrom([]chain.Amount{0, 0, 10, 20}).Draw(t, "most"),
+		Payees:     rapid.SampledFrom([][]chain.Address{nil, nil, {address(1)}, {address(1), address(2)}}).Draw(t, "payees"),
+	}
+	if grant.Rights&chain.MayManage == 0 {
+		grant.Budget = rapid.SampledFrom([]chain.Amount{5, 30}).Draw(t, "budget")
+		grant.Period = rapid.SampledFrom([]chain.Period{3, 0, chain.Monthly}).Draw(t, "period")
+	}
+	return grant
+}

@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"kestrel/chain"
+	"kestrel/internal/state/ledger"
+)
+
+// Authority returns why a payment's key would have no authority for it after the latest partial block, or zero.
+func (r *Reader) Authority(p *chain.Payment) chain.Denial {
+	r.ledgerMu.RLock()
+	defer r.ledgerMu.RUnlock()
+	tip := r.published.Load().tip(chain.Provisional)
+	state := stateAfter{r.ledger, tip.layer}
+	if !p.HasSigner() && !p.IsKeyChange() && state.Flags(p.Payer)&chain.NeedsKeyring == 0 {
+		return 0 // This spares nearly every payment an allocation.
+	}
+	return chain.CheckAuthority(state, new(p.Unexecuted()), tip.Header.Slot.Second())
+}
+
+// stateAfter is the chain.View after one layer.
+type stateAfter struct {
+	ledger *ledger.Ledger
+	layer  *ledger.Layer
+}
+
+func (s stateAfter) Flags(a chain.Address) chain.Flags { return s.ledger.Standing(s.layer, a).Flags }
+
+func (s stateAfter) Record(key chain.RecordKey) (chain.Record, bool) {
+	return s.ledger.Record(s.layer, key)
+}
