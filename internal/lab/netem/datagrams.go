@@ -39,10 +39,18 @@ type emulated struct {
 }
 
 func (e *emulated) Write(peer int, to netip.AddrPort, packet []byte) {
-	if due, ok := e.schedule(peer, len(packet)); ok {
-		e.buffer = append(binary.BigEndian.AppendUint64(e.buffer[:0], uint64(due.UnixNano())), packet...)
-		e.Socket.Write(peer, to, e.buffer)
+	e.WriteSegments(peer, to, packet, len(packet))
+}
+
+// WriteSegments gives each packet its own time, and its own chance to be lost.
+func (e *emulated) WriteSegments(peer int, to netip.AddrPort, packets []byte, size int) {
+	e.buffer = e.buffer[:0]
+	for packet := range slices.Chunk(packets, size) {
+		if due, ok := e.schedule(peer, size); ok {
+			e.buffer = append(binary.BigEndian.AppendUint64(e.buffer, uint64(due.UnixNano())), packet...)
+		}
 	}
+	datagram.WriteSegments(e.Socket, peer, to, e.buffer, dueSize+size)
 }
 
 func (e *emulated) Serve(handle func([]byte, netip.AddrPort)) {

@@ -9,6 +9,7 @@ package datagram
 
 import (
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -21,6 +22,27 @@ type Socket interface {
 	// The handler may overwrite the datagram, but must not keep it, or block.
 	Serve(handle func(datagram []byte, from netip.AddrPort))
 	Close()
+}
+
+// A SegmentWriter is a Socket that can send several packets for about the cost of one.
+type SegmentWriter interface {
+	// WriteSegments is Write for packets of one size, which lie one after the other.
+	WriteSegments(peer int, to netip.AddrPort, packets []byte, size int)
+}
+
+// WriteSegments sends packets of one size through any Socket.
+func WriteSegments(socket Socket, peer int, to netip.AddrPort, packets []byte, size int) {
+	if writer, ok := socket.(SegmentWriter); ok && len(packets) > size {
+		writer.WriteSegments(peer, to, packets, size)
+	} else {
+		writeEach(socket, peer, to, packets, size)
+	}
+}
+
+func writeEach(socket Socket, peer int, to netip.AddrPort, packets []byte, size int) {
+	for packet := range slices.Chunk(packets, size) {
+		socket.Write(peer, to, packet)
+	}
 }
 
 // An Endpoint is one node's end of its paths to all the others. Nodes are numbered from zero.

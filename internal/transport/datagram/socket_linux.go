@@ -1,8 +1,12 @@
 package datagram
 
 import (
+	"cmp"
+	"encoding/binary"
+	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -37,13 +41,47 @@ func sharePort(_, _ string, raw syscall.RawConn) (failure error) {
 	return failure
 }
 
-// Write makes its own system calls, because the net package would wait for room in a full send buffer.
 func (g socketGroup) Write(peer int, to netip.AddrPort, packet []byte) {
-	raw, err := g[peer%len(g)].conn.SyscallConn() // a node that has joined since shares a socket
-	if err != nil {
-		return
+	_ = g.send(peer, to, packet, nil) // a failure shows as loss
+}
+
+// WriteSegments has the kernel, or the network card, cut the packets apart.
+func (g socketGroup) WriteSegments(peer int, to netip.AddrPort, packets []byte, size int) {
+	header := unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}
+	header.SetLen(unix.CmsgLen(2))
+	control := make([]byte, unix.CmsgSpace(2))
+	_, _ = binary.Encode(control, binary.NativeEndian, header) // It has room.
+	binary.NativeEndian.PutUint16(control[unix.CmsgLen(0):], uint16(size))
+	// Some routes refuse that, as through IPsec or with a low MTU.
+	if !cutsSegments() || g.send(peer, to, packets, control) != nil {
+		writeEach(g, peer, to, packets, size)
 	}
-	_ = raw.Control(func(fd uintptr) { _ = unix.Sendto(int(fd), packet, 0, socketAddress(to)) }) // a failure shows as loss
+}
+
+// cutsSegments reports whether the kernel knows of segmentation offload. One that does not would send one long datagram.
+var cutsSegments = sync.OnceValue(func() bool {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	_, err = unix.GetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT)
+	return err == nil
+})
+
+// send makes its own system call, because the net package would wait for room in a full send buffer.
+func (g socketGroup) send(peer int, to netip.AddrPort, data, control []byte) error {
+	return g[peer%len(g)].control(func(fd int) error { // a node that has joined since shares a socket
+		return unix.Sendmsg(fd, data, control, socketAddress(to), 0)
+	})
+}
+
+func (s portableSocket) control(call func(fd int) error) (failure error) {
+	raw, err := s.conn.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) { failure = call(int(fd)) })
+	}
+	return cmp.Or(err, failure)
 }
 
 // socketAddress need not know the socket's family: Linux lets one that listens on both take an IPv4 address as it is.
@@ -57,9 +95,30 @@ func socketAddress(to netip.AddrPort) unix.Sockaddr {
 func (g socketGroup) Serve(handle func([]byte, netip.AddrPort)) {
 	var serving sync.WaitGroup
 	for _, member := range g {
-		serving.Go(func() { member.Serve(handle) })
+		serving.Go(func() { member.serveJoined(handle) })
 	}
 	serving.Wait()
+}
+
+// serveJoined is Serve, but lets the kernel pass on in one piece the packets that came together.
+func (s portableSocket) serveJoined(handle func([]byte, netip.AddrPort)) {
+	_ = s.control(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) }) // or they come one by one
+	buffer, control := make([]byte, 1<<16), make([]byte, unix.CmsgSpace(4))
+	for {
+		size, controlSize, _, from, err := s.conn.ReadMsgUDPAddrPort(buffer, control)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			continue
+		}
+		each := size
+		if controlSize > 0 { // UDP_GRO is the only kind that we have asked for.
+			each = int(binary.NativeEndian.Uint32(control[unix.CmsgLen(0):]))
+		}
+		for packet := range slices.Chunk(buffer[:size], max(each, 1)) {
+			handle(packet, from)
+		}
+	}
 }
 
 func (g socketGroup) Close() {

@@ -80,3 +80,15 @@ func TestASocketReachesANodeThatJoinedAfterItWasOpened(t *testing.T) {
 	sender.Write(9, to, data)
 	expect(t, arrivals, data, from)
 }
+
+func TestPacketsThatAreWrittenTogetherArriveApart(t *testing.T) {
+	for _, listen := range []func(netip.AddrPort) (Socket, error){listenNative, listenPortable} {
+		sender, from, _ := serve(t, "0.0.0.0", listenNative)
+		_, to, arrivals := serve(t, "0.0.0.0", listen)
+		data := content(20 * 1000)
+		WriteSegments(sender, 1, to, data, 1000)
+		for packet := range slices.Chunk(data, 1000) {
+			expect(t, arrivals, packet, from)
+		}
+	}
+}
