@@ -23,6 +23,8 @@ type Rules struct {
 	OneHistory bool
 	// AnswersProbes says that a validator whose build implements the version takes probes of a link's speed, whatever version the chain runs.
 	AnswersProbes bool
+	// LargePackets says that validators may send each other datagrams of jumbo size.
+	LargePackets bool
 	// MarkerLifetime is how long a validator may be stopped, and still prove that its disk is current.
 	MarkerLifetime time.Duration
 	// ColdStartOrders says that every validator takes part in an order to resume the chain, and saves the freeze that follows it.
@@ -50,6 +52,7 @@ var rules = [...]Rules{
 		OneHistory:        true,
 		AnswersProbes:     true,
 		MarkerLifetime:    15 * time.Minute,
+		LargePackets:      true,
 		ColdStartOrders:   true,
 		OldestClient:      2,
 		VotesNameRestarts: true,

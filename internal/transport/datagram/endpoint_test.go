@@ -22,6 +22,8 @@ type fakeNetwork struct {
 	fate    func(from, to int) (extra time.Duration, ok bool)
 	packets [][]byte // sent by node 0
 	written int      // by any node
+	// hostMTU is what the sockets report. Packets above pathMTU are lost, unless that is 0.
+	hostMTU, pathMTU int
 }
 
 type fakeNode struct {
@@ -49,7 +51,7 @@ func (s fakeSocket) Write(peer int, address netip.AddrPort, packet []byte) {
 	if n.written++; s.index == 0 {
 		n.packets = append(n.packets, bytes.Clone(packet))
 	}
-	extra, ok := time.Duration(0), to.address == address
+	extra, ok := time.Duration(0), to.address == address && (n.pathMTU == 0 || len(packet) <= n.pathMTU)
 	if ok && n.fate != nil {
 		extra, ok = n.fate(s.index, to.index)
 	}
@@ -374,8 +376,8 @@ func TestAnyLargeEnoughSetOfShardsRebuildsTheMessage(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
 	for i := range uint64(300) {
 		message := content(1 + random.IntN(MaxMessage>>(i%8)))
-		count, _ := layout(len(message))
-		shards := split(message, maxParity(count))
+		count, _ := layout(len(message), false)
+		shards := split(message, false, maxParity(count))
 		for arrived, index := range random.Perm(len(shards)) {
 			got := a.add(&packet{sequence: 100*i + uint64(index), offset: uint16(index), index: index, length: len(message), shard: shards[index]})
 			if complete := arrived+1 == count; complete && !bytes.Equal(got, message) || !complete && got != nil {

@@ -47,13 +47,15 @@ type Message struct {
 	spare int
 	// losses counts its packets that were lost.
 	losses int
+	// large says that it goes in large packets, and replaced that a copy in ordinary ones has taken its place.
+	large, replaced bool
 	// cut holds the shards' bytes. Only the goroutine that writes packets touches it.
 	cut [][]byte
 }
 
 func (m *Message) shard(index int) []byte {
 	if m.cut == nil {
-		m.cut = split(m.Data, m.parity)
+		m.cut = split(m.Data, m.large, m.parity)
 	}
 	return m.cut[index]
 }
@@ -98,6 +100,8 @@ type flow struct {
 	inFlight int
 	// unasked counts the bytes sent since a packet last asked for a prompt acknowledgement.
 	unasked int
+	// lostLarge says that the latest acknowledgement lacked a large packet.
+	lostLarge bool
 }
 
 type sentPacket struct {
@@ -138,7 +142,7 @@ func (f *flow) ready(now time.Time) *Message {
 	if len(f.queue) == 0 {
 		return nil
 	}
-	if _, size := layout(len(f.queue[0].Data)); f.inFlight+size > f.window.Size() {
+	if _, size := layout(len(f.queue[0].Data), f.queue[0].large); f.inFlight > 0 && f.inFlight+size > f.window.Size() {
 		return nil
 	}
 	return f.queue[0]
@@ -159,7 +163,7 @@ func (f *flow) sent(now time.Time, p *Packet) (ask bool) {
 
 // acknowledge takes the peer's word on all packets up to the highest that it has. It reports whether a message has lost one, and not its first.
 func (f *flow) acknowledge(now time.Time, highest uint64, a acknowledgement) (lostAgain bool) {
-	if a.rerouted {
+	if f.lostLarge = false; a.rerouted {
 		f.window.Restore()
 	}
 	feedback, covered := congestion.Feedback{Queued: a.queued, Overflowing: a.overflowing()}, 0
@@ -173,7 +177,9 @@ func (f *flow) acknowledge(now time.Time, highest uint64, a acknowledgement) (lo
 		f.window.Lost(now, p.Packet, feedback)
 		p.message.losses++
 		lostAgain = lostAgain || p.message.losses > 1
-		if m := p.message; m.spare > 0 {
+		if m := p.message; m.large {
+			f.shrink(m)
+		} else if m.spare > 0 {
 			m.spare--
 		} else if m.lost = append(m.lost, p.index); !slices.Contains(f.queue, m) {
 			f.insert(m)

@@ -50,11 +50,17 @@ func (m *Meter) Send(packets []Packet, now time.Time, message *Message, pooledLo
 		// A small packet follows, so that the peer sees the gap at once.
 		packets, s.owesAnswer = append(packets, s.fullProbe(now, clock)), true
 	}
+	if s.sizer.due(now) && s.prober.passed && s.state(now) == Working && !s.flow.window.Congested(now) {
+		packets, s.owesAnswer = append(packets, s.largeProbe(now, clock)), true
+	}
 	if message != nil {
 		message.queuedAt = now
-		message.shards, _ = layout(len(message.Data))
+		message.shards, _ = layout(len(message.Data), false)
 		if message.Protect && (message.Priority == Immediate || m.roundTrip.Value() >= nearRoundTrip && !s.flow.window.Congested(now)) {
 			message.parity = parityFor(message.shards, max(m.loss.random(), pooledLoss))
+		}
+		if message.large = s.sendsLarge(now, message); message.large {
+			message.shards, _ = layout(len(message.Data), true)
 		}
 		if message.Priority != Immediate {
 			s.flow.add(message)

@@ -7,7 +7,7 @@ import (
 
 // The layout of a packet. docs/network.md describes each field.
 const (
-	// MaxPacket is the most that one UDP datagram carries, in bytes.
+	// MaxPacket is the most that one UDP datagram carries, in bytes, unless its path has been found to take large packets.
 	MaxPacket = 1350
 	// MaxMessage is the largest message, in bytes.
 	MaxMessage = 1<<16 - 1
@@ -30,6 +30,7 @@ const (
 	flagAck
 	flagAsk
 	flagRerouted
+	flagLarge
 	flagsEnd
 )
 
@@ -58,7 +59,8 @@ type packet struct {
 
 	// offset is how many packets ago the message began, so sequence minus offset identifies the message.
 	offset uint16
-	length int // of the whole message, or 0 in a probe
+	length int  // of the whole message, or 0 in a probe
+	large  bool // says that the message is cut into large shards
 	index  int
 	shard  []byte
 }
@@ -69,7 +71,7 @@ func (p *packet) appendPlain(b []byte, ssrc uint32) []byte {
 	b = binary.BigEndian.AppendUint32(b, uint32(p.sent))
 	b = binary.BigEndian.AppendUint32(b, ssrc)
 	var flags byte
-	for bit, set := range [...]bool{p.hasEcho, p.unlinked, p.hasAck, p.ask, p.ack.rerouted} {
+	for bit, set := range [...]bool{p.hasEcho, p.unlinked, p.hasAck, p.ask, p.ack.rerouted, p.large} {
 		if set {
 			flags |= 1 << bit
 		}
@@ -110,17 +112,18 @@ func parsePlain(data []byte, rollovers uint32) (p packet, ok bool) {
 		},
 		offset: binary.BigEndian.Uint16(header[18:]),
 		length: int(binary.BigEndian.Uint16(header[20:])),
+		large:  header[0]&flagLarge != 0,
 		index:  int(header[22]),
 		shard:  header[headerSize:],
 	}
-	shards, size := layout(p.length)
-	padded := p.length == 0 && len(p.shard) == maxShard
+	shards, size := layout(p.length, p.large)
+	padded := p.length == 0 && len(p.shard) == shardLimit(p.large)
 	return p, header[0] < flagsEnd && (len(p.shard) == size || padded) && p.index < shards+maxParity(shards)
 }
 
 // peekSSRC returns the session that a datagram claims to belong to, unless it cannot be a packet of ours.
 func peekSSRC(datagram []byte) (ssrc uint32, ok bool) {
-	if len(datagram) < overhead || len(datagram) > MaxPacket || datagram[0] != rtpVersion || datagram[1] != rtpPayloadType {
+	if len(datagram) < overhead || len(datagram) > largePacket || datagram[0] != rtpVersion || datagram[1] != rtpPayloadType {
 		return 0, false
 	}
 	return binary.BigEndian.Uint32(datagram[8:]), true

@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,8 +26,9 @@ type outgoing struct {
 
 // A sender is the one goroutine that encodes, encrypts and writes, which keeps that work off the callers of Send.
 type sender struct {
-	socket Socket
-	queue  chan outgoing
+	socket     Socket
+	queue      chan outgoing
+	allowLarge atomic.Bool
 
 	packets    []Packet
 	buffer     []byte
@@ -63,6 +65,9 @@ func (s *sender) review(paths []*Path) {
 	now := time.Now()
 	var pool LossPool
 	for _, path := range paths {
+		if socket, ok := s.socket.(RouteSocket); ok && s.allowLarge.Load() {
+			path.reviewRoute(now, socket)
+		}
 		if path.review(now, &pool) {
 			s.send(outgoing{path, new(Message)})
 		}

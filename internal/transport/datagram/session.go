@@ -20,6 +20,8 @@ type session struct {
 	echoed   time.Time // when the peer last showed that it hears us
 	flow     flow
 	prober   prober
+	sizer    sizer
+	routedAt time.Time // when the route was last looked at
 
 	assembler  assembler
 	arrivals   lossCounter
@@ -40,26 +42,26 @@ func (s *session) nextPacket(now time.Time, clock timestamp, m *Message) Packet 
 	}
 	p := packet{
 		sequence: s.sequence, sent: clock, unlinked: s.unlinked, counts: s.arrivals.report(now),
-		offset: uint16(s.sequence - m.first), length: len(m.Data), index: m.take(),
+		offset: uint16(s.sequence - m.first), length: len(m.Data), large: m.large, index: m.take(),
 	}
 	p.ack, p.hasAck = s.acks.report(now, s.arrivals.gaps), !s.heard.IsZero()
 	if s.owesEcho {
 		p.echo, p.hasEcho = s.heardStamp.add(now.Sub(s.heard)), true
 	}
 	s.sequence, s.sent, s.owesEcho, s.owesAnswer = s.sequence+1, now, false, false
-	_, size := layout(p.length)
+	_, size := layout(p.length, p.large)
 	return Packet{Message: m, Size: overhead + size, packet: p}
 }
 
 // fullProbe returns a packet without a message, padded to the largest size.
 func (s *session) fullProbe(now time.Time, clock timestamp) Packet {
 	p := s.nextPacket(now, clock, &Message{shards: 1})
-	p.Size, p.shard = MaxPacket, padding[:]
+	p.Size, p.shard = MaxPacket, padding[:maxShard]
 	s.prober.sent(p.sequence)
 	return p
 }
 
-var padding [maxShard]byte
+var padding [largeShard]byte
 
 // arrived records an authentic packet, and reports whether it is the newest. The feedback and
 // the source address of any other are out of date.
@@ -78,6 +80,9 @@ func (s *session) arrived(now time.Time, clock timestamp, p *packet) (newest boo
 			s.prober.suspect(now)
 		}
 		s.prober.acknowledge(now, highest, p.ack)
+		if s.sizer.acknowledge(now, highest, p.ack); s.flow.lostLarge && s.sizer.passed {
+			s.sizer.lost(now)
+		}
 	}
 	s.heard, s.heardStamp, s.owesEcho = now, p.sent, true
 	if p.hasEcho {

@@ -19,9 +19,16 @@ const (
 )
 
 // layout returns how a message is cut: into as few equal shards as fit in packets, the last padded with zeros.
-func layout(length int) (shards, size int) {
-	shards = max(1, (length+maxShard-1)/maxShard)
+func layout(length int, large bool) (shards, size int) {
+	shards = max(1, (length+shardLimit(large)-1)/shardLimit(large))
 	return shards, (length + shards - 1) / shards
+}
+
+func shardLimit(large bool) int {
+	if large {
+		return largeShard
+	}
+	return maxShard
 }
 
 func maxParity(shards int) int { return 2 + shards/4 }
@@ -61,8 +68,8 @@ var codes = func() (codes [maxShards + 1]func() reedsolomon.Encoder) {
 }()
 
 // split returns a message's data shards, followed by so many parity shards.
-func split(message []byte, parity int) [][]byte {
-	count, size := layout(len(message))
+func split(message []byte, large bool, parity int) [][]byte {
+	count, size := layout(len(message), large)
 	shards := slices.Collect(slices.Chunk(message, size))
 	if last := shards[count-1]; len(last) < size {
 		shards[count-1] = make([]byte, size)
@@ -88,6 +95,7 @@ type assembler struct {
 type assembly struct {
 	id      uint64
 	length  int
+	large   bool
 	missing int // shards still needed. A finished assembly stays, so that late parity is ignored.
 	message []byte
 	shards  [][]byte // a data shard is its place in message, with length 0 until it arrives
@@ -98,7 +106,7 @@ func (a *assembler) add(p *packet) []byte {
 	if p.length == 0 {
 		return nil
 	}
-	slot := a.find(p.sequence-uint64(p.offset), p.length)
+	slot := a.find(p.sequence-uint64(p.offset), p.length, p.large)
 	if slot == nil || slot.missing == 0 || len(slot.shards[p.index]) > 0 {
 		return nil
 	}
@@ -109,9 +117,9 @@ func (a *assembler) add(p *packet) []byte {
 	return slot.finish()
 }
 
-func (a *assembler) find(id uint64, length int) *assembly {
+func (a *assembler) find(id uint64, length int, large bool) *assembly {
 	for i := range a.slots {
-		if slot := &a.slots[i]; slot.id == id && slot.length == length {
+		if slot := &a.slots[i]; slot.id == id && slot.length == length && slot.large == large {
 			return slot
 		}
 	}
@@ -123,9 +131,9 @@ func (a *assembler) find(id uint64, length int) *assembly {
 		a.oldest = max(a.oldest, slot.id+1)
 	}
 	a.next = (a.next + 1) % len(a.slots)
-	count, size := layout(length)
+	count, size := layout(length, large)
 	clear(slot.shards)
-	*slot = assembly{id: id, length: length, missing: count, message: make([]byte, count*size), shards: slot.shards[:0]}
+	*slot = assembly{id: id, length: length, large: large, missing: count, message: make([]byte, count*size), shards: slot.shards[:0]}
 	for i := range count {
 		slot.shards = append(slot.shards, slot.message[i*size:i*size:(i+1)*size])
 	}
@@ -135,7 +143,7 @@ func (a *assembler) find(id uint64, length int) *assembly {
 
 func (a *assembly) finish() []byte {
 	message := a.message[:a.length:a.length]
-	count, size := layout(a.length)
+	count, size := layout(a.length, a.large)
 	if slices.ContainsFunc(a.shards[:count], func(shard []byte) bool { return len(shard) == 0 }) {
 		if err := codes[count]().ReconstructData(a.shards); err != nil {
 			panic(fmt.Sprintf("datagram: decoding %d bytes: %v", a.length, err))

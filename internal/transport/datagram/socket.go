@@ -29,7 +29,7 @@ func (s portableSocket) Write(_ int, to netip.AddrPort, packet []byte) {
 }
 
 func (s portableSocket) Serve(handle func([]byte, netip.AddrPort)) {
-	buffer := make([]byte, 2*MaxPacket)
+	buffer := make([]byte, 2*largePacket)
 	for {
 		size, from, err := s.conn.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {

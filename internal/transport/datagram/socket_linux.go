@@ -84,6 +84,23 @@ func (s portableSocket) control(call func(fd int) error) (failure error) {
 	return cmp.Or(err, failure)
 }
 
+// MTU implements RouteSocket. The kernel's figure includes what routers have reported.
+func (socketGroup) MTU(to netip.AddrPort) (mtu int) {
+	family, level, option := unix.AF_INET6, unix.IPPROTO_IPV6, unix.IPV6_MTU
+	if to.Addr().Unmap().Is4() {
+		family, level, option = unix.AF_INET, unix.IPPROTO_IP, unix.IP_MTU
+	}
+	fd, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(fd)
+	if unix.Connect(fd, socketAddress(to)) == nil { // which sends nothing
+		mtu, _ = unix.GetsockoptInt(fd, level, option)
+	}
+	return mtu
+}
+
 // socketAddress need not know the socket's family: Linux lets one that listens on both take an IPv4 address as it is.
 func socketAddress(to netip.AddrPort) unix.Sockaddr {
 	if ip := to.Addr().Unmap(); ip.Is4() {
