@@ -40,7 +40,7 @@ type Kind struct {
 	Describe func(*Receipt) string
 }
 
-var kinds = []*Kind{&purchaseKind, &refundKind, &transferKind, &actKind, &saleKind, &holdKind, &captureKind, &releaseKind}
+var kinds = []*Kind{&purchaseKind, &refundKind, &transferKind, &actKind, &saleKind, &holdKind, &captureKind, &releaseKind, &payoutKind}
 
 // RegisterKind adds a row to the table of kinds, so that a test can try one that the protocol lacks.
 // Call it only from an init function.
@@ -106,6 +106,8 @@ func (p *Purchase) kind() *Kind {
 		return p.Details.Kind()
 	case p.IsRefund():
 		return &refundKind
+	case p.Salt.MarksRequest():
+		return &requestedKind
 	}
 	return &purchaseKind
 }

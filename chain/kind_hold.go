@@ -48,7 +48,7 @@ func checkHold(p *Purchase) error {
 	case terms.holdUntil.Time().Sub(p.Expiry.Time()) > MaxHold:
 		return fmt.Errorf("a hold can last at most %d days", MaxHold/(24*time.Hour))
 	default:
-		return cmp.Or(CheckPayee(p.Payee, terms.held), terms.parts.check(p.Payee))
+		return cmp.Or(CheckPayee(p.Payee, terms.held), terms.parts.check(p.Payee), checkAttempt(p))
 	}
 }
 
@@ -62,5 +62,5 @@ func executeHold(l Ledger, r *Receipt) (Outcome, Reason) {
 		Until: terms.holdUntil, Amount: terms.held, Held: terms.held, Parts: terms.parts.list(),
 	}
 	l.Put(hold.record(l.Buffer()))
-	return l.Post()
+	return payOnce(l, r)
 }

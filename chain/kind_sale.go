@@ -15,7 +15,8 @@ var saleKind = Kind{
 		return ok && terms.holdUntil == 0
 	},
 	Allowed: func(r Rules) bool { return r.Sales },
-	Check:   func(p *Purchase) error { return checkPaidParts(p, p.saleTerms().parts) },
+	Check:   func(p *Purchase) error { return cmp.Or(checkPaidParts(p, p.saleTerms().parts), checkAttempt(p)) },
+	Execute: payOnce,
 	Leg: func(r *Receipt, i int) (Posting, bool) {
 		return r.saleTerms().parts.leg(Posting{From: r.Payer, To: r.Payee, Amount: r.Amount}, i)
 	},

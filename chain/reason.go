@@ -24,6 +24,8 @@ const (
 	HoldClosed      Reason = 12
 	CaptureMismatch Reason = 13
 
+	// AlreadyPaid means that another purchase has paid the same request, or the same row of a payout.
+	AlreadyPaid Reason = 14
 	// StorageReserve occurs only for an account that owns more records than it may have for free: see [ReservesFor].
 	StorageReserve Reason = 15
 )
@@ -37,6 +39,7 @@ var reasons = [...]struct{ name, explanation string }{
 	NotAllowed:        {"not_allowed", "the change cannot follow the present validators or operators"},
 	HoldClosed:        {"hold_closed", "the payee has no such open hold: it was captured or released, has expired, or was never placed"},
 	CaptureMismatch:   {"capture_mismatch", "the capture does not fit its hold: it repeats a reference, takes more than is left, leaves out a part, or is one too many"},
+	AlreadyPaid:       {"already_paid", "it has been paid already"},
 	StorageReserve:    {"storage_reserve", "the account must keep more in its balance for the holds, keys and other records that it has"},
 }
 

@@ -18,6 +18,10 @@ var tables = [256]TableInfo{
 	HoldsTable:    {Name: "hold", Expire: expireHold},
 	KeyringsTable: {Name: "keyrings"},
 	KeysTable:     {Name: "keys"},
+
+	RequestTable:   {Name: "request"},
+	PayoutTable:    {Name: "payout"},
+	PayoutRowTable: {Name: "payout_row"},
 }
 
 // RegisterTable adds a table, so that a test can try one that the protocol lacks. Call it only from an init function.

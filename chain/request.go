@@ -2,30 +2,114 @@ package chain
 
 import (
 	"cmp"
-	"encoding/hex"
+	"encoding/json"
+	"errors"
 	"fmt"
-	"regexp"
-	"strconv"
-	"strings"
+	"time"
 )
 
-// A Request is a shop's request to be paid for one order. It fixes all of a purchase but the payer,
-// so a payer who pays it again, at any time and from any device, only repeats the same purchase.
-// Two different payers make two purchases, and both can be paid.
+// A Request is a shop's request to be paid for one order. If its salt [Salt.MarksRequest],
+// the ledger lets it be paid once, whoever pays. Otherwise each payer can pay it once.
 //
 // The shop hands it over as the URI that [Request.String] returns. It holds no secret and is not signed.
 type Request struct {
-	ChainID   Hash    `json:"chain_id"`
-	Payee     Address `json:"payee"`
-	Amount    Amount  `json:"amount"`
-	Reference string  `json:"reference"`
-	Expiry    Expiry  `json:"expiry"`
-	Salt      Salt    `json:"salt"`
+	ChainID Hash    `json:"chain_id"`
+	Payee   Address `json:"payee"`
+	// Amount is the whole price, with the parts.
+	Amount    Amount `json:"amount"`
+	Reference string `json:"reference"`
+	Expiry    Expiry `json:"expiry"`
+	Salt      Salt   `json:"salt"`
+
+	// Since is when the request was made, if it outlasts a purchase. Otherwise it is zero.
+	Since Expiry `json:"since,omitzero"`
+	// Open lets the payer add to the amount, which may then be zero. What is added goes to the payee.
+	Open bool `json:"open,omitzero"`
+	// Parts come out of the amount and go to other payees.
+	Parts PartList `json:"parts,omitzero"`
+	// HoldSeconds, unless it is zero, asks for a hold that lasts so long beyond its purchase's expiry.
+	HoldSeconds uint32 `json:"hold_seconds,omitzero"`
 }
 
-// Purchase returns the one purchase by which a payer can pay the request.
+const (
+	// MaxRequestLifetime is the longest that a request can stay open.
+	MaxRequestLifetime = 90 * 24 * time.Hour
+	// RequestMemory is how long after a lasting request's expiry the ledger still knows who paid it.
+	RequestMemory = 14 * 24 * time.Hour
+)
+
+// TagRequest begins the hash that is a request's id.
+const TagRequest Tag = 48
+
+// RequestMark begins the salt of a request that is paid once. Its last byte is the version of requests.
+// Being in the salt, it also binds the wallets that know nothing of it.
+const RequestMark = "kr\x02"
+
+// MarksRequest reports whether the salt begins with [RequestMark].
+func (s Salt) MarksRequest() bool { return string(s[:len(RequestMark)]) == RequestMark }
+
+// IsLasting reports whether the request outlasts a purchase.
+func (r Request) IsLasting() bool { return r.Since != 0 }
+
+// IsReusable reports whether this is a code to print. It never expires, and each use of it is a purchase of its own.
+func (r Request) IsReusable() bool { return r.Expiry == Never && r.Salt.MarksRequest() }
+
+// ErrReusable is the error about asking whether a reusable request was paid.
+var ErrReusable = errors.New("a reusable request is never paid or expired: follow the payee's payments, or list them by the reference")
+
+// IsPlain reports whether a plain purchase with the request's own terms pays it.
+func (r Request) IsPlain() bool {
+	return !r.IsLasting() && !r.IsReusable() && !r.Open && r.Parts.IsZero() && r.HoldSeconds == 0
+}
+
+// FirstSlot returns the first slot in which the request can be paid.
+func (r Request) FirstSlot() Slot { return cmp.Or(r.Since, r.Expiry).FirstSlot() }
+
+// ID names the request by all its terms but the chain. A payment on any other terms pays another request.
+func (r Request) ID() Hash {
+	var buffer [128]byte
+	b := be.AppendUint64(append(buffer[:0], r.Payee[:]...), uint64(r.Amount))
+	b = append(be.AppendUint32(b, uint32(r.Expiry)), r.Salt[:]...)
+	b = append(be.AppendUint32(be.AppendUint32(b, uint32(r.Since)), r.HoldSeconds), r.openByte())
+	return TagRequest.Sum(appendReference(b, r.Reference), []byte(r.Parts.encoded))
+}
+
+func (r Request) openByte() byte {
+	if r.Open {
+		return 1
+	}
+	return 0
+}
+
+// Check refuses a request that nobody could pay.
+func (r Request) Check() error {
+	switch {
+	case r.Amount == 0 && !r.Open:
+		return errors.New("the amount must be above zero")
+	case r.Salt.Reserved():
+		return errors.New("a request's salt must not begin with four zero bytes")
+	case !r.IsPlain() && !r.Salt.MarksRequest():
+		return fmt.Errorf("the salt of a request with these terms must begin with %#x", RequestMark)
+	case r.IsLasting() && r.IsReusable():
+		return ErrRequestLifetime
+	case time.Duration(r.HoldSeconds)*time.Second > MaxHold:
+		return fmt.Errorf("a hold can last at most %d days", MaxHold/(24*time.Hour))
+	}
+	trial := Attempt{Expiry: cmp.Or(r.Since, 1)}
+	if r.Amount == 0 {
+		trial.Extra = addCapped(r.Parts.encoded.sum(), 1)
+	}
+	_, err := r.Attempt(trial)
+	return cmp.Or(CheckReference(r.Reference), err)
+}
+
+// ErrRequestLifetime is the error about a request that lasts too long, or not at all.
+var ErrRequestLifetime = fmt.Errorf("a request's lifetime must be above zero, and at most %d days", MaxRequestLifetime/(24*time.Hour))
+
+// Purchase returns a payer's first attempt at a request that [Request.IsPlain]. For any other, use [Request.Attempt].
 func (r Request) Purchase(payer Address) Purchase {
-	return Purchase{Payer: payer, Payee: r.Payee, Amount: r.Amount, Reference: r.Reference, Expiry: r.Expiry, Salt: r.Salt}
+	purchase, _ := r.Attempt(Attempt{Payer: payer}) // No lane takes the zero purchase that comes with an error.
+	return purchase
 }
 
 // PaidBy reports whether the receipt says that somebody paid this request. It checks no proof.
@@ -35,62 +119,30 @@ func (r Request) PaidBy(receipt *Receipt) bool {
 
 // AttemptedBy reports whether the receipt is that of an attempt to pay this request, whatever its outcome.
 func (r Request) AttemptedBy(receipt *Receipt) bool {
-	purchase := r.Purchase(receipt.Payer)
-	return receipt.Purchase == purchase && receipt.ID == purchase.ID(r.ChainID)
+	attempted, _, ok := receipt.Purchase.Request()
+	attempted.ChainID = r.ChainID
+	return ok && attempted == r && receipt.ID == receipt.Purchase.ID(r.ChainID)
 }
 
-// String returns the request's URI. The last field has a fixed length, so a URI
-// that was cut short is never taken for another request.
-func (r Request) String() string {
-	return fmt.Sprintf("kestrel:%#x?amount=%d&reference=%s&expiry=%d&salt=%v&chain=%v",
-		r.Payee[:], uint64(r.Amount), percentEncode(r.Reference), r.Expiry, r.Salt, r.ChainID)
-}
+// A PartList is a list of parts that never changes, and can be compared with ==. JSON carries it as an array.
+type PartList struct{ encoded encodedParts }
 
-var requestURI = regexp.MustCompile(`^kestrel:(\w+)\?amount=(\d+)&reference=([^&]*)&expiry=(\d+)&salt=(\w+)&chain=(\w+)$`)
+// ListParts returns the parts as a list.
+func ListParts(parts ...Part) PartList { return PartList{encodedParts(appendParts(nil, parts)[1:])} }
 
-// ParseRequest reads a request's URI. It accepts only the spelling that [Request.String] gives.
-func ParseRequest(uri string) (Request, error) {
-	fields := requestURI.FindStringSubmatch(uri)
-	if fields == nil {
-		return Request{}, errNoRequest
-	}
-	// A field that does not parse is spelled differently when it is written back, which one comparison finds.
-	r := Request{Reference: percentDecode(fields[3])}
-	amount, _ := strconv.ParseUint(fields[2], 10, 64)
-	expiry, _ := strconv.ParseUint(fields[4], 10, 32)
-	r.Amount, r.Expiry = Amount(amount), Expiry(expiry)
-	_ = parseHex(r.Payee[:], []byte(fields[1]))
-	_ = parseHex(r.Salt[:], []byte(fields[5]))
-	_ = parseHex(r.ChainID[:], []byte(fields[6]))
-	if r.String() != uri || r.Amount == 0 || r.Salt.Reserved() {
-		return Request{}, errNoRequest
-	}
-	if err := cmp.Or(CheckPayee(r.Payee, r.Amount), CheckReference(r.Reference)); err != nil {
-		return Request{}, err
-	}
-	return r, nil
-}
+// List undoes ListParts.
+func (l PartList) List() []Part { return l.encoded.list() }
 
-var errNoRequest = fmt.Errorf("%w: this is not a payment request, or it was changed or cut short", ErrMalformed)
+// IsZero reports whether the list is empty.
+func (l PartList) IsZero() bool { return l.encoded == "" }
 
-// percentEncode escapes every byte but those that RFC 3986 calls unreserved.
-func percentEncode(text string) string {
-	var encoded []byte
-	for _, b := range []byte(text) {
-		if 'a' <= b && b <= 'z' || 'A' <= b && b <= 'Z' || '0' <= b && b <= '9' || strings.IndexByte("-._~", b) >= 0 {
-			encoded = append(encoded, b)
-		} else {
-			encoded = fmt.Appendf(encoded, "%%%02X", b)
-		}
-	}
-	return string(encoded)
-}
+// MarshalJSON implements json.Marshaler.
+func (l PartList) MarshalJSON() ([]byte, error) { return json.Marshal(l.List()) }
 
-var percentEscape = regexp.MustCompile(`%[0-9A-F]{2}`)
-
-func percentDecode(encoded string) string {
-	return percentEscape.ReplaceAllStringFunc(encoded, func(escape string) string {
-		b, _ := hex.DecodeString(escape[1:]) // The pattern allows nothing else.
-		return string(b)
-	})
+// UnmarshalJSON implements json.Unmarshaler.
+func (l *PartList) UnmarshalJSON(text []byte) error {
+	var parts []Part
+	err := json.Unmarshal(text, &parts)
+	*l = ListParts(parts...)
+	return err
 }

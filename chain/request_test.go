@@ -22,6 +22,18 @@ func (s *sample) requests() (requests []Request) {
 	)
 }
 
+// markedRequests returns one request of each form that the ledger guards.
+func (s *sample) markedRequests() []Request {
+	plain := s.requests()[1]
+	copy(plain.Salt[:], RequestMark)
+	open, everything, reusable := plain, plain, plain
+	open.Amount, open.Open = 0, true
+	everything.Since, everything.Open, everything.HoldSeconds = plain.Expiry-86400, true, 3600
+	everything.Parts = ListParts(Part{Address{19: 7}, 250_000}, Part{Address{19: 8}, 1})
+	reusable.Expiry = Never
+	return []Request{plain, open, everything, reusable}
+}
+
 // invalidRequests returns URIs that each differ in one way from a valid one.
 func (s *sample) invalidRequests() (uris []string) {
 	valid := s.requests()[1].String()
@@ -38,7 +50,14 @@ func (s *sample) invalidRequests() (uris []string) {
 	} {
 		uris = append(uris, strings.Replace(valid, change[0], change[1], 1))
 	}
-	return append(uris, valid+"\n", valid+"00", valid+"&tip=1", valid+"#")
+	versioned := s.markedRequests()[2].String()
+	for _, change := range [][2]string{
+		{"v=2&", ""}, {"v=2", "v=3"}, {"open=1", "open=0"}, {":1&", ":0&"}, {":250000", ":12500000"}, {"08:1", "07:1"},
+		{"hold=3600", "hold=0"}, {"hold=3600", "hold=2678401"}, {"since=17", "since=16"}, {"since=17", "since=18"}, {"salt=0x6b", "salt=0x6c"},
+	} {
+		uris = append(uris, strings.Replace(versioned, change[0], change[1], 1))
+	}
+	return append(uris, strings.Replace(valid, "?", "?v=2&", 1), valid+"\n", valid+"00", valid+"&tip=1", valid+"#")
 }
 
 func (s *sample) requestVectors() object {
@@ -47,13 +66,26 @@ func (s *sample) requestVectors() object {
 		purchase := r.Purchase(s.payer.Public().Address())
 		valid = append(valid, object{"request": r, "uri": r.String(), "id": purchase.ID(r.ChainID)})
 	}
-	return object{"valid": valid, "invalid": s.invalidRequests()}
+	var marked []object
+	for _, r := range s.markedRequests() {
+		a := Attempt{Payer: s.payer.Public().Address(), Retry: 7, Expiry: s.receipts[1].Expiry - 100, Salt: Salt{1, 2, 3}}
+		if r.Open {
+			a.Extra = 2 * Unit
+		}
+		purchase, _ := r.Attempt(a)
+		attempt := object{"payer": a.Payer, "extra": a.Extra, "retry": a.Retry, "expiry": a.Expiry, "salt": a.Salt}
+		marked = append(marked, object{"request": r, "uri": r.String(), "request_id": r.ID(), "attempt": attempt, "purchase": purchase, "id": purchase.ID(r.ChainID)})
+	}
+	row := PayoutRow{Payout: PayoutNamed("Gehälter 01"), Payer: s.payer.Public().Address(), Payee: Address{19: 7}, Reference: "café", Rank: 1}
+	purchase, _ := row.Purchase(Unit, s.receipts[1].Expiry, Salt{1, 2, 3})
+	payout := object{"name": "Gehälter 01", "rank": row.Rank, "purchase": purchase, "key": row.Payout.RecordKey(row.Payer), "row_key": row.RecordKey()}
+	return object{"marked": marked, "payout": payout, "valid": valid, "invalid": s.invalidRequests()}
 }
 
 func TestARequestHasOneSpelling(t *testing.T) {
 	s := newSample()
 	refused := s.invalidRequests()
-	for _, request := range s.requests() {
+	for _, request := range append(s.requests(), s.markedRequests()...) {
 		uri := request.String()
 		if got, err := ParseRequest(uri); got != request || err != nil {
 			t.Errorf("%s gave %v and %v", uri, got, err)
@@ -76,11 +108,63 @@ func TestTheLongestRequestFitsAQRCode(t *testing.T) {
 	}
 }
 
+func drawRequest(t *rapid.T) (Request, Attempt) {
+	has := func(name string) bool { return rapid.Bool().Draw(t, name) }
+	r := Request{
+		ChainID: rapid.Make[Hash]().Draw(t, "chain"), Payee: rapid.Make[Address]().Draw(t, "payee"), Salt: rapid.Make[Salt]().Draw(t, "salt"),
+		Amount: Amount(rapid.Uint64Range(10, 1<<63).Draw(t, "amount")), Expiry: Expiry(rapid.Uint32Range(1<<20, 1<<31).Draw(t, "expiry")),
+		Reference: rapid.StringMatching(`[ -~]{0,64}|[ -~é注🍰]{0,16}`).Draw(t, "reference"),
+	}
+	r.Payee[0], r.Salt[0] = r.Payee[0]|1, r.Salt[0]|1
+	a := Attempt{Payer: Address{1}}
+	if has("unmarked") {
+		return r, a
+	}
+	copy(r.Salt[:], RequestMark)
+	if a.Retry = rapid.Uint32Max(2).Draw(t, "retry"); has("open") {
+		r.Open, a.Extra = true, Amount(rapid.Uint64Max(2).Draw(t, "extra"))
+	}
+	if has("lasting") {
+		r.Since, a.Expiry = r.Expiry-1000, r.Expiry-Expiry(rapid.Uint32Max(1000).Draw(t, "early"))
+	}
+	if has("parts") {
+		r.Parts = ListParts(Part{Address{2}, 4}, Part{Address{4}, 5})
+	}
+	if has("hold") {
+		r.HoldSeconds = rapid.Uint32Range(1, 3).Draw(t, "seconds")
+	}
+	return r, a
+}
+
+// Whatever bit of an attempt a stranger changes, it either pays some other request, or gives all that this one asks.
+func TestOnlyARequestsOwnTermsCloseIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		request, attempt := drawRequest(t)
+		honest, err := request.Attempt(attempt)
+		if r, a, ok := honest.Request(); err != nil || !ok || r.ID() != request.ID() || a != attempt {
+			t.Fatalf("the attempt reads as %v, %+v, %v", r, a, err)
+		}
+		for bit := range 8 * len(honest.appendTerms(nil)) {
+			terms, forged := honest.appendTerms(nil), Purchase{}
+			terms[bit/8] ^= 1 << (bit % 8)
+			d := NewDecoder(terms)
+			if forged.readTerms(d); d.Finish() != nil || forged.kind().Check(&forged) != nil {
+				continue
+			}
+			r, a, ok := forged.Request()
+			if code := forged.Details.code(); !ok && forged.Salt.MarksRequest() && code <= holdCode {
+				t.Fatalf("the ledger admits %+v, which has no request", forged)
+			}
+			if again, _ := request.Attempt(a); ok && r.ID() == request.ID() && (again != forged || forged.Total() < request.Amount || forged.Expiry > request.Expiry) {
+				t.Fatalf("%+v closes the request", forged)
+			}
+		}
+	})
+}
+
 func TestAnyRequestSurvivesItsURI(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		request := rapid.Make[Request]().Draw(t, "request")
-		request.Amount, request.Reference = max(request.Amount, 1), rapid.StringMatching(`[ -~]{0,64}|[ -~é注🍰]{0,16}`).Draw(t, "reference")
-		request.Salt[0] |= 1
+		request, _ := drawRequest(t)
 		// A system that passes the URI on to a wallet may well take it apart and put it together again.
 		passed, err := url.Parse(request.String())
 		if err != nil || passed.Query().Get("reference") != request.Reference {
@@ -118,7 +202,7 @@ func TestOnlyItsOwnPaidReceiptPaysARequest(t *testing.T) {
 
 func FuzzParseRequest(f *testing.F) {
 	s := newSample()
-	for _, request := range s.requests() {
+	for _, request := range append(s.requests(), s.markedRequests()...) {
 		f.Add(request.String())
 	}
 	for _, uri := range s.invalidRequests() {
@@ -132,8 +216,13 @@ func FuzzParseRequest(f *testing.F) {
 		if other, err := url.Parse(uri); err != nil || request.String() != uri || other.Query().Get("reference") != request.Reference {
 			t.Fatalf("%q was read as %+v", uri, request)
 		}
-		payment := request.Purchase(Address{}).Sign(request.ChainID, 0, 0, s.payer)
-		if _, err := Decode[Payment](payment.Append(nil)); err != nil || request.Amount == 0 {
+		attempt := Attempt{Payer: s.payer.Public().Address(), Expiry: max(request.Since, 1)}
+		if request.Amount == 0 {
+			attempt.Extra = request.Parts.encoded.sum() + 1
+		}
+		purchase, _ := request.Attempt(attempt)
+		payment := purchase.Sign(request.ChainID, 0, 0, s.payer)
+		if _, err := Decode[Payment](payment.Append(nil)); err != nil || purchase.Total() == 0 {
 			t.Fatalf("%q cannot be paid: %v", uri, err)
 		}
 	})

@@ -25,6 +25,10 @@ type Rules struct {
 	AnswersProbes bool
 	// LargePackets says that validators may send each other datagrams of jumbo size.
 	LargePackets bool
+	// RequestsPaidOnce says that of the purchases whose salt marks a request, only one can pay each request.
+	RequestsPaidOnce bool
+	// Payouts says that a purchase can be a row of a payout.
+	Payouts bool
 	// MarkerLifetime is how long a validator may be stopped, and still prove that its disk is current.
 	MarkerLifetime time.Duration
 	// ColdStartOrders says that every validator takes part in an order to resume the chain, and saves the freeze that follows it.
@@ -50,6 +54,8 @@ var rules = [...]Rules{
 		Sales:             true,
 		AccountKeys:       true,
 		OneHistory:        true,
+		RequestsPaidOnce:  true,
+		Payouts:           true,
 		AnswersProbes:     true,
 		MarkerLifetime:    15 * time.Minute,
 		LargePackets:      true,

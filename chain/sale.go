@@ -14,7 +14,7 @@ type Sale struct {
 	Parts []Part `json:"parts,omitempty"`
 	// HoldUntil, unless it is zero, only reserves the price until then, for the payee to capture.
 	HoldUntil Expiry `json:"hold_until,omitzero"`
-	// Request, unless it is empty, holds what the purchase says of the request that it pays: at most 32 bytes.
+	// Request, unless it is empty, holds what the purchase says of the request that it pays. [Request.Attempt] sets it.
 	Request string `json:"-"`
 }
 
@@ -27,7 +27,7 @@ const (
 )
 
 const (
-	maxSaleRequest = 32
+	maxSaleRequest = 21
 	maxSaleSize    = 1 + maxPartsSize + 4 + 8 + 1 + maxSaleRequest
 )
 
@@ -119,7 +119,8 @@ func readSale(details string) (terms saleTerms, ok bool) {
 	}
 	if flags&saleHasRequest != 0 {
 		terms.request = f.take(int(f.uint8()))
-		f.require(terms.request != "" && len(terms.request) <= maxSaleRequest)
+		_, wellFormed := readRequestTerms(terms.request)
+		f.require(wellFormed)
 	}
 	return terms, f.done() && flags != 0 && flags < saleFlagsEnd
 }

@@ -201,7 +201,7 @@ var errRequestLost = fmt.Errorf("%w, or its payment is %w", ErrRequestExpired, E
 
 // paymentOf returns the first payment of a request that is kept.
 func (p *Parent) paymentOf(ctx context.Context, request chain.Request) (Receipt, error) {
-	if !p.mayHave(request.Expiry) {
+	if request.FirstSlot() > p.Base.Slot {
 		return Receipt{}, errRequestLost
 	}
 	question := api.RequestParams{Request: request, TimeoutMS: int(briefly.Milliseconds()), Proof: true, AfterEnd: true}

@@ -40,16 +40,21 @@ func (p Purchase) ID() chain.ID { return p.Purchase.ID(p.ChainID) }
 // Prepare makes a new purchase and starts its lifetime, for a payment that no shop has requested.
 // It sends no payment. Every call makes a different purchase, even of an equal order, so call it once for
 // each order, and not for each tap. A wallet that may crash saves the result before it pays, and pays
-// that again when it comes back. To pay a shop's request, use [Client.PurchaseFor] instead.
+// that again when it comes back. To pay a shop's request, use [Client.PayRequest] instead.
 //
 // The expiry follows [Client.Time], so Prepare may wait for a node, for at most four times
 // [Config.Patience]. It fails with [ErrNoTime] if no current node has ever answered this client.
 func (c *Client) Prepare(order Order) (Purchase, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 4*c.nodes.config.Patience)
 	defer cancel()
-	request, err := c.newRequest(ctx, Sale{
-		Payee: order.Payee, Amount: order.Amount, Reference: order.Reference, Lifetime: cmp.Or(order.Lifetime, chain.DefaultLifetime),
-	})
+	if order.Lifetime < 0 || order.Lifetime >= chain.MaxLifetime {
+		return Purchase{}, fmt.Errorf("a purchase's lifetime must be under %v", chain.MaxLifetime)
+	}
+	plain := chain.Purchase{Payer: order.Payer, Payee: order.Payee, Amount: order.Amount, Reference: orRandom(order.Reference), Salt: newSalt()}
+	if err := checkTerms(plain.Payee, plain.Amount, plain.Reference); err != nil {
+		return Purchase{}, err
+	}
+	now, err := c.Time(ctx)
 	if err != nil {
 		return Purchase{}, err
 	}
@@ -57,8 +62,9 @@ func (c *Client) Prepare(order Order) (Purchase, error) {
 	if sale.HoldUntil, err = c.holdUntil(ctx, order.HoldFor); err != nil {
 		return Purchase{}, err
 	}
-	terms, err := request.Purchase(order.Payer).WithSale(sale)
-	return Purchase{ChainID: request.ChainID, Purchase: terms}, err
+	plain.Expiry = chain.ExpiryAt(now.Add(cmp.Or(order.Lifetime, chain.DefaultLifetime)))
+	terms, err := plain.WithSale(sale)
+	return Purchase{ChainID: c.Network().ID, Purchase: terms}, err
 }
 
 // A Receipt says that a purchase was paid, and how far that can be trusted.
@@ -69,6 +75,9 @@ type Receipt struct {
 	ChainID chain.Hash `json:"chain_id,omitzero"`
 	// Proof has been checked, and anyone with the validators' keys can check it again.
 	Proof *chain.ReceiptProof `json:"proof,omitempty"`
+	// Record stands in for Proof if a lasting request was paid in a block that the nodes have pruned.
+	// It has been checked too. The receipt then lacks its Block, Part, Index and Signer.
+	Record *api.Records `json:"record,omitempty"`
 }
 
 // The two ends of a purchase that was not paid. Both are final.

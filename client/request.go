@@ -21,73 +21,79 @@ type Sale struct {
 	// Reference is the shop's name for the order, at most 64 bytes of UTF-8 without
 	// control characters. By default it is a random one.
 	Reference string
-	// Lifetime is how long the customer has to pay: 50 s unless given, and under 60 s.
+	// Lifetime is how long the customer has to pay: 50 s unless given, and at most 90 days.
 	Lifetime time.Duration
+	// Open lets the payer add a tip to the amount, or choose all of it if it is zero.
+	Open bool
+	// Reusable makes a code to print, in place of a request for one order. It never expires, and each use is a new payment.
+	Reusable bool
+	// Parts come out of the amount and go to other payees, such as a processor's fee.
+	Parts []chain.Part
+	// HoldFor, unless it is zero, asks only to reserve the amount for so long after it is paid.
+	HoldFor time.Duration
 }
 
-// NewRequest makes the payment request for one order, and starts its lifetime by [Client.Time].
+// NewRequest makes the payment request for one order, and starts its lifetime by [Client.Time]. It can be paid once, by anybody.
 // Every call makes a different request, so save this one with the order before you show it, and
 // make no other for that order until [Index.RequestStatus] or [Client.AwaitRequest] has said that this one expired.
+//
+// Wallets that predate version 3 of the protocol can pay it only if it lasts under a minute and has none of the other options.
 func (c *Client) NewRequest(ctx context.Context, sale Sale) (chain.Request, error) {
-	request, err := c.newRequest(ctx, sale)
-	if err == nil {
-		c.nodes.sales.open(request.Salt, cmp.Or(sale.Lifetime, DefaultRequestLifetime))
+	switch {
+	case sale.Lifetime < 0 || sale.Lifetime > chain.MaxRequestLifetime:
+		return chain.Request{}, chain.ErrRequestLifetime
+	case sale.HoldFor < 0 || sale.HoldFor > chain.MaxHold:
+		return chain.Request{}, fmt.Errorf("a hold must last between 0 and %v", chain.MaxHold)
+	case sale.Reusable && sale.Lifetime != 0:
+		return chain.Request{}, errors.New("a reusable request never expires, so it takes no lifetime")
 	}
-	return request, err
-}
-
-func (c *Client) newRequest(ctx context.Context, sale Sale) (chain.Request, error) {
-	if sale.Lifetime < 0 || sale.Lifetime >= chain.MaxLifetime {
-		return chain.Request{}, fmt.Errorf("a purchase's lifetime must be under %v", chain.MaxLifetime)
+	request := chain.Request{
+		ChainID: c.Network().ID, Payee: sale.Payee, Amount: sale.Amount, Reference: orRandom(sale.Reference), Salt: newSalt(),
+		Open: sale.Open, Parts: chain.ListParts(sale.Parts...), HoldSeconds: uint32((sale.HoldFor + time.Second - 1) / time.Second),
 	}
-	request := chain.Request{ChainID: c.Network().ID, Payee: sale.Payee, Amount: sale.Amount, Reference: cmp.Or(sale.Reference, rand.Text()[:16])}
-	for request.Salt.Reserved() {
-		_, _ = rand.Read(request.Salt[:]) // It never fails.
-	}
-	if err := c.checkRequest(request); err != nil {
+	copy(request.Salt[:], chain.RequestMark)
+	if err := request.Check(); err != nil {
 		return chain.Request{}, err
 	}
 	now, err := c.Time(ctx)
 	if err != nil {
 		return chain.Request{}, err
 	}
-	request.Expiry = chain.ExpiryAt(now.Add(cmp.Or(sale.Lifetime, DefaultRequestLifetime)))
+	lifetime := cmp.Or(sale.Lifetime, DefaultRequestLifetime)
+	if request.Expiry = chain.ExpiryAt(now.Add(lifetime)); sale.Reusable {
+		request.Expiry = chain.Never
+	} else if lifetime >= chain.MaxLifetime {
+		request.Since = chain.ExpiryAt(now)
+	}
+	if !request.IsPlain() && !c.guards(request) {
+		return chain.Request{}, fmt.Errorf("the chain runs version %d of the protocol, in which a request has a fixed amount, one payee and a lifetime under %v", c.protocol(), chain.MaxLifetime)
+	}
+	c.nodes.sales.open(request.Salt, min(lifetime, chain.MaxLifetime))
 	return request, nil
 }
 
-// clockTolerance is how far a shop's idea of the chain's time may be ahead of a wallet's.
-const clockTolerance = 10 * time.Second
+// guards reports whether the ledger lets the request be paid only once.
+func (c *Client) guards(request chain.Request) bool {
+	return request.Salt.MarksRequest() && c.protocol().Rules().RequestsPaidOnce
+}
 
-// PurchaseFor returns the purchase by which a payer pays a request. It sends no payment. The same request and
-// payer always give the same purchase, so paying a request twice charges once. That also holds
-// after the request has expired: [Client.Pay] then returns the earlier receipt, or ErrExpired.
-func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer chain.Address) (Purchase, error) {
-	purchase := Purchase{ChainID: request.ChainID, Purchase: request.Purchase(payer)}
-	if c.parents.of(request.ChainID) != nil {
-		return purchase, nil
+func (c *Client) protocol() chain.Protocol { return c.Network().Committee.Protocol }
+
+func orRandom(reference string) string { return cmp.Or(reference, rand.Text()[:16]) }
+
+// newSalt returns a salt that is neither a refund's nor a request's.
+func newSalt() (salt chain.Salt) {
+	for salt.Reserved() || salt.MarksRequest() {
+		_, _ = rand.Read(salt[:]) // It never fails.
 	}
-	if err := c.checkRequest(request); err != nil {
-		return Purchase{}, err
-	}
-	now, err := c.Time(ctx)
-	if err != nil {
-		return Purchase{}, err
-	}
-	// Validators would hold such a purchase off until its last minute, and charge it then, long after the tap.
-	if left := request.Expiry.Time().Sub(now); left > chain.MaxLifetime+clockTolerance {
-		return Purchase{}, fmt.Errorf("the request expires in %v, but can only be paid in its last %v", left.Round(time.Second), chain.MaxLifetime)
-	}
-	return purchase, nil
+	return salt
 }
 
 func (c *Client) checkRequest(request chain.Request) error {
 	if request.ChainID != c.Network().ID {
 		return fmt.Errorf("%w: the request is for %s", ErrWrongChain, request.ChainID)
 	}
-	if request.Salt.Reserved() {
-		return errors.New("a request's salt must not begin with four zero bytes")
-	}
-	return checkTerms(request.Payee, request.Amount, request.Reference)
+	return request.Check()
 }
 
 func checkTerms(payee chain.Address, amount chain.Amount, reference string) error {

@@ -21,8 +21,8 @@ var ErrRequestExpired = errors.New("the request expired unpaid")
 // such receipt, checked against the validators' keys. Any error but [ErrRequestExpired] leaves open
 // whether the request was paid.
 //
-// A till may call it at any time, also after a restart of its own. For requests
-// that expired minutes ago, [Index.RequestStatus] is much quicker, and outlasts the nodes' history.
+// A till may call it at any time, also after a restart of its own. Any node knows a request that lasts a minute or more
+// until [chain.RequestMemory] after its expiry, and a briefer one as long as it keeps its history. [Index.RequestStatus] outlasts both.
 func (c *Client) AwaitRequest(ctx context.Context, request chain.Request, level chain.Level) (Receipt, error) {
 	return c.awaitRequest(ctx, request, level, nil)
 }
@@ -48,14 +48,34 @@ func (c *Client) awaitRequest(ctx context.Context, request chain.Request, level 
 	if err := cmp.Or(c.checkRequest(request), checkLevel(level)); err != nil {
 		return Receipt{}, err
 	}
-	c.nodes.sales.open(request.Salt, chain.MaxLifetime)
+	if request.IsReusable() {
+		return Receipt{}, chain.ErrReusable
+	}
 	defer c.nodes.sales.close(request.Salt)
 	t := &till{tour: c.nodes.tour(), request: request, level: level, declined: declined, told: map[chain.ID]bool{}}
 	receipt, err := t.await(ctx)
 	if hasCode(err, api.CodeNoMethod) {
 		return c.replayRequest(ctx, request, level)
+	} else if request.IsLasting() && hasCode(err, api.CodePruned) {
+		return c.recordedPayment(ctx, request, err)
 	}
 	return receipt, err
+}
+
+// recordedPayment proves who paid a lasting request from the ledger's state, after the nodes have pruned the block.
+func (c *Client) recordedPayment(ctx context.Context, request chain.Request, pruned error) (Receipt, error) {
+	proven, err := c.ProvenRecord(ctx, request.RecordKey())
+	if errors.Is(err, ErrNoRecord) {
+		return Receipt{}, pruned
+	} else if err != nil {
+		return Receipt{}, err
+	}
+	record, _ := proven.Find(request.RecordKey())
+	payment, receipt, err := request.PaymentIn(&record)
+	if err != nil {
+		return Receipt{}, err
+	}
+	return Receipt{Receipt: api.Receipt{Receipt: receipt, Seq: payment.Seq, Time: api.TimeOf(payment.Slot)}, Level: chain.Final, Record: &proven}, nil
 }
 
 // requestHold is how long a node is asked to hold a question about a request. The node's watch notices a silence long before.
@@ -74,6 +94,7 @@ type till struct {
 
 func (t *till) await(ctx context.Context) (Receipt, error) {
 	for {
+		t.nodes.sales.open(t.request.Salt, chain.MaxLifetime)
 		receipt, err := t.step(ctx)
 		if stop := t.nodes.stopped(ctx); stop != nil {
 			return Receipt{}, stop
@@ -86,7 +107,7 @@ func (t *till) await(ctx context.Context) (Receipt, error) {
 			return Receipt{}, errLoopEnded
 		case err == nil:
 			t.Served()
-		case errors.Is(err, ErrRequestExpired):
+		case errors.Is(err, ErrRequestExpired), t.request.IsLasting() && hasCode(err, api.CodePruned):
 			return Receipt{}, err
 		case !errors.Is(err, errMoved):
 			// A node that lacks the start of the request's lifetime can still see it paid.

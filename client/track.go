@@ -30,24 +30,27 @@ func (c *Client) Track(ctx context.Context, key Signer, purchase Purchase) iter.
 			yield(Progress{Receipt: receipt}, err)
 			return
 		}
-		p := c.paying(key, purchase)
-		for level := chain.Provisional; level <= chain.Final; {
-			receipt, err := p.reach(ctx, level)
-			progress := Progress{Receipt: receipt}
-			if errors.Is(err, errRevoked) {
-				progress.Revoked, err = p.yielded, nil
-			}
-			if p.shown, p.yielded = nil, nil; receipt.Level != 0 {
-				p.yielded = &receipt
-			}
-			if receipt.Level == chain.Provisional {
-				p.shown = &shownReceipt{in: receipt.Proof.Headers[0].Hash, cursor: p.cursor}
-			}
-			if !yield(progress, err) || err != nil {
-				return
-			}
-			level = receipt.Level + 1
+		c.paying(key, purchase).track(ctx, yield)
+	}
+}
+
+func (p *pursuit) track(ctx context.Context, yield func(Progress, error) bool) {
+	for level := chain.Provisional; level <= chain.Final; {
+		receipt, err := p.reach(ctx, level)
+		progress := Progress{Receipt: receipt}
+		if errors.Is(err, errRevoked) {
+			progress.Revoked, err = p.yielded, nil
 		}
+		if p.shown, p.yielded = nil, nil; receipt.Level != 0 {
+			p.yielded = &receipt
+		}
+		if receipt.Level == chain.Provisional {
+			p.shown = &shownReceipt{in: receipt.Proof.Headers[0].Hash, cursor: p.cursor}
+		}
+		if !yield(progress, err) || err != nil {
+			return
+		}
+		level = receipt.Level + 1
 	}
 }
 

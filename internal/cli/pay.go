@@ -21,7 +21,8 @@ type payCommand struct {
 	Request   requestArgument `arg:"" optional:"" help:"A shop's payment request: a URI that starts with kestrel:. Put it in quotes."`
 	Key       string          `required:"" env:"KESTREL_KEY_FILE" placeholder:"FILE" help:"The payer's key file."`
 	To        *account        `placeholder:"ADDRESS" help:"Whom to pay: an address, or a key file."`
-	Amount    *units          `placeholder:"UNITS" help:"How much, such as 1.50."`
+	Amount    *units          `placeholder:"UNITS" help:"How much, such as 1.50. With an open request, all that you pay."`
+	Tip       *units          `placeholder:"UNITS" help:"What to add to the amount of an open request."`
 	Reference string          `placeholder:"TEXT" help:"The shop's name for the purchase, at most 64 bytes of UTF-8."`
 	Wait      level           `default:"final" placeholder:"LEVEL" help:"Return once the payment is paid (provisional), locked or final (default: ${default})."`
 	Purchase  string          `placeholder:"FILE" help:"Save the purchase here before sending it. If the file exists, pay that purchase instead of a new one; --to and --amount may then be left out."`
@@ -34,16 +35,21 @@ type payCommand struct {
 }
 
 func (*payCommand) Help() string {
-	return `Give a shop's request, or else --to and --amount. With a request, or with --purchase, the same command can be run again at any time and never pays twice. Without either, each run is a new payment. If the nodes have pruned the purchase, an index is asked what became of it.
+	return `Give a shop's request, or else --to and --amount. With a request, or with --purchase, the same command can be run again at any time and never pays twice. A request that was declined is tried again. Without either, or with a reusable code, each run is a new payment. If the nodes have pruned the purchase, an index is asked what became of it.
 
 Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; 5 undecided, after which it is not; 9 denied, because the key has no authority for it; 1 and 2, this run sent nothing.`
 }
 
 func (p *payCommand) Validate() error {
 	switch {
-	case p.Request.given && (p.To != nil || p.Amount != nil || p.Reference != "" || p.Purchase != "" || p.saleFlags.given()):
-		return errors.New("a request fixes the whole purchase, so it takes no --to, --amount, --reference, --split, --hold or --purchase")
-	case !p.Request.given && p.Purchase == "" && (p.To == nil || p.Amount == nil):
+	case p.Request.given && (p.To != nil || p.Reference != "" || p.Purchase != "" || p.saleFlags.given()):
+		return errors.New("a request fixes the whole purchase, so it takes no --to, --reference, --split, --hold or --purchase")
+	case p.Request.given:
+		_, err := p.extra()
+		return err
+	case p.Tip != nil:
+		return errors.New("--tip needs a shop's request")
+	case p.Purchase == "" && (p.To == nil || p.Amount == nil):
 		return errors.New("give a payment request, both --to and --amount, or a saved --purchase")
 	}
 	return nil
@@ -83,20 +89,27 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
-	purchase, err := p.prepare(ctx, c, key.Account())
-	if err != nil {
-		return err
-	}
 	progress := out
 	if p.JSON {
 		progress = io.Discard
 	}
-	// From here on the exit code speaks of the money, so a failure to print must not change it.
-	_, _ = fmt.Fprintf(progress, "%sPurchase %v\n", describePurchase(&purchase.Purchase), purchase.ID())
-	report, err := p.track(ctx, c, key, purchase, progress)
+	view := &payView{out: progress, began: time.Now(), report: payReport{Milliseconds: map[chain.Level]int64{}}}
+	report, pay := &view.report, p.payOrder
+	if p.Request.given {
+		pay = p.payRequest
+	}
+	receipt, err := pay(ctx, c, key, view)
+	if _, undecided := errors.AsType[*client.UndecidedError](err); err == nil {
+		report.ID, report.Receipt = receipt.ID, &receipt
+	} else if report.ID == (chain.ID{}) && !undecided && !client.SafeToPayAfresh(err) {
+		return err
+	}
 	if isPruned(err) {
 		err = report.recall(err, &p.indexFlags, &p.caFlags, c.Network().ID, func(index *client.Index) (*api.IndexedPayment, error) {
-			return recallOwn(ctx, index, purchase, chain.Level(p.Wait))
+			if p.Request.given && !p.Request.IsReusable() {
+				return recallAttempts(ctx, index, p.Request.Request, key.Account(), chain.Level(p.Wait))
+			}
+			return recallOwn(ctx, index, view.purchase, chain.Level(p.Wait))
 		})
 		if err == nil {
 			_, _ = fmt.Fprintf(progress, "  already paid, in block %d\n%s", report.Receipt.Block, indexWord)
@@ -120,6 +133,9 @@ func (r *payReport) conclude(err error) error {
 	case declined:
 		r.Outcome, r.Reason, r.Receipt = "declined", decline.Receipt.Reason, &decline.Receipt
 		return exitError{err, exitDeclined}
+	case errors.Is(err, client.ErrDeclined): // Another account has paid the request.
+		r.Outcome, r.Reason = "declined", chain.AlreadyPaid
+		return exitError{err, exitDeclined}
 	case errors.Is(err, client.ErrExpired), errors.Is(err, client.ErrRequestExpired):
 		r.Outcome, r.Lost = "expired", errors.Is(err, client.ErrLost)
 		return exitError{err, exitExpired}
@@ -132,38 +148,57 @@ func (r *payReport) conclude(err error) error {
 	return exitError{fmt.Errorf("%w\nThe money may have moved: %s", err, advice), exitUndecided}
 }
 
-func (p *payCommand) track(ctx context.Context, c *client.Client, key client.Signer, purchase client.Purchase, progress io.Writer) (payReport, error) {
-	report := payReport{ID: purchase.ID(), Milliseconds: map[chain.Level]int64{}}
-	began, next := time.Now(), chain.Provisional
+func (p *payCommand) payOrder(ctx context.Context, c *client.Client, key client.Signer, view *payView) (receipt client.Receipt, _ error) {
+	purchase, err := p.prepare(ctx, c, key.Account())
+	if err != nil {
+		return receipt, err
+	}
+	view.attempt(purchase)
 	for step, err := range c.Track(ctx, key, purchase) {
 		if err != nil {
-			report.Receipt = nil
-			return report, err
+			return client.Receipt{}, err
 		}
-		if step.Revoked != nil {
-			report.Revocations++
-			clear(report.Milliseconds)
-			next = chain.Provisional
-			_, _ = fmt.Fprintf(progress, "  revoked %4d ms   not paid after all; still trying\n", time.Since(began).Milliseconds())
-			continue
-		}
-		receipt := step.Receipt
-		report.Receipt = &receipt
-		for ms := time.Since(began).Milliseconds(); next <= receipt.Level; next++ {
-			report.Milliseconds[next] = ms
-			_, _ = fmt.Fprintf(progress, "  %-6s %5d ms   block %d, part %d\n", levelWord(next, &receipt.Purchase), ms, receipt.Block, receipt.Part)
-		}
-		if receipt.Level >= chain.Level(p.Wait) {
+		view.step(step)
+		if receipt = step.Receipt; receipt.Level >= chain.Level(p.Wait) {
 			break
 		}
 	}
-	return report, nil
+	return receipt, nil
+}
+
+// A payView shows a payment's progress. The exit code speaks of the money, so a failure to print must not change it.
+type payView struct {
+	out      io.Writer
+	began    time.Time
+	purchase client.Purchase
+	shown    chain.Level
+	report   payReport
+}
+
+func (v *payView) attempt(purchase client.Purchase) {
+	about := describePurchase(&purchase.Purchase)
+	if v.report.ID != (chain.ID{}) {
+		about = "  declined earlier, so trying again\n"
+	}
+	v.purchase, v.report.ID, v.began = purchase, purchase.ID(), time.Now()
+	_, _ = fmt.Fprintf(v.out, "%sPurchase %v\n", about, purchase.ID())
+}
+
+func (v *payView) step(step client.Progress) {
+	ms := time.Since(v.began).Milliseconds()
+	if step.Revoked != nil {
+		v.report.Revocations, v.shown = v.report.Revocations+1, 0
+		clear(v.report.Milliseconds)
+		_, _ = fmt.Fprintf(v.out, "  revoked %4d ms   not paid after all; still trying\n", ms)
+	}
+	for v.shown < step.Level {
+		v.shown++
+		v.report.Milliseconds[v.shown] = ms
+		_, _ = fmt.Fprintf(v.out, "  %-6s %5d ms   block %d, part %d\n", levelWord(v.shown, &step.Purchase), ms, step.Block, step.Part)
+	}
 }
 
 func (p *payCommand) prepare(ctx context.Context, c *client.Client, payer chain.Address) (client.Purchase, error) {
-	if p.Request.given {
-		return c.PurchaseFor(ctx, p.Request.Request, payer)
-	}
 	// A saved purchase has its expiry, so it can be paid before any node has told the time.
 	if saved, err := p.loadPurchase(c, payer); !errors.Is(err, fs.ErrNotExist) {
 		return saved, err

@@ -27,6 +27,7 @@ type WalletCommands struct {
 	Paid      paidCommand      `cmd:"" group:"Wallets and shops" help:"Say whether a payment request is paid."`
 	Receipt   receiptCommand   `cmd:"" group:"Wallets and shops" help:"Wait for a purchase or a request to be paid, and get the proof."`
 	Balance   balanceCommand   `cmd:"" group:"Wallets and shops" help:"Show an account's balance."`
+	Payout    payoutCommand    `cmd:"" group:"Wallets and shops" help:"Pay each row of a CSV file, at most once."`
 	Watch     watchCommand     `cmd:"" group:"Wallets and shops" help:"Follow payments as they happen."`
 	History   historyCommand   `cmd:"" group:"Wallets and shops" help:"List an account's payments, by date or by reference."`
 	Totals    totalsCommand    `cmd:"" group:"Wallets and shops" help:"Add up an account's payments for each day."`

@@ -27,7 +27,7 @@ func (r *payReport) recall(pruned error, flags *indexFlags, trust *caFlags, chai
 	if err == nil {
 		payment, err = ask(index)
 	}
-	if _, superseded := errors.AsType[*client.SupersededError](err); err != nil && !superseded && !errors.Is(err, client.ErrExpired) && !errors.Is(err, client.ErrRequestExpired) {
+	if _, superseded := errors.AsType[*client.SupersededError](err); err != nil && !superseded && !client.SafeToPayAfresh(err) && !errors.Is(err, client.ErrRequestExpired) {
 		return fmt.Errorf("%w\nThe index cannot tell either: %w", pruned, err)
 	}
 	if r.FromIndex = true; err != nil {

@@ -81,8 +81,8 @@ func (r *receiptCommand) Run(ctx context.Context, out io.Writer) error {
 	if err = report.conclude(err); err == nil {
 		receipt := report.Receipt
 		for leg := range receipt.Legs() {
-			text += fmt.Sprintf("%s: %v%s from %v to %v for %q, in block %d, part %d\n",
-				levelWord(receipt.Level, &receipt.Purchase), leg.Amount, legWords[leg.Type], leg.From, leg.To, receipt.Reference, receipt.Block, receipt.Part)
+			text += fmt.Sprintf("%s: %v%s from %v to %v for %q, %s\n",
+				levelWord(receipt.Level, &receipt.Purchase), leg.Amount, legWords[leg.Type], leg.From, leg.To, receipt.Reference, describePlace(receipt))
 		}
 		if report.FromIndex {
 			text += indexWord

@@ -12,18 +12,28 @@ import (
 
 type requestCommand struct {
 	To        account       `required:"" placeholder:"ADDRESS" help:"Who is to be paid: an address, or a key file."`
-	Amount    units         `required:"" placeholder:"UNITS" help:"How much, such as 1.50."`
+	Amount    units         `placeholder:"UNITS" help:"How much, such as 1.50. With --open it may be left out."`
 	Reference string        `placeholder:"TEXT" help:"The shop's name for the order, at most 64 bytes of UTF-8."`
-	Lifetime  time.Duration `default:"50s" help:"How long the customer has to pay, under a minute (default: ${default})."`
+	Lifetime  longDuration  `placeholder:"DURATION" help:"How long the customer has to pay, such as 15m, 24h or 7d, and at most 90d (default: 50s)."`
+	Open      bool          `help:"Let the payer add a tip, or choose the amount if there is none."`
+	Reusable  bool          `help:"Make a code to print: it never expires, and each use is a new payment."`
 	Timeout   time.Duration `default:"30s" help:"How long to wait for a current node, which tells the chain's time."`
 	JSON      bool          `help:"Print the URI and its fields as JSON."`
+	saleFlags
 	clientFlags
 }
 
 func (*requestCommand) Help() string {
-	return `It prints a URI for one order, to show as a QR code or hand to 'kestrel pay'. A payer who pays it twice is charged once.
+	return `It prints a URI for one order, to show as a QR code or hand to 'kestrel pay'. It can be paid once, by anybody.
 
 Each run makes a different request. Make another for the same order only once 'kestrel paid URI' has said that this one expired.`
+}
+
+func (r *requestCommand) Validate() error {
+	if r.Amount == 0 && !r.Open {
+		return errors.New("give an --amount above zero, or --open to leave it to the payer")
+	}
+	return nil
 }
 
 func (r *requestCommand) Run(ctx context.Context, out io.Writer) error {
@@ -34,7 +44,10 @@ func (r *requestCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer c.Close()
-	request, err := c.NewRequest(ctx, client.Sale{Payee: chain.Address(r.To), Amount: chain.Amount(r.Amount), Reference: r.Reference, Lifetime: r.Lifetime})
+	request, err := c.NewRequest(ctx, client.Sale{
+		Payee: chain.Address(r.To), Amount: chain.Amount(r.Amount), Reference: r.Reference, Lifetime: time.Duration(r.Lifetime),
+		Open: r.Open, Reusable: r.Reusable, Parts: r.parts(), HoldFor: time.Duration(r.Hold),
+	})
 	if errors.Is(err, client.ErrNoTime) {
 		return err
 	} else if err != nil {

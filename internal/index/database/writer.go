@@ -212,8 +212,8 @@ func paymentRow(r *api.Receipt, trueRefund bool, in segment) []any {
 	if trueRefund {
 		isRefund = 1
 	}
-	if r.Outcome == chain.Paid && !r.Salt.Reserved() {
-		request = requestKey(&r.Purchase)
+	if paid, _, isAttempt := r.Request(); isAttempt && r.Outcome == chain.Paid {
+		request = requestKey(&paid)
 	}
 	payer, payee, reference := rowHashes(r)
 	return []any{

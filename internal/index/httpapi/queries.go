@@ -322,6 +322,8 @@ func (q *queries) request(p *params) query {
 	request, err := chain.ParseRequest(uri)
 	if err != nil {
 		p.refuse("uri", "%v", err)
+	} else if request.IsReusable() {
+		p.refuse("uri", "%v", chain.ErrReusable)
 	}
 	return func(ctx context.Context, s *snapshot) (any, error) {
 		if request.ChainID == (chain.Hash{}) {
@@ -355,7 +357,7 @@ func (s *snapshot) unpaid(request chain.Request) (any, error) {
 	switch {
 	case s.asOf.Stale || s.Head.Seq == 0:
 		return nil, failure(api.IndexBehind, "the index is not current, so it cannot tell whether the request was paid. %s", s.health.Problem)
-	case s.Since > api.TimeOf(request.Expiry.FirstSlot()):
+	case s.Since > api.TimeOf(request.FirstSlot()):
 		return nil, failure(api.IndexNotHeld, "the request may have been paid before %s, where this index begins", s.Since.Time().Format(time.RFC3339))
 	case s.FinalTime >= api.TimeOf(request.Expiry.LastSlot()) || request.ChainID != s.ChainID:
 		return api.RequestStatus{State: api.RequestExpired, AsOf: s.asOf}, nil

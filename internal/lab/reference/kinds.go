@@ -62,13 +62,15 @@ func (l *Ledger) read(p *chain.Payment, version chain.Protocol, e *Effect) bool 
 	}
 	switch name := p.Details.Kind().Name; name {
 	case "sale":
-		return l.addParts(p, saleOf(p).parts, e) && version.Rules().Sales
+		return l.addParts(p, saleOf(p).parts, e) && mayAttempt(p) && version.Rules().Sales
 	case "hold":
-		return readHold(p, e) && version.Rules().Holds
+		return readHold(p, e) && mayAttempt(p) && version.Rules().Holds
 	case "capture", "release":
 		return l.readCapture(p, name == "release", e) && version.Rules().Holds
 	case "authorize_key", "revoke_key", "set_guardian", "cancel_recovery", "stop_account", "resume_account", "recover_account":
 		return possibleKeyChange(p) && version.Rules().AccountKeys
+	case "payout":
+		return p.Amount > 0 && p.Payee != nobody && version.Rules().Payouts
 	case "locker": // Only tests have it: see package kindtest.
 		return p.Amount > 0 && p.Payee != nobody
 	default:
@@ -79,11 +81,15 @@ func (l *Ledger) read(p *chain.Payment, version chain.Protocol, e *Effect) bool 
 // fits has a case for each kind of payment that depends on records. It completes the effect, and reports false if the payment is void or declined.
 func (l *Ledger) fits(p *chain.Payment, at Context, e *Effect) bool {
 	if p.Details.IsZero() {
-		return true
+		return p.Transfer != nil || e.unless(l.closeRequest(p, at, e))
 	}
 	switch p.Details.Kind().Name {
+	case "sale":
+		return e.unless(l.closeRequest(p, at, e))
+	case "payout":
+		return l.payRow(p, at, e)
 	case "hold":
-		return e.unless(placeHold(p, at, e))
+		return e.unless(placeHold(p, at, e)) && e.unless(l.closeRequest(p, at, e))
 	case "capture", "release":
 		return !l.overtakes(p, at) && e.unless(l.useHold(p, at, e))
 	case "locker":

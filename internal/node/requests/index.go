@@ -22,6 +22,7 @@ const keptTables = uint64((chain.MaxLifetime + 90*time.Second) / chain.PartialIn
 type Index struct {
 	blocks   *replica.Blocks
 	payments *replica.Payments
+	records  Records
 	seed     maphash.Seed
 	// Questions about old requests have a cache of their own, so that they neither displace nor delay the tills'.
 	recent, old cache
@@ -43,8 +44,8 @@ func (c *cache) get(seq uint64, hash chain.Hash) *table {
 func (c *cache) put(t *table) { c.tables[t.at.Seq%keptTables].Store(t) }
 
 // NewIndex returns an empty index. A [Watcher] keeps it up to date.
-func NewIndex(blocks *replica.Blocks, payments *replica.Payments) *Index {
-	x := &Index{blocks: blocks, payments: payments, seed: maphash.MakeSeed()}
+func NewIndex(blocks *replica.Blocks, payments *replica.Payments, records Records) *Index {
+	x := &Index{blocks: blocks, payments: payments, records: records, seed: maphash.MakeSeed()}
 	x.recent.loading, x.old.loading = make(chan struct{}, 1), make(chan struct{}, 1)
 	return x
 }

@@ -17,6 +17,8 @@ type Search struct {
 	index   *Index
 	request chain.Request
 	key     key
+	// first is the slot that a walk goes back to.
+	first chain.Slot
 	// through is the hash of a locked partial block, and found has the attempts up to it. It is zero before the first look.
 	through chain.Hash
 	found   attempts
@@ -46,12 +48,16 @@ type Result struct {
 
 // Search begins a search.
 func (x *Index) Search(request chain.Request) *Search {
-	return &Search{index: x, request: request, key: keyOf(x.seed, new(request.Purchase(chain.Address{})))}
+	s := &Search{index: x, request: request, key: keyOf(x.seed, &request), first: request.FirstSlot()}
+	if now := x.blocks.Tips().Shown.Slot; request.IsLasting() {
+		s.first = now - min(now, declinesRecalled)
+	}
+	return s
 }
 
 // IsOld reports whether the request's lifetime began before the tables that the index keeps, so that the disk has to be read.
 func (s *Search) IsOld() bool {
-	return s.request.Expiry.FirstSlot()+chain.Slot(keptTables/chain.PartialsPerBlock) < s.index.blocks.Tips().Shown.Slot
+	return s.first+chain.Slot(keptTables/chain.PartialsPerBlock) < s.index.blocks.Tips().Shown.Slot
 }
 
 // Look brings the search up to the chain's head. If it finds no payment, and the history
@@ -61,6 +67,9 @@ func (s *Search) Look(ctx context.Context) (Result, error) {
 		s.changed = s.index.blocks.Changed()
 		tips := s.index.blocks.Tips()
 		found, err := s.walk(ctx, &tips)
+		if s.request.IsLasting() && (err == nil || errors.Is(err, replica.ErrPruned)) {
+			found, err = s.withRecorded(found)
+		}
 		result := found.result(tips.Shown.Position())
 		switch paid := result.Paid != (chain.ID{}); {
 		case errors.Is(err, replica.ErrNotFound) && s.index.blocks.Tips().Shown.Hash != tips.Shown.Hash:
@@ -80,6 +89,9 @@ func (s *Search) Look(ctx context.Context) (Result, error) {
 
 // LookUntil is Look in an ended chain, whose history counts only up to a base that the node has locked.
 func (s *Search) LookUntil(ctx context.Context, base *chain.Header) (Result, error) {
+	if s.request.IsLasting() {
+		return s.recordedUntil(base)
+	}
 	found, err := s.walk(ctx, &replica.Tips{Shown: *base, Final: *base})
 	result := found.result(base.Position())
 	result.Expired = result.Paid == chain.ID{}
@@ -95,11 +107,14 @@ func (s *Search) isOver(tips *replica.Tips) bool {
 
 // walk goes back through the request's lifetime, until it meets an earlier look. With an error it returns what it had found by then.
 func (s *Search) walk(ctx context.Context, tips *replica.Tips) (found attempts, _ error) {
+	if s.first > s.request.Expiry.LastSlot() {
+		return nil, nil
+	}
 	top, err := s.top(tips)
 	if err != nil {
 		return nil, err
 	}
-	first := s.request.Expiry.FirstSlot()
+	first := s.first
 	for seq, hash := top.Seq, top.Hash; seq > 0; seq-- {
 		if hash == s.through {
 			return found.followedBy(s.found), nil

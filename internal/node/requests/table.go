@@ -11,14 +11,17 @@ import (
 // A key is a hash of the terms that a request fixes. Its seed is secret, so nobody can aim at another's bucket.
 type key uint64
 
-func keyOf(seed maphash.Seed, p *chain.Purchase) key {
+func keyOf(seed maphash.Seed, r *chain.Request) key {
+	if !r.IsPlain() {
+		return key(maphash.Comparable(seed, r.ID()))
+	}
 	type terms struct {
 		amount chain.Amount
 		salt   chain.Salt
 		payee  chain.Address
 		expiry chain.Expiry
 	}
-	return key(maphash.Comparable(seed, terms{p.Amount, p.Salt, p.Payee, p.Expiry}) ^ maphash.String(seed, p.Reference))
+	return key(maphash.Comparable(seed, terms{r.Amount, r.Salt, r.Payee, r.Expiry}) ^ maphash.String(seed, r.Reference))
 }
 
 // A table finds the paid and declined receipts of one partial block by their key. It takes six bytes for each, and never changes.
@@ -44,10 +47,11 @@ func newTable(seed maphash.Seed, frame *chain.Frame) *table {
 	}
 	for i := range frame.Receipts {
 		r := &frame.Receipts[i]
-		if !r.Outcome.Settles() {
+		request, _, isAttempt := r.Request()
+		if !isAttempt || !r.Outcome.Settles() {
 			continue
 		}
-		k := keyOf(seed, &r.Purchase)
+		k := keyOf(seed, &request)
 		bucket := t.bucket(k)
 		t.entries[i], *bucket = t.fingerprint(uint32(k))|*bucket, uint32(i+1)
 		if r.Outcome == chain.Paid {

@@ -14,7 +14,7 @@ func fullFrame() *chain.Frame {
 	for i := range frame.Receipts {
 		r := &frame.Receipts[i]
 		r.Outcome, r.Reference = chain.Paid+chain.Outcome(i%2), "order 0123456789"
-		binary.BigEndian.PutUint64(r.Salt[:], uint64(i))
+		binary.BigEndian.PutUint64(r.Salt[:], 1<<63|uint64(i))
 	}
 	return frame
 }
@@ -24,7 +24,8 @@ func TestATableFindsEveryReceiptAndFewOthers(t *testing.T) {
 	table := newTable(seed, frame)
 	for i := range frame.Receipts {
 		r, found := &frame.Receipts[i], false
-		for index, paid := range table.candidates(keyOf(seed, &r.Purchase)) {
+		request, _, _ := r.Request()
+		for index, paid := range table.candidates(keyOf(seed, &request)) {
 			if index == i {
 				found = paid == (r.Outcome == chain.Paid)
 			} else {

@@ -25,8 +25,10 @@ type requestCall struct {
 func (c *call) paymentRequest(p *api.RequestParams) *api.Error {
 	// A request that lacks a term would be called expired, although the real one may be paid.
 	switch r := &p.Request; {
-	case r.Amount == 0 || r.Payee == chain.Address{} || r.Expiry == 0 || r.Salt.Reserved() || chain.CheckReference(r.Reference) != nil:
+	case r.Expiry == 0 || r.Check() != nil:
 		return api.Errorf(api.CodeInvalidParams, "params/request: give all of a payment request's fields, as the shop made them")
+	case r.IsReusable():
+		return api.Errorf(api.CodeInvalidParams, "params/request: %v", chain.ErrReusable)
 	case r.ChainID != c.server.network.ID:
 		return api.Errorf(api.CodeWrongChain, "the request is for chain %s", r.ChainID)
 	}

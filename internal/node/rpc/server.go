@@ -99,7 +99,7 @@ func newServer(ctx context.Context, c Config) *server {
 	s.connections, s.room, s.ethereum = newConnections(c.Limits, &s.backlogs, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
 	s.guard = newGuard(c.Access, c.Limits, &s.backlogs)
 	s.metrics = newMetrics(s)
-	s.hub, s.requests = newHub(s), requests.NewIndex(c.Replica.Blocks, c.Replica.Payments)
+	s.hub, s.requests = newHub(s), requests.NewIndex(c.Replica.Blocks, c.Replica.Payments, c.Replica)
 	s.tills = requests.NewWatcher(s.requests, func() bool { return new(s.Node.Health()).current() })
 	return s
 }

@@ -84,9 +84,13 @@ func (m *model) draw(t *rapid.T) chain.Payment {
 		a.Approve(rapid.SampledFrom([]chain.PrivateKey{key, key, key, operator, issuer}).Draw(t, "signer"))
 		return *a.Payment(0, p.Expiry)
 	}
-	switch rapid.SampledFrom([]string{"purchase", "locker", "capture", "hold", "sale", "locker", "locker", "purchase", "sale", "capture", "hold", "refund", "transfer", "cap", "issue", "redeem", "reserve"}).Draw(t, "kind") {
+	switch rapid.SampledFrom([]string{"purchase", "locker", "capture", "hold", "attempt", "payout", "attempt", "sale", "locker", "locker", "purchase", "sale", "capture", "hold", "refund", "transfer", "cap", "issue", "redeem", "reserve"}).Draw(t, "kind") {
 	case "sale":
 		drawSale(t, &p, account)
+	case "attempt":
+		m.drawAttempt(t, &p)
+	case "payout":
+		drawPayoutRow(t, &p)
 	case "hold":
 		m.drawHold(t, &p, account)
 	case "capture":

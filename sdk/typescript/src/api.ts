@@ -25,6 +25,7 @@ export type Reason =
   | "not_allowed"
   | "hold_closed"
   | "capture_mismatch"
+  | "already_paid"
   | "storage_reserve";
 
 /** What a no covers: one send, or the whole purchase. */
@@ -161,10 +162,19 @@ export interface Purchase extends Terms {
 }
 
 /**
- * A shop's request to be paid for one order. It fixes all of a purchase but the payer, so a payer who pays it again
- * only repeats the same purchase. Two different payers make two purchases. See `formatRequest` and `parseRequest`.
+ * A shop's request to be paid for one order. One from `newRequest` can be paid once, whoever pays.
+ * See `formatRequest` and `parseRequest`.
  */
-export type PaymentRequest = Omit<Purchase, "payer" | "refunds" | "details">;
+export interface PaymentRequest extends Omit<Purchase, "payer" | "refunds" | "details"> {
+  /** When it was made, in seconds since 1970, if it outlasts a purchase. */
+  since?: number;
+  /** The payer may add to the amount, which may then be zero. What is added goes to the payee. */
+  open?: boolean;
+  /** They come out of the amount, and go to other payees. */
+  parts?: { payee: Address; amount: Amount }[];
+  /** Asks for a hold that lasts so long beyond its purchase's expiry. */
+  hold_seconds?: number;
+}
 
 /** A signed Ethereum transaction that moves value. */
 export interface Transfer {
@@ -205,6 +215,20 @@ export interface ProvenReceipt extends Receipt {
   /** Set only if the purchase is of an ended chain, which the present one has kept. */
   chain_id?: Hex;
 }
+
+/**
+ * The receipt of a lasting request's payment, in a block that the nodes have pruned. The ledger's record of it has been
+ * checked against the validators' keys instead.
+ */
+export interface RecordedReceipt
+  extends Execution, Partial<Record<"proof" | "block" | "part" | "index" | "chain_id", undefined>> {
+  seq: number;
+  time: number;
+  level: "final";
+  record: Records;
+}
+
+export type RequestReceipt = ProvenReceipt | RecordedReceipt;
 
 /** A step of `Client.track` which says that the purchase is not paid after all. It may yet be paid again. */
 export interface Revocation {

@@ -26,6 +26,9 @@ export const Tag = {
   consent: 19,
   submission: 20,
   records: 32,
+  request: 48,
+  payout: 49,
+  payoutRow: 50,
 } as const;
 
 export function hash(tag: (typeof Tag)[keyof typeof Tag], ...parts: Uint8Array[]): Uint8Array {

@@ -1,4 +1,3 @@
-import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { MoneyAct, type MoneyOrder, checkMoneyOrder, moneySubject, signMoney } from "./act.js";
 import type {
   Act,
@@ -15,6 +14,7 @@ import type {
   ProvenReceipt,
   Purchase,
   Records,
+  RequestReceipt,
   Status,
   SubscribeParams,
 } from "./api.js";
@@ -51,14 +51,24 @@ import {
   checkMembers,
 } from "./options.js";
 import { Parent, waitInLineage } from "./parent.js";
-import { type PartOrder, parseParts } from "./parts.js";
+import { parseParts } from "./parts.js";
+import { type Payout, type PayoutOptions, PayoutRun, type RowResult } from "./payout.js";
 import { replayRequest } from "./previous-release.js";
 import { verifyBalance } from "./proof.js";
-import { LONGEST_LIFETIME_MS, checkPayee, checkPayer, encodeTerms, purchaseId, randomSalt } from "./purchase.js";
+import {
+  LONGEST_LIFETIME_MS,
+  PURCHASE_LIFETIME_MS,
+  checkPayee,
+  checkPayer,
+  encodeTerms,
+  purchaseId,
+} from "./purchase.js";
 import { MAX_RECORD_KEYS, checkRecord } from "./records.js";
 import { Pursuit } from "./pursuit.js";
 import { type Refund, Refunder } from "./refund.js";
-import { checkRequest, purchaseOf } from "./request.js";
+import { REQUEST_LIFETIME_MS, type Sale, newRequest, plainTerms } from "./request-new.js";
+import { type PayOptions, RequestPayment, nextAttempt, recordedPayment } from "./request-pay.js";
+import { checkRequest, isReusable, purchaseOf } from "./request.js";
 import { checkHoldMs, withSale } from "./sale.js";
 import { type Signer, addressOf } from "./signer.js";
 import { Submission, type Submitted, askGovernance } from "./submission.js";
@@ -68,9 +78,6 @@ import { BRIEFLY_MS, Tour } from "./tour.js";
 import { checkNodeUrl } from "./url.js";
 import { within } from "./wait.js";
 
-/** How far a shop's idea of the chain's time may be ahead of a wallet's. */
-const CLOCK_TOLERANCE_MS = 10_000;
-const REQUEST_LIFETIME_MS = 50_000;
 const ACT_LIFETIME_MS = 3_600_000;
 
 export interface Config {
@@ -88,30 +95,18 @@ export interface Config {
   hedge?: boolean;
 }
 
-/** What a shop wants to be paid for one order. */
-export interface Sale {
-  payee: string;
-  amount: Amount | bigint;
-  /** The shop's name for the order: at most 64 bytes of UTF-8 without control characters. By default a random one. */
-  reference?: string;
-  /** How long the customer has to pay: 50,000 unless given, and under 60,000. */
-  lifetimeMs?: number;
-}
-
 /** A payment that the wallet itself decides on, such as money sent to a friend. */
-export interface Order extends Sale {
+export interface Order extends Omit<Sale, "open" | "reusable"> {
   payer: string;
+  amount: Amount | bigint;
   /** How long the purchase may take to execute: 10,000 unless given, and under 60,000. */
   lifetimeMs?: number;
-  /** They come out of the amount, and go to other payees. All are paid, or none. */
-  parts?: readonly PartOrder[];
-  /** Only reserves the amount for so long. The payee then captures or releases it. */
-  holdMs?: number;
 }
 
 const CONFIG: Members<Config> = { urls: 1, chainId: 1, parentUrls: 1, token: 1, patienceMs: 1, hedge: 1 };
-const SALE: Members<Sale> = { payee: 1, amount: 1, reference: 1, lifetimeMs: 1 };
-const ORDER: Members<Order> = { payer: 1, ...SALE, parts: 1, holdMs: 1 };
+const TERMS = { payee: 1, amount: 1, reference: 1, lifetimeMs: 1, parts: 1, holdMs: 1 } as const;
+const SALE: Members<Sale> = { ...TERMS, open: 1, reusable: 1 };
+const ORDER: Members<Order> = { payer: 1, ...TERMS };
 
 /**
  * Talks to a Kestrel network through whichever of its nodes works.
@@ -218,41 +213,23 @@ export class Client {
    * current node has ever answered. A browser cannot tell how long it has slept, so there, await `time` first.
    */
   newRequest(sale: Sale): PaymentRequest {
-    const request = this.#newRequest(sale);
-    this.#nodes.sales.open(request.salt, sale.lifetimeMs ?? REQUEST_LIFETIME_MS);
-    return request;
-  }
-
-  #newRequest(sale: Sale): PaymentRequest {
-    const { payee, amount, reference, lifetimeMs = REQUEST_LIFETIME_MS } = checkMembers(sale, SALE);
-    if (!(lifetimeMs > 0 && lifetimeMs < LONGEST_LIFETIME_MS)) {
-      throw new MalformedError(`a purchase's lifetime must be under ${LONGEST_LIFETIME_MS} ms`);
-    }
-    const request: PaymentRequest = {
-      chain_id: this.network.chainId,
-      payee: parseAddress(payee),
-      amount: typeof amount === "bigint" ? `${amount}` : amount,
-      reference: reference || bytesToHex(randomBytes(10)),
-      expiry: Math.ceil((this.#timekeeper.now() + lifetimeMs) / 1000),
-      salt: randomSalt(),
-    };
-    this.#checkRequest(request);
+    const request = newRequest(this.network, checkMembers(sale, SALE), this.#timekeeper.now());
+    this.#nodes.sales.open(request.salt, Math.min(sale.lifetimeMs ?? REQUEST_LIFETIME_MS, LONGEST_LIFETIME_MS));
     return request;
   }
 
   /**
-   * Returns the purchase by which a payer pays a request. It sends nothing. The same request and payer always give
-   * the same purchase, so paying a request twice charges once. That also holds after the request has
-   * expired: `pay` then returns the earlier receipt, or throws an ExpiredError. It needs the chain's time, as `newRequest` does.
+   * Returns a purchase by which a payer pays a request, for a wallet that signs now and sends later. Others use
+   * `payRequest`, which also tries again after a decline. It needs the chain's time, as `newRequest` does.
+   *
+   * For a request that lasts under a minute, the same payer always gets the same purchase. For a longer one each call
+   * makes a new attempt, and once one is paid the others are declined. For a reusable one, each is a new payment.
    */
   purchaseFor(request: PaymentRequest, payer: string): Purchase {
-    if (this.#parentOf(request)) return purchaseOf(request, parseAddress(payer));
+    if (this.#parentOf(request) && !request.since && !isReusable(request))
+      return purchaseOf(request, parseAddress(payer));
     this.#checkRequest(request);
-    // Validators would hold such a purchase off until its last minute, and charge it then, long after the tap.
-    if (request.expiry * 1000 - this.#timekeeper.now() > LONGEST_LIFETIME_MS + CLOCK_TOLERANCE_MS) {
-      throw new MalformedError("the request can only be paid in the last minute before its expiry");
-    }
-    return purchaseOf(request, parseAddress(payer));
+    return nextAttempt(request, parseAddress(payer), this.#timekeeper.now());
   }
 
   /**
@@ -262,8 +239,13 @@ export class Client {
    * It needs the chain's time, as `newRequest` does.
    */
   prepare(order: Order): Purchase {
-    const { payer, lifetimeMs = 10_000, parts, holdMs, ...sale } = checkMembers(order, ORDER);
-    const plain = purchaseOf(this.#newRequest({ ...sale, lifetimeMs }), parseAddress(payer));
+    const { payer, lifetimeMs = PURCHASE_LIFETIME_MS, parts, holdMs, ...sale } = checkMembers(order, ORDER);
+    if (!(lifetimeMs > 0 && lifetimeMs < LONGEST_LIFETIME_MS)) {
+      throw new MalformedError(`a purchase's lifetime must be under ${LONGEST_LIFETIME_MS} ms`);
+    }
+    const terms = plainTerms(this.network, sale, this.#timekeeper.now() + lifetimeMs);
+    checkRequest(terms);
+    const plain = purchaseOf(terms, parseAddress(payer));
     const until = holdMs === undefined ? undefined : Math.ceil((this.#timekeeper.now() + checkHoldMs(holdMs)) / 1000);
     return withSale(plain, { parts: parseParts(parts), hold_until: until });
   }
@@ -299,6 +281,37 @@ export class Client {
       if (step.level !== "revoked") this.#saw(step.level, step.seq);
       yield step;
     }
+  }
+
+  /**
+   * Pays a shop's request. It is safe to call again after any error, at any time and from any device: if the account
+   * has paid the request, it returns that receipt, and after a decline it tries again. It throws as `pay` does, or a
+   * RequestPaidError. A reusable request is different: each call is a new payment, so `wait` for an undecided one.
+   */
+  async payRequest(key: Signer, request: PaymentRequest, options: PayOptions = {}): Promise<RequestReceipt> {
+    const payment = new RequestPayment(this, key, { ...request }, options);
+    if (this.#parentOf(request) && !isReusable(request)) return payment.inEndedChain();
+    this.#checkRequest(request);
+    const receipt = await payment.run((purchase) => this.#paying(key, purchase, options.signal));
+    this.#saw(receipt.level, receipt.seq);
+    return receipt;
+  }
+
+  /**
+   * Pays each row of a payout that has not been paid, after checking that the account can afford them all. The ledger
+   * remembers the paid rows, so it is safe to call again after any error or crash, from any machine, and twice at once.
+   *
+   * If it resolves, all rows are paid and final, and the validators' keys prove their number and their total.
+   * If it has sent anything and fails, it throws a PayoutError with each row's result.
+   */
+  async payOut(key: Signer, payout: Payout, options: PayoutOptions = {}): Promise<RowResult[]> {
+    // A hedge and a proof for each row would multiply the calls. One proof at the end covers them all.
+    const pay = (purchase: Purchase) => {
+      const wallet = { key, purchase, hedge: false, unproven: true };
+      return this.#reach(new Pursuit(new Tour(this.#nodes, options.signal), purchaseId(purchase), wallet), "locked");
+    };
+    const expectFinal = () => this.#saw("final", this.#latestSeen("locked"));
+    return new PayoutRun(this, { pay, expectFinal }, key, payout, options).run();
   }
 
   /**
@@ -395,22 +408,24 @@ export class Client {
    * Waits until somebody has paid a request at the level or higher, and returns the first such receipt.
    * Any error but a RequestExpiredError leaves open whether the request was paid.
    *
-   * A till may call it at any time, also after a restart of its own. For requests that expired
-   * minutes ago, `Index.requestStatus` is much quicker, and outlasts the nodes' history.
+   * A till may call it at any time, also after a restart of its own. Any node knows a request that lasts a minute or
+   * more until 14 days after its expiry, and a briefer one while it keeps its history. `Index.requestStatus` outlasts both.
    */
-  async waitForRequest(request: PaymentRequest, options: RequestOptions = {}): Promise<ProvenReceipt> {
+  async waitForRequest(request: PaymentRequest, options: RequestOptions = {}): Promise<RequestReceipt> {
     const { level = "final", signal, onDeclined } = checkMembers(options, REQUEST_OPTIONS);
     const parent = this.#parentOf(request);
     if (parent) return parent.paymentOf(request, { signal });
     this.#checkRequest(request);
     checkLevel(level);
     const terms = { ...request };
-    this.#nodes.sales.open(terms.salt, LONGEST_LIFETIME_MS);
+    if (isReusable(request)) throw new MalformedError("a reusable request is never paid or expired: follow its payee");
     try {
       const receipt = await new Till(new Tour(this.#nodes, signal), terms, level, onDeclined).wait();
       this.#saw(receipt.level, receipt.seq);
       return receipt;
     } catch (failure) {
+      if (terms.since && failure instanceof RpcError && failure.reason === "pruned")
+        return await recordedPayment(this, terms, failure, signal);
       if (!(failure instanceof RpcError && failure.reason === "no_method")) throw failure;
       return await replayRequest(this, new Tour(this.#nodes, signal), terms, { level, signal });
     } finally {

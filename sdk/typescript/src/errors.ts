@@ -1,4 +1,15 @@
-import type { ErrorObject, Hex, NodeEvent, Position, ProvenReceipt, Reason, Receipt, Retry, Scope } from "./api.js";
+import type {
+  ErrorObject,
+  Hex,
+  NodeEvent,
+  Position,
+  ProvenReceipt,
+  Reason,
+  RequestReceipt,
+  Receipt,
+  Retry,
+  Scope,
+} from "./api.js";
 import type { HoldStatus, IndexAsOf } from "./index-api.js";
 import { REASONS } from "./reason.js";
 
@@ -167,6 +178,15 @@ export class DeclinedError extends KestrelError {
   }
 }
 
+/** Another account has paid the request, so this one was not charged. `by` is locked or final. */
+export class RequestPaidError extends KestrelError {
+  override name = "RequestPaidError";
+
+  constructor(readonly by: RequestReceipt) {
+    super(`the request was already paid, by ${by.payer}`);
+  }
+}
+
 const explain = (refusal?: RpcError) => (refusal ? `; it was refused: ${refusal.message}` : "");
 
 /** The purchase's time ran out before it executed. This is final. */
@@ -317,8 +337,8 @@ export class ConflictError extends KestrelError {
 }
 
 /** Whether an error means that the purchase was not paid and never will be, so that another may take its place. */
-export function safeToPayAfresh(error: unknown): error is DeclinedError | ExpiredError {
-  return error instanceof DeclinedError || error instanceof ExpiredError;
+export function safeToPayAfresh(error: unknown): error is DeclinedError | ExpiredError | RequestPaidError {
+  return error instanceof DeclinedError || error instanceof ExpiredError || error instanceof RequestPaidError;
 }
 
 /** Another act used this one's version, so this one never took effect and never will. That is final, and proven. */

@@ -12,7 +12,10 @@ const purchase: Kind = { name: "purchase" };
 /** Rival refunds share an id, so that the ledger executes only one of them. */
 const refund: Kind = { name: "refund", identity: (terms) => ({ ...terms, amount: "0", reference: "" }) };
 
-export const KINDS: Kind[] = [purchase, refund, saleKind, holdKind, captureKind, releaseKind];
+/** A row of a payout. Its details are the payout's id and the row's rank. */
+export const payoutKind = { name: "payout", code: 16 } satisfies Kind;
+
+export const KINDS: Kind[] = [purchase, refund, saleKind, holdKind, captureKind, releaseKind, payoutKind];
 
 /** Refuses a kind that this library does not know, which may not be a payment at all. */
 export function kindOfTerms({ details, refunds }: Pick<Terms, "details" | "refunds">): Kind {

@@ -209,7 +209,7 @@ export class Parent {
 
   /** Returns the first payment of a request that is kept. @internal */
   async paymentOf(request: PaymentRequest, options: Options): Promise<ProvenReceipt> {
-    const last = request.expiry * (1000 / SLOT_MS) - 1;
+    const last = (request.since || request.expiry) * (1000 / SLOT_MS) - 1;
     if (last - LIFETIME_SLOTS <= this.base.slot) {
       const question = { request: termsOf(request), timeout_ms: BRIEFLY_MS };
       const fits = ({ receipt }: Payment) => !receipt || paysRequest(receipt, request);

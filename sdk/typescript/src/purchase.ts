@@ -25,6 +25,8 @@ import { type Signer, accountOf, bare, keyAddress } from "./signer.js";
 
 export const SLOT_MS = 500;
 export const LONGEST_LIFETIME_MS = 60_000;
+/** That of a purchase, unless its payer chooses another. */
+export const PURCHASE_LIFETIME_MS = 10_000;
 const KIND_ED25519 = 1;
 /** Is added to the kind of key when it signs for another account than its own, whose address then follows. */
 const FOR_ACCOUNT = 0x80;
@@ -58,10 +60,14 @@ export function encodeReference(reference: string, flags: number): Uint8Array {
  */
 export const isReserved = (salt: Hex): boolean => salt.startsWith("0x00000000");
 
+/** Begins the salt of a request that is paid once. Its last byte is the version of requests. */
+export const REQUEST_MARK = "0x6b7202";
+export const marksRequest = (salt: Hex): boolean => salt.startsWith(REQUEST_MARK);
+
 /** Draws the salt of a new request. */
 export function randomSalt(): Hex {
   const salt = toHex(randomBytes(8));
-  return isReserved(salt) ? randomSalt() : salt;
+  return isReserved(salt) || marksRequest(salt) ? randomSalt() : salt;
 }
 
 /** Returns the address, unless it is the zero address, which the chain does not let anybody pay. */

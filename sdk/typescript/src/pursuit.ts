@@ -30,6 +30,8 @@ export interface Wallet {
   key: Signer;
   purchase: Purchase;
   hedge: boolean;
+  /** Takes a node's word for the receipt, which then has no proof. The caller proves the outcome in another way. */
+  unproven?: boolean;
 }
 
 /** A provisional receipt that `track` has yielded, and may have to take back. */
@@ -74,6 +76,11 @@ export class Pursuit {
     this.#hedger = new Hedger(tour, wallet?.hedge ?? false);
     this.#restart = tour.nodes.lastRestart;
     if (isTransferId(id)) tour.onPruned = "keep asking";
+  }
+
+  /** Whether a lane has taken the latest send. None takes a purchase that is settled already. */
+  get accepted(): boolean {
+    return this.#sent !== undefined;
   }
 
   /** Returns a paid receipt of the level or higher. */
@@ -216,7 +223,14 @@ export class Pursuit {
     const answer = await tour.call<Payment>(
       link,
       "kestrel_payment",
-      { ...about, wait, timeout_ms, while_stale, proof: true, ignore_parents: link.network.genesis.parent && true },
+      {
+        ...about,
+        wait,
+        timeout_ms,
+        while_stale,
+        proof: !this.wallet?.unproven,
+        ignore_parents: link.network.genesis.parent && true,
+      },
       timeout_ms,
     );
     if (touring) tour.waitedMs += performance.now() - began;
@@ -281,7 +295,9 @@ export class Pursuit {
     // It lacks what we know to be there for good.
     if (this.#locked && answer.state !== "locked" && answer.state !== "final") throw new StaleError();
     if (answer.receipt) {
-      const receipt = checkReceipt(link.network, this.id, answer);
+      const receipt = this.wallet?.unproven
+        ? ({ ...answer.receipt, level: answer.state } as ProvenReceipt)
+        : checkReceipt(link.network, this.id, answer);
       this.#executed = receipt.level;
       this.#suspected = false;
       this.#hedger.executed();

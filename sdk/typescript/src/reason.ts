@@ -11,6 +11,7 @@ export const REASONS: Readonly<Record<Reason, string>> = {
   hold_closed: "the payee has no such open hold: it was captured or released, has expired, or was never placed",
   capture_mismatch:
     "the capture does not fit its hold: it repeats a reference, takes more than is left, leaves out a part, or is one too many",
+  already_paid: "it has been paid already",
   storage_reserve: "the account must keep more in its balance for the holds, keys and other records that it has",
 };
 
@@ -24,5 +25,6 @@ export const REASON_NUMBERS: Readonly<Record<Reason, number>> = {
   not_allowed: 6,
   hold_closed: 12,
   capture_mismatch: 13,
+  already_paid: 14,
   storage_reserve: 15,
 };

@@ -1,44 +1,88 @@
-// A shop's request to be paid, and its URI, as docs/protocol.md gives them.
+// A shop's request to be paid, its URI and the attempts to pay it, as docs/protocol.md gives them.
 
 import type { Amount, Execution, Hex, PaymentRequest, Purchase } from "./api.js";
-import { bytes32 } from "./bytes.js";
+import { Tag, bytes20, bytes32, bytes8, flag, fromHex, hash, join, millionths, toHex, u32, u8 } from "./bytes.js";
 import { MalformedError } from "./errors.js";
-import { checkPayee, encodeTerms, isReserved, purchaseId } from "./purchase.js";
+import { Fields, encodeParts, parseParts, sumOf } from "./parts.js";
+import { checkPayee, encodeTerms, isReserved, marksRequest, purchaseId } from "./purchase.js";
+import { checkHoldMs, saleOf, withSale } from "./sale.js";
 
-const URI = /^kestrel:(\w+)\?amount=(\d+)&reference=([^&]*)&expiry=(\d+)&salt=(\w+)&chain=(\w+)$/;
+const VERSION = "2";
+const URI = new RegExp(
+  /^kestrel:(\w+)\?(?:v=2&)?amount=(\d+)(&open=1)?((?:&part=\w+:\d+){0,8})(?:&hold=(\d+))?/.source +
+    /&reference=([^&]*)(?:&since=(\d+))?&expiry=(\d+)&salt=(\w+)&chain=(\w+)$/.source,
+);
 
+/** The expiry of a reusable request. */
+export const NEVER = 0xffff_ffff;
+export const LONGEST_REQUEST_DAYS = 90;
+
+/** Whether this is a code to print. It never expires, and each use of it is a purchase of its own. */
+export const isReusable = ({ expiry, salt }: PaymentRequest): boolean => expiry === NEVER && marksRequest(salt);
+
+/** Whether a plain purchase with the request's own terms pays it. */
+export const isPlain = (r: PaymentRequest): boolean =>
+  !(r.since || isReusable(r) || r.open || r.parts?.length || r.hold_seconds);
+
+/** Refuses a request that nobody could pay. */
 export function checkRequest(request: PaymentRequest): void {
+  const { amount, since, expiry, salt, parts = [], hold_seconds } = request;
   bytes32(request.chain_id);
   encodeTerms(request);
-  if (request.amount === "0") throw new MalformedError("the amount must be above zero");
+  if (amount === "0" && !request.open) throw new MalformedError("the amount must be above zero");
   checkPayee(request.payee);
-  if (isReserved(request.salt)) throw new MalformedError("a request's salt must not begin with four zero bytes");
+  if (isReserved(salt)) throw new MalformedError("a request's salt must not begin with four zero bytes");
+  if (isPlain(request)) return;
+  if (!marksRequest(salt)) throw new MalformedError("the salt of a request with these terms must mark it as one");
+  if (since && !(since < expiry && expiry - since <= LONGEST_REQUEST_DAYS * 86_400 && expiry !== NEVER))
+    throw badLifetime();
+  if (hold_seconds) checkHoldMs(hold_seconds * 1000);
+  purchaseOf(request, request.payee, {
+    expiry: since || 1,
+    extra: amount === "0" ? sumOf(parseParts(parts)) + 1n : 0n,
+  });
 }
+
+export const badLifetime = () =>
+  new MalformedError(`a request's lifetime must be above zero, and at most ${LONGEST_REQUEST_DAYS} days`);
 
 /** Returns the URI that a shop hands over, as a QR code or a link. */
 export function formatRequest(request: PaymentRequest): string {
   checkRequest(request);
-  const { payee, amount, reference, expiry, salt, chain_id } = request;
+  const { payee, amount, open, parts = [], hold_seconds, reference, since, expiry, salt, chain_id } = request;
   // encodeURIComponent leaves five characters alone that RFC 3986 reserves.
   const escape = (character: string) => `%${character.charCodeAt(0).toString(16).toUpperCase()}`;
-  const text = encodeURIComponent(reference).replace(/[!'()*]/g, escape);
-  return `kestrel:${payee}?amount=${amount}&reference=${text}&expiry=${expiry}&salt=${salt}&chain=${chain_id}`;
+  const fields = [
+    !isPlain(request) && `v=${VERSION}`,
+    `amount=${amount}`,
+    open && "open=1",
+    ...parseParts(parts).map((part) => `part=${part.payee}:${part.amount}`),
+    hold_seconds && `hold=${hold_seconds}`,
+    `reference=${encodeURIComponent(reference).replace(/[!'()*]/g, escape)}`,
+    since && `since=${since}`,
+  ];
+  return `kestrel:${payee}?${fields.filter(Boolean).join("&")}&expiry=${expiry}&salt=${salt}&chain=${chain_id}`;
 }
 
 /** Reads a request's URI. It accepts only the spelling that `formatRequest` gives. */
 export function parseRequest(uri: string): PaymentRequest {
+  const [, version = VERSION] = /^kestrel:[^?]*\?v=(\d{1,9})&/.exec(uri) ?? [];
+  if (version !== VERSION)
+    throw new MalformedError(`this is a payment request of version ${version}, which takes a newer wallet`);
   const problem = "this is not a payment request, or it was changed or cut short";
   const fields = URI.exec(uri);
   if (!fields) throw new MalformedError(problem);
+  const [, payee, amount, open, parts, hold, reference, since, expiry, salt, chain_id] = fields;
   try {
-    const request: PaymentRequest = {
-      chain_id: fields[6] as Hex,
-      payee: fields[1] as Hex,
-      amount: fields[2] as Amount,
-      reference: decodeURIComponent(fields[3]!),
-      expiry: Number(fields[4]),
-      salt: fields[5] as Hex,
-    };
+    const request = termsOf({
+      ...({ chain_id, payee, amount, salt } as PaymentRequest),
+      reference: decodeURIComponent(reference!),
+      expiry: Number(expiry),
+      since: Number(since),
+      open: Boolean(open),
+      parts: [...parts!.matchAll(/(\w+):(\d+)/g)].map((part) => ({ payee: part[1] as Hex, amount: part[2] as Amount })),
+      hold_seconds: Number(hold),
+    });
     if (formatRequest(request) === uri) return request;
   } catch (cause) {
     throw new MalformedError(problem, { cause });
@@ -46,9 +90,49 @@ export function parseRequest(uri: string): PaymentRequest {
   throw new MalformedError(problem);
 }
 
-/** Returns the one purchase by which a payer can pay a request. */
-export function purchaseOf({ chain_id, payee, amount, reference, expiry, salt }: PaymentRequest, payer: Hex): Purchase {
-  return { chain_id, payer, payee, amount, reference, expiry, salt };
+/** Names a request by all its terms but the chain. A payment on any other terms pays another request. */
+export function requestId(request: PaymentRequest): Hex {
+  const { payee, amount, expiry, salt, since = 0, hold_seconds = 0, open = false, parts = [] } = request;
+  const reference = new TextEncoder().encode(request.reference);
+  const fixed = join(bytes20(payee), millionths(amount), u32(expiry), bytes8(salt), u32(since), u32(hold_seconds));
+  return toHex(hash(Tag.request, fixed, flag(open), u8(reference.length), reference, encodeParts(parts).subarray(1)));
+}
+
+/** What a payer adds to a request to make a purchase of it. */
+export interface Attempt {
+  /** What the payer adds to the amount of an open request. */
+  extra?: bigint;
+  /** Zero at first. A decline uses up a purchase's id, and any other number gives a new one. */
+  retry?: number;
+  /** The purchase's own, if the request is lasting or reusable. The salt is too, if it is reusable. */
+  expiry?: number;
+  salt?: Hex;
+}
+
+/** Returns the purchase that makes an attempt at a request. */
+export function purchaseOf(request: PaymentRequest, payer: Hex, attempt: Attempt = {}): Purchase {
+  const { chain_id, payee, reference, since = 0, open = false, hold_seconds } = request;
+  const { extra = 0n, retry = 0 } = attempt;
+  if (extra !== 0n && !open) throw new MalformedError("the request fixes the amount, and takes no tip");
+  const reusable = isReusable(request);
+  const expiry = ((since || reusable) && attempt.expiry) || request.expiry;
+  const salt = (reusable && attempt.salt) || request.salt;
+  const plain: Purchase = {
+    chain_id,
+    payer,
+    payee,
+    amount: `${BigInt(request.amount) + extra}`,
+    reference,
+    expiry,
+    salt,
+  };
+  if (isPlain(request) && !retry) return plain;
+  const terms = join(flag(open), millionths(`${extra}`), u32(retry), u32(since), u32(since && request.expiry));
+  return withSale(plain, {
+    parts: parseParts(request.parts),
+    hold_until: hold_seconds && expiry + hold_seconds,
+    request: !reusable && terms.some(Boolean) ? toHex(terms) : undefined,
+  });
 }
 
 /** Whether a receipt says that somebody paid this request. It checks no proof. */
@@ -58,14 +142,30 @@ export function paysRequest(receipt: Execution, request: PaymentRequest): boolea
 
 /** Whether a receipt is that of an attempt to pay this request, whatever its outcome. */
 export function attemptsRequest(receipt: Execution, request: PaymentRequest): boolean {
-  const fields = ["payee", "amount", "reference", "expiry", "salt"] as const;
-  return (
-    fields.every((field) => receipt[field] === request[field]) &&
-    receipt.id === purchaseId(purchaseOf(request, receipt.payer))
-  );
+  if (receipt.salt !== request.salt || isReusable(request)) return false;
+  try {
+    const terms = new Fields(fromHex(saleOf(receipt).request ?? "0x").subarray(1));
+    const added = terms.more && { extra: BigInt(terms.amount()), retry: terms.number(4) };
+    const purchase = purchaseOf(request, receipt.payer, { ...added, expiry: receipt.expiry });
+    const fields = ["payee", "amount", "reference", "expiry"] as const;
+    return fields.every((field) => receipt[field] === purchase[field]) && receipt.id === purchaseId(purchase);
+  } catch (failure) {
+    if (failure instanceof MalformedError) return false; // Anybody can send terms that the request does not allow.
+    throw failure;
+  }
 }
 
-/** Leaves out any other members, which a node would refuse. */
-export function termsOf({ chain_id, payee, amount, reference, expiry, salt }: PaymentRequest): PaymentRequest {
-  return { chain_id, payee, amount, reference, expiry, salt };
+/** Leaves out any other members, which a node would refuse, and the options that are not used. */
+export function termsOf(request: PaymentRequest): PaymentRequest {
+  const { chain_id, payee, amount, reference, expiry, salt, since, open, parts, hold_seconds } = request;
+  const options = Object.entries({ since, open, parts: parts?.length && parts, hold_seconds });
+  return {
+    chain_id,
+    payee,
+    amount,
+    reference,
+    expiry,
+    salt,
+    ...Object.fromEntries(options.filter(([, used]) => used)),
+  };
 }

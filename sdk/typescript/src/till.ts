@@ -1,9 +1,10 @@
 // Finding out whether anybody paid a request. The shop does not know the payer, so it asks by the request's terms.
 
 import type { Hex, Level, Payment, PaymentRequest, ProvenReceipt } from "./api.js";
-import { ProofError, RequestExpiredError, StaleError } from "./errors.js";
+import { ProofError, RequestExpiredError, RpcError, StaleError } from "./errors.js";
 import { rank } from "./level.js";
 import { type Link, isLeftBehind } from "./nodes.js";
+import { LONGEST_LIFETIME_MS } from "./purchase.js";
 import { checkReceipt } from "./pursuit.js";
 import { attemptsRequest, termsOf } from "./request.js";
 import type { Tour } from "./tour.js";
@@ -27,6 +28,7 @@ export class Till {
   async wait(): Promise<ProvenReceipt> {
     const { nodes } = this.tour;
     for (await nodes.throwIfStopped(); ;) {
+      nodes.sales.open(this.request.salt, LONGEST_LIFETIME_MS);
       const receipt = await nodes.watches[this.tour.node]!.during(this.#ask()).catch((failure) =>
         this.#setBack(failure),
       );
@@ -74,6 +76,7 @@ export class Till {
     const { tour } = this;
     if (failure instanceof Moved) return void (tour.node = failure.node);
     if (failure instanceof RequestExpiredError) throw tour.nodes.stop ?? failure;
+    if (this.request.since && failure instanceof RpcError && failure.reason === "pruned") throw failure;
     // A node that lacks the start of the request's lifetime can still see it paid.
     tour.onPruned = (tour.nodes.clock.now() ?? Infinity) < this.request.expiry * 1000 ? "keep asking" : "ask all";
     await tour.recover(failure);

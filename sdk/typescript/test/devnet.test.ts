@@ -41,7 +41,7 @@ test("equal orders at one instant are separate purchases", patient, async (t) =>
   assert.equal((await client.provenBalance(shop)).balance, "3");
 });
 
-test("a request charges each payer once, also after its expiry", patient, async (t) => {
+test("a request is paid once, also after its expiry", patient, async (t) => {
   const [till, shop] = [await connect(t, devnet.readers), sdk.Key.generate().address];
   const sale = { payee: shop, amount: 1n, reference: "flat white", lifetimeMs: 15_000 };
   const [first, second, unpaid] = [till.newRequest(sale), till.newRequest(sale), till.newRequest(sale)];
@@ -49,12 +49,52 @@ test("a request charges each payer once, also after its expiry", patient, async 
     const wallet = await connect(t);
     return wallet.pay(payer, wallet.purchaseFor(sdk.parseRequest(sdk.formatRequest(request)), payer.address));
   };
-  const [receipt] = await Promise.all([tap(first), tap(first), tap(second), tap(second, devnet.key(1))]);
+  const [receipt] = await Promise.all([tap(first), tap(first), tap(second)]);
+  await assert.rejects(tap(second, devnet.key(1)), { reason: "already_paid" });
   await assert.rejects(till.waitForRequest(unpaid), sdk.RequestExpiredError);
   await assert.rejects(tap(unpaid), sdk.ExpiredError);
   assert.equal((await tap(first)).seq, receipt.seq);
   assert.equal((await till.waitForRequest(first)).id, receipt.id);
-  assert.equal((await till.provenBalance(shop)).balance, "3");
+  assert.equal((await till.provenBalance(shop)).balance, "2");
+});
+
+test("a declined payer tops up and pays the same request, and nobody else can", patient, async (t) => {
+  const [till, wallet, shop] = [await connect(t, devnet.readers), await connect(t), sdk.Key.generate().address];
+  const parts = [{ payee: devnet.key(2).address, amount: 1n }];
+  const visit = async (terms: Partial<sdk.Sale>) => {
+    const [payer, request] = [sdk.Key.generate(), till.newRequest({ payee: shop, amount: 10n, ...terms })];
+    const tap = (key: sdk.Key) =>
+      wallet.payRequest(key, sdk.parseRequest(sdk.formatRequest(request)), { extra: terms.open ? 2n : 0n });
+    const sale = till.waitForRequest(request);
+    await assert.rejects(tap(payer), { reason: "insufficient_funds" });
+    await wallet.pay(devnet.key(0), wallet.prepare(order(payer.address, 100n)));
+    const { id } = await tap(payer);
+    assert.deepEqual([(await sale).id, (await tap(payer)).id], [id, id]);
+    await assert.rejects(tap(devnet.key(1)), sdk.RequestPaidError);
+  };
+  await Promise.all([{}, { lifetimeMs: 86_400_000, open: true, parts }, { holdMs: 3_600_000, parts }].map(visit));
+  assert.equal((await till.provenBalance(shop)).balance, "21");
+});
+
+test("a payout pays each row once, also when it is cut off and then run twice at once", patient, async (t) => {
+  const [client, other, payee, crash] = [
+    await connect(t),
+    await connect(t),
+    sdk.Key.generate().address,
+    new AbortController(),
+  ];
+  const payout = {
+    id: "January",
+    rows: Array.from({ length: 200 }, (_, i) => ({ payee, amount: 1n, reference: `${i % 150}` })),
+  };
+  const cutOff = { rate: 100, signal: crash.signal, onResult: () => crash.abort() };
+  await assert.rejects(client.payOut(devnet.key(0), payout, cutOff), { reason: "incomplete" });
+  await Promise.all([
+    client.payOut(devnet.key(0), payout),
+    other.payOut(devnet.key(0), { ...payout, rows: [...payout.rows].reverse() }),
+  ]);
+  await assert.rejects(client.payOut(devnet.key(0), { ...payout, rows: payout.rows.slice(1) }), { reason: "changed" });
+  assert.equal((await client.provenBalance(payee)).balance, "200");
 });
 
 test("a reference comes back from a read node as it was written", patient, async (t) => {

@@ -50,6 +50,8 @@ test("a client refuses an option that it does not know, in every call", { timeou
     prepare: [new Bag({ ...sale, payer: payer.address })],
     pay: [payer, purchase(0), none],
     track: [payer, purchase(0), none],
+    payRequest: [payer, purchase(0), none],
+    payOut: [payer, new Bag({ id: "a", rows: [sale] }), none],
     refund: [payer, {}, new Bag({ payment: id, all: true }), none],
     capture: [payer, {}, new Bag({ hold: id, all: true }), none],
     release: [payer, {}, id, none],

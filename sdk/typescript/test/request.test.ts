@@ -2,6 +2,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { signMoney } from "../src/act.js";
 import * as sdk from "../src/index.js";
+import { PayoutRun } from "../src/payout.js";
+import { purchaseOf } from "../src/request.js";
 import { type Script, as_of, connect, finalBlock, refusal, settled } from "./scripted.js";
 import { payer, vectors } from "./vectors.js";
 
@@ -188,4 +190,23 @@ test("a wait for a request gives up its subscription if the connection for its p
   });
   assert.equal((await client.waitForRequest(request, { signal: AbortSignal.timeout(30_000) })).id, valid[0]!.id);
   assert.ok(subscriptions > 1);
+});
+
+test("requests with a version, their attempts and a payout's keys are those of the vectors", () => {
+  for (const { request, uri, request_id, attempt, purchase, id } of vectors.requests.marked) {
+    assert.deepEqual(
+      [sdk.parseRequest(uri), sdk.formatRequest(request), sdk.requestId(request)],
+      [request, uri, request_id],
+    );
+    assert.equal(sdk.purchaseId(purchaseOf(request, attempt.payer, { ...attempt, extra: BigInt(attempt.extra) })), id);
+    const receipt = { ...purchase, id, outcome: "paid" };
+    assert.equal(sdk.paysRequest(receipt, request), !sdk.isReusable(request));
+    for (const other of [{ amount: "12500001" }, { open: !request.open }, { hold_seconds: 1 }]) {
+      assert.equal(sdk.paysRequest(receipt, { ...request, ...other }), false);
+    }
+  }
+  const { name, purchase, key, row_key } = vectors.requests.payout;
+  const rows = [2n, 1n].map((amount) => ({ payee: purchase.payee, reference: purchase.reference, amount }));
+  const run = new PayoutRun(undefined!, undefined!, payer, { id: name, rows }, {});
+  assert.deepEqual([run.stateKey, run.rows[0]!.key], [key, row_key]);
 });

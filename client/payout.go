@@ -1,0 +1,198 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"kestrel/chain"
+	"kestrel/internal/wait"
+)
+
+// A Payout is many payments from one account, such as a payroll.
+type Payout struct {
+	// ID is the payer's name for it, such as "salaries-2027-01". Under one name, each row is paid at most once, ever.
+	ID   string
+	Rows []PayoutRow
+	// DryRun makes all the checks and finds what has been paid, but sends nothing.
+	DryRun bool
+	// Rate is the most rows to send in a second: [DefaultPayoutRate] unless given.
+	Rate int
+	// OnResult, if not nil, is told of each row that is found to be paid, or is dealt with. Calls do not overlap.
+	OnResult func(row int, result RowResult)
+}
+
+// DefaultPayoutRate takes about 3,000 calls a second, which leaves room for tills under a node's usual limit for one address.
+const DefaultPayoutRate = 1400
+
+// A PayoutRow is one payment. It is known by its payee and its reference, wherever it stands. Equal rows are separate payments.
+type PayoutRow struct {
+	Payee     chain.Address
+	Amount    chain.Amount
+	Reference string
+}
+
+// A RowResult says what became of a row.
+type RowResult struct {
+	State RowState `json:"state"`
+	// ID is that of the purchase that was paid, declined or left undecided.
+	ID     chain.ID     `json:"id,omitzero"`
+	Reason chain.Reason `json:"reason,omitzero"`
+}
+
+// A RowState says how far a row has got. Another run tries again whatever is not paid.
+type RowState string
+
+// The states of a row.
+const (
+	RowUnpaid RowState = "unpaid"
+	RowPaid   RowState = "paid"
+	// RowAlreadyPaid means that another run paid it.
+	RowAlreadyPaid RowState = "already_paid"
+	RowDeclined    RowState = "declined"
+	RowUndecided   RowState = "undecided"
+)
+
+// IsPaid reports whether the row was paid, by this run or another.
+func (s RowState) IsPaid() bool { return s == RowPaid || s == RowAlreadyPaid }
+
+// ErrPayoutIncomplete means that some rows are not known to be paid.
+var ErrPayoutIncomplete = errors.New("the payout is incomplete")
+
+// PayOut pays each row of a payout that has not been paid, after checking that the account can afford them all. The ledger
+// remembers the paid rows, so it is safe to call again after any error or crash, from any machine, and twice at once.
+//
+// Without an error, all rows are paid and final, and the validators' keys prove their number and their total.
+// If it returns no results it has sent nothing: see [ErrPayoutClosed], [ErrPayoutChanged], [ErrPayoutFunds] and [RowError].
+// Otherwise there is one for each row, and an error wraps [ErrPayoutIncomplete].
+func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowResult, error) {
+	run := &payoutRun{Client: c, Payout: payout, key: key}
+	if err := run.plan(ctx); err != nil {
+		return nil, err
+	} else if payout.DryRun {
+		return run.results, nil
+	}
+	err := run.payAll(ctx)
+	if err == nil {
+		err = run.prove(ctx)
+	}
+	if paid, _ := run.paid(); err == nil && paid < len(run.Rows) {
+		err = fmt.Errorf("%d of its %d rows were declined", len(run.Rows)-paid, len(run.Rows))
+	}
+	if SafeToPayAfresh(err) { // That holds of one row, and not of the whole.
+		err = errors.New("a row " + err.Error())
+	}
+	if err != nil {
+		return run.results, fmt.Errorf("%w: %w", ErrPayoutIncomplete, err)
+	}
+	return run.results, nil
+}
+
+// A payoutRun is one call of PayOut.
+type payoutRun struct {
+	*Client
+	Payout
+	key Signer
+	// names has the ledger's name for each row.
+	names []chain.PayoutRow
+
+	mu      sync.Mutex
+	results []RowResult
+}
+
+const (
+	// mostRowsOpen is how many rows may be on their way at once.
+	mostRowsOpen = 512
+	// rowAttempts is how often a row may expire before the run stops.
+	rowAttempts = 3
+)
+
+// payAll sends no more rows once one has failed, but waits for those on their way.
+func (r *payoutRun) payAll(ctx context.Context) error {
+	perSecond := cmp.Or(r.Rate, DefaultPayoutRate)
+	pace := rate.NewLimiter(rate.Limit(perSecond), 1+perSecond/50)
+	rows, sending := errgroup.WithContext(ctx)
+	rows.SetLimit(mostRowsOpen)
+	for i := range r.Rows {
+		if r.results[i].State == RowUnpaid && sending.Err() == nil && wait.For(sending, pace.Reserve().Delay()) {
+			rows.Go(func() error { return r.payRow(ctx, i) })
+		}
+	}
+	return cmp.Or(rows.Wait(), ctx.Err())
+}
+
+func (r *payoutRun) payRow(ctx context.Context, i int) (err error) {
+	for range rowAttempts {
+		if err = r.attemptRow(ctx, i); !errors.Is(err, ErrExpired) {
+			break
+		}
+	}
+	return err
+}
+
+func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
+	now, err := r.Time(ctx)
+	if err != nil {
+		return err
+	}
+	terms, err := r.names[i].Purchase(r.Rows[i].Amount, chain.ExpiryAt(now.Add(chain.DefaultLifetime)), newSalt())
+	if err != nil {
+		return err
+	}
+	// A hedge and a proof for each row would multiply the calls. One proof at the end covers them all.
+	purchase := Purchase{ChainID: r.Network().ID, Purchase: terms}
+	p := &pursuit{tour: r.nodes.tour(), id: purchase.ID(), key: r.key, purchase: purchase, unproven: true}
+	_, err = p.reach(ctx, chain.Locked)
+	switch decline, declined := errors.AsType[*DeclinedError](err); {
+	case err == nil:
+		r.note(i, RowResult{State: RowPaid, ID: p.id})
+	case declined && decline.Receipt.Reason == chain.AlreadyPaid:
+		return r.recall(ctx, i, i+1)
+	case declined:
+		r.note(i, RowResult{State: RowDeclined, ID: p.id, Reason: decline.Receipt.Reason})
+		return nil
+	case !errors.Is(err, ErrExpired) && !isDenied(err):
+		r.note(i, RowResult{State: RowUndecided, ID: p.id})
+	}
+	return err
+}
+
+func (r *payoutRun) note(i int, result RowResult) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.results[i] = result; r.OnResult != nil {
+		r.OnResult(i, result)
+	}
+}
+
+func (r *payoutRun) paid() (rows int, total chain.Amount) {
+	for i, result := range r.results {
+		if result.State.IsPaid() {
+			rows, total = rows+1, total+r.Rows[i].Amount
+		}
+	}
+	return rows, total
+}
+
+// prove checks what the nodes have said of the rows against the payout's proven state.
+func (r *payoutRun) prove(ctx context.Context) error {
+	rows, total := r.paid()
+	if rows == 0 {
+		return nil
+	}
+	r.known.saw(chain.Final, r.known.saw(chain.Locked, 0)) // The answer must wait until the rows are final.
+	proven, err := r.ProvenRecord(ctx, r.stateKey())
+	if err != nil {
+		return fmt.Errorf("proving it: %w", err)
+	}
+	record, _ := proven.Find(r.stateKey())
+	if state := chain.ReadPayoutState(&record); int(state.Rows) != rows || state.Total != total {
+		return fmt.Errorf("the chain proves %d paid rows for %v, but this run knows of %d for %v", state.Rows, state.Total, rows, total)
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel/chain"
+)
+
+// The reasons for which [Client.PayOut] refuses a whole payout.
+var (
+	// ErrPayoutClosed means that the id was first used over [chain.PayoutLifetime] ago. It can never pay again.
+	ErrPayoutClosed = errors.New("the payout is closed")
+	// ErrPayoutChanged means that what was paid under the id is not among these rows, so one of them may be the same payment again.
+	ErrPayoutChanged = errors.New("the rows differ from those that were paid under this id")
+	ErrPayoutFunds   = errors.New("the payer has too little")
+)
+
+// A RowError says what is wrong with one row of a payout. Row counts from zero.
+type RowError struct {
+	Row int
+	Err error
+}
+
+func (e *RowError) Error() string { return fmt.Sprintf("row %d: %v", e.Row+1, e.Err) }
+
+func (e *RowError) Unwrap() error { return e.Err }
+
+// plan finds the rows that are paid, and checks that the rest can be. Another run may be paying meanwhile, so the order
+// of its reads matters: the balance covers every row that is unpaid later, and every row that the state counts is found later.
+func (r *payoutRun) plan(ctx context.Context) error {
+	if err := r.check(); err != nil {
+		return err
+	}
+	r.nameRows()
+	balance, err := r.Balance(ctx, r.key.Account(), chain.Locked)
+	if err != nil {
+		return err
+	}
+	if !r.protocol().Rules().Payouts {
+		return fmt.Errorf("the chain runs version %d of the protocol, which has no payouts", r.protocol())
+	}
+	if err := r.recallEarlierRuns(ctx); err != nil {
+		return err
+	}
+	var due chain.Amount
+	for i, row := range r.Rows {
+		if r.results[i].State == RowUnpaid {
+			due += row.Amount
+		}
+	}
+	if due > balance.Balance {
+		return fmt.Errorf("%w: the total to pay is %v, and the balance is %v", ErrPayoutFunds, due, balance.Balance)
+	}
+	return nil
+}
+
+func (p *Payout) check() error {
+	switch {
+	case p.ID == "":
+		return errors.New("a payout needs an id")
+	case len(p.Rows) == 0:
+		return errors.New("the payout has no rows")
+	case p.Rate < 0:
+		return errors.New("a payout's rate must be above zero")
+	}
+	var total chain.Amount
+	for i, row := range p.Rows {
+		if err := checkTerms(row.Payee, row.Amount, row.Reference); err != nil {
+			return &RowError{i, err}
+		}
+		if total += row.Amount; total < row.Amount {
+			return fmt.Errorf("%w: the rows add up to more than all the money there is", ErrPayoutFunds)
+		}
+	}
+	return nil
+}
+
+// nameRows gives each row a name that does not depend on the rows' order.
+func (r *payoutRun) nameRows() {
+	r.names, r.results = make([]chain.PayoutRow, len(r.Rows)), make([]RowResult, len(r.Rows))
+	byAmount := make([]int, len(r.Rows))
+	for i := range byAmount {
+		byAmount[i], r.results[i].State = i, RowUnpaid
+	}
+	slices.SortStableFunc(byAmount, func(a, b int) int { return cmp.Compare(r.Rows[a].Amount, r.Rows[b].Amount) })
+	name, alike := chain.PayoutRow{Payout: chain.PayoutNamed(r.ID), Payer: r.key.Account()}, map[chain.PayoutRow]uint32{}
+	for _, i := range byAmount {
+		name.Payee, name.Reference = r.Rows[i].Payee, r.Rows[i].Reference
+		r.names[i] = name
+		r.names[i].Rank = alike[name]
+		alike[name]++
+	}
+}
+
+func (r *payoutRun) stateKey() chain.RecordKey { return r.names[0].Payout.RecordKey(r.names[0].Payer) }
+
+func (r *payoutRun) recallEarlierRuns(ctx context.Context) error {
+	found, err := r.Records(ctx, chain.Locked, r.stateKey())
+	record, begun := found.Find(r.stateKey())
+	if err != nil || !begun {
+		return err
+	}
+	state := chain.ReadPayoutState(&record)
+	now, err := r.Time(ctx)
+	if err != nil {
+		return err
+	} else if closes := state.Closes.Time(); !now.Before(closes) {
+		return fmt.Errorf("%w: it began on %s and paid %d rows for %v, but the chain no longer knows which", ErrPayoutClosed,
+			closes.Add(-chain.PayoutLifetime).Format(time.DateOnly), state.Rows, state.Total)
+	}
+	if err := r.recall(ctx, 0, len(r.Rows)); err != nil {
+		return err
+	}
+	if rows, total := r.paid(); rows < int(state.Rows) {
+		return fmt.Errorf("%w: %d paid rows, for %v, are missing or have another address or reference", ErrPayoutChanged, int(state.Rows)-rows, state.Total-total)
+	}
+	return nil
+}
+
+// recall notes which rows of a range the ledger has as paid.
+func (r *payoutRun) recall(ctx context.Context, from, to int) error {
+	keys, rowOf := make([]chain.RecordKey, to-from), map[chain.RecordKey]int{}
+	for i := range keys {
+		keys[i] = r.names[from+i].RecordKey()
+		rowOf[keys[i]] = from + i
+	}
+	found, err := r.Records(ctx, chain.Locked, keys...)
+	if err != nil {
+		return err
+	}
+	for _, record := range found.Records {
+		i := rowOf[record.Key]
+		purchase, err := r.names[i].PurchaseIn(&record)
+		if err == nil && purchase.Amount != r.Rows[i].Amount {
+			err = fmt.Errorf("%w: this one was paid with %v, not %v", ErrPayoutChanged, purchase.Amount, r.Rows[i].Amount)
+		}
+		if err != nil {
+			return &RowError{i, err}
+		}
+		r.note(i, RowResult{State: RowAlreadyPaid, ID: purchase.ID(r.Network().ID)})
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/rpc"
+)
+
+// payroll has equal rows, and rows that differ only in their amounts. Each of its ten payees gets 40.
+func payroll() client.Payout {
+	payout := client.Payout{ID: "January"}
+	for i := range 200 {
+		payout.Rows = append(payout.Rows, client.PayoutRow{Payee: chain.Address{1, byte(i % 10)}, Amount: chain.Amount(1 + i/100*2), Reference: fmt.Sprint(i % 50)})
+	}
+	return payout
+}
+
+func (f *fixture) payOut(payout client.Payout) (map[client.RowState]int, error) {
+	results, err := f.anotherClient().PayOut(f.ctx, f.AccountKeys[0], payout)
+	counts := map[client.RowState]int{}
+	for _, result := range results {
+		counts[result.State]++
+	}
+	return counts, err
+}
+
+func (f *fixture) checkPaidOnce() {
+	f.t.Helper()
+	for payee := range byte(10) {
+		equal(f.t, f.has(chain.Address{1, payee}), 40)
+	}
+	equal(f.t, f.has(f.Address(0)), chaintest.Funds-400)
+}
+
+func TestAPayoutThatIsCutOffIsFinishedAWeekLater(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, first, second := startForgetful(t, 8, rpc.Limits{}), payroll(), payroll()
+		ctx, crash := context.WithCancel(f.ctx)
+		first.Rate, first.OnResult = 100, func(row int, _ client.RowResult) {
+			if row == 70 {
+				crash()
+			}
+		}
+		_, err := f.PayOut(ctx, f.AccountKeys[0], first)
+		equal(t, errors.Is(err, client.ErrPayoutIncomplete), true)
+
+		f.skip(7 * day)
+		slices.Reverse(second.Rows)
+		second.DryRun = true
+		planned, err := f.payOut(second)
+		must(t, err)
+		equal(t, chain.Amount(planned[client.RowAlreadyPaid]), chaintest.Funds-f.has(f.Address(0)))
+		second.DryRun = false
+		done, err := f.payOut(second)
+		must(t, err)
+		equal(t, done[client.RowPaid], planned[client.RowUnpaid])
+		f.checkPaidOnce()
+	})
+}
+
+func TestTwoRunsOfAPayoutAtOncePayEachRowOnce(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		var runs sync.WaitGroup
+		counts, errs := [2]map[client.RowState]int{}, [2]error{}
+		for i := range counts {
+			runs.Go(func() { counts[i], errs[i] = f.payOut(payroll()) })
+		}
+		runs.Wait()
+		must(t, errors.Join(errs[:]...))
+		equal(t, counts[0][client.RowPaid]+counts[1][client.RowPaid], 200)
+		f.checkPaidOnce()
+	})
+}
+
+func TestAPayoutThatCouldPayTwiceOrInPartIsRefused(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		_, err := f.payOut(payroll())
+		must(t, err)
+		refused := func(want error, change func(*client.Payout)) {
+			t.Helper()
+			payout := payroll()
+			change(&payout)
+			if counts, err := f.payOut(payout); !errors.Is(err, want) || len(counts) > 0 {
+				t.Errorf("got %v and %v, want %v", counts, err, want)
+			}
+		}
+		refused(client.ErrPayoutChanged, func(p *client.Payout) { p.Rows[3].Amount++ })
+		refused(client.ErrPayoutChanged, func(p *client.Payout) { p.Rows[3].Reference = "03" })
+		refused(client.ErrPayoutFunds, func(p *client.Payout) { p.ID, p.Rows[199].Amount = "February", chaintest.Funds-500 })
+		f.skip(chain.PayoutLifetime)
+		refused(client.ErrPayoutClosed, func(*client.Payout) {})
+
+		// The ledger refuses it too, if a client does not ask first.
+		purchase := f.prepare(1, 0)
+		row := chain.PayoutRow{Payout: chain.PayoutNamed("January"), Payer: f.Address(0), Payee: chain.Address{1}, Reference: "0"}
+		purchase.Purchase, err = row.Purchase(1, purchase.Expiry, purchase.Salt)
+		must(t, err)
+		_, err = f.pay(purchase, chain.Final)
+		equal(t, errors.Is(err, client.ErrExpired), true)
+		f.checkPaidOnce()
+	})
+}

@@ -1,0 +1,199 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
+)
+
+const day = 24 * time.Hour
+
+// startForgetful runs a chain of the latest version, whose one node keeps only so many blocks.
+func startForgetful(t *testing.T, blocks uint64, limits rpc.Limits) *fixture {
+	f := &fixture{net: memnet.New(), t: t}
+	f.Cluster = rpctest.StartIn(chain.LatestProtocol, f.net, 0, limits)
+	t.Cleanup(f.Cluster.Close)
+	f.Serve(f.NewNode(replica.Options{Retain: blocks, CheckpointEvery: 4}), limits)
+	f.Run()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	f.ctx = ctx
+	f.Client = f.anotherClient()
+	return f
+}
+
+func (f *fixture) anotherClient() *client.Client {
+	c, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: f.URLs()})
+	must(f.t, err)
+	f.t.Cleanup(c.Close)
+	return c
+}
+
+// skip moves the chain's time on, lets the node prune, and starts a client that remembers nothing.
+func (f *fixture) skip(d time.Duration) {
+	f.BetweenSteps(func() { f.Ahead += d })
+	time.Sleep(15 * time.Second)
+	f.Client = f.anotherClient()
+}
+
+func (f *fixture) sell(sale client.Sale) chain.Request {
+	sale.Payee = cafe
+	request, err := f.NewRequest(f.ctx, sale)
+	must(f.t, err)
+	scanned, err := chain.ParseRequest(request.String())
+	must(f.t, err)
+	return scanned
+}
+
+func (f *fixture) payRequest(payer int, request chain.Request, extra chain.Amount) (client.Receipt, error) {
+	return f.anotherClient().PayRequest(f.ctx, f.AccountKeys[payer], request, client.PayOptions{Extra: extra})
+}
+
+func (f *fixture) has(account chain.Address) chain.Amount {
+	balance, err := f.Balance(f.ctx, account, chain.Provisional)
+	must(f.t, err)
+	return balance.Balance
+}
+
+func forEachSale(t *testing.T, amount chain.Amount, test func(*testing.T, *fixture, chain.Request)) {
+	for name, sale := range map[string]client.Sale{
+		"plain": {}, "lasting": {Lifetime: day}, "open": {Open: true}, "split": {Parts: []chain.Part{{Payee: chain.Address{9}, Amount: 1}}}, "hold": {HoldFor: day},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := startForgetful(t, 1000, rpc.Limits{})
+			sale.Amount = amount
+			test(t, f, f.sell(sale))
+		})
+	}
+}
+
+func TestARequestIsPaidOnceWhoeverPays(t *testing.T) {
+	forEachSale(t, 10, func(t *testing.T, f *fixture, request chain.Request) {
+		var taps sync.WaitGroup
+		receipts, errs := [6]client.Receipt{}, [6]error{}
+		for i := range receipts {
+			taps.Go(func() { receipts[i], errs[i] = f.payRequest(i%3, request, 0) })
+		}
+		paid, err := f.AwaitRequest(f.ctx, request, chain.Final)
+		must(t, err)
+		taps.Wait()
+		for i, receipt := range receipts {
+			if lost, ok := errors.AsType[*client.RequestPaidError](errs[i]); f.Address(i%3) != paid.Payer && ok {
+				receipt = lost.By
+			} else if errs[i] != nil || f.Address(i%3) != paid.Payer {
+				t.Errorf("tap %d ended with %v", i, errs[i])
+			}
+			equal(t, receipt.ID, paid.ID)
+		}
+		equal(t, f.has(f.Address(0))+f.has(f.Address(1))+f.has(f.Address(2)), 3*chaintest.Funds-10)
+	})
+}
+
+func TestADeclinedPayerTopsUpAndTriesAgain(t *testing.T) {
+	forEachSale(t, chaintest.Funds+1, func(t *testing.T, f *fixture, request chain.Request) {
+		var till sync.WaitGroup
+		var heard string
+		till.Go(func() {
+			for receipt := range f.TrackRequest(f.ctx, request, chain.Final) {
+				heard += receipt.Outcome.String() + " "
+			}
+		})
+		for range 2 {
+			_, err := f.payRequest(0, request, 0)
+			equal(t, errors.Is(err, client.ErrDeclined), true)
+		}
+		topUp, err := f.Prepare(client.Order{Payer: f.Address(1), Payee: f.Address(0), Amount: 5})
+		must(t, err)
+		_, err = f.Pay(f.ctx, f.AccountKeys[1], topUp, chain.Locked)
+		must(t, err)
+		paid, err := f.payRequest(0, request, 0)
+		must(t, err)
+		till.Wait()
+		equal(t, heard, "declined declined paid ")
+		for _, later := range []time.Duration{0, 2 * day} {
+			f.skip(later)
+			again, err := f.payRequest(0, request, 0)
+			must(t, err)
+			equal(t, again.ID, paid.ID)
+		}
+	})
+}
+
+func TestALastingRequestOutlivesTheNodesHistory(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 8, rpc.Limits{})
+		link, ignored := f.sell(client.Sale{Amount: 10, Open: true, Lifetime: 2 * day}), f.sell(client.Sale{Amount: 10, Lifetime: 2 * day})
+		f.skip(day)
+		paid, err := f.payRequest(0, link, 3)
+		must(t, err)
+
+		f.skip(7 * day)
+		recalled, err := f.AwaitRequest(f.ctx, link, chain.Final)
+		must(t, err)
+		equal(t, recalled.Record != nil && recalled.Proof == nil, true)
+		equal(t, recalled.Receipt.Receipt, paid.Receipt.Receipt)
+		equal(t, recalled.Time, paid.Time)
+		again, err := f.payRequest(0, link, 0)
+		must(t, err)
+		equal(t, again.ID, paid.ID)
+		_, err = f.AwaitRequest(f.ctx, ignored, chain.Final)
+		equal(t, err, client.ErrRequestExpired)
+		_, err = f.payRequest(0, ignored, 0)
+		equal(t, err, client.ErrExpired)
+
+		f.skip(chain.RequestMemory)
+		_, err = f.payRequest(0, link, 0)
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodePruned || client.SafeToPayAfresh(err) {
+			t.Errorf("a forgotten request gave %v", err)
+		}
+		equal(t, f.has(cafe), 13)
+	})
+}
+
+func TestAStrangerCannotCloseARequestOnOtherTerms(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		request := f.sell(client.Sale{Amount: 10, Lifetime: day})
+		for _, change := range []func(*chain.Request){
+			func(r *chain.Request) { r.Amount = 1 },
+			func(r *chain.Request) { r.HoldSeconds = 1 },
+			func(r *chain.Request) { r.Parts = chain.ListParts(chain.Part{Payee: f.Address(2), Amount: 9}) },
+		} {
+			forged := request
+			change(&forged)
+			_, err := f.payRequest(1, forged, 0)
+			must(t, err)
+		}
+		paid, err := f.payRequest(0, request, 0)
+		must(t, err)
+		seen, err := f.AwaitRequest(f.ctx, request, chain.Final)
+		must(t, err)
+		equal(t, seen.ID, paid.ID)
+	})
+}
+
+func TestAPrintedCodeIsPaidAgainAndAgain(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 8, rpc.Limits{})
+		code := f.sell(client.Sale{Open: true, Reusable: true, Parts: []chain.Part{{Payee: chain.Address{9}, Amount: 1}}})
+		for range 2 {
+			_, err := f.payRequest(0, code, 5)
+			must(t, err)
+			f.skip(1000 * day)
+		}
+		equal(t, f.has(cafe), 8)
+		_, err := f.AwaitRequest(f.ctx, code, chain.Final)
+		equal(t, err, chain.ErrReusable)
+	})
+}

@@ -1,0 +1,102 @@
+package reference
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"kestrel/chain"
+)
+
+const (
+	requestsTable, payoutsTable, payoutRowsTable chain.Table = 4, 5, 6
+
+	secondsPerDay = 24 * 60 * 60
+)
+
+func marked(p *chain.Payment) bool { return [3]byte(p.Salt[:]) == [3]byte{0x6b, 0x72, 2} }
+
+// concat encodes numbers and bytes one after another.
+func concat(values ...any) (b []byte) {
+	for _, value := range values {
+		b, _ = binary.Append(b, binary.BigEndian, value) // All have a fixed size.
+	}
+	return b
+}
+
+// An attempt is what a purchase, a sale or a hold says of the request that it pays.
+type attempt struct {
+	Open         uint8
+	Extra        chain.Amount
+	Retry        uint32
+	Since, Until chain.Expiry
+}
+
+func attemptOf(p *chain.Payment) (s sale, a attempt, price chain.Amount) {
+	if !p.Details.IsZero() {
+		s = saleOf(p)
+		_, _ = binary.Decode(s.request, binary.BigEndian, &a) // It stays zero if there is none.
+	}
+	if price, _ = addUp(append(slices.Clip(s.parts), part{p.Payee, p.Amount})); s.until != 0 {
+		price = s.held
+	}
+	return s, a, price
+}
+
+// mayAttempt reports whether a sale or a hold keeps the rules about requests.
+func mayAttempt(p *chain.Payment) bool {
+	s, a, price := attemptOf(p)
+	if !marked(p) {
+		return s.request == nil
+	}
+	inTime := a.Since == 0 || a.Since < a.Until && a.Until-a.Since <= 90*secondsPerDay && a.Since <= p.Expiry && p.Expiry <= a.Until
+	return inTime && (a.Extra == 0 || a.Open == 1) && a.Extra <= price && (s.until == 0 || s.until > p.Expiry)
+}
+
+// closeRequest returns the reason for a decline, or zero.
+func (l *Ledger) closeRequest(p *chain.Payment, at Context, e *Effect) chain.Reason {
+	if !marked(p) || !at.Protocol.Rules().RequestsPaidOnce {
+		return 0
+	}
+	s, a, price := attemptOf(p)
+	record, expiry, hold := chain.Record{Deadline: p.Expiry}, p.Expiry, max(s.until, p.Expiry)-p.Expiry
+	if a.Since != 0 {
+		expiry = a.Until
+		record = chain.Record{Owner: p.Payer, Deadline: a.Until + 14*secondsPerDay, Value: concat(a.Extra, a.Retry, p.Expiry, uint8(p.Lane), at.Seq, uint64(at.Slot))}
+	}
+	terms := concat(uint8(48), p.Payee, price-a.Extra, expiry, p.Salt, a.Since, hold, a.Open, uint8(len(p.Reference)), []byte(p.Reference))
+	for _, each := range s.parts {
+		terms = append(terms, concat(each.payee, each.amount)...)
+	}
+	id := sha256.Sum256(terms)
+	record.Key = requestsTable.Key(id[:])
+	if _, paid := l.Record(record.Key, at.Slot); paid {
+		return chain.AlreadyPaid
+	}
+	e.Put(record)
+	return 0
+}
+
+// payRow completes a payout's row, and reports false if it is void or declined.
+func (l *Ledger) payRow(p *chain.Payment, at Context, e *Effect) bool {
+	details := []byte(p.Details.Data())
+	sum := sha256.Sum256(concat(uint8(50), p.Payer, p.Payee, details, []byte(p.Reference)))
+	key, rowKey := payoutsTable.Key(p.Payer[:], details[:16]), payoutRowsTable.Key(sum[:20])
+	state := struct {
+		Closes chain.Expiry
+		Rows   uint32
+		Total  chain.Amount
+	}{Closes: at.Slot.Second() + 35*secondsPerDay}
+	if record, begun := l.Record(key, at.Slot); begun {
+		_, _ = binary.Decode(record.Value, binary.BigEndian, &state)
+	}
+	if passed(state.Closes, at.Slot) {
+		return false
+	}
+	if _, paid := l.Record(rowKey, at.Slot); paid {
+		return e.unless(chain.AlreadyPaid)
+	}
+	e.Put(chain.Record{Key: rowKey, Owner: p.Payer, Deadline: state.Closes, Value: concat(p.Amount, p.Expiry, p.Salt)})
+	e.Put(chain.Record{Key: key, Owner: p.Payer, Value: concat(state.Closes, state.Rows+1, state.Total+p.Amount)})
+	return true
+}

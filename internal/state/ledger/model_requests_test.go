@@ -1,0 +1,41 @@
+package ledger_test
+
+import (
+	"encoding/binary"
+
+	"pgregory.net/rapid"
+
+	"kestrel/chain"
+)
+
+// drawAttempt makes an attempt at one of a few requests, so that most meet others. Some have a bit of their terms changed.
+func (m *model) drawAttempt(t *rapid.T, p *chain.Payment) {
+	request := chain.Request{Payee: addressOf(2), Amount: 9, Expiry: m.slot.Second()/30*30 + 30, Salt: chain.Salt([]byte(chain.RequestMark + "order"))}
+	attempt := chain.Attempt{Payer: p.Payer, Retry: rapid.Uint32Max(2).Draw(t, "retry"), Expiry: max(p.Expiry, 1)}
+	switch rapid.SampledFrom([]string{"plain", "lasting", "split", "hold"}).Draw(t, "request") {
+	case "lasting":
+		request.Since, request.Open, attempt.Extra = max(attempt.Expiry/1000*1000, 1), true, p.Amount/8
+		request.Expiry = request.Since + 1000
+	case "split":
+		request.Parts = chain.ListParts(chain.Part{Payee: addressOf(1), Amount: 2})
+	case "hold":
+		request.HoldSeconds = 2
+	}
+	var err error
+	if p.Purchase, err = request.Attempt(attempt); err != nil {
+		t.Fatal(err)
+	}
+	if data := []byte(p.Details.Data()); len(data) > 0 && rapid.IntRange(0, 3).Draw(t, "forged") == 3 {
+		data[rapid.IntRange(max(0, len(data)-21), len(data)-1).Draw(t, "byte")] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
+		if forged, err := chain.NewDetails(p.Details.Kind(), data); err == nil && request.Parts.IsZero() {
+			p.Details = forged
+		}
+	} else if seldom(t, "unmarked") {
+		p.Salt[0]++
+	}
+}
+
+func drawPayoutRow(t *rapid.T, p *chain.Payment) {
+	id := chain.PayoutID{rapid.Uint8Max(1).Draw(t, "payout")}
+	p.Amount, p.Details = p.Amount/4, rawDetails(t, "payout", []byte{16}, binary.BigEndian.AppendUint32(id[:], rapid.Uint32Max(1).Draw(t, "rank")))
+}

@@ -1,0 +1,265 @@
+// Many payments from one account, each at most once. It follows the Go client's PayOut.
+
+import type { Address, Amount, Hex, Purchase, Records, Reason } from "./api.js";
+import { Tag, bytes20, fromHex, hash, join, u32 } from "./bytes.js";
+import type { ClientCalls } from "./client-calls.js";
+import { DeclinedError, ExpiredError, KestrelError, MalformedError, ProofError } from "./errors.js";
+import { payoutKind } from "./kinds.js";
+import { formatAmount, parseAddress } from "./money.js";
+import { OPTIONS, type Options, checkMembers } from "./options.js";
+import { Fields, positive, sumOf } from "./parts.js";
+import { PURCHASE_LIFETIME_MS, checkPayee, encodeReference, purchaseId, randomSalt } from "./purchase.js";
+import { recordKey } from "./records.js";
+import { detailsOf } from "./sale.js";
+import { type Signer, accountOf } from "./signer.js";
+import { sleep } from "./wait.js";
+
+export interface Payout {
+  /** The payer's name for it, such as "salaries-2027-01". Under one name, each row is paid at most once, ever. */
+  id: string;
+  rows: readonly PayoutRow[];
+}
+
+/** One payment. It is known by its payee and its reference, wherever it stands. Equal rows are separate payments. */
+export interface PayoutRow {
+  payee: string;
+  amount: Amount | bigint;
+  reference?: string;
+}
+
+export interface PayoutOptions extends Options {
+  /** Makes all the checks and finds what has been paid, but sends nothing. */
+  dryRun?: boolean;
+  /** The most rows to send in a second. The default, 1,400, leaves room for tills under a node's usual limit. */
+  rate?: number;
+  /** Is told of each row that is found to be paid, or is dealt with. */
+  onResult?: (row: number, result: RowResult) => void;
+}
+
+/** What became of a row. Another run tries again whatever is neither paid, nor already paid by another run. */
+export interface RowResult {
+  state: "unpaid" | "paid" | "already_paid" | "declined" | "undecided";
+  /** That of the purchase that was paid, declined or left undecided. */
+  id?: Hex;
+  reason?: Reason;
+}
+
+/**
+ * A payout was refused, and nothing was sent: its id was first used over 35 days ago (`closed`), a paid row is missing
+ * or differs (`changed`), or the balance is too low (`funds`). Or some rows are not known to be paid (`incomplete`).
+ */
+export class PayoutError extends KestrelError {
+  override name = "PayoutError";
+
+  constructor(
+    readonly reason: "closed" | "changed" | "funds" | "incomplete",
+    message: string,
+    /** One for each row, if the payout is incomplete. */
+    readonly results?: RowResult[],
+    options?: ErrorOptions,
+  ) {
+    super(message, options);
+  }
+}
+
+const [PAYOUT_TABLE, ROW_TABLE] = [5, 6];
+/** The first version of the protocol that has payouts. */
+const PAYOUTS_SINCE = 3;
+/** How many rows may be on their way at once, and how often one may expire before the run stops. */
+const [MOST_OPEN, ATTEMPTS] = [512, 3];
+
+interface Row {
+  index: number;
+  payee: Address;
+  amount: Amount;
+  reference: string;
+  details: Uint8Array;
+  /** That of its record. */
+  key: Hex;
+  result: RowResult;
+}
+
+/** What a payout needs of its client beyond the public calls. */
+interface Payer {
+  /** Pays until the purchase is locked, on a node's word. */
+  pay(purchase: Purchase): Promise<unknown>;
+  /** Makes final reads wait for all that has been locked. */
+  expectFinal(): void;
+}
+
+/** Gives each row a name that does not depend on the rows' order. */
+function nameRows(payer: Address, id: Uint8Array, given: readonly PayoutRow[]): Row[] {
+  const rows = given.map((row, index) => {
+    try {
+      const { payee, amount, reference = "" } = checkMembers(row, { payee: 1, amount: 1, reference: 1 });
+      const text = encodeReference(reference, 0).subarray(1);
+      return { index, payee: checkPayee(parseAddress(payee)), count: positive(amount), reference, text };
+    } catch (cause) {
+      throw new MalformedError(`row ${index + 1}: ${(cause as Error).message}`, { cause });
+    }
+  });
+  const [named, alike] = [new Array<Row>(rows.length), new Map<string, number>()];
+  for (const { count, text, ...row } of rows.sort((a, b) => Number(a.count - b.count))) {
+    const rank = alike.get(row.payee + row.reference) ?? 0;
+    alike.set(row.payee + row.reference, rank + 1);
+    const details = join(id, u32(rank));
+    const key = recordKey(
+      ROW_TABLE,
+      hash(Tag.payoutRow, bytes20(payer), bytes20(row.payee), details, text).subarray(0, 20),
+    );
+    named[row.index] = { ...row, amount: `${count}`, details, key, result: { state: "unpaid" } };
+  }
+  return named;
+}
+
+function stateIn({ records: [record] }: Records) {
+  const fields = record && new Fields(fromHex(record.value));
+  return fields && { closes: fields.number(4), rows: fields.number(4), total: BigInt(fields.amount()) };
+}
+
+/** One call of `payOut`. */
+export class PayoutRun {
+  readonly rows: readonly Row[];
+  /** That of the record that sums up the paid rows. */
+  readonly stateKey: Hex;
+  readonly #account: Address;
+  readonly #rate: number;
+
+  constructor(
+    private readonly client: ClientCalls,
+    private readonly payer: Payer,
+    key: Signer,
+    payout: Payout,
+    private readonly options: PayoutOptions,
+  ) {
+    const { id, rows } = checkMembers(payout, { id: 1, rows: 1 });
+    this.#rate = checkMembers(options, { ...OPTIONS, dryRun: 1, rate: 1, onResult: 1 }).rate ?? 1400;
+    if (typeof id !== "string" || id === "") throw new MalformedError("a payout needs an id");
+    if (!Array.isArray(rows) || rows.length === 0) throw new MalformedError("the payout has no rows");
+    if (!(this.#rate > 0)) throw new MalformedError("a payout's rate must be above zero");
+    const hashed = hash(Tag.payout, new TextEncoder().encode(id)).subarray(0, 16);
+    this.#account = accountOf(key);
+    this.stateKey = recordKey(PAYOUT_TABLE, bytes20(this.#account), hashed);
+    this.rows = nameRows(this.#account, hashed, rows);
+  }
+
+  async run(): Promise<RowResult[]> {
+    const results = () => this.rows.map((row) => row.result);
+    await this.#plan();
+    if (this.options.dryRun) return results();
+    try {
+      await this.#payAll();
+      await this.#prove();
+      const missing = this.rows.length - this.#paid().length;
+      if (missing > 0) throw new KestrelError(`${missing} of its ${this.rows.length} rows were declined`);
+    } catch (cause) {
+      throw new PayoutError("incomplete", `the payout is incomplete: ${cause}`, results(), { cause });
+    }
+    return results();
+  }
+
+  #paid = () => this.rows.filter(({ result }) => result.state === "paid" || result.state === "already_paid");
+  #unpaid = () => this.rows.filter(({ result }) => result.state === "unpaid");
+
+  /**
+   * Another run may be paying meanwhile, so the order of the reads matters: the balance covers every row that is unpaid
+   * later, and every row that the state counts is found later.
+   */
+  async #plan(): Promise<void> {
+    const [client, signal] = [this.client, this.options.signal];
+    const { balance } = await client.balance(this.#account, { level: "locked", signal });
+    const { protocol } = client.network.committee;
+    if (protocol < PAYOUTS_SINCE)
+      throw new KestrelError(`the chain runs version ${protocol} of the protocol, which has no payouts`);
+    const state = stateIn(await client.records([this.stateKey], { level: "locked", signal }));
+    if (state && (await client.time({ signal })) >= state.closes * 1000) {
+      const paid = `${state.rows} rows for ${formatAmount(state.total)}`;
+      throw new PayoutError("closed", `the payout is closed: it paid ${paid}, but the chain no longer knows which`);
+    }
+    if (state) await this.#recall(this.rows);
+    const strays = (state?.rows ?? 0) - this.#paid().length;
+    if (strays > 0)
+      throw new PayoutError("changed", `${strays} paid rows are missing, or have another payee or reference`);
+    const due = sumOf(this.#unpaid());
+    if (due > BigInt(balance))
+      throw new PayoutError(
+        "funds",
+        `the total to pay is ${formatAmount(due)}, and the balance is ${formatAmount(balance)}`,
+      );
+  }
+
+  /** Notes which of the rows the ledger has as paid. */
+  async #recall(rows: readonly Row[]): Promise<void> {
+    const byKey = new Map(rows.map((row) => [row.key, row]));
+    const { records } = await this.client.records([...byKey.keys()], { level: "locked", signal: this.options.signal });
+    for (const { key, value } of records) {
+      const [row, fields] = [byKey.get(key), new Fields(fromHex(value))];
+      if (!row) throw new ProofError("the node gave a record that was not asked for");
+      const amount = fields.amount();
+      if (amount !== row.amount)
+        throw new PayoutError(
+          "changed",
+          `row ${row.index + 1} was paid with ${formatAmount(amount)}, not ${formatAmount(row.amount)}`,
+        );
+      this.#note(row, { state: "already_paid", id: purchaseId(this.#purchase(row, fields.number(4), fields.hex(8))) });
+    }
+  }
+
+  #purchase({ payee, amount, reference, details }: Row, expiry: number, salt: Hex): Purchase {
+    const terms = { payer: this.#account, payee, amount, reference, expiry, salt };
+    return { chain_id: this.client.network.chainId, ...terms, details: detailsOf(payoutKind, details) };
+  }
+
+  #note(row: Row, result: RowResult): void {
+    row.result = result;
+    this.options.onResult?.(row.index, result);
+  }
+
+  /** Sends no more rows once one has failed, but waits for those on their way. */
+  async #payAll(): Promise<void> {
+    const [queue, failures] = [this.#unpaid().values(), [] as unknown[]];
+    let due = 0;
+    const work = async () => {
+      for (const row of queue) {
+        const now = performance.now();
+        due = Math.max(due + 1000 / this.#rate, now);
+        await sleep(due - now, this.options.signal);
+        if (failures.length > 0) return;
+        await this.#payRow(row, ATTEMPTS);
+      }
+    };
+    await Promise.all(Array.from({ length: MOST_OPEN }, () => work().catch((failure) => failures.push(failure))));
+    if (failures.length > 0) throw failures[0];
+  }
+
+  async #payRow(row: Row, attempts: number): Promise<void> {
+    const now = await this.client.time({ signal: this.options.signal });
+    const purchase = this.#purchase(row, Math.ceil((now + PURCHASE_LIFETIME_MS) / 1000), randomSalt());
+    const id = purchaseId(purchase);
+    try {
+      await this.payer.pay(purchase);
+    } catch (failure) {
+      if (failure instanceof DeclinedError) {
+        const { reason } = failure;
+        return reason === "already_paid" ? this.#recall([row]) : this.#note(row, { state: "declined", id, reason });
+      }
+      if (!(failure instanceof ExpiredError)) this.#note(row, { state: "undecided", id });
+      else if (attempts > 1) return this.#payRow(row, attempts - 1);
+      throw failure;
+    }
+    this.#note(row, { state: "paid", id });
+  }
+
+  /** Checks what the nodes have said of the rows against the payout's proven state. */
+  async #prove(): Promise<void> {
+    const paid = this.#paid();
+    if (paid.length === 0) return;
+    this.payer.expectFinal();
+    const { rows, total } = stateIn(await this.client.provenRecord(this.stateKey, { signal: this.options.signal }))!;
+    if (rows !== paid.length || total !== sumOf(paid)) {
+      throw new ProofError(
+        `the chain proves ${rows} paid rows for ${formatAmount(total)}, but this run knows of others`,
+      );
+    }
+  }
+}
