@@ -41,10 +41,11 @@ func (b *Bucket) Delay() time.Duration {
 func (b *Bucket) delayAt(now time.Time) time.Duration { return b.spentUntil.Add(b.worth(1)).Sub(now) }
 
 // Take spends the cost if at least one token is there.
-func (b *Bucket) Take(cost int) bool {
+func (b *Bucket) Take(cost int) bool { return b.take(time.Now(), cost) }
+
+func (b *Bucket) take(now time.Time, cost int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	now := time.Now()
 	if b.delayAt(now) > 0 {
 		return false
 	}
@@ -53,10 +54,12 @@ func (b *Bucket) Take(cost int) bool {
 }
 
 // Spend spends the cost whatever is there. A negative cost is a refund.
-func (b *Bucket) Spend(cost int) {
+func (b *Bucket) Spend(cost int) { b.spend(time.Now(), cost) }
+
+func (b *Bucket) spend(now time.Time, cost int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.spendAt(time.Now(), cost)
+	b.spendAt(now, cost)
 }
 
 func (b *Bucket) spendAt(now time.Time, cost int) {
@@ -107,11 +110,12 @@ func NewClass(whole *Bucket) *Class {
 
 // Take spends the cost if the call may begin, and says whether it came out of the half that is assured.
 func (c *Class) Take(cost int) (assured, ok bool) {
-	if c.half.Take(cost) {
-		c.whole.Spend(cost)
+	now := time.Now()
+	if c.half.take(now, cost) {
+		c.whole.spend(now, cost)
 		return true, true
 	}
-	return false, c.whole.Take(cost)
+	return false, c.whole.take(now, cost)
 }
 
 // Wait is Take for those who can wait. They are served in order.

@@ -1,7 +1,7 @@
 // Package suspend tells how long the host has been suspended. Go's monotonic clock stands still
 // meanwhile, so a node that judged by that alone would pass old state off as current when it wakes.
 //
-// It never reads the wall clock, so setting that changes nothing here.
+// Setting the wall clock changes no result here.
 package suspend
 
 import (
@@ -9,11 +9,32 @@ import (
 	"time"
 )
 
-var host = newMeter(monotonic, sinceBoot)
+var total = Coarse(newMeter(monotonic, sinceBoot).total)
 
 // Total returns how long the host has been suspended since the program began. It never falls.
-// It costs two system calls. Only Linux tells, so elsewhere it is 0.
-func Total() time.Duration { return host.total() }
+// Only Linux tells, so elsewhere it is 0.
+func Total() time.Duration { return total() }
+
+// resolution is how old a coarse reading may be.
+const resolution = 250 * time.Microsecond
+
+// Coarse makes a clock that needs system calls cheap enough to read for every payment, by reusing each reading for a moment.
+// That moment must be short by the wall clock too, which Go reads without a system call, and which a suspension moves.
+func Coarse(clock func() time.Duration) func() time.Duration {
+	type reading struct {
+		at    time.Time
+		value time.Duration
+	}
+	var latest atomic.Pointer[reading]
+	return func() time.Duration {
+		r, now := latest.Load(), time.Now()
+		if r == nil || now.Sub(r.at) >= resolution || time.Duration(now.UnixNano()-r.at.UnixNano()).Abs() >= resolution {
+			r = &reading{now, clock()}
+			latest.Store(r)
+		}
+		return r.value
+	}
+}
 
 // A meter compares two clocks that differ only in that boot runs on during a suspension.
 type meter struct {

@@ -27,6 +27,18 @@ func TestAHostThatIsAwakeHasNotBeenSuspended(t *testing.T) {
 	})
 }
 
+func TestACoarseClockIsReadOnceForEachMoment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var readings time.Duration
+		clock := Coarse(func() time.Duration { readings++; return readings })
+		for _, step := range []struct{ sleep, want time.Duration }{{0, 1}, {resolution - 1, 1}, {1, 2}, {0, 2}, {time.Hour, 3}} {
+			if time.Sleep(step.sleep); clock() != step.want {
+				t.Errorf("after %+v, it has been read %d times", step, readings)
+			}
+		}
+	})
+}
+
 func BenchmarkTotal(b *testing.B) {
 	for b.Loop() {
 		Total()

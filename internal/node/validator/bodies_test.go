@@ -32,7 +32,7 @@ func TestALapsedSubBlockIsForgottenUnchecked(t *testing.T) {
 	if b.add(body{SubBlock: sub, from: 1}); !b.holds(sub.Lane, sub.Mark) {
 		t.Fatal("it was not queued, although it had not lapsed")
 	}
-	n.view.Lapsed = 10
+	n.latest.Store(&publication{view: consensus.View{Lapsed: 10}})
 	b.verify(new(chain.Batch), []body{{SubBlock: sub, from: 1}})
 	(<-n.events)()
 	if b.holds(sub.Lane, sub.Mark) {
@@ -41,7 +41,9 @@ func TestALapsedSubBlockIsForgottenUnchecked(t *testing.T) {
 }
 
 func TestASubBlockThatArrivesLapsedIsNotQueued(t *testing.T) {
-	b, sub := newBodies(&node{published: published{view: consensus.View{Lapsed: 10}}}), &chain.SubBlock{Lane: 1, LastSlot: 9}
+	n := new(node)
+	n.latest.Store(&publication{view: consensus.View{Lapsed: 10}})
+	b, sub := newBodies(n), &chain.SubBlock{Lane: 1, LastSlot: 9}
 	if b.add(body{SubBlock: sub, from: 1}); b.holds(sub.Lane, sub.Mark) || len(b.queue) > 0 {
 		t.Error("it waits for a check")
 	}

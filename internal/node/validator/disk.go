@@ -49,7 +49,7 @@ func (d *disk) syncLoop(ctx context.Context) error {
 				return fmt.Errorf("stopping, because a sync failed: %w", err)
 			}
 		}
-		if err := d.node.marker.save(ticket, d.node.currentView(), d.node.steady()); err != nil {
+		if err := d.node.marker.save(ticket, *d.node.currentView(), d.node.steady()); err != nil {
 			return err
 		}
 		if ticket != synced {

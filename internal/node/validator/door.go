@@ -29,7 +29,7 @@ type door struct {
 func newDoor(n *node) *door {
 	d := &door{node: n}
 	d.batcher = newBatcher(maxAtDoor, doorLinger, d.verify)
-	d.Now, d.Check = n.steady, func(c admission.Caller) bool { return d.add(c, c.Payment.Signatures()) }
+	d.Now, d.Check = n.coarse, func(c admission.Caller) bool { return d.add(c, c.Payment.Signatures()) }
 	return d
 }
 
@@ -42,7 +42,7 @@ func (d *door) verify(batch *chain.Batch, callers []admission.Caller) {
 	for i := range callers {
 		payments[i] = callers[i].Payment
 	}
-	var signed []admission.Caller
+	signed := callers[:0]
 	for i, good := range lane.VerifyPayments(batch, payments) {
 		if good {
 			signed = append(signed, callers[i])

@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/protocol/admission"
+	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/protocol/health"
 	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/state/replica"
@@ -113,8 +114,8 @@ func TestAValidatorWhoseLoopIsStuckRefusesEverySend(t *testing.T) {
 
 // stoppedDoor returns a door whose clock the test sets, and whose workers do not run. Its lane is open until the given time.
 func stoppedDoor(now *time.Duration, acceptUntil time.Duration) *door {
-	n := &node{steady: func() time.Duration { return *now }}
-	n.view.AcceptUntil = acceptUntil
+	n := &node{coarse: func() time.Duration { return *now }}
+	n.latest.Store(&publication{view: consensus.View{AcceptUntil: acceptUntil}})
 	return newDoor(n)
 }
 
@@ -161,7 +162,7 @@ func TestTheDoorLetsInNoMoreOfARushAfterAHaltThanItCanCheckInTime(t *testing.T) 
 	if refused := rush(); refused[api.CodeCutOff] != 2*checksPerSecond {
 		t.Errorf("during the halt the refusals are %v", refused)
 	}
-	d.node.view.AcceptUntil = now + time.Second
+	d.node.currentView().AcceptUntil = now + time.Second
 	refused := rush()
 	if inside := d.Inside(); inside < checksPerSecond/10 || inside > checksPerSecond/3 || refused[api.CodeCutOff] > 0 {
 		t.Errorf("after the halt %d are inside, and the refusals are %v", inside, refused)

@@ -65,7 +65,7 @@ func (n *node) handle(first func()) {
 
 func (n *node) publish() {
 	view := n.update(n.core)
-	n.bodies.follow(&view)
+	n.bodies.follow(view)
 	n.chores.urgent.Store(view.AwaitsRoot)
 }
 

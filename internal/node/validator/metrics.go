@@ -14,7 +14,7 @@ func (n *node) register(registry *prometheus.Registry) {
 	n.syncs.Register(registry)
 	gauge := func(name, help string, value func(consensus.View) float64) {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "kestrel", Name: name, Help: help},
-			func() float64 { return value(n.currentView()) }))
+			func() float64 { return value(*n.currentView()) }))
 	}
 	counter := func(name, help string, value func(env.Counts) uint64) {
 		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: "kestrel", Name: name, Help: help},

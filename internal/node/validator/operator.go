@@ -52,7 +52,7 @@ func removeIfPresent(path string) error {
 func (n *node) serveOperator(ctx context.Context) {
 	waitWarning, callWarning, skewWarning := reminder{after: firstWarning}, reminder{after: firstWarning}, reminder{}
 	for wait.For(ctx, operatorPoll) {
-		view, now := n.currentView(), n.steady()
+		view, now := *n.currentView(), n.steady()
 		if waitWarning.due(now, view.Wait.Waiting()) {
 			n.Log.Warn(view.Wait.Describe(n.replica.Network()))
 		}

@@ -1,7 +1,8 @@
 package validator
 
 import (
-	"sync"
+	"cmp"
+	"sync/atomic"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -9,32 +10,28 @@ import (
 )
 
 // published is what the core said after its last step. Any goroutine may read it.
-type published struct {
-	mu       sync.RWMutex
+type published struct{ latest atomic.Pointer[publication] }
+
+type publication struct {
 	view     consensus.View
 	evidence []api.Evidence
 }
 
-func (p *published) update(core *consensus.Core) consensus.View {
-	view := core.View()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.view, p.evidence = view, core.Evidence()
-	return view
+// nothingPublished stands in until there is a core.
+var nothingPublished publication
+
+func (p *published) current() *publication { return cmp.Or(p.latest.Load(), &nothingPublished) }
+
+func (p *published) update(core *consensus.Core) *consensus.View {
+	p.latest.Store(&publication{core.View(), core.Evidence()})
+	return p.currentView()
 }
 
-func (p *published) currentView() consensus.View {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
-	return p.view
-}
+// currentView returns a view that never changes.
+func (p *published) currentView() *consensus.View { return &p.current().view }
 
 // Evidence implements rpc.Node.
-func (p *published) Evidence() []api.Evidence {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
-	return p.evidence
-}
+func (p *published) Evidence() []api.Evidence { return p.current().evidence }
 
 // Live implements backfill.Mesh.
 func (p *published) Live(peer chain.Validator) bool { return p.currentView().Live[peer] }

@@ -87,8 +87,9 @@ type node struct {
 	// running is set once the node has had a seat. Until then the API must not touch self, the core or the mesh.
 	running atomic.Bool
 	calls   callWindow
-	// steady returns the time since the process began.
-	steady  func() time.Duration
+	// steady returns the time since the process began. coarse is the same, for those who ask for every payment.
+	steady, coarse func() time.Duration
+
 	daemon  *daemon.Daemon
 	store   *store.Store
 	replica *replica.Reader
@@ -147,6 +148,7 @@ func Run(ctx context.Context, config Config) error {
 func newNode(config Config) *node {
 	config.Clock = cmp.Or[HostClock](config.Clock, osClock{})
 	n := &node{Config: config, steady: newSteadyClock(config.Clock), mailbox: mailbox{events: make(chan func(), maxEvents)}}
+	n.coarse = suspend.Coarse(n.steady)
 	n.marker = markerKeeper{dir: config.RuntimeDir, clock: config.Clock, log: config.Log, boot: rand.Uint64(), startedAt: config.Clock.Uptime()}
 	n.keys.keys, n.keys.load = []chain.PrivateKey{config.Key}, config.NextKey
 	return n
@@ -182,7 +184,7 @@ func (n *node) makeCore() (err error) {
 		return err
 	}
 	n.seat.Store(n.keys.report(n.core.Network, ""))
-	if err := n.marker.save(0, n.update(n.core), n.steady()); err != nil {
+	if err := n.marker.save(0, *n.update(n.core), n.steady()); err != nil {
 		return err
 	}
 	return n.clearOrders()
@@ -296,7 +298,6 @@ func (n *node) receive(from chain.Validator, data []byte) {
 	if n.currentView().Banned[from] {
 		return
 	}
-	arrived := n.steady()
 	if len(data) > 0 && data[0] >= wire.FirstFreeKind {
 		take := n.forward.receive
 		if backfill.Owns(data) {
@@ -311,7 +312,7 @@ func (n *node) receive(from chain.Validator, data []byte) {
 	}
 	var message consensus.Message
 	var sub *chain.SubBlock
-	network := n.replica.Network()
+	arrived, network := n.steady(), n.replica.Network()
 	data, err := mempool.Relay(network, n.self, from, data, n)
 	if err == nil {
 		message, sub, err = consensus.Decode(network, from, data)
@@ -337,7 +338,7 @@ func (n *node) Health() rpc.Health {
 	}
 	view, network := n.currentView(), n.replica.Network()
 	health := rpc.Health{CaughtUp: view.Voting, Voting: view.Voting && !view.DiskStuck, Lane: n.self, Key: seat.key, NextKey: seat.next}
-	health.Stale = n.steady() >= view.FreshUntil || view.DiskStuck
+	health.Stale = n.coarse() >= view.FreshUntil || view.DiskStuck
 	switch {
 	case !health.Stale:
 	case seat.whyNone != "":
