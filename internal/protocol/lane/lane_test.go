@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"encoding/binary"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -14,7 +16,9 @@ const now = chain.Slot(3_600_000_000) // the first half of a second
 // payment returns a payment that is not signed: a lane takes only checked ones, and does not look.
 func payment(payer byte, nonce uint64, purchase byte, lifetime time.Duration) *chain.Payment {
 	expiry := chain.ExpiryAt(now.Start().Add(lifetime))
-	return &chain.Payment{Nonce: nonce, Purchase: chain.Purchase{Payer: chain.Address{payer}, Expiry: expiry}, ID: chain.ID{payer, purchase}}
+	id := chain.ID{4: payer, 5: purchase}
+	binary.BigEndian.PutUint32(id[:], uint32(expiry))
+	return &chain.Payment{Nonce: nonce, Purchase: chain.Purchase{Payer: chain.Address{payer}, Expiry: expiry}, ID: id}
 }
 
 func newLane() (*Lane, *chaintest.Network) {
@@ -108,4 +112,67 @@ func TestALaneThatTheChainHasOvertakenIsNumberedAfresh(t *testing.T) {
 	if acceptance, _ := lane.Admit(payment(1, 1, 1, chain.DefaultLifetime), now); acceptance.Mark.Compare(locked.Marks[1]) <= 0 {
 		t.Errorf("its next mark is %v, which no block can take after %v", acceptance.Mark, locked.Marks[1])
 	}
+}
+
+func TestALaneJudgesNoncesAsAPlainMapWould(t *testing.T) {
+	type send struct {
+		*chain.Payment
+		api.Acceptance
+	}
+	l, _ := newLane()
+	random, sends := rand.New(rand.NewPCG(1, 2)), map[nonce]send{}
+	for i := range 300_000 {
+		slot := now + chain.Slot(i/5000)
+		p := payment(byte(random.IntN(20)), random.Uint64N(2000), byte(random.IntN(2)), slot.Start().Sub(now.Start())+time.Duration(2+random.IntN(2))*time.Second)
+		key, waiting := nonce{p.Payer, p.Nonce}, l.Waiting()
+		earlier, used := sends[key]
+		used = used && earlier.Expiry.LastSlot() >= slot
+		acceptance, refusal := l.Admit(p, slot)
+		placed := l.Waiting() > waiting
+		reused, replayed := used && earlier.ID != p.ID, used && earlier.ID == p.ID && earlier.LastSlot >= slot
+		if reused != (refusal != nil) || placed == (reused || replayed) || replayed && acceptance != earlier.Acceptance {
+			t.Fatalf("send %d got %+v, %v, after %+v", i, acceptance, refusal, earlier)
+		}
+		if placed {
+			sends[key] = send{p, acceptance}
+		}
+		if i%500 == 0 {
+			l.Cut(chain.Hash{})
+		}
+	}
+}
+
+func TestALaneForgetsExpiredNonces(t *testing.T) {
+	const perSlot = 2000
+	l, _ := newLane()
+	for i := range uint64(100 * perSlot) {
+		slot := now + chain.Slot(i/perSlot)
+		l.Admit(payment(1, i, 1, slot.Start().Sub(now.Start())+2*time.Second), slot)
+		l.unsent = nil
+	}
+	held := 0
+	for _, shard := range l.nonces.shards {
+		held += shard.used
+	}
+	if held > 15*perSlot {
+		t.Errorf("it holds %d nonces, of which at most %d are live", held, 5*perSlot)
+	}
+}
+
+// BenchmarkAdmit places 125,000 payments in each second, and reports the longest that one took.
+func BenchmarkAdmit(b *testing.B) {
+	l, _ := newLane()
+	var longest time.Duration
+	var p *chain.Payment
+	for i := 0; b.Loop(); i++ {
+		slot := now + chain.Slot(i/62_500)
+		if i%250 == 0 {
+			p, l.unsent = payment(1, 0, 1, slot.Start().Sub(now.Start())+chain.DefaultLifetime), nil
+		}
+		p.Nonce = uint64(i)
+		began := time.Now()
+		l.Admit(p, slot)
+		longest = max(longest, time.Since(began))
+	}
+	b.ReportMetric(longest.Seconds()*1000, "longest-ms")
 }

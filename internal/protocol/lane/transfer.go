@@ -22,8 +22,9 @@ type Payer struct {
 }
 
 type transferSend struct {
-	send
-	amount chain.Amount
+	purchase   chain.ID
+	acceptance api.Acceptance
+	amount     chain.Amount
 }
 
 // AdmitTransfer is Admit for a transfer. It takes a payer's transfers only in the order
@@ -40,7 +41,7 @@ func (l *Lane) AdmitTransfer(p *chain.Payment, slot chain.Slot, payer Payer) (ap
 		return api.Acceptance{}, refusal
 	}
 	acceptance := l.place(p, slot)
-	l.transfers[key] = transferSend{send{p.ID, acceptance}, p.Amount}
+	l.transfers[key] = transferSend{p.ID, acceptance, p.Amount}
 	return acceptance, nil
 }
 

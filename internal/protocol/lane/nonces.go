@@ -1,0 +1,81 @@
+package lane
+
+import (
+	"hash/maphash"
+	"math/bits"
+
+	"kestrel/chain"
+)
+
+// nonceShards keeps the work of rebuilding one shard well under a millisecond, with millions of nonces.
+const nonceShards = 1024
+
+// nonceSeed keeps payers from choosing nonces that collide. No result depends on it.
+var nonceSeed = maphash.MakeSeed()
+
+// A nonceTable remembers which purchase each nonce was used for, until that expires.
+//
+// It is a sharded hash table with linear probing, which never deletes: a shard that fills up is rebuilt without its expired entries.
+// A busy lane has 100,000 of those at each second's end, and deleting them from a map would stop its votes meanwhile.
+type nonceTable struct{ shards [nonceShards]nonceShard }
+
+type nonceShard struct {
+	entries []nonceEntry
+	used    int
+}
+
+// A nonceEntry fills one cache line, and holds no pointer.
+type nonceEntry struct {
+	signer chain.Address
+	// subBlock is the serial number of the latest that took the purchase.
+	subBlock uint32
+	nonce    uint64
+	// purchase is zero in an empty entry.
+	purchase chain.ID
+}
+
+func (e *nonceEntry) isEmpty() bool { return e.purchase.Expiry() == 0 }
+
+func (e *nonceEntry) isLive(slot chain.Slot) bool {
+	return !e.isEmpty() && e.purchase.Expiry().LastSlot() >= slot
+}
+
+// entry returns the place for a nonce. If that is not live, the caller must fill it in before the next call.
+func (t *nonceTable) entry(key nonce, slot chain.Slot) *nonceEntry {
+	hash := maphash.Comparable(nonceSeed, key)
+	shard := &t.shards[hash%nonceShards]
+	if 4*shard.used >= 3*len(shard.entries) {
+		shard.rebuild(slot)
+	}
+	return shard.claim(key, hash)
+}
+
+func (s *nonceShard) claim(key nonce, hash uint64) *nonceEntry {
+	at, _ := bits.Mul64(hash, uint64(len(s.entries)))
+	for {
+		switch e := &s.entries[at]; {
+		case e.isEmpty():
+			s.used++
+			return e
+		case e.nonce == key.value && e.signer == key.payer:
+			return e
+		}
+		if at++; at == uint64(len(s.entries)) {
+			at = 0
+		}
+	}
+}
+
+func (s *nonceShard) rebuild(slot chain.Slot) {
+	live := s.entries[:0]
+	for i := range s.entries {
+		if e := &s.entries[i]; e.isLive(slot) {
+			live = append(live, *e)
+		}
+	}
+	*s = nonceShard{entries: make([]nonceEntry, 4+len(live)*9/4)}
+	for i := range live {
+		key := nonce{live[i].signer, live[i].nonce}
+		*s.claim(key, maphash.Comparable(nonceSeed, key)) = live[i]
+	}
+}
