@@ -103,7 +103,9 @@ func (c *call) chargeFor(q *question) {
 }
 
 // alive reports whether a purchase with this id could execute in the first block that is not final.
-func (s *server) alive(id chain.ID) bool { return id.Expiry().Allows(s.Replica.Tips().Final.Slot + 1) }
+func (s *server) alive(id chain.ID) bool {
+	return id.Expiry().Allows(s.Replica.Tip(chain.Final).Slot + 1)
+}
 
 // A finding is an answer, with what the waiting room needs to know of it.
 type finding struct {

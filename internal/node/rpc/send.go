@@ -62,23 +62,11 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 		refusal.Data.Scope = api.ScopePurchase
 		return refusal
 	}
-	return c.submit(payment, q, func(refusal *api.Error) *api.Error {
-		// A lane calls a purchase expired by its clock alone, though it may have been paid.
-		switch {
-		case refusal.Code == api.CodeExpired && err != nil:
-			return refuse(c.unreadable(err))
-		case refusal.Code == api.CodeExpired && known.Receipt != nil && c.health.current():
-			return api.Unsettled("the purchase is too old to be sent again, and its receipt is not locked yet", retryHint)
-		case known.Receipt != nil && (known.Receipt.Lane == payment.Lane || payment.Scheme().AnyLane) && isShortage(refusal):
-			return transit.Doubt(refusal) // These very bytes may have executed, by way of another node.
-		}
-		return c.qualify(refusal)
-	})
-}
-
-// isShortage reports whether a send was refused before its lane had looked at it.
-func isShortage(refusal *api.Error) bool {
-	return refusal.Code == api.CodeCutOff || refusal.Code == api.CodeOverloaded
+	s := &submission{call: c, payment: payment, lookUpErr: err, executed: known.Receipt}
+	if q.level != 0 {
+		s.wait = new(q)
+	}
+	return s.start()
 }
 
 // submit is Node.Submit for a client's payment.
@@ -166,39 +154,4 @@ func CheckPayment(network *chain.Network, payment *chain.Payment) *api.Error {
 	default:
 		return api.Refusef(api.CodeMalformed, "%v", err)
 	}
-}
-
-// submit passes the payment to its lane. reword may replace the lane's refusal.
-func (c *call) submit(payment *chain.Payment, q question, reword func(*api.Error) *api.Error) *api.Error {
-	room, waits := c.server.room, q.level != 0
-	if waits {
-		if err := room.reserve(c); err != nil {
-			return refuse(err)
-		}
-	}
-	// The reply runs on the node's goroutine, which has better things to do.
-	asOf := c.asOfHead()
-	c.server.submit(payment, func(acceptance api.Acceptance, err *api.Error) {
-		switch {
-		case err != nil:
-			if err.Code == api.CodeBadSignature {
-				c.caller.probation.Offend()
-			} else if payment.Scheme().Slow {
-				c.caller.wasteCheck()
-			}
-			if waits {
-				room.release()
-			}
-			reworded := reword(err)
-			if err.Data.Scope == "" {
-				reworded = transit.Doubt(reworded)
-			}
-			c.failAt(reworded, asOf)
-		case waits:
-			room.enter(c, q.accepted(acceptance))
-		default:
-			c.accept(q.id, acceptance, asOf)
-		}
-	})
-	return nil
 }

@@ -88,13 +88,7 @@ func newServer(ctx context.Context, c Config) *server {
 	s := &server{Config: c, stopping: ctx, network: c.Genesis.Network, detached: make(limit.Semaphore, mostDetached)}
 	s.largeRequests, s.spareRequests, s.blocks = make(limit.Semaphore, mostLargeRequests), make(limit.Semaphore, spareLargeRequests), limit.PerProcessors(2)
 	s.paths, s.bodies = make(limit.Semaphore, mostPaths), make(limit.Semaphore, mostBodies)
-	s.sends.Slots = func() (now, final chain.Slot) {
-		tips := s.Replica.Tips()
-		if s.Now != nil {
-			now = chain.SlotAt(s.Now())
-		}
-		return max(now, tips.Shown.Slot), tips.Final.Slot
-	}
+	s.sends.Now, s.sends.Final = s.slot, func() chain.Slot { return s.Replica.Tip(chain.Final).Slot }
 	s.backlogs.Limit = int64(c.Limits.TotalBacklogBytes)
 	s.connections, s.room, s.ethereum = newConnections(c.Limits, &s.backlogs, c.Access.List != nil), newWaitingRoom(s), newEthereum(s)
 	s.guard = newGuard(c.Access, c.Limits, &s.backlogs)
@@ -102,6 +96,15 @@ func newServer(ctx context.Context, c Config) *server {
 	s.hub, s.requests = newHub(s), requests.NewIndex(c.Replica.Blocks, c.Replica.Payments, c.Replica)
 	s.tills = requests.NewWatcher(s.requests, func() bool { return new(s.Node.Health()).current() })
 	return s
+}
+
+// slot returns the present one, also while the node's head is old.
+func (s *server) slot() chain.Slot {
+	shown := s.Replica.Tip(chain.Provisional).Slot
+	if s.Now == nil {
+		return shown
+	}
+	return max(chain.SlotAt(s.Now()), shown)
 }
 
 func serveUntil(ctx context.Context, listener net.Listener, web *http.Server) error {

@@ -25,8 +25,7 @@ func (c *call) asOf(at chain.Position) api.AsOf {
 
 // asOfHead is asOf for the latest partial block that clients may see.
 func (c *call) asOfHead() api.AsOf {
-	tips := c.server.Replica.Tips()
-	return c.asOf(tips.Shown.Position())
+	return c.asOf(c.server.Replica.Tip(chain.Provisional).Position())
 }
 
 // revoked reports whether a position that this node has shown may have left its chain. After a snapshot it cannot tell.

@@ -12,16 +12,15 @@ import (
 const (
 	// mostSlots bounds for how long an answered send counts as open. It is twice the longest life of a purchase.
 	mostSlots = 240
-	// Sends has so many shards, each of at most so many payments. Further ones share the key overflow,
-	// whose sends count as every payment's.
-	sendShards, mostInShard, overflow = 64, 1 << 14, 0
+	// Sends has so many shards, each of at most so many payments. Further ones' sends count as every payment's.
+	sendShards, mostInShard = 64, 1 << 14
 )
 
 // Sends remembers the signed payments that a node has submitted, until each send has had its verdict. A client that has missed an
 // answer sends the same bytes again, and would take a refusal of that repeat for the fate of the first. It is safe for concurrent use.
 type Sends struct {
-	// Slots returns the present one, also while the node's head is old, and that of its latest final block.
-	Slots func() (now, final chain.Slot)
+	// Now returns the present slot, also while the node's head is old, and Final that of its latest final block.
+	Now, Final func() chain.Slot
 
 	shards [sendShards]sendShard
 }
@@ -30,6 +29,8 @@ type sendShard struct {
 	mu sync.Mutex
 	// open goes by a hash. A collision could only turn a refusal into a doubt.
 	open map[uint64]openSends
+	// overflow holds the sends that did not fit.
+	overflow openSends
 	// swept is the final slot at which open was last cleared of what is over.
 	swept chain.Slot
 }
@@ -44,33 +45,32 @@ var sendSeed = maphash.MakeSeed()
 
 func sendKey(p *chain.Payment) uint64 {
 	type signed struct {
-		id    chain.ID
-		lane  chain.Validator
-		nonce uint64
+		id          chain.ID
+		lane, nonce uint64
 	}
 	if p.Scheme().AnyLane {
 		return maphash.Comparable(sendSeed, signed{id: p.ID})
 	}
-	return maphash.Comparable(sendSeed, signed{p.ID, p.Lane, p.Nonce})
+	return maphash.Comparable(sendSeed, signed{p.ID, uint64(p.Lane), p.Nonce})
 }
 
 // Begin notes a send, and returns the Reply to submit it with. That passes
 // the answer on, but a refusal only as a Doubt while an earlier send of the payment may execute.
 func (s *Sends) Begin(payment *chain.Payment, reply Reply) Reply {
-	key := sendKey(payment)
+	key, final := sendKey(payment), s.Final()
 	shard := &s.shards[key%sendShards]
-	_, final := s.Slots()
-	earlier, notedAs := shard.begin(key, final)
+	earlier, fitted := shard.begin(key, final)
 	lastChance := payment.Expiry.LastSlot()
 	return func(acceptance api.Acceptance, refusal *api.Error) {
 		until := acceptance.LastSlot
 		if refusal != nil && refusal.Data.Scope == "" {
 			until = lastChance // It may be held up on its way, and the lane takes it whenever it arrives.
 		}
-		now, _ := s.Slots()
-		until = min(until, now+mostSlots)
+		if until > final+mostSlots {
+			until = min(until, s.Now()+mostSlots)
+		}
 		// This goes by the final slot at the beginning, since the earlier send may have executed meanwhile.
-		if others := shard.end(key, notedAs, until); max(earlier.until, others.until) > final || earlier.unanswered > 0 && others.unanswered > 0 {
+		if others := shard.end(key, fitted, until); max(earlier.until, others.until) > final || earlier.unanswered > 0 && others.unanswered > 0 {
 			refusal = Doubt(refusal)
 		}
 		reply(acceptance, refusal)
@@ -81,21 +81,19 @@ func (s *Sends) Begin(payment *chain.Payment, reply Reply) Reply {
 func (s *Sends) IsOpen(payment *chain.Payment) bool {
 	key := sendKey(payment)
 	shard := &s.shards[key%sendShards]
-	_, final := s.Slots()
+	final := s.Final()
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	return shard.sendsOf(key).mayExecuteAfter(final)
+	return shard.open[key].and(shard.overflow).mayExecuteAfter(final)
 }
 
 func (o openSends) mayExecuteAfter(slot chain.Slot) bool { return o.unanswered > 0 || o.until > slot }
 
-// sendsOf returns all that may be a payment's.
-func (h *sendShard) sendsOf(key uint64) openSends {
-	own, shared := h.open[key], h.open[overflow]
-	return openSends{own.unanswered + shared.unanswered, max(own.until, shared.until)}
+func (o openSends) and(more openSends) openSends {
+	return openSends{o.unanswered + more.unanswered, max(o.until, more.until)}
 }
 
-func (h *sendShard) begin(key uint64, final chain.Slot) (earlier openSends, notedAs uint64) {
+func (h *sendShard) begin(key uint64, final chain.Slot) (earlier openSends, fitted bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.open == nil {
@@ -105,24 +103,30 @@ func (h *sendShard) begin(key uint64, final chain.Slot) (earlier openSends, note
 		h.swept = final
 		maps.DeleteFunc(h.open, func(_ uint64, o openSends) bool { return !o.mayExecuteAfter(final) })
 	}
-	earlier = h.sendsOf(key)
-	if _, known := h.open[key]; !known && len(h.open) >= mostInShard {
-		key = overflow
+	own, known := h.open[key]
+	earlier, fitted = own.and(h.overflow), known || len(h.open) < mostInShard
+	if fitted {
+		h.open[key] = own.and(openSends{unanswered: 1})
+	} else {
+		h.overflow.unanswered++
 	}
-	h.open[key] = openSends{h.open[key].unanswered + 1, h.open[key].until}
-	return earlier, key
+	return earlier, fitted
 }
 
 // end takes one send's last slot, which is zero if it was refused, and returns the others.
-func (h *sendShard) end(key, notedAs uint64, until chain.Slot) (others openSends) {
+func (h *sendShard) end(key uint64, fitted bool, until chain.Slot) (others openSends) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	others = h.sendsOf(key)
+	own, answered := h.open[key], openSends{-1, until}
+	others = own.and(h.overflow)
 	others.unanswered--
-	if all := (openSends{h.open[notedAs].unanswered - 1, max(h.open[notedAs].until, until)}); all == (openSends{}) {
-		delete(h.open, notedAs)
-	} else {
-		h.open[notedAs] = all
+	switch own = own.and(answered); {
+	case !fitted:
+		h.overflow = h.overflow.and(answered)
+	case own == openSends{}:
+		delete(h.open, key)
+	default:
+		h.open[key] = own
 	}
 	return others
 }

@@ -10,7 +10,7 @@ import (
 
 func TestAnUnansweredTransferIsOpenForTwoMinutes(t *testing.T) {
 	slot := chain.Slot(1)
-	sends := transit.Sends{Slots: func() (now, final chain.Slot) { return slot, slot }}
+	sends := sendsAt(&slot)
 	transfer := &chain.Payment{Transfer: new(chain.Transfer), Purchase: chain.Purchase{Expiry: chain.Never}}
 	sendUnanswered(&sends, transfer)
 	if slot += 239; !sends.IsOpen(transfer) {
@@ -23,7 +23,7 @@ func TestAnUnansweredTransferIsOpenForTwoMinutes(t *testing.T) {
 
 func TestAnUnansweredSendIsOpenUntilItsPurchaseExpires(t *testing.T) {
 	slot := chain.Slot(1)
-	sends := transit.Sends{Slots: func() (now, final chain.Slot) { return slot, slot }}
+	sends := sendsAt(&slot)
 	payment := &chain.Payment{Purchase: chain.Purchase{Expiry: 50}}
 	sendUnanswered(&sends, payment)
 	if slot = payment.Expiry.LastSlot() - 1; !sends.IsOpen(payment) {
@@ -36,7 +36,7 @@ func TestAnUnansweredSendIsOpenUntilItsPurchaseExpires(t *testing.T) {
 
 func TestAFullTableRefusesNoRepeatAndEmptiesInTwoMinutes(t *testing.T) {
 	slot := chain.Slot(1)
-	sends := transit.Sends{Slots: func() (now, final chain.Slot) { return slot, slot }}
+	sends := sendsAt(&slot)
 	payment := &chain.Payment{Purchase: chain.Purchase{Expiry: chain.Never}}
 	for ; payment.Nonce < 1_200_000; payment.Nonce++ {
 		sendUnanswered(&sends, payment)
@@ -56,7 +56,7 @@ func TestAFullTableRefusesNoRepeatAndEmptiesInTwoMinutes(t *testing.T) {
 // The first send did not fit and the repeat did. The first may have executed while the repeat was on its way.
 func TestARepeatInFlightOutlivesTheEntryOfAFullTable(t *testing.T) {
 	slot := chain.Slot(1)
-	sends := transit.Sends{Slots: func() (now, final chain.Slot) { return slot, slot }}
+	sends := sendsAt(&slot)
 	payment := &chain.Payment{Purchase: chain.Purchase{Expiry: 5}}
 	for ; payment.Nonce < 1_200_000; payment.Nonce++ {
 		sendUnanswered(&sends, payment)
@@ -76,4 +76,9 @@ func TestARepeatInFlightOutlivesTheEntryOfAFullTable(t *testing.T) {
 
 func sendUnanswered(sends *transit.Sends, payment *chain.Payment) {
 	sends.Begin(payment, func(api.Acceptance, *api.Error) {})(api.Acceptance{}, &api.Error{Code: api.CodeOutcomeUnknown})
+}
+
+func sendsAt(slot *chain.Slot) transit.Sends {
+	read := func() chain.Slot { return *slot }
+	return transit.Sends{Now: read, Final: read}
 }

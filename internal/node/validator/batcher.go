@@ -244,6 +244,9 @@ func (b *batcher[T]) move(next *job[T], share int, chosen func(T) bool) {
 		if next.signatures >= share || !chosen(w.item) {
 			return false
 		}
+		if next.items == nil {
+			next.items = make([]T, 0, min(len(b.queue), share))
+		}
 		next.items, next.signatures = append(next.items, w.item), next.signatures+w.signatures
 		return true
 	})

@@ -78,6 +78,9 @@ func (t *Tips) At(level chain.Level) *chain.Header {
 	return [...]*chain.Header{chain.Provisional: &t.Shown, chain.Locked: &t.Locked, chain.Final: &t.Final}[level]
 }
 
+// Tip returns one end of the chain, which must not be changed. Unlike Tips, it copies nothing.
+func (bs *Blocks) Tip(level chain.Level) *chain.Header { return &bs.published.Load().tip(level).Header }
+
 // Tips returns the ends of the chain.
 func (bs *Blocks) Tips() Tips {
 	v := bs.published.Load()
