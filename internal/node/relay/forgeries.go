@@ -13,8 +13,9 @@ import (
 const (
 	// forgeryRate, a second, is more than slips past honest read nodes' own checks.
 	forgeryRate = 100
-	sampleEvery = 32
-	floodMemory = 10 * time.Second
+	// A single check costs as much as fifteen in a batch, so the sample is small. Four forgeries in it within a moment make a flood.
+	sampleEvery, sampleWeight = 256, forgeryRate / 3
+	floodMemory               = 10 * time.Second
 )
 
 // forgeries watches for a flood of bad signatures over the links, which the API's limits do not see.
@@ -38,7 +39,7 @@ func (f *forgeries) catches(payment *chain.Payment) bool {
 	if rand.IntN(sampleEvery) != 0 || payment.Verify() {
 		return false
 	}
-	f.note(sampleEvery)
+	f.note(sampleWeight)
 	return true
 }
 

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"math"
 	"time"
@@ -262,12 +261,13 @@ func readReferrals(d *chain.Decoder) referrals {
 	return urls
 }
 
-// The rare error travels as JSON, so that it reaches the wallet as the lane's owner wrote it.
+var errorTexts transit.Memo[api.Error]
+
+// An error travels as JSON, so that it reaches the wallet as the lane's owner wrote it.
 func (a *answer) encode() []byte {
-	b := chain.AppendBool(binary.AppendUvarint([]byte{kindAnswer}, a.id), a.err == nil)
+	b := chain.AppendBool(binary.AppendUvarint(append(make([]byte, 0, 32), kindAnswer), a.id), a.err == nil)
 	if a.err != nil {
-		text, _ := json.Marshal(transit.Fit(a.err, maxError)) // plain values cannot fail
-		return append(b, text...)
+		return errorTexts.Append(b, *a.err, func() any { return transit.Fit(a.err, maxError) })
 	}
 	b = binary.AppendUvarint(append(b, byte(a.acceptance.Lane)), uint64(a.acceptance.LastSlot))
 	return binary.AppendUvarint(binary.AppendUvarint(b, a.acceptance.Mark.Epoch), a.acceptance.Mark.Number)
@@ -280,9 +280,10 @@ func readAnswer(d *chain.Decoder) *answer {
 		a.acceptance.Mark = chain.Mark{Epoch: d.Uvarint(), Number: d.Uvarint()}
 		return a
 	}
-	a.err = new(api.Error)
 	text := d.Rest()
-	d.Require(len(text) <= maxError && json.Unmarshal(text, a.err) == nil, "a bad error")
+	err, ok := errorTexts.Decode(text[:min(len(text), maxError)])
+	d.Require(ok && len(text) <= maxError, "a bad error")
+	a.err = &err
 	a.err.Hearsay()
 	return a
 }

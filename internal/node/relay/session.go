@@ -21,8 +21,8 @@ const (
 	requestRate = 20
 	// referralPings is how many pings pass between two lists of referrals.
 	referralPings = 10
-	// maxSubmits bounds the payments in flight on one link.
-	maxSubmits = 16384
+	// maxSubmits bounds the payments in flight on one link. A lane may hold half a second's, at 125,000 a second.
+	maxSubmits = 1 << 16
 )
 
 // A session is the Server's end of one link. One goroutine reads requests, and

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -24,6 +23,8 @@ const (
 	kindForwardReply
 
 	maxForwarded = 1 << 16
+	// usualForward is enough bytes for most requests and answers.
+	usualForward = 224
 	// maxAnswer bounds what a lane's owner can make us pass on to a client.
 	maxAnswer = 1024
 	// maxRefusal leaves room in an answer for its header and its empty acceptance.
@@ -84,6 +85,27 @@ type forwardReply struct {
 	Error      *api.Error     `json:"error"`
 }
 
+var (
+	replyTexts   transit.Memo[forwardReply]
+	refusalTexts transit.Memo[api.Error]
+)
+
+func (r forwardReply) append(b []byte) []byte {
+	if r.Error == nil {
+		return replyTexts.Append(b, r, func() any { return r })
+	}
+	return refusalTexts.Append(b, *r.Error, func() any { return forwardReply{Error: transit.Fit(r.Error, maxRefusal)} })
+}
+
+func (r *forwardReply) read(d *chain.Decoder) {
+	var ok bool
+	*r, ok = replyTexts.Decode(d.Rest())
+	if d.Require(ok, "bad answer to a forwarded payment"); r.Error != nil {
+		r.Error = new(*r.Error)
+		r.Error.Hearsay()
+	}
+}
+
 func newForwarder(host forwardHost) *forwarder {
 	return &forwarder{host: host, boot: rand.Uint64(), pending: transit.NewTable[forwarded](maxForwarded, transit.ForwardTimeout)}
 }
@@ -140,9 +162,7 @@ func (f *forwarder) receive(from chain.Validator, data []byte) error {
 		}
 	}
 	f.senders[from].Once(request, decide, func(latest transit.Request, acceptance api.Acceptance, refusal *api.Error) {
-		if answer, err := json.Marshal(forwardReply{acceptance, transit.Fit(refusal, maxRefusal)}); err == nil {
-			f.host.Send(from, wire.Reliable, append(forwardHeader(kindForwardReply, latest), answer...))
-		}
+		f.host.Send(from, wire.Reliable, forwardReply{acceptance, refusal}.append(forwardHeader(kindForwardReply, latest)))
 	})
 	return nil
 }
@@ -164,7 +184,7 @@ func (f *forwarder) takeAnswer(from chain.Validator, request transit.Request, an
 
 // forwardHeader begins a request, or the answer to it.
 func forwardHeader(kind byte, request transit.Request) []byte {
-	header := binary.BigEndian.AppendUint64([]byte{kind}, request.Boot)
+	header := binary.BigEndian.AppendUint64(append(make([]byte, 0, usualForward), kind), request.Boot)
 	return binary.AppendUvarint(binary.AppendUvarint(header, request.ID), request.Connection)
 }
 
@@ -178,8 +198,7 @@ func decodeForward(data []byte) (request transit.Request, payment *chain.Payment
 		payment.Read(d)
 	} else {
 		d.Require(kind == kindForwardReply && len(data) <= maxAnswer, "no answer to a forwarded payment")
-		d.Require(json.Unmarshal(d.Rest(), &answer) == nil, "bad answer to a forwarded payment")
-		answer.Error.Hearsay()
+		answer.read(d)
 	}
 	return request, payment, answer, d.Finish()
 }

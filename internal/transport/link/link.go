@@ -27,6 +27,8 @@ const (
 	// messageCost is charged for each queued message, so that tiny ones are bounded too.
 	messageCost = 64
 	bufferSize  = 16 << 10
+	// After a write of manyMessages small ones, the next ones gather for linger. Otherwise a stream of payments would make a system call for every few.
+	manyMessages, linger = 4, 250 * time.Microsecond
 )
 
 // Limits bound what a link costs. Both ends must agree on Silence.
@@ -161,6 +163,9 @@ func (l *Link) write() error {
 		l.mutex.Lock()
 		l.queued -= taken
 		l.mutex.Unlock()
+		if len(batch) >= manyMessages && taken+l.Queued() < bufferSize {
+			time.Sleep(linger)
+		}
 	}
 }
 
