@@ -147,8 +147,10 @@ func Run(ctx context.Context, config Config) error {
 
 func newNode(config Config) *node {
 	config.Clock = cmp.Or[HostClock](config.Clock, osClock{})
-	n := &node{Config: config, steady: newSteadyClock(config.Clock), mailbox: mailbox{events: make(chan func(), maxEvents)}}
-	n.coarse = suspend.Coarse(n.steady)
+	start := config.Clock.Elapsed() + config.Clock.Suspended()
+	n := &node{Config: config, mailbox: mailbox{events: make(chan func(), maxEvents)}}
+	n.steady = newSteadyClock(config.Clock.Elapsed, config.Clock.Suspended, start)
+	n.coarse = newSteadyClock(suspend.Coarse(config.Clock.Elapsed), config.Clock.Suspended, start)
 	n.marker = markerKeeper{dir: config.RuntimeDir, clock: config.Clock, log: config.Log, boot: rand.Uint64(), startedAt: config.Clock.Uptime()}
 	n.keys.keys, n.keys.load = []chain.PrivateKey{config.Key}, config.NextKey
 	return n
@@ -273,9 +275,8 @@ func (n *node) now() chaintime.Time {
 }
 
 // newSteadyClock returns a clock that runs on while the host is suspended, so that to the core a suspension is a pause like any other.
-func newSteadyClock(host HostClock) func() time.Duration {
-	start := host.Elapsed() + host.Suspended()
-	return func() time.Duration { return host.Elapsed() + host.Suspended() - start }
+func newSteadyClock(elapsed, suspended func() time.Duration, start time.Duration) func() time.Duration {
+	return func() time.Duration { return elapsed() + suspended() - start }
 }
 
 var peerClasses = [...]peer.Class{
