@@ -63,6 +63,8 @@ type IndexedPayment struct {
 	ChainID chain.Hash `json:"chain_id,omitzero"`
 	// Parts repeats the postings of a paid payment that has Details, for readers of JSON who cannot decode those.
 	Parts []chain.Posting `json:"postings,omitempty"`
+	// Whole repeats [chain.Purchase.Total] likewise, also if the payment was declined.
+	Whole chain.Amount `json:"total,omitzero"`
 	// Received is what a payment with Details gave the account whose history or webhook this is.
 	Received *chain.Amount `json:"received,omitzero"`
 	// Hold is the status of the hold that the payment has placed, and OfHold holds the terms of a capture or a release.

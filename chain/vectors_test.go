@@ -172,6 +172,7 @@ func (s *sample) vectors() object {
 		"references":  referenceVectors(),
 		"payments":    payments,
 		"refund":      refundVector(s.refund()),
+		"sales":       s.saleVectors(),
 		"acts":        s.actVectors(),
 		"successor":   s.successorVector(),
 		"epochs":      s.epochVectors(),

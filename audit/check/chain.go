@@ -31,6 +31,8 @@ type model struct {
 	voidActs   map[wire.Bytes]int               // how many of an act's inclusions had no effect
 	decisions  []decision
 	baseSlots  []uint64 // the last slot of each epoch that has ended
+	holds      map[wire.Bytes]*openHold
+	hasRecords bool // the model does not know where records lie under the state root
 }
 
 type balance struct{ since, amount uint64 }
@@ -54,7 +56,7 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 		settled: map[wire.Bytes]wire.Receipt{}, later: map[wire.Bytes]uint64{}, balances: map[wire.Bytes][]balance{},
 		slots: map[wire.Acceptance]uint64{}, inclusions: map[wire.Bytes][]wire.Acceptance{},
 		accounts: slices.Sorted(maps.Keys(opening)), used: wire.Replay{}, roots: map[uint64]wire.Bytes{},
-		voidActs: map[wire.Bytes]int{},
+		voidActs: map[wire.Bytes]int{}, holds: map[wire.Bytes]*openHold{},
 	}
 	var blocks []int
 	for account, amount := range opening {
@@ -83,13 +85,16 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 			c.extend(line, partial)
 		}
 		// A root is signed a block or two later, so the last that can be compared is a little before the end.
-		if h := c.headers[len(c.headers)-1]; (len(blocks)-4-i)%stride == 0 {
+		if h := c.headers[len(c.headers)-1]; (len(blocks)-4-i)%stride == 0 && !c.hasRecords {
 			c.roots[h.Block] = wire.StateRoot(h, c.accounts, func(account wire.Bytes) uint64 { return c.balanceAt(account, h.Seq) }, c.used, c.governance())
 		}
 	}
 	var total uint64
 	for account := range c.balances {
 		total += c.balanceAt(account, uint64(len(c.headers)))
+	}
+	for _, hold := range c.holds {
+		total += hold.held
 	}
 	if len(c.settled) == 0 {
 		c.Wrong["0 the record holds a chain with payments"] = []string{"it does not"}
@@ -160,6 +165,7 @@ func (c *checker) extend(line int, partial wire.Partial) {
 		c.wrong("3 outcomes are the model's", line, "seq %d", h.Seq)
 	}
 	c.headers, c.receipts = append(c.headers, h), append(c.receipts, receipts)
+	c.sweep(uint64(len(c.receipts)-1), h.Slot)
 	c.Counts["final partial blocks"]++
 }
 
@@ -242,11 +248,10 @@ func (m *model) execute(r wire.Receipt, slot uint64) wire.Receipt {
 	case used:
 		r.Outcome = "duplicate"
 	default:
-		if r.Outcome, r.Reason = "paid", m.move(legs, r.Seq); r.Reason != "" {
-			r.Outcome = "declined"
+		if r.Outcome, r.Reason = m.decide(r, legs, slot); r.Outcome != "void" {
+			m.settled[r.ID] = r
+			m.used.Add(r)
 		}
-		m.settled[r.ID] = r
-		m.used.Add(r)
 	}
 	return r
 }

@@ -20,8 +20,10 @@ type Kind struct {
 	Legs func(p Purchase, details Bytes) ([]Leg, bool)
 }
 
-// Kinds has a case for each kind with details, by its code. The protocol has none yet.
-var Kinds = map[byte]Kind{}
+// Kinds has a case for each kind with details, by its code.
+var Kinds = map[byte]Kind{
+	1: {"sale", saleLegs}, 2: {"hold", holdLegs}, 3: {"capture", captureLegs}, 4: {"release", captureLegs},
+}
 
 // Legs lists what the purchase asks to move, and says whether its kind's rules allow that.
 func (p Purchase) Legs() ([]Leg, bool) {

@@ -33,7 +33,8 @@ function describeNone(filtered, { stale, since }) {
 async function balance(address) {
   const found = await ask(`accounts/${address}/balance`, { level: "locked" }).catch(() => null);
   if (!found) return card("Balance", "", element("p", { className: "warn" }, "Not known just now: the index could not ask a current node."));
-  return card("Balance", faint(`Locked, as of block ${count(found.as_of.block)}`), element("p", { className: "sum" }, money(formatAmount(found.balance))));
+  const held = found.held && found.held !== "0" ? [element("p", {}, "That is available. Another ", money(formatAmount(found.held)), " is held.")] : [];
+  return card("Balance", faint(`Locked, as of block ${count(found.as_of.block)}`), element("p", { className: "sum" }, money(formatAmount(found.balance))), ...held);
 }
 
 async function totals(address, now) {

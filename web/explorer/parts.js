@@ -33,7 +33,7 @@ export const reference = (text) => element("bdi", { title: text }, text);
 export const money = (...amount) => element("span", {}, ...amount, ...(known.currency ? [" ", element("span", { className: "currency" }, known.currency)] : []));
 
 // refundState is "refunded", "partly refunded", or undefined if nothing of the payment has been given back.
-export const refundState = ({ amount, refunded }) => refunded && (BigInt(refunded) < BigInt(amount) ? "partly refunded" : "refunded");
+export const refundState = ({ amount, total = amount, refunded }) => refunded && (BigInt(refunded) < BigInt(total) ? "partly refunded" : "refunded");
 
 export function shortLink(kind, hex) {
   return Object.assign(link(kind, hex, short(hex)), { className: "mono", title: hex });
@@ -42,7 +42,11 @@ export function shortLink(kind, hex) {
 // Issuing money, redeeming it and other administrative acts have the zero address in place of an account.
 export const isAccount = (address) => BigInt(address) !== 0n;
 
-export function kindOf({ act, is_refund }) {
+// The payee of a hold signs its capture or release, but the money is that of the hold's payer.
+export const sourceOf = ({ payer, of_hold }) => of_hold?.from ?? payer;
+
+export function kindOf({ act, is_refund, details }) {
+  if (["hold", "capture", "release"].includes(details?.kind)) return details.kind;
   if (act) return { issue: "issue", redeem: "redemption" }[act.kind] ?? "act";
   return is_refund ? "refund" : "payment";
 }
@@ -82,30 +86,35 @@ export function blockTable(blocks) {
 // With an account, amounts are signed from its side.
 export function paymentTable(payments, ifEmpty, account) {
   const party = (address) => (address === account ? faint("this account") : isAccount(address) ? shortLink("account", address) : faint("none"));
+  const payees = ({ payee, postings = [] }) => {
+    if (postings.length < 2) return party(payee);
+    return element("span", {}, party(postings.some(({ to }) => to === account) ? account : payee), faint(` +${postings.length - 1}`));
+  };
   // The tags come first, so that a long reference cannot push them out of sight.
   const purpose = (payment) => {
-    const tags = [kindOf(payment), refundState(payment)].filter((tag) => tag && tag !== "payment");
+    const tags = [kindOf(payment), payment.hold?.state, refundState(payment)].filter((tag) => tag && tag !== "payment");
     const why = payment.outcome === "declined" ? [element("span", { className: "why" }, whyDeclined(payment))] : [];
     return element("span", {}, ...tags.flatMap((tag) => [badge(tag), " "]), reference(payment.reference), ...why);
   };
   return table("payments", [
     ["Payment", "id", ({ id }) => shortLink("payment", id)],
     ["Time", "time", (payment) => time(payment.time)],
-    ["From", "from", ({ payer }) => party(payer)],
-    ["To", "to", ({ payee }) => party(payee)],
+    ["From", "from", (payment) => party(sourceOf(payment))],
+    ["To", "to", payees],
     ["Reference", "reference", purpose],
     ["Amount", "amount", (payment) => money(amountOf(payment, account))],
     ["Level", "level", ({ outcome, level }) => badge(outcome === "paid" ? level : outcome)],
   ], payments, ifEmpty);
 }
 
-function amountOf({ amount, outcome, payer, payee, postings }, account) {
-  if (outcome !== "paid") return element("s", { className: "faint" }, formatAmount(amount));
+function amountOf({ amount, total = amount, outcome, payer, payee, postings }, account) {
+  if (outcome !== "paid") return element("s", { className: "faint" }, formatAmount(total));
   let gain = 0n;
   for (const part of postings ?? [{ from: payer, to: payee, amount }]) {
+    if (part.type === "held") return faint(`${formatAmount(total)} held`);
     gain += BigInt(part.amount) * BigInt((part.to === account) - (part.from === account));
   }
-  if (gain === 0n) return formatAmount(amount);
+  if (gain === 0n) return formatAmount(total);
   return gain > 0n ? element("span", { className: "good" }, `+${formatAmount(`${gain}`)}`) : `−${formatAmount(`${-gain}`)}`;
 }
 

@@ -3,7 +3,7 @@
 import { count, element, formatAmount, link, plural, short, whyDeclined } from "../js/dom.js";
 import { account } from "./account.js";
 import { ask, hasToken, known, useToken } from "./api.js";
-import { badge, blockTable, card, facts, faint, formatTime, headline, isAccount, kindOf, money, mono, notice, pager, paymentTable, reference, refundState, table, time } from "./parts.js";
+import { badge, blockTable, card, facts, faint, formatTime, headline, isAccount, kindOf, money, mono, notice, pager, paymentTable, reference, refundState, sourceOf, table, time } from "./parts.js";
 import { search } from "./search.js";
 
 const pageSize = 25;
@@ -115,18 +115,20 @@ async function payment({ page }, id) {
   const { payment: found, refunded, payments: refunds, next } = answer;
   revocable = found.level === "provisional" && id;
   const party = (address) => isAccount(address) && mono(link("account", address));
-  const title = { payment: "Payment", refund: "Refund", issue: "Issue of money", redemption: "Redemption", act: "Administrative act" }[kindOf(found)];
+  const title = { payment: "Payment", refund: "Refund", hold: "Hold", capture: "Capture", release: "Release", issue: "Issue of money", redemption: "Redemption", act: "Administrative act" }[kindOf(found)];
   const original = found.refunds && describeOriginal(found);
   const content = [
-    headline(title, badge(refundState(found) ?? found.outcome)),
+    headline(title, badge(found.hold?.state ?? refundState(found) ?? found.outcome)),
     element("section", { className: "card" },
-      element("p", { className: "sum" }, money(element(found.outcome === "paid" ? "span" : "s", {}, formatAmount(found.amount)))),
+      element("p", { className: "sum" }, money(element(found.outcome === "paid" ? "span" : "s", {}, formatAmount(found.total ?? found.amount)))),
       facts({
         Outcome: found.outcome !== "paid" && `No money moved. ${whyDeclined(found)}`,
         Level: element("span", {}, badge(found.level), " ", faint(levels[found.level])),
         Time: time(found.time),
-        From: party(found.payer),
-        To: party(found.payee),
+        From: party(sourceOf(found)),
+        To: found.postings?.length > 1 ? describeParts(found.postings) : party(found.payee),
+        "Of the hold": found.of_hold && mono(link("payment", found.of_hold.hold)),
+        ...(found.hold && describeHold(found.hold)),
         Reference: found.reference && reference(found.reference),
         Refunds: original,
         Block: element("span", {}, found.chain_id ? `${count(found.block)} of an ended chain` : link("block", found.block, count(found.block)), faint(`, part ${found.part}, through validator ${found.lane}`)),
@@ -134,11 +136,21 @@ async function payment({ page }, id) {
         "Ethereum hash": found.transfer && mono(found.transfer.hash),
       })),
   ];
+  if (found.hold) content.push(card("Captures", "", paymentTable((await ask(`holds/${id}`)).steps, "Nothing has been captured, so nobody has been paid.")));
   if (refunded !== "0") {
-    content.push(card("Refunds", faint(`${formatAmount(refunded)} of ${formatAmount(found.amount)} given back`),
+    content.push(card("Refunds", faint(`${formatAmount(refunded)} of ${formatAmount(found.total ?? found.amount)} given back`),
       paymentTable(refunds, "No more refunds."), pager(`payment/${id}`, { page }, next, ["First", "More"])));
   }
-  return { title: `${title} ${short(found.id)}`, live: unsettled([found, ...refunds]), content };
+  return { title: `${title} ${short(found.id)}`, live: found.hold?.state === "open" || unsettled([found, ...refunds]), content };
+}
+
+function describeParts(postings) {
+  return element("div", {}, ...postings.map(({ to, amount }) => element("div", {}, mono(link("account", to)), " gets ", money(formatAmount(amount)))));
+}
+
+function describeHold({ until, held, captured, released }) {
+  const unlessZero = (amount) => amount !== "0" && money(formatAmount(amount));
+  return { Until: time(1000 * until), "Still held": unlessZero(held), Captured: unlessZero(captured), Released: unlessZero(released) };
 }
 
 // Anybody can call a payment a refund of any other, so the page says when that claim does not hold.

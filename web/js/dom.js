@@ -53,6 +53,8 @@ const reasons = {
   payee_reserve: "The payee has no account, and for now opening one takes at least the reserve.",
   over_cap: "The issue would exceed the issuer's cap, or the largest possible supply.",
   storage_reserve: "The account must keep more in its balance for its holds, keys and other records.",
+  hold_closed: "The payee has no such open hold.",
+  capture_mismatch: "The capture repeats an earlier one, or does not fit its hold.",
   over_outstanding: "The redemption is more than the issuer has outstanding.",
   not_allowed: "The change cannot follow the present validators or operators.",
 };

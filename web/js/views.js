@@ -1,7 +1,7 @@
 // What a search shows of a payment, an account or a block.
 import { count, element, formatAmount, laneChip, link, plural, short, whyDeclined } from "./dom.js";
 import { proposerOf } from "./chain.js";
-import { slotMillis } from "./sdk.js";
+import { legs, slotMillis, sourceOf, totalOf } from "./sdk.js";
 
 export const views = { payment, account, block };
 
@@ -15,6 +15,8 @@ const states = {
   unknown: "unknown: this node is stale, and will not guess",
 };
 
+const describeAmount = (receipt) => formatAmount(totalOf(receipt)) + (receipt.details?.kind === "hold" ? " held" : "");
+
 async function payment(feed, id) {
   // An Ethereum transaction's hash looks just like an id.
   const transfer = await feed.call("payment", { transaction: id }).catch(() => null);
@@ -22,9 +24,9 @@ async function payment(feed, id) {
   const details = receipt && {
     Outcome: outcome(receipt),
     ...(receipt.reason && { Reason: whyDeclined(receipt) }),
-    Amount: formatAmount(receipt.amount),
-    From: mono(link("account", receipt.payer)),
-    To: mono(link("account", receipt.payee)),
+    Amount: describeAmount(receipt),
+    From: mono(link("account", sourceOf(receipt))),
+    To: element("div", {}, ...legs(receipt).map(({ to }) => element("div", {}, mono(link("account", to))))),
     // A reference in a right-to-left script must not reorder the text around it.
     Reference: receipt.reference ? element("bdi", {}, receipt.reference) : "none",
     ...(receipt.refunds && { "Claims to refund": mono(link("payment", receipt.refunds)) }),
@@ -54,7 +56,7 @@ async function block(feed, key) {
   const parts = partials.map(({ header, certificate }) =>
     [header.part, laneChip(proposerOf(header)), mono(short(header.hash)), certificate?.votes.length ?? "–", count(header.count)]);
   const payments = receipts.slice(0, receiptsShown).map((receipt) =>
-    [mono(link("payment", receipt.id, short(receipt.id))), laneChip(receipt.lane), outcome(receipt), formatAmount(receipt.amount)]);
+    [mono(link("payment", receipt.id, short(receipt.id))), laneChip(receipt.lane), outcome(receipt), describeAmount(receipt)]);
   return [
     facts({
       State: states[level],

@@ -310,6 +310,20 @@ test("a browser whose time zone has no name gets UTC", async (t) => {
   }
 });
 
+test("a split shows each payee's part, and a hold is not shown as paid", async () => {
+  const { receipt: split } = await pay(4, "--amount", "10", "--split", `${key(2)}=1.50`);
+  await search(split.id);
+  await shows("main", /10.00 XTS.* gets 8.50 XTS.* gets 1.50 XTS/);
+  const { id, payer } = (await pay(4, "--amount", "30", "--hold", "1h")).receipt;
+  await search(id);
+  await shows("main", /^Holdopen.*Still held30.00 XTS.*nobody has been paid/);
+  await kestrel("capture", id, "--json", "--amount", "12", "--keep-open", "--reference", "first", "--key", key(1), "--node", devnet.validators.join());
+  await shows("main", /Still held18.00 XTSCaptured12.00 XTS.*final$/);
+  await search(payer);
+  await shows("main", "Another 18.00 XTS is held");
+  assert.deepEqual(await page.locator(".payments tbody .amount").allTextContents(), ["−12.00 XTS", "30.00 held XTS", "−10.00 XTS"]);
+});
+
 test("every view fits a phone", async () => {
   await page.setViewportSize({ width: 320, height: 640 });
   const views = {

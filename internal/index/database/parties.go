@@ -88,7 +88,7 @@ func spellOut(p *api.IndexedPayment) {
 	if p.Details.IsZero() {
 		return
 	}
-	if p.Parts = slices.Collect(p.Postings()); p.IsCapture() || p.IsRelease() {
+	if p.Parts, p.Whole = slices.Collect(p.Postings()), p.Total(); p.IsCapture() || p.IsRelease() {
 		p.OfHold = new(p.Capture())
 	}
 }

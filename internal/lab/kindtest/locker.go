@@ -1,3 +1,5 @@
+// Package kindtest adds a kind of payment to the program that imports it. The protocol has no such kind:
+// it lets tests do more to the ledger's records than any real one can. Only tests may import it.
 package kindtest
 
 import (

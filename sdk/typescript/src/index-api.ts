@@ -44,6 +44,8 @@ export interface IndexedPayment extends Receipt {
   level: Level;
   /** What `postings` returns, if the payment has details and was paid. */
   postings?: Posting[];
+  /** All that a payment with `details` asks to move or to hold. Its `amount` is only what its payee receives. */
+  total?: Amount;
   /** What a payment with `details` gave the account whose history or webhook this is. */
   received?: Amount;
   /** The status of the hold that the payment has placed. */

@@ -215,3 +215,41 @@ test("tills that give up and retry while proposers are cut off refund each item 
   }
   assert.equal((await client.balance(shop.address)).balance, "1000");
 });
+
+test("a hold with a fee is captured in steps, each once, and a part is refunded", patient, async () => {
+  const [guest, hotel, processor] = [
+    devnet.key(4),
+    await sdk.WebCryptoKey.generate(),
+    await sdk.WebCryptoKey.generate(),
+  ];
+  await client.time();
+  const parts = [{ payee: processor.address, amount: 10n }];
+  const stay = client.prepare({
+    payer: guest.address,
+    payee: hotel.address,
+    amount: 100n,
+    parts,
+    holdMs: 3_600_000,
+    lifetimeMs: 55_000,
+  });
+  const hold = sdk.purchaseId(stay);
+  const night = { hold, amount: 30n, keepOpen: true, reference: "night 1" };
+  const [first, rival, placed] = await Promise.all([
+    client.capture(hotel, undefined, night),
+    client.capture(hotel, undefined, night),
+    client.pay(guest, stay),
+  ]);
+  assert.deepEqual([rival.id, first.amount, sdk.receivedBy(placed, hotel.address)], [first.id, "27", "0"]);
+  assert.equal((await client.hold(hold))?.held, "70");
+  await assert.rejects(client.capture(hotel, index, { ...night, amount: 31n }), { reason: "reference_used" });
+  await assert.rejects(client.capture(hotel, index, { hold, amount: 71n }), { reason: "exceeds_hold" });
+  await assert.rejects(client.release(guest, index, hold), { reason: "not_capturable" });
+
+  const release = await client.release(hotel, index, hold);
+  assert.equal((await client.release(hotel, index, hold)).id, release.id);
+  assert.equal((await client.capture(hotel, index, night)).id, first.id);
+  const closed = await client.capture(hotel, index, { hold, all: true }).catch((error) => error);
+  assert.deepEqual([closed.name, closed.status.state, closed.status.released], ["HoldClosedError", "released", "70"]);
+  const refund = await client.refund(processor, index, { payment: first.id, all: true });
+  assert.deepEqual([refund.payee, refund.amount], [guest.address, "3"]);
+});

@@ -1,18 +1,12 @@
-import { sha256 } from "@noble/hashes/sha2.js";
-import { utf8ToBytes } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { toBigInt, toHex } from "../src/bytes.js";
+import { toHex } from "../src/bytes.js";
+import { captureNamed, partsDue } from "../src/hold.js";
 import * as sdk from "../src/index.js";
-import { KINDS } from "../src/kinds.js";
+import { withCapture, withRelease } from "../src/kind-capture.js";
 import { receiptLeaf } from "../src/proof.js";
-import { vectors } from "./vectors.js";
-
-/** What the Go code makes of a payment with two payees, of a kind that only tests know. */
-const tipped = JSON.parse(
-  readFileSync(new URL("../../../../internal/lab/kindtest/testdata/vector.json", import.meta.url), "utf8"),
-);
+import { withSale } from "../src/sale.js";
+import { network, payer, vectors } from "./vectors.js";
 
 test("a plain payment has one posting, and only if it was paid", () => {
   const paid = vectors.receipts.receipts[0];
@@ -24,24 +18,33 @@ test("a plain payment has one posting, and only if it was paid", () => {
   assert.deepEqual(["issue", "redeem", "cap"].map(types), [["issued"], ["redeemed"], []]);
 });
 
-test("a new kind is refused until it has a row in the table, and needs nothing else", () => {
-  assert.throws(() => sdk.postings(tipped.receipt), /knows no payment of the kind "tipped"/);
-  KINDS.push({
-    name: "tipped",
-    code: 255,
-    legs({ payer, payee, amount }, details) {
-      const tip = toBigInt(details.subarray(20));
-      return [
-        { from: payer, to: payee, amount: `${BigInt(amount) - tip}`, type: "moved" },
-        { from: payer, to: toHex(details.subarray(0, 20)), amount: `${tip}`, type: "moved" },
-      ];
-    },
-  });
-  const key = sdk.Key.fromSeed(toHex(sha256(utf8ToBytes("account 0"))));
-  const purchase = { ...tipped.receipt, chain_id: tipped.chain_id };
-  assert.equal(sdk.purchaseId(purchase), tipped.receipt.id);
-  assert.equal(sdk.signPayment(purchase, key, 0, 7n), tipped.encoded);
-  assert.equal(toHex(receiptLeaf(tipped.receipt)), tipped.leaf);
-  assert.deepEqual(sdk.postings(tipped.receipt), tipped.postings);
-  assert.ok(!sdk.paysRequest(tipped.receipt, purchase));
+const [split, hold, capture, release] = vectors.sales.payments.map(({ receipt }: any) => receipt);
+
+test("a kind that the library does not know is refused", () => {
+  assert.throws(
+    () => sdk.postings({ ...split, details: { kind: "loan", raw: "0xf0" } }),
+    /no payment of the kind "loan"/,
+  );
+});
+
+test("splits, holds, captures and releases have the vectors' bytes and postings", () => {
+  for (const { receipt, nonce, encoded, leaf, total, postings } of vectors.sales.payments) {
+    const key = receipt.payer === payer.address ? payer : sdk.Key.fromSeed(vectors.sales.shop.seed);
+    assert.equal(sdk.signPayment({ ...receipt, chain_id: network.chainId }, key, receipt.lane, BigInt(nonce)), encoded);
+    assert.equal(toHex(receiptLeaf(receipt)), leaf);
+    assert.deepEqual(sdk.postings(receipt), postings);
+    assert.deepEqual([sdk.totalOf(receipt), sdk.receivedBy(receipt, receipt.payee)], [total, receipt.amount]);
+    assert.equal(sdk.sourceOf(receipt), payer.address);
+  }
+  const plain = (receipt: sdk.Terms) => ({ ...receipt, amount: sdk.totalOf(receipt), details: undefined });
+  for (const sale of [split, hold]) assert.deepEqual(withSale(plain(sale), sdk.saleOf(sale)), sale);
+  assert.deepEqual(withCapture(plain(capture), sdk.captureOf(capture)!), capture);
+  assert.deepEqual(withRelease(plain(release), hold.id, hold.payer), release);
+});
+
+test("a hold's record gives what is left, the parts that are due, and the earlier captures", () => {
+  const open = sdk.readHold(vectors.sales.record);
+  assert.deepEqual([open.id, open.payer, open.payee, open.held], [hold.id, hold.payer, hold.payee, "37900000"]);
+  assert.deepEqual(partsDue(open, 62_100_000n), sdk.captureOf(capture)!.parts);
+  assert.deepEqual([captureNamed(open, "night 1")?.id, captureNamed(open, "night 2")], [capture.id, undefined]);
 });

@@ -1,0 +1,127 @@
+package check
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"kestrel/audit/wire"
+)
+
+// An openHold has been placed, and has been neither closed nor swept.
+type openHold struct {
+	wire.Receipt
+	terms wire.Sale
+	held  uint64
+	// references are those of the captures that have kept it open.
+	references []string
+}
+
+// decide gives the outcome of a purchase that is allowed, in time and no duplicate.
+func (m *model) decide(r wire.Receipt, legs []wire.Leg, slot uint64) (outcome, reason string) {
+	switch r.Details.Kind {
+	case "hold":
+		reason = m.placeHold(r, slot)
+	case "capture", "release":
+		terms := r.Sale()
+		if _, used := m.settled[terms.Hold]; !used && slot < 2*uint64(binary.BigEndian.Uint32([]byte(terms.Hold))) {
+			return "void", ""
+		}
+		reason = m.useHold(r, legs, slot)
+	default:
+		reason = m.move(legs, r.Seq)
+	}
+	if reason != "" {
+		return "declined", reason
+	}
+	return "paid", ""
+}
+
+func (m *model) placeHold(r wire.Receipt, slot uint64) (reason string) {
+	terms := r.Sale()
+	if 2*terms.Deadline <= slot {
+		return "hold_closed"
+	}
+	if reason = m.cannotPay(r.Payer, terms.Price, r.Seq); reason == "" {
+		m.balances[r.Payer] = append(m.balances[r.Payer], balance{r.Seq, m.balanceAt(r.Payer, r.Seq) - terms.Price})
+		m.holds[r.ID], m.hasRecords = &openHold{Receipt: r, terms: terms, held: terms.Price}, true
+	}
+	return reason
+}
+
+func (m *model) useHold(r wire.Receipt, legs []wire.Leg, slot uint64) (reason string) {
+	terms, taken := r.Sale(), wire.Total(legs)
+	h := m.holds[terms.Hold]
+	if h == nil || 2*h.terms.Deadline <= slot || h.Payer != terms.From || h.Payee != r.Payee {
+		return "hold_closed"
+	}
+	staysOpen := terms.KeepOpen && taken < h.held
+	if taken > 0 {
+		if taken > h.held || slices.Contains(h.references, r.Reference) || staysOpen && len(h.references) == 32 || !h.partsArePaidBy(legs) {
+			return "capture_mismatch"
+		}
+		if reason = m.payOut(legs, r.Seq); reason != "" {
+			return reason
+		}
+	}
+	if h.held, h.references = h.held-taken, append(h.references, r.Reference); !staysOpen {
+		m.release(h, r.Seq)
+	}
+	return ""
+}
+
+func (h *openHold) partsArePaidBy(legs []wire.Leg) bool {
+	return !slices.ContainsFunc(h.terms.Parts, func(part wire.Part) bool {
+		high, low := bits.Mul64(part.Amount, wire.Total(legs))
+		due, _ := bits.Div64(high, low, h.terms.Price)
+		if part.Amount%10_000 == 0 {
+			due -= due % 10_000
+		}
+		return due > 0 && !slices.ContainsFunc(legs, func(leg wire.Leg) bool { return leg.To == part.Payee && leg.Amount >= due })
+	})
+}
+
+// payOut credits the payees of held money, or none.
+func (m *model) payOut(legs []wire.Leg, seq uint64) (reason string) {
+	opened := uint64(len(m.later))
+	for _, leg := range legs {
+		if m.balances[leg.To] != nil {
+			continue
+		}
+		if opened++; opened > m.free(seq) && leg.Amount < m.governance().Reserve {
+			return "payee_reserve"
+		}
+	}
+	for _, leg := range legs {
+		m.credit(leg.To, leg.Amount, seq)
+	}
+	return ""
+}
+
+func (m *model) release(h *openHold, seq uint64) {
+	m.credit(h.Payer, h.held, seq)
+	delete(m.holds, h.ID)
+}
+
+// sweep ends a partial block, by releasing some of the holds that have expired.
+func (m *model) sweep(seq, slot uint64) {
+	var expired []*openHold
+	most := 1024
+	for _, h := range m.holds {
+		if 2*h.terms.Deadline <= slot {
+			expired = append(expired, h)
+		}
+	}
+	for _, r := range m.receipts[seq] {
+		if r.Details.Kind == "hold" && r.Outcome == "paid" {
+			most++
+		}
+	}
+	slices.SortFunc(expired, func(a, b *openHold) int {
+		return cmp.Or(cmp.Compare(a.terms.Deadline, b.terms.Deadline), cmp.Compare(a.ID, b.ID))
+	})
+	for _, h := range expired[:min(len(expired), most)] {
+		m.release(h, seq)
+	}
+}

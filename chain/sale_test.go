@@ -1,0 +1,154 @@
+package chain
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+var sampleShop = NewKey(seed(0xc1))
+
+// sales are a split, a hold with a fee, a capture that keeps it open, and the release of the rest.
+func (s *sample) sales() (payments []Payment, afterCapture Hold) {
+	shop, platform, processor := sampleShop.Public().Address(), Address{0xaa, 19: 1}, Address{0xbb, 19: 2}
+	plain := Purchase{Payer: s.payer.Public().Address(), Payee: shop, Amount: 100 * Unit, Reference: "order 7", Expiry: 1_800_000_010, Salt: Salt{1, 2, 3, 4, 5, 6, 7, 8}}
+	split := must(plain.WithSale(Sale{Parts: []Part{{platform, 10 * Unit}, {processor, Unit}}}))
+	placed := must(plain.WithSale(Sale{Parts: []Part{{processor, Unit}}, HoldUntil: 1_800_086_400}))
+	hold := Hold{
+		ID: placed.ID(s.network.ID), Payer: plain.Payer, Payee: shop, Reference: plain.Reference,
+		Until: 1_800_086_400, Amount: 100 * Unit, Held: 37_900_000, Parts: placed.Sale().Parts,
+	}
+	plain.Payer, plain.Amount, plain.Reference = shop, 62_100_000, "night 1"
+	capture := must(plain.WithCapture(Capture{Hold: hold.ID, From: hold.Payer, Parts: hold.PartsOf(plain.Amount), KeepOpen: true}))
+	hold.Captures = []PastCapture{{capture.ID(s.network.ID), plain.Amount, nameOfCapture(plain.Reference)}}
+	plain.Amount, plain.Reference = 0, hold.Reference
+	for i, p := range []Purchase{split, placed, capture, must(plain.WithRelease(hold.ID, hold.Payer))} {
+		payments = append(payments, p.Sign(s.network.ID, 2, 7, []PrivateKey{s.payer, sampleShop}[i/2]))
+	}
+	return payments, hold
+}
+
+func (s *sample) saleVectors() object {
+	payments, hold := s.sales()
+	var vectors []object
+	for _, p := range payments {
+		receipt := p.Unexecuted()
+		receipt.Outcome = Paid
+		vectors = append(vectors, object{
+			"nonce": p.Nonce, "encoded": Bytes(p.Append(nil)), "receipt": receipt, "leaf": receipt.Leaf(),
+			"total": p.Total(), "postings": slices.AppendSeq([]Posting{}, receipt.Postings()),
+		})
+	}
+	return object{"shop": keyVector(sampleShop), "payments": vectors, "record": hold.record(nil)}
+}
+
+func TestThePurchasesAmountIsAlwaysWhatItsPayeeReceives(t *testing.T) {
+	payments, _ := newSample().sales()
+	for i, want := range []string{"89.00 of 100.00", "0.00 of 100.00", "61.48 of 62.10", "0.00 of 0.00"} {
+		r := payments[i].Unexecuted()
+		r.Outcome = Paid
+		if received, _ := r.Flows(r.Payee); received != r.Amount || fmt.Sprint(received, " of ", r.Total()) != want {
+			t.Errorf("the %s has the amount %v, and gives %v of %v", r.Kind().Name, r.Amount, received, r.Total())
+		}
+	}
+}
+
+func TestSalesThatNoStateCouldAllowAreRefused(t *testing.T) {
+	plain, other := Purchase{Payee: Address{1}, Amount: 10, Expiry: 100}, Address{2}
+	var nine []Part
+	for i := range byte(MaxParts + 1) {
+		nine = append(nine, Part{Address{3, i}, 1})
+	}
+	for name, sale := range map[string]Sale{
+		"nothing for the payee": {Parts: []Part{{other, 10}}}, "an overflow": {Parts: []Part{{other, 2}, {Address{3}, maxAmount}}},
+		"an empty part": {Parts: []Part{{other, 0}}}, "nobody's part": {Parts: []Part{{Address{}, 1}}}, "too many parts": {Parts: nine},
+		"a payee twice": {Parts: []Part{{other, 1}, {other, 1}}}, "a part for the payee": {Parts: []Part{{plain.Payee, 1}}, HoldUntil: 200},
+		"too long a hold": {HoldUntil: 101 + 31*86400},
+	} {
+		if _, err := plain.WithSale(sale); err == nil {
+			t.Errorf("%s is allowed", name)
+		}
+	}
+	largest := Sale{Parts: nine[:MaxParts], HoldUntil: 100 + 31*86400}
+	if p, err := plain.WithSale(largest); err != nil || !reflect.DeepEqual(p.Sale(), largest) {
+		t.Errorf("the largest sale gives %+v, %v", p.Sale(), err)
+	}
+}
+
+func TestAHoldsPartsNeverTakeAWholeCaptureOrMoreThanTheHoldNames(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		amount := func(label string, most Amount) Amount {
+			return Amount(rapid.Uint64Range(1, uint64(most)).Draw(t, label))
+		}
+		hold := Hold{Parts: []Part{{Address{1}, amount("fee", 1<<62)}, {Address{2}, amount("cents", 1<<48) * Unit / 100}}}
+		hold.Amount = hold.Parts[0].Amount + hold.Parts[1].Amount + amount("own", 1<<62)
+		taken := amount("taken", hold.Amount)
+		due := hold.PartsOf(taken)
+		if _, err := leftAfter(due, taken); err != nil || partsBeyond(due, partsBeyond(hold.Parts, hold.PartsOf(hold.Amount-taken))) != nil {
+			t.Fatalf("%v are due of %v: %v", due, taken, err)
+		}
+		if all := hold.PartsOf(hold.Amount); !slices.Equal(all, hold.Parts) {
+			t.Fatalf("a capture of all pays %v", all)
+		}
+	})
+}
+
+func TestTheFullestHoldFitsARecordAndCanStillBeClosed(t *testing.T) {
+	payments, hold := newSample().sales()
+	hold.Reference, hold.Held, hold.Captures = string(bytes.Repeat([]byte("x"), MaxReference)), hold.Amount, make([]PastCapture, MaxOpenCaptures)
+	if err := hold.Fits(&payments[2].Purchase); !errors.Is(err, ErrTooManyCaptures) {
+		t.Errorf("one more capture gives %v", err)
+	}
+	if hold.Held = payments[2].Total(); hold.Fits(&payments[2].Purchase) != nil {
+		t.Error("a capture of all the rest does not fit")
+	}
+	if hold.Parts = make([]Part, MaxParts); len(hold.record(nil).Value) > MaxRecordValue {
+		t.Error("the record is too large")
+	}
+}
+
+func TestJSONWithDetailsThatCannotBeReadIsRefused(t *testing.T) {
+	payments, _ := newSample().sales()
+	for _, text := range []string{
+		`{"kind": "hold", "raw": "0xf000"}`, `{"kind": "sale", "raw": "0x0100"}`, `{"kind": "sale", "raw": "0x010100"}`, `{"kind": "purchase", "raw": "0x00"}`, `{}`,
+		string(bytes.Replace(must(json.Marshal(payments[1].Details)), []byte("hold"), []byte("sale"), 1)),
+	} {
+		if json.Unmarshal([]byte(text), new(Details)) == nil {
+			t.Errorf("%s was read", text)
+		}
+	}
+}
+
+func FuzzAPaymentWithDetailsHasOneEncoding(f *testing.F) {
+	payments, _ := newSample().sales()
+	for _, p := range payments {
+		f.Add(p.Append(nil))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		read, err := Decode[Payment](data)
+		if err != nil {
+			return
+		}
+		_ = read.Kind().Admits(&read.Purchase, LatestProtocol) // It must not panic.
+		if receipt := read.Unexecuted(); !bytes.Equal(read.Append(nil), data) || len(slices.Collect(receipt.Legs())) == 0 {
+			t.Errorf("%x was read as %+v", data, read)
+		}
+	})
+}
+
+func FuzzAHoldsRecordHasOneEncoding(f *testing.F) {
+	_, sample := newSample().sales()
+	f.Add([]byte(sample.record(nil).Value))
+	f.Fuzz(func(t *testing.T, value []byte) {
+		hold, err := ReadHold(Record{Key: HoldKey(sample.ID), Value: value})
+		if err == nil && (!bytes.Equal(hold.record(nil).Value, value) || len(hold.PartsOf(hold.Held)) > len(hold.Parts)) {
+			t.Errorf("%x was read as %+v", value, hold)
+		}
+	})
+}

@@ -1,0 +1,184 @@
+package index_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
+)
+
+// tab is the guest's hold of 100 for the restaurant, a tenth of which is the waiter's.
+func (f *fixture) tab(reference string, seconds chain.Expiry) chain.Purchase {
+	p := f.Purchase(guest, restaurant, 100)
+	p.Reference = reference
+	return must(p.WithSale(chain.Sale{HoldUntil: f.Slot.Second() + seconds, Parts: []chain.Part{{Payee: f.Address(waiter), Amount: 10}}}))
+}
+
+func (f *fixture) captureOf(hold chain.Purchase, amount chain.Amount, keepOpen bool) chain.Purchase {
+	p := f.Purchase(restaurant, restaurant, amount)
+	p.Reference = hold.Reference
+	return must(p.WithCapture(chain.Capture{Hold: f.ID(hold), From: hold.Payer, KeepOpen: keepOpen, Parts: []chain.Part{{Payee: f.Address(waiter), Amount: amount / 10}}}))
+}
+
+func TestHoldsHaveTheirOwnStatusAndWebhooksAndCountAsNoMoney(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		s, till, wallet := f.start().catchUp(), f.newReceiver(), f.newReceiver()
+		s.addEndpoint(till, f.Address(restaurant), chain.Final)
+		s.addEndpoint(wallet, f.Address(guest), chain.Locked)
+		taken, freed, forgotten, long := f.tab("taken", 20), f.tab("freed", 20), f.tab("forgotten", 20), f.tab("long", 1000)
+		release := must(f.Purchase(restaurant, restaurant, 0).WithRelease(f.ID(freed), freed.Payer))
+		release.Reference = freed.Reference
+		kept := f.node.Finalize(taken, freed, forgotten, long, f.captureOf(taken, 60, false), release, f.captureOf(forgotten, 30, true))
+		f.node.Propose(f.captureOf(long, 50, false))
+		s.catchUp()
+		f.node.Fork(kept.Header.Seq)
+		for range 3 { // Only the first of these finds anything expired.
+			f.Slot += 60
+			f.node.Finalize()
+			s.catchUp()
+		}
+
+		for hold, want := range map[chain.Purchase]string{taken: "captured 0 60 40", freed: "released 0 0 100", forgotten: "expired 0 30 70", long: "open 100 0 0"} {
+			status := must(s.client(token).Hold(t.Context(), f.ID(hold), chain.Final)).Payment.Hold
+			if got := fmt.Sprintf("%s %d %d %d", status.State, status.Held, status.Captured, status.Released); got != want {
+				t.Errorf("the hold %q is %s, not %s", hold.Reference, got, want)
+			}
+		}
+		const ofHolds = "[hold.expired forgotten 0 hold.placed forgotten 0 hold.placed freed 0 hold.placed long 0 hold.placed taken 0 hold.released freed 0 "
+		for r, kind := range map[*receiver]string{till: api.WebhookReceived, wallet: api.WebhookSent} {
+			s.drain(r)
+			var told []string
+			for _, m := range r.messages() {
+				told = append(told, fmt.Sprintf("%s %s %d", m.Type, m.Payment.Reference, m.Payment.Amount))
+			}
+			if slices.Sort(told); fmt.Sprint(told) != ofHolds+kind+" forgotten 27 "+kind+" taken 54]" {
+				t.Errorf("an endpoint was told %v", told)
+			}
+		}
+		day, in := api.TimeOf(kept.Header.Slot).Time().UTC(), uint64(0)
+		for _, d := range get[api.DailyTotals](s, "/v1/accounts/%v/totals?from=%s&to=%s", f.Address(restaurant), day.Format(time.DateOnly), day.AddDate(0, 0, 1).Format(time.DateOnly)).Days {
+			in += d.In.Amount.Uint64()
+		}
+		if in != 27+54 {
+			t.Errorf("the restaurant's totals come to %d", in)
+		}
+	})
+}
+
+// A bar has a real client and a real index on a chain that runs by the virtual clock.
+type bar struct {
+	*fixture
+	kestrel *client.Client
+	index   *client.Index
+}
+
+func atBar(t *testing.T, test func(*testing.T, *bar)) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.inLatestProtocol()
+		f.Run()
+		b := &bar{f, must(client.Connect(t.Context(), client.Config{DialContext: f.DialContext, URLs: f.URLs(), NoHedging: true})), f.start().client(token)}
+		defer b.kestrel.Close()
+		test(t, b)
+	})
+}
+
+func (b *bar) prepareHold(period time.Duration) client.Purchase {
+	return must(b.kestrel.Prepare(client.Order{Payer: b.Address(guest), Payee: b.Address(restaurant), Amount: 100, Reference: "tab", HoldFor: period}))
+}
+
+func (b *bar) place(hold client.Purchase) chain.ID {
+	return must(b.kestrel.Pay(b.t.Context(), b.AccountKeys[guest], hold, chain.Provisional)).ID
+}
+
+func (b *bar) capture(capture client.Capture) (client.Receipt, error) {
+	return b.kestrel.Capture(b.t.Context(), b.AccountKeys[restaurant], b.index, capture, chain.Final)
+}
+
+func (b *bar) expectGuest(spent, held chain.Amount) {
+	b.t.Helper()
+	if got := must(b.kestrel.Balance(b.t.Context(), b.Address(guest), chain.Final)); got.Balance != chaintest.Funds-spent-held || got.Held != held {
+		b.t.Errorf("the guest has %d available and %d held", got.Balance, got.Held)
+	}
+}
+
+func TestARepeatedCaptureTakesNothingTwice(t *testing.T) {
+	atBar(t, func(t *testing.T, b *bar) {
+		hold := b.place(b.prepareHold(time.Hour))
+		round, last := client.Capture{Hold: hold, Amount: 30, KeepOpen: true, Reference: "tab"}, client.Capture{Hold: hold, Amount: 30}
+		atOnce := func(capture client.Capture) chain.ID {
+			var tills sync.WaitGroup
+			ids := make([]chain.ID, 3)
+			for i := range ids {
+				tills.Go(func() { ids[i] = must(b.capture(capture)).ID })
+			}
+			if tills.Wait(); len(slices.Compact(ids)) != 1 {
+				t.Error("the tills got different receipts")
+			}
+			return ids[0]
+		}
+		first := atOnce(round)
+		time.Sleep(chain.DefaultLifetime + 2*time.Second) // The ledger has forgotten the capture's id.
+		if again, err := b.kestrel.Capture(t.Context(), b.AccountKeys[restaurant], nil, round, chain.Final); err != nil || again.ID != first {
+			t.Errorf("a late repeat without an index gave %v, %v", again.ID, err)
+		}
+		if _, err := b.capture(client.Capture{Hold: hold, Amount: 31, KeepOpen: true, Reference: "tab"}); !errors.Is(err, chain.ErrCaptureRepeated) {
+			t.Errorf("another amount under the same name gave %v", err)
+		}
+		b.expectGuest(30, 70)
+		if closing := atOnce(last); closing == first || atOnce(last) != closing || atOnce(round) != first {
+			t.Error("a closed hold's captures were mixed up")
+		}
+		_, err := b.kestrel.Capture(t.Context(), b.AccountKeys[restaurant], nil, last, chain.Final)
+		if closed, ok := errors.AsType[*client.HoldClosedError](err); !ok || closed.Status != nil {
+			t.Errorf("without an index, a closed hold gave %v", err)
+		}
+		b.expectGuest(60, 0)
+	})
+}
+
+func TestACaptureThatOvertakesItsHoldIsNotLost(t *testing.T) {
+	atBar(t, func(t *testing.T, b *bar) {
+		hold := b.prepareHold(time.Hour)
+		blind := chain.Purchase{Payer: hold.Payee, Payee: hold.Payee, Amount: 20, Reference: "blind", Expiry: hold.Expiry}
+		blind = must(blind.WithCapture(chain.Capture{Hold: hold.ID(), From: hold.Payer, KeepOpen: true}))
+		var tills sync.WaitGroup
+		tills.Go(func() {
+			must(b.kestrel.Pay(t.Context(), b.AccountKeys[restaurant], client.Purchase{ChainID: hold.ChainID, Purchase: blind}, chain.Final))
+		})
+		tills.Go(func() {
+			must(b.capture(client.Capture{Hold: hold.ID(), Amount: 5, KeepOpen: true, Reference: "patient"}))
+		})
+		time.Sleep(2 * time.Second)
+		b.place(hold)
+		tills.Wait()
+		b.expectGuest(25, 75)
+	})
+}
+
+func TestACaptureThatLosesToTheDeadlineTakesNothing(t *testing.T) {
+	atBar(t, func(t *testing.T, b *bar) {
+		hold := b.place(b.prepareHold(time.Second))
+		for _, node := range b.Nodes {
+			node.Intercept(func(p *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+				reply(api.Acceptance{Lane: p.Lane, LastSlot: p.Expiry.LastSlot()}, nil)
+				late := *p
+				time.AfterFunc(2*time.Second, func() { b.Accept(&late, func(api.Acceptance, *api.Error) {}) })
+			})
+		}
+		_, err := b.capture(client.Capture{Hold: hold, All: true})
+		if closed, ok := errors.AsType[*client.HoldClosedError](err); !ok || closed.Status.State != api.HoldExpired {
+			t.Errorf("got %v", err)
+		}
+		b.expectGuest(0, 0)
+	})
+}
