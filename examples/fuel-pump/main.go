@@ -1,0 +1,87 @@
+// Command fuel-pump holds 80.00 before it pumps, and then takes only what the fuel cost.
+// Start 'kestrel devnet', and give this the key file of a funded account.
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/client"
+)
+
+func main() {
+	if len(os.Args) != 2 {
+		log.Fatal("usage: fuel-pump DRIVER_KEY_FILE")
+	}
+	if err := onDevnet(context.Background(), os.Args[1]); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func onDevnet(ctx context.Context, keyFile string) error {
+	driver, err := client.LoadKey(keyFile)
+	if err != nil {
+		return err
+	}
+	kestrel, err := client.Connect(ctx, client.Config{URLs: []string{"http://127.0.0.1:7400"}})
+	if err != nil {
+		return err
+	}
+	defer kestrel.Close()
+	return refuel(ctx, kestrel, &client.Index{URL: "http://127.0.0.1:7600"}, driver, os.Stdout)
+}
+
+func refuel(ctx context.Context, kestrel *client.Client, index *client.Index, driver chain.PrivateKey, out io.Writer) error {
+	station := newKey()
+	request, err := kestrel.NewRequest(ctx, client.Sale{Payee: station.Account(), Amount: 80 * chain.Unit, Reference: "pump 4", HoldFor: 30 * time.Minute})
+	if err != nil {
+		return err
+	}
+
+	// The driver's wallet scans the request.
+	purchase, err := kestrel.PurchaseFor(ctx, request, driver.Account())
+	if err == nil {
+		_, err = kestrel.Pay(ctx, driver, purchase, chain.Provisional)
+	}
+	if err != nil {
+		return err
+	}
+
+	// Fuel cannot be taken back, so the pump waits until the hold is locked.
+	hold, err := kestrel.AwaitRequest(ctx, request, chain.Locked)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "%v is held, and the station has received %v. Pumping.\n", hold.Total(), hold.Amount)
+
+	// A real pump saves this before it captures. If it never gets that far, the hold ends by itself.
+	fuel := client.Capture{Hold: hold.ID, Amount: 6210 * chain.Unit / 100}
+	for _, when := range []string{"The nozzle is back", "The pump restarts, and captures again"} {
+		taken, err := kestrel.Capture(ctx, station, index, fuel, chain.Final)
+		if err != nil {
+			return err
+		}
+		takings, err := kestrel.Balance(ctx, station.Account(), chain.Final)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "%s: the receipt says %v, and the station has %v.\n", when, taken.Amount, takings.Balance)
+	}
+	left, err := kestrel.Balance(ctx, driver.Account(), chain.Final)
+	if err == nil {
+		fmt.Fprintf(out, "The driver has %v available, and %v held.\n", left.Balance, left.Held)
+	}
+	return err
+}
+
+func newKey() chain.PrivateKey {
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // It never fails.
+	return chain.NewKey(seed)
+}
