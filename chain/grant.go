@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -9,7 +10,7 @@ import (
 	"time"
 )
 
-// Rights say which kinds of payment a key may sign. Their text form is a list such as "pay,refund".
+// Rights say which kinds of payment a key may sign.
 type Rights uint8
 
 // The rights. Their values are part of the protocol.
@@ -30,33 +31,43 @@ const (
 
 var rightNames = []string{"pay", "refund", "capture", "manage", "guard"}
 
-func (r Rights) String() string {
-	var names []string
+func (r Rights) names() (names []string) {
 	for bit, name := range rightNames {
 		if r&(1<<bit) != 0 {
 			names = append(names, name)
 		}
 	}
-	return strings.Join(names, ",")
+	return names
 }
 
-// MarshalText implements encoding.TextMarshaler.
-func (r Rights) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+func (r Rights) String() string { return strings.Join(r.names(), ",") }
 
-// UnmarshalText implements encoding.TextUnmarshaler. It also reads "all".
-func (r *Rights) UnmarshalText(text []byte) error {
-	*r = 0
-	for name := range strings.SplitSeq(string(text), ",") {
+// MarshalJSON implements json.Marshaler, with a list of names.
+func (r Rights) MarshalJSON() ([]byte, error) { return json.Marshal(r.names()) }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (r *Rights) UnmarshalJSON(text []byte) error {
+	var names []string
+	err := json.Unmarshal(text, &names)
+	if err == nil {
+		*r, err = ParseRights(names...)
+	}
+	return err
+}
+
+// ParseRights returns the rights with these names. It also reads "all".
+func ParseRights(names ...string) (r Rights, _ error) {
+	for _, name := range names {
 		switch bit := slices.Index(rightNames, name); {
 		case bit >= 0:
-			*r |= 1 << bit
+			r |= 1 << bit
 		case name == "all":
-			*r = AllRights
+			r = AllRights
 		default:
-			return fmt.Errorf("%w: no right is called %q: choose from %v, or all", ErrMalformed, name, AllRights)
+			return 0, fmt.Errorf("no right is called %q: choose from %v, or all", name, AllRights)
 		}
 	}
-	return nil
+	return r, nil
 }
 
 // A Period is how often a budget starts afresh: a number of seconds, counted from the key's authorization, or [Monthly].

@@ -182,6 +182,7 @@ func (s *sample) vectors() object {
 		"headers":     headers,
 		"certificate": object{"certificate": certificate, "digest": certificate.Digest(s.network.ID), "encoded": Bytes(certificate.Append(nil))},
 		"records":     s.recordVectors(),
+		"keyrings":    s.accountKeyVectors(),
 		"merkle":      merkleVectors(),
 		"state":       object{"accounts": s.accounts, "page_leaves": s.pages()[0], "state": s.state, "root": s.headers[2].StateRoot},
 		"receipt_proofs": object{

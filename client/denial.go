@@ -37,21 +37,23 @@ var errDenialInDoubt = errors.New("a node says that the key has no authority")
 type denials struct {
 	// first is when the present run of them began, and zero if the latest send was not denied.
 	first time.Time
-	// passed says that some send may have reached a lane.
-	passed bool
+	// open counts the sends that may have reached a lane, and are not known to be dropped.
+	open int
 }
 
 // weigh takes the result of a send. It returns nil unless that is a denial, and otherwise a *DeniedError, or errDenialInDoubt after a pause.
 func (d *denials) weigh(ctx context.Context, id chain.ID, result error) error {
 	refusal, refused := errors.AsType[*api.Error](result)
 	if !refused || refusal.Code.Denial() == 0 {
-		d.first, d.passed = time.Time{}, d.passed || !refused || !refusal.Refused()
+		if d.first = (time.Time{}); !refused || !refusal.Refused() {
+			d.open++
+		}
 		return nil
 	}
 	if d.first.IsZero() {
 		d.first = time.Now()
 	}
-	if lasted := time.Since(d.first); lasted >= denialLastsAfterASend || lasted >= denialLasts && !d.passed {
+	if lasted := time.Since(d.first); lasted >= denialLastsAfterASend || lasted >= denialLasts && d.open == 0 {
 		return &DeniedError{ID: id, Reason: refusal.Code.Denial()}
 	}
 	wait.For(ctx, chain.PartialInterval)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,13 +85,13 @@ func explainKeyChange(err error) error {
 }
 
 type keyAuthorizeCommand struct {
-	PublicKey  keyName        `arg:"" help:"The key to add: its public half as 'kestrel key show' prints it, its address, or its file."`
-	May        []chain.Rights `required:"" placeholder:"RIGHTS" help:"What it may sign: some of pay,refund,capture,manage,guard, or all."`
-	Limit      *units         `placeholder:"UNITS" help:"Its budget: the most that it may spend in each period, or without --per in all."`
-	Per        budgetPeriod   `placeholder:"PERIOD" help:"How often the budget starts afresh, such as 24h or 7d, counted from now; or month, for the calendar's in UTC."`
-	MaxPayment *units         `placeholder:"UNITS" help:"The most that it may spend in one payment."`
-	To         []account      `placeholder:"ADDRESS" help:"The only payees that it may pay, at most 16."`
-	Expires    moment         `placeholder:"WHEN" help:"When it stops working: after a duration such as 30d, or at a time such as 2027-06-30T18:00:00Z."`
+	PublicKey  keyName      `arg:"" help:"The key to add: its public half as 'kestrel key show' prints it, its address, or its file."`
+	May        []string     `required:"" placeholder:"RIGHTS" help:"What it may sign: some of pay,refund,capture,manage,guard, or all."`
+	Limit      *units       `placeholder:"UNITS" help:"Its budget: the most that it may spend in each period, or without --per in all."`
+	Per        budgetPeriod `placeholder:"PERIOD" help:"How often the budget starts afresh, such as 24h or 7d, counted from now; or month, for the calendar's in UTC."`
+	MaxPayment *units       `placeholder:"UNITS" help:"The most that it may spend in one payment."`
+	To         []account    `placeholder:"ADDRESS" help:"The only payees that it may pay, at most 16."`
+	Expires    moment       `placeholder:"WHEN" help:"When it stops working: after a duration such as 30d, or at a time such as 2027-06-30T18:00:00Z."`
 	keyChangeFlags
 }
 
@@ -156,14 +157,13 @@ func (k *keyAuthorizeCommand) Validate() error {
 	if len(k.May) == 0 {
 		return nil // The parser says that it is missing.
 	}
-	return new(k.grant()).Check()
+	_, err := k.grant()
+	return err
 }
 
-func (k *keyAuthorizeCommand) grant() chain.Grant {
-	grant := chain.Grant{Period: chain.Period(k.Per)}
-	for _, rights := range k.May {
-		grant.Rights |= rights
-	}
+func (k *keyAuthorizeCommand) grant() (chain.Grant, error) {
+	rights, err := chain.ParseRights(k.May...)
+	grant := chain.Grant{Rights: rights, Period: chain.Period(k.Per)}
 	if k.Limit != nil {
 		grant.Budget = chain.Amount(*k.Limit)
 	}
@@ -173,12 +173,12 @@ func (k *keyAuthorizeCommand) grant() chain.Grant {
 	for _, payee := range k.To {
 		grant.Payees = append(grant.Payees, chain.Address(payee))
 	}
-	return grant
+	return grant, cmp.Or(err, grant.Check())
 }
 
 func (k *keyAuthorizeCommand) Run(ctx context.Context, out io.Writer) error {
 	return k.change(ctx, out, func(ctx context.Context, c *client.Client, manager client.Signer, level chain.Level) (client.Receipt, error) {
-		grant := k.grant()
+		grant, _ := k.grant() // Validate has checked it.
 		now, err := c.Time(ctx)
 		if err == nil {
 			grant.Expires, err = k.Expires.expiry(now)

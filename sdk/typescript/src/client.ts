@@ -36,6 +36,7 @@ import { type Hold, holdKey, readHold } from "./hold.js";
 import type { IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
 import { LEVELS, checkLevel, rank } from "./level.js";
+import { Keys } from "./keys.js";
 import { parseAddress } from "./money.js";
 import type { Network } from "./network.js";
 import { type Link, Nodes } from "./nodes.js";
@@ -118,6 +119,8 @@ export class Client {
   readonly network: Network;
   /** The ended chains that this one goes on from, the latest first. Most chains have none. */
   readonly parents: readonly Parent[];
+  /** Reads and changes accounts' keys, mandates and guardians. */
+  readonly keys = new Keys(this);
   readonly #nodes: Nodes;
   readonly #config: Config;
   readonly #timekeeper: Timekeeper;

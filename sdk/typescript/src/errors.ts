@@ -187,6 +187,30 @@ export class RequestPaidError extends KestrelError {
   }
 }
 
+/**
+ * The key has no authority for the purchase. docs/keys.md lists the reasons, such as "over_budget". That is a node's
+ * word about the key: nothing was declined, and another key of the account can still pay the purchase.
+ * To try again pay the same purchase, and not a new one in its place.
+ */
+export class DeniedError extends KestrelError {
+  override name = "DeniedError";
+  readonly reason: string;
+
+  constructor(
+    readonly id: Hex,
+    refusal: RpcError,
+  ) {
+    super(`purchase ${id} was denied: ${refusal.message}`, { cause: refusal });
+    this.reason = refusal.reason;
+  }
+}
+
+/** The key to revoke was not among the account's. */
+export class NoSuchKeyError extends KestrelError {
+  override name = "NoSuchKeyError";
+  override message = "the account has no such key: it was revoked earlier, or never authorized";
+}
+
 const explain = (refusal?: RpcError) => (refusal ? `; it was refused: ${refusal.message}` : "");
 
 /** The purchase's time ran out before it executed. This is final. */

@@ -4,6 +4,7 @@ import type { Terms } from "./api.js";
 import { fromHex } from "./bytes.js";
 import { MalformedError } from "./errors.js";
 import { captureKind, releaseKind } from "./kind-capture.js";
+import { keyKinds } from "./kind-keys.js";
 import type { Kind } from "./kind.js";
 import { holdKind, saleKind } from "./sale.js";
 
@@ -15,7 +16,7 @@ const refund: Kind = { name: "refund", identity: (terms) => ({ ...terms, amount:
 /** A row of a payout. Its details are the payout's id and the row's rank. */
 export const payoutKind = { name: "payout", code: 16 } satisfies Kind;
 
-export const KINDS: Kind[] = [purchase, refund, saleKind, holdKind, captureKind, releaseKind, payoutKind];
+export const KINDS: Kind[] = [purchase, refund, saleKind, holdKind, captureKind, releaseKind, payoutKind, ...keyKinds];
 
 /** Refuses a kind that this library does not know, which may not be a payment at all. */
 export function kindOfTerms({ details, refunds }: Pick<Terms, "details" | "refunds">): Kind {

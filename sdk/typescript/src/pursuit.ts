@@ -1,7 +1,9 @@
 import type { Acceptance, Block, Hex, Level, Payment, Progress, ProvenReceipt, Purchase, Revocation } from "./api.js";
 import { NoRoom } from "./backlog.js";
+import { DENIAL_PAUSE_MS, Denials, isDenial } from "./denials.js";
 import {
   DeclinedError,
+  DeniedError,
   ExpiredError,
   KestrelError,
   ProofError,
@@ -20,7 +22,7 @@ import { SLOT_MS, lastSlot, signPaymentAsync } from "./purchase.js";
 import type { Signer } from "./signer.js";
 import type { Tour } from "./tour.js";
 import { isTransferId } from "./transfer.js";
-import { abortable } from "./wait.js";
+import { abortable, sleep } from "./wait.js";
 
 /** How long a node is asked to hold a question. A paused one is only noticed afterwards. */
 const HOLD_MS = 500;
@@ -67,6 +69,7 @@ export class Pursuit {
   #lane: number | undefined;
   #leftLane: number | undefined;
   readonly #hedger: Hedger;
+  readonly #denials = new Denials();
 
   constructor(
     private readonly tour: Tour,
@@ -262,7 +265,10 @@ export class Pursuit {
       const sending = this.tour.call<Payment>(link, "kestrel_send", { payment });
       this.#sent = (await this.#hedger.wait("acceptance", sending)).acceptance;
       if (this.#sent) this.#hedger.accepted();
+      this.#denials.weigh(this.id);
     } catch (failure) {
+      this.#denials.weigh(this.id, failure);
+      if (isDenial(failure)) throw failure;
       if (!saysLater(failure) && !this.tour.signal?.aborted) this.tour.nodes.doubtLane(link);
       if (!(failure instanceof RpcError)) throw failure;
       await this.#weigh(link, failure, purchase);
@@ -306,8 +312,9 @@ export class Pursuit {
     if (answer.state === "expired") throw await this.#doubtExpiry(link);
     if (answer.state !== "pending" && answer.state !== "dropped") throw new StaleError();
     this.#executed = undefined;
-    if (answer.state === "dropped") throw new KestrelError("the payment was dropped");
-    return undefined;
+    if (answer.state === "pending") return undefined;
+    this.#denials.dropped();
+    throw new KestrelError("the payment was dropped");
   }
 
   /** How much longer the purchase can be sent, or zero if that is unknown. */
@@ -342,9 +349,11 @@ export class Pursuit {
 
   /** Prepares the next step. Sending again without waiting for the last send's verdict is safe, and saves a second. */
   async #setBack(failure: unknown): Promise<undefined> {
-    if (failure instanceof ExpiredError || failure instanceof SignerError) throw failure;
+    if (failure instanceof ExpiredError || failure instanceof SignerError || failure instanceof DeniedError)
+      throw failure;
     const node = this.tour.node;
     try {
+      if (isDenial(failure)) return void (await sleep(DENIAL_PAUSE_MS, this.tour.signal));
       if (failure instanceof NoRoom) {
         // Room is of no use after the expiry. Only the nodes can say what became of the purchase, since an earlier call may have sent it.
         this.#tooLate = this.#lifeMs < 0;

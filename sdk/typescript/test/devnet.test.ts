@@ -33,6 +33,35 @@ test("a wallet pays, and proves it", patient, async (t) => {
   assert.equal((await (await connect(t, devnet.readers)).wait(receipt.id)).seq, receipt.seq);
 });
 
+test("a mandate is held to its budget, and a guardian recovers the account", patient, async (t) => {
+  const [client, locked] = [await connect(t), { level: "locked" } as const];
+  const [owner, gym, fresh, guardian] = [
+    sdk.Key.generate(),
+    sdk.Key.generate(),
+    sdk.Key.generate(),
+    sdk.Key.generate(),
+  ];
+  const account = owner.address;
+  const pay = (key: sdk.Signer, amount: bigint) =>
+    client.pay(sdk.onBehalfOf(account, key), client.prepare({ ...order(gym.address, amount), payer: account }), locked);
+  await client.pay(devnet.key(0), client.prepare(order(account, sdk.parseAmount("5"))), locked);
+  await client.keys.authorize(owner, gym.address, sdk.mandate(gym.address, 30n, 3600), locked);
+  assert.equal((await pay(gym, 20n)).signer, gym.address);
+  await assert.rejects(pay(gym, 20n), { name: "DeniedError", reason: "over_budget" });
+  assert.equal((await client.keys.list(account, locked)).keys[1]?.spent, "20");
+  await client.keys.revoke(owner, gym.address, locked);
+  await assert.rejects(client.keys.revoke(owner, gym.address, locked), sdk.NoSuchKeyError);
+
+  await client.keys.setGuardian(owner, { account: guardian.address, delay_seconds: 1 }, locked);
+  await client.keys.stop(guardian, account, locked);
+  await assert.rejects(pay(owner, 1n), { reason: "account_stopped" });
+  const { time } = await client.keys.recover(guardian, account, fresh.address);
+  while ((await client.block()).slot * 500 < time + 1000) await new Promise((resolve) => setTimeout(resolve, 100));
+  await pay(fresh, 1n);
+  await assert.rejects(pay(owner, 1n), { reason: "key_unknown" });
+  assert.equal((await client.keys.list(account)).root, fresh.address);
+});
+
 test("equal orders at one instant are separate purchases", patient, async (t) => {
   const [client, shop] = [await connect(t), sdk.Key.generate().address];
   // Of three made in a row, at least two share their second of expiry.

@@ -41,6 +41,16 @@ test("a client refuses an option that it does not know, in every call", { timeou
     new Bag({ chainId: network.chainId, version: 0, deadline: 1 }),
   ]);
   const client = await connect(t, {});
+  await expectOfEachMethod(client.keys, {
+    list: [payer.address, none],
+    authorize: [payer, payer.address, new Bag({ rights: ["pay"] }), none],
+    revoke: [payer, payer.address, none],
+    setGuardian: [payer, new Bag({ account: purchase(0).payee, delay_seconds: 1 }), none],
+    cancelRecovery: [payer, none],
+    stop: [payer, payer.address, none],
+    resume: [payer, payer.address, none],
+    recover: [payer, payer.address, payer.address, none],
+  });
   await expectOfEachMethod(client, {
     adopt: [],
     close: [],

@@ -1,0 +1,40 @@
+import type { Hex } from "./api.js";
+import { DeniedError, RpcError } from "./errors.js";
+
+// A denial is believed once it has lasted this long. A node may lag a little behind the one that showed
+// an authorization. And an earlier send may be executing, which takes longer to rule out.
+const LASTS_MS = 200;
+const LASTS_AFTER_A_SEND_MS = 2000;
+
+/** How long to wait before asking again about a denial that is not believed yet. */
+export const DENIAL_PAUSE_MS = 100;
+
+/** Whether a node has refused a send because its key has no authority. */
+export function isDenial(failure: unknown): boolean {
+  return failure instanceof RpcError && failure.code > 1300 && failure.code < 1320;
+}
+
+/** Follows the refusals of one purchase's sends for their key. */
+export class Denials {
+  /** When the present run of them began, if the latest send was denied. */
+  #first: number | undefined;
+  /** The sends that may have reached a lane, and are not known to be dropped. */
+  #open = 0;
+
+  dropped(): void {
+    this.#open--;
+  }
+
+  /** Takes the failure of a send, or nothing for its acceptance. Throws a DeniedError once a denial is to be believed. */
+  weigh(id: Hex, failure?: unknown): void {
+    const refusal = failure instanceof RpcError ? failure : undefined;
+    if (!refusal || !isDenial(refusal)) {
+      this.#first = undefined;
+      if (!refusal?.refused) this.#open++;
+      return;
+    }
+    this.#first ??= performance.now();
+    const needed = this.#open > 0 ? LASTS_AFTER_A_SEND_MS : LASTS_MS;
+    if (performance.now() - this.#first >= needed) throw new DeniedError(id, refusal);
+  }
+}

@@ -1,0 +1,157 @@
+// Reading and changing an account's keys, mandates and guardian.
+
+import type { Amount, AsOf, Hex, ProvenReceipt, Purchase, Records } from "./api.js";
+import { DeniedError, MalformedError, NoSuchKeyError } from "./errors.js";
+import { ALL_RIGHTS, type Grant } from "./grant.js";
+import { type AccountKey, type Keyring, grantKey, keyringKey, readAccountKey, readKeyring } from "./keyring.js";
+import { type KeyChange, keyChangeDetails } from "./kind-keys.js";
+import { parseAddress } from "./money.js";
+import { LEVEL_OPTIONS, type LevelOptions, type Options, checkMembers } from "./options.js";
+import { randomSalt } from "./purchase.js";
+import { type Signer, accountOf } from "./signer.js";
+
+const LIFETIME_SECONDS = 10;
+const MAX_DELAY_DAYS = 366;
+
+/** `keys` includes the first key, unless that has been revoked, and may include expired ones. */
+export interface AccountKeys extends Keyring {
+  keys: AccountKey[];
+  as_of: AsOf;
+}
+
+/** The part of a client that this needs. */
+interface Chain {
+  readonly network: { chainId: Hex };
+  time(options: Options): Promise<number>;
+  records(keys: Hex[], options: LevelOptions): Promise<Records>;
+  pay(key: Signer, purchase: Purchase, options: LevelOptions): Promise<ProvenReceipt>;
+}
+
+/**
+ * Is `Client.keys`. A key is named by its address: see `addressOf`. An account can change its keys once it has
+ * received money. The changes throw what `Client.pay` does.
+ */
+export class Keys {
+  readonly #chain: Chain;
+
+  constructor(chain: Chain) {
+    this.#chain = chain;
+  }
+
+  /** Returns an account's keys and its guardian. It is a current node's word, as `Client.balance` is. */
+  async list(account: string, options: LevelOptions = {}): Promise<AccountKeys> {
+    const { signal } = checkMembers(options, LEVEL_OPTIONS);
+    const address = parseAddress(account);
+    const now = Math.floor((await this.#chain.time({ signal })) / 1000);
+    // Ask until one answer holds the keyring and all the keys that it lists.
+    for (let asked: Hex[] = []; ;) {
+      const { records, as_of } = await this.#chain.records([keyringKey(address), ...asked], options);
+      const valueOf = (name: Hex) => records.find(({ key }) => key === name)?.value;
+      const { listed, ...ring } = readKeyring(address, valueOf(keyringKey(address)), now);
+      const needed = listed.map((key) => grantKey(address, key));
+      if (needed.every((name) => asked.includes(name))) {
+        const keys = listed.map((key, i) => readAccountKey(key, valueOf(needed[i]!) ?? "0x", now));
+        if (ring.root) keys.unshift({ key: ring.root, rights: ALL_RIGHTS, spent: "0" });
+        return { ...ring, keys, as_of };
+      }
+      asked = needed;
+    }
+  }
+
+  /** Lets a key sign for the manager's account, or replaces what it may do. Use the key with `onBehalfOf`. */
+  async authorize(
+    manager: Signer,
+    key: string,
+    grant: Grant<Amount | bigint>,
+    options: LevelOptions = {},
+  ): Promise<ProvenReceipt> {
+    return this.#change(
+      manager,
+      accountOf(manager),
+      { action: "authorize_key", key: parseAddress(key), grant },
+      options,
+    );
+  }
+
+  /**
+   * Takes all authority from a key, which may be the first. Any key can revoke itself. No authorization that was
+   * signed earlier can execute afterwards. That also holds if it throws a NoSuchKeyError.
+   */
+  async revoke(manager: Signer, key: string, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    const { signal } = checkMembers(options, LEVEL_OPTIONS);
+    const [account, address] = [accountOf(manager), parseAddress(key)];
+    const before = await this.list(account, { level: "provisional", signal });
+    const receipt = await this.#change(manager, account, { action: "revoke_key", key: address }, options);
+    if (!before.keys.some(({ key }) => key === address)) throw new NoSuchKeyError();
+    return receipt;
+  }
+
+  /** Names the owner's guardian, or with null removes it. While the account is stopped, that waits for the old guardian's delay. */
+  async setGuardian(
+    owner: Signer,
+    guardian: { account: string; delay_seconds: number } | null,
+    options: LevelOptions = {},
+  ): Promise<ProvenReceipt> {
+    const change: KeyChange = { action: "set_guardian" };
+    if (guardian !== null) {
+      const { account, delay_seconds } = checkMembers(guardian, { account: 1, delay_seconds: 1 });
+      change.guardian = { account: parseAddress(account), delay_seconds };
+      if (change.guardian.account === accountOf(owner)) throw new MalformedError("a guardian must be another account");
+      if (!(delay_seconds >= 1 && delay_seconds <= MAX_DELAY_DAYS * 86_400)) {
+        throw new MalformedError(`a guardian's delay must be from a second to ${MAX_DELAY_DAYS} days`);
+      }
+    }
+    return this.#change(owner, accountOf(owner), change, options);
+  }
+
+  /** Objects to the recovery that the guardian has begun. It does not end a stop. */
+  async cancelRecovery(owner: Signer, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    return this.#change(owner, accountOf(owner), { action: "cancel_recovery" }, options);
+  }
+
+  /** Keeps all of an account's keys from spending. The account can still receive. */
+  async stop(guardian: Signer, account: string, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    return this.#change(guardian, account, { action: "stop_account" }, options);
+  }
+
+  /** Ends an account's stop, and cancels its recovery. */
+  async resume(guardian: Signer, account: string, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    return this.#change(guardian, account, { action: "resume_account" }, options);
+  }
+
+  /** Unless the owner objects within the delay, the key then takes the place of all the account's keys, and its stop ends. */
+  async recover(guardian: Signer, account: string, key: string, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    return this.#change(guardian, account, { action: "recover_account", key: parseAddress(key) }, options);
+  }
+
+  /** Signs afresh if another change gets in first. Each attempt names one version, so a later one rules out the earlier. */
+  async #change(
+    signer: Signer,
+    target: string,
+    change: KeyChange<Amount | bigint>,
+    options: LevelOptions,
+  ): Promise<ProvenReceipt> {
+    const { signal } = checkMembers(options, LEVEL_OPTIONS);
+    keyChangeDetails({ ...change, version: 0 }); // Bad terms need no node to tell.
+    for (;;) {
+      const { account, version } = await this.list(target, { level: "provisional", signal });
+      const now = Math.ceil((await this.#chain.time({ signal })) / 1000);
+      if ((change.grant?.expires ?? Infinity) < now) throw new MalformedError("the key's expiry has passed");
+      const purchase: Purchase = {
+        chain_id: this.#chain.network.chainId,
+        payer: accountOf(signer),
+        payee: account,
+        amount: "0",
+        reference: "",
+        expiry: now + LIFETIME_SECONDS,
+        salt: randomSalt(),
+        details: keyChangeDetails({ ...change, version }),
+      };
+      try {
+        return await this.#chain.pay(signer, purchase, options);
+      } catch (failure) {
+        if (!(failure instanceof DeniedError && failure.reason === "keys_changed")) throw failure;
+      }
+    }
+  }
+}

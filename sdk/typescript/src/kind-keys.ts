@@ -1,0 +1,82 @@
+// The kinds that change who has a say over an account. They move no money, and their payee is that account.
+
+import type { Address, Amount, Terms } from "./api.js";
+import { bytes20, fromHex, join, u32, u64 } from "./bytes.js";
+import { type Grant, encodeGrant, readGrant } from "./grant.js";
+import type { Kind } from "./kind.js";
+import { Fields } from "./parts.js";
+import { detailsOf } from "./sale.js";
+
+/** An account that can stop another at once, and give it a new key after a delay. */
+export interface Guardian {
+  account: Address;
+  delay_seconds: number;
+}
+
+/** The fields of each, in the order of the kinds' codes. */
+const ACTIONS = {
+  authorize_key: ["version", "key", "grant"],
+  revoke_key: ["key"],
+  set_guardian: ["version", "guardian"],
+  cancel_recovery: [],
+  stop_account: [],
+  resume_account: ["version"],
+  recover_account: ["version", "key"],
+};
+const FIRST_CODE = 24;
+
+export interface KeyChange<Money = Amount> {
+  action: keyof typeof ACTIONS;
+  /** How many changes the account had before, if this one gives authority. */
+  version?: number;
+  /** A key's address. */
+  key?: Address;
+  grant?: Grant<Money>;
+  /** Left out of a `set_guardian` that removes the guardian. */
+  guardian?: Guardian;
+}
+
+export const keyKinds = Object.keys(ACTIONS).map(
+  (name, i) =>
+    ({
+      name,
+      code: FIRST_CODE + i,
+      legs: ({ payer, payee }) => [{ from: payer, to: payee, amount: "0", type: "noted" }],
+    }) satisfies Kind,
+);
+
+const has = (action: KeyChange["action"], field: string) => (ACTIONS[action] as string[]).includes(field);
+
+export function readGuardian(fields: Fields): Guardian | undefined {
+  const guardian = { account: fields.hex(20), delay_seconds: fields.number(4) };
+  return guardian.delay_seconds > 0 ? guardian : undefined;
+}
+
+function encodeGuardian(guardian: Guardian | undefined): Uint8Array {
+  return guardian ? join(bytes20(guardian.account), u32(guardian.delay_seconds)) : new Uint8Array(24);
+}
+
+/** Returns the details of a change of keys. */
+export function keyChangeDetails({ action, version, key, grant, guardian }: KeyChange<Amount | bigint>) {
+  const parts: Uint8Array[] = [];
+  if (has(action, "version")) parts.push(u64(version!));
+  if (has(action, "key")) parts.push(bytes20(key!));
+  if (has(action, "grant")) parts.push(encodeGrant(grant!));
+  if (has(action, "guardian")) parts.push(encodeGuardian(guardian));
+  const kind = keyKinds.find(({ name }) => name === action)!;
+  return detailsOf(kind, ...parts);
+}
+
+/** Returns the terms of a change of keys, if the payment is one. */
+export function keyChangeOf({ details }: Pick<Terms, "details">): KeyChange | undefined {
+  const raw = fromHex(details?.raw ?? "0x");
+  const action = keyKinds.find(({ code }) => code === raw[0])?.name as KeyChange["action"] | undefined;
+  if (!action) return undefined;
+  const fields = new Fields(raw.subarray(1));
+  const change: KeyChange = { action };
+  if (has(action, "version")) change.version = fields.number(8);
+  if (has(action, "key")) change.key = fields.hex(20);
+  if (has(action, "grant")) change.grant = readGrant(fields);
+  const guardian = has(action, "guardian") && readGuardian(fields);
+  return guardian ? { ...change, guardian } : change;
+}

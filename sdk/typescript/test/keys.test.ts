@@ -1,0 +1,49 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { encodeGrant } from "../src/grant.js";
+import * as sdk from "../src/index.js";
+import { readAccountKey, readKeyring } from "../src/keyring.js";
+import { keyChangeDetails } from "../src/kind-keys.js";
+import { network, vectors } from "./vectors.js";
+
+const { added_key, payment, changes, keyring, key } = vectors.keyrings;
+
+test("a payment with an added key has the bytes of the vectors", async () => {
+  const signer = sdk.onBehalfOf(payment.receipt.payer, sdk.Key.fromSeed(added_key.seed));
+  const purchase = { chain_id: network.chainId, ...payment.receipt };
+  assert.equal(await sdk.signPaymentAsync(purchase, signer, purchase.lane, BigInt(payment.nonce)), payment.encoded);
+});
+
+test("changes of keys and their records have the bytes of the vectors", () => {
+  for (const { change, details } of changes) {
+    const terms = { action: details.kind, ...change };
+    assert.deepEqual(keyChangeDetails(terms), details);
+    assert.deepEqual(sdk.keyChangeOf({ details }), terms);
+  }
+  const ringAt = (now: number) => readKeyring(keyring.keyring.account, keyring.record.value, now);
+  assert.deepEqual(ringAt(1), { ...keyring.keyring, listed: [key.key.key] });
+  const dismissed = ringAt(keyring.keyring.next_guardian_due);
+  assert.deepEqual([dismissed.guardian, dismissed.stopped], [keyring.keyring.next_guardian, false]);
+  const keyAt = (now: number) => readAccountKey(key.key.key, key.record.value, now);
+  const next = key.key.since + key.key.period;
+  assert.deepEqual(keyAt(next - 1), key.key);
+  assert.deepEqual(keyAt(next + 1), { ...key.key, spent: "0", since: next });
+});
+
+test("a grant that would mean more than it says is refused", () => {
+  const wrong = [
+    { budget: 0n },
+    { max_payment: "0" },
+    { budget: null },
+    { budget: 50 },
+    { payees: [] },
+    { limit: 5n },
+    { period: 60 },
+    { expires: Date.now() },
+    { rights: ["spend"] },
+    { rights: ["manage"], budget: 1n },
+  ];
+  for (const members of wrong) {
+    assert.throws(() => encodeGrant({ rights: ["pay"], ...members } as any), sdk.MalformedError);
+  }
+});
