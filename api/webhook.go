@@ -14,6 +14,8 @@ const (
 	WebhookReceived = "payment.received" // the account was paid
 	WebhookSent     = "payment.sent"     // the account paid another, for example a refund
 	WebhookRevoked  = "payment.revoked"  // a provisional or lost payment that may have been announced is taken back
+	WebhookFrozen   = "account.frozen"   // a case against the account was opened or changed
+	WebhookUnfrozen = "account.unfrozen" // one of its cases was closed
 	// WebhookPartReceived says that the account got a part of a payment to another payee, such as a fee.
 	WebhookPartReceived = "payment.part_received"
 )

@@ -57,16 +57,19 @@ type Change interface {
 // ParseSubject returns a subject as acts spell it, given an address in any of its forms. It refuses the
 // subject of a restart, which uses no version, and any text that no act can have.
 func ParseSubject(text string) (string, error) {
-	var issuer Address
-	if kind, address, ok := strings.Cut(text, " of "); ok && issuer.UnmarshalText([]byte(address)) == nil {
-		text = fmt.Sprintf("%s of %#x", kind, issuer[:])
+	var account Address
+	if kind, address, ok := strings.Cut(text, " of "); ok && account.UnmarshalText([]byte(address)) == nil {
+		text = fmt.Sprintf("%s of %#x", kind, account[:])
 	}
-	for _, change := range []Change{&Issue{Issuer: issuer}, &SetCap{Issuer: issuer}, new(SetReserve), new(SetOperators), new(SetValidators)} {
+	for _, change := range []Change{
+		&Issue{Issuer: account}, &SetCap{Issuer: account}, &Unfreeze{Case{Account: account}},
+		new(SetReserve), new(SetOperators), new(SetCompliance), new(SetValidators),
+	} {
 		if change.Subject() == text {
 			return text, nil
 		}
 	}
-	return "", errors.New(`a subject is "money of ADDRESS", "cap of ADDRESS", "reserve", "operators" or "validators"`)
+	return "", errors.New(`a subject is "money of ADDRESS", "cap of ADDRESS", "freezes of ADDRESS", "reserve", "operators", "compliance" or "validators"`)
 }
 
 // A Place is where in the chain an act executes.
@@ -93,6 +96,10 @@ var changeKinds = []changeKind{
 	{7, "restart", (*Restart)(nil)},
 	{8, "end", (*End)(nil)},
 	{9, "successor", (*Succeed)(nil)},
+	{10, "compliance", (*SetCompliance)(nil)},
+	{11, "freeze", (*Freeze)(nil)},
+	{12, "unfreeze", (*Unfreeze)(nil)},
+	{13, "seize", (*Seize)(nil)},
 }
 
 func (a *Act) kind() changeKind {

@@ -40,9 +40,13 @@ type Governance struct {
 	// Issuers are in rising order of address, and Versions of subject.
 	Issuers  []Issuer         `json:"issuers"`
 	Versions []SubjectVersion `json:"versions"`
+	// Compliance holds the keys that may freeze accounts and seize their money.
+	Compliance []PublicKey `json:"compliance,omitempty"`
 
 	// validators is the latest change of them. It matters only until its block closes, so snapshots and state roots leave it out.
 	validators *SetValidators
+	// cases are those of the account that an act concerns. See [Governance.WithFreezes].
+	cases []OpenCase
 }
 
 // A SubjectVersion counts the acts that have executed on one subject, and remembers the last.
@@ -89,12 +93,15 @@ func (g *Governance) findSubject(subject string) (int, bool) {
 }
 
 // Authorize checks that those who may decide on an act have signed it, and nobody else.
-// That is the issuer for an issue or a redemption, and otherwise more than two thirds of the operators.
+// That is the issuer for an issue or a redemption, compliance keys for an act on a case, and otherwise more than two thirds of the operators.
 // The caller checks that the act is for this chain.
 func (g *Governance) Authorize(a *Act) error {
 	authorize := g.authorizeOperators
-	if _, ok := a.Change.(issuersChange); ok {
+	switch a.Change.(type) {
+	case issuersChange:
 		authorize = g.authorizeIssuer
+	case caseChange:
+		authorize = g.authorizeCompliance
 	}
 	if err := authorize(a); err != nil {
 		return err
@@ -106,16 +113,21 @@ func (g *Governance) authorizeOperators(a *Act) error {
 	if len(g.Operators) == 0 {
 		return fmt.Errorf("%w: the genesis names no operators", ErrUnauthorized)
 	}
+	return checkSigners(a, g.Operators, g.Threshold(), "an operator's", "operators")
+}
+
+// checkSigners checks that enough of the keys have signed an act, and no others. Its errors call them one and all.
+func checkSigners(a *Act, keys []PublicKey, needed int, one, all string) error {
 	for i, approval := range a.Approvals {
-		if !slices.Contains(g.Operators, approval.Key) {
-			return fmt.Errorf("%w: key %#x is not an operator's", ErrUnauthorized, approval.Key[:])
+		if !slices.Contains(keys, approval.Key) {
+			return fmt.Errorf("%w: key %#x is not %s", ErrUnauthorized, approval.Key[:], one)
 		}
 		if i > 0 && compareApprovals(a.Approvals[i-1], approval) >= 0 {
 			return fmt.Errorf("%w: its signatures are repeated or out of order", ErrUnauthorized)
 		}
 	}
-	if len(a.Approvals) < g.Threshold() {
-		return fmt.Errorf("%w: %d of the %d operators have signed it, and it needs %d", ErrUnauthorized, len(a.Approvals), len(g.Operators), g.Threshold())
+	if len(a.Approvals) < needed {
+		return fmt.Errorf("%w: %d of the %d %s have signed it, and it needs %d", ErrUnauthorized, len(a.Approvals), len(keys), all, needed)
 	}
 	return nil
 }
@@ -147,8 +159,11 @@ func (g *Governance) CheckVersion(a *Act) error {
 //   - Void: the act has the wrong version or signatures, or is past its deadline. Nothing changes.
 //   - Declined: the change is not allowed now, such as an issue above the cap. The version
 //     is used up, so nobody can send the act again when it would be allowed.
-//   - Paid: the act took effect. The caller moves the money of an issue or a redemption.
+//   - Paid: the act took effect. The caller moves the money of an issue, a redemption or a seizure.
 func (g *Governance) Execute(a *Act, at Place) (*Governance, Outcome, error) {
+	if at.Committee != nil && !a.allowed(at.Committee.Protocol.Rules()) {
+		return g, Void, fmt.Errorf("%w: version %d of the protocol has no such act", ErrUnauthorized, at.Committee.Protocol)
+	}
 	err := g.CheckVersion(a)
 	if at.Slot > a.Deadline.LastSlot() && !errors.Is(err, ErrActVersionUsed) {
 		err = fmt.Errorf("%w: it was %s", ErrActLate, a.Deadline.Time().UTC().Format(time.RFC3339))
@@ -204,6 +219,9 @@ func (g *Governance) Append(b []byte) []byte {
 		b = be.AppendUint64(append(append(b, byte(len(v.Subject))), v.Subject...), v.Version)
 		b = AppendBool(append(b, v.Last[:]...), v.TookEffect)
 	}
+	if g.Version(ComplianceSubject) > 0 { // So the state of a chain without compliance keys keeps its hash.
+		b = appendKeys(b, g.Compliance)
+	}
 	return b
 }
 
@@ -222,6 +240,9 @@ func (g *Governance) Read(d *Decoder) {
 		d.Fill(v.Last[:])
 		v.TookEffect = d.Bool()
 		g.Versions = append(g.Versions, v)
+	}
+	if g.Version(ComplianceSubject) > 0 {
+		g.Compliance = readKeys(d)
 	}
 }
 

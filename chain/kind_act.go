@@ -2,7 +2,7 @@ package chain
 
 import "fmt"
 
-// An act travels as a payment. Only an issue and a redemption move money.
+// An act travels as a payment. Only an issue, a redemption and a seizure move money.
 var actKind = Kind{
 	Name: "act", Guard: ByVersion, Execute: executeAct,
 	Leg: func(r *Receipt, i int) (Posting, bool) {
@@ -36,14 +36,17 @@ func readActBody(d *Decoder, p *Payment) { p.Act, p.Purchase, p.ID = ReadWrapped
 
 // executeAct lets an act take effect only if the accounts allow its money to move.
 func executeAct(l Ledger, r *Receipt) (Outcome, Reason) {
-	next, outcome, err := l.Governance().Execute(r.Act, l.Place())
+	before := l.Governance().For(r.Act.Change.Subject(), l.Record)
+	next, outcome, err := before.Execute(r.Act, l.Place())
 	reason := ReasonFor(outcome, err)
 	if outcome == Paid {
 		if outcome, reason = l.Post(); outcome != Paid {
-			next = l.Governance().Decline(r.Act)
+			next = before.Decline(r.Act)
 		}
 	}
-	l.SetGovernance(next)
+	if outcome.Settles() {
+		next.store(l, r.Act)
+	}
 	return outcome, reason
 }
 
@@ -54,6 +57,10 @@ func (a *Act) money() (_ Posting, reference string) {
 		return Posting{To: change.To, Amount: change.Amount, Type: Issued}, change.Reference
 	case *Redeem:
 		return Posting{From: change.Issuer, Amount: change.Amount, Type: Redeemed}, change.Reference
+	case *Seize:
+		return Posting{From: change.Account, To: change.To, Amount: change.Amount}, change.Reference
+	case caseChange:
+		return Posting{From: change.about().Account, Type: Noted}, change.about().Reference
 	}
 	return Posting{Type: Noted}, ""
 }

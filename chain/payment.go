@@ -53,6 +53,9 @@ func (p *Payment) AddTo(batch *Batch) {
 	switch scheme := p.Scheme(); {
 	case scheme == &ed25519Scheme:
 		batch.Add(p.Key, p.Digest(), p.Signature)
+	case scheme.endorsed != nil:
+		batch.Add(p.Key, p.Digest(), p.Signature)
+		batch.addVerdict(scheme.endorsed(*p))
 	case scheme.Slow:
 		batch.addVerdict(p.Verify())
 	default:

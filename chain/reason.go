@@ -23,6 +23,8 @@ const (
 	// HoldClosed and CaptureMismatch occur only for holds, captures and releases. [Hold.Fits] tells the mismatches apart.
 	HoldClosed      Reason = 12
 	CaptureMismatch Reason = 13
+	// PayerFrozen and PayeeFrozen are the work of a [Freeze].
+	PayerFrozen, PayeeFrozen Reason = 10, 11
 
 	// AlreadyPaid means that another purchase has paid the same request, or the same row of a payout.
 	AlreadyPaid Reason = 14
@@ -34,12 +36,14 @@ var reasons = [...]struct{ name, explanation string }{
 	InsufficientFunds: {"insufficient_funds", "the payer has too little"},
 	PayerReserve:      {"payer_reserve", "the payer's account is new, and must keep the reserve for now"},
 	PayeeReserve:      {"payee_reserve", "the payee has no account, and for now opening one takes at least the reserve"},
+	PayerFrozen:       {"payer_frozen", "the payer's account is frozen"},
+	PayeeFrozen:       {"payee_frozen", "a payee's account is frozen, and cannot be paid"},
 	OverCap:           {"over_cap", "the issue would exceed the issuer's cap, or the largest possible supply"},
 	OverOutstanding:   {"over_outstanding", "the redemption is more than the issuer has outstanding"},
-	NotAllowed:        {"not_allowed", "the change cannot follow the present validators or operators"},
 	HoldClosed:        {"hold_closed", "the payee has no such open hold: it was captured or released, has expired, or was never placed"},
 	CaptureMismatch:   {"capture_mismatch", "the capture does not fit its hold: it repeats a reference, takes more than is left, leaves out a part, or is one too many"},
 	AlreadyPaid:       {"already_paid", "it has been paid already"},
+	NotAllowed:        {"not_allowed", "the change cannot follow the present validators, operators or open cases"},
 	StorageReserve:    {"storage_reserve", "the account must keep more in its balance for the holds, keys and other records that it has"},
 }
 

@@ -14,6 +14,7 @@ type TableInfo struct {
 }
 
 var tables = [256]TableInfo{
+	FreezesTable:  {Name: "freezes"},
 	StandingTable: {Name: "standing"},
 	HoldsTable:    {Name: "hold", Expire: expireHold},
 	KeyringsTable: {Name: "keyrings"},

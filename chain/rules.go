@@ -16,6 +16,10 @@ const (
 type Rules struct {
 	// OldestClient is the lowest version that a client must implement to verify a chain of this version.
 	OldestClient Protocol
+	// P256 says that P-256 keys can sign, plainly and with WebAuthn.
+	P256 bool
+	// Freezes says that the operators can appoint compliance keys, which freeze accounts and seize money.
+	Freezes bool
 	// VotesNameRestarts says that a vote in a restart's epoch names that restart: see [Committee.VoteScope].
 	VotesNameRestarts bool
 	// OneHistory says that no lock has been given up since the chain reached this version, and that none will be.
@@ -56,6 +60,8 @@ var rules = [...]Rules{
 		OneHistory:        true,
 		RequestsPaidOnce:  true,
 		Payouts:           true,
+		P256:              true,
+		Freezes:           true,
 		AnswersProbes:     true,
 		MarkerLifetime:    15 * time.Minute,
 		LargePackets:      true,

@@ -23,10 +23,12 @@ type Scheme struct {
 	signatures func(p Payment) (digest Hash, _ []Approval)
 	// cost is how many Ed25519 signatures admission counts the payment as, if not one.
 	cost func(p Payment) int
+	// endorsed, if set, checks all but Payment.Signature, which can then join a batch.
+	endorsed func(p Payment) bool
 }
 
 // The functions take payments by value because a pointer that is passed to one would move its payment to the heap.
-var schemes = []*Scheme{&ed25519Scheme, &transferScheme, &actScheme, &ethereumScheme}
+var schemes = []*Scheme{&ed25519Scheme, &transferScheme, &actScheme, &ethereumScheme, &p256Scheme, &webAuthnScheme}
 
 func schemeWithCode(code uint8) *Scheme {
 	for _, scheme := range schemes {

@@ -12,11 +12,15 @@ var ed25519Scheme = Scheme{
 }
 
 func readEd25519Body(d *Decoder, p *Payment) {
+	p.readSigned(d)
+	p.identify(p.Key.Address())
+}
+
+func (p *Payment) readSigned(d *Decoder) {
 	d.Fill(p.Key[:])
 	p.Nonce = d.Uint64()
 	p.readTerms(d)
 	d.Fill(p.Signature[:])
-	p.identify(p.Key.Address())
 }
 
 // Sign makes a payment out of a purchase, whose payer becomes the key's own account.

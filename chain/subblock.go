@@ -100,6 +100,15 @@ func (s *SubBlock) Read(d *Decoder) {
 	d.Fill(s.Signature[:])
 }
 
+// Signatures returns what the sub-block costs to check, as [Payment.Signatures] counts.
+func (s *SubBlock) Signatures() int {
+	total := 1
+	for i := range s.Payments {
+		total += s.Payments[i].Signatures()
+	}
+	return total
+}
+
 // ActBytes returns the size of the sub-block's acts, which counts against MaxLaneActBytes.
 func (s *SubBlock) ActBytes() (total int) {
 	for i := range s.Payments {

@@ -174,6 +174,8 @@ func (s *sample) vectors() object {
 		"refund":      refundVector(s.refund()),
 		"sales":       s.saleVectors(),
 		"acts":        s.actVectors(),
+		"p256":        s.p256Vectors(),
+		"freezes":     s.freezeVectors(),
 		"successor":   s.successorVector(),
 		"epochs":      s.epochVectors(),
 		"sub_block":   subBlock,

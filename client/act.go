@@ -43,7 +43,11 @@ func (c *Client) governanceAt(ctx context.Context, l *link) (answer api.Governan
 // Save the act before submitting it, and after any failure submit that same act again.
 // Draft another in its place only if [SafeToDraftAfresh] says so: otherwise both may issue the money.
 func (c *Client) Draft(ctx context.Context, change chain.Change, lifetime time.Duration) (*chain.Act, error) {
-	state, err := c.Governance(ctx)
+	var state *chain.Governance
+	err := c.nodes.read(ctx, func(l *link) (err error) {
+		state, err = c.stateFor(ctx, l, change)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -52,13 +56,13 @@ func (c *Client) Draft(ctx context.Context, change chain.Change, lifetime time.D
 		return nil, err
 	}
 	if validators, ok := change.(*chain.SetValidators); ok {
-		if _, err := c.Network().OperatorsAfter(state.Governance.Succession); err != nil {
+		if _, err := c.Network().OperatorsAfter(state.Succession); err != nil {
 			return nil, err
 		}
 		bound := *validators
-		bound.Succession, change = chain.SuccessionHash(state.Governance.Succession), &bound
+		bound.Succession, change = chain.SuccessionHash(state.Succession), &bound
 	}
-	return NewAct(c.Network().ID, state.Governance.Version(change.Subject()), now.Add(lifetime), change), nil
+	return NewAct(c.Network().ID, state.Version(change.Subject()), now.Add(lifetime), change), nil
 }
 
 // NewAct is [Client.Draft] for a machine without a network, whose user knows the version.
@@ -221,7 +225,7 @@ func (s *submission) fate(ctx context.Context, l *link) (Receipt, error) {
 	err := s.nodes.followUp(ctx, l, 0, api.MethodAct, api.ActParams{Subject: s.act.Change.Subject(), Version: s.act.Version}, &answer)
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodePruned {
 		// The state still knows each subject's latest act. That is only the node's word, so it cannot justify another act.
-		if state, err := s.client.governanceAt(ctx, l); err == nil && errors.Is(state.Governance.CheckVersion(s.act), chain.ErrActRepeated) {
+		if state, err := s.client.stateFor(ctx, l, s.act.Change); err == nil && errors.Is(state.CheckVersion(s.act), chain.ErrActRepeated) {
 			return Receipt{}, chain.ErrActRepeated
 		}
 	}
@@ -233,10 +237,10 @@ func (s *submission) fate(ctx context.Context, l *link) (Receipt, error) {
 
 // recall finds the fate of an ended chain's act. The successor has inherited the versions, so one that is unused here was not used up to the base.
 func (s *submission) recall(ctx context.Context, l *link) (Receipt, error) {
-	switch state, err := s.client.governanceAt(ctx, l); {
+	switch state, err := s.client.stateFor(ctx, l, s.act.Change); {
 	case err != nil:
 		return Receipt{}, err
-	case state.Governance.Version(s.act.Change.Subject()) > s.act.Version:
+	case state.Version(s.act.Change.Subject()) > s.act.Version:
 	case s.suspected:
 		return Receipt{}, fmt.Errorf("the act is %w", ErrLost)
 	default:
@@ -264,10 +268,10 @@ func (s *submission) doubtLateness(ctx context.Context, l *link) (Receipt, error
 		return Receipt{}, err
 	}
 	s.nodes.known.saw(chain.Final, latest.Anchor.Headers[0].Seq)
-	switch state, err := s.client.governanceAt(ctx, l); {
+	switch state, err := s.client.stateFor(ctx, l, s.act.Change); {
 	case err != nil:
 		return Receipt{}, err
-	case errors.Is(state.Governance.CheckVersion(s.act), chain.ErrActVersionUsed):
+	case errors.Is(state.CheckVersion(s.act), chain.ErrActVersionUsed):
 		return s.fate(ctx, l)
 	case s.suspected:
 		return Receipt{}, fmt.Errorf("%w, so it never took effect and never will", chain.ErrActLate)

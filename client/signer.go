@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto"
+	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -49,11 +50,15 @@ func LoadKey(path string) (chain.PrivateKey, error) { return keyfile.Load(path) 
 // ErrSigner is wrapped by the error about a [Signer] that failed, or gave a signature that does not verify.
 var ErrSigner = errors.New("the signer failed")
 
-// NewSigner adapts an Ed25519 [crypto.Signer], which is what libraries for hardware modules and key services provide.
+// NewSigner adapts an Ed25519 or P-256 [crypto.Signer], which is what libraries for secure chips, hardware modules
+// and key services provide. A P-256 key is asked only once for each purchase.
 func NewSigner(key crypto.Signer) (Signer, error) {
+	if public, ok := key.Public().(*ecdsa.PublicKey); ok {
+		return newP256Signer(key, public)
+	}
 	public, ok := key.Public().(ed25519.PublicKey)
 	if !ok || len(public) != ed25519.PublicKeySize {
-		return nil, fmt.Errorf("a signer needs an Ed25519 key, not a %T", key.Public())
+		return nil, fmt.Errorf("a signer needs an Ed25519 or P-256 key, not a %T", key.Public())
 	}
 	return standardSigner{key, chain.PublicKey(public)}, nil
 }

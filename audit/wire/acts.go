@@ -21,7 +21,10 @@ const (
 	changeKey = 3 // the only edit of the validators that the audit makes
 )
 
-var actNames = map[int]string{Issue: "issue", Redeem: "redeem", Cap: "cap", Reserve: "reserve", Validators: "validators"}
+var actNames = map[int]string{
+	Issue: "issue", Redeem: "redeem", Cap: "cap", Reserve: "reserve", Validators: "validators",
+	Compliance: "compliance", Freeze: "freeze", Unfreeze: "unfreeze", Seize: "seize",
+}
 
 // SignedAct is an act as a receipt shows it.
 type SignedAct struct {
@@ -42,6 +45,9 @@ type Act struct {
 	Epoch             uint64
 	Keys              map[int]Bytes // the seats that get new keys
 	Follows           Bytes         // the digest of the act that began the present epoch, unless that is epoch 0
+	Account           Bytes         // of a case
+	Receiving         bool          // of a freeze
+	Officers          []Bytes       // the new compliance keys
 
 	// Decoding fills in these.
 	Digest  Bytes
@@ -53,6 +59,8 @@ func (a Act) Subject() string {
 	switch a.Kind {
 	case Issue, Redeem:
 		return "money of " + a.Issuer.String()
+	case Freeze, Unfreeze, Seize:
+		return "freezes of " + a.Account.String()
 	case Cap:
 		return "cap of " + a.Issuer.String()
 	}
@@ -70,6 +78,10 @@ func (a Act) change() Bytes {
 	switch a.Kind {
 	case Issue, Redeem:
 		return a.Issuer + a.Payee + u64(a.Amount) + text(a.Reference) + a.Salt
+	case Freeze, Unfreeze, Seize:
+		return a.caseChange()
+	case Compliance:
+		return keyList(a.Officers)
 	case Cap:
 		return a.Issuer + u64(a.Amount)
 	case Reserve:
@@ -119,6 +131,12 @@ func (d *decoder) act(chain Bytes) Act {
 	case Redeem:
 		a.Issuer, a.Amount, a.Reference = d.take(20), d.number(8), string(d.take(int(d.number(1))))
 		a.Salt = d.take(8)
+	case Freeze, Unfreeze, Seize:
+		d.caseChange(&a)
+	case Compliance:
+		for count := d.number(4); count > 0 && !d.failed; count-- {
+			a.Officers = append(a.Officers, d.take(32))
+		}
 	case Cap:
 		a.Issuer, a.Amount = d.take(20), d.number(8)
 	case Reserve:
@@ -159,6 +177,8 @@ func (d *decoder) wrappedAct(chain Bytes, lane int) Payment {
 		p.Payee, p.Amount, p.Reference = a.Payee, a.Amount, a.Reference
 	case Redeem:
 		p.Payer, p.Amount, p.Reference = a.Issuer, a.Amount, a.Reference
+	case Freeze, Unfreeze, Seize:
+		p.Payer, p.Payee, p.Amount, p.Reference = a.Account, cmp.Or(a.Payee, p.Payee), a.Amount, a.Reference
 	}
 	return Payment{Purchase: p, Lane: lane, Decision: &a, Encoded: chain + u8(lane) + u8(actBody) + u32(expiry) + raw}
 }
@@ -171,6 +191,7 @@ type Governance struct {
 	FreePerDay uint64    `json:"free_accounts_per_day"`
 	Issuers    []Issuer  `json:"issuers"`
 	Versions   []Version `json:"versions"`
+	Compliance []Bytes   `json:"compliance,omitempty"`
 }
 
 // Issuer is an account that may issue money.
@@ -204,8 +225,15 @@ func (g Governance) Authorizes(a Act) bool {
 		return len(a.Signers) == 1 && address(a.Signers[0]) == a.Issuer &&
 			slices.ContainsFunc(g.Issuers, func(i Issuer) bool { return i.Address == a.Issuer })
 	}
-	stranger := func(key Bytes) bool { return !slices.Contains(g.Operators, key) }
-	return len(a.Signers) > 2*len(g.Operators)/3 && !slices.ContainsFunc(a.Signers, stranger)
+	keys, needed := g.Operators, 2*len(g.Operators)/3+1
+	switch a.Kind {
+	case Freeze, Unfreeze:
+		keys, needed = g.Compliance, 1
+	case Seize:
+		keys, needed = g.Compliance, 2
+	}
+	stranger := func(key Bytes) bool { return !slices.Contains(keys, key) }
+	return len(a.Signers) >= needed && !slices.ContainsFunc(a.Signers, stranger)
 }
 
 // Hash is the governance's part of a state root, provided that the operators were never replaced.
@@ -221,6 +249,9 @@ func (g Governance) Hash() Bytes {
 	state += u32(uint64(len(g.Versions)))
 	for _, v := range g.Versions {
 		state += text(v.Subject) + u64(v.Version) + v.Last + flag(v.TookEffect)
+	}
+	if g.Next("compliance") > 0 {
+		state += keyList(g.Compliance)
 	}
 	return hash(tagGovernance, state)
 }

@@ -27,6 +27,7 @@ type benchCommand struct {
 	Bursts          scenario.Bursts     `placeholder:"2500/1s" help:"Send half of the built-in mix through one lane, and so many purchases at once in each period."`
 	Uneven          scenario.Unevenness `placeholder:"SHARE" help:"Pause each validator for a changing share of its time, up to this one, such as 0.8."`
 	EthShare        float64             `help:"The share of purchases, from 0 to 1, that are sent as Ethereum transfers."`
+	P256Percent     int                 `name:"p256-percent" placeholder:"N" help:"Let so many percent of the payers sign with P-256."`
 	Clients         load.Clients        `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
 	GoClientPercent int                 `placeholder:"N" help:"With shipped clients, have the Go client itself pay so many percent of the purchases."`
 	TapPercent      float64             `default:"0.3" help:"With shipped clients, make so many percent of the purchases whole sales by the Go client, with connected, idle and new wallets and tills."`
@@ -48,7 +49,8 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	config := bench.Config{
 		Scenario: scenario.Scenario{
-			Validators: shape.Validators, Readers: shape.Readers, Accounts: shape.Accounts, Balance: uint64(shape.Balance),
+			P256Percent: c.P256Percent,
+			Validators:  shape.Validators, Readers: shape.Readers, Accounts: shape.Accounts, Balance: uint64(shape.Balance),
 			LaterAccounts: shape.LaterAccounts, Map: shape.Map, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Bursts: c.Bursts, Uneven: c.Uneven,
 		},
 		Seed: seedOrNew(c.Seed), EthShare: c.EthShare, RandomFaults: c.RandomFaults, Dir: shape.Dir,

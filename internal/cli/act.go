@@ -49,7 +49,7 @@ func (c *actShowCommand) Run(out io.Writer) error {
 
 type actSignCommand struct {
 	File    string     `arg:"" help:"The act's file."`
-	Key     string     `required:"" placeholder:"FILE" help:"The operator's or issuer's key."`
+	Key     string     `required:"" placeholder:"FILE" help:"The key of the operator, the issuer or the compliance officer."`
 	Out     string     `placeholder:"FILE" help:"Write the signed act here, and leave the first file as it is."`
 	ChainID chain.Hash `name:"chain-id" env:"KESTREL_CHAIN_ID" placeholder:"ID" help:"Refuse an act for any other chain."`
 	Yes     bool       `help:"Sign without asking."`

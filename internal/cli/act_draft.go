@@ -19,6 +19,10 @@ type actDraftCommand struct {
 	Redeem     draftRedeemCommand     `cmd:"" help:"Destroy money from the issuer's own account. The issuer signs it."`
 	Cap        draftCapCommand        `cmd:"" help:"Make an account an issuer, or change its cap."`
 	Reserve    draftReserveCommand    `cmd:"" help:"Change how many new accounts a day are free, and what those beyond them must keep."`
+	Compliance draftComplianceCommand `cmd:"" help:"Appoint the keys that may freeze accounts and seize their money."`
+	Freeze     draftFreezeCommand     `cmd:"" help:"Stop an account's payments under a case. A compliance key signs it."`
+	Unfreeze   draftUnfreezeCommand   `cmd:"" help:"Close one case of a frozen account. A compliance key signs it."`
+	Seize      draftSeizeCommand      `cmd:"" help:"Take money from a frozen account. Two compliance keys sign it."`
 	Operators  draftOperatorsCommand  `cmd:"" help:"Replace the operators' keys."`
 	Validators draftValidatorsCommand `cmd:"" help:"Add, remove, re-key or move validators, or switch the protocol's version, on the running chain."`
 	Restart    draftRestartCommand    `cmd:"" help:"Restart a chain that cannot help itself, from a certified partial block."`
@@ -27,15 +31,24 @@ type actDraftCommand struct {
 
 // draftFlags are common to all kinds of act.
 type draftFlags struct {
-	Out         string        `required:"" placeholder:"FILE" help:"The file to make. It must not exist, so that a script which runs again cannot draft a second act."`
+	Out string `required:"" placeholder:"FILE" help:"The file to make. It must not exist, so that a script which runs again cannot draft a second act."`
+	composeFlags
+}
+
+func (f *draftFlags) draft(ctx context.Context, out io.Writer, change chain.Change) error {
+	return f.draftTo(ctx, out, f.Out, change)
+}
+
+// composeFlags give an act its chain, its version and its deadline.
+type composeFlags struct {
 	ValidFor    time.Duration `default:"72h" help:"How long the act can wait for signatures before it is too late (default: ${default})."`
 	FromVersion *uint64       `placeholder:"N" help:"The version that the act changes (default: the current one, from a node)."`
 	Genesis     string        `placeholder:"DIR" help:"With --from-version: take the network from this folder, and ask no node."`
 	clientFlags
 }
 
-// draft writes an act for a change, and shows it.
-func (f *draftFlags) draft(ctx context.Context, out io.Writer, change chain.Change) error {
+// draftTo writes an act for a change, and shows it.
+func (f *composeFlags) draftTo(ctx context.Context, out io.Writer, path string, change chain.Change) error {
 	if f.ValidFor <= 0 || f.ValidFor > 366*24*time.Hour {
 		return exitError{errors.New("--valid-for must be above zero and at most a year"), exitUsage}
 	}
@@ -50,7 +63,7 @@ func (f *draftFlags) draft(ctx context.Context, out io.Writer, change chain.Chan
 	if f.FromVersion != nil {
 		file.Act.Version = *f.FromVersion
 	}
-	return createDraft(out, file, f.Out)
+	return createDraft(out, file, path)
 }
 
 func createDraft(out io.Writer, file *actfile.File, path string) error {
@@ -65,7 +78,7 @@ func showDraft(out io.Writer, file *actfile.File, path string) error {
 	return err
 }
 
-func (f *draftFlags) composeOnline(ctx context.Context, change chain.Change) (*actfile.File, error) {
+func (f *composeFlags) composeOnline(ctx context.Context, change chain.Change) (*actfile.File, error) {
 	c, err := f.connect(ctx)
 	if err != nil {
 		return nil, err
@@ -75,7 +88,7 @@ func (f *draftFlags) composeOnline(ctx context.Context, change chain.Change) (*a
 	return &actfile.File{Network: c.Network(), Act: act}, err
 }
 
-func (f *draftFlags) composeOffline(_ context.Context, change chain.Change) (*actfile.File, error) {
+func (f *composeFlags) composeOffline(_ context.Context, change chain.Change) (*actfile.File, error) {
 	if f.FromVersion == nil {
 		return nil, exitError{errors.New("--genesis needs --from-version"), exitUsage}
 	}

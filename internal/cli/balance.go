@@ -49,5 +49,8 @@ func (b *balanceCommand) Run(ctx context.Context, out io.Writer) error {
 	if balance.Held > 0 {
 		amounts += fmt.Sprintf(" available, and %v held", balance.Held)
 	}
+	if balance.Flags&chain.FrozenPaying != 0 {
+		trust = "frozen, " + trust
+	}
 	return show(out, b.JSON, balance, fmt.Sprintf("%s (%s, as of block %d, part %d)\n", amounts, trust, balance.AsOf.Block, balance.AsOf.Part))
 }

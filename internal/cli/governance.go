@@ -35,6 +35,9 @@ func (g *governanceCommand) Run(ctx context.Context, out io.Writer) error {
 	for _, key := range state.Operators {
 		fmt.Fprintf(text, "  %#x\n", key[:])
 	}
+	for _, key := range state.Compliance {
+		fmt.Fprintf(text, "compliance %#x\n", key[:])
+	}
 	for _, issuer := range state.Issuers {
 		fmt.Fprintf(text, "issuer     %v has %v outstanding, under a cap of %v\n", issuer.Address, issuer.Outstanding, issuer.Cap)
 	}

@@ -183,6 +183,9 @@ func describePage(page *api.PaymentPage, viewer func(*api.IndexedPayment) chain.
 		if p.IsRefund {
 			state += " refund"
 		}
+		if _, onCase := p.Case(); onCase {
+			state += " " + p.Act.Kind()
+		}
 		if state += holdNote(p); p.Reason != 0 {
 			state += fmt.Sprintf(" (%v)", p.Reason)
 		}

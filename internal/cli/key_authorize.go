@@ -20,6 +20,11 @@ func (k *keyName) UnmarshalText(text []byte) error {
 	if !bytes.HasPrefix(text, []byte("0x")) || len(text) == len("0x")+2*len(k) {
 		return (*account)(k).UnmarshalText(text)
 	}
+	if p256 := new(chain.P256Key); len(text) == len("0x")+2*len(p256) {
+		err := p256.UnmarshalText(text)
+		*k = keyName(p256.Address())
+		return err
+	}
 	var public chain.PublicKey
 	if err := public.UnmarshalText(text); err != nil {
 		return fmt.Errorf("give a public key, its address or a key file: %w", err)

@@ -45,6 +45,7 @@ type OperatorCommands struct {
 	Key        keyCommand        `cmd:"" group:"Everyone" help:"Make a key, or manage an account's keys, mandates and guardian."`
 	Validators validatorsCommand `cmd:"" group:"Everyone" help:"List the present validators, verified from the genesis."`
 	Status     statusCommand     `cmd:"" group:"Everyone" help:"Show whether nodes are current, and where they stand."`
+	Frozen     frozenCommand     `cmd:"" group:"Everyone" help:"Say whether an account is frozen, and under which cases."`
 	Completion completionCommand `cmd:"" group:"Everyone" help:"Print a completion script for a shell."`
 
 	Genesis    genesisCommand    `cmd:"" group:"Operators" help:"Assemble a network's genesis from public keys and opening accounts."`

@@ -207,11 +207,15 @@ func (s *statementCommand) rowsOf(r *api.Receipt, isRefund bool) (rows [][]strin
 	if isRefund {
 		refunds = r.Refunds.String()
 	}
-	for p := range r.Postings() {
+	postings, reference := r.Postings(), r.Reference
+	if _, onCase := r.Case(); onCase { // A freeze moves nothing, but belongs in the books.
+		postings, reference = r.Legs(), r.Act.Kind()+": "+reference
+	}
+	for p := range postings {
 		if amount, concerned := change(&p, chain.Address(s.Account)); concerned && p.Type != chain.Held {
 			rows = append(rows, []string{
 				r.Time.Time().In(s.days.zone).Format("2006-01-02T15:04:05.000Z07:00"), strconv.FormatUint(r.Block, 10), r.ID.String(),
-				p.From.String(), p.To.String(), amount, table.Defuse(r.Reference), refunds,
+				p.From.String(), p.To.String(), amount, table.Defuse(reference), refunds,
 			})
 		}
 	}

@@ -34,7 +34,12 @@ async function balance(address) {
   const found = await ask(`accounts/${address}/balance`, { level: "locked" }).catch(() => null);
   if (!found) return card("Balance", "", element("p", { className: "warn" }, "Not known just now: the index could not ask a current node."));
   const held = found.held && found.held !== "0" ? [element("p", {}, "That is available. Another ", money(formatAmount(found.held)), " is held.")] : [];
-  return card("Balance", faint(`Locked, as of block ${count(found.as_of.block)}`), element("p", { className: "sum" }, money(formatAmount(found.balance))), ...held);
+  return card("Balance", faint(`Locked, as of block ${count(found.as_of.block)}`), element("p", { className: "sum" }, money(formatAmount(found.balance))), ...held, freeze(found));
+}
+
+function freeze({ flags }) {
+  const [frozenPaying, frozenReceiving] = [16, 32];
+  return flags & frozenPaying ? element("p", { className: "warn" }, `Frozen: it cannot pay${flags & frozenReceiving ? " or be paid" : ""}.`) : "";
 }
 
 async function totals(address, now) {

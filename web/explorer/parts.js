@@ -47,7 +47,7 @@ export const sourceOf = ({ payer, of_hold }) => of_hold?.from ?? payer;
 
 export function kindOf({ act, is_refund, details }) {
   if (["hold", "capture", "release"].includes(details?.kind)) return details.kind;
-  if (act) return { issue: "issue", redeem: "redemption" }[act.kind] ?? "act";
+  if (act) return { issue: "issue", redeem: "redemption", freeze: "freeze", unfreeze: "unfreeze", seize: "seizure" }[act.kind] ?? "act";
   return is_refund ? "refund" : "payment";
 }
 

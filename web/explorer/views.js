@@ -115,7 +115,7 @@ async function payment({ page }, id) {
   const { payment: found, refunded, payments: refunds, next } = answer;
   revocable = found.level === "provisional" && id;
   const party = (address) => isAccount(address) && mono(link("account", address));
-  const title = { payment: "Payment", refund: "Refund", hold: "Hold", capture: "Capture", release: "Release", issue: "Issue of money", redemption: "Redemption", act: "Administrative act" }[kindOf(found)];
+  const title = { payment: "Payment", refund: "Refund", hold: "Hold", capture: "Capture", release: "Release", issue: "Issue of money", redemption: "Redemption", freeze: "Freeze", unfreeze: "End of a freeze", seizure: "Seizure", act: "Administrative act" }[kindOf(found)];
   const original = found.refunds && describeOriginal(found);
   const content = [
     headline(title, badge(found.hold?.state ?? refundState(found) ?? found.outcome)),

@@ -51,11 +51,13 @@ const reasons = {
   insufficient_funds: "The payer has too little.",
   payer_reserve: "The payer's account is new, and must keep the reserve for now.",
   payee_reserve: "The payee has no account, and for now opening one takes at least the reserve.",
+  payer_frozen: "The payer's account is frozen.",
+  payee_frozen: "A payee's account is frozen, and cannot be paid.",
   over_cap: "The issue would exceed the issuer's cap, or the largest possible supply.",
   storage_reserve: "The account must keep more in its balance for its holds, keys and other records.",
   hold_closed: "The payee has no such open hold.",
   capture_mismatch: "The capture repeats an earlier one, or does not fit its hold.",
   over_outstanding: "The redemption is more than the issuer has outstanding.",
-  not_allowed: "The change cannot follow the present validators or operators.",
+  not_allowed: "The change cannot follow the present validators, operators or open cases.",
 };
 export const whyDeclined = (receipt) => reasons[receipt.reason];

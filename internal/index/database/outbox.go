@@ -98,6 +98,10 @@ func webhookFor(account chain.Address, r *api.Receipt) (kind string, moved chain
 		kind = api.WebhookHoldPlaced
 	case r.IsRelease():
 		kind = api.WebhookHoldReleased
+	case r.Act != nil && r.Act.Kind() == "freeze":
+		kind = api.WebhookFrozen
+	case r.Act != nil && r.Act.Kind() == "unfreeze":
+		kind = api.WebhookUnfrozen
 	case !most.posted:
 	case most.side == Payer:
 		kind = api.WebhookSent

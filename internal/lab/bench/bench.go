@@ -93,6 +93,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 func (r *run) shape() devnet.Config {
 	s := r.Scenario
 	return devnet.Config{
+		KeyMix:     devnet.KeyMix(s.P256Percent),
 		Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts, LaterAccounts: s.LaterAccounts, Balance: chain.Amount(s.Balance),
 		EthereumAccounts: r.ethereumAccounts, Map: s.Map, Dir: r.Dir, Program: r.Program,
 	}
@@ -172,6 +173,7 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 		return nil, fmt.Errorf("copying disks to rewind to: %w", err)
 	}
 	r.load, err = load.Prepare(ctx, load.Config{
+		KeyMix:  devnet.KeyMix(r.Scenario.P256Percent),
 		Network: r.network.Genesis.Network, Validators: Endpoints(r.network.Validators), Readers: Endpoints(r.network.Readers),
 		LaterAccounts: r.Scenario.LaterAccounts, Map: r.Scenario.Map, FarDialer: r.network.ClientDialer,
 		Schedule: r.schedule, Balance: chain.Amount(r.Scenario.Balance), Clients: r.Clients, GoClientPercent: r.GoClientPercent, TapPercent: r.TapPercent, JSONSends: r.JSONSends, History: history, Progress: r.Progress,

@@ -69,6 +69,7 @@ type checker struct {
 	later   []*history.Later
 	model   *model
 	money   moneyTally
+	frozen  freezeTally
 	settled replayMemory
 	workers *workers
 	finalChain
@@ -83,11 +84,11 @@ type checker struct {
 
 func newChecker(limits Limits) *checker {
 	return &checker{
-		limits:     limits,
-		promised:   limits.over(promisedBounds),
-		outer:      limits.over(outerBounds),
-		doubts:     map[*history.Fault]*doubt{},
-		money:      newMoneyTally(),
+		limits:   limits,
+		promised: limits.over(promisedBounds),
+		outer:    limits.over(outerBounds),
+		doubts:   map[*history.Fault]*doubt{},
+		money:    newMoneyTally(), frozen: freezeTally{},
 		settled:    replayMemory{},
 		workers:    newWorkers(),
 		finalChain: newFinalChain(),

@@ -126,6 +126,9 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 			if signed.Act != nil && statedOutcome(p, len(receipts), entry.Outcome) == chain.Paid {
 				c.tallyAct(signed.Act, h.Seq)
 			}
+			if (signed.Act != nil || len(c.frozen) > 0) && statedOutcome(p, len(receipts), entry.Outcome) == chain.Paid {
+				c.tallyFreezes(new(signed.Unexecuted()), h.Seq)
+			}
 			c.model.Apply(&entry.Effect)
 			c.add(entry)
 			c.settled.add(signed.ID, h.Seq, len(receipts), entry.Outcome)

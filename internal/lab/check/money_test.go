@@ -28,7 +28,26 @@ func issue(amount chain.Amount, version uint64, key chain.PrivateKey) func(chain
 	}
 }
 
+// afterFreeze puts a freeze of payer 1 in place of partial block 33's payments, and then one from payer to payee, which the chain pays.
+func (r *run) afterFreeze(payer, payee int) {
+	r.spoil(true, func(sub *chain.SubBlock) {
+		next, about := sub.Payments[ordinary].Purchase, chain.Case{Account: r.payers[1].Account(), Reference: "1"}
+		sub.Payments, next.Payee = nil, r.payers[payee].Account()
+		for _, change := range []chain.Change{&chain.SetCompliance{Keys: []chain.PublicKey{operatorKey.Public()}}, &chain.Freeze{Case: about, Receiving: true}} {
+			act := &chain.Act{Chain: sub.Chain, Deadline: next.Expiry, Change: change}
+			act.Approve(operatorKey)
+			sub.Payments = append(sub.Payments, *act.Payment(sub.Lane, next.Expiry))
+		}
+		sub.Payments = append(sub.Payments, next.Sign(sub.Chain, sub.Lane, 0, r.payers[payer]))
+	})
+	for i := range 3 {
+		r.misexecute(i, chain.Paid)
+	}
+}
+
 var moneyPlants = []plant{
+	{name: "frozen account pays", promise: SoundLedger, rule: "money left a frozen account", also: Verdicts, inChain: func(r *run) { r.afterFreeze(1, 2) }},
+	{name: "frozen account is paid", promise: SoundLedger, rule: "money reached an account that is frozen for receiving", also: Verdicts, inChain: func(r *run) { r.afterFreeze(2, 1) }},
 	{name: "payment to the zero address paid", promise: SoundLedger, rule: "an outcome differs from the model's", also: Verdicts, inChain: func(r *run) {
 		r.spoil(true, func(sub *chain.SubBlock) {
 			lost := sub.Payments[ordinary].Purchase

@@ -41,6 +41,7 @@ type Config struct {
 	InUse func(account int) bool
 	// EthereumAccounts are funded as well, and have secp256k1 keys.
 	EthereumAccounts int
+	KeyMix           KeyMix
 	// Balance is each account's opening balance.
 	Balance chain.Amount
 	// Reserve and FreeAccountsPerDay go into a new genesis.
@@ -68,6 +69,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("a network cannot have %d read nodes", c.Readers)
 	case c.Accounts < 2:
 		return fmt.Errorf("a network needs at least 2 accounts, not %d", c.Accounts)
+	case c.KeyMix < 0 || c.KeyMix > 100:
+		return fmt.Errorf("from 0 to 100 percent of the accounts can use P-256, not %d", c.KeyMix)
 	case c.LaterAccounts < 0 || c.LaterAccounts > 0 && (c.Balance == 0 || uint64(c.LaterAccounts) > math.MaxUint64/uint64(c.Balance)):
 		return fmt.Errorf("%d later accounts cannot be opened with %v each", c.LaterAccounts, c.Balance)
 	}

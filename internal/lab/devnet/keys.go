@@ -40,7 +40,7 @@ func openingAccounts(ctx context.Context, config Config) ([]chain.Account, error
 	accounts := make([]chain.Account, config.Accounts+config.EthereumAccounts)
 	onAllCores(ctx, len(accounts), func(i int) {
 		if accounts[i].Balance = config.Balance; i < config.Accounts {
-			accounts[i].Address = AccountKey(i).Public().Address()
+			accounts[i].Address = config.KeyMix.Address(i)
 		} else {
 			accounts[i].Address = EthereumAddress(i - config.Accounts)
 		}

@@ -78,7 +78,7 @@ func (n *Network) inventPast(ctx context.Context) error {
 func (n *Network) openLaterAccounts(ctx context.Context) (*ledger.Ledger, error) {
 	onAllCores(ctx, len(n.Past.Accounts), func(i int) {
 		if index := n.config.Accounts + i; n.config.InUse == nil || n.config.InUse(index) {
-			n.Past.Accounts[i] = AccountKey(index).Public().Address()
+			n.Past.Accounts[i] = n.config.KeyMix.Address(index)
 		} else {
 			digest := deriveSecret("idle account", index)
 			n.Past.Accounts[i] = chain.Address(digest[:])

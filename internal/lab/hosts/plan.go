@@ -161,7 +161,8 @@ func (p *Plan) assignPorts(first int) (a devnet.Addresses, err error) {
 func (p *Plan) shape(dir string) devnet.Config {
 	s := &p.Scenario
 	return devnet.Config{
-		Name: fmt.Sprint("hosts-", p.Seed), Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts,
+		KeyMix: devnet.KeyMix(p.Scenario.P256Percent),
+		Name:   fmt.Sprint("hosts-", p.Seed), Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts,
 		Balance: chain.Amount(s.Balance), Map: s.Map, Dir: dir,
 	}
 }

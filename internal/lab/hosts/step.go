@@ -175,6 +175,7 @@ func (s *Step) offer(ctx context.Context, i int, part Load) (err error) {
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	config := load.Config{
+		KeyMix:  devnet.KeyMix(s.Plan.Scenario.P256Percent),
 		Network: s.network.Genesis.Network, Validators: bench.Endpoints(s.network.Validators), Readers: bench.Endpoints(s.network.Readers),
 		Schedule: s.schedule, Map: s.Plan.Scenario.Map, Balance: chain.Amount(s.Plan.Scenario.Balance), Clients: s.Plan.Clients,
 		Region: part.Site, Part: part.Part, Parts: part.Parts, Start: s.Start, History: file, Progress: s.Progress,

@@ -100,8 +100,8 @@ func (l *Load) payBy(ctx context.Context, wallet *client.Client, p *purchase, ho
 			return l.watchQuestion(p, nodes[node], question)
 		},
 	})
-	key, terms := l.keys.key(p.Payer), l.terms(&p.Order)
-	terms.Payer = key.Public().Address()
+	key, terms := l.signer(p.Payer), l.terms(&p.Order)
+	terms.Payer = key.Account()
 	// Its result comes from the answers that the hooks have seen.
 	_, _ = wallet.Pay(ctx, key, client.Purchase{ChainID: l.network.ID, Purchase: terms}, chain.Final)
 	l.stopPaying(p)

@@ -115,6 +115,6 @@ func (l *Load) shopOf(order *Order) (shop int, ours bool) {
 	if m.homes == 0 {
 		return 0, false
 	}
-	share := int(api.ShareOf(l.keys.key(order.Payee).Public().Address(), uint32(l.config.Parts*m.homes)))
+	share := int(api.ShareOf(l.address(order.Payee), uint32(l.config.Parts*m.homes)))
 	return m.first + share%m.homes, share/m.homes == l.config.Part
 }

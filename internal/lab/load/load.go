@@ -21,6 +21,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/lab/devnet"
 	"kestrel/internal/lab/geo"
 	"kestrel/internal/lab/history"
 	"kestrel/internal/transport"
@@ -50,6 +51,7 @@ type Config struct {
 	Balance chain.Amount
 	// LaterAccounts is how many funded accounts there are beside those of the genesis.
 	LaterAccounts int
+	KeyMix        devnet.KeyMix
 	// Clients is Plain unless it is set.
 	Clients Clients
 	// GoClientPercent is the share of Shipped wallets' purchases that the Go client itself pays.

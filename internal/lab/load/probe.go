@@ -89,7 +89,7 @@ func (l *Load) probe(ctx context.Context, n *node) {
 	}
 	l.askPayment(n, api.PaymentParams{ID: about.id}, func(*api.Payment, error) {}) // An error is no answer, and so no wrong one.
 	question := api.BalanceParams{
-		Account: l.keys.key([]uint32{about.payer, about.payee}[rand.IntN(2)]).Public().Address(),
+		Account: l.address([]uint32{about.payer, about.payee}[rand.IntN(2)]),
 		Level:   chain.Provisional + rand.N(chain.Final),
 	}
 	var balance api.Balance

@@ -35,7 +35,7 @@ type signedRow struct {
 	nonce   uint64
 	shop    int
 	size    int
-	payment [chain.MaxPaymentSize]byte
+	payment [chain.MaxP256PaymentSize]byte
 }
 
 // A batch is consecutive rows. When signed is closed, it holds those that are this host's to send.
@@ -65,7 +65,7 @@ func (l *Load) terms(order *Order) chain.Purchase {
 	number := strconv.FormatUint(order.Number, 10)
 	salt := sha256.Sum256([]byte(number))
 	return chain.Purchase{
-		Payee: l.keys.key(order.Payee).Public().Address(), Amount: order.Amount,
+		Payee: l.address(order.Payee), Amount: order.Amount,
 		Reference: "order-" + number, Salt: chain.Salt(salt[:]),
 		Expiry: chain.ExpiryAt(l.chainTime(order.First + chain.DefaultLifetime)),
 	}
@@ -74,6 +74,9 @@ func (l *Load) terms(order *Order) chain.Purchase {
 func (l *Load) sign(order *Order, lane chain.Validator) chain.Payment {
 	if order.Transfer {
 		return l.signTransfer(order, lane)
+	}
+	if l.usesP256(order.Payer) {
+		return l.signWithP256(order.Payer, l.terms(order), lane)
 	}
 	return l.terms(order).Sign(l.network.ID, lane, rand.Uint64(), l.keys.key(order.Payer))
 }

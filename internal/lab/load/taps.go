@@ -66,7 +66,7 @@ func (l *Load) tap(ctx context.Context, p *purchase, home chain.Validator) {
 	})
 	wallet, err := pair.wallet.get(ctx, l, l.wallets[home].nodes)
 	if err == nil {
-		_, err = wallet.PurchaseFor(ctx, request, l.keys.key(p.Payer).Public().Address())
+		_, err = wallet.PurchaseFor(ctx, request, l.address(p.Payer))
 	}
 	if err != nil {
 		l.stopPaying(p)

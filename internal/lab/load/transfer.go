@@ -62,7 +62,7 @@ func (s Schedule) WithTransfers(share float64, balance chain.Amount) (_ Schedule
 
 // signTransfer gives the same transaction each time, whatever the lane. Payers take turns with the two types.
 func (l *Load) signTransfer(order *Order, lane chain.Validator) chain.Payment {
-	to, value, fee := common.Address(l.keys.key(order.Payee).Public().Address()), order.Amount.Wei(), big.NewInt(1e9)
+	to, value, fee := common.Address(l.address(order.Payee)), order.Amount.Wei(), big.NewInt(1e9)
 	var terms types.TxData = &types.DynamicFeeTx{Nonce: order.Nonce, To: &to, Value: value, Gas: chain.TransferGas, GasFeeCap: fee}
 	if order.Payer%2 == 1 {
 		terms = &types.LegacyTx{Nonce: order.Nonce, To: &to, Value: value, Gas: chain.TransferGas, GasPrice: fee}

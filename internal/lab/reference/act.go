@@ -15,14 +15,20 @@ func (l *Ledger) legOf(act *chain.Act) Leg {
 		return Leg{c.Amount, Outside, l.number(c.To)}
 	case *chain.Redeem:
 		return Leg{c.Amount, l.number(c.Issuer), Outside}
+	case *chain.Seize:
+		return Leg{c.Amount, l.number(c.Account), l.number(c.To)}
 	}
 	return Leg{0, Outside, Outside}
 }
 
 // decideAct leaves an act void unless it is in time, in its turn and authorized. It then uses its version, even if it is declined.
 func (l *Ledger) decideAct(act *chain.Act, at Context, e *Effect) {
-	g := l.Governance
-	if !at.Slot.Start().Before(act.Deadline.Time()) || act.Version != versionOf(g, act.Change.Subject()) || !authorized(g, act) {
+	g, inTime := l.Governance, at.Slot.Start().Before(act.Deadline.Time())
+	if c, onCase := chain.CaseOf(act.Change); onCase && inTime {
+		l.decideCase(act, c, at, e)
+		return
+	}
+	if !inTime || act.Kind() == "compliance" && !at.Protocol.Rules().Freezes || act.Version != versionOf(g, act.Change.Subject()) || !authorized(g, act) {
 		return
 	}
 	next := withVersionUsed(g, act, true)
@@ -74,16 +80,21 @@ func authorized(g *chain.Governance, act *chain.Act) bool {
 	alone := func(address chain.Address) bool {
 		return issuer(g, address) != nil && len(signers) == 1 && signers[address]
 	}
+	keys, needed := g.Operators, 2*len(g.Operators)/3+1
 	switch c := act.Change.(type) {
+	case *chain.Freeze, *chain.Unfreeze:
+		keys, needed = g.Compliance, 1
+	case *chain.Seize:
+		keys, needed = g.Compliance, 2
 	case *chain.Issue:
 		return alone(c.Issuer)
 	case *chain.Redeem:
 		return alone(c.Issuer)
 	}
-	for _, key := range g.Operators {
+	for _, key := range keys {
 		delete(signers, key.Address())
 	}
-	return len(signers) == 0 && 3*len(act.Approvals) > 2*len(g.Operators)
+	return len(signers) == 0 && len(act.Approvals) >= needed
 }
 
 // change makes an act's change in a copy of the state, or returns why it cannot.
@@ -106,6 +117,8 @@ func change(g *chain.Governance, act *chain.Act) (obstacle chain.Reason, known b
 			slices.SortFunc(g.Issuers, func(a, b chain.Issuer) int { return bytes.Compare(a.Address[:], b.Address[:]) })
 		}
 		issuer(g, c.Issuer).Cap = c.Cap
+	case *chain.SetCompliance:
+		g.Compliance = c.Keys
 	case *chain.SetReserve:
 		g.Reserve, g.FreeAccountsPerDay = c.Reserve, c.FreeAccountsPerDay
 	default:

@@ -109,6 +109,7 @@ type Effect struct {
 type rest struct {
 	legs       []Leg
 	governance *chain.Governance
+	seizes     bool
 	lasting
 }
 
@@ -165,6 +166,9 @@ func (l *Ledger) obstacle(e *Effect, seq uint64) chain.Reason {
 	for leg := range e.Legs {
 		if leg.Amount == 0 {
 			continue
+		}
+		if reason := l.freezeOf(e, leg); reason != 0 {
+			return reason
 		}
 		leg = e.ofBalances(leg)
 		switch funds, rank, _ := l.after(done, leg.From); {

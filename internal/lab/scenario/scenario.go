@@ -21,6 +21,8 @@ type Scenario struct {
 	Accounts   int `json:"accounts"`
 	// LaterAccounts were opened after the genesis. Their indexes follow those of Accounts.
 	LaterAccounts int `json:"later_accounts,omitempty"`
+	// P256Percent of the accounts sign with P-256, as passkeys and phones' secure chips do.
+	P256Percent int `json:"p256_percent,omitempty"`
 	// Balance is each account's opening balance, in millionths.
 	Balance uint64 `json:"balance"`
 	// Map says where everybody is. It is no part of the file, and without it there are no distances.
@@ -82,6 +84,7 @@ func Read(path string, defaults Scenario) (Scenario, error) {
 // Parse is like Read for a scenario in JSON.
 func Parse(text []byte, defaults Scenario) (Scenario, error) {
 	s := Scenario{Validators: defaults.Validators, Readers: defaults.Readers, Accounts: defaults.Accounts, LaterAccounts: defaults.LaterAccounts, Balance: defaults.Balance, Map: defaults.Map}
+	s.P256Percent = defaults.P256Percent
 	if err := json.Unmarshal(text, &s); err != nil {
 		return s, err
 	}

@@ -145,7 +145,7 @@ func (h *heir) ledger() *reference.Ledger {
 func (h *heir) run(parent *world) {
 	h.checkLosesNothing(parent)
 	p, begins := h.plan, parent.now+24*time.Hour
-	p.heir, p.healAt = h, begins+p.healAt
+	p.heir, p.healAt, p.hasCourt = h, begins+p.healAt, parent.hasCourt
 	w := newPlannedWorld(parent.dice, p, len(parent.ethereumKeys) > 0, parent.transcript)
 	w.now, w.reached, w.trace, w.findings = begins, parent.reached, parent.trace, parent.findings
 	w.reached[Successor]++
@@ -163,10 +163,11 @@ func (w *world) checkOpeningLedger() {
 	for account := range w.addresses {
 		n.checkBalance(account, chain.Final)
 	}
+	n.checkInheritedFreezes()
 	got, _ := n.replica.Governance(chain.Final)
 	want := w.record.origin().ledger.Governance
 	if got.Reserve != want.Reserve || got.FreeAccountsPerDay != want.FreeAccountsPerDay || !slices.Equal(got.Operators, want.Operators) ||
-		!slices.Equal(got.Versions, want.Versions) || !slices.Equal(got.Issuers, want.Issuers) {
+		!slices.Equal(got.Versions, want.Versions) || !slices.Equal(got.Issuers, want.Issuers) || !slices.Equal(got.Compliance, want.Compliance) {
 		w.fail("the successor has the settings %+v, not %+v", got, want)
 	}
 }

@@ -14,6 +14,8 @@ const issuerAccount = 0
 type issuer struct {
 	w    *world
 	acts []*chain.Act
+	// freezes says that it stands for the compliance keys instead.
+	freezes bool
 }
 
 func (i *issuer) act() {
@@ -24,7 +26,7 @@ func (i *issuer) act() {
 	}
 	if len(i.acts) == 0 || w.chance(0.6) {
 		state, _ := adviser.replica.Governance(chain.Provisional)
-		i.acts = append(i.acts, i.draft(state))
+		i.acts = append(i.acts, i.draft(state, adviser.replica.RecordsAt(chain.Provisional)))
 	}
 	act := i.acts[len(i.acts)-1-w.IntN(min(len(i.acts), pick(w.dice, 1, 1, 3, 1000)))]
 	for range pick(w.dice, 1, 2, 3) {
@@ -33,8 +35,11 @@ func (i *issuer) act() {
 	}
 }
 
-func (i *issuer) draft(state *chain.Governance) *chain.Act {
+func (i *issuer) draft(state *chain.Governance, lookUp func(chain.RecordKey) (chain.Record, bool)) *chain.Act {
 	w := i.w
+	if i.freezes {
+		return w.draftCase(state, lookUp)
+	}
 	address, amount := w.addresses[issuerAccount], 1+chain.Amount(w.IntN(openingBalance))
 	act, key := &chain.Act{Chain: w.genesis.Network.ID, Deadline: chain.Never - 1}, w.accountKeys[issuerAccount]
 	switch kind := w.IntN(10); {

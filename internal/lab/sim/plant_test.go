@@ -372,6 +372,7 @@ func TestPlantedBugsInCallsAndColdStartsAreFound(t *testing.T) {
 func TestPlantedBugsInMoneyAreFound(t *testing.T) {
 	t.Parallel()
 	findPlants(t, stormyMoney, 200, moneyPlants)
+	findPlants(t, stormyFreezes, 200, freezePlants)
 }
 
 func TestPlantedBugsAboutForgeriesAreFound(t *testing.T) {
@@ -391,7 +392,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, cutShortPlants, ordinaryRestartPlants, moneyPlants, forgerPlants)...) {
+	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, cutShortPlants, ordinaryRestartPlants, moneyPlants, freezePlants, forgerPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}

@@ -127,15 +127,19 @@ func TestPromisesHoldWithRealCalls(t *testing.T) {
 }
 
 func TestTheTotalHoldsWhileMoneyIsIssued(t *testing.T) {
-	seeds := uint64(150)
+	sweepReaching(t, stormyMoney, 150, Issue, Redemption, StaleAct, Restore, Revocation)
+}
+
+// sweepReaching fails if a seed does, or if fewer than ten reach one of the moments.
+func sweepReaching(t *testing.T, weather Weather, seeds uint64, moments ...Moment) {
 	if testing.Short() || raceDetector {
 		seeds = 5
 	}
-	summary := Sweep(t.Context(), stormyMoney, 1, seeds, 10)
+	summary := Sweep(t.Context(), weather, 1, seeds, 10)
 	for _, failure := range summary.Failures {
-		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, stormyMoney, failure.Seed)
+		t.Errorf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, weather, failure.Seed)
 	}
-	for _, moment := range []Moment{Issue, Redemption, StaleAct, Restore, Revocation} {
+	for _, moment := range moments {
 		if runs := summary.Reached[moment]; seeds > 5 && runs < 10 {
 			t.Errorf("only %d runs reached %q", runs, moment)
 		}

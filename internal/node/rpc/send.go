@@ -9,6 +9,9 @@ import (
 	"kestrel/internal/state/replica"
 )
 
+// signaturesPerSend is about how many Ed25519 checks cost a validator as much as all else that it does for a send.
+const signaturesPerSend = 4
+
 func (c *call) send(p *api.SendParams) *api.Error {
 	payment, refusal := c.server.decodePayment(p.Payment)
 	if refusal != nil {
@@ -25,6 +28,8 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 	q := question{id: payment.ID, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS, ignoreParents: true}
 	if c.chargeFor(&q); payment.Act != nil {
 		c.charge(actCost)
+	} else if more := payment.Signatures() / signaturesPerSend; more > 0 {
+		c.charge(more)
 	}
 	// The look-up comes first: a purchase that has executed gets its receipt, whatever has changed since.
 	known, err := c.server.Replica.Payments.Payment(payment.ID, 0, false)

@@ -75,7 +75,7 @@ func (b *bodies) add(sub body) {
 	if sub.LastSlot < b.node.currentView().Lapsed {
 		return // it would count towards the pace without being checked
 	}
-	if b.enqueue(sub.SubBlock) && !b.batcher.add(sub, 1+len(sub.Payments)) {
+	if b.enqueue(sub.SubBlock) && !b.batcher.add(sub, sub.Signatures()) {
 		b.dequeue(sub.SubBlock, false)
 	}
 }

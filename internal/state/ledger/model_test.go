@@ -84,7 +84,7 @@ func (m *model) draw(t *rapid.T) chain.Payment {
 		a.Approve(rapid.SampledFrom([]chain.PrivateKey{key, key, key, operator, issuer}).Draw(t, "signer"))
 		return *a.Payment(0, p.Expiry)
 	}
-	switch rapid.SampledFrom([]string{"purchase", "locker", "capture", "hold", "attempt", "payout", "attempt", "sale", "locker", "locker", "purchase", "sale", "capture", "hold", "refund", "transfer", "cap", "issue", "redeem", "reserve"}).Draw(t, "kind") {
+	switch rapid.SampledFrom([]string{"purchase", "locker", "capture", "hold", "attempt", "payout", "attempt", "sale", "locker", "locker", "purchase", "sale", "capture", "hold", "refund", "transfer", "cap", "issue", "redeem", "reserve", "case", "case"}).Draw(t, "kind") {
 	case "sale":
 		drawSale(t, &p, account)
 	case "attempt":
@@ -119,6 +119,8 @@ func (m *model) draw(t *rapid.T) chain.Payment {
 		return act(issuer, &chain.Issue{Issuer: issuerAddress, To: cmp.Or(p.Payee, issuerAddress), Amount: p.Amount + 1})
 	case "redeem":
 		return act(issuer, &chain.Redeem{Issuer: issuerAddress, Amount: p.Amount + 1})
+	case "case":
+		return m.drawCase(t, &p.Purchase, early())
 	case "reserve":
 		return act(operator, &chain.SetReserve{Reserve: p.Amount / 4, FreeAccountsPerDay: uint32(p.Amount % 5)})
 	}

@@ -20,13 +20,27 @@ func (x *execution) stage(leg *chain.Posting) (reason chain.Reason) {
 	if leg.Amount == 0 {
 		return 0
 	}
-	if leg.Debits() || leg.Type == chain.Held {
+	if reason = x.frozen(leg); reason == 0 && (leg.Debits() || leg.Type == chain.Held) {
 		reason = x.debit(leg)
 	}
 	if reason == 0 && leg.Credits() {
 		reason = x.credit(leg)
 	}
 	return reason
+}
+
+// frozen returns why a freeze stops a leg, or zero.
+func (x *execution) frozen(leg *chain.Posting) chain.Reason {
+	switch signer := x.receipt.Payer; {
+	case leg.Type == chain.Noted:
+	case x.Flags(leg.From)&chain.FrozenPaying != 0 && !x.receipt.IsSeizure():
+		return chain.PayerFrozen
+	case leg.Type == chain.Captured && leg.To != signer && x.Flags(signer)&chain.FrozenPaying != 0: // It would give away what it is owed.
+		return chain.PayerFrozen
+	case x.Flags(leg.To)&chain.FrozenReceiving != 0:
+		return chain.PayeeFrozen
+	}
+	return 0
 }
 
 func (x *execution) debit(leg *chain.Posting) chain.Reason {

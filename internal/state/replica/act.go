@@ -27,9 +27,10 @@ func actRows(f *chain.Frame, put func(store.Table, uint64, []byte)) {
 // Act returns the final receipt of the act that used a version of a subject, with its proof. It fails with
 // ErrNotFound if no final block has used that version, and with ErrPruned if the history lacks the one that did.
 func (ps *Payments) Act(subject string, version uint64) (api.Payment, error) {
+	next := ps.blocks.published.Load().tip(chain.Final).Governance().For(subject, ps.finalRecord).Version(subject)
 	v := ps.blocks.published.Load()
 	final := v.tip(chain.Final)
-	if final.Governance().Version(subject) <= version {
+	if next <= version {
 		return api.Payment{}, fmt.Errorf("a final act on version %d of %q: %w", version, subject, ErrNotFound)
 	}
 	missing := fmt.Errorf("version %d of %q was used %w", version, subject, ErrPruned)
@@ -61,4 +62,12 @@ func usesVersion(f *chain.Frame, index int, subject string, version uint64) bool
 	}
 	r := &f.Receipts[index]
 	return r.Act != nil && r.Outcome.Settles() && r.Act.Version == version && r.Act.Change.Subject() == subject
+}
+
+// RecordsAt returns the look-up that [chain.Governance.For] takes.
+func (r *Reader) RecordsAt(level chain.Level) func(chain.RecordKey) (chain.Record, bool) {
+	return func(key chain.RecordKey) (chain.Record, bool) {
+		record, exists, _ := r.Record(key, level)
+		return record, exists
+	}
 }

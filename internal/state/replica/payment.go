@@ -10,8 +10,9 @@ import (
 // Payments finds the receipts of a replica, in its ledger or its indexes, and proves them.
 type Payments struct {
 	*folder
-	blocks *Blocks
-	feed   *Feed
+	blocks      *Blocks
+	feed        *Feed
+	finalRecord func(chain.RecordKey) (chain.Record, bool)
 
 	trees recall[chain.Tree]
 }

@@ -108,7 +108,7 @@ func newReader(f *folder) *Reader {
 	r := &Reader{Blocks: &Blocks{folder: f}}
 	r.Epochs = &Epochs{folder: f, blocks: r.Blocks, forks: &r.forks, ending: &r.ending}
 	r.Feed = &Feed{folder: f, blocks: r.Blocks, forks: &r.forks, epochs: r.Epochs}
-	r.Payments = &Payments{folder: f, blocks: r.Blocks, feed: r.Feed}
+	r.Payments = &Payments{folder: f, blocks: r.Blocks, feed: r.Feed, finalRecord: r.RecordsAt(chain.Final)}
 	r.Bodies = &Bodies{folder: f, blocks: r.Blocks}
 	r.History = &History{folder: f, blocks: r.Blocks, bodies: r.Bodies, forks: &r.forks}
 	r.Snapshots = &Snapshots{folder: f, blocks: r.Blocks, forks: &r.forks, epochs: r.Epochs}

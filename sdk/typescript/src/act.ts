@@ -1,7 +1,7 @@
-// Administrative acts, as docs/protocol.md defines them. Issuers sign theirs here; operators use the command line.
+// Administrative acts, as docs/protocol.md defines them. Issuers and compliance keys sign theirs here; operators use the command line.
 
 import { randomBytes } from "@noble/hashes/utils.js";
-import type { Act, Amount, Execution, Hex } from "./api.js";
+import type { Act, Address, Amount, Execution, Hex, Posting } from "./api.js";
 import { Tag, bytes20, bytes32, fromHex, hash, join, millionths, toBigInt, toHex, u32, u64, u8 } from "./bytes.js";
 import { MalformedError } from "./errors.js";
 import type { Kind } from "./kind.js";
@@ -11,14 +11,15 @@ import { checkPayee, encodeReference, idOf } from "./purchase.js";
 import { type Signer, addressOf } from "./signer.js";
 
 const KIND_ACT = 3;
-const CODES: Record<string, number> = { issue: 1, redeem: 2 };
-const NOBODY = "0x0000000000000000000000000000000000000000";
+const CODES: Record<string, number> = { issue: 1, redeem: 2, freeze: 11, unfreeze: 12, seize: 13 };
+const LEG_TYPES: Record<string, Posting["type"]> = { issue: "issued", redeem: "redeemed", seize: "moved" };
+const NOBODY: Address = "0x0000000000000000000000000000000000000000";
 const SALT_SIZE = 8;
 const NO_SALT = "0x0000000000000000";
 // Where an encoded act's fields begin.
 const [VERSION_AT, DEADLINE_AT, CODE_AT, CHANGE_AT] = [32, 40, 44, 45];
-/** An issuer's act ends with a list of one key and its signature. */
-const ONE_APPROVAL = 4 + 32 + 64;
+
+const kindWithCode = (code?: number) => Object.keys(CODES).find((kind) => CODES[kind] === code);
 
 export const actKind: Kind = {
   name: "act",
@@ -27,7 +28,7 @@ export const actKind: Kind = {
       from: payer,
       to: payee,
       amount,
-      type: act!.kind === "issue" ? "issued" : act!.kind === "redeem" ? "redeemed" : "noted",
+      type: LEG_TYPES[act!.kind] ?? "noted",
     },
   ],
   describes: (receipt) => !receipt.transfer && describesAct(receipt.act!, receipt),
@@ -56,6 +57,9 @@ export function moneySubject(issuer: Hex): string {
   return `money of ${issuer}`;
 }
 
+/** Returns the subject whose versions all the cases of an account share. */
+export const caseSubject = (account: Address): string => `freezes of ${account}`;
+
 export function checkMoneyOrder(order: MoneyOrder): void {
   checkMembers(order, { kind: 1, amount: 1, to: 1, reference: 1 });
   if (order.kind === "redeem" && order.to !== undefined) throw new MalformedError("a redemption has no `to`");
@@ -66,46 +70,71 @@ export async function signMoney(key: Signer, order: MoneyOrder, frame: ActFrame)
   checkMoneyOrder(order);
   checkMembers(frame, { chainId: 1, version: 1, deadline: 1, salt: 1 });
   const [{ kind, amount, to, reference = "" }, issuer] = [order, addressOf(key.publicKey)];
-  if (!CODES[kind] || amount === "0") throw new MalformedError("want an issue or a redemption of more than nothing");
+  if ((kind !== "issue" && kind !== "redeem") || amount === "0")
+    throw new MalformedError("want an issue or a redemption of more than nothing");
   const payee = kind === "issue" ? bytes20(checkPayee(parseAddress(to ?? issuer))) : new Uint8Array();
   const salt = frame.salt === undefined ? randomBytes(SALT_SIZE) : fromHex(frame.salt, SALT_SIZE);
-  const change = join(u8(CODES[kind]), bytes20(issuer), payee, millionths(amount), encodeReference(reference, 0), salt);
-  const unsigned = join(bytes32(frame.chainId), u64(frame.version), u32(frame.deadline), change);
-  const raw = join(unsigned, u32(1), bytes32(key.publicKey), await key.sign(hash(Tag.act, unsigned)));
-  return { kind, version: frame.version, raw: toHex(raw) };
+  return signAct(
+    [key],
+    kind,
+    join(bytes20(issuer), payee, millionths(amount), encodeReference(reference, 0), salt),
+    frame,
+  );
 }
 
-/** An issue or a redemption, decoded as far as a client needs to submit it. */
-export class MoneyAct {
+export async function signAct(keys: Signer[], kind: string, change: Uint8Array, frame: ActFrame): Promise<Act> {
+  const unsigned = join(bytes32(frame.chainId), u64(frame.version), u32(frame.deadline), u8(CODES[kind]!), change);
+  const approvals = [];
+  for (const key of [...keys].sort((a, b) => (a.publicKey < b.publicKey ? -1 : 1))) {
+    approvals.push(bytes32(key.publicKey), (await key.sign(hash(Tag.act, unsigned))) as Uint8Array);
+  }
+  return { kind, version: frame.version, raw: toHex(join(unsigned, u32(keys.length), ...approvals)) };
+}
+
+/** An act of an issuer or of compliance keys, decoded as far as a client needs to submit it. */
+export class DecodedAct {
   readonly raw: Uint8Array;
   readonly chainId: Hex;
   readonly version: number;
   readonly deadline: number;
   readonly subject: string;
   readonly digest: Hex;
+  /** The account whose case the act concerns, if any. */
+  readonly caseOf?: Address;
   readonly #money: Pick<Execution, "payer" | "payee" | "amount"> & { reference: Uint8Array };
 
   constructor(act: Act) {
     const raw = (this.raw = fromHex(act.raw));
-    const issues = raw[CODE_AT] === CODES.issue;
-    if (!issues && raw[CODE_AT] !== CODES.redeem) throw new MalformedError("the act is no issue or redemption");
-    const issuer = toHex(raw.slice(CHANGE_AT, CHANGE_AT + 20));
-    const amountAt = CHANGE_AT + (issues ? 40 : 20);
+    const kind = kindWithCode(raw[CODE_AT]);
+    if (!kind) throw new MalformedError("the act is neither an issuer's nor a compliance key's");
+    let at = CHANGE_AT;
+    const take = (size: number) => raw.slice(at, (at += size));
+    const [address, amount, reference] = [
+      () => toHex(take(20)),
+      (): Amount => `${toBigInt(take(8))}`,
+      () => take(1 + raw[at]!),
+    ];
+    const account = address();
+    if (kind === "issue" || kind === "redeem") {
+      const [payer, payee] = kind === "issue" ? [NOBODY, address()] : [account, NOBODY];
+      this.#money = { payer, payee, amount: amount(), reference: reference() };
+      this.subject = moneySubject(account);
+      take(SALT_SIZE);
+    } else {
+      const named = { payer: account, reference: reference() };
+      this.#money =
+        kind === "seize" ? { ...named, payee: address(), amount: amount() } : { ...named, payee: NOBODY, amount: "0" };
+      [this.subject, this.caseOf] = [caseSubject(account), account];
+      if (kind === "freeze") take(1);
+    }
     this.chainId = toHex(raw.slice(0, VERSION_AT));
     this.version = Number(toBigInt(raw.slice(VERSION_AT, DEADLINE_AT)));
     this.deadline = Number(toBigInt(raw.slice(DEADLINE_AT, CODE_AT)));
-    this.subject = moneySubject(issuer);
-    this.digest = toHex(hash(Tag.act, raw.slice(0, -ONE_APPROVAL)));
-    this.#money = {
-      payer: issues ? NOBODY : issuer,
-      payee: issues ? toHex(raw.slice(CHANGE_AT + 20, amountAt)) : NOBODY,
-      amount: `${toBigInt(raw.slice(amountAt, amountAt + 8))}`,
-      reference: raw.slice(amountAt + 8, -SALT_SIZE - ONE_APPROVAL),
-    };
+    this.digest = toHex(hash(Tag.act, raw.slice(0, at)));
   }
 
-  /** Whether two acts of one issuer may have been signed for one purpose: they have one reference, or move the same money. */
-  isLike(other: MoneyAct): boolean {
+  /** Whether two acts on one subject may have been signed for one purpose: they have one reference, or move the same money. */
+  isLike(other: DecodedAct): boolean {
     const [ours, theirs] = [this.#money, other.#money];
     const sameMoney = ours.payee === theirs.payee && ours.amount === theirs.amount;
     return (
@@ -139,12 +168,12 @@ export function plainActReceipt(act: Act, lane: number, expiry: number): Executi
   return { ...terms, id, reference: "", salt: NO_SALT, lane, outcome: "paid", act };
 }
 
-/** Whether a receipt's id and terms are those of its act. Of the kinds, only an issue and a redemption are told apart. */
+/** Whether a receipt's id and terms are those of its act. Of the kinds, those of the operators are not told apart. */
 export function describesAct(act: Act, receipt: Execution): boolean {
   const raw = fromHex(act.raw);
-  const moneyKind = Object.keys(CODES).find((kind) => CODES[kind] === raw[CODE_AT]);
+  const kind = kindWithCode(raw[CODE_AT]);
   return (
-    (moneyKind ? act.kind === moneyKind : !(act.kind in CODES)) &&
+    (kind ? act.kind === kind : !(act.kind in CODES)) &&
     act.version === Number(toBigInt(raw.slice(VERSION_AT, DEADLINE_AT))) &&
     receipt.salt === NO_SALT &&
     receipt.refunds === undefined &&

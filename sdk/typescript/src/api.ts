@@ -20,6 +20,8 @@ export type Reason =
   | "insufficient_funds"
   | "payer_reserve"
   | "payee_reserve"
+  | "payer_frozen"
+  | "payee_frozen"
   | "over_cap"
   | "over_outstanding"
   | "not_allowed"
@@ -80,6 +82,8 @@ export interface Act {
 export interface Governance {
   operators: Hex[];
   succession: Act[];
+  /** The keys that may freeze accounts and seize their money, if there are any. */
+  compliance?: Hex[];
   /** The sum of all balances: that of the genesis, plus what was issued, minus what was redeemed. */
   supply: Amount;
   /** The least balance of an account that was opened beyond the free ones, until their number has grown to include it. */

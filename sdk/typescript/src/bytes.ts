@@ -29,6 +29,7 @@ export const Tag = {
   request: 48,
   payout: 49,
   payoutRow: 50,
+  endorsement: 40,
 } as const;
 
 export function hash(tag: (typeof Tag)[keyof typeof Tag], ...parts: Uint8Array[]): Uint8Array {
@@ -62,6 +63,9 @@ function unsigned(value: number | bigint, size: number): Uint8Array {
 export const u8 = (value: number) => unsigned(value, 1);
 export const u32 = (value: number) => unsigned(value, 4);
 export const u64 = (value: number | bigint) => unsigned(value, 8);
+
+/** Encodes a length below 16,384 in LEB128. */
+export const varint = (n: number) => (n < 128 ? u8(n) : join(u8(128 + (n % 128)), u8(n >> 7)));
 
 export function flag(value: boolean): Uint8Array {
   if (typeof value !== "boolean") throw new MalformedError(`${value} is not a flag`);

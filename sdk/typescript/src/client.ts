@@ -1,4 +1,4 @@
-import { MoneyAct, type MoneyOrder, checkMoneyOrder, moneySubject, signMoney } from "./act.js";
+import { DecodedAct, type MoneyOrder, checkMoneyOrder, moneySubject, signMoney } from "./act.js";
 import type {
   Act,
   Amount,
@@ -51,6 +51,7 @@ import {
   SUBSCRIPTION,
   checkMembers,
 } from "./options.js";
+import { type CaseOrder, type Freezes, encodeCaseOrder, freezesKey, parseFreezes, signCase } from "./freeze.js";
 import { Parent, waitInLineage } from "./parent.js";
 import { parseParts } from "./parts.js";
 import { type Payout, type PayoutOptions, PayoutRun, type RowResult } from "./payout.js";
@@ -535,19 +536,36 @@ export class Client {
     checkMoneyOrder(order);
     const { versions } = await this.governance(options);
     const version = versions.find((v) => v.subject === moneySubject(addressOf(issuer.publicKey)))?.version ?? 0;
+    return signMoney(issuer, order, await this.#frame(version, options));
+  }
+
+  /** Returns an account's open cases at the latest final block. It is frozen if there are any. That is one current node's word. */
+  async freezes(account: string, options: Options = {}): Promise<Freezes> {
+    const address = parseAddress(account);
+    return parseFreezes(address, await this.records([freezesKey(address)], checkMembers(options, OPTIONS)));
+  }
+
+  /** Is `signMoney` for a freeze or an unfreeze, which one compliance key signs, or for a seizure, which needs two. */
+  async signCase(keys: Signer[], order: CaseOrder, options: Options = {}): Promise<Act> {
+    encodeCaseOrder(order);
+    const { version } = await this.freezes(order.account, options);
+    return signCase(keys, order, await this.#frame(version, options));
+  }
+
+  async #frame(version: number, options: Options) {
     const deadline = Math.ceil(((await this.time(options)) + ACT_LIFETIME_MS) / 1000);
-    return signMoney(issuer, order, { chainId: this.network.chainId, version, deadline });
+    return { chainId: this.network.chainId, version, deadline };
   }
 
   /**
-   * Sends an issuer's act until it is final. It is safe to call again at any later time. It resolves if the act has taken
+   * Sends a signed act until it is final. It is safe to call again at any later time. It resolves if the act has taken
    * effect, now or earlier. A DeclinedError, an ActSupersededError or an ActExpiredError means that it never did and never
    * will; see `safeToSignAfresh`. After any other error, such as a lane's refusal, it may have taken effect or may yet.
    * An act of an ended chain is not sent to its successor. If that has not kept it, this throws a LostError.
    */
   async submit(signed: Act, options: Options = {}): Promise<Submitted> {
     const { signal } = checkMembers(options, OPTIONS);
-    const act = new MoneyAct(signed);
+    const act = new DecodedAct(signed);
     const parent = this.#parentOf({ chain_id: act.chainId });
     if (act.chainId !== this.network.chainId && !parent)
       throw new WrongChainError(`the act is for chain ${act.chainId}`);

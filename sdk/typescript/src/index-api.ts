@@ -182,6 +182,7 @@ export type Webhook = {
 } & (
   | { type: "payment.received" | "payment.part_received" | "payment.sent"; data: IndexedPayment }
   | { type: "hold.placed" | "hold.released" | "hold.expired"; data: IndexedPayment }
+  | { type: "account.frozen" | "account.unfrozen"; data: IndexedPayment }
   | { type: "payment.revoked"; data: WebhookRevocation }
 );
 

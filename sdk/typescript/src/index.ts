@@ -35,7 +35,10 @@ export { type Payout, PayoutError, type PayoutOptions, type PayoutRow, type RowR
 export type { Sale } from "./request-new.js";
 export type { PayOptions } from "./request-pay.js";
 export { formatRequest, isReusable, parseRequest, paysRequest, requestId } from "./request.js";
-export { type Signer, WebCryptoKey, accountOf, addressOf, onBehalfOf } from "./signer.js";
+export { type PasskeyAssertion, type Signer, WebCryptoKey, accountOf, addressOf, onBehalfOf } from "./signer.js";
 export type { Submitted } from "./submission.js";
 export { transferId } from "./transfer.js";
 export { type WebhookHeaders, verifyWebhook } from "./webhook.js";
+export { signCase, type CaseOrder, type Freezes } from "./freeze.js";
+export { P256Key } from "./p256.js";
+export { Passkey, type PasskeyOptions, type SavedPasskey } from "./passkey.js";

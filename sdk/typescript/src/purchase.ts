@@ -17,11 +17,13 @@ import {
   u32,
   u64,
   u8,
+  varint,
 } from "./bytes.js";
 import { MalformedError, SignerError } from "./errors.js";
 import { Key } from "./key.js";
 import { kindOfTerms } from "./kinds.js";
-import { type Signer, accountOf, bare, keyAddress } from "./signer.js";
+import { endorse } from "./p256.js";
+import { type Signer, accountOf, bare, isP256, keyAddress } from "./signer.js";
 
 export const SLOT_MS = 500;
 export const LONGEST_LIFETIME_MS = 60_000;
@@ -81,8 +83,7 @@ export function checkPayee(payee: Hex): Hex {
 function encodeDetails(details: Terms["details"]): Uint8Array {
   if (details === undefined) return new Uint8Array();
   const raw = fromHex(details.raw);
-  const length = raw.length < 128 ? u8(raw.length) : join(u8(128 + (raw.length % 128)), u8(raw.length >> 7)); // LEB128
-  return join(u8(DETAILS_MARKER), length, raw);
+  return join(u8(DETAILS_MARKER), varint(raw.length), raw);
 }
 
 /** Encodes every field but the payer, and so checks each. */
@@ -144,10 +145,19 @@ function openBody(kind: number, payer: Hex, key: Hex): Uint8Array {
 function unsigned(purchase: Purchase, signer: Signer, lane: number, nonce: bigint) {
   checkPayer(purchase, signer);
   const digest = hash(Tag.payment, bytes32(purchaseId(purchase)), u8(lane), u64(nonce), termsBeyondId(purchase));
-  const kind = openBody(KIND_ED25519, purchase.payer, keyAddress(signer));
-  const body = join(kind, bytes32(signer.publicKey), u64(nonce), encodeTerms(purchase));
-  const opening = join(bytes32(purchase.chain_id), u8(lane), body);
-  return { digest, finish: (signature: Uint8Array) => toHex(join(opening, signature)) };
+  const send = join(u64(nonce), encodeTerms(purchase));
+  const finish = (signature: Uint8Array, kind = KIND_ED25519, keys = bytes32(signer.publicKey)) =>
+    toHex(
+      join(
+        bytes32(purchase.chain_id),
+        u8(lane),
+        openBody(kind, purchase.payer, keyAddress(signer)),
+        keys,
+        send,
+        signature,
+      ),
+    );
+  return { digest, finish };
 }
 
 /** Signs a purchase for one lane, for `kestrel_send`. `Client.pay` does this by itself. */
@@ -162,12 +172,22 @@ export async function signPaymentAsync(
   signer: Signer,
   lane: number,
   nonce = randomNonce(),
+  signal?: AbortSignal,
 ): Promise<Hex> {
   const { digest, finish } = unsigned(purchase, signer, lane, nonce);
   const key = bare(signer);
   if (key instanceof Key) return finish(key.sign(digest));
   try {
-    const signature = await signer.sign(digest);
+    if (isP256(key.publicKey)) {
+      const { sendKey, credential } = await endorse(
+        key,
+        bytes32(purchaseId(purchase)),
+        termsBeyondId(purchase),
+        signal,
+      );
+      return finish(sendKey.sign(digest), credential[0], join(credential.subarray(1), bytes32(sendKey.publicKey)));
+    }
+    const signature = (await signer.sign(digest)) as Uint8Array;
     // Nodes hold a bad signature against the connection that sent it, so it is better caught here.
     if (!ed25519.verify(signature, digest, bytes32(signer.publicKey))) throw new Error("its signature does not verify");
     return finish(signature);

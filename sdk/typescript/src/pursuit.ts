@@ -251,7 +251,7 @@ export class Pursuit {
     let payment: Hex | undefined;
     backlog.reserved++;
     try {
-      payment = await abortable(signPaymentAsync(purchase, key, lane), this.tour.signal);
+      payment = await abortable(signPaymentAsync(purchase, key, lane, undefined, this.tour.signal), this.tour.signal);
     } catch (failure) {
       if (!(failure instanceof SignerError) || this.#lane === undefined) throw failure;
       this.#tooLate = true; // An earlier send may have got in. Finality will tell.

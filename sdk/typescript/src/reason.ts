@@ -5,13 +5,15 @@ export const REASONS: Readonly<Record<Reason, string>> = {
   insufficient_funds: "the payer has too little",
   payer_reserve: "the payer's account is new, and must keep the reserve for now",
   payee_reserve: "the payee has no account, and for now opening one takes at least the reserve",
+  payer_frozen: "the payer's account is frozen",
+  payee_frozen: "a payee's account is frozen, and cannot be paid",
   over_cap: "the issue would exceed the issuer's cap, or the largest possible supply",
   over_outstanding: "the redemption is more than the issuer has outstanding",
-  not_allowed: "the change cannot follow the present validators or operators",
   hold_closed: "the payee has no such open hold: it was captured or released, has expired, or was never placed",
   capture_mismatch:
     "the capture does not fit its hold: it repeats a reference, takes more than is left, leaves out a part, or is one too many",
   already_paid: "it has been paid already",
+  not_allowed: "the change cannot follow the present validators, operators or open cases",
   storage_reserve: "the account must keep more in its balance for the holds, keys and other records that it has",
 };
 
@@ -26,5 +28,7 @@ export const REASON_NUMBERS: Readonly<Record<Reason, number>> = {
   hold_closed: 12,
   capture_mismatch: 13,
   already_paid: 14,
+  payer_frozen: 10,
+  payee_frozen: 11,
   storage_reserve: 15,
 };

@@ -1,24 +1,40 @@
 import type { Address, Hex } from "./api.js";
-import { Tag, bytes32, hash, toHex } from "./bytes.js";
+import { Tag, fromHex, hash, toHex } from "./bytes.js";
 import { parseAddress } from "./money.js";
 
 /**
- * Signs payments for one account. A `Key` is one, and so is a `WebCryptoKey`. Your own may ask a key service or a device.
+ * Signs payments for one account. `Key`, `WebCryptoKey`, `P256Key` and `Passkey` all do. Your own may ask a key service or a device.
  *
- * The client asks for a signature for each lane that it tries, so one purchase may need several.
- * If each needs a person's consent, connect with `hedge: false`, which leaves only the retries after a failure.
+ * A P-256 key is asked once for each purchase, and an Ed25519 key for each lane that the client tries.
+ * If that needs a person's consent, connect with `hedge: false`, which leaves only the retries after a failure.
  */
 export interface Signer {
+  /** An Ed25519 key of 32 bytes, or an uncompressed P-256 key of 65. */
   readonly publicKey: Hex;
   /** The account that it signs for, if that is not the key's own. See `onBehalfOf`. */
   readonly account?: Address;
-  /** Returns the plain Ed25519 signature of the digest's 32 bytes. */
-  sign(digest: Uint8Array): Uint8Array | Promise<Uint8Array>;
+  /**
+   * Signs the digest's 32 bytes as a message: with plain Ed25519, with ECDSA and SHA-256 (in DER, or as r and s),
+   * or as a passkey's challenge. A P-256 key also gets the payment's signal, to close its prompt by.
+   */
+  sign(digest: Uint8Array, signal?: AbortSignal): Uint8Array | Promise<Uint8Array | PasskeyAssertion>;
 }
 
-/** Returns the account that an Ed25519 public key controls. */
+/** What a passkey returns for a challenge, under WebAuthn's names. */
+export interface PasskeyAssertion {
+  authenticatorData: Uint8Array;
+  clientDataJSON: Uint8Array;
+  signature: Uint8Array;
+}
+
+export const isP256 = (publicKey: Hex): boolean => publicKey?.length === 2 + 2 * 65;
+
+export const exportPublicKey = async (key: CryptoKey): Promise<Hex> =>
+  toHex(new Uint8Array(await crypto.subtle.exportKey("raw", key)));
+
+/** Returns the account that a public key controls. */
 export function addressOf(publicKey: Hex): Address {
-  return toHex(hash(Tag.address, bytes32(publicKey)).slice(-20));
+  return toHex(hash(Tag.address, fromHex(publicKey, isP256(publicKey) ? 65 : 32)).slice(-20));
 }
 
 /** Returns the address by which receipts and an account's table name a signer's key. */
@@ -37,8 +53,8 @@ class AddedKey implements Signer {
     this.publicKey = key.publicKey;
   }
 
-  sign(digest: Uint8Array) {
-    return this.key.sign(digest);
+  sign(digest: Uint8Array, signal?: AbortSignal) {
+    return this.key.sign(digest, signal);
   }
 }
 
@@ -68,7 +84,7 @@ export class WebCryptoKey implements Signer {
   }
 
   static async fromPair(pair: CryptoKeyPair): Promise<WebCryptoKey> {
-    return new WebCryptoKey(pair, toHex(new Uint8Array(await crypto.subtle.exportKey("raw", pair.publicKey))));
+    return new WebCryptoKey(pair, await exportPublicKey(pair.publicKey));
   }
 
   async sign(digest: Uint8Array): Promise<Uint8Array> {

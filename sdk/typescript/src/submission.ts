@@ -1,7 +1,7 @@
-// Sends an issuer's signed act until it is final. client/act.go is its twin.
+// Sends a signed act until it is final. client/act.go is its twin.
 
-import { MoneyAct } from "./act.js";
-import type { AsOf, Block, Governance, Hex, Payment, ProvenReceipt } from "./api.js";
+import { DecodedAct } from "./act.js";
+import type { AsOf, Block, Governance, Hex, Payment, ProvenReceipt, Records } from "./api.js";
 import {
   ActExpiredError,
   ActSupersededError,
@@ -13,6 +13,7 @@ import {
   StaleError,
   safeToSignAfresh,
 } from "./errors.js";
+import { freezesKey, parseFreezes } from "./freeze.js";
 import { verifyAnchor } from "./network.js";
 import type { Link } from "./nodes.js";
 import type { Parent } from "./parent.js";
@@ -50,7 +51,7 @@ export class Submission {
 
   constructor(
     readonly tour: Tour,
-    readonly act: MoneyAct,
+    readonly act: DecodedAct,
     readonly chainTime: () => Promise<number>,
     /** Set if the act is of an ended chain. */
     readonly parent?: Parent,
@@ -140,6 +141,15 @@ export class Submission {
   }
 
   async #latest(link: Link, seq: number) {
+    const account = this.act.caseOf;
+    if (account) {
+      const found = await this.tour.followUp<Records>(link, "kestrel_records", {
+        keys: [freezesKey(account)],
+        not_before: seq,
+      });
+      if (found.as_of.stale || found.as_of.seq < seq) throw new StaleError();
+      return parseFreezes(account, found);
+    }
     return (await askGovernance(this.tour, link, seq)).versions.find((v) => v.subject === this.act.subject);
   }
 
@@ -151,7 +161,7 @@ export class Submission {
   }
 
   #judge(receipt: ProvenReceipt): Submitted {
-    const used = receipt.act && new MoneyAct(receipt.act);
+    const used = receipt.act && new DecodedAct(receipt.act);
     if (receipt.level !== "final" || used?.version !== this.act.version || used.subject !== this.act.subject) {
       throw new ProofError("it is not the final receipt for the act's version");
     }

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import { MoneyAct } from "../src/act.js";
+import { DecodedAct } from "../src/act.js";
 import type { Hex } from "../src/api.js";
 import { bytes32 } from "../src/bytes.js";
 import { waitOutRate } from "../src/follow-up.js";
@@ -66,7 +66,7 @@ test("a modest rate is enough to learn an act's fate", async (t) => {
   const { act } = vectors.acts[1].receipt;
   const script = {
     kestrel_send: refusal("act_too_late", "never") as () => unknown,
-    kestrel_block: () => finalBlock(2 * new MoneyAct(act).deadline),
+    kestrel_block: () => finalBlock(2 * new DecodedAct(act).deadline),
     kestrel_governance: () => ({ governance: { versions: [] }, as_of: { ...as_of, seq: 1000 } }),
   };
   const submitting = atAModestRate(t, script, (client, signal) => client.submit(act, { signal }));

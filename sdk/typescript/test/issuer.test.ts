@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { MoneyAct, describesAct } from "../src/act.js";
+import { DecodedAct, describesAct } from "../src/act.js";
 import * as sdk from "../src/index.js";
 import { Devnet } from "./devnet.js";
 import { network, payer, vectors } from "./vectors.js";
@@ -31,6 +31,13 @@ async function whenCurrent<T>(ask: () => Promise<T>): Promise<T> {
   }
 }
 
+/** Has the operators sign and submit an act. */
+function enact(file: string, ...change: string[]): void {
+  kestrel("act", "draft", ...change, "--out", file, "--node", devnet.validators[0]!);
+  for (const i of [0, 1, 2]) kestrel("act", "sign", file, "--yes", "--key", inFolder(`network/keys/operator-${i}.key`));
+  kestrel("act", "submit", file, "--node", devnet.validators[0]!, "--timeout", "2m");
+}
+
 test("issues and redemptions have the bytes of the vectors", async () => {
   for (const { digest, encoded, receipt } of vectors.acts.slice(1)) {
     const { kind, version } = receipt.act;
@@ -44,7 +51,7 @@ test("issues and redemptions have the bytes of the vectors", async () => {
     const frame = { chainId: network.chainId, version, deadline: 1_800_003_600, salt } as const;
     const signed = await sdk.signMoney(payer, order, frame);
     assert.deepEqual(signed, receipt.act);
-    const act = new MoneyAct(signed);
+    const act = new DecodedAct(signed);
     assert.deepEqual([act.digest, act.id(receipt.expiry), act.wrap(2, receipt.expiry)], [digest, receipt.id, encoded]);
   }
   for (const { receipt } of vectors.acts) {
@@ -59,9 +66,7 @@ test("an issuer issues once, however often it submits", patient, async (t) => {
   const client = await sdk.Client.connect({ urls: devnet.readers, patienceMs: 30_000 });
   t.after(() => client.close());
   const sign = (order: sdk.MoneyOrder) => whenCurrent(() => client.signMoney(issuer, order));
-  kestrel("act", "draft", "cap", issuer.address, "10", "--out", file, "--node", devnet.validators[0]!);
-  for (const i of [0, 1, 2]) kestrel("act", "sign", file, "--yes", "--key", inFolder(`network/keys/operator-${i}.key`));
-  kestrel("act", "submit", file, "--node", devnet.validators[0]!, "--timeout", "2m");
+  enact(file, "cap", issuer.address, "10");
 
   const issue = await sign({ kind: "issue", amount: "7000000", to: customer });
   await client.submit(issue);
@@ -122,4 +127,36 @@ test("a node that keeps strangers out lets in a token", patient, async (t) => {
   await assert.rejects(sdk.Client.connect({ ...config, token: "kestrel_guess" }), /401/);
   (await sdk.Client.connect({ ...config, token })).close();
   (await sdk.Client.connect({ ...config, urls: devnet.validators, token })).close(); // An open node ignores it.
+});
+
+test("compliance keys freeze and seize an account whose first key is P-256", patient, async (t) => {
+  const [officers, debtor, file] = [
+    [devnet.key(2), devnet.key(3)],
+    await sdk.P256Key.generate(),
+    inFolder("compliance.act"),
+  ];
+  const client = await sdk.Client.connect({ urls: devnet.readers, patienceMs: 30_000 });
+  t.after(() => client.close());
+  const pay = (key: sdk.Signer, payee: string, amount: bigint) =>
+    client.pay(key, client.prepare({ payer: sdk.accountOf(key), payee, amount, lifetimeMs: 50_000 }), {
+      level: "final",
+    });
+  const sign = (order: sdk.CaseOrder) => whenCurrent(() => client.signCase(officers, order));
+  enact(file, "compliance", ...officers.map((key) => key.publicKey));
+
+  const about = { account: debtor.address, reference: "Az. 17/27 ü" };
+  await client.submit(await sign({ kind: "freeze", ...about }));
+  await pay(devnet.key(0), debtor.address, 100n);
+  await assert.rejects(pay(debtor, payer.address, 1n), /frozen/);
+  const { cases } = await whenCurrent(() => client.freezes(debtor.address));
+  assert.deepEqual(cases, [{ reference: about.reference, receiving: false }]);
+  const seizure = await sign({ kind: "seize", ...about, to: payer.address, amount: "70" });
+  await client.submit(seizure);
+  assert.deepEqual(await client.submit(seizure), { repeat: true });
+  await assert.rejects(
+    client.submit(await sign({ kind: "seize", ...about, to: payer.address, amount: "31" })),
+    /too little/,
+  );
+  await client.submit(await sign({ kind: "unfreeze", ...about }));
+  await pay(debtor, payer.address, 30n);
 });

@@ -77,6 +77,8 @@ test("a client refuses an option that it does not know, in every call", { timeou
     block: [none, none],
     governance: [none],
     signMoney: [payer, new Bag(order), none],
+    freezes: [payer.address, none],
+    signCase: [[payer], new Bag({ kind: "freeze", account: payer.address, reference: "1" }), none],
     submit: [{}, none],
   });
   for (const misplaced of ["final", AbortSignal.timeout(1), null]) {
