@@ -17,3 +17,23 @@ type RequestParams struct {
 	// AfterEnd asks a node of an ended chain, which otherwise answers CodeEnded, whether the successor has kept a payment.
 	AfterEnd bool `json:"after_end,omitzero"`
 }
+
+// A RequestWatch asks an index to tell the payee's webhook endpoints how a request ends.
+type RequestWatch struct {
+	URI string `json:"uri"`
+}
+
+// The types of webhook about a watched request. Both are final, whatever the endpoint's level.
+const (
+	WebhookRequestPaid    = "request.paid"
+	WebhookRequestExpired = "request.expired"
+)
+
+// A RequestEnd is what those webhooks carry.
+type RequestEnd struct {
+	ID      chain.Hash    `json:"id"`
+	URI     string        `json:"uri"`
+	Request chain.Request `json:"request"`
+	// Payment is set if the request was paid. If it asked for a hold, that has been placed.
+	Payment *IndexedPayment `json:"payment,omitempty"`
+}

@@ -27,9 +27,10 @@ type Webhook struct {
 	Timestamp time.Time
 	// Sequence rises with each message. Of two messages about one payment, the higher one holds.
 	Sequence uint64
-	// Revocation is set if the type is WebhookRevoked, and otherwise Payment is. JSON has either as the member "data".
+	// Revocation is set if the type is WebhookRevoked, Request if it is about a request, and otherwise Payment is. JSON has each as the member "data".
 	Payment    *IndexedPayment
 	Revocation *Revocation
+	Request    *RequestEnd
 }
 
 // A Revocation takes a payment back. It has none of the payment's terms, and an id of its
@@ -41,10 +42,15 @@ type Revocation struct {
 	Lost bool `json:"lost,omitzero"`
 }
 
-// PaymentID returns the id of the payment that the webhook announces or takes back.
+// PaymentID returns the id of the payment that the webhook announces or takes back. A request that has expired has only its own.
 func (w *Webhook) PaymentID() chain.ID {
-	if w.Revocation != nil {
+	switch {
+	case w.Revocation != nil:
 		return w.Revocation.PaymentID
+	case w.Request != nil && w.Request.Payment != nil:
+		return w.Request.Payment.ID
+	case w.Request != nil:
+		return chain.ID(w.Request.ID)
 	}
 	return w.Payment.ID
 }
@@ -62,6 +68,8 @@ func (w Webhook) MarshalJSON() ([]byte, error) {
 	body := webhookBody[any]{w.Type, w.Timestamp, w.Sequence, w.Payment}
 	if w.Revocation != nil {
 		body.Data = w.Revocation
+	} else if w.Request != nil {
+		body.Data = w.Request
 	}
 	return json.Marshal(&body)
 }
@@ -73,7 +81,11 @@ func (w *Webhook) UnmarshalJSON(text []byte) error {
 		return err
 	}
 	*w = Webhook{Type: body.Type, Timestamp: body.Timestamp, Sequence: body.Sequence}
-	if w.Type == WebhookRevoked {
+	switch w.Type {
+	case WebhookRequestPaid, WebhookRequestExpired:
+		w.Request = new(RequestEnd)
+		return json.Unmarshal(body.Data, w.Request)
+	case WebhookRevoked:
 		w.Revocation = new(Revocation)
 		return json.Unmarshal(body.Data, w.Revocation)
 	}

@@ -11,6 +11,7 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"kestrel/api"
+	"kestrel/chain"
 )
 
 // CreateWebhook has the index tell a URL of an account's payments from now on.
@@ -40,6 +41,12 @@ func (x *Index) WebhookMessages(ctx context.Context, id, page string) (api.Webho
 func (x *Index) ReplayWebhooks(ctx context.Context, id string, which api.WebhookReplay) (uint64, error) {
 	replayed, err := ask[api.WebhookReplayed](ctx, x, http.MethodPost, webhookPath(id)+"/replay", which)
 	return replayed.Messages, err
+}
+
+// WatchRequest has the payee's endpoints sent a webhook once the request is paid or has expired, even if that has happened already.
+func (x *Index) WatchRequest(ctx context.Context, request chain.Request) error {
+	_, err := ask[api.RequestWatch](ctx, x, http.MethodPost, "/v1/requests", api.RequestWatch{URI: request.String()})
+	return err
 }
 
 func webhookPath(id string) string { return "/v1/webhooks/" + url.PathEscape(id) }

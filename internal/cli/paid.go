@@ -53,12 +53,16 @@ func (p *paidCommand) Run(ctx context.Context, out io.Writer) error {
 func describePaid(status *api.RequestStatus) string {
 	var text strings.Builder
 	describe := func(verb string, p *api.IndexedPayment) {
-		fmt.Fprintf(&text, "%s %v for %q by %v, in block %d (%v)\nPayment %v\n", verb, p.Amount, p.Reference, p.Payer, p.Block, p.Level, p.ID)
+		fmt.Fprintf(&text, "%s %v for %q by %v, in block %d (%v)\nPayment %v\n", verb, p.Total(), p.Reference, p.Payer, p.Block, p.Level, p.ID)
 		if p.Refunded != nil {
 			fmt.Fprintf(&text, "%s of it has been refunded.\n", formatSum(&p.Refunded.Int))
 		}
 	}
-	describe("Paid", status.Payment)
+	if status.Payment.IsHold() {
+		describe("Held", status.Payment)
+	} else {
+		describe("Paid", status.Payment)
+	}
 	for i := range status.Extra {
 		describe("\nPaid again:", &status.Extra[i])
 	}

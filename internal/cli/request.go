@@ -19,8 +19,10 @@ type requestCommand struct {
 	Reusable  bool          `help:"Make a code to print: it never expires, and each use is a new payment."`
 	Timeout   time.Duration `default:"30s" help:"How long to wait for a current node, which tells the chain's time."`
 	JSON      bool          `help:"Print the URI and its fields as JSON."`
+	Webhook   bool          `help:"Have the index tell the payee's webhook endpoints when it is paid or has expired."`
 	saleFlags
 	clientFlags
+	indexFlags
 }
 
 func (*requestCommand) Help() string {
@@ -53,11 +55,24 @@ func (r *requestCommand) Run(ctx context.Context, out io.Writer) error {
 	} else if err != nil {
 		return exitError{err, exitUsage}
 	}
+	if r.Webhook {
+		if err := r.watch(ctx, request); err != nil {
+			return err
+		}
+	}
 	report := struct {
 		URI string `json:"uri"`
 		chain.Request
 	}{request.String(), request}
 	return show(out, r.JSON, report, report.URI+"\n")
+}
+
+func (r *requestCommand) watch(ctx context.Context, request chain.Request) error {
+	index, err := r.openIndex(request.ChainID, &r.caFlags)
+	if err != nil {
+		return err
+	}
+	return explainIndex(index.WatchRequest(ctx, request))
 }
 
 // A requestArgument is a payment request given by its URI, if one was given.

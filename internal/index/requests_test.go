@@ -2,6 +2,8 @@ package index_test
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"kestrel/api"
@@ -132,4 +134,61 @@ func TestAnIndexThatCannotKnowDoesNotSayUnpaid(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAWatchedRequestEndsWithOneWebhook(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		const day = 24 * 60 * 60
+		f.inLatestProtocol()
+		f.node.Finalize()
+		s, shop := f.start().catchUp(), f.newReceiver()
+		link := func(name string) chain.Request {
+			return chain.Request{
+				ChainID: f.Genesis.Network.ID, Payee: f.Address(1), Amount: 10, Open: true, Reference: name,
+				Since: f.Slot.Second(), Expiry: f.Slot.Second() + 2*day, Salt: chain.Salt([]byte(chain.RequestMark + "order")),
+			}
+		}
+		attempt := func(r chain.Request) chain.Purchase {
+			return must(r.Attempt(chain.Attempt{Payer: f.Address(0), Extra: 2, Expiry: f.Slot.Second() + 10}))
+		}
+		early, late, revoked := link("early"), link("late"), link("revoked")
+		if err := s.client(token).WatchRequest(t.Context(), early); err == nil {
+			t.Error("a request is watched for nobody")
+		}
+		s.addEndpoint(shop, f.Address(1), chain.Provisional)
+		f.node.Finalize(attempt(early))
+		s.catchUp()
+		for _, request := range []chain.Request{early, late, late, revoked} {
+			if err := s.client(token).WatchRequest(t.Context(), request); err != nil {
+				t.Fatal(err)
+			}
+		}
+		expectEnds := func(want ...string) {
+			t.Helper()
+			s.drain(shop)
+			var got []string
+			for _, message := range shop.messages() {
+				if end := message.Request; end != nil {
+					status := must(s.client(token).RequestStatus(t.Context(), end.Request, chain.Final))
+					got = append(got, fmt.Sprint(end.Request.Reference, " ", message.Type, " ", status.State))
+				}
+			}
+			if !slices.Equal(got, want) {
+				t.Fatalf("the shop was told %q, want %q", got, want)
+			}
+		}
+		cheaper := revoked
+		cheaper.Amount = 8
+		base := f.node.Finalize(attempt(cheaper)).Header.Seq
+		f.node.Propose(attempt(revoked))
+		expectEnds("early request.paid paid")
+		f.node.Fork(base)
+
+		f.Slot += 2 * day
+		f.node.Finalize(attempt(late))
+		expectEnds("early request.paid paid", "late request.paid paid")
+		f.Slot += 2 * day
+		f.node.Finalize()
+		expectEnds("early request.paid paid", "late request.paid paid", "revoked request.expired expired")
+	})
 }

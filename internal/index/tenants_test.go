@@ -98,6 +98,7 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 			"GET /v1/blocks/{number}/payments":   {{"GET /v1/blocks/2/payments", 401, 403, 403}},
 			"GET /metrics":                       {{"GET /metrics", 401, 403, 403}, {"HEAD /metrics", 401, 403, 403}},
 			"POST /v1/webhooks":                  {{`POST /v1/webhooks {"url": "http://127.0.0.1:1/new", "account": "` + account + `"}`, 401, 403, 201}},
+			"POST /v1/requests":                  {{`POST /v1/requests {"uri": "` + request.String() + `"}`, 401, 403, 200}},
 			"GET /v1/webhooks":                   {{"GET /v1/webhooks", 401, 200, 200}},
 			"DELETE /v1/webhooks/{id}":           {{"DELETE /v1/webhooks/" + spare[0], 401, 404, 200}, {"DELETE /v1/webhooks/" + spare[1], 401, 404, 200}},
 			"GET /v1/webhooks/{id}/messages":     {{"GET /v1/webhooks/" + hook + "/messages", 401, 404, 200}},

@@ -139,7 +139,7 @@ func priorityOf(amount chain.Amount) int64 { return int64(len(strconv.FormatUint
 // A provisional payment can be announced, revoked and announced again, and each of those needs its own id.
 func messageID(endpoint string, message *api.Webhook) string {
 	name := fmt.Sprint(endpoint, " ", message.Type, " ", message.PaymentID())
-	if message.Revocation != nil || message.Payment.Level == chain.Provisional {
+	if message.Revocation != nil || message.Payment != nil && message.Payment.Level == chain.Provisional {
 		name += fmt.Sprint(" ", message.Sequence)
 	}
 	sum := sha256.Sum256([]byte(name))

@@ -48,7 +48,7 @@ func TestNothingReadsOrWritesWhileATableIsStillToBeRestored(t *testing.T) {
 	check(t, db.Migrate(t.Context()))
 	for table, key := range map[string]string{
 		"partials": "seq", "segments": "number", "payments": "position", "totals": "account_key, side, account, quarter, refund",
-		"messages": "endpoint, sequence", "backlogs": "endpoint", "parties": "position, side, account", "lost": "id", "holds": "position",
+		"messages": "endpoint, sequence", "backlogs": "endpoint", "parties": "position, side, account", "lost": "id", "holds": "position", "requests": "uri",
 	} {
 		for _, change := range []string{"DROP CONSTRAINT " + table + "_pkey", "ADD PRIMARY KEY (" + key + ")"} {
 			_, err := db.writes.ExecContext(t.Context(), "ALTER TABLE "+table+" "+change)

@@ -164,6 +164,7 @@ func routes(config Config) map[string]route {
 		"GET /metrics":                     {http.HandlerFunc(config.metrics), public},
 
 		"POST /v1/webhooks":              {config.respond(warn, http.StatusCreated, w.checked(withoutParams(w.add))), tenants},
+		"POST /v1/requests":              {manage(w.watchRequest), tenants},
 		"GET /v1/webhooks":               {manage(w.list), tenants},
 		"DELETE /v1/webhooks/{id}":       {manage(w.remove), tenants},
 		"GET /v1/webhooks/{id}/messages": {plain(w.checked(w.messages)), tenants},

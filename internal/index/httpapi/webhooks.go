@@ -176,3 +176,25 @@ func (w *webhooks) replay(r *http.Request) (any, error) {
 	})
 	return api.WebhookReplayed{Messages: count}, err
 }
+
+func (w *webhooks) watchRequest(r *http.Request) (any, error) {
+	var watch api.RequestWatch
+	if err := readBody(r, &watch); err != nil {
+		return nil, err
+	}
+	request, err := chain.ParseRequest(watch.URI)
+	if request.IsReusable() {
+		err = chain.ErrReusable
+	}
+	if err != nil {
+		return nil, badParameter("uri", "%v", err)
+	}
+	if err := w.checkAccount(r.Context(), request.Payee); err != nil {
+		return nil, err
+	}
+	err = w.shares.managing(r.Context(), func() error { return w.DB.WatchRequest(r.Context(), request) })
+	if errors.Is(err, database.ErrNoEndpoint) || errors.Is(err, database.ErrTooManyRequests) || errors.Is(err, database.ErrRequestNotHeld) {
+		return nil, badParameter("uri", "%v", err)
+	}
+	return watch, err
+}

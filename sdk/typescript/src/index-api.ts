@@ -1,7 +1,7 @@
 // The values of an index's HTTP API, as docs/index.md and docs/webhooks.md describe them.
 // Every time is a number of milliseconds since 1970, unless it says otherwise.
 
-import type { Address, Amount, Hex, Level, Position, Posting, Receipt } from "./api.js";
+import type { Address, Amount, Hex, Level, PaymentRequest, Position, Posting, Receipt } from "./api.js";
 
 /** How much of the chain an index's answer reflects. The position is that of its latest partial block. */
 export interface IndexAsOf extends Position {
@@ -184,7 +184,16 @@ export type Webhook = {
   | { type: "hold.placed" | "hold.released" | "hold.expired"; data: IndexedPayment }
   | { type: "account.frozen" | "account.unfrozen"; data: IndexedPayment }
   | { type: "payment.revoked"; data: WebhookRevocation }
+  | { type: "request.paid"; data: RequestEnd & { payment: IndexedPayment } }
+  | { type: "request.expired"; data: RequestEnd }
 );
+
+/** Names a request that `Index.watchRequest` was given. Its end is final, whatever the endpoint's level. */
+export interface RequestEnd {
+  id: Hex;
+  uri: string;
+  request: PaymentRequest;
+}
 
 /**
  * Takes a payment back. It has none of the payment's terms, and an id of its own,

@@ -196,6 +196,11 @@ export class Index {
     return (await this.#ask<{ messages: number }>("POST", `${webhookPath(id)}/replay`, which, options)).messages;
   }
 
+  /** Has the payee's endpoints sent a webhook once the request is paid or has expired, even if that has happened already. */
+  async watchRequest(request: PaymentRequest, options?: Options): Promise<void> {
+    await this.#ask("POST", "requests", { uri: formatRequest(request) }, options);
+  }
+
   #get<T>(path: string, query: object, options: Options | undefined): Promise<T> {
     const given = Object.entries(query).filter(([, value]) => value !== undefined);
     const texts = given.map(([name, value]) => [name, value instanceof Date ? value.toISOString() : `${value}`]);

@@ -99,6 +99,7 @@ test("so does the client of an index", async () => {
     dailyTotals: [payer.address, none, none],
     createWebhook: [none, none],
     webhooks: [none],
+    watchRequest: [purchase(0), none],
     deleteWebhook: ["ep", none],
     webhookMessages: ["ep", none, none],
     replayWebhooks: ["ep", none, none],

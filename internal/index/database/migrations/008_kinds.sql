@@ -14,3 +14,15 @@ CREATE INDEX holds_by_hold ON holds (hold) WHERE hold IS NOT NULL;
 -- The last hold, in the order of holds_by_deadline, whose expiry the webhooks have dealt with.
 ALTER TABLE progress ADD COLUMN expired_deadline BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE progress ADD COLUMN expired_position BIGINT NOT NULL DEFAULT 0;
+
+DROP TABLE IF EXISTS requests;
+-- The open requests whose end a shop wants a webhook for. Each is looked at again once a block of the time due_ms is final.
+CREATE TABLE requests (
+    uri         TEXT   PRIMARY KEY,
+    payee       BYTES  NOT NULL,
+    request_key BYTES  NOT NULL,
+    due_ms      BIGINT NOT NULL
+);
+CREATE INDEX requests_by_payee ON requests (payee);
+CREATE INDEX requests_by_key ON requests (request_key);
+CREATE INDEX requests_due ON requests (due_ms);

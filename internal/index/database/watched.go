@@ -1,0 +1,101 @@
+package database
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// The chain hears nothing of a request until somebody pays it. So a shop that wants
+// a webhook either way names the request to the index, which keeps it until its end is final.
+
+const (
+	// mostWatched is how many open requests one account may have watched.
+	mostWatched = 100_000
+	// dueRequests is how many one transaction looks at.
+	dueRequests = 500
+)
+
+// The reasons for which a request cannot be watched.
+var (
+	ErrNoEndpoint      = errors.New("its payee has no webhook endpoint; add one first")
+	ErrTooManyRequests = fmt.Errorf("an account may have at most %d open requests watched", mostWatched)
+	ErrRequestNotHeld  = errors.New("it is for another chain, or may have been paid before this index begins")
+)
+
+// WatchRequest has the payee's endpoints told when a request is paid or has expired. That may have happened already.
+func (db *DB) WatchRequest(ctx context.Context, request chain.Request) error {
+	progress, err := loadProgress(ctx, db.reads)
+	if err != nil {
+		return err
+	}
+	var endpoints, watched int
+	err = db.reads.QueryRowContext(ctx, "SELECT (SELECT COUNT(*) FROM endpoints WHERE account = $1), (SELECT COUNT(*) FROM requests WHERE payee = $1)",
+		request.Payee[:]).Scan(&endpoints, &watched)
+	switch {
+	case err != nil:
+		return err
+	case request.ChainID != progress.ChainID || progress.Since > api.TimeOf(request.FirstSlot()):
+		return ErrRequestNotHeld
+	case endpoints == 0:
+		return ErrNoEndpoint
+	case watched >= mostWatched:
+		return ErrTooManyRequests
+	}
+	return db.update(ctx, func(tx transaction) error {
+		_, err := tx.ExecContext(ctx, "INSERT INTO requests (uri, payee, request_key, due_ms) VALUES ($1, $2, $3, 0) ON CONFLICT DO NOTHING",
+			request.String(), request.Payee[:], requestKey(&request))
+		return err
+	})
+}
+
+// announceRequests deals with the watched requests that are new, past their expiry, or paid in the blocks that have just become final.
+func (w *Writer) announceRequests(ctx context.Context, tx transaction, finalBefore uint64) error {
+	var watching bool
+	if err := tx.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM requests)").Scan(&watching); err != nil || !watching {
+		return err
+	}
+	_, err := tx.ExecContext(ctx, "UPDATE requests SET due_ms = -1 WHERE request_key IN (SELECT request_key FROM payments WHERE position >= $1 AND position < $2)",
+		int64(PositionOf(finalBefore+1, 0)), int64(PositionOf(w.progress.Final+1, 0)))
+	if err != nil {
+		return err
+	}
+	due, err := collect(ctx, tx, func(uri *string) []any { return []any{uri} },
+		"SELECT uri FROM requests WHERE due_ms <= $1 ORDER BY due_ms LIMIT $2", int64(w.progress.FinalTime), dueRequests)
+	for i := 0; i < len(due) && err == nil; i++ {
+		err = w.announceRequest(ctx, tx, due[i])
+	}
+	return err
+}
+
+func (w *Writer) announceRequest(ctx context.Context, tx transaction, uri string) error {
+	request, err := chain.ParseRequest(uri)
+	if err != nil {
+		return err
+	}
+	view := w.view(tx)
+	within, ended := view.SpanOf(request.ChainID)
+	if !ended {
+		within = Span{From: PositionOf(view.Origin().Seq+1, 0), To: view.AtLevel(chain.Final).To}
+	}
+	paid, err := view.PaymentsOf(ctx, request, within, 1)
+	if err != nil {
+		return err
+	}
+	end := &api.RequestEnd{ID: request.ID(), URI: uri, Request: request}
+	message, moved := api.Webhook{Type: api.WebhookRequestExpired, Timestamp: request.Expiry.Time().UTC(), Request: end}, chain.Amount(0)
+	if last := api.TimeOf(request.Expiry.LastSlot()); len(paid) > 0 {
+		end.Payment, message.Type, message.Timestamp, moved = &paid[0], api.WebhookRequestPaid, paid[0].Time.Time(), paid[0].Amount
+	} else if last > w.progress.FinalTime {
+		_, err := tx.ExecContext(ctx, "UPDATE requests SET due_ms = $1 WHERE uri = $2", int64(last), uri)
+		return err
+	}
+	for _, e := range w.outbox.endpoints[request.Payee] {
+		w.outbox.add(e.ID, w.progress.Final, message, priorityOf(moved), &w.progress.messages)
+	}
+	_, err = tx.ExecContext(ctx, "DELETE FROM requests WHERE uri = $1", uri)
+	return err
+}
