@@ -32,6 +32,7 @@ type pool struct {
 	dials           []singleFlight // by URL
 	askingSuccessor singleFlight
 	watches         []*watch // by URL
+	declines        recentDeclines
 	sales           openSales
 
 	mu    sync.Mutex

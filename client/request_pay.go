@@ -146,16 +146,20 @@ func (r *requestPayment) inEndedChain(ctx context.Context) (Receipt, error) {
 }
 
 // PurchaseFor returns a purchase by which a payer pays a request, for a wallet that signs now and sends later. Others use
-// [Client.PayRequest], which also tries again after a decline, and knows whether another attempt has paid.
+// [Client.PayRequest], which also knows what became of the attempts of other processes.
 //
-// For a request that lasts under a minute, the same payer always gets the same purchase. For a longer one each call makes a
-// new attempt, and once one is paid the others are declined. For a reusable one, each call makes a new payment.
+// For a request that lasts under a minute, the same payer gets the same purchase until this client has seen that declined. For a longer one
+// each call makes a new attempt, and once one is paid the others are declined. For a reusable one, each call makes a new payment.
 func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer chain.Address) (Purchase, error) {
 	if c.parents.of(request.ChainID) != nil && !request.IsLasting() && !request.IsReusable() {
 		terms, err := request.Attempt(chain.Attempt{Payer: payer})
 		return Purchase{ChainID: request.ChainID, Purchase: terms}, err
 	}
-	return c.attempt(ctx, request, chain.Attempt{Payer: payer})
+	for a := (chain.Attempt{Payer: payer}); ; a.Retry++ {
+		if purchase, err := c.attempt(ctx, request, a); err != nil || !c.guards(request) || !c.nodes.declines.has(purchase.ID()) {
+			return purchase, err
+		}
+	}
 }
 
 // clockTolerance is how far a shop's idea of the chain's time may be ahead of a wallet's.

@@ -113,10 +113,7 @@ func TestADeclinedPayerTopsUpAndTriesAgain(t *testing.T) {
 			_, err := f.payRequest(0, request, 0)
 			equal(t, errors.Is(err, client.ErrDeclined), true)
 		}
-		topUp, err := f.Prepare(client.Order{Payer: f.Address(1), Payee: f.Address(0), Amount: 5})
-		must(t, err)
-		_, err = f.Pay(f.ctx, f.AccountKeys[1], topUp, chain.Locked)
-		must(t, err)
+		f.topUp()
 		paid, err := f.payRequest(0, request, 0)
 		must(t, err)
 		till.Wait()
@@ -196,4 +193,28 @@ func TestAPrintedCodeIsPaidAgainAndAgain(t *testing.T) {
 		_, err := f.AwaitRequest(f.ctx, code, chain.Final)
 		equal(t, err, chain.ErrReusable)
 	})
+}
+
+func TestPurchaseForMovesOnAfterADecline(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		request := f.sell(client.Sale{Amount: chaintest.Funds + 1})
+		tap := func() error {
+			purchase, err := f.PurchaseFor(f.ctx, request, f.Address(0))
+			must(t, err)
+			_, err = f.Pay(f.ctx, f.AccountKeys[0], purchase, chain.Locked)
+			return err
+		}
+		equal(t, errors.Is(tap(), client.ErrDeclined), true)
+		f.topUp()
+		must(t, errors.Join(tap(), tap()))
+		equal(t, f.has(cafe), request.Amount)
+	})
+}
+
+func (f *fixture) topUp() {
+	purchase, err := f.Prepare(client.Order{Payer: f.Address(1), Payee: f.Address(0), Amount: 5})
+	must(f.t, err)
+	_, err = f.Pay(f.ctx, f.AccountKeys[1], purchase, chain.Locked)
+	must(f.t, err)
 }

@@ -32,6 +32,7 @@ type model struct {
 	decisions  []decision
 	baseSlots  []uint64 // the last slot of each epoch that has ended
 	holds      map[wire.Bytes]*openHold
+	once       paidOnce
 	hasRecords bool // the model does not know where records lie under the state root
 }
 
@@ -248,7 +249,7 @@ func (m *model) execute(r wire.Receipt, slot uint64) wire.Receipt {
 	case used:
 		r.Outcome = "duplicate"
 	default:
-		if r.Outcome, r.Reason = m.decide(r, legs, slot); r.Outcome != "void" {
+		if r.Outcome, r.Reason = m.decideOnce(r, legs, slot); r.Outcome != "void" {
 			m.settled[r.ID] = r
 			m.used.Add(r)
 		}

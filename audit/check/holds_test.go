@@ -51,10 +51,7 @@ func TestTheModelExecutesSplitsAndHolds(t *testing.T) {
 		{101, []wire.Receipt{capture, hold, capture, capture, afresh}, "void paid paid duplicate declined:capture_mismatch 3 100 3890"},
 		{101, []wire.Receipt{hold, release, capture}, "paid paid declined:hold_closed 1 10100 10100"},
 	} {
-		m := model{
-			balances: map[wire.Bytes][]balance{hold.Payer: {{0, c.funds * 1e6}}}, accounts: []wire.Bytes{hold.Payer}, receipts: [][]wire.Receipt{nil},
-			settled: map[wire.Bytes]wire.Receipt{}, later: map[wire.Bytes]uint64{}, used: wire.Replay{}, decisions: []decision{{}}, holds: map[wire.Bytes]*openHold{},
-		}
+		m := modelWith(hold.Payer, c.funds*1e6)
 		var got strings.Builder
 		for _, step := range c.steps {
 			r := m.execute(step, 2*step.Expiry-1)
@@ -66,5 +63,12 @@ func TestTheModelExecutesSplitsAndHolds(t *testing.T) {
 		if fmt.Fprint(&got, len(m.accounts), before/1e4, m.balanceAt(hold.Payer, 0)/1e4); got.String() != c.want {
 			t.Errorf("got %s, want %s", &got, c.want)
 		}
+	}
+}
+
+func modelWith(account wire.Bytes, funds uint64) model {
+	return model{
+		balances: map[wire.Bytes][]balance{account: {{0, funds}}}, accounts: []wire.Bytes{account}, receipts: [][]wire.Receipt{nil},
+		settled: map[wire.Bytes]wire.Receipt{}, later: map[wire.Bytes]uint64{}, used: wire.Replay{}, decisions: []decision{{}}, holds: map[wire.Bytes]*openHold{},
 	}
 }

@@ -22,7 +22,7 @@ type Kind struct {
 
 // Kinds has a case for each kind with details, by its code.
 var Kinds = map[byte]Kind{
-	1: {"sale", saleLegs}, 2: {"hold", holdLegs}, 3: {"capture", captureLegs}, 4: {"release", captureLegs},
+	1: {"sale", saleLegs}, 2: {"hold", holdLegs}, 3: {"capture", captureLegs}, 4: {"release", captureLegs}, 16: {"payout", oneLeg},
 }
 
 // Legs lists what the purchase asks to move, and says whether its kind's rules allow that.
@@ -33,6 +33,10 @@ func (p Purchase) Legs() ([]Leg, bool) {
 		}
 		return nil, false
 	}
+	return oneLeg(p, "")
+}
+
+func oneLeg(p Purchase, _ Bytes) ([]Leg, bool) {
 	return []Leg{{p.Payer, p.Payee, p.Amount}}, p.Amount > 0 && p.Payee != ZeroAddress
 }
 

@@ -59,6 +59,9 @@ func (ws *wallets) act() {
 		return
 	}
 	purchase := ws.newPurchase()
+	if w.weather == stormyRequests {
+		purchase = ws.contested(purchase)
+	}
 	if len(ws.sends) > 0 && w.chance(0.25) {
 		earlier := ws.recent()
 		if earlier.Transfer != nil || earlier.Act != nil || w.chance(0.3) {

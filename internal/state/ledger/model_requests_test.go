@@ -2,10 +2,12 @@ package ledger_test
 
 import (
 	"encoding/binary"
+	"testing"
 
 	"pgregory.net/rapid"
 
 	"kestrel/chain"
+	"kestrel/internal/state/ledger"
 )
 
 // drawAttempt makes an attempt at one of a few requests, so that most meet others. Some have a bit of their terms changed.
@@ -38,4 +40,16 @@ func (m *model) drawAttempt(t *rapid.T, p *chain.Payment) {
 func drawPayoutRow(t *rapid.T, p *chain.Payment) {
 	id := chain.PayoutID{rapid.Uint8Max(1).Draw(t, "payout")}
 	p.Amount, p.Details = p.Amount/4, rawDetails(t, "payout", []byte{16}, binary.BigEndian.AppendUint32(id[:], rapid.Uint32Max(1).Draw(t, "rank")))
+}
+
+func BenchmarkExecuteRequests(b *testing.B) {
+	l, receipts := ledger.New(opening(60_000), new(chain.Governance)), plainPayments(60_000, 2500)
+	for i := range receipts {
+		copy(receipts[i].Salt[:], binary.BigEndian.AppendUint32([]byte(chain.RequestMark), uint32(i)))
+	}
+	parties, committee := l.Resolve(nil, receipts), &chain.Committee{Protocol: chain.LatestProtocol}
+	for b.Loop() {
+		l.Execute(l.Base(), committee, now, receipts, parties)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(receipts)), "ns/payment")
 }

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"fmt"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/reference"
+)
+
+// stormyRequests is a storm, at times with a successor, in which wallets race for requests and for the rows of payouts. It runs only if asked for.
+const stormyRequests Weather = "storm-requests"
+
+// The moments of that weather.
+const (
+	RequestPaidAgain Moment = "second attempt at a paid request"
+	RowPaidAgain     Moment = "second attempt at a payout's paid row"
+)
+
+// contested turns a purchase into an attempt at one of a few requests or rows, which change every few seconds.
+func (ws *wallets) contested(p chain.Purchase) chain.Purchase {
+	w, period := ws.w, p.Expiry/4*4
+	request := chain.Request{Payee: pick(w.dice, w.addresses[:3]...), Amount: 5, Expiry: period + 4, Salt: chain.Salt([]byte(chain.RequestMark + "order"))}
+	attempt := chain.Attempt{Payer: p.Payer, Retry: uint32(w.IntN(2)), Expiry: p.Expiry}
+	if w.chance(0.5) {
+		request.Since, request.Expiry, request.Open, attempt.Extra = period, period+86_400, true, p.Amount
+	}
+	contested, err := request.Attempt(attempt)
+	if w.chance(0.3) {
+		row := chain.PayoutRow{Payer: p.Payer, Payee: w.addresses[0], Reference: fmt.Sprint(period)}
+		contested, err = row.Purchase(1+p.Amount/10, p.Expiry, p.Salt)
+	}
+	if err != nil {
+		w.fail("a wallet cannot make its attempt: %v", err)
+	}
+	return contested
+}
+
+func (w *world) countRepeats(p *chain.Payment, effect *reference.Effect) {
+	w.reachIf(RequestPaidAgain, effect.Reason == chain.AlreadyPaid && p.Salt.MarksRequest())
+	w.reachIf(RowPaidAgain, effect.Reason == chain.AlreadyPaid && !p.Salt.MarksRequest())
+}
