@@ -132,13 +132,9 @@ func (ps *Payments) receiptAt(v *view, at place) (*api.Receipt, error) {
 		receipt.Receipt = v.entry(seq).Receipts[index]
 		return receipt, nil
 	}
-	run, err := ps.blocks.loadRun(header, index/runLength)
-	if err != nil {
+	if receipt.Receipt, err = ps.blocks.loadReceipt(header, index); err != nil {
 		return nil, err
 	}
-	run = run[index%runLength:][:1]
-	chain.Identify(run, ps.genesis.Network.ID)
-	receipt.Receipt = run[0]
 	return receipt, nil
 }
 

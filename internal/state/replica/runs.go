@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"sync"
 
 	"kestrel/chain"
 	"kestrel/internal/state/ledger"
@@ -55,16 +56,32 @@ func (r *Writer) deleteFrame(h *chain.Header) {
 	}
 }
 
-// loadRun returns one run of a stored frame's receipts, with their ids unset.
-func (bs *Blocks) loadRun(h *chain.Header, run int) ([]chain.Receipt, error) {
+// A runRoom is where a run is decoded for the sake of one receipt.
+type runRoom struct {
+	receipts [runLength]chain.Receipt
+	parties  [runLength]ledger.Parties
+}
+
+var idleRunRooms = sync.Pool{New: func() any { return new(runRoom) }}
+
+// loadReceipt returns one of a stored frame's receipts.
+func (bs *Blocks) loadReceipt(h *chain.Header, index int) (chain.Receipt, error) {
+	run, i := index/runLength, index%runLength
 	row, err := bs.storedRun(h, run)
 	if err != nil {
-		return nil, err
+		return chain.Receipt{}, err
 	}
-	d, count := chain.NewDecoder(row), min(int(h.Count)-run*runLength, runLength)
-	receipts, parties := make([]chain.Receipt, count), make([]ledger.Parties, count)
-	d.Require(bs.readReceipts(d, nil, receipts, parties, h.Slot) && bs.name(nil, receipts, parties), "no such account")
-	return receipts, bs.damaged(d.Finish())
+	room := idleRunRooms.Get().(*runRoom)
+	defer idleRunRooms.Put(room)
+	*room = runRoom{}
+	d, count, wanted := chain.NewDecoder(row), min(int(h.Count)-run*runLength, runLength), room.receipts[i:i+1]
+	named := bs.readReceipts(d, nil, room.receipts[:count], room.parties[:count], h.Slot)
+	d.Require(named && bs.name(nil, wanted, room.parties[i:i+1]), "no such account")
+	if err := d.Finish(); err != nil {
+		return chain.Receipt{}, bs.damaged(err)
+	}
+	chain.Identify(wanted, bs.genesis.Network.ID)
+	return wanted[0], nil
 }
 
 func (bs *Blocks) storedRun(h *chain.Header, run int) ([]byte, error) {
