@@ -83,8 +83,8 @@ func TestTheHintAfterTooLongALifeIsEnough(t *testing.T) {
 func TestSubBlocksKeepWhatAcceptancesPromised(t *testing.T) {
 	l, n := newLane()
 	var promised []api.Acceptance
-	for i := range uint64(chain.MaxSubBlockPayments + 10) {
-		acceptance, _ := l.Admit(payment(1, i, 1, chain.DefaultLifetime), now+chain.Slot(i/(chain.MaxSubBlockPayments+5)))
+	for i := range uint64(LargestCut + 10) {
+		acceptance, _ := l.Admit(payment(1, i, 1, chain.DefaultLifetime), now+chain.Slot(i/(LargestCut+5)))
 		promised = append(promised, acceptance)
 	}
 	cut, next := l.Cut(chain.Hash{9}), uint64(0)

@@ -38,6 +38,10 @@ type pooledLane struct {
 
 type pooled struct {
 	*chain.SubBlock
+	// These two are copies, so that a search need not visit the sub-blocks.
+	Mark     chain.Mark
+	LastSlot chain.Slot
+
 	arrived time.Duration
 	weight  int // what it counts towards maxPooled
 }
@@ -59,7 +63,7 @@ func (p *Pool) Add(v Verified, now time.Duration) (conflict *chain.SubBlock) {
 	if at > 0 && lane.subs[at-1].Mark == sub.Mark {
 		conflict = lane.subs[at-1].SubBlock
 	}
-	lane.subs = slices.Insert(lane.subs, at, pooled{sub, now, weight})
+	lane.subs = slices.Insert(lane.subs, at, pooled{sub, sub.Mark, sub.LastSlot, now, weight})
 	lane.weight += weight
 	p.byID[sub.ID] = v
 	return conflict
@@ -105,11 +109,10 @@ func (p *Pool) Prepared(sub *chain.SubBlock) replica.Prepared { return p.byID[su
 // Missing returns the marks, beyond the included one and up to the latest
 // that the owner has issued, for which the pool has no sub-block.
 func (p *Pool) Missing(owner chain.Validator, included, latest chain.Mark) (missing []chain.Mark) {
-	for mark, tried := latest, 0; mark.Number > 0 && mark.Compare(included) > 0 && tried < maxMissing; tried++ {
+	for mark := latest; mark.Number > 0 && mark.Compare(included) > 0 && len(missing) < maxMissing; mark.Number-- {
 		if p.Get(chain.Ref{Lane: owner, Mark: mark}) == nil {
 			missing = append(missing, mark)
 		}
-		mark.Number--
 	}
 	slices.Reverse(missing)
 	return missing

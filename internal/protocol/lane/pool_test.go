@@ -127,6 +127,12 @@ func TestMissingListsTheGapsAndNoMoreThanItsLimit(t *testing.T) {
 	if got := pool.Missing(0, mark(1, 2), mark(1, 1<<60)); len(got) != maxMissing {
 		t.Errorf("got %d marks", len(got))
 	}
+	for number := uint64(5); number <= 200; number++ {
+		pool.Add(subBlock(0, mark(1, number), now, 1), 0)
+	}
+	if got := pool.Missing(0, mark(1, 2), mark(1, 200)); !slices.Equal(got, []chain.Mark{mark(1, 3)}) {
+		t.Errorf("far back in a busy lane, got %v", got)
+	}
 }
 
 func TestAGapIsWaitedForWhileItIsBeingCheckedButNotAtTheCostOfWhatFollows(t *testing.T) {
