@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -26,10 +27,11 @@ import (
 	"kestrel/internal/transport/stripe"
 )
 
-// All the followers that are catching up share one allowance, in bytes a second.
+// All the followers that are catching up share one allowance, in bytes a second for each of the node's processors.
+// On eight, a validator can send them a million payments a second.
 const (
-	validatorCatchUp = 32 << 20
-	readerCatchUp    = 64 << 20
+	validatorCatchUp = 16 << 20
+	readerCatchUp    = 32 << 20
 )
 
 // ServerConfig is what a Server needs. Allowed, Trusted, Net and Metrics are optional.
@@ -90,7 +92,7 @@ func newServer(config ServerConfig, capacity tree.Capacity, catchUp rate.Limit) 
 	config.Net = transport.OrOS(config.Net)
 	s := &Server{
 		config: config, id: tree.ID(rand.Uint64()), seats: tree.Seats{Capacity: capacity}, started: time.Now(), suspended: suspend.Total,
-		catchUp: rate.NewLimiter(catchUp, catchUpBurst), halts: rate.NewLimiter(haltRate, haltRate), forgeries: newForgeries(), sessions: map[*session]struct{}{},
+		catchUp: rate.NewLimiter(catchUp*rate.Limit(max(runtime.GOMAXPROCS(0), 2)), catchUpBurst), halts: rate.NewLimiter(haltRate, haltRate), forgeries: newForgeries(), sessions: map[*session]struct{}{},
 		ignored: rate.Sometimes{Interval: time.Minute}, turnedAway: rate.Sometimes{Interval: time.Minute},
 		sent: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "kestrel_relay_sent_bytes_total", Help: "Bytes of the chain sent to followers.",

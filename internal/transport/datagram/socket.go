@@ -7,9 +7,8 @@ import (
 	"net/netip"
 )
 
-// socketBuffer is what each socket asks for, each way. Linux grants at most twice its
-// rmem_max, which by default holds about 180 full packets.
-const socketBuffer = 1 << 20
+// These are what each socket asks for. Linux grants at most twice its rmem_max and wmem_max, which by default hold about 180 full packets.
+const readBuffer, writeBuffer = 4 << 20, 1 << 20
 
 // A portableSocket is one UDP socket, used through the net package alone.
 type portableSocket struct{ conn *net.UDPConn }
@@ -20,7 +19,7 @@ func listen(config net.ListenConfig, address netip.AddrPort) (portableSocket, er
 		return portableSocket{}, err
 	}
 	conn := opened.(*net.UDPConn)
-	_, _ = conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer) // the defaults work too
+	_, _ = conn.SetReadBuffer(readBuffer), conn.SetWriteBuffer(writeBuffer) // the defaults work too
 	return portableSocket{conn}, nil
 }
 
