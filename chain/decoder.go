@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // ErrMalformed is wrapped by every error about bytes or text that encode nothing valid.
@@ -14,6 +15,9 @@ var ErrMalformed = errors.New("malformed")
 type Decoder struct {
 	rest []byte
 	err  error
+	// texts, if not nil, has room for the next short texts, of which about expectedTexts may come.
+	texts         *strings.Builder
+	expectedTexts int
 }
 
 // Decode reads one value that must fill data exactly.
@@ -69,6 +73,23 @@ func (d *Decoder) Take(n int) []byte {
 	taken := d.rest[:n:n]
 	d.rest = d.rest[n:]
 	return taken
+}
+
+// gatherTexts has about so many calls of text share their memory, which spares the collector as many objects.
+func (d *Decoder) gatherTexts(count int) { d.texts, d.expectedTexts = new(strings.Builder), count }
+
+// text returns a copy of the next n bytes.
+func (d *Decoder) text(n int) string {
+	taken := d.Take(n)
+	if d.texts == nil || len(taken) == 0 {
+		return string(taken)
+	}
+	if d.expectedTexts--; d.texts.Cap()-d.texts.Len() < n {
+		d.texts.Reset()
+		d.texts.Grow(n * (1 + max(d.expectedTexts, 0)))
+	}
+	d.texts.Write(taken)
+	return d.texts.String()[d.texts.Len()-n:]
 }
 
 // Rest returns all that has not been read, without copying it.

@@ -48,7 +48,7 @@ func appendReference(b []byte, reference string) []byte {
 }
 
 func readReference(d *Decoder, length int) string {
-	reference := string(d.Take(length))
+	reference := d.text(length)
 	d.Require(CheckReference(reference) == nil, "bad reference")
 	return reference
 }

@@ -55,9 +55,12 @@ const MinSubBlockSize = subBlockPrefixSize + minPaymentBody + 64
 
 const subBlockPrefixSize = 32 + 1 + markSize + 32 + 8 + 4
 
+// UsualSize returns room enough for the encoded sub-block, if its payments are plain and have short references.
+func (s *SubBlock) UsualSize() int { return MinSubBlockSize + 176*len(s.Payments) }
+
 // Sign sets the sub-block's ID and signs it.
 func (s *SubBlock) Sign(key PrivateKey) {
-	s.ID = TagSubBlock.Sum(s.appendUnsigned(nil))
+	s.ID = TagSubBlock.Sum(s.appendUnsigned(make([]byte, 0, s.UsualSize())))
 	s.Signature = key.Sign(s.ID)
 }
 
@@ -82,6 +85,28 @@ func (s *SubBlock) appendUnsigned(b []byte) []byte {
 	return b
 }
 
+// readPayments puts off the hashes of those that an account's first key has signed, as nearly all are, and computes them together.
+func (s *SubBlock) readPayments(d *Decoder) {
+	plain, sums := make([]*Payment, 0, len(s.Payments)), NewSums()
+	d.gatherTexts(len(s.Payments))
+	for i := range s.Payments {
+		p := &s.Payments[i]
+		if p.Chain, p.Lane = s.Chain, s.Lane; !d.More() || d.rest[0] != ed25519Scheme.code {
+			p.readBody(d)
+			continue
+		}
+		d.Uint8()
+		p.readSigned(d)
+		sums.Sum((*Hash)(&p.ID), TagAddress, p.Key[:]) // The id's place is free until then.
+		plain = append(plain, p)
+	}
+	sums.Release()
+	for _, p := range plain {
+		p.Payer = Hash(p.ID).address()
+	}
+	identifyAll(s.Chain, len(plain), func(i int) (*ID, *Purchase) { return &plain[i].ID, &plain[i].Purchase })
+}
+
 // Read reads what Append wrote. It checks no signature.
 func (s *SubBlock) Read(d *Decoder) {
 	start := d.rest
@@ -92,10 +117,7 @@ func (s *SubBlock) Read(d *Decoder) {
 	s.LastSlot = Slot(d.Uint64())
 	s.Payments = make([]Payment, d.Count(MaxSubBlockPayments, minPaymentBody))
 	d.Require(len(s.Payments) > 0, "empty sub-block")
-	for i := range s.Payments {
-		s.Payments[i].Chain, s.Payments[i].Lane = s.Chain, s.Lane
-		s.Payments[i].readBody(d)
-	}
+	s.readPayments(d)
 	s.ID = TagSubBlock.Sum(start[:len(start)-len(d.rest)])
 	d.Fill(s.Signature[:])
 }

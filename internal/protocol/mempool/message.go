@@ -23,7 +23,7 @@ func (s *Stamp) Read(d *chain.Decoder) { s.sentAt = wire.ReadMicros(d) }
 func EncodeSubBlock(sub *chain.SubBlock) []byte { return encodeStamped(sub, 0) }
 
 func encodeStamped(sub *chain.SubBlock, sentAt time.Duration) []byte {
-	b := append(make([]byte, 0, 16+chain.MinSubBlockSize+len(sub.Payments)*176), wire.KindSubBlock)
+	b := append(make([]byte, 0, 16+sub.UsualSize()), wire.KindSubBlock)
 	return sub.Append(wire.AppendVarints(b, wire.Micros(sentAt)))
 }
 
