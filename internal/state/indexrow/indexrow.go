@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	entrySize = 16
+	// EntrySize is in bytes.
+	EntrySize = 16
 	pageSize  = 4096
-	perPage   = pageSize/entrySize - 1
+	perPage   = pageSize/EntrySize - 1
 )
 
 var (
@@ -41,8 +42,8 @@ func orderShift(pages int) int { return 64 - 4 - bits.Len(uint(pages)) }
 // Build returns the row for the entries of a list, which may include other rows.
 func Build(expiry chain.Expiry, list []byte) []byte {
 	entries := func(yield func([]byte) bool) {
-		for rest := list; len(rest) >= entrySize && (placeIn(rest) == 0 || yield(rest[:entrySize])); {
-			rest = rest[entrySize:]
+		for rest := list; len(rest) >= EntrySize && (placeIn(rest) == 0 || yield(rest[:EntrySize])); {
+			rest = rest[EntrySize:]
 		}
 	}
 	count := 0
@@ -60,16 +61,16 @@ func Build(expiry chain.Expiry, list []byte) []byte {
 	for i := 1; i < len(starts); i++ {
 		starts[i] += starts[i-1]
 	}
-	row := make([]byte, (count+pages)*entrySize)
+	row := make([]byte, (count+pages)*EntrySize)
 	for entry := range entries {
 		at := &starts[be.Uint64(entry)>>shift]
-		copy(row[int(*at+*at/perPage)*entrySize:], entry)
+		copy(row[int(*at+*at/perPage)*EntrySize:], entry)
 		*at++
 	}
 
 	rowSum, number := crc32.Checksum(row, castagnoli), 0
 	for page := range slices.Chunk(row, pageSize) {
-		end := page[len(page)-entrySize:]
+		end := page[len(page)-EntrySize:]
 		be.PutUint32(end, rowSum)
 		be.PutUint32(end[4:], pageSum(expiry, len(row), number, page))
 		number++
@@ -80,12 +81,12 @@ func Build(expiry chain.Expiry, list []byte) []byte {
 // pageSum covers a page up to that sum, and says where the page belongs.
 func pageSum(expiry chain.Expiry, rowSize, number int, page []byte) uint32 {
 	name := be.AppendUint32(be.AppendUint32(be.AppendUint32(make([]byte, 0, 12), uint32(expiry)), uint32(rowSize)), uint32(number))
-	return crc32.Update(crc32.Checksum(name, castagnoli), castagnoli, page[:len(page)-entrySize+4])
+	return crc32.Update(crc32.Checksum(name, castagnoli), castagnoli, page[:len(page)-EntrySize+4])
 }
 
 // Scan appends the places of a list's entries that may be those of the id.
 func Scan(places []uint64, list []byte, id *chain.ID) []uint64 {
-	for want := fingerprint(id); len(list) >= entrySize; list = list[entrySize:] {
+	for want := fingerprint(id); len(list) >= EntrySize; list = list[EntrySize:] {
 		if be.Uint64(list) == want && placeIn(list) != 0 {
 			places = append(places, placeIn(list))
 		}
@@ -97,7 +98,7 @@ func Scan(places []uint64, list []byte, id *chain.ID) []uint64 {
 func Search(row *io.SectionReader, id *chain.ID) (places []uint64, ok bool) {
 	size := int(row.Size())
 	s := search{row: row, id: id, pages: (size + pageSize - 1) / pageSize, buffer: make([]byte, min(size, pageSize))}
-	ok = size%entrySize == 0 && s.among(0, s.pages, int(fingerprint(id)>>32*uint64(s.pages)>>32))
+	ok = size%EntrySize == 0 && s.among(0, s.pages, int(fingerprint(id)>>32*uint64(s.pages)>>32))
 	return s.places, ok
 }
 
@@ -129,7 +130,7 @@ func (s *search) among(first, end, guess int) (ok bool) {
 	}
 	s.places = Scan(s.places, entries, s.id)
 	shift := orderShift(s.pages)
-	want, lowest, highest := fingerprint(s.id)>>shift, be.Uint64(entries)>>shift, be.Uint64(entries[len(entries)-entrySize:])>>shift
+	want, lowest, highest := fingerprint(s.id)>>shift, be.Uint64(entries)>>shift, be.Uint64(entries[len(entries)-EntrySize:])>>shift
 	return (want > lowest || s.among(first, guess, guess-1)) && (want < highest || s.among(guess+1, end, guess+1))
 }
 
@@ -140,7 +141,7 @@ func (s *search) read(number int) []byte {
 	if n, _ := s.row.ReadAt(page, int64(number)*pageSize); n < len(page) {
 		return nil
 	}
-	entries, end := page[:len(page)-entrySize], page[len(page)-entrySize:]
+	entries, end := page[:len(page)-EntrySize], page[len(page)-EntrySize:]
 	if s.reads++; s.reads == 1 {
 		s.rowSum = be.Uint32(end)
 	}

@@ -76,7 +76,7 @@ func TestARowThatIsNotAsBuiltGivesNoFalseAnswer(t *testing.T) {
 	}
 	for i, id := range ids {
 		flipped := slices.Clone(row)
-		flipped[bytes.Index(row, id[4:12])+i%entrySize] ^= 1
+		flipped[bytes.Index(row, id[4:12])+i%EntrySize] ^= 1
 		if places, ok, _ := searchBytes(flipped, id); ok {
 			t.Fatalf("a damaged entry gave %v", places)
 		}

@@ -25,15 +25,25 @@ func (p place) append(b []byte) []byte { return be.AppendUint64(b, uint64(p)) }
 func (p place) seq() uint64            { return uint64(p >> 16) }
 func (p place) index() int             { return int(uint16(p)) }
 
-// indexPurchases writes where one second's purchases were settled, as one row.
-func (r *Writer) indexPurchases(bucket ledger.Bucket) {
-	row := r.encoded[:0]
+// indexRows returns a row for each second whose purchases have expired, and are still in the ledger.
+func (r *Writer) indexRows() map[chain.Expiry][]byte {
+	rows := map[chain.Expiry][]byte{}
+	for _, bucket := range r.ledger.Remembered() {
+		if bucket.Expiry != chain.Never && r.ledger.Forgot(bucket.Expiry) {
+			rows[bucket.Expiry] = indexRow(bucket)
+		}
+	}
+	return rows
+}
+
+// indexRow says where one second's purchases were settled.
+func indexRow(bucket ledger.Bucket) []byte {
+	list := make([]byte, 0, len(bucket.Settled)*indexrow.EntrySize)
 	for i := range bucket.Settled {
 		s := &bucket.Settled[i]
-		row = appendIndexEntry(row, &s.ID, placeOf(s.Seq, s.Index))
+		list = appendIndexEntry(list, &s.ID, placeOf(s.Seq, s.Index))
 	}
-	r.store.PutShared(store.Purchases, uint64(bucket.Expiry), indexrow.Build(bucket.Expiry, row))
-	r.encoded = row
+	return indexrow.Build(bucket.Expiry, list)
 }
 
 func appendIndexEntry(entries []byte, id *chain.ID, at place) []byte {

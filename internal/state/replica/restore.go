@@ -84,7 +84,7 @@ func (r *Writer) closeHistory(next *chain.Header) {
 		r.Work()
 	}
 	for _, bucket := range r.ledger.Remembered() {
-		r.indexPurchases(bucket)
+		r.store.PutShared(store.Purchases, uint64(bucket.Expiry), indexRow(bucket))
 	}
 	r.draft.history = r.draft.history.jump(&r.Final().Header, next)
 	r.dropAbove(r.draft.locked)

@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"kestrel/chain"
+	"kestrel/internal/state/store"
 )
 
 // maxUnmerged is how many final blocks may wait for their chores before Lock does those itself.
@@ -63,18 +64,25 @@ func (r *Writer) hashBase() *Chore {
 }
 
 // mergeBlock takes one partial block at each step, so that neither execution nor a reader waits for more.
+// Its last step makes the index's rows for the purchases that the ledger is about to forget.
 func (r *Writer) mergeBlock() *Chore {
-	closing := r.backlog.unmerged[0].layer
-	return &Chore{finish: r.finishMerge, step: func() (done bool) {
+	closing, merged := r.backlog.unmerged[0].layer, false
+	var rows map[chain.Expiry][]byte
+	return &Chore{finish: func() { r.finishMerge(rows) }, step: func() (done bool) {
+		if merged {
+			rows = r.indexRows()
+			return true
+		}
 		r.executing.Lock()
 		defer r.executing.Unlock()
 		r.ledgerMu.Lock()
 		defer r.ledgerMu.Unlock()
-		return r.ledger.Merge(closing)
+		merged = r.ledger.Merge(closing)
+		return false
 	}}
 }
 
-func (r *Writer) finishMerge() {
+func (r *Writer) finishMerge(indexRows map[chain.Expiry][]byte) {
 	b := &r.backlog
 	b.base, b.unmerged, b.state = b.unmerged[0].Header, b.unmerged[1:], nil
 	maps.DeleteFunc(b.roots, func(block uint64, _ chain.Hash) bool { return block < r.Locked().Header.StateBlock })
@@ -90,7 +98,7 @@ func (r *Writer) finishMerge() {
 	defer r.ledgerMu.Unlock()
 	for _, bucket := range r.ledger.Forget() {
 		if bucket.Expiry != chain.Never {
-			r.indexPurchases(bucket)
+			r.store.PutShared(store.Purchases, uint64(bucket.Expiry), indexRows[bucket.Expiry])
 		} else if !replayed {
 			r.indexTransfers(bucket.Settled)
 		}
