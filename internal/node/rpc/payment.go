@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/encode"
 	"kestrel/internal/state/replica"
 )
 
@@ -82,13 +83,19 @@ func (c *call) ask(q question) *api.Error {
 		return err
 	}
 	if settled {
-		return c.reply(&found.Payment)
+		c.tell(&found)
+		return nil
 	}
 	if err := c.server.room.reserve(c); err != nil {
 		return err
 	}
 	c.server.room.enter(c, q)
 	return nil
+}
+
+// tell is reply for a finding.
+func (c *call) tell(found *finding) {
+	c.finish(append(encode.Payment(c.opening("result"), found.Payment), '}'))
 }
 
 // chargeFor charges for a proof, and for an id or a cursor so old that it has to be looked up on the disk.

@@ -265,7 +265,7 @@ func (r *waitingRoom) answerWoken() {
 			w.fail(err)
 		case settled:
 			r.dismiss(w)
-			_ = w.reply(&found.Payment)
+			w.tell(&found)
 		default:
 			r.deadlines(w).add(w.deadline, w)
 			r.schedule(w, found.executedAt)
@@ -288,7 +288,7 @@ func (r *waitingRoom) schedule(w *waiter, executedAt uint64) {
 			last = min(last, w.lastSlot)
 		}
 		// Nobody waits beyond the horizon, and made-up slots must not swell the agenda.
-		horizon := r.server.Replica.Tips().Shown.Slot + chain.Slot(2*longestWait/chain.SlotDuration)
+		horizon := r.server.Replica.Tip(chain.Provisional).Slot + chain.Slot(2*longestWait/chain.SlotDuration)
 		w.agenda, w.milestone = r.slot, uint64(min(last, horizon))
 	case w.level == chain.Final:
 		w.agenda, w.milestone = r.final, executedAt
