@@ -54,6 +54,21 @@ type Conn struct {
 	sends      map[uint64]openSend
 	sendWriter compact.SendWriter
 	err        error
+	counts     traffic
+}
+
+// traffic counts a connection's calls and sends. answeredAt is the uptime of the latest answer.
+type traffic struct {
+	made, answered uint64
+	answeredAt     time.Duration
+}
+
+func (t *traffic) noteAnswer() { t.answered, t.answeredAt = t.answered+1, uptime() }
+
+func (c *Conn) traffic() traffic {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.counts
 }
 
 // Dial connects to a node at an http, https, ws or wss URL. The context only bounds the connecting.
@@ -147,6 +162,7 @@ func (c *Conn) register(reply func([]byte, error)) (uint64, error) {
 		return 0, err
 	}
 	c.lastID++
+	c.counts.made++
 	c.calls[c.lastID] = reply
 	return c.lastID, nil
 }
@@ -307,6 +323,7 @@ func (c *Conn) dispatch(message []byte) error {
 	c.mu.Lock()
 	reply := c.calls[in.ID]
 	delete(c.calls, in.ID)
+	c.counts.noteAnswer()
 	c.mu.Unlock()
 	switch {
 	case reply == nil && in.Error != nil:

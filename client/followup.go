@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 )
 
 // A node that is over a source's rate asks for a pause of about a second at most. followUpPatience leaves room for other
@@ -16,6 +17,27 @@ const leastFollowUpPause, followUpPatience = 25 * time.Millisecond, 3 * time.Sec
 func (p *pool) followUp(ctx context.Context, l *link, held time.Duration, method string, params, result any) error {
 	ask := func() error { return l.call(ctx, method, params, result, p.dropAfterSilence(l, held, method)) }
 	return p.checked(ctx, l, result, func() error { return l.waitOutRate(ctx, ask) })
+}
+
+// proveTimeIsUp has the node show a final block that is past the expiry. A halt expires a crowd of purchases together, and they share one question.
+func (p *pool) proveTimeIsUp(ctx context.Context, l *link, expiry chain.Expiry) error {
+	ask := func(ctx context.Context) error {
+		var latest api.Block
+		err := p.followUp(ctx, l, 0, api.MethodBlock, api.BlockParams{}, &latest)
+		if err == nil {
+			l.final.Store(latest.Anchor)
+		}
+		return err
+	}
+	for began := uptime(); ; {
+		asking := l.askingFinal.join(p.open, ask)
+		if err := asking.wait(ctx); err != nil {
+			return err
+		}
+		if err := p.known.checkTimeIsUp(expiry, l.final.Load()); err == nil || asking.began >= began {
+			return err
+		}
+	}
 }
 
 func isRateLimited(err error) bool { return hasCode(err, api.CodeRateLimited) }

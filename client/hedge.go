@@ -22,17 +22,15 @@ func (p *pursuit) orHedge(ctx context.Context, stage retry.Stage, began time.Dur
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	done := make(chan error, 1)
-	go func() { done <- await(ctx) }()
-	select {
-	case err := <-done:
+	hedged := make(chan bool, 1)
+	overdue := time.AfterFunc(began+limit-uptime(), func() {
+		moved := p.Hedge(stage, uptime())
+		if hedged <- moved; moved {
+			cancel()
+		}
+	})
+	if err := await(ctx); overdue.Stop() || !<-hedged {
 		return err
-	case <-time.After(began + limit - uptime()):
 	}
-	if !p.Hedge(stage, uptime()) {
-		return <-done
-	}
-	cancel()
-	<-done //nolint:errcheck // Whatever came of the wait, the pursuit has moved on.
-	return errHedged
+	return errHedged // Whatever came of the wait, the pursuit has moved on.
 }

@@ -30,6 +30,9 @@ type link struct {
 	// announced says that such a node has been given the successor's genesis.
 	announced  atomic.Bool
 	announcing singleFlight
+	// final is the anchor of the latest final block that the node has given.
+	final       atomic.Pointer[chain.Anchor]
+	askingFinal singleFlight
 }
 
 // introduce asks for the node's genesis and status, in one round trip. It derives the chain id from that genesis, so the id vouches for the validators' keys.

@@ -158,7 +158,7 @@ func (p *Parent) checkKept(ctx context.Context, nodes *pool, l *link, answer *ap
 	if err != nil {
 		return Receipt{}, err
 	}
-	receipt, err := checkReceipt(side, answer.ID, answer)
+	receipt, err := nodes.known.checkReceiptIn(side, answer.ID, answer)
 	if err != nil {
 		return Receipt{}, err
 	}

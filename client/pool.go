@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -204,19 +205,30 @@ func (p *pool) send(ctx context.Context, l *link, payment *chain.Payment, queued
 	}
 }
 
-// dropAfterSilence ends the connection unless answered is called in time. The time does not run out while a large message is arriving.
+// dropAfterSilence ends the connection unless answered is called in time. The time does not run out while a large message is
+// arriving, nor while answers keep coming that may have been ahead of this one. Ending a connection that is only busy would repeat all its work.
 func (p *pool) dropAfterSilence(l *link, held time.Duration, method string) (answered func()) {
 	var done atomic.Bool
-	var look func()
-	look = func() {
-		switch left := p.config.Patience - time.Since(l.socket.Arriving()); {
-		case done.Load():
-		case left > 0:
-			time.AfterFunc(left, look)
-		default:
-			p.advisor.Unanswered(l.node, uptime())
-			l.fail(fmt.Errorf("%w: the node did not answer %s in time", ErrClosed, method))
+	look := func() {
+		for ahead := l.traffic().made; ; {
+			runtime.Gosched() // If this process is busy, the answer may be waiting for the goroutine that reads it.
+			left := p.config.Patience - time.Since(l.socket.Arriving())
+			if t := l.traffic(); t.answered < ahead {
+				left = max(left, t.answeredAt+p.config.Patience/3-uptime())
+			}
+			if done.Load() {
+				return
+			} else if left <= 0 {
+				break
+			}
+			select {
+			case <-time.After(left):
+			case <-l.Done():
+				return
+			}
 		}
+		p.advisor.Unanswered(l.node, uptime())
+		l.fail(fmt.Errorf("%w: the node did not answer %s in time", ErrClosed, method))
 	}
 	first := time.AfterFunc(held+p.config.Patience, look)
 	return func() {

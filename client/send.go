@@ -86,6 +86,7 @@ func (c *Conn) sendCompact(payment []byte, send openSend) error {
 	if err := c.checkRoom(); err != nil {
 		return err
 	}
+	c.counts.made++
 	c.sends[c.backlog.Sent(uptime())] = send
 	c.socket.SendRecord(func(b []byte) []byte { return c.sendWriter.Append(b, payment) })
 	return nil
@@ -102,7 +103,8 @@ func (c *Conn) dispatchCompact(answer compact.Answer) error {
 	send, open := c.sends[answer.Number]
 	if open {
 		delete(c.sends, answer.Number)
-		c.backlog.Answered(answer.Number, uptime())
+		c.counts.noteAnswer()
+		c.backlog.Answered(answer.Number, c.counts.answeredAt)
 	}
 	c.mu.Unlock()
 	switch {

@@ -29,6 +29,8 @@ type verifier struct {
 	// seen holds the latest seq that the client has reported at each level, and seenIn the latest epoch that it then knew of.
 	seen   [chain.Final + 1]uint64
 	seenIn chain.Epoch
+
+	anchors anchorCache
 }
 
 func (v *verifier) network() *chain.Network { return v.latest.Load() }
@@ -202,19 +204,22 @@ func (v *verifier) saw(level chain.Level, seq uint64) uint64 {
 
 // checkReceipt returns the answer's receipt at the level that its proof establishes.
 func (v *verifier) checkReceipt(id chain.ID, answer *api.Payment) (Receipt, error) {
-	receipt, err := checkReceipt(v.network(), id, answer)
+	receipt, err := v.checkReceiptIn(v.network(), id, answer)
 	if err == nil {
 		v.noteLock(&receipt.Proof.Anchor)
 	}
 	return receipt, err
 }
 
-func checkReceipt(network *chain.Network, id chain.ID, answer *api.Payment) (Receipt, error) {
+func (v *verifier) checkReceiptIn(network *chain.Network, id chain.ID, answer *api.Payment) (Receipt, error) {
 	r, proof := answer.Receipt, answer.Proof
 	if r == nil || proof == nil {
 		return Receipt{}, fmt.Errorf("%w: the node gave none", chain.ErrProof)
 	}
-	level, err := proof.Verify(network, &r.Receipt)
+	level, err := v.anchors.verify(&proof.Anchor, network)
+	if err == nil {
+		err = proof.VerifyPath(network, &r.Receipt)
+	}
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -249,7 +254,7 @@ func (v *verifier) checkTimeIsUp(expiry chain.Expiry, anchor *chain.Anchor) erro
 	if anchor == nil {
 		return fmt.Errorf("%w: the node gave none", chain.ErrProof)
 	}
-	level, err := anchor.Verify(v.network())
+	level, err := v.anchors.verify(anchor, v.network())
 	if err != nil {
 		return err
 	}

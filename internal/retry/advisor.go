@@ -74,6 +74,8 @@ type suspicion struct {
 	failedAt, probeAt, interval time.Duration
 	// shutUntil is when the node is worth asking again, or zero if it has accepted a payment since it last refused one or was silent.
 	shutUntil time.Duration
+	// turnAt is when the next of the purchases that are shut out everywhere may try it all the same.
+	turnAt time.Duration
 	// unanswered says that the node has left a question open for too long. No payment probes it: it is asked for its status, from recallAt on.
 	unanswered bool
 	recallAt   time.Duration

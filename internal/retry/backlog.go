@@ -27,6 +27,8 @@ const (
 	Busy
 	// BackedUp means that it is slow, and holds all that it can carry in time. Another node would serve the purchase sooner.
 	BackedUp
+	// Shut means that its node accepts nothing, and that another purchase has just tried it: see [Course.TakeTurn].
+	Shut
 )
 
 // A Backlog bounds the sends that are queued on one connection, wherever they wait: in the client,

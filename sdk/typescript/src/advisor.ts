@@ -1,6 +1,8 @@
 // What a client learns about its nodes and its waits. It follows the Go package internal/retry, rule for rule.
 // All times are in milliseconds, and each "now" counts from any fixed moment.
 
+import { LEAST_PAUSE_MS } from "./pause.js";
+
 /** Something that a payer waits for. The waits for an acceptance and for a receipt both count from the send. */
 export type Stage = "connection" | "acceptance" | "receipt";
 
@@ -91,6 +93,8 @@ export class Advisor {
   /** Until these times, each node counts as having just accepted a payment, and as having just been sent a hedge. */
   readonly #aliveUntil: number[] = [];
   readonly #triedUntil: number[] = [];
+  /** When each may next be tried although it is shut. */
+  readonly #turnAt: number[] = [];
   readonly #waits: Record<"acceptance" | "receipt", Estimate>;
   /** The part of the budget that was in use at #spentAt. */
   #spent = 0;
@@ -141,6 +145,13 @@ export class Advisor {
 
   isShut(node: number, now: number): boolean {
     return now < (this.#suspicions.get(node)?.shutUntil ?? 0);
+  }
+
+  /** Whether one of the purchases that are shut out everywhere may try this node now. */
+  takeTurn(node: number, now: number): boolean {
+    if (this.isShut(node, now) && now < (this.#turnAt[node] ?? 0)) return false;
+    this.#turnAt[node] = now + LEAST_PAUSE_MS;
+    return true;
   }
 
   /** The next node in turn that is not shut, or else the best. */

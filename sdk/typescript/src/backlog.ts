@@ -13,9 +13,10 @@ const FEW_SENDS = 16;
 
 /**
  * Whether a connection should take another send. A busy one holds a burst, and will have room once answers come.
- * One that is backed up is slow, and holds all that it can carry in time.
+ * One that is backed up is slow, and holds all that it can carry in time. A shut one's node accepts nothing, and
+ * another purchase has just tried it.
  */
-export type Room = "free" | "busy" | "backed up";
+export type Room = "free" | "busy" | "backed up" | "shut";
 
 /** Says that a payment was not sent, because its connection had no room. */
 export class NoRoom extends Error {

@@ -242,7 +242,7 @@ export class Pursuit {
 
   async #send(link: Link, { key, purchase }: Wallet): Promise<void> {
     const { backlog } = link.connection;
-    const room = backlog.room(performance.now());
+    const room = this.tour.takeTurn() ? backlog.room(performance.now()) : "shut";
     if (room !== "free") throw new NoRoom(room);
     // Any node forwards to any lane, so even a client with one URL can leave a bad lane.
     let lane = link.network.laneFrom(link.lane, Math.floor(this.#detours / this.tour.nodes.count));

@@ -14,6 +14,9 @@ import { abortable, sleep } from "./wait.js";
 export const BRIEFLY_MS = 1500;
 /** A pause after "later" takes at most the purchase's remaining life divided by this, unless the hint is longer. */
 const LIFE_SHARE = 3;
+/** A purchase takes turns with the others once it has failed so often, and then looks for one after each pause. */
+const FREE_TRIES = 3;
+const TURN_PAUSE_MS = 200;
 
 /** Takes one operation from node to node until one of them serves it. */
 export class Tour {
@@ -225,6 +228,15 @@ export class Tour {
   }
 
   /**
+   * Whether to send now. The purchases that have found every node shut take turns at trying one, until it accepts a
+   * payment. Otherwise a gateway would sign all its open purchases again twice a second, throughout a halt.
+   */
+  takeTurn(): boolean {
+    if (this.#shutOut === 0 || this.failures < FREE_TRIES) return true;
+    return this.nodes.advisor.takeTurn(this.node, performance.now());
+  }
+
+  /**
    * Is `recover` for a payment that was not sent, because the connection had no room. Moving adds no load then. But while
    * nodes say that the chain is full, another lane could only serve the purchase in place of one of its own, so it waits.
    */
@@ -232,6 +244,10 @@ export class Tour {
     this.signal?.throwIfAborted();
     if (this.nodes.closed) throw new ClosedError();
     if (room === "busy") return this.#pause(LEAST_PAUSE_MS);
+    if (room === "shut") {
+      this.node = this.nodes.advisor.nextOpen(this.node, performance.now());
+      return this.#pause(TURN_PAUSE_MS);
+    }
     const [{ advisor, count }, now, times] = [this.nodes, performance.now(), ++this.#backedUp];
     if (advisor.isQuiet(now)) return this.#pause(LEAST_PAUSE_MS << Math.min(times, 4));
     advisor.suspect(this.node, now, "slow");

@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Advisor } from "../src/advisor.js";
 import { Backlog } from "../src/backlog.js";
-import { Client, ExpiredError, purchaseId } from "../src/index.js";
+import { Client, ExpiredError, RpcError, purchaseId } from "../src/index.js";
 import type { Nodes } from "../src/nodes.js";
 import { lastSlot } from "../src/purchase.js";
 import { Tour } from "../src/tour.js";
@@ -58,6 +58,22 @@ test("a payment that finds no room tries every node that is not shut", async () 
     tried.add(tour.node);
   }
   assert.equal(tried.size, 4);
+});
+
+test("purchases that are cut off everywhere take turns until a node accepts one", async (t) => {
+  const advisor = new Advisor(1, 0);
+  const tours = [0, 1, 2].map(() => new Tour({ recall() {}, advisor, count: 1 } as Nodes, undefined));
+  const cutOff = new RpcError({ code: 1, message: "", data: { reason: "cut_off", retry: "elsewhere" } });
+  for (let tries = 0; tries < 3; tries++) {
+    assert.ok(tours.every((tour) => tour.takeTurn()));
+    await Promise.all(tours.map((tour) => tour.recover(cutOff)));
+  }
+  const now = performance.now();
+  t.mock.method(performance, "now", () => now);
+  advisor.suspect(0, now, "refusing");
+  assert.equal(tours.filter((tour) => tour.takeTurn()).length, 1);
+  advisor.accepted(0, 1, now);
+  assert.ok(tours.every((tour) => tour.takeTurn()));
 });
 
 test("a purchase that never finds room ends as expired", async (t) => {

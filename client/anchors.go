@@ -1,0 +1,57 @@
+package client
+
+import (
+	"slices"
+	"sync"
+
+	"kestrel/chain"
+)
+
+// An anchorCache verifies each anchor once, for all the receipts that share it. Its signatures are most of a receipt's cost.
+// It is safe for concurrent use.
+type anchorCache struct {
+	mu sync.Mutex
+	// latest has the newest last.
+	latest []verifiedAnchor
+}
+
+// mostAnchors is enough for two seconds of partial blocks, at each level.
+const mostAnchors = 64
+
+type verifiedAnchor struct {
+	chain.Anchor
+	network *chain.Network
+	result  func() (chain.Level, error)
+}
+
+// verify is [chain.Anchor.Verify].
+func (c *anchorCache) verify(anchor *chain.Anchor, network *chain.Network) (chain.Level, error) {
+	return c.find(anchor, network)()
+}
+
+func (c *anchorCache) find(anchor *chain.Anchor, network *chain.Network) (result func() (chain.Level, error)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, known := range slices.Backward(c.latest) {
+		if known.network == network && slices.Equal(known.Headers, anchor.Headers) && sameCertificate(known.Certificate, anchor.Certificate) {
+			return known.result
+		}
+	}
+	own := chain.Anchor{Headers: slices.Clone(anchor.Headers)} // The caller gets the original, and may change it.
+	if theirs := anchor.Certificate; theirs != nil {
+		own.Certificate = &chain.Certificate{Ballot: theirs.Ballot, Votes: slices.Clone(theirs.Votes)}
+	}
+	result = sync.OnceValues(func() (chain.Level, error) { return own.Verify(network) })
+	if len(c.latest) == mostAnchors {
+		c.latest = c.latest[1:]
+	}
+	c.latest = append(c.latest, verifiedAnchor{own, network, result})
+	return result
+}
+
+func sameCertificate(a, b *chain.Certificate) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return a.Ballot == b.Ballot && slices.Equal(a.Votes, b.Votes)
+}

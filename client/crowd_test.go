@@ -1,0 +1,78 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/memnet"
+)
+
+// payAll makes so many purchases at once, and returns their errors.
+func (f *fixture) payAll(count int) error {
+	var crowd sync.WaitGroup
+	failures := make([]error, count)
+	for i := range count {
+		crowd.Go(func() { _, failures[i] = f.pay(f.prepare(1, 0), chain.Provisional) })
+	}
+	crowd.Wait()
+	return errors.Join(failures...)
+}
+
+func TestACrowdTakesTurnsDuringAHaltAndIsPaidSoonAfterIt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		const purchases, halt = 300, 6 * time.Second
+		f, began := start(t, 2), time.Now()
+		var refused atomic.Int32
+		for _, node := range f.Nodes {
+			node.Intercept(func(p *chain.Payment, r reply) {
+				if time.Since(began) > halt {
+					f.Accept(p, r)
+					return
+				}
+				refused.Add(1)
+				r(api.Acceptance{}, api.Refusef(api.CodeCutOff, ""))
+			})
+		}
+		f.Run()
+		must(t, f.payAll(purchases))
+		if late := time.Since(began) - halt; refused.Load() > 5*purchases || late > 700*time.Millisecond {
+			t.Errorf("%d sends were refused, and the last was paid %v after the halt", refused.Load(), late)
+		}
+	})
+}
+
+// A slowReader takes in about 400 KB a second, as a client that is short of processor time might.
+type slowReader struct{ net.Conn }
+
+func (c slowReader) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b[:min(len(b), 400)])
+	time.Sleep(time.Millisecond)
+	return n, err
+}
+
+func TestAConnectionThatKeepsAnsweringACrowdIsNotTakenForSilent(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		var dials atomic.Int32
+		var err error
+		f.Client, err = client.Connect(f.ctx, client.Config{URLs: f.URLs(), NoHedging: true, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			dials.Add(1)
+			conn, err := f.DialContext(ctx, network, address)
+			return slowReader{conn}, err
+		}})
+		must(t, err)
+		t.Cleanup(f.Client.Close)
+		f.Run()
+		if must(t, f.payAll(700)); dials.Load() != 1 {
+			t.Errorf("the client connected %d times", dials.Load())
+		}
+	})
+}
