@@ -565,3 +565,4 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [The audit's recorder was slow to give up a dead connection](recorder-waits-for-a-second-ping.md)
 - [The simulator avoided the cases in which final payments had been lost](simulator-avoided-hard-cases.md)
 - [The simulator took a restored permission for a double signature](simulator-restores-the-first-start-permission.md)
+- [Reading a three-minute history back took longer than `act submit` waits](reading-back-outlasts-submit.md)

@@ -46,6 +46,26 @@ func TestARemovalDoesNotRelyOnAScrubFromBeforeTheAct(t *testing.T) {
 	}
 }
 
+func TestAnActEndsOnlyAScrubThatNothingWaitsFor(t *testing.T) {
+	for _, checked := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w, _ := damagedWorld(t)
+			h := &host{Node: w.skipper}
+			b := New(Config{Store: h.Store, Replica: h.Reader, Host: h})
+			b.scrubbed.Store(new(h.Store.DamageNews()))
+			time.AfterFunc(time.Millisecond, func() {
+				if !checked {
+					b.scrubbed.Store(nil)
+				}
+				b.rereadings.request(1, 0)
+			})
+			if b.rereadings.beginScrub(); b.scrubOnce(t.Context()) == checked {
+				t.Errorf("checked before: %v, and yet the scrub read everything: %v", checked, checked)
+			}
+		})
+	}
+}
+
 // An olderMesh links validator 0 to a build that takes a request to read back for a want like any other.
 type olderMesh struct {
 	*host

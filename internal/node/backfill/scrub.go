@@ -28,7 +28,7 @@ func (b *Backfill) scrub(ctx context.Context) {
 	for ctx.Err() == nil {
 		changes := b.Store.DamageNews()
 		if b.rereadings.beginScrub(); !b.scrubOnce(ctx) {
-			wait.For(ctx, scrubPause)
+			pause(ctx, scrubPause, b.rereadings.news)
 			continue
 		}
 		b.scrubbed.Store(new(changes))
@@ -44,6 +44,9 @@ func (b *Backfill) scrubOnce(ctx context.Context) bool {
 	scrub, pace, began := b.Store.Scrub(), newPacer(ctx, b.Host), time.Now()
 	scrub.FromDisk = b.rereadings.owed() // A validator is to be removed on the word of this round.
 	for ctx.Err() == nil {
+		if !scrub.FromDisk && b.rereadings.owed() && b.Checked() {
+			return false // An act waits for the next round, and nothing for this one.
+		}
 		skipped := scrub.Skipped()
 		cost, more := scrub.Step()
 		if skipped == nil && scrub.Skipped() != nil {
@@ -57,7 +60,11 @@ func (b *Backfill) scrubOnce(ctx context.Context) bool {
 		if awaited {
 			cost = 0
 		}
-		if pace.pay(cost); (!awaited || time.Since(began) >= scrubHaste) && !b.Host.Idle() {
+		hasty := awaited && time.Since(began) < scrubHaste
+		if hasty && scrub.FromDisk {
+			pace.start() // Operators wait for this, so it earns no rest.
+		}
+		if pace.pay(cost); !hasty && !b.Host.Idle() {
 			wait.For(ctx, busyPause)
 			pace.start()
 		}
