@@ -72,7 +72,7 @@ func allGood(all []wide.Signed) bool {
 	if len(all) <= 1 {
 		return len(all) == 0 || isGood(&all[0])
 	}
-	if !wide.Supported {
+	if !wide.Verifies || len(all) < wide.Fewest {
 		return allGoodByLibrary(all)
 	}
 	verifier := wideVerifiers.Get().(*wide.Verifier)
@@ -99,7 +99,7 @@ func whichAreGood(all []wide.Signed) []bool {
 	good := make([]bool, len(all))
 	switch {
 	case len(all) == 1:
-	case wide.Supported:
+	case wide.Verifies:
 		verifier := wideVerifiers.Get().(*wide.Verifier)
 		defer wideVerifiers.Put(verifier)
 		return verifier.Each(good[:0], all)

@@ -11,12 +11,12 @@ import (
 
 // onEitherProcessor runs a test with the vector code, if this processor has it, and without.
 func onEitherProcessor[T interface{ Run(string, func(T)) bool }](t T, test func(T)) {
-	supported := wide.Supported
-	defer func() { wide.Supported = supported }()
-	if supported {
+	verifies, hashes := wide.Verifies, wide.Hashes
+	defer func() { wide.Verifies, wide.Hashes = verifies, hashes }()
+	if verifies {
 		t.Run("vectors", test)
 	}
-	wide.Supported = false
+	wide.Verifies, wide.Hashes = false, false
 	t.Run("library", test)
 }
 

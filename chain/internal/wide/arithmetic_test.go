@@ -23,7 +23,12 @@ func (e *element) value(lane int) *big.Int {
 }
 
 func TestTheFieldAtItsBounds(t *testing.T) {
-	needSupport(t)
+	for name := range eachKernelSet {
+		t.Run(name, testTheField)
+	}
+}
+
+func testTheField(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 3))
 	for range 5000 {
 		var in, out pair
@@ -31,20 +36,20 @@ func TestTheFieldAtItsBounds(t *testing.T) {
 			in[i/40][i/8%5][i%8] = []uint64{0, limbMask, limbMask - 18, maxLimb, random.Uint64() & limbMask}[random.IntN(5)]
 		}
 		check := func(name string, want func(z, a, b *big.Int) *big.Int, second int) {
-			canonical(&out[0], &out[0])
+			kernels.canonical(&out[0], &out[0])
 			for lane := range 8 {
 				if v := want(new(big.Int), in[0].value(lane), in[second].value(lane)); v.Mod(v, prime).Cmp(out[0].value(lane)) != 0 {
 					t.Fatalf("%s is wrong in lane %d of %x", name, lane, in)
 				}
 			}
 		}
-		multiply(&out[0], &in[0], &in[1])
+		kernels.multiply(&out[0], &in[0], &in[1])
 		check("multiply", (*big.Int).Mul, 1)
-		add(&out[0], &in[0], &in[1])
+		kernels.add(&out[0], &in[0], &in[1])
 		check("add", (*big.Int).Add, 1)
-		subtract(&out[0], &in[0], &in[1])
+		kernels.subtract(&out[0], &in[0], &in[1])
 		check("subtract", (*big.Int).Sub, 1)
-		squarePair(&out, &in, 1)
+		kernels.squarePair(&out, &in, 1)
 		check("squarePair", (*big.Int).Mul, 0)
 	}
 }

@@ -1,5 +1,5 @@
-// Package wide checks Ed25519 signatures under ZIP-215 and computes SHA-256, many at a time, with AVX-512 IFMA.
-// The caller must check Supported, and use a library otherwise. Nothing here runs in constant time, so it must never see a secret.
+// Package wide checks Ed25519 signatures under ZIP-215 and computes SHA-256, many at a time, with AVX-512 IFMA or AVX2.
+// The caller must check Verifies or Hashes, and use a library otherwise. Nothing here runs in constant time, so it must never see a secret.
 //
 // journal/vector-verifier.md has the design, and how it is checked.
 package wide
@@ -7,14 +7,9 @@ package wide
 import (
 	"encoding/binary"
 	"slices"
-
-	"golang.org/x/sys/cpu"
 )
 
 //go:generate sh -c "go run ./gen > kernels_amd64.s"
-
-// Supported reports whether this processor can run the package. GODEBUG=cpu.avx512ifma=off makes it false.
-var Supported = cpu.X86.HasAVX512F && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW
 
 var le, be = binary.LittleEndian, binary.BigEndian
 
@@ -38,6 +33,7 @@ type Verifier struct {
 	points     table
 	scalars    []signedDigits
 	lastSigned [8]Signed
+	picks      [8]uint32
 }
 
 // All reports whether every signature is good. It errs with a chance of at most 2^-126, and only by accepting.

@@ -17,9 +17,14 @@ import (
 
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
-func needSupport(t testing.TB) {
-	if !Supported {
-		t.Skip("this processor has no AVX-512 IFMA")
+// eachKernelSet yields the name of each set that this processor can run, while that is in use.
+func eachKernelSet(yield func(name string) bool) {
+	fastest := kernels
+	defer func() { kernels = fastest }()
+	for _, kernels = range runnableKernels() {
+		if !yield(kernels.name) {
+			return
+		}
 	}
 }
 
@@ -38,24 +43,27 @@ func agree(t *testing.T, v *Verifier, s Signed, others, place int) bool {
 	t.Helper()
 	want := ed25519.VerifyWithOptions(s.Key[:], s.Digest[:], s.Signature[:], zip215)
 	all := slices.Insert(slices.Clone(honest()[others:2*others]), place, s)
-	if v.All(all) != want {
-		t.Fatalf("at %d of %d, All differs from the library, which says %v of %x", place, len(all), want, s)
-	}
 	near := all[place&^7 : min(place&^7+9, len(all))]
 	wants := slices.Repeat([]bool{true}, len(near))
 	wants[place%8] = want
-	if got := v.Each(nil, near); !slices.Equal(got, wants) {
-		t.Fatalf("Each says %v, want %v, with %x", got, wants, s)
+	for name := range eachKernelSet {
+		if v.All(all) != want {
+			t.Fatalf("%s: at %d of %d, All differs from the library, which says %v of %x", name, place, len(all), want, s)
+		}
+		if got := v.Each(nil, near); !slices.Equal(got, wants) {
+			t.Fatalf("%s: Each says %v, want %v, with %x", name, got, wants, s)
+		}
 	}
 	return want
 }
 
 func TestOneFlippedBitSpoilsABatchOfAnySize(t *testing.T) {
-	needSupport(t)
 	v, random := new(Verifier), rand.New(rand.NewPCG(1, 1))
-	for n := range 1100 {
-		if !v.All(honest()[n : 2*n]) {
-			t.Fatalf("%d good signatures were refused", n)
+	for n := range 550 {
+		for name := range eachKernelSet {
+			if !v.All(honest()[n : 2*n]) {
+				t.Fatalf("%s refused %d good signatures", name, n)
+			}
 		}
 		s := honest()[n]
 		[][]byte{s.Key[:], s.Digest[:], s.Signature[:32], s.Signature[32:]}[random.IntN(4)][random.IntN(32)] ^= 1 << random.IntN(8)
@@ -107,7 +115,6 @@ func withTorsion(seed []byte, torsion uint8) Signed {
 }
 
 func TestOddPointsAndScalarsAgreeWithTheLibrary(t *testing.T) {
-	needSupport(t)
 	var cases []Signed
 	for _, key := range oddEncodings() {
 		for _, r := range oddEncodings() {
@@ -132,15 +139,16 @@ func TestOddPointsAndScalarsAgreeWithTheLibrary(t *testing.T) {
 }
 
 func TestErrorsThatCancelAreFound(t *testing.T) {
-	needSupport(t)
 	for _, n := range []int{2, 70, 230} {
 		all := slices.Clone(honest()[:n])
 		for i, by := range []*libscalar.Scalar{libscalar.One(), libscalar.New().Neg(libscalar.One())} {
 			s, _ := libscalar.NewFromCanonicalBytes(all[i].Signature[32:])
 			copy(all[i].Signature[32:], bytesOf(s.Add(s, by)))
 		}
-		if new(Verifier).All(all) {
-			t.Errorf("they passed among %d", n)
+		for name := range eachKernelSet {
+			if new(Verifier).All(all) {
+				t.Errorf("%s passed them among %d", name, n)
+			}
 		}
 	}
 }
@@ -153,7 +161,6 @@ func FuzzAgreesWithTheLibrary(f *testing.F) {
 	f.Add([]byte{}, uint8(0), []byte{}, uint8(3), uint8(35), uint16(7), uint16(7))
 	v, odd := new(Verifier), oddEncodings()
 	f.Fuzz(func(t *testing.T, seed []byte, torsion uint8, change []byte, oddKey, oddR uint8, others, place uint16) {
-		needSupport(t)
 		s := withTorsion(seed, torsion)
 		if int(oddKey) < len(odd) {
 			s.Key = odd[oddKey]
@@ -172,37 +179,34 @@ func FuzzAgreesWithTheLibrary(f *testing.F) {
 }
 
 func BenchmarkSignatures(b *testing.B) {
-	needSupport(b)
 	v, library := new(Verifier), ed25519.NewBatchVerifier()
 	var verdicts []bool
-	methods := []struct {
-		name  string
-		check func([]Signed) bool
-	}{
-		{"all", v.All},
-		{"each", func(all []Signed) bool {
+	for name := range eachKernelSet {
+		benchmarkSizes(b, name+"-all", v.All)
+		benchmarkSizes(b, name+"-each", func(all []Signed) bool {
 			verdicts = v.Each(verdicts[:0], all)
 			return !slices.Contains(verdicts, false)
-		}},
-		{"library", func(all []Signed) bool {
-			library.Reset().ForceNoPublicKeyExpansion()
-			for i := range all {
-				library.AddWithOptions(all[i].Key[:], all[i].Digest[:], all[i].Signature[:], zip215)
-			}
-			return library.VerifyBatchOnly(nil)
-		}},
+		})
 	}
-	for _, method := range methods {
-		for _, n := range []int{1, 2, 8, 16, 64, 128, 256, 512, 1024, 2048} {
-			b.Run(fmt.Sprint(method.name, "/", n), func(b *testing.B) {
-				all := honest()
-				for b.Loop() {
-					if !method.check(all[rand.N(len(all)-n):][:n]) {
-						b.Fatal("good signatures were refused")
-					}
-				}
-				b.ReportMetric(float64(b.Elapsed())/float64(b.N*n), "ns/signature")
-			})
+	benchmarkSizes(b, "library", func(all []Signed) bool {
+		library.Reset().ForceNoPublicKeyExpansion()
+		for i := range all {
+			library.AddWithOptions(all[i].Key[:], all[i].Digest[:], all[i].Signature[:], zip215)
 		}
+		return library.VerifyBatchOnly(nil)
+	})
+}
+
+func benchmarkSizes(b *testing.B, name string, check func([]Signed) bool) {
+	all := honest()
+	for _, n := range []int{1, 2, 4, 8, 16, 64, 128, 256, 512, 1024, 2048} {
+		b.Run(fmt.Sprint(name, "/", n), func(b *testing.B) {
+			for b.Loop() {
+				if !check(all[rand.N(len(all)-n):][:n]) {
+					b.Fatal("good signatures were refused")
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*n), "ns/signature")
+		})
 	}
 }

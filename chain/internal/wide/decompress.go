@@ -16,11 +16,11 @@ func (d *decompressor) decompress(group *[8]Signed, t *table, firstKey, firstR i
 	}
 	for i := range 2 {
 		u, v := &d.u[i], &d.v[i]
-		multiply(u, &d.y[i], &d.y[i])
-		multiply(v, u, &curveD)
-		subtract(u, u, &one)
-		add(v, v, &one)
-		multiply(&d.x[i], u, v)
+		kernels.multiply(u, &d.y[i], &d.y[i])
+		kernels.multiply(v, u, &curveD)
+		kernels.subtract(u, u, &one)
+		kernels.add(v, v, &one)
+		kernels.multiply(&d.x[i], u, v)
 	}
 	d.power()
 	return d.finish(0, t, firstKey) & d.finish(1, t, firstR)
@@ -43,33 +43,33 @@ func (d *decompressor) power() {
 
 // step sets out to a^(2^n) × by.
 func (d *decompressor) step(out, a *pair, n int, by *pair) {
-	squarePair(&d.squared, a, n)
-	multiply(&out[0], &d.squared[0], &by[0])
-	multiply(&out[1], &d.squared[1], &by[1])
+	kernels.squarePair(&d.squared, a, n)
+	kernels.multiply(&out[0], &d.squared[0], &by[0])
+	kernels.multiply(&out[1], &d.squared[1], &by[1])
 }
 
 // finish stores one half of the pairs in the table, and returns the lanes that are points.
 func (d *decompressor) finish(half int, into *table, first int) lanes {
 	x, y, u, p, q, t := &d.x[half], &d.y[half], &d.u[half], &d.a[half], &d.b[half], &d.c[half]
-	multiply(x, x, u) // now v x² is u or -u, if this is a point
-	multiply(t, x, x)
-	multiply(t, t, &d.v[half])
-	subtract(p, t, u)
-	add(q, t, u)
+	kernels.multiply(x, x, u) // now v x² is u or -u, if this is a point
+	kernels.multiply(t, x, x)
+	kernels.multiply(t, t, &d.v[half])
+	kernels.subtract(p, t, u)
+	kernels.add(q, t, u)
 	right, opposite := p.zeros(), q.zeros()
-	multiply(t, x, &sqrtMinusOne)
-	blendElement(x, t, int(^right))
-	canonical(x, x)
+	kernels.multiply(t, x, &sqrtMinusOne)
+	kernels.blendElement(x, t, int(^right))
+	kernels.canonical(x, x)
 	for lane := range 8 {
 		into.swapped[first+lane] ^= uint32(x[0][lane] & 1)
 	}
-	multiply(t, x, y)
-	multiply(t, t, &twiceD)
-	add(p, y, x)
-	subtract(q, y, x)
+	kernels.multiply(t, x, y)
+	kernels.multiply(t, t, &twiceD)
+	kernels.add(p, y, x)
+	kernels.subtract(q, y, x)
 	rows := into.rows[2*first:][:16]
-	storeRows(&rows[0], p, q, t)
-	subtract(t, &zero, t)
-	storeRows(&rows[1], q, p, t)
+	kernels.storeRows(&rows[0], p, q, t)
+	kernels.subtract(t, &zero, t)
+	kernels.storeRows(&rows[1], q, p, t)
 	return right | opposite
 }

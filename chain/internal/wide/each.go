@@ -23,10 +23,9 @@ func (v *Verifier) eight(group *[8]Signed) lanes {
 	good := v.decompressor.decompress(group, &v.points, 0, 8)
 	v.hasher.hash(group)
 	var h [8]scalar
-	var keys, rs, picks [8]uint32
 	for lane := range group {
 		challenge := v.hasher.challenge(lane)
-		h[lane], keys[lane], rs[lane] = challenge.reduce(), v.points.rowOf(lane), v.points.rowOf(8+lane)
+		h[lane] = challenge.reduce()
 		if _, reduced := readScalar(group[lane].Signature[32:]); !reduced {
 			good &^= 1 << lane
 		}
@@ -34,25 +33,30 @@ func (v *Verifier) eight(group *[8]Signed) lanes {
 	v.multiples[0] = identity
 	for i := 1; i < len(v.multiples); i++ {
 		v.multiples[i] = v.multiples[i-1]
-		addRows(&v.multiples[i], &v.points.rows[0], &keys, 1)
+		v.addFrom(&v.points, &v.multiples[i], func(lane int) int { return lane })
 	}
 	bases := minusBaseMultiples()
 	v.sum = identity
 	for bit := 252; bit >= 0; bit -= 4 {
-		double(&v.sum, 4)
+		kernels.double(&v.sum, 4)
 		for lane := range group {
-			blendPoint(&v.term, &v.multiples[h[lane][bit/64]>>(bit%64)&15], 1<<lane)
+			kernels.blendPoint(&v.term, &v.multiples[h[lane][bit/64]>>(bit%64)&15], 1<<lane)
 		}
-		addPoints(&v.sum, &v.term, &twiceD)
+		kernels.addPoints(&v.sum, &v.term, &twiceD)
 		if bit%8 == 0 {
-			for lane := range group {
-				picks[lane] = bases.rowOf(int(group[lane].Signature[32+bit/8]))
-			}
-			addRows(&v.sum, &bases.rows[0], &picks, 1)
+			v.addFrom(bases, &v.sum, func(lane int) int { return int(group[lane].Signature[32+bit/8]) })
 		}
 	}
-	addRows(&v.sum, &v.points.rows[0], &rs, 1)
+	v.addFrom(&v.points, &v.sum, func(lane int) int { return 8 + lane })
 	return good & v.sum.smallOrder()
+}
+
+// addFrom adds one of a table's points to each lane of a sum.
+func (v *Verifier) addFrom(points *table, sum *point, choose func(lane int) int) {
+	for lane := range v.picks {
+		v.picks[lane] = points.rowOf(choose(lane))
+	}
+	kernels.addRows(sum, &points.rows[0], &v.picks, 1)
 }
 
 // minusBaseMultiples returns -B times each number below 256.

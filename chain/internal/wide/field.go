@@ -2,6 +2,7 @@ package wide
 
 import (
 	"math/big"
+	"math/bits"
 	"slices"
 )
 
@@ -11,7 +12,7 @@ type element [5][8]uint64
 
 const (
 	limbMask = 1<<51 - 1
-	maxLimb  = limbMask + 1<<18
+	maxLimb  = limbMask + 1<<42
 )
 
 // lanes has a bit for each lane.
@@ -20,6 +21,11 @@ type lanes uint8
 const allLanes lanes = 255
 
 func (l lanes) has(lane int) bool { return l>>lane&1 == 1 }
+
+func (l lanes) all(yield func(lane int) bool) {
+	for ; l != 0 && yield(bits.TrailingZeros8(uint8(l))); l &= l - 1 {
+	}
+}
 
 var (
 	prime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
@@ -57,9 +63,20 @@ func (e *element) set(lane int, b *[32]byte) {
 	e[4][lane] = le.Uint64(b[24:]) >> 12 & limbMask
 }
 
+func (e *element) copyLane(to int, a *element, from int) {
+	to, from = to&7, from&7
+	e[0][to], e[1][to], e[2][to], e[3][to], e[4][to] = a[0][from], a[1][from], a[2][from], a[3][from], a[4][from]
+}
+
+func blendElementByWords(out, a *element, mask int) {
+	for lane := range lanes(mask).all {
+		out.copyLane(lane, a, lane)
+	}
+}
+
 // zeros makes the element canonical, and returns the lanes in which it is zero.
 func (e *element) zeros() (found lanes) {
-	canonical(e, e)
+	kernels.canonical(e, e)
 	for lane := range 8 {
 		found |= lanes(((e[0][lane]|e[1][lane]|e[2][lane]|e[3][lane]|e[4][lane])-1)>>63) << lane
 	}

@@ -41,10 +41,10 @@ func fieldKernels(t *testing.T) map[string]string {
 }
 
 // This runs the assembly itself on intervals. For all inputs within maxLimb, it proves that no sum or product wraps, that
-// no difference is negative, that IFMA is given at most 52 bits, and that every output is within maxLimb again.
+// no difference is negative, that no multiplier is given more bits than it reads, and that every output is within maxLimb again.
 func TestLimbsStayInBounds(t *testing.T) {
 	kernels := fieldKernels(t)
-	if len(kernels) != 11 {
+	if len(kernels) != 20 {
 		t.Errorf("found %d kernels", len(kernels))
 	}
 	for name, body := range kernels {
@@ -56,12 +56,14 @@ func TestLimbsStayInBounds(t *testing.T) {
 
 func TestTheCheckOfBoundsFindsMutants(t *testing.T) {
 	for _, mutant := range []struct{ kernel, pattern, replacement, want string }{
-		{"addRows", `0xffffffffffffe00`, "0xffffffffffffe", "negative"},
-		{"multiply", `\tVPANDQ Z31, Z2, Z2\n`, "", "above maxLimb"},
-		{"double", `\tVPANDQ Z31, Z4, Z4\n`, "", "52 bits"},
-		{"addPoints", `\$0x13,`, "$$0x1300,", "wrap"},
-		{"squarePair", `\tVPANDQ Z31, Z0, Z0\n`, "", "grows"},
-		{"add", `\tVPBROADCASTQ AX, Z31\n`, "", "no value"},
+		{"addRowsIFMA", `0xffffffffffffe00`, "0xffffffffffffe", "negative"},
+		{"multiplyIFMA", `\tVPANDQ Z31, Z2, Z2\n`, "", "above maxLimb"},
+		{"doubleIFMA", `\tVPANDQ Z31, Z4, Z4\n`, "", "52 bits"},
+		{"addPointsIFMA", `\$0x13,`, "$$0x1300,", "wrap"},
+		{"squarePairIFMA", `\tVPANDQ Z31, Z0, Z0\n`, "", "grows"},
+		{"addIFMA", `\tVPBROADCASTQ AX, Z31\n`, "", "no value"},
+		{"addRowsAVX2", `\$0x13,`, "$$0x17,", "32 bits"},
+		{"subtractAVX2", `\$0x3fffffe,`, "$$0x1ffffff,", "negative"},
 	} {
 		body := regexp.MustCompile(mutant.pattern).ReplaceAllString(fieldKernels(t)[mutant.kernel], mutant.replacement)
 		if err := checkBounds(body); err == nil || !strings.Contains(err.Error(), mutant.want) {
@@ -75,12 +77,16 @@ type interval struct{ low, high uint64 }
 
 // A machine has an interval for each register and scratch vector. Other memory belongs to the caller, and always holds limbs.
 type machine struct {
-	values, atLabel map[string]interval
-	err             error
+	values map[string]interval
+	loops  map[string]loop
+	err    error
 }
 
+// A loop notes the values that it reads before it has written them.
+type loop struct{ unwritten, inputs map[string]interval }
+
 func checkBounds(body string) error {
-	m := machine{values: map[string]interval{}}
+	m := machine{values: map[string]interval{}, loops: map[string]loop{}}
 	for line := range strings.Lines(body) {
 		name, operands, _ := strings.Cut(strings.TrimSpace(line), " ")
 		if m.step(name, strings.Split(operands, ", ")); m.err != nil {
@@ -111,6 +117,11 @@ func (m *machine) read(operand string) interval {
 	}
 	v, ok := m.values[operand]
 	m.require(ok, operand+" has no value")
+	for _, l := range m.loops {
+		if _, ok := l.unwritten[operand]; ok {
+			l.inputs[operand] = v
+		}
+	}
 	return v
 }
 
@@ -124,29 +135,29 @@ func (m *machine) step(name string, operands []string) {
 	target := operands[len(operands)-1]
 	var out interval
 	switch name {
-	case "MOVQ", "MOVL", "LEAQ", "ANDQ", "SHLQ", "ADDQ", "DECQ", "KMOVB", "VZEROUPPER":
+	case "MOVQ", "MOVL", "LEAQ", "ANDQ", "SHLQ", "ADDQ", "IMUL3Q", "DECQ", "KMOVB", "VZEROUPPER":
 		if delete(m.values, target); name != "MOVQ" || !strings.HasPrefix(operands[0], "$") {
 			return
 		}
 		out = in(0)
-	case "again:":
-		m.atLabel = maps.Clone(m.values)
+	case "again:", "half:":
+		m.loops[name] = loop{maps.Clone(m.values), map[string]interval{}}
 		return
-	case "JNZ": // If a round ends within the intervals that it began with, so does every later one.
-		for place, before := range m.atLabel {
+	case "JNZ", "JZ": // If a round ends within the intervals that it began with, so does every later one.
+		for place, before := range m.loops[target+":"].inputs {
 			now, ok := m.values[place]
-			m.require(place == "AX" || ok && before.low <= now.low && now.high <= before.high, place+" grows in the loop")
+			m.require(ok && before.low <= now.low && now.high <= before.high, place+" grows in the loop")
 		}
 		return
-	case "VMOVDQU64", "VPBROADCASTQ":
+	case "VMOVDQU64", "VMOVDQU", "VMOVQ", "VPBROADCASTQ":
 		m.require(len(operands) == 2 || isCallers(target), "a mask keeps old lanes")
 		out = in(0)
-	case "VPUNPCKLQDQ", "VPUNPCKHQDQ", "VSHUFI64X2":
+	case "VPUNPCKLQDQ", "VPUNPCKHQDQ", "VSHUFI64X2", "VPERM2I128":
 		a, b := in(len(operands)-3), in(len(operands)-2)
 		out = interval{min(a.low, b.low), max(a.high, b.high)}
 	case "VPXORQ":
 		m.require(operands[0] == operands[1], "not a clearing")
-	case "VPANDQ":
+	case "VPANDQ", "VPAND":
 		out.high = min(in(0).high, in(1).high)
 	case "VPSRLQ":
 		out = interval{in(1).low >> in(0).high, in(1).high >> in(0).low}
@@ -155,7 +166,11 @@ func (m *machine) step(name string, operands []string) {
 	case "VPSUBQ":
 		m.require(in(1).low >= in(0).high, "the difference may be negative")
 		out = interval{in(1).low - in(0).high, in(1).high - in(0).low}
-	case "VPMULLQ":
+	case "VPSLLQ":
+		m.require(bits.Len64(in(1).high)+int(in(0).high) <= 64, "the shift may wrap")
+		out = interval{in(1).low << in(0).low, in(1).high << in(0).high}
+	case "VPMULLQ", "VPMULUDQ":
+		m.require(name == "VPMULLQ" || max(in(0).high, in(1).high) < 1<<32, "a factor may have more than 32 bits")
 		over, high := bits.Mul64(in(0).high, in(1).high)
 		m.require(over == 0, "the product may wrap")
 		out = interval{in(0).low * in(1).low, high}
@@ -168,6 +183,9 @@ func (m *machine) step(name string, operands []string) {
 		m.require(out.high <= maxLimb, "an output may be above maxLimb")
 	} else {
 		m.values[target] = out
+		for _, l := range m.loops {
+			delete(l.unwritten, target)
+		}
 	}
 }
 

@@ -67,14 +67,14 @@ func (p *pippenger) sum(out *point, points *table, scalars []signedDigits, first
 		}
 		p.addPicks(points, 1<<(width-1))
 		if bit > 0 {
-			double(&p.total, 8*width)
+			kernels.double(&p.total, 8*width)
 		}
 	}
 	*out, p.running = p.total, identity
 	for lane := resultLane - 1; lane >= 0; lane-- {
 		p.running.copyLane(resultLane, &p.total, lane)
-		double(out, width)
-		addPoints(out, &p.running, &twiceD)
+		kernels.double(out, width)
+		kernels.addPoints(out, &p.running, &twiceD)
 	}
 }
 
@@ -130,17 +130,17 @@ func (p *pippenger) addPicks(points *table, largest int) {
 		next := uint32(math.MaxUint32)
 		for lane := range sizes {
 			for ; p.ends[sizes[lane]][lane] == done; sizes[lane]-- {
-				blendPoint(&p.after[sizes[lane]], &p.running, 1<<lane)
+				kernels.blendPoint(&p.after[sizes[lane]], &p.running, 1<<lane)
 			}
 			next = min(next, p.ends[sizes[lane]][lane])
 		}
 		if next == math.MaxUint32 {
 			break
 		}
-		addRows(&p.running, &points.rows[0], &p.picks[done:next][0], int(next-done))
+		kernels.addRows(&p.running, &points.rows[0], &p.picks[done:next][0], int(next-done))
 		done = next
 	}
 	for size := 1; size <= largest; size++ {
-		addPoints(&p.total, &p.after[size], &twiceD)
+		kernels.addPoints(&p.total, &p.after[size], &twiceD)
 	}
 }

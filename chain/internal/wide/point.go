@@ -13,17 +13,22 @@ var minusBase = func() [32]byte {
 }()
 
 func (p *point) copyLane(to int, q *point, from int) {
-	for _, pair := range [4][2]*element{{&p.x, &q.x}, {&p.y, &q.y}, {&p.z, &q.z}, {&p.t, &q.t}} {
-		for limb := range 5 {
-			pair[0][limb][to] = pair[1][limb][from]
-		}
+	p.x.copyLane(to, &q.x, from)
+	p.y.copyLane(to, &q.y, from)
+	p.z.copyLane(to, &q.z, from)
+	p.t.copyLane(to, &q.t, from)
+}
+
+func blendPointByWords(out, a *point, mask int) {
+	for lane := range lanes(mask).all {
+		out.copyLane(lane, a, lane)
 	}
 }
 
 // smallOrder returns the lanes in which eight times the point is the identity. It overwrites the point.
 func (p *point) smallOrder() lanes {
-	double(p, 3)
-	subtract(&p.y, &p.y, &p.z)
+	kernels.double(p, 3)
+	kernels.subtract(&p.y, &p.y, &p.z)
 	return p.x.zeros() & p.y.zeros() &^ p.z.zeros()
 }
 

@@ -1,6 +1,9 @@
 package wide
 
-import "math/bits"
+import (
+	"crypto/sha512"
+	"math/bits"
+)
 
 // sha512Start is the first state of SHA-512. The high halves of its words are that of SHA-256.
 var sha512Start = [8]uint64{
@@ -15,6 +18,10 @@ type challengeHasher struct {
 }
 
 func (c *challengeHasher) hash(group *[8]Signed) {
+	if kernels.sha512x8 == nil {
+		c.hashOneByOne(group)
+		return
+	}
 	for lane := range group {
 		s := &group[lane]
 		for w := range 4 {
@@ -27,7 +34,17 @@ func (c *challengeHasher) hash(group *[8]Signed) {
 			c.state[w][lane] = start
 		}
 	}
-	sha512x8(&c.state, &c.block)
+	kernels.sha512x8(&c.state, &c.block)
+}
+
+func (c *challengeHasher) hashOneByOne(group *[8]Signed) {
+	for lane := range group {
+		s, message := &group[lane], make([]byte, 0, 96)
+		sum := sha512.Sum512(append(append(append(message, s.r()[:]...), s.Key[:]...), s.Digest[:]...))
+		for w := range c.state {
+			c.state[w][lane] = be.Uint64(sum[8*w:])
+		}
+	}
 }
 
 // challenge returns a lane's hash, read as a little-endian number.
@@ -61,5 +78,5 @@ func SHA256(sums *[16][32]byte, padded []byte) {
 		panic("wide: not 16 padded messages")
 	}
 	*sums = sha256Start
-	sha256x16(sums, &padded[0], len(padded)/(16*64))
+	kernels.sha256x16(sums, &padded[0], len(padded)/(16*64))
 }
