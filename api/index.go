@@ -70,6 +70,8 @@ type IndexedPayment struct {
 	// Hold is the status of the hold that the payment has placed, and OfHold holds the terms of a capture or a release.
 	Hold   *HoldStatus    `json:"hold,omitzero"`
 	OfHold *chain.Capture `json:"of_hold,omitzero"`
+	// OfKeys holds the terms of a change of keys. The kind of the details says which change it is.
+	OfKeys *chain.KeyChange `json:"key_change,omitzero"`
 	// IsRefund says that the member Refunds names an earlier, paid payment, and that this one goes from its payee
 	// back to its payer. Anybody can name any payment, so without IsRefund this is a payment like any other.
 	IsRefund bool `json:"is_refund,omitzero"`

@@ -83,6 +83,25 @@ func (p Period) String() string {
 	return describeSeconds(uint32(p))
 }
 
+const monthlyJSON = `"month"`
+
+// MarshalJSON implements json.Marshaler.
+func (p Period) MarshalJSON() ([]byte, error) {
+	if p == Monthly {
+		return []byte(monthlyJSON), nil
+	}
+	return json.Marshal(uint32(p))
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (p *Period) UnmarshalJSON(text []byte) error {
+	if string(text) == monthlyJSON {
+		*p = Monthly
+		return nil
+	}
+	return json.Unmarshal(text, (*uint32)(p))
+}
+
 func describeSeconds(seconds uint32) string {
 	if seconds%3600 == 0 {
 		return fmt.Sprintf("%dh", seconds/3600)

@@ -186,7 +186,7 @@ func describePage(page *api.PaymentPage, viewer func(*api.IndexedPayment) chain.
 		if _, onCase := p.Case(); onCase {
 			state += " " + p.Act.Kind()
 		}
-		if state += holdNote(p); p.Reason != 0 {
+		if state += holdNote(p) + keyNote(p); p.Reason != 0 {
 			state += fmt.Sprintf(" (%v)", p.Reason)
 		}
 		for leg := range p.Legs() {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 )
@@ -56,4 +57,18 @@ func describeKeys(keys *client.Keys) string {
 		fmt.Fprintf(&text, "At %s the stop ends, and this takes effect: %s.\n", when(keys.NextGuardianDue), change.Describe())
 	}
 	return text.String()
+}
+
+// keyNote says in a history's column of states which key was changed, and which signed.
+func keyNote(p *api.IndexedPayment) (note string) {
+	if p.IsKeyChange() {
+		note = " " + p.Kind().Name
+	}
+	if key := p.KeyChange().Key; key != (chain.Address{}) {
+		note += fmt.Sprintf(" %.10v…", key)
+	}
+	if p.HasSigner() {
+		note += fmt.Sprintf(" by key %.10v…", p.Signer)
+	}
+	return note
 }

@@ -45,7 +45,8 @@ export const isAccount = (address) => BigInt(address) !== 0n;
 // The payee of a hold signs its capture or release, but the money is that of the hold's payer.
 export const sourceOf = ({ payer, of_hold }) => of_hold?.from ?? payer;
 
-export function kindOf({ act, is_refund, details }) {
+export function kindOf({ act, is_refund, details, key_change }) {
+  if (key_change) return "keys";
   if (["hold", "capture", "release"].includes(details?.kind)) return details.kind;
   if (act) return { issue: "issue", redeem: "redemption", freeze: "freeze", unfreeze: "unfreeze", seize: "seizure" }[act.kind] ?? "act";
   return is_refund ? "refund" : "payment";

@@ -3,6 +3,7 @@
 import { count, element, formatAmount, link, plural, short, whyDeclined } from "../js/dom.js";
 import { account } from "./account.js";
 import { ask, hasToken, known, useToken } from "./api.js";
+import { describeKeyChange } from "./keys.js";
 import { badge, blockTable, card, facts, faint, formatTime, headline, isAccount, kindOf, money, mono, notice, pager, paymentTable, reference, refundState, sourceOf, table, time } from "./parts.js";
 import { search } from "./search.js";
 
@@ -115,7 +116,7 @@ async function payment({ page }, id) {
   const { payment: found, refunded, payments: refunds, next } = answer;
   revocable = found.level === "provisional" && id;
   const party = (address) => isAccount(address) && mono(link("account", address));
-  const title = { payment: "Payment", refund: "Refund", hold: "Hold", capture: "Capture", release: "Release", issue: "Issue of money", redemption: "Redemption", freeze: "Freeze", unfreeze: "End of a freeze", seizure: "Seizure", act: "Administrative act" }[kindOf(found)];
+  const title = { payment: "Payment", keys: "Change of keys", refund: "Refund", hold: "Hold", capture: "Capture", release: "Release", issue: "Issue of money", redemption: "Redemption", freeze: "Freeze", unfreeze: "End of a freeze", seizure: "Seizure", act: "Administrative act" }[kindOf(found)];
   const original = found.refunds && describeOriginal(found);
   const content = [
     headline(title, badge(found.hold?.state ?? refundState(found) ?? found.outcome)),
@@ -129,6 +130,8 @@ async function payment({ page }, id) {
         To: found.postings?.length > 1 ? describeParts(found.postings) : party(found.payee),
         "Of the hold": found.of_hold && mono(link("payment", found.of_hold.hold)),
         ...(found.hold && describeHold(found.hold)),
+        ...(found.key_change && describeKeyChange(found)),
+        "Signed by key": found.signer && mono(found.signer),
         Reference: found.reference && reference(found.reference),
         Refunds: original,
         Block: element("span", {}, found.chain_id ? `${count(found.block)} of an ended chain` : link("block", found.block, count(found.block)), faint(`, part ${found.part}, through validator ${found.lane}`)),

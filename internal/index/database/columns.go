@@ -45,6 +45,13 @@ func (into amountInto) Scan(value any) error {
 	return nil
 }
 
+func signerColumn(r *chain.Receipt) any {
+	if !r.HasSigner() {
+		return nil
+	}
+	return r.Signer[:]
+}
+
 func detailsColumn(details chain.Details) any {
 	if details.IsZero() {
 		return nil

@@ -94,6 +94,8 @@ func webhookFor(account chain.Address, r *api.Receipt) (kind string, moved chain
 		}
 	}
 	switch {
+	case r.IsKeyChange(): // No stranger can cause one, and the owner may have only the delay in which to object.
+		return api.KeyWebhooks[r.KeyChange().Action], ^chain.Amount(0)
 	case r.IsHold():
 		kind = api.WebhookHoldPlaced
 	case r.IsRelease():

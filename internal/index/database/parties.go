@@ -91,4 +91,7 @@ func spellOut(p *api.IndexedPayment) {
 	if p.Parts, p.Whole = slices.Collect(p.Postings()), p.Total(); p.IsCapture() || p.IsRelease() {
 		p.OfHold = new(p.Capture())
 	}
+	if p.IsKeyChange() {
+		p.OfKeys = new(p.KeyChange())
+	}
 }

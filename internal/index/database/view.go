@@ -226,11 +226,11 @@ func (v *View) scanPayments(ctx context.Context, where string, args ...any) ([]a
 		return []any{
 			&p.Seq, &p.Index, &p.Block, &p.Part, &p.Time, amountInto{&p.Amount}, &p.Lane, textInto{&p.Outcome}, textInto{&p.Reason}, bytesInto(p.ID[:]),
 			bytesInto(p.Payer[:]), bytesInto(p.Payee[:]), bytesInto(p.Salt[:]), &p.Reference, bytesInto(p.Refunds[:]), actInto{&p.Act},
-			transferInto{&p.Transfer}, detailsInto{&p.Details}, &p.IsRefund,
+			transferInto{&p.Transfer}, detailsInto{&p.Details}, bytesInto(p.Signer[:]), &p.IsRefund,
 		}
 	}, `SELECT position / 65536, position % 65536,
 		(SELECT block FROM partials WHERE seq = position / 65536), (SELECT part FROM partials WHERE seq = position / 65536),
-		time_ms, amount, lane, outcome, reason, id, payer, payee, salt, reference, refunds, act, transfer, details, is_refund FROM payments WHERE `+where, args...)
+		time_ms, amount, lane, outcome, reason, id, payer, payee, salt, reference, refunds, act, transfer, details, signer, is_refund FROM payments WHERE `+where, args...)
 	for i := range found {
 		found[i].Expiry, found[i].Level = found[i].ID.Expiry(), v.levelOf(found[i].Seq)
 		spellOut(&found[i])

@@ -95,11 +95,11 @@ func write(t *testing.T, dir, name, text string) string {
 
 // A devnet is a running 'kestrel devnet --json'.
 type devnet struct {
-	Validators, Readers []string
-	Dir, Dashboard      string
-	EthChainID          uint64 `json:"eth_chain_id"`
-	EthKey              string `json:"eth_key"`
-	command             *exec.Cmd
+	Validators, Readers   []string
+	Dir, Dashboard, Index string
+	EthChainID            uint64 `json:"eth_chain_id"`
+	EthKey                string `json:"eth_key"`
+	command               *exec.Cmd
 }
 
 func startDevnet(t *testing.T, arguments ...string) *devnet {

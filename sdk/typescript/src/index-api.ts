@@ -52,6 +52,8 @@ export interface IndexedPayment extends Receipt {
   hold?: HoldStatus;
   /** The terms of a capture or a release. `from` is the hold's payer. */
   of_hold?: { hold: Hex; from: Address; keep_open?: true; parts?: { payee: Address; amount: Amount }[] };
+  /** The terms of a change of keys. `keyChangeOf` returns them with their type. */
+  key_change?: object;
   /**
    * Set if `refunds` names an earlier, paid payment, and this one goes from its payee back to its payer.
    * Anybody can name any payment, so without `is_refund` this is a payment like any other.
@@ -183,6 +185,8 @@ export type Webhook = {
   | { type: "payment.received" | "payment.part_received" | "payment.sent"; data: IndexedPayment }
   | { type: "hold.placed" | "hold.released" | "hold.expired"; data: IndexedPayment }
   | { type: "account.frozen" | "account.unfrozen"; data: IndexedPayment }
+  | { type: "key.authorized" | "key.revoked" | "guardian.changed"; data: IndexedPayment }
+  | { type: "account.stopped" | "account.resumed" | "recovery.started" | "recovery.cancelled"; data: IndexedPayment }
   | { type: "payment.revoked"; data: WebhookRevocation }
   | { type: "request.paid"; data: RequestEnd & { payment: IndexedPayment } }
   | { type: "request.expired"; data: RequestEnd }

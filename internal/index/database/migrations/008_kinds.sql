@@ -26,3 +26,5 @@ CREATE TABLE requests (
 CREATE INDEX requests_by_payee ON requests (payee);
 CREATE INDEX requests_by_key ON requests (request_key);
 CREATE INDEX requests_due ON requests (due_ms);
+-- The address of the key that signed, unless that was the payer's first.
+ALTER TABLE payments ADD COLUMN signer BYTES;
