@@ -24,6 +24,7 @@ type benchCommand struct {
 
 	Rate            float64             `default:"1000" help:"Purchases a second, in the built-in mix."`
 	Duration        time.Duration       `default:"10s" help:"How long the built-in mix runs."`
+	Mix             scenario.Mix        `placeholder:"plain" help:"plain has only plain purchases. retail has a fee on most, 8% holds, 3% refunds, and a fifth by added keys."`
 	Bursts          scenario.Bursts     `placeholder:"2500/1s" help:"Send half of the built-in mix through one lane, and so many purchases at once in each period."`
 	Uneven          scenario.Unevenness `placeholder:"SHARE" help:"Pause each validator for a changing share of its time, up to this one, such as 0.8."`
 	EthShare        float64             `help:"The share of purchases, from 0 to 1, that are sent as Ethereum transfers."`
@@ -51,7 +52,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		Scenario: scenario.Scenario{
 			P256Percent: c.P256Percent,
 			Validators:  shape.Validators, Readers: shape.Readers, Accounts: shape.Accounts, Balance: uint64(shape.Balance),
-			LaterAccounts: shape.LaterAccounts, Map: shape.Map, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Bursts: c.Bursts, Uneven: c.Uneven,
+			LaterAccounts: shape.LaterAccounts, Map: shape.Map, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Bursts: c.Bursts, Mix: c.Mix, Uneven: c.Uneven,
 		},
 		Seed: seedOrNew(c.Seed), EthShare: c.EthShare, RandomFaults: c.RandomFaults, Dir: shape.Dir,
 		History: c.History, Clients: c.Clients, GoClientPercent: c.GoClientPercent, TapPercent: c.TapPercent, JSONSends: c.JSONSends, Spans: c.Spans, Limits: c.Rigour.limits(), Progress: os.Stderr,

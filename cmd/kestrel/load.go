@@ -30,6 +30,7 @@ type loadCommand struct {
 	Rate            float64          `default:"1000" help:"Purchases a second in the built-in mix, from all hosts together."`
 	Duration        time.Duration    `default:"10s" help:"How long the built-in mix runs."`
 	Surges          []scenario.Surge `placeholder:"10s-20s=60000" help:"Spans of the built-in mix that have another rate."`
+	Mix             scenario.Mix     `placeholder:"plain" help:"plain has only plain purchases. retail has a fee on most, 8% holds, 3% refunds, and a fifth by added keys."`
 	Bursts          scenario.Bursts  `placeholder:"2500/1s" help:"Send half of the built-in mix through one lane, and so many purchases at once in each period."`
 	Seed            *uint64          `help:"The seed of the mix, the same on every host (default: a new one)."`
 	Trace           string           `type:"existingfile" help:"Send this trace instead of the mix."`
@@ -126,7 +127,7 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 	}
 	mix := scenario.Scenario{
 		Validators: config.Network.Size(), Accounts: accounts, Balance: uint64(config.Balance),
-		Trace: c.Trace, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Surges: c.Surges, Bursts: c.Bursts,
+		Trace: c.Trace, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Surges: c.Surges, Bursts: c.Bursts, Mix: c.Mix,
 	}
 	seed := seedOrNew(c.Seed)
 	fmt.Fprintf(os.Stderr, "seed %d; chain %s\n", seed, config.Network.ID)

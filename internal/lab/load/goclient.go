@@ -84,7 +84,7 @@ func (l *Load) forGoClient(row *signedRow) bool {
 }
 
 // suitsGoClient is false for Ethereum transfers, which it does not send, and for the schedule's repeats, which go where that says.
-func (row *signedRow) suitsGoClient() bool { return !row.Transfer && row.Rows == 1 }
+func (row *signedRow) suitsGoClient() bool { return !row.Transfer && row.Rows == 1 && !row.ByAddedKey }
 
 // payBy returns when the client has an answer, or the load gives up.
 func (l *Load) payBy(ctx context.Context, wallet *client.Client, p *purchase, home chain.Validator) {

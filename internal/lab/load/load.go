@@ -74,12 +74,13 @@ type Config struct {
 // A Load is one host's wallets and shops. Its life is Prepare, Offer, Drain, Stop,
 // on one host RecordChain, and Close.
 type Load struct {
-	config  Config
-	network *chain.Network
-	sites   *geo.Map
-	survey  survey
-	keys    keyring
-	history *history.Writer
+	config      Config
+	network     *chain.Network
+	sites       *geo.Map
+	survey      survey
+	keys        keyring
+	unconfirmed unconfirmedKeys
+	history     *history.Writer
 	// start is far off until the shops are open.
 	start   atomic.Pointer[time.Time]
 	created time.Time

@@ -14,8 +14,11 @@ import (
 func ScheduleOf(s *scenario.Scenario, seed uint64) (Schedule, error) {
 	if s.Trace == "" {
 		shape := Shape{Validators: s.Validators, Accounts: s.Accounts + s.LaterAccounts, Balance: chain.Amount(s.Balance)}
-		mix := Mix(seed, s.Rate, time.Duration(s.Duration), shape, s.Surges...)
-		return mix.WithBursts(s.Bursts, seed, s.Validators), scenario.CheckSurges(s.Surges, time.Duration(s.Duration))
+		mix := Mix(seed, s.Rate, time.Duration(s.Duration), shape, s.Surges...).WithBursts(s.Bursts, seed, s.Validators)
+		if s.Mix == scenario.Retail {
+			mix = mix.WithRetail(seed, shape)
+		}
+		return mix, scenario.CheckSurges(s.Surges, time.Duration(s.Duration))
 	}
 	file, err := os.Open(s.Trace)
 	if err != nil {

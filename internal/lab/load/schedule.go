@@ -37,6 +37,7 @@ type Order struct {
 	First time.Duration
 	Entry chain.Validator
 	Rows  uint32
+	Retail
 }
 
 // A Shape is what a schedule needs to know of a network.
@@ -71,7 +72,7 @@ func (s Schedule) survey(shape Shape) survey {
 	spent := make([]uint64, shape.Accounts)
 	for row := range s.Rows {
 		result.rows++
-		if row.Again || row.Transfer || int(row.Payer) >= shape.Accounts {
+		if row.Again || row.Transfer || !row.spends() || int(row.Payer) >= shape.Accounts {
 			continue
 		}
 		sum, carry := bits.Add64(spent[row.Payer], uint64(row.Amount), 0)

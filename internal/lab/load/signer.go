@@ -35,7 +35,7 @@ type signedRow struct {
 	nonce   uint64
 	shop    int
 	size    int
-	payment [chain.MaxP256PaymentSize]byte
+	payment [chain.MaxP256PaymentSize + 64]byte // with room for the details of the retail mix
 }
 
 // A batch is consecutive rows. When signed is closed, it holds those that are this host's to send.
@@ -64,16 +64,23 @@ func (l *Load) terms(order *Order) chain.Purchase {
 	// Every send of an order needs the same salt, and like a wallet's it should not compress.
 	number := strconv.FormatUint(order.Number, 10)
 	salt := sha256.Sum256([]byte(number))
-	return chain.Purchase{
+	plain := chain.Purchase{
 		Payee: l.address(order.Payee), Amount: order.Amount,
 		Reference: "order-" + number, Salt: chain.Salt(salt[:]),
 		Expiry: chain.ExpiryAt(l.chainTime(order.First + chain.DefaultLifetime)),
 	}
+	if order.Kind == SaleOrder && !order.Fee {
+		return plain
+	}
+	return l.retailTerms(order, plain)
 }
 
 func (l *Load) sign(order *Order, lane chain.Validator) chain.Payment {
 	if order.Transfer {
 		return l.signTransfer(order, lane)
+	}
+	if order.ByAddedKey {
+		return l.signByAddedKey(order, lane)
 	}
 	if l.usesP256(order.Payer) {
 		return l.signWithP256(order.Payer, l.terms(order), lane)

@@ -45,7 +45,7 @@ func (s Schedule) WithTransfers(share float64, balance chain.Amount) (_ Schedule
 			if order, ok := repeated[row.Number]; ok {
 				row.Order = order
 			} else if !row.Again {
-				if seen++; float64(turned) < share*float64(seen) && row.Amount <= balance/2 {
+				if seen++; float64(turned) < share*float64(seen) && row.Amount <= balance/2 && row.Kind == SaleOrder {
 					row.Transfer, row.Payer, row.Nonce = true, uint32(turned%accounts), uint64(turned/accounts)
 					row.Amount, turned = min(row.Amount, limit), turned+1
 				}
@@ -86,8 +86,8 @@ func (l *Load) expiry(p *purchase) time.Duration {
 	return l.whenChainReaches(p.id.Expiry().Time())
 }
 
-// stranded reports whether a transfer has to be sent again, because no send is left that would bring its verdict.
+// stranded reports whether a transfer or a capture has to be sent again, because no send is left that would bring its verdict.
 func (p *purchase) stranded() bool {
 	awaited := func(s *send) bool { return s.state == sendWaiting || s.state == sendAccepted }
-	return p.Transfer && p.reached == 0 && !slices.ContainsFunc(p.sends, awaited)
+	return (p.Transfer || p.mayOvertake() && p.accepted) && p.reached == 0 && !slices.ContainsFunc(p.sends, awaited)
 }

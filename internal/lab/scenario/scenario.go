@@ -36,6 +36,7 @@ type Scenario struct {
 	Duration Duration `json:"duration,omitempty"`
 	Surges   []Surge  `json:"surges,omitempty"`
 	Bursts   Bursts   `json:"bursts,omitzero"`
+	Mix      Mix      `json:"mix,omitempty"`
 
 	Faults []Fault `json:"faults,omitempty"`
 	Expect Expect  `json:"expect,omitzero"`
@@ -83,7 +84,7 @@ func Read(path string, defaults Scenario) (Scenario, error) {
 
 // Parse is like Read for a scenario in JSON.
 func Parse(text []byte, defaults Scenario) (Scenario, error) {
-	s := Scenario{Validators: defaults.Validators, Readers: defaults.Readers, Accounts: defaults.Accounts, LaterAccounts: defaults.LaterAccounts, Balance: defaults.Balance, Map: defaults.Map}
+	s := Scenario{Validators: defaults.Validators, Readers: defaults.Readers, Accounts: defaults.Accounts, LaterAccounts: defaults.LaterAccounts, Balance: defaults.Balance, Map: defaults.Map, Mix: defaults.Mix}
 	s.P256Percent = defaults.P256Percent
 	if err := json.Unmarshal(text, &s); err != nil {
 		return s, err
@@ -100,6 +101,8 @@ func (s *Scenario) Check() error {
 		return errors.New("a scenario needs a trace, or a rate and a duration")
 	case s.Trace != "" && s.Bursts.Size != 0:
 		return errors.New("bursts are part of the built-in mix, and cannot be added to a trace")
+	case s.Trace != "" && s.Mix == Retail:
+		return errors.New("a scenario has a trace or a mix, not both")
 	case s.Bursts.Pinned && s.Bursts.Lane >= s.Validators:
 		return fmt.Errorf("the busiest lane cannot be %d among %d validators", s.Bursts.Lane, s.Validators)
 	case !(s.Uneven >= 0 && s.Uneven <= mostUnevenness):

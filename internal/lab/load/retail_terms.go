@@ -1,0 +1,95 @@
+package load
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"kestrel/chain"
+)
+
+// How long the mix's holds last beyond their purchase's expiry, and its keys' period, in seconds.
+const holdSeconds, forgottenHoldSeconds, budgetSeconds = 3600, 0, 86_400
+
+// retailTerms adds to an order's plain terms what the retail mix asks for.
+func (l *Load) retailTerms(order *Order, plain chain.Purchase) (terms chain.Purchase) {
+	var err error
+	switch order.Kind {
+	case SaleOrder:
+		terms, err = plain.WithSale(chain.Sale{Parts: l.feeOf(order)})
+	case HoldOrder:
+		terms, err = plain.WithSale(chain.Sale{Parts: l.feeOf(order), HoldUntil: plain.Expiry + holdSeconds})
+	case ForgottenHoldOrder:
+		terms, err = plain.WithSale(chain.Sale{Parts: l.feeOf(order), HoldUntil: plain.Expiry + forgottenHoldSeconds})
+	case CaptureOrder:
+		placed := l.originOf(order)
+		hold := chain.Hold{Amount: placed.Total(), Parts: placed.Sale().Parts}
+		plain.Payer = plain.Payee
+		terms, err = plain.WithCapture(chain.Capture{Hold: placed.ID(l.network.ID), From: placed.Payer, Parts: hold.PartsOf(plain.Amount)})
+	case ReleaseOrder:
+		placed := l.originOf(order)
+		plain.Payer, plain.Amount = plain.Payee, 0
+		terms, err = plain.WithRelease(placed.ID(l.network.ID), placed.Payer)
+	case RefundOrder:
+		terms = plain
+		terms.Refunds = new(l.originOf(order)).ID(l.network.ID)
+		clear(terms.Salt[:4])
+	case NewKeyOrder:
+		plain.Payer, plain.Amount = plain.Payee, 0
+		grant := chain.Grant{Rights: chain.MayPay, Budget: l.config.Balance, Period: budgetSeconds}
+		terms, err = plain.WithKeyChange(chain.KeyChange{Action: chain.AuthorizeKey, Key: addedKey(order.Payer).Account(), Grant: grant})
+	}
+	if err != nil {
+		panic(fmt.Sprintf("load: the terms of %+v: %v", *order, err))
+	}
+	return terms
+}
+
+func (l *Load) feeOf(order *Order) []chain.Part {
+	if !order.Fee {
+		return nil
+	}
+	return []chain.Part{{Payee: l.address(feeAccount), Amount: order.Amount / 100}}
+}
+
+func (l *Load) originOf(order *Order) chain.Purchase {
+	o := &order.Origin
+	terms := l.terms(&Order{Number: o.Number, Payee: order.Payer, Amount: o.Amount, First: o.First, Retail: Retail{Kind: o.Kind, Fee: o.Fee}})
+	terms.Payer = l.address(o.Payer)
+	return terms
+}
+
+func addedKey(account uint32) chain.PrivateKey {
+	return chain.NewKey(sha256.Sum256(fmt.Append(nil, "added key ", account)))
+}
+
+func (l *Load) signByAddedKey(order *Order, lane chain.Validator) chain.Payment {
+	terms := l.terms(order)
+	terms.Payer = l.address(order.Payer)
+	payment := terms.Unsigned(l.network.ID, lane, rand.Uint64())
+	_ = addedKey(order.Payer).SignPayment(&payment) // A key in memory cannot fail.
+	return payment
+}
+
+// unconfirmedKeys lists the accounts that have asked for an added key, and have not seen that become final.
+// Like a real wallet, such an account goes on signing with its first key.
+type unconfirmedKeys struct{ accounts sync.Map }
+
+// checkKey is called for each row just before it is sent. It reports whether the row's signature is still the right one.
+func (u *unconfirmedKeys) checkKey(order *Order) bool {
+	if order.Kind == NewKeyOrder {
+		u.accounts.Store(order.Payer, true)
+	} else if order.ByAddedKey {
+		_, unconfirmed := u.accounts.Load(order.Payer)
+		order.ByAddedKey = !unconfirmed
+		return !unconfirmed
+	}
+	return true
+}
+
+func (u *unconfirmedKeys) noteEnd(p *purchase) {
+	if p.Kind == NewKeyOrder && p.outcome == chain.Paid {
+		u.accounts.Delete(p.Payer)
+	}
+}

@@ -1,0 +1,40 @@
+package load
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+)
+
+func TestTheRetailMixHasItsSharesAndEachSequelNamesItsOrigin(t *testing.T) {
+	const rate, steady = 500, 5 * time.Second
+	shape := Shape{Validators: 4, Accounts: 2000, Balance: 1000 * chain.Unit}
+	l := &Load{config: Config{Balance: shape.Balance}, network: new(chain.Network), keys: make(keyring, 2*shape.Accounts)}
+	l.start.Store(new(time.Now()))
+	counts, sent := map[string]float64{}, map[chain.ID]chain.Receipt{}
+	for row := range Mix(1, rate, 25*time.Second, shape).WithRetail(1, shape).Rows {
+		payment := l.sign(&row.Order, row.Validator)
+		if _, seen := sent[payment.ID]; seen != row.Again {
+			t.Fatalf("a repeat must have its first row's id, and only a repeat: %+v", row)
+		}
+		sent[payment.ID] = payment.Unexecuted()
+		hold, original := sent[payment.Capture().Hold], sent[payment.Refunds]
+		if row.mayOvertake() && (!hold.IsHold() || hold.Payee != payment.Payer) || payment.IsRefund() && !payment.Reverses(&original) {
+			t.Fatalf("%+v follows nothing", row)
+		}
+		for what, is := range map[string]bool{
+			"all": true, "fee": row.Fee, "hold": payment.IsHold(), "capture": payment.IsCapture(), "refund": payment.IsRefund(), "added key": payment.Signer != chain.Address{},
+		} {
+			if is && !row.Again && row.At > steady {
+				counts[what]++
+			}
+		}
+	}
+	for what, want := range map[string]float64{"fee": 0.79, "hold": 0.08, "capture": 0.068, "refund": 0.03, "added key": 0.2} {
+		if got := counts[what] / counts["all"]; math.Abs(got/want-1) > 0.1 {
+			t.Errorf("the share of %q is %.3f", what, got)
+		}
+	}
+}
