@@ -51,9 +51,10 @@ type no struct {
 const everySlot = chain.Slot(math.MaxUint64)
 
 // awaitVerdict notes an acceptance, which the chain kept or dropped.
+// One that it kept as void, such as a capture before its hold, is owed a no in time, although a later send may settle the purchase.
 func (c *checker) awaitVerdict(s *history.Send, kept bool) {
 	at := c.momentOf(s.Answered)
-	if p := c.settlement(s.ID); p != nil && kept {
+	if p := c.settlement(s.ID); p != nil && kept && c.headerOf(p).Slot <= s.Reply.Acceptance.LastSlot {
 		p.accepted.keepEarlier(at)
 		return
 	}
