@@ -65,6 +65,8 @@ const (
 	proofCost   = 50
 	actCost     = 100 // it may have as many signatures
 	bodiesCost  = 2000
+	// freshProofCost replaces proofCost for an awaited receipt that is not final, or has just become so. All its payers ask at once, and share its tree.
+	freshProofCost = 4
 )
 
 // discover bypasses the encoder, which would parse the whole document again for each call.

@@ -104,7 +104,9 @@ func (c *call) chargeFor(q *question) {
 	if !inMemory {
 		c.charge(historyCost)
 	}
-	if q.proof {
+	if q.proof && q.level != 0 {
+		c.charge(freshProofCost) // and the rest if the receipt turns out to be older
+	} else if q.proof {
 		c.charge(proofCost)
 	}
 }
@@ -125,6 +127,9 @@ type finding struct {
 func (c *call) answer(q *question, urgent bool) (found finding, settled bool, err *api.Error) {
 	found, err = c.lookUp(q, false)
 	if err == nil && q.proof && found.Receipt != nil && (urgent || q.settledBy(&found.Payment)) {
+		if q.level != 0 && found.executedAt+chain.PartialsPerBlock <= c.server.Replica.Tip(chain.Final).Seq {
+			c.charge(proofCost - freshProofCost)
+		}
 		found, err = c.lookUp(q, true)
 	}
 	return found, urgent || q.settledBy(&found.Payment), err
