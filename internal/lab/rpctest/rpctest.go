@@ -36,8 +36,9 @@ type Cluster struct {
 	Ahead time.Duration
 	// Access applies to the nodes that are added from now on.
 	Access rpc.Access
-	// SubBlocks, Kept and Checked do too, as in rpc.Config.
+	// SubBlocks, Kept, Shed and Checked do too, as in rpc.Config.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
+	Shed      func(*chain.Payment) *api.Error
 	Kept      func(ctx context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error)
 	Checked   func() bool
 
@@ -111,7 +112,7 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 		Stop:   func() { cancel(); <-stopped },
 		health: rpc.Health{CaughtUp: true, Lane: chain.Validator(len(c.Nodes) % Lanes)},
 	}
-	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Reader, Node: n, Limits: limits, Access: c.Access, SubBlocks: c.SubBlocks, Kept: c.Kept, Checked: c.Checked, Now: time.Now}
+	config := rpc.Config{Role: api.RoleReader, Genesis: c.Genesis, Replica: n.Reader, Node: n, Limits: limits, Access: c.Access, SubBlocks: c.SubBlocks, Kept: c.Kept, Shed: c.Shed, Checked: c.Checked, Now: time.Now}
 	config.Consent = func(_ context.Context, restart replica.ConsentRequest) (api.Consent, error) {
 		if n.Consent != nil {
 			return n.Consent(restart)

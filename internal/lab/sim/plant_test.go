@@ -280,7 +280,7 @@ var noWindow = edit{"internal/protocol/admission/window.go", "return leastWindow
 var loadPlants = map[Weather][]plant{
 	checkOverload: {
 		{"a limiter that never limits", lost, []edit{
-			{"internal/protocol/admission/limiter.go", "	if limit == 0 || math.IsInf(limit, 1) {\n		return !l.share.shut", "	if math.IsInf(limit, 1) || true {\n		return true"},
+			{"internal/protocol/admission/limiter.go", "	if !l.share.isLimited() {\n		return !l.share.shut", "	if math.IsInf(limit, 1) || true {\n		return true"},
 			noWindow,
 		}},
 		{"a limiter that never reopens", "within capacity.*usual load again", []edit{

@@ -152,9 +152,10 @@ type Role struct {
 	Absent func(ctx context.Context, transfer chain.Hash, before uint64) bool
 	// Explain returns attributes for a line in the log that says that the node is not current.
 	Explain func() []any
-	// SubBlocks, Kept, NextNonce, Consent and Voter are optional, as in rpc.Config.
+	// SubBlocks, Kept, Shed, NextNonce, Consent and Voter are optional, as in rpc.Config.
 	SubBlocks func(context.Context, api.BlockParams) (api.Block, error)
 	Kept      func(ctx context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error)
+	Shed      func(*chain.Payment) *api.Error
 	NextNonce func(context.Context, chain.Address) uint64
 	Consent   func(context.Context, replica.ConsentRequest) (api.Consent, error)
 	Voter     func() ([]chain.PublicKey, chain.Term)
@@ -197,8 +198,8 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	}
 	group.Go(func() error {
 		return rpc.Serve(ctx, s.Listener, rpc.Config{
-			Absent: role.Absent,
-			Role:   role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
+			Absent: role.Absent, Shed: role.Shed,
+			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
 			Limits: d.limits(fileLimit()), Access: s.Access, PrivateMetrics: s.MetricsListener != nil,
 			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Consent: role.Consent, Voter: role.Voter, Checked: checked, Mount: mount, Now: s.Now,
 		})

@@ -59,7 +59,7 @@ type Node interface {
 	Evidence() []api.Evidence
 }
 
-// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, Absent, NextNonce, Consent, Voter, Checked and Now are optional.
+// Config is what Serve needs. Log, Metrics, Limits, Access, Mount, SubBlocks, Kept, Absent, Shed, NextNonce, Consent, Voter, Checked and Now are optional.
 type Config struct {
 	Role    api.Role
 	Genesis *genesis.Genesis
@@ -79,6 +79,8 @@ type Config struct {
 	Kept func(ctx context.Context, seq uint64, base *chain.Header) (*chain.Ancestor, *api.Error)
 	// Absent is as in eth.Config.
 	Absent func(ctx context.Context, transfer chain.Hash, before uint64) bool
+	// Shed refuses a payment for which the node's own lane is overloaded, or returns nil.
+	Shed func(*chain.Payment) *api.Error
 	// NextNonce returns the nonce that follows an account's transfers in the node's own lane.
 	NextNonce func(context.Context, chain.Address) uint64
 	// Consent is a validator's, as in replica.Writer.

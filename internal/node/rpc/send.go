@@ -25,13 +25,16 @@ func (c *call) send(p *api.SendParams) *api.Error {
 
 // offer returns a refusal only if the payment has not been submitted.
 func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
+	if refusal := c.shed(payment); refusal != nil {
+		return refusal
+	}
 	q := question{id: payment.ID, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS, ignoreParents: true}
 	if c.chargeFor(&q); payment.Act != nil {
 		c.charge(actCost)
 	} else if more := payment.Signatures() / signaturesPerSend; more > 0 {
 		c.charge(more)
 	}
-	// The look-up comes first: a purchase that has executed gets its receipt, whatever has changed since.
+	// The look-up comes before any check: a purchase that has executed gets its receipt, whatever has changed since.
 	known, err := c.server.Replica.Payments.Payment(payment.ID, 0, false)
 	if errors.Is(err, replica.ErrOfParent) { // Unlike an id, a payment names its chain.
 		known.State, err = api.StateExpired, nil
@@ -72,6 +75,14 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 		s.wait = new(q)
 	}
 	return s.start()
+}
+
+// shed spares an overloaded node the look-up. A payment of a slow scheme goes on, since its refusal counts against its source.
+func (c *call) shed(payment *chain.Payment) *api.Error {
+	if c.server.Shed == nil || payment.Scheme().Slow {
+		return nil
+	}
+	return c.server.Shed(payment)
 }
 
 // submit is Node.Submit for a client's payment.

@@ -259,3 +259,47 @@ func TestARefusalPromisesNothingOfACopyThatWentThroughAnotherNode(t *testing.T) 
 		}
 	})
 }
+
+func TestAnOverloadedLanesRefusalNeedsNoLookUpAndLeavesAnOpenSendInDoubt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		var overloaded atomic.Bool
+		f := start(t, rpc.Limits{})
+		f.Shed = func(*chain.Payment) *api.Error {
+			if overloaded.Load() {
+				return api.Refusef(api.CodeOverloaded, "no room")
+			}
+			return nil
+		}
+		f.node = f.Serve(f.NewNode(replica.Options{}), rpc.Limits{})
+		f.conn = f.dial(f.node)
+		f.node.Intercept(rpctest.Lose)
+		paid, open := f.Purchase(0, 1, 1), f.sign(f.Purchase(0, 1, 2))
+		f.node.Finalize(paid)
+		must(t, f.send(open).err)
+		overloaded.Store(true)
+		wantError(t, f.send(f.sign(paid)).err, api.CodeOverloaded, api.ScopeSend)
+		wantError(t, f.send(open).err, api.CodeOverloaded, "")
+	})
+}
+
+func TestOnlyTheProofOfAFreshReceiptIsCheap(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{SourceRate: 500})
+		paid := f.Purchase(0, 1, 1)
+		served := func() (count int) {
+			time.Sleep(3 * time.Second)
+			for f.conn.Call(t.Context(), api.MethodPayment, api.PaymentParams{ID: f.sign(paid).ID, Wait: chain.Final, Proof: true}, nil) == nil {
+				count++
+			}
+			return count
+		}
+		f.node.Finalize(paid)
+		fresh := served()
+		for range chain.PartialsPerBlock {
+			f.node.Finalize()
+		}
+		if old := served(); fresh < 100 || old > 20 {
+			t.Errorf("a second's rate buys %d fresh proofs, and %d old ones", fresh, old)
+		}
+	})
+}

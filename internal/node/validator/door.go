@@ -107,6 +107,14 @@ func (d *door) observe(loop *health.Meter) {
 	}
 }
 
+// shed is as in rpc.Config.
+func (n *node) shed(payment *chain.Payment) *api.Error {
+	if !n.running.Load() || payment.Lane != n.self {
+		return nil
+	}
+	return n.door.Shed(payment, n.currentView().AcceptUntil)
+}
+
 // nextNonce asks the core for the nonce that follows an account's transfers in our lane. It returns 0 if the loop is stuck.
 func (n *node) nextNonce(ctx context.Context, account chain.Address) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, stuckAfter)

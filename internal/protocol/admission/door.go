@@ -21,8 +21,9 @@ type Door struct {
 	// Now reads the validator's steady clock.
 	Now func() time.Duration
 
-	stopping atomic.Bool
-	inside   atomic.Int64
+	// overloaded is as of the last observation.
+	stopping, overloaded atomic.Bool
+	inside               atomic.Int64
 	// Only Observe touches this.
 	observedAt time.Duration
 
@@ -68,10 +69,8 @@ func (d *Door) Enter(c Caller, acceptUntil, checkWait time.Duration) {
 
 func (d *Door) decide(c Caller, acceptUntil, checkWait time.Duration) {
 	now := d.Now()
-	request := Request{Payer: c.Payment.Payer, LaneOpen: now < acceptUntil, Stopping: d.stopping.Load(), CheckWait: checkWait}
 	d.mu.Lock()
-	request.Age = max(d.newExpiry.Sub(c.Payment.Expiry.Time()), 0)
-	refusal, hold := d.limiter.Decide(now, request)
+	refusal, hold := d.limiter.Decide(now, d.request(c.Payment, now < acceptUntil, checkWait))
 	if hold {
 		d.limiter.Hold(now, c.Payment.Payer, func(refusal *api.Error) { d.proceed(c, refusal) })
 	}
@@ -79,6 +78,23 @@ func (d *Door) decide(c Caller, acceptUntil, checkWait time.Duration) {
 	if !hold {
 		d.proceed(c, refusal)
 	}
+}
+
+// request describes a payment. The caller holds the lock.
+func (d *Door) request(p *chain.Payment, laneOpen bool, checkWait time.Duration) Request {
+	age := max(d.newExpiry.Sub(p.Expiry.Time()), 0)
+	return Request{Payer: p.Payer, LaneOpen: laneOpen, Stopping: d.stopping.Load(), Age: age, CheckWait: checkWait}
+}
+
+// Shed refuses a payment that a lasting overload leaves no room for, so that the driver need spend nothing more on it. Otherwise it returns nil.
+func (d *Door) Shed(p *chain.Payment, acceptUntil time.Duration) *api.Error {
+	if !d.overloaded.Load() {
+		return nil
+	}
+	now := d.Now()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.limiter.Shed(now, d.request(p, now < acceptUntil, 0))
 }
 
 func (d *Door) proceed(c Caller, refusal *api.Error) {
@@ -124,6 +140,7 @@ func (d *Door) Observe(acceptUntil time.Duration, measure func(*Limiter) health.
 		defer d.mu.Unlock()
 		load := measure(&d.limiter)
 		resumes = d.limiter.Observe(now, load, now < acceptUntil)
+		d.overloaded.Store(d.limiter.isOverloaded(now))
 		d.observedAt, d.newExpiry = now, (load.Slot - 1).Start().Add(chain.DefaultLifetime)
 	}
 	return resumes

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -68,5 +69,37 @@ func TestAPaymentWhoseLaneClosesForAMomentDuringItsCheckIsHeld(t *testing.T) {
 	}
 	if len(replies) != 1 || replies[0] != nil || d.Inside() != 0 {
 		t.Errorf("the replies are %v, and %d are inside", replies, d.Inside())
+	}
+}
+
+func TestSheddingGivesTheSameAnswersSooner(t *testing.T) {
+	flood := func(shedding bool) (answers []api.Error, shed int) {
+		now := time.Second
+		d := &Door{Now: func() time.Duration { return now }}
+		d.Check = func(c Caller) bool { d.Answer(c, Answer{Placed: true}); return true }
+		reply := func(_ api.Acceptance, refusal *api.Error) {
+			answers = append(answers, *cmp.Or(refusal, new(api.Error)))
+		}
+		for i := range 30_000 {
+			now += 100 * time.Microsecond
+			full := health.Load{Backlog: 2 * health.TargetDelay, Throughput: 4000, Demands: []float64{10_000, 10_000}}
+			for _, resume := range d.Observe(time.Hour, func(*Limiter) health.Load { return full }) {
+				resume()
+			}
+			payment := &chain.Payment{Purchase: chain.Purchase{Payer: chain.Address{0, byte(i * (i % 2))}, Expiry: chain.Expiry(5 + i%7)}}
+			if shedding {
+				if refusal := d.Shed(payment, time.Hour); refusal != nil {
+					reply(api.Acceptance{}, refusal)
+					shed++
+					continue
+				}
+			}
+			d.Enter(Caller{payment, reply}, time.Hour, 0)
+		}
+		return answers, shed
+	}
+	want, _ := flood(false)
+	if got, shed := flood(true); !slices.Equal(got, want) || shed < len(want)*2/3 {
+		t.Errorf("%d of %d were shed; the answers are the same: %t", shed, len(got), slices.Equal(got, want))
 	}
 }
