@@ -118,6 +118,7 @@ func (r *record) pay(p *partial, s *send) (chain.Outcome, chain.Reason) {
 	p.ledger.Apply(&effect)
 	r.count(&s.Payment, effect.Outcome)
 	r.w.countRepeats(&s.Payment, &effect)
+	r.w.countRetail(&s.Payment, &effect)
 	r.w.countFreezes(&s.Payment, &effect)
 	return effect.Outcome, effect.Reason
 }

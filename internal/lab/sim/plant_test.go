@@ -373,6 +373,7 @@ func TestPlantedBugsInMoneyAreFound(t *testing.T) {
 	t.Parallel()
 	findPlants(t, stormyMoney, 200, moneyPlants)
 	findPlants(t, stormyFreezes, 200, freezePlants)
+	findPlants(t, stormyRetail, 200, retailPlants)
 }
 
 func TestPlantedBugsAboutForgeriesAreFound(t *testing.T) {
@@ -392,7 +393,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, cutShortPlants, ordinaryRestartPlants, moneyPlants, freezePlants, forgerPlants)...) {
+	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, cutShortPlants, ordinaryRestartPlants, moneyPlants, freezePlants, retailPlants, forgerPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}
