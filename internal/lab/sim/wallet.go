@@ -59,7 +59,7 @@ func (ws *wallets) act() {
 		return
 	}
 	purchase := ws.newPurchase()
-	if w.weather == stormyRequests {
+	if w.hasRequests {
 		purchase = ws.contested(purchase)
 	}
 	if len(ws.sends) > 0 && w.chance(0.25) {
