@@ -146,6 +146,7 @@ func (h *heir) run(parent *world) {
 	h.checkLosesNothing(parent)
 	p, begins := h.plan, parent.now+24*time.Hour
 	p.heir, p.healAt, p.hasCourt = h, begins+p.healAt, parent.hasCourt
+	p.hasKeys = parent.hasKeys
 	w := newPlannedWorld(parent.dice, p, len(parent.ethereumKeys) > 0, parent.transcript)
 	w.now, w.reached, w.trace, w.findings = begins, parent.reached, parent.trace, parent.findings
 	w.reached[Successor]++

@@ -45,8 +45,11 @@ func (r *record) execute(p *partial, subs []*chain.SubBlock) {
 	receipts := make([]chain.Receipt, 0, p.Count)
 	for _, sub := range subs {
 		for _, s := range r.include(p, sub).sends {
-			receipt := chain.Receipt{ID: s.ID, Purchase: s.Purchase, Lane: sub.Lane, Transfer: s.Transfer, Act: s.Act}
+			receipt := chain.Receipt{ID: s.ID, Purchase: s.Purchase, Signer: s.Signer, Lane: sub.Lane, Transfer: s.Transfer, Act: s.Act}
 			receipt.Outcome, receipt.Reason = r.pay(p, s)
+			if r.w.hasKeys {
+				r.keys.check(r.w, p, &receipt)
+			}
 			if receipt.Outcome.Settles() {
 				placed := api.Receipt{Receipt: receipt, Seq: p.Seq, Block: p.Block, Part: p.Part, Index: uint32(len(receipts)), Time: api.TimeOf(p.Slot)}
 				r.settlements[s.ID] = append(r.settlements[s.ID], settlement{p, placed})

@@ -374,6 +374,7 @@ func TestPlantedBugsInMoneyAreFound(t *testing.T) {
 	findPlants(t, stormyMoney, 200, moneyPlants)
 	findPlants(t, stormyFreezes, 200, freezePlants)
 	findPlants(t, stormyRetail, 200, retailPlants)
+	findPlants(t, stormyKeys, 100, keyPlants)
 }
 
 func TestPlantedBugsAboutForgeriesAreFound(t *testing.T) {
@@ -393,7 +394,7 @@ const root = "../../.."
 
 // This takes no time, and runs with -short too. So whoever moves planted code hears of it before any hunt begins.
 func TestEveryPlantStillApplies(t *testing.T) {
-	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, cutShortPlants, ordinaryRestartPlants, moneyPlants, freezePlants, retailPlants, forgerPlants)...) {
+	for _, plant := range slices.Concat(append(slices.AppendSeq(slices.Collect(maps.Values(loadPlants)), maps.Values(callPlants)), plants, epochPlants, epochEndPlants, readinessPlants, growthPlants, restartPlants, cutShortPlants, ordinaryRestartPlants, moneyPlants, freezePlants, retailPlants, keyPlants, forgerPlants)...) {
 		if _, err := applyEdits(plant.edits); err != nil {
 			t.Errorf("%s: %v", plant.name, err)
 		}

@@ -14,6 +14,7 @@ import (
 // that was ever sent, whether or not it arrived. So it knows every certificate
 // that anyone could assemble, and checks that they all lock one chain.
 type record struct {
+	keys      keyTrail
 	w         *world
 	partials  map[chain.Hash]*partial
 	locked    []*partial // by seq

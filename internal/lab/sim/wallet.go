@@ -64,7 +64,7 @@ func (ws *wallets) act() {
 	}
 	if len(ws.sends) > 0 && w.chance(0.25) {
 		earlier := ws.recent()
-		if earlier.Transfer != nil || earlier.Act != nil || w.chance(0.3) {
+		if earlier.Scheme().Slow || earlier.HasSigner() || earlier.Act != nil || w.chance(0.3) {
 			ws.submit(earlier.Payment)
 			return
 		}
@@ -105,7 +105,7 @@ func (ws *wallets) submit(payment chain.Payment) {
 		case refusal == nil:
 			ws.accepted(owner, payment, acceptance)
 		case refusal.Code == api.CodeExpired && payment.Expiry.Time().Sub(w.chainClock.now()) < time.Second:
-		case outOfTurn(&payment, refusal), payment.Act != nil, owner.changesSeat():
+		case outOfTurn(&payment, refusal), refusal.Code.Denial() != 0, payment.Act != nil, owner.changesSeat():
 		case w.service != nil:
 			w.service.answered(owner, shopper, refusal)
 		case w.weather == fair && w.now > warmUp:

@@ -100,7 +100,7 @@ const beginningsShare = 0.24
 
 var (
 	lightWeathers = []Weather{
-		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyFreezes, stormyRetail, stormyRequests, stormyForgers, fortyForgers,
+		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyFreezes, stormyRetail, stormyKeys, stormyRequests, stormyForgers, fortyForgers,
 		stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyRestartsInChanges, stormyEnds, stormyForks,
 	}
 	// loadedWeathers are those that a seed may choose.

@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"github.com/ethereum/go-ethereum/accounts"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"kestrel/chain"
+)
+
+// stormyKeys is a storm, at times with a successor, in which keys are added, raced through many lanes, and revoked. It runs only if asked for.
+const stormyKeys Weather = "storm-keys"
+
+// The moments of that weather.
+const (
+	AddedKeyPaid     Moment = "payment by an added key"
+	LostBudgetRace   Moment = "payment over a key's budget"
+	AfterRevocation  Moment = "payment by a revoked key"
+	RevokedTransfer  Moment = "transfer by a revoked key"
+	RecoveredAccount Moment = "payment by a guardian's new key"
+)
+
+// Only the ward has a guardian, and only a recovery gives it the spare key.
+const wardAccount, guardianAccount = 1, 2
+
+var (
+	phoneKey, tillKey   = chain.NewKey([32]byte{'k', 1}), chain.NewKey([32]byte{'k', 2})
+	laptopKey, spareKey = chain.NewKey([32]byte{'k', 3}), chain.NewKey([32]byte{'k', 4})
+
+	budgets = map[chain.Address]chain.Grant{
+		phoneKey.Account(): {Rights: chain.MayPay, Budget: 12},
+		tillKey.Account():  {Rights: chain.MayPay, Budget: 5, Period: 2},
+	}
+)
+
+// useKeys changes an account's keys by what any node says of them, or races payments of one key through several lanes.
+func (w *world) useKeys() {
+	n, account := w.anyServer(), pick(w.dice, 0, wardAccount, accountCount*min(len(w.ethereumKeys), 1))
+	if n == nil || w.now >= w.healAt {
+		return
+	}
+	if w.chance(0.6) {
+		key := pick(w.dice, phoneKey, tillKey, tillKey, spareKey)
+		for range pick(w.dice, 1, 2, 5) {
+			purchase := w.wallets.newPurchase()
+			purchase.Payer, purchase.Amount = w.addresses[account], 1+chain.Amount(w.IntN(3))
+			w.submitSigned(purchase, key.SignPayment)
+		}
+		return
+	}
+	plain, change := w.wallets.newPurchase(), w.drawKeyChange(account)
+	plain.Payee, plain.Amount = w.addresses[account], 0
+	if record, found, _ := n.replica.Record(chain.KeyringKey(plain.Payee), chain.Provisional); found {
+		ring, _ := chain.ReadKeyring(record) // The model would tell.
+		change.Version = ring.Version
+	}
+	if change.Action >= chain.StopAccount {
+		account = guardianAccount
+	}
+	plain.Payer = w.addresses[account]
+	purchase, err := plain.WithKeyChange(change)
+	if err != nil {
+		w.fail("%v", err)
+	}
+	w.submitSigned(purchase, w.firstKey(account))
+	w.submitSigned(purchase, laptopKey.SignPayment) // One of the two is likely to have no authority, and must not use up the id.
+}
+
+func (w *world) drawKeyChange(account int) chain.KeyChange {
+	if account == wardAccount && w.chance(0.6) {
+		return chain.KeyChange{
+			Action: pick(w.dice, chain.SetGuardian, chain.CancelRecovery, chain.StopAccount, chain.ResumeAccount, chain.RecoverAccount, chain.RecoverAccount, chain.RecoverAccount),
+			Key:    spareKey.Account(), Guardian: chain.Guardian{Account: w.addresses[guardianAccount], DelaySeconds: 1},
+		}
+	}
+	change := chain.KeyChange{
+		Action: pick(w.dice, chain.AuthorizeKey, chain.AuthorizeKey, chain.RevokeKey), Grant: chain.Grant{Rights: chain.AllRights},
+		Key: pick(w.dice, phoneKey.Account(), tillKey.Account(), laptopKey.Account(), w.addresses[account]),
+	}
+	if grant, limited := budgets[change.Key]; limited {
+		change.Grant = grant
+	}
+	return change
+}
+
+func (w *world) firstKey(account int) func(*chain.Payment) error {
+	if account < accountCount {
+		return w.accountKeys[account].SignPayment
+	}
+	return func(p *chain.Payment) error {
+		signature, err := crypto.Sign(accounts.TextHash([]byte(p.EthereumMessage())), w.ethereumKeys[account-accountCount])
+		if err == nil {
+			signature[64] += 27
+			p.SetEthereumSignature(p.Payer, [65]byte(signature))
+		}
+		return err
+	}
+}
+
+func (w *world) submitSigned(purchase chain.Purchase, sign func(*chain.Payment) error) {
+	w.wallets.nonce++
+	payment := purchase.Unsigned(w.genesis.Network.ID, chain.Validator(w.IntN(w.size)), w.wallets.nonce)
+	if err := sign(&payment); err != nil {
+		w.fail("%v", err)
+	}
+	w.wallets.submit(payment)
+}
+
+// A keyTrail holds the paid receipts of every branch. It checks the promises about keys from those alone, without the reference ledger's records.
+type keyTrail []settlement
+
+// check takes the receipts of each branch in order.
+func (t *keyTrail) check(w *world, p *partial, r *chain.Receipt) {
+	w.reachIf(RecoveredAccount, r.Outcome.Settles() && r.Signer == spareKey.Account())
+	if r.Act != nil || r.Payer == w.addresses[wardAccount] || w.heir != nil { // Their receipts do not tell the whole story.
+		return
+	}
+	revoked, authorized, spent := t.standing(p, r)
+	budget := budgets[r.SignedBy()].Budget
+	over := budget != 0 && spent+r.Amount > budget
+	if r.Outcome.Settles() && (!authorized || over) {
+		w.fail("%v executes %v by key %v, for which authorized is %v, and which has spent %d of %d", p, r.ID, r.SignedBy(), authorized, spent, budget)
+	}
+	w.reachIf(AddedKeyPaid, r.Outcome == chain.Paid && r.HasSigner())
+	w.reachIf(LostBudgetRace, over)
+	w.reachIf(AfterRevocation, revoked)
+	w.reachIf(RevokedTransfer, revoked && r.Transfer != nil)
+	if paid := (settlement{in: p}); r.Outcome == chain.Paid {
+		paid.receipt.Receipt = *r
+		*t = append(*t, paid)
+	}
+}
+
+// standing replays what the branch has done with the key that signed a receipt.
+func (t keyTrail) standing(p *partial, r *chain.Receipt) (revoked, authorized bool, spent chain.Amount) {
+	key, authorized := r.SignedBy(), !r.HasSigner()
+	var since chain.Expiry
+	periodOf := func(slot chain.Slot) chain.Expiry {
+		if length := chain.Expiry(budgets[key].Period); length != 0 {
+			return (slot.Second() - since) / length
+		}
+		return 0
+	}
+	for i := range t {
+		past, in := &t[i].receipt, t[i].in
+		if past.Payer != r.Payer || !p.extends(in) {
+			continue
+		}
+		switch change := past.KeyChange(); {
+		case change.Key == key && change.Action == chain.RevokeKey:
+			revoked, authorized, spent = revoked || authorized, false, 0
+		case change.Key == key && change.Action == chain.AuthorizeKey && !authorized:
+			revoked, authorized, since = false, true, in.Slot.Second()
+		case past.SignedBy() == key && periodOf(in.Slot) == periodOf(p.Slot):
+			spent += past.Amount
+		}
+	}
+	return revoked, authorized, spent
+}
