@@ -1,9 +1,12 @@
 package ledger_test
 
 import (
+	"testing"
+
 	"pgregory.net/rapid"
 
 	"kestrel/chain"
+	"kestrel/internal/state/ledger"
 )
 
 // The first two accounts change their keys and guard each other. Their addresses are among those of the keys.
@@ -74,4 +77,25 @@ func (m *model) drawGrant(t *rapid.T) chain.Grant {
 		grant.Period = rapid.SampledFrom([]chain.Period{3, 0, chain.Monthly}).Draw(t, "period")
 	}
 	return grant
+}
+
+// BenchmarkExecuteByAddedKeys is BenchmarkExecute with a key that has a budget for every payer.
+func BenchmarkExecuteByAddedKeys(b *testing.B) {
+	l, receipts := ledger.New(opening(60_000), new(chain.Governance)), plainPayments(60_000, 2500)
+	committee, authorizations := &chain.Committee{Protocol: chain.LatestProtocol}, make([]chain.Receipt, len(receipts))
+	change := chain.KeyChange{Action: chain.AuthorizeKey, Key: chain.Address{19: 7}, Grant: chain.Grant{Rights: chain.MayPay, Budget: 1000, Period: 86_400}}
+	for i, r := range receipts {
+		terms, _ := chain.Purchase{Payer: r.Payer, Payee: r.Payer, Expiry: r.Expiry}.WithKeyChange(change)
+		authorizations[i], receipts[i].Signer = chain.Receipt{ID: terms.ID(chain.Hash{}), Purchase: terms}, change.Key
+	}
+	l.Finalize(l.Execute(l.Base(), committee, now, authorizations, nil))
+	l.Root(chain.Hash{})
+	parties := l.Resolve(nil, receipts)
+	for b.Loop() {
+		l.Execute(l.Base(), committee, now, receipts, parties)
+	}
+	if receipts[0].Outcome != chain.Paid {
+		b.Fatal(receipts[0].Outcome)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(receipts)), "ns/payment")
 }
