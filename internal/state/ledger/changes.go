@@ -21,6 +21,12 @@ type recordChange struct {
 	start, end uint32 // in data
 }
 
+// reset empties the changes, and leaves room for as many as there were.
+func (c *recordChanges) reset() {
+	c.places.reset(len(c.list))
+	c.data, c.list, c.earliest = c.data[:0], c.list[:0], 0
+}
+
 func (c *recordChanges) at(i int) stored { return c.data[c.list[i].start:c.list[i].end] }
 
 func (c *recordChanges) place(key []byte, hash uint64) (int, bool) {
@@ -28,8 +34,7 @@ func (c *recordChanges) place(key []byte, hash uint64) (int, bool) {
 }
 
 // set copies a record or a tombstone.
-func (c *recordChanges) set(s stored) {
-	hash := hashKey(s.key())
+func (c *recordChanges) set(s stored, hash uint64) {
 	i, known := c.place(s.key(), hash)
 	if !known {
 		i, c.list = len(c.list), append(c.list, recordChange{})
@@ -69,6 +74,9 @@ func (l *Ledger) storedAt(at *Layer, key chain.RecordKey) stored {
 // changeAt returns a key's latest record or tombstone in the layers above the base, or nil.
 func (l *Ledger) changeAt(at *Layer, key []byte, hash uint64) stored {
 	for layer := at; layer != l.base; layer = layer.below() {
+		if len(layer.records.list) == 0 || !layer.filter.mayHave(uint32(hash)) {
+			continue
+		}
 		if i, ok := layer.records.place(key, hash); ok {
 			return layer.records.at(i)
 		}

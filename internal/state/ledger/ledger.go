@@ -12,19 +12,29 @@ import "kestrel/chain"
 
 // A Ledger is the state at the end of a final block.
 type Ledger struct {
-	opening  *Opening
-	accounts accounts
-	records  recordLog
-	replay   replayMemory
-	base     *Layer
+	opening    *Opening
+	accounts   accounts
+	records    recordLog
+	replay     replayMemory
+	base       *Layer
+	sideBySide func(n int, call func(i int))
 }
 
 // New returns the ledger of block 0.
 func New(opening *Opening, governance *chain.Governance) *Ledger {
 	return &Ledger{
-		opening: opening, accounts: newAccounts(opening),
+		opening: opening, accounts: newAccounts(opening), sideBySide: inTurn,
 		replay: replayMemory{seconds: map[chain.Expiry]*second{}},
 		base:   &Layer{accounts: opening.Len(), governance: governance},
+	}
+}
+
+// Spread lets the ledger work on several processors, given a function that makes the calls for 0 to n-1 side by side.
+func (l *Ledger) Spread(sideBySide func(n int, call func(i int))) { l.sideBySide = sideBySide }
+
+func inTurn(n int, call func(i int)) {
+	for i := range n {
+		call(i)
 	}
 }
 
@@ -108,8 +118,10 @@ func (l *Ledger) merge(layer *Layer) {
 	for i := range layer.addresses {
 		l.accounts.open(&layer.addresses[i])
 	}
-	for number, f := range layer.balances.all {
-		l.accounts.setFunds(number, f)
+	for _, c := range layer.balances.cells {
+		if c.taken {
+			l.accounts.setFunds(c.number, c.funds())
+		}
 	}
 	for number, nonce := range layer.nonces {
 		l.accounts.setNonce(number, nonce)
@@ -118,8 +130,8 @@ func (l *Ledger) merge(layer *Layer) {
 		l.replay.remember(&layer.settled.list[i])
 	}
 	l.records.merge(&layer.records)
-	layer.parent, layer.balances, layer.written, layer.nonces, layer.settled = nil, balances{}, nil, nil, settlements{}
-	layer.opened, layer.addresses, layer.records = nil, nil, recordChanges{}
+	idleTables.Put(layer.tables)
+	layer.parent, layer.tables = nil, nil
 }
 
 func (l *Ledger) find(at *Layer, address chain.Address) (account, bool) {
@@ -135,8 +147,9 @@ func (l *Ledger) find(at *Layer, address chain.Address) (account, bool) {
 }
 
 func (l *Ledger) funds(at *Layer, number account) funds {
+	hash := hashAccount(number)
 	for layer := at; layer != l.base; layer = layer.below() {
-		if f, ok := layer.funds(number); ok {
+		if f, ok := layer.funds(number, hash); ok {
 			return f
 		}
 	}
@@ -154,6 +167,9 @@ func (l *Ledger) nonce(at *Layer, number account) uint64 {
 
 func (l *Ledger) settlement(at *Layer, id *chain.ID, hash uint32) (Settlement, bool) {
 	for layer := at; layer != l.base; layer = layer.below() {
+		if !layer.filter.mayHave(hash) {
+			continue
+		}
 		if found := layer.settled.find(id, hash); found != nil {
 			return *found, true
 		}

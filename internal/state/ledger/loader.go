@@ -137,7 +137,8 @@ func (s *section) addTo(x *shardedIndex[account], share, shares int) {
 func (l *Loader) Ledger(closing *chain.Header) *Ledger {
 	loaded := &Ledger{
 		opening: l.accounts.opening, accounts: l.accounts, records: l.records, replay: replayMemory{seconds: map[chain.Expiry]*second{}},
-		base: &Layer{seq: closing.Seq, slot: closing.Slot, accounts: l.manifest.Accounts, governance: l.manifest.governance},
+		sideBySide: inTurn,
+		base:       &Layer{seq: closing.Seq, slot: closing.Slot, accounts: l.manifest.Accounts, governance: l.manifest.governance},
 	}
 	for i, bucket := range l.buckets {
 		loaded.replay.seconds[l.manifest.Pieces[l.manifest.sections+i].expiry] = bucket

@@ -23,9 +23,22 @@ func (t *placeTable) find(hash uint32, matches func(place int) bool) (place int,
 	return 0, false
 }
 
+// peek reads the cell at which a search for this hash begins.
+func (t *placeTable) peek(hash uint32) uint64 {
+	if len(t.cells) == 0 {
+		return 0
+	}
+	return t.cells[hash&uint32(len(t.cells)-1)]
+}
+
+func cellsFor(items int) int { return 1 << bits.Len(uint(max(2*items-1, 0))) }
+
+// reset empties the table, and leaves room for so many items.
+func (t *placeTable) reset(items int) { t.cells = cleared(t.cells, cellsFor(items)) }
+
 // add takes the item that has just been appended to the list.
 func (t *placeTable) add(hash uint32, place int) {
-	if 2*place >= len(t.cells) {
+	if 2*(place+1) > len(t.cells) {
 		t.reserve(place + 1)
 	}
 	t.put(uint64(hash)<<32 | uint64(place+1))
@@ -37,7 +50,7 @@ func (t *placeTable) reserve(items int) {
 		return
 	}
 	old := t.cells
-	t.cells = make([]uint64, 1<<bits.Len(uint(2*items-1)))
+	t.cells = make([]uint64, cellsFor(items))
 	for _, cell := range old {
 		if cell != 0 {
 			t.put(cell)

@@ -8,7 +8,7 @@ import "kestrel/chain"
 func (x *execution) Post() (chain.Outcome, chain.Reason) {
 	for leg := range x.receipt.Legs() {
 		if reason := x.stage(&leg); reason != 0 {
-			x.begin(x.receipt, x.parties)
+			x.begin(x.receipt, x.preview)
 			return chain.Declined, reason
 		}
 	}
@@ -94,16 +94,13 @@ func (x *execution) belowReserve(number account, balance chain.Amount) bool {
 
 // postPlain pays a plain payment between two known accounts without flags, unless a rule may forbid it.
 // That is nearly every payment, and it needs no staging.
-func (x *execution) postPlain(amount chain.Amount, p Parties) (paid bool) {
-	if p.Payer == 0 || p.Payee == 0 || p.Payer == p.Payee {
+func (x *execution) postPlain(amount chain.Amount, p *preview) (paid bool) {
+	x.layer.balances.reserve(2)
+	from, to := x.layer.claim(&p.sides[0]), x.layer.claim(&p.sides[1])
+	if from.flags|to.flags != 0 || from.balance < amount || x.belowReserve(from.number, from.balance-amount) {
 		return false
 	}
-	payer, payee := account(p.Payer-1), account(p.Payee-1)
-	from, to := x.ledger.funds(x.layer, payer), x.ledger.funds(x.layer, payee)
-	if from.flags|to.flags != 0 || from.balance < amount || x.belowReserve(payer, from.balance-amount) {
-		return false
-	}
-	x.layer.setFunds(payer, funds{balance: from.balance - amount})
-	x.layer.setFunds(payee, funds{balance: to.balance + amount})
+	from.balance -= amount
+	to.balance += amount
 	return true
 }

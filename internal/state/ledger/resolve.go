@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"iter"
-	"runtime"
 	"slices"
 
 	"kestrel/chain"
@@ -114,37 +112,4 @@ func (l *Ledger) hint(address chain.Address) Hint {
 		return Hint(number + 1)
 	}
 	return 0
-}
-
-// findHinted looks for an account only if the hint does not name it. It may have been opened since.
-func (l *Ledger) findHinted(at *Layer, address *chain.Address, hint Hint) (account, bool) {
-	if hint != 0 {
-		return account(hint - 1), true
-	}
-	return l.find(at, *address)
-}
-
-// withBalances yields the payments' indexes, having fetched their balances into the caches as warmed does for addresses.
-func (l *Ledger) withBalances(parties []Parties) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for i := range parties {
-			if i%warmRun == 0 {
-				l.warmBalances(parties[i:min(i+warmRun, len(parties))])
-			}
-			if !yield(i) {
-				return
-			}
-		}
-	}
-}
-
-func (l *Ledger) warmBalances(parties []Parties) {
-	var sum chain.Amount
-	for _, p := range parties {
-		if p.Payer != 0 && p.Payee != 0 {
-			payer, payee := l.accounts.funds(account(p.Payer-1)), l.accounts.funds(account(p.Payee-1))
-			sum += payer.balance + payee.balance + chain.Amount(payer.flags+payee.flags)
-		}
-	}
-	runtime.KeepAlive(sum)
 }

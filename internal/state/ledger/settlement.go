@@ -44,6 +44,12 @@ func (s *settlements) add(settlement *Settlement, hash uint32) {
 	s.list = append(s.list, *settlement)
 }
 
+// reset empties the list, and leaves room for n.
+func (s *settlements) reset(n int) {
+	s.list = resized(s.list, n)[:0]
+	s.places.reset(n)
+}
+
 // reserve makes room for n more.
 func (s *settlements) reserve(n int) {
 	s.list = slices.Grow(s.list, n)

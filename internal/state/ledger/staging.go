@@ -34,8 +34,8 @@ type stagedAccount struct {
 type stagedRecord struct{ before, after stored }
 
 // begin drops what is staged, and turns to a payment.
-func (x *execution) begin(r *chain.Receipt, parties Parties) {
-	x.receipt, x.parties = r, parties
+func (x *execution) begin(r *chain.Receipt, p *preview) {
+	x.receipt, x.preview = r, p
 	s := &x.staged
 	s.accounts, s.records, s.encoded, s.opened, s.unopened = s.accounts[:0], s.records[:0], s.encoded[:0], 0, false
 }
@@ -47,14 +47,16 @@ func (x *execution) find(address *chain.Address) *stagedAccount {
 			return a
 		}
 	}
-	var hint Hint
-	switch *address {
-	case x.receipt.Payer:
-		hint = x.parties.Payer
-	case x.receipt.Payee:
-		hint = x.parties.Payee
+	for i, named := range [...]*chain.Address{&x.receipt.Payer, &x.receipt.Payee} {
+		if side := &x.preview.sides[i]; side.taken && *named == *address {
+			f, changed := x.layer.funds(side.number, hashAccount(side.number))
+			if !changed {
+				f = side.funds()
+			}
+			return x.staged.add(address, side.number, f)
+		}
 	}
-	number, exists := x.ledger.findHinted(x.layer, address, hint)
+	number, exists := x.ledger.find(x.layer, *address)
 	if !exists {
 		return nil
 	}
@@ -181,7 +183,7 @@ func (x *execution) commit() chain.Reason {
 	var room [2]stored
 	expired := room[:0]
 	for _, r := range x.staged.records {
-		if x.layer.records.set(r.after); r.before == nil && r.after.orNone() != nil {
+		if x.layer.setRecord(r.after); r.before == nil && r.after.orNone() != nil {
 			x.created++
 		} else if r.before != nil && r.before.expired(x.layer.slot) {
 			expired = append(expired, r.before)
@@ -190,7 +192,7 @@ func (x *execution) commit() chain.Reason {
 	slices.SortFunc(expired, compareStored)
 	for _, s := range expired {
 		if expire := s.table().Info().Expire; expire != nil {
-			x.begin(&noReceipt, Parties{})
+			x.begin(&noReceipt, &noPreview)
 			expire(x, s.record())
 			x.commit()
 		}
@@ -213,6 +215,6 @@ func (x *execution) commitAccount(a *stagedAccount) {
 	if a.standing == (chain.Standing{}) {
 		s = s.tombstone()
 	}
-	x.layer.records.set(s)
+	x.layer.setRecord(s)
 	x.layer.stored += a.standing.Stored - a.stood.Stored
 }

@@ -18,7 +18,7 @@ func (x *execution) sweep() {
 		if i, changed := layer.records.place(s.key(), hash); changed && !bytes.Equal(layer.records.at(i), s) {
 			continue // An earlier one's table has replaced it.
 		}
-		x.begin(&noReceipt, Parties{})
+		x.begin(&noReceipt, &noPreview)
 		x.stageRecord(s, s.tombstone())
 		x.commit()
 	}
@@ -27,8 +27,11 @@ func (x *execution) sweep() {
 	}
 }
 
-// noReceipt stands in for a payment's while records expire. Nothing changes it.
-var noReceipt chain.Receipt
+// These stand in for a payment's while records expire. Nothing changes them.
+var (
+	noReceipt chain.Receipt
+	noPreview preview
+)
 
 // due returns the first so many of the records that have expired after a layer, in order.
 func (l *Ledger) due(at *Layer, limit int) (due []stored) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/node/parallel"
 	"kestrel/internal/state/ledger"
 )
 
@@ -41,6 +42,7 @@ func newRig(b *testing.B, accounts int) *rig {
 	b.Helper()
 	o, _ := ledger.NewOpening(ledger.AppendRow(nil, address(1), 1<<62))
 	r := &rig{Ledger: ledger.New(o, new(chain.Governance)), b: b, accounts: accounts, random: rand.New(rand.NewPCG(1, 2)), slot: now, stages: map[string]*stage{}}
+	r.Spread(parallel.For)
 	addresses := make([]chain.Address, accounts)
 	for i := range addresses {
 		addresses[i] = laterAddress(i)

@@ -99,6 +99,7 @@ func (r *Writer) startAt(l *ledger.Ledger, b backlog, from *snapshotHead) {
 	r.backlog, r.Snapshots.captured = b, nil
 	r.ledgerMu.Lock()
 	defer r.ledgerMu.Unlock()
+	l.Spread(r.sideBySide)
 	r.ledger = l
 	r.publish()
 }
