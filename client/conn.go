@@ -86,7 +86,7 @@ func DialWithToken(ctx context.Context, url string, config *tls.Config, token st
 
 // DialWith is Dial with the TLS, Token and DialContext of a Config.
 func DialWith(ctx context.Context, url string, config Config) (*Conn, error) {
-	return dial(ctx, url, config, compact.Subprotocol)
+	return dial(ctx, url, config, compact.Subprotocol, socket.TextOnly)
 }
 
 // DialJSON is DialWith for a connection whose sends stay in JSON, to compare the encodings or to read the traffic.

@@ -9,7 +9,19 @@ import (
 	"testing"
 )
 
-func TestTheExampleOfACourtOrder(t *testing.T) {
+func TestTheExampleOfACourtOrder(t *testing.T) { obeyCourtOrder(t) }
+
+func TestThePreviousReleasesStreamGoesOnPastNewReasonsAndActs(t *testing.T) {
+	previous := previousRelease(t)
+	network, debtor := obeyCourtOrder(t)
+	statement := command(t, "statement", debtor, "--node", network.Readers[0], "--timeout", "10s")
+	statement.Path = previous
+	if rows, err := statement.Output(); err != nil || !regexp.MustCompile(`(?s),100.00,.*,20.00,.*,-70.00,.*,-5.00,`).Match(rows) {
+		t.Errorf("%v:\n%s", err, rows)
+	}
+}
+
+func obeyCourtOrder(t *testing.T) (_ *devnet, debtor string) {
 	takeTurn(t)
 	network := startDevnet(t, "--validators", "3", "--readers", "1")
 	script := exec.CommandContext(t.Context(), "../../../examples/court-order/run.sh", network.Dir)
@@ -25,4 +37,5 @@ func TestTheExampleOfACourtOrder(t *testing.T) {
 	if err != nil || !regexp.MustCompile("(?s)"+story).Match(output) {
 		t.Fatalf("%v:\n%s", err, output)
 	}
+	return network, string(regexp.MustCompile(`Freeze (\w+)`).FindSubmatch(output)[1])
 }

@@ -27,12 +27,17 @@ type releasedNetwork struct {
 	faults        []history.Fault
 }
 
-// startReleasedNetwork starts one, and switches it to version 2, as that release's runbook says.
-func startReleasedNetwork(t *testing.T) *releasedNetwork {
+func previousRelease(t *testing.T) string {
 	previous := os.Getenv("KESTREL_TEST_PREVIOUS")
 	if previous == "" {
 		t.Skip("KESTREL_TEST_PREVIOUS must name the previous release's kestrel, as in 'scripts/test upgrade'")
 	}
+	return previous
+}
+
+// startReleasedNetwork starts one, and switches it to version 2, as that release's runbook says.
+func startReleasedNetwork(t *testing.T) *releasedNetwork {
+	previous := previousRelease(t)
 	takeTurn(t)
 	n := &releasedNetwork{t: t, previous: previous, dir: t.TempDir(), addresses: map[string]string{}, running: map[string]*exec.Cmd{}}
 	names := append([]string{"r0", "r1", "index"}, founders...)

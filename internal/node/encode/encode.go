@@ -69,7 +69,11 @@ const ReceiptSize = 390
 
 // Receipt appends one of a frame's receipts as an api.Receipt.
 func Receipt(b []byte, frame *chain.Frame, index int) []byte {
-	r := &frame.Receipts[index]
+	return ReceiptAt(b, &frame.Receipts[index], frame, index)
+}
+
+// ReceiptAt is Receipt for a receipt that stands in for the frame's own.
+func ReceiptAt(b []byte, r *chain.Receipt, frame *chain.Frame, index int) []byte {
 	b = appendHex(b, `{"id":`, r.ID[:])
 	b = appendHex(b, `,"payer":`, r.Payer[:])
 	b = appendHex(b, `,"payee":`, r.Payee[:])

@@ -155,11 +155,13 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 		from.finish()
 		return
 	}
+	session := s.newSession(opened)
+	session.subscriber.PreviousRelease = isPreviousGoClient(r)
 	// Returning frees the request, and the deep stack that parsed it.
 	s.running.start(func() {
 		defer s.connections.leave(connection)
 		defer from.finish()
-		s.converse(from, s.newSession(opened))
+		s.converse(from, session)
 	})
 }
 

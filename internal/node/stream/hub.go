@@ -92,7 +92,7 @@ func (h *Hub) publish(n *notice) {
 		bodies := make([][]byte, len(wave))
 		parallel.For(len(wave), func(i int) {
 			if a := wave[i]; a.hasRoom() {
-				bodies[i] = n.body(a.signed, a.matches())
+				bodies[i] = n.body(a.filter, a.matches())
 			}
 		})
 		for i, a := range wave {
@@ -116,7 +116,7 @@ func (h *Hub) serve(a *audience, n *notice, body []byte) {
 			continue
 		}
 		if body == nil {
-			body = n.body(a.signed, a.matches())
+			body = n.body(a.filter, a.matches())
 		}
 		member.send(n, body, len(a.hits) > 0)
 	}

@@ -68,8 +68,8 @@ func (n *notice) heartbeat() *notice {
 }
 
 // body returns what follows a subscription's head in its notification.
-func (n *notice) body(signed bool, matches []match) []byte {
-	bare := n.bare(signed)
+func (n *notice) body(f *filter, matches []match) []byte {
+	bare := n.bare(f.signed)
 	if len(matches) == 0 {
 		return bare
 	}
@@ -83,7 +83,7 @@ func (n *notice) body(signed bool, matches []match) []byte {
 			b = append(append(b, bytes.TrimSuffix(bare, []byte(noticeEnd))...), `,"receipts":[`...)
 		}
 		for _, m := range matches[i*pieceSize : min((i+1)*pieceSize, len(matches))] {
-			b = append(encode.Receipt(b, m.frame, m.index), ',')
+			b = append(encode.ReceiptAt(b, f.readable(&m.frame.Receipts[m.index]), m.frame, m.index), ',')
 		}
 		if i == len(pieces)-1 {
 			b = append(b[:len(b)-1], "]"+noticeEnd...)

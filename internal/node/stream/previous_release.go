@@ -30,3 +30,20 @@ func (c *replayCache) pass(head uint64) {
 		cell.CompareAndSwap(old, nil)
 	}
 }
+
+// readable leaves out of a receipt the reasons and acts that the previous release's Go client does not know.
+// It would fail to decode the whole event, at every node, so anybody could stop a till by being declined there.
+func (f *filter) readable(r *chain.Receipt) *chain.Receipt {
+	if !f.previousRelease {
+		return r
+	}
+	if r.Reason > chain.NotAllowed {
+		r = new(*r)
+		r.Reason = 0
+	}
+	if r.Act != nil && r.Act.IsCompliance() {
+		r = new(*r)
+		r.Act = nil
+	}
+	return r
+}

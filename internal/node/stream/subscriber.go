@@ -13,6 +13,8 @@ import (
 type Subscriber struct {
 	// InCrowd says that its source has many connections. Set it before Subscribe, on the same goroutine.
 	InCrowd bool
+	// PreviousRelease says that it is that release's Go client. Set it likewise.
+	PreviousRelease bool
 
 	hub    *Hub
 	socket *socket.Socket
@@ -30,7 +32,7 @@ func (h *Hub) NewSubscriber(to *socket.Socket) *Subscriber {
 
 // Subscribe opens a subscription, which is silent until its CatchUp. The error is an *api.Error, or the replica's.
 func (c *Subscriber) Subscribe(p *api.SubscribeParams) (*Subscription, error) {
-	filter, refusal := newFilter(p)
+	filter, refusal := newFilter(p, c.PreviousRelease)
 	if refusal != nil {
 		return nil, refusal
 	}

@@ -173,7 +173,7 @@ func (s *Subscription) wanted(ctx context.Context) bool { return !s.removed.Load
 
 // tell sends a notice that is for this subscription alone.
 func (s *Subscription) tell(n *notice, matches []match) {
-	s.send(n, n.body(s.signed, matches), len(matches) > 0)
+	s.send(n, n.body(s.filter, matches), len(matches) > 0)
 	s.told = n
 }
 
