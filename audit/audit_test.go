@@ -50,6 +50,24 @@ func TestAuditOfAGovernedNetwork(t *testing.T) {
 	}
 }
 
+func TestAuditOfFreezesAndPasskeys(t *testing.T) {
+	e := experiment{
+		dir: t.TempDir(), validators: 3, readers: 1, load: record.Config{Rate: 50, Seed: 1, Freezes: true},
+		calm: 4 * time.Second, plan: []string{"partition"}, options: lab.Options{Governed: true},
+	}
+	recordAndLie(t, nil, e)
+	entries, err := record.Read(e.record())
+	if err != nil {
+		t.Fatal(err)
+	}
+	counts := check.Check(entries, record.Opening(), e.calm, check.Crowd{}).Counts
+	for _, event := range []string{"declined payer_frozen", "declined payee_frozen", "seize paid", "unfreeze paid"} {
+		if counts["executed: "+event] == 0 {
+			t.Errorf("the record has no %q: %v", event, counts)
+		}
+	}
+}
+
 func recordAndLie(t *testing.T, lies []lie, e experiment) {
 	if testing.Short() {
 		t.Skip("runs real processes")

@@ -30,7 +30,7 @@ func (m *model) executeAct(r wire.Receipt, a wire.Act, h wire.Header) wire.Recei
 		r.Outcome = "void"
 	case used:
 		r.Outcome = "duplicate"
-	case a.Version != g.Next(a.Subject()) || h.Slot >= 2*a.Deadline || !g.Authorizes(a):
+	case a.Version != m.nextVersion(a) || h.Slot >= 2*a.Deadline || !g.Authorizes(a):
 		r.Outcome = "void"
 	default:
 		g.Issuers, g.Versions = slices.Clone(g.Issuers), slices.Clone(g.Versions)
@@ -38,14 +38,29 @@ func (m *model) executeAct(r wire.Receipt, a wire.Act, h wire.Header) wire.Recei
 		if r.Reason = m.enact(&g, r, a, h); r.Reason == "" {
 			r.Outcome = "paid"
 		}
-		g.Versions = slices.DeleteFunc(g.Versions, func(v wire.Version) bool { return v.Subject == a.Subject() })
-		g.Versions = append(g.Versions, wire.Version{Subject: a.Subject(), Version: a.Version + 1, Last: a.Digest, TookEffect: r.Outcome == "paid"})
-		slices.SortFunc(g.Versions, func(a, b wire.Version) int { return cmp.Compare(a.Subject, b.Subject) })
-		m.decisions = append(m.decisions, decision{r.Seq, g})
+		m.useVersion(g, a, r)
 		m.settled[r.ID] = r
 		m.used.Add(r)
 	}
 	return r
+}
+
+func (m *model) nextVersion(a wire.Act) uint64 {
+	if a.OnCase() {
+		return m.caseActs[a.Account]
+	}
+	return m.governance().Next(a.Subject())
+}
+
+func (m *model) useVersion(g wire.Governance, a wire.Act, r wire.Receipt) {
+	if a.OnCase() {
+		m.caseActs[a.Account], m.hasRecords = a.Version+1, true
+		return
+	}
+	g.Versions = slices.DeleteFunc(g.Versions, func(v wire.Version) bool { return v.Subject == a.Subject() })
+	g.Versions = append(g.Versions, wire.Version{Subject: a.Subject(), Version: a.Version + 1, Last: a.Digest, TookEffect: r.Outcome == "paid"})
+	slices.SortFunc(g.Versions, func(a, b wire.Version) int { return cmp.Compare(a.Subject, b.Subject) })
+	m.decisions = append(m.decisions, decision{r.Seq, g})
 }
 
 // enact makes an authorised act's change, or gives the reason why the act is declined.
@@ -78,6 +93,10 @@ func (m *model) enact(g *wire.Governance, r wire.Receipt, a wire.Act, h wire.Hea
 			g.Issuers = slices.Insert(g.Issuers, at, wire.Issuer{Address: a.Issuer})
 		}
 		g.Issuers[at].Cap = a.Amount
+	case wire.Compliance:
+		g.Compliance = a.Officers
+	case wire.Freeze, wire.Unfreeze, wire.Seize:
+		return m.enactCase(a, r.Seq)
 	case wire.Reserve:
 		g.Reserve, g.FreePerDay = a.Amount, a.FreePerDay
 	case wire.Validators:
@@ -129,7 +148,7 @@ func (c *checker) governanceAnswer(line int, r *wire.Result) {
 func (c *checker) trueOfAct(e record.Entry, a wire.Act) bool {
 	switch e.Error.Data.Reason {
 	case "act_version_used": // It is for ever, so the end of the chain must bear it out.
-		return c.governance().Next(a.Subject()) > a.Version
+		return c.nextVersion(a) > a.Version
 	case "act_too_early", "act_not_allowed": // These speak only of the state at one node and moment.
 		return true
 	case "unsettled":

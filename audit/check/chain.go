@@ -30,7 +30,9 @@ type model struct {
 	inclusions map[wire.Bytes][]wire.Acceptance // the sub-blocks that hold each payment
 	voidActs   map[wire.Bytes]int               // how many of an act's inclusions had no effect
 	decisions  []decision
-	baseSlots  []uint64 // the last slot of each epoch that has ended
+	baseSlots  []uint64                  // the last slot of each epoch that has ended
+	cases      map[wire.Bytes][]wire.Act // the latest freeze of each of an account's open cases
+	caseActs   map[wire.Bytes]uint64
 	holds      map[wire.Bytes]*openHold
 	once       paidOnce
 	hasRecords bool // the model does not know where records lie under the state root
@@ -57,6 +59,7 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 		settled: map[wire.Bytes]wire.Receipt{}, later: map[wire.Bytes]uint64{}, balances: map[wire.Bytes][]balance{},
 		slots: map[wire.Acceptance]uint64{}, inclusions: map[wire.Bytes][]wire.Acceptance{},
 		accounts: slices.Sorted(maps.Keys(opening)), used: wire.Replay{}, roots: map[uint64]wire.Bytes{},
+		cases: map[wire.Bytes][]wire.Act{}, caseActs: map[wire.Bytes]uint64{},
 		voidActs: map[wire.Bytes]int{}, holds: map[wire.Bytes]*openHold{},
 	}
 	var blocks []int
@@ -215,6 +218,8 @@ func (m *model) free(seq uint64) uint64 { return m.governance().FreePerDay * (86
 func (m *model) cannotPay(account wire.Bytes, amount, seq uint64) string {
 	earlier, later := m.later[account]
 	switch funds := m.balanceAt(account, seq); {
+	case len(m.cases[account]) > 0:
+		return "payer_frozen"
 	case funds < amount:
 		return "insufficient_funds"
 	case later && earlier >= m.free(seq) && funds-amount < m.governance().Reserve:
@@ -225,6 +230,9 @@ func (m *model) cannotPay(account wire.Bytes, amount, seq uint64) string {
 
 // cannotReceive gives the reason why an account cannot be opened with an amount, if there is one.
 func (m *model) cannotReceive(account wire.Bytes, amount, seq uint64) string {
+	if m.barred(account) {
+		return "payee_frozen"
+	}
 	if m.balances[account] == nil && uint64(len(m.later)) >= m.free(seq) && amount < m.governance().Reserve {
 		return "payee_reserve"
 	}
@@ -263,7 +271,7 @@ func (m *model) move(legs []wire.Leg, seq uint64) (reason string) {
 		return ""
 	}
 	leg := legs[0]
-	if reason = cmp.Or(m.cannotPay(leg.From, leg.Amount, seq), m.cannotReceive(leg.To, leg.Amount, seq)); reason != "" {
+	if reason = cmp.Or(m.frozen(leg.From, leg.To), m.cannotPay(leg.From, leg.Amount, seq), m.cannotReceive(leg.To, leg.Amount, seq)); reason != "" {
 		return reason
 	}
 	from, to := m.balances[leg.From], m.balances[leg.To]

@@ -43,7 +43,7 @@ func (m *model) placeHold(r wire.Receipt, slot uint64) (reason string) {
 	if 2*terms.Deadline <= slot {
 		return "hold_closed"
 	}
-	if reason = m.cannotPay(r.Payer, terms.Price, r.Seq); reason == "" {
+	if reason = cmp.Or(m.frozen(r.Payer, r.Payee), m.cannotPay(r.Payer, terms.Price, r.Seq)); reason == "" {
 		m.balances[r.Payer] = append(m.balances[r.Payer], balance{r.Seq, m.balanceAt(r.Payer, r.Seq) - terms.Price})
 		m.holds[r.ID], m.hasRecords = &openHold{Receipt: r, terms: terms, held: terms.Price}, true
 	}
@@ -61,7 +61,7 @@ func (m *model) useHold(r wire.Receipt, legs []wire.Leg, slot uint64) (reason st
 		if taken > h.held || slices.Contains(h.references, r.Reference) || staysOpen && len(h.references) == 32 || !h.partsArePaidBy(legs) {
 			return "capture_mismatch"
 		}
-		if reason = m.payOut(legs, r.Seq); reason != "" {
+		if reason = m.payOut(h, legs, r.Seq); reason != "" {
 			return reason
 		}
 	}
@@ -83,9 +83,15 @@ func (h *openHold) partsArePaidBy(legs []wire.Leg) bool {
 }
 
 // payOut credits the payees of held money, or none.
-func (m *model) payOut(legs []wire.Leg, seq uint64) (reason string) {
+func (m *model) payOut(h *openHold, legs []wire.Leg, seq uint64) (reason string) {
 	opened := uint64(len(m.later))
 	for _, leg := range legs {
+		if reason = m.frozen(h.Payer, leg.To); leg.To != h.Payee && len(m.cases[h.Payee]) > 0 {
+			reason = "payer_frozen"
+		}
+		if reason != "" {
+			return reason
+		}
 		if m.balances[leg.To] != nil {
 			continue
 		}

@@ -88,6 +88,9 @@ func (s shopper) shop(ctx, shopping context.Context) {
 // passOn funds a new account, which moments later spends all of it twice: on the shop, and on a further new account.
 func (s shopper) passOn(ctx context.Context, from wire.Key, p wire.Purchase, depth int) {
 	next := wire.TestKey("audit link " + s.name)
+	if s.Freezes {
+		next = next.AsPasskey()
+	}
 	fund, spend := p, p
 	fund.Payee, spend.Payer = next.Address(), next.Address()
 	pause := time.Duration(s.dice.IntN(300)) * time.Millisecond

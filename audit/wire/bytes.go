@@ -4,6 +4,7 @@ package wire
 
 import (
 	"bytes"
+	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -72,12 +73,15 @@ func signedBy(key, digest, signature Bytes) bool {
 }
 
 // Key signs for a payer or a validator.
-type Key struct{ private ed25519.PrivateKey }
+type Key struct {
+	private ed25519.PrivateKey
+	passkey *ecdsa.PrivateKey
+}
 
 // TestKey derives a key that anyone can derive again from the name.
 func TestKey(name string) Key {
 	seed := sha256.Sum256([]byte(name))
-	return Key{ed25519.NewKeyFromSeed(seed[:])}
+	return Key{private: ed25519.NewKeyFromSeed(seed[:])}
 }
 
 // Seed is what a key file holds.
@@ -87,7 +91,12 @@ func (k Key) Seed() Bytes { return Bytes(k.private.Seed()) }
 func (k Key) Public() Bytes { return Bytes(k.private[32:]) }
 
 // Address is the key's account.
-func (k Key) Address() Bytes { return address(k.Public()) }
+func (k Key) Address() Bytes {
+	if k.passkey != nil {
+		return address(k.passkeyPublic())
+	}
+	return address(k.Public())
+}
 
 func address(public Bytes) Bytes { return hash(tagAddress, public)[12:] }
 
@@ -137,7 +146,11 @@ func (p Purchase) digest(chain Bytes, lane int, nonce uint64) Bytes {
 // Sign encodes the purchase as a payment for one lane.
 func (k Key) Sign(chain Bytes, p Purchase, lane int, nonce uint64) Bytes {
 	signature := ed25519.Sign(k.private, []byte(p.digest(chain, lane, nonce)))
-	return chain + u8(lane) + u8(1) + k.Public() + u64(nonce) + p.terms() + Bytes(signature)
+	opening := u8(1)
+	if k.passkey != nil {
+		opening = k.endorse(chain, p)
+	}
+	return chain + u8(lane) + opening + k.Public() + u64(nonce) + p.terms() + Bytes(signature)
 }
 
 // SignSubBlock completes a sub-block with its owner's signature.
@@ -148,12 +161,13 @@ func (k Key) SignSubBlock(unsigned Bytes) Bytes {
 // Payment is a decoded payment.
 type Payment struct {
 	Purchase
-	Encoded   Bytes
-	Lane      int
-	Decision  *Act // set if the payment wraps an act
-	key       Bytes
-	nonce     uint64
-	signature Bytes
+	Encoded     Bytes
+	Lane        int
+	Decision    *Act // set if the payment wraps an act
+	key         Bytes
+	nonce       uint64
+	signature   Bytes
+	endorsement *endorsement // set if the key is only a send key
 }
 
 // Authentic says whether the payer signed the payment for this chain and its lane. An act's signers are judged as it executes.
@@ -161,7 +175,7 @@ func (p Payment) Authentic(chain Bytes) bool {
 	if p.Decision != nil {
 		return true
 	}
-	return signedBy(p.key, p.digest(chain, p.Lane, p.nonce), p.signature)
+	return signedBy(p.key, p.digest(chain, p.Lane, p.nonce), p.signature) && (p.endorsement == nil || p.endorsement.holds(chain, p.Purchase, p.key))
 }
 
 // SubBlock is a decoded sub-block whose owner's signature is good.
@@ -195,8 +209,11 @@ func (d *decoder) number(size int) (n uint64) {
 
 func (d *decoder) body(chain Bytes, lane int) Payment {
 	start := d.rest
-	switch d.number(1) {
+	var endorsed *endorsement
+	switch code := d.number(1); code {
 	case 1:
+	case p256Body, webAuthnBody:
+		endorsed = d.endorsement(code == webAuthnBody)
 	case actBody:
 		return d.wrappedAct(chain, lane)
 	default: // The audit sends no Ethereum transfers.
@@ -204,6 +221,9 @@ func (d *decoder) body(chain Bytes, lane int) Payment {
 	}
 	p := Payment{Lane: lane, key: d.take(32), nonce: d.number(8)}
 	p.Purchase = Purchase{Payer: address(p.key), Payee: d.take(20), Amount: d.number(8), Expiry: d.number(4), Salt: d.take(8)}
+	if p.endorsement = endorsed; endorsed != nil {
+		p.Payer = address(endorsed.key)
+	}
 	length := int(d.number(1))
 	if length == detailsMarker {
 		p.Details = d.details()

@@ -38,18 +38,3 @@ func (d *decoder) caseChange(a *Act) {
 		a.Payee, a.Amount = d.take(20), d.number(8)
 	}
 }
-
-// Freezes is an account's record: the version of its subject, and the latest freeze of each open case.
-type Freezes struct {
-	Version
-	Cases []Act
-}
-
-// Value encodes the record.
-func (f Freezes) Value() Bytes {
-	value := u64(f.Version.Version) + f.Last + flag(f.TookEffect)
-	for _, c := range f.Cases {
-		value += text(c.Reference) + flag(c.Receiving)
-	}
-	return value
-}

@@ -49,12 +49,17 @@ func (t Details) encoded() Bytes {
 	return u8(detailsMarker) + Bytes(binary.AppendUvarint(nil, uint64(len(t.Raw)))) + t.Raw
 }
 
-func (d *decoder) details() (t Details) {
+// length reads one or two bytes of LEB128.
+func (d *decoder) length() int {
 	length := int(d.number(1))
 	if length >= 128 {
 		length += 128 * (int(d.number(1)) - 1)
 	}
-	if t.Raw = d.take(length); t.Raw != "" {
+	return length
+}
+
+func (d *decoder) details() (t Details) {
+	if t.Raw = d.take(d.length()); t.Raw != "" {
 		t.Kind = Kinds[t.Raw[0]].Name
 	}
 	d.failed = d.failed || t.Kind == ""
