@@ -1,7 +1,9 @@
 package chain
 
 import (
+	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 )
@@ -95,6 +97,10 @@ func (t Details) MarshalJSON() ([]byte, error) { return t.AppendJSON(nil), nil }
 
 // UnmarshalJSON implements json.Unmarshaler. It refuses a kind that this program does not know, which may not be a payment at all.
 func (t *Details) UnmarshalJSON(text []byte) error {
+	if details, ok := readOwnJSON(text); ok {
+		*t = details
+		return nil
+	}
 	var stated *DetailsJSON
 	if err := json.Unmarshal(text, &stated); err != nil || stated == nil {
 		return err
@@ -108,4 +114,13 @@ func (t *Details) UnmarshalJSON(text []byte) error {
 	}
 	*t = details
 	return nil
+}
+
+// readOwnJSON reads just what AppendJSON writes. A general decoder would take as long for that as for all the rest of a receipt.
+func readOwnJSON(text []byte) (Details, bool) {
+	var buffer [256]byte
+	_, digits, _ := bytes.Cut(bytes.TrimSuffix(text, []byte(`"}`)), []byte(`"raw":"0x`))
+	encoded, _ := hex.AppendDecode(buffer[:0], digits) // The comparison finds any mistake.
+	details, err := parseDetails(encoded)
+	return details, err == nil && bytes.Equal(details.AppendJSON(buffer[:0]), text)
 }

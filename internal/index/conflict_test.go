@@ -290,7 +290,7 @@ func TestAnIndexThatCouldSaveAConflictNowhereWaitsForANodeToConfirmItsRows(t *te
 
 const undoSchema7 = "ALTER TABLE progress DROP COLUMN lineage; ALTER TABLE progress DROP COLUMN end_proof; ALTER TABLE progress DROP COLUMN running; " + undoSchema8
 
-const undoSchema8 = "ALTER TABLE payments DROP COLUMN signer; ALTER TABLE progress DROP COLUMN expired_deadline; ALTER TABLE progress DROP COLUMN expired_position"
+const undoSchema8 = "ALTER TABLE payments DROP COLUMN spent; ALTER TABLE payments DROP COLUMN signer; ALTER TABLE progress DROP COLUMN expired_deadline; ALTER TABLE progress DROP COLUMN expired_position"
 
 // toSchema4 leaves a stopped index's database as an older build would have.
 func (f *fixture) toSchema4() {

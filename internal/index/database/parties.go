@@ -9,8 +9,8 @@ import (
 
 // A party is one account on one side of a payment, however many of its legs name the account there.
 //
-// A payment without details has at most one on each side, and its own row has their keys. Those of any
-// other payment have a row each in the table parties. So a plain payment costs one row.
+// A payment's own row stands for at most one on each side. Any other has a row in the table parties.
+// So a plain payment costs one row, and a fee one more.
 type party struct {
 	side    Side
 	account chain.Address
@@ -47,6 +47,19 @@ func appendParties(parties []party, r *api.Receipt) []party {
 // partiesOf allocates nothing for a plain payment, as long as it is inlined.
 func partiesOf(r *api.Receipt) []party { return appendParties(make([]party, 0, 2), r) }
 
+// inOwnRow reports whether the payment's own row stands for the party.
+func (p *party) inOwnRow(r *api.Receipt) bool {
+	return r.Details.IsZero() || p.posted && (p.side == Payer && p.account == r.Payer || p.side == Payee && p.account == r.Payee && p.amount == r.Amount)
+}
+
+// spentColumn is what left the account of the payer that the row stands for, if that is not its amount.
+func spentColumn(r *api.Receipt) any {
+	if _, spent := r.Flows(r.Payer); spent != 0 && spent != r.Amount {
+		return int64(spent)
+	}
+	return nil
+}
+
 var partyColumns = []string{"position", "time_ms", "amount", "account_key", "reference_key", "side", "outcome", "account", "reference"}
 
 func appendPartyRows(rows [][]any, r *api.Receipt, in segment) [][]any {
@@ -54,6 +67,9 @@ func appendPartyRows(rows [][]any, r *api.Receipt, in segment) [][]any {
 		return rows
 	}
 	for _, p := range partiesOf(r) {
+		if p.inOwnRow(r) {
+			continue
+		}
 		var amount any
 		if p.posted {
 			amount = int64(p.amount)
@@ -70,13 +86,12 @@ func appendPartyRows(rows [][]any, r *api.Receipt, in segment) [][]any {
 // the row stands for no party, the last bit is flipped, so that no query for the address finds it.
 func rowHashes(r *api.Receipt) (payer, payee, reference int64) {
 	payer, payee, reference = hashOf(&r.Payer, "")^1, hashOf(&r.Payee, "")^1, hashOf(&r.Payee, r.Reference)^1
-	if !r.Details.IsZero() {
-		return payer, payee, reference
-	}
 	for _, p := range partiesOf(r) {
-		if p.side == Payer {
+		switch {
+		case !p.inOwnRow(r):
+		case p.side == Payer:
 			payer ^= 1
-		} else {
+		default:
 			payee, reference = payee^1, reference^1
 		}
 	}

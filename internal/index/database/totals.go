@@ -50,11 +50,13 @@ func fieldsOfSubtotal(s *subtotal) []any {
 func addUp(ctx context.Context, from querier, s *statement, side Side, keys []int64, within Span) ([]subtotal, error) {
 	var rows []string
 	for _, in := range side.sources() {
-		refund := "is_refund"
+		refund, amount := "is_refund", "amount"
 		if in.table != "payments" {
 			refund = "0" // A refund has no details.
+		} else if side == Payer {
+			amount = "COALESCE(spent, amount)"
 		}
-		rows = append(rows, "SELECT "+in.key+" AS account_key, "+in.account+" AS account, time_ms, "+refund+" AS refund, amount FROM "+in.table+
+		rows = append(rows, "SELECT "+in.key+" AS account_key, "+in.account+" AS account, time_ms, "+refund+" AS refund, "+amount+" AS amount FROM "+in.table+
 			" WHERE "+in.only+" AND outcome = 'paid' AND amount IS NOT NULL AND "+oneOf(s, in.key, keys)+
 			" AND position >= "+s.arg(int64(within.From))+" AND position < "+s.arg(int64(within.To)))
 	}

@@ -166,7 +166,7 @@ var (
 	partialColumns = []string{"seq", "block", "time_ms", "payments", "part", "proposer", "hash"}
 	paymentColumns = []string{
 		"position", "time_ms", "amount", "payer_key", "payee_key", "reference_key",
-		"lane", "is_refund", "outcome", "reason", "id", "payer", "payee", "salt", "reference", "refunds", "act", "transfer", "details", "signer", "request_key",
+		"lane", "is_refund", "outcome", "reason", "id", "payer", "payee", "salt", "reference", "refunds", "act", "transfer", "details", "spent", "signer", "request_key",
 	}
 )
 
@@ -220,7 +220,7 @@ func paymentRow(r *api.Receipt, trueRefund bool, in segment) []any {
 		int64(PositionOf(r.Seq, r.Index)), int64(r.Time), int64(r.Amount),
 		in.key(payer), in.key(payee), in.key(reference),
 		int64(r.Lane), isRefund, r.Outcome.String(), reason, r.ID[:], r.Payer[:], r.Payee[:], r.Salt[:], r.Reference, refunds,
-		actColumn(r.Act), transferColumn(r.Transfer), detailsColumn(r.Details), signerColumn(&r.Receipt), request,
+		actColumn(r.Act), transferColumn(r.Transfer), detailsColumn(r.Details), spentColumn(r), signerColumn(&r.Receipt), request,
 	}
 }
 

@@ -28,3 +28,5 @@ CREATE INDEX requests_by_key ON requests (request_key);
 CREATE INDEX requests_due ON requests (due_ms);
 -- The address of the key that signed, unless that was the payer's first.
 ALTER TABLE payments ADD COLUMN signer BYTES;
+-- What the payer paid with the parts, unless that is the amount.
+ALTER TABLE payments ADD COLUMN spent BIGINT;
