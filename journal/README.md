@@ -42,6 +42,8 @@ Bugs have [a journal of their own](bugs/README.md).
 | [needless-halts](needless-halts.md) | A late answer with history is used, rounds do not rise during a wait for witnesses, and wall clocks may be centuries wrong. |
 | [failures-that-look-like-load](failures-that-look-like-load.md) | Muted, slowed and returning validators made lanes say `overloaded`. |
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
+| [vector-verifier](vector-verifier.md) | Signatures and hashes in AVX-512: a sixth of the cost, how that code is checked, and why forgeries stay cheap. |
+| [capacity-on-hosts](capacity-on-hosts.md) | How far 40 eight-core validators go, and which step is late first. |
 | [shared-checks](shared-checks.md) | Superseded. On a busy chain each payer's signature was checked by only some validators. Both designs were built and measured, and a rule for overload turned out to be a trap. |
 | [previews](previews.md) | Superseded. A proposer named the sub-blocks of a long execution ahead, so that all validators executed side by side. |
 | [successors](successors.md) | Why a loss ends the chain id, and the holes that attacking that design found. |

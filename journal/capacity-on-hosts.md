@@ -1,0 +1,23 @@
+# Capacity on 40 hosts
+
+## The question
+
+Forty eight-core validators need ten times the cores of one machine. Up to what rate does 'paid' stay within 300 ms there, and which step is late first?
+
+## The first sitting, at dbbe0c59
+
+Forty validators, five hosts with two read nodes each, and ten hosts of load, all with eight virtual cores of a Zen 5, in the five built-in regions with real delays and 9,000-byte packets.
+Each row is part of one run. These runs were for diagnosis, and their histories were not checked.
+
+| offered a second | final a second | p99 of 'paid', ms |
+|---|---|---|
+| 25,000 | 25,000 | 224 |
+| 25,000 with `--bursts 2500/1s` | 25,000 | 225 |
+| 100,000 | 100,000 | 411 |
+| 100,000 with those bursts | 100,000 | 1,244 |
+| 175,000 | 143,000 | never |
+| 250,000 | 179,000 | never |
+
+A validator used 21 µs a payment, and only 2.5 of its cores at 100,000. So waits, and not work, were the limit.
+A block's first partial block left its proposer 49 ms after the beat at the median, and the others 14 to 22 ms.
+The hosts' network is a tunnel with one thread, which costs by the packet. TCP was held to 1,200-byte packets, and sent 15 times as many as UDP made calls.

@@ -1,0 +1,48 @@
+# Signatures and hashes in vectors
+
+## The problem
+
+Signatures were 34 of a validator's 63 µs a payment in a profile of 248c536e. At 250,000 a second they alone would fill eight cores.
+
+## The options
+
+- **A library.** curve25519-voi uses AVX2, and takes about 20 µs a signature in a large batch. Go 1.26's `simd` package has no IFMA. We found nothing faster that we could use.
+- **Checking each signature at only some validators** was [built and removed](shared-checks.md).
+- **Our own verifier for AVX-512 IFMA,** in generated Go assembly. This is `chain/internal/wide`.
+
+A field element has five limbs of 51 bits, in eight lanes. Eight keys and their eight R's are decompressed together, and eight SHA-512 run at once.
+The sum is Pippenger's, with one digit's place in each lane and one running sum in place of buckets.
+
+A prototype took eight validators on one machine from 23,237 and 25,773 final a second to all of the 45,000 offered, and 40 four-core hosts from 58,000 to 92,000.
+
+## Forgeries
+
+The prototype could only say that a batch was bad. The caller split a bad batch eight ways, again and again. With small batches costing more, 512 forgeries would have taken about 100 µs each.
+
+`Verifier.Each` checks one signature in each lane, with no random weights. It costs about three times a large batch's price, whatever is forged. So a bad batch is now checked exactly once more.
+Up to eight signatures it is also cheaper than the batch equation. Other processors check each signature of a bad batch alone.
+For them that is a little worse than splitting with one forgery, and better with many. A slow scheme's signature is no longer checked again at each level of splitting.
+
+## What else changed from the prototype
+
+- Scalars are multiplied and folded with plain words, in place of a second curve library. They need not be fully reduced, since the equation is multiplied by the cofactor.
+- Weights have 126 bits and no sign, so their signed digits fit 128 bits.
+- A lane's running sum is saved by a masked store.
+- Certificates use the same batch, so the tables for each validator's key are gone.
+
+We expected the first three to gain a tenth. On a busy machine they measured 3.6 µs against the prototype's 3.5, so they gained only a smaller set of dependencies.
+
+## How it is checked
+
+It guards the money, and two verifiers that disagreed would split the validators.
+
+| check | where |
+|---|---|
+| The assembly itself is run on intervals. No sum or product can wrap, no difference can be negative, IFMA gets at most 52 bits, and each output is a valid input. Six mutants are found | `TestLimbsStayInBounds` |
+| The field and the scalars at their bounds, against `math/big` | `arithmetic_test.go` |
+| 5,896 signatures with small, mixed or unreduced points and scalars, against the library | `TestOddPointsAndScalarsAgreeWithTheLibrary` |
+| A flipped bit in a batch of each size to 1,100, and errors that cancel | `batch_test.go` |
+| Fuzzing against the library | `FuzzAgreesWithTheLibrary` |
+| The assembly is what its generator prints | `TestTheAssemblyIsCurrent` |
+
+`GODEBUG=cpu.avx512ifma=off` makes a node use the library.
