@@ -16,9 +16,16 @@ func (f filter) mayHave(hash uint32) bool { return filterBits(hash)&^*f.word(has
 func (f filter) sift(room []uint16, hashes []uint32) []uint16 {
 	n := 0
 	for i, hash := range hashes {
-		if room[n] = uint16(i); f.mayHave(hash) {
-			n++
-		}
+		room[n] = uint16(i)
+		n += oneIf(f.mayHave(hash))
 	}
 	return room[:n]
+}
+
+// oneIf compiles to no branch.
+func oneIf(b bool) (n int) {
+	if b {
+		n = 1
+	}
+	return n
 }

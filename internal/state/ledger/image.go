@@ -35,7 +35,7 @@ func (l *Ledger) Capture() *Image {
 	if a.image != nil {
 		a.image.overwritten = nil
 	}
-	a.image = &Image{live: a, buckets: l.Remembered(), segments: l.records.capture(), overwritten: make([][]formerRow, len(a.sections))}
+	a.image = &Image{live: a, buckets: l.replay.capture(), segments: l.records.capture(), overwritten: make([][]formerRow, len(a.sections))}
 	m := Manifest{Accounts: a.count, governance: l.base.governance, sections: len(a.sections)}
 	for i := range a.sections {
 		piece := Piece{Shared: a.opening.sharedSize(i, a.count)}

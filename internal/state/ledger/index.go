@@ -37,26 +37,44 @@ func shardNumber(hash uint64) int { return int(hash >> (64 - shardBits)) }
 
 func (x *shardedIndex[T]) shardOf(hash uint64) *shard { return &x.shards[shardNumber(hash)] }
 
-// find returns the first number with this hash for which matches is true.
+// find returns the first number with this hash for which matches is true or nil.
 func (x *shardedIndex[T]) find(hash uint64, matches func(T) bool) (T, bool) {
 	if x.shards == nil {
 		return 0, false
 	}
 	s := x.shardOf(hash)
 	for i := s.home(uint32(hash)); s.used > 0 && s.cells[i] != 0; i = s.after(i) {
-		if cell := s.cells[i]; uint32(cell>>32) == uint32(hash) && matches(T(cell)-1) {
+		if cell := s.cells[i]; uint32(cell>>32) == uint32(hash) && (matches == nil || matches(T(cell)-1)) {
 			return T(cell) - 1, true
 		}
 	}
 	return 0, false
 }
 
-// peek reads the cell at which a search for this hash begins.
-func (x *shardedIndex[T]) peek(hash uint64) uint64 {
-	if s := x.shardOf(hash); len(s.cells) > 0 {
-		return s.cells[s.home(uint32(hash))]
+// warm reads the cells at which the searches for some hashes begin.
+func (x *shardedIndex[T]) warm(hashes []uint64) {
+	if x.shards == nil {
+		return
 	}
-	return 0
+	var sum uint64
+	for _, hash := range hashes {
+		if s := x.shardOf(hash); len(s.cells) > 0 {
+			home := s.home(uint32(hash))
+			sum += s.cells[home] + s.cells[min(home+3, len(s.cells)-1)] // A search often runs into the next cache line.
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// guess appends the first number with each of the hashes, if there is one. It is nearly always that of the key.
+func (x *shardedIndex[T]) guess(numbers []T, hashes []uint64) []T {
+	x.warm(hashes)
+	for _, hash := range hashes {
+		if number, ok := x.find(hash, nil); ok {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
 }
 
 // add takes a key that is not in the index yet.
@@ -79,27 +97,39 @@ func (x *shardedIndex[T]) add(hash uint64, number T) {
 
 // addShare adds those of some new keys, given by their hashes, that fall into one of so many shares of the shards.
 func (x *shardedIndex[T]) addShare(share, shares int, keys iter.Seq2[uint64, T]) {
-	hashes, numbers := make([]uint64, 0, 2*warmRun), make([]T, 0, 2*warmRun)
-	flush := func() {
-		var sum uint64
-		for _, hash := range hashes { // As in warmed, reading ahead lets the cache misses overlap.
-			sum += x.peek(hash)
-		}
-		runtime.KeepAlive(sum)
-		for i, hash := range hashes {
-			x.add(hash, numbers[i])
-		}
-		hashes, numbers = hashes[:0], numbers[:0]
-	}
-	for hash, number := range keys {
-		if shardNumber(hash)*shares>>shardBits != share {
-			continue
-		}
-		if hashes, numbers = append(hashes, hash), append(numbers, number); len(hashes) == cap(hashes) {
-			flush()
+	inShare := func(yield func(uint64, T) bool) {
+		for hash, number := range keys {
+			if shardNumber(hash)*shares>>shardBits == share && !yield(hash, number) {
+				return
+			}
 		}
 	}
-	flush()
+	for hash, number := range x.warmed(inShare) {
+		x.add(hash, number)
+	}
+}
+
+// warmed yields the same keys, having read their cells a run at a time.
+func (x *shardedIndex[T]) warmed(keys iter.Seq2[uint64, T]) iter.Seq2[uint64, T] {
+	return func(yield func(uint64, T) bool) {
+		hashes, numbers := make([]uint64, 0, 2*warmRun), make([]T, 0, 2*warmRun)
+		flush := func() bool {
+			x.warm(hashes)
+			for i, hash := range hashes {
+				if !yield(hash, numbers[i]) {
+					return false
+				}
+			}
+			hashes, numbers = hashes[:0], numbers[:0]
+			return true
+		}
+		for hash, number := range keys {
+			if hashes, numbers = append(hashes, hash), append(numbers, number); len(hashes) == cap(hashes) && !flush() {
+				return
+			}
+		}
+		flush()
+	}
 }
 
 func cellOf[T ~uint32](hash uint64, number T) uint64 { return hash<<32 | uint64(number+1) }

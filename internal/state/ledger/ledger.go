@@ -17,6 +17,7 @@ type Ledger struct {
 	records    recordLog
 	replay     replayMemory
 	base       *Layer
+	merger     merger
 	sideBySide func(n int, call func(i int))
 }
 
@@ -88,51 +89,9 @@ func (l *Ledger) Total() (total chain.Amount) {
 // Remembered returns the base's replay memory, by rising expiry.
 func (l *Ledger) Remembered() []Bucket { return l.replay.buckets() }
 
-// Finalize is Merge until it is done, and then Forget.
-func (l *Ledger) Finalize(closing *Layer) (forgotten []Bucket) {
-	for done := false; !done; {
-		done = l.Merge(closing)
-	}
-	return l.Forget()
-}
-
-// Merge makes the next layer on the way to one that closes a block the base, and reports whether that has been reached.
-// Earlier layers, and those on other branches, can no longer be used. Once it is done, Forget must come before Hash or Capture.
-func (l *Ledger) Merge(closing *Layer) (done bool) {
-	if closing != l.base {
-		next := closing
-		for next.below() != l.base {
-			next = next.below()
-		}
-		l.merge(next)
-		l.base = next
-	}
-	return closing == l.base
-}
-
 // Forget lets go of the purchases that no block after the base could execute, and returns them.
 // Transfers are forgotten at once, in a bucket that expires chain.Never: their nonces guard them.
 func (l *Ledger) Forget() []Bucket { return l.replay.forget(l.base.slot) }
-
-func (l *Ledger) merge(layer *Layer) {
-	for i := range layer.addresses {
-		l.accounts.open(&layer.addresses[i])
-	}
-	for _, c := range layer.balances.cells {
-		if c.taken {
-			l.accounts.setFunds(c.number, c.funds())
-		}
-	}
-	for number, nonce := range layer.nonces {
-		l.accounts.setNonce(number, nonce)
-	}
-	for i := range layer.settled.list {
-		l.replay.remember(&layer.settled.list[i])
-	}
-	l.records.merge(&layer.records)
-	idleTables.Put(layer.tables)
-	layer.parent, layer.tables = nil, nil
-}
 
 func (l *Ledger) find(at *Layer, address chain.Address) (account, bool) {
 	if number, ok := l.accounts.find(&address); ok {

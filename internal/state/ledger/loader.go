@@ -116,21 +116,19 @@ func (l *Loader) Index(i int) { l.IndexShare(i, 0, 1) }
 // IndexShare does one of so many shares of Index. Calls for different shares may run side by side.
 func (l *Loader) IndexShare(i, share, shares int) {
 	if i < l.manifest.sections {
-		l.accounts.sections[i].addTo(&l.accounts.index, share, shares)
+		l.accounts.index.addShare(share, shares, l.accounts.sections[i].laterKeys)
 	} else if first := l.manifest.firstSegment(); i >= first {
-		l.records.segments[i-first].addTo(&l.records.index, share, shares)
+		l.records.index.addShare(share, shares, l.records.segments[i-first].keys)
 	}
 }
 
-// addTo adds those of the section's later accounts that fall into one share of an index's shards.
-func (s *section) addTo(x *shardedIndex[account], share, shares int) {
-	x.addShare(share, shares, func(yield func(uint64, account) bool) {
-		for number := s.firstLater; number < s.first+account(len(s.balances)); number++ {
-			if address := s.laterAddress(number); !yield(hashAddress(address[:]), number) {
-				return
-			}
+// laterKeys yields the hashes of the section's later addresses, with their accounts.
+func (s *section) laterKeys(yield func(uint64, account) bool) {
+	for number := s.firstLater; number < s.first+account(len(s.balances)); number++ {
+		if address := s.laterAddress(number); !yield(hashAddress(address[:]), number) {
+			return
 		}
-	})
+	}
 }
 
 // Ledger returns the ledger whose base has this closing header, once every piece has been added and indexed.
@@ -158,7 +156,7 @@ func (l *Ledger) OpenAccounts(funder chain.Address, addresses []chain.Address, b
 	}
 	a.index = newShardedIndex[account](len(addresses))
 	for i := range a.sections {
-		a.sections[i].addTo(&a.index, 0, 1)
+		a.index.addShare(0, 1, a.sections[i].laterKeys)
 	}
 	number, _ := a.find(&funder)
 	a.setFunds(number, funds{balance: a.funds(number).balance - balance*chain.Amount(len(addresses))})

@@ -51,7 +51,12 @@ func (t *placeTable) reserve(items int) {
 	}
 	old := t.cells
 	t.cells = make([]uint64, cellsFor(items))
-	for _, cell := range old {
+	t.putAll(old)
+}
+
+// putAll takes the cells of another table. There must be room.
+func (t *placeTable) putAll(cells []uint64) {
+	for _, cell := range cells {
 		if cell != 0 {
 			t.put(cell)
 		}

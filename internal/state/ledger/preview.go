@@ -120,9 +120,8 @@ func (l *Ledger) previewFunds(at *Layer, previews []preview) {
 	runtime.KeepAlive(sum)
 	left := 0
 	for i := range 2 * len(previews) {
-		if room[left] = uint16(i); !found[i] {
-			left++
-		}
+		room[left] = uint16(i)
+		left += oneIf(!found[i])
 	}
 	for _, i := range room[:left] {
 		c := side(int(i))

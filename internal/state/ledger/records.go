@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"slices"
 
 	"kestrel/chain"
 )
@@ -48,45 +47,6 @@ func (r *recordLog) find(key []byte, hash uint64) (at location, s stored) {
 	return at, s
 }
 
-// merge makes the changes of one partial block.
-func (r *recordLog) merge(changes *recordChanges) {
-	sorted, died := make([]stored, len(changes.list)), 0
-	for i := range sorted {
-		sorted[i] = changes.at(i)
-	}
-	slices.SortFunc(sorted, compareStored)
-	for _, s := range sorted {
-		died += r.set(s)
-	}
-	for range 1 + died/(segmentSize/2) {
-		r.compact()
-	}
-	if len(r.segments) > 0 {
-		r.segments[len(r.segments)-1].enqueue()
-	}
-}
-
-// set takes a record or a tombstone, and returns how many bytes have died.
-func (r *recordLog) set(s stored) (died int) {
-	r.tree = nil
-	hash := hashKey(s.key())
-	was, old := r.find(s.key(), hash)
-	switch s = s.orNone(); {
-	case bytes.Equal(s, old):
-		return 0
-	case old == nil:
-		r.index.add(hash, r.append(s))
-		return 0
-	case s == nil:
-		r.index.remove(hash, was)
-	default:
-		r.index.replace(hash, was, r.append(s))
-	}
-	g, row := r.locate(was)
-	g.kill(row)
-	return len(old)
-}
-
 // append leaves the record out of the index.
 func (r *recordLog) append(s stored) location {
 	if len(r.segments) == 0 {
@@ -111,16 +71,11 @@ func (r *recordLog) adopt(g *segment) {
 	r.handles[g.handle], r.segments = g, append(r.segments, g)
 }
 
-// compact drops the oldest sparse segment before the last, if there is one, and appends its live records.
-func (r *recordLog) compact() {
-	i := slices.IndexFunc(r.segments, (*segment).sparse)
-	if i < 0 || i == len(r.segments)-1 {
-		return
-	}
-	g := r.segments[i]
+// keys yields the hashes of the segment's live keys, with their locations.
+func (g *segment) keys(yield func(uint64, location) bool) {
 	for row, s := range g.all {
-		r.index.replace(hashKey(s.key()), g.location(row), r.append(s))
+		if !yield(hashKey(s.key()), g.location(row)) {
+			return
+		}
 	}
-	r.segments, r.tree = slices.Delete(r.segments, i, i+1), nil
-	r.handles[g.handle], r.unused = nil, append(r.unused, g.handle)
 }

@@ -54,17 +54,6 @@ func readSegment(data []byte, summary chain.Segment) (*segment, error) {
 	return g, nil
 }
 
-// addTo adds those of the segment's live records that fall into one share of an index's shards.
-func (g *segment) addTo(x *shardedIndex[location], share, shares int) {
-	x.addShare(share, shares, func(yield func(uint64, location) bool) {
-		for row, s := range g.all {
-			if !yield(hashKey(s.key()), g.location(row)) {
-				return
-			}
-		}
-	})
-}
-
 // standings yields those of the base.
 func (r *recordLog) standings(yield func(*chain.Address, chain.Standing) bool) {
 	for _, g := range r.segments {

@@ -4,13 +4,14 @@ import (
 	"crypto/sha256"
 	"hash"
 	"maps"
+	"runtime"
 	"slices"
 
 	"kestrel/chain"
 )
 
 // A Bucket holds the settled purchases of one expiry, in the order of execution.
-// It shares them with the ledger, which never changes them.
+// It shares them with the ledger, which does not change them until the first Merge after it has forgotten them.
 type Bucket struct {
 	Expiry  chain.Expiry
 	Settled []Settlement
@@ -20,6 +21,8 @@ type Bucket struct {
 // chain.MaxLifetime bounds the number of seconds.
 type replayMemory struct {
 	seconds map[chain.Expiry]*second
+	// spares holds the memory of the latest buckets that were forgotten.
+	spares [2]settlements
 }
 
 // A second is a bucket that can still grow.
@@ -28,6 +31,8 @@ type second struct {
 	// digest has absorbed the first hashed settlements, so each is hashed only once.
 	digest hash.Hash
 	hashed int
+	// captured says that an image may still read the list.
+	captured bool
 }
 
 // The byte after chain.TagReplay keeps the digest of one bucket apart from that of all.
@@ -49,14 +54,49 @@ func (m *replayMemory) find(id *chain.ID, hash uint32) *Settlement {
 	return nil
 }
 
-func (m *replayMemory) remember(settlement *Settlement) {
-	expiry := settlement.ID.Expiry()
+func (m *replayMemory) remember(settled []Settlement) {
+	for run := range slices.Chunk(settled, warmRun) {
+		var hashes [warmRun]uint32
+		var seconds [warmRun]*second
+		for i := range run {
+			hashes[i], seconds[i] = hashID(&run[i].ID), m.secondOf(run[i].ID.Expiry())
+		}
+		var sum uint64
+		for i := range run {
+			sum += seconds[i].places.peek(hashes[i])
+		}
+		runtime.KeepAlive(sum)
+		for i, s := range seconds[:len(run)] {
+			if len(s.list) == cap(s.list) {
+				m.grow(s)
+			}
+			s.add(&run[i], hashes[i])
+		}
+	}
+}
+
+// grow makes room in a full bucket. It moves to the memory of a forgotten one while it is still small enough to copy without a pause.
+func (m *replayMemory) grow(s *second) {
+	const longestLeap = 16
+	size := len(s.list)
+	for i, spare := range m.spares {
+		if room := cap(spare.list); size < room && room <= longestLeap*size {
+			spare.reset(room)
+			spare.places.putAll(s.places.cells)
+			s.settlements, m.spares[i] = settlements{append(spare.list, s.list...), spare.places}, settlements{}
+			return
+		}
+	}
+	s.reserve(size/2 + 1)
+}
+
+func (m *replayMemory) secondOf(expiry chain.Expiry) *second {
 	s := m.seconds[expiry]
 	if s == nil {
 		s = newSecond()
 		m.seconds[expiry] = s
 	}
-	s.add(settlement, hashID(&settlement.ID))
+	return s
 }
 
 func (m *replayMemory) expiries() []chain.Expiry { return slices.Sorted(maps.Keys(m.seconds)) }
@@ -69,10 +109,21 @@ func (m *replayMemory) buckets() []Bucket {
 	return buckets
 }
 
+// capture is like buckets, but those stay as they are for ever.
+func (m *replayMemory) capture() []Bucket {
+	for _, s := range m.seconds {
+		s.captured = true
+	}
+	return m.buckets()
+}
+
 // forget drops the transfers, and the purchases that no slot after this one allows.
 func (m *replayMemory) forget(slot chain.Slot) []Bucket {
 	forgotten := slices.DeleteFunc(m.buckets(), func(b Bucket) bool { return b.Expiry != chain.Never && b.Expiry.LastSlot() > slot })
 	for _, bucket := range forgotten {
+		if s := m.seconds[bucket.Expiry]; bucket.Expiry != chain.Never && !s.captured {
+			m.spares[int(bucket.Expiry)%len(m.spares)] = s.settlements
+		}
 		delete(m.seconds, bucket.Expiry)
 	}
 	return forgotten

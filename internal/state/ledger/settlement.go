@@ -37,9 +37,6 @@ func (s *settlements) find(id *chain.ID, hash uint32) *Settlement {
 }
 
 func (s *settlements) add(settlement *Settlement, hash uint32) {
-	if len(s.list) == cap(s.list) {
-		s.reserve(len(s.list)/2 + 1)
-	}
 	s.places.add(hash, len(s.list))
 	s.list = append(s.list, *settlement)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -92,7 +93,7 @@ func (r *rig) block(perPartial int, draw func() chain.Purchase) {
 		}
 	}
 	for done := false; !done; {
-		r.timed("merge", func() { done = r.Merge(closing) })
+		r.timed("merge", func() { done = r.Merge(closing, new(sync.Mutex)) })
 	}
 	r.timed("merge", func() { r.Forget() })
 	for done := false; !done; {

@@ -53,15 +53,7 @@ func (a *accounts) warmLater(receipts []chain.Receipt) {
 		hashes = append(hashes, hashAddress(receipts[i].Payer[:]), hashAddress(receipts[i].Payee[:]))
 	}
 	var sum uint64
-	for _, hash := range hashes {
-		sum += a.index.peek(hash)
-	}
-	for _, hash := range hashes {
-		if number, ok := a.index.find(hash, func(account) bool { return true }); ok {
-			numbers = append(numbers, number)
-		}
-	}
-	for _, number := range numbers {
+	for _, number := range a.index.guess(numbers, hashes) {
 		sum += uint64(a.sectionOf(number).laterAddress(number)[0])
 	}
 	runtime.KeepAlive(sum)

@@ -63,23 +63,31 @@ func (r *Writer) hashBase() *Chore {
 	}}
 }
 
-// mergeBlock takes one partial block at each step, so that neither execution nor a reader waits for more.
-// Its last step makes the index's rows for the purchases that the ledger is about to forget.
+// mergeBlock's last step makes the index's rows for the purchases that the ledger is about to forget.
 func (r *Writer) mergeBlock() *Chore {
 	closing, merged := r.backlog.unmerged[0].layer, false
+	lock := bothLocks{&r.executing, &r.ledgerMu}
 	var rows map[chain.Expiry][]byte
 	return &Chore{finish: func() { r.finishMerge(rows) }, step: func() (done bool) {
 		if merged {
 			rows = r.indexRows()
 			return true
 		}
-		r.executing.Lock()
-		defer r.executing.Unlock()
-		r.ledgerMu.Lock()
-		defer r.ledgerMu.Unlock()
-		merged = r.ledger.Merge(closing)
+		merged = r.ledger.Merge(closing, &lock)
 		return false
 	}}
+}
+
+type bothLocks struct{ outer, inner sync.Locker }
+
+func (l *bothLocks) Lock() {
+	l.outer.Lock()
+	l.inner.Lock()
+}
+
+func (l *bothLocks) Unlock() {
+	l.inner.Unlock()
+	l.outer.Unlock()
 }
 
 func (r *Writer) finishMerge(indexRows map[chain.Expiry][]byte) {

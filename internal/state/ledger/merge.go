@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"runtime"
+	"sync"
+
+	"kestrel/chain"
+)
+
+// One step of Merge keeps the readers out for a few tenths of a millisecond.
+const (
+	mergedPerStep = 4096
+	// recordWeight is what merging a record or a new account costs, in balances.
+	recordWeight = 4
+)
+
+// A merger moves one layer into the base, a little at a time. That needs no care
+// from readers, since the layer hides all of the base that has been changed so far.
+type merger struct {
+	layer *Layer
+	// These are yet to be merged.
+	addresses []chain.Address
+	balances  []balanceCell
+	settled   []Settlement
+	records   recordMerger
+}
+
+// Finalize is Merge until it is done, and then Forget.
+func (l *Ledger) Finalize(closing *Layer) (forgotten []Bucket) {
+	var alone sync.Mutex
+	for done := false; !done; {
+		done = l.Merge(closing, &alone)
+	}
+	return l.Forget()
+}
+
+// Merge takes a step towards making a layer that closes a block the base, and reports whether it is. It holds the lock,
+// which must keep all readers out, while it changes the base. From the first step on, only that layer and those
+// above it can be used. Once it is done, Forget must come before Hash or Capture.
+func (l *Ledger) Merge(closing *Layer, lock sync.Locker) (done bool) {
+	if closing == l.base {
+		return true
+	}
+	m := &l.merger
+	if m.layer == nil {
+		next := closing
+		for next.below() != l.base {
+			next = next.below()
+		}
+		m.layer, m.addresses, m.balances, m.settled = next, next.addresses, next.balances.cells, next.settled.list
+		m.records.begin(&next.records)
+	}
+	lock.Lock()
+	defer lock.Unlock()
+	if m.step(l) {
+		for number, nonce := range m.layer.nonces {
+			l.accounts.setNonce(number, nonce)
+		}
+		idleTables.Put(m.layer.tables)
+		m.layer.parent, m.layer.tables = nil, nil
+		l.base, m.layer = m.layer, nil
+	}
+	return closing == l.base
+}
+
+func (m *merger) step(l *Ledger) (done bool) {
+	budget := mergedPerStep
+	for _, address := range take(&m.addresses, recordWeight, &budget) {
+		l.accounts.open(&address)
+	}
+	l.accounts.merge(take(&m.balances, 1, &budget))
+	l.replay.remember(take(&m.settled, 1, &budget))
+	m.records.step(&l.records, &budget)
+	return budget > 0
+}
+
+// take cuts as many items off a list as a budget pays for. If any are left, so is none of the budget.
+func take[T any](list *[]T, weight int, budget *int) (taken []T) {
+	n := min(len(*list), (max(*budget, 0)+weight-1)/weight)
+	taken, *list, *budget = (*list)[:n], (*list)[n:], *budget-n*weight
+	return taken
+}
+
+// merge sets the funds of those cells that are taken.
+func (a *accounts) merge(cells []balanceCell) {
+	var taken [2 * warmRun]balanceCell
+	for len(cells) > 0 {
+		n := 0
+		for ; len(cells) > 0 && n < len(taken); cells = cells[1:] {
+			taken[n] = cells[0]
+			n += oneIf(cells[0].taken)
+		}
+		var sum chain.Amount
+		for _, c := range taken[:n] {
+			sum += a.funds(c.number).balance
+		}
+		runtime.KeepAlive(sum)
+		for _, c := range taken[:n] {
+			a.setFunds(c.number, c.funds())
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"runtime"
+	"slices"
+)
+
+// A recordMerger makes one partial block's changes in the log of records, a little at a time.
+type recordMerger struct {
+	// sorted holds the changes in the order of the log, and left those that are yet to be made.
+	sorted, left []sortedChange
+	changes      *recordChanges
+	// died counts the bytes that they have killed and that no compaction has answered yet.
+	died int
+}
+
+// A sortedChange has the start of a change's bytes, which is nearly always enough to sort it, and its place in the list.
+type sortedChange struct {
+	high, low uint64
+	place     int
+}
+
+// begin reads nothing of the base.
+func (m *recordMerger) begin(changes *recordChanges) {
+	m.sorted = resized(m.sorted, len(changes.list))
+	for i := range m.sorted {
+		var start [16]byte
+		copy(start[:], changes.at(i))
+		m.sorted[i] = sortedChange{be.Uint64(start[:]), be.Uint64(start[8:]), i}
+	}
+	slices.SortFunc(m.sorted, func(a, b sortedChange) int {
+		if a.high != b.high {
+			return cmp.Compare(a.high, b.high)
+		}
+		if a.low != b.low {
+			return cmp.Compare(a.low, b.low)
+		}
+		return compareStored(changes.at(a.place), changes.at(b.place))
+	})
+	m.left, m.changes, m.died = m.sorted, changes, segmentSize/2 // Every partial block may compact once.
+}
+
+// step leaves some of the budget only if it is done.
+func (m *recordMerger) step(r *recordLog, budget *int) {
+	for run := range slices.Chunk(take(&m.left, recordWeight, budget), warmRun) {
+		var hashes [warmRun]uint64
+		for i, change := range run {
+			hashes[i] = m.changes.list[change.place].hash
+		}
+		r.warm(hashes[:len(run)])
+		for i, change := range run {
+			m.died += r.set(m.changes.at(change.place), hashes[i])
+		}
+	}
+	for ; *budget > 0 && m.died >= segmentSize/2; m.died -= segmentSize / 2 {
+		*budget -= recordWeight * r.compact()
+	}
+	if len(r.segments) > 0 {
+		r.segments[len(r.segments)-1].enqueue()
+	}
+}
+
+// warm reads what finding up to warmRun keys will, one step for all at a time, so that the cache misses overlap.
+func (r *recordLog) warm(hashes []uint64) {
+	var room [warmRun]location
+	var sum uint64
+	for _, at := range r.index.guess(room[:0], hashes) {
+		g, row := r.locate(at)
+		sum += uint64(g.data[g.bounds[row]] + g.data[g.bounds[row+1]-1] + g.live[row/8])
+	}
+	runtime.KeepAlive(sum)
+}
+
+// set takes a record or a tombstone, and returns how many bytes have died.
+func (r *recordLog) set(s stored, hash uint64) (died int) {
+	r.tree = nil
+	was, old := r.find(s.key(), hash)
+	switch s = s.orNone(); {
+	case bytes.Equal(s, old):
+		return 0
+	case old == nil:
+		r.index.add(hash, r.append(s))
+		return 0
+	case s == nil:
+		r.index.remove(hash, was)
+	default:
+		r.index.replace(hash, was, r.append(s))
+	}
+	g, row := r.locate(was)
+	g.kill(row)
+	return len(old)
+}
+
+// compact drops the oldest sparse segment before the last, if there is one, and returns how many live records it has appended.
+func (r *recordLog) compact() (moved int) {
+	i := slices.IndexFunc(r.segments, (*segment).sparse)
+	if i < 0 || i == len(r.segments)-1 {
+		return 0
+	}
+	g := r.segments[i]
+	for hash, at := range r.index.warmed(g.keys) {
+		_, row := r.locate(at)
+		r.index.replace(hash, at, r.append(g.at(row)))
+		moved++
+	}
+	r.segments, r.tree = slices.Delete(r.segments, i, i+1), nil
+	r.handles[g.handle], r.unused = nil, append(r.unused, g.handle)
+	return moved
+}
