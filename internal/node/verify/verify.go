@@ -156,6 +156,7 @@ func (r *replay) run(ctx context.Context, last uint64) error {
 	var results []chan result
 	var opening chain.Amount
 	if r.ledger != nil {
+		r.ledger.Spread(parallel.For)
 		opening = r.ledger.Total()
 	}
 	bodies := r.summary.Bodies
@@ -269,7 +270,6 @@ func (r *replay) apply(b *block) (err error) {
 	}
 	if layer != nil {
 		r.ledger.Finalize(layer)
-		r.ledger.HashSideBySide(runtime.GOMAXPROCS(0), parallel.For)
 		r.roots[r.parent.Block], _ = r.ledger.Root(r.parent.Hash)
 		summary.Supply = layer.Governance().Supply
 	}

@@ -162,16 +162,20 @@ func (s *section) setFlags(row int, flags chain.Flags) {
 
 func (s *section) pages() int { return (len(s.balances) + chain.PageSize - 1) / chain.PageSize }
 
-// appendPage appends the accounts of the section's page i.
-func (s *section) appendPage(page []chain.Account, opening *Opening, i int) []chain.Account {
-	for row := i * chain.PageSize; row < min((i+1)*chain.PageSize, len(s.balances)); row++ {
-		a := chain.Account{Balance: s.balances[row], Nonce: s.nonce(row)}
-		if number := s.first + account(row); number < s.firstLater {
-			a.Address = opening.Address(int(number))
-		} else {
-			a.Address = s.laterAddress(number)
-		}
-		page = append(page, a)
+func (s *section) pageRows(page int) (first, end int) {
+	return page * chain.PageSize, min((page+1)*chain.PageSize, len(s.balances))
+}
+
+func (s *section) address(opening *Opening, row int) *chain.Address {
+	if later := row - int(s.firstLater-s.first); later >= 0 {
+		return (*chain.Address)(s.later[later*addressSize:])
+	}
+	return (*chain.Address)(opening.rows[(int(s.first)+row)*RowSize:])
+}
+
+func (s *section) page(opening *Opening, i int) (page []chain.Account) {
+	for row, end := s.pageRows(i); row < end; row++ {
+		page = append(page, chain.Account{Address: *s.address(opening, row), Balance: s.balances[row], Nonce: s.nonce(row)})
 	}
 	return page
 }

@@ -18,6 +18,7 @@ type Ledger struct {
 	replay     replayMemory
 	base       *Layer
 	merger     merger
+	hashing    hashing
 	sideBySide func(n int, call func(i int))
 }
 

@@ -160,5 +160,5 @@ func (l *Ledger) OpenAccounts(funder chain.Address, addresses []chain.Address, b
 	}
 	number, _ := a.find(&funder)
 	a.setFunds(number, funds{balance: a.funds(number).balance - balance*chain.Amount(len(addresses))})
-	l.base.accounts = a.count
+	l.base.accounts, l.hashing = a.count, hashing{}
 }

@@ -48,6 +48,7 @@ func (l *Ledger) Merge(closing *Layer, lock sync.Locker) (done bool) {
 			next = next.below()
 		}
 		m.layer, m.addresses, m.balances, m.settled = next, next.addresses, next.balances.cells, next.settled.list
+		l.hashing = hashing{}
 		m.records.begin(&next.records)
 	}
 	lock.Lock()

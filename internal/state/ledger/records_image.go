@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"kestrel/chain"
@@ -22,7 +21,7 @@ func (r *recordLog) capture() []segment {
 
 // appendPiece appends a captured segment, and describes it in its piece.
 func (g *segment) appendPiece(b []byte, piece *Piece) []byte {
-	g.hash(new(math.MaxInt))
+	g.hash()
 	piece.segment = g.summary
 	return append(append(b, g.data[piece.Shared:]...), g.live...)
 }
@@ -43,7 +42,7 @@ func readSegment(data []byte, summary chain.Segment) (*segment, error) {
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
-	if g.hash(new(math.MaxInt)); g.summary != summary {
+	if g.hash(); g.summary != summary {
 		return nil, errFalsePiece
 	}
 	for _, s := range g.all {

@@ -2,14 +2,10 @@ package ledger
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"kestrel/chain"
 )
-
-// bytesPerBranch is how many bytes of records cost as much to hash as a branch.
-const bytesPerBranch = 128
 
 func (g *segment) pages() int { return (g.rows() + chain.PageSize - 1) / chain.PageSize }
 
@@ -17,11 +13,15 @@ func (g *segment) page(i int) []byte {
 	return g.data[g.bounds[i*chain.PageSize]:g.bounds[min((i+1)*chain.PageSize, g.rows())]]
 }
 
-// hash spends some of a budget on the segment's summary and leaf, and reports whether they are up to date.
-func (g *segment) hash(budget *int) (done bool) {
-	if g.hashed || *budget <= 0 {
-		return g.hashed
+func (g *segment) unhashed() (bytes int) {
+	if g.hashed {
+		return 0
 	}
+	return len(g.data) - int(g.summary.Size) + len(g.live) + chain.SegmentSize
+}
+
+// hash brings the segment's summary and leaf up to date.
+func (g *segment) hash() {
 	if int(g.summary.Count) < g.rows() {
 		if g.tree.levels == nil {
 			g.tree.plant(0)
@@ -30,34 +30,26 @@ func (g *segment) hash(budget *int) (done bool) {
 		for i := int(g.summary.Count) / chain.PageSize; i < g.pages(); i++ {
 			g.tree.touch(i)
 		}
-		*budget -= (len(g.data) - int(g.summary.Size)) / bytesPerBranch
-		g.summary.Pages, _ = g.tree.refresh(new(math.MaxInt), func(_ *chain.Sums, leaf *chain.Hash, i int) bool {
-			*leaf = chain.RecordPageLeaf(g.page(i))
-			return true
-		})
+		g.summary.Pages = g.tree.refresh(func(i int) chain.Hash { return chain.RecordPageLeaf(g.page(i)) })
 	}
-	*budget -= 2 + len(g.live)/bytesPerBranch
 	g.summary.Size, g.summary.Count, g.summary.Live = uint32(len(g.data)), uint32(g.rows()), chain.LiveDigest(g.live)
 	g.leaf, g.hashed = g.summary.Leaf(), true
-	return true
 }
 
-// hash spends some of a budget on the log's tree, and reports whether that is up to date.
-func (r *recordLog) hash(budget *int) (done bool) {
+func (r *recordLog) appendJobs(jobs []func()) []func() {
+	return appendJobs(jobs, slices.Values(r.segments), (*segment).unhashed, each((*segment).hash))
+}
+
+// plantTree builds the log's tree, if that has changed, once all its segments are hashed.
+func (r *recordLog) plantTree() {
 	if r.tree != nil {
-		return true
-	}
-	for _, g := range r.segments {
-		if !g.hash(budget) {
-			return false
-		}
+		return
 	}
 	leaves := make([]chain.Hash, len(r.segments))
 	for i, g := range r.segments {
 		leaves[i] = g.leaf
 	}
 	r.tree = chain.NewTree(leaves)
-	return true
 }
 
 // ProveRecord returns the path of a record of the base, unless there is none or it has expired. The caller adds the State and the Anchor.

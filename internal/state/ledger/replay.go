@@ -129,20 +129,26 @@ func (m *replayMemory) forget(slot chain.Slot) []Bucket {
 	return forgotten
 }
 
-// hash feeds at most limit new settlements to the digests, and reports whether none is left.
-func (m *replayMemory) hash(limit int) (done bool) {
-	var encoded []byte
-	for _, s := range m.seconds {
+func (m *replayMemory) appendJobs(jobs []func()) []func() {
+	var seconds []*second
+	for _, expiry := range m.expiries() { // A map's order would vary the number of steps.
+		seconds = append(seconds, m.seconds[expiry])
+	}
+	unhashed := func(s *second) int { return (len(s.list) - s.hashed) * settlementSize }
+	return appendJobs(jobs, slices.Values(seconds), unhashed, each((*second).hash))
+}
+
+// hash feeds the new settlements to the digest.
+func (s *second) hash() {
+	encoded := make([]byte, 0, min(len(s.list)-s.hashed, warmRun)*settlementSize)
+	for run := range slices.Chunk(s.list[s.hashed:], warmRun) {
 		encoded = encoded[:0]
-		for ; s.hashed < len(s.list) && limit > 0; s.hashed, limit = s.hashed+1, limit-1 {
-			encoded = s.list[s.hashed].append(encoded)
+		for i := range run {
+			encoded = run[i].append(encoded)
 		}
 		s.digest.Write(encoded)
-		if s.hashed < len(s.list) {
-			return false
-		}
 	}
-	return true
+	s.hashed = len(s.list)
 }
 
 // sum returns chain.State.Replay, once hash is done.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"sync"
 
 	"kestrel/chain"
 	"kestrel/internal/state/store"
