@@ -183,6 +183,9 @@ func TestTheCommandSaysWhetherARequestIsPaid(t *testing.T) {
 	if err := keyfile.Save(s.key+".other", s.AccountKeys[2]); err != nil {
 		t.Fatal(err)
 	}
+	s.expectOf(s.args("pay --key KEY.other --json "+uri), exitDeclined, `"reason":"already_paid"`)
+	uri = strings.Replace(uri, "salt=0x6b", "salt=0x01", 1) // Without its mark, as from an older till, each payer can pay it.
+	sale = decode[payReport](t, s.expectOf(s.args("pay --key KEY --json "+uri), 0, "")).Receipt
 	again := decode[payReport](t, s.expectOf(s.args("pay --key KEY.other --json "+uri), 0, "")).Receipt
 	s.awaitFinal(again.Seq)
 	s.expect("paid INDEX "+uri, 0, sale.ID.String()+`.*Paid again: 2.50 .*`+again.ID.String())

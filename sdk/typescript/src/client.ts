@@ -67,8 +67,9 @@ import {
 } from "./purchase.js";
 import { MAX_RECORD_KEYS, checkRecord } from "./records.js";
 import { Pursuit } from "./pursuit.js";
+import type { SignedPurchase } from "./relay.js";
 import { type Refund, Refunder } from "./refund.js";
-import { REQUEST_LIFETIME_MS, type Sale, newRequest, plainTerms } from "./request-new.js";
+import { REQUEST_LIFETIME_MS, type Sale, isGuarded, newRequest, plainTerms } from "./request-new.js";
 import { type PayOptions, RequestPayment, nextAttempt, recordedPayment } from "./request-pay.js";
 import { checkRequest, isReusable, purchaseOf } from "./request.js";
 import { checkHoldMs, withSale } from "./sale.js";
@@ -224,16 +225,20 @@ export class Client {
 
   /**
    * Returns a purchase by which a payer pays a request, for a wallet that signs now and sends later. Others use
-   * `payRequest`, which also tries again after a decline. It needs the chain's time, as `newRequest` does.
+   * `payRequest`, which also knows what became of the attempts of other processes. It needs the chain's time.
    *
-   * For a request that lasts under a minute, the same payer always gets the same purchase. For a longer one each call
-   * makes a new attempt, and once one is paid the others are declined. For a reusable one, each is a new payment.
+   * For a request that lasts under a minute, the same payer gets the same purchase until this client has seen that
+   * declined. For a longer one each call makes a new attempt, and once one is paid the others are declined.
+   * For a reusable one, each is a new payment.
    */
   purchaseFor(request: PaymentRequest, payer: string): Purchase {
     if (this.#parentOf(request) && !request.since && !isReusable(request))
       return purchaseOf(request, parseAddress(payer));
     this.#checkRequest(request);
-    return nextAttempt(request, parseAddress(payer), this.#timekeeper.now());
+    for (let retry = 0; ; retry++) {
+      const purchase = nextAttempt(request, parseAddress(payer), this.#timekeeper.now(), { retry });
+      if (!isGuarded(this.network, request) || !this.#nodes.declines.has(purchaseId(purchase))) return purchase;
+    }
   }
 
   /**
@@ -299,6 +304,24 @@ export class Client {
     const receipt = await payment.run((purchase) => this.#paying(key, purchase, options.signal));
     this.#saw(receipt.level, receipt.seq);
     return receipt;
+  }
+
+  /** Returns up to three lanes for a wallet to sign for, so that one will work. */
+  lanes(): number[] {
+    const first = this.network.laneFrom(0, Math.floor(256 * Math.random()));
+    return [...new Set([0, 1, 2].map((steps) => this.network.laneFrom(first, steps)))];
+  }
+
+  /**
+   * Is `pay` for a purchase that another has signed. If a lane fails, it turns to the others that were signed for.
+   * The purchase is the wallet's word, so check the receipt with `paysRequest`.
+   */
+  async relay(signed: SignedPurchase, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
+    const { purchase, payments } = checkMembers(signed, { purchase: 1, payments: 1 });
+    if (!Array.isArray(payments) || payments.length === 0)
+      throw new MalformedError("the purchase is signed for no lane");
+    return this.#reach(this.#paying([...payments], purchase, signal), level);
   }
 
   /**
@@ -584,11 +607,11 @@ export class Client {
     }
   }
 
-  #paying(key: Signer, purchase: Purchase, signal: AbortSignal | undefined): Pursuit {
+  #paying(key: Signer | Hex[], purchase: Purchase, signal: AbortSignal | undefined): Pursuit {
     if (purchase.chain_id !== this.network.chainId) {
       throw new WrongChainError(`the purchase is for chain ${purchase.chain_id}`);
     }
-    checkPayer(purchase, key);
+    if (!Array.isArray(key)) checkPayer(purchase, key);
     encodeTerms(purchase); // A refund's id does not cover all of them.
     checkPayee(purchase.payee);
     if (!purchase.details && BigInt(purchase.amount) === 0n) throw new MalformedError("an amount must be above zero");

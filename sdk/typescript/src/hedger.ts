@@ -46,6 +46,14 @@ export class Hedger {
     this.tour.nodes.advisor.accepted(this.tour.node, now - this.#sentAt!, now);
   }
 
+  /** Waits out a delay that is the client's own, after which the time of the receipt says nothing about the node. */
+  async excuse(delay: Promise<void>): Promise<void> {
+    const began = performance.now();
+    await delay;
+    this.resent = true;
+    if (this.#sentAt !== undefined) this.#sentAt += performance.now() - began;
+  }
+
   /** Only the first receipt counts, and it ends the hedging. */
   executed(): void {
     this.stop();

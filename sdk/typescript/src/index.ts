@@ -32,9 +32,18 @@ export { purchaseId, signPayment, signPaymentAsync } from "./purchase.js";
 export { recordKey, verifyRecord } from "./records.js";
 export type { Refund } from "./refund.js";
 export { type Payout, PayoutError, type PayoutOptions, type PayoutRow, type RowResult } from "./payout.js";
+export { type SignedPurchase, signOffline } from "./relay.js";
 export type { Sale } from "./request-new.js";
 export type { PayOptions } from "./request-pay.js";
-export { formatRequest, isReusable, parseRequest, paysRequest, requestId } from "./request.js";
+export {
+  type Attempt,
+  formatRequest,
+  isReusable,
+  parseRequest,
+  paysRequest,
+  purchaseOf,
+  requestId,
+} from "./request.js";
 export { type PasskeyAssertion, type Signer, WebCryptoKey, accountOf, addressOf, onBehalfOf } from "./signer.js";
 export type { Submitted } from "./submission.js";
 export { transferId } from "./transfer.js";

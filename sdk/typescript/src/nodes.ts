@@ -2,6 +2,8 @@ import { Advisor } from "./advisor.js";
 import type { Anchor, Block, Certificate, EndProof, EpochProof, Genesis, Hex, Status } from "./api.js";
 import { ChainClock, readDeviceClocks } from "./clock.js";
 import { Connection } from "./connection.js";
+import { RecentDeclines } from "./declines.js";
+import { PayQueue } from "./pay-queue.js";
 import { endOf, lineage, reviewEnd, takeSuccessor, verifyEnd } from "./ending.js";
 import { followEpochs, isOrdinaryRestartAfter } from "./epochs.js";
 import {
@@ -67,6 +69,8 @@ export function isLeftBehind({ network, epoch = 0 }: Link, seq: number, stale = 
 
 /** The nodes that a client knows, and its connections to them. */
 export class Nodes {
+  readonly queue = new PayQueue();
+  readonly declines = new RecentDeclines();
   /** Which node to use. It starts afresh when the first node answers. */
   advisor: Advisor;
   closed = false;

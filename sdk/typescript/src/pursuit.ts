@@ -29,7 +29,8 @@ const HOLD_MS = 500;
 
 /** What a payer has, and a shop that only waits has not. */
 export interface Wallet {
-  key: Signer;
+  /** Or the payments that a key has signed already, which are sent in turn. */
+  key: Signer | Hex[];
   purchase: Purchase;
   hedge: boolean;
   /** Takes a node's word for the receipt, which then has no proof. The caller proves the outcome in another way. */
@@ -65,6 +66,7 @@ export class Pursuit {
   #refusal: RpcError | undefined;
   /** The sends that failed through no fault of the purchase. */
   #detours = 0;
+  #relayed = 0;
   /** The lane of the latest send, and the last one that was given up. */
   #lane: number | undefined;
   #leftLane: number | undefined;
@@ -114,7 +116,7 @@ export class Pursuit {
         if (step.level !== "provisional") throw new SupersededError(step);
         if (level === "provisional") level = "locked"; // Until then a revocation could let ours through.
       } else if (step?.outcome === "declined") {
-        if (step.level === "final") throw new DeclinedError(step);
+        if (step.level === "final") throw new DeclinedError(this.tour.nodes.declines.note(step));
         level = "final"; // Until then a revocation could turn it into a payment.
       } else if (step?.level === "provisional" && step.refunds !== undefined && !this.wallet) {
         if (level === "provisional") level = "locked"; // Until then its payer could give the id other terms.
@@ -173,18 +175,27 @@ export class Pursuit {
     return this.#yielded;
   }
 
+  /** While a receipt is on show, a slow signer must not hold up the news of its revocation. */
+  get #mustSend(): boolean {
+    return this.wallet !== undefined && !this.#sent && !this.#executed && !this.#shown && !this.#tooLate;
+  }
+
   /** Sends the payment if one is called for, and asks once. */
   async #step(level: Level): Promise<ProvenReceipt | Revocation | undefined> {
+    const { queue } = this.tour.nodes;
+    const turnToSend = this.#mustSend && queue.turn("send");
+    if (turnToSend) await turnToSend;
     if (this.#tooLate) this.#hedger.stop();
     const link = await this.#hedger.wait("connection", this.tour.link());
     let refusal: unknown;
-    // While a receipt is on show, a slow signer must not hold up the news of its revocation.
-    if (this.wallet && !this.#sent && !this.#executed && !this.#shown && !this.#tooLate) {
+    if (this.wallet && this.#mustSend) {
       await this.#send(link, this.wallet).catch((failure) => {
         if (!this.#asksDespite(failure)) throw failure;
         refusal = failure;
       });
     }
+    const turnToAsk = this.wallet && queue.turn("ask");
+    if (turnToAsk) await this.#hedger.excuse(turnToAsk);
     // While a hedge is possible it asks for the lowest level, since any receipt rules that out.
     const answer = await (this.#sent && this.#hedger.active
       ? this.#hedger.wait("receipt", this.#ask(link, "provisional"))
@@ -251,7 +262,9 @@ export class Pursuit {
     let payment: Hex | undefined;
     backlog.reserved++;
     try {
-      payment = await abortable(signPaymentAsync(purchase, key, lane, undefined, this.tour.signal), this.tour.signal);
+      payment = Array.isArray(key)
+        ? key[this.#relayed++ % key.length]
+        : await abortable(signPaymentAsync(purchase, key, lane, undefined, this.tour.signal), this.tour.signal);
     } catch (failure) {
       if (!(failure instanceof SignerError) || this.#lane === undefined) throw failure;
       this.#tooLate = true; // An earlier send may have got in. Finality will tell.

@@ -105,6 +105,13 @@ test("a declined payer tops up and pays the same request, and nobody else can", 
   assert.equal((await till.provenBalance(shop)).balance, "21");
 });
 
+test("a gate relays an offline wallet's payment past a lane that is gone", patient, async (t) => {
+  const [gate, phone] = [await connect(t, devnet.readers), devnet.key(0)];
+  const request = gate.newRequest({ payee: sdk.Key.generate().address, amount: 1n });
+  const signed = await sdk.signOffline(phone, sdk.purchaseOf(request, phone.address), [9, ...gate.lanes()]);
+  assert.ok(sdk.paysRequest(await gate.relay(JSON.parse(JSON.stringify(signed))), request));
+});
+
 test("a payout pays each row once, also when it is cut off and then run twice at once", patient, async (t) => {
   const [client, other, payee, crash] = [
     await connect(t),

@@ -61,6 +61,8 @@ test("a client refuses an option that it does not know, in every call", { timeou
     pay: [payer, purchase(0), none],
     track: [payer, purchase(0), none],
     payRequest: [payer, purchase(0), none],
+    lanes: [],
+    relay: [none, none],
     payOut: [payer, new Bag({ id: "a", rows: [sale] }), none],
     refund: [payer, {}, new Bag({ payment: id, all: true }), none],
     capture: [payer, {}, new Bag({ hold: id, all: true }), none],

@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
+)
+
+func inLatestProtocol(t *testing.T, test func(*testing.T, *wallet)) {
+	memnet.Test(t, func(t *testing.T) {
+		w := walletOf(t, rpctest.StartIn(chain.LatestProtocol, memnet.New(), 1, rpc.Limits{}))
+		w.Run()
+		test(t, w)
+	})
+}
+
+func TestAPayoutFromASpreadsheet(t *testing.T) {
+	inLatestProtocol(t, func(t *testing.T, w *wallet) {
+		file := filepath.Join(t.TempDir(), "wages.csv")
+		save := func(text string) {
+			if err := os.WriteFile(file, []byte(strings.ReplaceAll(text, "ANN", chain.Address{7}.String())), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		payout := "payout " + file + " --key KEY --id january"
+		save("address,amount,reference\nANN,1.50,=1+1\nANN,99,bonus\n")
+		w.expect(payout, exitFailure, `^$`)
+		save("\ufeffWages;;\r\nReference;Amount;Address\r\n=1+1;1,5;ANN\r\n=1+1;1,5;ANN\r\n")
+		w.expect(payout+" --dry-run", 0, `unpaid +2 rows +3.00.*separate payments: 1.*nothing was sent`)
+		w.expect(payout+" --results "+file, exitUsage, `^$`)
+		w.expect(payout, 0, ` paid +2 rows +3.00`)
+		save("address,amount,reference\nANN,1.50,=1+1\nANN,97,bonus\nANN,1.50,=1+1\n")
+		w.expect(payout, 0, ` paid +1 rows +97.00.*already paid +2 rows`)
+		results, err := os.ReadFile(strings.Replace(file, ".csv", ".results.csv", 1))
+		if want := `\n2,0x\w+,1.50,'=1\+1,already_paid,0x\w+,\n3,0x\w+,97.00,bonus,paid,0x`; err != nil || !regexp.MustCompile(want).Match(results) {
+			t.Errorf("the results are %s, %v", results, err)
+		}
+		w.expect(fmt.Sprint("balance ", chain.Address{7}), 0, `100.00`)
+	})
+}
+
+func TestTipsAndOpenAmounts(t *testing.T) {
+	inLatestProtocol(t, func(_ *testing.T, w *wallet) {
+		pay := func(flags string) string {
+			return "pay --key KEY " + w.expectOf(w.args("request --to SHOP "+flags), 0, `^kestrel:`)
+		}
+		fixed, bill, jar := pay("--amount 10"), pay("--amount 10 --open --lifetime 7d"), pay("--open --reusable")
+		for _, wrong := range []string{fixed + "--tip 1", bill + "--amount 9", jar, "request --to SHOP --amount 1 --lifetime 91d"} {
+			w.expect(wrong, exitUsage, `^$`)
+		}
+		w.expect(bill+"--tip 1", 0, `^Paying 11.00 `)
+		w.expect(bill+"--amount 12", 0, `already paid the request: 11.00`)
+		w.expect(jar+"--amount 2", 0, `^Paying 2.00 `)
+		w.expect(jar+"--amount 2", 0, `^Paying 2.00 `)
+		w.expect("balance ME", 0, `85.00`)
+	})
+}
