@@ -325,6 +325,25 @@ test("a split shows each payee's part, and a hold is not shown as paid", async (
   assert.deepEqual(await page.locator(".payments tbody .amount").allTextContents(), ["−12.00 XTS", "30.00 held XTS", "−10.00 XTS"]);
 });
 
+test("a frozen account says so, and its history has the freeze and the seizure", async () => {
+  const env = { ...process.env, KESTREL_NODE: devnet.validators.join() };
+  const act = (...args) => execFileSync(process.env.KESTREL, ["act", ...args], { cwd: devnet.dir, env, encoding: "utf8" });
+  const signers = [0, 1, 2].map((i) => `${devnet.dir}/keys/operator-${i}.key`);
+  const enact = (...change) => {
+    const [, file] = /Written to (\S+)\. Next/.exec(act("draft", ...change));
+    for (const signer of signers) act("sign", file, "--yes", "--key", signer);
+    act("submit", file);
+  };
+  const officers = await Promise.all(signers.map(async (file) => (await kestrel("key", "show", file, "--json")).public_key));
+  const debtor = `0x${"7".repeat(40)}`;
+  await pay(4, "--amount", "9", "--to", debtor);
+  enact("compliance", ...officers, "--out", "compliance.act");
+  enact("freeze", debtor);
+  enact("seize", debtor, "--amount", "4", "--to", key(4));
+  await search(debtor);
+  await shows("main", /5.00 XTSFrozen: it cannot pay\..*seizure \d{4}-.*−4.00 XTS.*freeze \d{4}-/);
+});
+
 test("every view fits a phone", async () => {
   await page.setViewportSize({ width: 320, height: 640 });
   const views = {
