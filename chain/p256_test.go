@@ -96,6 +96,13 @@ func TestNoBitOfAP256PaymentCanBeChanged(t *testing.T) {
 	}
 }
 
+func TestASubBlockCountsWhatItsP256PaymentsCost(t *testing.T) {
+	sub := SubBlock{Payments: []Payment{{}, must(secureChip.sign(Hash{}, Address{7})), must(usualPasskey.sign(Hash{}, Address{7}))}}
+	if got := sub.Signatures(); got != 2+2*p256Cost {
+		t.Errorf("it counts as %d signatures", got)
+	}
+}
+
 func TestOnlyTheLowerSIsValid(t *testing.T) {
 	message := []byte("message")
 	low := must(ParseP256Signature(signP256(message)))

@@ -12,6 +12,8 @@ const (
 	// maxPooled bounds the payments held for one lane, whatever its owner sends.
 	// Every actBytesPerPayment of an act count as one more, since decoded they can take as much memory.
 	maxPooled, actBytesPerPayment = 8 * chain.MaxPartialPayments, 8
+	// maxExtraBytes keeps the fullest partial block small enough for the one message in which a validator that is behind fetches it.
+	maxExtraBytes = 8 << 20
 	// gapPatience is how long a sub-block waits for a missing one before it, if their owner has gone.
 	// Including it sooner would drop the other.
 	gapPatience = 200 * time.Millisecond
@@ -253,7 +255,7 @@ func (p *Pool) Select(marks []chain.Mark, s Selection, now time.Duration) (chose
 			queues = append(queues, queue{subs: subs})
 		}
 	}
-	for room := chain.MaxPartialPayments; len(queues) > 0 && len(chosen) < chain.MaxPartialSubBlocks; {
+	for room, extra := chain.MaxPartialPayments, 0; extra < maxExtraBytes && len(queues) > 0 && len(chosen) < chain.MaxPartialSubBlocks; {
 		least := 0
 		for i := range queues {
 			if queues[i].taken < queues[least].taken {
@@ -263,7 +265,7 @@ func (p *Pool) Select(marks []chain.Mark, s Selection, now time.Duration) (chose
 		q := &queues[least]
 		wanted := chain.MaxPartialPayments-room < s.Enough || s.lastChanceOf(q.subs[0])
 		if size := len(q.subs[0].Payments); size <= room && wanted {
-			chosen = append(chosen, q.subs[0])
+			chosen, extra = append(chosen, q.subs[0]), extra+q.subs[0].ExtraBytes()
 			q.subs, q.taken, room = q.subs[1:], q.taken+size, room-size
 		} else {
 			q.subs = nil

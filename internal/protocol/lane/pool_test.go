@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -226,5 +227,29 @@ func TestActsTakeRoomByTheirSize(t *testing.T) {
 	}
 	if pool.Forget(now + 1); !add(2000, now+1) {
 		t.Error("the room did not come back")
+	}
+}
+
+func TestAPartialBlockOfTheLargestPaymentsFitsInOneMessage(t *testing.T) {
+	const largestMessage = 32 << 20
+	var payment chain.Payment
+	assertion := chain.Assertion{
+		AuthenticatorData: append(make([]byte, 32), 5, 0, 0, 0, 0), Signature: []byte{0x30, 6, 2, 1, 1, 2, 1, 1},
+		ClientDataJSON: fmt.Appendf(nil, `{"type":"webauthn.get","challenge":"%s",%512s`, strings.Repeat("A", 43), "}"),
+	}
+	endorsement, err := assertion.Endorsement(chain.P256Key{}, chain.Hash{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	payment.Endorse(endorsement, chain.NewKey([32]byte{}))
+	pool, payments := NewPool(1), slices.Repeat([]chain.Payment{payment}, chain.MaxSubBlockPayments)
+	for number := range uint64(chain.MaxPartialPayments / chain.MaxSubBlockPayments) {
+		v := subBlock(0, mark(1, number+1), now, 0)
+		v.sub.Payments = payments
+		pool.Add(v, 0)
+	}
+	chosen := pool.Select(make([]chain.Mark, 1), Selection{Slot: now, Closes: true, Enough: chain.MaxPartialPayments}, 0)
+	if size := len(chosen) * len(chosen[0].Append(nil)); size > largestMessage || len(chosen) < 10 {
+		t.Errorf("it has %d sub-blocks, of %d bytes", len(chosen), size)
 	}
 }
