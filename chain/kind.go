@@ -31,6 +31,7 @@ type Kind struct {
 	Leg func(r *Receipt, i int) (Posting, bool)
 	// Execute decides a payment that has passed Check, and is neither expired nor a duplicate. If its
 	// outcome is Void, it must have changed nothing. Without it the outcome is that of [Ledger.Post].
+	// It may be called more than once for a payment, and for several side by side.
 	Execute func(Ledger, *Receipt) (Outcome, Reason)
 	// Right is what the key that signs must have, if not [MayPay].
 	Right Rights

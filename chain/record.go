@@ -8,7 +8,7 @@ type Table uint8
 // A TableInfo is a table's row in tables.
 type TableInfo struct {
 	Name string
-	// Expire, if not nil, is called once for each record that has outlived its deadline, just after the
+	// Expire, if not nil, is called once for each record with an owner that has outlived its deadline, just after the
 	// ledger has removed it. It cannot call [Ledger.Post], and all else that it does takes effect.
 	Expire func(Ledger, Record)
 }
@@ -123,7 +123,7 @@ func (r *Record) Read(d *Decoder) {
 	r.Value = d.Take(size)
 }
 
-// SweptPerPartial is how many expired records a partial block removes after its payments, beside one for each record that those created.
+// SweptPerPartial is how many expired records with an owner a partial block removes after its payments, beside one for each that those created.
 const SweptPerPartial = 1024
 
 // Records is the part of a [Ledger] that holds records.

@@ -46,9 +46,11 @@ const (
 // Each account has 16 MiB for free, and that halves with each 128 MiB of the total. So in ordinary times nobody meets
 // the rule. Filling the 2 GiB that can be had for free takes a million accounts, and then costs others one reserve for each 2 KiB.
 func ReservesFor(owned, total uint64) uint32 {
-	free := uint64(mostFreeBytes) >> (total / freeBytesHalve)
-	return uint32((owned - min(owned, free) + bytesPerReserve - 1) / bytesPerReserve)
+	return uint32((owned - min(owned, FreeBytes(total)) + bytesPerReserve - 1) / bytesPerReserve)
 }
+
+// FreeBytes returns the size of the records that an account can own without a reserve: see [ReservesFor].
+func FreeBytes(total uint64) uint64 { return mostFreeBytes >> (total / freeBytesHalve) }
 
 // Accounts is the part of a [Ledger] that holds the accounts' standings.
 type Accounts interface {

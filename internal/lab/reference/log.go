@@ -22,6 +22,8 @@ type segment struct {
 	records        []string
 	live           []bool
 	size, liveSize int
+	liveBrief      int
+	briefUntil     chain.Expiry
 }
 
 type place struct{ segment, row int }
@@ -49,17 +51,24 @@ func (g *recordLog) note(w write) {
 	}
 }
 
-func (g *recordLog) endPartial() {
+// briefUntil returns the deadline of a record without an owner, and otherwise 0.
+func briefUntil(encoded string) chain.Expiry {
+	if owner := encoded[4+len(keyOf(encoded)):][:20]; strings.Trim(owner, "\x00") != "" {
+		return 0
+	}
+	return chain.Expiry(binary.BigEndian.Uint32([]byte(encoded[:4])))
+}
+
+// endPartial returns the keys of the brief records that it has removed.
+func (g *recordLog) endPartial(slot chain.Slot) (purged []string) {
 	var added []string
-	died := 0
+	died, appended := 0, 0
 	for key, encoded := range g.changed {
 		if at, existed := g.places[key]; existed {
-			s := &g.segments[at.segment]
-			if s.records[at.row] == encoded {
+			if g.segments[at.segment].records[at.row] == encoded {
 				continue
 			}
-			s.live[at.row], s.liveSize, died = false, s.liveSize-len(s.records[at.row]), died+len(s.records[at.row])
-			delete(g.places, key)
+			died += g.kill(key)
 		}
 		if encoded != "" {
 			added = append(added, encoded)
@@ -69,10 +78,40 @@ func (g *recordLog) endPartial() {
 	slices.Sort(added)
 	for _, encoded := range added {
 		g.append(encoded)
+		appended += len(encoded)
+	}
+	for range 1 + 2*appended/segmentSize {
+		for _, encoded := range g.expiredBrief(slot) {
+			died, purged = died+g.kill(keyOf(encoded)), append(purged, keyOf(encoded))
+		}
 	}
 	for range 1 + 2*died/segmentSize {
 		g.compact()
 	}
+	return purged
+}
+
+// kill returns the size of the record.
+func (g *recordLog) kill(key string) int {
+	at := g.places[key]
+	s := &g.segments[at.segment]
+	if s.live[at.row], s.liveSize = false, s.liveSize-len(s.records[at.row]); briefUntil(s.records[at.row]) != 0 {
+		s.liveBrief--
+	}
+	delete(g.places, key)
+	return len(s.records[at.row])
+}
+
+// expiredBrief returns the live brief records of the oldest segment that has any, and in which all brief records have expired.
+func (g *recordLog) expiredBrief(slot chain.Slot) (expired []string) {
+	if i := slices.IndexFunc(g.segments, func(s segment) bool { return s.liveBrief > 0 && passed(s.briefUntil, slot) }); i >= 0 {
+		for row, encoded := range g.segments[i].records {
+			if g.segments[i].live[row] && briefUntil(encoded) != 0 {
+				expired = append(expired, encoded)
+			}
+		}
+	}
+	return expired
 }
 
 func (g *recordLog) append(encoded string) {
@@ -81,7 +120,10 @@ func (g *recordLog) append(encoded string) {
 	}
 	s := &g.segments[len(g.segments)-1]
 	g.places[keyOf(encoded)] = place{len(g.segments) - 1, len(s.records)}
-	*s = segment{append(s.records, encoded), append(s.live, true), s.size + len(encoded), s.liveSize + len(encoded)}
+	s.records, s.live, s.size, s.liveSize = append(s.records, encoded), append(s.live, true), s.size+len(encoded), s.liveSize+len(encoded)
+	if until := briefUntil(encoded); until != 0 {
+		s.liveBrief, s.briefUntil = s.liveBrief+1, max(s.briefUntil, until)
+	}
 }
 
 func (g *recordLog) compact() {

@@ -70,6 +70,8 @@ func (e *Effect) write(w write) {
 	more.writes = append(slices.DeleteFunc(more.writes, func(old write) bool { return old.Key == w.Key }), w)
 }
 
+func owned(r chain.Record) bool { return r.Owner != chain.Address{} }
+
 func sizeOf(r chain.Record) int { return 28 + len(r.Key.Bytes()) + len(r.Value) }
 
 func compareRecords(a, b chain.Record) int {
@@ -85,18 +87,18 @@ func (l *Ledger) applyWrites(writes []write, slot chain.Slot) {
 			w.Deadline = slot.Second() + 1
 		}
 		l.log.note(w)
-		old, existed := l.records.byKey[w.Key]
-		if passed(old.Deadline, slot) {
+		old := l.records.byKey[w.Key]
+		if passed(old.Deadline, slot) && owned(old) {
 			expired = append(expired, old)
 		}
 		if w.deletes {
 			delete(l.records.byKey, w.Key)
 			continue
 		}
-		if l.records.byKey[w.Key] = w.Record; !existed {
+		if l.records.byKey[w.Key] = w.Record; owned(w.Record) && !owned(old) {
 			l.records.created++
 		}
-		if w.Deadline != 0 && w.Deadline != old.Deadline {
+		if w.Deadline != 0 && owned(w.Record) && (w.Deadline != old.Deadline || !owned(old)) {
 			l.records.due[w.Deadline] = append(l.records.due[w.Deadline], w.Key)
 		}
 	}
@@ -118,7 +120,7 @@ func (l *Ledger) EndPartial(slot chain.Slot) {
 	r := &l.records
 	r.collect(slot)
 	for left := 1024 + r.created; left > 0 && len(r.expired) > 0; r.expired = r.expired[1:] {
-		if next := r.expired[0]; r.byKey[next.Key].Deadline == next.Deadline {
+		if next := r.expired[0]; r.byKey[next.Key].Deadline == next.Deadline && owned(next) {
 			e := unasked(slot)
 			e.Delete(next.Key)
 			l.Apply(&e)
@@ -126,7 +128,9 @@ func (l *Ledger) EndPartial(slot chain.Slot) {
 		}
 	}
 	r.created = 0
-	l.log.endPartial()
+	for _, key := range l.log.endPartial(slot) {
+		delete(r.byKey, chain.Table(key[1]).Key([]byte(key[2:])))
+	}
 }
 
 // collect adds the records that have expired since the last partial block.

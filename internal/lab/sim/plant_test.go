@@ -250,7 +250,7 @@ var moneyPlants = []plant{
 		{"chain/governance.go", "if a.Version == current {", "if a.Version <= current {"},
 	}},
 	{"a redemption that leaves the money in the account", "has a total of|balance of", []edit{
-		{"internal/state/ledger/staging.go", "a.after != a.before ||", "a.after != a.before && x.receipt.Payee != (chain.Address{}) ||"},
+		{"internal/state/ledger/effect.go", "a.gain != 0 ||", "a.gain != 0 && x.receipt.Payee != (chain.Address{}) ||"},
 	}},
 	{"a revoked issue that stays in the supply", "has a total of", []edit{
 		{"chain/governance.go", "\tif _, ok := a.Change.(*SetOperators); ok {", "\tg.Supply = next.Supply\n\tif _, ok := a.Change.(*SetOperators); ok {"},

@@ -33,6 +33,12 @@ func (c *recordChanges) place(key []byte, hash uint64) (int, bool) {
 	return c.places.find(uint32(hash), func(i int) bool { return bytes.Equal(c.at(i).key(), key) })
 }
 
+// mayHave is wrong about one key in a hundred thousand, and only by saying yes.
+func (c *recordChanges) mayHave(hash uint64) bool {
+	_, found := c.places.find(uint32(hash), func(int) bool { return true })
+	return found
+}
+
 // set copies a record or a tombstone.
 func (c *recordChanges) set(s stored, hash uint64) {
 	i, known := c.place(s.key(), hash)
@@ -42,32 +48,35 @@ func (c *recordChanges) set(s stored, hash uint64) {
 	}
 	c.list[i] = recordChange{hash, uint32(len(c.data)), uint32(len(c.data) + len(s))}
 	c.data = append(c.data, s...)
-	if d := s.deadline(); d != 0 && s.orNone() != nil && (c.earliest == 0 || d < c.earliest) {
+	if d := s.deadline(); d != 0 && s.orNone().isOwned() && (c.earliest == 0 || d < c.earliest) {
 		c.earliest = d
 	}
 }
 
 // Record returns a record as it is after a layer, unless there is none or it has expired.
 func (l *Ledger) Record(at *Layer, key chain.RecordKey) (chain.Record, bool) {
-	record, found := l.storedAt(at, key).recordIn(at.slot)
+	record, found := l.storedUnder(at, key).recordIn(at.slot)
 	record.Value = bytes.Clone(record.Value)
 	return record, found
 }
 
 // Standing returns an account's standing after a layer.
 func (l *Ledger) Standing(at *Layer, address chain.Address) chain.Standing {
-	return l.storedAt(at, chain.StandingTable.Key(address[:])).standing()
+	return l.storedUnder(at, chain.StandingTable.Key(address[:])).standing()
 }
 
-// storedAt also finds a record that has expired, until it is swept.
-func (l *Ledger) storedAt(at *Layer, key chain.RecordKey) stored {
+func (l *Ledger) storedUnder(at *Layer, key chain.RecordKey) stored {
 	var room keyRoom
 	encoded := key.Append(room[:0])
-	hash := hashKey(encoded)
-	if s := l.changeAt(at, encoded, hash); s != nil {
+	return l.storedAt(at, encoded, hashKey(encoded))
+}
+
+// storedAt also finds a record that has expired, until it is removed.
+func (l *Ledger) storedAt(at *Layer, key []byte, hash uint64) stored {
+	if s := l.changeAt(at, key, hash); s != nil {
 		return s.orNone()
 	}
-	_, s := l.records.find(encoded, hash)
+	_, s := l.records.find(key, hash)
 	return s
 }
 

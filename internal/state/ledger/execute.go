@@ -46,10 +46,16 @@ type execution struct {
 	ledger   *Ledger
 	layer    *Layer
 	previews []preview
+	// runs has the trials of each run of the previews, and triedOn their terms.
+	runs    []*trials
+	triedOn terms
 	// receipt and preview are those of the payment that is executing.
 	receipt *chain.Receipt
 	preview *preview
 	staged  staging
+	arena   arena
+	// unsure says that the payment has learnt something that a trial cannot vouch for.
+	unsure bool
 	// created counts the records that the payments have created.
 	created int
 	buffer  []byte
@@ -62,7 +68,7 @@ func (l *Ledger) run(layer *Layer, receipts []chain.Receipt, parties []Parties, 
 	x := idleExecutions.Get().(*execution)
 	x.ledger, x.layer, x.created = l, layer, 0
 	defer func() {
-		x.ledger, x.layer, x.receipt = nil, nil, nil
+		x.release()
 		idleExecutions.Put(x)
 	}()
 	if parties == nil {
@@ -82,6 +88,9 @@ func (l *Ledger) run(layer *Layer, receipts []chain.Receipt, parties []Parties, 
 	return nil
 }
 
+// release lets go of all but the execution's own memory.
+func (x *execution) release() { x.ledger, x.layer, x.receipt = nil, nil, nil }
+
 // warm reads the cells that some payments will write, so that the cache misses overlap.
 func (t *tables) warm(previews []preview) {
 	var sum uint64
@@ -89,6 +98,11 @@ func (t *tables) warm(previews []preview) {
 		p, b := &previews[i], &t.balances
 		payer, payee := b.home(hashAccount(p.sides[0].number)), b.home(hashAccount(p.sides[1].number))
 		sum += t.settled.places.peek(p.idHash) + uint64(b.cells[payer].balance+b.cells[payee].balance)
+		if p.trial != nil {
+			for _, hash := range p.trial.reads {
+				sum += t.records.places.peek(uint32(hash))
+			}
+		}
 	}
 	runtime.KeepAlive(sum)
 }
@@ -103,6 +117,9 @@ func (x *execution) execute(r *chain.Receipt, p *preview, index uint16) (outcome
 		return chain.Duplicate, 0
 	case p.plain && x.postPlain(r.Amount, p):
 		outcome = chain.Paid
+	case p.trial != nil && x.holds(p.trial):
+		x.apply(p.trial)
+		outcome = chain.Paid
 	default:
 		outcome, reason = x.decide(r.Kind(), r, p)
 	}
@@ -116,20 +133,24 @@ func (x *execution) execute(r *chain.Receipt, p *preview, index uint16) (outcome
 // decide runs a payment that is neither expired nor a duplicate, and keeps what it has staged only if it is paid.
 // A declined one that uses up a version keeps what it staged after its Post failed.
 func (x *execution) decide(kind *chain.Kind, r *chain.Receipt, p *preview) (outcome chain.Outcome, reason chain.Reason) {
-	if x.begin(r, p); chain.UseAuthority(x, r) != 0 {
-		return chain.Void, 0
-	}
-	if kind.Execute == nil {
-		outcome, reason = x.Post()
-	} else {
-		outcome, reason = kind.Execute(x, r)
-	}
+	x.arena.reset()
+	outcome, reason = x.stagePayment(kind, r, p)
 	if outcome == chain.Paid || outcome == chain.Declined && kind.Guard == chain.ByVersion {
 		if refusal := x.commit(); refusal != 0 {
 			return chain.Declined, refusal
 		}
 	}
 	return outcome, reason
+}
+
+func (x *execution) stagePayment(kind *chain.Kind, r *chain.Receipt, p *preview) (chain.Outcome, chain.Reason) {
+	switch x.begin(r, p); {
+	case chain.UseAuthority(x, r) != 0:
+		return chain.Void, 0
+	case kind.Execute == nil:
+		return x.Post()
+	}
+	return kind.Execute(x, r)
 }
 
 // UseNonce refuses a payer without an account: there is no row to count the nonce in, and none is free.
@@ -146,6 +167,7 @@ func (x *execution) UseNonce(nonce uint64) bool {
 }
 
 func (x *execution) Settled(id chain.ID) bool {
+	x.unsure = true
 	_, settled := x.ledger.settlement(x.layer, &id, hashID(&id))
 	return settled && id.Expiry().Allows(x.layer.slot) // Nodes forget an expired one at different times.
 }

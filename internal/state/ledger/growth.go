@@ -34,7 +34,7 @@ func (x *execution) chargeOwners() (reason chain.Reason) {
 
 // owner returns the account that answers for a record, with its standing, or nil.
 func (x *execution) owner(s stored) *stagedAccount {
-	if s == nil || *s.owner() == (chain.Address{}) {
+	if !s.isOwned() {
 		return nil
 	}
 	a := x.find(s.owner())

@@ -110,13 +110,6 @@ func (t *tables) funds(number account, hash uint32) (f funds, found bool) {
 	return f, found
 }
 
-// setRecord copies a record or a tombstone.
-func (t *tables) setRecord(s stored) {
-	hash := hashKey(s.key())
-	t.filter.add(uint32(hash))
-	t.records.set(s, hash)
-}
-
 func (y *Layer) open(address chain.Address) {
 	if y.opened == nil {
 		y.opened = map[chain.Address]account{}

@@ -49,7 +49,7 @@ func (l *Ledger) Merge(closing *Layer, lock sync.Locker) (done bool) {
 		}
 		m.layer, m.addresses, m.balances, m.settled = next, next.addresses, next.balances.cells, next.settled.list
 		l.hashing = hashing{}
-		m.records.begin(&next.records)
+		m.records.begin(&next.records, next.slot)
 	}
 	lock.Lock()
 	defer lock.Unlock()

@@ -9,6 +9,7 @@ func (x *execution) Post() (chain.Outcome, chain.Reason) {
 	for leg := range x.receipt.Legs() {
 		if reason := x.stage(&leg); reason != 0 {
 			x.begin(x.receipt, x.preview)
+			x.unsure = true
 			return chain.Declined, reason
 		}
 	}
@@ -51,13 +52,15 @@ func (x *execution) debit(leg *chain.Posting) chain.Reason {
 	source := &payer.after
 	if leg.Type == chain.Captured {
 		source = &x.loadStanding(payer).Held
+	} else {
+		payer.debited = true
 	}
 	if *source < leg.Amount {
 		return chain.InsufficientFunds
 	}
 	switch *source -= leg.Amount; {
 	case leg.Type == chain.Captured:
-	case x.belowReserve(payer.number, payer.after):
+	case x.belowReserve(payer.before.number, payer.after):
 		return chain.PayerReserve
 	case x.belowStorageReserve(payer):
 		return chain.StorageReserve
@@ -70,7 +73,7 @@ func (x *execution) debit(leg *chain.Posting) chain.Reason {
 func (x *execution) credit(leg *chain.Posting) chain.Reason {
 	payee := x.find(&leg.To)
 	if payee == nil {
-		if payee = x.open(&leg.To); x.belowReserve(payee.number, leg.Amount) {
+		if payee = x.open(&leg.To); x.belowReserve(payee.before.number, leg.Amount) {
 			return chain.PayeeReserve
 		}
 	}

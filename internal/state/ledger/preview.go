@@ -17,13 +17,15 @@ type preview struct {
 	expires bool
 	// plain says that no rule applies but those of Post, to one leg between two resolved accounts.
 	plain bool
+	// trial, if not nil, is the effect that the payment would have if it came first.
+	trial *effect
 }
 
 const (
 	// previewRun is how many payments take each step of their look-ups together, which lets the cache misses overlap.
 	previewRun = 512
 	// fewestSpreadRuns is how many runs are worth waking other processors for.
-	fewestSpreadRuns = 8
+	fewestSpreadRuns = 6
 )
 
 func (x *execution) previewAll(receipts []chain.Receipt, parties []Parties) {
@@ -31,6 +33,9 @@ func (x *execution) previewAll(receipts []chain.Receipt, parties []Parties) {
 	runs, spread := (len(receipts)+previewRun-1)/previewRun, x.ledger.sideBySide
 	if runs < fewestSpreadRuns {
 		spread = inTurn
+	}
+	for x.triedOn = x.terms(); len(x.runs) < runs; {
+		x.runs = append(x.runs, new(trials))
 	}
 	spread(runs, func(run int) {
 		first, end := run*previewRun, min((run+1)*previewRun, len(receipts))
@@ -40,6 +45,7 @@ func (x *execution) previewAll(receipts []chain.Receipt, parties []Parties) {
 		}
 		x.ledger.previewDuplicates(x.layer.parent, previews, receipts[first:end])
 		x.ledger.previewFunds(x.layer.parent, previews)
+		x.runs[run].run(x.ledger, x.layer, previews, receipts[first:end])
 	})
 }
 

@@ -45,8 +45,9 @@ func readSegment(data []byte, summary chain.Segment) (*segment, error) {
 	if g.hash(); g.summary != summary {
 		return nil, errFalsePiece
 	}
-	for _, s := range g.all {
-		g.liveSize += len(s)
+	for row := range rows {
+		g.countBrief(g.at(row), g.isLive(row))
+		g.liveSize += oneIf(g.isLive(row)) * len(g.at(row))
 	}
 	g.enqueue()
 	g.data = slices.Clip(g.data)

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"runtime"
 	"slices"
+
+	"kestrel/chain"
 )
 
 // A recordMerger makes one partial block's changes in the log of records, a little at a time.
@@ -12,8 +14,9 @@ type recordMerger struct {
 	// sorted holds the changes in the order of the log, and left those that are yet to be made.
 	sorted, left []sortedChange
 	changes      *recordChanges
-	// died counts the bytes that they have killed and that no compaction has answered yet.
-	died int
+	slot         chain.Slot
+	// These count the bytes that have been appended and killed, and that no purge or compaction has answered yet.
+	added, died int
 }
 
 // A sortedChange has the start of a change's bytes, which is nearly always enough to sort it, and its place in the list.
@@ -23,7 +26,7 @@ type sortedChange struct {
 }
 
 // begin reads nothing of the base.
-func (m *recordMerger) begin(changes *recordChanges) {
+func (m *recordMerger) begin(changes *recordChanges, slot chain.Slot) {
 	m.sorted = resized(m.sorted, len(changes.list))
 	for i := range m.sorted {
 		var start [16]byte
@@ -39,7 +42,8 @@ func (m *recordMerger) begin(changes *recordChanges) {
 		}
 		return compareStored(changes.at(a.place), changes.at(b.place))
 	})
-	m.left, m.changes, m.died = m.sorted, changes, segmentSize/2 // Every partial block may compact once.
+	m.left, m.changes, m.slot = m.sorted, changes, slot
+	m.added, m.died = segmentSize/2, segmentSize/2 // Every partial block may purge and compact once.
 }
 
 // step leaves some of the budget only if it is done.
@@ -51,8 +55,13 @@ func (m *recordMerger) step(r *recordLog, budget *int) {
 		}
 		r.warm(hashes[:len(run)])
 		for i, change := range run {
-			m.died += r.set(m.changes.at(change.place), hashes[i])
+			added, died := r.set(m.changes.at(change.place), hashes[i])
+			m.added, m.died = m.added+added, m.died+died
 		}
+	}
+	for ; *budget > 0 && m.added >= segmentSize/2; m.added -= segmentSize / 2 {
+		records, size := r.purge(m.slot)
+		*budget, m.died = *budget-records, m.died+size
 	}
 	for ; *budget > 0 && m.died >= segmentSize/2; m.died -= segmentSize / 2 {
 		*budget -= recordWeight * r.compact()
@@ -73,16 +82,16 @@ func (r *recordLog) warm(hashes []uint64) {
 	runtime.KeepAlive(sum)
 }
 
-// set takes a record or a tombstone, and returns how many bytes have died.
-func (r *recordLog) set(s stored, hash uint64) (died int) {
+// set takes a record or a tombstone, and returns how many bytes it has appended and killed.
+func (r *recordLog) set(s stored, hash uint64) (added, died int) {
 	r.tree = nil
 	was, old := r.find(s.key(), hash)
 	switch s = s.orNone(); {
 	case bytes.Equal(s, old):
-		return 0
+		return 0, 0
 	case old == nil:
 		r.index.add(hash, r.append(s))
-		return 0
+		return len(s), 0
 	case s == nil:
 		r.index.remove(hash, was)
 	default:
@@ -90,7 +99,24 @@ func (r *recordLog) set(s stored, hash uint64) (died int) {
 	}
 	g, row := r.locate(was)
 	g.kill(row)
-	return len(old)
+	return len(s), len(old)
+}
+
+// purge removes the brief records of the oldest segment in which all have expired, if there is one. It returns their number and size.
+func (r *recordLog) purge(slot chain.Slot) (records, size int) {
+	i := slices.IndexFunc(r.segments, func(g *segment) bool { return g.brief > 0 && passed(g.briefUntil, slot) })
+	if i < 0 {
+		return 0, 0
+	}
+	g := r.segments[i]
+	records, size, r.tree = g.brief, g.liveSize, nil
+	for hash, at := range r.index.warmed(g.keys) {
+		if _, row := r.locate(at); g.at(row).isBrief() {
+			r.index.remove(hash, at)
+			g.kill(row)
+		}
+	}
+	return records, size - g.liveSize
 }
 
 // compact drops the oldest sparse segment before the last, if there is one, and returns how many live records it has appended.

@@ -36,6 +36,10 @@ func (m *model) drawLocker(random *rand.Rand) chain.Payment {
 	if old, exists := m.Record(kindtest.LockerKey(&p.Purchase), m.slot); exists {
 		p = lockerPayment([]kindtest.Action{kindtest.Take, kindtest.Unlock}[random.IntN(2)], payer, old.Owner, locker, 0, uint8(random.IntN(100)), m.slot)
 	}
+	if random.IntN(3) == 0 { // A till's request leaves a brief record.
+		p.Details, p.Salt, p.Expiry = chain.Details{}, chain.Salt([]byte(chain.RequestMark+string(p.Salt[len(chain.RequestMark):]))), p.Expiry+2
+		p.ID = p.Purchase.ID(p.Chain)
+	}
 	return p
 }
 
@@ -122,5 +126,17 @@ func TestRecordsBeyondTheFreeShareTieUpReservesAndTakeNothing(t *testing.T) {
 		if balance, _ := l.Balance(at, address(1)); receipts[0].Reason != step.reason || balance != step.balance {
 			t.Fatalf("%s: %v for %v leaves %d", step.name, receipts[0].Outcome, receipts[0].Reason, balance)
 		}
+	}
+}
+
+func TestTheFreeShareCanHalveWithinAPartialBlock(t *testing.T) {
+	const fourKiBFree = 13<<27 - 1 // for one more byte
+	l := ledger.New(opening(2).Crowded(fourKiBFree), &chain.Governance{Reserve: 1000})
+	var receipts []chain.Receipt
+	for i := range 2 {
+		receipts = append(receipts, new(lockerPayment(kindtest.Lock, address(i+1), address(i+1), uint64(i), 0, 255, now)).Unexecuted())
+	}
+	if l.Execute(l.Base(), nil, now, receipts, nil); receipts[0].Outcome != chain.Paid || receipts[1].Reason != chain.StorageReserve {
+		t.Errorf("the first is %v, and the second %v", receipts[0].Outcome, receipts[1].Outcome)
 	}
 }

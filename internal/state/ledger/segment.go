@@ -17,7 +17,10 @@ type segment struct {
 	// live has a bit for each record that has been neither replaced nor removed, and liveSize counts their bytes.
 	live     []byte
 	liveSize int
-	// queue lists the rows with a deadline, in the order in which they expire. Its first is live, and has the deadline
+	// brief counts the live records that are brief, and briefUntil is the latest deadline of any brief one.
+	brief      int
+	briefUntil chain.Expiry
+	// queue lists the other rows with a deadline, in the order in which they expire. Its first is live, and has the deadline
 	// earliest, which is 0 if there is none. It covers the first so many rows as are queued.
 	queue    []uint16
 	earliest chain.Expiry
@@ -60,10 +63,18 @@ func (g *segment) add(s stored) (row int) {
 	g.bounds = append(g.bounds, uint32(len(g.data)))
 	g.live[row/8] |= 1 << (row % 8)
 	g.liveSize, g.hashed = g.liveSize+len(s), false
+	g.countBrief(s, true)
 	return row
 }
 
+func (g *segment) countBrief(s stored, live bool) {
+	if s.isBrief() {
+		g.brief, g.briefUntil = g.brief+oneIf(live), max(g.briefUntil, s.deadline())
+	}
+}
+
 func (g *segment) kill(row int) {
+	g.brief -= oneIf(g.at(row).isBrief())
 	g.live[row/8] &^= 1 << (row % 8)
 	g.liveSize, g.hashed = g.liveSize-len(g.at(row)), false
 	if len(g.queue) > 0 && int(g.queue[0]) == row {
@@ -84,7 +95,7 @@ func (g *segment) trimQueue() {
 func (g *segment) enqueue() {
 	var added []uint16
 	for ; g.queued < g.rows(); g.queued++ {
-		if g.isLive(g.queued) && g.at(g.queued).deadline() != 0 {
+		if s := g.at(g.queued); g.isLive(g.queued) && s.deadline() != 0 && s.isOwned() {
 			added = append(added, uint16(g.queued))
 		}
 	}

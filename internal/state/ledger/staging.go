@@ -13,16 +13,20 @@ type staging struct {
 	// opened counts those of the accounts that are new. They have the layer's next numbers.
 	opened  int
 	records []stagedRecord
-	// encoded holds the records' bytes.
-	encoded []byte
+	// firstRead is where its reads begin in the arena.
+	firstRead int
+	// These are of the latest, if there is one. Most records are put right after they were read.
+	lastKey   chain.RecordKey
+	lastFound stored
 	// unopened says that the payment would give records or flags to an account that does not exist.
 	unopened bool
 }
 
 type stagedAccount struct {
-	address       chain.Address
-	number        account
-	before, after chain.Amount
+	address chain.Address
+	before  balanceCell
+	after   chain.Amount
+	debited bool
 	// Until loadStanding, standing has only its flags.
 	standing, stood chain.Standing
 	loaded          bool
@@ -37,7 +41,7 @@ type stagedRecord struct{ before, after stored }
 func (x *execution) begin(r *chain.Receipt, p *preview) {
 	x.receipt, x.preview = r, p
 	s := &x.staged
-	s.accounts, s.records, s.encoded, s.opened, s.unopened = s.accounts[:0], s.records[:0], s.encoded[:0], 0, false
+	s.accounts, s.records, s.firstRead, s.opened, s.unopened = s.accounts[:0], s.records[:0], len(x.arena.reads), 0, false
 }
 
 // find returns a staged account, or nil if there is no such account. It is good until the next call.
@@ -58,13 +62,15 @@ func (x *execution) find(address *chain.Address) *stagedAccount {
 	}
 	number, exists := x.ledger.find(x.layer, *address)
 	if !exists {
+		x.unsure = true
 		return nil
 	}
 	return x.staged.add(address, number, x.ledger.funds(x.layer, number))
 }
 
 func (s *staging) add(address *chain.Address, number account, f funds) *stagedAccount {
-	s.accounts = append(s.accounts, stagedAccount{address: *address, number: number, before: f.balance, after: f.balance, standing: chain.Standing{Flags: f.flags}})
+	before := balanceCell{taken: true, flags: f.flags, number: number, balance: f.balance}
+	s.accounts = append(s.accounts, stagedAccount{address: *address, before: before, after: f.balance, standing: chain.Standing{Flags: f.flags}})
 	return &s.accounts[len(s.accounts)-1]
 }
 
@@ -76,13 +82,14 @@ func (x *execution) open(address *chain.Address) *stagedAccount {
 
 func (x *execution) loadStanding(a *stagedAccount) *chain.Standing {
 	if !a.loaded {
-		a.stood = x.ledger.Standing(x.layer, a.address)
+		a.stood = x.current(chain.StandingTable.Key(a.address[:])).standing()
 		a.standing, a.loaded = a.stood, true
 	}
 	return &a.standing
 }
 
 func (x *execution) Available(address chain.Address) (chain.Amount, bool) {
+	x.unsure = true
 	if a := x.find(&address); a != nil {
 		return a.after, true
 	}
@@ -115,10 +122,15 @@ func (x *execution) SetFlags(address chain.Address, flags chain.Flags) {
 // current returns a key's record as the payment has left it so far, expired or not.
 func (x *execution) current(key chain.RecordKey) stored {
 	var room keyRoom
-	if r := x.staged.record(key.Append(room[:0])); r != nil {
+	encoded := key.Append(room[:0])
+	if r := x.staged.record(encoded); r != nil {
 		return r.after.orNone()
 	}
-	return x.ledger.storedAt(x.layer, key)
+	if len(x.arena.reads) == x.staged.firstRead || key != x.staged.lastKey {
+		hash := hashKey(encoded)
+		x.arena.reads, x.staged.lastKey, x.staged.lastFound = append(x.arena.reads, hash), key, x.ledger.storedAt(x.layer, encoded, hash)
+	}
+	return x.staged.lastFound
 }
 
 func (s *staging) record(key []byte) *stagedRecord {
@@ -148,19 +160,13 @@ func (x *execution) Put(r chain.Record) {
 	if r.Expired(x.layer.slot) {
 		r.Deadline = x.layer.slot.Second() + 1
 	}
-	x.stageRecord(x.current(r.Key), x.staged.encode(&r))
+	x.stageRecord(x.current(r.Key), x.arena.encode(&r))
 }
 
 func (x *execution) Delete(key chain.RecordKey) {
 	if old := x.current(key); old != nil && !old.expired(x.layer.slot) {
 		x.stageRecord(old, old.tombstone())
 	}
-}
-
-func (s *staging) encode(r *chain.Record) stored {
-	start := len(s.encoded)
-	s.encoded = r.Append(s.encoded)
-	return s.encoded[start:]
 }
 
 // stageRecord replaces what current returned.
@@ -178,14 +184,16 @@ func (x *execution) commit() chain.Reason {
 		return reason
 	}
 	for i := range x.staged.accounts {
-		x.commitAccount(&x.staged.accounts[i])
+		if a := &x.staged.accounts[i]; int(a.before.number) == x.layer.accounts {
+			x.layer.open(a.address)
+		}
 	}
+	x.apply(new(x.effect()))
+	x.arena.reset()
 	var room [2]stored
 	expired := room[:0]
 	for _, r := range x.staged.records {
-		if x.layer.setRecord(r.after); r.before == nil && r.after.orNone() != nil {
-			x.created++
-		} else if r.before != nil && r.before.expired(x.layer.slot) {
+		if r.before.isDue(x.layer.slot) {
 			expired = append(expired, r.before)
 		}
 	}
@@ -198,23 +206,4 @@ func (x *execution) commit() chain.Reason {
 		}
 	}
 	return 0
-}
-
-func (x *execution) commitAccount(a *stagedAccount) {
-	restated := a.loaded && a.standing != a.stood
-	if int(a.number) == x.layer.accounts {
-		x.layer.open(a.address)
-	}
-	if a.after != a.before || restated && a.standing.Flags != a.stood.Flags {
-		x.layer.setFunds(a.number, funds{a.after, a.standing.Flags})
-	}
-	if !restated {
-		return
-	}
-	s := x.staged.encode(&chain.Record{Key: chain.StandingTable.Key(a.address[:]), Value: a.standing.Append(x.Buffer())})
-	if a.standing == (chain.Standing{}) {
-		s = s.tombstone()
-	}
-	x.layer.setRecord(s)
-	x.layer.stored += a.standing.Stored - a.stood.Stored
 }

@@ -33,6 +33,14 @@ func (s stored) parts() []byte { return s.key()[2:] }
 
 func (s stored) owner() *chain.Address { return (*chain.Address)(s[s.keyEnd():]) }
 
+func (s stored) isOwned() bool { return s != nil && *s.owner() != chain.Address{} }
+
+// isDue reports whether the record waits for a sweep in the slot.
+func (s stored) isDue(slot chain.Slot) bool { return s != nil && s.expired(slot) && s.isOwned() }
+
+// isBrief reports whether the record has a deadline and no owner. Its expiry changes nothing else, so it needs no sweep: the log drops it.
+func (s stored) isBrief() bool { return s.deadline() != 0 && !s.isOwned() }
+
 func (s stored) value() []byte { return s[s.keyEnd()+addressSize+2 : len(s) : len(s)] }
 
 // tombstone returns what stands for the record's removal in a list of changes: its encoding up to the end of its key.

@@ -51,7 +51,7 @@ func (l *Ledger) due(at *Layer, limit int) (due []stored) {
 			continue
 		}
 		for i, change := range layer.records.list {
-			if s := layer.records.at(i).orNone(); s != nil && s.expired(at.slot) && &l.changeAt(at, s.key(), change.hash)[0] == &s[0] {
+			if s := layer.records.at(i).orNone(); s.isDue(at.slot) && &l.changeAt(at, s.key(), change.hash)[0] == &s[0] {
 				due = append(due, s)
 			}
 		}

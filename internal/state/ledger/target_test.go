@@ -60,6 +60,13 @@ func (r *rig) purchase() chain.Purchase {
 	return chain.Purchase{Payer: laterAddress(r.random.IntN(r.accounts)), Payee: laterAddress(50 * int(r.shops.Uint64())), Amount: 100, Expiry: r.slot.Second() + 10}
 }
 
+// requested pays a till's request, which leaves a record until it expires.
+func (r *rig) requested() chain.Purchase {
+	p := r.purchase()
+	copy(p.Salt[:], chain.RequestMark)
+	return p
+}
+
 func busyTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
@@ -83,7 +90,7 @@ func (r *rig) block(perPartial int, draw func() chain.Purchase) {
 		r.receipts = r.receipts[:0]
 		for range perPartial {
 			p := draw()
-			binary.BigEndian.PutUint64(p.Salt[:], r.random.Uint64())
+			copy(p.Salt[len(chain.RequestMark):], binary.BigEndian.AppendUint64(make([]byte, 0, 8), r.random.Uint64()))
 			r.receipts = append(r.receipts, chain.Receipt{ID: p.ID(chain.Hash{}), Purchase: p})
 		}
 		r.timed("find", func() { r.parties = r.Resolve(r.parties[:0], r.receipts) })
@@ -129,6 +136,13 @@ func BenchmarkTarget(b *testing.B) {
 				r.block(perPartial, r.purchase)
 			}
 			r.measure("plain", 20, perPartial, r.purchase)
+		})
+		b.Run(fmt.Sprint("tills-", millions, "M"), func(b *testing.B) {
+			r := newRig(b, millions*1e6)
+			for range 22 {
+				r.block(perPartial, r.requested)
+			}
+			r.measure("tills", 10, perPartial, r.requested)
 		})
 	}
 }
