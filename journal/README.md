@@ -81,6 +81,8 @@ Bugs have [a journal of their own](bugs/README.md).
 | [client-clock](client-clock.md) | Expiries follow the chain's time, whatever the device's clocks do. |
 | [concurrent-pay](concurrent-pay.md) | A busy TypeScript client took its own delay for a silent node. |
 | [looking-requests-up](looking-requests-up.md) | Tills replayed the chain for each sale. Nodes now find a request by its terms. |
+| [requests-paid-once](requests-paid-once.md) | A mark in the salt lets the ledger pay a request once, also for older wallets, and a record outlasts the history. |
+| [payouts](payouts.md) | Rows that are paid once without a local file, one proof for a payroll, and 10,000 calls of the SDK at once. |
 | [payment-requests](payment-requests.md) | A salt keeps two orders apart, and the shop's request makes two taps one purchase. |
 | [silent-connections](silent-connections.md) | A power loss closes no connection, and two Go clients kept theirs. |
 | [stock-wallets-pay-once](stock-wallets-pay-once.md) | A transfer that may execute gets its hash, and the calls around it wait instead of failing. |

@@ -63,6 +63,8 @@ func (r *requestCall) answerOrWait(ctx context.Context) *api.Error {
 		return refusal
 	case !settled:
 		return r.wait()
+	case answer.Proof != nil && r.params.Wait != 0:
+		r.charge(freshProofCost) // The rest has been charged if the receipt is older.
 	case answer.Proof != nil:
 		r.charge(proofCost)
 	}

@@ -1,0 +1,39 @@
+# Paying many rows, each once
+
+## The problem
+
+248c536e had no command for a payroll. One of 10,000 written by hand took 8 s through validators and 65 s through read nodes with the limits of `deploy/`,
+and a till at the same address went from 115 ms to 3.5 s. After a crash, nothing said which rows were paid.
+
+## Remembering the rows
+
+| option | why not |
+|---|---|
+| A journal beside the file | It fails on another machine, and for two runs at once. |
+| Ask an index, as refunds do | It needs a trusted index, and two runs race unless they agree on each expiry. |
+| A record for each row, for good | The state would grow with every salary ever paid. |
+| A record for each row, for 35 days | On day 36 the same command would pay everybody again. |
+| **That, and one record for the payout, for good** | Chosen. It takes 80 bytes, and the ledger refuses the id once it has forgotten the rows. |
+
+A row is named by its payee and reference, and not by its line, which sorting changes, or its amount, which a correction changes. Rows that agree in both are ranked by amount.
+A spreadsheet also turns the reference `007` into `7`, which would be a new row. So the payout's record counts its paid rows, and a run that cannot find them all in its file sends nothing.
+
+## Speed
+
+That count, with the total, also proves the whole payout in one proof. A row then costs a send and one question without a proof: 2 calls, where `Pay` cost about 100.
+
+Three validators, two read nodes, an index and the clients shared three cores. All calls went through one read node with a limit of 5,000 a second. One run each:
+
+| | time | ten taps a second from the same address: median, worst |
+|---|---|---|
+| no payroll | | 87 ms, 121 ms |
+| `kestrel payout` of 10,000 | 7.8 s | 94 ms, 140 ms |
+| the same again, with all rows paid | 1.0 s | |
+| `payOut` in the SDK | 8.4 s | |
+| `Pay` by hand, 200 at a time, with a fresh proof counted as 4 calls | 330 a second | 101 ms, 11.4 s |
+
+## 10,000 calls of the SDK's `pay` at once
+
+About 82% expired: the one thread asked for and checked receipts while other purchases waited unsent. A first cure bounded the payments in each stage, and paid all in 4.9 s.
+But a stalled node could then hold every place. The queue now only orders the work, 64 steps for each turn of the event loop with sends first, and waits for no node.
+All were paid in 8.5 and 8.9 s, through the validators on those three cores.
