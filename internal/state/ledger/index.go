@@ -60,7 +60,7 @@ func (x *shardedIndex[T]) warm(hashes []uint64) {
 	for _, hash := range hashes {
 		if s := x.shardOf(hash); len(s.cells) > 0 {
 			home := s.home(uint32(hash))
-			sum += s.cells[home] + s.cells[min(home+3, len(s.cells)-1)] // A search often runs into the next cache line.
+			sum += s.cells[home] + s.cells[min(home+6, len(s.cells)-1)] // A search often runs into the next cache line.
 		}
 	}
 	runtime.KeepAlive(sum)

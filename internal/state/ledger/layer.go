@@ -103,7 +103,7 @@ func (t *tables) setFunds(number account, f funds) {
 
 // funds returns an account's funds, if this very layer has them.
 func (t *tables) funds(number account, hash uint32) (f funds, found bool) {
-	if t.filter.mayHave(hash) {
+	if t.balances.used > 0 && t.filter.mayHave(hash) {
 		c := t.balances.cell(number, hash)
 		f, found = c.funds(), c.taken
 	}

@@ -121,10 +121,22 @@ func (o *Opening) Balance(i int) chain.Amount {
 	return chain.Amount(be.Uint64(o.rows[i*RowSize+addressSize:]))
 }
 
+// shortPrefix is more rows than nearly any prefix has.
+const shortPrefix = 16
+
 // Find returns the number of the account with this address.
 func (o *Opening) Find(address chain.Address) (int, bool) {
 	p := o.prefix(address[:])
-	for low, high := int(o.starts[p]), int(o.starts[p+1]); low < high; {
+	low, high := int(o.starts[p]), int(o.starts[p+1])
+	if start := be.Uint64(address[:]); high-low <= shortPrefix { // Counting has no branch to mispredict, unlike searching.
+		for i := low; i < high; i++ {
+			low += oneIf(be.Uint64(o.address(i)) < start)
+		}
+		if low < high && o.Address(low) == address {
+			return low, true
+		}
+	}
+	for low < high {
 		middle := (low + high) / 2
 		switch bytes.Compare(o.address(middle), address[:]) {
 		case 0:

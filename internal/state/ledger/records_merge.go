@@ -13,16 +13,16 @@ import (
 type recordMerger struct {
 	// sorted holds the changes in the order of the log, and left those that are yet to be made.
 	sorted, left []sortedChange
-	changes      *recordChanges
+	data         []byte
 	slot         chain.Slot
 	// These count the bytes that have been appended and killed, and that no purge or compaction has answered yet.
 	added, died int
 }
 
-// A sortedChange has the start of a change's bytes, which is nearly always enough to sort it, and its place in the list.
+// A sortedChange has the start of a change's bytes, which is nearly always enough to sort it.
 type sortedChange struct {
 	high, low uint64
-	place     int
+	recordChange
 }
 
 // begin reads nothing of the base.
@@ -31,7 +31,7 @@ func (m *recordMerger) begin(changes *recordChanges, slot chain.Slot) {
 	for i := range m.sorted {
 		var start [16]byte
 		copy(start[:], changes.at(i))
-		m.sorted[i] = sortedChange{be.Uint64(start[:]), be.Uint64(start[8:]), i}
+		m.sorted[i] = sortedChange{be.Uint64(start[:]), be.Uint64(start[8:]), changes.list[i]}
 	}
 	slices.SortFunc(m.sorted, func(a, b sortedChange) int {
 		if a.high != b.high {
@@ -40,9 +40,9 @@ func (m *recordMerger) begin(changes *recordChanges, slot chain.Slot) {
 		if a.low != b.low {
 			return cmp.Compare(a.low, b.low)
 		}
-		return compareStored(changes.at(a.place), changes.at(b.place))
+		return compareStored(changes.data[a.start:a.end], changes.data[b.start:b.end])
 	})
-	m.left, m.changes, m.slot = m.sorted, changes, slot
+	m.left, m.data, m.slot = m.sorted, changes.data, slot
 	m.added, m.died = segmentSize/2, segmentSize/2 // Every partial block may purge and compact once.
 }
 
@@ -50,12 +50,14 @@ func (m *recordMerger) begin(changes *recordChanges, slot chain.Slot) {
 func (m *recordMerger) step(r *recordLog, budget *int) {
 	for run := range slices.Chunk(take(&m.left, recordWeight, budget), warmRun) {
 		var hashes [warmRun]uint64
+		var sum byte
 		for i, change := range run {
-			hashes[i] = m.changes.list[change.place].hash
+			hashes[i], sum = change.hash, sum+m.data[change.start]+m.data[change.end-1]
 		}
+		runtime.KeepAlive(sum)
 		r.warm(hashes[:len(run)])
-		for i, change := range run {
-			added, died := r.set(m.changes.at(change.place), hashes[i])
+		for _, change := range run {
+			added, died := r.set(m.data[change.start:change.end], change.hash)
 			m.added, m.died = m.added+added, m.died+died
 		}
 	}

@@ -19,8 +19,17 @@ func (h Hint) Number() (number int, known bool) { return int(h) - 1, h != 0 }
 // Resolve appends the receipts' Parties. Finding accounts is most of the work of executing
 // a payment, and unlike the rest it can be done early, in any order.
 func (l *Ledger) Resolve(parties []Parties, receipts []chain.Receipt) []Parties {
-	for i := range l.accounts.warmed(receipts) {
-		parties = append(parties, Parties{l.hint(receipts[i].Payer), l.hint(receipts[i].Payee)})
+	var addresses [2 * warmRun]*chain.Address
+	var hints [2 * warmRun]Hint
+	for ; len(receipts) > 0; receipts = receipts[min(warmRun, len(receipts)):] {
+		run := receipts[:min(warmRun, len(receipts))]
+		for i := range run {
+			addresses[2*i], addresses[2*i+1] = &run[i].Payer, &run[i].Payee
+		}
+		l.accounts.findAll(hints[:], addresses[:2*len(run)])
+		for i := range run {
+			parties = append(parties, Parties{hints[2*i], hints[2*i+1]})
+		}
 	}
 	return parties
 }
@@ -51,7 +60,7 @@ func (l *Ledger) ResolvePast(receipts []chain.Receipt) []Parties {
 			}
 			payee := p.Payee
 			if leg.To != r.Payee {
-				payee = l.hint(leg.To)
+				payee = l.accounts.hint(&leg.To)
 			}
 			if payee > newest {
 				credited[payee] = true
@@ -105,11 +114,4 @@ func (l *Ledger) address(at *Layer, number account) chain.Address {
 			return layer.addresses[int(number)-first]
 		}
 	}
-}
-
-func (l *Ledger) hint(address chain.Address) Hint {
-	if number, ok := l.find(l.base, address); ok {
-		return Hint(number + 1)
-	}
-	return 0
 }

@@ -53,9 +53,9 @@ func (x *execution) find(address *chain.Address) *stagedAccount {
 	}
 	for i, named := range [...]*chain.Address{&x.receipt.Payer, &x.receipt.Payee} {
 		if side := &x.preview.sides[i]; side.taken && *named == *address {
-			f, changed := x.layer.funds(side.number, hashAccount(side.number))
-			if !changed {
-				f = side.funds()
+			f := side.funds()
+			if now, changed := x.layer.funds(side.number, hashAccount(side.number)); changed {
+				f = now
 			}
 			return x.staged.add(address, side.number, f)
 		}

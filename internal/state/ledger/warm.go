@@ -1,60 +1,72 @@
 package ledger
 
 import (
-	"iter"
 	"runtime"
 
 	"kestrel/chain"
 )
 
 // warmRun is how many payments' memory is fetched at once. It stays in the nearest caches until it is used.
+//
+// Among millions of accounts each step of a look-up misses the caches, and the next step depends on it. Taking one step for
+// many payments lets the misses overlap, provided that the loop is short and does not branch on what it reads.
 const warmRun = 64
 
-// warmed yields the receipts' indexes, and makes it quicker to find their payers and payees in that order.
-//
-// Among millions of accounts each step of a look-up misses the caches, and the next
-// step depends on it. Taking one step for many payments lets the misses overlap.
-func (a *accounts) warmed(receipts []chain.Receipt) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for i := range receipts {
-			if i%warmRun == 0 {
-				run := receipts[i:min(i+warmRun, len(receipts))]
-				if a.opening.warm(run); a.index.shards != nil {
-					a.warmLater(run)
-				}
-			}
-			if !yield(i) {
-				return
-			}
+// findAll sets the hints of up to 2*warmRun addresses, and to 0 for those without an account.
+func (a *accounts) findAll(hints []Hint, addresses []*chain.Address) {
+	var later [2 * warmRun]uint8
+	var hashes [2 * warmRun]uint64
+	n := 0
+	a.opening.warm(addresses)
+	for i, address := range addresses {
+		if number, ok := a.opening.Find(*address); ok {
+			hints[i] = Hint(number + 1)
+		} else {
+			hints[i], later[n], hashes[n], n = 0, uint8(i), hashAddress(address[:]), n+1
 		}
 	}
+	var guessed [2 * warmRun]*chain.Address
+	a.index.warm(hashes[:n])
+	for j, i := range later[:n] {
+		guessed[j] = addresses[i]
+		if number, ok := a.index.find(hashes[j], nil); ok {
+			s := a.sectionOf(number)
+			hints[i], guessed[j] = Hint(number+1), s.address(a.opening, int(number-s.first))
+		}
+	}
+	var sum byte
+	for _, address := range guessed[:n] {
+		sum += address[0] + address[addressSize-1]
+	}
+	runtime.KeepAlive(sum)
+	for j, i := range later[:n] {
+		if *guessed[j] != *addresses[i] { // Another address has the same hash.
+			hints[i] = a.hint(addresses[i])
+		}
+	}
+}
+
+func (a *accounts) hint(address *chain.Address) Hint {
+	if number, ok := a.find(address); ok {
+		return Hint(number + 1)
+	}
+	return 0
 }
 
 // warm only reads.
-func (o *Opening) warm(receipts []chain.Receipt) {
+func (o *Opening) warm(addresses []*chain.Address) {
+	if len(o.rows) == 0 {
+		return
+	}
 	var firsts [2 * warmRun]uint32
-	for i := range receipts {
-		firsts[2*i], firsts[2*i+1] = o.starts[o.prefix(receipts[i].Payer[:])], o.starts[o.prefix(receipts[i].Payee[:])]
+	for i, address := range addresses {
+		firsts[i] = o.starts[o.prefix(address[:])]
 	}
-	var sum chain.Amount
-	for _, first := range firsts[:2*len(receipts)] {
+	var sum byte
+	for _, first := range firsts[:len(addresses)] {
 		// A prefix has two to four rows on average, and a cache line holds two.
-		for row := int(first); row < min(int(first)+6, o.Len()); row += 2 {
-			sum += chain.Amount(o.rows[row*RowSize])
-		}
-	}
-	runtime.KeepAlive(sum)
-}
-
-// warmLater only reads.
-func (a *accounts) warmLater(receipts []chain.Receipt) {
-	hashes, numbers := make([]uint64, 0, 2*warmRun), make([]account, 0, 2*warmRun)
-	for i := range receipts {
-		hashes = append(hashes, hashAddress(receipts[i].Payer[:]), hashAddress(receipts[i].Payee[:]))
-	}
-	var sum uint64
-	for _, number := range a.index.guess(numbers, hashes) {
-		sum += uint64(a.sectionOf(number).laterAddress(number)[0])
+		at, last := int(first)*RowSize, len(o.rows)-1
+		sum += o.rows[min(at, last)] + o.rows[min(at+2*RowSize, last)] + o.rows[min(at+4*RowSize, last)]
 	}
 	runtime.KeepAlive(sum)
 }
