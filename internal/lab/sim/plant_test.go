@@ -86,7 +86,7 @@ var epochPlants = []plant{
 		{"internal/protocol/chainlog/log.go", " && !l.EpochIsOver()", ""},
 	}},
 	{"a majority of the previous committee", "no majority has signed|both .* are locked", []edit{
-		{"chain/committee.go", "\t\tc.members++\n\t}\n", "\t\tc.members++\n\t}\n\tif previous != nil {\n\t\tc.members = previous.members\n\t}\n"},
+		{"chain/epoch.go", "\tc.prepare()\n", "\tc.prepare()\n\tc.members = before.members\n"},
 	}},
 	{"a lane that keeps its retired key", "no payment gets through|bad signature", []edit{
 		{"internal/protocol/consensus/epoch.go", "key.Public() != c.Key.Public()", "false"},
@@ -311,7 +311,7 @@ var loadPlants = map[Weather][]plant{
 	lossyLinks: {
 		// Either alone makes up for random loss.
 		{"lost sub-blocks that are neither sent again nor asked for", lost + "|within capacity|healthy proposer", []edit{
-			{"internal/transport/datagram/flow.go", "if m := p.message; m.spare > 0 {", "if m := p.message; true {"},
+			{"internal/transport/datagram/flow.go", "} else if m.spare > 0 {", "} else if true {"},
 			{"internal/protocol/spread/repair.go", "if len(needs) == 0 || len(sources) == 0 {", "if true {"},
 		}},
 	},
