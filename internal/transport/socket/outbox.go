@@ -208,6 +208,10 @@ func (s *Socket) write(burst []message) (err error) {
 	defer giveBack(whole)
 	s.wire.cork()
 	for i := 0; i < len(burst) && err == nil; i++ {
+		if m := &burst[i]; len(m.body) > mostHeld && m.records == 0 {
+			err = s.writeInPieces(m)
+			continue
+		}
 		whole.Reset()
 		whole.Write(burst[i].head)
 		whole.Write(burst[i].body)
@@ -221,4 +225,18 @@ func (s *Socket) write(burst []message) (err error) {
 		err = failed
 	}
 	return err
+}
+
+// writeInPieces spares a large text the copy that would join its head and body.
+func (s *Socket) writeInPieces(m *message) error {
+	w, err := s.frames.Writer(context.Background(), websocket.MessageText)
+	for _, piece := range [][]byte{m.head, m.body} {
+		if err == nil {
+			_, err = w.Write(piece)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return w.Close()
 }
