@@ -47,6 +47,11 @@ func OrOS(n Net) Net {
 	return n
 }
 
+type jumboKey struct{}
+
+// WithJumbo lets a dial use jumbo frames if its route has them. The caller must do without them after a connection has stalled.
+func WithJumbo(ctx context.Context) context.Context { return context.WithValue(ctx, jumboKey{}, true) }
+
 // OS is the operating system's network.
 type OS struct{ Nameless }
 
@@ -62,8 +67,8 @@ func (OS) ListenUDP(address netip.AddrPort, validators int) (datagram.Socket, er
 
 // Dialer implements Net.
 func (OS) Dialer(allow func(address string) error) DialFunc {
-	dialer := &net.Dialer{Control: func(_, address string, socket syscall.RawConn) error {
-		if clampSegments(address, socket); allow == nil {
+	dialer := &net.Dialer{ControlContext: func(ctx context.Context, _, address string, socket syscall.RawConn) error {
+		if clampSegments(address, socket, ctx.Value(jumboKey{}) != nil); allow == nil {
 			return nil
 		}
 		return allow(address)

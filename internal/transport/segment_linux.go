@@ -4,20 +4,25 @@ import (
 	"net/netip"
 	"syscall"
 
+	"kestrel/internal/transport/datagram"
+
 	"golang.org/x/sys/unix"
 )
 
 // maxSegment keeps TCP's packets within 1,200 bytes, with IPv6 too. TCP is the way out when large datagrams
 // are lost, so it must not depend on path MTU discovery, which hangs where ICMP is filtered.
-const maxSegment = 1140
+const maxSegment, headersSize = 1200 - headersSize, 60
 
 // clampSegments limits the segments of a socket that is about to connect. The handshake makes the other end keep to that too.
-func clampSegments(address string, socket syscall.RawConn) {
+func clampSegments(address string, socket syscall.RawConn, jumbo bool) {
+	size := maxSegment
 	if to, err := netip.ParseAddrPort(address); err == nil && to.Addr().IsLoopback() {
 		return
+	} else if err == nil && jumbo && datagram.RouteMTU(to) >= datagram.JumboMTU {
+		size = datagram.JumboMTU - headersSize
 	}
 	// A system that refuses still gives a connection that works on most paths.
 	_ = socket.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, maxSegment)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, size)
 	})
 }

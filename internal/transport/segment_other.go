@@ -5,4 +5,4 @@ package transport
 import "syscall"
 
 // clampSegments leaves the size of segments to the system.
-func clampSegments(string, syscall.RawConn) {}
+func clampSegments(string, syscall.RawConn, bool) {}

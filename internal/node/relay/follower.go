@@ -86,6 +86,7 @@ type Follower struct {
 	saving   atomic.Bool
 	busy     stepTimer
 	contacts *contacts
+	jumbo    jumboPolicy
 	// unstripedUntil is the time.Duration before which no link opens subflows.
 	unstripedUntil atomic.Int64
 
@@ -276,6 +277,7 @@ func (f *Follower) follow(to *uplink, urgent bool) {
 	order := &follow{urgent: urgent, locked: f.progress().Locked, snapshot: f.config.Replica.Download().Resume(), cursor: f.chooser.Cursor()}
 	order.snapshotCost = f.snapshots.cost()
 	to.followed.Store(true)
+	to.askedToFollow.Store(true)
 	to.send(order.encode())
 }
 

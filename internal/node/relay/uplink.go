@@ -44,7 +44,9 @@ type uplink struct {
 
 	// followed says that we have asked for the stream, and still want it.
 	followed atomic.Bool
-	chatter  *rate.Limiter
+	// askedToFollow says that we ever have.
+	askedToFollow atomic.Bool
+	chatter       *rate.Limiter
 
 	lastID  atomic.Uint64
 	pending *transit.Table[uint64]
@@ -92,12 +94,20 @@ type downstream struct {
 // run dials, and then decodes messages until the link ends.
 func (u *uplink) run(ctx context.Context, f *Follower) {
 	d := &downstream{uplink: u, follower: f, name: rand.Text()}
-	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { d.socket = info.Conn }}
-	opened, referred, err := f.dialler.dial(httptrace.WithClientTrace(ctx, trace), u.url, d.name, f.config.Replica.Network().Epoch)
+	var connecting atomic.Bool // from TCP's handshake until the first answer
+	trace := &httptrace.ClientTrace{
+		ConnectDone:          func(_, _ string, err error) { connecting.Store(err == nil) },
+		GotConn:              func(info httptrace.GotConnInfo) { d.socket = info.Conn },
+		GotFirstResponseByte: func() { connecting.Store(false) },
+	}
+	opened, referred, err := f.dialler.dial(httptrace.WithClientTrace(f.jumbo.allow(ctx, f.server.now()), trace), u.url, d.name, f.config.Replica.Network().Epoch)
 	if gone, ok := errors.AsType[successorError](err); ok {
 		err = mismatch{errors.Join(err, f.config.Replica.Ending().TakeEncoded(gone.notice))}
 	}
 	if err != nil {
+		if connecting.Load() {
+			f.jumbo.doubt(f.server.now())
+		}
 		d.post(ctx, referred)
 		d.post(ctx, closed{err})
 		return
@@ -108,7 +118,9 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 	d.post(ctx, connected{})
 	d.receiver = stripe.NewReceiver(u.link, maxDownward, func(data []byte) error { return d.take(linked, data) })
 	err = d.receiver.Run(linked)
-	unlink()
+	if unlink(); u.askedToFollow.Load() {
+		f.jumbo.doubt(f.server.now())
+	}
 	u.pending.Abandon()
 	u.questions.abandon()
 	d.post(ctx, closed{err})

@@ -10,8 +10,8 @@ const (
 	// largePacket fits the jumbo frames of common data centres, and of the links between their regions, whose MTU is 8,500 or more.
 	largePacket = 8400
 	largeShard  = largePacket - overhead
-	// largeMTU adds the headers of UDP and IPv6.
-	largeMTU = largePacket + 8 + 40
+	// JumboMTU is the least MTU for large packets, with the headers of UDP and IPv6.
+	JumboMTU = largePacket + 8 + 40
 
 	// After a large packet is lost, the next probe waits for firstLargePause. Each probe that is lost too makes that four times as long.
 	firstLargePause, longestLargePause = 2 * time.Second, time.Hour
@@ -84,7 +84,7 @@ func (p *Path) reviewRoute(now time.Time, socket RouteSocket) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if s := p.meter.current; s != nil && s.address.IsValid() && now.Sub(s.routedAt) >= routeInterval {
-		s.routedAt, s.sizer.allowed = now, socket.MTU(s.address) >= largeMTU
+		s.routedAt, s.sizer.allowed = now, socket.MTU(s.address) >= JumboMTU
 	}
 }
 

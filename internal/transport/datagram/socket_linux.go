@@ -84,8 +84,11 @@ func (s portableSocket) control(call func(fd int) error) (failure error) {
 	return cmp.Or(err, failure)
 }
 
-// MTU implements RouteSocket. The kernel's figure includes what routers have reported.
-func (socketGroup) MTU(to netip.AddrPort) (mtu int) {
+// MTU implements RouteSocket.
+func (socketGroup) MTU(to netip.AddrPort) int { return RouteMTU(to) }
+
+// RouteMTU returns the MTU of the route to an address, or 0. The kernel's figure includes what routers have reported.
+func RouteMTU(to netip.AddrPort) (mtu int) {
 	family, level, option := unix.AF_INET6, unix.IPPROTO_IPV6, unix.IPV6_MTU
 	if to.Addr().Unmap().Is4() {
 		family, level, option = unix.AF_INET, unix.IPPROTO_IP, unix.IP_MTU
