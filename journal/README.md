@@ -51,6 +51,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | **State** | |
 | [ledger-layers](ledger-layers.md) | Undo is dropping a layer, and heavy work lags behind finality. |
 | [serial-work](serial-work.md) | Sub-blocks are prepared as they arrive, roots and merges run beside the loop, and read nodes relay before they execute. |
+| [pipeline](pipeline.md) | Only the moving of money is serial. Bodies are written once, the index is read by the page, and packets go in batches. |
 | [sections](sections.md) | Accounts and snapshots come in sections that are checked alone. Addresses are stored and sent once, a checkpoint copies nothing, and frames name every account by number. |
 | [volumes](volumes.md) | History moves out of Pebble into a few large files, so their number hardly grows. |
 | [panics-on-full-disks](panics-on-full-disks.md) | Why Pebble panicked at a start on a full disk, and which exit status stops the unit. |
