@@ -44,7 +44,7 @@ const (
 // of this size, when those of all accounts have the total size. The money is never taken from it.
 //
 // Each account has 16 MiB for free, and that halves with each 128 MiB of the total. So in ordinary times nobody meets
-// the rule. Filling the 2 GiB that can be had for free takes a million accounts, and then costs others one reserve for each 2 KiB.
+// the rule. Filling the 2 GiB that can be had for free takes half a million accounts, and then costs others one reserve for each 2 KiB.
 func ReservesFor(owned, total uint64) uint32 {
 	return uint32((owned - min(owned, FreeBytes(total)) + bytesPerReserve - 1) / bytesPerReserve)
 }
