@@ -24,6 +24,7 @@ const (
 	orderReference = "order 123456"
 	// A transcript tells the story of a purchase that waits longer than slowPurchase, but of only one in each storyGap.
 	slowPurchase, storyGap = 400 * ms, 20 * ms
+	promptRefusal          = 100 * ms
 )
 
 // clients are the wallets and shops of a scenario, laid out as a benchmark's are. They send its schedule over the wires, and follow
@@ -45,7 +46,9 @@ type clients struct {
 
 	nonce    uint64
 	refusals map[api.Code]int
-	toldAt   time.Duration
+	// slowRefusals counts those for overload that a validator gave after more than promptRefusal.
+	slowRefusals int
+	toldAt       time.Duration
 }
 
 // A gateway is a wallet's way to one validator. The recorded cases of the clients' rules put a script in its place.
@@ -317,11 +320,13 @@ func (l *line) submit(p *purchase, reply func(chain.Slot, *api.Error)) bool {
 	p.note("sent to " + v.name)
 	number := l.backlog.Sent(w.now)
 	conn.send(l.from, sendBytes, func() {
-		owner, payment := v.process, p.payment(v.index)
+		owner, payment, arrived := v.process, p.payment(v.index), w.now
 		owner.submit(payment, func(acceptance api.Acceptance, refusal *api.Error) {
 			if refusal == nil {
 				b := w.wallets.subBlockOf(owner, acceptance)
 				b.sends = append(b.sends, &send{*payment, b})
+			} else if refusal.Code == api.CodeOverloaded && w.now-arrived > promptRefusal {
+				c.slowRefusals++
 			}
 			if refusal == nil || refusal.Code != api.CodeExpired {
 				w.service.answered(owner, shopper, refusal)

@@ -23,6 +23,7 @@ const (
 	SentTwice       Figure = "purchases sent twice"
 	Revoked         Figure = "purchases revoked"
 	Overloaded      Figure = "sends refused as overloaded"
+	SlowRefusals    Figure = "of those, after over 100 ms"
 	CutOff          Figure = "sends refused as cut_off"
 	Failovers       Figure = "failovers"
 )
@@ -131,7 +132,7 @@ func (r *scenarioRun) report() Report {
 	}
 	for figure, count := range map[Figure]int{
 		NeverPaid: all.NeverPaid, SentTwice: sentTwice, Revoked: revoked, Failovers: w.failovers,
-		Overloaded: c.refusals[api.CodeOverloaded], CutOff: c.refusals[api.CodeCutOff],
+		Overloaded: c.refusals[api.CodeOverloaded], CutOff: c.refusals[api.CodeCutOff], SlowRefusals: c.slowRefusals,
 	} {
 		w.measure(figure, float64(count))
 	}
