@@ -18,6 +18,8 @@ type path struct {
 	perPayment, roundTrip time.Duration
 	// probed is the capacity that probes show, if any.
 	probed float64
+	// throughput is the whole chain's.
+	throughput float64
 
 	now, freeAt time.Duration
 	// acks has the time at which each accepted payment is acknowledged.
@@ -34,7 +36,7 @@ func (p *path) run(d time.Duration, offered int) {
 			acked, _ := slices.BinarySearch(p.acks, p.now)
 			earlier, _ := slices.BinarySearch(p.acks, p.now-longestWindow)
 			sent := health.Flow{Rate: float64(acked-earlier) / longestWindow.Seconds()}
-			for _, resume := range p.Observe(p.now, health.Load{Sent: sent, InFlight: len(p.acks) - acked, Delivered: acked, RoundTrip: p.roundTrip, LinkCapacity: p.probed}, true) {
+			for _, resume := range p.Observe(p.now, health.Load{Sent: sent, InFlight: len(p.acks) - acked, Delivered: acked, RoundTrip: p.roundTrip, LinkCapacity: p.probed, Throughput: p.throughput}, true) {
 				resume()
 			}
 		}
@@ -91,6 +93,25 @@ func TestABurstOnAnIdleLaneIsAcceptedAtOnceIfProbesShowRoom(t *testing.T) {
 	p.run(10*ms, 300)
 	if p.run(2*observeInterval, 0); len(p.acks) != 3000 {
 		t.Errorf("it accepted %d, and refused %v", len(p.acks), p.refusals)
+	}
+}
+
+// Probes between busy hosts show a fraction of a fast link's speed.
+func TestALaneSoonTakesHalfOfABusyChainsTrafficThoughProbesShowLess(t *testing.T) {
+	for _, c := range []struct {
+		probed, offered float64
+	}{{66_000, 125_000}, {30_000, 50_000}} {
+		p := idlePath(400_000, 120*ms)
+		p.probed, p.throughput = c.probed, 2*c.offered
+		var longest time.Duration
+		for range 2000 {
+			if p.run(ms, int(c.offered/1000)); len(p.held) > 0 {
+				longest = max(longest, p.now-p.held[0].since)
+			}
+		}
+		if longest > observeInterval || len(p.refusals) > 0 {
+			t.Errorf("%+v: it held a payment for %v, and refused %v", c, longest, p.refusals)
+		}
 	}
 }
 

@@ -26,7 +26,16 @@ func (m *Monitor) measureLink(live []chain.Validator) float64 {
 		queue = time.Duration(m.flows.justSent(m.env.Now) / capacity * float64(time.Second))
 	}
 	m.prober.step(m.env.Now, peers, func(v chain.Validator) time.Duration { return m.Peers[v].RoundTrip() + queue })
-	return m.linkCapacity(len(live))
+	return borneOut(m.linkCapacity(len(live)), m.load.Sent)
+}
+
+// borneOut raises a capacity that probes have found to what the lane's traffic shows. Busy hosts make
+// a fast link seem several times slower to a probe, but a link that hardly delays sub-blocks is far from full.
+func borneOut(probed float64, sent Flow) float64 {
+	if probed == 0 || sent.Lateness > BusyLink/3 {
+		return probed
+	}
+	return max(probed, 2*sent.Rate)
 }
 
 func (m *Monitor) linkCapacity(peers int) float64 {

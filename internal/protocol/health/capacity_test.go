@@ -44,3 +44,15 @@ func TestABurstCountsInTheLanesRateBeforeAdmissionHasSeenIt(t *testing.T) {
 		t.Errorf("a second later it is %v", own)
 	}
 }
+
+func TestOnlyTrafficThatMeetsNoQueueRaisesWhatProbesShow(t *testing.T) {
+	for _, c := range []struct {
+		probed float64
+		sent   Flow
+		want   float64
+	}{{15_000, Flow{40_000, Jitter}, 80_000}, {15_000, Flow{40_000, BusyLink}, 15_000}, {15_000, Flow{100, 0}, 15_000}, {0, Flow{40_000, 0}, 0}} {
+		if got := borneOut(c.probed, c.sent); got != c.want {
+			t.Errorf("%+v gives %.0f", c, got)
+		}
+	}
+}
