@@ -38,6 +38,8 @@ const (
 	leastBurst = 2
 	// QuietAfterRefusal is how long a client neither hedges nor leaves a backed-up node, after a node has told it to come back later.
 	QuietAfterRefusal = time.Second
+	// leastCrowd is more refusals in a second than any wallet or till gets.
+	leastCrowd = 32
 
 	// A node that failed gets one payment after firstProbe, and then at doubling intervals, until it serves one in time.
 	firstProbe = time.Second
@@ -55,6 +57,9 @@ type Advisor struct {
 	// spent is the part of the budget that was in use at spentAt.
 	spent               float64
 	spentAt, quietUntil time.Duration
+	// crowd counts the purchases that a full chain has turned away in about the second before crowdAt.
+	crowd   float64
+	crowdAt time.Duration
 }
 
 // A failure says how a node has failed. Its value is how long the node is then taken to accept nothing.
@@ -149,6 +154,12 @@ func (a *Advisor) suspect(node int, how failure, now time.Duration) {
 	if s.interval == 0 {
 		s.probeAt, s.interval = now+firstProbe, firstProbe
 	}
+}
+
+// joinsCrowd counts a purchase that a full chain has turned away, and reports whether the client has many such.
+func (a *Advisor) joinsCrowd(now time.Duration) bool {
+	a.crowd, a.crowdAt = a.crowd*math.Exp(-max(now-a.crowdAt, 0).Seconds())+1, max(now, a.crowdAt)
+	return a.crowd > leastCrowd
 }
 
 func (a *Advisor) shut(node int, now time.Duration) bool { return now < a.nodes[node].shutUntil }

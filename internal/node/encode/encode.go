@@ -47,6 +47,9 @@ func Error(b []byte, err *api.Error, asOf api.AsOf) []byte {
 	if err.Data.RetryAfterMS != 0 {
 		b = strconv.AppendInt(append(b, `,"retry_after_ms":`...), err.Data.RetryAfterMS, 10)
 	}
+	if err.Data.ChainFull {
+		b = append(b, `,"chain_full":true`...)
+	}
 	if err.Data.Refused {
 		b = append(b, `,"refused":true`...)
 	}

@@ -77,3 +77,29 @@ func TestRefusalsOfShortLivedPurchasesDoNotKeepEachOtherGoing(t *testing.T) {
 	}
 	t.Error("a minute after a rush, it still refuses them")
 }
+
+// Once the old purchases are kept out, the queues are short, and nothing else shows that the load is the cause.
+func TestTheCrowdThatARushLeavesIsToldThatTheChainIsFull(t *testing.T) {
+	var l Limiter
+	load, age := health.Load{Backlog: 2 * health.TargetDelay, Throughput: 100}, time.Duration(0)
+	for now := observeInterval; now < 6*time.Second; now += observeInterval {
+		if now >= 3*time.Second {
+			load, age = health.Load{Backlog: health.TargetDelay / 2, Throughput: 10_000}, 5*time.Second
+		}
+		l.Observe(now, load, true)
+		for range 100 {
+			switch refusal, hold := l.Decide(now, Request{LaneOpen: true, Age: age}); {
+			case hold:
+				l.Hold(now, chain.Address{}, func(*api.Error) {})
+			case refusal == nil:
+				l.Settle(chain.Address{}, true)
+			case refusal.Code != api.CodeOverloaded || !refusal.Data.ChainFull:
+				t.Fatalf("at %v the refusal is %+v", now, *refusal)
+			}
+		}
+		l.window.checking = 0
+	}
+	if !l.lacksRoom() {
+		t.Error("the crowd is no longer refused")
+	}
+}

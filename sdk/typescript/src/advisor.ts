@@ -8,6 +8,8 @@ export type Stage = "connection" | "acceptance" | "receipt";
 
 /** How many times as long as an acceptance a new connection may take. */
 const DIAL_ROUND_TRIPS = 4;
+/** More refusals in a second than any wallet or till gets. */
+const LEAST_CROWD = 32;
 /**
  * The budget for hedges grows by this share with each receipt, and by one each IDLE_REFILL_MS. Each half holds as many as
  * the client gets receipts in a second, which covers all that are in flight when a node fails, or else LEAST_BURST.
@@ -100,6 +102,9 @@ export class Advisor {
   #spent = 0;
   #spentAt = 0;
   #quietUntil = 0;
+  /** The purchases that a full chain has turned away in about the second before #crowdAt. */
+  #crowd = 0;
+  #crowdAt = 0;
 
   /** Until it has timed some payments, it goes by the round trip to the first node that answered. */
   constructor(
@@ -141,6 +146,13 @@ export class Advisor {
       due.push(node);
     }
     return due;
+  }
+
+  /** Counts a purchase that a full chain has turned away, and returns whether the client has many such. */
+  joinsCrowd(now: number): boolean {
+    this.#crowd = this.#crowd * Math.exp((this.#crowdAt - now) / 1000) + 1;
+    this.#crowdAt = now;
+    return this.#crowd > LEAST_CROWD;
   }
 
   isShut(node: number, now: number): boolean {

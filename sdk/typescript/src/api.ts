@@ -439,5 +439,13 @@ export type Retry = "never" | "later" | "elsewhere";
 export interface ErrorObject {
   code: number;
   message: string;
-  data?: { reason: string; retry: Retry; retry_after_ms?: number; refused?: boolean; scope?: Scope; as_of?: AsOf };
+  data?: {
+    reason: string;
+    retry: Retry;
+    retry_after_ms?: number;
+    chain_full?: boolean;
+    refused?: boolean;
+    scope?: Scope;
+    as_of?: AsOf;
+  };
 }

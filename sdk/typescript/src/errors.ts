@@ -80,6 +80,8 @@ export class RpcError extends KestrelError {
   readonly reason: string;
   readonly retry: Retry;
   readonly retryAfterMs: number;
+  /** With `overloaded`: the validators are what is full, so another lane has no more room. */
+  readonly chainFull: boolean;
   /** This call's send had no effect. Another copy of the payment may still execute. */
   readonly refused: boolean;
   /** Only "purchase" says that no copy has executed or ever will. */
@@ -95,6 +97,7 @@ export class RpcError extends KestrelError {
     this.reason = data?.reason ?? "unknown";
     this.retry = data?.retry ?? "elsewhere";
     this.retryAfterMs = Number(data?.retry_after_ms) || 0;
+    this.chainFull = data?.chain_full === true;
     this.refused = Boolean(data?.refused ?? data?.scope);
     this.scope = data?.scope;
     this.seq = data?.as_of?.seq;

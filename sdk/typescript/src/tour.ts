@@ -197,18 +197,26 @@ export class Tour {
 
   /**
    * Moves on from a node that says "later", since it may be the only one with a problem, and returns how long to pause first.
-   * The pauses double, and then shrink again as the purchase's life runs out. Otherwise one that had waited out a halt
-   * would sleep through its last chances.
    */
   #comeBackLater(refusal: RpcError, now: number, lifeMs: number): number {
     const [{ advisor }, overloaded] = [this.nodes, refusal.reason === "overloaded"];
-    if (overloaded) advisor.suspect(this.node, now, "refusing");
     advisor.refused(now);
+    // Its lane gets all the room that there is. Elsewhere the crowd would only push others out.
+    if (refusal.chainFull && advisor.joinsCrowd(now)) return this.#backOff(refusal, lifeMs);
+    if (overloaded) advisor.suspect(this.node, now, "refusing");
     this.node = advisor.nextOpen(this.node, now);
     if (overloaded && !this.#doubted && !advisor.isShut(this.node, now)) {
       this.#doubted = true;
       return 0;
     }
+    return this.#backOff(refusal, lifeMs);
+  }
+
+  /**
+   * The pauses double, and then shrink again as the purchase's life runs out. Otherwise one that had waited out a halt
+   * would sleep through its last chances.
+   */
+  #backOff(refusal: RpcError, lifeMs: number): number {
     const hint = hintOf(refusal);
     let pause = doubled(hint, this.#refusals++);
     if (lifeMs > 0) pause = Math.min(pause, lifeMs / LIFE_SHARE);

@@ -86,3 +86,14 @@ test("a purchase that never finds room ends as expired", async (t) => {
   t.mock.method(Backlog.prototype, "room", () => "backed up");
   await assert.rejects(client.pay(payer, purchase(0), { signal: AbortSignal.timeout(10_000) }), ExpiredError);
 });
+
+test("a crowd that a full chain turns away stays in its lane", async (t) => {
+  t.mock.method(performance, "now", () => 1000);
+  for (const chain_full of [false, true]) {
+    const nodes = { recall() {}, advisor: new Advisor(4, 0), count: 4 } as Nodes;
+    const tours = Array.from({ length: 100 }, () => new Tour(nodes, undefined));
+    const refusal = new RpcError({ code: 1, message: "", data: { reason: "overloaded", retry: "later", chain_full } });
+    await Promise.all(tours.map((tour) => tour.recover(refusal)));
+    assert.equal(tours.filter((tour) => tour.node !== 0).length, chain_full ? 32 : 100);
+  }
+});
