@@ -99,14 +99,18 @@ func (s keys) permit(r *Receipt) (AccountKey, Denial) {
 	case !key.limitsMoney():
 		return key, 0
 	}
-	denial := key.spend(r.spending(s.View))
+	var room [2]Part
+	denial := key.spend(r.appendSpending(room[:0], s.View))
 	return key, denial
 }
 
-// spending returns what counts against the limits of a payment's key. See [Kind.Spending].
-func (r *Receipt) spending(state View) (parts []Part) {
+// appendSpending appends what counts against the limits of a payment's key. See [Kind.Spending].
+func (r *Receipt) appendSpending(parts []Part, state View) []Part {
+	if r.IsPlain() && r.Amount > 0 {
+		return append(parts, Part{r.Payee, r.Amount})
+	}
 	if spending := r.Kind().Spending; spending != nil {
-		return spending(state, r)
+		return append(parts, spending(state, r)...)
 	}
 	for leg := range r.Legs() {
 		if leg.Type != Noted && leg.Amount > 0 {
