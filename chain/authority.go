@@ -17,14 +17,19 @@ func CheckAuthority(state View, r *Receipt, now Expiry) Denial {
 	return denial
 }
 
-// UseAuthority is CheckAuthority for a payment that is about to execute. It also stages the charge to the key's budget.
-func UseAuthority(l Ledger, r *Receipt) Denial {
+// UseAuthority is CheckAuthority for a payment that is about to execute. It also stages the
+// charge to the key's budget, and reports whether [MaxReservesByLimitedKey] binds the payment.
+func UseAuthority(l Ledger, r *Receipt) (limited bool, _ Denial) {
 	key, denial := keysOf(l).permit(r)
 	if denial == 0 && key.Budget != 0 {
 		l.Put(key.record(r.Payer, l.Buffer()))
 	}
-	return denial
+	return key.Budget != 0, denial
 }
+
+// MaxReservesByLimitedKey is how high a key with a budget can raise its account's [Standing.Reserves].
+// Without a bound it could tie up the whole balance, with the records of tiny holds or payouts.
+const MaxReservesByLimitedKey = 2
 
 // keys reads keyrings and keys as they are in one second.
 type keys struct {

@@ -186,6 +186,7 @@ func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, e *Effect) bool
 		}
 		signer.Spent += total
 		ring.putKey(address, signer, e)
+		e.rest.hasBudget = true
 	}
 	return true
 }

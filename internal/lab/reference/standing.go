@@ -17,6 +17,8 @@ type lasting struct {
 	// These are the payment's.
 	slot  chain.Slot
 	payer Account
+	// hasBudget says that the key which signed it has one.
+	hasBudget bool
 }
 
 func (e *Effect) more() *rest {
@@ -156,9 +158,10 @@ func (l *Ledger) checkStorage(p *chain.Payment, at Context, e *Effect) {
 	}
 	var obstacle chain.Reason
 	for a, c := range l.charges(&e.rest.lasting) {
+		overreaches := e.rest.hasBudget && c.reserves > 2 && c.reserves > l.standings[a].Reserves
 		if balance, exists := l.afterAll(e, a); !exists {
 			obstacle = chain.InsufficientFunds
-		} else if c.grows && obstacle == 0 && (!l.keeps(balance, c.reserves) || l.stored >= 8<<30) {
+		} else if c.grows && obstacle == 0 && (!l.keeps(balance, c.reserves) || l.stored >= 8<<30 || overreaches) {
 			obstacle = chain.StorageReserve
 		}
 	}

@@ -14,7 +14,7 @@ var keyPlants = []plant{
 		{"chain/kind_keys.go", "change.Version != ring.Version", "change.Version > ring.Version"},
 	}},
 	{"a key without authority that uses up the id", "are not the model's", []edit{
-		{"internal/state/ledger/execute.go", "chain.UseAuthority(x, r) != 0 {\n\t\treturn chain.Void, 0", "chain.UseAuthority(x, r) != 0 {\n\t\treturn chain.Declined, chain.NotAllowed"},
+		{"internal/state/ledger/execute.go", "denial != 0:\n\t\treturn chain.Void, 0", "denial != 0:\n\t\treturn chain.Declined, chain.NotAllowed"},
 	}},
 }
 

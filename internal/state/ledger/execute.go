@@ -54,6 +54,8 @@ type execution struct {
 	preview *preview
 	staged  staging
 	arena   arena
+	// limitedKey says that its key has a budget.
+	limitedKey bool
 	// unsure says that the payment has learnt something that a trial cannot vouch for.
 	unsure bool
 	// created counts the records that the payments have created.
@@ -144,8 +146,10 @@ func (x *execution) decide(kind *chain.Kind, r *chain.Receipt, p *preview) (outc
 }
 
 func (x *execution) stagePayment(kind *chain.Kind, r *chain.Receipt, p *preview) (chain.Outcome, chain.Reason) {
-	switch x.begin(r, p); {
-	case chain.UseAuthority(x, r) != 0:
+	x.begin(r, p)
+	var denial chain.Denial
+	switch x.limitedKey, denial = chain.UseAuthority(x, r); {
+	case denial != 0:
 		return chain.Void, 0
 	case kind.Execute == nil:
 		return x.Post()

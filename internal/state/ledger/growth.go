@@ -11,6 +11,9 @@ import (
 // chargeOwners brings the staged accounts' standings in line with the staged records, and returns why that is not allowed, or 0.
 func (x *execution) chargeOwners() (reason chain.Reason) {
 	for _, r := range x.staged.records {
+		if after := r.after.orNone(); r.before != nil && len(after) == len(r.before) && *after.owner() == *r.before.owner() {
+			continue // This spares a payment against a key's budget the look-up of a standing.
+		}
 		if owner := x.owner(r.before); owner != nil {
 			owner.standing.Stored -= uint64(len(r.before))
 		}
@@ -59,6 +62,9 @@ func (x *execution) setReserves(a *stagedAccount) (allowed bool) {
 	}
 	if s.Flags &^= chain.KeepsReserves; s.Reserves > 0 {
 		s.Flags |= chain.KeepsReserves
+	}
+	if x.limitedKey && s.Reserves > max(a.stood.Reserves, chain.MaxReservesByLimitedKey) {
+		return false
 	}
 	return !grows || x.layer.stored < chain.MaxStored && !x.belowStorageReserve(a)
 }

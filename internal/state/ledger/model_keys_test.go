@@ -79,6 +79,21 @@ func (m *model) drawGrant(t *rapid.T) chain.Grant {
 	return grant
 }
 
+func TestAKeyWithABudgetCannotTieUpItsAccountWithRecords(t *testing.T) {
+	l, account := ledger.New(opening(2).Crowded(1<<32), &chain.Governance{Reserve: 10}), address(1)
+	change := chain.KeyChange{Action: chain.AuthorizeKey, Key: address(3), Grant: chain.Grant{Rights: chain.MayPay, Budget: 50}}
+	terms, _ := chain.Purchase{Payer: account, Payee: account, Expiry: 1010}.WithKeyChange(change)
+	receipts := []chain.Receipt{{ID: terms.ID(chain.Hash{}), Purchase: terms}}
+	for i := range byte(50) {
+		terms, _ = (&chain.PayoutRow{Payout: chain.PayoutID{i}, Payer: account, Payee: address(2)}).Purchase(1, 1010, chain.Salt{1})
+		receipts = append(receipts, chain.Receipt{ID: terms.ID(chain.Hash{}), Purchase: terms, Signer: change.Key})
+	}
+	layer := l.Execute(l.Base(), &chain.Committee{Protocol: chain.LatestProtocol}, now, receipts, nil)
+	if got := l.Standing(layer, account).Reserves; got != chain.MaxReservesByLimitedKey || receipts[50].Reason != chain.StorageReserve {
+		t.Errorf("the account must keep %d reserves, and the last row is %v", got, receipts[50].Outcome)
+	}
+}
+
 // BenchmarkExecuteByAddedKeys is BenchmarkExecute with a key that has a budget for every payer.
 func BenchmarkExecuteByAddedKeys(b *testing.B) {
 	l, receipts := ledger.New(opening(60_000), new(chain.Governance)), plainPayments(60_000, 2500)
