@@ -52,7 +52,7 @@ func TestAuditOfAGovernedNetwork(t *testing.T) {
 
 func TestAuditOfFreezesAndPasskeys(t *testing.T) {
 	e := experiment{
-		dir: t.TempDir(), validators: 3, readers: 1, load: record.Config{Rate: 50, Seed: 1, Freezes: true},
+		dir: t.TempDir(), validators: 3, readers: 1, load: record.Config{Rate: 50, Seed: 1, Freezes: true, Keys: true},
 		calm: 4 * time.Second, plan: []string{"partition"}, options: lab.Options{Governed: true},
 	}
 	recordAndLie(t, nil, e)
@@ -61,7 +61,7 @@ func TestAuditOfFreezesAndPasskeys(t *testing.T) {
 		t.Fatal(err)
 	}
 	counts := check.Check(entries, record.Opening(), e.calm, check.Crowd{}).Counts
-	for _, event := range []string{"declined payer_frozen", "declined payee_frozen", "seize paid", "unfreeze paid"} {
+	for _, event := range []string{"declined payer_frozen", "declined payee_frozen", "seize paid", "unfreeze paid", "revoke_key paid", "by an added key paid"} {
 		if counts["executed: "+event] == 0 {
 			t.Errorf("the record has no %q: %v", event, counts)
 		}

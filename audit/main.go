@@ -67,6 +67,7 @@ func dispatch(ctx context.Context, args []string) error {
 		flags.IntVar(&e.readers, "readers", 4, "how many read nodes")
 		faults := flags.String("faults", "", "which of "+strings.Join(lab.Faults, ",")+" (default: those, shuffled), or "+strings.Join(lab.FurtherFaults, ","))
 		flags.BoolVar(&e.options.Governed, "governed", true, "name operators in the genesis, and send acts and refunds")
+		flags.BoolVar(&load.Keys, "keys", false, "also race added keys against their budgets and revocations; state roots are then not compared")
 		flags.BoolVar(&load.Freezes, "freezes", false, "also freeze accounts and pay with passkeys; state roots are then not compared")
 		flags.IntVar(&e.options.Dormant, "dormant", 0, "how many accounts to add that are only ever paid")
 		flags.BoolVar(&e.options.Datagrams, "datagrams", true, "let UDP through between validators")

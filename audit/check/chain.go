@@ -32,6 +32,7 @@ type model struct {
 	decisions  []decision
 	baseSlots  []uint64                  // the last slot of each epoch that has ended
 	cases      map[wire.Bytes][]wire.Act // the latest freeze of each of an account's open cases
+	keyrings   map[wire.Bytes]keyring
 	caseActs   map[wire.Bytes]uint64
 	holds      map[wire.Bytes]*openHold
 	once       paidOnce
@@ -59,7 +60,7 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 		settled: map[wire.Bytes]wire.Receipt{}, later: map[wire.Bytes]uint64{}, balances: map[wire.Bytes][]balance{},
 		slots: map[wire.Acceptance]uint64{}, inclusions: map[wire.Bytes][]wire.Acceptance{},
 		accounts: slices.Sorted(maps.Keys(opening)), used: wire.Replay{}, roots: map[uint64]wire.Bytes{},
-		cases: map[wire.Bytes][]wire.Act{}, caseActs: map[wire.Bytes]uint64{},
+		cases: map[wire.Bytes][]wire.Act{}, caseActs: map[wire.Bytes]uint64{}, keyrings: map[wire.Bytes]keyring{},
 		voidActs: map[wire.Bytes]int{}, holds: map[wire.Bytes]*openHold{},
 	}
 	var blocks []int
@@ -144,7 +145,7 @@ func (c *checker) extend(line int, partial wire.Partial) {
 		}
 		subBlocks, c.marks[s.Lane], c.slots[s.Acceptance] = append(subBlocks, s), s.Mark, h.Slot
 		for _, p := range s.Payments {
-			r := wire.Receipt{Purchase: p.Purchase, ID: p.IDOn(c.network.ChainID), Lane: s.Lane, Seq: h.Seq, Index: len(receipts), Time: h.Slot * slotMS}
+			r := wire.Receipt{Purchase: p.Purchase, Signer: p.Signer, ID: p.IDOn(c.network.ChainID), Lane: s.Lane, Seq: h.Seq, Index: len(receipts), Time: h.Slot * slotMS}
 			c.inclusions[p.Encoded] = append(c.inclusions[p.Encoded], s.Acceptance)
 			if p.Decision != nil {
 				receipts = append(receipts, c.executeAct(r, *p.Decision, h))
@@ -155,6 +156,7 @@ func (c *checker) extend(line int, partial wire.Partial) {
 				continue
 			}
 			receipts = append(receipts, c.execute(r, h.Slot))
+			c.countKeys(receipts[r.Index])
 			c.Counts[strings.TrimSpace("executed: "+receipts[r.Index].Outcome+" "+receipts[r.Index].Reason)]++
 		}
 	}
@@ -257,7 +259,7 @@ func (m *model) execute(r wire.Receipt, slot uint64) wire.Receipt {
 	case used:
 		r.Outcome = "duplicate"
 	default:
-		if r.Outcome, r.Reason = m.decideOnce(r, legs, slot); r.Outcome != "void" {
+		if r.Outcome, r.Reason = m.decideSigned(r, legs, slot); r.Outcome != "void" {
 			m.settled[r.ID] = r
 			m.used.Add(r)
 		}

@@ -50,10 +50,19 @@ func (m *model) placeHold(r wire.Receipt, slot uint64) (reason string) {
 	return reason
 }
 
+// holdFor returns the open hold that a capture or a release may use, or nil.
+func (m *model) holdFor(r wire.Receipt, slot uint64) *openHold {
+	h := m.holds[r.Sale().Hold]
+	if h == nil || 2*h.terms.Deadline <= slot || h.Payer != r.Sale().From || h.Payee != r.Payee {
+		return nil
+	}
+	return h
+}
+
 func (m *model) useHold(r wire.Receipt, legs []wire.Leg, slot uint64) (reason string) {
 	terms, taken := r.Sale(), wire.Total(legs)
-	h := m.holds[terms.Hold]
-	if h == nil || 2*h.terms.Deadline <= slot || h.Payer != terms.From || h.Payee != r.Payee {
+	h := m.holdFor(r, slot)
+	if h == nil {
 		return "hold_closed"
 	}
 	staysOpen := terms.KeepOpen && taken < h.held
@@ -71,13 +80,22 @@ func (m *model) useHold(r wire.Receipt, legs []wire.Leg, slot uint64) (reason st
 	return ""
 }
 
+// due is the least that a capture of so much must give to a payee.
+func (h *openHold) due(payee wire.Bytes, taken uint64) (due uint64) {
+	for _, part := range h.terms.Parts {
+		if part.Payee == payee {
+			high, low := bits.Mul64(part.Amount, min(taken, h.terms.Price))
+			if due, _ = bits.Div64(high, low, h.terms.Price); part.Amount%10_000 == 0 {
+				due -= due % 10_000
+			}
+		}
+	}
+	return due
+}
+
 func (h *openHold) partsArePaidBy(legs []wire.Leg) bool {
 	return !slices.ContainsFunc(h.terms.Parts, func(part wire.Part) bool {
-		high, low := bits.Mul64(part.Amount, wire.Total(legs))
-		due, _ := bits.Div64(high, low, h.terms.Price)
-		if part.Amount%10_000 == 0 {
-			due -= due % 10_000
-		}
+		due := h.due(part.Payee, wire.Total(legs))
 		return due > 0 && !slices.ContainsFunc(legs, func(leg wire.Leg) bool { return leg.To == part.Payee && leg.Amount >= due })
 	})
 }

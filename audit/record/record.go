@@ -22,6 +22,7 @@ type Config struct {
 	Thin       int // divides the subscribers' shares, for a chain that carries much other load
 
 	Governed bool          // adds acts, refunds and balance proofs; the genesis must name the Operators
+	Keys     bool          // adds keys with budgets, revocations and guardians
 	Freezes  bool          // adds freezes, seizures and passkeys; it needs Governed
 	Dormant  int           // how many dormant accounts the genesis has
 	Surge    *atomic.Int64 // if set, how many more shoppers come with each scheduled one
@@ -65,6 +66,9 @@ func Run(ctx context.Context, config Config, log *Log, during func() error) erro
 	r.watch(watching, &watchers)
 	shopping, stopShopping := context.WithCancel(ctx)
 	shoppers.Go(func() { r.traffic(ctx, shopping, &shoppers) })
+	if r.Keys {
+		r.keyholders(ctx, shopping, &shoppers)
+	}
 	if r.Governed && r.Freezes {
 		shoppers.Go(func() { r.court(ctx, shopping, &shoppers) })
 	}

@@ -102,6 +102,7 @@ type Acceptance struct {
 // Receipt is one execution of a payment, and its place.
 type Receipt struct {
 	Purchase
+	Signer  Bytes  `json:"signer,omitzero"`
 	ID      Bytes  `json:"id"`
 	Lane    int    `json:"lane"`
 	Outcome string `json:"outcome"`

@@ -76,6 +76,7 @@ func signedBy(key, digest, signature Bytes) bool {
 type Key struct {
 	private ed25519.PrivateKey
 	passkey *ecdsa.PrivateKey
+	account Bytes // set if it signs for another than its own
 }
 
 // TestKey derives a key that anyone can derive again from the name.
@@ -150,6 +151,9 @@ func (k Key) Sign(chain Bytes, p Purchase, lane int, nonce uint64) Bytes {
 	if k.passkey != nil {
 		opening = k.endorse(chain, p)
 	}
+	if k.account != "" {
+		opening = u8(int(opening[0])+forAccount) + k.account + opening[1:]
+	}
 	return chain + u8(lane) + opening + k.Public() + u64(nonce) + p.terms() + Bytes(signature)
 }
 
@@ -162,6 +166,7 @@ func (k Key) SignSubBlock(unsigned Bytes) Bytes {
 type Payment struct {
 	Purchase
 	Encoded     Bytes
+	Signer      Bytes // set if the key is not the payer's first
 	Lane        int
 	Decision    *Act // set if the payment wraps an act
 	key         Bytes
@@ -210,7 +215,9 @@ func (d *decoder) number(size int) (n uint64) {
 func (d *decoder) body(chain Bytes, lane int) Payment {
 	start := d.rest
 	var endorsed *endorsement
-	switch code := d.number(1); code {
+	code := d.number(1)
+	account := d.take(20 * int(code/forAccount))
+	switch code %= forAccount; code {
 	case 1:
 	case p256Body, webAuthnBody:
 		endorsed = d.endorsement(code == webAuthnBody)
@@ -223,6 +230,9 @@ func (d *decoder) body(chain Bytes, lane int) Payment {
 	p.Purchase = Purchase{Payer: address(p.key), Payee: d.take(20), Amount: d.number(8), Expiry: d.number(4), Salt: d.take(8)}
 	if p.endorsement = endorsed; endorsed != nil {
 		p.Payer = address(endorsed.key)
+	}
+	if account != "" {
+		p.Signer, p.Payer = p.Payer, account
 	}
 	length := int(d.number(1))
 	if length == detailsMarker {

@@ -74,7 +74,7 @@ func Contents(subBlocks []SubBlock, marks []Mark) Bytes {
 	for _, m := range marks {
 		lists += u64(m.Epoch) + u64(m.Number)
 	}
-	return hash(tagContents, lists)[:16] + zeros(16)
+	return hash(tagContents, lists)[:16] + signers(subBlocks)
 }
 
 func (r Receipt) outcome() int {

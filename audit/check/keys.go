@@ -1,0 +1,214 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"kestrel/audit/wire"
+)
+
+type accountKey struct {
+	wire.Grant
+	spent, since uint64
+	isRoot       bool
+}
+
+func (k accountKey) isOwner() bool {
+	return k.Rights == wire.MayAll && k.Expires|k.MaxPayment|k.Budget == 0 && k.Payees == nil
+}
+
+func (k accountKey) bars(payee wire.Bytes) bool {
+	return k.Payees != nil && !slices.Contains(k.Payees, payee)
+}
+
+// exceededBy says whether a grant, if it is one, allows something that the key's does not.
+func (k accountKey) exceededBy(g wire.Grant) bool {
+	beyond := func(limit, own uint64) bool { return own != 0 && (limit == 0 || limit > own) }
+	return g.Rights != 0 && (g.Rights&^k.Rights != 0 || beyond(g.Expires, k.Expires) || beyond(g.MaxPayment, k.MaxPayment) ||
+		k.Payees != nil && g.Payees == nil || slices.ContainsFunc(g.Payees, k.bars))
+}
+
+func (k accountKey) at(now uint64) accountKey {
+	start := k.since
+	if date := time.Unix(int64(now), 0).UTC(); k.Period == math.MaxUint32 {
+		start = now - now%86_400 - uint64(date.Day()-1)*86_400
+	} else if k.Period > 0 {
+		start = now - (now-k.since)%k.Period
+	}
+	if start > k.since {
+		k.spent, k.since = 0, start
+	}
+	return k
+}
+
+// A pending change takes effect when it is due, unless that is zero.
+type pending struct {
+	wire.KeyChange
+	due uint64
+}
+
+type keyring struct {
+	version                uint64
+	keys                   map[wire.Bytes]accountKey
+	guardian               wire.KeyChange
+	stopped                bool
+	recovery, nextGuardian pending
+}
+
+func onlyKey(address wire.Bytes) map[wire.Bytes]accountKey {
+	return map[wire.Bytes]accountKey{address: {Grant: wire.Grant{Rights: wire.MayAll}, isRoot: true}}
+}
+
+// keyring returns a copy, with all that is due carried out.
+func (m *model) keyring(account wire.Bytes, now uint64) keyring {
+	ring, changed := m.keyrings[account]
+	if ring.keys = maps.Clone(ring.keys); !changed {
+		ring.keys = onlyKey(account)
+	}
+	if due := ring.nextGuardian.due; due != 0 && due <= now {
+		ring = keyring{version: ring.version, keys: ring.keys, guardian: ring.nextGuardian.KeyChange}
+	}
+	if due := ring.recovery.due; due != 0 && due <= now {
+		ring.keys, ring.stopped, ring.recovery = onlyKey(ring.recovery.Key), false, pending{}
+	}
+	for address, key := range ring.keys {
+		ring.keys[address] = key.at(now)
+	}
+	return ring
+}
+
+// decideSigned is decideOnce for a purchase whose key may have no authority.
+func (m *model) decideSigned(r wire.Receipt, legs []wire.Leg, slot uint64) (outcome, reason string) {
+	now, address := slot/2, cmp.Or(r.Signer, r.Payer)
+	ring, right := m.keyring(r.Payer, now), rightFor(r.Purchase)
+	key, known := ring.keys[address]
+	change, isChange := r.KeyChange()
+	resigns := change.Code == wire.RevokeKey && change.Key == address
+	if !known || key.Expires-1 < now || key.Rights&right == 0 && !resigns || ring.stopped && (right != wire.MayManage || !key.isOwner()) {
+		return "void", ""
+	}
+	if isChange {
+		return m.changeKeys(r, key, now)
+	}
+	spending := m.spending(r, legs, slot)
+	total := wire.Total(spending)
+	if slices.ContainsFunc(spending, func(leg wire.Leg) bool { return leg.Amount > 0 && key.bars(leg.To) }) ||
+		key.MaxPayment > 0 && total > key.MaxPayment || key.Budget > 0 && total > key.Budget-min(key.spent, key.Budget) {
+		return "void", ""
+	}
+	if outcome, reason = m.decideOnce(r, legs, slot); outcome == "paid" && key.Budget > 0 {
+		key.spent += total
+		ring.keys[address], m.keyrings[r.Payer] = key, ring
+	}
+	return outcome, reason
+}
+
+func rightFor(p wire.Purchase) uint64 {
+	switch change, isChange := p.KeyChange(); {
+	case change.Code >= wire.StopAccount:
+		return wire.MayGuard
+	case isChange:
+		return wire.MayManage
+	case p.Details.Kind == "capture", p.Details.Kind == "release":
+		return wire.MayCapture
+	case p.Refunds != "":
+		return wire.MayRefund
+	}
+	return wire.MayPay
+}
+
+func (m *model) spending(r wire.Receipt, legs []wire.Leg, slot uint64) (spent []wire.Leg) {
+	switch r.Details.Kind {
+	case "hold":
+		for _, part := range r.Sale().Parts {
+			spent = append(spent, wire.Leg{To: part.Payee, Amount: part.Amount})
+		}
+		return append(spent, wire.Leg{To: r.Payee, Amount: r.Sale().Price - wire.Total(spent)})
+	case "capture":
+		if h := m.holdFor(r, slot); h != nil {
+			for _, leg := range legs[1:] {
+				leg.Amount -= min(leg.Amount, h.due(leg.To, wire.Total(legs)))
+				spent = append(spent, leg)
+			}
+		}
+		return spent
+	}
+	return legs
+}
+
+func (m *model) changeKeys(r wire.Receipt, signer accountKey, now uint64) (outcome, reason string) {
+	change, _ := r.KeyChange()
+	ring := m.keyring(r.Payee, now)
+	allowed := !change.NamesVersion() || change.Version == ring.version
+	switch {
+	case change.Code >= wire.StopAccount:
+		allowed = allowed && ring.guardian.Guardian == r.Payer
+	case change.Code >= wire.SetGuardian:
+		allowed = allowed && signer.isOwner()
+	default:
+		allowed = allowed && ring.grant(change, signer, now)
+	}
+	switch {
+	case !allowed:
+		return "void", ""
+	case m.balances[r.Payee] == nil:
+		return "declined", "insufficient_funds"
+	}
+	ring.guard(change, now)
+	ring.version++
+	m.keyrings[r.Payee], m.hasRecords = ring, true
+	return "paid", ""
+}
+
+// grant authorizes or revokes a key, and says whether the signer may.
+func (ring *keyring) grant(change wire.KeyChange, signer accountKey, now uint64) bool {
+	old := ring.keys[change.Key]
+	delete(ring.keys, change.Key)
+	has := func(is func(accountKey) bool) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(ring.keys)), is)
+	}
+	most := 64
+	if has(func(k accountKey) bool { return k.isRoot }) {
+		most++
+	}
+	if key := (accountKey{Grant: change.Grant, since: now}); change.Code == wire.AuthorizeKey {
+		if len(ring.keys) == most {
+			maps.DeleteFunc(ring.keys, func(_ wire.Bytes, k accountKey) bool { return k.Expires-1 < now })
+		}
+		if old.Budget > 0 && old.Period == key.Period {
+			key.spent, key.since = old.spent, old.since
+		}
+		ring.keys[change.Key] = key
+	}
+	return !signer.exceededBy(old.Grant) && !signer.exceededBy(change.Grant) && has(accountKey.isOwner) && len(ring.keys) <= most
+}
+
+func (ring *keyring) guard(change wire.KeyChange, now uint64) {
+	switch later := (pending{change, now + ring.guardian.Delay}); change.Code {
+	case wire.SetGuardian:
+		if ring.recovery, ring.nextGuardian = (pending{}), later; !ring.stopped {
+			ring.guardian, ring.nextGuardian = change, pending{}
+		}
+	case wire.CancelRecovery:
+		ring.recovery = pending{}
+	case wire.StopAccount:
+		ring.stopped = true
+	case wire.ResumeAccount:
+		ring.stopped, ring.recovery = false, pending{}
+	case wire.RecoverAccount:
+		if ring.recovery.Key != change.Key {
+			ring.recovery = later
+		}
+	}
+}
+
+func (c *checker) countKeys(r wire.Receipt) {
+	if _, isChange := r.KeyChange(); isChange {
+		c.Counts["executed: "+r.Details.Kind+" "+r.Outcome]++
+	} else if r.Signer != "" {
+		c.Counts["executed: by an added key "+r.Outcome]++
+	}
+}
