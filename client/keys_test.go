@@ -2,14 +2,10 @@ package client_test
 
 import (
 	"context"
-	"crypto/ecdsa"
 	"errors"
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/ethereum/go-ethereum/accounts"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -251,35 +247,5 @@ func TestAnOwnerEndsAStopOnlyAfterTheDelayButThenWhateverTheGuardianDoes(t *test
 		time.Sleep(delay)
 		f.gives(nil)(f.pay(f.owner, 1))
 		f.gives(chain.NotGuardian)(f.StopAccount(f.ctx, guardian, f.account, chain.Locked))
-	})
-}
-
-type ethereumWallet struct{ *ecdsa.PrivateKey }
-
-func (w ethereumWallet) Account() chain.Address {
-	return chain.Address(crypto.PubkeyToAddress(w.PublicKey))
-}
-
-func (w ethereumWallet) SignPayment(p *chain.Payment) error {
-	signature, err := crypto.Sign(accounts.TextHash([]byte(p.EthereumMessage())), w.PrivateKey)
-	if err == nil {
-		signature[64] += 27
-		p.SetEthereumSignature(w.Account(), [65]byte(signature))
-	}
-	return err
-}
-
-func TestAnEthereumWalletChangesItsAccountsKeys(t *testing.T) {
-	testKeys(t, func(t *testing.T, f keysFixture) {
-		wallet := ethereumWallet{crypto.ToECDSAUnsafe([]byte{31: 7})}
-		gift := f.prepare(f.Genesis.Network.Reserve+10, 0)
-		gift.Payee = wallet.Account()
-		f.gives(nil)(f.Pay(f.ctx, f.owner, gift, chain.Locked))
-		f.owner, f.account = wallet, wallet.Account()
-		f.add(1, chain.Grant{Rights: chain.AllRights})
-		f.gives(nil)(f.RevokeKey(f.ctx, wallet, f.account, chain.Locked))
-		keys, err := f.Keys(f.ctx, f.account, chain.Locked)
-		must(t, err)
-		equal(t, len(keys.Keys), 1)
 	})
 }

@@ -8,6 +8,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/state/ethtx"
 )
 
 func TestTheExamplesOfKeys(t *testing.T) {
@@ -28,4 +32,37 @@ func TestTheExamplesOfKeys(t *testing.T) {
 		})
 	}
 	examples.Wait()
+}
+
+func TestARevokedEthereumKeyCannotTransfer(t *testing.T) {
+	n, laptop := startEthereumNet(t), chain.NewKey([32]byte{1})
+	wallet := ethtx.Wallet{Key: n.fund(10 * chain.Unit)}
+	c := must(client.Connect(n.ctx, client.Config{URLs: n.Validators}))
+	defer c.Close()
+	must(c.AuthorizeKey(n.ctx, wallet, laptop.Account(), chain.Grant{Rights: chain.AllRights}, chain.Final))
+	must(c.RevokeKey(n.ctx, client.OnBehalfOf(wallet.Account(), laptop), wallet.Account(), chain.Final))
+	must(c.ProvenBalance(n.ctx, wallet.Account())) // This takes a block, so even a slow lane has the revocation.
+	n.refused(n.nodes[0], n.sign(wallet.Key, 0, addressOf(n.rich), chain.Unit), "revoked")
+}
+
+func TestThePreviousReleasesTillVerifiesWhatAnAddedKeyPays(t *testing.T) {
+	previous := previousRelease(t)
+	takeTurn(t)
+	network := startDevnet(t, "--validators", "3", "--readers", "1")
+	run := func(path string, arguments ...string) string {
+		c := command(t, append(arguments, "--node", network.Readers[0])...)
+		c.Path, c.Dir = path, filepath.Join(network.Dir, "keys")
+		output, err := c.Output()
+		if err != nil {
+			t.Fatalf("%v: %v:\n%s", arguments, err, output)
+		}
+		return string(output)
+	}
+	run(program, "key", "authorize", "account-1.key", "--key", "account-0.key", "--may", "pay", "--limit", "50", "--per", "24h")
+	request := regexp.MustCompile(`kestrel:\S+`).FindString(run(previous, "request", "--to", "account-2.key", "--amount", "5"))
+	run(program, "pay", request, "--key", "account-1.key", "--from", "account-0.key")
+	run(previous, "receipt", request)
+	if rows := run(previous, "statement", "account-0.key"); !strings.Contains(rows, ",-5.00,") {
+		t.Error(rows)
+	}
 }

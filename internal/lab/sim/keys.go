@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"github.com/ethereum/go-ethereum/accounts"
-	"github.com/ethereum/go-ethereum/crypto"
-
 	"kestrel/chain"
+	"kestrel/internal/state/ethtx"
 )
 
 // stormyKeys is a storm, at times with a successor, in which keys are added, raced through many lanes, and revoked. It runs only if asked for.
@@ -86,14 +84,7 @@ func (w *world) firstKey(account int) func(*chain.Payment) error {
 	if account < accountCount {
 		return w.accountKeys[account].SignPayment
 	}
-	return func(p *chain.Payment) error {
-		signature, err := crypto.Sign(accounts.TextHash([]byte(p.EthereumMessage())), w.ethereumKeys[account-accountCount])
-		if err == nil {
-			signature[64] += 27
-			p.SetEthereumSignature(p.Payer, [65]byte(signature))
-		}
-		return err
-	}
+	return ethtx.Wallet{Key: w.ethereumKeys[account-accountCount]}.SignPayment
 }
 
 func (w *world) submitSigned(purchase chain.Purchase, sign func(*chain.Payment) error) {
