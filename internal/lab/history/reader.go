@@ -92,7 +92,7 @@ func (r *reader) next() (Record, error) {
 	}
 	record, c := kinds[kind].blank(), codec{in: chain.NewDecoder(r.body)}
 	c.code(record)
-	if kind == KindOpening || kind == KindLater || kind == KindPartial {
+	if kind == KindEpochs || kind == KindOpening || kind == KindLater || kind == KindPartial {
 		r.body = nil // these point into it
 	}
 	if err := c.in.Finish(); err != nil {
