@@ -55,8 +55,19 @@ func (s *Service) account(ctx context.Context, address chain.Address, t tag) (ch
 	case t.level == chain.Locked:
 		s.awaitLock(ctx, address)
 	}
-	account, _, _ := s.Replica.Account(address, t.level)
+	account, _ := s.withHeld(address, t.level)
 	return account, nil
+}
+
+// withHeld counts an account's held money in its balance. Only that sum can be traced back, since an expiry has no receipt.
+func (s *Service) withHeld(address chain.Address, level chain.Level) (chain.Account, chain.Position) {
+	for {
+		account, _, at := s.Replica.Account(address, level)
+		if standing, _, also := s.Replica.Standing(address, level); also == at {
+			account.Balance += standing.Held
+			return account, at
+		}
+	}
 }
 
 // awaitLock lets a provisional change to an account become locked. The client
@@ -71,7 +82,7 @@ func (s *Service) awaitLock(ctx context.Context, address chain.Address) {
 
 // earlierAccount undoes receipts, from the latest locked block back to seq.
 func (s *Service) earlierAccount(ctx context.Context, address chain.Address, seq uint64) (chain.Account, error) {
-	account, _, at := s.Replica.Account(address, chain.Locked)
+	account, at := s.withHeld(address, chain.Locked)
 	if at.Seq-seq > mostUndone {
 		return account, fmt.Errorf("historical state is not available: this node reads accounts up to %d blocks back", mostUndone)
 	}

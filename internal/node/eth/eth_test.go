@@ -31,8 +31,10 @@ type fixture struct {
 	submitted chan *chain.Payment
 }
 
-func newFixture() *fixture {
-	f := &fixture{network: chaintest.NewNetwork(3, 2, 3_600_000_000), submitted: make(chan *chain.Payment, 100)}
+func newFixture() *fixture { return newFixtureIn(0) }
+
+func newFixtureIn(protocol chain.Protocol) *fixture {
+	f := &fixture{network: chaintest.NewNetworkIn(protocol, 3, 2, 3_600_000_000), submitted: make(chan *chain.Payment, 100)}
 	f.node = f.network.NewNode(replica.Options{})
 	f.node.Finalize(f.network.Fund(0, 10))
 	lastSlot := f.network.Slot + 1
@@ -267,6 +269,21 @@ func TestTheZeroAddressNeverHadMoney(t *testing.T) {
 		f.node.FinalizeActs(f.network.Act(1, &chain.Redeem{Issuer: issuer, Amount: 100}, key))
 		for seq := range f.node.Tips().Locked.Seq {
 			expect(t, f.ask("eth_getBalance", chain.Address{}, hexutil.Uint64(seq)), `"0x0"`)
+		}
+	})
+}
+
+func TestABalanceAtABlockStaysTheSameWhenHoldsComeAndGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureIn(chain.LatestProtocol)
+		hold, _ := f.network.Purchase(0, 1, 500).WithSale(chain.Sale{HoldUntil: f.network.Slot.Second() + 2})
+		told := map[uint64]string{}
+		for _, block := range [][]chain.Purchase{nil, {hold}, nil, nil, nil} {
+			seq := f.node.Finalize(block...).Header.Seq
+			told[seq] = f.ask("eth_getBalance", hold.Payer, "latest")
+		}
+		for seq, then := range told {
+			expect(t, f.ask("eth_getBalance", hold.Payer, hexutil.Uint64(seq)), then)
 		}
 	})
 }

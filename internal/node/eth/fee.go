@@ -71,7 +71,8 @@ func (s *Service) estimateGas(ctx context.Context, args arguments) (any, error) 
 	if err != nil || call.From == nil {
 		return hexutil.Uint64(chain.TransferGas), err
 	}
-	payer, err := s.account(ctx, chain.Address(*call.From), tag{level: chain.Provisional})
+	_, err = s.resolve(ctx, tag{level: chain.Provisional})
+	payer, _, _ := s.Replica.Account(chain.Address(*call.From), chain.Provisional)
 	if err == nil && amount > payer.Balance {
 		err = fmt.Errorf("insufficient funds for gas * price + value: address %v have %d want %d", call.From, payer.Balance.Wei(), amount.Wei())
 	}

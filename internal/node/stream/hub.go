@@ -110,7 +110,13 @@ func (h *Hub) publish(n *notice) {
 
 // serve encodes the body if that is nil.
 func (h *Hub) serve(a *audience, n *notice, body []byte) {
+	misread := a.misread(a.matches)
 	for member := range a.members {
+		if misread != nil {
+			h.remove(member)
+			member.tell(h.told.closing(misread, n.event.Stale), nil)
+			continue
+		}
 		if member.subscriber.socket.Full() {
 			h.evict(member, n.event.Stale)
 			continue

@@ -3,6 +3,7 @@ package stream
 import (
 	"sync/atomic"
 
+	"kestrel/api"
 	"kestrel/chain"
 )
 
@@ -46,4 +47,18 @@ func (f *filter) readable(r *chain.Receipt) *chain.Receipt {
 		r.Act = nil
 	}
 	return r
+}
+
+// misread returns the error that stops an index of the previous release before a payment which it would book wrongly for good.
+// It knows an index by its signed subscription to more than a till's one account.
+func (f *filter) misread(matches func() []match) *api.Error {
+	if !f.previousRelease || !f.signed || len(f.accounts) == 1 {
+		return nil
+	}
+	for _, m := range matches() {
+		if r := &m.frame.Receipts[m.index]; r.Outcome == chain.Paid && (r.Total() != r.Amount || r.IsCapture()) {
+			return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: block %d has a split or a hold, which it cannot read", m.frame.Header.Block)
+		}
+	}
+	return nil
 }

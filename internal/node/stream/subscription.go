@@ -128,6 +128,10 @@ func (s *Subscription) step() bool {
 	}
 	hub.replayed.keep(s, step.Frame)
 	matches := s.scan(n.frames)
+	if misread := s.misread(func() []match { return matches }); misread != nil {
+		s.close(misread, stale)
+		return false
+	}
 	if len(matches)*encode.ReceiptSize > socket.Allowance && (hub.config.Backlogs.Exhausted() || s.subscriber.socket.Rationed()) {
 		return false
 	}
