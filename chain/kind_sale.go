@@ -18,7 +18,7 @@ var saleKind = Kind{
 	Check:   func(p *Purchase) error { return cmp.Or(checkPaidParts(p, p.saleTerms().parts), checkAttempt(p)) },
 	Execute: payOnce,
 	Leg: func(r *Receipt, i int) (Posting, bool) {
-		return r.saleTerms().parts.leg(Posting{From: r.Payer, To: r.Payee, Amount: r.Amount}, i)
+		return r.saleParts().leg(Posting{From: r.Payer, To: r.Payee, Amount: r.Amount}, i)
 	},
 }
 

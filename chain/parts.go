@@ -54,8 +54,8 @@ func (f *fields) parts() encodedParts {
 func (e encodedParts) len() int { return len(e) / partSize }
 
 func (e encodedParts) at(i int) Part {
-	f := fields{rest: string(e[i*partSize:])}
-	return Part{Payee: f.address(), Amount: Amount(f.uint64())}
+	part := []byte(e[i*partSize:][:partSize])
+	return Part{Payee: Address(part), Amount: Amount(be.Uint64(part[len(Address{}):]))}
 }
 
 func (e encodedParts) list() (parts []Part) {

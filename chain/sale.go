@@ -82,7 +82,7 @@ func (p *Purchase) Sale() Sale {
 func (p *Purchase) Total() Amount {
 	switch p.Details.code() {
 	case saleCode:
-		return addCapped(p.Amount, p.saleTerms().parts.sum())
+		return addCapped(p.Amount, p.saleParts().sum())
 	case holdCode:
 		return p.saleTerms().held
 	case captureCode:
@@ -104,6 +104,15 @@ func (p *Purchase) saleTerms() (terms saleTerms) {
 		terms, _ = readSale(p.Details.Data())
 	}
 	return terms
+}
+
+// saleParts returns the parts of a sale or a hold without reading its other terms. Each leg needs them.
+func (p *Purchase) saleParts() encodedParts {
+	details := p.Details.Data()
+	if details[0]&saleHasParts == 0 {
+		return ""
+	}
+	return encodedParts(details[2:][:int(details[1])*partSize])
 }
 
 func readSale(details string) (terms saleTerms, ok bool) {

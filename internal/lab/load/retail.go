@@ -43,7 +43,8 @@ const (
 // Retail is what the retail mix adds to an order. It is zero in the plain mix.
 type Retail struct {
 	Kind OrderKind
-	// Fee gives a hundredth of the amount to the fee account, and ByAddedKey has the payer's second key sign.
+	// Fee says that it pays a shop's request, which can be paid once and gives a hundredth of the amount to the fee account.
+	// ByAddedKey has the payer's second key sign.
 	Fee, ByAddedKey bool
 	// Origin is the hold or the sale that a capture, a release or a refund is about. Its payee is this order's payer.
 	Origin Origin

@@ -10,10 +10,13 @@ import (
 )
 
 // How long the mix's holds last beyond their purchase's expiry, and its keys' period, in seconds.
-const holdSeconds, forgottenHoldSeconds, budgetSeconds = 3600, 0, 86_400
+const holdSeconds, forgottenHoldSeconds, budgetSeconds = 3600, 1, 86_400
 
 // retailTerms adds to an order's plain terms what the retail mix asks for.
 func (l *Load) retailTerms(order *Order, plain chain.Purchase) (terms chain.Purchase) {
+	if order.Fee {
+		copy(plain.Salt[:], chain.RequestMark)
+	}
 	var err error
 	switch order.Kind {
 	case SaleOrder:
