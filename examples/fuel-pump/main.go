@@ -4,41 +4,19 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"io"
-	"log"
-	"os"
 	"time"
 
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/examples/demo"
 )
 
-func main() {
-	if len(os.Args) != 2 {
-		log.Fatal("usage: fuel-pump DRIVER_KEY_FILE")
-	}
-	if err := onDevnet(context.Background(), os.Args[1]); err != nil {
-		log.Fatal(err)
-	}
-}
-
-func onDevnet(ctx context.Context, keyFile string) error {
-	driver, err := client.LoadKey(keyFile)
-	if err != nil {
-		return err
-	}
-	kestrel, err := client.Connect(ctx, client.Config{URLs: []string{"http://127.0.0.1:7400"}})
-	if err != nil {
-		return err
-	}
-	defer kestrel.Close()
-	return refuel(ctx, kestrel, &client.Index{URL: "http://127.0.0.1:7600"}, driver, os.Stdout)
-}
+func main() { demo.Main(refuel) }
 
 func refuel(ctx context.Context, kestrel *client.Client, index *client.Index, driver chain.PrivateKey, out io.Writer) error {
-	station := newKey()
+	station := demo.NewKey()
 	request, err := kestrel.NewRequest(ctx, client.Sale{Payee: station.Account(), Amount: 80 * chain.Unit, Reference: "pump 4", HoldFor: 30 * time.Minute})
 	if err != nil {
 		return err
@@ -78,10 +56,4 @@ func refuel(ctx context.Context, kestrel *client.Client, index *client.Index, dr
 		fmt.Fprintf(out, "The driver has %v available, and %v held.\n", left.Balance, left.Held)
 	}
 	return err
-}
-
-func newKey() chain.PrivateKey {
-	var seed [32]byte
-	_, _ = rand.Read(seed[:]) // It never fails.
-	return chain.NewKey(seed)
 }

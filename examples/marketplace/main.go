@@ -4,40 +4,18 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"io"
-	"log"
-	"os"
 
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/examples/demo"
 )
 
-func main() {
-	if len(os.Args) != 2 {
-		log.Fatal("usage: marketplace BUYER_KEY_FILE")
-	}
-	if err := onDevnet(context.Background(), os.Args[1]); err != nil {
-		log.Fatal(err)
-	}
-}
-
-func onDevnet(ctx context.Context, keyFile string) error {
-	buyer, err := client.LoadKey(keyFile)
-	if err != nil {
-		return err
-	}
-	kestrel, err := client.Connect(ctx, client.Config{URLs: []string{"http://127.0.0.1:7400"}})
-	if err != nil {
-		return err
-	}
-	defer kestrel.Close()
-	return sell(ctx, kestrel, &client.Index{URL: "http://127.0.0.1:7600"}, buyer, os.Stdout)
-}
+func main() { demo.Main(sell) }
 
 func sell(ctx context.Context, kestrel *client.Client, index *client.Index, buyer chain.PrivateKey, out io.Writer) error {
-	seller, platform, processor := newKey(), newKey(), newKey()
+	seller, platform, processor := demo.NewKey(), demo.NewKey(), demo.NewKey()
 	request, err := kestrel.NewRequest(ctx, client.Sale{Payee: seller.Account(), Amount: 50 * chain.Unit, Reference: "two lamps", Parts: []chain.Part{
 		{Payee: platform.Account(), Amount: 5 * chain.Unit},
 		{Payee: processor.Account(), Amount: chain.Unit},
@@ -77,10 +55,4 @@ func sell(ctx context.Context, kestrel *client.Client, index *client.Index, buye
 		fmt.Fprintf(out, "The processor keeps %v.\n", fees.Balance)
 	}
 	return err
-}
-
-func newKey() chain.PrivateKey {
-	var seed [32]byte
-	_, _ = rand.Read(seed[:]) // It never fails.
-	return chain.NewKey(seed)
 }

@@ -130,6 +130,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 				c.tallyFreezes(new(signed.Unexecuted()), h.Seq)
 			}
 			c.model.Apply(&entry.Effect)
+			c.figures.countKinds(signed, entry.Outcome)
 			c.add(entry)
 			c.settled.add(signed.ID, h.Seq, len(receipts), entry.Outcome)
 			receipts = append(receipts, chain.Receipt{ID: signed.ID, Purchase: signed.Purchase, Signer: signed.Signer, Lane: sub.Lane, Outcome: entry.Outcome, Reason: entry.Reason})

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"kestrel/chain"
 )
 
 // A Promise is one of the ten that Kestrel makes.
@@ -65,15 +67,18 @@ type Report struct {
 
 // Figures say how much was checked, and measure what depends on the machine's speed.
 type Figures struct {
-	Blocks     uint64 `json:"blocks"`
-	Payments   int    `json:"payments"`
-	Sends      int    `json:"sends"`
-	Events     int    `json:"events"`
-	Answers    int    `json:"answers"`
-	Balances   int    `json:"balances"`
-	Tips       int    `json:"tips"`
-	StateRoots int    `json:"state_roots"`
-	Faults     int    `json:"faults"`
+	Blocks   uint64 `json:"blocks"`
+	Payments int    `json:"payments"`
+	// Captures and ByAddedKeys count such payments among the paid ones.
+	Captures    int `json:"captures,omitzero"`
+	ByAddedKeys int `json:"by_added_keys,omitzero"`
+	Sends       int `json:"sends"`
+	Events      int `json:"events"`
+	Answers     int `json:"answers"`
+	Balances    int `json:"balances"`
+	Tips        int `json:"tips"`
+	StateRoots  int `json:"state_roots"`
+	Faults      int `json:"faults"`
 	// Dropped counts acceptances that the chain does not hold, and Revocations the events of that type.
 	Dropped     int `json:"dropped"`
 	Revocations int `json:"revocations"`
@@ -82,6 +87,15 @@ type Figures struct {
 	SlowestVerdictMS int64 `json:"slowest_verdict_ms"`
 	// LongestHaltMS is the longest run of slots without a block while a majority was up.
 	LongestHaltMS int64 `json:"longest_halt_ms"`
+}
+
+func (f *Figures) countKinds(p *chain.Payment, outcome chain.Outcome) {
+	if outcome == chain.Paid && p.IsCapture() {
+		f.Captures++
+	}
+	if outcome == chain.Paid && p.Signer != (chain.Address{}) {
+		f.ByAddedKeys++
+	}
 }
 
 func (f Figures) String() string {

@@ -26,6 +26,12 @@ type report struct {
 		Site        int
 		Provisional struct{ P50 *float64 } `json:"provisional_ms"`
 	}
+	Check struct {
+		Figures struct {
+			Captures    int
+			ByAddedKeys int `json:"by_added_keys"`
+		}
+	}
 	Proven  *struct{ Epoch int }
 	Setting struct{ Began time.Time }
 	Faults  []struct {
@@ -114,6 +120,15 @@ func TestTransfersSurviveAProposersDeath(t *testing.T) {
 		"faults": [{"at": "2s", "do": "kill", "target": "proposer", "after_partial": 3, "for": "2s"}]}`)
 	output := run(t, "bench", "--json", "--seed", "1", "--eth-share", "0.5", "--scenario", scenario)
 	if r := soundReport(t, output); r.Offered != 800 || r.Paid < 400 {
+		t.Errorf("got %s", output)
+	}
+}
+
+func TestTheRetailMixSurvivesAProposersDeath(t *testing.T) {
+	takeTurn(t)
+	scenario := scenarioWith(t, `{"at": "2s", "do": "kill", "target": "proposer", "after_partial": 3, "for": "2s"}`)
+	output := run(t, "bench", "--json", "--seed", "1", "--mix", "retail", "--scenario", scenario)
+	if r := soundReport(t, output); r.Check.Figures.Captures == 0 || r.Check.Figures.ByAddedKeys == 0 {
 		t.Errorf("got %s", output)
 	}
 }

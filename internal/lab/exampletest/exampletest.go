@@ -35,7 +35,7 @@ func Expect(t *testing.T, example Example, want string) {
 		}
 		stopped := make(chan error)
 		go func() { stopped <- index.Run(t.Context(), config) }()
-		t.Cleanup(func() { <-stopped })
+		t.Cleanup(func() { t.Log("the index ended with", <-stopped) })
 
 		var story bytes.Buffer
 		kestrel, err := client.Connect(t.Context(), nodes)
