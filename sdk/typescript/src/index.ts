@@ -12,6 +12,7 @@ export { type Hold, holdKey, readHold } from "./hold.js";
 export { Client, type Config, type Order } from "./client.js";
 export type { LevelOptions, Options, RequestOptions } from "./options.js";
 export * from "./errors.js";
+export { EthereumSigner } from "./ethereum-signer.js";
 export type * from "./index-api.js";
 export { Index } from "./index-client.js";
 export { Key } from "./key.js";

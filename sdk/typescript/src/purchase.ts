@@ -20,6 +20,7 @@ import {
   varint,
 } from "./bytes.js";
 import { MalformedError, SignerError } from "./errors.js";
+import { EthereumSigner, KIND_ETHEREUM } from "./ethereum-signer.js";
 import { Key } from "./key.js";
 import { kindOfTerms } from "./kinds.js";
 import { endorse } from "./p256.js";
@@ -178,6 +179,7 @@ export async function signPaymentAsync(
   const key = bare(signer);
   if (key instanceof Key) return finish(key.sign(digest));
   try {
+    if (key instanceof EthereumSigner) return finish(await key.sign(digest), KIND_ETHEREUM, new Uint8Array());
     if (isP256(key.publicKey)) {
       const { sendKey, credential } = await endorse(
         key,

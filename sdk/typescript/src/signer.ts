@@ -37,8 +37,9 @@ export function addressOf(publicKey: Hex): Address {
   return toHex(hash(Tag.address, fromHex(publicKey, isP256(publicKey) ? 65 : 32)).slice(-20));
 }
 
-/** Returns the address by which receipts and an account's table name a signer's key. */
-export const keyAddress = (signer: Signer): Address => addressOf(signer.publicKey);
+/** Returns the address by which receipts and an account's table name a signer's key. An `EthereumSigner` has only that. */
+export const keyAddress = ({ publicKey }: Signer): Address =>
+  publicKey?.length === 2 + 2 * 20 ? publicKey : addressOf(publicKey);
 
 /** Returns the account that a signer signs for. */
 export const accountOf = (signer: Signer): Address => signer.account ?? keyAddress(signer);

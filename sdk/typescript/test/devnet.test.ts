@@ -62,6 +62,18 @@ test("a mandate is held to its budget, and a guardian recovers the account", pat
   assert.equal((await client.keys.list(account)).root, fresh.address);
 });
 
+test("an Ethereum wallet hands its account to another key", patient, async (t) => {
+  const [client, wallet, laptop] = [await connect(t), devnet.ethereumSigner(), sdk.Key.generate()];
+  const account = sdk.accountOf(wallet);
+  await client.pay(devnet.key(0), client.prepare(order(account, sdk.parseAmount("5"))));
+  await client.keys.authorize(wallet, laptop.address, { rights: sdk.ALL_RIGHTS });
+  await client.keys.revoke(wallet, account);
+  assert.deepEqual(
+    (await client.keys.list(account)).keys.map(({ key }) => key),
+    [laptop.address],
+  );
+});
+
 test("equal orders at one instant are separate purchases", patient, async (t) => {
   const [client, shop] = [await connect(t), sdk.Key.generate().address];
   // Of three made in a row, at least two share their second of expiry.

@@ -11,7 +11,7 @@ import { RLP } from "@ethereumjs/rlp";
 import { secp256k1 } from "@noble/curves/secp256k1.js";
 import { keccak_256 } from "@noble/hashes/sha3.js";
 import { fromHex, toBigInt, toHex } from "../src/bytes.js";
-import { type Hex, Key } from "../src/index.js";
+import { EthereumSigner, type Hex, Key } from "../src/index.js";
 import { repository } from "./vectors.js";
 
 /** A child process, and what it prints. */
@@ -91,6 +91,17 @@ export class Devnet {
   /** Returns the key of a funded account. */
   key(index: number): Key {
     return Key.fromSeed(readFileSync(join(this.folder, "network", "keys", `account-${index}.key`), "utf8"));
+  }
+
+  /** Returns a new Ethereum wallet's signer. */
+  ethereumSigner(): EthereumSigner {
+    const secret = secp256k1.utils.randomSecretKey();
+    const address = toHex(keccak_256(secp256k1.getPublicKey(secret, false).subarray(1)).subarray(12));
+    return new EthereumSigner(address, async (text) => {
+      const digest = keccak_256(Buffer.from(`\x19Ethereum Signed Message:\n${text.length}${text}`));
+      const signature = secp256k1.sign(digest, secret, { prehash: false, format: "recovered" });
+      return toHex(Uint8Array.of(...signature.subarray(1), signature[0]!));
+    });
   }
 
   /** Pays as an Ethereum wallet does, and returns the transaction's hash. Odd nonces make legacy transactions. */
