@@ -28,11 +28,11 @@ type model struct {
 	resumesAt  uint64                           // the least slot of a block that begins with or after it
 	slots      map[wire.Acceptance]uint64       // where each sub-block landed
 	inclusions map[wire.Bytes][]wire.Acceptance // the sub-blocks that hold each payment
-	voidActs   map[wire.Bytes]int               // how many of an act's inclusions had no effect
+	voids      map[wire.Bytes]int               // how many inclusions of an act, or of an added key's payment, had no effect
 	decisions  []decision
 	baseSlots  []uint64                  // the last slot of each epoch that has ended
 	cases      map[wire.Bytes][]wire.Act // the latest freeze of each of an account's open cases
-	keyrings   map[wire.Bytes]keyring
+	keyrings   map[wire.Bytes][]keyring
 	caseActs   map[wire.Bytes]uint64
 	holds      map[wire.Bytes]*openHold
 	once       paidOnce
@@ -60,8 +60,8 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 		settled: map[wire.Bytes]wire.Receipt{}, later: map[wire.Bytes]uint64{}, balances: map[wire.Bytes][]balance{},
 		slots: map[wire.Acceptance]uint64{}, inclusions: map[wire.Bytes][]wire.Acceptance{},
 		accounts: slices.Sorted(maps.Keys(opening)), used: wire.Replay{}, roots: map[uint64]wire.Bytes{},
-		cases: map[wire.Bytes][]wire.Act{}, caseActs: map[wire.Bytes]uint64{}, keyrings: map[wire.Bytes]keyring{},
-		voidActs: map[wire.Bytes]int{}, holds: map[wire.Bytes]*openHold{},
+		cases: map[wire.Bytes][]wire.Act{}, caseActs: map[wire.Bytes]uint64{}, keyrings: map[wire.Bytes][]keyring{},
+		voids: map[wire.Bytes]int{}, holds: map[wire.Bytes]*openHold{},
 	}
 	var blocks []int
 	for account, amount := range opening {
@@ -151,12 +151,12 @@ func (c *checker) extend(line int, partial wire.Partial) {
 				receipts = append(receipts, c.executeAct(r, *p.Decision, h))
 				c.Counts[strings.TrimSpace("executed: "+p.Act.Kind+" "+receipts[r.Index].Outcome+" "+receipts[r.Index].Reason)]++
 				if receipts[r.Index].Outcome == "void" {
-					c.voidActs[p.Encoded]++
+					c.voids[p.Encoded]++
 				}
 				continue
 			}
 			receipts = append(receipts, c.execute(r, h.Slot))
-			c.countKeys(receipts[r.Index])
+			c.countKeys(p, receipts[r.Index])
 			c.Counts[strings.TrimSpace("executed: "+receipts[r.Index].Outcome+" "+receipts[r.Index].Reason)]++
 		}
 	}

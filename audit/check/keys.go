@@ -5,8 +5,10 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
+	"kestrel/audit/record"
 	"kestrel/audit/wire"
 )
 
@@ -50,8 +52,9 @@ type pending struct {
 	due uint64
 }
 
+// A keyring is an account's, as a payment in the partial block seq left it.
 type keyring struct {
-	version                uint64
+	seq, version           uint64
 	keys                   map[wire.Bytes]accountKey
 	guardian               wire.KeyChange
 	stopped                bool
@@ -62,14 +65,15 @@ func onlyKey(address wire.Bytes) map[wire.Bytes]accountKey {
 	return map[wire.Bytes]accountKey{address: {Grant: wire.Grant{Rights: wire.MayAll}, isRoot: true}}
 }
 
-// keyring returns a copy, with all that is due carried out.
-func (m *model) keyring(account wire.Bytes, now uint64) keyring {
-	ring, changed := m.keyrings[account]
-	if ring.keys = maps.Clone(ring.keys); !changed {
-		ring.keys = onlyKey(account)
+// keyring returns a copy as of a partial block, with all that is due carried out.
+func (m *model) keyring(account wire.Bytes, seq, now uint64) keyring {
+	ring, past := keyring{keys: onlyKey(account)}, m.keyrings[account]
+	if n := sort.Search(len(past), func(i int) bool { return past[i].seq > seq }); n > 0 {
+		ring = past[n-1]
 	}
+	ring.keys, ring.seq = maps.Clone(ring.keys), seq
 	if due := ring.nextGuardian.due; due != 0 && due <= now {
-		ring = keyring{version: ring.version, keys: ring.keys, guardian: ring.nextGuardian.KeyChange}
+		ring = keyring{seq: seq, version: ring.version, keys: ring.keys, guardian: ring.nextGuardian.KeyChange}
 	}
 	if due := ring.recovery.due; due != 0 && due <= now {
 		ring.keys, ring.stopped, ring.recovery = onlyKey(ring.recovery.Key), false, pending{}
@@ -83,7 +87,7 @@ func (m *model) keyring(account wire.Bytes, now uint64) keyring {
 // decideSigned is decideOnce for a purchase whose key may have no authority.
 func (m *model) decideSigned(r wire.Receipt, legs []wire.Leg, slot uint64) (outcome, reason string) {
 	now, address := slot/2, cmp.Or(r.Signer, r.Payer)
-	ring, right := m.keyring(r.Payer, now), rightFor(r.Purchase)
+	ring, right := m.keyring(r.Payer, r.Seq, now), rightFor(r.Purchase)
 	key, known := ring.keys[address]
 	change, isChange := r.KeyChange()
 	resigns := change.Code == wire.RevokeKey && change.Key == address
@@ -101,7 +105,7 @@ func (m *model) decideSigned(r wire.Receipt, legs []wire.Leg, slot uint64) (outc
 	}
 	if outcome, reason = m.decideOnce(r, legs, slot); outcome == "paid" && key.Budget > 0 {
 		key.spent += total
-		ring.keys[address], m.keyrings[r.Payer] = key, ring
+		ring.keys[address], m.keyrings[r.Payer] = key, append(m.keyrings[r.Payer], ring)
 	}
 	return outcome, reason
 }
@@ -141,7 +145,7 @@ func (m *model) spending(r wire.Receipt, legs []wire.Leg, slot uint64) (spent []
 
 func (m *model) changeKeys(r wire.Receipt, signer accountKey, now uint64) (outcome, reason string) {
 	change, _ := r.KeyChange()
-	ring := m.keyring(r.Payee, now)
+	ring := m.keyring(r.Payee, r.Seq, now)
 	allowed := !change.NamesVersion() || change.Version == ring.version
 	switch {
 	case change.Code >= wire.StopAccount:
@@ -159,7 +163,7 @@ func (m *model) changeKeys(r wire.Receipt, signer accountKey, now uint64) (outco
 	}
 	ring.guard(change, now)
 	ring.version++
-	m.keyrings[r.Payee], m.hasRecords = ring, true
+	m.keyrings[r.Payee], m.hasRecords = append(m.keyrings[r.Payee], ring), true
 	return "paid", ""
 }
 
@@ -205,10 +209,27 @@ func (ring *keyring) guard(change wire.KeyChange, now uint64) {
 	}
 }
 
-func (c *checker) countKeys(r wire.Receipt) {
+func (c *checker) countKeys(p wire.Payment, r wire.Receipt) {
 	if _, isChange := r.KeyChange(); isChange {
 		c.Counts["executed: "+r.Details.Kind+" "+r.Outcome]++
 	} else if r.Signer != "" {
 		c.Counts["executed: by an added key "+r.Outcome]++
 	}
+	if r.Signer != "" && r.Outcome == "void" {
+		c.voids[p.Encoded]++
+	}
+}
+
+// trueOfKey says whether a denial held when its node answered. The node may have gained a partial block between its check and its answer.
+func (c *checker) trueOfKey(e record.Entry, p wire.Payment) bool {
+	asOf := e.Error.Data.AsOf
+	if p.Signer == "" || asOf.Seq == 0 || asOf.Seq >= uint64(len(c.headers)) {
+		return false
+	}
+	return slices.ContainsFunc(c.headers[asOf.Seq-1:asOf.Seq+1], func(h wire.Header) bool {
+		ring := c.keyring(p.Payer, h.Seq, h.Slot/2)
+		key, known := ring.keys[p.Signer]
+		holds, isDenial := map[string]bool{"key_unknown": !known, "account_stopped": ring.stopped, "over_budget": known && key.spent+p.Amount > key.Budget}[e.Error.Data.Reason]
+		return holds || isDenial && c.headers[asOf.Seq].Hash != asOf.Hash // The record lacks branches that were revoked.
+	})
 }

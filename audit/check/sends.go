@@ -34,7 +34,7 @@ func (c *checker) sends() {
 		c.Counts["executed, of this record's sends"] += len(c.inclusions[payment])
 	}
 	for line, e := range c.entries {
-		if n := len(c.inclusions[e.Params.Payment]) - c.voidActs[e.Params.Payment]; e.Kind == "send" && n > chances[e.Params.Payment] {
+		if n := len(c.inclusions[e.Params.Payment]) - c.voids[e.Params.Payment]; e.Kind == "send" && n > chances[e.Params.Payment] {
 			c.wrong("8 what is refused or dropped never takes effect", line, "it is in the chain %d times", n)
 		}
 	}
@@ -65,6 +65,7 @@ func (c *checker) refusal(line int, e record.Entry) {
 	switch reason := e.Error.Data.Reason; {
 	case reason == "nonce_reused": // The audit sends some payments twice.
 	case p.Decision != nil && c.trueOfAct(e, *p.Decision):
+	case c.trueOfKey(e, p):
 	case reason == "expired" && e.End+verdictMS >= int64(p.Expiry)*1000:
 	case !slices.Contains([]string{"overloaded", "cut_off", "outcome_unknown", "behind", "pruned"}, reason):
 		c.wrong("9 a valid payment is not called invalid", line, "%s: %s", reason, e.Error.Message)

@@ -67,9 +67,10 @@ type Result struct {
 type Error struct {
 	Message string `json:"message"`
 	Data    struct {
-		Reason  string `json:"reason"`
-		Scope   string `json:"scope,omitzero"`
-		Refused bool   `json:"refused,omitzero"`
+		Reason  string   `json:"reason"`
+		Scope   string   `json:"scope,omitzero"`
+		Refused bool     `json:"refused,omitzero"`
+		AsOf    Position `json:"as_of,omitzero"`
 	} `json:"data"`
 }
 
