@@ -97,6 +97,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [refunds](refunds.md) | Rival refunds share an id, so a retry or a race never gives back too much. |
 | [shop-mistakes](shop-mistakes.md) | One call says whether a request is paid, refunds and requests have different salts, and the largest payments' webhooks go first. |
 | [index-segments](index-segments.md) | The index's SQL keys start with a segment number, so writes stay in one place. Both designs were run for 30 minutes. |
+| [account-keys](account-keys.md) | A payment without authority is void, the header commits to signers, and only what gives authority names a version. |
 | [index-exactly-once](index-exactly-once.md) | One transaction holds the index's rows, its webhooks and its cursor, and every failure is handled as a crash. |
 | [sqlite-checkpoints](sqlite-checkpoints.md) | A second connection copies SQLite's log into the database, so that no commit holds up the webhooks. |
 | [shops-at-one-index](shops-at-one-index.md) | Tokens keep each shop to its own accounts, a new route is closed by default, and the index says why it does not follow. |
