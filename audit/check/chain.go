@@ -28,7 +28,7 @@ type model struct {
 	resumesAt  uint64                           // the least slot of a block that begins with or after it
 	slots      map[wire.Acceptance]uint64       // where each sub-block landed
 	inclusions map[wire.Bytes][]wire.Acceptance // the sub-blocks that hold each payment
-	voids      map[wire.Bytes]int               // how many inclusions of an act, or of an added key's payment, had no effect
+	voids      map[wire.Bytes]int               // how many inclusions of an act, or of a payment from an account with a keyring, had no effect
 	decisions  []decision
 	baseSlots  []uint64                  // the last slot of each epoch that has ended
 	cases      map[wire.Bytes][]wire.Act // the latest freeze of each of an account's open cases

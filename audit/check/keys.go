@@ -215,7 +215,7 @@ func (c *checker) countKeys(p wire.Payment, r wire.Receipt) {
 	} else if r.Signer != "" {
 		c.Counts["executed: by an added key "+r.Outcome]++
 	}
-	if r.Signer != "" && r.Outcome == "void" {
+	if _, allowed := r.Legs(); allowed && c.keyrings[r.Payer] != nil && r.Outcome == "void" {
 		c.voids[p.Encoded]++
 	}
 }
@@ -223,12 +223,12 @@ func (c *checker) countKeys(p wire.Payment, r wire.Receipt) {
 // trueOfKey says whether a denial held when its node answered. The node may have gained a partial block between its check and its answer.
 func (c *checker) trueOfKey(e record.Entry, p wire.Payment) bool {
 	asOf := e.Error.Data.AsOf
-	if p.Signer == "" || asOf.Seq == 0 || asOf.Seq >= uint64(len(c.headers)) {
+	if asOf.Seq == 0 || asOf.Seq >= uint64(len(c.headers)) {
 		return false
 	}
 	return slices.ContainsFunc(c.headers[asOf.Seq-1:asOf.Seq+1], func(h wire.Header) bool {
 		ring := c.keyring(p.Payer, h.Seq, h.Slot/2)
-		key, known := ring.keys[p.Signer]
+		key, known := ring.keys[cmp.Or(p.Signer, p.Payer)]
 		holds, isDenial := map[string]bool{"key_unknown": !known, "account_stopped": ring.stopped, "over_budget": known && key.spent+p.Amount > key.Budget}[e.Error.Data.Reason]
 		return holds || isDenial && c.headers[asOf.Seq].Hash != asOf.Hash // The record lacks branches that were revoked.
 	})

@@ -344,6 +344,16 @@ test("a frozen account says so, and its history has the freeze and the seizure",
   await shows("main", /5.00 XTSFrozen: it cannot pay\..*seizure \d{4}-.*−4.00 XTS.*freeze \d{4}-/);
 });
 
+test("an authorization shows its limits, and a payment the key that signed it", async () => {
+  const change = await kestrel("key", "authorize", key(2), "--json", "--key", key(0), "--may", "pay", "--limit", "30", "--per", "month", "--to", key(1), "--node", devnet.validators.join());
+  const { receipt } = await pay(2, "--from", key(0), "--amount", "1");
+  await page.goto(`${devnet.index}/#/payment/${change.id}`);
+  await shows("h1", "Change of keys");
+  await shows("main", /30\.00.* every month/);
+  await page.goto(`${devnet.index}/#/payment/${receipt.id}`);
+  await shows("main", new RegExp(`Signed by key\\s*${receipt.signer}`));
+});
+
 test("every view fits a phone", async () => {
   await page.setViewportSize({ width: 320, height: 640 });
   const views = {
