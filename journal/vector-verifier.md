@@ -15,6 +15,22 @@ The sum is Pippenger's, with one digit's place in each lane and one running sum 
 
 A prototype took eight validators on one machine from 23,237 and 25,773 final a second to all of the 45,000 offered, and 40 four-core hosts from 58,000 to 92,000.
 
+## Processors without AVX-512
+
+Our first timing on a quiet machine showed no gain at all: 36.9 µs a payment before and after. That machine was a Zen 3, as many rented servers are.
+
+So the generator now has two instruction sets under one copy of the curve's formulas. Elements keep their form in memory. The AVX2 kernels split each limb into 26 and 25 bits, and take four lanes at a time.
+We computed 6 µs from the count of instructions, and measured 8.3.
+
+| µs a signature, in a batch of | 8 | 16 | 64 | 256 | 512 | 512, with any forgeries |
+|---|---|---|---|---|---|---|
+| the library, on a quiet Zen 3 | 26 | 24 | 23 | 18 | 17 | 56 |
+| AVX2, there | 31 | 24 | 15 | 9.7 | 8.3 | 39 |
+| the library, on a busy Zen 5 | 29 | 26 | 24 | 18 | 17 | |
+| IFMA, there | 10 | 9.3 | 5.9 | 3.6 | 3.1 | about 13 |
+
+The Zen 3's figures and most of IFMA's are medians of three runs of `BenchmarkSignatures` and `BenchmarkForgeries`. The 13 is the sum of the two methods' times. With AVX2, batches under 24 go to the library.
+
 ## Forgeries
 
 The prototype could only say that a batch was bad. The caller split a bad batch eight ways, again and again. With small batches costing more, 512 forgeries would have taken about 100 µs each.
@@ -38,11 +54,11 @@ It guards the money, and two verifiers that disagreed would split the validators
 
 | check | where |
 |---|---|
-| The assembly itself is run on intervals. No sum or product can wrap, no difference can be negative, IFMA gets at most 52 bits, and each output is a valid input. Six mutants are found | `TestLimbsStayInBounds` |
+| The assembly itself is run on intervals. No sum or product can wrap, no difference can be negative, no multiplier gets more bits than it reads, and each output is a valid input. Eight mutants are found | `TestLimbsStayInBounds` |
 | The field and the scalars at their bounds, against `math/big` | `arithmetic_test.go` |
 | 5,896 signatures with small, mixed or unreduced points and scalars, against the library | `TestOddPointsAndScalarsAgreeWithTheLibrary` |
-| A flipped bit in a batch of each size to 1,100, and errors that cancel | `batch_test.go` |
+| A flipped bit in a batch of each size to 550, and errors that cancel | `batch_test.go` |
 | Fuzzing against the library | `FuzzAgreesWithTheLibrary` |
 | The assembly is what its generator prints | `TestTheAssemblyIsCurrent` |
 
-`GODEBUG=cpu.avx512ifma=off` makes a node use the library.
+`GODEBUG=cpu.avx512ifma=off` makes a node use AVX2, and with `,cpu.avx2=off` the library.
