@@ -10,6 +10,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/retry"
 	"kestrel/internal/wait"
 )
 
@@ -132,7 +133,7 @@ func (c *capturer) awaitHold(ctx context.Context) (chain.Hold, error) {
 
 // placedHold reads the hold once its purchase has reached a level.
 func (c *capturer) placedHold(ctx context.Context, level chain.Level) (chain.Hold, error) {
-	switch placed, err := c.client.Await(ctx, c.Hold, level); {
+	switch placed, err := c.client.await(ctx, c.Hold, level, retry.AskThoseInReach); {
 	case SafeToPayAfresh(err):
 		return chain.Hold{}, fmt.Errorf("%w: no hold was placed with this id (%s)", ErrCaptureRefused, err.Error())
 	case err == nil && !placed.IsHold():
@@ -191,7 +192,7 @@ func (c *capturer) repeat(ctx context.Context, hold *chain.Hold, earlier chain.P
 	if earlier.Amount != c.Amount || !c.KeepOpen {
 		return Receipt{}, fmt.Errorf("%w: %w, which took %v; %v is still held", ErrCaptureRefused, chain.ErrCaptureRepeated, earlier.Amount, hold.Held)
 	}
-	receipt, err := c.client.Await(ctx, earlier.ID, c.level)
+	receipt, err := c.client.await(ctx, earlier.ID, c.level, retry.AskThoseInReach)
 	switch {
 	case SafeToPayAfresh(err): // It has been revoked.
 		return Receipt{}, errHoldChanged
@@ -226,7 +227,7 @@ func (c *capturer) askIndex(ctx context.Context) (api.HoldAnswer, error) {
 	}
 	index := *c.index
 	index.ChainID = c.client.Network().ID
-	for query := (Query{NotBefore: c.client.known.saw(chain.Final, 0)}); ; {
+	for query := (Query{Level: chain.Final, NotBefore: c.client.known.saw(chain.Final, 0)}); ; {
 		known, err := index.hold(ctx, c.Hold, query)
 		if failure, ok := errors.AsType[*api.IndexError](err); !ok || failure.Reason != api.IndexBehind || !wait.For(ctx, indexPoll) {
 			return known, err

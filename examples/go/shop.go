@@ -211,7 +211,7 @@ func (s *shop) settle(ctx context.Context, id chain.ID) error {
 	case s.counter.settled[id]: // check 5
 	case s.paysOpenOrder(&proven.Receipt):
 		err = s.counter.issue(actionServe, &proven.Receipt)
-	case proven.Amount == 0: // An Ethereum transfer may be of nothing.
+	case proven.Amount == 0: // It is a hold, or an Ethereum transfer of nothing.
 	case proven.Act != nil || proven.IsRefund(): // Neither can be refunded, but only an index can tell whether a refund is a true one.
 		err = s.counter.issue(actionReview, &proven.Receipt)
 	default:

@@ -151,7 +151,7 @@ async function settle(id: Hex): Promise<void> {
   const late = setTimeout(() => setOnline(false), 2000);
   const proven = await kestrel.wait(id, { level: "locked" }).finally(() => clearTimeout(late));
   if (proven.payee !== address) throw new Error(`a node lied about payment ${id}`);
-  if (proven.amount === "0") return; // An Ethereum transfer may be of nothing.
+  if (proven.amount === "0") return; // It is a hold, or an Ethereum transfer of nothing.
   // An issue and a refund cannot be refunded, but only an index can tell whether a refund is a true one.
   const otherwise = proven.act || proven.refunds ? "review" : "refund";
   // Check 5: one ticket for each payment.

@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,6 +14,9 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/replica"
 )
 
 // tab is the guest's hold of 100 for the restaurant, a tenth of which is the waiter's.
@@ -180,5 +184,28 @@ func TestACaptureThatLosesToTheDeadlineTakesNothing(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 		b.expectGuest(0, 0)
+	})
+}
+
+func TestACaptureIsRepeatedAfterTheNodesHavePrunedItAndWhileOneIsDown(t *testing.T) {
+	atBar(t, func(t *testing.T, b *bar) {
+		var forgetful *rpctest.Node
+		b.BetweenSteps(func() { forgetful = b.Serve(b.NewNode(replica.Options{Retain: 2, CheckpointEvery: 2}), rpc.Limits{}) })
+		hold := b.place(b.prepareHold(time.Hour))
+		round := client.Capture{Hold: hold, Amount: 30, KeepOpen: true, Reference: "first round"}
+		first := must(b.capture(round))
+		time.Sleep(2 * chain.DefaultLifetime)
+		b.kestrel = must(client.Connect(t.Context(), client.Config{DialContext: b.DialContext, URLs: []string{forgetful.URL, "http://127.0.0.1:1"}}))
+		defer b.kestrel.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := b.kestrel.Capture(ctx, b.AccountKeys[restaurant], nil, round, chain.Final); !errors.Is(err, client.ErrCapturedBefore) || ctx.Err() != nil {
+			t.Fatalf("without an index it gave %v, %v", err, ctx.Err())
+		}
+		must(b.kestrel.Release(ctx, b.AccountKeys[restaurant], nil, hold, chain.Final))
+		if again, err := b.capture(round); err != nil || again.ID != first.ID {
+			t.Errorf("with an index it gave %v, %v", again.ID, err)
+		}
+		b.expectGuest(30, 0)
 	})
 }

@@ -132,10 +132,12 @@ func (w *Writer) takeDueHolds(ctx context.Context, tx transaction) (watched []in
 
 func (o *outbox) announceExpiry(hold api.IndexedPayment, final uint64, count *uint64) {
 	o.lineage.Localize(&hold)
+	expiry := api.Receipt{Seq: final, Time: api.TimeOf(hold.Hold.Until.LastSlot() + 1)}
 	for _, account := range slices.Compact([]chain.Address{hold.Payee, hold.Payer}) {
 		for _, e := range o.endpoints[account] {
-			message := api.Webhook{Type: api.WebhookHoldExpired, Timestamp: hold.Hold.Until.Time().UTC(), Payment: &hold}
-			o.add(e.ID, final, message, priorityOf(0), count)
+			if e.Added.precedes(&expiry) {
+				o.add(e.ID, final, api.Webhook{Type: api.WebhookHoldExpired, Timestamp: expiry.Time.Time(), Payment: &hold}, priorityOf(0), count)
+			}
 		}
 	}
 }

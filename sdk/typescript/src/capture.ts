@@ -190,7 +190,11 @@ export class Capturer {
   /** Waits until the index has all that the client knows to be final. */
   async #askIndex(): Promise<HoldAnswer> {
     if (!this.index) throw new Error("none was named");
-    for (const place = { not_before: this.client.finalSeq() }; ; await sleep(INDEX_POLL_MS, this.signal)) {
+    for (
+      const place = { level: "final", not_before: this.client.finalSeq() } as const;
+      ;
+      await sleep(INDEX_POLL_MS, this.signal)
+    ) {
       try {
         return await this.index.hold(this.step.hold, place, { signal: this.signal });
       } catch (error) {

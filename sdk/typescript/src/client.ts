@@ -405,7 +405,7 @@ export class Client {
       network: this.network,
       time: this.time.bind(this),
       pay: this.pay.bind(this),
-      wait: this.wait.bind(this),
+      wait: (id, options) => this.#wait(id, options, "ask those in reach"),
       hold: this.hold.bind(this),
       finalSeq: () => this.#latestSeen("final"),
       confirm: ({ id, chain_id }, level) => {
@@ -425,8 +425,11 @@ export class Client {
    * A refund is only returned once it is locked: until then its id does not fix its amount or its reference.
    */
   async wait(id: Hex, options: LevelOptions = {}): Promise<ProvenReceipt> {
-    const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
-    const pursuit = new Pursuit(new Tour(this.#nodes, signal), toHex(bytes32(id)));
+    return this.#wait(id, checkMembers(options, LEVEL_OPTIONS), "ask all");
+  }
+
+  async #wait(id: Hex, { level = "final", signal }: LevelOptions, onPruned: Tour["onPruned"]): Promise<ProvenReceipt> {
+    const pursuit = new Pursuit(Object.assign(new Tour(this.#nodes, signal), { onPruned }), toHex(bytes32(id)));
     const wait = () => this.#reach(pursuit, level);
     return this.parents.length === 0 ? wait() : waitInLineage(this.parents, new Tour(this.#nodes, signal), id, wait);
   }
