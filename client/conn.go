@@ -86,14 +86,22 @@ func DialWithToken(ctx context.Context, url string, config *tls.Config, token st
 
 // DialWith is Dial with the TLS, Token and DialContext of a Config.
 func DialWith(ctx context.Context, url string, config Config) (*Conn, error) {
-	return dial(ctx, url, config, compact.Subprotocol, socket.TextOnly)
+	return reading(dial(ctx, url, config, compact.Subprotocol, socket.TextOnly))
 }
 
 // DialJSON is DialWith for a connection whose sends stay in JSON, to compare the encodings or to read the traffic.
 func DialJSON(ctx context.Context, url string, config Config) (*Conn, error) {
-	return dial(ctx, url, config)
+	return reading(dial(ctx, url, config))
 }
 
+func reading(c *Conn, err error) (*Conn, error) {
+	if err == nil {
+		go c.read()
+	}
+	return c, err
+}
+
+// dial leaves it to the caller to start the connection's read.
 func dial(ctx context.Context, url string, config Config, subprotocols ...string) (*Conn, error) {
 	if err := checkURL(url); err != nil {
 		return nil, err
@@ -112,7 +120,6 @@ func dial(ctx context.Context, url string, config Config, subprotocols ...string
 		socket: s, done: make(chan struct{}),
 		calls: map[uint64]func([]byte, error){}, subscriptions: map[uint64]func(api.Event){}, sends: map[uint64]openSend{},
 	}
-	go c.read()
 	return c, nil
 }
 

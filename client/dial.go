@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
 	"kestrel/api"
+	"kestrel/api/compact"
 	"kestrel/internal/retry"
+	"kestrel/internal/transport/socket"
 	"kestrel/internal/wait"
 )
 
@@ -102,12 +105,21 @@ func (p *pool) dial(ctx context.Context, node int) (*link, error) {
 func (p *pool) greet(ctx context.Context, node int, putOff func()) (*link, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*p.config.Patience) // for up to four round trips
 	defer cancel()
-	conn, err := DialWith(ctx, p.config.URLs[node], p.config)
+	began := uptime()
+	conn, err := dial(ctx, p.config.URLs[node], p.config, compact.Subprotocol, socket.TextOnly, api.GreetingSubprotocol)
 	if err != nil {
 		return nil, err
 	}
-	l := &link{Conn: conn, node: node, askingEpochs: make(chan struct{}, 1)}
+	l := &link{Conn: conn, node: node, roundTrip: (uptime() - began) / handshakes(p.config.URLs[node]), askingEpochs: make(chan struct{}, 1)}
 	return l, p.closeOnError(l, l.introduce(ctx, p.clock.read, putOff))
+}
+
+// handshakes returns how many round trips it takes to connect: those of TCP, perhaps TLS, and the upgrade.
+func handshakes(url string) time.Duration {
+	if scheme, _, _ := strings.Cut(url, ":"); scheme == "https" || scheme == "wss" {
+		return 3
+	}
+	return 2
 }
 
 // admit checks that a node which has been greeted serves our chain, and learns what it knows of that.

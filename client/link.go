@@ -18,7 +18,7 @@ type link struct {
 	// lane is the one that the node named in its latest status, and laneDue the uptime before which a failure need not ask for another.
 	lane    atomic.Uint32
 	laneDue atomic.Int64
-	// The first status was asked for at askedStatus, and took roundTrip.
+	// The first status was asked for at askedStatus. roundTrip is what that or a handshake took.
 	askedStatus instant
 	roundTrip   time.Duration
 	// askingEpochs is held by the one caller that is asking this node for proofs of epochs.
@@ -35,15 +35,16 @@ type link struct {
 	askingFinal singleFlight
 }
 
-// introduce asks for the node's genesis and status, in one round trip. It derives the chain id from that genesis, so the id vouches for the validators' keys.
+// introduce asks for the node's genesis and status. It derives the chain id from that genesis, so the id vouches for the validators' keys.
 func (l *link) introduce(ctx context.Context, readClocks func() instant, putOff func()) (err error) {
 	var described api.Network
 	awaitNetwork := l.ahead(ctx, putOff, func() pendingCall { return l.begin(api.MethodNetwork, nil, &described, func() {}) })
 	awaitStatus := l.ahead(ctx, putOff, func() pendingCall {
 		began := uptime()
 		l.askedStatus = readClocks()
-		return l.begin(api.MethodStatus, nil, &l.status, func() { l.roundTrip = uptime() - began })
+		return l.begin(api.MethodStatus, nil, &l.status, func() { l.roundTrip = max(l.roundTrip, uptime()-began) })
 	})
+	go l.read() // The answers may be there already: see api.GreetingSubprotocol.
 	if err = awaitNetwork(); hasCode(err, api.CodeSuccessor) {
 		err = l.waitOutRate(ctx, func() error { return l.Call(ctx, api.MethodNetwork, api.NetworkParams{Successor: true}, &described) })
 	}

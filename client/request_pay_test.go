@@ -105,7 +105,10 @@ func TestADeclinedPayerTopsUpAndTriesAgain(t *testing.T) {
 		var till sync.WaitGroup
 		var heard string
 		till.Go(func() {
-			for receipt := range f.TrackRequest(f.ctx, request, chain.Final) {
+			for receipt, err := range f.TrackRequest(f.ctx, request, chain.Final) {
+				if err != nil {
+					t.Error(err)
+				}
 				heard += receipt.Outcome.String() + " "
 			}
 		})

@@ -143,7 +143,7 @@ func (l *List) Reload() (changed bool, err error) {
 
 func parse(text []byte) ([]Entry, error) {
 	var f file
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f)
+	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff")))).DisallowUnknownFields().Decode(&f)
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		// The parser's own message may quote a token that was pasted in by mistake.
 		line, _ := syntax.Position()

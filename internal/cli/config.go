@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -54,7 +55,7 @@ func isEmpty(setting any) bool {
 func readSettings(path string, flags []*kong.Flag) (values map[string]any, err error) {
 	text, err := os.ReadFile(path)
 	if err == nil {
-		err = toml.Unmarshal(text, &values)
+		err = toml.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &values)
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		// The parser's own message quotes the file, which may be a key that was named by mistake.

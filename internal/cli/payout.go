@@ -62,7 +62,7 @@ func (p *payoutCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	resultsPath, err := p.resultsPath()
 	if err != nil {
-		return exitError{fmt.Errorf("the results cannot be written, so nothing was sent: %w", err), exitUsage}
+		return exitError{fmt.Errorf("the results cannot be written, so nothing was sent; choose another file with --results: %w", err), exitUsage}
 	}
 
 	payout := client.Payout{ID: p.ID, DryRun: p.DryRun, Rate: int(p.Rate)}

@@ -157,15 +157,16 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	session := s.newSession(opened)
 	session.subscriber.PreviousRelease = isPreviousGoClient(r)
+	greets := strings.Contains(r.Header.Get("Sec-WebSocket-Protocol"), api.GreetingSubprotocol)
 	// Returning frees the request, and the deep stack that parsed it.
 	s.running.start(func() {
 		defer s.connections.leave(connection)
 		defer from.finish()
-		s.converse(from, session)
+		s.converse(from, session, greets)
 	})
 }
 
-func (s *server) converse(from *caller, with *session) {
+func (s *server) converse(from *caller, with *session, greets bool) {
 	defer with.socket.Close()
 	defer with.subscriber.Close()
 	defer s.ethereum.removeAll(with)
@@ -190,12 +191,18 @@ func (s *server) converse(from *caller, with *session) {
 	}}
 	var problem *api.Error
 	var turnEnds time.Time
+	answeredAhead := 0
+	for ; greets && answeredAhead < len(api.Greeting); answeredAhead++ {
+		s.handle([]byte(api.Greeting[answeredAhead]), o)
+	}
 	handle := func(message []byte, binary bool) {
 		// With only one message for each turn, a busy node would leave sends unread, where admission cannot refuse them.
 		if from.source.isCrowd() && !time.Now().Before(turnEnds) {
 			turnEnds = from.source.turns.Yield()
 		}
-		if !binary {
+		if answeredAhead > 0 {
+			answeredAhead--
+		} else if !binary {
 			s.handle(message, o)
 		} else if err := s.handleCompact(message, o); err != nil {
 			problem = api.Errorf(api.CodeParse, "a binary message is %v", err)

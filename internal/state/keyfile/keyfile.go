@@ -52,7 +52,7 @@ func Load(path string) (chain.PrivateKey, error) {
 		return chain.PrivateKey{}, err
 	}
 	var seed chain.Hash
-	if seed.UnmarshalText(bytes.TrimSpace(text)) != nil {
+	if seed.UnmarshalText(trim(text)) != nil {
 		// The parser's own message could quote part of the secret.
 		return chain.PrivateKey{}, fmt.Errorf("%s is not a key file: want 0x and 64 hexadecimal digits", path)
 	}
@@ -65,12 +65,15 @@ func LoadToken(path string) (string, error) {
 		return "", err
 	}
 	text, err := os.ReadFile(path)
-	if text = bytes.TrimSpace(text); err == nil && !tokenForm.Match(text) {
+	if text = trim(text); err == nil && !tokenForm.Match(text) {
 		// Above all it must not be a key, which would be sent to every node.
 		return "", fmt.Errorf("%s does not hold a token from 'kestrel token new'", path)
 	}
 	return string(text), err
 }
+
+// trim removes what an editor may have added: white space, and a byte order mark.
+func trim(text []byte) []byte { return bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff"))) }
 
 var tokenForm = regexp.MustCompile(`^kestrel_\w+$`)
 

@@ -15,6 +15,7 @@ export const LAST_LOOK_MS = 10;
 /** The HTTP statuses by which a node, or a proxy before it, says to try later, and the code of the error that stands for them. */
 const TRY_LATER = [429, 502, 503, 504];
 const OVERLOADED = 2001;
+const GREETING_CALLS = 2;
 
 /** The node fell silent. */
 export class Silence extends ConnectionError {}
@@ -57,13 +58,18 @@ export class Connection {
   /** When the first bytes came after the last whole message. */
   #messageBegan: number | undefined;
   #lastId = 0;
+  /** What has come before the greeting's calls were made, until they are. */
+  #early: unknown[] | undefined;
   /** How many calls have been answered. */
   #answered = 0;
 
-  constructor(url: string, token?: string) {
+  /** With `greets`, the first two calls must be kestrel_network and kestrel_status. A node then answers them unasked. */
+  constructor(url: string, token?: string, greets = false) {
     this.url = redact(url);
     // A browser can set no other header.
-    const subprotocols = token === undefined ? [] : ["kestrel.json", `kestrel.token.${token}`];
+    const notes = [...(greets ? ["kestrel.greeting"] : []), ...(token === undefined ? [] : [`kestrel.token.${token}`])];
+    const subprotocols = notes.length === 0 ? [] : ["kestrel.json", ...notes];
+    if (greets) this.#early = [];
     try {
       this.#socket = new WebSocket(url.replace(/^http/, "ws"), subprotocols);
     } catch {
@@ -101,6 +107,11 @@ export class Connection {
     const id = ++this.#lastId;
     if (!this.failure) this.#socket.send(JSON.stringify({ jsonrpc: "2.0", id, method, params }));
     const answer = this.#wait(id, patienceMs) as Promise<T>;
+    if (this.#early && id === GREETING_CALLS) {
+      const early = this.#early;
+      this.#early = undefined;
+      for (const data of early) this.#receive(data);
+    }
     if (method !== "kestrel_send") return answer;
     const number = this.backlog.sent(performance.now());
     return answer.finally(() => this.backlog.answered(number, performance.now()));
@@ -162,6 +173,7 @@ export class Connection {
   #receive(data: unknown): void {
     this.#messageBegan = undefined;
     if (this.failure) return;
+    if (this.#early) return void this.#early.push(data);
     try {
       this.#route(JSON.parse(data as string), (data as string).length);
     } catch {

@@ -219,7 +219,8 @@ export class Nodes {
   async #greet(node: number, putOff?: () => void, signal?: AbortSignal): Promise<Greeting> {
     if (this.closed) throw new ClosedError();
     for (const old of this.#connections) if (old.failure) this.#connections.delete(old);
-    const connection = new Connection(this.urls[node]!, this.#token);
+    const connection = new Connection(this.urls[node]!, this.#token, true);
+    const dialed = performance.now();
     connection.onSilence = () => this.advisor.unanswered(node, performance.now());
     this.#connections.add(connection);
     const noteLimit = (failure: unknown) => {
@@ -233,11 +234,13 @@ export class Nodes {
     };
     try {
       await connection.opened(this.patienceMs);
+      // TCP, perhaps TLS, and the upgrade took a round trip each. The status may take none.
+      const handshakeMs = (performance.now() - dialed) / (/^(https|wss):/.test(connection.url) ? 3 : 2);
       const [{ genesis }, told] = await Promise.all([
         waitOutRate(() => this.#askGenesis(connection).catch(noteLimit), signal),
         waitOutRate(() => askStatus().catch(noteLimit), signal),
       ]);
-      return { node, connection, genesis, ...told };
+      return { node, connection, genesis, ...told, roundTripMs: Math.max(told.roundTripMs, handshakeMs) };
     } catch (failure) {
       connection.close();
       throw failure;

@@ -142,8 +142,10 @@ class Customers {
       case 0: // A double tap.
         await Promise.all([tap(), sleep(upTo(1200)).then(() => tap())]);
         break;
-      case 1: // Two friends pay the same request.
-        await Promise.all([tap(), tap(friend)]);
+      case 1: // Two friends try to pay the same request.
+        await Promise.all(
+          [tap(), tap(friend)].map((each) => each.catch((error) => assert.equal(error.reason, "already_paid"))),
+        );
         break;
       case 2: // The request expires, and the customer tries again.
         await untilExpiry(0);
@@ -218,7 +220,7 @@ async function killWhileSelling(t: TestContext, name: string, program: string[])
 
   const payments = [...customers.paid.values(), ...customers.unasked.values()];
   assert.equal((await client.provenBalance(address)).balance, last.amount, "the customers know of every payment");
-  const charges = [...customers.paid.values()].map(({ reference, payer }) => `${reference} by ${payer}`);
+  const charges = [...customers.paid.values()].map(({ reference }) => reference);
   assert.deepEqual(charges, [...new Set(charges)], "nobody is charged twice for an order");
   const tickets = shop.tickets();
   assert.deepEqual(
