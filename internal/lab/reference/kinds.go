@@ -37,7 +37,7 @@ func (l *Ledger) Decide(p *chain.Payment, at Context) Effect {
 		e.conclude(l.obstacle(&e, at.Seq))
 	}
 	l.checkAuthority(p, at.Slot, &e)
-	l.checkStorage(p, at, &e)
+	l.checkStorage(at, &e)
 	return e
 }
 

@@ -112,7 +112,7 @@ func (l *Ledger) applyWrites(writes []write, slot chain.Slot) {
 
 // unasked returns the empty effect of something that happens without a payment.
 func unasked(slot chain.Slot) Effect {
-	return Effect{first: Leg{0, Outside, Outside}, rest: &rest{lasting: lasting{slot: slot, payer: Outside}}, Outcome: chain.Paid}
+	return Effect{first: Leg{0, Outside, Outside}, rest: &rest{lasting: lasting{slot: slot}}, Outcome: chain.Paid}
 }
 
 // EndPartial must follow the payments of every partial block, also of an empty one. It removes expired records.

@@ -14,9 +14,7 @@ type lasting struct {
 	flags           map[Account]chain.Flags
 	opens           []Account
 	writes          []write
-	// These are the payment's.
-	slot  chain.Slot
-	payer Account
+	slot            chain.Slot
 	// hasBudget says that the key which signed it has one.
 	hasBudget bool
 }
@@ -108,12 +106,11 @@ func (l *Ledger) charges(e *lasting) map[Account]charge {
 	if len(e.writes) == 0 {
 		return nil
 	}
-	gains, asked := map[chain.Address]int{}, map[chain.Address]bool{}
+	gains := map[chain.Address]int{}
 	for _, w := range e.writes {
 		old := l.records.byKey[w.Key] // If there is none, nobody owns it.
-		if gains[old.Owner] -= sizeOf(old); !w.deletes && w.Owner != (chain.Address{}) {
+		if gains[old.Owner] -= sizeOf(old); !w.deletes {
 			gains[w.Owner] += sizeOf(w.Record)
-			asked[w.Owner] = asked[w.Owner] || old.Owner != w.Owner || sizeOf(w.Record) > sizeOf(old) && l.number(w.Owner) == e.payer
 		}
 	}
 	charges := map[Account]charge{}
@@ -122,7 +119,7 @@ func (l *Ledger) charges(e *lasting) map[Account]charge {
 			continue
 		}
 		was := l.standings[l.number(owner)]
-		c := charge{stored: was.Stored + uint64(gain), grows: asked[owner] && gain > 0}
+		c := charge{stored: was.Stored + uint64(gain), grows: gain > 0}
 		if c.reserves = l.reservesFor(c.stored); !c.grows {
 			c.reserves = min(c.reserves, was.Reserves)
 		}
@@ -149,11 +146,11 @@ func (l *Ledger) keeps(balance chain.Amount, reserves uint32) bool {
 }
 
 // checkStorage declines a payment whose records or flags are for an account that does not exist, or cannot afford them.
-func (l *Ledger) checkStorage(p *chain.Payment, at Context, e *Effect) {
+func (l *Ledger) checkStorage(at Context, e *Effect) {
 	if e.rest == nil {
 		return
 	}
-	if e.rest.slot, e.rest.payer = at.Slot, l.number(p.Payer); e.Outcome != chain.Paid {
+	if e.rest.slot = at.Slot; e.Outcome != chain.Paid {
 		return
 	}
 	var obstacle chain.Reason

@@ -53,7 +53,7 @@ func (x *execution) effect() (e effect) {
 	accounts, writes := len(m.accounts), len(m.writes)
 	for i := range x.staged.accounts {
 		a := &x.staged.accounts[i]
-		m.accounts = append(m.accounts, accountChange{a.before, a.after - a.before.balance, a.standing.Flags, a.debited || a.charged})
+		m.accounts = append(m.accounts, accountChange{a.before, a.after - a.before.balance, a.standing.Flags, a.debited || a.standing.Stored > a.stood.Stored})
 		if a.loaded && a.standing != a.stood {
 			m.write(x.standingRecord(a))
 			e.stored += a.standing.Stored - a.stood.Stored

@@ -19,9 +19,6 @@ func (x *execution) chargeOwners() (reason chain.Reason) {
 		}
 		if owner := x.owner(r.after.orNone()); owner != nil {
 			owner.standing.Stored += uint64(len(r.after))
-			// Another account may add to a record for free, so that a capture never fails for its payer's balance.
-			gained := r.before == nil || *r.before.owner() != owner.address
-			owner.charged = owner.charged || gained || len(r.after) > len(r.before) && owner.address == x.receipt.Payer
 		}
 	}
 	for i := range x.staged.accounts {
@@ -56,7 +53,7 @@ func (x *execution) setReserves(a *stagedAccount) (allowed bool) {
 	if x.layer.governance.Reserve > 0 {
 		needed = chain.ReservesFor(s.Stored, x.layer.stored+x.ledger.opening.crowding)
 	}
-	grows := a.charged && s.Stored > a.stood.Stored
+	grows := s.Stored > a.stood.Stored
 	if grows || needed < s.Reserves {
 		s.Reserves = needed
 	}

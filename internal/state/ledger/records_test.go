@@ -140,3 +140,14 @@ func TestTheFreeShareCanHalveWithinAPartialBlock(t *testing.T) {
 		t.Errorf("the first is %v, and the second %v", receipts[0].Outcome, receipts[1].Outcome)
 	}
 }
+
+func TestAnotherAccountCannotGrowARecordForFree(t *testing.T) {
+	l := ledger.New(opening(2).Crowded(2<<30), &chain.Governance{Reserve: 1000})
+	receipts := []chain.Receipt{
+		new(lockerPayment(kindtest.Lock, address(1), address(1), 0, 0, 0, now)).Unexecuted(),
+		new(lockerPayment(kindtest.Take, address(2), address(1), 0, 0, 255, now)).Unexecuted(),
+	}
+	if l.Execute(l.Base(), nil, now, receipts, nil); receipts[0].Outcome != chain.Paid || receipts[1].Reason != chain.StorageReserve {
+		t.Errorf("the small record is %v, and its growth %v", receipts[0].Outcome, receipts[1].Outcome)
+	}
+}

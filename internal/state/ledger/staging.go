@@ -30,8 +30,6 @@ type stagedAccount struct {
 	// Until loadStanding, standing has only its flags.
 	standing, stood chain.Standing
 	loaded          bool
-	// charged says that it gains bytes of records for which it may have to keep reserves.
-	charged bool
 }
 
 // A stagedRecord replaces before, which may have expired or be nil, with a record or a tombstone.
