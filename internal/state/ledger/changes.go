@@ -48,8 +48,8 @@ func (c *recordChanges) set(s stored, hash uint64) {
 	}
 	c.list[i] = recordChange{hash, uint32(len(c.data)), uint32(len(c.data) + len(s))}
 	c.data = append(c.data, s...)
-	if d := s.deadline(); d != 0 && s.orNone().isOwned() && (c.earliest == 0 || d < c.earliest) {
-		c.earliest = d
+	if s.orNone().isOwned() {
+		c.earliest = earlier(c.earliest, s.deadline())
 	}
 }
 

@@ -142,6 +142,7 @@ func (l *Loader) Ledger(closing *chain.Header) *Ledger {
 		loaded.replay.seconds[l.manifest.Pieces[l.manifest.sections+i].expiry] = bucket
 	}
 	loaded.records.handles = slices.Clone(l.records.segments)
+	loaded.records.noteEarliest()
 	loaded.deriveFromStandings()
 	loaded.finishHashing()
 	return loaded

@@ -28,26 +28,38 @@ const (
 	fewestSpreadRuns = 6
 )
 
-func (x *execution) previewAll(receipts []chain.Receipt, parties []Parties) {
-	x.previews = resized(x.previews, len(receipts))
-	runs, spread := (len(receipts)+previewRun-1)/previewRun, x.ledger.sideBySide
+// previewInRuns has a function set the previews of so many items, given a run of them and the trials for it.
+func (x *execution) previewInRuns(items, perRun int, set func(t *trials, first, end int)) {
+	runs, spread := (items+perRun-1)/perRun, x.ledger.sideBySide
 	if runs < fewestSpreadRuns {
 		spread = inTurn
 	}
-	for x.triedOn = x.terms(); len(x.runs) < runs; {
+	for x.previews, x.triedOn = resized(x.previews, items), x.terms(); len(x.runs) < runs; {
 		x.runs = append(x.runs, new(trials))
 	}
 	spread(runs, func(run int) {
-		first, end := run*previewRun, min((run+1)*previewRun, len(receipts))
+		t := x.runs[run]
+		defer t.release()
+		t.ledger, t.layer, t.effects = x.ledger, x.layer, t.effects[:0]
+		t.arena.reset()
+		set(t, run*perRun, min((run+1)*perRun, items))
+	})
+}
+
+func (x *execution) previewAll(receipts []chain.Receipt, parties []Parties) {
+	x.previewInRuns(len(receipts), previewRun, func(t *trials, first, end int) {
 		previews := x.previews[first:end]
 		for i := range previews {
 			previews[i].set(&receipts[first+i], parties[first+i], x.layer)
 		}
 		x.ledger.previewDuplicates(x.layer.parent, previews, receipts[first:end])
 		x.ledger.previewFunds(x.layer.parent, previews)
-		x.runs[run].run(x.ledger, x.layer, previews, receipts[first:end])
+		t.tryPayments(previews, receipts[first:end])
 	})
 }
+
+// side returns a side of a preview, without its funds.
+func (h Hint) side() balanceCell { return balanceCell{taken: h != 0, number: account(h - 1)} }
 
 // set applies the rules that need no state.
 func (p *preview) set(r *chain.Receipt, parties Parties, layer *Layer) {
@@ -58,8 +70,7 @@ func (p *preview) set(r *chain.Receipt, parties Parties, layer *Layer) {
 		p.outcome = chain.Void
 	}
 	p.plain = kind.Execute == nil && r.IsPlain() && !r.HasSigner() && parties.Payer != 0 && parties.Payee != 0
-	p.sides[0] = balanceCell{taken: parties.Payer != 0, number: account(parties.Payer - 1)}
-	p.sides[1] = balanceCell{taken: parties.Payee != 0, number: account(parties.Payee - 1)}
+	p.sides[0], p.sides[1] = parties.Payer.side(), parties.Payee.side()
 }
 
 func (p *preview) noteSettled(s *Settlement) {

@@ -16,6 +16,8 @@ type recordLog struct {
 	// handles has each segment at its handle, and unused lists the places that are free.
 	handles []*segment
 	unused  []uint32
+	// earliest is no later than that of any segment.
+	earliest chain.Expiry
 	// tree has the segments as its leaves, or is nil if they have changed.
 	tree chain.Tree
 }
@@ -55,6 +57,7 @@ func (r *recordLog) append(s stored) location {
 	last := r.segments[len(r.segments)-1]
 	if len(last.data)+len(s) > segmentSize {
 		last.seal()
+		r.earliest = earlier(r.earliest, last.earliest)
 		last = newSegment(segmentSize)
 		r.adopt(last)
 	}

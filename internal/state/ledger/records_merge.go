@@ -69,7 +69,12 @@ func (m *recordMerger) step(r *recordLog, budget *int) {
 		*budget -= recordWeight * r.compact()
 	}
 	if len(r.segments) > 0 {
-		r.segments[len(r.segments)-1].enqueue()
+		last := r.segments[len(r.segments)-1]
+		last.enqueue()
+		r.earliest = earlier(r.earliest, last.earliest)
+	}
+	if *budget > 0 && passed(r.earliest, m.slot) {
+		r.noteEarliest()
 	}
 }
 

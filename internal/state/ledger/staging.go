@@ -126,9 +126,13 @@ func (x *execution) current(key chain.RecordKey) stored {
 	}
 	if len(x.arena.reads) == x.staged.firstRead || key != x.staged.lastKey {
 		hash := hashKey(encoded)
-		x.arena.reads, x.staged.lastKey, x.staged.lastFound = append(x.arena.reads, hash), key, x.ledger.storedAt(x.layer, encoded, hash)
+		x.noteRead(key, hash, x.ledger.storedAt(x.layer, encoded, hash))
 	}
 	return x.staged.lastFound
+}
+
+func (x *execution) noteRead(key chain.RecordKey, hash uint64, found stored) {
+	x.arena.reads, x.staged.lastKey, x.staged.lastFound = append(x.arena.reads, hash), key, found
 }
 
 func (s *staging) record(key []byte) *stagedRecord {

@@ -13,17 +13,60 @@ import (
 func (x *execution) sweep() {
 	layer := x.layer
 	due := x.ledger.due(layer, chain.SweptPerPartial+x.created)
-	for _, s := range due {
-		hash := hashKey(s.key())
-		if i, changed := layer.records.place(s.key(), hash); changed && !bytes.Equal(layer.records.at(i), s) {
-			continue // An earlier one's table has replaced it.
+	x.previewInRuns(len(due), warmRun, func(t *trials, first, end int) { t.tryExpiries(x.previews[first:end], due[first:end]) })
+	for i, s := range due {
+		if i%warmRun == 0 {
+			layer.warm(x.previews[i:min(i+warmRun, len(due))])
 		}
-		x.begin(&noReceipt, &noPreview)
-		x.stageRecord(s, s.tombstone())
-		x.commit()
+		if trial := x.previews[i].trial; trial != nil && x.holds(trial) {
+			x.apply(trial)
+		} else {
+			x.expire(s)
+		}
 	}
 	if len(due) > 0 {
 		layer.swept = bytes.Clone(due[len(due)-1])
+	}
+}
+
+func (x *execution) expire(s stored) {
+	if i, changed := x.layer.records.place(s.key(), hashKey(s.key())); changed && !bytes.Equal(x.layer.records.at(i), s) {
+		return // An earlier one's table has replaced it.
+	}
+	x.begin(&noReceipt, &noPreview)
+	x.stageRecord(s, s.tombstone())
+	x.commit()
+}
+
+// tryExpiries is like tryPayments for up to warmRun records. Each one's owner stands in for a payer.
+func (t *trials) tryExpiries(previews []preview, due []stored) {
+	var owners [warmRun]*chain.Address
+	var hints [warmRun]Hint
+	var standings [warmRun]uint64
+	var room keyRoom
+	for i, s := range due {
+		owners[i], standings[i] = s.owner(), hashKey(chain.StandingTable.Key(s.owner()[:]).Append(room[:0]))
+	}
+	t.ledger.accounts.findAll(hints[:], owners[:len(due)])
+	for i := range due {
+		previews[i] = preview{sides: [2]balanceCell{hints[i].side()}}
+	}
+	t.ledger.previewFunds(t.layer, previews)
+	t.ledger.records.warm(standings[:len(due)])
+	standIn := new(chain.Receipt)
+	for i, s := range due {
+		standIn.Payer, t.unsure = *s.owner(), false
+		t.begin(standIn, &previews[i])
+		record := s.record()
+		t.noteRead(record.Key, hashKey(s.key()), s)
+		t.stageRecord(s, s.tombstone())
+		if expire := s.table().Info().Expire; expire != nil {
+			expire(&t.execution, record)
+		}
+		// A table that writes records must do so after the removal has been accounted for.
+		if r := t.staged.records; len(r) == 1 && r[0].after.orNone() == nil && t.chargeOwners() == 0 && !t.unsure {
+			t.keep(&previews[i])
+		}
 	}
 }
 
@@ -94,15 +137,38 @@ func (h *dueQueues) Pop() any {
 
 // dueQueues returns the segments' records that have expired in a slot. It leaves out all up to swept, which layers have removed.
 func (r *recordLog) dueQueues(slot chain.Slot, swept stored) (queues dueQueues) {
+	if !passed(r.earliest, slot) {
+		return nil
+	}
 	for _, g := range r.segments {
 		if !passed(g.earliest, slot) {
 			continue
 		}
-		gone := sort.Search(len(g.queue), func(i int) bool { return compareStored(g.at(int(g.queue[i])), swept) > 0 })
-		if q := (dueQueue{segment: g, rows: g.queue}); q.skip(gone, slot) {
+		if q := (dueQueue{segment: g, rows: g.queue}); q.skip(g.queuedThrough(swept), slot) {
 			queues = append(queues, q)
 		}
 	}
 	heap.Init(&queues)
 	return queues
 }
+
+// queuedThrough counts the queue's records up to one. They are few, so it searches from the front.
+func (g *segment) queuedThrough(last stored) int {
+	after := func(i int) bool { return i >= len(g.queue) || compareStored(g.at(int(g.queue[i])), last) > 0 }
+	bound := 0
+	for !after(bound) {
+		bound = 2*bound + 1
+	}
+	return sort.Search(bound, after)
+}
+
+// noteEarliest makes earliest exact again.
+func (r *recordLog) noteEarliest() {
+	r.earliest = 0
+	for _, g := range r.segments {
+		r.earliest = earlier(r.earliest, g.earliest)
+	}
+}
+
+// earlier compares deadlines, of which 0 is the latest.
+func earlier(a, b chain.Expiry) chain.Expiry { return min(a-1, b-1) + 1 }

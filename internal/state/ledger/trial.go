@@ -1,6 +1,10 @@
 package ledger
 
-import "kestrel/chain"
+import (
+	"slices"
+
+	"kestrel/chain"
+)
 
 // Payments that are not plain are tried side by side, each as if it came first in its partial block. In its turn, a payment whose
 // trial still holds only has its effect applied. Any other executes again. So the result is always that of executing them in order.
@@ -11,39 +15,31 @@ type trials struct {
 	effects []effect
 }
 
-func (t *trials) run(l *Ledger, layer *Layer, previews []preview, receipts []chain.Receipt) {
-	defer t.release()
-	t.ledger, t.layer, t.effects = l, layer, t.effects[:0]
-	t.arena.reset()
+func (t *trials) tryPayments(previews []preview, receipts []chain.Receipt) {
 	for i := range previews {
 		p := &previews[i]
-		if p.outcome != 0 || p.plain && p.sides[0].flags|p.sides[1].flags == 0 {
-			continue
-		}
-		if e, ok := t.try(&receipts[i], p); ok {
-			t.effects = append(t.effects, e)
-			p.trial = &t.effects[len(t.effects)-1]
+		if quick := p.plain && p.sides[0].flags|p.sides[1].flags == 0; p.outcome == 0 && !quick && t.try(&receipts[i], p) {
+			t.keep(p)
 		}
 	}
 }
 
-// try returns the effect of a payment that is paid in the execution's empty layer, which it does not change.
-// It reports false if the payment is not paid, or has asked anything whose answer holds cannot check.
-func (x *execution) try(r *chain.Receipt, p *preview) (_ effect, ok bool) {
+// try stages a payment, and does not change the layer. It reports whether the payment is paid, and has asked nothing that holds cannot check.
+func (t *trials) try(r *chain.Receipt, p *preview) bool {
 	kind := r.Kind()
 	if kind.Guard != chain.ByID { // Nonces and versions are not staged.
-		return effect{}, false
+		return false
 	}
-	x.unsure = false
-	if outcome, _ := x.stagePayment(kind, r, p); outcome != chain.Paid || x.chargeOwners() != 0 || x.unsure {
-		return effect{}, false
-	}
-	for _, r := range x.staged.records {
-		if r.before.isDue(x.layer.slot) {
-			return effect{}, false
-		}
-	}
-	return x.effect(), true
+	t.unsure = false
+	outcome, _ := t.stagePayment(kind, r, p)
+	sweeps := func(r stagedRecord) bool { return r.before.isDue(t.layer.slot) }
+	return outcome == chain.Paid && t.chargeOwners() == 0 && !t.unsure && !slices.ContainsFunc(t.staged.records, sweeps)
+}
+
+// keep makes what is staged a preview's trial.
+func (t *trials) keep(p *preview) {
+	t.effects = append(t.effects, t.effect())
+	p.trial = &t.effects[len(t.effects)-1]
 }
 
 // holds reports whether a payment would have the effect of its trial after the payments that have executed so far.
