@@ -66,6 +66,9 @@ func TestAuditOfFreezesAndPasskeys(t *testing.T) {
 			t.Errorf("the record has no %q: %v", event, counts)
 		}
 	}
+	if counts["standings verified"] == 0 {
+		t.Errorf("no proof of a balance has a standing: %v", counts)
+	}
 }
 
 func recordAndLie(t *testing.T, lies []lie, e experiment) {

@@ -75,13 +75,19 @@ func (c *checker) balance(line int, e record.Entry) {
 	if want := c.balanceAt(e.Params.Account, r.AsOf.Seq); r.Balance != want {
 		c.wrong("4 balances are the model's", line, "%d, not %d", r.Balance, want)
 	}
+	if want := amountAt(c.held[e.Params.Account], r.AsOf.Seq); r.Held != want {
+		c.wrong("4 balances are the model's", line, "%d held, not %d", r.Held, want)
+	}
 	if p := r.Proof; p != nil {
 		c.Counts["balance proofs verified"]++
 		shown := false
 		for _, row := range p.Page {
 			shown = shown || row.Address == e.Params.Account && row.Balance == r.Balance
 		}
-		if !shown || !p.HoldsPage() || rank(c.network.Level(p.Anchor)) < rank("locked") {
+		if p.Standing != nil {
+			c.Counts["standings verified"]++
+		}
+		if held, ok := p.Held(e.Params.Account); !ok || held != r.Held || !shown || !p.HoldsPage() || rank(c.network.Level(p.Anchor)) < rank("locked") {
 			c.wrong("4 a balance's proof holds", line, "%s", e.Params.Account)
 		}
 	}

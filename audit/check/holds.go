@@ -45,6 +45,7 @@ func (m *model) placeHold(r wire.Receipt, slot uint64) (reason string) {
 	}
 	if reason = cmp.Or(m.frozen(r.Payer, r.Payee), m.cannotPay(r.Payer, terms.Price, r.Seq)); reason == "" {
 		m.balances[r.Payer] = append(m.balances[r.Payer], balance{r.Seq, m.balanceAt(r.Payer, r.Seq) - terms.Price})
+		m.addHeld(r.Payer, terms.Price, r.Seq)
 		m.holds[r.ID], m.hasRecords = &openHold{Receipt: r, terms: terms, held: terms.Price}, true
 	}
 	return reason
@@ -74,6 +75,7 @@ func (m *model) useHold(r wire.Receipt, legs []wire.Leg, slot uint64) (reason st
 			return reason
 		}
 	}
+	m.addHeld(h.Payer, -taken, r.Seq)
 	if h.held, h.references = h.held-taken, append(h.references, r.Reference); !staysOpen {
 		m.release(h, r.Seq)
 	}
@@ -125,7 +127,13 @@ func (m *model) payOut(h *openHold, legs []wire.Leg, seq uint64) (reason string)
 
 func (m *model) release(h *openHold, seq uint64) {
 	m.credit(h.Payer, h.held, seq)
+	m.addHeld(h.Payer, -h.held, seq)
 	delete(m.holds, h.ID)
+}
+
+// addHeld adds modulo 2^64.
+func (m *model) addHeld(account wire.Bytes, amount, seq uint64) {
+	m.held[account] = append(m.held[account], balance{seq, amountAt(m.held[account], seq) + amount})
 }
 
 // sweep ends a partial block, by releasing some of the holds that have expired.

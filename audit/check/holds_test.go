@@ -69,6 +69,6 @@ func TestTheModelExecutesSplitsAndHolds(t *testing.T) {
 func modelWith(account wire.Bytes, funds uint64) model {
 	return model{
 		balances: map[wire.Bytes][]balance{account: {{0, funds}}}, accounts: []wire.Bytes{account}, receipts: [][]wire.Receipt{nil},
-		settled: map[wire.Bytes]wire.Receipt{}, later: map[wire.Bytes]uint64{}, used: wire.Replay{}, decisions: []decision{{}}, holds: map[wire.Bytes]*openHold{},
+		settled: map[wire.Bytes]wire.Receipt{}, later: map[wire.Bytes]uint64{}, used: wire.Replay{}, decisions: []decision{{}}, held: map[wire.Bytes][]balance{}, holds: map[wire.Bytes]*openHold{},
 	}
 }

@@ -51,6 +51,7 @@ type Result struct {
 	Receipt    *Receipt    `json:"receipt,omitzero"`
 	Proof      *Proof      `json:"proof,omitzero"`
 	Balance    uint64      `json:"balance,string,omitzero"`
+	Held       uint64      `json:"held,string,omitzero"`
 	Locked     Position    `json:"locked,omitzero"`
 	Final      Position    `json:"final,omitzero"`
 	Proposer   int         `json:"proposer,omitzero"`
@@ -162,7 +163,8 @@ type Proof struct {
 		Balance uint64 `json:"balance,string"`
 		Nonce   uint64 `json:"nonce"`
 	} `json:"page,omitzero"`
-	PageIndex uint64 `json:"page_index,omitzero"`
+	Standing  *RecordPath `json:"standing,omitzero"`
+	PageIndex uint64      `json:"page_index,omitzero"`
 	State     struct {
 		Closing    Bytes  `json:"closing"`
 		Accounts   uint64 `json:"accounts"`

@@ -18,7 +18,7 @@ func (m Replay) Add(r Receipt) {
 }
 
 // StateRoot is the root after a closing header, of accounts in the order of their opening. None has a nonce.
-func StateRoot(closing Header, accounts []Bytes, balance func(Bytes) uint64, replay Replay, g Governance) Bytes {
+func StateRoot(closing Header, accounts []Bytes, balance func(Bytes) uint64, replay Bytes, g Governance) Bytes {
 	var leaves []Bytes
 	for page := range slices.Chunk(accounts, 16) {
 		var rows []byte
@@ -27,13 +27,18 @@ func StateRoot(closing Header, accounts []Bytes, balance func(Bytes) uint64, rep
 		}
 		leaves = append(leaves, hash(tagPage, Bytes(rows)))
 	}
+	return hash(tagState, closing.Hash+u64(uint64(len(accounts)))+root(leaves)+replay+g.Hash())
+}
+
+// Digest is that of the memory after a block of this slot.
+func (m Replay) Digest(slot uint64) Bytes {
 	buckets := u8(1)
-	for _, expiry := range slices.Sorted(maps.Keys(replay)) {
-		if 2*expiry-1 > closing.Slot {
-			buckets += u32(expiry) + u32(uint64(len(replay[expiry])/entrySize)) + hash(tagReplay, u8(0)+Bytes(replay[expiry]))
+	for _, expiry := range slices.Sorted(maps.Keys(m)) {
+		if 2*expiry-1 > slot {
+			buckets += u32(expiry) + u32(uint64(len(m[expiry])/entrySize)) + hash(tagReplay, u8(0)+Bytes(m[expiry]))
 		}
 	}
-	return hash(tagState, closing.Hash+u64(uint64(len(accounts)))+root(leaves)+hash(tagReplay, buckets)+g.Hash())
+	return hash(tagReplay, buckets)
 }
 
 // Accounts decodes a genesis folder's accounts.bin.
