@@ -1,13 +1,16 @@
 package ledger_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"reflect"
+	"sync"
 	"testing"
 
 	"kestrel/chain"
 	"kestrel/internal/lab/kindtest"
+	"kestrel/internal/node/parallel"
 	"kestrel/internal/state/ledger"
 )
 
@@ -55,8 +58,11 @@ func TestManyRecordsAgreeWithTheModel(t *testing.T) {
 				w.finalizeAt(random.IntN(top + 1))
 				w.compareRoots(t)
 			case 4:
+				w.mergeAmidExecution(t, random)
+			case 5:
 				w.restoreAfter(t, func() { w.finalizeAt(min(1, len(w.layers)-1)) })
 			}
+			w.ledger.Spread(parallel.For)
 			m := w.next([]chain.Slot{0, 1, 1, 8}[random.IntN(4)])
 			w.run(t, m, []int{0, 0, 30, 600, 3000}[random.IntN(5)], func() chain.Payment { return m.drawLocker(random) })
 		}
@@ -65,6 +71,19 @@ func TestManyRecordsAgreeWithTheModel(t *testing.T) {
 		w.compareLayers(t)
 		w.proveLockers(t)
 	}
+}
+
+// mergeAmidExecution merges one layer, and executes a partial block after each step of that.
+func (w *twins) mergeAmidExecution(t *testing.T, random *rand.Rand) {
+	if len(w.layers) < 2 {
+		return
+	}
+	w.layers, w.models = w.layers[1:], w.models[1:]
+	for !w.ledger.Merge(w.layers[0], new(sync.Mutex)) {
+		m := w.next(1)
+		w.run(t, m, 200, func() chain.Payment { return m.drawLocker(random) })
+	}
+	w.ledger.Forget()
 }
 
 func (w *twins) proveLockers(t *testing.T) {
@@ -150,4 +169,58 @@ func TestAnotherAccountCannotGrowARecordForFree(t *testing.T) {
 	if l.Execute(l.Base(), nil, now, receipts, nil); receipts[0].Outcome != chain.Paid || receipts[1].Reason != chain.StorageReserve {
 		t.Errorf("the small record is %v, and its growth %v", receipts[0].Outcome, receipts[1].Outcome)
 	}
+}
+
+// withLockers returns a ledger whose first account holds 1 in each of so many records, for ten seconds.
+func withLockers(o *ledger.Opening, lockers int) *ledger.Ledger {
+	l, receipts := ledger.New(o, new(chain.Governance)), make([]chain.Receipt, lockers)
+	for i := range receipts {
+		receipts[i] = new(lockerPayment(kindtest.Lock, address(1), address(1), uint64(i), 11, 0, now)).Unexecuted()
+	}
+	l.Finalize(l.Execute(l.Base(), nil, now, receipts, nil))
+	return l
+}
+
+func TestASuccessorInheritsRecordsAndLetsThemExpire(t *testing.T) {
+	var data bytes.Buffer
+	o := opening(2)
+	parent := withLockers(o, 7)
+	manifest, err := parent.Bequeath(parent.Base(), new(chain.Governance), &data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	root, _ := manifest.Root(chain.Hash{})
+	inheritance, err := ledger.ReadInheritance(o, &chain.ParentChain{Ledger: root}, data.Bytes())
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := inheritance.Ledger()
+	for slot, held := range map[chain.Slot]chain.Amount{now + 19: 7, now + 20: 0} {
+		at := l.Execute(l.Base(), nil, slot, nil, nil)
+		if balance, _ := l.Balance(at, address(1)); l.Standing(at, address(1)).Held != held || balance != 100-held {
+			t.Errorf("in slot %d the balance is %d, want %d", slot, balance, 100-held)
+		}
+	}
+}
+
+func FuzzSegment(f *testing.F) {
+	o := opening(2)
+	image := withLockers(o, 20).Capture()
+	var piece []byte
+	for range image.Manifest().Pieces {
+		piece, _ = image.AppendNext(nil, new(sync.Mutex))
+	}
+	f.Add(piece)
+	f.Add(piece[1:])
+	for _, at := range []int{0, 4, len(piece) - 1} { // a deadline, the length of a key, and the bits
+		changed := bytes.Clone(piece)
+		changed[at]++
+		f.Add(changed)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m := image.Manifest()
+		if err := m.CheckPiece(o, len(m.Pieces)-1, data); (err == nil) != bytes.Equal(data, piece) {
+			t.Fatalf("the check gave %v", err)
+		}
+	})
 }
