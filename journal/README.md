@@ -50,6 +50,8 @@ Bugs have [a journal of their own](bugs/README.md).
 | [forks](forks.md) | Every header commits to all its ancestors, so that no snapshot can hide a fork; a node that finds one halts. |
 | **State** | |
 | [ledger-layers](ledger-layers.md) | Undo is dropping a layer, and heavy work lags behind finality. |
+| [ledger-side-by-side](ledger-side-by-side.md) | Look-ups, trials of payments and the state root run on all cores. Only the money moves in order. |
+| [records](records.md) | All lasting state lies in one log of records, with one proof and one bound on its growth. |
 | [serial-work](serial-work.md) | Sub-blocks are prepared as they arrive, roots and merges run beside the loop, and read nodes relay before they execute. |
 | [pipeline](pipeline.md) | Only the moving of money is serial. Bodies are written once, the index is read by the page, and packets go in batches. |
 | [sections](sections.md) | Accounts and snapshots come in sections that are checked alone. Addresses are stored and sent once, a checkpoint copies nothing, and frames name every account by number. |
