@@ -7,7 +7,7 @@ waiting for up to 94 ms at a time. The merge and the root shared one goroutine: 
 
     go test ./internal/state/ledger -run '^$' -bench 'Target/^100M' -benchtime 1x
 
-Payers are drawn evenly, which is the worst for the root, and shops unevenly. Five to nine layers lie above the base. The review's benchmark had at most four, and showed half of the cost of executing.
+Payers are drawn evenly, which is the worst for the root, and shops unevenly. Five to nine layers lie above the base. The review's benchmark had at most four, and so understated the cost of executing.
 
 ## The result
 

@@ -51,5 +51,5 @@ on the way to 'paid'. Those have no owner, and their expiry changes nothing else
 | a thousandth of the room that is left | 7,000 accounts bring that down to 2 KiB. |
 | **16 MiB, halved with each 128 MiB in all** | Chosen. Free growth ends near 2 GiB, and takes 520,000 accounts. Others then need 1.00 in their balance. |
 
-**Wrong at first:** another account could add to a record for free, so that no capture would fail. But captures can grow a hold tenfold, so about 50 accounts
+**Wrong at first:** another account could add to a record for free, so that no capture would fail. But captures can grow a hold tenfold, so a few dozen accounts
 could have filled the 2 GiB. Now all growth counts. The price is that a capture which keeps its hold open can be declined during such an attack.

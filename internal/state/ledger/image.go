@@ -14,7 +14,7 @@ import (
 type Image struct {
 	live     *accounts
 	manifest Manifest
-	buckets  []Bucket
+	buckets  []capturedBucket
 	segments []segment
 	// overwritten lists each section's former values, the oldest first. It is nil once the image is closed.
 	overwritten [][]formerRow
@@ -90,11 +90,12 @@ func (m *Image) AppendNext(b []byte, lock sync.Locker) (_ []byte, ok bool) {
 		}
 		b, *g = g.appendPiece(b, piece), segment{} // The ledger may have dropped it.
 	case s == nil:
-		settled := m.buckets[i-m.manifest.sections].Settled
-		for j := range settled {
-			b = settled[j].append(b)
+		bucket := &m.buckets[i-m.manifest.sections]
+		for j := range bucket.Settled {
+			b = bucket.Settled[j].append(b)
 		}
-		piece.digest, m.buckets[i-m.manifest.sections] = digestBucket(b[start:]), Bucket{} // The ledger may have forgotten it.
+		bucket.images.Add(-1)
+		piece.digest, *bucket = digestBucket(b[start:]), capturedBucket{} // The ledger may have forgotten it.
 	default:
 		b = s.appendValues(append(b, s.later[piece.Shared:]...), m.live.opening)
 		if piece.digest == (chain.Hash{}) {

@@ -209,3 +209,27 @@ func BenchmarkExecute(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(receipts)), "ns/payment")
 }
+
+func TestAnImageKeepsTheBucketsThatTheLedgerForgets(t *testing.T) {
+	o := opening(100)
+	l := ledger.New(o, new(chain.Governance))
+	second := func(slot chain.Slot) {
+		receipts := make([]chain.Receipt, 50)
+		for i := range receipts {
+			receipts[i] = payment(i+1, i+2, 1, slot.Second()+1)
+		}
+		l.Finalize(l.Execute(l.Base(), nil, slot, receipts, nil))
+	}
+	second(now)
+	want, _ := l.Root(chain.Hash{})
+	image := l.Capture()
+	for i := range chain.Slot(3) {
+		second(now + 2 + 2*i)
+	}
+	for range image.Manifest().Pieces {
+		image.AppendNext(nil, new(sync.Mutex))
+	}
+	if got, _ := image.Manifest().Root(chain.Hash{}); got != want {
+		t.Error("later purchases have changed the image")
+	}
+}

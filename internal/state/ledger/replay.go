@@ -6,6 +6,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"kestrel/chain"
 )
@@ -31,8 +32,8 @@ type second struct {
 	// digest has absorbed the first hashed settlements, so each is hashed only once.
 	digest hash.Hash
 	hashed int
-	// captured says that an image may still read the list.
-	captured bool
+	// images counts those that have yet to encode the list.
+	images atomic.Int32
 }
 
 // The byte after chain.TagReplay keeps the digest of one bucket apart from that of all.
@@ -109,19 +110,26 @@ func (m *replayMemory) buckets() []Bucket {
 	return buckets
 }
 
-// capture is like buckets, but those stay as they are for ever.
-func (m *replayMemory) capture() []Bucket {
-	for _, s := range m.seconds {
-		s.captured = true
+// A capturedBucket stays as it is until its image has counted itself out.
+type capturedBucket struct {
+	Bucket
+	images *atomic.Int32
+}
+
+func (m *replayMemory) capture() (captured []capturedBucket) {
+	for _, bucket := range m.buckets() {
+		images := &m.seconds[bucket.Expiry].images
+		images.Add(1)
+		captured = append(captured, capturedBucket{bucket, images})
 	}
-	return m.buckets()
+	return captured
 }
 
 // forget drops the transfers, and the purchases that no slot after this one allows.
 func (m *replayMemory) forget(slot chain.Slot) []Bucket {
 	forgotten := slices.DeleteFunc(m.buckets(), func(b Bucket) bool { return b.Expiry != chain.Never && b.Expiry.LastSlot() > slot })
 	for _, bucket := range forgotten {
-		if s := m.seconds[bucket.Expiry]; bucket.Expiry != chain.Never && !s.captured {
+		if s := m.seconds[bucket.Expiry]; bucket.Expiry != chain.Never && s.images.Load() == 0 {
 			m.spares[int(bucket.Expiry)%len(m.spares)] = s.settlements
 		}
 		delete(m.seconds, bucket.Expiry)
