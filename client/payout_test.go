@@ -102,7 +102,7 @@ func TestAPayoutThatCouldPayTwiceOrInPartIsRefused(t *testing.T) {
 		refused(client.ErrPayoutClosed, func(*client.Payout) {})
 
 		// The ledger refuses it too, if a client does not ask first.
-		purchase := f.prepare(1, 0)
+		purchase := f.prepare(1, f.Ahead+chain.DefaultLifetime)
 		row := chain.PayoutRow{Payout: chain.PayoutNamed("January"), Payer: f.Address(0), Payee: chain.Address{1}, Reference: "0"}
 		purchase.Purchase, err = row.Purchase(1, purchase.Expiry, purchase.Salt)
 		must(t, err)
