@@ -58,6 +58,9 @@ type vanishingConn struct {
 	presence
 }
 
+// NetConn returns the connection beneath.
+func (c *vanishingConn) NetConn() net.Conn { return c.Conn }
+
 func (c *vanishingConn) Read(data []byte) (int, error) {
 	n, err := c.Conn.Read(data)
 	// A deadline is the node's own doing, and needs no network.

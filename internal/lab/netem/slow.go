@@ -12,6 +12,9 @@ type slowConn struct {
 	line *delayLine
 }
 
+// NetConn returns the connection beneath.
+func (c *slowConn) NetConn() net.Conn { return c.Conn }
+
 func newSlowConn(conn net.Conn, node *row) *slowConn {
 	return &slowConn{Conn: conn, node: node, line: newDelayLine(conn)}
 }

@@ -28,6 +28,8 @@ type origin struct {
 	serving bool
 	// throttled says that a whole message was turned away unread, and may be sent again.
 	throttled bool
+	// overdue says that it has waited unread for so long that its sends are refused. Like serving, it is for one goroutine.
+	overdue bool
 	// deliver is called once for each message, with nil if it needs no response. It does not block.
 	deliver func(response []byte)
 }

@@ -79,10 +79,14 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 
 // shed spares an overloaded node the look-up. A payment of a slow scheme goes on, since its refusal counts against its source.
 func (c *call) shed(payment *chain.Payment) *api.Error {
-	if c.server.Shed == nil || payment.Scheme().Slow {
-		return nil
+	switch {
+	case payment.Scheme().Slow:
+	case c.overdue:
+		return api.Refusef(api.CodeOverloaded, "this connection's sends come faster than the node can take them").After(standingQueue)
+	case c.server.Shed != nil:
+		return c.server.Shed(payment)
 	}
-	return c.server.Shed(payment)
+	return nil
 }
 
 // submit is Node.Submit for a client's payment.

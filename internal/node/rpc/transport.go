@@ -195,11 +195,13 @@ func (s *server) converse(from *caller, with *session, greets bool) {
 	for ; greets && answeredAhead < len(api.Greeting); answeredAhead++ {
 		s.handle([]byte(api.Greeting[answeredAhead]), o)
 	}
+	queue := arrears{unread: func() int { return unreadBytes(from.itsConnection().conn) }}
 	handle := func(message []byte, binary bool) {
 		// With only one message for each turn, a busy node would leave sends unread, where admission cannot refuse them.
 		if from.source.isCrowd() && !time.Now().Before(turnEnds) {
 			turnEnds = from.source.turns.Yield()
 		}
+		o.overdue = queue.read(len(message), time.Now())
 		if answeredAhead > 0 {
 			answeredAhead--
 		} else if !binary {

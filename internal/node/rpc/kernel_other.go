@@ -8,3 +8,5 @@ import (
 )
 
 func limitUnacknowledged(net.Conn, time.Duration) {}
+
+func unreadBytes(net.Conn) int { return 0 }
