@@ -36,3 +36,17 @@ func TestNewPurchasesDoNotWaitForTheCrowdThatARushLeaves(t *testing.T) {
 		t.Errorf("got %v and %v", r.Misses, f)
 	}
 }
+
+// With a beat's payments in one sub-block, the copies would queue for most of a beat on a link that is half used.
+func TestABusyLaneOnAThinLinkSendsSmallSubBlocks(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates a busy network")
+	}
+	t.Parallel()
+	s := lightScenario(t, `"validators": 17, "readers": 0, "rate": 300, "duration": "6s", "surges": ["2s-6s=1100"], "bursts": "1/1s@3",
+		"faults": [{"at": "0s", "do": "throttle", "target": "validators:0-16", "mbit": 7}]`)
+	s.Map = nil
+	if f := runSafely(t, s).Figures; f[Overloaded]+f[CutOff] > 0 || f[LastSecond] > 170 {
+		t.Errorf("got %v", f)
+	}
+}

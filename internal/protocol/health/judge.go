@@ -36,6 +36,16 @@ func (m *Monitor) Saturated() bool { return m.load.OthersFull }
 // Limited is like Saturated, but our own lane's shortage is enough, and so are congested links.
 func (m *Monitor) Limited() bool { return m.own.Full || m.Saturated() || m.Congested() }
 
+// OwnLinkIsTight reports whether our lane is a busy one whose sub-blocks queue on their way out, while the others' links have room.
+func (m *Monitor) OwnLinkIsTight() bool {
+	return m.own.Admitting > m.busyRate() && m.own.LaneDelay > Jitter && m.load.LinkCapacity == 0 && !m.LinksBusy() && !m.Saturated()
+}
+
+// busyRate returns the payments a second beyond which a lane is a busy one.
+func (m *Monitor) busyRate() float64 {
+	return busyLane * (m.own.Admitting + m.load.OthersAdmitting) / float64(len(m.Peers))
+}
+
 // Idle reports whether processors, disks and links all have time for work that can wait.
 func (m *Monitor) Idle() bool { return m.load.HasTimeToSpare() }
 
@@ -105,7 +115,7 @@ func (m *Monitor) NeedsLaggards(locked uint64) bool {
 
 // Relays says which peers would pass a sub-block on in good time. A busy lane's own sub-blocks are enough for it to send.
 func (m *Monitor) Relays() (able [chain.MaxValidators]bool) {
-	usualRise, busy := median(m.Detector, 0, m.rise), busyLane*(m.own.Admitting+m.load.OthersAdmitting)/float64(len(m.Peers))
+	usualRise, busy := median(m.Detector, 0, m.rise), m.busyRate()
 	for v := range m.Living() {
 		p := &m.flows.peers[v]
 		able[v] = p.Admitting <= busy && !p.Recovering && m.rise(v) <= usualRise+slowMargin && m.keepsUp(v)
