@@ -46,7 +46,10 @@ func TestSignaturesArePlainEd25519(t *testing.T) {
 }
 
 // Libraries differ on these, and validators that differed would fork.
-func TestBatchAndSingleChecksAgreeOnOddPoints(t *testing.T) {
+func TestBatchAndSingleChecksAgreeOnOddPoints(t *testing.T) { onEitherProcessor(t, testOddPoints) }
+
+func testOddPoints(t *testing.T) {
+	others := goodSignatures(250)
 	identity, orderFour := [32]byte{1}, [32]byte{}
 	unreduced := [32]byte(append(append([]byte{0xee}, bytes.Repeat([]byte{0xff}, 30)...), 0x7f)) // the identity, as y = p + 1
 	offCurve := [32]byte{2}
@@ -61,11 +64,21 @@ func TestBatchAndSingleChecksAgreeOnOddPoints(t *testing.T) {
 		{key: offCurve, r: identity},
 		{key: identity, r: identity, s: groupOrder},
 	} {
-		var batch Batch
 		signature := Signature(append(c.r[:], c.s[:]...))
-		batch.Add(c.key, Hash{}, signature)
-		if single, batched := PublicKey(c.key).Verify(Hash{}, signature), batch.Verify(); single != c.want || batched != c.want {
-			t.Errorf("case %d: alone %v, in a batch %v, want %v", i, single, batched, c.want)
+		for _, count := range []int{0, 1, 8, 30, len(others)} {
+			var whole, forged Batch
+			for _, batch := range []*Batch{&whole, &forged} {
+				batch.Add(c.key, Hash{}, signature)
+				for _, s := range others[:count] {
+					batch.Add(s.Key, s.Digest, s.Signature)
+				}
+			}
+			forged.EndItem()
+			forged.Add(others[0].Key, Hash{}, others[0].Signature)
+			forged.EndItem()
+			if got := [3]bool{PublicKey(c.key).Verify(Hash{}, signature), whole.Verify(), forged.VerifyItems()[0]}; got != [3]bool{c.want, c.want, c.want} {
+				t.Errorf("case %d alone, among %d, and beside a forgery: %v, want %v", i, count, got, c.want)
+			}
 		}
 	}
 }

@@ -93,3 +93,29 @@ func TestWeightsVaryInEveryBitAndEveryBatch(t *testing.T) {
 		t.Errorf("some bits never change: %x, %x", ones, zeros)
 	}
 }
+
+func TestNoBitOfAnElementPassesForZero(t *testing.T) {
+	for name := range eachKernelSet {
+		for bit := range 255 {
+			var e element
+			if e[bit/51][bit%8] = 1 << (bit % 51); e.zeros() != allLanes^1<<(bit%8) {
+				t.Fatalf("%s takes 2^%d for zero", name, bit)
+			}
+		}
+		if new(point).smallOrder() != 0 {
+			t.Errorf("%s takes four zeros for a point of small order", name)
+		}
+	}
+}
+
+func TestOnlyScalarsBelowTheOrderAreReduced(t *testing.T) {
+	for bit := range uint(253) {
+		for _, sign := range []int64{-1, 0, 1} {
+			distance := new(big.Int).Lsh(big.NewInt(sign), bit)
+			s := littleEndian(distance.Add(distance, number(order[:])))
+			if _, reduced := readScalar(s[:]); reduced != (sign < 0) {
+				t.Fatalf("%x is reduced: %v", s, reduced)
+			}
+		}
+	}
+}

@@ -153,6 +153,55 @@ func TestErrorsThatCancelAreFound(t *testing.T) {
 	}
 }
 
+func TestEachSignatureOfEachBatchGetsAWeightOfItsOwn(t *testing.T) {
+	const count = 100
+	v, words := new(Verifier), map[uint64]bool{}
+	for name := range eachKernelSet {
+		clear(words)
+		for range 2 {
+			v.All(honest()[:count])
+			for _, weight := range v.scalars[len(v.scalars)/2:][:count] {
+				words[weight[0]], words[weight[1]] = true, true
+			}
+		}
+		if len(words) != 4*count {
+			t.Errorf("%s: the weights have only %d different words", name, len(words))
+		}
+	}
+}
+
+func TestABatchWithMoreRowsThanSixteenBitsCanNumber(t *testing.T) {
+	v, all := new(Verifier), slices.Repeat(honest(), 8)
+	all[len(all)-1].Digest[0]++
+	for name := range eachKernelSet {
+		if !v.All(all[:len(all)-1]) || v.All(all) || !v.All(all[:9]) {
+			t.Errorf("%s misjudges a batch", name)
+		}
+	}
+}
+
+// This spoils one of the two tests for a point in one lane, so that some good points count as none.
+func TestWhatIsNoPointIsRefusedAlthoughTheEquationHolds(t *testing.T) {
+	for name := range eachKernelSet {
+		v, canonical, refused := new(Verifier), kernels.canonical, 0
+		kernels.canonical = func(out, a *element) {
+			if canonical(out, a); out == &v.decompressor.b[0] {
+				out[0][3] = 1
+			}
+		}
+		for group := range slices.Chunk(honest()[:160], 8) {
+			if good := v.All(group); good != v.Each(nil, group)[3] {
+				t.Fatalf("%s: All says %v, and Each does not", name, good)
+			} else if !good {
+				refused++
+			}
+		}
+		if refused == 0 {
+			t.Errorf("%s refused none", name)
+		}
+	}
+}
+
 // The fuzzer changes a good signature by xor, after it has maybe replaced a point by an odd one.
 func FuzzAgreesWithTheLibrary(f *testing.F) {
 	f.Add([]byte("seed"), uint8(0), []byte{}, uint8(255), uint8(255), uint16(0), uint16(0))
