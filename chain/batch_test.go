@@ -50,6 +50,7 @@ func TestABatchNamesExactlyItsBadItems(t *testing.T) {
 					itemized.Add(s.Key, s.Digest, s.Signature)
 					whole.Add(s.Key, s.Digest, s.Signature)
 				}
+				itemized.addVerdict(true)
 				itemized.EndItem()
 				whole.EndItem()
 			}

@@ -165,6 +165,10 @@ func TestOnlyARequestsOwnTermsCloseIt(t *testing.T) {
 func TestAnyRequestSurvivesItsURI(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		request, _ := drawRequest(t)
+		if !request.Salt.MarksRequest() {
+			request.Payee, request.Expiry = rapid.Make[Address]().Draw(t, "any payee"), rapid.Make[Expiry]().Draw(t, "any expiry")
+			request.Amount = max(1, rapid.Make[Amount]().Draw(t, "any amount"))
+		}
 		// A system that passes the URI on to a wallet may well take it apart and put it together again.
 		passed, err := url.Parse(request.String())
 		if err != nil || passed.Query().Get("reference") != request.Reference {

@@ -97,6 +97,11 @@ func TestDecompressionAgreesWithBigIntegers(t *testing.T) {
 	for _, s := range honest()[:100] {
 		encodings = append(encodings, s.Digest)
 	}
+	for x := range int64(100) { // The kernels may find so small an x with the prime added, which changes its sign bit.
+		if y := new(big.Int).ModSqrt(over(big.NewInt(1+x*x), minus(bigOne, times(bigD, big.NewInt(x*x)))), prime); y != nil {
+			encodings = append(encodings, littleEndian(y))
+		}
+	}
 	v, random := new(Verifier), rand.New(rand.NewPCG(6, 6))
 	v.points.resize(16)
 	for range 100 {
