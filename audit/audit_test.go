@@ -52,7 +52,7 @@ func TestAuditOfAGovernedNetwork(t *testing.T) {
 
 func TestAuditOfFreezesAndPasskeys(t *testing.T) {
 	e := experiment{
-		dir: t.TempDir(), validators: 3, readers: 1, load: record.Config{Rate: 50, Seed: 1, Freezes: true, Keys: true},
+		dir: t.TempDir(), validators: 3, readers: 1, load: record.Config{Rate: 50, Seed: 1, Freezes: true, Keys: true, Sales: true},
 		calm: 4 * time.Second, plan: []string{"partition"}, options: lab.Options{Governed: true},
 	}
 	recordAndLie(t, nil, e)
@@ -65,6 +65,9 @@ func TestAuditOfFreezesAndPasskeys(t *testing.T) {
 		if counts["executed: "+event] == 0 {
 			t.Errorf("the record has no %q: %v", event, counts)
 		}
+	}
+	if counts["state roots compared"] < counts["final partial blocks"]/10 {
+		t.Errorf("most state roots were not compared: %v", counts)
 	}
 	if counts["standings verified"] == 0 {
 		t.Errorf("no proof of a balance has a standing: %v", counts)

@@ -54,7 +54,8 @@ func (m *model) nextVersion(a wire.Act) uint64 {
 
 func (m *model) useVersion(g wire.Governance, a wire.Act, r wire.Receipt) {
 	if a.OnCase() {
-		m.caseActs[a.Account], m.hasRecords = a.Version+1, true
+		m.caseActs[a.Account] = a.Version + 1
+		m.recordCases(a, r.Outcome == "paid")
 		return
 	}
 	g.Versions = slices.DeleteFunc(g.Versions, func(v wire.Version) bool { return v.Subject == a.Subject() })

@@ -37,7 +37,8 @@ type model struct {
 	holds      map[wire.Bytes]*openHold
 	once       paidOnce
 	held       map[wire.Bytes][]balance
-	hasRecords bool // the model does not know where records lie under the state root
+	records    wire.RecordLog
+	standings  map[wire.Bytes]standing
 }
 
 type balance struct{ since, amount uint64 }
@@ -65,10 +66,9 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 		slots: map[wire.Acceptance]uint64{}, inclusions: map[wire.Bytes][]wire.Acceptance{},
 		accounts: slices.Sorted(maps.Keys(opening)), used: wire.Replay{}, roots: map[uint64]wire.Bytes{},
 		cases: map[wire.Bytes][]wire.Act{}, caseActs: map[wire.Bytes]uint64{}, keyrings: map[wire.Bytes][]keyring{},
-		voids: map[wire.Bytes]int{}, holds: map[wire.Bytes]*openHold{}, held: map[wire.Bytes][]balance{},
+		voids: map[wire.Bytes]int{}, holds: map[wire.Bytes]*openHold{}, held: map[wire.Bytes][]balance{}, standings: map[wire.Bytes]standing{},
 	}
 	var blocks []int
-	stated := map[wire.Bytes]wire.Bytes{} // the digest of the replay memory and the records, by the closing header of a proof
 	for account, amount := range opening {
 		c.balances[account] = []balance{{0, amount}}
 	}
@@ -86,8 +86,6 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 			}
 		case e.Kind == "block" && e.Params.SubBlocks && e.Result.Level == "final" && c.headers != nil:
 			blocks = append(blocks, line)
-		case e.Kind == "balance" && e.Result.Proof != nil:
-			stated[e.Result.Proof.State.Closing] = e.Result.Proof.State.Replay
 		}
 	}
 	slices.SortFunc(blocks, func(a, b int) int { return cmp.Compare(c.entries[a].Params.Number, c.entries[b].Params.Number) })
@@ -97,11 +95,8 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 			c.extend(line, partial)
 		}
 		// A root is signed a block or two later, so the last that can be compared is a little before the end.
-		if h := c.headers[len(c.headers)-1]; (len(blocks)-4-i)%stride == 0 && (!c.hasRecords || stated[h.Hash] != "") {
-			replay := stated[h.Hash]
-			if !c.hasRecords {
-				replay = c.used.Digest(h.Slot)
-			}
+		if h := c.headers[len(c.headers)-1]; (len(blocks)-4-i)%stride == 0 {
+			replay := c.records.Digest(c.used.Digest(h.Slot))
 			c.roots[h.Block] = wire.StateRoot(h, c.accounts, func(account wire.Bytes) uint64 { return c.balanceAt(account, h.Seq) }, replay, c.governance())
 		}
 	}

@@ -24,10 +24,12 @@ func (m *model) frozen(from, to wire.Bytes) string {
 
 func (m *model) enactCase(a wire.Act, seq uint64) (reason string) {
 	before := m.cases[a.Account]
-	others := slices.DeleteFunc(slices.Clone(before), func(c wire.Act) bool { return c.Reference == a.Reference })
+	isSame := func(c wire.Act) bool { return c.Reference == a.Reference }
+	others := slices.DeleteFunc(slices.Clone(before), isSame)
 	switch {
 	case a.Kind == wire.Freeze && len(others) < 8:
-		m.cases[a.Account] = append(others, a)
+		place := slices.IndexFunc(append(slices.Clip(before), a), isSame)
+		m.cases[a.Account] = slices.Insert(others, place, a)
 		m.credit(a.Account, 0, seq)
 	case len(others) == len(before):
 		return "not_allowed"

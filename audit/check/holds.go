@@ -14,8 +14,8 @@ type openHold struct {
 	wire.Receipt
 	terms wire.Sale
 	held  uint64
-	// references are those of the captures that have kept it open.
-	references []string
+	// captures are those that have kept it open.
+	captures []wire.Receipt
 }
 
 // decide gives the outcome of a purchase that is allowed, in time and no duplicate.
@@ -46,7 +46,8 @@ func (m *model) placeHold(r wire.Receipt, slot uint64) (reason string) {
 	if reason = cmp.Or(m.frozen(r.Payer, r.Payee), m.cannotPay(r.Payer, terms.Price, r.Seq)); reason == "" {
 		m.balances[r.Payer] = append(m.balances[r.Payer], balance{r.Seq, m.balanceAt(r.Payer, r.Seq) - terms.Price})
 		m.addHeld(r.Payer, terms.Price, r.Seq)
-		m.holds[r.ID], m.hasRecords = &openHold{Receipt: r, terms: terms, held: terms.Price}, true
+		m.holds[r.ID] = &openHold{Receipt: r, terms: terms, held: terms.Price}
+		m.recordHold(m.holds[r.ID])
 	}
 	return reason
 }
@@ -68,7 +69,8 @@ func (m *model) useHold(r wire.Receipt, legs []wire.Leg, slot uint64) (reason st
 	}
 	staysOpen := terms.KeepOpen && taken < h.held
 	if taken > 0 {
-		if taken > h.held || slices.Contains(h.references, r.Reference) || staysOpen && len(h.references) == 32 || !h.partsArePaidBy(legs) {
+		repeats := slices.ContainsFunc(h.captures, func(c wire.Receipt) bool { return c.Reference == r.Reference })
+		if taken > h.held || repeats || staysOpen && len(h.captures) == 32 || !h.partsArePaidBy(legs) {
 			return "capture_mismatch"
 		}
 		if reason = m.payOut(h, legs, r.Seq); reason != "" {
@@ -76,7 +78,9 @@ func (m *model) useHold(r wire.Receipt, legs []wire.Leg, slot uint64) (reason st
 		}
 	}
 	m.addHeld(h.Payer, -taken, r.Seq)
-	if h.held, h.references = h.held-taken, append(h.references, r.Reference); !staysOpen {
+	if h.held, h.captures = h.held-taken, append(h.captures, r); staysOpen {
+		m.recordHold(h)
+	} else {
 		m.release(h, r.Seq)
 	}
 	return ""
@@ -129,31 +133,10 @@ func (m *model) release(h *openHold, seq uint64) {
 	m.credit(h.Payer, h.held, seq)
 	m.addHeld(h.Payer, -h.held, seq)
 	delete(m.holds, h.ID)
+	m.remove(holdTable + h.ID)
 }
 
 // addHeld adds modulo 2^64.
 func (m *model) addHeld(account wire.Bytes, amount, seq uint64) {
 	m.held[account] = append(m.held[account], balance{seq, amountAt(m.held[account], seq) + amount})
-}
-
-// sweep ends a partial block, by releasing some of the holds that have expired.
-func (m *model) sweep(seq, slot uint64) {
-	var expired []*openHold
-	most := 1024
-	for _, h := range m.holds {
-		if 2*h.terms.Deadline <= slot {
-			expired = append(expired, h)
-		}
-	}
-	for _, r := range m.receipts[seq] {
-		if r.Details.Kind == "hold" && r.Outcome == "paid" {
-			most++
-		}
-	}
-	slices.SortFunc(expired, func(a, b *openHold) int {
-		return cmp.Or(cmp.Compare(a.terms.Deadline, b.terms.Deadline), cmp.Compare(a.ID, b.ID))
-	})
-	for _, h := range expired[:min(len(expired), most)] {
-		m.release(h, seq)
-	}
 }

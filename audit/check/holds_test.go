@@ -68,7 +68,7 @@ func TestTheModelExecutesSplitsAndHolds(t *testing.T) {
 
 func modelWith(account wire.Bytes, funds uint64) model {
 	return model{
-		balances: map[wire.Bytes][]balance{account: {{0, funds}}}, accounts: []wire.Bytes{account}, receipts: [][]wire.Receipt{nil},
+		balances: map[wire.Bytes][]balance{account: {{0, funds}}}, accounts: []wire.Bytes{account}, receipts: [][]wire.Receipt{nil}, standings: map[wire.Bytes]standing{},
 		settled: map[wire.Bytes]wire.Receipt{}, later: map[wire.Bytes]uint64{}, used: wire.Replay{}, decisions: []decision{{}}, held: map[wire.Bytes][]balance{}, holds: map[wire.Bytes]*openHold{},
 	}
 }

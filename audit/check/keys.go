@@ -16,6 +16,7 @@ type accountKey struct {
 	wire.Grant
 	spent, since uint64
 	isRoot       bool
+	version      uint64 // the keyring's, when the key was listed
 }
 
 func (k accountKey) isOwner() bool {
@@ -105,6 +106,7 @@ func (m *model) decideSigned(r wire.Receipt, legs []wire.Leg, slot uint64) (outc
 	}
 	if outcome, reason = m.decideOnce(r, legs, slot); outcome == "paid" && key.Budget > 0 {
 		key.spent += total
+		m.recordKey(r.Payer, address, key)
 		ring.keys[address], m.keyrings[r.Payer] = key, append(m.keyrings[r.Payer], ring)
 	}
 	return outcome, reason
@@ -163,7 +165,10 @@ func (m *model) changeKeys(r wire.Receipt, signer accountKey, now uint64) (outco
 	}
 	ring.guard(change, now)
 	ring.version++
-	m.keyrings[r.Payee], m.hasRecords = append(m.keyrings[r.Payee], ring), true
+	if m.recordKeyring(r.Payee, ring); change.Code == wire.AuthorizeKey {
+		m.recordKey(r.Payee, change.Key, ring.keys[change.Key])
+	}
+	m.keyrings[r.Payee] = append(m.keyrings[r.Payee], ring)
 	return "paid", ""
 }
 
@@ -178,7 +183,7 @@ func (ring *keyring) grant(change wire.KeyChange, signer accountKey, now uint64)
 	if has(func(k accountKey) bool { return k.isRoot }) {
 		most++
 	}
-	if key := (accountKey{Grant: change.Grant, since: now}); change.Code == wire.AuthorizeKey {
+	if key := (accountKey{Grant: change.Grant, since: now, version: ring.version}); change.Code == wire.AuthorizeKey {
 		if len(ring.keys) == most {
 			maps.DeleteFunc(ring.keys, func(_ wire.Bytes, k accountKey) bool { return k.Expires-1 < now })
 		}
@@ -215,7 +220,7 @@ func (c *checker) countKeys(p wire.Payment, r wire.Receipt) {
 	} else if r.Signer != "" {
 		c.Counts["executed: by an added key "+r.Outcome]++
 	}
-	if _, allowed := r.Legs(); allowed && c.keyrings[r.Payer] != nil && r.Outcome == "void" {
+	if _, allowed := r.Legs(); allowed && allows(r.Expiry, r.Time/slotMS) && c.keyrings[r.Payer] != nil && r.Outcome == "void" {
 		c.voids[p.Encoded]++
 	}
 }
@@ -223,13 +228,13 @@ func (c *checker) countKeys(p wire.Payment, r wire.Receipt) {
 // trueOfKey says whether a denial held when its node answered. The node may have gained a partial block between its check and its answer.
 func (c *checker) trueOfKey(e record.Entry, p wire.Payment) bool {
 	asOf := e.Error.Data.AsOf
-	if asOf.Seq == 0 || asOf.Seq >= uint64(len(c.headers)) {
+	if asOf.Seq == 0 || asOf.Seq >= uint64(len(c.headers)) || p.Signer == "" && c.keyrings[p.Payer] == nil {
 		return false
 	}
 	return slices.ContainsFunc(c.headers[asOf.Seq-1:asOf.Seq+1], func(h wire.Header) bool {
 		ring := c.keyring(p.Payer, h.Seq, h.Slot/2)
 		key, known := ring.keys[cmp.Or(p.Signer, p.Payer)]
-		holds, isDenial := map[string]bool{"key_unknown": !known, "account_stopped": ring.stopped, "over_budget": known && key.spent+p.Amount > key.Budget}[e.Error.Data.Reason]
+		holds, isDenial := map[string]bool{"key_unknown": !known, "account_stopped": ring.stopped, "over_budget": key.Budget > 0 && key.spent+p.Amount > key.Budget}[e.Error.Data.Reason]
 		return holds || isDenial && c.headers[asOf.Seq].Hash != asOf.Hash // The record lacks branches that were revoked.
 	})
 }

@@ -25,7 +25,11 @@ func (c *checker) sends() {
 		}
 	}
 	chances := map[wire.Bytes]int{} // how many sends of these bytes were neither refused nor dropped
+	taken := map[wire.Bytes]int{}   // how many were not refused
 	for line, e := range c.entries {
+		if e.Kind == "send" && (e.Error == nil || !e.Error.Data.Refused) {
+			taken[e.Params.Payment]++
+		}
 		if e.Kind == "send" && c.mayExecute(line, e, questions[e.Client]) {
 			chances[e.Params.Payment]++
 		}
@@ -34,7 +38,9 @@ func (c *checker) sends() {
 		c.Counts["executed, of this record's sends"] += len(c.inclusions[payment])
 	}
 	for line, e := range c.entries {
-		if n := len(c.inclusions[e.Params.Payment]) - c.voids[e.Params.Payment]; e.Kind == "send" && n > chances[e.Params.Payment] {
+		// What was dropped may be in the chain as void, but a purchase that was refused may not.
+		payment, n := e.Params.Payment, len(c.inclusions[e.Params.Payment])
+		if e.Kind == "send" && (n-c.voids[payment] > chances[payment] || n > taken[payment] && wire.Decode(payment).Decision == nil) {
 			c.wrong("8 what is refused or dropped never takes effect", line, "it is in the chain %d times", n)
 		}
 	}

@@ -68,6 +68,23 @@ func TestOverloadedNeedsAMeasuredOverload(t *testing.T) {
 	}
 }
 
+func TestAnAccountThatNeverChangedItsKeysIsNeverDenied(t *testing.T) {
+	c := checker{model: model{headers: []wire.Header{{}, {Seq: 1, Hash: "final"}}}}
+	for _, reason := range []string{"key_unknown", "account_stopped", "over_budget"} {
+		for _, branch := range []wire.Bytes{"final", "revoked"} {
+			denied := refused(reason, 0, 10, 10_000)
+			denied.Error.Data.AsOf = wire.Position{Seq: 1, Hash: branch}
+			expectBroken(t, c, denied, "9 a valid payment is not called invalid")
+		}
+	}
+}
+
+func TestARefusedPurchaseIsNotInTheChainEvenAsVoid(t *testing.T) {
+	send := refused("nonce_reused", 0, 10, 10_000)
+	m := model{inclusions: map[wire.Bytes][]wire.Acceptance{send.Params.Payment: {{}}}, voids: map[wire.Bytes]int{send.Params.Payment: 1}}
+	expectBroken(t, checker{model: m}, send, "8 what is refused or dropped never takes effect")
+}
+
 func TestWrongClocksDoNotExcuseAnEarlyExpiry(t *testing.T) {
 	const early = "9 a valid payment is not called invalid"
 	majorityAhead := record.Entry{Kind: record.Fault, Start: origin + 10_000, End: origin + 20_000, OffsetMS: 4000}

@@ -24,6 +24,7 @@ type Config struct {
 	Governed bool          // adds acts, refunds and balance proofs; the genesis must name the Operators
 	Keys     bool          // adds keys with budgets, revocations and guardians
 	Freezes  bool          // adds freezes, seizures and passkeys; it needs Governed
+	Sales    bool          // adds requests, payouts, holds and captures
 	Dormant  int           // how many dormant accounts the genesis has
 	Surge    *atomic.Int64 // if set, how many more shoppers come with each scheduled one
 }
@@ -66,6 +67,9 @@ func Run(ctx context.Context, config Config, log *Log, during func() error) erro
 	r.watch(watching, &watchers)
 	shopping, stopShopping := context.WithCancel(ctx)
 	shoppers.Go(func() { r.traffic(ctx, shopping, &shoppers) })
+	if r.Sales {
+		shoppers.Go(func() { r.merchants(ctx, shopping, &shoppers) })
+	}
 	if r.Keys {
 		r.keyholders(ctx, shopping, &shoppers)
 	}

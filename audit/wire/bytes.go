@@ -72,6 +72,25 @@ func signedBy(key, digest, signature Bytes) bool {
 	return len(key) == ed25519.PublicKeySize && ed25519.Verify([]byte(key), []byte(digest), []byte(signature))
 }
 
+// Join encodes fields as the protocol does. A number is as wide as its type, and a string follows its length.
+func Join(fields ...any) (joined Bytes) {
+	for _, field := range fields {
+		switch field := field.(type) {
+		case Bytes:
+			joined += field
+		case string:
+			joined += text(field)
+		default:
+			encoded, err := binary.Append(nil, binary.BigEndian, field)
+			if err != nil {
+				panic(err)
+			}
+			joined += Bytes(encoded)
+		}
+	}
+	return joined
+}
+
 // Key signs for a payer or a validator.
 type Key struct {
 	private ed25519.PrivateKey

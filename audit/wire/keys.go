@@ -40,6 +40,15 @@ type Grant struct {
 	Payees                                      []Bytes
 }
 
+// Encoded returns the grant's bytes.
+func (g Grant) Encoded() Bytes {
+	raw := u8(int(g.Rights)) + u32(g.Expires) + u64(g.MaxPayment) + u64(g.Budget) + u32(g.Period) + u8(len(g.Payees))
+	for _, payee := range g.Payees {
+		raw += payee
+	}
+	return raw
+}
+
 // A KeyChange has the fields that its code calls for.
 type KeyChange struct {
 	Code          int
@@ -64,11 +73,7 @@ func (c KeyChange) Details() Details {
 	}
 	switch raw += c.Key; c.Code {
 	case AuthorizeKey:
-		g := c.Grant
-		raw += u8(int(g.Rights)) + u32(g.Expires) + u64(g.MaxPayment) + u64(g.Budget) + u32(g.Period) + u8(len(g.Payees))
-		for _, payee := range g.Payees {
-			raw += payee
-		}
+		raw += c.Grant.Encoded()
 	case SetGuardian:
 		raw += c.Guardian + u32(c.Delay)
 	}

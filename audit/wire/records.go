@@ -42,6 +42,6 @@ func (p RecordPath) record() (key, value Bytes) {
 
 func (p RecordPath) replay() Bytes {
 	pages := climb(hash(tagRecords, u8(0)+p.Page), p.Row/16, (p.Count+15)/16, p.PagePath)
-	segment := hash(tagRecords, u8(2)+u32(p.Size)+u32(p.Count)+pages+hash(tagRecords, u8(1)+p.Live))
-	return hash(tagRecords, u8(3)+p.Memory+u32(p.Segments)+climb(segment, p.Segment, p.Segments, p.SegmentPath))
+	segment := segmentLeaf(p.Size, p.Count, pages, p.Live)
+	return withRecords(p.Memory, p.Segments, climb(segment, p.Segment, p.Segments, p.SegmentPath))
 }

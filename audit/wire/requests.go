@@ -8,6 +8,8 @@ type Attempt struct {
 	Request Bytes
 	// Allowed says that the purchase keeps the rules about requests.
 	Allowed bool
+	// LastsUntil is zero unless the request is a lasting one.
+	Extra, Retry, LastsUntil uint64
 }
 
 // Attempt reads a plain purchase, a sale or a hold. No other kind pays a request.
@@ -21,7 +23,8 @@ func (p Purchase) Attempt() Attempt {
 		return Attempt{Allowed: s.Request == ""}
 	}
 	d := &decoder{rest: s.Request}
-	open, extra, _, since, until := d.number(1), d.number(8), d.number(4), d.number(4), d.number(4)
+	open, extra, retry, since, until := d.number(1), d.number(8), d.number(4), d.number(4), d.number(4)
+	lastsUntil := until
 	if since == 0 {
 		until = p.Expiry
 	}
@@ -32,5 +35,5 @@ func (p Purchase) Attempt() Attempt {
 		terms += part.Payee + u64(part.Amount)
 	}
 	inTime := since == 0 || since < until && until <= since+longest && since <= p.Expiry && p.Expiry <= until
-	return Attempt{hash(tagRequest, terms), inTime && (extra == 0 || open == 1) && extra <= Total(legs) && (s.Deadline == 0 || s.Deadline > p.Expiry)}
+	return Attempt{hash(tagRequest, terms), inTime && (extra == 0 || open == 1) && extra <= Total(legs) && (s.Deadline == 0 || s.Deadline > p.Expiry), extra, retry, lastsUntil}
 }
