@@ -105,7 +105,7 @@ func (ws *wallets) submit(payment chain.Payment) {
 		case refusal == nil:
 			ws.accepted(owner, payment, acceptance)
 		case refusal.Code == api.CodeExpired && payment.Expiry.Time().Sub(w.chainClock.now()) < time.Second:
-		case outOfTurn(&payment, refusal), refusal.Code.Denial() != 0, payment.Act != nil, owner.changesSeat():
+		case outOfTurn(&payment, refusal), w.hasKeys && refusal.Code.Denial() != 0, payment.Act != nil, owner.changesSeat():
 		case w.service != nil:
 			w.service.answered(owner, shopper, refusal)
 		case w.weather == fair && w.now > warmUp:
