@@ -25,6 +25,8 @@ type releasedNetwork struct {
 	addresses     map[string]string
 	running       map[string]*exec.Cmd
 	faults        []history.Fault
+	// environment has the variables that each process gets beside the test's own.
+	environment map[string][]string
 }
 
 func previousRelease(t *testing.T) string {
@@ -37,7 +39,19 @@ func previousRelease(t *testing.T) string {
 
 // startReleasedNetwork starts one, and switches it to version 2, as that release's runbook says.
 func startReleasedNetwork(t *testing.T) *releasedNetwork {
-	previous := previousRelease(t)
+	n := prepareNetwork(t, previousRelease(t))
+	for _, name := range founders {
+		n.mustRun(n.previous, "disk", "init", "--genesis", "genesis", "--data", name)
+	}
+	n.startAll()
+	n.awaitAll()
+	n.draft(n.previous, "act", "draft", "validators", "--protocol", "2", "--out", "change.act", "--node", n.urls(founders...))
+	n.mustRun(n.previous, n.submission()...)
+	return n
+}
+
+// prepareNetwork writes the files of one in which any build plays the previous release.
+func prepareNetwork(t *testing.T, previous string) *releasedNetwork {
 	takeTurn(t)
 	n := &releasedNetwork{t: t, previous: previous, dir: t.TempDir(), addresses: map[string]string{}, running: map[string]*exec.Cmd{}}
 	names := append([]string{"r0", "r1", "index"}, founders...)
@@ -65,19 +79,22 @@ func startReleasedNetwork(t *testing.T) *releasedNetwork {
 			key = "keys/validator-%[2]d.key"
 			peers = %[3]s
 			peer-listen = "%[4]s"`, name, i, must(json.Marshal(peers)), peers[i]))
-		n.mustRun(previous, "disk", "init", "--genesis", "genesis", "--data", name)
 	}
 	for _, name := range []string{"r0", "r1"} {
 		write(t, n.dir, name+".toml", fmt.Sprintf("genesis = 'genesis'\ndata = %q\nseeds = [%q, %q]", name, n.urls("v3"), n.urls("v0")))
 	}
 	write(t, n.dir, "index.toml", fmt.Sprintf("node = [%q]", n.urls("r0")))
-	for _, name := range names {
-		n.start(name, previous)
-	}
-	n.await("", previous, "status", "--node", n.urls(append([]string{"r0", "r1"}, founders...)...))
-	n.draft(previous, "act", "draft", "validators", "--protocol", "2", "--out", "change.act", "--node", n.urls(founders...))
-	n.mustRun(previous, n.submission()...)
 	return n
+}
+
+func (n *releasedNetwork) startAll() {
+	for name := range n.addresses {
+		n.start(name, n.previous)
+	}
+}
+
+func (n *releasedNetwork) awaitAll() {
+	n.await("", n.previous, "status", "--node", n.urls(append([]string{"r0", "r1"}, founders...)...))
 }
 
 func (n *releasedNetwork) urls(names ...string) string {
@@ -134,7 +151,7 @@ func (n *releasedNetwork) start(name, build string) {
 	log := must(os.OpenFile(filepath.Join(n.dir, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer log.Close()
 	c := n.command(build, role, "--config", name+".toml", "--listen", n.addresses[name])
-	c.Stderr = log
+	c.Stderr, c.Env = log, append(c.Env, n.environment[name]...)
 	if err := c.Start(); err != nil {
 		n.t.Fatal(err)
 	}
@@ -171,6 +188,12 @@ func (n *releasedNetwork) restart(name, build string, signal syscall.Signal, fau
 // underLoad takes steps while the previous release's clients pay, and checks all that they sent and got back.
 func (n *releasedNetwork) underLoad(duration time.Duration, steps func()) {
 	n.t.Helper()
+	record := n.recordLoad(duration, steps)
+	n.mustRun(program, "check", record, "--faults", write(n.t, n.dir, "faults.json", string(must(json.Marshal(n.faults)))))
+}
+
+func (n *releasedNetwork) recordLoad(duration time.Duration, steps func()) (path string) {
+	n.t.Helper()
 	n.faults = []history.Fault{}
 	var output strings.Builder
 	begin, record := time.Now().Unix()+4, filepath.Join(n.t.TempDir(), "history")
@@ -190,5 +213,5 @@ func (n *releasedNetwork) underLoad(duration time.Duration, steps func()) {
 		n.t.Fatalf("the load: %v\n%s", err, &output)
 	}
 	soundReport(n.t, output.String())
-	n.mustRun(program, "check", record, "--faults", write(n.t, n.dir, "faults.json", string(must(json.Marshal(n.faults)))))
+	return record
 }
