@@ -62,3 +62,22 @@ It guards the money, and two verifiers that disagreed would split the validators
 | The assembly is what its generator prints | `TestTheAssemblyIsCurrent` |
 
 `GODEBUG=cpu.avx512ifma=off` makes a node use AVX2, and with `,cpu.avx2=off` the library.
+
+## A review
+
+A model that had written none of it read the generator, the Go code and the callers. That is no outside audit. It found no input on which the three verifiers differ.
+
+The tests were weaker than the code. Of 44 planted faults, 22 passed their package's tests. Among them were weights that repeat or can be predicted, an unreduced S, an ignored test for a point, and other rules for the library's batch.
+The interval check cannot see a carry that is dropped, but 14 such faults all failed other tests.
+
+These checks were added. They find 21 of the 22, and the last changes no verdict.
+
+| check | where |
+|---|---|
+| Verdicts, decompression, points with limbs at their bounds, and sums with extreme digits, against a curve in `math/big` | `reference_test.go` |
+| Each signature has its own weight. A batch of 17,600, and once of 330,000 | `batch_test.go` |
+| Odd points in the library's batches | `TestBatchAndSingleChecksAgreeOnOddPoints` |
+| Five validators, of which no verifier has a majority | `TestValidatorsWithDifferentVerifiersAgree` |
+
+A long run of that network took 19,200 odd signatures and 4,800 forgeries through all its lanes, beside 45,000 ordinary purchases. It paid each of the first, and refused each of the second.
+Four minutes of fuzzing tried 276,656 inputs. The package `chain` passes on 386. For arm64 it was only compiled.
