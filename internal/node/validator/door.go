@@ -112,7 +112,7 @@ func (n *node) shed(payment *chain.Payment) *api.Error {
 	if !n.running.Load() || payment.Lane != n.self {
 		return nil
 	}
-	return n.door.Shed(payment, n.currentView().AcceptUntil)
+	return n.door.Shed(payment, n.currentView().AcceptUntil, n.door.wait)
 }
 
 // nextNonce asks the core for the nonce that follows an account's transfers in our lane. It returns 0 if the loop is stuck.

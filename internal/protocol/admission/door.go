@@ -87,14 +87,14 @@ func (d *Door) request(p *chain.Payment, laneOpen bool, checkWait time.Duration)
 }
 
 // Shed refuses a payment that a lasting overload leaves no room for, so that the driver need spend nothing more on it. Otherwise it returns nil.
-func (d *Door) Shed(p *chain.Payment, acceptUntil time.Duration) *api.Error {
+func (d *Door) Shed(p *chain.Payment, acceptUntil time.Duration, checkWait func() time.Duration) *api.Error {
 	if !d.overloaded.Load() {
 		return nil
 	}
-	now := d.Now()
+	now, wait := d.Now(), checkWait()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.limiter.Shed(now, d.request(p, now < acceptUntil, 0))
+	return d.limiter.Shed(now, d.request(p, now < acceptUntil, wait))
 }
 
 func (d *Door) proceed(c Caller, refusal *api.Error) {

@@ -88,7 +88,7 @@ func TestSheddingGivesTheSameAnswersSooner(t *testing.T) {
 			}
 			payment := &chain.Payment{Purchase: chain.Purchase{Payer: chain.Address{0, byte(i * (i % 2))}, Expiry: chain.Expiry(5 + i%7)}}
 			if shedding {
-				if refusal := d.Shed(payment, time.Hour); refusal != nil {
+				if refusal := d.Shed(payment, time.Hour, func() time.Duration { return 0 }); refusal != nil {
 					reply(api.Acceptance{}, refusal)
 					shed++
 					continue
