@@ -29,6 +29,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [lateness](lateness.md) | Links are measured by how late sub-blocks arrive. That replaced those rules. |
 | [remembering-capacity](remembering-capacity.md) | One estimator keeps a capacity apart from a brake, so that idle links after a flood are not taken for room. |
 | [bursts](bursts.md) | Probes find a link's speed before a burst comes, and only evidence lowers it. |
+| [cost-of-a-send](cost-of-a-send.md) | What a send costs its lane, a read node and the Go client, and the constants that capped one lane. |
 | [shedding-an-overload](shedding-an-overload.md) | Refused wallets wait longer, new purchases go first, and a backlogged validator does not take over. |
 | [one-copy-per-region](one-copy-per-region.md) | Every lane that is not quiet sends through a relay in each distant region. |
 | [short-queues](short-queues.md) | A short queue drops instead of delaying, so repairs counted as lateness, and full links got no parity. Superseded. |

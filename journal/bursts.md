@@ -82,3 +82,20 @@ A step from idle to 44,000 a second, about 60% of these hosts' capacity, had a p
 
 **The goal of 250 ms is missed,** though the simulator gives 195 to 206. Admission is no longer what waits, since taking the pacing away changed nothing.
 The prototype with faster signature checks took 298 on other hosts, so we suspect the checks of a burst, and then the congestion window. One run is too few to change that window.
+
+## On eight-core hosts
+
+With the vector verifier and 9,000-byte packets, bursts of 2,500 at 25,000 a second had a p99 of 225 ms, in one run. At 100,000 a second the busy lane held 11% of its sends for over 100 ms, and its clients hedged.
+Probes showed 15,000 to 66,000 a second on links that carried 50,000 with under 25 ms of delay. The higher figure is all that a train can show.
+So a link that delays sub-blocks by at most 20 ms now counts as at most half full, and the window opens as fast as the chain runs. In a model of a step to 125,000, the longest hold fell from 147 ms to under 20.
+Doubling the delivered rate without that sign of room let in 630 to 720 ms of payments, and was rejected. The hosts' run has not been repeated.
+
+Three rules then proved needless:
+
+| rule | without it |
+|---|---|
+| a rate of 1.25 times what probes show | `bursts-small` is unchanged on five seeds. The window does that job. |
+| `hotSlack`, once a thin link's busy lane [cuts small sub-blocks](bugs/known-hot-lane-refuses.md) | 0 of 150 `relays` runs refuse, with it or without. |
+| the rush limit: twice a lane's part of the links | Eleven thin and hot kinds had a miss in 77 of 550 runs, against 75. A rush onto forty links of 20 or 50 Mbit/s dropped nothing either way, on four seeds each. |
+
+`busySlack` and `busyBurst` stay: without the first, full links carry 62% of their capacity, and the second has a test that fails.

@@ -77,3 +77,32 @@ Admission does not yet count the time that a send has waited unread.
 
 On one 32-core machine, 100,000 a second gave verdicts of 14.5 s while lanes went on accepting. In six such runs every read node was level with the validators.
 In three more we looked inside the load. It used about ten cores, with over 50 goroutines waiting for one, and in two of them its sockets held up to 16 MB unread. An open loop keeps sending while it falls behind in reading.
+
+## A flood that moves from lane to lane
+
+A gateway that is refused moves on, so one lane's flood overloads each lane in turn, and each first holds all its shoppers for 500 ms.
+These are twelve simulated validators that can check 4,500 a second, with 1,500 of ordinary load and a flood of 5,000. Cells are means of five seeds, for a flood of many payers and then of one.
+
+| change | other lanes' p99, ms | refusals after over 100 ms | never paid |
+|---|---|---|---|
+| none | 1,021; 756 | 23,025; 12,556 | 6,413; 7,047 |
+| hold for only 60 ms once the chain has been short for 500 | 7,427; 685 | 1,143; 1,248 | 5,672; 6,250 |
+| refuse once more are held than the limit allows in 500 ms | 5,758; 659 | 303; 212 | 5,488; 6,551 |
+| **`chain_full`: a client with a crowd of such refusals stays** | 719; 719 | 634; 955 | 8,228; 8,508 |
+| that, and the short hold after 2 s | 719; 718 | 640; 955 | 8,224; 8,504 |
+
+Quicker refusals alone only make the flood move faster, and the short hold also refused within capacity in a test. So the first refusals of an overload still wait.
+The node must say that the chain is full, because moving is right when only one link is. The price is that more of the flood expires. Shoppers in the very lane of one payer's flood had a p99 of 1,165 ms, where before over 1% had expired in four runs of five.
+
+One run showed an older fault. While only the returning crowd was refused, the queues were short, the lane forgot that load was the cause, and it said `cut_off`.
+
+## Sends that wait unread, again
+
+With cheap signatures, reading sends can be the bottleneck. One validator on one core was offered 50,000 a second. It refused none as `overloaded`, 1 MB lay unread, and the median wait was 2 s.
+Clients then send again, and the repeat of a paid purchase costs a single signature check and a read from the store.
+
+A connection now times marks through the kernel's queue. Once those have been 50 ms late for half a second, it refuses the sends that have waited that long. Short reads would need no system call, but say nothing beneath TLS.
+These refusals, and those of a lane in a lasting overload, now come before the look-up. A paid purchase's repeat may therefore be `overloaded`, which says nothing about the purchase.
+At 70,000 a second that validator refused 439,000 sends and carried about 50,000. Its load was starved, so we have no fair figure for the waits.
+
+A returning crowd now also yields to the door's own queue of checks. In simulated runs at twice the capacity, the p99 five seconds after a rush fell from 1,040 ms to 372, as a mean of five seeds, of which three did not change.

@@ -1,6 +1,6 @@
 # A very busy lane refuses although its link has room
 
-This is [a known issue](../../docs/known-issues.md#load). This entry records its cause, and what is known of the other seeds that failed in a sweep of 100,000.
+This entry records a fault's cause and its fix, and what is known of the other seeds that failed in a sweep of 100,000.
 
 **Found by** `kestrel sim --seeds 100000`, in which 33 seeds failed. Seeds 2144, 3333, 5499 and 9536 were traced, and 18 more fail with the same message.
 
@@ -21,8 +21,10 @@ It has since been judged on f32c6689, with "late" as a lane delay over 60 ms whi
 | `hot-lane`, `overload-uplink` and the three `thin` kinds, 50 seeds each | any miss | 37 of 250 | 36 of 250 |
 | `4-links-shrink`, `tight-links` and `region-squeezed` at full load, 2 seeds each | all | | within the noise |
 
-So it mostly cures the bug, but it has not been kept yet. Unfair runs grew in both sets of seeds (from 2 to 6, and from 12 to 22), although each rise is within the scorecard's noise. The other kinds were not run.
-The next thing to try is to trace an unfair run, such as seed 1025.
+That version was not kept, because unfair runs grew in both sets of seeds.
+
+**Fix.** A lane with over twice the average rate cuts at 16 payments as soon as it is 10 ms late, unless probes show a fast link, or all links are busy. That cured seeds 1059881 and 1099893.
+Needless refusals fell from 4 of 150 `relays` runs to none. In `hot-lane-large`, runs with a miss fell from 4 of 50 to none, and unfair ones from 2.
 
 **The other seeds** were only read, and not traced to the end.
 
@@ -35,4 +37,4 @@ The next thing to try is to trace an unfair run, such as seed 1025.
 | 34295 | After a crash, two validators campaign in one round. The first wins, and no time is lost. |
 | 96087, 97051 | These were halts: see [an old disk's guess](old-disks-guess-costs-a-proof.md). |
 
-**Test.** `TestKnownIssueAHotLaneRefusesWithinCapacity`, which is expected to fail, by chance.
+**Test.** `TestABusyLaneOnAThinLinkSendsSmallSubBlocks`.
