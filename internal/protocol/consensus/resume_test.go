@@ -10,6 +10,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/protocol/election"
 	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/state/store"
 )
@@ -262,26 +263,50 @@ func TestHalfOfTheValidatorsTakeBackAnEmptyDiskOnceNoRestartCanBeForced(t *testi
 func TestAWrongGuessKeepsNobodyOutOfAColdStart(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)
-	rejoining := c.restart(c.nodes[0])
-	c.until("all have saved the incarnation", func() bool {
-		return !slices.ContainsFunc(c.nodes[1:], func(n *node) bool {
-			seen, durable := n.log.Sighted(0)
-			return !durable || seen != rejoining.log.Incarnation
-		})
-	})
-	backups := map[chain.Validator]*store.Memory{}
-	for _, n := range c.nodes[1:] {
-		backups[n.Self] = n.memory.Clone()
-	}
-	c.expectProgress()
-	c.restart(c.nodes[0])
-	c.expectProgress()
-
+	backups := c.backUpWhileRejoining(0)
 	c.wire = nil
-	for v, backup := range backups {
-		c.startAfter(c.nodes[v].asPredecessor(), v, backup)
+	for _, n := range c.others(c.nodes[0]) {
+		c.startAfter(n.asPredecessor(), n.Self, backups[n.Self])
 	}
 	guessedAt := c.restartProcess(c.nodes[0])
 	c.resume()
 	c.within(chain.SlotDuration, "it votes", guessedAt.election.Rejoined)
+}
+
+// Here enough are sure to do without the cold start, which a failure cuts short.
+func TestAnOrderDoesNotMakeAGuessCostAProofThatOthersVouchFor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	backups := c.backUpWhileRejoining(0)
+	c.nodes[4].dead = true
+	guesser := c.start(1, backups[1])
+	c.restartProcess(c.nodes[0])
+	c.until("the guesser hears the others", func() bool { return guesser.health.Alive == 4 })
+	roll := recovery.NewRoll(guesser.Network, func(v chain.Validator) uint64 {
+		if v == guesser.Self {
+			return guesser.Boot
+		}
+		return guesser.health.Peers[v].Boot()
+	})
+	guesser.election.Hear(2, new(c.nodes[2].election.State()), election.Receipt{}, recovery.Report{Ordered: roll})
+	c.expectProgress()
+}
+
+// backUpWhileRejoining returns copies of the disks from a moment when a validator was rejoining. That one has rebooted again since.
+func (c *cluster) backUpWhileRejoining(v chain.Validator) (backups []*store.Memory) {
+	c.t.Helper()
+	rejoining := c.restart(c.nodes[v])
+	c.until("all have saved the incarnation", func() bool {
+		return !slices.ContainsFunc(c.others(rejoining), func(n *node) bool {
+			seen, durable := n.log.Sighted(v)
+			return !durable || seen != rejoining.log.Incarnation
+		})
+	})
+	for _, n := range c.nodes {
+		backups = append(backups, n.memory.Clone())
+	}
+	c.expectProgress()
+	c.restart(c.nodes[v])
+	c.expectProgress()
+	return backups
 }

@@ -131,10 +131,10 @@ func (e *Election) ReceiptFor(v chain.Validator) Receipt {
 	return Receipt{}
 }
 
-// withholdsGuess reports whether better witnesses may yet judge a peer's disk. In a cold start there are none to wait for,
-// and the peer needs no proof: our silence would only keep it from rejoining with the rest.
+// withholdsGuess reports whether better witnesses may yet judge a peer's disk. In a cold start all are in touch, so there are no more
+// to wait for. If too few of them are sure, our silence would only keep the peer from rejoining with the rest.
 func (e *Election) withholdsGuess(peer chain.Validator) bool {
-	return !e.Sure() && e.ordered != e.roll() && (e.Now-e.bootedAt <= guessGrace || e.peers.canJudge(peer))
+	return !e.Sure() && (e.Now-e.bootedAt <= guessGrace && e.ordered != e.roll() || e.peers.canJudge(peer))
 }
 
 // sightings returns the latest incarnation that we know of in each seat.
