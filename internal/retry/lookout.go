@@ -15,7 +15,7 @@ const (
 	firstLook = lead*chain.PartialInterval + chain.PartialInterval/5
 	// mostCandidates is how many other nodes are asked at first.
 	mostCandidates = 3
-	// homeInterval is how often a subscriber that has moved asks whether its nearest node is well again.
+	// homeInterval is how often a subscriber that has moved asks whether its nearest node is well again. Just after the move it asks more often.
 	homeInterval = 2 * time.Second
 	// After leaving a node whose events were slow to arrive, a subscriber rests from such moves: for
 	// firstRest, and then twice as long each time. The thin part of the way may be its own, which no move cures.
@@ -51,6 +51,7 @@ type Lookout struct {
 	// head is the latest partial block that the node is known to have, and heardAt when it last showed one.
 	head                    uint64
 	heardAt, lookAt, homeAt time.Duration
+	openedAt                time.Duration
 	// pacedUntil is the start of the visit, plus the time that the chain took to make the partial blocks shown since.
 	pacedUntil time.Duration
 	// slip is the time that late events have lost since it last caused a look, and slowUntil ends the spell that the latest look began.
@@ -77,9 +78,19 @@ func NewLookout(nodes int) *Lookout { return &Lookout{others: candidates{nodes: 
 // Opened begins a visit to a node that had reached the seq head.
 func (l *Lookout) Opened(node int, head uint64, now time.Duration) {
 	l.node, l.head, l.heardAt, l.pacedUntil = node, head, now, now
-	l.lookAt, l.homeAt, l.fruitful = now+l.Stretch(firstLook), now+homeInterval, false
+	l.openedAt, l.lookAt, l.fruitful = now, now+l.Stretch(firstLook), false
+	l.planLookHome(now)
 	l.leaving, l.lags, l.slip, l.slowUntil = false, false, 0, 0
 }
+
+// planLookHome asks often at first, since a node that fell silent is usually back soon. One that was left for its slow events is not.
+func (l *Lookout) planLookHome(now time.Duration) {
+	if l.homeAt = now + homeInterval; !l.leftSlowEvents() {
+		l.homeAt = min(l.homeAt, now+max((now-l.openedAt)/4, firstLook))
+	}
+}
+
+func (l *Lookout) leftSlowEvents() bool { return l.restUntil > l.openedAt }
 
 // Stretch returns how long to bear a silence that would usually be borne for so long.
 func (l *Lookout) Stretch(usual time.Duration) time.Duration { return usual << l.doublings }
@@ -156,7 +167,8 @@ func (l *Lookout) Look(now time.Duration) (nodes []int) {
 		l.lookAt = max(now+(now-l.heardAt)*2/5, l.heardAt+l.Stretch(firstLook))
 		nodes = l.others.next(l.node)
 	case l.node != 0 && now >= l.homeAt:
-		l.homeAt, nodes = now+homeInterval, []int{0}
+		l.planLookHome(now)
+		nodes = []int{0}
 	}
 	return nodes
 }
@@ -172,6 +184,8 @@ func (l *Lookout) Prefers(node int, asOf api.AsOf, now time.Duration) bool {
 			return false
 		}
 		l.stayUntil = now + longestStay
+		return true
+	case node == 0 && !l.leftSlowEvents() && l.losesGround(asOf.Seq, now):
 		return true
 	case now-l.heardAt < l.Stretch(firstLook):
 		if now < l.slowUntil && asOf.Seq >= l.furthest+lagLimit {

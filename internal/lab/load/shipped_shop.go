@@ -20,7 +20,7 @@ type shippedShop struct {
 	mu      sync.Mutex
 	course  retry.Course
 	lookout *retry.Lookout
-	// These describe the present visit to a node, which counts as opened from the first event.
+	// These describe the present visit to a node.
 	opened  bool
 	heardAt time.Duration
 	leave   context.CancelFunc
@@ -36,7 +36,15 @@ func newShippedShop(plain *shop) *shippedShop {
 		handle(event, arrived)
 		s.heard(event)
 	}
+	s.subscriber.opened = s.open
 	return s
+}
+
+func (s *shippedShop) open(seq uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.opened, s.heardAt = true, s.now()
+	s.lookout.Opened(s.course.Node, seq, s.heardAt)
 }
 
 func (s *shippedShop) run(ctx context.Context) {
@@ -84,10 +92,7 @@ func (s *shippedShop) visit(ctx context.Context) {
 func (s *shippedShop) heard(event *api.Event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.heardAt = s.now(); !s.opened {
-		s.opened = true
-		s.lookout.Opened(s.course.Node, s.subscriber.openedAt, s.heardAt)
-	}
+	s.heardAt = s.now()
 	s.lookout.Heard(event, s.heardAt)
 	if s.course.LeavesStale(event) && !s.lookout.Stays(s.heardAt) {
 		s.leave()

@@ -21,8 +21,8 @@ type subscriber struct {
 
 	mu     sync.Mutex
 	params api.SubscribeParams
-	// openedAt is the seq that the node had reached when the present subscription was opened.
-	openedAt uint64
+	// opened, if set, is told the seq that a node had reached when it opened a subscription.
+	opened func(seq uint64)
 }
 
 func (l *Load) newSubscriber(params api.SubscribeParams, handle func(*api.Event, time.Time)) *subscriber {
@@ -73,7 +73,9 @@ func (s *subscriber) followOn(ctx context.Context, n *node, conn *client.Conn) {
 		return
 	}
 	record.Answered, record.Result, s.params.Cursor = time.Now(), result, result.Cursor
-	s.openedAt = result.AsOf.Seq
+	if s.opened != nil {
+		s.opened(result.AsOf.Seq)
+	}
 	s.history.Write(&record)
 	s.mu.Unlock()
 

@@ -126,10 +126,14 @@ func (sub *subscription) beat() {
 	}
 }
 
+// leave closes the connection, as the clients do, so that what the node has queued is never sent. But here others may share it.
 func (s *shop) leave() {
 	sub := s.visit
 	sub.server.subscriptions = slices.DeleteFunc(sub.server.subscriptions, func(other *subscription) bool { return other == sub })
 	s.visit, sub.sent = nil, nil
+	if sub.server.validator == nil && sub.conn.isOpen() && !slices.ContainsFunc(sub.server.subscriptions, func(other *subscription) bool { return other.conn == sub.conn }) {
+		sub.conn.close(s.lines[0].from)
+	}
 }
 
 func (s *shop) fail() {

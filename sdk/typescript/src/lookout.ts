@@ -3,7 +3,7 @@ import { Candidates, LEAD } from "./watchdog.js";
 
 /** The silence after which a node that is well would have that lead. */
 const FIRST_LOOK_MS = 220;
-/** How often a subscriber that has moved asks whether its nearest node is well again. */
+/** How often a subscriber that has moved asks whether its nearest node is well again, once the move is old. */
 const HOME_INTERVAL_MS = 2000;
 /**
  * After leaving a node whose events were slow to arrive, a subscriber rests from such moves: this long at first, and
@@ -61,6 +61,7 @@ export class Lookout {
   #arrivingAt = -Infinity;
   #better: number | undefined;
   #lags = false;
+  #openedAt = 0;
   /** How long the latest rest lasts, and when it ends. */
   #restMs = 0;
   #restUntil = 0;
@@ -75,9 +76,20 @@ export class Lookout {
   opened(node: number, head: number, now: number): void {
     [this.#node, this.#head, this.#heardAt, this.#pacedUntil] = [node, head, now, now];
     this.#lookAt = now + this.stretch(FIRST_LOOK_MS);
-    this.#homeAt = node === 0 ? Infinity : now + HOME_INTERVAL_MS;
+    this.#openedAt = now;
+    this.#homeAt = node === 0 ? Infinity : this.#nextLookHome(now);
     [this.#fruitful, this.#better, this.#lags] = [false, undefined, false];
     [this.#slipMs, this.#slowUntil] = [0, 0];
+  }
+
+  /** It asks often at first, since a node that fell silent is usually back soon. One with slow events is not. */
+  #nextLookHome(now: number): number {
+    if (this.#leftSlowEvents) return now + HOME_INTERVAL_MS;
+    return now + Math.min(Math.max((now - this.#openedAt) / 4, FIRST_LOOK_MS), HOME_INTERVAL_MS);
+  }
+
+  get #leftSlowEvents(): boolean {
+    return this.#restUntil > this.#openedAt;
   }
 
   /** How long to bear a silence that would usually be borne for so long. */
@@ -143,7 +155,7 @@ export class Lookout {
       return this.#others.next(this.#node);
     }
     if (now < this.#homeAt) return [];
-    this.#homeAt = now + HOME_INTERVAL_MS;
+    this.#homeAt = this.#nextLookHome(now);
     return [0];
   }
 
@@ -157,6 +169,7 @@ export class Lookout {
       return true;
     }
     const [silenceMs, rested] = [this.stretch(FIRST_LOOK_MS), now >= this.#restUntil];
+    if (node === 0 && !this.#leftSlowEvents && this.#losesGround(seq, now)) return true;
     if (now - this.#heardAt < silenceMs) {
       const outpaced = now < this.#slowUntil && seq >= this.#furthest + LAG_LIMIT;
       if (outpaced) this.#outpacedBy(node, seq, now);
