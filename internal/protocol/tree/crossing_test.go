@@ -107,3 +107,39 @@ func TestHistoryIsTakenFromANearNodeWhileItKeepsComing(t *testing.T) {
 	l.run(25, 100)
 	expect("when the stream has stopped", 3, "far")
 }
+
+// Each new stream would begin the same partial block again, beside what the last one had sent. One race shows that the upstream is not to blame.
+func TestAStreamOverAThinLinkIsKeptWhileItGains(t *testing.T) {
+	for every, moves := range map[time.Duration]bool{80 * ms: false, 700 * ms: true} {
+		node, follows, head := tree.NewNode(1, []string{"a", "b"}, tree.Progress{}), 0, uint64(0)
+		var links []tree.Link
+		for now := time.Second; now < 9*time.Second; now += 20 * ms {
+			if now > 2500*ms && now%every == 0 { // The first partial block is the slowest.
+				head++
+				node.Advanced(now, node.Upstream(), tree.Progress{Head: tree.Tip{Term: 1, Seq: head}, Locked: head})
+			}
+			for _, link := range links {
+				tip := tree.Tip{Term: 1, Seq: uint64(now / (100 * ms))}
+				node.Heard(now, link, tree.Status{Clock: now, Echo: now - 60*ms, Head: tip, Path: []tree.ID{tree.ID(link + 1)}})
+			}
+			actions, _ := node.Step(now)
+			for _, action := range actions {
+				switch action.Verb {
+				case tree.Dial:
+					links = append(links, action.Link)
+					node.Connected(action.Link)
+				case tree.Follow:
+					follows++
+					node.Answered(now, action.Link, true)
+				default:
+				}
+			}
+			if follows > 2 && now < 5*time.Second {
+				t.Fatalf("it asks for another stream at %v", now)
+			}
+		}
+		if (follows > 2) != moves {
+			t.Errorf("with a partial block every %v, it asked for %d streams", every, follows)
+		}
+	}
+}

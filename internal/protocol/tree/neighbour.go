@@ -37,8 +37,10 @@ type neighbour struct {
 	// status is set from the first echo on, when its times can be translated.
 	status  Status
 	vouched time.Duration
-	echoes  [4]echo // the latest first
-	echoed  int
+	// queued is how much longer its latest status took than the round trip explains.
+	queued time.Duration
+	echoes [4]echo // the latest first
+	echoed int
 	// claims are the heads that it announced and we lack, the oldest first.
 	claims []claim
 	// late averages how long after the first news of each partial block this neighbour had it for us.
@@ -68,6 +70,7 @@ func (n *neighbour) hear(now time.Duration, status Status) bool {
 	// However long the status lay in a queue or a socket, this dates it no later than it was sent.
 	sent := min(status.Clock+n.best().offset, now)
 	n.status, n.heard, n.vouched = status, now, sent-status.Age
+	n.queued = now - sent - n.best().roundTrip
 	return true
 }
 

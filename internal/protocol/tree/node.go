@@ -64,6 +64,8 @@ type Node struct {
 	// upstream streams to us. While a Follow is unanswered, asked is who will replace it, or race it.
 	upstream, asked *neighbour
 	race            race
+	thin            thinLink
+	slow            slowSigns
 	path            []ID
 	// formerLane is that of the last upstream. Between two upstreams it is still the best that we know.
 	formerLane chain.Validator
@@ -123,6 +125,9 @@ func (n *Node) Heard(now time.Duration, link Link, status Status) {
 		return
 	}
 	from.candidate.failures = 0
+	if from.toll() > 0 && from.queued > 2*lateNoise && from.queued < maxRoundTrip {
+		n.slow.note(now, link)
+	}
 	if from != n.upstream && last != (Tip{}) && status.Head.Seq > last.Seq {
 		n.sightings.record(now, from, status.Head.Seq)
 	}
@@ -176,7 +181,11 @@ func (n *Node) takeUpstream(now time.Duration, other *neighbour) {
 
 // unfollow does nothing with nil.
 func (n *Node) unfollow(now time.Duration, other *neighbour) {
-	if other != nil {
+	switch {
+	case other == nil:
+	case n.thin.holds(now) && other.toll() > 0:
+		n.drop(now, other, 0, "") // or all that it has written would still cross the link
+	default:
 		other.dialled = now // a new trial keeps the link for the answers that it still owes
 		n.actions = append(n.actions, Action{Verb: Unfollow, Link: other.link})
 	}

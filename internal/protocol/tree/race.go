@@ -15,9 +15,15 @@ type race struct {
 
 func (n *Node) judgeRace(now time.Duration) {
 	second := n.race.second
-	switch {
-	case second == nil || now < n.race.ends && !second.silent(now):
+	if second == nil || now < n.race.ends && !second.silent(now) {
 		return
+	}
+	if second == n.farSender() {
+		n.slow.note(now, second.link)
+	}
+	switch {
+	case (n.thin.holds(now) || now < n.slow.until) && second.ahead() && !n.upstream.ahead() && !second.leadsThrough(n.id):
+		n.swap(now) // However slow its way here is, the other has nothing to send.
 	case !second.keepsUp(now, n.progress):
 		second.candidate.faulted = now
 	case second.leadsThrough(n.id) || n.upstreamOutranks(now, second):

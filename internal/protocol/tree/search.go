@@ -210,6 +210,9 @@ func (n *Node) dialLimit(c *candidate) time.Duration {
 
 // standbyCost favours a neighbour that will not fail together with the upstream.
 func (n *Node) standbyCost(now time.Duration, other *neighbour) time.Duration {
+	if n.thin.holds(now) && other.toll() == 0 && len(other.status.Path) > 1 && !other.leadsThrough(n.id) {
+		return 0 // Over a thin link it matters more to find the read node whose stream we can share.
+	}
 	cost := n.offer(now, other)
 	if other.leadsThrough(n.id) || other.status.Room == Full {
 		cost += unsoundPenalty

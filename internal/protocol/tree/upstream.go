@@ -23,8 +23,6 @@ const (
 	patientHops               = 5
 	// Time for which an upstream has left us stale is forgiven so many times more slowly. So one that is stale by fits is left too.
 	forgiveness = 4
-	// crossingPatience is how long a stream over a full link may stall, while TCP repairs its losses.
-	crossingPatience = 2 * time.Second
 	// catchingUp is the deficit, in partial blocks, above which lateness is our own doing.
 	catchingUp = 5
 
@@ -107,7 +105,7 @@ func (n *Node) chooseUpstream(now time.Duration) {
 		n.ask(now, next, true, "the last one has had its turn, and this node is still behind")
 		return
 	}
-	if n.sharesCrossing(now) {
+	if n.watchCrossing(now); n.sharesCrossing(now) {
 		return
 	}
 	if best := n.sounderNeighbour(now); best != nil {
@@ -170,21 +168,6 @@ func (n *Node) sounderNeighbour(now time.Duration) (best *neighbour) {
 	return best
 }
 
-// sharesCrossing reports whether we are behind, and fed by a near node that gets the chain from afar as we would have to.
-// The link between the regions is then what holds us back, and a second stream over it would only slow the first.
-func (n *Node) sharesCrossing(now time.Duration) bool {
-	if up := n.upstream; n.deficit() <= catchingUp || !up.fedFromAfar(now) || now-n.advanced > crossingPatience {
-		return false
-	}
-	best := n.bestOffer(now, true, true)
-	return best == nil || best.toll() > 0
-}
-
-// leadsTheWay reports whether we are behind, and the neighbour is a near node that is fed from afar and is further on.
-func (n *Node) leadsTheWay(now time.Duration, other *neighbour) bool {
-	return other.fedFromAfar(now) && other.status.Head.Seq > n.progress.Head.Seq+1 && n.deficit() > catchingUp
-}
-
 // late reports whether a neighbour has shown a signed head that the upstream should have delivered by now.
 func (n *Node) late(now time.Duration) bool {
 	behind := n.View().behind
@@ -227,7 +210,7 @@ func (n *Node) improve(now time.Duration) {
 	switch {
 	case best == nil || now < w.since || n.race.second != nil || n.turns.taken(best) > n.turns.taken(up) || !n.prefers(now, best):
 		w.moveAt = 0
-	case w.moveAt == 0:
+	case w.moveAt == 0 && (!n.thin.holds(now) || !n.leadsTheWay(now, best)):
 		// The random part lets a crowd thin out one by one.
 		w.moveAt = now + moveWait + time.Duration(n.random.Int64N(int64(moveWait)))
 		if n.offer(now, best)+displacedBy < up.delay() {
@@ -273,7 +256,7 @@ func (n *Node) bestOffer(now time.Duration, urgent, mustBeAhead bool) (best *nei
 			!other.status.Room.admits(urgent) || now-other.refused < refusalRest {
 			continue
 		}
-		if !other.ahead() && (mustBeAhead || !other.sound(now)) {
+		if !other.ahead() && (mustBeAhead || !other.sound(now)) && !n.leadsTheWay(now, other) {
 			continue
 		}
 		if best == nil || cmp.Or(n.turns.taken(other)-n.turns.taken(best), cmp.Compare(n.offer(now, other), n.offer(now, best))) < 0 {
