@@ -33,6 +33,8 @@ type Rules struct {
 	RequestsPaidOnce bool
 	// Payouts says that a purchase can be a row of a payout.
 	Payouts bool
+	// ValidatorsBackOff says that a validator on a thin link may ask the others, in its statuses, to send it fewer sub-blocks.
+	ValidatorsBackOff bool
 	// MarkerLifetime is how long a validator may be stopped, and still prove that its disk is current.
 	MarkerLifetime time.Duration
 	// ColdStartOrders says that every validator takes part in an order to resume the chain, and saves the freeze that follows it.
@@ -62,6 +64,7 @@ var rules = [...]Rules{
 		Payouts:           true,
 		P256:              true,
 		Freezes:           true,
+		ValidatorsBackOff: true,
 		AnswersProbes:     true,
 		MarkerLifetime:    15 * time.Minute,
 		LargePackets:      true,

@@ -10,6 +10,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/geo"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/scenario"
 )
 
@@ -184,4 +185,19 @@ func TestEveryBuiltInScenarioIsAKindOfRun(t *testing.T) {
 	if slices.Sort(names); len(slices.Compact(slices.Clone(names))) != len(names) {
 		t.Errorf("two kinds have one name: %v", names)
 	}
+}
+
+// The link has room for the stream and the wallets, but not for half of the sub-blocks beside them.
+func TestAThinRegionsShopsAreServedWhileItsValidatorsBackOff(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates a busy network")
+	}
+	t.Parallel()
+	report := runSafely(t, lightScenario(t, `"readers": 10, "rate": 6000, "duration": "12s",
+		"faults": [{"at": "1s", "do": "squeeze", "target": "region:2", "mbit": 5, "for": "7s"}]`))
+	slow := func(g Group) bool { return g.P99 >= 500*ms }
+	if report.Violation != nil || slices.ContainsFunc(report.Seconds[6:], slow) {
+		t.Errorf("got %v, and the seconds %v", report.Violation, report.Seconds)
+	}
+	knownissue.Expect(t, "shops wait over a second as the link shrinks", report.Figures[WorstSecond] > 1000)
 }

@@ -144,7 +144,7 @@ func (t *transport) carry(from, to chain.Validator, class wire.Class, data []byt
 
 var peerClasses = [...]peer.Class{
 	wire.Heartbeat: peer.Heartbeat, wire.Urgent: peer.Urgent, wire.Push: peer.Push, wire.Repair: peer.Repair,
-	wire.Reliable: peer.Reliable, wire.Bulk: peer.Bulk,
+	wire.HeartbeatAlone: peer.HeartbeatAlone, wire.Reliable: peer.Reliable, wire.Bulk: peer.Bulk,
 }
 
 func (p *path) begin() {

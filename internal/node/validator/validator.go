@@ -281,7 +281,7 @@ func newSteadyClock(elapsed, suspended func() time.Duration, start time.Duration
 
 var peerClasses = [...]peer.Class{
 	wire.Heartbeat: peer.Heartbeat, wire.Urgent: peer.Urgent, wire.Push: peer.Push, wire.Repair: peer.Repair,
-	wire.Reliable: peer.Reliable, wire.Bulk: peer.Bulk,
+	wire.HeartbeatAlone: peer.HeartbeatAlone, wire.Reliable: peer.Reliable, wire.Bulk: peer.Bulk,
 }
 
 // Send implements consensus.Host.
@@ -346,6 +346,8 @@ func (n *node) Health() rpc.Health {
 		health.Reason = seat.whyNone
 	case view.DiskStuck:
 		health.Reason = "this validator's disk is stuck, so it cannot vote"
+	case view.BacksOff:
+		health.Reason = "this validator's link is too thin for the chain's load, so it has backed off until there is room"
 	case view.Wait.Waiting():
 		health.Reason = view.Wait.Describe(network)
 		for _, v := range view.Wait.Absent {

@@ -181,6 +181,10 @@ func (f *Fetcher) Step(now time.Duration) {
 		f.watchSource(now)
 		return
 	}
+	if f.peers.Flow.SparesLink() {
+		f.strandedAt = 0 // so that neighbours wait for each other again afterwards
+		return
+	}
 	raftMay := !f.farBehind && now >= f.hurryUntil
 	// If the goal is several partial blocks beyond our head, then Raft has already had that long to bring the first of them.
 	waited := now - f.goalAt + time.Duration(min(f.goal-min(f.goal, f.chain.Head()+1), RaftReach))*chain.PartialInterval
@@ -265,6 +269,10 @@ func (f *Fetcher) staysSlow(now, gained time.Duration) bool {
 }
 
 func (f *Fetcher) ask(now time.Duration, want Request) {
+	if f.peers.Flow.SparesLink() && len(f.uncertified) == 0 {
+		f.endRequest()
+		return
+	}
 	f.asking, f.next, f.part, f.askedAt = true, want.Seq, want.Snapshot, now
 	f.rewound, want.Locked = false, f.chain.Locked()
 	f.send(f.source, &want)

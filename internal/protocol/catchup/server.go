@@ -193,7 +193,7 @@ func (s *Server) sendFirst(now time.Duration, to chain.Validator, want *Request)
 	}
 	unproven := want.Locked > 0 && proof == nil
 	if f := &s.feeds[to]; !ok || unproven || !s.replica.Snapshots.BeatsHistory(offer, want.Seq-1, snapshotGap) {
-		f.brief = false
+		f.brief = s.peers.Flow.PeerBacksOff(to)
 		if answer := s.nextAnswer(now, f, want.Seq); answer != nil {
 			return len(s.send(to, answer))
 		}

@@ -22,29 +22,35 @@ type forkWatch struct {
 	replica *replica.Reader
 
 	announceAt time.Duration
-	// What the last announcement was made for: so many live validators, and whether we had halted.
-	alive     int
+	// What the last announcement was made for: who was live, and whether we had halted.
+	wasLive   [chain.MaxValidators]bool
 	wasHalted bool
 }
 
 // halted reports whether the validator holds evidence of a fork. It then does nothing but announce that.
 func (w *forkWatch) halted() bool { return w.replica.Forks().Open() != nil }
 
-// announce tells all peers when it is due, and at once when one has come back or we have halted.
+// announce tells all peers when it is due or we have just halted, and at once any that has come back.
 // It returns when to call again.
 func (w *forkWatch) announce(r *health.Detector) (wake time.Duration) {
 	halted := w.halted()
-	if w.Now >= w.announceAt || r.Alive > w.alive || halted != w.wasHalted {
+	due, class := w.Now >= w.announceAt || halted != w.wasHalted, wire.Heartbeat
+	if w.wasHalted = halted; halted {
+		class = wire.Reliable
+	}
+	if due {
 		w.announceAt = w.Now + announceInterval
-		message, class := encodeFork(fork.Announce(w.replica)), wire.Heartbeat
-		if halted {
-			class = wire.Reliable
-		}
-		for v := range r.Others() {
+	}
+	var message []byte
+	for v, p := range r.Others() {
+		if due || p.Live && !w.wasLive[v] {
+			if message == nil {
+				message = encodeFork(fork.Announce(w.replica))
+			}
 			w.Send(v, class, message)
 		}
+		w.wasLive[v] = p.Live
 	}
-	w.alive, w.wasHalted = r.Alive, halted
 	return w.announceAt
 }
 

@@ -154,7 +154,7 @@ func (t fetchTarget) Restore(proof *chain.Ancestor) error { return t.core.log.Re
 
 func (t fetchTarget) RaftTimeout() time.Duration {
 	switch {
-	case !t.core.election.Rejoined() || !t.core.log.HasBase():
+	case !t.core.election.Rejoined() || !t.core.log.HasBase() || t.core.health.Flow.BacksOff():
 		return 0
 	case t.core.election.AwaitsBodies():
 		return env.Never

@@ -53,6 +53,15 @@ func (s *status) encode(shared []byte) []byte {
 	return b
 }
 
+// encodeBrief is for a thin link, and leaves out what the addressee has no use for. One that backs off gets certificates with its history.
+func (s *status) encodeBrief() []byte {
+	brief := *s
+	if brief.holdings = nil; s.health.Load.Backoff == 0 {
+		brief.votes = nil
+	}
+	return brief.encode(brief.encodeShared())
+}
+
 func (s *status) Read(d *chain.Decoder) {
 	s.health.Read(d)
 	s.state.Read(d)
@@ -76,7 +85,7 @@ func (s *status) Read(d *chain.Decoder) {
 
 // statusInterval is short during a failover, which waits for statuses and has no votes to repeat them.
 func (c *Core) statusInterval(s election.State) time.Duration {
-	if s.InFailover() && c.health.HasMajority() && !c.fetcher.Busy() {
+	if s.InFailover() && c.health.HasMajority() && !c.fetcher.Busy() && !c.health.Flow.BacksOff() {
 		return 2 * health.ReorderTime
 	}
 	return health.HeartbeatInterval
@@ -100,14 +109,18 @@ func (c *Core) tellPeers() {
 	shared := s.encodeShared()
 	received, holdings := c.mempool.Received()
 	for v := range c.health.Others() {
-		if !toAll && !c.health.AwaitsEcho(v) {
+		if (!toAll || c.health.Flow.SkipsStatus(v)) && !c.health.AwaitsEcho(v) {
 			continue
 		}
 		if s.ack, s.receipt, s.holdings = c.health.Ack(v, received[v]), c.election.ReceiptFor(v), nil; c.mempool.NeedsHoldings(v) {
 			s.holdings = holdings
 		}
 		s.report = c.reportFor(v)
-		c.Send(v, wire.Heartbeat, s.encode(shared))
+		if c.health.Flow.AcrossThinLink(v) {
+			c.Send(v, wire.HeartbeatAlone, s.encodeBrief())
+		} else {
+			c.Send(v, wire.Heartbeat, s.encode(shared))
+		}
 	}
 }
 

@@ -27,6 +27,8 @@ type View struct {
 	Voting bool
 	// DiskStuck says that it cannot vote now all the same, because its disk does not finish its syncs.
 	DiskStuck bool
+	// BacksOff says that it does without sub-blocks, because its link is too thin for them.
+	BacksOff bool
 	// RenewsMarker says that a sync marker may be dated now. Otherwise it keeps the date of the one that proved the disk: a
 	// host that the validator has left must not keep its marker valid by starting a process that never rejoins.
 	RenewsMarker bool
@@ -85,6 +87,7 @@ func (c *Core) View() View {
 	}
 	view.Head, view.Locked, view.HeadTerm = c.log.Head().Seq, c.log.Locked().Seq, c.log.Raft.Last().Term
 	view.RenewsMarker = c.election.Rejoined()
+	view.BacksOff = c.health.Flow.BacksOff()
 	view.Load, view.Queue = c.health.Figures()
 	view.Awaited, _, _ = c.follower.Next()
 	view.AwaitsRoot = view.Awaited != nil && view.Awaited.StateBlock > c.log.Head().StateBlock && !c.Replica.RootReady(view.Awaited.StateBlock)
@@ -96,7 +99,7 @@ func (c *Core) View() View {
 	for v, p := range c.health.Others() {
 		view.Live[v], view.Queueing[v], view.Banned[v] = p.Live && c.seat.held, c.health.QueueingFrom(v), c.Banned(v)
 	}
-	if view.Voting && c.election.HasMajorityUpTo(view.Term.Round()+1) {
+	if view.Voting && !c.health.Flow.BacksOff() && c.election.HasMajorityUpTo(view.Term.Round()+1) {
 		tips := c.Replica.Tips()
 		shown, final := c.Clock.SteadyAt(tips.Shown.Due()), c.Clock.SteadyAt((tips.Final.Slot + 1).Start())
 		view.FreshUntil = min(shown+freshFor, c.lockDate()+chainlog.LockFreshFor, final+finalFreshFor)

@@ -150,14 +150,14 @@ func (e *Election) AwaitsBodies() bool {
 // suspects reports whether to count on a peer no longer. A short silence means
 // nothing just after a start, before we have learned from the pulses how late they can be.
 func (e *Election) suspects(v chain.Validator) bool {
-	return e.detector.Gone(v, e.Now) || e.detector.Silent(v, e.Now) && e.Rejoined()
+	return e.detector.Gone(v, e.Now) || e.detector.Peers[v].StandsAside || e.detector.Silent(v, e.Now) && e.Rejoined()
 }
 
 // State returns what to tell the peers.
 func (e *Election) State() State {
 	s := State{
 		HardState: e.log.Durable(), Incarnation: e.log.Incarnation, Fence: e.fence, Stopped: e.Stopped, Stalled: e.stalled(),
-		DiskStuck: e.log.DiskIsStuck(), Choked: e.Now < e.rest.until,
+		DiskStuck: e.log.DiskIsStuck(), Choked: e.Now < e.rest.until || e.detector.StandsAside,
 		PeerRejoins: e.peers.anyRejoins(),
 	}
 	s.Trust = min(s.Trust, e.log.Trust) // It is gained only by a sync, but lost at once.

@@ -13,7 +13,7 @@ const paymentBytes = 165
 
 // measureLink drives the prober, and returns the Load's LinkCapacity.
 func (m *Monitor) measureLink(live []chain.Validator) float64 {
-	if len(live) == 0 || m.load.IsOverdue() || m.load.HasBusyLinks() {
+	if len(live) == 0 || m.load.IsOverdue() || m.load.HasBusyLinks() || m.Flow.BacksOff() {
 		m.prober.doubt(m.env.Now)
 		return 0
 	}

@@ -68,6 +68,8 @@ type Detector struct {
 
 	// Alive counts the live validators, ourselves included. It and the fields below are as of the last review.
 	Alive int
+	// StandsAside is as in Peer, for ourselves.
+	StandsAside bool
 	// Slow says that most validators take clearly less than our reach, which is as in Heartbeat, or that we are backlogged.
 	// It only makes us a worse candidate, and bears on no suspicion or timeout.
 	Slow, backlogged bool

@@ -97,8 +97,13 @@ func (m *Monitor) isBacklogged() bool {
 	return m.own.Backlog > max(usual, idleDelay)+slowMargin
 }
 
-// Absent reports whether a peer is so long silent, or so far behind our lock, that it will need history and not our sub-blocks.
+// Absent reports whether a peer does not get all of our sub-blocks, and will need history instead.
 func (m *Monitor) Absent(v chain.Validator, locked uint64) bool {
+	return m.away(v, locked) || m.Flow.PeerBacksOff(v)
+}
+
+// away reports whether it is too long silent, or too far behind our lock, to have any use for them.
+func (m *Monitor) away(v chain.Validator, locked uint64) bool {
 	return m.env.Now-m.Peers[v].HeardAt > EchoLimit || m.progress[v].Locked+2*env.MaxUnlocked < locked
 }
 
@@ -148,6 +153,9 @@ func (m *Monitor) LaneIsLate(owner chain.Validator) bool {
 
 // RepairDelay returns how long a lane's missing sub-block may still be waiting in a queue. Asking sooner would lengthen that queue.
 func (m *Monitor) RepairDelay(owner chain.Validator) time.Duration {
+	if m.Flow.PeerBacksOff(owner) {
+		return m.own.Lateness // we will ask another
+	}
 	return max(m.own.Lateness, m.flows.lateness(m.env.Now, owner))
 }
 
@@ -194,7 +202,7 @@ func (m *Monitor) keepsUp(v chain.Validator) bool {
 // Its heartbeats show a new delay a few hundred milliseconds before its reports do.
 func (m *Monitor) hasGoodLinks(v chain.Validator) bool {
 	p, said := &m.Peers[v], &m.flows.peers[v]
-	return !p.Deaf && p.queue <= m.queue+slowMargin && max(said.LaneDelay, said.Lateness) <= m.load.SharedLateness+slowMargin
+	return !p.Deaf && said.Backoff == 0 && p.queue <= m.queue+slowMargin && max(said.LaneDelay, said.Lateness) <= m.load.SharedLateness+slowMargin
 }
 
 // ReceivesLate reports whether messages take clearly longer to reach us than to reach most validators.

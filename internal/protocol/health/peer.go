@@ -20,6 +20,8 @@ type Peer struct {
 	HeardAt time.Duration
 	// Deaf says that it had not heard us for SilenceLimit when it last spoke. It stays Live until EchoLimit, but is a poor one to ask for anything.
 	Deaf bool
+	// StandsAside is its own word that it will not propose, because it backs off.
+	StandsAside bool
 	// queue is how long its latest heartbeat waited in queues. sendQueue is what it says of ours.
 	queue, sendQueue time.Duration
 	Credit

@@ -40,7 +40,7 @@ func (m *Monitor) AwaitsEcho(v chain.Validator) bool { return m.progress[v].awai
 
 // Ack returns what to tell one of them, whose lane has arrived up to the mark.
 func (m *Monitor) Ack(to chain.Validator, received chain.Mark) Ack {
-	m.progress[to].awaitsEcho = false
+	m.progress[to].awaitsEcho, m.progress[to].toldAt = false, m.env.Now
 	return Ack{m.Peers[to].echoAt(m.env.Now), received, m.flows.lateness(m.env.Now, to)}
 }
 
@@ -53,6 +53,7 @@ func (m *Monitor) Hear(from chain.Validator, s *Status, ack *Ack, progress Progr
 	if p.Progress = progress; silence > SilenceLimit && silence < arrived {
 		p.absentAt, p.awaitsEcho, m.echoesOwed = arrived, true, true
 	}
+	m.Peers[from].StandsAside = s.Load.Backoff > 0
 	if ack.Lateness > BusyLink/2 {
 		p.queuedUntil = arrived + busyMemory
 	}

@@ -89,6 +89,9 @@ func (m *Mempool) WakeRepair() { m.exchange.repairAt = 0 }
 // furthest is the latest lock that a peer could send us as history, and fetching says that one is sending some.
 func (m *Mempool) Repair(furthest uint64, fetching bool) (wake time.Duration) {
 	x, head := m.exchange, m.log.Head()
+	if m.health.Flow.BacksOff() {
+		return env.Never
+	}
 	if m.Now < x.repairAt {
 		return x.repairAt
 	}
@@ -121,7 +124,7 @@ func (x *exchange) request(needs []spread.Need, last uint64, proposing bool) {
 	}
 	var sources []spread.Source
 	for v, p := range x.health.Living() {
-		if len(needs) > 0 {
+		if len(needs) > 0 && (proposing || !x.health.Flow.AcrossThinLink(v)) {
 			sources = append(sources, spread.Source{Validator: v, RoundTrip: p.Distance(), Queue: x.health.AnswerDelay(v), Behind: x.health.Lags(v, last)})
 		}
 	}
@@ -241,6 +244,9 @@ func (x *exchange) guess(included []chain.Mark) {
 // Serve answers a request, as far as the asker's credit goes.
 func (m *Mempool) Serve(from chain.Validator, want *WantBodies) {
 	x := m.exchange
+	if x.health.Flow.AcrossThinLink(from) && !m.proposes(from) {
+		return // Whatever a partial block names, its proposer has too.
+	}
 	p := &x.health.Peers[from]
 	for _, ref := range slices.Concat(want.Refs, x.beyondGuess(want)) {
 		switch sub := x.pool.Get(ref); {

@@ -34,6 +34,8 @@ type Message struct {
 	Priority Priority
 	// Protect asks for as much parity as the path's loss calls for.
 	Protect bool
+	// Discards says that the messages which wait for the window, or for an acknowledgement, are no longer wanted. Nor are probes, for a while.
+	Discards bool
 	// Context is the caller's own.
 	Context any
 
@@ -123,6 +125,9 @@ func (f *flow) add(m *Message) {
 	}
 	f.insert(m)
 }
+
+// discard gives up every message. What is in flight is forgotten too, so that none of it is sent again.
+func (f *flow) discard() { *f = flow{window: f.window} }
 
 func (f *flow) insert(m *Message) {
 	at := slices.IndexFunc(f.queue, func(other *Message) bool {

@@ -46,7 +46,7 @@ func (m *Meter) StatusAt(now time.Time) Status {
 // Send takes a message, unless that is nil, and appends the packets that may leave now. There must be a session.
 func (m *Meter) Send(packets []Packet, now time.Time, message *Message, pooledLoss float64) []Packet {
 	s, clock := m.current, m.clock(now)
-	if s.prober.due(now) && s.state(now) >= Faulty {
+	if s.prober.due(now) && s.state(now) >= Faulty && !now.Before(s.sparedUntil) {
 		// A small packet follows, so that the peer sees the gap at once.
 		packets, s.owesAnswer = append(packets, s.fullProbe(now, clock)), true
 	}
@@ -54,6 +54,10 @@ func (m *Meter) Send(packets []Packet, now time.Time, message *Message, pooledLo
 		packets, s.owesAnswer = append(packets, s.largeProbe(now, clock)), true
 	}
 	if message != nil {
+		if message.Discards {
+			s.flow.discard()
+			s.sparedUntil = now.Add(lapse / 2)
+		}
 		message.queuedAt = now
 		message.shards, _ = layout(len(message.Data), false)
 		if message.Protect && (message.Priority == Immediate || m.roundTrip.Value() >= nearRoundTrip && !s.flow.window.Congested(now)) {
@@ -111,7 +115,7 @@ func (m *Meter) Review(now time.Time, pool *LossPool) (idle bool) {
 	if m.current.state(now) == Working {
 		pool.short, pool.long = append(pool.short, m.loss.randomShort.value()), append(pool.long, m.loss.randomLong.value())
 	}
-	return m.current != nil && now.Sub(m.current.sent) >= idleAfter
+	return m.current != nil && now.Sub(m.current.sent) >= idleAfter && !now.Before(m.current.sparedUntil)
 }
 
 // A LossPool gathers the loss rates of all of a node's paths.

@@ -20,8 +20,10 @@ type session struct {
 	echoed   time.Time // when the peer last showed that it hears us
 	flow     flow
 	prober   prober
-	sizer    sizer
-	routedAt time.Time // when the route was last looked at
+	// sparedUntil is when probes may be sent again, after a message that Discards.
+	sparedUntil time.Time
+	sizer       sizer
+	routedAt    time.Time // when the route was last looked at
 
 	assembler  assembler
 	arrivals   lossCounter

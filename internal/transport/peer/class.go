@@ -9,6 +9,8 @@ type Class uint8
 const (
 	// Heartbeat is for a small message that the next one supersedes.
 	Heartbeat Class = iota
+	// HeartbeatAlone is a Heartbeat for a full link. It discards the Push and Repair messages that wait, and takes TCP only if no datagram gets through.
+	HeartbeatAlone
 	// Urgent is for a small message that the chain is waiting for.
 	Urgent
 	// Push is for the steady flow of data that is sent without being asked for. It is under congestion control, so the classes above never wait behind it.
@@ -33,6 +35,8 @@ func (c Class) Route(size int, linked bool, path datagram.State) Route {
 	case c == Bulk:
 		return Route{Bulk: true}
 	case size > datagram.MaxMessage:
+	case c == HeartbeatAlone:
+		return Route{UDP: true, Live: linked && path < datagram.Faulty}
 	case c == Heartbeat:
 		return Route{UDP: true, Live: linked && !working}
 	case c == Urgent:
@@ -50,7 +54,7 @@ func (c Class) Route(size int, linked bool, path datagram.State) Route {
 // Datagram returns a message of this class as it goes by UDP.
 func (c Class) Datagram(data []byte) datagram.Message {
 	priority := [Bulk + 1]datagram.Priority{Push: datagram.Pushed, Repair: datagram.Requested}[c]
-	return datagram.Message{Data: data, Priority: priority, Protect: c != Heartbeat}
+	return datagram.Message{Data: data, Priority: priority, Protect: c > HeartbeatAlone, Discards: c == HeartbeatAlone}
 }
 
 // Traffic counts bytes, without the headers of TLS, TCP, UDP or IP.
