@@ -101,12 +101,29 @@ func (s keys) permit(r *Receipt) (AccountKey, Denial) {
 		return key, KeyLacksRight
 	case r.IsKeyChange():
 		return key, s.permitChange(r, &key.Grant)
+	case kind.Right == MayCapture && key.Rights&MayPay == 0 && len(partsBeyondHold(s.View, r)) > 0:
+		return key, KeyLacksRight
 	case !key.limitsMoney():
 		return key, 0
 	}
 	var room [2]Part
 	denial := key.spend(r.appendSpending(room[:0], s.View))
 	return key, denial
+}
+
+// barToIssuer returns why the account of an act's issuer keeps its first key from issuing and redeeming, or zero.
+func barToIssuer(l Ledger, a *Act) Reason {
+	change, byIssuer := a.Change.(issuersChange)
+	if !byIssuer {
+		return 0
+	}
+	switch key, _, stopped := keysOf(l).signer(&Receipt{Purchase: Purchase{Payer: change.issuer()}}); {
+	case stopped || !key.IsOwner():
+		return NotAllowed
+	case l.Flags(change.issuer())&FrozenPaying != 0:
+		return PayerFrozen
+	}
+	return 0
 }
 
 // appendSpending appends what counts against the limits of a payment's key. See [Kind.Spending].

@@ -19,7 +19,7 @@ const (
 	MayPay Rights = 1 << iota
 	// MayRefund covers refunds. The ledger does not check whom a refund pays, so give such a key a budget.
 	MayRefund
-	// MayCapture covers captures and releases of holds.
+	// MayCapture covers captures and releases of holds. Parts beyond the hold's own need MayPay too.
 	MayCapture
 	// MayManage lets a key authorize and revoke keys that can do no more than itself.
 	MayManage

@@ -67,6 +67,12 @@ type KeyChange struct {
 	Guardian Guardian `json:"guardian,omitzero"`
 }
 
+// needsVersion reports whether the change must name the keyring's version.
+// The removal of a guardian need not, or the guardian could fend it off with changes of its own.
+func (c *KeyChange) needsVersion() bool {
+	return c.Action.has(hasVersion) && (c.Action != SetGuardian || c.Guardian != Guardian{})
+}
+
 // WithKeyChange turns a plain purchase of nothing into a change of keys.
 func (p Purchase) WithKeyChange(c KeyChange) (Purchase, error) {
 	if !c.Action.known() {

@@ -40,8 +40,11 @@ func executeAct(l Ledger, r *Receipt) (Outcome, Reason) {
 	next, outcome, err := before.Execute(r.Act, l.Place())
 	reason := ReasonFor(outcome, err)
 	if outcome == Paid {
-		if outcome, reason = l.Post(); outcome != Paid {
-			next = before.Decline(r.Act)
+		if reason = barToIssuer(l, r.Act); reason == 0 {
+			_, reason = l.Post()
+		}
+		if reason != 0 {
+			next, outcome = before.Decline(r.Act), Declined
 		}
 	}
 	if outcome.Settles() {

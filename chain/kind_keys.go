@@ -56,7 +56,7 @@ func (s keys) permitChange(r *Receipt, signer *Grant) Denial {
 	switch action := change.Action; {
 	case action.byGuardian() && ring.Guardian.Account != r.Payer:
 		return NotGuardian
-	case action.has(hasVersion) && change.Version != ring.Version:
+	case change.needsVersion() && change.Version != ring.Version:
 		return KeysChanged
 	case action == AuthorizeKey || action == RevokeKey:
 		return s.permitGrant(&ring, &change, signer)

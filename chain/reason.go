@@ -43,7 +43,7 @@ var reasons = [...]struct{ name, explanation string }{
 	HoldClosed:        {"hold_closed", "the payee has no such open hold: it was captured or released, has expired, or was never placed"},
 	CaptureMismatch:   {"capture_mismatch", "the capture does not fit its hold: it repeats a reference, takes more than is left, leaves out a part, or is one too many"},
 	AlreadyPaid:       {"already_paid", "it has been paid already"},
-	NotAllowed:        {"not_allowed", "the change cannot follow the present validators, operators or open cases"},
+	NotAllowed:        {"not_allowed", "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped"},
 	StorageReserve:    {"storage_reserve", "the account must keep more in its balance for the holds, keys and other records that it has"},
 }
 

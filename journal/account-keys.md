@@ -47,6 +47,10 @@ So replacing the guardian of a stopped account takes the delay. A recovery compl
 
 - Legs to the account itself were free of the limits. A limited key could then have paid its own shop's requests.
 - A capture's parts can go anywhere, so those that the hold did not name count as spending.
+  That still let a key with only the right to capture, and no limit, give a thief 99.99 of a hold of 100.00. Such parts now need the right to pay.
+- An issuer's acts bypassed its keyring, so a revoked first key, or a stopped or frozen account, could still issue money. They are now declined, and not denied:
+  no other key can sign them, and a decline uses up the version, so that what was signed during a stop cannot be sent again after it.
+- Removing a guardian named the count. A guardian that repeated its stop 150 times a second kept the owner's removal out for all of a 20 s trial. A removal now takes any count.
 - A key with a budget could tie up the whole balance. Payouts of a millionth leave records, and each 2 KiB beyond the free ones makes the account keep a reserve. Such a key can now raise that to two at most.
   It can still fill the free ones.
 - An Ethereum account could sign nothing but transfers, and so could never have revoked its key. Hence the scheme that signs a message.

@@ -64,14 +64,29 @@ func (m *model) useVersion(g wire.Governance, a wire.Act, r wire.Receipt) {
 	m.decisions = append(m.decisions, decision{r.Seq, g})
 }
 
+// stopsIssuer gives the reason why an issuer's limits, keys or freeze stop its act, if they do.
+func (m *model) stopsIssuer(issuer wire.Issuer, a wire.Act, seq, now uint64) string {
+	switch ring := m.keyring(a.Issuer, seq, now); {
+	case a.Kind == wire.Issue && issuer.Outstanding+a.Amount > issuer.Cap:
+		return "over_cap"
+	case a.Kind == wire.Redeem && a.Amount > issuer.Outstanding:
+		return "over_outstanding"
+	case ring.stopped || !ring.keys[a.Issuer].isOwner():
+		return "not_allowed"
+	}
+	return m.frozen(a.Issuer, "")
+}
+
 // enact makes an authorised act's change, or gives the reason why the act is declined.
 func (m *model) enact(g *wire.Governance, r wire.Receipt, a wire.Act, h wire.Header) string {
 	at, known := slices.BinarySearchFunc(g.Issuers, a.Issuer, func(i wire.Issuer, address wire.Bytes) int { return cmp.Compare(i.Address, address) })
+	if a.Kind == wire.Issue || a.Kind == wire.Redeem {
+		if reason := m.stopsIssuer(g.Issuers[at], a, r.Seq, h.Slot/2); reason != "" {
+			return reason
+		}
+	}
 	switch a.Kind {
 	case wire.Issue:
-		if g.Issuers[at].Outstanding+a.Amount > g.Issuers[at].Cap {
-			return "over_cap"
-		}
 		if reason := m.cannotReceive(a.Payee, a.Amount, r.Seq); reason != "" {
 			return reason
 		}
@@ -80,9 +95,6 @@ func (m *model) enact(g *wire.Governance, r wire.Receipt, a wire.Act, h wire.Hea
 		m.credit(a.Payee, a.Amount, r.Seq)
 	case wire.Redeem:
 		funds := m.balanceAt(a.Issuer, r.Seq)
-		if a.Amount > g.Issuers[at].Outstanding {
-			return "over_outstanding"
-		}
 		if reason := m.cannotPay(a.Issuer, a.Amount, r.Seq); reason != "" {
 			return reason
 		}

@@ -101,6 +101,7 @@ func (m *model) decideSigned(r wire.Receipt, legs []wire.Leg, slot uint64) (outc
 	spending := m.spending(r, legs, slot)
 	total := wire.Total(spending)
 	if slices.ContainsFunc(spending, func(leg wire.Leg) bool { return leg.Amount > 0 && key.bars(leg.To) }) ||
+		right == wire.MayCapture && total > 0 && key.Rights&wire.MayPay == 0 ||
 		key.MaxPayment > 0 && total > key.MaxPayment || key.Budget > 0 && total > key.Budget-min(key.spent, key.Budget) {
 		return "void", ""
 	}
@@ -148,7 +149,7 @@ func (m *model) spending(r wire.Receipt, legs []wire.Leg, slot uint64) (spent []
 func (m *model) changeKeys(r wire.Receipt, signer accountKey, now uint64) (outcome, reason string) {
 	change, _ := r.KeyChange()
 	ring := m.keyring(r.Payee, r.Seq, now)
-	allowed := !change.NamesVersion() || change.Version == ring.version
+	allowed := !change.NamesVersion() || change.Version == ring.version || change.Code == wire.SetGuardian && change.Delay == 0
 	switch {
 	case change.Code >= wire.StopAccount:
 		allowed = allowed && ring.guardian.Guardian == r.Payer

@@ -59,6 +59,6 @@ const reasons = {
   hold_closed: "The payee has no such open hold.",
   capture_mismatch: "The capture repeats an earlier one, or does not fit its hold.",
   over_outstanding: "The redemption is more than the issuer has outstanding.",
-  not_allowed: "The change cannot follow the present validators, operators or open cases.",
+  not_allowed: "The change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped.",
 };
 export const whyDeclined = (receipt) => reasons[receipt.reason];

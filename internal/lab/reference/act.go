@@ -38,10 +38,25 @@ func (l *Ledger) decideAct(act *chain.Act, at Context, e *Effect) {
 			obstacle = chain.NotAllowed
 		}
 	}
-	if e.conclude(cmp.Or(obstacle, l.obstacle(e, at.Seq))); e.Outcome == chain.Declined {
+	if e.conclude(cmp.Or(obstacle, l.issuersObstacle(act, at.Slot), l.obstacle(e, at.Seq))); e.Outcome == chain.Declined {
 		next = withVersionUsed(g, act, false)
 	}
 	e.rest.governance = next
+}
+
+// issuersObstacle returns why the account of its one signer stops an issue or a redemption, or zero.
+func (l *Ledger) issuersObstacle(act *chain.Act, slot chain.Slot) chain.Reason {
+	if act.Kind() != "issue" && act.Kind() != "redeem" {
+		return 0
+	}
+	ring := l.keyring(act.Approvals[0].Key.Address(), slot)
+	if first := ring.key(ring.account); first == nil || !first.isOwner() || ring.Stopped {
+		return chain.NotAllowed
+	}
+	if l.Flags(l.number(ring.account))&frozenPaying != 0 {
+		return chain.PayerFrozen
+	}
+	return 0
 }
 
 func versionOf(g *chain.Governance, subject string) uint64 {

@@ -62,7 +62,7 @@ func (k *key) covers(other *key) bool {
 
 // change completes the effect of a change to the keyring, and reports false if the signer may not make it.
 func (r *keyring) change(c *keyChange, signer *key, e *Effect) bool {
-	allowed := c.version == nil || *c.version == r.Version
+	allowed := c.version == nil || *c.version == r.Version || c.kind == "set_guardian" && c.guardian == guardian{}
 	switch {
 	case c.kind == "authorize_key" || c.kind == "revoke_key":
 		allowed = allowed && r.changeKey(c, signer, e)

@@ -172,7 +172,7 @@ func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, e *Effect) bool
 	}
 	var total uint64
 	for _, each := range l.spending(p, slot, kind, e) {
-		if !signer.mayPay(each.payee) {
+		if !signer.mayPay(each.payee) || kind == "capture" && signer.Limits.Rights&mayPay == 0 {
 			return false
 		}
 		total += min(uint64(each.amount), math.MaxUint64-total)

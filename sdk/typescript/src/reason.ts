@@ -13,7 +13,8 @@ export const REASONS: Readonly<Record<Reason, string>> = {
   capture_mismatch:
     "the capture does not fit its hold: it repeats a reference, takes more than is left, leaves out a part, or is one too many",
   already_paid: "it has been paid already",
-  not_allowed: "the change cannot follow the present validators, operators or open cases",
+  not_allowed:
+    "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped",
   storage_reserve: "the account must keep more in its balance for the holds, keys and other records that it has",
 };
 

@@ -1,0 +1,101 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/state/ledger"
+)
+
+// A story is one partial block's payments, each with the outcome and the reason that it must have.
+type story []chain.Receipt
+
+const storyExpiry = 1010
+
+func (s *story) terms(payer, payee chain.Address, amount chain.Amount) chain.Purchase {
+	return chain.Purchase{Payer: payer, Payee: payee, Amount: amount, Expiry: storyExpiry, Salt: chain.Salt{1, byte(len(*s))}}
+}
+
+// add appends a payment that must be paid, unless the caller says otherwise in the result.
+func (s *story) add(terms chain.Purchase, err error) *chain.Receipt {
+	if err != nil {
+		panic(err)
+	}
+	*s = append(*s, chain.Receipt{ID: terms.ID(chain.Hash{}), Purchase: terms, Outcome: chain.Paid})
+	return &(*s)[len(*s)-1]
+}
+
+func (s *story) change(by, account chain.Address, change chain.KeyChange) *chain.Receipt {
+	return s.add(s.terms(by, account, 0).WithKeyChange(change))
+}
+
+func (s *story) act(key chain.PrivateKey, version uint64, change chain.Change, decline chain.Reason) {
+	act := &chain.Act{Version: version, Deadline: storyExpiry, Change: change}
+	act.Approve(key)
+	r := act.Payment(0, storyExpiry).Unexecuted()
+	if r.Outcome, r.Reason = chain.Paid, decline; decline != 0 {
+		r.Outcome = chain.Declined
+	}
+	*s = append(*s, r)
+}
+
+func (s *story) verify(t *testing.T, governance *chain.Governance) {
+	t.Helper()
+	l := ledger.New(opening(3), governance)
+	if _, err := l.Verify(l.Base(), &chain.Committee{Protocol: chain.LatestProtocol}, now, *s, nil); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnIssuersKeyHasNoMoreAuthorityThanItsAccountGivesIt(t *testing.T) {
+	bank, guardian := issuer.Account(), address(2)
+	limit := chain.KeyChange{Action: chain.AuthorizeKey, Version: 2, Key: bank, Grant: chain.Grant{Rights: chain.MayPay, Budget: 1}}
+	for name, c := range map[string]struct {
+		event func(*story)
+		want  chain.Reason
+	}{
+		"with another key": {func(*story) {}, 0},
+		"revoked":          {func(s *story) { s.change(bank, bank, chain.KeyChange{Action: chain.RevokeKey, Key: bank}) }, chain.NotAllowed},
+		"limited":          {func(s *story) { s.change(bank, bank, limit) }, chain.NotAllowed},
+		"stopped":          {func(s *story) { s.change(guardian, bank, chain.KeyChange{Action: chain.StopAccount}) }, chain.NotAllowed},
+		"frozen":           {func(s *story) { s.act(operator, 0, &chain.Freeze{Case: chain.Case{Account: bank, Reference: "1"}}, 0) }, chain.PayerFrozen},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var s story
+			s.act(issuer, 0, &chain.Issue{Issuer: bank, To: bank, Amount: 10}, 0)
+			s.change(bank, bank, chain.KeyChange{Action: chain.AuthorizeKey, Key: address(4), Grant: chain.Grant{Rights: chain.AllRights}})
+			s.change(bank, bank, chain.KeyChange{Action: chain.SetGuardian, Version: 1, Guardian: chain.Guardian{Account: guardian, DelaySeconds: 9}})
+			c.event(&s)
+			s.act(issuer, 1, &chain.Issue{Issuer: bank, To: address(1), Amount: 5}, c.want)
+			s.act(issuer, 2, &chain.Redeem{Issuer: bank, Amount: 5}, c.want)
+			s.verify(t, &chain.Governance{Issuers: []chain.Issuer{{Address: bank, Cap: 100}}, Compliance: []chain.PublicKey{operator.Public()}})
+		})
+	}
+}
+
+func TestAKeyThatMayOnlyCapturePaysNobodyButTheHoldsPayees(t *testing.T) {
+	var s story
+	guest, shop, till := address(1), address(2), address(4)
+	fee := chain.Part{Payee: address(3), Amount: 1}
+	hold := s.add(s.terms(guest, shop, 10).WithSale(chain.Sale{Parts: []chain.Part{fee}, HoldUntil: 2000})).ID
+	capture := func(want chain.Outcome, parts ...chain.Part) {
+		r := s.add(s.terms(shop, shop, 10).WithCapture(chain.Capture{Hold: hold, From: guest, Parts: parts}))
+		r.Signer, r.Outcome = till, want
+	}
+	s.change(shop, shop, chain.KeyChange{Action: chain.AuthorizeKey, Key: till, Grant: chain.Grant{Rights: chain.MayCapture}})
+	capture(chain.Void, fee, chain.Part{Payee: till, Amount: 8})
+	capture(chain.Void, chain.Part{Payee: fee.Payee, Amount: 2})
+	capture(chain.Paid, fee)
+	s.verify(t, new(chain.Governance))
+}
+
+func TestAGuardianCannotFendOffItsRemovalWithOtherChanges(t *testing.T) {
+	var s story
+	account, guardian := address(1), chain.Guardian{Account: address(2), DelaySeconds: 9}
+	s.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Guardian: guardian})
+	s.change(guardian.Account, account, chain.KeyChange{Action: chain.RecoverAccount, Version: 1, Key: guardian.Account})
+	s.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Version: 1})
+	s.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Version: 1, Guardian: guardian}).Outcome = chain.Void
+	s.change(guardian.Account, account, chain.KeyChange{Action: chain.StopAccount}).Outcome = chain.Void
+	s.verify(t, new(chain.Governance))
+}
