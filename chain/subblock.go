@@ -1,6 +1,9 @@
 package chain
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // MaxSubBlockPayments is the most payments in one sub-block.
 const MaxSubBlockPayments = 1024
@@ -48,6 +51,16 @@ type SubBlock struct {
 
 	// ID is derived from the fields above when the sub-block is signed or read.
 	ID Hash
+	// encoded is kept then too.
+	encoded []byte
+}
+
+// Encoded returns the sub-block's bytes as they were when it was signed or read, without the work of Append. They must not be changed.
+func (s *SubBlock) Encoded() []byte {
+	if s.encoded == nil {
+		return s.Append(nil)
+	}
+	return s.encoded
 }
 
 // MinSubBlockSize is the fewest bytes that an encoded sub-block can have.
@@ -55,13 +68,15 @@ const MinSubBlockSize = subBlockPrefixSize + minPaymentBody + 64
 
 const subBlockPrefixSize = 32 + 1 + markSize + 32 + 8 + 4
 
-// UsualSize returns room enough for the encoded sub-block, if its payments are plain and have short references.
-func (s *SubBlock) UsualSize() int { return MinSubBlockSize + 176*len(s.Payments) }
+// usualPaymentBody is room enough for a plain purchase with a short reference.
+const usualPaymentBody = 168
 
 // Sign sets the sub-block's ID and signs it.
 func (s *SubBlock) Sign(key PrivateKey) {
-	s.ID = TagSubBlock.Sum(s.appendUnsigned(make([]byte, 0, s.UsualSize())))
+	unsigned := s.appendUnsigned(make([]byte, 0, MinSubBlockSize+usualPaymentBody*len(s.Payments)))
+	s.ID = TagSubBlock.Sum(unsigned)
 	s.Signature = key.Sign(s.ID)
+	s.encoded = append(unsigned, s.Signature[:]...)
 }
 
 // AddTo puts the owner's signature and every payer's in a batch.
@@ -107,7 +122,7 @@ func (s *SubBlock) readPayments(d *Decoder) {
 	identifyAll(s.Chain, len(plain), func(i int) (*ID, *Purchase) { return &plain[i].ID, &plain[i].Purchase })
 }
 
-// Read reads what Append wrote. It checks no signature.
+// Read reads what Append wrote. It checks no signature, and keeps the bytes for Encoded.
 func (s *SubBlock) Read(d *Decoder) {
 	start := d.rest
 	d.Fill(s.Chain[:])
@@ -120,6 +135,7 @@ func (s *SubBlock) Read(d *Decoder) {
 	s.readPayments(d)
 	s.ID = TagSubBlock.Sum(start[:len(start)-len(d.rest)])
 	d.Fill(s.Signature[:])
+	s.encoded = slices.Clip(start[:len(start)-len(d.rest)])
 }
 
 // Signatures returns what the sub-block costs to check, as [Payment.Signatures] counts.

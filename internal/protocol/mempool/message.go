@@ -20,11 +20,11 @@ type Stamp struct {
 func (s *Stamp) Read(d *chain.Decoder) { s.sentAt = wire.ReadMicros(d) }
 
 // EncodeSubBlock returns a sub-block without a stamp.
-func EncodeSubBlock(sub *chain.SubBlock) []byte { return encodeStamped(sub, 0) }
+func EncodeSubBlock(sub *chain.SubBlock) []byte { return encodeStamped(sub.Append(nil), 0) }
 
-func encodeStamped(sub *chain.SubBlock, sentAt time.Duration) []byte {
-	b := append(make([]byte, 0, 16+sub.UsualSize()), wire.KindSubBlock)
-	return sub.Append(wire.AppendVarints(b, wire.Micros(sentAt)))
+func encodeStamped(sub []byte, sentAt time.Duration) []byte {
+	b := append(make([]byte, 0, 16+len(sub)), wire.KindSubBlock)
+	return append(wire.AppendVarints(b, wire.Micros(sentAt)), sub...)
 }
 
 // DecodeSubBlock returns a sub-block, and its stamp if it has one.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"sync"
 
 	"kestrel/chain"
@@ -33,22 +32,23 @@ var (
 	idleLeaves  = sync.Pool{New: func() any { return new([shareLength]chain.Hash) }}
 )
 
-// EncodeWhole returns what whole.Append would.
+// EncodeWhole returns what whole.Append would, for sub-blocks that have not changed since they were signed or read.
 func (bd *Bodies) EncodeWhole(whole *chain.Whole) []byte {
-	subs, shares := whole.SubBlocks, max(shareCount(int(whole.Count)), 1)
-	buffers, parts := make([]*[]byte, shares), make([][]byte, 1+shares)
-	parts[0] = whole.Partial.Append(nil)
-	bd.sideBySide(shares, func(i int) {
-		buffers[i] = idleBuffers.Get().(*[]byte)
-		b := (*buffers[i])[:0]
-		for _, sub := range subs[i*len(subs)/shares : (i+1)*len(subs)/shares] {
-			b = sub.Append(b)
-		}
-		*buffers[i], parts[1+i] = b, b
-	})
-	encoded := bytes.Join(parts, nil)
-	for _, buffer := range buffers {
-		idleBuffers.Put(buffer)
+	parts, starts := [][]byte{whole.Partial.Append(nil)}, []int{0}
+	for _, sub := range whole.SubBlocks {
+		parts = append(parts, sub.Encoded())
 	}
+	for i, part := range parts {
+		starts = append(starts, starts[i]+len(part))
+	}
+	encoded, shares := make([]byte, starts[len(parts)]), 1+starts[len(parts)]/copyShare
+	bd.sideBySide(shares, func(share int) {
+		for i := share * len(parts) / shares; i < (share+1)*len(parts)/shares; i++ {
+			copy(encoded[starts[i]:], parts[i])
+		}
+	})
 	return encoded
 }
+
+// copyShare is how many bytes are worth another processor. Most of their time goes to the faults of fresh pages.
+const copyShare = 512 << 10
