@@ -209,7 +209,7 @@ func (l *Log) build(parent built, header chain.Header, subs []*chain.SubBlock) (
 		if sub.LastSlot < header.Slot {
 			return built{}, fmt.Errorf("a sub-block of lane %d is past its last slot", sub.Lane)
 		}
-		if actBytes[sub.Lane] += sub.ActBytes(); actBytes[sub.Lane] > chain.MaxLaneActBytes {
+		if actBytes[sub.Lane] += l.Pool.ActBytes(sub); actBytes[sub.Lane] > chain.MaxLaneActBytes {
 			return built{}, fmt.Errorf("lane %d has too many acts", sub.Lane)
 		}
 		whole.Marks[sub.Lane] = sub.Mark
@@ -272,6 +272,7 @@ func (l *Log) lock(certificate *chain.Certificate, byVotes bool) {
 	l.Replica.Lock(certificate)
 	l.Raft.Lock(l.Locked().Index)
 	l.Pool.Forget(l.Lapsed())
+	l.Pool.Pack(l.Locked().Marks)
 	l.disk.dirty = true
 	l.Observer.Locked(byVotes)
 }

@@ -30,7 +30,7 @@ type Pool struct {
 	Coming func(chain.Validator, chain.Mark) bool
 
 	lanes []pooledLane
-	byID  map[chain.Hash]Verified
+	byID  map[chain.Hash]*body
 }
 
 type pooledLane struct {
@@ -39,7 +39,7 @@ type pooledLane struct {
 }
 
 type pooled struct {
-	*chain.SubBlock
+	*body
 	// These two are copies, so that a search need not visit the sub-blocks.
 	Mark     chain.Mark
 	LastSlot chain.Slot
@@ -50,24 +50,25 @@ type pooled struct {
 
 // NewPool returns an empty pool.
 func NewPool(lanes int) *Pool {
-	return &Pool{lanes: make([]pooledLane, lanes), byID: map[chain.Hash]Verified{}}
+	return &Pool{lanes: make([]pooledLane, lanes), byID: map[chain.Hash]*body{}}
 }
 
 // Add keeps a sub-block, if its lane has room. If the owner has signed
 // another with the same mark, Add returns that one as well.
 func (p *Pool) Add(v Verified, now time.Duration) (conflict *chain.SubBlock) {
 	sub, lane := v.sub, &p.lanes[v.sub.Lane]
-	weight := len(sub.Payments) + sub.ActBytes()/actBytesPerPayment
-	if p.byID[sub.ID].sub != nil || lane.weight+weight > maxPooled {
+	b := newBody(v)
+	weight := b.payments + b.actBytes/actBytesPerPayment
+	if p.byID[sub.ID] != nil || lane.weight+weight > maxPooled {
 		return nil
 	}
 	at := lane.after(sub.Mark)
 	if at > 0 && lane.subs[at-1].Mark == sub.Mark {
-		conflict = lane.subs[at-1].SubBlock
+		conflict = lane.subs[at-1].unpack()
 	}
-	lane.subs = slices.Insert(lane.subs, at, pooled{sub, sub.Mark, sub.LastSlot, now, weight})
+	lane.subs = slices.Insert(lane.subs, at, pooled{b, sub.Mark, sub.LastSlot, now, weight})
 	lane.weight += weight
-	p.byID[sub.ID] = v
+	p.byID[sub.ID] = b
 	return conflict
 }
 
@@ -82,13 +83,13 @@ func (l *pooledLane) after(mark chain.Mark) int {
 // Get returns the sub-block that the ref names, or nil. A ref without an id matches by its mark.
 func (p *Pool) Get(ref chain.Ref) *chain.SubBlock {
 	if ref.ID != (chain.Hash{}) {
-		if sub := p.byID[ref.ID].sub; sub != nil && sub.Ref() == ref {
-			return sub
+		if b := p.byID[ref.ID]; b != nil && b.ref == ref {
+			return b.unpack()
 		}
 	} else if int(ref.Lane) < len(p.lanes) {
 		lane := &p.lanes[ref.Lane]
 		if at := lane.after(ref.Mark); at > 0 && lane.subs[at-1].Mark == ref.Mark {
-			return lane.subs[at-1].SubBlock
+			return lane.subs[at-1].unpack()
 		}
 	}
 	return nil
@@ -96,17 +97,36 @@ func (p *Pool) Get(ref chain.Ref) *chain.SubBlock {
 
 // MarkForged keeps a pooled sub-block out of every partial block.
 func (p *Pool) MarkForged(sub *chain.SubBlock) {
-	if v, pooled := p.byID[sub.ID]; pooled {
+	if v := p.byID[sub.ID]; v != nil {
 		v.forged = true
-		p.byID[sub.ID] = v
 	}
 }
 
 // Forged reports whether a sub-block has been marked so.
-func (p *Pool) Forged(sub *chain.SubBlock) bool { return p.byID[sub.ID].forged }
+func (p *Pool) Forged(sub *chain.SubBlock) bool { return p.bodyOf(sub).forged }
 
 // Prepared returns what was prepared of a sub-block, or the zero value.
-func (p *Pool) Prepared(sub *chain.SubBlock) replica.Prepared { return p.byID[sub.ID].prepared }
+func (p *Pool) Prepared(sub *chain.SubBlock) replica.Prepared { return p.bodyOf(sub).prepared }
+
+// ActBytes is sub.ActBytes, without a look at each payment.
+func (p *Pool) ActBytes(sub *chain.SubBlock) int { return p.bodyOf(sub).actBytes }
+
+func (p *Pool) bodyOf(sub *chain.SubBlock) *body {
+	if b := p.byID[sub.ID]; b != nil {
+		return b
+	}
+	return newBody(Verified{sub: sub})
+}
+
+// Pack keeps only the bytes of the sub-blocks up to a locked partial block's marks.
+func (p *Pool) Pack(marks []chain.Mark) {
+	for i, mark := range marks[:min(len(marks), len(p.lanes))] {
+		lane := &p.lanes[i]
+		for at := lane.after(mark) - 1; at >= 0 && lane.subs[at].packed == nil; at-- {
+			lane.subs[at].pack()
+		}
+	}
+}
 
 // Missing returns the marks, beyond the included one and up to the latest
 // that the owner has issued, for which the pool has no sub-block.
@@ -170,24 +190,24 @@ func (p *Pool) Latest(owner chain.Validator) chain.Mark {
 
 // Forget drops the sub-blocks whose last slot is before this one.
 func (p *Pool) Forget(slot chain.Slot) {
-	p.keep(func(sub *chain.SubBlock) bool { return sub.LastSlot >= slot })
+	p.keep(func(sub pooled) bool { return sub.LastSlot >= slot })
 }
 
-// Fit gives the pool so many lanes, and drops the sub-blocks that are no longer valid.
+// Fit gives the pool so many lanes, and drops the sub-blocks that are no longer valid. It may hide their payments from that test.
 func (p *Pool) Fit(lanes int, valid func(*chain.SubBlock) bool) {
-	p.keep(func(sub *chain.SubBlock) bool { return int(sub.Lane) < lanes && valid(sub) })
+	p.keep(func(sub pooled) bool { return int(sub.ref.Lane) < lanes && valid(sub.sub) })
 	p.lanes = append(p.lanes, make([]pooledLane, lanes)...)[:lanes]
 }
 
-func (p *Pool) keep(wanted func(*chain.SubBlock) bool) {
+func (p *Pool) keep(wanted func(pooled) bool) {
 	for i := range p.lanes {
 		lane := &p.lanes[i]
 		lane.subs = slices.DeleteFunc(lane.subs, func(sub pooled) bool {
-			if wanted(sub.SubBlock) {
+			if wanted(sub) {
 				return false
 			}
 			lane.weight -= sub.weight
-			delete(p.byID, sub.ID)
+			delete(p.byID, sub.ref.ID)
 			return true
 		})
 	}
@@ -198,18 +218,18 @@ func (p *Pool) Waiting(marks []chain.Mark, first, last chain.Slot) (payments int
 	for i, mark := range marks {
 		lane := &p.lanes[i]
 		for _, sub := range lane.subs[lane.after(mark):] {
-			if tooEarly(sub.SubBlock, last) {
+			if tooEarly(sub, last) {
 				break
 			}
 			if sub.LastSlot >= first {
-				payments += len(sub.Payments)
+				payments += sub.payments
 			}
 		}
 	}
 	return payments
 }
 
-func tooEarly(sub *chain.SubBlock, slot chain.Slot) bool { return sub.LastSlot > slot+1+earlyInclusion }
+func tooEarly(sub pooled, slot chain.Slot) bool { return sub.LastSlot > slot+1+earlyInclusion }
 
 // Deadline returns the earliest last slot, from first to last, of any
 // sub-block beyond the marks. It returns last if there is none.
@@ -265,7 +285,7 @@ func (p *Pool) Select(marks []chain.Mark, s Selection, now time.Duration) (chose
 		q := &queues[least]
 		wanted := chain.MaxPartialPayments-room < s.Enough || s.lastChanceOf(q.subs[0])
 		if size := len(q.subs[0].Payments); size <= room && wanted {
-			chosen, extra = append(chosen, q.subs[0]), extra+q.subs[0].ExtraBytes()
+			chosen, extra = append(chosen, q.subs[0]), extra+p.bodyOf(q.subs[0]).extraBytes
 			q.subs, q.taken, room = q.subs[1:], q.taken+size, room-size
 		} else {
 			q.subs = nil
@@ -284,23 +304,23 @@ func (p *Pool) ready(owner chain.Validator, mark chain.Mark, s *Selection, now t
 		if sub.Mark == mark {
 			continue // the second of two that a dishonest owner signed
 		}
-		lastChance := s.lastChanceOf(sub.SubBlock) // also for what is missing before it
-		if tooEarly(sub.SubBlock, s.Slot) || !sub.Mark.Follows(mark) && !lastChance && (p.mayFill(mark, sub, now) || s.MayCome != nil && s.MayCome(owner)) {
+		lastChance := s.lastChanceOf(sub.unpack()) // also for what is missing before it
+		if tooEarly(sub, s.Slot) || !sub.Mark.Follows(mark) && !lastChance && (p.mayFill(mark, sub, now) || s.MayCome != nil && s.MayCome(owner)) {
 			break
 		}
 		if mark = sub.Mark; sub.LastSlot < s.Slot {
 			continue
 		}
-		if actBytes += sub.ActBytes(); actBytes > chain.MaxLaneActBytes {
+		if actBytes += sub.actBytes; actBytes > chain.MaxLaneActBytes {
 			break
 		}
-		if p.Forged(sub.SubBlock) {
+		if sub.forged {
 			break
 		}
-		if s.Withhold != nil && s.Withhold(sub.SubBlock, lastChance) {
+		if s.Withhold != nil && s.Withhold(sub.unpack(), lastChance) {
 			break
 		}
-		ready = append(ready, sub.SubBlock)
+		ready = append(ready, sub.unpack())
 	}
 	return ready
 }
@@ -309,5 +329,5 @@ func (p *Pool) ready(owner chain.Validator, mark chain.Mark, s *Selection, now t
 // by side, so a busy validator can finish a sub-block long before an earlier one that it also holds.
 func (p *Pool) mayFill(mark chain.Mark, sub pooled, now time.Duration) bool {
 	first, last := chain.Mark{Epoch: mark.Epoch, Number: mark.Number + 1}, chain.Mark{Epoch: sub.Mark.Epoch, Number: sub.Mark.Number - 1}
-	return now-sub.arrived < gapPatience || p.Coming != nil && (p.Coming(sub.Lane, first) || p.Coming(sub.Lane, last))
+	return now-sub.arrived < gapPatience || p.Coming != nil && (p.Coming(sub.ref.Lane, first) || p.Coming(sub.ref.Lane, last))
 }

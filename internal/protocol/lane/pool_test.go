@@ -3,6 +3,7 @@ package lane
 import (
 	"crypto/sha256"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -251,5 +252,20 @@ func TestAPartialBlockOfTheLargestPaymentsFitsInOneMessage(t *testing.T) {
 	chosen := pool.Select(make([]chain.Mark, 1), Selection{Slot: now, Closes: true, Enough: chain.MaxPartialPayments}, 0)
 	if size := len(chosen) * len(chosen[0].Append(nil)); size > largestMessage || len(chosen) < 10 {
 		t.Errorf("it has %d sub-blocks, of %d bytes", len(chosen), size)
+	}
+}
+
+func TestAPackedSubBlockIsServedWhole(t *testing.T) {
+	key := chain.NewKey([32]byte{})
+	sub := &chain.SubBlock{Mark: mark(1, 1), LastSlot: now, Payments: []chain.Payment{chain.Purchase{Reference: "tea"}.Sign(chain.Hash{}, 0, 1, key)}}
+	sub.Sign(key)
+	pool := NewPool(1)
+	pool.Add(Recalled(sub), 0)
+	pool.Pack([]chain.Mark{sub.Mark})
+	if kept := pool.byID[sub.ID].sub; kept.Payments != nil || len(sub.Payments) != 1 {
+		t.Errorf("the pool has kept %d payments, and left the caller %d", len(kept.Payments), len(sub.Payments))
+	}
+	if got := pool.Get(sub.Ref()); !reflect.DeepEqual(got, sub) {
+		t.Errorf("got %+v", got)
 	}
 }

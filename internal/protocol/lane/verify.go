@@ -9,13 +9,14 @@ import (
 type Verified struct {
 	sub      *chain.SubBlock
 	prepared replica.Prepared
+	sizes
 	// forged says that only the owner's signature is good.
 	forged bool
 }
 
 // Prepare does the part of the sub-block's execution that need not wait for its turn. It is safe to call from any goroutine.
 func (v Verified) Prepare(r Preparer) Verified {
-	return Verified{v.sub, r.Prepare(v.sub.Payments), v.forged}
+	return Verified{v.sub, r.Prepare(v.sub.Payments), measure(v.sub), v.forged}
 }
 
 // SubBlock returns the sub-block, which must not be changed.
