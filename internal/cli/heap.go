@@ -34,7 +34,9 @@ func limitGarbage(ctx context.Context, percent int) {
 	}
 }
 
-// garbagePercent allows as much garbage as twice the memory that a collection has to scan, which bounds its cost.
-func garbagePercent(most int, live, scanned uint64) int {
-	return int(min(max(100*max(leastGarbage, 2*scanned)/max(live, 1), 1), uint64(most)))
+// garbagePercent also allows six times as much garbage as a long collection has to scan, but at most 200%. So few partial blocks meet one.
+func garbagePercent(usual int, live, scanned uint64) int {
+	const quicklyScanned = 24 << 20
+	live, scanned = max(live, 1), scanned-min(scanned, quicklyScanned)
+	return int(max(min(100*leastGarbage/live, uint64(usual)), min(600*scanned/live, 200), 1))
 }
