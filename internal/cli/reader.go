@@ -22,7 +22,6 @@ type readerCommand struct {
 func (*readerCommand) Help() string { return settingsHelp }
 
 func (c *readerCommand) Run(ctx context.Context) error {
-	useHugePages()
 	go limitGarbage(ctx, 30) // Most of the heap holds no pointers, so collecting often is cheap, and saves much memory.
 	trust, err := c.trust()
 	if err != nil {

@@ -49,7 +49,6 @@ func (c *validatorCommand) Validate() error {
 }
 
 func (c *validatorCommand) Run(ctx context.Context) error {
-	useHugePages()
 	go limitGarbage(ctx, 100)
 	key, err := keyfile.Load(c.Key)
 	if err != nil {
