@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"kestrel/chain"
 )
 
@@ -36,10 +34,12 @@ func (l *Ledger) Resolve(parties []Parties, receipts []chain.Receipt) []Parties 
 
 // Complete fills in the parties that are unknown, as far as Resolve can.
 func (l *Ledger) Complete(parties []Parties, receipts []chain.Receipt) {
-	for first := 0; first < len(parties); first += warmRun {
-		run := parties[first:min(first+warmRun, len(parties))]
-		if slices.ContainsFunc(run, func(p Parties) bool { return p.Payer == 0 || p.Payee == 0 }) {
-			l.Resolve(run[:0], receipts[first:][:len(run)])
+	for i := range parties {
+		if parties[i].Payer == 0 {
+			parties[i].Payer = l.accounts.hint(&receipts[i].Payer)
+		}
+		if parties[i].Payee == 0 {
+			parties[i].Payee = l.accounts.hint(&receipts[i].Payee)
 		}
 	}
 }

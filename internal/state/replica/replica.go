@@ -225,7 +225,7 @@ func (r *Writer) VerifyDecoded(parent *Executed, frame Decoded) (*Executed, erro
 	defer r.executing.Unlock()
 	parties := make([]ledger.Parties, len(frame.Receipts))
 	copy(parties, frame.parties)
-	r.ledger.Complete(parties, frame.Receipts)
+	r.inShares(len(parties), func(_, first, end int) { r.ledger.Complete(parties[first:end], frame.Receipts[first:end]) })
 	layer, err := r.ledger.Verify(parent.layer, committee, frame.Header.Slot, frame.Receipts, parties)
 	if err != nil {
 		return nil, fmt.Errorf("partial block %d: %w", frame.Header.Seq, err)
