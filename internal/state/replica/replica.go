@@ -163,20 +163,22 @@ func (r *Writer) AncestryLog() *ancestry.Log { return r.ancestry }
 // Of the header it sets only Ancestors, Count and Receipts: the caller stores the whole one
 // in the result before adopting it.
 func (r *Writer) Execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt) *Executed {
+	r.executing.Lock()
+	defer r.executing.Unlock()
 	return r.execute(parent, epoch, slot, receipts, r.prepareAll(receipts))
 }
 
 // ExecuteSubBlocks is Execute for the payments of sub-blocks. Each comes with what Prepare returned for it, or with the zero value.
 func (r *Writer) ExecuteSubBlocks(parent *Executed, epoch chain.Epoch, slot chain.Slot, subs []*chain.SubBlock, prepared []Prepared) *Executed {
+	r.executing.Lock()
+	defer r.executing.Unlock()
 	receipts, all := r.gather(subs, prepared)
 	return r.execute(parent, epoch, slot, receipts, all)
 }
 
 func (r *Writer) execute(parent *Executed, epoch chain.Epoch, slot chain.Slot, receipts []chain.Receipt, all Prepared) *Executed {
 	executed := &Executed{parties: all.parties, ancestors: parent.lineage()}
-	r.executing.Lock()
 	executed.layer = r.ledger.Execute(parent.layer, r.Epochs.committeeOf(epoch), slot, receipts, all.parties)
-	r.executing.Unlock()
 	executed.Receipts, executed.Header.Ancestors = receipts, executed.ancestors.Root()
 	executed.Header.Count, executed.Header.Receipts = uint32(len(receipts)), r.receiptsRoot(all, receipts)
 	return executed

@@ -29,8 +29,8 @@ func crowdedNetwork(t testing.TB, count int) *chaintest.Network {
 	return network
 }
 
-// unsignedSubBlocks returns so many payments among those accounts, of which a few are far busier than the rest. Some are declined.
-func unsignedSubBlocks(network *chaintest.Network, random *rand.Rand, accounts, count int) (subs []*chain.SubBlock) {
+// randomSubBlocks returns so many payments among those accounts, of which a few are far busier than the rest. Some are declined.
+func randomSubBlocks(network *chaintest.Network, random *rand.Rand, accounts, count int) (subs []*chain.SubBlock) {
 	payments, shops := make([]chain.Payment, count), rand.NewZipf(random, 1.1, 1, uint64(accounts-1))
 	for i := range payments {
 		p := &payments[i]
@@ -42,7 +42,9 @@ func unsignedSubBlocks(network *chaintest.Network, random *rand.Rand, accounts, 
 	}
 	for len(payments) > 0 {
 		size := min(1+random.IntN(200), len(payments))
-		subs, payments = append(subs, &chain.SubBlock{Payments: payments[:size]}), payments[size:]
+		sub := &chain.SubBlock{Payments: payments[:size]}
+		sub.Sign(network.KeyOf(network.Network.Key(0)))
+		subs, payments = append(subs, sub), payments[size:]
 	}
 	return subs
 }
@@ -66,7 +68,7 @@ func TestSharesGiveWhatOnePassWould(t *testing.T) {
 	network, random := crowdedNetwork(t, accounts), rand.New(rand.NewPCG(1, 2))
 	node := network.NewNode(replica.Options{SideBySide: parallel.For})
 	for _, count := range []int{0, 512, 513, 1536, 2900} {
-		subs := unsignedSubBlocks(network, random, accounts, count)
+		subs := randomSubBlocks(network, random, accounts, count)
 		prepared := make([]replica.Prepared, len(subs))
 		for i := 0; i < len(subs); i += 2 {
 			prepared[i] = node.Prepare(subs[i].Payments)
@@ -102,7 +104,7 @@ func BenchmarkWayToPaid(b *testing.B) {
 	}
 	validator, reader, took := newNode(), newNode(), map[string][]time.Duration{}
 	for b.Loop() {
-		subs := unsignedSubBlocks(network, random, benchAccounts, payments)
+		subs := randomSubBlocks(network, random, benchAccounts, payments)
 		began, prepared := time.Now(), make([]replica.Prepared, len(subs))
 		lap := func(step string) { took[step], began = append(took[step], time.Since(began)), time.Now() }
 		for i, sub := range subs {

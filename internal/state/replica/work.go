@@ -57,7 +57,11 @@ func (r *Writer) owesRoot() bool {
 
 func (r *Writer) hashBase() *Chore {
 	wanted := func() bool { return r.owesRoot() || r.proofs.waitFor(r.backlog.base.Block) }
-	return &Chore{step: r.ledger.Hash, wanted: wanted, finish: func() {
+	step := func() bool {
+		r.awaitExecution()
+		return r.ledger.Hash()
+	}
+	return &Chore{step: step, wanted: wanted, finish: func() {
 		b := &r.backlog
 		root, state := r.ledger.Root(b.base.Hash)
 		b.roots[b.base.Block], b.state = root, &state
@@ -141,4 +145,10 @@ func (r *Writer) StateRoot(block uint64) (root chain.Hash, ok bool) {
 func (r *Writer) RootReady(block uint64) bool {
 	_, ok := r.backlog.roots[block]
 	return ok && block > 0
+}
+
+// awaitExecution leaves the processors to an execution that is under way, since shoppers wait for that.
+func (r *Writer) awaitExecution() {
+	r.executing.Lock()
+	defer r.executing.Unlock()
 }
