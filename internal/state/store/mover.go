@@ -32,6 +32,10 @@ type sizes struct {
 
 var usualSizes = sizes{move: 1 << 20, direct: 256 << 10, leastVolume: 64 << 20, largestVolume: 1 << 40, memtable: 8 << 20}
 
+// cachedBodies is how many bytes of the latest sub-blocks the kernel is left to cache. Older ones are seldom read,
+// and a write into pages that have been used before is up to three times as quick in a virtual machine.
+const cachedBodies = 16 << 20
+
 // maxUnmoved bounds the memory of the rows that wait to be moved. Beyond it, new rows stay in the database.
 const maxUnmoved = 256 << 20
 
@@ -311,14 +315,18 @@ func (m *mover) write(v *volume, rows []*Change) ([]pointer, error) {
 	if err != nil {
 		return nil, err
 	}
-	fresh, pointers := v.size == 0, make([]pointer, len(rows))
+	start, pointers := v.size, make([]pointer, len(rows))
 	out := bufio.NewWriterSize(io.NewOffsetWriter(file, v.size), 64<<10)
 	for i, row := range rows {
 		pointers[i] = pointer{v.number, v.size, uint32(len(row.Value)), checksum(row.Key, row.Value)}
 		_, _ = out.Write(row.Value) // Flush returns the first error.
 		v.size, v.last[row.Table] = v.size+int64(len(row.Value)), max(v.last[row.Table], row.N)
 	}
-	if err = errors.Join(out.Flush(), file.SyncData(), file.Close()); err == nil && fresh {
+	err = errors.Join(out.Flush(), file.SyncData())
+	if v.series == seriesOf[Wholes] && start > cachedBodies {
+		dropPages(file.Fd(), start-cachedBodies, v.size-start)
+	}
+	if err = errors.Join(err, file.Close()); err == nil && start == 0 {
 		err = m.syncFolder(m.dir)
 	}
 	return pointers, err
