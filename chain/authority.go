@@ -142,19 +142,30 @@ func (r *Receipt) appendSpending(parts []Part, state View) []Part {
 	return parts
 }
 
-func (k *AccountKey) spend(parts []Part) Denial {
-	var total Amount
+// Allows returns why one payment of these parts is beyond the grant, whatever is left of its budget, or zero.
+func (g *Grant) Allows(parts ...Part) Denial {
+	_, denial := g.total(parts)
+	return denial
+}
+
+func (g *Grant) total(parts []Part) (total Amount, _ Denial) {
 	for _, part := range parts {
-		if !k.mayPay(part.Payee) {
-			return PayeeNotListed
+		if !g.mayPay(part.Payee) {
+			return 0, PayeeNotListed
 		}
 		total = addCapped(total, part.Amount)
 	}
+	if g.MaxPayment != 0 && total > g.MaxPayment {
+		return 0, OverPaymentLimit
+	}
+	return total, 0
+}
+
+func (k *AccountKey) spend(parts []Part) Denial {
+	total, denial := k.total(parts)
 	switch {
-	case k.MaxPayment != 0 && total > k.MaxPayment:
-		return OverPaymentLimit
-	case k.Budget == 0:
-		return 0
+	case denial != 0 || k.Budget == 0:
+		return denial
 	case total > k.Left():
 		return OverBudget
 	}

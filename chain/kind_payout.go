@@ -90,6 +90,12 @@ type PayoutState struct {
 	Total Amount
 }
 
+// PayoutStorage returns the size of the records of a payout with so many paid rows.
+func PayoutStorage(rows int) uint64 {
+	const state, row = RecordOverhead + len(Address{}) + len(PayoutID{}) + 4 + 4 + 8, RecordOverhead + 20 + 8 + 4 + len(Salt{})
+	return uint64(state + rows*row)
+}
+
 // ReadPayoutState reads a record of [PayoutTable].
 func ReadPayoutState(record *Record) PayoutState {
 	f := fields{rest: string(record.Value)}

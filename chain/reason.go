@@ -44,7 +44,7 @@ var reasons = [...]struct{ name, explanation string }{
 	CaptureMismatch:   {"capture_mismatch", "the capture does not fit its hold: it repeats a reference, takes more than is left, leaves out a part, or is one too many"},
 	AlreadyPaid:       {"already_paid", "it has been paid already"},
 	NotAllowed:        {"not_allowed", "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped"},
-	StorageReserve:    {"storage_reserve", "the account must keep more in its balance for the holds, keys and other records that it has"},
+	StorageReserve:    {"storage_reserve", "the payer must keep more in its balance for its holds, keys and paid rows: top it up, or wait until some end"},
 }
 
 // Known reports whether there is a reason with this number.

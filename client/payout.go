@@ -64,11 +64,11 @@ func (s RowState) IsPaid() bool { return s == RowPaid || s == RowAlreadyPaid }
 // ErrPayoutIncomplete means that some rows are not known to be paid.
 var ErrPayoutIncomplete = errors.New("the payout is incomplete")
 
-// PayOut pays each row of a payout that has not been paid, after checking that the account can afford them all. The ledger
+// PayOut pays each row of a payout that has not been paid, after checking that the account can afford them all, and the key may sign them. The ledger
 // remembers the paid rows, so it is safe to call again after any error or crash, from any machine, and twice at once.
 //
 // Without an error, all rows are paid and final, and the validators' keys prove their number and their total.
-// If it returns no results it has sent nothing: see [ErrPayoutClosed], [ErrPayoutChanged], [ErrPayoutFunds] and [RowError].
+// If it returns no results it has sent nothing: see [ErrPayoutClosed], [ErrPayoutChanged], [ErrPayoutFunds], [DeniedError] and [RowError].
 // Otherwise there is one for each row, and an error wraps [ErrPayoutIncomplete].
 func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowResult, error) {
 	run := &payoutRun{Client: c, Payout: payout, key: key}

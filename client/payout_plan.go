@@ -17,7 +17,8 @@ var (
 	ErrPayoutClosed = errors.New("the payout is closed")
 	// ErrPayoutChanged means that what was paid under the id is not among these rows, so one of them may be the same payment again.
 	ErrPayoutChanged = errors.New("the rows differ from those that were paid under this id")
-	ErrPayoutFunds   = errors.New("the payer has too little")
+	// ErrPayoutFunds means that the account is frozen, or cannot afford the rows and the reserve for their records.
+	ErrPayoutFunds = errors.New("the payer has too little")
 )
 
 // A RowError says what is wrong with one row of a payout. Row counts from zero.
@@ -31,32 +32,20 @@ func (e *RowError) Error() string { return fmt.Sprintf("row %d: %v", e.Row+1, e.
 func (e *RowError) Unwrap() error { return e.Err }
 
 // plan finds the rows that are paid, and checks that the rest can be. Another run may be paying meanwhile, so the order
-// of its reads matters: the balance covers every row that is unpaid later, and every row that the state counts is found later.
+// of its reads matters: the means cover every row that is unpaid later, and every row that the state counts is found later.
 func (r *payoutRun) plan(ctx context.Context) error {
 	if err := r.check(); err != nil {
 		return err
 	}
 	r.nameRows()
-	balance, err := r.Balance(ctx, r.key.Account(), chain.Locked)
+	means, err := r.meansOf(ctx, r.key)
 	if err != nil {
 		return err
-	}
-	if !r.protocol().Rules().Payouts {
-		return fmt.Errorf("the chain runs version %d of the protocol, which has no payouts", r.protocol())
 	}
 	if err := r.recallEarlierRuns(ctx); err != nil {
 		return err
 	}
-	var due chain.Amount
-	for i, row := range r.Rows {
-		if r.results[i].State == RowUnpaid {
-			due += row.Amount
-		}
-	}
-	if due > balance.Balance {
-		return fmt.Errorf("%w: the total to pay is %v, and the balance is %v", ErrPayoutFunds, due, balance.Balance)
-	}
-	return nil
+	return means.cover(r.Rows, r.results)
 }
 
 func (p *Payout) check() error {

@@ -111,3 +111,39 @@ func TestAPayoutThatCouldPayTwiceOrInPartIsRefused(t *testing.T) {
 		f.checkPaidOnce()
 	})
 }
+
+func TestAPayoutThatItsKeyCouldNotFinishIsRefused(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, clerk := startForgetful(t, 1000, rpc.Limits{}), chain.NewKey([32]byte{9})
+		refused := func(want error) {
+			t.Helper()
+			for _, dry := range []bool{true, false} {
+				payout := payroll()
+				payout.DryRun = dry
+				if results, err := f.PayOut(f.ctx, client.OnBehalfOf(f.Address(0), clerk), payout); !errors.Is(err, want) || results != nil {
+					t.Fatalf("got %d results and %v, want none and %v", len(results), err, want)
+				}
+			}
+		}
+		authorize := func(grant chain.Grant) {
+			_, err := f.AuthorizeKey(f.ctx, f.AccountKeys[0], clerk.Account(), grant, chain.Locked)
+			must(t, err)
+		}
+		refused(chain.KeyUnknown)
+		for want, grant := range map[chain.Denial]chain.Grant{
+			chain.KeyLacksRight:    {Rights: chain.MayRefund},
+			chain.OverBudget:       {Rights: chain.MayPay, Budget: 399},
+			chain.OverPaymentLimit: {Rights: chain.MayPay, MaxPayment: 2},
+			chain.PayeeNotListed:   {Rights: chain.MayPay, Payees: []chain.Address{{1, 0}}},
+		} {
+			authorize(grant)
+			refused(want)
+		}
+		authorize(chain.Grant{Rights: chain.MayPay, Budget: 400})
+		for range 2 { // The second run has nothing left to pay, and so needs no budget.
+			_, err := f.PayOut(f.ctx, client.OnBehalfOf(f.Address(0), clerk), payroll())
+			must(t, err)
+		}
+		f.checkPaidOnce()
+	})
+}

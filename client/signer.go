@@ -44,6 +44,15 @@ func bare(signer Signer) Signer {
 	return signer
 }
 
+// keyOf returns the address of a signer's key, unless the signer is of the caller's own making.
+func keyOf(signer Signer) (address chain.Address, known bool) {
+	switch key := bare(signer); key.(type) {
+	case chain.PrivateKey, standardSigner, *p256Signer:
+		return key.Account(), true
+	}
+	return chain.Address{}, false
+}
+
 // LoadKey reads a key file, as 'kestrel key new' writes one. It refuses a file that other users can read.
 func LoadKey(path string) (chain.PrivateKey, error) { return keyfile.Load(path) }
 

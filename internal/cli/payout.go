@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -22,7 +24,7 @@ type payoutCommand struct {
 	File    string        `arg:"" help:"A CSV file with the columns address, amount and reference."`
 	Key     string        `required:"" env:"KESTREL_KEY_FILE" placeholder:"FILE" help:"The payer's key file."`
 	ID      string        `required:"" placeholder:"NAME" help:"Your name for this payout, such as salaries-2027-01. Under one name, each row is paid at most once."`
-	DryRun  bool          `help:"Check the file and the balance, and say what would be paid. Send nothing."`
+	DryRun  bool          `help:"Check the file, the balance and the key, and say what would be paid. Send nothing."`
 	Results string        `placeholder:"FILE" help:"Where to write each row's result, as CSV (default: FILE.results.csv beside FILE.csv, and nowhere in a dry run)."`
 	Rate    uint16        `default:"1400" placeholder:"ROWS" help:"The most rows to send in a second (default: ${default})."`
 	Timeout time.Duration `default:"60s" help:"How long to keep trying while no row makes progress."`
@@ -36,7 +38,7 @@ func (*payoutCommand) Help() string {
 
 The file may be as a spreadsheet saves it, with commas, semicolons or tabs, decimal points or commas, and other columns.
 
-Exit codes: 0 every row is paid; 3 some were declined; 5 it stopped early; 1 and 2, this run sent nothing.`
+Exit codes: 0 every row is paid; 3 some were declined; 5 it stopped early; 1, 2 and 9 (the key may not pay it all), this run sent nothing.`
 }
 
 var errPayoutStalled = errors.New("nothing has happened for as long as --timeout allows")
@@ -141,7 +143,8 @@ func (p *payoutCommand) explainRefusal(err error, rows []table.Row) error {
 	case errors.Is(err, client.ErrPayoutClosed):
 		advice = " 'kestrel statement' lists what was paid. Give a new --id to a file of the rows that are still owed."
 	}
-	return fmt.Errorf("%w\nNothing was sent.%s", err, advice)
+	err = fmt.Errorf("%w\nNothing was sent.%s", err, advice)
+	return cmp.Or(explainDenial(err), err)
 }
 
 func writePayoutResults(path string, rows []table.Row, results []client.RowResult) error {
@@ -169,6 +172,8 @@ type payoutReport struct {
 	DryRun bool   `json:"dry_run,omitzero"`
 	rowSum
 	ByResult map[client.RowState]rowSum `json:"by_result"`
+	// Declines counts the declined rows by their reasons.
+	Declines map[chain.Reason]int `json:"declines,omitempty"`
 	// Repeats counts the rows that equal an earlier one.
 	Repeats int    `json:"repeats,omitzero"`
 	Results string `json:"results,omitempty"`
@@ -182,11 +187,14 @@ type rowSum struct {
 func (s rowSum) with(row *table.Row) rowSum { return rowSum{s.Rows + 1, s.Total + row.Amount} }
 
 func newPayoutReport(p *payoutCommand, rows []table.Row, results []client.RowResult) *payoutReport {
-	r, distinct := &payoutReport{ID: p.ID, DryRun: p.DryRun, ByResult: map[client.RowState]rowSum{}}, map[table.Row]bool{}
+	r, distinct := &payoutReport{ID: p.ID, DryRun: p.DryRun, ByResult: map[client.RowState]rowSum{}, Declines: map[chain.Reason]int{}}, map[table.Row]bool{}
 	for i, row := range rows {
 		state := results[i].State
 		r.rowSum, r.ByResult[state], row.Line = r.with(&row), r.ByResult[state].with(&row), 0
 		distinct[row] = true
+		if state == client.RowDeclined {
+			r.Declines[results[i].Reason]++
+		}
 	}
 	r.Repeats = len(rows) - len(distinct)
 	return r
@@ -198,6 +206,9 @@ func (r *payoutReport) String() string {
 		if sum := r.ByResult[state]; sum.Rows > 0 {
 			text += fmt.Sprintf("  %-12s %7d rows %16v\n", strings.ReplaceAll(string(state), "_", " "), sum.Rows, sum.Total)
 		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(r.Declines)) {
+		text += fmt.Sprintf("%d declined, because %s\n", r.Declines[reason], reason.Explain())
 	}
 	if r.Repeats > 0 {
 		text += fmt.Sprintf("Rows that repeat an earlier one, and count as separate payments: %d\n", r.Repeats)

@@ -2,12 +2,12 @@
 
 import type { Address, Amount, Hex, Purchase, Records, Reason } from "./api.js";
 import { Tag, bytes20, fromHex, hash, join, u32 } from "./bytes.js";
-import type { ClientCalls } from "./client-calls.js";
-import { DeclinedError, ExpiredError, KestrelError, MalformedError, ProofError } from "./errors.js";
+import { DeclinedError, DeniedError, ExpiredError, KestrelError, MalformedError, ProofError } from "./errors.js";
 import { payoutKind } from "./kinds.js";
 import { formatAmount, parseAddress } from "./money.js";
 import { OPTIONS, type Options, checkMembers } from "./options.js";
 import { Fields, positive, sumOf } from "./parts.js";
+import { type MeansCalls, lackOfAuthority, lackOfFunds, meansOf } from "./payout-means.js";
 import { PURCHASE_LIFETIME_MS, checkPayee, encodeReference, purchaseId, randomSalt } from "./purchase.js";
 import { recordKey } from "./records.js";
 import { detailsOf } from "./sale.js";
@@ -46,13 +46,14 @@ export interface RowResult {
 
 /**
  * A payout was refused, and nothing was sent: its id was first used over 35 days ago (`closed`), a paid row is missing
- * or differs (`changed`), or the balance is too low (`funds`). Or some rows are not known to be paid (`incomplete`).
+ * or differs (`changed`), the account is frozen or cannot afford it (`funds`), or the key may not sign it all (`denied`).
+ * Or some rows are not known to be paid (`incomplete`).
  */
 export class PayoutError extends KestrelError {
   override name = "PayoutError";
 
   constructor(
-    readonly reason: "closed" | "changed" | "funds" | "incomplete",
+    readonly reason: "closed" | "changed" | "funds" | "denied" | "incomplete",
     message: string,
     /** One for each row, if the payout is incomplete. */
     readonly results?: RowResult[],
@@ -126,9 +127,9 @@ export class PayoutRun {
   readonly #rate: number;
 
   constructor(
-    private readonly client: ClientCalls,
+    private readonly client: MeansCalls,
     private readonly payer: Payer,
-    key: Signer,
+    private readonly key: Signer,
     payout: Payout,
     private readonly options: PayoutOptions,
   ) {
@@ -162,7 +163,7 @@ export class PayoutRun {
   #unpaid = () => this.rows.filter(({ result }) => result.state === "unpaid");
 
   /**
-   * Another run may be paying meanwhile, so the order of the reads matters: the balance covers every row that is unpaid
+   * Another run may be paying meanwhile, so the order of the reads matters: the means cover every row that is unpaid
    * later, and every row that the state counts is found later.
    */
   async #plan(): Promise<void> {
@@ -171,6 +172,7 @@ export class PayoutRun {
     const { protocol } = client.network.committee;
     if (protocol < PAYOUTS_SINCE)
       throw new KestrelError(`the chain runs version ${protocol} of the protocol, which has no payouts`);
+    const means = await meansOf(client, this.key, BigInt(balance), { signal });
     const state = stateIn(await client.records([this.stateKey], { level: "locked", signal }));
     if (state && (await client.time({ signal })) >= state.closes * 1000) {
       const paid = `${state.rows} rows for ${formatAmount(state.total)}`;
@@ -180,12 +182,11 @@ export class PayoutRun {
     const strays = (state?.rows ?? 0) - this.#paid().length;
     if (strays > 0)
       throw new PayoutError("changed", `${strays} paid rows are missing, or have another payee or reference`);
-    const due = sumOf(this.#unpaid());
-    if (due > BigInt(balance))
-      throw new PayoutError(
-        "funds",
-        `the total to pay is ${formatAmount(due)}, and the balance is ${formatAmount(balance)}`,
-      );
+    const unpaid = this.#unpaid();
+    if (unpaid.length === 0) return;
+    const [denied, short] = [lackOfAuthority(means, unpaid), lackOfFunds(means, unpaid)];
+    if (denied) throw new PayoutError("denied", denied);
+    if (short) throw new PayoutError("funds", short);
   }
 
   /** Notes which of the rows the ledger has as paid. */
@@ -243,6 +244,7 @@ export class PayoutRun {
         const { reason } = failure;
         return reason === "already_paid" ? this.#recall([row]) : this.#note(row, { state: "declined", id, reason });
       }
+      if (failure instanceof DeniedError) throw failure;
       if (!(failure instanceof ExpiredError)) this.#note(row, { state: "undecided", id });
       else if (attempts > 1) return this.#payRow(row, attempts - 1);
       throw failure;

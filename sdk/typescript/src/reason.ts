@@ -15,7 +15,8 @@ export const REASONS: Readonly<Record<Reason, string>> = {
   already_paid: "it has been paid already",
   not_allowed:
     "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped",
-  storage_reserve: "the account must keep more in its balance for the holds, keys and other records that it has",
+  storage_reserve:
+    "the payer must keep more in its balance for its holds, keys and paid rows: top it up, or wait until some end",
 };
 
 /** Each reason's number in docs/protocol.md. */

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, after, before, test } from "node:test";
 import * as sdk from "../src/index.js";
+import { lackOfFunds } from "../src/payout-means.js";
 import { Devnet } from "./devnet.js";
 
 const devnet = new Devnet();
@@ -143,6 +144,41 @@ test("a payout pays each row once, also when it is cut off and then run twice at
   ]);
   await assert.rejects(client.payOut(devnet.key(0), { ...payout, rows: payout.rows.slice(1) }), { reason: "changed" });
   assert.equal((await client.provenBalance(payee)).balance, "200");
+});
+
+test("a payout that its key or its account could not finish sends nothing", patient, async (t) => {
+  const [client, owner, clerk, payee] = [
+    await connect(t),
+    sdk.Key.generate(),
+    sdk.Key.generate(),
+    sdk.Key.generate().address,
+  ];
+  await client.pay(devnet.key(0), client.prepare(order(owner.address, 10n)), { level: "locked" });
+  const payout = { id: "wages", rows: [1n, 2n, 3n].map((amount) => ({ payee, amount })) };
+  const payOut = () => client.payOut(sdk.onBehalfOf(owner.address, clerk), payout);
+  const authorize = (limits: object) =>
+    client.keys.authorize(owner, clerk.address, { rights: ["pay"], ...limits }, { level: "locked" });
+  await assert.rejects(payOut(), { reason: "denied" });
+  for (const limits of [{ rights: ["refund"] }, { budget: 5n }, { max_payment: 2n }, { payees: [owner.address] }]) {
+    await authorize(limits);
+    await assert.rejects(payOut(), { reason: "denied" });
+  }
+  await authorize({ budget: 6n, max_payment: 3n, payees: [payee] });
+  for (const state of ["paid", "already_paid"]) assert.ok((await payOut()).every((row) => row.state === state));
+
+  const rows = Array(250_000).fill({ index: 0, payee, amount: "1" });
+  const means = {
+    balance: 251_090n,
+    reserve: 10n,
+    stored: 0,
+    reserves: 0,
+    frozen: false,
+    stopped: false,
+    key: undefined,
+  };
+  assert.equal(lackOfFunds(means, rows), undefined);
+  assert.match(lackOfFunds({ ...means, balance: 251_089n }, rows)!, /must keep 0.00109/);
+  assert.match(lackOfFunds({ ...means, frozen: true }, rows)!, /frozen/);
 });
 
 test("a reference comes back from a read node as it was written", patient, async (t) => {

@@ -1,0 +1,85 @@
+// All on the payer's side that could stop a payout halfway. It follows the Go client's means.
+
+import type { Address, Amount } from "./api.js";
+import { bytes20, fromHex } from "./bytes.js";
+import type { ClientCalls } from "./client-calls.js";
+import type { AccountKey } from "./keyring.js";
+import type { Keys } from "./keys.js";
+import { formatAmount } from "./money.js";
+import type { Options } from "./options.js";
+import { Fields, sumOf } from "./parts.js";
+import { recordKey } from "./records.js";
+import { type Signer, accountOf, keyAddress } from "./signer.js";
+
+const [STANDING_TABLE, FROZEN] = [0, 16];
+/** In bytes: the records of a row and of a payout, the most that an account can store for free, and what one reserve covers. */
+const [ROW_SIZE, STATE_SIZE, MOST_FREE, PER_RESERVE] = [68, 80, 16 << 20, 2048];
+const MAX_RESERVES_BY_LIMITED_KEY = 2;
+
+export interface MeansCalls extends ClientCalls {
+  readonly keys: Pick<Keys, "list">;
+  governance(options: Options): Promise<{ reserve: Amount }>;
+}
+
+export interface Means {
+  balance: bigint;
+  reserve: bigint;
+  stored: number;
+  reserves: number;
+  frozen: boolean;
+  stopped: boolean;
+  /** The one that signs, unless the account lacks it or it has expired. */
+  key: AccountKey | undefined;
+}
+
+type Rows = readonly { index: number; payee: Address; amount: Amount }[];
+
+export async function meansOf(
+  client: MeansCalls,
+  signer: Signer,
+  balance: bigint,
+  { signal }: Options,
+): Promise<Means> {
+  const [account, address, locked] = [accountOf(signer), keyAddress(signer), { level: "locked", signal } as const];
+  const [{ records }, { keys, stopped }, { reserve }, now] = await Promise.all([
+    client.records([recordKey(STANDING_TABLE, bytes20(account))], locked),
+    client.keys.list(account, locked),
+    client.governance({ signal }),
+    client.time({ signal }),
+  ]);
+  const standing = records[0] && new Fields(fromHex(records[0].value).subarray(8));
+  const [stored, reserves, flags] = standing ? [standing.number(8), standing.number(4), standing.number(1)] : [0, 0, 0];
+  const key = keys.find(({ key, expires = Infinity }) => key === address && now < expires * 1000);
+  return { balance, reserve: BigInt(reserve), stored, reserves, frozen: (flags & FROZEN) !== 0, stopped, key };
+}
+
+/** Says why the key may not sign all of the rows, if that is so. */
+export function lackOfAuthority({ key, stopped }: Means, rows: Rows): string | undefined {
+  if (!key) return "the key is not authorized for the account: it has expired, has been revoked, or was never added";
+  if (stopped) return "the account's guardian has stopped its payments";
+  if (!key.rights.includes("pay")) return "the key has no right to pay";
+  for (const { index, payee, amount } of rows) {
+    if (key.payees?.length && !key.payees.includes(payee)) return `row ${index + 1}: the key may not pay this payee`;
+    if (key.max_payment && BigInt(amount) > BigInt(key.max_payment))
+      return `row ${index + 1}: the amount is over the key's limit for one payment`;
+  }
+  const due = sumOf(rows);
+  if (!key.budget || due + BigInt(key.spent) <= BigInt(key.budget)) return undefined;
+  return `the total to pay is ${formatAmount(due)}, and the key has spent ${formatAmount(key.spent)} of its budget of ${formatAmount(key.budget)}`;
+}
+
+/** Says why the account cannot afford all of the rows, if that is so. A crowded ledger asks for more reserves than this knows. */
+export function lackOfFunds(
+  { balance, reserve, stored, reserves, frozen, key }: Means,
+  rows: Rows,
+): string | undefined {
+  const due = sumOf(rows);
+  if (frozen) return "the payer's account is frozen";
+  if (due > balance) return `the total to pay is ${formatAmount(due)}, and the balance is ${formatAmount(balance)}`;
+  const needed = Math.ceil((stored + STATE_SIZE + rows.length * ROW_SIZE - MOST_FREE) / PER_RESERVE);
+  if (reserve > 0n && key?.budget && needed > Math.max(reserves, MAX_RESERVES_BY_LIMITED_KEY))
+    return "so many rows exceed the account's free storage, so sign with a key that has no budget";
+  const kept = BigInt(needed) * reserve;
+  if (balance - due >= kept) return undefined;
+  return `the payout would leave ${formatAmount(balance - due)}, but the account must keep ${formatAmount(kept)} for as long as the chain remembers so many rows`;
+}
