@@ -238,6 +238,7 @@ func (x *Index) newRequest(ctx context.Context, method, path string, body any) (
 		query.Set("chain_id", x.ChainID.String())
 		request.URL.RawQuery = query.Encode()
 	}
+	request.Header.Set("Accept", "application/json")
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}

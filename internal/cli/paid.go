@@ -24,7 +24,7 @@ type paidCommand struct {
 func (*paidCommand) Help() string {
 	return `It asks an index, and answers at once, however old the request is. If several payers have paid the request, it lists them all. Other payments to the shop cannot change the answer. To wait for the payment, and get its proof from a node, use 'kestrel receipt URI'.
 
-Exit codes: 0 paid; 4 expired unpaid, after which the order may get a new request; 5 not paid yet; any other means that the index cannot know.`
+Exit codes: 0 paid or held; 4 expired unpaid, or its hold ended without a capture, after which the order may get a new request; 5 not paid yet; any other means that the index cannot know.`
 }
 
 func (p *paidCommand) Run(ctx context.Context, out io.Writer) error {
@@ -41,6 +41,9 @@ func (p *paidCommand) Run(ctx context.Context, out io.Writer) error {
 	switch status.State {
 	case api.RequestPaid:
 		text = describePaid(&status)
+		if hold := status.Payment.Hold; hold != nil && hold.Released == hold.Amount {
+			err = exitError{errors.New("the request's hold has ended, and nothing was captured"), exitExpired}
+		}
 	case api.RequestExpired:
 		err = exitError{client.ErrRequestExpired, exitExpired}
 	default:
@@ -60,6 +63,7 @@ func describePaid(status *api.RequestStatus) string {
 	}
 	if status.Payment.IsHold() {
 		describe("Held", status.Payment)
+		fmt.Fprintf(&text, "The hold is %v.\n", status.Payment.Hold)
 	} else {
 		describe("Paid", status.Payment)
 	}

@@ -54,6 +54,12 @@ func TestHoldsAreCapturedAndReleased(t *testing.T) {
 	captured := first[len(first)-67:]
 	s.expect("refund --key TILL NODE INDEX --amount 2 --reference spill "+captured, 0, `^Refunded 2.00 to `+s.Address(0).String())
 	s.expect(capture+captured, exitUsage, `^$`)
+	uri := decode[struct{ URI string }](t, s.expectOf(s.args("request --to SHOP --amount 1 --hold 1h --json"), 0, "")).URI
+	asked := decode[payReport](t, s.expect("pay NODE --json --key "+s.key+" "+uri, 0, "")).Receipt
+	s.awaitFinal(asked.Seq)
+	s.expect("paid INDEX "+uri, 0, `^Held 1.00 .*The hold is open`)
+	s.awaitFinal(decode[client.Receipt](t, s.expect(release+"--json "+asked.ID.String(), 0, "")).Seq)
+	s.expect("paid INDEX "+uri, exitExpired, `The hold is released`)
 	for _, hold := range []string{"0s", "32d", "soon", "10ms"} {
 		s.wallet.expect("pay --key KEY --to SHOP --amount 1 --hold "+hold, exitUsage, `^$`)
 	}

@@ -213,6 +213,7 @@ func (s *service) client(bearer string) *client.Index {
 // call returns the answer, or the error that the index sent.
 func call[T any](s *service, method, path, body, bearer string) (answer T, failure *api.IndexError) {
 	request := must(http.NewRequest(method, s.url+path, strings.NewReader(body)))
+	request.Header.Set("Accept", "application/json")
 	request.Header.Set("Authorization", "Bearer "+bearer)
 	response := must(s.f.http.Do(request))
 	defer response.Body.Close()

@@ -37,6 +37,7 @@ func writeAccess(t *testing.T, path string, holders ...access.Entry) {
 func (s *service) raw(call, bearer string) (status int, text string) {
 	words := append(strings.SplitN(call, " ", 3), "")
 	request := must(http.NewRequest(words[0], s.url+words[1], strings.NewReader(words[2])))
+	request.Header.Set("Accept", "application/json")
 	if bearer != "" {
 		request.Header.Set("Authorization", "Bearer "+bearer)
 	}

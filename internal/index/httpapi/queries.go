@@ -80,7 +80,7 @@ func (q *queries) answer(plan planner) handler {
 			}
 			return err
 		})
-		return answer, cmp.Or(q.checkConflict(r), err)
+		return answer, cmp.Or(q.checkConflict(r), err, checkReadable(r, answer))
 	}
 }
 

@@ -56,7 +56,7 @@ func (f *filter) misread(matches func() []match) *api.Error {
 		return nil
 	}
 	for _, m := range matches() {
-		if r := &m.frame.Receipts[m.index]; r.Outcome == chain.Paid && (r.Total() != r.Amount || r.IsCapture()) {
+		if m.frame.Receipts[m.index].NeedsItsPostings() {
 			return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: block %d has a split or a hold, which it cannot read", m.frame.Header.Block)
 		}
 	}
