@@ -36,6 +36,7 @@ func (x Index) Call(ctx context.Context, method, path string, body, answer any) 
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+x.Token)
+	request.Header.Set("Accept", "application/json")
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return err
