@@ -103,3 +103,15 @@ func TestSheddingGivesTheSameAnswersSooner(t *testing.T) {
 		t.Errorf("%d of %d were shed; the answers are the same: %t", shed, len(got), slices.Equal(got, want))
 	}
 }
+
+func TestAnOverloadedLaneChecksNoPurchaseThatIsTooOldForTheNextBlock(t *testing.T) {
+	for slot, wantShed := range map[chain.Slot]bool{198: false, 199: true, 300: true} {
+		d := &Door{Now: func() time.Duration { return time.Second }}
+		d.limiter.refusingUntil, d.limiter.crowdedUntil = time.Hour, time.Hour
+		d.Observe(time.Hour, func(*Limiter) health.Load { return health.Load{Slot: slot} })
+		payment := &chain.Payment{Purchase: chain.Purchase{Expiry: 100}} // whose last slot is 199
+		if refusal := d.Shed(payment, time.Hour, func() time.Duration { return 0 }); (refusal != nil) != wantShed {
+			t.Errorf("in slot %d the refusal is %v", slot, refusal)
+		}
+	}
+}

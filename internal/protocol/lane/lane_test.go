@@ -147,7 +147,7 @@ func TestALaneForgetsExpiredNonces(t *testing.T) {
 	l, _ := newLane()
 	for i := range uint64(100 * perSlot) {
 		slot := now + chain.Slot(i/perSlot)
-		l.Admit(payment(1, i, 1, slot.Start().Sub(now.Start())+2*time.Second), slot)
+		_, _ = l.Admit(payment(1, i, 1, slot.Start().Sub(now.Start())+2*time.Second), slot)
 		l.unsent = nil
 	}
 	held := 0
@@ -171,7 +171,7 @@ func BenchmarkAdmit(b *testing.B) {
 		}
 		p.Nonce = uint64(i)
 		began := time.Now()
-		l.Admit(p, slot)
+		_, _ = l.Admit(p, slot)
 		longest = max(longest, time.Since(began))
 	}
 	b.ReportMetric(longest.Seconds()*1000, "longest-ms")
