@@ -118,8 +118,11 @@ func (c *capturer) attempt(ctx context.Context) (Receipt, error) {
 	return c.pay(ctx, &hold)
 }
 
+// ErrNotPayee is wrapped by the refusal of a capture, a release or a refund that is signed for the wrong account.
+var ErrNotPayee = errors.New("the key is not that of its payee")
+
 func notThePayee(payee chain.Address) error {
-	return fmt.Errorf("%w: the key is not that of the hold's payee, %v", ErrCaptureRefused, payee)
+	return fmt.Errorf("%w: %w, %v", ErrCaptureRefused, ErrNotPayee, payee)
 }
 
 // awaitHold waits for a hold that the ledger does not show. It fails with ErrHoldClosed only once that is final.
@@ -175,7 +178,7 @@ func (c *capturer) terms(hold *chain.Hold, expiry chain.Expiry) (chain.Purchase,
 		plain.Amount = hold.Held
 	}
 	if plain.Amount > hold.Held {
-		return chain.Purchase{}, fmt.Errorf("%w: %v of %v", chain.ErrExceedsHold, hold.Held, hold.Amount)
+		return chain.Purchase{}, fmt.Errorf("%w, which is %v", chain.ErrExceedsHold, hold.Held)
 	}
 	due := slices.DeleteFunc(hold.PartsOf(plain.Amount), func(due chain.Part) bool {
 		return slices.ContainsFunc(c.Parts, func(named chain.Part) bool { return named.Payee == due.Payee })

@@ -140,7 +140,10 @@ func (c *Client) changeKeys(ctx context.Context, signer Signer, account chain.Ad
 		if err != nil {
 			return Receipt{}, err
 		}
-		if receipt, err := c.Pay(ctx, signer, purchase, level); !errors.Is(err, chain.KeysChanged) {
+		receipt, err := c.Pay(ctx, signer, purchase, level)
+		if decline, ok := errors.AsType[*DeclinedError](err); ok && decline.Receipt.Reason == chain.InsufficientFunds {
+			return receipt, fmt.Errorf("%w: %v has never received money, so pay it any amount first", err, account)
+		} else if !errors.Is(err, chain.KeysChanged) {
 			return receipt, err
 		}
 	}

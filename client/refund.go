@@ -174,7 +174,7 @@ func (r *refunder) checkOriginal(isRefund bool) error {
 	case o.IsHold() || o.IsRelease():
 		return fmt.Errorf("%w: a %s pays nobody; refund a capture by its own id", ErrNotRefundable, o.Kind().Name)
 	case !isPayee:
-		return fmt.Errorf("%w: the key is not that of its payee, %s", ErrNotRefundable, o.Payee)
+		return fmt.Errorf("%w: %w, %s", ErrNotRefundable, ErrNotPayee, o.Payee)
 	}
 	return nil
 }

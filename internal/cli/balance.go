@@ -52,5 +52,22 @@ func (b *balanceCommand) Run(ctx context.Context, out io.Writer) error {
 	if balance.Flags&chain.FrozenPaying != 0 {
 		trust = "frozen, " + trust
 	}
-	return show(out, b.JSON, balance, fmt.Sprintf("%s (%s, as of block %d, part %d)\n", amounts, trust, balance.AsOf.Block, balance.AsOf.Part))
+	text := fmt.Sprintf("%s (%s, as of block %d, part %d)\n", amounts, trust, balance.AsOf.Block, balance.AsOf.Part)
+	if balance.Flags&chain.KeepsReserves != 0 && !b.JSON {
+		kept, err := storageReserve(ctx, c, &balance)
+		if err != nil {
+			return err
+		}
+		text += fmt.Sprintf("%v must stay in the balance, for the account's holds, keys and paid rows.\n", kept)
+	}
+	return show(out, b.JSON, balance, text)
+}
+
+func storageReserve(ctx context.Context, c *client.Client, balance *api.Balance) (chain.Amount, error) {
+	state, err := c.Governance(ctx)
+	if err != nil {
+		return 0, err
+	}
+	standing, err := c.Standing(ctx, balance.Account, balance.Level)
+	return chain.Amount(standing.Reserves) * state.Governance.Reserve, err
 }

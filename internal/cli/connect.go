@@ -135,13 +135,13 @@ func (a *account) UnmarshalText(text []byte) error {
 	if bytes.HasPrefix(text, []byte("0x")) {
 		return (*chain.Address)(a).UnmarshalText(text)
 	}
-	key, err := keyfile.Load(string(text))
+	key, _, err := loadPayerKey(string(text))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%q is neither an address (0x and 40 hexadecimal digits) nor a key file", text)
 	} else if err != nil {
 		return err
 	}
-	*a = account(key.Public().Address())
+	*a = account(key.Account())
 	return nil
 }
 

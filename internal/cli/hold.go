@@ -53,7 +53,7 @@ func (f *holdFlags) run(ctx context.Context, out io.Writer, call holdCall) error
 	case errors.Is(err, client.ErrCapturedBefore):
 		_ = show(out, f.JSON, payReport{Outcome: "paid"}, "Nothing more was taken: "+err.Error()+"\n")
 	case errors.Is(err, client.ErrCaptureRefused):
-		return exitError{err, exitUsage}
+		return exitError{f.suggestFrom(err), exitUsage}
 	case errors.Is(err, client.ErrHoldClosed):
 		return exitError{err, exitDeclined}
 	default:

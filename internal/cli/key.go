@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -30,25 +32,38 @@ type keyShowCommand struct {
 	JSON bool   `help:"Print JSON."`
 }
 
-type keyNewCommand keyShowCommand
+type keyNewCommand struct {
+	keyShowCommand
+	P256 bool `name:"p256" help:"Make a P-256 key, in PEM. It can sign payments, but not acts or blocks."`
+}
 
 func (k *keyNewCommand) Run(out io.Writer) error {
-	var seed [32]byte
-	_, _ = rand.Read(seed[:]) // It never fails.
-	if err := keyfile.Save(k.File, chain.NewKey(seed)); err != nil {
+	if err := k.save(); err != nil {
 		return err
 	}
-	return (*keyShowCommand)(k).Run(out)
+	return k.keyShowCommand.Run(out)
+}
+
+func (k *keyNewCommand) save() error {
+	if k.P256 {
+		key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		if err != nil {
+			return err
+		}
+		return keyfile.SaveP256(k.File, key)
+	}
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // It never fails.
+	return keyfile.Save(k.File, chain.NewKey(seed))
 }
 
 func (k *keyShowCommand) Run(out io.Writer) error {
-	key, err := keyfile.Load(k.File)
+	key, public, err := loadPayerKey(k.File)
 	if err != nil {
 		return err
 	}
-	public := key.Public()
-	return show(out, k.JSON, map[string]any{"address": public.Address(), "public_key": public},
-		fmt.Sprintf("address     %v\npublic key  %#x\n", public.Address(), public[:]))
+	return show(out, k.JSON, map[string]any{"address": key.Account(), "public_key": fmt.Sprintf("%#x", public)},
+		fmt.Sprintf("address     %v\npublic key  %#x\n", key.Account(), public))
 }
 
 type keyRetireCommand struct {

@@ -62,7 +62,7 @@ func (f *keyChangeFlags) change(ctx context.Context, out io.Writer, changer keyC
 	defer c.Close()
 	receipt, err := changer(ctx, c, signer, chain.Level(f.Wait))
 	if err != nil {
-		return explainKeyChange(err)
+		return explainKeyChange(f.suggestFrom(err))
 	}
 	text := fmt.Sprintf("Done in block %d (%v): %s\n", receipt.Block, receipt.Level, receipt.KeyChange().Describe())
 	if keys, err := c.Keys(ctx, receipt.Payee, receipt.Level); err == nil {
@@ -80,7 +80,7 @@ func explainKeyChange(err error) error {
 	case undecided:
 		return exitError{fmt.Errorf("%w\nThe change may have been made: 'kestrel key list' shows it, and it is safe to repeat", err), exitUndecided}
 	case errors.Is(err, client.ErrDeclined):
-		return exitError{fmt.Errorf("%w\nAn account can only change its keys once it has received money", err), exitDeclined}
+		return exitError{err, exitDeclined}
 	case errors.Is(err, client.ErrExpired):
 		return exitError{err, exitExpired}
 	case errors.Is(err, client.ErrNoSuchKey):
@@ -96,7 +96,7 @@ type keyAuthorizeCommand struct {
 	Per        budgetPeriod `placeholder:"PERIOD" help:"How often the budget starts afresh, such as 24h or 7d, counted from now; or month, for the calendar's in UTC."`
 	MaxPayment *units       `placeholder:"UNITS" help:"The most that it may spend in one payment."`
 	To         []account    `placeholder:"ADDRESS" help:"The only payees that it may pay, at most 16."`
-	Expires    moment       `placeholder:"WHEN" help:"When it stops working: after a duration such as 30d, or at a time such as 2027-06-30T18:00:00Z."`
+	Expires    moment       `placeholder:"WHEN" help:"When it stops working: after a duration such as 30d, when a day such as 2027-06-30 begins in UTC, or at a time such as 2027-06-30T18:00:00Z."`
 	keyChangeFlags
 }
 
@@ -109,15 +109,20 @@ A mandate is a payee's key that may pay only that payee: --may pay --to PAYEE --
 // A budgetPeriod is a duration of whole seconds, or the name of one.
 type budgetPeriod chain.Period
 
-var periodNames = map[string]budgetPeriod{"hour": 3600, "day": 24 * 3600, "week": 7 * 24 * 3600, "month": budgetPeriod(chain.Monthly)}
+var periodNames = map[string]budgetPeriod{
+	"hour": 3600, "day": 24 * 3600, "week": 7 * 24 * 3600, "month": budgetPeriod(chain.Monthly),
+	"hourly": 3600, "daily": 24 * 3600, "weekly": 7 * 24 * 3600, "monthly": budgetPeriod(chain.Monthly),
+}
 
 func (p *budgetPeriod) UnmarshalText(text []byte) error {
 	if *p = periodNames[string(text)]; *p != 0 {
 		return nil
 	}
-	var length longDuration
-	err := length.UnmarshalText(text)
-	if d := time.Duration(length); err != nil || d%time.Second != 0 || d/time.Second >= time.Duration(chain.Monthly) {
+	var length safeguard
+	if err := length.UnmarshalText(text); err != nil {
+		return fmt.Errorf("%w, or month", err)
+	}
+	if d := time.Duration(length); d%time.Second != 0 || d/time.Second >= time.Duration(chain.Monthly) {
 		return fmt.Errorf("%q is not a period of whole seconds, such as 90s, 24h, 7d or month", text)
 	}
 	*p = budgetPeriod(time.Duration(length) / time.Second)
@@ -131,8 +136,10 @@ type moment struct {
 }
 
 func (m *moment) UnmarshalText(text []byte) error {
-	if m.after.UnmarshalText(text) != nil && m.at.UnmarshalText(text) != nil {
-		return fmt.Errorf("%q is neither a duration such as 30d, nor a time such as 2027-06-30T18:00:00Z", text)
+	if date, err := time.Parse(time.DateOnly, string(text)); err == nil {
+		m.at = date
+	} else if m.after.UnmarshalText(text) != nil && m.at.UnmarshalText(text) != nil {
+		return fmt.Errorf("%q is neither a duration such as 30d, nor a date or a time such as 2027-06-30T18:00:00Z", text)
 	}
 	return nil
 }

@@ -11,9 +11,9 @@ import (
 )
 
 type keyGuardianCommand struct {
-	Guardian account      `arg:"" optional:"" help:"The guardian's account, such as your processor's."`
-	Delay    longDuration `default:"48h" placeholder:"DURATION" help:"How long you have to object to a recovery (default: ${default})."`
-	None     bool         `help:"Remove the guardian."`
+	Guardian account   `arg:"" optional:"" help:"The guardian's account, such as your processor's."`
+	Delay    safeguard `default:"48h" placeholder:"DURATION" help:"How long you have to object to a recovery (default: ${default})."`
+	None     bool      `help:"Remove the guardian."`
 	keyChangeFlags
 }
 

@@ -115,7 +115,7 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 			_, _ = fmt.Fprintf(progress, "  already paid, in block %d\n%s", report.Receipt.Block, indexWord)
 		}
 	}
-	err = report.conclude(err)
+	err = report.conclude(p.suggestFrom(err))
 	_ = show(out, p.JSON, report, "")
 	return err
 }

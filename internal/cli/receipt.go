@@ -31,7 +31,11 @@ type subject struct {
 
 func (s *subject) UnmarshalText(text []byte) error {
 	if !bytes.HasPrefix(text, []byte("0x")) {
-		return s.request.UnmarshalText(text)
+		err := s.request.UnmarshalText(text)
+		if err == nil && s.request.IsReusable() {
+			return errors.New("a reusable code is never paid or expired: 'kestrel history --reference' lists its payments")
+		}
+		return err
 	}
 	err := s.id.UnmarshalText(text)
 	if err == nil && !s.id.WellFormed() {

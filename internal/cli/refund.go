@@ -67,7 +67,7 @@ func (r *refundCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	receipt, err := c.Refund(ctx, key, index, refund, chain.Level(r.Wait))
 	if err != nil {
-		return explainRefund(err)
+		return explainRefund(r.suggestFrom(err))
 	}
 	// The exit code speaks of the money, so a failure to print must not change it.
 	_ = show(out, r.JSON, receipt, fmt.Sprintf("Refunded %v to %v as %q, in block %d (%v)\nRefund %v\n",

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -31,23 +30,6 @@ func (s *split) UnmarshalText(text []byte) error {
 		return errors.New("a part is a payee and an amount, such as 0x12…=1.50")
 	}
 	return errors.Join((*account)(&s.Payee).UnmarshalText(text[:at]), (*units)(&s.Amount).UnmarshalText(text[at+1:]))
-}
-
-// A longDuration is a duration above zero, which may also be a number of days.
-type longDuration time.Duration
-
-func (p *longDuration) UnmarshalText(text []byte) error {
-	d, err := time.ParseDuration(string(text))
-	if days, inDays := strings.CutSuffix(string(text), "d"); inDays {
-		var n uint64
-		n, err = strconv.ParseUint(days, 10, 16)
-		d = time.Duration(n) * 24 * time.Hour
-	}
-	if err != nil || d <= 0 {
-		return fmt.Errorf("%q is not a duration above zero, such as 30m, 24h or 7d", text)
-	}
-	*p = longDuration(d)
-	return nil
 }
 
 func (f *saleFlags) given() bool { return len(f.Split) > 0 || f.Hold != 0 }

@@ -15,11 +15,38 @@ type fromFlag struct {
 }
 
 func (f *fromFlag) signer(keyFile string) (client.Signer, error) {
-	key, err := keyfile.Load(keyFile)
+	key, _, err := loadPayerKey(keyFile)
 	if err != nil || f.From == nil {
 		return key, err
 	}
 	return client.OnBehalfOf(chain.Address(*f.From), key), nil
+}
+
+// loadPayerKey reads the file of an Ed25519 or a P-256 key.
+func loadPayerKey(path string) (_ client.Signer, public []byte, _ error) {
+	if key, err := keyfile.Load(path); err == nil {
+		return key, new(key.Public())[:], nil
+	} else if !errors.Is(err, keyfile.ErrPEM) {
+		return nil, nil, err
+	}
+	key, err := keyfile.LoadP256(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	if public, err = key.PublicKey.Bytes(); err != nil {
+		return nil, nil, err
+	}
+	signer, err := client.NewSigner(key)
+	return signer, public, err
+}
+
+// suggestFrom adds advice to an error that a forgotten --from would cause.
+func (f *fromFlag) suggestFrom(err error) error {
+	decline, declined := errors.AsType[*client.DeclinedError](err)
+	if f.From == nil && (declined && decline.Receipt.Reason == chain.InsufficientFunds || errors.Is(err, client.ErrNotPayee)) {
+		return fmt.Errorf("%w\nIf this key was added to another account, name that with --from", err)
+	}
+	return err
 }
 
 // explainDenial gives an error its exit code if it says that the key has no authority, and otherwise returns nil.

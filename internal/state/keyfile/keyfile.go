@@ -44,15 +44,14 @@ var looksSecret = regexp.MustCompile(`^(0x)?[[:xdigit:]]{64}$|PRIVATE KEY|^kestr
 
 // Load reads what Save wrote, if the file is private.
 func Load(path string) (chain.PrivateKey, error) {
-	if err := CheckPrivate(path); err != nil {
-		return chain.PrivateKey{}, err
-	}
-	text, err := os.ReadFile(path)
+	text, err := readPrivate(path)
 	if err != nil {
 		return chain.PrivateKey{}, err
+	} else if bytes.Contains(text, []byte("-----BEGIN ")) {
+		return chain.PrivateKey{}, fmt.Errorf("%s: %w", path, ErrPEM)
 	}
 	var seed chain.Hash
-	if seed.UnmarshalText(trim(text)) != nil {
+	if seed.UnmarshalText(text) != nil {
 		// The parser's own message could quote part of the secret.
 		return chain.PrivateKey{}, fmt.Errorf("%s is not a key file: want 0x and 64 hexadecimal digits", path)
 	}
@@ -61,19 +60,22 @@ func Load(path string) (chain.PrivateKey, error) {
 
 // LoadToken reads what SaveToken wrote, if the file is private.
 func LoadToken(path string) (string, error) {
-	if err := CheckPrivate(path); err != nil {
-		return "", err
-	}
-	text, err := os.ReadFile(path)
-	if text = trim(text); err == nil && !tokenForm.Match(text) {
+	text, err := readPrivate(path)
+	if err == nil && !tokenForm.Match(text) {
 		// Above all it must not be a key, which would be sent to every node.
 		return "", fmt.Errorf("%s does not hold a token from 'kestrel token new'", path)
 	}
 	return string(text), err
 }
 
-// trim removes what an editor may have added: white space, and a byte order mark.
-func trim(text []byte) []byte { return bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff"))) }
+// readPrivate leaves out what an editor may have added: white space, and a byte order mark.
+func readPrivate(path string) ([]byte, error) {
+	if err := CheckPrivate(path); err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(path)
+	return bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff"))), err
+}
 
 var tokenForm = regexp.MustCompile(`^kestrel_\w+$`)
 

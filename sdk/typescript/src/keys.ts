@@ -1,7 +1,7 @@
 // Reading and changing an account's keys, mandates and guardian.
 
 import type { Amount, AsOf, Hex, ProvenReceipt, Purchase, Records } from "./api.js";
-import { DeniedError, MalformedError, NoSuchKeyError } from "./errors.js";
+import { DeclinedError, DeniedError, MalformedError, NoSuchKeyError } from "./errors.js";
 import { ALL_RIGHTS, type Grant } from "./grant.js";
 import { type AccountKey, type Keyring, grantKey, keyringKey, readAccountKey, readKeyring } from "./keyring.js";
 import { type KeyChange, keyChangeDetails } from "./kind-keys.js";
@@ -150,6 +150,8 @@ export class Keys {
       try {
         return await this.#chain.pay(signer, purchase, options);
       } catch (failure) {
+        if (failure instanceof DeclinedError && failure.reason === "insufficient_funds")
+          failure.message += `: ${account} has never received money, so pay it any amount first`;
         if (!(failure instanceof DeniedError && failure.reason === "keys_changed")) throw failure;
       }
     }
