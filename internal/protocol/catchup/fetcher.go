@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
 	"slices"
@@ -104,6 +105,8 @@ type Fetcher struct {
 
 	// unanswered counts the sources that we have asked since any last answered.
 	unanswered int
+	// cutOffAt is since when we have been in touch with no majority, or 0.
+	cutOffAt time.Duration
 	// idleSpells counts those that we have left for sending nothing, since we fell behind. They may only have been slow, so each doubles the idleTimeout.
 	idleSpells int
 
@@ -169,6 +172,7 @@ func (f *Fetcher) Furthest() (seq uint64) {
 
 // Step asks a peer for history if we have been behind for too long.
 func (f *Fetcher) Step(now time.Duration) {
+	f.forgiveCut(now)
 	furthest := f.Furthest()
 	if furthest <= f.chain.Locked() {
 		f.levelAt, f.strandedAt = now, 0
@@ -201,6 +205,19 @@ func (f *Fetcher) Step(now time.Duration) {
 		f.beginSpell(now)
 		f.ask(now, Request{Seq: f.from + 1, Snapshot: f.chain.Download().Resume()})
 	}
+}
+
+// forgiveCut forgets the sources that failed us while we were cut off, once that is over. The majority may need us at once.
+func (f *Fetcher) forgiveCut(now time.Duration) {
+	if !f.peers.HasMajority() {
+		f.cutOffAt = cmp.Or(f.cutOffAt, now)
+		return
+	}
+	if f.cutOffAt != 0 && now-f.cutOffAt > drySpell && !f.peers.Queueing() {
+		f.unanswered = min(f.unanswered, 1)
+		clear(f.failedAt)
+	}
+	f.cutOffAt = 0
 }
 
 // watchSource stays with a source while it serves us well: each new one begins with a cold connection.

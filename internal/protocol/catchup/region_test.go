@@ -101,3 +101,19 @@ func TestSourcesThatFailUnansweredAreNotAskedEverFaster(t *testing.T) {
 		t.Errorf("it asked %d sources in 5 s", asked)
 	}
 }
+
+func TestAValidatorAsksAtOnceWhenItsCutEnds(t *testing.T) {
+	f := newFetching(t, 200)
+	for f.unanswered < 4 {
+		if _, want := f.after(50 * time.Millisecond); want.Seq != 0 {
+			f.monitor.Disconnect(f.source)
+			f.Step(f.now)
+		}
+	}
+	for range 2 {
+		f.now += 400 * time.Millisecond
+		f.monitor.Review(f.now)
+		f.Step(f.now)
+	}
+	f.expectRequest(0, 1, 101)
+}

@@ -136,3 +136,29 @@ func TestAMajorityClimbsToAFarRoundWithoutTimeouts(t *testing.T) {
 	c.within(time.Hour, "a block is final", func() bool { return c.nodes[0].finalBlock() > block })
 	c.expect(c.now-healed < 5*time.Second, "a connected majority finalized nothing for %v", c.now-healed)
 }
+
+// Each majority needs a validator that was cut off until then.
+func TestBlocksStayFinalWhileOneWayCutsKeepChanging(t *testing.T) {
+	t.Parallel()
+	c := latestCluster(t, 5)
+	c.noSnapshots = true
+	for _, n := range c.nodes {
+		n.delay = 20 * time.Millisecond
+	}
+	final, finalAt := uint64(0), c.now
+	for i := range 40 {
+		few := func(v chain.Validator) bool { return (int(v)+5-i%5)%5 < 2 }
+		c.lose = func(p packet) bool { return few(p.from) != few(p.to) && few(p.from) == (i%2 == 1) }
+		for end := c.now + 2030*time.Millisecond; c.now < end; c.step() {
+			for _, n := range c.nodes {
+				if c.now%chain.PartialInterval == 0 {
+					_, _ = n.Admit(new(c.payment(n.Self))) // those that are cut off refuse
+				}
+				if n.finalBlock() > final {
+					final, finalAt = n.finalBlock(), c.now
+				}
+			}
+			c.expect(c.now-finalAt < 1500*time.Millisecond, "nothing has been final since %v\n%v", finalAt, c.nodes)
+		}
+	}
+}
