@@ -39,6 +39,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [pulses](pulses.md) | A silent proposer is missed by its pulses, not by its progress. The timers before and after. |
 | [catching-up-in-brief](catching-up-in-brief.md) | A validator that is far behind executes from receipts, and fetches the sub-blocks later. |
 | [returning-validators](returning-validators.md) | Seven delays in a return, and neighbours that fetch across a distance only once. |
+| [backing-off-a-thin-link](backing-off-a-thin-link.md) | Validators behind a thin link ask for no sub-blocks, its read nodes keep to one stream, and its shops come home. |
 | [a-region-comes-back](a-region-comes-back.md) | History and the read nodes' stream cross a thin link once. What fills the link after that is the region's shops. |
 | [needless-halts](needless-halts.md) | A late answer with history is used, rounds do not rise during a wait for witnesses, and wall clocks may be centuries wrong. |
 | [failures-that-look-like-load](failures-that-look-like-load.md) | Muted, slowed and returning validators made lanes say `overloaded`. |
