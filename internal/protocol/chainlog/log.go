@@ -89,11 +89,11 @@ func (l *Log) Holds(seq uint64, hash chain.Hash) bool {
 	return partial != nil && partial.Hash == hash
 }
 
-// NamesOwnLaneAfter reports whether the first provisional partial block after a place has a sub-block of our own lane.
-func (l *Log) NamesOwnLaneAfter(place raftlog.Place) bool {
+// NamesOwnLaneAfter reports whether the first provisional partial block after a place was due by a steady time, and has a sub-block of our own lane.
+func (l *Log) NamesOwnLaneAfter(place raftlog.Place, dueBy time.Duration) bool {
 	for _, partial := range l.partials[1:] {
 		if raftlog.PlaceOf(&partial.Header).Compare(place) > 0 {
-			return slices.ContainsFunc(partial.Refs, func(ref chain.Ref) bool { return ref.Lane == l.Self })
+			return l.Clock.SteadyAt(partial.Due()) <= dueBy && slices.ContainsFunc(partial.Refs, func(ref chain.Ref) bool { return ref.Lane == l.Self })
 		}
 	}
 	return false

@@ -158,7 +158,7 @@ func TestBlocksStayFinalWhileOneWayCutsKeepChanging(t *testing.T) {
 					final, finalAt = n.finalBlock(), c.now
 				}
 			}
-			c.expect(c.now-finalAt < 1500*time.Millisecond, "nothing has been final since %v\n%v", finalAt, c.nodes)
+			c.expect(c.now-finalAt < 1100*time.Millisecond, "nothing has been final since %v\n%v", finalAt, c.nodes)
 		}
 	}
 }

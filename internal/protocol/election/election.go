@@ -274,7 +274,7 @@ func (e *Election) openRound(round chain.Round) {
 	e.log.Raft.Raise(round.Start())
 }
 
-// isChoked reports whether we lead and are in touch, but no peer gets past a partial block that names a sub-block of our own lane.
+// isChoked reports whether we lead and are in touch, but no peer gets past a partial block that names a sub-block of our own lane, and has had time to arrive.
 // Only a peer that votes shows that. One that has just started takes no entry from below its fence, whatever reaches it.
 func (e *Election) isChoked() bool {
 	var furthest raftlog.Place
@@ -284,7 +284,7 @@ func (e *Election) isChoked() bool {
 			furthest = p.Last
 		}
 	}
-	return anyVotes && e.log.Raft.Leading() && e.detector.HasMajority() && e.log.NamesOwnLaneAfter(furthest)
+	return anyVotes && e.log.Raft.Leading() && e.detector.HasMajority() && e.log.NamesOwnLaneAfter(furthest, e.Now-progressTimeout)
 }
 
 // A rest is the time for which a validator that was choked as the proposer takes no turn.
