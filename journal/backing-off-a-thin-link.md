@@ -47,6 +47,7 @@ The shops' rule also helps when 19 validators are cut off with the proposer. One
 
 With five real validators and another minority cut off every 2 s, about every other run of a minute had a halt of 2.3 to 2.9 s. We blamed TCP's reconnection, and sent urgent history by datagram. That changed nothing, and was not kept.
 The cause was the fetcher's own back-off, which had grown while nobody could hear it. It now ends with the cut. A second cause was a proposer that called itself choked 40 ms after it had proposed, and was passed over although the majority needed its log.
+Seven runs since had no such halt. Their slowest verdicts took 1.5 to 1.8 s, on processors that had no idle time.
 
 ## What is left
 
