@@ -89,7 +89,7 @@ func Locate(source string) string {
 		path, _ := filepath.Abs(source)
 		return path
 	}
-	c, err := postgres{source}.config()
+	c, err := postgres{url: source}.config()
 	if err != nil {
 		return ""
 	}
@@ -101,7 +101,7 @@ func Open(config Config) (*DB, error) {
 	db := &DB{dialect: sqlite{config.Source}, segmentRows: cmp.Or(config.SegmentRows, defaultSegmentRows), querying: semaphore.NewWeighted(allQueries)}
 	db.log.limit, db.trying, db.replaying = mostLogPages, semaphore.NewWeighted(allQueries), semaphore.NewWeighted(1)
 	if forPostgres.MatchString(config.Source) {
-		db.dialect = postgres{config.Source}
+		db.dialect = postgres{config.Source, new(primary)}
 	} else if strings.Contains(config.Source, "://") {
 		return nil, errors.New("a database's URL must start with postgres:// or postgresql://")
 	}

@@ -12,7 +12,7 @@ func TestAConnectionToPostgreSQLCannotStaySilentForLong(t *testing.T) {
 	server, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	defer server.Close()
-	config, err := postgres{"host=db"}.config()
+	config, err := postgres{url: "host=db"}.config()
 	check(t, err)
 	conn, err := config.DialFunc(t.Context(), "tcp", server.Addr().String())
 	check(t, err)

@@ -39,7 +39,7 @@ func TestFailedAttemptsDoNotCostARoundTripEach(t *testing.T) {
 	check(t, err)
 	defer db.Close()
 	check(t, db.Migrate(t.Context()))
-	config, err := postgres{source}.config()
+	config, err := postgres{url: source}.config()
 	check(t, err)
 	var roundTrips atomic.Int64
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -14,7 +14,10 @@ import (
 	"github.com/jackc/pgx/v5/stdlib"
 )
 
-type postgres struct{ url string }
+type postgres struct {
+	url     string
+	primary *primary
+}
 
 // Every query here is written to walk one index in order. The tables grow faster than their statistics are
 // refreshed, and a plan that was made for an empty table would scan or sort millions of rows.
@@ -36,7 +39,7 @@ func (p postgres) open(bool) (*sql.DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool := stdlib.OpenDB(*config)
+	pool := p.primary.openPool(*config)
 	pool.SetMaxOpenConns(QueryConnections)
 	pool.SetMaxIdleConns(QueryConnections)
 	return pool, nil
@@ -91,7 +94,7 @@ func (postgres) lockTables(ctx context.Context, tx *sql.Tx) error {
 
 func (postgres) lacksTable(err error) bool { return hasCode(err, undefinedTable) }
 
-const lockNotAvailable, undefinedTable = "55P03", "42P01"
+const lockNotAvailable, undefinedTable, readOnlyTransaction = "55P03", "42P01", "25006"
 
 func hasCode(err error, code string) bool {
 	refusal, ok := errors.AsType[*pgconn.PgError](err)

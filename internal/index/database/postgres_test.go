@@ -1,6 +1,7 @@
 package database
 
 import (
+	"strings"
 	"context"
 	"database/sql"
 	"testing"
@@ -88,5 +89,51 @@ func TestASegmentThatARestoreCutsShortIsNotTotalled(t *testing.T) {
 func awaitWaiter(t *testing.T, db *DB) {
 	for waiting := 0; waiting == 0; time.Sleep(time.Millisecond) {
 		check(t, db.reads.QueryRowContext(t.Context(), "SELECT COUNT(*) FROM pg_locks WHERE NOT granted").Scan(&waiting))
+	}
+}
+
+// PostgreSQL refuses to change the rows of a published table that has no replica identity.
+func TestEveryTableCanBePublishedForLogicalReplication(t *testing.T) {
+	db, err := Open(Config{Source: pgtest.Start(t).URL})
+	check(t, err)
+	defer db.Close()
+	check(t, db.Migrate(t.Context()))
+	_, err = db.writes.ExecContext(t.Context(), "CREATE PUBLICATION warehouse FOR ALL TABLES")
+	check(t, err)
+	for table := range strings.SplitSeq(tables+", migrations", ", ") {
+		if _, err := db.writes.ExecContext(t.Context(), "DELETE FROM "+table); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// The old server keeps its connections open, as it does in a move by logical replication.
+func TestAllConnectionsLeaveAServerThatBecomesReadOnly(t *testing.T) {
+	old, next := pgtest.Start(t), pgtest.Start(t)
+	_, nextHost, _ := strings.Cut(next.URL, "host=")
+	db, err := Open(Config{Source: old.URL + "," + nextHost})
+	check(t, err)
+	defer db.Close()
+	moved := func() (pools int) {
+		for _, pool := range []*sql.DB{db.queries, db.reads, db.writes} {
+			var host string
+			if check(t, pool.QueryRowContext(t.Context(), "SHOW unix_socket_directories").Scan(&host)); host == nextHost {
+				pools++
+			}
+		}
+		return pools
+	}
+	if check(t, db.Migrate(t.Context())); moved() != 0 {
+		t.Fatal("the first server is not in use")
+	}
+	for _, statement := range []string{"ALTER SYSTEM SET default_transaction_read_only = on", "SELECT pg_reload_conf()"} {
+		_, err = db.writes.ExecContext(t.Context(), statement)
+		check(t, err)
+	}
+	for db.Migrate(t.Context()) == nil {
+		time.Sleep(time.Millisecond)
+	}
+	if err := db.Migrate(t.Context()); err != nil || moved() != 3 {
+		t.Errorf("%d of 3 pools have moved, and a change gives %v", moved(), err)
 	}
 }

@@ -30,3 +30,6 @@ CREATE INDEX requests_due ON requests (due_ms);
 ALTER TABLE payments ADD COLUMN signer BYTES;
 -- What the payer paid with the parts, unless that is the amount.
 ALTER TABLE payments ADD COLUMN spent BIGINT;
+
+-- It has no key, and without this could not be updated once it is published for logical replication.
+-- PostgreSQL only: ALTER TABLE progress REPLICA IDENTITY FULL;
