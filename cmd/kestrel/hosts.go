@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/lab/hosts"
 	"kestrel/internal/lab/load"
 	"kestrel/internal/lab/scenario"
+	"kestrel/internal/textfile"
 )
 
 type hostsCommand struct {
@@ -50,7 +51,7 @@ func (c *hostsPlanCommand) Run(context.Context) (err error) {
 	if plan.Scenario, err = scenario.Read(c.Scenario, defaults); err != nil {
 		return err
 	}
-	list, err := os.ReadFile(c.Hosts)
+	list, err := textfile.Read(c.Hosts)
 	if err != nil {
 		return err
 	}

@@ -5,13 +5,13 @@ import (
 	"encoding/json"
 	"io"
 	"net"
-	"os"
 	"strings"
 	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/cli"
 	"kestrel/internal/lab/indexbench"
+	"kestrel/internal/textfile"
 )
 
 type indexBenchCommand struct {
@@ -64,7 +64,7 @@ type indexWebhooksCommand struct {
 }
 
 func (c *indexWebhooksCommand) Run(ctx context.Context, out io.Writer) error {
-	token, err := os.ReadFile(c.TokenFile)
+	token, err := textfile.Read(c.TokenFile)
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"kestrel/internal/lab/netem"
 	"kestrel/internal/lab/scenario"
 	"kestrel/internal/state/genesis"
+	"kestrel/internal/textfile"
 	"kestrel/internal/wait"
 )
 
@@ -191,7 +192,7 @@ func (c *loadCommand) publish(results *load.Results) error {
 }
 
 func readJSON(path string, into any) error {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}

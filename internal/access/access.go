@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -25,6 +24,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/textfile"
 	"kestrel/internal/wait"
 )
 
@@ -113,7 +113,7 @@ func Open(path string) (*List, error) {
 
 // Reload reads the file again, and reports whether it has changed. After an error the entries stay as they were.
 func (l *List) Reload() (changed bool, err error) {
-	text, err := os.ReadFile(l.path)
+	text, err := textfile.Read(l.path)
 	if err != nil || bytes.Equal(text, l.text) {
 		return false, err
 	}
@@ -143,7 +143,7 @@ func (l *List) Reload() (changed bool, err error) {
 
 func parse(text []byte) ([]Entry, error) {
 	var f file
-	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff")))).DisallowUnknownFields().Decode(&f)
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f)
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		// The parser's own message may quote a token that was pasted in by mistake.
 		line, _ := syntax.Position()

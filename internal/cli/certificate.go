@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -10,6 +11,7 @@ import (
 	"syscall"
 
 	"kestrel/internal/state/keyfile"
+	"kestrel/internal/textfile"
 )
 
 // renewableCertificate returns a server's settings. Until the context ends, each SIGHUP loads the two files again for later connections.
@@ -19,7 +21,12 @@ func renewableCertificate(ctx context.Context, chainFile, keyFile string, log *s
 		if err := keyfile.CheckPrivate(keyFile); err != nil {
 			return err
 		}
-		certificate, err := tls.LoadX509KeyPair(chainFile, keyFile)
+		certificates, unread := textfile.Read(chainFile)
+		key, err := textfile.Read(keyFile)
+		if err = errors.Join(unread, err); err != nil {
+			return err
+		}
+		certificate, err := tls.X509KeyPair(certificates, key)
 		if err == nil {
 			current.Store(&certificate)
 		}

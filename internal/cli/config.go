@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +11,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
+
+	"kestrel/internal/textfile"
 )
 
 const settingsHelp = `Each flag can also be set in the environment, or in the TOML file that --config names, under the flag's own name. A flag wins over the environment, and the environment over the file.`
@@ -53,9 +54,9 @@ func isEmpty(setting any) bool {
 }
 
 func readSettings(path string, flags []*kong.Flag) (values map[string]any, err error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err == nil {
-		err = toml.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &values)
+		err = toml.Unmarshal(text, &values)
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		// The parser's own message quotes the file, which may be a key that was named by mistake.

@@ -12,12 +12,12 @@ import (
 	"io"
 	"io/fs"
 	"net"
-	"os"
 	"syscall"
 
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/state/keyfile"
+	"kestrel/internal/textfile"
 )
 
 // clientFlags say which nodes a client command talks to.
@@ -56,7 +56,7 @@ func (f *caFlags) trust() (*tls.Config, error) {
 	if f.CA == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(f.CA)
+	text, err := textfile.Read(f.CA)
 	if err != nil {
 		return nil, err
 	}

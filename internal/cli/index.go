@@ -21,6 +21,7 @@ import (
 	"kestrel/internal/index/database"
 	"kestrel/internal/index/webhook"
 	"kestrel/internal/state/keyfile"
+	"kestrel/internal/textfile"
 	"kestrel/internal/version"
 	"kestrel/web"
 )
@@ -95,7 +96,7 @@ func (c *indexCommand) conflictFile() string {
 
 // loadToken reads the token, after making one if there is none.
 func loadToken(path string) (string, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	token := strings.TrimSpace(string(text))
 	// An empty file is what a kill during the first start leaves.
 	if errors.Is(err, fs.ErrNotExist) || err == nil && token == "" {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"slices"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/state/fsync"
+	"kestrel/internal/textfile"
 )
 
 type payCommand struct {
@@ -230,7 +230,7 @@ func (p *payCommand) loadPurchase(c *client.Client, payer chain.Address) (client
 		return client.Purchase{}, fs.ErrNotExist
 	}
 	var saved client.Purchase
-	text, err := os.ReadFile(p.Purchase)
+	text, err := textfile.Read(p.Purchase)
 	if err == nil {
 		err = json.Unmarshal(text, &saved)
 	}

@@ -9,9 +9,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
+
+	"kestrel/internal/textfile"
 )
 
 const (
@@ -58,7 +59,7 @@ func OneSite() *Map {
 
 // Read reads a map's file, and checks it.
 func Read(path string) (*Map, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"kestrel/internal/lab/bench"
+	"kestrel/internal/textfile"
 )
 
 // A Run is a report with a name. That of a load on other hosts has only its Summary.
@@ -23,7 +24,7 @@ type Run struct {
 // Read returns the reports in a file of what --json printed, of which there may be none.
 // Several get the name with a number.
 func Read(path, name string) ([]Run, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

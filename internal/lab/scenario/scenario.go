@@ -7,11 +7,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
 	"kestrel/internal/lab/geo"
+	"kestrel/internal/textfile"
 )
 
 // A Scenario is a network, its load, and what goes wrong meanwhile.
@@ -68,7 +68,7 @@ func (d *Duration) UnmarshalText(text []byte) error {
 
 // Read reads a scenario's file. The network has the default's map, and its shape where the file is silent.
 func Read(path string, defaults Scenario) (Scenario, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return Scenario{}, err
 	}

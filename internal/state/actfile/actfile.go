@@ -15,6 +15,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/state/fsync"
+	"kestrel/internal/textfile"
 )
 
 // A File is an act with the network that it is for. It holds no secret.
@@ -34,7 +35,7 @@ type contents struct {
 
 // Load reads a file, and checks that its genesis is the act's and that its signatures are good.
 func Load(path string) (*File, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/state/fsync"
 	"kestrel/internal/state/ledger"
+	"kestrel/internal/textfile"
 )
 
 // The files in a genesis folder.
@@ -139,7 +140,7 @@ func load(dir string, contents func(*os.File, int) ([]byte, error)) (_ *Genesis,
 }
 
 func readTerms(dir string) (terms chain.Genesis, err error) {
-	text, err := os.ReadFile(filepath.Join(dir, networkFile))
+	text, err := textfile.Read(filepath.Join(dir, networkFile))
 	if err != nil {
 		return terms, err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/state/fsync"
+	"kestrel/internal/textfile"
 )
 
 // Save writes a key's seed, as 0x and 64 hexadecimal digits, to a new file
@@ -73,8 +74,8 @@ func readPrivate(path string) ([]byte, error) {
 	if err := CheckPrivate(path); err != nil {
 		return nil, err
 	}
-	text, err := os.ReadFile(path)
-	return bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff"))), err
+	text, err := textfile.Read(path)
+	return bytes.TrimSpace(text), err
 }
 
 var tokenForm = regexp.MustCompile(`^kestrel_\w+$`)
