@@ -248,7 +248,7 @@ type WebhookEndpoint struct {
 	Level chain.Level `json:"level,omitzero"`
 	// Secret is the key of the signatures. Only the answer that creates the endpoint has it.
 	Secret string `json:"secret,omitempty"`
-	// Paused says that the token that added the endpoint has been withdrawn, or is no longer for its account. Nothing is sent meanwhile.
+	// Paused says that the endpoint has answered 410, or that the token that added it has been withdrawn or is no longer for its account. Nothing is sent meanwhile.
 	Paused bool `json:"paused,omitzero"`
 }
 

@@ -128,7 +128,7 @@ func explainRefusal(refused *socket.RefusedError) error {
 	if answer := new(incoming); Decode(refused.Body, answer) == nil && answer.Error != nil && answer.Error.Data.Retry != "" {
 		return answer.Error
 	}
-	if refusal := retry.ProxyRefusal(refused.Code, refused.RetryAfter, refused.Error()); refusal != nil {
+	if refusal := retry.ProxyRefusal(refused.Code, retry.ParseAfter(refused.RetryAfter, time.Now()), refused.Error()); refusal != nil {
 		return refusal
 	}
 	return refused

@@ -30,7 +30,7 @@ func (t patientTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		if err != nil {
 			return nil, err
 		}
-		refusal := retry.ProxyRefusal(response.StatusCode, response.Header.Get("Retry-After"), response.Status)
+		refusal := retry.ProxyRefusal(response.StatusCode, retry.ParseAfter(response.Header.Get("Retry-After"), time.Now()), response.Status)
 		// After any other status, a change may have been made although its answer was lost.
 		harmless := request.Method == http.MethodGet || response.StatusCode == http.StatusTooManyRequests
 		if refusal == nil || !harmless || saysBehind(response) {

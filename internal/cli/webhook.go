@@ -65,7 +65,7 @@ func (w *webhookListCommand) Run(ctx context.Context, out io.Writer) error {
 		endpoints, err := index.Webhooks(ctx)
 		rows := [][]any{{"ENDPOINT", "STATE", "ACCOUNT", "LEVEL", "URL"}}
 		for _, endpoint := range endpoints {
-			state := map[bool]string{false: "active", true: "paused: token withdrawn"}[endpoint.Paused]
+			state := map[bool]string{false: "active", true: "paused: token withdrawn, or it answered 410"}[endpoint.Paused]
 			rows = append(rows, []any{endpoint.ID, state, endpoint.Account, endpoint.Level, printable(endpoint.URL)})
 		}
 		return api.WebhookEndpoints{Endpoints: endpoints}, tabulate(rows), err

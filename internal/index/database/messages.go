@@ -112,6 +112,8 @@ type Attempt struct {
 	State   string
 	Due     api.Timestamp
 	Problem string
+	// Postponed says that the attempt does not count as one of the message's.
+	Postponed bool
 }
 
 // RecordAttempts saves the results. It leaves alone a message that was cancelled or replayed meanwhile.
@@ -119,14 +121,14 @@ func (db *DB) RecordAttempts(ctx context.Context, attempts []Attempt) error {
 	// Nearly always all were delivered, and one statement does for them all. Failures differ in when they are due.
 	alike := map[Attempt][]string{}
 	for _, a := range attempts {
-		result := Attempt{WasDue: a.WasDue, State: a.State, Due: a.Due, Problem: a.Problem}
+		result := Attempt{WasDue: a.WasDue, State: a.State, Due: a.Due, Problem: a.Problem, Postponed: a.Postponed}
 		alike[result] = append(alike[result], a.Message)
 	}
 	var text string
 	var arguments [][]any
 	for result, ids := range alike {
-		s := statement{db.dialect, []any{result.State, int64(result.Due), result.Problem, int64(result.WasDue)}}
-		text = "UPDATE messages SET state = $1, due_ms = $2, problem = $3, attempts = attempts + 1 " +
+		s := statement{db.dialect, []any{result.State, int64(result.Due), result.Problem, int64(result.WasDue), result.Postponed}}
+		text = "UPDATE messages SET state = $1, due_ms = $2, problem = $3, attempts = attempts + CASE WHEN $5 THEN 0 ELSE 1 END " +
 			"WHERE state || '' = 'pending' AND due_ms + 0 = $4 AND " + oneOf(&s, "id", ids)
 		arguments = append(arguments, s.args)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -47,7 +48,8 @@ type courier struct {
 	// busy holds the payments of the messages that have been sent and whose results are not yet recorded.
 	busy     map[chain.ID]bool
 	inFlight int
-	results  chan database.Attempt
+	throttle throttle
+	results  chan result
 	finished []database.Attempt
 }
 
@@ -64,6 +66,7 @@ func (c *courier) mustWait() bool {
 
 func (c *courier) run(ctx context.Context) {
 	defer c.sender.client.CloseIdleConnections()
+	defer c.gone.Delete(c.sender.endpoint.ID)
 	var recordDue <-chan time.Time
 	rest, wanted := time.NewTimer(longestRest), true
 	for ctx.Err() == nil {
@@ -77,8 +80,8 @@ func (c *courier) run(ctx context.Context) {
 			wanted = true
 		case <-rest.C:
 			wanted = true
-		case attempt := <-c.results:
-			c.inFlight, c.finished = c.inFlight-1, append(c.finished, attempt)
+		case r := <-c.results:
+			c.inFlight, c.finished = c.inFlight-1, append(c.finished, c.judge(r.message, r.err))
 			if recordDue == nil {
 				recordDue = time.After(recordAfter)
 			}
@@ -102,6 +105,10 @@ func (c *courier) fetch(ctx context.Context) time.Duration {
 	if c.mustWait() {
 		c.queue, c.partial = nil, false
 		return 2 * recordAfter // No alarm says when that is over.
+	}
+	if pause := time.Until(c.throttle.until); pause > 0 {
+		c.queue, c.partial = nil, false
+		return pause
 	}
 	ctx, cancel := context.WithTimeout(ctx, databasePatience)
 	defer cancel()
@@ -143,30 +150,47 @@ func (c *courier) launch(ctx context.Context) {
 		c.queue = nil
 		c.wake()
 	}
-	for ; len(c.queue) > 0 && c.inFlight < mostInFlight; c.queue = c.queue[1:] {
+	for window := c.throttle.window(time.Now()); len(c.queue) > 0 && c.inFlight < window; c.queue = c.queue[1:] {
 		message := &c.queue[0]
 		c.busy[message.Payment] = true
 		c.inFlight++
 		go func() {
 			if err := c.sender.send(ctx, message); ctx.Err() == nil {
-				c.results <- c.judge(message, err)
+				c.results <- result{message, err}
 			}
 		}()
 	}
 }
 
-// judge decides what follows an attempt.
-func (c *courier) judge(message *database.Message, err error) database.Attempt {
-	attempt := database.Attempt{Message: message.ID, Payment: message.Payment, WasDue: message.Due, State: api.MessageDelivered}
-	if err != nil {
-		quoted := fmt.Sprintf("%+.300q", err.Error()) // An endpoint can put any bytes in it.
-		attempt.State, attempt.Problem = api.MessageFailed, quoted[1:len(quoted)-1]
-		if message.Attempts < len(c.config.Backoff) {
-			pause := c.config.Backoff[message.Attempts]
-			attempt.State, attempt.Due = api.MessagePending, api.Timestamp(time.Now().Add(pause+rand.N(max(pause/10, 1))).UnixMilli())
-		}
+// A result is what became of one request.
+type result struct {
+	message *database.Message
+	err     error
+}
+
+// judge decides what follows an attempt, for its message and for the endpoint.
+func (c *courier) judge(message *database.Message, err error) (attempt database.Attempt) {
+	defer func() { c.attempts.WithLabelValues(attempt.State).Inc() }()
+	attempt = database.Attempt{Message: message.ID, Payment: message.Payment, WasDue: message.Due, State: api.MessageDelivered}
+	if err == nil {
+		c.throttle.delivered()
+		return attempt
 	}
-	c.attempts.WithLabelValues(attempt.State).Inc()
+	quoted := fmt.Sprintf("%+.300q", err.Error()) // An endpoint can put any bytes in it.
+	attempt.State, attempt.Problem = api.MessagePending, quoted[1:len(quoted)-1]
+	answer, _ := errors.AsType[refusal](err)
+	if c.throttle.refused(answer, time.Now()); answer.status == http.StatusGone {
+		c.gone.Store(c.sender.endpoint.ID, true)
+	}
+	switch {
+	case answer.status == http.StatusGone || answer.status == http.StatusTooManyRequests:
+		attempt.Due, attempt.Postponed = message.Due, true // The whole endpoint waits, and the message keeps its place.
+	case message.Attempts < len(c.config.Backoff):
+		pause := max(c.config.Backoff[message.Attempts], answer.retryAfter)
+		attempt.Due = api.Timestamp(time.Now().Add(pause + rand.N(max(c.config.Backoff[message.Attempts]/10, 1))).UnixMilli())
+	default:
+		attempt.State = api.MessageFailed
+	}
 	return attempt
 }
 

@@ -58,6 +58,8 @@ type Dispatcher struct {
 	// changed asks Run to read the endpoints again.
 	changed    chan struct{}
 	recordings chan recording
+	// gone has the ids of the endpoints that have answered 410 since their last replay.
+	gone sync.Map
 
 	mu       sync.Mutex
 	couriers map[string]*courier
@@ -127,7 +129,7 @@ func (d *Dispatcher) matchEndpoints(ctx context.Context) error {
 func (d *Dispatcher) start(ctx context.Context, endpoint database.Endpoint) *courier {
 	c := &courier{
 		Dispatcher: d, sender: newSender(endpoint, d.config.Dialer(d.config.Guard.allow)), alarm: make(chan struct{}, 1),
-		busy: map[chain.ID]bool{}, results: make(chan database.Attempt, mostInFlight),
+		busy: map[chain.ID]bool{}, results: make(chan result, mostInFlight),
 	}
 	c.owed.Store(d.progress.Load().Head.Seq)
 	ctx, c.stop = context.WithCancel(ctx)
@@ -190,10 +192,13 @@ func (d *Dispatcher) outlook(level chain.Level) outlook {
 
 func (d *Dispatcher) isHeld() bool { return d.config.Held != nil && d.config.Held() }
 
-// IsPaused reports whether an endpoint was added with a token that no longer covers its account. Its messages wait meanwhile.
+// IsPaused reports whether an endpoint has said that it is gone, or was added with a token that no longer covers its account. Its messages wait meanwhile.
 //
 // The token is named at the end of the endpoint's id, so no backup of the endpoints can part the two.
 func (d *Dispatcher) IsPaused(endpoint *api.WebhookEndpoint) bool {
+	if _, gone := d.gone.Load(endpoint.ID); gone {
+		return true
+	}
 	_, token, bound := strings.Cut(endpoint.ID, tokenSeparator)
 	return bound && (d.config.Access == nil || !d.config.Access.Covers(token, endpoint.Account))
 }
@@ -231,9 +236,10 @@ func (d *Dispatcher) reload() {
 	}
 }
 
-// Replay sends some of an endpoint's messages again, and returns their number.
+// Replay sends some of an endpoint's messages again, and returns their number. It also resumes an endpoint that was gone.
 func (d *Dispatcher) Replay(ctx context.Context, id string, which api.WebhookReplay) (uint64, error) {
 	count, err := d.config.DB.Replay(ctx, id, which, time.Now())
+	d.gone.Delete(id)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if c := d.couriers[id]; c != nil {

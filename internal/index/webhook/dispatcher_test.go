@@ -47,6 +47,8 @@ type rig struct {
 
 	mu     sync.Mutex
 	bodies []string
+	// respond, if set, writes the answers. It runs with the lock held.
+	respond func(http.ResponseWriter)
 }
 
 func withRig(t *testing.T, test func(*testing.T, *rig)) {
@@ -66,10 +68,13 @@ func newRig(t *testing.T, memory *memnet.Net) *rig {
 	r.answer = make(chan struct{})
 	var opened context.Context
 	opened, r.open = context.WithCancel(t.Context())
-	server := serve(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	server := serve(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		r.mu.Lock()
 		r.bodies = append(r.bodies, string(body))
+		if r.respond != nil {
+			r.respond(w)
+		}
 		r.mu.Unlock()
 		if strings.Contains(string(body), api.WebhookReceived) {
 			r.announced.Add(1)

@@ -13,6 +13,7 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"kestrel/internal/index/database"
+	"kestrel/internal/retry"
 )
 
 // A sender signs and posts messages to one endpoint, over connections of its own.
@@ -26,7 +27,17 @@ const (
 	requestTimeout = 15 * time.Second
 	// mostHeaderBytes bounds an answer's headers. Parsed, they can take ten times as much, for each request in flight.
 	mostHeaderBytes = 32 << 10
+	// longestRetryAfter keeps one mistaken header from silencing an endpoint for days.
+	longestRetryAfter = time.Hour
 )
+
+// A refusal is an answer other than a success.
+type refusal struct {
+	status     int
+	retryAfter time.Duration
+}
+
+func (r refusal) Error() string { return fmt.Sprint("the endpoint answered with status ", r.status) }
 
 func newSender(endpoint database.Endpoint, dial dialFunc) *sender {
 	return &sender{endpoint, &http.Client{
@@ -66,7 +77,7 @@ func (s *sender) send(ctx context.Context, message *database.Message) error {
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 64<<10) // so that the connection can be used again
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the endpoint answered with status %d", response.StatusCode)
+		return refusal{response.StatusCode, min(retry.ParseAfter(response.Header.Get("Retry-After"), time.Now()), longestRetryAfter)}
 	}
 	return nil
 }
