@@ -70,6 +70,7 @@ type outbox struct {
 	spare   []message     // the previous queue, for reuse
 	backlog int           // bytes queued or being written
 	writing bool          // a goroutine is running flush
+	used    bool          // flush has run since wasIdle did
 	shrunk  chan struct{} // if not nil, closed when the backlog next shrinks
 }
 
@@ -177,6 +178,7 @@ func (s *Socket) take() (burst []message) {
 	o := &s.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.used = true
 	if o.writing = len(o.queue) > 0; o.writing {
 		burst, o.queue, o.spare = o.queue, o.spare, nil
 	}

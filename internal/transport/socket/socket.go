@@ -41,6 +41,8 @@ type Socket struct {
 	wire   *corkable
 	limits Limits
 	outbox outbox
+	// idle is nil unless this end keeps the connection alive.
+	idle *time.Timer
 
 	closing sync.Once
 	done    chan struct{}
@@ -62,13 +64,16 @@ func (s *Socket) Binary() bool {
 }
 
 // Accept upgrades a request from any origin, with one of the subprotocols if the client offers it. If it fails, it has answered the request.
+// The socket pings when it is idle, so that proxies keep it open.
 func Accept(w http.ResponseWriter, r *http.Request, limits Limits, subprotocols ...string) (*Socket, error) {
 	upgrade := &hijacker{ResponseWriter: w, wire: &corkable{patience: limits.WritePatience}}
 	frames, err := websocket.Accept(upgrade, r, &websocket.AcceptOptions{InsecureSkipVerify: true, Subprotocols: subprotocols})
 	if err != nil {
 		return nil, err
 	}
-	return newSocket(frames, upgrade.wire, limits), nil
+	s := newSocket(frames, upgrade.wire, limits)
+	s.keepAlive()
+	return s, nil
 }
 
 // A hijacker slips a corkable under the WebSocket library.
@@ -202,7 +207,9 @@ func (s *Socket) Done() <-chan struct{} { return s.done }
 // Close drops the connection, and whatever has not been written.
 func (s *Socket) Close() {
 	s.closing.Do(func() {
-		close(s.done)
+		if close(s.done); s.idle != nil {
+			s.idle.Stop()
+		}
 		_ = s.wire.Close()
 		_ = s.frames.CloseNow()
 	})
