@@ -1,6 +1,7 @@
 package eth
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,35 +81,19 @@ func (s *Service) awaitLock(ctx context.Context, address chain.Address) {
 	})
 }
 
-// earlierAccount undoes receipts, from the latest locked block back to seq.
+// earlierAccount undoes blocks, from the latest locked one back to seq.
 func (s *Service) earlierAccount(ctx context.Context, address chain.Address, seq uint64) (chain.Account, error) {
 	account, at := s.withHeld(address, chain.Locked)
 	if at.Seq-seq > mostUndone {
 		return account, fmt.Errorf("historical state is not available: this node reads accounts up to %d blocks back", mostUndone)
 	}
-	if at.Seq > seq+chain.PartialsPerBlock {
-		if !s.undoing.Acquire(ctx, LongestCall) {
-			return account, ErrBusy
-		}
-		defer s.undoing.Release()
-	}
-	for undone := at.Seq; undone > seq; undone-- {
-		frame, err := s.Replica.Frame(undone)
-		if err != nil {
+	for undone, hash := at.Seq, at.Hash; undone > seq; undone-- {
+		block, err := s.recent.of(undone, hash)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return account, err
 		}
-		for i := range frame.Receipts {
-			undo(&account, &frame.Receipts[i])
-		}
+		block.undo(&account)
+		hash = block.parent
 	}
 	return account, nil
-}
-
-// undo may be applied in any order, because amounts wrap around.
-func undo(account *chain.Account, r *chain.Receipt) {
-	if r.Payer == account.Address && isTransaction(r) {
-		account.Nonce--
-	}
-	in, out := r.Flows(account.Address)
-	account.Balance += out - in
 }

@@ -63,9 +63,10 @@ type Service struct {
 	quoted *lru.Cache[turn, time.Time]
 	// aliases leads from the hash that go-ethereum's client computes for a header to its block.
 	aliases *lru.Cache[common.Hash, chain.Position]
-	// These are for reading an account far back, for a whole block, and for one transfer in it.
-	// They are apart so that a flood of the first two does not keep a wallet from its receipt.
-	undoing, listing, picking limit.Semaphore
+	recent  *recentChanges
+	// These are for reading a whole block, and for one transfer in it.
+	// They are apart so that a flood of the first does not keep a wallet from its receipt.
+	listing, picking limit.Semaphore
 	// recovering is for finding a transfer's signer. That is done in C, where each call may get a thread of its own.
 	recovering limit.Semaphore
 }
@@ -75,7 +76,7 @@ func New(config Config) *Service {
 	return &Service{
 		Config: config, outbox: newOutbox(), started: time.Now(), quoted: lru.NewCache[turn, time.Time](mostQuoted),
 		aliases: lru.NewCache[common.Hash, chain.Position](mostAliases),
-		undoing: make(limit.Semaphore, 1), listing: limit.PerProcessors(4), picking: limit.PerProcessors(4), recovering: limit.PerProcessors(4),
+		recent:  &recentChanges{read: config.Replica.Frame}, listing: limit.PerProcessors(4), picking: limit.PerProcessors(4), recovering: limit.PerProcessors(4),
 	}
 }
 
