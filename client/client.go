@@ -39,7 +39,7 @@ type Config struct {
 	TLS *tls.Config
 	// Token is shown to every node, for those that keep strangers out. Use it only with https URLs.
 	Token string
-	// DialContext, if not nil, opens the TCP connections: through a proxy, for example, or on a test's network in memory.
+	// DialContext, if not nil, opens the TCP connections. The default obeys HTTP_PROXY, HTTPS_PROXY and NO_PROXY.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Patience is how long a node may keep silent before the client gives up its connection. The default is 1.5 s.
 	Patience time.Duration

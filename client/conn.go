@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"slices"
 	"strconv"
@@ -107,7 +106,7 @@ func dial(ctx context.Context, url string, config Config, subprotocols ...string
 		return nil, err
 	}
 	if config.DialContext == nil {
-		config.DialContext = new(net.Dialer).DialContext
+		config.DialContext = socket.EnvironmentDialer(url)
 	}
 	s, err := socket.Dial(ctx, config.DialContext, url, socket.Credentials{TLS: config.TLS, Token: config.Token}, connLimits, subprotocols...)
 	if refused, ok := errors.AsType[*socket.RefusedError](err); ok {

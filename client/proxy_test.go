@@ -1,0 +1,54 @@
+package client_test
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/client"
+	"kestrel/internal/transport/socket"
+)
+
+// tunnelTo returns a proxy that wants the user "till", and leads every tunnel to one server.
+func tunnelTo(server net.Addr) *httptest.Server {
+	return httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodConnect || r.Header.Get("Proxy-Authorization") != "Basic dGlsbDpwdw==" {
+			w.WriteHeader(http.StatusProxyAuthRequired)
+			return
+		}
+		far, err := net.Dial("tcp", server.String())
+		if err != nil {
+			panic(err)
+		}
+		defer far.Close()
+		near, _, _ := http.NewResponseController(w).Hijack()
+		defer near.Close()
+		go func() { _, _ = io.Copy(near, io.MultiReader(strings.NewReader("HTTP/1.1 200 OK\r\n\r\n"), far)) }()
+		_, _ = io.Copy(far, near)
+	}))
+}
+
+func TestNodesAreReachedThroughTheEnvironmentsProxy(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s, err := socket.Accept(w, r, socket.Limits{WritePatience: time.Minute}); err == nil {
+			s.Close()
+		}
+	}))
+	defer node.Close()
+	proxy := tunnelTo(node.Listener.Addr())
+	defer proxy.Close()
+	for user, want := range map[string]string{"till:pw@": "", "": "the proxy answers 407"} {
+		t.Setenv("HTTP_PROXY", "http://"+user+proxy.Listener.Addr().String())
+		conn, err := client.Dial(t.Context(), "ws://node.invalid")
+		if err == nil {
+			conn.Close()
+		}
+		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("as %q: got %v, want %q", user, err, want)
+		}
+	}
+}

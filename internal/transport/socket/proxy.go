@@ -1,0 +1,78 @@
+package socket
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"golang.org/x/net/http/httpproxy"
+)
+
+// mostProxyHeaderBytes bounds a proxy's answer to CONNECT.
+const mostProxyHeaderBytes = 64 << 10
+
+// EnvironmentDialer returns the way to a URL: direct, or through the proxy that HTTP_PROXY, HTTPS_PROXY and NO_PROXY choose.
+// It always asks the proxy for a tunnel, as RFC 6455 says. Package http does so only for TLS, and most proxies drop a plain upgrade.
+func EnvironmentDialer(target string) DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		parsed, err := url.Parse(target)
+		if err != nil {
+			return nil, err
+		}
+		parsed.Scheme = strings.Replace(parsed.Scheme, "ws", "http", 1)
+		proxy, err := httpproxy.FromEnvironment().ProxyFunc()(parsed)
+		if err != nil {
+			return nil, err
+		} else if proxy == nil {
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+		conn, err := tunnel(ctx, proxy, address)
+		if err != nil {
+			return nil, &net.OpError{Op: "proxyconnect", Net: network, Err: err}
+		}
+		return conn, nil
+	}
+}
+
+func tunnel(ctx context.Context, proxy *url.URL, address string) (net.Conn, error) {
+	dial, port := new(net.Dialer).DialContext, "80"
+	if proxy.Scheme == "https" {
+		dial, port = new(tls.Dialer).DialContext, "443"
+	} else if proxy.Scheme != "http" {
+		return nil, fmt.Errorf("a %s proxy cannot be used: name an http or https one, or list the node in NO_PROXY", proxy.Scheme)
+	}
+	conn, err := dial(ctx, "tcp", net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), port)))
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	if err := askForTunnel(conn, proxy.User, address); err != nil {
+		_ = conn.Close()
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	return conn, nil
+}
+
+func askForTunnel(proxy net.Conn, user *url.Userinfo, address string) error {
+	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: address}, Host: address, Header: http.Header{}}
+	if password, _ := user.Password(); user != nil {
+		request.Header.Set("Proxy-Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))
+	}
+	if err := request.Write(proxy); err != nil {
+		return err
+	}
+	// The buffer can take nothing of the server's, which waits for us to speak.
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(proxy, mostProxyHeaderBytes)), request) //nolint:bodyclose // The body is the tunnel.
+	if err == nil && response.StatusCode/100 != 2 {
+		err = &RefusedError{Code: response.StatusCode, Status: "the proxy answers " + response.Status, RetryAfter: response.Header.Get("Retry-After")}
+	}
+	return err
+}
