@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"path/filepath"
 	"context"
 	"errors"
 	"fmt"
@@ -89,9 +90,23 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	return err
 }
 
-// conflictFile is beside the token's, which several indexes may share.
+// conflictFile is beside the token's, which several indexes may share. A mounted secret's
+// folder is read-only, so the next choice is SQLite's folder, or else the working one.
 func (c *indexCommand) conflictFile() string {
-	return fmt.Sprintf("%s.conflict-%08x", c.TokenFile, crc32.ChecksumIEEE([]byte(database.Locate(c.Database))))
+	located := database.Locate(c.Database)
+	usual := fmt.Sprintf("%s.conflict-%08x", c.TokenFile, crc32.ChecksumIEEE([]byte(located)))
+	choices := []string{usual, filepath.Base(usual)}
+	if filepath.IsAbs(located) {
+		choices[1] = filepath.Join(filepath.Dir(located), choices[1])
+	}
+	exists := func(path string) bool { _, err := os.Stat(path); return err == nil }
+	writable := func(path string) bool { return checkWritable(filepath.Dir(path)) == nil }
+	for _, suits := range []func(string) bool{exists, writable} {
+		if i := slices.IndexFunc(choices, suits); i >= 0 {
+			return choices[i]
+		}
+	}
+	return usual
 }
 
 // loadToken reads the token, after making one if there is none.

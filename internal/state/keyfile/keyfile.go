@@ -34,7 +34,7 @@ func CheckPrivate(path string) error {
 		return errors.New("name the file that holds the key or token, and never the secret itself")
 	case err != nil:
 		return err
-	case info.Mode().Perm()&0o077 != 0:
+	case !isPrivate(info):
 		return fmt.Errorf("the file of a secret is open to other users: run chmod 600 %s", path)
 	}
 	return nil
