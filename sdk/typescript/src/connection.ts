@@ -1,3 +1,4 @@
+import { socketOptions } from "#platform";
 import WebSocket from "#websocket";
 import type { ErrorObject, NodeEvent } from "./api.js";
 import { Backlog } from "./backlog.js";
@@ -16,6 +17,11 @@ export const LAST_LOOK_MS = 10;
 const TRY_LATER = [429, 502, 503, 504];
 const OVERLOADED = 2001;
 const GREETING_CALLS = 2;
+
+/** Reads a Retry-After header, which has seconds or a date. */
+function retryAfterMs(header = ""): number {
+  return /^\d+$/.test(header) ? 1000 * Number(header) : Math.max(Date.parse(header) - Date.now(), 0);
+}
 
 /** The node fell silent. */
 export class Silence extends ConnectionError {}
@@ -71,7 +77,7 @@ export class Connection {
     const subprotocols = notes.length === 0 ? [] : ["kestrel.json", ...notes];
     if (greets) this.#early = [];
     try {
-      this.#socket = new WebSocket(url.replace(/^http/, "ws"), subprotocols);
+      this.#socket = new WebSocket(url.replace(/^http/, "ws"), subprotocols, ...socketOptions(url));
     } catch {
       // The platform's own error would quote the token.
       throw token === undefined
@@ -88,7 +94,7 @@ export class Connection {
       const data = {
         reason: "overloaded",
         retry: "later",
-        retry_after_ms: 1000 * Number(headers["retry-after"]),
+        retry_after_ms: retryAfterMs(headers["retry-after"]),
       } as const;
       this.close(new RpcError({ code: OVERLOADED, message: `${this.url} answers ${statusCode}`, data }));
     });

@@ -2,6 +2,8 @@
 
 import { Buffer } from "node:buffer";
 import { createPrivateKey, sign } from "node:crypto";
+import http from "node:http";
+import https from "node:https";
 import os from "node:os";
 
 /** An Ed25519 private key in PKCS #8 is these bytes and then the seed (RFC 8410). */
@@ -19,4 +21,11 @@ export function uptimeMs(): number {
   } catch {
     return 0; // Some sandboxes refuse it.
   }
+}
+
+/** The ws package ignores Node's global agents. They lead to a proxy under NODE_USE_ENV_PROXY, or if the program has replaced them. */
+export function socketOptions(url: string): [] | [{ agent: http.Agent }] {
+  const { Agent, globalAgent: agent } = /^(https|wss):/i.test(url) ? https : http;
+  const { options } = agent as { options?: { proxyEnv?: object } };
+  return agent.constructor !== Agent || options?.proxyEnv ? [{ agent }] : [];
 }

@@ -11,3 +11,8 @@ export function signer(seed: Uint8Array): (digest: Uint8Array) => Uint8Array {
 export function uptimeMs(): number {
   return 0;
 }
+
+/** Returns any further arguments for a WebSocket. A browser finds its proxy by itself. */
+export function socketOptions(_url: string): [] {
+  return [];
+}

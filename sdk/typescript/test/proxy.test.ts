@@ -1,0 +1,26 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import http from "node:http";
+import net from "node:net";
+import { test } from "node:test";
+import { Connection } from "../src/connection.js";
+import { RpcError } from "../src/errors.js";
+
+test("a node is reached through the process's proxy, whose Retry-After may be a date", async (t) => {
+  const proxy = http.createServer((_, response) => {
+    response.writeHead(429, { "Retry-After": new Date(Date.now() + 3_600_000).toUTCString() }).end();
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  class ProxyAgent extends http.Agent {
+    createConnection = () => net.connect((proxy.address() as net.AddressInfo).port, "127.0.0.1");
+  }
+  const direct = http.globalAgent;
+  http.globalAgent = new ProxyAgent();
+  t.after(() => {
+    http.globalAgent = direct;
+    proxy.close();
+  });
+  const refusal = await new Connection("http://node.invalid").opened(60_000).catch((error: unknown) => error);
+  assert.ok(refusal instanceof RpcError, `${refusal}`);
+  assert.ok(refusal.retryAfterMs! > 3_000_000);
+});
