@@ -1,9 +1,9 @@
 package database
 
 import (
-	"strings"
 	"context"
 	"database/sql"
+	"strings"
 	"testing"
 	"time"
 
