@@ -16,6 +16,8 @@ const (
 type Rules struct {
 	// OldestClient is the lowest version that a client must implement to verify a chain of this version.
 	OldestClient Protocol
+	// Records says that the ledger may keep records. A data folder then has the latest format.
+	Records bool
 	// P256 says that P-256 keys can sign, plainly and with WebAuthn.
 	P256 bool
 	// Freezes says that the operators can appoint compliance keys, which freeze accounts and seize money.
@@ -56,6 +58,7 @@ var rules = [...]Rules{
 		VotesNameRestarts: true,
 	},
 	3: {
+		Records:           true,
 		Holds:             true,
 		Sales:             true,
 		AccountKeys:       true,

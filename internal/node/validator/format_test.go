@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,16 +24,21 @@ import (
 
 var saveFolder = flag.String("save-folder", "", "where to save a validator's folder, as a new one for testdata/folders")
 
-// A stored folder is a sole validator's, after a payment, a checkpoint, from format 7 on a change of its address, and from format 8 on a restart.
-const storedFolderAge = 40 * time.Second
+// A stored folder is a sole validator's, after a payment, a checkpoint, and from format 7 on a change of its address.
+// Formats 8 and 9 also have a restart, and 10 an added key and a hold.
+const storedFolderAge, storedHold = 40 * time.Second, 7 * chain.Unit
 
 // If this fails, something on the disk has changed its meaning. Raise the store's formatVersion, read the
 // old folders or refuse them, and add a new one with: go test -run TestSaveAFolder -save-folder testdata/folders/N.zip
 func TestTheFoldersOfEarlierBuildsAreRead(t *testing.T) {
 	folders, _ := filepath.Glob("testdata/folders/*.zip")
-	for i, stored := range folders {
+	latest := fmt.Sprintf("testdata/folders/%d.zip", store.Format())
+	if !slices.Contains(folders, latest) {
+		t.Fatalf("%s is missing", latest)
+	}
+	for _, stored := range folders {
 		t.Run(filepath.Base(stored), func(t *testing.T) {
-			memnet.Test(t, func(t *testing.T) { startOnStoredFolder(t, stored, i == len(folders)-1) })
+			memnet.Test(t, func(t *testing.T) { startOnStoredFolder(t, stored, stored == latest) })
 		})
 	}
 }
@@ -52,6 +58,32 @@ func startOnStoredFolder(t *testing.T, stored string, latest bool) {
 	n.pay(0, 0)
 	if err := n.members[0].Call(t.Context(), api.MethodBlock, api.BlockParams{Number: 1, Receipts: true, SubBlocks: true}, nil); err != nil {
 		t.Error(err)
+	}
+	if !s.WasBefore(10) {
+		wallet := n.operator(0)
+		defer wallet.Close()
+		balance, keys := must(wallet.Balance(t.Context(), n.Address(0), chain.Final)), must(wallet.Keys(t.Context(), n.Address(0), chain.Final))
+		if balance.Held != storedHold || len(keys.Keys) != 2 {
+			t.Errorf("the hold or the key is gone: %+v, %+v", balance, keys)
+		}
+	}
+}
+
+func TestAFolderGetsThePresentFormatWhenItsChainSwitches(t *testing.T) {
+	for _, version := range []chain.Protocol{chain.LatestProtocol - 1, chain.LatestProtocol} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
+				n := newNetwork(t, 1)
+				n.pay(0, 0)
+				n.moveTo(1, version)
+				n.pay(0, 0)
+				n.stop(0)
+				s := must(store.OpenReadOnly(n.members[0].dir, n.Genesis.Network.ID))
+				if err := s.Close(); err != nil || s.WasBefore(store.Format()) == (version == chain.LatestProtocol) {
+					t.Errorf("in version %d, the folder has the wrong format (%v)", version, err)
+				}
+			})
+		})
 	}
 }
 
@@ -93,10 +125,12 @@ func TestSaveAFolder(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := newNetwork(t, 1)
 		n.pay(0, 0)
-		n.move(1)
+		n.moveTo(1, chain.LatestProtocol)
+		wallet := n.operator(0)
+		must(wallet.AuthorizeKey(t.Context(), n.AccountKeys[0], chain.Address{1}, chain.Grant{Rights: chain.MayPay}, chain.Final))
+		must(wallet.Pay(t.Context(), n.AccountKeys[0], must(wallet.Prepare(client.Order{Payer: n.Address(0), Payee: n.Address(1), Amount: storedHold, HoldFor: time.Hour})), chain.Final))
+		wallet.Close()
 		time.Sleep(storedFolderAge)
-		n.restartChain(9)
-		time.Sleep(5 * time.Second)
 		n.stop(0)
 		n.start(0) // This moves the log into a table.
 		n.stop(0)
@@ -119,11 +153,13 @@ func (n *network) operator(without int) *client.Client {
 }
 
 // move begins an epoch in which the first validator has another address.
-func (n *network) move(epoch chain.Epoch) {
+func (n *network) move(epoch chain.Epoch) { n.moveTo(epoch, chain.FirstProtocol) }
+
+func (n *network) moveTo(epoch chain.Epoch, version chain.Protocol) {
 	operator := n.operator(0)
 	defer operator.Close()
 	must(operator.Submit(n.t.Context(), n.Act(0, &chain.SetValidators{AllowHalt: true, NewEpoch: chain.NewEpoch{
-		Epoch: epoch, Protocol: chain.FirstProtocol, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.MoveValidator, Address: "127.0.0.1:7500"}},
+		Epoch: epoch, Protocol: version, Succession: chain.SuccessionHash(nil), Edits: []chain.Edit{{Kind: chain.MoveValidator, Address: "127.0.0.1:7500"}},
 	}})))
 }
 

@@ -166,6 +166,9 @@ func (ep *Epochs) adopt(known *knownEpochs, next *chain.Network) error {
 	if next.Successor != nil { // The rows of lost epochs may follow.
 		rows = append(rows, store.Change{Key: store.Key{Table: store.Epochs, N: uint64(len(next.Committees()) - 1)}})
 	}
+	if next.Protocol.Rules().Records {
+		rows = append(rows, store.FormatRow(next.ID))
+	}
 	if err := ep.store.Write(rows); err != nil {
 		return err
 	}

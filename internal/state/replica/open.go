@@ -54,6 +54,9 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
+	if row := store.FormatRow(g.Network.ID); r.Network().Protocol.Rules().Records {
+		s.Put(row.Table, row.N, row.Value)
+	}
 	// The first root hashes every account. Left to Work, that would compete with the first payments.
 	for hashed := o.LazyRoots; !hashed; {
 		hashed = r.ledger.Hash()

@@ -22,7 +22,11 @@ import (
 // Format 6 numbers the batches, and records the volumes' sizes and the folder's purpose. In format 7 the acts that begin epochs have more fields.
 // In format 8 a restart's act and a consent have more again, and there are more tables.
 // Format 9 adds a table, rows of Purpose, acts that give up history, and a date in a validator's record. What format 8 wrote keeps its meaning.
-const formatVersion, oldestFormat = 9, 5
+// Format 10 adds records, signers and more kinds of payment, which only a chain in version 3 has.
+const formatVersion, oldestFormat = 10, 5
+
+// startingFormat is what a folder has until its FormatRow is written. So a node can go back to the previous release until its chain switches.
+const startingFormat = 9
 
 // sameMeaningSince is the first format whose rows all mean what they do now.
 const sameMeaningSince = 8
@@ -217,8 +221,8 @@ func (s *Store) claim(chainID chain.Hash) error {
 	if len(row) > 0 {
 		s.format = row[0]
 	}
-	if row == nil || s.WasBefore(formatVersion) {
-		s.Put(identity, 0, append([]byte{formatVersion}, chainID[:]...))
+	if row == nil || s.WasBefore(startingFormat) {
+		s.Put(identity, 0, append([]byte{startingFormat}, chainID[:]...))
 	}
 	if row != nil {
 		return checkIdentity(row, chainID)
@@ -235,6 +239,11 @@ func (s *Store) WasOlder() bool { return s.WasBefore(sameMeaningSince) }
 
 // Format returns the format that this version writes.
 func Format() byte { return formatVersion }
+
+// FormatRow returns the change that raises a folder to that format.
+func FormatRow(chainID chain.Hash) Change {
+	return Change{Key: Key{Table: identity}, Value: append([]byte{formatVersion}, chainID[:]...)}
+}
 
 // WasBefore reports whether the folder's format was below this one when it was opened.
 func (s *Store) WasBefore(format byte) bool { return s.format != 0 && s.format < format }
