@@ -97,6 +97,7 @@ func (bs *Blocks) decode(parent *Executed, h *chain.Header, data []byte, runLeng
 	}
 	f, d := &chain.Frame{Header: *h, Receipts: make([]chain.Receipt, count)}, chain.NewDecoder(data)
 	parties, named := make([]ledger.Parties, count), true
+	bs.touch(f.Receipts)
 	for first := 0; first < count; first += runLength {
 		end := min(first+runLength, count)
 		named = bs.readReceipts(d, parent, f.Receipts[first:end], parties[first:end], h.Slot) && named

@@ -52,3 +52,13 @@ func (bd *Bodies) EncodeWhole(whole *chain.Whole) []byte {
 
 // copyShare is how many bytes are worth another processor. Most of their time goes to the faults of fresh pages.
 const copyShare = 512 << 10
+
+// touch takes the page faults of new receipts side by side, before one goroutine fills them. While the heap grows they cost more than the filling.
+func (f *folder) touch(receipts []chain.Receipt) {
+	const perPage = 16
+	f.inShares(len(receipts), func(_, first, end int) {
+		for i := first; i < end; i += perPage {
+			receipts[i].Outcome = 0
+		}
+	})
+}
