@@ -157,7 +157,6 @@ func (m *mover) Apply(batch []Change) error {
 		defer m.volumesMu.Unlock()
 		var err error
 		if written, err = m.place(bulk); err != nil {
-			m.fail(err)
 			return err
 		}
 	}
@@ -286,6 +285,9 @@ func (m *mover) place(rows []*Change) (placement, error) {
 		})
 	}
 	err := writes.Wait()
+	if err != nil {
+		m.fail(err) // before volumesMu is released, or the next write could take a volume for durable that is not
+	}
 	return placed, err
 }
 
