@@ -37,7 +37,8 @@ func (r *payoutRun) plan(ctx context.Context) error {
 	if err := r.check(); err != nil {
 		return err
 	}
-	r.nameRows()
+	r.names, r.results = make([]chain.PayoutRow, len(r.Rows)), slices.Repeat([]RowResult{{State: RowUnpaid}}, len(r.Rows))
+	r.nameUnpaidRows()
 	means, err := r.meansOf(ctx, r.key)
 	if err != nil {
 		return err
@@ -69,20 +70,26 @@ func (p *Payout) check() error {
 	return nil
 }
 
-// nameRows gives each row a name that does not depend on the rows' order.
-func (r *payoutRun) nameRows() {
-	r.names, r.results = make([]chain.PayoutRow, len(r.Rows)), make([]RowResult, len(r.Rows))
-	byAmount := make([]int, len(r.Rows))
-	for i := range byAmount {
-		byAmount[i], r.results[i].State = i, RowUnpaid
+// nameUnpaidRows gives them the ranks that no paid row has, by rising amount.
+// So all runs give a row the same name, whatever the rows' order, and however many each has found paid.
+func (r *payoutRun) nameUnpaidRows() {
+	byAmount, taken := make([]int, 0, len(r.Rows)), map[chain.PayoutRow]bool{}
+	for i, result := range r.results {
+		if result.State.IsPaid() {
+			taken[r.names[i]] = true
+		} else {
+			byAmount = append(byAmount, i)
+		}
 	}
 	slices.SortStableFunc(byAmount, func(a, b int) int { return cmp.Compare(r.Rows[a].Amount, r.Rows[b].Amount) })
-	name, alike := chain.PayoutRow{Payout: chain.PayoutNamed(r.ID), Payer: r.key.Account()}, map[chain.PayoutRow]uint32{}
+	first, next := chain.PayoutRow{Payout: chain.PayoutNamed(r.ID), Payer: r.key.Account()}, map[chain.PayoutRow]uint32{}
 	for _, i := range byAmount {
-		name.Payee, name.Reference = r.Rows[i].Payee, r.Rows[i].Reference
-		r.names[i] = name
-		r.names[i].Rank = alike[name]
-		alike[name]++
+		first.Payee, first.Reference = r.Rows[i].Payee, r.Rows[i].Reference
+		name := first
+		for name.Rank = next[first]; taken[name]; {
+			name.Rank++
+		}
+		r.names[i], next[first] = name, name.Rank+1
 	}
 }
 
@@ -108,30 +115,49 @@ func (r *payoutRun) recallEarlierRuns(ctx context.Context) error {
 	if rows, total := r.paid(); rows < int(state.Rows) {
 		return fmt.Errorf("%w: %d paid rows, for %v, are missing or have another address or reference", ErrPayoutChanged, int(state.Rows)-rows, state.Total-total)
 	}
+	r.nameUnpaidRows()
 	return nil
 }
 
-// recall notes which rows of a range the ledger has as paid.
+// recall looks up the names of a range of rows. Each that is paid goes to a row with the terms of its payment.
 func (r *payoutRun) recall(ctx context.Context, from, to int) error {
-	keys, rowOf := make([]chain.RecordKey, to-from), map[chain.RecordKey]int{}
-	for i := range keys {
-		keys[i] = r.names[from+i].RecordKey()
-		rowOf[keys[i]] = from + i
+	names := slices.Clone(r.names[from:to])
+	keys, rowOf, unmatched := make([]chain.RecordKey, len(names)), map[chain.RecordKey]int{}, map[PayoutRow][]int{}
+	for i := from; i < to; i++ {
+		key := r.names[i].RecordKey()
+		keys[i-from], rowOf[key], unmatched[r.Rows[i]] = key, i, append(unmatched[r.Rows[i]], i)
 	}
 	found, err := r.Records(ctx, chain.Locked, keys...)
 	if err != nil {
 		return err
 	}
 	for _, record := range found.Records {
-		i := rowOf[record.Key]
-		purchase, err := r.names[i].PurchaseIn(&record)
-		if err == nil && purchase.Amount != r.Rows[i].Amount {
-			err = fmt.Errorf("%w: this one was paid with %v, not %v", ErrPayoutChanged, purchase.Amount, r.Rows[i].Amount)
+		named, asked := rowOf[record.Key]
+		if !asked {
+			return fmt.Errorf("%w: the node gave a record that was not asked for", chain.ErrProof)
+		}
+		purchase, err := names[named-from].PurchaseIn(&record)
+		row := PayoutRow{purchase.Payee, purchase.Amount, purchase.Reference}
+		if err == nil && len(unmatched[row]) == 0 {
+			err = fmt.Errorf("%w: this one was paid with %v, not %v", ErrPayoutChanged, purchase.Amount, r.Rows[named].Amount)
 		}
 		if err != nil {
-			return &RowError{i, err}
+			return &RowError{named, err}
 		}
-		r.note(i, RowResult{State: RowAlreadyPaid, ID: purchase.ID(r.Network().ID)})
+		i := unmatched[row][0]
+		r.names[i], unmatched[row] = names[named-from], unmatched[row][1:]
+		r.note(i, RowResult{State: RowAlreadyPaid, ID: purchase.ID(r.chainOfRow(purchase.Expiry))})
 	}
 	return nil
+}
+
+// chainOfRow tells by a paid row's expiry which chain it was signed for: this one, or one that it goes on from.
+func (r *payoutRun) chainOfRow(expiry chain.Expiry) chain.Hash {
+	id := r.Network().ID
+	for _, parent := range r.Parents() {
+		if expiry <= chain.ExpiryAt(parent.Base.Slot.Start().Add(time.Second+chain.DefaultLifetime)) {
+			id = parent.ChainID
+		}
+	}
+	return id
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/client"
@@ -145,5 +146,47 @@ func TestAPayoutThatItsKeyCouldNotFinishIsRefused(t *testing.T) {
 			must(t, err)
 		}
 		f.checkPaidOnce()
+	})
+}
+
+func TestSmallerRowsCanBeAddedBesidePaidOnesOfTheSamePayeeAndReference(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, larger := startForgetful(t, 1000, rpc.Limits{}), payroll()
+		larger.Rows = larger.Rows[130:]
+		_, err := f.payOut(larger)
+		must(t, err)
+		for _, want := range []int{130, 0} {
+			counts, err := f.payOut(payroll())
+			must(t, err)
+			equal(t, counts[client.RowPaid], want)
+		}
+		f.checkPaidOnce()
+	})
+}
+
+func TestAPayoutNamesTheSamePaymentsInASuccessor(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), payroll()
+		var ids []chain.ID
+		run := func(c *client.Client, rows int) {
+			results, err := c.PayOut(t.Context(), f.AccountKeys[0], client.Payout{ID: payout.ID, Rows: payout.Rows[:rows]})
+			must(t, err)
+			for i, id := range ids {
+				equal(t, results[i].ID, id)
+			}
+			ids = append(ids, results[rows-1].ID)
+		}
+		run(f.Client, 1)
+		f.Cluster.Close()
+		next := f.Successor(f.Nodes[0].Node)
+		t.Cleanup(next.Close)
+		time.Sleep(5 * time.Second)
+		next.Run()
+		c, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: next.URLs(), ChainID: next.Network.Network.ID})
+		must(t, err)
+		defer c.Close()
+		time.Sleep(time.Second)
+		run(c, 2)
+		run(c, 3)
 	})
 }

@@ -75,9 +75,13 @@ func (r *requestPayment) isClosed(ctx context.Context) bool {
 	if !r.request.IsLasting() {
 		return false
 	}
-	found, _ := r.Records(ctx, chain.Locked, r.request.RecordKey())
 	now, _ := r.nodes.clock.now()
-	return len(found.Records) > 0 || !now.Before(r.request.Expiry.Time())
+	return !now.Before(r.request.Expiry.Time()) || r.isPaid(ctx)
+}
+
+func (r *requestPayment) isPaid(ctx context.Context) bool {
+	found, _ := r.Records(ctx, chain.Locked, r.request.RecordKey())
+	return len(found.Records) > 0
 }
 
 func (r *requestPayment) pay(ctx context.Context, purchase Purchase) (Receipt, error) {
@@ -90,6 +94,8 @@ func (r *requestPayment) pay(ctx context.Context, purchase Purchase) (Receipt, e
 	switch decline, declined := errors.AsType[*DeclinedError](err); {
 	case r.request.IsReusable() || !r.guards(r.request):
 	case declined && decline.Receipt.Reason == chain.AlreadyPaid:
+		return r.verdict(ctx)
+	case isDenied(err) && r.isPaid(ctx): // That payment may be what has used up the key's budget.
 		return r.verdict(ctx)
 	case declined && p.sent == nil && !r.retried: // No lane took it, so the decline is that of an earlier call.
 		r.retried = true

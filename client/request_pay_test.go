@@ -221,3 +221,16 @@ func (f *fixture) topUp() {
 	_, err = f.Pay(f.ctx, f.AccountKeys[1], purchase, chain.Locked)
 	must(f.t, err)
 }
+
+func TestAKeyWhoseBudgetARequestHasUsedUpIsToldOfThatPayment(t *testing.T) {
+	testKeys(t, func(t *testing.T, f keysFixture) {
+		_, phone := f.add(1, chain.Grant{Rights: chain.MayPay, Budget: 10})
+		request := f.sell(client.Sale{Amount: 8, Open: true})
+		first, err := f.PayRequest(f.ctx, phone, request, client.PayOptions{Extra: 1})
+		must(t, err)
+		second, err := f.PayRequest(f.ctx, phone, request, client.PayOptions{})
+		must(t, err)
+		equal(t, second.ID, first.ID)
+		f.gives(chain.OverBudget)(f.PayRequest(f.ctx, phone, f.sell(client.Sale{Amount: 8}), client.PayOptions{}))
+	})
+}

@@ -1,6 +1,6 @@
 // Many payments from one account, each at most once. It follows the Go client's PayOut.
 
-import type { Address, Amount, Hex, Purchase, Records, Reason } from "./api.js";
+import type { Address, Amount, Genesis, Hex, Purchase, Records, Reason } from "./api.js";
 import { Tag, bytes20, fromHex, hash, join, u32 } from "./bytes.js";
 import { DeclinedError, DeniedError, ExpiredError, KestrelError, MalformedError, ProofError } from "./errors.js";
 import { payoutKind } from "./kinds.js";
@@ -8,7 +8,7 @@ import { formatAmount, parseAddress } from "./money.js";
 import { OPTIONS, type Options, checkMembers } from "./options.js";
 import { Fields, positive, sumOf } from "./parts.js";
 import { type MeansCalls, lackOfAuthority, lackOfFunds, meansOf } from "./payout-means.js";
-import { PURCHASE_LIFETIME_MS, checkPayee, encodeReference, purchaseId, randomSalt } from "./purchase.js";
+import { PURCHASE_LIFETIME_MS, SLOT_MS, checkPayee, encodeReference, purchaseId, randomSalt } from "./purchase.js";
 import { recordKey } from "./records.js";
 import { detailsOf } from "./sale.js";
 import { type Signer, accountOf } from "./signer.js";
@@ -69,14 +69,19 @@ const PAYOUTS_SINCE = 3;
 /** How many rows may be on their way at once, and how often one may expire before the run stops. */
 const [MOST_OPEN, ATTEMPTS] = [512, 3];
 
+interface Name {
+  details: Uint8Array;
+  /** That of its record. */
+  key: Hex;
+}
+
 interface Row {
   index: number;
   payee: Address;
   amount: Amount;
   reference: string;
-  details: Uint8Array;
-  /** That of its record. */
-  key: Hex;
+  /** It is set before the first call to a node. */
+  name?: Name;
   result: RowResult;
 }
 
@@ -88,29 +93,23 @@ interface Payer {
   expectFinal(): void;
 }
 
-/** Gives each row a name that does not depend on the rows' order. */
-function nameRows(payer: Address, id: Uint8Array, given: readonly PayoutRow[]): Row[] {
-  const rows = given.map((row, index) => {
+function readRows(given: readonly PayoutRow[]): Row[] {
+  return given.map((row, index) => {
     try {
       const { payee, amount, reference = "" } = checkMembers(row, { payee: 1, amount: 1, reference: 1 });
-      const text = encodeReference(reference, 0).subarray(1);
-      return { index, payee: checkPayee(parseAddress(payee)), count: positive(amount), reference, text };
+      encodeReference(reference, 0);
+      const terms = { payee: checkPayee(parseAddress(payee)), amount: `${positive(amount)}` as const, reference };
+      return { index, ...terms, result: { state: "unpaid" } };
     } catch (cause) {
       throw new MalformedError(`row ${index + 1}: ${(cause as Error).message}`, { cause });
     }
   });
-  const [named, alike] = [new Array<Row>(rows.length), new Map<string, number>()];
-  for (const { count, text, ...row } of rows.sort((a, b) => Number(a.count - b.count))) {
-    const rank = alike.get(row.payee + row.reference) ?? 0;
-    alike.set(row.payee + row.reference, rank + 1);
-    const details = join(id, u32(rank));
-    const key = recordKey(
-      ROW_TABLE,
-      hash(Tag.payoutRow, bytes20(payer), bytes20(row.payee), details, text).subarray(0, 20),
-    );
-    named[row.index] = { ...row, amount: `${count}`, details, key, result: { state: "unpaid" } };
-  }
-  return named;
+}
+
+/** Tells by a paid row's expiry which chain it was signed for: this one, or one that it goes on from. */
+function chainOfRow(expiry: number, chainId: Hex, { parent }: Genesis): Hex {
+  const inParent = parent && expiry <= Math.ceil((parent.base.slot * SLOT_MS + PURCHASE_LIFETIME_MS) / 1000) + 1;
+  return inParent ? chainOfRow(expiry, parent.chain_id, parent.genesis) : chainId;
 }
 
 function stateIn({ records: [record] }: Records) {
@@ -124,6 +123,7 @@ export class PayoutRun {
   /** That of the record that sums up the paid rows. */
   readonly stateKey: Hex;
   readonly #account: Address;
+  readonly #id: Uint8Array;
   readonly #rate: number;
 
   constructor(
@@ -138,10 +138,29 @@ export class PayoutRun {
     if (typeof id !== "string" || id === "") throw new MalformedError("a payout needs an id");
     if (!Array.isArray(rows) || rows.length === 0) throw new MalformedError("the payout has no rows");
     if (!(this.#rate > 0)) throw new MalformedError("a payout's rate must be above zero");
-    const hashed = hash(Tag.payout, new TextEncoder().encode(id)).subarray(0, 16);
+    this.#id = hash(Tag.payout, new TextEncoder().encode(id)).subarray(0, 16);
     this.#account = accountOf(key);
-    this.stateKey = recordKey(PAYOUT_TABLE, bytes20(this.#account), hashed);
-    this.rows = nameRows(this.#account, hashed, rows);
+    this.stateKey = recordKey(PAYOUT_TABLE, bytes20(this.#account), this.#id);
+    this.rows = readRows(rows);
+    this.#nameUnpaidRows();
+  }
+
+  /**
+   * Gives them the ranks that no paid row has, by rising amount.
+   * So all runs give a row the same name, whatever the rows' order, and however many each has found paid.
+   */
+  #nameUnpaidRows(): void {
+    const [taken, next] = [new Set(this.#paid().map((row) => row.name!.key)), new Map<string, number>()];
+    for (const row of this.#unpaid().sort((a, b) => Number(BigInt(a.amount) - BigInt(b.amount)))) {
+      const [alike, text] = [row.payee + row.reference, encodeReference(row.reference, 0).subarray(1)];
+      do {
+        const rank = next.get(alike) ?? 0;
+        next.set(alike, rank + 1);
+        const details = join(this.#id, u32(rank));
+        const sum = hash(Tag.payoutRow, bytes20(this.#account), bytes20(row.payee), details, text);
+        row.name = { details, key: recordKey(ROW_TABLE, sum.subarray(0, 20)) };
+      } while (taken.has(row.name.key));
+    }
   }
 
   async run(): Promise<RowResult[]> {
@@ -182,6 +201,7 @@ export class PayoutRun {
     const strays = (state?.rows ?? 0) - this.#paid().length;
     if (strays > 0)
       throw new PayoutError("changed", `${strays} paid rows are missing, or have another payee or reference`);
+    if (state) this.#nameUnpaidRows();
     const unpaid = this.#unpaid();
     if (unpaid.length === 0) return;
     const [denied, short] = [lackOfAuthority(means, unpaid), lackOfFunds(means, unpaid)];
@@ -189,26 +209,35 @@ export class PayoutRun {
     if (short) throw new PayoutError("funds", short);
   }
 
-  /** Notes which of the rows the ledger has as paid. */
+  /** Looks up the rows' names. Each that is paid goes to a row with the terms of its payment. */
   async #recall(rows: readonly Row[]): Promise<void> {
-    const byKey = new Map(rows.map((row) => [row.key, row]));
+    const [byKey, unmatched] = [new Map(rows.map((row) => [row.name!.key, { ...row }])), new Map<string, Row[]>()];
+    const alike = ({ payee, amount, reference }: Row) => {
+      const terms = `${payee} ${amount} ${reference}`;
+      return unmatched.get(terms) ?? unmatched.set(terms, []).get(terms)!;
+    };
+    for (const row of [...rows].reverse()) alike(row).push(row);
     const { records } = await this.client.records([...byKey.keys()], { level: "locked", signal: this.options.signal });
     for (const { key, value } of records) {
-      const [row, fields] = [byKey.get(key), new Fields(fromHex(value))];
-      if (!row) throw new ProofError("the node gave a record that was not asked for");
+      const [named, fields] = [byKey.get(key), new Fields(fromHex(value))];
+      if (!named) throw new ProofError("the node gave a record that was not asked for");
       const amount = fields.amount();
-      if (amount !== row.amount)
+      const row = alike({ ...named, amount }).pop();
+      if (!row)
         throw new PayoutError(
           "changed",
-          `row ${row.index + 1} was paid with ${formatAmount(amount)}, not ${formatAmount(row.amount)}`,
+          `row ${named.index + 1} was paid with ${formatAmount(amount)}, not ${formatAmount(named.amount)}`,
         );
-      this.#note(row, { state: "already_paid", id: purchaseId(this.#purchase(row, fields.number(4), fields.hex(8))) });
+      row.name = named.name!;
+      const [paid, { chainId, genesis }] = [this.#purchase(row, fields.number(4), fields.hex(8)), this.client.network];
+      const id = purchaseId({ ...paid, chain_id: chainOfRow(paid.expiry, chainId, genesis) });
+      this.#note(row, { state: "already_paid", id });
     }
   }
 
-  #purchase({ payee, amount, reference, details }: Row, expiry: number, salt: Hex): Purchase {
+  #purchase({ payee, amount, reference, name }: Row, expiry: number, salt: Hex): Purchase {
     const terms = { payer: this.#account, payee, amount, reference, expiry, salt };
-    return { chain_id: this.client.network.chainId, ...terms, details: detailsOf(payoutKind, details) };
+    return { chain_id: this.client.network.chainId, ...terms, details: detailsOf(payoutKind, name!.details) };
   }
 
   #note(row: Row, result: RowResult): void {

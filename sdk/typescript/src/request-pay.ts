@@ -6,6 +6,7 @@ import { bytes32, fromHex, millionths, toBigInt } from "./bytes.js";
 import type { ClientCalls } from "./client-calls.js";
 import {
   DeclinedError,
+  DeniedError,
   ExpiredError,
   LostError,
   MalformedError,
@@ -120,6 +121,8 @@ export class RequestPayment {
     } catch (failure) {
       if (isReusable(request) || !isGuarded(client.network, request)) throw failure;
       if (failure instanceof DeclinedError && failure.reason === "already_paid") return this.#verdict(purchase);
+      // That payment may be what has used up the key's budget.
+      if (failure instanceof DeniedError && (await this.#isPaid())) return this.#verdict(purchase);
       if (failure instanceof DeclinedError && !pursuit.accepted && !this.#retried) {
         this.#retried = true; // No lane took it, so the decline is that of an earlier call.
         return this.run(pursue);
@@ -143,9 +146,11 @@ export class RequestPayment {
 
   /** Spares the payer of a lasting request a signature and a decline. The ledger does not depend on it. */
   async #isClosed(now: number): Promise<boolean> {
+    return Boolean(this.request.since) && (now >= this.request.expiry * 1000 || this.#isPaid());
+  }
+
+  async #isPaid(): Promise<boolean> {
     const { request, options } = this;
-    if (!request.since) return false;
-    if (now >= request.expiry * 1000) return true;
     const found = await this.client
       .records([keyOf(request)], { level: "locked", signal: options.signal })
       .catch(() => undefined);

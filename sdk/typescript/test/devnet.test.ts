@@ -50,6 +50,9 @@ test("a mandate is held to its budget, and a guardian recovers the account", pat
   assert.equal((await pay(gym, 20n)).signer, gym.address);
   await assert.rejects(pay(gym, 20n), { name: "DeniedError", reason: "over_budget" });
   assert.equal((await client.keys.list(account, locked)).keys[1]?.spent, "20");
+  const request = client.newRequest({ payee: gym.address, amount: 8n, open: true });
+  const collect = (extra: bigint) => client.payRequest(sdk.onBehalfOf(account, gym), request, { extra, ...locked });
+  assert.equal((await collect(1n)).id, (await collect(0n)).id);
   await client.keys.revoke(owner, gym.address, locked);
   await assert.rejects(client.keys.revoke(owner, gym.address, locked), sdk.NoSuchKeyError);
 
@@ -144,6 +147,9 @@ test("a payout pays each row once, also when it is cut off and then run twice at
   ]);
   await assert.rejects(client.payOut(devnet.key(0), { ...payout, rows: payout.rows.slice(1) }), { reason: "changed" });
   assert.equal((await client.provenBalance(payee)).balance, "200");
+  for (const amounts of [[9n], [9n, 5n, 7n], [7n, 9n, 5n]])
+    await client.payOut(devnet.key(0), { id: "extras", rows: amounts.map((amount) => ({ payee, amount })) });
+  assert.equal((await client.provenBalance(payee)).balance, "221");
 });
 
 test("a payout that its key or its account could not finish sends nothing", patient, async (t) => {

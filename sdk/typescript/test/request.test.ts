@@ -208,5 +208,5 @@ test("requests with a version, their attempts and a payout's keys are those of t
   const { name, purchase, key, row_key } = vectors.requests.payout;
   const rows = [2n, 1n].map((amount) => ({ payee: purchase.payee, reference: purchase.reference, amount }));
   const run = new PayoutRun(undefined!, undefined!, payer, { id: name, rows }, {});
-  assert.deepEqual([run.stateKey, run.rows[0]!.key], [key, row_key]);
+  assert.deepEqual([run.stateKey, run.rows[0]!.name!.key], [key, row_key]);
 });
