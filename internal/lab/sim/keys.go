@@ -38,6 +38,9 @@ func (w *world) useKeys() {
 	}
 	if w.chance(0.6) {
 		key := pick(w.dice, phoneKey, tillKey, tillKey, spareKey)
+		if account == wardAccount && w.chance(0.5) {
+			key = spareKey
+		}
 		for range pick(w.dice, 1, 2, 5) {
 			purchase := w.wallets.newPurchase()
 			purchase.Payer, purchase.Amount = w.addresses[account], 1+chain.Amount(w.IntN(3))
@@ -45,13 +48,13 @@ func (w *world) useKeys() {
 		}
 		return
 	}
-	plain, change := w.wallets.newPurchase(), w.drawKeyChange(account)
+	plain, ring := w.wallets.newPurchase(), chain.Keyring{}
 	plain.Payee, plain.Amount = w.addresses[account], 0
 	if record, found, _ := n.replica.Record(chain.KeyringKey(plain.Payee), chain.Provisional); found {
-		ring, _ := chain.ReadKeyring(record) // The model would tell.
-		change.Version = ring.Version
+		ring, _ = chain.ReadKeyring(record) // The model would tell.
 	}
-	if change.Action >= chain.StopAccount {
+	change := w.drawKeyChange(account, &ring)
+	if change.Version = ring.Version; change.Action >= chain.StopAccount {
 		account = guardianAccount
 	}
 	plain.Payer = w.addresses[account]
@@ -63,12 +66,14 @@ func (w *world) useKeys() {
 	w.submitSigned(purchase, laptopKey.SignPayment) // One of the two is likely to have no authority, and must not use up the id.
 }
 
-func (w *world) drawKeyChange(account int) chain.KeyChange {
-	if account == wardAccount && w.chance(0.6) {
-		return chain.KeyChange{
-			Action: pick(w.dice, chain.SetGuardian, chain.CancelRecovery, chain.StopAccount, chain.ResumeAccount, chain.RecoverAccount, chain.RecoverAccount, chain.RecoverAccount),
-			Key:    spareKey.Account(), Guardian: chain.Guardian{Account: w.addresses[guardianAccount], DelaySeconds: 1},
+func (w *world) drawKeyChange(account int, ring *chain.Keyring) chain.KeyChange {
+	if account == wardAccount && w.chance(0.75) {
+		guardian, towardsRecovery := chain.Guardian{Account: w.addresses[guardianAccount], DelaySeconds: 1}, chain.SetGuardian
+		if ring.Guardian == guardian {
+			towardsRecovery = chain.RecoverAccount
 		}
+		aimless := pick(w.dice, chain.SetGuardian, chain.CancelRecovery, chain.StopAccount, chain.ResumeAccount, chain.RecoverAccount)
+		return chain.KeyChange{Action: pick(w.dice, towardsRecovery, aimless), Key: spareKey.Account(), Guardian: guardian}
 	}
 	change := chain.KeyChange{
 		Action: pick(w.dice, chain.AuthorizeKey, chain.AuthorizeKey, chain.RevokeKey), Grant: chain.Grant{Rights: chain.AllRights},
