@@ -9,13 +9,14 @@ import (
 	"kestrel/audit/wire"
 )
 
+const defendants = 8
+
 func officers() []wire.Key {
 	return []wire.Key{wire.TestKey("audit officer 0"), wire.TestKey("audit officer 1")}
 }
 
 // court appoints compliance keys, which then freeze and unfreeze some payers and seize their money, until shopping ends.
 func (r *recorder) court(ctx, shopping context.Context, group *sync.WaitGroup) {
-	const defendants = 8
 	clerk := func(i int) shopper {
 		return shopper{r, fmt.Sprintf("%d/court %d", r.Seed, i), r.random(3<<40 + uint64(i))}
 	}
@@ -50,7 +51,9 @@ func (s shopper) prosecute(ctx, shopping context.Context, account wire.Bytes) {
 		}
 		a := round[version%len(round)]
 		a.Account, a.Version = account, uint64(version)
-		s.enact(ctx, shopping, a, officers())
+		if s.enact(ctx, shopping, a, officers()); version == len(round)-1 {
+			s.inFirstRound.Add(-1)
+		}
 	}
 }
 

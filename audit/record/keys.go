@@ -15,6 +15,7 @@ func (r *recorder) keyholders(ctx, shopping context.Context, group *sync.WaitGro
 	for i, owner := range r.payers[len(r.payers)-4:] {
 		name := fmt.Sprintf("%d/keys %d", r.Seed, i)
 		till := wire.TestKey("audit till " + name).For(owner.Address())
+		r.inFirstRound.Add(1)
 		group.Go(func() { shopper{r, name, r.random(4<<40 + uint64(i))}.manageKeys(ctx, shopping, owner, till) })
 		group.Go(func() {
 			dice := r.random(5<<40 + uint64(i))
@@ -56,6 +57,9 @@ func (s shopper) manageKeys(ctx, shopping context.Context, owner, till wire.Key)
 			s.name = fmt.Sprintf("%s.%d#%d", name, version, try)
 			payment, lane := s.sign(key, p)
 			over = s.send(ctx, payment, lane)
+		}
+		if version == len(round)-1 {
+			s.inFirstRound.Add(-1)
 		}
 	}
 }

@@ -37,9 +37,12 @@ type recorder struct {
 	payers  []wire.Key
 	wallets []wire.Bytes // the payers' addresses
 	latest  atomic.Pointer[wire.Position]
+	// inFirstRound counts the courts and keyholders that have not yet made each of their changes once.
+	inFirstRound atomic.Int32
 }
 
-// Run sends traffic for as long as during runs. Then it waits for the verdicts, and fetches the whole chain.
+// Run sends traffic for as long as during runs, and until each round of changes has been made once.
+// Then it waits for the verdicts, and fetches the whole chain.
 func Run(ctx context.Context, config Config, log *Log, during func() error) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -74,6 +77,7 @@ func Run(ctx context.Context, config Config, log *Log, during func() error) erro
 		r.keyholders(ctx, shopping, &shoppers)
 	}
 	if r.Governed && r.Freezes {
+		r.inFirstRound.Add(defendants)
 		shoppers.Go(func() { r.court(ctx, shopping, &shoppers) })
 	}
 	if r.Governed {
@@ -81,12 +85,35 @@ func Run(ctx context.Context, config Config, log *Log, during func() error) erro
 	}
 	start := Now()
 	err := during()
+	if err == nil {
+		err = r.awaitFirstRounds(ctx)
+	}
 	stopShopping()
 	log.Add(Entry{Kind: Load, Start: start, End: Now(), Validators: config.Validators})
 	shoppers.Wait()
 	stopWatching()
 	watchers.Wait()
 	return errors.Join(err, r.fetchChain(ctx))
+}
+
+func (r *recorder) awaitFirstRounds(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	for r.inFirstRound.Load() > 0 {
+		if !sleep(ctx, 100*time.Millisecond) {
+			return fmt.Errorf("%d rounds of freezes or of changes of keys did not end: %w", r.inFirstRound.Load(), ctx.Err())
+		}
+	}
+	return nil
+}
+
+// reachable returns the nodes to which there is a connection, or all if there is none.
+// A question to any other never leaves, and the pause after it would count against the network.
+func (r *recorder) reachable() []*node {
+	if linked := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return n.link.Load() == nil }); len(linked) > 0 {
+		return linked
+	}
+	return r.nodes
 }
 
 func (r *recorder) random(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(r.Seed, stream)) }

@@ -171,7 +171,7 @@ func (s shopper) send(ctx context.Context, payment wire.Bytes, lane int) bool {
 	}
 	ask.Wait = "final"
 	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); {
-		if answer := s.call(pick(s.dice, s.nodes), Entry{Kind: "payment", Client: s.name, Params: ask}).Result; answer != nil {
+		if answer := s.call(pick(s.dice, s.reachable()), Entry{Kind: "payment", Client: s.name, Params: ask}).Result; answer != nil {
 			switch answer.State {
 			case "final", "expired":
 				return true
