@@ -23,7 +23,7 @@ pay --key old-phone.key --to cafe.key --amount 100
 
 echo "# The processor checks who she is, and names the key of her new phone."
 kestrel key recover "$ada" new-phone.key --key processor.key
-sleep 3
+sleep 4 # The delay runs on the chain's time, which a node may show a little late.
 
 echo "# Nobody has objected. She has the same address, and all her money."
 pay --key new-phone.key --from "$ada" --to cafe.key --amount 4

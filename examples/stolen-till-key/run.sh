@@ -28,5 +28,7 @@ refund "$sale" 30 "small theft"
 echo "# The owner revokes the key, and sees what it signed."
 kestrel key revoke till.key --key shop.key
 refund "$sale" 1 "too late"
+# The index follows a moment behind the chain.
+until [[ $(kestrel history shop.key --level final) == *revoke_key* ]] || ((SECONDS > 120)); do sleep 0.2; done
 kestrel history shop.key
 kestrel balance shop.key

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -61,7 +62,7 @@ func prepareNetwork(t *testing.T, previous string) *releasedNetwork {
 		n.addresses[names[i]] = address
 	}
 	t.Cleanup(func() {
-		for _, name := range names {
+		for _, name := range append(names, "load") {
 			n.stop(name, syscall.SIGKILL)
 			if log, _ := os.ReadFile(filepath.Join(n.dir, name+".log")); t.Failed() {
 				t.Logf("%s logged:\n%s", name, log)
@@ -196,16 +197,18 @@ func (n *releasedNetwork) recordLoad(duration time.Duration, steps func()) (path
 	n.t.Helper()
 	n.faults = []history.Fault{}
 	var output strings.Builder
-	begin, record := time.Now().Unix()+4, filepath.Join(n.t.TempDir(), "history")
+	record := filepath.Join(n.t.TempDir(), "history")
 	load := n.command(n.previous, "load", "--validators", n.urls(founders...), "--readers", n.urls("r0"), "--clients", "shipped", "--go-client-percent", "20",
-		"--rate", "300", "--start", fmt.Sprint(begin), "--duration", duration.String(), "--history", record, "--genesis", "genesis", "--json")
-	load.Stdout, load.Stderr = &output, n.t.Output()
+		"--rate", "300", "--duration", duration.String(), "--history", record, "--genesis", "genesis", "--json")
+	progress := must(os.Create(filepath.Join(n.dir, "load.log")))
+	defer progress.Close()
+	load.Stdout, load.Stderr = &output, progress
 	if err := load.Start(); err != nil {
 		n.t.Fatal(err)
 	}
-	time.Sleep(time.Until(time.Unix(begin+1, 0)))
+	began := n.awaitProgress(progress.Name())
 	steps()
-	took := time.Since(time.Unix(begin, 0))
+	took := time.Since(began)
 	if n.t.Logf("the steps took %v", took); took > duration {
 		n.t.Error("the load ended before the steps did")
 	}
@@ -214,4 +217,17 @@ func (n *releasedNetwork) recordLoad(duration time.Duration, steps func()) (path
 	}
 	soundReport(n.t, output.String())
 	return record
+}
+
+// awaitProgress waits for a load's first report, and returns when the load began.
+func (n *releasedNetwork) awaitProgress(log string) time.Time {
+	report := regexp.MustCompile(`(\d+s)  offered`)
+	for launched := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		if first := report.FindSubmatch(must(os.ReadFile(log))); first != nil {
+			return time.Now().Add(-must(time.ParseDuration(string(first[1]))))
+		}
+		if time.Since(launched) > 90*time.Second {
+			n.t.Fatal("the load did not begin")
+		}
+	}
 }

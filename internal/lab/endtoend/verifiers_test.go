@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,9 +77,11 @@ func TestValidatorsWithDifferentVerifiersAgree(t *testing.T) {
 	wallet := must(client.Connect(t.Context(), client.Config{URLs: strings.Split(n.urls(founders...), ",")}))
 	defer wallet.Close()
 	funder := must(keyfile.Load(filepath.Join(n.dir, "keys/account-0.key")))
-	for _, key := range oddKeys {
-		order := client.Order{Payer: funder.Account(), Payee: key.public.Address(), Amount: 10 * chain.Unit, Lifetime: 55 * time.Second}
-		must(wallet.Pay(t.Context(), funder, must(wallet.Prepare(order)), chain.Final))
+	direct := &directSender{t: t, wallet: wallet}
+	for lane, key := range oddKeys {
+		direct.send(client.Order{Payer: funder.Account(), Payee: key.public.Address(), Amount: 10 * chain.Unit}, lane, false, func(p *chain.Payment) {
+			p.SetSignature(funder.Public(), funder.Sign(p.Digest()))
+		})
 	}
 
 	var sender sync.WaitGroup
@@ -88,7 +91,7 @@ func TestValidatorsWithDifferentVerifiersAgree(t *testing.T) {
 			for turn := range rounds * len(founders) {
 				var sends sync.WaitGroup
 				for i := range burst {
-					sends.Go(func() { sendOdd(t, wallet, turn%len(founders), i) })
+					sends.Go(func() { direct.sendOdd(turn%len(founders), i) })
 				}
 				sends.Wait()
 			}
@@ -100,7 +103,7 @@ func TestValidatorsWithDifferentVerifiersAgree(t *testing.T) {
 	// The load's history lacks the sends that this test made itself, and nothing else may be wrong with it.
 	report, _ := n.run(program, "check", record)
 	if counts := regexp.MustCompile(`(?s)nobody sent \(×(\d+)\).*\n(\d+) violations`).FindStringSubmatch(report); counts == nil ||
-		counts[1] != counts[2] || must(strconv.Atoi(counts[1])) > int(total)+len(oddKeys) {
+		counts[1] != counts[2] || must(strconv.Atoi(counts[1])) > int(direct.mayExecute.Load()) {
 		t.Error(report)
 	}
 	for _, name := range append([]string{"r0", "r1"}, founders...) {
@@ -114,18 +117,37 @@ func TestValidatorsWithDifferentVerifiersAgree(t *testing.T) {
 
 const forgedEvery = 5
 
-// sendOdd sends one payment of a burst through a lane. It must be paid, or refused if it is forged.
-func sendOdd(t *testing.T, wallet *client.Client, lane, number int) {
+// A directSender makes each send itself, since a wallet would hedge unseen.
+type directSender struct {
+	t      *testing.T
+	wallet *client.Client
+	// mayExecute counts the sends that were neither forged nor refused. A purchase that is sent again may be in the chain twice.
+	mayExecute atomic.Int32
+}
+
+// sendOdd sends one payment of a burst through a lane.
+func (d *directSender) sendOdd(lane, number int) {
 	key, forged := oddKeys[number%len(oddKeys)], number%forgedEvery == 0
-	purchase := must(wallet.Prepare(client.Order{Payer: key.public.Address(), Payee: oddShop, Amount: 1, Lifetime: 55 * time.Second}))
+	d.send(client.Order{Payer: key.public.Address(), Payee: oddShop, Amount: 1}, lane, forged, func(p *chain.Payment) {
+		if p.SetSignature(key.public, key.sign(p.Digest())); forged {
+			forge(&p.Signature, number%2 == 0)
+		}
+	})
+}
+
+// send requires an order to be paid, or refused if it is forged.
+func (d *directSender) send(order client.Order, lane int, forged bool, sign func(*chain.Payment)) {
+	order.Lifetime = 55 * time.Second
+	t, purchase := d.t, must(d.wallet.Prepare(order))
 	for ; time.Now().Before(purchase.Expiry.Time()); time.Sleep(100 * time.Millisecond) {
 		payment := purchase.Unsigned(purchase.ChainID, chain.Validator(lane), rand.Uint64())
-		if payment.SetSignature(key.public, key.sign(payment.Digest())); forged {
-			forge(&payment.Signature, number%2 == 0)
-		}
+		sign(&payment)
 		var answer api.Payment
-		err := wallet.CallNode(t.Context(), lane, 5*time.Second, api.MethodSend, api.SendParams{Payment: payment.Append(nil), Wait: chain.Final}, &answer)
+		err := d.wallet.CallNode(t.Context(), lane, 5*time.Second, api.MethodSend, api.SendParams{Payment: payment.Append(nil), Wait: chain.Final}, &answer)
 		refusal, _ := errors.AsType[*api.Error](err)
+		if !forged && (refusal == nil || !refusal.Refused()) {
+			d.mayExecute.Add(1)
+		}
 		if refused := refusal != nil && refusal.Code == api.CodeBadSignature; refused || answer.State == api.StateFinal || forged && err == nil {
 			if refused != forged {
 				t.Errorf("lane %d answered %q, %v to %x, which is forged: %v", lane, answer.State, err, payment.Append(nil), forged)
