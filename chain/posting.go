@@ -74,6 +74,19 @@ func (r *Receipt) Legs() iter.Seq[Posting] {
 	return func(yield func(Posting) bool) { r.yieldLegs(true, yield) }
 }
 
+// LegsToShow is Legs for histories and screens. Anybody can name any account as the payer of a hold
+// that does not exist, so the legs of a capture or a release that found no hold are from its signer.
+func (r *Receipt) LegsToShow() iter.Seq[Posting] {
+	return func(yield func(Posting) bool) {
+		r.yieldLegs(true, func(leg Posting) bool {
+			if r.Reason == HoldClosed {
+				leg.From = r.Payer
+			}
+			return yield(leg)
+		})
+	}
+}
+
 // Postings yields the money that the payment moved, in order. There is none unless the outcome is Paid.
 func (r *Receipt) Postings() iter.Seq[Posting] {
 	return func(yield func(Posting) bool) {

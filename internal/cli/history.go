@@ -189,7 +189,7 @@ func describePage(page *api.PaymentPage, viewer func(*api.IndexedPayment) chain.
 		if state += holdNote(p) + keyNote(p); p.Reason != 0 {
 			state += fmt.Sprintf(" (%v)", p.Reason)
 		}
-		for leg := range p.Legs() {
+		for leg := range p.LegsToShow() {
 			other := leg.From
 			if other == own {
 				other = leg.To

@@ -100,7 +100,7 @@ func (c *commentator) describePayments(event *api.Event, say func(word, format s
 		if r.Reason != 0 {
 			why = ": " + r.Reason.Explain()
 		}
-		for leg := range r.Legs() {
+		for leg := range r.LegsToShow() {
 			var about []string
 			if leg.Type == chain.Moved || !r.Details.IsZero() {
 				about = append(about, fmt.Sprintf("%v → %v  %q", leg.From, leg.To, r.Reference))

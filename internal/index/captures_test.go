@@ -209,3 +209,18 @@ func TestACaptureIsRepeatedAfterTheNodesHavePrunedItAndWhileOneIsDown(t *testing
 		b.expectGuest(30, 0)
 	})
 }
+
+func TestAStrangerCannotPutADeclineInAnAccountsHistory(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		invented := f.tab("never placed", 20)
+		invented.Expiry = f.Slot.Second() - 100
+		f.node.Finalize(f.captureOf(invented, 60, false), must(f.Purchase(restaurant, restaurant, 0).WithRelease(f.ID(invented), invented.Payer)))
+		s := f.start().catchUp()
+		for account, want := range map[int]int{guest: 0, restaurant: 2} {
+			if got := get[api.PaymentPage](s, "/v1/accounts/%v/payments?outcome=declined", f.Address(account)).Payments; len(got) != want {
+				t.Errorf("account %d has %d declines, not %d", account, len(got), want)
+			}
+		}
+	})
+}

@@ -23,7 +23,7 @@ type party struct {
 func appendParties(parties []party, r *api.Receipt) []party {
 	paid := r.Outcome == chain.Paid
 	for _, side := range [...]Side{Payee, Payer} {
-		for leg := range r.Legs() {
+		for leg := range r.LegsToShow() {
 			account, moves := leg.To, leg.Credits()
 			if side == Payer {
 				account, moves = leg.From, leg.Debits()
