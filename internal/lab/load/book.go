@@ -33,23 +33,20 @@ func (s *shard) setAlarm(p *purchase, at time.Duration) {
 	}
 }
 
-// ring calls the function for every purchase whose alarm is due, with its shard locked. That may set the next.
-func (b *book) ring(now time.Duration, visit func(*shard, *purchase)) {
-	for i := range b {
-		s := &b[i]
-		s.Lock()
-		s.alarms = slices.DeleteFunc(s.alarms, func(a alarm) bool {
-			if p := a.purchase; a.at <= now && p.hasAlarm && p.alarmAt == a.at {
-				p.hasAlarm, s.rung = false, append(s.rung, p)
-			}
-			return a.at <= now
-		})
-		for _, p := range s.rung {
-			visit(s, p)
+// ring calls the function for every purchase whose alarm is due, with the shard locked. That may set the next.
+func (s *shard) ring(now time.Duration, visit func(*purchase)) {
+	s.Lock()
+	defer s.Unlock()
+	s.alarms = slices.DeleteFunc(s.alarms, func(a alarm) bool {
+		if p := a.purchase; a.at <= now && p.hasAlarm && p.alarmAt == a.at {
+			p.hasAlarm, s.rung = false, append(s.rung, p)
 		}
-		s.rung = slices.Delete(s.rung, 0, len(s.rung))
-		s.Unlock()
+		return a.at <= now
+	})
+	for _, p := range s.rung {
+		visit(p)
 	}
+	s.rung = slices.Delete(s.rung, 0, len(s.rung))
 }
 
 func newBook() *book {
