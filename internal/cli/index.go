@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -40,6 +41,7 @@ type indexCommand struct {
 	TokenFile       string          `default:"kestrel-index.token" placeholder:"FILE" help:"The operator's token, which may read every account and manage every webhook. It is made if it is missing (default: ${default})."`
 	Access          string          `placeholder:"FILE" help:"Serve only the operator and the holders of the tokens that this file lists, each for its own accounts; see 'kestrel token new'. It is read again when it changes."`
 	WebhooksAllow   []netip.Prefix  `placeholder:"CIDR" help:"Private networks that webhooks may be sent to (default: none)."`
+	WebhooksProxy   string          `placeholder:"URL" help:"Send webhooks through this proxy, which must itself refuse private addresses."`
 	WebhooksBackoff []time.Duration `placeholder:"PAUSE" help:"The pauses between attempts to deliver a webhook (default: twelve, from 1s to 24h)."`
 	WebhooksKeep    time.Duration   `default:"720h" help:"How long webhooks can be replayed; 0 keeps them all."`
 
@@ -62,24 +64,28 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return wrongSettings(fmt.Errorf("--token-file: %w", err))
 	}
+	guard, err := c.guard()
+	if err != nil {
+		return wrongSettings(err)
+	}
 	var holders *access.List
 	if c.Access != "" {
 		if holders, err = access.Open(c.Access); err != nil {
 			return wrongSettings(fmt.Errorf("--access: %w", err))
 		}
 	}
+	log := (&nodeFlags{LogFormat: c.LogFormat, LogLevel: c.LogLevel}).logger()
 	listener, err := listenOn(ctx, c.Listen)
 	if err != nil {
 		return err
 	}
-	log := (&nodeFlags{LogFormat: c.LogFormat, LogLevel: c.LogLevel}).logger()
 	log.Info("serving", "url", "http://"+listener.Addr().String(), "build", version.Current().String(), "queries_need_a_token", holders != nil)
 	err = index.Run(ctx, index.Config{
 		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ParentURLs: c.ParentNode, ChainID: c.ChainID, TLS: trust, Token: nodeToken},
 		Database: database.Config{Source: c.Database},
 		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast,
 		ConflictFile: c.conflictFile(), Listener: listener, Token: token, Access: holders, Explorer: web.Explorer, Log: log,
-		Guard: webhook.Guard{Allowed: c.WebhooksAllow}, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
+		Guard: guard, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
 	})
 	if _, ok := errors.AsType[index.SettingsError](err); ok {
 		return wrongSettings(err)
@@ -88,6 +94,17 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		return exitError{err, exitSettings}
 	}
 	return err
+}
+
+func (c *indexCommand) guard() (guard webhook.Guard, err error) {
+	if guard.Allowed = c.WebhooksAllow; c.WebhooksProxy == "" {
+		return guard, nil
+	}
+	guard.Proxy, err = url.Parse(c.WebhooksProxy)
+	if err != nil || guard.Proxy.Host == "" || !slices.Contains([]string{"http", "https", "socks5"}, guard.Proxy.Scheme) {
+		return guard, errors.New("--webhooks-proxy must be a URL such as http://proxy:3128") // The parser's error would quote a password.
+	}
+	return guard, nil
 }
 
 // conflictFile is beside the token's, which several indexes may share. A mounted secret's

@@ -127,8 +127,9 @@ func (d *Dispatcher) matchEndpoints(ctx context.Context) error {
 }
 
 func (d *Dispatcher) start(ctx context.Context, endpoint database.Endpoint) *courier {
+	dial, proxy := d.config.Guard.route(d.config.Dialer)
 	c := &courier{
-		Dispatcher: d, sender: newSender(endpoint, d.config.Dialer(d.config.Guard.allow)), alarm: make(chan struct{}, 1),
+		Dispatcher: d, sender: newSender(endpoint, dial, proxy), alarm: make(chan struct{}, 1),
 		busy: map[chain.ID]bool{}, results: make(chan result, mostInFlight),
 	}
 	c.owed.Store(d.progress.Load().Head.Seq)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"slices"
@@ -19,6 +20,8 @@ import (
 type Guard struct {
 	// Allowed lists the networks that are fine although they are private.
 	Allowed []netip.Prefix
+	// Proxy, unless it is nil, carries every request. It resolves names itself, so it must refuse private addresses too.
+	Proxy *url.URL
 }
 
 // reserved lists the networks that are not public although package netip calls them global.
@@ -76,6 +79,19 @@ func (g Guard) allow(address string) error {
 	}
 	return g.check(parsed.Addr())
 }
+
+// route returns how to connect for a request, and how to choose its proxy. The environment's
+// proxy is not used: the operator has not said that it keeps requests from private addresses.
+func (g Guard) route(dialer Dialer) (dialFunc, proxyFunc) {
+	if g.Proxy == nil {
+		return dialer(g.allow), nil
+	}
+	return dialer(func(string) error { return nil }), func(r *http.Request) (*url.URL, error) {
+		return g.Proxy, g.CheckURL(r.Context(), r.URL.String())
+	}
+}
+
+type proxyFunc = func(*http.Request) (*url.URL, error)
 
 // A Dialer returns a way to open TCP connections, which first asks allow about the IP address and port that a name resolved to.
 type Dialer func(allow func(address string) error) dialFunc

@@ -39,11 +39,10 @@ type refusal struct {
 
 func (r refusal) Error() string { return fmt.Sprint("the endpoint answered with status ", r.status) }
 
-func newSender(endpoint database.Endpoint, dial dialFunc) *sender {
+func newSender(endpoint database.Endpoint, dial dialFunc, proxy proxyFunc) *sender {
 	return &sender{endpoint, &http.Client{
-		Timeout: requestTimeout,
-		// There is no proxy, because the guard would see the proxy's address and not the endpoint's.
-		Transport:     &http.Transport{DialContext: dial, MaxIdleConnsPerHost: mostInFlight, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: mostHeaderBytes},
+		Timeout:       requestTimeout,
+		Transport:     &http.Transport{DialContext: dial, Proxy: proxy, MaxIdleConnsPerHost: mostInFlight, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: mostHeaderBytes},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 }
