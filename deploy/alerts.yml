@@ -160,6 +160,10 @@ groups:
         expr: increase(kestrel_rejected_messages_total[10m]) > 0 or increase(kestrel_relay_lies_total[10m]) > 0 or increase(kestrel_relay_false_outcomes_total[10m]) > 0
         labels: {severity: ticket}
         annotations: {summary: "Another node sent {{ $labels.instance }} false data. The log names it."}
+      - alert: KestrelCertificateExpiring
+        expr: kestrel_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The TLS certificate of {{ $labels.instance }} has less than 14 days left."}
       - alert: KestrelOutOfFiles
         expr: process_open_fds{job=~"kestrel-.*"} / process_max_fds > 0.8
         for: 5m

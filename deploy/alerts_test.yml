@@ -494,3 +494,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: i0, state: failed}
             exp_annotations: {summary: "The index i0 has given up on some webhooks. Only a replay sends them again."}
+
+  - name: a certificate is a ticket from 14 days before it expires, until it is renewed
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_tls_certificate_expiry_timestamp_seconds{instance="r0"}', values: 1209780x5 9000000x5}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: KestrelCertificateExpiring}
+      - eval_time: 5m
+        alertname: KestrelCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: r0}
+            exp_annotations: {summary: "The TLS certificate of r0 has less than 14 days left."}
+      - {eval_time: 8m, alertname: KestrelCertificateExpiring}

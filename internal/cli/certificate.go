@@ -1,57 +1,104 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"os/signal"
+	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrel/internal/state/keyfile"
 	"kestrel/internal/textfile"
 )
 
-// renewableCertificate returns a server's settings. Until the context ends, each SIGHUP loads the two files again for later connections.
-func renewableCertificate(ctx context.Context, chainFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
-	var current atomic.Pointer[tls.Certificate]
-	load := func() error {
-		if err := keyfile.CheckPrivate(keyFile); err != nil {
-			return err
-		}
-		certificates, unread := textfile.Read(chainFile)
-		key, err := textfile.Read(keyFile)
-		if err = errors.Join(unread, err); err != nil {
-			return err
-		}
-		certificate, err := tls.X509KeyPair(certificates, key)
-		if err == nil {
-			current.Store(&certificate)
-		}
-		return err
+type tlsFlags struct {
+	TLSCert string `name:"tls-cert" placeholder:"FILE" help:"Serve over TLS, with this PEM certificate chain. It and its key are read again every minute, and on SIGHUP."`
+	TLSKey  string `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
+}
+
+func (f *tlsFlags) secure() bool { return f.TLSCert != "" || f.TLSKey != "" }
+
+// serving returns what adds TLS to a listener, if the flags ask for that, and the certificate's metrics.
+func (f *tlsFlags) serving(ctx context.Context, log *slog.Logger) (func(net.Listener) net.Listener, []prometheus.Collector, error) {
+	if !f.secure() {
+		return func(plain net.Listener) net.Listener { return plain }, nil, nil
 	}
-	hangups := make(chan os.Signal, 1)
+	c, err := renewableCertificate(ctx, f.TLSCert, f.TLSKey, log)
+	if err != nil {
+		return nil, nil, wrongSettings(fmt.Errorf("--tls-cert and --tls-key: %w", err))
+	}
+	config := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current.Load(), nil }}
+	expiry := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "kestrel_tls_certificate_expiry_timestamp_seconds", Help: "When the certificate that new connections get expires.",
+	}, func() float64 { return float64(c.expiry().Unix()) })
+	return func(plain net.Listener) net.Listener { return tls.NewListener(plain, config) }, []prometheus.Collector{expiry}, nil
+}
+
+// renewalCheck is how often the files are read. Nothing signals a container when its mounted secret changes.
+const renewalCheck = time.Minute
+
+// A serverCertificate is the last usable one that two files have held.
+type serverCertificate struct {
+	chainFile, keyFile string
+	current            atomic.Pointer[tls.Certificate]
+}
+
+// renewableCertificate loads a certificate, and follows its files until the context ends.
+func renewableCertificate(ctx context.Context, chainFile, keyFile string, log *slog.Logger) (*serverCertificate, error) {
+	c, hangups := &serverCertificate{chainFile: chainFile, keyFile: keyFile}, make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
-	if err := load(); err != nil {
+	if err := c.load(); err != nil {
 		signal.Stop(hangups)
 		return nil, err
 	}
 	go func() {
 		defer signal.Stop(hangups)
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-hangups:
-			}
-			if err := load(); err != nil {
-				log.Error("cannot load the TLS certificate, so the earlier one stays in use", "error", err)
-			} else {
-				log.Info("loaded the TLS certificate again", "expires", current.Load().Leaf.NotAfter)
-			}
-		}
+		c.follow(ctx, hangups, log)
 	}()
-	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil }}, nil
+	return c, nil
+}
+
+func (c *serverCertificate) expiry() time.Time { return c.current.Load().Leaf.NotAfter }
+
+func (c *serverCertificate) load() error {
+	if err := keyfile.CheckPrivate(c.keyFile); err != nil {
+		return err
+	}
+	certificates, unread := textfile.Read(c.chainFile)
+	key, err := textfile.Read(c.keyFile)
+	if err = errors.Join(unread, err); err != nil {
+		return err
+	}
+	certificate, err := tls.X509KeyPair(certificates, key)
+	if err == nil {
+		c.current.Store(&certificate)
+	}
+	return err
+}
+
+func (c *serverCertificate) follow(ctx context.Context, hangups <-chan os.Signal, log *slog.Logger) {
+	for {
+		asked, before := false, c.current.Load().Certificate
+		select {
+		case <-ctx.Done():
+			return
+		case _, asked = <-hangups:
+		case <-time.After(renewalCheck):
+		}
+		if err := c.load(); err != nil {
+			log.Error("cannot load the TLS certificate, so the earlier one stays in use", "error", err)
+		} else if asked || !slices.EqualFunc(before, c.current.Load().Certificate, bytes.Equal) {
+			log.Info("loaded the TLS certificate again", "expires", c.expiry())
+		}
+	}
 }

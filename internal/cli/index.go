@@ -37,6 +37,7 @@ type indexCommand struct {
 	Accounts []chain.Address `xor:"scope" placeholder:"ADDRESS" help:"Hold only these accounts' payments (default: all)."`
 	Share    *share          `xor:"scope" placeholder:"I/N" help:"Hold only share I of N of all accounts, counted from 0."`
 	clientFlags
+	tlsFlags
 
 	TokenFile       string          `default:"kestrel-index.token" placeholder:"FILE" help:"The operator's token, which may read every account and manage every webhook. It is made if it is missing (default: ${default})."`
 	Access          string          `placeholder:"FILE" help:"Serve only the operator and the holders of the tokens that this file lists, each for its own accounts; see 'kestrel token new'. It is read again when it changes."`
@@ -75,16 +76,21 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		}
 	}
 	log := (&nodeFlags{LogFormat: c.LogFormat, LogLevel: c.LogLevel}).logger()
+	secure, metrics, err := c.serving(ctx, log)
+	if err != nil {
+		return err
+	}
 	listener, err := listenOn(ctx, c.Listen)
 	if err != nil {
 		return err
 	}
-	log.Info("serving", "url", "http://"+listener.Addr().String(), "build", version.Current().String(), "queries_need_a_token", holders != nil)
+	scheme := map[bool]string{false: "http://", true: "https://"}[c.secure()]
+	log.Info("serving", "url", scheme+listener.Addr().String(), "build", version.Current().String(), "queries_need_a_token", holders != nil)
 	err = index.Run(ctx, index.Config{
 		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ParentURLs: c.ParentNode, ChainID: c.ChainID, TLS: trust, Token: nodeToken},
 		Database: database.Config{Source: c.Database},
 		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast,
-		ConflictFile: c.conflictFile(), Listener: listener, Token: token, Access: holders, Explorer: web.Explorer, Log: log,
+		ConflictFile: c.conflictFile(), Listener: secure(listener), Collectors: metrics, Token: token, Access: holders, Explorer: web.Explorer, Log: log,
 		Guard: guard, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
 	})
 	if _, ok := errors.AsType[index.SettingsError](err); ok {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -37,13 +36,12 @@ type nodeFlags struct {
 	Access        string         `placeholder:"FILE" help:"Serve only the holders of the tokens that this file lists; see 'kestrel token new'. It is read again when it changes."`
 	OpenTo        []string       `enum:"clients,followers" placeholder:"WHOM" help:"With --access, also let in clients, or followers, that have no token."`
 	ConfirmRetain time.Duration  `placeholder:"DURATION" help:"Agree to delete all but so much history from a folder that has kept more. Without it, such a start is refused."`
-	TLSCert       string         `name:"tls-cert" placeholder:"FILE" help:"Serve over TLS, with this PEM certificate chain. SIGHUP loads it and its key again."`
-	TLSKey        string         `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
-	LogFormat     string         `default:"text" enum:"text,json" help:"text or json."`
-	LogLevel      slog.Level     `default:"info" help:"debug, info, warn or error."`
-	MetricsListen string         `placeholder:"HOST:PORT" help:"Serve /metrics on this private address, without TLS or tokens, and not beside the API."`
-	DebugListen   string         `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
-	Limits        rpc.Limits     `embed:"" prefix:"limit-" group:"Limits on clients (0 is the default)"`
+	tlsFlags
+	LogFormat     string     `default:"text" enum:"text,json" help:"text or json."`
+	LogLevel      slog.Level `default:"info" help:"debug, info, warn or error."`
+	MetricsListen string     `placeholder:"HOST:PORT" help:"Serve /metrics on this private address, without TLS or tokens, and not beside the API."`
+	DebugListen   string     `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
+	Limits        rpc.Limits `embed:"" prefix:"limit-" group:"Limits on clients (0 is the default)"`
 	retiredFlags
 	// Each plugin is a NodePlugin.
 	kong.Plugins
@@ -108,17 +106,12 @@ func (f *nodeFlags) logger() *slog.Logger {
 	return monitor.NewLogger(os.Stderr, f.LogFormat == "json", f.LogLevel)
 }
 
-func (f *nodeFlags) secure() bool { return f.TLSCert != "" || f.TLSKey != "" }
-
 func (f *nodeFlags) listen(ctx context.Context, s *daemon.Settings) (net.Listener, error) {
-	secure := func(plain net.Listener) net.Listener { return plain }
-	if f.secure() {
-		config, err := renewableCertificate(ctx, f.TLSCert, f.TLSKey, s.Log)
-		if err != nil {
-			return nil, wrongSettings(fmt.Errorf("--tls-cert and --tls-key: %w", err))
-		}
-		secure = func(plain net.Listener) net.Listener { return tls.NewListener(plain, config) }
+	secure, metrics, err := f.serving(ctx, s.Log)
+	if err != nil {
+		return nil, err
 	}
+	s.Collectors = metrics
 	listener, err := listenOn(ctx, f.Listen)
 	if err != nil {
 		return nil, err

@@ -62,7 +62,9 @@ type Config struct {
 	// KeepMessages is how long after its payment a webhook can be replayed. Zero is for ever.
 	KeepMessages time.Duration
 
-	Log *slog.Logger
+	// Collectors are served with the index's own metrics.
+	Collectors []prometheus.Collector
+	Log        *slog.Logger
 }
 
 // A SettingsError says that Run could not begin with its Config.
@@ -88,6 +90,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	fresh := &freshness{laggingAfter: cmp.Or(config.LaggingAfter, laggingAfter), started: steadyNow()}
 	metrics := newMetrics(fresh)
+	metrics.MustRegister(config.Collectors...)
 	follow := &follower{config: config, db: db, scope: scope, freshness: fresh, note: &conflictNote{path: config.ConflictFile, log: config.Log}}
 	defer follow.note.flush()
 	webhooks := webhook.NewDispatcher(webhook.Config{
@@ -106,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.Access != nil {
 		group.Go(func() error { config.Access.Watch(ctx, config.Log); return nil })
 	}
-	group.Go(func() error { return serve(ctx, config.Listener, handler) })
+	group.Go(func() error { return serve(ctx, config.Listener, handler, config.Log) })
 	group.Go(func() error {
 		for !fresh.Health().Ready {
 			if !wait.For(ctx, 10*time.Millisecond) {
@@ -121,9 +124,9 @@ func Run(ctx context.Context, config Config) error {
 	return group.Wait()
 }
 
-func serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+func serve(ctx context.Context, listener net.Listener, handler http.Handler, log *slog.Logger) error {
 	server := &http.Server{
-		Handler: handler, ConnState: httpapi.LimitConnections(),
+		Handler: handler, ConnState: httpapi.LimitConnections(), ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"crypto/tls"
 	"net"
 	"net/http"
 
@@ -19,11 +20,17 @@ var tooMany = append([]byte("HTTP/1.1 503 Service Unavailable\r\nContent-Type: a
 func LimitConnections() func(net.Conn, http.ConnState) {
 	open := &limit.Connections{Max: MostConnections, Few: 1}
 	return func(conn net.Conn, state http.ConnState) {
+		// Writing to a TLS connection, or closing it, could wait for the client.
+		secured, isTLS := conn.(*tls.Conn)
+		if isTLS {
+			conn = secured.NetConn()
+		}
 		switch state {
 		case http.StateNew:
-			// The index speaks plain HTTP, and a new connection has room for the refusal, so nothing here blocks.
 			if evicted, err := open.Admit(conn, limit.Idle); err != nil {
-				_, _ = conn.Write(tooMany)
+				if !isTLS {
+					_, _ = conn.Write(tooMany) // A new connection has room for it.
+				}
 				_ = conn.Close()
 			} else if evicted != nil {
 				_ = evicted.Close()

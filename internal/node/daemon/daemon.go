@@ -41,6 +41,8 @@ type Settings struct {
 	Listener net.Listener
 	// MetricsListener, if not nil, serves the metrics, and Listener then does not.
 	MetricsListener net.Listener
+	// Collectors are served with the node's own metrics.
+	Collectors []prometheus.Collector
 	// Retain is how much history to keep. Zero keeps all.
 	Retain time.Duration
 	// RetainBodies is how long signed sub-blocks are kept. Zero keeps them as long as the history.
@@ -106,6 +108,7 @@ func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemo
 		s.Log.Error("the data folder has lost its latest writes, and counts as an older copy; check the disk, and do not resume a chain from it", "error", err)
 	}
 	d.Metrics = newMetrics(d)
+	d.Metrics.MustRegister(s.Collectors...)
 	return d, nil
 }
 
