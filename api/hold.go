@@ -30,6 +30,8 @@ type HoldStatus struct {
 	Held     chain.Amount `json:"held"`
 	Captured chain.Amount `json:"captured"`
 	Released chain.Amount `json:"released"`
+	// Parts are what others get of the whole Amount. Each capture pays them in proportion.
+	Parts []chain.Part `json:"parts,omitempty"`
 }
 
 func (s *HoldStatus) String() string {

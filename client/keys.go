@@ -13,20 +13,7 @@ import (
 )
 
 // Keys says who can sign for an account, and what its guardian has done.
-type Keys struct {
-	chain.Keyring
-	// Keys includes the first key, unless that has been revoked, and may include expired ones.
-	Keys []chain.AccountKey `json:"keys"`
-	AsOf api.AsOf           `json:"as_of"`
-}
-
-// Find returns the key with an address, if the account has it.
-func (k *Keys) Find(key chain.Address) (chain.AccountKey, bool) {
-	if i := slices.IndexFunc(k.Keys, func(other chain.AccountKey) bool { return other.Key == key }); i >= 0 {
-		return k.Keys[i], true
-	}
-	return chain.AccountKey{}, false
-}
+type Keys = api.Keys
 
 // Keys returns an account's keys at a level. It is a current node's word, as [Client.Balance] is.
 func (c *Client) Keys(ctx context.Context, account chain.Address, level chain.Level) (Keys, error) {

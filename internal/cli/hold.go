@@ -142,5 +142,5 @@ func (h *holdCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	page := api.PaymentPage{Payments: append([]api.IndexedPayment{known.Payment}, known.Steps...), AsOf: known.AsOf}
 	payer := func(*api.IndexedPayment) chain.Address { return known.Payment.Payer }
-	return show(out, h.JSON, known, fmt.Sprintf("The hold is %v.\n%s", known.Payment.Hold, describePage(&page, payer, time.UTC)))
+	return show(out, h.JSON, known, fmt.Sprintf("The hold is %v.\n%s%s", known.Payment.Hold, describeParts(known.Payment.Hold.Parts), describePage(&page, payer, time.UTC)))
 }

@@ -86,6 +86,15 @@ func (f *follower) Balance(ctx context.Context, account chain.Address, level cha
 	return nodes.Balance(ctx, account, level)
 }
 
+// Keys implements httpapi.Follower.
+func (f *follower) Keys(ctx context.Context, account chain.Address, level chain.Level) (api.Keys, error) {
+	nodes := f.nodes.Load()
+	if nodes == nil {
+		return api.Keys{}, client.ErrStale
+	}
+	return nodes.Keys(ctx, account, level)
+}
+
 // run returns an error only if there is no point in trying again.
 func (f *follower) run(ctx context.Context) error {
 	if err := f.persist(ctx, f.prepare); err != nil {

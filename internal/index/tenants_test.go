@@ -93,6 +93,7 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 			},
 			"GET /v1/accounts/{account}/totals":  {{"GET /v1/accounts/" + account + "/totals?from=2027-01-01&to=2027-01-02", 401, 403, 200}},
 			"GET /v1/accounts/{account}/balance": {{"GET /v1/accounts/" + account + "/balance", 401, 403, 200}},
+			"GET /v1/accounts/{account}/keys":    {{"GET /v1/accounts/" + account + "/keys", 401, 403, 200}},
 			"GET /v1/payments":                   {{"GET /v1/payments", 401, 403, 403}},
 			"GET /v1/blocks":                     {{"GET /v1/blocks", 401, 403, 403}},
 			"GET /v1/blocks/{number}":            {{"GET /v1/blocks/2", 401, 403, 403}},

@@ -1,6 +1,7 @@
-// An account's view: its balance, its totals for the last days, and its history with filters.
+// An account's view: its balance, its keys, its totals for the last days, and its history with filters.
 import { count, element, formatAmount, short } from "../js/dom.js";
 import { ask, known } from "./api.js";
+import { keysCard } from "./keys.js";
 import { card, faint, formatTime, fragment, headline, money, mono, pager, paymentTable, table, zone } from "./parts.js";
 
 const daysShown = 7;
@@ -15,7 +16,7 @@ export async function account({ from, to, direction, reference, page }, key) {
     title: `Account ${short(address)}`, moves: !page, live: history.as_of.stale,
     content: [
       headline("Account", mono(address)),
-      ...(await Promise.all([balance(address), totals(address, history.as_of.time ?? Date.now())])),
+      ...(await Promise.all([balance(address), keysCard(address), totals(address, history.as_of.time ?? Date.now())])),
       card("History", faint(`As of block ${count(history.as_of.block)}`), filterForm(address, filters, filtered),
         paymentTable(history.payments, describeNone(filtered, history.as_of), address),
         pager(`account/${address}`, { ...filters, page }, history.next)),

@@ -1,6 +1,7 @@
-// What the explorer says of a change to an account's keys or guardian.
+// What the explorer says of an account's keys and guardian, and of changes to them.
 import { element, formatAmount, link, plural } from "../js/dom.js";
-import { money, mono, time } from "./parts.js";
+import { ask } from "./api.js";
+import { card, facts, money, mono, time } from "./parts.js";
 
 const changes = {
   authorize_key: "A key was authorized.",
@@ -16,15 +17,35 @@ const accountLink = (address) => element("div", {}, mono(link("account", address
 const duration = (seconds) => (seconds % 3600 ? plural(seconds, "second") : plural(seconds / 3600, "hour"));
 const describePeriod = (period) => (period ? ` every ${period === "month" ? period : duration(period)}` : " in all");
 
-export function describeKeyChange({ details, key_change: { key, grant = {}, guardian } }) {
+function describeKey(key, grant) {
   return {
-    Change: changes[details.kind],
     Key: key && mono(key),
     May: grant.rights?.join(", "),
     "Each payment": grant.max_payment && element("span", {}, "Up to ", money(formatAmount(grant.max_payment))),
     Budget: grant.budget && element("span", {}, money(formatAmount(grant.budget)), describePeriod(grant.period)),
     "Only to": grant.payees && element("div", {}, ...grant.payees.map(accountLink)),
     Until: grant.expires && time(1000 * grant.expires),
+  };
+}
+
+// An account with only its first key has no card. Like the balance, this comes from a node and can be missing.
+export async function keysCard(address) {
+  const found = await ask(`accounts/${address}/keys`, { level: "locked" }).catch(() => null);
+  if (!found?.version) return new Text();
+  const { keys, guardian, stopped, recovery_key, recovery_due } = found;
+  const warning = (...words) => element("p", { className: "warn" }, ...words);
+  return card("Keys", "",
+    stopped ? warning(changes.stop_account) : "",
+    recovery_due ? warning("Unless the owner objects, a new key replaces all others at ", time(1000 * recovery_due), ".") : "",
+    facts({ Guardian: guardian && accountLink(guardian.account), Delay: guardian && duration(guardian.delay_seconds), "New key": recovery_key && mono(recovery_key) }),
+    element("details", { id: "keys", open: document.getElementById("keys")?.open }, element("summary", {}, plural(keys.length, "key")),
+      ...keys.map((key) => facts({ ...describeKey(key.key, key), Spent: key.budget && money(formatAmount(key.spent ?? "0")) }))));
+}
+
+export function describeKeyChange({ details, key_change: { key, grant = {}, guardian } }) {
+  return {
+    Change: changes[details.kind],
+    ...describeKey(key, grant),
     Guardian: details.kind === "set_guardian" && (guardian ? accountLink(guardian.account) : "None"),
     Delay: guardian && duration(guardian.delay_seconds),
   };

@@ -93,7 +93,7 @@ export function paymentTable(payments, ifEmpty, account) {
   };
   // The tags come first, so that a long reference cannot push them out of sight.
   const purpose = (payment) => {
-    const tags = [kindOf(payment), payment.hold?.state, refundState(payment)].filter((tag) => tag && tag !== "payment");
+    const tags = [payment.key_change ? payment.details.kind.replace("_", "\u00a0") : kindOf(payment), payment.hold?.state, refundState(payment)].filter((tag) => tag && tag !== "payment");
     const why = payment.outcome === "declined" ? [element("span", { className: "why" }, whyDeclined(payment))] : [];
     return element("span", {}, ...tags.flatMap((tag) => [badge(tag), " "]), reference(payment.reference), ...why);
   };

@@ -151,9 +151,10 @@ function describeParts(postings) {
   return element("div", {}, ...postings.map(({ to, amount }) => element("div", {}, mono(link("account", to)), " gets ", money(formatAmount(amount)))));
 }
 
-function describeHold({ until, held, captured, released }) {
+function describeHold({ until, held, captured, released, parts }) {
   const unlessZero = (amount) => amount !== "0" && money(formatAmount(amount));
-  return { Until: time(1000 * until), "Still held": unlessZero(held), Captured: unlessZero(captured), Released: unlessZero(released) };
+  return { Until: time(1000 * until), "Still held": unlessZero(held), Captured: unlessZero(captured), Released: unlessZero(released),
+    "If all is captured": parts && describeParts(parts.map(({ payee, amount }) => ({ to: payee, amount }))) };
 }
 
 // Anybody can call a payment a refund of any other, so the page says when that claim does not hold.

@@ -315,9 +315,9 @@ test("a split shows each payee's part, and a hold is not shown as paid", async (
   const { receipt: split } = await pay(4, "--amount", "10", "--split", `${key(2)}=1.50`);
   await search(split.id);
   await shows("main", /10.00 XTS.* gets 8.50 XTS.* gets 1.50 XTS/);
-  const { id, payer } = (await pay(4, "--amount", "30", "--hold", "1h")).receipt;
+  const { id, payer } = (await pay(4, "--amount", "30", "--hold", "1h", "--split", `${key(2)}=3`)).receipt;
   await search(id);
-  await shows("main", /^Holdopen.*Still held30.00 XTS.*nobody has been paid/);
+  await shows("main", /^Holdopen.*Still held30.00 XTS.* gets 3.00 XTS.*nobody has been paid/);
   await kestrel("capture", id, "--json", "--amount", "12", "--keep-open", "--reference", "first", "--key", key(1), "--node", devnet.validators.join());
   await shows("main", /Still held18.00 XTSCaptured12.00 XTS.*final$/);
   await search(payer);
@@ -352,6 +352,11 @@ test("an authorization shows its limits, and a payment the key that signed it", 
   await shows("main", /30\.00.* every month/);
   await page.goto(`${devnet.index}/#/payment/${receipt.id}`);
   await shows("main", new RegExp(`Signed by key\\s*${receipt.signer}`));
+  const manage = (...args) => kestrel("key", ...args, "--json", "--node", devnet.validators.join());
+  await manage("guardian", key(1), "--key", key(0));
+  await manage("recover", key(0), key(2), "--key", key(1));
+  await search(receipt.payer);
+  await shows("main", /Unless the owner objects.*2 keys.*Spent1\.00.*recover\saccount/);
 });
 
 test("every view fits a phone", async () => {

@@ -64,7 +64,7 @@ func (v *View) AddHoldStatus(ctx context.Context, payments []api.IndexedPayment,
 }
 
 func openHold(hold *chain.Purchase) *api.HoldStatus {
-	return &api.HoldStatus{State: api.HoldOpen, Until: hold.Sale().HoldUntil, Amount: hold.Total(), Held: hold.Total()}
+	return &api.HoldStatus{State: api.HoldOpen, Until: hold.Sale().HoldUntil, Amount: hold.Total(), Held: hold.Total(), Parts: hold.Sale().Parts}
 }
 
 func takeStep(status *api.HoldStatus, step *chain.Purchase) {

@@ -263,8 +263,25 @@ func (q *queries) awaitBalance(ctx context.Context) error {
 	return nil
 }
 
-// balance is no planner, so that it does not hold a connection to the database while it waits for a node.
 func (q *queries) balance(r *http.Request) (any, error) {
+	return q.askNode(r, "balance", 1, func(ctx context.Context, account chain.Address, level chain.Level) (any, api.AsOf, error) {
+		balance, err := q.Follower.Balance(ctx, account, level)
+		return balance, balance.AsOf, err
+	})
+}
+
+func (q *queries) keys(r *http.Request) (any, error) {
+	return q.askNode(r, "keys", 2, func(ctx context.Context, account chain.Address, level chain.Level) (any, api.AsOf, error) {
+		keys, err := q.Follower.Keys(ctx, account, level)
+		return keys, keys.AsOf, err
+	})
+}
+
+// A nodeQuestion asks a node about an account.
+type nodeQuestion func(context.Context, chain.Address, chain.Level) (answer any, _ api.AsOf, _ error)
+
+// askNode is no planner, so that it does not hold a connection to the database while it waits for so many calls.
+func (q *queries) askNode(r *http.Request, what string, calls int, question nodeQuestion) (any, error) {
 	var account chain.Address
 	ctx, p, level := r.Context(), newParams(r), chain.Locked
 	p.decode("account", &account)
@@ -276,17 +293,19 @@ func (q *queries) balance(r *http.Request) (any, error) {
 	if err := q.checkChainID(ctx, chainID); err != nil {
 		return nil, err
 	}
-	if err := q.awaitBalance(ctx); err != nil {
-		return nil, err
+	for range calls {
+		if err := q.awaitBalance(ctx); err != nil {
+			return nil, err
+		}
 	}
 	asking, cancel := context.WithTimeout(ctx, notBeforePatience)
 	defer cancel()
-	balance, err := q.Follower.Balance(asking, account, level)
+	answer, asOf, err := question(asking, account, level)
 	if err != nil {
-		return nil, failure(api.IndexBehind, "no current node told the index the balance. %s", grantOf(ctx).problem(q.Follower.Health()))
+		return nil, failure(api.IndexBehind, "no current node told the index the %s. %s", what, grantOf(ctx).problem(q.Follower.Health()))
 	}
-	err = q.checkHolds(ctx, balance.AsOf.Position)
-	return balance, cmp.Or(q.checkConflict(r), err)
+	err = q.checkHolds(ctx, asOf.Position)
+	return answer, cmp.Or(q.checkConflict(r), err)
 }
 
 // checkHolds refuses a node's answer unless it is about the index's own chain. A node on a fork also calls itself current.
@@ -295,7 +314,7 @@ func (q *queries) checkHolds(ctx context.Context, partial chain.Position) error 
 	return q.view(ctx, func(ctx context.Context, v *database.View) error {
 		holds, err := v.Holds(ctx, partial)
 		if err == nil && !holds {
-			return failure(api.IndexBehind, "a node gave the balance as of a partial block that the index does not hold. %s", grantOf(ctx).problem(health))
+			return failure(api.IndexBehind, "a node answered as of a partial block that the index does not hold. %s", grantOf(ctx).problem(health))
 		}
 		return err
 	})

@@ -62,6 +62,8 @@ type Follower interface {
 	AwaitRation(context.Context) error
 	// Balance asks a current node, because the database has no balances.
 	Balance(context.Context, chain.Address, chain.Level) (api.Balance, error)
+	// Keys does the same, in up to two calls.
+	Keys(context.Context, chain.Address, chain.Level) (api.Keys, error)
 }
 
 // Config is what the handler needs.
@@ -156,6 +158,7 @@ func routes(config Config) map[string]route {
 		"GET /v1/accounts/{account}/payments": {ask(q.history), public | tenants},
 		"GET /v1/accounts/{account}/totals":   {ask(q.totals), public | tenants},
 		"GET /v1/accounts/{account}/balance":  {plain(q.balance), public | tenants},
+		"GET /v1/accounts/{account}/keys":     {plain(q.keys), public | tenants},
 
 		"GET /v1/payments":                 {ask(q.payments), public},
 		"GET /v1/blocks":                   {ask(q.blocks), public},

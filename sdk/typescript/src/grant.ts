@@ -37,11 +37,15 @@ export function mandate(payee: string, budget: Amount | bigint, period: number |
 }
 
 /** The chain reads zero as no limit, which is the opposite of what a caller would mean by it. */
+const isSeconds = (count: number) => Number.isInteger(count) && count > 0 && count <= 0xffffffff;
+
 function flawOf({ rights, expires, max_payment, budget, period, payees }: Grant<Amount | bigint>): string | undefined {
   if (!Array.isArray(rights) || rights.length === 0 || rights.some((right) => !ALL_RIGHTS.includes(right))) {
     return `a key needs a list of some of the rights ${ALL_RIGHTS.join(", ")}`;
   }
   if ([expires, max_payment, budget, period].some((limit) => Number(limit) === 0)) return "a limit must be above zero";
+  if (expires !== undefined && !isSeconds(expires)) return "expires is in whole seconds since 1970, not milliseconds";
+  if (period !== undefined && period !== "month" && !isSeconds(period)) return 'a period is whole seconds, or "month"';
   if (payees !== undefined && !(Array.isArray(payees) && payees.length > 0 && payees.length <= MAX_PAYEES)) {
     return `a list of payees has 1 to ${MAX_PAYEES}`;
   }

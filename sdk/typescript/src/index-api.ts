@@ -90,6 +90,8 @@ export interface HoldStatus {
   held: Amount;
   captured: Amount;
   released: Amount;
+  /** What others get of the whole amount. Each capture pays them in proportion. */
+  parts?: { payee: Address; amount: Amount }[];
 }
 
 export interface HoldAnswer {
