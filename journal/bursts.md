@@ -99,3 +99,6 @@ Three rules then proved needless:
 | the rush limit: twice a lane's part of the links | Eleven thin and hot kinds had a miss in 77 of 550 runs, against 75. A rush onto forty links of 20 or 50 Mbit/s dropped nothing either way, on four seeds each. |
 
 `busySlack` and `busyBurst` stay: without the first, full links carry 62% of their capacity, and the second has a test that fails.
+
+With all of this, and the other changes since c17d0f70, thirteen kinds on 100 new seeds had a miss in 150 runs against 177, and a drop in 4 against 6. No row was worse beyond its noise.
+One of those drops was new in its kind: seed 7003 of `hot-lane-large` at 6dc650d5, after a proposer began 180 ms late. We have not traced it.

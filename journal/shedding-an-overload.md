@@ -106,3 +106,16 @@ These refusals, and those of a lane in a lasting overload, now come before the l
 At 70,000 a second that validator refused 439,000 sends and carried about 50,000. Its load was starved, so we have no fair figure for the waits.
 
 A returning crowd now also yields to the door's own queue of checks. In simulated runs at twice the capacity, the p99 five seconds after a rush fell from 1,040 ms to 372, as a mean of five seeds, of which three did not change.
+
+## The idle seconds after a rush were the load's
+
+Three validators with one core each were offered 76,000 a second for 15 s, about twice their capacity, on a quiet machine with 32 cores. Afterwards they stood idle for seconds while a crowd waited.
+The load swept all waiting purchases on one goroutine, and then rested as long, so the repeats came in clumps. It now sweeps on several, and sends as it goes. The nodes are the same in both rows.
+
+| the load | final a second: early in the rush, then at its end and after | never paid, thousands | sends `expired`, thousands |
+|---|---|---|---|
+| one sweep | 21,500, 17,100 / 26,500, 15,600 / 28,800, 16,900 | 730 / 663 / 602 | 82 / 64 / 36 |
+| several | 34,300, 47,100 / 43,400, 44,500 / 45,000, 43,200 | 305 / 226 / 256 | 24 / 30 / 4 |
+
+In the second row nothing was dropped, and 4 / 1 / 0 sends were told `cut_off`. The worst 3 s carried only half to two thirds of the best, since each core also refused about 40,000 sends a second.
+New purchases had a median of 240 to 660 ms for 6 s after the rush, while the crowd was served. In both rows an overloaded lane refused expired purchases before their signature check, which we did not time alone.
