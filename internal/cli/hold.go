@@ -30,36 +30,26 @@ const holdExitCodes = `Exit codes: 0 done, now or earlier; 2 refused; 3 declined
 type holdCall func(context.Context, *client.Client, client.Signer, *client.Index) (client.Receipt, error)
 
 func (f *holdFlags) run(ctx context.Context, out io.Writer, call holdCall) error {
-	outliveOutput()
-	key, err := f.signer(f.Key)
-	if err != nil {
-		return err
-	}
 	index, err := f.openIndex(f.ChainID, &f.caFlags)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
-	defer cancel()
-	c, err := f.connect(ctx)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	// The exit code speaks of the money, so a failure to print must not change it.
-	switch receipt, err := call(ctx, c, key, index); {
-	case err == nil:
-		_ = show(out, f.JSON, receipt, describeStep(&receipt))
-	case errors.Is(err, client.ErrCapturedBefore):
-		_ = show(out, f.JSON, payReport{Outcome: "paid"}, "Nothing more was taken: "+err.Error()+"\n")
-	case errors.Is(err, client.ErrCaptureRefused):
-		return exitError{f.suggestFrom(err), exitUsage}
-	case errors.Is(err, client.ErrHoldClosed):
-		return exitError{err, exitDeclined}
-	default:
-		return explainRefund(err)
-	}
-	return nil
+	return f.withSigner(ctx, f.Key, &f.clientFlags, f.Timeout, func(ctx context.Context, c *client.Client, key client.Signer) error {
+		// The exit code speaks of the money, so a failure to print must not change it.
+		switch receipt, err := call(ctx, c, key, index); {
+		case err == nil:
+			_ = show(out, f.JSON, receipt, describeStep(&receipt))
+		case errors.Is(err, client.ErrCapturedBefore):
+			_ = show(out, f.JSON, payReport{Outcome: "paid"}, "Nothing more was taken: "+err.Error()+"\n")
+		case errors.Is(err, client.ErrCaptureRefused):
+			return exitError{f.suggestFrom(err), exitUsage}
+		case errors.Is(err, client.ErrHoldClosed):
+			return exitError{err, exitDeclined}
+		default:
+			return explainRefund(err)
+		}
+		return nil
+	})
 }
 
 func describeStep(r *client.Receipt) string {

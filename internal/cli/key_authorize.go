@@ -48,28 +48,18 @@ type keyChanger func(context.Context, *client.Client, client.Signer, chain.Level
 
 // change makes the change, and prints the account's keys as it leaves them.
 func (f *keyChangeFlags) change(ctx context.Context, out io.Writer, changer keyChanger) error {
-	outliveOutput()
-	signer, err := f.signer(f.Key)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
-	defer cancel()
-	c, err := f.connect(ctx)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	receipt, err := changer(ctx, c, signer, chain.Level(f.Wait))
-	if err != nil {
-		return explainKeyChange(f.suggestFrom(err))
-	}
-	text := fmt.Sprintf("Done in block %d (%v): %s\n", receipt.Block, receipt.Level, receipt.KeyChange().Describe())
-	if keys, err := c.Keys(ctx, receipt.Payee, receipt.Level); err == nil {
-		text += "\n" + describeKeys(&keys)
-	}
-	_ = show(out, f.JSON, receipt, text) // The exit code speaks of the change.
-	return nil
+	return f.withSigner(ctx, f.Key, &f.clientFlags, f.Timeout, func(ctx context.Context, c *client.Client, signer client.Signer) error {
+		receipt, err := changer(ctx, c, signer, chain.Level(f.Wait))
+		if err != nil {
+			return explainKeyChange(f.suggestFrom(err))
+		}
+		text := fmt.Sprintf("Done in block %d (%v): %s\n", receipt.Block, receipt.Level, receipt.KeyChange().Describe())
+		if keys, err := c.Keys(ctx, receipt.Payee, receipt.Level); err == nil {
+			text += "\n" + describeKeys(&keys)
+		}
+		_ = show(out, f.JSON, receipt, text) // The exit code speaks of the change.
+		return nil
+	})
 }
 
 func explainKeyChange(err error) error {

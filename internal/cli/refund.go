@@ -29,7 +29,7 @@ type refundCommand struct {
 func (*refundCommand) Help() string {
 	return `The same command can be run again at any time, even from two machines at once, and refunds once. It refuses to give back more than was paid. The ledger itself does not enforce that limit, and 'kestrel pay' is not bound by it.
 
-Exit codes: 0 refunded, now or earlier; 2 refused; 3 declined, because the account has too little; after any other, run the same command again.`
+Exit codes: 0 refunded, now or earlier; 2 refused; 3 declined, as for too little money or a freeze; after any other, run the same command again.`
 }
 
 func (r *refundCommand) Validate() error {
@@ -45,34 +45,24 @@ func (r *refundCommand) Validate() error {
 }
 
 func (r *refundCommand) Run(ctx context.Context, out io.Writer) error {
-	outliveOutput()
-	key, err := r.signer(r.Key)
-	if err != nil {
-		return err
-	}
 	index, err := r.openIndex(r.ChainID, &r.caFlags)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
-	defer cancel()
-	c, err := r.connect(ctx)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	refund := client.Refund{Payment: r.Payment, All: r.All, Reference: r.Reference}
-	if r.Amount != nil {
-		refund.Amount = chain.Amount(*r.Amount)
-	}
-	receipt, err := c.Refund(ctx, key, index, refund, chain.Level(r.Wait))
-	if err != nil {
-		return explainRefund(r.suggestFrom(err))
-	}
-	// The exit code speaks of the money, so a failure to print must not change it.
-	_ = show(out, r.JSON, receipt, fmt.Sprintf("Refunded %v to %v as %q, in block %d (%v)\nRefund %v\n",
-		receipt.Amount, receipt.Payee, receipt.Reference, receipt.Block, receipt.Level, receipt.ID))
-	return nil
+	return r.withSigner(ctx, r.Key, &r.clientFlags, r.Timeout, func(ctx context.Context, c *client.Client, key client.Signer) error {
+		refund := client.Refund{Payment: r.Payment, All: r.All, Reference: r.Reference}
+		if r.Amount != nil {
+			refund.Amount = chain.Amount(*r.Amount)
+		}
+		receipt, err := c.Refund(ctx, key, index, refund, chain.Level(r.Wait))
+		if err != nil {
+			return explainRefund(r.suggestFrom(err))
+		}
+		// The exit code speaks of the money, so a failure to print must not change it.
+		_ = show(out, r.JSON, receipt, fmt.Sprintf("Refunded %v to %v as %q, in block %d (%v)\nRefund %v\n",
+			receipt.Amount, receipt.Payee, receipt.Reference, receipt.Block, receipt.Level, receipt.ID))
+		return nil
+	})
 }
 
 func explainRefund(err error) error {

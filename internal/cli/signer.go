@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/client"
@@ -20,6 +22,23 @@ func (f *fromFlag) signer(keyFile string) (client.Signer, error) {
 		return key, err
 	}
 	return client.OnBehalfOf(chain.Address(*f.From), key), nil
+}
+
+// withSigner loads the key, connects, and does a command's work within the timeout.
+func (f *fromFlag) withSigner(ctx context.Context, keyFile string, nodes *clientFlags, timeout time.Duration, work func(context.Context, *client.Client, client.Signer) error) error {
+	outliveOutput()
+	signer, err := f.signer(keyFile)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	c, err := nodes.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return work(ctx, c, signer)
 }
 
 // loadPayerKey reads the file of an Ed25519 or a P-256 key.
