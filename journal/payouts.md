@@ -37,3 +37,21 @@ Three validators, two read nodes, an index and the clients shared three cores. A
 About 82% expired: the one thread asked for and checked receipts while other purchases waited unsent. A first cure bounded the payments in each stage, and paid all in 4.9 s.
 But a stalled node could then hold every place. The queue now only orders the work, 64 steps for each turn of the event loop with sends first, and waits for no node.
 All were paid in 8.5 and 8.9 s, through the validators on those three cores.
+
+## A till beside a payroll
+
+**Problem.** A payout paces itself, but a plain loop over `Pay` does not. Behind a read node with the limits in `deploy/` (5,000 calls a second for one address),
+256 workers used up the rate, and a till at the same address lost every race for what trickled back.
+
+| option | slowest tap | the loop |
+|---|---|---|
+| one rate for the address | 9.2 s and 9.1 s | 312 and 302 a second |
+| each connection may overdraw a fiftieth of the rate, and all together a tenth | 0.47 s | 256 a second |
+
+These are single runs of 18 s over TLS, with eight nodes, an index and the clients on four cores of a busy machine.
+
+**Choice.** The overdraft. It is looked at only for a call that would be refused, so other calls pay nothing for it. What is overdrawn also counts against the address,
+so the busy connection waits for it. Fair queues for each connection were not built: they would add a lock to every call.
+
+**Not solved.** Five or more greedy connections can use up the overdraft too. And the loop stays slow, because each payment asks for a proof, which counts as 4 calls, or as 50 once it is late.
+A payout proves all its rows at once, and paid 10,000 in 8.6 s through the same node, with a slowest tap of 212 ms.

@@ -49,8 +49,8 @@ type call struct {
 	waited bool
 	// paid is what it has cost its source so far.
 	paid int
-	// assured is as limit.Class.Take has said.
-	assured bool
+	// assured is as limit.Class.Take has said. overdrawn says that only its caller's overdraft has let it in.
+	assured, overdrawn bool
 	// answered, if set, runs once the answer has been handed to the connection.
 	answered func()
 }
@@ -167,10 +167,8 @@ func (r *request) parse(message []byte) *api.Error {
 }
 
 func (c *call) admit(m method, known bool, inFlight int64) *api.Error {
-	source := c.caller.source
-	var withinRate bool
-	switch c.assured, withinRate = c.rateClass().Take(c.cost(m.costAt(source.limits.rate))); {
-	case !withinRate:
+	switch {
+	case !c.take(c.cost(m.costAt(c.caller.source.limits.rate))):
 		return c.overRate()
 	case !known:
 		return api.Errorf(api.CodeNoMethod, "there is no method %.64q", c.Method)
@@ -209,8 +207,23 @@ func (c *call) overRate() *api.Error {
 	return c.caller.source.rateLimited(c.rateClass().Delay())
 }
 
+// take pays a call's first cost, and reports whether it may begin.
+func (c *call) take(cost int) (admitted bool) {
+	if c.assured, admitted = c.rateClass().Take(cost); admitted || !c.caller.overdraft.Take(cost) {
+		return admitted
+	}
+	c.assured, c.overdrawn = true, true
+	c.rateClass().Spend(cost, c.assured) // The busy connections wait for it.
+	return true
+}
+
 // charge adds to the cost of a call that has been admitted. The source's later calls wait for it.
-func (c *call) charge(cost int) { c.rateClass().Spend(c.cost(cost), c.assured) }
+func (c *call) charge(cost int) {
+	cost = c.cost(cost)
+	if c.rateClass().Spend(cost, c.assured); c.overdrawn {
+		c.caller.overdraft.Spend(cost)
+	}
+}
 
 func (c *call) isSend() bool {
 	return c.Method == api.MethodSend || strings.HasPrefix(c.Method, sendTransfer)

@@ -24,8 +24,9 @@ const (
 
 // A caller is one connection, HTTP or WebSocket, or one request on it that came with a token.
 type caller struct {
-	conn   net.Conn
-	source *source
+	conn      net.Conn
+	source    *source
+	overdraft limit.Overdraft
 	// backlogs is its share of its source's. serving is the caller of a connection's latest request.
 	backlogs socket.Budget
 	serving  atomic.Pointer[caller]
@@ -50,7 +51,7 @@ type caller struct {
 }
 
 func newCaller(conn net.Conn, from *source) *caller {
-	c := &caller{conn: conn, source: from, backlogs: socket.Budget{Whole: &from.backlogs}, probation: from.badSignatures.NewProbation()}
+	c := &caller{conn: conn, source: from, overdraft: from.overdrafts.Open(), backlogs: socket.Budget{Whole: &from.backlogs}, probation: from.badSignatures.NewProbation()}
 	c.held.Whole, c.held.Spared = &c.backlogs, socket.Allowance
 	return c
 }

@@ -29,6 +29,7 @@ type source struct {
 	limits sourceLimits
 	// sends pays for the calls that send a payment, and questions for all others. A wallet needs both to make a payment.
 	sends, questions *limit.Class
+	overdrafts       limit.Overdrafts
 	// waste pays for the calls that are unreadable or over the rate, which cost the node something too. kibibytes pays for parsing large messages.
 	waste, kibibytes *limit.Bucket
 	badSignatures    *limit.Offences
@@ -58,7 +59,7 @@ func newSource(l sourceLimits, backlogs *socket.Budget) *source {
 	calls := limit.NewBucket(l.rate)
 	return &source{
 		backlogs: socket.Budget{Whole: backlogs},
-		limits:   l, questions: limit.NewClass(calls), sends: limit.NewClass(calls),
+		limits:   l, questions: limit.NewClass(calls), sends: limit.NewClass(calls), overdrafts: limit.NewOverdrafts(l.rate),
 		waste: limit.NewBucket(max(l.rate, leastWaste)), kibibytes: limit.NewBucket(max(l.rate, leastKibibytes)),
 		turns: limit.NewTurns(fewConnections), serving: limit.PerProcessors(2), blocks: limit.PerProcessors(2),
 		largeRequests: make(limit.Semaphore, mostLargeRequestsOfOne), spareRequest: make(limit.Semaphore, 1),
