@@ -130,7 +130,7 @@ func (o *operators) draft() {
 		return
 	}
 	c, edits := o.newChange(), 1
-	if w.weather == stormy {
+	if w.weather == stormy && !w.smallChanges {
 		edits = pick(w.dice, 1, 1, 2, w.size)
 	}
 	set := c.newDecision()

@@ -220,7 +220,6 @@ func (rs *restarts) draft(reach []*validator, removed []*validator) *restart {
 
 // aimAtChange sets a trap that stalls the chain when a change ends its epoch or begins the next, and has a restart drafted.
 func (w *world) aimAtChange() {
-	w.restarts.skip = 7 // as the command does. The record tells committees apart by their epochs.
 	if w.operators.changing() && w.chance(0.3) {
 		w.strike((*world).stall, pick(w.dice, w.validators...))
 	} else {
