@@ -71,6 +71,16 @@ func (w *world) signRestart(_ *validator, _ time.Duration) {
 	}
 }
 
+// submitLate has the operators draft a restart, and submit it when the chain is likely to have moved on.
+func (w *world) submitLate() {
+	if w.now+time.Second >= w.healAt {
+		return
+	}
+	if r := w.restarts.draft(w.validators, nil); r != nil {
+		w.after(w.between(200*ms, time.Second), func() { w.restarts.submit(r, w.validators) })
+	}
+}
+
 // stall stops the chain for a while, and has the operators draft a restart meanwhile.
 func (w *world) stall(first *validator, lasts time.Duration) {
 	if lasts = max(lasts, 500*ms); w.now+lasts < w.healAt {
