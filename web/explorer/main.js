@@ -13,6 +13,8 @@ const status = new StatusLine();
 // The view on show, or null while another is on its way.
 let shown = null;
 let visits = 0;
+// The latest visit during which the person typed, or moved the focus.
+let activeIn = 0;
 let loadedAt = 0;
 
 async function load() {
@@ -41,8 +43,8 @@ async function navigate() {
   main.replaceChildren();
   show(view);
   scrollTo(0, 0);
-  // The link that led here has gone, so give the keyboard and a screen reader a place to start.
-  if (visit > 1) main.focus({ preventScroll: true });
+  // The link that led here has gone, so give the keyboard and a screen reader a place to start, unless they have found one.
+  if (visit > 1 && (activeIn !== visit || document.activeElement === document.body)) main.focus({ preventScroll: true });
 }
 
 function show(view) {
@@ -86,6 +88,7 @@ byId("search").onsubmit = (event) => {
   event.preventDefault();
   location.hash = searchLink(event.target.query.value.trim(), /account[/=](0x[0-9a-f]{40})/i.exec(location.hash)?.[1]);
 };
+for (const type of ["focusin", "input"]) addEventListener(type, () => (activeIn = visits));
 showZone();
 Object.assign(byId("forget"), { hidden: !hasToken(), onclick: () => useToken("") });
 repeat(tickMillis, () => status.show(shown, isHeld()));

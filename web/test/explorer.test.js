@@ -243,6 +243,19 @@ test("search takes any text for a reference, even a number", async () => {
   await shows("td.reference", "order 17");
 });
 
+test("a view that arrives late does not interrupt a search", async () => {
+  let release;
+  const asked = new Promise((resolve) => (release = resolve));
+  await page.route(/v1\/blocks\/1(\?|$)/, (route) => release(route), { times: 1 });
+  await page.goto(`${devnet.index}/#/block/1`);
+  const route = await asked;
+  await page.fill("#search input", "half typ");
+  await route.continue();
+  await shows("h1", "Block");
+  await page.keyboard.type("ed");
+  assert.equal(await page.inputValue("#search input"), "half typed");
+});
+
 test("an older till's request that two accounts paid shows both payments", async () => {
   const uri = execFileSync(process.env.KESTREL, ["request", "--node", devnet.validators[0], "--to", key(1), "--amount", "4"], { encoding: "utf8" })
     .trim().replace("salt=0x6b", "salt=0x01"); // Without its mark, the ledger does not guard it.
