@@ -110,16 +110,27 @@ const (
 	mostRowsOpen = 512
 	// rowAttempts is how often a row may expire before the run stops.
 	rowAttempts = 3
+	// lastWave has all the higher ranks too, since each wave waits for a lock.
+	lastWave = 32
 )
 
-// payAll sends no more rows once one has failed, but waits for those on their way.
-func (r *payoutRun) payAll(ctx context.Context) error {
+// payAll pays one rank after another. Another run, with a row more or less, may give an amount another rank.
+// One of the two then finds a lower rank paid with the wrong amount, and stops before it can pay that again.
+func (r *payoutRun) payAll(ctx context.Context) (err error) {
 	perSecond := cmp.Or(r.Rate, DefaultPayoutRate)
 	pace := rate.NewLimiter(rate.Limit(perSecond), 1+perSecond/50)
+	for wave := uint32(0); wave <= lastWave && err == nil; wave++ {
+		err = r.payWave(ctx, pace, wave)
+	}
+	return err
+}
+
+// payWave sends no more rows once one has failed, but waits for those on their way.
+func (r *payoutRun) payWave(ctx context.Context, pace *rate.Limiter, wave uint32) error {
 	rows, sending := errgroup.WithContext(ctx)
 	rows.SetLimit(mostRowsOpen)
 	for i := range r.Rows {
-		if r.results[i].State == RowUnpaid && sending.Err() == nil && wait.For(sending, pace.Reserve().Delay()) {
+		if min(r.names[i].Rank, lastWave) == wave && r.results[i].State == RowUnpaid && sending.Err() == nil && wait.For(sending, pace.Reserve().Delay()) {
 			rows.Go(func() error { return r.payRow(ctx, i) })
 		}
 	}

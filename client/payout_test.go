@@ -190,3 +190,17 @@ func TestAPayoutNamesTheSamePaymentsInASuccessor(t *testing.T) {
 		run(c, 3)
 	})
 }
+
+func TestARowThatIsAddedWhileAnotherRunIsPayingMakesNoneBePaidTwice(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, payee := startForgetful(t, 1000, rpc.Limits{}), chain.Address{2}
+		rows := append(payroll().Rows[:40], client.PayoutRow{Payee: payee, Amount: 10}, client.PayoutRow{Payee: payee, Amount: 5})
+		var slow sync.WaitGroup
+		slow.Go(func() { _, _ = f.payOut(client.Payout{ID: "May", Rows: rows, Rate: 20}) }) // It stops where the two differ.
+		_, _ = f.payOut(client.Payout{ID: "May", Rows: rows[:41]})
+		slow.Wait()
+		_, err := f.payOut(client.Payout{ID: "May", Rows: rows})
+		equal(t, f.has(payee), 15)
+		must(t, err)
+	})
+}

@@ -69,7 +69,11 @@ const PAYOUTS_SINCE = 3;
 /** How many rows may be on their way at once, and how often one may expire before the run stops. */
 const [MOST_OPEN, ATTEMPTS] = [512, 3];
 
+/** It has all the higher ranks too, since each wave waits for a lock. */
+const LAST_WAVE = 32;
+
 interface Name {
+  rank: number;
   details: Uint8Array;
   /** That of its record. */
   key: Hex;
@@ -158,7 +162,7 @@ export class PayoutRun {
         next.set(alike, rank + 1);
         const details = join(this.#id, u32(rank));
         const sum = hash(Tag.payoutRow, bytes20(this.#account), bytes20(row.payee), details, text);
-        row.name = { details, key: recordKey(ROW_TABLE, sum.subarray(0, 20)) };
+        row.name = { rank, details, key: recordKey(ROW_TABLE, sum.subarray(0, 20)) };
       } while (taken.has(row.name.key));
     }
   }
@@ -245,9 +249,19 @@ export class PayoutRun {
     this.options.onResult?.(row.index, result);
   }
 
-  /** Sends no more rows once one has failed, but waits for those on their way. */
+  /**
+   * Pays one rank after another. Another run, with a row more or less, may give an amount another rank. One of the two
+   * then finds a lower rank paid with the wrong amount, and stops before it can pay that again.
+   */
   async #payAll(): Promise<void> {
-    const [queue, failures] = [this.#unpaid().values(), [] as unknown[]];
+    const waves: Row[][] = [];
+    for (const row of this.#unpaid()) (waves[Math.min(row.name!.rank, LAST_WAVE)] ??= []).push(row);
+    for (const wave of waves) if (wave) await this.#payWave(wave);
+  }
+
+  /** Sends no more rows once one has failed, but waits for those on their way. */
+  async #payWave(rows: Row[]): Promise<void> {
+    const [queue, failures] = [rows.values(), [] as unknown[]];
     let due = 0;
     const work = async () => {
       for (const row of queue) {

@@ -150,6 +150,13 @@ test("a payout pays each row once, also when it is cut off and then run twice at
   for (const amounts of [[9n], [9n, 5n, 7n], [7n, 9n, 5n]])
     await client.payOut(devnet.key(0), { id: "extras", rows: amounts.map((amount) => ({ payee, amount })) });
   assert.equal((await client.provenBalance(payee)).balance, "221");
+  const rows = [...payout.rows.slice(0, 4), { payee, amount: 10n }, { payee, amount: 5n }];
+  await Promise.allSettled([
+    client.payOut(devnet.key(0), { id: "bonus", rows }, { rate: 4 }),
+    other.payOut(devnet.key(0), { id: "bonus", rows: rows.slice(0, -1) }),
+  ]);
+  await client.payOut(devnet.key(0), { id: "bonus", rows });
+  assert.equal((await client.provenBalance(payee)).balance, "240");
 });
 
 test("a payout that its key or its account could not finish sends nothing", patient, async (t) => {
