@@ -566,3 +566,4 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [The simulator avoided the cases in which final payments had been lost](simulator-avoided-hard-cases.md)
 - [The simulator took a restored permission for a double signature](simulator-restores-the-first-start-permission.md)
 - [Reading a three-minute history back took longer than `act submit` waits](reading-back-outlasts-submit.md)
+- [Tests that could fail by chance](tests-that-failed-by-chance.md)
