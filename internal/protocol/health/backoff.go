@@ -121,8 +121,8 @@ func (f *FlowControl) readLink(w *Work) linkReading {
 		}
 	}
 	most := max(len(locks)/2, len(locks)*3/4-1)
-	// What has waited for our own process is late too.
-	queued := m.own.Lateness > BusyLink && m.Queueing() && f.env.Now-m.stalledAt > sampleLife
+	// What has waited for our own processors is late too.
+	queued := m.own.Lateness > BusyLink && m.Queueing() && f.env.Now-m.stalledAt > sampleLife && w.Unchecked < idleDelay
 	return linkReading{
 		allFull: m.Saturated() && m.LinksBusy() || f.tooManyBackOff(), queue: max(m.queue, m.load.RoundTripRise),
 		late: queued && sortedAt(lateness, most) <= BusyLink/2, headAge: w.HeadAge, locked: sortedAt(locks, most),
