@@ -25,7 +25,8 @@ We counted the bytes that entered the region, by kind. There were three causes, 
 | shops look home after 220 ms | 1,959 / 2,365 / 1,773 | 270 / 242 / 243 |
 | **read nodes do so only after two far neighbours were slow** | 1,799 / 3,398 / 1,660 / 3,407 | 221 / 1,123 / 215 / 228 |
 
-With real processes behind the kernel's `tbf`, at 3,000 a second and 3 Mbit/s, the region's median wait was 140 ms and its longest 1,336. The medians had been 1.0 and 2.6 s.
+With real processes behind the kernel's `tbf`, at 3,000 a second and 3 Mbit/s, the region's median wait was 133 to 344 ms in nine runs, and its longest 0.5 to 3.8 s. The medians had been 1.0 and 2.6 s.
+Sixteen more runs shared five cores with a simulation, and the chain refused up to three fifths of its load. Their medians were 0.5 to 5.1 s. A validator whose processors are behind does not blame its link.
 
 The shops' rule also helps when 19 validators are cut off with the proposer. One seed's worst second fell from 2,258 to 628, in a step that took in other changes too. Two more seeds gave 735 and 766.
 
