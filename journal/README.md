@@ -105,6 +105,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [account-keys](account-keys.md) | A payment without authority is void, the header commits to signers, and only what gives authority names a version. |
 | [index-exactly-once](index-exactly-once.md) | One transaction holds the index's rows, its webhooks and its cursor, and every failure is handled as a crash. |
 | [sqlite-checkpoints](sqlite-checkpoints.md) | A second connection copies SQLite's log into the database, so that no commit holds up the webhooks. |
+| [ordinary-set-ups](ordinary-set-ups.md) | Switchovers, proxies, mounted secrets, slow webhook endpoints and balances at a recent block. |
 | [shops-at-one-index](shops-at-one-index.md) | Tokens keep each shop to its own accounts, a new route is closed by default, and the index says why it does not follow. |
 | [saying-no-more-than-is-known](saying-no-more-than-is-known.md) | Commands and pages deny only what they have looked for, and webhooks end with their token. |
 | [zero-address](zero-address.md) | The door refuses a payment to the zero address, and the ledger voids it. |
