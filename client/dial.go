@@ -74,6 +74,7 @@ func closeLosers(greetings <-chan greeting, count int) {
 }
 
 // greetPatiently repeats greet for as long as the node, or a proxy before it, says to try later.
+// A first greeting that meets silence is repeated too, since a balancer may have chosen a dead server.
 func (p *pool) greetPatiently(ctx context.Context, node int, putOff func()) (*link, error) {
 	giveUp, limited := ctx.Deadline()
 	if !limited {
@@ -81,7 +82,9 @@ func (p *pool) greetPatiently(ctx context.Context, node int, putOff func()) (*li
 	}
 	for refusals := 0; ; refusals++ {
 		l, err := p.greet(ctx, node, putOff)
-		if !saysLater(err) {
+		if refusals == 0 && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			continue
+		} else if !saysLater(err) {
 			return l, err
 		}
 		putOff()

@@ -1,15 +1,18 @@
 package client_test
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kestrel/client"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/transport/socket"
 )
 
@@ -51,4 +54,21 @@ func TestNodesAreReachedThroughTheEnvironmentsProxy(t *testing.T) {
 			t.Errorf("as %q: got %v, want %q", user, err, want)
 		}
 	}
+}
+
+func TestConnectGetsPastABalancersDeadServer(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		var dials atomic.Int64
+		balancer := func(ctx context.Context, network, address string) (net.Conn, error) {
+			if dials.Add(1) == 1 {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return f.DialContext(ctx, network, address)
+		}
+		c, err := client.Connect(f.ctx, client.Config{DialContext: balancer, URLs: f.URLs()})
+		must(t, err)
+		c.Close()
+	})
 }

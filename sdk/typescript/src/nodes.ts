@@ -1,7 +1,7 @@
 import { Advisor } from "./advisor.js";
 import type { Anchor, Block, Certificate, EndProof, EpochProof, Genesis, Hex, Status } from "./api.js";
 import { ChainClock, readDeviceClocks } from "./clock.js";
-import { Connection } from "./connection.js";
+import { Connection, Silence } from "./connection.js";
 import { RecentDeclines } from "./declines.js";
 import { PayQueue } from "./pay-queue.js";
 import { endOf, lineage, reviewEnd, takeSuccessor, verifyEnd } from "./ending.js";
@@ -206,6 +206,7 @@ export class Nodes {
       try {
         return await this.#greet(node, putOff, signal);
       } catch (failure) {
+        if (refusals === 0 && failure instanceof Silence && !signal.aborted) continue; // A balancer may choose better.
         if (!(failure instanceof RpcError && failure.retry === "later")) throw failure;
         putOff();
         const pause = spread(Math.max(doubled(hintOf(failure), refusals), hintOf(failure)));

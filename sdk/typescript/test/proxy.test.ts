@@ -5,6 +5,7 @@ import net from "node:net";
 import { test } from "node:test";
 import { Connection } from "../src/connection.js";
 import { RpcError } from "../src/errors.js";
+import { Client } from "../src/index.js";
 
 test("a node is reached through the process's proxy, whose Retry-After may be a date", async (t) => {
   const proxy = http.createServer((_, response) => {
@@ -23,4 +24,13 @@ test("a node is reached through the process's proxy, whose Retry-After may be a 
   const refusal = await new Connection("http://node.invalid").opened(60_000).catch((error: unknown) => error);
   assert.ok(refusal instanceof RpcError, `${refusal}`);
   assert.ok(refusal.retryAfterMs! > 3_000_000);
+});
+
+test("connecting gets past a balancer's dead server", async (t) => {
+  let requests = 0;
+  const balancer = http.createServer((_, response) => ++requests > 1 && response.writeHead(418).end());
+  await once(balancer.listen(0, "127.0.0.1"), "listening");
+  t.after(() => balancer.close());
+  const url = `http://127.0.0.1:${(balancer.address() as net.AddressInfo).port}`;
+  await assert.rejects(Client.connect({ urls: [url] }), /response: 418/);
 });
