@@ -9,9 +9,11 @@ import (
 	"testing"
 
 	"kestrel/chain"
+	"kestrel/client"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/table"
 )
 
 func inLatestProtocol(t *testing.T, test func(*testing.T, *wallet)) {
@@ -45,6 +47,17 @@ func TestAPayoutFromASpreadsheet(t *testing.T) {
 		}
 		w.expect(fmt.Sprint("balance ", chain.Address{7}), 0, `100.00`)
 	})
+}
+
+func TestAPayoutsSummarySaysWhyRowsWereDeclined(t *testing.T) {
+	declined := client.RowResult{State: client.RowDeclined, Reason: chain.StorageReserve}
+	report := newPayoutReport(&payoutCommand{}, make([]table.Row, 3), []client.RowResult{declined, {State: client.RowPaid}, declined})
+	for asJSON, want := range map[bool]string{false: "2 declined, because the payer must keep more", true: `"declines":{"storage_reserve":2}`} {
+		var out strings.Builder
+		if err := show(&out, asJSON, report, report.String()); err != nil || !strings.Contains(out.String(), want) {
+			t.Errorf("got %s and %v, want %s", &out, err, want)
+		}
+	}
 }
 
 func TestTipsAndOpenAmounts(t *testing.T) {
