@@ -329,6 +329,7 @@ var loadPlants = map[Weather][]plant{
 	thinLinks: {
 		{"a validator that calls itself current for a second too long", "calls itself current", []edit{
 			{"internal/protocol/consensus/view.go", "final+finalFreshFor)", "final+finalFreshFor) + time.Second"},
+			{"internal/protocol/consensus/view.go", " && !c.health.Flow.BacksOff()", ""},
 		}},
 	},
 	relayedLane: {
