@@ -95,9 +95,6 @@ func (m *model) decideSigned(r wire.Receipt, legs []wire.Leg, slot uint64) (outc
 	if !known || key.Expires-1 < now || key.Rights&right == 0 && !resigns || ring.stopped && (right != wire.MayManage || !key.isOwner()) {
 		return "void", ""
 	}
-	if isChange {
-		return m.changeKeys(r, key, now)
-	}
 	spending := m.spending(r, legs, slot)
 	total := wire.Total(spending)
 	if slices.ContainsFunc(spending, func(leg wire.Leg) bool { return leg.Amount > 0 && key.bars(leg.To) }) ||
@@ -105,7 +102,12 @@ func (m *model) decideSigned(r wire.Receipt, legs []wire.Leg, slot uint64) (outc
 		key.MaxPayment > 0 && total > key.MaxPayment || key.Budget > 0 && total > key.Budget-min(key.spent, key.Budget) {
 		return "void", ""
 	}
-	if outcome, reason = m.decideOnce(r, legs, slot); outcome == "paid" && key.Budget > 0 {
+	if isChange {
+		outcome, reason = m.changeKeys(r, key, now)
+	} else {
+		outcome, reason = m.decideOnce(r, legs, slot)
+	}
+	if outcome == "paid" && key.Budget > 0 && !resigns {
 		key.spent += total
 		m.recordKey(r.Payer, address, key)
 		ring.keys[address], m.keyrings[r.Payer] = key, append(m.keyrings[r.Payer], ring)

@@ -167,8 +167,6 @@ func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, e *Effect) bool
 		return false
 	case ring.Stopped && (right != mayManage || !signer.isOwner()):
 		return false
-	case right >= mayManage:
-		return l.keyring(p.Payee, slot).change(readKeyChange(p), signer, e)
 	}
 	var total uint64
 	for _, each := range l.spending(p, slot, kind, e) {
@@ -188,7 +186,7 @@ func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, e *Effect) bool
 		ring.putKey(address, signer, e)
 		e.rest.hasBudget = true
 	}
-	return true
+	return right < mayManage || l.keyring(p.Payee, slot).change(readKeyChange(p), signer, e)
 }
 
 // spending returns what counts against the limits of the key that signed.

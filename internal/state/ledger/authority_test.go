@@ -99,3 +99,26 @@ func TestAGuardianCannotFendOffItsRemovalWithOtherChanges(t *testing.T) {
 	s.change(guardian.Account, account, chain.KeyChange{Action: chain.StopAccount}).Outcome = chain.Void
 	s.verify(t, new(chain.Governance))
 }
+
+func TestAChangeOfKeysRewritesTheRecordOfASignerWithABudget(t *testing.T) {
+	var s story
+	ward, guardian, watch := address(1), address(2), address(4)
+	grant := chain.Grant{Rights: chain.MayGuard, Budget: 5, Period: 3}
+	s.change(ward, ward, chain.KeyChange{Action: chain.SetGuardian, Guardian: chain.Guardian{Account: guardian, DelaySeconds: 9}})
+	s.change(guardian, guardian, chain.KeyChange{Action: chain.AuthorizeKey, Key: watch, Grant: grant})
+	s.change(guardian, ward, chain.KeyChange{Action: chain.StopAccount}).Signer = watch
+	s.change(guardian, guardian, chain.KeyChange{Action: chain.RevokeKey, Key: watch}).Signer = watch
+
+	w := newTwins(opening(3), 0, 0, 0)
+	for _, r := range s {
+		m := w.next(2 * chain.Slot(grant.Period))
+		p := chain.Payment{Purchase: r.Purchase, Signer: r.Signer}
+		p.Expiry = m.slot.Second() + 5
+		p.ID = p.Purchase.ID(p.Chain)
+		if w.run(t, m, 1, func() chain.Payment { return p }); !m.used[p.ID] {
+			t.Fatalf("the %s is void", p.Details.Kind().Name)
+		}
+		w.finalizeAt(1)
+		w.compareRoots(t)
+	}
+}
