@@ -375,3 +375,25 @@ func TestEveryLaterAccountIsFoundAsTheIndexGrows(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyWithABudgetThatActsAsAGuardianBeginsItsNewPeriod(t *testing.T) {
+	w, guardian, ward, key := newTwins(opening(2), 0, 0, 0), address(1), address(2), address(3)
+	change := func(payer, signer, account chain.Address, change chain.KeyChange) {
+		m := w.next(30)
+		purchase, err := chain.Purchase{Payer: payer, Payee: account, Expiry: m.slot.Second() + 10}.WithKeyChange(change)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.run(t, m, 1, func() chain.Payment {
+			return chain.Payment{Purchase: purchase, Signer: signer, ID: purchase.ID(chain.Hash{})}
+		})
+		w.finalizeAt(1)
+		w.compareRoots(t)
+	}
+	change(guardian, chain.Address{}, guardian, chain.KeyChange{Action: chain.AuthorizeKey, Key: key, Grant: chain.Grant{Rights: chain.MayGuard, Budget: 5, Period: 3}})
+	change(ward, chain.Address{}, ward, chain.KeyChange{Action: chain.SetGuardian, Guardian: chain.Guardian{Account: guardian, DelaySeconds: 1}})
+	change(guardian, key, ward, chain.KeyChange{Action: chain.StopAccount, Version: 1})
+	if w.ledger.Standing(w.layers[0], ward).Flags&chain.NeedsKeyring == 0 {
+		t.Error("the ward was not stopped")
+	}
+}
