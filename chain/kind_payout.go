@@ -1,7 +1,9 @@
 package chain
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -12,19 +14,24 @@ const PayoutLifetime = 35 * 24 * time.Hour
 const (
 	// PayoutTable has a [PayoutState] for each payout that has paid a row, for good.
 	PayoutTable Table = 5
-	// PayoutRowTable has the amount, expiry and salt of each paid row, until its payout closes.
+	// PayoutRowTable has the plan, expiry and salt of each paid row, until its payout closes.
 	PayoutRowTable Table = 6
 )
 
-// The tags of the hashes that name a payout and a row.
+// The tags of the hashes that name a payout, a row and a list of rows.
 const (
-	TagPayout    Tag = 49
-	TagPayoutRow Tag = 50
+	TagPayout     Tag = 49
+	TagPayoutRow  Tag = 50
+	TagPayoutList Tag = 51
 )
 
-const payoutCode, payoutDetailsSize = 16, len(PayoutID{}) + 4
+const (
+	payoutCode        = 16
+	payoutPlanSize    = len(PayoutList{}) + 4
+	payoutDetailsSize = len(PayoutID{}) + 4 + payoutPlanSize
+)
 
-// A payout's row is a purchase that is paid at most once, whatever its expiry and salt. Its details are the payout's id and its rank.
+// A payout's row is a purchase that is paid at most once, whatever its plan, expiry and salt. Its details are the payout's id, its rank and the plan.
 var payoutKind = Kind{
 	Name: "payout", Code: payoutCode, MaxDetails: payoutDetailsSize,
 	WellFormed: func(details string) bool { return len(details) == payoutDetailsSize },
@@ -45,40 +52,69 @@ func PayoutNamed(name string) PayoutID {
 // RecordKey returns the key of the payout's state.
 func (id PayoutID) RecordKey(payer Address) RecordKey { return PayoutTable.Key(payer[:], id[:]) }
 
-// A PayoutRow names one payment of a payout. The amount is no part of it, so a row whose amount is changed is not paid again.
+// A PayoutRow names one payment of a payout.
 type PayoutRow struct {
 	Payout       PayoutID
 	Payer, Payee Address
+	Amount       Amount
 	Reference    string
-	// Rank tells apart the rows that agree in all else. They count from zero, in the order of their amounts.
+	// Rank tells apart the rows that agree in all else. They count from zero.
 	Rank uint32
 }
 
 // RecordKey returns the key of the record that says that the row was paid.
 func (r *PayoutRow) RecordKey() RecordKey {
-	var details [payoutDetailsSize]byte
-	sum := TagPayoutRow.Sum(r.Payer[:], r.Payee[:], r.appendDetails(details[:0]), []byte(r.Reference))
+	var numbers [4 + 8]byte
+	be.PutUint32(numbers[:], r.Rank)
+	be.PutUint64(numbers[4:], uint64(r.Amount))
+	sum := TagPayoutRow.Sum(r.Payer[:], r.Payee[:], r.Payout[:], numbers[:], []byte(r.Reference))
 	return PayoutRowTable.Key(sum[:20])
 }
 
-func (r *PayoutRow) appendDetails(b []byte) []byte {
-	return be.AppendUint32(append(b, r.Payout[:]...), r.Rank)
+// A PayoutList names a set of rows, such as one version of a file.
+type PayoutList [8]byte
+
+// PayoutListOf returns the name of the rows, whatever their order.
+func PayoutListOf(rows []PayoutRow) PayoutList {
+	keys := make([][]byte, len(rows))
+	for i := range rows {
+		keys[i] = rows[i].RecordKey().Bytes()
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	sum := TagPayoutList.Sum(keys...)
+	return PayoutList(sum[:])
+}
+
+// A PayoutPlan is what one run of a payout sets out from. The ledger lets it take over from another list only
+// if it has found every paid row among its own. So whatever runs at once, the paid rows all belong to one list.
+type PayoutPlan struct {
+	List PayoutList
+	// Found is how many of the list's rows were paid when the run began.
+	Found uint32
+}
+
+func (p PayoutPlan) append(b []byte) []byte { return be.AppendUint32(append(b, p.List[:]...), p.Found) }
+
+func readPayoutPlan(f *fields) (p PayoutPlan) {
+	f.fill(p.List[:])
+	p.Found = f.uint32()
+	return p
 }
 
 // Purchase returns an attempt to pay the row.
-func (r *PayoutRow) Purchase(amount Amount, expiry Expiry, salt Salt) (Purchase, error) {
-	plain := Purchase{Payer: r.Payer, Payee: r.Payee, Amount: amount, Reference: r.Reference, Expiry: expiry, Salt: salt}
-	return plain.withDetails(&payoutKind, r.appendDetails(nil))
+func (r *PayoutRow) Purchase(plan PayoutPlan, expiry Expiry, salt Salt) (Purchase, error) {
+	plain := Purchase{Payer: r.Payer, Payee: r.Payee, Amount: r.Amount, Reference: r.Reference, Expiry: expiry, Salt: salt}
+	return plain.withDetails(&payoutKind, plan.append(be.AppendUint32(r.Payout[:], r.Rank)))
 }
 
 // PurchaseIn returns the purchase that paid the row, given its record.
 func (r *PayoutRow) PurchaseIn(record *Record) (Purchase, error) {
 	f := fields{rest: string(record.Value)}
-	amount, expiry, salt := Amount(f.uint64()), Expiry(f.uint32()), Salt{}
+	plan, expiry, salt := readPayoutPlan(&f), Expiry(f.uint32()), Salt{}
 	if f.fill(salt[:]); !f.done() || record.Key != r.RecordKey() {
 		return Purchase{}, fmt.Errorf("%w: the record is not of this row's payment", ErrMalformed)
 	}
-	return r.Purchase(amount, expiry, salt)
+	return r.Purchase(plan, expiry, salt)
 }
 
 // A PayoutState sums up the paid rows of a payout.
@@ -88,24 +124,29 @@ type PayoutState struct {
 	Rows   uint32
 	// Total is the rows' sum, modulo 2^64.
 	Total Amount
+	// List is that of the latest paid row. It has all the others too.
+	List PayoutList
 }
 
 // PayoutStorage returns the size of the records of a payout with so many paid rows.
 func PayoutStorage(rows int) uint64 {
-	const state, row = RecordOverhead + len(Address{}) + len(PayoutID{}) + 4 + 4 + 8, RecordOverhead + 20 + 8 + 4 + len(Salt{})
+	const state, row = RecordOverhead + len(Address{}) + len(PayoutID{}) + 4 + 4 + 8 + len(PayoutList{}), RecordOverhead + 20 + payoutPlanSize + 4 + len(Salt{})
 	return uint64(state + rows*row)
 }
 
 // ReadPayoutState reads a record of [PayoutTable].
 func ReadPayoutState(record *Record) PayoutState {
 	f := fields{rest: string(record.Value)}
-	return PayoutState{Closes: Expiry(f.uint32()), Rows: f.uint32(), Total: Amount(f.uint64())}
+	state := PayoutState{Closes: Expiry(f.uint32()), Rows: f.uint32(), Total: Amount(f.uint64())}
+	f.fill(state.List[:])
+	return state
 }
 
 func executePayoutRow(l Ledger, r *Receipt) (Outcome, Reason) {
-	details, row := fields{rest: r.Details.Data()}, PayoutRow{Payer: r.Payer, Payee: r.Payee, Reference: r.Reference}
+	details, row := fields{rest: r.Details.Data()}, PayoutRow{Payer: r.Payer, Payee: r.Payee, Amount: r.Amount, Reference: r.Reference}
 	details.fill(row.Payout[:])
 	row.Rank = details.uint32()
+	plan := readPayoutPlan(&details)
 
 	now, stateKey, rowKey := l.Place().Slot.Second(), row.Payout.RecordKey(r.Payer), row.RecordKey()
 	state := PayoutState{Closes: now + Expiry(PayoutLifetime/time.Second)}
@@ -118,9 +159,12 @@ func executePayoutRow(l Ledger, r *Receipt) (Outcome, Reason) {
 	if _, paid := l.Record(rowKey); paid {
 		return Declined, AlreadyPaid
 	}
-	value := be.AppendUint32(be.AppendUint64(l.Buffer(), uint64(r.Amount)), uint32(r.Expiry))
+	if plan.List != state.List && plan.Found < state.Rows {
+		return Declined, PayoutChanged
+	}
+	value := be.AppendUint32(plan.append(l.Buffer()), uint32(r.Expiry))
 	l.Put(Record{Key: rowKey, Owner: r.Payer, Deadline: state.Closes, Value: append(value, r.Salt[:]...)})
 	value = be.AppendUint32(be.AppendUint32(l.Buffer(), uint32(state.Closes)), state.Rows+1)
-	l.Put(Record{Key: stateKey, Owner: r.Payer, Value: be.AppendUint64(value, uint64(state.Total+r.Amount))})
+	l.Put(Record{Key: stateKey, Owner: r.Payer, Value: append(be.AppendUint64(value, uint64(state.Total+r.Amount)), plan.List[:]...)})
 	return l.Post()
 }

@@ -28,6 +28,8 @@ const (
 
 	// AlreadyPaid means that another purchase has paid the same request, or the same row of a payout.
 	AlreadyPaid Reason = 14
+	// PayoutChanged means that a row's [PayoutPlan] is out of date.
+	PayoutChanged Reason = 7
 	// StorageReserve occurs only for an account that owns more records than it may have for free: see [ReservesFor].
 	StorageReserve Reason = 15
 )
@@ -43,6 +45,7 @@ var reasons = [...]struct{ name, explanation string }{
 	HoldClosed:        {"hold_closed", "the payee has no such open hold: it was captured or released, has expired, or was never placed"},
 	CaptureMismatch:   {"capture_mismatch", "the capture does not fit its hold: it repeats a reference, takes more than is left, leaves out a part, or is one too many"},
 	AlreadyPaid:       {"already_paid", "it has been paid already"},
+	PayoutChanged:     {"payout_changed", "another run, with other rows, has paid under the payout's id meanwhile"},
 	NotAllowed:        {"not_allowed", "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped"},
 	StorageReserve:    {"storage_reserve", "the payer must keep more in its balance for its holds, keys and paid rows: top it up, or wait until some end"},
 }

@@ -76,9 +76,12 @@ func (s *sample) requestVectors() object {
 		attempt := object{"payer": a.Payer, "extra": a.Extra, "retry": a.Retry, "expiry": a.Expiry, "salt": a.Salt}
 		marked = append(marked, object{"request": r, "uri": r.String(), "request_id": r.ID(), "attempt": attempt, "purchase": purchase, "id": purchase.ID(r.ChainID)})
 	}
-	row := PayoutRow{Payout: PayoutNamed("Gehälter 01"), Payer: s.payer.Public().Address(), Payee: Address{19: 7}, Reference: "café", Rank: 1}
-	purchase, _ := row.Purchase(Unit, s.receipts[1].Expiry, Salt{1, 2, 3})
-	payout := object{"name": "Gehälter 01", "rank": row.Rank, "purchase": purchase, "key": row.Payout.RecordKey(row.Payer), "row_key": row.RecordKey()}
+	row := PayoutRow{Payout: PayoutNamed("Gehälter 01"), Payer: s.payer.Public().Address(), Payee: Address{19: 7}, Amount: Unit, Reference: "café", Rank: 1}
+	twin := row
+	twin.Rank = 0
+	plan := PayoutPlan{List: PayoutListOf([]PayoutRow{twin, row}), Found: 1}
+	purchase, _ := row.Purchase(plan, s.receipts[1].Expiry, Salt{1, 2, 3})
+	payout := object{"name": "Gehälter 01", "rank": row.Rank, "list": Bytes(plan.List[:]), "purchase": purchase, "key": row.Payout.RecordKey(row.Payer), "row_key": row.RecordKey()}
 	return object{"marked": marked, "payout": payout, "valid": valid, "invalid": s.invalidRequests()}
 }
 

@@ -30,7 +30,7 @@ type Payout struct {
 // DefaultPayoutRate takes about 3,000 calls a second, which leaves room for tills under a node's usual limit for one address.
 const DefaultPayoutRate = 1400
 
-// A PayoutRow is one payment. It is known by its payee and its reference, wherever it stands. Equal rows are separate payments.
+// A PayoutRow is one payment. It is known by its payee, amount and reference, wherever it stands. Equal rows are separate payments.
 type PayoutRow struct {
 	Payee     chain.Address
 	Amount    chain.Amount
@@ -66,6 +66,7 @@ var ErrPayoutIncomplete = errors.New("the payout is incomplete")
 
 // PayOut pays each row of a payout that has not been paid, after checking that the account can afford them all, and the key may sign them. The ledger
 // remembers the paid rows, so it is safe to call again after any error or crash, from any machine, and twice at once.
+// If two calls at once have different rows, one of them stops.
 //
 // Without an error, all rows are paid and final, and the validators' keys prove their number and their total.
 // If it returns no results it has sent nothing: see [ErrPayoutClosed], [ErrPayoutChanged], [ErrPayoutFunds], [DeniedError] and [RowError].
@@ -100,6 +101,8 @@ type payoutRun struct {
 	key Signer
 	// names has the ledger's name for each row.
 	names []chain.PayoutRow
+	// planned goes with each row that the run sends.
+	planned chain.PayoutPlan
 
 	mu      sync.Mutex
 	results []RowResult
@@ -110,27 +113,16 @@ const (
 	mostRowsOpen = 512
 	// rowAttempts is how often a row may expire before the run stops.
 	rowAttempts = 3
-	// lastWave has all the higher ranks too, since each wave waits for a lock.
-	lastWave = 32
 )
 
-// payAll pays one rank after another. Another run, with a row more or less, may give an amount another rank.
-// One of the two then finds a lower rank paid with the wrong amount, and stops before it can pay that again.
-func (r *payoutRun) payAll(ctx context.Context) (err error) {
+// payAll sends no more rows once one has failed, but waits for those on their way.
+func (r *payoutRun) payAll(ctx context.Context) error {
 	perSecond := cmp.Or(r.Rate, DefaultPayoutRate)
 	pace := rate.NewLimiter(rate.Limit(perSecond), 1+perSecond/50)
-	for wave := uint32(0); wave <= lastWave && err == nil; wave++ {
-		err = r.payWave(ctx, pace, wave)
-	}
-	return err
-}
-
-// payWave sends no more rows once one has failed, but waits for those on their way.
-func (r *payoutRun) payWave(ctx context.Context, pace *rate.Limiter, wave uint32) error {
 	rows, sending := errgroup.WithContext(ctx)
 	rows.SetLimit(mostRowsOpen)
 	for i := range r.Rows {
-		if min(r.names[i].Rank, lastWave) == wave && r.results[i].State == RowUnpaid && sending.Err() == nil && wait.For(sending, pace.Reserve().Delay()) {
+		if r.results[i].State == RowUnpaid && sending.Err() == nil && wait.For(sending, pace.Reserve().Delay()) {
 			rows.Go(func() error { return r.payRow(ctx, i) })
 		}
 	}
@@ -151,7 +143,7 @@ func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
 	if err != nil {
 		return err
 	}
-	terms, err := r.names[i].Purchase(r.Rows[i].Amount, chain.ExpiryAt(now.Add(chain.DefaultLifetime)), newSalt())
+	terms, err := r.names[i].Purchase(r.planned, chain.ExpiryAt(now.Add(chain.DefaultLifetime)), newSalt())
 	if err != nil {
 		return err
 	}
@@ -166,7 +158,9 @@ func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
 		return r.recall(ctx, i, i+1)
 	case declined:
 		r.note(i, RowResult{State: RowDeclined, ID: p.id, Reason: decline.Receipt.Reason})
-		return nil
+		if decline.Receipt.Reason != chain.PayoutChanged {
+			return nil
+		}
 	case !errors.Is(err, ErrExpired) && !isDenied(err):
 		r.note(i, RowResult{State: RowUndecided, ID: p.id})
 	}

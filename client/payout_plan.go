@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,8 +36,7 @@ func (r *payoutRun) plan(ctx context.Context) error {
 	if err := r.check(); err != nil {
 		return err
 	}
-	r.names, r.results = make([]chain.PayoutRow, len(r.Rows)), slices.Repeat([]RowResult{{State: RowUnpaid}}, len(r.Rows))
-	r.nameUnpaidRows()
+	r.names, r.results = r.nameRows(r.key.Account()), slices.Repeat([]RowResult{{State: RowUnpaid}}, len(r.Rows))
 	means, err := r.meansOf(ctx, r.key)
 	if err != nil {
 		return err
@@ -46,6 +44,8 @@ func (r *payoutRun) plan(ctx context.Context) error {
 	if err := r.recallEarlierRuns(ctx); err != nil {
 		return err
 	}
+	found, _ := r.paid()
+	r.planned = chain.PayoutPlan{List: chain.PayoutListOf(r.names), Found: uint32(found)}
 	return means.cover(r.Rows, r.results)
 }
 
@@ -70,27 +70,13 @@ func (p *Payout) check() error {
 	return nil
 }
 
-// nameUnpaidRows gives them the ranks that no paid row has, by rising amount.
-// So all runs give a row the same name, whatever the rows' order, and however many each has found paid.
-func (r *payoutRun) nameUnpaidRows() {
-	byAmount, taken := make([]int, 0, len(r.Rows)), map[chain.PayoutRow]bool{}
-	for i, result := range r.results {
-		if result.State.IsPaid() {
-			taken[r.names[i]] = true
-		} else {
-			byAmount = append(byAmount, i)
-		}
+func (p *Payout) nameRows(payer chain.Address) []chain.PayoutRow {
+	id, names, seen := chain.PayoutNamed(p.ID), make([]chain.PayoutRow, len(p.Rows)), map[PayoutRow]uint32{}
+	for i, row := range p.Rows {
+		names[i] = chain.PayoutRow{Payout: id, Payer: payer, Payee: row.Payee, Amount: row.Amount, Reference: row.Reference, Rank: seen[row]}
+		seen[row]++
 	}
-	slices.SortStableFunc(byAmount, func(a, b int) int { return cmp.Compare(r.Rows[a].Amount, r.Rows[b].Amount) })
-	first, next := chain.PayoutRow{Payout: chain.PayoutNamed(r.ID), Payer: r.key.Account()}, map[chain.PayoutRow]uint32{}
-	for _, i := range byAmount {
-		first.Payee, first.Reference = r.Rows[i].Payee, r.Rows[i].Reference
-		name := first
-		for name.Rank = next[first]; taken[name]; {
-			name.Rank++
-		}
-		r.names[i], next[first] = name, name.Rank+1
-	}
+	return names
 }
 
 func (r *payoutRun) stateKey() chain.RecordKey { return r.names[0].Payout.RecordKey(r.names[0].Payer) }
@@ -113,39 +99,31 @@ func (r *payoutRun) recallEarlierRuns(ctx context.Context) error {
 		return err
 	}
 	if rows, total := r.paid(); rows < int(state.Rows) {
-		return fmt.Errorf("%w: %d paid rows, for %v, are missing or have another address or reference", ErrPayoutChanged, int(state.Rows)-rows, state.Total-total)
+		return fmt.Errorf("%w: %d paid rows, for %v, are missing or have another address, amount or reference", ErrPayoutChanged, int(state.Rows)-rows, state.Total-total)
 	}
-	r.nameUnpaidRows()
 	return nil
 }
 
-// recall looks up the names of a range of rows. Each that is paid goes to a row with the terms of its payment.
+// recall notes which of a range of rows are paid.
 func (r *payoutRun) recall(ctx context.Context, from, to int) error {
-	names := slices.Clone(r.names[from:to])
-	keys, rowOf, unmatched := make([]chain.RecordKey, len(names)), map[chain.RecordKey]int{}, map[PayoutRow][]int{}
+	keys, rowOf := make([]chain.RecordKey, to-from), map[chain.RecordKey]int{}
 	for i := from; i < to; i++ {
 		key := r.names[i].RecordKey()
-		keys[i-from], rowOf[key], unmatched[r.Rows[i]] = key, i, append(unmatched[r.Rows[i]], i)
+		keys[i-from], rowOf[key] = key, i
 	}
 	found, err := r.Records(ctx, chain.Locked, keys...)
 	if err != nil {
 		return err
 	}
 	for _, record := range found.Records {
-		named, asked := rowOf[record.Key]
+		i, asked := rowOf[record.Key]
 		if !asked {
 			return fmt.Errorf("%w: the node gave a record that was not asked for", chain.ErrProof)
 		}
-		purchase, err := names[named-from].PurchaseIn(&record)
-		row := PayoutRow{purchase.Payee, purchase.Amount, purchase.Reference}
-		if err == nil && len(unmatched[row]) == 0 {
-			err = fmt.Errorf("%w: this one was paid with %v, not %v", ErrPayoutChanged, purchase.Amount, r.Rows[named].Amount)
-		}
+		purchase, err := r.names[i].PurchaseIn(&record)
 		if err != nil {
-			return &RowError{named, err}
+			return &RowError{i, err}
 		}
-		i := unmatched[row][0]
-		r.names[i], unmatched[row] = names[named-from], unmatched[row][1:]
 		r.note(i, RowResult{State: RowAlreadyPaid, ID: purchase.ID(r.chainOfRow(purchase.Expiry))})
 	}
 	return nil

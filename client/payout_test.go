@@ -104,8 +104,8 @@ func TestAPayoutThatCouldPayTwiceOrInPartIsRefused(t *testing.T) {
 
 		// The ledger refuses it too, if a client does not ask first.
 		purchase := f.prepare(1, f.Ahead+chain.DefaultLifetime)
-		row := chain.PayoutRow{Payout: chain.PayoutNamed("January"), Payer: f.Address(0), Payee: chain.Address{1}, Reference: "0"}
-		purchase.Purchase, err = row.Purchase(1, purchase.Expiry, purchase.Salt)
+		row := chain.PayoutRow{Payout: chain.PayoutNamed("January"), Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1, Reference: "0"}
+		purchase.Purchase, err = row.Purchase(chain.PayoutPlan{}, purchase.Expiry, purchase.Salt)
 		must(t, err)
 		_, err = f.pay(purchase, chain.Final)
 		equal(t, errors.Is(err, client.ErrExpired), true)
@@ -202,5 +202,65 @@ func TestARowThatIsAddedWhileAnotherRunIsPayingMakesNoneBePaidTwice(t *testing.T
 		_, err := f.payOut(client.Payout{ID: "May", Rows: rows})
 		equal(t, f.has(payee), 15)
 		must(t, err)
+	})
+}
+
+// overtake pays a common row and then the stale ones, but lets a rival run in between the second run's plan and its first payment.
+func (f *fixture) overtake(stale []client.PayoutRow, rival client.Payout) (rivals map[client.RowState]int, _ error) {
+	common := []client.PayoutRow{{Payee: chain.Address{1}, Amount: 1}}
+	_, err := f.payOut(client.Payout{ID: "May", Rows: common})
+	must(f.t, err)
+	rival.ID, rival.Rows = "May", slices.Concat(common, rival.Rows)
+	_, err = f.payOut(client.Payout{ID: "May", Rows: slices.Concat(common, stale), OnResult: func(row int, _ client.RowResult) {
+		if row == 0 {
+			rivals, _ = f.payOut(rival)
+		}
+	}})
+	return rivals, err
+}
+
+func TestARunPaysNothingOnceAnotherFileHasOvertakenIt(t *testing.T) {
+	payee := chain.Address{2}
+	rows := func(reference string, amounts ...chain.Amount) (rows []client.PayoutRow) {
+		for _, amount := range amounts {
+			rows = append(rows, client.PayoutRow{Payee: payee, Amount: amount, Reference: reference})
+		}
+		return rows
+	}
+	ones := slices.Repeat(rows("", 1), 33)
+	for name, test := range map[string]struct {
+		stale, rival []client.PayoutRow
+		want         chain.Amount
+	}{
+		"another amount":    {rows("", 10), rows("", 12), 12},
+		"another reference": {rows("007", 10), rows("7", 10), 10},
+		"many alike":        {slices.Concat(ones, rows("", 10, 5)), slices.Concat(ones, rows("", 10)), 43},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
+				f := startForgetful(t, 1000, rpc.Limits{})
+				_, err := f.overtake(test.stale, client.Payout{Rows: test.rival})
+				equal(t, errors.Is(err, client.ErrPayoutIncomplete), true)
+				equal(t, f.has(payee), test.want)
+			})
+		})
+	}
+}
+
+func TestTwoFilesAtOncePayTheRowBesideADeclinedOneOnce(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, payee := startForgetful(t, 1000, rpc.Limits{}), chain.Address{2}
+		rows := []client.PayoutRow{{Payee: payee, Amount: 5}, {Payee: payee, Amount: 10}}
+		// The account is empty for the first row, and full again for the second.
+		counts, err := f.overtake(rows[1:], client.Payout{Rows: rows, Rate: 1, OnResult: func(row int, _ client.RowResult) {
+			if row < 2 {
+				all := []client.PayoutRow{{Payee: f.Address(1 - row), Amount: chaintest.Funds - 1}}
+				_, err := f.PayOut(f.ctx, f.AccountKeys[row], client.Payout{ID: "all", Rows: all})
+				equal(t, err, nil)
+			}
+		}})
+		must(t, err) // The rival has paid all its rows, and no other.
+		equal(t, counts[client.RowDeclined], 1)
+		equal(t, f.has(payee), 10)
 	})
 }

@@ -13,14 +13,29 @@ and a till at the same address went from 115 ms to 3.5 s. After a crash, nothing
 | Ask an index, as refunds do | It needs a trusted index, and two runs race unless they agree on each expiry. |
 | A record for each row, for good | The state would grow with every salary ever paid. |
 | A record for each row, for 35 days | On day 36 the same command would pay everybody again. |
-| **That, and one record for the payout, for good** | Chosen. It takes 80 bytes, and the ledger refuses the id once it has forgotten the rows. |
+| **That, and one record for the payout, for good** | Chosen. It takes 88 bytes, and the ledger refuses the id once it has forgotten the rows. |
 
-A row is named by its payee and reference, and not by its line, which sorting changes, or its amount, which a correction changes. Rows that agree in both are ranked by amount.
-A spreadsheet also turns the reference `007` into `7`, which would be a new row. So the payout's record counts its paid rows, and a run that cannot find them all in its file sends nothing.
+## Files that change
+
+A row is named by its payee, amount and reference, and not by its line, which sorting changes. Equal rows are numbered.
+A corrected amount would be a new row, and so would the reference `007` once a spreadsheet has made it `7`. So the payout's record counts its paid rows,
+and a run that cannot find them all in its file sends nothing. That check alone is out of date as soon as another run pays.
+
+| option for two different files at once | why not |
+|---|---|
+| Leave the amount out of the name, and rank like rows by amount | Built first. An added row shifted the others' ranks, and 10.00 was paid twice. |
+| That, and pay one rank after another | Built next. It still paid twice beside a declined row, beyond rank 32, and for `007` against `7`. |
+| Only put the amount in the name | A row whose amount is corrected during a run is paid with both amounts. |
+| Bind the id to its first file | A wrong address could never be corrected, and no row added. |
+| **Put the amount in the name, and let the ledger repeat the check** | Chosen. It adds 12 bytes to a row's payment, and 4 to its record. |
+
+Each row carries a hash of its file's rows, and the number that its run found paid. The ledger changes to another file only if that number is still the whole count.
+It costs two things. A refusal gives the number and total of the paid rows that are missing, but no longer the line of a changed amount.
+And if the first of two equal rows is declined and the second paid, both must stay in the file.
 
 ## Speed
 
-That count, with the total, also proves the whole payout in one proof. A row then costs a send and one question without a proof: 2 calls, where `Pay` cost about 100.
+The count of paid rows, with their total, also proves the whole payout in one proof. A row then costs a send and one question without a proof: 2 calls, where `Pay` cost about 100.
 
 Three validators, two read nodes, an index and the clients shared three cores. All calls went through one read node with a limit of 5,000 a second. One run each:
 

@@ -75,11 +75,11 @@ func (m *model) recordRequest(r wire.Receipt, a wire.Attempt, slot uint64) {
 	m.put(record)
 }
 
-func (m *model) recordPayoutRow(r wire.Receipt, p payout) {
+func (m *model) recordPayoutRow(r wire.Receipt, row payoutRow, p payout) {
 	const tagPayoutRow = "\x32"
-	m.put(wire.Record{Key: payoutTable + r.Payer + r.Details.Raw[1:17], Owner: r.Payer, Value: wire.Join(uint32(p.closes), p.rows, p.total)})
-	row := hashOf(tagPayoutRow + r.Payer + r.Payee + r.Details.Raw[1:] + wire.Bytes(r.Reference))[:20]
-	m.put(wire.Record{Deadline: p.closes, Key: rowTable + row, Owner: r.Payer, Value: wire.Join(r.Amount, uint32(r.Expiry), r.Salt)})
+	m.put(wire.Record{Key: payoutTable + row.payout, Owner: r.Payer, Value: wire.Join(uint32(p.closes), p.rows, p.total, p.list)})
+	key := rowTable + hashOf(tagPayoutRow + row.name)[:20]
+	m.put(wire.Record{Deadline: p.closes, Key: key, Owner: r.Payer, Value: wire.Join(row.list, row.found, uint32(r.Expiry), r.Salt)})
 }
 
 // recordKeyring writes the keyring that a change has left, and removes the keys that it no longer lists.

@@ -29,7 +29,7 @@ func (s shopper) sell(ctx context.Context, payer, shop wire.Key, kind int) {
 		p.Salt = mark + p.Salt[len(mark):]
 		p.Details = wire.Details{Kind: "sale", Raw: wire.Join([]byte{1, 4, 21, 1}, uint64(7), uint32(2), now-60, now+3600)}
 	case 2:
-		p.Details = wire.Details{Kind: "payout", Raw: wire.Join(byte(16), [16]byte{1}, uint32(0))}
+		p.Details = wire.Details{Kind: "payout", Raw: wire.Join(byte(16), [16]byte{1}, uint32(0), s.dice.Uint64N(2), s.dice.Uint32N(16))}
 	case 3:
 		s.holdAndCapture(ctx, payer, shop, now+2+s.dice.Uint32N(4))
 		return

@@ -56,6 +56,7 @@ const reasons = {
   over_cap: "The issue would exceed the issuer's cap, or the largest possible supply.",
   storage_reserve: "The account must keep more in its balance for its holds, keys and other records.",
   already_paid: "Another payment had already paid this request, or this row of a payout.",
+  payout_changed: "Another run, with other rows, has paid under the payout's id meanwhile.",
   hold_closed: "The payee has no such open hold.",
   capture_mismatch: "The capture repeats an earlier one, or does not fit its hold.",
   over_outstanding: "The redemption is more than the issuer has outstanding.",

@@ -80,12 +80,14 @@ func (l *Ledger) closeRequest(p *chain.Payment, at Context, e *Effect) chain.Rea
 // payRow completes a payout's row, and reports false if it is void or declined.
 func (l *Ledger) payRow(p *chain.Payment, at Context, e *Effect) bool {
 	details := []byte(p.Details.Data())
-	sum := sha256.Sum256(concat(uint8(50), p.Payer, p.Payee, details, []byte(p.Reference)))
+	sum := sha256.Sum256(concat(uint8(50), p.Payer, p.Payee, details[:20], p.Amount, []byte(p.Reference)))
+	list, found := [8]byte(details[20:]), binary.BigEndian.Uint32(details[28:])
 	key, rowKey := payoutsTable.Key(p.Payer[:], details[:16]), payoutRowsTable.Key(sum[:20])
 	state := struct {
 		Closes chain.Expiry
 		Rows   uint32
 		Total  chain.Amount
+		List   [8]byte
 	}{Closes: at.Slot.Second() + 35*secondsPerDay}
 	if record, begun := l.Record(key, at.Slot); begun {
 		_, _ = binary.Decode(record.Value, binary.BigEndian, &state)
@@ -96,7 +98,10 @@ func (l *Ledger) payRow(p *chain.Payment, at Context, e *Effect) bool {
 	if _, paid := l.Record(rowKey, at.Slot); paid {
 		return e.unless(chain.AlreadyPaid)
 	}
-	e.Put(chain.Record{Key: rowKey, Owner: p.Payer, Deadline: state.Closes, Value: concat(p.Amount, p.Expiry, p.Salt)})
-	e.Put(chain.Record{Key: key, Owner: p.Payer, Value: concat(state.Closes, state.Rows+1, state.Total+p.Amount)})
+	if list != state.List && found < state.Rows {
+		return e.unless(chain.PayoutChanged)
+	}
+	e.Put(chain.Record{Key: rowKey, Owner: p.Payer, Deadline: state.Closes, Value: concat(list, found, p.Expiry, p.Salt)})
+	e.Put(chain.Record{Key: key, Owner: p.Payer, Value: concat(state.Closes, state.Rows+1, state.Total+p.Amount, list)})
 	return true
 }

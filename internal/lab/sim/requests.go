@@ -14,6 +14,7 @@ const stormyRequests Weather = "storm-requests"
 const (
 	RequestPaidAgain Moment = "second attempt at a paid request"
 	RowPaidAgain     Moment = "second attempt at a payout's paid row"
+	RowOvertaken     Moment = "row of a payout that another list has overtaken"
 )
 
 // contested turns a purchase into an attempt at one of a few requests or rows, which change every few seconds.
@@ -26,8 +27,9 @@ func (ws *wallets) contested(p chain.Purchase) chain.Purchase {
 	}
 	contested, err := request.Attempt(attempt)
 	if w.chance(0.3) {
-		row := chain.PayoutRow{Payer: p.Payer, Payee: w.addresses[0], Reference: fmt.Sprint(period)}
-		contested, err = row.Purchase(1+p.Amount/10, p.Expiry, p.Salt)
+		row := chain.PayoutRow{Payer: p.Payer, Payee: w.addresses[0], Amount: 1, Reference: fmt.Sprint(period)}
+		plan := chain.PayoutPlan{List: chain.PayoutList{byte(p.Amount % 2)}, Found: uint32(p.Amount / 2 % 4)}
+		contested, err = row.Purchase(plan, p.Expiry, p.Salt)
 	}
 	if err != nil {
 		w.fail("a wallet cannot make its attempt: %v", err)
@@ -37,5 +39,6 @@ func (ws *wallets) contested(p chain.Purchase) chain.Purchase {
 
 func (w *world) countRepeats(p *chain.Payment, effect *reference.Effect) {
 	w.reachIf(RequestPaidAgain, effect.Reason == chain.AlreadyPaid && p.Salt.MarksRequest())
+	w.reachIf(RowOvertaken, effect.Reason == chain.PayoutChanged)
 	w.reachIf(RowPaidAgain, effect.Reason == chain.AlreadyPaid && !p.Salt.MarksRequest())
 }

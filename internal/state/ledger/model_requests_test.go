@@ -39,7 +39,9 @@ func (m *model) drawAttempt(t *rapid.T, p *chain.Payment) {
 
 func drawPayoutRow(t *rapid.T, p *chain.Payment) {
 	id := chain.PayoutID{rapid.Uint8Max(1).Draw(t, "payout")}
-	p.Amount, p.Details = p.Amount/4, rawDetails(t, "payout", []byte{16}, binary.BigEndian.AppendUint32(id[:], rapid.Uint32Max(1).Draw(t, "rank")))
+	list := chain.PayoutList{rapid.Uint8Max(1).Draw(t, "list")}
+	plan := binary.BigEndian.AppendUint32(list[:], rapid.Uint32Max(2).Draw(t, "found"))
+	p.Amount, p.Details = p.Amount/4, rawDetails(t, "payout", []byte{16}, binary.BigEndian.AppendUint32(id[:], rapid.Uint32Max(1).Draw(t, "rank")), plan)
 }
 
 func BenchmarkExecuteRequests(b *testing.B) {

@@ -28,6 +28,7 @@ export type Reason =
   | "hold_closed"
   | "capture_mismatch"
   | "already_paid"
+  | "payout_changed"
   | "storage_reserve";
 
 /** What a no covers: one send, or the whole purchase. */

@@ -29,6 +29,7 @@ export const Tag = {
   request: 48,
   payout: 49,
   payoutRow: 50,
+  payoutList: 51,
   endorsement: 40,
 } as const;
 

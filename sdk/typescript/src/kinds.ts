@@ -13,7 +13,7 @@ const purchase: Kind = { name: "purchase" };
 /** Rival refunds share an id, so that the ledger executes only one of them. */
 const refund: Kind = { name: "refund", identity: (terms) => ({ ...terms, amount: "0", reference: "" }) };
 
-/** A row of a payout. Its details are the payout's id and the row's rank. */
+/** A row of a payout. Its details are the payout's id, the row's rank and the run's plan. */
 export const payoutKind = { name: "payout", code: 16 } satisfies Kind;
 
 export const KINDS: Kind[] = [purchase, refund, saleKind, holdKind, captureKind, releaseKind, payoutKind, ...keyKinds];

@@ -1,7 +1,7 @@
 // Many payments from one account, each at most once. It follows the Go client's PayOut.
 
 import type { Address, Amount, Genesis, Hex, Purchase, Records, Reason } from "./api.js";
-import { Tag, bytes20, fromHex, hash, join, u32 } from "./bytes.js";
+import { Tag, bytes20, fromHex, hash, join, millionths, toHex, u32 } from "./bytes.js";
 import { DeclinedError, DeniedError, ExpiredError, KestrelError, MalformedError, ProofError } from "./errors.js";
 import { payoutKind } from "./kinds.js";
 import { formatAmount, parseAddress } from "./money.js";
@@ -20,7 +20,7 @@ export interface Payout {
   rows: readonly PayoutRow[];
 }
 
-/** One payment. It is known by its payee and its reference, wherever it stands. Equal rows are separate payments. */
+/** One payment. It is known by its payee, amount and reference, wherever it stands. Equal rows are separate payments. */
 export interface PayoutRow {
   payee: string;
   amount: Amount | bigint;
@@ -69,23 +69,15 @@ const PAYOUTS_SINCE = 3;
 /** How many rows may be on their way at once, and how often one may expire before the run stops. */
 const [MOST_OPEN, ATTEMPTS] = [512, 3];
 
-/** It has all the higher ranks too, since each wave waits for a lock. */
-const LAST_WAVE = 32;
-
-interface Name {
-  rank: number;
-  details: Uint8Array;
-  /** That of its record. */
-  key: Hex;
-}
-
 interface Row {
   index: number;
   payee: Address;
   amount: Amount;
   reference: string;
-  /** It is set before the first call to a node. */
-  name?: Name;
+  /** Tells equal rows apart. */
+  rank: number;
+  /** The hash under which the ledger remembers it. */
+  name: Hex;
   result: RowResult;
 }
 
@@ -97,17 +89,36 @@ interface Payer {
   expectFinal(): void;
 }
 
-function readRows(given: readonly PayoutRow[]): Row[] {
+function readRows(given: readonly PayoutRow[], payer: Address, id: Uint8Array): Row[] {
+  const seen = new Map<string, number>();
   return given.map((row, index) => {
     try {
       const { payee, amount, reference = "" } = checkMembers(row, { payee: 1, amount: 1, reference: 1 });
-      encodeReference(reference, 0);
+      const text = encodeReference(reference, 0).subarray(1);
       const terms = { payee: checkPayee(parseAddress(payee)), amount: `${positive(amount)}` as const, reference };
-      return { index, ...terms, result: { state: "unpaid" } };
+      const alike = JSON.stringify(terms);
+      const rank = seen.get(alike) ?? 0;
+      seen.set(alike, rank + 1);
+      const parties = join(bytes20(payer), bytes20(terms.payee));
+      const name = toHex(hash(Tag.payoutRow, parties, id, u32(rank), millionths(terms.amount), text).subarray(0, 20));
+      return { index, ...terms, rank, name, result: { state: "unpaid" } };
     } catch (cause) {
       throw new MalformedError(`row ${index + 1}: ${(cause as Error).message}`, { cause });
     }
   });
+}
+
+const keyOf = ({ name }: Row) => recordKey(ROW_TABLE, bytes20(name));
+
+/** Names the rows, whatever their order. */
+function listOf(rows: readonly Row[]): Uint8Array {
+  const names = new Uint8Array(20 * rows.length);
+  for (const [i, name] of rows
+    .map((row) => row.name)
+    .sort()
+    .entries())
+    names.set(bytes20(name), 20 * i);
+  return hash(Tag.payoutList, names).subarray(0, 8);
 }
 
 /** Tells by a paid row's expiry which chain it was signed for: this one, or one that it goes on from. */
@@ -126,6 +137,7 @@ export class PayoutRun {
   readonly rows: readonly Row[];
   /** That of the record that sums up the paid rows. */
   readonly stateKey: Hex;
+  readonly list: Uint8Array;
   readonly #account: Address;
   readonly #id: Uint8Array;
   readonly #rate: number;
@@ -145,26 +157,8 @@ export class PayoutRun {
     this.#id = hash(Tag.payout, new TextEncoder().encode(id)).subarray(0, 16);
     this.#account = accountOf(key);
     this.stateKey = recordKey(PAYOUT_TABLE, bytes20(this.#account), this.#id);
-    this.rows = readRows(rows);
-    this.#nameUnpaidRows();
-  }
-
-  /**
-   * Gives them the ranks that no paid row has, by rising amount.
-   * So all runs give a row the same name, whatever the rows' order, and however many each has found paid.
-   */
-  #nameUnpaidRows(): void {
-    const [taken, next] = [new Set(this.#paid().map((row) => row.name!.key)), new Map<string, number>()];
-    for (const row of this.#unpaid().sort((a, b) => Number(BigInt(a.amount) - BigInt(b.amount)))) {
-      const [alike, text] = [row.payee + row.reference, encodeReference(row.reference, 0).subarray(1)];
-      do {
-        const rank = next.get(alike) ?? 0;
-        next.set(alike, rank + 1);
-        const details = join(this.#id, u32(rank));
-        const sum = hash(Tag.payoutRow, bytes20(this.#account), bytes20(row.payee), details, text);
-        row.name = { rank, details, key: recordKey(ROW_TABLE, sum.subarray(0, 20)) };
-      } while (taken.has(row.name.key));
-    }
+    this.rows = readRows(rows, this.#account, this.#id);
+    this.list = listOf(this.rows);
   }
 
   async run(): Promise<RowResult[]> {
@@ -172,7 +166,7 @@ export class PayoutRun {
     await this.#plan();
     if (this.options.dryRun) return results();
     try {
-      await this.#payAll();
+      await this.#payAll(join(this.list, u32(this.#paid().length)));
       await this.#prove();
       const missing = this.rows.length - this.#paid().length;
       if (missing > 0) throw new KestrelError(`${missing} of its ${this.rows.length} rows were declined`);
@@ -204,8 +198,7 @@ export class PayoutRun {
     if (state) await this.#recall(this.rows);
     const strays = (state?.rows ?? 0) - this.#paid().length;
     if (strays > 0)
-      throw new PayoutError("changed", `${strays} paid rows are missing, or have another payee or reference`);
-    if (state) this.#nameUnpaidRows();
+      throw new PayoutError("changed", `${strays} paid rows are missing, or have another payee, amount or reference`);
     const unpaid = this.#unpaid();
     if (unpaid.length === 0) return;
     const [denied, short] = [lackOfAuthority(means, unpaid), lackOfFunds(means, unpaid)];
@@ -213,35 +206,24 @@ export class PayoutRun {
     if (short) throw new PayoutError("funds", short);
   }
 
-  /** Looks up the rows' names. Each that is paid goes to a row with the terms of its payment. */
+  /** Notes which of the rows are paid. */
   async #recall(rows: readonly Row[]): Promise<void> {
-    const [byKey, unmatched] = [new Map(rows.map((row) => [row.name!.key, { ...row }])), new Map<string, Row[]>()];
-    const alike = ({ payee, amount, reference }: Row) => {
-      const terms = `${payee} ${amount} ${reference}`;
-      return unmatched.get(terms) ?? unmatched.set(terms, []).get(terms)!;
-    };
-    for (const row of [...rows].reverse()) alike(row).push(row);
+    const byKey = new Map(rows.map((row) => [keyOf(row), row]));
     const { records } = await this.client.records([...byKey.keys()], { level: "locked", signal: this.options.signal });
     for (const { key, value } of records) {
-      const [named, fields] = [byKey.get(key), new Fields(fromHex(value))];
-      if (!named) throw new ProofError("the node gave a record that was not asked for");
-      const amount = fields.amount();
-      const row = alike({ ...named, amount }).pop();
-      if (!row)
-        throw new PayoutError(
-          "changed",
-          `row ${named.index + 1} was paid with ${formatAmount(amount)}, not ${formatAmount(named.amount)}`,
-        );
-      row.name = named.name!;
-      const [paid, { chainId, genesis }] = [this.#purchase(row, fields.number(4), fields.hex(8)), this.client.network];
+      const [row, fields] = [byKey.get(key), new Fields(fromHex(value))];
+      if (!row) throw new ProofError("the node gave a record that was not asked for");
+      const paid = this.#purchase(row, fromHex(fields.hex(12)), fields.number(4), fields.hex(8));
+      const { chainId, genesis } = this.client.network;
       const id = purchaseId({ ...paid, chain_id: chainOfRow(paid.expiry, chainId, genesis) });
       this.#note(row, { state: "already_paid", id });
     }
   }
 
-  #purchase({ payee, amount, reference, name }: Row, expiry: number, salt: Hex): Purchase {
+  #purchase({ payee, amount, reference, rank }: Row, plan: Uint8Array, expiry: number, salt: Hex): Purchase {
     const terms = { payer: this.#account, payee, amount, reference, expiry, salt };
-    return { chain_id: this.client.network.chainId, ...terms, details: detailsOf(payoutKind, name!.details) };
+    const details = detailsOf(payoutKind, join(this.#id, u32(rank), plan));
+    return { chain_id: this.client.network.chainId, ...terms, details };
   }
 
   #note(row: Row, result: RowResult): void {
@@ -249,19 +231,9 @@ export class PayoutRun {
     this.options.onResult?.(row.index, result);
   }
 
-  /**
-   * Pays one rank after another. Another run, with a row more or less, may give an amount another rank. One of the two
-   * then finds a lower rank paid with the wrong amount, and stops before it can pay that again.
-   */
-  async #payAll(): Promise<void> {
-    const waves: Row[][] = [];
-    for (const row of this.#unpaid()) (waves[Math.min(row.name!.rank, LAST_WAVE)] ??= []).push(row);
-    for (const wave of waves) if (wave) await this.#payWave(wave);
-  }
-
   /** Sends no more rows once one has failed, but waits for those on their way. */
-  async #payWave(rows: Row[]): Promise<void> {
-    const [queue, failures] = [rows.values(), [] as unknown[]];
+  async #payAll(plan: Uint8Array): Promise<void> {
+    const [queue, failures] = [this.#unpaid().values(), [] as unknown[]];
     let due = 0;
     const work = async () => {
       for (const row of queue) {
@@ -269,27 +241,30 @@ export class PayoutRun {
         due = Math.max(due + 1000 / this.#rate, now);
         await sleep(due - now, this.options.signal);
         if (failures.length > 0) return;
-        await this.#payRow(row, ATTEMPTS);
+        await this.#payRow(row, plan, ATTEMPTS);
       }
     };
     await Promise.all(Array.from({ length: MOST_OPEN }, () => work().catch((failure) => failures.push(failure))));
     if (failures.length > 0) throw failures[0];
   }
 
-  async #payRow(row: Row, attempts: number): Promise<void> {
+  async #payRow(row: Row, plan: Uint8Array, attempts: number): Promise<void> {
     const now = await this.client.time({ signal: this.options.signal });
-    const purchase = this.#purchase(row, Math.ceil((now + PURCHASE_LIFETIME_MS) / 1000), randomSalt());
+    const purchase = this.#purchase(row, plan, Math.ceil((now + PURCHASE_LIFETIME_MS) / 1000), randomSalt());
     const id = purchaseId(purchase);
     try {
       await this.payer.pay(purchase);
     } catch (failure) {
       if (failure instanceof DeclinedError) {
         const { reason } = failure;
-        return reason === "already_paid" ? this.#recall([row]) : this.#note(row, { state: "declined", id, reason });
+        if (reason === "already_paid") return this.#recall([row]);
+        this.#note(row, { state: "declined", id, reason });
+        if (reason === "payout_changed") throw failure;
+        return;
       }
       if (failure instanceof DeniedError) throw failure;
       if (!(failure instanceof ExpiredError)) this.#note(row, { state: "undecided", id });
-      else if (attempts > 1) return this.#payRow(row, attempts - 1);
+      else if (attempts > 1) return this.#payRow(row, plan, attempts - 1);
       throw failure;
     }
     this.#note(row, { state: "paid", id });

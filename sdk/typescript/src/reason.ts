@@ -13,6 +13,7 @@ export const REASONS: Readonly<Record<Reason, string>> = {
   capture_mismatch:
     "the capture does not fit its hold: it repeats a reference, takes more than is left, leaves out a part, or is one too many",
   already_paid: "it has been paid already",
+  payout_changed: "another run, with other rows, has paid under the payout's id meanwhile",
   not_allowed:
     "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped",
   storage_reserve:
@@ -27,6 +28,7 @@ export const REASON_NUMBERS: Readonly<Record<Reason, number>> = {
   over_cap: 4,
   over_outstanding: 5,
   not_allowed: 6,
+  payout_changed: 7,
   hold_closed: 12,
   capture_mismatch: 13,
   already_paid: 14,

@@ -157,6 +157,9 @@ test("a payout pays each row once, also when it is cut off and then run twice at
   ]);
   await client.payOut(devnet.key(0), { id: "bonus", rows });
   assert.equal((await client.provenBalance(payee)).balance, "240");
+  const spelt = (reference: string) => ({ id: "spelt", rows: [{ payee, amount: 10n, reference }] });
+  await Promise.allSettled([client.payOut(devnet.key(0), spelt("007")), other.payOut(devnet.key(0), spelt("7"))]);
+  assert.equal((await client.provenBalance(payee)).balance, "250");
 });
 
 test("a payout that its key or its account could not finish sends nothing", patient, async (t) => {
@@ -179,9 +182,9 @@ test("a payout that its key or its account could not finish sends nothing", pati
   await authorize({ budget: 6n, max_payment: 3n, payees: [payee] });
   for (const state of ["paid", "already_paid"]) assert.ok((await payOut()).every((row) => row.state === state));
 
-  const rows = Array(250_000).fill({ index: 0, payee, amount: "1" });
+  const rows = Array(236_100).fill({ index: 0, payee, amount: "1" });
   const means = {
-    balance: 251_090n,
+    balance: 237_190n,
     reserve: 10n,
     stored: 0,
     reserves: 0,
@@ -190,7 +193,7 @@ test("a payout that its key or its account could not finish sends nothing", pati
     key: undefined,
   };
   assert.equal(lackOfFunds(means, rows), undefined);
-  assert.match(lackOfFunds({ ...means, balance: 251_089n }, rows)!, /must keep 0.00109/);
+  assert.match(lackOfFunds({ ...means, balance: 237_189n }, rows)!, /must keep 0.00109/);
   assert.match(lackOfFunds({ ...means, frozen: true }, rows)!, /frozen/);
 });
 

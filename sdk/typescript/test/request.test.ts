@@ -205,8 +205,9 @@ test("requests with a version, their attempts and a payout's keys are those of t
       assert.equal(sdk.paysRequest(receipt, { ...request, ...other }), false);
     }
   }
-  const { name, purchase, key, row_key } = vectors.requests.payout;
-  const rows = [2n, 1n].map((amount) => ({ payee: purchase.payee, reference: purchase.reference, amount }));
+  const { name, purchase, key, row_key, list } = vectors.requests.payout;
+  const rows = Array(2).fill({ payee: purchase.payee, reference: purchase.reference, amount: purchase.amount });
   const run = new PayoutRun(undefined!, undefined!, payer, { id: name, rows }, {});
-  assert.deepEqual([run.stateKey, run.rows[0]!.name!.key], [key, row_key]);
+  assert.deepEqual([run.stateKey, run.rows[1]!.name.replace("0x", "0x06")], [key, row_key]);
+  assert.equal(`0x${Buffer.from(run.list).toString("hex")}`, list);
 });
