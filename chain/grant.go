@@ -15,7 +15,7 @@ type Rights uint8
 
 // The rights. Their values are part of the protocol.
 const (
-	// MayPay covers every kind that names no other right: purchases, splits, holds and payouts.
+	// MayPay covers every kind that names no other right: purchases, splits and holds.
 	MayPay Rights = 1 << iota
 	// MayRefund covers refunds. The ledger does not check whom a refund pays, so give such a key a budget.
 	MayRefund
@@ -25,11 +25,13 @@ const (
 	MayManage
 	// MayGuard lets a key act for its account as the guardian of others.
 	MayGuard
+	// MayPayOut covers the rows of payouts. It is a right of its own, since all keys share the account's payout ids, and can use them up.
+	MayPayOut
 
-	AllRights = MayPay | MayRefund | MayCapture | MayManage | MayGuard
+	AllRights = MayPay | MayRefund | MayCapture | MayManage | MayGuard | MayPayOut
 )
 
-var rightNames = []string{"pay", "refund", "capture", "manage", "guard"}
+var rightNames = []string{"pay", "refund", "capture", "manage", "guard", "payout"}
 
 func (r Rights) names() (names []string) {
 	for bit, name := range rightNames {

@@ -33,7 +33,7 @@ const (
 
 // A payout's row is a purchase that is paid at most once, whatever its plan, expiry and salt. Its details are the payout's id, its rank and the plan.
 var payoutKind = Kind{
-	Name: "payout", Code: payoutCode, MaxDetails: payoutDetailsSize,
+	Name: "payout", Code: payoutCode, MaxDetails: payoutDetailsSize, Right: MayPayOut,
 	WellFormed: func(details string) bool { return len(details) == payoutDetailsSize },
 	Allowed:    func(r Rules) bool { return r.Payouts },
 	Check:      CheckPurchase,

@@ -65,7 +65,7 @@ func (m means) cover(rows []PayoutRow, results []RowResult) error {
 		return &DeniedError{Reason: chain.KeyExpired}
 	case m.keys.Stopped:
 		return &DeniedError{Reason: chain.AccountStopped}
-	case m.key.Rights&chain.MayPay == 0:
+	case m.key.Rights&chain.MayPayOut == 0:
 		return &DeniedError{Reason: chain.KeyLacksRight}
 	case m.key.Budget != 0 && due > m.key.Left():
 		return fmt.Errorf("%w: the total to pay is %v, and %v is left", &DeniedError{Reason: chain.OverBudget}, due, m.key.Left())

@@ -132,15 +132,15 @@ func TestAPayoutThatItsKeyCouldNotFinishIsRefused(t *testing.T) {
 		}
 		refused(chain.KeyUnknown)
 		for want, grant := range map[chain.Denial]chain.Grant{
-			chain.KeyLacksRight:    {Rights: chain.MayRefund},
-			chain.OverBudget:       {Rights: chain.MayPay, Budget: 399},
-			chain.OverPaymentLimit: {Rights: chain.MayPay, MaxPayment: 2},
-			chain.PayeeNotListed:   {Rights: chain.MayPay, Payees: []chain.Address{{1, 0}}},
+			chain.KeyLacksRight:    {Rights: chain.MayPay | chain.MayRefund},
+			chain.OverBudget:       {Rights: chain.MayPayOut, Budget: 399},
+			chain.OverPaymentLimit: {Rights: chain.MayPayOut, MaxPayment: 2},
+			chain.PayeeNotListed:   {Rights: chain.MayPayOut, Payees: []chain.Address{{1, 0}}},
 		} {
 			authorize(grant)
 			refused(want)
 		}
-		authorize(chain.Grant{Rights: chain.MayPay, Budget: 400})
+		authorize(chain.Grant{Rights: chain.MayPayOut, Budget: 400})
 		for range 2 { // The second run has nothing left to pay, and so needs no budget.
 			_, err := f.PayOut(f.ctx, client.OnBehalfOf(f.Address(0), clerk), payroll())
 			must(t, err)
@@ -262,5 +262,22 @@ func TestTwoFilesAtOncePayTheRowBesideADeclinedOneOnce(t *testing.T) {
 		must(t, err) // The rival has paid all its rows, and no other.
 		equal(t, counts[client.RowDeclined], 1)
 		equal(t, f.has(payee), 10)
+	})
+}
+
+func TestAKeyThatMayOnlyPayCannotUseUpAPayoutsID(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, gym := startForgetful(t, 1000, rpc.Limits{}), chain.NewKey([32]byte{9})
+		_, err := f.AuthorizeKey(f.ctx, f.AccountKeys[0], gym.Account(), chain.Grant{Rights: chain.MayPay, Budget: 1}, chain.Final)
+		must(t, err)
+		purchase := f.prepare(1, chain.DefaultLifetime)
+		row := chain.PayoutRow{Payout: chain.PayoutNamed("January"), Payer: f.Address(0), Payee: gym.Account(), Amount: 1}
+		purchase.Purchase, err = row.Purchase(chain.PayoutPlan{}, purchase.Expiry, purchase.Salt)
+		must(t, err)
+		_, err = f.Pay(f.ctx, client.OnBehalfOf(f.Address(0), gym), purchase, chain.Locked)
+		equal(t, errors.Is(err, chain.KeyLacksRight), true)
+		_, err = f.payOut(payroll())
+		must(t, err)
+		f.checkPaidOnce()
 	})
 }

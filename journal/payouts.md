@@ -33,6 +33,23 @@ Each row carries a hash of its file's rows, and the number that its run found pa
 It costs two things. A refusal gives the number and total of the paid rows that are missing, but no longer the line of a changed amount.
 And if the first of two equal rows is declined and the second paid, both must stay in the file.
 
+## Who may use an id
+
+At first the right `pay` covered payouts. So a gym's mandate could pay a millionth under `salaries-2027-02`, and the real payroll was then refused.
+Separate ids for each key would cure that, but a payout that is finished with a replaced key would pay everybody again. Barring all limited keys would leave a clerk without a budget.
+So payouts have a right of their own.
+
+## What an id costs
+
+This is not solved. An id's record lasts for good, and counts against the free share like records that end. None of these cures was built:
+
+| option | drawback |
+|---|---|
+| Let it expire after some years | The same command then pays everybody again, silently. |
+| Put a date in the id, and refuse old dates | The payer must give the date. A default of today would pay again tomorrow. |
+| A filter of fixed size for each account | It refuses more and more fresh ids as it fills, and many accounts still fill the free storage. |
+| No free share for ids | It needs another count in each standing, and an account could never pay out its whole balance. |
+
 ## Speed
 
 The count of paid rows, with their total, also proves the whole payout in one proof. A row then costs a send and one question without a proof: 2 calls, where `Pay` cost about 100.

@@ -123,6 +123,8 @@ func rightFor(p wire.Purchase) uint64 {
 		return wire.MayManage
 	case p.Details.Kind == "capture", p.Details.Kind == "release":
 		return wire.MayCapture
+	case p.Details.Kind == "payout":
+		return wire.MayPayOut
 	case p.Refunds != "":
 		return wire.MayRefund
 	}

@@ -25,6 +25,7 @@ const (
 	MayCapture
 	MayManage
 	MayGuard
+	MayPayOut
 	MayAll = 1<<iota - 1
 )
 

@@ -81,7 +81,7 @@ func explainKeyChange(err error) error {
 
 type keyAuthorizeCommand struct {
 	PublicKey  keyName      `arg:"" help:"The key to add: its public half as 'kestrel key show' prints it, its address, or its file."`
-	May        []string     `required:"" placeholder:"RIGHTS" help:"What it may sign: some of pay,refund,capture,manage,guard, or all."`
+	May        []string     `required:"" placeholder:"RIGHTS" help:"What it may sign: some of pay,refund,capture,manage,guard,payout, or all."`
 	Limit      *units       `placeholder:"UNITS" help:"Its budget: the most that it may spend in each period, or without --per in all."`
 	Per        budgetPeriod `placeholder:"PERIOD" help:"How often the budget starts afresh, such as 24h or 7d, counted from now; or month, for the calendar's in UTC."`
 	MaxPayment *units       `placeholder:"UNITS" help:"The most that it may spend in one payment."`

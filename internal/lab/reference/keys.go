@@ -21,12 +21,13 @@ const (
 	mayCapture
 	mayManage
 	mayGuard
+	mayPayOut
 	mayAll = 1<<iota - 1
 )
 
 // rightsByKind has the kinds with details that need another right than mayPay.
 var rightsByKind = map[string]uint8{
-	"capture": mayCapture, "release": mayCapture,
+	"capture": mayCapture, "release": mayCapture, "payout": mayPayOut,
 	"authorize_key": mayManage, "revoke_key": mayManage, "set_guardian": mayManage, "cancel_recovery": mayManage,
 	"stop_account": mayGuard, "resume_account": mayGuard, "recover_account": mayGuard,
 }
@@ -186,7 +187,7 @@ func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, e *Effect) bool
 		ring.putKey(address, signer, e)
 		e.rest.hasBudget = true
 	}
-	return right < mayManage || l.keyring(p.Payee, slot).change(readKeyChange(p), signer, e)
+	return right&(mayManage|mayGuard) == 0 || l.keyring(p.Payee, slot).change(readKeyChange(p), signer, e)
 }
 
 // spending returns what counts against the limits of the key that signed.

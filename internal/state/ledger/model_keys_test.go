@@ -67,7 +67,7 @@ func (m *model) drawKeyChange(t *rapid.T, expiry chain.Expiry) chain.Purchase {
 
 func (m *model) drawGrant(t *rapid.T) chain.Grant {
 	grant := chain.Grant{
-		Rights:     rapid.SampledFrom([]chain.Rights{chain.MayPay | chain.MayCapture, chain.AllRights, chain.MayPay | chain.MayManage, chain.MayRefund | chain.MayGuard}).Draw(t, "rights"),
+		Rights:     rapid.SampledFrom([]chain.Rights{chain.MayPay | chain.MayCapture, chain.AllRights, chain.MayPay | chain.MayManage, chain.MayRefund | chain.MayGuard | chain.MayPayOut}).Draw(t, "rights"),
 		Expires:    rapid.SampledFrom([]chain.Expiry{0, 0, m.slot.Second() + 5}).Draw(t, "expires"),
 		MaxPayment: rapid.SampledFrom([]chain.Amount{0, 0, 10, 20}).Draw(t, "most"),
 		Payees:     rapid.SampledFrom([][]chain.Address{nil, nil, {address(1)}, {address(1), address(2)}}).Draw(t, "payees"),
@@ -81,7 +81,7 @@ func (m *model) drawGrant(t *rapid.T) chain.Grant {
 
 func TestAKeyWithABudgetCannotTieUpItsAccountWithRecords(t *testing.T) {
 	l, account := ledger.New(opening(2).Crowded(1<<32), &chain.Governance{Reserve: 10}), address(1)
-	change := chain.KeyChange{Action: chain.AuthorizeKey, Key: address(3), Grant: chain.Grant{Rights: chain.MayPay, Budget: 50}}
+	change := chain.KeyChange{Action: chain.AuthorizeKey, Key: address(3), Grant: chain.Grant{Rights: chain.MayPayOut, Budget: 50}}
 	terms, _ := chain.Purchase{Payer: account, Payee: account, Expiry: 1010}.WithKeyChange(change)
 	receipts := []chain.Receipt{{ID: terms.ID(chain.Hash{}), Purchase: terms}}
 	for i := range byte(50) {

@@ -8,7 +8,7 @@ import { type Members, checkMembers } from "./options.js";
 import type { Fields } from "./parts.js";
 
 /** In the order of their bits. A key with all of them and no limits is an owner key. */
-export const ALL_RIGHTS = ["pay", "refund", "capture", "manage", "guard"] as const;
+export const ALL_RIGHTS = ["pay", "refund", "capture", "manage", "guard", "payout"] as const;
 export type Right = (typeof ALL_RIGHTS)[number];
 
 /** A limit that is left out does not apply. docs/keys.md explains each. */

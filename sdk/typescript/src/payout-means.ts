@@ -57,7 +57,7 @@ export async function meansOf(
 export function lackOfAuthority({ key, stopped }: Means, rows: Rows): string | undefined {
   if (!key) return "the key is not authorized for the account: it has expired, has been revoked, or was never added";
   if (stopped) return "the account's guardian has stopped its payments";
-  if (!key.rights.includes("pay")) return "the key has no right to pay";
+  if (!key.rights.includes("payout")) return "the key has no right to sign payouts";
   for (const { index, payee, amount } of rows) {
     if (key.payees?.length && !key.payees.includes(payee)) return `row ${index + 1}: the key may not pay this payee`;
     if (key.max_payment && BigInt(amount) > BigInt(key.max_payment))

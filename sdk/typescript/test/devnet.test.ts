@@ -173,9 +173,9 @@ test("a payout that its key or its account could not finish sends nothing", pati
   const payout = { id: "wages", rows: [1n, 2n, 3n].map((amount) => ({ payee, amount })) };
   const payOut = () => client.payOut(sdk.onBehalfOf(owner.address, clerk), payout);
   const authorize = (limits: object) =>
-    client.keys.authorize(owner, clerk.address, { rights: ["pay"], ...limits }, { level: "locked" });
+    client.keys.authorize(owner, clerk.address, { rights: ["payout"], ...limits }, { level: "locked" });
   await assert.rejects(payOut(), { reason: "denied" });
-  for (const limits of [{ rights: ["refund"] }, { budget: 5n }, { max_payment: 2n }, { payees: [owner.address] }]) {
+  for (const limits of [{ rights: ["pay"] }, { budget: 5n }, { max_payment: 2n }, { payees: [owner.address] }]) {
     await authorize(limits);
     await assert.rejects(payOut(), { reason: "denied" });
   }
