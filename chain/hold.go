@@ -59,22 +59,42 @@ func (h *Hold) CaptureNamed(reference string) (PastCapture, bool) {
 	return PastCapture{}, false
 }
 
-// PartsOf returns the least parts that a capture of an amount must pay: the hold's own, in proportion.
-// Each is rounded down, to whole cents if the hold's part is in those.
+// PartsOf returns what the hold's parts are due of its next capture, which takes an amount. That may be all of a tiny amount.
+//
+// What a part has had depends only on the total captured, and is the part itself once all is captured. Each part shares
+// in what the earlier ones leave: rounded apart, several could fall due at once, and exceed the capture.
 func (h *Hold) PartsOf(amount Amount) (parts []Part) {
-	const cent = Unit / 100
+	whole, before := h.Amount, h.Amount-h.Held
+	after := before + min(amount, h.Held)
 	for _, part := range h.Parts {
-		high, low := bits.Mul64(uint64(part.Amount), uint64(min(amount, h.Amount)))
-		quotient, _ := bits.Div64(high, low, uint64(h.Amount))
-		due := Amount(quotient)
-		if part.Amount%cent == 0 {
-			due -= due % cent
+		had, has := prorate(part.Amount, before, whole), prorate(part.Amount, after, whole)
+		if has > had {
+			parts = append(parts, Part{part.Payee, has - had})
 		}
-		if due > 0 {
-			parts = append(parts, Part{part.Payee, due})
-		}
+		whole, before, after = whole-part.Amount, before-had, after-has
 	}
 	return parts
+}
+
+// prorate returns how much of a part lies in the first so much of a whole. It never grows faster than what is taken.
+// If the part and the whole are in whole cents, each cent belongs to the part entirely or not at all.
+func prorate(part, taken, whole Amount) Amount {
+	unit := Unit / 100
+	if part%unit != 0 || whole%unit != 0 {
+		unit = 1
+	}
+	amongFirst := func(units Amount) Amount {
+		high, low := bits.Mul64(uint64(part), uint64(units))
+		quotient, _ := bits.Div64(high, low, uint64(whole))
+		return Amount(quotient)
+	}
+	units, rest := taken/unit, taken%unit
+	return amongFirst(units)*(unit-rest) + amongFirst(units+1)*rest
+}
+
+// hasPartFor reports whether one of the hold's parts has the same payee.
+func (h *Hold) hasPartFor(part Part) bool {
+	return slices.ContainsFunc(h.Parts, func(own Part) bool { return own.Payee == part.Payee })
 }
 
 // partsBeyond returns what the parts give each payee beyond what the others do.
@@ -95,12 +115,14 @@ var (
 	ErrCaptureRepeated = errors.New("the hold has a capture with this reference")
 	ErrExceedsHold     = errors.New("the capture is more than is left of the hold")
 	ErrTooManyCaptures = fmt.Errorf("after %d captures, the next must close the hold", MaxOpenCaptures)
+	errPartsOverpaid   = errors.New("the capture gives one of the hold's parts more than its due")
 	errPartsLeftOut    = errors.New("the capture does not pay the hold's parts")
 )
 
 // Fits returns why the hold does not allow a capture, or nil.
 func (h *Hold) Fits(capture *Purchase) error {
 	terms, total := capture.captureTerms(), capture.Total()
+	due, given := h.PartsOf(total), terms.parts.list()
 	switch _, repeated := h.CaptureNamed(capture.Reference); {
 	case repeated:
 		return ErrCaptureRepeated
@@ -108,8 +130,10 @@ func (h *Hold) Fits(capture *Purchase) error {
 		return ErrExceedsHold
 	case terms.keepOpen && total < h.Held && len(h.Captures) >= MaxOpenCaptures:
 		return ErrTooManyCaptures
-	case len(partsBeyond(h.PartsOf(total), terms.parts.list())) > 0:
+	case len(partsBeyond(due, given)) > 0:
 		return errPartsLeftOut
+	case !terms.raisesParts && slices.ContainsFunc(partsBeyond(given, due), h.hasPartFor):
+		return errPartsOverpaid
 	}
 	return nil
 }
@@ -139,7 +163,8 @@ func ReadHold(r Record) (Hold, error) {
 		c.Amount = Amount(d.Uint64())
 		h.Captures = append(h.Captures, c)
 	}
-	d.Require(r.Key == HoldKey(h.ID) && 0 < h.Held && h.Held <= h.Amount, "not the record of a hold")
+	_, err := leftAfter(h.Parts, h.Amount, 1)
+	d.Require(err == nil && r.Key == HoldKey(h.ID) && 0 < h.Held && h.Held <= h.Amount, "not the record of a hold")
 	return h, d.Finish()
 }
 

@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"errors"
+	"slices"
 )
 
 const (
@@ -11,6 +12,13 @@ const (
 
 	// holdNameSize counts a hold's id and its payer, with which the details of both kinds begin.
 	holdNameSize = len(ID{}) + len(Address{})
+)
+
+// The flags of a capture.
+const (
+	captureKeepsOpen = 1 << iota
+	captureRaisesParts
+	captureFlagsEnd
 )
 
 // A Capture holds the terms by which a hold's payee takes money of it. The payee signs, so it is
@@ -23,6 +31,9 @@ type Capture struct {
 	Parts []Part `json:"parts,omitempty"`
 	// KeepOpen leaves the rest held for later captures, in place of releasing it.
 	KeepOpen bool `json:"keep_open,omitzero"`
+	// RaisesParts lets the hold's parts get more than their due. Without it, a capture whose
+	// dues another has changed meanwhile is declined, and so overpays nobody.
+	RaisesParts bool `json:"raises_parts,omitzero"`
 }
 
 var captureKind = Kind{
@@ -62,10 +73,17 @@ var releaseKind = Kind{
 
 // WithCapture turns a plain purchase, whose amount is all that is to be taken, into a capture.
 func (p Purchase) WithCapture(c Capture) (_ Purchase, err error) {
-	if p.Amount, err = leftAfter(c.Parts, p.Amount); err != nil {
+	if p.Amount, err = leftAfter(c.Parts, p.Amount, 0); err != nil {
 		return Purchase{}, err
 	}
-	return p.withDetails(&captureKind, appendParts(AppendBool(append(c.Hold[:], c.From[:]...), c.KeepOpen), c.Parts))
+	var flags byte
+	if c.KeepOpen {
+		flags |= captureKeepsOpen
+	}
+	if c.RaisesParts {
+		flags |= captureRaisesParts
+	}
+	return p.withDetails(&captureKind, appendParts(slices.Concat(c.Hold[:], c.From[:], []byte{flags}), c.Parts))
 }
 
 // WithRelease turns a plain purchase of nothing into the release of the hold that an account has placed.
@@ -82,7 +100,7 @@ func (p *Purchase) IsRelease() bool { return p.Details.code() == releaseCode }
 // Capture undoes WithCapture and WithRelease. It is zero for any other kind of purchase.
 func (p *Purchase) Capture() Capture {
 	terms := p.captureTerms()
-	return Capture{Hold: terms.hold, From: terms.from, Parts: terms.parts.list(), KeepOpen: terms.keepOpen}
+	return Capture{Hold: terms.hold, From: terms.from, Parts: terms.parts.list(), KeepOpen: terms.keepOpen, RaisesParts: terms.raisesParts}
 }
 
 // Source returns the account whose money the purchase is about: its payer, or for a capture and a release the hold's.
@@ -95,10 +113,11 @@ func (p *Purchase) Source() Address {
 
 // captureTerms are the details of a capture or a release, read without copying them.
 type captureTerms struct {
-	hold     ID
-	from     Address
-	keepOpen bool
-	parts    encodedParts
+	hold        ID
+	from        Address
+	keepOpen    bool
+	raisesParts bool
+	parts       encodedParts
 }
 
 func (p *Purchase) captureTerms() (terms captureTerms) {
@@ -112,9 +131,9 @@ func readCapture(details string) (terms captureTerms, ok bool) {
 	f := fields{rest: details}
 	f.fill(terms.hold[:])
 	terms.from = f.address()
-	keepOpen := f.uint8()
-	terms.keepOpen, terms.parts = keepOpen == 1, f.parts()
-	return terms, f.done() && keepOpen <= 1
+	flags := f.uint8()
+	terms.keepOpen, terms.raisesParts, terms.parts = flags&captureKeepsOpen != 0, flags&captureRaisesParts != 0, f.parts()
+	return terms, f.done() && flags < captureFlagsEnd
 }
 
 func checkHoldName(p *Purchase) error {
@@ -152,7 +171,11 @@ func partsBeyondHold(state View, r *Receipt) []Part {
 	if !open {
 		return nil // It will move nothing.
 	}
-	return partsBeyond(r.captureTerms().parts.list(), hold.PartsOf(r.Total()))
+	terms := r.captureTerms()
+	if !terms.raisesParts {
+		return slices.DeleteFunc(terms.parts.list(), hold.hasPartFor) // Those get their due, or the capture is declined.
+	}
+	return partsBeyond(terms.parts.list(), hold.PartsOf(r.Total()))
 }
 
 // executeCapture also executes a release, which takes nothing and does not keep the hold open.

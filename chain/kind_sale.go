@@ -27,5 +27,8 @@ func checkPaidParts(p *Purchase, parts encodedParts) error {
 	if addCapped(p.Amount, parts.sum()) == maxAmount {
 		return errors.New("the parts add up to more than all the money there is")
 	}
+	if p.IsCapture() && p.Amount == 0 && parts.len() > 0 { // A hold's last cent may be all fee.
+		return cmp.Or(CheckPayee(p.Payee, parts.sum()), parts.check(p.Payee))
+	}
 	return cmp.Or(CheckPurchase(p), parts.check(p.Payee))
 }

@@ -19,8 +19,8 @@ const (
 	maxPartsSize = 1 + MaxParts*partSize
 )
 
-// leftAfter returns what the parts leave of a total for the payee.
-func leftAfter(parts []Part, total Amount) (Amount, error) {
+// leftAfter returns what the parts leave of a total for the payee. If there are any, they must leave at least so much.
+func leftAfter(parts []Part, total, least Amount) (Amount, error) {
 	if len(parts) > MaxParts {
 		return 0, fmt.Errorf("a payment can have at most %d parts beside its payee's, not %d", MaxParts, len(parts))
 	}
@@ -28,7 +28,7 @@ func leftAfter(parts []Part, total Amount) (Amount, error) {
 	for _, part := range parts {
 		sum = addCapped(sum, part.Amount)
 	}
-	if sum > 0 && sum >= total {
+	if sum > 0 && addCapped(sum, least) > total || sum == maxAmount {
 		return 0, fmt.Errorf("the parts add up to %v, which leaves the payee nothing of %v", sum, total)
 	}
 	return total - sum, nil

@@ -43,7 +43,7 @@ var reasons = [...]struct{ name, explanation string }{
 	OverCap:           {"over_cap", "the issue would exceed the issuer's cap, or the largest possible supply"},
 	OverOutstanding:   {"over_outstanding", "the redemption is more than the issuer has outstanding"},
 	HoldClosed:        {"hold_closed", "the payee has no such open hold: it was captured or released, has expired, or was never placed"},
-	CaptureMismatch:   {"capture_mismatch", "the capture does not fit its hold: it repeats a reference, takes more than is left, leaves out a part, or is one too many"},
+	CaptureMismatch:   {"capture_mismatch", "the capture does not fit its hold: it repeats a reference, takes more than is left, gives a part other than its due, or is one too many"},
 	AlreadyPaid:       {"already_paid", "it has been paid already"},
 	PayoutChanged:     {"payout_changed", "another run, with other rows, has paid under the payout's id meanwhile"},
 	NotAllowed:        {"not_allowed", "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped"},

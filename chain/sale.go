@@ -33,7 +33,7 @@ const (
 
 // WithSale returns a plain purchase, whose amount is the whole price, with a sale's terms added.
 func (p Purchase) WithSale(s Sale) (Purchase, error) {
-	own, err := leftAfter(s.Parts, p.Amount)
+	own, err := leftAfter(s.Parts, p.Amount, 1)
 	if err != nil {
 		return Purchase{}, err
 	}

@@ -5,11 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
-
-	"pgregory.net/rapid"
 )
 
 var sampleShop = NewKey(seed(0xc1))
@@ -22,10 +23,11 @@ func (s *sample) sales() (payments []Payment, afterCapture Hold) {
 	placed := must(plain.WithSale(Sale{Parts: []Part{{processor, Unit}}, HoldUntil: 1_800_086_400}))
 	hold := Hold{
 		ID: placed.ID(s.network.ID), Payer: plain.Payer, Payee: shop, Reference: plain.Reference,
-		Until: 1_800_086_400, Amount: 100 * Unit, Held: 37_900_000, Parts: placed.Sale().Parts,
+		Until: 1_800_086_400, Amount: 100 * Unit, Held: 100 * Unit, Parts: placed.Sale().Parts,
 	}
 	plain.Payer, plain.Amount, plain.Reference = shop, 62_100_000, "night 1"
 	capture := must(plain.WithCapture(Capture{Hold: hold.ID, From: hold.Payer, Parts: hold.PartsOf(plain.Amount), KeepOpen: true}))
+	hold.Held -= plain.Amount
 	hold.Captures = []PastCapture{{capture.ID(s.network.ID), plain.Amount, nameOfCapture(plain.Reference)}}
 	plain.Amount, plain.Reference = 0, hold.Reference
 	for i, p := range []Purchase{split, placed, capture, must(plain.WithRelease(hold.ID, hold.Payer))} {
@@ -45,7 +47,18 @@ func (s *sample) saleVectors() object {
 			"total": p.Total(), "postings": slices.AppendSeq([]Posting{}, receipt.Postings()),
 		})
 	}
-	return object{"shop": keyVector(sampleShop), "payments": vectors, "record": hold.record(nil)}
+	return object{"shop": keyVector(sampleShop), "payments": vectors, "record": hold.record(nil), "dues": dueVectors(payments[0].Sale().Parts)}
+}
+
+// dueVectors captures a hold of 100.00 in steps, of which the last two go wholly to its parts.
+func dueVectors(parts []Part) (vectors []object) {
+	hold := Hold{Amount: 100 * Unit, Held: 100 * Unit, Parts: parts}
+	for _, taken := range []Amount{62_190_000, 4321, 37_785_679, 15_000, 5000} {
+		before := object{"amount": hold.Amount, "held": hold.Held, "parts": parts}
+		vectors = append(vectors, object{"hold": before, "taken": taken, "due": hold.PartsOf(taken)})
+		hold.Held -= taken
+	}
+	return vectors
 }
 
 func TestThePurchasesAmountIsAlwaysWhatItsPayeeReceives(t *testing.T) {
@@ -81,22 +94,65 @@ func TestSalesThatNoStateCouldAllowAreRefused(t *testing.T) {
 	}
 }
 
-func TestAHoldsPartsNeverTakeAWholeCaptureOrMoreThanTheHoldNames(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		amount := func(label string, most Amount) Amount {
-			return Amount(rapid.Uint64Range(1, uint64(most)).Draw(t, label))
+// captureInSteps returns what each of the hold's parts has had after captures of these amounts.
+func captureInSteps(t *testing.T, hold Hold, steps ...Amount) map[Address]Amount {
+	had, shop := map[Address]Amount{}, Address{9}
+	hold.ID, hold.Held = new(Purchase{Expiry: 1}).ID(Hash{}), hold.Amount
+	for _, step := range steps {
+		plain := Purchase{Payer: shop, Payee: shop, Amount: step, Reference: "step"}
+		capture, err := plain.WithCapture(Capture{Hold: hold.ID, Parts: hold.PartsOf(step), KeepOpen: true})
+		if err != nil || hold.Fits(&capture) != nil {
+			t.Fatalf("%v of %+v cannot be captured: %v", step, hold, err)
 		}
-		hold := Hold{Parts: []Part{{Address{1}, amount("fee", 1<<62)}, {Address{2}, amount("cents", 1<<48) * Unit / 100}}}
-		hold.Amount = hold.Parts[0].Amount + hold.Parts[1].Amount + amount("own", 1<<62)
-		taken := amount("taken", hold.Amount)
-		due := hold.PartsOf(taken)
-		if _, err := leftAfter(due, taken); err != nil || partsBeyond(due, partsBeyond(hold.Parts, hold.PartsOf(hold.Amount-taken))) != nil {
-			t.Fatalf("%v are due of %v: %v", due, taken, err)
+		for _, part := range capture.Capture().Parts {
+			had[part.Payee] += part.Amount
 		}
-		if all := hold.PartsOf(hold.Amount); !slices.Equal(all, hold.Parts) {
-			t.Fatalf("a capture of all pays %v", all)
+		hold.Held -= step
+	}
+	return had
+}
+
+func TestAHoldThatIsCapturedInSmallStepsPaysItsWholeFee(t *testing.T) {
+	fee := Part{Address{1}, 300_000}
+	steps := append(slices.Repeat([]Amount{300_000}, MaxOpenCaptures), 400_000)
+	if had := captureInSteps(t, Hold{Amount: 10 * Unit, Parts: []Part{fee}}, steps...); had[fee.Payee] != fee.Amount {
+		t.Errorf("the fee came to %v", had[fee.Payee])
+	}
+}
+
+func TestWhatAHoldsPartsGetDependsOnlyOnTheTotalCaptured(t *testing.T) {
+	const cent = Unit / 100
+	for seed := range uint64(5000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		inCents, scale := random.IntN(3) == 0, Amount(1)<<random.IntN(46)
+		draw := func() Amount {
+			if inCents || random.IntN(3) > 0 {
+				return (1 + Amount(random.Uint64N(uint64(scale)))) * cent
+			}
+			return 1 + Amount(random.Uint64N(uint64(scale*cent)))
 		}
-	})
+		hold := Hold{Amount: draw()}
+		for i := range byte(1 + random.IntN(MaxParts)) {
+			hold.Parts = append(hold.Parts, Part{Address{1, i}, draw()})
+			hold.Amount += hold.Parts[i].Amount
+		}
+		var steps []Amount
+		for total := Amount(0); total < hold.Amount; {
+			left, least := hold.Amount-total, map[bool]Amount{true: cent, false: 1}[inCents]
+			step := min(left, []Amount{least, draw(), draw(), max(left-least, least)}[random.IntN(4)])
+			steps, total = append(steps, step), total+step
+			had := captureInSteps(t, hold, steps...)
+			if atOnce := captureInSteps(t, hold, total); !maps.Equal(had, atOnce) {
+				t.Fatalf("seed %d: the steps %v pay %v, and their sum %v", seed, steps, had, atOnce)
+			}
+			for i, part := range hold.Parts {
+				got, exact := had[part.Payee], float64(part.Amount)*float64(total)/float64(hold.Amount)
+				if math.Abs(float64(got)-exact) > float64(i+1)*1.05*float64(cent) || inCents && got%cent != 0 || total == hold.Amount && got != part.Amount {
+					t.Fatalf("seed %d: %v of %v pays %v of a part of %v", seed, total, hold.Amount, got, part.Amount)
+				}
+			}
+		}
+	}
 }
 
 func TestTheFullestHoldFitsARecordAndCanStillBeClosed(t *testing.T) {
@@ -105,7 +161,7 @@ func TestTheFullestHoldFitsARecordAndCanStillBeClosed(t *testing.T) {
 	if err := hold.Fits(&payments[2].Purchase); !errors.Is(err, ErrTooManyCaptures) {
 		t.Errorf("one more capture gives %v", err)
 	}
-	if hold.Held = payments[2].Total(); hold.Fits(&payments[2].Purchase) != nil {
+	if hold.Held, hold.Parts = payments[2].Total(), nil; hold.Fits(&payments[2].Purchase) != nil {
 		t.Error("a capture of all the rest does not fit")
 	}
 	if hold.Parts = make([]Part, MaxParts); len(hold.record(nil).Value) > MaxRecordValue {

@@ -180,10 +180,13 @@ func (c *capturer) terms(hold *chain.Hold, expiry chain.Expiry) (chain.Purchase,
 	if plain.Amount > hold.Held {
 		return chain.Purchase{}, fmt.Errorf("%w, which is %v", chain.ErrExceedsHold, hold.Held)
 	}
-	due := slices.DeleteFunc(hold.PartsOf(plain.Amount), func(due chain.Part) bool {
-		return slices.ContainsFunc(c.Parts, func(named chain.Part) bool { return named.Payee == due.Payee })
+	isNamed := func(part chain.Part) bool {
+		return slices.ContainsFunc(c.Parts, func(named chain.Part) bool { return named.Payee == part.Payee })
+	}
+	due := slices.DeleteFunc(hold.PartsOf(plain.Amount), isNamed)
+	terms, err := plain.WithCapture(chain.Capture{
+		Hold: hold.ID, From: hold.Payer, Parts: append(due, c.Parts...), KeepOpen: c.KeepOpen, RaisesParts: slices.ContainsFunc(hold.Parts, isNamed),
 	})
-	terms, err := plain.WithCapture(chain.Capture{Hold: hold.ID, From: hold.Payer, Parts: append(due, c.Parts...), KeepOpen: c.KeepOpen})
 	if err == nil {
 		err = hold.Fits(&terms)
 	}

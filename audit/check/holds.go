@@ -70,7 +70,7 @@ func (m *model) useHold(r wire.Receipt, legs []wire.Leg, slot uint64) (reason st
 	staysOpen := terms.KeepOpen && taken < h.held
 	if taken > 0 {
 		repeats := slices.ContainsFunc(h.captures, func(c wire.Receipt) bool { return c.Reference == r.Reference })
-		if taken > h.held || repeats || staysOpen && len(h.captures) == 32 || !h.partsArePaidBy(legs) {
+		if taken > h.held || repeats || staysOpen && len(h.captures) == 32 || !h.partsArePaidBy(terms, taken) {
 			return "capture_mismatch"
 		}
 		if reason = m.payOut(h, legs, r.Seq); reason != "" {
@@ -86,28 +86,49 @@ func (m *model) useHold(r wire.Receipt, legs []wire.Leg, slot uint64) (reason st
 	return ""
 }
 
-// due is the least that a capture of so much must give to a payee.
-func (h *openHold) due(payee wire.Bytes, taken uint64) (due uint64) {
+// due is what the next capture, of so much, owes a payee, if that has a part.
+func (h *openHold) due(payee wire.Bytes, taken uint64) (due uint64, hasPart bool) {
+	price, from := h.terms.Price, h.terms.Price-h.held
+	to := from + min(taken, h.held)
 	for _, part := range h.terms.Parts {
+		before, after := earned(part.Amount, price, from), earned(part.Amount, price, to)
 		if part.Payee == payee {
-			high, low := bits.Mul64(part.Amount, min(taken, h.terms.Price))
-			if due, _ = bits.Div64(high, low, h.terms.Price); part.Amount%10_000 == 0 {
-				due -= due % 10_000
-			}
+			return after - before, true
 		}
+		price, from, to = price-part.Amount, from-before, to-after
 	}
-	return due
+	return 0, false
 }
 
-func (h *openHold) partsArePaidBy(legs []wire.Leg) bool {
+func earned(part, price, captured uint64) uint64 {
+	unit := uint64(1)
+	if part%10_000 == 0 && price%10_000 == 0 {
+		unit = 10_000
+	}
+	high, low := bits.Mul64(part, captured/unit)
+	units, remainder := bits.Div64(high, low, price)
+	if remainder >= price-part { // The next unit is the part's too.
+		return units*unit + captured%unit
+	}
+	return units * unit
+}
+
+func (h *openHold) partsArePaidBy(capture wire.Sale, taken uint64) bool {
 	return !slices.ContainsFunc(h.terms.Parts, func(part wire.Part) bool {
-		due := h.due(part.Payee, wire.Total(legs))
-		return due > 0 && !slices.ContainsFunc(legs, func(leg wire.Leg) bool { return leg.To == part.Payee && leg.Amount >= due })
+		var given uint64
+		if i := slices.IndexFunc(capture.Parts, func(p wire.Part) bool { return p.Payee == part.Payee }); i >= 0 {
+			given = capture.Parts[i].Amount
+		}
+		due, _ := h.due(part.Payee, taken)
+		return given < due || given > due && !capture.Raises
 	})
 }
 
 // payOut credits the payees of held money, or none.
 func (m *model) payOut(h *openHold, legs []wire.Leg, seq uint64) (reason string) {
+	if legs[0].Amount == 0 {
+		legs = legs[1:]
+	}
 	opened := uint64(len(m.later))
 	for _, leg := range legs {
 		if reason = m.frozen(h.Payer, leg.To); leg.To != h.Payee && len(m.cases[h.Payee]) > 0 {

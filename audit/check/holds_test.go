@@ -72,3 +72,30 @@ func modelWith(account wire.Bytes, funds uint64) model {
 		settled: map[wire.Bytes]wire.Receipt{}, later: map[wire.Bytes]uint64{}, used: wire.Replay{}, decisions: []decision{{}}, held: map[wire.Bytes][]balance{}, holds: map[wire.Bytes]*openHold{},
 	}
 }
+
+func TestTheModelPaysAFeeByTheTotalCaptured(t *testing.T) {
+	v := saleVectors(t)
+	hold, step := v[1], v[2]
+	m, processor := modelWith(hold.Payer, 101e6), hold.Sale().Parts[0].Payee
+	m.execute(hold, 2*hold.Expiry-1)
+	for i, c := range []struct {
+		own, fee uint64
+		flags    byte
+		want     string
+	}{
+		{1_980_000, 10_000, 1, "paid"},
+		{1_000_000, 10_000, 1, "declined"},
+		{980_000, 30_000, 1, "declined"},
+		{990_000, 20_000, 1, "paid"},
+		{94_990_000, 2_000_000, 3, "paid"},
+		{0, 4000, 1, "paid"},
+		{0, 6000, 0, "paid"},
+	} {
+		step.Amount, step.Reference = c.own, fmt.Sprint("step ", i)
+		step.Details.Raw = wire.Join(byte(3), hold.ID, hold.Payer, c.flags, byte(1), processor, c.fee)
+		step.ID = step.IDOn(hold.ID)
+		if r := m.execute(step, 2*step.Expiry-1); r.Outcome != c.want {
+			t.Fatalf("step %d is %s %s", i, r.Outcome, r.Reason)
+		}
+	}
+}

@@ -141,8 +141,10 @@ func (m *model) spending(r wire.Receipt, legs []wire.Leg, slot uint64) (spent []
 	case "capture":
 		if h := m.holdFor(r, slot); h != nil {
 			for _, leg := range legs[1:] {
-				leg.Amount -= min(leg.Amount, h.due(leg.To, wire.Total(legs)))
-				spent = append(spent, leg)
+				if due, hasPart := h.due(leg.To, wire.Total(legs)); !hasPart || r.Sale().Raises {
+					leg.Amount -= min(leg.Amount, due)
+					spent = append(spent, leg)
+				}
 			}
 		}
 		return spent

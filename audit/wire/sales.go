@@ -14,11 +14,11 @@ type Part struct {
 
 // A Sale holds the details of a sale, a hold, a capture or a release. Each has only some of them.
 type Sale struct {
-	Parts           []Part
-	Deadline, Price uint64
-	Request         Bytes
-	Hold, From      Bytes
-	KeepOpen        bool
+	Parts            []Part
+	Deadline, Price  uint64
+	Request          Bytes
+	Hold, From       Bytes
+	KeepOpen, Raises bool
 }
 
 // Sale reads the purchase's details.
@@ -26,7 +26,8 @@ func (p Purchase) Sale() (s Sale) {
 	d := &decoder{rest: p.Details.Raw}
 	if code := d.number(1); code == 3 || code == 4 {
 		s.Hold, s.From = d.take(32), d.take(20)
-		s.KeepOpen, s.Parts = d.number(1) == 1, d.parts()
+		flags := d.number(1)
+		s.KeepOpen, s.Raises, s.Parts = flags&1 != 0, flags&2 != 0, d.parts()
 		return s
 	}
 	flags := d.number(1)
@@ -85,6 +86,9 @@ func captureLegs(p Purchase, _ Bytes) ([]Leg, bool) {
 	legs, allowed := legsTo(s.From, Part{p.Payee, p.Amount}, s.Parts)
 	if p.Details.Kind == "release" {
 		allowed = p.Amount == 0
+	} else if p.Amount == 0 && len(s.Parts) > 0 {
+		_, allowed = legsTo(s.From, s.Parts[0], s.Parts[1:])
+		allowed = allowed && p.Payee != ZeroAddress && !slices.ContainsFunc(s.Parts, func(part Part) bool { return part.Payee == p.Payee })
 	}
 	isID := len(s.Hold) == 32 && s.Hold[29:] == "pay" && s.Hold[:4] != u32(math.MaxUint32)
 	return legs, allowed && isID && p.Payer == p.Payee && (!s.KeepOpen || p.Reference != "")

@@ -224,3 +224,30 @@ func TestAStrangerCannotPutADeclineInAnAccountsHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestStepsPayAHoldsWholeFeeAndNoMoreEvenIfTheyRace(t *testing.T) {
+	atBar(t, func(t *testing.T, b *bar) {
+		fee := chain.Part{Payee: b.Address(waiter), Amount: 10}
+		order := client.Order{Payer: b.Address(guest), Payee: b.Address(restaurant), Amount: 100, HoldFor: time.Hour, Parts: []chain.Part{fee}}
+		hold := b.place(must(b.kestrel.Prepare(order)))
+		step := func(name string, amount chain.Amount, parts ...chain.Part) {
+			must(b.capture(client.Capture{Hold: hold, Amount: amount, KeepOpen: true, Reference: name, Parts: parts}))
+		}
+		step("first", 9)
+		var tills sync.WaitGroup
+		for _, name := range []string{"a", "b", "c"} { // Each reckons with the tenth unit, which is the waiter's.
+			tills.Go(func() { step(name, 2) })
+		}
+		tills.Wait()
+		const tip = 5
+		step("with a tip", 84, chain.Part{Payee: fee.Payee, Amount: 8 + tip})
+		rest := client.Capture{Hold: hold, All: true}
+		if last, again := must(b.capture(rest)), must(b.capture(rest)); last.Amount != 0 || last.Total() != 1 || again.ID != last.ID {
+			t.Errorf("the last step is %+v, and its repeat %v", last, again.ID)
+		}
+		b.expectGuest(100, 0)
+		if got := must(b.kestrel.Balance(t.Context(), fee.Payee, chain.Final)).Balance - chaintest.Funds; got != fee.Amount+tip {
+			t.Errorf("the waiter got %d", got)
+		}
+	})
+}

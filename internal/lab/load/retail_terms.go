@@ -27,7 +27,7 @@ func (l *Load) retailTerms(order *Order, plain chain.Purchase) (terms chain.Purc
 		terms, err = plain.WithSale(chain.Sale{Parts: l.feeOf(order), HoldUntil: plain.Expiry + forgottenHoldSeconds})
 	case CaptureOrder:
 		placed := l.originOf(order)
-		hold := chain.Hold{Amount: placed.Total(), Parts: placed.Sale().Parts}
+		hold := chain.Hold{Amount: placed.Total(), Held: placed.Total(), Parts: placed.Sale().Parts}
 		plain.Payer = plain.Payee
 		terms, err = plain.WithCapture(chain.Capture{Hold: placed.ID(l.network.ID), From: placed.Payer, Parts: hold.PartsOf(plain.Amount)})
 	case ReleaseOrder:

@@ -58,14 +58,40 @@ func holdIn(r chain.Record) (h hold) {
 	return h
 }
 
-// due returns the least that a capture of so much must give to one of the hold's parts.
-func (h *hold) due(p part, taken chain.Amount) chain.Amount {
-	exact := new(big.Int).Mul(new(big.Int).SetUint64(uint64(p.amount)), new(big.Int).SetUint64(uint64(taken)))
-	due := chain.Amount(exact.Div(exact, new(big.Int).SetUint64(uint64(h.amount))).Uint64())
-	if p.amount%10_000 == 0 {
-		return due / 10_000 * 10_000
+// due returns what the next capture, of so much, owes a payee.
+func (h *hold) due(payee chain.Address, taken chain.Amount) chain.Amount {
+	captured := h.amount - h.held
+	return h.earned(payee, captured+min(taken, h.held)) - h.earned(payee, captured)
+}
+
+// earned returns what a payee's part has had once so much is captured in all.
+func (h *hold) earned(payee chain.Address, captured chain.Amount) chain.Amount {
+	price := h.amount
+	for _, p := range h.parts {
+		scaled := func(n chain.Amount) chain.Amount {
+			exact := new(big.Int).Mul(new(big.Int).SetUint64(uint64(p.amount)), new(big.Int).SetUint64(uint64(n)))
+			return chain.Amount(exact.Div(exact, new(big.Int).SetUint64(uint64(price))).Uint64())
+		}
+		earned := scaled(captured)
+		if cents := captured / 10_000; p.amount%10_000 == 0 && price%10_000 == 0 {
+			if earned = 10_000 * scaled(cents); scaled(cents+1) > scaled(cents) {
+				earned += captured % 10_000
+			}
+		}
+		if p.payee == payee {
+			return earned
+		}
+		price, captured = price-p.amount, captured-earned
 	}
-	return due
+	return 0
+}
+
+// mispays reports whether a capture of so much gives one of the hold's parts too little or too much.
+func (h *hold) mispays(c capture, taken chain.Amount) bool {
+	return slices.ContainsFunc(h.parts, func(each part) bool {
+		given, due := partOf(c.parts, each.payee), h.due(each.payee, taken)
+		return given < due || given > due && !c.raises
+	})
 }
 
 // A capture holds the details of the kinds "capture" and "release".
@@ -73,6 +99,7 @@ type capture struct {
 	hold     chain.ID
 	from     chain.Address
 	keepOpen bool
+	raises   bool
 	parts    []part
 }
 
@@ -80,7 +107,8 @@ func captureOf(p *chain.Payment) (c capture) {
 	d := chain.NewDecoder([]byte(p.Details.Data()))
 	d.Fill(c.hold[:])
 	if d.Fill(c.from[:]); d.More() {
-		c.keepOpen, c.parts = d.Bool(), readParts(d)
+		flags := d.Uint8()
+		c.keepOpen, c.raises, c.parts = flags&1 != 0, flags&2 != 0, readParts(d)
 	}
 	return c
 }
@@ -89,7 +117,9 @@ func (l *Ledger) readCapture(p *chain.Payment, isRelease bool, e *Effect) bool {
 	c := captureOf(p)
 	e.first.From = l.number(c.from)
 	e.Capture()
-	allowed := isRelease && p.Amount == 0 || !isRelease && l.addParts(p, c.parts, e) && (!c.keepOpen || p.Reference != "")
+	_, othersAllowed := addUp(c.parts)
+	onlyParts := p.Amount == 0 && len(c.parts) > 0 && othersAllowed && p.Payee != chain.Address{} && partOf(c.parts, p.Payee) == 0
+	allowed := isRelease && p.Amount == 0 || !isRelease && (l.addParts(p, c.parts, e) || onlyParts) && (!c.keepOpen || p.Reference != "")
 	return allowed && p.Payer == p.Payee && string(c.hold[29:]) == "pay" && c.hold.Expiry() != chain.Never
 }
 
@@ -114,12 +144,13 @@ func (l *Ledger) useHold(p *chain.Payment, at Context, e *Effect) chain.Reason {
 		return chain.HoldClosed
 	}
 	c, sum := captureOf(p), sha256.Sum256([]byte(p.Reference))
-	taken, _ := addUp(append(c.parts, part{p.Payee, p.Amount})) // That is nothing for a release.
+	others, _ := addUp(c.parts)
+	taken := others + p.Amount // That is nothing for a release.
 	staysOpen := c.keepOpen && taken < h.held
 	switch {
 	case taken > h.held, staysOpen && len(h.captures) == 32,
 		taken > 0 && slices.ContainsFunc(h.captures, func(past []byte) bool { return bytes.Equal(past[32:40], sum[:8]) }),
-		slices.ContainsFunc(h.parts, func(each part) bool { return partOf(c.parts, each.payee) < h.due(each, taken) }):
+		h.mispays(c, taken):
 		return chain.CaptureMismatch
 	case staysOpen:
 		be := binary.BigEndian

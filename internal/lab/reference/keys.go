@@ -202,7 +202,10 @@ func (l *Ledger) spending(p *chain.Payment, slot chain.Slot, kind string, e *Eff
 			parts = captureOf(p).parts
 			others, _ := addUp(parts)
 			for i, each := range parts {
-				parts[i].amount -= min(each.amount, h.due(part{amount: partOf(h.parts, each.payee)}, min(others+p.Amount, h.amount)))
+				parts[i].amount -= min(each.amount, h.due(each.payee, others+p.Amount))
+				if !captureOf(p).raises && partOf(h.parts, each.payee) > 0 {
+					parts[i].amount = 0
+				}
 			}
 		}
 	default:

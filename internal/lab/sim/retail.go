@@ -69,7 +69,7 @@ func (r *retailers) capture(placed chain.Purchase) (chain.Purchase, error) {
 	if plain.Amount = placed.Total() * pick[chain.Amount](w.dice, 0, 1, 1, 1, 2, 4) / 4; plain.Amount == 0 {
 		return plain.WithRelease(id, placed.Payer)
 	}
-	hold := chain.Hold{Amount: placed.Total(), Parts: placed.Sale().Parts}
+	hold := chain.Hold{Amount: placed.Total(), Held: placed.Total(), Parts: placed.Sale().Parts}
 	return plain.WithCapture(chain.Capture{Hold: id, From: placed.Payer, Parts: hold.PartsOf(plain.Amount), KeepOpen: w.chance(0.8)})
 }
 

@@ -79,12 +79,16 @@ func TestAKeyThatMayOnlyCapturePaysNobodyButTheHoldsPayees(t *testing.T) {
 	fee := chain.Part{Payee: address(3), Amount: 1}
 	hold := s.add(s.terms(guest, shop, 10).WithSale(chain.Sale{Parts: []chain.Part{fee}, HoldUntil: 2000})).ID
 	capture := func(want chain.Outcome, parts ...chain.Part) {
-		r := s.add(s.terms(shop, shop, 10).WithCapture(chain.Capture{Hold: hold, From: guest, Parts: parts}))
+		r := s.add(s.terms(shop, shop, 10).WithCapture(chain.Capture{Hold: hold, From: guest, Parts: parts, RaisesParts: true}))
 		r.Signer, r.Outcome = till, want
 	}
 	s.change(shop, shop, chain.KeyChange{Action: chain.AuthorizeKey, Key: till, Grant: chain.Grant{Rights: chain.MayCapture}})
 	capture(chain.Void, fee, chain.Part{Payee: till, Amount: 8})
 	capture(chain.Void, chain.Part{Payee: fee.Payee, Amount: 2})
+	outdated := s.add(s.terms(shop, shop, 5).WithCapture(chain.Capture{Hold: hold, From: guest, Parts: []chain.Part{fee}}))
+	outdated.Signer, outdated.Outcome, outdated.Reason = till, chain.Declined, chain.CaptureMismatch
+	theft := s.add(s.terms(shop, shop, 10).WithCapture(chain.Capture{Hold: hold, From: guest, Parts: []chain.Part{fee, {Payee: till, Amount: 8}}}))
+	theft.Signer, theft.Outcome = till, chain.Void
 	capture(chain.Paid, fee)
 	s.verify(t, new(chain.Governance))
 }

@@ -58,6 +58,10 @@ func (m *model) drawCapture(t *rapid.T, p *chain.Payment, account func(string) c
 	if len(m.holds) > 0 && !seldom(t, "overtakes") {
 		hold = m.holds[len(m.holds)-1-rapid.IntRange(0, len(m.holds)-1).Draw(t, "hold")]
 		p.Amount = hold.Amount / chain.Amount(rapid.IntRange(1, 4).Draw(t, "divisor"))
+		if record, open := m.Record(chain.HoldKey(hold.ID), m.slot); open && !seldom(t, "out of date") {
+			hold, _ = chain.ReadHold(record)
+			p.Amount = rapid.SampledFrom([]chain.Amount{p.Amount, p.Amount, hold.Held - 1, hold.Held, 1}).Draw(t, "taken")
+		}
 	}
 	if p.Payer, p.Payee = hold.Payee, hold.Payee; seldom(t, "by a stranger") {
 		p.Payer = account("stranger")
@@ -78,11 +82,12 @@ func (m *model) drawCapture(t *rapid.T, p *chain.Payment, account func(string) c
 		p.Amount -= part.Amount
 	}
 	p.Reference = rapid.SampledFrom([]string{"a", "b", "c", ""}).Draw(t, "reference")
-	p.Details = rawDetails(t, "capture", []byte{3}, hold.ID[:], chain.AppendBool(hold.Payer[:], !rapid.Bool().Draw(t, "closes")), rawParts(parts))
+	flags := rapid.SampledFrom([]byte{1, 0, 3, 2}).Draw(t, "flags")
+	p.Details = rawDetails(t, "capture", []byte{3}, hold.ID[:], hold.Payer[:], []byte{flags}, rawParts(parts))
 }
 
 func (m *model) noteHold(p *chain.Payment, outcome chain.Outcome) {
 	if p.IsHold() && outcome == chain.Paid {
-		m.holds = append(slices.Clip(m.holds), chain.Hold{ID: p.ID, Payer: p.Payer, Payee: p.Payee, Amount: p.Total(), Parts: p.Sale().Parts})
+		m.holds = append(slices.Clip(m.holds), chain.Hold{ID: p.ID, Payer: p.Payer, Payee: p.Payee, Amount: p.Total(), Held: p.Total(), Parts: p.Sale().Parts})
 	}
 }

@@ -157,7 +157,14 @@ export class Capturer {
       }
       return !named;
     });
-    return withCapture(plain, { hold: hold.id, from: hold.payer, keep_open: keepOpen, parts: [...unnamed, ...parts] });
+    const raises_parts = hold.parts.some((own) => parts.some(({ payee }) => payee === own.payee));
+    return withCapture(plain, {
+      hold: hold.id,
+      from: hold.payer,
+      keep_open: keepOpen,
+      raises_parts,
+      parts: [...unnamed, ...parts],
+    });
   }
 
   /** Answers a call whose reference an open hold remembers. */

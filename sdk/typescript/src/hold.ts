@@ -55,11 +55,22 @@ export function captureNamed({ captures }: Hold, reference: string): Hold["captu
   return captures.find(({ name }) => name === wanted);
 }
 
-/** Returns the least parts that a capture of an amount must pay: the hold's own, in proportion. */
+/** Returns how much of a part lies in the first so much of a whole. */
+function prorate(part: bigint, taken: bigint, whole: bigint): bigint {
+  const unit = part % CENT === 0n && whole % CENT === 0n ? CENT : 1n;
+  const [units, rest] = [taken / unit, taken % unit];
+  return ((part * units) / whole) * (unit - rest) + ((part * (units + 1n)) / whole) * rest;
+}
+
+/** Returns what the hold's parts are due of its next capture. Each shares in what the earlier ones leave. */
 export function partsDue(hold: Hold, taken: bigint): Part[] {
+  let whole = BigInt(hold.amount);
+  let before = whole - BigInt(hold.held);
+  let after = before + taken;
   return hold.parts.flatMap(({ payee, amount }) => {
-    const exact = (BigInt(amount) * taken) / BigInt(hold.amount);
-    const due = BigInt(amount) % CENT === 0n ? exact - (exact % CENT) : exact;
-    return due > 0n ? [{ payee, amount: `${due}` as const }] : [];
+    const part = BigInt(amount);
+    const [had, has] = [prorate(part, before, whole), prorate(part, after, whole)];
+    [whole, before, after] = [whole - part, before - had, after - has];
+    return has > had ? [{ payee, amount: `${has - had}` as const }] : [];
   });
 }

@@ -1,7 +1,7 @@
 // The two kinds by which a hold's payee takes money of it, or gives it up.
 
 import type { Address, Hex, Terms } from "./api.js";
-import { bytes20, bytes32, flag, fromHex } from "./bytes.js";
+import { bytes20, bytes32, fromHex, u8 } from "./bytes.js";
 import type { Kind } from "./kind.js";
 import { Fields, type Part, encodeParts, leftAfter, legsWithParts } from "./parts.js";
 import { detailsOf } from "./sale.js";
@@ -13,14 +13,21 @@ export interface CaptureTerms {
   from: Address;
   /** The rest stays held for later captures, and is not released. */
   keep_open: boolean;
+  /** The hold's parts may get more than their due. */
+  raises_parts?: boolean;
   parts: Part[];
 }
+
+const KEEPS_OPEN = 1;
+const RAISES_PARTS = 2;
 
 function readCapture(details: Uint8Array): CaptureTerms {
   const fields = new Fields(details);
   const name = { hold: fields.hex(32), from: fields.hex(20) };
   if (!fields.more) return { ...name, keep_open: false, parts: [] };
-  return { ...name, keep_open: fields.number(1) === 1, parts: fields.parts() };
+  const flags = fields.number(1);
+  const terms = { ...name, keep_open: (flags & KEEPS_OPEN) !== 0, parts: fields.parts() };
+  return flags & RAISES_PARTS ? { ...terms, raises_parts: true } : terms;
 }
 
 export const captureKind = {
@@ -39,9 +46,13 @@ export const releaseKind = {
 } satisfies Kind;
 
 /** Turns a plain purchase, whose amount is all that is to be taken, into a capture. */
-export function withCapture<T extends Terms>(plain: T, { hold, from, keep_open, parts }: CaptureTerms): T {
-  const details = detailsOf(captureKind, bytes32(hold), bytes20(from), flag(keep_open), encodeParts(parts));
-  return { ...plain, amount: leftAfter(parts, plain.amount, plain.payee), details };
+export function withCapture<T extends Terms>(
+  plain: T,
+  { hold, from, keep_open, raises_parts, parts }: CaptureTerms,
+): T {
+  const flags = (keep_open ? KEEPS_OPEN : 0) | (raises_parts ? RAISES_PARTS : 0);
+  const details = detailsOf(captureKind, bytes32(hold), bytes20(from), u8(flags), encodeParts(parts));
+  return { ...plain, amount: leftAfter(parts, plain.amount, plain.payee, 0n), details };
 }
 
 /** Turns a plain purchase into the release of the hold that an account has placed. */

@@ -40,12 +40,12 @@ export const sumOf = (parts: readonly { amount: Amount }[]): bigint =>
   parts.reduce((sum, { amount }) => sum + BigInt(amount), 0n);
 
 /** Returns what the parts leave of a total for the payee. It refuses those that the chain would. */
-export function leftAfter(parts: readonly Part[], total: Amount, payee: Address): Amount {
+export function leftAfter(parts: readonly Part[], total: Amount, payee: Address, least = 1n): Amount {
   const [payees, sum] = [parts.map((part) => part.payee), sumOf(parts)];
   if (parts.length > MAX_PARTS) throw new MalformedError(`a payment can have at most ${MAX_PARTS} parts`);
   if (payees.some((address) => BigInt(address) === 0n)) throw new MalformedError("a part's payee is the zero address");
   if (new Set([payee, ...payees]).size <= parts.length) throw new MalformedError("a payee is named twice");
-  if (sum >= positive(total)) {
+  if (sum + least > positive(total)) {
     throw new MalformedError(
       `the parts add up to ${formatAmount(sum)}, which leaves the payee nothing of ${formatAmount(total)}`,
     );

@@ -11,7 +11,7 @@ export const REASONS: Readonly<Record<Reason, string>> = {
   over_outstanding: "the redemption is more than the issuer has outstanding",
   hold_closed: "the payee has no such open hold: it was captured or released, has expired, or was never placed",
   capture_mismatch:
-    "the capture does not fit its hold: it repeats a reference, takes more than is left, leaves out a part, or is one too many",
+    "the capture does not fit its hold: it repeats a reference, takes more than is left, gives a part other than its due, or is one too many",
   already_paid: "it has been paid already",
   payout_changed: "another run, with other rows, has paid under the payout's id meanwhile",
   not_allowed:

@@ -45,6 +45,16 @@ test("splits, holds, captures and releases have the vectors' bytes and postings"
 test("a hold's record gives what is left, the parts that are due, and the earlier captures", () => {
   const open = sdk.readHold(vectors.sales.record);
   assert.deepEqual([open.id, open.payer, open.payee, open.held], [hold.id, hold.payer, hold.payee, "37900000"]);
-  assert.deepEqual(partsDue(open, 62_100_000n), sdk.captureOf(capture)!.parts);
+  assert.deepEqual(partsDue({ ...open, held: open.amount }, 62_100_000n), sdk.captureOf(capture)!.parts);
   assert.deepEqual([captureNamed(open, "night 1")?.id, captureNamed(open, "night 2")], [capture.id, undefined]);
+});
+
+test("each step of a hold owes its parts what the ledger demands, even all that it takes", () => {
+  for (const { hold: before, taken, due } of vectors.sales.dues) {
+    const parts = partsDue(before, BigInt(taken));
+    assert.deepEqual(parts, due);
+    const terms = { hold: hold.id, from: hold.payer, keep_open: true, raises_parts: true, parts };
+    const step = withCapture({ ...capture, amount: taken }, terms);
+    assert.deepEqual([sdk.totalOf(step), sdk.captureOf(step)], [taken, terms]);
+  }
 });
