@@ -254,3 +254,15 @@ test("a hold with a fee is captured in steps, each once, and a part is refunded"
   const refund = await client.refund(processor, index, { payment: first.id, all: true });
   assert.deepEqual([refund.payee, refund.amount], [guest.address, "3"]);
 });
+
+test("a capture may raise a hold's fee, and the last step may be all fee", patient, async () => {
+  const [guest, hotel] = [devnet.key(4), await sdk.WebCryptoKey.generate()];
+  const { address: payee } = await sdk.WebCryptoKey.generate();
+  await client.time();
+  const order = { payer: guest.address, payee: hotel.address, amount: 100n, holdMs: 3_600_000, lifetimeMs: 55_000 };
+  const { id: hold } = await client.pay(guest, client.prepare({ ...order, parts: [{ payee, amount: 10n }] }));
+  const step = { hold, amount: 99n, keepOpen: true, reference: "stay", parts: [{ payee, amount: 12n }] };
+  const most = await client.capture(hotel, index, step);
+  const rest = await client.capture(hotel, index, { hold, all: true });
+  assert.deepEqual([most.amount, rest.amount, sdk.receivedBy(rest, payee)], ["87", "0", "1"]);
+});
