@@ -43,7 +43,8 @@ export function shortLink(kind, hex) {
 export const isAccount = (address) => BigInt(address) !== 0n;
 
 // The payee of a hold signs its capture or release, but the money is that of the hold's payer.
-export const sourceOf = ({ payer, of_hold }) => of_hold?.from ?? payer;
+// If no hold was found, that payer is only the signer's claim.
+export const sourceOf = ({ payer, of_hold, reason }) => (of_hold && reason !== "hold_closed" ? of_hold.from : payer);
 
 export function kindOf({ act, is_refund, details, key_change }) {
   if (key_change) return "keys";

@@ -17,6 +17,9 @@ const states = {
 
 const describeAmount = (receipt) => formatAmount(totalOf(receipt)) + (receipt.details?.kind === "hold" ? " held" : "");
 
+// Anybody can name any account as the payer of a hold that does not exist.
+const provenSourceOf = (receipt) => (receipt.reason === "hold_closed" ? receipt.payer : sourceOf(receipt));
+
 async function payment(feed, id) {
   // An Ethereum transaction's hash looks just like an id.
   const transfer = await feed.call("payment", { transaction: id }).catch(() => null);
@@ -25,7 +28,7 @@ async function payment(feed, id) {
     Outcome: outcome(receipt),
     ...(receipt.reason && { Reason: whyDeclined(receipt) }),
     Amount: describeAmount(receipt),
-    From: mono(link("account", sourceOf(receipt))),
+    From: mono(link("account", provenSourceOf(receipt))),
     To: element("div", {}, ...legs(receipt).map(({ to }) => element("div", {}, mono(link("account", to))))),
     // A reference in a right-to-left script must not reorder the text around it.
     Reference: receipt.reference ? element("bdi", {}, receipt.reference) : "none",

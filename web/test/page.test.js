@@ -176,6 +176,25 @@ test("the till shows a decline as one", async () => {
   await shows("#step-provisional", "Declined");
 });
 
+test("a stranger's capture of an invented hold is not shown as its claimed payer's", async (t) => {
+  const visitor = await browser.newPage();
+  t.after(() => visitor.close());
+  await visitor.goto(devnet.dashboard);
+  const [expiredHold, victim] = [Buffer.from("pay".padStart(32, "\x01")).toString("hex"), "77".repeat(20)];
+  const details = { kind: "capture", raw: `0x03${expiredHold}${victim}0000` };
+  const receipt = await visitor.evaluate(async ([config, details]) => {
+    const { Client, WebCryptoKey } = await import("/js/sdk.js");
+    const [client, stranger] = [await Client.connect(config), await WebCryptoKey.generate()];
+    const plain = client.prepare({ payer: stranger.address, payee: stranger.address, amount: 5n, lifetimeMs: 55_000 });
+    return client.pay(stranger, { ...plain, details }).catch((error) => error.receipt ?? Promise.reject(error)).finally(() => client.close());
+  }, [{ urls: devnet.validators, chainId: (await state()).chain_id }, details]);
+  for (const site of [devnet.dashboard, devnet.index]) {
+    await visitor.goto(`${site}/#/payment/${receipt.id}`);
+    const from = await visitor.locator('dt:text-is("From") + dd a').getAttribute("href", { timeout: 60_000 });
+    assert.equal(from.toLowerCase(), `#/account/${receipt.payer}`, site);
+  }
+});
+
 test("the till keeps paying when the computer's clock is set back or forward", async () => {
   for (const [errorMillis, amount] of [[-30_000, "1.01"], [600_000, "1.02"]]) {
     await page.evaluate((error) => (Date.now = () => new Date().getTime() + error), errorMillis);
