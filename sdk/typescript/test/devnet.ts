@@ -57,12 +57,12 @@ export class Devnet {
     return program;
   }
 
-  async start(size = 4): Promise<void> {
+  async start(size = 4, readerCount = 1): Promise<void> {
     const shape = [
       "--validators",
       `${size}`,
       "--readers",
-      "1",
+      `${readerCount}`,
       "--accounts",
       "100",
       "--dir",
@@ -90,7 +90,11 @@ export class Devnet {
 
   /** Returns the key of a funded account. */
   key(index: number): Key {
-    return Key.fromSeed(readFileSync(join(this.folder, "network", "keys", `account-${index}.key`), "utf8"));
+    return Key.fromSeed(readFileSync(this.keyFile(index), "utf8"));
+  }
+
+  keyFile(index: number): string {
+    return join(this.folder, "network", "keys", `account-${index}.key`);
   }
 
   /** Returns a new Ethereum wallet's signer. */
