@@ -1,5 +1,11 @@
 package api
 
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+)
+
 // GreetingSubprotocol saves a new connection one round trip. A client that offers it promises that its first two messages are
 // the calls of [Greeting]. A node answers those with its upgrade, and skips them when they come. An older one answers them as usual.
 const GreetingSubprotocol = "kestrel.greeting"
@@ -8,4 +14,21 @@ const GreetingSubprotocol = "kestrel.greeting"
 var Greeting = [...]string{
 	`{"jsonrpc":"2.0","id":1,"method":"` + MethodNetwork + `"}`,
 	`{"jsonrpc":"2.0","id":2,"method":"` + MethodStatus + `"}`,
+}
+
+// SendSubprotocol, followed by a payment in hexadecimal, adds a third call to the greeting: that payment's send, with the id 3.
+const SendSubprotocol = "kestrel.send.0x"
+
+// GreetingOf returns the calls that a client has promised by the subprotocols in its header.
+func GreetingOf(subprotocols string) (calls []string) {
+	if !strings.Contains(subprotocols, GreetingSubprotocol) {
+		return nil
+	}
+	calls = slices.Clone(Greeting[:])
+	if _, rest, sends := strings.Cut(subprotocols, SendSubprotocol); sends {
+		payment, _, _ := strings.Cut(rest, ",")
+		quoted, _ := json.Marshal("0x" + strings.TrimSpace(payment)) // A string always encodes.
+		calls = append(calls, `{"jsonrpc":"2.0","id":3,"method":"`+MethodSend+`","params":{"payment":`+string(quoted)+`}}`)
+	}
+	return calls
 }

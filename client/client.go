@@ -51,6 +51,8 @@ type Config struct {
 
 	// ofParent says that the nodes may be on any side of a fork, so that the epochs of one must not be held against another.
 	ofParent bool
+	// ahead is the payment that Tap sends to each node in the race for the first link.
+	ahead *chain.Payment
 }
 
 // ErrWrongChain means that a node, an index or a saved purchase belongs to another chain.

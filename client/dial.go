@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/api/compact"
+	"kestrel/chain"
 	"kestrel/internal/retry"
 	"kestrel/internal/transport/socket"
 	"kestrel/internal/wait"
@@ -81,7 +83,7 @@ func (p *pool) greetPatiently(ctx context.Context, node int, putOff func()) (*li
 		giveUp = time.Now().Add(retry.ConnectPatience)
 	}
 	for refusals := 0; ; refusals++ {
-		l, err := p.greet(ctx, node, putOff)
+		l, err := p.greet(ctx, node, p.config.ahead, putOff)
 		if refusals == 0 && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 			continue
 		} else if !saysLater(err) {
@@ -97,7 +99,7 @@ func (p *pool) greetPatiently(ctx context.Context, node int, putOff func()) (*li
 
 // dial makes a link for the caller alone.
 func (p *pool) dial(ctx context.Context, node int) (*link, error) {
-	l, err := p.greet(ctx, node, func() {})
+	l, err := p.greet(ctx, node, nil, func() {})
 	if err != nil {
 		return nil, err
 	}
@@ -105,16 +107,19 @@ func (p *pool) dial(ctx context.Context, node int) (*link, error) {
 }
 
 // greet connects to a node, and asks what it serves. It changes nothing in the client. It calls putOff before it waits out a rate.
-func (p *pool) greet(ctx context.Context, node int, putOff func()) (*link, error) {
+func (p *pool) greet(ctx context.Context, node int, ahead *chain.Payment, putOff func()) (*link, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*p.config.Patience) // for up to four round trips
 	defer cancel()
-	began := uptime()
-	conn, err := dial(ctx, p.config.URLs[node], p.config, compact.Subprotocol, socket.TextOnly, api.GreetingSubprotocol)
+	began, subprotocols := uptime(), []string{compact.Subprotocol, socket.TextOnly, api.GreetingSubprotocol}
+	if ahead != nil {
+		subprotocols = append(subprotocols, api.SendSubprotocol+hex.EncodeToString(ahead.Append(nil)))
+	}
+	conn, err := dial(ctx, p.config.URLs[node], p.config, subprotocols...)
 	if err != nil {
 		return nil, err
 	}
 	l := &link{Conn: conn, node: node, roundTrip: (uptime() - began) / handshakes(p.config.URLs[node]), askingEpochs: make(chan struct{}, 1)}
-	return l, p.closeOnError(l, l.introduce(ctx, p.clock.read, putOff))
+	return l, p.closeOnError(l, l.introduce(ctx, p.clock.read, ahead, putOff))
 }
 
 // handshakes returns how many round trips it takes to connect: those of TCP, perhaps TLS, and the upgrade.

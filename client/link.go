@@ -33,10 +33,12 @@ type link struct {
 	// final is the anchor of the latest final block that the node has given.
 	final       atomic.Pointer[chain.Anchor]
 	askingFinal singleFlight
+	// sentAhead is set until a pursuit has taken it over.
+	sentAhead atomic.Pointer[sendAhead]
 }
 
 // introduce asks for the node's genesis and status. It derives the chain id from that genesis, so the id vouches for the validators' keys.
-func (l *link) introduce(ctx context.Context, readClocks func() instant, putOff func()) (err error) {
+func (l *link) introduce(ctx context.Context, readClocks func() instant, payment *chain.Payment, putOff func()) (err error) {
 	var described api.Network
 	awaitNetwork := l.ahead(ctx, putOff, func() pendingCall { return l.begin(api.MethodNetwork, nil, &described, func() {}) })
 	awaitStatus := l.ahead(ctx, putOff, func() pendingCall {
@@ -44,6 +46,9 @@ func (l *link) introduce(ctx context.Context, readClocks func() instant, putOff 
 		l.askedStatus = readClocks()
 		return l.begin(api.MethodStatus, nil, &l.status, func() { l.roundTrip = max(l.roundTrip, uptime()-began) })
 	})
+	if payment != nil {
+		l.sentAhead.Store(beginAhead(l.Conn, payment))
+	}
 	go l.read() // The answers may be there already: see api.GreetingSubprotocol.
 	if err = awaitNetwork(); hasCode(err, api.CodeSuccessor) {
 		err = l.waitOutRate(ctx, func() error { return l.Call(ctx, api.MethodNetwork, api.NetworkParams{Successor: true}, &described) })

@@ -67,6 +67,12 @@ func (d *device) do(ctx context.Context, verb, rest string) (answer string, err 
 		if request, err = chain.ParseRequest(rest); err == nil {
 			_, err = d.client.PayRequest(ctx, d.key, request, client.PayOptions{Level: chain.Provisional})
 		}
+	case "tap":
+		uri, urls, _ := strings.Cut(rest, " ")
+		if request, err = chain.ParseRequest(uri); err == nil {
+			config := client.Config{URLs: strings.Fields(urls), ChainID: request.ChainID}
+			_, err = client.Tap(ctx, config, d.key, request, 0, client.PayOptions{Level: chain.Provisional})
+		}
 	case "follow":
 		err = d.follow(ctx)
 	case "payroll":

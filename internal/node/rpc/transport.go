@@ -157,16 +157,16 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	session := s.newSession(opened)
 	session.subscriber.PreviousRelease = isPreviousGoClient(r)
-	greets := strings.Contains(r.Header.Get("Sec-WebSocket-Protocol"), api.GreetingSubprotocol)
+	greeting := api.GreetingOf(r.Header.Get("Sec-WebSocket-Protocol"))
 	// Returning frees the request, and the deep stack that parsed it.
 	s.running.start(func() {
 		defer s.connections.leave(connection)
 		defer from.finish()
-		s.converse(from, session, greets)
+		s.converse(from, session, greeting)
 	})
 }
 
-func (s *server) converse(from *caller, with *session, greets bool) {
+func (s *server) converse(from *caller, with *session, greeting []string) {
 	defer with.socket.Close()
 	defer with.subscriber.Close()
 	defer s.ethereum.removeAll(with)
@@ -191,9 +191,9 @@ func (s *server) converse(from *caller, with *session, greets bool) {
 	}}
 	var problem *api.Error
 	var turnEnds time.Time
-	answeredAhead := 0
-	for ; greets && answeredAhead < len(api.Greeting); answeredAhead++ {
-		s.handle([]byte(api.Greeting[answeredAhead]), o)
+	answeredAhead := len(greeting)
+	for _, message := range greeting {
+		s.handle([]byte(message), o)
 	}
 	queue := arrears{unread: func() int { return unreadBytes(from.itsConnection().conn) }}
 	handle := func(message []byte, binary bool) {

@@ -13,6 +13,10 @@ const commands: Record<string, (...words: string[]) => Promise<string | void>> =
   request: async () => formatRequest(client.newRequest({ payee: key.address, amount: 1n })),
   await: async (uri) => void (await client.waitForRequest(parseRequest(uri), { level: "provisional" })),
   pay: async (uri) => void (await client.payRequest(key, parseRequest(uri), { level: "provisional" })),
+  async tap(uri, ...urls) {
+    const request = parseRequest(uri);
+    await Client.tap({ urls, chainId: request.chain_id }, key, request, 0, { level: "provisional" });
+  },
   async follow() {
     for await (const event of client.follow({ accounts: [key.address], quiet: true })) {
       if (event.type === "partial" && event.receipts?.length) return;

@@ -114,11 +114,14 @@ async function fresh(silent?: number): Promise<Waits[]> {
   return frozen(silent, () => inTurn((i) => sell(pairs[i]!, () => connect(pairs[i]!))));
 }
 
-async function firstTap(): Promise<Waits[]> {
+async function firstTap(pay: (wallet: Device, uri: string, urls: string[]) => Promise<unknown>): Promise<Waits[]> {
   const urls = await Promise.all(devnet.readers.map((url) => distant(url, ROUND_TRIP_MS, certificate)));
   const till = await Device.start(devnet.readers);
   const wallets = await Promise.all(Array.from({ length: SALES }, () => Device.start()));
-  return inTurn((i) => sell([till, wallets[i]!], () => wallets[i]!.do("connect", ...urls)));
+  return inTurn(async (i) => {
+    const [began, uri] = [performance.now(), await till.do("request")];
+    return waitsSince(began, till.do("await", uri), pay(wallets[i]!, uri, urls));
+  });
 }
 
 /** The till only follows its account, and its node freezes at the tap. Another client has made the request. */
@@ -174,7 +177,8 @@ const rows: Record<string, () => Promise<Waits[]>> = {
   connected,
   idle,
   new: fresh,
-  "first-tap": firstTap,
+  "first-pay": () => firstTap((wallet, uri, urls) => wallet.do("connect", ...urls).then(() => wallet.do("pay", uri))),
+  "first-tap": () => firstTap((wallet, uri, urls) => wallet.do("tap", uri, ...urls)),
   "idle-silent": () => idle(firstNode()),
   "new-silent": () => fresh(firstNode()),
   "quiet-silent": () => quiet(firstNode()),

@@ -29,6 +29,7 @@ import {
   ProofError,
   RpcError,
   StaleError,
+  UndecidedError,
   WrongChainError,
 } from "./errors.js";
 import { Follower } from "./follower.js";
@@ -70,16 +71,17 @@ import { Pursuit } from "./pursuit.js";
 import type { SignedPurchase } from "./relay.js";
 import { type Refund, Refunder } from "./refund.js";
 import { REQUEST_LIFETIME_MS, type Sale, isGuarded, newRequest, plainTerms } from "./request-new.js";
-import { type PayOptions, RequestPayment, nextAttempt, recordedPayment } from "./request-pay.js";
+import { type PayOptions, RequestPayment, nextAttempt, readPayOptions, recordedPayment } from "./request-pay.js";
 import { checkRequest, isReusable, purchaseOf } from "./request.js";
 import { checkHoldMs, withSale } from "./sale.js";
-import { type Signer, addressOf } from "./signer.js";
+import { type Signer, accountOf, addressOf } from "./signer.js";
 import { Submission, type Submitted, askGovernance } from "./submission.js";
+import { type Ahead, fixedAttempt, signAhead } from "./tap.js";
 import { Till } from "./till.js";
 import { Timekeeper } from "./timekeeper.js";
 import { BRIEFLY_MS, Tour } from "./tour.js";
 import { checkNodeUrl } from "./url.js";
-import { within } from "./wait.js";
+import { abortable, within } from "./wait.js";
 
 const ACT_LIFETIME_MS = 3_600_000;
 
@@ -154,13 +156,50 @@ export class Client {
    * for one to tell the chain's time, which `prepare` needs.
    */
   static async connect(config: Config): Promise<Client> {
+    return Client.#connect(config);
+  }
+
+  /**
+   * Is `connect`, `payRequest` and `close` in one, for a wallet that has just started. It sends the payment while it
+   * connects, which saves a round trip. For that it must sign before it has heard from any node, so it takes the lane
+   * of the wallet's last receipt. If that lane fails, it signs for another.
+   *
+   * Nothing is saved unless `chainId` is pinned, and the request is for one order and lasts under a minute.
+   */
+  static async tap(
+    config: Config,
+    key: Signer,
+    request: PaymentRequest,
+    lane: number,
+    options: PayOptions = {},
+  ): Promise<RequestReceipt> {
+    request = { ...request }; // A change while it connects would make a second purchase.
+    const purchase = fixedAttempt(request, accountOf(key), readPayOptions(options).extra);
+    let ahead: Ahead | undefined;
+    if (purchase && request.chain_id === checkMembers(config, CONFIG).chainId) {
+      ahead = await signAhead(purchase, key, lane, options.signal);
+      options.onAttempt?.(purchase);
+    }
+    const onAttempt = (next: Purchase) => purchaseId(next) !== ahead?.id && options.onAttempt?.(next);
+    const [rest, connecting] = [{ ...options, onAttempt }, Client.#connect(config, ahead)];
+    const undecided = (failure: unknown) => Promise.reject(ahead ? new UndecidedError(ahead.id, failure) : failure);
+    try {
+      const client = await abortable(connecting, options.signal).catch(undecided);
+      if (ahead) await client.time({ signal: options.signal }).catch(undecided);
+      return await client.payRequest(key, request, rest);
+    } finally {
+      connecting.then((client) => client.close()).catch(() => {}); // That failure has been reported.
+    }
+  }
+
+  static async #connect(config: Config, ahead?: Ahead): Promise<Client> {
     const { urls, chainId, parentUrls = [], token, patienceMs = 1500 } = checkMembers(config, CONFIG);
     if (urls.length === 0) throw new MalformedError("a client needs the URL of at least one node");
     [...urls, ...parentUrls].forEach(checkNodeUrl);
     if (token !== undefined && !/^\w+$/.test(token))
       throw new MalformedError("a token is one word, with no line break");
     const pinned = chainId === undefined ? undefined : toHex(bytes32(chainId));
-    const nodes = new Nodes([...urls], patienceMs, pinned, token);
+    const nodes = new Nodes([...urls], patienceMs, pinned, token, ahead);
     const client = new Client(nodes, await nodes.first(), { ...config });
     await client.#timekeeper.start();
     return client;

@@ -1,6 +1,6 @@
 import { socketOptions } from "#platform";
 import WebSocket from "#websocket";
-import type { ErrorObject, NodeEvent } from "./api.js";
+import type { ErrorObject, Hex, NodeEvent, Payment } from "./api.js";
 import { Backlog } from "./backlog.js";
 import { ConnectionError, MalformedError, RpcError } from "./errors.js";
 import { malformedUrl, redact } from "./url.js";
@@ -55,6 +55,8 @@ export class Connection {
    * is not silent. Quick ones say nothing of why an answer is missing, and do not count. A browser shows no bytes.
    */
   arrivingAt = -Infinity;
+  /** The answer to the payment that went with the greeting, until somebody takes it. */
+  sentAhead: Promise<Payment> | undefined;
 
   readonly #socket: WebSocket;
   /** Calls wait under their ids. */
@@ -69,11 +71,20 @@ export class Connection {
   /** How many calls have been answered. */
   #answered = 0;
 
-  /** With `greets`, the first two calls must be kestrel_network and kestrel_status. A node then answers them unasked. */
-  constructor(url: string, token?: string, greets = false) {
+  /**
+   * With `greets`, the first two calls must be kestrel_network and kestrel_status. A node then answers them unasked.
+   * A payment is sent as a third such call.
+   */
+  constructor(
+    url: string,
+    token?: string,
+    greets = false,
+    private readonly payment?: Hex,
+  ) {
     this.url = redact(url);
     // A browser can set no other header.
     const notes = [...(greets ? ["kestrel.greeting"] : []), ...(token === undefined ? [] : [`kestrel.token.${token}`])];
+    if (payment) notes.push(`kestrel.send.${payment}`);
     const subprotocols = notes.length === 0 ? [] : ["kestrel.json", ...notes];
     if (greets) this.#early = [];
     try {
@@ -116,6 +127,8 @@ export class Connection {
     if (this.#early && id === GREETING_CALLS) {
       const early = this.#early;
       this.#early = undefined;
+      this.sentAhead = this.payment && this.call("kestrel_send", { payment: this.payment }, patienceMs);
+      this.sentAhead?.catch(() => {}); // Nobody takes it if another connection is quicker.
       for (const data of early) this.#receive(data);
     }
     if (method !== "kestrel_send") return answer;

@@ -18,6 +18,7 @@ import {
 import { waitOutRate } from "./follow-up.js";
 import { LATEST_PROTOCOL, MAX_EPOCH, Network, checkBegun, epochOf, verifyAnchor } from "./network.js";
 import { doubled, hintOf, spread } from "./pause.js";
+import type { Ahead } from "./tap.js";
 import { settlesWithin, sleep } from "./wait.js";
 import { OpenSales, Watch } from "./watch.js";
 import { HEAD_START_MS } from "./watchdog.js";
@@ -95,6 +96,8 @@ export class Nodes {
     readonly patienceMs: number,
     private chainId: Hex | undefined,
     token?: string,
+    /** It goes to each node in the race for the first link. */
+    readonly ahead?: Ahead,
   ) {
     this.#token = token;
     this.advisor = new Advisor(urls.length, 0);
@@ -204,7 +207,7 @@ export class Nodes {
   async #greetPatiently(node: number, putOff: () => void, signal: AbortSignal): Promise<Greeting> {
     for (let refusals = 0, giveUp = performance.now() + CONNECT_PATIENCE_MS; ; refusals++) {
       try {
-        return await this.#greet(node, putOff, signal);
+        return await this.#greet(node, putOff, signal, this.ahead?.payment);
       } catch (failure) {
         if (refusals === 0 && failure instanceof Silence && !signal.aborted) continue; // A balancer may choose better.
         if (!(failure instanceof RpcError && failure.retry === "later")) throw failure;
@@ -217,10 +220,10 @@ export class Nodes {
   }
 
   /** Connects to a node, and asks what it serves. That changes nothing in the client. It calls `putOff` before it waits out a rate. */
-  async #greet(node: number, putOff?: () => void, signal?: AbortSignal): Promise<Greeting> {
+  async #greet(node: number, putOff?: () => void, signal?: AbortSignal, payment?: Hex): Promise<Greeting> {
     if (this.closed) throw new ClosedError();
     for (const old of this.#connections) if (old.failure) this.#connections.delete(old);
-    const connection = new Connection(this.urls[node]!, this.#token, true);
+    const connection = new Connection(this.urls[node]!, this.#token, true, payment);
     const dialed = performance.now();
     connection.onSilence = () => this.advisor.unanswered(node, performance.now());
     this.#connections.add(connection);

@@ -80,6 +80,10 @@ export class Pursuit {
   ) {
     this.#hedger = new Hedger(tour, wallet?.hedge ?? false);
     this.#restart = tour.nodes.lastRestart;
+    if (tour.nodes.ahead?.id === id) {
+      this.#denials.weigh(id); // A node that lost the race to connect may have taken it.
+      this.#lane = tour.nodes.ahead.lane;
+    }
     if (isTransferId(id)) tour.onPruned = "keep asking";
   }
 
@@ -252,7 +256,11 @@ export class Pursuit {
   }
 
   async #send(link: Link, { key, purchase }: Wallet): Promise<void> {
-    const { backlog } = link.connection;
+    const [{ backlog, sentAhead }, { ahead }] = [link.connection, this.tour.nodes];
+    if (sentAhead && ahead?.id === this.id) {
+      link.connection.sentAhead = undefined;
+      return this.#awaitAcceptance(link, ahead.lane, purchase, () => abortable(sentAhead, this.tour.signal));
+    }
     const room = this.tour.takeTurn() ? backlog.room(performance.now()) : "shut";
     if (room !== "free") throw new NoRoom(room);
     // Any node forwards to any lane, so even a client with one URL can leave a bad lane.
@@ -271,12 +279,15 @@ export class Pursuit {
     } finally {
       backlog.reserved--; // Nothing is awaited between here and the send, so no other payment can take the place.
     }
-    if (!payment) return;
+    if (payment)
+      await this.#awaitAcceptance(link, lane, purchase, () => this.tour.call(link, "kestrel_send", { payment }));
+  }
+
+  async #awaitAcceptance(link: Link, lane: number, purchase: Purchase, send: () => Promise<Payment>): Promise<void> {
     this.#lane = lane;
     this.#hedger.sent();
     try {
-      const sending = this.tour.call<Payment>(link, "kestrel_send", { payment });
-      this.#sent = (await this.#hedger.wait("acceptance", sending)).acceptance;
+      this.#sent = (await this.#hedger.wait("acceptance", send())).acceptance;
       if (this.#sent) this.#hedger.accepted();
       this.#denials.weigh(this.id);
     } catch (failure) {

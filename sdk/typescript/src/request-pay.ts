@@ -1,7 +1,7 @@
 // Paying a shop's request, by as many attempts as it takes. It follows the Go client's PayRequest.
 
 import { randomBytes } from "@noble/hashes/utils.js";
-import type { Amount, Hex, PaymentRequest, Progress, Purchase, RecordedReceipt, RequestReceipt } from "./api.js";
+import type { Amount, Hex, Level, PaymentRequest, Progress, Purchase, RecordedReceipt, RequestReceipt } from "./api.js";
 import { bytes32, fromHex, millionths, toBigInt } from "./bytes.js";
 import type { ClientCalls } from "./client-calls.js";
 import {
@@ -48,6 +48,14 @@ const REQUEST_TABLE = 4;
 const keyOf = (request: PaymentRequest) => recordKey(REQUEST_TABLE, bytes32(requestId(request)));
 const newRetry = () => Number(toBigInt(randomBytes(4))) || 1;
 
+/** Checks the options, and returns the two that have defaults. */
+export function readPayOptions(options: PayOptions): { level: Level; extra: bigint } {
+  const members = { ...LEVEL_OPTIONS, extra: 1, onAttempt: 1, onProgress: 1 } as const;
+  const { level = "final", extra = 0n } = checkMembers(options, members);
+  checkLevel(level);
+  return { level, extra: toBigInt(millionths(typeof extra === "bigint" ? `${extra}` : extra)) };
+}
+
 /** Fills in what a request leaves to the wallet. */
 export function nextAttempt(request: PaymentRequest, payer: Hex, now: number, attempt: Attempt = {}): Purchase {
   if (request.amount === "0" && !attempt.extra)
@@ -84,7 +92,7 @@ export async function recordedPayment(
 
 /** One call of `payRequest`. */
 export class RequestPayment {
-  readonly #level;
+  readonly #level: Level;
   readonly #payer: Hex;
   readonly #extra: bigint;
   #retried = false;
@@ -95,15 +103,8 @@ export class RequestPayment {
     private readonly request: PaymentRequest,
     private readonly options: PayOptions,
   ) {
-    const { level = "final", extra = 0n } = checkMembers(options, {
-      ...LEVEL_OPTIONS,
-      extra: 1,
-      onAttempt: 1,
-      onProgress: 1,
-    });
-    checkLevel((this.#level = level));
+    ({ level: this.#level, extra: this.#extra } = readPayOptions(options));
     this.#payer = accountOf(key);
-    this.#extra = toBigInt(millionths(typeof extra === "bigint" ? `${extra}` : extra));
   }
 
   async run(pursue: (purchase: Purchase) => Pursuit): Promise<RequestReceipt> {

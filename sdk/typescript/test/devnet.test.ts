@@ -1,7 +1,10 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import net from "node:net";
 import { type TestContext, after, before, test } from "node:test";
 import * as sdk from "../src/index.js";
 import { lackOfFunds } from "../src/payout-means.js";
+import { settlesWithin } from "../src/wait.js";
 import { Devnet } from "./devnet.js";
 
 const devnet = new Devnet();
@@ -32,6 +35,44 @@ test("a wallet pays, and proves it", patient, async (t) => {
   const block = await client.block({ number: receipt.block, receipts: true });
   assert.equal(block.partials[receipt.part - 1]?.receipts?.[receipt.index]?.id, receipt.id);
   assert.equal((await (await connect(t, devnet.readers)).wait(receipt.id)).seq, receipt.seq);
+});
+
+test("a new wallet taps, pays once, and gets past a lane that is gone", patient, async (t) => {
+  const [till, shop] = [await connect(t), sdk.Key.generate().address];
+  const config = { urls: devnet.validators, chainId: till.network.chainId };
+  for (const lane of [1, 99]) {
+    const [request, attempts] = [till.newRequest({ payee: shop, amount: 7n }), [] as sdk.Hex[]];
+    const onAttempt = (purchase: sdk.Purchase) => attempts.push(sdk.purchaseId(purchase));
+    const { id } = await sdk.Client.tap(config, devnet.key(0), request, lane, { onAttempt });
+    assert.deepEqual(attempts, [id]);
+    assert.equal((await sdk.Client.tap(config, devnet.key(0), request, lane)).id, id);
+    await assert.rejects(sdk.Client.tap(config, devnet.key(1), request, lane), sdk.RequestPaidError);
+  }
+  const request = till.newRequest({ payee: shop, amount: 7n });
+  const elsewhere = { ...config, chainId: `0x${"1".repeat(64)}` };
+  await assert.rejects(sdk.Client.tap(elsewhere, devnet.key(0), request, 0), sdk.WrongChainError);
+  assert.equal((await till.provenBalance(shop)).balance, "14");
+});
+
+test("a tap whose connection breaks while it opens is undecided, and has paid", patient, async (t) => {
+  const till = await connect(t);
+  const request = till.newRequest({ payee: sdk.Key.generate().address, amount: 7n });
+  const oneWay = net.createServer((wallet) => {
+    const node = net.connect(Number(new URL(devnet.validators[0]!).port), "127.0.0.1");
+    wallet.once("data", (upgrade) => node.write(upgrade));
+    node.once("data", () => wallet.destroy());
+    t.after(() => node.destroy());
+  });
+  await once(oneWay.listen(0, "127.0.0.1").unref(), "listening");
+  const config = {
+    urls: [`http://127.0.0.1:${(oneWay.address() as net.AddressInfo).port}`],
+    chainId: request.chain_id,
+  };
+  // A starved validator may refuse a send.
+  for (const paid = till.waitForRequest(request, { level: "provisional" }); !(await settlesWithin(paid, 200));) {
+    await assert.rejects(sdk.Client.tap(config, devnet.key(0), request, 0), sdk.UndecidedError);
+  }
+  assert.equal((await till.waitForRequest(request)).payer, devnet.key(0).address);
 });
 
 test("a mandate is held to its budget, and a guardian recovers the account", patient, async (t) => {
