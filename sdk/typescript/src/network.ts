@@ -1,4 +1,5 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { isPlainlyValid } from "#platform";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Anchor, Ballot, Certificate, EndProof, Genesis, Header, Hex, Level, Position } from "./api.js";
 import { Tag, bytes32, bytes64, flag, hash, join, millionths, toHex, u32, u64, u8 } from "./bytes.js";
@@ -177,8 +178,9 @@ export function signed(key: Hex, digest: Uint8Array, signature: Hex): boolean {
   if (typeof signature !== "string") return false;
   const claim = `${key} ${toHex(digest)} ${signature}`;
   if (goodSignatures.has(claim)) return true;
+  const parts = [bytes64(signature), digest, bytes32(key)] as const;
   // These are the validators' own rules. Stricter ones could refuse a certificate that locked the chain.
-  if (!ed25519.verify(bytes64(signature), digest, bytes32(key), { zip215: true })) return false;
+  if (!isPlainlyValid(...parts) && !ed25519.verify(...parts, { zip215: true })) return false;
   if (goodSignatures.add(claim).size > MOST_GOOD_SIGNATURES)
     goodSignatures.delete(goodSignatures.values().next().value!);
   return true;

@@ -1,18 +1,30 @@
 // What "#platform" means in Node. platform.ts describes the functions.
 
 import { Buffer } from "node:buffer";
-import { createPrivateKey, sign } from "node:crypto";
+import { createPrivateKey, createPublicKey, sign, verify } from "node:crypto";
 import http from "node:http";
 import https from "node:https";
 import os from "node:os";
 
 /** An Ed25519 private key in PKCS #8 is these bytes and then the seed (RFC 8410). */
 const PKCS8_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
+/** The same for a public key in X.509. */
+const SPKI_PREFIX = Buffer.from("302a300506032b6570032100", "hex");
 
 /** OpenSSL makes the same signatures as noble, many times as fast. */
 export function signer(seed: Uint8Array): (digest: Uint8Array) => Uint8Array {
   const key = createPrivateKey({ key: Buffer.concat([PKCS8_PREFIX, seed]), format: "der", type: "pkcs8" });
   return (digest) => Uint8Array.from(sign(null, digest, key));
+}
+
+/** OpenSSL checks the equation without the cofactor, so all that it accepts is good by ZIP 215 too. */
+export function isPlainlyValid(signature: Uint8Array, digest: Uint8Array, publicKey: Uint8Array): boolean {
+  try {
+    const key = createPublicKey({ key: Buffer.concat([SPKI_PREFIX, publicKey]), format: "der", type: "spki" });
+    return verify(null, digest, key, signature);
+  } catch {
+    return false; // The full check decides.
+  }
 }
 
 export function uptimeMs(): number {

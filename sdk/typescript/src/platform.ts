@@ -7,6 +7,11 @@ export function signer(seed: Uint8Array): (digest: Uint8Array) => Uint8Array {
   return (digest) => ed25519.sign(digest, seed);
 }
 
+/** A quick check of an Ed25519 signature, where the platform has one. Only `true` settles anything. */
+export function isPlainlyValid(_signature: Uint8Array, _digest: Uint8Array, _publicKey: Uint8Array): boolean {
+  return false;
+}
+
 /** Reads a clock that nobody can set and that goes on while the device sleeps. Browsers have none. */
 export function uptimeMs(): number {
   return 0;
