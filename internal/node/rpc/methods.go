@@ -65,8 +65,10 @@ const (
 	proofCost   = 50
 	actCost     = 100 // it may have as many signatures
 	bodiesCost  = 2000
-	// freshProofCost replaces proofCost for an awaited receipt that is not final, or has just become so. All its payers ask at once, and share its tree.
-	freshProofCost = 4
+	// freshProofCost replaces proofCost for an awaited receipt of the last freshPartials. All its payers ask at once, and share its tree.
+	freshProofCost = 1
+	// freshPartials outlasts a client's pauses after rate_limited. Otherwise being put off would make each proof dearer, and a busy client could never catch up.
+	freshPartials = uint64(chain.DefaultLifetime / chain.PartialInterval)
 )
 
 // discover bypasses the encoder, which would parse the whole document again for each call.

@@ -127,7 +127,7 @@ type finding struct {
 func (c *call) answer(q *question, urgent bool) (found finding, settled bool, err *api.Error) {
 	found, err = c.lookUp(q, false)
 	if err == nil && q.proof && found.Receipt != nil && (urgent || q.settledBy(&found.Payment)) {
-		if q.level != 0 && found.executedAt+chain.PartialsPerBlock <= c.server.Replica.Tip(chain.Final).Seq {
+		if q.level != 0 && found.executedAt+freshPartials <= c.server.Replica.Tip(chain.Final).Seq {
 			c.charge(proofCost - freshProofCost)
 		}
 		found, err = c.lookUp(q, true)

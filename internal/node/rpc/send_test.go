@@ -295,7 +295,7 @@ func TestOnlyTheProofOfAFreshReceiptIsCheap(t *testing.T) {
 		}
 		f.node.Finalize(paid)
 		fresh := served()
-		for range chain.PartialsPerBlock {
+		for range chain.DefaultLifetime / chain.PartialInterval {
 			f.node.Finalize()
 		}
 		if old := served(); fresh < 100 || old > 20 {

@@ -15,7 +15,7 @@ const IDLE_MS = 3000;
 const ROUND_TRIP_MS = 60;
 /** As in deploy/reader.toml. */
 const PUBLIC_RATE = 5000;
-const [PAYROLL_ROWS, PAYROLL_AT_ONCE] = [10_000, Number(process.env.W ?? 500)];
+const [PAYROLL_ROWS, PAYROLL_AT_ONCE] = [10_000, 1000];
 
 const { values, positionals } = parseArgs({ options: { go: { type: "boolean" } }, allowPositionals: true });
 const devnet = new Devnet();
