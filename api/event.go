@@ -23,7 +23,7 @@ type SubscribeParams struct {
 	// Signed adds the signed headers and the certificates, so that a client can verify the stream.
 	Signed bool `json:"signed,omitzero"`
 	// Quiet leaves out the partial blocks without receipts for this subscription, and most
-	// locks and finals that cover none. A heartbeat comes after a second's silence.
+	// locks and finals that cover none. A heartbeat comes after about 400 ms of silence.
 	Quiet bool `json:"quiet,omitzero"`
 	// AfterEnd asks a node of an ended chain, which otherwise answers CodeEnded, for the events up to the successor's base.
 	AfterEnd bool `json:"after_end,omitzero"`

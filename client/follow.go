@@ -19,7 +19,7 @@ import (
 // A silence of two partial blocks is enough to make it move, if another node has them. It returns
 // to the first node when that is well again. It returns sooner if its link cannot carry the events from
 // another node, and then yields events with Stale set.
-// A Quiet subscription leaves a silent node within half a second while a request of [Client.NewRequest] is unpaid, and else within 1.5 s.
+// A Quiet subscription leaves a silent node within half a second while a request of [Client.NewRequest] is unpaid, and else within 600 ms.
 //
 // Events have no proofs: confirm a payment with Await before handing over goods.
 // While no current node is in reach it yields heartbeats with Stale set. A revocation lists
@@ -175,7 +175,7 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 	lookout, patience := f.lookout, f.nodes.config.Patience
 	moves := make(chan int)
 	if f.params.Quiet {
-		patience += time.Second // the time between its heartbeats
+		patience += time.Second // the longest time between its heartbeats
 		defer f.nodes.watches[f.Node].join(func(better int) { offer(moves, better) })()
 	}
 	silence, sightings := time.NewTimer(lookout.Stretch(patience)), make(chan sighting)

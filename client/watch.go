@@ -67,11 +67,11 @@ func (w *watch) linked(l *link) {
 	w.roundTrip = l.roundTrip
 }
 
-// headStart returns how long the node may take over a status before another is asked.
+// headStart returns how long the node may take over the time before another is asked.
 func (w *watch) headStart() time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return retry.HeadStart + w.roundTrip
+	return retry.WakingHeadStart + w.roundTrip
 }
 
 func (w *watch) heard(seq uint64) {

@@ -9,10 +9,14 @@ import (
 const (
 	// HeadStart is how long a node has to itself, beyond its usual round trip, before the client also turns to others.
 	HeadStart = 100 * time.Millisecond
+	// WakingHeadStart is the same for an idle client's first question. A till and then a wallet may each lose it in one sale.
+	WakingHeadStart = HeadStart / 2
 	// SaleSilence is how long a node may show no progress during a sale before it is asked for its status.
 	SaleSilence = 250 * time.Millisecond
-	// quietSilence is the same between sales. A quiet subscription's heartbeats come sooner, so a node that is well is not asked.
-	quietSilence = 1250 * time.Millisecond
+	// quietSilence is the same while the client knows of no sale. A quiet subscription's heartbeats come sooner, so a node that is well is not asked.
+	quietSilence = 450 * time.Millisecond
+	// loneSilence is the same for a client with no other node to move to.
+	loneSilence = 1250 * time.Millisecond
 	// longestWatchPause bounds the pauses between rounds of questions, which double while the whole chain stands still.
 	longestWatchPause = 2 * time.Second
 )
@@ -48,9 +52,12 @@ func (w *Watchdog) Heard(seq uint64, now time.Duration) {
 // Ask returns the nodes to ask for their status now, and when to call it again.
 func (w *Watchdog) Ask(selling bool, roundTrip, now time.Duration) (nodes []int, again time.Duration) {
 	due := w.heardAt + quietSilence
-	if w.pause > 0 {
+	switch {
+	case w.pause > 0:
 		due = w.askAt
-	} else if selling && w.others.nodes > 1 {
+	case w.others.nodes == 1:
+		due = w.heardAt + loneSilence
+	case selling:
 		due = w.heardAt + SaleSilence
 	}
 	switch {

@@ -6,8 +6,9 @@ import (
 	"kestrel/api"
 )
 
-// quietHeartbeat is how long a quiet subscription goes without a word.
-const quietHeartbeat = time.Second
+// quietHeartbeat is how long a quiet subscription goes without a word before the next event brings a heartbeat.
+// That is at the latest the fourth partial block, and so comes before a client's watchdog would ask for the status.
+const quietHeartbeat = 320 * time.Millisecond
 
 // A hush decides which events a quiet subscription does without. For ten thousand
 // shops the writes cost far more than the matching, and most would say nothing.

@@ -10,7 +10,7 @@ import { Trail } from "./trail.js";
 import { abortable, settlesWithin } from "./wait.js";
 import { Moved } from "./watch.js";
 
-/** The time between a quiet subscription's heartbeats. */
+/** The longest time between a quiet subscription's heartbeats. */
 const QUIET_MS = 1000;
 
 /** How often a lock is verified. It takes operators far longer to sign a restart. */

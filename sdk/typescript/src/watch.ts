@@ -2,7 +2,7 @@ import type { Advisor } from "./advisor.js";
 import type { Hex, Receipt, Status } from "./api.js";
 import { RpcError } from "./errors.js";
 import { SLOT_MS } from "./purchase.js";
-import { HEAD_START_MS, Watchdog } from "./watchdog.js";
+import { WAKING_HEAD_START_MS, Watchdog } from "./watchdog.js";
 
 /** How long a sale stays open after its receipt was shown, for the lock and finality. */
 const UNTIL_FINAL_MS = 3 * SLOT_MS;
@@ -37,9 +37,9 @@ export class Watch {
     this.#dog = new Watchdog(node, nodes.count);
   }
 
-  /** How long the node may take over a status before another is asked. */
+  /** How long the node may take over the time before another is asked. */
   get headStartMs(): number {
-    return HEAD_START_MS + this.roundTripMs;
+    return WAKING_HEAD_START_MS + this.roundTripMs;
   }
 
   /** Settles as a wait at the node does, unless the node stands still while another is ahead. Then it throws Moved. */

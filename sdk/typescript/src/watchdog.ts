@@ -4,12 +4,16 @@ import type { AsOf } from "./api.js";
 
 /** How long a node has to itself, beyond its usual round trip, before the client also turns to others. */
 export const HEAD_START_MS = 100;
+/** The same for an idle client's first question. A till and then a wallet may each lose it in one sale. */
+export const WAKING_HEAD_START_MS = HEAD_START_MS / 2;
 /** How many partial blocks another node must be ahead by. When the whole chain has been silent, one is always ahead for an instant. */
 export const LEAD = 2;
 /** How long a node may show no progress during a sale before it is asked for its status. */
 const SALE_SILENCE_MS = 250;
-/** The same between sales. A quiet subscription's heartbeats come sooner, so a node that is well is not asked. */
-const QUIET_SILENCE_MS = 1250;
+/** The same while the client knows of no sale. A quiet subscription's heartbeats come sooner, so a node that is well is not asked. */
+const QUIET_SILENCE_MS = 450;
+/** The same for a client with no other node to move to. */
+const LONE_SILENCE_MS = 1250;
 /** Bounds the pauses between rounds of questions, which double while the whole chain stands still. */
 const LONGEST_PAUSE_MS = 2000;
 /** How many other nodes are asked at first. */
@@ -62,7 +66,7 @@ export class Watchdog {
 
   /** Returns the nodes to ask for their status now, and when to call it again. */
   ask(selling: boolean, roundTrip: number, now: number): { nodes: number[]; again: number } {
-    const silence = selling && this.#others.count > 1 ? SALE_SILENCE_MS : QUIET_SILENCE_MS;
+    const silence = this.#others.count === 1 ? LONE_SILENCE_MS : selling ? SALE_SILENCE_MS : QUIET_SILENCE_MS;
     const due = this.#pause > 0 ? this.#askAt : this.#heardAt + silence;
     if (now < due) return { nodes: [], again: Math.min(due, now + SALE_SILENCE_MS) }; // A sale may begin meanwhile.
     const others = this.#pause > 0 ? this.#others.next(this.node) : [];
