@@ -16,7 +16,7 @@ var Greeting = [...]string{
 	`{"jsonrpc":"2.0","id":2,"method":"` + MethodStatus + `"}`,
 }
 
-// SendSubprotocol, followed by a payment in hexadecimal, adds a third call to the greeting: that payment's send, with the id 3.
+// SendSubprotocol is followed by a payment in hexadecimal. It adds a third call to the greeting: that payment's send, with the id 3.
 const SendSubprotocol = "kestrel.send.0x"
 
 // GreetingOf returns the calls that a client has promised by the subprotocols in its header.

@@ -1,5 +1,5 @@
 // A till or a wallet in a process of its own, for taps.ts. It takes a key file, reads one command from
-// each line, and prints a line when that is done. internal/lab/tapdevice is the same with the Go client.
+// each line, and prints a line when that is done. go/main.go is the same with the Go client.
 
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";

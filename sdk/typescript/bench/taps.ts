@@ -194,7 +194,7 @@ try {
   const names = positionals.length > 0 ? positionals : Object.keys(rows);
   if (!names.every((name) => Object.hasOwn(rows, name))) throw new Error(`the rows are ${Object.keys(rows)}`);
   writeCertificate(certificate);
-  if (values.go) deviceCommand = [devnet.build("internal/lab/tapdevice")];
+  if (values.go) deviceCommand = [devnet.build("sdk/typescript/bench/go")];
   await devnet.start(3, 3);
   console.log(`${values.go ? "Go" : "TypeScript"}: median (worst) ms to a provisional receipt`);
   for (const name of names) {

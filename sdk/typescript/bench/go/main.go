@@ -1,4 +1,4 @@
-// Command tapdevice is a till or a wallet in a process of its own, which sdk/typescript/bench/taps.ts times.
+// This command is a till or a wallet in a process of its own, which sdk/typescript/bench/taps.ts times.
 // It takes a key file, reads one command from each line, and prints a line when that is done.
 package main
 
@@ -26,7 +26,7 @@ func main() {
 
 func run(ctx context.Context) error {
 	if len(os.Args) != 2 {
-		return errors.New("usage: tapdevice KEY-FILE")
+		return errors.New("give the path of a key file")
 	}
 	key, err := client.LoadKey(os.Args[1])
 	if err != nil {
