@@ -142,7 +142,8 @@ Bugs have [a journal of their own](bugs/README.md).
 | [load-under-overload](load-under-overload.md) | A load generator that does not feed the overload. |
 | [lost-purchases](lost-purchases.md) | The purchases that ended unanswered or dropped were lost by the load generators, and not by the nodes. |
 | [hedging](hedging.md) | Clients that hedge, and leave silent nodes early. |
-| [first-tap](first-tap.md) | A node answers a new client's first two calls before they arrive. |
+| [first-tap](first-tap.md) | A node answers a new client's first calls before they arrive, and a payment can go with the upgrade. |
+| [taps](taps.md) | Every aim for a tap, measured with both libraries; the price of a proof; faster heartbeats. |
 | [silent-nodes](silent-nodes.md) | Racing dials, and a watchdog for tills and quiet subscriptions. |
 | [multiplied-sends](multiplied-sends.md) | A client waits out a short halt, and leaves a node at its first refusal. A lane that returns numbers afresh. |
 | [recorded-cases](recorded-cases.md) | One set of cases for four copies of the client, the Go client in the load, and readable tests in place of the simulator's seed numbers. |

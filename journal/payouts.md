@@ -85,5 +85,5 @@ These are single runs of 18 s over TLS, with eight nodes, an index and the clien
 **Choice.** The overdraft. It is looked at only for a call that would be refused, so other calls pay nothing for it. What is overdrawn also counts against the address,
 so the busy connection waits for it. Fair queues for each connection were not built: they would add a lock to every call.
 
-**Not solved.** Five or more greedy connections can use up the overdraft too. And the loop stays slow, because each payment asks for a proof, which counts as 4 calls, or as 50 once it is late.
+**Not solved.** Five or more greedy connections can use up the overdraft too. And the loop stayed slow, because each payment asks for a proof, which counted as 4 calls, or as 50 once it was late. [That price has since fallen.](taps.md)
 A payout proves all its rows at once, and paid 10,000 in 8.6 s through the same node, with a slowest tap of 212 ms.

@@ -26,7 +26,7 @@ Hedging serves a client that pays all the time. Phones and small tills do not. W
 - **Short holds for each question about a request.** A gateway would repeat thousands of questions. One watchdog serves all waits at a node.
 - **Dialling all nodes at once.** It would always cost every node a handshake. With a head start that happens only on slow links.
 
-The price: a quiet subscription knows of a sale only if the same client made the request. Otherwise it leaves a frozen node after 1.35 s.
+The price: a quiet subscription knows of a sale only if the same client made the request. Otherwise it left a frozen node after 1.35 s, so [faster heartbeats were built after all](taps.md).
 
 ## Many calls of the SDK's `pay` at once
 
