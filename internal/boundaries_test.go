@@ -43,6 +43,7 @@ var layers = map[string][]string{
 	"internal/cli":         {"chain", "api", "internal/textfile", "internal/table", "internal/state", "internal/protocol", "internal/wait", "internal/redact", "internal/access", "internal/version", "internal/transport", "internal/retry", "client", "internal/admin", "internal/node", "internal/index", "web"},
 	"cmd":                  {"chain", "api", "internal", "client", "web"},
 	"examples":             {"chain", "api", "client"},
+	"sdk":                  {"chain", "api", "client"},
 	"release":              {},
 	"maps":                 {},
 	"scenarios":            {},
