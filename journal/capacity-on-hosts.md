@@ -21,3 +21,7 @@ Each row is part of one run. These runs were for diagnosis, and their histories 
 A validator used 21 µs a payment, and only 2.5 of its cores at 100,000. So waits, and not work, were the limit.
 A block's first partial block left its proposer 49 ms after the beat at the median, and the others 14 to 22 ms.
 The hosts' network is a tunnel with one thread, which costs by the packet. TCP was held to 1,200-byte packets, and sent 15 times as many as UDP made calls.
+
+## The second sitting
+
+With the [pipeline](pipeline.md) and the [door](cost-of-a-send.md) reworked, where is the limit now, for each mix? And what does each failure cost at 100,000 a second? One machine carries a fifth of that with 40 validators.
