@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem, the options and their numbers, the choice, and what failed.
 Figures here are from the day of the decision, often on a busy machine, and paths may have moved since. Current figures are in
-[docs/performance.md](../docs/performance.md). [The first working version](first-working.md) is what later ones are measured against.
+[docs/performance.md](performance-before-0.2.md). [The first working version](first-working.md) is what later ones are measured against.
 Bugs have [a journal of their own](bugs/README.md).
 
 | | decision |
@@ -45,6 +45,9 @@ Bugs have [a journal of their own](bugs/README.md).
 | [failures-that-look-like-load](failures-that-look-like-load.md) | Muted, slowed and returning validators made lanes say `overloaded`. |
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
 | [vector-verifier](vector-verifier.md) | Signatures and hashes in AVX-512: a sixth of the cost, how that code is checked, and why forgeries stay cheap. |
+| [performance-before-0.2](performance-before-0.2.md) | Earlier builds' targets and runs. |
+| [hosts-before-0.2](hosts-before-0.2.md) | Earlier builds on separate hosts: 30 minutes, 3,964 read nodes, and faults. |
+| [failures-before-0.2](failures-before-0.2.md) | What each failure cost in earlier builds. |
 | [capacity-on-hosts](capacity-on-hosts.md) | How far 40 eight-core validators go, and which step is late first. |
 | [shared-checks](shared-checks.md) | Superseded. On a busy chain each payer's signature was checked by only some validators. Both designs were built and measured, and a rule for overload turned out to be a trap. |
 | [previews](previews.md) | Superseded. A proposer named the sub-blocks of a long execution ahead, so that all validators executed side by side. |

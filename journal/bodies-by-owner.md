@@ -2,7 +2,7 @@
 
 A sub-block's owner can send it to all 39 others, or only to the proposer, who sends it on. The second has
 far fewer links in use. Both were built, and commit 757c055 holds the loser, behind `KESTREL_TRIAL={"ViaProposer":true}`.
-They ran at [full size](../docs/separate-hosts.md) at commit f5bc9b2, 25,000 payments a second for 40 s.
+They ran at [full size](hosts-before-0.2.md) at commit f5bc9b2, 25,000 payments a second for 40 s.
 
 | bodies sent | paid p50, p99 | final p99 | dropped | longest silence | a validator's CPU |
 |---|---|---|---|---|---|

@@ -25,3 +25,14 @@ The hosts' network is a tunnel with one thread, which costs by the packet. TCP w
 ## The second sitting
 
 With the [pipeline](pipeline.md) and the [door](cost-of-a-send.md) reworked, where is the limit now, for each mix? And what does each failure cost at 100,000 a second? One machine carries a fifth of that with 40 validators.
+
+[Performance](../docs/performance.md#forty-validators-on-separate-hosts) has the results. Each site now had four hosts of read nodes and three of load.
+The first sitting had left the network's emulator switched on, so it had no jumbo packets. The two sittings therefore differ in more than the code.
+
+- The chain now carries 243,000 a second where it carried 179,000, and waits were back at 204 ms three seconds after that rush.
+- The step to 150,000 was slower than the one to 200,000, and the ramp's first seconds slower than its last. Fresh memory may explain both. We did not trace them.
+- The retail mix is far slower here than on one machine, where 70,000 a second took 235 ms. Each site has one shop that gets the fee account's receipts, which is nearly the whole chain as JSON through one host. That is a guess.
+- The retail run's five violations came from stopping the load 5 s after its last send. The one that we traced had been answered `dropped` after each of its earlier sends, as a capture without an open hold is.
+- In the run with faults, the quoted refusals were `behind` from the restarted busiest validator, and `cut_off` around the freeze of 19.
+
+Not run: 1,500-byte packets, four-core validators, a thin region, twice the capacity, and any repeat.

@@ -26,7 +26,7 @@ We also tried a first window of 256 KiB instead of 16 for a halted chain, to sav
 ## Where the time goes
 
 With free processors and links, as in `kestrel sim --drill majority-needs-laggards`, the gap between final blocks is 1.2 s in the median of eight seeds, and 1.4 s at worst.
-That is the round trips, the tree of feeds, and the failover. The rest is moving and executing half a million payments. [Failures](../docs/failures.md) has the measurements on real processes.
+That is the round trips, the tree of feeds, and the failover. The rest is moving and executing half a million payments. [Failures](failures-before-0.2.md) has the measurements on real processes.
 
 ## Asking a validator that cannot hear
 

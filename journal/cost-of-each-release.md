@@ -4,7 +4,7 @@ Fixes and new structure can slow a payment without anyone meaning to. So each re
 
 ## d88e5826 against 248c536e
 
-These are the runs of [Bursts and tills](../docs/performance.md#bursts-and-tills). Nobody had tuned on the bursty trace's settings or seed.
+These are the runs of [Bursts and tills](performance-before-0.2.md#bursts-and-tills). Nobody had tuned on the bursty trace's settings or seed.
 
 | | 248c536e | d88e5826 |
 |---|---|---|

@@ -47,7 +47,7 @@ So only evidence from the latest epoch counts. The price is that if one side of 
 
 ## Measured
 
-[Performance](../docs/performance.md#changing-the-validators) has the runs with forty validators, and the comparison with the code before.
+[Performance](performance-before-0.2.md#changing-the-validators) has the runs with forty validators, and the comparison with the code before.
 
 The first runs had 15 validators and the faults of `new-keys.json`, and dropped 1, 8 and 2 payments. We could not say whether the new keys or the killed proposer had done that, because both come in the same second.
 So in the later runs we looked up each dropped payment's acceptance, with `kestrel check --dump`. All eight had been accepted by the killed validator in the last 17 ms of its life.

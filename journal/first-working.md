@@ -11,4 +11,4 @@ With 40 validators and 3 million accounts on one 32-core virtual machine:
 | the same for 10 s, on a quiet EPYC | 210 / 209 | 601 / 594 | 0 | 103 µs, 231 MiB |
 | 12,000/s, no delay, 5 read nodes, 12 s, on that EPYC | 314 / never / 313 | 648 / never / 618 | 137 / 1,526 / 0 | 55 µs, 293 MiB |
 
-Waits are in milliseconds. [Performance](../docs/performance.md#against-the-first-working-version) sets a later commit beside it.
+Waits are in milliseconds. [Performance](performance-before-0.2.md#against-the-first-working-version) sets a later commit beside it.

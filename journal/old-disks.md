@@ -37,4 +37,4 @@ So is one that hung for longer and was then restarted at once. An independent re
 The code was right: a hung validator is just the kind that an operator replaces on another host.
 
 **How it was checked.** The simulator now gives old disks to a whole minority, with and without a reboot, and cuts off those who remember. It finds both the old rule and a marker that
-ignores the count of syncs, when they are planted as bugs. The scenarios' figures are in [performance.md](../docs/performance.md).
+ignores the count of syncs, when they are planted as bugs. The scenarios' figures are in [performance.md](performance-before-0.2.md).

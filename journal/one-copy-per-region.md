@@ -26,7 +26,7 @@ We did not build a third option, which is to use relays only once the links betw
 The drills run at 25 a second for each lane, so for the two rows above we set that threshold to 1.
 
 **What it costs.** A relay that dies silently takes an eighth of its region's sub-blocks with it, until the owners notice after 180 ms. They are then repaired, which is the 130 ms in the table.
-On hosts the cost of failures [rose by much more](../docs/failures.md#on-separate-hosts) than the drills had shown, which have no TCP and no limits. That is not yet cured.
+On hosts the cost of failures [rose by much more](failures-before-0.2.md#on-separate-hosts) than the drills had shown, which have no TCP and no limits. That is not yet cured.
 
 ## Wrong guesses
 

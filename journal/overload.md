@@ -27,7 +27,7 @@ gate gave its own lane all the room that the others seemed to leave. With the de
 - *That signature checks are always the limit.* With 4 validators, or on large hosts, it is the one goroutine that executes. At
   150,000/s it dropped 35,651 payments while the gate saw no backlog. The gate now also counts how long appends and events wait for that
   goroutine, and what lies unproposed in the pool; a proposer sends each partial block before it stores it. At 180,000/s nothing was then
-  dropped. On separate hosts a ceiling was needed too: see [separate-hosts.md](../docs/separate-hosts.md).
+  dropped. On separate hosts a ceiling was needed too: see [separate-hosts.md](hosts-before-0.2.md).
 - *That overload comes through the door.* The first collapse, at 110,000/s, spent 28% of the machine on status look-ups: each decoded a whole
   stored partial block to return one receipt, and late answers brought more look-ups. Receipts are now stored in runs of 256.
 - *That a backlog means too many payments.* An independent review paused a validator, which then admitted 20 a second for 5 s. A pause is

@@ -4,7 +4,7 @@ A partial block can be shown as soon as a validator has checked it, or once a ma
 The second never revokes anything. A model of the rotation put its price at about 15 ms at the 99th percentile.
 Both were built. Commit 757c055 holds the loser, behind `KESTREL_TRIAL={"ShowLocked":true}`.
 
-They ran at [full size](../docs/separate-hosts.md), 25,000 payments a second for 40 s each. Waits are in ms.
+They ran at [full size](hosts-before-0.2.md), 25,000 payments a second for 40 s each. Waits are in ms.
 
 | shown | commit | p50 | p99 | final p99 |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Following the bottleneck past 100,000 a second
 
-All of this ran on [40 validators of eight cores](../docs/separate-hosts.md#more-load) in five regions.
+All of this ran on [40 validators of eight cores](hosts-before-0.2.md#more-load) in five regions.
 
 ## The waits broke before anything was busy
 

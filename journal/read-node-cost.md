@@ -51,7 +51,7 @@ The same scenario then gave 544 to 660 ms. In the simulated stall still nobody m
 ## At 25,000 a second
 
 With 3 validators, no regions and one read node, over three minutes and six checkpoints: 4.8 µs a payment (0.12 of a core), and at most 278 MiB, of which 113 are mapped
-files. The peak was still creeping up, by 5 MiB in the last minute and a quarter. Over 30 minutes on separate hosts it [reached 319 MiB](../docs/separate-hosts.md): see the next section.
+files. The peak was still creeping up, by 5 MiB in the last minute and a quarter. Over 30 minutes on separate hosts it [reached 319 MiB](hosts-before-0.2.md): see the next section.
 
 `BenchmarkShops`, with 10,000 connections, gave a p99 of 24 and 35 ms in two runs on the busy machine (21 and 17 ms with `quiet`), against
 [13 ms earlier](ten-thousand-shops.md). The medians, about 8 ms, are unchanged.

@@ -24,7 +24,7 @@ earliest anyway, so the p99 does not move, and a proposer that is cut off alone 
 
 **Measured**, in the first build, on one 32-core machine with 40 validators and regions at 5,000/s: the proposer's death
 after partial block 3 gave silences of 502, 330 and 323 ms, with nothing revoked. Later figures are in
-[performance.md](../docs/performance.md).
+[performance.md](performance-before-0.2.md).
 
 **What went wrong.**
 

@@ -19,7 +19,7 @@ Emulated `throttle` and `squeeze` are refused, since each host would fill its ow
 
 ## Six events
 
-[The run](../docs/separate-hosts.md#six-events-in-one-run) was at acc1aac, and [the table](../docs/simulator.md#how-far-to-trust-it) has the simulator at 2134624. Each experiment below ran seeds 1 to 3, unless it says otherwise.
+[The run](hosts-before-0.2.md#six-events-in-one-run) was at acc1aac, and [the table](../docs/simulator.md#how-far-to-trust-it) has the simulator at 2134624. Each experiment below ran seeds 1 to 3, unless it says otherwise.
 Figures are the worst second's p99 of 'paid', in ms. The hosts ran once, so every cause below rests on two samples.
 
 ### A killed proposer: the model was wrong

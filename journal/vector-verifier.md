@@ -61,7 +61,7 @@ It guards the money, and two verifiers that disagreed would split the validators
 | Fuzzing against the library | `FuzzAgreesWithTheLibrary` |
 | The assembly is what its generator prints | `TestTheAssemblyIsCurrent` |
 
-`GODEBUG=cpu.avx512ifma=off` makes a node use AVX2, and with `,cpu.avx2=off` the library.
+`GODEBUG=cpu.avx512f=off` makes a node use AVX2, and with `,cpu.avx2=off` the library.
 
 ## A review
 

@@ -4,7 +4,7 @@ Small sub-blocks wait less, and large ones cost fewer messages and signatures. T
 But the proposer cuts on a known beat, and arriving early gains a payment nothing. So a lane can keep that beat too,
 ahead by its distance from the proposer and a margin. Commit 757c055 holds the losers, behind `KESTREL_TRIAL`.
 
-Each ran at [full size](../docs/separate-hosts.md), 25,000 payments a second for 30 or 40 s. A lane with 64 payments waiting always cuts at once.
+Each ran at [full size](hosts-before-0.2.md), 25,000 payments a second for 30 or 40 s. A lane with 64 payments waiting always cuts at once.
 
 | cuts for each partial block | margin | paid p50, p99 (ms) | a validator's CPU (µs a payment) | commit |
 |---|---|---|---|---|

@@ -34,7 +34,7 @@ type bounds struct{ halt, stale, recovery, verdict time.Duration }
 
 var (
 	// After a third slot without a block, some verdict is late. A node must say that it is stale once
-	// its final block is 950 ms old, and all must be well 2 s after a fault (docs/failures.md).
+	// its final block is 950 ms old, and all must be well 2 s after a fault.
 	promisedBounds = bounds{halt: 2 * chain.SlotDuration, stale: time.Second, recovery: 2 * time.Second, verdict: 3 * chain.SlotDuration}
 	// Not even a shared machine may exceed these.
 	outerBounds = bounds{halt: 30 * time.Second, stale: 5 * time.Second, recovery: 30 * time.Second, verdict: math.MaxInt64}

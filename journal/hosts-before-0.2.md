@@ -1,8 +1,8 @@
 # Kestrel on separate hosts
 
 What was measured with every validator on a machine of its own, and how to repeat it. Waits are in milliseconds, from
-the wallet's scheduled send to the event at the shop. [Benchmarking](benchmarking.md) defines the figures and the load.
-Every run's history was [checked](checking.md), with `--strict` unless it was an overload, and each failure is reported below or in the journal. The reports are in [results/hosts](results/hosts).
+the wallet's scheduled send to the event at the shop. [Benchmarking](../docs/benchmarking.md) defines the figures and the load.
+Every run's history was [checked](../docs/checking.md), with `--strict` unless it was an overload, and each failure is reported below or in the journal. The reports are in [results/hosts](../docs/results/hosts).
 
 | aim | measured | |
 |---|---|---|
@@ -45,7 +45,7 @@ In 14 of the 1,800 seconds the p99 of 'paid' was over 300, and 659 at worst. The
 network had its own: validators logged 214 silences of a peer, of up to 1.1 s. The check's example is 267 s after the load began to record, and so probably from the worst second, the 261st of the
 schedule. One validator had then lost touch with a dozen others, and the run had its only failover.
 
-An earlier half hour, at c1c4ac4, had a p99 of 239 and dropped 29 purchases, which [a stalled link](../journal/bodies-by-owner.md#one-link-is-enough-to-lose-a-sub-block) explains.
+An earlier half hour, at c1c4ac4, had a p99 of 239 and dropped 29 purchases, which [a stalled link](bodies-by-owner.md#one-link-is-enough-to-lose-a-sub-block) explains.
 
 | minute | 2 | 10 | 20 | 30 |
 |---|---|---|---|---|
@@ -59,7 +59,7 @@ tunnels and all, the median host was 42% busy and the busiest 59%.
 
 **Disk** grows by 207 bytes a payment: 447 GB a day at this rate, and 163 TB a year, of which the signed payments are most.
 Nobody needs that on forty machines. Give most validators `--retain 720h`, which is 13 TB. Keep the whole chain on a few, in different
-regions, on volumes that can grow, and [copy and verify those](runbook.md#archiving). Nothing longer than this run has been tried.
+regions, on volumes that can grow, and [copy and verify those](../docs/runbook.md#archiving). Nothing longer than this run has been tried.
 A read node with `--retain 2m` stayed at about 285 MiB.
 
 ## Failures at 25,000 a second
@@ -81,7 +81,7 @@ Cutting one validator off from eight others for 20 s dropped nothing, and raised
 Earlier runs, at 29e382d, had silences of 161 to 297 ms for the proposer, 240 for a region and 611 for 19 validators. That last one failed its check, for one sub-block
 lost before the failure; at c52d295 it passed, with a silence of 379.
 
-![Waits while 19 validators die at 10 s, and return at 20 s](images/hosts-nineteen-die.svg)
+![Waits while 19 validators die at 10 s, and return at 20 s](../docs/images/hosts-nineteen-die.svg)
 
 ## Six events in one run
 
@@ -89,7 +89,7 @@ Commit acc1aac ran [`scenarios/six-events.json`](../scenarios/six-events.json): 
 five with four read nodes each, and five for the wallets and shops. Packets held 1,500 bytes and TCP used CUBIC. The network itself added the distances and its faults, so nothing was emulated.
 The median host was 48% busy at one reading and 45% at another. The busiest was at 57% and then 77%, which was the load of region 3: with seed 1 that region has all three busy lanes, and 44% of the purchases.
 
-**The strict check found no violation** in 6 million purchases. None was revoked or left unanswered. The [report](results/hosts/six-events.txt) has every row, and [its JSON](results/hosts/six-events.json) every second.
+**The strict check found no violation** in 6 million purchases. None was revoked or left unanswered. The [report](../docs/results/hosts/six-events.txt) has every row, and [its JSON](../docs/results/hosts/six-events.json) every second.
 
 | event | p99 of 'paid' in the worst second | longest silence | longest gap between final blocks | purchases lost |
 |---|---|---|---|---|
@@ -107,7 +107,7 @@ The lost purchases were refused until they expired, but for 52 that ended as dro
 **The slowest verdict missed 1.5 s,** around the cuts of 19: it took 2,057 ms as the load measures it, and 1,738 as the check does, which had no limit set for that. A validator used 37.9 µs of CPU a payment and at most 666 MiB.
 
 The hosts were virtual machines whose speeds can differ by a factor of two, and their traffic went through tunnels on their own processors. Each fault of the network took 0.3 to 0.6 s to apply,
-and its delay or limit also applied to a validator's traffic with clients. [The simulator's page](simulator.md#how-far-to-trust-it) sets its own figures beside these.
+and its delay or limit also applied to a validator's traffic with clients. [The simulator's page](../docs/simulator.md#how-far-to-trust-it) sets its own figures beside these.
 
 ## Four thousand read nodes
 
@@ -141,17 +141,17 @@ Here the validators had eight cores, and there were 30 read nodes on five eight-
 | 240,000 | 8b936ac | | | | 31% | 0 | 21.3, 1,131 |
 | 300,000 | 8b936ac | | | | 45% | 0 | 22.2, 1,271 |
 
-![Wait against load](images/hosts-wait-against-load.svg)
+![Wait against load](../docs/images/hosts-wait-against-load.svg)
 
 The promise of 300 ms holds at 100,000 a second, and breaks before 125,000. The hosts are then only 39% busy: the limit is that each
-node on the way executes a partial block on one core before it passes it on. [The journal](../journal/past-100000.md) has the steps.
+node on the way executes a partial block on one core before it passes it on. [The journal](past-100000.md) has the steps.
 
 At that commit the validators refused beyond 163,840 a second; admission has had no such ceiling since 39c3f89. Offered 300,000, the chain finalized 166,285 a second, and gave 99% of
 acceptances their verdict within 875 ms; the slowest reached its wallet after 1,575 ms, which misses 1.5 s. Before 8b936ac the same overload lost accepted
 payments by the thousand. The run at 240,000 failed its check: in its first second one validator refused 1,301 sends as `cut_off`. A later
 commit addresses that.
 
-The gate has since been [replaced](../journal/capacity.md), and the eight-core runs were not repeated. With it, at 48e75c9, the four-core validators and 25 read nodes were offered 240,000 a second
+The gate has since been [replaced](capacity.md), and the eight-core runs were not repeated. With it, at 48e75c9, the four-core validators and 25 read nodes were offered 240,000 a second
 for 20 s. They finalized 90,290 a second and refused the rest as `overloaded`. Nothing was dropped, the slowest verdict took 970 ms, and the check passed.
 
 ## Power, partitions, disks and clocks
@@ -176,11 +176,11 @@ Slow disks on a minority cost more than they should: such a validator still got 
 
 The same faults were repeated at 46069f3, on four-core machines. Three slow disks then cost nothing (paid p99 157), 21,681 purchases were dropped and 723 revoked.
 **That check reported one violation.** While four of the seven clocks were 4 s ahead, a resend was refused as `expired` 4.2 s before its expiry by the wallet's clock.
-In that build, chain time followed the majority's clocks, so by that time the answer was true. The checker [does not excuse it](checking.md#rules-that-depend-on-speed).
+In that build, chain time followed the majority's clocks, so by that time the answer was true. The checker [does not excuse it](../docs/checking.md#rules-that-depend-on-speed).
 
 [Independent reviews](../audit/REPORT.md) have since run such faults at full size.
 
 ## Repeating it
 
-[`scripts/hosts`](hosts-script.md) runs a scenario on a list of hosts. The six events are its first run, and the others were put together by hand.
+[`scripts/hosts`](../docs/hosts-script.md) runs a scenario on a list of hosts. The six events are its first run, and the others were put together by hand.
 The half hour's histories came to 26 GiB, and checking them took 541 s on eight cores.

@@ -1,18 +1,18 @@
 # What a failure costs a shopper
 
-A failure costs time, and this page says how much. [Consensus](consensus.md#failover) explains how the validators recover, and [Retries](retries.md) what the clients do.
-**Many of the aims are missed**, and those figures are in bold. The reports are in [results/failures](results/failures).
+A failure costs time, and this page says how much. [Consensus](../docs/consensus.md#failover) explains how the validators recover, and [Retries](../docs/retries.md) what the clients do.
+**Many of the aims are missed**, and those figures are in bold. The reports are in [results/failures](../docs/results/failures).
 
 Unless a row says otherwise, a figure is the p99 wait for 'paid', in ms, of the purchases sent in the worst second. Each event was run three times.
 'Never' means that over 1% of that second's purchases were refused or dropped. *Shipped* clients hedge as the Go client does, and *plain* ones have fixed timeouts.
 
 ## On separate hosts
 
-[A later run](separate-hosts.md#six-events-in-one-run), at acc1aac and with a checked history, repeats the first six rows.
+[A later run](hosts-before-0.2.md#six-events-in-one-run), at acc1aac and with a checked history, repeats the first six rows.
 
 Forty four-core validators in five regions carried 25,000 purchases a second. Both kinds of client ran at once, each with about half of the load.
 This was commit 5932081, with packets of 1,500 bytes, CUBIC, and 20 read nodes on five four-core hosts. At one reading the median host was 54% busy, and the busiest 65%. No history was recorded, so the run was not checked.
-It had [shared checks of signatures](../journal/shared-checks.md#switched-off), which have since been switched off. Before the first fault the p99 was 209 ms, and no purchase was sent twice.
+It had [shared checks of signatures](shared-checks.md#switched-off), which have since been switched off. Before the first fault the p99 was 209 ms, and no purchase was sent twice.
 
 | event | aim | shipped | plain | shipped, at d2c63f2 with 60 read nodes |
 |---|---|---|---|---|
@@ -29,7 +29,7 @@ It had [shared checks of signatures](../journal/shared-checks.md#switched-off), 
 The shipped clients lost no purchase in the first seven rows. They **lost 2,940 / 41 / 48** under the one-way cuts, and **46 / 14 / 169** when the majority needed laggards.
 The p99 should be under 300 again within 2 s. It was in the first five rows, and in two of the three rises in load.
 
-**Two rows have become worse,** since [relays](../journal/one-copy-per-region.md), [the new admission](../journal/remembering-capacity.md) and the shared checks came in.
+**Two rows have become worse,** since [relays](one-copy-per-region.md), [the new admission](remembering-capacity.md) and the shared checks came in.
 When 13 validators became slower, they received sub-blocks from their neighbours up to 900 ms late, and lanes refused payments. With 871c0a3, which sends to such neighbours by datagram, that lateness was gone, but the row still gave **2,870 / 5,292 / 472**.
 A route that becomes longer in one direction counts as lateness for several seconds, which probably keeps those lanes limited. We have not traced the slow seconds when 19 are cut off.
 
@@ -64,7 +64,7 @@ Forty validators and 20 read nodes carry 5,000 purchases a second among 3 millio
 | event | command | next final block, in ms after the validators are started again |
 |---|---|---|
 | 21 validators are killed for a minute | none | 1,264 / 1,485 / 1,310 |
-| all 40 reboot | [`kestrel resume`](recovery.md#resume-the-chain), whose order the bench gives once they ask for it | 2,600 / 2,463 / 2,296 |
+| all 40 reboot | [`kestrel resume`](../docs/recovery.md#resume-the-chain), whose order the bench gives once they ask for it | 2,600 / 2,463 / 2,296 |
 
 The aim is 10 s from the command. The bench's reboot kills a process and deletes its marker, but leaves the machine's file cache warm.
 
@@ -73,15 +73,15 @@ The aim is 10 s from the command. The bench's reboot kills a process and deletes
 - **The rise in load** is not held up by the validators' backlog, which stayed under 10 ms at 60,000 a second. A read node costs 3.7 to 4.3 µs a payment on one machine, against 3.2 to 3.7 at 2e989bc.
   So twelve of them need about three of a host's four cores at that rate, before the cost of small packets.
 - **`reader-burst`** runs out of processors. Its validators and read nodes use 25 of the 32 cores over a run, and fifty wiped read nodes then want about 0.4 s each at once.
-  The load generator, which times the silences, was itself up to 564 ms late. [The journal](../journal/racing-upstreams.md#the-burst-again) has the suspects that were ruled out.
-- **Laggards** must fetch and execute half a million payments, which [takes most of the time](../journal/returning-validators.md). Read nodes were silent for 2,229 / 1,968 / 1,967 ms.
+  The load generator, which times the silences, was itself up to 564 ms late. [The journal](racing-upstreams.md#the-burst-again) has the suspects that were ruled out.
+- **Laggards** must fetch and execute half a million payments, which [takes most of the time](returning-validators.md). Read nodes were silent for 2,229 / 1,968 / 1,967 ms.
   In the two runs that missed, final blocks were a further 700 and 1,000 ms apart, and we have not found why. The waiting wallets are then an overload, and the slowest purchases take 6 to 9 s.
 - **Returning validators** cost the others one slow second, which is also the worst of the first `many-vanish`. On one machine, 19 of them catch up on the cores that the others use. We have not measured whether that explains it all.
-- **A few purchases wait for over 2 s** without any halt: in one second of the last `nineteen-cut-off`, and in one or two seconds of two runs of `flapping-cuts`. A trace showed a client sleeping at one lane that wrongly said `overloaded`. Clients now [move on at once](../journal/multiplied-sends.md), which these runs predate.
+- **A few purchases wait for over 2 s** without any halt: in one second of the last `nineteen-cut-off`, and in one or two seconds of two runs of `flapping-cuts`. A trace showed a client sleeping at one lane that wrongly said `overloaded`. Clients now [move on at once](multiplied-sends.md), which these runs predate.
 
 ## In the simulator
 
     kestrel sim --scenario scenarios/peak/proposer-killed.json --regions --seeds 3
 
-[The simulator](simulator.md) runs the same scenario files at 25,000 purchases a second, on the costs of four-core hosts, and its page sets its figures beside those of hosts.
-[The scorecard](scorecard.md) has the recorded waits for every file in `scenarios/peak`.
+[The simulator](../docs/simulator.md) runs the same scenario files at 25,000 purchases a second, on the costs of four-core hosts, and its page sets its figures beside those of hosts.
+[The scorecard](../docs/scorecard.md) has the recorded waits for every file in `scenarios/peak`.
