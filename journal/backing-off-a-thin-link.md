@@ -55,3 +55,7 @@ Seven runs since had no such halt. Their slowest verdicts took 1.5 to 1.8 s, on 
 - **The first seconds.** Validators need 300 ms to notice, and their word as long again to get out. TCP has timed out by then, and four streams and the shops compete until one read node is ahead.
 - **Other regions pay once,** 360 to 750 ms, because a partial block names sub-blocks that only its proposer has. With the proposer in the thin region, one run gave 2,581 against 1,086 before. Over a second of that was one shop, stuck behind others on a connection that only the simulator shares.
 - **At 12 Mbit/s nothing was gained, and at 16 the stream caught up only after 10 s.** Heartbeats, pulses, statuses and the wallets' answers take about 7 beside the stream.
+
+## A queue that all share
+
+When all 17 links of a simulated network shrank at once, one validator blamed its own and backed off, in 3 of 16 seeds. The others' reports lag, and had not yet passed 30 ms. The bar is now 15 ms, and 1 of those 16 seeds still does it.

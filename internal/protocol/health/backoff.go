@@ -18,6 +18,8 @@ const (
 	shortestPause, longestPause = 4 * chain.PartialInterval, 15 * time.Second
 	// A validator that is further behind than catchingUp is being sent no sub-blocks, and so has no reason to begin a backoff.
 	catchingUp = 2 * time.Second
+	// We blame our own link only while most others are within calmLink. Their reports lag, so a queue that grows everywhere looks shorter there.
+	calmLink = BusyLink / 4
 	// neededAfter is how long the others may lock nothing before they are taken to need us. It outlasts a failover.
 	neededAfter = 8 * chain.PartialInterval
 	// sparseInterval is the least time between two statuses across a thin link. They follow the chain's beat, so every second one goes.
@@ -125,7 +127,7 @@ func (f *FlowControl) readLink(w *Work) linkReading {
 	queued := m.own.Lateness > BusyLink && m.Queueing() && f.env.Now-m.stalledAt > sampleLife && w.Unchecked < idleDelay
 	return linkReading{
 		allFull: m.Saturated() && m.LinksBusy() || f.tooManyBackOff(), queue: max(m.queue, m.load.RoundTripRise),
-		late: queued && sortedAt(lateness, most) <= BusyLink/2, headAge: w.HeadAge, locked: sortedAt(locks, most),
+		late: queued && sortedAt(lateness, most) <= calmLink, headAge: w.HeadAge, locked: sortedAt(locks, most),
 	}
 }
 
