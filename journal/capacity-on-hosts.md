@@ -36,3 +36,15 @@ The first sitting had left the network's emulator switched on, so it had no jumb
 - In the run with faults, the quoted refusals were `behind` from the restarted busiest validator, and `cut_off` around the freeze of 19.
 
 Not run: 1,500-byte packets, four-core validators, a thin region, twice the capacity, and any repeat.
+
+## Against the last release, on one machine
+
+248c536e and 8f76f6f3 ran in turn, three times each, on the Zen 3.
+
+| | 248c536e | 8f76f6f3 |
+|---|---|---|
+| 40 validators, 14,000 a second: refused of 168,000 | 31,999 / 23,048 / 29,162 | 0 |
+| the same: a validator's µs a payment | 62 / 57 / 59 | 45 / 43 / 43 |
+| 4 validators with `--regions`, 100,000 a second: p99 of 'paid', ms | 4,732 / 3,505 / 4,403 | 356 / 330 / 350 |
+
+With 40 validators the profile is flat. On a machine with IFMA, system calls take 17%, signatures 15%, and the state root 8%.
