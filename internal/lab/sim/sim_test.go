@@ -88,7 +88,7 @@ func TestNoOrdinaryRestartUndoesALock(t *testing.T) {
 }
 
 func TestPromisesHoldThroughRestartsDuringAChange(t *testing.T) {
-	seeds, wanted := uint64(500), 30
+	seeds, wanted := uint64(720), 30
 	if testing.Short() || raceDetector {
 		seeds, wanted = 3, 0
 	}
