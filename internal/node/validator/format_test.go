@@ -63,8 +63,9 @@ func startOnStoredFolder(t *testing.T, stored string, latest bool) {
 		wallet := n.operator(0)
 		defer wallet.Close()
 		balance, keys := must(wallet.Balance(t.Context(), n.Address(0), chain.Final)), must(wallet.Keys(t.Context(), n.Address(0), chain.Final))
-		if balance.Held != storedHold || len(keys.Keys) != 2 {
-			t.Errorf("the hold or the key is gone: %+v, %+v", balance, keys)
+		// The hold expires an hour after the folder was saved. Its money is the payer's before and after that.
+		if balance.Balance+balance.Held != chaintest.Funds-2*chain.Unit || len(keys.Keys) != 2 {
+			t.Errorf("the held money or the key is gone: %+v, %+v", balance, keys)
 		}
 	}
 }
