@@ -30,7 +30,7 @@ var layers = map[string][]string{
 	"internal/redact":      {},
 	"internal/suspend":     {},
 	"internal/version":     {"chain"},
-	"internal/access":      {"chain", "api", "internal/textfile", "internal/wait"},
+	"internal/access":      {"chain", "api", "internal/table", "internal/textfile", "internal/wait"},
 	"internal/limit":       {"internal/wait"},
 	"internal/retry":       {"chain", "api"},
 	"internal/clienttrace": {"chain", "api"},

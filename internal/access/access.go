@@ -1,4 +1,4 @@
-// Package access owns the list of those who may use a node or an index: their tokens and their limits.
+// Package access owns the list of those who may use a node or an index: their tokens, their limits, and the accounts and groups of accounts that they may read.
 //
 // The list is a TOML file that holds only hashes, so reading it lets nobody in. It is read again
 // whenever it changes, so a token can be given or withdrawn without a restart.
@@ -45,7 +45,9 @@ type Entry struct {
 	// Accounts are those whose payments an index shows the holder, and whose webhooks it may manage.
 	// A node cannot keep a caller to some accounts, so it refuses such a token.
 	Accounts []chain.Address `toml:"accounts,omitempty"`
-	// AllAccounts gives it the whole of an index. With neither, an index shows it no account.
+	// Groups adds the members that these groups have at the time. A group that does not exist has none.
+	Groups []string `toml:"groups,omitempty"`
+	// AllAccounts gives it the whole of an index. With none of the three, an index shows it no account.
 	AllAccounts bool `toml:"all-accounts,omitempty"`
 }
 
@@ -65,6 +67,9 @@ func HashOf(token string) chain.Hash { return sha256.Sum256([]byte(token)) }
 // ID names the token in what is made with it. It lets nobody in.
 func (e Entry) ID() string { return hex.EncodeToString(e.Hash[:10]) }
 
+// Limited reports whether the token is for some accounts or groups only.
+func (e Entry) Limited() bool { return len(e.Accounts)+len(e.Groups) > 0 }
+
 // Text returns the entry as it is appended to the file.
 func (e Entry) Text() ([]byte, error) {
 	if err := e.check(); err != nil {
@@ -77,8 +82,13 @@ func (e Entry) check() error {
 	if e.Name == "" || e.Hash == (chain.Hash{}) || e.Rate < 0 || e.Connections < 0 {
 		return fmt.Errorf("holder %q needs a name, a sha256, and limits that are not negative", e.Name)
 	}
-	if e.AllAccounts && len(e.Accounts) > 0 {
-		return fmt.Errorf("holder %q may have accounts or all-accounts, but not both", e.Name)
+	if e.AllAccounts && e.Limited() {
+		return fmt.Errorf("holder %q may have accounts and groups, or all-accounts, but not both", e.Name)
+	}
+	for _, name := range e.Groups {
+		if err := CheckGroupName(name); err != nil {
+			return fmt.Errorf("holder %q: %w", e.Name, err)
+		}
 	}
 	if slices.Contains(e.Accounts, chain.Address{}) {
 		return fmt.Errorf("holder %q has the zero address among its accounts", e.Name)
@@ -92,19 +102,34 @@ type Holder struct {
 	// Valid ends when the entry is removed or changed. All that the holder has open must then be closed.
 	Valid  context.Context
 	revoke context.CancelFunc
+	// listed has the entry's Accounts.
+	listed *Group
+	groups *Groups
+}
+
+// Covers reports whether the token is for an account: for all, for that one, or for a group that has it now.
+func (h *Holder) Covers(account chain.Address) bool {
+	return h.AllAccounts || h.listed.Has(account) ||
+		slices.ContainsFunc(h.Groups, func(name string) bool { return h.groups.Find(name).Has(account) })
+}
+
+// CoversGroup reports whether the token is for a group as a whole.
+func (h *Holder) CoversGroup(name string) bool {
+	return h.AllAccounts || slices.Contains(h.Groups, name)
 }
 
 // A List is the file's entries. One goroutine may Reload, and any may Find.
 type List struct {
 	path    string
+	groups  *Groups
 	text    []byte
 	holders atomic.Pointer[map[chain.Hash]*Holder]
 	byID    atomic.Pointer[map[string]*Holder]
 }
 
-// Open reads the file.
-func Open(path string) (*List, error) {
-	l := &List{path: path}
+// Open reads the file. Its entries may name the groups, which may be nil, and which the caller reloads.
+func Open(path string, groups *Groups) (*List, error) {
+	l := &List{path: path, groups: groups}
 	l.holders.Store(&map[chain.Hash]*Holder{})
 	l.byID.Store(&map[string]*Holder{})
 	_, err := l.Reload()
@@ -121,11 +146,14 @@ func (l *List) Reload() (changed bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", l.path, err)
 	}
+	if i := slices.IndexFunc(entries, func(e Entry) bool { return len(e.Groups) > 0 }); i >= 0 && l.groups == nil {
+		return false, fmt.Errorf("%s: holder %q has groups, which needs the setting groups", l.path, entries[i].Name)
+	}
 	before, after, byID := *l.holders.Load(), map[chain.Hash]*Holder{}, map[string]*Holder{}
 	for _, entry := range entries {
 		holder := before[entry.Hash]
 		if holder == nil || !reflect.DeepEqual(holder.Entry, entry) {
-			holder = &Holder{Entry: entry}
+			holder = &Holder{Entry: entry, listed: NewGroup("", entry.Accounts), groups: l.groups}
 			holder.Valid, holder.revoke = context.WithCancel(context.Background())
 		}
 		after[entry.Hash], byID[entry.ID()] = holder, holder
@@ -147,7 +175,7 @@ func parse(text []byte) ([]Entry, error) {
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		// The parser's own message may quote a token that was pasted in by mistake.
 		line, _ := syntax.Position()
-		return nil, fmt.Errorf("line %d is not a holder's name, sha256, follower, rate, connections, accounts or all-accounts", line)
+		return nil, fmt.Errorf("line %d is not a holder's name, sha256, follower, rate, connections, accounts, groups or all-accounts", line)
 	} else if err != nil {
 		return nil, err
 	}
@@ -166,15 +194,26 @@ func parse(text []byte) ([]Entry, error) {
 
 // Watch reloads the file until the context ends.
 func (l *List) Watch(ctx context.Context, log *slog.Logger) {
+	watch(ctx, l.Reload,
+		func() { log.Info("read the access file again", "holders", len(*l.holders.Load())) },
+		func(err error) {
+			log.Error("cannot read the access file, so the earlier tokens stay in force", "error", err)
+		})
+}
+
+// watch reloads until the context ends, and tells of each change and each new error.
+func watch(ctx context.Context, reload func() (bool, error), onChange func(), onError func(error)) {
 	var complaint string
 	for wait.For(ctx, pollInterval) {
-		switch changed, err := l.Reload(); {
-		case changed:
+		changed, err := reload()
+		if changed {
+			onChange()
+		}
+		if err == nil {
 			complaint = ""
-			log.Info("read the access file again", "holders", len(*l.holders.Load()))
-		case err != nil && err.Error() != complaint:
+		} else if err.Error() != complaint {
 			complaint = err.Error()
-			log.Error("cannot read the access file, so the earlier tokens stay in force", "error", err)
+			onError(err)
 		}
 	}
 }
@@ -185,7 +224,13 @@ func (l *List) Find(token string) *Holder { return (*l.holders.Load())[HashOf(to
 // Covers reports whether the token with an ID is in force, and is for an account.
 func (l *List) Covers(id string, account chain.Address) bool {
 	holder := (*l.byID.Load())[id]
-	return holder != nil && (holder.AllAccounts || slices.Contains(holder.Accounts, account))
+	return holder != nil && holder.Covers(account)
+}
+
+// CoversGroup reports whether the token with an ID is in force, and is for a group as a whole.
+func (l *List) CoversGroup(id, name string) bool {
+	holder := (*l.byID.Load())[id]
+	return holder != nil && holder.CoversGroup(name)
 }
 
 // Token returns the token that a request presents, or "". It may be a bearer token; the password of basic

@@ -17,7 +17,7 @@ func TestAMistakeInTheFileKeepsTheEarlierTokens(t *testing.T) {
 	token, hash := NewToken()
 	entry, _ := Entry{Name: "shop", Hash: hash}.Text()
 	write(string(entry))
-	list, err := Open(path)
+	list, err := Open(path, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -57,7 +57,7 @@ func TestFilesSavedOnWindowsAreRead(t *testing.T) {
 		"key":              {chain.Hash{1}.String(), func(path string) (any, error) { return keyfile.Load(path) }},
 		"token":            {"kestrel_A", token(keyfile.LoadToken)},
 		"operator's token": {"kestrel_A", token(loadToken)},
-		"access":           {"# nobody", func(path string) (any, error) { return access.Open(path) }},
+		"access":           {"# nobody", func(path string) (any, error) { return access.Open(path, nil) }},
 		"authority":        {certificate, func(path string) (any, error) { return (&caFlags{CA: path}).trust() }},
 		"settings": {"listen = ':1'", func(path string) (any, error) {
 			return readSettings(path, []*kong.Flag{{Value: &kong.Value{Name: "listen"}}})

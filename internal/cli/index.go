@@ -71,7 +71,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	}
 	var holders *access.List
 	if c.Access != "" {
-		if holders, err = access.Open(c.Access); err != nil {
+		if holders, err = access.Open(c.Access, nil); err != nil {
 			return wrongSettings(fmt.Errorf("--access: %w", err))
 		}
 	}

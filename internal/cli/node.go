@@ -98,7 +98,7 @@ func (f *nodeFlags) access() (rpc.Access, error) {
 		}
 		return rpc.Access{}, nil
 	}
-	list, err := access.Open(f.Access)
+	list, err := access.Open(f.Access, nil)
 	return rpc.Access{List: list, OpenToClients: slices.Contains(f.OpenTo, "clients"), OpenToFollowers: slices.Contains(f.OpenTo, "followers")}, err
 }
 

@@ -19,12 +19,13 @@ type tokenNewCommand struct {
 	Rate        int       `help:"Its calls a second at each node (default: as for one address)."`
 	Connections int       `help:"Its connections to each node (default: as for one address)."`
 	Accounts    []account `xor:"accounts" placeholder:"ADDRESS" help:"At an index, let it read only these accounts and manage their webhooks. Nodes refuse such a token."`
-	AllAccounts bool      `xor:"accounts" help:"At an index, let it read and manage everything."`
+	Groups      []string  `xor:"groups" placeholder:"NAME" help:"Likewise for the members of these groups, which the setting groups of a node or an index defines."`
+	AllAccounts bool      `xor:"accounts,groups" help:"At an index, let it read and manage everything."`
 }
 
 func (c *tokenNewCommand) Run(out io.Writer) error {
 	token, hash := access.NewToken()
-	holder := access.Entry{Name: c.Name, Hash: hash, Follower: c.Follower, Rate: c.Rate, Connections: c.Connections, AllAccounts: c.AllAccounts}
+	holder := access.Entry{Name: c.Name, Hash: hash, Follower: c.Follower, Rate: c.Rate, Connections: c.Connections, Groups: c.Groups, AllAccounts: c.AllAccounts}
 	for _, account := range c.Accounts {
 		holder.Accounts = append(holder.Accounts, chain.Address(account))
 	}

@@ -35,7 +35,7 @@ func TestAnIndexSaysWhyItCannotFollow(t *testing.T) {
 			onSQLite(t, func(t *testing.T, f *fixture) {
 				file := filepath.Join(t.TempDir(), "access.toml")
 				writeAccess(t, file, access.Entry{Name: "hunter2"})
-				f.Access = rpc.Access{List: must(access.Open(file))}
+				f.Access = rpc.Access{List: must(access.Open(file, nil))}
 				f.node = f.Serve(f.NewNode(replica.Options{}), rpc.Limits{})
 				f.node.Finalize(f.Purchase(0, 1, 1))
 				log, host := must(os.Create(file+".log")), strings.TrimPrefix(f.node.URL, "http://")
@@ -86,7 +86,7 @@ func TestAnIndexLeavesEnoughOfItsTokensRateToSubscribeAgainAfterAHalt(t *testing
 		f, file := newFixture(t, "sqlite", memnet.New()), filepath.Join(t.TempDir(), "access.toml")
 		f.node.Finalize()
 		writeAccess(t, file, access.Entry{Name: "index", Rate: 60})
-		f.Access = rpc.Access{List: must(access.Open(file))}
+		f.Access = rpc.Access{List: must(access.Open(file, nil))}
 		nodes := []*rpctest.Node{f.otherSide(), f.otherSide()}
 		s := f.start(following(nodes...), func(c *index.Config) { c.Nodes.Token = "index" }).catchUp()
 		var askers sync.WaitGroup

@@ -56,7 +56,7 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 			access.Entry{Name: "for nodes"}, access.Entry{Name: "staff", AllAccounts: true})
 		f.node.Finalize(f.Purchase(customer, rival, 1))
 		s := f.start(func(c *index.Config) {
-			c.Access, c.Explorer = must(access.Open(file)), fstest.MapFS{"index.html": {}}
+			c.Access, c.Explorer = must(access.Open(file, nil)), fstest.MapFS{"index.html": {}}
 			c.Scope.Accounts = []chain.Address{f.Address(shop), f.Address(rival)}
 		}).catchUp()
 		newHook := func(account int, bearer string) string {
@@ -187,7 +187,7 @@ func TestWebhooksPauseWhileTheirTokenIsWithdrawn(t *testing.T) {
 		holders := []access.Entry{{Name: "kept", Accounts: account}, {Name: "stolen", Accounts: account}, {Name: "narrowed", AllAccounts: true}}
 		writeAccess(t, file, holders...)
 		f.node.Finalize()
-		withAccess := func(c *index.Config) { c.Access = must(access.Open(file)) }
+		withAccess := func(c *index.Config) { c.Access = must(access.Open(file, nil)) }
 		s, receivers := f.start(withAccess).catchUp(), map[string]*receiver{}
 		for _, bearer := range []string{token, "kept", "stolen", "narrowed"} {
 			r := f.newReceiver()

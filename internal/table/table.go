@@ -23,7 +23,7 @@ import (
 
 // A Layout says what a table must have besides the column "address".
 type Layout struct {
-	// Amount names the column of amounts, and Reference that of references, if there is one.
+	// Amount names the column of amounts, if there is one. Reference names that of their references, likewise.
 	Amount, Reference string
 	// Currency is the code, such as EUR, of the only currency that may be named beside an amount.
 	Currency string
@@ -40,7 +40,10 @@ type Row struct {
 
 // Read returns a table's rows in order, or an error that names the first line that is wrong.
 func Read(from io.Reader, layout Layout) ([]Row, error) {
-	names := []string{"address", layout.Amount}
+	names := []string{"address"}
+	if layout.Amount != "" {
+		names = append(names, layout.Amount)
+	}
 	if layout.Reference != "" {
 		names = append(names, layout.Reference)
 	}
@@ -77,7 +80,7 @@ func Read(from io.Reader, layout Layout) ([]Row, error) {
 }
 
 func (r *Row) fill(cells []string, amounts *amountColumn, index int) (err error) {
-	if r.Address, err = parseAddress(cells[0]); err != nil {
+	if r.Address, err = parseAddress(cells[0]); err != nil || len(cells) == 1 {
 		return err
 	}
 	if r.Amount, err = amounts.read(cells[1], index); err != nil || len(cells) == 2 {

@@ -29,7 +29,7 @@ func TestPaymentsThatAFollowerPassesOnCountAgainstItsToken(t *testing.T) {
 		token, hash := access.NewToken()
 		entry, err := access.Entry{Name: "r0", Hash: hash, Follower: true, Rate: 1}.Text()
 		check(t, errors.Join(err, os.WriteFile(file, entry, 0o600)))
-		list, err := access.Open(file)
+		list, err := access.Open(file, nil)
 		check(t, err)
 		expectLimitedFollower(t, rpc.Access{List: list}, rpc.Limits{}, token)
 	})

@@ -45,7 +45,7 @@ func (g *guard) identify(r *http.Request, follower bool) (*access.Holder, *api.E
 		open = g.OpenToFollowers
 	}
 	switch holder := g.List.Find(token); {
-	case holder != nil && len(holder.Accounts) == 0 && (holder.Follower || !follower):
+	case holder != nil && !holder.Limited() && (holder.Follower || !follower):
 		return holder, nil
 	case open: // A client shows its token to every node, including those that do not know it.
 		return nil, nil
@@ -53,7 +53,7 @@ func (g *guard) identify(r *http.Request, follower bool) (*access.Holder, *api.E
 		return nil, api.Errorf(api.CodeUnauthorized, "this node needs a token; ask its operator for one")
 	case holder == nil:
 		return nil, api.Errorf(api.CodeUnauthorized, "this node does not know the token")
-	case len(holder.Accounts) > 0:
+	case holder.Limited():
 		return nil, api.Errorf(api.CodeUnauthorized, "the token is limited to some accounts, so it is for an index: a node would show it all")
 	}
 	return nil, api.Errorf(api.CodeUnauthorized, "the token is not for a follower")

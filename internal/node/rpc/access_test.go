@@ -31,7 +31,7 @@ func startGuarded(t *testing.T, rules rpc.Access, limits rpc.Limits, holders ...
 	g := &guarded{fixture: onCluster(t, rpctest.StartOn(memnet.New(), 0, limits)), file: filepath.Join(t.TempDir(), "access.toml")}
 	g.list(holders...)
 	var err error
-	rules.List, err = access.Open(g.file)
+	rules.List, err = access.Open(g.file, nil)
 	must(t, err)
 	g.Access = rules
 	g.node = g.Serve(g.NewNode(replica.Options{}), limits)
