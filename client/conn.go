@@ -85,10 +85,10 @@ func DialWithToken(ctx context.Context, url string, config *tls.Config, token st
 
 // DialWith is Dial with the TLS, Token and DialContext of a Config.
 func DialWith(ctx context.Context, url string, config Config) (*Conn, error) {
-	return reading(dial(ctx, url, config, compact.Subprotocol, socket.TextOnly))
+	return reading(dial(ctx, url, config, compact.Subprotocol, socket.TextOnly, compact.EventsSubprotocol))
 }
 
-// DialJSON is DialWith for a connection whose sends stay in JSON, to compare the encodings or to read the traffic.
+// DialJSON is DialWith for a connection whose sends and events stay in JSON, to compare the encodings or to read the traffic.
 func DialJSON(ctx context.Context, url string, config Config) (*Conn, error) {
 	return reading(dial(ctx, url, config))
 }
@@ -284,10 +284,12 @@ func (c *Conn) read() {
 	var err error
 	var answers compact.AnswerReader
 	handle := func(message []byte, binary bool) {
-		if binary {
-			err = answers.Read(message, c.dispatchCompact)
-		} else {
+		if !binary {
 			err = c.dispatch(message)
+		} else if text, receipts, isEvent := compact.SplitEvent(message); isEvent {
+			err = c.dispatchEvent(text, receipts)
+		} else {
+			err = answers.Read(message, c.dispatchCompact)
 		}
 	}
 	for err == nil {
@@ -342,6 +344,19 @@ func (c *Conn) dispatch(message []byte) error {
 		reply(in.Result, nil)
 	}
 	return nil
+}
+
+func (c *Conn) dispatchEvent(text, receipts []byte) (err error) {
+	var in struct {
+		Params api.Notification `json:"params"`
+	}
+	if err := Decode(text, &in); err != nil {
+		return err
+	}
+	if in.Params.Event.Receipts, err = compact.ReadReceipts(receipts, in.Params.Event.Receipts); err == nil {
+		c.notify(&in.Params)
+	}
+	return err
 }
 
 func (c *Conn) notify(n *api.Notification) {

@@ -1,4 +1,4 @@
-// Package compact encodes kestrel_send and its answers in binary, for a WebSocket that carries many payments.
+// Package compact encodes kestrel_send, its answers and events' receipts in binary, for a WebSocket that carries many payments.
 // A send costs less than the payment's own size, and the usual answer two bytes. docs/api.md gives the format.
 //
 // Each direction of a connection is one sequence of records, and a binary message holds any number of whole records.

@@ -67,10 +67,13 @@ func TestFiltersChooseTheSameReceiptsLiveAndFromTheBacklog(t *testing.T) {
 			" [2]":     {Accounts: []chain.Address{f.Address(2)}},
 			" [3]":     {Share: &api.Share{Index: api.ShareOf(f.Address(4), 1000), Of: 1000}},
 		}
+		inJSON, err := client.DialJSON(t.Context(), f.node.URL, client.Config{DialContext: f.DialContext})
+		must(t, err)
+		defer inJSON.Close()
 		live := map[string][]*feed{}
 		for want, params := range filters {
-			for range 2 {
-				feed := f.subscribe(f.conn, params)
+			for _, conn := range []*client.Conn{f.conn, f.conn, inJSON} {
+				feed := f.subscribe(conn, params)
 				// On an idle chain the first heartbeat is the hub's, so the subscription is live.
 				equal(t, receive(t, feed.events).Type, api.EventHeartbeat)
 				live[want] = append(live[want], feed)
@@ -79,7 +82,7 @@ func TestFiltersChooseTheSameReceiptsLiveAndFromTheBacklog(t *testing.T) {
 		f.node.Finalize(f.Purchase(0, 1, 1), f.Purchase(1, 2, 2), f.Purchase(3, 4, 3))
 		for want, params := range filters {
 			params.FromSeq = 1
-			for _, feed := range append(live[want], f.subscribe(f.conn, params)) {
+			for _, feed := range append(live[want], f.subscribe(f.conn, params), f.subscribe(inJSON, params)) {
 				feed.expect("partial 1" + want + ", locked 1, final 1")
 			}
 		}

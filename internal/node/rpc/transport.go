@@ -157,7 +157,9 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	session := s.newSession(opened)
 	session.subscriber.PreviousRelease = isPreviousGoClient(r)
-	greeting := api.GreetingOf(r.Header.Get("Sec-WebSocket-Protocol"))
+	offered := r.Header.Get("Sec-WebSocket-Protocol")
+	session.subscriber.Compact = opened.Binary() && strings.Contains(offered, compact.EventsSubprotocol)
+	greeting := api.GreetingOf(offered)
 	// Returning frees the request, and the deep stack that parsed it.
 	s.running.start(func() {
 		defer s.connections.leave(connection)

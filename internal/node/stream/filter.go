@@ -15,8 +15,8 @@ type filter struct {
 	accounts map[chain.Address]struct{} // if not nil, the only test
 	share    api.Share                  // otherwise this; Of is 0 for no receipts
 	signed   bool
-	// previousRelease is the subscriber's.
-	previousRelease bool
+	// These are the subscriber's.
+	previousRelease, compact bool
 	// endings marks the accounts' last bytes. It spares a scan nearly all its look-ups.
 	endings [256]bool
 	// key is the same for equal filters.
@@ -30,8 +30,8 @@ const (
 	shareWeight = 500
 )
 
-func newFilter(p *api.SubscribeParams, previousRelease bool) (*filter, *api.Error) {
-	f := &filter{signed: p.Signed, previousRelease: previousRelease}
+func newFilter(p *api.SubscribeParams, of *Subscriber) (*filter, *api.Error) {
+	f := &filter{signed: p.Signed, previousRelease: of.PreviousRelease, compact: of.Compact}
 	switch {
 	case len(p.Accounts) > mostAccounts:
 		return nil, api.Errorf(api.CodeOversized, "a subscription follows at most %d accounts: use a share", mostAccounts)
@@ -48,7 +48,7 @@ func newFilter(p *api.SubscribeParams, previousRelease bool) (*filter, *api.Erro
 	default:
 		f.share.Of = 1
 	}
-	description := fmt.Append(nil, f.share, f.signed, f.previousRelease)
+	description := fmt.Append(nil, f.share, f.signed, f.previousRelease, f.compact)
 	slices.SortFunc(p.Accounts, func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
 	for _, account := range p.Accounts {
 		f.accounts[account], f.endings[account[len(account)-1]] = struct{}{}, true
@@ -70,6 +70,8 @@ type match struct {
 	frame *chain.Frame
 	index int
 }
+
+func (m match) receipt() *chain.Receipt { return &m.frame.Receipts[m.index] }
 
 // scan tries the filter on every receipt.
 func (f *filter) scan(frames []*chain.Frame) (matches []match) {

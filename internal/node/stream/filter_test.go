@@ -18,7 +18,7 @@ func BenchmarkScan(b *testing.B) {
 	for name, params := range map[string]api.SubscribeParams{
 		"share": {Share: &api.Share{Of: 300}}, "account": {Accounts: []chain.Address{frame.Receipts[0].Payee}},
 	} {
-		f, _ := newFilter(&params, false)
+		f, _ := newFilter(&params, new(Subscriber))
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				f.scan([]*chain.Frame{frame})

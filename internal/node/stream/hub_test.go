@@ -201,7 +201,7 @@ func TestFiltersWithOneBusyAccountShareItsReceipts(t *testing.T) {
 	network, d := chaintest.NewNetwork(1, 2, 1000), newDirectory()
 	frame := network.NewNode(replica.Options{}).Propose(network.Purchase(0, 1, 1), network.Purchase(0, 1, 2)).Frame
 	for i := range byte(2) {
-		f, _ := newFilter(&api.SubscribeParams{Accounts: []chain.Address{network.Address(1), {i}}}, false)
+		f, _ := newFilter(&api.SubscribeParams{Accounts: []chain.Address{network.Address(1), {i}}}, new(Subscriber))
 		d.gather(f)
 	}
 	matched := d.match([]*chain.Frame{&frame})
@@ -233,7 +233,7 @@ func TestAReceiptWithSeveralPostingsReachesEachOfItsAccountsOnce(t *testing.T) {
 		"the payer": {accounts(0), both}, "the second payee": {accounts(2), both}, "all three": {accounts(0, 1, 2), both}, "a stranger": {accounts(3), nil},
 		"the second payee's share": {share(2), both}, "the payer's share": {share(0), nil},
 	} {
-		f, _ := newFilter(&c.params, false)
+		f, _ := newFilter(&c.params, new(Subscriber))
 		d := newDirectory()
 		d.gather(f)
 		var live []match

@@ -2,10 +2,12 @@ package stream
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"time"
 
 	"kestrel/api"
+	"kestrel/api/compact"
 	"kestrel/chain"
 	"kestrel/internal/node/encode"
 	"kestrel/internal/node/parallel"
@@ -69,32 +71,59 @@ func (n *notice) heartbeat() *notice {
 
 // body returns what follows a subscription's head in its notification.
 func (n *notice) body(f *filter, matches []match) []byte {
+	if !f.compact || len(matches) == 0 {
+		return n.text(f, matches)
+	}
+	var inText []match
+	for _, m := range matches {
+		if compact.NeedsText(m.receipt()) {
+			inText = append(inText, m)
+		}
+	}
+	opening := compact.BeginReceipts(slices.Clip(n.text(f, inText)), len(matches))
+	return encodeInPieces(opening, matches, "", func(b []byte, piece []match) []byte {
+		var writer compact.ReceiptWriter
+		for _, m := range piece {
+			b = writer.Append(b, f.readable(m.receipt()), &m.frame.Header, m.index)
+		}
+		return b
+	})
+}
+
+// text is body for a subscriber that takes only JSON.
+func (n *notice) text(f *filter, matches []match) []byte {
 	bare := n.bare(f.signed)
 	if len(matches) == 0 {
 		return bare
 	}
-	// Each piece is encoded in a buffer that is still in the caches, and the body gets just the room that it needs.
-	buffers := make([]*[]byte, (len(matches)+pieceSize-1)/pieceSize)
-	pieces := make([][]byte, len(buffers))
-	parallel.For(len(pieces), func(i int) {
-		buffers[i] = idleBuffers.Get().(*[]byte)
-		b := (*buffers[i])[:0]
-		if i == 0 {
-			b = append(append(b, bytes.TrimSuffix(bare, []byte(noticeEnd))...), `,"receipts":[`...)
+	opening := slices.Concat(bytes.TrimSuffix(bare, []byte(noticeEnd)), []byte(`,"receipts":[`))
+	return encodeInPieces(opening, matches, "]"+noticeEnd, func(b []byte, piece []match) []byte {
+		for _, m := range piece {
+			if m != matches[0] {
+				b = append(b, ',')
+			}
+			b = encode.ReceiptAt(b, f.readable(m.receipt()), m.frame, m.index)
 		}
-		for _, m := range matches[i*pieceSize : min((i+1)*pieceSize, len(matches))] {
-			b = append(encode.ReceiptAt(b, f.readable(&m.frame.Receipts[m.index]), m.frame, m.index), ',')
-		}
-		if i == len(pieces)-1 {
-			b = append(b[:len(b)-1], "]"+noticeEnd...)
-		}
-		*buffers[i], pieces[i] = b, b
+		return b
 	})
-	body := bytes.Join(pieces, nil)
+}
+
+// encodeInPieces encodes receipts on all processors. Each piece has a buffer that is still in the caches, and the result gets just the room that it needs.
+func encodeInPieces(opening []byte, matches []match, closing string, appendPiece func([]byte, []match) []byte) []byte {
+	buffers := make([]*[]byte, (len(matches)+pieceSize-1)/pieceSize)
+	parallel.For(len(buffers), func(i int) {
+		buffers[i] = idleBuffers.Get().(*[]byte)
+		*buffers[i] = appendPiece((*buffers[i])[:0], matches[i*pieceSize:min((i+1)*pieceSize, len(matches))])
+	})
+	pieces := append(make([][]byte, 0, len(buffers)+2), opening)
+	for _, buffer := range buffers {
+		pieces = append(pieces, *buffer)
+	}
+	whole := bytes.Join(append(pieces, []byte(closing)), nil)
 	for _, buffer := range buffers {
 		idleBuffers.Put(buffer)
 	}
-	return body
+	return whole
 }
 
 // pieceSize is how many receipts of one event a processor encodes at a time.

@@ -56,7 +56,7 @@ func (f *filter) misread(matches func() []match) *api.Error {
 		return nil
 	}
 	for _, m := range matches() {
-		if m.frame.Receipts[m.index].NeedsItsPostings() {
+		if m.receipt().NeedsItsPostings() {
 			return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: block %d has a split or a hold, which it cannot read", m.frame.Header.Block)
 		}
 	}

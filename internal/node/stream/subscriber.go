@@ -15,6 +15,8 @@ type Subscriber struct {
 	InCrowd bool
 	// PreviousRelease says that it is that release's Go client. Set it likewise.
 	PreviousRelease bool
+	// Compact says that it takes receipts in the encoding of package compact. Set it likewise.
+	Compact bool
 
 	hub    *Hub
 	socket *socket.Socket
@@ -32,7 +34,7 @@ func (h *Hub) NewSubscriber(to *socket.Socket) *Subscriber {
 
 // Subscribe opens a subscription, which is silent until its CatchUp. The error is an *api.Error, or the replica's.
 func (c *Subscriber) Subscribe(p *api.SubscribeParams) (*Subscription, error) {
-	filter, refusal := newFilter(p, c.PreviousRelease)
+	filter, refusal := newFilter(p, c)
 	if refusal != nil {
 		return nil, refusal
 	}

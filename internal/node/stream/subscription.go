@@ -194,5 +194,9 @@ func (s *Subscription) send(n *notice, body []byte, matched bool) {
 			head, body = append(strconv.AppendUint(append(slices.Clip(head), `{"skipped":`...), skipped, 10), ','), body[len("{"):]
 		}
 	}
-	s.subscriber.socket.Send(head, body)
+	if matched && s.compact {
+		s.subscriber.socket.SendBinary(head, body)
+	} else {
+		s.subscriber.socket.Send(head, body)
+	}
 }

@@ -56,7 +56,8 @@ func (b *Budget) Exhausted() bool {
 // A message comes in two pieces, so that many sockets can share its body.
 type message struct {
 	head, body []byte
-	// records counts those in a binary message, and is zero for text.
+	kind       websocket.MessageType
+	// records counts those that SendRecord has put in it.
 	records int
 }
 
@@ -80,11 +81,16 @@ func (s *Socket) Rationed() bool { return s.limits.Budget != nil && s.limits.Bud
 // Send queues head and body as one message, and does not copy them. It never
 // waits or refuses: the caller keeps the queue bounded by asking Full first,
 // and can still add a last word when it is.
-func (s *Socket) Send(head, body []byte) {
+func (s *Socket) Send(head, body []byte) { s.send(websocket.MessageText, head, body) }
+
+// SendBinary is Send for a binary message.
+func (s *Socket) SendBinary(head, body []byte) { s.send(websocket.MessageBinary, head, body) }
+
+func (s *Socket) send(kind websocket.MessageType, head, body []byte) {
 	o := &s.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.queue = append(o.queue, message{head: head, body: body})
+	o.queue = append(o.queue, message{head: head, body: body, kind: kind})
 	s.queued(len(head) + len(body))
 }
 
@@ -95,7 +101,7 @@ func (s *Socket) SendRecord(write func([]byte) []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if n := len(o.queue); n == 0 || o.queue[n-1].records == 0 || len(o.queue[n-1].body) >= fullMessage {
-		o.queue = append(o.queue, message{})
+		o.queue = append(o.queue, message{kind: websocket.MessageBinary})
 	}
 	last := &o.queue[len(o.queue)-1]
 	before := len(last.body)
@@ -210,18 +216,14 @@ func (s *Socket) write(burst []message) (err error) {
 	defer giveBack(whole)
 	s.wire.cork()
 	for i := 0; i < len(burst) && err == nil; i++ {
-		if m := &burst[i]; len(m.body) > mostHeld && m.records == 0 {
+		if m := &burst[i]; len(m.body) > mostHeld {
 			err = s.writeInPieces(m)
 			continue
 		}
 		whole.Reset()
 		whole.Write(burst[i].head)
 		whole.Write(burst[i].body)
-		kind := websocket.MessageText
-		if burst[i].records > 0 {
-			kind = websocket.MessageBinary
-		}
-		err = s.frames.Write(context.Background(), kind, whole.Bytes())
+		err = s.frames.Write(context.Background(), burst[i].kind, whole.Bytes())
 	}
 	if failed := s.wire.uncork(); err == nil {
 		err = failed
@@ -229,9 +231,9 @@ func (s *Socket) write(burst []message) (err error) {
 	return err
 }
 
-// writeInPieces spares a large text the copy that would join its head and body.
+// writeInPieces spares a large message the copy that would join its head and body.
 func (s *Socket) writeInPieces(m *message) error {
-	w, err := s.frames.Writer(context.Background(), websocket.MessageText)
+	w, err := s.frames.Writer(context.Background(), m.kind)
 	for _, piece := range [][]byte{m.head, m.body} {
 		if err == nil {
 			_, err = w.Write(piece)
