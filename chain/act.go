@@ -63,13 +63,13 @@ func ParseSubject(text string) (string, error) {
 	}
 	for _, change := range []Change{
 		&Issue{Issuer: account}, &SetCap{Issuer: account}, &Unfreeze{Case{Account: account}},
-		new(SetReserve), new(SetOperators), new(SetCompliance), new(SetValidators),
+		new(SetReserve), new(SetUnit), new(SetOperators), new(SetCompliance), new(SetValidators),
 	} {
 		if change.Subject() == text {
 			return text, nil
 		}
 	}
-	return "", errors.New(`a subject is "money of ADDRESS", "cap of ADDRESS", "freezes of ADDRESS", "reserve", "operators", "compliance" or "validators"`)
+	return "", errors.New(`a subject is "money of ADDRESS", "cap of ADDRESS", "freezes of ADDRESS", "reserve", "unit", "operators", "compliance" or "validators"`)
 }
 
 // A Place is where in the chain an act executes.
@@ -100,6 +100,7 @@ var changeKinds = []changeKind{
 	{11, "freeze", (*Freeze)(nil)},
 	{12, "unfreeze", (*Unfreeze)(nil)},
 	{13, "seize", (*Seize)(nil)},
+	{14, "unit", (*SetUnit)(nil)},
 }
 
 func (a *Act) kind() changeKind {
@@ -108,6 +109,12 @@ func (a *Act) kind() changeKind {
 
 // Kind returns the name of the act's kind of change, such as "issue".
 func (a *Act) Kind() string { return a.kind().name }
+
+// AllowedBy reports whether a version of the protocol has the act's kind.
+func (a *Act) AllowedBy(rules Rules) bool {
+	_, setsUnit := a.Change.(*SetUnit)
+	return (rules.Freezes || !a.IsCompliance()) && (rules.Units || !setsUnit)
+}
 
 // Digest returns what each approver signs. It names the act, whoever has approved it.
 func (a *Act) Digest() Hash { return TagAct.Sum(a.appendUnsigned(nil)) }

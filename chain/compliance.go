@@ -57,6 +57,3 @@ func (a *Act) IsCompliance() bool {
 	}
 	return false
 }
-
-// allowed reports whether a version of the protocol has the act's kind.
-func (a *Act) allowed(rules Rules) bool { return rules.Freezes || !a.IsCompliance() }

@@ -42,6 +42,9 @@ type Governance struct {
 	Versions []SubjectVersion `json:"versions"`
 	// Compliance holds the keys that may freeze accounts and seize their money.
 	Compliance []PublicKey `json:"compliance,omitempty"`
+	// Unit, unless it is zero, is the currency's smallest amount. Every leg of a payment must be a multiple of it, or else
+	// leave its payer with a balance that is one. So an odd balance can be spent, but the number of them never grows.
+	Unit Amount `json:"unit,omitzero"`
 
 	// validators is the latest change of them. It matters only until its block closes, so snapshots and state roots leave it out.
 	validators *SetValidators
@@ -61,7 +64,11 @@ type SubjectVersion struct {
 
 // OpeningGovernance returns the state before any act.
 func (g *Genesis) OpeningGovernance() *Governance {
-	return &Governance{Operators: g.Operators, Supply: g.Supply, Reserve: g.Reserve, FreeAccountsPerDay: g.FreeAccountsPerDay}
+	first := &Governance{Operators: g.Operators, Supply: g.Supply, Reserve: g.Reserve, FreeAccountsPerDay: g.FreeAccountsPerDay, Unit: g.Unit}
+	if g.Unit != 0 {
+		first.Versions = []SubjectVersion{{Subject: UnitSubject}}
+	}
+	return first
 }
 
 // partialsPerDay is how many partial blocks a chain makes in a day, if it never falters.
@@ -161,7 +168,7 @@ func (g *Governance) CheckVersion(a *Act) error {
 //     is used up, so nobody can send the act again when it would be allowed.
 //   - Paid: the act took effect. The caller moves the money of an issue, a redemption or a seizure.
 func (g *Governance) Execute(a *Act, at Place) (*Governance, Outcome, error) {
-	if at.Committee != nil && !a.allowed(at.Committee.Protocol.Rules()) {
+	if at.Committee != nil && !a.AllowedBy(at.Committee.Protocol.Rules()) {
 		return g, Void, fmt.Errorf("%w: version %d of the protocol has no such act", ErrUnauthorized, at.Committee.Protocol)
 	}
 	err := g.CheckVersion(a)
@@ -222,6 +229,9 @@ func (g *Governance) Append(b []byte) []byte {
 	if g.Version(ComplianceSubject) > 0 { // So the state of a chain without compliance keys keeps its hash.
 		b = appendKeys(b, g.Compliance)
 	}
+	if g.hasUnit() {
+		b = be.AppendUint64(b, uint64(g.Unit))
+	}
 	return b
 }
 
@@ -243,6 +253,9 @@ func (g *Governance) Read(d *Decoder) {
 	}
 	if g.Version(ComplianceSubject) > 0 {
 		g.Compliance = readKeys(d)
+	}
+	if g.hasUnit() {
+		g.Unit = Amount(d.Uint64())
 	}
 }
 

@@ -30,6 +30,8 @@ type Hold struct {
 	// Parts are those of the whole amount.
 	Parts    []Part        `json:"parts,omitempty"`
 	Captures []PastCapture `json:"captures,omitempty"`
+	// Unit is the currency's smallest when the hold was placed, or zero for a millionth. Its captures keep to that.
+	Unit Amount `json:"unit,omitzero"`
 }
 
 // A PastCapture is one that has kept its hold open. The hold remembers it, so that it cannot be repeated under another id.
@@ -67,7 +69,7 @@ func (h *Hold) PartsOf(amount Amount) (parts []Part) {
 	whole, before := h.Amount, h.Amount-h.Held
 	after := before + min(amount, h.Held)
 	for _, part := range h.Parts {
-		had, has := prorate(part.Amount, before, whole), prorate(part.Amount, after, whole)
+		had, has := h.prorate(part.Amount, before, whole), h.prorate(part.Amount, after, whole)
 		if has > had {
 			parts = append(parts, Part{part.Payee, has - had})
 		}
@@ -77,12 +79,13 @@ func (h *Hold) PartsOf(amount Amount) (parts []Part) {
 }
 
 // prorate returns how much of a part lies in the first so much of a whole. It never grows faster than what is taken.
-// If the part and the whole are in whole cents, each cent belongs to the part entirely or not at all.
-func prorate(part, taken, whole Amount) Amount {
+// If the part and the whole are in whole cents, each cent belongs to the part entirely or not at all, and so does each of the hold's units.
+func (h *Hold) prorate(part, taken, whole Amount) Amount {
 	unit := Unit / 100
 	if part%unit != 0 || whole%unit != 0 {
 		unit = 1
 	}
+	unit = max(unit, h.Unit)
 	amongFirst := func(units Amount) Amount {
 		high, low := bits.Mul64(uint64(part), uint64(units))
 		quotient, _ := bits.Div64(high, low, uint64(whole))
@@ -91,6 +94,8 @@ func prorate(part, taken, whole Amount) Amount {
 	units, rest := taken/unit, taken%unit
 	return amongFirst(units)*(unit-rest) + amongFirst(units+1)*rest
 }
+
+func (h *Hold) isOdd(part Part) bool { return part.Amount.Odd(h.Unit) != 0 }
 
 // hasPartFor reports whether one of the hold's parts has the same payee.
 func (h *Hold) hasPartFor(part Part) bool {
@@ -115,6 +120,7 @@ var (
 	ErrCaptureRepeated = errors.New("the hold has a capture with this reference")
 	ErrExceedsHold     = errors.New("the capture is more than is left of the hold")
 	ErrTooManyCaptures = fmt.Errorf("after %d captures, the next must close the hold", MaxOpenCaptures)
+	ErrOddCapture      = errors.New("the capture, or a part of it, is not a multiple of the currency's smallest unit")
 	errPartsOverpaid   = errors.New("the capture gives one of the hold's parts more than its due")
 	errPartsLeftOut    = errors.New("the capture does not pay the hold's parts")
 )
@@ -128,6 +134,8 @@ func (h *Hold) Fits(capture *Purchase) error {
 		return ErrCaptureRepeated
 	case total > h.Held:
 		return ErrExceedsHold
+	case total.Odd(h.Unit) != 0 || slices.ContainsFunc(given, h.isOdd):
+		return ErrOddCapture
 	case terms.keepOpen && total < h.Held && len(h.Captures) >= MaxOpenCaptures:
 		return ErrTooManyCaptures
 	case len(partsBeyond(due, given)) > 0:
@@ -141,7 +149,10 @@ func (h *Hold) Fits(capture *Purchase) error {
 // record appends the value to a buffer.
 func (h *Hold) record(b []byte) Record {
 	b = be.AppendUint64(be.AppendUint64(b, uint64(h.Held)), uint64(h.Amount))
-	b = appendParts(appendReference(append(b, h.Payee[:]...), h.Reference), h.Parts)
+	b = appendReference(append(b, h.Payee[:]...), h.Reference)
+	counts := len(b)
+	b = appendParts(b, h.Parts)
+	b[counts] |= byte(slices.Index(smallestUnits, max(h.Unit, 1))) << 4
 	for _, c := range h.Captures {
 		b = be.AppendUint64(append(append(b, c.ID[:]...), c.name[:]...), uint64(c.Amount))
 	}
@@ -155,7 +166,12 @@ func ReadHold(r Record) (Hold, error) {
 	copy(h.ID[:], r.Key.Bytes())
 	d.Fill(h.Payee[:])
 	h.Reference = readReference(d, int(d.Uint8()))
-	h.Parts = encodedParts(d.Take(int(d.Uint8()) * partSize)).list()
+	counts := int(d.Uint8())
+	zeros := counts >> 4
+	if d.Require(zeros < len(smallestUnits), "a hold with no such unit"); zeros > 0 && !d.Failed() {
+		h.Unit = smallestUnits[zeros]
+	}
+	h.Parts = encodedParts(d.Take((counts & 15) * partSize)).list()
 	for d.More() {
 		var c PastCapture
 		d.Fill(c.ID[:])

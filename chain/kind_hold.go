@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -59,7 +60,10 @@ func executeHold(l Ledger, r *Receipt) (Outcome, Reason) {
 	}
 	hold := Hold{
 		ID: r.ID, Payer: r.Payer, Payee: r.Payee, Reference: r.Reference,
-		Until: terms.holdUntil, Amount: terms.held, Held: terms.held, Parts: terms.parts.list(),
+		Until: terms.holdUntil, Amount: terms.held, Held: terms.held, Parts: terms.parts.list(), Unit: l.Governance().Unit,
+	}
+	if slices.ContainsFunc(hold.Parts, hold.isOdd) {
+		return Declined, OddAmount
 	}
 	l.Put(hold.record(l.Buffer()))
 	return payOnce(l, r)

@@ -17,13 +17,14 @@ type Genesis struct {
 	// Accounts is the number of opening accounts, and Supply the sum of their balances.
 	Accounts uint64 `json:"accounts"`
 	Supply   Amount `json:"supply"`
-	// FileHash is the plain SHA-256 of the file that lists them, and AccountsHash covers FileHash and BeginsIn.
+	// FileHash is the plain SHA-256 of the file that lists them, and AccountsHash covers FileHash, BeginsIn and Unit.
 	// A genesis that names no version has the file's hash in AccountsHash. [Genesis.WithFile] sets both.
 	AccountsHash Hash `json:"accounts_hash"`
 	FileHash     Hash `json:"file_hash,omitzero"`
 	// Currency is the code of the money, such as EUR. It is only a label.
 	Currency string `json:"currency"`
-	// Reserve, FreeAccountsPerDay and Operators are the first values of those in [Governance].
+	// Unit, Reserve, FreeAccountsPerDay and Operators are the first values of those in [Governance].
+	Unit               Amount      `json:"unit,omitzero"`
 	Reserve            Amount      `json:"reserve"`
 	FreeAccountsPerDay uint32      `json:"free_accounts_per_day"`
 	Operators          []PublicKey `json:"operators,omitempty"`
@@ -35,7 +36,11 @@ type Genesis struct {
 func (g Genesis) WithFile(sum Hash) Genesis {
 	g.AccountsHash, g.FileHash = sum, Hash{}
 	if g.BeginsIn != 0 {
-		g.AccountsHash, g.FileHash = TagGenesis.Sum(be.AppendUint32(sum[:], uint32(g.BeginsIn))), sum
+		covered := be.AppendUint32(sum[:], uint32(g.BeginsIn))
+		if g.Unit != 0 {
+			covered = be.AppendUint64(covered, uint64(g.Unit))
+		}
+		g.AccountsHash, g.FileHash = TagGenesis.Sum(covered), sum
 	}
 	return g
 }
@@ -83,6 +88,11 @@ func NewNetwork(g Genesis) (*Network, error) {
 		return nil, fmt.Errorf("the chain began in version %d of the protocol, and this build implements only up to %d. Upgrade it", g.BeginsIn, LatestProtocol)
 	}
 	first := &Committee{Protocol: max(g.BeginsIn, FirstProtocol)}
+	if g.Unit != 0 && !first.Protocol.Rules().Units {
+		return nil, fmt.Errorf("in version %d of the protocol a currency has no smallest unit", first.Protocol)
+	} else if err := CheckUnit(max(g.Unit, 1)); err != nil {
+		return nil, err
+	}
 	b := AppendCount(append(AppendCount(nil, len(g.Name)), g.Name...), len(g.Validators))
 	for i, key := range g.Validators {
 		if slices.Index(g.Validators, key) != i {

@@ -30,6 +30,8 @@ const (
 	AlreadyPaid Reason = 14
 	// PayoutChanged means that a row's [PayoutPlan] is out of date.
 	PayoutChanged Reason = 7
+	// OddAmount occurs only if the currency has a smallest unit: see [Governance.Unit].
+	OddAmount Reason = 8
 	// StorageReserve occurs only for an account that owns more records than it may have for free: see [ReservesFor].
 	StorageReserve Reason = 15
 )
@@ -47,6 +49,7 @@ var reasons = [...]struct{ name, explanation string }{
 	AlreadyPaid:       {"already_paid", "it has been paid already"},
 	PayoutChanged:     {"payout_changed", "another run, with other rows, has paid under the payout's id meanwhile"},
 	NotAllowed:        {"not_allowed", "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped"},
+	OddAmount:         {"odd_amount", "an amount is not a multiple of the currency's smallest unit"},
 	StorageReserve:    {"storage_reserve", "the payer must keep more in its balance for its holds, keys and paid rows: top it up, or wait until some end"},
 }
 

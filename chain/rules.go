@@ -45,6 +45,8 @@ type Rules struct {
 	Sales, Holds bool
 	// AccountKeys says that an account may have other keys than its first, and a guardian, and that headers commit to signers.
 	AccountKeys bool
+	// Units says that the genesis or an act can give the currency a smallest unit.
+	Units bool
 }
 
 var rules = [...]Rules{
@@ -62,6 +64,7 @@ var rules = [...]Rules{
 		Holds:             true,
 		Sales:             true,
 		AccountKeys:       true,
+		Units:             true,
 		OneHistory:        true,
 		RequestsPaidOnce:  true,
 		Payouts:           true,

@@ -54,7 +54,7 @@ func (p *Payment) Admissible(version Protocol) error {
 	if allowed := p.Scheme().allowed; allowed != nil && !allowed(version.Rules()) {
 		return fmt.Errorf("the chain runs version %d of the protocol, which does not have this way to sign", version)
 	}
-	if p.Act != nil && !p.Act.allowed(version.Rules()) {
+	if p.Act != nil && !p.Act.AllowedBy(version.Rules()) {
 		return fmt.Errorf("the chain runs version %d of the protocol, which has no act %q", version, p.Act.Kind())
 	}
 	return p.Kind().Admits(&p.Purchase, version)

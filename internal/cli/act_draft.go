@@ -19,6 +19,7 @@ type actDraftCommand struct {
 	Redeem     draftRedeemCommand     `cmd:"" help:"Destroy money from the issuer's own account. The issuer signs it."`
 	Cap        draftCapCommand        `cmd:"" help:"Make an account an issuer, or change its cap."`
 	Reserve    draftReserveCommand    `cmd:"" help:"Change how many new accounts a day are free, and what those beyond them must keep."`
+	Unit       draftUnitCommand       `cmd:"" help:"Change the currency's smallest unit."`
 	Compliance draftComplianceCommand `cmd:"" help:"Appoint the keys that may freeze accounts and seize their money."`
 	Freeze     draftFreezeCommand     `cmd:"" help:"Stop an account's payments under a case. A compliance key signs it."`
 	Unfreeze   draftUnfreezeCommand   `cmd:"" help:"Close one case of a frozen account. A compliance key signs it."`

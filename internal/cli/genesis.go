@@ -17,6 +17,7 @@ type genesisCommand struct {
 	Accounts   string            `required:"" placeholder:"FILE" help:"The opening accounts: CSV with the header address,balance and balances in units."`
 	Operators  []chain.PublicKey `placeholder:"KEY" help:"The operators' offline public keys. More than two thirds of them approve each change. Without any, nothing can ever be changed."`
 	Currency   string            `default:"XXX" placeholder:"CODE" help:"The currency's code, such as EUR (default: ${default}, which is none)."`
+	Unit       smallestUnit      `placeholder:"AMOUNT" help:"The smallest amount that can be paid (default: the currency's in ISO 4217, such as 0.01 for EUR, or else 0.000001)."`
 	Protocol   chain.Protocol    `placeholder:"VERSION" help:"The version of the protocol in which the chain begins (default: the latest)."`
 	reserveFlags
 	JSON bool `help:"Print JSON."`
@@ -50,6 +51,9 @@ func (c *genesisCommand) Run(out io.Writer) error {
 	if c.Protocol != chain.FirstProtocol {
 		terms.BeginsIn = cmp.Or(c.Protocol, chain.LatestProtocol)
 	}
+	if terms.Unit = chain.Amount(c.Unit); c.Unit == 0 && terms.BeginsIn.Rules().Units {
+		terms.Unit = usualUnit(c.Currency)
+	}
 	g, err := genesis.Build(terms, accounts)
 	if err != nil {
 		return err
@@ -62,6 +66,6 @@ func (c *genesisCommand) Run(out io.Writer) error {
 	}
 	n := g.Network
 	return show(out, c.JSON, map[string]any{"chain_id": n.ID, "genesis": n.Genesis},
-		fmt.Sprintf("chain id    %v\nvalidators  %d\noperators   %d\naccounts    %d\nsupply      %v %s\nreserve     %v, beyond %d new accounts a day\n",
-			n.ID, n.Size(), len(n.Operators), n.Accounts, n.Supply, n.Currency, n.Reserve, n.FreeAccountsPerDay))
+		fmt.Sprintf("chain id    %v\nvalidators  %d\noperators   %d\naccounts    %d\nsupply      %v %s\nunit        %v\nreserve     %v, beyond %d new accounts a day\n",
+			n.ID, n.Size(), len(n.Operators), n.Accounts, n.Supply, n.Currency, max(n.Unit, 1), n.Reserve, n.FreeAccountsPerDay))
 }

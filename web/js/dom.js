@@ -54,6 +54,7 @@ const reasons = {
   payer_frozen: "The payer's account is frozen.",
   payee_frozen: "A payee's account is frozen, and cannot be paid.",
   over_cap: "The issue would exceed the issuer's cap, or the largest possible supply.",
+  odd_amount: "An amount is not a multiple of the currency's smallest unit.",
   storage_reserve: "The account must keep more in its balance for its holds, keys and other records.",
   already_paid: "Another payment had already paid this request, or this row of a payout.",
   payout_changed: "Another run, with other rows, has paid under the payout's id meanwhile.",

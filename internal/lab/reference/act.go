@@ -28,7 +28,8 @@ func (l *Ledger) decideAct(act *chain.Act, at Context, e *Effect) {
 		l.decideCase(act, c, at, e)
 		return
 	}
-	if !inTime || act.Kind() == "compliance" && !at.Protocol.Rules().Freezes || act.Version != versionOf(g, act.Change.Subject()) || !authorized(g, act) {
+	tooNew := act.Kind() == "compliance" && !at.Protocol.Rules().Freezes || act.Kind() == "unit" && !at.Protocol.Rules().Units
+	if !inTime || tooNew || act.Version != versionOf(g, act.Change.Subject()) || !authorized(g, act) {
 		return
 	}
 	next := withVersionUsed(g, act, true)
@@ -134,6 +135,8 @@ func change(g *chain.Governance, act *chain.Act) (obstacle chain.Reason, known b
 		issuer(g, c.Issuer).Cap = c.Cap
 	case *chain.SetCompliance:
 		g.Compliance = c.Keys
+	case *chain.SetUnit:
+		g.Unit = c.Unit
 	case *chain.SetReserve:
 		g.Reserve, g.FreeAccountsPerDay = c.Reserve, c.FreeAccountsPerDay
 	default:

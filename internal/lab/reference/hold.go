@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"math/big"
 	"slices"
+	"strconv"
 
 	"kestrel/chain"
 )
@@ -26,13 +28,18 @@ func readHold(p *chain.Payment, e *Effect) bool {
 }
 
 // placeHold returns the reason for a decline, or zero.
-func placeHold(p *chain.Payment, at Context, e *Effect) chain.Reason {
+func (l *Ledger) placeHold(p *chain.Payment, at Context, e *Effect) chain.Reason {
 	s := saleOf(p)
 	if passed(s.until, at.Slot) {
 		return chain.HoldClosed
 	}
+	unit := max(l.Governance.Unit, 1)
+	if anyOdd(s.parts, unit) {
+		return chain.OddAmount
+	}
+	zeros := len(strconv.Itoa(int(unit))) - 1
 	held := binary.BigEndian.AppendUint64(nil, uint64(s.held))
-	value := slices.Concat(held, held, p.Payee[:], []byte{byte(len(p.Reference))}, []byte(p.Reference), []byte{byte(len(s.parts))})
+	value := slices.Concat(held, held, p.Payee[:], []byte{byte(len(p.Reference))}, []byte(p.Reference), []byte{byte(16*zeros + len(s.parts))})
 	for _, each := range s.parts {
 		value = binary.BigEndian.AppendUint64(append(value, each.payee[:]...), uint64(each.amount))
 	}
@@ -40,12 +47,16 @@ func placeHold(p *chain.Payment, at Context, e *Effect) chain.Reason {
 	return 0
 }
 
+func anyOdd(parts []part, unit chain.Amount) bool {
+	return slices.ContainsFunc(parts, func(each part) bool { return each.amount%unit != 0 })
+}
+
 // A hold is the value of a hold's record.
 type hold struct {
-	held, amount chain.Amount
-	payee        chain.Address
-	parts        []part
-	captures     [][]byte
+	held, amount, unit chain.Amount
+	payee              chain.Address
+	parts              []part
+	captures           [][]byte
 }
 
 func holdIn(r chain.Record) (h hold) {
@@ -53,7 +64,8 @@ func holdIn(r chain.Record) (h hold) {
 	h.held, h.amount = chain.Amount(d.Uint64()), chain.Amount(d.Uint64())
 	d.Fill(h.payee[:])
 	d.Take(int(d.Uint8()))
-	h.parts = readParts(d)
+	counts := d.Uint8()
+	h.unit, h.parts = chain.Amount(math.Pow10(int(counts/16))), readSomeParts(d, counts%16)
 	h.captures = slices.Collect(slices.Chunk(d.Rest(), pastCaptureSize))
 	return h
 }
@@ -73,9 +85,11 @@ func (h *hold) earned(payee chain.Address, captured chain.Amount) chain.Amount {
 			return chain.Amount(exact.Div(exact, new(big.Int).SetUint64(uint64(price))).Uint64())
 		}
 		earned := scaled(captured)
-		if cents := captured / 10_000; p.amount%10_000 == 0 && price%10_000 == 0 {
-			if earned = 10_000 * scaled(cents); scaled(cents+1) > scaled(cents) {
-				earned += captured % 10_000
+		for _, coin := range []chain.Amount{h.unit, max(h.unit, 10_000)} {
+			if coins := captured / coin; p.amount%coin == 0 && price%coin == 0 {
+				if earned = coin * scaled(coins); scaled(coins+1) > scaled(coins) {
+					earned += captured % coin
+				}
 			}
 		}
 		if p.payee == payee {
@@ -148,7 +162,7 @@ func (l *Ledger) useHold(p *chain.Payment, at Context, e *Effect) chain.Reason {
 	taken := others + p.Amount // That is nothing for a release.
 	staysOpen := c.keepOpen && taken < h.held
 	switch {
-	case taken > h.held, staysOpen && len(h.captures) == 32,
+	case taken > h.held, staysOpen && len(h.captures) == 32, p.Amount%h.unit != 0, anyOdd(c.parts, h.unit),
 		taken > 0 && slices.ContainsFunc(h.captures, func(past []byte) bool { return bytes.Equal(past[32:40], sum[:8]) }),
 		h.mispays(c, taken):
 		return chain.CaptureMismatch

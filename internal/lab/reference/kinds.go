@@ -89,7 +89,7 @@ func (l *Ledger) fits(p *chain.Payment, at Context, e *Effect) bool {
 	case "payout":
 		return l.payRow(p, at, e)
 	case "hold":
-		return e.unless(placeHold(p, at, e)) && e.unless(l.closeRequest(p, at, e))
+		return e.unless(l.placeHold(p, at, e)) && e.unless(l.closeRequest(p, at, e))
 	case "capture", "release":
 		return !l.overtakes(p, at) && e.unless(l.useHold(p, at, e))
 	case "locker":

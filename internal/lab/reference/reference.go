@@ -170,6 +170,11 @@ func (l *Ledger) obstacle(e *Effect, seq uint64) chain.Reason {
 		if reason := l.freezeOf(e, leg); reason != 0 {
 			return reason
 		}
+		if unit := max(l.Governance.Unit, 1); leg.Amount%unit != 0 && !e.Captures() {
+			if funds, _, _ := l.after(done, leg.From); e.Holds() || leg.From == Outside || funds%unit != leg.Amount%unit {
+				return chain.OddAmount
+			}
+		}
 		leg = e.ofBalances(leg)
 		switch funds, rank, _ := l.after(done, leg.From); {
 		case leg.From == Outside:

@@ -12,8 +12,10 @@ type part struct {
 	amount chain.Amount
 }
 
-func readParts(d *chain.Decoder) []part {
-	parts := make([]part, d.Uint8())
+func readParts(d *chain.Decoder) []part { return readSomeParts(d, d.Uint8()) }
+
+func readSomeParts(d *chain.Decoder, count uint8) []part {
+	parts := make([]part, count)
 	for i := range parts {
 		d.Fill(parts[i].payee[:])
 		parts[i].amount = chain.Amount(d.Uint64())

@@ -42,7 +42,7 @@ func (f *filter) readable(r *chain.Receipt) *chain.Receipt {
 		r = new(*r)
 		r.Reason = 0
 	}
-	if r.Act != nil && r.Act.IsCompliance() {
+	if r.Act != nil && !r.Act.AllowedBy(chain.FirstProtocol.Rules()) {
 		r = new(*r)
 		r.Act = nil
 	}

@@ -88,7 +88,9 @@ func (s *Source) Draft(terms Terms, inheritance io.Writer) (*chain.Network, erro
 		return nil, err
 	}
 	root, _ := manifest.Root(s.Base().Hash)
-	next := parent.Genesis.InVersion(chain.LatestProtocol)
+	next := parent.Genesis
+	next.Unit = governance.Unit
+	next = next.InVersion(chain.LatestProtocol)
 	next.Validators, next.Operators = terms.Validators, operators
 	next.Supply, next.Reserve, next.FreeAccountsPerDay = governance.Supply, governance.Reserve, governance.FreeAccountsPerDay
 	next.Parent = &chain.ParentChain{Chain: parent.ID, Genesis: parent.Genesis, Base: *s.Base(), Ledger: root, Nonce: terms.Nonce, End: &end}

@@ -74,7 +74,13 @@ func (m *model) draw(t *rapid.T) chain.Payment {
 	account := func(label string) chain.Address { // A few are busy, so that the accounts of one payment often coincide.
 		return addressOf(rapid.OneOf(rapid.IntRange(0, someAccounts+1), rapid.SampledFrom([]int{1, 2, someAccounts - 1, someAccounts, someAccounts + 1})).Draw(t, label))
 	}
-	amount := func() chain.Amount { return chain.Amount(rapid.IntRange(0, 120).Draw(t, "amount")) }
+	amount := func() chain.Amount {
+		drawn := chain.Amount(rapid.IntRange(0, 120).Draw(t, "amount"))
+		if odd := drawn.Odd(m.Governance.Unit); odd != 0 && rapid.Bool().Draw(t, "in whole units") {
+			return drawn - odd
+		}
+		return drawn
+	}
 	early := func() uint64 { return rapid.SampledFrom([]uint64{0, 0, 0, 1}).Draw(t, "early") }
 	p := chain.Payment{Purchase: chain.Purchase{
 		Payer: account("payer"), Payee: account("payee"), Amount: amount(), Expiry: chain.Expiry(m.slot/2) + chain.Expiry(rapid.IntRange(0, 62).Draw(t, "life")),
@@ -84,7 +90,7 @@ func (m *model) draw(t *rapid.T) chain.Payment {
 		a.Approve(rapid.SampledFrom([]chain.PrivateKey{key, key, key, operator, issuer}).Draw(t, "signer"))
 		return *a.Payment(0, p.Expiry)
 	}
-	switch rapid.SampledFrom([]string{"purchase", "locker", "capture", "hold", "attempt", "payout", "attempt", "sale", "locker", "locker", "purchase", "sale", "capture", "hold", "refund", "transfer", "cap", "issue", "redeem", "reserve", "case", "case"}).Draw(t, "kind") {
+	switch rapid.SampledFrom([]string{"purchase", "locker", "capture", "hold", "attempt", "payout", "attempt", "sale", "locker", "locker", "purchase", "sale", "capture", "hold", "refund", "transfer", "cap", "issue", "redeem", "reserve", "case", "case", "unit"}).Draw(t, "kind") {
 	case "sale":
 		drawSale(t, &p, account)
 	case "attempt":
@@ -121,6 +127,8 @@ func (m *model) draw(t *rapid.T) chain.Payment {
 		return act(issuer, &chain.Redeem{Issuer: issuerAddress, Amount: p.Amount + 1})
 	case "case":
 		return m.drawCase(t, &p.Purchase, early())
+	case "unit":
+		return act(operator, &chain.SetUnit{Unit: rapid.SampledFrom([]chain.Amount{1, 1, 10}).Draw(t, "unit")})
 	case "reserve":
 		return act(operator, &chain.SetReserve{Reserve: p.Amount / 4, FreeAccountsPerDay: uint32(p.Amount % 5)})
 	}

@@ -21,7 +21,10 @@ func (x *execution) stage(leg *chain.Posting) (reason chain.Reason) {
 	if leg.Amount == 0 {
 		return 0
 	}
-	if reason = x.frozen(leg); reason == 0 && (leg.Debits() || leg.Type == chain.Held) {
+	if reason = x.frozen(leg); reason == 0 && x.isOdd(leg) {
+		reason = chain.OddAmount
+	}
+	if reason == 0 && (leg.Debits() || leg.Type == chain.Held) {
 		reason = x.debit(leg)
 	}
 	if reason == 0 && leg.Credits() {
@@ -42,6 +45,18 @@ func (x *execution) frozen(leg *chain.Posting) chain.Reason {
 		return chain.PayeeFrozen
 	}
 	return 0
+}
+
+// isOdd reports whether a leg breaks the rule of [chain.Governance.Unit].
+func (x *execution) isOdd(leg *chain.Posting) bool {
+	unit := x.layer.governance.Unit
+	odd := leg.Amount.Odd(unit)
+	if odd == 0 || leg.Type == chain.Noted || leg.Type == chain.Captured { // A capture keeps to its hold's unit.
+		return false
+	}
+	x.unsure = true // A trial vouches only that a balance is enough, and this depends on its last digits.
+	payer := x.find(&leg.From)
+	return !leg.Debits() || payer == nil || payer.after.Odd(unit) != odd
 }
 
 func (x *execution) debit(leg *chain.Posting) chain.Reason {
@@ -100,7 +115,7 @@ func (x *execution) belowReserve(number account, balance chain.Amount) bool {
 func (x *execution) postPlain(amount chain.Amount, p *preview) (paid bool) {
 	x.layer.balances.reserve(2)
 	from, to := x.layer.claim(&p.sides[0]), x.layer.claim(&p.sides[1])
-	if from.flags|to.flags != 0 || from.balance < amount || x.belowReserve(from.number, from.balance-amount) {
+	if from.flags|to.flags != 0 || from.balance < amount || amount.Odd(x.layer.governance.Unit) != 0 || x.belowReserve(from.number, from.balance-amount) {
 		return false
 	}
 	from.balance -= amount

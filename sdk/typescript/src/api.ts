@@ -29,6 +29,7 @@ export type Reason =
   | "capture_mismatch"
   | "already_paid"
   | "payout_changed"
+  | "odd_amount"
   | "storage_reserve";
 
 /** What a no covers: one send, or the whole purchase. */
@@ -56,6 +57,8 @@ export interface Genesis {
   /** The version of the protocol in epoch 0, which is 1 if it is left out. `accounts_hash` covers it and `file_hash`. */
   protocol?: number;
   file_hash?: Hex;
+  /** The currency's first smallest unit, if it has one. `accounts_hash` covers it too. */
+  unit?: Amount;
   /** The code of the money, such as "EUR". */
   currency: string;
   /** The first values of those in `Governance`. */
@@ -85,6 +88,8 @@ export interface Governance {
   succession: Act[];
   /** The keys that may freeze accounts and seize their money, if there are any. */
   compliance?: Hex[];
+  /** The currency's smallest unit, if it has one. Amounts that are no multiple of it are declined. */
+  unit?: Amount;
   /** The sum of all balances: that of the genesis, plus what was issued, minus what was redeemed. */
   supply: Amount;
   /** The least balance of an account that was opened beyond the free ones, until their number has grown to include it. */

@@ -147,6 +147,10 @@ export class Capturer {
     if (amount > BigInt(hold.held)) {
       throw new CaptureError("exceeds_hold", `only ${formatAmount(hold.held)} is left of the hold`);
     }
+    const unit = BigInt(hold.unit ?? 1);
+    if (amount % unit || parts.some((part) => BigInt(part.amount) % unit)) {
+      throw new CaptureError("not_capturable", `the capture and its parts must be multiples of ${formatAmount(unit)}`);
+    }
     if (keepOpen && amount < BigInt(hold.held) && hold.captures.length >= MAX_OPEN_CAPTURES) {
       throw new CaptureError("not_capturable", `after ${MAX_OPEN_CAPTURES} captures, the next must close the hold`);
     }

@@ -23,6 +23,8 @@ export interface Hold {
   parts: Part[];
   /** Those that have kept it open. A `name` stands for a reference. */
   captures: { id: Hex; name: Hex; amount: Amount }[];
+  /** The currency's smallest unit when it was placed, if that is more than a millionth. Its captures keep to it. */
+  unit?: Amount;
 }
 
 const HOLDS_TABLE = 1;
@@ -42,9 +44,12 @@ export function readHold({ key, owner, deadline = 0, value }: LedgerRecord): Hol
     amount: fields.amount(),
     payee: fields.hex(20),
     reference: new TextDecoder("utf-8", { ignoreBOM: true }).decode(fields.take(fields.number(1))),
-    parts: fields.parts(),
+    parts: [],
     captures: [],
   };
+  const counts = fields.number(1);
+  hold.parts = fields.parts(counts & 15);
+  if (counts > 15) hold.unit = `${10n ** BigInt(counts >> 4)}`;
   while (fields.more) hold.captures.push({ id: fields.hex(32), name: fields.hex(8), amount: fields.amount() });
   return hold;
 }
@@ -56,20 +61,21 @@ export function captureNamed({ captures }: Hold, reference: string): Hold["captu
 }
 
 /** Returns how much of a part lies in the first so much of a whole. */
-function prorate(part: bigint, taken: bigint, whole: bigint): bigint {
-  const unit = part % CENT === 0n && whole % CENT === 0n ? CENT : 1n;
+function prorate(part: bigint, taken: bigint, whole: bigint, least: bigint): bigint {
+  const unit = least < CENT && part % CENT === 0n && whole % CENT === 0n ? CENT : least;
   const [units, rest] = [taken / unit, taken % unit];
   return ((part * units) / whole) * (unit - rest) + ((part * (units + 1n)) / whole) * rest;
 }
 
 /** Returns what the hold's parts are due of its next capture. Each shares in what the earlier ones leave. */
 export function partsDue(hold: Hold, taken: bigint): Part[] {
+  const least = BigInt(hold.unit ?? 1);
   let whole = BigInt(hold.amount);
   let before = whole - BigInt(hold.held);
   let after = before + taken;
   return hold.parts.flatMap(({ payee, amount }) => {
     const part = BigInt(amount);
-    const [had, has] = [prorate(part, before, whole), prorate(part, after, whole)];
+    const [had, has] = [prorate(part, before, whole, least), prorate(part, after, whole, least)];
     [whole, before, after] = [whole - part, before - had, after - has];
     return has > had ? [{ payee, amount: `${has - had}` as const }] : [];
   });

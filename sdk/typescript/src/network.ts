@@ -58,7 +58,8 @@ export class Network {
       throw new MalformedError(`a genesis needs 1 to ${MOST_VALIDATORS} validators with distinct keys`);
     }
     const { protocol = 1, file_hash = accounts_hash } = genesis;
-    if ("protocol" in genesis && toHex(hash(Tag.genesis, bytes32(file_hash), u32(protocol))) !== accounts_hash) {
+    const covered = [bytes32(file_hash), u32(protocol), ...(genesis.unit ? [millionths(genesis.unit)] : [])];
+    if (("protocol" in genesis || genesis.unit) && toHex(hash(Tag.genesis, ...covered)) !== accounts_hash) {
       throw new MalformedError("the genesis's accounts_hash does not cover its protocol and file_hash");
     }
     if (protocol > LATEST_PROTOCOL) throw new OutdatedError(protocol);

@@ -89,7 +89,7 @@ export class Fields {
     return `${toBigInt(this.take(8))}`;
   }
 
-  parts(): Part[] {
-    return Array.from({ length: this.number(1) }, () => ({ payee: this.hex(20), amount: this.amount() }));
+  parts(length = this.number(1)): Part[] {
+    return Array.from({ length }, () => ({ payee: this.hex(20), amount: this.amount() }));
   }
 }

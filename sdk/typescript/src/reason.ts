@@ -12,6 +12,7 @@ export const REASONS: Readonly<Record<Reason, string>> = {
   hold_closed: "the payee has no such open hold: it was captured or released, has expired, or was never placed",
   capture_mismatch:
     "the capture does not fit its hold: it repeats a reference, takes more than is left, gives a part other than its due, or is one too many",
+  odd_amount: "an amount is not a multiple of the currency's smallest unit",
   already_paid: "it has been paid already",
   payout_changed: "another run, with other rows, has paid under the payout's id meanwhile",
   not_allowed:
@@ -29,6 +30,7 @@ export const REASON_NUMBERS: Readonly<Record<Reason, number>> = {
   over_outstanding: 5,
   not_allowed: 6,
   payout_changed: 7,
+  odd_amount: 8,
   hold_closed: 12,
   capture_mismatch: 13,
   already_paid: 14,

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"golang.org/x/text/currency"
+
+	"kestrel/chain"
+)
+
+// noCurrency is ISO 4217's code for none.
+const noCurrency = "XXX"
+
+// money writes an amount with the chain's currency, if it has one.
+func money(amount any, code string) string {
+	if code == "" || code == noCurrency {
+		return fmt.Sprint(amount)
+	}
+	return fmt.Sprint(amount, " ", code)
+}
+
+// usualUnit returns a currency's minor unit in ISO 4217, or zero if it has none there.
+// The package currency has the decimals that people write, which differ from those and change between its versions.
+func usualUnit(code string) chain.Amount {
+	switch _, err := currency.ParseISO(code); {
+	case err != nil:
+		return 0
+	case strings.Contains("BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX UYI VND VUV XAF XOF XPF", code):
+		return chain.Unit
+	case strings.Contains("BHD IQD JOD KWD LYD OMR TND", code):
+		return chain.Unit / 1000
+	case code == "CLF":
+		return chain.Unit / 10_000
+	case code[0] == 'X' && code != "XCD":
+		return 0
+	}
+	return chain.Unit / 100
+}
+
+// A smallestUnit is written as an amount, such as 0.01.
+type smallestUnit chain.Amount
+
+func (u *smallestUnit) UnmarshalText(text []byte) error {
+	amount, err := chain.ParseAmount(string(text))
+	if *u = smallestUnit(amount); err != nil {
+		return err
+	}
+	return chain.CheckUnit(amount)
+}
+
+type draftUnitCommand struct {
+	Unit smallestUnit `arg:"" help:"The smallest amount, such as 0.01. With 0.000001 every amount is allowed."`
+	draftFlags
+}
+
+func (c *draftUnitCommand) Run(ctx context.Context, out io.Writer) error {
+	return c.draft(ctx, out, &chain.SetUnit{Unit: chain.Amount(c.Unit)})
+}
