@@ -41,6 +41,7 @@ type indexCommand struct {
 
 	TokenFile       string          `default:"kestrel-index.token" placeholder:"FILE" help:"The operator's token, which may read every account and manage every webhook. It is made if it is missing (default: ${default})."`
 	Access          string          `placeholder:"FILE" help:"Serve only the operator and the holders of the tokens that this file lists, each for its own accounts; see 'kestrel token new'. It is read again when it changes."`
+	Groups          string          `placeholder:"DIR" help:"A folder in which NAME.csv lists the members of the group NAME, in its column address. It is read again when it changes."`
 	WebhooksAllow   []netip.Prefix  `placeholder:"CIDR" help:"Private networks that webhooks may be sent to (default: none)."`
 	WebhooksProxy   string          `placeholder:"URL" help:"Send webhooks through this proxy, which must itself refuse private addresses."`
 	WebhooksBackoff []time.Duration `placeholder:"PAUSE" help:"The pauses between attempts to deliver a webhook (default: twelve, from 1s to 24h)."`
@@ -69,9 +70,13 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return wrongSettings(err)
 	}
+	groups, err := access.OpenGroups(c.Groups)
+	if err != nil {
+		return wrongSettings(fmt.Errorf("--groups: %w", err))
+	}
 	var holders *access.List
 	if c.Access != "" {
-		if holders, err = access.Open(c.Access, nil); err != nil {
+		if holders, err = access.Open(c.Access, groups); err != nil {
 			return wrongSettings(fmt.Errorf("--access: %w", err))
 		}
 	}
@@ -90,7 +95,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ParentURLs: c.ParentNode, ChainID: c.ChainID, TLS: trust, Token: nodeToken},
 		Database: database.Config{Source: c.Database},
 		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast,
-		ConflictFile: c.conflictFile(), Listener: secure(listener), Collectors: metrics, Token: token, Access: holders, Explorer: web.Explorer, Log: log,
+		ConflictFile: c.conflictFile(), Listener: secure(listener), Collectors: metrics, Token: token, Access: holders, Groups: groups, Explorer: web.Explorer, Log: log,
 		Guard: guard, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
 	})
 	if _, ok := errors.AsType[index.SettingsError](err); ok {

@@ -51,6 +51,8 @@ type Config struct {
 	Token string
 	// Access, unless it is nil, lists the other tokens and their accounts. Queries then need a token too.
 	Access *access.List
+	// Groups, unless it is nil, names sets of accounts that share a token, totals and statements.
+	Groups *access.Groups
 	// Explorer, if not nil, is served at "/".
 	Explorer fs.FS
 
@@ -100,7 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	follow.webhooks = webhooks
 	handler := httpapi.New(httpapi.Config{
 		DB: db, Scope: scope, Described: config.Scope, Follower: follow, Webhooks: webhooks,
-		Token: config.Token, Access: config.Access, Explorer: config.Explorer, Log: config.Log, Metrics: metrics,
+		Token: config.Token, Access: config.Access, Groups: config.Groups, Explorer: config.Explorer, Log: config.Log, Metrics: metrics,
 	})
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -109,6 +111,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.Access != nil {
 		group.Go(func() error { config.Access.Watch(ctx, config.Log); return nil })
 	}
+	group.Go(func() error { config.Groups.Watch(ctx, config.Log); return nil })
 	group.Go(func() error { return serve(ctx, config.Listener, handler, config.Log) })
 	group.Go(func() error {
 		for !fresh.Health().Ready {

@@ -29,6 +29,8 @@ const (
 type grant struct {
 	all      bool
 	accounts []chain.Address
+	// holder, unless it is nil, adds the members of its groups.
+	holder *access.Holder
 	// caller is whose share the request uses.
 	caller caller
 	// token is the ID of the caller's entry in the access file, if it has one.
@@ -44,7 +46,11 @@ func grantOf(ctx context.Context) grant {
 }
 
 func (g grant) covers(account chain.Address) bool {
-	return g.all || slices.Contains(g.accounts, account)
+	return g.all || g.holder != nil && g.holder.Covers(account) || slices.Contains(g.accounts, account)
+}
+
+func (g grant) coversGroup(name string) bool {
+	return g.all || g.holder != nil && g.holder.CoversGroup(name)
 }
 
 func (g grant) checkAll() error {
@@ -73,6 +79,21 @@ func (c *Config) checkAccount(ctx context.Context, account chain.Address) error 
 	return nil
 }
 
+// findGroup is checkAccount for a group. A token for others cannot learn whether it exists.
+func (c *Config) findGroup(ctx context.Context, name string) (*access.Group, error) {
+	group := c.Groups.Find(name)
+	switch {
+	case !grantOf(ctx).coversGroup(name):
+		return nil, failure(api.IndexForbidden, "the token is not for the group %.70q", name)
+	case group == nil:
+		return nil, failure(api.IndexNotFound, "this index has no group %.70q; its setting groups names their folder", name)
+	}
+	if !c.Scope.All() && slices.ContainsFunc(group.Members, func(a chain.Address) bool { return !c.Scope.Holds(a) }) {
+		return nil, failure(api.IndexNotHeld, "this index does not hold every member of the group %q", name)
+	}
+	return group, nil
+}
+
 // admit returns the grant of a request to a route, or why it is refused.
 func (c *Config) admit(r *http.Request, who audience) (grant, error) {
 	token := access.Token(r)
@@ -88,7 +109,7 @@ func (c *Config) admit(r *http.Request, who audience) (grant, error) {
 	}
 	switch {
 	case holder != nil:
-		g := grant{all: holder.AllAccounts, accounts: holder.Accounts, caller: holder.Hash, token: holder.ID()}
+		g := grant{all: holder.AllAccounts, accounts: holder.Accounts, holder: holder, caller: holder.Hash, token: holder.ID()}
 		if who&(tenants|anyone) == 0 {
 			return g, g.checkAll()
 		}

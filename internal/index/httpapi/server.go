@@ -76,6 +76,7 @@ type Config struct {
 	// Token is the operator's, for all accounts. Access, unless it is nil, lists the other holders, and keeps everybody else out.
 	Token    string
 	Access   *access.List
+	Groups   *access.Groups
 	Explorer fs.FS
 	Log      *slog.Logger
 	Metrics  prometheus.Gatherer
