@@ -40,6 +40,9 @@ const (
 // TokenSubprotocol is followed by a token in the WebSocket subprotocol by which a browser presents one.
 const TokenSubprotocol = "kestrel.token."
 
+// MaxLogins is the most that one call may carry. Each is the text of a [chain.Login].
+const MaxLogins = 64
+
 // AsOf is in every answer. It names the partial block that the answer reflects.
 type AsOf struct {
 	chain.Position
@@ -99,6 +102,8 @@ type Status struct {
 	// Epoch is the latest that the node knows of. Restart is set if the operators have ever restarted the chain.
 	Epoch   chain.Epoch `json:"epoch"`
 	Restart *Restart    `json:"restart,omitempty"`
+	// Limited says that the node shows this caller only the accounts that its token or its logins are for.
+	Limited bool `json:"limited,omitzero"`
 	// Key is the one with which a validator holds its seat. It is absent while it has none. A new key appears
 	// only once the disk has the proof of its epoch, so the validator will never need the old one again.
 	Key *chain.PublicKey `json:"key,omitempty"`
@@ -222,6 +227,8 @@ type BalanceParams struct {
 	Level     chain.Level   `json:"level,omitzero"`
 	Proof     bool          `json:"proof,omitzero"`
 	NotBefore uint64        `json:"not_before,omitzero"`
+	// Logins are those of keys of the accounts concerned, for a node whose status is Limited.
+	Logins []string `json:"logins,omitempty"`
 }
 
 // Balance is an account's balance. AsOf is the node's latest partial block at that level.
@@ -246,6 +253,8 @@ type Governance struct {
 type ActParams struct {
 	Subject string `json:"subject"`
 	Version uint64 `json:"version"`
+	// Logins are those of keys of the accounts concerned, for a node whose status is Limited.
+	Logins []string `json:"logins,omitempty"`
 }
 
 // BlockParams asks for a block: the latest final one unless Number is given.

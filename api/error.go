@@ -74,8 +74,13 @@ const (
 	CodeTooSlow
 )
 
-// CodeUnauthorized means that the node needs a token, and was shown none that it accepts.
-const CodeUnauthorized Code = 3101
+// The client lacks permission.
+const (
+	// CodeUnauthorized means that the node needs a token or a login, and was shown none that it accepts.
+	CodeUnauthorized Code = iota + 3101
+	// CodeForbidden means that the answer would tell of an account that the caller may not read. It says nothing of that account.
+	CodeForbidden
+)
 
 // A Retry says whether and how to try again.
 type Retry string
@@ -136,6 +141,7 @@ var Kinds = map[Code]Kind{
 	CodeTooManyConnections:   {"too_many_connections", RetryElsewhere},
 	CodeTooManySubscriptions: {"too_many_subscriptions", RetryElsewhere},
 	CodeUnauthorized:         {"unauthorized", RetryElsewhere},
+	CodeForbidden:            {"forbidden", RetryNever},
 	CodeTooSlow:              {"too_slow", RetryLater},
 }
 

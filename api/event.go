@@ -27,6 +27,8 @@ type SubscribeParams struct {
 	Quiet bool `json:"quiet,omitzero"`
 	// AfterEnd asks a node of an ended chain, which otherwise answers CodeEnded, for the events up to the successor's base.
 	AfterEnd bool `json:"after_end,omitzero"`
+	// Logins are those of keys of the accounts concerned, for a node whose status is Limited.
+	Logins []string `json:"logins,omitempty"`
 }
 
 // A Share is one of Of disjoint parts of all payees, for a processor that splits its shops among workers.

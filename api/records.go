@@ -15,6 +15,10 @@ type RecordsParams struct {
 	Level     chain.Level       `json:"level,omitzero"`
 	Proof     bool              `json:"proof,omitzero"`
 	NotBefore uint64            `json:"not_before,omitzero"`
+	// Owner, unless it is zero, leaves out the payouts' rows of all other accounts. A node whose status is Limited needs it for rows.
+	Owner chain.Address `json:"owner,omitzero"`
+	// Logins are those of keys of the accounts concerned, for a node whose status is Limited.
+	Logins []string `json:"logins,omitempty"`
 }
 
 // Records lists those of the records that exist and have not expired, in the order of

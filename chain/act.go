@@ -72,6 +72,13 @@ func ParseSubject(text string) (string, error) {
 	return "", errors.New(`a subject is "money of ADDRESS", "cap of ADDRESS", "freezes of ADDRESS", "reserve", "unit", "operators", "compliance" or "validators"`)
 }
 
+// SubjectAccount returns the account that a subject is about, if it names one.
+func SubjectAccount(subject string) (account Address, named bool) {
+	_, address, _ := strings.Cut(subject, " of ")
+	named = account.UnmarshalText([]byte(address)) == nil
+	return account, named
+}
+
 // A Place is where in the chain an act executes.
 type Place struct {
 	Seq  uint64

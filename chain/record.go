@@ -8,20 +8,22 @@ type Table uint8
 // A TableInfo is a table's row in tables.
 type TableInfo struct {
 	Name string
+	// ByAccount says that each key begins with the address of the account that its record is about.
+	ByAccount bool
 	// Expire, if not nil, is called once for each record with an owner that has outlived its deadline, just after the
 	// ledger has removed it. It cannot call [Ledger.Post], and all else that it does takes effect.
 	Expire func(Ledger, Record)
 }
 
 var tables = [256]TableInfo{
-	FreezesTable:  {Name: "freezes"},
-	StandingTable: {Name: "standing"},
+	FreezesTable:  {Name: "freezes", ByAccount: true},
+	StandingTable: {Name: "standing", ByAccount: true},
 	HoldsTable:    {Name: "hold", Expire: expireHold},
-	KeyringsTable: {Name: "keyrings"},
-	KeysTable:     {Name: "keys"},
+	KeyringsTable: {Name: "keyrings", ByAccount: true},
+	KeysTable:     {Name: "keys", ByAccount: true},
 
 	RequestTable:   {Name: "request"},
-	PayoutTable:    {Name: "payout"},
+	PayoutTable:    {Name: "payout", ByAccount: true},
 	PayoutRowTable: {Name: "payout_row"},
 }
 
@@ -66,6 +68,14 @@ func (k RecordKey) Table() Table { return Table(k.encoded[1]) }
 
 // Bytes returns the parts that the key was made from.
 func (k RecordKey) Bytes() []byte { return k.encoded[2:][:k.encoded[0]] }
+
+// Account returns the account that the key's record is about, if the key shows that.
+func (k RecordKey) Account() (_ Address, named bool) {
+	if !k.Table().Info().ByAccount || len(k.Bytes()) < len(Address{}) {
+		return Address{}, false
+	}
+	return Address(k.Bytes()), true
+}
 
 // Append appends the key as a record's encoding has it.
 func (k RecordKey) Append(b []byte) []byte { return append(b, k.encoded[:2+k.encoded[0]]...) }

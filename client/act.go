@@ -222,7 +222,10 @@ func (s *submission) wrap(ctx context.Context, l *link) (*chain.Payment, error) 
 // fate finds out what used up the act's version. A lane goes by provisional blocks, so the node may have no final answer yet.
 func (s *submission) fate(ctx context.Context, l *link) (Receipt, error) {
 	var answer api.Payment
-	err := s.nodes.followUp(ctx, l, 0, api.MethodAct, api.ActParams{Subject: s.act.Change.Subject(), Version: s.act.Version}, &answer)
+	question, err := s.nodes.actQuestion(ctx, l, s.act)
+	if err == nil {
+		err = s.nodes.followUp(ctx, l, 0, api.MethodAct, question, &answer)
+	}
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodePruned {
 		// The state still knows each subject's latest act. That is only the node's word, so it cannot justify another act.
 		if state, err := s.client.stateFor(ctx, l, s.act.Change); err == nil && errors.Is(state.CheckVersion(s.act), chain.ErrActRepeated) {

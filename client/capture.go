@@ -234,7 +234,7 @@ func (c *capturer) askIndex(ctx context.Context) (api.HoldAnswer, error) {
 	index := *c.index
 	index.ChainID = c.client.Network().ID
 	for query := (Query{Level: chain.Final, NotBefore: c.client.known.saw(chain.Final, 0)}); ; {
-		known, err := index.hold(ctx, c.Hold, query)
+		known, err := index.hold(ReadAs(ctx, c.key), c.Hold, query)
 		if failure, ok := errors.AsType[*api.IndexError](err); !ok || failure.Reason != api.IndexBehind || !wait.For(ctx, indexPoll) {
 			return known, err
 		}

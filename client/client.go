@@ -39,6 +39,9 @@ type Config struct {
 	TLS *tls.Config
 	// Token is shown to every node, for those that keep strangers out. Use it only with https URLs.
 	Token string
+	// Keys let the client read their accounts at nodes that keep accounts private. Paying, and following a payment or a request, needs none.
+	// A key signs only when such a node is asked about its account, and a P-256 key only once in six hours. See also [ReadAs].
+	Keys []Signer
 	// DialContext, if not nil, opens the TCP connections. The default obeys HTTP_PROXY, HTTPS_PROXY and NO_PROXY.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Patience is how long a node may keep silent before the client gives up its connection. The default is 1.5 s.

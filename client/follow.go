@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"kestrel/api"
@@ -32,7 +33,7 @@ import (
 // Without a Cursor or FromSeq it begins at the head of a current node, or if none is in reach, of the one that has got furthest.
 //
 // It ends with [ErrConflict] if the nodes' chain contradicts what the cursor was told is final, and with [ErrEnded] if the chain ends.
-// It also ends with an error when the context does, or if the parameters are wrong.
+// It also ends with an error when the context does, if the parameters are wrong, or if it may not read the accounts: see [IsForbidden].
 func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Seq2[api.Event, error] {
 	return c.follow(ctx, params, false)
 }
@@ -52,7 +53,7 @@ func (c *Client) follow(ctx context.Context, params api.SubscribeParams, asks bo
 			if !errors.Is(err, errNoSequel) && !errors.Is(err, errNothingNewer) {
 				f.poll.Failed(f.Node)
 			}
-			if errors.Is(err, ErrConflict) {
+			if errors.Is(err, ErrConflict) || errors.Is(err, ErrSigner) || f.refusals > 2*len(c.nodes.links) {
 				yield(api.Event{}, err)
 				return
 			}
@@ -106,6 +107,8 @@ type follower struct {
 	stale  bool // as last yielded
 	// contradicted says that a current node's chain contradicts the cursor, and that none has carried on from it since.
 	contradicted bool
+	// refusals counts the times that nodes have not accepted its token or its logins, since one last did.
+	refusals int
 	// lockDue is the uptime at which to verify another lock.
 	lockDue time.Duration
 	// asks says that the loop needs the client's shared connection. That is made first, or subscriptions could take all that a token allows.
@@ -279,7 +282,18 @@ func (p *pool) scout(ctx context.Context, node int, sightings chan<- sighting) {
 }
 
 func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Event) error {
-	opened, err := l.subscribe(ctx, f.params, f.nodes.config.Patience, events)
+	params := f.params
+	logins, err := f.nodes.logins(ctx, l, params.Accounts...)
+	if err != nil {
+		return err
+	}
+	params.Logins = slices.Concat(params.Logins, logins)
+	opened, err := l.subscribe(ctx, params, f.nodes.config.Patience, events)
+	if err == nil {
+		f.refusals = 0
+	} else if IsForbidden(err) {
+		f.refusals++
+	}
 	if f.opened = opened.AsOf; err != nil || f.params.Cursor != "" {
 		return err
 	}

@@ -33,6 +33,8 @@ type Index struct {
 	ChainID chain.Hash
 	// Token is shown with every call. Managing webhooks needs one, and so does everything at an index that keeps strangers out.
 	Token string
+	// Keys, in place of a Token, read their own accounts at an index that is open to keys.
+	Keys []Signer
 	// HTTP, if not nil, replaces [http.DefaultClient].
 	HTTP *http.Client
 }
@@ -187,7 +189,7 @@ func ask[Answer any](ctx context.Context, x *Index, method, path string, body an
 	if err != nil {
 		return answer, err
 	}
-	response, err := cmp.Or(x.HTTP, http.DefaultClient).Do(request)
+	response, err := x.do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		failure.URL = redact.URL(failure.URL)
 	}

@@ -79,7 +79,7 @@ var ErrNoSuchKey = errors.New("the account has no such key")
 //
 // No authorization that was signed earlier can execute afterwards. That also holds if the error is [ErrNoSuchKey].
 func (c *Client) RevokeKey(ctx context.Context, manager Signer, key chain.Address, level chain.Level) (Receipt, error) {
-	before, err := c.Keys(ctx, manager.Account(), chain.Provisional)
+	before, err := c.Keys(ReadAs(ctx, manager), manager.Account(), chain.Provisional)
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -123,7 +123,7 @@ func (c *Client) RecoverAccount(ctx context.Context, guardian Signer, account, k
 // changeKeys signs afresh if another change gets in first. Each attempt names one version, so a later one rules out the earlier.
 func (c *Client) changeKeys(ctx context.Context, signer Signer, account chain.Address, change chain.KeyChange, level chain.Level) (Receipt, error) {
 	for {
-		purchase, err := c.prepareKeyChange(ctx, signer.Account(), account, change)
+		purchase, err := c.prepareKeyChange(ReadAs(ctx, signer), signer.Account(), account, change)
 		if err != nil {
 			return Receipt{}, err
 		}

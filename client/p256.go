@@ -67,7 +67,7 @@ func (s *p256Signer) SignPayment(payment *chain.Payment) error {
 		if err != nil {
 			s.asked.Delete(q) // The user may try again.
 		} else {
-			time.AfterFunc(chain.MaxLifetime, func() { s.asked.Delete(q) })
+			time.AfterFunc(consentLifetime(&unsigned), func() { s.asked.Delete(q) })
 		}
 		return given, err
 	}))
@@ -76,6 +76,13 @@ func (s *p256Signer) SignPayment(payment *chain.Payment) error {
 		payment.Endorse(given.endorsement, given.sendKey)
 	}
 	return err
+}
+
+func consentLifetime(payment *chain.Payment) time.Duration {
+	if payment.IsLogin() {
+		return time.Duration(loginPeriod) * time.Second
+	}
+	return chain.MaxLifetime
 }
 
 func (s *p256Signer) ask(payment chain.Payment) (consent, error) {

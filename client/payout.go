@@ -69,9 +69,11 @@ var ErrPayoutIncomplete = errors.New("the payout is incomplete")
 // If two calls at once have different rows, one of them stops.
 //
 // Without an error, all rows are paid and final, and the validators' keys prove their number and their total.
+// Where nodes withhold proofs of records, the keys prove the rows that this call paid, and the rest is a node's word.
 // If it returns no results it has sent nothing: see [ErrPayoutClosed], [ErrPayoutChanged], [ErrPayoutFunds], [DeniedError] and [RowError].
 // Otherwise there is one for each row, and an error wraps [ErrPayoutIncomplete].
 func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowResult, error) {
+	ctx = ReadAs(ctx, key)
 	run := &payoutRun{Client: c, Payout: payout, key: key}
 	if err := run.plan(ctx); err != nil {
 		return nil, err
@@ -147,9 +149,9 @@ func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
 	if err != nil {
 		return err
 	}
-	// A hedge and a proof for each row would multiply the calls. One proof at the end covers them all.
+	// A hedge and a proof for each row would multiply the calls. One proof at the end covers them all, unless the nodes withhold that.
 	purchase := Purchase{ChainID: r.Network().ID, Purchase: terms}
-	p := &pursuit{tour: r.nodes.tour(), id: purchase.ID(), key: r.key, purchase: purchase, unproven: true}
+	p := &pursuit{tour: r.nodes.tour(), id: purchase.ID(), key: r.key, purchase: purchase, unproven: !r.nodes.limited.Load()}
 	_, err = p.reach(ctx, chain.Locked)
 	switch decline, declined := errors.AsType[*DeclinedError](err); {
 	case err == nil:
@@ -192,6 +194,9 @@ func (r *payoutRun) prove(ctx context.Context) error {
 	}
 	r.known.saw(chain.Final, r.known.saw(chain.Locked, 0)) // The answer must wait until the rows are final.
 	proven, err := r.ProvenRecord(ctx, r.stateKey())
+	if IsForbidden(err) { // This run's own rows have come with proofs.
+		proven, err = r.Records(ctx, chain.Final, r.stateKey())
+	}
 	if err != nil {
 		return fmt.Errorf("proving it: %w", err)
 	}

@@ -111,7 +111,7 @@ func (r *payoutRun) recall(ctx context.Context, from, to int) error {
 		key := r.names[i].RecordKey()
 		keys[i-from], rowOf[key] = key, i
 	}
-	found, err := r.Records(ctx, chain.Locked, keys...)
+	found, err := r.recordsOf(ctx, r.key.Account(), chain.Locked, keys)
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,8 @@ type pool struct {
 	watches         []*watch // by URL
 	declines        recentDeclines
 	sales           openSales
+	// limited says that one of the nodes keeps accounts private.
+	limited atomic.Bool
 
 	mu    sync.Mutex
 	links []*link // by URL; nil until used
@@ -127,6 +129,7 @@ func (p *pool) relink(ctx context.Context, node int) error {
 // keep makes a link the shared one to its node.
 func (p *pool) keep(l *link) {
 	p.watches[l.node].linked(l)
+	p.limited.CompareAndSwap(false, l.status.Limited)
 	p.heard(l.node, l.status.AsOf)
 	p.mu.Lock()
 	defer p.mu.Unlock()

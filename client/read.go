@@ -86,6 +86,7 @@ func (c *Client) Balance(ctx context.Context, account chain.Address, level chain
 
 // ProvenBalance returns an account's final balance, checked against the validators'
 // keys. It takes about half a second, because a block's state root is signed after it.
+// The proof shows other accounts too, so a node that keeps those private refuses it: see [IsForbidden].
 func (c *Client) ProvenBalance(ctx context.Context, account chain.Address) (api.Balance, error) {
 	balance, err := c.balance(ctx, api.BalanceParams{Account: account, Level: chain.Final, Proof: true})
 	if err == nil && balance.Proof == nil {
@@ -95,9 +96,12 @@ func (c *Client) ProvenBalance(ctx context.Context, account chain.Address) (api.
 }
 
 func (c *Client) balance(ctx context.Context, params api.BalanceParams) (balance api.Balance, err error) {
-	err = c.readLedger(ctx, params.Level, func(l *link, notBefore uint64) (api.AsOf, error) {
+	err = c.readLedger(ctx, params.Level, func(l *link, notBefore uint64) (_ api.AsOf, err error) {
 		balance, params.NotBefore = api.Balance{}, notBefore
-		err := c.nodes.call(ctx, l, 2*briefly, api.MethodBalance, params, &balance)
+		if params.Logins, err = c.nodes.logins(ctx, l, params.Account); err != nil {
+			return api.AsOf{}, err
+		}
+		err = c.nodes.call(ctx, l, 2*briefly, api.MethodBalance, params, &balance)
 		if err == nil && params.Proof && (balance.Proof != nil || balance.Balance != 0) {
 			err = c.known.checkBalance(params.Account, &balance)
 		}

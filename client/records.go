@@ -17,12 +17,17 @@ var ErrNoRecord = errors.New("the ledger has no such record")
 // Records returns those of some records that exist at a level, such as holds or keys. It is a current node's word, as
 // [Client.Balance] is. Many keys take several calls, and AsOf is then that of the first.
 func (c *Client) Records(ctx context.Context, level chain.Level, keys ...chain.RecordKey) (api.Records, error) {
+	return c.recordsOf(ctx, chain.Address{}, level, keys)
+}
+
+// recordsOf takes an owner as [api.RecordsParams] does.
+func (c *Client) recordsOf(ctx context.Context, owner chain.Address, level chain.Level, keys []chain.RecordKey) (api.Records, error) {
 	all := api.Records{Level: level}
 	if err := checkLevel(level); err != nil {
 		return api.Records{}, err
 	}
 	for some := range slices.Chunk(keys, api.MaxRecordKeys) {
-		found, err := c.records(ctx, api.RecordsParams{Keys: some, Level: level})
+		found, err := c.records(ctx, api.RecordsParams{Keys: some, Level: level, Owner: owner})
 		if err != nil {
 			return api.Records{}, err
 		}
@@ -45,7 +50,10 @@ func (c *Client) ProvenRecord(ctx context.Context, key chain.RecordKey) (api.Rec
 func (c *Client) records(ctx context.Context, params api.RecordsParams) (found api.Records, err error) {
 	err = c.readLedger(ctx, params.Level, func(l *link, notBefore uint64) (api.AsOf, error) {
 		found, params.NotBefore = api.Records{}, notBefore
-		err := c.nodes.call(ctx, l, 2*briefly, api.MethodRecords, params, &found)
+		question, err := c.nodes.recordsQuestion(ctx, l, params)
+		if err == nil {
+			err = c.nodes.call(ctx, l, 2*briefly, api.MethodRecords, question, &found)
+		}
 		if err == nil && params.Proof && len(found.Records) > 0 {
 			err = c.known.checkRecord(params.Keys[0], &found)
 		}

@@ -71,6 +71,7 @@ func (c *Client) Refund(ctx context.Context, key Signer, index *Index, refund Re
 	if !refund.Payment.WellFormed() {
 		refund.Payment = chain.TransferID(chain.Hash(refund.Payment))
 	}
+	ctx = ReadAs(ctx, key)
 	began, err := c.Time(ctx)
 	r := refunder{client: c, key: key, index: index, refund: refund, level: level, began: began}
 	if err == nil {

@@ -90,10 +90,14 @@ func (s standardSigner) SignPayment(payment *chain.Payment) error {
 
 // sign makes a payment of the purchase for one lane. The signer must be the purchase's payer.
 func sign(ctx context.Context, signer Signer, purchase Purchase, lane chain.Validator, nonce uint64) (chain.Payment, error) {
+	return complete(ctx, signer, purchase.Unsigned(purchase.ChainID, lane, nonce))
+}
+
+// complete adds the signature to a payment.
+func complete(ctx context.Context, signer Signer, payment chain.Payment) (chain.Payment, error) {
 	if err := ctx.Err(); err != nil {
 		return chain.Payment{}, err // Nobody is asked to consent to what has been cancelled.
 	}
-	payment := purchase.Unsigned(purchase.ChainID, lane, nonce)
 	if key, local := bare(signer).(chain.PrivateKey); local {
 		err := key.SignPayment(&payment) // It cannot block.
 		return payment, err

@@ -65,7 +65,7 @@ func (c *Client) awaitRequest(ctx context.Context, request chain.Request, level 
 // recordedPayment proves who paid a lasting request from the ledger's state, after the nodes have pruned the block.
 func (c *Client) recordedPayment(ctx context.Context, request chain.Request, pruned error) (Receipt, error) {
 	proven, err := c.ProvenRecord(ctx, request.RecordKey())
-	if errors.Is(err, ErrNoRecord) {
+	if errors.Is(err, ErrNoRecord) || IsForbidden(err) {
 		return Receipt{}, pruned
 	} else if err != nil {
 		return Receipt{}, err

@@ -93,7 +93,7 @@ func (t *tour) read(ctx context.Context, query func(*link) (api.AsOf, error)) er
 		} else if asOf.Stale && !poll.Stale(t.Node, asOf.Seq, uptime()) {
 			err = ErrStale
 		}
-		if err == nil || t.Laps() == 3 {
+		if err == nil || t.Laps() == 3 || errors.Is(err, ErrSigner) {
 			return err
 		}
 		if err := t.recover(ctx, err); err != nil {

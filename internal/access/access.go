@@ -42,12 +42,11 @@ type Entry struct {
 	Rate int `toml:"rate,omitempty"`
 	// Connections bounds its WebSockets, its links as a follower, and its HTTP requests in progress.
 	Connections int `toml:"connections,omitempty"`
-	// Accounts are those whose payments an index shows the holder, and whose webhooks it may manage.
-	// A node cannot keep a caller to some accounts, so it refuses such a token.
+	// Accounts are those that the holder may read, and whose webhooks it may manage at an index.
 	Accounts []chain.Address `toml:"accounts,omitempty"`
 	// Groups adds the members that these groups have at the time. A group that does not exist has none.
 	Groups []string `toml:"groups,omitempty"`
-	// AllAccounts gives it the whole of an index. With none of the three, an index shows it no account.
+	// AllAccounts gives it the whole of an index. With none of the three, an index shows it no account, and a node all.
 	AllAccounts bool `toml:"all-accounts,omitempty"`
 }
 

@@ -28,9 +28,10 @@ type clientFlags struct {
 	trustFlags
 }
 
-// chainFlags say which chain a command is about.
+// chainFlags say which chain a command is about, and with which key it reads.
 type chainFlags struct {
-	ChainID chain.Hash `name:"chain-id" env:"KESTREL_CHAIN_ID" placeholder:"ID" help:"Refuse a node or an index that serves any other chain. Naming the successor of an ended chain adopts it."`
+	ChainID chain.Hash  `name:"chain-id" env:"KESTREL_CHAIN_ID" placeholder:"ID" help:"Refuse a node or an index that serves any other chain. Naming the successor of an ended chain adopts it."`
+	ReadKey readKeyFile `env:"KESTREL_READ_KEY" placeholder:"FILE" help:"Read private accounts with this key of theirs. An account that is named by its key file needs none."`
 }
 
 // caFlags say whose TLS certificates to accept.

@@ -15,7 +15,6 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
-	"kestrel/internal/access"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/rpc"
@@ -33,9 +32,8 @@ type nodeFlags struct {
 	Listen        string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve the API and read nodes (default: ${default})."`
 	RelayTo       []netip.Prefix `placeholder:"CIDR" help:"Let only read nodes in these networks follow this node (default: any)."`
 	Trusted       []netip.Prefix `name:"trusted-networks" placeholder:"CIDR" help:"Where your validators and read nodes run. Apart from its seeds, a node dials no other address, and refers nobody to one (default: the loopback and private networks, which are not shown a read node's token)."`
-	Access        string         `placeholder:"FILE" help:"Serve only the holders of the tokens that this file lists; see 'kestrel token new'. It is read again when it changes."`
-	OpenTo        []string       `enum:"clients,followers" placeholder:"WHOM" help:"With --access, also let in clients, or followers, that have no token."`
 	ConfirmRetain time.Duration  `placeholder:"DURATION" help:"Agree to delete all but so much history from a folder that has kept more. Without it, such a start is refused."`
+	nodeAccessFlags
 	tlsFlags
 	LogFormat     string     `default:"text" enum:"text,json" help:"text or json."`
 	LogLevel      slog.Level `default:"info" help:"debug, info, warn or error."`
@@ -88,18 +86,6 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 	}
 	s.Log.Info("stopped")
 	return nil
-}
-
-func (f *nodeFlags) access() (rpc.Access, error) {
-	if f.Access == "" {
-		if len(f.OpenTo) > 0 {
-			// The operator expects the others to be kept out.
-			return rpc.Access{}, errors.New("--open-to needs --access")
-		}
-		return rpc.Access{}, nil
-	}
-	list, err := access.Open(f.Access, nil)
-	return rpc.Access{List: list, OpenToClients: slices.Contains(f.OpenTo, "clients"), OpenToFollowers: slices.Contains(f.OpenTo, "followers")}, err
 }
 
 func (f *nodeFlags) logger() *slog.Logger {

@@ -51,7 +51,7 @@ type OperatorCommands struct {
 	Genesis    genesisCommand    `cmd:"" group:"Operators" help:"Assemble a network's genesis from public keys and opening accounts."`
 	Act        actCommand        `cmd:"" group:"Operators" help:"Draft, read, sign and submit an administrative act."`
 	Governance governanceCommand `cmd:"" group:"Operators" help:"Show the operators, the supply of money and the issuers."`
-	Token      tokenCommand      `cmd:"" group:"Operators" help:"Make a token for nodes that keep strangers out."`
+	Token      tokenCommand      `cmd:"" group:"Operators" help:"Make a token or a login, for nodes and indexes that keep accounts private."`
 	Validator  validatorCommand  `cmd:"" group:"Operators" help:"Run a validator."`
 	Reader     readerCommand     `cmd:"" group:"Operators" help:"Run a read node."`
 	Resume     resumeCommand     `cmd:"" group:"Operators" help:"Begin a new chain, or resume one after most validators' hosts have rebooted."`
@@ -116,7 +116,8 @@ func (p Program) run(ctx context.Context, args []string, stdout io.Writer) error
 	var everywhere struct {
 		Version kong.VersionFlag `help:"Print the program's version."`
 	}
-	parser := kong.Must(p.Commands,
+	var keys readKeys
+	parser := kong.Must(p.Commands, append(keys.mappers(),
 		kong.Embed(&everywhere),
 		kong.Vars{"version": p.Name + " " + version.Current().String()},
 		kong.Name(p.Name),
@@ -125,7 +126,7 @@ func (p Program) run(ctx context.Context, args []string, stdout io.Writer) error
 		kong.PostBuild(nameVariables),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.BindTo(stdout, (*io.Writer)(nil)),
-	)
+	)...)
 	if len(args) == 0 {
 		args = []string{"--help"}
 	} else if args[0] == "help" {
@@ -145,7 +146,8 @@ func (p Program) run(ctx context.Context, args []string, stdout io.Writer) error
 		signal.Notify(hangups, syscall.SIGHUP)
 		defer signal.Stop(hangups)
 	}
-	return command.Run()
+	command.BindTo(keys.addTo(ctx, args), (*context.Context)(nil))
+	return explainForbidden(command.Run())
 }
 
 // parse first refuses text that is not UTF-8. The parser would replace its bytes, and so make two references or two files' names one.

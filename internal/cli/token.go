@@ -9,7 +9,8 @@ import (
 )
 
 type tokenCommand struct {
-	New tokenNewCommand `cmd:"" help:"Make a token in a new private file, and print its entry for the access file of a node or an index."`
+	New   tokenNewCommand   `cmd:"" help:"Make a token in a new private file, and print its entry for the access file of a node or an index."`
+	Login tokenLoginCommand `cmd:"" help:"Print a login, which serves as a token to read one account: for the explorer, curl or an Ethereum wallet."`
 }
 
 type tokenNewCommand struct {
@@ -18,7 +19,7 @@ type tokenNewCommand struct {
 	Follower    bool      `help:"Let the holder follow a node as a read node, as well as call it."`
 	Rate        int       `help:"Its calls a second at each node (default: as for one address)."`
 	Connections int       `help:"Its connections to each node (default: as for one address)."`
-	Accounts    []account `xor:"accounts" placeholder:"ADDRESS" help:"At an index, let it read only these accounts and manage their webhooks. Nodes refuse such a token."`
+	Accounts    []account `xor:"accounts" placeholder:"ADDRESS" help:"Let it read only these accounts, and at an index manage their webhooks."`
 	Groups      []string  `xor:"groups" placeholder:"NAME" help:"Likewise for the members of these groups, which the setting groups of a node or an index defines."`
 	AllAccounts bool      `xor:"accounts,groups" help:"At an index, let it read and manage everything."`
 }

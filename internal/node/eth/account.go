@@ -75,9 +75,10 @@ func (s *Service) withHeld(address chain.Address, level chain.Level) (chain.Acco
 // may already have its receipt, from a node that had the votes a moment sooner.
 func (s *Service) awaitLock(ctx context.Context, address chain.Address) {
 	provisional, _, shown := s.Replica.Account(address, chain.Provisional)
+	hidden := !sightOf(ctx).has(address) // Then the wait must not show that money has just come.
 	s.await(ctx, briefWait, func() bool {
 		locked, _, at := s.Replica.Account(address, chain.Locked)
-		return locked == provisional || at.Seq >= shown.Seq
+		return locked == provisional || hidden && locked.Nonce == provisional.Nonce || at.Seq >= shown.Seq
 	})
 }
 

@@ -21,6 +21,8 @@ type block struct {
 	*chain.Header
 	// transactions leaves out purchases, which no such client could decode, and void transfers.
 	transactions []*chain.Receipt
+	// sight is that of the caller for whom it was loaded.
+	sight sight
 }
 
 // An object is a JSON object in the making.
@@ -89,6 +91,7 @@ func (s *Service) withBlock(ctx context.Context, turns limit.Semaphore, header *
 	if err != nil {
 		return nil, err
 	}
+	b.sight = sightOf(ctx)
 	result, err := describe(b)
 	if err != nil {
 		return nil, err
@@ -138,7 +141,9 @@ func (s *Service) describeBlock(b *block, args arguments) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	o["uncles"] = []any{}
+	if o["uncles"] = []any{}; b.sight != nil {
+		o["transactionsLimited"] = true
+	}
 	o["transactions"], err = b.each(func(i int) (any, error) {
 		if full {
 			return b.describeTransaction(i)
@@ -148,12 +153,20 @@ func (s *Service) describeBlock(b *block, args arguments) (any, error) {
 	return o, err
 }
 
-func (b *block) each(describe func(i int) (any, error)) (list []any, err error) {
-	list = make([]any, len(b.transactions))
-	for i := 0; i < len(list) && err == nil; i++ {
-		list[i], err = describe(i)
+// each describes the transactions that the caller may read.
+func (b *block) each(describe func(i int) (any, error)) ([]any, error) {
+	list := make([]any, 0, len(b.transactions))
+	for i, r := range b.transactions {
+		if !b.sight.has(r.Payer) && !b.sight.has(r.Payee) {
+			continue
+		}
+		described, err := describe(i)
+		if err != nil {
+			return nil, err
+		}
+		list = append(list, described)
 	}
-	return list, err
+	return list, nil
 }
 
 func (s *Service) blockReceipts(b *block, _ arguments) (any, error) { return b.each(b.describeReceipt) }

@@ -68,7 +68,7 @@ func (s *Service) estimateGas(ctx context.Context, args arguments) (any, error) 
 	if err == nil {
 		err = chain.CheckPayee(chain.Address(*call.To), amount)
 	}
-	if err != nil || call.From == nil {
+	if err != nil || call.From == nil || !sightOf(ctx).has(chain.Address(*call.From)) {
 		return hexutil.Uint64(chain.TransferGas), err
 	}
 	_, err = s.resolve(ctx, tag{level: chain.Provisional})

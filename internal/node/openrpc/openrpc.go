@@ -66,6 +66,8 @@ var parameters = map[string]string{
 	"keys":           "The keys of up to 256 records.",
 	"last_slot":      "From an acceptance. It also asks for the verdict on that send.",
 	"level":          "Count the payments that have reached this level: final unless given.",
+	"logins":         "Logins by keys of the accounts concerned, for a node whose status says limited.",
+	"owner":          "The payer whose rows of payouts are asked for. Others' are left out.",
 	"no_receipts":    "Keep no receipts.",
 	"not_before":     "A seq that you have seen. The answer reflects at least that partial block.",
 	"number":         "The block's number: the latest final one unless given.",

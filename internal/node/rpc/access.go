@@ -17,6 +17,14 @@ type Access struct {
 	List *access.List
 	// OpenToClients and OpenToFollowers let in those without a token too, under the limits of their address.
 	OpenToClients, OpenToFollowers bool
+	// OpenToPayers lets such clients in too, but shows them only the payments that they can name, and the accounts whose keys they have.
+	OpenToPayers bool
+	// StateProofs gives proofs of balances and records also to those who may read only some accounts.
+	// It is off because each shows up to 15 others. Turn it on where callers trust each other more than the node: see journal/privacy.md.
+	StateProofs bool
+	// Groups are those that List was opened with, and Names the node's own, for logins.
+	Groups *access.Groups
+	Names  access.Names
 }
 
 // A guard checks tokens, and counts what each holder has open. It looks at each HTTP request, so
@@ -40,12 +48,12 @@ func (g *guard) identify(r *http.Request, follower bool) (*access.Holder, *api.E
 	if g.List == nil {
 		return nil, nil
 	}
-	token, open := access.Token(r), g.OpenToClients
+	token, open := access.Token(r), g.OpenToClients || g.OpenToPayers
 	if follower {
 		open = g.OpenToFollowers
 	}
 	switch holder := g.List.Find(token); {
-	case holder != nil && !holder.Limited() && (holder.Follower || !follower):
+	case holder != nil && (!follower || holder.Follower && !holder.Limited()):
 		return holder, nil
 	case open: // A client shows its token to every node, including those that do not know it.
 		return nil, nil
@@ -54,7 +62,7 @@ func (g *guard) identify(r *http.Request, follower bool) (*access.Holder, *api.E
 	case holder == nil:
 		return nil, api.Errorf(api.CodeUnauthorized, "this node does not know the token")
 	case holder.Limited():
-		return nil, api.Errorf(api.CodeUnauthorized, "the token is limited to some accounts, so it is for an index: a node would show it all")
+		return nil, api.Errorf(api.CodeUnauthorized, "the token is limited to some accounts, and a follower sees them all")
 	}
 	return nil, api.Errorf(api.CodeUnauthorized, "the token is not for a follower")
 }
@@ -137,6 +145,17 @@ func (s *server) guarded(handler http.Handler, follower bool) http.HandlerFunc {
 		}
 		defer from.finish()
 		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sourceKey{}, from.source)))
+	}
+}
+
+// unlimited keeps a handler from those who may read only some accounts.
+func (s *server) unlimited(handler http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if s.guard.viewerOf(r).seesAll {
+			handler.ServeHTTP(w, r)
+		} else {
+			s.turnAway(w, http.StatusForbidden, api.Errorf(api.CodeForbidden, "this needs a token that is not limited to accounts"))
+		}
 	}
 }
 

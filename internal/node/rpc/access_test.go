@@ -87,7 +87,7 @@ func TestOnlyHoldersOfTokensGetIn(t *testing.T) {
 			{"/", "Authorization: Bearer kestrel_shop", http.StatusOK},
 			{"/", "", http.StatusUnauthorized}, // on the connection that has just shown a token
 			{"/", "Authorization: Bearer kestrel_guess", http.StatusUnauthorized},
-			{"/", "Authorization: Bearer kestrel_tenant", http.StatusUnauthorized}, // A node cannot keep it to its accounts.
+			{"/", "Authorization: Bearer kestrel_tenant", http.StatusOK},
 			{"/", "Authorization: Bearer " + access.HashOf("kestrel_shop").String(), http.StatusUnauthorized},
 			{"/", "Authorization: Basic eDprZXN0cmVsX3Nob3A=", http.StatusOK},
 			{"/", "Sec-WebSocket-Protocol: kestrel.json, kestrel.token.kestrel_shop", http.StatusOK},

@@ -19,6 +19,7 @@ import (
 // An origin is where a message came from, and where its response goes.
 type origin struct {
 	caller  *caller
+	viewer  viewer
 	session *session // nil over HTTP
 	// present ends when the client has gone, or the server stops.
 	present context.Context
@@ -53,6 +54,8 @@ type call struct {
 	assured, overdrawn bool
 	// answered, if set, runs once the answer has been handed to the connection.
 	answered func()
+	// permit is set for a limited viewer's subscription, and says whether it may go on.
+	permit func() *api.Error
 }
 
 type request struct {
@@ -135,6 +138,9 @@ func (c *call) begin(unreadable *api.Error) {
 	err := c.admit(method, known, inFlight)
 	if err != nil && c.Method == api.MethodSend {
 		err = refuse(err)
+	}
+	if err == nil {
+		err = c.authorize()
 	}
 	if err == nil {
 		c.server.metrics.calls[c.Method].Inc()

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/limit"
 	"kestrel/internal/node/eth"
 	"kestrel/internal/wait"
@@ -111,12 +113,27 @@ func (c *call) serveEthereum(m method) (any, *eth.Error) {
 	if !m.early && !c.server.Node.Health().CaughtUp && !e.OutlastHalt(ctx) {
 		return nil, eth.ErrStale
 	}
+	prepaid := c.paid
+	ctx, refusal := c.authorizeEthereum(ctx)
+	if refusal != nil {
+		c.server.countFailure(refusal)
+		return nil, &eth.Error{Code: int(refusal.Code), Message: refusal.Error()}
+	}
 	c.server.metrics.calls[c.Method].Inc()
 	result, used, err := e.Metered(ctx, c.Method, c.Params)
-	if used < c.paid {
-		c.charge(used - c.paid)
+	if used < prepaid {
+		c.charge(used - prepaid)
 	}
 	return result, err
+}
+
+// authorizeEthereum also tells package eth what the caller may read.
+func (c *call) authorizeEthereum(ctx context.Context) (context.Context, *api.Error) {
+	if c.viewer.seesAll {
+		return ctx, nil
+	}
+	sight := sync.OnceValue(func() *sight { return c.sight(nil) })
+	return eth.WithSight(ctx, func(account chain.Address) bool { return sight().has(account) }), c.authorize()
 }
 
 // awaitRate pays for the call once its source can, and reports whether it came to that.

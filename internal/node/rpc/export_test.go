@@ -15,3 +15,6 @@ var OfferedLane = offeredLane
 
 // AllMethods returns the names of all the methods that are served.
 func AllMethods() []string { return slices.Sorted(maps.Keys(methods)) }
+
+// DecidedMethods returns the names that have a row in disclosures.
+func DecidedMethods() []string { return slices.Sorted(maps.Keys(disclosures)) }

@@ -218,7 +218,7 @@ func askEverything(t *testing.T, fault, fate string) {
 func openEveryStream(f *fixture, payee chain.Address, served bool) func(source *rpctest.Node, wasCurrent, caughtUp bool) []string {
 	kinds := []api.SubscribeParams{
 		{}, {Signed: true}, {NoReceipts: true}, {Share: &api.Share{Of: 2}}, {Quiet: true, Accounts: []chain.Address{payee}},
-		{FromSeq: 1}, {Cursor: api.Cursor(f.node.Feed.Start().String())},
+		{FromSeq: 1}, {Cursor: api.Cursor(f.node.Feed.Start().String())}, {Logins: []string{"needless at an open node"}},
 	}
 	for field := range reflect.TypeFor[api.SubscribeParams]().Fields() {
 		if field.Name != "AfterEnd" && !slices.ContainsFunc(kinds, func(p api.SubscribeParams) bool { return !reflect.ValueOf(p).FieldByIndex(field.Index).IsZero() }) {

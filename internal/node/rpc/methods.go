@@ -94,7 +94,7 @@ func (c *call) status(*struct{}) *api.Error {
 		successor = network.Successor.ID
 	}
 	return c.reply(api.Status{
-		Ended: health.ended, Successor: successor,
+		Ended: health.ended, Successor: successor, Limited: !c.viewer.seesAll,
 		Role: c.server.Role, Lane: offeredLane(network, health.Lane), Voting: health.Voting, Upstream: health.Upstream, Reason: health.Reason,
 		Proposer: tips.Shown.Proposer(), NextProposer: tips.Shown.Next, Slot: tips.Shown.Slot,
 		Locked: tips.Locked.Position(), Final: tips.Final.Position(), Oldest: tips.Oldest, Fork: health.Fork, WaitingFor: health.WaitingFor,

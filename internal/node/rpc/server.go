@@ -64,6 +64,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	s.running.start(func() { s.connections.reclaimBacklogs(ctx) })
 	if c.Access.List != nil {
 		s.running.start(func() { c.Access.List.Watch(ctx, s.Log) })
+		s.running.start(func() { c.Access.Groups.Watch(ctx, s.Log) })
 	}
 	return serveUntil(ctx, listener, &http.Server{
 		Handler:           s.routes(),
@@ -136,7 +137,7 @@ func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/{$}", s.serveAPI)
 	if !s.PrivateMetrics {
-		mux.Handle("/metrics", s.guarded(MetricsHandler(s.Metrics), false))
+		mux.Handle("/metrics", s.guarded(s.unlimited(MetricsHandler(s.Metrics)), false))
 	}
 	mux.HandleFunc("/livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "alive") })
 	mux.HandleFunc("/readyz", s.serveReadiness)

@@ -39,6 +39,7 @@ func (c *call) subscribe(p *api.SubscribeParams) *api.Error {
 	} else if err != nil {
 		return c.unreadable(err)
 	}
+	s.Require(c.permit)
 	// No event may overtake the answer, which in a batch waits for the other calls.
 	c.answered = func() {
 		if c.server.running.join() {

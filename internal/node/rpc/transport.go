@@ -56,7 +56,7 @@ func (s *server) servePost(w http.ResponseWriter, r *http.Request) {
 	}
 	defer from.finish()
 	answered := make(chan []byte, 1)
-	o := &origin{caller: from, present: r.Context(), reader: s.newRequestReader(r.Context(), from), deliver: func(response []byte) { answered <- response }}
+	o := &origin{caller: from, viewer: s.guard.viewerOf(r), present: r.Context(), reader: s.newRequestReader(r.Context(), from), deliver: func(response []byte) { answered <- response }}
 	in := &o.reader
 	defer in.Release()
 	request, err := io.ReadAll(in.Begin(http.MaxBytesReader(w, r.Body, int64(s.Limits.RequestBytes))))
@@ -160,15 +160,16 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	offered := r.Header.Get("Sec-WebSocket-Protocol")
 	session.subscriber.Compact = opened.Binary() && strings.Contains(offered, compact.EventsSubprotocol)
 	greeting := api.GreetingOf(offered)
+	viewer := s.guard.viewerOf(r)
 	// Returning frees the request, and the deep stack that parsed it.
 	s.running.start(func() {
 		defer s.connections.leave(connection)
 		defer from.finish()
-		s.converse(from, session, greeting)
+		s.converse(from, viewer, session, greeting)
 	})
 }
 
-func (s *server) converse(from *caller, with *session, greeting []string) {
+func (s *server) converse(from *caller, as viewer, with *session, greeting []string) {
 	defer with.socket.Close()
 	defer with.subscriber.Close()
 	defer s.ethereum.removeAll(with)
@@ -186,7 +187,7 @@ func (s *server) converse(from *caller, with *session, greeting []string) {
 			s.room.noteDeparture()
 		}
 	}()
-	o := &origin{caller: from, session: with, present: present, reader: s.newRequestReader(present, from), deliver: func(response []byte) {
+	o := &origin{caller: from, viewer: as, session: with, present: present, reader: s.newRequestReader(present, from), deliver: func(response []byte) {
 		if response != nil {
 			with.socket.Send(nil, response)
 		}

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -112,9 +113,9 @@ func (h *Hub) publish(n *notice) {
 func (h *Hub) serve(a *audience, n *notice, body []byte) {
 	misread := a.misread(a.matches)
 	for member := range a.members {
-		if misread != nil {
+		if refusal := cmp.Or(member.checkPermit(len(a.hits) > 0 || (h.published+uint64(a.key[0]))%permitInterval == 0), misread); refusal != nil {
 			h.remove(member)
-			member.tell(h.told.closing(misread, n.event.Stale), nil)
+			member.tell(h.told.closing(refusal, n.event.Stale), nil)
 			continue
 		}
 		if member.subscriber.socket.Full() {

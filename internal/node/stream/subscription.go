@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -30,6 +31,8 @@ type Subscription struct {
 	hush *hush
 	// afterEnd is as in api.SubscribeParams.
 	afterEnd bool
+	// permit is nil unless Require has set it.
+	permit func() *api.Error
 
 	// Until it is live: what it was last told.
 	told   *notice
@@ -128,8 +131,8 @@ func (s *Subscription) step() bool {
 	}
 	hub.replayed.keep(s, step.Frame)
 	matches := s.scan(n.frames)
-	if misread := s.misread(func() []match { return matches }); misread != nil {
-		s.close(misread, stale)
+	if refusal := cmp.Or(s.checkPermit(len(matches) > 0), s.misread(func() []match { return matches })); refusal != nil {
+		s.close(refusal, stale)
 		return false
 	}
 	if len(matches)*encode.ReceiptSize > socket.Allowance && (hub.config.Backlogs.Exhausted() || s.subscriber.socket.Rationed()) {

@@ -17,6 +17,14 @@ func (r *Reader) Authority(p *chain.Payment) chain.Denial {
 	return chain.CheckAuthority(state, new(p.Unexecuted()), tip.Header.Slot.Second())
 }
 
+// CheckReader returns why a key may not read an account as the provisional chain stands, or zero.
+func (r *Reader) CheckReader(account, key chain.Address) chain.Denial {
+	r.ledgerMu.RLock()
+	defer r.ledgerMu.RUnlock()
+	tip := r.published.Load().tip(chain.Provisional)
+	return chain.CheckReader(stateAfter{r.ledger, tip.layer}, account, key, tip.Header.Slot.Second())
+}
+
 // stateAfter is the chain.View after one layer.
 type stateAfter struct {
 	ledger *ledger.Ledger

@@ -1,0 +1,86 @@
+package chain
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"strings"
+)
+
+// A Login shows one node or index that its bearer acts for a key of an account, and so may read that account.
+//
+// It is signed as a payment of nothing, to nobody, on a chain that cannot exist. So every kind of key can make one, and none can
+// execute. The host stands where a payment has its nonce, so a P-256 key is asked once for all hosts.
+type Login struct {
+	// Host is the only one that accepts it, as HOST:PORT.
+	Host string
+	// Payment names the account as its payer, and has the login's expiry.
+	Payment Payment
+}
+
+const (
+	// TagLogin is the tag of a login's chain id and nonce.
+	TagLogin Tag = 41
+	// LoginPrefix begins a login's text.
+	LoginPrefix = "kestrel_login_"
+)
+
+var loginChain = TagLogin.Sum()
+
+// NewLogin returns a login whose Payment a key has yet to sign. The salt must be random, and the host at most 255 bytes.
+func NewLogin(account Address, host string, expiry Expiry, salt Salt) Login {
+	payment := Purchase{Payer: account, Expiry: expiry, Salt: salt, Reference: "login"}.Unsigned(loginChain, 0, 0)
+	binding := TagLogin.Sum(payment.ID[:], []byte(host))
+	payment.Nonce = be.Uint64(binding[:])
+	return Login{host, payment}
+}
+
+// IsLogin reports whether the payment is that of a [Login].
+func (p *Payment) IsLogin() bool { return p.Chain == loginChain }
+
+// Account returns the account that the login is for.
+func (l *Login) Account() Address { return l.Payment.Payer }
+
+// Key returns the address of the key that signed.
+func (l *Login) Key() Address { return cmp.Or(l.Payment.Signer, l.Payment.Payer) }
+
+// Text returns the signed login as it is shown. Keep it as secret as a token.
+func (l *Login) Text() string {
+	return LoginPrefix + hex.EncodeToString(l.Payment.appendBody(append([]byte{byte(len(l.Host))}, l.Host...)))
+}
+
+// ParseLogin reads what Text returned. It does not check the signature.
+func ParseLogin(text string) (Login, error) {
+	digits, prefixed := strings.CutPrefix(text, LoginPrefix)
+	encoded, err := hex.DecodeString(digits)
+	if !prefixed || err != nil {
+		return Login{}, fmt.Errorf("%w: a login is %s and hexadecimal digits", ErrMalformed, LoginPrefix)
+	}
+	d := NewDecoder(encoded)
+	l := Login{Host: string(d.Take(int(d.Uint8()))), Payment: Payment{Chain: loginChain}}
+	l.Payment.readBody(d)
+	want := NewLogin(l.Account(), l.Host, l.Payment.Expiry, l.Payment.Salt).Payment
+	d.Require(l.Payment.ID == want.ID && l.Payment.Nonce == want.Nonce, "that is no login for its host")
+	return l, d.Finish()
+}
+
+// CheckReader returns why a key may not read an account in a second, or zero.
+//
+// A key that can pay only listed payees may not: it is often a payee's own, as in a mandate. While the account is stopped, only its owner keys may.
+func CheckReader(state View, account, key Address, now Expiry) Denial {
+	r := Receipt{Purchase: Purchase{Payer: account}}
+	if key != account {
+		r.Signer = key
+	}
+	switch granted, found, stopped := (keys{state, now}).signer(&r); {
+	case !found:
+		return KeyUnknown
+	case granted.HasExpired(now):
+		return KeyExpired
+	case stopped && !granted.IsOwner():
+		return AccountStopped
+	case len(granted.Payees) > 0:
+		return KeyLacksRight
+	}
+	return 0
+}

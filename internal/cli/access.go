@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel/client"
+	"kestrel/internal/access"
+	"kestrel/internal/node/rpc"
+)
+
+// nodeAccessFlags say who may use a node, and what each may read.
+type nodeAccessFlags struct {
+	Access      string   `placeholder:"FILE" help:"Serve only the holders of the tokens that this file lists; see 'kestrel token new'. It is read again when it changes."`
+	OpenTo      []string `enum:"payers,clients,followers" placeholder:"WHOM" help:"With --access, also let in those without a token: payers, who can read only their own payments and accounts; clients, who can read everything; or followers."`
+	Groups      string   `placeholder:"DIR" help:"The groups that tokens can be limited to: NAME.csv lists a group's accounts in its column 'address'. It is read again when it changes."`
+	StateProofs bool     `help:"Prove balances and records also to those who may read only some accounts. Each proof shows up to 15 others."`
+	nameFlags
+}
+
+// nameFlags say which logins are meant for a node or an index.
+type nameFlags struct {
+	PublicURL []string `name:"public-url" placeholder:"URL" help:"All URLs by which clients reach this server. It refuses a login for any other (default: its own address and its certificate's names, with the port of --listen)."`
+}
+
+func (f *nameFlags) names(secured *tlsFlags) (names access.Names, _ error) {
+	for _, url := range f.PublicURL {
+		host := client.LoginHost(url)
+		if host == "" {
+			return names, fmt.Errorf("--public-url: %q is not a URL such as https://r0.example.com", url)
+		}
+		names.Hosts = append(names.Hosts, host)
+	}
+	// If it does not load, serving says why.
+	if c := (&serverCertificate{chainFile: secured.TLSCert, keyFile: secured.TLSKey}); secured.secure() && c.load() == nil {
+		names.Certificate = c.current.Load().Leaf
+	}
+	return names, nil
+}
+
+func (f *nodeFlags) access() (a rpc.Access, err error) {
+	opens := func(to string) bool { return slices.Contains(f.OpenTo, to) }
+	a = rpc.Access{OpenToPayers: opens("payers"), OpenToClients: opens("clients"), OpenToFollowers: opens("followers"), StateProofs: f.StateProofs}
+	switch { // In each case the operator expects somebody to be kept out.
+	case f.Access == "" && len(f.OpenTo) > 0:
+		return a, errors.New("--open-to needs --access")
+	case f.Access == "" && f.Groups != "":
+		return a, errors.New("--groups needs --access")
+	case f.Access == "":
+		return a, nil
+	case a.OpenToPayers && a.OpenToClients:
+		return a, errors.New("--open-to takes payers or clients, but not both: clients can read every account")
+	case a.OpenToPayers && a.OpenToFollowers && len(f.RelayTo) == 0:
+		return a, errors.New("--open-to payers,followers needs --relay-to: a follower can read every account")
+	}
+	if a.Names, err = f.names(&f.tlsFlags); err != nil {
+		return a, err
+	}
+	if a.Groups, err = access.OpenGroups(f.Groups); err != nil {
+		return a, fmt.Errorf("--groups: %w", err)
+	}
+	a.List, err = access.Open(f.Access, a.Groups)
+	return a, err
+}

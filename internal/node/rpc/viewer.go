@@ -1,0 +1,148 @@
+package rpc
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/access"
+)
+
+// loginCost is how many calls the check of a login's signature counts as, and slowLoginCost that of any but an Ed25519 key.
+const loginCost, slowLoginCost = 10, 50
+
+// A viewer is what an HTTP request or a WebSocket has shown of itself. The zero value is a stranger.
+type viewer struct {
+	seesAll bool
+	// holder has a limited token.
+	holder *access.Holder
+	// login was shown in place of a token. Only a call that needs it checks it, and pays for that.
+	login string
+	// unknownToken says that it has shown one, which another node may know.
+	unknownToken bool
+}
+
+func (g *guard) viewerOf(r *http.Request) viewer {
+	if g.List == nil || g.OpenToClients {
+		return viewer{seesAll: true}
+	}
+	token := access.Token(r)
+	switch holder := g.List.Find(token); {
+	case holder != nil:
+		return viewer{seesAll: !holder.Limited(), holder: holder}
+	case strings.HasPrefix(token, chain.LoginPrefix):
+		return viewer{login: strings.Clone(token)}
+	}
+	return viewer{unknownToken: token != ""}
+}
+
+func (v *viewer) forbid(format string, args ...any) *api.Error {
+	if v.unknownToken {
+		return api.Errorf(api.CodeUnauthorized, "this node does not know the token, and "+format, args...)
+	}
+	return api.Errorf(api.CodeForbidden, format, args...)
+}
+
+// A sight is the accounts that a limited viewer may read, with the logins of one call. It follows changes of groups and keys.
+type sight struct {
+	*viewer
+	server *server
+	logins []checkedLogin
+	// flaw is what was wrong with a login that is not among them. It matters only if that was needed.
+	flaw *api.Error
+}
+
+type checkedLogin struct {
+	account, key chain.Address
+	expiry       chain.Expiry
+}
+
+// sight checks the signatures of the call's logins, and of its connection's.
+func (c *call) sight(logins []string) *sight {
+	s := &sight{viewer: &c.viewer, server: c.server}
+	if len(logins) > api.MaxLogins {
+		logins, s.flaw = nil, api.Errorf(api.CodeOversized, "a call carries at most %d logins: ask the node's operator for a token", api.MaxLogins)
+	}
+	if c.viewer.login != "" {
+		logins = append(logins, c.viewer.login)
+	}
+	for _, text := range logins {
+		login, err := c.server.Access.Names.CheckLogin(text, c.caller.conn.LocalAddr(), c.server.slot().Start())
+		if err != nil || login.Payment.Scheme().Slow || login.Payment.Signatures() > 1 {
+			c.charge(slowLoginCost)
+		} else {
+			c.charge(loginCost)
+		}
+		if err != nil {
+			s.flaw = api.Errorf(api.CodeUnauthorized, "%v", err)
+			continue
+		}
+		s.logins = append(s.logins, checkedLogin{login.Account(), login.Key(), login.Payment.Expiry})
+	}
+	return s
+}
+
+// check returns why one of the accounts may not be read now, or nil.
+func (s *sight) check(accounts ...chain.Address) *api.Error {
+	for _, account := range accounts {
+		if s.tokenCovers(account) {
+			continue
+		}
+		if refusal := s.checkLogins(account); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+func (s *sight) tokenCovers(account chain.Address) bool {
+	return s.holder != nil && s.holder.Covers(account)
+}
+
+func (s *sight) checkLogins(account chain.Address) (refusal *api.Error) {
+	for _, login := range s.logins {
+		if login.account != account {
+			continue
+		}
+		switch denial := s.server.Replica.CheckReader(account, login.key); {
+		case s.server.slot().Second() >= login.expiry:
+			refusal = api.Errorf(api.CodeUnauthorized, "%v", access.ErrLoginExpired)
+		case denial == 0:
+			return nil
+		case !new(s.server.Node.Health()).current():
+			refusal = api.Errorf(api.CodeBehind, "this node is not current, so it cannot say whether the login's key may read %v", account).After(retryHint)
+		default:
+			refusal = api.Errorf(api.CodeForbidden, "the login's key may not read %v: %v", account, denial)
+		}
+	}
+	if refusal = cmp.Or(refusal, s.flaw); refusal == nil {
+		refusal = s.forbid("the account %v is private: show a login by one of its keys, or a token for it", account)
+	}
+	return refusal
+}
+
+// has is check for a caller that needs no reason.
+func (s *sight) has(account chain.Address) bool {
+	return s.tokenCovers(account) || slices.ContainsFunc(s.logins, func(l checkedLogin) bool { return l.account == account }) && s.checkLogins(account) == nil
+}
+
+// permit returns a check of some accounts that is cheap to repeat, on one goroutine at a time.
+// It goes through those that the token covers only after a group has changed.
+func (s *sight) permit(accounts []chain.Address) func() *api.Error {
+	if s.holder == nil {
+		return func() *api.Error { return s.check(accounts...) }
+	}
+	uncovered := func() []chain.Address {
+		return slices.Clone(slices.DeleteFunc(slices.Clone(accounts), s.tokenCovers))
+	}
+	changed, others := s.server.Access.Groups.Changed(), uncovered()
+	return func() *api.Error {
+		if now := s.server.Access.Groups.Changed(); now != changed {
+			changed, others = now, uncovered()
+		}
+		return s.check(others...)
+	}
+}
