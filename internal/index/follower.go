@@ -289,12 +289,16 @@ func (f *follower) write(ctx context.Context, writer *database.Writer, events <-
 
 // nextBatch waits for an event, and adds those that are already waiting. So an index that keeps up
 // commits each event at once, and one that is behind commits many together. It leaves out heartbeats.
+// A revocation ends a batch, because the rest of its transaction would have only one connection.
 func nextBatch(ctx context.Context, events <-chan api.Event, rowsOf func(*api.Event) int) (batch []api.Event, err error) {
 	for rows := 0; ; {
 		select {
 		case event := <-events:
 			if event.Type != api.EventHeartbeat {
 				batch, rows = append(batch, event), rows+rowsOf(&event)
+			}
+			if event.Type == api.EventRevoked {
+				return batch, nil
 			}
 		case <-ctx.Done():
 			return nil, ctx.Err()

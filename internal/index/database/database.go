@@ -1,7 +1,7 @@
 // Package database keeps the index's copy of the chain's payments in SQLite or PostgreSQL, and answers
 // queries about it. It owns the schema, which docs/index-schema.md describes, and all the SQL.
 //
-// One [Writer] applies a node's events. It saves the cursor in the same transaction as the rows and the
+// One [Writer] applies a node's events. One commit shows their rows, and saves the cursor and the
 // webhook messages, which is why a crash at any moment loses nothing and repeats nothing. A [View] reads one snapshot.
 package database
 
@@ -35,7 +35,9 @@ type DB struct {
 	dialect
 	// Queries have connections of their own, so that a crowd of slow ones cannot hold up the chain or the webhooks.
 	queries, reads, writes *sql.DB
-	segmentRows            uint64
+	// copiers is nil for SQLite.
+	copiers     *sql.DB
+	segmentRows uint64
 	// Each query takes one of the places in querying, and Checkpoint sometimes takes them all. While it waits for those, a query takes one in trying.
 	querying, trying *semaphore.Weighted
 	// replaying is held for one batch of a replay, and goes to the waiters in order.
@@ -100,12 +102,13 @@ func Locate(source string) string {
 func Open(config Config) (*DB, error) {
 	db := &DB{dialect: sqlite{config.Source}, segmentRows: cmp.Or(config.SegmentRows, defaultSegmentRows), querying: semaphore.NewWeighted(allQueries)}
 	db.log.limit, db.trying, db.replaying = mostLogPages, semaphore.NewWeighted(allQueries), semaphore.NewWeighted(1)
+	pools := []**sql.DB{&db.queries, &db.reads, &db.writes}
 	if forPostgres.MatchString(config.Source) {
-		db.dialect = postgres{config.Source, new(primary)}
+		db.dialect, pools = postgres{config.Source, new(primary)}, append(pools, &db.copiers)
 	} else if strings.Contains(config.Source, "://") {
 		return nil, errors.New("a database's URL must start with postgres:// or postgresql://")
 	}
-	for _, pool := range []**sql.DB{&db.queries, &db.reads, &db.writes} {
+	for _, pool := range pools {
 		var err error
 		if *pool, err = db.open(pool == &db.writes); err != nil {
 			return nil, errors.Join(err, db.Close())
@@ -116,7 +119,7 @@ func Open(config Config) (*DB, error) {
 
 // Close ends the connections.
 func (db *DB) Close() (err error) {
-	for _, pool := range []*sql.DB{db.queries, db.reads, db.writes} {
+	for _, pool := range []*sql.DB{db.queries, db.reads, db.writes, db.copiers} {
 		if pool != nil {
 			err = errors.Join(err, pool.Close())
 		}
@@ -147,12 +150,12 @@ func (db *DB) begin(ctx context.Context, on beginner, options *sql.TxOptions) (*
 
 // update runs the function in a transaction, which it commits unless there is an error.
 func (db *DB) update(ctx context.Context, change func(transaction) error) error {
-	return db.transact(ctx, func(conn *sql.Conn) (*sql.Tx, error) { return db.begin(ctx, conn, nil) }, change)
+	return transact(ctx, db.writes, func(conn *sql.Conn) (*sql.Tx, error) { return db.begin(ctx, conn, nil) }, change)
 }
 
-// transact is update with any way to begin.
-func (db *DB) transact(ctx context.Context, begin func(*sql.Conn) (*sql.Tx, error), change func(transaction) error) error {
-	conn, err := db.writes.Conn(ctx)
+// transact is update with any pool, and any way to begin.
+func transact(ctx context.Context, pool *sql.DB, begin func(*sql.Conn) (*sql.Tx, error), change func(transaction) error) error {
+	conn, err := pool.Conn(ctx)
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func (db *DB) Upgrade(ctx context.Context) error {
 
 func (db *DB) migrate(ctx context.Context, names []string) error {
 	begin := func(conn *sql.Conn) (*sql.Tx, error) { return conn.BeginTx(ctx, nil) } // The tables need not exist yet.
-	return db.transact(ctx, begin, func(tx transaction) error {
+	return transact(ctx, db.writes, begin, func(tx transaction) error {
 		if err := db.lockSchema(ctx, tx.Tx); err != nil {
 			return err
 		}

@@ -50,18 +50,18 @@ func (o *outbox) refresh(ctx context.Context, tx transaction, version, head uint
 }
 
 // announce adds a message for each endpoint that a receipt concerns. count is the latest sequence number.
-func (o *outbox) announce(r *api.Receipt, isRefund bool, count *uint64) {
+func (o *outbox) announce(about *entry, count *uint64) {
+	r, parties := about.Receipt, about.parties
 	if r.Outcome != chain.Paid || len(o.endpoints) == 0 {
 		return
 	}
-	parties := partiesOf(r)
 	for i, p := range parties {
 		if slices.ContainsFunc(parties[:i], func(told party) bool { return told.account == p.account }) {
 			continue
 		}
 		for _, e := range o.endpoints[p.account] {
 			if e.Added.precedes(r) {
-				o.tell(&e, r, isRefund, count)
+				o.tell(&e, r, about.trueRefund, count)
 			}
 		}
 	}

@@ -44,7 +44,6 @@ func appendParties(parties []party, r *api.Receipt) []party {
 	return parties
 }
 
-// partiesOf allocates nothing for a plain payment, as long as it is inlined.
 func partiesOf(r *api.Receipt) []party { return appendParties(make([]party, 0, 2), r) }
 
 // inOwnRow reports whether the payment's own row stands for the party.
@@ -62,11 +61,12 @@ func spentColumn(r *api.Receipt) any {
 
 var partyColumns = []string{"position", "time_ms", "amount", "account_key", "reference_key", "side", "outcome", "account", "reference"}
 
-func appendPartyRows(rows [][]any, r *api.Receipt, in segment) [][]any {
+func (e *entry) appendPartyRows(rows [][]any) [][]any {
+	r, in := e.Receipt, e.in
 	if r.Details.IsZero() {
 		return rows
 	}
-	for _, p := range partiesOf(r) {
+	for _, p := range e.parties {
 		if p.inOwnRow(r) {
 			continue
 		}
@@ -84,9 +84,10 @@ func appendPartyRows(rows [][]any, r *api.Receipt, in segment) [][]any {
 
 // rowHashes returns the hashes in the keys of a payment's own row. On a side where
 // the row stands for no party, the last bit is flipped, so that no query for the address finds it.
-func rowHashes(r *api.Receipt) (payer, payee, reference int64) {
+func (e *entry) rowHashes() (payer, payee, reference int64) {
+	r := e.Receipt
 	payer, payee, reference = hashOf(&r.Payer, "")^1, hashOf(&r.Payee, "")^1, hashOf(&r.Payee, r.Reference)^1
-	for _, p := range partiesOf(r) {
+	for _, p := range e.parties {
 		switch {
 		case !p.inOwnRow(r):
 		case p.side == Payer:

@@ -54,6 +54,8 @@ func (p postgres) config() (*pgx.ConnConfig, error) {
 	for name, value := range plannerSettings {
 		config.RuntimeParams[name] = value
 	}
+	// The Writer reads what its copiers have committed since it began.
+	config.RuntimeParams["default_transaction_isolation"] = "read committed"
 	// An index that vanishes in mid-transaction must not keep its successor waiting for the lock on progress.
 	config.RuntimeParams["idle_in_transaction_session_timeout"] = "60s"
 	// Nor may a connection that has gone silent, as after a failover, keep either end waiting.

@@ -41,7 +41,7 @@ func (w *Writer) loadOriginals(ctx context.Context, tx transaction, events []api
 	named := originals{}
 	for i := 0; i < len(events) && events[i].Type != api.EventRevoked; i++ {
 		for j := range events[i].Receipts {
-			if r := &events[i].Receipts[j]; r.IsRefund() && w.scope.keeps(r) {
+			if r := &events[i].Receipts[j]; r.IsRefund() && w.scope.keeps(r, partiesOf(r)) {
 				named[r.Refunds] = nil
 			}
 		}

@@ -45,8 +45,8 @@ func (s Scope) Holds(account chain.Address) bool {
 }
 
 // keeps reports whether a receipt gets a row. Duplicate and void receipts say nothing about their purchase.
-func (s Scope) keeps(r *api.Receipt) bool {
-	return r.Outcome.Settles() && slices.ContainsFunc(partiesOf(r), func(p party) bool { return s.Holds(p.account) })
+func (s Scope) keeps(r *api.Receipt, parties []party) bool {
+	return r.Outcome.Settles() && slices.ContainsFunc(parties, func(p party) bool { return s.Holds(p.account) })
 }
 
 // String is the same for equal scopes. The database remembers it.

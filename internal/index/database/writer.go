@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -23,8 +24,11 @@ type Writer struct {
 	outbox   outbox
 	// originals is for the events that are being applied.
 	originals originals
-	// These are rows that wait to be inserted together.
-	partials, payments, parties, holds [][]any
+	// These wait to be inserted together.
+	entries         []entry
+	partials, holds [][]any
+	// alone says that the transaction can have no copiers. They would wait for it, if it has deleted rows at their positions.
+	alone bool
 }
 
 // ErrOvertaken means that the database is not as a Writer left it. Either a second index
@@ -126,6 +130,11 @@ func (w *Writer) begin(ctx context.Context, tx transaction) error {
 		return err
 	}
 	w.progress.version++
+	if w.alone = w.db.copiers == nil; !w.alone {
+		if w.alone, err = deleteOrphans(ctx, tx, w.progress.Head.Seq); err != nil {
+			return err
+		}
+	}
 	w.outbox.lineage = w.progress.Lineage
 	if err = w.outbox.refresh(ctx, tx, endpointsVersion, w.progress.Head.Seq); err == nil && w.outbox.owing {
 		w.outbox.owing, err = w.announceBacklogs(ctx, tx)
@@ -188,11 +197,11 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 	refunds := w.originals.findRefunds(event.Receipts)
 	var kept int64
 	for i := range event.Receipts {
-		if r := &event.Receipts[i]; w.scope.keeps(r) {
+		r := &event.Receipts[i]
+		if e := (entry{r, partiesOf(r), refunds[i], in}); w.scope.keeps(r, e.parties) {
 			kept++
-			w.payments, w.parties = append(w.payments, paymentRow(r, refunds[i], in)), appendPartyRows(w.parties, r, in)
-			w.holds = appendHoldRow(w.holds, r)
-			w.outbox.announce(r, refunds[i], &p.messages)
+			w.entries, w.holds = append(w.entries, e), appendHoldRow(w.holds, r)
+			w.outbox.announce(&e, &p.messages)
 		}
 	}
 	w.partials = append(w.partials, []any{int64(at.Seq), int64(at.Block), int64(time), kept, int64(at.Part), int64(event.Header.Proposer()), at.Hash[:]})
@@ -200,7 +209,8 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 	return nil
 }
 
-func paymentRow(r *api.Receipt, trueRefund bool, in segment) []any {
+func (e *entry) paymentRow() []any {
+	r, in := e.Receipt, e.in
 	var reason, refunds, request any
 	var isRefund int64
 	if r.Reason != 0 {
@@ -209,13 +219,13 @@ func paymentRow(r *api.Receipt, trueRefund bool, in segment) []any {
 	if r.IsRefund() {
 		refunds = r.Refunds[:]
 	}
-	if trueRefund {
+	if e.trueRefund {
 		isRefund = 1
 	}
 	if paid, _, isAttempt := r.Request(); isAttempt && r.Outcome == chain.Paid {
 		request = requestKey(&paid)
 	}
-	payer, payee, reference := rowHashes(r)
+	payer, payee, reference := e.rowHashes()
 	return []any{
 		int64(PositionOf(r.Seq, r.Index)), int64(r.Time), int64(r.Amount),
 		in.key(payer), in.key(payee), in.key(reference),
@@ -246,6 +256,7 @@ func (w *Writer) revoke(ctx context.Context, tx transaction, to chain.Position) 
 	if err := w.flush(ctx, tx); err != nil {
 		return err
 	}
+	w.alone = true
 	deleted, err := execCount(ctx, tx, "DELETE FROM payments WHERE position >= $1", int64(PositionOf(to.Seq+1, 0)))
 	if err != nil {
 		return err
@@ -308,20 +319,25 @@ func (w *Writer) timeOf(ctx context.Context, tx transaction, seq uint64) (time a
 }
 
 func (w *Writer) flush(ctx context.Context, tx transaction) error {
+	entries := w.entries
+	w.entries = nil
+	if w.alone {
+		return cmp.Or(w.flushRows(ctx, tx), w.db.insertEntries(ctx, tx, entries))
+	}
+	return w.db.copyEntries(ctx, tx, entries, func() error { return w.flushRows(ctx, tx) })
+}
+
+// flushRows inserts what only the Writer's own transaction may.
+func (w *Writer) flushRows(ctx context.Context, tx transaction) error {
 	for _, table := range []struct {
 		name    string
 		columns []string
 		rows    *[][]any
-	}{
-		{"partials", partialColumns, &w.partials}, {"payments", paymentColumns, &w.payments},
-		{"parties", partyColumns, &w.parties}, {"holds", holdColumns, &w.holds}, {"messages", messageColumns, &w.outbox.rows},
-	} {
-		if len(*table.rows) > 0 {
-			if err := w.db.insert(ctx, tx, table.name, table.columns, *table.rows); err != nil {
-				return fmt.Errorf("inserting %s: %w", table.name, err)
-			}
-			*table.rows = nil
+	}{{"partials", partialColumns, &w.partials}, {"holds", holdColumns, &w.holds}, {"messages", messageColumns, &w.outbox.rows}} {
+		if err := w.db.insertRows(ctx, tx, table.name, table.columns, *table.rows); err != nil {
+			return err
 		}
+		*table.rows = nil
 	}
 	return nil
 }
