@@ -60,6 +60,12 @@ func (f *fixture) ask(method string, params ...any) string {
 	return string(encoded)
 }
 
+// sleep also lets a review finish that is due at the moment it ends.
+func sleep(d time.Duration) {
+	time.Sleep(d)
+	synctest.Wait()
+}
+
 func expect(t *testing.T, got, part string) {
 	t.Helper()
 	if !strings.Contains(got, part) {
@@ -476,13 +482,13 @@ func TestARepeatIsNotRefusedAsItsMinuteEndsIfTheLastResendMayExecute(t *testing.
 				drop()
 				(<-replies)(api.Acceptance{}, lacking)
 
-				time.Sleep(resendFor - time.Second)
+				sleep(resendFor - time.Second)
 				answer := make(chan string)
 				go func() { answer <- f.ask("eth_sendRawTransaction", payment.Transfer.Raw) }()
 				repeat := <-replies
 				drop()
 				resend := <-replies
-				time.Sleep(time.Second)
+				sleep(time.Second)
 				switch fate {
 				case "refused":
 					resend(api.Acceptance{}, lacking)
@@ -495,7 +501,7 @@ func TestARepeatIsNotRefusedAsItsMinuteEndsIfTheLastResendMayExecute(t *testing.
 				} else if fate == "dropped" {
 					drop()
 				}
-				time.Sleep(time.Second)
+				sleep(time.Second)
 				repeat(api.Acceptance{}, lacking)
 				expect(t, <-answer, want)
 			})
@@ -522,7 +528,7 @@ func TestARepeatIsNotRefusedWhileAnUnansweredSendMayExecute(t *testing.T) {
 				pass := func(slots int) {
 					for range slots {
 						f.node.Finalize()
-						time.Sleep(chain.SlotDuration)
+						sleep(chain.SlotDuration)
 					}
 				}
 				ctx, hangUp := context.WithCancel(t.Context())
