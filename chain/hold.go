@@ -129,6 +129,7 @@ var (
 func (h *Hold) Fits(capture *Purchase) error {
 	terms, total := capture.captureTerms(), capture.Total()
 	due, given := h.PartsOf(total), terms.parts.list()
+	exact := given[:len(given)-terms.raised]
 	switch _, repeated := h.CaptureNamed(capture.Reference); {
 	case repeated:
 		return ErrCaptureRepeated
@@ -140,7 +141,7 @@ func (h *Hold) Fits(capture *Purchase) error {
 		return ErrTooManyCaptures
 	case len(partsBeyond(due, given)) > 0:
 		return errPartsLeftOut
-	case !terms.raisesParts && slices.ContainsFunc(partsBeyond(given, due), h.hasPartFor):
+	case slices.ContainsFunc(partsBeyond(exact, due), h.hasPartFor):
 		return errPartsOverpaid
 	}
 	return nil

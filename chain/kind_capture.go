@@ -14,11 +14,10 @@ const (
 	holdNameSize = len(ID{}) + len(Address{})
 )
 
-// The flags of a capture.
+// A capture's flags are a bit that keeps the hold open, and above it the count of raised parts.
 const (
-	captureKeepsOpen = 1 << iota
-	captureRaisesParts
-	captureFlagsEnd
+	captureKeepsOpen   = 1
+	captureRaisedShift = 1
 )
 
 // A Capture holds the terms by which a hold's payee takes money of it. The payee signs, so it is
@@ -31,9 +30,9 @@ type Capture struct {
 	Parts []Part `json:"parts,omitempty"`
 	// KeepOpen leaves the rest held for later captures, in place of releasing it.
 	KeepOpen bool `json:"keep_open,omitzero"`
-	// RaisesParts lets the hold's parts get more than their due. Without it, a capture whose
-	// dues another has changed meanwhile is declined, and so overpays nobody.
-	RaisesParts bool `json:"raises_parts,omitzero"`
+	// Raised counts the last of the Parts, which may exceed their due. The hold's other parts must get exactly
+	// theirs, so a capture whose dues another has changed meanwhile is declined, and overpays nobody.
+	Raised int `json:"raised,omitzero"`
 }
 
 var captureKind = Kind{
@@ -76,12 +75,12 @@ func (p Purchase) WithCapture(c Capture) (_ Purchase, err error) {
 	if p.Amount, err = leftAfter(c.Parts, p.Amount, 0); err != nil {
 		return Purchase{}, err
 	}
-	var flags byte
+	if c.Raised < 0 || c.Raised > len(c.Parts) {
+		return Purchase{}, errors.New("a capture can raise only parts that it has")
+	}
+	flags := byte(c.Raised) << captureRaisedShift
 	if c.KeepOpen {
 		flags |= captureKeepsOpen
-	}
-	if c.RaisesParts {
-		flags |= captureRaisesParts
 	}
 	return p.withDetails(&captureKind, appendParts(slices.Concat(c.Hold[:], c.From[:], []byte{flags}), c.Parts))
 }
@@ -100,7 +99,7 @@ func (p *Purchase) IsRelease() bool { return p.Details.code() == releaseCode }
 // Capture undoes WithCapture and WithRelease. It is zero for any other kind of purchase.
 func (p *Purchase) Capture() Capture {
 	terms := p.captureTerms()
-	return Capture{Hold: terms.hold, From: terms.from, Parts: terms.parts.list(), KeepOpen: terms.keepOpen, RaisesParts: terms.raisesParts}
+	return Capture{Hold: terms.hold, From: terms.from, Parts: terms.parts.list(), KeepOpen: terms.keepOpen, Raised: terms.raised}
 }
 
 // Source returns the account whose money the purchase is about: its payer, or for a capture and a release the hold's.
@@ -113,11 +112,18 @@ func (p *Purchase) Source() Address {
 
 // captureTerms are the details of a capture or a release, read without copying them.
 type captureTerms struct {
-	hold        ID
-	from        Address
-	keepOpen    bool
-	raisesParts bool
-	parts       encodedParts
+	hold     ID
+	from     Address
+	keepOpen bool
+	raised   int
+	parts    encodedParts
+}
+
+// exactAndRaised divides the parts into those that may not exceed their due, and those that may.
+func (t *captureTerms) exactAndRaised() (exact, raised []Part) {
+	parts := t.parts.list()
+	first := len(parts) - t.raised
+	return parts[:first:first], parts[first:]
 }
 
 func (p *Purchase) captureTerms() (terms captureTerms) {
@@ -132,8 +138,8 @@ func readCapture(details string) (terms captureTerms, ok bool) {
 	f.fill(terms.hold[:])
 	terms.from = f.address()
 	flags := f.uint8()
-	terms.keepOpen, terms.raisesParts, terms.parts = flags&captureKeepsOpen != 0, flags&captureRaisesParts != 0, f.parts()
-	return terms, f.done() && flags < captureFlagsEnd
+	terms.keepOpen, terms.raised, terms.parts = flags&captureKeepsOpen != 0, int(flags>>captureRaisedShift), f.parts()
+	return terms, f.done() && terms.raised <= terms.parts.len()
 }
 
 func checkHoldName(p *Purchase) error {
@@ -172,10 +178,9 @@ func partsBeyondHold(state View, r *Receipt) []Part {
 		return nil // It will move nothing.
 	}
 	terms := r.captureTerms()
-	if !terms.raisesParts {
-		return slices.DeleteFunc(terms.parts.list(), hold.hasPartFor) // Those get their due, or the capture is declined.
-	}
-	return partsBeyond(terms.parts.list(), hold.PartsOf(r.Total()))
+	exact, raised := terms.exactAndRaised()
+	others := slices.DeleteFunc(exact, hold.hasPartFor) // The hold's get their due, or the capture is declined.
+	return append(others, partsBeyond(raised, hold.PartsOf(r.Total()))...)
 }
 
 // executeCapture also executes a release, which takes nothing and does not keep the hold open.

@@ -208,3 +208,17 @@ func FuzzAHoldsRecordHasOneEncoding(f *testing.F) {
 		}
 	})
 }
+
+func TestRaisingOnePartOfACaptureDoesNotLetAnotherExceedItsDue(t *testing.T) {
+	shop, fee, tip := Address{9}, Address{1}, Address{2}
+	hold := Hold{ID: new(Purchase{Expiry: 1}).ID(Hash{}), Amount: 100, Held: 100, Parts: []Part{{fee, 10}, {tip, 10}}}
+	for given, want := range map[Amount]error{4: errPartsLeftOut, 5: nil, 6: errPartsOverpaid} {
+		capture, err := Purchase{Payer: shop, Payee: shop, Amount: 50}.WithCapture(Capture{Hold: hold.ID, Parts: []Part{{fee, given}, {tip, 20}}, Raised: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := hold.Fits(&capture); !errors.Is(got, want) {
+			t.Errorf("a fee of %d gives %v, want %v", given, got, want)
+		}
+	}
+}

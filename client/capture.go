@@ -185,7 +185,7 @@ func (c *capturer) terms(hold *chain.Hold, expiry chain.Expiry) (chain.Purchase,
 	}
 	due := slices.DeleteFunc(hold.PartsOf(plain.Amount), isNamed)
 	terms, err := plain.WithCapture(chain.Capture{
-		Hold: hold.ID, From: hold.Payer, Parts: append(due, c.Parts...), KeepOpen: c.KeepOpen, RaisesParts: slices.ContainsFunc(hold.Parts, isNamed),
+		Hold: hold.ID, From: hold.Payer, Parts: append(due, c.Parts...), KeepOpen: c.KeepOpen, Raised: len(c.Parts),
 	})
 	if err == nil {
 		err = hold.Fits(&terms)

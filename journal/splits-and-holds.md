@@ -15,7 +15,7 @@ Only the chosen options were built.
 | A capture overtakes its hold | decline it; park it; make it void | **Void,** while the hold's id is neither used nor expired. A decline uses up the id, and a parked capture would need a second receipt. |
 | A fee on a partial capture | the shop's choice; all of it first; in proportion | **In proportion,** in cents, and enforced. All of it first leaves the shop nothing of a small capture. |
 | Rounding a fee over several captures | each step alone; the running total, each part alone; the running total, each part from what the earlier ones leave | **The last.** With the first, 10.00 in 33 steps paid 0.01 of a fee of 0.30. With the second, two parts are both due a cent of the last cent, which could then never be captured. Even so a tiny step may be all fee, so a capture may leave its payee nothing. |
-| A capture whose dues another has changed | let it overpay; record what each part has had; decline it | **Decline it,** and the clients sign it again. A flag allows a deliberate raise. A record would set a tip off against later fees. |
+| A capture whose dues another has changed | let it overpay; record what each part has had; decline it | **Decline it,** and the clients sign it again. It names the parts that it raises on purpose. (One flag for all parts let a race overpay the others by a rounding step.) A record would set a tip off against later fees. |
 | An expiry | a receipt; none | **None,** so a million expiries add nothing to a block. Statements and `eth_getBalance` therefore count held money as the payer's. |
 
 ## What a fee in every payment costs

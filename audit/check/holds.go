@@ -120,7 +120,7 @@ func (h *openHold) partsArePaidBy(capture wire.Sale, taken uint64) bool {
 			given = capture.Parts[i].Amount
 		}
 		due, _ := h.due(part.Payee, taken)
-		return given < due || given > due && !capture.Raises
+		return given < due || given > due && !capture.Raises(part.Payee)
 	})
 }
 

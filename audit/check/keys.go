@@ -141,7 +141,7 @@ func (m *model) spending(r wire.Receipt, legs []wire.Leg, slot uint64) (spent []
 	case "capture":
 		if h := m.holdFor(r, slot); h != nil {
 			for _, leg := range legs[1:] {
-				if due, hasPart := h.due(leg.To, wire.Total(legs)); !hasPart || r.Sale().Raises {
+				if due, hasPart := h.due(leg.To, wire.Total(legs)); !hasPart || r.Sale().Raises(leg.To) {
 					leg.Amount -= min(leg.Amount, due)
 					spent = append(spent, leg)
 				}

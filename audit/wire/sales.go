@@ -14,11 +14,18 @@ type Part struct {
 
 // A Sale holds the details of a sale, a hold, a capture or a release. Each has only some of them.
 type Sale struct {
-	Parts            []Part
-	Deadline, Price  uint64
-	Request          Bytes
-	Hold, From       Bytes
-	KeepOpen, Raises bool
+	Parts           []Part
+	Deadline, Price uint64
+	Request         Bytes
+	Hold, From      Bytes
+	KeepOpen        bool
+	// Raised are the last of the Parts, which a capture lets exceed their due.
+	Raised []Part
+}
+
+// Raises reports whether a capture lets the payee get more than its due.
+func (s Sale) Raises(payee Bytes) bool {
+	return slices.ContainsFunc(s.Raised, func(p Part) bool { return p.Payee == payee })
 }
 
 // Sale reads the purchase's details.
@@ -27,7 +34,8 @@ func (p Purchase) Sale() (s Sale) {
 	if code := d.number(1); code == 3 || code == 4 {
 		s.Hold, s.From = d.take(32), d.take(20)
 		flags := d.number(1)
-		s.KeepOpen, s.Raises, s.Parts = flags&1 != 0, flags&2 != 0, d.parts()
+		s.KeepOpen, s.Parts = flags&1 != 0, d.parts()
+		s.Raised = s.Parts[max(0, len(s.Parts)-int(flags/2)):]
 		return s
 	}
 	flags := d.number(1)

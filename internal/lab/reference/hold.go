@@ -104,7 +104,7 @@ func (h *hold) earned(payee chain.Address, captured chain.Amount) chain.Amount {
 func (h *hold) mispays(c capture, taken chain.Amount) bool {
 	return slices.ContainsFunc(h.parts, func(each part) bool {
 		given, due := partOf(c.parts, each.payee), h.due(each.payee, taken)
-		return given < due || given > due && !c.raises
+		return given < due || given > due && !c.raises(each.payee)
 	})
 }
 
@@ -113,8 +113,12 @@ type capture struct {
 	hold     chain.ID
 	from     chain.Address
 	keepOpen bool
-	raises   bool
+	raised   int
 	parts    []part
+}
+
+func (c capture) raises(payee chain.Address) bool {
+	return partOf(c.parts[len(c.parts)-c.raised:], payee) > 0
 }
 
 func captureOf(p *chain.Payment) (c capture) {
@@ -122,7 +126,7 @@ func captureOf(p *chain.Payment) (c capture) {
 	d.Fill(c.hold[:])
 	if d.Fill(c.from[:]); d.More() {
 		flags := d.Uint8()
-		c.keepOpen, c.raises, c.parts = flags&1 != 0, flags&2 != 0, readParts(d)
+		c.keepOpen, c.raised, c.parts = flags&1 != 0, int(flags/2), readParts(d)
 	}
 	return c
 }

@@ -203,7 +203,7 @@ func (l *Ledger) spending(p *chain.Payment, slot chain.Slot, kind string, e *Eff
 			others, _ := addUp(parts)
 			for i, each := range parts {
 				parts[i].amount -= min(each.amount, h.due(each.payee, others+p.Amount))
-				if !captureOf(p).raises && partOf(h.parts, each.payee) > 0 {
+				if !captureOf(p).raises(each.payee) && partOf(h.parts, each.payee) > 0 {
 					parts[i].amount = 0
 				}
 			}

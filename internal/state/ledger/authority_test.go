@@ -79,7 +79,7 @@ func TestAKeyThatMayOnlyCapturePaysNobodyButTheHoldsPayees(t *testing.T) {
 	fee := chain.Part{Payee: address(3), Amount: 1}
 	hold := s.add(s.terms(guest, shop, 10).WithSale(chain.Sale{Parts: []chain.Part{fee}, HoldUntil: 2000})).ID
 	capture := func(want chain.Outcome, parts ...chain.Part) {
-		r := s.add(s.terms(shop, shop, 10).WithCapture(chain.Capture{Hold: hold, From: guest, Parts: parts, RaisesParts: true}))
+		r := s.add(s.terms(shop, shop, 10).WithCapture(chain.Capture{Hold: hold, From: guest, Parts: parts, Raised: len(parts)}))
 		r.Signer, r.Outcome = till, want
 	}
 	s.change(shop, shop, chain.KeyChange{Action: chain.AuthorizeKey, Key: till, Grant: chain.Grant{Rights: chain.MayCapture}})

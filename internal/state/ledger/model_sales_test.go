@@ -82,7 +82,7 @@ func (m *model) drawCapture(t *rapid.T, p *chain.Payment, account func(string) c
 		p.Amount -= part.Amount
 	}
 	p.Reference = rapid.SampledFrom([]string{"a", "b", "c", ""}).Draw(t, "reference")
-	flags := rapid.SampledFrom([]byte{1, 0, 3, 2}).Draw(t, "flags")
+	flags := rapid.SampledFrom([]byte{1, 0}).Draw(t, "keep open") + 2*rapid.ByteMax(byte(len(parts))).Draw(t, "raised")
 	p.Details = rawDetails(t, "capture", []byte{3}, hold.ID[:], hold.Payer[:], []byte{flags}, rawParts(parts))
 }
 

@@ -161,12 +161,11 @@ export class Capturer {
       }
       return !named;
     });
-    const raises_parts = hold.parts.some((own) => parts.some(({ payee }) => payee === own.payee));
     return withCapture(plain, {
       hold: hold.id,
       from: hold.payer,
       keep_open: keepOpen,
-      raises_parts,
+      raised: parts.length,
       parts: [...unnamed, ...parts],
     });
   }

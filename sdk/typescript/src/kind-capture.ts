@@ -3,7 +3,13 @@
 import type { Address, Hex, Terms } from "./api.js";
 import { bytes20, bytes32, fromHex, u8 } from "./bytes.js";
 import type { Kind } from "./kind.js";
-import { Fields, type Part, encodeParts, leftAfter, legsWithParts } from "./parts.js";
+import {
+  Fields,
+  type Part,
+  encodeParts,
+  leftAfter,
+  legsWithParts,
+} from "./parts.js";
 import { detailsOf } from "./sale.js";
 
 /** The terms of a capture or a release. The hold's payee signs it, and so is its `payer` as well as its `payee`. */
@@ -13,21 +19,26 @@ export interface CaptureTerms {
   from: Address;
   /** The rest stays held for later captures, and is not released. */
   keep_open: boolean;
-  /** The hold's parts may get more than their due. */
-  raises_parts?: boolean;
+  /** So many of the last `parts` may exceed their due. */
+  raised?: number;
   parts: Part[];
 }
 
 const KEEPS_OPEN = 1;
-const RAISES_PARTS = 2;
+const RAISED_SHIFT = 1;
 
 function readCapture(details: Uint8Array): CaptureTerms {
   const fields = new Fields(details);
   const name = { hold: fields.hex(32), from: fields.hex(20) };
   if (!fields.more) return { ...name, keep_open: false, parts: [] };
   const flags = fields.number(1);
-  const terms = { ...name, keep_open: (flags & KEEPS_OPEN) !== 0, parts: fields.parts() };
-  return flags & RAISES_PARTS ? { ...terms, raises_parts: true } : terms;
+  const terms = {
+    ...name,
+    keep_open: (flags & KEEPS_OPEN) !== 0,
+    parts: fields.parts(),
+  };
+  const raised = flags >> RAISED_SHIFT;
+  return raised ? { ...terms, raised } : terms;
 }
 
 export const captureKind = {
@@ -42,29 +53,54 @@ export const captureKind = {
 export const releaseKind = {
   name: "release",
   code: 4,
-  legs: ({ payee }, details) => [{ from: readCapture(details).from, to: payee, amount: "0", type: "noted" }],
+  legs: ({ payee }, details) => [
+    { from: readCapture(details).from, to: payee, amount: "0", type: "noted" },
+  ],
 } satisfies Kind;
 
 /** Turns a plain purchase, whose amount is all that is to be taken, into a capture. */
 export function withCapture<T extends Terms>(
   plain: T,
-  { hold, from, keep_open, raises_parts, parts }: CaptureTerms,
+  { hold, from, keep_open, raised = 0, parts }: CaptureTerms,
 ): T {
-  const flags = (keep_open ? KEEPS_OPEN : 0) | (raises_parts ? RAISES_PARTS : 0);
-  const details = detailsOf(captureKind, bytes32(hold), bytes20(from), u8(flags), encodeParts(parts));
-  return { ...plain, amount: leftAfter(parts, plain.amount, plain.payee, 0n), details };
+  const flags = (keep_open ? KEEPS_OPEN : 0) | (raised << RAISED_SHIFT);
+  const details = detailsOf(
+    captureKind,
+    bytes32(hold),
+    bytes20(from),
+    u8(flags),
+    encodeParts(parts),
+  );
+  return {
+    ...plain,
+    amount: leftAfter(parts, plain.amount, plain.payee, 0n),
+    details,
+  };
 }
 
 /** Turns a plain purchase into the release of the hold that an account has placed. */
-export function withRelease<T extends Terms>(plain: T, hold: Hex, from: Address): T {
-  return { ...plain, amount: "0", details: detailsOf(releaseKind, bytes32(hold), bytes20(from)) };
+export function withRelease<T extends Terms>(
+  plain: T,
+  hold: Hex,
+  from: Address,
+): T {
+  return {
+    ...plain,
+    amount: "0",
+    details: detailsOf(releaseKind, bytes32(hold), bytes20(from)),
+  };
 }
 
 /** Returns the terms of a capture or a release. */
-export function captureOf({ details }: Pick<Terms, "details">): CaptureTerms | undefined {
+export function captureOf({
+  details,
+}: Pick<Terms, "details">): CaptureTerms | undefined {
   const raw = fromHex(details?.raw ?? "0x");
-  return raw[0] === captureKind.code || raw[0] === releaseKind.code ? readCapture(raw.subarray(1)) : undefined;
+  return raw[0] === captureKind.code || raw[0] === releaseKind.code
+    ? readCapture(raw.subarray(1))
+    : undefined;
 }
 
 /** Returns the account whose money a payment is about: its payer, or for a capture and a release the hold's. */
-export const sourceOf = (terms: Terms): Address => captureOf(terms)?.from ?? terms.payer;
+export const sourceOf = (terms: Terms): Address =>
+  captureOf(terms)?.from ?? terms.payer;

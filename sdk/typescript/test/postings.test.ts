@@ -53,7 +53,7 @@ test("each step of a hold owes its parts what the ledger demands, even all that 
   for (const { hold: before, taken, due } of vectors.sales.dues) {
     const parts = partsDue(before, BigInt(taken));
     assert.deepEqual(parts, due);
-    const terms = { hold: hold.id, from: hold.payer, keep_open: true, raises_parts: true, parts };
+    const terms = { hold: hold.id, from: hold.payer, keep_open: true, parts, ...(parts.length && { raised: 1 }) };
     const step = withCapture({ ...capture, amount: taken }, terms);
     assert.deepEqual([sdk.totalOf(step), sdk.captureOf(step)], [taken, terms]);
   }
