@@ -22,25 +22,26 @@ const benchValidators = 4
 type benchCommand struct {
 	Network networkFlags `embed:""`
 
-	Rate            float64             `default:"1000" help:"Purchases a second, in the built-in mix."`
-	Duration        time.Duration       `default:"10s" help:"How long the built-in mix runs."`
-	Mix             scenario.Mix        `placeholder:"plain" help:"plain has only plain purchases. retail has a fee on most, 8% holds, 3% refunds, and a fifth by added keys."`
-	Bursts          scenario.Bursts     `placeholder:"2500/1s" help:"Send half of the built-in mix through one lane, and so many purchases at once in each period."`
-	Uneven          scenario.Unevenness `placeholder:"SHARE" help:"Pause each validator for a changing share of its time, up to this one, such as 0.8."`
-	EthShare        float64             `help:"The share of purchases, from 0 to 1, that are sent as Ethereum transfers."`
-	P256Percent     int                 `name:"p256-percent" placeholder:"N" help:"Let so many percent of the payers sign with P-256."`
-	Clients         load.Clients        `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
-	GoClientPercent int                 `placeholder:"N" help:"With shipped clients, have the Go client itself pay so many percent of the purchases."`
-	TapPercent      float64             `default:"0.3" help:"With shipped clients, make so many percent of the purchases whole sales by the Go client, with connected, idle and new wallets and tills."`
-	JSONSends       bool                `name:"json-sends" help:"Send payments in JSON, and not in the compact binary encoding."`
-	Scenario        string              `type:"existingfile" help:"Take the network, the load and the faults from this file."`
-	Seed            *uint64             `help:"The seed of the mix and of random faults (default: a new one)."`
-	RandomFaults    bool                `help:"Add faults drawn from the seed."`
-	Rigour          rigourFlags         `embed:""`
-	History         string              `type:"path" help:"Keep the history in this file."`
-	HTML            string              `type:"path" placeholder:"FILE" help:"Also write the report as one web page, with a plot."`
-	Spans           load.SpanQuery      `embed:""`
-	JSON            bool                `help:"End with the report as one line of JSON."`
+	Rate            float64               `default:"1000" help:"Purchases a second, in the built-in mix."`
+	Duration        time.Duration         `default:"10s" help:"How long the built-in mix runs."`
+	Mix             scenario.Mix          `placeholder:"plain" help:"plain has only plain purchases. retail has a fee on most, 8% holds, 3% refunds, and a fifth by added keys."`
+	Bursts          scenario.Bursts       `placeholder:"2500/1s" help:"Send half of the built-in mix through one lane, and so many purchases at once in each period."`
+	AccountUsage    scenario.AccountUsage `embed:""`
+	Uneven          scenario.Unevenness   `placeholder:"SHARE" help:"Pause each validator for a changing share of its time, up to this one, such as 0.8."`
+	EthShare        float64               `help:"The share of purchases, from 0 to 1, that are sent as Ethereum transfers."`
+	P256Percent     int                   `name:"p256-percent" placeholder:"N" help:"Let so many percent of the payers sign with P-256."`
+	Clients         load.Clients          `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
+	GoClientPercent int                   `placeholder:"N" help:"With shipped clients, have the Go client itself pay so many percent of the purchases."`
+	TapPercent      float64               `default:"0.3" help:"With shipped clients, make so many percent of the purchases whole sales by the Go client, with connected, idle and new wallets and tills."`
+	JSONSends       bool                  `name:"json-sends" help:"Send payments in JSON, and not in the compact binary encoding."`
+	Scenario        string                `type:"existingfile" help:"Take the network, the load and the faults from this file."`
+	Seed            *uint64               `help:"The seed of the mix and of random faults (default: a new one)."`
+	RandomFaults    bool                  `help:"Add faults drawn from the seed."`
+	Rigour          rigourFlags           `embed:""`
+	History         string                `type:"path" help:"Keep the history in this file."`
+	HTML            string                `type:"path" placeholder:"FILE" help:"Also write the report as one web page, with a plot."`
+	Spans           load.SpanQuery        `embed:""`
+	JSON            bool                  `help:"End with the report as one line of JSON."`
 }
 
 func (c *benchCommand) Run(ctx context.Context) error {
@@ -50,8 +51,8 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	config := bench.Config{
 		Scenario: scenario.Scenario{
-			P256Percent: c.P256Percent,
-			Validators:  shape.Validators, Readers: shape.Readers, Accounts: shape.Accounts, Balance: uint64(shape.Balance),
+			P256Percent: c.P256Percent, AccountUsage: c.AccountUsage,
+			Validators: shape.Validators, Readers: shape.Readers, Accounts: shape.Accounts, Balance: uint64(shape.Balance),
 			LaterAccounts: shape.LaterAccounts, Map: shape.Map, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Bursts: c.Bursts, Mix: c.Mix, Uneven: c.Uneven,
 		},
 		Seed: seedOrNew(c.Seed), EthShare: c.EthShare, RandomFaults: c.RandomFaults, Dir: shape.Dir,

@@ -28,19 +28,20 @@ type loadCommand struct {
 	Places     mapFlags `embed:""`
 	cli.TrustFlags
 
-	Rate            float64          `default:"1000" help:"Purchases a second in the built-in mix, from all hosts together."`
-	Duration        time.Duration    `default:"10s" help:"How long the built-in mix runs."`
-	Surges          []scenario.Surge `placeholder:"10s-20s=60000" help:"Spans of the built-in mix that have another rate."`
-	Mix             scenario.Mix     `placeholder:"plain" help:"plain has only plain purchases. retail has a fee on most, 8% holds, 3% refunds, and a fifth by added keys."`
-	Bursts          scenario.Bursts  `placeholder:"2500/1s" help:"Send half of the built-in mix through one lane, and so many purchases at once in each period."`
-	Seed            *uint64          `help:"The seed of the mix, the same on every host (default: a new one)."`
-	Trace           string           `type:"existingfile" help:"Send this trace instead of the mix."`
-	Clients         load.Clients     `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
-	GoClientPercent int              `placeholder:"N" help:"With shipped clients, have the Go client itself pay so many percent of the purchases."`
-	TapPercent      float64          `default:"0.3" help:"With shipped clients, make so many percent of the purchases whole sales by the Go client, with connected, idle and new wallets and tills."`
-	JSONSends       bool             `name:"json-sends" help:"Send payments in JSON, and not in the compact binary encoding."`
-	Later           int              `name:"later-accounts" placeholder:"N" help:"How many funded accounts the devnet opened after its genesis."`
-	Balance         uint64           `help:"Each account's opening balance, in millionths (default: the genesis's mean)."`
+	Rate            float64               `default:"1000" help:"Purchases a second in the built-in mix, from all hosts together."`
+	Duration        time.Duration         `default:"10s" help:"How long the built-in mix runs."`
+	Surges          []scenario.Surge      `placeholder:"10s-20s=60000" help:"Spans of the built-in mix that have another rate."`
+	Mix             scenario.Mix          `placeholder:"plain" help:"plain has only plain purchases. retail has a fee on most, 8% holds, 3% refunds, and a fifth by added keys."`
+	Bursts          scenario.Bursts       `placeholder:"2500/1s" help:"Send half of the built-in mix through one lane, and so many purchases at once in each period."`
+	AccountUsage    scenario.AccountUsage `embed:""`
+	Seed            *uint64               `help:"The seed of the mix, the same on every host (default: a new one)."`
+	Trace           string                `type:"existingfile" help:"Send this trace instead of the mix."`
+	Clients         load.Clients          `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
+	GoClientPercent int                   `placeholder:"N" help:"With shipped clients, have the Go client itself pay so many percent of the purchases."`
+	TapPercent      float64               `default:"0.3" help:"With shipped clients, make so many percent of the purchases whole sales by the Go client, with connected, idle and new wallets and tills."`
+	JSONSends       bool                  `name:"json-sends" help:"Send payments in JSON, and not in the compact binary encoding."`
+	Later           int                   `name:"later-accounts" placeholder:"N" help:"How many funded accounts the devnet opened after its genesis."`
+	Balance         uint64                `help:"Each account's opening balance, in millionths (default: the genesis's mean)."`
 
 	Part     string        `default:"0/1" placeholder:"I/N" help:"Send only part I of N, counted from 0."`
 	Region   *int          `help:"Send only for the wallets at this site. --part then divides those."`
@@ -128,7 +129,7 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 	}
 	mix := scenario.Scenario{
 		Validators: config.Network.Size(), Accounts: accounts, Balance: uint64(config.Balance),
-		Trace: c.Trace, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Surges: c.Surges, Bursts: c.Bursts, Mix: c.Mix,
+		Trace: c.Trace, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Surges: c.Surges, Bursts: c.Bursts, Mix: c.Mix, AccountUsage: c.AccountUsage,
 	}
 	seed := seedOrNew(c.Seed)
 	fmt.Fprintf(os.Stderr, "seed %d; chain %s\n", seed, config.Network.ID)

@@ -12,7 +12,10 @@ import (
 
 // AccountKey returns the key of a devnet's account. Anyone can derive it, which
 // lets a load generator on another host pay from it, and makes it worthless.
-func AccountKey(index int) chain.PrivateKey { return deriveKey("account", index) }
+func AccountKey(index int) chain.PrivateKey { return chain.NewKey(AccountSeed(index)) }
+
+// AccountSeed returns that key's seed, in a hundredth of the time.
+func AccountSeed(index int) [32]byte { return deriveSecret("account", index) }
 
 // Operators is the number of a devnet's operators. Any three of them can approve an act.
 const Operators = 4
@@ -31,7 +34,7 @@ func deriveKey(owner string, index int) chain.PrivateKey {
 }
 
 func deriveSecret(owner string, index int) [32]byte {
-	label := append([]byte("kestrel devnet "), owner...)
+	label := append(append(make([]byte, 0, 64), "kestrel devnet "...), owner...)
 	return sha256.Sum256(binary.BigEndian.AppendUint64(label, uint64(index)))
 }
 

@@ -79,6 +79,7 @@ type Load struct {
 	sites       *geo.Map
 	survey      survey
 	keys        keyring
+	quick       quickSigner
 	unconfirmed unconfirmedKeys
 	history     *history.Writer
 	// start is far off until the shops are open.
@@ -170,8 +171,8 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	l := &Load{
 		config: config, network: config.Network, sites: config.sites(), chainAhead: chainAhead, created: time.Now(), book: newBook(), keys: make(keyring, keptKeys),
 		survey:  config.Schedule.survey(Shape{Accounts: config.FundedAccounts(), Balance: config.Balance}),
-		history: history.NewWriter(config.History, run),
-		tally:   tally{results: NewResults()}, tappers: newTappers(), talkers: newCrew(ctx), connections: newCrew(ctx),
+		history: history.NewWriter(config.History, run), quick: newQuickSigner(config.FundedAccounts()),
+		tally: tally{results: NewResults()}, tappers: newTappers(), talkers: newCrew(ctx), connections: newCrew(ctx),
 	}
 	l.start.Store(new(time.Now().Add(24 * time.Hour)))
 	l.layOut()

@@ -2,9 +2,9 @@ package load
 
 import (
 	"cmp"
+	"container/heap"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"kestrel/chain"
@@ -23,7 +23,9 @@ const (
 	busyPayers, busyPayerShare         = 20, 0.1
 	busyShops, busyShopShare           = 10, 0.3
 
-	shopCount    = 50_000
+	shopCount = 50_000
+	// Outside a storm, so few accounts are in use that they all stay in the processors' caches.
+	warmAccounts = 100_000
 	largestPrice = 100 * chain.Unit
 	// repeatWindow reaches beyond a purchase's expiry.
 	repeatWindow = 2 * chain.DefaultLifetime
@@ -36,14 +38,17 @@ func Mix(seed uint64, rate float64, duration time.Duration, shape Shape, surges 
 	return Schedule{Duration: duration, Rows: func(yield func(Row) bool) {
 		m := newMixer(seed, count, duration, pace, shape)
 		for m.drawn < count || len(m.queue) > 0 {
-			if m.drawn < count && (len(m.queue) == 0 || m.queue[len(m.queue)-1].At > m.next) {
+			if m.drawn < count && (len(m.queue) == 0 || m.queue[0].At > m.next) {
 				m.draw()
-				continue
+			} else {
+				m.due = append(m.due, *heap.Pop(&m.queue).(*Row))
 			}
-			row := m.queue[len(m.queue)-1]
-			if m.queue = m.queue[:len(m.queue)-1]; !yield(row) {
-				return
+			for _, row := range m.due {
+				if !yield(row) {
+					return
+				}
 			}
+			m.due = m.due[:0]
 		}
 	}}
 }
@@ -57,13 +62,17 @@ type mixer struct {
 
 	// Only the accounts from solvent on overdraw, and nobody pays them, so they
 	// take nobody else's purchases out of the measured waits.
-	solvent, raced            int
+	solvent, raced int
+	// opened counts the newcomers, if their rate is set.
+	opened                    int
 	validators, payers, shops crowd
 
 	drawn int
 	next  time.Duration // the time of the next purchase to draw
 	even  time.Duration // the same, before surges compress it
-	queue []Row         // latest first
+	// due holds the rows of the latest draw.
+	due   []Row
+	queue repeatQueue
 }
 
 // A crowd is the numbers below size, a few of which get a large share of all picks.
@@ -78,6 +87,9 @@ func newMixer(seed uint64, count int, duration time.Duration, pace pace, shape S
 	m.solvent = shape.Accounts - max(shape.Accounts/20, 1)
 	m.validators = m.newCrowd(shape.Validators, busyValidators, busyValidatorShare)
 	m.payers = m.newCrowd(m.solvent, busyPayers, busyPayerShare)
+	if shape.Usage.HasStorm() {
+		m.payers.size = min(m.solvent, warmAccounts)
+	}
 	m.shops = m.newCrowd(min(m.solvent, shopCount), busyShops, busyShopShare)
 	m.advance()
 	return m
@@ -121,7 +133,7 @@ func (m *mixer) draw() {
 		m.add(m.solvent+m.random.IntN(overdrawers), balance+m.price(balance), lane)
 	default:
 		// The busier a payer, the smaller its purchases, so that its money lasts.
-		payer, share := m.pick(m.payers)
+		payer, share := m.pick(m.unlessStorm(m.payers))
 		m.add(payer, m.price(balance/chain.Amount(2*share*float64(m.count)+20)), lane)
 	}
 	m.advance()
@@ -131,20 +143,32 @@ func (m *mixer) price(limit chain.Amount) chain.Amount {
 	return 1 + chain.Amount(m.random.Uint64N(uint64(max(min(limit, largestPrice), 1))))
 }
 
-func (m *mixer) payee() int {
-	switch kind := m.random.Float64(); {
-	case kind < newcomerShare:
+func (m *mixer) payee(payer int) int {
+	kind, openings := m.random.Float64(), m.shape.Usage.Openings
+	switch {
+	case openings == 0 && kind < newcomerShare:
 		return m.shape.Accounts + m.random.IntN(m.shape.Accounts)
+	case payer < m.solvent && float64(m.opened) < openings*m.next.Seconds():
+		m.opened++
+		return m.shape.Accounts + m.opened - 1
 	case kind < newcomerShare+personShare:
-		return m.random.IntN(m.solvent)
+		return m.random.IntN(m.unlessStorm(m.payers).size)
 	}
-	shop, _ := m.pick(m.shops)
+	shop, _ := m.pick(m.unlessStorm(m.shops))
 	return shop
+}
+
+// unlessStorm returns the crowd, or during a storm all accounts, of which none is busy.
+func (m *mixer) unlessStorm(usual crowd) crowd {
+	if storm := m.shape.Usage.ColdStorm; storm.From <= m.next && m.next < storm.Until {
+		return crowd{size: m.solvent}
+	}
+	return usual
 }
 
 func (m *mixer) add(payer int, amount chain.Amount, lane int) {
 	row := Row{At: m.next, Validator: chain.Validator(lane), Order: Order{
-		Number: uint64(m.drawn), Payer: uint32(payer), Payee: uint32(m.payee()), Amount: amount,
+		Number: uint64(m.drawn), Payer: uint32(payer), Payee: uint32(m.payee(payer)), Amount: amount,
 		First: m.next, Entry: chain.Validator(lane), Rows: 1,
 	}}
 	m.drawn++
@@ -156,13 +180,23 @@ func (m *mixer) add(payer int, amount chain.Amount, lane int) {
 		row.Rows = 2
 		other, _ := m.pick(m.validators)
 		again := row.At + time.Duration(m.random.Int64N(int64(window)))
-		defer m.enqueue(Row{At: again, Validator: chain.Validator(other), Again: true, Order: row.Order})
+		heap.Push(&m.queue, &Row{At: again, Validator: chain.Validator(other), Again: true, Order: row.Order})
 	}
-	m.enqueue(row)
+	m.due = append(m.due, row)
 }
 
-// enqueue puts the row behind those of its own time. Most rows are due at once, and cost one append.
-func (m *mixer) enqueue(row Row) {
-	i, _ := slices.BinarySearchFunc(m.queue, row.At, func(r Row, at time.Duration) int { return cmp.Compare(at, r.At) })
-	m.queue = slices.Insert(m.queue, i, row)
+// A repeatQueue is a heap of the rows that repeat a purchase, the earliest first.
+type repeatQueue []*Row
+
+func (q repeatQueue) Len() int      { return len(q) }
+func (q repeatQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *repeatQueue) Push(row any) { *q = append(*q, row.(*Row)) }
+
+func (q repeatQueue) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(q[i].At, q[j].At), cmp.Compare(q[i].Number, q[j].Number)) < 0
+}
+
+func (q *repeatQueue) Pop() (last any) {
+	last, *q = (*q)[len(*q)-1], (*q)[:len(*q)-1]
+	return last
 }

@@ -17,7 +17,7 @@ func (l *Load) address(account uint32) chain.Address {
 	if l.usesP256(account) {
 		return l.config.KeyMix.Address(int(account))
 	}
-	return l.keys.key(account).Account()
+	return l.quick.publicKey(account).Address()
 }
 
 // signer returns an account's key, as the Go client takes it.

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -13,12 +14,12 @@ import (
 // ScheduleOf returns a scenario's load.
 func ScheduleOf(s *scenario.Scenario, seed uint64) (Schedule, error) {
 	if s.Trace == "" {
-		shape := Shape{Validators: s.Validators, Accounts: s.Accounts + s.LaterAccounts, Balance: chain.Amount(s.Balance)}
+		shape := Shape{Validators: s.Validators, Accounts: s.Accounts + s.LaterAccounts, Balance: chain.Amount(s.Balance), Usage: s.AccountUsage}
 		mix := Mix(seed, s.Rate, time.Duration(s.Duration), shape, s.Surges...).WithBursts(s.Bursts, seed, s.Validators)
 		if s.Mix == scenario.Retail {
 			mix = mix.WithRetail(seed, shape)
 		}
-		return mix, scenario.CheckSurges(s.Surges, time.Duration(s.Duration))
+		return mix, errors.Join(scenario.CheckSurges(s.Surges, time.Duration(s.Duration)), s.CheckAccountUsage())
 	}
 	file, err := os.Open(s.Trace)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/scenario"
 )
 
 // A Schedule says what to send, and when.
@@ -45,6 +46,7 @@ type Shape struct {
 	Validators, Accounts int
 	// Balance is each account's opening balance.
 	Balance chain.Amount
+	Usage   scenario.AccountUsage
 }
 
 // InUse returns a function that reports whether any row names an account, of the first so many.

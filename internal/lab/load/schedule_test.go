@@ -19,7 +19,7 @@ func TestTheMixFollowsItsSeed(t *testing.T) {
 }
 
 func TestTheMixIsUnevenAndMostlyFunded(t *testing.T) {
-	for _, shape := range []Shape{{40, 1_000_000, 1e9}, {40, 2000, 100_000}} {
+	for _, shape := range []Shape{{Validators: 40, Accounts: 1_000_000, Balance: 1e9}, {Validators: 40, Accounts: 2000, Balance: 100_000}} {
 		const purchases = 90_000
 		mix := Mix(7, purchases/30, 30*time.Second, shape)
 		survey := mix.survey(shape)

@@ -22,6 +22,8 @@ const (
 	// before it starts, which keeps that work off the cores that the nodes are measured on.
 	signedAhead = 1 << 22
 	longestLead = 20 * time.Second
+	// steadyLead is how long before its time a row is signed, if it was not before the start.
+	steadyLead = 5 * time.Second
 	// pacers is how many goroutines send. One manages well under 200,000 rows a second.
 	pacers = 8
 	// keptKeys is few enough that the garbage collector does not notice them.
@@ -85,7 +87,7 @@ func (l *Load) sign(order *Order, lane chain.Validator) chain.Payment {
 	if l.usesP256(order.Payer) {
 		return l.signWithP256(order.Payer, l.terms(order), lane)
 	}
-	return l.terms(order).Sign(l.network.ID, lane, rand.Uint64(), l.keys.key(order.Payer))
+	return l.quick.sign(l.terms(order), l.network.ID, lane, rand.Uint64(), order.Payer)
 }
 
 // lead estimates how long it takes to sign ahead.
@@ -96,7 +98,7 @@ func (l *Load) lead() time.Duration {
 		devnet.AccountKey(i).Sign(chain.Hash{})
 	}
 	rows := min(l.survey.rows/l.config.Parts, signedAhead)
-	work := 2 * time.Since(began) / trials * time.Duration(rows)
+	work := time.Since(began) / trials * time.Duration(rows)
 	return min(work/time.Duration(runtime.GOMAXPROCS(0)), longestLead) + chain.SlotDuration
 }
 
@@ -124,7 +126,7 @@ func (l *Load) pace(ctx context.Context) {
 		if b.rows = append(b.rows, signedRow{Row: row}); len(b.rows) == batchSize {
 			unsigned <- b
 			ordered <- b
-			if b = newBatch(); ctx.Err() != nil {
+			if b = newBatch(); !l.awaitSigning(ctx, row.At) {
 				break
 			}
 		}
@@ -134,6 +136,14 @@ func (l *Load) pace(ctx context.Context) {
 	close(unsigned)
 	close(ordered)
 	all.Wait()
+}
+
+// awaitSigning keeps the signers from racing ahead on all cores once the load has begun. It reports whether the context is live.
+func (l *Load) awaitSigning(ctx context.Context, at time.Duration) bool {
+	if now := l.now(); now > 0 && at-now > steadyLead {
+		wait.For(ctx, at-now-steadyLead)
+	}
+	return ctx.Err() == nil
 }
 
 func newBatch() *batch {

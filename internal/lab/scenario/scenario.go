@@ -37,6 +37,7 @@ type Scenario struct {
 	Surges   []Surge  `json:"surges,omitempty"`
 	Bursts   Bursts   `json:"bursts,omitzero"`
 	Mix      Mix      `json:"mix,omitempty"`
+	AccountUsage
 
 	Faults []Fault `json:"faults,omitempty"`
 	Expect Expect  `json:"expect,omitzero"`
@@ -85,7 +86,7 @@ func Read(path string, defaults Scenario) (Scenario, error) {
 // Parse is like Read for a scenario in JSON.
 func Parse(text []byte, defaults Scenario) (Scenario, error) {
 	s := Scenario{Validators: defaults.Validators, Readers: defaults.Readers, Accounts: defaults.Accounts, LaterAccounts: defaults.LaterAccounts, Balance: defaults.Balance, Map: defaults.Map, Mix: defaults.Mix}
-	s.P256Percent = defaults.P256Percent
+	s.P256Percent, s.AccountUsage = defaults.P256Percent, defaults.AccountUsage
 	if err := json.Unmarshal(text, &s); err != nil {
 		return s, err
 	}
@@ -108,7 +109,7 @@ func (s *Scenario) Check() error {
 	case !(s.Uneven >= 0 && s.Uneven <= mostUnevenness):
 		return fmt.Errorf("uneven is a share from 0 to %v, not %v", mostUnevenness, s.Uneven)
 	}
-	if err := errors.Join(s.regions().CheckValidators(s.Validators), CheckSurges(s.Surges, time.Duration(s.Duration))); err != nil {
+	if err := errors.Join(s.regions().CheckValidators(s.Validators), CheckSurges(s.Surges, time.Duration(s.Duration)), s.CheckAccountUsage()); err != nil {
 		return err
 	}
 	for i := range s.Faults {
