@@ -1,6 +1,10 @@
 package ledger
 
-import "kestrel/chain"
+import (
+	"slices"
+
+	"kestrel/chain"
+)
 
 // An account is a row's number. Accounts are numbered in the order of their opening.
 type account uint32
@@ -36,15 +40,12 @@ type section struct {
 	tree merkleTree
 }
 
-// newSection returns section i as it is at the genesis, with room for all its accounts.
+// newSection returns section i as it is at the genesis, with room for all its balances.
 func newSection(opening *Opening, i int) section {
 	size := opening.sectionSize()
 	first := i * size
 	opened := min(max(opening.Len()-first, 0), size)
-	s := section{
-		first: account(first), balances: make([]chain.Amount, opened, size),
-		later: make([]byte, 0, (size-opened)*addressSize), firstLater: account(first + opened),
-	}
+	s := section{first: account(first), balances: make([]chain.Amount, opened, size), firstLater: account(first + opened)}
 	for row := range s.balances {
 		s.balances[row] = opening.Balance(first + row)
 	}
@@ -91,22 +92,20 @@ func (a *accounts) nonce(number account) uint64 {
 }
 
 // open adds an account without money. It takes the next number.
-func (a *accounts) open(address *chain.Address) { a.index.add(hashAddress(address[:]), a.add(address)) }
-
-// add is open, except that it leaves the account out of the index.
-func (a *accounts) add(address *chain.Address) account {
+func (a *accounts) open(address *chain.Address) {
 	number := account(a.count)
 	if a.count++; a.opening.sectionsFor(a.count) > len(a.sections) {
 		a.sections = append(a.sections, newSection(a.opening, len(a.sections)))
 		a.tree.resize(len(a.sections))
 	}
 	s := a.sectionOf(number)
-	s.balances, s.later = append(s.balances, 0), append(s.later, address[:]...)
+	s.later = append(slices.Grow(s.later, (cap(s.balances)-len(s.balances))*addressSize), address[:]...)
+	s.balances = append(s.balances, 0)
 	if len(s.balances)%chain.PageSize == 1 {
 		s.tree.resize(s.pages())
 	}
 	a.touch(number)
-	return number
+	a.index.add(hashAddress(address[:]), number)
 }
 
 func (a *accounts) setFunds(number account, f funds) {

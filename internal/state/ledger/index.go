@@ -3,7 +3,9 @@ package ledger
 import (
 	"hash/maphash"
 	"iter"
+	"math"
 	"runtime"
+	"sync"
 )
 
 // A shardedIndex is a hash table from keys to numbers, such as from addresses to accounts. It does not hold the keys,
@@ -24,13 +26,13 @@ type shard struct {
 // A payer can grind addresses, so their own bits would make a poor hash.
 func hashAddress(address []byte) uint64 { return maphash.Bytes(seed, address) }
 
-// newShardedIndex returns an index with room for about so many keys.
-func newShardedIndex[T ~uint32](keys int) shardedIndex[T] {
-	x := shardedIndex[T]{make([]shard, 1<<shardBits)}
-	for i := range x.shards {
-		x.shards[i].cells = make([]uint64, keys>>shardBits*4/3)
-	}
-	return x
+// shardSize returns how many cells shard i should have for so many keys. Each shard's sizes rise by a quarter at a time, but
+// no two shards have the same. They fill equally fast, and would otherwise all have to grow within the same few seconds.
+func shardSize(i, keys int) int {
+	const growth = 1.25
+	offset := float64(i) / (1 << shardBits)
+	steps := math.Ceil(math.Log(float64(keys+keys/128+1)*5/4)/math.Log(growth) - offset)
+	return int(math.Pow(growth, steps+offset)) + 1
 }
 
 func shardNumber(hash uint64) int { return int(hash >> (64 - shardBits)) }
@@ -80,32 +82,46 @@ func (x *shardedIndex[T]) guess(numbers []T, hashes []uint64) []T {
 // add takes a key that is not in the index yet.
 func (x *shardedIndex[T]) add(hash uint64, number T) {
 	if x.shards == nil {
-		*x = newShardedIndex[T](0)
+		x.shards = make([]shard, 1<<shardBits)
 	}
 	s := x.shardOf(hash)
-	if s.used++; 5*s.used > 4*len(s.cells) {
-		old := s.cells
-		s.cells = make([]uint64, len(old)+len(old)/4+4)
-		for _, cell := range old {
-			if cell != 0 {
-				s.place(cell)
-			}
-		}
+	if !s.hasRoomFor(1) {
+		s.cells = s.grown(shardNumber(hash))
 	}
+	s.used++
 	s.place(cellOf(hash, number))
 }
 
-// addShare adds those of some new keys, given by their hashes, that fall into one of so many shares of the shards.
-func (x *shardedIndex[T]) addShare(share, shares int, keys iter.Seq2[uint64, T]) {
-	inShare := func(yield func(uint64, T) bool) {
-		for hash, number := range keys {
-			if shardNumber(hash)*shares>>shardBits == share && !yield(hash, number) {
-				return
-			}
-		}
+// makeRoom grows a key's shard if that is nearly full. That takes milliseconds in a large index, so readers
+// may go on meanwhile: the lock that keeps them out is held only to put the copy in its place.
+func (x *shardedIndex[T]) makeRoom(hash uint64, lock sync.Locker) {
+	if x.shards == nil {
+		return
 	}
-	for hash, number := range x.warmed(inShare) {
-		x.add(hash, number)
+	if s := x.shardOf(hash); !s.hasRoomFor(s.used / 256) {
+		cells := s.grown(shardNumber(hash))
+		lock.Lock()
+		defer lock.Unlock()
+		s.cells = cells
+	}
+}
+
+func (s *shard) hasRoomFor(keys int) bool { return 5*(s.used+keys) <= 4*len(s.cells) }
+
+// grown returns the cells of shard i at its next size.
+func (s *shard) grown(i int) []uint64 {
+	larger := shard{cells: make([]uint64, shardSize(i, s.used))}
+	larger.placeAll(s.cells)
+	return larger.cells
+}
+
+// placeAll replaces the shard's cells.
+func (s *shard) placeAll(cells []uint64) {
+	clear(s.cells) // Even if they are new: a page that is read first costs two faults.
+	for _, cell := range cells {
+		if cell != 0 {
+			s.place(cell)
+		}
 	}
 }
 

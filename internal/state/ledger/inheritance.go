@@ -75,7 +75,6 @@ func (in *Inheritance) Ledger() *Ledger {
 		if err := loader.Add(i, piece); err != nil {
 			panic("ledger: an inheritance has changed since it was checked: " + err.Error())
 		}
-		loader.Index(i)
 	}
 	return loader.Ledger(new(chain.Header))
 }

@@ -129,7 +129,6 @@ func load(o *ledger.Opening, closing *chain.Header, manifest []byte, pieces [][]
 		if err := loader.Add(i, piece); err != nil {
 			return nil, err
 		}
-		loader.Index(i)
 	}
 	loaded := loader.Ledger(closing)
 	stated, _ := m.Root(chain.Hash{})

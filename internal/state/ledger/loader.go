@@ -9,65 +9,101 @@ import (
 
 // A Loader builds a ledger from the pieces of an image, and checks each against the manifest.
 type Loader struct {
+	// SideBySide is as in [Ledger.Spread].
+	SideBySide func(n int, call func(i int))
+
 	manifest *Manifest
 	accounts accounts
 	buckets  []*second
 	records  recordLog
+
+	accountIndex *indexBuilder[account]
+	recordIndex  *indexBuilder[location]
 }
 
 // NewLoader returns a loader without pieces. The caller has compared the manifest's root with a certified one.
 func NewLoader(opening *Opening, m *Manifest) *Loader {
-	l, records := newLoader(opening, m), 0
+	records := 0
 	for _, piece := range m.Pieces {
 		records += int(piece.segment.Count)
 	}
-	if records > 0 {
-		l.records.index = newShardedIndex[location](records)
-	}
-	l.accounts.tree.plant(m.sections)
-	if m.Accounts > opening.Len() {
-		l.accounts.index = newShardedIndex[account](m.Accounts - opening.Len())
-	}
-	return l
-}
-
-// newLoader leaves out what only Index and Ledger need.
-func newLoader(opening *Opening, m *Manifest) *Loader {
-	return &Loader{
+	l := &Loader{
 		manifest: m, accounts: accounts{opening: opening, count: m.Accounts, sections: make([]section, m.sections)},
 		buckets: make([]*second, m.buckets), records: recordLog{segments: make([]*segment, len(m.Pieces)-m.firstSegment())},
+		accountIndex: newIndexBuilder[account](m.Accounts - opening.Len()), recordIndex: newIndexBuilder[location](records), SideBySide: inTurn,
 	}
+	l.accounts.tree.plant(m.sections)
+	return l
 }
 
 var errFalsePiece = fmt.Errorf("%w: it is not the certified one", chain.ErrProof)
 
-// Add checks piece i, given with its shared start, and keeps none of the bytes.
-// Calls for different pieces may run side by side, and beside Index for earlier ones.
+// Add checks piece i, given with its shared start, and keeps none of the bytes. It takes each piece
+// once, unless it fails. Calls for different pieces may run side by side.
 func (l *Loader) Add(i int, data []byte) error {
-	add := l.addBucket
-	if i < l.manifest.sections {
-		add = l.addSection
-	} else if i >= l.manifest.firstSegment() {
-		add = l.addSegment
-	}
-	if err := add(i, data); err != nil {
-		return fmt.Errorf("piece %d of the ledger: %w", i, err)
+	shared := min(l.manifest.Pieces[i].Shared, len(data))
+	return l.AddParts(i, slices.Clone(data[:shared]), data[shared:])
+}
+
+// AddParts is like Add, but keeps the shared start, which must not change any more.
+func (l *Loader) AddParts(i int, shared, own []byte) error {
+	m := l.manifest
+	switch piece, err := m.readPiece(l.accounts.opening, i, shared, own); {
+	case err != nil:
+		return err
+	case i < m.sections:
+		if l.accounts.sections[i] = piece.section; len(piece.section.later) > 0 {
+			l.accountIndex.gather(l.accounts.sections[i].laterKeys)
+		}
+	case i < m.firstSegment():
+		l.buckets[i-m.sections] = piece.bucket
+	default:
+		piece.segment.handle = uint32(i - m.firstSegment())
+		l.records.segments[piece.segment.handle] = piece.segment
+		l.recordIndex.gather(piece.segment.keys)
 	}
 	return nil
 }
 
 // CheckPiece is Add without a Loader.
 func (m *Manifest) CheckPiece(opening *Opening, i int, data []byte) error {
-	return newLoader(opening, m).Add(i, data)
+	shared := min(m.Pieces[i].Shared, len(data))
+	_, err := m.readPiece(opening, i, data[:shared], data[shared:])
+	return err
 }
 
-// addSection has to decode a section to hash it. The work is bounded by its number of accounts, whatever the bytes are.
-func (l *Loader) addSection(i int, data []byte) error {
-	opening, d := l.accounts.opening, chain.NewDecoder(data)
-	s := newSection(opening, i)
-	rows := min(l.manifest.Accounts-int(s.first), opening.sectionSize())
-	s.later = append(s.later, d.Take((rows-len(s.balances))*addressSize)...)
-	s.balances = s.balances[:rows]
+// A checkedPiece is one of the three.
+type checkedPiece struct {
+	section section
+	bucket  *second
+	segment *segment
+}
+
+func (m *Manifest) readPiece(opening *Opening, i int, shared, own []byte) (piece checkedPiece, err error) {
+	switch {
+	case len(shared) != m.Pieces[i].Shared:
+		err = errFalsePiece
+	case i < m.sections:
+		piece.section, err = m.readSection(opening, i, shared, own)
+	case i < m.firstSegment():
+		piece.bucket, err = readBucket(own, &m.Pieces[i])
+	default:
+		piece.segment, err = readSegment(own, m.Pieces[i].segment)
+	}
+	if err != nil {
+		err = fmt.Errorf("piece %d of the ledger: %w", i, err)
+	}
+	return piece, err
+}
+
+// readSection has to decode a section to hash it. The work is bounded by its number of accounts, whatever the bytes are.
+func (m *Manifest) readSection(opening *Opening, i int, shared, own []byte) (section, error) {
+	s, d := newSection(opening, i), chain.NewDecoder(own)
+	rows := min(m.Accounts-int(s.first), opening.sectionSize())
+	if s.later = shared; len(shared) == 0 {
+		s.later = slices.Clone(d.Take((rows - len(s.balances)) * addressSize))
+	}
+	s.balances = append(s.balances, make([]chain.Amount, rows-len(s.balances))...)
 	for row, balance := range readSparseList(d, rows) {
 		d.Require(chain.Amount(balance) != s.balances[row], "an unchanged balance")
 		s.balances[row] = chain.Amount(balance)
@@ -77,65 +113,45 @@ func (l *Loader) addSection(i int, data []byte) error {
 		s.setNonce(row, nonce)
 	}
 	if err := d.Finish(); err != nil {
-		return err
+		return section{}, err
 	}
-	if l.accounts.sections[i] = s; l.accounts.sections[i].root(opening) != l.manifest.Pieces[i].digest {
-		return errFalsePiece
+	if s.root(opening) != m.Pieces[i].digest {
+		return section{}, errFalsePiece
 	}
-	return nil
+	return s, nil
 }
 
-// addBucket compares the digest first. A liar could repeat one id, and the hash table would take quadratic time.
-func (l *Loader) addBucket(i int, data []byte) error {
+// readBucket compares the digest first. A liar could repeat one id, and the hash table would take quadratic time.
+func readBucket(data []byte, piece *Piece) (*second, error) {
 	bucket, d := newSecond(), chain.NewDecoder(data)
-	if bucket.digest.Write(data); chain.Hash(bucket.digest.Sum(nil)) != l.manifest.Pieces[i].digest {
-		return errFalsePiece
+	if bucket.digest.Write(data); chain.Hash(bucket.digest.Sum(nil)) != piece.digest {
+		return nil, errFalsePiece
 	}
 	bucket.reserve(len(data) / settlementSize)
 	for d.More() {
 		var settlement Settlement
-		settlement.read(d, l.manifest.Pieces[i].expiry)
+		settlement.read(d, piece.expiry)
 		bucket.add(&settlement, hashID(&settlement.ID))
 	}
-	bucket.hashed, l.buckets[i-l.manifest.sections] = len(bucket.list), bucket
-	return d.Finish()
-}
-
-func (l *Loader) addSegment(i int, data []byte) error {
-	g, err := readSegment(data, l.manifest.Pieces[i].segment)
-	if err == nil {
-		g.handle = uint32(i - l.manifest.firstSegment())
-		l.records.segments[g.handle] = g
-	}
-	return err
-}
-
-// Index makes the accounts or records of a piece findable. It must follow the piece's Add, once, and calls of it must take turns.
-func (l *Loader) Index(i int) { l.IndexShare(i, 0, 1) }
-
-// IndexShare does one of so many shares of Index. Calls for different shares may run side by side.
-func (l *Loader) IndexShare(i, share, shares int) {
-	if i < l.manifest.sections {
-		l.accounts.index.addShare(share, shares, l.accounts.sections[i].laterKeys)
-	} else if first := l.manifest.firstSegment(); i >= first {
-		l.records.index.addShare(share, shares, l.records.segments[i-first].keys)
-	}
+	bucket.hashed = len(bucket.list)
+	return bucket, d.Finish()
 }
 
 // laterKeys yields the hashes of the section's later addresses, with their accounts.
 func (s *section) laterKeys(yield func(uint64, account) bool) {
-	for number := s.firstLater; number < s.first+account(len(s.balances)); number++ {
-		if address := s.laterAddress(number); !yield(hashAddress(address[:]), number) {
+	for i := range len(s.later) / addressSize {
+		if !yield(hashAddress(s.later[i*addressSize:][:addressSize]), s.firstLater+account(i)) {
 			return
 		}
 	}
 }
 
-// Ledger returns the ledger whose base has this closing header, once every piece has been added and indexed.
+// Ledger returns the ledger whose base has this closing header, once every piece has been added.
 func (l *Loader) Ledger(closing *chain.Header) *Ledger {
+	l.accounts.index, l.records.index = l.accountIndex.build(l.SideBySide), l.recordIndex.build(l.SideBySide)
 	loaded := &Ledger{
 		opening: l.accounts.opening, accounts: l.accounts, records: l.records, replay: replayMemory{seconds: map[chain.Expiry]*second{}},
-		sideBySide: inTurn,
+		sideBySide: l.SideBySide,
 		base:       &Layer{seq: closing.Seq, slot: closing.Slot, accounts: l.manifest.Accounts, governance: l.manifest.governance},
 	}
 	for i, bucket := range l.buckets {
@@ -149,16 +165,22 @@ func (l *Loader) Ledger(closing *chain.Header) *Ledger {
 }
 
 // OpenAccounts has an opening account give the same balance to each of many new addresses, without any payments.
-// It is for the lab, which thus gets 100 million accounts in seconds. The ledger must be as New returned it.
+// It is for the lab, which thus gets 100 million accounts in seconds. The ledger must have only its opening accounts.
 func (l *Ledger) OpenAccounts(funder chain.Address, addresses []chain.Address, balance chain.Amount) {
-	a := &l.accounts
-	for i := range addresses {
-		a.setFunds(a.add(&addresses[i]), funds{balance: balance})
-	}
-	a.index = newShardedIndex[account](len(addresses))
-	for i := range a.sections {
-		a.index.addShare(0, 1, a.sections[i].laterKeys)
-	}
+	a, index := &l.accounts, newIndexBuilder[account](len(addresses))
+	a.count += len(addresses)
+	a.sections = make([]section, a.opening.sectionsFor(a.count))
+	l.sideBySide(len(a.sections), func(i int) {
+		s := newSection(a.opening, i)
+		rows := min(a.count-int(s.first), cap(s.balances))
+		for s.later = make([]byte, 0, (rows-len(s.balances))*addressSize); len(s.balances) < rows; s.balances = append(s.balances, balance) {
+			s.later = append(s.later, addresses[int(s.first)+len(s.balances)-a.opening.Len()][:]...)
+		}
+		a.sections[i] = s
+		index.gather(s.laterKeys)
+	})
+	a.index = index.build(l.sideBySide)
+	a.tree.plant(len(a.sections))
 	number, _ := a.find(&funder)
 	a.setFunds(number, funds{balance: a.funds(number).balance - balance*chain.Amount(len(addresses))})
 	l.base.accounts, l.hashing = a.count, hashing{}

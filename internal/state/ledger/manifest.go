@@ -57,6 +57,9 @@ func (m *Manifest) Append(b []byte) []byte {
 	return b
 }
 
+// Sections returns how many of the pieces are sections. They come first.
+func (m *Manifest) Sections() int { return m.sections }
+
 func (m *Manifest) firstSegment() int { return m.sections + m.buckets }
 
 // ReadManifest reads the manifest of a ledger with these opening accounts. It checks only the form, and reads to the end.

@@ -51,6 +51,9 @@ func (l *Ledger) Merge(closing *Layer, lock sync.Locker) (done bool) {
 		l.hashing = hashing{}
 		m.records.begin(&next.records, next.slot)
 	}
+	for i := range min(len(m.addresses), mergedPerStep/recordWeight) {
+		l.accounts.index.makeRoom(hashAddress(m.addresses[i][:]), lock)
+	}
 	lock.Lock()
 	defer lock.Unlock()
 	if m.step(l) {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"iter"
+	"math/bits"
 
 	"kestrel/chain"
 )
@@ -42,4 +43,51 @@ func readSparseList(d *chain.Decoder, rows int) iter.Seq2[int, uint64] {
 			next = row + 1
 		}
 	}
+}
+
+// A sparseList is one that is still encoded. If it is malformed, its parts are cut anywhere.
+type sparseList struct{ count, entries []byte }
+
+func cutSparseList(b []byte) (_ sparseList, rest []byte) {
+	const countSize = 4
+	if len(b) < countSize {
+		return sparseList{}, b
+	}
+	end, varints := countSize, 2*int(be.Uint32(b))
+	for varints > 0 && end < len(b) {
+		run := b[end:min(end+varints, len(b))] // Each takes a byte or more.
+		end, varints = end+len(run), varints-countVarints(run)
+	}
+	return sparseList{b[:countSize], b[countSize:end]}, b[end:]
+}
+
+func endsVarint(b byte) bool { return b < 0x80 }
+
+// countVarints counts those that end in b.
+func countVarints(b []byte) (n int) {
+	for ; len(b) >= 8; b = b[8:] {
+		n += bits.OnesCount64(^binary.LittleEndian.Uint64(b) & 0x8080808080808080)
+	}
+	for _, c := range b {
+		n += oneIf(endsVarint(c))
+	}
+	return n
+}
+
+// wholeEntries returns the size of the entries that end in b, which begins with one.
+func wholeEntries(b []byte) int {
+	size, varints := len(b), countVarints(b)
+	for ; size > 0 && (varints%2 == 1 || !endsVarint(b[size-1])); size-- {
+		varints -= oneIf(endsVarint(b[size-1]))
+	}
+	return size
+}
+
+// firstEntry returns how many rows the first entry passes, with its own, and its size.
+func firstEntry(b []byte) (rows, size int) {
+	for varints := 0; varints < 2 && size < len(b); size++ {
+		varints += oneIf(endsVarint(b[size]))
+	}
+	skipped, _ := binary.Uvarint(b)
+	return int(skipped) + 1, size
 }

@@ -19,9 +19,12 @@ const (
 	// ledger skips checkpoints until it has seen one payment for every accountsPerPayment accounts, less freePayments,
 	// but at most maxSkipped in a row. With lazy roots a checkpoint has to hash every account, and so waits longer.
 	// Without them the first is never skipped, since it is the snapshot that other nodes depend on.
-	accountsPerPayment, lazyAccountsPerPayment = 64, 4
+	accountsPerPayment, lazyAccountsPerPayment = 128, 4
 	freePayments                               = 1 << 15
 	maxSkipped                                 = 9
+
+	// hashedPerRest is how many sections are saved in a millisecond, if their roots are known.
+	hashedPerRest = 8
 
 	// A checkpoint that peers are reading outlives up to maxSpared later ones, and up to maxInUse are kept in all.
 	// The bounds keep a peer from filling our disk, since the history after a checkpoint is never pruned.
@@ -171,28 +174,28 @@ func (c *Checkpoint) save(rest func() bool) error {
 		if !rest() {
 			return store.ErrAbandoned
 		}
-		if err := sn.saveAddresses(i, c.image.Shared(i, lock)); err != nil {
+		if err := sn.saveAddresses(addressRow(i, c.image.Shared(i, lock))); err != nil {
 			return err
 		}
 	}
-	return sn.saveSnapshot(c.closing.Seq, func(write pieceWriter) (_ *savedSnapshot, err error) {
+	return sn.saveSnapshot(head, func(w *pieceWriter) error {
 		var piece []byte
 		for i := range head.manifest.Pieces {
-			ok := rest()
+			ok := i < w.inExtents && i%hashedPerRest > 0 && !sn.options.LazyRoots || rest()
 			if ok {
 				piece, ok = c.image.AppendNext(piece[:0], lock)
 			}
 			if !ok {
-				return nil, store.ErrAbandoned
+				return store.ErrAbandoned
 			}
-			if err := write(head.manifest.Pieces[i], piece); err != nil {
-				return nil, err
+			if err := w.write(i, &head.manifest.Pieces[i], piece); err != nil {
+				return err
 			}
 		}
 		if root, _ := head.manifest.Root(c.closing.Hash); root != certified {
-			return nil, sn.divergedAt(&c.closing)
+			return sn.divergedAt(&c.closing)
 		}
-		return newSavedSnapshot(head, head.encode()), nil
+		return nil
 	})
 }
 
@@ -233,21 +236,29 @@ func (sn *Snapshots) divergedAt(closing *chain.Header) error {
 	return sn.damaged(fmt.Errorf("this node's ledger at block %d is not the one that the validators certified", closing.Block))
 }
 
-// saveAddresses stores the shared start of section i. Sections come in order, so the rows have no holes.
+func addressRow(section int, addresses []byte) store.Change {
+	return store.Change{Key: store.Key{Table: store.Addresses, N: uint64(section)}, Value: addresses}
+}
+
+// saveAddresses stores the shared starts of some sections. Sections come in order, so the rows have no holes.
 // One that a checkpoint relies on is left alone: it could differ only in a snapshot that Restore will refuse.
-func (sn *Snapshots) saveAddresses(i int, addresses []byte) (err error) {
-	if !sn.reliesOn(i) {
-		err = sn.store.Write([]store.Change{{Key: store.Key{Table: store.Addresses, N: uint64(i)}, Value: addresses}})
+func (sn *Snapshots) saveAddresses(rows ...store.Change) (err error) {
+	if len(rows) == 0 {
+		return nil
 	}
-	if held := sn.held.Load(); uint32(i) >= held {
-		sn.held.CompareAndSwap(held, uint32(i)+1)
+	last := uint32(rows[len(rows)-1].N)
+	if rows = slices.DeleteFunc(rows, func(row store.Change) bool { return sn.reliesOn(int(row.N)) }); len(rows) > 0 {
+		err = sn.store.Write(rows)
+	}
+	if held := sn.held.Load(); last >= held {
+		sn.held.CompareAndSwap(held, last+1)
 	}
 	return err
 }
 
 // saveSnapshot saves a snapshot that is later than all in use, given a function that writes its pieces.
 // It removes those that are no longer needed. The caller holds saveMu, and has written the addresses.
-func (sn *Snapshots) saveSnapshot(seq uint64, pieces func(pieceWriter) (*savedSnapshot, error)) error {
+func (sn *Snapshots) saveSnapshot(head *snapshotHead, pieces func(*pieceWriter) error) error {
 	durable, err := sn.blocks.committedProgress()
 	if err != nil {
 		return err
@@ -256,9 +267,11 @@ func (sn *Snapshots) saveSnapshot(seq uint64, pieces func(pieceWriter) (*savedSn
 		return err
 	}
 	var saved *savedSnapshot
-	err = sn.store.WriteCheckpoint(seq, func(w io.Writer) (err error) {
-		if saved, err = pieces(sn.newPieceWriter(w)); err == nil {
-			_, err = w.Write(saved.trailer())
+	err = sn.store.WriteCheckpoint(head.closing().Seq, func(file io.Writer) (err error) {
+		w := sn.newPieceWriter(file, head.manifest)
+		if err = pieces(w); err == nil {
+			saved = newSavedSnapshot(head, head.encode(), w.done)
+			_, err = file.Write(saved.trailer())
 		}
 		return err
 	})

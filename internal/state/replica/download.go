@@ -84,15 +84,8 @@ func (d *Download) Add(at SnapshotCursor, data []byte) (err error) {
 	if d.saved == nil {
 		err = d.takeHead()
 	}
-	for err == nil && d.saved != nil && !d.Complete() {
-		i := len(d.own)
-		size := sentSize(i, d.saved.manifest.Pieces[i], d.cursor.Held)
-		if len(d.unchecked) < size {
-			break
-		}
-		if err = d.takePiece(i, d.unchecked[:size]); err == nil {
-			d.unchecked = d.unchecked[size:]
-		}
+	if err == nil && d.saved != nil {
+		err = d.takePieces()
 	}
 	if err == nil && d.Complete() && len(d.unchecked) > 0 {
 		err = fmt.Errorf("%w: it goes on after its end", ErrFalseSnapshot)
@@ -128,34 +121,65 @@ func (d *Download) takeHead() error {
 	if head.closing().Seq <= sn.blocks.published.Load().locked {
 		return cmp.Or(sn.forks.CheckAnchor(head.anchor), ErrOldSnapshot)
 	}
-	d.saved, d.loader, d.unchecked = newSavedSnapshot(head, encoded), ledger.NewLoader(sn.genesis.Opening, head.manifest), rest[size:]
+	d.saved, d.loader, d.unchecked = newSavedSnapshot(head, encoded, nil), sn.newLoader(head), rest[size:]
 	return nil
 }
 
-func (d *Download) takePiece(i int, data []byte) error {
-	sn, piece := d.snapshots, d.saved.manifest.Pieces[i]
-	leftOut := len(data) < piece.Shared+piece.Own
-	if leftOut {
-		addresses, err := sn.store.Get(store.Addresses, uint64(i))
-		if err != nil && !errors.Is(err, ErrPruned) { // Addresses that cannot be read are like any that do not fit.
+// An arrival is a piece that has come whole.
+type arrival struct {
+	shared, own []byte
+	// leftOut says that it came without its addresses, because we hold them.
+	leftOut bool
+	// failure is the store's, and misfit why the piece is not the certified one.
+	failure, misfit error
+}
+
+// takePieces checks all the pieces that have come whole, side by side.
+func (d *Download) takePieces() error {
+	sn, first, arrivals := d.snapshots, len(d.own), d.cutPieces()
+	sn.sideBySide(len(arrivals), func(j int) { d.check(first+j, &arrivals[j]) })
+	var rows []store.Change
+	for j, a := range arrivals {
+		i := first + j
+		if a.failure == nil && a.misfit == nil {
+			if d.own = append(d.own, slices.Clone(a.own)); !a.leftOut && len(a.shared) > 0 {
+				rows = append(rows, addressRow(i, a.shared))
+			}
+			continue
+		}
+		if err := cmp.Or(a.failure, sn.saveAddresses(rows...)); err != nil {
 			return err
 		}
-		data = slices.Concat(addresses, data)
-	}
-	switch err := d.loader.Add(i, data); {
-	case err != nil && leftOut:
+		if !a.leftOut {
+			return fmt.Errorf("%w: %w", ErrFalseSnapshot, a.misfit)
+		}
 		// Our addresses may be those of a branch that the operators have abandoned. The next try will tell.
 		sn.held.Store(min(uint32(i), sn.held.Load()))
 		return fmt.Errorf("%w, and it does not fit the addresses that this node has", ErrUnprovenSnapshot)
-	case err != nil:
-		return fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
 	}
-	d.loader.Index(i)
-	d.own = append(d.own, slices.Clone(data[piece.Shared:]))
-	if leftOut || piece.Shared == 0 {
-		return nil
+	return sn.saveAddresses(rows...)
+}
+
+func (d *Download) cutPieces() (arrivals []arrival) {
+	for j, piece := range d.saved.manifest.Pieces[len(d.own):] {
+		size := sentSize(len(d.own)+j, piece, d.cursor.Held)
+		if len(d.unchecked) < size {
+			break
+		}
+		shared := size - piece.Own
+		arrivals = append(arrivals, arrival{shared: d.unchecked[:shared], own: d.unchecked[shared:size], leftOut: shared < piece.Shared})
+		d.unchecked = d.unchecked[size:]
 	}
-	return sn.saveAddresses(i, slices.Clone(data[:piece.Shared]))
+	return arrivals
+}
+
+func (d *Download) check(i int, a *arrival) {
+	if a.shared = slices.Clone(a.shared); a.leftOut {
+		if a.shared, a.failure = d.snapshots.store.Get(store.Addresses, uint64(i)); errors.Is(a.failure, ErrPruned) {
+			a.failure = nil // Addresses that cannot be read are like any that do not fit.
+		}
+	}
+	a.misfit = d.loader.AddParts(i, a.shared, a.own)
 }
 
 // discardThrough frees a snapshot that the locked chain has reached.

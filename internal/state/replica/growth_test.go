@@ -5,12 +5,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"testing"
 	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/node/parallel"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/replica"
 )
@@ -20,17 +20,16 @@ func laterAddress(i int) chain.Address {
 	return chain.Address(digest[:])
 }
 
-// crowdedLedger returns a ledger in which account 0 has opened so many accounts.
+// crowdedLedger returns a ledger in which account 0 has opened so many accounts, with money that it did not have.
 func crowdedLedger(network *chaintest.Network, accounts int) *ledger.Ledger {
-	l, receipts, payer := network.NewLedger(), make([]chain.Receipt, 10_000), network.Address(0)
-	for expiry := chain.Expiry(1); l.Len() < accounts; expiry++ {
-		for i := range receipts {
-			r := &receipts[i]
-			r.Purchase = chain.Purchase{Payer: payer, Payee: laterAddress(l.Len() - network.Opening.Len() + i), Amount: 1, Expiry: expiry}
-			copy(r.ID[copy(r.ID[:], binary.BigEndian.AppendUint32(nil, uint32(expiry))):], r.Payee[:])
+	l, addresses := network.NewLedger(), make([]chain.Address, accounts)
+	parallel.For(accounts/1000, func(run int) {
+		for i := 1000 * run; i < 1000*(run+1); i++ {
+			addresses[i] = laterAddress(i)
 		}
-		l.Finalize(l.Execute(l.Base(), nil, expiry.LastSlot(), receipts, nil))
-	}
+	})
+	l.Spread(parallel.For)
+	l.OpenAccounts(network.Address(0), addresses, 1000*chain.Unit)
 	return l
 }
 
@@ -45,7 +44,7 @@ func BenchmarkLaterAccounts(b *testing.B) {
 				work()
 				b.ReportMetric(time.Since(began).Seconds(), unit)
 			}
-			options := replica.Options{CheckpointEvery: 1000, CheckpointPhase: 1, Origin: crowdedLedger(network, accounts), SideBySide: sideBySide}
+			options := replica.Options{CheckpointEvery: 1000, CheckpointPhase: 1, Origin: crowdedLedger(network, accounts), SideBySide: parallel.For}
 			node := network.NewNodeIn(dir, options)
 			timed("s/first-save", func() { node.Finalize(); node.Finalize() })
 			if err := node.Store.Close(); err != nil {
@@ -59,14 +58,6 @@ func BenchmarkLaterAccounts(b *testing.B) {
 			runBlocks(b, network, node, accounts)
 		})
 	}
-}
-
-func sideBySide(n int, call func(i int)) {
-	var calls sync.WaitGroup
-	for i := range n {
-		calls.Go(func() { call(i) })
-	}
-	calls.Wait()
 }
 
 func runBlocks(b *testing.B, network *chaintest.Network, node *chaintest.Node, accounts int) {

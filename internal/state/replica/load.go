@@ -11,13 +11,6 @@ import (
 	"kestrel/internal/state/store"
 )
 
-const (
-	// piecesAtOnce is how many of a checkpoint's pieces are read and checked side by side.
-	piecesAtOnce = 64
-	// indexShares is how many goroutines index them. Each hashes every address, so more would waste processor time.
-	indexShares = 4
-)
-
 // loadCheckpoint starts from the latest sound checkpoint that the rows have reached, or from the genesis if there never was one.
 // A later one was saved just before a crash that lost the rows which go with it.
 func (r *Writer) loadCheckpoint() error {
@@ -28,7 +21,7 @@ func (r *Writer) loadCheckpoint() error {
 	var saved []*savedSnapshot
 	var damage error
 	for _, file := range slices.DeleteFunc(files, func(c store.Checkpoint) bool { return c.Seq > r.indexed }) {
-		if s, err := r.Snapshots.readHead(file); err == nil {
+		if s, err := r.Snapshots.readTrailer(file); err == nil {
 			saved = append(saved, s)
 		} else {
 			damage = err
@@ -78,7 +71,7 @@ func (r *Writer) CheckCheckpoints() error {
 			break
 		}
 		var s *savedSnapshot
-		if s, err = r.Snapshots.readHead(file); err == nil {
+		if s, err = r.Snapshots.readTrailer(file); err == nil {
 			_, _, err = r.Snapshots.loadSaved(s)
 		}
 	}
@@ -98,73 +91,44 @@ func (hs *History) ScanIndexes(block uint64) error {
 	)
 }
 
-// readHead reads the end of a checkpoint's file.
-func (sn *Snapshots) readHead(file store.Checkpoint) (*savedSnapshot, error) {
-	var encoded []byte
-	length, err := sn.store.ReadCheckpoint(file.Seq, file.Size-lengthSize, lengthSize)
-	if len(length) == lengthSize {
-		size := int(be.Uint32(length))
-		encoded, err = sn.store.ReadCheckpoint(file.Seq, file.Size-lengthSize-size, size)
-	}
-	if err != nil {
-		return nil, err
-	}
-	head, err := decodeSnapshotHead(encoded, sn.genesis.Opening)
-	if err == nil && head.closing().Seq != file.Seq {
-		err = fmt.Errorf("it is that of partial block %d", head.closing().Seq)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("checkpoint %d: %w", file.Seq, err)
-	}
-	return newSavedSnapshot(head, encoded), nil
-}
-
 // ownParts returns a function that reads a checkpoint's pieces, without their shared parts.
 func (sn *Snapshots) ownParts(s *savedSnapshot) func(i int) ([]byte, error) {
-	offsets := make([]int, len(s.manifest.Pieces)+1)
-	for i, piece := range s.manifest.Pieces {
-		offsets[i+1] = offsets[i] + inFile(piece)
+	return func(i int) ([]byte, error) { return sn.readOwn(s, i) }
+}
+
+// pieceParts reads both parts of piece i.
+func (sn *Snapshots) pieceParts(i int, piece ledger.Piece, readOwn func(i int) ([]byte, error)) (shared, own []byte, err error) {
+	if own, err = readOwn(i); err == nil && piece.Shared > 0 {
+		shared, err = sn.store.Get(store.Addresses, uint64(i))
 	}
-	return func(i int) ([]byte, error) {
-		return sn.readOwn(s, s.manifest.Pieces[i], offsets[i])
-	}
+	return shared, own, err
 }
 
 // wholePiece reads piece i with its shared start.
-func (sn *Snapshots) wholePiece(i int, piece ledger.Piece, own func(i int) ([]byte, error)) ([]byte, error) {
-	data, err := own(i)
-	if err != nil || piece.Shared == 0 {
-		return data, err
-	}
-	addresses, err := sn.store.Get(store.Addresses, uint64(i))
-	return slices.Concat(addresses, data), err
+func (sn *Snapshots) wholePiece(i int, piece ledger.Piece, readOwn func(i int) ([]byte, error)) ([]byte, error) {
+	shared, own, err := sn.pieceParts(i, piece, readOwn)
+	return slices.Concat(shared, own), err
 }
 
-// loadLedger reads and checks every piece. It indexes some pieces while it checks the next.
-func (sn *Snapshots) loadLedger(head *snapshotHead, own func(i int) ([]byte, error)) (*ledger.Ledger, error) {
-	pieces, loader := head.manifest.Pieces, ledger.NewLoader(sn.genesis.Opening, head.manifest)
-	load := func(i int) error {
-		data, err := sn.wholePiece(i, pieces[i], own)
-		if err != nil {
-			return err
+// loadLedger reads and checks every piece.
+func (sn *Snapshots) loadLedger(head *snapshotHead, readOwn func(i int) ([]byte, error)) (*ledger.Ledger, error) {
+	pieces, loader := head.manifest.Pieces, sn.newLoader(head)
+	failures := make([]error, len(pieces))
+	sn.sideBySide(len(pieces), func(i int) {
+		shared, own, err := sn.pieceParts(i, pieces[i], readOwn)
+		if err == nil {
+			err = loader.AddParts(i, shared, own)
 		}
-		return loader.Add(i, data)
-	}
-	for added, indexed := 0, 0; indexed < len(pieces); {
-		failures := make([]error, min(len(pieces)-added, piecesAtOnce))
-		sn.sideBySide(indexShares+len(failures), func(j int) {
-			if j >= indexShares {
-				failures[j-indexShares] = load(added + j - indexShares)
-				return
-			}
-			for i := indexed; i < added; i++ {
-				loader.IndexShare(i, j, indexShares)
-			}
-		})
-		if err := cmp.Or(failures...); err != nil {
-			return nil, fmt.Errorf("checkpoint %d: %w", head.closing().Seq, err)
-		}
-		added, indexed = added+len(failures), added
+		failures[i] = err
+	})
+	if err := cmp.Or(failures...); err != nil {
+		return nil, fmt.Errorf("checkpoint %d: %w", head.closing().Seq, err)
 	}
 	return loader.Ledger(head.closing()), nil
+}
+
+func (sn *Snapshots) newLoader(head *snapshotHead) *ledger.Loader {
+	loader := ledger.NewLoader(sn.genesis.Opening, head.manifest)
+	loader.SideBySide = sn.sideBySide
+	return loader
 }

@@ -159,7 +159,6 @@ func LoadPast(g *genesis.Genesis, network *chain.Network, next func() ([]byte, e
 		if err := loader.Add(i, part); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrFalseSnapshot, err)
 		}
-		loader.Index(i)
 	}
 	return head.past(loader.Ledger(head.closing()), &certified), nil
 }

@@ -46,13 +46,13 @@ func (r *Writer) Restore(proof *chain.Ancestor) error {
 	r.Snapshots.overtaken.Store(closing.Seq)
 	r.Snapshots.saveMu.Lock()
 	defer r.Snapshots.saveMu.Unlock()
-	err := r.Snapshots.saveSnapshot(closing.Seq, func(write pieceWriter) (*savedSnapshot, error) {
+	err := r.Snapshots.saveSnapshot(s.snapshotHead, func(w *pieceWriter) error {
 		for i, piece := range d.own {
-			if err := write(s.manifest.Pieces[i], piece); err != nil {
-				return nil, err
+			if err := w.write(i, &s.manifest.Pieces[i], piece); err != nil {
+				return err
 			}
 		}
-		return s, nil
+		return nil
 	})
 	if err != nil {
 		return err

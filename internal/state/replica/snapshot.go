@@ -4,13 +4,12 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
-	"slices"
+	"sort"
 	"sync/atomic"
 
 	"kestrel/chain"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/ledger"
-	"kestrel/internal/state/store"
 )
 
 const (
@@ -89,8 +88,7 @@ func (h *snapshotHead) backlog() (backlog, error) {
 	return backlog{base: *closing, state: &state, roots: roots}, nil
 }
 
-// A savedSnapshot is a checkpoint on the disk. Its file holds each piece's own part, the head, and the head's
-// length. The shared parts are rows of store.Addresses, written once for all checkpoints.
+// A savedSnapshot is a checkpoint on the disk.
 type savedSnapshot struct {
 	*snapshotHead
 	id uint64
@@ -102,12 +100,32 @@ type savedSnapshot struct {
 	// spoilt says that its file was found damaged. sums has 1<<32 plus the checksum of each piece that was found sound.
 	spoilt atomic.Bool
 	sums   []atomic.Uint64
+	// unfinished holds some pieces in whose middle a peer's read has ended.
+	unfinished [4]atomic.Pointer[soundPiece]
+
+	extents []extent
+	// before has the sizes of all the pieces before each, and before the end.
+	before []pieceSizes
 }
 
-func newSavedSnapshot(head *snapshotHead, encoded []byte) *savedSnapshot {
-	return &savedSnapshot{
-		snapshotHead: head, id: snapshotID(encoded), start: append(chain.AppendCount(nil, len(encoded)), encoded...), sums: make([]atomic.Uint64, len(head.manifest.Pieces)),
+type pieceSizes struct{ shared, own, inFile int }
+
+type soundPiece struct {
+	number int
+	data   []byte
+}
+
+func newSavedSnapshot(head *snapshotHead, encoded []byte, extents []extent) *savedSnapshot {
+	pieces := head.manifest.Pieces
+	s := &savedSnapshot{
+		snapshotHead: head, id: snapshotID(encoded), start: append(chain.AppendCount(nil, len(encoded)), encoded...),
+		sums: make([]atomic.Uint64, len(pieces)), extents: extents, before: make([]pieceSizes, len(pieces)+1),
 	}
+	for i, piece := range pieces {
+		sum := s.before[i]
+		s.before[i+1] = pieceSizes{sum.shared + piece.Shared, sum.own + piece.Own, sum.inFile + s.inFile(i)}
+	}
+	return s
 }
 
 func snapshotID(head []byte) uint64 {
@@ -117,21 +135,12 @@ func snapshotID(head []byte) uint64 {
 
 func (s *savedSnapshot) seq() uint64 { return s.closing().Seq }
 
-// trailer returns what the file ends with.
-func (s *savedSnapshot) trailer() []byte {
-	return slices.Concat(s.start[lengthSize:], s.start[:lengthSize])
-}
-
 // size returns the snapshot's length for a node that holds the addresses of so many sections.
 func (s *savedSnapshot) size(held uint32) uint64 { return s.offsetOf(len(s.manifest.Pieces), held) }
 
 // offsetOf returns where a piece begins for such a node.
 func (s *savedSnapshot) offsetOf(piece int, held uint32) uint64 {
-	offset := len(s.start)
-	for i, before := range s.manifest.Pieces[:piece] {
-		offset += sentSize(i, before, held)
-	}
-	return uint64(offset)
+	return uint64(len(s.start) + s.before[piece].own + s.before[piece].shared - s.before[min(piece, int(held))].shared)
 }
 
 func sentSize(i int, piece ledger.Piece, held uint32) int {
@@ -218,72 +227,55 @@ func (sn *Snapshots) ReadSnapshot(at SnapshotCursor, limit int) []byte {
 		return nil
 	}
 	s.read.Store(true)
-	w := window{skip: at.Offset, room: limit}
-	w.take(len(s.start), func(from, n int) []byte { return s.start[from:][:n] })
-	offset := 0
-	// A failure of the store stops the node by way of Store.Err.
-	for i, piece := range s.manifest.Pieces {
-		// A receiver that is sent a false piece asks for it from its start again, so checking it there is enough.
-		if w.skip == 0 && w.room > 0 && !sn.checkPiece(s, i, offset) {
-			return nil
-		}
-		w.take(sentSize(i, piece, at.Held)-piece.Own, func(from, n int) []byte {
-			row, _ := sn.store.Get(store.Addresses, uint64(i))
-			return row[min(from, len(row)):min(from+n, len(row))]
-		})
-		w.take(piece.Sealed, func(from, n int) []byte {
-			data, _ := sn.store.ReadSegment(piece.Name(), from, n)
-			return data
-		})
-		w.take(inFile(piece), func(from, n int) []byte {
-			data, _ := sn.store.ReadCheckpoint(s.seq(), offset+from, n)
-			return data
-		})
-		offset += inFile(piece)
+	size := s.size(at.Held)
+	if at.Offset >= size {
+		return nil
 	}
-	return w.data
+	data := make([]byte, 0, min(uint64(limit), size-at.Offset))
+	take := func(part []byte) (all bool) {
+		n := min(len(part), cap(data)-len(data))
+		data, at.Offset = append(data, part[:n]...), at.Offset+uint64(n)
+		return n == len(part)
+	}
+	take(s.start[min(at.Offset, uint64(len(s.start))):])
+	end := func(i int) uint64 { return s.offsetOf(i+1, at.Held) }
+	for i := sort.Search(len(s.manifest.Pieces), func(i int) bool { return end(i) > at.Offset }); len(data) < cap(data); i++ {
+		slot := &s.unfinished[i%len(s.unfinished)]
+		piece := slot.Load()
+		if piece == nil || piece.number != i || at.Offset == s.offsetOf(i, at.Held) {
+			if piece = sn.readSound(s, i); piece == nil {
+				return nil // A failure of the store stops the node by way of Store.Err.
+			}
+		}
+		if !take(piece.data[len(piece.data)-int(end(i)-at.Offset):]) {
+			slot.Store(piece)
+		}
+	}
+	return data
 }
 
-// checkPiece reports whether piece i, which lies at an offset in the file, is sound. After the first time that takes only a checksum.
-func (sn *Snapshots) checkPiece(s *savedSnapshot, i, offset int) bool {
+// readSound returns piece i, or nil unless it is sound. After the first time that takes only a checksum.
+func (sn *Snapshots) readSound(s *savedSnapshot, i int) *soundPiece {
 	piece := s.manifest.Pieces[i]
-	own, damage := sn.readOwn(s, piece, offset)
+	own, damage := sn.readOwn(s, i)
 	data, err := sn.wholePiece(i, piece, func(int) ([]byte, error) { return own, nil })
 	if err != nil {
-		return false // Every checkpoint shares those addresses.
+		return nil // Every checkpoint shares those addresses.
 	}
 	sum := 1<<32 | uint64(crc32.ChecksumIEEE(data))
 	if damage == nil && s.sums[i].Load() != sum {
 		damage = s.manifest.CheckPiece(sn.genesis.Opening, i, data)
+	}
+	if damage == nil && len(own) != piece.Own {
+		damage = fmt.Errorf("piece %d is not of the size that the head states", i)
 	}
 	if damage != nil {
 		if sn.find(s.id) != nil { // or it has just been replaced
 			s.spoilt.Store(true)
 			sn.store.Report(fmt.Errorf("checkpoint %d is given up: %w", s.seq(), damage))
 		}
-		return false
+		return nil
 	}
 	s.sums[i].Store(sum)
-	return true
-}
-
-// A window cuts some bytes out of a sequence of parts, and reads only the parts that it needs.
-type window struct {
-	skip uint64
-	room int
-	data []byte
-}
-
-// take moves past the next part. If read comes up short, the window is left empty.
-func (w *window) take(size int, read func(from, n int) []byte) {
-	if w.skip >= uint64(size) || w.room <= 0 {
-		w.skip -= min(w.skip, uint64(size))
-		return
-	}
-	n := min(size-int(w.skip), w.room)
-	if part := read(int(w.skip), n); len(part) == n {
-		w.skip, w.room, w.data = 0, w.room-n, append(w.data, part...)
-	} else {
-		*w = window{}
-	}
+	return &soundPiece{i, data}
 }
