@@ -19,6 +19,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/node/backfill"
 	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/parallel"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/protocol/admission"
@@ -180,7 +181,7 @@ func (n *node) makeCore() (err error) {
 		Predecessor: n.marker.open(n.Data, n.Genesis.Network.ID, n.self),
 		OnceLocked:  n.progress.read(), MarkerLifetime: n.MarkerLifetime,
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
-		Beside: func(call func()) { go call() },
+		Beside: new(parallel.Queue).Go,
 	}, n.now())
 	if err != nil {
 		return err

@@ -30,7 +30,8 @@ type Request struct {
 	Locked uint64
 	// Snapshot says how much of a snapshot the asker has already.
 	Snapshot replica.SnapshotCursor
-	// Onward says that the feed has arrived up to seq, and need not go back to it.
+	// Onward says that the feed has arrived up to seq, or the snapshot up to its cursor, and need not go back to it.
+	// A snapshot's source may then send chunks ahead. One of the previous release sends just the one at the cursor.
 	Onward bool
 }
 

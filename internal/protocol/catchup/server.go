@@ -32,7 +32,7 @@ const (
 
 // A Server sends locked history, or a snapshot, to the peers that ask.
 type Server struct {
-	// Beside makes a call that reads a snapshot and sends it. Its owner may have it use another goroutine, if Send allows that.
+	// Beside makes a call that reads a snapshot and sends it. Its owner may have it use another goroutine, if Send allows that, but must keep the calls in order.
 	Beside func(call func())
 
 	*Source
@@ -64,7 +64,7 @@ func (s *Server) Hear(now time.Duration, from chain.Validator, want *Request, ru
 	}
 	f.hear(now, want, s.peers.Peers[from].Distance(), gain)
 	// Even one answer in each round trip is twice the chain's pace. A peer that is nearly level is soon done, and need not wait.
-	if f.restUntil = 0; full && want.Onward && f.window == leastWindow && want.Seq+RaftReach < s.locked() {
+	if f.restUntil = 0; full && want.Onward && f.snapshot == nil && f.window == leastWindow && want.Seq+RaftReach < s.locked() {
 		f.restUntil = now + fullLinkRest
 	}
 }
@@ -77,9 +77,11 @@ type feed struct {
 	// wants is a request that has had no answer yet.
 	wants *Request
 	// next is the first seq that has not been sent, or 0 if no feed is open.
-	next    uint64
-	unheard []sentAnswer
-	askedAt time.Duration
+	next uint64
+	// snapshot is what has not been sent of the one that the peer is loading, if it is. The unheard answers are then its chunks.
+	snapshot *snapshotFeed
+	unheard  []sentAnswer
+	askedAt  time.Duration
 	// window is how many bytes may be unheard. It doubles in each round trip while answers arrive promptly, and halves
 	// while there is a queue on the way. So history takes only what the links can spare, and never crowds out the running chain.
 	// A chain that stands still may be waiting for this very history, and then only slow answers hold the window back.
@@ -95,6 +97,7 @@ type feed struct {
 }
 
 type sentAnswer struct {
+	// last is its last seq, or the offset of its last byte in a snapshot.
 	last uint64
 	size int
 	at   time.Duration
@@ -102,23 +105,33 @@ type sentAnswer struct {
 
 // hear takes a request. The window grows by gain bytes for each that it acknowledges. A gain of 0 means that there is a queue.
 func (f *feed) hear(now time.Duration, want *Request, distance time.Duration, gain int) {
-	if !want.Onward || !f.open(now) {
+	if want.Onward && f.snapshot.hasPassed(want) {
+		f.askedAt, f.snapshot.ahead = now, true
+		f.acknowledge(now, want.Snapshot.Offset, distance, gain, snapshotWindow)
+		return
+	}
+	if f.snapshot = nil; !want.Onward || !f.open(now) {
 		f.window = leastWindow
 	}
 	switch f.askedAt = now; {
 	case want.Seq == 0:
 		f.wants, f.next = nil, 0
-	case want.Onward && f.next != 0:
+	case want.Onward && f.next != 0 && want.Snapshot.Offset == 0:
 		f.next = max(f.next, want.Seq) // An earlier feed has brought it more. It would not acknowledge a repeat, and the window would stay shut.
-		for ; len(f.unheard) > 0 && f.unheard[0].last < want.Seq; f.unheard = f.unheard[1:] {
-			if answer := f.unheard[0]; gain > 0 && now-answer.at <= distance+slowAnswer {
-				f.window = min(f.window+gain*answer.size, windowBytes)
-			} else if answer.at >= f.halvedAt { // Those sent before that have met the same queue.
-				f.window, f.halvedAt = max(f.window/2, leastWindow), now
-			}
-		}
+		f.acknowledge(now, want.Seq, distance, gain, windowBytes)
 	default:
 		f.wants, f.next, f.unheard = want, 0, nil
+	}
+}
+
+// acknowledge takes the peer's word that it has all answers before a place.
+func (f *feed) acknowledge(now time.Duration, before uint64, distance time.Duration, gain, widest int) {
+	for ; len(f.unheard) > 0 && f.unheard[0].last < before; f.unheard = f.unheard[1:] {
+		if answer := f.unheard[0]; gain > 0 && now-answer.at <= distance+slowAnswer {
+			f.window = min(f.window+gain*answer.size, widest)
+		} else if answer.at >= f.halvedAt { // Those sent before that have met the same queue.
+			f.window, f.halvedAt = max(f.window/2, leastWindow), now
+		}
 	}
 }
 
@@ -137,7 +150,8 @@ func (s *Server) Step(now time.Duration) (wake time.Duration) {
 	wake = never
 	for v := range s.feeds {
 		f, asker := &s.feeds[v], &s.peers.Peers[v]
-		if f.wants == nil && (!f.open(now) || now < f.restUntil || !f.hasRoom() || f.next > s.locked()) {
+		more := f.open(now) && f.next <= s.locked() || f.snapshot.hasMore()
+		if f.wants == nil && (!more || now < f.restUntil || !f.hasRoom()) {
 			continue
 		}
 		if asker.PaidUpAt <= now {
@@ -154,6 +168,8 @@ func (s *Server) serve(now time.Duration, to chain.Validator) {
 	f, asker := &s.feeds[to], &s.peers.Peers[to]
 	want := f.wants
 	switch f.wants = nil; {
+	case want == nil && f.snapshot != nil:
+		asker.ChargeFor(now, s.sendNextChunk(now, to))
 	case want == nil:
 		if answer := s.nextAnswer(now, f, f.next); answer != nil {
 			asker.Charge(now, s.send(to, answer))
@@ -204,7 +220,8 @@ func (s *Server) sendFirst(now time.Duration, to chain.Validator, want *Request)
 	case unproven:
 		return s.serveSnapshot(to, offer, nil, 1) // the asker will not use it
 	}
-	return s.serveSnapshot(to, offer, proof, ChunkSize)
+	s.feeds[to].snapshot = &snapshotFeed{SnapshotOffer: offer, locked: want.Locked, proof: proof}
+	return s.sendNextChunk(now, to)
 }
 
 // nextAnswer moves a feed on from a seq. If we lack that, it closes the feed and returns nil.

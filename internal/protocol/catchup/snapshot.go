@@ -21,6 +21,9 @@ func (f *Fetcher) HearChunk(now time.Duration, from chain.Validator, chunk *Snap
 	case chunk.At.Offset == 0 && chunk.At.ID != download.Cursor().ID:
 		f.giveUpSource(now) // it no longer has the one that it began
 		return nil
+	case f.loading && chunk.At.Offset > download.Cursor().Offset:
+		f.askAgain(&Request{Seq: f.next, Locked: f.chain.Locked(), Snapshot: f.part}) // One before it was lost.
+		return nil
 	default:
 		return nil // a repeat
 	}
@@ -46,7 +49,7 @@ func (f *Fetcher) takeChunk(now time.Duration, chunk *SnapshotChunk) error {
 	// Checking a chunk takes about as long as fetching one, so the two overlap. Not for the first, which may show that we need no more.
 	early := chunk.At.Offset > 0 && len(chunk.Data) == ChunkSize
 	if early {
-		f.ask(now, Request{Seq: f.chain.Locked() + 1, Snapshot: next})
+		f.ask(now, Request{Seq: f.chain.Locked() + 1, Snapshot: next, Onward: true})
 	}
 	if err := download.Add(chunk.At, chunk.Data); err != nil {
 		return err
@@ -68,9 +71,40 @@ func (f *Fetcher) takeChunk(now time.Duration, chunk *SnapshotChunk) error {
 	case len(chunk.Data) < ChunkSize:
 		return fmt.Errorf("%w: it comes in crumbs", replica.ErrFalseSnapshot)
 	case !early:
-		f.ask(now, Request{Seq: f.chain.Locked() + 1, Snapshot: next})
+		f.ask(now, Request{Seq: f.chain.Locked() + 1, Snapshot: next, Onward: true})
 	}
 	return nil
+}
+
+// snapshotWindow lets twelve chunks be on their way, which is all that a peer may be sent in a round trip of 90 ms.
+const snapshotWindow = 24 << 20
+
+// A snapshotFeed is the rest of a snapshot that we are sending to one peer.
+type snapshotFeed struct {
+	replica.SnapshotOffer
+	// proof is for a peer whose latest lock is locked.
+	locked uint64
+	proof  *chain.Ancestor
+	// ahead says that the peer takes chunks that it has not asked for.
+	ahead bool
+}
+
+// hasPassed reports whether we have sent all before the chunk that a request names.
+func (f *snapshotFeed) hasPassed(want *Request) bool {
+	at := want.Snapshot
+	return f != nil && want.Locked == f.locked && at.ID == f.From.ID && at.Held == f.From.Held && at.Offset <= f.From.Offset
+}
+
+func (f *snapshotFeed) hasMore() bool { return f != nil && f.ahead && f.Left > 0 }
+
+// sendNextChunk moves a peer's snapshot on, and returns what to charge for that.
+func (s *Server) sendNextChunk(now time.Duration, to chain.Validator) int {
+	f := &s.feeds[to]
+	rest := f.snapshot
+	charge, size := s.serveSnapshot(to, rest.SnapshotOffer, rest.proof, ChunkSize), min(rest.Left, ChunkSize)
+	rest.From.Offset, rest.Left = rest.From.Offset+size, rest.Left-size
+	f.unheard = append(f.unheard, sentAnswer{rest.From.Offset - 1, int(size), now})
+	return charge
 }
 
 // leastChunkCharge is what even the shortest chunk counts as. Finding it takes a walk through the manifest, and a read.
