@@ -120,6 +120,7 @@ func (r *run) plan() (err error) {
 	}
 	for i, turn := range takeTurns(r.Scenario.Faults) {
 		r.injections = append(r.injections, injection{Fault: r.Scenario.Faults[i], turn: turn})
+		r.Limits.Recovery = max(r.Limits.Recovery, time.Duration(r.Scenario.Faults[i].RecoversWithin))
 	}
 	return nil
 }
@@ -221,7 +222,11 @@ func (r *run) offer(ctx context.Context) (usage map[string]devnet.Usage, err err
 			if err := r.inject(ctx, in); err != nil {
 				fail(fmt.Errorf("could not %s %s at %s: %w", in.Do, in.Target, in.At, err))
 			} else if in.For != nil {
-				recovering.Go(func() { in.awaitRecovery(recovery) })
+				recovering.Go(func() {
+					if in.awaitRecovery(recovery); !in.recovered.IsZero() {
+						r.say(in.recovered, "ready again: %s", describe(in.nodes))
+					}
+				})
 			}
 		})
 	}
@@ -238,7 +243,7 @@ func (r *run) offer(ctx context.Context) (usage map[string]devnet.Usage, err err
 	r.load.Offer(ctx)
 	active.Wait()
 
-	impatient := time.AfterFunc(drainPatience, endRecovery)
+	impatient := time.AfterFunc(max(drainPatience, r.Limits.Recovery), endRecovery)
 	defer impatient.Stop()
 	r.load.Drain(ctx, drainPatience)
 	recovering.Wait()

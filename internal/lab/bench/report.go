@@ -89,6 +89,9 @@ func (r *run) report(results *load.Results, usage map[string]devnet.Usage) *Repo
 	report.CPU.Reader, report.Memory.Reader = cost(r.network.Readers, usage, payments)
 	for i := range r.injections {
 		report.Faults[i] = r.injections[i].report(r.start, results, targeted)
+		if f := &report.Faults[i]; f.RecoversWithin != 0 && *f.Recovery > load.InMillis(time.Duration(f.RecoversWithin)) {
+			report.Unmet = append(report.Unmet, fmt.Sprintf("after the %s, %s should be ready within %s, and was after: %s", f.Do, f.Target, f.RecoversWithin, f.Recovery))
+		}
 	}
 	if want := r.Scenario.Expect.Revoked; want != nil && *want != (report.Revoked > 0) {
 		report.Unmet = append(report.Unmet, fmt.Sprintf("the scenario expects revoked to be %t, but %d purchases were", *want, report.Revoked))

@@ -3,11 +3,18 @@ package devnet
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/parallel"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/ledger"
 	"kestrel/internal/state/replica"
@@ -49,7 +56,7 @@ func (n *Network) inventPast(ctx context.Context) error {
 		return err
 	}
 	disk := store.New(new(store.Memory))
-	source, err := replica.Open(n.Genesis, disk, replica.Options{Origin: l, CheckpointEvery: 2, CheckpointPhase: 1})
+	source, err := replica.Open(n.Genesis, disk, replica.Options{Origin: l, CheckpointEvery: 2, CheckpointPhase: 1, SideBySide: parallel.For})
 	if err != nil {
 		return err
 	}
@@ -71,7 +78,29 @@ func (n *Network) inventPast(ctx context.Context) error {
 	}
 	// Gigabytes that were still on their way to the disk would hold up the first votes.
 	defer syscall.Sync()
-	return each(nodes[1:], func(node *Node) error { return replaceFolder(node.data, nodes[0].data) })
+	return each(nodes[1:], func(node *Node) error { return cloneFolder(node.data, nodes[0].data) })
+}
+
+// cloneFolder copies a data folder, but makes hard links to the files that no node changes. Those are nearly all of a large ledger.
+func cloneFolder(to, from string) error {
+	lasting, _ := filepath.Glob(filepath.Join(from, "checkpoints", "segments", "*"))
+	volumes, _ := filepath.Glob(filepath.Join(from, "volumes", "addresses-*"))
+	lasting = append(lasting, volumes[:max(len(volumes)-1, 0)]...) // The last still grows.
+	if err := os.RemoveAll(to); err != nil {
+		return err
+	}
+	return filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
+		copied := filepath.Join(to, path[len(from):])
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.Mkdir(copied, 0o700)
+		case slices.Contains(lasting, path) && os.Link(path, copied) == nil:
+			return nil
+		}
+		return vfs.Copy(vfs.Default, path, copied)
+	})
 }
 
 // openLaterAccounts returns a ledger on which the treasury has paid them.
@@ -85,6 +114,7 @@ func (n *Network) openLaterAccounts(ctx context.Context) (*ledger.Ledger, error)
 		}
 	})
 	l := n.Genesis.NewLedger()
+	l.Spread(parallel.For)
 	if ctx.Err() == nil {
 		l.OpenAccounts(n.Past.Treasury, n.Past.Accounts, n.config.Balance)
 	}
@@ -124,14 +154,14 @@ func plant(g *genesis.Genesis, dir string, source *replica.Reader, next *chain.W
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
-	w, err := replica.Open(g, disk, replica.Options{LazyRoots: true, Retain: 1}) // so that a node with any retention may start on it
+	w, err := replica.Open(g, disk, replica.Options{LazyRoots: true, Retain: 1, SideBySide: parallel.For}) // so that a node with any retention may start on it
 	if err != nil {
 		return err
 	}
 	download := w.Download()
 	offer, _ := source.Snapshots.OfferSnapshot(0, download.Resume())
 	for at := offer.From; at.Offset < offer.Left; at = download.Cursor() {
-		if err := download.Add(at, source.Snapshots.ReadSnapshot(at, 1<<20)); err != nil {
+		if err := download.Add(at, source.Snapshots.ReadSnapshot(at, 32<<20)); err != nil {
 			return err
 		}
 	}

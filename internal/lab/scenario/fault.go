@@ -28,6 +28,8 @@ type Fault struct {
 	AfterPartial int `json:"after_partial,omitempty"`
 	// For is how long it lasts. Without it, it is never undone.
 	For *Duration `json:"for,omitempty"`
+	// RecoversWithin is how soon after that its nodes must be ready again, if a large ledger needs longer than the check usually allows.
+	RecoversWithin Duration `json:"recovers_within,omitzero"`
 }
 
 // An Action is a kind of fault.
@@ -76,6 +78,8 @@ func (f *Fault) check(s *Scenario) error {
 		return errors.New("a slow fault is for read nodes: validators have delay")
 	case f.EndsByItself() && (f.For != nil || f.Followers || t.group == groupReaders):
 		return fmt.Errorf(`a %s is for validators alone, and has no "for"`, f.Do)
+	case f.RecoversWithin != 0 && f.For == nil:
+		return errors.New(`a fault without a "for" has no recovery`)
 	case f.Do == Rewind && f.Followers:
 		return errors.New("followers cannot be rewound, since nobody knows at the start who they will be")
 	case f.AfterPartial < 0 || f.AfterPartial > chain.PartialsPerBlock:
