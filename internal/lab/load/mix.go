@@ -88,7 +88,7 @@ func newMixer(seed uint64, count int, duration time.Duration, pace pace, shape S
 	m.validators = m.newCrowd(shape.Validators, busyValidators, busyValidatorShare)
 	m.payers = m.newCrowd(m.solvent, busyPayers, busyPayerShare)
 	if shape.Usage.HasStorm() {
-		m.payers.size = min(m.solvent, warmAccounts)
+		m.payers = m.newCrowd(min(m.solvent, warmAccounts), busyPayers, busyPayerShare)
 	}
 	m.shops = m.newCrowd(min(m.solvent, shopCount), busyShops, busyShopShare)
 	m.advance()

@@ -91,8 +91,7 @@ type snapshotFeed struct {
 
 // hasPassed reports whether we have sent all before the chunk that a request names.
 func (f *snapshotFeed) hasPassed(want *Request) bool {
-	at := want.Snapshot
-	return f != nil && want.Locked == f.locked && at.ID == f.From.ID && at.Held == f.From.Held && at.Offset <= f.From.Offset
+	return f != nil && want.Locked == f.locked && want.Snapshot.LeadsTo(f.From)
 }
 
 func (f *snapshotFeed) hasMore() bool { return f != nil && f.ahead && f.Left > 0 }

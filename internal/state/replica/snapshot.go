@@ -159,6 +159,11 @@ type SnapshotCursor struct {
 	Offset uint64
 }
 
+// LeadsTo reports whether reading on from the cursor comes to another, or it is there already.
+func (c *SnapshotCursor) LeadsTo(later SnapshotCursor) bool {
+	return c.ID == later.ID && c.Held == later.Held && c.Offset <= later.Offset
+}
+
 // Append appends the cursor.
 func (c *SnapshotCursor) Append(b []byte) []byte {
 	return be.AppendUint64(be.AppendUint32(be.AppendUint64(b, c.ID), c.Held), c.Offset)
