@@ -541,6 +541,7 @@ func TestARepeatIsNotRefusedWhileAnUnansweredSendMayExecute(t *testing.T) {
 					}
 				}
 				expectInDoubt()
+				synctest.Wait()
 				lost := api.Errorf(api.CodeOutcomeUnknown, "no answer")
 				switch silence {
 				case "the lane has not answered yet":

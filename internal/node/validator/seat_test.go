@@ -193,7 +193,7 @@ func TestANewKeyIsReportedOnlyOnceItsEpochWouldSurviveAPowerLoss(t *testing.T) {
 	network := chaintest.NewNetwork(1, 2, 1000)
 	disk, edit := network.NewNode(replica.Options{}), network.Rekey(0)
 	n := &node{store: disk.Store, keys: keyring{keys: []chain.PrivateKey{network.ValidatorKeys[0], network.KeyOf(edit.Key)}}}
-	n.mesh = must(peer.Start(peer.Config{Network: network.Network, Key: network.ValidatorKeys[0], Listen: "127.0.0.1:0", Addresses: []string{""}}))
+	n.mesh = must(peer.Start(peer.Config{Network: network.Network, Key: network.ValidatorKeys[0], Listen: "127.0.0.1:0", Addresses: []string{""}, Log: slog.New(slog.DiscardHandler)}))
 	defer n.mesh.Close()
 	disk.FinalizeActs(disk.ValidatorsAct(edit))
 	if err := n.relink(disk.Network()); err != nil {
