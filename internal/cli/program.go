@@ -58,6 +58,7 @@ type OperatorCommands struct {
 	Disk       diskCommand       `cmd:"" group:"Operators" help:"Say that a validator's disk is no longer current."`
 	Compare    compareCommand    `cmd:"" group:"Operators" help:"Show how far each node's chain goes, and which side of a fork it is on."`
 	Export     exportCommand     `cmd:"" group:"Operators" help:"Make the genesis of an ended chain's successor from a data folder."`
+	Backup     backupCommand     `cmd:"" group:"Operators" help:"Copy a node's data folder, also while it runs."`
 	Verify     verifyCommand     `cmd:"" group:"Operators" help:"Replay the chain from its genesis, and check all of it."`
 	Index      indexCommand      `cmd:"" group:"Operators" help:"Run an index: payment history in an SQL database, with an HTTP API and webhooks."`
 }

@@ -15,6 +15,9 @@ type readerCommand struct {
 	Advertise string        `placeholder:"URL" help:"Where other read nodes can reach this one (default: from --listen, if that names a host)."`
 	Retain    time.Duration `default:"1h" help:"How much history to keep; 0 keeps all."`
 	Archive   bool          `help:"Fetch all history from the seeds, with the signed payments, and keep it whatever --retain says."`
+	bucketFlags
+	BucketKeepLocal byteSize      `group:"An archive's object store" default:"100GB" placeholder:"SIZE" help:"How much of the latest history also stays on the local disk (default: ${default})."`
+	BucketSaveEvery time.Duration `group:"An archive's object store" default:"10m" help:"How often the bucket gets all that a new disk would need. Validators prune only what it has."`
 	trustFlags
 	nodeFlags
 }
@@ -34,9 +37,17 @@ func (c *readerCommand) Run(ctx context.Context) error {
 	if trust == nil {
 		trust = new(tls.Config)
 	}
+	bucket, err := c.openBucket()
+	if err != nil {
+		return wrongSettings(err)
+	}
 	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
 		trust.Time = s.Now // Certificates expire by the wall clock.
-		return reader.Run(ctx, reader.Config{Settings: s, Seeds: c.Seeds, Archive: c.Archive, Advertise: c.url(s.Listener), TLS: trust, Token: token})
+		s.Bucket = bucket
+		return reader.Run(ctx, reader.Config{
+			Settings: s, Seeds: c.Seeds, Archive: c.Archive, Advertise: c.url(s.Listener), TLS: trust, Token: token,
+			LocalHistory: int64(c.BucketKeepLocal), SaveEvery: c.BucketSaveEvery,
+		})
 	})
 }
 

@@ -20,13 +20,14 @@ import (
 
 type verifyCommand struct {
 	Genesis       string `required:"" env:"KESTREL_GENESIS" placeholder:"DIR" help:"The network's genesis folder, which is all that is trusted."`
-	Data          string `placeholder:"DIR" help:"Read a stopped validator's or archive's data folder, instead of asking nodes."`
+	Data          string `placeholder:"DIR" help:"Read a backup, or a stopped node's data folder, instead of asking nodes."`
 	From          uint64 `placeholder:"BLOCK" help:"The first block to check (default: 1)."`
 	To            uint64 `placeholder:"BLOCK" help:"The last block to check (default: the last that is final)."`
 	SkipBodies    bool   `help:"Leave out the signed payments, as for history of which only the receipts are kept."`
 	SkipExecution bool   `help:"Do not compute the outcomes and state roots again, which takes the ledger from before --from."`
 	JSON          bool   `help:"Print JSON."`
 	clientFlags
+	bucketFlags
 }
 
 func (*verifyCommand) Help() string {
@@ -81,8 +82,13 @@ func describeVerified(s *verify.Summary, network *chain.Network) string {
 
 func (v *verifyCommand) replay(ctx context.Context, g *genesis.Genesis) (verify.Summary, error) {
 	blocks := verify.Range{First: v.From, Last: v.To, SkipBodies: v.SkipBodies, SkipExecution: v.SkipExecution}
-	if v.Data != "" {
-		return verify.Folder(ctx, g, v.Data, blocks)
+	switch bucket, err := v.openBucket(); {
+	case err != nil:
+		return verify.Summary{}, err
+	case v.Data != "":
+		return verify.FolderWithBucket(ctx, g, v.Data, bucket, blocks)
+	case bucket != nil:
+		return verify.Summary{}, errors.New("--bucket goes with --data; a running archive reads its bucket itself")
 	}
 	if g.Network.Parent != nil { // To name a successor's genesis is to adopt it.
 		v.ChainID = cmp.Or(v.ChainID, g.Network.ID)

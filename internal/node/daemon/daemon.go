@@ -23,6 +23,7 @@ import (
 	"kestrel/internal/node/parallel"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/bucket"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
@@ -37,6 +38,10 @@ type Settings struct {
 	Genesis *genesis.Genesis
 	// Data is the folder that the node keeps the chain in.
 	Data string
+	// Bucket, if not nil, holds the older part of that.
+	Bucket bucket.Bucket
+	// Refill, if not nil, is called before the folder is opened, and may fill one that is empty.
+	Refill func() error
 	// Listener serves the API and the relay stream. The node closes it.
 	Listener net.Listener
 	// MetricsListener, if not nil, serves the metrics, and Listener then does not.
@@ -118,7 +123,15 @@ func blocksIn(d time.Duration) uint64 {
 
 func open(s Settings, options replica.Options, load func(*Daemon) error) (d *Daemon, err error) {
 	d = &Daemon{settings: s}
+	if s.Refill != nil {
+		if err := s.Refill(); err != nil {
+			return nil, err
+		}
+	}
 	check := func(found *store.Store) error {
+		if s.Bucket == nil && found.NeedsBucket() {
+			return fmt.Errorf("%w: %w", ErrSettings, store.ErrNeedsBucket)
+		}
 		err := replica.CheckPurpose(found, options, blocksIn(s.ConfirmRetain))
 		if err == nil && found.WasOlder() {
 			err = replica.CheckOlder(s.Genesis, found, options)
@@ -127,6 +140,9 @@ func open(s Settings, options replica.Options, load func(*Daemon) error) (d *Dae
 	}
 	if d.Store, err = store.Open(s.Data, s.Genesis.Network.ID, check); err != nil {
 		return nil, err
+	}
+	if s.Bucket != nil {
+		d.Store.UseBucket(s.Bucket, s.Genesis.Network.ID)
 	}
 	if d.Replica, err = replica.Open(s.Genesis, d.Store, options); err == nil && load != nil {
 		err = load(d)

@@ -48,9 +48,15 @@ func (idleHost) Idle() bool              { return true }
 func (idleHost) Mend(*replica.Mend) bool { return false }
 
 func newArchiving(t *testing.T) *archiving {
-	a, log := &archiving{T: t, net: memnet.New(), network: chaintest.NewNetwork(3, 2, 1000)}, slog.New(slog.DiscardHandler)
-	a.source = a.network.NewNode(replica.Options{CheckpointEvery: 50})
-	history, mux := backfill.New(backfill.Config{Store: a.source.Store, Replica: a.source.Reader, Host: idleHost{}, Log: log}), http.NewServeMux()
+	a := &archiving{T: t, net: memnet.New(), network: chaintest.NewNetwork(3, 2, 1000)}
+	a.startValidator(replica.Options{CheckpointEvery: 50})
+	return a
+}
+
+func (a *archiving) startValidator(options replica.Options, archives ...string) {
+	t, log := a.T, slog.New(slog.DiscardHandler)
+	a.source = a.network.NewNode(options)
+	history, mux := backfill.New(backfill.Config{Store: a.source.Store, Replica: a.source.Reader, Host: idleHost{}, Seeds: archives, Net: a.net, Log: log}), http.NewServeMux()
 	mux.Handle(backfill.Path, history)
 	mux.Handle(relay.Path, relay.NewServer(relay.ServerConfig{
 		Genesis: a.network.Genesis, Replica: a.source.Reader, Log: log, Health: func() rpc.Health { return rpc.Health{CaughtUp: true} },
@@ -60,7 +66,6 @@ func newArchiving(t *testing.T) *archiving {
 	server := a.net.Server(mux)
 	t.Cleanup(func() { server.Close(); running.Wait() })
 	a.validator = server.URL
-	return a
 }
 
 func (a *archiving) grow(blocks int) {

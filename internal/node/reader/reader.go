@@ -34,6 +34,9 @@ type Config struct {
 	Seeds []string
 	// Archive makes the node fetch and keep all history, with the signed sub-blocks, from its seeds. Retain is then ignored.
 	Archive bool
+	// With a Bucket, an archive keeps LocalHistory bytes of history on its disk. It saves the rest of its folder there once in SaveEvery.
+	LocalHistory int64
+	SaveEvery    time.Duration
 	// Advertise is this node's URL. Without it, no other read node is referred here.
 	Advertise string
 	// TLS, if not nil, replaces the default settings for upstreams with https URLs.
@@ -59,6 +62,9 @@ func Run(ctx context.Context, config Config) error {
 	options := replica.Options{CheckpointPhase: uint64(rand.Uint32()), LazyRoots: true, RetainHashes: retainedHashes}
 	if config.Archive {
 		config.Retain, options.KeepBodies, options.WantBodies, options.KeepLedgers = 0, true, true, true
+	}
+	if config.Bucket != nil {
+		config.Refill = func() error { return restore(ctx, &config.Settings) }
 	}
 	d, err := daemon.Open(config.Settings, options, nil)
 	if err != nil {
@@ -89,6 +95,10 @@ func Run(ctx context.Context, config Config) error {
 		group.Go(func() error { return syncLocks(ctx, d, asWriter) })
 	} else {
 		history.Trusts = config.Trusted.Contain
+	}
+	if config.Bucket != nil {
+		offloading := newOffloading(d, &config)
+		group.Go(func() error { offloading.run(ctx); return nil })
 	}
 	syncs := new(daemon.SyncTimer)
 	syncs.Register(d.Metrics)
@@ -155,6 +165,9 @@ func (h *backfillHost) Mend(mend *replica.Mend) (applied bool) {
 func (c *Config) check() error {
 	if len(c.Seeds) == 0 {
 		return errors.New("a read node needs at least one seed")
+	}
+	if c.Bucket != nil && (!c.Archive || c.SaveEvery <= 0) {
+		return errors.New("--bucket needs --archive, and a --bucket-save-every above 0")
 	}
 	var problems []error
 	for _, url := range c.Seeds {

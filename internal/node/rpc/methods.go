@@ -197,7 +197,7 @@ func (c *call) unreadable(err error) *api.Error {
 		return api.Errorf(api.CodeBehind, "%v, but this node is not current", err)
 	case errors.Is(err, replica.ErrNotFound):
 		return api.Errorf(api.CodeNotFound, "%v", err).After(retryHint)
-	case errors.Is(err, replica.ErrBusy):
+	case errors.Is(err, replica.ErrBusy), errors.Is(err, replica.ErrUnavailable):
 		return api.Errorf(api.CodeOverloaded, "%v", err).After(retryHint)
 	}
 	c.server.Log.Error("reading the replica failed", "method", c.Method, "error", err)

@@ -25,7 +25,7 @@ var saveLayout = flag.Bool("save-layout", false, "list the layout of the present
 // Edit the present list only after a renaming, for a type that never reaches a disk, or for a new row that older builds never read and can do without.
 func TestTheLayoutChangesOnlyWithTheFormat(t *testing.T) {
 	const root = "../../../"
-	layout := []string{"tables: " + constantsFrom(root+"internal/state/store/engine.go", "identity"), "tables of the folder: " + constantsFrom(root+"internal/state/store/engine.go", "Purpose"),
+	layout := []string{"tables: " + constantsFrom(root+"internal/state/store/engine.go", "identity"), "tables of the folder: " + constantsFrom(root+"internal/state/store/engine.go", "uploads"),
 		"rows of Purpose: " + constantsFrom(root+"internal/state/replica/purpose.go", "purposeRow")}
 	for _, dir := range []string{"chain", "internal/state/ledger", "internal/state/receiptblock", "internal/state/replica", "internal/protocol/chainlog"} {
 		layout = append(layout, decodersIn(root+dir)...)

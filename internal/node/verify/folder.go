@@ -10,6 +10,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/parallel"
+	"kestrel/internal/state/bucket"
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
@@ -17,12 +18,22 @@ import (
 
 // Folder checks a range of the blocks in a stopped node's data folder, its database and its checkpoints. It also reads
 // every other row that a node might read about the blocks from the first on. It changes none of the data. An error about damage wraps store.ErrCorrupt.
-func Folder(ctx context.Context, g *genesis.Genesis, dir string, blocks Range) (summary Summary, err error) {
+func Folder(ctx context.Context, g *genesis.Genesis, dir string, blocks Range) (Summary, error) {
+	return FolderWithBucket(ctx, g, dir, nil, blocks)
+}
+
+// FolderWithBucket is Folder for an archive that may have moved history to a bucket, which it only reads.
+func FolderWithBucket(ctx context.Context, g *genesis.Genesis, dir string, moved bucket.Bucket, blocks Range) (summary Summary, err error) {
 	s, err := store.OpenReadOnly(dir, g.Network.ID)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
+	if moved != nil {
+		s.UseBucket(moved, g.Network.ID)
+	} else if s.NeedsBucket() {
+		return Summary{}, store.ErrNeedsBucket
+	}
 	if err := s.Scan(blocks.First <= 1); err != nil {
 		return Summary{}, err
 	}

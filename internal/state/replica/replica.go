@@ -24,10 +24,12 @@ import (
 
 // The reasons why a question has no answer here.
 var (
-	ErrPruned   = store.ErrNotHeld
-	ErrNotFound = errors.New("not found")
-	ErrNoBodies = errors.New("this node does not hold the sub-blocks")
-	ErrBusy     = errors.New("too many proofs are waiting")
+	ErrPruned = store.ErrNotHeld
+	// ErrUnavailable is about history that is held in a bucket which does not answer.
+	ErrUnavailable = store.ErrUnavailable
+	ErrNotFound    = errors.New("not found")
+	ErrNoBodies    = errors.New("this node does not hold the sub-blocks")
+	ErrBusy        = errors.New("too many proofs are waiting")
 )
 
 // Options say how much a replica keeps, and when it does its heavy work.

@@ -69,6 +69,9 @@ func (m *mover) checkVolumes() error {
 		if found && size >= v.size {
 			return nil
 		}
+		if _, uploaded, err := m.uploadOf(v.number); uploaded || err != nil {
+			return err
+		}
 		if emptied, err := m.emptied(v); emptied || err != nil {
 			return err
 		}
@@ -166,7 +169,7 @@ func holdsData(files vfs.FS, dir string) bool {
 // syncAll makes a folder durable as it is. It may be a copy that is still only in the kernel's cache.
 func syncAll(files vfs.FS, dir string) error {
 	paths := []string{dir, files.PathJoin(dir, "..")}
-	for _, folder := range []string{rowsName, volumesName, checkpointsName, files.PathJoin(checkpointsName, segmentsName)} {
+	for _, folder := range dataFolders {
 		names, err := files.List(files.PathJoin(dir, folder))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

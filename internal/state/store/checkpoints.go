@@ -19,6 +19,9 @@ import (
 // bytesPerSync keeps a large file from reaching the disk all at once, in the way of the syncs that votes wait for.
 const bytesPerSync = 1 << 20
 
+// draftName is that of a checkpoint or a segment while it is being written.
+const draftName = "draft"
+
 // Content writes a checkpoint's bytes, so that they need never be in memory all at once.
 type Content func(io.Writer) error
 
@@ -45,7 +48,7 @@ func (f *checkpointFolder) path(seq uint64) string {
 func (f *checkpointFolder) WriteCheckpoint(seq uint64, content Content) error {
 	f.draftMu.Lock()
 	defer f.draftMu.Unlock()
-	draft := filepath.Join(f.dir, "draft")
+	draft := filepath.Join(f.dir, draftName)
 	if err := writeSynced(draft, content); err != nil {
 		return err
 	}

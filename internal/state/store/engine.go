@@ -65,8 +65,10 @@ const (
 
 // The tables about the folder itself.
 const (
+	// uploads has the hash and the size of each volume that a bucket holds, by its number.
+	uploads Table = 252 + iota
 	// Purpose says what the node keeps.
-	Purpose Table = 253 + iota
+	Purpose
 	// damage has one row: the keys of the rows that were found damaged, and have not been written again.
 	damage
 	// batches has one row, whose number counts the batches.

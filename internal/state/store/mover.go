@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -51,6 +52,8 @@ type mover struct {
 	files vfs.FS
 	dir   string
 	sizes sizes
+	// remote is nil unless the folder has a bucket.
+	remote atomic.Pointer[remote]
 
 	// mu makes a change to unmoved and the batch that goes with it one step. It is held for every batch.
 	mu           sync.Mutex
@@ -121,7 +124,7 @@ func (m *mover) Get(key Key) ([]byte, error) {
 		if malformed != nil {
 			return nil, nameDamage(malformed)
 		}
-		value, failure := p.follow(m.files, m.dir, key)
+		value, failure := m.follow(p, key)
 		if failure == nil {
 			return value, nil
 		}
@@ -142,8 +145,8 @@ func (m *mover) Browse(key Key, read func(*io.SectionReader)) error {
 	case row[0] == valueFollows:
 		browse(row[1:], read)
 	default:
-		if p, err := chain.Decode[pointer](row); err == nil {
-			p.browse(m.files, m.dir, key, read)
+		if p, err := chain.Decode[pointer](row); err == nil && !p.browse(m.files, m.dir, key, read) {
+			m.browseBucket(p, read)
 		}
 	}
 	return err
@@ -188,7 +191,7 @@ func (m *mover) bulkOf(batch []Change) (rows []*Change) {
 		size[seriesOf[batch[i].Table]] += len(batch[i].Value)
 	}
 	for i := range batch {
-		if s := seriesOf[batch[i].Table]; s != "" && batch[i].Value != nil && size[s] >= m.sizes.direct {
+		if s := seriesOf[batch[i].Table]; s != "" && batch[i].Value != nil && size[s] >= m.sizes.direct && !m.staysInDatabase(batch[i].Table) {
 			rows = append(rows, &batch[i])
 		}
 	}
@@ -199,7 +202,7 @@ func (m *mover) bulkOf(batch []Change) (rows []*Change) {
 func (m *mover) note(change Change) {
 	if !change.Below {
 		m.forget(change.Key)
-		if change.Value != nil && m.unmovedBytes < maxUnmoved {
+		if change.Value != nil && m.unmovedBytes < maxUnmoved && !m.staysInDatabase(change.Table) {
 			m.unmoved[change.Key], m.unmovedBytes = &change, m.unmovedBytes+len(change.Value)
 		}
 		return
@@ -224,6 +227,9 @@ func (m *mover) Close() error {
 	if m.wake != nil {
 		close(m.wake)
 		<-m.done
+	}
+	if r := m.remote.Load(); r != nil {
+		_ = m.guardUntil(m.stuck, func() error { r.setSaved(nil); return nil }) // Close gives the same error.
 	}
 	return m.database.Close()
 }

@@ -28,6 +28,9 @@ const formatVersion, oldestFormat = 10, 5
 // startingFormat is what a folder has until its FormatRow is written. So a node can go back to the previous release until its chain switches.
 const startingFormat = 9
 
+// bucketsSince is the first format whose volumes may lie in a bucket.
+const bucketsSince = 10
+
 // sameMeaningSince is the first format whose rows all mean what they do now.
 const sameMeaningSince = 8
 

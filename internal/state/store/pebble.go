@@ -141,8 +141,10 @@ func (d *database) guardUntil(givenUp context.Context, call func() error) error 
 	}
 }
 
-func (d *database) Get(key Key) ([]byte, error) {
-	value, closer, err := d.db.Get(key.encode())
+func (d *database) Get(key Key) ([]byte, error) { return readRow(d.db, key) }
+
+func readRow(rows pebble.Reader, key Key) ([]byte, error) {
+	value, closer, err := rows.Get(key.encode())
 	switch {
 	case errors.Is(err, pebble.ErrNotFound):
 		return nil, nil

@@ -3,8 +3,12 @@ package store
 import "kestrel/chain"
 
 // Reread is GetCommitted, but first has the kernel forget a value that lies in a volume, so that the answer comes from the disk.
+// If the store Offloads, the answer comes from the bucket, and a row that has yet to be saved there is ErrUnavailable.
 func (s *Store) Reread(t Table, n uint64) ([]byte, error) {
 	key := Key{Table: t, N: n}
+	if s.Offloads() {
+		return s.rereadSaved(key)
+	}
 	if s.volumes != nil {
 		if err := s.use("read", func() error { return s.volumes.evict(key) }); err != nil {
 			return nil, err

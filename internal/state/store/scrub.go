@@ -21,6 +21,7 @@ const (
 
 // A Scrub reads every row of a store that is in use, and so finds the damage that nobody asks about. That has the effects of any other read.
 // It leaves to the next Scrub what is appended to a table of history while it reads that table, since the chain may write faster than it reads.
+// It leaves the values that are only in a bucket to Offloader.Audit.
 type Scrub struct {
 	// FromDisk makes it read the values in volumes as Reread does. That costs a seek for each row, and the node its cache.
 	FromDisk bool
@@ -39,6 +40,8 @@ type Scrub struct {
 	changedAt time.Time
 	// confirms says that it follows news of damage, so that the node waits for its end. It then makes no room for rows that have had their turn in the list.
 	confirms bool
+	// inBucket is the latest volume that it has found to be only there.
+	inBucket uint32
 }
 
 // Scrub returns one that is at the first row. It belongs to one goroutine, and takes the place of any earlier one.
@@ -77,11 +80,9 @@ func (c *Scrub) Step() (cost int, more bool) {
 				c.next = Key{Table: row.Table + 1}
 				return cost, true
 			}
-			value, err := c.read(row.Key)
-			if err != nil && !errors.Is(err, ErrUnreadable) {
+			if err := c.check(&row); err != nil && !errors.Is(err, ErrUnreadable) {
 				return scrubBytes, true
 			}
-			row.size = max(len(value), seekCost)
 		}
 		cost, c.next = cost+row.size, Key{row.Table, row.N, row.Name + "\x00"}
 	}
@@ -92,6 +93,19 @@ func (c *Scrub) Step() (cost int, more bool) {
 		s.damage.endScrub()
 	}
 	return cost, more
+}
+
+// check reads the value of a row of history, and sets its size to what that cost.
+func (c *Scrub) check(row *sizedKey) error {
+	if row.volume != 0 && (row.volume == c.inBucket || c.store.volumes.isOnlyInBucket(seriesOf[row.Table], row.volume)) {
+		c.inBucket = row.volume
+		return nil
+	}
+	value, err := c.read(row.Key)
+	if !c.store.volumes.staysInDatabase(row.Table) {
+		row.size = max(len(value), seekCost)
+	}
+	return err
 }
 
 // endOf returns the number that a table's last row had when the Scrub came to it.
@@ -169,6 +183,8 @@ func (c *Scrub) read(key Key) (value []byte, failure error) {
 type sizedKey struct {
 	Key
 	size int
+	// volume is the one that the row points to, or 0.
+	volume uint32
 }
 
 // rowsFrom reads up to scrubRows rows as they lie in the database, whose checksums are checked on the way.
@@ -179,7 +195,7 @@ func (d *database) rowsFrom(from Key) (found []sizedKey, err error) {
 		return nil, nameDamage(err)
 	}
 	for ok := rows.First(); ok && len(found) < scrubRows; ok = rows.Next() {
-		found = append(found, sizedKey{decodeKey(rows.Key()), len(rows.Key()) + len(rows.Value())})
+		found = append(found, sizedKey{decodeKey(rows.Key()), len(rows.Key()) + len(rows.Value()), volumeOf(rows.Value())})
 	}
 	if err := rows.Close(); err != nil {
 		return found, nameDamage(err)

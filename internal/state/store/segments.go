@@ -40,7 +40,7 @@ func (f *checkpointFolder) WriteSegment(name chain.Hash, data []byte) error {
 	if err := os.MkdirAll(f.segmentPath("."), 0o755); err != nil {
 		return err
 	}
-	draft := f.segmentPath("draft")
+	draft := f.segmentPath(draftName)
 	if err := writeSynced(draft, Bytes(data)); err != nil {
 		return err
 	}

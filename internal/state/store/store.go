@@ -41,6 +41,8 @@ type Store struct {
 	// database and volumes are the parts of the engine that Scrub and Reread use. They are nil unless that is a data folder which is open for writing.
 	database *database
 	volumes  *mover
+	// remote is nil until UseBucket.
+	remote *remote
 
 	timeSync func(time.Duration)
 	// format is the folder's when it was opened, or 0 if it was new.
@@ -174,6 +176,9 @@ func (s *Store) committed(key Key) (value []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if errors.Is(tolerated, ErrUnavailable) {
+		return nil, ErrUnavailable // without the bucket's address, since clients see this
+	}
 	return value, s.noteRead(key, tolerated)
 }
 
@@ -287,6 +292,9 @@ func (s *Store) Err() error {
 
 // Close releases the folder. Changes that were not committed are lost.
 func (s *Store) Close() error {
+	if s.remote != nil {
+		s.remote.chunks.close()
+	}
 	s.openMu.Lock()
 	defer s.openMu.Unlock()
 	if s.closed {

@@ -107,6 +107,14 @@ func (p *pointer) Read(d *chain.Decoder) {
 	p.volume, p.offset, p.size, p.sum = d.Uint32(), int64(d.Uint64()), d.Uint32(), d.Uint32()
 }
 
+// volumeOf returns the volume that a row of a table with a series points to, or 0.
+func volumeOf(row []byte) uint32 {
+	if len(row) < 5 || row[0] != pointerFollows {
+		return 0
+	}
+	return binary.BigEndian.Uint32(row[1:])
+}
+
 // follow reads a row's value from the file that the pointer names.
 func (p *pointer) follow(files vfs.FS, dir string, key Key) ([]byte, error) {
 	name := volumeName(seriesOf[key.Table], p.volume)
@@ -125,9 +133,11 @@ func (p *pointer) follow(files vfs.FS, dir string, key Key) ([]byte, error) {
 }
 
 // browse gives read the value without checking it, unless the file cannot be opened.
-func (p *pointer) browse(files vfs.FS, dir string, key Key, read func(*io.SectionReader)) {
-	if file, err := files.Open(files.PathJoin(dir, volumeName(seriesOf[key.Table], p.volume))); err == nil {
+func (p *pointer) browse(files vfs.FS, dir string, key Key, read func(*io.SectionReader)) (opened bool) {
+	file, err := files.Open(files.PathJoin(dir, volumeName(seriesOf[key.Table], p.volume)))
+	if err == nil {
 		defer file.Close()
 		read(io.NewSectionReader(file, p.offset, int64(p.size)))
 	}
+	return err == nil
 }

@@ -1,0 +1,108 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kestrel/internal/node/daemon"
+	"kestrel/internal/state/store"
+	"kestrel/internal/wait"
+)
+
+// The pause between two turns doubles with each failure, since a turn may cost gigabytes.
+const shortestOffloadPause, longestOffloadPause = time.Second, time.Minute
+
+// An offloading decides when an archive writes to its bucket.
+type offloading struct {
+	*store.Offloader
+	daemon    *daemon.Daemon
+	log       *slog.Logger
+	saveEvery time.Duration
+	failures  prometheus.Counter
+
+	startedAt time.Time
+	// savedAt is when the latest Save that succeeded began, or nil.
+	savedAt atomic.Pointer[time.Time]
+}
+
+func newOffloading(d *daemon.Daemon, config *Config) *offloading {
+	o := &offloading{Offloader: d.Store.Offloader(config.LocalHistory), daemon: d, log: config.Log, saveEvery: config.SaveEvery, startedAt: time.Now()}
+	metrics := promauto.With(d.Metrics)
+	gauge := func(name, help string, value func() float64) {
+		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
+	}
+	gauge("kestrel_bucket_local_bytes", "History on the local disk.", func() float64 { return float64(o.Usage().Local) })
+	gauge("kestrel_bucket_waiting_bytes", "Closed volumes that the bucket has yet to get.", func() float64 { return float64(o.Usage().Waiting) })
+	gauge("kestrel_bucket_overdue_seconds", "How long the next save to the bucket has been due. Validators prune only what has been saved.", func() float64 {
+		return max(o.overdue(), 0).Seconds()
+	})
+	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "kestrel_bucket_uploaded_bytes_total", Help: "Volumes that were written to the bucket, and read back."}, func() float64 {
+		return float64(o.Usage().Uploaded)
+	})
+	o.failures = metrics.NewCounter(prometheus.CounterOpts{Name: "kestrel_bucket_failures_total", Help: "Times that writing to the bucket, or reading back from it, has failed."})
+	return o
+}
+
+func (o *offloading) overdue() time.Duration {
+	if at := o.savedAt.Load(); at != nil {
+		return time.Since(*at) - o.saveEvery
+	}
+	return time.Since(o.startedAt)
+}
+
+func (o *offloading) run(ctx context.Context) {
+	if !o.daemon.Store.Offloads() {
+		o.log.Warn("all history stays on the local disk until the chain runs version 3, since the previous release cannot read a bucket")
+	}
+	for pause := shortestOffloadPause; wait.For(ctx, pause); {
+		if !o.daemon.Store.Offloads() {
+			continue
+		}
+		switch more, err := o.turn(ctx); {
+		case ctx.Err() != nil:
+		case err != nil:
+			o.failures.Inc()
+			o.log.Warn("the bucket is failing; history stays on the disks until it works", "error", err)
+			pause = min(2*max(pause, shortestOffloadPause), longestOffloadPause)
+		case more:
+			pause = 0
+		default:
+			pause = shortestOffloadPause
+		}
+	}
+}
+
+func (o *offloading) turn(ctx context.Context) (more bool, err error) {
+	// A save would upload the waiting volumes too, as files.
+	if more, err = o.Move(ctx); o.Usage().Waiting > 0 || o.overdue() < 0 {
+		return more, err
+	}
+	began, final := time.Now(), o.daemon.Replica.Tips().Final.Block
+	if failure := o.Save(ctx, final-min(final, o.daemon.Replica.History.Missing())); failure != nil {
+		return more, errors.Join(err, failure)
+	}
+	o.savedAt.Store(&began)
+	if failure := o.Tidy(ctx); failure != nil && ctx.Err() == nil {
+		o.log.Warn("outdated files stay in the bucket", "error", failure)
+	}
+	return more, errors.Join(err, o.Audit(ctx))
+}
+
+// restore fills an empty data folder from the bucket. If that cannot be read, the archive must not begin afresh: other nodes may have pruned what it holds.
+func restore(ctx context.Context, s *daemon.Settings) error {
+	restored, err := store.Restore(ctx, s.Data, s.Genesis.Network.ID, s.Bucket)
+	if err != nil {
+		return fmt.Errorf("the data folder is empty, and cannot be filled from the bucket: %w", err)
+	}
+	if restored {
+		s.Log.Info("restored the data folder from the bucket")
+	}
+	return nil
+}

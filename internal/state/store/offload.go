@@ -1,0 +1,207 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/chain"
+)
+
+// An Offloader moves the history of a store that never prunes to its bucket. It takes no lock of the store while it waits for that.
+// Its methods belong to one goroutine, but for Usage, and must have returned before the store is closed. After an error they can be called again.
+type Offloader struct {
+	store   *Store
+	volumes *mover
+	remote  *remote
+	// keep is how many bytes of volumes stay on the disk.
+	keep int64
+	// hasHeaders says that the database has taken back those that were in volumes.
+	hasHeaders bool
+	// readBack holds the files of the latest catalog, and any that have been read back since.
+	readBack map[fileVersion]object
+
+	local, waiting, uploaded atomic.Int64
+}
+
+// Offloader returns one that leaves about so many bytes of the latest history on the disk. It follows UseBucket.
+func (s *Store) Offloader(keep int64) *Offloader {
+	m := s.volumes
+	m.volumesMu.Lock()
+	defer m.volumesMu.Unlock()
+	m.sizes.largestVolume = min(m.sizes.largestVolume, max(keep/4, 1)) // The open ones cannot leave.
+	return &Offloader{store: s, volumes: m, remote: s.remote, keep: keep, readBack: map[fileVersion]object{}}
+}
+
+// Offloads reports whether the store has a bucket, and a format that may refer to one. Until then an Offloader must not be used.
+func (s *Store) Offloads() bool {
+	if s.remote == nil {
+		return false
+	}
+	row, _ := s.GetCommitted(identity, 0) // A failure stops the node by way of Store.Err.
+	return len(row) > 0 && row[0] >= bucketsSince
+}
+
+// Usage is in bytes of volumes.
+type Usage struct {
+	// Local is what is on the disk, Waiting the closed ones of those that the bucket lacks, and Uploaded what it has been given since the start.
+	Local, Waiting, Uploaded int64
+}
+
+// Usage does not block. It may be as old as the latest upload, or the latest Move.
+func (o *Offloader) Usage() Usage { return Usage{o.local.Load(), o.waiting.Load(), o.uploaded.Load()} }
+
+// Move uploads some closed volumes, and removes some of the oldest from the disk, each just after it has read that back. It reports whether more are due.
+func (o *Offloader) Move(ctx context.Context) (more bool, _ error) {
+	const atOnce = 4 * transfersAtOnce
+	due, err := o.due()
+	if err != nil {
+		return false, err
+	}
+	if !o.hasHeaders && slices.ContainsFunc(due, func(d dueVolume) bool { return d.last[Headers] > 0 }) {
+		if err := o.volumes.takeBackHeaders(ctx); err != nil {
+			return false, err
+		}
+		o.hasHeaders = true
+	}
+	var transfers errgroup.Group
+	transfers.SetLimit(transfersAtOnce)
+	for _, d := range due[:min(len(due), atOnce)] {
+		transfers.Go(func() error {
+			if err := o.move(ctx, d); err != nil {
+				return fmt.Errorf("move %s: %w", d.name(), err)
+			}
+			return nil
+		})
+	}
+	return len(due) > atOnce, transfers.Wait()
+}
+
+// A dueVolume is closed, so nothing changes it.
+type dueVolume struct {
+	*volume
+	// upload is zero until the bucket has it.
+	upload object
+	leaves bool
+}
+
+func (o *Offloader) due() (due []dueVolume, _ error) {
+	closed, local := o.volumes.closedHistory()
+	surplus, waiting := local-o.keep, int64(0)
+	for _, v := range closed {
+		upload, uploaded, err := o.volumes.uploadOf(v.number)
+		if err != nil {
+			return nil, err
+		}
+		if uploaded = uploaded && upload.size >= v.size; !uploaded {
+			upload, waiting = object{}, waiting+v.size
+		}
+		if !uploaded || surplus > 0 || o.remote.isDoubted(upload) {
+			due = append(due, dueVolume{v, upload, surplus > 0})
+		}
+		surplus -= v.size
+	}
+	o.local.Store(local)
+	o.waiting.Store(waiting)
+	return due, nil
+}
+
+func (o *Offloader) move(ctx context.Context, d dueVolume) error {
+	m, isNew := o.volumes, d.upload == object{}
+	file, err := m.files.Open(m.files.PathJoin(m.dir, d.name()))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	content := io.NewSectionReader(file, 0, d.size)
+	if isNew {
+		if d.upload, err = objectOf(ctx, volumesFolder, content); err != nil {
+			return err
+		}
+	}
+	if err := o.remote.ensure(ctx, d.upload, content); err != nil {
+		return err
+	}
+	if isNew {
+		if err := errors.Join(o.store.Write([]Change{uploadRow(d.number, d.upload)}), o.store.Sync()); err != nil {
+			return err
+		}
+		o.uploaded.Add(d.size)
+		o.waiting.Add(-d.size)
+	}
+	if !d.leaves {
+		return nil
+	}
+	o.local.Add(-d.size)
+	return o.store.use("remove a volume", func() error { return m.drop(d.volume) })
+}
+
+// Audit reads back one volume and one other file, both at random. Move or Save writes a wrong one again.
+// If it has left the disk, the next Scrub lists its rows as damaged, so that they are fetched from other nodes.
+func (o *Offloader) Audit(ctx context.Context) (err error) {
+	if files := slices.Collect(maps.Values(o.readBack)); len(files) > 0 {
+		err = o.remote.download(ctx, io.Discard, files[rand.N(len(files))])
+	}
+	_, last, _ := o.store.Bounds(uploads)
+	if _, number, _ := o.store.BoundsUpTo(uploads, 1+rand.N(max(last, 1))); number != ownCatalogsRow {
+		upload, uploaded, failure := o.volumes.uploadOf(uint32(number))
+		if uploaded {
+			failure = o.remote.download(ctx, io.Discard, upload)
+		}
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+// closedHistory returns the volumes that may leave the disk, the oldest first, and their size together with the open ones'.
+// The addresses stay, since every start reads them.
+func (m *mover) closedHistory() (closed []*volume, size int64) {
+	m.volumesMu.Lock()
+	defer m.volumesMu.Unlock()
+	hasLater := map[series]bool{}
+	for _, v := range slices.Backward(m.volumes) {
+		if v.series == seriesOf[Addresses] || len(v.last) == 0 { // A crash can leave one without rows, which is about to be removed.
+			continue
+		}
+		if hasLater[v.series] {
+			closed = append(closed, v)
+		}
+		hasLater[v.series], size = true, size+v.size
+	}
+	slices.Reverse(closed)
+	return closed, size
+}
+
+func (m *mover) drop(v *volume) error {
+	m.volumesMu.Lock()
+	m.volumes = slices.DeleteFunc(m.volumes, func(other *volume) bool { return other == v })
+	m.volumesMu.Unlock()
+	return m.remove(v)
+}
+
+// takeBackHeaders copies the headers that went to volumes before the store had a bucket into the database.
+func (m *mover) takeBackHeaders(ctx context.Context) error {
+	return m.each(Headers, Headers, func(key Key, row []byte) error {
+		var value []byte
+		if p, err := chain.Decode[pointer](row); err == nil {
+			value, _ = p.follow(m.files, m.dir, key) // The Scrub finds any damage.
+		}
+		if value == nil || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if now, err := m.database.Get(key); !bytes.Equal(now, row) {
+			return err
+		}
+		return m.database.Apply([]Change{{Key: key, Value: append([]byte{valueFollows}, value...)}})
+	})
+}
