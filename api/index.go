@@ -96,7 +96,8 @@ const (
 
 // RequestStatus says whether a payment request is paid. An index that cannot know answers with an error instead.
 type RequestStatus struct {
-	State string `json:"state"`
+	State    string `json:"state"`
+	Currency string `json:"currency,omitempty"`
 	// Payment is the first that paid the request, and Refunded how much of that has been given back. Only a paid request has them.
 	Payment  *IndexedPayment `json:"payment,omitempty"`
 	Refunded *Sum            `json:"refunded,omitzero"`
@@ -118,6 +119,7 @@ type PaymentAnswer struct {
 
 // A PaymentPage is one page of a list of payments.
 type PaymentPage struct {
+	Currency string           `json:"currency,omitempty"`
 	Payments []IndexedPayment `json:"payments"`
 	// Next is set if there are more. Repeat the query with it as the parameter "page".
 	Next string    `json:"next,omitempty"`
@@ -167,8 +169,9 @@ type DayTotals struct {
 
 // DailyTotals has an entry for every day that was asked for, the oldest first.
 type DailyTotals struct {
-	Days []DayTotals `json:"days"`
-	AsOf IndexAsOf   `json:"as_of"`
+	Currency string      `json:"currency,omitempty"`
+	Days     []DayTotals `json:"days"`
+	AsOf     IndexAsOf   `json:"as_of"`
 }
 
 // An IndexedBlock summarises as much of a block as the index holds.

@@ -102,8 +102,7 @@ func (x *Index) Payment(ctx context.Context, id chain.ID, level chain.Level) (ap
 // History returns one page of an account's payments, the newest first.
 func (x *Index) History(ctx context.Context, account chain.Address, query HistoryQuery) (api.PaymentPage, error) {
 	p := query.parameters()
-	p.add("from", !query.From.IsZero(), query.From.UTC().Format(time.RFC3339Nano))
-	p.add("to", !query.To.IsZero(), query.To.UTC().Format(time.RFC3339Nano))
+	p.addPeriod(query.From, query.To)
 	p.add("direction", query.Direction != "", query.Direction)
 	if query.Reference != nil {
 		p.add("reference", true, *query.Reference)
@@ -154,10 +153,13 @@ type Days struct {
 	Zone string
 }
 
+func (d Days) parameters() parameters {
+	return parameters{"from": {d.From}, "to": {d.To}, "tz": {cmp.Or(d.Zone, "UTC")}}
+}
+
 // DailyTotals adds up an account's final payments for each day. A day's totals can still grow until it is Complete.
 func (x *Index) DailyTotals(ctx context.Context, account chain.Address, days Days) (api.DailyTotals, error) {
-	p := parameters{"from": {days.From}, "to": {days.To}, "tz": {cmp.Or(days.Zone, "UTC")}}
-	return ask[api.DailyTotals](ctx, x, http.MethodGet, "/v1/accounts/"+account.String()+"/totals"+p.String(), nil)
+	return ask[api.DailyTotals](ctx, x, http.MethodGet, "/v1/accounts/"+account.String()+"/totals"+days.parameters().String(), nil)
 }
 
 // parameters are those of a URL's query.
@@ -177,6 +179,11 @@ func (p parameters) add(name string, given bool, value string) {
 	if given {
 		p[name] = []string{value}
 	}
+}
+
+func (p parameters) addPeriod(from, to time.Time) {
+	p.add("from", !from.IsZero(), from.UTC().Format(time.RFC3339Nano))
+	p.add("to", !to.IsZero(), to.UTC().Format(time.RFC3339Nano))
 }
 
 func (p parameters) String() string { return "?" + url.Values(p).Encode() }

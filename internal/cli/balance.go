@@ -12,10 +12,13 @@ import (
 )
 
 type balanceCommand struct {
-	Account account `arg:"" help:"An address, or a key file."`
-	Level   level   `default:"final" placeholder:"LEVEL" help:"Count payments that are paid (provisional), locked or final (default: ${default})."`
-	Prove   bool    `help:"Check the final balance against the validators' keys."`
-	JSON    bool    `help:"Print JSON, with the amount in millionths."`
+	accountOrGroup
+	Level level  `default:"final" placeholder:"LEVEL" help:"Count payments that are paid (provisional), locked or final (default: ${default})."`
+	Prove bool   `help:"Check the final balance against the validators' keys."`
+	JSON  bool   `help:"Print JSON, with the amount in millionths."`
+	At    string `placeholder:"DATE" help:"Ask an index for the balance at the end of a day: a date such as 2027-01-31, or today, or yesterday."`
+	TZ    string `name:"tz" default:"UTC" placeholder:"ZONE" help:"That day's time zone (default: ${default})."`
+	indexFlags
 	clientFlags
 }
 
@@ -23,10 +26,16 @@ func (b *balanceCommand) Validate() error {
 	if b.Prove && b.Level != level(chain.Final) {
 		return errors.New("only a final balance has a proof")
 	}
-	return nil
+	if b.At+b.Group != "" && (b.Prove || b.Level != level(chain.Final)) {
+		return errors.New("with --at or --group a balance is final, and has no proof")
+	}
+	return b.check()
 }
 
 func (b *balanceCommand) Run(ctx context.Context, out io.Writer) error {
+	if b.At+b.Group != "" {
+		return explainIndex(b.atDate(ctx, out))
+	}
 	c, err := b.connect(ctx)
 	if err != nil {
 		return err
@@ -35,17 +44,17 @@ func (b *balanceCommand) Run(ctx context.Context, out io.Writer) error {
 	var balance api.Balance
 	trust := chain.Level(b.Level).String()
 	if b.Prove {
-		balance, err = c.ProvenBalance(ctx, chain.Address(b.Account))
+		balance, err = c.ProvenBalance(ctx, b.address())
 		trust += " and proven"
 	} else {
-		balance, err = c.Balance(ctx, chain.Address(b.Account), chain.Level(b.Level))
+		balance, err = c.Balance(ctx, b.address(), chain.Level(b.Level))
 	}
 	if errors.Is(err, client.ErrStale) {
 		return exitError{err, exitStale}
 	} else if err != nil {
 		return err
 	}
-	amounts := balance.Balance.String()
+	amounts := money(balance.Balance, c.Network().Currency)
 	if balance.Held > 0 {
 		amounts += fmt.Sprintf(" available, and %v held", balance.Held)
 	}

@@ -22,6 +22,14 @@ func money(amount any, code string) string {
 	return fmt.Sprint(amount, " ", code)
 }
 
+// describeCurrency goes under a table of amounts.
+func describeCurrency(code string) string {
+	if money("", code) == "" {
+		return ""
+	}
+	return "Amounts are in " + code + ". "
+}
+
 // usualUnit returns a currency's minor unit in ISO 4217, or zero if it has none there.
 // The package currency has the decimals that people write, which differ from those and change between its versions.
 func usualUnit(code string) chain.Amount {

@@ -34,7 +34,7 @@ func (f *indexFlags) openIndex(chainID chain.Hash, trust *caFlags) (*client.Inde
 	if err == nil && f.IndexTokenFile != "" {
 		token, err = keyfile.LoadToken(f.IndexTokenFile)
 	}
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: config, IdleConnTimeout: time.Minute}
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: config, IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 2 * statementsAhead}
 	return &client.Index{URL: cmp.Or(f.Index, fmt.Sprint("http://127.0.0.1:", indexPort)), ChainID: chainID, Token: token, HTTP: &http.Client{Transport: patientTransport{transport}}}, err
 }
 
@@ -56,9 +56,10 @@ func explainIndex(err error) error {
 
 // periodFlags choose whole days.
 type periodFlags struct {
-	From string `placeholder:"DATE" help:"The first day to cover: a date such as 2027-01-05, or today, or yesterday."`
-	To   string `placeholder:"DATE" help:"The last day to cover."`
-	TZ   string `name:"tz" default:"UTC" placeholder:"ZONE" help:"The time zone of those days and of the rows, such as Europe/Berlin (default: ${default})."`
+	From  string `placeholder:"DATE" help:"The first day to cover: a date such as 2027-01-05, or today, or yesterday."`
+	To    string `placeholder:"DATE" help:"The last day to cover."`
+	Month string `placeholder:"MONTH" help:"In place of those: a whole month, such as 2027-01."`
+	TZ    string `name:"tz" default:"UTC" placeholder:"ZONE" help:"The time zone of those days and of the rows, such as Europe/Berlin (default: ${default})."`
 }
 
 // A period runs from the start of one day to the end of another. A zero time leaves that side open.
@@ -67,14 +68,24 @@ type period struct {
 	zone       *time.Location
 }
 
+const monthLayout = "2006-01"
+
 func (f *periodFlags) period() (p period, err error) {
+	from, to := f.From, f.To
+	if f.Month != "" {
+		first, err := time.Parse(monthLayout, f.Month)
+		if err != nil || from+to != "" {
+			return p, exitError{errors.New("--month must be a month such as 2027-01, without --from and --to"), exitUsage}
+		}
+		from, to = first.Format(time.DateOnly), first.AddDate(0, 1, -1).Format(time.DateOnly)
+	}
 	if p.zone, err = time.LoadLocation(f.TZ); err != nil {
 		return p, exitError{fmt.Errorf("--tz: %w", err), exitUsage}
 	}
-	if p.start, err = dayAfter(f.From, 0, p.zone); err != nil {
+	if p.start, err = dayAfter(from, 0, p.zone); err != nil {
 		return p, exitError{fmt.Errorf("--from: %w", err), exitUsage}
 	}
-	if p.end, err = dayAfter(f.To, 1, p.zone); err != nil {
+	if p.end, err = dayAfter(to, 1, p.zone); err != nil {
 		return p, exitError{fmt.Errorf("--to: %w", err), exitUsage}
 	}
 	if !p.end.IsZero() && !p.start.Before(p.end) {
@@ -206,7 +217,7 @@ func describePage(page *api.PaymentPage, viewer func(*api.IndexedPayment) chain.
 	if page.Next != "" {
 		text += fmt.Sprintf("There are more: add --page %s\n", page.Next)
 	}
-	return text + describeAsOf(page.AsOf)
+	return text + describeCurrency(page.Currency) + describeAsOf(page.AsOf)
 }
 
 // change returns what a leg, if it is paid, adds to an account's balance, and whether it names the account.
@@ -243,7 +254,7 @@ func tabulate(rows [][]any) string {
 }
 
 type totalsCommand struct {
-	Account account `arg:"" help:"An address, or a key file."`
+	accountOrGroup
 	periodFlags
 	JSON bool `help:"Print JSON, with amounts in millionths."`
 	indexFlags
@@ -255,9 +266,13 @@ func (*totalsCommand) Help() string {
 	return `It counts final payments. --to is today unless given, and --from is the same day as --to. REFUNDED is the part of OUT that went to refunds.`
 }
 
+func (t *totalsCommand) Validate() error { return t.check() }
+
 func (t *totalsCommand) Run(ctx context.Context, out io.Writer) error {
-	t.To = cmp.Or(t.To, "today")
-	t.From = cmp.Or(t.From, t.To)
+	if t.Month == "" {
+		t.To = cmp.Or(t.To, "today")
+		t.From = cmp.Or(t.From, t.To)
+	}
 	days, err := t.period()
 	if err != nil {
 		return err
@@ -266,7 +281,7 @@ func (t *totalsCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	totals, err := index.DailyTotals(ctx, chain.Address(t.Account), client.Days{
+	totals, err := t.ask(ctx, index, client.Days{
 		From: days.start.Format(time.DateOnly), To: days.end.Add(-time.Second).Format(time.DateOnly), Zone: t.TZ,
 	})
 	if err != nil {
@@ -283,7 +298,14 @@ func (t *totalsCommand) Run(ctx context.Context, out io.Writer) error {
 			formatSum(&day.RefundsOut.Amount.Int), formatSum(net), complete,
 		})
 	}
-	return show(out, t.JSON, totals, tabulate(rows)+describeAsOf(totals.AsOf))
+	return show(out, t.JSON, totals, tabulate(rows)+describeCurrency(totals.Currency)+describeAsOf(totals.AsOf))
+}
+
+func (t *totalsCommand) ask(ctx context.Context, index *client.Index, days client.Days) (api.DailyTotals, error) {
+	if t.Group == "" {
+		return index.DailyTotals(ctx, t.address(), days)
+	}
+	return whileBehind(ctx, booksPatience, func() (api.DailyTotals, error) { return index.GroupTotals(ctx, t.Group, days) })
 }
 
 // formatSum writes any number of millionths as chain.Amount does, with two to six decimals.

@@ -38,7 +38,7 @@ func (f *holdFlags) run(ctx context.Context, out io.Writer, call holdCall) error
 		// The exit code speaks of the money, so a failure to print must not change it.
 		switch receipt, err := call(ctx, c, key, index); {
 		case err == nil:
-			_ = show(out, f.JSON, receipt, describeStep(&receipt))
+			_ = show(out, f.JSON, receipt, describeStep(&receipt, c.Network().Currency))
 		case errors.Is(err, client.ErrCapturedBefore):
 			_ = show(out, f.JSON, payReport{Outcome: "paid"}, "Nothing more was taken: "+err.Error()+"\n")
 		case errors.Is(err, client.ErrCaptureRefused):
@@ -52,7 +52,7 @@ func (f *holdFlags) run(ctx context.Context, out io.Writer, call holdCall) error
 	})
 }
 
-func describeStep(r *client.Receipt) string {
+func describeStep(r *client.Receipt, currency string) string {
 	terms := r.Capture()
 	if r.IsRelease() {
 		return fmt.Sprintf("Released the hold to %v, in block %d (%v)\nRelease %v\n", terms.From, r.Block, r.Level, r.ID)
@@ -62,7 +62,7 @@ func describeStep(r *client.Receipt) string {
 		rest = "stays held"
 	}
 	return fmt.Sprintf("Captured %v from %v as %q, in block %d (%v). Any rest %s.\n%sCapture %v\n",
-		r.Total(), terms.From, r.Reference, r.Block, r.Level, rest, describeParts(terms.Parts), r.ID)
+		money(r.Total(), currency), terms.From, r.Reference, r.Block, r.Level, rest, describeParts(terms.Parts), r.ID)
 }
 
 type captureCommand struct {

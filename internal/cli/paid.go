@@ -56,7 +56,7 @@ func (p *paidCommand) Run(ctx context.Context, out io.Writer) error {
 func describePaid(status *api.RequestStatus) string {
 	var text strings.Builder
 	describe := func(verb string, p *api.IndexedPayment) {
-		fmt.Fprintf(&text, "%s %v for %q by %v, in block %d (%v)\nPayment %v\n", verb, p.Total(), p.Reference, p.Payer, p.Block, p.Level, p.ID)
+		fmt.Fprintf(&text, "%s %v for %q by %v, in block %d (%v)\nPayment %v\n", verb, money(p.Total(), status.Currency), p.Reference, p.Payer, p.Block, p.Level, p.ID)
 		if p.Refunded != nil {
 			fmt.Fprintf(&text, "%s of it has been refunded.\n", formatSum(&p.Refunded.Int))
 		}

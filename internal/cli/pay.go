@@ -93,7 +93,7 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	if p.JSON {
 		progress = io.Discard
 	}
-	view := &payView{out: progress, began: time.Now(), report: payReport{Milliseconds: map[chain.Level]int64{}}}
+	view := &payView{out: progress, currency: c.Network().Currency, began: time.Now(), report: payReport{Milliseconds: map[chain.Level]int64{}}}
 	report, pay := &view.report, p.payOrder
 	if p.Request.given {
 		pay = p.payRequest
@@ -169,6 +169,7 @@ func (p *payCommand) payOrder(ctx context.Context, c *client.Client, key client.
 // A payView shows a payment's progress. The exit code speaks of the money, so a failure to print must not change it.
 type payView struct {
 	out      io.Writer
+	currency string
 	began    time.Time
 	purchase client.Purchase
 	shown    chain.Level
@@ -176,7 +177,7 @@ type payView struct {
 }
 
 func (v *payView) attempt(purchase client.Purchase) {
-	about := describePurchase(&purchase.Purchase)
+	about := describePurchase(&purchase.Purchase, v.currency)
 	if v.report.ID != (chain.ID{}) {
 		about = "  declined earlier, so trying again\n"
 	}

@@ -37,7 +37,7 @@ func (p *payCommand) payRequest(ctx context.Context, c *client.Client, key clien
 		Level: chain.Level(p.Wait), Extra: extra, OnAttempt: view.attempt, OnProgress: view.step,
 	})
 	if err == nil && view.shown == 0 {
-		_, _ = fmt.Fprintf(view.out, "This account has already paid the request: %v, %s\nPayment %v\n", receipt.Total(), describePlace(&receipt), receipt.ID)
+		_, _ = fmt.Fprintf(view.out, "This account has already paid the request: %v, %s\nPayment %v\n", money(receipt.Total(), view.currency), describePlace(&receipt), receipt.ID)
 	}
 	return receipt, err
 }

@@ -93,7 +93,7 @@ func (p *payoutCommand) Run(ctx context.Context, out io.Writer) error {
 			report.Results = resultsPath
 		}
 	}
-	_ = show(out, p.JSON, report, report.String()) // The exit code speaks of the money, so a failure to print must not change it.
+	_ = show(out, p.JSON, report, report.describe(c.Network().Currency)) // The exit code speaks of the money, so a failure to print must not change it.
 	return report.conclude(errors.Join(err, unwritten))
 }
 
@@ -200,8 +200,8 @@ func newPayoutReport(p *payoutCommand, rows []table.Row, results []client.RowRes
 	return r
 }
 
-func (r *payoutReport) String() string {
-	text := fmt.Sprintf("Payout %q has %d rows, for a total of %v\n", r.ID, r.Rows, r.Total)
+func (r *payoutReport) describe(currency string) string {
+	text := fmt.Sprintf("Payout %q has %d rows, for a total of %v\n", r.ID, r.Rows, money(r.Total, currency))
 	for _, state := range []client.RowState{client.RowPaid, client.RowAlreadyPaid, client.RowDeclined, client.RowUndecided, client.RowUnpaid} {
 		if sum := r.ByResult[state]; sum.Rows > 0 {
 			text += fmt.Sprintf("  %-12s %7d rows %16v\n", strings.ReplaceAll(string(state), "_", " "), sum.Rows, sum.Total)

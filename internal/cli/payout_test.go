@@ -54,7 +54,7 @@ func TestAPayoutsSummarySaysWhyRowsWereDeclined(t *testing.T) {
 	report := newPayoutReport(&payoutCommand{}, make([]table.Row, 3), []client.RowResult{declined, {State: client.RowPaid}, declined})
 	for asJSON, want := range map[bool]string{false: "2 declined, because the payer must keep more", true: `"declines":{"storage_reserve":2}`} {
 		var out strings.Builder
-		if err := show(&out, asJSON, report, report.String()); err != nil || !strings.Contains(out.String(), want) {
+		if err := show(&out, asJSON, report, report.describe("")); err != nil || !strings.Contains(out.String(), want) {
 			t.Errorf("got %s and %v, want %s", &out, err, want)
 		}
 	}

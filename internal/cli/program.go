@@ -22,22 +22,24 @@ import (
 
 // WalletCommands are for payers and shops. Only kestrel has them.
 type WalletCommands struct {
-	Pay       payCommand       `cmd:"" group:"Wallets and shops" help:"Pay, and see the payment become paid, locked and final."`
-	Request   requestCommand   `cmd:"" group:"Wallets and shops" help:"Make the payment request for an order."`
-	Paid      paidCommand      `cmd:"" group:"Wallets and shops" help:"Say whether a payment request is paid."`
-	Receipt   receiptCommand   `cmd:"" group:"Wallets and shops" help:"Wait for a purchase or a request to be paid, and get the proof."`
-	Balance   balanceCommand   `cmd:"" group:"Wallets and shops" help:"Show an account's balance."`
-	Payout    payoutCommand    `cmd:"" group:"Wallets and shops" help:"Pay each row of a CSV file, at most once."`
-	Watch     watchCommand     `cmd:"" group:"Wallets and shops" help:"Follow payments as they happen."`
-	History   historyCommand   `cmd:"" group:"Wallets and shops" help:"List an account's payments, by date or by reference."`
-	Totals    totalsCommand    `cmd:"" group:"Wallets and shops" help:"Add up an account's payments for each day."`
-	Capture   captureCommand   `cmd:"" group:"Wallets and shops" help:"Take all or part of a hold."`
-	Release   releaseCommand   `cmd:"" group:"Wallets and shops" help:"Give up a hold."`
-	Hold      holdCommand      `cmd:"" group:"Wallets and shops" help:"Show what has become of a hold."`
-	Refund    refundCommand    `cmd:"" group:"Wallets and shops" help:"Give back all or part of a payment."`
-	Refunds   refundsCommand   `cmd:"" group:"Wallets and shops" help:"List the refunds of a payment."`
-	Webhook   webhookCommand   `cmd:"" group:"Wallets and shops" help:"Manage an index's webhooks."`
-	Statement statementCommand `cmd:"" group:"Wallets and shops" help:"Write an account's final payments as CSV."`
+	Pay        payCommand        `cmd:"" group:"Wallets and shops" help:"Pay, and see the payment become paid, locked and final."`
+	Request    requestCommand    `cmd:"" group:"Wallets and shops" help:"Make the payment request for an order."`
+	Paid       paidCommand       `cmd:"" group:"Wallets and shops" help:"Say whether a payment request is paid."`
+	Receipt    receiptCommand    `cmd:"" group:"Wallets and shops" help:"Wait for a purchase or a request to be paid, and get the proof."`
+	Balance    balanceCommand    `cmd:"" group:"Wallets and shops" help:"Show an account's balance."`
+	Payout     payoutCommand     `cmd:"" group:"Wallets and shops" help:"Pay each row of a CSV file, at most once."`
+	Watch      watchCommand      `cmd:"" group:"Wallets and shops" help:"Follow payments as they happen."`
+	History    historyCommand    `cmd:"" group:"Wallets and shops" help:"List an account's payments, by date or by reference."`
+	Totals     totalsCommand     `cmd:"" group:"Wallets and shops" help:"Add up an account's or a group's payments for each day."`
+	Groups     groupsCommand     `cmd:"" group:"Wallets and shops" help:"List an index's groups of accounts."`
+	Settlement settlementCommand `cmd:"" group:"Wallets and shops" help:"Report a month's fees, and its net flows between groups and issuers."`
+	Capture    captureCommand    `cmd:"" group:"Wallets and shops" help:"Take all or part of a hold."`
+	Release    releaseCommand    `cmd:"" group:"Wallets and shops" help:"Give up a hold."`
+	Hold       holdCommand       `cmd:"" group:"Wallets and shops" help:"Show what has become of a hold."`
+	Refund     refundCommand     `cmd:"" group:"Wallets and shops" help:"Give back all or part of a payment."`
+	Refunds    refundsCommand    `cmd:"" group:"Wallets and shops" help:"List the refunds of a payment."`
+	Webhook    webhookCommand    `cmd:"" group:"Wallets and shops" help:"Manage an index's webhooks."`
+	Statement  statementCommand  `cmd:"" group:"Wallets and shops" help:"Write an account's or a group's statements, as CSV or camt.053."`
 }
 
 // OperatorCommands run and administer a network. Both programs have them.

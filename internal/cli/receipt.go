@@ -86,7 +86,7 @@ func (r *receiptCommand) Run(ctx context.Context, out io.Writer) error {
 		receipt := report.Receipt
 		for leg := range receipt.Legs() {
 			text += fmt.Sprintf("%s: %v%s from %v to %v for %q, %s\n",
-				levelWord(receipt.Level, &receipt.Purchase), leg.Amount, legWords[leg.Type], leg.From, leg.To, receipt.Reference, describePlace(receipt))
+				levelWord(receipt.Level, &receipt.Purchase), money(leg.Amount, c.Network().Currency), legWords[leg.Type], leg.From, leg.To, receipt.Reference, describePlace(receipt))
 		}
 		if report.FromIndex {
 			text += indexWord

@@ -60,7 +60,7 @@ func (r *refundCommand) Run(ctx context.Context, out io.Writer) error {
 		}
 		// The exit code speaks of the money, so a failure to print must not change it.
 		_ = show(out, r.JSON, receipt, fmt.Sprintf("Refunded %v to %v as %q, in block %d (%v)\nRefund %v\n",
-			receipt.Amount, receipt.Payee, receipt.Reference, receipt.Block, receipt.Level, receipt.ID))
+			money(receipt.Amount, c.Network().Currency), receipt.Payee, receipt.Reference, receipt.Block, receipt.Level, receipt.ID))
 		return nil
 	})
 }

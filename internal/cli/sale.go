@@ -47,12 +47,12 @@ func (f *saleFlags) contradict(saved *chain.Purchase) bool {
 }
 
 // describePurchase tells a payer what it is about to sign.
-func describePurchase(p *chain.Purchase) string {
+func describePurchase(p *chain.Purchase, currency string) string {
 	sale := p.Sale()
 	if p.IsHold() {
-		return fmt.Sprintf("Holding %v for %v until %s\n%s", p.Total(), p.Payee, sale.HoldUntil.Time().Format(time.RFC3339), describeParts(sale.Parts))
+		return fmt.Sprintf("Holding %v for %v until %s\n%s", money(p.Total(), currency), p.Payee, sale.HoldUntil.Time().Format(time.RFC3339), describeParts(sale.Parts))
 	}
-	return fmt.Sprintf("Paying %v to %v\n%s", p.Total(), p.Payee, describeParts(sale.Parts))
+	return fmt.Sprintf("Paying %v to %v\n%s", money(p.Total(), currency), p.Payee, describeParts(sale.Parts))
 }
 
 func describeParts(parts []chain.Part) string {

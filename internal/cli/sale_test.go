@@ -14,16 +14,16 @@ func TestASplitIsListedProvenAndRefundedByItsParts(t *testing.T) {
 		t.Fatal(err)
 	}
 	sale := s.sell("--amount 100 --reference lamp --split KEY.platform=10 --split " + processor + "=1").ID.String()
-	s.expect("receipt NODE "+sale, 0, `: 89.00 from .*: 10.00 from .*: 1.00 from `)
+	s.expect("receipt NODE "+sale, 0, `: 89.00 XTS from .*: 10.00 XTS from .*: 1.00 XTS from `)
 	s.expect("refund INDEX NODE --amount 10.01 --reference fee --key "+platform+" "+sale, exitUsage, `^$`)
-	s.expect("refund INDEX NODE --all --key "+platform+" "+sale, 0, ` 10.00 to `+s.Address(0).String())
+	s.expect("refund INDEX NODE --all --key "+platform+" "+sale, 0, ` 10.00 XTS to `+s.Address(0).String())
 	s.awaitFinal(decode[client.Receipt](t, s.expect("refund INDEX NODE --all --json --key TILL "+sale, 0, `"amount":"89000000"`)).Seq)
 	s.expect("refunds INDEX "+sale, 0, `^99.00 of 100.00 `)
 	for _, source := range []string{" INDEX", " NODE"} {
-		s.expect("statement "+platform+source, 0, `refunds\n[^\n]*,10.00,lamp,\n[^\n]*,-10.00,refund,`+sale+`\n$`)
-		s.expect("statement "+s.key+source, 0, `refunds\n[^\n]*,-89.00,lamp,\n[^\n]*,-10.00,lamp,\n[^\n]*,-1.00,lamp,\n`)
+		s.expect("statement "+platform+source, 0, `currency\n[^\n]*,10.00,lamp,,XTS\n[^\n]*,-10.00,refund,`+sale+`\n$`)
+		s.expect("statement "+s.key+source, 0, `currency\n[^\n]*,-89.00,lamp,,XTS\n[^\n]*,-10.00,lamp,,XTS\n[^\n]*,-1.00,lamp,,XTS\n`)
 	}
-	s.expect("history INDEX "+processor, 0, `ID\n[^\n]* 1.00 +final +"lamp"[^\n]*\nAs of`)
+	s.expect("history INDEX "+processor, 0, `ID\n[^\n]* 1.00 +final +"lamp"[^\n]*\nAmounts are in XTS. As of`)
 	for _, parts := range []string{"=100", "=0", "", "=1 --split " + processor + "=2", "=1 --split SHOP=1"} {
 		s.wallet.expect("pay --key KEY --to SHOP --amount 100 --split "+processor+parts, exitUsage, `^$`)
 	}
@@ -33,12 +33,12 @@ func TestHoldsAreCapturedAndReleased(t *testing.T) {
 	s := newShop(t)
 	fuel, room := s.sell("--amount 70 --hold 24h --reference pump-4"), s.sell("--amount 20 --hold 7d --split "+s.Address(2).String()+"=1")
 	capture, release := "capture --key TILL NODE INDEX ", "release --key TILL NODE INDEX "
-	s.expect("receipt NODE "+fuel.ID.String(), 0, `: 70.00 held from `)
+	s.expect("receipt NODE "+fuel.ID.String(), 0, `: 70.00 XTS held from `)
 	s.expect("refund --key TILL NODE INDEX --all "+fuel.ID.String(), exitUsage, `^$`)
 	s.expect("capture NODE INDEX --key "+s.key+" "+fuel.ID.String(), exitUsage, `^$`)
 	s.expect(capture+fuel.ID.String()+" --amount 70.01", exitUsage, `^$`)
 	s.expect(capture+fuel.ID.String()+" --amount 1 --keep-open", exitUsage, `^$`)
-	first := s.expect(capture+fuel.ID.String()+" --amount 62.10", 0, `^Captured 62.10 from .* as "pump-4"`)
+	first := s.expect(capture+fuel.ID.String()+" --amount 62.10", 0, `^Captured 62.10 XTS from .* as "pump-4"`)
 	if again := s.expect(capture+fuel.ID.String()+" --amount 62.10", 0, ""); again != first {
 		t.Errorf("the second run says %s", again)
 	}
@@ -50,9 +50,9 @@ func TestHoldsAreCapturedAndReleased(t *testing.T) {
 	s.expect(release+room.ID.String(), 0, `^Released `)
 	s.expect("hold INDEX "+room.ID.String(), 0, `^The hold is released: of 20.00, 5.00 was captured and 15.00 released`)
 	s.expect("history TILL INDEX --reference pump-4", 0, ` 62.10 +final capture .* 0.00 +final hold of 70.00, captured `)
-	s.expect("statement TILL INDEX", 0, `refunds\n[^\n]*,62.10,pump-4,\n[^\n]*,4.75,night-1,\n$`)
+	s.expect("statement TILL INDEX", 0, `currency\n[^\n]*,62.10,pump-4,,XTS\n[^\n]*,4.75,night-1,,XTS\n$`)
 	captured := first[len(first)-67:]
-	s.expect("refund --key TILL NODE INDEX --amount 2 --reference spill "+captured, 0, `^Refunded 2.00 to `+s.Address(0).String())
+	s.expect("refund --key TILL NODE INDEX --amount 2 --reference spill "+captured, 0, `^Refunded 2.00 XTS to `+s.Address(0).String())
 	s.expect(capture+captured, exitUsage, `^$`)
 	uri := decode[struct{ URI string }](t, s.expectOf(s.args("request --to SHOP --amount 1 --hold 1h --json"), 0, "")).URI
 	asked := decode[payReport](t, s.expect("pay NODE --json --key "+s.key+" "+uri, 0, "")).Receipt

@@ -115,14 +115,14 @@ func TestAShopsDay(t *testing.T) {
 	s.awaitFinal(last.Seq)
 
 	s.expect("refunds INDEX "+first.ID.String(), 0, `^10.00 of 10.00 has been refunded.*-3.00 +final refund +"cake".*-7.00 `)
-	s.expect("history TILL INDEX --reference order-2", 0, `ID\n[^\n]* 2.50 +final +"order-2" [^\n]*`+second.ID.String()+`\nAs of block`)
+	s.expect("history TILL INDEX --reference order-2", 0, `ID\n[^\n]* 2.50 +final +"order-2" [^\n]*`+second.ID.String()+`\nAmounts are in XTS. As of block`)
 	s.expect("history INDEX --reference order-2 "+s.key, 0, ` -2.50 +final +"order-2" `)
 	s.expect("history TILL INDEX --reference cake --direction out", 0, ` -3.00 +final refund +"cake" `)
 	s.expect("history TILL INDEX --reference order-3", exitFailure, `^No payments`)
-	s.expect("history TILL INDEX --direction out", 0, `ID\n[^\n]*-7.00[^\n]*\n[^\n]*-3.00[^\n]*\nAs of`)
+	s.expect("history TILL INDEX --direction out", 0, `ID\n[^\n]*-7.00[^\n]*\n[^\n]*-3.00[^\n]*\nAmounts are in XTS. As of`)
 	s.expect("history TILL INDEX --limit 5000", exitUsage, `^$`)
 	page := decode[api.PaymentPage](t, s.expect("history TILL INDEX --limit 3 --json", 0, ""))
-	s.expect("history TILL INDEX --page "+page.Next, 0, `ID\n[^\n]*"order-1"[^\n]*\nAs of`)
+	s.expect("history TILL INDEX --page "+page.Next, 0, `ID\n[^\n]*"order-1"[^\n]*\nAmounts are in XTS. As of`)
 
 	// In this zone it is about noon, so all of the above happened on one day.
 	hours := 12 - first.Time.Time().Hour()
@@ -133,11 +133,11 @@ func TestAShopsDay(t *testing.T) {
 	s.expect("totals TILL INDEX"+on(day), 0, day.Format(time.DateOnly)+` +2 +12.50 +2 +10.00 +10.00 +2.50 +no\n`)
 	// No node listens at this address, so the rows can only be the index's.
 	const statement = "statement TILL INDEX --timeout 2m --node http://127.0.0.1:1"
-	s.expect(statement+on(day), 0, fmt.Sprintf(`refunds\n[^\n]*,10.00,order-1,\n[^\n]*,2.50,order-2,\n[^\n]*,-3.00,cake,%[1]v\n[^\n]*,-7.00,refund,%[1]v\n$`, first.ID))
+	s.expect(statement+on(day), 0, fmt.Sprintf(`currency\n[^\n]*,10.00,order-1,,XTS\n[^\n]*,2.50,order-2,,XTS\n[^\n]*,-3.00,cake,%[1]v,XTS\n[^\n]*,-7.00,refund,%[1]v,XTS\n$`, first.ID))
 	s.expect(statement+on(day.AddDate(0, 0, -1)), 0, `^time,[^\n]*\n$`)
 	inKolkata := first.Time.Time().Add(5*time.Hour + 30*time.Minute).Format("2006-01-02T15:04:05.000")
 	for _, source := range []string{statement, "statement TILL NODE"} {
-		s.expect(source+" --tz Asia/Kolkata", 0, `refunds\n`+inKolkata+`\+05:30,`)
+		s.expect(source+" --tz Asia/Kolkata", 0, `currency\n`+inKolkata+`\+05:30,`)
 		s.expect(source+" --tz Nowhere", exitUsage, `^$`)
 	}
 	s.expect(statement+" --from 2027-02-30", exitUsage, `^$`)
@@ -179,7 +179,7 @@ func TestTheCommandSaysWhetherARequestIsPaid(t *testing.T) {
 	s.expect("paid INDEX "+uri, exitUndecided, `^$`)
 	sale := decode[payReport](t, s.expectOf(s.args("pay --key KEY --json "+uri), 0, "")).Receipt
 	s.awaitFinal(sale.Seq)
-	s.expect("paid INDEX "+uri, 0, `^Paid 2.50 for "order-1".*`+sale.ID.String())
+	s.expect("paid INDEX "+uri, 0, `^Paid 2.50 XTS for "order-1".*`+sale.ID.String())
 	if err := keyfile.Save(s.key+".other", s.AccountKeys[2]); err != nil {
 		t.Fatal(err)
 	}
@@ -213,7 +213,7 @@ func TestAStatementMarksOnlyTrueRefunds(t *testing.T) {
 		s.awaitFinal(receipt.Seq)
 	}
 	for _, source := range []string{"INDEX", "NODE"} {
-		s.expect("statement TILL "+source, 0, `,1.00,claim,\n[^\n]*,-1.00,claim,`+sale.ID.String())
+		s.expect("statement TILL "+source, 0, `,1.00,claim,,XTS\n[^\n]*,-1.00,claim,`+sale.ID.String())
 	}
 	s.expect("history TILL INDEX", 0, ` -1.00 +final refund +"claim".* 1.00 +final +"claim"`)
 }

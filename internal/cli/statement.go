@@ -18,58 +18,87 @@ import (
 )
 
 type statementCommand struct {
-	Account account `arg:"" help:"An address, or a key file."`
+	accountOrGroup
 	periodFlags
+	Format   string `default:"csv" enum:"csv,camt053" help:"csv, or camt053 for ISO 20022's camt.053.001.08."`
+	Balances bool   `help:"Add rows for the opening and closing balances, and the balance after each row. --group, --out and camt053 imply it."`
+	Out      string `placeholder:"DIR" help:"Write one file for each account into this folder, which must be empty or new."`
 	indexFlags
 	FromBlock *uint64       `placeholder:"N" help:"Read a node's blocks in place of an index, from this one on."`
 	ToBlock   uint64        `placeholder:"N" help:"The last of those blocks (default: the latest final one)."`
 	Timeout   time.Duration `default:"30s" help:"How long to wait for an index that is behind the chain, or for a node that has fallen silent."`
 	clientFlags
 
-	days period
+	days     period
+	currency string
 }
 
 func (*statementCommand) Help() string {
 	return `Each row is a final, paid purchase, the oldest first, with its time in the zone of --tz. Money that left the account is negative, so the amounts add up to the change in its balance. The command fails rather than leave anything out. A period that is not over yet is covered up to the index's latest final block.
 
-With --from, --to or --index, the rows come from an index. Otherwise, and with --from-block or --to-block, a node reads every block in the range, which is slow on a busy chain, and a refund is marked as one only if its original is in the range too.`
+With a period, --balances or --index, the rows come from an index. Otherwise, and with --from-block or --to-block, a node reads every block in the range, which is slow on a busy chain, and a refund is marked as one only if its original is in the range too.`
 }
 
 func (s *statementCommand) byBlocks() bool { return s.FromBlock != nil || s.ToBlock != 0 }
 
 func (s *statementCommand) Validate() error {
-	if s.byBlocks() && s.From+s.To != "" {
+	switch s.Balances = s.Balances || s.Format == camt053 || s.Group+s.Out != ""; {
+	case s.byBlocks() && s.From+s.To+s.Month != "":
 		return errors.New("give dates or blocks, not both")
+	case s.byBlocks() && s.Balances:
+		return errors.New("balances come from an index, so give dates and not blocks")
 	}
-	return nil
+	return s.check()
 }
 
-var statementColumns = []string{"time", "block", "id", "payer", "payee", "amount", "reference", "refunds"}
+var statementColumns = [...]string{"time", "block", "id", "payer", "payee", "amount", "reference", "refunds", "currency"}
+
+func statementTime(t api.Timestamp, zone *time.Location) string {
+	return t.Time().In(zone).Format("2006-01-02T15:04:05.000Z07:00")
+}
 
 func (s *statementCommand) Run(ctx context.Context, out io.Writer) (err error) {
 	if s.days, err = s.period(); err != nil {
 		return err
 	}
-	if s.byBlocks() || s.From+s.To+s.Index == "" {
+	if s.byBlocks() || s.From+s.To+s.Month+s.Index == "" && !s.Balances {
 		return s.fromNode(ctx, csv.NewWriter(out))
 	}
-	return explainIndex(s.fromIndex(ctx, csv.NewWriter(out)))
+	return explainIndex(s.fromIndex(ctx, out))
 }
 
-func (s *statementCommand) fromIndex(ctx context.Context, table *csv.Writer) error {
+func (s *statementCommand) fromIndex(ctx context.Context, out io.Writer) error {
 	days := s.days
 	index, err := s.openIndex(s.ChainID, &s.caFlags)
 	if err != nil {
 		return err
 	}
-	final, err := s.awaitCover(ctx, index, days)
-	if err != nil {
-		return err
+	status, err := awaitCover(ctx, index, days, s.Timeout)
+	if err == nil && s.Out != "" {
+		err = makeEmptyFolder(s.Out)
 	}
-	_ = table.Write(statementColumns) // Error reports it.
+	switch s.currency = status.Currency; {
+	case err != nil:
+		return err
+	case !s.Balances:
+		err = s.withoutBalances(ctx, index, status.AsOf.Final, csv.NewWriter(out))
+	case days.start.After(time.Now()) && days.start.After(status.AsOf.FinalTime.Time()):
+		return exitError{errors.New("the period has not begun, so it has no balances yet"), exitUsage}
+	default:
+		err = s.withBalances(ctx, index, status.AsOf.Final, out)
+	}
+	if err != nil {
+		return fmt.Errorf("the statement is incomplete: %w", err)
+	}
+	return nil
+}
+
+func (s *statementCommand) withoutBalances(ctx context.Context, index *client.Index, final uint64, table *csv.Writer) error {
+	days := s.days
+	_ = table.Write(statementColumns[:]) // Error reports it.
 	query := client.HistoryQuery{Query: client.Query{Level: chain.Final, NotBefore: final, Limit: 1000}, From: days.start, To: days.end, OldestFirst: true}
 	for more := true; more; {
-		page, err := s.awaitPage(ctx, index, query)
+		page, err := whileBehind(ctx, s.Timeout, func() (api.PaymentPage, error) { return index.History(ctx, s.address(), query) })
 		if err := cmp.Or(err, days.checkHeld(page.AsOf)); err != nil {
 			return err
 		}
@@ -84,19 +113,6 @@ func (s *statementCommand) fromIndex(ctx context.Context, table *csv.Writer) err
 	return table.Error()
 }
 
-// awaitPage asks again while the index is behind. Each answer may come from another one, or from a database that has been restored.
-func (s *statementCommand) awaitPage(ctx context.Context, index *client.Index, query client.HistoryQuery) (api.PaymentPage, error) {
-	for deadline := time.Now().Add(s.Timeout); ; {
-		page, err := index.History(ctx, chain.Address(s.Account), query)
-		if failure, ok := errors.AsType[*api.IndexError](err); !ok || failure.Reason != api.IndexBehind {
-			return page, err
-		}
-		if time.Now().After(deadline) || !wait.For(ctx, 200*time.Millisecond) {
-			return page, exitError{fmt.Errorf("the statement is incomplete: %w", err), exitStale}
-		}
-	}
-}
-
 // checkHeld refuses an index that began after the period did.
 func (p period) checkHeld(asOf api.IndexAsOf) error {
 	if asOf.Since != 0 && p.start.Before(asOf.Since.Time()) {
@@ -105,20 +121,20 @@ func (p period) checkHeld(asOf api.IndexAsOf) error {
 	return nil
 }
 
-// awaitCover returns the latest final seq once the index has all the payments of the period or, if that is not over, is current.
+// awaitCover returns its status once the index has all the payments of the period or, if that is not over, is current.
 // Even a current index is a second or two behind, which matters to a job that asks for yesterday at midnight.
-func (s *statementCommand) awaitCover(ctx context.Context, index *client.Index, days period) (final uint64, err error) {
+func awaitCover(ctx context.Context, index *client.Index, days period, patience time.Duration) (api.IndexStatus, error) {
 	open := days.end.IsZero() || time.Now().Before(days.end)
-	for deadline := time.Now().Add(s.Timeout); ; {
+	for deadline := time.Now().Add(patience); ; {
 		status, err := index.Status(ctx)
 		switch asOf := status.AsOf; {
 		case err != nil || days.checkHeld(asOf) != nil:
-			return 0, cmp.Or(err, days.checkHeld(asOf))
+			return status, cmp.Or(err, days.checkHeld(asOf))
 		case open && !asOf.Stale, !days.end.IsZero() && !asOf.FinalTime.Time().Before(days.end):
-			return asOf.Final, nil
+			return status, nil
 		case time.Now().After(deadline) || !wait.For(ctx, 200*time.Millisecond):
 			err := fmt.Errorf("the statement would be incomplete: the index is behind the chain, at %s", asOf.FinalTime.Time().Format(time.RFC3339))
-			return 0, exitError{err, exitStale}
+			return status, exitError{err, exitStale}
 		}
 	}
 }
@@ -133,8 +149,9 @@ func (s *statementCommand) fromNode(ctx context.Context, table *csv.Writer) erro
 	if err != nil {
 		return err
 	}
-	_ = table.Write(statementColumns) // Error reports it.
-	params := api.SubscribeParams{FromSeq: first, Accounts: []chain.Address{chain.Address(s.Account)}}
+	s.currency = c.Network().Currency
+	_ = table.Write(statementColumns[:]) // Error reports it.
+	params := api.SubscribeParams{FromSeq: first, Accounts: []chain.Address{s.address()}}
 	var unfinished [][]string // rows of the block being read
 	earlier := map[chain.ID]*chain.Receipt{}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -212,10 +229,10 @@ func (s *statementCommand) rowsOf(r *api.Receipt, isRefund bool) (rows [][]strin
 		postings, reference = r.Legs(), r.Act.Kind()+": "+reference
 	}
 	for p := range postings {
-		if amount, concerned := change(&p, chain.Address(s.Account)); concerned && p.Type != chain.Held {
+		if amount, concerned := change(&p, s.address()); concerned && p.Type != chain.Held {
 			rows = append(rows, []string{
-				r.Time.Time().In(s.days.zone).Format("2006-01-02T15:04:05.000Z07:00"), strconv.FormatUint(r.Block, 10), r.ID.String(),
-				p.From.String(), p.To.String(), amount, table.Defuse(reference), refunds,
+				statementTime(r.Time, s.days.zone), strconv.FormatUint(r.Block, 10), r.ID.String(),
+				p.From.String(), p.To.String(), amount, table.Defuse(reference), refunds, s.currency,
 			})
 		}
 	}

@@ -95,10 +95,10 @@ func TestPayingAndReconciling(t *testing.T) {
 	w.expect("pay --key KEY --to SHOP --amount 0.0000001", exitUsage, `^$`)
 	w.expect("pay --key KEY --to 0xABcdef0000000000000000000000000000000000 --amount 1", exitUsage, `^$`)
 
-	w.expect("balance SHOP --prove", 0, `^101.50 \(final and proven`)
+	w.expect("balance SHOP --prove", 0, `^101.50 XTS \(final and proven`)
 	w.expect("balance KEY --level paid --json", 0, `"balance":"98500000"`)
-	w.expect("statement SHOP", 0, `^time,block,id,payer,payee,amount,reference,refunds\n[^\n]*,1.50,'=1\+1,\n$`)
-	w.expect("statement ME", 0, `refunds\n[^\n]*,-1.50,[^\n]*\n$`)
+	w.expect("statement SHOP", 0, `^time,block,id,payer,payee,amount,reference,refunds,currency\n[^\n]*,1.50,'=1\+1,,XTS\n$`)
+	w.expect("statement ME", 0, `currency\n[^\n]*,-1.50,[^\n]*\n$`)
 	w.expect("statement ME --from-block 999999", exitUsage, `^$`)
 }
 
@@ -119,7 +119,7 @@ func TestPayingARequest(t *testing.T) {
 		w.expect("pay --key KEY "+uri, 0, `^Paying 1.50 `)
 	}
 	w.expect("balance SHOP", 0, `^103.00 `)
-	w.expect("receipt "+first, 0, `^final: 1.50 from .* for "café"`)
+	w.expect("receipt "+first, 0, `^final: 1.50 XTS from .* for "café"`)
 	w.expect("request --to SHOP --amount 2 --json", 0, `^\{"uri":"kestrel:0x.*"amount":"2000000".*\}\n$`)
 
 	unpaid := w.request("--amount 1 --lifetime 1s")
@@ -137,7 +137,7 @@ func TestReceiptTellsHowAPurchaseEnded(t *testing.T) {
 	w := newWallet(t)
 	paid, declined, unsent := w.Purchase(0, 1, 1_500_000), w.Purchase(2, 1, chaintest.Funds+1), w.Purchase(0, 1, 1)
 	w.Nodes[0].Finalize(paid, declined)
-	w.expect("receipt "+w.ID(paid).String(), 0, `^final: 1.50 from 0x\w+ to `+w.Address(1).String())
+	w.expect("receipt "+w.ID(paid).String(), 0, `^final: 1.50 XTS from 0x\w+ to `+w.Address(1).String())
 	w.expect("receipt --json "+w.ID(declined).String(), exitDeclined, `"outcome":"declined","reason":"insufficient_funds"`)
 	w.expect("receipt 0x"+strings.Repeat("1", 64), exitUsage, `^$`)
 	w.expect("receipt --timeout 3s "+w.ID(unsent).String(), exitUndecided, `^$`)

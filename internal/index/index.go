@@ -100,8 +100,9 @@ func Run(ctx context.Context, config Config) error {
 		Current: func() bool { return !fresh.Health().At(chain.Provisional).Stale }, Held: follow.holdsWebhooks,
 	})
 	follow.webhooks = webhooks
+	books := database.NewBooks(db)
 	handler := httpapi.New(httpapi.Config{
-		DB: db, Scope: scope, Described: config.Scope, Follower: follow, Webhooks: webhooks,
+		DB: db, Books: books, Scope: scope, Described: config.Scope, Follower: follow, Webhooks: webhooks,
 		Token: config.Token, Access: config.Access, Groups: config.Groups, Explorer: config.Explorer, Log: config.Log, Metrics: metrics,
 	})
 
@@ -121,6 +122,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		group.Go(func() error { tidy(ctx, config, db, fresh); return nil })
 		group.Go(func() error { checkpoint(ctx, config, db); return nil })
+		group.Go(func() error { keepBooks(ctx, config, books); return nil })
 		webhooks.Run(ctx)
 		return nil
 	})

@@ -52,11 +52,13 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 		f.inLatestProtocol()
 		file := filepath.Join(t.TempDir(), "access.toml")
 		writeAccess(t, file,
-			access.Entry{Name: "shop", Accounts: []chain.Address{f.Address(shop)}}, access.Entry{Name: "rival", Accounts: []chain.Address{f.Address(rival)}},
+			access.Entry{Name: "shop", Accounts: []chain.Address{f.Address(shop)}, Groups: []string{"shops"}}, access.Entry{Name: "rival", Accounts: []chain.Address{f.Address(rival)}},
 			access.Entry{Name: "for nodes"}, access.Entry{Name: "staff", AllAccounts: true})
 		f.node.Finalize(f.Purchase(customer, rival, 1))
-		s := f.start(func(c *index.Config) {
-			c.Access, c.Explorer = must(access.Open(file, nil)), fstest.MapFS{"index.html": {}}
+		books := &firm{fixture: f, folder: t.TempDir()}
+		books.setGroup("shops", shop)
+		s := f.start(books.withGroups, func(c *index.Config) {
+			c.Access, c.Explorer = must(access.Open(file, c.Groups)), fstest.MapFS{"index.html": {}}
 			c.Scope.Accounts = []chain.Address{f.Address(shop), f.Address(rival)}
 		}).catchUp()
 		newHook := func(account int, bearer string) string {
@@ -71,6 +73,9 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 		hold := must(f.Purchase(customer, shop, 5).WithSale(chain.Sale{HoldUntil: request.Expiry + 100}))
 		f.node.Finalize(hold)
 		s.catchUp()
+
+		month := sale.Time.Time().Format("2006-01")
+		patiently(t, func() (api.Settlement, error) { return s.client(token).Settlement(t.Context(), month, "") })
 
 		// Each call is about the shop. Its statuses are those for a stranger, for the rival and for the shop itself.
 		type trial struct {
@@ -91,30 +96,36 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 				{"GET /v1/accounts/" + account + "/payments?reference=a+secret+order", 401, 403, 200},
 				{"GET /v1/accounts/" + f.Address(rival).String() + "/payments", 401, 200, 403},
 			},
-			"GET /v1/accounts/{account}/totals":  {{"GET /v1/accounts/" + account + "/totals?from=2027-01-01&to=2027-01-02", 401, 403, 200}},
-			"GET /v1/accounts/{account}/balance": {{"GET /v1/accounts/" + account + "/balance", 401, 403, 200}},
-			"GET /v1/accounts/{account}/keys":    {{"GET /v1/accounts/" + account + "/keys", 401, 403, 200}},
-			"GET /v1/payments":                   {{"GET /v1/payments", 401, 403, 403}},
-			"GET /v1/blocks":                     {{"GET /v1/blocks", 401, 403, 403}},
-			"GET /v1/blocks/{number}":            {{"GET /v1/blocks/2", 401, 403, 403}},
-			"GET /v1/blocks/{number}/payments":   {{"GET /v1/blocks/2/payments", 401, 403, 403}},
-			"GET /metrics":                       {{"GET /metrics", 401, 403, 403}, {"HEAD /metrics", 401, 403, 403}},
-			"POST /v1/webhooks":                  {{`POST /v1/webhooks {"url": "http://127.0.0.1:1/new", "account": "` + account + `"}`, 401, 403, 201}},
-			"POST /v1/requests":                  {{`POST /v1/requests {"uri": "` + request.String() + `"}`, 401, 403, 200}},
-			"GET /v1/webhooks":                   {{"GET /v1/webhooks", 401, 200, 200}},
-			"DELETE /v1/webhooks/{id}":           {{"DELETE /v1/webhooks/" + spare[0], 401, 404, 200}, {"DELETE /v1/webhooks/" + spare[1], 401, 404, 200}},
-			"GET /v1/webhooks/{id}/messages":     {{"GET /v1/webhooks/" + hook + "/messages", 401, 404, 200}},
-			"POST /v1/webhooks/{id}/replay":      {{"POST /v1/webhooks/" + hook + `/replay {"from": 0}`, 401, 404, 200}},
-			"GET /livez":                         {{"GET /livez", 200, 200, 200}},
-			"GET /readyz":                        {{"GET /readyz", 200, 200, 200}},
-			"OPTIONS /v1/":                       {{"OPTIONS /v1/status", 204, 204, 204}},
-			"/v1/":                               {{"GET /v1/nothing", 400, 400, 400}},
-			"/":                                  {{"GET /", 200, 200, 200}},
+			"GET /v1/accounts/{account}/totals":    {{"GET /v1/accounts/" + account + "/totals?from=2027-01-01&to=2027-01-02", 401, 403, 200}},
+			"GET /v1/accounts/{account}/balance":   {{"GET /v1/accounts/" + account + "/balance", 401, 403, 200}},
+			"GET /v1/accounts/{account}/keys":      {{"GET /v1/accounts/" + account + "/keys", 401, 403, 200}},
+			"GET /v1/accounts/{account}/statement": {{"GET /v1/accounts/" + account + "/statement", 401, 403, 200}},
+			"GET /v1/accounts/{account}/entries":   {{"GET /v1/accounts/" + account + "/entries", 401, 403, 200}},
+			"GET /v1/groups":                       {{"GET /v1/groups", 401, 200, 200}},
+			"GET /v1/groups/{group}/totals":        {{"GET /v1/groups/shops/totals?from=2027-01-01&to=2027-01-02", 401, 403, 200}},
+			"GET /v1/groups/{group}/statements":    {{"GET /v1/groups/shops/statements", 401, 403, 200}},
+			"GET /v1/settlement":                   {{"GET /v1/settlement?month=" + month, 401, 403, 200}},
+			"GET /v1/payments":                     {{"GET /v1/payments", 401, 403, 403}},
+			"GET /v1/blocks":                       {{"GET /v1/blocks", 401, 403, 403}},
+			"GET /v1/blocks/{number}":              {{"GET /v1/blocks/2", 401, 403, 403}},
+			"GET /v1/blocks/{number}/payments":     {{"GET /v1/blocks/2/payments", 401, 403, 403}},
+			"GET /metrics":                         {{"GET /metrics", 401, 403, 403}, {"HEAD /metrics", 401, 403, 403}},
+			"POST /v1/webhooks":                    {{`POST /v1/webhooks {"url": "http://127.0.0.1:1/new", "account": "` + account + `"}`, 401, 403, 201}},
+			"POST /v1/requests":                    {{`POST /v1/requests {"uri": "` + request.String() + `"}`, 401, 403, 200}},
+			"GET /v1/webhooks":                     {{"GET /v1/webhooks", 401, 200, 200}},
+			"DELETE /v1/webhooks/{id}":             {{"DELETE /v1/webhooks/" + spare[0], 401, 404, 200}, {"DELETE /v1/webhooks/" + spare[1], 401, 404, 200}},
+			"GET /v1/webhooks/{id}/messages":       {{"GET /v1/webhooks/" + hook + "/messages", 401, 404, 200}},
+			"POST /v1/webhooks/{id}/replay":        {{"POST /v1/webhooks/" + hook + `/replay {"from": 0}`, 401, 404, 200}},
+			"GET /livez":                           {{"GET /livez", 200, 200, 200}},
+			"GET /readyz":                          {{"GET /readyz", 200, 200, 200}},
+			"OPTIONS /v1/":                         {{"OPTIONS /v1/status", 204, 204, 204}},
+			"/v1/":                                 {{"GET /v1/nothing", 400, 400, 400}},
+			"/":                                    {{"GET /", 200, 200, 200}},
 		}
 		if tried := slices.Sorted(maps.Keys(trials)); !slices.Equal(tried, httpapi.Patterns()) {
 			t.Fatalf("every route needs a trial: there are trials of\n%q, but the routes are\n%q", tried, httpapi.Patterns())
 		}
-		secrets := []string{account, sale.ID.String(), sale.Reference, "777123", hook, message}
+		secrets := []string{account, sale.ID.String(), sale.Reference, "777123", hook, message, "shops"}
 		for _, trial := range slices.Concat(slices.Collect(maps.Values(trials))...) {
 			// A token that names no accounts gets no more than the rival, and not even the rival's own.
 			noAccounts := trial.rival

@@ -114,6 +114,9 @@ func (w *Writer) Rewind(ctx context.Context, to chain.Position) error {
 			[]any{"UPDATE messages SET state = 'cancelled' WHERE seq > $1 AND seq <= $2 AND type <> $3", to.Seq, p.Locked, api.WebhookRevoked},
 			[]any{"DELETE FROM totals WHERE account_key >= $1", in.key(0)},
 			[]any{"UPDATE segments SET totalled = 0 WHERE number >= $1", in.number})
+		if err == nil {
+			err = reopenBooks(ctx, tx, PositionOf(to.Seq+1, 0))
+		}
 		if err != nil {
 			return err
 		}

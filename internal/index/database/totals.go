@@ -54,54 +54,74 @@ func addUp(ctx context.Context, from querier, s *statement, side Side, keys []in
 		if in.table != "payments" {
 			refund = "0" // A refund has no details.
 		} else if side == Payer {
-			amount = "COALESCE(spent, amount)"
+			amount = "CASE WHEN act IS NULL THEN COALESCE(spent, amount) ELSE NULLIF(amount, 0) END" // A freeze is no payment.
 		}
 		rows = append(rows, "SELECT "+in.key+" AS account_key, "+in.account+" AS account, time_ms, "+refund+" AS refund, "+amount+" AS amount FROM "+in.table+
-			" WHERE "+in.only+" AND outcome = 'paid' AND amount IS NOT NULL AND "+oneOf(s, in.key, keys)+
+			" WHERE "+in.only+" AND outcome = 'paid' AND "+amount+" IS NOT NULL AND "+oneOf(s, in.key, keys)+
 			" AND position >= "+s.arg(int64(within.From))+" AND position < "+s.arg(int64(within.To)))
 	}
 	text := "SELECT account_key, account, time_ms / 900000, refund, " + tallyColumns + " FROM (" + strings.Join(rows, " UNION ALL ") + ") moved GROUP BY 1, 2, 3, 4"
 	return collect(ctx, from, fieldsOfSubtotal, text, s.args...)
 }
 
+// A calendar adds up quarters of an hour for days, each of which runs from one of the midnights to the next.
+type calendar struct {
+	midnights []time.Time
+	totals    []api.DayTotals
+}
+
+func (v *View) newCalendar(midnights []time.Time) calendar {
+	c := calendar{midnights, make([]api.DayTotals, len(midnights)-1)}
+	for i := range c.totals {
+		c.totals[i].Date, c.totals[i].Complete = midnights[i].Format(time.DateOnly), v.Since <= c.at(i) && c.at(i+1) <= v.FinalTime
+	}
+	return c
+}
+
+func (c calendar) at(i int) api.Timestamp { return api.Timestamp(c.midnights[i].UnixMilli()) }
+
+func (c calendar) add(quarter int64, side Side, isRefund bool, t tally) {
+	i := sort.Search(len(c.midnights), func(i int) bool { return int64(c.at(i)) > quarter*quarterMS }) - 1
+	if i < 0 || i == len(c.totals) {
+		return
+	}
+	all, refunds := &c.totals[i].In, &c.totals[i].RefundsIn
+	if side == Payer {
+		all, refunds = &c.totals[i].Out, &c.totals[i].RefundsOut
+	}
+	if t.addTo(all); isRefund {
+		t.addTo(refunds)
+	}
+}
+
 // DailyTotals adds up an account's final payments. Each day runs from one of the midnights to the next.
 func (v *View) DailyTotals(ctx context.Context, account chain.Address, midnights []time.Time) ([]api.DayTotals, error) {
-	days := make([]api.DayTotals, len(midnights)-1)
-	at := func(i int) api.Timestamp { return api.Timestamp(midnights[i].UnixMilli()) }
-	for i := range days {
-		days[i].Date, days[i].Complete = midnights[i].Format(time.DateOnly), v.Since <= at(i) && at(i+1) <= v.FinalTime
-	}
-	span, err := v.Between(ctx, at(0), at(len(days)))
+	days := v.newCalendar(midnights)
+	span, err := v.Between(ctx, days.at(0), days.at(len(days.totals)))
 	if err != nil {
 		return nil, err
 	}
+	span = span.Within(v.AtLevel(chain.Final))
+	keys := v.segments.keys(hashOf(&account, ""), span)
 	for _, side := range []Side{Payee, Payer} {
-		subtotals, err := v.subtotals(ctx, account, side, span.Within(v.AtLevel(chain.Final)))
+		subtotals, err := v.subtotals(ctx, side, keys, keys, span)
 		if err != nil {
 			return nil, err
 		}
 		for _, s := range subtotals {
-			i := sort.Search(len(midnights), func(i int) bool { return int64(at(i)) > s.quarter*quarterMS }) - 1
-			if s.account != account || i < 0 || i == len(days) {
-				continue
-			}
-			all, refunds := &days[i].In, &days[i].RefundsIn
-			if side == Payer {
-				all, refunds = &days[i].Out, &days[i].RefundsOut
-			}
-			if s.addTo(all); s.refund == 1 {
-				s.addTo(refunds)
+			if s.account == account {
+				days.add(s.quarter, side, s.refund == 1, s.tally)
 			}
 		}
 	}
-	return days, nil
+	return days.totals, nil
 }
 
-// subtotals covers at least the span. It may also return some of other times, and of accounts whose key is the same.
-func (v *View) subtotals(ctx context.Context, account chain.Address, side Side, span Span) ([]subtotal, error) {
-	keys, s := v.segments.keys(hashOf(&account, ""), span), &statement{dialect: v.dialect}
+// subtotals covers some keys in a span. For those among mayBeSaved it may cover their whole segments. Other accounts may have the same keys.
+func (v *View) subtotals(ctx context.Context, side Side, keys, mayBeSaved []int64, span Span) ([]subtotal, error) {
+	s := &statement{dialect: v.dialect}
 	text := "SELECT account_key, account, quarter, refund, payments, amount_high, amount_low FROM totals WHERE " +
-		oneOf(s, "account_key", keys) + " AND side = " + s.arg(string(side))
+		oneOf(s, "account_key", mayBeSaved) + " AND side = " + s.arg(string(side))
 	saved, err := collect(ctx, v.tx, fieldsOfSubtotal, text, s.args...)
 	if err != nil {
 		return nil, err
@@ -110,7 +130,7 @@ func (v *View) subtotals(ctx context.Context, account chain.Address, side Side, 
 	for _, s := range saved {
 		covered[s.key] = true
 	}
-	keys = slices.DeleteFunc(keys, func(key int64) bool { return covered[key] })
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key int64) bool { return covered[key] })
 	rest, err := addUp(ctx, v.tx, &statement{dialect: v.dialect}, side, keys, span)
 	return append(saved, rest...), err
 }

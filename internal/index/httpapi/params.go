@@ -181,6 +181,19 @@ func (p *params) date(name string) time.Time {
 	return date
 }
 
+// midnights reads a period of whole days, and returns the start of each and the end of the last.
+func (p *params) midnights() (midnights []time.Time) {
+	first, last, zone := p.date("from"), p.date("to"), p.zone()
+	if last.Before(first) || !last.Before(first.AddDate(0, 0, mostDays)) {
+		p.refuse("to", "the period must have from 1 to %d days", mostDays)
+		return nil
+	}
+	for date := first; !date.After(last.AddDate(0, 0, 1)); date = date.AddDate(0, 0, 1) {
+		midnights = append(midnights, startOfDay(date, zone))
+	}
+	return midnights
+}
+
 // startOfDay returns the first instant of a date in a zone. That is not midnight where the clocks skip it.
 func startOfDay(date time.Time, zone *time.Location) time.Time {
 	start := time.Date(date.Year(), date.Month(), date.Day(), 0, 0, 0, 0, zone)

@@ -52,36 +52,45 @@ const (
 )
 
 func (q *queries) answer(plan planner) handler {
-	return func(r *http.Request) (answer any, err error) {
-		ctx, p, level := r.Context(), newParams(r), chain.Locked
-		p.decode("level", &level)
-		chainID, notBefore, run := p.chainID(), uint64(p.number("not_before", 0, 0, mostNumber)), plan(p)
-		if err := p.finish(); err != nil {
-			return nil, err
-		}
-		before := q.await(ctx, level, notBefore)
-		if !before.Ready {
-			return nil, failure(api.IndexUnavailable, "the index has not opened its database yet. %s", grantOf(ctx).problem(before))
-		}
-		err = q.view(ctx, func(ctx context.Context, v *database.View) error {
-			if err := checkChain(v, chainID); err != nil {
-				return err
-			}
-			health := healthOf(v, before, q.Follower.Health().At(level))
-			health.Problem = grantOf(ctx).problem(health)
-			s := newSnapshot(v, health, level)
-			if reached := v.Reached(s.level) - v.Origin().Seq; reached < notBefore {
-				return failure(api.IndexBehind, "the index has %v partial blocks only up to seq %d", s.level, reached)
-			}
-			if answer, err = run(ctx, s); errors.Is(err, database.ErrNotFound) {
-				missing := failure(api.IndexNotFound, "the index holds no such thing at the level %v", s.level)
-				missing.body.AsOf = &s.asOf
-				return missing
-			}
-			return err
-		})
-		return answer, cmp.Or(q.checkConflict(r), err, checkReadable(r, answer))
+	return func(r *http.Request) (any, error) {
+		p := newParams(r)
+		return q.run(p, func(context.Context) error { return nil }, plan(p))
 	}
+}
+
+// run reads the parameters that all queries have. If all are right, it prepares the query without the database, and then runs it.
+func (q *queries) run(p *params, prepare func(context.Context) error, run query) (answer any, err error) {
+	r, ctx, level := p.request, p.request.Context(), chain.Locked
+	p.decode("level", &level)
+	chainID, notBefore := p.chainID(), uint64(p.number("not_before", 0, 0, mostNumber))
+	if err := p.finish(); err != nil {
+		return nil, err
+	}
+	if err := prepare(ctx); err != nil {
+		return nil, err
+	}
+	before := q.await(ctx, level, notBefore)
+	if !before.Ready {
+		return nil, failure(api.IndexUnavailable, "the index has not opened its database yet. %s", grantOf(ctx).problem(before))
+	}
+	err = q.view(ctx, func(ctx context.Context, v *database.View) error {
+		if err := checkChain(v, chainID); err != nil {
+			return err
+		}
+		health := healthOf(v, before, q.Follower.Health().At(level))
+		health.Problem = grantOf(ctx).problem(health)
+		s := newSnapshot(v, health, level)
+		if reached := v.Reached(s.level) - v.Origin().Seq; reached < notBefore {
+			return failure(api.IndexBehind, "the index has %v partial blocks only up to seq %d", s.level, reached)
+		}
+		if answer, err = run(ctx, s); errors.Is(err, database.ErrNotFound) {
+			missing := failure(api.IndexNotFound, "the index holds no such thing at the level %v", s.level)
+			missing.body.AsOf = &s.asOf
+			return missing
+		}
+		return err
+	})
+	return answer, cmp.Or(q.checkConflict(r), err, checkReadable(r, answer))
 }
 
 // healthOf returns the worse of the healths from before and after a snapshot was taken. The first may be old, since
@@ -140,15 +149,25 @@ func narrowed(selection database.Selection, span database.Span) database.Selecti
 	return selection
 }
 
-// page asks list for one payment more than the selection's limit, to learn whether another page follows.
-func (s *snapshot) page(ctx context.Context, selection database.Selection, list func(database.Selection) ([]api.IndexedPayment, error)) (api.PaymentPage, error) {
+type lister func(database.Selection) ([]api.IndexedPayment, error)
+
+func (s *snapshot) page(ctx context.Context, selection database.Selection, list lister) (api.PaymentPage, error) {
+	page, err := s.barePage(selection, list)
+	if err != nil {
+		return page, err
+	}
+	return page, s.present(ctx, page.Payments)
+}
+
+// barePage asks list for one payment more than the selection's limit, to learn whether another page follows.
+func (s *snapshot) barePage(selection database.Selection, list lister) (api.PaymentPage, error) {
 	limit := selection.Limit
 	selection.Span, selection.Limit = selection.Within(s.visible), limit+1
 	found, err := list(selection)
 	if err != nil {
 		return api.PaymentPage{}, err
 	}
-	page := api.PaymentPage{Payments: found, AsOf: s.asOf}
+	page := api.PaymentPage{Currency: s.health.Currency, Payments: found, AsOf: s.asOf}
 	if len(found) > limit {
 		boundary := database.PositionOf(found[limit-1].Seq, found[limit-1].Index)
 		if selection.OldestFirst {
@@ -156,7 +175,7 @@ func (s *snapshot) page(ctx context.Context, selection database.Selection, list 
 		}
 		page.Payments, page.Next = found[:limit], strconv.FormatInt(int64(boundary), 10)
 	}
-	return page, s.present(ctx, page.Payments)
+	return page, nil
 }
 
 // present prepares payments for an answer.
@@ -293,31 +312,42 @@ func (q *queries) askNode(r *http.Request, what string, calls int, question node
 	if err := q.checkChainID(ctx, chainID); err != nil {
 		return nil, err
 	}
+	var answer any
+	var asOf api.AsOf
+	err := q.callNode(ctx, what, calls, func(ctx context.Context) (err error) {
+		answer, asOf, err = question(ctx, account, level)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	health := q.await(ctx, chain.Provisional, asOf.Seq)
+	err = q.view(ctx, func(ctx context.Context, v *database.View) error { return checkHolds(ctx, v, asOf.Position, health) })
+	return answer, cmp.Or(q.checkConflict(r), err)
+}
+
+// callNode asks a question that counts as so many calls.
+func (q *queries) callNode(ctx context.Context, what string, calls int, ask func(context.Context) error) error {
 	for range calls {
 		if err := q.awaitBalance(ctx); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	asking, cancel := context.WithTimeout(ctx, notBeforePatience)
 	defer cancel()
-	answer, asOf, err := question(asking, account, level)
-	if err != nil {
-		return nil, failure(api.IndexBehind, "no current node told the index the %s. %s", what, grantOf(ctx).problem(q.Follower.Health()))
+	if ask(asking) != nil {
+		return failure(api.IndexBehind, "no current node told the index the %s. %s", what, grantOf(ctx).problem(q.Follower.Health()))
 	}
-	err = q.checkHolds(ctx, asOf.Position)
-	return answer, cmp.Or(q.checkConflict(r), err)
+	return nil
 }
 
 // checkHolds refuses a node's answer unless it is about the index's own chain. A node on a fork also calls itself current.
-func (q *queries) checkHolds(ctx context.Context, partial chain.Position) error {
-	health := q.await(ctx, chain.Provisional, partial.Seq)
-	return q.view(ctx, func(ctx context.Context, v *database.View) error {
-		holds, err := v.Holds(ctx, partial)
-		if err == nil && !holds {
-			return failure(api.IndexBehind, "a node answered as of a partial block that the index does not hold. %s", grantOf(ctx).problem(health))
-		}
-		return err
-	})
+func checkHolds(ctx context.Context, v *database.View, partial chain.Position, health Health) error {
+	holds, err := v.Holds(ctx, partial)
+	if err == nil && !holds {
+		return failure(api.IndexBehind, "a node answered as of a partial block that the index does not hold. %s", grantOf(ctx).problem(health))
+	}
+	return err
 }
 
 func (q *queries) payments(p *params) query {
@@ -365,7 +395,7 @@ func (q *queries) request(p *params) query {
 		err = s.present(ctx, found)
 		payment, extra := &found[0], found[1:]
 		return api.RequestStatus{
-			State: api.RequestPaid, Payment: payment, Refunded: cmp.Or(payment.Refunded, new(api.Sum)),
+			State: api.RequestPaid, Currency: s.health.Currency, Payment: payment, Refunded: cmp.Or(payment.Refunded, new(api.Sum)),
 			Extra: extra[:min(len(extra), api.MostExtraPayments)], MoreExtra: len(extra) > api.MostExtraPayments, AsOf: s.asOf,
 		}, err
 	}
@@ -436,20 +466,13 @@ func (q *queries) history(p *params) query {
 func (q *queries) totals(p *params) query {
 	var account chain.Address
 	p.decode("account", &account)
-	first, last, zone := p.date("from"), p.date("to"), p.zone()
-	if last.Before(first) || !last.Before(first.AddDate(0, 0, mostDays)) {
-		p.refuse("to", "the period must have from 1 to %d days", mostDays)
-	}
+	midnights := p.midnights()
 	return func(ctx context.Context, s *snapshot) (any, error) {
 		if err := q.checkAccount(ctx, account); err != nil {
 			return nil, err
 		}
-		var midnights []time.Time
-		for date := first; !date.After(last.AddDate(0, 0, 1)); date = date.AddDate(0, 0, 1) {
-			midnights = append(midnights, startOfDay(date, zone))
-		}
 		days, err := s.DailyTotals(ctx, account, midnights)
-		return api.DailyTotals{Days: days, AsOf: s.asOf}, err
+		return api.DailyTotals{Currency: s.health.Currency, Days: days, AsOf: s.asOf}, err
 	}
 }
 

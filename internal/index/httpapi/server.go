@@ -62,6 +62,8 @@ type Follower interface {
 	AwaitRation(context.Context) error
 	// Balance asks a current node, because the database has no balances.
 	Balance(context.Context, chain.Address, chain.Level) (api.Balance, error)
+	// Balances does the same for some accounts, or at least for the first of them.
+	Balances(context.Context, []chain.Address) (api.Balances, error)
 	// Keys does the same, in up to two calls.
 	Keys(context.Context, chain.Address, chain.Level) (api.Keys, error)
 }
@@ -69,6 +71,7 @@ type Follower interface {
 // Config is what the handler needs.
 type Config struct {
 	DB        *database.DB
+	Books     *database.Books
 	Scope     database.Scope
 	Described api.IndexScope
 	Follower  Follower
@@ -160,6 +163,13 @@ func routes(config Config) map[string]route {
 		"GET /v1/accounts/{account}/totals":   {ask(q.totals), public | tenants},
 		"GET /v1/accounts/{account}/balance":  {plain(q.balance), public | tenants},
 		"GET /v1/accounts/{account}/keys":     {plain(q.keys), public | tenants},
+
+		"GET /v1/accounts/{account}/statement": {plain(q.statement), public | tenants},
+		"GET /v1/accounts/{account}/entries":   {ask(q.entries), public | tenants},
+		"GET /v1/groups":                       {ask(q.groups), public | tenants},
+		"GET /v1/groups/{group}/totals":        {ask(q.groupTotals), public | tenants},
+		"GET /v1/groups/{group}/statements":    {plain(q.groupStatements), public | tenants},
+		"GET /v1/settlement":                   {ask(q.settlement), public | tenants},
 
 		"GET /v1/payments":                 {ask(q.payments), public},
 		"GET /v1/blocks":                   {ask(q.blocks), public},

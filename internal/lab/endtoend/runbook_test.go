@@ -102,8 +102,8 @@ func TestRunbook(t *testing.T) {
 	resumeAfterPowerCut(t, book, validators, reader)
 
 	balance := reader.run(fmt.Sprintf("%skestrel balance %v --prove --node $SELF,$VALIDATORS", book.steps[variables], shop))
-	if t.Logf("%d payments", paid); !strings.HasPrefix(balance, paid.String()+" ") {
-		t.Errorf("the shop has %s, after %d payments of a millionth", balance, paid)
+	if t.Logf("%v paid", paid); !strings.HasPrefix(balance, paid.String()+" ") {
+		t.Errorf("the shop has %s, after payments of %v", balance, paid)
 	}
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}}
 	index := startRunbookIndex(t, book, reader, shop)
@@ -188,7 +188,7 @@ func keepPaying(t *testing.T, hosts []*host, trust *tls.Config, payer chain.Priv
 		}
 		wallet := must(client.Connect(t.Context(), client.Config{URLs: urls, TLS: trust}))
 		t.Cleanup(wallet.Close)
-		order := client.Order{Payer: payer.Public().Address(), Payee: shop, Amount: 1}
+		order := client.Order{Payer: payer.Public().Address(), Payee: shop, Amount: chain.Unit / 100}
 		for range tillsPerHost {
 			tills.Go(func() {
 				for going.Err() == nil {
@@ -207,7 +207,7 @@ func keepPaying(t *testing.T, hosts []*host, trust *tls.Config, payer chain.Priv
 	return func() chain.Amount {
 		stop()
 		tills.Wait()
-		return chain.Amount(paid.Load())
+		return chain.Amount(paid.Load()) * chain.Unit / 100
 	}
 }
 

@@ -29,6 +29,7 @@ var methods = []method{
 	{api.MethodPayment, "Tells what became of a purchase.", api.PaymentParams{}, api.Payment{}},
 	{api.MethodRequest, "Tells whether anybody has paid a shop's request, and can wait for that.", api.RequestParams{}, api.Payment{}},
 	{api.MethodBalance, "Returns an account's balance at a level.", api.BalanceParams{}, api.Balance{}},
+	{api.MethodBalances, "Returns what several accounts own, with their held money, as of one final block.", api.BalancesParams{}, api.Balances{}},
 	{api.MethodRecords, "Returns records of the ledger, such as holds and keys, at a level.", api.RecordsParams{}, api.Records{}},
 	{api.MethodBlock, "Returns a block, or as much of it as has been streamed.", api.BlockParams{}, api.Block{}},
 	{api.MethodEvidence, "Returns the pairs of conflicting things that validators have signed, and any conflicting certificates.", none{}, api.EvidenceList{}},
@@ -46,7 +47,7 @@ var methods = []method{
 // parameters describes each parameter by its name, which means the same in every method.
 var parameters = map[string]string{
 	"account":        "The account's address.",
-	"accounts":       "Keep the receipts that any of these pays or is paid by. An empty list keeps none.",
+	"accounts":       "Whose balances are wanted, or whose receipts: those that any of them pays or is paid by. An empty list keeps none.",
 	"act":            "The restart's encoded act, with its approvals.",
 	"appointments":   "The encoded acts that appointed its operators, if the node has not seen them.",
 	"signature":      "The submitter's withdrawal, as docs/protocol.md defines it.",

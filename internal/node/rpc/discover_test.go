@@ -181,6 +181,7 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 		answered(api.MethodPayment, api.PaymentParams{ID: d.ID(paid), Wait: chain.Final, Proof: true})
 		answered(api.MethodRequest, api.RequestParams{Request: d.newRequest(1, 0), Proof: true})
 		answered(api.MethodRecords, api.RecordsParams{Keys: []chain.RecordKey{chain.StandingTable.Key(paid.Payer[:])}})
+		answered(api.MethodBalances, api.BalancesParams{Accounts: []chain.Address{paid.Payer}})
 		answered(api.MethodBlock, api.BlockParams{Receipts: true})
 		for _, method := range []string{api.MethodNetwork, api.MethodStatus, api.MethodEvidence, api.MethodGovernance} {
 			answered(method, struct{}{})

@@ -60,6 +60,7 @@ func questionsAbout(f *fixture, paid, revoked chain.Purchase, transfer *chain.Pa
 		{api.MethodPayment, api.PaymentParams{ID: id, NotBefore: at.Seq}},
 		{api.MethodPayment, api.PaymentParams{ID: id, Wait: chain.Final, WhileStale: true, Proof: true}},
 		{api.MethodBalance, api.BalanceParams{Account: paid.Payee}},
+		{api.MethodBalances, api.BalancesParams{Accounts: []chain.Address{paid.Payee}}},
 		{api.MethodRecords, api.RecordsParams{Keys: []chain.RecordKey{chain.StandingTable.Key(paid.Payee[:])}}},
 		{api.MethodBalance, api.BalanceParams{Account: paid.Payee, NotBefore: at.Seq}},
 		{api.MethodBalance, api.BalanceParams{Account: paid.Payee, Proof: true}},

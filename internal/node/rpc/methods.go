@@ -44,6 +44,7 @@ var methods = map[string]method{
 	api.MethodRequest:     {serve: named((*call).paymentRequest), cost: 5, afterEnd: true},
 	api.MethodRecords:     {serve: named((*call).records)},
 	api.MethodBalance:     {serve: named((*call).balance)},
+	api.MethodBalances:    {serve: named((*call).balances)},
 	api.MethodBlock:       {serve: named((*call).block), cost: 20, forensic: true},
 	api.MethodEvidence:    {serve: named((*call).evidence), cost: 20, forensic: true},
 	api.MethodGovernance:  {serve: named((*call).governance), cost: 20, forensic: true},

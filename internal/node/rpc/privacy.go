@@ -33,6 +33,7 @@ var disclosures = byMethod([]disclosureRow{
 	{toAnyone, []string{"eth_getTransactionCount", "eth_estimateGas", "eth_getBlockByNumber", "eth_getBlockByHash"}},
 
 	{asking((*call).mayReadBalance), []string{api.MethodBalance}},
+	{asking((*call).mayReadBalances), []string{api.MethodBalances}},
 	{asking((*call).mayReadRecords), []string{api.MethodRecords}},
 	{asking((*call).mayReadBlock), []string{api.MethodBlock}},
 	{asking((*call).mayReadAct), []string{api.MethodAct}},

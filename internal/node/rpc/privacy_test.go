@@ -117,6 +117,7 @@ func TestNobodyReadsAnothersAccount(t *testing.T) {
 		record := func(table chain.Table) string { return fmt.Sprintf(`{"keys":["%v"]}`, table.Key(theirs[:])) }
 		for _, question := range [][2]string{
 			{api.MethodBalance, `{"account":"THEIRS"}`},
+			{api.MethodBalances, `{"accounts":["OWN","THEIRS"]}`},
 			{api.MethodBalance, `{"account":"0x1111111111111111111111111111111111111111"}`},
 			{api.MethodBalance, `{"account":"OWN","proof":true}`},
 			{api.MethodRecords, record(chain.StandingTable)},

@@ -33,3 +33,35 @@ ALTER TABLE payments ADD COLUMN spent BIGINT;
 
 -- It has no key, and without this could not be updated once it is published for logical replication.
 -- PostgreSQL only: ALTER TABLE progress REPLICA IDENTITY FULL;
+
+DROP TABLE IF EXISTS books;
+-- One row, which says how far the payments have been added up in flows, and for which groups.
+CREATE TABLE books (
+    version       BIGINT PRIMARY KEY,
+    counted_to    BIGINT NOT NULL DEFAULT 0,
+    recount_from  BIGINT NOT NULL DEFAULT 0,
+    recount_to    BIGINT NOT NULL DEFAULT 0,
+    roster        TEXT   NOT NULL DEFAULT '',
+    former_roster TEXT   NOT NULL DEFAULT ''
+);
+INSERT INTO books (version) VALUES (0);
+
+DROP TABLE IF EXISTS members;
+CREATE TABLE members (
+    account BYTES PRIMARY KEY,
+    label   TEXT  NOT NULL,
+    former  TEXT
+);
+
+DROP TABLE IF EXISTS flows;
+CREATE TABLE flows (
+    quarter     BIGINT NOT NULL,
+    source      TEXT   NOT NULL,
+    target      TEXT   NOT NULL,
+    kind        TEXT   NOT NULL,
+    postings    BIGINT NOT NULL,
+    amount_high BIGINT NOT NULL,
+    amount_low  BIGINT NOT NULL,
+    PRIMARY KEY (quarter, source, target, kind)
+);
+CREATE INDEX flows_of_issuers ON flows (kind, source, target) WHERE kind IN ('issue', 'redemption');
