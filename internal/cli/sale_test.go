@@ -20,7 +20,7 @@ func TestASplitIsListedProvenAndRefundedByItsParts(t *testing.T) {
 	s.awaitFinal(decode[client.Receipt](t, s.expect("refund INDEX NODE --all --json --key TILL "+sale, 0, `"amount":"89000000"`)).Seq)
 	s.expect("refunds INDEX "+sale, 0, `^99.00 of 100.00 `)
 	for _, source := range []string{" INDEX", " NODE"} {
-		s.expect("statement "+platform+source, 0, `currency\n[^\n]*,10.00,lamp,,XTS\n[^\n]*,-10.00,refund,`+sale+`\n$`)
+		s.expect("statement "+platform+source, 0, `currency\n[^\n]*,10.00,lamp,,XTS\n[^\n]*,-10.00,refund,`+sale+`,XTS\n$`)
 		s.expect("statement "+s.key+source, 0, `currency\n[^\n]*,-89.00,lamp,,XTS\n[^\n]*,-10.00,lamp,,XTS\n[^\n]*,-1.00,lamp,,XTS\n`)
 	}
 	s.expect("history INDEX "+processor, 0, `ID\n[^\n]* 1.00 +final +"lamp"[^\n]*\nAmounts are in XTS. As of`)
