@@ -65,21 +65,28 @@ func ParseLogin(text string) (Login, error) {
 }
 
 // CheckReader returns why a key may not read an account in a second, or zero.
-//
-// A key that can pay only listed payees may not: it is often a payee's own, as in a mandate. While the account is stopped, only its owner keys may.
 func CheckReader(state View, account, key Address, now Expiry) Denial {
 	r := Receipt{Purchase: Purchase{Payer: account}}
 	if key != account {
 		r.Signer = key
 	}
-	switch granted, found, stopped := (keys{state, now}).signer(&r); {
-	case !found:
+	granted, found, stopped := keys{state, now}.signer(&r)
+	if !found {
 		return KeyUnknown
-	case granted.HasExpired(now):
+	}
+	return granted.CheckReader(stopped, now)
+}
+
+// CheckReader is [CheckReader] for a key that the account has.
+//
+// One that can pay only listed payees may not read: it is often a payee's own, as in a mandate. While the account is stopped, only its owner keys may.
+func (g *Grant) CheckReader(stopped bool, now Expiry) Denial {
+	switch {
+	case g.HasExpired(now):
 		return KeyExpired
-	case stopped && !granted.IsOwner():
+	case stopped && !g.IsOwner():
 		return AccountStopped
-	case len(granted.Payees) > 0:
+	case len(g.Payees) > 0:
 		return KeyLacksRight
 	}
 	return 0

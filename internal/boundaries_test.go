@@ -39,7 +39,7 @@ var layers = map[string][]string{
 	"internal/admin":       {"chain", "api", "client"},
 	"internal/node":        {"chain", "api", "internal/state", "internal/protocol", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "internal/transport", "client"},
 	"internal/index":       {"chain", "api", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "internal/retry", "client"},
-	"internal/lab":         {"chain", "api", "internal/textfile", "internal/state", "internal/protocol", "internal/wait", "internal/transport", "internal/retry", "internal/clienttrace", "client", "internal/node", "internal/index", "web", "maps", "scenarios"},
+	"internal/lab":         {"chain", "api", "internal/textfile", "internal/state", "internal/protocol", "internal/wait", "internal/access", "internal/transport", "internal/retry", "internal/clienttrace", "client", "internal/node", "internal/index", "web", "maps", "scenarios"},
 	"internal/cli":         {"chain", "api", "internal/textfile", "internal/table", "internal/state", "internal/protocol", "internal/wait", "internal/redact", "internal/access", "internal/version", "internal/transport", "internal/retry", "client", "internal/admin", "internal/node", "internal/index", "web"},
 	"cmd":                  {"chain", "api", "internal", "client", "web"},
 	"examples":             {"chain", "api", "client"},

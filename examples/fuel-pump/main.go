@@ -45,13 +45,13 @@ func refuel(ctx context.Context, kestrel *client.Client, index *client.Index, dr
 		if err != nil {
 			return err
 		}
-		takings, err := kestrel.Balance(ctx, station.Account(), chain.Final)
+		takings, err := kestrel.Balance(client.ReadAs(ctx, station), station.Account(), chain.Final)
 		if err != nil {
 			return err
 		}
 		fmt.Fprintf(out, "%s: the receipt says %v, and the station has %v.\n", when, taken.Amount, takings.Balance)
 	}
-	left, err := kestrel.Balance(ctx, driver.Account(), chain.Final)
+	left, err := kestrel.Balance(client.ReadAs(ctx, driver), driver.Account(), chain.Final)
 	if err == nil {
 		fmt.Fprintf(out, "The driver has %v available, and %v held.\n", left.Balance, left.Held)
 	}

@@ -50,7 +50,7 @@ func sell(ctx context.Context, kestrel *client.Client, index *client.Index, buye
 		}
 		fmt.Fprintf(out, "The %s got %v of %v, and gave back %v.\n", payee.name, part, proven.Total(), refund.Amount)
 	}
-	fees, err := kestrel.Balance(ctx, processor.Account(), chain.Final)
+	fees, err := kestrel.Balance(client.ReadAs(ctx, processor), processor.Account(), chain.Final)
 	if err == nil {
 		fmt.Fprintf(out, "The processor keeps %v.\n", fees.Balance)
 	}

@@ -9,7 +9,7 @@ import (
 	"kestrel/chain"
 )
 
-func writeFile(t *testing.T, path, text string) {
+func writeFile(t testing.TB, path, text string) {
 	t.Helper()
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
@@ -62,5 +62,25 @@ func TestATokenFollowsItsGroup(t *testing.T) {
 	}
 	if changed, err := groups.Reload(); !changed || err != nil || len(groups.All()) != 0 {
 		t.Errorf("without its file the group stays: %v", err)
+	}
+}
+
+func BenchmarkGroupOf50000(b *testing.B) {
+	folder, text := b.TempDir(), []byte("address\n")
+	for i := range 50_000 {
+		text = fmt.Appendf(text, "%v\n", chain.Address{byte(i), byte(i >> 8), 1})
+	}
+	writeFile(b, filepath.Join(folder, "acme.csv"), string(text))
+	groups, _ := OpenGroups(folder)
+	for name, work := range map[string]func(){
+		"changed":   func() { _, _ = OpenGroups(folder) },
+		"unchanged": func() { _, _ = groups.Reload() },
+		"member":    func() { groups.Find("acme").Has(chain.Address{7, 7, 1}) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				work()
+			}
+		})
 	}
 }

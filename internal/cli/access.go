@@ -44,7 +44,7 @@ func (f *nodeFlags) access() (a rpc.Access, err error) {
 	a = rpc.Access{OpenToPayers: opens("payers"), OpenToClients: opens("clients"), OpenToFollowers: opens("followers"), StateProofs: f.StateProofs}
 	switch { // In each case the operator expects somebody to be kept out.
 	case f.Access == "" && len(f.OpenTo) > 0:
-		return a, errors.New("--open-to needs --access")
+		return a, errOpenToAlone
 	case f.Access == "" && f.Groups != "":
 		return a, errors.New("--groups needs --access")
 	case f.Access == "":
@@ -63,3 +63,22 @@ func (f *nodeFlags) access() (a rpc.Access, err error) {
 	a.List, err = access.Open(f.Access, a.Groups)
 	return a, err
 }
+
+// indexLoginFlags say whether an index lets in the keys of accounts.
+type indexLoginFlags struct {
+	OpenTo []string `enum:"keys" placeholder:"keys" help:"With --access, also let an account's keys read that account."`
+	nameFlags
+}
+
+// logins returns nil for an index that takes none.
+func (c *indexCommand) logins() (*access.Names, error) {
+	if len(c.OpenTo) == 0 {
+		return nil, nil
+	} else if c.Access == "" {
+		return nil, errOpenToAlone
+	}
+	names, err := c.names(&c.tlsFlags)
+	return &names, err
+}
+
+var errOpenToAlone = errors.New("--open-to needs --access")

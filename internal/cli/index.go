@@ -38,6 +38,7 @@ type indexCommand struct {
 	Share    *share          `xor:"scope" placeholder:"I/N" help:"Hold only share I of N of all accounts, counted from 0."`
 	clientFlags
 	tlsFlags
+	indexLoginFlags
 
 	TokenFile       string          `default:"kestrel-index.token" placeholder:"FILE" help:"The operator's token, which may read every account and manage every webhook. It is made if it is missing (default: ${default})."`
 	Access          string          `placeholder:"FILE" help:"Serve only the operator and the holders of the tokens that this file lists, each for its own accounts; see 'kestrel token new'. It is read again when it changes."`
@@ -80,6 +81,10 @@ func (c *indexCommand) Run(ctx context.Context) error {
 			return wrongSettings(fmt.Errorf("--access: %w", err))
 		}
 	}
+	logins, err := c.logins()
+	if err != nil {
+		return wrongSettings(err)
+	}
 	log := (&nodeFlags{LogFormat: c.LogFormat, LogLevel: c.LogLevel}).logger()
 	secure, metrics, err := c.serving(ctx, log)
 	if err != nil {
@@ -95,7 +100,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ParentURLs: c.ParentNode, ChainID: c.ChainID, TLS: trust, Token: nodeToken},
 		Database: database.Config{Source: c.Database},
 		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast,
-		ConflictFile: c.conflictFile(), Listener: secure(listener), Collectors: metrics, Token: token, Access: holders, Groups: groups, Explorer: web.Explorer, Log: log,
+		ConflictFile: c.conflictFile(), Listener: secure(listener), Collectors: metrics, Token: token, Access: holders, Groups: groups, Logins: logins, Explorer: web.Explorer, Log: log,
 		Guard: guard, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
 	})
 	if _, ok := errors.AsType[index.SettingsError](err); ok {

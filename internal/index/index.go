@@ -53,6 +53,8 @@ type Config struct {
 	Access *access.List
 	// Groups, unless it is nil, names sets of accounts that share a token, totals and statements.
 	Groups *access.Groups
+	// Logins is as in httpapi.Config.
+	Logins *access.Names
 	// Explorer, if not nil, is served at "/".
 	Explorer fs.FS
 
@@ -103,7 +105,7 @@ func Run(ctx context.Context, config Config) error {
 	books := database.NewBooks(db)
 	handler := httpapi.New(httpapi.Config{
 		DB: db, Books: books, Scope: scope, Described: config.Scope, Follower: follow, Webhooks: webhooks,
-		Token: config.Token, Access: config.Access, Groups: config.Groups, Explorer: config.Explorer, Log: config.Log, Metrics: metrics,
+		Token: config.Token, Access: config.Access, Groups: config.Groups, Logins: config.Logins, Explorer: config.Explorer, Log: config.Log, Metrics: metrics,
 	})
 
 	group, ctx := errgroup.WithContext(ctx)

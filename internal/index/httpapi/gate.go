@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"net/http"
 	"slices"
+	"strings"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -116,6 +117,10 @@ func (c *Config) admit(r *http.Request, who audience) (grant, error) {
 		return g, nil
 	case who&anyone != 0:
 		return grant{caller: limit.SourceOf(r.RemoteAddr)}, nil
+	case c.Logins != nil && strings.HasPrefix(token, chain.LoginPrefix):
+		return c.admitLogin(r, token, who)
+	case token == "" && c.Logins != nil:
+		return grant{}, failure(api.IndexUnauthorized, "accounts are private: this needs a login or a token, in the header 'Authorization: Bearer TOKEN'")
 	case token == "":
 		return grant{}, failure(api.IndexUnauthorized, "this needs a token from the index's operator, in the header 'Authorization: Bearer TOKEN'")
 	}

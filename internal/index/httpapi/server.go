@@ -83,6 +83,8 @@ type Config struct {
 	Explorer fs.FS
 	Log      *slog.Logger
 	Metrics  prometheus.Gatherer
+	// Logins, unless it is nil, also lets an account's keys read it, by logins for these names.
+	Logins *access.Names
 
 	shares *shares
 }

@@ -26,7 +26,7 @@ type caller any
 // shares keeps one caller from taking what all of them need: the database's connections, and the memory for answers.
 type shares struct {
 	// Each resource has its own line, so that waiting for one does not use up the turns at another.
-	queries, endpoints, outside, balances wait.Turns[caller]
+	queries, endpoints, outside, logins, balances wait.Turns[caller]
 
 	mu        sync.Mutex
 	unread    map[caller]*holder

@@ -59,18 +59,21 @@ func manageMoney(t *testing.T, book *runbook, operators []*host, issuer *host) {
 	expectExit(t, book, issuer, submit+"theft.act", "3", "exceed the cap")
 }
 
-func keepStrangersOut(t *testing.T, book *runbook, validators []*host, reader *host) {
-	book.follow("Give out tokens", reader)
-	book.follow("Give a read node its token", reader)
-	book.follow("Close a validator", validators...)
-	first := validators[0]
-	expectExit(t, book, first, `kestrel governance --node "$SELF"`, "1", "this node needs a token")
-	expectExit(t, book, first, `kestrel governance --node "$VALIDATORS" --node-token shop.token`, "0", "supply")
-	expectExit(t, book, first, `curl -s --cacert "$KESTREL_CA" -H "Authorization: Bearer $(cat shop.token)" "$SELF/relay"`, "0", "not for a follower")
+func keepStrangersOut(t *testing.T, book *runbook, validator, reader *host) {
+	const stranger, curl = "KESTREL_NODE_TOKEN= ", `curl -s --cacert "$KESTREL_CA" `
+	for _, h := range []*host{validator, reader} {
+		expectExit(t, book, h, stranger+`kestrel balance "$SHOP" --node "$SELF"`, "1", "is private")
+		expectExit(t, book, h, stranger+`kestrel watch "$SHOP" --node "$SELF"`, "1", "--read-key")
+		expectExit(t, book, h, stranger+`kestrel balance payer.key --node "$SELF"`, "0", "final")
+		expectExit(t, book, h, curl+`"$SELF/relay"`, "0", "this node needs a token")
+	}
+	expectExit(t, book, reader, `kestrel balance "$SHOP" --node "$SELF" --node-token shop.token`, "0", "final")
+	expectExit(t, book, reader, curl+`-H "Authorization: Bearer $(cat shop.token)" "$SELF/relay"`, "0", "limited to some accounts")
+	expectExit(t, book, reader, curl+`-H "Authorization: Bearer $(cat staff.token)" "$SELF/relay"`, "0", "not for a follower")
 	// Only validators hold sub-blocks, so this needs the read node's token on its link, and on its calls upstream.
-	reader.run(book.steps[variables] + `until kestrel status --node "$SELF" && curl -s --cacert "$KESTREL_CA" "$SELF" \
+	reader.run(book.steps[variables] + `until kestrel status --node "$SELF" && ` + curl + `-H "Authorization: Bearer $(cat staff.token)" "$SELF" \
 		-d '{"jsonrpc":"2.0","id":1,"method":"kestrel_block","params":{"sub_blocks":true}}' | jq -e .result; do sleep 0.2; done`)
-	book.follow("Withdraw a token", first)
-	expectExit(t, book, first, `kestrel governance --node "$SELF" --node-token shop.token`, "1", "does not know the token")
-	first.run(book.steps[variables] + `until kestrel status --node "$SELF" --node-token staff.token; do sleep 0.2; done`)
+	book.follow("Withdraw a token", reader)
+	expectExit(t, book, reader, `kestrel balance "$SHOP" --node "$SELF" --node-token shop.token`, "1", "does not know the token")
+	reader.run(book.steps[variables] + `until kestrel balance "$SHOP" --node "$SELF"; do sleep 0.2; done`)
 }

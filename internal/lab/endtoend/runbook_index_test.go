@@ -2,7 +2,6 @@ package endtoend
 
 import (
 	"fmt"
-	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -17,12 +16,12 @@ type indexHost struct {
 	book *runbook
 }
 
-func startRunbookIndex(t *testing.T, book *runbook, reader *host, shop chain.Address) *indexHost {
+func startRunbookIndex(t *testing.T, book *runbook, reader *host) *indexHost {
 	claims := ports.From(0)
 	t.Cleanup(claims.Release)
 	address := must(claims.Addresses(1))[0]
 	// The test has only one read node.
-	move := strings.NewReplacer("127.0.0.1:7700", address, `, "https://r1.example.com:7400"`, "", "$SHOP", shop.String())
+	move := strings.NewReplacer("127.0.0.1:7700", address, `, "https://r1.example.com:7400"`, "")
 	for name, step := range book.steps {
 		book.steps[name] = move.Replace(step)
 	}
@@ -37,21 +36,24 @@ func startRunbookIndex(t *testing.T, book *runbook, reader *host, shop chain.Add
 	return x
 }
 
-func (x *indexHost) scrape() string { return get(x.t, http.DefaultClient, x.url+"/metrics") }
+func (x *indexHost) scrape() string {
+	return x.run(`curl -sf -H "Authorization: Bearer $(cat staff.token)" ` + x.url + "/metrics")
+}
 
-// close ends with an index that is stopped.
-func (x *indexHost) close(shop, other chain.Address) {
-	if printed := x.book.follow("Close the index", &x.host)[0]; !strings.Contains(printed, "0.000001") {
+// checkPrivacy ends with an index that is stopped. It leaves the payer's key in payer.key.
+func (x *indexHost) checkPrivacy(shop chain.Address, payer chain.PrivateKey) {
+	if printed := x.book.follow("Read a shop's history", &x.host)[0]; !strings.Contains(printed, "0.000001") {
 		x.t.Errorf("the shop's history is %s", printed)
 	}
-	history := func(account chain.Address, flags string) string {
+	write(x.t, x.clone, "payer.key", fmt.Sprintf("%#x\n", payer.Seed()))
+	history := func(account any, flags string) string {
 		return fmt.Sprintf("kestrel history %v --index %s %s", account, x.url, flags)
 	}
 	expectExit(x.t, x.book, &x.host, history(shop, ""), "1", "--index-token-file")
-	expectExit(x.t, x.book, &x.host, history(other, "--index-token-file shop-index.token"), "1", "not for the account")
-	expectExit(x.t, x.book, &x.host, history(other, "--index-token-file staff-index.token"), "0", "0.000001")
-	x.book.follow("Give the index a token for the nodes", &x.host)
-	x.run("until curl -sf " + x.url + "/readyz; do sleep 0.2; done")
+	expectExit(x.t, x.book, &x.host, history(shop, "--read-key payer.key"), "1", "may not read")
+	expectExit(x.t, x.book, &x.host, history("payer.key", ""), "0", "0.000001")
+	expectExit(x.t, x.book, &x.host, history(payer.Account(), "--index-token-file shop.token"), "1", "not for the account")
+	expectExit(x.t, x.book, &x.host, history(payer.Account(), "--index-token-file staff.token"), "0", "0.000001")
 	if printed := x.book.follow("When the index does not follow", &x.host)[0]; printed != "no problem\n" {
 		x.t.Errorf("the index says %s", printed)
 	}

@@ -79,6 +79,7 @@ func TestRunbook(t *testing.T) {
 	if printed := slices.Compact(book.follow("Assemble the genesis", hosts...)); len(printed) != 1 {
 		t.Fatalf("the hosts disagree on the genesis: %q", printed)
 	}
+	book.follow("Make the first tokens", reader)
 	book.follow("Start the validators", validators...)
 	book.follow("Begin the chain", validators[0])
 	book.follow("Start a read node", reader)
@@ -106,13 +107,15 @@ func TestRunbook(t *testing.T) {
 		t.Errorf("the shop has %s, after payments of %v", balance, paid)
 	}
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}}
-	index := startRunbookIndex(t, book, reader, shop)
+	book.steps[variables] += "SHOP=" + shop.String() + "\n"
+	book.follow("Give out tokens", reader)
+	index := startRunbookIndex(t, book, reader)
 	checkAlerts(t, get(t, web, "http://"+validators[0].metrics+"/metrics"), get(t, web, "http://"+reader.metrics+"/metrics"), index.scrape())
-	index.close(shop, payer.Public().Address())
+	index.checkPrivacy(shop, payer)
 	if status := reader.run(book.steps[variables] + `curl -s -o /dev/null -w '%{http_code}' --cacert "$KESTREL_CA" "$SELF/metrics"`); status != "404\n" {
 		t.Errorf("the public port answers %s about the metrics", status)
 	}
-	keepStrangersOut(t, book, validators, reader)
+	keepStrangersOut(t, book, validators[0], reader)
 	renewCertificate(t, book, reader, roots)
 	for step := range book.steps {
 		if !book.followed[step] && !slices.Contains(successorSteps, step) {

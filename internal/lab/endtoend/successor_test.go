@@ -35,6 +35,7 @@ func TestHalfOfTheValidatorsGoOnInASuccessor(t *testing.T) {
 	book.follow("Make a key", validators...)
 	book.follow("Make an operator's key", validators...)
 	book.follow("Assemble the genesis", hosts...)
+	book.follow("Make the first tokens", reader)
 	book.follow("Start the validators", validators...)
 	book.follow("Begin the chain", best)
 	book.follow("Start a read node", reader)

@@ -1,0 +1,60 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/access"
+	"kestrel/internal/limit"
+)
+
+// loginsOfOne is how many of one address's logins are checked at once. Anybody can make one, and each costs a call to a node.
+const loginsOfOne = 2
+
+// admitLogin lets the bearer of a login read its account, as a tenant. It can change nothing, since a webhook would outlast the key.
+func (c *Config) admitLogin(r *http.Request, text string, who audience) (grant, error) {
+	g := grant{caller: limit.SourceOf(r.RemoteAddr)}
+	if who&(public|tenants) != public|tenants {
+		return g, failure(api.IndexForbidden, "a login only reads its own account: this needs a token from the index's operator")
+	}
+	ctx, cancel := context.WithTimeout(context.WithValue(r.Context(), grantKey{}, g), requestTimeout)
+	defer cancel()
+	done, err := c.shares.logins.Take(ctx, g.caller, loginsOfOne)
+	if err != nil {
+		return g, failure(api.IndexUnavailable, "too many logins from this address are being checked; try again later")
+	}
+	defer done()
+	login, err := c.Logins.CheckLogin(text, access.LocalAddress(r), time.Now())
+	if err != nil {
+		return g, failure(api.IndexUnauthorized, "%v", err)
+	}
+	if err = c.checkReader(ctx, login); err == nil {
+		g.accounts = []chain.Address{login.Account()}
+	}
+	return g, err
+}
+
+// checkReader asks a current node each time, so a revocation holds at once.
+func (c *Config) checkReader(ctx context.Context, login *chain.Login) error {
+	var keys api.Keys
+	err := c.Follower.AwaitRation(ctx)
+	if err == nil {
+		asking, cancel := context.WithTimeout(ctx, notBeforePatience)
+		defer cancel()
+		keys, err = c.Follower.Keys(asking, login.Account(), chain.Provisional)
+	}
+	if err != nil {
+		return failure(api.IndexBehind, "no current node told the index whether the login's key is still the account's")
+	}
+	denial := chain.KeyUnknown
+	if key, found := keys.Find(login.Key()); found {
+		denial = key.CheckReader(keys.Stopped, chain.SlotAt(time.Now()).Second())
+	}
+	if denial != 0 {
+		return failure(api.IndexForbidden, "the login's key may not read %v: %v", login.Account(), denial)
+	}
+	return nil
+}

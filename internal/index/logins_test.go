@@ -1,0 +1,46 @@
+package index_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/exampletest"
+)
+
+func TestAKeyReadsItsOwnAccountUntilItIsRevoked(t *testing.T) {
+	exampletest.Expect(t, func(ctx context.Context, kestrel *client.Client, index *client.Index, customer chain.PrivateKey, _ io.Writer) error {
+		shop, tillKey, rival := chain.NewKey([32]byte{1, 1}), chain.NewKey([32]byte{1, 2}), chain.NewKey([32]byte{1, 3})
+		till := client.OnBehalfOf(shop.Account(), tillKey)
+		sale := must(kestrel.Pay(ctx, customer, must(kestrel.Prepare(client.Order{Payer: customer.Account(), Payee: shop.Account(), Amount: 9 * chain.Unit})), chain.Final))
+		must(kestrel.AuthorizeKey(ctx, shop, tillKey.Account(), chain.Grant{Rights: chain.MayRefund}, chain.Final))
+		must(kestrel.Refund(ctx, till, index, client.Refund{Payment: sale.ID, Amount: chain.Unit, Reference: "cold"}, chain.Final))
+		history := func(keys ...client.Signer) error {
+			_, err := index.History(client.ReadAs(ctx, keys...), shop.Account(), client.HistoryQuery{})
+			return err
+		}
+		showing := func(url string) *client.Index {
+			return &client.Index{URL: index.URL, HTTP: index.HTTP, Token: must(client.NewLogin(ctx, shop, url, time.Now().Add(time.Hour)))}
+		}
+		if err := history(till); err != nil {
+			return err
+		}
+		must(kestrel.RevokeKey(ctx, shop, tillKey.Account(), chain.Provisional))
+		_, replayed := showing(kestrel.NodeNames()[0]).History(ctx, shop.Account(), client.HistoryQuery{})
+		_, hooked := showing(index.URL).CreateWebhook(ctx, api.WebhookEndpoint{URL: "https://example.com", Account: shop.Account()})
+		for who, err := range map[string]error{
+			"a stranger": history(), "a rival": history(rival), "a false key": history(client.OnBehalfOf(shop.Account(), rival)), "a revoked key": history(till),
+			"a login for a node": replayed, "a login that adds a webhook": hooked,
+		} {
+			if !client.IsForbidden(err) {
+				return fmt.Errorf("%s is not refused: %w", who, err)
+			}
+		}
+		return history(rival, shop)
+	}, "")
+}
