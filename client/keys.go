@@ -79,12 +79,17 @@ var ErrNoSuchKey = errors.New("the account has no such key")
 //
 // No authorization that was signed earlier can execute afterwards. That also holds if the error is [ErrNoSuchKey].
 func (c *Client) RevokeKey(ctx context.Context, manager Signer, key chain.Address, level chain.Level) (Receipt, error) {
-	before, err := c.Keys(ReadAs(ctx, manager), manager.Account(), chain.Provisional)
-	if err != nil {
-		return Receipt{}, err
+	own, _ := keyOf(manager)
+	had := key == own // A key that revokes itself may be one that cannot read.
+	if !had {
+		before, err := c.Keys(ReadAs(ctx, manager), manager.Account(), chain.Provisional)
+		if err != nil {
+			return Receipt{}, err
+		}
+		_, had = before.Find(key)
 	}
 	receipt, err := c.changeKeys(ctx, manager, manager.Account(), chain.KeyChange{Action: chain.RevokeKey, Key: key}, level)
-	if _, had := before.Find(key); err == nil && !had {
+	if err == nil && !had {
 		err = fmt.Errorf("%w: %v was revoked earlier, or never authorized for %v", ErrNoSuchKey, key, manager.Account())
 	}
 	return receipt, err
@@ -137,15 +142,18 @@ func (c *Client) changeKeys(ctx context.Context, signer Signer, account chain.Ad
 }
 
 func (c *Client) prepareKeyChange(ctx context.Context, signer, account chain.Address, change chain.KeyChange) (Purchase, error) {
-	keys, err := c.Keys(ctx, account, chain.Provisional)
-	if err != nil {
-		return Purchase{}, err
+	if change.Action != chain.RevokeKey {
+		keys, err := c.Keys(ctx, account, chain.Provisional)
+		if err != nil {
+			return Purchase{}, err
+		}
+		change.Version = keys.Version
 	}
 	now, err := c.Time(ctx)
 	if err != nil {
 		return Purchase{}, err
 	}
-	if change.Version = keys.Version; change.Grant.HasExpired(chain.SlotAt(now).Second()) {
+	if change.Grant.HasExpired(chain.SlotAt(now).Second()) {
 		return Purchase{}, errors.New("the key's expiry has passed")
 	}
 	terms := chain.Purchase{Payer: signer, Payee: account, Expiry: chain.ExpiryAt(now.Add(chain.DefaultLifetime))}

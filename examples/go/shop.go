@@ -24,7 +24,10 @@ import (
 
 const price = 3*chain.Unit + chain.Unit/2
 
-var lifetime = flag.Int("lifetime", 50, "how many seconds a customer has to pay")
+var (
+	lifetime = flag.Int("lifetime", 50, "how many seconds a customer has to pay")
+	keyFile  = flag.String("key", "", "a key of the shop's account, for nodes that keep accounts private")
+)
 
 type shop struct {
 	kestrel *client.Client
@@ -38,7 +41,7 @@ type shop struct {
 
 func main() {
 	if flag.Parse(); flag.NArg() < 4 {
-		log.Fatal("usage: shop [--lifetime SECONDS] FOLDER CHAIN_ID SHOP_ADDRESS NODE_URL...")
+		log.Fatal("usage: shop [--lifetime SECONDS] [--key FILE] FOLDER CHAIN_ID SHOP_ADDRESS NODE_URL...")
 	}
 	log.Fatal(run(context.Background(), flag.Arg(0), flag.Arg(1), flag.Arg(2), flag.Args()[3:]))
 }
@@ -48,6 +51,13 @@ func run(ctx context.Context, folder, chainID, address string, urls []string) (e
 	s, config := &shop{}, client.Config{URLs: urls}
 	if err := errors.Join(config.ChainID.UnmarshalText([]byte(chainID)), s.address.UnmarshalText([]byte(address))); err != nil {
 		return err
+	}
+	if *keyFile != "" {
+		key, err := client.LoadKey(*keyFile)
+		if err != nil {
+			return err
+		}
+		config.Keys = []client.Signer{client.OnBehalfOf(s.address, key)}
 	}
 	if s.book, err = openBook(folder); err != nil {
 		return err

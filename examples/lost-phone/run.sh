@@ -28,4 +28,4 @@ sleep 4 # The delay runs on the chain's time, which a node may show a little lat
 echo "# Nobody has objected. She has the same address, and all her money."
 pay --key new-phone.key --from "$ada" --to cafe.key --amount 4
 pay --key old-phone.key --to cafe.key --amount 96
-kestrel balance "$ada" --level locked
+kestrel balance "$ada" --read-key new-phone.key --level locked

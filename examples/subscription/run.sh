@@ -23,9 +23,9 @@ for _ in 1 2; do pay --key gym.key --from "$ada" --to gym.key --amount 25 --purc
 echo "# It can take no more than was agreed, and can pay nobody else."
 pay --key gym.key --from "$ada" --to gym.key --amount 31
 pay --key gym.key --from "$ada" --to friend.key --amount 5
-kestrel key list "$ada"
+kestrel key list ada.key
 
 echo "# Ada cancels, without asking the gym."
 kestrel key revoke gym.key --key ada.key
 pay --key gym.key --from "$ada" --to gym.key --amount 5
-kestrel balance "$ada"
+kestrel balance ada.key

@@ -2,33 +2,36 @@
 // that is paid, and hands it over when the payment is proven locked. It can be killed at any moment,
 // and still serves each paid order exactly once. docs/goods.md gives the reasons for each step.
 //
-//     npm start -- [--lifetime SECONDS] FOLDER CHAIN_ID SHOP_ADDRESS NODE_URL...
+//     npm start -- [--lifetime SECONDS] [--key FILE] FOLDER CHAIN_ID SHOP_ADDRESS NODE_URL...
 
+import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import type { ChainEvent, Config, Hex, PaymentRequest, Receipt } from "@kestrel/sdk";
-import { Client, ConnectionError, RequestExpiredError, ResetError } from "@kestrel/sdk";
-import { formatRequest, parseAddress, parseAmount, paysRequest } from "@kestrel/sdk";
+import { Client, ConnectionError, Key, RequestExpiredError, ResetError } from "@kestrel/sdk";
+import { formatRequest, onBehalfOf, parseAddress, parseAmount, paysRequest } from "@kestrel/sdk";
 import { Book, Counter } from "./records.js";
 
 const PRICE = parseAmount("3.50");
 
 const { values, positionals } = parseArgs({
-  options: { lifetime: { type: "string", default: "50" } },
+  options: { lifetime: { type: "string", default: "50" }, key: { type: "string" } },
   allowPositionals: true,
 });
 const [folder, chainId, account, ...urls] = positionals;
 if (!folder || !chainId || !account)
-  throw new Error("usage: shop [--lifetime SECONDS] FOLDER CHAIN_ID SHOP_ADDRESS NODE_URL...");
+  throw new Error("usage: shop [--lifetime SECONDS] [--key FILE] FOLDER CHAIN_ID SHOP_ADDRESS NODE_URL...");
 const address = parseAddress(account);
 const book = new Book(folder);
 const counter = new Counter(folder);
 let online = false;
 
 const till = runTill();
+// Nodes that keep accounts private show the shop's only to one of its keys.
+const keys = values.key ? [onBehalfOf(address, Key.fromSeed(readFileSync(values.key, "utf8")))] : [];
 // With the chain id, no node can pass off a chain of its own.
-const kestrel = await connect({ urls, chainId });
+const kestrel = await connect({ urls, chainId, keys });
 await Promise.all([followAccount(), till]);
 
 /** Waits for a node, since the shop may start while its network is down. */

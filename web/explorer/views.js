@@ -2,10 +2,11 @@
 // within a second, and it moves if its rows would then shift under the pointer.
 import { count, element, formatAmount, link, plural, short, whyDeclined } from "../js/dom.js";
 import { account } from "./account.js";
-import { ask, hasToken, known, useToken } from "./api.js";
+import { ask, known } from "./api.js";
 import { describeKeyChange } from "./keys.js";
 import { badge, blockTable, card, facts, faint, formatTime, headline, isAccount, kindOf, money, mono, notice, pager, paymentTable, reference, refundState, sourceOf, table, time } from "./parts.js";
 import { search } from "./search.js";
+import { signIn } from "./sign-in.js";
 
 const pageSize = 25;
 
@@ -189,9 +190,9 @@ export function failure({ reason, message }) {
     case "not_found":
       return { ...notFound(), live: true };
     case "unauthorized":
-      return askForToken();
+      return signIn(message);
     case "forbidden":
-      return notice("Not yours to see", "Your token is limited to some accounts. It shows neither other accounts nor whole blocks.");
+      return notice("Not yours to see", `The index refuses: ${message}.`);
     case "not_held":
       return notice("Not in this index", `It cannot know: ${message}.`);
     case "wrong_chain":
@@ -207,16 +208,4 @@ export function failure({ reason, message }) {
     default:
       return notice("That did not work", `${message}.`);
   }
-}
-
-function askForToken() {
-  // A header can hold only some characters, and the pattern keeps out the others.
-  const token = element("input", { type: "password", required: true, autocomplete: "off", ariaLabel: "Token", placeholder: "kestrel_…", pattern: "\\s*[!-~]+\\s*" });
-  const form = element("form", {}, token, element("button", {}, "Open"));
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    useToken(token.value.trim());
-  };
-  const text = hasToken() ? "The index does not know the token that you gave. It may have been withdrawn." : "Its operator gives them out. This tab keeps yours until you close it.";
-  return notice("This index needs a token", text, form);
 }

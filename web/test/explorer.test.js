@@ -154,7 +154,7 @@ test("an order that was given back in full does not look paid, alone or in a lis
 test("an index that keeps strangers out asks for a token, and shows only its accounts", async (t) => {
   const [file, access] = [`${devnet.dir}/shop.token`, `${devnet.dir}/access.toml`];
   writeFileSync(access, execFileSync(process.env.KESTREL, ["token", "new", file, "--name", "shop", "--accounts", sale.payee]));
-  const url = await startIndex(t, "--access", access);
+  const url = await startIndex(t, "--access", access, "--open-to", "keys");
   const shop = await browser.newPage();
   const sees = (text) => shop.locator("main", { hasText: text }).waitFor();
   const give = async (token) => (await shop.getByLabel("Token").fill(token), shop.keyboard.press("Enter"));
@@ -182,6 +182,11 @@ test("an index that keeps strangers out asks for a token, and shows only its acc
   await sees("Not yours to see");
   await shop.click("#forget");
   await sees("needs a token");
+
+  await shop.goto(url);
+  await shop.getByLabel("Key file").setInputFiles(key(0));
+  await shop.getByText("Open with the key").click();
+  await sees("Balance");
   await shop.close();
 });
 

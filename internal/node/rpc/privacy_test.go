@@ -220,6 +220,8 @@ func TestAnAddedKeyReadsUntilItIsRevoked(t *testing.T) {
 		must(t, err)
 		_, err = wallet.Balance(client.ReadAs(ctx, client.OnBehalfOf(owner.Account(), p.AccountKeys[rival])), owner.Account(), chain.Final)
 		wantForbidden(t, err)
+		_, err = wallet.RevokeKey(ctx, client.OnBehalfOf(owner.Account(), p.AccountKeys[rival]), p.Address(rival), chain.Final)
+		must(t, err)
 
 		till := p.client("", client.OnBehalfOf(owner.Account(), added))
 		receipts, ended := follow(t, till, owner.Account())

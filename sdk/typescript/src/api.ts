@@ -101,6 +101,8 @@ export interface Governance {
 }
 
 export interface Status {
+  /** The node shows this caller only the accounts that its token or its keys are for. */
+  limited?: boolean;
   role: "validator" | "reader";
   lane: number;
   voting: boolean;

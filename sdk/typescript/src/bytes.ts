@@ -31,6 +31,7 @@ export const Tag = {
   payoutRow: 50,
   payoutList: 51,
   endorsement: 40,
+  login: 41,
 } as const;
 
 export function hash(tag: (typeof Tag)[keyof typeof Tag], ...parts: Uint8Array[]): Uint8Array {

@@ -94,6 +94,8 @@ export interface Config {
   parentUrls?: readonly string[];
   /** Is shown to every node, for those that keep strangers out. Use it only with https URLs. */
   token?: string;
+  /** The client reads these keys' accounts with them: see `logIn`. */
+  keys?: readonly Signer[];
   /** How long a node may keep silent before the client gives up its connection. The default is 1,500. */
   patienceMs?: number;
   /** With false, a purchase is sent again only after a failure, and never because a node is slow. */
@@ -108,7 +110,7 @@ export interface Order extends Omit<Sale, "open" | "reusable"> {
   lifetimeMs?: number;
 }
 
-const CONFIG: Members<Config> = { urls: 1, chainId: 1, parentUrls: 1, token: 1, patienceMs: 1, hedge: 1 };
+const CONFIG: Members<Config> = { urls: 1, chainId: 1, parentUrls: 1, token: 1, keys: 1, patienceMs: 1, hedge: 1 };
 const TERMS = { payee: 1, amount: 1, reference: 1, lifetimeMs: 1, parts: 1, holdMs: 1 } as const;
 const SALE: Members<Sale> = { ...TERMS, open: 1, reusable: 1 };
 const ORDER: Members<Order> = { payer: 1, ...TERMS };
@@ -124,7 +126,7 @@ export class Client {
   /** The ended chains that this one goes on from, the latest first. Most chains have none. */
   readonly parents: readonly Parent[];
   /** Reads and changes accounts' keys, mandates and guardians. */
-  readonly keys = new Keys(this);
+  readonly keys = new Keys(this, (key, account, read) => this.#nodes.logins.during(key, account, read));
   readonly #nodes: Nodes;
   readonly #config: Config;
   readonly #timekeeper: Timekeeper;
@@ -149,6 +151,7 @@ export class Client {
     this.#nodes = nodes;
     this.network = network;
     this.#timekeeper = new Timekeeper(nodes);
+    for (const key of config.keys ?? []) this.logIn(key);
   }
 
   /**
@@ -226,6 +229,15 @@ export class Client {
       throw failure;
     }
     return next;
+  }
+
+  /**
+   * Lets the client read the key's account at nodes that keep accounts private. Paying, and following a payment or a
+   * request, needs no key, and a call that takes one reads with that. The key signs only when such a node is asked
+   * about its account, and a P-256 key or a passkey only once in six hours.
+   */
+  logIn(key: Signer): void {
+    this.#nodes.logins.keep(key);
   }
 
   /** Ends every connection and operation. */
@@ -371,13 +383,15 @@ export class Client {
    * If it has sent anything and fails, it throws a PayoutError with each row's result.
    */
   async payOut(key: Signer, payout: Payout, options: PayoutOptions = {}): Promise<RowResult[]> {
-    // A hedge and a proof for each row would multiply the calls. One proof at the end covers them all.
+    // A hedge and a proof for each row would multiply the calls. One proof at the end covers them all, unless it is withheld.
     const pay = (purchase: Purchase) => {
-      const wallet = { key, purchase, hedge: false, unproven: true };
+      const wallet = { key, purchase, hedge: false, unproven: !this.#nodes.limited };
       return this.#reach(new Pursuit(new Tour(this.#nodes, options.signal), purchaseId(purchase), wallet), "locked");
     };
     const expectFinal = () => this.#saw("final", this.#latestSeen("locked"));
-    return new PayoutRun(this, { pay, expectFinal }, key, payout, options).run();
+    const rows = (keys: Hex[]) => this.#records(keys, "locked", options.signal, accountOf(key));
+    const run = new PayoutRun(this, { pay, expectFinal, rows }, key, payout, options);
+    return this.#nodes.logins.during(key, accountOf(key), () => run.run());
   }
 
   /**
@@ -395,7 +409,7 @@ export class Client {
   async refund(key: Signer, index: Index, refund: Refund, options: LevelOptions = {}): Promise<IndexedPayment> {
     checkMembers(options, LEVEL_OPTIONS);
     return this.#withIndex(options.signal, (chain, signal) =>
-      new Refunder(chain, key, index, refund, { ...options, signal }).run(),
+      new Refunder(chain, key, index.readAs(key), refund, { ...options, signal }).run(),
     );
   }
 
@@ -431,7 +445,9 @@ export class Client {
 
   #useHold(key: Signer, index: Index | undefined, step: Step, options: LevelOptions): Promise<IndexedPayment> {
     const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
-    return this.#withIndex(signal, (chain, stop) => new Capturer(chain, key, index, step, level, stop).run());
+    return this.#withIndex(signal, (chain, stop) =>
+      new Capturer(chain, key, index?.readAs(key), step, level, stop).run(),
+    );
   }
 
   async #withIndex<T>(
@@ -525,7 +541,10 @@ export class Client {
     return this.#balance(account, level, false, signal);
   }
 
-  /** Returns a final balance, checked against the validators' keys. That takes about half a second. */
+  /**
+   * Returns a final balance, checked against the validators' keys. That takes about half a second.
+   * The proof shows other accounts too, so a node that keeps those private refuses it: see `isForbidden`.
+   */
   async provenBalance(account: string, options: Options = {}): Promise<Balance> {
     const { signal } = checkMembers(options, OPTIONS);
     const balance = await this.#balance(account, "final", true, signal);
@@ -537,10 +556,15 @@ export class Client {
   async records(keys: Hex[], options: LevelOptions = {}): Promise<Records> {
     const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
     checkLevel(level);
-    const params = { keys: keys.slice(0, MAX_RECORD_KEYS), level };
+    return this.#records(keys, level, signal);
+  }
+
+  /** The owner is that of a payout's rows. */
+  async #records(keys: Hex[], level: Level, signal: AbortSignal | undefined, owner?: Hex): Promise<Records> {
+    const params = { keys: keys.slice(0, MAX_RECORD_KEYS), level, owner };
     const found = await this.#readLedger<Records>("kestrel_records", params, signal, (answer) => answer);
     if (keys.length <= MAX_RECORD_KEYS) return found;
-    const more = await this.records(keys.slice(MAX_RECORD_KEYS), options);
+    const more = await this.#records(keys.slice(MAX_RECORD_KEYS), level, signal, owner);
     return { ...found, records: found.records.concat(more.records) };
   }
 

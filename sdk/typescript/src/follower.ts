@@ -1,6 +1,7 @@
 import type { AsOf, Block, ChainEvent, NodeEvent, Status, SubscribeParams } from "./api.js";
 import { type Connection, Overflow, Silence } from "./connection.js";
-import { ConflictError, ResetError, RpcError, StaleError } from "./errors.js";
+import { ConflictError, ResetError, RpcError, SignerError, StaleError } from "./errors.js";
+import { isForbidden } from "./login.js";
 import { Lookout } from "./lookout.js";
 import { verifyAnchor } from "./network.js";
 import { isLeftBehind } from "./nodes.js";
@@ -33,6 +34,8 @@ export class Follower {
   #waitingOn: Connection | undefined;
   /** A current node's chain contradicts the cursor, and none has carried on from it since. */
   #contradicted = false;
+  /** How often nodes have not accepted its token or its logins, since one last did. */
+  #refusals = 0;
   /** When to verify another lock. */
   #lockDue = 0;
 
@@ -61,6 +64,8 @@ export class Follower {
   }
 
   async #recover(failure: unknown): Promise<void> {
+    if (isForbidden(failure)) this.#refusals++;
+    if (failure instanceof SignerError || this.#refusals > 2 * this.tour.nodes.count) throw failure;
     if (!(failure instanceof NoSequel)) this.#poll.failed(this.tour.node);
     await this.tour.recover(failure);
   }
@@ -85,6 +90,7 @@ export class Follower {
       if (!(await settlesWithin(opening, 2 * nodes.patienceMs))) yield* this.#warn();
       const opened = await opening;
       const link = await dialing;
+      this.#refusals = 0;
       this.#opened = opened.as_of ?? { seq: 0, stale: false };
       if (!this.params.cursor) {
         if (isLeftBehind(link, this.#opened.seq, this.#opened.stale)) throw new StaleError(); // Its cursor would be on the branch that has ended.

@@ -26,10 +26,13 @@ import type {
   WebhookMessage,
   WebhookReplay,
 } from "./index-api.js";
+import { sessionLogin } from "./login.js";
 import { parseAddress } from "./money.js";
 import { type Members, OPTIONS, type Options, checkMembers } from "./options.js";
 import { formatRequest, paysRequest } from "./request.js";
+import { type Signer, accountOf } from "./signer.js";
 import { redact, splitUrl } from "./url.js";
+import { abortable } from "./wait.js";
 
 /** This is longer than an index waits for its database, so that its own error arrives first. */
 const PATIENCE_MS = 15_000;
@@ -52,14 +55,17 @@ export class Index {
   readonly #base: string | undefined;
   readonly #chainId: Hex | undefined;
   readonly #token: string | undefined;
+  readonly #keys: readonly Signer[];
 
   /**
    * With a `chainId`, every call throws a WrongChainError if the index follows another chain.
    * The token is shown with every call. Managing webhooks needs one, and so does everything at an index that keeps strangers out.
    * Whoever has it can manage its accounts' webhooks, so keep it out of pages that customers load.
+   * In its place, `keys` read their own accounts at an index that is open to keys.
    */
-  constructor(config: { url: string; chainId?: string; token?: string }) {
-    const { url, chainId, token } = checkMembers(config, { url: 1, chainId: 1, token: 1 });
+  constructor(config: { url: string; chainId?: string; token?: string; keys?: readonly Signer[] }) {
+    const { url, chainId, token, keys = [] } = checkMembers(config, { url: 1, chainId: 1, token: 1, keys: 1 });
+    this.#keys = [...keys];
     this.#chainId = chainId === undefined ? undefined : toHex(bytes32(chainId));
     this.url = redact(url).replace(/\/$/, "");
     // fetch refuses a URL with a password, and quotes it. A page may name its own index by a path.
@@ -69,6 +75,12 @@ export class Index {
       "",
     );
     this.#token = token?.trim() ?? parts?.password;
+  }
+
+  /** Returns a client of the same index that reads with this key, unless it has a token. */
+  readAs(key: Signer): Index {
+    if (this.#token || this.#base === undefined) return this;
+    return new Index({ url: this.#base, chainId: this.#chainId, keys: [key] });
   }
 
   /** Returns the index's chain, the accounts that it holds, and how current it is. */
@@ -204,16 +216,28 @@ export class Index {
   #get<T>(path: string, query: object, options: Options | undefined): Promise<T> {
     const given = Object.entries(query).filter(([, value]) => value !== undefined);
     const texts = given.map(([name, value]) => [name, value instanceof Date ? value.toISOString() : `${value}`]);
-    return this.#ask("GET", `${path}?${new URLSearchParams(texts)}`, undefined, options);
+    const target = `${path}?${new URLSearchParams(texts)}`;
+    return this.#ask<T>("GET", target, undefined, options).catch(async (failure) => {
+      const key = this.#keys.find((one) => target.includes(accountOf(one))) ?? this.#keys[0];
+      if (!key || this.#token || !(failure instanceof IndexError && failure.reason === "unauthorized")) throw failure;
+      const signing = sessionLogin(key, this.#base!, Date.now(), options?.signal);
+      return this.#ask<T>("GET", target, undefined, options, await abortable(signing, options?.signal));
+    });
   }
 
-  async #ask<T>(method: string, path: string, body: object | undefined, options: Options = {}): Promise<T> {
+  async #ask<T>(
+    method: string,
+    path: string,
+    body: object | undefined,
+    options: Options = {},
+    token = this.#token,
+  ): Promise<T> {
     const { signal } = checkMembers(options, OPTIONS);
     // The errors of fetch would quote either.
     if (this.#base === undefined) throw new MalformedError(`an index's URL cannot be ${this.url}`);
-    if (/[^ -~]/.test(this.#token ?? "")) throw new MalformedError("a token is one line of ASCII");
+    if (/[^ -~]/.test(token ?? "")) throw new MalformedError("a token is one line of ASCII");
     const headers: Record<string, string> = body ? { "Content-Type": "application/json" } : {};
-    if (this.#token) headers.Authorization = `Bearer ${this.#token}`;
+    if (token) headers.Authorization = `Bearer ${token}`;
     if (this.#chainId) path += `${path.includes("?") ? "&" : "?"}chain_id=${this.#chainId}`;
     const stop = new AbortController();
     const abort = () => stop.abort();

@@ -15,6 +15,7 @@ export * from "./errors.js";
 export { EthereumSigner } from "./ethereum-signer.js";
 export type * from "./index-api.js";
 export { Index } from "./index-client.js";
+export { isForbidden, newLogin } from "./login.js";
 export { Key } from "./key.js";
 export { ALL_RIGHTS, type Grant, type Right, mandate } from "./grant.js";
 export type { AccountKey, Keyring } from "./keyring.js";

@@ -8,7 +8,7 @@ import { type KeyChange, keyChangeDetails } from "./kind-keys.js";
 import { parseAddress } from "./money.js";
 import { LEVEL_OPTIONS, type LevelOptions, type Options, checkMembers } from "./options.js";
 import { randomSalt } from "./purchase.js";
-import { type Signer, accountOf } from "./signer.js";
+import { type Signer, accountOf, keyAddress } from "./signer.js";
 
 const LIFETIME_SECONDS = 10;
 const MAX_DELAY_DAYS = 366;
@@ -27,15 +27,20 @@ interface Chain {
   pay(key: Signer, purchase: Purchase, options: LevelOptions): Promise<ProvenReceipt>;
 }
 
+/** Makes a read of an account with a key. */
+type ReadAs = (key: Signer, account: Hex, read: () => Promise<AccountKeys>) => Promise<AccountKeys>;
+
 /**
  * Is `Client.keys`. A key is named by its address: see `addressOf`. An account can change its keys once it has
  * received money. The changes throw what `Client.pay` does.
  */
 export class Keys {
   readonly #chain: Chain;
+  readonly #readAs: ReadAs;
 
-  constructor(chain: Chain) {
+  constructor(chain: Chain, readAs: ReadAs) {
     this.#chain = chain;
+    this.#readAs = readAs;
   }
 
   /** Returns an account's keys and its guardian. It is a current node's word, as `Client.balance` is. */
@@ -80,9 +85,12 @@ export class Keys {
   async revoke(manager: Signer, key: string, options: LevelOptions = {}): Promise<ProvenReceipt> {
     const { signal } = checkMembers(options, LEVEL_OPTIONS);
     const [account, address] = [accountOf(manager), parseAddress(key)];
-    const before = await this.list(account, { level: "provisional", signal });
+    // A key that revokes itself may be one that cannot read.
+    const existed =
+      address === keyAddress(manager) ||
+      (await this.#latest(manager, account, signal)).keys.some(({ key }) => key === address);
     const receipt = await this.#change(manager, account, { action: "revoke_key", key: address }, options);
-    if (!before.keys.some(({ key }) => key === address)) throw new NoSuchKeyError();
+    if (!existed) throw new NoSuchKeyError();
     return receipt;
   }
 
@@ -124,6 +132,10 @@ export class Keys {
     return this.#change(guardian, account, { action: "recover_account", key: parseAddress(key) }, options);
   }
 
+  #latest(signer: Signer, account: Hex, signal: AbortSignal | undefined): Promise<AccountKeys> {
+    return this.#readAs(signer, account, () => this.list(account, { level: "provisional", signal }));
+  }
+
   /** Signs afresh if another change gets in first. Each attempt names one version, so a later one rules out the earlier. */
   async #change(
     signer: Signer,
@@ -134,7 +146,8 @@ export class Keys {
     const { signal } = checkMembers(options, LEVEL_OPTIONS);
     keyChangeDetails({ ...change, version: 0 }); // Bad terms need no node to tell.
     for (;;) {
-      const { account, version } = await this.list(target, { level: "provisional", signal });
+      const account = parseAddress(target);
+      const version = change.action === "revoke_key" ? 0 : (await this.#latest(signer, account, signal)).version;
       const now = Math.ceil((await this.#chain.time({ signal })) / 1000);
       if ((change.grant?.expires ?? Infinity) < now) throw new MalformedError("the key's expiry has passed");
       const purchase: Purchase = {

@@ -3,13 +3,7 @@
 import type { Address, Hex, Terms } from "./api.js";
 import { bytes20, bytes32, fromHex, u8 } from "./bytes.js";
 import type { Kind } from "./kind.js";
-import {
-  Fields,
-  type Part,
-  encodeParts,
-  leftAfter,
-  legsWithParts,
-} from "./parts.js";
+import { Fields, type Part, encodeParts, leftAfter, legsWithParts } from "./parts.js";
 import { detailsOf } from "./sale.js";
 
 /** The terms of a capture or a release. The hold's payee signs it, and so is its `payer` as well as its `payee`. */
@@ -53,24 +47,13 @@ export const captureKind = {
 export const releaseKind = {
   name: "release",
   code: 4,
-  legs: ({ payee }, details) => [
-    { from: readCapture(details).from, to: payee, amount: "0", type: "noted" },
-  ],
+  legs: ({ payee }, details) => [{ from: readCapture(details).from, to: payee, amount: "0", type: "noted" }],
 } satisfies Kind;
 
 /** Turns a plain purchase, whose amount is all that is to be taken, into a capture. */
-export function withCapture<T extends Terms>(
-  plain: T,
-  { hold, from, keep_open, raised = 0, parts }: CaptureTerms,
-): T {
+export function withCapture<T extends Terms>(plain: T, { hold, from, keep_open, raised = 0, parts }: CaptureTerms): T {
   const flags = (keep_open ? KEEPS_OPEN : 0) | (raised << RAISED_SHIFT);
-  const details = detailsOf(
-    captureKind,
-    bytes32(hold),
-    bytes20(from),
-    u8(flags),
-    encodeParts(parts),
-  );
+  const details = detailsOf(captureKind, bytes32(hold), bytes20(from), u8(flags), encodeParts(parts));
   return {
     ...plain,
     amount: leftAfter(parts, plain.amount, plain.payee, 0n),
@@ -79,11 +62,7 @@ export function withCapture<T extends Terms>(
 }
 
 /** Turns a plain purchase into the release of the hold that an account has placed. */
-export function withRelease<T extends Terms>(
-  plain: T,
-  hold: Hex,
-  from: Address,
-): T {
+export function withRelease<T extends Terms>(plain: T, hold: Hex, from: Address): T {
   return {
     ...plain,
     amount: "0",
@@ -92,15 +71,10 @@ export function withRelease<T extends Terms>(
 }
 
 /** Returns the terms of a capture or a release. */
-export function captureOf({
-  details,
-}: Pick<Terms, "details">): CaptureTerms | undefined {
+export function captureOf({ details }: Pick<Terms, "details">): CaptureTerms | undefined {
   const raw = fromHex(details?.raw ?? "0x");
-  return raw[0] === captureKind.code || raw[0] === releaseKind.code
-    ? readCapture(raw.subarray(1))
-    : undefined;
+  return raw[0] === captureKind.code || raw[0] === releaseKind.code ? readCapture(raw.subarray(1)) : undefined;
 }
 
 /** Returns the account whose money a payment is about: its payer, or for a capture and a release the hold's. */
-export const sourceOf = (terms: Terms): Address =>
-  captureOf(terms)?.from ?? terms.payer;
+export const sourceOf = (terms: Terms): Address => captureOf(terms)?.from ?? terms.payer;

@@ -16,6 +16,7 @@ import {
   WrongChainError,
 } from "./errors.js";
 import { waitOutRate } from "./follow-up.js";
+import { Logins } from "./login.js";
 import { LATEST_PROTOCOL, MAX_EPOCH, Network, checkBegun, epochOf, verifyAnchor } from "./network.js";
 import { doubled, hintOf, spread } from "./pause.js";
 import type { Ahead } from "./tap.js";
@@ -71,6 +72,9 @@ export function isLeftBehind({ network, epoch = 0 }: Link, seq: number, stale = 
 /** The nodes that a client knows, and its connections to them. */
 export class Nodes {
   readonly queue = new PayQueue();
+  readonly logins = new Logins();
+  /** One of the nodes keeps accounts private. */
+  limited = false;
   readonly declines = new RecentDeclines();
   /** Which node to use. It starts afresh when the first node answers. */
   advisor: Advisor;
@@ -180,6 +184,7 @@ export class Nodes {
 
   #keep(link: Link): void {
     this.#linked.set(link.node, link);
+    this.limited ||= link.status.limited === true;
     this.watches[link.node]!.roundTripMs = link.roundTripMs;
     this.heard(link, link.status);
   }

@@ -11,8 +11,8 @@ import { type Signer, type PasskeyAssertion, addressOf, exportPublicKey } from "
 const [SCHEME_P256, SCHEME_WEBAUTHN] = [6, 7];
 const [FLAGS_AT, PRESENT_AND_VERIFIED] = [32, 0b101];
 const [MAX_AUTHENTICATOR_DATA, MAX_CLIENT_DATA_TAIL] = [192, 512];
-/** No purchase lives longer. */
-const KEEP_MS = 60_000;
+/** No purchase lives longer, and no login's terms are used for longer. */
+const [KEEP_MS, KEEP_LOGIN_MS] = [60_000, 6 * 3_600_000];
 export const ECDSA_P256 = { name: "ECDSA", namedCurve: "P-256", hash: "SHA-256" };
 
 /** A P-256 key that the platform holds, so that no script can read its secret. */
@@ -47,19 +47,22 @@ interface Endorsement {
   credential: Uint8Array;
 }
 
-const asked = new WeakMap<Signer, Map<Hex, { at: number; answer: Promise<Endorsement> }>>();
+type Asked = WeakMap<Signer, Map<Hex, { at: number; answer: Promise<Endorsement> }>>;
+const [purchases, logins]: [Asked, Asked] = [new WeakMap(), new WeakMap()];
 
 /** Asks the signer, unless it has been asked about this purchase and has not failed. */
 export function endorse(
   signer: Signer,
   id: Uint8Array,
   beyondId: Uint8Array,
+  isLogin: boolean,
   signal?: AbortSignal,
 ): Promise<Endorsement> {
+  const [asked, keepMs] = isLogin ? [logins, KEEP_LOGIN_MS] : [purchases, KEEP_MS];
   if (!asked.has(signer)) asked.set(signer, new Map());
   const [recent, name, now] = [asked.get(signer)!, toHex(join(id, beyondId)), performance.now()];
   for (const [old, { at }] of recent) {
-    if (now - at < KEEP_MS) break;
+    if (now - at < keepMs) break;
     recent.delete(old);
   }
   if (!recent.has(name)) {

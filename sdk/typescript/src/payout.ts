@@ -5,6 +5,7 @@ import { Tag, bytes20, fromHex, hash, join, millionths, toHex, u32 } from "./byt
 import { DeclinedError, DeniedError, ExpiredError, KestrelError, MalformedError, ProofError } from "./errors.js";
 import { payoutKind } from "./kinds.js";
 import { formatAmount, parseAddress } from "./money.js";
+import { isForbidden } from "./login.js";
 import { OPTIONS, type Options, checkMembers } from "./options.js";
 import { Fields, positive, sumOf } from "./parts.js";
 import { type MeansCalls, lackOfAuthority, lackOfFunds, meansOf } from "./payout-means.js";
@@ -83,6 +84,8 @@ interface Row {
 
 /** What a payout needs of its client beyond the public calls. */
 interface Payer {
+  /** Returns the locked records of some of the account's rows. */
+  rows(keys: Hex[]): Promise<Records>;
   /** Pays until the purchase is locked, on a node's word. */
   pay(purchase: Purchase): Promise<unknown>;
   /** Makes final reads wait for all that has been locked. */
@@ -209,7 +212,7 @@ export class PayoutRun {
   /** Notes which of the rows are paid. */
   async #recall(rows: readonly Row[]): Promise<void> {
     const byKey = new Map(rows.map((row) => [keyOf(row), row]));
-    const { records } = await this.client.records([...byKey.keys()], { level: "locked", signal: this.options.signal });
+    const { records } = await this.payer.rows([...byKey.keys()]);
     for (const { key, value } of records) {
       const [row, fields] = [byKey.get(key), new Fields(fromHex(value))];
       if (!row) throw new ProofError("the node gave a record that was not asked for");
@@ -275,7 +278,12 @@ export class PayoutRun {
     const paid = this.#paid();
     if (paid.length === 0) return;
     this.payer.expectFinal();
-    const { rows, total } = stateIn(await this.client.provenRecord(this.stateKey, { signal: this.options.signal }))!;
+    const { signal } = this.options;
+    const found = await this.client.provenRecord(this.stateKey, { signal }).catch((failure) => {
+      if (!isForbidden(failure)) throw failure;
+      return this.client.records([this.stateKey], { signal }); // This run's own rows have come with proofs.
+    });
+    const { rows, total } = stateIn(found)!;
     if (rows !== paid.length || total !== sumOf(paid)) {
       throw new ProofError(
         `the chain proves ${rows} paid rows for ${formatAmount(total)}, but this run knows of others`,

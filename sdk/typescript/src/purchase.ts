@@ -185,6 +185,7 @@ export async function signPaymentAsync(
         key,
         bytes32(purchaseId(purchase)),
         termsBeyondId(purchase),
+        purchase.chain_id === toHex(hash(Tag.login)),
         signal,
       );
       return finish(sendKey.sign(digest), credential[0], join(credential.subarray(1), bytes32(sendKey.publicKey)));

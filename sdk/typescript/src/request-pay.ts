@@ -16,6 +16,7 @@ import {
   UndecidedError,
 } from "./errors.js";
 import { checkLevel, rank } from "./level.js";
+import { isForbidden } from "./login.js";
 import { LEVEL_OPTIONS, type LevelOptions, checkMembers } from "./options.js";
 import { Fields } from "./parts.js";
 import {
@@ -80,7 +81,7 @@ export async function recordedPayment(
   signal: AbortSignal | undefined,
 ): Promise<RecordedReceipt> {
   const record = await client.provenRecord(keyOf(request), { signal }).catch((failure) => {
-    throw failure instanceof NoRecordError ? pruned : failure;
+    throw failure instanceof NoRecordError || isForbidden(failure) ? pruned : failure;
   });
   const { owner, value } = record.records[0]!;
   const fields = new Fields(fromHex(value));

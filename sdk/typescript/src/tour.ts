@@ -1,7 +1,7 @@
 import type { Anchor, AsOf, Block, Header, Hex, Status } from "./api.js";
 import type { Room } from "./backlog.js";
 import { bytes32 } from "./bytes.js";
-import { ClosedError, KestrelError, ProofError, RpcError, StaleError } from "./errors.js";
+import { ClosedError, KestrelError, ProofError, RpcError, SignerError, StaleError } from "./errors.js";
 import { waitOutRate } from "./follow-up.js";
 import { type Committee, LATEST_PROTOCOL, MAX_EPOCH } from "./network.js";
 import { type Link, type Nodes, epochNeededFor, isLeftBehind } from "./nodes.js";
@@ -12,6 +12,8 @@ import { abortable, sleep } from "./wait.js";
 
 /** How long a node may hold a query for a position or a proof. */
 export const BRIEFLY_MS = 1500;
+/** These take logins. */
+const PRIVATE_METHODS = ["kestrel_balance", "kestrel_records", "kestrel_act", "kestrel_subscribe"];
 /** A pause after "later" takes at most the purchase's remaining life divided by this, unless the hint is longer. */
 const LIFE_SHARE = 3;
 /** A purchase takes turns with the others once it has failed so often, and then looks for one after each pause. */
@@ -76,7 +78,11 @@ export class Tour {
   }
 
   #ask<T>(link: Link, method: string, params: object, heldMs: number): Promise<T> {
-    return abortable(link.connection.call<T>(method, params, heldMs + this.nodes.patienceMs), this.signal);
+    const { nodes, signal } = this;
+    const ask = (question: object) => link.connection.call<T>(method, question, heldMs + nodes.patienceMs);
+    if (!link.status.limited || !PRIVATE_METHODS.includes(method)) return abortable(ask(params), signal);
+    const signing = nodes.logins.addTo(params, nodes.urls[link.node]!, nodes.clock.now() ?? Date.now(), signal);
+    return abortable(signing.then(ask), signal);
   }
 
   /** Holds the answer against all that the client knows, or can learn, of epochs and restarts. */
@@ -285,7 +291,7 @@ export class Tour {
         poll.failed(this.node);
         failure = error;
       }
-      if (this.laps === 3) throw failure;
+      if (this.laps === 3 || failure instanceof SignerError) throw failure;
       await this.recover(failure);
     }
   }

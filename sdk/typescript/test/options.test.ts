@@ -6,6 +6,7 @@ import { network, payer, purchase } from "./vectors.js";
 
 const { id } = settled("final");
 const sale = { payee: payer.address, amount: "1" };
+const index = new sdk.Index({ url: "/" });
 const order = { kind: "issue", amount: "1" };
 
 /** Marks an argument that is a set of options. */
@@ -54,6 +55,7 @@ test("a client refuses an option that it does not know, in every call", { timeou
   await expectOfEachMethod(client, {
     adopt: [],
     close: [],
+    logIn: [],
     purchaseFor: [],
     time: [none],
     newRequest: [new Bag(sale)],
@@ -64,9 +66,9 @@ test("a client refuses an option that it does not know, in every call", { timeou
     lanes: [],
     relay: [none, none],
     payOut: [payer, new Bag({ id: "a", rows: [sale] }), none],
-    refund: [payer, {}, new Bag({ payment: id, all: true }), none],
-    capture: [payer, {}, new Bag({ hold: id, all: true }), none],
-    release: [payer, {}, id, none],
+    refund: [payer, index, new Bag({ payment: id, all: true }), none],
+    capture: [payer, index, new Bag({ hold: id, all: true }), none],
+    release: [payer, index, id, none],
     hold: [id, none],
     wait: [id, none],
     waitForRequest: [purchase(0), none],
@@ -92,6 +94,7 @@ test("so does the client of an index", async () => {
   await expectRefusals("Index", (config) => new sdk.Index(config), [new Bag({ url: "/" })]);
   await expectOfEachMethod(new sdk.Index({ url: "/" }), {
     status: [none],
+    readAs: [],
     requestStatus: [purchase(0), none, none],
     payment: [id, none, none],
     history: [payer.address, none, none],
