@@ -42,7 +42,7 @@ func (x *indexHost) scrape() string {
 
 // checkPrivacy ends with an index that is stopped. It leaves the payer's key in payer.key.
 func (x *indexHost) checkPrivacy(shop chain.Address, payer chain.PrivateKey) {
-	if printed := x.book.follow("Read a shop's history", &x.host)[0]; !strings.Contains(printed, "0.000001") {
+	if printed := x.book.follow("Read a shop's history", &x.host)[0]; !strings.Contains(printed, "0.01") {
 		x.t.Errorf("the shop's history is %s", printed)
 	}
 	write(x.t, x.clone, "payer.key", fmt.Sprintf("%#x\n", payer.Seed()))
@@ -51,9 +51,9 @@ func (x *indexHost) checkPrivacy(shop chain.Address, payer chain.PrivateKey) {
 	}
 	expectExit(x.t, x.book, &x.host, history(shop, ""), "1", "--index-token-file")
 	expectExit(x.t, x.book, &x.host, history(shop, "--read-key payer.key"), "1", "may not read")
-	expectExit(x.t, x.book, &x.host, history("payer.key", ""), "0", "0.000001")
+	expectExit(x.t, x.book, &x.host, history("payer.key", ""), "0", "0.01")
 	expectExit(x.t, x.book, &x.host, history(payer.Account(), "--index-token-file shop.token"), "1", "not for the account")
-	expectExit(x.t, x.book, &x.host, history(payer.Account(), "--index-token-file staff.token"), "0", "0.000001")
+	expectExit(x.t, x.book, &x.host, history(payer.Account(), "--index-token-file staff.token"), "0", "0.01")
 	if printed := x.book.follow("When the index does not follow", &x.host)[0]; printed != "no problem\n" {
 		x.t.Errorf("the index says %s", printed)
 	}
