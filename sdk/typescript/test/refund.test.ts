@@ -256,7 +256,8 @@ test("an index that cannot know of a payment does not refuse its refund", async 
 
 test("a refund that waits for its index ends with the client", async (t) => {
   const client = await connect(t, {});
-  const index = {
+  const index: sdk.Index = {
+    readAs: () => index,
     status: async () => ({ chain_id: network.chainId }),
     payment: () => (client.close(), Promise.reject(new sdk.IndexError({ reason: "not_found", message: "" }))),
   } as unknown as sdk.Index;
