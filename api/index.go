@@ -242,16 +242,17 @@ type IndexFailure struct {
 	AsOf *IndexAsOf `json:"as_of,omitempty"`
 }
 
-// A WebhookEndpoint is a URL that is told of one account's payments.
+// A WebhookEndpoint is a URL that is told of the payments of one account, or of all the members of a group.
 type WebhookEndpoint struct {
 	ID      string        `json:"id,omitempty"`
 	URL     string        `json:"url"`
-	Account chain.Address `json:"account"`
+	Account chain.Address `json:"account,omitzero"`
+	Group   string        `json:"group,omitempty"`
 	// Level is the one at which a payment is announced. The default is final.
 	Level chain.Level `json:"level,omitzero"`
 	// Secret is the key of the signatures. Only the answer that creates the endpoint has it.
 	Secret string `json:"secret,omitempty"`
-	// Paused says that the endpoint has answered 410, or that the token that added it has been withdrawn or is no longer for its account. Nothing is sent meanwhile.
+	// Paused says that the endpoint has answered 410, that its group is missing, or that the token that added it no longer covers it. Nothing is sent meanwhile.
 	Paused bool `json:"paused,omitzero"`
 }
 

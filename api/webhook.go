@@ -25,8 +25,10 @@ type Webhook struct {
 	Type string
 	// Timestamp is the time of the payment's block.
 	Timestamp time.Time
-	// Sequence rises with each message. Of two messages about one payment, the higher one holds.
+	// Sequence rises with each message. Of two messages about one payment and Account, the higher one holds.
 	Sequence uint64
+	// Account is the member that the message is for, if the endpoint is a group's.
+	Account chain.Address
 	// Revocation is set if the type is WebhookRevoked, Request if it is about a request, and otherwise Payment is. JSON has each as the member "data".
 	Payment    *IndexedPayment
 	Revocation *Revocation
@@ -57,15 +59,16 @@ func (w *Webhook) PaymentID() chain.ID {
 
 // webhookBody is the form that Standard Webhooks specifies.
 type webhookBody[Data any] struct {
-	Type      string    `json:"type"`
-	Timestamp time.Time `json:"timestamp"`
-	Sequence  uint64    `json:"sequence"`
-	Data      Data      `json:"data"`
+	Type      string        `json:"type"`
+	Timestamp time.Time     `json:"timestamp"`
+	Sequence  uint64        `json:"sequence"`
+	Account   chain.Address `json:"account,omitzero"`
+	Data      Data          `json:"data"`
 }
 
 // MarshalJSON implements json.Marshaler.
 func (w Webhook) MarshalJSON() ([]byte, error) {
-	body := webhookBody[any]{w.Type, w.Timestamp, w.Sequence, w.Payment}
+	body := webhookBody[any]{w.Type, w.Timestamp, w.Sequence, w.Account, w.Payment}
 	if w.Revocation != nil {
 		body.Data = w.Revocation
 	} else if w.Request != nil {
@@ -80,7 +83,7 @@ func (w *Webhook) UnmarshalJSON(text []byte) error {
 	if err := json.Unmarshal(text, &body); err != nil {
 		return err
 	}
-	*w = Webhook{Type: body.Type, Timestamp: body.Timestamp, Sequence: body.Sequence}
+	*w = Webhook{Type: body.Type, Timestamp: body.Timestamp, Sequence: body.Sequence, Account: body.Account}
 	switch w.Type {
 	case WebhookRequestPaid, WebhookRequestExpired:
 		w.Request = new(RequestEnd)

@@ -10,6 +10,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/cli"
+	"kestrel/internal/index/database"
 	"kestrel/internal/lab/indexbench"
 	"kestrel/internal/textfile"
 )
@@ -18,6 +19,7 @@ type indexBenchCommand struct {
 	Lag      indexLagCommand      `cmd:"" help:"Watch how far the index is behind the chain."`
 	Queries  indexQueriesCommand  `cmd:"" help:"Time pages of history, look-ups and totals."`
 	Webhooks indexWebhooksCommand `cmd:"" help:"Time webhooks, from their payment's level to their arrival."`
+	Verify   indexVerifyCommand   `cmd:"" help:"After the load, compare an index's database with a node's history."`
 }
 
 type benchedIndex struct {
@@ -60,6 +62,10 @@ type indexWebhooksCommand struct {
 	Level     cli.Level     `default:"locked" help:"provisional, locked or final."`
 	Rate      float64       `default:"1000" help:"About how many deliveries a second to ask for."`
 	Duration  time.Duration `default:"1m" help:"How long to measure."`
+	Delay     time.Duration `help:"Answer each webhook so much later, as a distant receiver would."`
+	Patience  time.Duration `default:"1m" help:"How long to wait for the last webhooks."`
+	Groups    string        `placeholder:"DIR" help:"Use one endpoint for a group, whose file goes into this folder of the index's."`
+	Members   int           `default:"50000" help:"How many accounts that group has. Payers fill it up, and add to the rate."`
 	cli.ClientFlags
 }
 
@@ -79,7 +85,33 @@ func (c *indexWebhooksCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	defer listener.Close()
 	report, err := indexbench.Index{URL: c.URL, Token: strings.TrimSpace(string(token))}.TimeWebhooks(ctx,
-		indexbench.WebhookRun{Node: node, Listener: listener, Level: chain.Level(c.Level), Rate: c.Rate, Duration: c.Duration})
+		indexbench.WebhookRun{
+			Node: node, Listener: listener, Level: chain.Level(c.Level), Rate: c.Rate, Duration: c.Duration,
+			Delay: c.Delay, Patience: c.Patience, Groups: c.Groups, Members: c.Members,
+		})
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(out).Encode(report)
+}
+
+type indexVerifyCommand struct {
+	Database string `arg:"" help:"The index's SQLite file, or its postgres:// URL."`
+	cli.ClientFlags
+}
+
+func (c *indexVerifyCommand) Run(ctx context.Context, out io.Writer) error {
+	db, err := database.Open(database.Config{Source: c.Database})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	node, err := c.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer node.Close()
+	report, err := indexbench.Verify(ctx, db, node)
 	if err != nil {
 		return err
 	}

@@ -29,13 +29,14 @@ import (
 )
 
 type indexCommand struct {
-	Config   configFile      `placeholder:"FILE" help:"Read settings from this TOML file."`
-	Database string          `default:"kestrel-index.db" placeholder:"FILE|URL" help:"An SQLite file, a postgres:// URL, or PostgreSQL's settings such as 'host=db dbname=kestrel' (default: ${default})."`
-	Listen   string          `default:"127.0.0.1:7600" placeholder:"HOST:PORT" help:"Where to serve the API and the explorer (default: ${default})."`
-	Archive  []string        `placeholder:"URL" help:"Nodes that keep the whole chain, for the history that the read nodes lack."`
-	SkipPast bool            `help:"Start a new database at the present, and not at the genesis."`
-	Accounts []chain.Address `xor:"scope" placeholder:"ADDRESS" help:"Hold only these accounts' payments (default: all)."`
-	Share    *share          `xor:"scope" placeholder:"I/N" help:"Hold only share I of N of all accounts, counted from 0."`
+	Config     configFile      `placeholder:"FILE" help:"Read settings from this TOML file."`
+	Database   string          `default:"kestrel-index.db" placeholder:"FILE|URL" help:"An SQLite file, a postgres:// URL, or PostgreSQL's settings such as 'host=db dbname=kestrel' (default: ${default})."`
+	Listen     string          `default:"127.0.0.1:7600" placeholder:"HOST:PORT" help:"Where to serve the API and the explorer (default: ${default})."`
+	Archive    []string        `placeholder:"URL" help:"Nodes that keep the whole chain, for the history that the read nodes lack."`
+	SkipPast   bool            `help:"Start a new database at the present, and not at the genesis."`
+	Accounts   []chain.Address `xor:"scope" placeholder:"ADDRESS" help:"Hold only these accounts' payments (default: all)."`
+	Share      *share          `xor:"scope" placeholder:"I/N" help:"Hold only share I of N of all accounts, counted from 0."`
+	KeepMonths uint16          `placeholder:"N" help:"Keep only the payments of this month and the N before it (default: all)."`
 	clientFlags
 	tlsFlags
 	indexLoginFlags
@@ -99,7 +100,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	err = index.Run(ctx, index.Config{
 		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ParentURLs: c.ParentNode, ChainID: c.ChainID, TLS: trust, Token: nodeToken},
 		Database: database.Config{Source: c.Database},
-		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast,
+		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast, KeepMonths: int(c.KeepMonths),
 		ConflictFile: c.conflictFile(), Listener: secure(listener), Collectors: metrics, Token: token, Access: holders, Groups: groups, Logins: logins, Explorer: web.Explorer, Log: log,
 		Guard: guard, Backoff: c.WebhooksBackoff, KeepMessages: c.WebhooksKeep,
 	})

@@ -63,6 +63,7 @@ type OperatorCommands struct {
 	Backup     backupCommand     `cmd:"" group:"Operators" help:"Copy a node's data folder, also while it runs."`
 	Verify     verifyCommand     `cmd:"" group:"Operators" help:"Replay the chain from its genesis, and check all of it."`
 	Index      indexCommand      `cmd:"" group:"Operators" help:"Run an index: payment history in an SQL database, with an HTTP API and webhooks."`
+	IndexDrop  indexDropCommand  `cmd:"" group:"Operators" help:"Drop an index's payments from before a month."`
 }
 
 // Exit codes. Scripts rely on them.

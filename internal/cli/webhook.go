@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 )
 
 type webhookCommand struct {
-	Add      webhookAddCommand      `cmd:"" help:"Have an index tell a URL of an account's payments."`
+	Add      webhookAddCommand      `cmd:"" help:"Have an index tell a URL of an account's payments, or a group's."`
 	List     webhookListCommand     `cmd:"" help:"List an index's endpoints."`
 	Remove   webhookRemoveCommand   `cmd:"" help:"Remove an endpoint."`
 	Messages webhookMessagesCommand `cmd:"" help:"Show what became of an endpoint's messages."`
@@ -46,14 +47,15 @@ func (f *webhookFlags) manage(out io.Writer, request func(*client.Index) (result
 
 type webhookAddCommand struct {
 	URL     string  `arg:"" help:"Where to send the webhooks."`
-	Account account `required:"" placeholder:"ADDRESS" help:"Whose payments: an address, or a key file."`
+	Account account `xor:"whose" required:"" placeholder:"ADDRESS" help:"Whose payments: an address, or a key file."`
+	Group   string  `xor:"whose" required:"" placeholder:"NAME" help:"Or those of all the members of one of the index's groups."`
 	Level   level   `default:"final" placeholder:"LEVEL" help:"Announce payments once they are paid (provisional), locked or final (default: ${default})."`
 	webhookFlags
 }
 
 func (w *webhookAddCommand) Run(ctx context.Context, out io.Writer) error {
 	return w.manage(out, func(index *client.Index) (any, string, error) {
-		endpoint, err := index.CreateWebhook(ctx, api.WebhookEndpoint{URL: w.URL, Account: chain.Address(w.Account), Level: chain.Level(w.Level)})
+		endpoint, err := index.CreateWebhook(ctx, api.WebhookEndpoint{URL: w.URL, Account: chain.Address(w.Account), Group: w.Group, Level: chain.Level(w.Level)})
 		return endpoint, fmt.Sprintf("Endpoint %s\nSecret   %s\nSave the secret: it is not shown again.\n", endpoint.ID, endpoint.Secret), err
 	})
 }
@@ -63,10 +65,10 @@ type webhookListCommand struct{ webhookFlags }
 func (w *webhookListCommand) Run(ctx context.Context, out io.Writer) error {
 	return w.manage(out, func(index *client.Index) (any, string, error) {
 		endpoints, err := index.Webhooks(ctx)
-		rows := [][]any{{"ENDPOINT", "STATE", "ACCOUNT", "LEVEL", "URL"}}
+		rows := [][]any{{"ENDPOINT", "STATE", "ACCOUNT OR GROUP", "LEVEL", "URL"}}
 		for _, endpoint := range endpoints {
-			state := map[bool]string{false: "active", true: "paused: token withdrawn, or it answered 410"}[endpoint.Paused]
-			rows = append(rows, []any{endpoint.ID, state, endpoint.Account, endpoint.Level, printable(endpoint.URL)})
+			state := map[bool]string{false: "active", true: "paused: token withdrawn, group missing, or it answered 410"}[endpoint.Paused]
+			rows = append(rows, []any{endpoint.ID, state, printable(cmp.Or(endpoint.Group, endpoint.Account.String())), endpoint.Level, printable(endpoint.URL)})
 		}
 		return api.WebhookEndpoints{Endpoints: endpoints}, tabulate(rows), err
 	})

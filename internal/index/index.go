@@ -14,6 +14,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,6 +41,8 @@ type Config struct {
 	Scope    api.IndexScope
 	// SkipPast makes an empty database start at the latest final block, and not at the genesis.
 	SkipPast bool
+	// KeepMonths, unless it is zero, drops all payments but those of the present month and so many before it.
+	KeepMonths int
 	// ConflictFile, unless it is empty, is where the index remembers a conflict even if the database is down.
 	ConflictFile string
 
@@ -84,6 +87,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return SettingsError{err}
 	}
+	config.Database.Groups = config.Groups
 	db, err := database.Open(config.Database)
 	if err != nil {
 		return SettingsError{err}
@@ -98,7 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	follow := &follower{config: config, db: db, scope: scope, freshness: fresh, note: &conflictNote{path: config.ConflictFile, log: config.Log}}
 	defer follow.note.flush()
 	webhooks := webhook.NewDispatcher(webhook.Config{
-		DB: db, Access: config.Access, Guard: config.Guard, Dialer: config.WebhookDialer, Backoff: config.Backoff, Log: config.Log, Metrics: metrics,
+		DB: db, Access: config.Access, Groups: config.Groups, Guard: config.Guard, Dialer: config.WebhookDialer, Backoff: config.Backoff, Log: config.Log, Metrics: metrics,
 		Current: func() bool { return !fresh.Health().At(chain.Provisional).Stale }, Held: follow.holdsWebhooks,
 	})
 	follow.webhooks = webhooks
@@ -143,33 +147,37 @@ func serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 	return nil
 }
 
-// tidy does the work that can wait: it looks for restored endpoints, saves totals, and deletes old webhook messages.
+// tidy does the work that can wait: it looks for restored endpoints, saves totals, and deletes old payments and webhook messages.
+// Each task has its own goroutine, since under load one may never finish.
 func tidy(ctx context.Context, config Config, db *database.DB, fresh *freshness) {
-	chores := []func(context.Context) (more bool, err error){
+	tasks := []func(context.Context) (more bool, err error){
 		func(ctx context.Context) (bool, error) { return false, db.NoticeEndpoints(ctx) },
-		db.SaveTotals,
+		db.SaveTotals, db.Sweep, db.SweepTotals,
+	}
+	if config.KeepMonths > 0 {
+		tasks = append(tasks, func(ctx context.Context) (bool, error) { return false, db.KeepMonths(ctx, config.KeepMonths) })
 	}
 	if config.KeepMessages > 0 {
-		chores = append(chores, func(ctx context.Context) (bool, error) {
+		tasks = append(tasks, func(ctx context.Context) (bool, error) {
 			return db.ForgetMessages(ctx, fresh.Health().Progress.FinalTime-api.Timestamp(config.KeepMessages.Milliseconds()))
 		})
 	}
-	for wait.For(ctx, time.Second) {
-		for _, chore := range chores {
-			for more := true; more; {
+	var running sync.WaitGroup
+	for _, task := range tasks {
+		running.Go(func() {
+			for more := false; more || wait.For(ctx, time.Second); {
 				working, cancel := context.WithTimeout(ctx, 10*databasePatience)
-				var err error
-				more, err = chore(working)
+				waiting, err := task(working)
 				if cancel(); err != nil {
 					config.Log.Debug("cannot tidy the database", "error", err)
-					break
 				}
+				more = waiting && err == nil
 			}
-		}
+		})
 	}
+	running.Wait()
 }
 
-// checkpoint is no part of tidy, whose chores can take seconds.
 func checkpoint(ctx context.Context, config Config, db *database.DB) {
 	for wait.For(ctx, 100*time.Millisecond) {
 		if err := db.Checkpoint(ctx); err != nil {
@@ -184,7 +192,7 @@ func newMetrics(fresh *freshness) *prometheus.Registry {
 	gauge := func(name, help string, read func(httpapi.Health) float64) {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read(fresh.Health()) })
 	}
-	gauge("kestrel_index_payments", "Payments in the database.", func(h httpapi.Health) float64 { return float64(h.Progress.Payments) })
+	gauge("kestrel_index_payments", "Payments in the database.", func(h httpapi.Health) float64 { return float64(h.Progress.Stored()) })
 	gauge("kestrel_index_behind_seconds", "How long ago a current node had nothing more than the database has now; +Inf if that is unknown.", func(h httpapi.Health) float64 {
 		if h.BehindMS == nil {
 			return math.Inf(1)

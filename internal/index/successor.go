@@ -102,7 +102,7 @@ func (f *follower) adopt(ctx context.Context, writer *database.Writer, parent *c
 	}
 	p := writer.Progress()
 	origin := p.Origin()
-	beginsLater := p.Since > origin.Time+1 || p.Time == 0 && (f.config.SkipPast || len(f.config.Nodes.ParentURLs) == 0)
+	beginsLater := p.Began > origin.Time+1 || p.Time == 0 && (f.config.SkipPast || len(f.config.Nodes.ParentURLs) == 0)
 	if kept.Seq > origin.Seq || !beginsLater {
 		rest := f.subscription(&p)
 		rest.Cursor, rest.FromSeq = "", kept.Seq-origin.Seq+1

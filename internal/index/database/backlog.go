@@ -2,7 +2,10 @@ package database
 
 import (
 	"context"
+	"math"
+	"slices"
 
+	"kestrel/api"
 	"kestrel/chain"
 )
 
@@ -42,10 +45,27 @@ func meetEndpoints(ctx context.Context, tx transaction, head uint64) error {
 	return err
 }
 
+// openEnd is the end of the backlog of an endpoint whose group the index lacks, for example because its file is missing.
+const openEnd int64 = math.MaxInt64
+
+// openBacklog adds all that follows a seq to an endpoint's backlog.
+func openBacklog(ctx context.Context, tx transaction, endpoint string, head uint64) error {
+	_, err := tx.ExecContext(ctx, "UPDATE backlogs SET owed_from = CASE WHEN owed_from < owed_to THEN owed_from ELSE $1 END, owed_to = $2 WHERE endpoint = $3",
+		int64(PositionOf(head+1, 0)), openEnd, endpoint)
+	return err
+}
+
+// closeBacklog ends an open one with a seq.
+func closeBacklog(ctx context.Context, tx transaction, endpoint string, head uint64) error {
+	_, err := tx.ExecContext(ctx, "UPDATE backlogs SET owed_to = $1 WHERE owed_to = $2 AND endpoint = $3", int64(PositionOf(head+1, 0)), openEnd, endpoint)
+	return err
+}
+
 // cutBacklogs ends them all at a seq, after a revocation. What comes in place of the revoked payments is announced as it comes.
 func cutBacklogs(ctx context.Context, tx transaction, seq uint64) error {
-	_, err := tx.ExecContext(ctx, "UPDATE backlogs SET owed_to = $1 WHERE owed_to > $1", int64(PositionOf(seq+1, 0)))
-	return err
+	end := int64(PositionOf(seq+1, 0))
+	return execAll(ctx, tx, []any{"UPDATE backlogs SET owed_to = $1 WHERE owed_to > $1 AND owed_to < $2", end, openEnd},
+		[]any{"UPDATE backlogs SET owed_from = $1 WHERE owed_from > $1 AND owed_to = $2", end, openEnd})
 }
 
 // announceBacklogs makes some of the messages that are owed, and reports whether there may be more.
@@ -55,19 +75,17 @@ func (w *Writer) announceBacklogs(ctx context.Context, tx transaction) (more boo
 		Span
 	}
 	owed, err := collect(ctx, tx, func(b *backlog) []any { return append(fieldsOfEndpoint(&b.Endpoint), &b.From, &b.To) },
-		"SELECT "+endpointFields+", owed_from, owed_to FROM backlogs JOIN endpoints ON id = endpoint WHERE owed_from < owed_to LIMIT $1", backlogEndpoints)
+		"SELECT "+endpointFields+", owed_from, owed_to FROM backlogs JOIN endpoints ON id = endpoint WHERE owed_from < owed_to AND owed_to < $1 LIMIT $2",
+		openEnd, backlogEndpoints)
 	if err != nil {
 		return false, err
 	}
 	view, room := w.view(tx), backlogPayments
 	for i := 0; i < len(owed) && room > 0; i++ {
 		endpoint := owed[i].Endpoint
-		found, err := view.History(ctx, endpoint.Account, []Side{Payee, Payer}, Selection{Span: owed[i].Span, Outcome: chain.Paid, OldestFirst: true, Limit: room})
+		found, err := w.announceOwed(ctx, view, &endpoint, Selection{Span: owed[i].Span, Outcome: chain.Paid, OldestFirst: true, Limit: room})
 		if err != nil {
 			return false, err
-		}
-		for _, payment := range found {
-			w.outbox.tell(&endpoint, &payment.Receipt, payment.IsRefund, &w.progress.messages)
 		}
 		next := owed[i].To
 		if room -= len(found); room == 0 {
@@ -78,4 +96,21 @@ func (w *Writer) announceBacklogs(ctx context.Context, tx transaction) (more boo
 		}
 	}
 	return len(owed) > 0, nil
+}
+
+// announceOwed makes an endpoint's messages for one page of payments, which it returns. For a group, that is a page of everybody's.
+func (w *Writer) announceOwed(ctx context.Context, view *View, e *Endpoint, page Selection) (found []api.IndexedPayment, err error) {
+	if e.Group == "" {
+		found, err = view.History(ctx, e.Account, []Side{Payee, Payer}, page)
+	} else {
+		found, err = view.Payments(ctx, page)
+	}
+	for i := range found {
+		for account := range accountsOf(partiesOf(&found[i].Receipt)) {
+			if slices.ContainsFunc(w.outbox.audience.of[account], func(told *Endpoint) bool { return told.ID == e.ID }) {
+				w.outbox.tell(e, account, &found[i].Receipt, found[i].IsRefund, &w.progress.messages)
+			}
+		}
+	}
+	return found, err
 }

@@ -22,6 +22,10 @@ func (v *View) Blocks(ctx context.Context, newest int64, level chain.Level, limi
 		api.IndexedBlock
 		seq uint64
 	}
+	dropped, err := v.lastDroppedBlock(ctx)
+	if err != nil {
+		return nil, err
+	}
 	listed, origin := "TRUE", v.Origin().Block
 	if v.scope != (Scope{}).String() {
 		listed = "(seq + 0 > (SELECT final_seq FROM progress) OR NOT " + inEmptyBlock + ")"
@@ -29,7 +33,7 @@ func (v *View) Blocks(ctx context.Context, newest int64, level chain.Level, limi
 	partials, err := collect(ctx, v.tx, func(p *partial) []any {
 		return []any{&p.seq, &p.Number, &p.Parts, &p.Time, &p.Proposer, bytesInto(p.Hash[:]), &p.Payments}
 	}, `SELECT seq, block, part, time_ms, proposer, hash, payments FROM partials WHERE block <= $1 AND block > $4 AND seq + 0 <= $2 AND `+listed+`
-		ORDER BY block DESC, seq DESC LIMIT $3`, min(newest, int64(v.Head.Block))+int64(origin), v.Reached(level), limit*chain.PartialsPerBlock, origin)
+		ORDER BY block DESC, seq DESC LIMIT $3`, min(newest, int64(v.Head.Block))+int64(origin), v.Reached(level), limit*chain.PartialsPerBlock, max(origin, dropped))
 	blocks := []Block{}
 	for _, p := range partials {
 		p.Number -= origin
@@ -42,6 +46,20 @@ func (v *View) Blocks(ctx context.Context, newest int64, level chain.Level, limi
 		blocks = append(blocks, Block{p.IndexedBlock, Span{PositionOf(p.seq, 0), PositionOf(p.seq+1, 0)}})
 	}
 	return blocks[:min(len(blocks), limit)], err
+}
+
+// lastDroppedBlock returns the number before that of the first block that is kept, by the database's count.
+func (v *View) lastDroppedBlock(ctx context.Context) (number uint64, err error) {
+	if v.keptSeq > 0 {
+		err = v.tx.QueryRowContext(ctx, "SELECT COALESCE((SELECT block - 1 FROM partials WHERE seq >= $1 ORDER BY seq LIMIT 1), $2)", v.keptSeq, v.Head.Block).Scan(&number)
+	}
+	return number, err
+}
+
+// HasDroppedBlock reports whether a block of the present chain is from before Dropped.
+func (v *View) HasDroppedBlock(ctx context.Context, number int64) (bool, error) {
+	last, err := v.lastDroppedBlock(ctx)
+	return v.Origin().Block+uint64(number) <= last, err
 }
 
 // Block returns one block as Blocks does, or ErrNotFound.

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"kestrel/internal/access"
 )
 
 // Config says which database to use.
@@ -25,6 +27,8 @@ type Config struct {
 	Source string
 	// SegmentRows is how many payments make a segment. The default is about a million, and only tests change it.
 	SegmentRows uint64
+	// Groups, unless it is nil, has the members of the groups that endpoints name.
+	Groups *access.Groups
 }
 
 // QueryConnections is the size of the pool for queries.
@@ -38,6 +42,7 @@ type DB struct {
 	// copiers is nil for SQLite.
 	copiers     *sql.DB
 	segmentRows uint64
+	groups      *access.Groups
 	// Each query takes one of the places in querying, and Checkpoint sometimes takes them all. While it waits for those, a query takes one in trying.
 	querying, trying *semaphore.Weighted
 	// replaying is held for one batch of a replay, and goes to the waiters in order.
@@ -100,7 +105,7 @@ func Locate(source string) string {
 
 // Open does not connect, so it succeeds while the database is down. Call Migrate before anything else.
 func Open(config Config) (*DB, error) {
-	db := &DB{dialect: sqlite{config.Source}, segmentRows: cmp.Or(config.SegmentRows, defaultSegmentRows), querying: semaphore.NewWeighted(allQueries)}
+	db := &DB{dialect: sqlite{config.Source}, groups: config.Groups, segmentRows: cmp.Or(config.SegmentRows, defaultSegmentRows), querying: semaphore.NewWeighted(allQueries)}
 	db.log.limit, db.trying, db.replaying = mostLogPages, semaphore.NewWeighted(allQueries), semaphore.NewWeighted(1)
 	pools := []**sql.DB{&db.queries, &db.reads, &db.writes}
 	if forPostgres.MatchString(config.Source) {

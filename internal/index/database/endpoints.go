@@ -2,9 +2,11 @@ package database
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"kestrel/api"
+	"kestrel/chain"
 )
 
 // An Endpoint gets webhooks about the payments that come after the moment when it was added.
@@ -28,7 +30,22 @@ const (
 )
 
 func fieldsOfEndpoint(e *Endpoint) []any {
-	return []any{&e.ID, &e.URL, bytesInto(e.Account[:]), textInto{&e.Level}, &e.Secret, &e.Added.Locked, &e.Added.Time}
+	return []any{&e.ID, &e.URL, subjectInto{e}, textInto{&e.Level}, &e.Secret, &e.Added.Locked, &e.Added.Time}
+}
+
+// subjectColumn is the column account. That of a group's endpoint is the zero address and then the group's name, since backups fix the table's columns.
+func subjectColumn(account chain.Address, group string) []byte { return append(account[:], group...) }
+
+// subjectInto scans what subjectColumn wrote.
+type subjectInto struct{ *Endpoint }
+
+func (into subjectInto) Scan(value any) error {
+	column, _ := value.([]byte)
+	if len(column) < len(into.Account) {
+		return errors.New("the column holds neither an account nor a group")
+	}
+	into.Account, into.Group = chain.Address(column), string(column[len(into.Account):])
+	return nil
 }
 
 func loadEndpoints(ctx context.Context, from querier, where string, args ...any) ([]Endpoint, error) {
@@ -45,17 +62,17 @@ func (db *DB) Endpoint(ctx context.Context, id string) (Endpoint, error) {
 	return first(loadEndpoints(ctx, db.reads, "WHERE id = $1", id))
 }
 
-// MostEndpoints is how many one account may have. Each multiplies the work of storing that account's payments, which all accounts wait for.
+// MostEndpoints is how many one account or group may have. Each multiplies the work of storing that account's payments, which all accounts wait for.
 const MostEndpoints = 8
 
 // ErrTooManyEndpoints means that an account has MostEndpoints already.
-var ErrTooManyEndpoints = fmt.Errorf("an account may have at most %d endpoints", MostEndpoints)
+var ErrTooManyEndpoints = fmt.Errorf("an account or a group may have at most %d endpoints", MostEndpoints)
 
 // AddEndpoint saves an endpoint. The Writer's next transaction makes messages for it.
 func (db *DB) AddEndpoint(ctx context.Context, e Endpoint) error {
 	return db.changeEndpoints(ctx, func(tx transaction) error {
 		var others int
-		if err := tx.QueryRowContext(ctx, "SELECT COUNT(*) FROM endpoints WHERE account = $1", e.Account[:]).Scan(&others); err != nil {
+		if err := tx.QueryRowContext(ctx, "SELECT COUNT(*) FROM endpoints WHERE account = $1", subjectColumn(e.Account, e.Group)).Scan(&others); err != nil {
 			return err
 		}
 		if others >= MostEndpoints {
@@ -65,7 +82,7 @@ func (db *DB) AddEndpoint(ctx context.Context, e Endpoint) error {
 			return err
 		}
 		_, err := tx.ExecContext(ctx, "INSERT INTO endpoints (id, url, account, level, secret, after_seq) VALUES ($1, $2, $3, $4, $5, $6)",
-			e.ID, e.URL, e.Account[:], e.Level.String(), e.Secret, e.Added.Locked)
+			e.ID, e.URL, subjectColumn(e.Account, e.Group), e.Level.String(), e.Secret, e.Added.Locked)
 		return err
 	})
 }

@@ -122,7 +122,7 @@ func (w *Writer) takeDueHolds(ctx context.Context, tx transaction) (watched []in
 		return nil, err
 	}
 	for i := 0; i < len(due) && len(watched) < watchedDueHolds; i++ {
-		if last = due[i]; len(w.outbox.endpoints[last.payer])+len(w.outbox.endpoints[last.payee]) > 0 {
+		if last = due[i]; len(w.outbox.audience.of[last.payer])+len(w.outbox.audience.of[last.payee]) > 0 {
 			watched = append(watched, last.position)
 		}
 	}
@@ -134,9 +134,9 @@ func (o *outbox) announceExpiry(hold api.IndexedPayment, final uint64, count *ui
 	o.lineage.Localize(&hold)
 	expiry := api.Receipt{Seq: final, Time: api.TimeOf(hold.Hold.Until.LastSlot() + 1)}
 	for _, account := range slices.Compact([]chain.Address{hold.Payee, hold.Payer}) {
-		for _, e := range o.endpoints[account] {
+		for _, e := range o.audience.of[account] {
 			if e.Added.precedes(&expiry) {
-				o.add(e.ID, final, api.Webhook{Type: api.WebhookHoldExpired, Timestamp: expiry.Time.Time(), Payment: &hold}, priorityOf(0), count)
+				o.add(e.recipient(account), final, api.Webhook{Type: api.WebhookHoldExpired, Timestamp: expiry.Time.Time(), Payment: &hold}, priorityOf(0), count)
 			}
 		}
 	}

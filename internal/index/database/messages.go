@@ -16,9 +16,20 @@ import (
 type Message struct {
 	api.WebhookMessage
 	Body string
+	// Member is the account that it is about, if the endpoint is a group's.
+	Member chain.Address
 	// Priority is at least 1. Higher ones are sent first.
 	Priority int
 }
+
+// A Topic is what a message is about. An endpoint gets the messages of one topic in order.
+type Topic struct {
+	Payment chain.ID
+	Member  chain.Address
+}
+
+// Topic returns the message's.
+func (m *Message) Topic() Topic { return Topic{m.Payment, m.Member} }
 
 // Sendable says which of an endpoint's pending messages may go now.
 type Sendable struct {
@@ -80,20 +91,20 @@ func (db *DB) queues(ctx context.Context, endpoint string, now time.Time) ([]que
 		endpoint, now.UnixMilli())
 }
 
-// dueAt holds a message back while an earlier one about the same payment is pending, so that a revocation and a new receipt cannot overtake each other.
+// dueAt holds a message back while an earlier one of the same topic is pending, so that a revocation and a new receipt cannot overtake each other.
 func (db *DB) dueAt(ctx context.Context, s Sendable, priority, limit int) ([]Message, error) {
 	reached := [...]string{chain.Provisional: "seq", chain.Locked: "locked_seq", chain.Final: "final_seq"}[s.Level]
 	head, holdsHead := s.Written.Head, true
 	due, err := collect(ctx, db.reads, func(m *Message) []any {
-		return append(fieldsOfMessage(&m.WebhookMessage), &m.Body, &m.Priority, &holdsHead)
+		return append(fieldsOfMessage(&m.WebhookMessage), &m.Body, bytesInto(m.Member[:]), &m.Priority, &holdsHead)
 	},
-		`SELECT `+messageFields+`, body, priority,
+		`SELECT `+messageFields+`, body, member, priority,
 			EXISTS (SELECT 1 FROM progress WHERE seq = $5 AND hash = $6 UNION ALL SELECT 1 FROM partials WHERE seq = $5 AND hash = $6)
 		FROM messages m
 		WHERE endpoint = $1 AND state = 'pending' AND priority = $2 AND due_ms <= $3
 		AND (seq + 0 <= $7 AND seq <= (SELECT p.`+reached+` FROM progress p) OR type = '`+api.WebhookRevoked+`')
 		AND (SELECT COUNT(*) FROM messages e WHERE e.payment = m.payment AND e.state = 'pending'
-			AND e.sequence < m.sequence AND e.endpoint || '' = m.endpoint) = 0
+			AND e.sequence < m.sequence AND e.endpoint || '' = m.endpoint AND (m.member IS NULL OR e.member = m.member)) = 0
 		ORDER BY due_ms, sequence LIMIT $4`, s.Endpoint, priority, s.Now.UnixMilli(), limit, head.Seq, head.Hash[:], s.Written.Reached(s.Level))
 	if !holdsHead {
 		return nil, ErrOvertaken
@@ -105,7 +116,7 @@ func (db *DB) dueAt(ctx context.Context, s Sendable, priority, limit int) ([]Mes
 type Attempt struct {
 	// Message is the id of what was sent. Its place in the table would not do: a restored database gives that to another message.
 	Message string
-	Payment chain.ID
+	Topic   Topic
 	// WasDue is the message's Due when it was fetched.
 	WasDue api.Timestamp
 	// State is the message's new one. If that is pending, Due is when to try again.

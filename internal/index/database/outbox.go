@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -12,14 +11,14 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/access"
 )
 
 // An outbox makes webhook messages within the Writer's transaction. A message is written as soon as its
 // payment is, whatever the endpoint's level, and is only sent once the payment has reached that level.
 type outbox struct {
-	// endpoints is nil until it is loaded, and then as of endpointsVersion.
-	endpoints        map[chain.Address][]Endpoint
-	endpointsVersion uint64
+	audience audience
+	groups   *access.Groups
 	// known is where the outbox tells NoticeEndpoints how many it has.
 	known *atomic.Int64
 	// owing says that some endpoint may have a backlog.
@@ -30,47 +29,35 @@ type outbox struct {
 	notified map[string]uint64
 }
 
-var messageColumns = []string{"endpoint", "sequence", "id", "type", "seq", "time_ms", "payment", "body", "priority"}
+var messageColumns = []string{"endpoint", "sequence", "id", "type", "seq", "time_ms", "payment", "body", "priority", "member"}
 
 // refresh reads the endpoints, if they have changed. head is the latest seq whose payments are stored.
-func (o *outbox) refresh(ctx context.Context, tx transaction, version, head uint64) error {
-	if o.endpoints != nil && version == o.endpointsVersion {
+func (o *outbox) refresh(ctx context.Context, tx transaction, version, head uint64) (err error) {
+	if o.audience.isCurrent(version) {
 		return nil
 	}
-	if err := meetEndpoints(ctx, tx, head); err != nil {
-		return err
-	}
-	all, err := loadEndpoints(ctx, tx, "WHERE owed_to IS NOT NULL")
-	o.endpoints, o.endpointsVersion, o.owing = map[chain.Address][]Endpoint{}, version, true
-	o.known.Store(int64(len(all)))
-	for _, e := range all {
-		o.endpoints[e.Account] = append(o.endpoints[e.Account], e)
-	}
+	o.audience, err = loadAudience(ctx, tx, o.groups, version, head)
+	o.owing = true
+	o.known.Store(int64(o.audience.endpoints))
 	return err
 }
 
 // announce adds a message for each endpoint that a receipt concerns. count is the latest sequence number.
 func (o *outbox) announce(about *entry, count *uint64) {
-	r, parties := about.Receipt, about.parties
-	if r.Outcome != chain.Paid || len(o.endpoints) == 0 {
+	if about.Outcome != chain.Paid || len(o.audience.of) == 0 {
 		return
 	}
-	for i, p := range parties {
-		if slices.ContainsFunc(parties[:i], func(told party) bool { return told.account == p.account }) {
-			continue
-		}
-		for _, e := range o.endpoints[p.account] {
-			if e.Added.precedes(r) {
-				o.tell(&e, r, about.trueRefund, count)
-			}
+	for account := range accountsOf(about.parties) {
+		for _, e := range o.audience.of[account] {
+			o.tell(e, account, about.Receipt, about.trueRefund, count)
 		}
 	}
 }
 
-// tell adds the message about a paid payment, if there is one for an endpoint's account.
-func (o *outbox) tell(e *Endpoint, r *api.Receipt, isRefund bool, count *uint64) {
-	kind, moved := webhookFor(e.Account, r)
-	if kind == "" {
+// tell adds the message about a paid payment, if there is one for an account, and the endpoint was there by then.
+func (o *outbox) tell(e *Endpoint, account chain.Address, r *api.Receipt, isRefund bool, count *uint64) {
+	kind, moved := webhookFor(account, r)
+	if kind == "" || !e.Added.precedes(r) {
 		return
 	}
 	payment := api.IndexedPayment{Receipt: *r, Level: e.Level, IsRefund: isRefund}
@@ -78,9 +65,9 @@ func (o *outbox) tell(e *Endpoint, r *api.Receipt, isRefund bool, count *uint64)
 		payment.Hold = openHold(&r.Purchase)
 	}
 	spellOut(&payment)
-	payment.NoteReceived(e.Account)
+	payment.NoteReceived(account)
 	o.lineage.Localize(&payment)
-	o.add(e.ID, r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Payment: &payment}, priorityOf(moved), count)
+	o.add(e.recipient(account), r.Seq, api.Webhook{Type: kind, Timestamp: r.Time.Time(), Payment: &payment}, priorityOf(moved), count)
 }
 
 // webhookFor returns the type of the message about a paid payment that an account gets, if any, and how much of its money moved.
@@ -115,18 +102,18 @@ func webhookFor(account chain.Address, r *api.Receipt) (kind string, moved chain
 	return kind, most.amount
 }
 
-func (o *outbox) add(endpoint string, seq uint64, message api.Webhook, priority int64, count *uint64) {
+func (o *outbox) add(to recipient, seq uint64, message api.Webhook, priority int64, count *uint64) {
 	*count++
-	message.Sequence = *count
-	id, payment := messageID(endpoint, &message), message.PaymentID()
+	message.Sequence, message.Account = *count, to.member
+	id, payment := messageID(to.endpoint, &message), message.PaymentID()
 	if message.Revocation != nil {
 		message.Revocation.ID = id
 	}
 	body, _ := json.Marshal(&message) // It came from JSON, so it can be encoded.
 	o.rows = append(o.rows, []any{
-		endpoint, int64(*count), id, message.Type, int64(seq), message.Timestamp.UnixMilli(), payment[:], string(body), priority,
+		to.endpoint, int64(*count), id, message.Type, int64(seq), message.Timestamp.UnixMilli(), payment[:], string(body), priority, to.memberColumn(),
 	})
-	o.notified[endpoint] = max(o.notified[endpoint], seq)
+	o.notified[to.endpoint] = max(o.notified[to.endpoint], seq)
 }
 
 // revocationPriority is above that of any amount.
@@ -144,6 +131,9 @@ func messageID(endpoint string, message *api.Webhook) string {
 	if message.Revocation != nil || message.Payment != nil && message.Payment.Level == chain.Provisional {
 		name += fmt.Sprint(" ", message.Sequence)
 	}
+	if message.Account != (chain.Address{}) {
+		name += fmt.Sprintf(" %x", message.Account[:])
+	}
 	sum := sha256.Sum256([]byte(name))
 	return fmt.Sprintf("msg_%x", sum[:16])
 }
@@ -155,26 +145,28 @@ func (o *outbox) revoke(ctx context.Context, tx transaction, seq uint64, count *
 	if _, err := tx.ExecContext(ctx, "DELETE FROM messages"+affected+" AND endpoint NOT IN (SELECT id FROM endpoints WHERE level = 'provisional')", seq); err != nil {
 		return err
 	}
-	return o.takeBack(ctx, tx, seq, false, count, "UPDATE messages SET state = 'cancelled'"+affected+" RETURNING endpoint, payment, time_ms", seq)
+	return o.takeBack(ctx, tx, seq, false, count, "UPDATE messages SET state = 'cancelled'"+affected+" RETURNING endpoint, member, payment, time_ms", seq)
 }
 
 // announceLost tells every endpoint that has had a message about one of an ancestor's lost payments.
 func (o *outbox) announceLost(ctx context.Context, tx transaction, ended Ancestor, count *uint64) error {
 	return o.takeBack(ctx, tx, ended.Seq, true, count,
-		"SELECT DISTINCT endpoint, payment, lost.time_ms FROM lost JOIN messages m ON m.time_ms = lost.time_ms AND payment = lost.id WHERE chain_id = $1", ended.ChainID[:])
+		"SELECT DISTINCT endpoint, member, payment, lost.time_ms FROM lost JOIN messages m ON m.time_ms = lost.time_ms AND payment = lost.id WHERE chain_id = $1", ended.ChainID[:])
 }
 
-// takeBack adds a revocation for each endpoint, payment and time that a statement returns.
+// takeBack adds a revocation for each recipient, payment and time that a statement returns.
 func (o *outbox) takeBack(ctx context.Context, tx transaction, seq uint64, lost bool, count *uint64, statement string, arg any) error {
 	type row struct {
-		endpoint string
-		payment  chain.ID
-		time     api.Timestamp
+		recipient
+		payment chain.ID
+		time    api.Timestamp
 	}
-	rows, err := collect(ctx, tx, func(r *row) []any { return []any{&r.endpoint, bytesInto(r.payment[:]), &r.time} }, statement, arg)
+	rows, err := collect(ctx, tx, func(r *row) []any {
+		return []any{&r.endpoint, bytesInto(r.member[:]), bytesInto(r.payment[:]), &r.time}
+	}, statement, arg)
 	for _, r := range rows {
 		revocation := &api.Revocation{PaymentID: r.payment, Lost: lost}
-		o.add(r.endpoint, seq, api.Webhook{Type: api.WebhookRevoked, Timestamp: r.time.Time(), Revocation: revocation}, revocationPriority, count)
+		o.add(r.recipient, seq, api.Webhook{Type: api.WebhookRevoked, Timestamp: r.time.Time(), Revocation: revocation}, revocationPriority, count)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"iter"
 	"slices"
 
 	"kestrel/api"
@@ -45,6 +46,17 @@ func appendParties(parties []party, r *api.Receipt) []party {
 }
 
 func partiesOf(r *api.Receipt) []party { return appendParties(make([]party, 0, 2), r) }
+
+// accountsOf yields each account among some parties once.
+func accountsOf(parties []party) iter.Seq[chain.Address] {
+	return func(yield func(chain.Address) bool) {
+		for i, p := range parties {
+			if !slices.ContainsFunc(parties[:i], func(earlier party) bool { return earlier.account == p.account }) && !yield(p.account) {
+				return
+			}
+		}
+	}
+}
 
 // inOwnRow reports whether the payment's own row stands for the party.
 func (p *party) inOwnRow(r *api.Receipt) bool {

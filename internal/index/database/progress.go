@@ -19,15 +19,25 @@ type Progress struct {
 	FinalTime     api.Timestamp
 	// Epoch is no earlier than that of any partial block that stands. It may be UnknownEpoch.
 	Epoch chain.Epoch
-	// Since is the time of the first block, unless the index started at the genesis.
-	Since api.Timestamp
-	// Payments counts the rows, and Revocations the events that took some partial blocks back.
+	// Began is the time of the first block, unless the index started at the genesis. It has dropped the payments before Dropped. Since is the later of the two.
+	Began, Dropped, Since api.Timestamp
+	// Payments counts the rows, those that were swept too, and Revocations the events that took some partial blocks back.
 	Payments, Revocations uint64
 
 	scope string
 	// version counts the Writer's transactions, and messages is the sequence number of the latest webhook message.
 	version, messages uint64
+	// keptSeq is the first that is not dropped. Sweep has got as far as swept, and has deleted sweptPayments.
+	keptSeq, sweptPayments uint64
+	swept                  Position
 }
+
+// Stored returns how many payments have a row.
+func (p *Progress) Stored() uint64 { return p.Payments - p.sweptPayments }
+
+func (p *Progress) keptFrom() Position { return PositionOf(p.keptSeq, 0) }
+
+func (p *Progress) beginAt(time api.Timestamp) { p.Began, p.Since = time, max(time, p.Dropped) }
 
 // Reached returns the seq up to which the index has reached a level.
 func (p *Progress) Reached(level chain.Level) uint64 {
@@ -67,9 +77,12 @@ func (p *Progress) levelOf(seq uint64) chain.Level {
 
 func loadProgress(ctx context.Context, from querier) (p Progress, err error) {
 	err = from.QueryRowContext(ctx, `SELECT chain_id, scope, version, node_cursor, seq, block, part, hash, time_ms,
-		locked_seq, final_seq, final_time_ms, since_ms, payments, revocations, messages, epoch, lineage FROM progress`).Scan(
+		locked_seq, final_seq, final_time_ms, since_ms, payments, revocations, messages, epoch, lineage,
+		dropped_ms, kept_seq, swept, swept_payments FROM progress`).Scan(
 		bytesInto(p.ChainID[:]), &p.scope, &p.version, &p.Cursor, &p.Head.Seq, &p.Head.Block, &p.Head.Part, bytesInto(p.Head.Hash[:]), &p.Time,
-		&p.Locked, &p.Final, &p.FinalTime, &p.Since, &p.Payments, &p.Revocations, &p.messages, &p.Epoch, &p.Lineage)
+		&p.Locked, &p.Final, &p.FinalTime, &p.Began, &p.Payments, &p.Revocations, &p.messages, &p.Epoch, &p.Lineage,
+		&p.Dropped, &p.keptSeq, &p.swept, &p.sweptPayments)
+	p.beginAt(p.Began)
 	return p, err
 }
 
@@ -77,7 +90,7 @@ func (p *Progress) save(ctx context.Context, tx transaction) error {
 	_, err := tx.ExecContext(ctx, `UPDATE progress SET node_cursor = $1, seq = $2, block = $3, part = $4, hash = $5, time_ms = $6,
 		locked_seq = $7, final_seq = $8, final_time_ms = $9, since_ms = $10, payments = $11, revocations = $12, messages = $13, epoch = $14`,
 		string(p.Cursor), p.Head.Seq, p.Head.Block, int64(p.Head.Part), p.Head.Hash[:], int64(p.Time),
-		p.Locked, p.Final, int64(p.FinalTime), int64(p.Since), p.Payments, p.Revocations, p.messages, int64(p.Epoch))
+		p.Locked, p.Final, int64(p.FinalTime), int64(p.Began), p.Payments, p.Revocations, p.messages, int64(p.Epoch))
 	return err
 }
 

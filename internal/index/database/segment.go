@@ -52,8 +52,10 @@ func loadSegments(ctx context.Context, from querier) (segments, error) {
 }
 
 // of returns the segment that holds a partial block.
-func (all segments) of(seq uint64) segment {
-	return all[sort.Search(len(all), func(i int) bool { return all[i].firstSeq > seq })-1]
+func (all segments) of(seq uint64) segment { return all[all.placeOf(seq)] }
+
+func (all segments) placeOf(seq uint64) int {
+	return sort.Search(len(all), func(i int) bool { return all[i].firstSeq > seq }) - 1
 }
 
 // keys returns a hash's key in each segment that a span touches.
@@ -61,7 +63,7 @@ func (all segments) keys(hash int64, within Span) (keys []int64) {
 	if within.From >= within.To {
 		return nil
 	}
-	for _, s := range all[all.of(within.From.seq()).number : all.of((within.To-1).seq()).number+1] {
+	for _, s := range all[all.placeOf(within.From.seq()) : all.placeOf((within.To-1).seq())+1] {
 		keys = append(keys, s.key(hash))
 	}
 	return keys

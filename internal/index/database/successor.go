@@ -107,11 +107,15 @@ func (w *Writer) Rewind(ctx context.Context, to chain.Position) error {
 	if to.Seq >= p.Head.Seq {
 		return nil
 	}
-	return w.change(ctx, func(tx transaction) error {
+	return w.change(ctx, func(tx transaction) (err error) {
+		if w.segments, err = loadSegments(ctx, tx); err != nil { // Some may have been dropped.
+			return err
+		}
 		in := w.segments.of(to.Seq + 1)
-		err := execAll(ctx, tx, []any{`INSERT INTO lost SELECT id, (SELECT chain_id FROM progress), time_ms, amount, payer, payee, reference FROM payments
+		err = execAll(ctx, tx, []any{`INSERT INTO lost SELECT id, (SELECT chain_id FROM progress), time_ms, amount, payer, payee, reference FROM payments
 				WHERE position >= $1 AND position < $2 AND outcome = 'paid' ON CONFLICT DO NOTHING`, int64(PositionOf(to.Seq+1, 0)), int64(PositionOf(p.Locked+1, 0))},
 			[]any{"UPDATE messages SET state = 'cancelled' WHERE seq > $1 AND seq <= $2 AND type <> $3", to.Seq, p.Locked, api.WebhookRevoked},
+			[]any{"UPDATE progress SET kept_seq = $1, swept = 0 WHERE kept_seq > $1", to.Seq + 1},
 			[]any{"DELETE FROM totals WHERE account_key >= $1", in.key(0)},
 			[]any{"UPDATE segments SET totalled = 0 WHERE number >= $1", in.number})
 		if err == nil {
@@ -134,7 +138,7 @@ func (w *Writer) Adopt(ctx context.Context, successor chain.Hash, base *chain.He
 		if p.Head.Seq > ended.Seq {
 			return fmt.Errorf("partial block %d is beyond the base", p.Head.Seq)
 		} else if p.Head.Seq < ended.Seq {
-			p.Since = ended.Time + 1
+			p.beginAt(ended.Time + 1)
 		}
 		err := execAll(ctx, tx,
 			[]any{"DELETE FROM lost WHERE EXISTS (SELECT 1 FROM payments p WHERE substr(p.id, 1, 12) = substr(lost.id, 1, 12) AND p.id = lost.id AND outcome = 'paid')"},

@@ -42,8 +42,10 @@ func (db *DB) view(ctx context.Context, read func(context.Context, *View) error)
 	return read(ctx, v)
 }
 
-// AtLevel returns the span of the payments that have reached a level.
-func (v *View) AtLevel(level chain.Level) Span { return Span{To: PositionOf(v.Reached(level)+1, 0)} }
+// AtLevel returns the span of the payments that have reached a level, and are not dropped.
+func (v *View) AtLevel(level chain.Level) Span {
+	return Span{v.keptFrom(), PositionOf(v.Reached(level)+1, 0)}
+}
 
 // Between returns the span of the payments from one time up to, but not including, another.
 func (v *View) Between(ctx context.Context, from, to api.Timestamp) (Span, error) {
@@ -148,10 +150,10 @@ func (v *View) ByReference(ctx context.Context, account chain.Address, sides []S
 	})
 }
 
-// Payment returns the payment with an id if it lies in the span, and otherwise ErrNotFound.
+// Payment returns the payment with an id if it comes before the span's end, and otherwise ErrNotFound. It may be one that Sweep has left.
 func (v *View) Payment(ctx context.Context, id chain.ID, within Span) (api.IndexedPayment, error) {
 	payment, err := first(v.scanPayments(ctx, "substr(id, 1, 12) = $1 AND id = $2", id[:12], id[:]))
-	if at := PositionOf(payment.Seq, payment.Index); err == nil && (at < within.From || at >= within.To) {
+	if at := PositionOf(payment.Seq, payment.Index); err == nil && at >= within.To {
 		return api.IndexedPayment{}, ErrNotFound
 	}
 	return payment, err

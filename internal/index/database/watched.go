@@ -33,12 +33,19 @@ func (db *DB) WatchRequest(ctx context.Context, request chain.Request) error {
 		return err
 	}
 	var endpoints, watched int
-	err = db.reads.QueryRowContext(ctx, "SELECT (SELECT COUNT(*) FROM endpoints WHERE account = $1), (SELECT COUNT(*) FROM requests WHERE payee = $1)",
-		request.Payee[:]).Scan(&endpoints, &watched)
+	s := &statement{dialect: db.dialect}
+	subjects := s.arg(request.Payee[:])
+	for _, group := range db.groups.All() {
+		if group.Has(request.Payee) {
+			subjects += ", " + s.arg(subjectColumn(chain.Address{}, group.Name))
+		}
+	}
+	err = db.reads.QueryRowContext(ctx, "SELECT (SELECT COUNT(*) FROM endpoints WHERE account IN ("+subjects+")), (SELECT COUNT(*) FROM requests WHERE payee = $1)",
+		s.args...).Scan(&endpoints, &watched)
 	switch {
 	case err != nil:
 		return err
-	case request.ChainID != progress.ChainID || progress.Since > api.TimeOf(request.FirstSlot()):
+	case request.ChainID != progress.ChainID || !progress.KnowsRequest(request):
 		return ErrRequestNotHeld
 	case endpoints == 0:
 		return ErrNoEndpoint
@@ -93,8 +100,8 @@ func (w *Writer) announceRequest(ctx context.Context, tx transaction, uri string
 		_, err := tx.ExecContext(ctx, "UPDATE requests SET due_ms = $1 WHERE uri = $2", int64(last), uri)
 		return err
 	}
-	for _, e := range w.outbox.endpoints[request.Payee] {
-		w.outbox.add(e.ID, w.progress.Final, message, priorityOf(moved), &w.progress.messages)
+	for _, e := range w.outbox.audience.of[request.Payee] {
+		w.outbox.add(e.recipient(request.Payee), w.progress.Final, message, priorityOf(moved), &w.progress.messages)
 	}
 	_, err = tx.ExecContext(ctx, "DELETE FROM requests WHERE uri = $1", uri)
 	return err

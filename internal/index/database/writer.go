@@ -37,7 +37,7 @@ var ErrOvertaken = errors.New("the database was changed by another index, or res
 
 // NewWriter marks an empty database as holding this scope of this chain. It refuses one that holds anything else.
 func (db *DB) NewWriter(ctx context.Context, chainID chain.Hash, scope Scope) (*Writer, error) {
-	w := &Writer{db: db, scope: scope, outbox: outbox{known: &db.knownEndpoints}}
+	w := &Writer{db: db, scope: scope, outbox: outbox{groups: db.groups, known: &db.knownEndpoints}}
 	err := db.update(ctx, func(tx transaction) (err error) {
 		if _, err := tx.ExecContext(ctx, "UPDATE progress SET chain_id = $1, scope = $2 WHERE chain_id IS NULL", chainID[:], scope.String()); err != nil {
 			return err
@@ -122,8 +122,8 @@ func (w *Writer) change(ctx context.Context, write func(transaction) error) erro
 // begin locks the row of progress, and makes sure that the events follow on from it. It then attends to new endpoints.
 func (w *Writer) begin(ctx context.Context, tx transaction) error {
 	var endpointsVersion uint64
-	err := tx.QueryRowContext(ctx, "UPDATE progress SET version = version + 1 WHERE version = $1 AND node_cursor = $2 RETURNING endpoints_version",
-		w.progress.version, string(w.progress.Cursor)).Scan(&endpointsVersion)
+	err := tx.QueryRowContext(ctx, "UPDATE progress SET version = version + 1 WHERE version = $1 AND node_cursor = $2 RETURNING endpoints_version, swept_payments",
+		w.progress.version, string(w.progress.Cursor)).Scan(&endpointsVersion, &w.progress.sweptPayments)
 	if errors.Is(err, sql.ErrNoRows) {
 		return ErrOvertaken
 	} else if err != nil {
@@ -147,7 +147,7 @@ func (w *Writer) Rows(event *api.Event) int {
 	rows := 0
 	for i := range event.Receipts {
 		for leg := range event.Receipts[i].Legs() {
-			rows += 1 + len(w.outbox.endpoints[leg.To]) + len(w.outbox.endpoints[leg.From])
+			rows += 1 + len(w.outbox.audience.of[leg.To]) + len(w.outbox.audience.of[leg.From])
 		}
 	}
 	return rows
@@ -186,7 +186,8 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 	}
 	time := api.TimeOf(event.Header.Slot)
 	if p.Head.Seq == p.Origin().Seq && at.Seq > p.Head.Seq+1 { // The subscription began after a final block, not at the genesis.
-		p.Since, p.Locked, p.Final = time, at.Seq-1, at.Seq-1
+		p.beginAt(time)
+		p.Locked, p.Final = at.Seq-1, at.Seq-1
 	} else if at.Seq != p.Head.Seq+1 {
 		return fmt.Errorf("partial block %d does not follow %d", at.Seq, p.Head.Seq)
 	}

@@ -143,7 +143,7 @@ func (q *queries) groupTotals(p *params) query {
 	midnights := p.midnights()
 	return func(ctx context.Context, s *snapshot) (any, error) {
 		group, err := q.findGroup(ctx, name)
-		if err != nil {
+		if err := cmp.Or(err, s.checkKept(api.Timestamp(midnights[0].UnixMilli()))); err != nil {
 			return nil, err
 		}
 		days, err := q.Books.DailyTotals(ctx, s.View, group, midnights)

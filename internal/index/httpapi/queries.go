@@ -217,11 +217,14 @@ func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, e
 	if errors.Is(err, database.ErrNotFound) {
 		err = s.whyMissing(ctx, id)
 	}
+	if g := grantOf(ctx); err == nil && !payment.HasLeg(func(leg chain.Posting) bool { return g.covers(leg.From) || g.covers(leg.To) }) {
+		err = database.ErrNotFound
+	}
+	if errors.Is(err, database.ErrNotFound) {
+		err = cmp.Or(s.checkKept(earliestTime(id)), err)
+	}
 	if err != nil {
 		return api.IndexedPayment{}, err
-	}
-	if g := grantOf(ctx); !payment.HasLeg(func(leg chain.Posting) bool { return g.covers(leg.From) || g.covers(leg.To) }) {
-		return api.IndexedPayment{}, database.ErrNotFound
 	}
 	one := []api.IndexedPayment{payment}
 	err = s.present(ctx, one)
@@ -257,7 +260,7 @@ func (q *queries) status(*params) query {
 			ChainID: s.ChainID, Currency: h.Currency, Problem: h.Problem, Conflict: h.Conflict, Ended: h.Ended, Successor: h.Successor, WebhooksHeld: h.WebhooksHeld, AsOf: s.asOf,
 		}
 		if g := grantOf(ctx); g.all {
-			status.Scope, status.Payments = q.Described, s.Progress.Payments
+			status.Scope, status.Payments = q.Described, s.Stored()
 		} else {
 			status.Limited = true
 			status.Scope.Accounts = slices.DeleteFunc(slices.Clone(g.accounts), func(a chain.Address) bool { return !q.Scope.Holds(a) })
@@ -383,7 +386,7 @@ func (q *queries) request(p *params) query {
 		if !ended {
 			within, otherChain = database.Span{From: database.PositionOf(s.Origin().Seq+1, 0), To: s.visible.To}, checkChain(s.View, request.ChainID)
 		}
-		if err := cmp.Or(otherChain, q.checkAccount(ctx, request.Payee)); err != nil {
+		if err := cmp.Or(otherChain, q.checkAccount(ctx, request.Payee), s.checkKept(api.TimeOf(request.Expiry.LastSlot()))); err != nil {
 			return nil, err
 		}
 		found, err := s.PaymentsOf(ctx, request, within, 1+api.MostExtraPayments+1)
@@ -406,7 +409,7 @@ func (s *snapshot) unpaid(request chain.Request) (any, error) {
 	switch {
 	case s.asOf.Stale || s.Head.Seq == 0:
 		return nil, failure(api.IndexBehind, "the index is not current, so it cannot tell whether the request was paid. %s", s.health.Problem)
-	case s.Since > api.TimeOf(request.FirstSlot()):
+	case !s.KnowsRequest(request):
 		return nil, failure(api.IndexNotHeld, "the request may have been paid before %s, where this index begins", s.Since.Time().Format(time.RFC3339))
 	case s.FinalTime >= api.TimeOf(request.Expiry.LastSlot()) || request.ChainID != s.ChainID:
 		return api.RequestStatus{State: api.RequestExpired, AsOf: s.asOf}, nil
@@ -424,6 +427,7 @@ func (q *queries) refunds(p *params) query {
 		if answer.Payment, err = s.find(ctx, id); err != nil {
 			return nil, err
 		}
+		s.visible.From = 0 // A payment that outlives a drop keeps all its refunds.
 		answer.Refunded = *cmp.Or(answer.Payment.Refunded, new(api.Sum))
 		answer.PaymentPage, err = s.page(ctx, selection, func(page database.Selection) ([]api.IndexedPayment, error) {
 			return s.Refunds(ctx, &answer.Payment, page)
@@ -456,6 +460,10 @@ func (q *queries) history(p *params) query {
 			}
 			return s.History(ctx, account, sides, page)
 		})
+		// Without a start, a list is of all that is kept. But to find no such reference would say that there never was one.
+		if err == nil && (from > 0 || to <= s.Dropped || byReference && len(page.Payments) == 0) {
+			err = s.checkKept(from)
+		}
 		for i := range page.Payments {
 			page.Payments[i].NoteReceived(account)
 		}
@@ -468,7 +476,7 @@ func (q *queries) totals(p *params) query {
 	p.decode("account", &account)
 	midnights := p.midnights()
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		if err := q.checkAccount(ctx, account); err != nil {
+		if err := cmp.Or(q.checkAccount(ctx, account), s.checkKept(api.Timestamp(midnights[0].UnixMilli()))); err != nil {
 			return nil, err
 		}
 		days, err := s.DailyTotals(ctx, account, midnights)
@@ -494,7 +502,7 @@ func (q *queries) blocks(p *params) query {
 func (q *queries) block(p *params) query {
 	number := p.number("number", 0, 1, mostNumber)
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		block, err := s.Block(ctx, number, s.level)
+		block, err := s.block(ctx, number)
 		return api.BlockAnswer{Block: block.IndexedBlock, AsOf: s.asOf}, err
 	}
 }
@@ -502,7 +510,7 @@ func (q *queries) block(p *params) query {
 func (q *queries) blockPayments(p *params) query {
 	number, selection := p.number("number", 0, 1, mostNumber), p.selection("any", "asc")
 	return func(ctx context.Context, s *snapshot) (any, error) {
-		block, err := s.Block(ctx, number, s.level)
+		block, err := s.block(ctx, number)
 		if err != nil {
 			return nil, err
 		}
@@ -521,7 +529,7 @@ func (q *queries) search(p *params) query {
 			if err := grantOf(ctx).checkAll(); err != nil {
 				return nil, err
 			}
-			block, err := s.Block(ctx, number, s.level)
+			block, err := s.block(ctx, number)
 			return api.SearchAnswer{Block: &block.IndexedBlock, AsOf: s.asOf}, err
 		}
 	case account.UnmarshalText([]byte(text)) == nil:

@@ -16,7 +16,7 @@ import (
 	"kestrel/internal/index/database"
 )
 
-// webhooks manages the endpoints, each for whoever has a token for its account.
+// webhooks manages the endpoints, each for whoever has a token for its account or group.
 type webhooks struct{ Config }
 
 const mostBody = 8 << 10
@@ -62,10 +62,7 @@ func (w *webhooks) add(r *http.Request) (any, error) {
 	if endpoint.ID != "" || endpoint.Secret != "" || endpoint.Paused {
 		return nil, failure(api.IndexInvalid, "the index chooses an endpoint's id and secret, and whether it is paused")
 	}
-	if endpoint.Account == (chain.Address{}) {
-		return nil, badParameter("account", "must name the account whose payments the endpoint is told of")
-	}
-	if err := w.checkAccount(r.Context(), endpoint.Account); err != nil {
+	if err := w.checkSubject(r.Context(), &endpoint); err != nil {
 		return nil, err
 	}
 	endpoint.Level = cmp.Or(endpoint.Level, chain.Final)
@@ -95,6 +92,24 @@ func (w *webhooks) add(r *http.Request) (any, error) {
 	return endpoint, err
 }
 
+// checkSubject refuses an endpoint unless it names one account or one group, which the caller may read.
+func (w *webhooks) checkSubject(ctx context.Context, endpoint *api.WebhookEndpoint) error {
+	if (endpoint.Account == chain.Address{}) == (endpoint.Group == "") {
+		return badParameter("account", "name either the account or the group whose payments the endpoint is told of")
+	} else if endpoint.Group == "" {
+		return w.checkAccount(ctx, endpoint.Account)
+	}
+	_, err := w.findGroup(ctx, endpoint.Group)
+	return err
+}
+
+func (g grant) manages(endpoint *database.Endpoint) bool {
+	if endpoint.Group != "" {
+		return g.coversGroup(endpoint.Group)
+	}
+	return g.covers(endpoint.Account)
+}
+
 func (w *webhooks) list(r *http.Request) (any, error) {
 	var answer api.WebhookEndpoints
 	var all []database.Endpoint
@@ -103,7 +118,7 @@ func (w *webhooks) list(r *http.Request) (any, error) {
 		return err
 	})
 	for _, endpoint := range all {
-		if grantOf(r.Context()).covers(endpoint.Account) {
+		if grantOf(r.Context()).manages(&endpoint) {
 			endpoint.Secret, endpoint.Paused = "", w.Webhooks.IsPaused(&endpoint.WebhookEndpoint)
 			answer.Endpoints = append(answer.Endpoints, endpoint.WebhookEndpoint)
 		}
@@ -119,7 +134,7 @@ func (w *webhooks) endpoint(r *http.Request) (string, error) {
 	}
 	return id, w.shares.managing(r.Context(), func() error {
 		endpoint, err := w.DB.Endpoint(r.Context(), id)
-		if err == nil && !grantOf(r.Context()).covers(endpoint.Account) {
+		if err == nil && !grantOf(r.Context()).manages(&endpoint) {
 			return database.ErrNotFound
 		}
 		return err

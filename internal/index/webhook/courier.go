@@ -11,14 +11,13 @@ import (
 	"time"
 
 	"kestrel/api"
-	"kestrel/chain"
 	"kestrel/internal/index/database"
 )
 
 const (
-	// mostInFlight is how many requests one endpoint gets at a time.
-	mostInFlight = 32
-	// fetchSize is how many messages a courier reads at a time. It reads no more while as many results are unrecorded.
+	// mostInFlight is how many requests an account's endpoint gets at a time. A group's gets one more for each delivery, up to mostInFlightToGroup.
+	mostInFlight, mostInFlightToGroup = 32, 1024
+	// fetchSize is how many messages a courier reads at a time, beyond those that it can send at once. It reads no more while as many results are unrecorded.
 	fetchSize = 1024
 	// recordAfter is how long a result waits for others, to be recorded with them.
 	recordAfter = 50 * time.Millisecond
@@ -45,12 +44,14 @@ type courier struct {
 	partial bool
 	// queuedIn is what the chain looked like before the queue was fetched.
 	queuedIn outlook
-	// busy holds the payments of the messages that have been sent and whose results are not yet recorded.
-	busy     map[chain.ID]bool
+	// busy holds the topics of the messages that have been sent and whose results are not yet recorded.
+	busy     map[database.Topic]bool
 	inFlight int
 	throttle throttle
 	results  chan result
-	finished []database.Attempt
+	// The results in saving are being recorded, and saved will say how that went. Those in finished come next.
+	finished, saving []database.Attempt
+	saved            chan error
 }
 
 func (c *courier) wake() {
@@ -82,21 +83,24 @@ func (c *courier) run(ctx context.Context) {
 			wanted = true
 		case r := <-c.results:
 			c.inFlight, c.finished = c.inFlight-1, append(c.finished, c.judge(r.message, r.err))
-			if recordDue == nil {
+			if recordDue == nil && c.saving == nil {
 				recordDue = time.After(recordAfter)
 			}
 		case <-recordDue:
+			recordDue = nil
+			c.startSaving(ctx)
+		case err := <-c.saved:
 			// A message may have been waiting for one of these, so a fetch follows.
-			if recordDue, wanted = nil, true; !c.record(ctx) {
-				recordDue = time.After(databasePause)
-			}
+			recordDue, wanted = c.endSaving(err), true
 		case <-ctx.Done():
 		}
 	}
 	// Recording on the way out spares the endpoint some repeats after a clean stop.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
-	c.record(ctx)
+	if unsaved := slices.Concat(c.saving, c.finished); len(unsaved) > 0 {
+		_ = c.record(ctx, unsaved)
+	}
 }
 
 // fetch fills the queue, and returns how long it is until the next fetch, if nothing else asks for one.
@@ -117,7 +121,7 @@ func (c *courier) fetch(ctx context.Context) time.Duration {
 		c.queue, c.queuedIn = nil, outlook
 	}
 	progress := c.progress.Load() // after the outlook, so that it is not an earlier Writer's
-	wanted := database.Sendable{Endpoint: endpoint.ID, Written: progress, Level: c.queuedIn.level, Now: now, Limit: fetchSize + len(c.busy)}
+	wanted := database.Sendable{Endpoint: endpoint.ID, Written: progress, Level: c.queuedIn.level, Now: now, Limit: fetchSize + c.throttle.most - c.inFlight + len(c.busy)}
 	if c.partial = len(c.queue) > 0; c.partial {
 		wanted.Above = c.queue[len(c.queue)-1].Priority
 	}
@@ -131,7 +135,7 @@ func (c *courier) fetch(ctx context.Context) time.Duration {
 	}
 	c.fetched.Store(progress.Reached(c.queuedIn.level))
 	c.queue = slices.Concat(
-		slices.DeleteFunc(due, func(m database.Message) bool { return c.busy[m.Payment] }),
+		slices.DeleteFunc(due, func(m database.Message) bool { return c.busy[m.Topic()] }),
 		slices.DeleteFunc(c.queue, func(m database.Message) bool { return m.Priority > wanted.Above }),
 	)
 	rest := longestRest
@@ -152,7 +156,7 @@ func (c *courier) launch(ctx context.Context) {
 	}
 	for window := c.throttle.window(time.Now()); len(c.queue) > 0 && c.inFlight < window; c.queue = c.queue[1:] {
 		message := &c.queue[0]
-		c.busy[message.Payment] = true
+		c.busy[message.Topic()] = true
 		c.inFlight++
 		go func() {
 			if err := c.sender.send(ctx, message); ctx.Err() == nil {
@@ -171,7 +175,7 @@ type result struct {
 // judge decides what follows an attempt, for its message and for the endpoint.
 func (c *courier) judge(message *database.Message, err error) (attempt database.Attempt) {
 	defer func() { c.attempts.WithLabelValues(attempt.State).Inc() }()
-	attempt = database.Attempt{Message: message.ID, Payment: message.Payment, WasDue: message.Due, State: api.MessageDelivered}
+	attempt = database.Attempt{Message: message.ID, Topic: message.Topic(), WasDue: message.Due, State: api.MessageDelivered}
 	if err == nil {
 		c.throttle.delivered()
 		return attempt
@@ -194,20 +198,33 @@ func (c *courier) judge(message *database.Message, err error) (attempt database.
 	return attempt
 }
 
-// record saves the results so far, and reports whether it could.
-func (c *courier) record(ctx context.Context) bool {
-	if len(c.finished) == 0 {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, databasePatience)
-	defer cancel()
-	if err := c.Dispatcher.record(ctx, c.finished); err != nil {
+// startSaving records the results so far, while the courier goes on sending.
+func (c *courier) startSaving(ctx context.Context) {
+	attempts := c.finished
+	c.saving, c.finished = attempts, nil
+	c.running.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, databasePatience)
+		defer cancel()
+		c.saved <- c.record(ctx, attempts)
+	})
+}
+
+// endSaving returns when to record next, or nil if no result is waiting.
+func (c *courier) endSaving(err error) <-chan time.Time {
+	attempts := c.saving
+	if c.saving = nil; err != nil {
 		c.config.Log.Debug("cannot record webhook attempts", "endpoint", c.sender.endpoint.ID, "error", err)
-		return false
+		c.finished = slices.Concat(attempts, c.finished)
+		return time.After(databasePause)
 	}
-	for _, attempt := range c.finished {
-		delete(c.busy, attempt.Payment)
+	for _, attempt := range attempts {
+		delete(c.busy, attempt.Topic)
 	}
-	c.finished = nil
-	return true
+	switch {
+	case len(c.finished) == 0:
+		return nil
+	case len(c.finished) >= fetchSize/2:
+		return time.After(0)
+	}
+	return time.After(recordAfter)
 }

@@ -43,6 +43,7 @@ type Config struct {
 	Held func() bool
 	// Access, unless it is nil, lists the tokens besides the operator's.
 	Access  *access.List
+	Groups  *access.Groups
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -128,9 +129,10 @@ func (d *Dispatcher) matchEndpoints(ctx context.Context) error {
 
 func (d *Dispatcher) start(ctx context.Context, endpoint database.Endpoint) *courier {
 	dial, proxy := d.config.Guard.route(d.config.Dialer)
+	throttle := newThrottle(endpoint.Group != "")
 	c := &courier{
 		Dispatcher: d, sender: newSender(endpoint, dial, proxy), alarm: make(chan struct{}, 1),
-		busy: map[chain.ID]bool{}, results: make(chan result, mostInFlight),
+		busy: map[database.Topic]bool{}, throttle: throttle, results: make(chan result, throttle.most), saved: make(chan error, 1),
 	}
 	c.owed.Store(d.progress.Load().Head.Seq)
 	ctx, c.stop = context.WithCancel(ctx)
@@ -193,7 +195,7 @@ func (d *Dispatcher) outlook(level chain.Level) outlook {
 
 func (d *Dispatcher) isHeld() bool { return d.config.Held != nil && d.config.Held() }
 
-// IsPaused reports whether an endpoint has said that it is gone, or was added with a token that no longer covers its account. Its messages wait meanwhile.
+// IsPaused reports whether an endpoint has said that it is gone, has lost its group, or was added with a token that no longer covers it. Its messages wait meanwhile.
 //
 // The token is named at the end of the endpoint's id, so no backup of the endpoints can part the two.
 func (d *Dispatcher) IsPaused(endpoint *api.WebhookEndpoint) bool {
@@ -201,6 +203,9 @@ func (d *Dispatcher) IsPaused(endpoint *api.WebhookEndpoint) bool {
 		return true
 	}
 	_, token, bound := strings.Cut(endpoint.ID, tokenSeparator)
+	if endpoint.Group != "" {
+		return d.config.Groups.Find(endpoint.Group) == nil || bound && (d.config.Access == nil || !d.config.Access.CoversGroup(token, endpoint.Group))
+	}
 	return bound && (d.config.Access == nil || !d.config.Access.Covers(token, endpoint.Account))
 }
 

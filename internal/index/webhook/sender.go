@@ -42,7 +42,7 @@ func (r refusal) Error() string { return fmt.Sprint("the endpoint answered with 
 func newSender(endpoint database.Endpoint, dial dialFunc, proxy proxyFunc) *sender {
 	return &sender{endpoint, &http.Client{
 		Timeout:       requestTimeout,
-		Transport:     &http.Transport{DialContext: dial, Proxy: proxy, MaxIdleConnsPerHost: mostInFlight, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: mostHeaderBytes},
+		Transport:     &http.Transport{DialContext: dial, Proxy: proxy, MaxIdleConnsPerHost: mostInFlightToGroup, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: mostHeaderBytes},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 }

@@ -10,12 +10,19 @@ import (
 const shortestPause, longestPause = 200 * time.Millisecond, time.Minute
 
 // A throttle slows a courier down for an endpoint that asks for it. After the pause it allows
-// one request at a time, and one more for each delivery, like TCP's slow start. The zero value holds nothing back.
+// one request at a time, and one more for each delivery, like TCP's slow start.
 type throttle struct {
 	until time.Time
 	pause time.Duration
-	// withheld is how many of mostInFlight may not be used.
-	withheld int
+	// allowed is how many requests may be in flight outside a pause. It grows up to most.
+	allowed, most int
+}
+
+func newThrottle(forGroup bool) throttle {
+	if forGroup {
+		return throttle{allowed: mostInFlight, most: mostInFlightToGroup}
+	}
+	return throttle{allowed: mostInFlight, most: mostInFlight}
 }
 
 // window returns how many requests may be in flight.
@@ -23,10 +30,10 @@ func (t *throttle) window(now time.Time) int {
 	if now.Before(t.until) {
 		return 0
 	}
-	return mostInFlight - t.withheld
+	return t.allowed
 }
 
-func (t *throttle) delivered() { t.pause, t.withheld = 0, max(t.withheld-1, 0) }
+func (t *throttle) delivered() { t.pause, t.allowed = 0, min(t.allowed+1, t.most) }
 
 func (t *throttle) refused(r refusal, now time.Time) {
 	if r.status != http.StatusTooManyRequests && r.retryAfter == 0 {
@@ -35,7 +42,7 @@ func (t *throttle) refused(r refusal, now time.Time) {
 	if !now.Before(t.until) { // Requests that were in flight together count once.
 		t.pause = min(max(2*t.pause, shortestPause), longestPause)
 	}
-	t.withheld = mostInFlight - 1
+	t.allowed = 1
 	if until := now.Add(cmp.Or(r.retryAfter, t.pause)); until.After(t.until) {
 		t.until = until
 	}

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +32,11 @@ type WebhookRun struct {
 	// Rate is how many deliveries a second to aim for, by choosing the shops.
 	Rate     float64
 	Duration time.Duration
+	// Delay is how long the receiver takes to answer, and Patience how long a webhook may take after the run.
+	Delay, Patience time.Duration
+	// Groups, unless it is empty, is the index's folder of them. There is then one endpoint, for a group of so many Members.
+	Groups  string
+	Members int
 }
 
 // Webhooks says how long after its level each webhook arrived. A payment reaches
@@ -36,16 +44,17 @@ type WebhookRun struct {
 type Webhooks struct {
 	Level     chain.Level `json:"level"`
 	Endpoints int         `json:"endpoints"`
+	Accounts  int         `json:"accounts"`
 	PerSecond int         `json:"per_second"`
 	MS        Spread      `json:"ms"`
-	// Missing counts the webhooks that had not arrived five seconds after the run.
+	// Missing counts the webhooks that had not arrived when the patience ran out.
 	Missing int `json:"missing"`
 }
 
-// A delivery names a webhook by its payment and its type.
+// A delivery names a webhook by its payment and its account.
 type delivery struct {
-	id   chain.ID
-	kind string
+	id      chain.ID
+	account chain.Address
 }
 
 // TimeWebhooks adds endpoints for some shops that are being paid now, measures, and removes them.
@@ -54,18 +63,21 @@ func (x Index) TimeWebhooks(ctx context.Context, run WebhookRun) (Webhooks, erro
 	if err != nil {
 		return Webhooks{}, err
 	}
-	var arrivals sync.Map // from delivery to time.Time
-	server := &http.Server{ReadTimeout: time.Minute, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		var message api.Webhook
-		if now := time.Now(); json.Unmarshal(body, &message) == nil {
-			arrivals.LoadOrStore(delivery{message.PaymentID(), message.Type}, now)
+	endpoints, url := []api.WebhookEndpoint{}, "http://"+run.Listener.Addr().String()+"/?"
+	for _, shop := range shops {
+		endpoints = append(endpoints, api.WebhookEndpoint{URL: url + shop.String(), Account: shop, Level: run.Level})
+	}
+	if run.Groups != "" {
+		if shops, err = x.makeGroup(ctx, run, shops); err != nil {
+			return Webhooks{}, err
 		}
-	})}
+		endpoints = []api.WebhookEndpoint{{URL: url, Group: benchGroup, Level: run.Level}}
+	}
+	var arrivals sync.Map // from delivery to time.Time
+	server := &http.Server{ReadTimeout: time.Minute, Handler: receiver(&arrivals, run.Delay)}
 	go func() { _ = server.Serve(run.Listener) }()
 	defer server.Close()
-	for _, shop := range shops {
-		endpoint := api.WebhookEndpoint{URL: "http://" + run.Listener.Addr().String(), Account: shop, Level: run.Level}
+	for _, endpoint := range endpoints {
 		if err := x.Call(ctx, http.MethodPost, "/v1/webhooks", endpoint, &endpoint); err != nil {
 			return Webhooks{}, err
 		}
@@ -77,24 +89,66 @@ func (x Index) TimeWebhooks(ctx context.Context, run WebhookRun) (Webhooks, erro
 	if err != nil {
 		return Webhooks{}, err
 	}
-	wait.For(ctx, 5*time.Second)
-	report := Webhooks{Level: run.Level, Endpoints: len(shops), PerSecond: int(float64(len(reached)) / run.Duration.Seconds())}
+	report := Webhooks{Level: run.Level, Endpoints: len(endpoints), Accounts: len(shops), PerSecond: int(float64(len(reached)) / run.Duration.Seconds())}
 	var samples []float64
-	for name, at := range reached {
-		if arrived, ok := arrivals.Load(name); ok {
-			samples = append(samples, arrived.(time.Time).Sub(at).Seconds()*1000)
-		} else {
-			report.Missing++
+	for end := time.Now().Add(run.Patience); len(reached) > 0 && time.Now().Before(end) && wait.For(ctx, time.Second); {
+		for name, at := range reached {
+			if arrived, ok := arrivals.Load(name); ok {
+				samples = append(samples, arrived.(time.Time).Sub(at).Seconds()*1000)
+				delete(reached, name)
+			}
 		}
 	}
-	report.MS = spreadOf(samples)
+	report.MS, report.Missing = spreadOf(samples), len(reached)
 	return report, nil
+}
+
+// receiver notes when each webhook first arrives. One whose sender is gone before the answer does not count.
+func receiver(arrivals *sync.Map, delay time.Duration) http.HandlerFunc {
+	return func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		var message api.Webhook
+		if now := time.Now(); json.Unmarshal(body, &message) == nil && (delay == 0 || wait.For(r.Context(), delay)) {
+			if r.URL.RawQuery != "" {
+				_ = message.Account.UnmarshalText([]byte(r.URL.RawQuery))
+			}
+			arrivals.LoadOrStore(delivery{message.PaymentID(), message.Account}, now)
+		}
+	}
+}
+
+const benchGroup = "index-bench"
+
+// makeGroup writes the file of a group that has the shops and recent payers, and gives the index time to read it.
+func (x Index) makeGroup(ctx context.Context, run WebhookRun, shops []chain.Address) ([]chain.Address, error) {
+	members := map[chain.Address]bool{}
+	for _, shop := range shops {
+		members[shop] = true
+	}
+	for next, more := "", true; more && len(members) < run.Members; {
+		var page api.PaymentPage
+		if err := x.Get(ctx, "/v1/payments?limit=1000"+next, &page); err != nil {
+			return nil, err
+		}
+		for i := 0; i < len(page.Payments) && len(members) < run.Members; i++ {
+			if p := &page.Payments[i]; p.Payer != p.Payee && !p.Purchase.IsRefund() { // Those payers are shops.
+				members[p.Payer] = true
+			}
+		}
+		next, more = "&page="+page.Next, page.Next != ""
+	}
+	text := []byte("address\n")
+	for member := range members {
+		text = fmt.Appendln(text, member)
+	}
+	defer wait.For(ctx, 3*time.Second)
+	return slices.Collect(maps.Keys(members)), os.WriteFile(filepath.Join(run.Groups, benchGroup+".csv"), text, 0o600)
 }
 
 // chooseShops picks from the busiest shops, as long as their payments do not exceed the rate by much.
 func (x Index) chooseShops(ctx context.Context, rate float64) (shops []chain.Address, err error) {
 	var blocks api.BlockPage
-	if err := x.Get(ctx, "/v1/blocks?level=final&limit=4", &blocks); err != nil {
+	if err := x.Get(ctx, "/v1/blocks?level=final&limit=1", &blocks); err != nil {
 		return nil, err
 	}
 	var recent []api.IndexedPayment
@@ -129,7 +183,15 @@ func watchLevel(ctx context.Context, run WebhookRun, shops []chain.Address) (map
 	// The subscription opens with a backlog, which is older than the endpoints.
 	begin := time.Now().Add(2 * time.Second)
 	var waiting []api.Receipt
-	for event, err := range run.Node.Follow(ctx, api.SubscribeParams{Accounts: shops}) {
+	watched := map[chain.Address]bool{}
+	for _, shop := range shops {
+		watched[shop] = true
+	}
+	var filter api.SubscribeParams
+	if run.Groups == "" {
+		filter.Accounts = shops
+	}
+	for event, err := range run.Node.Follow(ctx, filter) {
 		now := time.Now()
 		switch {
 		case err != nil:
@@ -143,11 +205,12 @@ func watchLevel(ctx context.Context, run WebhookRun, shops []chain.Address) (map
 		}
 		for ; event.Type == trigger && len(waiting) > 0 && waiting[0].Seq <= event.Position.Seq; waiting = waiting[1:] {
 			r := &waiting[0]
-			if r.Outcome == chain.Paid && slices.Contains(shops, r.Payee) {
-				reached[delivery{r.ID, api.WebhookReceived}] = now
-			}
-			if r.Outcome == chain.Paid && r.Payer != r.Payee && slices.Contains(shops, r.Payer) {
-				reached[delivery{r.ID, api.WebhookSent}] = now
+			for leg := range r.Legs() {
+				for _, account := range []chain.Address{leg.From, leg.To} {
+					if r.Outcome == chain.Paid && watched[account] {
+						reached[delivery{r.ID, account}] = now
+					}
+				}
 			}
 		}
 	}

@@ -171,9 +171,11 @@ export interface DayTotals {
 export interface WebhookEndpoint {
   id: string;
   url: string;
-  account: Address;
+  /** It has either an account or a group. */
+  account?: Address;
+  group?: string;
   level: Level;
-  /** The token that added it has been withdrawn, or is no longer for its account. Nothing is sent meanwhile. */
+  /** It answered 410, its group is missing, or its token no longer covers it. Nothing is sent meanwhile. */
   paused?: boolean;
 }
 
@@ -181,8 +183,10 @@ export interface WebhookEndpoint {
 export type Webhook = {
   /** The time of the payment's block, in ISO 8601. */
   timestamp: string;
-  /** Of two messages about one payment, the one with the higher sequence holds. */
+  /** Of two messages about one payment and account, the one with the higher sequence holds. */
   sequence: number;
+  /** The member that the message is for, if the endpoint is a group's. */
+  account?: Address;
 } & (
   | { type: "payment.received" | "payment.part_received" | "payment.sent"; data: IndexedPayment }
   | { type: "hold.placed" | "hold.released" | "hold.expired"; data: IndexedPayment }

@@ -174,14 +174,14 @@ export class Index {
   }
 
   /**
-   * Has the index tell a URL of an account's payments from now on, once they reach the level, which is final by default.
-   * Save the `secret` of the result, because no later answer has it.
+   * Has the index tell a URL of an account's or a group's payments from now on, once they reach the level,
+   * which is final by default. Save the `secret` of the result, because no later answer has it.
    */
   async createWebhook(
-    endpoint: { url: string; account: string; level?: Level },
+    endpoint: { url: string; account?: string; group?: string; level?: Level },
     options?: Options,
   ): Promise<WebhookEndpoint & { secret: string }> {
-    return this.#ask("POST", "webhooks", checkMembers(endpoint, { url: 1, account: 1, level: 1 }), options);
+    return this.#ask("POST", "webhooks", checkMembers(endpoint, { url: 1, account: 1, group: 1, level: 1 }), options);
   }
 
   async webhooks(options?: Options): Promise<WebhookEndpoint[]> {

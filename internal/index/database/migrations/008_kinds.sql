@@ -65,3 +65,12 @@ CREATE TABLE flows (
     PRIMARY KEY (quarter, source, target, kind)
 );
 CREATE INDEX flows_of_issuers ON flows (kind, source, target) WHERE kind IN ('issue', 'redemption');
+
+-- The account that a message to a group's endpoint is about.
+ALTER TABLE messages ADD COLUMN member BYTES;
+
+-- The payments before dropped_ms, and so before kept_seq, are dropped. Their rows have been deleted up to the position swept.
+ALTER TABLE progress ADD COLUMN dropped_ms BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE progress ADD COLUMN kept_seq BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE progress ADD COLUMN swept BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE progress ADD COLUMN swept_payments BIGINT NOT NULL DEFAULT 0;

@@ -1,0 +1,100 @@
+package indexbench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/index/database"
+	"kestrel/internal/lab/history"
+)
+
+// Verified says how much of a database agrees with the chain.
+type Verified struct {
+	Partials uint64 `json:"partials"`
+	Payments int    `json:"payments"`
+	Accounts int    `json:"accounts"`
+}
+
+// sampledPartials is about how many partial blocks name accounts whose totals are compared.
+const sampledPartials = 100
+
+// A flow is what entered and left an account.
+type flow struct{ in, out uint64 }
+
+// Verify reads the chain's history from a node. It fails unless a database of all accounts has each final payment, in
+// its place and with its terms, and no other; and unless the totals of a sample of accounts agree with their postings.
+func Verify(ctx context.Context, db *database.DB, node *client.Client) (Verified, error) {
+	progress, err := db.Progress(ctx)
+	if err != nil {
+		return Verified{}, err
+	}
+	report, flows, sample := Verified{Partials: progress.Final}, map[chain.Address]flow{}, map[chain.Address]bool{}
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	for event, err := range node.Follow(ctx, api.SubscribeParams{FromSeq: 1, Signed: true}) {
+		if err != nil {
+			return report, errors.Join(checks.Wait(), err)
+		} else if event.Type != api.EventPartial {
+			continue
+		}
+		receipts := slices.DeleteFunc(event.Receipts, func(r api.Receipt) bool { return !r.Outcome.Settles() })
+		for i := range receipts {
+			for p := range receipts[i].Postings() {
+				if p.Debits() {
+					flows[p.From] = flow{flows[p.From].in, flows[p.From].out + uint64(p.Amount)}
+				}
+				if p.Credits() {
+					flows[p.To] = flow{flows[p.To].in + uint64(p.Amount), flows[p.To].out}
+				}
+				if i == 0 && event.Position.Seq%(1+progress.Final/sampledPartials) == 0 {
+					sample[p.From], sample[p.To] = true, true
+				}
+			}
+		}
+		report.Payments += len(receipts)
+		if checks.Go(func() error { return compareRows(ctx, db, event.Position.Seq, receipts) }); event.Position.Seq >= progress.Final {
+			break
+		}
+	}
+	for account := range sample {
+		checks.Go(func() error { return compareTotals(ctx, db, account, flows[account]) })
+	}
+	report.Accounts = len(sample)
+	return report, checks.Wait()
+}
+
+func compareRows(ctx context.Context, db *database.DB, seq uint64, receipts []api.Receipt) error {
+	return db.View(ctx, func(ctx context.Context, v *database.View) error {
+		span := database.Span{From: database.PositionOf(seq, 0), To: database.PositionOf(seq+1, 0)}
+		rows, err := v.Payments(ctx, database.Selection{Span: span, OldestFirst: true, Limit: len(receipts) + 1})
+		same := func(row api.IndexedPayment, r api.Receipt) bool {
+			return history.NewReceipt(&row.Receipt) == history.NewReceipt(&r)
+		}
+		if err == nil && !slices.EqualFunc(rows, receipts, same) {
+			return fmt.Errorf("the %d rows of partial block %d differ from its %d payments", len(rows), seq, len(receipts))
+		}
+		return err
+	})
+}
+
+func compareTotals(ctx context.Context, db *database.DB, account chain.Address, want flow) error {
+	return db.View(ctx, func(ctx context.Context, v *database.View) error {
+		all, err := v.DailyTotals(ctx, account, []time.Time{time.Unix(0, 0), v.Time.Time().Add(time.Hour)})
+		if err != nil {
+			return err
+		}
+		if got := (flow{all[0].In.Amount.Uint64(), all[0].Out.Amount.Uint64()}); got != want {
+			return fmt.Errorf("the totals of %v are %+v, and its postings %+v", account, got, want)
+		}
+		return nil
+	})
+}
