@@ -33,6 +33,11 @@ func TestThePreviousReleaseTakesNoSplitOrHoldForMoreThanItPaid(t *testing.T) {
 	if rows, err := old("statement", key("1")).Output(); err != nil || !regexp.MustCompile(`(?s),1.00,.*,0.00,.*,100.00,plain`).Match(rows) {
 		t.Errorf("the shop's stream gives %v:\n%s", err, rows)
 	}
+	for _, account := range []string{"0", "2"} {
+		if rows, err := old("statement", key(account)).CombinedOutput(); err == nil || !strings.Contains(string(rows), "too old") {
+			t.Errorf("the statement of account %s, whose share it cannot read, gives %v:\n%s", account, err, rows)
+		}
+	}
 	if rows, err := exec.CommandContext(t.Context(), previous, "statement", key("2"), "--index", network.Index).CombinedOutput(); err == nil || !strings.Contains(string(rows), "too old") {
 		t.Errorf("its statement from a new index gives %v:\n%s", err, rows)
 	}

@@ -17,6 +17,8 @@ type filter struct {
 	signed   bool
 	// These are the subscriber's.
 	previousRelease, compact bool
+	// previousBooks marks that release's statement and index.
+	previousBooks bool
 	// endings marks the accounts' last bytes. It spares a scan nearly all its look-ups.
 	endings [256]bool
 	// key is the same for equal filters.
@@ -32,6 +34,7 @@ const (
 
 func newFilter(p *api.SubscribeParams, of *Subscriber) (*filter, *api.Error) {
 	f := &filter{signed: p.Signed, previousRelease: of.PreviousRelease, compact: of.Compact}
+	f.previousBooks = of.PreviousRelease && keepsBooks(p)
 	switch {
 	case len(p.Accounts) > mostAccounts:
 		return nil, api.Errorf(api.CodeOversized, "a subscription follows at most %d accounts: use a share", mostAccounts)
@@ -48,7 +51,7 @@ func newFilter(p *api.SubscribeParams, of *Subscriber) (*filter, *api.Error) {
 	default:
 		f.share.Of = 1
 	}
-	description := fmt.Append(nil, f.share, f.signed, f.previousRelease, f.compact)
+	description := fmt.Append(nil, f.share, f.signed, f.previousRelease, f.previousBooks, f.compact)
 	slices.SortFunc(p.Accounts, func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
 	for _, account := range p.Accounts {
 		f.accounts[account], f.endings[account[len(account)-1]] = struct{}{}, true

@@ -49,14 +49,25 @@ func (f *filter) readable(r *chain.Receipt) *chain.Receipt {
 	return r
 }
 
-// misread returns the error that stops an index of the previous release before a payment which it would book wrongly for good.
-// It knows an index by its signed subscription to more than a till's one account.
+// keepsBooks knows the previous release's statement and index by how they subscribe. A statement reads one account from a
+// given seq. An index asks for signatures, as a till does, but a till reads one account from a recent seq.
+func keepsBooks(p *api.SubscribeParams) bool {
+	if p.Signed {
+		return len(p.Accounts) != 1 || p.FromSeq <= 1
+	}
+	return len(p.Accounts) == 1 && p.FromSeq > 0
+}
+
+// misread returns the error that stops such a program before a payment which it would book wrongly.
+// It takes a receipt's amount for all that moved, which is right only for a payee who is not the payer.
 func (f *filter) misread(matches func() []match) *api.Error {
-	if !f.previousRelease || !f.signed || len(f.accounts) == 1 {
+	if !f.previousBooks {
 		return nil
 	}
 	for _, m := range matches() {
-		if m.receipt().NeedsItsPostings() {
+		r := m.receipt()
+		_, followsPayee := f.accounts[r.Payee]
+		if r.NeedsItsPostings() && (len(f.accounts) != 1 || !followsPayee || r.Payer == r.Payee) {
 			return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: block %d has a split or a hold, which it cannot read", m.frame.Header.Block)
 		}
 	}
