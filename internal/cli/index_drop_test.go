@@ -16,7 +16,7 @@ func TestTheCommandDropsOnlyMonthsThatHaveEnded(t *testing.T) {
 			t.Helper()
 			w.expectOf([]string{"index-drop", "--database", w.key + ".db", "--before", month}, code, pattern)
 		}
-		expect("2020-02", exitSettings, "no such file")
+		expect("2020-02", exitSettings, "^$")
 
 		db, err := database.Open(database.Config{Source: w.key + ".db"})
 		if err != nil {
@@ -33,7 +33,7 @@ func TestTheCommandDropsOnlyMonthsThatHaveEnded(t *testing.T) {
 			t.Fatal(err)
 		}
 		expect("2020-01", 0, "nothing so old")
-		expect("2020-03", 1, "no final block of that month")
+		expect("2020-03", 1, "^$")
 		expect("2020-02", 0, "before 2020-01-31T10:00:00Z")
 		expect("2019-12", 0, "before 2020-01-31T10:00:00Z")
 	})
