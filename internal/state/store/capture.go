@@ -65,18 +65,21 @@ func tryCapture(dir string) (c capture, _ error) {
 		return nil, err
 	}
 	for _, name := range before.paths {
-		file, err := captureFile(dir, name)
-		if err != nil {
+		if file, err := captureFile(dir, name); err == nil {
+			c = append(c, file)
+		} else if !isSegment(name) || !errors.Is(err, fs.ErrNotExist) {
 			return c, err
 		}
-		c = append(c, file)
 	}
 	after, err := outlineOf(dir)
-	if err == nil && (after.manifestSize != before.manifestSize || !slices.Equal(after.paths, before.paths)) {
+	if err == nil && (after.manifestSize != before.manifestSize || !slices.Equal(slices.DeleteFunc(after.paths, isSegment), slices.DeleteFunc(before.paths, isSegment))) {
 		err = errChanged
 	}
 	return c, err
 }
+
+// isSegment is true of the files that may come and go during a capture. Those of a checkpoint come before it, and go after it.
+func isSegment(name string) bool { return path.Base(path.Dir(name)) == segmentsName }
 
 // An outline changes with everything that happens to a folder, but for appending to a log or a volume.
 type outline struct {
