@@ -20,7 +20,7 @@ func firstBlock(page, language string) string {
 // startDevnet runs the released kestrel until the test ends, and returns a validator's URL and a key file with money.
 func startDevnet(t *testing.T) (url, keyFile string) {
 	dir := t.TempDir()
-	devnet := exec.CommandContext(t.Context(), releasedFile("kestrel-*"), "devnet", "--json", "--validators", "1", "--readers", "0", "--dir", dir+"/net")
+	devnet := exec.CommandContext(t.Context(), releasedFile("kestrel-[0-9]*"), "devnet", "--json", "--validators", "1", "--readers", "0", "--dir", dir+"/net")
 	devnet.Stderr, devnet.Cancel = t.Output(), func() error { return devnet.Process.Signal(os.Interrupt) }
 	printed := must(devnet.StdoutPipe())
 	if err := devnet.Start(); err != nil {

@@ -1,4 +1,4 @@
-// Release builds a release of Kestrel from the repository around it: both programs, an OCI image of kestreld, and
+// Release builds a release of Kestrel from the repository around it: the programs, an OCI image of kestreld, and
 // their checksums. Run it through scripts/release. docs/releases.md describes the result.
 package main
 
@@ -61,7 +61,7 @@ func build(source, commit, out string) (sums string, err error) {
 	if err := writeImage(filepath.Join(out, "kestreld.oci.tar"), filepath.Join(out, "kestreld"), filepath.Join(source, "LICENSE"), version, commit); err != nil {
 		return "", err
 	}
-	for _, file := range []string{"kestrel", "kestreld", "kestreld.oci.tar"} {
+	for _, file := range []string{"kestrel", "kestreld", "kestrel-pkcs11", "kestreld.oci.tar"} {
 		program := strings.TrimSuffix(file, ".oci.tar")
 		name := fmt.Sprintf("%s-%s-linux-%s%s", program, version, runtime.GOARCH, file[len(program):])
 		contents, err := os.ReadFile(filepath.Join(out, file))
@@ -84,11 +84,16 @@ var settings = []string{
 }
 
 // compile links statically, with Go's own resolver and time zones, so that the programs need no file of the system.
+// The one that loads the library of an HSM must be linked dynamically for that.
 func compile(source, commit, out string) error {
-	_, err := output(source, settings, "go", "build", "-o", out, "-trimpath", "-buildvcs=false", "-tags", "netgo,osusergo,timetzdata",
-		"-ldflags", "-w -linkmode=external -extldflags=-static -X kestrel/internal/version.releasedFrom="+commit,
-		"./cmd/kestrel", "./cmd/kestreld")
-	return err
+	link := func(how string, programs ...string) error {
+		_, err := output(source, settings, "go", append([]string{
+			"build", "-o", out, "-trimpath", "-buildvcs=false", "-tags", "netgo,osusergo,timetzdata",
+			"-ldflags", "-w -linkmode=external " + how + " -X kestrel/internal/version.releasedFrom=" + commit,
+		}, programs...)...)
+		return err
+	}
+	return errors.Join(link("-extldflags=-static", "./cmd/kestrel", "./cmd/kestreld"), link("", "./cmd/kestrel-pkcs11"))
 }
 
 // output runs a command in a folder, with some more variables.

@@ -109,7 +109,7 @@ func TestOnlyACleanCheckoutIsARelease(t *testing.T) {
 func TestTheProgramsNeedNoLibraryAndHoldNoImageBuilder(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"kestrel", "kestreld"} {
-		path := releasedFile(name + "-*")
+		path := releasedFile(name + "-[0-9]*")
 		if banner := shell(t, ".", path+" --version"); !strings.HasPrefix(banner, name+" ") || !strings.Contains(banner, commit) || strings.Contains(banner, "-dev") {
 			t.Errorf("%s --version prints %q", name, banner)
 		}

@@ -15,7 +15,6 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/state/actfile"
-	"kestrel/internal/state/keyfile"
 )
 
 type actCommand struct {
@@ -49,7 +48,7 @@ func (c *actShowCommand) Run(out io.Writer) error {
 
 type actSignCommand struct {
 	File    string     `arg:"" help:"The act's file."`
-	Key     string     `required:"" placeholder:"FILE" help:"The key of the operator, the issuer or the compliance officer."`
+	Key     string     `required:"" placeholder:"FILE" help:"The key of the operator, the issuer or the compliance officer: a file, or the pkcs11: URI of one in an HSM."`
 	Out     string     `placeholder:"FILE" help:"Write the signed act here, and leave the first file as it is."`
 	ChainID chain.Hash `name:"chain-id" env:"KESTREL_CHAIN_ID" placeholder:"ID" help:"Refuse an act for any other chain."`
 	Yes     bool       `help:"Sign without asking."`
@@ -63,16 +62,17 @@ func (c *actSignCommand) Run(out io.Writer) error {
 	if c.ChainID != (chain.Hash{}) && c.ChainID != file.Act.Chain {
 		return fmt.Errorf("the act is for chain %v, not %v", file.Act.Chain, c.ChainID)
 	}
-	key, err := keyfile.Load(c.Key)
+	key, err := loadApprover(c.Key)
 	if err != nil {
 		return err
 	}
-	public := key.Public()
 	fmt.Fprintln(out, file.Describe())
-	if !c.Yes && !confirm(out, fmt.Sprintf("Sign this with key %#x?", public[:])) {
+	if !c.Yes && !confirm(out, fmt.Sprintf("Sign this with key %#x?", key.public[:])) {
 		return errors.New("nothing was signed")
 	}
-	file.Act.Approve(key)
+	if err := key.approve(file.Act); err != nil {
+		return err
+	}
 	return saveSigned(out, file, file.Save, cmp.Or(c.Out, c.File))
 }
 

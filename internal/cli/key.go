@@ -10,11 +10,13 @@ import (
 	"slices"
 
 	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/hsm"
 	"kestrel/internal/state/keyfile"
 )
 
 type keyCommand struct {
-	New       keyNewCommand       `cmd:"" help:"Make a key in a new file that only you can read."`
+	New       keyNewCommand       `cmd:"" help:"Make a key in a new file that only you can read, or in an HSM."`
 	Show      keyShowCommand      `cmd:"" help:"Show a key's address and public half."`
 	List      keyListCommand      `cmd:"" help:"Show an account's keys, what they may do, and its guardian."`
 	Authorize keyAuthorizeCommand `cmd:"" help:"Let another key sign for your account, within limits."`
@@ -28,7 +30,7 @@ type keyCommand struct {
 }
 
 type keyShowCommand struct {
-	File string `arg:"" help:"The key file."`
+	File string `arg:"" help:"The key file, or the pkcs11: URI of a key in an HSM."`
 	JSON bool   `help:"Print JSON."`
 }
 
@@ -38,10 +40,26 @@ type keyNewCommand struct {
 }
 
 func (k *keyNewCommand) Run(out io.Writer) error {
+	if hsm.IsURI(k.File) {
+		return k.runInHSM(out)
+	}
 	if err := k.save(); err != nil {
 		return err
 	}
 	return k.keyShowCommand.Run(out)
+}
+
+func (k *keyNewCommand) runInHSM(out io.Writer) error {
+	held, err := generateInHSM(k.File, k.P256)
+	if err != nil {
+		return err
+	}
+	defer held.Close()
+	key, public, err := payerOf(held)
+	if err != nil {
+		return err
+	}
+	return k.show(out, key, public)
 }
 
 func (k *keyNewCommand) save() error {
@@ -62,6 +80,10 @@ func (k *keyShowCommand) Run(out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	return k.show(out, key, public)
+}
+
+func (k *keyShowCommand) show(out io.Writer, key client.Signer, public []byte) error {
 	return show(out, k.JSON, map[string]any{"address": key.Account(), "public_key": fmt.Sprintf("%#x", public)},
 		fmt.Sprintf("address     %v\npublic key  %#x\n", key.Account(), public))
 }

@@ -2,6 +2,9 @@ package cli
 
 import (
 	"context"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"time"
@@ -18,6 +21,9 @@ type fromFlag struct {
 
 func (f *fromFlag) signer(keyFile string) (client.Signer, error) {
 	key, _, err := loadPayerKey(keyFile)
+	if err == nil {
+		err = unlock(keyFile)
+	}
 	if err != nil || f.From == nil {
 		return key, err
 	}
@@ -41,8 +47,18 @@ func (f *fromFlag) withSigner(ctx context.Context, keyFile string, nodes *client
 	return work(ctx, c, signer)
 }
 
-// loadPayerKey reads the file of an Ed25519 or a P-256 key.
-func loadPayerKey(path string) (_ client.Signer, public []byte, _ error) {
+// loadPayerKey returns an Ed25519 or a P-256 key, from a file or in an HSM.
+func loadPayerKey(name string) (_ client.Signer, public []byte, _ error) {
+	switch held, err := openInHSM(name); {
+	case err != nil:
+		return nil, nil, err
+	case held != nil:
+		return payerOf(held)
+	}
+	return loadKeyFile(name)
+}
+
+func loadKeyFile(path string) (_ client.Signer, public []byte, _ error) {
 	if key, err := keyfile.Load(path); err == nil {
 		return key, new(key.Public())[:], nil
 	} else if !errors.Is(err, keyfile.ErrPEM) {
@@ -52,10 +68,16 @@ func loadPayerKey(path string) (_ client.Signer, public []byte, _ error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if public, err = key.PublicKey.Bytes(); err != nil {
-		return nil, nil, err
-	}
+	return payerOf(key)
+}
+
+func payerOf(key crypto.Signer) (_ client.Signer, public []byte, _ error) {
 	signer, err := client.NewSigner(key)
+	if point, ok := key.Public().(*ecdsa.PublicKey); ok && err == nil {
+		public, err = point.Bytes()
+	} else {
+		public, _ = key.Public().(ed25519.PublicKey)
+	}
 	return signer, public, err
 }
 

@@ -45,7 +45,7 @@ var looksSecret = regexp.MustCompile(`^(0x)?[[:xdigit:]]{64}$|PRIVATE KEY|^kestr
 
 // Load reads what Save wrote, if the file is private.
 func Load(path string) (chain.PrivateKey, error) {
-	text, err := readPrivate(path)
+	text, err := ReadPrivate(path)
 	if err != nil {
 		return chain.PrivateKey{}, err
 	} else if bytes.Contains(text, []byte("-----BEGIN ")) {
@@ -61,7 +61,7 @@ func Load(path string) (chain.PrivateKey, error) {
 
 // LoadToken reads what SaveToken wrote, if the file is private.
 func LoadToken(path string) (string, error) {
-	text, err := readPrivate(path)
+	text, err := ReadPrivate(path)
 	if err == nil && !tokenForm.Match(text) {
 		// Above all it must not be a key, which would be sent to every node.
 		return "", fmt.Errorf("%s does not hold a token from 'kestrel token new'", path)
@@ -69,8 +69,8 @@ func LoadToken(path string) (string, error) {
 	return string(text), err
 }
 
-// readPrivate leaves out what an editor may have added: white space, and a byte order mark.
-func readPrivate(path string) ([]byte, error) {
+// ReadPrivate reads a file that is private, and leaves out what an editor may have added: white space, and a byte order mark.
+func ReadPrivate(path string) ([]byte, error) {
 	if err := CheckPrivate(path); err != nil {
 		return nil, err
 	}

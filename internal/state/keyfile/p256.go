@@ -27,7 +27,7 @@ func SaveP256(path string, key *ecdsa.PrivateKey) error {
 
 // LoadP256 reads what SaveP256 or OpenSSL wrote, if the file is private.
 func LoadP256(path string) (*ecdsa.PrivateKey, error) {
-	text, err := readPrivate(path)
+	text, err := ReadPrivate(path)
 	if err != nil {
 		return nil, err
 	}
