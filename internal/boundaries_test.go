@@ -22,6 +22,7 @@ const module = "kestrel/"
 var layers = map[string][]string{
 	"chain":                {},
 	"api":                  {"chain"},
+	"internal/apischema":   {"chain", "api"},
 	"internal/table":       {"chain"},
 	"internal/state":       {"chain", "api", "internal/textfile", "internal/table"},
 	"internal/protocol":    {"chain", "api", "internal/state"},
@@ -38,8 +39,8 @@ var layers = map[string][]string{
 	"internal/transport":   {"chain", "internal/wait", "internal/limit"},
 	"client":               {"chain", "api", "internal/wait", "internal/redact", "internal/retry", "internal/clienttrace", "internal/transport", "internal/state/keyfile"},
 	"internal/admin":       {"chain", "api", "client"},
-	"internal/node":        {"chain", "api", "internal/state", "internal/protocol", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "internal/transport", "client"},
-	"internal/index":       {"chain", "api", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "internal/retry", "client"},
+	"internal/node":        {"chain", "api", "internal/apischema", "internal/state", "internal/protocol", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "internal/transport", "client"},
+	"internal/index":       {"chain", "api", "internal/apischema", "internal/wait", "internal/limit", "internal/redact", "internal/access", "internal/suspend", "internal/version", "internal/retry", "client"},
 	"internal/lab":         {"chain", "api", "internal/textfile", "internal/state", "internal/protocol", "internal/wait", "internal/access", "internal/transport", "internal/retry", "internal/clienttrace", "client", "internal/node", "internal/index", "web", "maps", "scenarios"},
 	"internal/cli":         {"chain", "api", "internal/textfile", "internal/table", "internal/state", "internal/protocol", "internal/wait", "internal/redact", "internal/access", "internal/version", "internal/transport", "internal/retry", "client", "internal/hsm", "internal/admin", "internal/node", "internal/index", "web"},
 	"cmd":                  {"chain", "api", "internal", "client", "web"},

@@ -27,8 +27,12 @@ func (f *follower) Balances(ctx context.Context, accounts []chain.Address) (api.
 // keepBooks is no part of tidy, whose chores can take seconds: queries add up whatever it has yet to count.
 func keepBooks(ctx context.Context, config Config, books *database.Books) {
 	for more := false; config.Groups != nil && (more || wait.For(ctx, 500*time.Millisecond)); {
+		groups := config.Groups.All()
+		if more = false; len(groups) == 0 {
+			continue
+		}
 		working, cancel := context.WithTimeout(ctx, databasePatience)
-		waiting, err := books.Count(working, config.Groups.All())
+		waiting, err := books.Count(working, groups)
 		if cancel(); err != nil {
 			config.Log.Debug("cannot add up the groups' payments", "error", err)
 		}

@@ -215,6 +215,40 @@ func TestAnIndexThatBeganLateKnowsTheBalancesSinceThen(t *testing.T) {
 	})
 }
 
+func TestAnIndexThatHasDroppedAMonthKnowsTheBalancesSinceThen(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		b := newFirm(f)
+		b.setGroup("all", 0, 1, 2, 3)
+		b.setGroup("changing", guest)
+		b.trade()
+		b.trade()
+		s := f.start(b.withGroups).catchUp()
+		b.expectTotals(s.client(token), "changing", guest)
+		must(0, s.stop())
+		f.Slot = chain.SlotAt(time.Date(2020, 3, 2, 0, 0, 0, 0, time.UTC))
+		january := b.times[1]
+		b.times, b.owned = nil, nil
+		b.trade()
+		b.trade()
+		s = f.start(b.withGroups, func(c *index.Config) { c.KeepMonths = 1 }).catchUp()
+		x, db := s.client(token), f.sql()
+		eventually(t, "January is swept", func() bool {
+			return db.QueryRow("SELECT 1 FROM progress WHERE kept_seq > 0 AND swept >= kept_seq * 65536").Scan(new(int)) == nil
+		})
+		b.setGroup("changing", waiter, stranger)
+		b.expectTotals(x, "changing", waiter, stranger)
+		b.expectStatements(x, 0, len(b.times)-2)
+		var statement error
+		eventually(t, "the index answers", func() bool {
+			_, statement = x.Statement(t.Context(), f.Address(guest), client.PeriodQuery{From: january})
+			return reasonOf(statement) != api.IndexBehind
+		})
+		if _, settlement := x.Settlement(t.Context(), "2020-01", ""); reasonOf(statement) != api.IndexNotHeld || reasonOf(settlement) != api.IndexNotHeld {
+			t.Errorf("January's statement gives %v, and its settlement %v", statement, settlement)
+		}
+	})
+}
+
 func TestAGroupsTotalsAreThoseOfItsPresentMembers(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, f *fixture) {
 		b := newFirm(f)

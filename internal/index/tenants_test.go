@@ -116,6 +116,7 @@ func TestEveryRouteWithAnotherShopsToken(t *testing.T) {
 			"DELETE /v1/webhooks/{id}":             {{"DELETE /v1/webhooks/" + spare[0], 401, 404, 200}, {"DELETE /v1/webhooks/" + spare[1], 401, 404, 200}},
 			"GET /v1/webhooks/{id}/messages":       {{"GET /v1/webhooks/" + hook + "/messages", 401, 404, 200}},
 			"POST /v1/webhooks/{id}/replay":        {{"POST /v1/webhooks/" + hook + `/replay {"from": 0}`, 401, 404, 200}},
+			"GET /v1/openapi.json":                 {{"HEAD /v1/openapi.json", 200, 200, 200}},
 			"GET /livez":                           {{"GET /livez", 200, 200, 200}},
 			"GET /readyz":                          {{"GET /readyz", 200, 200, 200}},
 			"OPTIONS /v1/":                         {{"OPTIONS /v1/status", 204, 204, 204}},

@@ -186,6 +186,8 @@ func routes(config Config) map[string]route {
 		"GET /v1/webhooks/{id}/messages": {plain(w.checked(w.messages)), tenants},
 		"POST /v1/webhooks/{id}/replay":  {manage(w.replay), tenants},
 
+		"GET /v1/openapi.json": {plain(func(*http.Request) (any, error) { return openAPI(), nil }), anyone},
+
 		"GET /livez":   {plain(func(*http.Request) (any, error) { return "ok", nil }), anyone},
 		"GET /readyz":  {plain(config.ready), anyone},
 		"OPTIONS /v1/": {http.HandlerFunc(preflight), anyone},

@@ -48,8 +48,8 @@ func (q *queries) groupsToSettle(ctx context.Context) ([]*access.Group, error) {
 	switch {
 	case len(groups) == 0 && !g.all:
 		return nil, failure(api.IndexForbidden, "the token is for no group")
-	case q.Groups == nil:
-		return nil, failure(api.IndexNotHeld, "this index adds up no flows, since it lacks the setting groups")
+	case len(groups) == 0:
+		return nil, failure(api.IndexNotHeld, "this index adds up no flows, since it has no groups")
 	}
 	for _, group := range groups {
 		if _, err := q.findGroup(ctx, group.Name); err != nil {

@@ -20,13 +20,16 @@ func (n *Network) StartIndex(ctx context.Context, port int) error {
 	if err != nil {
 		return err
 	}
+	if err := os.MkdirAll(n.Path("groups"), 0o755); err != nil {
+		return err
+	}
 	n.Index = &Node{
 		Name: "index", URL: "http://" + addresses[0],
 		program: n.config.Program, environment: environment("", n.config), exits: n.exits, log: n.Path("logs/index.log"),
 		arguments: []string{
 			"index", "--listen", addresses[0], "--database", n.Path("data/index.db"), "--token-file", n.IndexTokenFile(),
 			"--node", n.shopURLs(), "--chain-id", n.Genesis.Network.ID.String(),
-			"--webhooks-allow", "127.0.0.0/8,::1/128",
+			"--webhooks-allow", "127.0.0.0/8,::1/128", "--groups", n.Path("groups"),
 		},
 	}
 	if err := n.Index.start(); err != nil || !n.Fresh() {

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"kestrel/api"
+	"kestrel/internal/apischema"
 )
 
 // An object is any part of the document.
@@ -97,14 +98,14 @@ var parameters = map[string]string{
 
 // Document returns the description as JSON. Callers must not change it.
 var Document = sync.OnceValue(func() []byte {
-	types, kinds := schemas{}, object{}
+	types, kinds := apischema.Schemas{}, object{}
 	var described []object
 	for _, m := range methods {
 		described = append(described, m.describe(types))
 	}
 	// These two are in no result.
-	types.of(reflect.TypeFor[api.Notification]())
-	types.of(reflect.TypeFor[api.Error]())
+	types.Of(reflect.TypeFor[api.Notification]())
+	types.Of(reflect.TypeFor[api.Error]())
 	for code, kind := range api.Kinds {
 		kinds[kind.Reason] = object{"code": code, "message": strings.ReplaceAll(kind.Reason, "_", " "), "data": object{"reason": kind.Reason, "retry": kind.Retry}}
 	}
@@ -123,14 +124,14 @@ var Document = sync.OnceValue(func() []byte {
 	return text
 })
 
-func (m method) describe(types schemas) object {
+func (m method) describe(types apischema.Schemas) object {
 	params := []object{}
 	// OpenRPC wants the required ones first, which is how package api orders them.
-	for _, f := range fields(reflect.TypeOf(m.params)) {
-		params = append(params, object{"name": f.name, "description": parameters[f.name], "required": f.required, "schema": types.of(f.Type)})
+	for _, f := range apischema.Fields(reflect.TypeOf(m.params)) {
+		params = append(params, object{"name": f.Name, "description": parameters[f.Name], "required": f.Required, "schema": types.Of(f.Type)})
 	}
 	return object{
 		"name": m.name, "summary": m.summary, "paramStructure": "by-name", "params": params,
-		"result": object{"name": "result", "schema": types.of(reflect.TypeOf(m.result))},
+		"result": object{"name": "result", "schema": types.Of(reflect.TypeOf(m.result))},
 	}
 }

@@ -69,6 +69,7 @@ export interface IndexedPayment extends Receipt {
 export type RequestStatus =
   | {
       state: "paid";
+      currency?: string;
       /** The first that paid it, and how much of that has been given back. */
       payment: IndexedPayment;
       refunded: Amount;
@@ -102,6 +103,7 @@ export interface HoldAnswer {
 }
 
 export interface PaymentPage {
+  currency?: string;
   payments: IndexedPayment[];
   /** Set if there are more. Repeat the query with this as its `page`. */
   next?: string;
@@ -153,6 +155,12 @@ export interface Days {
 export interface Total {
   count: number;
   amount: Amount;
+}
+
+export interface DailyTotals {
+  currency?: string;
+  days: DayTotals[];
+  as_of: IndexAsOf;
 }
 
 /** An account's paid, final payments of one day. */

@@ -1,4 +1,5 @@
 import type { Hex, Level, PaymentRequest } from "./api.js";
+import type { EntryPage, PeriodQuery, Settlement, StatementPage } from "./books.js";
 import { bytes32, toHex } from "./bytes.js";
 import {
   ConflictError,
@@ -11,7 +12,7 @@ import {
   WrongChainError,
 } from "./errors.js";
 import type {
-  DayTotals,
+  DailyTotals,
   Days,
   HistoryQuery,
   HoldAnswer,
@@ -39,6 +40,8 @@ const PATIENCE_MS = 15_000;
 
 const PLACE = { level: 1, not_before: 1 } as const;
 const QUERY: Members<Query> = { ...PLACE, outcome: 1, limit: 1, page: 1 };
+const DAYS: Members<Days> = { from: 1, to: 1, tz: 1 };
+const PERIOD: Members<PeriodQuery> = { ...DAYS, not_before: 1, limit: 1, page: 1 };
 const HISTORY: Members<HistoryQuery> = { ...QUERY, from: 1, to: 1, tz: 1, direction: 1, reference: 1, order: 1 };
 
 /**
@@ -165,12 +168,46 @@ export class Index {
   }
 
   /** Adds up an account's final payments for each day. A day's totals can still grow until it is `complete`. */
-  async dailyTotals(account: string, days: Days, options?: Options): Promise<{ days: DayTotals[]; as_of: IndexAsOf }> {
+  async dailyTotals(account: string, days: Days, options?: Options): Promise<DailyTotals> {
+    return this.#get(`accounts/${parseAddress(account)}/totals`, checkMembers(days, DAYS), options);
+  }
+
+  /** Returns an account's opening and closing balances. For its balance at one time, give that as both `from` and `to`. */
+  async statement(
+    account: string,
+    period: Omit<PeriodQuery, "limit" | "page"> = {},
+    options?: Options,
+  ): Promise<StatementPage> {
     return this.#get(
-      `accounts/${parseAddress(account)}/totals`,
-      checkMembers(days, { from: 1, to: 1, tz: 1 }),
+      `accounts/${parseAddress(account)}/statement`,
+      checkMembers(period, { ...DAYS, not_before: 1 }),
       options,
     );
+  }
+
+  /** Returns one page of the changes that lead from a statement's opening balance to its closing one. */
+  async entries(account: string, query: PeriodQuery = {}, options?: Options): Promise<EntryPage> {
+    return this.#get(`accounts/${parseAddress(account)}/entries`, checkMembers(query, PERIOD), options);
+  }
+
+  /** Lists the groups of accounts that the token is for. */
+  async groups(options?: Options): Promise<{ name: string; members: number }[]> {
+    return (await this.#get<{ groups: { name: string; members: number }[] }>("groups", {}, options)).groups;
+  }
+
+  /** Adds up `dailyTotals` for a group's present members. */
+  async groupTotals(group: string, days: Days, options?: Options): Promise<DailyTotals> {
+    return this.#get(`${groupPath(group)}/totals`, checkMembers(days, DAYS), options);
+  }
+
+  /** Is `statement` for one page of a group's members. */
+  async groupStatements(group: string, query: PeriodQuery = {}, options?: Options): Promise<StatementPage> {
+    return this.#get(`${groupPath(group)}/statements`, checkMembers(query, PERIOD), options);
+  }
+
+  /** Reports the fees and flows of a month such as "2027-01", for the token's groups. */
+  async settlement(query: { month: string; tz?: string }, options?: Options): Promise<Settlement> {
+    return this.#get("settlement", checkMembers(query, { month: 1, tz: 1 }), options);
   }
 
   /**
@@ -270,4 +307,5 @@ export class Index {
   }
 }
 
+const groupPath = (group: string) => `groups/${encodeURIComponent(group)}`;
 const webhookPath = (id: string) => `webhooks/${encodeURIComponent(id)}`;

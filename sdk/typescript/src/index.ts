@@ -13,6 +13,7 @@ export { Client, type Config, type Order } from "./client.js";
 export type { LevelOptions, Options, RequestOptions } from "./options.js";
 export * from "./errors.js";
 export { EthereumSigner } from "./ethereum-signer.js";
+export type * from "./books.js";
 export type * from "./index-api.js";
 export { Index } from "./index-client.js";
 export { isForbidden, newLogin } from "./login.js";

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, renameSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
@@ -36,6 +36,16 @@ async function sell(payee: string, amount: bigint, reference: string): Promise<s
   return client.pay(key, client.prepare({ payer: key.address, payee, amount, reference, lifetimeMs: 55_000 }));
 }
 
+async function caughtUp<T>(ask: () => Promise<T>): Promise<T> {
+  for (; ; await sleep(50)) {
+    try {
+      return await ask();
+    } catch (error) {
+      if (!(error instanceof sdk.IndexError && error.reason === "behind")) throw error;
+    }
+  }
+}
+
 async function indexed({ seq }: sdk.Receipt): Promise<void> {
   while ((await index.status()).as_of.final < seq) await sleep(20);
 }
@@ -62,6 +72,24 @@ test("history, references, refunds and totals, for a shop whose key cannot be ex
   const { days } = await index.dailyTotals(shop.address, { from: day(first), to: day(refund) });
   const sum = (side: "in" | "refunds_out") => days.reduce((total, one) => total + Number(one[side].amount), 0);
   assert.deepEqual([sum("in"), sum("refunds_out")], [15, 4]);
+
+  const balances = ({ statements }: sdk.StatementPage) => statements.map(({ opening, closing }) => [opening, closing]);
+  assert.deepEqual(balances(await caughtUp(() => index.statement(shop.address))), [["0", "11"]]);
+  const { entries } = await index.entries(shop.address);
+  assert.equal(
+    entries.map(({ kind, out, amount }) => `${kind} ${out ? "-" : ""}${amount}`).join(),
+    "payment 10,payment 5,refund -4",
+  );
+
+  const file = join(devnet.folder, "network", "groups", "acme.csv");
+  writeFileSync(`${file}.new`, `address\n${shop.address}\n`);
+  renameSync(`${file}.new`, file);
+  while ((await index.groups()).length === 0) await sleep(50);
+  assert.deepEqual(balances(await caughtUp(() => index.groupStatements("acme"))), [["0", "11"]]);
+  const ofGroup = await caughtUp(() => index.groupTotals("acme", { from: day(first), to: day(refund) }));
+  assert.deepEqual(ofGroup.days[0]?.in, days[0]?.in);
+  const { parties } = await caughtUp(() => index.settlement({ month: day(refund).slice(0, 7) }));
+  assert.equal(parties[0]?.flows[0]?.out.amount, "4");
 });
 
 test("strangers cannot change whether a request is paid, and a false refund can be given back", patient, async () => {
