@@ -33,7 +33,14 @@ func (v *View) HoldSteps(ctx context.Context, holds []chain.ID, before Position)
 		ids[i] = s.arg(holds[i][:])
 	}
 	where := "hold IN (" + strings.Join(ids, ", ") + ") AND position + 0 < " + s.arg(int64(before))
-	return v.scanPayments(ctx, "position IN (SELECT position FROM holds WHERE "+where+") ORDER BY position", s.args...)
+	// As a subquery, this would walk all the holds in order.
+	positions, err := collect(ctx, v.tx, func(position *int64) []any { return []any{position} }, "SELECT position FROM holds WHERE "+where, s.args...)
+	if err != nil {
+		return nil, err
+	}
+	s = &statement{dialect: v.dialect}
+	where = oneOf(s, "position", positions) + " ORDER BY position"
+	return v.scanPayments(ctx, where, s.args...)
 }
 
 // AddHoldStatus sets Hold in each payment that has placed one, by the steps before a position.

@@ -14,5 +14,8 @@ CREATE TABLE parties (
     reference     TEXT   NOT NULL,
     PRIMARY KEY (position, side, account)
 );
-CREATE INDEX parties_by_account ON parties (side, account_key, position);
-CREATE INDEX parties_by_reference ON parties (side, reference_key, position);
+-- PostgreSQL 15 reads a list of keys in order only if the key is an index's first column. So each side has its own indexes.
+CREATE INDEX payees_by_account ON parties (account_key, position) WHERE side = 'payee';
+CREATE INDEX payees_by_reference ON parties (reference_key, position) WHERE side = 'payee';
+CREATE INDEX payers_by_account ON parties (account_key, position) WHERE side = 'payer';
+CREATE INDEX payers_by_reference ON parties (reference_key, position) WHERE side = 'payer';
