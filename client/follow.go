@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"kestrel/api"
@@ -282,13 +281,7 @@ func (p *pool) scout(ctx context.Context, node int, sightings chan<- sighting) {
 }
 
 func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Event) error {
-	params := f.params
-	logins, err := f.nodes.logins(ctx, l, params.Accounts...)
-	if err != nil {
-		return err
-	}
-	params.Logins = slices.Concat(params.Logins, logins)
-	opened, err := l.subscribe(ctx, params, f.nodes.config.Patience, events)
+	opened, err := f.nodes.subscribe(ctx, l, f.params, events)
 	if err == nil {
 		f.refusals = 0
 	} else if IsForbidden(err) {

@@ -103,6 +103,16 @@ func (p *pool) logins(ctx context.Context, l *link, accounts ...chain.Address) (
 	return logins, nil
 }
 
+// subscribe is the link's, with logins.
+func (p *pool) subscribe(ctx context.Context, l *link, params api.SubscribeParams, events chan<- api.Event) (api.Subscription, error) {
+	logins, err := p.logins(ctx, l, params.Accounts...)
+	if err != nil {
+		return api.Subscription{}, err
+	}
+	params.Logins = slices.Concat(params.Logins, logins)
+	return l.subscribe(ctx, params, p.config.Patience, events)
+}
+
 // recordsQuestion returns the parameters as a node is to be given them.
 func (p *pool) recordsQuestion(ctx context.Context, l *link, params api.RecordsParams) (_ api.RecordsParams, err error) {
 	var accounts []chain.Address

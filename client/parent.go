@@ -263,7 +263,7 @@ func (p *Parent) followAt(ctx context.Context, nodes *pool, node int, rest *api.
 	defer cancel()
 	events := make(chan api.Event, 16)
 	err = l.waitOutRate(ctx, func() error {
-		_, err := l.subscribe(ctx, *rest, nodes.config.Patience, events)
+		_, err := nodes.subscribe(ctx, l, *rest, events)
 		return err
 	})
 	for err == nil {

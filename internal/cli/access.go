@@ -64,9 +64,9 @@ func (f *nodeFlags) access() (a rpc.Access, err error) {
 	return a, err
 }
 
-// indexLoginFlags say whether an index lets in the keys of accounts.
+// indexLoginFlags say whether an index lets in those without a token.
 type indexLoginFlags struct {
-	OpenTo []string `enum:"keys" placeholder:"keys" help:"With --access, also let an account's keys read that account."`
+	OpenTo []string `enum:"payers" placeholder:"payers" help:"With --access, also let anybody look up a payment by its id or its request, and an account's keys read that account."`
 	nameFlags
 }
 

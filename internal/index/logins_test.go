@@ -27,6 +27,8 @@ func TestAKeyReadsItsOwnAccountUntilItIsRevoked(t *testing.T) {
 		showing := func(url string) *client.Index {
 			return &client.Index{URL: index.URL, HTTP: index.HTTP, Token: must(client.NewLogin(ctx, shop, url, time.Now().Add(time.Hour)))}
 		}
+		must(index.Payment(ctx, sale.ID, chain.Final))
+		_, refunds := index.Refunds(ctx, sale.ID, client.Query{})
 		if err := history(till); err != nil {
 			return err
 		}
@@ -35,7 +37,7 @@ func TestAKeyReadsItsOwnAccountUntilItIsRevoked(t *testing.T) {
 		_, hooked := showing(index.URL).CreateWebhook(ctx, api.WebhookEndpoint{URL: "https://example.com", Account: shop.Account()})
 		for who, err := range map[string]error{
 			"a stranger": history(), "a rival": history(rival), "a false key": history(client.OnBehalfOf(shop.Account(), rival)), "a revoked key": history(till),
-			"a login for a node": replayed, "a login that adds a webhook": hooked,
+			"a login for a node": replayed, "a login that adds a webhook": hooked, "a stranger who lists refunds": refunds,
 		} {
 			if !client.IsForbidden(err) {
 				return fmt.Errorf("%s is not refused: %w", who, err)

@@ -154,7 +154,7 @@ test("an order that was given back in full does not look paid, alone or in a lis
 test("an index that keeps strangers out asks for a token, and shows only its accounts", async (t) => {
   const [file, access] = [`${devnet.dir}/shop.token`, `${devnet.dir}/access.toml`];
   writeFileSync(access, execFileSync(process.env.KESTREL, ["token", "new", file, "--name", "shop", "--accounts", sale.payee]));
-  const url = await startIndex(t, "--access", access, "--open-to", "keys");
+  const url = await startIndex(t, "--access", access, "--open-to", "payers");
   const shop = await browser.newPage();
   const sees = (text) => shop.locator("main", { hasText: text }).waitFor();
   const give = async (token) => (await shop.getByLabel("Token").fill(token), shop.keyboard.press("Enter"));

@@ -22,6 +22,8 @@ const (
 	tenants audience = 1 << iota
 	// public is everybody, but only at an index without an access file.
 	public
+	// payers are everybody, at an index that is open to them. The route must tell of one payment, named by what only those concerned can know.
+	payers
 	// anyone may call it at any index. The route must tell nothing of the chain or of the set-up.
 	anyone
 )
@@ -32,6 +34,8 @@ type grant struct {
 	accounts []chain.Address
 	// holder, unless it is nil, adds the members of its groups.
 	holder *access.Holder
+	// named says that it may also see the one payment that it names.
+	named bool
 	// caller is whose share the request uses.
 	caller caller
 	// token is the ID of the caller's entry in the access file, if it has one.
@@ -47,7 +51,7 @@ func grantOf(ctx context.Context) grant {
 }
 
 func (g grant) covers(account chain.Address) bool {
-	return g.all || g.holder != nil && g.holder.Covers(account) || slices.Contains(g.accounts, account)
+	return g.all || g.named || g.holder != nil && g.holder.Covers(account) || slices.Contains(g.accounts, account)
 }
 
 func (g grant) coversGroup(name string) bool {
@@ -108,15 +112,15 @@ func (c *Config) admit(r *http.Request, who audience) (grant, error) {
 	if c.Access != nil {
 		holder = c.Access.Find(token)
 	}
-	switch {
+	switch named := c.Logins != nil && who&payers != 0; {
 	case holder != nil:
-		g := grant{all: holder.AllAccounts, accounts: holder.Accounts, holder: holder, caller: holder.Hash, token: holder.ID()}
+		g := grant{all: holder.AllAccounts, accounts: holder.Accounts, holder: holder, named: named, caller: holder.Hash, token: holder.ID()}
 		if who&(tenants|anyone) == 0 {
 			return g, g.checkAll()
 		}
 		return g, nil
-	case who&anyone != 0:
-		return grant{caller: limit.SourceOf(r.RemoteAddr)}, nil
+	case who&anyone != 0 || named:
+		return grant{named: named, caller: limit.SourceOf(r.RemoteAddr)}, nil
 	case c.Logins != nil && strings.HasPrefix(token, chain.LoginPrefix):
 		return c.admitLogin(r, token, who)
 	case token == "" && c.Logins != nil:

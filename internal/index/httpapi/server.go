@@ -83,7 +83,7 @@ type Config struct {
 	Explorer fs.FS
 	Log      *slog.Logger
 	Metrics  prometheus.Gatherer
-	// Logins, unless it is nil, also lets an account's keys read it, by logins for these names.
+	// Logins, unless it is nil, opens the index to payers, and lets an account's keys read it, by logins for these names.
 	Logins *access.Names
 
 	shares *shares
@@ -157,8 +157,8 @@ func routes(config Config) map[string]route {
 	return map[string]route{
 		"GET /v1/status":                      {ask(q.status), public | tenants},
 		"GET /v1/search":                      {ask(q.search), public | tenants},
-		"GET /v1/request":                     {ask(q.request), public | tenants},
-		"GET /v1/payments/{id}":               {ask(q.payment), public | tenants},
+		"GET /v1/request":                     {ask(q.request), public | tenants | payers},
+		"GET /v1/payments/{id}":               {ask(q.payment), public | tenants | payers},
 		"GET /v1/payments/{id}/refunds":       {ask(q.refunds), public | tenants},
 		"GET /v1/holds/{id}":                  {ask(q.hold), public | tenants},
 		"GET /v1/accounts/{account}/payments": {ask(q.history), public | tenants},

@@ -258,6 +258,8 @@ func named[P any](handler func(*call, *P) *api.Error) func(*call) *api.Error {
 		c.Params, c.parsed = nil, nil // The call may be held for long.
 		if params, ok := parsed.(*P); ok {
 			return handler(c, params)
+		} else if parsed != nil { // The handler must not answer another question than the one that was authorized.
+			return api.Errorf(api.CodeInternal, "this node cannot check who may make this call")
 		}
 		params := new(P)
 		// Many libraries say "no parameters" with an empty list.

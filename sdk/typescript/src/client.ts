@@ -143,10 +143,9 @@ export class Client {
       .slice(0, -1)
       .map((successor) => {
         const { parentUrls = [], token } = config;
-        return new Parent(
-          successor,
-          new Nodes([...parentUrls], nodes.patienceMs, successor.genesis.parent!.chain_id, token),
-        );
+        const theirs = new Nodes([...parentUrls], nodes.patienceMs, successor.genesis.parent!.chain_id, token);
+        theirs.logins = nodes.logins;
+        return new Parent(successor, theirs);
       });
     this.#nodes = nodes;
     this.network = network;

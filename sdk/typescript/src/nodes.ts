@@ -72,7 +72,7 @@ export function isLeftBehind({ network, epoch = 0 }: Link, seq: number, stale = 
 /** The nodes that a client knows, and its connections to them. */
 export class Nodes {
   readonly queue = new PayQueue();
-  readonly logins = new Logins();
+  logins = new Logins();
   /** One of the nodes keeps accounts private. */
   limited = false;
   readonly declines = new RecentDeclines();

@@ -29,7 +29,7 @@ before(async () => {
   const chain = ["--genesis", `${folder}/network/genesis`, "--data", `${folder}/private`, "--seeds", validators[0]!];
   const files = ["--database", `${folder}/private.db`, "--token-file", `${folder}/private.token`];
   node = await serve("reader", "--open-to", "payers", ...chain);
-  index = await serve("index", "--open-to", "keys", "--node", validators[0]!, ...files);
+  index = await serve("index", "--open-to", "payers", "--node", validators[0]!, ...files);
 });
 
 after(async () => {
