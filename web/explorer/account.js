@@ -4,7 +4,7 @@ import { ask, known } from "./api.js";
 import { keysCard } from "./keys.js";
 import { card, faint, formatTime, fragment, headline, money, mono, pager, paymentTable, table, zone } from "./parts.js";
 
-const daysShown = 7;
+const [daysShown, mostDays, longestReference] = [7, 366, 64];
 const dayMillis = 24 * 60 * 60 * 1000;
 
 export async function account({ from, to, direction, reference, page }, key) {
@@ -16,7 +16,7 @@ export async function account({ from, to, direction, reference, page }, key) {
     title: `Account ${short(address)}`, moves: !page, live: history.as_of.stale,
     content: [
       headline("Account", mono(address)),
-      ...(await Promise.all([balance(address), keysCard(address), totals(address, history.as_of.time ?? Date.now())])),
+      ...(await Promise.all([balance(address), keysCard(address), totals(address, filters, history.as_of.time ?? Date.now())])),
       card("History", faint(`As of block ${count(history.as_of.block)}`), filterForm(address, filters, filtered),
         paymentTable(history.payments, describeNone(filtered, history.as_of), address),
         pager(`account/${address}`, { ...filters, page }, history.next)),
@@ -43,17 +43,20 @@ function freeze({ flags }) {
   return flags & frozenPaying ? element("p", { className: "warn" }, `Frozen: it cannot pay${flags & frozenReceiving ? " or be paid" : ""}.`) : "";
 }
 
-async function totals(address, now) {
-  const today = formatTime(now).slice(0, 10);
-  const first = new Date(Date.parse(today) - (daysShown - 1) * dayMillis).toISOString().slice(0, 10);
-  const { days } = await ask(`accounts/${address}/totals`, { from: first, to: today, tz: zone });
+async function totals(address, { from, to }, now) {
+  const later = (a, b) => (a > b ? a : b);
+  const last = to || later(from, formatTime(now).slice(0, 10));
+  const startOf = (days) => new Date(Date.parse(last) - (days - 1) * dayMillis).toISOString().slice(0, 10);
+  const first = later(from, startOf(from || to ? mostDays : daysShown));
+  const period = from || to ? `from ${first} to ${last}` : `of the last ${daysShown} days`;
+  const { days } = await ask(`accounts/${address}/totals`, { from: first, to: last, tz: zone });
   const net = (day) => BigInt(day.in.amount) - BigInt(day.out.amount);
-  return card("Daily totals", faint(`Final payments of the last ${daysShown} days${known.currency && `, in ${known.currency}`}`), table("totals", [
+  return card("Daily totals", faint(`Final payments ${period}${known.currency && `, in ${known.currency}`}`), table("totals", [
     ["Day", "day", ({ date }) => element("a", { href: fragment(`account/${address}`, { from: date, to: date }) }, date)],
-    ["Payments", "amount spare", (day) => count(day.in.count + day.out.count)],
+    ["Payments", "amount", (day) => count(day.in.count + day.out.count)],
     ["In", "amount", (day) => formatAmount(day.in.amount)],
     ["Out", "amount", (day) => formatAmount(day.out.amount)],
-    ["Of which refunds", "amount spare", (day) => formatAmount(day.refunds_out.amount)],
+    ["Of which refunds", "amount", (day) => formatAmount(day.refunds_out.amount)],
     ["Net", "amount", (day) => (net(day) < 0n ? `−${formatAmount(-net(day))}` : formatAmount(net(day)))],
   ], days.filter((day) => day.in.count + day.out.count > 0).reverse(), "None."));
 }
@@ -68,10 +71,16 @@ function filterForm(address, { from = "", to = "", direction = "", reference = "
     field("Reference", element("input", { name: "reference", value: reference, autocomplete: "off", placeholder: "Exact text" })),
     element("button", {}, "Show"),
     filtered ? element("a", { href: `#/account/${address}` }, "Clear") : "");
+  form.oninput = () => form.reference.setCustomValidity("");
   // Combinations that the index would refuse are caught here, where the form is still in view.
   form.onsubmit = (event) => {
     event.preventDefault();
     const chosen = Object.fromEntries(new FormData(form));
+    chosen.reference = chosen.reference.trim();
+    if (new Blob([chosen.reference]).size > longestReference) {
+      form.reference.setCustomValidity(`No reference is longer than ${longestReference} bytes.`);
+      return form.reportValidity();
+    }
     if (chosen.to && chosen.to < chosen.from) [chosen.from, chosen.to] = [chosen.to, chosen.from];
     const target = fragment(`account/${address}`, chosen);
     if (target === location.hash) dispatchEvent(new HashChangeEvent("hashchange"));

@@ -2,6 +2,7 @@
 import { byId, isInUse, setText } from "../js/dom.js";
 import { askStatus, hasToken, known, useToken } from "./api.js";
 import { giveUpZone, hasOwnZone, zone } from "./parts.js";
+import { leavePlace } from "./place.js";
 import { searchLink } from "./search.js";
 import { StatusLine } from "./status.js";
 import { failure, viewOf } from "./views.js";
@@ -34,6 +35,7 @@ const showZone = () => setText(byId("zone"), `Times are those of the blocks, in 
 
 async function navigate() {
   const visit = ++visits;
+  const scrollBack = leavePlace();
   shown = null;
   main.ariaBusy = "true";
   const view = await load();
@@ -42,7 +44,7 @@ async function navigate() {
   main.ariaBusy = "false";
   main.replaceChildren();
   show(view);
-  scrollTo(0, 0);
+  scrollBack();
   // The link that led here has gone, so give the keyboard and a screen reader a place to start, unless they have found one.
   if (visit > 1 && (activeIn !== visit || document.activeElement === document.body)) main.focus({ preventScroll: true });
 }

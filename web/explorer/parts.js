@@ -71,8 +71,14 @@ export function facts(pairs, className = "facts") {
 export function table(className, columns, rows, ifEmpty) {
   if (rows.length === 0) return element("p", { className: "empty" }, ifEmpty);
   const head = element("tr", {}, ...columns.map(([heading, name]) => element("th", { scope: "col", className: name }, heading)));
-  const body = rows.map((row) => element("tr", {}, ...columns.map(([, name, cell]) => element("td", { className: name }, cell(row)))));
+  const body = rows.map((row) => element("tr", {}, ...columns.map(([heading, name, cell]) => labelled(heading, element("td", { className: name }, cell(row))))));
   return element("table", { className }, element("thead", {}, head), element("tbody", {}, ...body));
+}
+
+// A narrow screen shows a cell's label in place of its column's heading.
+function labelled(label, cell) {
+  cell.dataset.label = label;
+  return cell;
 }
 
 export function blockTable(blocks) {
@@ -123,8 +129,14 @@ function amountOf({ amount, total = amount, outcome, payer, payee, postings }, a
 // pager links to the next page of a list and back to its first. The browser's Back button leads to the one before.
 export function pager(path, query, next, [first, onward] = ["Newest", "Older"]) {
   const to = (page, text) => element("a", { href: fragment(path, { ...query, page }) }, text);
-  return element("nav", { className: "pager", ariaLabel: "Pages" }, ...(query.page ? [to("", first)] : []), ...(next ? [to(next, `${onward} →`)] : []));
+  if (next) pageBefore.set(fragment(path, { ...query, page: next }), query.page);
+  const before = pageBefore.get(fragment(path, query));
+  return element("nav", { className: "pager", ariaLabel: "Pages" },
+    ...(query.page ? [to("", first)] : []), ...(before ? [to(before, "← Previous")] : []), ...(next ? [to(next, `${onward} →`)] : []));
 }
+
+// The index names only the next page, so the way back is remembered.
+const pageBefore = new Map();
 
 export function fragment(path, query) {
   const text = `${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`;

@@ -40,6 +40,7 @@ function askForAccount(text) {
     event.preventDefault();
     location.hash = fragment(`account/${account.value.trim()}`, { reference: text });
   };
-  const slip = /^0x/i.test(text) ? "It is no account (0x and 40 digits, with the right capitals) and no payment's id or Ethereum hash (0x and 64 digits). " : "";
+  const slip = /^0x[0-9a-f]{40}$/i.test(text) ? "It looks like an account, but its capitals do not match its checksum, so a digit may be wrong. "
+    : /^0x/i.test(text) ? "It is no account (0x and 40 digits) and no payment's id or Ethereum hash (0x and 64 digits). " : "";
   return notice("Is it a reference?", `${slip}To find a payment by its reference, give the account of its payer or payee. To see whether an order is paid, search for its request (kestrel:0x…).`, form);
 }

@@ -1,11 +1,20 @@
 // The till: a wallet that lives in this page, and a shop that it pays.
 import { byId, formatAmount, isBusy, link, millis, setBusy, setText, short, whyDeclined } from "./dom.js";
 import { qrCode } from "./qr.js";
-import { Client, DeclinedError, RequestExpiredError, WebCryptoKey, formatRequest, parseAmount } from "./sdk.js";
-import { openWallet } from "./wallet.js";
+import { Client, DeclinedError, Key, formatRequest, parseAmount } from "./sdk.js";
+import { openWallet, shopSeed } from "./wallet.js";
 
 const levels = ["provisional", "locked", "final"];
 const note = (...children) => byId("till-note").replaceChildren(...children);
+
+const explanations = {
+  RequestExpiredError: "The request expired unpaid.",
+  ExpiredError: "The request has expired, and nothing was paid.",
+  ConnectionError: "That did not work: no node answers.",
+  NoTimeError: "That did not work: no node is current just now.",
+  UndecidedError: "No node has said whether that was paid. Paying it again is safe.",
+};
+const explain = (error) => explanations[error.name] ?? `That did not work: ${error.message}.`;
 
 export async function showTill(devnet) {
   const form = byId("tap");
@@ -16,16 +25,20 @@ export async function showTill(devnet) {
     form.onsubmit = () => false;
     return note("This browser cannot sign with Ed25519. Chrome 137, Firefox 129 and Safari 17 can.");
   }
-  const till = new Till(devnet, wallet, (await WebCryptoKey.generate()).address);
+  const seed = shopSeed();
+  byId("shop-key").href = `data:text/plain,${seed}`;
+  const till = new Till(devnet, wallet, Key.fromSeed(seed).address);
+  // The form allows a comma only before one or two digits, where it cannot separate thousands.
+  const amount = () => parseAmount(`0${form.amount.value.trim().replace(",", ".").replace(/\.$/, "")}`);
   const oneAtATime = (act) => async (event) => {
     event.preventDefault();
     if (isBusy(buttons[0])) return;
     for (const button of buttons) setBusy(button, true);
-    await act().catch((error) => note(`That did not work: ${error.message}.`));
+    await act().catch((error) => note(explain(error)));
     for (const button of buttons) setBusy(button, false);
   };
-  form.onsubmit = oneAtATime(() => till.ring(parseAmount(form.amount.value)));
-  byId("ask").onclick = oneAtATime(async () => form.reportValidity() && till.ask(parseAmount(form.amount.value)));
+  form.onsubmit = oneAtATime(() => till.ring(amount()));
+  byId("ask").onclick = oneAtATime(async () => form.reportValidity() && till.ask(amount()));
   byId("again").onclick = oneAtATime(() => till.tap());
   byId("faucet").onclick = oneAtATime(() => till.topUp());
 }
@@ -76,7 +89,7 @@ class Till {
       if (asking.signal.aborted) return;
       byId("again").hidden = true;
       mark("provisional");
-      note(error instanceof RequestExpiredError ? "The request expired unpaid." : `That did not work: ${error.message}.`);
+      note(explain(error));
     });
   }
 

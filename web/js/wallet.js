@@ -7,6 +7,16 @@ export async function openWallet() {
   return keep(fresh.pair).then(WebCryptoKey.fromPair, () => fresh);
 }
 
+// shopSeed returns the secret of the till's shop. It is not hidden, so that a person can save it and make refunds.
+export function shopSeed() {
+  const fresh = `0x${[...crypto.getRandomValues(new Uint8Array(32))].map((byte) => byte.toString(16).padStart(2, "0")).join("")}`;
+  try {
+    return (localStorage.shop ??= fresh);
+  } catch {
+    return fresh;
+  }
+}
+
 // keep returns the pair of keys that IndexedDB holds, after storing this one if it holds none.
 async function keep(pair) {
   const opening = indexedDB.open("kestrel");

@@ -130,7 +130,7 @@ test("an account's history comes in pages, and can be narrowed", async () => {
   assert.deepEqual((await column(".reference")).slice(1), ["too dearThe payer has too little.", `partly refunded ${hostile}`]);
   await shows(".sum", "1,035.50 XTS");
 
-  await page.getByLabel("Reference").fill("order 17");
+  await page.getByLabel("Reference").fill(" order 17 ");
   await page.keyboard.press("Enter");
   await rowCount(1);
   await page.reload();
@@ -138,6 +138,10 @@ test("an account's history comes in pages, and can be narrowed", async () => {
   await page.getByLabel("To", { exact: true }).fill("2020-01-01");
   await page.click("text=Show");
   await shows("main", "No payments match");
+  await shows("main", /Final payments from 2019-01-01 to 2020-01-01/);
+  await page.getByLabel("Reference").fill("é".repeat(33));
+  await page.click("text=Show");
+  assert.match(await page.getByLabel("Reference").evaluate((field) => field.validationMessage), /64 bytes/);
 });
 
 test("an order that was given back in full does not look paid, alone or in a list", async () => {
@@ -388,6 +392,19 @@ test("every view fits a phone", async () => {
     await page.waitForFunction((start) => document.title.startsWith(start), title);
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 320, path);
   }
+  assert.equal(await page.locator(".totals tbody tr:first-child td:visible").count(), 6);
+});
+
+test("a phone keeps its place after a filter, and after going back", async () => {
+  const settlesAway = () => page.waitForFunction(() => document.querySelector("main[aria-busy=false] .filters") && scrollY > 0);
+  await page.getByLabel("Direction").selectOption("in");
+  await page.click("text=Show");
+  await page.locator("text=Clear").waitFor();
+  await settlesAway();
+  await page.locator(".payments td.id a").last().click();
+  await shows(".headline", /^Payment/);
+  await page.goBack();
+  await settlesAway();
 });
 
 test("it stops vouching for a final payment when the index's chain is undone", async () => {

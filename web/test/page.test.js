@@ -145,7 +145,7 @@ test("the explorer is a link away, and has the till's payment", async () => {
 
 test("another wallet pays what it reads from a picture of the till's QR code", async () => {
   await page.emulateMedia({ colorScheme: "dark" });
-  await page.fill("#tap input", "2.25");
+  await page.fill("#tap input", "2,25");
   await page.click("#ask");
   await shows("#till-note", "Scan the code");
   const { data, width, height } = PNG.sync.read(await page.locator("#code").screenshot());
@@ -160,6 +160,7 @@ test("another wallet pays what it reads from a picture of the till's QR code", a
 test("the wallet outlives the page, under a key that no script can read", async () => {
   const address = await page.getAttribute("#wallet a", "href");
   await page.reload();
+  await shows("#shop", "14.595678");
   await shows("#wallet", "Wallet");
   assert.equal(await page.getAttribute("#wallet a", "href"), address);
   const exported = await page.evaluate(async () => {
