@@ -140,6 +140,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [test-time](test-time.md) | Running the tests side by side without starving those on the real clock. |
 | [virtual-time](virtual-time.md) | Whole nodes under `testing/synctest`, on a network in memory, and whether any test became weaker. |
 | [attack-review](attack-review.md) | An independent attack on the API, the relay, the peer port and the page. |
+| [privacy](privacy.md) | One table of who may read what, logins that work at one host, and what proofs and errors gave away. |
 | [attacking-epochs](attacking-epochs.md) | What a stranger could do with the unsigned parts of an epoch's proof, and who is in office after a restart. |
 | [measuring-waits](measuring-waits.md) | What a wait is, and on whose clock. |
 | [load-under-overload](load-under-overload.md) | A load generator that does not feed the overload. |

@@ -54,7 +54,7 @@ func (f *keyChangeFlags) change(ctx context.Context, out io.Writer, changer keyC
 			return explainKeyChange(f.suggestFrom(err))
 		}
 		text := fmt.Sprintf("Done in block %d (%v): %s\n", receipt.Block, receipt.Level, receipt.KeyChange().Describe())
-		if keys, err := c.Keys(ctx, receipt.Payee, receipt.Level); err == nil {
+		if keys, err := c.Keys(client.ReadAs(ctx, signer), receipt.Payee, receipt.Level); err == nil {
 			text += "\n" + describeKeys(&keys)
 		}
 		_ = show(out, f.JSON, receipt, text) // The exit code speaks of the change.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 )
@@ -28,14 +29,10 @@ type readKeys struct {
 
 func (r *readKeys) mappers() []kong.Option {
 	return []kong.Option{
-		textMapper(func(text string, a *account) error {
-			if err := a.UnmarshalText([]byte(text)); err != nil || strings.HasPrefix(text, "0x") {
-				r.accounts = append(r.accounts, chain.Address(*a))
-				return err
-			}
-			key, _, err := loadPayerKey(text)
-			r.own, r.accounts = append(r.own, key), append(r.accounts, chain.Address(*a))
-			return err
+		textMapper(r.readAccount),
+		textMapper(func(text string, optional **account) error {
+			*optional = new(account)
+			return r.readAccount(text, *optional)
 		}),
 		textMapper(func(path string, file *readKeyFile) (err error) {
 			if *file = readKeyFile(path); path != "" {
@@ -44,6 +41,18 @@ func (r *readKeys) mappers() []kong.Option {
 			return err
 		}),
 	}
+}
+
+func (r *readKeys) readAccount(text string, a *account) error {
+	if err := a.UnmarshalText([]byte(text)); err != nil {
+		return err
+	}
+	if r.accounts = append(r.accounts, chain.Address(*a)); strings.HasPrefix(text, "0x") {
+		return nil
+	}
+	key, _, err := loadPayerKey(text)
+	r.own = append(r.own, key)
+	return err
 }
 
 func textMapper[T any](read func(string, *T) error) kong.Option {
@@ -73,12 +82,20 @@ func (r *readKeys) addTo(ctx context.Context, args []string) context.Context {
 	return client.ReadAs(ctx, append(keys, r.own...)...)
 }
 
+// isKeyRefused reports whether a command that signs got no further than its first read, as with a revoked key.
+func isKeyRefused(err error) bool {
+	ofNode, byNode := errors.AsType[*api.Error](err)
+	ofIndex, byIndex := errors.AsType[*api.IndexError](err)
+	_, undecided := errors.AsType[*client.UndecidedError](err)
+	return !undecided && !errors.Is(err, client.ErrPayoutIncomplete) && (byNode && ofNode.Code == api.CodeForbidden || byIndex && ofIndex.Reason == api.IndexForbidden)
+}
+
 // explainForbidden adds to a refusal how to be let in.
 func explainForbidden(err error) error {
 	if !client.IsForbidden(err) || errors.Is(err, client.ErrUnreachable) {
 		return err
 	}
-	return fmt.Errorf("%w\nTo read a private account, name one of its keys with --read-key, or show a token for it", err)
+	return fmt.Errorf("%w\nAn account can be read with one of its keys, as --read-key, or with a token for it. All else needs a token without limits", err)
 }
 
 type tokenLoginCommand struct {

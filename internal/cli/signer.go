@@ -92,7 +92,7 @@ func (f *fromFlag) suggestFrom(err error) error {
 
 // explainDenial gives an error its exit code if it says that the key has no authority, and otherwise returns nil.
 func explainDenial(err error) error {
-	if _, denied := errors.AsType[*client.DeniedError](err); !denied {
+	if _, denied := errors.AsType[*client.DeniedError](err); !denied && !isKeyRefused(err) {
 		return nil
 	}
 	return exitError{fmt.Errorf("%w\n'kestrel key list ACCOUNT' shows what each key may do", err), exitDenied}
