@@ -85,7 +85,7 @@ func BenchmarkBooks(b *testing.B) {
 			"index", "--database", cmp.Or(*booksDatabase, dir+"/db"), "--token-file", dir + "/token", "--groups", dir, "--listen", addresses[0], "--node", c.Nodes[0].URL, "--log-level", "error",
 		}, io.Discard)
 	}()
-	b.Cleanup(func() { <-stopped })
+	b.Cleanup(func() { b.Log("the index ended with", <-stopped) })
 	command := func(line string, out io.Writer) error {
 		return run(b.Context(), strings.Fields(line+" --index http://"+addresses[0]), out)
 	}

@@ -40,7 +40,7 @@ func newProcessor(t *testing.T) *shop {
 	refund.Salt, refund.Refunds, refund.Reference = chain.Salt{}, w.ID(sale), ""
 	w.Nodes[0].Finalize(sale, refund, hold)
 	w.Slot += chain.Slot(48 * time.Hour / chain.SlotDuration)
-	last := w.Nodes[0].Finalize(w.Purchase(0, 0, 1))
+	last := w.Nodes[0].Finalize(w.Purchase(0, 0, 1), w.Purchase(2, 0, 7), w.Purchase(0, 2, 3), w.Purchase(0, 3, 4))
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
@@ -65,7 +65,7 @@ func TestAProcessorsMonthEnd(t *testing.T) {
 		`kind,balance\n2020-01-01T00:00:00.000Z,[^\n]*,opening,100.00\n[^\n]*,9.75,"'=<a>[^\n]*,payment,109.75\n[^\n]*,-2.00,[^\n]*,refund,107.75\n2020-01-31T23:59:59.999Z,[^\n]*,closing,107.75\n$`)
 	s.expect("balance --at 2020-01-31"+own, 0, `^107.75 `)
 	s.expect("balance --at 2020-01-31 --tz Asia/Tokyo"+own, 0, `^100.00 `)
-	s.expect("balance --group acme INDEX", 0, `  100.25\n.*308.00 `)
+	s.expect("balance --group acme INDEX", 0, `  100.249996\n.*308.00 `)
 	if proven := decode[api.Balance](t, s.expect("balance --prove --json NODE"+own, 0, "")); proven.Held == 0 || proven.Balance+proven.Held != 107_750_000 {
 		t.Errorf("the proven balance is %v, with %v held", proven.Balance, proven.Held)
 	}
@@ -82,7 +82,6 @@ func TestAProcessorsMonthEnd(t *testing.T) {
 		s.expect(line, exitUsage, `^$`)
 	}
 	s.expect("statement --group other INDEX", exitFailure, `^$`)
-	s.expect("statement --format camt053 INDEX --from 2020-01-01 "+s.key, exitFailure, `^$`) // It has paid itself a millionth.
 }
 
 func TestCamt053(t *testing.T) {
@@ -103,11 +102,13 @@ func TestCamt053(t *testing.T) {
 	if err != nil || len(document.Statements) != 3 || !strings.Contains(fmt.Sprint(document), want) {
 		t.Fatalf("%v, and no %s in %v", err, want, document)
 	}
+	odd := s.expect("statement INDEX --from 2020-02-01 --format camt053 "+s.Address(2).String(), 0,
+		`>100.25<.*>100.24999<.*>0.00001</Amt><CdtDbtInd>DBIT.*exactly 0.000007.*>0.00</Amt><CdtDbtInd>CRDT.*exactly 0.000003.*are 100.25 and 100.249996\.`)
 	t.Run("schema", func(t *testing.T) {
 		if os.Getenv(schemaVariable) == "" {
 			t.Skip("'scripts/test camt' fetches the schema and runs this; or set " + schemaVariable)
 		}
-		for text, valid := range map[string]bool{text: true, strings.Replace(text, "9.75", "9.750001", 1): false} {
+		for text, valid := range map[string]bool{text: true, odd: true, strings.Replace(text, "9.75", "9.750001", 1): false} {
 			lint := exec.CommandContext(t.Context(), "xmllint", "--noout", "--nonet", "--schema", os.Getenv(schemaVariable), "-")
 			lint.Stdin = strings.NewReader(text)
 			if said, err := lint.CombinedOutput(); (err == nil) != valid {

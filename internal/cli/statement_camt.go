@@ -21,27 +21,21 @@ type statementCamt struct {
 	out      *bufio.Writer
 	zone     *time.Location
 	currency string
+	running  chain.Amount
 }
 
 var camtCurrency = regexp.MustCompile(`^[A-Z]{3}$`)
 
-// checkCamtAmount refuses what the format has no room for: over 5 decimals, or over 18 digits. Rounded entries would not add up.
-func checkCamtAmount(amount chain.Amount) error {
-	if amount.Odd(10) != 0 || amount >= 1e19 && amount.Odd(100) != 0 {
-		return fmt.Errorf("camt.053 has no room for all the decimals of %v. Use --format csv --balances", amount)
-	}
-	return nil
-}
+// inCamt drops a balance's sixth decimal, for which the format has no room. An entry is the difference
+// of two such balances, so that all add up. Refusing would let a stranger's millionth stop a group's month end.
+func inCamt(balance chain.Amount) chain.Amount { return balance - balance.Odd(10) }
 
 func (f *statementCamt) begin(s *statement) error {
 	first, now := f.currency == "", time.Now().In(f.zone).Format(time.RFC3339)
 	if f.currency = cmp.Or(s.currency, noCurrency); !camtCurrency.MatchString(f.currency) {
 		return fmt.Errorf("camt.053 needs a currency of three letters, and the chain's is %s. Use --format csv --balances", f.currency)
 	}
-	if err := cmp.Or(checkCamtAmount(s.Opening), checkCamtAmount(s.Closing)); err != nil {
-		return fmt.Errorf("a balance of %v: %w", s.Account, err)
-	}
-	if first {
+	if f.running = s.Opening; first {
 		f.printf(`%s<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08"><BkToCstmrStmt>`+
 			"\n<GrpHdr><MsgId>%s</MsgId><CreDtTm>%s</CreDtTm></GrpHdr>\n", xml.Header, rand.Text(), now)
 	}
@@ -62,7 +56,7 @@ func camtAccount(account chain.Address) string {
 
 func (f *statementCamt) balance(code string, amount chain.Amount, at api.Timestamp) {
 	f.printf(`<Bal><Tp><CdOrPrtry><Cd>%s</Cd></CdOrPrtry></Tp><Amt Ccy="%s">%v</Amt><CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>%s</Dt></Dt></Bal>`+"\n",
-		code, f.currency, amount, f.date(at))
+		code, f.currency, inCamt(amount), f.date(at))
 }
 
 func (f *statementCamt) date(at api.Timestamp) string {
@@ -70,16 +64,15 @@ func (f *statementCamt) date(at api.Timestamp) string {
 }
 
 func (f *statementCamt) entry(e *api.Entry) error {
-	if err := checkCamtAmount(e.Amount); err != nil {
-		return fmt.Errorf("payment %v: %w", e.ID, err)
-	}
-	side, family, other := "CRDT", "RCDT", "Dbtr"
+	before := inCamt(f.running)
+	f.running = balanceAfter(f.running, e)
+	amount, side, family, other := inCamt(f.running)-before, "CRDT", "RCDT", "Dbtr"
 	if e.Out {
-		side, family, other = "DBIT", "ICDT", "Cdtr"
+		amount, side, family, other = -amount, "DBIT", "ICDT", "Cdtr"
 	}
 	// An id's first four bytes are only its expiry.
 	f.printf(`<Ntry><Amt Ccy="%s">%v</Amt><CdtDbtInd>%s</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts><BookgDt><Dt>%s</Dt></BookgDt><ValDt><Dt>%[4]s</Dt></ValDt>`+
-		"<AcctSvcrRef>%x-%d%.1[3]s</AcctSvcrRef>", f.currency, e.Amount, side, f.date(e.Time), e.ID[4:20], e.Leg)
+		"<AcctSvcrRef>%x-%d%.1[3]s</AcctSvcrRef>", f.currency, amount, side, f.date(e.Time), e.ID[4:20], e.Leg)
 	f.printf("<BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>%s</Cd><SubFmlyCd>BOOK</SubFmlyCd></Fmly></Domn><Prtry><Cd>%s</Cd></Prtry></BkTxCd><NtryDtls><TxDtls>", family, e.Kind)
 	if e.Other != (chain.Address{}) {
 		f.printf("<RltdPties><%s><Pty><Nm>%v</Nm></Pty></%[1]s><%[1]sAcct>%[3]s</%[1]sAcct></RltdPties>", other, e.Other, camtAccount(e.Other))
@@ -92,6 +85,9 @@ func (f *statementCamt) entry(e *api.Entry) error {
 	if f.printf("<AddtlTxInf>%v", e.ID); e.Kind == api.EntryRefund {
 		f.printf(" refunds %v", e.Refunds)
 	}
+	if amount != e.Amount {
+		f.printf(" exactly %v", e.Amount)
+	}
 	_, err := f.out.WriteString("</AddtlTxInf></TxDtls></NtryDtls></Ntry>\n")
 	return err
 }
@@ -100,6 +96,11 @@ func (f *statementCamt) printf(format string, args ...any) {
 	_, _ = fmt.Fprintf(f.out, format, args...)
 }
 
-func (f *statementCamt) end(*statement) { f.printf("</Stmt>\n") }
+func (f *statementCamt) end(s *statement) {
+	if inCamt(s.Opening) != s.Opening || inCamt(s.Closing) != s.Closing {
+		f.printf("<AddtlStmtInf>The exact balances are %v and %v.</AddtlStmtInf>", s.Opening, s.Closing)
+	}
+	f.printf("</Stmt>\n")
+}
 
 func (f *statementCamt) finish() { f.printf("</BkToCstmrStmt></Document>\n") }

@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"kestrel/client"
 	"kestrel/internal/access"
 	"kestrel/internal/index"
+	"kestrel/internal/index/database"
 )
 
 // A firm writes a chain with every kind of payment, and notes what the ledger says that each account owns after each block.
@@ -176,6 +178,17 @@ func TestStatementsAgreeWithTheLedgerForEveryKindOfPayment(t *testing.T) {
 			b.expectStatements(x, first, first+b.draw.IntN(len(b.times)-first))
 		}
 		b.expectStatements(x, 0, len(b.times)-1)
+
+		// A node may answer as of a block from before the period's end.
+		direct := must(database.Open(database.Config{Source: f.source}))
+		defer direct.Close()
+		must(0, direct.View(t.Context(), func(ctx context.Context, v *database.View) error {
+			s, err := v.Statements(ctx, b.accounts(guest), b.owned[0][:1], 1, v.AtLevel(chain.Final))
+			if err == nil && s[0].Closing != b.owned[len(b.owned)-1][guest] {
+				t.Errorf("from the first block's balance it comes to %+v", s[0])
+			}
+			return err
+		}))
 
 		kinds := map[string]bool{}
 		for _, account := range b.accounts(0, 1, 3) {

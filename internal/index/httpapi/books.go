@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"kestrel/api"
@@ -113,14 +114,10 @@ func (q *queries) entries(p *params) query {
 			return nil, err
 		}
 		span.From = max(span.From, first)
-		selection := database.Selection{Span: span, Outcome: chain.Paid, OldestFirst: true, Limit: limit}
-		payments, err := s.barePage(selection, func(page database.Selection) ([]api.IndexedPayment, error) {
-			return s.History(ctx, account, []database.Side{database.Payee, database.Payer}, page)
-		})
-		page := api.EntryPage{Period: period, Entries: make([]api.Entry, 0, len(payments.Payments)), Next: payments.Next, AsOf: s.asOf}
-		for i := range payments.Payments {
-			s.Localize(&payments.Payments[i])
-			page.Entries = payments.Payments[i].AppendEntries(page.Entries, account)
+		entries, next, err := s.Entries(ctx, account, span, limit)
+		page := api.EntryPage{Period: period, Entries: entries, AsOf: s.asOf}
+		if next != 0 {
+			page.Next = strconv.FormatInt(int64(next), 10)
 		}
 		return page, err
 	}

@@ -149,18 +149,8 @@ func narrowed(selection database.Selection, span database.Span) database.Selecti
 	return selection
 }
 
-type lister func(database.Selection) ([]api.IndexedPayment, error)
-
-func (s *snapshot) page(ctx context.Context, selection database.Selection, list lister) (api.PaymentPage, error) {
-	page, err := s.barePage(selection, list)
-	if err != nil {
-		return page, err
-	}
-	return page, s.present(ctx, page.Payments)
-}
-
-// barePage asks list for one payment more than the selection's limit, to learn whether another page follows.
-func (s *snapshot) barePage(selection database.Selection, list lister) (api.PaymentPage, error) {
+// page asks list for one payment more than the selection's limit, to learn whether another page follows.
+func (s *snapshot) page(ctx context.Context, selection database.Selection, list func(database.Selection) ([]api.IndexedPayment, error)) (api.PaymentPage, error) {
 	limit := selection.Limit
 	selection.Span, selection.Limit = selection.Within(s.visible), limit+1
 	found, err := list(selection)
@@ -175,7 +165,7 @@ func (s *snapshot) barePage(selection database.Selection, list lister) (api.Paym
 		}
 		page.Payments, page.Next = found[:limit], strconv.FormatInt(int64(boundary), 10)
 	}
-	return page, nil
+	return page, s.present(ctx, page.Payments)
 }
 
 // present prepares payments for an answer.
