@@ -58,8 +58,10 @@ async function overview() {
 // ownAccounts is the first view for a token that is limited to some accounts.
 async function ownAccounts() {
   const { accounts = [] } = (await ask("status")).scope;
-  if (accounts.length === 1) return { redirect: `#/account/${accounts[0]}` };
-  const list = table("accounts", [["Account", "address", (address) => mono(link("account", address))]], accounts, "Your token is for no account that this index holds.");
+  const { groups } = await ask("groups");
+  const members = groups.length > 0 && `Your token is for the members of ${groups.map(({ name }) => name).join(", ")}. Search for a member's address.`;
+  if (accounts.length === 1 && !members) return { redirect: `#/account/${accounts[0]}` };
+  const list = table("accounts", [["Account", "address", (address) => mono(link("account", address))]], accounts, members || "Your token is for no account that this index holds.");
   return { title: "Your accounts", content: [headline("Your accounts"), element("section", { className: "card" }, list)] };
 }
 
