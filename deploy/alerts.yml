@@ -146,6 +146,11 @@ groups:
         for: 1d
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has not finished reading its history back for a day, and counts as no holder."}
+      - alert: KestrelBucketBehind
+        expr: kestrel_bucket_overdue_seconds > 1800 or increase(kestrel_bucket_failures_total[1h]) > 3
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The bucket of {{ $labels.instance }} is failing or behind. Disks grow until it works."}
       - alert: KestrelDiskSlow
         expr: histogram_quantile(0.99, rate(kestrel_disk_sync_seconds_bucket{job="kestrel-validator"}[5m])) > 0.05
         for: 10m

@@ -203,6 +203,23 @@ tests:
           - exp_labels: {severity: ticket, instance: bad}
             exp_annotations: {summary: "bad has not finished reading its history back for a day, and counts as no holder."}
 
+  - name: a bucket that hangs or keeps failing is reported, and one failure is not
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_bucket_overdue_seconds{instance="hung"}', values: 0+60x60}
+      - {series: 'kestrel_bucket_failures_total{instance="wrong"}', values: 0x20 1+1x39}
+      - {series: 'kestrel_bucket_overdue_seconds{instance="good"}', values: 0x20 90 0x39}
+      - {series: 'kestrel_bucket_failures_total{instance="good"}', values: 0x20 1x40}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: KestrelBucketBehind}
+      - eval_time: 55m
+        alertname: KestrelBucketBehind
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: hung}
+            exp_annotations: {summary: "The bucket of hung is failing or behind. Disks grow until it works."}
+          - exp_labels: {severity: ticket, instance: wrong}
+            exp_annotations: {summary: "The bucket of wrong is failing or behind. Disks grow until it works."}
+
   - name: slow payments are 0.5% for 20 minutes, then 2% are late to show, then 2% late to be final
     interval: 1m
     input_series:

@@ -59,7 +59,7 @@ tunnels and all, the median host was 42% busy and the busiest 59%.
 
 **Disk** grows by 207 bytes a payment: 447 GB a day at this rate, and 163 TB a year, of which the signed payments are most.
 Nobody needs that on forty machines. Give most validators `--retain 720h`, which is 13 TB. Keep the whole chain on a few, in different
-regions, on volumes that can grow, and [copy and verify those](../docs/runbook.md#archiving). Nothing longer than this run has been tried.
+regions, on volumes that can grow, and [copy and verify those](../docs/history.md). Nothing longer than this run has been tried.
 A read node with `--retain 2m` stayed at about 285 MiB.
 
 ## Failures at 25,000 a second

@@ -45,7 +45,7 @@ type host struct {
 func newHosts(t *testing.T, clone string, names ...string) (hosts []*host, roots *x509.CertPool) {
 	claims := ports.From(0)
 	t.Cleanup(claims.Release)
-	addresses, err := claims.Addresses(4 * len(names))
+	addresses, err := claims.Addresses(4*len(names) + 1)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,6 +53,8 @@ func newHosts(t *testing.T, clone string, names ...string) (hosts []*host, roots
 	for i, name := range names {
 		known = append(known, name+":7400", addresses[4*i], name+":7500", addresses[4*i+1])
 	}
+	nobody := addresses[4*len(names)] // for the archives that the test does not run
+	known = append(known, "a0.example.com:7400", nobody, "a1.example.com:7400", nobody, "s3.example.com", nobody)
 	certificate, key := selfSigned()
 	for i, name := range names {
 		h := &host{t: t, name: name, dir: t.TempDir(), clone: clone, url: "https://" + addresses[4*i], debug: addresses[4*i+2], metrics: addresses[4*i+3]}
@@ -67,7 +69,7 @@ func newHosts(t *testing.T, clone string, names ...string) (hosts []*host, roots
 		for file, text := range map[string]string{"etc/tls.crt": certificate, "etc/ca.crt": certificate, "etc/tls.key": key} {
 			write(t, h.dir, file, text)
 		}
-		for _, file := range []string{"validator.toml", "reader.toml"} {
+		for _, file := range []string{"validator.toml", "reader.toml", "archive.toml"} {
 			write(t, h.dir, file, h.move.Replace(repositoryFile("deploy/"+file)))
 		}
 		t.Cleanup(h.stop)

@@ -91,7 +91,8 @@ func TestRunbook(t *testing.T) {
 	book.follow("Restart a read node", reader)
 	book.follow("Replace a disk", validators[1])
 	book.follow("Retire a disk", validators[3])
-	archiveTwice(t, book, validators[2])
+	backUpTwice(t, book, validators[2])
+	book.follow("Restore a backup", validators[2])
 	changeValidators(t, book, validators, joiner, reader)
 	for _, h := range validators {
 		if log := h.log(); strings.Contains(log, "cannot link") || !strings.Contains(log, `"new_addresses":"3 at `) {
@@ -118,7 +119,7 @@ func TestRunbook(t *testing.T) {
 	keepStrangersOut(t, book, validators[0], reader)
 	renewCertificate(t, book, reader, roots)
 	for step := range book.steps {
-		if !book.followed[step] && !slices.Contains(successorSteps, step) {
+		if !book.followed[step] && !slices.Contains(slices.Concat(successorSteps, archiveSteps), step) {
 			t.Errorf("nothing tests the commands under %q", step)
 		}
 	}
@@ -149,8 +150,8 @@ func renewCertificate(t *testing.T, book *runbook, h *host, roots *x509.CertPool
 	get(t, &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: renewed}, DisableKeepAlives: true}}, h.url+"/livez")
 }
 
-// archiveTwice takes two archives of a validator. Each must be a data folder of its own, and the one that was verified.
-func archiveTwice(t *testing.T, book *runbook, h *host) {
+// backUpTwice takes two backups of a validator. Each must be a data folder of its own, and the one that was verified.
+func backUpTwice(t *testing.T, book *runbook, h *host) {
 	summary := regexp.MustCompile(`verified (\d+) blocks.*\n.*\n.*\n`)
 	var printed []string
 	var blocks uint64
@@ -158,7 +159,7 @@ func archiveTwice(t *testing.T, book *runbook, h *host) {
 		book.follow("Wait for the network", h)
 		h.run(fmt.Sprintf(`%suntil curl -sf http://127.0.0.1:9740/metrics | awk '$1 == "kestrel_final_block" { n = $2 } END { exit n <= %d }'; do sleep 0.2; done`,
 			book.steps[variables], blocks))
-		match := summary.FindStringSubmatch(book.follow("Archive a validator", h)[0])
+		match := summary.FindStringSubmatch(book.follow("Back up a node", h)[0])
 		if match == nil {
 			t.Fatal("the archive was not verified")
 		}
@@ -169,7 +170,7 @@ func archiveTwice(t *testing.T, book *runbook, h *host) {
 		printed, blocks = append(printed, match[0]), verified
 	}
 	var kept []string
-	for _, archive := range must(filepath.Glob(h.dir + "/archive*")) {
+	for _, archive := range must(filepath.Glob(h.dir + "/backup-*")) {
 		kept = append(kept, h.run("kestrel verify --genesis /etc/kestrel/genesis --data "+archive))
 	}
 	if !slices.Equal(kept, printed) {
@@ -245,7 +246,7 @@ func checkAlerts(t *testing.T, validator, reader, index string) {
 				t.Errorf("%s names no metric", rule.Alert)
 			}
 			for _, name := range names {
-				if name != "up" && !regexp.MustCompile(`(?m)^`+regexp.QuoteMeta(name)+`[ {,}]`).MatchString(validator+reader+index) {
+				if name != "up" && !strings.HasPrefix(name, bucketSeries) && !regexp.MustCompile(`(?m)^`+regexp.QuoteMeta(name)+`[ {,}]`).MatchString(validator+reader+index) {
 					t.Errorf("%s names %s, which no node has", rule.Alert, name)
 				}
 			}
