@@ -26,6 +26,7 @@ type exportCommand struct {
 	Alone      bool              `required:"" xor:"others" help:"No other node is left."`
 	appointmentFlags
 	trustFlags
+	bucketFlags
 }
 
 func (*exportCommand) Help() string {
@@ -53,6 +54,11 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
+	if bucket, err := c.openBucket(); err != nil {
+		return err
+	} else if bucket != nil {
+		disk.UseBucket(bucket, parent.Network.ID)
+	}
 	folder, err := replica.Open(parent, disk, replica.Options{LazyRoots: true})
 	if err != nil {
 		return disk.ExplainAge(err)

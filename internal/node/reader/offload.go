@@ -84,8 +84,8 @@ func (o *offloading) turn(ctx context.Context) (more bool, err error) {
 	if more, err = o.Move(ctx); o.Usage().Waiting > 0 || o.overdue() < 0 {
 		return more, err
 	}
-	began, final := time.Now(), o.daemon.Replica.Tips().Final.Block
-	if failure := o.Save(ctx, final-min(final, o.daemon.Replica.History.Missing())); failure != nil {
+	began := time.Now()
+	if failure := o.Save(ctx, o.daemon.Replica.History.HeldPartials()); failure != nil {
 		return more, errors.Join(err, failure)
 	}
 	o.savedAt.Store(&began)

@@ -31,9 +31,13 @@ type bucketTest struct {
 }
 
 func newBucketTest(t *testing.T) *bucketTest {
+	return newBucketTestWith(t, replica.Options{CheckpointEvery: 4, KeepBodies: true, Retain: 4, AwaitArchives: true})
+}
+
+func newBucketTestWith(t *testing.T, validator replica.Options) *bucketTest {
 	a := &archiving{T: t, net: memnet.New(), network: chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000)}
 	b := &bucketTest{archiving: a, address: a.net.Addresses(1)[0], data: t.TempDir()}
-	a.startValidator(replica.Options{CheckpointEvery: 4, KeepBodies: true, Retain: 4, AwaitArchives: true}, "http://"+b.address)
+	a.startValidator(validator, "http://"+b.address)
 	b.first = b.pay()
 	b.startArchive()
 	return b
@@ -172,5 +176,27 @@ func TestAFolderWithoutItsBucketIsNeitherUsedNorCalledDamaged(t *testing.T) {
 				t.Errorf("if the bucket %s, verify gives %v", fault, err)
 			}
 		}
+	})
+}
+
+// The validator goes on without the archive, and prunes by age alone. The catalogs from before that gap have a longer unbroken history.
+func TestALostDiskComesBackWithTheHistoryOnBothSidesOfAGap(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		b := newBucketTestWith(t, replica.Options{CheckpointEvery: 4, KeepBodies: true, Retain: 4})
+		for range 3 {
+			b.runAMinute()
+		}
+		check(t, b.stop())
+		b.runAMinute()
+		b.startArchive()
+		time.Sleep(10 * time.Second)
+		afterGap := b.pay()
+		b.runAMinute()
+		check(t, errors.Join(b.stop(), os.RemoveAll(b.data)))
+		b.startArchive()
+		b.runAMinute()
+		b.expectProof(b.first)
+		b.expectProof(afterGap)
+		check(t, b.stop())
 	})
 }

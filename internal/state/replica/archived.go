@@ -91,6 +91,15 @@ func (hs *History) heldRun(v *view, seq uint64) (first, end uint64) {
 	return first, max(first, v.final+1)
 }
 
+// HeldPartials counts the final partial blocks in the history, on both sides of any gap.
+func (hs *History) HeldPartials() (count uint64) {
+	v := hs.blocks.published.Load()
+	for first, end := hs.heldRun(v, 1); first < end; first, end = hs.heldRun(v, end) {
+		count += end - first
+	}
+	return count
+}
+
 // SetArchived lets pruning go so far, and no further. It returns how many blocks that keeps beyond the retention.
 func (hs *History) SetArchived(c ArchiveCheck) (overdue uint64) {
 	c.Awaited = c.Awaited.withBlocks()

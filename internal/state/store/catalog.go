@@ -33,7 +33,7 @@ type catalog struct {
 	Format byte `json:"format"`
 	// Nonce keeps two archives from ever taking one catalog for their own.
 	Nonce string `json:"nonce"`
-	// Blocks is how many the folder holds whole.
+	// Blocks is how many partial blocks the folder holds.
 	Blocks uint64         `json:"blocks"`
 	Files  []catalogEntry `json:"files"`
 }
@@ -77,7 +77,7 @@ func (b *objects) readCatalog(ctx context.Context, o object) (*catalog, error) {
 	return c, nil
 }
 
-// Save gives the bucket all that Restore needs to make the folder as it is now, which holds so many blocks, and reads that back.
+// Save gives the bucket all that Restore needs to make the folder as it is now, which holds so many partial blocks, and reads that back.
 // From then on Reread confirms the rows that are there now.
 func (o *Offloader) Save(ctx context.Context, blocks uint64) (err error) {
 	if err := o.store.Sync(); err != nil {
