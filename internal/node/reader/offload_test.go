@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -19,6 +20,8 @@ import (
 	"kestrel/internal/node/verify"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
+	"kestrel/internal/transport"
+	"kestrel/internal/wait"
 )
 
 // A bucketTest has an archive with a bucket, and a validator that prunes what that vouches for.
@@ -43,10 +46,20 @@ func newBucketTestWith(t *testing.T, validator replica.Options) *bucketTest {
 	return b
 }
 
+// slowDials let a node save a checkpoint that is due at its start before a snapshot comes. That waits for a mutex, which would stop the clock.
+type slowDials struct{ *memnet.Net }
+
+func (s slowDials) Dialer(allow func(string) error) transport.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		wait.For(ctx, 200*time.Millisecond)
+		return s.Net.Dialer(allow)(ctx, network, address)
+	}
+}
+
 func (b *bucketTest) startArchive() {
 	listener, err := b.net.Listen(b.address)
 	check(b.T, err)
-	settings := daemon.Settings{Genesis: b.network.Genesis, Data: b.data, Bucket: &b.bucket, Net: b.net, Listener: listener, Log: slog.New(slog.DiscardHandler)}
+	settings := daemon.Settings{Genesis: b.network.Genesis, Data: b.data, Bucket: &b.bucket, Net: slowDials{b.net}, Listener: listener, Log: slog.New(slog.DiscardHandler)}
 	ctx, cancel := context.WithCancel(b.Context())
 	stopped := make(chan error, 1)
 	go func() {

@@ -73,3 +73,26 @@ func TestABackupIsWholeOrAbsentAndReplacesNothing(t *testing.T) {
 		t.Errorf("a backup of a damaged database gave %v", err)
 	}
 }
+
+func TestACaptureBeginsAgainUnlessOnlySegmentsHaveComeOrGone(t *testing.T) {
+	dir := usedFolder(t)
+	files := &checkpointFolder{dir: filepath.Join(dir, checkpointsName)}
+	manifests, _ := filepath.Glob(filepath.Join(dir, rowsName, "MANIFEST-*"))
+	for i, step := range []struct {
+		change func() error
+		want   error
+	}{
+		{func() error { return files.WriteSegment(chain.Hash{1}, nil) }, nil},
+		{func() error { return files.KeepSegments(nil) }, nil},
+		{func() error { return files.WriteCheckpoint(1<<40, Bytes(nil)) }, errChanged},
+		{func() error { return writeCopy(dir, "volumes/bodies-99999999", Bytes(nil)) }, errChanged},
+		{func() error { return os.Truncate(manifests[0], 1<<20) }, errChanged},
+	} {
+		before, err := outlineOf(dir)
+		check(t, errors.Join(err, step.change()))
+		c, err := captureSince(dir, before)
+		if c.close(); !errors.Is(err, step.want) {
+			t.Errorf("change %d gave %v", i, err)
+		}
+	}
+}

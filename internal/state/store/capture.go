@@ -59,11 +59,15 @@ func captureFolder(ctx context.Context, dir string) (capture, error) {
 	return nil, ctx.Err()
 }
 
-func tryCapture(dir string) (c capture, _ error) {
+func tryCapture(dir string) (capture, error) {
 	before, err := outlineOf(dir)
 	if err != nil {
 		return nil, err
 	}
+	return captureSince(dir, before)
+}
+
+func captureSince(dir string, before outline) (c capture, _ error) {
 	for _, name := range before.paths {
 		if file, err := captureFile(dir, name); err == nil {
 			c = append(c, file)
