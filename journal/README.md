@@ -158,4 +158,6 @@ Bugs have [a journal of their own](bugs/README.md).
 | [structure](structure.md) | Layers, words, and the test that holds them. |
 | [real-upgrades](real-upgrades.md) | Testing an upgrade with the previous release's own programs. |
 | [cost-of-each-release](cost-of-each-release.md) | Each release timed against the one before it. |
+| [history-in-a-bucket](history-in-a-bucket.md) | Archives move volumes to an object store, and come back from it; copying a running folder. |
+| [keys-in-an-hsm](keys-in-an-hsm.md) | PKCS #11 for programs that are linked statically. |
 | [releasing](releasing.md) | Two programs, a client without go-ethereum, reproducible builds with C, and what an answer may cost a client. |
