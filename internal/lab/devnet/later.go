@@ -161,8 +161,18 @@ func plant(g *genesis.Genesis, dir string, source *replica.Reader, next *chain.W
 	download := w.Download()
 	offer, _ := source.Snapshots.OfferSnapshot(0, download.Resume())
 	for at := offer.From; at.Offset < offer.Left; at = download.Cursor() {
-		if err := download.Add(at, source.Snapshots.ReadSnapshot(at, 32<<20)); err != nil {
-			return err
+		const chunkSize = 8 << 20
+		chunks := make([][]byte, min(32, (offer.Left-at.Offset-1)/chunkSize+1))
+		parallel.For(len(chunks), func(i int) {
+			from := at
+			from.Offset += uint64(i * chunkSize)
+			chunks[i] = source.Snapshots.ReadSnapshot(from, chunkSize)
+		})
+		for _, chunk := range chunks {
+			if err := download.Add(at, chunk); err != nil {
+				return err
+			}
+			at = download.Cursor()
 		}
 	}
 	if err := w.Restore(nil); err != nil {

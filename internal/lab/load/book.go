@@ -16,7 +16,8 @@ type shard struct {
 	sync.Mutex
 	purchases map[chain.ID]*purchase
 	alarms    []alarm
-	rung      []*purchase
+	// rung belongs to the one goroutine that rings them.
+	rung []alarm
 }
 
 // An alarm is when a purchase next needs a look. It is void unless the purchase still has that time.
@@ -34,17 +35,23 @@ func (s *shard) setAlarm(p *purchase, at time.Duration) {
 }
 
 // ring calls the function for every purchase whose alarm is due, with the shard locked. That may set the next.
+// It lets go of the lock after each: in a backlog, the shops would otherwise wait for it so long that they never caught up.
 func (s *shard) ring(now time.Duration, visit func(*purchase)) {
 	s.Lock()
-	defer s.Unlock()
 	s.alarms = slices.DeleteFunc(s.alarms, func(a alarm) bool {
-		if p := a.purchase; a.at <= now && p.hasAlarm && p.alarmAt == a.at {
-			p.hasAlarm, s.rung = false, append(s.rung, p)
+		if a.at <= now {
+			s.rung = append(s.rung, a)
 		}
 		return a.at <= now
 	})
-	for _, p := range s.rung {
-		visit(p)
+	s.Unlock()
+	for _, a := range s.rung {
+		s.Lock()
+		if p := a.purchase; p.hasAlarm && p.alarmAt == a.at {
+			p.hasAlarm = false
+			visit(p)
+		}
+		s.Unlock()
 	}
 	s.rung = slices.Delete(s.rung, 0, len(s.rung))
 }

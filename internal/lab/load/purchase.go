@@ -91,9 +91,10 @@ func (p *purchase) closed() bool { return p.outcome.Settles() || p.expired }
 // heldBack reports whether a shipped wallet has found no way to send it. At the expiry it asks the nodes, as the Go client does.
 func (p *purchase) heldBack() bool { return p.pursuit != nil && len(p.sends) == 0 }
 
-// onCourse reports whether its shop has been shown it, and nothing else can become due before its verdict.
+// onCourse reports whether nothing can become due before its verdict: its shop has been shown it, or a plain wallet's one send was accepted.
 func (p *purchase) onCourse() bool {
-	return p.reached > 0 && !p.closed() && !p.moving && !p.Transfer
+	content := p.pursuit == nil && !p.byGoClient && len(p.sends) == 1 && p.sends[0].state == sendAccepted
+	return (p.reached > 0 || content) && !p.closed() && !p.moving && !p.Transfer
 }
 
 // addSend notes a send that the wallet itself has decided on.
