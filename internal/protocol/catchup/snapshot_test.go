@@ -74,3 +74,60 @@ func TestALiarIsFoundOutAtItsFirstFalsePiece(t *testing.T) {
 		t.Error("the first chunk was taken")
 	}
 }
+
+// roundTrips counts how many of 80 ms the download takes. carry may change a message, and reports whether it arrives.
+func (l *loading) roundTrips(carry func(Message) bool) (trips int) {
+	for l.Step(l.now); !l.download.Complete() && trips < 100; trips++ {
+		requests := l.sent
+		l.sent = nil
+		for _, s := range requests {
+			if carry(s.message) {
+				l.server.Hear(l.now, s.to, s.message.(*Request), false)
+			}
+		}
+		for range 8 {
+			l.server.Step(l.now)
+			l.pass(10 * time.Millisecond)
+		}
+		chunks := l.sent
+		l.sent = nil
+		for _, s := range chunks {
+			chunk := s.message.(*SnapshotChunk)
+			if l.served[s.to] += len(chunk.Data); carry(chunk) && l.HearChunk(l.now, s.to, chunk) != nil {
+				l.t.Fatal("the source was taken for a liar")
+			}
+		}
+		l.Step(l.now)
+	}
+	return trips
+}
+
+func TestChunksAreSentAheadOnlyToAPeerThatAllowsIt(t *testing.T) {
+	for _, allows := range []bool{true, false} {
+		l, size := newLoading(t)
+		chunks, trips := size/ChunkSize+1, l.roundTrips(func(m Message) bool {
+			if want, ok := m.(*Request); ok && !allows {
+				want.Onward = false
+			}
+			return true
+		})
+		if allows && trips >= chunks-1 || !allows && trips != chunks || l.served[1] != size {
+			t.Errorf("allows is %v: %d chunks of %d bytes took %d round trips and %v bytes", allows, chunks, size, trips, l.served)
+		}
+	}
+}
+
+func TestASourceIsToldToGoBackToAChunkThatWasLost(t *testing.T) {
+	l, size := newLoading(t)
+	sent := 0
+	trips := l.roundTrips(func(m Message) bool {
+		_, isChunk := m.(*SnapshotChunk)
+		if isChunk {
+			sent++
+		}
+		return !isChunk || sent != 3
+	})
+	if trips > size/ChunkSize+1 || len(l.served) != 1 {
+		t.Errorf("it took %d round trips, and the sources sent %v", trips, l.served)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -33,36 +34,47 @@ func crowdedLedger(network *chaintest.Network, accounts int) *ledger.Ledger {
 	return l
 }
 
-// BenchmarkLaterAccounts saves a ledger of later accounts, opens it again, and then executes blocks of
-// 12,500 payments between evenly drawn accounts. The largest needs 10 GB of memory. Run it with -benchtime 1x.
+// BenchmarkLaterAccounts saves a ledger of later accounts, and opens it again. It then executes half a minute of 100,000 payments a second between
+// evenly drawn accounts, opens it with those to replay, and saves the next checkpoint. The largest needs 40 GB of memory. Run it with -benchtime 1x.
 func BenchmarkLaterAccounts(b *testing.B) {
-	for _, accounts := range []int{3_000_000, 30_000_000, 100_000_000} {
+	for _, accounts := range []int{3_000_000, 30_000_000, 100_000_000, 300_000_000} {
 		b.Run(fmt.Sprint(accounts), func(b *testing.B) {
-			network, dir := chaintest.NewNetwork(1, 1, 1_000_000), b.TempDir()
+			network, dir := chaintest.NewNetworkIn(chain.LatestProtocol, 1, 1, 1_000_000), b.TempDir()
 			timed := func(unit string, work func()) {
 				began := time.Now()
 				work()
 				b.ReportMetric(time.Since(began).Seconds(), unit)
 			}
-			options := replica.Options{CheckpointEvery: 1000, CheckpointPhase: 1, Origin: crowdedLedger(network, accounts), SideBySide: parallel.For}
+			options := replica.Options{CheckpointEvery: 64, CheckpointPhase: 1, Origin: crowdedLedger(network, accounts), SideBySide: parallel.For}
 			node := network.NewNodeIn(dir, options)
 			timed("s/first-save", func() { node.Finalize(); node.Finalize() })
-			if err := node.Store.Close(); err != nil {
-				b.Fatal(err)
+			options.Origin = nil
+			reopen := func(unit string) (heap float64) {
+				if err := node.Store.Close(); err != nil {
+					b.Fatal(err)
+				}
+				node = nil
+				debug.FreeOSMemory()
+				before := liveHeap()
+				timed(unit, func() { node = network.NewNodeIn(dir, options) })
+				return float64(liveHeap() - before)
 			}
-			node, options.Origin = nil, nil
-			before := liveHeap()
-			timed("s/open", func() { node = network.NewNodeIn(dir, options) })
-			defer node.Store.Close()
-			b.ReportMetric(float64(liveHeap()-before)/float64(accounts), "B/account")
+			b.ReportMetric(reopen("s/open")/float64(accounts), "B/account")
 			runBlocks(b, network, node, accounts)
+			reopen("s/open-and-replay")
+			defer node.Store.Close()
+			timed("s/next-save", func() {
+				for range 4 {
+					node.Finalize()
+				}
+			})
 		})
 	}
 }
 
 func runBlocks(b *testing.B, network *chaintest.Network, node *chaintest.Node, accounts int) {
 	b.Helper()
-	const blocks, perPartial = 20, 2500
+	const blocks, perPartial = 60, 10_000
 	var executing, chores time.Duration
 	purchases := make([]chain.Purchase, perPartial)
 	for range blocks * chain.PartialsPerBlock {
