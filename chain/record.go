@@ -133,8 +133,9 @@ func (r *Record) Read(d *Decoder) {
 	r.Value = d.Take(size)
 }
 
-// SweptPerPartial is how many expired records with an owner a partial block removes after its payments, beside one for each that those created.
-const SweptPerPartial = 1024
+// SweptAfter returns how many expired records with an owner a partial block removes after so many payments, beside one for each that those created.
+// A sweep holds a partial block up about as long as two payments do, so a quiet chain has time for more.
+func SweptAfter(payments int) int { return max(6144-payments/2, 2048) }
 
 // Records is the part of a [Ledger] that holds records.
 type Records interface {

@@ -177,7 +177,7 @@ func (c *checker) extend(line int, partial wire.Partial) {
 		c.wrong("3 outcomes are the model's", line, "seq %d", h.Seq)
 	}
 	c.headers, c.receipts = append(c.headers, h), append(c.receipts, receipts)
-	c.sweep(uint64(len(c.receipts)-1), h.Slot)
+	c.sweep(uint64(len(c.receipts)-1), h.Slot, len(receipts))
 	c.Counts["final partial blocks"]++
 }
 

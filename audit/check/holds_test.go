@@ -57,9 +57,9 @@ func TestTheModelExecutesSplitsAndHolds(t *testing.T) {
 			r := m.execute(step, 2*step.Expiry-1)
 			got.WriteString(strings.TrimSuffix(r.Outcome+":"+r.Reason, ":") + " ")
 		}
-		m.sweep(0, 2*hold.Sale().Deadline-1)
+		m.sweep(0, 2*hold.Sale().Deadline-1, 0)
 		before := m.balanceAt(hold.Payer, 0)
-		m.sweep(0, 2*hold.Sale().Deadline)
+		m.sweep(0, 2*hold.Sale().Deadline, 0)
 		if fmt.Fprint(&got, len(m.accounts), before/1e4, m.balanceAt(hold.Payer, 0)/1e4); got.String() != c.want {
 			t.Errorf("got %s, want %s", &got, c.want)
 		}

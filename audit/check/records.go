@@ -124,8 +124,8 @@ func (m *model) recordCases(a wire.Act, tookEffect bool) {
 }
 
 // sweep ends a partial block, by removing some of the records that have expired.
-func (m *model) sweep(seq, slot uint64) {
-	for _, r := range m.records.ToSweep(slot) {
+func (m *model) sweep(seq, slot uint64, payments int) {
+	for _, r := range m.records.ToSweep(slot, payments) {
 		if r.Key[:1] == holdTable {
 			m.release(m.holds[r.Key[1:]], seq)
 		} else {

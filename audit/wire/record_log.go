@@ -61,7 +61,7 @@ func (l *RecordLog) Put(key Bytes, r Record) (old Record) {
 }
 
 // ToSweep returns the records that the open partial block sweeps.
-func (l *RecordLog) ToSweep(slot uint64) []Record {
+func (l *RecordLog) ToSweep(slot uint64, payments int) []Record {
 	all := slices.Collect(maps.Values(l.changes))
 	for key, row := range l.live {
 		if _, changed := l.changes[key]; !changed {
@@ -70,7 +70,7 @@ func (l *RecordLog) ToSweep(slot uint64) []Record {
 	}
 	all = slices.DeleteFunc(all, func(r Record) bool { return r.Owner == "" || !r.hasExpired(slot) })
 	slices.SortFunc(all, byBytes)
-	return all[:min(len(all), 1024+l.created)]
+	return all[:min(len(all), max(6144-payments/2, 2048)+l.created)]
 }
 
 // EndPartial takes the three steps that follow a partial block.

@@ -136,7 +136,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 			receipts = append(receipts, chain.Receipt{ID: signed.ID, Purchase: signed.Purchase, Signer: signed.Signer, Lane: sub.Lane, Outcome: entry.Outcome, Reason: entry.Reason})
 		}
 	}
-	c.model.EndPartial(h.Slot)
+	c.model.EndPartial(h.Slot, int(h.Count))
 	if h.CheckSigners(receipts, at.Committee.Version()) != nil {
 		c.violate(WholeSubBlocks, "signers differ from what the header commits to", "partial block %d", h.Seq)
 	}

@@ -65,7 +65,7 @@ func (c *checker) checkState() {
 		for _, p := range c.paymentsIn(seq) {
 			c.model.Apply(&p.Effect)
 		}
-		c.model.EndPartial(c.partials[seq].header.Slot)
+		c.model.EndPartial(c.partials[seq].header.Slot, int(c.partials[seq].header.Count))
 		for ; len(claims) > 0 && claims[0].seq == seq; claims = claims[1:] {
 			c.compareBalance(&claims[0])
 		}

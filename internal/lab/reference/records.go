@@ -116,10 +116,10 @@ func unasked(slot chain.Slot) Effect {
 }
 
 // EndPartial must follow the payments of every partial block, also of an empty one. It removes expired records.
-func (l *Ledger) EndPartial(slot chain.Slot) {
+func (l *Ledger) EndPartial(slot chain.Slot, payments int) {
 	r := &l.records
 	r.collect(slot)
-	for left := 1024 + r.created; left > 0 && len(r.expired) > 0; r.expired = r.expired[1:] {
+	for left := max(6144-payments/2, 2048) + r.created; left > 0 && len(r.expired) > 0; r.expired = r.expired[1:] {
 		if next := r.expired[0]; r.byKey[next.Key].Deadline == next.Deadline && owned(next) {
 			e := unasked(slot)
 			e.Delete(next.Key)

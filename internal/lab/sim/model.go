@@ -57,7 +57,7 @@ func (r *record) execute(p *partial, subs []*chain.SubBlock) {
 			receipts = append(receipts, receipt)
 		}
 	}
-	p.ledger.EndPartial(p.Slot)
+	p.ledger.EndPartial(p.Slot, int(p.Count))
 	if chain.ReceiptsRoot(receipts) != p.Receipts {
 		r.w.fail("the receipts of %v are not the model's: %+v", p, receipts)
 	}

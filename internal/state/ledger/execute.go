@@ -86,7 +86,7 @@ func (l *Ledger) run(layer *Layer, receipts []chain.Receipt, parties []Parties, 
 			return err
 		}
 	}
-	x.sweep()
+	x.sweep(len(receipts))
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
 
@@ -39,5 +40,7 @@ func BenchmarkHolds(b *testing.B) {
 	r.measure("plain, beside them", 20, perPartial, r.purchase)
 	b.ReportMetric(float64(liveBytes()-before)/holds, "B/hold")
 	r.slot = deadline.LastSlot()
-	r.measure("plain, while a million expire", expiring/chain.SweptPerPartial/chain.PartialsPerBlock+1, perPartial, r.purchase)
+	for _, payments := range []int{perPartial, perPartial / 4} {
+		r.measure(fmt.Sprint(payments, " plain, while a million expire"), expiring/2/chain.SweptAfter(payments)/chain.PartialsPerBlock, payments, r.purchase)
+	}
 }

@@ -200,7 +200,7 @@ func (w *twins) run(t failer, m *model, payments int, draw func() chain.Payment)
 		receipts, want[i] = append(receipts, p.Unexecuted()), p.Unexecuted()
 		want[i].Outcome, want[i].Reason = m.execute(&p, i)
 	}
-	m.EndPartial(m.slot)
+	m.EndPartial(m.slot, payments)
 	layer := w.ledger.Execute(w.layers[top], &chain.Committee{Protocol: chain.LatestProtocol}, m.slot, receipts, nil)
 	for i, r := range receipts {
 		if r != want[i] {

@@ -102,7 +102,7 @@ func (w *twins) proveLockers(t *testing.T) {
 }
 
 func TestExpiredRecordsAreAbsentAtOnceAndSweptAtABoundedRate(t *testing.T) {
-	const lockers = 2*chain.SweptPerPartial + 5
+	const lockers = 2048 + 5144 + 6144 + 5
 	l := ledger.New(richOpening(1), new(chain.Governance))
 	receipts := make([]chain.Receipt, lockers)
 	for i := range receipts {
@@ -110,8 +110,8 @@ func TestExpiredRecordsAreAbsentAtOnceAndSweptAtABoundedRate(t *testing.T) {
 	}
 	l.Finalize(l.Execute(l.Base(), nil, now, receipts, nil))
 	at := l.Base()
-	for i, held := range []chain.Amount{lockers, chain.SweptPerPartial + 5, 5, 0} {
-		at = l.Execute(at, nil, now+1+chain.Slot(i), nil, nil)
+	for i, held := range []chain.Amount{lockers, 5144 + 6144 + 5, 6144 + 5, 5, 0} {
+		at = l.Execute(at, nil, now+1+chain.Slot(i), receipts[:[]int{0, 9000, 2001, 0, 0}[i]], nil)
 		_, exists := l.Record(at, kindtest.LockerKey(&receipts[lockers-1].Purchase))
 		if got := l.Standing(at, address(1)).Held; got != held || exists != (i == 0) {
 			t.Fatalf("after %d slots %d is held, and the last locker exists is %v", i+1, got, exists)

@@ -10,9 +10,9 @@ import (
 )
 
 // sweep ends a partial block: it removes the expired records that come first, and tells their tables.
-func (x *execution) sweep() {
+func (x *execution) sweep(payments int) {
 	layer := x.layer
-	due := x.ledger.due(layer, chain.SweptPerPartial+x.created)
+	due := x.ledger.due(layer, chain.SweptAfter(payments)+x.created)
 	x.previewInRuns(len(due), warmRun, func(t *trials, first, end int) { t.tryExpiries(x.previews[first:end], due[first:end]) })
 	for i, s := range due {
 		if i%warmRun == 0 {
