@@ -37,8 +37,10 @@ func limitGarbage(ctx context.Context, percent int) {
 // garbagePercent also allows six times as much garbage as a long collection has to scan, but at most 200%. So few partial blocks meet one.
 func garbagePercent(usual int, live, scanned uint64) int {
 	const quicklyScanned = 24 << 20
+	// With less, the collector would hardly pause while a large ledger loads.
+	const leastPercent = 8
 	// The runtime counts new garbage as yet to be scanned, so under load the allowance feeds itself, and would triple a large ledger.
 	const mostGarbage = 1 << 30
 	live, scanned = max(live, 1), scanned-min(scanned, quicklyScanned)
-	return int(max(min(100*leastGarbage/live, uint64(usual)), min(600*scanned/live, 200, 100*mostGarbage/live), 1))
+	return int(max(min(100*leastGarbage/live, uint64(usual)), min(600*scanned/live, 200, 100*mostGarbage/live), leastPercent))
 }

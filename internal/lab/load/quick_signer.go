@@ -12,8 +12,8 @@ import (
 	"kestrel/internal/lab/devnet"
 )
 
-// keptPublicKeys take 150 MB.
-const keptPublicKeys = 1 << 22
+// keptPublicKeys take 600 MB.
+const keptPublicKeys = 1 << 24
 
 // A quickSigner signs for a devnet's accounts in about a microsecond, where deriving a key and signing with it take thirty.
 // It remembers the public keys, and uses each of 65,536 nonces again and again. That gives the keys away, but a devnet's

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"runtime"
 	"sync"
 
@@ -38,6 +39,15 @@ func (l *Ledger) Finalize(closing *Layer) (forgotten []Bucket) {
 // which must keep all readers out, while it changes the base. From the first step on, only that layer and those
 // above it can be used. Once it is done, Forget must come before Hash or Capture.
 func (l *Ledger) Merge(closing *Layer, lock sync.Locker) (done bool) {
+	return l.merge(closing, lock, (*merger).step)
+}
+
+// MergeQuickly is like Merge, but its step is a whole layer, on several processors. It is for a node that is behind.
+func (l *Ledger) MergeQuickly(closing *Layer, lock sync.Locker) (done bool) {
+	return l.merge(closing, lock, (*merger).leap)
+}
+
+func (l *Ledger) merge(closing *Layer, lock sync.Locker, step func(*merger, *Ledger) (done bool)) (done bool) {
 	if closing == l.base {
 		return true
 	}
@@ -56,7 +66,7 @@ func (l *Ledger) Merge(closing *Layer, lock sync.Locker) (done bool) {
 	}
 	lock.Lock()
 	defer lock.Unlock()
-	if m.step(l) {
+	if step(m, l) {
 		for number, nonce := range m.layer.nonces {
 			l.accounts.setNonce(number, nonce)
 		}
@@ -72,10 +82,34 @@ func (m *merger) step(l *Ledger) (done bool) {
 	for _, address := range take(&m.addresses, recordWeight, &budget) {
 		l.accounts.open(&address)
 	}
-	l.accounts.merge(take(&m.balances, 1, &budget))
+	l.accounts.merge(take(&m.balances, 1, &budget), 0, 1)
 	l.replay.remember(take(&m.settled, 1, &budget))
 	m.records.step(&l.records, &budget)
 	return budget > 0
+}
+
+// leap does all that is left of the layer.
+func (m *merger) leap(l *Ledger) (done bool) {
+	const shares = 4
+	for i := range m.addresses {
+		l.accounts.open(&m.addresses[i])
+	}
+	spread := l.sideBySide
+	if len(m.balances) < mergedPerStep {
+		spread = inTurn
+	}
+	spread(2+shares, func(i int) {
+		switch i {
+		case 0:
+			l.replay.remember(m.settled)
+		case 1:
+			m.records.step(&l.records, new(math.MaxInt32))
+		default:
+			l.accounts.merge(m.balances, account(i-2), shares)
+		}
+	})
+	m.addresses, m.balances, m.settled = nil, nil, nil
+	return true
 }
 
 // take cuts as many items off a list as a budget pays for. If any are left, so is none of the budget.
@@ -85,14 +119,15 @@ func take[T any](list *[]T, weight int, budget *int) (taken []T) {
 	return taken
 }
 
-// merge sets the funds of those cells that are taken.
-func (a *accounts) merge(cells []balanceCell) {
+// merge sets the funds of those cells that are taken, and in one of a power of two of shares. Calls for different shares may run side by side.
+func (a *accounts) merge(cells []balanceCell, share, shares account) {
+	shift := a.opening.sectionBits + 6 // The tree marks 64 sections in one word.
 	var taken [2 * warmRun]balanceCell
 	for len(cells) > 0 {
 		n := 0
 		for ; len(cells) > 0 && n < len(taken); cells = cells[1:] {
 			taken[n] = cells[0]
-			n += oneIf(cells[0].taken)
+			n += oneIf(cells[0].taken) & oneIf(cells[0].number>>shift&(shares-1) == share)
 		}
 		var sum chain.Amount
 		for _, c := range taken[:n] {

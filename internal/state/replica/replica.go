@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
@@ -125,6 +126,7 @@ type Writer struct {
 	// executing keeps a chore from changing the ledger's base under an execution. If that held
 	// ledgerMu instead, every reader would queue behind the chore until the execution is over.
 	executing sync.Mutex
+	hurrying  atomic.Bool
 
 	draft    view
 	ancestry *ancestry.Log
@@ -339,7 +341,7 @@ func (r *Writer) lock(c *chain.Certificate) {
 	v.entries = slices.Delete(v.entries, 0, max(int(v.final-v.first())-recentFrames, 0))
 	r.publish()
 	for len(r.backlog.unmerged) > maxUnmerged {
-		r.Work()
+		r.hurry()
 	}
 }
 

@@ -78,7 +78,11 @@ func (r *Writer) mergeBlock() *Chore {
 			rows = r.indexRows()
 			return true
 		}
-		merged = r.ledger.Merge(closing, &lock)
+		if r.hurrying.Load() {
+			merged = r.ledger.MergeQuickly(closing, &lock)
+		} else {
+			merged = r.ledger.Merge(closing, &lock)
+		}
 		return false
 	}}
 }
@@ -122,8 +126,15 @@ func (r *Writer) finishMerge(indexRows map[chain.Expiry][]byte) {
 // faster than its chores are done calls it, because each unmerged block slows execution.
 func (r *Writer) MergeOld() {
 	for len(r.backlog.unmerged) > 1 && !r.owesRoot() {
-		r.Work()
+		r.hurry()
 	}
+}
+
+// hurry is Work for a node that is behind, whose readers can wait a few milliseconds.
+func (r *Writer) hurry() {
+	r.hurrying.Store(true)
+	defer r.hurrying.Store(false)
+	r.Work()
 }
 
 // StateRoot returns the root of a final block whose root no locked partial block has signed yet.
