@@ -129,14 +129,11 @@ func (m *Image) takeNext() (s *section, ok bool) {
 
 // appendValues appends the balances that are not the opening ones, and the nonces above zero.
 func (s *section) appendValues(b []byte, opening *Opening) []byte {
-	b = appendSparseList(b, len(s.balances), func(row int) (uint64, bool) {
-		var was chain.Amount
-		if number := s.first + account(row); number < s.firstLater {
-			was = opening.Balance(int(number))
-		}
-		return uint64(s.balances[row]), s.balances[row] != was
-	})
-	return appendSparseList(b, min(len(s.nonces), len(s.balances)), func(row int) (uint64, bool) { return s.nonces[row], s.nonces[row] != 0 })
+	was := make([]chain.Amount, s.firstLater-s.first)
+	for row := range was {
+		was[row] = opening.Balance(int(s.first) + row)
+	}
+	return appendSparseList(appendSparseList(b, s.balances, was), s.nonces[:min(len(s.nonces), len(s.balances))], nil)
 }
 
 func digestBucket(entries []byte) chain.Hash {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
+	"slices"
 
 	"kestrel/chain"
 )
@@ -11,19 +12,40 @@ import (
 // maxSparseEntry is the most bytes that one row takes in a sparse list.
 const maxSparseEntry = binary.MaxVarintLen16 + binary.MaxVarintLen64
 
-// appendSparseList appends a value for those of a section's rows for which listed is true:
+const (
+	countSize = 4
+	// continued has the bit of each byte that says that its varint goes on.
+	continued uint64 = 0x8080808080808080
+)
+
+// appendSparseList appends those of a section's values that differ from the usual ones, which are 0 beyond their end:
 // their count, and for each the number of rows skipped and the value.
-func appendSparseList(b []byte, rows int, value func(row int) (v uint64, listed bool)) []byte {
-	start, count, next := len(b), 0, 0
-	b = chain.AppendCount(b, 0)
-	for row := range rows {
-		if v, listed := value(row); listed {
-			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(row-next)), v)
-			count, next = count+1, row+1
+func appendSparseList[T ~uint64](b []byte, values, usual []T) []byte {
+	b = slices.Grow(b, countSize+len(values)*maxSparseEntry)
+	list, size, count, next := b[len(b):cap(b)], countSize, 0, 0
+	for row, value := range values {
+		if row < len(usual) && value == usual[row] || row >= len(usual) && value == 0 {
+			continue
 		}
+		size += binary.PutUvarint(list[size:], uint64(row-next))
+		size += putUvarint(list[size:], uint64(value))
+		count, next = count+1, row+1
 	}
-	be.PutUint32(b[start:], uint32(count))
-	return b
+	be.PutUint32(list, uint32(count))
+	return b[:len(b)+size]
+}
+
+// putUvarint is [binary.PutUvarint] without a branch for each byte. It may write eight bytes, whatever it returns.
+func putUvarint(b []byte, v uint64) int {
+	if v >= 1<<56 {
+		return binary.PutUvarint(b, v)
+	}
+	last := uint(bits.Len64(v|1)-1) / 7
+	v = v&0x0fffffff | v>>28<<32
+	v = v&0x00003fff00003fff | v&0x0fffc0000fffc000<<2
+	v = v&0x007f007f007f007f | v&0x3f803f803f803f80<<1
+	binary.LittleEndian.PutUint64(b, v|continued&(1<<(8*last&63)-1))
+	return int(last) + 1
 }
 
 // readSparseList yields the rows and values of an encoded list, in a section of so many rows.
@@ -49,7 +71,6 @@ func readSparseList(d *chain.Decoder, rows int) iter.Seq2[int, uint64] {
 type sparseList struct{ count, entries []byte }
 
 func cutSparseList(b []byte) (_ sparseList, rest []byte) {
-	const countSize = 4
 	if len(b) < countSize {
 		return sparseList{}, b
 	}
@@ -65,8 +86,11 @@ func endsVarint(b byte) bool { return b < 0x80 }
 
 // countVarints counts those that end in b.
 func countVarints(b []byte) (n int) {
+	for le := binary.LittleEndian; len(b) >= 32; b = b[32:] {
+		n += 32 - bits.OnesCount64(le.Uint64(b)&continued|le.Uint64(b[8:])&continued>>1|le.Uint64(b[16:])&continued>>2|le.Uint64(b[24:])&continued>>3)
+	}
 	for ; len(b) >= 8; b = b[8:] {
-		n += bits.OnesCount64(^binary.LittleEndian.Uint64(b) & 0x8080808080808080)
+		n += bits.OnesCount64(^binary.LittleEndian.Uint64(b) & continued)
 	}
 	for _, c := range b {
 		n += oneIf(endsVarint(c))

@@ -18,13 +18,15 @@ const (
 	// A checkpoint costs in proportion to the accounts, and saves a restart the payments since the one before. So a large
 	// ledger skips checkpoints until it has seen one payment for every accountsPerPayment accounts, less freePayments,
 	// but at most maxSkipped in a row. With lazy roots a checkpoint has to hash every account, and so waits longer.
-	// Without them the first is never skipped, since it is the snapshot that other nodes depend on.
-	accountsPerPayment, lazyAccountsPerPayment = 128, 4
+	// One that writes only patches is cheaper, and so comes sooner.
+	// Without lazy roots the first is never skipped, since it is the snapshot that other nodes depend on.
+	accountsPerPayment, lazyAccountsPerPayment = 64, 4
+	patchedAccountsPerPayment                  = 256
 	freePayments                               = 1 << 15
 	maxSkipped                                 = 9
 
-	// hashedPerRest is how many sections are saved in a millisecond, if their roots are known.
-	hashedPerRest = 8
+	// A restart replays all since the capture, so a large ledger whose roots are known saves so many sections between two rests.
+	hashedPerRest = 2 * extentSections
 
 	// A checkpoint that peers are reading outlives up to maxSpared later ones, and up to maxInUse are kept in all.
 	// The bounds keep a peer from filling our disk, since the history after a checkpoint is never pruned.
@@ -99,6 +101,8 @@ func (r *Writer) checkpointDue(block uint64) bool {
 	c, every, ratio := r.Snapshots, r.options.CheckpointEvery, accountsPerPayment
 	if r.options.LazyRoots {
 		ratio = lazyAccountsPerPayment
+	} else if latest := c.latest(); latest != nil && len(latest.extents) > 0 {
+		ratio = patchedAccountsPerPayment
 	}
 	// A capture ends the one before. So that must have had its chance, or with late roots or a slow disk none would ever be saved.
 	if block%every != r.options.CheckpointPhase%every || c.captured != nil && !r.certified(c.captured) || c.saving.Load() {
@@ -140,7 +144,7 @@ func (r *Writer) Checkpoint() *Checkpoint {
 // After an error the node must stop.
 func (c *Checkpoint) Save() error { return c.SaveSlowly(func() bool { return true }) }
 
-// SaveSlowly is like Save, but calls rest after about each millisecond of work, and gives up if that returns false.
+// SaveSlowly is like Save, but calls rest between its steps, and gives up if that returns false.
 func (c *Checkpoint) SaveSlowly(rest func() (goOn bool)) error {
 	all := c.snapshots
 	all.saveMu.Lock()

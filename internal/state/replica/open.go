@@ -162,5 +162,6 @@ func (r *Writer) replayFrame(frame Decoded) error {
 		return r.damaged(fmt.Errorf("partial block %d has a bad certificate", executed.Header.Seq))
 	}
 	r.lock(certificate)
+	r.MergeOld()
 	return nil
 }
