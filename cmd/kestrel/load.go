@@ -76,6 +76,7 @@ func (c *loadCommand) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, l.Close()) }()
 
+	fmt.Fprintln(os.Stderr, "the load begins at", l.Start().Unix())
 	l.Offer(ctx)
 	l.Drain(ctx, c.Patience)
 	if err := c.publish(l.Stop(ctx)); err != nil || opening == nil {

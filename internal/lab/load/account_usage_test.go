@@ -28,7 +28,7 @@ func TestAStormTouchesColdAccountsAndOpeningsKeepTheirRate(t *testing.T) {
 			seen[account] = true
 		}
 	}
-	if cold[0]+cold[2] > 0 || cold[1] < 1.7*rate {
+	if cold[0] > 0 || cold[1] < 1.7*rate || cold[2] > rate {
 		t.Errorf("the seconds touch %v cold accounts", cold)
 	}
 	for _, n := range opened {

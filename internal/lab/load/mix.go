@@ -24,7 +24,7 @@ const (
 	busyShops, busyShopShare           = 10, 0.3
 
 	shopCount = 50_000
-	// Outside a storm, so few accounts are in use that they all stay in the processors' caches.
+	// Before a storm, so few accounts are in use that they all stay in the processors' caches.
 	warmAccounts = 100_000
 	largestPrice = 100 * chain.Unit
 	// repeatWindow reaches beyond a purchase's expiry.
@@ -64,8 +64,8 @@ type mixer struct {
 	// take nobody else's purchases out of the measured waits.
 	solvent, raced int
 	// opened counts the newcomers, if their rate is set.
-	opened                    int
-	validators, payers, shops crowd
+	opened                          int
+	validators, payers, shops, warm crowd
 
 	drawn int
 	next  time.Duration // the time of the next purchase to draw
@@ -88,7 +88,7 @@ func newMixer(seed uint64, count int, duration time.Duration, pace pace, shape S
 	m.validators = m.newCrowd(shape.Validators, busyValidators, busyValidatorShare)
 	m.payers = m.newCrowd(m.solvent, busyPayers, busyPayerShare)
 	if shape.Usage.HasStorm() {
-		m.payers = m.newCrowd(min(m.solvent, warmAccounts), busyPayers, busyPayerShare)
+		m.warm = m.newCrowd(min(m.solvent, warmAccounts), busyPayers, busyPayerShare)
 	}
 	m.shops = m.newCrowd(min(m.solvent, shopCount), busyShops, busyShopShare)
 	m.advance()
@@ -158,9 +158,12 @@ func (m *mixer) payee(payer int) int {
 	return shop
 }
 
-// unlessStorm returns the crowd, or during a storm all accounts, of which none is busy.
+// unlessStorm returns the usual crowd. Before a storm that is at most the warm one, and during it all accounts, of which none is busy.
 func (m *mixer) unlessStorm(usual crowd) crowd {
-	if storm := m.shape.Usage.ColdStorm; storm.From <= m.next && m.next < storm.Until {
+	switch storm := m.shape.Usage.ColdStorm; {
+	case m.next < storm.From && usual.size > m.warm.size:
+		return m.warm
+	case m.next >= storm.From && m.next < storm.Until:
 		return crowd{size: m.solvent}
 	}
 	return usual

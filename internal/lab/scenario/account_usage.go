@@ -8,7 +8,7 @@ import (
 
 // AccountUsage changes which accounts the built-in mix names. The zero value changes nothing.
 type AccountUsage struct {
-	ColdStorm Span    `json:"cold_storm,omitzero" placeholder:"20s-50s" help:"In this span, draw every payer and payee evenly from all accounts. Outside it, use only 100,000."`
+	ColdStorm Span    `json:"cold_storm,omitzero" placeholder:"20s-50s" help:"In this span, draw every payer and payee evenly from all accounts. Before it, use only 100,000."`
 	Openings  float64 `json:"openings,omitzero" placeholder:"N" help:"Pay so many new accounts a second (default: 1% of the rate)."`
 }
 
