@@ -10,6 +10,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/clienttrace"
 	"kestrel/internal/retry"
 )
 
@@ -142,7 +143,9 @@ func (t *till) step(ctx context.Context) (receipt Receipt, err error) {
 			return err
 		}
 		var answer api.Payment
-		if err = t.nodes.call(ctx, l, requestHold, api.MethodRequest, question, &answer); err == nil {
+		report := clienttrace.AskRequest(ctx, l.node)
+		err = t.nodes.call(ctx, l, requestHold, api.MethodRequest, question, &answer)
+		if report(&answer, err); err == nil {
 			receipt, err = t.judge(l, &answer)
 		}
 		return err

@@ -33,6 +33,10 @@ type benchCommand struct {
 	Clients         load.Clients          `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
 	GoClientPercent int                   `placeholder:"N" help:"With shipped clients, have the Go client itself pay so many percent of the purchases."`
 	TapPercent      float64               `default:"0.3" help:"With shipped clients, make so many percent of the purchases whole sales by the Go client, with connected, idle and new wallets and tills."`
+	Tills           int                   `placeholder:"N" help:"Keep so many tills connected to each read node, over TLS. Each makes a sale every 100 s."`
+	TillStorm       int                   `placeholder:"N" help:"Halfway through, have so many more tills connect to the first read node at once."`
+	ReaderCores     int                   `placeholder:"N" help:"Let each read node use so many processors (default: a share of the machine)."`
+	BusyShop        float64               `placeholder:"SHARE" help:"Give one shop this share of the built-in mix, such as 0.3."`
 	JSONSends       bool                  `name:"json-sends" help:"Send payments in JSON, and not in the compact binary encoding."`
 	Scenario        string                `type:"existingfile" help:"Take the network, the load and the faults from this file."`
 	Seed            *uint64               `help:"The seed of the mix and of random faults (default: a new one)."`
@@ -53,10 +57,11 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		Scenario: scenario.Scenario{
 			P256Percent: c.P256Percent, AccountUsage: c.AccountUsage,
 			Validators: shape.Validators, Readers: shape.Readers, Accounts: shape.Accounts, Balance: uint64(shape.Balance),
-			LaterAccounts: shape.LaterAccounts, Map: shape.Map, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Bursts: c.Bursts, Mix: c.Mix, Uneven: c.Uneven,
+			LaterAccounts: shape.LaterAccounts, Map: shape.Map, Rate: c.Rate, Duration: scenario.Duration(c.Duration), Bursts: c.Bursts, Mix: c.Mix, BusyShop: c.BusyShop, Uneven: c.Uneven,
 		},
 		Seed: seedOrNew(c.Seed), EthShare: c.EthShare, RandomFaults: c.RandomFaults, Dir: shape.Dir,
 		History: c.History, Clients: c.Clients, GoClientPercent: c.GoClientPercent, TapPercent: c.TapPercent, JSONSends: c.JSONSends, Spans: c.Spans, Limits: c.Rigour.limits(), Progress: os.Stderr,
+		Tills: c.Tills, TillStorm: c.TillStorm, ReaderCores: c.ReaderCores,
 		Command: "kestrel " + strings.Join(os.Args[1:], " "),
 	}
 	if c.Scenario != "" {

@@ -14,6 +14,7 @@ type commands struct {
 	Load       loadCommand       `cmd:"" help:"Put load on nodes that run elsewhere, from one host or several."`
 	Hosts      hostsCommand      `cmd:"" help:"Run a scenario on separate hosts. scripts/hosts calls these in order."`
 	IndexBench indexBenchCommand `cmd:"" help:"Measure a running index: its lag, its queries and its webhooks."`
+	TillStorm  tillStormCommand  `cmd:"" hidden:"" help:"Connect many tills at once, for bench."`
 	Report     reportCommand     `cmd:"" help:"Add up what several hosts of one load measured, or plot the reports of runs."`
 	Check      checkCommand      `cmd:"" help:"Check what clients sent and got back against every promise."`
 	Sim        simCommand        `cmd:"" help:"Run the deterministic simulator: whole networks under faults, one for each seed."`

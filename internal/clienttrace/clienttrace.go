@@ -16,18 +16,20 @@ type Hooks struct {
 	Send func(node int, payment *chain.Payment) func(*api.Payment, error)
 	// Ask is for a question about a purchase.
 	Ask func(node int, question api.PaymentParams) func(*api.Payment, error)
+	// AskRequest is for a till's question about its request.
+	AskRequest func(node int) func(*api.Payment, error)
 }
 
 type key struct{}
 
-// With returns a context under which the client calls both of the hooks.
+// With returns a context under which the client calls the hooks that are set.
 func With(ctx context.Context, hooks *Hooks) context.Context {
 	return context.WithValue(ctx, key{}, hooks)
 }
 
 // Send calls the context's hook for a payment, if it has one.
 func Send(ctx context.Context, node int, payment *chain.Payment) func(*api.Payment, error) {
-	if hooks, ok := ctx.Value(key{}).(*Hooks); ok {
+	if hooks, ok := ctx.Value(key{}).(*Hooks); ok && hooks.Send != nil {
 		return hooks.Send(node, payment)
 	}
 	return func(*api.Payment, error) {}
@@ -35,8 +37,16 @@ func Send(ctx context.Context, node int, payment *chain.Payment) func(*api.Payme
 
 // Ask calls the context's hook for a question, if it has one.
 func Ask(ctx context.Context, node int, question api.PaymentParams) func(*api.Payment, error) {
-	if hooks, ok := ctx.Value(key{}).(*Hooks); ok {
+	if hooks, ok := ctx.Value(key{}).(*Hooks); ok && hooks.Ask != nil {
 		return hooks.Ask(node, question)
+	}
+	return func(*api.Payment, error) {}
+}
+
+// AskRequest calls the context's hook for a till's question, if it has one.
+func AskRequest(ctx context.Context, node int) func(*api.Payment, error) {
+	if hooks, ok := ctx.Value(key{}).(*Hooks); ok && hooks.AskRequest != nil {
+		return hooks.AskRequest(node)
 	}
 	return func(*api.Payment, error) {}
 }

@@ -38,6 +38,10 @@ type Config struct {
 	GoClientPercent int
 	TapPercent      float64
 	JSONSends       bool
+	// Tills is as in load.Config, and TillStorm more connect all at once. With either, the read nodes use TLS.
+	Tills, TillStorm int
+	// ReaderCores is as in devnet.Config.
+	ReaderCores int
 	// RandomFaults adds faults drawn from the seed.
 	RandomFaults bool
 	// Dir keeps the network's logs and disks, and History the history. Otherwise both are temporary.
@@ -58,6 +62,8 @@ type run struct {
 	load       *load.Load
 	start      time.Time // of the load
 	injections []injection
+	// stormServed is how long the tills of the storm took.
+	stormServed *load.Percentiles
 	// ethereumAccounts is how many accounts pay the transfers.
 	ethereumAccounts int
 }
@@ -96,6 +102,7 @@ func (r *run) shape() devnet.Config {
 		KeyMix:     devnet.KeyMix(s.P256Percent),
 		Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts, LaterAccounts: s.LaterAccounts, Balance: chain.Amount(s.Balance),
 		EthereumAccounts: r.ethereumAccounts, Map: s.Map, Dir: r.Dir, Program: r.Program,
+		ReaderTLS: r.Tills+r.TillStorm > 0, ReaderCores: r.ReaderCores,
 	}
 }
 
@@ -107,6 +114,11 @@ func (r *run) plan() (err error) {
 	shape := r.shape()
 	if err := errors.Join(shape.Check(), r.Scenario.Check()); err != nil {
 		return err
+	}
+	if min(r.Tills, r.TillStorm, r.ReaderCores) < 0 {
+		return errors.New("a number of tills or of cores cannot be negative")
+	} else if shape.ReaderTLS && shape.Readers == 0 {
+		return errors.New("tills need a read node")
 	}
 	if r.schedule, err = load.ScheduleOf(&r.Scenario, r.Seed); err != nil {
 		return err
@@ -176,7 +188,7 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 	r.load, err = load.Prepare(ctx, load.Config{
 		KeyMix:  devnet.KeyMix(r.Scenario.P256Percent),
 		Network: r.network.Genesis.Network, Validators: Endpoints(r.network.Validators), Readers: Endpoints(r.network.Readers),
-		LaterAccounts: r.Scenario.LaterAccounts, Map: r.Scenario.Map, FarDialer: r.network.ClientDialer,
+		LaterAccounts: r.Scenario.LaterAccounts, Map: r.Scenario.Map, FarDialer: r.network.ClientDialer, Tills: r.Tills,
 		Schedule: r.schedule, Balance: chain.Amount(r.Scenario.Balance), Clients: r.Clients, GoClientPercent: r.GoClientPercent, TapPercent: r.TapPercent, JSONSends: r.JSONSends, History: history, Progress: r.Progress,
 	})
 	if err != nil {
@@ -239,6 +251,14 @@ func (r *run) offer(ctx context.Context) (usage map[string]devnet.Usage, err err
 			})
 		}
 	}
+	if r.TillStorm > 0 {
+		active.Go(func() {
+			var err error
+			if r.stormServed, err = r.storm(ctx); err != nil {
+				fail(fmt.Errorf("the storm of tills: %w", err))
+			}
+		})
+	}
 	active.Go(func() { usage = Meter(ctx, r.network.Nodes(), r.start, r.schedule.Duration) })
 	r.load.Offer(ctx)
 	active.Wait()
@@ -274,7 +294,7 @@ func (r *run) say(at time.Time, format string, args ...any) {
 func Endpoints(nodes []*devnet.Node) []load.Endpoint {
 	list := make([]load.Endpoint, len(nodes))
 	for i, node := range nodes {
-		list[i] = load.Endpoint{Name: node.Name, URL: node.URL, Region: node.Region}
+		list[i] = load.Endpoint{Name: node.Name, URL: node.URL, Region: node.Region, TLS: node.TLS}
 	}
 	return list
 }

@@ -30,7 +30,8 @@ func (r *run) proveAsNewcomer(ctx context.Context) (*ProvenReceipt, error) {
 	ctx, cancel := context.WithTimeout(ctx, drainPatience)
 	defer cancel()
 	genesis := r.network.Genesis.Network
-	c, err := client.Connect(ctx, client.Config{URLs: devnet.URLs(slices.Concat(r.network.Readers, r.network.Validators)), ChainID: genesis.ID})
+	nodes := slices.Concat(r.network.Readers, r.network.Validators)
+	c, err := client.Connect(ctx, client.Config{URLs: devnet.URLs(nodes), TLS: nodes[0].TLS, ChainID: genesis.ID})
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,8 @@ type Report struct {
 	Startup load.Millis   `json:"startup_ms,omitzero"`
 	Faults  []FaultReport `json:"faults"`
 	Check   *check.Report `json:"check"`
+	// TillStorm is how long each till of a storm took to have a request to show.
+	TillStorm *load.Percentiles `json:"till_storm_ms,omitempty"`
 	// Proven is set if the run changed the validators.
 	Proven *ProvenReceipt `json:"proven,omitempty"`
 	// Unmet lists the scenario's expectations that the run did not meet.
@@ -82,7 +84,7 @@ func (r *run) report(results *load.Results, usage map[string]devnet.Usage) *Repo
 			targeted = append(targeted, devnet.Names(in.nodes)...)
 		}
 	}
-	report := &Report{Summary: results.Summary(targeted), Setting: r.setting(), Seed: r.Seed, Faults: make([]FaultReport, len(r.injections))}
+	report := &Report{Summary: results.Summary(targeted), Setting: r.setting(), Seed: r.Seed, TillStorm: r.stormServed, Faults: make([]FaultReport, len(r.injections))}
 	report.Spans, report.Events = results.Spans(r.Spans, targeted), results.Events(r.Spans, targeted)
 	payments := report.Paid + report.Declined
 	report.CPU.Validator, report.Memory.Validator = cost(r.network.Validators, usage, payments)
@@ -138,6 +140,9 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "tolerated on a shared machine: %s\n\n", late)
 	}
 	fmt.Fprint(&text, r.Summary)
+	if s := r.TillStorm; s != nil {
+		fmt.Fprintf(&text, "the storm's tills were served: half in %s, 99%% in %s, all in %s\n", s.P50, s.P99, s.Max)
+	}
 	fmt.Fprintf(&text, "a validator: %.1f µs of CPU a payment, at most %.0f MiB\n", r.CPU.Validator, r.Memory.Validator)
 	fmt.Fprintf(&text, "a read node: %.1f µs of CPU a payment, at most %.0f MiB\n", r.CPU.Reader, r.Memory.Reader)
 	if fmt.Fprintf(&text, "seed %d", r.Seed); r.Startup > 0 {

@@ -49,6 +49,9 @@ type Config struct {
 	FreeAccountsPerDay uint32
 	// Map spreads the nodes over its sites, and delays the traffic between them. Without it there are no distances.
 	Map *geo.Map
+	// ReaderTLS makes the read nodes serve over TLS. ReaderCores, unless it is zero, is how many processors each may use.
+	ReaderTLS   bool
+	ReaderCores int
 	// Dir is kept, and a network started in it again carries on from its disks.
 	// Without it, the network lives in a temporary folder.
 	Dir string
@@ -180,6 +183,9 @@ func (n *Network) Nodes() []*Node { return slices.Concat(n.Validators, n.Readers
 // Path returns the path of a file in the network's folder.
 func (n *Network) Path(name string) string { return filepath.Join(n.folder.path, name) }
 
+// Program returns the kestrel executable.
+func (n *Network) Program() string { return n.config.Program }
+
 // Fresh reports whether the chain began with this start.
 func (n *Network) Fresh() bool { return n.folder.fresh }
 
@@ -230,9 +236,15 @@ func (n *Network) layOut() error {
 		n.Validators = append(n.Validators, node)
 	}
 	for i := range readers {
-		node := n.newNode(api.RoleReader, i, public[validators+i])
+		n.Readers = append(n.Readers, n.newNode(api.RoleReader, i, public[validators+i]))
+	}
+	if n.config.ReaderTLS {
+		if err := n.secure(n.Readers); err != nil {
+			return err
+		}
+	}
+	for _, node := range n.Readers {
 		node.arguments = append(node.arguments, "--advertise", node.URL, "--seeds", commas(URLs(n.seeds(node))))
-		n.Readers = append(n.Readers, node)
 	}
 	return nil
 }

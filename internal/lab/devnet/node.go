@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -30,6 +31,8 @@ type Node struct {
 	// Region is its site on the map.
 	Region int
 	URL    string
+	// TLS is what its clients need, or nil.
+	TLS *tls.Config
 
 	program     string
 	arguments   []string

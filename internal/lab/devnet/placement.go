@@ -40,6 +40,9 @@ func inTurn(nodes []*Node, first, count int) []*Node {
 // environment keeps each of many nodes from behaving as if it had the machine to
 // itself: idle threads spin, and every garbage collection would wake one for each core.
 func environment(role api.Role, config Config) []string {
+	if role == api.RoleReader && config.ReaderCores > 0 {
+		return append(os.Environ(), fmt.Sprint("GOMAXPROCS=", config.ReaderCores))
+	}
 	if os.Getenv("GOMAXPROCS") != "" {
 		return os.Environ()
 	}

@@ -19,9 +19,6 @@ const (
 	probeTimeout  = 2 * time.Second
 )
 
-// probes ignores any proxy in the environment, and keeps no connection to count against a node's limits.
-var probes = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: probeTimeout}
-
 // AwaitReady returns when each of the nodes has been ready, or any node has ended by itself.
 func (n *Network) AwaitReady(ctx context.Context, nodes ...*Node) error {
 	ctx, cancel := context.WithTimeout(ctx, readyPatience)
@@ -95,6 +92,8 @@ func (n *Node) ask(ctx context.Context, method, path, body string) ([]byte, erro
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	// This ignores any proxy in the environment, and keeps no connection to count against the node's limits.
+	probes := &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: n.TLS}, Timeout: probeTimeout}
 	response, err := probes.Do(request)
 	if err != nil {
 		return nil, err

@@ -48,22 +48,22 @@ func (l *Load) connectGoClients(ctx context.Context) error {
 }
 
 func (l *Load) clientConfig(nodes []*node) client.Config {
-	config := client.Config{ChainID: l.network.ID, TLS: nodes[0].TLS, Token: nodes[0].Token, DialContext: dialerFor(nodes)}
+	config := client.Config{ChainID: l.network.ID, TLS: nodes[0].TLS, Token: nodes[0].Token, DialContext: dialerFor(nodes, transport.OS{}.Dialer(nil))}
 	for _, n := range nodes {
 		config.URLs = append(config.URLs, n.URL)
 	}
 	return config
 }
 
-// dialerFor returns a way to connect to each of the nodes as the load itself does.
-func dialerFor(nodes []*node) transport.DialFunc {
+// dialerFor returns a way to connect to each of the nodes as the load itself does. It uses near where no distance is emulated.
+func dialerFor(nodes []*node, near transport.DialFunc) transport.DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		for _, n := range nodes {
 			if place, err := url.Parse(n.URL); n.dialer != nil && err == nil && place.Host == address {
 				return n.dialer(ctx, network, address)
 			}
 		}
-		return transport.OS{}.Dialer(nil)(ctx, network, address)
+		return near(ctx, network, address)
 	}
 }
 

@@ -58,6 +58,8 @@ type Config struct {
 	GoClientPercent int
 	// TapPercent is the share of them that are whole sales by the Go client, from the request to the till's receipt.
 	TapPercent float64
+	// Tills is how many Go clients stay connected to each read node, and make a sale now and then.
+	Tills int
 	// JSONSends makes the wallets send in JSON even to nodes that take the compact encoding.
 	JSONSends bool
 
@@ -97,6 +99,7 @@ type Load struct {
 	tappers         *tappers
 	markets         []market // by site
 	shops           []*shop
+	tills           []tillGroup // by shop
 	witnesses       []*witness
 	subscribers     []*subscriber
 
@@ -196,7 +199,7 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	}
 	l.talkers.run(l.sweep)
 	await(ctx, attachPatience, l.attached)
-	if err := l.connectGoClients(ctx); err != nil {
+	if err := errors.Join(l.connectGoClients(ctx), l.connectTills(ctx)); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 
@@ -228,6 +231,7 @@ func (l *Load) Record(record history.Record) { l.history.Write(record) }
 // Offer sends the schedule, and returns at its end. It must follow Prepare at once, to sign ahead.
 func (l *Load) Offer(ctx context.Context) {
 	l.talkers.run(l.showProgress)
+	l.talkers.run(l.runTills)
 	attackers := newCrew(ctx)
 	attackers.run(l.attack)
 	l.pace(ctx)
@@ -248,6 +252,7 @@ func (l *Load) Stop(ctx context.Context) *Results {
 	l.talkers.stop()
 	l.tappers.close()
 	l.goClients.close()
+	l.closeTills()
 	asking, cancel := context.WithTimeout(ctx, replyPatience)
 	defer cancel()
 	var all sync.WaitGroup
@@ -276,6 +281,7 @@ func (l *Load) Close() error {
 	l.talkers.stop()
 	l.tappers.close()
 	l.goClients.close()
+	l.closeTills()
 	l.connections.stop()
 	return l.history.Close()
 }

@@ -203,3 +203,22 @@ func (q *repeatQueue) Pop() (last any) {
 	last, *q = (*q)[len(*q)-1], (*q)[:len(*q)-1]
 	return last
 }
+
+// busyShop is the account to which [Schedule.WithBusyShop] turns purchases.
+const busyShop = feeAccount + 1
+
+// WithBusyShop makes one shop the payee of a share of the purchases.
+func (s Schedule) WithBusyShop(share float64) Schedule {
+	rows := s.Rows
+	s.Rows = func(yield func(Row) bool) {
+		for row := range rows {
+			if _, draw := math.Modf(float64(row.Number) * math.Phi); draw < share { // A repeat has the same number.
+				row.Payee = busyShop
+			}
+			if !yield(row) {
+				return
+			}
+		}
+	}
+	return s
+}

@@ -19,6 +19,8 @@ type Results struct {
 	Verdict Waits `json:"verdict"`
 	// Taps holds the tills' waits, by [Presence].
 	Taps [presences]Waits `json:"taps"`
+	// Tills holds those of the tills that stay connected.
+	Tills Waits `json:"tills"`
 	// Lag is how late the generator itself sent each row.
 	Lag     Waits    `json:"lag"`
 	Seconds []Second `json:"seconds"`
@@ -139,6 +141,7 @@ func (r *Results) Merge(other *Results) {
 	r.Locked.Merge(&other.Locked)
 	r.Verdict.Merge(&other.Verdict)
 	r.Lag.Merge(&other.Lag)
+	r.Tills.Merge(&other.Tills)
 	for presence := range presences {
 		r.Taps[presence].Merge(&other.Taps[presence])
 	}

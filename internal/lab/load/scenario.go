@@ -16,6 +16,9 @@ func ScheduleOf(s *scenario.Scenario, seed uint64) (Schedule, error) {
 	if s.Trace == "" {
 		shape := Shape{Validators: s.Validators, Accounts: s.Accounts + s.LaterAccounts, Balance: chain.Amount(s.Balance), Usage: s.AccountUsage}
 		mix := Mix(seed, s.Rate, time.Duration(s.Duration), shape, s.Surges...).WithBursts(s.Bursts, seed, s.Validators)
+		if s.BusyShop > 0 {
+			mix = mix.WithBusyShop(s.BusyShop)
+		}
 		if s.Mix == scenario.Retail {
 			mix = mix.WithRetail(seed, shape)
 		}

@@ -26,9 +26,11 @@ type Summary struct {
 	Seconds  []SecondSummary `json:"seconds"`
 	Sites    []SiteSummary   `json:"sites,omitempty"`
 	// Taps has the waits of the tills that made the real calls, by the names of their [Presence].
-	Taps   map[string]Percentiles `json:"taps_ms,omitempty"`
-	Spans  []SpanSummary          `json:"spans,omitempty"`
-	Events []EventSummary         `json:"events,omitempty"`
+	Taps map[string]Percentiles `json:"taps_ms,omitempty"`
+	// Tills has those of the tills that stay connected.
+	Tills  Percentiles    `json:"tills_ms,omitzero"`
+	Spans  []SpanSummary  `json:"spans,omitempty"`
+	Events []EventSummary `json:"events,omitempty"`
 }
 
 // A SiteSummary sums up the purchases whose wallets and shops were at one site.
@@ -68,7 +70,7 @@ func (r *Results) Summary(excused []string) Summary {
 	for i := range all.ByLane {
 		s.WorstValidator = max(s.WorstValidator, all.ByLane[i].Quantile(0.99))
 	}
-	s.Taps = r.tapSummary()
+	s.Taps, s.Tills = r.tapSummary(), r.Tills.Percentiles()
 	for site, name := range r.SiteNames {
 		if site < len(r.BySite) && !r.BySite[site].empty() {
 			s.Sites = append(s.Sites, SiteSummary{Site: site, Name: name, Provisional: r.BySite[site].Percentiles()})
@@ -117,6 +119,9 @@ func (s Summary) String() string {
 		if waits, measured := s.Taps[presence.String()]; measured {
 			row(fmt.Sprint("tap to till, ", presence), waits)
 		}
+	}
+	if s.Tills != (Percentiles{}) {
+		row("send to a till's proof", s.Tills)
 	}
 	row("acceptance to verdict", s.Verdict)
 	row("the generator's lag", s.Lag)

@@ -47,14 +47,13 @@ func (l *Load) tap(ctx context.Context, p *purchase, home chain.Validator) {
 	drawn, place := Presence(p.id[16])%presences, counter{p.shop, home}
 	pair, presence := l.tappers.take(place, drawn)
 	defer l.tappers.put(place, drawn, pair)
-	terms := l.terms(&p.Order)
-	request := chain.Request{ChainID: l.network.ID, Payee: terms.Payee, Amount: terms.Amount, Reference: terms.Reference, Expiry: terms.Expiry, Salt: terms.Salt}
 	var till sync.WaitGroup
 	defer till.Wait()
 	till.Go(func() {
-		c, err := pair.till.get(ctx, l, newShippedClient(p.shop.home, p.shop.sources).nodes)
+		nodes := p.shop.tillNodes()
+		c, err := pair.till.get(ctx, l, nodes)
 		if err == nil {
-			err = sell(ctx, c, request)
+			err = l.sell(ctx, c, nodes, &p.Order)
 		}
 		wait := InMillis(l.now() - p.First)
 		if errors.Is(ctx.Err(), context.Canceled) {
@@ -66,25 +65,13 @@ func (l *Load) tap(ctx context.Context, p *purchase, home chain.Validator) {
 	})
 	wallet, err := pair.wallet.get(ctx, l, l.wallets[home].nodes)
 	if err == nil {
-		_, err = wallet.PurchaseFor(ctx, request, l.address(p.Payer))
+		_, err = wallet.PurchaseFor(ctx, l.requestOf(&p.Order), l.address(p.Payer))
 	}
 	if err != nil {
 		l.stopPaying(p)
 		return
 	}
 	l.payBy(ctx, wallet, p, home)
-}
-
-// sell returns once the till has heard of the payment, or of its decline.
-func sell(ctx context.Context, till *client.Client, request chain.Request) error {
-	// The schedule has fixed the purchase's id, so its request takes the place of this one.
-	if _, err := till.NewRequest(ctx, client.Sale{Payee: request.Payee, Amount: request.Amount}); err != nil {
-		return err
-	}
-	for _, err := range till.TrackRequest(ctx, request, chain.Provisional) {
-		return err
-	}
-	return nil
 }
 
 // A lazyClient connects at its first use. It is safe for concurrent use.

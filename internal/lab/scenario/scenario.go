@@ -38,6 +38,8 @@ type Scenario struct {
 	Bursts   Bursts   `json:"bursts,omitzero"`
 	Mix      Mix      `json:"mix,omitempty"`
 	AccountUsage
+	// BusyShop is the share of the mix's purchases that one shop gets.
+	BusyShop float64 `json:"busy_shop,omitempty"`
 
 	Faults []Fault `json:"faults,omitempty"`
 	Expect Expect  `json:"expect,omitzero"`
@@ -104,6 +106,8 @@ func (s *Scenario) Check() error {
 		return errors.New("bursts are part of the built-in mix, and cannot be added to a trace")
 	case s.Trace != "" && s.Mix == Retail:
 		return errors.New("a scenario has a trace or a mix, not both")
+	case !(s.BusyShop >= 0 && s.BusyShop <= 1) || s.Trace != "" && s.BusyShop != 0:
+		return errors.New("a busy shop gets a share from 0 to 1 of the built-in mix")
 	case s.Bursts.Pinned && s.Bursts.Lane >= s.Validators:
 		return fmt.Errorf("the busiest lane cannot be %d among %d validators", s.Bursts.Lane, s.Validators)
 	case !(s.Uneven >= 0 && s.Uneven <= mostUnevenness):

@@ -13,7 +13,7 @@ import (
 //
 // The tags describe the nodes' flags.
 type Limits struct {
-	Connections             int           `help:"Open connections (16,000, or fewer if the limit on open files needs it)."`
+	Connections             int           `help:"Open connections (40,000, or fewer if the limit on open files needs it)."`
 	SourceConnections       int           `help:"Open connections from one source (three quarters of all)."`
 	Subscriptions           int           `help:"Subscriptions over the whole node (50,000)."`
 	Accounts                int           `help:"Accounts that all subscriptions filter by (1,000,000)."`
@@ -55,7 +55,7 @@ func (l Limits) WithinFiles(files uint64) (_ Limits, lowered bool) {
 }
 
 func (l Limits) withDefaults() Limits {
-	l.Connections = cmp.Or(l.Connections, 16_000)
+	l.Connections = cmp.Or(l.Connections, 40_000)
 	l.SourceConnections = cmp.Or(l.SourceConnections, l.Connections-l.Connections/4)
 	l.Subscriptions = cmp.Or(l.Subscriptions, 50_000)
 	l.Accounts = cmp.Or(l.Accounts, 1_000_000)

@@ -1,0 +1,40 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"time"
+
+	"kestrel/internal/lab/devnet"
+	"kestrel/internal/lab/load"
+	"kestrel/internal/wait"
+)
+
+// stormNodes is how many read nodes a storm's tills list.
+const stormNodes = 3
+
+// storm has the tills of a storm connect to the first read node halfway through the load, and stay until its end.
+// They have a process of their own, or their handshakes would hold up the load's wallets and shops.
+func (r *run) storm(ctx context.Context) (served *load.Percentiles, err error) {
+	listed := r.network.Readers[:min(len(r.network.Readers), stormNodes)]
+	at := r.start.Add(r.schedule.Duration / 2)
+	tills := exec.CommandContext(ctx, r.network.Program(), "till-storm", "--urls", strings.Join(devnet.URLs(listed), ","),
+		"--ca", r.network.Certificate(), "--count", fmt.Sprint(r.TillStorm), "--at", at.Format(time.RFC3339Nano))
+	tills.Stderr = r.Progress
+	in, noIn := tills.StdinPipe()
+	out, noOut := tills.StdoutPipe()
+	if err := errors.Join(noIn, noOut); err != nil {
+		return nil, err
+	}
+	if err := tills.Start(); err != nil {
+		return nil, err
+	}
+	if err = json.NewDecoder(out).Decode(&served); err == nil {
+		wait.Until(ctx, r.start.Add(r.schedule.Duration))
+	}
+	return served, errors.Join(err, in.Close(), tills.Wait())
+}

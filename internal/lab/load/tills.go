@@ -1,0 +1,145 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/clienttrace"
+	"kestrel/internal/transport"
+	"kestrel/internal/wait"
+)
+
+const (
+	// saleInterval is how often a till sells, if ten million share 100,000 payments a second.
+	saleInterval = 100 * time.Second
+	// scanTime is how long a till shows its request before the customer taps.
+	scanTime = 2 * time.Second
+	// tillsPerAddress are those of one shop.
+	tillsPerAddress = 4
+)
+
+// A tillGroup is the connected tills whose nearest node is one shop's home.
+type tillGroup struct {
+	nodes []*node
+	// idle has the longest unused first.
+	idle chan *client.Client
+}
+
+func (l *Load) connectTills(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, s := range l.shops {
+		tills := tillGroup{nodes: s.tillNodes(), idle: make(chan *client.Client, l.config.Tills)}
+		l.tills = append(l.tills, tills)
+		for number := range l.config.Tills {
+			group.Go(func() error {
+				config := l.clientConfig(tills.nodes)
+				config.DialContext = dialerFor(tills.nodes, tillDialer(number))
+				till, err := client.Connect(ctx, config)
+				if err != nil {
+					return fmt.Errorf("connecting till %d to %s: %w", number, s.home.Name, err)
+				}
+				tills.idle <- till
+				return nil
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func (s *shop) tillNodes() []*node {
+	nodes := newShippedClient(s.home, s.sources).nodes
+	return nodes[:min(len(nodes), mostTapNodes)]
+}
+
+// tillDialer gives each shop's tills an address of their own where it can, so that a node does not take them all for one crowd.
+func tillDialer(number int) transport.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		var dialer net.Dialer
+		if host, _, _ := net.SplitHostPort(address); host == "127.0.0.1" && runtime.GOOS == "linux" {
+			shop := 1<<16 + number/tillsPerAddress
+			dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, byte(shop>>16), byte(shop>>8), byte(shop))}
+		}
+		return dialer.DialContext(ctx, network, address)
+	}
+}
+
+// closeTills needs all sales to have ended.
+func (l *Load) closeTills() {
+	for _, tills := range l.tills {
+		for len(tills.idle) > 0 {
+			(<-tills.idle).Close()
+		}
+	}
+}
+
+// runTills has the tills wait for their share of the schedule's purchases, which the load's own wallets pay.
+func (l *Load) runTills(ctx context.Context) {
+	if l.config.Tills == 0 {
+		return
+	}
+	sales := float64(l.config.Tills*len(l.tills)) * l.config.Schedule.Duration.Seconds() / saleInterval.Seconds()
+	every := uint64(max(math.Round(float64(l.survey.rows)/sales), 1))
+	var selling sync.WaitGroup
+	defer selling.Wait()
+	for row := range l.config.Schedule.Rows {
+		if row.Number%every != 0 || row.Again || row.Transfer || row.Kind != SaleOrder {
+			continue
+		}
+		if !wait.For(ctx, row.At-scanTime-l.now()) {
+			return
+		}
+		if shop, ours := l.shopOf(&row.Order); ours && len(l.tills[shop].idle) > 0 {
+			tills := &l.tills[shop]
+			till, order := <-tills.idle, row.Order
+			l.sending.Add(1)
+			selling.Go(func() {
+				defer l.sending.Add(-1)
+				waited := Forever
+				if l.sell(ctx, till, tills.nodes, &order) == nil {
+					waited = InMillis(l.now() - order.First)
+				}
+				l.tally.update(func(r *Results) { r.Tills.Add(waited) })
+				tills.idle <- till
+			})
+		}
+	}
+}
+
+func (l *Load) requestOf(order *Order) chain.Request {
+	request, _, _ := new(l.terms(order)).Request()
+	request.ChainID = l.network.ID
+	return request
+}
+
+// sell returns once the till, which lists these nodes, has heard of the payment or of its decline.
+func (l *Load) sell(ctx context.Context, till *client.Client, nodes []*node, order *Order) error {
+	request := l.requestOf(order)
+	// The schedule has fixed the purchase's id, so its request takes the place of this one.
+	if _, err := till.NewRequest(ctx, client.Sale{Payee: request.Payee, Amount: request.Amount}); err != nil {
+		return err
+	}
+	ctx = clienttrace.With(ctx, &clienttrace.Hooks{AskRequest: func(node int) func(*api.Payment, error) {
+		asked := time.Now()
+		return func(answer *api.Payment, err error) {
+			// The history's answers are about purchases. A final decline ends one of those, but not its request.
+			if err == nil && answer.Receipt != nil && (answer.Receipt.Outcome == chain.Paid || answer.State != api.StateFinal) {
+				l.recordAnswer(nodes[node].exchange(asked, time.Now()), api.PaymentParams{ID: answer.ID}, answer)
+			}
+		}
+	}})
+	for _, err := range till.TrackRequest(ctx, request, chain.Provisional) {
+		return err
+	}
+	return nil
+}
