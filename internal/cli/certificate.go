@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/keyfile"
 	"kestrel/internal/textfile"
 )
@@ -41,7 +42,7 @@ func (f *tlsFlags) serving(ctx context.Context, log *slog.Logger) (func(net.List
 	expiry := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kestrel_tls_certificate_expiry_timestamp_seconds", Help: "When the certificate that new connections get expires.",
 	}, func() float64 { return float64(c.expiry().Unix()) })
-	return func(plain net.Listener) net.Listener { return tls.NewListener(plain, config) }, []prometheus.Collector{expiry}, nil
+	return func(plain net.Listener) net.Listener { return rpc.TLSListener(plain, config) }, []prometheus.Collector{expiry}, nil
 }
 
 // renewalCheck is how often the files are read. Nothing signals a container when its mounted secret changes.

@@ -22,6 +22,15 @@ func unreadBytes(conn net.Conn) (unread int) {
 	return unread
 }
 
+// hasHungUp reports whether the kernel knows that the client has closed a connection.
+func hasHungUp(conn net.Conn) (gone bool) {
+	withDescriptor(conn, func(descriptor int) {
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0) // An error gives -1.
+		gone = ready > 0
+	})
+	return gone
+}
+
 // withDescriptor does nothing if the connection is closed, or has no socket beneath it.
 func withDescriptor(conn net.Conn, use func(descriptor int)) {
 	switch conn := conn.(type) {

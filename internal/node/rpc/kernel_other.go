@@ -10,3 +10,5 @@ import (
 func limitUnacknowledged(net.Conn, time.Duration) {}
 
 func unreadBytes(net.Conn) int { return 0 }
+
+func hasHungUp(net.Conn) bool { return false }
