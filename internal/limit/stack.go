@@ -2,8 +2,8 @@ package limit
 
 import (
 	"container/list"
-	"context"
 	"sync"
+	"time"
 )
 
 // A Stack is a semaphore that serves the latest comer first. In a long queue everybody
@@ -17,8 +17,10 @@ type Stack struct {
 // NewStack returns a Stack with so many permits.
 func NewStack(permits int) *Stack { return &Stack{free: permits} }
 
-// Acquire waits for a permit, and reports false if the context ends first.
-func (s *Stack) Acquire(ctx context.Context) bool {
+const recheck = time.Second / 2
+
+// Acquire waits for a permit. It asks now and then whether that is still wanted, and if not may give up and report false.
+func (s *Stack) Acquire(wanted func() bool) bool {
 	s.mu.Lock()
 	if s.free > 0 {
 		s.free--
@@ -28,10 +30,12 @@ func (s *Stack) Acquire(ctx context.Context) bool {
 	granted := make(chan struct{}, 1)
 	place := s.waiting.PushBack(granted)
 	s.mu.Unlock()
-	select {
-	case <-granted:
-		return true
-	case <-ctx.Done():
+	for waits := true; waits; waits = wanted() {
+		select {
+		case <-granted:
+			return true
+		case <-time.After(recheck):
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

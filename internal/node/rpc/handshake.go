@@ -47,10 +47,10 @@ type pacedConn struct {
 }
 
 func (c *pacedConn) awaitTurn(hello *tls.ClientHelloInfo) error {
-	if !c.turns.Acquire(hello.Context()) {
-		return errHandshakeAbandoned
-	}
-	if c.hasTurn.Store(true); hasHungUp(c.Conn) { // Clients race several nodes, and leave the losers.
+	// Clients race several nodes and leave the losers, and those who wait too long connect again.
+	wanted := func() bool { return hello.Context().Err() == nil && !hasHungUp(c.Conn) }
+	granted := c.turns.Acquire(wanted)
+	if c.hasTurn.Store(granted); !granted || !wanted() {
 		return errHandshakeAbandoned
 	}
 	runtime.Gosched() // A goroutine that was just woken would run before all others that are ready.
