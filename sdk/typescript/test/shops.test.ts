@@ -164,8 +164,13 @@ class Customers {
 
   /** Pays whatever the till shows, until it says that the order is paid. */
   async #payUntilTold(order: string, key: sdk.Key): Promise<void> {
-    for (let request; (request = await this.shop.ringUp(order)); await sleep(50))
-      await this.#pay(this.paid, key, request);
+    for (let request; (request = await this.shop.ringUp(order)); await sleep(50)) {
+      // A slow till still shows a request that a friend has paid.
+      await this.#pay(this.paid, key, request).catch((error) => {
+        const byFriend = [...this.paid.values()].some((r) => r.reference === order && r.payer !== key.address);
+        if (!byFriend || error.reason !== "already_paid") throw error;
+      });
+    }
   }
 
   async #pay(record: Map<sdk.Hex, sdk.Receipt>, key: sdk.Key, request: sdk.PaymentRequest): Promise<void> {
