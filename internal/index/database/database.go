@@ -119,6 +119,10 @@ func Open(config Config) (*DB, error) {
 			return nil, errors.Join(err, db.Close())
 		}
 	}
+	if db.copiers != nil {
+		db.copiers.SetMaxOpenConns(mostCopiers)
+		db.copiers.SetMaxIdleConns(mostCopiers)
+	}
 	return db, nil
 }
 
