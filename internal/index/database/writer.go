@@ -6,6 +6,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/api"
@@ -196,6 +197,7 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 		return err
 	}
 	refunds := w.originals.findRefunds(event.Receipts)
+	w.entries = slices.Grow(w.entries, len(event.Receipts))
 	var kept int64
 	for i := range event.Receipts {
 		r := &event.Receipts[i]
