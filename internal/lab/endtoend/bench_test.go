@@ -21,6 +21,8 @@ type report struct {
 	SentTwice   int                         `json:"sent_twice"`
 	Provisional struct{ P50, Max *float64 } `json:"provisional_ms"`
 	Verdict     struct{ Max *float64 }      `json:"verdict_ms"`
+	Tills       struct{ Max *float64 }      `json:"tills_ms"`
+	TillStorm   struct{ Max *float64 }      `json:"till_storm_ms"`
 	Seconds     []struct{ Offered, Finalized int }
 	Sites       []struct {
 		Site        int
@@ -57,6 +59,14 @@ func soundReport(t *testing.T, output string) report {
 		t.Errorf("the run is not sound: %s", output)
 	}
 	return r
+}
+
+func TestTillsSellOverTLSAndAStormOfThemIsServed(t *testing.T) {
+	takeTurn(t)
+	output := run(t, strings.Fields("bench --validators 1 --readers 2 --rate 100 --duration 2s --seed 1 --json --tills 200 --till-storm 50")...)
+	if r := soundReport(t, output); r.Tills.Max == nil || r.TillStorm.Max == nil {
+		t.Errorf("got %s", output)
+	}
 }
 
 func TestAPlainRun(t *testing.T) {

@@ -1,0 +1,34 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"testing"
+
+	"kestrel/internal/limit"
+)
+
+func TestAHandshakeStopsWaitingOnceItsClientHasGone(t *testing.T) {
+	plain, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer plain.Close()
+	far, err := new(net.Dialer).DialContext(t.Context(), "tcp", plain.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	atOnce := make(chan struct{})
+	close(atOnce)
+	_ = tls.Client(deafConn{far, atOnce}, &tls.Config{ServerName: "node"}).HandshakeContext(t.Context()) // It only says hello.
+	_ = far.Close()
+	served, err := pacedTLS(plain, new(tls.Config), limit.NewStack(0)).Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer served.Close()
+	if err := served.(*tls.Conn).HandshakeContext(t.Context()); !errors.Is(err, errHandshakeAbandoned) {
+		t.Errorf("the handshake ended with %v", err)
+	}
+}
