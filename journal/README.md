@@ -83,6 +83,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [read-node-cost](read-node-cost.md) | A read node's cost was its wake-ups. |
 | [ten-thousand-shops](ten-thousand-shops.md) | Ten thousand subscriptions on one node. |
 | [api-cost](api-cost.md) | What a send costs, and which libraries parse it. |
+| [tills](tills.md) | Handshakes take turns, and busy accounts get their receipts in binary. 400 read nodes miss 300 ms. |
 | [compact-sends](compact-sends.md) | A binary encoding cuts a send to a third, and its answer to a few bytes. |
 | [backed-up-connections](backed-up-connections.md) | A client bounds the sends that queue on one connection, and takes the rest to another validator. |
 | [forwarding](forwarding.md) | A forwarded payment is decided once, and its answer survives a change of key or of upstream. |

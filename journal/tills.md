@@ -1,4 +1,77 @@
 # Ten million tills
 
+A country needs 25,000 tills at each of 400 read nodes, at 100,000 payments a second, with 30% to one shop. A node took 16,000 connections,
+10,000 subscribers had cost 4.4 cores, and nobody had measured a storm of connections or a busy shop.
+
+**Ten million is multiplied, not run.** So is 25,000: our machines allow a process 20,000 open files, so the runs stop at 17,000.
+
+## What a till should cost
+
+A till that uses the README's calls has no subscription. It sells every 100 s, and is otherwise only pinged. So a node has 250 sales and at most 2,000 pings a second,
+a tenth of a core at 30 µs a message. The chain takes half a core. What remains is memory for the collector to scan, and the handshakes.
+`kestrel bench --tills` has such tills, and nodes now take 40,000 connections.
+
+STEADY
+
+## All at once
+
+In a profile a connection cost the node about 0.7 ms. Half is the hybrid key exchange and the ECDSA signature, and a fifth is allocation and collection.
+So 25,000 need at least 2.5 s of the 3.5 free cores, and about 5 s as things are.
+
+These runs alternated on a quiet 32-core machine. One read node on four cores had 2,000 tills at 100,000 payments a second, and 15,000 more connected at once.
+
+| | all served after, s | the worst second's p99 in the storm, ms | violations |
+|---|---|---|---|
+| every handshake runs at once | 9.3 / 4.0 / 4.7 | 21,800 / 11,800 / 17,100 | 653,351 / 482,577 / 590,565 |
+| all processors but one take turns, the latest first | 3.3 / **13.9** / 3.5 | 292 / 419 / 324 | 0 |
+
+Without turns, the stream's goroutines queued behind thousands of handshakes. The tills then waited up to 1.9 to 5.5 s. The load's own shops did not recover before the run's end.
+We think that the generator was saturated by overdue purchases, but did not trace it.
+
+The latest comes first, because in a queue of 5 s everybody is about to give up when their turn comes, and a customer's phone would wait for the whole crowd.
+The run of 13.9 s was near the limit on connections. Our reading is that abandoned ones kept their places at the bottom of the stack. A waiting handshake now ends once its client has hung up.
+
+STORM
+
+**The others still notice:** a usual second's p99 is about 150 ms. While the heap grows, collections of 100 to 270 ms follow each other, and whoever allocates must help.
+Starting them earlier is the next thing to try. We rejected a cheaper key exchange under load, because anybody could then force the weaker one.
+
+## One busy account
+
+The retail mix had a p99 of 1.4 s at 70,000 a second on separate hosts, but a median of 0.2 s and prompt verdicts. So a few shops had a backlog.
+The fee account's gets 56,000 receipts a second on one connection, which one goroutine reads and decodes.
+
+| a receipt with a fee (`BenchmarkFeeAccount`, one core) | bytes | encoding, µs | decoding, µs |
+|---|---|---|---|
+| JSON | 451 | 0.50 | 4.4 |
+| [compact events](../docs/api.md#compact-events) | 140 | 0.12 | 0.43 |
+
+Decoding JSON on all cores would have left 200 Mbit/s on the link. Of the 140 bytes, 100 are ids, salts and addresses, which do not compress.
+Transfers and acts stay in the event's JSON, so the client's bound on decoding still covers them.
+
+RETAIL
+
+Both libraries then followed one shop with 30,000 payments a second, on a chain of 33,000 and six busy cores, while its node was killed and later frozen for 2 s. They counted the same 684,280 receipts, and the same sum.
+Beyond the quickest event, Go lagged 18 ms at the median and 155 at most, and the SDK 29 and 222. The SDK took a fifth of a core, so it stays with JSON.
+In an earlier run all shops stalled for 0.9 s before any fault.
+
+## 400 read nodes
+
 **The question for separate hosts.** 400 read nodes need about 190 cores at 100,000 payments a second, so no one machine can say whether a tree of them
 stays within 300 ms through a proposer's death.
+
+**It does not.** One run had 10 validators, 50 eight-core hosts with eight read nodes each, and 10 hosts of load, in five regions. Two of the four hosts that we sampled lost 13% and 36% of their time to neighbours.
+[The report](../docs/results/hosts/400-read-nodes.json) has each second.
+
+| | p99 of 'paid', ms |
+|---|---|
+| seconds without a fault | 258 to 469 |
+| the second in which the proposer was killed | 1,126 and 998 |
+| the next second | 661 and 322 |
+
+A read node took 4.3 µs a payment, and at most 978 MiB. None of 3.6 million purchases was lost or revoked. The check failed with 220 sends refused as `behind`.
+Those that it quotes are from the two validators that were starting again, which took 3.7 and 5.7 s.
+
+The tree never rested. In 36 s its nodes raced their upstream 2,597 times, moved nearer 1,331 times, and opened subflows 319 times. Only two lost an upstream at the first kill.
+Our guess is that one late node makes its whole subtree race, and that 30 ms of patience is too little when a partial block takes 40 ms to execute.
+Needless races also use up the allowance of moves, which delays a needed one by up to 250 ms. So the second question for hosts is whether more patience below the top of the tree helps.
