@@ -11,7 +11,7 @@ A till that uses the README's calls has no subscription. It sells every 100 s, a
 a tenth of a core at 30 µs a message. The chain takes half a core. What remains is memory for the collector to scan, and the handshakes.
 `kestrel bench --tills` has such tills, and nodes now take 40,000 connections.
 
-STEADY
+What they add to the p99 has not been measured.
 
 ## All at once
 
@@ -49,7 +49,7 @@ The fee account's gets 56,000 receipts a second on one connection, which one gor
 Decoding JSON on all cores would have left 200 Mbit/s on the link. Of the 140 bytes, 100 are ids, salts and addresses, which do not compress.
 Transfers and acts stay in the event's JSON, so the client's bound on decoding still covers them.
 
-RETAIL
+The retail mix has not been run on separate hosts since.
 
 Both libraries then followed one shop with 30,000 payments a second, on a chain of 33,000 and six busy cores, while its node was killed and later frozen for 2 s. They counted the same 684,280 receipts, and the same sum.
 Beyond the quickest event, Go lagged 18 ms at the median and 155 at most, and the SDK 29 and 222. The SDK took a fifth of a core, so it stays with JSON.
