@@ -105,6 +105,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [splits-and-holds](splits-and-holds.md) | An amount is always what its payee receives, and a hold remembers its captures. What fees and ten million holds cost. |
 | [refunds](refunds.md) | Rival refunds share an id, so a retry or a race never gives back too much. |
 | [shop-mistakes](shop-mistakes.md) | One call says whether a request is paid, refunds and requests have different salts, and the largest payments' webhooks go first. |
+| [index-intake](index-intake.md) | The index writes on several connections, drops months behind a horizon, and gives a group one endpoint. |
 | [index-segments](index-segments.md) | The index's SQL keys start with a segment number, so writes stay in one place. Both designs were run for 30 minutes. |
 | [account-keys](account-keys.md) | A payment without authority is void, the header commits to signers, and only what gives authority names a version. |
 | [index-exactly-once](index-exactly-once.md) | One transaction holds the index's rows, its webhooks and its cursor, and every failure is handled as a crash. |

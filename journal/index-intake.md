@@ -1,0 +1,51 @@
+# The index writes on several connections, and one commit shows the rows
+
+**The problem.** [The index](../docs/index.md) should store 100,000 payments a second in PostgreSQL, at most 2 s behind. It wrote on one connection, and so on one of the server's cores.
+
+**The roofline.** One `COPY` of a million rows into PostgreSQL 15 took 1.9 µs a row for the table, 1.2 for its primary key, and 3.2 to 3.9 for each of five other indexes.
+That is 21 µs, or 2.1 cores at the aim. A fee's row in `parties` adds about 15. Leaving `position` out of an index changed its cost by under 1 µs, in either direction.
+So no trimming fits one connection. The machine was busy with other work.
+
+**The design.** Up to eight more connections, the copiers, each commit a share of a batch's rows. The Writer then commits the head, the cursor and the webhook messages. Every query already stopped at the head.
+
+- A copier joins only if it sees the Writer's open transaction on its own server. Its commit therefore comes earlier in the same log, and no crash, standby or subscriber can keep the head without the rows.
+- Each transaction first waits for earlier copiers, and deletes what lies beyond the head. Doing that only at a start would miss a second index's leftovers, and those in a restored dump.
+- A copier that cannot connect, or would queue behind a restore, leaves its share to the Writer.
+
+| `BenchmarkApply`, with the server on the same four busy cores; one run each | plain | with a fee |
+|---|---|---|
+| one connection | 25.5 µs a payment | 40.0 |
+| eight copiers | 10.8 | 18.4 |
+
+**Not built.** Two-phase commit is off in a stock server, and its commits still show one by one. One packed row for each block could not be read with SQL.
+
+**Behind a real chain.** These are single runs of `scripts/index-bench` on one quiet 32-core machine, which ran everything: 100,000 offered a second for 64 s, over 3 million accounts.
+
+| four validators | stored a second | most behind |
+|---|---|---|
+| plain, the first 16 s | 101,000 | 1.6 s |
+| plain, the whole run, with two kills and 11,000 webhooks a second | 65,000 | **9.9 s** |
+| retail, 8 copiers, the first 32 s | 55,000 | **4.4 s** |
+| retail, 16 copiers, the first 32 s | 63,000 | **5.2 s** |
+
+In all three runs the chain itself failed to answer the load, and in the retail ones nothing more was stored after 32 s. So they do not show the index's limit.
+With 16 copiers, as also in the plain run, they often waited for each other at the log and at index pages, so the number stayed at eight.
+The plain run's 4,190,719 rows agreed with the read node's history.
+
+**Two scans that the retail mix showed.** PostgreSQL 15 keeps an index's order under `key = ANY (…)` only if the key is its first column, and the indexes of `parties` began with the side.
+So every history read every fee: 170 ms for a reference among 135,000 payments. A hold's status read all holds likewise. `TestALookUpReadsNobodyElsesRows` counts the rows.
+
+## Dropping months
+
+Partitions would drop a month at once. But SQLite has none, and a logical subscriber would need each new one made by hand. So a horizon hides the month at once, and a sweep deletes its rows:
+117,000 a second with the retail mix and 236,000 with fees alone in PostgreSQL, before its vacuum, and 36,000 in SQLite. The price is PostgreSQL's limit of 32 TB for a table, which is about two weeks at 100,000 a second.
+
+A payment that outlives the horizon keeps all its refunds. The first version kept their rows but left them out of the list, from which the clients work out what may still be refunded.
+
+## One endpoint for a group
+
+At 32 requests in flight, a receiver 50 ms away gets 640 messages a second, and 5,000 need 250. A group's window therefore grows to 1,024, and a courier records results while it sends.
+Messages are ordered by payment and member, so a sale's does not wait for its fee's.
+
+In the plain run above, 50,000 accounts caused 11,244 messages a second for 21 s. None was missing after two kills, but the last came **36 s** late.
+With the chain, the server and the receiver all on four cores, about 4,100 a second were delivered. Each fetch reads the messages in flight again, which is the next thing to save.
