@@ -112,6 +112,8 @@ Bugs have [a journal of their own](bugs/README.md).
 | [sqlite-checkpoints](sqlite-checkpoints.md) | A second connection copies SQLite's log into the database, so that no commit holds up the webhooks. |
 | [ordinary-set-ups](ordinary-set-ups.md) | Switchovers, proxies, mounted secrets, slow webhook endpoints and balances at a recent block. |
 | [shops-at-one-index](shops-at-one-index.md) | Tokens keep each shop to its own accounts, a new route is closed by default, and the index says why it does not follow. |
+| [books](books.md) | Balances are worked back from a node's, and a background task adds up flows between sets of groups. |
+| [smallest-unit](smallest-unit.md) | An odd amount moves only if it leaves its payer with a whole balance. |
 | [saying-no-more-than-is-known](saying-no-more-than-is-known.md) | Commands and pages deny only what they have looked for, and webhooks end with their token. |
 | [zero-address](zero-address.md) | The door refuses a payment to the zero address, and the ledger voids it. |
 | [explorer](explorer.md) | The index serves the explorer, and moving lists hold still under the pointer. |

@@ -1,0 +1,37 @@
+# Books for 50,000 merchants
+
+**The problem.** Totals and statements took one account each, and had no balances. The aims, with 10 million payments: a group's totals for a day in 2 s, and all its statements in 5 minutes.
+
+## Balances
+
+| option | |
+|---|---|
+| A running balance in each row | It needs the genesis's accounts, and a look-up for each payment. An index that begins late has no start. |
+| Saved balances for each day | A write for each active account, which restores, successors and dropped months must all keep right. |
+| **A node's present balance, less the rows since** | Chosen. It stores nothing, and needs nothing from before the period. |
+
+The price: a statement with balances needs a current node, and an old period reads all the account's later rows or saved totals. A row that is missing from the database would shift earlier balances unnoticed, unless one went below zero.
+At 50 balances a second a group would take 1,000 s, so nodes got `kestrel_balances`. It takes 15 s, nearly all of it that same limit.
+
+## Totals
+
+Adding up the members reads nearly every row, since few shops are busy enough for saved totals: in the profile of a run of statements that was about 50 s of a core. Counting in the writer would slow the intake, and miss a group that is made later.
+So a background task reads final rows back, into sums for each quarter of an hour and each pair of *labels*. A label is the set of an account's groups, so overlapping groups count nothing twice, and one table serves totals, fees and flows.
+A change of members recounts only those accounts. Totals then take 22 to 31 ms. Neither a recount at this size nor the task's cost to the intake was timed.
+
+## All statements
+
+Everything shared two cores of a busy machine. Each is one run.
+
+| database | entries are read | camt.053 | CSV |
+|---|---|---|---|
+| SQLite | as pages of history: four queries, 20 columns | 255 s | 278 s |
+| PostgreSQL, at a load average near 90 | with two queries, 12 columns | 331 s | |
+
+In SQLite's two runs the index used 670 s of processor time, of which 200 s fetched pages and 110 s parsed SQL. The command spent 140 s on fetching and formatting. That led to the leaner query, whose gain alone was not measured.
+A run of PostgreSQL on all cores, at load averages of up to 570, was cut off after 4 minutes, set-up included.
+
+## camt.053
+
+An account's id has at most 34 characters, and an amount five decimals. At first a sixth decimal was an error, but then a stranger's millionth would have stopped a whole group's month end.
+No package that we looked at in Debian or npm has ISO's schema for camt.053. Debian has that for camt.052, which has the same entries and balances.
