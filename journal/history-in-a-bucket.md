@@ -40,6 +40,23 @@ That writes 705 MB in the rows of 100,000 payments a second. The store and Seawe
 
 A look-up by id makes two such reads in a row, for the index and the receipt. Its proof adds the rest of the partial block and a certificate. No store in a cloud has been tried.
 
+### Whole nodes
+
+    RATE=5000 DURATION=80 ACCOUNTS=200000 KEEP=10MB CHECK=yes scripts/bucket-load
+
+Three validators, the archive, SeaweedFS and the load shared two cores and one disk of a crowded machine. The archive served every shop, and saved every 10 s.
+Each way was run twice, in turn, and no history had a violation.
+
+| 'paid' p99, in ms | first 20 s | next 20 s, with the store frozen | last 40 s | whole run |
+|---|---|---|---|---|
+| with the bucket | 143 and 130 | 190 and 143 | 175 and 171 | **173 and 154** |
+| `BUCKET=no` | 131 and 129 | 132 and 125 | 130 and 125 | 131 and 126 |
+
+So here the bucket did cost time. The store's and the saves' share of those cores and that disk is the likely cause, but that has not been shown.
+The archive's volumes grew from 10 to 32 MB during the freeze, and were back within 20 s.
+
+**Whole nodes have not been measured at 100,000 a second.** In the one run that ended, the machine's load average rose from 48 to 104, the generator fell 49 s behind, and only 3,657 payments a second became final.
+
 ## What failed
 
 - Catalogs were first ranked by the final block less the missing ones. That counts all below a gap as missing, so after a gap that nobody can fill, a new disk came back from an old catalog.
