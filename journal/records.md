@@ -36,7 +36,16 @@ Each segment sorts its own rows by deadline, at two bytes a record. A queue for 
 | one record after another | 9.3 ms |
 | [tried side by side](ledger-side-by-side.md), with look-ups in runs and a search from the front of each queue | 2.7 ms |
 
-A million holds are thus closed at once, and their money is back within 98 s. A higher rate would show in the waits.
+A million holds are thus closed at once. At 1,024 in each partial block their money was back only after 98 s, so the rate now follows the time that a partial block has to spare.
+`BenchmarkHolds`, once, on five busy cores:
+
+| payments a second | swept in each partial block | its execution, without and with the sweep | a million take |
+|---|---|---|---|
+| 25,000 | 4,894 | about 0.8 and 8.0 ms | 20 s |
+| 100,000 | 2,048 | 3.3 and 7.4 ms | 49 s |
+
+Two ways to do better were weighed and not built. *A standing could note its latest deadline,* which frees an account with only expired holds at once, but changes what a balance's proof means in every client.
+*The sweep could run between partial blocks,* since no receipt depends on it, but then a layer would change after readers have seen it.
 
 **Wrong at first:** every record was swept by execution. Then each till's sale came to leave a record for a minute, and at the target that is 25,000 sweeps
 on the way to 'paid'. Those have no owner, and their expiry changes nothing else. So the merge drops them, a segment at a time.

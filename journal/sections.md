@@ -56,7 +56,7 @@ Whole networks ran on a quiet 32-core machine, in this order: five validators in
 
 That is 45 to 48 bytes for each further account. The killed validator voted again 5.6 s after its restart, and the one without a disk after 34 s, of which 28 were the download.
 
-The second run missed both targets for waits, in its first nine seconds. [Later runs](../docs/growth.md#accounts) include 100 million accounts.
+The second run missed both targets for waits, in its first nine seconds. [Later runs](growth-before-0.2.md#accounts) include 100 million accounts.
 
 ## Why 100 million timed out
 

@@ -36,6 +36,6 @@ With Pebble's default levels, every few flushes rewrote the whole database: 170 
 
 Real processes ran for only 12 minutes: three validators at 5,000 payments a second with 500,000 accounts, on a machine whose load average was about 50. A validator went from
 14 files to 31 as its history grew to 790 MB, where the first gigabyte of each kind is in volumes of the least size. Its memory went from 177 to 198 MiB.
-Another was ready again 1.7, 1.2 and 1.2 s after restarts at 1.5, 6.5 and 11.5 minutes. A later run of [two hours](../docs/growth.md#two-hours) at full load bore this out.
+Another was ready again 1.7, 1.2 and 1.2 s after restarts at 1.5, 6.5 and 11.5 minutes. A later run of [two hours](growth-before-0.2.md#two-hours) at full load bore this out.
 
 `TestRowsSurviveAPowerLossAtAnyStepOfAMove` cuts the power before every operation on a volume.
