@@ -60,6 +60,9 @@ Each shard has its own ladder of sizes, so at 12,000 openings a second one grows
 
 **The second missed the restart:** 18.5 s, with 50 s of payments to replay. That led to the quicker merge, and to checkpoints that come sooner and rest less.
 
+**So did the third:** 18.0 s, although it had only 26 s to replay. Both needed 14 s to open the folder, and 4 to catch up. So the guess that the replay was most of it was wrong,
+and loading takes about 10 s there, on processors that the other nodes share. In the last 25 s before its wiped validator was current, 118,850 sends were also refused as `rate_limited`. That was not traced.
+
 On a new virtual machine the first touch of a page took about 20 µs, and the first run needed 235 s to start. Later runs touched all memory beforehand, and needed 100 s.
 
 ## What is left
