@@ -116,9 +116,13 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 	linked, unlink := context.WithCancel(ctx)
 	f.group.Go(func() { d.sweep(linked) })
 	d.post(ctx, connected{})
-	d.receiver = stripe.NewReceiver(u.link, maxDownward, func(data []byte) error { return d.take(linked, data) })
+	var witness jumboWitness
+	d.receiver = stripe.NewReceiver(u.link, maxDownward, func(data []byte) error {
+		witness.hear(f.server.now(), len(data))
+		return d.take(linked, data)
+	})
 	err = d.receiver.Run(linked)
-	if unlink(); u.askedToFollow.Load() {
+	if unlink(); u.askedToFollow.Load() && witness.accuses(f.server.now()) {
 		f.jumbo.doubt(f.server.now())
 	}
 	u.pending.Abandon()
