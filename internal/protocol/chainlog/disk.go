@@ -27,7 +27,7 @@ type HardState struct {
 type disk struct {
 	// written is what the store has been given, and durable what it has synced.
 	written, durable HardState
-	// ballots are those that the log has earned since the last commit, and messages are Raft's, other than appends.
+	// ballots are those that the log has earned since the last commit, and messages are those of Raft's that must wait.
 	ballots  []chain.Ballot
 	messages []raftlog.Outgoing
 	// dirty says that the store has writes to commit, and sighted that a new sighting is among them.
@@ -93,10 +93,10 @@ func (l *Log) Synced(ticket Ticket) (waited []time.Duration, payments uint64) {
 
 func (l *Log) hardState() HardState { return HardState{l.Raft.Term(), l.Raft.Last(), l.Trust} }
 
-// Commit ends a step. Appends leave at once, since a leader's log promises
-// nothing until it votes. All else waits until the step's writes are durable.
+// Commit ends a step. Requests leave at once, as in sendRequests.
+// All else waits until the step's writes are durable.
 func (l *Log) Commit() {
-	l.sendAppends()
+	l.sendRequests()
 	d, state := &l.disk, l.hardState()
 	changed := state != d.written || len(d.ballots) > 0 || d.sighted
 	if changed {
@@ -139,14 +139,21 @@ func sendHeld(sender wire.Sender, messages []raftlog.Outgoing) {
 	}
 }
 
-// sendAppends sends the log's appends, and keeps its other messages for the commit.
-func (l *Log) sendAppends() {
+// sendRequests sends the messages that promise nothing, and keeps the others for the commit.
+//
+// A leader's log promises nothing until it votes. A candidate syncs while it waits for its votes, but its own vote
+// counts only once it is durable. So if it wins sooner, it sends no append until then.
+func (l *Log) sendRequests() {
 	messages := l.Raft.Drain()
 	var previous *raftlog.Message
 	var encoded []byte
 	for i := range messages {
 		m := &messages[i].Message
-		if m.Kind != raftlog.KindAppend {
+		if m.Kind == raftlog.KindVoteRequest {
+			l.Send(messages[i].To, wire.Urgent, EncodeRaft(m))
+			continue
+		}
+		if m.Kind != raftlog.KindAppend || m.Term > l.disk.durable.Term {
 			l.disk.messages = append(l.disk.messages, messages[i])
 			continue
 		}

@@ -167,8 +167,8 @@ func (l *Log) Propose(header chain.Header, subs []*chain.SubBlock, successor fun
 	b.whole.Sign(l.Network.ID, l.Key)
 	b.executed.Header = b.whole.Header
 	l.Raft.Propose(EncodeEntry(&b.whole.Partial))
-	l.sendAppends() // before the work of storing it
-	l.extend(b)     // but not shown: see HearVote
+	l.sendRequests() // before the work of storing it
+	l.extend(b)      // but not shown: see HearVote
 	l.EarnBallot(header.Term)
 	l.Counts.Proposed++
 }

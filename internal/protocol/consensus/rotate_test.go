@@ -65,6 +65,28 @@ func TestNothingIsPromisedBeforeTheSync(t *testing.T) {
 	c.expect(replies > 0 && votes > 0 && proposer.locked().Seq > seq, "the sync released nothing")
 }
 
+func TestASuccessorGathersVotesWhileItSyncsButDoesNotLeadBefore(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	proposer := c.proposerAfter(4)
+	next := c.nodes[proposer.head().Next]
+	appends := 0
+	c.lose = func(p packet) bool {
+		if p.from == next.Self && p.isRaft(raftlog.KindAppend) {
+			appends++
+		}
+		return false
+	}
+	next.diskHangs = true
+	c.run(2*chain.PartialInterval + 10*tick)
+	c.expect(next.log.Raft.Leading(), "the successor has waited for its sync before it asked for votes")
+	c.expect(appends == 0 && next.head().Closes, "it has acted on a vote of its own that it could forget")
+
+	next.diskHangs = false
+	c.run(3 * tick)
+	c.expect(proposer.head().Proposer() == next.Self, "its first partial block has not followed the sync at once")
+}
+
 func TestNoCandidateIsSupportedBeforeTheSync(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
