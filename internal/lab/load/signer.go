@@ -40,10 +40,11 @@ type signedRow struct {
 	payment [chain.MaxP256PaymentSize + 64]byte // with room for the details of the retail mix
 }
 
-// A batch is consecutive rows. When signed is closed, it holds those that are this host's to send.
+// A batch is consecutive rows. When signed is closed, rows holds those that are this host's to send.
 type batch struct {
-	rows   []signedRow
-	signed chan struct{}
+	unsigned []Row
+	rows     []signedRow
+	signed   chan struct{}
 }
 
 // A keyring keeps the keys of the first accounts, which include the mix's shops.
@@ -123,7 +124,7 @@ func (l *Load) pace(ctx context.Context) {
 	}
 	b := newBatch()
 	for row := range l.config.Schedule.Rows {
-		if b.rows = append(b.rows, signedRow{Row: row}); len(b.rows) == batchSize {
+		if b.unsigned = append(b.unsigned, row); len(b.unsigned) == batchSize {
 			unsigned <- b
 			ordered <- b
 			if b = newBatch(); !l.awaitSigning(ctx, row.At) {
@@ -147,20 +148,22 @@ func (l *Load) awaitSigning(ctx context.Context, at time.Duration) bool {
 }
 
 func newBatch() *batch {
-	return &batch{rows: make([]signedRow, 0, batchSize), signed: make(chan struct{})}
+	return &batch{unsigned: make([]Row, 0, batchSize), signed: make(chan struct{})}
 }
 
 func (l *Load) signBatch(b *batch) {
 	defer close(b.signed)
-	for i := range b.rows {
-		row := &b.rows[i]
+	var rows [batchSize]signedRow
+	for i := range b.unsigned {
+		row := &rows[i]
+		row.Row = b.unsigned[i]
 		var ours bool
 		if row.shop, ours = l.shopOf(&row.Order); ours {
 			payment := l.sign(&row.Order, row.Validator)
 			row.id, row.nonce, row.size = payment.ID, payment.Nonce, len(payment.Append(row.payment[:0]))
 		}
 	}
-	b.rows = slices.DeleteFunc(b.rows, func(row signedRow) bool { return row.size == 0 })
+	b.unsigned, b.rows = nil, append(b.rows, slices.DeleteFunc(rows[:], func(row signedRow) bool { return row.size == 0 })...)
 }
 
 func (l *Load) sendBatch(ctx context.Context, b *batch) {
