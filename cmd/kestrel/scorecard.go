@@ -15,6 +15,7 @@ import (
 
 	"kestrel/internal/lab/scorecard"
 	"kestrel/internal/lab/sim"
+	"kestrel/internal/node/heap"
 	"kestrel/internal/version"
 )
 
@@ -113,7 +114,8 @@ func (c *scorecardCommand) simulate(ctx context.Context) (*scorecard.Card, error
 	if err != nil {
 		return nil, err
 	}
-	memory := cmp.Or(int64(c.Memory*(1<<30)), scorecard.AvailableMemory()/5*4)
+	available, _ := heap.Available()
+	memory := cmp.Or(int64(c.Memory*(1<<30)), int64(available)/5*4)
 	debug.SetGCPercent(400) // runs make much garbage and keep little
 	debug.SetMemoryLimit(memory)
 	began := time.Now()

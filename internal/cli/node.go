@@ -40,6 +40,7 @@ type nodeFlags struct {
 	MetricsListen string     `placeholder:"HOST:PORT" help:"Serve /metrics on this private address, without TLS or tokens, and not beside the API."`
 	DebugListen   string     `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
 	Limits        rpc.Limits `embed:"" prefix:"limit-" group:"Limits on clients (0 is the default)"`
+	memoryFlags
 	retiredFlags
 	// Each plugin is a NodePlugin.
 	kong.Plugins

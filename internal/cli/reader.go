@@ -25,7 +25,9 @@ type readerCommand struct {
 func (*readerCommand) Help() string { return settingsHelp }
 
 func (c *readerCommand) Run(ctx context.Context) error {
-	go limitGarbage(ctx, 30) // Most of the heap holds no pointers, so collecting often is cheap, and saves much memory.
+	if err := c.manageHeap(ctx, 30); err != nil { // Most of the heap holds no pointers, so collecting often is cheap, and saves much memory.
+		return err
+	}
 	trust, err := c.trust()
 	if err != nil {
 		return wrongSettings(err)

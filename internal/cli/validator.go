@@ -49,7 +49,9 @@ func (c *validatorCommand) Validate() error {
 }
 
 func (c *validatorCommand) Run(ctx context.Context) error {
-	go limitGarbage(ctx, 100)
+	if err := c.manageHeap(ctx, 100); err != nil {
+		return err
+	}
 	key, err := keyfile.Load(c.Key)
 	if err != nil {
 		return wrongSettings(err)

@@ -102,7 +102,7 @@ func (r *run) shape() devnet.Config {
 		KeyMix:     devnet.KeyMix(s.P256Percent),
 		Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts, LaterAccounts: s.LaterAccounts, Balance: chain.Amount(s.Balance),
 		EthereumAccounts: r.ethereumAccounts, Map: s.Map, Dir: r.Dir, Program: r.Program,
-		ReaderTLS: r.Tills+r.TillStorm > 0, ReaderCores: r.ReaderCores,
+		ReaderTLS: r.Tills+r.TillStorm > 0, ReaderCores: r.ReaderCores, PeakRate: s.PeakRate(),
 	}
 }
 
@@ -148,7 +148,10 @@ func (r *run) measureAndCheck(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	report, err := r.supervised(ctx, func(ctx context.Context) (*Report, error) { return r.measure(ctx, file) })
+	report, err := r.supervised(ctx, func(ctx context.Context) (*Report, error) {
+		new(r.shape()).ReserveForLoad(ctx, 1, r.schedule.Duration)
+		return r.measure(ctx, file)
+	})
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}

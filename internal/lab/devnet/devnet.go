@@ -55,6 +55,8 @@ type Config struct {
 	// Dir is kept, and a network started in it again carries on from its disks.
 	// Without it, the network lives in a temporary folder.
 	Dir string
+	// PeakRate is the most payments a second to expect. The nodes reserve memory for a high one.
+	PeakRate float64
 	// FirstPort is where the search for free ports starts. Without it, anywhere will do.
 	FirstPort int
 	// Program is the kestrel executable; by default, this one.
@@ -256,7 +258,7 @@ func (n *Network) newNode(role api.Role, index int, address string) *Node {
 	}
 	node := &Node{
 		Name: name, Role: role, Index: index, Region: siteOf(index), URL: "http://" + address,
-		program: n.config.Program, environment: environment(role, n.config), exits: n.exits, exactTimers: n.config.Share != nil,
+		program: n.config.Program, environment: append(n.config.memorySettings(role), environment(role, n.config)...), exits: n.exits, exactTimers: n.config.Share != nil,
 		data: n.Path("data/" + name),
 		log:  n.Path("logs/" + name + ".log"),
 	}

@@ -163,8 +163,20 @@ func (p *Plan) shape(dir string) devnet.Config {
 	return devnet.Config{
 		KeyMix: devnet.KeyMix(p.Scenario.P256Percent),
 		Name:   fmt.Sprint("hosts-", p.Seed), Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts,
-		Balance: chain.Amount(s.Balance), Map: s.Map, Dir: dir,
+		Balance: chain.Amount(s.Balance), Map: s.Map, Dir: dir, PeakRate: s.PeakRate(),
 	}
+}
+
+// loadShare returns about how much of the load a host sends.
+func (p *Plan) loadShare(host Host) (share float64) {
+	for _, part := range host.Loads {
+		parts := max(part.Parts, 1)
+		if part.Site != nil && p.Scenario.Map != nil {
+			parts *= len(p.Scenario.Map.ClientSites())
+		}
+		share += 1 / float64(parts)
+	}
+	return share
 }
 
 // share is what a host's devnet runs and emulates.

@@ -92,6 +92,7 @@ func (s *Step) Run(ctx context.Context) (err error) {
 	}()
 	shape := s.Plan.shape(s.Dir)
 	shape.Share, shape.Program = s.Plan.share(s.Plan.Hosts[s.Host]), s.Program
+	go shape.ReserveForLoad(ctx, s.Plan.loadShare(s.Plan.Hosts[s.Host]), s.schedule.Duration)
 	if s.network, err = devnet.Start(ctx, shape); err != nil {
 		return err
 	}

@@ -45,6 +45,15 @@ type Scenario struct {
 	Expect Expect  `json:"expect,omitzero"`
 }
 
+// PeakRate returns the highest rate of the built-in mix, or 0 for a trace.
+func (s *Scenario) PeakRate() float64 {
+	peak := s.Rate
+	for _, surge := range s.Surges {
+		peak = max(peak, surge.Rate)
+	}
+	return peak
+}
+
 // Expect is what must happen for a run to have shown anything.
 type Expect struct {
 	// Revoked, if given, says whether some shop must have a 'paid' taken back, or none may.

@@ -1,0 +1,83 @@
+package heap
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"kestrel/internal/wait"
+)
+
+const (
+	// MiB is the unit in which reserves are set.
+	MiB = 1 << 20
+	// lookInterval is short enough that a busy validator overshoots its reserve by about 1%.
+	lookInterval = 50 * time.Millisecond
+	// pieceSize is how much of the reserve is taken at once.
+	pieceSize = 8 * MiB
+)
+
+// Reserve makes the heap so many bytes large, whatever the load, until the context ends. It takes the place of LimitGarbage.
+//
+// A heap that grows with the load takes its page faults while shoppers wait, and in a virtual machine
+// each can cost 16 µs. So Reserve takes them beforehand, in the background, and then closes the channel: journal/the-slowest-percent.md.
+func Reserve(ctx context.Context, size uint64) (taken <-chan struct{}) {
+	// Go's own pacing would give the memory back after two idle minutes, and makes busy goroutines help with the marking.
+	percent, limit := debug.SetGCPercent(-1), debug.SetMemoryLimit(-1)
+	size = min(size, uint64(limit)/4*3)
+	layOut(size)
+	filling, filled := context.WithCancel(ctx)
+	go func() {
+		defer debug.SetGCPercent(percent)
+		defer debug.SetMemoryLimit(limit)
+		keep(ctx, size, uint64(limit), filled)
+	}()
+	return filling.Done()
+}
+
+// layOut gives the heap its addresses, and asks for huge pages there. It touches none, so it is quick.
+func layOut(size uint64) {
+	pieces := make([][]byte, size/pieceSize)
+	for i := range pieces {
+		pieces[i] = make([]byte, pieceSize)
+		preferHugePages(pieces[i])
+	}
+	clear(pieces)
+	runtime.GC()
+}
+
+// keep collects whenever the heap is full. It fills the heap the first time itself.
+func keep(ctx context.Context, size, limit uint64, whenFilled func()) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	for filled, backstop := false, uint64(0); ctx.Err() == nil; {
+		metrics.Read(samples)
+		full := fullAt(size, samples[0].Value.Uint64())
+		// Only a flood that outruns a collection meets this limit, at which Go slows the allocators down.
+		if wanted := min(full+full/2, limit); wanted != backstop {
+			backstop = wanted
+			debug.SetMemoryLimit(int64(backstop))
+		}
+		switch {
+		case samples[1].Value.Uint64() >= min(full, limit/4*3):
+			filled = true
+			runtime.GC()
+			whenFilled()
+		case !filled:
+			touch(make([]byte, pieceSize))
+			continue
+		}
+		wait.For(ctx, lookInterval)
+	}
+}
+
+// fullAt returns the size at which to collect. A reserve that proves too small is outgrown.
+func fullAt(size, live uint64) uint64 { return max(size, live+max(size/3, leastGarbage)) }
+
+func touch(memory []byte) {
+	for i := 0; i < len(memory); i += os.Getpagesize() {
+		memory[i] = 1
+	}
+}

@@ -1,0 +1,55 @@
+package heap
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func read(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
+}
+
+func TestAReserveIsTakenAtOnceAndCollectedOnlyWhenItIsFull(t *testing.T) {
+	const size, cycles, allocated = 256 * MiB, "/gc/cycles/total:gc-cycles", "/gc/heap/allocs:bytes"
+	percent, limit := read("/gc/gogc:percent"), debug.SetMemoryLimit(-1)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		litter := func(bytes int) {
+			for range bytes / pieceSize {
+				runtime.KeepAlive(make([]byte, pieceSize))
+				time.Sleep(lookInterval)
+				synctest.Wait()
+			}
+		}
+		before := read(allocated)
+		<-Reserve(ctx, size)
+		synctest.Wait()
+		if filled := read(allocated) - before - size; filled < size/4*3 {
+			t.Errorf("only %d MiB were taken", filled/MiB)
+		}
+		before = read(cycles)
+		if litter(size / 2); read(cycles) != before {
+			t.Error("a heap that was half empty has been collected")
+		}
+		if litter(size / 4 * 3); read(cycles) != before+1 {
+			t.Errorf("a heap that filled once had %d collections", read(cycles)-before)
+		}
+	})
+	if read("/gc/gogc:percent") != percent || debug.SetMemoryLimit(-1) != limit {
+		t.Error("the collector's settings have not been restored")
+	}
+}
+
+func TestAHeapThatOutgrowsItsReserveKeepsRoomForGarbage(t *testing.T) {
+	if full := fullAt(3000*MiB, 5000*MiB); full != 6000*MiB {
+		t.Errorf("it is collected at %d MiB", full/MiB)
+	}
+}
