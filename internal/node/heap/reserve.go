@@ -16,6 +16,8 @@ const (
 	MiB = 1 << 20
 	// lookInterval is short enough that a busy validator overshoots its reserve by about 1%.
 	lookInterval = 50 * time.Millisecond
+	// mostSpare bounds the room for garbage that a heap gets beyond its reserve.
+	mostSpare = 2048 * MiB
 	// pieceSize is how much of the reserve is taken at once.
 	pieceSize = 8 * MiB
 )
@@ -74,7 +76,7 @@ func keep(ctx context.Context, size, limit uint64, whenFilled func()) {
 }
 
 // fullAt returns the size at which to collect. A reserve that proves too small is outgrown.
-func fullAt(size, live uint64) uint64 { return max(size, live+max(size/3, leastGarbage)) }
+func fullAt(size, live uint64) uint64 { return max(size, live+min(max(size/3, leastGarbage), mostSpare)) }
 
 func touch(memory []byte) {
 	for i := 0; i < len(memory); i += os.Getpagesize() {
