@@ -611,3 +611,24 @@ func TestALaneWhoseSubBlocksAreNotAcknowledgedAdmitsNothingWhateverItsLimit(t *t
 		}
 	}
 }
+
+func TestAShopperDoesNotWaitBehindTheStartOfAFlood(t *testing.T) {
+	var l Limiter
+	l.Observe(time.Second, health.Load{}, true)
+	flood := Request{Payer: chain.Address{1}, LaneOpen: true}
+	for range 20 * leastWindow {
+		if _, hold := l.Decide(time.Second, flood); hold {
+			l.Hold(time.Second, flood.Payer, func(*api.Error) {})
+		} else {
+			l.Settle(flood.Payer, true)
+		}
+	}
+	entered := false
+	l.Hold(time.Second, chain.Address{2}, func(refusal *api.Error) { entered = refusal == nil })
+	for _, resume := range l.Observe(time.Second+observeInterval, health.Load{Delivered: leastWindow}, true) {
+		resume()
+	}
+	if !entered {
+		t.Errorf("the shopper is still among %d held payments", len(l.held))
+	}
+}
