@@ -632,3 +632,13 @@ func TestAShopperDoesNotWaitBehindTheStartOfAFlood(t *testing.T) {
 		t.Errorf("the shopper is still among %d held payments", len(l.held))
 	}
 }
+
+func TestShoppersKeepRoomWhenALargeWindowShrinksALittle(t *testing.T) {
+	w := window{proven: 10_000}
+	for w.fits(true) {
+		w.placed++
+	}
+	if w.proven -= 500; !w.fits(false) {
+		t.Error("a bulk payer has left the shoppers no room")
+	}
+}
