@@ -135,12 +135,17 @@ func (s *shop) show(receipt *api.Receipt, now time.Duration) {
 
 func (s *shop) raise(sightings []sighting, level chain.Level, now time.Duration) {
 	for _, seen := range sightings {
-		if p := seen.purchase; p.shop == s {
+		switch p := seen.purchase; {
+		case p.shop != s:
+		case level == chain.Final:
 			s.load.change(p, func(time.Duration) {
-				if p.reach(level, now); level == chain.Final {
-					p.settle(seen.outcome, seen.seq, now, &s.load.tally)
-				}
+				p.reach(level, now)
+				p.settle(seen.outcome, seen.seq, now, &s.load.tally)
 			})
+		default: // A lock makes nothing due.
+			shard := s.load.book.lock(p.id)
+			p.reach(level, now)
+			shard.Unlock()
 		}
 	}
 }

@@ -103,9 +103,17 @@ func (l *Load) lead() time.Duration {
 	return min(work/time.Duration(runtime.GOMAXPROCS(0)), longestLead) + chain.SlotDuration
 }
 
+// senders returns how many loads divide the schedule. Each keeps only its own rows of a batch.
+func (c *Config) senders() int {
+	if c.Region == nil {
+		return c.Parts
+	}
+	return c.Parts * len(c.sites().ClientSites())
+}
+
 // pace sends every row at its time, whatever has become of the earlier ones.
 func (l *Load) pace(ctx context.Context) {
-	unsigned, ordered := make(chan *batch), make(chan *batch, signedAhead/batchSize)
+	unsigned, ordered := make(chan *batch), make(chan *batch, l.config.senders()*signedAhead/batchSize)
 	var all sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		all.Go(func() {
