@@ -14,9 +14,9 @@ const reserveFrom = 50_000
 
 // reserveFor is the runbook's rule for a node's reserve-memory, in bytes.
 func (c *Config) reserveFor(role api.Role) uint64 {
-	perPayment := 12_000.0
+	perPayment := 16_000.0
 	if role == api.RoleReader {
-		perPayment = 8_000
+		perPayment = 10_000
 	}
 	return uint64(perPayment*c.PeakRate) + 60*uint64(c.Accounts+c.LaterAccounts)
 }

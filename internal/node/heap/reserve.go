@@ -62,6 +62,9 @@ func keep(ctx context.Context, size, limit uint64, whenFilled func()) {
 			backstop = wanted
 			debug.SetMemoryLimit(int64(backstop))
 		}
+		if !filled {
+			full = max(full, size)
+		}
 		switch {
 		case samples[1].Value.Uint64() >= min(full, limit/4*3):
 			filled = true
@@ -75,8 +78,11 @@ func keep(ctx context.Context, size, limit uint64, whenFilled func()) {
 	}
 }
 
-// fullAt returns the size at which to collect. A reserve that proves too small is outgrown.
-func fullAt(size, live uint64) uint64 { return max(size, live+min(max(size/3, leastGarbage), mostSpare)) }
+// fullAt returns the size at which to collect. The last fifth is for what is allocated meanwhile, and for gaps.
+// A reserve that proves too small is outgrown.
+func fullAt(size, live uint64) uint64 {
+	return max(size/5*4, live+min(max(size/3, leastGarbage), mostSpare))
+}
 
 func touch(memory []byte) {
 	for i := 0; i < len(memory); i += os.Getpagesize() {
