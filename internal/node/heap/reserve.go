@@ -53,12 +53,11 @@ func layOut(size uint64) {
 
 // keep collects whenever the heap is full. It fills the heap the first time itself.
 func keep(ctx context.Context, size, limit uint64, whenFilled func()) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	for filled, backstop := false, uint64(0); ctx.Err() == nil; {
 		metrics.Read(samples)
 		full := fullAt(size, samples[0].Value.Uint64())
-		// Only a flood that outruns a collection meets this limit, at which Go slows the allocators down.
-		if wanted := min(full+full/2, limit); wanted != backstop {
+		if wanted := min(backstopFor(full, samples[2].Value.Uint64()), limit); wanted != backstop {
 			backstop = wanted
 			debug.SetMemoryLimit(int64(backstop))
 		}
@@ -82,6 +81,13 @@ func keep(ctx context.Context, size, limit uint64, whenFilled func()) {
 // A reserve that proves too small is outgrown.
 func fullAt(size, live uint64) uint64 {
 	return max(size/5*4, live+min(max(size/3, leastGarbage), mostSpare))
+}
+
+// backstopFor returns the limit at which Go slows the allocators down. Only a flood that outruns a collection should meet it.
+// Go counts the stacks against it too. They are rounded up, since each change of the limit stops the world.
+func backstopFor(full, stacks uint64) uint64 {
+	const step = 64 * MiB
+	return 2*full + (stacks/step+1)*step
 }
 
 func touch(memory []byte) {

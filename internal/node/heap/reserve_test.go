@@ -53,3 +53,10 @@ func TestAHeapThatOutgrowsItsReserveKeepsRoomForGarbage(t *testing.T) {
 		t.Errorf("it is collected at %d MiB", full/MiB)
 	}
 }
+
+func TestTheStacksOfManyConnectionsDoNotCrowdOutTheHeap(t *testing.T) {
+	const full, stacks = 500 * MiB, 3000 * MiB
+	if backstop := backstopFor(full, stacks); backstop < stacks+2*full {
+		t.Errorf("Go would collect all the time under a limit of %d MiB", backstop/MiB)
+	}
+}
