@@ -29,9 +29,7 @@ Without turns, the stream's goroutines queued behind thousands of handshakes. Th
 We think that the generator was saturated by overdue purchases, but did not trace it.
 
 The latest comes first, because in a queue of 5 s everybody is about to give up when their turn comes, and a customer's phone would wait for the whole crowd.
-The run of 13.9 s was near the limit on connections. Our reading is that abandoned ones kept their places at the bottom of the stack. A waiting handshake now ends once its client has hung up.
-
-STORM
+The run of 13.9 s was near the limit on connections. Our reading is that abandoned ones kept their places at the bottom of the stack. A waiting handshake now ends once its client has hung up. That has not been timed.
 
 **The others still notice:** a usual second's p99 is about 150 ms. While the heap grows, collections of 100 to 270 ms follow each other, and whoever allocates must help.
 Starting them earlier is the next thing to try. We rejected a cheaper key exchange under load, because anybody could then force the weaker one.
@@ -74,4 +72,8 @@ Those that it quotes are from the two validators that were starting again, which
 
 The tree never rested. In 36 s its nodes raced their upstream 2,597 times, moved nearer 1,331 times, and opened subflows 319 times. Only two lost an upstream at the first kill.
 Our guess is that one late node makes its whole subtree race, and that 30 ms of patience is too little when a partial block takes 40 ms to execute.
-Needless races also use up the allowance of moves, which delays a needed one by up to 250 ms. So the second question for hosts is whether more patience below the top of the tree helps.
+Needless races also use up the allowance of moves, which delays a needed one by up to 250 ms. So the second question for hosts was whether more patience below the top of the tree helps.
+
+**It did not.** `late` gave a read node that still talks 70 ms more. On other hosts of the same kind, races fell only from 72 to 53 a second, and moves rose from 37 to 82.
+Seconds without a fault had 287 to 683 ms, and the kills 1,112 and 1,544, with no violation. The control on those hosts failed to start, by a mistake in our script. We left the change out.
+The next step is to trace one partial block down the tree, with hosts that each have one read node near the top.
