@@ -29,7 +29,7 @@ Everything shared two cores of a busy machine. Each is one run.
 | PostgreSQL, at a load average near 90 | with two queries, 12 columns | 331 s | |
 
 In SQLite's two runs the index used 670 s of processor time, of which 200 s fetched pages and 110 s parsed SQL. The command spent 140 s on fetching and formatting. That led to the leaner query, whose gain alone was not measured.
-A run of PostgreSQL on all cores, at load averages of up to 570, was cut off after 4 minutes, set-up included.
+Two runs of PostgreSQL on all cores, at load averages of 60 to 570, were cut off unfinished after 4 minutes, set-up included. So it is not known whether more cores help.
 
 ## camt.053
 
