@@ -32,6 +32,9 @@ In all three runs the chain itself failed to answer the load, and in the retail 
 With 16 copiers, as also in the plain run, they often waited for each other at the log and at index pages, so the number stayed at eight.
 The plain run's 4,190,719 rows agreed with the read node's history.
 
+One validator should have left more cores. But over 100 s of the plain mix, with 13,000 webhooks a second for a third of it, the index stored **69,000** a second and ended **25 s** behind. It stored 80,000 before the webhooks began.
+That machine was short of processor time, and the load again went mostly unanswered. So **the aim is missed**, and the next run needs PostgreSQL on a host of its own.
+
 **Two scans that the retail mix showed.** PostgreSQL 15 keeps an index's order under `key = ANY (…)` only if the key is its first column, and the indexes of `parties` began with the side.
 So every history read every fee: 170 ms for a reference among 135,000 payments. A hold's status read all holds likewise. `TestALookUpReadsNobodyElsesRows` counts the rows.
 
@@ -48,4 +51,5 @@ At 32 requests in flight, a receiver 50 ms away gets 640 messages a second, and 
 Messages are ordered by payment and member, so a sale's does not wait for its fee's.
 
 In the plain run above, 50,000 accounts caused 11,244 messages a second for 21 s. None was missing after two kills, but the last came **36 s** late.
+In the run with one validator, **58,928** of about 430,000 had not arrived when it ended. The index was far behind, but nobody checked that they were still to come.
 With the chain, the server and the receiver all on four cores, about 4,100 a second were delivered. Each fetch reads the messages in flight again, which is the next thing to save.
