@@ -63,6 +63,10 @@ Each shard has its own ladder of sizes, so at 12,000 openings a second one grows
 **So did the third:** 18.0 s, although it had only 26 s to replay. Both needed 14 s to open the folder, and 4 to catch up. So the guess that the replay was most of it was wrong,
 and loading takes about 10 s there, on processors that the other nodes share. In the last 25 s before its wiped validator was current, 118,850 sends were also refused as `rate_limited`. That was not traced.
 
+**Two tries at an hour were given up,** on seven cores of a machine whose load average was 90 to 110, with one validator, one read node and 9 million accounts. At 100,000 a second the load's shops fell behind
+within a minute. At 50,000 they were three minutes behind after 16. Over those, the validator had 1,682 to 1,781 MiB and 55 to 66 files, and the read node rose from 1,376 to 1,506 MiB.
+So a starved load still does not catch up: it looks at every overdue purchase as often as it can.
+
 On a new virtual machine the first touch of a page took about 20 µs, and the first run needed 235 s to start. Later runs touched all memory beforehand, and needed 100 s.
 
 ## What is left
