@@ -92,6 +92,9 @@ type Status struct {
 	Slot   chain.Slot     `json:"slot"`
 	Locked chain.Position `json:"locked"`
 	Final  chain.Position `json:"final"`
+	// Sealed is the end of the latest sealed block, if there is any. SealsPaused says why the latest final blocks are not being sealed.
+	Sealed      chain.Position `json:"sealed,omitzero"`
+	SealsPaused string         `json:"seals_paused,omitempty"`
 	// Oldest is the seq of the oldest partial block in the node's history.
 	Oldest uint64 `json:"oldest"`
 	// Fork is set if the node has halted, to the seq at which it holds two conflicting certificates.
@@ -302,5 +305,7 @@ type EvidenceList struct {
 	Evidence []Evidence `json:"evidence"`
 	// Forks holds conflicting certificates. It also has those of a past fork, which halts nobody.
 	Forks []chain.Fork `json:"forks"`
-	AsOf  AsOf         `json:"as_of"`
+	// Equivocations name the validators that have pledged or sealed both sides of a fork.
+	Equivocations chain.Equivocations `json:"equivocations,omitempty"`
+	AsOf          AsOf                `json:"as_of"`
 }

@@ -108,6 +108,7 @@ var changeKinds = []changeKind{
 	{12, "unfreeze", (*Unfreeze)(nil)},
 	{13, "seize", (*Seize)(nil)},
 	{14, "unit", (*SetUnit)(nil)},
+	{15, "waiver", (*WaiveHandover)(nil)},
 }
 
 func (a *Act) kind() changeKind {

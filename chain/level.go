@@ -17,12 +17,15 @@ const (
 	Locked
 	// Final means that its whole block is locked.
 	Final
+	// Sealed means that more than two thirds of the validators have vouched for its block or a later one, twice.
+	// Fewer than a third cannot undo it, whatever they sign. Nodes answer at the other levels, and prove this one apart: see [SealProof].
+	Sealed
 )
 
-var levelNames = []string{Provisional: "provisional", Locked: "locked", Final: "final"}
+var levelNames = []string{Provisional: "provisional", Locked: "locked", Final: "final", Sealed: "sealed"}
 
 func (l Level) String() string {
-	if l < Provisional || l > Final {
+	if l < Provisional || l > Sealed {
 		return fmt.Sprintf("level %d", l)
 	}
 	return levelNames[l]
@@ -35,7 +38,7 @@ func (l Level) MarshalText() ([]byte, error) { return []byte(l.String()), nil }
 func (l *Level) UnmarshalText(text []byte) error {
 	i := slices.Index(levelNames, string(text))
 	if i < int(Provisional) {
-		return fmt.Errorf("%w: a level must be provisional, locked or final, not %q", ErrMalformed, text)
+		return fmt.Errorf("%w: a level must be provisional, locked, final or sealed, not %q", ErrMalformed, text)
 	}
 	*l = Level(i)
 	return nil

@@ -47,6 +47,8 @@ type Rules struct {
 	AccountKeys bool
 	// Units says that the genesis or an act can give the currency a smallest unit.
 	Units bool
+	// Seals says that more than two thirds of the validators vouch for each final block: see [Attestation].
+	Seals bool
 }
 
 var rules = [...]Rules{
@@ -65,6 +67,7 @@ var rules = [...]Rules{
 		Sales:             true,
 		AccountKeys:       true,
 		Units:             true,
+		Seals:             true,
 		OneHistory:        true,
 		RequestsPaidOnce:  true,
 		Payouts:           true,

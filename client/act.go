@@ -84,6 +84,18 @@ func NewAct(chainID chain.Hash, version uint64, deadline time.Time, change chain
 //
 // An act of an ended chain is not sent to its successor. The error says what became of it, and may also be [ErrLost].
 func (c *Client) Submit(ctx context.Context, act *chain.Act) (Receipt, error) {
+	return c.submit(ctx, act, chain.Final)
+}
+
+// SubmitSealed is [Client.Submit], but whatever it says of the act rests on a sealed block. An issuer uses it before it pays a redemption out.
+func (c *Client) SubmitSealed(ctx context.Context, act *chain.Act) (Receipt, error) {
+	if err := c.nodes.checkSeals(chain.Sealed); err != nil {
+		return Receipt{}, err
+	}
+	return c.submit(ctx, act, chain.Sealed)
+}
+
+func (c *Client) submit(ctx context.Context, act *chain.Act, level chain.Level) (Receipt, error) {
 	parent := c.parents.of(act.Chain)
 	if act.Chain != c.Network().ID && parent == nil {
 		return Receipt{}, fmt.Errorf("%w: the act is for %s", ErrWrongChain, act.Chain)
@@ -91,7 +103,9 @@ func (c *Client) Submit(ctx context.Context, act *chain.Act) (Receipt, error) {
 	s := &submission{tour: c.nodes.tour(), client: c, act: act, parent: parent}
 	for {
 		receipt, err := s.attempt(ctx)
-		if err == nil || s.decided(err) {
+		if decided := err == nil || s.decided(err); decided && level == chain.Sealed {
+			return s.seal(ctx, receipt, err)
+		} else if decided {
 			return receipt, err
 		}
 		if err := s.recover(ctx, err); err != nil {
@@ -152,6 +166,8 @@ type submission struct {
 	attempts, early int
 	// suspected says that one node has reported the version unused after the deadline.
 	suspected bool
+	// grounds is the final receipt of whichever act has used the version, once that is proven.
+	grounds *Receipt
 }
 
 type acceptedSend struct {
@@ -298,7 +314,7 @@ func (s *submission) judge(receipt Receipt) (Receipt, error) {
 	if receipt.Level != chain.Final || used == nil || used.Version != s.act.Version || used.Change.Subject() != s.act.Change.Subject() {
 		return Receipt{}, fmt.Errorf("%w: it is not the final receipt for the act's version", chain.ErrProof)
 	}
-	switch {
+	switch s.grounds = &receipt; {
 	case used.Digest() != s.act.Digest():
 		return Receipt{}, &ActSupersededError{By: receipt, Alike: receipt.Outcome == chain.Paid && alike(used, s.act)}
 	case receipt.Outcome != chain.Paid:

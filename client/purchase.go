@@ -78,6 +78,8 @@ type Receipt struct {
 	// Record stands in for Proof if a lasting request was paid in a block that the nodes have pruned.
 	// It has been checked too. The receipt then lacks its Block, Part, Index and Signer.
 	Record *api.Records `json:"record,omitempty"`
+	// Seal is set at [chain.Sealed], and has been checked. [chain.Handovers.Waived] says whether it is any weaker than usual.
+	Seal *chain.SealProof `json:"seal,omitempty"`
 }
 
 // The two ends of a purchase that was not paid. Both are final.

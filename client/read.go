@@ -81,7 +81,15 @@ func (c *Client) Balance(ctx context.Context, account chain.Address, level chain
 	if err := checkLevel(level); err != nil {
 		return api.Balance{}, err
 	}
-	return c.balance(ctx, api.BalanceParams{Account: account, Level: level})
+	balance, err := c.balance(ctx, api.BalanceParams{Account: account, Level: min(level, chain.Final)})
+	if err != nil || level < chain.Sealed {
+		return balance, err
+	}
+	if err := c.nodes.sealAnswer(ctx, balance.AsOf); err != nil {
+		return api.Balance{}, err
+	}
+	balance.Level = level
+	return balance, nil
 }
 
 // ProvenBalance returns an account's final balance, checked against the validators'
@@ -128,7 +136,7 @@ func (c *Client) readLedger(ctx context.Context, level chain.Level, ask func(l *
 }
 
 func checkLevel(level chain.Level) error {
-	if level < chain.Provisional || level > chain.Final {
+	if level < chain.Provisional || level > chain.Sealed {
 		return fmt.Errorf("there is no %v", level)
 	}
 	return nil

@@ -27,7 +27,10 @@ func (c *Client) recordsOf(ctx context.Context, owner chain.Address, level chain
 		return api.Records{}, err
 	}
 	for some := range slices.Chunk(keys, api.MaxRecordKeys) {
-		found, err := c.records(ctx, api.RecordsParams{Keys: some, Level: level, Owner: owner})
+		found, err := c.records(ctx, api.RecordsParams{Keys: some, Level: min(level, chain.Final), Owner: owner})
+		if err == nil && level == chain.Sealed {
+			err = c.nodes.sealAnswer(ctx, found.AsOf)
+		}
 		if err != nil {
 			return api.Records{}, err
 		}

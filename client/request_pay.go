@@ -112,7 +112,7 @@ func (r *requestPayment) follow(ctx context.Context, p *pursuit) (receipt Receip
 	if r.OnProgress == nil {
 		return p.reach(ctx, r.Level)
 	}
-	p.track(ctx, func(step Progress, failure error) bool {
+	p.track(ctx, r.Level, func(step Progress, failure error) bool {
 		if receipt, err = step.Receipt, failure; err == nil {
 			r.OnProgress(step)
 		}

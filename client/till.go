@@ -43,17 +43,22 @@ func (c *Client) TrackRequest(ctx context.Context, request chain.Request, level 
 }
 
 func (c *Client) awaitRequest(ctx context.Context, request chain.Request, level chain.Level, declined func(Receipt) bool) (Receipt, error) {
+	return c.nodes.raise(ctx, chain.ID{}, level)(c.findRequest(ctx, request, level, declined))
+}
+
+// findRequest returns no more than a final receipt.
+func (c *Client) findRequest(ctx context.Context, request chain.Request, level chain.Level, declined func(Receipt) bool) (Receipt, error) {
 	if parent := c.parents.of(request.ChainID); parent != nil {
 		return parent.paymentOf(ctx, request)
 	}
-	if err := cmp.Or(c.checkRequest(request), checkLevel(level)); err != nil {
+	if err := cmp.Or(c.checkRequest(request), checkLevel(level), c.nodes.checkSeals(level)); err != nil {
 		return Receipt{}, err
 	}
 	if request.IsReusable() {
 		return Receipt{}, chain.ErrReusable
 	}
 	defer c.nodes.sales.close(request.Salt)
-	t := &till{tour: c.nodes.tour(), request: request, level: level, declined: declined, told: map[chain.ID]bool{}}
+	t := &till{tour: c.nodes.tour(), request: request, level: min(level, chain.Final), sealed: level == chain.Sealed, declined: declined, told: map[chain.ID]bool{}}
 	receipt, err := t.await(ctx)
 	if hasCode(err, api.CodeNoMethod) {
 		return c.replayRequest(ctx, request, level)
@@ -87,6 +92,8 @@ type till struct {
 	tour
 	request chain.Request
 	level   chain.Level
+	// sealed says that an expiry must rest on a sealed block.
+	sealed bool
 	// declined, if not nil, takes each declined attempt, and reports whether to go on.
 	declined    func(Receipt) bool
 	told        map[chain.ID]bool
@@ -147,6 +154,9 @@ func (t *till) step(ctx context.Context) (receipt Receipt, err error) {
 		err = t.nodes.call(ctx, l, requestHold, api.MethodRequest, question, &answer)
 		if report(&answer, err); err == nil {
 			receipt, err = t.judge(l, &answer)
+		}
+		if t.sealed && errors.Is(err, ErrRequestExpired) {
+			return cmp.Or(t.nodes.proveSealedPast(ctx, l, t.request.Expiry), err)
 		}
 		return err
 	})

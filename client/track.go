@@ -24,18 +24,28 @@ type Progress struct {
 // before anything that contradicts that receipt. The till must then stop showing the purchase as
 // paid. Track goes on paying, so what follows is a new receipt at any level, or an error.
 func (c *Client) Track(ctx context.Context, key Signer, purchase Purchase) iter.Seq2[Progress, error] {
+	return c.TrackTo(ctx, key, purchase, chain.Final)
+}
+
+// TrackTo is [Client.Track], but ends after a receipt at the level or higher, as [Client.Pay] does.
+func (c *Client) TrackTo(ctx context.Context, key Signer, purchase Purchase, level chain.Level) iter.Seq2[Progress, error] {
 	return func(yield func(Progress, error) bool) {
 		if parent := c.parents.of(purchase.ChainID); parent != nil {
-			receipt, err := parent.receiptOf(ctx, purchase)
+			receipt, err := c.nodes.raise(ctx, purchase.ID(), level)(parent.receiptOf(ctx, purchase))
 			yield(Progress{Receipt: receipt}, err)
 			return
 		}
-		c.paying(key, purchase).track(ctx, yield)
+		c.paying(key, purchase).track(ctx, level, yield)
 	}
 }
 
-func (p *pursuit) track(ctx context.Context, yield func(Progress, error) bool) {
-	for level := chain.Provisional; level <= chain.Final; {
+func (p *pursuit) track(ctx context.Context, last chain.Level, yield func(Progress, error) bool) {
+	if err := checkLevel(last); err != nil {
+		yield(Progress{}, &UndecidedError{ID: p.id, Cause: err})
+		return
+	}
+	p.sealed = last == chain.Sealed
+	for level := chain.Provisional; level <= last; {
 		receipt, err := p.reach(ctx, level)
 		progress := Progress{Receipt: receipt}
 		if errors.Is(err, errRevoked) {

@@ -27,7 +27,7 @@ type verifier struct {
 	// lock is the latest that has been verified.
 	lock chain.Ballot
 	// seen holds the latest seq that the client has reported at each level, and seenIn the latest epoch that it then knew of.
-	seen   [chain.Final + 1]uint64
+	seen   [chain.Sealed + 1]uint64
 	seenIn chain.Epoch
 
 	anchors anchorCache

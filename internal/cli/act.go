@@ -116,6 +116,7 @@ type actSubmitCommand struct {
 	File      string        `arg:"" help:"The signed act's file."`
 	Timeout   time.Duration `default:"1m" help:"When to stop trying (default: ${default})."`
 	JSON      bool          `help:"Print JSON, with the proof."`
+	Wait      level         `default:"final" placeholder:"LEVEL" help:"Return once the act is final or sealed (default: ${default})."`
 	Submitter string        `placeholder:"FILE" help:"For a restart: the key that was made with its draft (default: the act's file with .key added)."`
 	appointmentFlags
 	clientFlags
@@ -134,6 +135,8 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 	switch file.Act.Change.(type) {
 	case *chain.End:
 		return s.submitEnd(ctx, out, file.Act)
+	case *chain.WaiveHandover:
+		return s.submitWaiver(ctx, out, file.Act)
 	case *chain.Succeed:
 		return s.submitSuccessor(ctx, out, file.Act)
 	}
@@ -147,13 +150,13 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 	if _, ok := file.Act.Change.(*chain.Restart); ok {
 		return s.submitRestart(ctx, out, c, file.Act)
 	}
-	receipt, err := c.Submit(ctx, file.Act)
+	receipt, err := s.submit(ctx, c, file.Act)
 	refusal, refused := errors.AsType[*api.Error](err)
 	superseded, hasRival := errors.AsType[*client.ActSupersededError](err)
 	switch digest, what := file.Act.Digest(), file.Effect(); {
 	case err == nil:
 		return show(out, s.JSON, map[string]any{"digest": digest, "description": what, "repeat": false, "receipt": receipt},
-			fmt.Sprintf("the act took effect in block %d, which is final:\n%s\n", receipt.Block, what))
+			fmt.Sprintf("the act took effect in block %d, which is %v:\n%s\n%s", receipt.Block, receipt.Level, what, describeWaivers(&receipt)))
 	case errors.Is(err, chain.ErrActRepeated):
 		return show(out, s.JSON, map[string]any{"digest": digest, "description": what, "repeat": true},
 			fmt.Sprintf("the act had already taken effect, so nothing was done again:\n%s\n", what))
@@ -165,7 +168,7 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 		return exitError{fmt.Errorf("%w\nThe act may have taken effect: submit the same file to a validator or an archive that has that history", err), exitUndecided}
 	case refused && ctx.Err() == nil:
 		return exitError{fmt.Errorf("%w\nThe act stays valid until its deadline. To replace it safely, draft another with --from-version %d", err, file.Act.Version), exitDeclined}
-	case ctx.Err() != nil:
+	case ctx.Err() != nil, errors.Is(err, client.ErrOutsealed), errors.Is(err, client.ErrNotSealed):
 		return exitError{fmt.Errorf("the act may yet take effect; submit the same file again: %w", err), exitUndecided}
 	}
 	return err

@@ -37,19 +37,24 @@ func newNonce() (nonce chain.Hash) {
 	return nonce
 }
 
-// submitEnd gives each node the end, with the succession of operators that the node itself knows.
 func (s *actSubmitCommand) submitEnd(ctx context.Context, out io.Writer, act *chain.Act) error {
+	return s.tellEachSigned(ctx, out, act, "has stopped for good", func(ctx context.Context, url string, end *chain.EndProof) error {
+		return s.call(ctx, url, api.MethodEnd, api.EndParams{End: end.Append(nil)}, nil)
+	})
+}
+
+// tellEachSigned gives each node an act that enters no block, with the succession of operators that the node itself knows.
+func (s *actSubmitCommand) tellEachSigned(ctx context.Context, out io.Writer, act *chain.Act, took string, tell func(context.Context, string, *chain.EndProof) error) error {
 	appointments, err := s.load()
 	if err != nil {
 		return err
 	}
-	return s.tellEach(ctx, out, "has stopped for good", func(ctx context.Context, url string) error {
+	return s.tellEach(ctx, out, took, func(ctx context.Context, url string) error {
 		var known api.Epochs
 		if err := s.call(ctx, url, api.MethodEpochs, api.EpochsParams{After: chain.MaxEpoch, Protocol: chain.LatestProtocol}, &known); err != nil {
 			return err
 		}
-		end := chain.EndProof{Act: act, Succession: chain.Appoint(known.Succession, appointments)}
-		return s.call(ctx, url, api.MethodEnd, api.EndParams{End: end.Append(nil)}, nil)
+		return tell(ctx, url, &chain.EndProof{Act: act, Succession: chain.Appoint(known.Succession, appointments)})
 	})
 }
 

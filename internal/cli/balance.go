@@ -13,7 +13,7 @@ import (
 
 type balanceCommand struct {
 	accountOrGroup
-	Level level  `default:"final" placeholder:"LEVEL" help:"Count payments that are paid (provisional), locked or final (default: ${default})."`
+	Level level  `default:"final" placeholder:"LEVEL" help:"Count payments that are paid (provisional), locked, final or sealed (default: ${default})."`
 	Prove bool   `help:"Check the final balance against the validators' keys."`
 	JSON  bool   `help:"Print JSON, with the amount in millionths."`
 	At    string `placeholder:"DATE" help:"Ask an index for the balance at the end of a day: a date such as 2027-01-31, or today, or yesterday."`

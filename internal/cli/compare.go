@@ -38,6 +38,9 @@ func (c *compareCommand) Run(ctx context.Context, out io.Writer) error {
 			_, _ = fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%.10s\t%t\n", i+1, n.url, n.Lock.Seq, n.Rank.Seq, n.Rank.Hash, n.ended)
 		}
 		advice += fmt.Sprintf("The best folder of side %d is that of %s\n", i+1, side[0].url)
+		if pledged := highestPledged(side); len(sides) > 1 && slices.ContainsFunc(sides, func(other []surveyed) bool { return !c.extends(ctx, other[0], &pledged) }) {
+			advice += fmt.Sprintf("Side %d must be kept: its block %d may be sealed, and another side lacks that.\n", i+1, pledged.Block)
+		}
 	}
 	_ = table.Flush()
 	if len(sides) > 1 {
@@ -47,6 +50,10 @@ func (c *compareCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	return exitError{fmt.Errorf("these nodes may hold more:\n%w", failures), exitStale}
+}
+
+func highestPledged(side []surveyed) chain.Header {
+	return slices.MaxFunc(side, func(a, b surveyed) int { return cmp.Compare(a.report.Highest().Seq, b.report.Highest().Seq) }).report.Highest()
 }
 
 // sides groups the nodes whose locks lie on one chain. The first of each group has locked the most.
@@ -62,7 +69,7 @@ func (c *compareCommand) sides(ctx context.Context, nodes []surveyed) (sides [][
 	return sides
 }
 
-// extends reports whether a node proves that its chain has a lock, which is no later than its own.
+// extends reports whether a node proves that its chain has a lock.
 func (c *compareCommand) extends(ctx context.Context, node surveyed, lock *chain.Header) bool {
 	if lock.Seq == 0 || lock.Seq == node.Lock.Seq {
 		return lock.Seq == 0 || lock.Hash == node.Lock.Hash

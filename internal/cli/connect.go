@@ -149,7 +149,7 @@ func (a *account) UnmarshalText(text []byte) error {
 // A level may also be called by the word that the commands print for it.
 type level chain.Level
 
-var levelWords = map[chain.Level]string{chain.Provisional: "paid", chain.Locked: "locked", chain.Final: "final"}
+var levelWords = map[chain.Level]string{chain.Provisional: "paid", chain.Locked: "locked", chain.Final: "final", chain.Sealed: "sealed"}
 
 func (l *level) UnmarshalText(text []byte) error {
 	if string(text) == levelWords[chain.Provisional] {

@@ -24,6 +24,8 @@ type exportCommand struct {
 	Validators []chain.PublicKey `required:"" placeholder:"KEY" help:"The public keys of the successor's validators, in order. Its first start needs all of them."`
 	Others     []string          `required:"" xor:"others" placeholder:"URL" help:"The other nodes whose chains are to be kept. The export is refused if any of them has not ended, or holds more than this folder."`
 	Alone      bool              `required:"" xor:"others" help:"No other node is left."`
+	GivenUp    []string          `placeholder:"URL" help:"The nodes of the other sides of a fork. The export is refused if any of them shows a block that may be sealed, and that this folder lacks."`
+	FewReports bool              `help:"Export although no more than two thirds of the validators are among these nodes. Fewer liars can then hide a sealed block."`
 	appointmentFlags
 	trustFlags
 	bucketFlags
@@ -67,8 +69,12 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer) (err error) {
 		return exitError{errHasSuccessor, exitDeclined}
 	}
 	source := successor.From(folder, disk, chainlog.LastTerm(disk))
-	if err := c.checkOthers(ctx, parent.Network, source); err != nil {
-		return exitError{fmt.Errorf("%w\nNothing was exported. Export from the folder that 'kestrel compare' names. To give up what only a node holds, leave it out of --others", err), exitDeclined}
+	others, err := c.checkOthers(ctx, parent.Network, source)
+	if err != nil {
+		return exitError{fmt.Errorf("%w\nNothing was exported. Export from the folder that 'kestrel compare' names. To give up what only a node holds, move it from --others to --given-up", err), exitDeclined}
+	}
+	if err := c.checkSeals(ctx, parent.Network, source, others); err != nil {
+		return exitError{err, exitDeclined}
 	}
 	act, err := parent.SaveSuccessor(c.Dir, func(inheritance io.Writer) (*chain.Network, error) {
 		return source.Draft(successor.Terms{End: end.Act, Appointments: appointments, Validators: c.Validators, Nonce: newNonce()}, inheritance)
@@ -79,7 +85,7 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer) (err error) {
 	return showDraft(out, act, filepath.Join(c.Dir, genesis.ActFile))
 }
 
-func (c *exportCommand) checkOthers(ctx context.Context, network *chain.Network, source *successor.Source) error {
+func (c *exportCommand) checkOthers(ctx context.Context, network *chain.Network, source *successor.Source) ([]surveyed, error) {
 	others, refusals := (&clientFlags{Node: c.Others, trustFlags: c.trustFlags}).survey(ctx, network)
 	for _, other := range others {
 		err := source.Covers(other.Standing)
@@ -90,5 +96,27 @@ func (c *exportCommand) checkOthers(ctx context.Context, network *chain.Network,
 			refusals = errors.Join(refusals, fmt.Errorf("%s: %w", other.url, err))
 		}
 	}
-	return refusals
+	return others, refusals
+}
+
+// checkSeals fails unless the successor keeps all that can be sealed.
+func (c *exportCommand) checkSeals(ctx context.Context, network *chain.Network, source *successor.Source, kept []surveyed) error {
+	givenUp, refusals := (&clientFlags{Node: c.GivenUp, trustFlags: c.trustFlags}).survey(ctx, network)
+	var reports []successor.Report
+	for _, node := range append(givenUp, kept...) {
+		err := source.Keeps(node.report)
+		if !node.ended {
+			err = errors.New("it has not been shown the end, and may still seal more")
+		}
+		if reports = append(reports, node.report); err != nil {
+			refusals = errors.Join(refusals, fmt.Errorf("%s: %w", node.url, err))
+		}
+	}
+	if refusals != nil {
+		return fmt.Errorf("%w\nNothing was exported. 'kestrel compare' says which side must be kept", refusals)
+	}
+	if err := source.CheckReports(reports); err != nil && !c.FewReports && !c.Alone {
+		return fmt.Errorf("%w\nNothing was exported. Name the other validators with --others or --given-up, or give --few-reports if they are gone for good", err)
+	}
+	return nil
 }

@@ -122,7 +122,7 @@ type historyCommand struct {
 	Reference *string `placeholder:"TEXT" help:"Show only the payments, in or out, that carry this reference."`
 	Direction string  `enum:"in,out," default:"" placeholder:"in|out" help:"Show only what came in, or what went out."`
 	Declined  bool    `help:"Also show declined payments."`
-	Level     level   `default:"locked" placeholder:"LEVEL" help:"Show payments that are at least paid (provisional), locked or final (default: ${default})."`
+	Level     level   `default:"locked" placeholder:"LEVEL" help:"Show payments that are at least paid (provisional), locked, final or sealed (default: ${default})."`
 	Limit     int     `default:"50" help:"How many payments make a page, at most 1,000 (default: ${default})."`
 	Page      string  `placeholder:"TOKEN" help:"Carry on where an earlier page ended."`
 	JSON      bool    `help:"Print JSON, with amounts in millionths."`

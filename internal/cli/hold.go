@@ -16,7 +16,7 @@ import (
 type holdFlags struct {
 	Hold    chain.ID      `arg:"" name:"id" help:"The hold's id, as 'kestrel pay --hold' prints it."`
 	Key     string        `required:"" env:"KESTREL_KEY_FILE" placeholder:"FILE" help:"The key file of the hold's payee."`
-	Wait    level         `default:"final" placeholder:"LEVEL" help:"Return once it is paid (provisional), locked or final (default: ${default})."`
+	Wait    level         `default:"final" placeholder:"LEVEL" help:"Return once it is paid (provisional), locked, final or sealed (default: ${default})."`
 	Timeout time.Duration `default:"60s" help:"How long to keep trying."`
 	JSON    bool          `help:"Print the receipt as JSON."`
 	fromFlag

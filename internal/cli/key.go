@@ -107,6 +107,9 @@ func (k *keyRetireCommand) Run(ctx context.Context, out io.Writer) error {
 	if !slices.ContainsFunc(k.askAll(ctx), func(r nodeReport) bool { return r.Status != nil && r.Key != nil && *r.Key == public }) {
 		return exitError{fmt.Errorf("nothing was changed: no validator that was asked holds its seat with the key %#x yet. It must be running, and the act must be final", public[:]), exitStale}
 	}
+	if err := k.checkHandedOver(ctx, public); err != nil {
+		return exitError{fmt.Errorf("nothing was changed: %w", err), exitStale}
+	}
 	if err := keyfile.Retire(k.File); err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func (k *keyName) UnmarshalText(text []byte) error {
 // keyChangeFlags are for every command that changes an account's keys.
 type keyChangeFlags struct {
 	Key     string        `required:"" env:"KESTREL_KEY_FILE" placeholder:"FILE" help:"The key file that signs the change."`
-	Wait    level         `default:"final" placeholder:"LEVEL" help:"Return once the change is provisional, locked or final (default: ${default})."`
+	Wait    level         `default:"final" placeholder:"LEVEL" help:"Return once the change is provisional, locked, final or sealed (default: ${default})."`
 	Timeout time.Duration `default:"30s" help:"How long to keep trying."`
 	JSON    bool          `help:"Print the change's receipt, with its proof, as JSON."`
 	fromFlag

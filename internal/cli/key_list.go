@@ -14,7 +14,7 @@ import (
 
 type keyListCommand struct {
 	Account account `arg:"" help:"An address, or the file of the account's first key."`
-	Level   level   `default:"provisional" placeholder:"LEVEL" help:"Show the keys as they are provisionally, locked or final (default: ${default})."`
+	Level   level   `default:"provisional" placeholder:"LEVEL" help:"Show the keys as they are provisionally, locked, final or sealed (default: ${default})."`
 	JSON    bool    `help:"Print JSON, with amounts in millionths."`
 	clientFlags
 }

@@ -14,7 +14,7 @@ import (
 
 type paidCommand struct {
 	Request requestArgument `arg:"" help:"The request's URI, as 'kestrel request' prints it."`
-	Level   level           `default:"locked" placeholder:"LEVEL" help:"Count a payment once it is provisional, locked or final (default: ${default})."`
+	Level   level           `default:"locked" placeholder:"LEVEL" help:"Count a payment once it is provisional, locked, final or sealed (default: ${default})."`
 	JSON    bool            `help:"Print JSON, with amounts in millionths."`
 	indexFlags
 	chainFlags

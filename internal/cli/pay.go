@@ -24,7 +24,7 @@ type payCommand struct {
 	Amount    *units          `placeholder:"UNITS" help:"How much, such as 1.50. With an open request, all that you pay."`
 	Tip       *units          `placeholder:"UNITS" help:"What to add to the amount of an open request."`
 	Reference string          `placeholder:"TEXT" help:"The shop's name for the purchase, at most 64 bytes of UTF-8."`
-	Wait      level           `default:"final" placeholder:"LEVEL" help:"Return once the payment is paid (provisional), locked or final (default: ${default})."`
+	Wait      level           `default:"final" placeholder:"LEVEL" help:"Return once the payment is paid (provisional), locked, final or sealed (default: ${default})."`
 	Purchase  string          `placeholder:"FILE" help:"Save the purchase here before sending it. If the file exists, pay that purchase instead of a new one; --to and --amount may then be left out."`
 	Timeout   time.Duration   `default:"30s" help:"How long to keep trying."`
 	JSON      bool            `help:"Print the outcome, with its proof, as JSON."`
@@ -101,6 +101,7 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	receipt, err := pay(ctx, c, key, view)
 	if _, undecided := errors.AsType[*client.UndecidedError](err); err == nil {
 		report.ID, report.Receipt = receipt.ID, &receipt
+		_, _ = io.WriteString(progress, describeWaivers(&receipt))
 	} else if report.ID == (chain.ID{}) && !undecided && !client.SafeToPayAfresh(err) {
 		return err
 	}
@@ -154,14 +155,12 @@ func (p *payCommand) payOrder(ctx context.Context, c *client.Client, key client.
 		return receipt, err
 	}
 	view.attempt(purchase)
-	for step, err := range c.Track(ctx, key, purchase) {
+	for step, err := range c.TrackTo(ctx, key, purchase, chain.Level(p.Wait)) {
 		if err != nil {
 			return client.Receipt{}, err
 		}
 		view.step(step)
-		if receipt = step.Receipt; receipt.Level >= chain.Level(p.Wait) {
-			break
-		}
+		receipt = step.Receipt
 	}
 	return receipt, nil
 }

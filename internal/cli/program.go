@@ -59,6 +59,7 @@ type OperatorCommands struct {
 	Resume     resumeCommand     `cmd:"" group:"Operators" help:"Begin a new chain, or resume one after most validators' hosts have rebooted."`
 	Disk       diskCommand       `cmd:"" group:"Operators" help:"Say that a validator's disk is no longer current."`
 	Compare    compareCommand    `cmd:"" group:"Operators" help:"Show how far each node's chain goes, and which side of a fork it is on."`
+	Evidence   evidenceCommand   `cmd:"" group:"Operators" help:"Collect or check the proof that validators have signed for two chains."`
 	Export     exportCommand     `cmd:"" group:"Operators" help:"Make the genesis of an ended chain's successor from a data folder."`
 	Backup     backupCommand     `cmd:"" group:"Operators" help:"Copy a node's data folder, also while it runs."`
 	Verify     verifyCommand     `cmd:"" group:"Operators" help:"Replay the chain from its genesis, and check all of it."`

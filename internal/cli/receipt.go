@@ -16,7 +16,7 @@ import (
 
 type receiptCommand struct {
 	Subject subject       `arg:"" name:"id-or-request" help:"A purchase's id, as 'kestrel pay' prints it, or a request's URI."`
-	Wait    level         `default:"final" placeholder:"LEVEL" help:"Return once the payment is paid (provisional), locked or final (default: ${default})."`
+	Wait    level         `default:"final" placeholder:"LEVEL" help:"Return once the payment is paid (provisional), locked, final or sealed (default: ${default})."`
 	Timeout time.Duration `default:"70s" help:"How long to wait. A purchase lives for at most a minute."`
 	JSON    bool          `help:"Print the outcome, with its proof, as JSON."`
 	clientFlags
@@ -88,6 +88,7 @@ func (r *receiptCommand) Run(ctx context.Context, out io.Writer) error {
 			text += fmt.Sprintf("%s: %v%s from %v to %v for %q, %s\n",
 				levelWord(receipt.Level, &receipt.Purchase), money(leg.Amount, c.Network().Currency), legWords[leg.Type], leg.From, leg.To, receipt.Reference, describePlace(receipt))
 		}
+		text += describeWaivers(receipt)
 		if report.FromIndex {
 			text += indexWord
 		}

@@ -18,7 +18,7 @@ type refundCommand struct {
 	Amount    *units        `placeholder:"UNITS" help:"How much, such as 1.50."`
 	All       bool          `help:"In place of --amount: give back all that has not been refunded yet."`
 	Reference string        `placeholder:"TEXT" help:"Your name for this refund. A payment gets one refund under each name. --amount needs it."`
-	Wait      level         `default:"final" placeholder:"LEVEL" help:"Return once the refund is paid (provisional), locked or final (default: ${default})."`
+	Wait      level         `default:"final" placeholder:"LEVEL" help:"Return once the refund is paid (provisional), locked, final or sealed (default: ${default})."`
 	Timeout   time.Duration `default:"60s" help:"How long to keep trying."`
 	JSON      bool          `help:"Print the refund's receipt as JSON."`
 	fromFlag

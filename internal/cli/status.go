@@ -127,6 +127,9 @@ func (r *nodeReport) row() string {
 	if r.NextKey != nil {
 		state = append(state, fmt.Sprintf("has loaded the next key, %#x", r.NextKey[:]))
 	}
+	if r.SealsPaused != "" && !r.AsOf.Stale {
+		state = append(state, "not sealing: "+r.SealsPaused)
+	}
 	if r.Restart != nil {
 		state = append(state, describeRestart(r.Restart))
 	}

@@ -52,7 +52,8 @@ func (f *clientFlags) eachNode(ctx context.Context, do func(ctx context.Context,
 type surveyed struct {
 	url nodeURL
 	successor.Standing
-	ended bool
+	ended  bool
+	report successor.Report
 }
 
 // survey returns the nodes that have done so, and why the others have not.
@@ -67,7 +68,14 @@ func (f *clientFlags) survey(ctx context.Context, network *chain.Network) (answe
 			return errHasSuccessor
 		}
 		standing, err := successor.StandingOf(network, &answer)
-		nodes[i] = surveyed{nodeURL(f.Node[i]), standing, answer.End != nil}
+		if err != nil {
+			return err
+		}
+		var seals api.Seal
+		if standing.Network.Protocol.Rules().Seals { // This comes second: once a validator has the end, it seals nothing more.
+			seals, err = f.testimony(ctx, f.Node[i], 0)
+		}
+		nodes[i] = surveyed{nodeURL(f.Node[i]), standing, answer.End != nil, successor.ReportOf(standing.Network, &answer, &seals)}
 		return err
 	})
 	for i, failure := range failures {

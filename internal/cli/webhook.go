@@ -49,7 +49,7 @@ type webhookAddCommand struct {
 	URL     string  `arg:"" help:"Where to send the webhooks."`
 	Account account `xor:"whose" required:"" placeholder:"ADDRESS" help:"Whose payments: an address, or a key file."`
 	Group   string  `xor:"whose" required:"" placeholder:"NAME" help:"Or those of all the members of one of the index's groups."`
-	Level   level   `default:"final" placeholder:"LEVEL" help:"Announce payments once they are paid (provisional), locked or final (default: ${default})."`
+	Level   level   `default:"final" placeholder:"LEVEL" help:"Announce payments once they are paid (provisional), locked, final or sealed (default: ${default})."`
 	webhookFlags
 }
 

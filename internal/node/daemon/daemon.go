@@ -114,6 +114,7 @@ func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemo
 	}
 	d.Metrics = newMetrics(d)
 	d.Metrics.MustRegister(s.Collectors...)
+	d.Metrics.MustRegister(d.sealMetrics()...)
 	return d, nil
 }
 
@@ -207,6 +208,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.reportForks(ctx); return nil })
 	group.Go(func() error { d.reportEpochs(ctx); return nil })
+	group.Go(func() error { d.reportSeals(ctx, role.Node); return nil })
 	progress := newProgress(s.Log, role.Explain, d.Metrics)
 	group.Go(func() error { d.reportProgress(ctx, progress, role.Node); return nil })
 	group.Go(func() error { timed.run(ctx); return nil })

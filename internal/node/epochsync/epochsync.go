@@ -7,7 +7,7 @@
 //  1. Both send a greeting.
 //  2. Both send their warnings: evidence of a fork, a lock that may show one, and the chain's end.
 //  3. If their restarts differ, or their bases of one epoch, both send their proofs. If only their epochs do, the later one does.
-//  4. Otherwise, if one is stranded and the other holds more of the chain, that one sends it, in runs.
+//  4. Otherwise both send their votes for handovers. Then, if one is stranded and the other holds more of the chain, that one sends it, in runs.
 //  5. Otherwise, if the caller has lost its seat, the other may ask it for older blocks that it lacks.
 package epochsync
 
@@ -193,6 +193,12 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 		return tell()
 	case theirs.Base != ours.Base:
 		return inTurn(dialled, tell, listen)
+	case theirs.knowsEnds() && len(network.NeedingHandovers()) > 0:
+		if err := d.swapHandovers(conn, dialled, known); err != nil {
+			return err
+		}
+	}
+	switch {
 	case theirs.needs(&ours) && seatedIn(1): // the network may be closed, so a retired key reads nothing
 		return giveHistory(conn, held, theirs.Wants)
 	case ours.needs(&theirs) && (atSeat || seatedIn(2)): // older keys are not needed, and enough of them can sign a false past

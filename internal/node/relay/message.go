@@ -289,7 +289,7 @@ func readAnswer(d *chain.Decoder) *answer {
 }
 
 // decodeDownward returns a *status, grant, frame, *chain.Certificate, *chunk, referrals, *answer,
-// *fork.Message, *api.EndParams, *ancestorAnswer, *epochs or wantBack.
+// *fork.Message, *api.EndParams, *ancestorAnswer, *epochs, *sealNews or wantBack.
 func decodeDownward(data []byte, r frameDecoder) (message any, err error) {
 	d := chain.NewDecoder(data)
 	switch d.Uint8() {
@@ -325,6 +325,8 @@ func decodeDownward(data []byte, r frameDecoder) (message any, err error) {
 		message = readAncestorAnswer(d)
 	case kindEpochs:
 		message = readEpochs(d)
+	case kindSeal:
+		message = readSealNews(d)
 	case kindWantBack:
 		d.Rest()
 		message = wantBack{}

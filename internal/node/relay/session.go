@@ -39,9 +39,10 @@ type session struct {
 	// lastHeader is the latest that was sent, in a status or a partial block. Its mutex is held while sending one.
 	lastHeader  chain.Header
 	headerMutex sync.Mutex
-	// knownEpoch is the latest that the follower has the proof of. headerMutex guards it too, and end.
+	// knownEpoch is the latest that the follower has the proof of. headerMutex guards it too, and the next two.
 	knownEpoch chain.Epoch
 	end        endTeller
+	lastFrame  uint64
 
 	// charge counts a payment against the follower's token or address, and may refuse it.
 	charge   func(*chain.Payment) *api.Error
@@ -70,6 +71,7 @@ func (s *session) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var group sync.WaitGroup
 	group.Go(func() { cancel((&pump{session: s}).run(ctx)) })
+	group.Go(func() { s.tellSeals(ctx) })
 	cancel(s.link.Run(ctx, s.receive))
 	group.Wait()
 	return context.Cause(ctx)
@@ -188,6 +190,7 @@ func (s *session) sendFrame(header *chain.Header, message []byte) {
 	s.headerMutex.Lock()
 	defer s.headerMutex.Unlock()
 	s.lastHeader = *header
+	s.lastFrame = header.Seq
 	s.sendEpochs()
 	s.sendUrgent(message)
 }

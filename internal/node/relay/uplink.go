@@ -82,6 +82,7 @@ type downstream struct {
 	socket   net.Conn // under the link
 	receiver *stripe.Receiver
 	subflows sync.WaitGroup
+	seals    sealIntake
 
 	// The rest belongs to take.
 	lastHeader chain.Header
@@ -93,7 +94,7 @@ type downstream struct {
 
 // run dials, and then decodes messages until the link ends.
 func (u *uplink) run(ctx context.Context, f *Follower) {
-	d := &downstream{uplink: u, follower: f, name: rand.Text()}
+	d := &downstream{uplink: u, follower: f, name: rand.Text(), seals: make(sealIntake, 4)}
 	var connecting atomic.Bool // from TCP's handshake until the first answer
 	trace := &httptrace.ClientTrace{
 		ConnectDone:          func(_, _ string, err error) { connecting.Store(err == nil) },
@@ -115,6 +116,7 @@ func (u *uplink) run(ctx context.Context, f *Follower) {
 	u.link, u.end = opened.Link, newEndTeller(opened.header)
 	linked, unlink := context.WithCancel(ctx)
 	f.group.Go(func() { d.sweep(linked) })
+	f.group.Go(func() { d.seals.run(linked, f.config.Replica.Reader) })
 	d.post(ctx, connected{})
 	var witness jumboWitness
 	d.receiver = stripe.NewReceiver(u.link, maxDownward, func(data []byte) error {
@@ -214,6 +216,8 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 		return nil
 	case wantBack:
 		return nil
+	case *sealNews:
+		return reject(d.seals.take(r, message))
 	case *epochs:
 		return reject(takeEpochs(r, message))
 	case *api.EndParams:

@@ -264,7 +264,7 @@ func named[P any](handler func(*call, *P) *api.Error) func(*call) *api.Error {
 		params := new(P)
 		// Many libraries say "no parameters" with an empty list.
 		if len(text) > 0 && !bytes.Equal(text, []byte("[]")) {
-			if err := json.Unmarshal(text, params, strictNames); err != nil {
+			if err := json.Unmarshal(text, params, strictNames, belowSealed); err != nil {
 				return c.invalidParams(err)
 			}
 		}

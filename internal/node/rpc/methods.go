@@ -54,6 +54,8 @@ var methods = map[string]method{
 	api.MethodWithdraw:    {serve: named((*call).withdraw), cost: 500, early: true},
 	api.MethodRestart:     {serve: named((*call).restart), cost: 500, early: true},
 	api.MethodEnd:         {serve: named((*call).end), cost: 500, early: true},
+	api.MethodSeal:        {serve: named((*call).seal), cost: 10, early: true},
+	api.MethodHandover:    {serve: named((*call).handover), cost: 500, early: true},
 	api.MethodSubscribe:   {serve: named((*call).subscribe), cost: 20, afterEnd: true},
 	api.MethodUnsubscribe: {serve: named((*call).unsubscribe), afterEnd: true},
 	api.MethodDiscover:    {serve: named((*call).discover), cost: 50, early: true},
@@ -94,14 +96,14 @@ func (c *call) status(*struct{}) *api.Error {
 	if health.ended && network.Successor != nil {
 		successor = network.Successor.ID
 	}
-	return c.reply(api.Status{
+	return c.reply(c.server.withSeals(api.Status{
 		Ended: health.ended, Successor: successor, Limited: !c.viewer.seesAll,
 		Role: c.server.Role, Lane: offeredLane(network, health.Lane), Voting: health.Voting, Upstream: health.Upstream, Reason: health.Reason,
 		Proposer: tips.Shown.Proposer(), NextProposer: tips.Shown.Next, Slot: tips.Shown.Slot,
 		Locked: tips.Locked.Position(), Final: tips.Final.Position(), Oldest: tips.Oldest, Fork: health.Fork, WaitingFor: health.WaitingFor,
 		Epoch: network.Epoch, Restart: lastRestart(network), Key: health.Key, NextKey: health.NextKey,
 		AsOf: c.asOf(tips.Shown.Position()),
-	})
+	}))
 }
 
 // offeredLane returns the node's nearest lane, or another if that one's validator has been removed.
@@ -146,6 +148,7 @@ func (c *call) evidence(*struct{}) *api.Error {
 	return c.detach(defaultWait, func(context.Context) *api.Error {
 		return c.reply(api.EvidenceList{
 			Evidence: c.server.Node.Evidence(), Forks: c.server.Replica.Forks().Evidence(), AsOf: c.asOfHead(),
+			Equivocations: c.server.Replica.Seals().Equivocations(),
 		})
 	})
 }

@@ -17,7 +17,7 @@ type disclosure func(*call) *api.Error
 var disclosures = byMethod([]disclosureRow{
 	// These tell of the network and of headers, and of no account.
 	{toAnyone, []string{
-		api.MethodNetwork, api.MethodStatus, api.MethodGovernance, api.MethodEpochs, api.MethodDiscover, api.MethodUnsubscribe,
+		api.MethodNetwork, api.MethodStatus, api.MethodGovernance, api.MethodEpochs, api.MethodDiscover, api.MethodUnsubscribe, api.MethodSeal, api.MethodHandover,
 		"web3_clientVersion", "web3_sha3", "net_version", "net_listening", "net_peerCount", "eth_chainId", "eth_syncing", "eth_blockNumber",
 		"eth_gasPrice", "eth_maxPriorityFeePerGas", "eth_blobBaseFee", "eth_feeHistory", "eth_subscribe", "eth_unsubscribe",
 		"eth_accounts", "eth_getCode", "eth_call", "eth_getStorageAt", "eth_getLogs", "eth_getUncleCountByBlockNumber", "eth_getUncleCountByBlockHash",

@@ -45,7 +45,7 @@ func (d *disk) syncLoop(ctx context.Context) error {
 		}
 		ticket := chainlog.Ticket(d.ticket.Load())
 		if ticket != synced {
-			if err := d.node.syncs.Time(d.node.store.Sync); err != nil {
+			if err := d.node.syncs.Time(d.node.sealing.syncWithRider); err != nil {
 				return fmt.Errorf("stopping, because a sync failed: %w", err)
 			}
 		}

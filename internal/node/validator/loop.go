@@ -66,6 +66,7 @@ func (n *node) handle(first func()) {
 func (n *node) publish() {
 	view := n.update(n.core)
 	n.bodies.follow(view)
+	n.sealing.followLoop()
 	n.chores.urgent.Store(view.AwaitsRoot)
 }
 

@@ -55,13 +55,15 @@ type seatReport struct {
 	// key and next are as in api.Status.
 	key, next *chain.PublicKey
 	held      []chain.PublicKey
+	// private are the same keys, for the sealer.
+	private []chain.PrivateKey
 	// whyNone is set if the latest committee has none of them.
 	whyNone string
 }
 
 // report describes the keys in the latest epoch. Its proof must be on the disk, since operators destroy the old key on this word.
 func (k *keyring) report(network *chain.Network, whyNone string) *seatReport {
-	report := &seatReport{whyNone: whyNone}
+	report := &seatReport{whyNone: whyNone, private: slices.Clip(k.keys)}
 	for _, key := range k.keys {
 		report.held = append(report.held, key.Public())
 	}

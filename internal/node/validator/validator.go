@@ -26,6 +26,7 @@ import (
 	"kestrel/internal/protocol/chaintime"
 	"kestrel/internal/protocol/consensus"
 	"kestrel/internal/protocol/mempool"
+	"kestrel/internal/protocol/seal"
 	"kestrel/internal/protocol/wire"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
@@ -109,6 +110,7 @@ type node struct {
 	chores     *chores
 	door       *door
 	forward    *forwarder
+	sealing    *sealing
 	backfill   *backfill.Backfill
 	standstill backfill.Standstill
 	peers      peerWatch
@@ -153,6 +155,7 @@ func newNode(config Config) *node {
 	n.steady = newSteadyClock(config.Clock.Elapsed, config.Clock.Suspended, start)
 	n.coarse = newSteadyClock(suspend.Coarse(config.Clock.Elapsed), config.Clock.Suspended, start)
 	n.marker = markerKeeper{dir: config.RuntimeDir, clock: config.Clock, log: config.Log, boot: rand.Uint64(), startedAt: config.Clock.Uptime()}
+	n.sealing = newSealing(n)
 	n.keys.keys, n.keys.load = []chain.PrivateKey{config.Key}, config.NextKey
 	return n
 }
@@ -209,6 +212,7 @@ func (n *node) serve(stop context.Context) error {
 			Explain: func() []any { return []any{"round", n.currentView().Term.Round()} },
 		})
 	})
+	group.Go(func() error { return n.sealing.run(ctx) })
 	group.Go(func() error {
 		defer cancel()
 		if n.core == nil {
@@ -304,6 +308,8 @@ func (n *node) receive(from chain.Validator, data []byte) {
 		take := n.forward.receive
 		if backfill.Owns(data) {
 			take = n.backfill.Receive
+		} else if seal.Owns(data) {
+			take = n.sealing.receive
 		} else if data[0] == kindOffer {
 			return
 		}

@@ -14,6 +14,8 @@ type Standing struct {
 	Lock chain.Header
 	// Rank is the end of its log, if it is a validator, and otherwise its lock. On one side of a fork, the greatest holds the most.
 	Rank chain.Ballot
+	// Network has the epochs that it knows of.
+	Network *chain.Network
 }
 
 // StandingOf verifies a node's answer to a question about all its epochs. It may be on any side of a fork.
@@ -25,7 +27,7 @@ func StandingOf(genesis *chain.Network, answer *api.Epochs) (Standing, error) {
 	if err != nil {
 		return Standing{}, err
 	}
-	standing := Standing{Lock: genesis.Origin().Header}
+	standing := Standing{Lock: genesis.Origin().Header, Network: network}
 	standing.Rank = standing.Lock.Ballot()
 	if lock := answer.Lock; lock != nil && lock.Certificate != nil {
 		if !lock.Certificate.ByRestart() { // A later epoch may have begun on another side.

@@ -104,6 +104,7 @@ type Reader struct {
 
 	forks  Forks
 	ending Ending
+	seals  Seals
 	proofs proofQueue
 }
 

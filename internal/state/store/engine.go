@@ -63,6 +63,14 @@ const (
 	End
 )
 
+// The tables of seals.
+const (
+	// Seals has a row each for the latest seal, the latest pledges, and the signatures and the evidence that a fork has left.
+	Seals Table = 64 + iota
+	// Handovers holds, by epoch, the votes that let its validators seal.
+	Handovers
+)
+
 // The tables about the folder itself.
 const (
 	// uploads has the hash and the size of each volume that a bucket holds, by its number.

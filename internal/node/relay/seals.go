@@ -1,0 +1,96 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/state/replica"
+)
+
+// kindSeal goes downwards, and only to a follower that knows it.
+const kindSeal byte = 32
+
+// sealPatience is how long a seal waits for the follower to lock its block.
+const sealPatience = 2 * time.Second
+
+// A sealNews is the upstream's latest seal, after the handovers that it has not yet sent on the link.
+type sealNews struct {
+	handovers chain.Handovers
+	seal      chain.Attestation
+}
+
+func (n *sealNews) encode() []byte { return n.seal.Append(n.handovers.Append([]byte{kindSeal})) }
+
+func readSealNews(d *chain.Decoder) *sealNews {
+	news := new(sealNews)
+	news.handovers.Read(d)
+	news.seal.Read(d)
+	return news
+}
+
+// tellSeals sends each new seal while the follower takes our stream. The pump never waits for it.
+func (s *session) tellSeals(ctx context.Context) {
+	seals := s.server.config.Replica.Seals()
+	var told *chain.Attestation
+	var handedOver chain.Epoch
+	for ctx.Err() == nil {
+		changed, seal := seals.Changed(), seals.Latest()
+		if seal != told && s.order.Load() != nil && s.canUse(seal) {
+			news := sealNews{seals.Handovers.After(handedOver), *seal}
+			told, handedOver = seal, seal.Epoch()
+			message := news.encode()
+			s.send(message)
+			s.server.sent.WithLabelValues("seal").Add(float64(len(message)))
+		}
+		select {
+		case <-changed:
+		case <-time.After(sealPatience):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// canUse reports whether the follower can verify a seal, and will soon have its block. One that is far behind has no use for it.
+func (s *session) canUse(seal *chain.Attestation) bool {
+	s.headerMutex.Lock()
+	defer s.headerMutex.Unlock()
+	return s.end.understood && s.knownEpoch >= seal.Epoch() && s.lastFrame+liveWindow >= seal.Seq()
+}
+
+// A sealIntake verifies the seals from one link, beside its stream.
+type sealIntake chan *chain.Attestation
+
+// take keeps the handovers at once, since they come only once on a link, and after the proofs of their epochs.
+// It drops the seal if too many are waiting: a later one covers it.
+func (in sealIntake) take(r *replica.Reader, news *sealNews) error {
+	err := r.Seals().Handovers.Take(news.handovers...)
+	select {
+	case in <- &news.seal:
+	default:
+	}
+	return err
+}
+
+func (in sealIntake) run(ctx context.Context, r *replica.Reader) {
+	for {
+		select {
+		case seal := <-in:
+			awaitLock(ctx, r, seal.Seq())
+			_ = r.Seals().Take(seal) // The node says so if no good seal comes.
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func awaitLock(ctx context.Context, r *replica.Reader, seq uint64) {
+	ctx, cancel := context.WithTimeout(ctx, sealPatience)
+	defer cancel()
+	for changed := r.Changed(); r.Tip(chain.Locked).Seq < seq && ctx.Err() == nil; changed = r.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+
+	"github.com/go-json-experiment/json"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// belowSealed refuses the level sealed in any call's parameters, which would otherwise be answered as final.
+var belowSealed = json.WithUnmarshalers(json.UnmarshalFunc(func(text []byte, level *chain.Level) error {
+	err := json.Unmarshal(text, level)
+	if *level == chain.Sealed {
+		return errors.New("ask for final, and then give the answer's seq to " + api.MethodSeal)
+	}
+	return err
+}))
+
+func (c *call) seal(p *api.SealParams) *api.Error {
+	seals := c.server.Replica.Seals()
+	if c.charge(len(seals.Handovers.After(p.After)) * freshProofCost); p.Testimony {
+		c.charge(proofCost)
+	}
+	if p.Seq == 0 && p.Slot == 0 || p.CoveredBy(seals.Latest()) {
+		return c.replySeal(p)
+	}
+	return c.detach((&question{timeoutMS: p.TimeoutMS}).timeout(), func(ctx context.Context) *api.Error {
+		for changed := seals.Changed(); !p.CoveredBy(seals.Latest()) && ctx.Err() == nil && c.present.Err() == nil; changed = seals.Changed() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			case <-c.present.Done():
+			}
+		}
+		c.look()
+		return c.replySeal(p)
+	})
+}
+
+func (c *call) replySeal(p *api.SealParams) *api.Error {
+	seals := c.server.Replica.Seals()
+	proof, err := seals.Prove(p.Seq, p.After)
+	if err != nil {
+		return c.unreadable(err)
+	}
+	if proof.Ancestor != nil {
+		c.charge(historyCost)
+	}
+	answer := api.Seal{SealProof: proof, Paused: seals.Paused(), AsOf: c.asOfHead()}
+	if p.Testimony {
+		answer.Testimony, answer.Incomplete = seals.Testimony(), seals.Handovers.Incomplete()
+	}
+	return c.reply(answer)
+}
+
+// handover needs no permission of its own, because all of it is signed.
+func (c *call) handover(p *api.HandoverParams) *api.Error {
+	handover, err := chain.Decode[chain.Handover](p.Handover)
+	if err != nil {
+		return api.Errorf(api.CodeInvalidParams, "params/handover: %v", err)
+	}
+	c.server.restarting.Lock()
+	if err = c.server.Replica.Network().VerifyHandover(handover); err == nil {
+		err = c.server.Replica.Seals().Handovers.Take(handover)
+	}
+	c.server.restarting.Unlock()
+	switch {
+	case errors.Is(err, chain.ErrUnauthorized):
+		return api.Errorf(api.CodeActUnauthorized, "%v", err)
+	case err != nil:
+		return api.Errorf(api.CodeActNotAllowed, "%v", err)
+	}
+	return c.replySeal(&api.SealParams{After: chain.MaxEpoch, Testimony: true})
+}
+
+// withSeals completes a status.
+func (s *server) withSeals(status api.Status) api.Status {
+	seals := s.Replica.Seals()
+	if seal := seals.Latest(); seal != nil {
+		status.Sealed = seal.Header.Position()
+	}
+	status.SealsPaused = seals.Paused()
+	return status
+}

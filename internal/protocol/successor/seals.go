@@ -1,0 +1,107 @@
+package successor
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// A Report is what one node, which has stopped for good, knows to have been pledged.
+type Report struct {
+	// Network has the epochs that the node knows of.
+	Network *chain.Network
+	// Pledged are the blocks for which it has proven a supermajority's pledges or seals.
+	Pledged []chain.Header
+	// Keys are those of a validator that has a log.
+	Keys []chain.PublicKey
+}
+
+// ReportOf takes a node's answers about all its epochs, which have been verified, and then about its seals. It passes over whatever those do not prove.
+func ReportOf(network *chain.Network, epochs *api.Epochs, seals *api.Seal) Report {
+	report := Report{Network: network}
+	if epochs.Log != nil {
+		report.Keys = epochs.Log.Keys
+	}
+	for _, a := range seals.Testimony {
+		if a == nil || a.Stage == chain.StageHandover || network.Until(a.Epoch()).VerifySupermajority(a, a.Stage) != nil {
+			continue
+		}
+		if _, err := network.FollowHandovers(nil, seals.Handovers, a.Epoch()); err == nil {
+			report.Pledged = append(report.Pledged, a.Header)
+		}
+	}
+	return report
+}
+
+// Highest returns the latest block that the report proves to be pledged, or the zero value.
+func (r Report) Highest() (highest chain.Header) {
+	for _, h := range r.Pledged {
+		if h.Seq > highest.Seq {
+			highest = h
+		}
+	}
+	return highest
+}
+
+// ErrSealed is wrapped by the reasons why a successor could lose a sealed block.
+var ErrSealed = errors.New("the successor could lose sealed payments")
+
+// Keeps fails unless the successor has every block that the report shows to be pledged. Liars may have completed its seal in secret.
+func (s *Source) Keeps(r Report) error {
+	for _, h := range r.Pledged {
+		if h.Seq > s.Base().Seq || !s.holds(h.Seq, h.Hash) {
+			return fmt.Errorf("%w: more than two thirds of the validators have pledged block %d, %v, and this folder lacks that", ErrSealed, h.Block, h.Hash)
+		}
+	}
+	return nil
+}
+
+// CheckReports fails unless the reports, with the folder's own, are sure to show every sealed block while fewer than a third lie.
+// That takes a supermajority of each committee that may have sealed anything beyond what they show.
+func (s *Source) CheckReports(reports []Report) error {
+	own := Report{Network: s.replica.Network()}
+	if pledges := s.replica.Seals().Pledges(); pledges != nil {
+		own.Pledged = append(own.Pledged, pledges.Header)
+	}
+	reports = append(slices.Clip(reports), own)
+	var from chain.Epoch
+	for _, r := range reports {
+		from = max(from, r.Highest().Term.Epoch())
+	}
+	for _, r := range reports {
+		for _, c := range r.Network.Committees() {
+			count := reporters(c, reports)
+			if s.reports && c.BegunBy() == s.replica.Epochs.Branch().BegunBy() {
+				count++
+			}
+			if c.Epoch >= from && c.Protocol.Rules().Seals && count < c.Supermajority() {
+				return fmt.Errorf("%w: only %d of the %d validators of epoch %d have reported, and %d must. %s", ErrSealed, count, c.Members(), c.Epoch, c.Supermajority(), describeRisk(c.Tolerates(count)))
+			}
+		}
+	}
+	return nil
+}
+
+// reporters counts the seats that have reported. No node counts for two.
+func reporters(c *chain.Committee, reports []Report) int {
+	seats := map[chain.Validator]bool{}
+	for _, r := range reports {
+		for _, key := range r.Keys {
+			if seat, ok := c.SeatOf(key); ok {
+				seats[seat] = true
+				break
+			}
+		}
+	}
+	return len(seats)
+}
+
+func describeRisk(tolerated int) string {
+	if tolerated < 0 {
+		return "The others may have sealed more by themselves"
+	}
+	return fmt.Sprintf("A sealed block could be missing if more than %d of those lie or have old disks", tolerated)
+}
