@@ -64,6 +64,7 @@ type run struct {
 	injections []injection
 	// stormServed is how long the tills of the storm took.
 	stormServed *load.Percentiles
+	sealLag     *SealLag
 	// ethereumAccounts is how many accounts pay the transfers.
 	ethereumAccounts int
 }
@@ -219,7 +220,7 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 		return nil, err
 	}
 	report := r.report(results, usage)
-	report.Proven = proven
+	report.Proven, report.Sealed = proven, r.sealLag
 	return report, nil
 }
 
@@ -263,6 +264,7 @@ func (r *run) offer(ctx context.Context) (usage map[string]devnet.Usage, err err
 		})
 	}
 	active.Go(func() { usage = Meter(ctx, r.network.Nodes(), r.start, r.schedule.Duration) })
+	active.Go(func() { r.sealLag = timeSeals(ctx, r.network.Readers, r.start, r.schedule.Duration) })
 	r.load.Offer(ctx)
 	active.Wait()
 

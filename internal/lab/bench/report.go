@@ -30,6 +30,8 @@ type Report struct {
 	Check   *check.Report `json:"check"`
 	// TillStorm is how long each till of a storm took to have a request to show.
 	TillStorm *load.Percentiles `json:"till_storm_ms,omitempty"`
+	// Sealed is set if a read node has shown a seal.
+	Sealed *SealLag `json:"sealed_after_final,omitempty"`
 	// Proven is set if the run changed the validators.
 	Proven *ProvenReceipt `json:"proven,omitempty"`
 	// Unmet lists the scenario's expectations that the run did not meet.
@@ -142,6 +144,9 @@ func (r *Report) String() string {
 	fmt.Fprint(&text, r.Summary)
 	if s := r.TillStorm; s != nil {
 		fmt.Fprintf(&text, "the storm's tills were served: half in %s, 99%% in %s, all in %s\n", s.P50, s.P99, s.Max)
+	}
+	if r.Sealed != nil {
+		fmt.Fprintln(&text, r.Sealed)
 	}
 	fmt.Fprintf(&text, "a validator: %.1f µs of CPU a payment, at most %.0f MiB\n", r.CPU.Validator, r.Memory.Validator)
 	fmt.Fprintf(&text, "a read node: %.1f µs of CPU a payment, at most %.0f MiB\n", r.CPU.Reader, r.Memory.Reader)

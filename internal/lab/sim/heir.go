@@ -69,6 +69,9 @@ func (w *world) exportSuccessor(end *chain.Act) *heir {
 	best := slices.MaxFunc(side, func(a, b surveyed) int { return a.Rank.Compare(b.Rank) })
 	chosen := pick(w.dice, best, pick(w.dice, side...))
 	source := chosen.openFolder()
+	if !w.notary.allowsExport(source, chosen.node) {
+		return nil
+	}
 	h := &heir{base: w.record.find(source.Base().Hash), plan: drawHeirPlan(w.dice)}
 	for _, other := range side {
 		switch err := source.Covers(other.Standing); {

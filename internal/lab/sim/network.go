@@ -48,6 +48,8 @@ type parcel struct {
 	// data is the message as it was encoded, and epoch the one that its sender was in.
 	data  []byte
 	epoch chain.Epoch
+	// aboutSeals says that it has only its data, which is for the Sealer.
+	aboutSeals bool
 }
 
 func newNetwork(w *world) network {

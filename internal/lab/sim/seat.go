@@ -115,6 +115,9 @@ func (n *network) admits(from, to *process, p parcel) bool {
 	if !links(from, to, leaseGrace) {
 		return false
 	}
+	if p.aboutSeals {
+		return true
+	}
 	if known := to.replica.Network(); known.Epoch != p.epoch || known.Successor == nil && from.core.Network.Successor != nil {
 		_, _, err := consensus.Decode(known, from.index, p.data)
 		if err != nil && !errors.Is(err, chain.ErrEpoch) {

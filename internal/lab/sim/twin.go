@@ -25,10 +25,15 @@ func (s *split) begun() bool { return s.common != nil }
 
 // runTwice clones the hosts that two majorities have in common, with their markers, and keeps the sides apart.
 func (w *world) runTwice(first *validator, lasts time.Duration) {
+	w.runKeysTwice(first, w.majority()-w.minority(), w.majority(), lasts)
+}
+
+// runKeysTwice is runTwice for any number of keys. The near side has so many seats, those included.
+func (w *world) runKeysTwice(first *validator, keys, near int, lasts time.Duration) {
 	s, members := &w.split, w.group(first, w.committee().size())
-	doubled := members[:w.majority()-w.minority()]
+	doubled := members[:keys]
 	s.common, s.until, s.twins = w.record.tip(), w.now+lasts, map[chain.Validator]*validator{}
-	s.far = slices.Clone(members[w.majority():])
+	s.far = slices.Clone(members[near:])
 	w.say("FAULT: %v run twice for %v, and their twins reach only %v", doubled, lasts, s.far)
 	for _, v := range doubled {
 		twin := newValidator(w, v.index)

@@ -101,7 +101,7 @@ const beginningsShare = 0.24
 var (
 	lightWeathers = []Weather{
 		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyFreezes, stormyRetail, stormyKeys, stormyRequests, stormyForgers, fortyForgers,
-		stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyRestartsInChanges, stormyEnds, stormyForks,
+		stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyRestartsInChanges, stormyEnds, stormyForks, stormySeals, stormyTwins, fortyTwins,
 	}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}

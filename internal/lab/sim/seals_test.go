@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestSealsHoldInStormsAndForks(t *testing.T) {
+	t.Parallel()
+	for weather, moments := range map[Weather][]Moment{stormySeals: {Sealed, HandedOver}, stormyTwins: {SealedInFork, Convicted, KeptSeals}} {
+		summary := Sweep(t.Context(), weather, 1, 24, 1)
+		for _, failure := range summary.Failures {
+			t.Errorf("%s: %v", weather, failure.Violation)
+		}
+		for _, moment := range moments {
+			if summary.Reached[moment] == 0 {
+				t.Errorf("%s never reached the moment %q", weather, moment)
+			}
+		}
+	}
+}
+
+func runTwins(seed uint64, size, twins int) Result {
+	d := newDice(seed)
+	w := newPlannedWorld(d, withTwins(d, size, twins), false, nil)
+	return w.play(seed, w.run)
+}
+
+func TestThirteenOfFortyKeysThatRunTwiceSealOneHistory(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("it runs 53 validators")
+	}
+	if result := runTwins(1, 40, 13); result.Violation != nil || result.Reached[SealedInFork] == 0 {
+		t.Errorf("it reached %v, with the violation %v", result.Reached, result.Violation)
+	}
+}
+
+func TestFourteenOfFortySealTwo(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("it runs 54 validators")
+	}
+	if result := runTwins(1, 40, 14); result.Violation == nil || !strings.Contains(result.Violation.Error(), "are sealed") {
+		t.Errorf("the violation is %v", result.Violation)
+	}
+}
+
+const sealerFile = "internal/protocol/seal/sealer.go"
+
+var sealPlants = []plant{
+	{"a seal by a majority", "too few have", []edit{{"chain/seal.go", "c.members*2/3 + 1", "c.members/2 + 1"}}},
+	{"a signature before its sync", "before its disk allows", []edit{{sealerFile, "s.wanted = append(s.wanted, a)", "s.durable = append(s.durable, a)"}}},
+	{"an export that ignores pledges", "which is sealed", []edit{{"internal/protocol/successor/seals.go", "h.Seq > s.Base().Seq || !s.holds(h.Seq, h.Hash)", "h.Seq == 0"}}},
+}
+
+func TestPlantedBugsInSealsAreFound(t *testing.T) {
+	t.Parallel()
+	findPlants(t, stormyTwins, 100, sealPlants)
+}
