@@ -10,6 +10,7 @@
  *
  * OLD_SET and NEW_SET are the honest members of epoch 0, and of the other two. Each committee also has LIARS members,
  * who sign everything and report nothing. Up to LOST disks come back empty. With WAIVER, the operators may waive one handover.
+ * Without REPORTS there is no successor, and so no need for the second round: the larger settings check only the pledges.
  */
 #define N 7
 #define BLOCKS 7
@@ -44,8 +45,8 @@ byte pledged[BLOCKS], sealed[BLOCKS], handed[3];
 /* What the operators have heard, and which epoch they have waived. */
 byte reporters, shownBlocks, shownEpochs = 1, waived;
 byte lost;
-/* Which epochs may seal, and which blocks are sealed. Both follow from the rest. */
-byte open = 1, isSealed;
+/* Which epochs may seal, and which blocks have a supermajority of pledges, and of seals. All follow from the rest. */
+byte open = 1, isPledged, isSealed;
 hidden byte i, j, from, fits;
 
 /* SealProof.Verify, for a client that liars show all that has been signed. */
@@ -65,6 +66,10 @@ inline derive() {
 	}
 	for (i : 1 .. BLOCKS - 1) {
 		j = epochOf(i);
+		if
+		:: open & one(j) && enough(pledged[i], j) -> isPledged = isPledged | one(i)
+		:: else
+		fi;
 		if
 		:: open & one(j) && enough(sealed[i], j) -> isSealed = isSealed | one(i)
 		:: else
@@ -89,17 +94,17 @@ inline checkReports() {
 
 #define lineage(b) (one(ROOT) | one(parent(b)) | one(b))
 
-/* All sealed blocks lie on one chain, and every base that Source.Keeps allows has them all. */
+/* All pledged blocks lie on one chain, the sealed ones are among them, and every base that Source.Keeps allows has all of those. */
 inline check() {
 	derive();
 	checkReports();
 	for (i : 0 .. BLOCKS - 1) {
 		for (j : 1 .. BLOCKS - 1) {
-			assert(!(isSealed & one(i)) || !(isSealed & one(j)) || extends(i, j) || extends(j, i))
+			assert(!(isPledged & one(i)) || !(isPledged & one(j)) || extends(i, j) || extends(j, i))
 		}
 		assert(!fits || shownBlocks & ~lineage(i) || !(isSealed & ~lineage(i)))
 	}
-	skip
+	assert(!(isSealed & ~isPledged))
 }
 
 #ifdef REPORTER_GOES_ON
@@ -160,7 +165,7 @@ end:	do
 	:: handOver(1)
 	:: handOver(2)
 	:: d_step { /* Sealer.count, a sync, and signDurable. */
-		runs(v) && saved[v] != lock[v] && known[v] == epochOf(lock[v]) && open & one(known[v]) && members(known[v]) & one(v) && mayKeep(v) ->
+		REPORTS && runs(v) && saved[v] != lock[v] && known[v] == epochOf(lock[v]) && open & one(known[v]) && members(known[v]) & one(v) && mayKeep(v) ->
 		printf("validator %d saves the pledges for block %d, and seals it\n", v, lock[v]);
 #ifndef SEAL_UNSYNCED
 		saved[v] = lock[v];

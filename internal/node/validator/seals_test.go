@@ -1,0 +1,241 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/state/store"
+)
+
+// newSealingNetwork begins in the latest version.
+func newSealingNetwork(t *testing.T, size int, adjust ...func(int, *Config)) *network {
+	latest := chaintest.NewNetworkIn(chain.LatestProtocol, size, 2, 0)
+	n := newNetworkIn(t, t.TempDir(), size, append(adjust, func(_ int, config *Config) { config.Genesis = latest.Genesis })...)
+	n.Network = latest
+	return n
+}
+
+func (n *network) connect(urls ...string) *client.Client {
+	c := must(client.Connect(n.t.Context(), client.Config{DialContext: n.net.Dialer(nil), URLs: urls}))
+	n.t.Cleanup(c.Close)
+	return c
+}
+
+func (n *network) paySealed(c *client.Client, p chain.Purchase, within time.Duration) (client.Receipt, error) {
+	ctx, cancel := context.WithTimeout(n.t.Context(), within)
+	defer cancel()
+	return c.Pay(ctx, n.AccountKeys[0], client.Purchase{ChainID: n.Genesis.Network.ID, Purchase: p}, chain.Sealed)
+}
+
+// expectSealed pays through a new client, which must verify all from the genesis on.
+func (n *network) expectSealed(url string) client.Receipt {
+	n.t.Helper()
+	c := n.connect(url)
+	receipt, err := n.paySealed(c, n.purchase(), patience)
+	if err == nil {
+		err = receipt.VerifySeal(c.Network())
+	}
+	if err != nil || receipt.Level != chain.Sealed {
+		n.t.Fatalf("the payment is %v: %v", receipt.Level, err)
+	}
+	return receipt
+}
+
+func (n *network) expectPause(c *client.Client, p chain.Purchase, reason string) {
+	n.t.Helper()
+	_, err := n.paySealed(c, p, 15*time.Second)
+	if _, undecided := errors.AsType[*client.UndecidedError](err); !undecided || !errors.Is(err, client.ErrNotSealed) || !strings.Contains(err.Error(), reason) || client.SafeToPayAfresh(err) {
+		n.t.Fatalf("while sealing is paused, a payment ends with: %v", err)
+	}
+}
+
+func TestWithAThirdDownNothingIsSealedNotEvenANo(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newSealingNetwork(t, 3)
+		url, _ := n.startReader()
+		n.expectSealed(url)
+		n.stop(2)
+		c, paid, declined, expired := n.connect(url), n.purchase(), n.purchase(), n.purchase()
+		declined.Amount, expired.Expiry = chaintest.Funds+1, chain.ExpiryAt(time.Now().Add(2*time.Second))
+		for _, p := range []chain.Purchase{paid, declined, expired} {
+			n.expectPause(c, p, "3 of the 3 validators")
+		}
+		n.expectPaid(1, 2)
+		if _, err := c.Balance(t.Context(), n.Address(1), chain.Sealed); !errors.Is(err, client.ErrNotSealed) {
+			t.Errorf("a sealed balance: %v", err)
+		}
+
+		n.start(2)
+		if receipt, err := n.paySealed(c, paid, patience); err != nil || receipt.Seal.Ancestor == nil || receipt.VerifySeal(c.Network()) != nil {
+			t.Errorf("the payment of the pause: %+v, %v", receipt, err)
+		}
+		_, err := n.paySealed(c, declined, patience)
+		if decline, ok := errors.AsType[*client.DeclinedError](err); !ok || decline.Receipt.VerifySeal(c.Network()) != nil {
+			t.Errorf("the decline: %v", err)
+		}
+		if _, err := n.paySealed(c, expired, patience); !errors.Is(err, client.ErrExpired) {
+			t.Errorf("the expiry: %v", err)
+		}
+		if balance, err := c.Balance(t.Context(), n.Address(1), chain.Sealed); err != nil || balance.Level != chain.Sealed || balance.Balance != chaintest.Funds+2*chain.Unit {
+			t.Errorf("the balance: %+v, %v", balance, err)
+		}
+	})
+}
+
+func TestEveryWayToWaitReachesTheSeal(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newSealingNetwork(t, 1)
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		c, id := n.connect(n.members[0].url), n.Genesis.Network.ID
+		var levels []chain.Level
+		for step, err := range c.TrackTo(ctx, n.AccountKeys[0], client.Purchase{ChainID: id, Purchase: n.purchase()}, chain.Sealed) {
+			levels = append(levels, must(step, err).Level)
+		}
+		if !slices.Equal(levels[len(levels)-2:], []chain.Level{chain.Final, chain.Sealed}) {
+			t.Errorf("the levels were %v", levels)
+		}
+		request := must(c.NewRequest(ctx, client.Sale{Payee: n.Address(1), Amount: chain.Unit}))
+		n.Slot = chain.SlotAt(time.Now())
+		for i, receipt := range []client.Receipt{
+			must(c.PayRequest(ctx, n.AccountKeys[0], request, client.PayOptions{Level: chain.Sealed})),
+			must(c.AwaitRequest(ctx, request, chain.Sealed)),
+			must(c.Seal(ctx, must(c.AwaitRequest(ctx, request, chain.Final)))),
+			must(c.SubmitSealed(ctx, n.Act(0, &chain.SetCap{Issuer: n.Address(0), Cap: chain.Unit}))),
+		} {
+			if err := receipt.VerifySeal(c.Network()); err != nil || receipt.Level != chain.Sealed {
+				t.Errorf("receipt %d is %v: %v", i, receipt.Level, err)
+			}
+		}
+		for method, params := range map[string]any{
+			api.MethodSend:    api.SendParams{Payment: n.sign(n.purchase(), 0).Append(nil), Wait: chain.Sealed},
+			api.MethodPayment: api.PaymentParams{ID: n.ID(n.purchase()), Wait: chain.Sealed},
+			api.MethodRequest: api.RequestParams{Request: request, Wait: chain.Sealed},
+			api.MethodBalance: api.BalanceParams{Level: chain.Sealed, NotBefore: 1},
+			api.MethodRecords: api.RecordsParams{Keys: []chain.RecordKey{request.RecordKey()}, Level: chain.Sealed},
+		} {
+			if err := n.members[0].Call(ctx, method, params, nil); err == nil || !strings.Contains(err.Error(), api.MethodSeal) {
+				t.Errorf("%s answers the level sealed with: %v", method, err)
+			}
+		}
+	})
+}
+
+func TestTheSwitchToSealsHasAHandover(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		n.expectPause(n.connect(n.members[0].url), n.purchase(), "has no seals")
+		n.pay(0, 0)
+		n.expectPaid(0, 1)
+		for v := range 3 {
+			n.expectStatus(v, "votes", func(s api.Status) bool { return s.Voting })
+		}
+		n.beginEpochIn(chain.LatestProtocol, 0)
+		url, _ := n.startReader()
+		if handovers := n.expectSealed(url).Seal.Handovers; len(handovers) != 1 || handovers.Waived() != nil {
+			t.Errorf("the handovers are %+v", handovers)
+		}
+	})
+}
+
+func TestAnOldKeyHandsOver(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		next := chain.NewKey([32]byte{9})
+		n := newSealingNetwork(t, 3, func(v int, config *Config) {
+			config.NextKey = func() (chain.PrivateKey, bool) { return next, v == 1 }
+		})
+		n.expectSealed(n.members[0].url)
+		n.beginEpochIn(chain.LatestProtocol, 0, chain.Edit{Kind: chain.RekeyValidator, Validator: 1, Key: next.Public()})
+		n.expectSealed(n.members[1].url)
+	})
+}
+
+// Validator 2 hands over while it has links. The others then forget that, so it must say it again in a call.
+func TestARemovedValidatorHandsOverWithoutALink(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newSealingNetwork(t, 3)
+		n.expectSealed(n.members[0].url)
+		n.beginEpochIn(chain.LatestProtocol, 0, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
+		n.expectSealed(n.members[0].url)
+		for v := range 3 {
+			n.stop(v)
+		}
+		for v := range 2 {
+			disk := must(store.Open(n.members[v].dir, n.Genesis.Network.ID, func(*store.Store) error { return nil }))
+			n.check(errors.Join(disk.Write([]store.Change{{Key: store.Key{Table: store.Handovers, N: 1}}}), disk.Sync(), disk.Close()))
+			n.start(v)
+		}
+		n.expectPause(n.connect(n.members[0].url), n.purchase(), "handed over")
+		n.start(2)
+		n.expectSealed(n.members[0].url)
+	})
+}
+
+func TestOnlyTheOperatorsCanWaiveAHandoverAndClientsAreTold(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newSealingNetwork(t, 3)
+		n.expectSealed(n.members[0].url)
+		n.stop(2)
+		n.beginEpochIn(chain.LatestProtocol, 0, chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
+		c := n.connect(n.members[0].url)
+		n.expectPause(c, n.purchase(), "before epoch 1 have handed over")
+		act := c.Network().WaiverAct(c.Network().Committee)
+		waive := func() error {
+			handover := chain.Handover{Epoch: 1, Waiver: &chain.EndProof{Act: act}}
+			return n.members[1].Call(t.Context(), api.MethodHandover, api.HandoverParams{Handover: handover.Append(nil)}, nil)
+		}
+		if act.Approve(n.AccountKeys[0]); waive() == nil {
+			t.Fatal("a stranger has waived the handover")
+		}
+		act.Approvals = nil
+		for _, key := range n.OperatorKeys {
+			act.Approve(key)
+		}
+		n.check(waive())
+		url, _ := n.startReader()
+		if waived := n.expectSealed(url).Seal.Handovers.Waived(); !slices.Equal(waived, []chain.Epoch{1}) {
+			t.Errorf("the client is told of the waivers %v", waived)
+		}
+	})
+}
+
+// The same three keys run twice, and then one validator of the first network gets its twin's disk.
+func TestTheSidesOfAForkKeepEvidenceAgainstThoseWhoSignedForBoth(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n, twins := newSealingNetwork(t, 3), newSealingNetwork(t, 3)
+		n.expectSealed(n.members[0].url)
+		twins.expectSealed(twins.members[2].url)
+		for v := range 3 {
+			twins.stop(v)
+		}
+		n.stop(2)
+		n.members[2].dir = twins.members[2].dir
+		n.start(2)
+		for v := range 3 {
+			n.expectPage(n.members[v].url+"/metrics", http.StatusOK, "\nkestrel_equivocators 3\n")
+		}
+		for v := range 3 {
+			n.stop(v)
+		}
+		n.start(0)
+		n.eventually(func() error {
+			var list api.EvidenceList
+			if err := n.members[0].Call(t.Context(), api.MethodEvidence, nil, &list); err != nil || len(list.Equivocations) == 0 {
+				return fmt.Errorf("no evidence after a restart: %w", err)
+			}
+			_, err := list.Equivocations[0].Culprits(n.Genesis.Network, n.Genesis.Network)
+			return err
+		})
+	})
+}
