@@ -89,7 +89,7 @@ func (c *Client) Submit(ctx context.Context, act *chain.Act) (Receipt, error) {
 
 // SubmitSealed is [Client.Submit], but whatever it says of the act rests on a sealed block. An issuer uses it before it pays a redemption out.
 func (c *Client) SubmitSealed(ctx context.Context, act *chain.Act) (Receipt, error) {
-	if err := c.nodes.checkSeals(chain.Sealed); err != nil {
+	if err := c.nodes.checkSeals(ctx, chain.Sealed); err != nil {
 		return Receipt{}, err
 	}
 	return c.submit(ctx, act, chain.Sealed)

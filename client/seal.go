@@ -122,7 +122,7 @@ func (p *pool) awaitSeal(ctx context.Context, at chain.Position) (*chain.SealPro
 		} else if why == ErrNotSealed && ctx.Err() == nil { //nolint:errorlint // It asks whether there is no reason yet.
 			why = fmt.Errorf("%w: %s", ErrNotSealed, err.Error())
 		}
-		if err := cmp.Or(p.stopped(ctx), p.checkSeals(chain.Sealed)); err != nil {
+		if err := p.stopped(ctx); err != nil {
 			return nil, err
 		} else if p.isClosed() {
 			return nil, ErrClosed
@@ -139,9 +139,21 @@ func (p *pool) proveSealedPast(ctx context.Context, l *link, expiry chain.Expiry
 	return err
 }
 
-// checkSeals refuses the level sealed on a chain that has none, before anything is sent.
-func (p *pool) checkSeals(level chain.Level) error {
-	if version := p.known.network().Protocol; level == chain.Sealed && !version.Rules().Seals {
+// checkSeals refuses the level sealed on a chain that has none, before anything is sent. The client may just have missed the switch, so it asks first.
+func (p *pool) checkSeals(ctx context.Context, level chain.Level) error {
+	if level != chain.Sealed || p.known.network().Protocol.Rules().Seals {
+		return nil
+	}
+	err := p.read(ctx, func(l *link) error {
+		status, err := p.status(ctx, l.node)
+		if status.AsOf.Stale {
+			return ErrStale
+		}
+		return err
+	})
+	if version := p.known.network().Protocol; !version.Rules().Seals && err != nil {
+		return fmt.Errorf("%w: %w", ErrNotSealed, err)
+	} else if !version.Rules().Seals {
 		return fmt.Errorf("%w: the chain runs version %d of the protocol, which has no seals", ErrNotSealed, version)
 	}
 	return nil
@@ -160,7 +172,7 @@ func (p *pursuit) reach(ctx context.Context, level chain.Level) (Receipt, error)
 	if p.sealed = p.sealed || level == chain.Sealed; !p.sealed {
 		return p.reachBelowSeals(ctx, level)
 	}
-	if err := p.nodes.checkSeals(chain.Sealed); err != nil {
+	if err := p.nodes.checkSeals(ctx, chain.Sealed); err != nil {
 		return Receipt{}, &UndecidedError{ID: p.id, Cause: err}
 	}
 	if p.yielded != nil && p.yielded.Level == chain.Final {

@@ -51,7 +51,7 @@ func (c *Client) findRequest(ctx context.Context, request chain.Request, level c
 	if parent := c.parents.of(request.ChainID); parent != nil {
 		return parent.paymentOf(ctx, request)
 	}
-	if err := cmp.Or(c.checkRequest(request), checkLevel(level), c.nodes.checkSeals(level)); err != nil {
+	if err := cmp.Or(c.checkRequest(request), checkLevel(level), c.nodes.checkSeals(ctx, level)); err != nil {
 		return Receipt{}, err
 	}
 	if request.IsReusable() {

@@ -33,12 +33,13 @@ func (c *compareCommand) Run(ctx context.Context, out io.Writer) error {
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
 	_, _ = fmt.Fprintln(table, "SIDE\tNODE\tLOCKED\tHOLDS\tHASH\tENDED") // It writes to memory.
 	for i, side := range sides {
-		slices.SortStableFunc(side, func(a, b surveyed) int { return b.Rank.Compare(a.Rank) })
+		pledged := highestPledged(side)
+		slices.SortStableFunc(side, func(a, b surveyed) int { return b.Compare(a.Standing, pledged.Seq) })
 		for _, n := range side {
 			_, _ = fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%.10s\t%t\n", i+1, n.url, n.Lock.Seq, n.Rank.Seq, n.Rank.Hash, n.ended)
 		}
 		advice += fmt.Sprintf("The best folder of side %d is that of %s\n", i+1, side[0].url)
-		if pledged := highestPledged(side); len(sides) > 1 && slices.ContainsFunc(sides, func(other []surveyed) bool { return !c.extends(ctx, other[0], &pledged) }) {
+		if len(sides) > 1 && slices.ContainsFunc(sides, func(other []surveyed) bool { return !c.extends(ctx, other[0], &pledged) }) {
 			advice += fmt.Sprintf("Side %d must be kept: its block %d may be sealed, and another side lacks that.\n", i+1, pledged.Block)
 		}
 	}

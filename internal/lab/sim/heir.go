@@ -66,7 +66,11 @@ func (w *world) exportSuccessor(end *chain.Act) *heir {
 	if len(side) == 0 {
 		return nil
 	}
-	best := slices.MaxFunc(side, func(a, b surveyed) int { return a.Rank.Compare(b.Rank) })
+	var pledged uint64
+	for _, n := range side {
+		pledged = max(pledged, n.replica.Seals().Pledges().Seq())
+	}
+	best := slices.MaxFunc(side, func(a, b surveyed) int { return a.Compare(b.Standing, pledged) })
 	chosen := pick(w.dice, best, pick(w.dice, side...))
 	source := chosen.openFolder()
 	if !w.notary.allowsExport(source, chosen.node) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/big"
 	"slices"
@@ -193,11 +194,17 @@ func (n *notary) allowsExport(source *successor.Source, from *node) bool {
 		}
 		reports = append(reports, successor.ReportOf(v.replica.Network(), &api.Epochs{Log: log}, &answer))
 	}
-	if slices.ContainsFunc(reports, func(r successor.Report) bool { return source.Keeps(r) != nil }) {
-		w.reached[KeptSeals]++
-		return false
+	var refusal error
+	for _, r := range reports {
+		refusal = cmp.Or(refusal, source.Keeps(r))
 	}
-	return !w.split.begun() || source.CheckReports(reports) == nil
+	if w.reachIf(KeptSeals, refusal != nil); refusal == nil && w.split.begun() {
+		refusal = source.CheckReports(reports)
+	}
+	if refusal != nil {
+		w.say("OPERATORS: the export from %s is refused: %v", from.name, refusal)
+	}
+	return refusal == nil
 }
 
 // checkKept comes at the end of a run, since a seal may be completed after the export.

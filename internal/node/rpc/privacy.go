@@ -17,7 +17,7 @@ type disclosure func(*call) *api.Error
 var disclosures = byMethod([]disclosureRow{
 	// These tell of the network and of headers, and of no account.
 	{toAnyone, []string{
-		api.MethodNetwork, api.MethodStatus, api.MethodGovernance, api.MethodEpochs, api.MethodDiscover, api.MethodUnsubscribe, api.MethodSeal, api.MethodHandover,
+		api.MethodNetwork, api.MethodStatus, api.MethodGovernance, api.MethodEpochs, api.MethodDiscover, api.MethodUnsubscribe, api.MethodSeal,
 		"web3_clientVersion", "web3_sha3", "net_version", "net_listening", "net_peerCount", "eth_chainId", "eth_syncing", "eth_blockNumber",
 		"eth_gasPrice", "eth_maxPriorityFeePerGas", "eth_blobBaseFee", "eth_feeHistory", "eth_subscribe", "eth_unsubscribe",
 		"eth_accounts", "eth_getCode", "eth_call", "eth_getStorageAt", "eth_getLogs", "eth_getUncleCountByBlockNumber", "eth_getUncleCountByBlockHash",
@@ -25,7 +25,7 @@ var disclosures = byMethod([]disclosureRow{
 	}},
 	// These carry their own signatures.
 	{toAnyone, []string{
-		api.MethodSend, api.MethodConsent, api.MethodWithdraw, api.MethodRestart, api.MethodEnd, "eth_sendRawTransaction", "eth_sendRawTransactionSync",
+		api.MethodSend, api.MethodConsent, api.MethodWithdraw, api.MethodRestart, api.MethodEnd, api.MethodHandover, "eth_sendRawTransaction", "eth_sendRawTransactionSync",
 	}},
 	// These name one payment, by what only those concerned can know: its id, its hash or its request.
 	{toAnyone, []string{api.MethodPayment, api.MethodRequest, "eth_getTransactionByHash", "eth_getTransactionReceipt"}},

@@ -1,6 +1,7 @@
 package successor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,6 +45,11 @@ func (r Report) Highest() (highest chain.Header) {
 		}
 	}
 	return highest
+}
+
+// Compare orders the folders of one side, the best last. That must have locked the side's highest pledged block, whatever another has voted for.
+func (s Standing) Compare(other Standing, pledged uint64) int {
+	return cmp.Or(cmp.Compare(min(s.Lock.Seq, pledged), min(other.Lock.Seq, pledged)), s.Rank.Compare(other.Rank))
 }
 
 // ErrSealed is wrapped by the reasons why a successor could lose a sealed block.
