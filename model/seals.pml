@@ -9,7 +9,7 @@
  *                 └─ c2
  *
  * OLD_SET and NEW_SET are the honest members of epoch 0, and of the other two. Each committee also has LIARS members,
- * who sign everything and report nothing. Up to LOST disks come back empty. With WAIVER, the operators may waive one handover.
+ * who sign everything and report nothing. Up to LOST disks come back empty. With WAIVER, the operators waive the handover to epoch 1, and the tree has only a1, b1 and c1.
  * Without REPORTS there is no successor, and so no need for the second round: the larger settings check only the pledges.
  */
 #define N 7
@@ -42,8 +42,8 @@
 byte lock[N], known[N], saved[N], stopped;
 /* Who has signed what. A signature outlives its signer's disk. */
 byte pledged[BLOCKS], sealed[BLOCKS], handed[3];
-/* What the operators have heard, and which epoch they have waived. */
-byte reporters, shownBlocks, shownEpochs = 1, waived;
+/* What the operators have heard. */
+byte reporters, shownBlocks, shownEpochs = 1;
 byte lost;
 /* Which epochs may seal, and which blocks have a supermajority of pledges, and of seals. All follow from the rest. */
 byte open = 1, isPledged, isSealed;
@@ -59,7 +59,7 @@ inline derive() {
 		:: enough(sealed[baseOf(i)], 0) -> open = open | one(i)
 		:: else
 #else
-		:: enough(handed[i], 0) || waived == i && majority(handed[i], 0) -> open = open | one(i)
+		:: enough(handed[i], 0) || WAIVER == i && majority(handed[i], 0) -> open = open | one(i)
 		:: else
 #endif
 		fi
@@ -157,13 +157,15 @@ inline handOver(e) {
 proctype validator(byte v) {
 end:	do
 	:: pledge(A1)
-	:: pledge(A2)
 	:: pledge(B1)
 	:: pledge(C1)
+	:: handOver(1)
+#if !WAIVER
+	:: pledge(A2)
 	:: pledge(C2)
 	:: pledge(R1)
-	:: handOver(1)
 	:: handOver(2)
+#endif
 	:: d_step { /* Sealer.count, a sync, and signDurable. */
 		REPORTS && runs(v) && saved[v] != lock[v] && known[v] == epochOf(lock[v]) && open & one(known[v]) && members(known[v]) & one(v) && mayKeep(v) ->
 		printf("validator %d saves the pledges for block %d, and seals it\n", v, lock[v]);
@@ -207,11 +209,6 @@ end:	do
 init {
 	byte v;
 	atomic {
-		if
-		:: WAIVER -> waived = 1
-		:: WAIVER -> waived = 2
-		:: else
-		fi;
 		for (v : 0 .. N - 1) {
 			if
 			:: (OLD_SET | NEW_SET) & one(v) -> run validator(v)

@@ -10,7 +10,7 @@ export type Address = Hex;
 export type Amount = `${bigint}`;
 
 /** How far a receipt can be trusted. Only a provisional one can be taken back. */
-export type Level = "provisional" | "locked" | "final";
+export type Level = "provisional" | "locked" | "final" | "sealed";
 
 /** What a payment did when it executed. Only `paid` moved money. */
 export type Outcome = "paid" | "declined" | "duplicate" | "void";
@@ -113,6 +113,9 @@ export interface Status {
   slot: number;
   locked: Position;
   final: Position;
+  /** The end of the latest sealed block, and why the latest final blocks are not being sealed, if so. */
+  sealed?: Position;
+  seals_paused?: string;
   oldest: number;
   /** Set if the node has halted, to the seq at which it holds two conflicting certificates. */
   fork?: number;
@@ -224,6 +227,8 @@ export interface Receipt extends Execution {
 export interface ProvenReceipt extends Receipt {
   level: Level;
   proof: ReceiptProof;
+  /** Set at the level sealed, and checked. If one of its handovers has a waiver, it is weaker than usual. */
+  seal?: SealProof;
   /** Set only if the purchase is of an ended chain, which the present one has kept. */
   chain_id?: Hex;
 }
@@ -236,7 +241,8 @@ export interface RecordedReceipt
   extends Execution, Partial<Record<"proof" | "block" | "part" | "index" | "chain_id", undefined>> {
   seq: number;
   time: number;
-  level: "final";
+  level: "final" | "sealed";
+  seal?: SealProof;
   record: Records;
 }
 
@@ -456,4 +462,26 @@ export interface ErrorObject {
     scope?: Scope;
     as_of?: AsOf;
   };
+}
+
+/** The signatures of more than two thirds of the validators on the header that closes a block. */
+export interface Seal {
+  stage: "seal";
+  header: Header;
+  votes: Certificate["votes"];
+}
+
+/** The votes by which the validators of one epoch let those of the next seal. */
+export interface Handover {
+  epoch: number;
+  votes: Certificate["votes"];
+  /** Set if the operators have let a majority's votes do. Across this change, seals withstand only about a sixth of the validators. */
+  waiver?: EndProof;
+}
+
+export interface SealProof {
+  seal: Seal;
+  /** Leads from an earlier partial block to the sealed header. */
+  ancestor?: { seq: number; hash: Hex; path: Hex[] };
+  handovers?: Handover[];
 }

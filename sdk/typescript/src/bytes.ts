@@ -27,6 +27,8 @@ export const Tag = {
   submission: 20,
   records: 32,
   request: 48,
+  seal: 57,
+  handover: 58,
   payout: 49,
   payoutRow: 50,
   payoutList: 51,

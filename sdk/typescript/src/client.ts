@@ -77,6 +77,7 @@ import { checkHoldMs, withSale } from "./sale.js";
 import { type Signer, accountOf, addressOf } from "./signer.js";
 import { Submission, type Submitted, askGovernance } from "./submission.js";
 import { type Ahead, fixedAttempt, signAhead } from "./tap.js";
+import { READ_PATIENCE_MS, awaitSeal, belowSeals, raise } from "./seal.js";
 import { Till } from "./till.js";
 import { Timekeeper } from "./timekeeper.js";
 import { BRIEFLY_MS, Tour } from "./tour.js";
@@ -131,7 +132,7 @@ export class Client {
   readonly #config: Config;
   readonly #timekeeper: Timekeeper;
   /** The latest seq that the client has reported at each level. */
-  readonly #seen: Record<Level, number> = { provisional: 0, locked: 0, final: 0 };
+  readonly #seen: Record<Level, number> = { provisional: 0, locked: 0, final: 0, sealed: 0 };
   #seenIn = 0;
 
   /** Each stops a refund or a capture that is under way, which may be waiting for its index and for no node. */
@@ -321,7 +322,7 @@ export class Client {
   async pay(key: Signer, purchase: Purchase, options: LevelOptions = {}): Promise<ProvenReceipt> {
     const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
     const parent = this.#parentOf(purchase);
-    if (parent) return parent.receiptOf(purchase, { signal });
+    if (parent) return this.#raise(parent.receiptOf(purchase, { signal }), level, signal);
     return this.#reach(this.#paying(key, purchase, signal), level);
   }
 
@@ -332,11 +333,12 @@ export class Client {
    * and before anything that contradicts the receipt. The till must then stop showing the purchase as paid.
    * It goes on paying, so what follows is a new receipt at any level, or one of the errors of `pay`.
    */
-  async *track(key: Signer, purchase: Purchase, options: Options = {}): AsyncGenerator<Progress, void> {
-    const { signal } = checkMembers(options, OPTIONS);
+  async *track(key: Signer, purchase: Purchase, options: LevelOptions = {}): AsyncGenerator<Progress, void> {
+    const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
+    checkLevel(level);
     const parent = this.#parentOf(purchase);
-    if (parent) return void (yield parent.receiptOf(purchase, { signal }));
-    for await (const step of this.#paying(key, purchase, signal).track()) {
+    if (parent) return void (yield this.#raise(parent.receiptOf(purchase, { signal }), level, signal));
+    for await (const step of this.#paying(key, purchase, signal).track(level)) {
       if (step.level !== "revoked") this.#saw(step.level, step.seq);
       yield step;
     }
@@ -485,7 +487,8 @@ export class Client {
   async #wait(id: Hex, { level = "final", signal }: LevelOptions, onPruned: Tour["onPruned"]): Promise<ProvenReceipt> {
     const pursuit = new Pursuit(Object.assign(new Tour(this.#nodes, signal), { onPruned }), toHex(bytes32(id)));
     const wait = () => this.#reach(pursuit, level);
-    return this.parents.length === 0 ? wait() : waitInLineage(this.parents, new Tour(this.#nodes, signal), id, wait);
+    if (this.parents.length === 0) return wait();
+    return this.#raise(waitInLineage(this.parents, new Tour(this.#nodes, signal), id, wait), level, signal);
   }
 
   /**
@@ -497,6 +500,19 @@ export class Client {
    */
   async waitForRequest(request: PaymentRequest, options: RequestOptions = {}): Promise<RequestReceipt> {
     const { level = "final", signal, onDeclined } = checkMembers(options, REQUEST_OPTIONS);
+    return this.#raise(this.#findRequest(request, level, { signal, onDeclined }), level, signal);
+  }
+
+  #raise<R extends RequestReceipt>(outcome: Promise<R>, level: Level, signal: AbortSignal | undefined): Promise<R> {
+    return level === "sealed" ? raise(new Tour(this.#nodes, signal), outcome) : outcome;
+  }
+
+  /** Returns no more than a final receipt. */
+  async #findRequest(
+    request: PaymentRequest,
+    level: Level,
+    { signal, onDeclined }: RequestOptions,
+  ): Promise<RequestReceipt> {
     const parent = this.#parentOf(request);
     if (parent) return parent.paymentOf(request, { signal });
     this.#checkRequest(request);
@@ -651,14 +667,17 @@ export class Client {
    * will; see `safeToSignAfresh`. After any other error, such as a lane's refusal, it may have taken effect or may yet.
    * An act of an ended chain is not sent to its successor. If that has not kept it, this throws a LostError.
    */
-  async submit(signed: Act, options: Options = {}): Promise<Submitted> {
-    const { signal } = checkMembers(options, OPTIONS);
+  async submit(signed: Act, options: LevelOptions = {}): Promise<Submitted> {
+    const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
+    if (level !== "final" && level !== "sealed") throw new MalformedError("an act's level is final or sealed");
     const act = new DecodedAct(signed);
     const parent = this.#parentOf({ chain_id: act.chainId });
     if (act.chainId !== this.network.chainId && !parent)
       throw new WrongChainError(`the act is for chain ${act.chainId}`);
     const submission = new Submission(new Tour(this.#nodes, signal), act, () => this.time({ signal }), parent);
-    return submission.run().finally(() => this.#saw("final", submission.settledAt));
+    return (level === "sealed" ? submission.runSealed() : submission.run()).finally(() =>
+      this.#saw("final", submission.settledAt),
+    );
   }
 
   #parentOf({ chain_id }: { chain_id?: Hex }): Parent | undefined {
@@ -708,14 +727,17 @@ export class Client {
     checked: (answer: T) => T,
   ): Promise<T> {
     const tour = new Tour(this.#nodes, signal);
+    const level = belowSeals(question.level);
     const found = await tour.read(async (link) => {
-      const params = { ...question, not_before: this.#latestSeen(question.level) };
+      const params = { ...question, level, not_before: this.#latestSeen(level) };
       const answer = await tour.call<T>(link, method, params, 2 * BRIEFLY_MS);
       if (answer.as_of.stale || answer.as_of.seq < params.not_before) throw new StaleError();
       return checked(answer);
     });
-    this.#saw(question.level, found.as_of.seq);
-    return found;
+    this.#saw(level, found.as_of.seq);
+    if (question.level !== "sealed") return found;
+    await awaitSeal(tour, found.as_of, READ_PATIENCE_MS);
+    return { ...found, level: "sealed" };
   }
 
   /** Returns the latest seq that the client has reported at a level, and that no restart has undone since. */

@@ -33,7 +33,13 @@ export function verifySuccessor(network: Network, successor: Network): void {
 }
 
 /** Returns the change of an act that no block can date. Other keys than those in office may have signed it too. */
-function readApproved(network: Network, act: Act, { succession = [] }: EndProof, code: number, size: number): Hex {
+export function readApproved(
+  network: Network,
+  act: Act,
+  { succession = [] }: EndProof,
+  code: number,
+  size: number,
+): Hex {
   const reader = new ActReader(act);
   if (reader.code !== code) throw new ProofError("the act is of another kind");
   const change = reader.hex(size);

@@ -399,3 +399,21 @@ export function safeToSignAfresh(
   if (error instanceof ActSupersededError) return !error.alike;
   return error instanceof DeclinedError || error instanceof ActExpiredError || error instanceof LostError;
 }
+
+/** No node has shown a seal in time. What is final stays final, and may be sealed later. */
+export class NotSealedError extends KestrelError {
+  override name = "NotSealedError";
+
+  constructor(
+    readonly reason: string,
+    cause?: unknown,
+  ) {
+    super(`not sealed: ${reason}`, { cause });
+  }
+}
+
+/** The chain has forked, and another block is sealed in the place of one that a node called final. */
+export class OutsealedError extends KestrelError {
+  override name = "OutsealedError";
+  override message = "the chain has forked, and another block is sealed in the place of this one";
+}

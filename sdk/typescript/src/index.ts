@@ -31,6 +31,7 @@ export { legs, postings, receivedBy, totalOf } from "./postings.js";
 export { type SaleTerms, saleOf } from "./sale.js";
 export type { Parent } from "./parent.js";
 export { verifyBalance, verifyReceipt } from "./proof.js";
+export { verifySeal } from "./seal-proof.js";
 export { purchaseId, signPayment, signPaymentAsync } from "./purchase.js";
 export { recordKey, verifyRecord } from "./records.js";
 export type { Refund } from "./refund.js";

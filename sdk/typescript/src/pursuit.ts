@@ -19,6 +19,7 @@ import { type Network, verifyAnchor } from "./network.js";
 import type { Link } from "./nodes.js";
 import { verifyReceipt } from "./proof.js";
 import { SLOT_MS, lastSlot, signPaymentAsync } from "./purchase.js";
+import { askSeal, belowSeals, checkSeals, sealFailure, sealReceipt } from "./seal.js";
 import type { Signer } from "./signer.js";
 import type { Tour } from "./tour.js";
 import { isTransferId } from "./transfer.js";
@@ -62,6 +63,8 @@ export class Pursuit {
   #tooLate = false;
   /** A node has called the purchase expired, and none has contradicted it yet. */
   #suspected = false;
+  /** Its end must rest on a sealed block. */
+  #sealed = false;
   /** Why nothing more can be sent, if a node has refused the purchase for good. */
   #refusal: RpcError | undefined;
   /** The sends that failed through no fault of the purchase. */
@@ -94,12 +97,14 @@ export class Pursuit {
 
   /** Returns a paid receipt of the level or higher. */
   async reach(level: Level): Promise<ProvenReceipt> {
+    this.#sealed = level === "sealed";
     return (await this.#next(level)) as ProvenReceipt; // Nothing has been shown, so nothing can be revoked.
   }
 
   /** Yields a receipt at each higher level that it sees, and a revocation whenever one is taken back. */
-  async *track(): AsyncGenerator<Progress, void> {
-    for (let level = LEVELS[0]; level;) {
+  async *track(last: Level): AsyncGenerator<Progress, void> {
+    this.#sealed = last === "sealed";
+    for (let level = LEVELS[0]; level && rank(level) <= rank(last);) {
       const step = await this.#next(level);
       this.#shown =
         step.level === "provisional"
@@ -112,7 +117,19 @@ export class Pursuit {
   }
 
   /** Returns a paid receipt of the level or higher, or the revocation of the one on show. */
-  async #next(level: Level): Promise<Progress> {
+  #next(level: Level): Promise<Progress> {
+    return this.#sealed ? this.#nextWithSeals(level) : this.#nextBelowSeals(level);
+  }
+
+  async #nextWithSeals(level: Level): Promise<Progress> {
+    const { tour } = this;
+    if (this.#yielded?.level === "final") return sealReceipt(tour, this.#yielded);
+    await checkSeals(tour).catch((cause) => Promise.reject(new UndecidedError(this.id, cause)));
+    const step = await this.#nextBelowSeals(belowSeals(level)).catch((failure) => sealFailure(tour, failure));
+    return level === "sealed" && step.level !== "revoked" ? sealReceipt(tour, step) : step;
+  }
+
+  async #nextBelowSeals(level: Level): Promise<Progress> {
     for (;;) {
       const step = await this.#confirmedStep(level).catch((failure) => this.#setBack(failure));
       if (step?.level === "revoked") return step;
@@ -366,6 +383,7 @@ export class Pursuit {
     if (level !== "final" || header.slot < lastSlot(this.id)) {
       return new ProofError("no final block is past the purchase's expiry");
     }
+    if (this.#sealed) await askSeal(this.tour, link, 0, lastSlot(this.id));
     if (this.#suspected) return new ExpiredError(this.id, this.#refusal);
     this.#suspected = this.#tooLate = true;
     return new KestrelError("one node says that the purchase expired");

@@ -161,7 +161,7 @@ export class RequestPayment {
 
   async #follow(pursuit: Pursuit): Promise<RequestReceipt> {
     const { onProgress } = this.options;
-    for await (const step of onProgress ? pursuit.track() : []) {
+    for await (const step of onProgress ? pursuit.track(this.#level) : []) {
       onProgress?.(step);
       if (step.level !== "revoked" && rank(step.level) >= rank(this.#level)) return step;
     }
@@ -170,7 +170,7 @@ export class RequestPayment {
 
   /** Finds out who paid a request that can no longer be paid. */
   async #verdict(latest: Purchase): Promise<RequestReceipt> {
-    const [id, level] = [purchaseId(latest), this.#level === "final" ? "final" : "locked"] as const;
+    const [id, level] = [purchaseId(latest), this.#level === "provisional" ? "locked" : this.#level] as const;
     const receipt = await this.client
       .waitForRequest(this.request, { level, signal: this.options.signal })
       .catch((failure) => {

@@ -18,6 +18,8 @@ import { verifyAnchor } from "./network.js";
 import type { Link } from "./nodes.js";
 import type { Parent } from "./parent.js";
 import { checkReceipt } from "./pursuit.js";
+import { endOfBlock } from "./seal-proof.js";
+import { awaitSeal, checkSeals } from "./seal.js";
 import type { Tour } from "./tour.js";
 
 /** How long a node is asked to wait for the act to become final. */
@@ -49,6 +51,9 @@ export class Submission {
   /** One node has reported the version unused after the deadline. */
   #suspected = false;
 
+  /** The final receipt of whichever act has used the version. */
+  #grounds: ProvenReceipt | undefined;
+
   constructor(
     readonly tour: Tour,
     readonly act: DecodedAct,
@@ -56,6 +61,20 @@ export class Submission {
     /** Set if the act is of an ended chain. */
     readonly parent?: Parent,
   ) {}
+
+  /** Is `run`, but waits until the outcome is sealed. One without a receipt is a node's word about its final state. */
+  async runSealed(): Promise<Submitted> {
+    const { tour } = this;
+    await checkSeals(tour);
+    const seal = async () =>
+      awaitSeal(tour, this.#grounds ? endOfBlock(this.#grounds) : (await tour.nodes.statusOf(tour.node)).final);
+    const done = await this.run().catch(async (failure) => {
+      if (failure instanceof ActSupersededError || safeToSignAfresh(failure)) await seal();
+      throw failure;
+    });
+    const proof = await seal();
+    return done.repeat ? done : { repeat: false, receipt: { ...done.receipt, level: "sealed", seal: proof } };
+  }
 
   async run(): Promise<Submitted> {
     for (;;) {
@@ -156,7 +175,7 @@ export class Submission {
   /** Reads the act's fate from the receipt of whichever act used its version. */
   #conclude(link: Link, answer: Payment): Submitted {
     const receipt = checkReceipt(link.network, answer.id, answer);
-    if (receipt.level === "final") this.settledAt = receipt.seq;
+    if (receipt.level === "final") [this.settledAt, this.#grounds] = [receipt.seq, receipt];
     return this.#judge(receipt);
   }
 

@@ -7,6 +7,7 @@ import { type Link, isLeftBehind } from "./nodes.js";
 import { LONGEST_LIFETIME_MS } from "./purchase.js";
 import { checkReceipt } from "./pursuit.js";
 import { attemptsRequest, termsOf } from "./request.js";
+import { askSeal, belowSeals, checkSeals } from "./seal.js";
 import type { Tour } from "./tour.js";
 import { Moved } from "./watch.js";
 
@@ -27,6 +28,7 @@ export class Till {
 
   async wait(): Promise<ProvenReceipt> {
     const { nodes } = this.tour;
+    if (this.level === "sealed") await checkSeals(this.tour);
     for (await nodes.throwIfStopped(); ;) {
       nodes.sales.open(this.request.salt, LONGEST_LIFETIME_MS);
       const receipt = await nodes.watches[this.tour.node]!.during(this.#ask()).catch((failure) =>
@@ -39,7 +41,7 @@ export class Till {
   }
 
   #isEnough({ level }: ProvenReceipt): boolean {
-    return rank(level) >= rank(this.level);
+    return rank(level) >= rank(belowSeals(this.level));
   }
 
   #tell(declined: ProvenReceipt): void {
@@ -50,9 +52,12 @@ export class Till {
   async #ask(): Promise<ProvenReceipt | undefined> {
     const request = termsOf(this.request);
     const declines = this.onDeclined && { declines: true, after_decline: this.#lastDecline };
-    const question = { request, wait: this.level, timeout_ms: HOLD_MS, proof: true, ...declines };
+    const question = { request, wait: belowSeals(this.level), timeout_ms: HOLD_MS, proof: true, ...declines };
     const link = await this.tour.link();
-    const receipt = this.#judge(link, await this.tour.call<Payment>(link, "kestrel_request", question, HOLD_MS));
+    const answer = await this.tour.call<Payment>(link, "kestrel_request", question, HOLD_MS);
+    if (answer.state === "expired" && this.level === "sealed")
+      await askSeal(this.tour, link, 0, 2 * request.expiry - 1);
+    const receipt = this.#judge(link, answer);
     this.tour.served();
     return receipt;
   }
