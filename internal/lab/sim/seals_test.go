@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"os"
 	"strings"
 	"testing"
 )
@@ -20,28 +21,28 @@ func TestSealsHoldInStormsAndForks(t *testing.T) {
 	}
 }
 
-func runTwins(seed uint64, size, twins int) Result {
-	d := newDice(seed)
-	w := newPlannedWorld(d, withTwins(d, size, twins), false, nil)
-	return w.play(seed, w.run)
+// runTwins has 7 validators, or 40 if asked, which takes twenty times as long.
+func runTwins(beyondTolerated int) Result {
+	d, size, tolerated := newDice(1), 7, 2
+	if os.Getenv("KESTREL_TEST_FORTY") != "" {
+		size, tolerated = 40, 13
+	}
+	p := withTwins(d, size, tolerated+beyondTolerated)
+	p.faults = []fault{(*world).crashReader}
+	w := newPlannedWorld(d, p, false, nil)
+	return w.play(1, w.run)
 }
 
-func TestThirteenOfFortyKeysThatRunTwiceSealOneHistory(t *testing.T) {
+func TestUnderAThirdOfTheKeysCanRunTwiceAndSealOneHistory(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("it runs 53 validators")
-	}
-	if result := runTwins(1, 40, 13); result.Violation != nil || result.Reached[SealedInFork] == 0 {
+	if result := runTwins(0); result.Violation != nil || result.Reached[SealedInFork] == 0 {
 		t.Errorf("it reached %v, with the violation %v", result.Reached, result.Violation)
 	}
 }
 
-func TestFourteenOfFortySealTwo(t *testing.T) {
+func TestOneKeyMoreSealsTwo(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("it runs 54 validators")
-	}
-	if result := runTwins(1, 40, 14); result.Violation == nil || !strings.Contains(result.Violation.Error(), "are sealed") {
+	if result := runTwins(1); result.Violation == nil || !strings.Contains(result.Violation.Error(), "are sealed") {
 		t.Errorf("the violation is %v", result.Violation)
 	}
 }

@@ -193,7 +193,7 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 		d.node.ChangeValidators(d.Rekey(0))
 		answered(api.MethodAct, api.ActParams{Subject: "validators"})
 		d.node.Finalize()
-		restart := d.OrdinaryRestartProof(d.node.LatestLock(), 2)
+		restart := d.InVersion(chain.LatestProtocol, d.OrdinaryRestartProof(d.node.LatestLock(), 2))
 		request := *restart
 		request.Request(chaintest.Submitter, 0)
 		answered(api.MethodConsent, api.ConsentParams{Proof: request.Append(nil), DryRun: true})
@@ -202,6 +202,8 @@ func TestANodesAnswersMatchItsDescription(t *testing.T) {
 		answered(api.MethodWithdraw, api.WithdrawParams{Act: restart.Act.Append(nil), Signature: chaintest.Submitter.Sign(chain.WithdrawalDigest(restart.Act.Digest()))})
 		answered(api.MethodRestart, api.RestartParams{Proofs: chain.EpochProofs{restart}.Append(nil)})
 		answered(api.MethodEpochs, api.EpochsParams{})
+		answered(api.MethodHandover, api.HandoverParams{Handover: d.node.Handover(2, 1).Append(nil)})
+		answered(api.MethodSeal, api.SealParams{Seq: 1, Testimony: true})
 		successor, err := json.Marshal(d.SuccessorAt(d.node.Head().Header).Genesis)
 		must(t, err)
 		answered(api.MethodEnd, api.EndParams{Genesis: successor})

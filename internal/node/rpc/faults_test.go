@@ -44,6 +44,7 @@ func questionsAbout(f *fixture, paid, revoked chain.Purchase, transfer *chain.Pa
 		{api.MethodConsent, api.ConsentParams{Proof: restart.Append(nil), DryRun: true}},
 		{api.MethodWithdraw, api.WithdrawParams{Act: restart.Act.Append(nil), Signature: chaintest.Submitter.Sign(chain.WithdrawalDigest(restart.Act.Digest()))}},
 		{api.MethodEnd, api.EndParams{}},
+		{api.MethodSeal, api.SealParams{Seq: at.Seq, TimeoutMS: 1000}}, {api.MethodHandover, api.HandoverParams{}},
 		{api.MethodRestart, api.RestartParams{Proofs: chain.EpochProofs{}.Append(nil)}},
 		{api.MethodPayment, api.PaymentParams{ID: f.ID(revoked)}},
 		{api.MethodPayment, api.PaymentParams{ID: f.ID(revoked), Wait: chain.Final}},

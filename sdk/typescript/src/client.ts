@@ -327,7 +327,7 @@ export class Client {
   }
 
   /**
-   * Is `pay` for a till that shows progress: it yields a receipt at each higher level that it sees.
+   * Is `pay` for a till that shows progress: it yields a receipt at each higher level that it sees, up to the one given.
    *
    * If a provisional receipt is taken back, it yields a step with the level "revoked" as soon as a node reports that,
    * and before anything that contradicts the receipt. The till must then stop showing the purchase as paid.

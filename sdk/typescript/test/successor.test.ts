@@ -122,6 +122,7 @@ test("a shop adopts a successor, hears of what is lost, and refunds what is kept
   const again = await next.waitForRequest(kept.request, { signal });
   assert.deepEqual([again.id, again.chain_id], [kept.id, old.network.chainId]);
   assert.equal((await next.wait(kept.id, { signal })).seq, kept.seq);
+  assert.equal((await next.wait(kept.id, { signal, level: "sealed" })).level, "sealed");
   await assert.rejects(next.pay(payer, next.purchaseFor(lost.request, payer.address), { signal }), sdk.LostError);
 
   const brief = next.prepare({ payer: payer.address, payee: shop.address, amount: 1n, lifetimeMs: 1 });
@@ -129,6 +130,7 @@ test("a shop adopts a successor, hears of what is lost, and refunds what is kept
 
   const adopting = ["--chain-id", successor, "--node", `http://${node}`, "--parent-node", urls.join()];
   await kestrel("receipt", sdk.formatRequest(kept.request), ...adopting);
+  assert.match((await kestrel("receipt", kept.id, "--wait", "sealed", ...adopting)).stdout, /^sealed/);
   await assert.rejects(kestrel("receipt", sdk.formatRequest(lost.request), ...adopting), { code: 4, stderr: /lost/ });
   await kestrel("act", "submit", at("issuer.act"), ...adopting);
   for (const act of keptIssues) assert.deepEqual(await next.submit(act, { signal }), { repeat: true });

@@ -1,0 +1,200 @@
+package seal_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/protocol/seal"
+	"kestrel/internal/protocol/wire"
+	"kestrel/internal/state/replica"
+)
+
+// A table is four Sealers, which follow one chain as far as a test lets them.
+type table struct {
+	testing.TB
+	*chaintest.Network
+	chain   *chaintest.Node
+	members []*member
+	now     time.Duration
+}
+
+type member struct {
+	*chaintest.Node
+	*seal.Sealer
+	table *table
+	index chain.Validator
+	inbox []seal.Received
+	sent  [][]byte
+	// These are its faults.
+	down, rejoining, diskHangs, deaf, forges bool
+}
+
+func newTable(t testing.TB) *table {
+	net := chaintest.NewNetworkIn(chain.LatestProtocol, 4, 2, 0)
+	b := &table{TB: t, Network: net, chain: net.NewNode(replica.Options{})}
+	for v := range chain.Validator(4) {
+		m := &member{Node: net.NewNode(replica.Options{}), table: b, index: v}
+		m.Sealer, b.members = seal.New(m.Reader, m), append(b.members, m)
+	}
+	return b
+}
+
+func (m *member) Send(to chain.Validator, _ wire.Class, message []byte) {
+	if m.sent = append(m.sent, message); m.forges {
+		message = slices.Clone(message)
+		message[len(message)-9]++
+	}
+	received, err := seal.Decode(m.index, message)
+	if err != nil {
+		m.table.Fatal(err)
+	}
+	if peer := m.table.members[to]; !peer.deaf && !peer.down {
+		peer.inbox = append(peer.inbox, received)
+	}
+}
+
+func (m *member) step() {
+	inbox := m.inbox
+	m.inbox = nil
+	m.Step(m.table.now, seal.Standing{Keys: m.table.ValidatorKeys[m.index:][:1], CaughtUp: !m.rejoining, Committed: m.Locked().Header.Seq}, inbox)
+	if !m.diskHangs && m.BeginSync() {
+		m.Synced()
+	}
+}
+
+// run gives all that are up the chain, and a few seconds.
+func (b *table) run() {
+	for range 40 {
+		b.now += seal.Interval / 2
+		for _, m := range b.members {
+			if !m.down {
+				m.Follow(b.chain)
+				m.step()
+			}
+		}
+	}
+}
+
+func (b *table) expectSealed(v int, seq uint64) {
+	b.Helper()
+	if got := b.members[v].Seals().Latest().Seq(); got != seq {
+		b.Fatalf("validator %d has sealed up to %d, and not %d", v, got, seq)
+	}
+}
+
+func TestNoSealComesFromAValidatorThatMayNotSign(t *testing.T) {
+	for name, fault := range map[string]func(*member) *bool{
+		"rejoining": func(m *member) *bool { return &m.rejoining },
+		"unsynced":  func(m *member) *bool { return &m.diskHangs },
+		"forging":   func(m *member) *bool { return &m.forges },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newTable(t)
+			b.members[3].down, *fault(b.members[0]) = true, true
+			final := b.chain.Finalize().Header.Seq
+			if b.run(); b.members[1].Seals().Pledges() != nil {
+				t.Fatal("its pledge has counted")
+			}
+			*fault(b.members[0]) = false
+			b.run()
+			b.expectSealed(1, final)
+		})
+	}
+}
+
+func TestAForgerDoesNotHoldTheOthersUp(t *testing.T) {
+	b := newTable(t)
+	b.members[0].forges = true
+	final := b.chain.Finalize().Header.Seq
+	b.run()
+	b.expectSealed(1, final)
+}
+
+func TestOneThatMissedBothRoundsOfTheLastBlockIsSentItsSeal(t *testing.T) {
+	b := newTable(t)
+	b.members[0].deaf = true
+	final := b.chain.Finalize().Header.Seq
+	b.run()
+	b.expectSealed(0, 0)
+	b.members[0].deaf = false
+	b.run()
+	b.expectSealed(0, final)
+}
+
+func TestNothingIsSignedAfterTheEndEvenIfItsSyncCameBefore(t *testing.T) {
+	b := newTable(t)
+	m := b.members[0]
+	m.Finalize()
+	m.step()
+	if err := m.EndChain(); err != nil {
+		t.Fatal(err)
+	}
+	if m.step(); len(m.sent) > 0 {
+		t.Errorf("it has sent %x", m.sent)
+	}
+}
+
+func TestAnEpochSealsNothingUntilItsHandover(t *testing.T) {
+	b := newTable(t)
+	b.chain.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 2}, chain.Edit{Kind: chain.RemoveValidator, Validator: 3})
+	final := b.chain.Finalize().Header.Seq
+	b.members[2].down, b.members[3].down = true, true
+	b.run()
+	b.expectSealed(0, 0)
+	b.members[3].down, b.members[3].rejoining = false, true
+	b.run()
+	b.expectSealed(0, final)
+}
+
+func TestAValidatorThatKnowsOfALaterEpochPledgesNothingInItsOwn(t *testing.T) {
+	b := newTable(t)
+	m := b.members[0]
+	b.chain.Finalize()
+	m.Follow(b.chain)
+	m.step()
+	b.chain.ChangeValidators(b.Rekey(3))
+	if err := m.Epochs.Learn(b.chain.Network().ProofsAfter(0)...); err != nil {
+		t.Fatal(err)
+	}
+	if m.step(); len(m.sent) > 0 {
+		t.Errorf("it has sent %x", m.sent)
+	}
+	if m.step(); m.Seals().Handovers.To(1).Has(0) {
+		t.Error("it has handed over, without the base")
+	}
+}
+
+// Whatever a peer sends, a Sealer keeps nothing but what the honest ones have signed.
+func FuzzSealer(f *testing.F) {
+	prepare := func(t testing.TB) *table {
+		b := newTable(t)
+		b.chain.ChangeValidators(b.Rekey(3))
+		b.chain.Finalize()
+		return b
+	}
+	b := prepare(f)
+	b.run()
+	for _, message := range b.members[1].sent {
+		f.Add(message)
+	}
+	sealed := b.members[1].Seals()
+	f.Add(sealed.Latest().Append([]byte{seal.Kind, 2}))
+	f.Add(chain.Equivocations{{First: *sealed.Latest(), Second: *sealed.Pledges(), Ancestor: new(chain.Ancestor)}}.Append(sealed.Testimony().Append([]byte{seal.Kind, 4})))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		received, err := seal.Decode(1, data)
+		if err != nil {
+			return
+		}
+		b := prepare(t)
+		m := b.members[0]
+		m.Follow(b.chain)
+		m.inbox = append(m.inbox, received)
+		m.step()
+		if seals := m.Seals(); seals.Latest() != nil || len(seals.Culprits()) > 0 || m.Network().VerifyHandover(seals.Handovers.To(1)) != nil {
+			t.Fatal("it has believed the message")
+		}
+	})
+}
