@@ -28,6 +28,10 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Under 70% of the validators are in touch and can vote, or one more failure would halt the chain."}
+      - alert: KestrelSealingPaused
+        expr: quantile(0.5, kestrel_unsealed_blocks{job="kestrel-validator"}) > 120
+        labels: {severity: page}
+        annotations: {summary: "Blocks are final, but none has been sealed for a minute."}
       - alert: KestrelChainForked
         expr: max(kestrel_forked) > 0
         labels: {severity: page}

@@ -524,3 +524,17 @@ tests:
           - exp_labels: {severity: ticket, instance: r0}
             exp_annotations: {summary: "The TLS certificate of r0 has less than 14 days left."}
       - {eval_time: 8m, alertname: KestrelCertificateExpiring}
+
+  - name: sealing has paused only if most validators say so
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_unsealed_blocks{job="kestrel-validator", instance="v0"}', values: 0+30x40}
+      - {series: 'kestrel_unsealed_blocks{job="kestrel-validator", instance="v1"}', values: 0x20 0+30x19}
+      - {series: 'kestrel_unsealed_blocks{job="kestrel-validator", instance="v2"}', values: 0x40}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: KestrelSealingPaused}
+      - eval_time: 7m
+        alertname: KestrelSealingPaused
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Blocks are final, but none has been sealed for a minute."}
