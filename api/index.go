@@ -19,6 +19,9 @@ type IndexAsOf struct {
 	Final  uint64 `json:"final"`
 	// FinalTime is the time of the latest final block. The index holds every payment up to that time, as final.
 	FinalTime Timestamp `json:"final_time,omitzero"`
+	// Sealed and SealedTime are those of the latest block whose seal the index has verified. At that level, Final and FinalTime repeat them.
+	Sealed     uint64    `json:"sealed,omitzero"`
+	SealedTime Timestamp `json:"sealed_time,omitzero"`
 	// BehindMS is how long ago a current node had nothing more than the index has now. It is nil if that is unknown.
 	BehindMS *int64 `json:"behind_ms"`
 	// Stale is set when the index may be more than two seconds behind. It then shows nothing provisional.

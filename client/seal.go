@@ -41,6 +41,11 @@ func (c *Client) Seal(ctx context.Context, receipt Receipt) (Receipt, error) {
 	return c.nodes.sealOutcome(ctx, receipt.ID, receipt, nil)
 }
 
+// AwaitSeal waits until a partial block is proven to be sealed, such as that of a final event. It fails with [ErrOutsealed], or when the context ends with [ErrNotSealed].
+func (c *Client) AwaitSeal(ctx context.Context, at chain.Position) (*chain.SealProof, error) {
+	return c.nodes.awaitSeal(ctx, at)
+}
+
 // raise returns a function that takes a purchase's final outcome, and gives it back at the level.
 func (p *pool) raise(ctx context.Context, id chain.ID, level chain.Level) func(Receipt, error) (Receipt, error) {
 	return func(receipt Receipt, err error) (Receipt, error) {

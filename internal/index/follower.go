@@ -224,6 +224,8 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 	events := make(chan api.Event, 64)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.write(ctx, writer, events) })
+	seals := make(sealWatch, 1)
+	group.Go(func() error { return seals.run(ctx, nodes, events) })
 	group.Go(func() error {
 		known := nodes.Network() // before the event was judged
 		silences := f.freshness.endedSilences()
@@ -243,10 +245,8 @@ func (f *follower) follow(ctx context.Context, nodes *client.Client) error {
 			}
 			known = nodes.Network()
 			f.freshness.hear(&event)
-			select {
-			case events <- event:
-			case <-ctx.Done():
-				return ctx.Err()
+			if err := seals.pass(ctx, event, events); err != nil {
+				return err
 			}
 		}
 		return client.ErrClosed

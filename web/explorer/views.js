@@ -109,6 +109,15 @@ const levels = {
   final: "Its whole block is locked. It can never be revoked.",
 };
 
+// The index calls sealed payments final, and says how far it has verified seals. A chain of an older protocol has none.
+const awaitsSeal = ({ seq, chain_id }, asOf) => asOf?.sealed > 0 && !chain_id && seq > asOf.sealed;
+
+function describeSeal(found, asOf) {
+  if (!asOf?.sealed || found.chain_id) return false;
+  if (awaitsSeal(found, asOf)) return faint("None yet. It takes two thirds of the validators.");
+  return element("span", {}, badge("sealed"), " ", faint("Two thirds of the validators vouch for it, so it stands even if some of them lie."));
+}
+
 // The payment that the page last showed, if that was provisional.
 let revocable;
 
@@ -128,6 +137,7 @@ async function payment({ page }, id) {
       facts({
         Outcome: found.outcome !== "paid" && `No money moved. ${whyDeclined(found)}`,
         Level: element("span", {}, badge(found.level), " ", faint(levels[found.level])),
+        Seal: describeSeal(found, answer.as_of),
         Time: time(found.time),
         From: party(sourceOf(found)),
         To: found.postings?.length > 1 ? describeParts(found.postings) : party(found.payee),
@@ -147,7 +157,7 @@ async function payment({ page }, id) {
     content.push(card("Refunds", faint(`${formatAmount(refunded)} of ${formatAmount(found.total ?? found.amount)} given back`),
       paymentTable(refunds, "No more refunds."), pager(`payment/${id}`, { page }, next, ["First", "More"])));
   }
-  return { title: `${title} ${short(found.id)}`, live: found.hold?.state === "open" || unsettled([found, ...refunds]), content };
+  return { title: `${title} ${short(found.id)}`, live: found.hold?.state === "open" || unsettled([found, ...refunds]) || awaitsSeal(found, answer.as_of), content };
 }
 
 function describeParts(postings) {

@@ -294,6 +294,15 @@ test("it explains what it cannot find", async () => {
   await shows("main", "did not work");
 });
 
+test("a payment's page shows its seal once the index has verified one", async () => {
+  const path = new RegExp(`v1/payments/${refund.id}`);
+  await page.route(path, (route) => route.fulfill({ json: { payment: { ...sale, seq: 2, level: "final" }, refunded: "0", payments: [], as_of: { sealed: 1 } } }));
+  await page.goto(`${devnet.index}/#/payment/${refund.id}`);
+  await shows(".facts div", "SealNone yet");
+  await page.unroute(path);
+  await shows("main .badge", "sealed");
+});
+
 test("a provisional payment that is revoked leaves the page", async () => {
   const path = new RegExp(`v1/payments/${sale.id}`);
   await page.route(path, (route) => route.fulfill({ json: { payment: { ...sale, level: "provisional" }, refunded: "0", payments: [] } }));

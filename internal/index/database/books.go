@@ -187,6 +187,9 @@ func (b *Books) flows(ctx context.Context, v *View, groups []*access.Group, from
 	} else if !mark.present.has(groups) || mark.recounting() && !mark.former.has(groups) {
 		return nil, ErrCounting
 	}
+	if v.onlySealed && to > v.FinalTime && mark.counted > v.AtLevel(chain.Sealed).To {
+		return nil, ErrCounting // The stored sums of the latest quarter include payments that have no seal yet.
+	}
 	tail, err := v.Between(ctx, from, to)
 	if err != nil {
 		return nil, err

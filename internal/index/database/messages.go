@@ -93,7 +93,7 @@ func (db *DB) queues(ctx context.Context, endpoint string, now time.Time) ([]que
 
 // dueAt holds a message back while an earlier one of the same topic is pending, so that a revocation and a new receipt cannot overtake each other.
 func (db *DB) dueAt(ctx context.Context, s Sendable, priority, limit int) ([]Message, error) {
-	reached := [...]string{chain.Provisional: "seq", chain.Locked: "locked_seq", chain.Final: "final_seq"}[s.Level]
+	reached := [...]string{chain.Provisional: "seq", chain.Locked: "locked_seq", chain.Final: "final_seq", chain.Sealed: "sealed_seq"}[s.Level]
 	head, holdsHead := s.Written.Head, true
 	due, err := collect(ctx, db.reads, func(m *Message) []any {
 		return append(fieldsOfMessage(&m.WebhookMessage), &m.Body, bytesInto(m.Member[:]), &m.Priority, &holdsHead)

@@ -17,6 +17,8 @@ type Progress struct {
 	Time          api.Timestamp
 	Locked, Final uint64
 	FinalTime     api.Timestamp
+	Sealed        uint64
+	SealedTime    api.Timestamp
 	// Epoch is no earlier than that of any partial block that stands. It may be UnknownEpoch.
 	Epoch chain.Epoch
 	// Began is the time of the first block, unless the index started at the genesis. It has dropped the payments before Dropped. Since is the later of the two.
@@ -25,6 +27,8 @@ type Progress struct {
 	Payments, Revocations uint64
 
 	scope string
+	// onlySealed is set by [View.OnlySealed].
+	onlySealed bool
 	// version counts the Writer's transactions, and messages is the sequence number of the latest webhook message.
 	version, messages uint64
 	// keptSeq is the first that is not dropped. Sweep has got as far as swept, and has deleted sweptPayments.
@@ -41,7 +45,7 @@ func (p *Progress) beginAt(time api.Timestamp) { p.Began, p.Since = time, max(ti
 
 // Reached returns the seq up to which the index has reached a level.
 func (p *Progress) Reached(level chain.Level) uint64 {
-	return [...]uint64{chain.Provisional: p.Head.Seq, chain.Locked: p.Locked, chain.Final: p.Final}[level]
+	return [...]uint64{chain.Provisional: p.Head.Seq, chain.Locked: p.Locked, chain.Final: p.Final, chain.Sealed: max(p.Sealed, p.Origin().Seq)}[level]
 }
 
 // WrittenBetween reports whether a Writer can have left this between two that it has reported. It reports each only after the commit.
@@ -67,6 +71,8 @@ func (p *Progress) RestartAhead(network *chain.Network) *chain.Committee {
 
 func (p *Progress) levelOf(seq uint64) chain.Level {
 	switch {
+	case p.onlySealed && seq <= p.Sealed:
+		return chain.Sealed
 	case seq <= p.Final:
 		return chain.Final
 	case seq <= p.Locked:
@@ -78,19 +84,20 @@ func (p *Progress) levelOf(seq uint64) chain.Level {
 func loadProgress(ctx context.Context, from querier) (p Progress, err error) {
 	err = from.QueryRowContext(ctx, `SELECT chain_id, scope, version, node_cursor, seq, block, part, hash, time_ms,
 		locked_seq, final_seq, final_time_ms, since_ms, payments, revocations, messages, epoch, lineage,
-		dropped_ms, kept_seq, swept, swept_payments FROM progress`).Scan(
+		dropped_ms, kept_seq, swept, swept_payments, sealed_seq, sealed_time_ms FROM progress`).Scan(
 		bytesInto(p.ChainID[:]), &p.scope, &p.version, &p.Cursor, &p.Head.Seq, &p.Head.Block, &p.Head.Part, bytesInto(p.Head.Hash[:]), &p.Time,
 		&p.Locked, &p.Final, &p.FinalTime, &p.Began, &p.Payments, &p.Revocations, &p.messages, &p.Epoch, &p.Lineage,
-		&p.Dropped, &p.keptSeq, &p.swept, &p.sweptPayments)
+		&p.Dropped, &p.keptSeq, &p.swept, &p.sweptPayments, &p.Sealed, &p.SealedTime)
 	p.beginAt(p.Began)
 	return p, err
 }
 
 func (p *Progress) save(ctx context.Context, tx transaction) error {
 	_, err := tx.ExecContext(ctx, `UPDATE progress SET node_cursor = $1, seq = $2, block = $3, part = $4, hash = $5, time_ms = $6,
-		locked_seq = $7, final_seq = $8, final_time_ms = $9, since_ms = $10, payments = $11, revocations = $12, messages = $13, epoch = $14`,
+		locked_seq = $7, final_seq = $8, final_time_ms = $9, since_ms = $10, payments = $11, revocations = $12, messages = $13, epoch = $14,
+		sealed_seq = $15, sealed_time_ms = $16`,
 		string(p.Cursor), p.Head.Seq, p.Head.Block, int64(p.Head.Part), p.Head.Hash[:], int64(p.Time),
-		p.Locked, p.Final, int64(p.FinalTime), int64(p.Began), p.Payments, p.Revocations, p.messages, int64(p.Epoch))
+		p.Locked, p.Final, int64(p.FinalTime), int64(p.Began), p.Payments, p.Revocations, p.messages, int64(p.Epoch), p.Sealed, int64(p.SealedTime))
 	return err
 }
 

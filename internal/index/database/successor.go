@@ -124,7 +124,7 @@ func (w *Writer) Rewind(ctx context.Context, to chain.Position) error {
 		if err != nil {
 			return err
 		}
-		p.Locked, p.Final = min(p.Locked, to.Seq), min(p.Final, to.Seq)
+		p.Locked, p.Final, p.Sealed = min(p.Locked, to.Seq), min(p.Final, to.Seq), min(p.Sealed, to.Seq)
 		return w.revoke(ctx, tx, to)
 	})
 }
@@ -149,7 +149,8 @@ func (w *Writer) Adopt(ctx context.Context, successor chain.Hash, base *chain.He
 		}
 		p.ChainID, p.Lineage, p.Cursor, p.Epoch = successor, append(slices.Clone(p.Lineage), ended), "", 0
 		p.Head, p.Locked, p.Final, p.FinalTime = chain.Position{Seq: ended.Seq, Block: ended.Block, Hash: successor}, ended.Seq, ended.Seq, ended.Time
-		lineage, _ := json.Marshal(p.Lineage) // It has only numbers and hashes.
+		p.Sealed, p.SealedTime = p.Final, p.FinalTime // The successor's genesis fixes all of that.
+		lineage, _ := json.Marshal(p.Lineage)         // It has only numbers and hashes.
 		if _, err := tx.ExecContext(ctx, "UPDATE progress SET lineage = $1", string(lineage)); err != nil {
 			return err
 		}

@@ -155,6 +155,9 @@ func (w *Writer) Rows(event *api.Event) int {
 }
 
 func (w *Writer) apply(ctx context.Context, tx transaction, event *api.Event) error {
+	if event.Type == EventSealed {
+		return w.seal(ctx, tx, event.Position.Seq)
+	}
 	p := &w.progress
 	p.Cursor = event.Cursor
 	switch event.Type {

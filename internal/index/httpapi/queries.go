@@ -136,11 +136,14 @@ func shownLevel(health Health, asked chain.Level) chain.Level {
 }
 
 func newSnapshot(v *database.View, health Health, asked chain.Level) *snapshot {
+	if asked == chain.Sealed {
+		v.OnlySealed()
+	}
 	level, origin, head := shownLevel(health, asked), v.Origin(), v.Head
 	head.Seq, head.Block = head.Seq-origin.Seq, head.Block-origin.Block
 	return &snapshot{View: v, level: level, visible: v.AtLevel(level), health: health, asOf: api.IndexAsOf{
 		Position: head, Time: v.Time, Locked: v.Locked - origin.Seq, Final: v.Final - origin.Seq, FinalTime: v.FinalTime, Since: v.Since,
-		BehindMS: health.BehindMS, Stale: health.Stale,
+		Sealed: v.Reached(chain.Sealed) - origin.Seq, SealedTime: v.SealedTime, BehindMS: health.BehindMS, Stale: health.Stale,
 	}}
 }
 

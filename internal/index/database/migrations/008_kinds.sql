@@ -15,6 +15,9 @@ CREATE INDEX holds_by_hold ON holds (hold) WHERE hold IS NOT NULL;
 ALTER TABLE progress ADD COLUMN expired_deadline BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE progress ADD COLUMN expired_position BIGINT NOT NULL DEFAULT 0;
 
+ALTER TABLE progress ADD COLUMN sealed_seq BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE progress ADD COLUMN sealed_time_ms BIGINT NOT NULL DEFAULT 0;
+
 DROP TABLE IF EXISTS requests;
 -- The open requests whose end a shop wants a webhook for. Each is looked at again once a block of the time due_ms is final.
 CREATE TABLE requests (

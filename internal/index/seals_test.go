@@ -1,0 +1,47 @@
+package index_test
+
+import (
+	"testing"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+func TestAtTheLevelSealedPaymentsWebhooksAndExpiriesWaitForASeal(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		s, hook := f.start().catchUp(), f.newReceiver()
+		s.addEndpoint(hook, f.Address(1), chain.Sealed)
+		seal := func(h chain.Header, voters int) {
+			must(0, f.node.Seals().Keep(f.node.Attest(chain.Attestation{Stage: chain.StageSeal, Header: h}, voters)))
+		}
+		enough := f.node.Network().Supermajority()
+		sealAndWait := func(h chain.Header) {
+			seal(h, enough)
+			s.awaitStatus("the seal", func(status api.IndexStatus) bool { return status.AsOf.Sealed == h.Seq })
+		}
+		first := f.Purchase(0, 1, 1)
+		unpaid := chain.Request{ChainID: f.node.Network().ID, Payee: f.Address(1), Amount: 5, Reference: "unpaid", Expiry: first.Expiry, Salt: chain.Salt{1}}
+		expect := func(payments int, request string) {
+			t.Helper()
+			listed := s.list("/v1/accounts/%v/payments?level=sealed", f.Address(1))
+			if len(listed) != payments || listed[0].Level != chain.Sealed || len(hook.await(payments)) != payments {
+				t.Fatalf("want %d sealed payments, and have %+v, with %d webhooks", payments, listed, len(hook.all()))
+			}
+			if got := must(s.client(token).RequestStatus(t.Context(), unpaid, chain.Sealed)).State; got != request {
+				t.Fatalf("the request is %s", got)
+			}
+		}
+		sealAndWait(f.node.Finalize(first).Header)
+		f.node.Finalize(f.Purchase(0, 1, 2))
+		f.Slot = first.Expiry.LastSlot() + 1
+		seal(f.node.Finalize().Header, enough-1)
+		s.catchUp()
+		if got := must(s.client(token).RequestStatus(t.Context(), unpaid, chain.Final)).State; got != api.RequestExpired {
+			t.Fatalf("at the level final, the request is %s", got)
+		}
+		expect(1, api.RequestOpen)
+		sealAndWait(f.node.Finalize().Header)
+		expect(2, api.RequestExpired)
+	})
+}
