@@ -160,6 +160,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [recorded-cases](recorded-cases.md) | One set of cases for four copies of the client, the Go client in the load, and readable tests in place of the simulator's seed numbers. |
 | [emulated-distance](emulated-distance.md) | Regions on one machine. |
 | [maps-and-squeezed-links](maps-and-squeezed-links.md) | Uneven maps, one thin link for a whole region, and clients that pay for their distance. |
+| [seals](seals.md) | A fourth level that withstands lying validators: why two rounds, why handovers, and what it costs. |
 | [diagnosing-halts](diagnosing-halts.md) | Each node samples itself and its peers, names what is wrong with each, and damps what it logs. |
 | [devnet-processes](devnet-processes.md) | Ports and processes that leave nothing behind. |
 | [structure](structure.md) | Layers, words, and the test that holds them. |

@@ -1,0 +1,38 @@
+# Seals
+
+Final rests on a majority, so one lying proposer could give two shops contradictory final payments. A seal is a later word on the same block from more than two thirds of the validators. The rules are in [docs/seals.md](../docs/seals.md).
+
+## Decisions
+
+- **Beside consensus, not inside it.** The sealer reads final blocks and writes nothing that the core reads. With 21 to 26 of 40 validators, payments go on and only sealing pauses. Its messages do not ride on the core's statuses, which we estimated at over 200 ms.
+- **Two rounds.** With one, a seal may be known to a single client, and a few liars can hide it from a successor. After two, a third of the validators hold the pledges, which prove themselves. The model's `ONE_ROUND` shows the loss.
+- **A handover has its own signature.** Our first rule was that new validators inherit the right to seal if their base is sealed. Two restarts can share one sealed base, so both sides sealed (`SEALED_BASE`). A restart's consents cannot serve either, since a validator may consent again. The handover names the base and the act, and is signed once for each epoch.
+- **An export needs reports from every epoch that it knows of.** With only one epoch's, it misses a later seal (`ONE_EPOCH_REPORTS`).
+- **A waiver is a weaker promise, and says so.** If a third of the validators are gone for good, a majority and the operators can let sealing resume. That withstands 7 liars of 40, not 13, so proofs carry it and clients are told.
+- **Only clients say "sealed".** A node's word is what a seal is meant to replace. So nodes give proofs and refuse the level in other calls. The index verifies seals through the Go client, and uses the word only when asked for that level, since older clients cannot read it.
+
+## Measurements
+
+40 validators and 5 read nodes in emulated regions, on one machine of 32 cores, at 10,000 payments a second for 25 s. Three runs each, alternating. The host held the cores back by very different amounts, so compare rows with like waits.
+
+| Seals | Waiting for the host | Provisional p50, p99 | Final p50, p99 | Sealed after final p50, p99 | A validator's CPU a payment |
+|---|---|---|---|---|---|
+| no | 19 s | 112, 194 ms | 330, 582 ms | | 54.7 µs |
+| yes | 24 s | 116, 204 ms | 332, 584 ms | 60, 77 ms | 55.5 µs |
+| yes | 64 s | 126, 256 ms | 342, 598 ms | 66, 152 ms | 55.2 µs |
+| no | 144 s | 181 ms, overloaded | 447 ms | | 55.1 µs |
+| no | 174 s | 221 ms, overloaded | 498 ms | | 58.1 µs |
+| yes | 218 s | 387 ms, overloaded | 633 ms | 155, 596 ms | 62.6 µs |
+
+On a devnet of four, a block is sealed 11 to 12 ms after it is final.
+
+## What the tests found
+
+- In the simulator, 13 of 40 keys on both sides of a partition never gave two sealed histories. 14 did, and the evidence named them.
+- One of 600 runs with twins failed: `compare` named a best folder that lacked the highest pledged block. It now ranks folders by their pledges first.
+- A client that had missed the switch of protocol said that the chain has no seals. It now asks again first.
+- The model with seals and reports does not finish at five validators, so the larger settings check only the pledges.
+
+## Left out
+
+An expiry or a balance has no proof against a seal. Reports for an export are not signed. Streams have no event for a seal, and read nodes do not pass on evidence. An epoch's last block is sealed about half a second late.
