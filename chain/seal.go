@@ -68,9 +68,10 @@ type Attestation struct {
 }
 
 // Digest returns what each voter signs. The committee is that of the header's epoch.
+// It is named by its base too, since both sides of a fork can execute one act.
 func (a *Attestation) Digest(chain Hash, c *Committee) Hash {
 	begunBy := c.BegunBy()
-	return stageTags[a.Stage].Sum(chain[:], begunBy[:], be.AppendUint64(nil, a.Header.Block), a.Header.Hash[:], a.Next[:])
+	return stageTags[a.Stage].Sum(chain[:], begunBy[:], c.Base.Hash[:], be.AppendUint64(nil, a.Header.Block), a.Header.Hash[:], a.Next[:])
 }
 
 // Epoch returns that of the signers.

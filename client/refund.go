@@ -266,7 +266,7 @@ func (c *Client) confirmIndexed(ctx context.Context, listed Receipt, level chain
 
 func (c *Client) confirm(ctx context.Context, listed *Receipt, level chain.Level) (Receipt, error) {
 	if parent := c.parents.of(listed.ChainID); parent != nil {
-		return parent.Receipt(ctx, listed.ID)
+		return c.nodes.raise(ctx, listed.ID, level)(parent.Receipt(ctx, listed.ID))
 	}
 	confirming := &pursuit{tour: c.nodes.tour(), id: listed.ID}
 	confirming.OnPruned = retry.AskThoseInReach

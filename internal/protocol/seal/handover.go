@@ -52,7 +52,7 @@ func (s *Sealer) awaitsDisk(a *chain.Attestation) bool {
 // keepOwnHandover keeps our vote, and sends it at once: a validator that has been removed keeps its links for only a second.
 func (s *Sealer) keepOwnHandover(a *chain.Attestation, vote chain.Vote) {
 	for _, next := range s.network.NeedingHandovers() {
-		if next.Base.Hash == a.Header.Hash {
+		if next.BegunBy() == a.Next {
 			own := &chain.Handover{Epoch: next.Epoch, Votes: []chain.Vote{vote}}
 			_ = s.seals.Handovers.Take(own) // A failure of the store stops the node.
 			s.broadcast(wire.Urgent, (&handovers{list: chain.Handovers{own}}).encode())

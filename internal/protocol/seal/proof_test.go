@@ -121,3 +121,24 @@ func TestEvidenceNamesOnlyThoseWhoSignedForBothChains(t *testing.T) {
 		}
 	}
 }
+
+func TestAPledgeCountsOnlyOnItsOwnSideThoughBothExecutedOneAct(t *testing.T) {
+	net := chaintest.NewNetworkIn(chain.LatestProtocol, 4, 2, 0)
+	ours, theirs, edit := net.NewNode(replica.Options{}), net.NewNode(replica.Options{}), net.Rekey(3)
+	ours.Finalize(net.Purchase(0, 1, 1))
+	theirs.Finalize()
+	slot := net.Slot
+	ours.ChangeValidators(edit)
+	net.Slot = slot
+	theirs.ChangeValidators(edit)
+	if ours.Network().BegunBy() != theirs.Network().BegunBy() {
+		t.Fatal("the acts differ")
+	}
+	pledges := theirs.Attest(chain.Attestation{Stage: chain.StagePledge, Header: theirs.Finalize().Header}, 3)
+	if err := theirs.Network().VerifySupermajority(pledges, chain.StagePledge); err != nil {
+		t.Fatal(err)
+	}
+	if ours.Network().VerifySupermajority(pledges, chain.StagePledge) == nil {
+		t.Error("the other side's pledges hold with our epochs, and so with our handover")
+	}
+}

@@ -66,7 +66,7 @@ func (s *Source) Keeps(r Report) error {
 }
 
 // CheckReports fails unless the reports, with the folder's own, are sure to show every sealed block while fewer than a third lie.
-// That takes a supermajority of each committee that may have sealed anything beyond what they show.
+// That takes a supermajority of each committee that may have sealed anything beyond what they show. The folder counts for no seat: it may be a copy of one that has reported.
 func (s *Source) CheckReports(reports []Report) error {
 	own := Report{Network: s.replica.Network()}
 	if pledges := s.replica.Seals().Pledges(); pledges != nil {
@@ -80,9 +80,6 @@ func (s *Source) CheckReports(reports []Report) error {
 	for _, r := range reports {
 		for _, c := range r.Network.Committees() {
 			count := reporters(c, reports)
-			if s.reports && c.BegunBy() == s.replica.Epochs.Branch().BegunBy() {
-				count++
-			}
 			if c.Epoch >= from && c.Protocol.Rules().Seals && count < c.Supermajority() {
 				return fmt.Errorf("%w: only %d of the %d validators of epoch %d have reported, and %d must. %s", ErrSealed, count, c.Members(), c.Epoch, c.Supermajority(), describeRisk(c.Tolerates(count)))
 			}

@@ -19,14 +19,12 @@ type Source struct {
 	base    *replica.Executed
 	// rank is as in Standing.
 	rank chain.Ballot
-	// reports says that the folder is that of a validator which has stopped for good.
-	reports bool
 }
 
 // From chooses the base. It is the end of a validator's log, since validators that are lost may have called all of that final.
 // LastTerm is that of the log's last entry, or 0.
 func From(r *replica.Writer, s *store.Store, lastTerm chain.Term) *Source {
-	source := &Source{replica: r, base: r.Locked(), reports: s.HasRows(store.Raft) && r.Ending().End() != nil}
+	source := &Source{replica: r, base: r.Locked()}
 	for next := r.At(source.Base().Seq + 1); next != nil && source.mayKeep(next, s); next = r.At(next.Header.Seq + 1) {
 		source.base = next
 	}

@@ -17,7 +17,7 @@ const sizeOf = ({ keys }: Committee) => keys.filter(Boolean).length;
 
 function statement(network: Network, signers: Committee, at: Position, next: Uint8Array = ZERO): Uint8Array {
   const begunBy = signers.digest ? bytes32(signers.digest) : ZERO;
-  return join(bytes32(network.chainId), begunBy, u64(at.block), bytes32(at.hash), next);
+  return join(bytes32(network.chainId), begunBy, bytes32(signers.base.hash), u64(at.block), bytes32(at.hash), next);
 }
 
 function verifyHandover(network: Network, signers: Committee, next: Committee, { votes, waiver }: Handover): void {
