@@ -466,7 +466,7 @@ export class Client {
       finalSeq: () => this.#latestSeen("final"),
       confirm: ({ id, chain_id }, level) => {
         const parent = this.#parentOf({ chain_id });
-        if (parent) return parent.receipt(id, { signal: stop.signal });
+        if (parent) return this.#raise(parent.receipt(id, { signal: stop.signal }), level, stop.signal);
         const tour = new Tour(this.#nodes, stop.signal);
         tour.onPruned = "ask those in reach";
         return this.#reach(new Pursuit(tour, id), level);
