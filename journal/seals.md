@@ -24,6 +24,9 @@ Final rests on a majority, so one lying proposer could give two shops contradict
 | no | 174 s | 221 ms, overloaded | 498 ms | | 58.1 µs |
 | yes | 218 s | 387 ms, overloaded | 633 ms | 155, 596 ms | 62.6 µs |
 
+The last run had 545 violations, whose text was not kept. On 3 cores at about twice their capacity, 16 validators gave late verdicts with and without seals, and broke no promise of safety.
+There, all three runs with seals also dropped 18 to 44 of 84,000 payments, and the three without dropped none.
+
 On a devnet of four, a block is sealed 11 to 12 ms after it is final.
 
 ## What the tests found
