@@ -199,6 +199,23 @@ func TestOneNodeCannotPassAPaidPurchaseOffAsExpired(t *testing.T) {
 	})
 }
 
+func TestASealedExpiryTakesTwoNodesThatEachShowASealPastIt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startIn(t, chain.LatestProtocol, 2)
+		purchase := f.prepare(1, time.Second)
+		f.Slot = purchase.Expiry.LastSlot() + 1
+		seal := f.Nodes[0].Attest(chain.Attestation{Stage: chain.StageSeal, Header: f.Nodes[0].Finalize().Header}, f.Nodes[0].Network().Supermajority())
+		f.Nodes[1].Follow(f.Nodes[0].Node)
+		for sealed, node := range f.Nodes {
+			must(t, node.Seals().Keep(seal))
+			ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
+			_, err := f.Await(ctx, purchase.ID(), chain.Sealed)
+			cancel()
+			equal(t, errors.Is(err, client.ErrExpired), sealed == 1)
+		}
+	})
+}
+
 func TestTrackSendsAgainAfterARevocation(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := start(t, 1).withoutHedging()

@@ -37,7 +37,7 @@ type pool struct {
 	sales           openSales
 	// limited says that one of the nodes keeps accounts private.
 	limited atomic.Bool
-	seals           sealCache
+	seals   sealCache
 
 	mu    sync.Mutex
 	links []*link // by URL; nil until used

@@ -63,6 +63,7 @@ export class Pursuit {
   #tooLate = false;
   /** A node has called the purchase expired, and none has contradicted it yet. */
   #suspected = false;
+  #accuser = 0;
   /** Its end must rest on a sealed block. */
   #sealed = false;
   /** Why nothing more can be sent, if a node has refused the purchase for good. */
@@ -384,7 +385,10 @@ export class Pursuit {
       return new ProofError("no final block is past the purchase's expiry");
     }
     if (this.#sealed) await askSeal(this.tour, link, 0, lastSlot(this.id));
-    if (this.#suspected) return new ExpiredError(this.id, this.#refusal);
+    // For a seal, a node cannot be its own second witness while the client has others.
+    const counts = !this.#sealed || link.node !== this.#accuser || this.tour.nodes.count === 1;
+    if (this.#suspected && counts) return new ExpiredError(this.id, this.#refusal);
+    this.#accuser = link.node;
     this.#suspected = this.#tooLate = true;
     return new KestrelError("one node says that the purchase expired");
   }
