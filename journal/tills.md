@@ -11,7 +11,12 @@ A till that uses the README's calls has no subscription. It sells every 100 s, a
 a tenth of a core at 30 µs a message. The chain takes half a core. What remains is memory for the collector to scan, and the handshakes.
 `kestrel bench --tills` has such tills, and nodes now take 40,000 connections.
 
-What they add to the p99 has not been measured.
+| p99 of 'paid' in ms, in alternate runs | 1,000 tills | 17,000 tills |
+|---|---|---|
+| 20,000 a second, three cores | 135 / 125 / 120 | 128 / 123 / 122 |
+| 100,000 a second, four cores | never / 488 / 1,337 | timed out / 630 / 227 |
+
+The extra tills cost a quarter of a core and 1 GiB. The second row proves nothing: its host withheld 12 to 219 s of processor time from all runs but the last, and the first had 291,930 violations.
 
 ## All at once
 
@@ -29,7 +34,7 @@ Without turns, the stream's goroutines queued behind thousands of handshakes. Th
 We think that the generator was saturated by overdue purchases, but did not trace it.
 
 The latest comes first, because in a queue of 5 s everybody is about to give up when their turn comes, and a customer's phone would wait for the whole crowd.
-The run of 13.9 s was near the limit on connections. Our reading is that abandoned ones kept their places at the bottom of the stack. A waiting handshake now ends once its client has hung up. That has not been timed.
+The run of 13.9 s was near the limit on connections. Our reading is that abandoned ones kept their places at the bottom of the stack. A waiting handshake now ends once its client has hung up. One run since took 3.7 s, with a worst second of 310 ms.
 
 **The others still notice:** a usual second's p99 is about 150 ms. While the heap grows, collections of 100 to 270 ms follow each other, and whoever allocates must help.
 Starting them earlier is the next thing to try. We rejected a cheaper key exchange under load, because anybody could then force the weaker one.
@@ -51,7 +56,7 @@ The retail mix has not been run on separate hosts since.
 
 Both libraries then followed one shop with 30,000 payments a second, on a chain of 33,000 and six busy cores, while its node was killed and later frozen for 2 s. They counted the same 684,280 receipts, and the same sum.
 Beyond the quickest event, Go lagged 18 ms at the median and 155 at most, and the SDK 29 and 222. The SDK took a fifth of a core, so it stays with JSON.
-In an earlier run all shops stalled for 0.9 s before any fault.
+In an earlier run all shops stalled for 0.9 s before any fault. **At 100,000 a second it is not shown:** two runs on starved machines fell behind by 12 s and more, and failed with late verdicts.
 
 ## 400 read nodes
 
