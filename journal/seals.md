@@ -24,8 +24,8 @@ Final rests on a majority, so one lying proposer could give two shops contradict
 | no | 174 s | 221 ms, overloaded | 498 ms | | 58.1 µs |
 | yes | 218 s | 387 ms, overloaded | 633 ms | 155, 596 ms | 62.6 µs |
 
-The last run had 545 violations, whose text was not kept. On 3 cores at about twice their capacity, 16 validators gave late verdicts with and without seals, and broke no promise of safety.
-There, all three runs with seals also dropped 18 to 44 of 84,000 payments, and the three without dropped none.
+The last run had 545 violations, whose text was not kept. At two to seven times their capacity on a busy machine, 16 validators gave late verdicts and dropped payments with and without seals, and broke no promise of safety.
+With seals they paid 4% fewer in three pairs of runs made in turn, and 18% fewer in six pairs made side by side. They dropped payments in all nine runs, against six. We have not found out whether that is noise.
 
 On a devnet of four, a block is sealed 11 to 12 ms after it is final.
 
@@ -33,6 +33,8 @@ On a devnet of four, a block is sealed 11 to 12 ms after it is final.
 
 - In the simulator, 13 of 40 keys on both sides of a partition never gave two sealed histories. 14 did, and the evidence named them.
 - One of 600 runs with twins failed: `compare` named a best folder that lacked the highest pledged block. It now ranks folders by their pledges first.
+- An attack by hand made an export lose a sealed payment with 2 liars of 7. Both sides of a fork had executed one act, so one side's pledges held with the other's handover. Signatures now name their epoch's base too.
+- An export counted a validator twice if it was made from a copy of its folder. A folder now counts for no seat.
 - A client that had missed the switch of protocol said that the chain has no seals. It now asks again first.
 - The model with seals and reports does not finish at five validators, so the larger settings check only the pledges.
 
