@@ -68,3 +68,7 @@ The shorter handover changed every simulated run, and seed 18 of `hot-lane` then
 - **Naming the sub-blocks before executing them** would let followers execute beside the proposer. That is worth 10 to 20 ms at these rates, and needs a new message. Not built.
 - **A nearer successor** was not tried. With the shorter handover, the median one is elected in time at 200,000.
 - Sub-blocks are no smaller.
+
+## The last sitting
+
+With the load no longer signing meanwhile, where is the limit? And what do a step from idle, bursts and the retail mix cost?
