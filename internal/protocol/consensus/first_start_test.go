@@ -296,3 +296,21 @@ func TestAnActCannotAddAMajorityOfEmptyDisks(t *testing.T) {
 		c.expect((err == nil) == (len(edits) <= 2), "adding %d to 2 gives %v", len(edits), err)
 	}
 }
+
+// Founders that were emptied one at a time would otherwise fetch a second chain back from each other.
+func TestAnEmptyDiskTakesItsFirstHistoryOnlyFromAPeerThatHasTheBase(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.grow(4)
+	network := c.nodes[0].Network
+	short, whole := &status{locked: network.Base.Seq - 1}, &status{locked: network.Base.Seq}
+	short.state.Term, whole.state.Term = c.nodes[0].log.Raft.Term(), c.nodes[0].log.Raft.Term()
+
+	emptied := c.start(1, new(store.Memory))
+	c.expect(!short.mayFillEmptyDisk(emptied.Network), "it would fetch before it knows the peer's epoch")
+	c.check(emptied.Replica.Epochs.Learn(network.ProofsAfter(0)...))
+	emptied.followEpoch()
+	c.expect(!short.mayFillEmptyDisk(emptied.Network), "it would fetch from a peer that lacks the base")
+	c.expect(whole.mayFillEmptyDisk(emptied.Network), "it would not fetch from one that has it")
+	c.expectProgress()
+}

@@ -83,6 +83,12 @@ func (s *status) Read(d *chain.Decoder) {
 	}
 }
 
+// mayFillEmptyDisk reports whether the sender may give us our first history, which decides the chain that we are on.
+// One that is not known to have reached the base of its epoch may hold a second chain.
+func (s *status) mayFillEmptyDisk(network *chain.Network) bool {
+	return s.state.Term.Epoch() <= network.Epoch && s.locked >= network.Base.Seq
+}
+
 // statusInterval is short during a failover, which waits for statuses and has no votes to repeat them.
 func (c *Core) statusInterval(s election.State) time.Duration {
 	if s.InFailover() && c.health.HasMajority() && !c.fetcher.Busy() && !c.health.Flow.BacksOff() {
@@ -148,7 +154,11 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 	if c.health.Peers[from].Live {
 		c.readIndex.hear(from, s, arrived)
 	}
-	c.fetcher.HearStatus(from, s.locked)
+	offer := s.locked
+	if c.log.Locked().Seq == 0 && !c.election.Rejoined() && !s.mayFillEmptyDisk(c.Network) {
+		offer = 0
+	}
+	c.fetcher.HearStatus(from, offer)
 	c.mempool.Hear(from, s.lane, s.holdings)
 	if !c.election.Stopped { // or it would be a witness for a validator that has forgotten its own consent
 		c.election.JoinRound(s.state.Term)
