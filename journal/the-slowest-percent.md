@@ -72,3 +72,21 @@ The shorter handover changed every simulated run, and seed 18 of `hot-lane` then
 ## The last sitting
 
 With the load no longer signing meanwhile, where is the limit? And what do a step from idle, bursts and the retail mix cost?
+[Performance](../docs/performance.md#ten-validators-on-separate-hosts) has the results. The reserve was now a third larger, and collected at four fifths: at 250,000 a validator took 143 page faults a second, where it had taken 11,867.
+The hosts were calmer too, with 10% of the time stolen. These are the waits at 250,000 a second, in ms:
+
+| | to the lane's cut | to the proposer, checked | for the beat | proposer | to a follower | follower | to a read node | read node | to the shop |
+|---|---|---|---|---|---|---|---|---|---|
+| sum of the steps' medians | 6 | 20 | 48 | 12 | 17 | 15 | 13 | 25 | 16 |
+| mean of the slowest 2% | 38 | 47 | 52 | 22 | 36 | 26 | 48 | 40 | 132 |
+
+So the largest part of the tail is now between the read node and the shop, where a single stream stalls for about 200 ms every few seconds. That may be TCP, the tunnel or the load. We did not find out.
+
+The sitting before it offered 600,000 a second for 20 s, with CUBIC. Its history was not checked. Each span of 3 or 5 s finalized 216,000 to 273,000 a second, and nothing was answered `cut_off`.
+The chain stayed near its beat, but the shops fell up to 26 s behind their read nodes, on hosts that were signing and retrying meanwhile. So that run misses the aims for verdicts and for recovery. No flood was run.
+
+## An empty disk's first history
+
+The shorter handover also made seed 436 of the simulator's storms fail. Three founders had begun a second chain on a mistaken order, and their operator emptied them one at a time.
+Each then locked that chain again while another still held it, for 7 s. An empty disk now takes its first history only from a peer whose epoch it knows, and that has locked that epoch's base.
+Passing over such peers only while a better one was in touch changed nothing.
