@@ -34,8 +34,6 @@ const pollInterval = time.Second
 // An Entry describes the holder of one token. A limit of zero is that of one address.
 type Entry struct {
 	Name string `toml:"name"`
-	// Hash is the token's SHA-256. Tokens are long and random, so a fast hash is enough.
-	Hash chain.Hash `toml:"sha256"`
 	// Follower lets the holder follow the node as a read node, as well as call it.
 	Follower bool `toml:"follower,omitempty"`
 	// Rate bounds its calls a second, and apart from those its sends, with the payments that it passes on as a follower.
@@ -48,6 +46,9 @@ type Entry struct {
 	Groups []string `toml:"groups,omitempty"`
 	// AllAccounts gives it the whole of an index. With none of the three, an index shows it no account, and a node all.
 	AllAccounts bool `toml:"all-accounts,omitempty"`
+	// Hash is the token's SHA-256. Tokens are long and random, so a fast hash is enough.
+	// It is written last, so that a file which is cut short cannot have a token without its limits.
+	Hash chain.Hash `toml:"sha256"`
 }
 
 type file struct {
@@ -66,8 +67,8 @@ func HashOf(token string) chain.Hash { return sha256.Sum256([]byte(token)) }
 // ID names the token in what is made with it. It lets nobody in.
 func (e Entry) ID() string { return hex.EncodeToString(e.Hash[:10]) }
 
-// Limited reports whether the token is for some accounts or groups only.
-func (e Entry) Limited() bool { return len(e.Accounts)+len(e.Groups) > 0 }
+// Limited reports whether the token is for some accounts or groups only. A list that has been emptied still limits it.
+func (e Entry) Limited() bool { return !e.AllAccounts && (e.Accounts != nil || e.Groups != nil) }
 
 // Text returns the entry as it is appended to the file.
 func (e Entry) Text() ([]byte, error) {
@@ -81,7 +82,7 @@ func (e Entry) check() error {
 	if e.Name == "" || e.Hash == (chain.Hash{}) || e.Rate < 0 || e.Connections < 0 {
 		return fmt.Errorf("holder %q needs a name, a sha256, and limits that are not negative", e.Name)
 	}
-	if e.AllAccounts && e.Limited() {
+	if e.AllAccounts && len(e.Accounts)+len(e.Groups) > 0 {
 		return fmt.Errorf("holder %q may have accounts and groups, or all-accounts, but not both", e.Name)
 	}
 	for _, name := range e.Groups {

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"kestrel/chain"
 )
 
 func TestAMistakeInTheFileKeepsTheEarlierTokens(t *testing.T) {
@@ -36,6 +38,26 @@ func TestAMistakeInTheFileKeepsTheEarlierTokens(t *testing.T) {
 		}
 		if holder := list.Find(token); holder == nil || holder.Valid.Err() != nil {
 			t.Fatalf("%q withdrew the token", text)
+		}
+	}
+}
+
+func TestNoLossOfTextWidensALimitedToken(t *testing.T) {
+	token, hash := NewToken()
+	whole, _ := Entry{Name: "shop", Hash: hash, Follower: true, Accounts: []chain.Address{{1}}}.Text()
+	bare, _ := Entry{Name: "shop", Hash: hash}.Text()
+	texts := []string{string(bare) + "accounts = []\n", string(bare) + "groups = []\n"}
+	for end := range whole {
+		texts = append(texts, string(whole[:end]))
+	}
+	path := filepath.Join(t.TempDir(), "access.toml")
+	for _, text := range texts {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		list, _ := Open(path, nil)
+		if holder := list.Find(token); holder != nil && !holder.Limited() {
+			t.Errorf("%q lets the shop read every account", text)
 		}
 	}
 }

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"fmt"
 	"io"
+
+	"github.com/alecthomas/kong"
 
 	"kestrel/chain"
 	"kestrel/internal/access"
@@ -24,7 +27,12 @@ type tokenNewCommand struct {
 	AllAccounts bool      `xor:"accounts,groups" help:"At an index, let it read and manage everything."`
 }
 
-func (c *tokenNewCommand) Run(out io.Writer) error {
+func (c *tokenNewCommand) Run(parsed *kong.Context, out io.Writer) error {
+	for _, given := range parsed.Path {
+		if f := given.Flag; f != nil && f.IsSlice() && f.Target.Len() == 0 {
+			return fmt.Errorf("--%s is empty, and at a node a token without accounts or groups reads every account", f.Name)
+		}
+	}
 	token, hash := access.NewToken()
 	holder := access.Entry{Name: c.Name, Hash: hash, Follower: c.Follower, Rate: c.Rate, Connections: c.Connections, Groups: c.Groups, AllAccounts: c.AllAccounts}
 	for _, account := range c.Accounts {
