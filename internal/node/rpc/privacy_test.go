@@ -23,6 +23,7 @@ import (
 	"kestrel/internal/access"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/limit"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
 )
@@ -334,5 +335,25 @@ func TestEthereumsCallsShowAStrangerOnlyWhatAWalletNeeds(t *testing.T) {
 		if nonce := p.post("", "eth_getTransactionCount", fmt.Sprintf(`["%v"]`, p.Address(baker))); !strings.Contains(nonce, `"0x0"`) || time.Since(began) > time.Second {
 			t.Errorf("a sale held up %s for %v", nonce, time.Since(began))
 		}
+	})
+}
+
+func TestAnUnsignedPaymentLearnsNothingOfAnAccountsKeys(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		p := startPrivate(t, false)
+		p.Run()
+		_, err := p.client("").AuthorizeKey(t.Context(), p.AccountKeys[shopper], p.Address(baker), client.Mandate(p.Address(baker), 5, 0), chain.Final)
+		must(t, err)
+		probe := func(payer int, amount chain.Amount) string {
+			purchase := chain.Purchase{Payer: p.Address(payer), Payee: p.Address(baker), Amount: amount, Salt: chain.Salt{1}}
+			purchase.Expiry = chain.ExpiryAt(time.Now().Add(time.Second))
+			time.Sleep(limit.OffenceMemory)
+			payment := purchase.Unsigned(p.Genesis.Network.ID, 0, 1)
+			must(t, p.AccountKeys[baker].SignPayment(&payment))
+			return fmt.Sprint(p.connected().send(forge(&payment)).err)
+		}
+		withinBudget := probe(shopper, 5)
+		equal(t, probe(shopper, 6), withinBudget)
+		equal(t, probe(rival, 5), withinBudget)
 	})
 }
