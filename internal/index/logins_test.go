@@ -29,6 +29,8 @@ func TestAKeyReadsItsOwnAccountUntilItIsRevoked(t *testing.T) {
 		}
 		must(index.Payment(ctx, sale.ID, chain.Final))
 		_, refunds := index.Refunds(ctx, sale.ID, client.Query{})
+		_, rivalsRefunds := index.Refunds(client.ReadAs(ctx, rival), sale.ID, client.Query{})
+		must(index.Refunds(client.ReadAs(ctx, shop), sale.ID, client.Query{}))
 		if err := history(till); err != nil {
 			return err
 		}
@@ -37,7 +39,7 @@ func TestAKeyReadsItsOwnAccountUntilItIsRevoked(t *testing.T) {
 		_, hooked := showing(index.URL).CreateWebhook(ctx, api.WebhookEndpoint{URL: "https://example.com", Account: shop.Account()})
 		for who, err := range map[string]error{
 			"a stranger": history(), "a rival": history(rival), "a false key": history(client.OnBehalfOf(shop.Account(), rival)), "a revoked key": history(till),
-			"a login for a node": replayed, "a login that adds a webhook": hooked, "a stranger who lists refunds": refunds,
+			"a login for a node": replayed, "a login that adds a webhook": hooked, "a stranger who lists refunds": refunds, "a rival who does": rivalsRefunds,
 		} {
 			if !client.IsForbidden(err) {
 				return fmt.Errorf("%s is not refused: %w", who, err)

@@ -10,6 +10,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/access"
+	"kestrel/internal/index/database"
 	"kestrel/internal/limit"
 )
 
@@ -82,6 +83,17 @@ func (c *Config) checkAccount(ctx context.Context, account chain.Address) error 
 		return failure(api.IndexNotHeld, "this index does not hold the account %v; /v1/status says which it holds", account)
 	}
 	return nil
+}
+
+var errOthersPayment = failure(api.IndexForbidden, "this needs a login or a token for one of the payment's accounts")
+
+// othersPayment returns the error for a payment between other people's accounts. A closed index hides even that it exists.
+// One that is open to payers shows it to anybody who has its id, so there "not found" would only mislead.
+func (c *Config) othersPayment() error {
+	if c.Logins == nil {
+		return database.ErrNotFound
+	}
+	return errOthersPayment
 }
 
 // findGroup is checkAccount for a group. A token for others cannot learn whether it exists.

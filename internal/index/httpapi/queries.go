@@ -39,6 +39,8 @@ type snapshot struct {
 	visible database.Span
 	asOf    api.IndexAsOf
 	health  Health
+	// othersPayment is the error for a payment that the caller may not see.
+	othersPayment error
 }
 
 const (
@@ -80,6 +82,7 @@ func (q *queries) run(p *params, prepare func(context.Context) error, run query)
 		health := healthOf(v, before, q.Follower.Health().At(level))
 		health.Problem = grantOf(ctx).problem(health)
 		s := newSnapshot(v, health, level)
+		s.othersPayment = q.othersPayment()
 		if reached := v.Reached(s.level) - v.Origin().Seq; reached < notBefore {
 			return failure(api.IndexBehind, "the index has %v partial blocks only up to seq %d", s.level, reached)
 		}
@@ -192,13 +195,12 @@ func (s *snapshot) whyMissing(ctx context.Context, id chain.ID) error {
 	}
 	lost, err := s.Lost(ctx, id)
 	if g := grantOf(ctx); err != nil || !g.covers(lost.Payer) && !g.covers(lost.Payee) {
-		return cmp.Or(err, database.ErrNotFound)
+		return cmp.Or(err, s.othersPayment)
 	}
 	return failure(api.IndexLost, "the payment was made in a chain that has ended, and the successor has not kept it")
 }
 
-// find returns the payment with an id or an Ethereum transaction's hash. One between other people's accounts
-// is not found, so that a token cannot even learn that it exists.
+// find returns the payment with an id or an Ethereum transaction's hash.
 func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, error) {
 	payment, err := s.Payment(ctx, id, s.visible)
 	if errors.Is(err, database.ErrNotFound) {
@@ -211,7 +213,7 @@ func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, e
 		err = s.whyMissing(ctx, id)
 	}
 	if g := grantOf(ctx); err == nil && !payment.HasLeg(func(leg chain.Posting) bool { return g.covers(leg.From) || g.covers(leg.To) }) {
-		err = database.ErrNotFound
+		err = s.othersPayment
 	}
 	if errors.Is(err, database.ErrNotFound) {
 		err = cmp.Or(s.checkKept(earliestTime(id)), err)
