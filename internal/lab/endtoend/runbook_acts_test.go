@@ -73,7 +73,15 @@ func keepStrangersOut(t *testing.T, book *runbook, validator, reader *host) {
 	// Only validators hold sub-blocks, so this needs the read node's token on its link, and on its calls upstream.
 	reader.run(book.steps[variables] + `until kestrel status --node "$SELF" && ` + curl + `-H "Authorization: Bearer $(cat staff.token)" "$SELF" \
 		-d '{"jsonrpc":"2.0","id":1,"method":"kestrel_block","params":{"sub_blocks":true}}' | jq -e .result; do sleep 0.2; done`)
-	book.follow("Withdraw a token", reader)
-	expectExit(t, book, reader, `kestrel balance "$SHOP" --node "$SELF" --node-token shop.token`, "1", "does not know the token")
-	reader.run(book.steps[variables] + `until kestrel balance "$SHOP" --node "$SELF"; do sleep 0.2; done`)
+	validator.run(book.steps[variables] + `sed -i /^open-to/d /etc/kestrel/validator.toml
+		cp -r access.toml groups /etc/kestrel/
+		systemctl restart kestrel@validator
+		until kestrel status --node "$SELF"; do sleep 0.2; done`)
+	expectExit(t, book, validator, stranger+`kestrel governance --node "$SELF"`, "1", "this node needs a token")
+	validator.run(book.steps[variables] + `until kestrel balance "$SHOP" --node "$SELF" --node-token shop.token; do sleep 0.2; done`)
+	for _, h := range []*host{validator, reader} {
+		book.follow("Withdraw a token", h)
+		expectExit(t, book, h, `kestrel balance "$SHOP" --node "$SELF" --node-token shop.token`, "1", "does not know the token")
+		h.run(book.steps[variables] + `until kestrel balance "$SHOP" --node "$SELF"; do sleep 0.2; done`)
+	}
 }
