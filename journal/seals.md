@@ -27,6 +27,10 @@ Final rests on a majority, so one lying proposer could give two shops contradict
 The last run had 545 violations, whose text was not kept. At two to seven times their capacity on a busy machine, 16 validators gave late verdicts and dropped payments with and without seals, and broke no promise of safety.
 With seals they paid 4% fewer in three pairs of runs made in turn, and 18% fewer in six pairs made side by side. They dropped payments in all nine runs, against six. We have not found out whether that is noise.
 
+A second sitting had a quiet host: 75b6fdf5 against 02232184, three runs of 12 s each, and no violation.
+Sealed came 78, 80 and 80 ms after final at p99. The p99 of 'paid' was 288, 205 and 201 ms without seals, and 206, 208 and 225 with them.
+A validator took 59.6, 55.4 and 55.3 µs a payment without, and 57.1, 56.1 and 56.9 with. By the medians that is 2.7% more, or 1.5% of a core, which does not grow with the rate.
+
 On a devnet of four, a block is sealed 11 to 12 ms after it is final.
 
 ## What the tests found

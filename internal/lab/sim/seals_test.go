@@ -22,27 +22,36 @@ func TestSealsHoldInStormsAndForks(t *testing.T) {
 }
 
 // runTwins has 7 validators, or 40 if asked, which takes twenty times as long.
-func runTwins(beyondTolerated int) Result {
-	d, size, tolerated := newDice(1), 7, 2
+func runTwins(seed uint64, beyondTolerated int) Result {
+	d, size, tolerated := newDice(seed), 7, 2
 	if os.Getenv("KESTREL_TEST_FORTY") != "" {
 		size, tolerated = 40, 13
 	}
 	p := withTwins(d, size, tolerated+beyondTolerated)
 	p.faults = []fault{(*world).crashReader}
 	w := newPlannedWorld(d, p, false, nil)
-	return w.play(1, w.run)
+	return w.play(seed, w.run)
 }
 
 func TestUnderAThirdOfTheKeysCanRunTwiceAndSealOneHistory(t *testing.T) {
 	t.Parallel()
-	if result := runTwins(0); result.Violation != nil || result.Reached[SealedInFork] == 0 {
-		t.Errorf("it reached %v, with the violation %v", result.Reached, result.Violation)
+	const seeds = 8
+	sealedInFork := 0 // About one run in ten seals nothing while it is forked.
+	for seed := uint64(1); seed <= seeds; seed++ {
+		result := runTwins(seed, 0)
+		if result.Violation != nil {
+			t.Error(result.Violation)
+		}
+		sealedInFork += min(1, result.Reached[SealedInFork])
+	}
+	if sealedInFork < seeds/2 {
+		t.Errorf("only %d of %d runs sealed a block during their fork", sealedInFork, seeds)
 	}
 }
 
 func TestOneKeyMoreSealsTwo(t *testing.T) {
 	t.Parallel()
-	if result := runTwins(1); result.Violation == nil || !strings.Contains(result.Violation.Error(), "are sealed") {
+	if result := runTwins(1, 1); result.Violation == nil || !strings.Contains(result.Violation.Error(), "are sealed") {
 		t.Errorf("the violation is %v", result.Violation)
 	}
 }
