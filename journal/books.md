@@ -34,4 +34,4 @@ Two runs of PostgreSQL on all cores, at load averages of 60 to 570, were cut off
 ## camt.053
 
 An account's id has at most 34 characters, and an amount five decimals. At first a sixth decimal was an error, but then a stranger's millionth would have stopped a whole group's month end.
-No package that we looked at in Debian or npm has ISO's schema for camt.053. Debian has that for camt.052, which has the same entries and balances.
+No package that we looked at in Debian or npm has ISO's schema for camt.053. At first the test adapted Debian's for camt.052, which has the same entries and balances. The Go module moov-io/iso20022 carries the real one, and statements passed it unchanged.
