@@ -48,7 +48,7 @@ class Till {
   #orders = 0;
   #funded = false;
   #request; // for the latest order
-  #settled; // the latest request whose purchase has ended
+  #paid; // the latest request that this wallet has paid. A declined one can be tried again.
   #asking = new AbortController(); // ends the wait for another wallet
 
   constructor(devnet, wallet, shop) {
@@ -98,7 +98,6 @@ class Till {
     let receipt;
     for (const level of levels) {
       receipt = await client.waitForRequest(request, { level, signal });
-      // Each payer can pay a request once, so this wallet would pay the order a second time.
       byId("again").hidden = true;
       mark(level, receipt);
     }
@@ -125,12 +124,12 @@ class Till {
     setText(byId("again"), "Pay it again");
     note("Paying…");
     const began = performance.now();
-    const { receipt, revoked } = await this.#pay((level, shown) => this.#request === this.#settled || mark(level, shown, performance.now() - began));
+    const { receipt, revoked } = await this.#pay((level, shown) => this.#request === this.#paid || mark(level, shown, performance.now() - began));
     this.#readPurses();
-    if (this.#request === this.#settled) {
+    if (this.#request === this.#paid) {
       return note("The same request is the same purchase, ", link("payment", receipt.id, short(receipt.id)), ", so no money moved this time.");
     }
-    this.#settled = this.#request;
+    if (receipt.outcome === "paid") this.#paid = this.#request;
     note(
       receipt.outcome === "paid" ? "Payment " : `${whyDeclined(receipt)} Payment `,
       link("payment", receipt.id, short(receipt.id)),

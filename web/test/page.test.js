@@ -177,6 +177,22 @@ test("the till shows a decline as one", async () => {
   await shows("#step-provisional", "Declined");
 });
 
+test("a declined request is paid after a top-up, and the till says so", async () => {
+  await page.click("#faucet");
+  await shows("#till-note", "The faucet gave");
+  const account = (await page.getAttribute("#wallet a", "href")).split("/")[2];
+  const gift = Number(/[\d,]+/.exec(await page.textContent("#till-note"))[0].replace(",", ""));
+  let balance = 0;
+  while (balance < gift) balance = (await ask("kestrel_balance", { account, level: "provisional" }))?.balance / 1e6 || 0;
+  await page.fill("#tap input", String(Math.ceil(balance) + 1));
+  for (const [button, answer] of [["#ask", "Scan the code"], ["#again", "too little"], ["#faucet", "The faucet gave"], ["#again", /^Payment 0x|no money moved/]]) {
+    await page.click(button);
+    await shows("#till-note", answer);
+  }
+  assert.match(await page.textContent("#till-note"), /^Payment 0x/);
+  await shows("#step-provisional", "Paid");
+});
+
 test("a stranger's capture of an invented hold is not shown as its claimed payer's", async (t) => {
   const visitor = await browser.newPage();
   t.after(() => visitor.close());
