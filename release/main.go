@@ -1,4 +1,4 @@
-// Release builds a release of Kestrel from the repository around it: the programs, an OCI image of kestreld, and
+// Release builds a release of Kestrel from the repository around it: the programs, an OCI image of kestreld, deploy/, and
 // their checksums. Run it through scripts/release. docs/releases.md describes the result.
 package main
 
@@ -71,9 +71,32 @@ func build(source, commit, out string) (sums string, err error) {
 		if err != nil {
 			return "", err
 		}
-		sums += fmt.Sprintf("%x  %s\n", sha256.Sum256(contents), name)
+		sums += checksum(name, contents)
 	}
+	name := "kestrel-deploy-" + version + ".tar"
+	archive, err := writeArchive(filepath.Join(out, name), filepath.Join(source, "deploy"))
+	if err != nil {
+		return "", err
+	}
+	sums += checksum(name, archive)
 	return sums, os.WriteFile(filepath.Join(out, "SHA256SUMS"), []byte(sums), 0o644)
+}
+
+func checksum(name string, contents []byte) string {
+	return fmt.Sprintf("%x  %s\n", sha256.Sum256(contents), name)
+}
+
+// writeArchive packs a folder into a file, and returns that file's contents.
+func writeArchive(path, folder string) ([]byte, error) {
+	files, err := readFolder(os.DirFS(folder))
+	if err != nil {
+		return nil, err
+	}
+	archive, err := pack(files)
+	if err != nil {
+		return nil, err
+	}
+	return archive, os.WriteFile(path, archive, 0o644)
 }
 
 // settings replace those of the builder's environment that would change the programs.

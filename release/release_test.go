@@ -85,7 +85,7 @@ func TestTwoBuildsAreIdentical(t *testing.T) {
 	if os.Getenv("KESTREL_TEST_COLD") != "" {
 		t.Setenv("GOCACHE", t.TempDir())
 	}
-	source, out := copyOf(t, "go.mod go.sum LICENSE api chain client cmd internal maps scenarios web"), t.TempDir()+"/dist"
+	source, out := copyOf(t, "go.mod go.sum LICENSE api chain client cmd deploy internal maps scenarios web"), t.TempDir()+"/dist"
 	defer syscall.Umask(syscall.Umask(0o077))
 	if second := must(build(source, commit, out)); second != first {
 		t.Errorf("one build gave\n%sand another\n%s", first, second)
@@ -93,6 +93,11 @@ func TestTwoBuildsAreIdentical(t *testing.T) {
 	if checked := shell(t, out, "sha256sum --check SHA256SUMS"); strings.Count(checked, ": OK") != len(must(os.ReadDir(out)))-1 {
 		t.Errorf("the checksums leave out a file:\n%s", checked)
 	}
+}
+
+func TestAReleaseHasTheFilesForDeploying(t *testing.T) {
+	t.Parallel()
+	shell(t, t.TempDir(), "tar -xf "+releasedFile("kestrel-deploy-*")+` && diff -r . "$DEPLOY"`, "DEPLOY="+repository+"/deploy")
 }
 
 func TestOnlyACleanCheckoutIsARelease(t *testing.T) {
