@@ -76,6 +76,8 @@ const (
 // Status describes a node and its view of the chain.
 type Status struct {
 	Role Role `json:"role"`
+	// Build is the version and commit of the node's program. Only callers who may read every account are told.
+	Build string `json:"build,omitempty"`
 	// Lane is the nearest lane: a validator's own, or the one at the root of a read node's tree.
 	Lane chain.Validator `json:"lane"`
 	// Voting says that a validator has caught up and takes part in the vote.

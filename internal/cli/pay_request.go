@@ -33,13 +33,31 @@ func (p *payCommand) extra() (extra chain.Amount, _ error) {
 
 func (p *payCommand) payRequest(ctx context.Context, c *client.Client, key client.Signer, view *payView) (client.Receipt, error) {
 	extra, _ := p.extra() // Validate has checked it.
+	earlier := lockedSoFar(ctx, c)
 	receipt, err := c.PayRequest(ctx, key, p.Request.Request, client.PayOptions{
-		Level: chain.Level(p.Wait), Extra: extra, OnAttempt: view.attempt, OnProgress: view.step,
+		Level: chain.Level(p.Wait), Extra: extra, OnAttempt: view.attempt,
+		OnProgress: func(step client.Progress) {
+			if step.Revoked != nil || step.Seq > earlier {
+				view.step(step)
+			}
+		},
 	})
 	if err == nil && view.shown == 0 {
 		_, _ = fmt.Fprintf(view.out, "This account has already paid the request: %v, %s\nPayment %v\n", money(receipt.Total(), view.currency), describePlace(&receipt), receipt.ID)
 	}
 	return receipt, err
+}
+
+// lockedSoFar returns the seq of a partial block that is already locked, and so holds nothing that is sent from now on.
+// Only a message depends on it, so it is 0 if no node answers soon.
+func lockedSoFar(ctx context.Context, c *client.Client) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, 250*time.Millisecond)
+	defer cancel()
+	status, err := c.Status(ctx)
+	if err != nil {
+		return 0
+	}
+	return status.Locked.Seq
 }
 
 func describePlace(receipt *client.Receipt) string {

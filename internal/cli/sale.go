@@ -48,11 +48,14 @@ func (f *saleFlags) contradict(saved *chain.Purchase) bool {
 
 // describePurchase tells a payer what it is about to sign.
 func describePurchase(p *chain.Purchase, currency string) string {
-	sale := p.Sale()
-	if p.IsHold() {
-		return fmt.Sprintf("Holding %v for %v until %s\n%s", money(p.Total(), currency), p.Payee, sale.HoldUntil.Time().Format(time.RFC3339), describeParts(sale.Parts))
+	sale, purpose := p.Sale(), ""
+	if p.Reference != "" {
+		purpose = fmt.Sprintf(" for %q", p.Reference)
 	}
-	return fmt.Sprintf("Paying %v to %v\n%s", money(p.Total(), currency), p.Payee, describeParts(sale.Parts))
+	if p.IsHold() {
+		return fmt.Sprintf("Holding %v for %v until %s%s\n%s", money(p.Total(), currency), p.Payee, sale.HoldUntil.Time().Format(time.RFC3339), purpose, describeParts(sale.Parts))
+	}
+	return fmt.Sprintf("Paying %v to %v%s\n%s", money(p.Total(), currency), p.Payee, purpose, describeParts(sale.Parts))
 }
 
 func describeParts(parts []chain.Part) string {

@@ -40,7 +40,7 @@ func (s *statusCommand) Run(ctx context.Context, out io.Writer) error {
 	reports := s.askAll(ctx)
 	table, unwell, restarts := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), 0, map[api.Restart]bool{}
 	if !s.JSON {
-		_, _ = fmt.Fprintln(table, "NODE\tROLE\tHEAD\tFINAL\tPROPOSER\tSTATE") // Flush reports it.
+		_, _ = fmt.Fprintln(table, "NODE\tROLE\tHEAD\tFINAL\tPROPOSER\tBUILD\tSTATE") // Flush reports it.
 	}
 	for _, r := range reports {
 		if !r.current() {
@@ -108,7 +108,7 @@ func (f *clientFlags) ask(ctx context.Context, url string) nodeReport {
 
 func (r *nodeReport) row() string {
 	if r.Status == nil {
-		return fmt.Sprintf("%s\t-\t-\t-\t-\t%s\n", r.URL, r.Error)
+		return fmt.Sprintf("%s\t-\t-\t-\t-\t-\t%s\n", r.URL, r.Error)
 	}
 	role, state := "read node", []string{"current"}
 	if r.AsOf.Stale {
@@ -133,7 +133,7 @@ func (r *nodeReport) row() string {
 	if r.Restart != nil {
 		state = append(state, describeRestart(r.Restart))
 	}
-	return fmt.Sprintf("%s\t%s\t%d.%d\t%d\t%d\t%s\n", r.URL, role, r.AsOf.Block, r.AsOf.Part, r.Final.Block, r.Proposer, strings.Join(state, ", "))
+	return fmt.Sprintf("%s\t%s\t%d.%d\t%d\t%d\t%s\t%s\n", r.URL, role, r.AsOf.Block, r.AsOf.Part, r.Final.Block, r.Proposer, cmp.Or(r.Build, "-"), strings.Join(state, ", "))
 }
 
 // A nodeURL is printed without the token that it may hold.

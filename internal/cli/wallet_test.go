@@ -115,8 +115,9 @@ func TestPayingARequest(t *testing.T) {
 	w := newWallet(t)
 	w.Run()
 	first, second := w.request("--amount 1.50 --reference café"), w.request("--amount 1.50 --reference café")
-	for _, uri := range []string{first, first, second, first} {
-		w.expect("pay --key KEY "+uri, 0, `^Paying 1.50 `)
+	const now, already = `final +\d+ ms[^\n]*\n$`, `already paid the request: 1.50 `
+	for _, run := range [][2]string{{first, now}, {first, already}, {second, now}, {first, already}} {
+		w.expect("pay --key KEY "+run[0], 0, `^Paying 1.50 XTS to 0x\w+ for "café"\n.*`+run[1])
 	}
 	w.expect("balance SHOP", 0, `^103.00 `)
 	w.expect("receipt "+first, 0, `^final: 1.50 XTS from .* for "café"`)
@@ -148,7 +149,7 @@ func TestReceiptTellsHowAPurchaseEnded(t *testing.T) {
 
 func TestAStaleNodeLeavesThingsUndecided(t *testing.T) {
 	w := newWallet(t)
-	w.expect("status", 0, `read node .* current`)
+	w.expect("status", 0, `read node .* \d+\.\d+\.\d+-dev\+\w+ +current`)
 	w.Nodes[0].SetHealth(true, true)
 	w.expect("status --json", exitStale, `"stale":true`)
 	saved := client.Purchase{ChainID: w.Genesis.Network.ID, Purchase: w.Purchase(0, 1, chain.Unit)}

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"strconv"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -47,6 +48,12 @@ func Current() Build {
 func (b Build) String() string {
 	return fmt.Sprintf("%s (commit %s, protocol %d, %s %s/%s)", b.Version, b.Commit, chain.LatestProtocol, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
+
+// Brief returns the running program's version and the start of its commit, such as 0.2.0+3f2a91c0.
+var Brief = sync.OnceValue(func() string {
+	b := Current()
+	return fmt.Sprintf("%s+%.8s", b.Version, b.Commit)
+})
 
 // Collector returns the metric kestrel_build_info.
 func Collector() prometheus.Collector {

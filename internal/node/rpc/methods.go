@@ -8,6 +8,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/node/openrpc"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/version"
 )
 
 // A method serves calls on the goroutine of their connection, so a client that
@@ -96,9 +97,13 @@ func (c *call) status(*struct{}) *api.Error {
 	if health.ended && network.Successor != nil {
 		successor = network.Successor.ID
 	}
+	var build string
+	if c.viewer.seesAll {
+		build = version.Brief()
+	}
 	return c.reply(c.server.withSeals(api.Status{
 		Ended: health.ended, Successor: successor, Limited: !c.viewer.seesAll,
-		Role: c.server.Role, Lane: offeredLane(network, health.Lane), Voting: health.Voting, Upstream: health.Upstream, Reason: health.Reason,
+		Role: c.server.Role, Build: build, Lane: offeredLane(network, health.Lane), Voting: health.Voting, Upstream: health.Upstream, Reason: health.Reason,
 		Proposer: tips.Shown.Proposer(), NextProposer: tips.Shown.Next, Slot: tips.Shown.Slot,
 		Locked: tips.Locked.Position(), Final: tips.Final.Position(), Oldest: tips.Oldest, Fork: health.Fork, WaitingFor: health.WaitingFor,
 		Epoch: network.Epoch, Restart: lastRestart(network), Key: health.Key, NextKey: health.NextKey,

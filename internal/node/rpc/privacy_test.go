@@ -306,6 +306,17 @@ func TestAStrangerMakesEveryKindOfPayment(t *testing.T) {
 	})
 }
 
+func TestOnlyThoseWhoSeeEverythingAreToldTheBuild(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		p := startPrivate(t, false)
+		for token, shown := range map[string]bool{"": false, "kestrel_rival": false, "kestrel_staff": true} {
+			if status := p.post(token, "kestrel_status", "{}"); !strings.Contains(status, `"role"`) || strings.Contains(status, `"build"`) != shown {
+				t.Errorf("%q is shown %s", token, status)
+			}
+		}
+	})
+}
+
 func TestEthereumsCallsShowAStrangerOnlyWhatAWalletNeeds(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		p := startPrivate(t, false)

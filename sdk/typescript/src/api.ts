@@ -110,6 +110,8 @@ export interface Status {
   reason?: string;
   proposer: number;
   next_proposer: number;
+  /** The version and commit of the node's program, for callers who may read every account. */
+  build?: string;
   slot: number;
   locked: Position;
   final: Position;
