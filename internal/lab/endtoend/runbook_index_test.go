@@ -21,7 +21,7 @@ func startRunbookIndex(t *testing.T, book *runbook, reader *host) *indexHost {
 	t.Cleanup(claims.Release)
 	address := must(claims.Addresses(1))[0]
 	// The test has only one read node, and a validator in place of the archives.
-	move := strings.NewReplacer("127.0.0.1:7700", address, `, "https://r1.example.com:7400"`, "", `a0.example.com:7400", "https://a1`, "v0")
+	move := strings.NewReplacer("127.0.0.1:7600", address, `, "https://r1.example.com:7400"`, "", `a0.example.com:7400", "https://a1`, "v0")
 	for name, step := range book.steps {
 		book.steps[name] = move.Replace(step)
 	}
