@@ -143,3 +143,44 @@ func TestAGroupsEndpointEarnsMoreRequestsAtOnce(t *testing.T) {
 		s.drain(acme)
 	})
 }
+
+func TestAGroupWhoseFileWasMissingHearsOnceOfEachHoldAndRequestThatEnded(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		s, till := f.start(f.withAcme(restaurant)).catchUp(), f.newReceiver()
+		acme := s.addAcmesEndpoint(chain.Final)
+		s.addEndpoint(till, f.Address(restaurant), chain.Final)
+		passTime := func(purchases ...chain.Purchase) {
+			f.node.Finalize(purchases...)
+			for range 3 {
+				f.Slot += 60
+				f.node.Finalize()
+				s.catchUp().drain(till)
+			}
+		}
+		passTime(f.tab("before", 20), f.tab("meanwhile", 120), f.tab("afterwards", 200))
+		paid, unpaid := f.request(1), f.request(2)
+		paid.Payee, unpaid.Payee = f.Address(restaurant), f.Address(restaurant)
+		must(0, s.client(token).WatchRequest(t.Context(), paid))
+		must(0, s.client(token).WatchRequest(t.Context(), unpaid))
+		s.drain(acme)
+		must(0, s.stop())
+
+		s = f.start()
+		passTime(paid.Purchase(f.Address(guest)))
+		must(0, s.stop())
+
+		s = f.start(f.withAcme(restaurant))
+		passTime()
+		for name, r := range map[string]*receiver{"the group": acme, "the member": till} {
+			s.drain(r)
+			heard := map[string]int{}
+			for _, m := range r.messages() {
+				heard[m.Type]++
+			}
+			if fmt.Sprint(heard) != "map[hold.expired:3 hold.placed:3 payment.received:1 request.expired:1 request.paid:1]" {
+				t.Errorf("the endpoint of %s heard %v", name, heard)
+			}
+		}
+	})
+}

@@ -14,7 +14,14 @@ type audience struct {
 	version   uint64
 	regrouped <-chan struct{}
 	endpoints int
+	// paused are the endpoints whose groups the index lacks, and resumed those that have yet to hear what they missed meanwhile.
+	paused, resumed []string
 }
+
+// listeners returns the endpoints to tell about an account.
+type listeners func(chain.Address) []*Endpoint
+
+func (a *audience) all(account chain.Address) []*Endpoint { return a.of[account] }
 
 func (a *audience) isCurrent(version uint64) bool {
 	select {
@@ -38,13 +45,16 @@ func loadAudience(ctx context.Context, tx transaction, groups *access.Groups, ve
 		case e.Group == "":
 			a.of[e.Account] = append(a.of[e.Account], e)
 		case group == nil:
-			err = openBacklog(ctx, tx, e.ID, head)
+			a.paused, err = append(a.paused, e.ID), openBacklog(ctx, tx, e.ID, head)
 		default:
 			for _, member := range group.Members {
 				a.of[member] = append(a.of[member], e)
 			}
 			err = closeBacklog(ctx, tx, e.ID, head)
 		}
+	}
+	if err == nil {
+		a.resumed, err = loadResumed(ctx, tx)
 	}
 	return a, err
 }

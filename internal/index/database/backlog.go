@@ -29,6 +29,7 @@ func (db *DB) NoticeEndpoints(ctx context.Context) error {
 // meetEndpoints gives each endpoint a backlog, which begins where Moment.precedes says and ends with a seq.
 func meetEndpoints(ctx context.Context, tx transaction, head uint64) error {
 	for _, match := range []string{
+		"DELETE FROM missed WHERE endpoint IN (SELECT endpoint FROM backlogs WHERE endpoint NOT IN (SELECT id FROM endpoints))",
 		"DELETE FROM backlogs WHERE endpoint NOT IN (SELECT id FROM endpoints)",
 		"INSERT INTO backlogs (endpoint) SELECT id FROM endpoints WHERE id NOT IN (SELECT endpoint FROM backlogs)",
 	} {

@@ -93,18 +93,26 @@ const dueHolds, watchedDueHolds = 20_000, 2000
 // announceExpiries tells the endpoints of the next holds that were still open when a final block passed their deadline.
 func (w *Writer) announceExpiries(ctx context.Context, tx transaction) error {
 	watched, err := w.takeDueHolds(ctx, tx)
-	if err != nil || len(watched) == 0 {
+	if err != nil {
 		return err
 	}
+	return w.announceExpired(ctx, tx, watched, w.outbox.audience.all)
+}
+
+// announceExpired tells of those among the holds at some positions that have expired.
+func (w *Writer) announceExpired(ctx context.Context, tx transaction, positions []int64, to listeners) error {
+	if len(positions) == 0 {
+		return nil
+	}
 	view, s := w.view(tx), &statement{dialect: w.db.dialect}
-	where := oneOf(s, "position", watched) + " ORDER BY position"
+	where := oneOf(s, "position", positions) + " ORDER BY position"
 	holds, err := view.scanPayments(ctx, where, s.args...)
 	if err == nil {
 		err = view.AddHoldStatus(ctx, holds, view.AtLevel(chain.Final).To)
 	}
 	for i := 0; i < len(holds) && err == nil; i++ {
-		if holds[i].Hold.State == api.HoldExpired {
-			w.outbox.announceExpiry(holds[i], w.progress.Final, &w.progress.messages)
+		if status := holds[i].Hold; status != nil && status.State == api.HoldExpired {
+			w.outbox.announceExpiry(holds[i], to, w.progress.Final, &w.progress.messages)
 		}
 	}
 	return err
@@ -113,35 +121,39 @@ func (w *Writer) announceExpiries(ctx context.Context, tx transaction) error {
 // takeDueHolds moves on through the holds in the order of their deadlines. It returns the positions of those that concern an endpoint.
 func (w *Writer) takeDueHolds(ctx context.Context, tx transaction) (watched []int64, err error) {
 	type row struct {
-		deadline, position int64
-		payer, payee       chain.Address
+		deadline
+		payer, payee chain.Address
 	}
 	var last row
-	if err := tx.QueryRowContext(ctx, "SELECT expired_deadline, expired_position FROM progress").Scan(&last.deadline, &last.position); err != nil {
+	if err := tx.QueryRowContext(ctx, "SELECT expired_deadline, expired_position FROM progress").Scan(&last.second, &last.position); err != nil {
 		return nil, err
 	}
 	due, err := collect(ctx, tx, func(r *row) []any {
-		return []any{&r.deadline, &r.position, bytesInto(r.payer[:]), bytesInto(r.payee[:])}
+		return []any{&r.second, &r.position, bytesInto(r.payer[:]), bytesInto(r.payee[:])}
 	},
 		"SELECT deadline, position, payer, payee FROM holds WHERE (deadline, position) > ($1, $2) AND deadline <= $3 ORDER BY deadline, position LIMIT $4",
-		last.deadline, last.position, w.progress.FinalTime.Time().Unix(), dueHolds)
+		last.second, last.position, w.progress.FinalTime.Time().Unix(), dueHolds)
 	if err != nil || len(due) == 0 {
 		return nil, err
 	}
+	before := last.deadline
 	for i := 0; i < len(due) && len(watched) < watchedDueHolds; i++ {
 		if last = due[i]; len(w.outbox.audience.of[last.payer])+len(w.outbox.audience.of[last.payee]) > 0 {
 			watched = append(watched, last.position)
 		}
 	}
-	_, err = tx.ExecContext(ctx, "UPDATE progress SET expired_deadline = $1, expired_position = $2", last.deadline, last.position)
+	if err := w.missHolds(ctx, tx, before, last.deadline); err != nil {
+		return nil, err
+	}
+	_, err = tx.ExecContext(ctx, "UPDATE progress SET expired_deadline = $1, expired_position = $2", last.second, last.position)
 	return watched, err
 }
 
-func (o *outbox) announceExpiry(hold api.IndexedPayment, final uint64, count *uint64) {
+func (o *outbox) announceExpiry(hold api.IndexedPayment, to listeners, final uint64, count *uint64) {
 	o.lineage.Localize(&hold)
 	expiry := api.Receipt{Seq: final, Time: api.TimeOf(hold.Hold.Until.LastSlot() + 1)}
 	for _, account := range slices.Compact([]chain.Address{hold.Payee, hold.Payer}) {
-		for _, e := range o.audience.of[account] {
+		for _, e := range to(account) {
 			if e.Added.precedes(&expiry) {
 				o.add(e.recipient(account), final, api.Webhook{Type: api.WebhookHoldExpired, Timestamp: expiry.Time.Time(), Payment: &hold}, priorityOf(0), count)
 			}

@@ -79,9 +79,24 @@ func (w *Writer) announceRequests(ctx context.Context, tx transaction, finalBefo
 }
 
 func (w *Writer) announceRequest(ctx context.Context, tx transaction, uri string) error {
-	request, err := chain.ParseRequest(uri)
+	due, err := w.announceEnd(ctx, tx, uri, w.outbox.audience.all)
 	if err != nil {
 		return err
+	} else if due != 0 {
+		_, err := tx.ExecContext(ctx, "UPDATE requests SET due_ms = $1 WHERE uri = $2", int64(due), uri)
+		return err
+	}
+	if _, err := tx.ExecContext(ctx, "DELETE FROM requests WHERE uri = $1", uri); err != nil {
+		return err
+	}
+	return w.missRequest(ctx, tx, uri)
+}
+
+// announceEnd tells how a request has ended. If it has not, it returns the time at which it will have.
+func (w *Writer) announceEnd(ctx context.Context, tx transaction, uri string, to listeners) (due api.Timestamp, _ error) {
+	request, err := chain.ParseRequest(uri)
+	if err != nil {
+		return 0, err
 	}
 	view := w.view(tx)
 	within, ended := view.SpanOf(request.ChainID)
@@ -90,19 +105,17 @@ func (w *Writer) announceRequest(ctx context.Context, tx transaction, uri string
 	}
 	paid, err := view.PaymentsOf(ctx, request, within, 1)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	end := &api.RequestEnd{ID: request.ID(), URI: uri, Request: request}
 	message, moved := api.Webhook{Type: api.WebhookRequestExpired, Timestamp: request.Expiry.Time().UTC(), Request: end}, chain.Amount(0)
 	if last := api.TimeOf(request.Expiry.LastSlot()); len(paid) > 0 {
 		end.Payment, message.Type, message.Timestamp, moved = &paid[0], api.WebhookRequestPaid, paid[0].Time.Time(), paid[0].Amount
 	} else if last > w.progress.FinalTime {
-		_, err := tx.ExecContext(ctx, "UPDATE requests SET due_ms = $1 WHERE uri = $2", int64(last), uri)
-		return err
+		return last, nil
 	}
-	for _, e := range w.outbox.audience.of[request.Payee] {
+	for _, e := range to(request.Payee) {
 		w.outbox.add(e.recipient(request.Payee), w.progress.Final, message, priorityOf(moved), &w.progress.messages)
 	}
-	_, err = tx.ExecContext(ctx, "DELETE FROM requests WHERE uri = $1", uri)
-	return err
+	return 0, nil
 }

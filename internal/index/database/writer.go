@@ -299,6 +299,9 @@ func (w *Writer) settle(ctx context.Context, tx transaction, finalBefore uint64)
 	if p.FinalTime, err = w.timeOf(ctx, tx, p.Final); err != nil {
 		return err
 	}
+	if err := w.announceMissed(ctx, tx); err != nil {
+		return err
+	}
 	if err := w.announceRequests(ctx, tx, finalBefore); err != nil {
 		return err
 	}

@@ -77,3 +77,12 @@ ALTER TABLE progress ADD COLUMN dropped_ms BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE progress ADD COLUMN kept_seq BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE progress ADD COLUMN swept BIGINT NOT NULL DEFAULT 0;
 ALTER TABLE progress ADD COLUMN swept_payments BIGINT NOT NULL DEFAULT 0;
+
+DROP TABLE IF EXISTS missed;
+-- What ended while the index lacked an endpoint's group: a hold, by its position, or else a watched request.
+CREATE TABLE missed (
+    endpoint TEXT   NOT NULL,
+    hold     BIGINT NOT NULL,
+    uri      TEXT   NOT NULL,
+    PRIMARY KEY (endpoint, hold, uri)
+);

@@ -1,0 +1,76 @@
+package database
+
+import (
+	"context"
+	"slices"
+
+	"kestrel/chain"
+)
+
+// A backlog covers payments. The end of a hold or of a watched request has no position, and is announced only once, as it comes.
+// While the index lacks an endpoint's group, nobody can say which of those concern it. So the table missed notes them all, until the group is back.
+
+// missedAtOnce is how many one transaction takes from there.
+const missedAtOnce = 2000
+
+// A deadline is a place in the order in which holds expire.
+type deadline struct{ second, position int64 }
+
+// missHolds notes the holds after one place, up to another.
+func (w *Writer) missHolds(ctx context.Context, tx transaction, after, last deadline) error {
+	return w.miss(ctx, tx, "SELECT CAST($1 AS TEXT), position, '' FROM holds WHERE (deadline, position) > ($2, $3) AND (deadline, position) <= ($4, $5) AND deadline <= $4",
+		after.second, after.position, last.second, last.position)
+}
+
+func (w *Writer) missRequest(ctx context.Context, tx transaction, uri string) error {
+	return w.miss(ctx, tx, "VALUES ($1, 0, $2)", uri)
+}
+
+func (w *Writer) miss(ctx context.Context, tx transaction, rows string, args ...any) error {
+	for _, endpoint := range w.outbox.audience.paused {
+		if _, err := tx.ExecContext(ctx, "INSERT INTO missed (endpoint, hold, uri) "+rows+" ON CONFLICT DO NOTHING", append([]any{endpoint}, args...)...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// announceMissed tells one endpoint of some of the ends that it has missed. The payments of its backlog go first.
+func (w *Writer) announceMissed(ctx context.Context, tx transaction) error {
+	a := &w.outbox.audience
+	if len(a.resumed) == 0 || w.outbox.owing {
+		return nil
+	}
+	type row struct {
+		hold int64
+		uri  string
+	}
+	endpoint := a.resumed[0]
+	rows, err := collect(ctx, tx, func(r *row) []any { return []any{&r.hold, &r.uri} }, `DELETE FROM missed WHERE (endpoint, hold, uri) IN
+		(SELECT endpoint, hold, uri FROM missed WHERE endpoint = $1 ORDER BY hold, uri LIMIT $2) RETURNING hold, uri`, endpoint, missedAtOnce)
+	if err != nil {
+		return err
+	} else if len(rows) < missedAtOnce {
+		a.resumed = a.resumed[1:]
+	}
+	onlyIt := func(account chain.Address) []*Endpoint {
+		return slices.DeleteFunc(slices.Clone(a.of[account]), func(e *Endpoint) bool { return e.ID != endpoint })
+	}
+	var holds []int64
+	for _, r := range rows {
+		if r.uri == "" {
+			holds = append(holds, r.hold)
+		} else if request, _ := chain.ParseRequest(r.uri); !w.progress.KnowsRequest(request) {
+			continue // It may have had a payment that is dropped by now.
+		} else if _, err := w.announceEnd(ctx, tx, r.uri, onlyIt); err != nil {
+			return err
+		}
+	}
+	return w.announceExpired(ctx, tx, holds, onlyIt)
+}
+
+// loadResumed lists the endpoints that have missed something, and whose groups are back.
+func loadResumed(ctx context.Context, tx transaction) ([]string, error) {
+	return collect(ctx, tx, func(id *string) []any { return []any{id} },
+		"SELECT endpoint FROM backlogs b WHERE owed_to < $1 AND (SELECT 1 FROM missed m WHERE m.endpoint = b.endpoint LIMIT 1) IS NOT NULL", openEnd)
+}
