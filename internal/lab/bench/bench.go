@@ -133,7 +133,6 @@ func (r *run) plan() (err error) {
 	}
 	for i, turn := range takeTurns(r.Scenario.Faults) {
 		r.injections = append(r.injections, injection{Fault: r.Scenario.Faults[i], turn: turn})
-		r.Limits.Recovery = max(r.Limits.Recovery, time.Duration(r.Scenario.Faults[i].RecoversWithin))
 	}
 	return nil
 }
@@ -268,7 +267,11 @@ func (r *run) offer(ctx context.Context) (usage map[string]devnet.Usage, err err
 	r.load.Offer(ctx)
 	active.Wait()
 
-	impatient := time.AfterFunc(max(drainPatience, r.Limits.Recovery), endRecovery)
+	patience := max(drainPatience, r.Limits.Recovery)
+	for i := range r.injections {
+		patience = max(patience, time.Duration(r.injections[i].RecoversWithin))
+	}
+	impatient := time.AfterFunc(patience, endRecovery)
 	defer impatient.Stop()
 	r.load.Drain(ctx, drainPatience)
 	recovering.Wait()

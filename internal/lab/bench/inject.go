@@ -123,7 +123,7 @@ func (in *injection) awaitRecovery(ctx context.Context) {
 }
 
 func (in *injection) record() *history.Fault {
-	fault := &history.Fault{Do: string(in.Do), Nodes: devnet.Names(in.nodes), From: in.from, Until: in.until, Mbit: in.Mbit}
+	fault := &history.Fault{Do: string(in.Do), Nodes: devnet.Names(in.nodes), From: in.from, Until: in.until, RecoversWithin: history.Offset(in.RecoversWithin), Mbit: in.Mbit}
 	if site, ok := in.Target.Site(); ok {
 		fault.Site = uint32(site)
 	}

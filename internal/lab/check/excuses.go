@@ -76,7 +76,7 @@ func covers(f *history.Fault, at time.Time, before, after time.Duration) bool {
 // mayExcuse reports whether the fault is of a kind that can cause a harm, and within the outer bounds of its time.
 func (c *checker) mayExcuse(f *history.Fault, kind harmKind, at time.Time) bool {
 	switch {
-	case f.Do == history.DoRekey || !covers(f, at, foresight, c.outer.recovery):
+	case f.Do == history.DoRekey || !covers(f, at, foresight, max(c.outer.recovery, time.Duration(f.RecoversWithin))):
 		return false
 	case f.Do == history.DoLoss || f.Do == history.DoSlow:
 		return kind == harmRefusal

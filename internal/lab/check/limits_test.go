@@ -25,6 +25,11 @@ func newRunLedBy(proposer chain.Validator) *run {
 
 func (r *run) dropAt(seq uint64) { r.reportDropped(r.lose(seq), seq+10) }
 
+// slowKill kills a node for a moment at the start, and states how long it may need to recover.
+func (r *run) slowKill(node string, recovery time.Duration) {
+	r.add(&history.Fault{Do: history.DoKill, Nodes: []string{node}, From: timeOf(1), Until: timeOf(2), RecoversWithin: history.Offset(recovery)})
+}
+
 func (r *run) cutOffAt(seq uint64) { r.refuse(seq, api.Refusef(api.CodeCutOff, "alone")) }
 
 // holdUp makes every subscriber hear of the blocks from one partial block to another only at the time of the second.
@@ -45,6 +50,19 @@ func TestThePromisesAreHeldAsWritten(t *testing.T) {
 	}{
 		"a final verdict after 1.4 s": {"", func(r *run) { r.holdUp(21, 34) }},
 		"a final verdict after 1.6 s": {lateVerdict, func(r *run) { r.holdUp(21, 36) }},
+		"a drop within the recovery that its fault states": {"", func(r *run) {
+			r.slowKill("v0", time.Minute)
+			r.dropAt(42)
+		}},
+		"a drop after the recovery that its fault states": {needlessDrop, func(r *run) {
+			r.slowKill("v0", time.Second)
+			r.dropAt(22)
+		}},
+		"a drop within the recovery that another fault states": {needlessDrop, func(r *run) {
+			r.fault("kill", 1, 2, "v0")
+			r.slowKill("r5", time.Minute)
+			r.dropAt(42)
+		}},
 		"a late verdict, with a minority down": {lateVerdict, func(r *run) {
 			r.fault("kill", 20, 40, "v1")
 			r.holdUp(21, 40)

@@ -27,6 +27,9 @@ func validatorsOf(f *history.Fault) []string {
 
 // recovery returns how long after its end a fault is still felt.
 func (c *checker) recovery(f *history.Fault) time.Duration {
+	if f.RecoversWithin > 0 {
+		return time.Duration(f.RecoversWithin)
+	}
 	if c.limits.Recovery == 0 && f.StartsProcesses() {
 		return c.promised.recovery + rejoining
 	}

@@ -122,6 +122,8 @@ type Fault struct {
 	// From is no later than it began. Until is when it was undone, or zero if it never was.
 	From  time.Time `json:"from"`
 	Until time.Time `json:"until,omitzero"`
+	// RecoversWithin, if stated, is how long after Until its nodes may need, in place of the usual time.
+	RecoversWithin Offset `json:"recovers_within,omitzero"`
 	// Offset goes with DoClock, and with nothing else.
 	Offset Offset `json:"offset,omitzero"`
 	// By is what a delay or a slow node adds, and Mbit what a throttle or a squeeze leaves. They may be unknown.
