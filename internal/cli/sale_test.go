@@ -24,6 +24,7 @@ func TestASplitIsListedProvenAndRefundedByItsParts(t *testing.T) {
 		s.expect("statement "+s.key+source, 0, `currency\n[^\n]*,-89.00,lamp,,XTS\n[^\n]*,-10.00,lamp,,XTS\n[^\n]*,-1.00,lamp,,XTS\n`)
 	}
 	s.expect("history INDEX "+processor, 0, `ID\n[^\n]* 1.00 +final +"lamp"[^\n]*\nAmounts are in XTS. As of`)
+	s.expect("history INDEX --direction out "+s.key, 0, ` -89.00 +final +"lamp".* -10.00 +final +"lamp".* -1.00 +final +"lamp"`)
 	for _, parts := range []string{"=100", "=0", "", "=1 --split " + processor + "=2", "=1 --split SHOP=1"} {
 		s.wallet.expect("pay --key KEY --to SHOP --amount 100 --split "+processor+parts, exitUsage, `^$`)
 	}

@@ -29,4 +29,8 @@ func TestASplitOutlastsARelayARestartAndJSON(t *testing.T) {
 	if balance, _ := follower.Balance(network.Address(2), chain.Final); balance != chaintest.Funds+11 {
 		t.Errorf("the part's payee has %d", balance)
 	}
+	larger, _ := network.Purchase(0, 1, 101).WithSale(chain.Sale{Parts: []chain.Part{{Payee: network.Address(2), Amount: 11}}})
+	if receipt.Details = larger.Details; receipt.Consistent(network.Network.ID) {
+		t.Error("the id does not cover the details")
+	}
 }
