@@ -74,16 +74,21 @@ func (r *PayoutRow) RecordKey() RecordKey {
 // A PayoutList names a set of rows, such as one version of a file.
 type PayoutList [8]byte
 
-// PayoutListOf returns the name of the rows, whatever their order.
-func PayoutListOf(rows []PayoutRow) PayoutList {
+// PayoutListOf returns the name of the rows, whatever their order. Each payee sees it, and could
+// test guesses at the other rows but for the secret: the text of a signed [PayoutLogin], or a random one.
+func PayoutListOf(secret string, rows []PayoutRow) PayoutList {
 	keys := make([][]byte, len(rows))
 	for i := range rows {
 		keys[i] = rows[i].RecordKey().Bytes()
 	}
 	slices.SortFunc(keys, bytes.Compare)
-	sum := TagPayoutList.Sum(keys...)
+	salt := TagPayoutList.Sum([]byte(secret))
+	sum := TagPayoutList.Sum(salt[:], bytes.Join(keys, nil))
 	return PayoutList(sum[:])
 }
+
+// PayoutLogin returns what a key signs to get the same secret in each run. It is never sent, has expired, and names no possible host.
+func PayoutLogin(payer Address) Login { return NewLogin(payer, "payout", 0, Salt{}) }
 
 // A PayoutPlan is what one run of a payout sets out from. The ledger lets it take over from another list only
 // if it has found every paid row among its own. So whatever runs at once, the paid rows all belong to one list.

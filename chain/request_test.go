@@ -79,9 +79,11 @@ func (s *sample) requestVectors() object {
 	row := PayoutRow{Payout: PayoutNamed("Gehälter 01"), Payer: s.payer.Public().Address(), Payee: Address{19: 7}, Amount: Unit, Reference: "café", Rank: 1}
 	twin := row
 	twin.Rank = 0
-	plan := PayoutPlan{List: PayoutListOf([]PayoutRow{twin, row}), Found: 1}
+	secret := PayoutLogin(row.Payer)
+	_ = s.payer.SignPayment(&secret.Payment)
+	plan := PayoutPlan{List: PayoutListOf(secret.Text(), []PayoutRow{twin, row}), Found: 1}
 	purchase, _ := row.Purchase(plan, s.receipts[1].Expiry, Salt{1, 2, 3})
-	payout := object{"name": "Gehälter 01", "rank": row.Rank, "list": Bytes(plan.List[:]), "purchase": purchase, "key": row.Payout.RecordKey(row.Payer), "row_key": row.RecordKey()}
+	payout := object{"name": "Gehälter 01", "rank": row.Rank, "secret": secret.Text(), "list": Bytes(plan.List[:]), "purchase": purchase, "key": row.Payout.RecordKey(row.Payer), "row_key": row.RecordKey()}
 	return object{"marked": marked, "payout": payout, "valid": valid, "invalid": s.invalidRequests()}
 }
 

@@ -80,7 +80,13 @@ func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowRe
 	} else if payout.DryRun {
 		return run.results, nil
 	}
+	if err := run.nameList(ctx); err != nil {
+		return nil, err
+	}
 	err := run.payAll(ctx)
+	if run.isOvertaken() && run.paidByRival(ctx) {
+		err = nil
+	}
 	if err == nil {
 		err = run.prove(ctx)
 	}
@@ -172,7 +178,7 @@ func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
 func (r *payoutRun) note(i int, result RowResult) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.results[i] = result; r.OnResult != nil {
+	if r.results[i] = result; r.OnResult != nil && !result.isOpen() {
 		r.OnResult(i, result)
 	}
 }

@@ -45,7 +45,7 @@ func (r *payoutRun) plan(ctx context.Context) error {
 		return err
 	}
 	found, _ := r.paid()
-	r.planned = chain.PayoutPlan{List: chain.PayoutListOf(r.names), Found: uint32(found)}
+	r.planned.Found = uint32(found)
 	return means.cover(r.Rows, r.results)
 }
 
@@ -104,12 +104,14 @@ func (r *payoutRun) recallEarlierRuns(ctx context.Context) error {
 	return nil
 }
 
-// recall notes which of a range of rows are paid.
+// recall notes which of a range of rows other runs have paid.
 func (r *payoutRun) recall(ctx context.Context, from, to int) error {
-	keys, rowOf := make([]chain.RecordKey, to-from), map[chain.RecordKey]int{}
+	keys, rowOf := make([]chain.RecordKey, 0, to-from), map[chain.RecordKey]int{}
 	for i := from; i < to; i++ {
-		key := r.names[i].RecordKey()
-		keys[i-from], rowOf[key] = key, i
+		if r.results[i].isOpen() {
+			key := r.names[i].RecordKey()
+			keys, rowOf[key] = append(keys, key), i
+		}
 	}
 	found, err := r.recordsOf(ctx, r.key.Account(), chain.Locked, keys)
 	if err != nil {

@@ -33,6 +33,20 @@ Each row carries a hash of its file's rows, and the number that its run found pa
 It costs two things. A refusal gives the number and total of the paid rows that are missing, but no longer the line of a changed amount.
 And if the first of two equal rows is declined and the second paid, both must stay in the file.
 
+## Hiding the other rows
+
+That hash is in each payee's receipt, and at first had no salt. In a payout of two rows, one payee could find the other's salary by trying amounts.
+
+| option | why not |
+|---|---|
+| A salt that is stored on the chain | Some row must bring it there, and that row's payee sees it. |
+| A random list for each run | A run just after a crash can be stopped by the crashed run's last rows. |
+| That, and a run that is overtaken plans again | It cannot tell a crashed run of its own file from a finished run of a shorter one, and would pay a row that had been taken out. |
+| **A secret from a signature that is never sent** | Chosen. The ledger is unchanged, and one Ed25519 key gives one file the same list on any machine. |
+
+Other keys do not sign the same way twice, so their secret is random. Two runs of one file can thus have different lists, as they do with different keys.
+So a run that is overtaken waits for the other, and succeeds if that pays all its rows. If the other dies, it takes one more run.
+
 ## Who may use an id
 
 At first the right `pay` covered payouts. So a gym's mandate could pay a millionth under `salaries-2027-02`, and the real payroll was then refused.

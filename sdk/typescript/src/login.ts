@@ -43,6 +43,9 @@ async function signLogin(key: Signer, host: string, expiry: number, salt: Hex, s
   return `kestrel_login_${toHex(join(u8(name.length), name, payment.subarray(BODY_AT))).slice(2)}`;
 }
 
+/** Returns a login that is never sent, has expired, and names no possible host. It serves as a key's secret for payouts. */
+export const payoutLogin = (key: Signer): Promise<string> => signLogin(key, "payout", 0, toHex(new Uint8Array(8)));
+
 let sessionSalt: Hex | undefined;
 const signed = new WeakMap<Signer, Map<string, { expiry: number; login: Promise<string> }>>();
 

@@ -1,11 +1,12 @@
 // Many payments from one account, each at most once. It follows the Go client's PayOut.
 
+import { randomBytes } from "@noble/hashes/utils.js";
 import type { Address, Amount, Genesis, Hex, Purchase, Records, Reason } from "./api.js";
 import { Tag, bytes20, fromHex, hash, join, millionths, toHex, u32 } from "./bytes.js";
 import { DeclinedError, DeniedError, ExpiredError, KestrelError, MalformedError, ProofError } from "./errors.js";
 import { payoutKind } from "./kinds.js";
 import { formatAmount, parseAddress } from "./money.js";
-import { isForbidden } from "./login.js";
+import { isForbidden, payoutLogin } from "./login.js";
 import { OPTIONS, type Options, checkMembers } from "./options.js";
 import { Fields, positive, sumOf } from "./parts.js";
 import { type MeansCalls, lackOfAuthority, lackOfFunds, meansOf } from "./payout-means.js";
@@ -13,7 +14,7 @@ import { PURCHASE_LIFETIME_MS, SLOT_MS, checkPayee, encodeReference, purchaseId,
 import { recordKey } from "./records.js";
 import { detailsOf } from "./sale.js";
 import { type Signer, accountOf } from "./signer.js";
-import { sleep } from "./wait.js";
+import { abortable, sleep } from "./wait.js";
 
 export interface Payout {
   /** The payer's name for it, such as "salaries-2027-01". Under one name, each row is paid at most once, ever. */
@@ -69,6 +70,8 @@ const [PAYOUT_TABLE, ROW_TABLE] = [5, 6];
 const PAYOUTS_SINCE = 3;
 /** How many rows may be on their way at once, and how often one may expire before the run stops. */
 const [MOST_OPEN, ATTEMPTS] = [512, 3];
+/** A run that has paid no row for so many seconds is taken to have ended. */
+const RIVAL_PATIENCE = 5;
 
 interface Row {
   index: number;
@@ -111,17 +114,24 @@ function readRows(given: readonly PayoutRow[], payer: Address, id: Uint8Array): 
   });
 }
 
+const isPaid = ({ result }: Row) => result.state === "paid" || result.state === "already_paid";
+/** Another run may yet pay such a row, so `onResult` is not told of it at once. */
+const isOvertaken = ({ result }: Row) => result.reason === "payout_changed";
 const keyOf = ({ name }: Row) => recordKey(ROW_TABLE, bytes20(name));
 
-/** Names the rows, whatever their order. */
-function listOf(rows: readonly Row[]): Uint8Array {
+/**
+ * Names the rows, whatever their order. Each payee sees the name, and could test guesses at the other rows but for
+ * the secret. Only an Ed25519 key signs the same way each time, so no other is asked.
+ */
+export async function listOf(key: Signer, rows: readonly Row[]): Promise<Uint8Array> {
+  const secret = fromHex(key.publicKey).length === 32 ? await payoutLogin(key) : toHex(randomBytes(32));
   const names = new Uint8Array(20 * rows.length);
   for (const [i, name] of rows
     .map((row) => row.name)
     .sort()
     .entries())
     names.set(bytes20(name), 20 * i);
-  return hash(Tag.payoutList, names).subarray(0, 8);
+  return hash(Tag.payoutList, hash(Tag.payoutList, new TextEncoder().encode(secret)), names).subarray(0, 8);
 }
 
 /** Tells by a paid row's expiry which chain it was signed for: this one, or one that it goes on from. */
@@ -140,7 +150,6 @@ export class PayoutRun {
   readonly rows: readonly Row[];
   /** That of the record that sums up the paid rows. */
   readonly stateKey: Hex;
-  readonly list: Uint8Array;
   readonly #account: Address;
   readonly #id: Uint8Array;
   readonly #rate: number;
@@ -161,15 +170,17 @@ export class PayoutRun {
     this.#account = accountOf(key);
     this.stateKey = recordKey(PAYOUT_TABLE, bytes20(this.#account), this.#id);
     this.rows = readRows(rows, this.#account, this.#id);
-    this.list = listOf(this.rows);
   }
 
   async run(): Promise<RowResult[]> {
     const results = () => this.rows.map((row) => row.result);
     await this.#plan();
     if (this.options.dryRun) return results();
+    const list = await abortable(listOf(this.key, this.rows), this.options.signal);
     try {
-      await this.#payAll(join(this.list, u32(this.#paid().length)));
+      await this.#payAll(join(list, u32(this.#paid().length))).catch(async (failure) => {
+        if (!this.rows.some(isOvertaken) || !(await this.#paidByRival())) throw failure;
+      });
       await this.#prove();
       const missing = this.rows.length - this.#paid().length;
       if (missing > 0) throw new KestrelError(`${missing} of its ${this.rows.length} rows were declined`);
@@ -179,7 +190,7 @@ export class PayoutRun {
     return results();
   }
 
-  #paid = () => this.rows.filter(({ result }) => result.state === "paid" || result.state === "already_paid");
+  #paid = () => this.rows.filter(isPaid);
   #unpaid = () => this.rows.filter(({ result }) => result.state === "unpaid");
 
   /**
@@ -231,7 +242,7 @@ export class PayoutRun {
 
   #note(row: Row, result: RowResult): void {
     row.result = result;
-    this.options.onResult?.(row.index, result);
+    if (!isOvertaken(row)) this.options.onResult?.(row.index, result);
   }
 
   /** Sends no more rows once one has failed, but waits for those on their way. */
@@ -271,6 +282,24 @@ export class PayoutRun {
       throw failure;
     }
     this.#note(row, { state: "paid", id });
+  }
+
+  /**
+   * Waits for the run that has overtaken this one, and reports whether all the rows are then paid.
+   * With another secret, the same rows have another list.
+   */
+  async #paidByRival(): Promise<boolean> {
+    try {
+      for (let idle = 0; !this.rows.every(isPaid) && idle < RIVAL_PATIENCE;) {
+        const open = this.rows.filter((row) => row.result.state === "unpaid" || isOvertaken(row));
+        await sleep(1000, this.options.signal);
+        await this.#recall(open);
+        idle = open.some(isPaid) ? 0 : idle + 1;
+      }
+    } finally {
+      for (const row of this.rows.filter(isOvertaken)) this.options.onResult?.(row.index, row.result);
+    }
+    return this.rows.every(isPaid);
   }
 
   /** Checks what the nodes have said of the rows against the payout's proven state. */

@@ -203,6 +203,20 @@ test("a payout pays each row once, also when it is cut off and then run twice at
   assert.equal((await client.provenBalance(payee)).balance, "250");
 });
 
+test("two runs of a payout at once both succeed, though their keys give them different lists", patient, async (t) => {
+  const [client, owner, clerk] = [await connect(t), sdk.Key.generate(), await sdk.P256Key.generate()];
+  await client.pay(devnet.key(0), client.prepare(order(owner.address, 100n)), { level: "locked" });
+  await client.keys.authorize(owner, clerk.address, { rights: ["payout"], budget: 100n }, { level: "final" });
+  const [payee, told] = [sdk.Key.generate().address, [] as number[]];
+  const rows = Array.from({ length: 20 }, (_, i) => ({ payee, amount: 1n, reference: `${i}` }));
+  const options = { rate: 20, onResult: (row: number) => told.push(row) };
+  await Promise.all([
+    client.payOut(owner, { id: "May", rows }, options),
+    client.payOut(sdk.onBehalfOf(owner.address, clerk), { id: "May", rows: [...rows].reverse() }, options),
+  ]);
+  assert.deepEqual([(await client.provenBalance(payee)).balance, told.length], ["20", 40]);
+});
+
 test("a payout that its key or its account could not finish sends nothing", patient, async (t) => {
   const [client, owner, clerk, payee] = [
     await connect(t),

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { signMoney } from "../src/act.js";
 import * as sdk from "../src/index.js";
-import { PayoutRun } from "../src/payout.js";
+import { PayoutRun, listOf } from "../src/payout.js";
 import { purchaseOf } from "../src/request.js";
 import { type Script, as_of, connect, finalBlock, refusal, settled } from "./scripted.js";
 import { payer, vectors } from "./vectors.js";
@@ -192,7 +192,7 @@ test("a wait for a request gives up its subscription if the connection for its p
   assert.ok(subscriptions > 1);
 });
 
-test("requests with a version, their attempts and a payout's keys are those of the vectors", () => {
+test("requests with a version, their attempts and a payout's keys are those of the vectors", async () => {
   for (const { request, uri, request_id, attempt, purchase, id } of vectors.requests.marked) {
     assert.deepEqual(
       [sdk.parseRequest(uri), sdk.formatRequest(request), sdk.requestId(request)],
@@ -209,5 +209,5 @@ test("requests with a version, their attempts and a payout's keys are those of t
   const rows = Array(2).fill({ payee: purchase.payee, reference: purchase.reference, amount: purchase.amount });
   const run = new PayoutRun(undefined!, undefined!, payer, { id: name, rows }, {});
   assert.deepEqual([run.stateKey, run.rows[1]!.name.replace("0x", "0x06")], [key, row_key]);
-  assert.equal(`0x${Buffer.from(run.list).toString("hex")}`, list);
+  assert.equal(`0x${Buffer.from(await listOf(payer, run.rows)).toString("hex")}`, list);
 });
