@@ -25,8 +25,8 @@ type shop struct {
 	sources    [][]*node // where else it can go, the nearest first
 	subscriber *subscriber
 
-	// passed is the seq up to which it has handled everything as final.
-	passed atomic.Uint64
+	// passed is the seq up to which it has handled everything as final, and passedBlock that seq's block.
+	passed, passedBlock atomic.Uint64
 	// tail holds what it has been shown since, in order.
 	tail   []sighting
 	locked int // how many of the tail
@@ -107,7 +107,7 @@ func (s *shop) handle(event *api.Event, arrived time.Time) {
 	case api.EventFinal:
 		s.raise(s.tail[:upTo], chain.Final, now)
 		s.tail, s.locked = slices.Delete(s.tail, 0, upTo), max(s.locked-upTo, 0)
-		s.passed.Store(seq)
+		s.pass(event.Position)
 	case api.EventRevoked:
 		s.revoke(s.tail[upTo:], now)
 		s.tail, s.locked = slices.Delete(s.tail, upTo, len(s.tail)), min(s.locked, upTo)
@@ -115,9 +115,17 @@ func (s *shop) handle(event *api.Event, arrived time.Time) {
 		// What was not locked may or may not have been kept: the purchases' verdicts will say.
 		s.forget(s.tail[s.locked:])
 		s.tail, s.locked = nil, 0
-		s.passed.Store(seq)
+		s.pass(event.Position)
 	}
 }
+
+func (s *shop) pass(final chain.Position) {
+	s.passed.Store(final.Seq)
+	s.passedBlock.Store(final.Block)
+}
+
+// behind reports whether other clients have heard of two final blocks that the shop has not. While the whole chain stands still, it is not.
+func (s *shop) behind() bool { return s.passedBlock.Load()+1 < s.load.tally.latestFinal.Load() }
 
 func (s *shop) show(receipt *api.Receipt, now time.Duration) {
 	if !receipt.Outcome.Settles() {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
@@ -11,6 +12,8 @@ import (
 type tally struct {
 	mu      sync.Mutex
 	results *Results
+	// latestFinal is the latest block in results.Finals.
+	latestFinal atomic.Uint64
 }
 
 func (t *tally) update(change func(*Results)) {
@@ -50,7 +53,10 @@ func (t *tally) revoked(amount chain.Amount, now time.Duration) {
 }
 
 func (t *tally) final(block uint64, now time.Duration) {
-	t.update(func(r *Results) { r.Finals.add(Final{Block: block, At: now}) })
+	t.update(func(r *Results) {
+		r.Finals.add(Final{Block: block, At: now})
+		t.latestFinal.Store(max(t.latestFinal.Load(), block))
+	})
 }
 
 // ended counts a purchase's ending, and its waits if it was funded.
