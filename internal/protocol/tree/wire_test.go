@@ -21,6 +21,7 @@ type wire struct {
 	cursor uint64
 	pings  int
 	told   time.Duration
+	read   time.Duration // until when the client is decoding what came before
 	frozen uint64 // the head that a withholding server admits to
 }
 
@@ -35,6 +36,9 @@ func (h *host) perform(action tree.Action) {
 		echo := h.clock()
 		to.send(h, func() { to.answerPing(echo) })
 	case tree.Follow:
+		if action.Urgent && h.node.Upstream() != 0 {
+			w.races++
+		}
 		head := h.head
 		to.send(h, func() { to.answerFollow(head, action.Urgent) })
 	case tree.Unfollow:
@@ -67,8 +71,10 @@ func (h *host) dial(link tree.Link, server *host) {
 	})
 }
 
-// send delivers in order. Across a partition the link goes quiet, and both ends give it up later.
-func (c *wire) send(from *host, receive func()) {
+func (c *wire) send(from *host, receive func()) { c.carry(from, 0, receive) }
+
+// carry delivers in order: the partial block with this seq, or with 0 a small message. Across a partition the link goes quiet, and both ends give it up later.
+func (c *wire) carry(from *host, seq uint64, receive func()) {
 	w, to := from.world, c.server
 	if from == c.server {
 		to = c.client
@@ -80,8 +86,13 @@ func (c *wire) send(from *host, receive func()) {
 		return
 	}
 	delay := netem.RoundTrip(from.region, to.region)/2 + from.late + time.Duration(w.random.IntN(3))*ms
-	c.due[to] = max(c.due[to], w.now+delay)
-	w.after(c.due[to]-w.now, func() { to.do(c.processes[to], receive) })
+	c.due[to] = max(c.due[to], w.now+from.transmit(seq)+delay)
+	deliver := func() { to.do(c.processes[to], receive) }
+	if w.weight != nil && to == c.client {
+		w.after(c.due[to]-w.now, func() { c.decode(seq, deliver) })
+	} else {
+		w.after(c.due[to]-w.now, deliver)
+	}
 }
 
 func (c *wire) sever() {
@@ -197,9 +208,9 @@ func (c *wire) shown() uint64 {
 
 func (c *wire) pump() {
 	client, forged := c.client, c.server.conduct == forging
-	for ; c.seated && c.cursor < c.shown(); c.cursor++ {
+	for ; c.seated && c.cursor < max(c.shown(), c.server.executing); c.cursor++ {
 		seq := c.cursor + 1
-		c.send(c.server, func() {
+		c.carry(c.server, seq, func() {
 			switch {
 			case !client.node.Follows(c.link) || seq <= client.head:
 			case forged:
@@ -207,7 +218,7 @@ func (c *wire) pump() {
 			case seq > client.head+1:
 				client.world.t.Fatalf("%s has %d, and was sent %d", client, client.head, seq)
 			default:
-				client.advance(c.link, seq)
+				client.execute(c.link, seq)
 			}
 		})
 	}

@@ -32,7 +32,9 @@ type world struct {
 	validators, readers, hosts []*host
 	made                       []time.Duration // when each seq was proposed
 	stalled                    bool
-	moves, dials               int
+	moves, dials, races        int
+	// weight is nil while partial blocks cost nothing.
+	weight *weight
 }
 
 // A conduct is how a host treats those below it.
@@ -77,6 +79,7 @@ type process struct {
 
 	pausedAt time.Duration
 	backlog  []func()
+	labour
 }
 
 func newWorld(t testing.TB, seed uint64, validators, readers int) *world {
@@ -180,8 +183,13 @@ func (h *host) kill() {
 func (h *host) pause() { h.pausedAt, h.touched = h.world.now, true }
 
 func (h *host) resume() {
+	h.pausedAt = 0
+	h.clearBacklog()
+}
+
+func (h *host) clearBacklog() {
 	backlog := h.backlog
-	h.pausedAt, h.backlog = 0, nil
+	h.backlog = nil
 	for _, do := range backlog {
 		h.do(h.process, do)
 	}
@@ -191,14 +199,15 @@ func (h *host) resume() {
 func (h *host) do(p *process, something func()) {
 	switch {
 	case p == nil || p != h.process:
-	case h.pausedAt != 0:
+	case h.pausedAt != 0 || h.executing != 0:
 		h.backlog = append(h.backlog, something)
 	case h.validator:
 		something()
 	default:
 		h.checkHonesty()
-		something()
-		h.step()
+		if something(); h.executing == 0 {
+			h.step()
+		}
 		h.checkHonesty()
 	}
 }

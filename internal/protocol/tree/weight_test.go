@@ -1,0 +1,85 @@
+package tree_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/protocol/tree"
+)
+
+// A weight is what one partial block costs a node, as the relay's driver spends it.
+type weight struct {
+	// send is for each follower. Decoding holds up one link, and executing all of them.
+	send, decode, execute time.Duration
+	// stalls is the chance that the machine takes up to 100 ms out of a piece of work. One host in eight has five times as many.
+	stalls float64
+	// lags are how long after its proposal each read node showed each partial block.
+	lags []time.Duration
+}
+
+// labour is what a process is busy with. It has one core and one way out.
+type labour struct {
+	sending, computing time.Duration // until
+	executing          uint64        // a seq, which it has already passed on
+}
+
+// transmit returns how long a message takes to leave the host.
+func (h *host) transmit(seq uint64) time.Duration {
+	w := h.world
+	if w.weight == nil || seq == 0 {
+		return 0
+	}
+	h.sending = max(h.sending, w.now) + w.weight.send
+	return h.sending - w.now
+}
+
+// compute returns when some work will be done.
+func (h *host) compute(work time.Duration) time.Duration {
+	w, stalls := h.world, h.world.weight.stalls
+	if h.index%8 == 0 {
+		stalls *= 5
+	}
+	if work = work*2/3 + time.Duration(w.random.ExpFloat64()*float64(work/3)); w.random.Float64() < stalls {
+		work += time.Duration(w.random.IntN(100)) * ms
+	}
+	h.computing = max(h.computing, w.now) + work
+	return h.computing
+}
+
+func (c *wire) decode(seq uint64, deliver func()) {
+	client, w := c.client, c.client.world
+	if c.read = max(c.read, w.now); seq != 0 && client.process == c.processes[client] && client.node.Follows(c.link) {
+		c.read = client.compute(w.weight.decode)
+	}
+	w.after(c.read-w.now, deliver)
+}
+
+func (h *host) execute(from tree.Link, seq uint64) {
+	w, p := h.world, h.process
+	if w.weight == nil {
+		h.advance(from, seq)
+		return
+	}
+	h.executing = seq
+	for _, session := range h.sessions {
+		session.pump()
+	}
+	w.after(h.compute(w.weight.execute)-w.now, func() {
+		if p.executing = 0; p == h.process {
+			w.weight.lags = append(w.weight.lags, w.now-w.made[seq])
+			h.backlog = slices.Insert(h.backlog, 0, func() { h.advance(from, seq) })
+			h.clearBacklog()
+		}
+	})
+}
+
+// unrest runs the world, and returns its races and its other moves a second, and the p99 of the lags.
+func (w *world) unrest(seconds int) (races, moves int, lag time.Duration) {
+	w.races, w.moves, w.weight.lags = 0, 0, nil
+	w.run(time.Duration(seconds) * time.Second)
+	slices.Sort(w.weight.lags)
+	return w.races / seconds, max(w.moves-w.races, 0) / seconds, w.weight.lags[len(w.weight.lags)*99/100]
+}
+
+var _ = testing.Short
