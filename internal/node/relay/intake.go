@@ -7,6 +7,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/branch"
+	"kestrel/internal/protocol/tree"
 	"kestrel/internal/state/replica"
 )
 
@@ -27,6 +28,8 @@ func (f *Follower) handle(e event) {
 		} else {
 			f.closed(from, message.err)
 		}
+	case arrived:
+		f.node.Arrived(f.server.now(), from.id, tree.Tip(message))
 	case referrals:
 		f.node.Referred(f.server.now(), message)
 	case grant:

@@ -25,6 +25,8 @@ import (
 
 const (
 	retryHint = 100 * time.Millisecond
+	// With fewer payments than largePartial, a partial block is executed too soon to be worth waking the Follower for its arrival.
+	largePartial = 1000
 
 	// What is not the stream, nor the answer to a payment, is read at no more than chatterRate units a second, after a burst.
 	// A message is one unit, and another for each chatterUnit bytes. An honest neighbour needs about a tenth of that.
@@ -70,6 +72,8 @@ type event struct {
 type (
 	connected struct{}
 	closed    struct{ err error }
+	// arrived comes before a large partial block, whose header has been verified.
+	arrived tree.Tip
 	// rejected wraps the error about a message that was refused before it reached the Follower's goroutine.
 	rejected struct{ error }
 )
@@ -186,6 +190,9 @@ func (d *downstream) takeStream(ctx context.Context, data []byte) error {
 		if wanted = wanted && d.lastHeader.Seq > r.Tips().Locked.Seq; wanted {
 			if err := r.Network().VerifyHeader(&d.lastHeader); err != nil {
 				return rejected{err}
+			}
+			if d.lastHeader.Count >= largePartial {
+				d.post(ctx, arrived(tipOf(&d.lastHeader)))
 			}
 		}
 	}

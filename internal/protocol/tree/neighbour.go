@@ -18,7 +18,8 @@ const (
 	lateNoise = 25 * time.Millisecond
 	maxLate   = 200 * time.Millisecond
 
-	maxClaims = 16
+	maxClaims    = 16
+	recentEchoes = 4
 )
 
 // A Link names one connection to a neighbour. No two of a Node's are the same, and none is zero.
@@ -39,7 +40,7 @@ type neighbour struct {
 	vouched time.Duration
 	// queued is how much longer its latest status took than the round trip explains.
 	queued time.Duration
-	echoes [4]echo // the latest first
+	echoes [16]echo // the latest first
 	echoed int
 	// claims are the heads that it announced and we lack, the oldest first.
 	claims []claim
@@ -77,10 +78,20 @@ func (n *neighbour) hear(now time.Duration, status Status) bool {
 // best returns the tightest of the recent echoes, which a busy moment at either end cannot spoil.
 func (n *neighbour) best() echo {
 	best := n.echoes[0]
-	for _, e := range n.echoes[:n.echoed] {
+	for _, e := range n.echoes[:min(n.echoed, recentEchoes)] {
 		best = echo{roundTrip: min(best.roundTrip, e.roundTrip), offset: max(best.offset, e.offset)}
 	}
 	return best
+}
+
+// remoteness is the round trip by which places in the tree are compared. It looks further back than best: under load a third
+// of all echoes wait behind a partial block, so the recent ones would now and then all make a near neighbour look far.
+func (n *neighbour) remoteness() time.Duration {
+	least := n.echoes[0].roundTrip
+	for _, e := range n.echoes[:n.echoed] {
+		least = min(least, e.roundTrip)
+	}
+	return least
 }
 
 func (n *neighbour) remember(c claim) {
@@ -132,12 +143,12 @@ func (n *neighbour) leadsThrough(self ID) bool {
 // delay is that of the path through the neighbour. Its own part is only its
 // word; the lateness that we saw for ourselves keeps that honest.
 func (n *neighbour) delay() time.Duration {
-	return n.status.Cost + n.best().roundTrip + hopCost + max(n.late-lateNoise, 0)
+	return n.status.Cost + n.remoteness() + hopCost + max(n.late-lateNoise, 0)
 }
 
 // toll is added to the delay of a neighbour in another region. So a region's nodes share one stream across the distance, at the price of a hop.
 func (n *neighbour) toll() time.Duration {
-	if n.best().roundTrip < regionGap {
+	if n.remoteness() < regionGap {
 		return 0
 	}
 	return crossingPenalty
@@ -150,7 +161,7 @@ func (n *neighbour) fedFromAfar(now time.Duration) bool {
 
 // distance estimates the round trip to the validator at the root of the neighbour's path.
 func (n *neighbour) distance() time.Duration {
-	return max(n.status.Cost-time.Duration(len(n.status.Path)-1)*hopCost, 0) + n.best().roundTrip
+	return max(n.status.Cost-time.Duration(len(n.status.Path)-1)*hopCost, 0) + n.remoteness()
 }
 
 // sightings remember when we first heard of each recent seq, from anyone.
@@ -167,7 +178,7 @@ func (s *sightings) record(now time.Duration, n *neighbour, seq uint64) {
 		slot.seq, slot.first = seq, now
 	}
 	if seq == slot.seq {
-		late = min(now-slot.first, maxLate)
+		late = min(max(now-slot.first, 0), maxLate)
 	}
 	n.late += (late - n.late) / 4
 }

@@ -77,6 +77,7 @@ type Node struct {
 	locked        time.Duration // until when our lock was recent
 	pace          pace
 	sightings     sightings
+	arrival       arrival
 	watch         watch
 	search        search
 	turns         turns
@@ -144,7 +145,7 @@ func (n *Node) Heard(now time.Duration, link Link, status Status) {
 		n.takePath()
 	}
 	if vacancy := status.Vacancy; vacancy.URL != "" {
-		n.tryVacancy(now, vacancy.URL, vacancy.Cost+from.best().roundTrip+from.toll())
+		n.tryVacancy(now, vacancy.URL, vacancy.Cost+from.remoteness()+from.toll())
 	}
 }
 
@@ -206,8 +207,8 @@ func (n *Node) Advanced(now time.Duration, link Link, progress Progress) {
 	}
 	if moved {
 		n.advanced, n.due = now, n.pace.date(now, progress.Made)
-		if n.upstream != nil && n.deficit() <= catchingUp {
-			n.sightings.record(now, n.upstream, progress.Head.Seq)
+		if arrived := n.arrival.finish(now, progress.Head); n.upstream != nil && n.deficit() <= catchingUp {
+			n.sightings.record(arrived, n.upstream, progress.Head.Seq)
 		}
 	}
 }

@@ -170,8 +170,12 @@ func (n *Node) sounderNeighbour(now time.Duration) (best *neighbour) {
 
 // late reports whether a neighbour has shown a signed head that the upstream should have delivered by now.
 func (n *Node) late(now time.Duration) bool {
+	if n.arrival.inHand(now, n.progress) {
+		return false
+	}
 	behind := n.View().behind
-	timeout := lateAfter + n.upstream.late + n.forced.excess(now, freeMoves*moveCost)/moveDamping
+	// Each hop's time varies with the work in it.
+	timeout := lateAfter + n.upstream.late + n.arrival.work + n.forced.excess(now, freeMoves*moveCost)/moveDamping
 	active := max(n.advanced, n.watch.since)
 	if n.deficit() > catchingUp {
 		active += silentAfter // history comes in fits and starts

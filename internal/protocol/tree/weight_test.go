@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/chain"
 	"kestrel/internal/protocol/tree"
 )
 
@@ -30,13 +31,18 @@ func (h *host) transmit(seq uint64) time.Duration {
 	if w.weight == nil || seq == 0 {
 		return 0
 	}
-	h.sending = max(h.sending, w.now) + w.weight.send
+	h.sending = max(h.sending, w.now) + w.scaled(seq, w.weight.send)
 	return h.sending - w.now
 }
 
-// compute returns when some work will be done.
-func (h *host) compute(work time.Duration) time.Duration {
-	w, stalls := h.world, h.world.weight.stalls
+// scaled returns a usual partial block's cost for this one, which holds all that was paid since the last.
+func (w *world) scaled(seq uint64, usual time.Duration) time.Duration {
+	return usual * ((w.made[seq] - w.made[seq-1]) / chain.PartialInterval)
+}
+
+// compute returns when some work on a partial block will be done.
+func (h *host) compute(seq uint64, usual time.Duration) time.Duration {
+	w, stalls, work := h.world, h.world.weight.stalls, h.world.scaled(seq, usual)
 	if h.index%8 == 0 {
 		stalls *= 5
 	}
@@ -50,7 +56,10 @@ func (h *host) compute(work time.Duration) time.Duration {
 func (c *wire) decode(seq uint64, deliver func()) {
 	client, w := c.client, c.client.world
 	if c.read = max(c.read, w.now); seq != 0 && client.process == c.processes[client] && client.node.Follows(c.link) {
-		c.read = client.compute(w.weight.decode)
+		w.after(c.read-w.now, func() {
+			client.do(c.processes[client], func() { client.node.Arrived(client.clock(), c.link, w.progress(seq).Head) })
+		})
+		c.read = client.compute(seq, w.weight.decode)
 	}
 	w.after(c.read-w.now, deliver)
 }
@@ -65,7 +74,7 @@ func (h *host) execute(from tree.Link, seq uint64) {
 	for _, session := range h.sessions {
 		session.pump()
 	}
-	w.after(h.compute(w.weight.execute)-w.now, func() {
+	w.after(h.compute(seq, w.weight.execute)-w.now, func() {
 		if p.executing = 0; p == h.process {
 			w.weight.lags = append(w.weight.lags, w.now-w.made[seq])
 			h.backlog = slices.Insert(h.backlog, 0, func() { h.advance(from, seq) })
@@ -82,4 +91,17 @@ func (w *world) unrest(seconds int) (races, moves int, lag time.Duration) {
 	return w.races / seconds, max(w.moves-w.races, 0) / seconds, w.weight.lags[len(w.weight.lags)*99/100]
 }
 
-var _ = testing.Short
+// The costs are those of 100,000 payments a second.
+func TestATreeComesToRestUnderLargePartialBlocks(t *testing.T) {
+	settled(t, 10, 150, func(w *world) {
+		w.weight = &weight{send: 2 * ms, decode: 15 * ms, execute: 20 * ms}
+		w.run(3 * time.Second)
+		if races, moves, lag := w.unrest(12); races > 2 || moves > 3 || lag > 160*ms {
+			w.t.Errorf("%d races and %d other moves a second, and a p99 of %s", races, moves, lag)
+		}
+		w.weight.stalls = 0.02
+		if races, moves, lag := w.unrest(8); races > 12 || moves > 10 || lag > 220*ms {
+			w.t.Errorf("on machines that stall: %d races and %d other moves a second, and a p99 of %s", races, moves, lag)
+		}
+	})
+}
