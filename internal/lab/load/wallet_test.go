@@ -92,3 +92,33 @@ func TestAShippedWalletSendsAgainAfterARevocation(t *testing.T) {
 		})
 	}
 }
+
+func TestABacklogIsLeftToAShopThatIsBehind(t *testing.T) {
+	till := newConnectedTill()
+	p := till.purchase
+	p.rowsSent, p.sends = 1, []*send{{state: sendAccepted, lastSlot: chain.SlotAt(till.Start())}}
+	look := func(now time.Duration) (asks bool, rest time.Duration) {
+		shard := till.book.lock(p.id)
+		defer shard.Unlock()
+		p.hasAlarm, p.askAt = false, 0
+		asks = till.advance(shard, p, now) != nil
+		return asks, p.alarmAt - now
+	}
+	if asks, _ := look(3 * time.Second); !asks {
+		t.Error("it does not ask while the whole chain stands still")
+	}
+	till.tally.final(2, time.Second)
+	if asks, _ := look(time.Second); !asks {
+		t.Error("it does not ask while the verdict can still come in time")
+	}
+	if asks, rest := look(3 * time.Second); asks || rest < chain.SlotDuration {
+		t.Errorf("overdue, with its shop behind: it asks (%t), and rests for %s", asks, rest)
+	}
+	if asks, _ := look(till.expiry(p)); !asks {
+		t.Error("it does not ask at its expiry, although the shop may never return")
+	}
+	till.shop.handle(&api.Event{Type: api.EventFinal, Position: chain.Position{Block: 2, Seq: 10}}, till.Start())
+	if asks, _ := look(3 * time.Second); !asks {
+		t.Error("it does not ask once its shop has caught up without it")
+	}
+}
