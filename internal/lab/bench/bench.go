@@ -103,7 +103,7 @@ func (r *run) shape() devnet.Config {
 		KeyMix:     devnet.KeyMix(s.P256Percent),
 		Validators: s.Validators, Readers: s.Readers, Accounts: s.Accounts, LaterAccounts: s.LaterAccounts, Balance: chain.Amount(s.Balance),
 		EthereumAccounts: r.ethereumAccounts, Map: s.Map, Dir: r.Dir, Program: r.Program,
-		ReaderTLS: r.Tills+r.TillStorm > 0, ReaderCores: r.ReaderCores, PeakRate: s.PeakRate(),
+		SecureReaders: r.Tills+r.TillStorm > 0, ReaderCores: r.ReaderCores, PeakRate: s.PeakRate(),
 	}
 }
 
@@ -118,7 +118,7 @@ func (r *run) plan() (err error) {
 	}
 	if min(r.Tills, r.TillStorm, r.ReaderCores) < 0 {
 		return errors.New("a number of tills or of cores cannot be negative")
-	} else if shape.ReaderTLS && shape.Readers == 0 {
+	} else if shape.SecureReaders && shape.Readers == 0 {
 		return errors.New("tills need a read node")
 	}
 	if r.schedule, err = load.ScheduleOf(&r.Scenario, r.Seed); err != nil {
@@ -191,7 +191,7 @@ func (r *run) measure(ctx context.Context, history io.Writer) (_ *Report, err er
 	r.load, err = load.Prepare(ctx, load.Config{
 		KeyMix:  devnet.KeyMix(r.Scenario.P256Percent),
 		Network: r.network.Genesis.Network, Validators: Endpoints(r.network.Validators), Readers: Endpoints(r.network.Readers),
-		LaterAccounts: r.Scenario.LaterAccounts, Map: r.Scenario.Map, FarDialer: r.network.ClientDialer, Tills: r.Tills,
+		LaterAccounts: r.Scenario.LaterAccounts, Map: r.Scenario.Map, FarDialer: r.network.ClientDialer, Tills: r.Tills, PublicReaders: r.shape().SecureReaders,
 		Schedule: r.schedule, Balance: chain.Amount(r.Scenario.Balance), Clients: r.Clients, GoClientPercent: r.GoClientPercent, TapPercent: r.TapPercent, JSONSends: r.JSONSends, History: history, Progress: r.Progress,
 	})
 	if err != nil {
@@ -302,7 +302,7 @@ func (r *run) say(at time.Time, format string, args ...any) {
 func Endpoints(nodes []*devnet.Node) []load.Endpoint {
 	list := make([]load.Endpoint, len(nodes))
 	for i, node := range nodes {
-		list[i] = load.Endpoint{Name: node.Name, URL: node.URL, Region: node.Region, TLS: node.TLS}
+		list[i] = load.Endpoint{Name: node.Name, URL: node.URL, Region: node.Region, TLS: node.TLS, Token: node.Token}
 	}
 	return list
 }

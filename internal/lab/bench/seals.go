@@ -39,7 +39,7 @@ func timeSeals(ctx context.Context, readers []*devnet.Node, start time.Time, dur
 	timers := make([]sealTimer, min(len(readers), sealWatchers))
 	var all sync.WaitGroup
 	for i := range timers {
-		all.Go(func() { timers[i].watch(ctx, readers[i].URL) })
+		all.Go(func() { timers[i].watch(ctx, readers[i]) })
 	}
 	all.Wait()
 	var lags []time.Duration
@@ -73,8 +73,8 @@ type finalBlock struct {
 	at  time.Time
 }
 
-func (t *sealTimer) watch(ctx context.Context, url string) {
-	conn, err := client.Dial(ctx, url)
+func (t *sealTimer) watch(ctx context.Context, node *devnet.Node) {
+	conn, err := client.DialWithToken(ctx, node.URL, node.TLS, node.Token)
 	if err != nil {
 		return
 	}

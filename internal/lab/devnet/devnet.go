@@ -49,9 +49,9 @@ type Config struct {
 	FreeAccountsPerDay uint32
 	// Map spreads the nodes over its sites, and delays the traffic between them. Without it there are no distances.
 	Map *geo.Map
-	// ReaderTLS makes the read nodes serve over TLS. ReaderCores, unless it is zero, is how many processors each may use.
-	ReaderTLS   bool
-	ReaderCores int
+	// SecureReaders makes the read nodes serve over TLS, and privately, as deployed ones do. ReaderCores, unless it is zero, is how many processors each may use.
+	SecureReaders bool
+	ReaderCores   int
 	// Dir is kept, and a network started in it again carries on from its disks.
 	// Without it, the network lives in a temporary folder.
 	Dir string
@@ -240,8 +240,8 @@ func (n *Network) layOut() error {
 	for i := range readers {
 		n.Readers = append(n.Readers, n.newNode(api.RoleReader, i, public[validators+i]))
 	}
-	if n.config.ReaderTLS {
-		if err := n.secure(n.Readers); err != nil {
+	if n.config.SecureReaders {
+		if err := errors.Join(n.secure(n.Readers), n.makePrivate(n.Readers)); err != nil {
 			return err
 		}
 	}

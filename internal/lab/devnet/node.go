@@ -33,6 +33,8 @@ type Node struct {
 	URL    string
 	// TLS is what its clients need, or nil.
 	TLS *tls.Config
+	// Token reads every account, if the node is private.
+	Token string
 
 	program     string
 	arguments   []string

@@ -17,7 +17,7 @@ import (
 
 const tlsKeyFile = "keys/tls.key"
 
-// Certificate returns the path of the one that the read nodes share under Config.ReaderTLS.
+// Certificate returns the path of the one that the read nodes share under Config.SecureReaders.
 func (n *Network) Certificate() string { return n.Path("keys/tls.crt") }
 
 // secure makes the read nodes serve over TLS, with a new certificate for this host.

@@ -60,6 +60,8 @@ type Config struct {
 	TapPercent float64
 	// Tills is how many Go clients stay connected to each read node, and make a sale now and then.
 	Tills int
+	// PublicReaders says that the read nodes are open to payers, and allow one address little. The taps' tills then connect as those do.
+	PublicReaders bool
 	// JSONSends makes the wallets send in JSON even to nodes that take the compact encoding.
 	JSONSends bool
 

@@ -51,7 +51,11 @@ func (l *Load) tap(ctx context.Context, p *purchase, home chain.Validator) {
 	defer till.Wait()
 	till.Go(func() {
 		nodes := p.shop.tillNodes()
-		c, err := pair.till.get(ctx, l, nodes)
+		config := l.clientConfig(nodes)
+		if l.config.PublicReaders {
+			config = l.tillConfig(nodes, int(binary.BigEndian.Uint16(p.id[17:])))
+		}
+		c, err := pair.till.get(ctx, config)
 		if err == nil {
 			err = l.sell(ctx, c, nodes, &p.Order)
 		}
@@ -63,7 +67,8 @@ func (l *Load) tap(ctx context.Context, p *purchase, home chain.Validator) {
 		}
 		l.tally.update(func(r *Results) { r.Taps[presence].Add(wait) })
 	})
-	wallet, err := pair.wallet.get(ctx, l, l.wallets[home].nodes)
+	lanes := l.wallets[home].nodes
+	wallet, err := pair.wallet.get(ctx, l.clientConfig(lanes[:min(len(lanes), mostTapNodes)]))
 	if err == nil {
 		_, err = wallet.PurchaseFor(ctx, l.requestOf(&p.Order), l.address(p.Payer))
 	}
@@ -80,11 +85,11 @@ type lazyClient struct {
 	client *client.Client
 }
 
-func (c *lazyClient) get(ctx context.Context, l *Load, nodes []*node) (_ *client.Client, err error) {
+func (c *lazyClient) get(ctx context.Context, config client.Config) (_ *client.Client, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.client == nil {
-		c.client, err = client.Connect(ctx, l.clientConfig(nodes[:min(len(nodes), mostTapNodes)]))
+		c.client, err = client.Connect(ctx, config)
 	}
 	return c.client, err
 }

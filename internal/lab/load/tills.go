@@ -43,9 +43,7 @@ func (l *Load) connectTills(ctx context.Context) error {
 		l.tills = append(l.tills, tills)
 		for number := range l.config.Tills {
 			group.Go(func() error {
-				config := l.clientConfig(tills.nodes)
-				config.DialContext = dialerFor(tills.nodes, tillDialer(number))
-				till, err := client.Connect(ctx, config)
+				till, err := client.Connect(ctx, l.tillConfig(tills.nodes, number))
 				if err != nil {
 					return fmt.Errorf("connecting till %d to %s: %w", number, s.home.Name, err)
 				}
@@ -60,6 +58,13 @@ func (l *Load) connectTills(ctx context.Context) error {
 func (s *shop) tillNodes() []*node {
 	nodes := newShippedClient(s.home, s.sources).nodes
 	return nodes[:min(len(nodes), mostTapNodes)]
+}
+
+// tillConfig has no token, since a till that waits for its own requests needs none.
+func (l *Load) tillConfig(nodes []*node, number int) client.Config {
+	config := l.clientConfig(nodes)
+	config.Token, config.DialContext = "", dialerFor(nodes, tillDialer(number))
+	return config
 }
 
 // tillDialer gives each shop's tills an address of their own where it can, so that a node does not take them all for one crowd.
