@@ -66,9 +66,44 @@ func newBook() *book {
 
 // lock locks and returns the shard of a purchase.
 func (b *book) lock(id chain.ID) *shard {
-	s := &b[id[4]] // the first byte after the expiry
+	s := &b[shardOf(id)]
 	s.Lock()
 	return s
+}
+
+// shardOf returns the first byte after the id's expiry.
+func shardOf(id chain.ID) byte { return id[4] }
+
+// lockEach calls visit for so many ids, each with its shard locked, on so many goroutines. It runs what visit returns once the shard is unlocked.
+// It locks each shard once. Beside a busy sweep that can take a millisecond, so a shop that locked for each receipt would be slower than the chain.
+func (b *book) lockEach(count, goroutines int, id func(i int) chain.ID, visit func(s *shard, i int) (then func())) {
+	var byShard [len(b)][]int32
+	for i := range count {
+		at := shardOf(id(i))
+		byShard[at] = append(byShard[at], int32(i))
+	}
+	work := func(first int) {
+		var due []func()
+		for at := first; at < len(b); at += goroutines {
+			if len(byShard[at]) == 0 {
+				continue
+			}
+			b[at].Lock()
+			for _, i := range byShard[at] {
+				if then := visit(&b[at], int(i)); then != nil {
+					due = append(due, then)
+				}
+			}
+			b[at].Unlock()
+		}
+		inParallel(due)
+	}
+	var others sync.WaitGroup
+	for first := 1; first < goroutines; first++ {
+		others.Go(func() { work(first) })
+	}
+	work(0)
+	others.Wait()
 }
 
 // visit calls the function for every purchase, with its shard locked.

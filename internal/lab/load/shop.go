@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -98,9 +99,7 @@ func (s *shop) handle(event *api.Event, arrived time.Time) {
 	}
 	switch event.Type {
 	case api.EventPartial:
-		for i := range event.Receipts {
-			s.show(&event.Receipts[i], now)
-		}
+		s.show(event.Receipts, now)
 	case api.EventLocked:
 		s.raise(s.tail[min(s.locked, upTo):upTo], chain.Locked, now)
 		s.locked = max(s.locked, upTo)
@@ -127,35 +126,42 @@ func (s *shop) pass(final chain.Position) {
 // behind reports whether other clients have heard of two final blocks that the shop has not. While the whole chain stands still, it is not.
 func (s *shop) behind() bool { return s.passedBlock.Load()+1 < s.load.tally.latestFinal.Load() }
 
-func (s *shop) show(receipt *api.Receipt, now time.Duration) {
-	if !receipt.Outcome.Settles() {
-		return
+// goroutines returns how many handle an event. More than one would hold up the wallets, so they are only for a backlog.
+func (s *shop) goroutines() int {
+	if s.behind() {
+		return max(runtime.GOMAXPROCS(0)/4, 1)
 	}
-	shard := s.load.book.lock(receipt.ID)
-	defer shard.Unlock()
-	if p := shard.purchases[receipt.ID]; p != nil {
-		s.tail = append(s.tail, sighting{purchase: p, seq: receipt.Seq, outcome: receipt.Outcome})
-		if p.shop == s {
-			p.reach(chain.Provisional, now)
+	return 1
+}
+
+func (s *shop) show(receipts []api.Receipt, now time.Duration) {
+	seen := make([]sighting, len(receipts))
+	s.load.book.lockEach(len(receipts), s.goroutines(), func(i int) chain.ID { return receipts[i].ID }, func(shard *shard, i int) func() {
+		receipt := &receipts[i]
+		if p := shard.purchases[receipt.ID]; p != nil && receipt.Outcome.Settles() {
+			seen[i] = sighting{purchase: p, seq: receipt.Seq, outcome: receipt.Outcome}
+			if p.shop == s {
+				p.reach(chain.Provisional, now)
+			}
 		}
-	}
+		return nil
+	})
+	s.tail = append(s.tail, slices.DeleteFunc(seen, func(seen sighting) bool { return seen.purchase == nil })...)
 }
 
 func (s *shop) raise(sightings []sighting, level chain.Level, now time.Duration) {
-	for _, seen := range sightings {
-		switch p := seen.purchase; {
-		case p.shop != s:
-		case level == chain.Final:
-			s.load.change(p, func(time.Duration) {
-				p.reach(level, now)
-				p.settle(seen.outcome, seen.seq, now, &s.load.tally)
-			})
-		default: // A lock makes nothing due.
-			shard := s.load.book.lock(p.id)
-			p.reach(level, now)
-			shard.Unlock()
+	l := s.load
+	l.book.lockEach(len(sightings), s.goroutines(), func(i int) chain.ID { return sightings[i].purchase.id }, func(shard *shard, i int) func() {
+		seen, p := sightings[i], sightings[i].purchase
+		if p.shop != s {
+			return nil
 		}
-	}
+		if p.reach(level, now); level != chain.Final {
+			return nil // A lock makes nothing due.
+		}
+		p.settle(seen.outcome, seen.seq, now, &l.tally)
+		return l.advance(shard, p, l.now())
+	})
 }
 
 func (s *shop) revoke(sightings []sighting, now time.Duration) {

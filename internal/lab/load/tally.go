@@ -53,6 +53,9 @@ func (t *tally) revoked(amount chain.Amount, now time.Duration) {
 }
 
 func (t *tally) final(block uint64, now time.Duration) {
+	if block != 0 && block <= t.latestFinal.Load() {
+		return
+	}
 	t.update(func(r *Results) {
 		r.Finals.add(Final{Block: block, At: now})
 		t.latestFinal.Store(max(t.latestFinal.Load(), block))

@@ -57,7 +57,7 @@ func TestAPlainWalletSendsOnceEvenIfNoValidatorIsWell(t *testing.T) {
 func TestAShippedWalletSendsAgainAfterARevocation(t *testing.T) {
 	cutOff := api.Refusef(api.CodeCutOff, "no majority")
 	show := func(t *till) {
-		t.shop.show(&api.Receipt{Receipt: chain.Receipt{ID: t.purchase.id, Outcome: chain.Paid}, Seq: 5}, 0)
+		t.shop.show([]api.Receipt{{Receipt: chain.Receipt{ID: t.purchase.id, Outcome: chain.Paid}, Seq: 5}}, 0)
 	}
 	for name, story := range map[string]func(t *till, latest *send){
 		"its hedge is refused while the purchase is on show": func(t *till, latest *send) {
