@@ -42,6 +42,8 @@ type neighbour struct {
 	queued time.Duration
 	echoes [16]echo // the latest first
 	echoed int
+	// work is how long a partial block took us when it was last heard.
+	work time.Duration
 	// claims are the heads that it announced and we lack, the oldest first.
 	claims []claim
 	// late averages how long after the first news of each partial block this neighbour had it for us.
@@ -84,14 +86,15 @@ func (n *neighbour) best() echo {
 	return best
 }
 
-// remoteness is the round trip by which places in the tree are compared. It looks further back than best: under load a third
-// of all echoes wait behind a partial block, so the recent ones would now and then all make a near neighbour look far.
+// remoteness is the round trip by which places in the tree are compared. It looks further back than best: under load
+// many echoes wait behind a partial block, so the recent ones would now and then all make a near neighbour look far.
+// A rise that the work on a partial block at both ends cannot explain is believed at once.
 func (n *neighbour) remoteness() time.Duration {
 	least := n.echoes[0].roundTrip
 	for _, e := range n.echoes[:n.echoed] {
 		least = min(least, e.roundTrip)
 	}
-	return least
+	return max(least, n.best().roundTrip-2*n.work)
 }
 
 func (n *neighbour) remember(c claim) {

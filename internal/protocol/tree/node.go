@@ -125,7 +125,7 @@ func (n *Node) Heard(now time.Duration, link Link, status Status) {
 	if !from.hear(now, status) {
 		return
 	}
-	from.candidate.failures = 0
+	from.candidate.failures, from.work = 0, n.arrival.work
 	if from.toll() > 0 && from.queued > 2*lateNoise && from.queued < maxRoundTrip {
 		n.slow.note(now, link)
 	}
