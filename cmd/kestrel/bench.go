@@ -33,7 +33,7 @@ type benchCommand struct {
 	Clients         load.Clients          `default:"plain" enum:"plain,shipped" help:"plain wallets and shops have fixed timeouts; shipped ones retry, hedge and move as the Go client does."`
 	GoClientPercent int                   `placeholder:"N" help:"With shipped clients, have the Go client itself pay so many percent of the purchases."`
 	TapPercent      float64               `default:"0.3" help:"With shipped clients, make so many percent of the purchases whole sales by the Go client, with connected, idle and new wallets and tills."`
-	Tills           int                   `placeholder:"N" help:"Keep so many tills connected to each read node, over TLS. Each makes a sale every 100 s."`
+	Tills           int                   `placeholder:"N" help:"Keep so many tills connected to each read node, which is then private and uses TLS. Each makes a sale every 100 s."`
 	TillStorm       int                   `placeholder:"N" help:"Halfway through, have so many more tills connect to the first read node at once."`
 	ReaderCores     int                   `placeholder:"N" help:"Let each read node use so many processors (default: a share of the machine)."`
 	BusyShop        float64               `placeholder:"SHARE" help:"Give one shop this share of the built-in mix, such as 0.3."`

@@ -31,7 +31,7 @@ func (r *run) proveAsNewcomer(ctx context.Context) (*ProvenReceipt, error) {
 	defer cancel()
 	genesis := r.network.Genesis.Network
 	nodes := slices.Concat(r.network.Readers, r.network.Validators)
-	c, err := client.Connect(ctx, client.Config{URLs: devnet.URLs(nodes), TLS: nodes[0].TLS, ChainID: genesis.ID})
+	c, err := client.Connect(ctx, client.Config{URLs: devnet.URLs(nodes), TLS: nodes[0].TLS, Token: nodes[0].Token, ChainID: genesis.ID})
 	if err != nil {
 		return nil, err
 	}
