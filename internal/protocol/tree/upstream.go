@@ -174,8 +174,7 @@ func (n *Node) late(now time.Duration) bool {
 		return false
 	}
 	behind := n.View().behind
-	// Each hop's time varies with the work in it.
-	timeout := lateAfter + n.upstream.late + n.arrival.work + n.forced.excess(now, freeMoves*moveCost)/moveDamping
+	timeout := lateAfter + n.upstream.late + n.forced.excess(now, freeMoves*moveCost)/moveDamping
 	active := max(n.advanced, n.watch.since)
 	if n.deficit() > catchingUp {
 		active += silentAfter // history comes in fits and starts
