@@ -31,7 +31,7 @@ These runs alternated on a quiet 32-core machine. One read node on four cores ha
 | all processors but one take turns, the latest first | 3.3 / **13.9** / 3.5 | 292 / 419 / 324 | 0 |
 
 Without turns, the stream's goroutines queued behind thousands of handshakes. The tills then waited up to 1.9 to 5.5 s. The load's own shops did not recover before the run's end.
-We think that the generator was saturated by overdue purchases, but did not trace it.
+That was [the generator's fault](#shops-that-have-fallen-behind).
 
 The latest comes first, because in a queue of 5 s everybody is about to give up when their turn comes, and a customer's phone would wait for the whole crowd.
 The run of 13.9 s was near the limit on connections. Our reading is that abandoned ones kept their places at the bottom of the stack. A waiting handshake now ends once its client has hung up. One run since took 3.7 s, with a worst second of 310 ms.
@@ -58,6 +58,29 @@ Both libraries then followed one shop with 30,000 payments a second, on a chain 
 Beyond the quickest event, Go lagged 18 ms at the median and 155 at most, and the SDK 29 and 222. The SDK took a fifth of a core, so it stays with JSON.
 In an earlier run all shops stalled for 0.9 s before any fault. **At 100,000 a second it is not shown:** two runs on starved machines fell behind by 12 s and more, and failed with late verdicts.
 
+## Private nodes
+
+`--tills` now gives the read nodes the access and limits of `deploy/reader.toml`, and the tills no token. One run on a quiet machine had 100,000 payments a second and 12,000 tills at a node on four cores.
+A till had its proof after 159 ms at p99. Another 4,000 connected at once and were served in 1.3 s, and the worst second's p99 was 255 ms. The node needed no change.
+On an overloaded machine, at 5,000 a second, over half of the storm was never served. Its process has the lowest priority, which is the likely cause.
+
+## Shops that have fallen behind
+
+The node and the Go client are not the limit: at 100,000 a second, `Follow` read a backlog of 705,591 receipts in 0.48 s, fifteen times as fast as the chain.
+
+The load's shops were. Every sweep looked at each overdue purchase, and a shop competed with the sweeps for a lock three times a purchase, so a backlog slowed its own clearing.
+The load also asked validators about overdue purchases long after their verdicts were due, and the checker counted each answer as a late verdict.
+These runs pause the only read node for 4 s at 100,000 a second, once each. The first two lost 104 and 31 s of processor time to their host.
+
+| | the backlog is cleared | late verdicts |
+|---|---|---|
+| before | 28 s after the load's end | 911,960 |
+| overdue purchases are left to a shop that is behind | 4 s after the load's end | 273,910 |
+| and a shop locks each shard once for an event | 4.5 s after the pause | 66,360 |
+| and decodes while it handles (left out) | 3.5 s after the pause | 40,525 |
+
+So the load's shops catch up at twice the chain's pace, and now wait mostly for the tally's one lock. At 25,000 a second they took under a second, and 730 verdicts were still late.
+
 ## 400 read nodes
 
 **The question for separate hosts.** 400 read nodes need about 190 cores at 100,000 payments a second, so no one machine can say whether a tree of them
@@ -81,4 +104,20 @@ Needless races also use up the allowance of moves, which delays a needed one by 
 
 **It did not.** `late` gave a read node that still talks 70 ms more. On other hosts of the same kind, races fell only from 72 to 53 a second, and moves rose from 37 to 82.
 Seconds without a fault had 287 to 683 ms, and the kills 1,112 and 1,544, with no violation. The control on those hosts failed to start, by a mistake in our script. We left the change out.
-The next step is to trace one partial block down the tree, with hosts that each have one read node near the top.
+
+### Why the tree never rested
+
+The tree's simulation shows the same unrest once a partial block takes 2 ms to send, 15 to decode and 20 to execute. A node blamed its neighbours for its own work in two ways.
+It timed its upstream after decoding and executing, and raced for a partial block that it already held. And an echo that waited behind one counted as distance, so a near neighbour would seem to be in another region.
+Now the driver reports a large partial block's arrival, and a rise in the round trip that work can explain is overlooked for 8 s.
+
+| 10 validators and 400 read nodes, one seed; before, and after | races a second | other moves | p99 from proposal to read node, ms | in the 2 s after a proposer's death |
+|---|---|---|---|---|
+| steady machines | 29, 3 | 74, 2 | 153, 150 | 486, 457 |
+| 2% of all work stalls for up to 100 ms | 95, 47 | 53, 16 | 214, 199 | 551, 416 |
+| 5% stalls, and the costs are 4, 20 and 25 ms | 95, 79 | 57, 12 | 401, 340 | 1,061, 820 |
+
+On steady machines, the arrivals alone left 13 races and 36 moves. We left out patience that grows with the work: it cut the last row's races to 15, but a frozen validator then cost about 50 ms more.
+
+**Unrest was only a part of the wait.** A tree that was forbidden to move had 154, 211 and 330 ms. The rest is the work at each of three hops. After a failover one partial block holds three or four times the usual payments,
+and each hop decodes all of it before passing it on. Passing it on in pieces is the next thing to try. None of this has been run on hosts.
