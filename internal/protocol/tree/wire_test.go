@@ -22,7 +22,7 @@ type wire struct {
 	pings  int
 	told   time.Duration
 	read   time.Duration // until when the client is decoding what came before
-	frozen uint64 // the head that a withholding server admits to
+	frozen uint64        // the head that a withholding server admits to
 }
 
 func (h *host) perform(action tree.Action) {
