@@ -313,7 +313,7 @@ async function outlastOutages(t: TestContext, name: string, program: string[]): 
       if (!up) return near.destroy();
       near.write(data);
       heard += data;
-      if (!hasFailed && /"mocha".*"type":"(locked|final)"/s.test(heard)) [up, hasFailed] = [false, true];
+      if (!hasFailed && /mocha.*"type":"(locked|final)"/s.test(heard)) [up, hasFailed] = [false, true];
     });
   });
   await once(link.listen({ host: "127.0.0.1", port: 0, signal: over.signal }), "listening");
