@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -77,8 +78,10 @@ const unneeded = `position >= $1 AND position < $2
 var sweeps = []string{
 	"is_refund = 0 AND (details IS NULL OR " + holdOfRow + " IS NULL)",
 	"is_refund = 0 AND " + isGone(holdOfRow),
-	"is_refund + 0 = 1 AND " + isGone("payments.refunds"),
+	refundOfGone,
 }
+
+var refundOfGone = "is_refund + 0 = 1 AND " + isGone("payments.refunds")
 
 const holdOfRow = "(SELECT hold FROM holds h WHERE h.position = payments.position)"
 
@@ -100,7 +103,7 @@ func (db *DB) Sweep(ctx context.Context) (more bool, err error) {
 	if err != nil || p.swept >= p.keptFrom() {
 		return false, err
 	}
-	return true, db.update(ctx, func(tx transaction) error {
+	err = db.update(ctx, func(tx transaction) error {
 		var last Position
 		err := tx.QueryRowContext(ctx, "SELECT COALESCE((SELECT position FROM payments WHERE position >= $1 ORDER BY position LIMIT 1 OFFSET $2), $3)",
 			int64(p.swept), db.sweepRows(), int64(p.keptFrom())).Scan(&last)
@@ -115,11 +118,28 @@ func (db *DB) Sweep(ctx context.Context) (more bool, err error) {
 		// The Writer waits from here on.
 		moved, err := execCount(ctx, tx, "UPDATE progress SET swept = $1, swept_payments = swept_payments + $2 WHERE swept = $3 AND kept_seq = $4 AND dropped_ms = $5",
 			int64(span.To), deleted, int64(span.From), p.keptSeq, int64(p.Dropped))
-		if err == nil && moved == 0 {
-			return ErrOvertaken
+		if moved == 0 {
+			return cmp.Or(err, ErrOvertaken)
 		}
-		return err
+		return checkOriginals(ctx, tx, PositionOf(p.Locked+1, 0))
 	})
+	if errors.Is(err, errRefundedMeanwhile) {
+		return true, nil
+	}
+	return true, err
+}
+
+// errRefundedMeanwhile undoes a step of the sweep. The next one sees the refund, and keeps its payment.
+var errRefundedMeanwhile = errors.New("a payment was refunded while it was being deleted")
+
+// checkOriginals makes sure that each refund from a position on still has its payment.
+func checkOriginals(ctx context.Context, tx transaction, from Position) error {
+	var gone int
+	err := tx.QueryRowContext(ctx, "SELECT COUNT(*) FROM payments WHERE position >= $1 AND "+refundOfGone, int64(from)).Scan(&gone)
+	if gone > 0 {
+		return errRefundedMeanwhile
+	}
+	return err
 }
 
 func (p *Progress) deleteRows(ctx context.Context, tx transaction, span Span) (payments uint64, _ error) {

@@ -41,3 +41,29 @@ func TestRefundsDoNotSplitABatch(t *testing.T) {
 		t.Errorf("two batches took %d inserts, and have %d refunds", inserts, refunds)
 	}
 }
+
+// The books tell the refund of a part from others by its original.
+func TestASweepSparesAPaymentThatIsRefundedMeanwhile(t *testing.T) {
+	c := startCopying(t)
+	check(t, c.apply(salesWithFees(1, "old", 2)))
+	c.exec("UPDATE progress SET dropped_ms = 1, kept_seq = 2, locked_seq = 1")
+	writer := c.beginOn(c.writes)
+	_, err := writer.ExecContext(t.Context(), `UPDATE progress SET seq = 2;
+		CREATE TEMPORARY TABLE refund AS SELECT * FROM payments WHERE reference = 'old0';
+		UPDATE refund SET position = 2 * 65536, id = 'another', refunds = id, is_refund = 1, reference = 'refund';
+		INSERT INTO payments SELECT * FROM refund`)
+	check(t, err)
+	swept := make(chan error, 1)
+	go func() {
+		more, err := c.Sweep(t.Context())
+		for more && err == nil {
+			more, err = c.Sweep(t.Context())
+		}
+		swept <- err
+	}()
+	awaitWaiter(t, c.DB)
+	check(t, writer.Commit())
+	check(t, <-swept)
+	c.expectNumber("SELECT COUNT(*) FROM payments WHERE reference = 'old0'", 1)
+	c.expectNumber("SELECT COUNT(*) FROM payments WHERE reference = 'old1'", 0)
+}
