@@ -33,7 +33,19 @@ With 16 copiers, as also in the plain run, they often waited for each other at t
 The plain run's 4,190,719 rows agreed with the read node's history.
 
 One validator should have left more cores. But over 100 s of the plain mix, with 13,000 webhooks a second for a third of it, the index stored **69,000** a second and ended **25 s** behind. It stored 80,000 before the webhooks began.
-That machine was short of processor time, and the load again went mostly unanswered. So **the aim is missed**, and the next run needs PostgreSQL on a host of its own.
+That machine was short of processor time, and the load again went mostly unanswered.
+
+**On separate cores.** One validator and the read node had ten cores, the load seven, the index five and PostgreSQL ten, with
+`shared_buffers=2GB`, `max_wal_size=32GB`, `wal_buffers=256MB` and `wal_init_zero=off`. The nodes had `--reserve-memory 2000`, and there were no groups or webhooks.
+
+| 100,000 offered a second; one run each | stored a second | most behind | cores used by PostgreSQL, and the index | compared with the history |
+|---|---|---|---|---|
+| retail, 48 s | **93,000** | **3.9 s**, and growing | 4.7, 0.9 | all 4,800,000 rows agree |
+| plain, 56 s, while the host withheld a sixth of the processor time | **72,000** | **16 s** | 3.9, 0.5 | cut off by a time limit |
+
+So **the aim is missed**. In the retail run the chain answered every purchase, and the stop after 32 s did not come back. Its cause is unproven, but those earlier chains were overloaded.
+The limit is that batches take turns. On average only about half of the eight copiers were at work: none runs while the Writer looks up refunds, makes entries or commits.
+The next thing to try is to prepare a batch while the last is being copied.
 
 **Two scans that the retail mix showed.** PostgreSQL 15 keeps an index's order under `key = ANY (…)` only if the key is its first column, and the indexes of `parties` began with the side.
 So every history read every fee: 170 ms for a reference among 135,000 payments. A hold's status read all holds likewise. `TestALookUpReadsNobodyElsesRows` counts the rows.
@@ -51,5 +63,12 @@ At 32 requests in flight, a receiver 50 ms away gets 640 messages a second, and 
 Messages are ordered by payment and member, so a sale's does not wait for its fee's.
 
 In the plain run above, 50,000 accounts caused 11,244 messages a second for 21 s. None was missing after two kills, but the last came **36 s** late.
-In the run with one validator, **58,928** of about 430,000 had not arrived when it ended. The index was far behind, but nobody checked that they were still to come.
-With the chain, the server and the receiver all on four cores, about 4,100 a second were delivered. Each fetch reads the messages in flight again, which is the next thing to save.
+In the run with one validator, 58,928 of about 430,000 had not arrived after a minute's wait. So the script now waits for up to 15 minutes. Two runs of 90 s followed, with the chain, the server and the receiver on four cores.
+Each compared 30 s of the node's events with what arrived, and ended with no message pending.
+
+| messages caused a second | kills | compared | missing | delivered a second | late: p50, most |
+|---|---|---|---|---|---|
+| 16,462 | 3 | 493,867 | 0 | 3,000 to 5,000 under load, and 9,000 once the index had caught up | **52 s, 156 s** |
+| 6,316 | 0 | 189,507 | 0 | 5,300 | 0.6 s, **69 s** |
+
+Large amounts go first, so in an overload the smallest wait until it ends. That fits the 58,928. Each fetch reads the messages in flight again, which is the next thing to save.
