@@ -9,6 +9,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/reference"
 	"kestrel/internal/protocol/consensus"
+	"kestrel/internal/protocol/raftlog"
 	"kestrel/internal/state/replica"
 )
 
@@ -117,6 +118,16 @@ func (p *process) speakIn(t chain.Term) {
 		p.w.fail("%s takes part in term %v, though it had reached round %d before it restarted", p.name, term(t), barred)
 	}
 	p.spoke[t.Epoch()] = max(p.spoke[t.Epoch()], t.Round())
+}
+
+// checkRaft checks a message of Raft's. A candidate may ask for votes before it has synced its own, but not lead.
+func (p *process) checkRaft(m *raftlog.Message) {
+	switch p.speakIn(m.Term); {
+	case m.Kind == raftlog.KindVoteRequest:
+		p.campaignTerm = m.Term
+	case m.Kind == raftlog.KindAppend && m.Term > p.syncedTerm:
+		p.w.fail("%s leads in term %v, which it has not synced", p.name, term(m.Term))
+	}
 }
 
 // strays reports whether the validator is outside the chain, through the operators' doing. Only the clients of stray.go use it then.

@@ -171,7 +171,7 @@ func (n *network) open(from *process, data []byte) parcel {
 		w.record.vote(from, ballot)
 	}
 	if raft != nil {
-		from.speakIn(raft.Term)
+		from.checkRaft(raft)
 	}
 	if sub != nil || raft != nil && len(raft.Entries) > 0 {
 		n.checked[string(data)] = p

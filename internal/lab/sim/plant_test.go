@@ -30,6 +30,9 @@ var plants = []plant{
 	{"a vote before sync", "before it is synced", []edit{
 		{"internal/protocol/chainlog/disk.go", "\tswitch {\n\tcase changed:", "\tl.votes.durable = append(l.votes.durable, d.ballots...)\n\tl.CastVotes()\n\tswitch {\n\tcase changed:"},
 	}},
+	{"an append before the leader has synced its term", "which it has not synced", []edit{
+		{"internal/protocol/chainlog/disk.go", " || m.Term > l.disk.durable.Term", ""},
+	}},
 	{"a quorum of half", "no majority has signed|both .* are locked", []edit{
 		{"chain/committee.go", "return c.members/2 + 1", "return (c.members + 1) / 2"},
 	}},

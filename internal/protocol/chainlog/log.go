@@ -143,7 +143,7 @@ func (l *Log) MayPropose() bool {
 
 // Leads reports whether we could add a partial block to the log in the present term.
 func (l *Log) Leads() bool {
-	// A lone validator wins without a sync, but it too must not pass a round that it could forget.
+	// A candidate can win before its sync, but must not sign in a term that it could forget.
 	return l.Raft.Leading() && l.disk.durable.Term == l.Raft.Term() && l.CanExtend() && !l.EpochIsOver()
 }
 

@@ -314,3 +314,30 @@ func TestAnEmptyDiskTakesItsFirstHistoryOnlyFromAPeerThatHasTheBase(t *testing.T
 	c.expect(whole.mayFillEmptyDisk(emptied.Network), "it would not fetch from one that has it")
 	c.expectProgress()
 }
+
+func TestAnEmptyDiskWaitsForTheBaseOnlyUntilAPeerHasIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	behind, holders := c.nodes[4], c.nodes[:3]
+	c.isolate(behind)
+	c.expectProgress(holders...)
+	c.expect(c.offerMove(holders[0]) == nil, "the act was refused")
+	c.until("the epoch has locked something", func() bool { return holders[0].locked().Term.Epoch() == 1 })
+	for _, n := range holders {
+		n.paused = true
+	}
+	c.check(behind.Replica.Epochs.Learn(holders[0].Network.Proof))
+	c.run(time.Second)
+
+	c.lose, c.wire = nil, nil
+	emptied := c.start(3, new(store.Memory))
+	c.run(3 * time.Second)
+	c.expect(emptied.Network.Epoch == 1, "it has not asked for the epoch")
+	c.expect(emptied.locked().Seq == 0, "it has fetched from a peer that lacks the base")
+	c.expect(emptied.View().Stranded, "it would not ask a node without a seat")
+
+	for _, n := range holders {
+		n.paused = false
+	}
+	c.expectProgress()
+}

@@ -5,7 +5,7 @@
 // out or campaigns by itself, and it learns what is committed only from Lock.
 //
 // The package touches no disk. The caller saves Term and Tail, and syncs them
-// before it sends any message but an append.
+// before it sends a reply. An append waits only for Term, and a vote request for nothing.
 package raftlog
 
 import (
