@@ -90,3 +90,15 @@ The chain stayed near its beat, but the shops fell up to 26 s behind their read 
 The shorter handover also made seed 436 of the simulator's storms fail. Three founders had begun a second chain on a mistaken order, and their operator emptied them one at a time.
 Each then locked that chain again while another still held it, for 7 s. An empty disk now takes its first history only from a peer whose epoch it knows, and that has locked that epoch's base.
 Passing over such peers only while a better one was in touch changed nothing.
+
+## Bursts after these changes, on a starved host
+
+We ran 7103d210 and 69822176 in turn, three times each, on one 32-core machine whose host withheld its processors for 76 to 418 s a run. So these show only that nothing has become much worse.
+
+| paid p99, ms | 7103d210 | 69822176 |
+|---|---|---|
+| 4 validators in regions, 80,000 a second with `--bursts 8000/1s` | never, 4,403, never | 1,495, 310, 303 |
+| 40 validators, 18,000 a second | never, three times | never, never, 360 |
+
+"Never" means that over 1% were refused. In the first row the newer build refused nothing and passed its checks, and the older one failed them with late verdicts.
+In the second, the newer build failed twice with late verdicts, once with 22 drops too, and the older one once.
