@@ -87,3 +87,25 @@ A cure would be for the door to hold payments for one heartbeat when the majorit
 
 **Afterwards** the refusal under starvation did fail a run of the whole suite, on cores that it shared with a sweep of the simulator. A lane now holds payments for 150 ms after it closes. We have not measured how much rarer that makes the failure.
 In the same run `TestEachKindOfFault/kill_proposer` failed, because no proposer streamed at the moment of its fault. The chain had stood still for about a second, and we have not found why.
+
+## Shaking the scheduler
+
+A test on the virtual clock failed in CI, and then 7 times in 1,000 here. It woke at the same instant as a ticker, and assumed that the ticker ran first.
+Starving the machine had never shown that, since a virtual clock does not notice.
+
+We built the tests with `go test -overlay`, on a copy of Go's runtime that yields up to 64 times at random channel operations, selects and locks.
+Each bubble draws how often: from one in 4 to one in 512. On one processor, that test then failed 4 times in 30.
+About 1,400 tests then ran so for a few seconds each, which is hundreds of runs for most, but under five for the slowest fifty.
+
+| found | cause |
+|---|---|
+| two more tests, of the outbox and of heartbeats | timers that are due together |
+| a test of new keys | it had no logger for the warning that its UDP port was taken |
+| a test that counts the scheduler's turns | nothing: it cannot run under this runtime |
+
+Our first cure for the heartbeats' test no longer caught a limit of 305 ms. A review found that by planting it.
+
+Two tests of the example shops failed on a busy machine. One forgot that a slow till may show a request which a friend has paid.
+The other looked for a quoted reference in events that had become binary, and passed only while a later proof happened to supply it.
+
+The property tests now take their seed from the commit, so one commit has one result.
