@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem, the options and their numbers, the choice, and what failed.
 Figures here are from the day of the decision, often on a busy machine, and paths may have moved since. Current figures are in
-[docs/performance.md](performance-before-0.2.md). [The first working version](first-working.md) is what later ones are measured against.
+[docs/performance.md](../docs/performance.md). [The first working version](first-working.md) is what later ones are measured against.
 Bugs have [a journal of their own](bugs/README.md).
 
 | | decision |
@@ -46,6 +46,11 @@ Bugs have [a journal of their own](bugs/README.md).
 | [lying-validators](lying-validators.md) | What one liar could do to the first core, and what it still can. |
 | [vector-verifier](vector-verifier.md) | Signatures and hashes in AVX-512: a sixth of the cost, how that code is checked, and why forgeries stay cheap. |
 | [performance-before-0.2](performance-before-0.2.md) | Earlier builds' targets and runs. |
+| [early-runs-of-0.2](early-runs-of-0.2.md) | Forty and ten validators on separate hosts, and one machine, while 0.2 was built. |
+| [networks-before-0.2](networks-before-0.2.md) | Earlier builds with packet loss and thin links. |
+| [index-runs](index-runs.md) | Earlier builds of the index: keeping up, queries and webhooks. |
+| [growth-runs](growth-runs.md) | The first runs with 300 million accounts; an archive that joins; verifying. |
+| [limits-of-scale](limits-of-scale.md) | Estimates, from 0.1's costs, for a million payments a second and for 100 validators. |
 | [hosts-before-0.2](hosts-before-0.2.md) | Earlier builds on separate hosts: 30 minutes, 3,964 read nodes, and faults. |
 | [failures-before-0.2](failures-before-0.2.md) | What each failure cost in earlier builds. |
 | [capacity-on-hosts](capacity-on-hosts.md) | How far 40 eight-core validators go, and which step is late first. |

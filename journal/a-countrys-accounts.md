@@ -10,7 +10,7 @@ The [ledger itself](ledger-side-by-side.md) was quick enough. What surrounds it 
 - A snapshot came at one mebibyte in each round trip, which is ten minutes at 80 ms.
 - The index's 1,024 shards fill equally fast, so all grew within about three minutes, each for some milliseconds under the ledger's lock.
 
-[Growth](../docs/growth.md) has the results.
+[Growth](growth-runs.md) has the results.
 
 ## The roofline
 

@@ -36,7 +36,7 @@ since the time includes loading the genesis and opening the folder. No longer on
 
 ## An archive under load
 
-At 25,000 payments a second an archive [kept up](../docs/growth.md#archives), but fetched old blocks only about twice as fast as the chain made them. It stayed with one seed, which gives 16 MiB/s,
+At 25,000 payments a second an archive [kept up](growth-runs.md#archives), but fetched old blocks only about twice as fast as the chain made them. It stayed with one seed, which gives 16 MiB/s,
 and rested for four fifths of its time, as a validator does. At a few times that rate it would have fallen behind for good, while the validators dropped what it lacked.
 It now takes its seeds in turn and does not rest. That has not been measured at a higher rate.
 

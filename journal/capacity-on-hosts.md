@@ -26,7 +26,7 @@ The hosts' network is a tunnel with one thread, which costs by the packet. TCP w
 
 With the [pipeline](pipeline.md) and the [door](cost-of-a-send.md) reworked, where is the limit now, for each mix? And what does each failure cost at 100,000 a second? One machine carries a fifth of that with 40 validators.
 
-[Performance](../docs/performance.md#forty-validators-on-separate-hosts) has the results. Each site now had four hosts of read nodes and three of load.
+[Performance](early-runs-of-0.2.md#forty-validators-on-separate-hosts) has the results. Each site now had four hosts of read nodes and three of load.
 The first sitting had left the network's emulator switched on, so it had no jumbo packets. The two sittings therefore differ in more than the code.
 
 - The chain now carries 243,000 a second where it carried 179,000, and waits were back at 204 ms three seconds after that rush.

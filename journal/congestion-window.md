@@ -69,7 +69,7 @@ Acknowledgements were expected to double the packets. They ride on heartbeats in
 
 ## On separate hosts
 
-[Real networks](../docs/real-networks.md#four-kinds-of-thin-links) has both programs on the same 40 hosts. A validator's processor time was the same, at 42.3 and 42.4 µs a payment over the whole run, although near peers no longer use TCP.
+[Real networks](networks-before-0.2.md#four-kinds-of-thin-links) has both programs on the same 40 hosts. A validator's processor time was the same, at 42.3 and 42.4 µs a payment over the whole run, although near peers no longer use TCP.
 
 ## What an independent review found
 
@@ -94,7 +94,7 @@ Without a fault nothing moved: the p99 is 192 ms in both. These got worse, and n
 | `relays`: slowest verdict, ms | 614 | 643 | Not traced. |
 | `region-squeezed@drawn`: longest silence, ms | 285 | 414 | Not traced. |
 
-On one machine, the slowest verdict on links of 6 Mbit/s also rose, [from about 1.6 s to 2.3](../docs/real-networks.md#the-two-scenarios-on-one-machine).
+On one machine, the slowest verdict on links of 6 Mbit/s also rose, [from about 1.6 s to 2.3](networks-before-0.2.md#the-two-scenarios-on-one-machine).
 So timing a lane against its heartbeats is the change to look at again first. It has now needed three further rules, and it costs drops and throughput. The transport knows how long sub-blocks wait at their sender, which may be the simpler signal.
 
 ## Wrong guesses

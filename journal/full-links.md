@@ -16,7 +16,7 @@ Most were found on real processes and not in the simulator, whose weathers for t
 | One relay served a whole group | See [spreading](spreading.md#wrong-guesses) | Judge a relay by its own sending |
 | A stall exactly 30 s after the links shrank, with 2,299 drops | The memory of a full link ran out, and the estimate grew at full speed | The memory lasts while there is any queue. The next run dropped 28 |
 
-Each figure is from one run. The last row is from separate hosts at 20 Mbit/s, and the others from one machine. [Real networks](../docs/real-networks.md) has the final runs.
+Each figure is from one run. The last row is from separate hosts at 20 Mbit/s, and the others from one machine. [Real networks](networks-before-0.2.md) has the final runs.
 
 ## What became of it
 
@@ -25,7 +25,7 @@ in most runs with thin links. [Measuring links by lateness](lateness.md) replace
 
 ## The runs on hosts
 
-These are of the design that this entry describes, on the machines of [real networks](../docs/real-networks.md). The three runs are on different commits, so they do not isolate the congestion control. Each cell gives them in this order: CUBIC at c457598, BBR at 72db9dd, and CUBIC at 1839109.
+These are of the design that this entry describes, on the machines of [real networks](networks-before-0.2.md). The three runs are on different commits, so they do not isolate the congestion control. Each cell gives them in this order: CUBIC at c457598, BBR at 72db9dd, and CUBIC at 1839109.
 
 | condition on every validator | aim for the p99 of 'paid' | p99, ms | refused | accepted, then dropped | slowest verdict, ms |
 |---|---|---|---|---|---|

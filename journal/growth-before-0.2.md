@@ -1,6 +1,6 @@
 # Up to 100 million accounts at 25,000 a second
 
-These are earlier builds' runs. Times are in milliseconds unless they say otherwise, and the reports are in [results/growth](../docs/results/growth).
+These are earlier builds' runs. Times are in milliseconds unless they say otherwise, and the reports are in [results/growth](results/growth).
 [A country's accounts](a-countrys-accounts.md) goes on from here.
 
 ## Accounts

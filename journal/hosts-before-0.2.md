@@ -2,7 +2,7 @@
 
 What was measured with every validator on a machine of its own, and how to repeat it. Waits are in milliseconds, from
 the wallet's scheduled send to the event at the shop. [Benchmarking](../docs/benchmarking.md) defines the figures and the load.
-Every run's history was [checked](../docs/checking.md), with `--strict` unless it was an overload, and each failure is reported below or in the journal. The reports are in [results/hosts](../docs/results/hosts).
+Every run's history was [checked](../docs/checking.md), with `--strict` unless it was an overload, and each failure is reported below or in the journal. The reports are in [results/hosts](results/hosts).
 
 | aim | measured | |
 |---|---|---|
@@ -89,7 +89,7 @@ Commit acc1aac ran [`scenarios/six-events.json`](../scenarios/six-events.json): 
 five with four read nodes each, and five for the wallets and shops. Packets held 1,500 bytes and TCP used CUBIC. The network itself added the distances and its faults, so nothing was emulated.
 The median host was 48% busy at one reading and 45% at another. The busiest was at 57% and then 77%, which was the load of region 3: with seed 1 that region has all three busy lanes, and 44% of the purchases.
 
-**The strict check found no violation** in 6 million purchases. None was revoked or left unanswered. The [report](../docs/results/hosts/six-events.txt) has every row, and [its JSON](../docs/results/hosts/six-events.json) every second.
+**The strict check found no violation** in 6 million purchases. None was revoked or left unanswered. The [report](results/hosts/six-events.txt) has every row, and [its JSON](results/hosts/six-events.json) every second.
 
 | event | p99 of 'paid' in the worst second | longest silence | longest gap between final blocks | purchases lost |
 |---|---|---|---|---|

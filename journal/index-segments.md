@@ -39,4 +39,4 @@ random updates to every payment. Plain addresses as keys would be easier to read
 **A wrong guess.** We expected SQLite to fall well short. With segments it held the full 25,000 a second, at most 1.6 s behind.
 
 **What was missed.** While it stores 25,000 a second, the index sends webhooks for final payments 116 ms after their level at p99, against an aim of 100. They wait for the closing partial block's 2,500 rows to be committed,
-and then a whole block's messages go at once. Several writing connections might shorten that, but the rows and the cursor would no longer share a transaction. [All the figures](../docs/index-performance.md).
+and then a whole block's messages go at once. Several writing connections might shorten that, but the rows and the cursor would no longer share a transaction. [All the figures](index-runs.md).

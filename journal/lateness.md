@@ -64,5 +64,5 @@ An independent review was refused as `overloaded` at 700 sends a second, around 
 | Answer `cut_off` when a lane is late although what arrives of it is on time. | 11 |
 
 Letting any limit rise that fast made a lane on a thin link swing between shut and flooded, because a large flow is smooth and shows no lateness until its link is full.
-The second rule has a cost: when [links between regions shrink](../docs/real-networks.md#thin-links-between-regions), it can send wallets from lane to lane over the very links that are full.
+The second rule has a cost: when [links between regions shrink](networks-before-0.2.md#thin-links-between-regions), it can send wallets from lane to lane over the very links that are full.
 With links that were thin from the start, one run each with the rule, without it, and with it bounded to a second finalized 9,500, 9,001 and 9,357 a second. So we left it as it is.

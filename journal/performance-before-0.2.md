@@ -23,9 +23,9 @@ handled and how a node catches up, and not everything was measured again on them
 
 ![Wait while 19 of 40 validators die](../docs/images/hosts-nineteen-die.svg)
 
-[Real networks](../docs/real-networks.md) has the runs with packet loss and thin links.
+[Real networks](networks-before-0.2.md) has the runs with packet loss and thin links.
 
-[How fast the index is](../docs/index-performance.md) has its lag, its queries and its webhooks with 45 million payments.
+[How fast the index is](index-runs.md) has its lag, its queries and its webhooks with 45 million payments.
 
 ## On one machine
 
@@ -202,4 +202,4 @@ with a paid p99 of 249 / 248 / 244, and the one that added them (7f5cac1) 98.2 /
 ## Reports
 
 `kestrel bench --html run.html` writes a run as one page, with its plots. `kestrel report --html all.html --svg DIR FILE...` does the same
-for saved `--json` lines, such as those in [results/hosts](../docs/results/hosts), and adds wait against load.
+for saved `--json` lines, such as those in [results/hosts](results/hosts), and adds wait against load.

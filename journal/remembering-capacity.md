@@ -47,7 +47,7 @@ On a quiet 32-core machine, alternately, 40 validators were offered 56,000 payme
 | before | 8,114 / 11,746 / 12,328 | 9,846 / 1,577 / 1,902 | 0 / 0 / 0 | 12 / 0 / 0 |
 | after | 9,204 / 12,393 / 12,998 | 2,318 / 1,436 / 2,202 | 0 / 0 / 9 | none |
 
-[Real networks](../docs/real-networks.md) has the runs on hosts. The [small weathers](simulated-load.md#where-the-promises-stand) are mixed: some are better, and one is clearly worse.
+[Real networks](networks-before-0.2.md) has the runs on hosts. The [small weathers](simulated-load.md#where-the-promises-stand) are mixed: some are better, and one is clearly worse.
 
 ## Wrong guesses
 

@@ -135,7 +135,7 @@ No weather has forgers and a change of the validators together, and no run of re
 ## What is left of the cost of a payment
 
 The profile is flat beyond the signatures and the state root, which is 3 to 4 µs. We tried fetching a section's stale pages before hashing them. That gave 1,777 / 1,731 / 1,720 ns for each changed account
-against 1,892 / 1,785 / 1,781, too little to keep: the time is in SHA-256 itself. [Limits of scale](../docs/scale.md) says what would have to change next.
+against 1,892 / 1,785 / 1,781, too little to keep: the time is in SHA-256 itself. [Limits of scale](limits-of-scale.md) says what would have to change next.
 
 ## Switched off
 

@@ -22,7 +22,7 @@ counting lost sub-blocks "changed nothing". It now mistakes one drop in twenty, 
 3. Count repairs as lateness. We multiply and do not add, so that loss on a link without a queue, which the load does not cause, changes nothing.
 
 Each row is one run on those machines, with 60 read nodes, 25,000 purchases a second from the shipped clients, and every validator's link cut to 20 Mbit/s.
-The figures leave out the moment of the change, and cover 21 s (27 s in the first row). The [reports](../docs/results/networks) are named `short-queues-*`.
+The figures leave out the moment of the change, and cover 21 s (27 s in the first row). The [reports](results/networks) are named `short-queues-*`.
 
 | design | finalized a second | repairs a second | accepted, then dropped | slowest verdict |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # SQLite's checkpoints run beside the writer
 
-**The problem.** On SQLite, [webhooks](../docs/index-performance.md#webhooks) were as quick as on PostgreSQL at the median, but took 117 to 265 ms at p99, against an aim of 100.
+**The problem.** On SQLite, [webhooks](index-runs.md#webhooks) were as quick as on PostgreSQL at the median, but took 117 to 265 ms at p99, against an aim of 100.
 SQLite appends commits to a log, and the commit that finds the log full copies all of it into the database file. That is a *checkpoint*. Ours was set to 256 MiB,
 so that a page which changes often is copied seldom, and so one commit in some dozens took a fifth of a second.
 
@@ -8,7 +8,7 @@ so that a page which changes often is copied seldom, and so one commit in some d
 while commits keep coming. So the writer's own checkpoint stays, and finds little left to do. A smaller log was not tried: it would put a shorter checkpoint into more commits.
 
 Each run stored 25,000 payments a second for 30 s, and then 4,000 a second while it timed about 1,000 webhooks a second, 25 s for each level. The two builds took turns, on eight cores of
-a 32-core machine that was busy with other work (load averages of 10 to 77). Times are in milliseconds, and [the reports](../docs/results/index/sqlite-checkpoints.jsonl) have the rest.
+a 32-core machine that was busy with other work (load averages of 10 to 77). Times are in milliseconds, and [the reports](results/index/sqlite-checkpoints.jsonl) have the rest.
 
 | three runs each | in a commit | beside the writer |
 |---|---|---|

@@ -72,7 +72,7 @@ The shorter handover changed every simulated run, and seed 18 of `hot-lane` then
 ## The last sitting
 
 With the load no longer signing meanwhile, where is the limit? And what do a step from idle, bursts and the retail mix cost?
-[Performance](../docs/performance.md#ten-validators-on-separate-hosts) has the results. The reserve was now a third larger, and collected at four fifths: at 250,000 a validator took 143 page faults a second, where it had taken 11,867.
+[Performance](early-runs-of-0.2.md#ten-validators-on-separate-hosts) has the results. The reserve was now a third larger, and collected at four fifths: at 250,000 a validator took 143 page faults a second, where it had taken 11,867.
 The hosts were calmer too, with 10% of the time stolen. These are the waits at 250,000 a second, in ms:
 
 | | to the lane's cut | to the proposer, checked | for the beat | proposer | to a follower | follower | to a read node | read node | to the shop |

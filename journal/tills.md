@@ -87,7 +87,7 @@ So the load's shops catch up at twice the chain's pace, and now wait mostly for 
 stays within 300 ms through a proposer's death.
 
 **It does not.** One run had 10 validators, 50 eight-core hosts with eight read nodes each, and 10 hosts of load, in five regions. Two of the four hosts that we sampled lost 13% and 36% of their time to neighbours.
-[The report](../docs/results/hosts/400-read-nodes.json) has each second.
+[The report](results/hosts/400-read-nodes.json) has each second.
 
 | | p99 of 'paid', ms |
 |---|---|

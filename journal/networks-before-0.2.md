@@ -1,11 +1,11 @@
 # Real networks
 
-What was measured with packet loss and thin links. [The network](network.md) explains the design. **Some aims are missed**, and those figures are in bold.
+What was measured with packet loss and thin links. [The network](../docs/network.md) explains the design. **Some aims are missed**, and those figures are in bold.
 
 ## Four kinds of thin links
 
 [`scenarios/thin-links-on-hosts.json`](../scenarios/thin-links-on-hosts.json) ran once with each program, on the same 50 four-core virtual machines: 40 validators in five regions, 20 read nodes, and 25,000 purchases a second from the shipped clients.
-Packets held 1,500 bytes and TCP used CUBIC. *Before* is 6bfce03, and *after* is fc83a48, which has [congestion control](network.md#congestion-control). At one reading the median host was 40% busy, and the busiest 50%.
+Packets held 1,500 bytes and TCP used CUBIC. *Before* is 6bfce03, and *after* is fc83a48, which has [congestion control](../docs/network.md#congestion-control). At one reading the median host was 40% busy, and the busiest 50%.
 Such hosts differ in speed by up to a factor of two, and their traffic goes through tunnels on their own processors. The full reports are [before](results/hosts/thin-links-before.txt) and [after](results/hosts/thin-links-after.txt).
 
 The file describes the links between regions as one for each region. In these runs each pair of regions had its own, and each sender had a queue of about 50 ms with a share of that link's speed. Every condition began 10 s later than the file says.
@@ -19,7 +19,7 @@ The file describes the links between regions as one for each region. In these ru
 | those links return | p99 under 300 ms within 5 s | **13 s** | 2 s |
 | one region's four links at 5 Mbit/s for 15 s, and then at 60 | that region under 300 ms within 15 s | **not within 25 s** | 14 s |
 | the whole run: purchases without an answer | none | **13,673** | none |
-| violations that the [check](checking.md) found, without `--strict` | none | **470** | none |
+| violations that the [check](../docs/checking.md) found, without `--strict` | none | **470** | none |
 | a validator's processor time for each payment | | 42.3 µs | 42.4 µs |
 
 **Verdicts were still late.** As the clients measure it, the slowest took **1.9 s** on links of 20 Mbit/s, **3.9 s** at 25 Mbit/s between regions, and **15 s** in the region that was nearly cut off. The check has no limit for that time under a fault.
@@ -52,12 +52,12 @@ The rest of this page is from before congestion control.
 
 ## On separate hosts
 
-Forty validators on four-core virtual machines in five regions, with 300 read nodes, as in [the earlier runs](../journal/hosts-before-0.2.md#the-machines) but with packets of 1,500 bytes.
+Forty validators on four-core virtual machines in five regions, with 300 read nodes, as in [the earlier runs](hosts-before-0.2.md#the-machines) but with packets of 1,500 bytes.
 Each run offered 25,000 purchases a second from plain clients, and stepped through the conditions below in order. Each figure covers 60 s, starting about 2 s after the change.
 Under CUBIC and without loss, the median host was 41% busy and the busiest 53%. One validator then used 34 µs of processor time for each payment.
-The reports are in [results/networks](results/networks). These runs recorded no histories, so they were not [checked](checking.md).
+The reports are in [results/networks](results/networks). These runs recorded no histories, so they were not [checked](../docs/checking.md).
 
-Each cell gives CUBIC and then BBR: one run of each, on the same hosts, at commit b4d1019, which still [shared its signature checks](../journal/shared-checks.md#switched-off). The hosts' memory had been touched once beforehand, because a virtual machine is slow the first time.
+Each cell gives CUBIC and then BBR: one run of each, on the same hosts, at commit b4d1019, which still [shared its signature checks](shared-checks.md#switched-off). The hosts' memory had been touched once beforehand, because a virtual machine is slow the first time.
 
 | condition on every validator | aim for the p99 of 'paid' | p99, ms | refused | accepted, then dropped | slowest verdict, ms |
 |---|---|---|---|---|---|
@@ -73,7 +73,7 @@ Nothing was revoked or left unanswered. At 20 Mbit/s the aim is to finalize 5,00
 In the four seconds around the shrink to 20 Mbit/s, 0 / 743 accepted sends were dropped, and the slowest verdict took 1,366 / **1,584** ms.
 
 Without loss the p50 was 140 ms, of which the beat and the distances explain about 85. We have not traced the rest. Loss adds little: the p99 differs more from one minute to the next.
-For comparison, a review of the first design saw 78,975 accepted purchases dropped at 1% loss, and 154,319 at 100 Mbit/s. [The second design's runs](../journal/full-links.md#the-runs-on-hosts) are in the journal.
+For comparison, a review of the first design saw 78,975 accepted purchases dropped at 1% loss, and 154,319 at 100 Mbit/s. [The second design's runs](full-links.md#the-runs-on-hosts) are in the journal.
 
 ### Thin links between regions
 
@@ -81,7 +81,7 @@ At the end of the CUBIC run, what each region could send to each other one was c
 
 | in the 30 s after the change | finalized a second | accepted, then dropped | slowest verdict, ms | revoked |
 |---|---|---|---|---|
-| before [one copy for each region](../journal/one-copy-per-region.md), under BBR | 1,056 | **11,155** | **7,899** | 163 |
+| before [one copy for each region](one-copy-per-region.md), under BBR | 1,056 | **11,155** | **7,899** | 163 |
 | b4d1019 | 10,508 | **918** | **4,150** | 0 |
 | 5932081, on other hosts with 20 read nodes | 10,764 | 0 | **3,880** | 0 |
 
@@ -111,7 +111,7 @@ In the same sitting, 40 validators were offered 14,000 and then 56,000 purchases
 | 14,000 | 10,738 / 11,273 / 10,824 | 0 / 0 / 0 | **1,519 / 1,741** / 1,498 | none |
 | 56,000 | 9,923 / 12,112 / **9,090** | **12** / 0 / 0 | **2,756 / 1,570 / 2,965** | none |
 
-Both tables are from before [the present admission](../journal/remembering-capacity.md#before-and-after), and `thin-links` has not been run since. With it, six runs at 56,000 a second finalized 9,204 to 12,998 a second
+Both tables are from before [the present admission](remembering-capacity.md#before-and-after), and `thin-links` has not been run since. With it, six runs at 56,000 a second finalized 9,204 to 12,998 a second
 and answered no `cut_off`. One dropped 9 payments, and their slowest verdicts took 1,436 to **2,525** ms.
 
-[The simulator](../journal/simulated-load.md#where-the-promises-stand) fails in the same ways.
+[The simulator](simulated-load.md#where-the-promises-stand) fails in the same ways.

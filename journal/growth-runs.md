@@ -1,7 +1,7 @@
 # Many accounts, and a long history
 
 A payment should cost the same at 300 million accounts as at 3 million, and a node should be as healthy after months as on its first day.
-This page says how far that has been measured. [State](state.md) describes the mechanisms, and the [runbook](runbook.md) the settings. Waits are in milliseconds. **Misses are in bold.**
+This page says how far that has been measured. [State](../docs/state.md) describes the mechanisms, and the [runbook](../docs/runbook.md) the settings. Waits are in milliseconds. **Misses are in bold.**
 
 ## Accounts
 
@@ -32,7 +32,7 @@ A restart reads the same 7.8 GB, which here came from the kernel's cache.
     DURATION=3600 RATE=100000 RESTART_EVERY=0 RETAIN=2m RETAIN_BODIES=1m READERS=3 LATER=6000000 scripts/soak results
 
 This records waits, processor time, memory and files for each minute. **An undisturbed hour at that rate has not been run.** In ten minutes at 35,000 a second, with two validators and
-10 million accounts, all four were flat from the third minute on. The journal has [two hours of an earlier build](../journal/growth-before-0.2.md#two-hours).
+10 million accounts, all four were flat from the third minute on. The journal has [two hours of an earlier build](growth-before-0.2.md#two-hours).
 
 ## Archives
 

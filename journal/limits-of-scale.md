@@ -1,7 +1,7 @@
 # Limits of scale
 
 What would stop Kestrel at a million payments a second, and at 100 validators. Neither has been run. The costs below were measured at lower rates and multiplied, so **every total is an estimate**.
-[Performance](performance.md) has the runs.
+[Performance](../docs/performance.md) has the runs.
 
 ## A million payments a second
 
@@ -40,6 +40,6 @@ The waits do not grow, because they are set by distance. What grows is each vali
 - **Messages.** Each validator sends every other 13 to 21 a second, and every busy lane cuts 20 sub-blocks a second, each with a signature to check. Forty validators use about 0.3 of a core each at 2,500 payments a second,
   nearly all of it fixed. A hundred would use about 0.75, and could not share one machine.
 - **Certificates** have 51 signatures instead of 21. That is 3.3 KB instead of 1.4 in every proof, and for every read node ten times a second.
-- **Failures are more frequent, and cost the same.** After all hosts reboot, all 100 must come back for [a cold start](recovery.md#resume-the-chain).
+- **Failures are more frequent, and cost the same.** After all hosts reboot, all 100 must come back for [a cold start](../docs/recovery.md#resume-the-chain).
 
 More validators add no capacity. Each still checks every signature and executes every payment.

@@ -1,7 +1,7 @@
 # How fast the index is
 
-One run, of [the index](index.md) as it was at commit 68533ab. Later commits added a column and an index to the webhook messages, and moved SQLite's checkpoints out of its commits.
-The figures marked † are from shorter runs after that. Since all of them, payments have gained one more index, [for requests](../journal/shop-mistakes.md#is-this-request-paid).
+One run, of [the index](../docs/index.md) as it was at commit 68533ab. Later commits added a column and an index to the webhook messages, and moved SQLite's checkpoints out of its commits.
+The figures marked † are from shorter runs after that. Since all of them, payments have gained one more index, [for requests](shop-mistakes.md#is-this-request-paid).
 It makes a row about a tenth dearer to write in SQLite, and the long run has not been repeated with it.
 Times are in milliseconds, and **misses are in bold**. The reports are in [results/index](results/index).
 
@@ -14,14 +14,14 @@ Times are in milliseconds, and **misses are in bold**. The reports are in [resul
 | the same at 1,200 a second, while storing 25,000 | 99.6 provisional, 98 locked, **116** final | not measured |
 | after revocations and kills, every account's rows add up to its balance | all of 3,836 † | all of 3,704 † |
 
-**100,000 a second is not reached.** Since that run the index [writes on several connections](../journal/index-intake.md). Offered that rate of the retail mix for 48 s, with ten cores for PostgreSQL,
+**100,000 a second is not reached.** Since that run the index [writes on several connections](index-intake.md). Offered that rate of the retail mix for 48 s, with ten cores for PostgreSQL,
 it stored **93,000** a second and fell **3.9 s** behind. It writes one batch at a time, and left half of those cores idle. On a host that was short of processor time, it stored **72,000** of the plain mix.
 
 One endpoint for a group of 50,000 accounts, 50 ms away, got about 5,300 webhooks a second with everything on four cores. More were due, so the last came **69 s** late. None was missing, nor in a run with three kills.
 
 ## The run
 
-Four validators, one read node and the load each had a virtual machine of their own, a few milliseconds apart. The load was the [built-in mix](benchmarking.md) over 3 million accounts, in which the busiest shop
+Four validators, one read node and the load each had a virtual machine of their own, a few milliseconds apart. The load was the [built-in mix](../docs/benchmarking.md) over 3 million accounts, in which the busiest shop
 gets 8.5% of the payments. All 45,000,000 purchases were paid or declined, and nothing was revoked. The indexes followed the same read node at the same time, and held all accounts.
 
 | | cores, memory | settings |
@@ -41,7 +41,7 @@ A larger database or a slower disk will do worse, and neither was measured.
 
 "Behind" is the index's own `behind_ms`, sampled ten times a second. By the wall clock, the newest partial block in the database was never more than 502 and 1,727 ms past its due time.
 Neither index was ever stale. SQLite's process used over a core, so 25,000 a second is probably near its limit.
-At this rate PostgreSQL grows by 830 GB a day, so divide a chain that busy among [shares](index.md#running-it). Old payments can be [dropped](index.md#dropping-old-payments).
+At this rate PostgreSQL grows by 830 GB a day, so divide a chain that busy among [shares](../docs/index.md#running-it). Old payments can be [dropped](../docs/index.md#dropping-old-payments).
 
 ## Queries
 
@@ -59,7 +59,7 @@ Each query is about a payment picked at random from the whole run, and its answe
 | a day's totals, any shop | 68, 103 | 49, 196 | 62, 463 |
 
 The first and last columns are 3,000 queries of each kind from four clients, after the load. The middle one is 2,000 from two clients, with 40.6 million payments stored. Totals were asked only 60 and 40 times, so their p99 is the slowest.
-Queries look in every [segment](index-schema.md#payments) of their period, of which there were 43, so without a period they get slower as the table grows.
+Queries look in every [segment](../docs/index-schema.md#payments) of their period, of which there were 43, so without a period they get slower as the table grows.
 
 ## Webhooks
 
@@ -71,7 +71,7 @@ The time runs from the read node's event for that level reaching a subscriber, t
 | PostgreSQL, 60 s each, during the half hour | 25,000 | 1,215 to 1,255 | 66, 99.6 | 70, 98 | 89, **116** |
 | SQLite †, 25 s each, the worst of three runs | 4,000 | 934 to 1,004 | 34, 51 | not measured | 43, 74 |
 
-In the half-hour run SQLite's p99 was **117 to 265**, because of [its checkpoints](../journal/sqlite-checkpoints.md). The later runs had under a million payments stored, and one validator.
+In the half-hour run SQLite's p99 was **117 to 265**, because of [its checkpoints](sqlite-checkpoints.md). The later runs had under a million payments stored, and one validator.
 They used eight cores of a 32-core machine that was busy with other work, at load averages of 19 to 50.
 
 A webhook is only sent once its payment is committed, so it waits for the whole partial block to be stored. An index for just the shops that take webhooks has less to store.
@@ -94,7 +94,7 @@ While it tried its own node too early, it logged four times that no node had the
 
 ## Repeating it
 
-`scripts/index-bench` runs these measurements on one machine. On separate hosts, [start the nodes](benchmarking.md#load-from-several-hosts) and an index with `--webhooks-allow 127.0.0.1/32`, and then:
+`scripts/index-bench` runs these measurements on one machine. On separate hosts, [start the nodes](../docs/benchmarking.md#load-from-several-hosts) and an index with `--webhooks-allow 127.0.0.1/32`, and then:
 
     kestrel load --validators $VALIDATORS --readers $READER --rate 25000 --duration 30m --seed 1
 
