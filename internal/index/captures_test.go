@@ -251,3 +251,37 @@ func TestStepsPayAHoldsWholeFeeAndNoMoreEvenIfTheyRace(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoredEndpointHearsOfTheHoldsThatHaveExpiredSinceItWasAdded(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		s, till := f.start().catchUp(), f.newReceiver()
+		passTime := func(purchases ...chain.Purchase) {
+			f.node.Finalize(purchases...)
+			for range 3 {
+				f.Slot += 60
+				f.node.Finalize()
+				s.catchUp()
+			}
+		}
+		passTime(f.tab("ended before", 20), f.tab("placed before", 120), f.tab("ends later", 200))
+		afterSeq, account := f.node.Tips().Final.Seq, f.Address(restaurant)
+		passTime(f.tab("placed since", 20))
+
+		till.endpoint = api.WebhookEndpoint{ID: "ep_restored", Level: chain.Final, Secret: "whsec_c2VjcmV0"}
+		must(f.sql().Exec("INSERT INTO endpoints (id, url, account, level, secret, after_seq) VALUES ($1, $2, $3, 'final', $4, $5)",
+			till.endpoint.ID, till.url, account[:], till.endpoint.Secret, afterSeq))
+		must(0, s.stop())
+		s = f.start()
+		passTime()
+		s.drain(till)
+		var told []string
+		for _, m := range till.messages() {
+			told = append(told, m.Type+" "+m.Payment.Reference)
+		}
+		want := []string{"hold.expired ends later", "hold.expired placed before", "hold.expired placed since", "hold.placed placed since"}
+		if slices.Sort(told); !slices.Equal(told, want) {
+			t.Errorf("the endpoint was told %q", told)
+		}
+	})
+}

@@ -16,6 +16,8 @@ type audience struct {
 	endpoints int
 	// paused are the endpoints whose groups the index lacks, and resumed those that have yet to hear what they missed meanwhile.
 	paused, resumed []string
+	// met are the new backlogs, until the Writer has noted which holds expired during them.
+	met []newBacklog
 }
 
 // listeners returns the endpoints to tell about an account.
@@ -35,7 +37,8 @@ func (a *audience) isCurrent(version uint64) bool {
 // loadAudience returns the audience of the payments after a seq. What comes before is left to the backlogs.
 func loadAudience(ctx context.Context, tx transaction, groups *access.Groups, version, head uint64) (audience, error) {
 	a := audience{of: map[chain.Address][]*Endpoint{}, version: version, regrouped: groups.Changed()}
-	if err := meetEndpoints(ctx, tx, head); err != nil {
+	var err error
+	if a.met, err = meetEndpoints(ctx, tx, head); err != nil {
 		return a, err
 	}
 	all, err := loadEndpoints(ctx, tx, "WHERE owed_to IS NOT NULL")

@@ -27,23 +27,31 @@ func (db *DB) NoticeEndpoints(ctx context.Context) error {
 }
 
 // meetEndpoints gives each endpoint a backlog, which begins where Moment.precedes says and ends with a seq.
-func meetEndpoints(ctx context.Context, tx transaction, head uint64) error {
+// It returns the new backlogs.
+func meetEndpoints(ctx context.Context, tx transaction, head uint64) ([]newBacklog, error) {
 	for _, match := range []string{
 		"DELETE FROM missed WHERE endpoint IN (SELECT endpoint FROM backlogs WHERE endpoint NOT IN (SELECT id FROM endpoints))",
 		"DELETE FROM backlogs WHERE endpoint NOT IN (SELECT id FROM endpoints)",
 		"INSERT INTO backlogs (endpoint) SELECT id FROM endpoints WHERE id NOT IN (SELECT endpoint FROM backlogs)",
 	} {
 		if _, err := tx.ExecContext(ctx, match); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	_, err := tx.ExecContext(ctx, `UPDATE backlogs SET owed_to = $1, owed_from = $2 * (
+	return collect(ctx, tx, func(b *newBacklog) []any { return []any{&b.endpoint, &b.since} }, `UPDATE backlogs SET owed_to = $1, owed_from = $2 * (
 			SELECT COALESCE(
 				(SELECT seq FROM (SELECT seq FROM partials WHERE time_ms > after_ms ORDER BY time_ms, seq LIMIT 1) later WHERE seq <= after_seq),
 				after_seq + 1)
 			FROM endpoints WHERE id = endpoint)
-		WHERE owed_to IS NULL`, int64(PositionOf(head+1, 0)), positionsPerPartial)
-	return err
+		WHERE owed_to IS NULL
+		RETURNING endpoint, COALESCE((SELECT time_ms FROM partials WHERE seq < owed_from / $2 ORDER BY seq DESC LIMIT 1), 0)`,
+		int64(PositionOf(head+1, 0)), positionsPerPartial)
+}
+
+type newBacklog struct {
+	endpoint string
+	// since is the time of the last partial block before it.
+	since api.Timestamp
 }
 
 // openEnd is the end of the backlog of an endpoint whose group the index lacks, for example because its file is missing.

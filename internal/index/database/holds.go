@@ -118,25 +118,40 @@ func (w *Writer) announceExpired(ctx context.Context, tx transaction, positions 
 	return err
 }
 
+// A deadline is a place in the order in which holds expire.
+type deadline struct{ second, position int64 }
+
+type dueHold struct {
+	deadline
+	payer, payee chain.Address
+}
+
+// lastExpired returns how far expiries have been announced.
+func lastExpired(ctx context.Context, tx transaction) (last deadline, err error) {
+	err = tx.QueryRowContext(ctx, "SELECT expired_deadline, expired_position FROM progress").Scan(&last.second, &last.position)
+	return last, err
+}
+
+// holdsBetween returns the first few holds after one place, up to another.
+func holdsBetween(ctx context.Context, tx transaction, after, last deadline) ([]dueHold, error) {
+	return collect(ctx, tx, func(h *dueHold) []any {
+		return []any{&h.second, &h.position, bytesInto(h.payer[:]), bytesInto(h.payee[:])}
+	}, `SELECT deadline, position, payer, payee FROM holds
+		WHERE (deadline, position) > ($1, $2) AND (deadline, position) <= ($3, $4) AND deadline <= $3 ORDER BY deadline, position LIMIT $5`,
+		after.second, after.position, last.second, last.position, dueHolds)
+}
+
 // takeDueHolds moves on through the holds in the order of their deadlines. It returns the positions of those that concern an endpoint.
 func (w *Writer) takeDueHolds(ctx context.Context, tx transaction) (watched []int64, err error) {
-	type row struct {
-		deadline
-		payer, payee chain.Address
-	}
-	var last row
-	if err := tx.QueryRowContext(ctx, "SELECT expired_deadline, expired_position FROM progress").Scan(&last.second, &last.position); err != nil {
+	before, err := lastExpired(ctx, tx)
+	if err != nil {
 		return nil, err
 	}
-	due, err := collect(ctx, tx, func(r *row) []any {
-		return []any{&r.second, &r.position, bytesInto(r.payer[:]), bytesInto(r.payee[:])}
-	},
-		"SELECT deadline, position, payer, payee FROM holds WHERE (deadline, position) > ($1, $2) AND deadline <= $3 ORDER BY deadline, position LIMIT $4",
-		last.second, last.position, w.progress.FinalTime.Time().Unix(), dueHolds)
+	due, err := holdsBetween(ctx, tx, before, deadline{w.progress.FinalTime.Time().Unix(), math.MaxInt64})
 	if err != nil || len(due) == 0 {
 		return nil, err
 	}
-	before := last.deadline
+	var last dueHold
 	for i := 0; i < len(due) && len(watched) < watchedDueHolds; i++ {
 		if last = due[i]; len(w.outbox.audience.of[last.payer])+len(w.outbox.audience.of[last.payee]) > 0 {
 			watched = append(watched, last.position)

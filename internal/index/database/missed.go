@@ -2,6 +2,7 @@ package database
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"kestrel/chain"
@@ -9,17 +10,67 @@ import (
 
 // A backlog covers payments. The end of a hold or of a watched request has no position, and is announced only once, as it comes.
 // While the index lacks an endpoint's group, nobody can say which of those concern it. So the table missed notes them all, until the group is back.
+// It also notes the holds that had expired before an endpoint came from a backup.
 
 // missedAtOnce is how many one transaction takes from there.
 const missedAtOnce = 2000
-
-// A deadline is a place in the order in which holds expire.
-type deadline struct{ second, position int64 }
 
 // missHolds notes the holds after one place, up to another.
 func (w *Writer) missHolds(ctx context.Context, tx transaction, after, last deadline) error {
 	return w.miss(ctx, tx, "SELECT CAST($1 AS TEXT), position, '' FROM holds WHERE (deadline, position) > ($2, $3) AND (deadline, position) <= ($4, $5) AND deadline <= $4",
 		after.second, after.position, last.second, last.position)
+}
+
+// missPastHolds notes the expiries that were announced before the index met their endpoints. One pass serves all of those.
+func (w *Writer) missPastHolds(ctx context.Context, tx transaction) error {
+	a := &w.outbox.audience
+	if len(a.met) == 0 {
+		return nil
+	}
+	since, after := map[string]int64{}, deadline{math.MaxInt64, math.MaxInt64}
+	for _, b := range a.met {
+		since[b.endpoint] = b.since.Time().Unix()
+		after.second = min(after.second, since[b.endpoint])
+	}
+	a.met = nil
+	last, err := lastExpired(ctx, tx)
+	if err != nil {
+		return err
+	}
+	for {
+		holds, err := holdsBetween(ctx, tx, after, last)
+		if err != nil {
+			return err
+		} else if len(holds) == 0 {
+			a.resumed, err = loadResumed(ctx, tx)
+			return err
+		}
+		for endpoint, positions := range a.holdsOwed(holds, since) {
+			s := &statement{dialect: w.db.dialect}
+			rows := "SELECT CAST(" + s.arg(endpoint) + " AS TEXT), position, '' FROM holds WHERE " + oneOf(s, "position", positions)
+			if err := addMissed(ctx, tx, rows, s.args...); err != nil {
+				return err
+			}
+		}
+		after = holds[len(holds)-1].deadline
+	}
+}
+
+// holdsOwed returns the positions of the holds that may concern each of some endpoints, and expired after its second.
+func (a *audience) holdsOwed(holds []dueHold, since map[string]int64) map[string][]int64 {
+	owed := map[string][]int64{}
+	for _, hold := range holds {
+		endpoints := slices.Clip(a.paused)
+		for _, e := range slices.Concat(a.of[hold.payer], a.of[hold.payee]) {
+			endpoints = append(endpoints, e.ID)
+		}
+		for _, endpoint := range endpoints {
+			if second, found := since[endpoint]; found && hold.second > second {
+				owed[endpoint] = append(owed[endpoint], hold.position)
+			}
+		}
+	}
+	return owed
 }
 
 func (w *Writer) missRequest(ctx context.Context, tx transaction, uri string) error {
@@ -28,11 +79,16 @@ func (w *Writer) missRequest(ctx context.Context, tx transaction, uri string) er
 
 func (w *Writer) miss(ctx context.Context, tx transaction, rows string, args ...any) error {
 	for _, endpoint := range w.outbox.audience.paused {
-		if _, err := tx.ExecContext(ctx, "INSERT INTO missed (endpoint, hold, uri) "+rows+" ON CONFLICT DO NOTHING", append([]any{endpoint}, args...)...); err != nil {
+		if err := addMissed(ctx, tx, rows, append([]any{endpoint}, args...)...); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func addMissed(ctx context.Context, tx transaction, rows string, args ...any) error {
+	_, err := tx.ExecContext(ctx, "INSERT INTO missed (endpoint, hold, uri) "+rows+" ON CONFLICT DO NOTHING", args...)
+	return err
 }
 
 // announceMissed tells one endpoint of some of the ends that it has missed. The payments of its backlog go first.

@@ -137,7 +137,10 @@ func (w *Writer) begin(ctx context.Context, tx transaction) error {
 		}
 	}
 	w.outbox.lineage = w.progress.Lineage
-	if err = w.outbox.refresh(ctx, tx, endpointsVersion, w.progress.Head.Seq); err == nil && w.outbox.owing {
+	if err := w.outbox.refresh(ctx, tx, endpointsVersion, w.progress.Head.Seq); err != nil {
+		return err
+	}
+	if err = w.missPastHolds(ctx, tx); err == nil && w.outbox.owing {
 		w.outbox.owing, err = w.announceBacklogs(ctx, tx)
 	}
 	return err
