@@ -80,6 +80,9 @@ func (s *Share) Apply(ctx context.Context, start time.Time) []Applied {
 
 func (s *Share) apply(ctx context.Context, in *injection) (applied Applied) {
 	network := s.run.network
+	if in.Do == scenario.Reboot && !network.AppliesReboots() {
+		return s.asScheduled(ctx, in)
+	}
 	apply, undo := steps(&in.Fault, network)
 	// This does one of them to the nodes that are this host's concern, and keeps its failure, so that the turn passes on.
 	act := func(step func(...*devnet.Node) error) {
@@ -123,6 +126,16 @@ func (s *Share) apply(ctx context.Context, in *injection) (applied Applied) {
 	} else if in.nodes = network.OnlyHere(in.nodes); len(in.nodes) > 0 && !applied.Until.IsZero() {
 		in.awaitRecovery(ctx)
 		applied.Recovered, applied.Stuck = in.recovered, in.recovered.IsZero()
+	}
+	return applied
+}
+
+// asScheduled passes over a fault that this process cannot witness. The merge is told its true times.
+func (s *Share) asScheduled(ctx context.Context, in *injection) Applied {
+	applied := Applied{Nodes: devnet.Names(s.run.targets(&in.Fault, nil)), From: s.run.start.Add(time.Duration(in.At))}
+	nothing := func() error { return nil }
+	if in.turn.begin(ctx, nothing) == nil && in.For != nil && in.turn.end(ctx, nothing) == nil {
+		applied.Until = applied.From.Add(time.Duration(*in.For))
 	}
 	return applied
 }

@@ -55,6 +55,9 @@ func environment(role api.Role, config Config) []string {
 		// With one thread, a read node's goroutines hand work to each other without waking anything.
 		share = max(cores/(readers+1), 1)
 	}
+	if config.Share != nil && validators+readers == 1 {
+		share = cores // It has the host to itself.
+	}
 	return append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", min(share, cores)))
 }
 

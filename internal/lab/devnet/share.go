@@ -18,6 +18,8 @@ type Share struct {
 	Here []string
 	// RealDistances and RealFaults leave those to the network between the hosts. With both, nothing is emulated.
 	RealDistances, RealFaults bool
+	// RealReboots leaves those to whoever has the hosts' power switches.
+	RealReboots bool
 }
 
 func (s *Share) count() (validators, readers int) {
@@ -63,6 +65,9 @@ func (c *Config) emulatedMap() *geo.Map {
 func (n *Network) AppliesNetworkFaults() bool {
 	return n.config.Share == nil || !n.config.Share.RealFaults
 }
+
+// AppliesReboots is false if the host itself loses power.
+func (n *Network) AppliesReboots() bool { return n.config.Share == nil || !n.config.Share.RealReboots }
 
 func (n *Network) addresses() (Addresses, error) {
 	if share := n.config.Share; share != nil {

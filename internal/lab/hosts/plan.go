@@ -53,6 +53,11 @@ type Plan struct {
 	Clients       load.Clients `json:"clients"`
 	Distances     Source       `json:"distances"`
 	NetworkFaults Source       `json:"network_faults"`
+	// Reboots that are Real end the hosts' steps too, which someone must then run again.
+	Reboots Source `json:"reboots"`
+	// TapPercent and Tills are as in load.Config.
+	TapPercent float64 `json:"tap_percent"`
+	Tills      int     `json:"tills"`
 	// Patience is how long purchases and nodes get to come to rest. No host can know when the others have, so all wait it out.
 	Patience scenario.Duration `json:"patience"`
 	Hosts    []Host            `json:"hosts"`
@@ -110,8 +115,13 @@ func (p *Plan) check() error {
 	if p.Scenario.LaterAccounts > 0 {
 		return errors.New("later accounts need a snapshot that one machine makes for all, so they cannot be had on separate hosts")
 	}
+	if p.Tills < 0 || !(p.TapPercent >= 0 && p.TapPercent <= 100) {
+		return errors.New("a number of tills cannot be negative, and the share of taps is from 0 to 100 percent")
+	}
 	for _, f := range p.Scenario.Faults {
 		switch {
+		case p.Reboots == Real && !p.leftToNetwork(&f):
+			return fmt.Errorf("the fault at %s: a host that loses power forgets its faults, so with real reboots all must be real", f.At)
 		case f.EndsByItself() || f.Followers:
 			return fmt.Errorf("the fault at %s: rekey, replace and followers need a coordinator, so they cannot be had on separate hosts", f.At)
 		case !p.leftToNetwork(&f) && (f.Do == scenario.Throttle || f.Do == scenario.Squeeze):
@@ -126,7 +136,7 @@ func (p *Plan) check() error {
 
 // leftToNetwork reports whether someone other than the hosts has to apply a fault.
 func (p *Plan) leftToNetwork(f *scenario.Fault) bool {
-	return p.NetworkFaults == Real && !bench.StrikesProcesses(f)
+	return p.NetworkFaults == Real && !bench.StrikesProcesses(f) || p.Reboots == Real && f.Do == scenario.Reboot
 }
 
 func (p *Plan) assignPorts(first int) (a devnet.Addresses, err error) {
@@ -181,7 +191,7 @@ func (p *Plan) loadShare(host Host) (share float64) {
 
 // share is what a host's devnet runs and emulates.
 func (p *Plan) share(host Host) *devnet.Share {
-	share := &devnet.Share{Addresses: p.Addresses, RealDistances: p.Distances == Real, RealFaults: p.NetworkFaults == Real}
+	share := &devnet.Share{Addresses: p.Addresses, RealDistances: p.Distances == Real, RealFaults: p.NetworkFaults == Real, RealReboots: p.Reboots == Real}
 	for _, v := range host.Validators {
 		share.Here = append(share.Here, netem.Validator(v))
 	}

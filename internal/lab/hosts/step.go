@@ -100,7 +100,9 @@ func (s *Step) Run(ctx context.Context) (err error) {
 }
 
 func (s *Step) play(ctx context.Context) error {
-	if !s.network.Fresh() {
+	host := s.Plan.Hosts[s.Host]
+	rebooted := s.Plan.Reboots == Real && !s.network.Fresh() && time.Now().After(s.Start) && len(host.Loads) == 0
+	if !s.network.Fresh() && !rebooted {
 		return fmt.Errorf("%s holds a chain that has already run, whose payments the histories would lack", s.Dir)
 	}
 	faults, err := bench.NewShare(ctx, &s.Plan.Scenario, s.network, s.Progress)
@@ -108,17 +110,20 @@ func (s *Step) play(ctx context.Context) error {
 		return err
 	}
 	lead := time.Until(s.Start)
-	if lead < 0 {
+	switch {
+	case rebooted:
+		fmt.Fprintf(s.Progress, "the network is ready again, %s after the start\n", -lead.Round(time.Millisecond))
+	case lead < 0:
 		return fmt.Errorf("the network was ready %s after the start", -lead.Round(time.Millisecond))
+	default:
+		fmt.Fprintf(s.Progress, "the network is ready, %s before the start\n", lead.Round(time.Second))
 	}
-	fmt.Fprintf(s.Progress, "the network is ready, %s before the start\n", lead.Round(time.Second))
 	s.outcome = outcome{Machine: bench.Machine(), Start: s.Start}
 	s.Start = time.Now().Add(lead) // This has the monotonic clock, which no fault sets.
 	quiet := s.Start.Add(s.Plan.quiet(s.schedule.Duration))
 	running, stop := context.WithDeadline(ctx, quiet)
 	defer stop()
 
-	host := s.Plan.Hosts[s.Host]
 	s.outcome.Loads = make([]*load.Results, len(host.Loads))
 	var all sync.WaitGroup
 	for i, part := range host.Loads {
@@ -179,6 +184,7 @@ func (s *Step) offer(ctx context.Context, i int, part Load) (err error) {
 		KeyMix:  devnet.KeyMix(s.Plan.Scenario.P256Percent),
 		Network: s.network.Genesis.Network, Validators: bench.Endpoints(s.network.Validators), Readers: bench.Endpoints(s.network.Readers),
 		Schedule: s.schedule, Map: s.Plan.Scenario.Map, Balance: chain.Amount(s.Plan.Scenario.Balance), Clients: s.Plan.Clients,
+		TapPercent: s.Plan.TapPercent, Tills: s.Plan.Tills,
 		Region: part.Site, Part: part.Part, Parts: part.Parts, Start: s.Start, History: file, Progress: s.Progress,
 	}
 	if s.network.Emulates() {
@@ -188,6 +194,7 @@ func (s *Step) offer(ctx context.Context, i int, part Load) (err error) {
 	if err != nil {
 		return err
 	}
+	fmt.Fprintf(s.Progress, "the load is ready, %s before the start\n", time.Until(s.Start).Round(time.Second))
 	l.Offer(ctx)
 	l.Drain(ctx, time.Until(s.Start.Add(s.Plan.quiet(s.schedule.Duration)-load.StopPatience)))
 	s.outcome.Loads[i] = l.Stop(ctx)

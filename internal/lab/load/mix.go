@@ -213,7 +213,7 @@ func (s Schedule) WithBusyShop(share float64) Schedule {
 	s.Rows = func(yield func(Row) bool) {
 		for row := range rows {
 			if _, draw := math.Modf(float64(row.Number) * math.Phi); draw < share { // A repeat has the same number.
-				row.Payee = busyShop
+				row.Payee, row.AtBusyShop = busyShop, true
 			}
 			if !yield(row) {
 				return

@@ -21,6 +21,8 @@ type Results struct {
 	Taps [presences]Waits `json:"taps"`
 	// Tills holds those of the tills that stay connected.
 	Tills Waits `json:"tills"`
+	// BusyShop holds the provisional waits again, of the shop that [Schedule.WithBusyShop] favours.
+	BusyShop Waits `json:"busy_shop"`
 	// Lag is how late the generator itself sent each row.
 	Lag     Waits    `json:"lag"`
 	Seconds []Second `json:"seconds"`
@@ -142,6 +144,7 @@ func (r *Results) Merge(other *Results) {
 	r.Verdict.Merge(&other.Verdict)
 	r.Lag.Merge(&other.Lag)
 	r.Tills.Merge(&other.Tills)
+	r.BusyShop.Merge(&other.BusyShop)
 	for presence := range presences {
 		r.Taps[presence].Merge(&other.Taps[presence])
 	}

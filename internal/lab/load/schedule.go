@@ -34,6 +34,8 @@ type Order struct {
 	// Transfer says that it is an Ethereum transfer with this Nonce, and that Payer is an Ethereum account.
 	Transfer bool
 	Nonce    uint64
+	// AtBusyShop says that [Schedule.WithBusyShop] chose the payee.
+	AtBusyShop bool
 	// First and Entry are the time and the validator of the first row.
 	First time.Duration
 	Entry chain.Validator

@@ -28,9 +28,11 @@ type Summary struct {
 	// Taps has the waits of the tills that made the real calls, by the names of their [Presence].
 	Taps map[string]Percentiles `json:"taps_ms,omitempty"`
 	// Tills has those of the tills that stay connected.
-	Tills  Percentiles    `json:"tills_ms,omitzero"`
-	Spans  []SpanSummary  `json:"spans,omitempty"`
-	Events []EventSummary `json:"events,omitempty"`
+	Tills Percentiles `json:"tills_ms,omitzero"`
+	// BusyShop has those of the one busy shop, if there is one.
+	BusyShop Percentiles    `json:"busy_shop_ms,omitzero"`
+	Spans    []SpanSummary  `json:"spans,omitempty"`
+	Events   []EventSummary `json:"events,omitempty"`
 }
 
 // A SiteSummary sums up the purchases whose wallets and shops were at one site.
@@ -70,7 +72,7 @@ func (r *Results) Summary(excused []string) Summary {
 	for i := range all.ByLane {
 		s.WorstValidator = max(s.WorstValidator, all.ByLane[i].Quantile(0.99))
 	}
-	s.Taps, s.Tills = r.tapSummary(), r.Tills.Percentiles()
+	s.Taps, s.Tills, s.BusyShop = r.tapSummary(), r.Tills.Percentiles(), r.BusyShop.Percentiles()
 	for site, name := range r.SiteNames {
 		if site < len(r.BySite) && !r.BySite[site].empty() {
 			s.Sites = append(s.Sites, SiteSummary{Site: site, Name: name, Provisional: r.BySite[site].Percentiles()})
@@ -112,6 +114,9 @@ func (s Summary) String() string {
 	row("send to provisional", s.Provisional)
 	for _, site := range s.Sites {
 		row(fmt.Sprintf("  at %.16s", site.Name), site.Provisional)
+	}
+	if s.BusyShop != (Percentiles{}) {
+		row("  at the busy shop", s.BusyShop)
 	}
 	row("send to locked", s.Locked)
 	row("send to final", s.Final)

@@ -96,6 +96,9 @@ func (t *tally) ended(p *purchase, how ending, site int) {
 			element(&second.ByLane, int(p.Entry)).Add(provisional)
 			second.Provisional.Add(provisional)
 			element(&r.BySite, site).Add(provisional)
+			if p.AtBusyShop && p.Payee == busyShop {
+				r.BusyShop.Add(provisional)
+			}
 			r.Locked.Add(p.wait(chain.Locked))
 			second.Final.Add(p.wait(chain.Final))
 		}

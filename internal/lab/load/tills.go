@@ -37,11 +37,11 @@ type tillGroup struct {
 
 func (l *Load) connectTills(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(4 * runtime.GOMAXPROCS(0)) // Each mostly waits for its node.
 	for _, s := range l.shops {
 		tills := tillGroup{nodes: s.tillNodes(), idle: make(chan *client.Client, l.config.Tills)}
 		l.tills = append(l.tills, tills)
-		for number := range l.config.Tills {
+		for number := l.config.Part; number < l.config.Tills; number += l.config.Parts {
 			group.Go(func() error {
 				till, err := client.Connect(ctx, l.tillConfig(tills.nodes, number))
 				if err != nil {
@@ -93,7 +93,7 @@ func (l *Load) runTills(ctx context.Context) {
 	if l.config.Tills == 0 {
 		return
 	}
-	sales := float64(l.config.Tills*len(l.tills)) * l.config.Schedule.Duration.Seconds() / saleInterval.Seconds()
+	sales := float64(l.config.Tills*max(len(l.config.Readers), len(l.tills))) * l.config.Schedule.Duration.Seconds() / saleInterval.Seconds()
 	every := uint64(max(math.Round(float64(l.survey.rows)/sales), 1))
 	var selling sync.WaitGroup
 	defer selling.Wait()
