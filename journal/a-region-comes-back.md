@@ -122,7 +122,7 @@ None of those four runs counted a purchase as dropped, so each one was sent at l
 
 ### Shops that lose ground
 
-A shop cannot measure its link, but it can compare. If its stale read node has partial blocks that have not reached it from a current one, then home is better. [Retries](../docs/retries.md#following-a-stream) has the rule.
+A shop cannot measure its link, but it can compare. If its stale read node has partial blocks that have not reached it from a current one, then home is better. [Retries](../internal/retry/README.md#following-a-stream) has the rule.
 Each cell gives the worst second's p99 in seconds, and then the last second whose p99 is over 300 ms. The link widens at second 20.
 
 | a shop goes home | 20 validators | `thin-region.json` |

@@ -18,7 +18,7 @@ The only bound was 32 MiB in the client's own queue, which is 13 s of a 20 Mbit/
 | **Hold as many sends as the connection has lately carried in 300 ms** | Chosen. It needs no figure for the link, and counts every buffer on the way. Only sends after the last answered one count, so a distant lane does not. |
 
 A full connection can mean a burst, which should wait a moment, or a slow link, which should be left. They are told apart by whether the queue has lately grown old.
-[Retries](../docs/retries.md#a-connection-that-is-backed-up) has the rules. The 300 ms are those after which a plain wallet already left a silent validator, so runs with a paused validator stay comparable.
+[Retries](../internal/retry/README.md#a-connection-that-is-backed-up) has the rules. The 300 ms are those after which a plain wallet already left a silent validator, so runs with a paused validator stay comparable.
 
 ## Measured
 

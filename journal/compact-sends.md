@@ -16,7 +16,7 @@ so its wallets alone needed 22 Mbit/s in and 17 out. Even refusing them all woul
 
 The records travel on the same WebSocket as JSON-RPC, agreed by a subprotocol, so falling back costs no round trip. The node turns each record into
 an ordinary call of `kestrel_send`, and a test holds the two encodings to equal answers. Batching is the socket's: records that are queued while it is
-writing share one message. [The API](../docs/api.md#compact-sends) has the format.
+writing share one message. [The API](../api/compact/README.md#compact-sends) has the format.
 
 ## Measured
 

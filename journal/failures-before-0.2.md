@@ -1,6 +1,6 @@
 # What a failure costs a shopper
 
-A failure costs time, and this page says how much. [Consensus](../docs/consensus.md#failover) explains how the validators recover, and [Retries](../docs/retries.md) what the clients do.
+A failure costs time, and this page says how much. [Consensus](../docs/consensus.md#failover) explains how the validators recover, and [Retries](../internal/retry/README.md) what the clients do.
 **Many of the aims are missed**, and those figures are in bold. The reports are in [results/failures](results/failures).
 
 Unless a row says otherwise, a figure is the p99 wait for 'paid', in ms, of the purchases sent in the worst second. Each event was run three times.

@@ -10,7 +10,7 @@ But an [earlier load generator](load-under-overload.md) had shown that sending a
 
 ## The design
 
-[Retries](../docs/retries.md) has the rules. In short, a client sends a purchase through another lane when a wait is long compared with
+[Retries](../internal/retry/README.md) has the rules. In short, a client sends a purchase through another lane when a wait is long compared with
 those that it has measured, and pays for that from a budget. A subscriber moves when another node is two partial blocks ahead of its silent one.
 The rules are one pure package, which the load runs too with `--clients shipped`. The SDK has a copy, with tests of its own.
 

@@ -59,7 +59,7 @@ Each query is about a payment picked at random from the whole run, and its answe
 | a day's totals, any shop | 68, 103 | 49, 196 | 62, 463 |
 
 The first and last columns are 3,000 queries of each kind from four clients, after the load. The middle one is 2,000 from two clients, with 40.6 million payments stored. Totals were asked only 60 and 40 times, so their p99 is the slowest.
-Queries look in every [segment](../docs/index-schema.md#payments) of their period, of which there were 43, so without a period they get slower as the table grows.
+Queries look in every [segment](../internal/index/database/README.md#payments) of their period, of which there were 43, so without a period they get slower as the table grows.
 
 ## Webhooks
 

@@ -31,7 +31,7 @@ becomes final, and the first design has no such moment. It would have needed ano
 **Why segments.** They cost a query one or two milliseconds, and the cost of a write does not grow with the table. More memory for the first design would only move the point at which it fails.
 For the first two minutes the two looked the same, so a short benchmark would have chosen the wrong one. The flag was removed afterwards.
 
-**What it costs.** A query without a period probes every segment: 43 here, and about a thousand at a billion rows, which was not measured. Somebody who writes SQL by hand has to compute the keys, as [the schema](../docs/index-schema.md) shows.
+**What it costs.** A query without a period probes every segment: 43 here, and about a thousand at a billion rows, which was not measured. Somebody who writes SQL by hand has to compute the keys, as [the schema](../internal/index/database/README.md) shows.
 
 **Not built.** PostgreSQL's partitions would give the same locality, but SQLite has none, and segments let both share one schema and one set of queries. A running total for each account and day would add two
 random updates to every payment. Plain addresses as keys would be easier to read, but were estimated to add a quarter to the database.

@@ -13,7 +13,7 @@ Each copy has its own loop around it, which decides what counts as a failure and
 | Vectors for `internal/retry` and its twin in the SDK | They would not reach the loops. Not built. |
 | Record what the Go client does, and compare the others with that | A recording enshrines whatever the client does, bugs included. Not built. |
 | One loop for all | The SDK is in another language, the simulator has no goroutines, and the load cannot afford a call for each purchase. |
-| Cases written by hand from [Retries](../docs/retries.md), and played against each whole loop | Chosen: [`cases.txt`](../internal/lab/retrytest/cases.txt). |
+| Cases written by hand from [Retries](../internal/retry/README.md), and played against each whole loop | Chosen: [`cases.txt`](../internal/lab/retrytest/cases.txt). |
 
 A case is a transcript, in which each step gives the milliseconds since the one before:
 

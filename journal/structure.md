@@ -43,7 +43,7 @@ fails, and takes its entry back.
 
 A verdict is now only final or dropped; what a lane says at once is an `answer`. A share is only a share of payees, and a connection's
 part of the node's room is its `quota`. A revocation is the event, and what it takes back a `revokedFrame`.
-[The architecture](../docs/architecture.md#words) lists the words.
+[The architecture](../docs/glossary.md) lists the words.
 
 ## A third reading: state, the simulator and the checker
 

@@ -47,7 +47,7 @@ The fee account's gets 56,000 receipts a second on one connection, which one gor
 | a receipt with a fee (`BenchmarkFeeAccount`, one core) | bytes | encoding, µs | decoding, µs |
 |---|---|---|---|
 | JSON | 451 | 0.50 | 4.4 |
-| [compact events](../docs/api.md#compact-events) | 140 | 0.12 | 0.43 |
+| [compact events](../api/compact/README.md#compact-events) | 140 | 0.12 | 0.43 |
 
 Decoding JSON on all cores would have left 200 Mbit/s on the link. Of the 140 bytes, 100 are ids, salts and addresses, which do not compress.
 Transfers and acts stay in the event's JSON, so the client's bound on decoding still covers them.

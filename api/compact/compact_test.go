@@ -111,7 +111,7 @@ func example() []byte {
 }
 
 func TestTheDocumentedExampleIsExact(t *testing.T) {
-	page, err := os.ReadFile("../../docs/api.md")
+	page, err := os.ReadFile("README.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,5 +1,5 @@
 // Package compact encodes kestrel_send, its answers and events' receipts in binary, for a WebSocket that carries many payments.
-// A send costs less than the payment's own size, and the usual answer two bytes. docs/api.md gives the format.
+// A send costs less than the payment's own size, and the usual answer two bytes. README.md gives the format.
 //
 // Each direction of a connection is one sequence of records, and a binary message holds any number of whole records.
 // A record may leave out what an earlier one said, so each end keeps one writer and one reader for the life of

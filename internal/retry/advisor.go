@@ -4,7 +4,7 @@
 // An [Advisor] holds what one client has learned. A [Course] applies that to one operation, and a [Lookout] to
 // one subscription. A [Watchdog] guards the quiet waits at one node.
 // A [Poll] keeps what each node has said. A [Backlog] watches one connection. Nodes are indexes into the client's list, the nearest first.
-// The package sends nothing and reads no clock: each "now" is the time since any fixed moment.
+// The package sends nothing and reads no clock: each "now" is the time since any fixed moment. README.md explains the rules.
 package retry
 
 import (

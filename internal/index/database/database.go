@@ -1,5 +1,5 @@
 // Package database keeps the index's copy of the chain's payments in SQLite or PostgreSQL, and answers
-// queries about it. It owns the schema, which docs/index-schema.md describes, and all the SQL.
+// queries about it. It owns the schema, which README.md describes, and all the SQL.
 //
 // One [Writer] applies a node's events. One commit shows their rows, and saves the cursor and the
 // webhook messages, which is why a crash at any moment loses nothing and repeats nothing. A [View] reads one snapshot.

@@ -90,7 +90,7 @@ func TestOnlyADatabaseThatAnswersIsSaidToHaveLostItsSchema(t *testing.T) {
 }
 
 func TestEveryTableAndColumnIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/index-schema.md")
+	page, err := os.ReadFile("README.md")
 	check(t, err)
 	names, err := fs.Glob(migrations, "migrations/*.sql")
 	check(t, err)
@@ -99,7 +99,7 @@ func TestEveryTableAndColumnIsDocumented(t *testing.T) {
 		check(t, err)
 		for _, match := range regexp.MustCompile(`(?m)(?:^    |CREATE TABLE (?:IF NOT EXISTS )?|CREATE INDEX |ADD COLUMN )([a-z_]+)`).FindAllSubmatch(text, -1) {
 			if !strings.Contains(string(page), "`"+string(match[1])+"`") {
-				t.Errorf("docs/index-schema.md does not mention %s", match[1])
+				t.Errorf("README.md does not mention %s", match[1])
 			}
 		}
 	}

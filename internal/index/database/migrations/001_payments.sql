@@ -1,4 +1,4 @@
--- docs/index-schema.md describes these tables. BYTES and ROWKEY stand for each database's own types.
+-- ../README.md describes these tables. BYTES and ROWKEY stand for each database's own types.
 
 CREATE TABLE progress (
     chain_id      BYTES,
