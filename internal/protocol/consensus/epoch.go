@@ -113,6 +113,11 @@ func (c *Core) takeSeat() {
 		c.log.EarlyKey = chain.PublicKey{}
 	}
 	i, obstacle := c.seat.find(c.Network.Key(c.Self)), c.Replica.Epochs.Obstacle()
+	// Only the latest epoch's history can show that an end's signers have been replaced.
+	if i >= 0 && c.log.Raft.Term().Epoch() < c.Network.Epoch && c.Replica.Epochs.OnlyEnded() {
+		c.leaveSeat(false)
+		c.enterEpoch()
+	}
 	c.election.Stopped = i >= 0 && (errors.Is(obstacle, replica.ErrConsented) || errors.Is(obstacle, replica.ErrEnded)) && c.log.Raft.Term().Epoch() == c.Network.Epoch
 	if i < 0 || obstacle != nil {
 		c.leaveSeat(obstacle == nil && c.Network.Has(c.Self))

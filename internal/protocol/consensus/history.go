@@ -94,7 +94,7 @@ func (c *Core) sendCatchUp(to chain.Validator, m catchup.Message) []byte {
 // hearsWhileStopped reports whether a validator that has stopped for a restart needs the message: to serve history, or to be freed by it.
 func hearsWhileStopped(message Message) bool {
 	switch message.(type) {
-	case *catchUpMessage, *status:
+	case *catchUpMessage, *status, *wantEpochs, *chain.PackedProofs:
 		return true
 	}
 	return false
@@ -102,6 +102,7 @@ func hearsWhileStopped(message Message) bool {
 
 // fetchWhileStopped takes the locks that peers have. If those disprove the restart or the end that it has stopped for, the validator rejoins.
 func (c *Core) fetchWhileStopped() {
+	c.askForEpochs()
 	c.fetcher.TakeAnswer(c.Now)
 	c.fetcher.Step(c.Now)
 	if c.Replica.Epochs.Obstacle() == nil {

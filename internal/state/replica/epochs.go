@@ -283,13 +283,22 @@ func (ep *Epochs) Protocol() chain.Protocol { return cmp.Or(ep.options.Protocol,
 
 // Obstacle returns nil if the node can follow the latest epoch, and otherwise an ErrEnded, ErrAbandoned, ErrOutdated or ErrConsented that tells its operator what to do.
 func (ep *Epochs) Obstacle() error {
-	network, locked := ep.network(), &ep.blocks.published.Load().tip(chain.Locked).Header
 	if err := ep.outdated(); err != nil {
 		return err
 	}
 	if end := ep.ending.End(); end != nil {
 		return end.Err()
 	}
+	return ep.branchObstacle()
+}
+
+// OnlyEnded reports whether the chain's end is the only obstacle.
+func (ep *Epochs) OnlyEnded() bool {
+	return errors.Is(ep.Obstacle(), ErrEnded) && ep.branchObstacle() == nil
+}
+
+func (ep *Epochs) branchObstacle() error {
+	network, locked := ep.network(), &ep.blocks.published.Load().tip(chain.Locked).Header
 	if err := ep.abandoned.obstacle(network, locked); err != nil {
 		return err
 	}
