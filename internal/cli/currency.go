@@ -9,6 +9,7 @@ import (
 	"golang.org/x/text/currency"
 
 	"kestrel/chain"
+	"kestrel/client"
 )
 
 // noCurrency is ISO 4217's code for none.
@@ -46,6 +47,20 @@ func usualUnit(code string) chain.Amount {
 		return 0
 	}
 	return chain.Unit / 100
+}
+
+// checkWholeUnits refuses a price that the chain would decline as odd_amount.
+func checkWholeUnits(ctx context.Context, c *client.Client, price chain.Amount, parts []chain.Part) error {
+	state, err := c.Governance(ctx)
+	if err != nil {
+		return err
+	}
+	for _, part := range append([]chain.Part{{Amount: price}}, parts...) {
+		if unit := state.Governance.Unit; part.Amount.Odd(unit) != 0 {
+			return exitError{fmt.Errorf("%v is not a multiple of the currency's smallest unit, %v", part.Amount, unit), exitUsage}
+		}
+	}
+	return nil
 }
 
 // A smallestUnit is written as an amount, such as 0.01.

@@ -55,6 +55,9 @@ func (r *requestCommand) Run(ctx context.Context, out io.Writer) error {
 	} else if err != nil {
 		return exitError{err, exitUsage}
 	}
+	if err := checkWholeUnits(ctx, c, request.Amount, r.parts()); err != nil {
+		return err
+	}
 	if r.Webhook {
 		if err := r.watch(ctx, request); err != nil {
 			return err

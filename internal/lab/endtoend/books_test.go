@@ -32,6 +32,14 @@ func TestARunningChainAdoptsASmallestUnitAndStrandsNoOddBalance(t *testing.T) {
 			t.Fatalf("%s: %v\n%s", step[0], err, output)
 		}
 	}
+	const odd = "0.001 is not a multiple of the currency's smallest unit, 0.01"
+	for price, want := range map[string]string{"0.01": "kestrel:", "0.001": odd, "1 --split KEYS/account-2.key=0.001": odd} {
+		request := command(t, strings.Fields(words.Replace("request NODE --to KEYS/account-1.key --amount "+price))...)
+		request.Stderr = nil
+		if output, err := request.CombinedOutput(); !strings.Contains(string(output), want) || (err != nil) != (want == odd) {
+			t.Errorf("a request for %s: %v\n%s", price, err, output)
+		}
+	}
 }
 
 func TestAGroupsStatementsBesideNodesOfThePreviousRelease(t *testing.T) {
