@@ -41,6 +41,23 @@ func TestAPlanRefusesAFaultThatWouldNotBeWhatItSays(t *testing.T) {
 	}
 }
 
+func TestRealRebootsAreLeftToTheOperatorAndAllowNoFaultThatAHostMustRemember(t *testing.T) {
+	const reboot = `{"do": "reboot", "target": "validators:0", "for": "1s"}`
+	plan := planWith(t, Real, reboot+`, {"do": "isolate", "target": "validators:1"}`)
+	plan.Reboots = Real
+	if err := plan.check(); err != nil {
+		t.Error(err)
+	}
+	if err := plan.takeNetworkTimes(t.TempDir()+"/none", make([]bench.Applied, 2)); err == nil || !strings.HasPrefix(err.Error(), "2 faults were left") {
+		t.Errorf("without the faults' times: %v", err)
+	}
+	plan = planWith(t, Real, reboot+`, {"do": "pause", "target": "validators:1"}`)
+	plan.Reboots = Real
+	if err := plan.check(); err == nil || !strings.Contains(err.Error(), "forgets its faults") {
+		t.Errorf("with a pause: %v", err)
+	}
+}
+
 func TestARunFailsUnlessItsHostsAppliedOneAndTheSameFault(t *testing.T) {
 	var none bench.Applied
 	at := func(nodes ...string) bench.Applied { return bench.Applied{Nodes: nodes, From: time.Unix(1, 0)} }

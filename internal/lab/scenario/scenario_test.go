@@ -23,6 +23,18 @@ func TestEveryScenarioInTheRepositoryIsSound(t *testing.T) {
 	}
 }
 
+func TestEveryScenarioForHostsIsSound(t *testing.T) {
+	paths, _ := filepath.Glob("../../../scenarios/hosts/*.json")
+	if len(paths) == 0 {
+		t.Fatal("no scenarios")
+	}
+	for _, path := range paths {
+		if _, err := Read(path, Scenario{}); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 const scenarioStart = `{"validators": 4, "readers": 2, "rate": 10, "duration": "1s", "faults": [`
 
 func TestAFaultThatCannotBeAppliedIsFoundBeforeTheRun(t *testing.T) {
