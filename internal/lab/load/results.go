@@ -87,6 +87,14 @@ type Second struct {
 	RevokedValue chain.Amount `json:"revoked_value"`
 }
 
+// worstLane returns the largest p99 of any lane's provisional waits.
+func (s *Second) worstLane() (worst Millis) {
+	for lane := range s.ByLane {
+		worst = max(worst, s.ByLane[lane].Quantile(0.99))
+	}
+	return worst
+}
+
 // A Gap is a time in which nothing came.
 type Gap struct {
 	From  time.Duration `json:"from"`

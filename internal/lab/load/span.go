@@ -37,6 +37,7 @@ type SpanSummary struct {
 	// Served leaves out the purchases that never got there.
 	Served      Percentiles `json:"served_provisional_ms"`
 	WorstSecond Millis      `json:"worst_second_p99_ms"`
+	WorstLane   Millis      `json:"worst_lane_p99_ms"`
 	Final       Percentiles `json:"final_ms"`
 
 	DroppedSends   int    `json:"dropped_sends"`
@@ -63,7 +64,7 @@ func (r *Results) within(span Span, exceptLanes []int, excused []string) SpanSum
 	s := SpanSummary{
 		Span: span, Offered: sum.Offered, Refused: sum.Refused, Dropped: sum.Dropped, Unanswered: sum.Unanswered, SentTwice: sum.SentTwice,
 		Provisional: sum.Provisional.Percentiles(), Served: sum.Provisional.served().Percentiles(), Final: sum.Final.Percentiles(),
-		DroppedSends: sum.DroppedSends, SlowestVerdict: sum.SlowestVerdict,
+		WorstLane: sum.worstLane(), DroppedSends: sum.DroppedSends, SlowestVerdict: sum.SlowestVerdict,
 		Finalized: sum.Finalized, FinalizedPerSecond: math.Round(float64(sum.Finalized)/(span.Until-span.From).Seconds()*10) / 10,
 		LongestSilence: r.LongestSilence(span.From, last, excused), Revoked: sum.Revoked, RevokedValue: sum.RevokedValue,
 	}

@@ -69,9 +69,7 @@ func (r *Results) Summary(excused []string) Summary {
 	if span := max(r.Duration, r.LastFinal-r.FirstFinal); span > 0 {
 		s.FinalizedPerSecond = math.Round(float64(r.Paid+r.Declined)/span.Seconds()*10) / 10
 	}
-	for i := range all.ByLane {
-		s.WorstValidator = max(s.WorstValidator, all.ByLane[i].Quantile(0.99))
-	}
+	s.WorstValidator = all.worstLane()
 	s.Taps, s.Tills, s.BusyShop = r.tapSummary(), r.Tills.Percentiles(), r.BusyShop.Percentiles()
 	for site, name := range r.SiteNames {
 		if site < len(r.BySite) && !r.BySite[site].empty() {
