@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// Records lie in a log, which is cut into segments, and those into pages of PageSize records. docs/state.md describes it.
+// Records lie in a log, which is cut into segments, and those into pages of PageSize records. docs/protocol.md describes it.
 
 // The byte after TagRecords says what is hashed.
 const (

@@ -1,6 +1,6 @@
 # Prometheus alert rules. They expect each node's /metrics to be scraped every 15 s or less,
 # under the jobs kestrel-validator, kestrel-reader and kestrel-index. The first must list every validator,
-# since the rules count its targets. docs/runbook.md says what to do, and alerts_test.yml tests each rule.
+# since the rules count its targets. docs/operating.md says what to do, and alerts_test.yml tests each rule.
 groups:
   - name: kestrel-chain
     rules:

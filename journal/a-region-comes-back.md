@@ -85,7 +85,7 @@ A validator now rests for the wait only if one of the source's heartbeats has qu
 A link on which each answer makes heartbeats wait for over 15 ms therefore gains little.
 
 **The run could not be checked,** because the chain was copied from one validator, which still lacked those sub-blocks. The merge reported 4.3 million violations against what there was.
-Now [each site copies the chain](../docs/hosts-script.md#what-the-folder-holds), and the merge checks against all of it or not at all.
+Now [each site copies the chain](../internal/lab/hosts/README.md#what-the-folder-holds), and the merge checks against all of it or not at all.
 
 ## What it costs elsewhere
 

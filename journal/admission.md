@@ -5,7 +5,7 @@ on 40 virtual machines with links of 100 Mbit/s, a review saw 154,319 accepted p
 case and a constant for each earlier finding, and the simulator did not run it.
 
 **The choice.** Do not model the bottleneck. Measure how late the work is, and treat the rate that is carried while it is late as the capacity.
-[docs/network.md](../docs/network.md#admission) describes the result, in which links have since got [a rule of their own](lateness.md). We did not build the alternative, a third capacity figure for the network,
+[The documentation](../docs/architecture.md#admission) describes the result, in which links have since got [a rule of their own](lateness.md). We did not build the alternative, a third capacity figure for the network,
 because a link's speed cannot be measured until it is full, and the full link may be one between two regions that neither validator owns.
 
 ## What we tried

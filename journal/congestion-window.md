@@ -3,7 +3,7 @@
 **The problem.** Sub-blocks travelled as datagrams that nothing slowed down. When a link filled, its queue dropped votes together with sub-blocks, and repairs filled it again. With 25 Mbit/s between
 regions, accepted payments were dropped and thousands of purchases got no answer. An independent review had compared many designs of admission, and found that the fault lay below them, in the transport. It tried a window in the simulator only.
 
-**The decision.** Each path has a delay-based congestion window for sub-blocks, and sends lost packets again. [The network](../docs/network.md#congestion-control) has the rules. The window alone gained little.
+**The decision.** Each path has a delay-based congestion window for sub-blocks, and sends lost packets again. [The network](../internal/transport/README.md#congestion-control) has the rules. The window alone gained little.
 Most of the gain came from three places where a full link made the protocol send *more*, which we found by counting the bytes on each link.
 
 ## What each change gained

@@ -7,7 +7,7 @@ a lost packet holds up the votes behind it, and the congestion window of a long 
 The protocol above tolerates lost and reordered messages, so it needs neither TCP's order nor its window.
 
 **The choice.** SRTP over UDP, keyed from the TLS connection that already exists, with Reed-Solomon parity that follows the measured loss.
-TCP stays for near peers, large messages, and networks that block UDP. [docs/network.md](../docs/network.md#links-between-validators) describes it.
+TCP stays for near peers, large messages, and networks that block UDP. [The documentation](../internal/transport/README.md#links-between-validators) describes it.
 
 ## Why not QUIC's datagrams
 

@@ -1,7 +1,7 @@
 # Performance
 
-Waits are in milliseconds, from the wallet's scheduled send to the event at the shop's read node. [Benchmarking](../docs/benchmarking.md) defines them and the load.
-Every run had 3 million accounts, and its history was [checked](../docs/checking.md). **Misses are in bold.**
+Waits are in milliseconds, from the wallet's scheduled send to the event at the shop's read node. [Benchmarking](../docs/testing.md#benchmarks) defines them and the load.
+Every run had 3 million accounts, and its history was [checked](../docs/testing.md#checking-a-history). **Misses are in bold.**
 
 ## Forty validators on separate hosts
 
@@ -52,7 +52,7 @@ None of the 9 million purchases was lost or revoked, and the slowest verdict too
 
 ## Ten validators on separate hosts
 
-Ten such validators later ran commit 70018def, with a sampling tracer and with [`reserve-memory`](../docs/runbook.md) set for the peak rate. There were 10 read nodes and 10 hosts of load.
+Ten such validators later ran commit 70018def, with a sampling tracer and with [`reserve-memory`](../docs/operating.md) set for the peak rate. There were 10 read nodes and 10 hosts of load.
 Each validator checks and executes as many payments as one of forty, but has fewer peers. **Forty have not run this commit.** Each row is 8 to 15 s of a single run, and the reports are `ten-*.json`.
 
 | traffic | offered a second | paid p99 (aim: 300) | final p99 (aim: 1,000) |

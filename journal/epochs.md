@@ -2,7 +2,7 @@
 
 **The problem.** The validators were fixed in the genesis. A stolen key could never be replaced, nobody could join or leave, and a new protocol needed everyone to stop.
 The goal was to change the set under load with no silence over 600 ms and nothing revoked, and to stay safe when a validator returns with a disk from before the change.
-[docs/epochs.md](../docs/epochs.md) describes the result.
+[The documentation](../docs/consensus.md#epochs) describes the result.
 
 ## The options
 

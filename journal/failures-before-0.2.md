@@ -83,5 +83,5 @@ The aim is 10 s from the command. The bench's reboot kills a process and deletes
 
     kestrel sim --scenario scenarios/peak/proposer-killed.json --regions --seeds 3
 
-[The simulator](../docs/simulator.md) runs the same scenario files at 25,000 purchases a second, on the costs of four-core hosts, and its page sets its figures beside those of hosts.
-[The scorecard](../docs/scorecard.md) has the recorded waits for every file in `scenarios/peak`.
+[The simulator](../docs/testing.md#the-simulator) runs the same scenario files at 25,000 purchases a second, on the costs of four-core hosts, and its page sets its figures beside those of hosts.
+[The scorecard](../docs/testing.md#the-scorecard) has the recorded waits for every file in `scenarios/peak`.

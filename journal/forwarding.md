@@ -20,7 +20,7 @@ These options were weighed on paper, and only the last was built.
 | Send again, and rely on the lane, which gives a replayed payment its earlier acceptance | The lane remembers no refusals. And a copy that arrives after the last slot is accepted afresh, so a send that was reported dropped could take effect. |
 | Have the lane remember every refusal until the purchase expires | A flood would fill that memory, and `later` promises that the same bytes may work next time. |
 | Send again on a timer | It doubles the traffic on a full link, where TCP has lost nothing. |
-| Number the requests, repeat the open ones on each new connection, and remember the answers at the owner | Chosen. It is the usual at-most-once remote call. [The network](../docs/network.md#forwarded-payments) has the rules. |
+| Number the requests, repeat the open ones on each new connection, and remember the answers at the owner | Chosen. It is the usual at-most-once remote call. [The network](../internal/transport/README.md#forwarded-payments) has the rules. |
 
 The owner remembers a window of numbers, and not a span of time. With a time, a pause between two copies would outlast the memory, and safety would depend on a clock.
 

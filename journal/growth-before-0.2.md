@@ -57,7 +57,7 @@ Builds and tests ran on the machine's other cores throughout, and shared its dis
 **Waits** were flat for 103 minutes, and again in the last three. In between they were not: the longest silence was 7.3 s, and the slowest verdict reached the load after 80 s.
 The project's whole test suite was run at about that time without being kept off the eight cores, which is the likely cause. So two undisturbed hours have yet to be shown. Nothing was revoked or left unanswered.
 
-**Files** are flat on a node that prunes. On one that keeps everything they grow with the logarithm of the history, [by design](../docs/state.md#the-data-folder). **The time to start** did not grow with 10 GB of history.
+**Files** are flat on a node that prunes. On one that keeps everything they grow with the logarithm of the history, [by design](../internal/state/README.md#the-data-folder). **The time to start** did not grow with 10 GB of history.
 
 **Memory** grew by 29 MiB from the third quarter of an hour to the last. The mix opened about 1.1 million accounts in that time, which would explain about 45.
 

@@ -1,7 +1,7 @@
 # Many accounts, and a long history
 
 A payment should cost the same at 300 million accounts as at 3 million, and a node should be as healthy after months as on its first day.
-This page says how far that has been measured. [State](../docs/state.md) describes the mechanisms, and the [runbook](../docs/runbook.md) the settings. Waits are in milliseconds. **Misses are in bold.**
+This page says how far that has been measured. [State](../internal/state/README.md) describes the mechanisms, and the [runbook](../docs/operating.md) the settings. Waits are in milliseconds. **Misses are in bold.**
 
 ## Accounts
 

@@ -1,8 +1,8 @@
 # Kestrel on separate hosts
 
 What was measured with every validator on a machine of its own, and how to repeat it. Waits are in milliseconds, from
-the wallet's scheduled send to the event at the shop. [Benchmarking](../docs/benchmarking.md) defines the figures and the load.
-Every run's history was [checked](../docs/checking.md), with `--strict` unless it was an overload, and each failure is reported below or in the journal. The reports are in [results/hosts](results/hosts).
+the wallet's scheduled send to the event at the shop. [Benchmarking](../docs/testing.md#benchmarks) defines the figures and the load.
+Every run's history was [checked](../docs/testing.md#checking-a-history), with `--strict` unless it was an overload, and each failure is reported below or in the journal. The reports are in [results/hosts](results/hosts).
 
 | aim | measured | |
 |---|---|---|
@@ -107,7 +107,7 @@ The lost purchases were refused until they expired, but for 52 that ended as dro
 **The slowest verdict missed 1.5 s,** around the cuts of 19: it took 2,057 ms as the load measures it, and 1,738 as the check does, which had no limit set for that. A validator used 37.9 µs of CPU a payment and at most 666 MiB.
 
 The hosts were virtual machines whose speeds can differ by a factor of two, and their traffic went through tunnels on their own processors. Each fault of the network took 0.3 to 0.6 s to apply,
-and its delay or limit also applied to a validator's traffic with clients. [The simulator's page](../docs/simulator.md#how-far-to-trust-it) sets its own figures beside these.
+and its delay or limit also applied to a validator's traffic with clients. [The simulator's page](simulator-beside-hosts.md#the-two-side-by-side) sets its own figures beside these.
 
 ## Four thousand read nodes
 
@@ -176,11 +176,11 @@ Slow disks on a minority cost more than they should: such a validator still got 
 
 The same faults were repeated at 46069f3, on four-core machines. Three slow disks then cost nothing (paid p99 157), 21,681 purchases were dropped and 723 revoked.
 **That check reported one violation.** While four of the seven clocks were 4 s ahead, a resend was refused as `expired` 4.2 s before its expiry by the wallet's clock.
-In that build, chain time followed the majority's clocks, so by that time the answer was true. The checker [does not excuse it](../docs/checking.md#rules-that-depend-on-speed).
+In that build, chain time followed the majority's clocks, so by that time the answer was true. The checker [does not excuse it](../internal/lab/check/README.md#what-a-fault-excuses).
 
 [Independent reviews](../audit/REPORT.md) have since run such faults at full size.
 
 ## Repeating it
 
-[`scripts/hosts`](../docs/hosts-script.md) runs a scenario on a list of hosts. The six events are its first run, and the others were put together by hand.
+[`scripts/hosts`](../docs/testing.md#separate-hosts) runs a scenario on a list of hosts. The six events are its first run, and the others were put together by hand.
 The half hour's histories came to 26 GiB, and checking them took 541 s on eight cores.

@@ -21,7 +21,7 @@ One endpoint for a group of 50,000 accounts, 50 ms away, got about 5,300 webhook
 
 ## The run
 
-Four validators, one read node and the load each had a virtual machine of their own, a few milliseconds apart. The load was the [built-in mix](../docs/benchmarking.md) over 3 million accounts, in which the busiest shop
+Four validators, one read node and the load each had a virtual machine of their own, a few milliseconds apart. The load was the [built-in mix](../docs/testing.md#benchmarks) over 3 million accounts, in which the busiest shop
 gets 8.5% of the payments. All 45,000,000 purchases were paid or declined, and nothing was revoked. The indexes followed the same read node at the same time, and held all accounts.
 
 | | cores, memory | settings |
@@ -94,7 +94,7 @@ While it tried its own node too early, it logged four times that no node had the
 
 ## Repeating it
 
-`scripts/index-bench` runs these measurements on one machine. On separate hosts, [start the nodes](../docs/benchmarking.md#load-from-several-hosts) and an index with `--webhooks-allow 127.0.0.1/32`, and then:
+`scripts/index-bench` runs these measurements on one machine. On separate hosts, [start the nodes](../docs/testing.md#load-from-several-hosts) and an index with `--webhooks-allow 127.0.0.1/32`, and then:
 
     kestrel load --validators $VALIDATORS --readers $READER --rate 25000 --duration 30m --seed 1
 

@@ -11,7 +11,7 @@ passed, which is the quietest moment of the beat. So the signal was near zero un
 
 **The choice.** Stamp each sub-block with the time of its sending, and measure how late it arrives. All lanes send on the same beat, so at half of a link's capacity a burst
 takes about 50 ms to pass, whatever the link's speed. Lateness is thus proportional to the load, and `rate × target / lateness` is a direct estimate of the room. That one
-formula limits a sudden rush before it happens, brakes when a link shrinks, and reopens when it returns. [The network](../docs/network.md#admission) has the details.
+formula limits a sudden rush before it happens, brakes when a link shrinks, and reopens when it returns. [The network](../docs/architecture.md#admission) has the details.
 
 The estimate that we made from it has since been [given a memory](remembering-capacity.md).
 

@@ -7,7 +7,7 @@
 2. **One wrong refusal cost seconds.** A client stayed with a node for three refusals as `overloaded`, and slept 0.5, 1 and 2 s after them. A lane that is cut off or slowed can say `overloaded` wrongly.
 3. **A lane that returned was useless for another second.** It went on numbering after sub-blocks that had expired. Everyone asked for those, and proposers held the new ones until their last chance.
 
-[Retries](../internal/retry/README.md) and [Repair](../docs/network.md#repair) have the rules as they are now.
+[Retries](../internal/retry/README.md) and [Repair](../internal/protocol/mempool/README.md#repair) have the rules as they are now.
 
 ## What to do about a stale answer
 

@@ -1,11 +1,11 @@
 # Real networks
 
-What was measured with packet loss and thin links. [The network](../docs/network.md) explains the design. **Some aims are missed**, and those figures are in bold.
+What was measured with packet loss and thin links. [The network](../docs/architecture.md#the-network) explains the design. **Some aims are missed**, and those figures are in bold.
 
 ## Four kinds of thin links
 
 [`scenarios/thin-links-on-hosts.json`](../scenarios/thin-links-on-hosts.json) ran once with each program, on the same 50 four-core virtual machines: 40 validators in five regions, 20 read nodes, and 25,000 purchases a second from the shipped clients.
-Packets held 1,500 bytes and TCP used CUBIC. *Before* is 6bfce03, and *after* is fc83a48, which has [congestion control](../docs/network.md#congestion-control). At one reading the median host was 40% busy, and the busiest 50%.
+Packets held 1,500 bytes and TCP used CUBIC. *Before* is 6bfce03, and *after* is fc83a48, which has [congestion control](../internal/transport/README.md#congestion-control). At one reading the median host was 40% busy, and the busiest 50%.
 Such hosts differ in speed by up to a factor of two, and their traffic goes through tunnels on their own processors. The full reports are [before](results/hosts/thin-links-before.txt) and [after](results/hosts/thin-links-after.txt).
 
 The file describes the links between regions as one for each region. In these runs each pair of regions had its own, and each sender had a queue of about 50 ms with a share of that link's speed. Every condition began 10 s later than the file says.
@@ -19,7 +19,7 @@ The file describes the links between regions as one for each region. In these ru
 | those links return | p99 under 300 ms within 5 s | **13 s** | 2 s |
 | one region's four links at 5 Mbit/s for 15 s, and then at 60 | that region under 300 ms within 15 s | **not within 25 s** | 14 s |
 | the whole run: purchases without an answer | none | **13,673** | none |
-| violations that the [check](../docs/checking.md) found, without `--strict` | none | **470** | none |
+| violations that the [check](../docs/testing.md#checking-a-history) found, without `--strict` | none | **470** | none |
 | a validator's processor time for each payment | | 42.3 µs | 42.4 µs |
 
 **Verdicts were still late.** As the clients measure it, the slowest took **1.9 s** on links of 20 Mbit/s, **3.9 s** at 25 Mbit/s between regions, and **15 s** in the region that was nearly cut off. The check has no limit for that time under a fault.
@@ -55,7 +55,7 @@ The rest of this page is from before congestion control.
 Forty validators on four-core virtual machines in five regions, with 300 read nodes, as in [the earlier runs](hosts-before-0.2.md#the-machines) but with packets of 1,500 bytes.
 Each run offered 25,000 purchases a second from plain clients, and stepped through the conditions below in order. Each figure covers 60 s, starting about 2 s after the change.
 Under CUBIC and without loss, the median host was 41% busy and the busiest 53%. One validator then used 34 µs of processor time for each payment.
-The reports are in [results/networks](results/networks). These runs recorded no histories, so they were not [checked](../docs/checking.md).
+The reports are in [results/networks](results/networks). These runs recorded no histories, so they were not [checked](../docs/testing.md#checking-a-history).
 
 Each cell gives CUBIC and then BBR: one run of each, on the same hosts, at commit b4d1019, which still [shared its signature checks](shared-checks.md#switched-off). The hosts' memory had been touched once beforehand, because a virtual machine is slow the first time.
 

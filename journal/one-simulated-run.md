@@ -47,7 +47,7 @@ Seven plants in shared checks and previews were removed. The weathers with forge
 
 ## What is not explained
 
-[The table](../docs/simulator.md#how-far-to-trust-it) sets seven events beside the hosts. No constant was fitted to those runs, which came after the model.
+[The table](simulator-beside-hosts.md#the-two-side-by-side) sets seven events beside the hosts. No constant was fitted to those runs, which came after the model.
 The simulator is too hopeful by more than half in three, and these were our suspects. [A later entry](simulator-beside-hosts.md) tests them.
 
 - **A killed proposer** costs a silence of 140 to 187 ms here, and 237 to 267 on hosts. Here its connections close at once. A real process may first have to give back its memory.

@@ -1,7 +1,7 @@
 # Performance
 
 Every target, with what was measured. Waits are in milliseconds, from the wallet's scheduled send to the event at the shop's read node;
-[Benchmarking](../docs/benchmarking.md) defines them and the load. Every run had 3 million accounts and its history [checked](../docs/checking.md), and
+[Benchmarking](../docs/testing.md#benchmarks) defines them and the load. Every run had 3 million accounts and its history [checked](../docs/testing.md#checking-a-history), and
 every run is listed, separated by slashes. **Misses are in bold.** Each table names its commit; later commits changed how overload is
 handled and how a node catches up, and not everything was measured again on them.
 
@@ -66,7 +66,7 @@ Three runs each at 1bdd3c9, with `--regions`, on a 32-core AMD EPYC that ran not
 The host was withholding processors during those runs of `reader-burst`. Timed alternately on a quiet host, 1839109 was silent for 637 / 587 / 611, and 2e989bc for **788 / 1,145 / 841**.
 But wiped read nodes now took 4.0 to 4.6 s to be current instead of 2.2 to 2.3 s, and the whole run used 14% more processor time.
 
-In the two `old-backups` scenarios the chain halts for about 11 s by design: going on would undo final blocks. The checker [reports that wait as a known issue](../docs/checking.md#rules-that-depend-on-speed). In those runs 21 to 555 purchases of 175,000 ended as `unanswered`. In the run that we traced, [the load generator had never sent them](lost-purchases.md). It now does, and one run since left none.
+In the two `old-backups` scenarios the chain halts for about 11 s by design: going on would undo final blocks. The checker [reports that wait as a known issue](../internal/lab/check/README.md#what-a-fault-excuses). In those runs 21 to 555 purchases of 175,000 ended as `unanswered`. In the run that we traced, [the load generator had never sent them](lost-purchases.md). It now does, and one run since left none.
 
 These are the earlier figures, before sub-blocks had relays:
 

@@ -1,6 +1,6 @@
 # Racing a late upstream, and sparing the validators
 
-Two problems changed the tree of read nodes together. [docs/read-nodes.md](../docs/read-nodes.md#the-tree) has the rules that resulted.
+Two problems changed the tree of read nodes together. [The documentation](../internal/protocol/tree/README.md#the-tree) has the rules that resulted.
 
 1. When a region's validators vanished without closing their connections, its read nodes were silent for about 370 ms. They waited 200 ms before they blamed
    the upstream, and then found that their standbys depended on the same region.

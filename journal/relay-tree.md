@@ -1,7 +1,7 @@
 # The relay tree
 
 The problem: thousands of read nodes need every partial block at once, validators must not feel them, and
-any relay may die, pause or lie. [docs/read-nodes.md](../docs/read-nodes.md) says what was built. This is how it got there.
+any relay may die, pause or lie. [The documentation](../docs/architecture.md#read-nodes) says what was built. This is how it got there.
 
 ## Two choices made by argument, not by measurement
 

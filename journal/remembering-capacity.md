@@ -8,7 +8,7 @@ and 25,000 payments a second flooded them again. [The estimate for links](latene
 For the same reason a halt, after which the flow is also nothing, restarted the limit from its least.
 
 **The choice.** One estimator serves machines, links and a lane's own link. It keeps a *capacity*, which changes only on evidence, apart from a *brake*, which has no memory.
-The answer is `overloaded` exactly if the load was the cause of a shortage in the last second. [The network](../docs/network.md#admission) has the rules.
+The answer is `overloaded` exactly if the load was the cause of a shortage in the last second. [The network](../docs/architecture.md#admission) has the rules.
 
 We did not build the window of unacknowledged payments, for [the reason given before](lateness.md#options-that-we-did-not-build).
 We had hoped for far fewer constants. The package has 22 named ones, against 27 before this change and 25 in the first design, and a few more figures inside its formulas.

@@ -2,7 +2,7 @@
 
 **Decision.** A validator without a seat keeps running, and gives certified history to validators that are stuck, in the calls that already carried proofs of epochs.
 Its old key is retired by a command that first checks that the disk has the new epoch's proof. A lane refuses a change of validators while no majority of the new committee is ready.
-[epochs.md](../docs/epochs.md#validators-without-a-seat) describes the result.
+[The documentation](../internal/protocol/consensus/README.md#validators-without-a-seat) describes the result.
 
 ## The problem
 

@@ -6,7 +6,7 @@
 - A verdict was timed when a majority had signed, which no client can see. At the validator that accepted the payment, the verdict took over 1.5 s in 422 of 1,700 runs, and the judge called 83 of them late.
 - Eleven of the 17 small loaded weathers and all five at full size ran in no test. `overload-links` went from 4 to 17 failing seeds in 100, and nothing noticed.
 
-The review had a trial tool that let runs go on and counted seeds by kind of miss. This work builds on it. [docs/scorecard.md](../docs/scorecard.md) has the rules as they are now.
+The review had a trial tool that let runs go on and counted seeds by kind of miss. This work builds on it. [docs/scorecard.md](../docs/testing.md#the-scorecard) has the rules as they are now.
 
 ## Where a verdict is timed
 

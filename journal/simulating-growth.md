@@ -11,7 +11,7 @@ Each was a simplification that made the checker easier to write, and each remove
 
 ## What the simulator does now
 
-[epochs.md](../docs/epochs.md#how-it-is-tested) lists the three new kinds of run. Each gets about one seed in nineteen.
+[The documentation](../internal/lab/sim/README.md#weathers) lists the three new kinds of run. Each gets about one seed in nineteen.
 
 **The limit on lost disks is now the promise's.** Fewer than a majority of the present committee may have old or empty disks. A past committee may lose all of its disks, if they come back empty.
 If one comes back old, that committee is held to the old limit. I first thought that only old disks on a majority were outside the promise. But take three founders of a larger network:

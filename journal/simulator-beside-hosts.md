@@ -19,7 +19,7 @@ Emulated `throttle` and `squeeze` are refused, since each host would fill its ow
 
 ## Six events
 
-[The run](hosts-before-0.2.md#six-events-in-one-run) was at acc1aac, and [the table](../docs/simulator.md#how-far-to-trust-it) has the simulator at 2134624. Each experiment below ran seeds 1 to 3, unless it says otherwise.
+[The run](hosts-before-0.2.md#six-events-in-one-run) was at acc1aac, and [the table](#the-two-side-by-side) has the simulator at 2134624. Each experiment below ran seeds 1 to 3, unless it says otherwise.
 Figures are the worst second's p99 of 'paid', in ms. The hosts ran once, so every cause below rests on two samples.
 
 ### A killed proposer: the model was wrong
@@ -74,3 +74,22 @@ The simulator gave 373 / 363 / 287, and the hosts 677 and 357. The silences were
 Its read nodes had it 110 to 150 ms after the others, and its shops at least 350 ms after. That delay is the size of the difference, but we did not find why the shops were so late.
 
 **A wrong guess.** We blamed the idle TCP window for most of all this, before trying it. It is worth about a tenth.
+
+## The two side by side
+
+This is the p99 wait for 'paid' in the worst second, in ms, with 40 validators in five regions at 25,000 a second.
+The hosts [ran each event twice](hosts-before-0.2.md#six-events-in-one-run), at commit acc1aac. The simulator ran seeds 1 to 3, at 2134624.
+
+| event | file in `scenarios/peak` | simulator | hosts | why they differ by more than half |
+|---|---|---|---|---|
+| none | `no-fault` | 199 / 199 / 199, with a median wait of 113 | 213 in the median second, and 346 at worst, with a median wait of 129 | |
+| the proposer is killed | `proposer-killed` | 215 / 199 / 201 | 347 / 309 | A real process closes its sockets about 85 ms after the kill. The simulator now models that, which at 2134624 gave 304 / 239 / 241. |
+| the proposer freezes | `proposer-freezes` | 373 / 363 / 287 | 677 / 357 | In one run, the frozen validator's region heard of its successor late. |
+| a region's validators vanish | `region-vanishes` | 238 / 453 / 228 | 533 / 705 | In part, where in the second the fault falls. The rest is not known. |
+| 13 validators become 80 ms slower | `13-slower` | 1,267 / 532 / 371 | 948 / 478 | |
+| 19 validators are cut off | `19-return` | 949 / 843 / 1,024 | 2,597 / 1,901 | Probably hosts that stall, a cut that is not instant, and idle TCP connections. With guesses at all three, the simulator gives 2,895 / 1,517 / 1,588. |
+| they return, after 6 s in the simulator and 20 s on hosts | `19-return` | 220 / 207 / 207 | 289 / 258 | |
+| every link shrinks to 20 Mbit/s for 10 s: purchases never paid, in thousands | `../links-shrink-10s` | 19 / 19 / 17 | 46 / 35 | The hosts' links stayed thin for about 11 s. With that, seed 1 gives 39. |
+| the same: sends refused as `overloaded`, in millions | | 1.17 / 1.21 / 1.16 | 2.3 in the two together | |
+| the same: payments carried in a second | `links-shrink` | about 8,000 | about 6,000 | |
+| the same: seconds from the links' return until the p99 is under 300 | `../links-shrink-10s` | 4 / 4 / 4 | 4.5 / 3.7 | |

@@ -4,9 +4,9 @@
 
 `consensus.Core` had 173 methods and about twelve jobs. Its safety rules were methods of the same type as two dozen adaptive mechanisms, and those read each other's outputs.
 An independent review traced two feedback loops through it, and found that the load signal reached into failure detection, so that tuning admission changed failover.
-[A payment under load](../docs/under-load.md) describes the result. This page says how we got there, in the order of the commits.
+[A payment under load](../docs/architecture.md#admission) describes the result. This page says how we got there, in the order of the commits.
 
-All rates below are from [the scorecard](../docs/scorecard.md). "Of 840" means 60 seeds each of the 14 small kinds of run in which links, processors or disks are short.
+All rates below are from [the scorecard](../docs/testing.md#the-scorecard). "Of 840" means 60 seeds each of the 14 small kinds of run in which links, processors or disks are short.
 
 ## First delete
 

@@ -1,6 +1,6 @@
 # Every aim for a tap, in both libraries
 
-The published waits came from clients that are always connected. [A script](../docs/benchmarking.md#timing-taps) now times whole sales by processes that are new or idle, with either library.
+The published waits came from clients that are always connected. [A script](../internal/lab/bench/README.md#timing-taps) now times whole sales by processes that are new or idle, with either library.
 It showed four misses. [The first tap](first-tap.md) has its own entry.
 
 ## Results

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// staleMS is twice the longest that docs/read-nodes.md lets a node go without a new head.
+	// staleMS is twice the longest that docs/architecture.md lets a node go without a new head.
 	staleMS = 1000
 	// haltMS is how long a connected majority may go without a final block: any longer, and a verdict is late.
 	haltMS = verdictMS

@@ -167,7 +167,7 @@ func (l *Lab) call(node int, method string, params wire.Params) wire.Result {
 	return answer.Result
 }
 
-// rekey gives validators new keys as the runbook says, and calls meanwhile just after the act has first been sent.
+// rekey gives validators new keys as docs/operating.md says, and calls meanwhile just after the act has first been sent.
 func (f fault) rekey(ctx context.Context, seats []int, meanwhile func()) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()

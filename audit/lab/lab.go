@@ -261,7 +261,7 @@ func fetch(method, url, body string) []byte {
 	return answer
 }
 
-// settle waits until every node is current and, as the runbook asks, every validator has all blocks.
+// settle waits until every node is current and, as docs/operating.md asks, every validator has all blocks.
 func (l *Lab) settle(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()

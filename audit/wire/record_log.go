@@ -23,7 +23,7 @@ func (r Record) hasExpired(slot uint64) bool { return r.Deadline != 0 && 2*r.Dea
 
 func byBytes(a, b Record) int { return cmp.Compare(a.Encoded(), b.Encoded()) }
 
-// A RecordLog is the log of docs/state.md. The zero value is empty.
+// A RecordLog is the log of docs/protocol.md. The zero value is empty.
 type RecordLog struct {
 	segments []*segment
 	live     map[Bytes]*logRow

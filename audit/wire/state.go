@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// Replay is the replay memory of docs/state.md: for each expiry, the entries of its settled purchases.
+// Replay is the replay memory of docs/protocol.md: for each expiry, the entries of its settled purchases.
 type Replay map[uint64][]byte
 
 const entrySize = 28 + 8 + 2 + 1

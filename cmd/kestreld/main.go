@@ -7,7 +7,7 @@ import "kestrel/internal/cli"
 func main() {
 	cli.Program{
 		Name:        "kestreld",
-		Description: "Runs and administers the nodes of a Kestrel payments chain. See docs/runbook.md.",
+		Description: "Runs and administers the nodes of a Kestrel payments chain. See docs/install.md.",
 		Commands:    &cli.OperatorCommands{},
 	}.Main()
 }

@@ -108,7 +108,7 @@ func (c *draftRestartCommand) awaitHolders(ctx context.Context, out io.Writer, h
 }
 
 const keepFoldersWarning = "\nWARNING: the validators that this restart leaves behind may hold old blocks that no other node does. " +
-	"Keep their folders: see 'History that only a removed validator has' in the runbook.\n"
+	"Keep their folders: see 'History that only a removed validator has' in docs/operating.md.\n"
 
 // checkHolders fails if a restart leaves a validator behind whose history none of the other holders has. A restart does not pass through a lane, which would check that.
 // One that has not answered may hold everything. Those that count are the latest committee's, whose keys the nodes have, even if the restart goes back before it.

@@ -162,7 +162,7 @@ func TestSubmitNeverCallsARestartRefusedOnceItHasBeenSent(t *testing.T) {
 	w.expectOf([]string{"act", "submit", path, "--node", lost.URL}, 0, "have taken the restart")
 	w.expectOf(late, exitUndecided, "")
 
-	// The runbook uses the same name for the next act.
+	// docs/operating.md uses the same name for the next act.
 	if err := errors.Join(os.Remove(path), os.Remove(submitterFile(path))); err != nil {
 		t.Fatal(err)
 	}

@@ -7,7 +7,7 @@ The audit allowed halts of 2.5 s, and held inclusion and refusals only before it
 
 **Cause.** One set of limits served both for measurements and for tests that share a machine, so it was as loose as those tests need.
 
-**Fix.** The defaults are now the promises, and [a fault excuses only what it reaches](../../docs/checking.md#rules-that-depend-on-speed): its own nodes and lanes, and everyone only while it takes the proposer or the majority.
+**Fix.** The defaults are now the promises, and [a fault excuses only what it reaches](../../internal/lab/check/README.md#what-a-fault-excuses): its own nodes and lanes, and everyone only while it takes the proposer or the majority.
 The old limits are the outer bounds of `--shared-machine`, which reports what lies between the two. The audit's records name the nodes of each fault, and its rules hold for all the others.
 
 Of 31 recorded runs of five validators, with each kind of fault, 30 passed the new defaults. The other squeezed a region to 10 kbit/s, and seven verdicts there took up to 2.1 s.

@@ -7,7 +7,7 @@
 **Cause.** The wait for a cue had ended two slots after it was due, and that was the only check of a fault's time. The fix made the wait 15 s, and the merge never looked at when a fault began.
 
 **Fix.** The merge compares each host's time with when the fault was due, also for a fault without a cue, which had no limit before. Over two slots fails the run.
-`--shared-machine` reports that without failing, but never if the load had ended or [too little of it was left](../../docs/hosts-script.md#without-ssh).
+`--shared-machine` reports that without failing, but never if the load had ended or [too little of it was left](../../internal/lab/hosts/README.md#without-ssh).
 `TestSeparateHostsAgreeOnTheirFaultsAndMakeOneCheckedReport`, its scenario, limits and seed are unchanged.
 
 **Cost.** The report has a new field, `tolerated`. A machine that stalls until the load is nearly over fails the run even as a shared one, since the fault was not tested.

@@ -11,7 +11,7 @@ Such a witness cannot tell which incarnation came first, so it told the validato
 It still takes the validator's disk for an old one, and is no witness for it. So nobody believes more than before: the validator goes on exactly as if their link were cut, and the rules allow for any cut.
 That [was wrong](moved-disk-is-a-witness.md) for a founder's first incarnation, which is now always told.
 
-**Seed 97051.** A newcomer had rejoined by history alone, behind held links, when the next epoch began. It [must then rejoin again](../../docs/epochs.md#old-disks), since its witnesses may have forgotten later epochs.
+**Seed 97051.** A newcomer had rejoined by history alone, behind held links, when the next epoch began. It [must then rejoin again](../../internal/protocol/consensus/README.md#old-disks), since its witnesses may have forgotten later epochs.
 The simulator still counted it as sure, and so left only two others running, of five. It waits [as after a reboot](known-majority-waits-after-stop.md), which the promise does not allow for.
 The simulator excused that for a while, on the validator's own word that it had counted no votes. The promise exempts only one that has cast none, so the excuse was taken out again.
 The seed has since come to tell another story, and passes. The wait itself has not been cured: founders on old backups also rejoin among themselves and are then sent the later epochs as history, and they must not be believed.

@@ -8,5 +8,5 @@
 //
 // Most rules hold however slow the machine is. The few that speak of time are
 // governed by [Limits], and only ever compare clocks to within seconds, or on
-// one host. docs/checking.md lists every rule and what it cannot see.
+// one host. README.md lists every rule and what it cannot see.
 package check

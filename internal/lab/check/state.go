@@ -11,7 +11,7 @@ import (
 	"kestrel/chain"
 )
 
-// replayMemory hashes the settled purchases of each expiry, as docs/state.md lays down.
+// replayMemory hashes the settled purchases of each expiry, as docs/protocol.md lays down.
 type replayMemory map[chain.Expiry]*replayBucket
 
 type replayBucket struct {

@@ -18,7 +18,7 @@ import (
 // changePatience bounds one change of the validators.
 const changePatience = time.Minute
 
-// Rekey has the operators give the validators new keys in one act, as the runbook says. It returns when that is final.
+// Rekey has the operators give the validators new keys in one act, as docs/operating.md says. It returns when that is final.
 func (n *Network) Rekey(nodes ...*Node) error {
 	return n.asOperators(func(ctx context.Context, c *client.Client) error {
 		edits := make([]chain.Edit, len(nodes))

@@ -9,10 +9,10 @@ import (
 	"kestrel/internal/node/heap"
 )
 
-// reserveFrom is the rate from which the runbook has operators reserve memory.
+// reserveFrom is the rate from which docs/install.md has operators reserve memory.
 const reserveFrom = 50_000
 
-// reserveFor is the runbook's rule for a node's reserve-memory, in bytes.
+// reserveFor is that page's rule for a node's reserve-memory, in bytes.
 func (c *Config) reserveFor(role api.Role) uint64 {
 	perPayment := 16_000.0
 	if role == api.RoleReader {

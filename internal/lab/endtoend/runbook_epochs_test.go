@@ -56,6 +56,7 @@ func restartAfterTheft(t *testing.T, book *runbook, validators []*host, reader *
 		h.start("validator")
 	}
 	time.Sleep(validators[0].markerLifetime + 2*time.Second)
+	book.steps["Draft a restart"] = "EPOCH=4 GIVE_UP_HISTORY=1\n" + book.steps["Draft a restart"]
 	book.follow("Draft a restart", reader)
 	if shown := book.follow("Sign an act", validators[:3]...)[0]; !strings.Contains(shown, "RESTART THE CHAIN after partial block") {
 		t.Errorf("the signer was shown %q", shown)

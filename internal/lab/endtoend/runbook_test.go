@@ -26,7 +26,7 @@ import (
 	"kestrel/client"
 )
 
-// A runbook holds the shell commands of docs/runbook.md and docs/recovery.md, by heading.
+// A runbook holds the shell commands of the operators' pages in docs/, by heading.
 type runbook struct {
 	steps    map[string]string
 	followed map[string]bool
@@ -37,8 +37,11 @@ const variables = "Prepare each host"
 
 func readRunbook() *runbook {
 	r := &runbook{steps: map[string]string{}, followed: map[string]bool{variables: true, switchStep: true}}
-	heading := ""
-	for _, match := range regexp.MustCompile("(?m)^#+ (.*)$|^```sh\n([^`]*)^```").FindAllStringSubmatch(repositoryFile("docs/runbook.md")+repositoryFile("docs/recovery.md"), -1) {
+	heading, pages := "", ""
+	for _, page := range []string{"docs/install.md", "docs/operating.md", "docs/recovery.md", "docs/history.md"} {
+		pages += repositoryFile(page)
+	}
+	for _, match := range regexp.MustCompile("(?m)^#+ (.*)$|^```sh\n([^`]*)^```").FindAllStringSubmatch(pages, -1) {
 		if match[1] != "" {
 			heading = match[1]
 		} else {

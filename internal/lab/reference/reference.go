@@ -1,7 +1,7 @@
 // Package reference is the lab's second opinion on what each payment must do. The ledger's tests,
 // the simulator and the checker of histories all compare the product with it.
 //
-// It states the rules of docs/state.md at their plainest, without layers, hints or forgetting. It takes values, hashes
+// It states the rules of docs/protocol.md at their plainest, without layers, hints or forgetting. It takes values, hashes
 // and signatures from package chain, but never a kind, a leg or a decision: it would then agree with their mistakes.
 package reference
 

@@ -1,5 +1,5 @@
 // Package scorecard runs every kind of simulated run over many seeds, and compares the failure rates and waits
-// with those of an earlier commit. docs/scorecard.md says how to use it and how to read the table.
+// with those of an earlier commit. docs/testing.md says how to use it and how to read the table.
 package scorecard
 
 import (

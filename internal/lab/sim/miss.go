@@ -10,7 +10,7 @@ import (
 // A Miss is a kind of broken promise. Most kinds let a run go on, so that one cannot hide another.
 type Miss string
 
-// The kinds of miss. docs/scorecard.md gives the rule for each.
+// The kinds of miss. ../scorecard/README.md gives the rule for each.
 const (
 	// Safety is a wrong answer, or a node that stops or panics. It ends the run.
 	Safety Miss = "safety"

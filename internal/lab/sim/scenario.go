@@ -13,7 +13,7 @@ import (
 	"kestrel/internal/lab/scenario"
 )
 
-// These are the costs of four-core hosts. docs/simulator.md says where each comes from.
+// These are the costs of four-core hosts. README.md says where each comes from.
 const (
 	// HostCapacity is how many payments a second a validator's processors can check.
 	HostCapacity = 90_000

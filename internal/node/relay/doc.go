@@ -1,5 +1,5 @@
 // Package relay carries the chain from validators down a tree of read nodes, and
-// payments back up. docs/read-nodes.md describes the protocol.
+// payments back up. README.md describes the protocol.
 //
 // Every node has a Server, which only reads the replica. A read node also has a
 // Follower, which is its replica's one writer. This package owns their sockets, clocks

@@ -188,7 +188,7 @@ func (k *keyring) describeNoSeat(network *chain.Network, ending *chain.SetValida
 		if i := slices.IndexFunc(ending.Edits, func(e chain.Edit) bool { return e.Kind == chain.RekeyValidator && k.holds(e.Key) }); i >= 0 {
 			return fmt.Sprintf("the old key of validator %d was retired too early: this disk holds the act that replaces it, but no proof that epoch %d has begun. "+
 				"Any validator that knows of that epoch will soon say so. If none does, they may be waiting for this one: put the old key back, and this one beside it as the next key. "+
-				"If no copy is left, keep this node running, and see 'A key that was retired too early' in the runbook", ending.Edits[i].Validator, ending.Epoch)
+				"If no copy is left, keep this node running, and see 'A key was retired too early' in docs/recovery.md", ending.Edits[i].Validator, ending.Epoch)
 		}
 	}
 	key := k.keys[0].Public()

@@ -2,7 +2,7 @@
 //
 // A Router chooses whom the owner sends each one to, and who passes it on. A Repairer chooses
 // whom to ask for one that did not arrive. Both go by measured round trips, so they need no list of regions.
-// The package is pure: it returns decisions, and its caller sends the messages. docs/network.md explains it.
+// The package is pure: it returns decisions, and its caller sends the messages. ../mempool/README.md explains it.
 package spread
 
 import (

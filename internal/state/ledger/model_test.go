@@ -17,7 +17,7 @@ import (
 )
 
 // A model is the reference ledger, copied whole for every partial block.
-// It never forgets, and computes its root as docs/state.md says.
+// It never forgets, and computes its root as docs/protocol.md says.
 type model struct {
 	*reference.Ledger
 	settled []ledger.Settlement

@@ -9,7 +9,7 @@ import (
 // A recordLog holds the base's records. A change appends the new record and marks the old one as dead, and the live records
 // of a segment that is half dead move to the end. So the bytes of a record are hashed and saved once, and in sequence.
 //
-// Where each record lies is part of the protocol: see docs/state.md.
+// Where each record lies is part of the protocol: see docs/protocol.md.
 type recordLog struct {
 	segments []*segment
 	index    shardedIndex[location]

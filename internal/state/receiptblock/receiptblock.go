@@ -1,7 +1,7 @@
 // Package receiptblock is the compact encoding of a partial block's receipts, which disks and relays use. It leaves out what
 // the reader can work out: ids, and the addresses of accounts that existed before, which it gives by number.
 //
-// It knows no kind of payment, only the forms in which their terms come. docs/state.md describes the bytes.
+// It knows no kind of payment, only the forms in which their terms come. ../README.md describes the bytes.
 package receiptblock
 
 import (

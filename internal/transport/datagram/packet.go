@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// The layout of a packet. docs/network.md describes each field.
+// The layout of a packet. ../README.md describes each field.
 const (
 	// MaxPacket is the most that one UDP datagram carries, in bytes, unless its path has been found to take large packets.
 	MaxPacket = 1350

@@ -1,4 +1,4 @@
-// Times whole sales on a devnet, with each till and wallet in its own process. docs/benchmarking.md explains the rows.
+// Times whole sales on a devnet, with each till and wallet in its own process. internal/lab/bench/README.md explains the rows.
 
 import { spawn } from "node:child_process";
 import { createServer } from "node:net";

@@ -1,4 +1,4 @@
-// The ledger's lasting records and their proofs, as docs/protocol.md and docs/state.md define them.
+// The ledger's lasting records and their proofs, as docs/protocol.md defines them.
 
 import type { Hex, LedgerRecord, LedgerState, RecordPath, RecordProof, Records } from "./api.js";
 import { Tag, bytes32, fromHex, hash, join, toBigInt, toHex, u32, u8 } from "./bytes.js";
