@@ -1,0 +1,73 @@
+package load
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/node/parallel"
+	"kestrel/internal/state/ledger"
+)
+
+// BenchmarkExecutingRetail times a ledger on the partial blocks of the retail mix, at 100,000 a second with a busy shop. Run it with -benchtime 1x.
+func BenchmarkExecutingRetail(b *testing.B) {
+	const duration, warmUp = 8 * time.Second, 40
+	shape := Shape{Validators: 40, Accounts: 1_000_000, Balance: 1000 * chain.Unit}
+	l := &Load{config: Config{Balance: shape.Balance}, network: new(chain.Network), quick: newQuickSigner(shape.Accounts)}
+	l.start.Store(new(time.Now()))
+	opening, first := l.openingOf(b, shape), chain.SlotAt(l.chainTime(0))
+	partials := l.partialsOf(Mix(1, 100_000, duration, shape).WithBusyShop(0.3).WithRetail(1, shape))
+	committee := &chain.Committee{Protocol: chain.LatestProtocol}
+	var took []time.Duration
+	for b.Loop() {
+		state := ledger.New(opening, new(chain.Governance))
+		state.Spread(parallel.For)
+		head, closing := state.Base(), state.Base()
+		for i, receipts := range partials {
+			parties, began := state.Resolve(nil, receipts), time.Now()
+			if head = state.Execute(head, committee, first+chain.Slot(i/chain.PartialsPerBlock), receipts, parties); i >= warmUp {
+				took = append(took, time.Since(began))
+			}
+			if (i+1)%chain.PartialsPerBlock == 0 {
+				state.Finalize(closing)
+				closing = head
+			}
+		}
+	}
+	slices.Sort(took)
+	b.ReportMetric(took[len(took)/2].Seconds()*1000, "ms/partial")
+}
+
+func (l *Load) openingOf(b *testing.B, shape Shape) *ledger.Opening {
+	b.Helper()
+	rows := make([][]byte, shape.Accounts)
+	parallel.For(len(rows), func(i int) { rows[i] = ledger.AppendRow(nil, l.address(uint32(i)), shape.Balance) })
+	slices.SortFunc(rows, bytes.Compare)
+	opening, err := ledger.NewOpening(slices.Concat(rows...))
+	if err != nil {
+		b.Fatal(err)
+	}
+	return opening
+}
+
+// partialsOf returns each row's unsigned receipt, in the partial block that follows its time.
+func (l *Load) partialsOf(schedule Schedule) [][]chain.Receipt {
+	rows := make([][]Row, schedule.Duration/chain.PartialInterval)
+	for row := range schedule.Rows {
+		rows[row.At/chain.PartialInterval] = append(rows[row.At/chain.PartialInterval], row)
+	}
+	partials := make([][]chain.Receipt, len(rows))
+	parallel.For(len(rows), func(i int) {
+		for _, row := range rows[i] {
+			r := chain.Receipt{Purchase: l.terms(&row.Order), Lane: row.Validator}
+			if r.Payer = l.address(row.Payer); row.ByAddedKey {
+				r.Signer = addedKey(row.Payer).Account()
+			}
+			partials[i] = append(partials[i], r)
+		}
+		chain.Identify(partials[i], l.network.ID)
+	})
+	return partials
+}
