@@ -66,7 +66,7 @@ type execution struct {
 var idleExecutions = sync.Pool{New: func() any { return new(execution) }}
 
 // run fills a new layer. It reports each payment's result, and stops if that fails.
-func (l *Ledger) run(layer *Layer, receipts []chain.Receipt, parties []Parties, report func(int, chain.Outcome, chain.Reason) error) error {
+func (l *Ledger) run(layer *Layer, receipts []chain.Receipt, parties []Parties, report func(int, chain.Outcome, chain.Reason) error) (err error) {
 	x := idleExecutions.Get().(*execution)
 	x.ledger, x.layer, x.created = l, layer, 0
 	defer func() {
@@ -76,18 +76,19 @@ func (l *Ledger) run(layer *Layer, receipts []chain.Receipt, parties []Parties, 
 	if parties == nil {
 		parties = l.Resolve(nil, receipts)
 	}
-	x.previewAll(receipts, parties)
-	for i := range receipts {
-		if i%warmRun == 0 {
-			layer.warm(x.previews[i:min(i+warmRun, len(receipts))])
+	x.previewAll(receipts, parties, func(first, end int) {
+		for i := first; i < end && err == nil; i++ {
+			if i%warmRun == 0 {
+				layer.warm(x.previews[i:min(i+warmRun, end)])
+			}
+			outcome, reason := x.execute(&receipts[i], &x.previews[i], uint16(i))
+			err = report(i, outcome, reason)
 		}
-		outcome, reason := x.execute(&receipts[i], &x.previews[i], uint16(i))
-		if err := report(i, outcome, reason); err != nil {
-			return err
-		}
+	})
+	if err == nil {
+		x.sweep(len(receipts))
 	}
-	x.sweep(len(receipts))
-	return nil
+	return err
 }
 
 // release lets go of all but the execution's own memory.

@@ -72,6 +72,13 @@ func (y *Layer) child(committee *chain.Committee, slot chain.Slot, payments int)
 	}
 }
 
+// untouched returns a copy of a new layer that stays empty, and so can be read while the layer is filled.
+func (y *Layer) untouched() *Layer {
+	empty := *y
+	empty.tables = &tables{filter: make(filter, 1)}
+	return &empty
+}
+
 // Governance returns the state that acts have left after the layer.
 func (y *Layer) Governance() *chain.Governance { return y.governance }
 

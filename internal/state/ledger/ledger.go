@@ -4,7 +4,7 @@
 // Every later partial block is an immutable Layer on top of it, so undoing one
 // is dropping a pointer. Merge moves layers into the base.
 //
-// The package has no files, clocks, goroutines or locks. Only Merge and Forget change
+// The package has no files, clocks or goroutines. Only Merge and Forget change
 // what Execute, Balance and Settlement read, so they may run beside every other call.
 package ledger
 

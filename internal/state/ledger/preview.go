@@ -46,15 +46,19 @@ func (x *execution) previewInRuns(items, perRun int, set func(t *trials, first, 
 	})
 }
 
-func (x *execution) previewAll(receipts []chain.Receipt, parties []Parties) {
+// previewAll previews the payments side by side. Meanwhile it has each run executed, as soon as those before it have been.
+func (x *execution) previewAll(receipts []chain.Receipt, parties []Parties, execute func(first, end int)) {
+	untouched, order := x.layer.untouched(), sequencer{ready: make([]bool, (len(receipts)+previewRun-1)/previewRun)}
 	x.previewInRuns(len(receipts), previewRun, func(t *trials, first, end int) {
+		t.layer = untouched
 		previews := x.previews[first:end]
 		for i := range previews {
-			previews[i].set(&receipts[first+i], parties[first+i], x.layer)
+			previews[i].set(&receipts[first+i], parties[first+i], untouched)
 		}
-		x.ledger.previewDuplicates(x.layer.parent, previews, receipts[first:end])
-		x.ledger.previewFunds(x.layer.parent, previews)
+		x.ledger.previewDuplicates(untouched.parent, previews, receipts[first:end])
+		x.ledger.previewFunds(untouched.parent, previews)
 		t.tryPayments(previews, receipts[first:end])
+		order.offer(first/previewRun, func(run int) { execute(run*previewRun, min((run+1)*previewRun, len(receipts))) })
 	})
 }
 
