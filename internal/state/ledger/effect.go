@@ -1,6 +1,10 @@
 package ledger
 
-import "kestrel/chain"
+import (
+	"math/bits"
+
+	"kestrel/chain"
+)
 
 // An effect is what a payment has staged, in a form that is quick to apply.
 type effect struct {
@@ -18,8 +22,8 @@ type accountChange struct {
 	// gain is modulo 2^64.
 	gain  chain.Amount
 	flags chain.Flags
-	// spends says that the payment might not be allowed with a lower balance.
-	spends bool
+	// enough is a balance that surely allows the payment, as any higher one does.
+	enough chain.Amount
 }
 
 type recordWrite struct {
@@ -53,7 +57,7 @@ func (x *execution) effect() (e effect) {
 	accounts, writes := len(m.accounts), len(m.writes)
 	for i := range x.staged.accounts {
 		a := &x.staged.accounts[i]
-		m.accounts = append(m.accounts, accountChange{a.before, a.after - a.before.balance, a.standing.Flags, a.debited || a.standing.Stored > a.stood.Stored})
+		m.accounts = append(m.accounts, accountChange{a.before, a.after - a.before.balance, a.standing.Flags, x.enough(a)})
 		if a.loaded && a.standing != a.stood {
 			m.write(x.standingRecord(a))
 			e.stored += a.standing.Stored - a.stood.Stored
@@ -66,6 +70,18 @@ func (x *execution) effect() (e effect) {
 	}
 	e.accounts, e.writes, e.reads = m.accounts[accounts:], m.writes[writes:], m.reads[x.staged.firstRead:]
 	return e
+}
+
+// enough leaves out the part of an account's balance that the payment never touched, and that no reserve needs.
+func (x *execution) enough(a *stagedAccount) chain.Amount {
+	if !a.debited && a.standing.Stored <= a.stood.Stored {
+		return 0
+	}
+	overflow, reserved := bits.Mul64(uint64(max(a.stood.Reserves, a.standing.Reserves, 1)), uint64(x.layer.governance.Reserve))
+	if overflow > 0 || chain.Amount(reserved) > a.lowest {
+		return a.before.balance
+	}
+	return a.before.balance - a.lowest + chain.Amount(reserved)
 }
 
 func (x *execution) standingRecord(a *stagedAccount) stored {

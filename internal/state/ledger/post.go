@@ -73,7 +73,9 @@ func (x *execution) debit(leg *chain.Posting) chain.Reason {
 	if *source < leg.Amount {
 		return chain.InsufficientFunds
 	}
-	switch *source -= leg.Amount; {
+	*source -= leg.Amount
+	payer.lowest = min(payer.lowest, payer.after)
+	switch {
 	case leg.Type == chain.Captured:
 	case x.belowReserve(payer.before.number, payer.after):
 		return chain.PayerReserve

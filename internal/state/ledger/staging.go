@@ -27,6 +27,8 @@ type stagedAccount struct {
 	before  balanceCell
 	after   chain.Amount
 	debited bool
+	// lowest is the least that the balance has been.
+	lowest chain.Amount
 	// Until loadStanding, standing has only its flags.
 	standing, stood chain.Standing
 	loaded          bool
@@ -68,7 +70,7 @@ func (x *execution) find(address *chain.Address) *stagedAccount {
 
 func (s *staging) add(address *chain.Address, number account, f funds) *stagedAccount {
 	before := balanceCell{taken: true, flags: f.flags, number: number, balance: f.balance}
-	s.accounts = append(s.accounts, stagedAccount{address: *address, before: before, after: f.balance, standing: chain.Standing{Flags: f.flags}})
+	s.accounts = append(s.accounts, stagedAccount{address: *address, before: before, after: f.balance, lowest: f.balance, standing: chain.Standing{Flags: f.flags}})
 	return &s.accounts[len(s.accounts)-1]
 }
 

@@ -57,7 +57,7 @@ func (x *execution) holds(e *effect) bool {
 	for i := range e.accounts {
 		a := &e.accounts[i]
 		now := layer.balances.cell(a.before.number, hashAccount(a.before.number))
-		if now.taken && (now.flags != a.before.flags || a.spends && now.balance < a.before.balance) {
+		if now.taken && (now.flags != a.before.flags || now.balance < a.enough) {
 			return false
 		}
 	}
