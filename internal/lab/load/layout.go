@@ -51,7 +51,7 @@ func (l *Load) layOut() {
 		used := slices.ContainsFunc(l.validators, func(v *node) bool { return v.clientSite == site })
 		if used && (config.Region == nil || *config.Region == site) {
 			l.addFarNodes(site)
-			l.markets[site] = l.openMarket(l.byDistance(site, sources))
+			l.markets[site] = l.openMarket(l.byDistance(site, sources), l.byDistance(site, l.validators)[0])
 		}
 	}
 	for _, validator := range l.validators {
@@ -100,11 +100,12 @@ func within(rings [][]*node) []*node {
 // openMarket gives each of the nearest nodes a shop. The payees are split first among
 // those nodes and then among the hosts, so each receipt comes once for each site,
 // however many read nodes and hosts there are.
-func (l *Load) openMarket(sources [][]*node) market {
+func (l *Load) openMarket(sources [][]*node, nearValidators []*node) market {
 	m := market{homes: len(sources[0]), first: len(l.shops)}
 	for i, home := range sources[0] {
 		share := api.Share{Index: uint32(l.config.Part*m.homes + i), Of: uint32(l.config.Parts * m.homes)}
-		l.shops = append(l.shops, l.newShop(home, sources, share))
+		shop := l.newShop(home, sources, share)
+		l.shops, l.verdictStreams = append(l.shops, shop), append(l.verdictStreams, &verdictStream{shop: shop, validators: nearValidators})
 	}
 	return m
 }

@@ -33,6 +33,8 @@ const (
 	attachPatience = 10 * time.Second
 	// replyPatience is how long the end waits for replies that no purchase needs any more.
 	replyPatience = 2 * time.Second
+	// closingTime is the end of Drain's patience, in which wallets send nothing again. It is a little more than a verdict may take.
+	closingTime = 2500 * time.Millisecond
 	// StopPatience bounds how long after Drain's patience a load still records anything.
 	StopPatience = 2*replyPatience + time.Second
 )
@@ -101,14 +103,17 @@ type Load struct {
 	tappers         *tappers
 	markets         []market // by site
 	shops           []*shop
-	tills           []tillGroup // by shop
+	tills           []tillGroup      // by shop
+	verdictStreams  []*verdictStream // by shop
 	witnesses       []*witness
-	subscribers     []*subscriber
+	subscribers     atomic.Uint32 // how many have been numbered
 
 	book    *book
 	tally   tally
 	samples samples
 	sending atomic.Int64
+	// closing says that the load will stop before another send could get its verdict.
+	closing atomic.Bool
 
 	// Those who talk to the nodes stop before the connections that they use.
 	talkers, connections *crew
@@ -193,11 +198,15 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 		l.talkers.run(w.run)
 	}
 	for _, s := range l.shops {
+		l.talkers.run(s.handleArrivals)
 		if config.Clients == Shipped {
 			l.talkers.run(newShippedShop(s).run)
 		} else {
 			l.talkers.run(s.run)
 		}
+	}
+	for _, v := range l.verdictStreams {
+		l.talkers.run(v.run)
 	}
 	l.talkers.run(l.sweep)
 	await(ctx, attachPatience, l.attached)
@@ -218,7 +227,8 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 
 func (l *Load) attached() bool {
 	return !slices.ContainsFunc(slices.Concat(l.nodes, l.farNodes), func(n *node) bool { return !n.connected() || !n.usable() }) &&
-		!slices.ContainsFunc(l.subscribers, func(s *subscriber) bool { return !s.began.Load() })
+		!slices.ContainsFunc(l.witnesses, func(w *witness) bool { return !w.subscriber.began.Load() }) &&
+		!slices.ContainsFunc(l.shops, func(s *shop) bool { return !s.subscriber.began.Load() })
 }
 
 // Start returns when the schedule begins.
@@ -243,7 +253,10 @@ func (l *Load) Offer(ctx context.Context) {
 
 // Drain waits until every purchase has ended, but no longer than the patience.
 func (l *Load) Drain(ctx context.Context, patience time.Duration) {
-	await(ctx, patience, func() bool { return l.counts().Open() == 0 })
+	allEnded := func() bool { return l.counts().Open() == 0 }
+	await(ctx, patience-closingTime, allEnded)
+	l.closing.Store(true)
+	await(ctx, min(patience, closingTime), allEnded)
 	await(ctx, replyPatience, func() bool { return l.sending.Load() == 0 })
 }
 

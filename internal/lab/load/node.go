@@ -214,6 +214,8 @@ func (n *node) connected() bool {
 	return true
 }
 
+func (n *node) unwell() bool { return !n.connected() || n.stale.Load() }
+
 func (n *node) usable() bool { return !n.troubled.Load() }
 
 // backedUp reports whether sends are queuing on any of its connections, which all share one way to it.

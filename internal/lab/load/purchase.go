@@ -91,11 +91,7 @@ func (p *purchase) closed() bool { return p.outcome.Settles() || p.expired }
 // heldBack reports whether a shipped wallet has found no way to send it. At the expiry it asks the nodes, as the Go client does.
 func (p *purchase) heldBack() bool { return p.pursuit != nil && len(p.sends) == 0 }
 
-// onCourse reports whether nothing can become due before its verdict: its shop has been shown it, or a plain wallet's one send was accepted.
-func (p *purchase) onCourse() bool {
-	content := p.pursuit == nil && !p.byGoClient && len(p.sends) == 1 && p.sends[0].state == sendAccepted
-	return (p.reached > 0 || content) && !p.closed() && !p.moving && !p.Transfer
-}
+func (p *purchase) hasOpenSend() bool { return slices.ContainsFunc(p.sends, (*send).open) }
 
 // addSend notes a send that the wallet itself has decided on.
 func (p *purchase) addSend(s *send) {
@@ -154,7 +150,7 @@ func (p *purchase) learn(answer *api.Payment, lastSlot chain.Slot, now time.Dura
 
 // ending says how the purchase has ended. With giveUp, it has.
 func (p *purchase) ending(giveUp bool) ending {
-	unresolved := !p.expired && (p.moving || p.paying || p.heldBack() || slices.ContainsFunc(p.sends, (*send).open))
+	unresolved := !p.expired && (p.moving || p.paying || p.heldBack() || p.hasOpenSend())
 	switch {
 	case !giveUp && p.rowsSent < p.Rows:
 		return notEnded

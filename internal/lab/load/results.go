@@ -23,9 +23,10 @@ type Results struct {
 	Tills Waits `json:"tills"`
 	// BusyShop holds the provisional waits again, of the shop that [Schedule.WithBusyShop] favours.
 	BusyShop Waits `json:"busy_shop"`
-	// Lag is how late the generator itself sent each row.
-	Lag     Waits    `json:"lag"`
-	Seconds []Second `json:"seconds"`
+	// Lag is how late the generator itself sent each row, and RetryLag each repeat or question that waited for its time.
+	Lag      Waits    `json:"lag"`
+	RetryLag Waits    `json:"retry_lag"`
+	Seconds  []Second `json:"seconds"`
 
 	// BySite holds the provisional waits again, by where the wallet and shop were. SiteNames is empty without a map.
 	BySite    []Waits  `json:"by_site"`
@@ -151,6 +152,7 @@ func (r *Results) Merge(other *Results) {
 	r.Locked.Merge(&other.Locked)
 	r.Verdict.Merge(&other.Verdict)
 	r.Lag.Merge(&other.Lag)
+	r.RetryLag.Merge(&other.RetryLag)
 	r.Tills.Merge(&other.Tills)
 	r.BusyShop.Merge(&other.BusyShop)
 	for presence := range presences {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kestrel/api"
-	"kestrel/client"
 	"kestrel/internal/retry"
 	"kestrel/internal/wait"
 )
@@ -79,12 +78,7 @@ func (s *shippedShop) visit(ctx context.Context) {
 			}
 		}
 	})
-	// As in the shipped clients, the connection ends with the visit. On a shared one, megabytes
-	// of events that the node had already written would still cross the link after the shop had left.
-	if conn, err := client.DialWith(ctx, source.URL, source.config()); err == nil {
-		s.subscriber.followOn(ctx, source, conn)
-		conn.Close()
-	}
+	s.subscriber.visit(ctx, source)
 	leave()
 	watching.Wait()
 }

@@ -17,6 +17,8 @@ const (
 	// every shop would move to whichever node first broke a silence of the whole chain.
 	leaveAfter  = 200 * time.Millisecond
 	returnAfter = time.Second
+	// mostArrivals is about three minutes of a shop's events.
+	mostArrivals = 4096
 )
 
 // A shop waits for the receipts of one share of all payees, at its home node while that is well.
@@ -24,13 +26,23 @@ type shop struct {
 	load       *Load
 	home       *node
 	sources    [][]*node // where else it can go, the nearest first
+	share      api.Share
 	subscriber *subscriber
+	// arrivals holds the events that it has yet to handle. They are timed as they come, so that no wait includes the load's own bookkeeping.
+	arrivals chan arrival
+	// latestShown is the last partial block to have arrived.
+	latestShown atomic.Pointer[arrival]
 
 	// passed is the seq up to which it has handled everything as final, and passedBlock that seq's block.
 	passed, passedBlock atomic.Uint64
 	// tail holds what it has been shown since, in order.
 	tail   []sighting
 	locked int // how many of the tail
+}
+
+type arrival struct {
+	event *api.Event
+	at    time.Time
 }
 
 // A sighting is a receipt that a shop was shown. Each region has a shop for every
@@ -42,9 +54,30 @@ type sighting struct {
 }
 
 func (l *Load) newShop(home *node, sources [][]*node, share api.Share) *shop {
-	s := &shop{load: l, home: home, sources: sources}
-	s.subscriber = l.newSubscriber(api.SubscribeParams{Share: &share}, s.handle)
+	s := &shop{load: l, home: home, sources: sources, share: share, arrivals: make(chan arrival, mostArrivals)}
+	s.subscriber = l.newSubscriber(api.SubscribeParams{Share: &share}, s.receive)
 	return s
+}
+
+func (s *shop) receive(event *api.Event, arrived time.Time) {
+	if event.Type == api.EventPartial {
+		s.latestShown.Store(&arrival{event, arrived})
+	}
+	select {
+	case s.arrivals <- arrival{event, arrived}:
+	case <-s.load.talkers.ctx.Done():
+	}
+}
+
+func (s *shop) handleArrivals(ctx context.Context) {
+	for {
+		select {
+		case next := <-s.arrivals:
+			s.handle(next.event, next.at)
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func (s *shop) run(ctx context.Context) {
@@ -128,7 +161,7 @@ func (s *shop) behind() bool { return s.passedBlock.Load()+1 < s.load.tally.late
 
 // goroutines returns how many handle an event. More than one would hold up the wallets, so they are only for a backlog.
 func (s *shop) goroutines() int {
-	if s.behind() {
+	if len(s.arrivals) > 2 || s.behind() {
 		return max(runtime.GOMAXPROCS(0)/4, 1)
 	}
 	return 1
@@ -142,6 +175,9 @@ func (s *shop) show(receipts []api.Receipt, now time.Duration) {
 			seen[i] = sighting{purchase: p, seq: receipt.Seq, outcome: receipt.Outcome}
 			if p.shop == s {
 				p.reach(chain.Provisional, now)
+				if p.pursuit != nil {
+					p.pursuit.Executed(now-p.pursuit.sentAt, now)
+				}
 			}
 		}
 		return nil

@@ -26,14 +26,13 @@ type subscriber struct {
 }
 
 func (l *Load) newSubscriber(params api.SubscribeParams, handle func(*api.Event, time.Time)) *subscriber {
-	s := &subscriber{number: uint32(len(l.subscribers)), history: l.history, params: params}
+	s := &subscriber{number: l.subscribers.Add(1) - 1, history: l.history, params: params}
 	s.handle = func(event *api.Event, arrived time.Time) {
 		if event.Type == api.EventFinal {
 			l.tally.final(event.Position.Block, l.since(arrived))
 		}
 		handle(event, arrived)
 	}
-	l.subscribers = append(l.subscribers, s)
 	return s
 }
 
@@ -41,6 +40,15 @@ func (l *Load) newSubscriber(params api.SubscribeParams, handle func(*api.Event,
 func (s *subscriber) follow(ctx context.Context, n *node) {
 	if conn := n.conn(0); conn != nil {
 		s.followOn(ctx, n, conn)
+	}
+}
+
+// visit is follow on a connection that ends with the subscription, as in the shipped clients. On a shared one,
+// megabytes of events that the node had already written would still cross the link after the subscriber had left.
+func (s *subscriber) visit(ctx context.Context, n *node) {
+	if conn, err := client.DialWith(ctx, n.URL, n.config()); err == nil {
+		s.followOn(ctx, n, conn)
+		conn.Close()
 	}
 }
 

@@ -22,6 +22,7 @@ type Summary struct {
 	LongestFinalGap    Millis      `json:"longest_final_gap_ms"`
 	// Lag is part of every wait above. If it is large, they measure the generator.
 	Lag      Percentiles     `json:"send_lag_ms"`
+	RetryLag Percentiles     `json:"retry_lag_ms,omitzero"`
 	Refusals map[string]int  `json:"refusals"`
 	Seconds  []SecondSummary `json:"seconds"`
 	Sites    []SiteSummary   `json:"sites,omitempty"`
@@ -60,7 +61,7 @@ func (r *Results) Summary(excused []string) Summary {
 	const always = time.Duration(math.MaxInt64)
 	all := r.Between(0, always)
 	s := Summary{
-		Counts: r.Counts, Refusals: r.Refusals, Lag: r.Lag.Percentiles(),
+		Counts: r.Counts, Refusals: r.Refusals, Lag: r.Lag.Percentiles(), RetryLag: r.RetryLag.Percentiles(),
 		Provisional: all.Provisional.Percentiles(), Locked: r.Locked.Percentiles(), Final: all.Final.Percentiles(),
 		Verdict: r.Verdict.Percentiles(), LongestSilence: r.LongestSilence(0, always, excused),
 		LongestFinalGap: InMillis(r.Finals.longestGap(r.Duration)), Seconds: make([]SecondSummary, len(r.Seconds)),

@@ -32,6 +32,14 @@ func (t *tally) sent(row *Row, now time.Duration) {
 	})
 }
 
+func (t *tally) retried(lags []time.Duration) {
+	t.update(func(r *Results) {
+		for _, lag := range lags {
+			r.RetryLag.Add(InMillis(lag))
+		}
+	})
+}
+
 // verdict counts the wait for the verdict on a send, in the second of its acceptance.
 func (t *tally) verdict(s *send, wait Millis) {
 	t.update(func(r *Results) {

@@ -2,7 +2,6 @@ package load
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"kestrel/api"
@@ -18,14 +17,12 @@ const (
 	// mostQuestions is how many may be unanswered at one node, however old they are.
 	// A look-up on a node's disk is costly, and a flood of them keeps a node from ever catching up.
 	mostQuestions = 128
-	// lastQuestion is how long after an acceptance a question can still bring its verdict in the promised time.
-	lastQuestion = 3*chain.SlotDuration - questionWait
 )
 
 // inquire asks for the verdict on a purchase that should have been final at its shop by now.
 func (l *Load) inquire(p *purchase, now, expiry time.Duration) func() {
 	lastSlot, due := l.nextVerdict(p, expiry)
-	if now < max(due, p.askAt) || l.leftToShop(p, now) {
+	if now < max(due, p.askAt) {
 		return nil
 	}
 	// Read nodes and validators take turns, in case either kind cannot say.
@@ -51,21 +48,6 @@ func (l *Load) inquire(p *purchase, now, expiry time.Duration) func() {
 			})
 		})
 	}
-}
-
-// leftToShop reports whether a purchase can only wait for its shop to catch up: it has its verdict, or no node had room for its question in time.
-// Asking later would time the load's own queue, and looking at a whole backlog in every sweep would keep the shop from clearing it.
-func (l *Load) leftToShop(p *purchase, now time.Duration) bool {
-	if !p.shop.behind() || p.moving {
-		return false
-	}
-	if p.closed() {
-		return true
-	}
-	expiry := l.expiry(p)
-	_, due := l.nextVerdict(p, expiry)
-	recent := func(s *send) bool { return s.open() && now < s.since+lastQuestion }
-	return now < expiry && now > max(due, p.askAt)+questionWait && !slices.ContainsFunc(p.sends, recent)
 }
 
 // nextVerdict returns when the next verdict on a purchase is due, and the last slot to ask about.

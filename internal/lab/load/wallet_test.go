@@ -7,6 +7,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/retry"
 )
 
 // newConnectedTill returns a till with three validators. Their connections exist, but nothing may be sent on them.
@@ -93,32 +94,49 @@ func TestAShippedWalletSendsAgainAfterARevocation(t *testing.T) {
 	}
 }
 
-func TestABacklogIsLeftToAShopThatIsBehind(t *testing.T) {
+func TestABacklogIsLookedAtRarelyButStillAskedAbout(t *testing.T) {
 	till := newConnectedTill()
 	p := till.purchase
-	p.rowsSent, p.sends = 1, []*send{{state: sendAccepted, lastSlot: chain.SlotAt(till.Start())}}
-	look := func(now time.Duration) (asks bool, rest time.Duration) {
-		shard := till.book.lock(p.id)
-		defer shard.Unlock()
-		p.hasAlarm, p.askAt = false, 0
-		asks = till.advance(shard, p, now) != nil
-		return asks, p.alarmAt - now
-	}
-	if asks, _ := look(3 * time.Second); !asks {
-		t.Error("it does not ask while the whole chain stands still")
+	p.rowsSent, p.sends = 1, []*send{{state: sendAccepted, lastSlot: chain.SlotAt(till.Start()) + 1}}
+	_, due := till.nextVerdict(p, till.expiry(p))
+	for now, want := range map[time.Duration]time.Duration{due - ms: due, due + 40*ms: due + 60*ms, due + time.Minute: due + time.Minute + longestRest} {
+		if next := till.nextLook(p, now); next != want {
+			t.Errorf("its verdict is due at %v, and at %v its next look at %v", due, now, next)
+		}
 	}
 	till.tally.final(2, time.Second)
-	if asks, _ := look(time.Second); !asks {
-		t.Error("it does not ask while the verdict can still come in time")
+	if !till.shop.behind() || till.inquire(p, due+time.Minute, till.expiry(p)) == nil {
+		t.Error("an overdue purchase of a shop that is behind is not asked about")
 	}
-	if asks, rest := look(3 * time.Second); asks || rest < chain.SlotDuration {
-		t.Errorf("overdue, with its shop behind: it asks (%t), and rests for %s", asks, rest)
+}
+
+func TestAWalletLeavesALostValidatorBeforeItsAlarm(t *testing.T) {
+	till := newConnectedTill()
+	p, watch := till.purchase, healthWatch{}
+	p.pursuit = newShippedClient(till.validators[0], till.lanesFrom[0]).begin(0)
+	p.rowsSent, p.sends = 1, []*send{p.pursuit.nextSend(p, 0)}
+	if limit, _ := p.pursuit.HedgeAfter(retry.Acceptance); till.nextLook(p, ms) != limit || watch.anyWorse(till.validators) {
+		t.Errorf("it hedges after %v, and its next look is at %v", limit, till.nextLook(p, ms))
 	}
-	if asks, _ := look(till.expiry(p)); !asks {
-		t.Error("it does not ask at its expiry, although the shop may never return")
+	till.validators[0].conns[0].Store(nil)
+	if !watch.anyWorse(till.validators) || watch.anyWorse(till.validators) || till.nextLook(p, ms) != ms {
+		t.Error("the loss of its validator does not wake it, just once")
 	}
-	till.shop.handle(&api.Event{Type: api.EventFinal, Position: chain.Position{Block: 2, Seq: 10}}, till.Start())
-	if asks, _ := look(3 * time.Second); !asks {
-		t.Error("it does not ask once its shop has caught up without it")
+}
+
+// A capture whose hold was declined is dropped after every send, and would be sent again until it expired.
+func TestNothingIsSentAgainTooLateForItsVerdict(t *testing.T) {
+	till := newConnectedTill()
+	p := till.purchase
+	p.Kind, p.rowsSent, p.accepted, p.sends = CaptureOrder, 1, true, []*send{{state: sendDropped}}
+	till.sendsAt(0)
+	again := till.sendsAt(time.Second)
+	if again == nil {
+		t.Fatal("it was not sent again while there was time")
+	}
+	again.state = sendDropped
+	till.Drain(t.Context(), 0)
+	if till.sendsAt(2*time.Second) != nil || till.sendsAt(3*time.Second) != nil || till.counts().Dropped != 1 {
+		t.Errorf("at the load's end it has %d sends: %+v", len(p.sends), till.counts())
 	}
 }
