@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
@@ -45,4 +46,21 @@ func tapBesidePayrolls(t *testing.T, payrolls int) (refused int) {
 		t.Errorf("%d connections were served %d calls' worth", payrolls, spent)
 	}
 	return refused
+}
+
+// Such a node takes every new purchase's expiry to be too far off. Its wallets must be sent elsewhere, and not told to wait.
+func TestANodeThatIsFarBehindChargesNoMoreForASend(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		const rate = 100
+		f := start(t, rpc.Limits{SourceRate: rate})
+		f.node.Finalize()
+		f.node.SetHealth(true, true)
+		f.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			reply(api.Acceptance{}, api.Refusef(api.CodeBehind, "catching up"))
+		})
+		f.Slot += chain.Slot(chain.MaxLifetime / chain.SlotDuration)
+		for range rate / 2 {
+			wantError(t, f.sendCompact(f.sign(f.Purchase(0, 1, 1))).err, api.CodeBehind, api.ScopeSend)
+		}
+	})
 }

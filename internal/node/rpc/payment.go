@@ -100,7 +100,8 @@ func (c *call) tell(found *finding) {
 
 // chargeFor charges for a proof, and for an id or a cursor so old that it has to be looked up on the disk.
 func (c *call) chargeFor(q *question) {
-	inMemory := c.server.alive(q.id) && (q.shown == replica.Cursor{} || q.shown.Head() > c.server.Replica.Tips().Final.Seq)
+	final, expiry := c.server.Replica.Tip(chain.Final), q.id.Expiry()
+	inMemory := expiry != chain.Never && expiry.LastSlot() > final.Slot && (q.shown == replica.Cursor{} || q.shown.Head() > final.Seq)
 	if !inMemory {
 		c.charge(historyCost)
 	}
