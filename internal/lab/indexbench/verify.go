@@ -66,7 +66,7 @@ func Verify(ctx context.Context, db *database.DB, node *client.Client) (Verified
 		}
 	}
 	for account := range sample {
-		checks.Go(func() error { return compareTotals(ctx, db, account, flows[account]) })
+		checks.Go(func() error { return compareTotals(ctx, db, account, progress.FinalTime, flows[account]) })
 	}
 	report.Accounts = len(sample)
 	return report, checks.Wait()
@@ -86,9 +86,9 @@ func compareRows(ctx context.Context, db *database.DB, seq uint64, receipts []ap
 	})
 }
 
-func compareTotals(ctx context.Context, db *database.DB, account chain.Address, want flow) error {
+func compareTotals(ctx context.Context, db *database.DB, account chain.Address, through api.Timestamp, want flow) error {
 	return db.View(ctx, func(ctx context.Context, v *database.View) error {
-		all, err := v.DailyTotals(ctx, account, []time.Time{time.Unix(0, 0), v.Time.Time().Add(time.Hour)})
+		all, err := v.DailyTotals(ctx, account, []time.Time{time.Unix(0, 0), through.Time().Add(time.Millisecond)})
 		if err != nil {
 			return err
 		}
