@@ -80,8 +80,12 @@ func (o *offloading) run(ctx context.Context) {
 }
 
 func (o *offloading) turn(ctx context.Context) (more bool, err error) {
+	replayed, err := o.daemon.Replica.Snapshots.Replayed()
+	if err != nil {
+		return false, err
+	}
 	// A save would upload the waiting volumes too, as files.
-	if more, err = o.Move(ctx); o.Usage().Waiting > 0 || o.overdue() < 0 {
+	if more, err = o.Move(ctx, replayed...); o.Usage().Waiting > 0 || o.overdue() < 0 {
 		return more, err
 	}
 	began := time.Now()

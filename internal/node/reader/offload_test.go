@@ -148,6 +148,37 @@ func TestAnArchiveAsksForPatienceWhileItsBucketIsDown(t *testing.T) {
 	})
 }
 
+func TestAnArchiveStartsAndFollowsTheChainWhileItsBucketFails(t *testing.T) {
+	for name, loses := range map[string]bool{"on its own disk": false, "just after it was restored": true} {
+		memnet.Run(t, name, func(t *testing.T) {
+			b := newBucketTest(t)
+			b.moveFirstBlocks()
+			for range 2 { // This closes a volume with blocks that are later than the checkpoint.
+				b.pay()
+				time.Sleep(chain.PartialInterval)
+				check(t, b.stop())
+				b.startArchive()
+				time.Sleep(time.Minute)
+			}
+			if loses {
+				check(t, errors.Join(b.stop(), os.RemoveAll(b.data)))
+				b.startArchive()
+				b.await("http://"+b.address, true)
+			}
+			for _, fault := range []buckettest.Fault{buckettest.Down, buckettest.FindsNothing, buckettest.GarblesReads} {
+				check(t, b.stop())
+				b.bucket.Fail(fault)
+				b.startArchive()
+				b.runAMinute()
+			}
+			latest := b.pay()
+			time.Sleep(chain.PartialInterval)
+			b.expectProof(latest)
+			check(t, b.stop())
+		})
+	}
+}
+
 func TestAnArchiveFindsItsHistoryInTheBucketAgain(t *testing.T) {
 	for name, lose := range map[string]string{"after losing its disk": ".", "after damage": "volumes"} {
 		memnet.Run(t, name, func(t *testing.T) {

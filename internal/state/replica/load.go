@@ -51,6 +51,21 @@ func (r *Writer) loadCheckpoint() error {
 	return nil
 }
 
+// Replayed returns the first receipts and the first certificate that Open would read, after it has loaded a checkpoint.
+func (sn *Snapshots) Replayed() ([]store.Key, error) {
+	durable, err := sn.blocks.committedProgress()
+	if err != nil {
+		return nil, err
+	}
+	first := uint64(1)
+	for _, s := range sn.list() {
+		if s.seq() <= durable.indexed {
+			first = s.seq() + 1
+		}
+	}
+	return []store.Key{{Table: store.Receipts, N: runKey(first, 0)}, {Table: store.Certificates, N: first}}, nil
+}
+
 func (sn *Snapshots) loadSaved(s *savedSnapshot) (*ledger.Ledger, backlog, error) {
 	certified, err := s.verify(sn.epochs.networkWith(s.anchor.Certificate.Term.Epoch()))
 	if errors.Is(err, chain.ErrEpoch) { // a restart has undone it since, which Obstacle will report

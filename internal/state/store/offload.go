@@ -60,9 +60,11 @@ type Usage struct {
 func (o *Offloader) Usage() Usage { return Usage{o.local.Load(), o.waiting.Load(), o.uploaded.Load()} }
 
 // Move uploads some closed volumes, and removes some of the oldest from the disk, each just after it has read that back. It reports whether more are due.
-func (o *Offloader) Move(ctx context.Context) (more bool, _ error) {
+//
+// A start reads each table in replayed from the given row on. Volumes with such rows count as open, so that both the disk and a restored folder have them.
+func (o *Offloader) Move(ctx context.Context, replayed ...Key) (more bool, _ error) {
 	const atOnce = 4 * transfersAtOnce
-	due, err := o.due()
+	due, err := o.due(replayed)
 	if err != nil {
 		return false, err
 	}
@@ -93,10 +95,13 @@ type dueVolume struct {
 	leaves bool
 }
 
-func (o *Offloader) due() (due []dueVolume, _ error) {
+func (o *Offloader) due(replayed []Key) (due []dueVolume, _ error) {
 	closed, local := o.volumes.closedHistory()
 	surplus, waiting := local-o.keep, int64(0)
 	for _, v := range closed {
+		if slices.ContainsFunc(replayed, func(first Key) bool { return v.last[first.Table] >= first.N }) {
+			continue
+		}
 		upload, uploaded, err := o.volumes.uploadOf(v.number)
 		if err != nil {
 			return nil, err
