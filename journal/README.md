@@ -66,6 +66,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [pipeline](pipeline.md) | Only the moving of money is serial. Bodies are written once, the index is read by the page, and packets go in batches. |
 | [the-slowest-percent](the-slowest-percent.md) | At high rates payments waited for fresh memory and for handovers. Nodes can reserve their heap, and a successor asks for votes while it syncs. |
 | [a-countrys-accounts](a-countrys-accounts.md) | At 300 million accounts, checkpoints are patches to shared extents, loading and replay use all cores, and a snapshot streams ahead. |
+| [an-hour](an-hour.md) | An hour at 100,000 payments a second, on separate hosts, with its histories compared by sums. |
 | [growth-before-0.2](growth-before-0.2.md) | Earlier builds' runs with up to 100 million accounts, and for two hours. |
 | [sections](sections.md) | Accounts and snapshots come in sections that are checked alone. Addresses are stored and sent once, a checkpoint copies nothing, and frames name every account by number. |
 | [volumes](volumes.md) | History moves out of Pebble into a few large files, so their number hardly grows. |

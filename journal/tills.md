@@ -121,3 +121,7 @@ On steady machines, the arrivals alone left 13 races and 36 moves. We left out p
 
 **Unrest was only a part of the wait.** A tree that was forbidden to move had 154, 211 and 330 ms. The rest is the work at each of three hops. After a failover one partial block holds three or four times the usual payments,
 and each hop decodes all of it before passing it on. Passing it on in pieces is the next thing to try. None of this has been run on hosts.
+
+## On hosts of their own
+
+**The question.** On one machine, the load, the chain and PostgreSQL took processors from each other at 100,000 a second. With a host each, do a busy shop, the tills and the index keep up? That needs five hosts.
