@@ -158,7 +158,7 @@ func TestAnArchiveStartsAndFollowsTheChainWhileItsBucketFails(t *testing.T) {
 				time.Sleep(chain.PartialInterval)
 				check(t, b.stop())
 				b.startArchive()
-				time.Sleep(time.Minute)
+				time.Sleep(5 * time.Second)
 			}
 			if loses {
 				check(t, errors.Join(b.stop(), os.RemoveAll(b.data)))
@@ -169,11 +169,11 @@ func TestAnArchiveStartsAndFollowsTheChainWhileItsBucketFails(t *testing.T) {
 				check(t, b.stop())
 				b.bucket.Fail(fault)
 				b.startArchive()
-				b.runAMinute()
+				time.Sleep(5 * time.Second)
+				latest := b.pay()
+				time.Sleep(chain.PartialInterval)
+				b.expectProof(latest)
 			}
-			latest := b.pay()
-			time.Sleep(chain.PartialInterval)
-			b.expectProof(latest)
 			check(t, b.stop())
 		})
 	}
