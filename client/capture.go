@@ -56,7 +56,7 @@ var (
 //
 // It is safe to call again after any error, however late, and from several processes at once: the ledger takes nothing twice.
 // A repeated call returns the first one's receipt. Once the hold is closed, only an index can find that. So if
-// the index is nil or cannot tell, the error is a [*HoldClosedError] that leaves open what closed the hold.
+// the index is nil or does not have the hold, the error is a [*HoldClosedError] that leaves open what closed the hold.
 //
 // Any other error is one of the two above, or one of [Client.Pay]'s.
 func (c *Client) Capture(ctx context.Context, key Signer, index *Index, capture Capture, level chain.Level) (Receipt, error) {
@@ -212,9 +212,14 @@ func (c *capturer) repeat(ctx context.Context, hold *chain.Hold, earlier chain.P
 
 // recall asks the index for the receipt of an earlier call like this one.
 func (c *capturer) recall(ctx context.Context) (Receipt, error) {
+	if c.index == nil {
+		return Receipt{}, &HoldClosedError{Unknown: errors.New("none was named")}
+	}
 	known, err := c.askIndex(ctx)
-	if err != nil {
+	if failure, ok := errors.AsType[*api.IndexError](err); ok && (failure.Reason == api.IndexNotFound || failure.Reason == api.IndexNotHeld) {
 		return Receipt{}, &HoldClosedError{Unknown: err}
+	} else if err != nil {
+		return Receipt{}, fmt.Errorf("the hold has closed, perhaps by an earlier call like this one; try again, because the index could not tell: %w", err)
 	} else if known.Payment.Payee != c.key.Account() {
 		return Receipt{}, notThePayee(known.Payment.Payee)
 	}
@@ -228,9 +233,6 @@ func (c *capturer) recall(ctx context.Context) (Receipt, error) {
 
 // askIndex waits until the index has all that the client knows to be final.
 func (c *capturer) askIndex(ctx context.Context) (api.HoldAnswer, error) {
-	if c.index == nil {
-		return api.HoldAnswer{}, errors.New("none was named")
-	}
 	index := *c.index
 	index.ChainID = c.client.Network().ID
 	for query := (Query{Level: chain.Final, NotBefore: c.client.known.saw(chain.Final, 0)}); ; {

@@ -146,6 +146,10 @@ func TestARepeatedCaptureTakesNothingTwice(t *testing.T) {
 		if closed, ok := errors.AsType[*client.HoldClosedError](err); !ok || closed.Status != nil {
 			t.Errorf("without an index, a closed hold gave %v", err)
 		}
+		_, err = b.kestrel.Capture(t.Context(), b.AccountKeys[restaurant], &client.Index{URL: "down"}, last, chain.Final)
+		if err == nil || errors.Is(err, client.ErrHoldClosed) {
+			t.Errorf("with its index out of reach, the repeat of a capture that went through gave %v", err)
+		}
 		b.expectGuest(60, 0)
 	})
 }

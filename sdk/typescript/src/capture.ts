@@ -189,7 +189,8 @@ export class Capturer {
   /** Asks the index for the receipt of an earlier call like this one. */
   async #recall(): Promise<IndexedPayment> {
     const { payment, steps } = await this.#askIndex().catch((cause) => {
-      throw new HoldClosedError(undefined, cause);
+      const lacksIt = cause instanceof IndexError && ["not_found", "not_held"].includes(cause.reason);
+      throw this.index && !lacksIt ? cause : new HoldClosedError(undefined, cause);
     });
     this.#checkPayee(payment);
     const earlier = steps.find((step) => this.#madeBy(step, payment.hold));

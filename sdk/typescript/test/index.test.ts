@@ -279,6 +279,10 @@ test("a hold with a fee is captured in steps, each once, and a part is refunded"
   assert.equal((await client.capture(hotel, index, night)).id, first.id);
   const closed = await client.capture(hotel, index, { hold, all: true }).catch((error) => error);
   assert.deepEqual([closed.name, closed.status.state, closed.status.released], ["HoldClosedError", "released", "70"]);
+  const down = Object.create(index, {
+    hold: { value: () => Promise.reject(new sdk.IndexError({ reason: "unavailable", message: "no database" })) },
+  });
+  await assert.rejects(client.capture(hotel, down, night), { name: "IndexError", reason: "unavailable" });
   const refund = await client.refund(processor, index, { payment: first.id, all: true });
   assert.deepEqual([refund.payee, refund.amount], [guest.address, "3"]);
 });
