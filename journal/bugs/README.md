@@ -409,6 +409,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A refund went on after its client was closed](sdk-refund-outlives-close.md)
 - [The SDK's refund never returned if its reference was too long](sdk-refund-with-long-reference-hangs.md)
 - [Nodes refused this build's SDK as too old, after a forced restart](sdk-refused-as-too-old-after-a-forced-restart.md)
+- [An old index stored new payments in part, and an old till was taken for an index](old-programs-at-the-switch.md)
 - [The example shops noted a refund of 0.00](shops-owe-a-refund-of-nothing.md)
 - [The example shops exited if their nodes were out of reach](shops-under-faults.md)
 - [A fork's shorter side was a mere gap at a node that began from a snapshot](shorter-side-is-a-mere-gap-at-a-node-from-a-snapshot.md)

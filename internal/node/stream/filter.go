@@ -17,8 +17,7 @@ type filter struct {
 	signed   bool
 	// These are the subscriber's.
 	previousRelease, compact bool
-	// previousBooks marks that release's statement and index.
-	previousBooks bool
+	program                  previousProgram
 	// endings marks the accounts' last bytes. It spares a scan nearly all its look-ups.
 	endings [256]bool
 	// key is the same for equal filters.
@@ -33,8 +32,7 @@ const (
 )
 
 func newFilter(p *api.SubscribeParams, of *Subscriber) (*filter, *api.Error) {
-	f := &filter{signed: p.Signed, previousRelease: of.PreviousRelease, compact: of.Compact}
-	f.previousBooks = of.PreviousRelease && keepsBooks(p)
+	f := &filter{signed: p.Signed, previousRelease: of.PreviousRelease, compact: of.Compact, program: identify(p, of)}
 	switch {
 	case len(p.Accounts) > mostAccounts:
 		return nil, api.Errorf(api.CodeOversized, "a subscription follows at most %d accounts: use a share", mostAccounts)
@@ -51,7 +49,7 @@ func newFilter(p *api.SubscribeParams, of *Subscriber) (*filter, *api.Error) {
 	default:
 		f.share.Of = 1
 	}
-	description := fmt.Append(nil, f.share, f.signed, f.previousRelease, f.previousBooks, f.compact)
+	description := fmt.Append(nil, f.share, f.signed, f.previousRelease, f.program, f.compact)
 	slices.SortFunc(p.Accounts, func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
 	for _, account := range p.Accounts {
 		f.accounts[account], f.endings[account[len(account)-1]] = struct{}{}, true

@@ -1,6 +1,8 @@
 package stream
 
 import (
+	"bytes"
+	"strings"
 	"sync/atomic"
 
 	"kestrel/api"
@@ -49,27 +51,73 @@ func (f *filter) readable(r *chain.Receipt) *chain.Receipt {
 	return r
 }
 
-// keepsBooks knows the previous release's statement and index by how they subscribe. A statement reads one account from a
-// given seq. An index asks for signatures, as a till does, but a till reads one account from a recent seq.
-func keepsBooks(p *api.SubscribeParams) bool {
-	if p.Signed {
-		return len(p.Accounts) != 1 || p.FromSeq <= 1
+// A previousProgram is one of that release's, as far as its subscription shows which.
+type previousProgram uint8
+
+const (
+	anyProgram previousProgram = iota
+	previousStatement
+	previousIndex
+	previousTill
+)
+
+// tillMark ends the cursors of a previousTill. Without it, one that resumes would look like the index of one account.
+const tillMark = ".till"
+
+// identify tells the programs apart. A statement reads one account from a given seq.
+// An index asks for signatures, as a till does, but a till begins at a recent seq.
+func identify(p *api.SubscribeParams, of *Subscriber) previousProgram {
+	oneAccount := len(p.Accounts) == 1
+	switch {
+	case !of.PreviousRelease:
+	case !p.Signed && oneAccount && p.FromSeq > 0:
+		return previousStatement
+	case p.Signed && oneAccount && (p.FromSeq > 1 || p.Cursor != unmarked(p.Cursor)):
+		if of.AfterSwitch { // Until then it may resume at a node that knows no mark.
+			return previousTill
+		}
+	case p.Signed:
+		return previousIndex
 	}
-	return len(p.Accounts) == 1 && p.FromSeq > 0
+	return anyProgram
 }
 
-// misread returns the error that stops such a program before a payment which it would book wrongly.
-// It takes a receipt's amount for all that moved, which is right only for a payee who is not the payer.
+func unmarked(cursor api.Cursor) api.Cursor {
+	return api.Cursor(strings.TrimSuffix(string(cursor), tillMark))
+}
+
+func (f *filter) marked(cursor api.Cursor) api.Cursor {
+	if f.program == previousTill {
+		return cursor + tillMark
+	}
+	return cursor
+}
+
+// markedIn is marked for an event that is encoded already.
+func (f *filter) markedIn(event []byte, cursor api.Cursor) []byte {
+	if f.program != previousTill {
+		return event
+	}
+	return bytes.Replace(event, []byte(`"cursor":"`+cursor), []byte(`"cursor":"`+f.marked(cursor)), 1)
+}
+
+// misread returns the error that stops such a program before a payment which it would get wrong.
 func (f *filter) misread(matches func() []match) *api.Error {
-	if !f.previousBooks {
+	if f.program != previousStatement && f.program != previousIndex {
 		return nil
 	}
 	for _, m := range matches() {
-		r := m.receipt()
-		_, followsPayee := f.accounts[r.Payee]
-		if r.NeedsItsPostings() && (len(f.accounts) != 1 || !followsPayee || r.Payer == r.Payee) {
-			return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: block %d has a split or a hold, which it cannot read", m.frame.Header.Block)
+		if f.misreads(m.receipt()) {
+			return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: block %d has a kind of payment that it cannot read", m.frame.Header.Block)
 		}
 	}
 	return nil
+}
+
+func (f *filter) misreads(r *chain.Receipt) bool {
+	if f.program == previousIndex { // It would store the row without its terms, and no upgrade could bring those back.
+		return !r.Details.IsZero() || f.readable(r).Act != r.Act
+	}
+	// A statement takes the amount for all that moved, which is right only for a payee who is not the payer.
+	return r.NeedsItsPostings() && (!f.follows(&r.Payee) || r.Payer == r.Payee)
 }

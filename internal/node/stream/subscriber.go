@@ -15,6 +15,8 @@ type Subscriber struct {
 	InCrowd bool
 	// PreviousRelease says that it is that release's Go client. Set it likewise.
 	PreviousRelease bool
+	// AfterSwitch says that no node of that release can follow the chain any more.
+	AfterSwitch bool
 	// Compact says that it takes receipts in the encoding of package compact. Set it likewise.
 	Compact bool
 
@@ -78,7 +80,7 @@ func (c *Subscriber) Close() {
 func (h *Hub) startOf(p *api.SubscribeParams) (replica.Cursor, chain.Position, error) {
 	switch {
 	case p.Cursor != "":
-		cursor, err := replica.ParseCursor(string(p.Cursor))
+		cursor, err := replica.ParseCursor(string(unmarked(p.Cursor)))
 		if err != nil {
 			return cursor, chain.Position{}, api.Errorf(api.CodeInvalidParams, "that is not a cursor")
 		}

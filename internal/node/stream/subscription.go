@@ -43,7 +43,9 @@ type Subscription struct {
 }
 
 // Opened returns the subscription's id, and the cursor that it starts from. Call it before CatchUp.
-func (s *Subscription) Opened() (id uint64, start api.Cursor) { return s.id, s.told.event.Cursor }
+func (s *Subscription) Opened() (id uint64, start api.Cursor) {
+	return s.id, s.marked(s.told.event.Cursor)
+}
 
 // Unchecked returns the seq of its cursor's lock, and what [replica.Feed.Unchecked] says of that. If there is a header,
 // the caller should find out which hash the chain has at that seq, and call Check before CatchUp.
