@@ -175,3 +175,4 @@ Bugs have [a journal of their own](bugs/README.md).
 | [history-in-a-bucket](history-in-a-bucket.md) | Archives move volumes to an object store, and come back from it; copying a running folder. |
 | [keys-in-an-hsm](keys-in-an-hsm.md) | PKCS #11 for programs that are linked statically. |
 | [releasing](releasing.md) | Two programs, a client without go-ethereum, reproducible builds with C, and what an answer may cost a client. |
+| [off-by-default](off-by-default.md) | Why four settings that have no entry of their own are off. |

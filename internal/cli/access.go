@@ -12,10 +12,16 @@ import (
 
 // nodeAccessFlags say who may use a node, and what each may read.
 type nodeAccessFlags struct {
-	Access      string   `placeholder:"FILE" help:"Serve only the holders of the tokens that this file lists; see 'kestrel token new'. It is read again when it changes."`
-	OpenTo      []string `enum:"payers,clients,followers" placeholder:"WHOM" help:"With --access, also let in those without a token: payers, who can read only their own payments and accounts; clients, who can read everything; or followers."`
-	Groups      string   `placeholder:"DIR" help:"The groups that tokens can be limited to: NAME.csv lists a group's accounts in its column 'address'. It is read again when it changes."`
-	StateProofs bool     `help:"Prove balances and records also to those who may read only some accounts. Each proof shows up to 15 others."`
+	// Access keeps strangers out, and accounts private. It is off because only the operator can make the tokens.
+	// Set it on every node that others can reach: journal/keeping-strangers-out.md.
+	Access string `placeholder:"FILE" help:"Serve only the holders of the tokens that this file lists; see 'kestrel token new'. It is read again when it changes."`
+	// OpenTo lets shoppers pay without a token. It is off because anyone can then use up the chain's capacity.
+	// Set it to payers on nodes that serve the public: journal/privacy.md.
+	OpenTo []string `enum:"payers,clients,followers" placeholder:"WHOM" help:"With --access, also let in those without a token: payers, who can read only their own payments and accounts; clients, who can read everything; or followers."`
+	Groups string   `placeholder:"DIR" help:"The groups that tokens can be limited to: NAME.csv lists a group's accounts in its column 'address'. It is read again when it changes."`
+	// StateProofs lets an account's owner verify its balance. It is off because each proof shows other balances.
+	// Set it where callers trust each other more than the node: journal/privacy.md.
+	StateProofs bool `help:"Prove balances and records also to those who may read only some accounts. Each proof shows up to 15 others."`
 	nameFlags
 }
 
@@ -66,6 +72,8 @@ func (f *nodeFlags) access() (a rpc.Access, err error) {
 
 // indexLoginFlags say whether an index lets in those without a token.
 type indexLoginFlags struct {
+	// OpenTo lets wallets read their own history. It is off because an index limits no rates.
+	// Set it behind a proxy that does: journal/privacy.md.
 	OpenTo []string `enum:"payers" placeholder:"payers" help:"With --access, also let anybody look up a payment by its id or its request, and an account's keys read that account."`
 	nameFlags
 }

@@ -12,11 +12,15 @@ import (
 
 // bucketFlags name the object store that holds an archive's history.
 type bucketFlags struct {
+	// Bucket lets history outgrow the local disk. It is off because it needs a store, and slows old look-ups.
+	// Set it on any archive of a busy chain: journal/history-in-a-bucket.md.
 	Bucket            string `group:"An archive's object store" placeholder:"URL" help:"An S3-compatible bucket, as https://HOST/BUCKET or https://HOST/BUCKET/FOLDER."`
 	BucketRegion      string `group:"An archive's object store" placeholder:"NAME" help:"Its region (default: ask the store)."`
 	BucketCredentials string `group:"An archive's object store" placeholder:"FILE" help:"Its keys, in AWS's format (default: AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)."`
-	BucketHostRole    bool   `group:"An archive's object store" help:"Get the keys from the cloud's metadata service, for the role of this host or pod."`
-	BucketCA          string `group:"An archive's object store" name:"bucket-ca" placeholder:"FILE" help:"Trust these authorities for the store's certificate, and not the system's."`
+	// BucketHostRole needs no secret on the disk. It is off so that no node calls a metadata service unasked.
+	// Set it on a host or pod that has a role for the bucket: journal/history-in-a-bucket.md.
+	BucketHostRole bool   `group:"An archive's object store" help:"Get the keys from the cloud's metadata service, for the role of this host or pod."`
+	BucketCA       string `group:"An archive's object store" name:"bucket-ca" placeholder:"FILE" help:"Trust these authorities for the store's certificate, and not the system's."`
 }
 
 // openBucket returns nil if none is named.

@@ -29,22 +29,34 @@ import (
 )
 
 type indexCommand struct {
-	Config     configFile      `placeholder:"FILE" help:"Read settings from this TOML file."`
-	Database   string          `default:"kestrel-index.db" placeholder:"FILE|URL" help:"An SQLite file, a postgres:// URL, or PostgreSQL's settings such as 'host=db dbname=kestrel' (default: ${default})."`
-	Listen     string          `default:"127.0.0.1:7600" placeholder:"HOST:PORT" help:"Where to serve the API and the explorer (default: ${default})."`
-	Archive    []string        `placeholder:"URL" help:"Nodes that keep the whole chain, for the history that the read nodes lack."`
-	SkipPast   bool            `help:"Start a new database at the present, and not at the genesis."`
-	Accounts   []chain.Address `xor:"scope" placeholder:"ADDRESS" help:"Hold only these accounts' payments (default: all)."`
-	Share      *share          `xor:"scope" placeholder:"I/N" help:"Hold only share I of N of all accounts, counted from 0."`
-	KeepMonths uint16          `placeholder:"N" help:"Keep only the payments of this month and the N before it (default: all)."`
+	Config   configFile `placeholder:"FILE" help:"Read settings from this TOML file."`
+	Database string     `default:"kestrel-index.db" placeholder:"FILE|URL" help:"An SQLite file, a postgres:// URL, or PostgreSQL's settings such as 'host=db dbname=kestrel' (default: ${default})."`
+	Listen   string     `default:"127.0.0.1:7600" placeholder:"HOST:PORT" help:"Where to serve the API and the explorer (default: ${default})."`
+	Archive  []string   `placeholder:"URL" help:"Nodes that keep the whole chain, for the history that the read nodes lack."`
+	// SkipPast makes a new index ready at once. It is off because the index then cannot answer for earlier payments.
+	// Set it if your accounts have none, or no node has kept them: journal/off-by-default.md.
+	SkipPast bool `help:"Start a new database at the present, and not at the genesis."`
+	// Accounts and Share make the database smaller and its writes fewer. They are off because the index then cannot answer for other accounts.
+	// Set one for a single firm's shops, or where one database cannot keep up: journal/index-exactly-once.md.
+	Accounts []chain.Address `xor:"scope" placeholder:"ADDRESS" help:"Hold only these accounts' payments (default: all)."`
+	Share    *share          `xor:"scope" placeholder:"I/N" help:"Hold only share I of N of all accounts, counted from 0."`
+	// KeepMonths bounds the database. It is off because it deletes history that shops may have to keep.
+	// Set it once old statements are stored elsewhere: journal/index-intake.md.
+	KeepMonths uint16 `placeholder:"N" help:"Keep only the payments of this month and the N before it (default: all)."`
 	clientFlags
 	tlsFlags
 	indexLoginFlags
 
-	TokenFile       string          `default:"kestrel-index.token" placeholder:"FILE" help:"The operator's token, which may read every account and manage every webhook. It is made if it is missing (default: ${default})."`
-	Access          string          `placeholder:"FILE" help:"Serve only the operator and the holders of the tokens that this file lists, each for its own accounts; see 'kestrel token new'. It is read again when it changes."`
-	Groups          string          `placeholder:"DIR" help:"A folder in which NAME.csv lists the members of the group NAME, in its column address. It is read again when it changes."`
-	WebhooksAllow   []netip.Prefix  `placeholder:"CIDR" help:"Private networks that webhooks may be sent to (default: none)."`
+	TokenFile string `default:"kestrel-index.token" placeholder:"FILE" help:"The operator's token, which may read every account and manage every webhook. It is made if it is missing (default: ${default})."`
+	// Access keeps shops from reading each other's payments. It is off because only the operator can make the tokens.
+	// Set it on every index that others can reach: journal/shops-at-one-index.md.
+	Access string `placeholder:"FILE" help:"Serve only the operator and the holders of the tokens that this file lists, each for its own accounts; see 'kestrel token new'. It is read again when it changes."`
+	Groups string `placeholder:"DIR" help:"A folder in which NAME.csv lists the members of the group NAME, in its column address. It is read again when it changes."`
+	// WebhooksAllow lets webhooks reach your own servers. It is off because whoever adds an endpoint could then call any host there.
+	// Set it to just the networks of those servers: journal/off-by-default.md.
+	WebhooksAllow []netip.Prefix `placeholder:"CIDR" help:"Private networks that webhooks may be sent to (default: none)."`
+	// WebhooksProxy lets webhooks leave a closed network. It is off because a proxy resolves names again, past the check for private addresses.
+	// Set it only to a proxy that makes that check itself: journal/ordinary-set-ups.md.
 	WebhooksProxy   string          `placeholder:"URL" help:"Send webhooks through this proxy, which must itself refuse private addresses."`
 	WebhooksBackoff []time.Duration `placeholder:"PAUSE" help:"The pauses between attempts to deliver a webhook (default: twelve, from 1s to 24h)."`
 	WebhooksKeep    time.Duration   `default:"720h" help:"How long webhooks can be replayed; 0 keeps them all."`

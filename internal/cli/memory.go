@@ -8,7 +8,8 @@ import (
 )
 
 type memoryFlags struct {
-	// It is off by default because only the operator knows what the host can spare. Set it from about 50,000 payments a second: journal/the-slowest-percent.md.
+	// ReserveMemory spares a sudden load the wait for fresh memory. It is off because only the operator knows what the host can spare.
+	// Set it from about 50,000 payments a second: journal/the-slowest-percent.md.
 	ReserveMemory uint32 `placeholder:"MIB" help:"Take so much memory at the start and keep it, so that a sudden load finds it ready. Worth setting from about 50,000 payments a second (default: grow with the load)."`
 }
 

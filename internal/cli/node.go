@@ -25,21 +25,29 @@ import (
 
 // nodeFlags are those that validators and read nodes share.
 type nodeFlags struct {
-	Config        configFile     `placeholder:"FILE" help:"Read settings from this TOML file."`
-	Genesis       string         `required:"" placeholder:"DIR" help:"The network's genesis folder."`
-	ShareGenesis  bool           `hidden:"" help:"Map the opening accounts instead of copying them, as the nodes of a devnet do. Nothing may then write to their file."`
-	Data          string         `required:"" placeholder:"DIR" help:"Where to keep the chain."`
-	Listen        string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve the API and read nodes (default: ${default})."`
+	Config  configFile `placeholder:"FILE" help:"Read settings from this TOML file."`
+	Genesis string     `required:"" placeholder:"DIR" help:"The network's genesis folder."`
+	// ShareGenesis lets the nodes of one machine share the opening accounts' memory. It is off because copying over that file then crashes them.
+	// Only a devnet should set it: journal/bugs/genesis-recopy-crash.md.
+	ShareGenesis bool   `hidden:"" help:"Map the opening accounts instead of copying them, as the nodes of a devnet do. Nothing may then write to their file."`
+	Data         string `required:"" placeholder:"DIR" help:"Where to keep the chain."`
+	Listen       string `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve the API and read nodes (default: ${default})."`
+	// RelayTo keeps a node's few places for its operator's read nodes. It is off because only the operator knows their addresses.
+	// Set it on every validator: journal/attack-review.md.
 	RelayTo       []netip.Prefix `placeholder:"CIDR" help:"Let only read nodes in these networks follow this node (default: any)."`
 	Trusted       []netip.Prefix `name:"trusted-networks" placeholder:"CIDR" help:"Where your validators and read nodes run. Apart from its seeds, a node dials no other address, and refers nobody to one (default: the loopback and private networks, which are not shown a read node's token)."`
 	ConfirmRetain time.Duration  `placeholder:"DURATION" help:"Agree to delete all but so much history from a folder that has kept more. Without it, such a start is refused."`
 	nodeAccessFlags
 	tlsFlags
-	LogFormat     string     `default:"text" enum:"text,json" help:"text or json."`
-	LogLevel      slog.Level `default:"info" help:"debug, info, warn or error."`
-	MetricsListen string     `placeholder:"HOST:PORT" help:"Serve /metrics on this private address, without TLS or tokens, and not beside the API."`
-	DebugListen   string     `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
-	Limits        rpc.Limits `embed:"" prefix:"limit-" group:"Limits on clients (0 is the default)"`
+	LogFormat string     `default:"text" enum:"text,json" help:"text or json."`
+	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
+	// MetricsListen takes the metrics, which name every peer, off the public port. It is off because test networks read them there.
+	// Set it on every real node: journal/diagnosing-halts.md.
+	MetricsListen string `placeholder:"HOST:PORT" help:"Serve /metrics on this private address, without TLS or tokens, and not beside the API."`
+	// DebugListen lets an operator profile a running node. It is off because that port has no tokens.
+	// Set it to a loopback address: journal/off-by-default.md.
+	DebugListen string     `placeholder:"HOST:PORT" help:"Serve Go's profiles on this private address."`
+	Limits      rpc.Limits `embed:"" prefix:"limit-" group:"Limits on clients (0 is the default)"`
 	memoryFlags
 	retiredFlags
 	// Each plugin is a NodePlugin.

@@ -14,7 +14,9 @@ type readerCommand struct {
 	Seeds     []string      `required:"" placeholder:"URL" help:"A few validators or read nodes to start from."`
 	Advertise string        `placeholder:"URL" help:"Where other read nodes can reach this one (default: from --listen, if that names a host)."`
 	Retain    time.Duration `default:"1h" help:"How much history to keep; 0 keeps all."`
-	Archive   bool          `help:"Fetch all history from the seeds, with the signed payments, and keep it whatever --retain says."`
+	// Archive lets validators prune without losing history. It is off because the node then grows without bound.
+	// Set it on two read nodes in different regions: journal/archives.md.
+	Archive bool `help:"Fetch all history from the seeds, with the signed payments, and keep it whatever --retain says."`
 	bucketFlags
 	BucketKeepLocal byteSize      `group:"An archive's object store" default:"100GB" placeholder:"SIZE" help:"How much of the latest history also stays on the local disk (default: ${default})."`
 	BucketSaveEvery time.Duration `group:"An archive's object store" default:"10m" help:"How often the bucket gets all that a new disk would need. Validators prune only what it has."`

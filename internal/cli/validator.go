@@ -21,10 +21,14 @@ import (
 )
 
 type validatorCommand struct {
-	Key          string        `required:"" placeholder:"FILE" help:"The validator's key file. A key that is saved beside it as FILE.next is loaded at once, and used when the chain names it."`
-	PeerListen   string        `required:"" placeholder:"HOST:PORT" help:"Where the other validators connect."`
-	Peers        []string      `required:"" placeholder:"HOST:PORT" help:"The peer address of every validator of the genesis, in its order. An address on the chain takes precedence."`
-	Join         bool          `help:"The operators are about to add this validator. Without a seat it then reports 'waiting to be added', and not a wrong key. It waits either way."`
+	Key        string   `required:"" placeholder:"FILE" help:"The validator's key file. A key that is saved beside it as FILE.next is loaded at once, and used when the chain names it."`
+	PeerListen string   `required:"" placeholder:"HOST:PORT" help:"Where the other validators connect."`
+	Peers      []string `required:"" placeholder:"HOST:PORT" help:"The peer address of every validator of the genesis, in its order. An address on the chain takes precedence."`
+	// Join changes only what a validator without a seat says. It is off because a wrong key is the likelier cause.
+	// Set it on one that is about to be added: journal/off-by-default.md.
+	Join bool `help:"The operators are about to add this validator. Without a seat it then reports 'waiting to be added', and not a wrong key. It waits either way."`
+	// Retain and RetainBodies bound the disk. They are off because this may be the last copy of the history.
+	// Set them together with Archives, which makes pruning wait for another copy: journal/archives.md.
 	Retain       time.Duration `default:"0" help:"How much history to keep; 0 keeps all."`
 	RetainBodies time.Duration `default:"0" help:"How long to keep the signed payments, which are three quarters of the history; 0 keeps them as long as their receipts."`
 	Archives     []string      `placeholder:"URL" help:"Archive nodes to ask for history that the other validators lack. With any, only what one of them holds is pruned."`
