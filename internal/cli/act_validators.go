@@ -149,6 +149,9 @@ func (c *draftValidatorsCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	if err == nil && len(change.Edits) == 0 && change.Protocol == committee.Protocol {
 		err = errors.New("name a change, with --add, --remove, --rekey, --move or --protocol")
+		if c.Protocol != 0 {
+			err = fmt.Errorf("the chain already runs version %d of the protocol", c.Protocol)
+		}
 	}
 	if err != nil {
 		return exitError{err, exitUsage}

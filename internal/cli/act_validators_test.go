@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -38,6 +40,17 @@ func TestADraftWarnsWhenNoMajorityIsReadyAndShowsAnOverride(t *testing.T) {
 		w.Nodes[1].SetKeys(w.ValidatorKeys[1].Public(), &one)
 		if text := draft("", ""); strings.Contains(text, "WARNING") || strings.Contains(text, "EVEN IF") {
 			t.Errorf("with a majority ready, the draft says:\n%s", text)
+		}
+	})
+}
+
+func TestASwitchToThePresentVersionSaysSo(t *testing.T) {
+	onVirtualClock(t, func(t *testing.T, w *wallet) {
+		w.Run()
+		line := fmt.Sprintf("act draft validators --protocol %d --out %s/act --node %s", chain.FirstProtocol, t.TempDir(), w.URLs()[0])
+		err := run(context.WithValue(t.Context(), dialerKey{}, w.DialContext), strings.Fields(line), io.Discard)
+		if err == nil || !strings.Contains(err.Error(), "already runs version") {
+			t.Errorf("the draft gave %v", err)
 		}
 	})
 }

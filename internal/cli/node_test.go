@@ -256,6 +256,14 @@ func TestAnEmptyVariableClearsNoSetting(t *testing.T) {
 	}
 }
 
+func TestAGenesisRefusesAnEmptyListOfOperators(t *testing.T) {
+	o := newOperator(t)
+	o.write("accounts.csv", fmt.Sprintf("address,balance\n%v,1\n", o.Address(0)))
+	line := fmt.Sprintf("genesis other --name other --accounts accounts.csv --validators %#x", o.ValidatorKeys[0].Public())
+	o.expect(line+" --operators=", "--operators is empty")
+	o.expect(line, "operators   0")
+}
+
 func TestAGenesisIsAssembledFromPublicFacts(t *testing.T) {
 	o := newOperator(t)
 	line := fmt.Sprintf("genesis again --name test --accounts accounts.csv --validators %#x", o.ValidatorKeys[0].Public())

@@ -28,10 +28,8 @@ type tokenNewCommand struct {
 }
 
 func (c *tokenNewCommand) Run(parsed *kong.Context, out io.Writer) error {
-	for _, given := range parsed.Path {
-		if f := given.Flag; f != nil && f.IsSlice() && f.Target.Len() == 0 {
-			return fmt.Errorf("--%s is empty, and at a node a token without accounts or groups reads every account", f.Name)
-		}
+	if flag := emptyList(parsed); flag != "" {
+		return fmt.Errorf("--%s is empty, and at a node a token without accounts or groups reads every account", flag)
 	}
 	token, hash := access.NewToken()
 	holder := access.Entry{Name: c.Name, Hash: hash, Follower: c.Follower, Rate: c.Rate, Connections: c.Connections, Groups: c.Groups, AllAccounts: c.AllAccounts}

@@ -302,6 +302,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [`act submit` called a new draft safe after the issue's replacement had taken effect](replaced-issue-is-issued-twice.md)
 - [A paid purchase that was sent again was refused instead of getting its receipt](resent-paid-purchase-is-refused.md)
 - [The runbook set `join` twice](runbook-sets-join-twice.md)
+- [A failed step gave a network that could never be changed](genesis-without-operators.md)
 - [A call that waited over a snapshot passed a revoked position off as current](snapshot-hides-a-revocation-from-a-waiting-call.md)
 - [A stale node called a final transfer pending](stale-node-calls-a-transfer-pending.md)
 - [Validators that had only been starved refused as `cut_off`](starved-validators-say-cut-off.md)
