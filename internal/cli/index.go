@@ -103,7 +103,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listener, err := listenOn(ctx, c.Listen)
+	listener, err := listenOn(c.Listen)
 	if err != nil {
 		return err
 	}

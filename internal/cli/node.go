@@ -21,6 +21,7 @@ import (
 	"kestrel/internal/state/genesis"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
+	"kestrel/internal/transport"
 )
 
 // nodeFlags are those that validators and read nodes share.
@@ -75,7 +76,7 @@ func (f *nodeFlags) run(ctx context.Context, retain time.Duration, node func(con
 		return wrongSettings(err)
 	}
 	if f.MetricsListen != "" {
-		if s.MetricsListener, err = listenOn(ctx, f.MetricsListen); err != nil {
+		if s.MetricsListener, err = listenOn(f.MetricsListen); err != nil {
 			return err
 		}
 		defer s.MetricsListener.Close()
@@ -107,7 +108,7 @@ func (f *nodeFlags) listen(ctx context.Context, s *daemon.Settings) (net.Listene
 		return nil, err
 	}
 	s.Collectors = metrics
-	listener, err := listenOn(ctx, f.Listen)
+	listener, err := listenOn(f.Listen)
 	if err != nil {
 		return nil, err
 	}
@@ -121,11 +122,11 @@ func (f *nodeFlags) listen(ctx context.Context, s *daemon.Settings) (net.Listene
 }
 
 // listenOn takes only a malformed address for a mistake. One that is in use, or that the host does not have yet, may soon be free.
-func listenOn(ctx context.Context, address string) (net.Listener, error) {
+func listenOn(address string) (net.Listener, error) {
 	if err := checkAddresses("--listen", address); err != nil {
 		return nil, wrongSettings(err)
 	}
-	return new(net.ListenConfig).Listen(ctx, "tcp", address)
+	return transport.OS{}.Listen(address)
 }
 
 // checkAddresses checks the form of those that are given.

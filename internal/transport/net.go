@@ -57,7 +57,11 @@ type OS struct{ Nameless }
 
 // Listen implements Net.
 func (OS) Listen(address string) (net.Listener, error) {
-	return new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		avoidBBR(socket) // Its connections inherit that.
+		return nil
+	}}
+	return config.Listen(context.Background(), "tcp", address)
 }
 
 // ListenUDP implements Net.
@@ -68,6 +72,7 @@ func (OS) ListenUDP(address netip.AddrPort, validators int) (datagram.Socket, er
 // Dialer implements Net.
 func (OS) Dialer(allow func(address string) error) DialFunc {
 	dialer := &net.Dialer{ControlContext: func(ctx context.Context, _, address string, socket syscall.RawConn) error {
+		avoidBBR(socket)
 		if clampSegments(address, socket, ctx.Value(jumboKey{}) != nil); allow == nil {
 			return nil
 		}
