@@ -1,21 +1,38 @@
 package heap
 
 import (
+	"math"
 	"os"
+	"path"
 	"regexp"
 	"strconv"
+	"strings"
 )
 
-// Available returns how many bytes this process could use, by the machine and by its container. Where Linux does not say, it guesses 8 GiB.
+// Available returns how many bytes this process could use, by the machine and by its container or unit. Where Linux does not say, it guesses 8 GiB.
 func Available() (bytes uint64, known bool) {
 	kibibytes, known := numberIn("/proc/meminfo", `MemAvailable: *(\d+) kB`)
 	if !known {
 		return 8 << 30, false
 	}
-	if limit, ok := numberIn("/sys/fs/cgroup/memory.max", `^(\d+)`); ok {
-		return min(kibibytes<<10, limit), true
+	groups, _ := os.ReadFile("/proc/self/cgroup") // Without it, only a container's limit counts.
+	return min(kibibytes<<10, groupLimit("/sys/fs/cgroup", string(groups))), true
+}
+
+// groupLimit returns the lowest limit of the control groups that a process is in, and of those above them.
+func groupLimit(root, groups string) uint64 {
+	files := []string{"memory.max", "memory/memory.limit_in_bytes"}
+	_, own, _ := strings.Cut("\n"+groups, "\n0::")
+	for group := path.Clean("/" + strings.TrimSpace(own)); group != "/"; group = path.Dir(group) {
+		files = append(files, group+"/memory.max")
 	}
-	return kibibytes << 10, true
+	lowest := uint64(math.MaxUint64)
+	for _, file := range files {
+		if limit, ok := numberIn(path.Join(root, file), `^(\d+)`); ok {
+			lowest = min(lowest, limit)
+		}
+	}
+	return lowest
 }
 
 func numberIn(path, pattern string) (uint64, bool) {
