@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"kestrel/chain"
+	"kestrel/internal/node/parallel"
 )
 
 // A key is a hash of the terms that a request fixes. Its seed is secret, so nobody can aim at another's bucket.
@@ -45,20 +46,32 @@ func newTable(seed maphash.Seed, frame *chain.Frame) *table {
 		at: frame.Header.Position(), parent: frame.Header.Parent, slot: frame.Header.Slot,
 		buckets: make([]uint32, count/2+1), entries: make([]uint32, count), linkMask: 1<<bits.Len(uint(count)) - 1,
 	}
-	for i := range frame.Receipts {
-		r := &frame.Receipts[i]
-		request, _, isAttempt := r.Request()
-		if !isAttempt || !r.Outcome.Settles() {
+	keys, isAttempt := keysOf(seed, frame.Receipts)
+	for i, k := range keys {
+		if !isAttempt[i] {
 			continue
 		}
-		k := keyOf(seed, &request)
 		bucket := t.bucket(k)
 		t.entries[i], *bucket = t.fingerprint(uint32(k))|*bucket, uint32(i+1)
-		if r.Outcome == chain.Paid {
+		if frame.Receipts[i].Outcome == chain.Paid {
 			t.entries[i] |= paidBit
 		}
 	}
 	return t
+}
+
+// keysOf returns the keys of the receipts that are paid or declined attempts. Tills wait for that, so all processors help.
+func keysOf(seed maphash.Seed, receipts []chain.Receipt) (keys []key, isAttempt []bool) {
+	const shareLength = 1024
+	keys, isAttempt = make([]key, len(receipts)), make([]bool, len(receipts))
+	parallel.For((len(receipts)+shareLength-1)/shareLength, func(share int) {
+		for i := share * shareLength; i < min((share+1)*shareLength, len(receipts)); i++ {
+			if request, _, ok := receipts[i].Request(); ok && receipts[i].Outcome.Settles() {
+				keys[i], isAttempt[i] = keyOf(seed, &request), true
+			}
+		}
+	})
+	return keys, isAttempt
 }
 
 func (t *table) bucket(k key) *uint32 { return &t.buckets[uint64(k>>32)*uint64(len(t.buckets))>>32] }

@@ -43,6 +43,14 @@ func TestATableFindsEveryReceiptAndFewOthers(t *testing.T) {
 
 func BenchmarkTable(b *testing.B) {
 	seed, frame := maphash.MakeSeed(), fullFrame()
+	for i := range frame.Receipts { // A fee makes the key dearer.
+		r := &frame.Receipts[i]
+		r.Payee, r.Expiry, r.Amount, r.Salt = chain.Address{2}, 1000, 100, chain.Salt(append([]byte(chain.RequestMark), r.Salt[:]...))
+		r.Purchase, _ = r.WithSale(chain.Sale{Parts: []chain.Part{{Payee: chain.Address{1}, Amount: 1}}})
+		if _, _, isAttempt := r.Request(); !isAttempt {
+			b.Fatal("a sale is no attempt")
+		}
+	}
 	for b.Loop() {
 		newTable(seed, frame)
 	}

@@ -159,7 +159,9 @@ func (ps *Payments) proveReceipt(v *view, receipt *api.Receipt) (*chain.ReceiptP
 		if err != nil {
 			return nil, err
 		}
-		return new(chain.NewTree(chain.Leaves(frame.Receipts))), nil
+		leaves := make([]chain.Hash, len(frame.Receipts))
+		ps.inShares(len(leaves), func(_, first, end int) { chain.AppendLeaves(leaves[first:first:end], frame.Receipts[first:end]) })
+		return new(chain.NewTree(leaves)), nil
 	})
 	if err != nil {
 		return nil, err
