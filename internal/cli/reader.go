@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kestrel/internal/node/daemon"
-	"kestrel/internal/node/heap"
 	"kestrel/internal/node/reader"
 )
 
@@ -28,8 +27,7 @@ type readerCommand struct {
 func (*readerCommand) Help() string { return settingsHelp }
 
 func (c *readerCommand) Run(ctx context.Context) error {
-	governor, err := c.manageHeap(ctx, heap.Reader)
-	if err != nil {
+	if err := c.manageHeap(ctx, 30); err != nil { // Most of the heap holds no pointers, so collecting often is cheap, and saves much memory.
 		return err
 	}
 	trust, err := c.trust()
@@ -49,7 +47,7 @@ func (c *readerCommand) Run(ctx context.Context) error {
 	}
 	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
 		trust.Time = s.Now // Certificates expire by the wall clock.
-		s.Bucket, s.Heap = bucket, governor
+		s.Bucket = bucket
 		return reader.Run(ctx, reader.Config{
 			Settings: s, Seeds: c.Seeds, Archive: c.Archive, Advertise: c.url(s.Listener), TLS: trust, Token: token,
 			LocalHistory: int64(c.BucketKeepLocal), SaveEvery: c.BucketSaveEvery,

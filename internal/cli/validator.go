@@ -14,7 +14,6 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/node/daemon"
-	"kestrel/internal/node/heap"
 	"kestrel/internal/node/validator"
 	"kestrel/internal/protocol/chaintime"
 	"kestrel/internal/state/keyfile"
@@ -54,8 +53,7 @@ func (c *validatorCommand) Validate() error {
 }
 
 func (c *validatorCommand) Run(ctx context.Context) error {
-	governor, err := c.manageHeap(ctx, heap.Validator)
-	if err != nil {
+	if err := c.manageHeap(ctx, 100); err != nil {
 		return err
 	}
 	key, err := keyfile.Load(c.Key)
@@ -71,7 +69,7 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 		return exitError{fmt.Errorf("this validator cannot note how far it has locked, so set --record-dir to a lasting folder that it can write: %w", err), exitSettings}
 	}
 	return c.run(ctx, c.Retain, func(ctx context.Context, s daemon.Settings) error {
-		s.RetainBodies, s.Heap = c.RetainBodies, governor
+		s.RetainBodies = c.RetainBodies
 		return validator.Run(ctx, validator.Config{
 			Settings: s, Key: key, Join: c.Join, NextKey: nextKey(keyfile.Next(c.Key), s.Log), PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
 			RecordPrefix: filepath.Join(recordDir, filepath.Base(c.Key)), ClockDrift: chaintime.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,

@@ -14,11 +14,11 @@ const reserveFrom = 50_000
 
 // reserveFor is that page's rule for a node's reserve-memory, in bytes.
 func (c *Config) reserveFor(role api.Role) uint64 {
-	use := heap.Validator
+	perPayment := 16_000.0
 	if role == api.RoleReader {
-		use = heap.Reader
+		perPayment = 10_000
 	}
-	return use.RoomFor(uint64(c.PeakRate)) + 60*uint64(c.Accounts+c.LaterAccounts)
+	return uint64(perPayment*c.PeakRate) + 60*uint64(c.Accounts+c.LaterAccounts)
 }
 
 // memorySettings returns the environment that gives a node its reserve, unless this machine's nodes would take over half of its memory.

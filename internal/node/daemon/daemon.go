@@ -20,7 +20,6 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/node/backfill"
-	"kestrel/internal/node/heap"
 	"kestrel/internal/node/parallel"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
@@ -64,8 +63,6 @@ type Settings struct {
 	Net transport.Net
 	// WallClock replaces the host's wall clock, so that a devnet can set it wrong. Read it through Now.
 	WallClock func() time.Time
-	// Heap, if not nil, is told the chain's rate.
-	Heap *heap.Governor
 	// MarkerLifetime, if not 0, replaces the protocol's, so that a test need not wait that long.
 	MarkerLifetime time.Duration
 	Log            *slog.Logger
@@ -212,7 +209,6 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 	group.Go(func() error { d.reportForks(ctx); return nil })
 	group.Go(func() error { d.reportEpochs(ctx); return nil })
 	group.Go(func() error { d.reportSeals(ctx, role.Node); return nil })
-	group.Go(func() error { d.reportRate(ctx); return nil })
 	progress := newProgress(s.Log, role.Explain, d.Metrics)
 	group.Go(func() error { d.reportProgress(ctx, progress, role.Node); return nil })
 	group.Go(func() error { timed.run(ctx); return nil })

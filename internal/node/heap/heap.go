@@ -14,12 +14,12 @@ import (
 // leastGarbage is how much garbage a node with a large heap may always gather between two collections.
 const leastGarbage = 192 << 20
 
-// limitGarbage acts like GOGC=percent on a small heap, and lowers the percentage on a large one, until the context ends.
+// LimitGarbage acts like GOGC=percent on a small heap, and lowers the percentage on a large one, until the context ends.
 // It does nothing if GOGC is set.
 //
 // By default the collector lets the heap double, which would double the memory for each account.
 // But the ledger holds no pointers, so a collection costs the same however large it is.
-func limitGarbage(ctx context.Context, percent int) {
+func LimitGarbage(ctx context.Context, percent int) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}

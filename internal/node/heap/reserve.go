@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync/atomic"
 	"time"
 
 	"kestrel/internal/wait"
@@ -23,63 +22,40 @@ const (
 	pieceSize = 8 * MiB
 )
 
-// Reserve makes the heap so many bytes large, whatever the load, until the context ends. It takes the place of a Governor.
+// Reserve makes the heap so many bytes large, whatever the load, until the context ends. It takes the place of LimitGarbage.
 //
 // A heap that grows with the load takes its page faults while shoppers wait, and in a virtual machine
 // each can cost 16 µs. So Reserve takes them beforehand, in the background, and then closes the channel: journal/the-slowest-percent.md.
 func Reserve(ctx context.Context, size uint64) (taken <-chan struct{}) {
-	filling, filled := context.WithCancel(ctx)
-	startReserve(ctx, size, filled)
-	return filling.Done()
-}
-
-// A reserve is the heap of a process whose collections no longer follow Go's pacing.
-type reserve struct {
-	// size may be raised at any time. laidOut follows it, as far as the limit allows, which is GOMEMLIMIT.
-	size           atomic.Uint64
-	laidOut, limit uint64
-}
-
-func startReserve(ctx context.Context, size uint64, whenFilled func()) *reserve {
 	// Go's own pacing would give the memory back after two idle minutes, and makes busy goroutines help with the marking.
 	percent, limit := debug.SetGCPercent(-1), debug.SetMemoryLimit(-1)
-	r := &reserve{limit: uint64(limit)}
-	r.size.Store(size)
-	r.layOut()
+	size = min(size, uint64(limit)/4*3)
+	layOut(size)
+	filling, filled := context.WithCancel(ctx)
 	go func() {
 		defer debug.SetGCPercent(percent)
 		defer debug.SetMemoryLimit(limit)
-		r.keep(ctx, whenFilled)
+		keep(ctx, size, uint64(limit), filled)
 	}()
-	return r
+	return filling.Done()
 }
 
-// layOut gives the heap any addresses that it lacks, and asks for huge pages there. It touches no new ones, so it is quick.
-func (r *reserve) layOut() (grew bool) {
-	size := min(r.size.Load(), r.limit/4*3)
-	if size <= r.laidOut {
-		return false
-	}
-	r.laidOut = size
-	pieces := make([][]byte, (size-min(size, read("/memory/classes/heap/objects:bytes")))/pieceSize)
+// layOut gives the heap its addresses, and asks for huge pages there. It touches none, so it is quick.
+func layOut(size uint64) {
+	pieces := make([][]byte, size/pieceSize)
 	for i := range pieces {
 		pieces[i] = make([]byte, pieceSize)
 		preferHugePages(pieces[i])
 	}
 	clear(pieces)
 	runtime.GC()
-	return true
 }
 
-// keep collects whenever the heap is full. It fills new addresses the first time itself.
-func (r *reserve) keep(ctx context.Context, whenFilled func()) {
+// keep collects whenever the heap is full. It fills the heap the first time itself.
+func keep(ctx context.Context, size, limit uint64, whenFilled func()) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	for filled, backstop := false, uint64(0); ctx.Err() == nil; {
-		if r.layOut() {
-			filled = false
-		}
 		metrics.Read(samples)
-		size, limit := r.laidOut, r.limit
 		full := fullAt(size, samples[0].Value.Uint64())
 		if wanted := min(backstopFor(full, samples[2].Value.Uint64()), limit); wanted != backstop {
 			backstop = wanted
@@ -118,10 +94,4 @@ func touch(memory []byte) {
 	for i := 0; i < len(memory); i += os.Getpagesize() {
 		memory[i] = 1
 	}
-}
-
-func read(name string) uint64 {
-	samples := []metrics.Sample{{Name: name}}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64()
 }

@@ -4,15 +4,21 @@ import (
 	"context"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
+func read(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
+}
+
 func TestAReserveIsTakenAtOnceAndCollectedOnlyWhenItIsFull(t *testing.T) {
 	const size, cycles, allocated = 256 * MiB, "/gc/cycles/total:gc-cycles", "/gc/heap/allocs:bytes"
 	percent, limit := read("/gc/gogc:percent"), debug.SetMemoryLimit(-1)
-	runtime.GC() // Garbage would count as taken.
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
