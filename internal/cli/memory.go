@@ -8,7 +8,9 @@ import (
 )
 
 type memoryFlags struct {
-	// It is off by default because only the operator knows what the host can spare. Set it from about 50,000 payments a second: journal/the-slowest-percent.md.
+	// ReserveMemory spares the first 15 s of a rush their page faults: at 100,000 payments a second, the median wait then is 215 ms and not 363.
+	// It is off because it holds gigabytes that most nodes never need, and taking them once a rush has begun does harm.
+	// Set it from about 50,000 payments a second: journal/memory-for-a-rush.md.
 	ReserveMemory uint32 `placeholder:"MIB" help:"Take so much memory at the start and keep it, so that a sudden load finds it ready. Worth setting from about 50,000 payments a second (default: grow with the load)."`
 }
 
