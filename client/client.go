@@ -70,6 +70,8 @@ type Client struct {
 	known   *verifier
 	time    *timekeeper
 	parents parents
+
+	authorizations turns
 }
 
 // ErrUnreachable matches the error of [Connect] if no node let the client in, and none serves another chain. A later try may succeed.

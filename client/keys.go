@@ -64,6 +64,7 @@ func readKeys(ring chain.Keyring, found api.Records, now chain.Expiry) (Keys, er
 // AuthorizeKey lets the key with an address sign for the manager's account, or replaces what it may do. Use the key with [OnBehalfOf].
 // The account must have received money before. The errors are [Client.Pay]'s, here and for the other changes of keys.
 func (c *Client) AuthorizeKey(ctx context.Context, manager Signer, key chain.Address, grant chain.Grant, level chain.Level) (Receipt, error) {
+	defer c.authorizations.take(ctx, manager.Account())()
 	return c.changeKeys(ctx, manager, manager.Account(), chain.KeyChange{Action: chain.AuthorizeKey, Key: key, Grant: grant}, level)
 }
 

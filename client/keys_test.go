@@ -197,7 +197,11 @@ func TestKeysCanBeAuthorizedAtTheSameTime(t *testing.T) {
 	testKeys(t, func(t *testing.T, f keysFixture) {
 		var adders sync.WaitGroup
 		for seed := range byte(4) {
-			adders.Go(func() { f.add(seed, chain.Grant{Rights: chain.MayPay}) })
+			address, _ := f.newKey(seed)
+			rival := f.anotherClient() // One client's own calls would take turns.
+			adders.Go(func() {
+				f.gives(nil)(rival.AuthorizeKey(f.ctx, f.owner, address, chain.Grant{Rights: chain.MayPay}, chain.Locked))
+			})
 		}
 		adders.Wait()
 		keys, err := f.Keys(f.ctx, f.account, chain.Locked)
@@ -247,5 +251,26 @@ func TestAnOwnerEndsAStopOnlyAfterTheDelayButThenWhateverTheGuardianDoes(t *test
 		time.Sleep(delay)
 		f.gives(nil)(f.pay(f.owner, 1))
 		f.gives(chain.NotGuardian)(f.StopAccount(f.ctx, guardian, f.account, chain.Locked))
+	})
+}
+
+func TestAuthorizationsAtOnceTakeTurns(t *testing.T) {
+	testKeys(t, func(t *testing.T, f keysFixture) {
+		var callers sync.WaitGroup
+		errs, began := make([]error, 10), time.Now()
+		for i := range errs {
+			address, _ := f.newKey(byte(i))
+			callers.Go(func() {
+				_, errs[i] = f.AuthorizeKey(f.ctx, f.owner, address, chain.Grant{Rights: chain.MayPay}, chain.Locked)
+			})
+		}
+		callers.Wait()
+		must(t, errors.Join(errs...))
+		if took := time.Since(began); took > 4*time.Second {
+			t.Errorf("ten authorizations took %v", took)
+		}
+		keys, err := f.Keys(f.ctx, f.account, chain.Locked)
+		must(t, err)
+		equal(t, len(keys.Keys), 11)
 	})
 }

@@ -9,6 +9,7 @@ import { parseAddress } from "./money.js";
 import { LEVEL_OPTIONS, type LevelOptions, type Options, checkMembers } from "./options.js";
 import { randomSalt } from "./purchase.js";
 import { type Signer, accountOf, keyAddress } from "./signer.js";
+import { Turns } from "./turns.js";
 
 const LIFETIME_SECONDS = 10;
 const MAX_DELAY_DAYS = 366;
@@ -37,6 +38,7 @@ type ReadAs = (key: Signer, account: Hex, read: () => Promise<AccountKeys>) => P
 export class Keys {
   readonly #chain: Chain;
   readonly #readAs: ReadAs;
+  readonly #authorizations = new Turns();
 
   constructor(chain: Chain, readAs: ReadAs) {
     this.#chain = chain;
@@ -70,12 +72,10 @@ export class Keys {
     grant: Grant<Amount | bigint>,
     options: LevelOptions = {},
   ): Promise<ProvenReceipt> {
-    return this.#change(
-      manager,
-      accountOf(manager),
-      { action: "authorize_key", key: parseAddress(key), grant },
-      options,
-    );
+    const { signal } = checkMembers(options, LEVEL_OPTIONS);
+    const account = accountOf(manager);
+    const change = { action: "authorize_key", key: parseAddress(key), grant } as const;
+    return this.#authorizations.take(account, signal, () => this.#change(manager, account, change, options));
   }
 
   /**
