@@ -2,7 +2,7 @@
 // their parameters and results, the events of a subscription, and the errors.
 // Nodes and clients share it. It holds values only.
 //
-// Every method takes one object of named parameters.
+// Every method takes one object of named parameters. docs/api.md describes them, and docs/index.md the values of an index.
 package api
 
 import (

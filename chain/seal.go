@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// The tags of what validators sign to seal a block. docs/seals.md explains the rules.
+// The tags of what validators sign to seal a block. docs/protocol.md explains the rules.
 const (
 	TagPledge   Tag = 56
 	TagSeal     Tag = 57

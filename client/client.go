@@ -1,19 +1,22 @@
 // Package client is Kestrel's library for wallets and shops.
 //
-// A [Client] knows several nodes and moves between them by itself. A shop calls
-// [Client.NewRequest] for each order, and shows the request as a QR code. A wallet reads
-// it with [chain.ParseRequest], and calls [Client.PurchaseFor] and [Client.Pay] as often as it
-// likes: the money moves at most once. The shop calls [Client.AwaitRequest], or
-// [Client.Follow] to see all its money arrive. For a payment that nobody requested,
-// [Client.Prepare] takes the place of PurchaseFor. A [Conn] is the bare connection underneath.
-// An [Index] answers questions about past payments and manages webhooks, and [Client.Refund] gives a payment back.
+// A [Client] knows several nodes, and moves between them by itself. A [Conn] is the bare connection underneath.
 //
-// Receipts from Pay and Await, and balances from [Client.ProvenBalance], are checked
-// against the validators' keys. Pin [Config.ChainID] and no node can forge them.
-// Events and other balances are a node's word, so a shop confirms with Await
-// before it hands over goods. That a purchase never executed has no proof either:
-// [ErrExpired] needs a certified block past the expiry, and the word of two nodes
-// unless only one answers.
+// A shop calls [Client.NewRequest] for each order, shows the request as a QR code, and waits with [Client.AwaitRequest].
+// A wallet reads it with [chain.ParseRequest], and calls [Client.PayRequest] as often as it likes: the money moves at most once.
+// For a payment that nobody requested, it calls [Client.Prepare] once, and then [Client.Pay].
+//
+// Beyond that:
+//
+//   - [Client.Follow] streams an account's payments.
+//   - [Client.Refund] gives a payment back, and [Client.Capture] and [Client.Release] end a hold.
+//   - [Client.PayOut] pays many accounts, each at most once.
+//   - [Client.AuthorizeKey] adds a limited key, which then signs through [OnBehalfOf].
+//   - An [Index] has the history and the books, and manages webhooks.
+//
+// Receipts, and balances from [Client.ProvenBalance], are checked against the validators' keys. Set [Config.ChainID],
+// and no node can forge them. Events and other balances are a node's word, so a shop confirms with [Client.Await]
+// before it hands over goods. docs/goods.md explains the levels, and what to do after each error.
 package client
 
 import (

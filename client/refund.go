@@ -60,7 +60,7 @@ const (
 //
 // The clients keep that limit, and the ledger does not: whoever has the key can pay any amount and call it a refund.
 // The index must be one that you trust. While it is behind the chain, Refund waits for it.
-// docs/refunds.md explains how it works.
+// "Refunding safely" in docs/protocol.md explains how it works.
 //
 // The error is one of the three refusals above, one of [Client.Pay]'s, or the index's. An index that cannot know of the payment gives [api.IndexNotHeld].
 func (c *Client) Refund(ctx context.Context, key Signer, index *Index, refund Refund, level chain.Level) (Receipt, error) {

@@ -1,4 +1,4 @@
-// Refunds that are safe to repeat, and stay within their payment. docs/refunds.md explains how.
+// Refunds that are safe to repeat, and stay within their payment. "Refunding safely" in docs/protocol.md explains how.
 
 import type { Amount, Hex, Level, Purchase } from "./api.js";
 import { millionths, toHex, u64 } from "./bytes.js";
