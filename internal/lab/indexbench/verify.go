@@ -40,6 +40,7 @@ func Verify(ctx context.Context, db *database.DB, node *client.Client) (Verified
 	report, flows, sample := Verified{Partials: progress.Final}, map[chain.Address]flow{}, map[chain.Address]bool{}
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(runtime.GOMAXPROCS(0))
+	var totals map[chain.Address]flow
 	for event, err := range node.Follow(ctx, api.SubscribeParams{FromSeq: 1, Signed: true}) {
 		if err != nil {
 			return report, errors.Join(checks.Wait(), err)
@@ -61,14 +62,22 @@ func Verify(ctx context.Context, db *database.DB, node *client.Client) (Verified
 			}
 		}
 		report.Payments += len(receipts)
-		if checks.Go(func() error { return compareRows(ctx, db, event.Position.Seq, receipts) }); event.Position.Seq >= progress.Final {
+		checks.Go(func() error { return compareRows(ctx, db, event.Position.Seq, receipts) })
+		if event.Position.Seq >= report.Partials && totals == nil { // The index may have gone on meanwhile.
+			if totals, report.Partials, err = readTotals(ctx, db, sample); err != nil {
+				return report, errors.Join(checks.Wait(), err)
+			}
+		}
+		if event.Position.Seq >= report.Partials {
 			break
 		}
 	}
-	for account := range sample {
-		checks.Go(func() error { return compareTotals(ctx, db, account, progress.FinalTime, flows[account]) })
+	for account, got := range totals {
+		if got != flows[account] {
+			return report, errors.Join(checks.Wait(), fmt.Errorf("the totals of %v are %+v, and its postings %+v", account, got, flows[account]))
+		}
 	}
-	report.Accounts = len(sample)
+	report.Accounts = len(totals)
 	return report, checks.Wait()
 }
 
@@ -86,15 +95,19 @@ func compareRows(ctx context.Context, db *database.DB, seq uint64, receipts []ap
 	})
 }
 
-func compareTotals(ctx context.Context, db *database.DB, account chain.Address, through api.Timestamp, want flow) error {
-	return db.View(ctx, func(ctx context.Context, v *database.View) error {
-		all, err := v.DailyTotals(ctx, account, []time.Time{time.Unix(0, 0), through.Time().Add(time.Millisecond)})
-		if err != nil {
-			return err
-		}
-		if got := (flow{all[0].In.Amount.Uint64(), all[0].Out.Amount.Uint64()}); got != want {
-			return fmt.Errorf("the totals of %v are %+v, and its postings %+v", account, got, want)
+// readTotals returns those of some accounts, and the final partial block that they reach.
+func readTotals(ctx context.Context, db *database.DB, accounts map[chain.Address]bool) (totals map[chain.Address]flow, final uint64, err error) {
+	totals = map[chain.Address]flow{}
+	err = db.View(ctx, func(ctx context.Context, v *database.View) error {
+		final = v.Final
+		for account := range accounts {
+			all, err := v.DailyTotals(ctx, account, []time.Time{time.Unix(0, 0), v.Time.Time().Add(time.Hour)})
+			if err != nil {
+				return err
+			}
+			totals[account] = flow{all[0].In.Amount.Uint64(), all[0].Out.Amount.Uint64()}
 		}
 		return nil
 	})
+	return totals, final, err
 }
