@@ -6,6 +6,8 @@ A check across an upgrade found both, on real processes. A node stops a program 
   It now stops at every receipt that has terms or a new act.
 - **A till** that moved to another node resumed from a cursor, just as the index of one account does. So 9 of 116 waits ended with "too old", when their shop captured some hold.
   A till's cursors now carry a mark. That begins at the switch, since an old node would refuse it.
+- **The first fix stopped every till in a chain's first minute,** where tills begin at seq 1 as indexes do. The two cannot be told apart there, and now count as tills.
+  So an old index of one account that is started in that minute is never stopped.
 
 | rejected | why |
 |---|---|

@@ -156,8 +156,7 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	session := s.newSession(opened)
-	session.subscriber.PreviousRelease = isPreviousGoClient(r)
-	session.subscriber.AfterSwitch = s.Replica.Network().Protocol.Rules().OneHistory
+	s.notePreviousGoClient(r, session.subscriber)
 	offered := r.Header.Get("Sec-WebSocket-Protocol")
 	session.subscriber.Compact = opened.Binary() && strings.Contains(offered, compact.EventsSubprotocol)
 	greeting := api.GreetingOf(offered)

@@ -72,7 +72,7 @@ func identify(p *api.SubscribeParams, of *Subscriber) previousProgram {
 	case !of.PreviousRelease:
 	case !p.Signed && oneAccount && p.FromSeq > 0:
 		return previousStatement
-	case p.Signed && oneAccount && (p.FromSeq > 1 || p.Cursor != unmarked(p.Cursor)):
+	case p.Signed && oneAccount && (p.FromSeq > 1 || p.FromSeq == 1 && of.NewChain || p.Cursor != unmarked(p.Cursor)):
 		if of.AfterSwitch { // Until then it may resume at a node that knows no mark.
 			return previousTill
 		}

@@ -46,6 +46,10 @@ func TestAnOldIndexStopsAtNewKindsAndAnOldTillNeverDoes(t *testing.T) {
 			}
 		}
 	}
+	fromTheStart := api.SubscribeParams{FromSeq: 1, Accounts: []chain.Address{shop}, Signed: true}
+	if identify(&fromTheStart, &Subscriber{PreviousRelease: true, AfterSwitch: true, NewChain: true}) != previousTill {
+		t.Error("in a chain's first minute, a till was taken for an index")
+	}
 	if cursor := cursorOf(subscribe(api.SubscribeParams{FromSeq: 70}, false)); cursor != "AQID" {
 		t.Errorf("an old node would refuse the cursor %q", cursor)
 	}

@@ -17,6 +17,8 @@ type Subscriber struct {
 	PreviousRelease bool
 	// AfterSwitch says that no node of that release can follow the chain any more.
 	AfterSwitch bool
+	// NewChain says that the first block is still recent enough for a till to begin there.
+	NewChain bool
 	// Compact says that it takes receipts in the encoding of package compact. Set it likewise.
 	Compact bool
 

@@ -8,7 +8,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
-import { after, before, test } from "node:test";
+import { after, before, mock, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import * as sdk from "../src/index.js";
@@ -279,10 +279,9 @@ test("a hold with a fee is captured in steps, each once, and a part is refunded"
   assert.equal((await client.capture(hotel, index, night)).id, first.id);
   const closed = await client.capture(hotel, index, { hold, all: true }).catch((error) => error);
   assert.deepEqual([closed.name, closed.status.state, closed.status.released], ["HoldClosedError", "released", "70"]);
-  const down = Object.create(index, {
-    hold: { value: () => Promise.reject(new sdk.IndexError({ reason: "unavailable", message: "no database" })) },
-  });
-  await assert.rejects(client.capture(hotel, down, night), { name: "IndexError", reason: "unavailable" });
+  const unavailable = new sdk.IndexError({ reason: "unavailable", message: "no database" });
+  const down = mock.method(sdk.Index.prototype, "hold", () => Promise.reject(unavailable));
+  await assert.rejects(client.capture(hotel, index, night), unavailable).finally(() => down.mock.restore());
   const refund = await client.refund(processor, index, { payment: first.id, all: true });
   assert.deepEqual([refund.payee, refund.amount], [guest.address, "3"]);
 });
