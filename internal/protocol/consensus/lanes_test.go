@@ -7,6 +7,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/env"
+	"kestrel/internal/protocol/wire"
 	"kestrel/internal/state/store"
 )
 
@@ -172,4 +173,31 @@ func TestALastingCutBetweenAnOwnerAndSomeProposersDropsNothing(t *testing.T) {
 		id, acceptance := c.pay(owner)
 		c.expectVerdict(c.nodes[1:], id, acceptance, api.StateFinal)
 	}
+}
+
+func TestAFrozenProposerIsNotAskedForSubBlocksWhileItStillCountsAsLive(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	proposer := c.proposerAfter(1)
+	asker, asked := c.others(proposer)[2], map[chain.Validator]int{}
+	var latest []byte
+	c.lose = func(p packet) bool {
+		if p.from == asker.Self && p.data[0] == wire.KindWantBodies {
+			asked[p.to]++
+		}
+		lost := p.to == asker.Self && p.data[0] == kindSubBlock
+		if lost {
+			latest = p.data
+		}
+		return lost
+	}
+	for range 2 {
+		c.pay(proposer)
+		proposer.mempool.Flush()
+	}
+	proposer.paused = true
+	c.until("the proposer is silent", func() bool { return asker.health.Silent(proposer.Self, asker.Now) })
+	asker.receive(proposer.Self, latest) // which shows the gap
+	c.until("it is no longer live", func() bool { return !asker.health.Peers[proposer.Self].Live })
+	c.expect(len(asked) > 0 && asked[proposer.Self] == 0, "the proposer is %d, and the requests went to %v", proposer.Self, asked)
 }

@@ -123,7 +123,7 @@ func (m *Monitor) Relays() (able [chain.MaxValidators]bool) {
 	usualRise, busy := median(m.Detector, 0, m.rise), m.busyRate()
 	for v := range m.Living() {
 		p := &m.flows.peers[v]
-		able[v] = p.Admitting <= busy && !p.Recovering && m.rise(v) <= usualRise+slowMargin && m.keepsUp(v)
+		able[v] = p.Admitting <= busy && !p.Recovering && m.rise(v) <= usualRise+slowMargin && m.keepsUp(v) && !m.Silent(v, m.env.Now)
 	}
 	return able
 }

@@ -53,6 +53,10 @@ func TestWhoCanRelay(t *testing.T) {
 		"our lane is late there": {func(m *Monitor, _ *Report) {
 			m.flows.noteSent(&chain.SubBlock{Mark: chain.Mark{Number: 1}}, noon-slow)
 		}, false},
+		"its pulses have stopped": {func(m *Monitor, _ *Report) {
+			m.stalledAt, m.Peers[1].HeardAt = 0, m.env.Now-5*PulseInterval
+			m.Peers[1].pulseAt = m.Peers[1].HeardAt
+		}, false},
 		"its own lane is late":       {func(_ *Monitor, said *Report) { said.LaneDelay = slow }, false},
 		"it has not locked for long": {func(m *Monitor, _ *Report) { m.progress[1].Locked -= env.MaxUnlocked + 1 }, true},
 	} {

@@ -124,7 +124,7 @@ func (x *exchange) request(needs []spread.Need, last uint64, proposing bool) {
 	}
 	var sources []spread.Source
 	for v, p := range x.health.Living() {
-		if len(needs) > 0 && (proposing || !x.health.Flow.AcrossThinLink(v)) {
+		if len(needs) > 0 && !x.health.Silent(v, x.Now) && (proposing || !x.health.Flow.AcrossThinLink(v)) {
 			sources = append(sources, spread.Source{Validator: v, RoundTrip: p.Distance(), Queue: x.health.AnswerDelay(v), Behind: x.health.Lags(v, last)})
 		}
 	}
