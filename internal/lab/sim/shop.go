@@ -150,6 +150,8 @@ func (s *shop) look() {
 	case visit == nil:
 	case !visit.conn.isOpen() || w.now-s.heardAt > retry.DefaultPatience:
 		s.fail()
+	case visit.conn.openedAt > s.heardAt: // It asked while the line was being dialled.
+		s.subscribe()
 	case s.opened:
 		for _, node := range s.lookout.Look(w.now) {
 			l := s.lines[node]
