@@ -70,6 +70,7 @@ type Lookout struct {
 	leaving, lags bool
 	// The latest rest lasts so long, and ends at restUntil.
 	rest, restUntil time.Duration
+	halt            halt
 }
 
 // NewLookout returns the lookout of a subscriber with so many nodes.
@@ -80,7 +81,7 @@ func (l *Lookout) Opened(node int, head uint64, now time.Duration) {
 	l.node, l.head, l.heardAt, l.pacedUntil = node, head, now, now
 	l.openedAt, l.lookAt, l.fruitful = now, now+l.Stretch(firstLook), false
 	l.planLookHome(now)
-	l.leaving, l.lags, l.slip, l.slowUntil = false, false, 0, 0
+	l.leaving, l.lags, l.slip, l.slowUntil, l.halt = false, false, 0, 0, halt{}
 }
 
 // planLookHome asks often at first, since a node that fell silent is usually back soon. One that was left for its slow events is not.
@@ -142,6 +143,7 @@ func (l *Lookout) Heard(event *api.Event, now time.Duration) {
 	default:
 		return
 	}
+	l.halt.forgetRound()
 	l.heardAt, l.lookAt = now, now+l.Stretch(firstLook)
 	if l.slip >= slipLimit {
 		l.lookAt = now
@@ -166,6 +168,9 @@ func (l *Lookout) Look(now time.Duration) (nodes []int) {
 		l.slowUntil = now + slowSpell
 		l.lookAt = max(now+(now-l.heardAt)*2/5, l.heardAt+l.Stretch(firstLook))
 		nodes = l.others.next(l.node)
+		if l.halt.beginRound(now); l.mayBeInShortHalt(now) && len(nodes) > 0 {
+			nodes = append(nodes, l.node)
+		}
 	case l.node != 0 && now >= l.homeAt:
 		l.planLookHome(now)
 		nodes = []int{0}
@@ -175,6 +180,12 @@ func (l *Lookout) Look(now time.Duration) (nodes []int) {
 
 // Prefers reports whether to move to a node that has answered as of a position. If so, the subscriber must move.
 func (l *Lookout) Prefers(node int, asOf api.AsOf, now time.Duration) bool {
+	if l.mayBeInShortHalt(now) && !asOf.Stale && asOf.Seq < l.head+lead {
+		l.halt.noteLevel(node == l.node)
+	}
+	if node == l.node {
+		return false
+	}
 	l.others.unanswered = 0
 	switch {
 	case l.Stays(now):
@@ -215,7 +226,14 @@ func (l *Lookout) losesGround(home uint64, now time.Duration) bool {
 	return l.furthest > 0 && max(home, l.head) >= l.furthest+lagLimit && l.pacedUntil < now && home > l.furthest
 }
 
-// Stays reports whether the subscriber keeps to its node although that is stale, because it lost ground elsewhere.
+// Stays reports whether the subscriber keeps to its node although that is stale: it has lost ground elsewhere, or the whole chain has just stood still.
 func (l *Lookout) Stays(now time.Duration) bool {
+	if now < l.halt.until && now-l.heardAt < shortHalt {
+		return true
+	}
 	return l.node == 0 && now < l.stayUntil && now-max(l.heardAt, l.arrivingAt) < stayPatience
+}
+
+func (l *Lookout) mayBeInShortHalt(now time.Duration) bool {
+	return l.node == 0 && now-l.heardAt >= firstLook && now-l.heardAt < shortHalt
 }

@@ -1,4 +1,5 @@
 import type { AsOf, ChainEvent } from "./api.js";
+import { Halt, SHORT_HALT_MS } from "./halt.js";
 import { Candidates, LEAD } from "./watchdog.js";
 
 /** The silence after which a node that is well would have that lead. */
@@ -65,6 +66,7 @@ export class Lookout {
   /** How long the latest rest lasts, and when it ends. */
   #restMs = 0;
   #restUntil = 0;
+  #halt = new Halt();
 
   readonly #others: Candidates;
 
@@ -79,7 +81,7 @@ export class Lookout {
     this.#openedAt = now;
     this.#homeAt = node === 0 ? Infinity : this.#nextLookHome(now);
     [this.#fruitful, this.#better, this.#lags] = [false, undefined, false];
-    [this.#slipMs, this.#slowUntil] = [0, 0];
+    [this.#slipMs, this.#slowUntil, this.#halt] = [0, 0, new Halt()];
   }
 
   /** It asks often at first, since a node that fell silent is usually back soon. One with slow events is not. */
@@ -137,6 +139,7 @@ export class Lookout {
     } else {
       return;
     }
+    this.#halt.forgetRound();
     this.#heardAt = now;
     this.#lookAt = this.#slipMs >= SLIP_LIMIT_MS ? now : now + this.stretch(FIRST_LOOK_MS);
   }
@@ -152,7 +155,9 @@ export class Lookout {
       if (this.#slipMs >= SLIP_LIMIT_MS) this.#slipMs = 0;
       this.#slowUntil = now + SLOW_SPELL_MS;
       this.#lookAt = Math.max(now + (now - this.#heardAt) * 0.4, this.#heardAt + this.stretch(FIRST_LOOK_MS));
-      return this.#others.next(this.#node);
+      this.#halt.beginRound(now);
+      const others = this.#others.next(this.#node);
+      return this.#mayBeInShortHalt(now) && others.length > 0 ? [...others, this.#node] : others;
     }
     if (now < this.#homeAt) return [];
     this.#homeAt = this.#nextLookHome(now);
@@ -161,6 +166,8 @@ export class Lookout {
 
   /** Whether to move to a node that has answered as of a position. If so, the subscriber must move. */
   prefers(node: number, { seq, stale }: AsOf, now: number): boolean {
+    if (this.#mayBeInShortHalt(now) && !stale && seq < this.#head + LEAD) this.#halt.noteLevel(node === this.#node);
+    if (node === this.#node) return false;
     this.#others.unanswered = 0;
     if (this.stays(now)) return false;
     if (stale) {
@@ -199,8 +206,13 @@ export class Lookout {
     return behind && this.#pacedUntil < now && home > this.#furthest;
   }
 
-  /** Whether the subscriber keeps to its node although that is stale, because it lost ground elsewhere. */
+  #mayBeInShortHalt(now: number): boolean {
+    return this.#node === 0 && now >= this.#heardAt + FIRST_LOOK_MS && now < this.#heardAt + SHORT_HALT_MS;
+  }
+
+  /** Whether the subscriber keeps to a stale node: it has lost ground elsewhere, or the whole chain has just stood still. */
   stays(now: number): boolean {
+    if (now < this.#halt.until && now - this.#heardAt < SHORT_HALT_MS) return true;
     return (
       this.#node === 0 && now < this.#stayUntil && now - Math.max(this.#heardAt, this.#arrivingAt) < STAY_PATIENCE_MS
     );
