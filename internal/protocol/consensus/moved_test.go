@@ -248,3 +248,29 @@ func (c *cluster) removeLast() {
 	c.expect(refusal == nil, "the change is refused: %v", refusal)
 	c.untilEpoch(1)
 }
+
+// Its one witness cannot rule out that another machine has had the seat meanwhile.
+func TestKnownIssueAValidatorThatRestartsBehindACutLinkCannotRejoin(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.nodes[3].dead, c.nodes[4].dead = true, true
+	c.cutLinks([]chain.Validator{0, 2})
+	c.expectProgress(c.nodes[1])
+	c.expectKnownHalt(c.restartProcess(c.nodes[0]))
+	c.lose = nil
+	c.expectProgress()
+}
+
+func TestARestartGoesOnIfMostOfItsDisksAreLostBeforeItBegins(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept, removed := c.starveMajority()
+	restart := c.draftOrdinary(kept[0], 8, removed...)
+	c.expect(c.gatherConsents(restart, kept...) == len(kept), "too few consent")
+	removed[0].dead, removed[1].dead, c.lose = true, true, nil
+	kept[1], kept[2] = c.start(kept[1].Self, new(store.Memory)), c.start(kept[2].Self, new(store.Memory))
+	for _, n := range kept {
+		c.check(n.Replica.Epochs.Learn(restart))
+	}
+	c.expectProgress(kept...)
+}
