@@ -81,8 +81,8 @@ func (b *backoff) update(now time.Duration, r linkReading) {
 	case now < b.stepAt:
 	case r.queue > Jitter:
 		b.steps, b.stepAt = b.steps-1, now+backoffStepTime
-	default: // as in a slow start: one eighth, three, seven, all
-		b.steps, b.stepAt = b.steps-min(backoffSteps-b.steps+1, b.steps), now+backoffStepTime
+	default: // as in a slow start: one eighth, three, all
+		b.steps, b.stepAt = b.steps-min(max(2*(backoffSteps-b.steps), 1), b.steps), now+backoffStepTime
 	}
 }
 

@@ -46,7 +46,7 @@ func TestABackoffFollowsTheRoomOnTheLink(t *testing.T) {
 		{"history is on its way", time.Second, linkReading{headAge: 3 * time.Second}, false, []uint8{8}},
 		{"a trial meets a small queue", 2 * backoffStepTime, linkReading{queue: 2 * Jitter}, false, []uint8{7, 6}},
 		{"and then a long one", ReviewInterval, linkReading{late: true, queue: FullLink}, false, []uint8{8}},
-		{"the link widens", 2 * time.Second, linkReading{}, false, []uint8{8, 7, 5, 1, 0}},
+		{"the link widens", 2 * time.Second, linkReading{}, false, []uint8{8, 7, 5, 0}},
 		{"it shrinks again", time.Second, flooded, false, []uint8{8}},
 		{"the chain needs the validator", time.Second, flooded, true, []uint8{8, 0}},
 	} {
