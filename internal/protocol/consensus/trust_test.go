@@ -9,6 +9,8 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/protocol/recovery"
+	"kestrel/internal/protocol/wire"
 	"kestrel/internal/state/store"
 )
 
@@ -398,10 +400,8 @@ func TestNewcomersThatHaveWaitedSinceBeforeTheirEpochHaveLostNothing(t *testing.
 	}
 }
 
-// Validator 1 gets a backup from a moment when validator 0 was rejoining. It cannot tell whether 0's present incarnation came before that one.
-func TestAnOldDisksGuessCostsNoProofThatOthersVouchFor(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
+// backUpAGuess returns a backup of validator 1 from a moment when validator 0 was rejoining. It cannot tell whether 0's present incarnation came before that one.
+func (c *cluster) backUpAGuess() *store.Memory {
 	rejoining := c.restart(c.nodes[0])
 	c.until("validator 1 has saved the incarnation", func() bool {
 		seen, durable := c.nodes[1].log.Sighted(0)
@@ -411,27 +411,39 @@ func TestAnOldDisksGuessCostsNoProofThatOthersVouchFor(t *testing.T) {
 	c.expectProgress()
 	c.restart(c.nodes[0])
 	c.expectProgress()
+	return backup
+}
 
+func TestAnOldDisksGuessCostsNoProofThatOthersVouchFor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	backup := c.backUpAGuess()
 	c.nodes[4].dead = true
 	c.start(1, backup)
 	c.restartProcess(c.nodes[0])
 	c.expectProgress()
 }
 
+func TestAnOldDiskWithholdsItsGuessOnceAColdStartHasLostAValidator(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	guesser := c.start(1, c.backUpAGuess())
+	c.restart(c.nodes[2])
+	for _, v := range []chain.Validator{0, 3, 4} {
+		c.restartProcess(c.nodes[v])
+	}
+	c.wire, c.lose = nil, func(p packet) bool { return p.data[0] == wire.KindRaft }
+	c.until("it takes an order", func() bool { return guesser.Resume(recovery.Order{}) == nil })
+	c.nodes[4].dead = true
+	c.run(500 * time.Millisecond)
+	c.expect(c.nodes[0].election.Sure(), "the guess has cost validator 0 its proof")
+}
+
 // The backup has run for over 1.5 s, and hears validator 0 again before it knows that enough others are sure.
 func TestKnownIssueAnOldDisksGuessCostsAProofIfTooFewVouchForIt(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7)
-	rejoining := c.restart(c.nodes[0])
-	c.until("validator 1 has saved the incarnation", func() bool {
-		seen, durable := c.nodes[1].log.Sighted(0)
-		return durable && seen == rejoining.log.Incarnation
-	})
-	backup := c.nodes[1].memory.Clone()
-	c.expectProgress()
-	c.restart(c.nodes[0])
-	c.expectProgress()
-
+	backup := c.backUpAGuess()
 	c.nodes[0].dead, c.nodes[3].dead, c.nodes[6].dead = true, true, true
 	c.start(1, backup)
 	c.start(2, new(store.Memory))

@@ -134,7 +134,8 @@ func (e *Election) ReceiptFor(v chain.Validator) Receipt {
 // withholdsGuess reports whether better witnesses may yet judge a peer's disk. In a cold start all are in touch, so there are no more
 // to wait for. If too few of them are sure, our silence would only keep the peer from rejoining with the rest.
 func (e *Election) withholdsGuess(peer chain.Validator) bool {
-	return !e.Sure() && (e.Now-e.bootedAt <= guessGrace && e.ordered != e.roll() || e.peers.canJudge(peer))
+	coldStart := e.ordered == e.roll() && e.detector.Alive == e.Network.Members()
+	return !e.Sure() && (e.Now-e.bootedAt <= guessGrace && !coldStart || e.peers.canJudge(peer))
 }
 
 // sightings returns the latest incarnation that we know of in each seat.
