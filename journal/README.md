@@ -37,6 +37,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [nonce-table](nonce-table.md) | A lane looks a nonce up in one table, not in one for each expiry. The gain was not measured alone. |
 | [coming-back](coming-back.md) | When a node that was away may call itself current, and how fast it gets there. |
 | [pulses](pulses.md) | A silent proposer is missed by its pulses, not by its progress. The timers before and after. |
+| [what-a-failover-costs](what-a-failover-costs.md) | The time line of a frozen proposer. Most of the wait came after the election, from repairs and from shops that moved. |
 | [catching-up-in-brief](catching-up-in-brief.md) | A validator that is far behind executes from receipts, and fetches the sub-blocks later. |
 | [returning-validators](returning-validators.md) | Seven delays in a return, and neighbours that fetch across a distance only once. |
 | [backing-off-a-thin-link](backing-off-a-thin-link.md) | Validators behind a thin link ask for no sub-blocks, its read nodes keep to one stream, and its shops come home. |
