@@ -356,11 +356,19 @@ test("a shop sees and proves what Ethereum wallets pay", patient, async (t) => {
   assert.equal((await client.provenBalance(shop)).balance, "14");
 });
 
+/** On a busy machine the first node can lose its head start, and a client then rightly keeps another. */
+async function connectToFirstValidator(t: TestContext): Promise<sdk.Client> {
+  for (;;) {
+    const client = await connect(t);
+    if ((await client.status({ signal: t.signal })).lane === 0) return client;
+    client.close();
+  }
+}
+
 /** Pays many purchases through validator 0 while it fails, and has a shop follow through it too. */
 async function payThrough(t: TestContext, signal: NodeJS.Signals): Promise<void> {
   const victim = devnet.pid(devnet.validators[0]!);
-  const [client, shop] = [await connect(t), sdk.Key.generate().address];
-  assert.equal((await client.status()).lane, 0);
+  const [client, shop] = [await connectToFirstValidator(t), sdk.Key.generate().address];
   const events = client.follow({ accounts: [shop] });
   await events.next();
 
