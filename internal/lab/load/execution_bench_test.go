@@ -7,14 +7,15 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/scenario"
 	"kestrel/internal/node/parallel"
 	"kestrel/internal/state/ledger"
 )
 
-// BenchmarkExecutingRetail times a ledger on the partial blocks of the retail mix, at 100,000 a second with a busy shop. Run it with -benchtime 1x.
+// BenchmarkExecutingRetail times a ledger on the partial blocks of the retail mix, at 100,000 a second with a busy shop and new accounts. Run it with -benchtime 1x.
 func BenchmarkExecutingRetail(b *testing.B) {
 	const duration, warmUp = 8 * time.Second, 40
-	shape := Shape{Validators: 40, Accounts: 1_000_000, Balance: 1000 * chain.Unit}
+	shape := Shape{Validators: 40, Accounts: 1_000_000, Balance: 1000 * chain.Unit, Usage: scenario.AccountUsage{Openings: 12_000}}
 	l := &Load{config: Config{Balance: shape.Balance}, network: new(chain.Network), quick: newQuickSigner(shape.Accounts)}
 	l.start.Store(new(time.Now()))
 	opening, first := l.openingOf(b, shape), chain.SlotAt(l.chainTime(0))

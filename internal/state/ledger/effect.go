@@ -15,6 +15,9 @@ type effect struct {
 	// stored is what it adds to Layer.stored, modulo 2^64, and created to execution.created.
 	stored  uint64
 	created int
+	// absent, if not nil, is an address that had no account. If the payment opens that, opened is among the accounts.
+	absent *chain.Address
+	opened *accountChange
 }
 
 type accountChange struct {
@@ -37,10 +40,11 @@ type arena struct {
 	writes   []recordWrite
 	reads    []uint64
 	encoded  []byte
+	absent   []chain.Address
 }
 
 func (a *arena) reset() {
-	a.accounts, a.writes, a.reads, a.encoded = a.accounts[:0], a.writes[:0], a.reads[:0], a.encoded[:0]
+	a.accounts, a.writes, a.reads, a.encoded, a.absent = a.accounts[:0], a.writes[:0], a.reads[:0], a.encoded[:0], a.absent[:0]
 }
 
 func (a *arena) encode(r *chain.Record) stored {

@@ -121,7 +121,7 @@ func (x *execution) execute(r *chain.Receipt, p *preview, index uint16) (outcome
 	case p.plain && x.postPlain(r.Amount, p):
 		outcome = chain.Paid
 	case p.trial != nil && x.holds(p.trial):
-		x.apply(p.trial)
+		x.applyTrial(p.trial)
 		outcome = chain.Paid
 	default:
 		outcome, reason = x.decide(r.Kind(), r, p)

@@ -46,7 +46,8 @@ func newTables(payments int) *tables {
 	t.balances.reset(2 * payments)
 	t.settled.reset(payments)
 	t.records.reset()
-	t.nonces, t.opened, t.addresses = nil, nil, t.addresses[:0]
+	clear(t.opened)
+	t.nonces, t.addresses = nil, t.addresses[:0]
 	return t
 }
 

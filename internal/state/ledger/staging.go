@@ -20,6 +20,9 @@ type staging struct {
 	lastFound stored
 	// unopened says that the payment would give records or flags to an account that does not exist.
 	unopened bool
+	// missed says that the payment has looked for an account that does not exist, and absent is the latest such.
+	missed bool
+	absent chain.Address
 }
 
 type stagedAccount struct {
@@ -41,7 +44,8 @@ type stagedRecord struct{ before, after stored }
 func (x *execution) begin(r *chain.Receipt, p *preview) {
 	x.receipt, x.preview = r, p
 	s := &x.staged
-	s.accounts, s.records, s.firstRead, s.opened, s.unopened = s.accounts[:0], s.records[:0], len(x.arena.reads), 0, false
+	s.accounts, s.records, s.firstRead, s.opened = s.accounts[:0], s.records[:0], len(x.arena.reads), 0
+	s.unopened, s.missed = false, false
 }
 
 // find returns a staged account, or nil if there is no such account. It is good until the next call.
@@ -62,7 +66,9 @@ func (x *execution) find(address *chain.Address) *stagedAccount {
 	}
 	number, exists := x.ledger.find(x.layer, *address)
 	if !exists {
-		x.unsure = true
+		s := &x.staged
+		x.unsure = x.unsure || s.missed && s.absent != *address // A trial remembers only one.
+		s.missed, s.absent = true, *address
 		return nil
 	}
 	return x.staged.add(address, number, x.ledger.funds(x.layer, number))

@@ -19,7 +19,7 @@ func (x *execution) sweep(payments int) {
 			layer.warm(x.previews[i:min(i+warmRun, len(due))])
 		}
 		if trial := x.previews[i].trial; trial != nil && x.holds(trial) {
-			x.apply(trial)
+			x.applyTrial(trial)
 		} else {
 			x.expire(s)
 		}

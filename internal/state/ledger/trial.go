@@ -40,6 +40,23 @@ func (t *trials) try(r *chain.Receipt, p *preview) bool {
 func (t *trials) keep(p *preview) {
 	t.effects = append(t.effects, t.effect())
 	p.trial = &t.effects[len(t.effects)-1]
+	if !t.staged.missed {
+		return
+	}
+	t.arena.absent = append(t.arena.absent, t.staged.absent)
+	p.trial.absent = &t.arena.absent[len(t.arena.absent)-1]
+	if i := slices.IndexFunc(p.trial.accounts, func(a accountChange) bool { return int(a.before.number) == t.layer.accounts }); i >= 0 {
+		p.trial.opened = &p.trial.accounts[i]
+	}
+}
+
+// applyTrial applies one that holds. Its new account gets the next number, since others may have been opened meanwhile.
+func (x *execution) applyTrial(e *effect) {
+	if e.opened != nil {
+		e.opened.before.number = account(x.layer.accounts)
+		x.layer.open(*e.absent)
+	}
+	x.apply(e)
 }
 
 // holds reports whether a payment would have the effect of its trial after the payments that have executed so far.
@@ -48,6 +65,14 @@ func (x *execution) holds(e *effect) bool {
 	layer := x.layer
 	if x.terms() != x.triedOn {
 		return false
+	}
+	if e.absent != nil {
+		if _, exists := layer.opened[*e.absent]; exists {
+			return false
+		}
+	}
+	if e.opened != nil && x.belowReserve(e.opened.before.number, 0) != x.belowReserve(account(layer.accounts), 0) {
+		return false // The free accounts have run out.
 	}
 	for _, hash := range e.reads {
 		if layer.records.mayHave(hash) {

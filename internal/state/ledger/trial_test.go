@@ -30,3 +30,25 @@ func TestTrialsOfBusyPayersHoldOnlyWhileTheirMoneyLasts(t *testing.T) {
 		w.compareLayers(t)
 	}
 }
+
+// Many payments race to open the same accounts, also two at once, while the free ones run out.
+func TestTrialsOpenEachAccountOnceAndInOrder(t *testing.T) {
+	const funded, freeAccountsPerDay = 10, 30
+	for seed := range uint64(8) {
+		random, w := rand.New(rand.NewPCG(seed, 0)), newTwins(richOpening(funded), 3, freeAccountsPerDay, 0)
+		anyone := func() chain.Address { return address(1 + random.IntN(someAccounts)) }
+		for range 2 {
+			w.run(t, w.next(1), 200, func() chain.Payment {
+				p := chain.Purchase{Payer: address(1 + random.IntN(2*funded)), Payee: anyone(), Amount: 1 + chain.Amount(random.IntN(8)), Expiry: now.Second() + 10}
+				binary.BigEndian.PutUint64(p.Salt[:], random.Uint64())
+				if sale, err := p.WithSale(chain.Sale{Parts: []chain.Part{{Payee: anyone(), Amount: 3}}}); err == nil && random.IntN(2) == 0 {
+					p = sale
+				}
+				return chain.Payment{Purchase: p, ID: p.ID(chain.Hash{})}
+			})
+		}
+		w.compareLayers(t)
+		w.finalizeAt(len(w.layers) - 1)
+		w.compareRoots(t)
+	}
+}
