@@ -117,8 +117,12 @@ func (d *directory) scan(frames []*chain.Frame) []*audience {
 			sharing = append(sharing, a)
 		}
 	}
+	if len(sharing) == 0 {
+		return nil
+	}
+	all := payeesOf(frames)
 	parallel.For(len(sharing), func(i int) {
-		if matches := sharing[i].scan(frames); len(matches) > 0 {
+		if matches := all.in(sharing[i].share); len(matches) > 0 {
 			sharing[i].hits = [][]match{matches}
 		}
 	})
