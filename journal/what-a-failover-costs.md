@@ -18,6 +18,10 @@ The runs have 40 validators, 20 read nodes and 25,000 bursty payments a second, 
 | 445 | Validators of that region have repaired their sub-blocks, and show both. |
 | 650 to 760 | The shops that moved see them. |
 
+One traced run on 40 hosts, at 100,000 a second and before the changes below, had the same election: the campaign at 200 ms, and the win at 240. Its worst second's p99 was 740.
+The first partial block took 47 ms to build, and left the median read node at 381 and the last at 492. It held only 16,600 of about 26,000 waiting payments, probably because of the limit of 100 ms of execution.
+The second needed a handover, took 90 ms to build, and left at 596 and 709. The load was only 3 s old. So at that rate execution alone misses the aim of 400 ms.
+
 ## Two causes
 
 **The frozen proposer was still trusted to pass sub-blocks on.** The election gives it up after 100 ms. But it was a relay until 180 ms, and a source for repairs until 300. A killed one loses both roles as its connections close.
@@ -51,7 +55,7 @@ Two tests with fixed seeds failed after these changes, and each showed an older 
 ## What is left
 
 - **The election takes 243 ms at any load.** About 55 of those are the wait for the farthest reports, without which a failover could revoke what a live validator has shown.
-  At 100,000 a second the first partial block holds about 25,000 payments, and three nodes in a row execute it. A smaller one would help only if it took the oldest payments first, and the proposer shares it equally among lanes. Not tried.
+  Three nodes in a row then execute each large partial block. A smaller one would help only if it took the oldest payments first, and the proposer shares it equally among lanes. Not tried.
 - **A burst into a frozen lane** outruns its client's budget of hedges, and the rest wait 1.5 s. That is seeds 7 and 8. The Go client would have at most about 512 of them in flight beyond its usual rate, but the simulator and the load have no such bound.
   Free hedges from a lane that accepts nothing would cure it. We did not build that, because a lane that holds a flood looks the same.
 - **A shop at a frozen read node** asks others after 220 ms, and after 308 if the first three are frozen too. It then connects, and fetches what it has missed.
