@@ -8,6 +8,9 @@ A check across an upgrade found both, on real processes. A node stops a program 
   A till's cursors now carry a mark. That begins at the switch, since an old node would refuse it.
 - **The first fix stopped every till in a chain's first minute,** where tills begin at seq 1 as indexes do. The two cannot be told apart there, and now count as tills.
   So an old index of one account that is started in that minute is never stopped.
+- **An old till called a paid request expired,** if a new library had made the request and the payer had tried again after a decline. The node now ends such a stream with an error, in that request's last slot.
+  Ending it at the payment was simpler, but then a stranger could stop all of a shop's old tills for a cent a minute. A till that changes nodes in between is still misled, and so is an old program that matches receipts itself.
+  So the changelog has shops upgrade those before whatever makes their requests.
 
 | rejected | why |
 |---|---|
@@ -15,4 +18,4 @@ A check across an upgrade found both, on real processes. A node stops a program 
 | The new index refuses a database that ran past the switch | Most of those are right. |
 | Stopping at a new signer or reason too | Any passkey payer could then stop a shop's own verifying follower, which looks like an index. So an index that is upgraded late lacks those two fields. |
 
-`TestAnOldIndexStopsAtNewKindsAndAnOldTillNeverDoes` holds both rules.
+`stream/previous_release_test.go` holds these rules.

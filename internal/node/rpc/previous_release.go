@@ -2,15 +2,19 @@ package rpc
 
 import (
 	"net/http"
+	"strings"
 
+	"kestrel/api"
 	"kestrel/api/compact"
 	"kestrel/chain"
 	"kestrel/internal/node/stream"
 )
 
-// notePreviousGoClient knows that release's Go client by the subprotocols that it offers.
-func (s *server) notePreviousGoClient(r *http.Request, subscriber *stream.Subscriber) {
-	if r.Header.Get("Sec-WebSocket-Protocol") != compact.Subprotocol {
+// notePreviousClient knows that release's clients by the subprotocols that they offer.
+func (s *server) notePreviousClient(r *http.Request, subscriber *stream.Subscriber) {
+	offered := r.Header.Get("Sec-WebSocket-Protocol")
+	subscriber.KnowsRetries = strings.Contains(offered, api.GreetingSubprotocol) || strings.Contains(offered, compact.EventsSubprotocol)
+	if offered != compact.Subprotocol {
 		return
 	}
 	subscriber.PreviousRelease = true

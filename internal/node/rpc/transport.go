@@ -156,7 +156,7 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	session := s.newSession(opened)
-	s.notePreviousGoClient(r, session.subscriber)
+	s.notePreviousClient(r, session.subscriber)
 	offered := r.Header.Get("Sec-WebSocket-Protocol")
 	session.subscriber.Compact = opened.Binary() && strings.Contains(offered, compact.EventsSubprotocol)
 	greeting := api.GreetingOf(offered)

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"bytes"
+	"cmp"
 	"strings"
 	"sync/atomic"
 
@@ -120,4 +121,52 @@ func (f *filter) misreads(r *chain.Receipt) bool {
 	}
 	// A statement takes the amount for all that moved, which is right only for a payee who is not the payer.
 	return r.NeedsItsPostings() && (!f.follows(&r.Payee) || r.Payer == r.Payee)
+}
+
+// An expiryGuard keeps a till of that release, in Go or TypeScript, from calling a paid request expired. Such a till does not
+// recognize a second attempt after a decline. So once one is paid that may be for its request, its stream ends at that expiry.
+type expiryGuard struct {
+	// The till's request cannot be paid before the slot earliest. firstSeq is where the subscription began.
+	firstSeq uint64
+	earliest chain.Slot
+	resumed  bool
+	// stop is the slot at which to end, or zero.
+	stop chain.Slot
+}
+
+// guardedPartials is three times what a request lasts. Whoever follows for longer is no till.
+const guardedPartials = 1800
+
+// guardFor returns nil unless the subscription looks like such a till's.
+func guardFor(p *api.SubscribeParams, of *Subscriber) *expiryGuard {
+	resumed := p.Cursor != unmarked(p.Cursor)
+	if of.KnowsRetries || !p.Signed || p.Quiet || len(p.Accounts) != 1 || p.FromSeq == 0 && !resumed {
+		return nil
+	}
+	return &expiryGuard{resumed: resumed}
+}
+
+// check returns the error that must take a notice's place, if any.
+func (g *expiryGuard) check(n *notice, matches func() []match) *api.Error {
+	if g == nil || n.event.Type != api.EventPartial {
+		return nil
+	}
+	header := n.event.Header
+	if g.firstSeq == 0 {
+		if g.firstSeq = header.Seq; header.Seq > 1 && !g.resumed {
+			g.earliest = header.Slot
+		}
+	} else if header.Seq > g.firstSeq+guardedPartials {
+		return nil
+	}
+	for _, m := range matches() {
+		request, attempt, ok := m.receipt().Request()
+		if ok && attempt.Retry != 0 && m.receipt().Outcome == chain.Paid && request.IsPlain() && request.FirstSlot() >= g.earliest {
+			g.stop = min(cmp.Or(g.stop, request.Expiry.LastSlot()), request.Expiry.LastSlot())
+		}
+	}
+	if g.stop == 0 || header.Slot < g.stop {
+		return nil
+	}
+	return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: a request of this account was paid at a second attempt, which it cannot recognize")
 }

@@ -54,3 +54,42 @@ func TestAnOldIndexStopsAtNewKindsAndAnOldTillNeverDoes(t *testing.T) {
 		t.Errorf("an old node would refuse the cursor %q", cursor)
 	}
 }
+
+func TestAnOldTillNeverSeesTheExpiryOfARequestThatASecondAttemptPaid(t *testing.T) {
+	request := chain.Request{Payee: chain.Address{1}, Amount: 5, Expiry: 1000}
+	copy(request.Salt[:], chain.RequestMark)
+	first, last := request.FirstSlot(), request.Expiry.LastSlot()
+	for name, test := range map[string]struct {
+		retry       uint32
+		outcome     chain.Outcome
+		isNew       bool
+		begin, want chain.Slot
+	}{
+		"a second attempt":                {1, chain.Paid, false, first, last},
+		"a first attempt":                 {0, chain.Paid, false, first, 0},
+		"a second decline":                {1, chain.Declined, false, first, 0},
+		"a new client":                    {1, chain.Paid, true, first, 0},
+		"a till whose request ends later": {1, chain.Paid, false, first + 2, 0},
+	} {
+		guard := guardFor(&api.SubscribeParams{FromSeq: 70, Accounts: []chain.Address{request.Payee}, Signed: true}, &Subscriber{KnowsRetries: test.isNew})
+		purchase, err := request.Attempt(chain.Attempt{Payer: chain.Address{2}, Retry: test.retry})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var ended chain.Slot
+		for slot := test.begin; slot < last+10 && ended == 0; slot++ {
+			frame := new(chain.Frame)
+			frame.Header.Seq, frame.Header.Slot = 70+5*uint64(slot-test.begin), slot
+			var matches []match
+			if slot == first+40 {
+				frame.Receipts, matches = []chain.Receipt{{Purchase: purchase, Outcome: test.outcome}}, []match{{frame: frame}}
+			}
+			if guard.check(&notice{event: api.Event{Type: api.EventPartial, Header: &frame.Header}}, func() []match { return matches }) != nil {
+				ended = slot
+			}
+		}
+		if ended != test.want {
+			t.Errorf("%s: the stream ended in slot %d, not %d", name, ended, test.want)
+		}
+	}
+}

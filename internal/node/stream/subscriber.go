@@ -15,6 +15,8 @@ type Subscriber struct {
 	InCrowd bool
 	// PreviousRelease says that it is that release's Go client. Set it likewise.
 	PreviousRelease bool
+	// KnowsRetries says that it is later than that release, in any language.
+	KnowsRetries bool
 	// AfterSwitch says that no node of that release can follow the chain any more.
 	AfterSwitch bool
 	// NewChain says that the first block is still recent enough for a till to begin there.
@@ -48,7 +50,7 @@ func (c *Subscriber) Subscribe(p *api.SubscribeParams) (*Subscription, error) {
 		return nil, err
 	}
 	start := startingAt(cursor, head, stale)
-	s := &Subscription{filter: filter, subscriber: c, told: start, cursor: cursor, opened: cursor.Locked(), afterEnd: p.AfterEnd}
+	s := &Subscription{filter: filter, subscriber: c, told: start, cursor: cursor, opened: cursor.Locked(), afterEnd: p.AfterEnd, guard: guardFor(p, c)}
 	if p.Quiet {
 		s.hush = &hush{owed: cursor.Head(), stale: start.event.Stale, spokeAt: start.at}
 	}

@@ -33,6 +33,7 @@ type Subscription struct {
 	afterEnd bool
 	// permit is nil unless Require has set it.
 	permit func() *api.Error
+	guard  *expiryGuard
 
 	// Until it is live: what it was last told.
 	told   *notice
@@ -133,7 +134,8 @@ func (s *Subscription) step() bool {
 	}
 	hub.replayed.keep(s, step.Frame)
 	matches := s.scan(n.frames)
-	if refusal := cmp.Or(s.checkPermit(len(matches) > 0), s.misread(func() []match { return matches })); refusal != nil {
+	matched := func() []match { return matches }
+	if refusal := cmp.Or(s.checkPermit(len(matches) > 0), s.misread(matched), s.guard.check(n, matched)); refusal != nil {
 		s.close(refusal, stale)
 		return false
 	}
