@@ -29,6 +29,9 @@ func historyFile(load int) string { return fmt.Sprintf("load%d.history", load) }
 // lingering is how long nodes run on once all loads are quiet, so that the last block that a client saw can become final.
 const lingering = 3 * time.Second
 
+// copyConnections is how many connections copy the chain from one validator. Each keeps about a core busy.
+const copyConnections = 6
+
 // An outcome is what one host measured and did.
 type outcome struct {
 	Machine string                  `json:"machine"`
@@ -218,6 +221,6 @@ func (s *Step) saveChain(ctx context.Context, from []load.Endpoint) error {
 		return err
 	}
 	genesis := s.network.Genesis
-	s.outcome.Copied, err = load.SaveChain(ctx, file, genesis.Network, genesis.Opening.Rows(), from...)
+	s.outcome.Copied, err = load.SaveChain(ctx, file, genesis.Network, genesis.Opening.Rows(), slices.Repeat(from, copyConnections)...)
 	return errors.Join(err, file.Close())
 }
