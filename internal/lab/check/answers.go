@@ -159,19 +159,11 @@ func (h *host) status(t *history.Tip) {
 	h.checkPosition(t.Node, t.Answered, t.Result.Final, chain.Final)
 }
 
-// A balanceClaim waits until the model is run again and reaches its seq.
-type balanceClaim struct {
-	node    string
-	seq     uint64
-	address chain.Address
-	balance chain.Amount
-}
-
 func (h *host) balance(b *history.Balance) {
 	h.figures.Balances++
 	r := &b.Result
 	if h.checkAsOf(b.Exchange, r.AsOf, r.Level) {
-		h.balances = append(h.balances, balanceClaim{b.Node, r.AsOf.Seq, r.Account, r.Balance})
+		h.compareBalance(b.Node, accountAt{r.Account, r.AsOf.Seq}, r.Balance)
 	}
 	if r.Proof == nil {
 		return
@@ -179,6 +171,6 @@ func (h *host) balance(b *history.Balance) {
 	if balance, block, err := r.Proof.Verify(h.network, r.Account); err != nil {
 		h.violate(SoundLedger, "a balance's proof is false", "%s on %v: %v", b.Node, r.Account, err)
 	} else if block <= h.tip().Block {
-		h.balances = append(h.balances, balanceClaim{b.Node + "'s proof", h.closingSeq(block), r.Account, balance})
+		h.compareBalance(b.Node+"'s proof", accountAt{r.Account, h.closingSeq(block)}, balance)
 	}
 }

@@ -13,6 +13,12 @@ import (
 // ErrIncomplete is wrapped by every error about histories that lack what a check needs.
 var ErrIncomplete = errors.New("incomplete history")
 
+// The records of the chain, and those of what clients sent and were told.
+var (
+	chainKinds  = []history.Kind{history.KindOpening, history.KindLater, history.KindEpochs, history.KindPartial}
+	clientKinds = []history.Kind{history.KindSend, history.KindSubscribed, history.KindEvent, history.KindAnswer, history.KindBalance, history.KindTip}
+)
+
 // Files checks the histories of one run together. An error means that they
 // could not be checked, which is a failure too.
 func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) {
@@ -20,7 +26,20 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 	for _, fault := range limits.Faults {
 		c.faults = append(c.faults, &fault)
 	}
+	var withChain, withClients []string
 	for _, path := range paths {
+		has, err := c.survey(ctx, path)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if has.hasAny(chainKinds) {
+			withChain = append(withChain, path)
+		}
+		if has.hasAny(clientKinds) {
+			withClients = append(withClients, path)
+		}
+	}
+	for _, path := range withChain {
 		if err := c.readChain(ctx, path); err != nil {
 			c.workers.wait()
 			return nil, fmt.Errorf("%s: %w", path, err)
@@ -33,7 +52,7 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 		return nil, err
 	}
 	c.addWaitsForWitnesses()
-	for _, path := range paths {
+	for _, path := range withClients {
 		if err := c.readClients(ctx, path); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -45,7 +64,6 @@ func Files(ctx context.Context, paths []string, limits Limits) (*Report, error) 
 	c.checkOrigins()
 	c.checkOrder()
 	c.checkVerdicts()
-	c.checkState()
 	c.checkTotal()
 	c.checkProgress()
 	c.checkUpsets()
@@ -73,9 +91,13 @@ type checker struct {
 	settled replayMemory
 	workers *workers
 	finalChain
+	// rooted marks the blocks whose state root a header gives, up to lastStateBlock. roots has the model's for some of them.
+	rooted         map[uint64]bool
+	roots          map[uint64]chain.Hash
+	lastStateBlock uint64
 
 	lastSend time.Time
-	balances []balanceClaim
+	balances pastBalances
 	shares   map[shareKey]map[uint32]int
 	verdicts verdicts
 	early    []early
@@ -90,6 +112,9 @@ func newChecker(limits Limits) *checker {
 		doubts:   map[*history.Fault]*doubt{},
 		money:    newMoneyTally(), frozen: freezeTally{},
 		settled:    replayMemory{},
+		rooted:     map[uint64]bool{},
+		roots:      map[uint64]chain.Hash{},
+		balances:   newPastBalances(),
 		workers:    newWorkers(),
 		finalChain: newFinalChain(),
 		shares:     map[shareKey]map[uint32]int{},
@@ -98,21 +123,11 @@ func newChecker(limits Limits) *checker {
 	}
 }
 
-// readChain is the first pass.
+// readChain is the second pass.
 func (c *checker) readChain(ctx context.Context, path string) error {
-	described, opened := false, len(c.opening) > 0
-	kinds := []history.Kind{history.KindRun, history.KindFault, history.KindOpening, history.KindLater, history.KindEpochs, history.KindPartial}
-	return read(ctx, path, kinds, func(record history.Record) error {
-		if run, ok := record.(*history.Run); ok {
-			described = true
-			return c.describe(run)
-		}
-		if !described {
-			return fmt.Errorf("%w: it does not start by describing its run", ErrIncomplete)
-		}
+	opened := len(c.opening) > 0 || c.model != nil
+	return read(ctx, path, among(chainKinds), func(record history.Record) error {
 		switch r := record.(type) {
-		case *history.Fault:
-			c.faults = append(c.faults, r)
 		case *history.Opening:
 			if !opened {
 				c.opening = append(c.opening, r.Rows...)
@@ -145,13 +160,10 @@ func (c *checker) describe(run *history.Run) error {
 	return nil
 }
 
-// readClients is the second pass.
+// readClients is the third pass.
 func (c *checker) readClients(ctx context.Context, path string) error {
 	h := &host{checker: c, streams: map[uint32]*stream{}, finalsByNode: map[string]*timeline{}}
-	kinds := []history.Kind{
-		history.KindRun, history.KindSend, history.KindSubscribed, history.KindEvent, history.KindAnswer, history.KindBalance, history.KindTip,
-	}
-	return read(ctx, path, kinds, func(record history.Record) error {
+	return read(ctx, path, among(append([]history.Kind{history.KindRun}, clientKinds...)), func(record history.Record) error {
 		switch r := record.(type) {
 		case *history.Run:
 			h.ownClock = clockOf(r)

@@ -28,6 +28,8 @@ func (c *checker) addPartial(p *history.Partial) (err error) {
 		if c.model, err = newModel(&c.network.Genesis, c.opening, c.later); err != nil {
 			return err
 		}
+		c.opening, c.later = nil, nil
+		c.balances.note(c.model, c.tip())
 	}
 	if err := h.Follows(c.tip()); err != nil {
 		c.violate(Durable, "the final chain is not linked", "%v", err)
@@ -48,7 +50,6 @@ func (c *checker) finishChain() error {
 	if c.model == nil || c.anchored != c.tip().Seq {
 		return fmt.Errorf("%w: it needs the chain up to a final block and its anchor", ErrIncomplete)
 	}
-	c.opening, c.later = nil, nil
 	c.figures.Blocks, c.figures.Payments, c.figures.Faults = c.tip().Block, int(c.payments), len(c.faults)
 	return nil
 }
@@ -107,7 +108,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 	c.model.Governance = c.model.Governance.During(at.Committee)
 	context := contextOf(at)
 	context.HasSettled = func(id chain.ID) bool { return c.settlement(id) != nil }
-	var receipts []chain.Receipt
+	receipts := make([]chain.Receipt, 0, min(h.Count, 1<<16))
 	for _, sub := range subs {
 		name := laneMark{sub.Lane, sub.Mark}
 		c.included[name] = true
@@ -119,8 +120,9 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 				checksum: history.Checksum(&signed.Purchase, h.Block, h.Part, api.TimeOf(h.Slot)), subBlock: uint32(len(c.subBlocks) - 1),
 			}
 			context.Settled = c.settlement(signed.ID) != nil
-			entry.Effect = c.model.Decide(signed, context)
-			if entry.ByNonce && entry.nonce > c.model.Nonce(c.model.number(signed.Payer)) {
+			effect := c.model.Decide(signed, context)
+			entry.Outcome, entry.Reason = effect.Outcome, effect.Reason
+			if effect.ByNonce && entry.nonce > c.model.Nonce(c.model.number(signed.Payer)) {
 				c.early = append(c.early, early{signed.ID, h.Slot})
 			}
 			if signed.Act != nil && statedOutcome(p, len(receipts), entry.Outcome) == chain.Paid {
@@ -129,9 +131,9 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 			if (signed.Act != nil || len(c.frozen) > 0) && statedOutcome(p, len(receipts), entry.Outcome) == chain.Paid {
 				c.tallyFreezes(new(signed.Unexecuted()), h.Seq)
 			}
-			c.model.Apply(&entry.Effect)
+			c.model.Apply(&effect)
 			c.figures.countKinds(signed, entry.Outcome)
-			c.add(entry)
+			c.add(entry, effect.Legs)
 			c.settled.add(signed.ID, h.Seq, len(receipts), entry.Outcome)
 			receipts = append(receipts, chain.Receipt{ID: signed.ID, Purchase: signed.Purchase, Signer: signed.Signer, Lane: sub.Lane, Outcome: entry.Outcome, Reason: entry.Reason})
 		}
@@ -145,6 +147,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 		executed.replay = c.settled.close(h.Slot)
 	}
 	c.partials = append(c.partials, executed)
+	c.checkState(&executed)
 	c.workers.start(func() { c.compareReceipts(p, receipts) })
 }
 

@@ -29,7 +29,7 @@ func (c *checker) newFilter(p *api.SubscribeParams) filter {
 }
 
 func (c *checker) keeps(f *filter, p *payment) bool {
-	for leg := range p.Legs {
+	for _, leg := range c.legsOf(p) {
 		if f.all || f.accounts[leg.From] || f.accounts[leg.To] || f.share != nil && api.ShareOf(c.model.address(leg.To), f.share.Of) == f.share.Index {
 			return true
 		}
@@ -58,7 +58,7 @@ func (c *checker) countKept(f *filter, seq uint64) (count int) {
 		counts := map[uint32]int{}
 		for _, p := range c.paymentsIn(seq) {
 			counted := make([]uint32, 0, 4)
-			for leg := range p.Legs {
+			for _, leg := range c.legsOf(p) {
 				if share := api.ShareOf(c.model.address(leg.To), key.of); !slices.Contains(counted, share) {
 					counts[share], counted = counts[share]+1, append(counted, share)
 				}

@@ -22,6 +22,7 @@ type finalChain struct {
 	// Payments are numbered from 1, and kept in pages so that growth copies nothing.
 	pages    [][]payment
 	payments uint32
+	legs     []leg
 	// latest leads from a purchase to its last payment.
 	latest map[chain.Expiry]map[uint64]uint32
 }
@@ -34,6 +35,8 @@ type partial struct {
 	replay chain.Hash
 }
 
+type leg struct{ From, To account }
+
 type laneMark struct {
 	lane chain.Validator
 	mark chain.Mark
@@ -45,18 +48,21 @@ type subBlock struct {
 	seq      uint64
 }
 
-// A payment is one entry of the chain, with what the second pass learns of it.
+// A payment is one entry of the chain, with what the last pass learns of it. It holds no pointer, so the garbage collector passes over it.
 type payment struct {
 	key   uint64 // of its id
 	nonce uint64
-	reference.Effect
-	expiry   chain.Expiry
-	checksum uint32
-	subBlock uint32
-	previous uint32 // payment of the same purchase, or 0
+	// Its legs are those from firstLeg up to endLeg.
+	firstLeg, endLeg uint32
+	expiry           chain.Expiry
+	checksum         uint32
+	subBlock         uint32
+	previous         uint32 // payment of the same purchase, or 0
 	// In the payment that settled a purchase: its first acceptance, and its first verdict.
 	accepted, told moment
 	sends          sendFlags
+	Outcome        chain.Outcome
+	Reason         chain.Reason
 	// changesValidators says that it is an act which the operators may have sent without a record.
 	changesValidators bool
 }
@@ -74,7 +80,12 @@ func keyOf(id chain.ID) uint64 { return binary.BigEndian.Uint64(id[4:]) }
 
 func (p *payment) is(id chain.ID) bool { return p.key == keyOf(id) && p.expiry == id.Expiry() }
 
-func (f *finalChain) add(p payment) {
+func (f *finalChain) add(p payment, legs iter.Seq[reference.Leg]) {
+	p.firstLeg = uint32(len(f.legs))
+	for each := range legs {
+		f.legs = append(f.legs, leg{each.From, each.To})
+	}
+	p.endLeg = uint32(len(f.legs))
 	second := f.latest[p.expiry]
 	if second == nil {
 		second = map[uint64]uint32{}
@@ -91,6 +102,8 @@ func (f *finalChain) add(p payment) {
 func (f *finalChain) payment(number uint32) *payment {
 	return &f.pages[number/pageSize][number%pageSize]
 }
+
+func (f *finalChain) legsOf(p *payment) []leg { return f.legs[p.firstLeg:p.endLeg] }
 
 // paymentAt returns nil for a place that the chain does not have.
 func (f *finalChain) paymentAt(seq uint64, index uint32) *payment {

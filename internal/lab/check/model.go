@@ -57,7 +57,7 @@ func newModel(g *chain.Genesis, file []byte, later []*history.Later) (*model, er
 		return nil, err
 	}
 	m.Ledger = reference.New(m.number, m.address, len(m.opening), m.first)
-	m.rewind()
+	m.open()
 	return m, nil
 }
 
@@ -95,8 +95,8 @@ func (m *model) address(number account) chain.Address {
 	return m.addresses[number]
 }
 
-// rewind goes back to the opening balances, less what the treasury paid to the later accounts.
-func (m *model) rewind() {
+// open credits the opening balances, less what the treasury paid to the later accounts.
+func (m *model) open() {
 	m.Reset(m.first, len(m.addresses))
 	for number, balance := range m.opening {
 		if account(number) == m.later.treasury {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,8 +14,12 @@ import (
 // readAhead is how many small records are decoded together, while earlier ones are being checked.
 const readAhead = 256
 
-// read visits a history's records of some kinds, in order.
-func read(ctx context.Context, path string, kinds []history.Kind, visit func(history.Record) error) error {
+func among(kinds []history.Kind) func(history.Kind) bool {
+	return func(kind history.Kind) bool { return slices.Contains(kinds, kind) }
+}
+
+// read visits a history's records of the wanted kinds, in order.
+func read(ctx context.Context, path string, wanted func(history.Kind) bool, visit func(history.Record) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -30,7 +35,7 @@ func read(ctx context.Context, path string, kinds []history.Kind, visit func(his
 			batches <- batch
 			close(batches)
 		}()
-		for record, err := range history.Read(file, kinds...) {
+		for record, err := range history.ReadIf(file, wanted) {
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}

@@ -8,7 +8,7 @@ import (
 	"kestrel/internal/lab/history"
 )
 
-// workers run one job for each core beside the first pass, and hold it back when all are busy.
+// workers run one job for each core beside the chain's execution, and hold it back when all are busy.
 type workers struct {
 	busy  chan struct{}
 	group sync.WaitGroup

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
@@ -49,43 +48,22 @@ func (m replayMemory) close(slot chain.Slot) chain.Hash {
 // them. That loses little, because a wrong balance stays wrong.
 const rootBudget = 20_000_000
 
-// checkState runs the model again, and stops at each balance and state root to compare.
-func (c *checker) checkState() {
-	claims := c.balances
-	slices.SortStableFunc(claims, func(a, b balanceClaim) int { return cmp.Compare(a.seq, b.seq) })
-	roots, last := map[uint64]chain.Hash{}, c.tip().StateBlock
-	stride := 1 + last*uint64(len(c.model.Opened()))/rootBudget
-	for i := range c.partials {
-		if h := &c.partials[i].header; h.StateBlock > 0 && (last-h.StateBlock)%stride == 0 {
-			roots[h.StateBlock] = h.StateRoot
-		}
+// checkState follows the execution of each partial block. The state roots are what shows that the total is right:
+// checkTotal holds the model's to it, and every account must agree with it.
+func (c *checker) checkState(p *partial) {
+	h := &p.header
+	c.balances.note(c.model, h)
+	if root, computed := c.roots[h.StateBlock]; computed && root != h.StateRoot {
+		c.violate(SoundLedger, "a state root differs from the model's", "that of block %d", h.StateBlock)
 	}
-	c.model.rewind()
-	for seq := range uint64(len(c.partials)) {
-		for _, p := range c.paymentsIn(seq) {
-			c.model.Apply(&p.Effect)
-		}
-		c.model.EndPartial(c.partials[seq].header.Slot, int(c.partials[seq].header.Count))
-		for ; len(claims) > 0 && claims[0].seq == seq; claims = claims[1:] {
-			c.compareBalance(&claims[0])
-		}
-		p := &c.partials[seq]
-		if root, signed := roots[p.header.Block]; signed && p.header.Closes {
-			c.compareRoot(p, root)
-		}
+	stride := 1 + c.lastStateBlock*uint64(len(c.model.Opened()))/rootBudget
+	if h.Closes && c.rooted[h.Block] && (c.lastStateBlock-h.Block)%stride == 0 {
+		c.roots[h.Block] = c.stateRoot(p)
+		c.figures.StateRoots++
 	}
 }
 
-func (c *checker) compareBalance(claim *balanceClaim) {
-	number := c.model.number(claim.address)
-	if want := c.model.Balance(number); claim.balance != want {
-		c.violate(SoundLedger, "a balance differs from the model's",
-			"%s gave %v %v as of partial block %d, and the model %v", claim.node, claim.address, claim.balance, claim.seq, want)
-	}
-}
-
-// compareRoot is what shows that the total is right: checkTotal holds the model's to it, and every account must agree with it.
-func (c *checker) compareRoot(closing *partial, root chain.Hash) {
+func (c *checker) stateRoot(closing *partial) chain.Hash {
 	const pagesPerJob = 4096
 	m := c.model
 	leaves := make([]chain.Hash, (len(m.Opened())+chain.PageSize-1)/chain.PageSize)
@@ -97,11 +75,8 @@ func (c *checker) compareRoot(closing *partial, root chain.Hash) {
 		})
 	}
 	c.workers.wait()
-	c.figures.StateRoots++
 	state := chain.State{Closing: closing.header.Hash, Accounts: uint64(len(m.Opened())), Replay: m.WithRecords(closing.replay), Governance: m.Governance.Hash()}
-	if state.Root(chain.NewTree(leaves).Root()) != root {
-		c.violate(SoundLedger, "a state root differs from the model's", "that of block %d", closing.header.Block)
-	}
+	return state.Root(chain.NewTree(leaves).Root())
 }
 
 func (m *model) pageLeaf(i int) chain.Hash {

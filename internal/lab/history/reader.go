@@ -20,6 +20,11 @@ var ErrDamaged = errors.New("damaged history")
 // Read streams the records of the wanted kinds, or with none named all of
 // them. It ends without an error only if the history is whole.
 func Read(in io.Reader, wanted ...Kind) iter.Seq2[Record, error] {
+	return ReadIf(in, func(kind Kind) bool { return len(wanted) == 0 || slices.Contains(wanted, kind) })
+}
+
+// ReadIf is like Read, but asks about each record whether it is wanted.
+func ReadIf(in io.Reader, wanted func(Kind) bool) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		r := reader{in: bufio.NewReaderSize(in, bufferSize), wanted: wanted}
 		err := r.open()
@@ -53,7 +58,7 @@ var errEnd = errors.New("the history is over")
 
 type reader struct {
 	in     *bufio.Reader
-	wanted []Kind
+	wanted func(Kind) bool
 	sum    uint32
 	prefix [prefixSize]byte
 	body   []byte
@@ -87,7 +92,7 @@ func (r *reader) next() (Record, error) {
 		return nil, r.end()
 	}
 	r.sum = crc32.Update(crc32.Update(r.sum, castagnoli, r.prefix[:]), castagnoli, r.body)
-	if len(r.wanted) > 0 && !slices.Contains(r.wanted, kind) {
+	if !r.wanted(kind) {
 		return nil, nil
 	}
 	record, c := kinds[kind].blank(), codec{in: chain.NewDecoder(r.body)}

@@ -17,7 +17,8 @@ const (
 func marked(p *chain.Payment) bool { return [3]byte(p.Salt[:]) == [3]byte{0x6b, 0x72, 2} }
 
 // concat encodes numbers and bytes one after another.
-func concat(values ...any) (b []byte) {
+func concat(values ...any) []byte {
+	b := make([]byte, 0, 128)
 	for _, value := range values {
 		b, _ = binary.Append(b, binary.BigEndian, value) // All have a fixed size.
 	}
@@ -64,9 +65,9 @@ func (l *Ledger) closeRequest(p *chain.Payment, at Context, e *Effect) chain.Rea
 		expiry = a.Until
 		record = chain.Record{Owner: p.Payer, Deadline: a.Until + 14*secondsPerDay, Value: concat(a.Extra, a.Retry, p.Expiry, uint8(p.Lane), at.Seq, uint64(at.Slot))}
 	}
-	terms := concat(uint8(48), p.Payee, price-a.Extra, expiry, p.Salt, a.Since, hold, a.Open, uint8(len(p.Reference)), []byte(p.Reference))
+	terms := concat(uint8(48), p.Payee[:], price-a.Extra, expiry, p.Salt[:], a.Since, hold, a.Open, uint8(len(p.Reference)), []byte(p.Reference))
 	for _, each := range s.parts {
-		terms = append(terms, concat(each.payee, each.amount)...)
+		terms = append(terms, concat(each.payee[:], each.amount)...)
 	}
 	id := sha256.Sum256(terms)
 	record.Key = requestsTable.Key(id[:])
