@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"kestrel/chain"
@@ -47,7 +46,7 @@ type Snapshots struct {
 	nextPrune         uint64
 
 	// saveMu is held to change the files. saved lists those in use, by rising seq.
-	saveMu sync.Mutex
+	saveMu chan struct{}
 	saves  int
 	saved  atomic.Pointer[[]*savedSnapshot]
 	// saving is true during a Save, which gives up if it is below overtaken, the seq of a snapshot that we have loaded.
@@ -147,8 +146,7 @@ func (c *Checkpoint) Save() error { return c.SaveSlowly(func() bool { return tru
 // SaveSlowly is like Save, but calls rest between its steps, and gives up if that returns false.
 func (c *Checkpoint) SaveSlowly(rest func() (goOn bool)) error {
 	all := c.snapshots
-	all.saveMu.Lock()
-	defer all.saveMu.Unlock()
+	defer all.lockFiles()()
 	if latest := all.latest(); latest != nil && latest.seq() >= c.closing.Seq {
 		return nil // a later one got there first
 	}
@@ -163,6 +161,12 @@ func (c *Checkpoint) SaveSlowly(rest func() (goOn bool)) error {
 		return nil
 	}
 	return err
+}
+
+// lockFiles takes saveMu. That is a channel because its holder sleeps, and a virtual clock stands still while anybody waits for a mutex.
+func (sn *Snapshots) lockFiles() (unlock func()) {
+	sn.saveMu <- struct{}{}
+	return func() { <-sn.saveMu }
 }
 
 func (c *Checkpoint) save(rest func() bool) error {

@@ -115,7 +115,7 @@ func newReader(f *folder) *Reader {
 	r.Payments = &Payments{folder: f, blocks: r.Blocks, feed: r.Feed, finalRecord: r.RecordsAt(chain.Final)}
 	r.Bodies = &Bodies{folder: f, blocks: r.Blocks}
 	r.History = &History{folder: f, blocks: r.Blocks, bodies: r.Bodies, forks: &r.forks}
-	r.Snapshots = &Snapshots{folder: f, blocks: r.Blocks, forks: &r.forks, epochs: r.Epochs}
+	r.Snapshots = &Snapshots{folder: f, blocks: r.Blocks, forks: &r.forks, epochs: r.Epochs, saveMu: make(chan struct{}, 1)}
 	r.network = r.Epochs.network
 	return r
 }

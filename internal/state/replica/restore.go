@@ -44,8 +44,7 @@ func (r *Writer) Restore(proof *chain.Ancestor) error {
 		return fmt.Errorf("%w: %w", ErrUnprovenSnapshot, err)
 	}
 	r.Snapshots.overtaken.Store(closing.Seq)
-	r.Snapshots.saveMu.Lock()
-	defer r.Snapshots.saveMu.Unlock()
+	defer r.Snapshots.lockFiles()()
 	err := r.Snapshots.saveSnapshot(s.snapshotHead, func(w *pieceWriter) error {
 		for i, piece := range d.own {
 			if err := w.write(i, &s.manifest.Pieces[i], piece); err != nil {

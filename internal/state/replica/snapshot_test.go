@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
@@ -188,6 +190,23 @@ func TestAnAbandonedSaveLeavesTheStoreWorking(t *testing.T) {
 	}
 	grow(c.network, c.source, 4)
 	c.check(node)
+}
+
+func TestASnapshotOvertakesASaveThatIsResting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd(t)
+		node := c.network.NewNode(replica.Options{CheckpointEvery: 4})
+		checkpoint, rests, saved := followWithoutSaving(node, c.source), 0, make(chan error)
+		go func() {
+			saved <- checkpoint.SaveSlowly(func() bool { rests++; time.Sleep(time.Second); return true })
+		}()
+		synctest.Wait()
+		grow(c.network, c.source, 8)
+		if err := errors.Join(node.RestoreFrom(c.source), <-saved); err != nil || rests != 1 {
+			t.Fatalf("after %d rests: %v", rests, err)
+		}
+		c.check(node)
+	})
 }
 
 // followWithoutSaving takes the source's final partial blocks, and returns the last checkpoint that became ready.
