@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -149,7 +148,7 @@ func (n *releasedNetwork) await(words, build string, arguments ...string) {
 
 func (n *releasedNetwork) start(name, build string) {
 	role := map[byte]string{'v': "validator", 'r': "reader", 'i': "index"}[name[0]]
-	log := must(os.OpenFile(filepath.Join(n.dir, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+	log := n.openLog(name)
 	defer log.Close()
 	c := n.command(build, role, "--config", name+".toml", "--listen", n.addresses[name])
 	c.Stderr, c.Env = log, append(c.Env, n.environment[name]...)
@@ -157,6 +156,10 @@ func (n *releasedNetwork) start(name, build string) {
 		n.t.Fatal(err)
 	}
 	n.running[name] = c
+}
+
+func (n *releasedNetwork) openLog(name string) *os.File {
+	return must(os.OpenFile(filepath.Join(n.dir, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 }
 
 func (n *releasedNetwork) stop(name string, signal syscall.Signal) {
@@ -184,50 +187,4 @@ func (n *releasedNetwork) restart(name, build string, signal syscall.Signal, fau
 	n.start(name, build)
 	n.faults = append(n.faults, history.Fault{Do: fault, Nodes: []string{name}, From: from, Until: time.Now()})
 	n.await("", build, "status", "--node", n.urls(name)+","+n.urls(founders...))
-}
-
-// underLoad takes steps while the previous release's clients pay, and checks all that they sent and got back.
-func (n *releasedNetwork) underLoad(duration time.Duration, steps func()) {
-	n.t.Helper()
-	record := n.recordLoad(duration, steps)
-	n.mustRun(program, "check", record, "--faults", write(n.t, n.dir, "faults.json", string(must(json.Marshal(n.faults)))))
-}
-
-func (n *releasedNetwork) recordLoad(duration time.Duration, steps func()) (path string) {
-	n.t.Helper()
-	n.faults = []history.Fault{}
-	var output strings.Builder
-	record := filepath.Join(n.t.TempDir(), "history")
-	load := n.command(n.previous, "load", "--validators", n.urls(founders...), "--readers", n.urls("r0"), "--clients", "shipped", "--go-client-percent", "20",
-		"--rate", "300", "--duration", duration.String(), "--history", record, "--genesis", "genesis", "--json")
-	progress := must(os.Create(filepath.Join(n.dir, "load.log")))
-	defer progress.Close()
-	load.Stdout, load.Stderr = &output, progress
-	if err := load.Start(); err != nil {
-		n.t.Fatal(err)
-	}
-	began := n.awaitProgress(progress.Name())
-	steps()
-	took := time.Since(began)
-	if n.t.Logf("the steps took %v", took); took > duration {
-		n.t.Error("the load ended before the steps did")
-	}
-	if err := load.Wait(); err != nil {
-		n.t.Fatalf("the load: %v\n%s", err, &output)
-	}
-	soundReport(n.t, output.String())
-	return record
-}
-
-// awaitProgress waits for a load's first report, and returns when the load began.
-func (n *releasedNetwork) awaitProgress(log string) time.Time {
-	report := regexp.MustCompile(`(\d+s)  offered`)
-	for launched := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		if first := report.FindSubmatch(must(os.ReadFile(log))); first != nil {
-			return time.Now().Add(-must(time.ParseDuration(string(first[1]))))
-		}
-		if time.Since(launched) > 90*time.Second {
-			n.t.Fatal("the load did not begin")
-		}
-	}
 }

@@ -19,7 +19,7 @@ const switchStep = "Switch to a new version of the protocol"
 func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	n := startReleasedNetwork(t)
 	previous := n.previous
-	n.underLoad(50*time.Second, func() {
+	n.underLoad(func() {
 		for _, name := range []string{"r0", "v0", "v1"} {
 			n.restart(name, program, syscall.SIGTERM, history.DoKill)
 		}

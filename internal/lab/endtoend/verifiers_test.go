@@ -84,20 +84,16 @@ func TestValidatorsWithDifferentVerifiersAgree(t *testing.T) {
 		})
 	}
 
-	var sender sync.WaitGroup
-	defer sender.Wait()
-	record := n.recordLoad(4*time.Second, func() {
-		sender.Go(func() {
-			for turn := range rounds * len(founders) {
-				var sends sync.WaitGroup
-				for i := range burst {
-					sends.Go(func() { direct.sendOdd(turn%len(founders), i) })
-				}
-				sends.Wait()
-			}
-		})
-	})
-	sender.Wait()
+	load := n.startLoad(4*time.Second, "--genesis", "genesis")
+	n.awaitProgress()
+	for turn := range rounds * len(founders) {
+		var sends sync.WaitGroup
+		for i := range burst {
+			sends.Go(func() { direct.sendOdd(turn%len(founders), i) })
+		}
+		sends.Wait()
+	}
+	record := n.finishLoad(load)
 
 	total := chain.Amount(rounds * len(founders) * (burst - burst/forgedEvery))
 	// The load's history lacks the sends that this test made itself, and nothing else may be wrong with it.
