@@ -66,6 +66,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [serial-work](serial-work.md) | Sub-blocks are prepared as they arrive, roots and merges run beside the loop, and read nodes relay before they execute. |
 | [pipeline](pipeline.md) | Only the moving of money is serial. Bodies are written once, the index is read by the page, and packets go in batches. |
 | [the-slowest-percent](the-slowest-percent.md) | At high rates payments waited for fresh memory and for handovers. Nodes can reserve their heap, and a successor asks for votes while it syncs. |
+| [executing-retail](executing-retail.md) | Trials overlap the serial part, and hold for busy payers and new accounts. |
 | [stalled-streams](stalled-streams.md) | BBR held busy streams up every ten seconds, so nodes ask for CUBIC. |
 | [memory-for-a-rush](memory-for-a-rush.md) | The reserve stays a setting, since taking it once a rush has begun does harm. Both were built. |
 | [a-countrys-accounts](a-countrys-accounts.md) | At 300 million accounts, checkpoints are patches to shared extents, loading and replay use all cores, and a snapshot streams ahead. |
