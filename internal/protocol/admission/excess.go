@@ -16,11 +16,22 @@ type excess struct {
 	refused float64
 	// admitted counts all payments, and returning the sends of older purchases. They fade over a second, which makes them rates.
 	admitted, returning float64
+	// shoppers is the rate of new purchases' sends, without those of bulk payers. It follows a rush within health.Smoothing.
+	shoppers float64
 }
 
 func (e *excess) age(elapsed time.Duration) {
 	kept := health.Approach(1, 0, elapsed, time.Second)
 	e.refused, e.admitted, e.returning = health.Approach(e.refused, 0, elapsed, longestPause), e.admitted*kept, e.returning*kept
+	e.shoppers = health.Approach(e.shoppers, 0, elapsed, health.Smoothing)
+}
+
+func (e *excess) countSend(age time.Duration, bulk bool) {
+	if age > 0 {
+		e.returning++
+	} else if !bulk {
+		e.shoppers += 1 / health.Smoothing.Seconds()
+	}
 }
 
 // serviceTime returns how long the lane needs for the crowd, in which each purchase has tried two lanes.
@@ -40,5 +51,10 @@ func (e *excess) turnAway(age time.Duration) (pause time.Duration) {
 
 // isReturning reports whether a large crowd has been turned away, and is coming back.
 func (e *excess) isReturning() bool {
-	return e.serviceTime() > chain.SlotDuration && e.returning > e.admitted/2
+	return e.isLarge() && e.returning > e.admitted/2
 }
+
+func (e *excess) isLarge() bool { return e.serviceTime() > chain.SlotDuration }
+
+// shoppersFit reports whether the lane would have ample room, but for a returning crowd or bulk payers.
+func (e *excess) shoppersFit() bool { return e.shoppers < e.admitted*3/4 }

@@ -24,6 +24,7 @@ type flow struct {
 	rate   float64
 	bulk   bool // all from one payer
 	forged bool
+	age    time.Duration
 
 	owed              float64
 	offered, accepted int
@@ -163,7 +164,7 @@ func (m *model) offer(f *flow) {
 		payer = chain.Address{byte(m.payers >> 8), byte(m.payers), 1}
 	}
 	f.offered++
-	if refusal, hold := m.limiters[f.lane].Decide(m.now, Request{Payer: payer, LaneOpen: !m.closed}); hold {
+	if refusal, hold := m.limiters[f.lane].Decide(m.now, Request{Payer: payer, LaneOpen: !m.closed, Age: f.age}); hold {
 		m.limiters[f.lane].Hold(m.now, payer, func(refusal *api.Error) { m.answer(f, payer, refusal) })
 	} else {
 		m.answer(f, payer, refusal)
