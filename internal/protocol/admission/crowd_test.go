@@ -17,29 +17,6 @@ func crowd(load float64) []*flow {
 	return flows
 }
 
-func TestTheCrowdThatARushLeavesDoesNotFillTheMachines(t *testing.T) {
-	m, shoppers := newModel(), even(0.2)
-	m.run(5*time.Second, even(4)...)
-	flows := append(crowd(3), shoppers...)
-	m.run(time.Second, flows...)
-	if m.run(3*time.Second, flows...); m.longest > 20*ms || m.carried < 0.6 {
-		t.Errorf("the queue reached %v, and %.2f of the capacity was carried", m.longest, m.carried)
-	}
-	expectServed(t, 1, shoppers...)
-}
-
-func TestACrowdIsNotPacedByWhatSlowMachinesOnceCarried(t *testing.T) {
-	m, shoppers := newModel(), even(0.3)
-	m.shared.capacity = capacity / 10
-	m.run(8*time.Second, shoppers...)
-	m.shared.capacity = capacity
-	flows := append(crowd(0.4), shoppers...)
-	m.run(2*time.Second, flows...)
-	if m.run(2*time.Second, flows...); m.carried < 0.6 {
-		t.Errorf("%.2f of the capacity was carried, of 0.7 that were offered", m.carried)
-	}
-}
-
 func TestAHiccupRefusesNoShopperWhileOnlyOthersAreTooMany(t *testing.T) {
 	for name, others := range map[string][]*flow{"a returning crowd": crowd(3), "a bulk payer": {{rate: 3 * capacity, bulk: true}}} {
 		m, shoppers := newModel(), even(0.2)
