@@ -214,13 +214,15 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 		return nil, errors.Join(err, l.Close())
 	}
 
-	lead := time.Until(config.Start)
+	// Hosts must agree on the start to the nanosecond, or one would give a hold another expiry, and so another id, than its capture names.
+	now := time.Now()
+	lead := config.Start.Sub(now)
 	if config.Start.IsZero() {
 		lead = l.lead()
 	} else if lead < 0 {
 		return nil, errors.Join(fmt.Errorf("the start passed %s ago", -lead.Round(time.Millisecond)), l.Close())
 	}
-	start := time.Now().Add(lead) // This keeps the monotonic clock.
+	start := now.Add(lead) // This keeps the monotonic clock.
 	l.start.Store(&start)
 	return l, nil
 }
