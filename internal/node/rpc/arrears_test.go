@@ -3,6 +3,9 @@ package rpc
 import (
 	"testing"
 	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
 )
 
 // readQueue reads messages of 8 KB in a millisecond each, or refuses them in a tenth of that. arrived says how many have come by each moment.
@@ -48,6 +51,16 @@ func TestOnlyAQueueThatStandsIsShed(t *testing.T) {
 		possible := 5 * (1000 - perSecond/10) / 0.9
 		if served, _, longest := readQueue(steadily(perSecond), 0, 0); float64(served) < 0.95*possible || longest > 4*longestUnread {
 			t.Errorf("at %.0f a second it served %d of a possible %.0f, and one waited %v", perSecond, served, possible, longest)
+		}
+	}
+}
+
+func TestAnOverdueSendGetsItsLanesRefusalIfThatHasOne(t *testing.T) {
+	c := &call{origin: &origin{overdue: true}, server: new(server)}
+	for _, lanes := range []*api.Error{nil, api.Refusef(api.CodeOverloaded, "full").After(4 * time.Second)} {
+		c.server.Shed = func(*chain.Payment) *api.Error { return lanes }
+		if got := c.shed(new(chain.Payment)); got == nil || lanes != nil && got != lanes {
+			t.Errorf("the lane says %v, and the node %v", lanes, got)
 		}
 	}
 }

@@ -79,12 +79,17 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 
 // shed spares an overloaded node the look-up. A payment of a slow scheme goes on, since its refusal counts against its source.
 func (c *call) shed(payment *chain.Payment) *api.Error {
-	switch {
-	case payment.Scheme().Slow:
-	case c.overdue:
+	if payment.Scheme().Slow {
+		return nil
+	}
+	// The lane speaks first, because it knows how long to wait, and whether another lane is worth trying.
+	if c.server.Shed != nil {
+		if refusal := c.server.Shed(payment); refusal != nil {
+			return refusal
+		}
+	}
+	if c.overdue {
 		return api.Refusef(api.CodeOverloaded, "this connection's sends come faster than the node can take them").After(standingQueue)
-	case c.server.Shed != nil:
-		return c.server.Shed(payment)
 	}
 	return nil
 }
