@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -77,6 +78,11 @@ func (l *Load) tap(ctx context.Context, p *purchase, home chain.Validator) {
 		return
 	}
 	l.payBy(ctx, wallet, p, home)
+	// A hedge can be final while its first send is still held. If the wallet hung up now, that send would seem to have got no reply.
+	await(ctx, replyPatience, func() bool {
+		defer l.book.lock(p.id).Unlock()
+		return !slices.ContainsFunc(p.sends, func(s *send) bool { return s.state == sendWaiting })
+	})
 }
 
 // A lazyClient connects at its first use. It is safe for concurrent use.
