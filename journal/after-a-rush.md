@@ -38,7 +38,7 @@ These runs had ten validators on a quiet machine, which carry 28,000 a second. T
 | `hold` and `pace` | never, 9,302, 5,085, 8,656, 326, 321, 288, 289, 278, 268, 240 | 470 |
 
 **The aim of 300 ms within 3 s is missed either way.** `pace` let about 69,000 more purchases expire on a chain with room, to save 40,000 others about 30 ms at the median and 120 at p99.
-We took it out again. PACED has it. In the simulator's `flood-uneven`, on eight seeds, the last second's p99 was 3,202, 3,262 and 1,251 ms in the order of the rows, so `hold` alone gains nothing on very uneven hosts.
+We took it out again. c8727aea has it. In the simulator's `flood-uneven`, on eight seeds, the last second's p99 was 3,202, 3,262 and 1,251 ms in the order of the rows, so `hold` alone gains nothing on very uneven hosts.
 With both, eighteen kinds of thin, shrinking and overloaded runs had a miss in 82 of 720 runs, as without them.
 
 A connection whose sends wait unread refuses them itself, with a pause of 500 ms and without `chain_full`. It now lets an overloaded lane answer first.
