@@ -41,7 +41,7 @@ Without that node's shops the samples' p99 was 290. These were the steps' median
 |---|---|---|---|---|---|---|---|---|
 | 10 | 19 | 38 | 15 | 21 | 18 | 5 | 26 | 7 |
 
-A busy shop costs the ledger nothing, since credits spoil no trial. On one machine its waits were long, but that was the load's own bookkeeping.
+A busy shop costs the ledger nothing, since credits spoil no trial. Its p99 in that run was 298 ms.
 
 ## What was left
 
