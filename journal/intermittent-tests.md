@@ -109,3 +109,16 @@ Two tests of the example shops failed on a busy machine. One forgot that a slow 
 The other looked for a quoted reference in events that had become binary, and passed only while a later proof happened to supply it.
 
 The property tests now take their seed from the commit, so one commit has one result.
+
+## Races against a fixed time
+
+| test | failed | cause | cure |
+|---|---|---|---|
+| the upgrade from the previous release | twice, on a busy machine | Its steps took 74 s and 178 s, and its load lasted 50 s. | The load runs in shifts until the steps are done. |
+| the SDK's validator that fails in mid-payment | 6 of 30, starved | The victim lost its head start of 100 ms, so the client chose another validator. | The test connects until it is at the victim. |
+| any on the virtual clock that loads a snapshot | always, once staged | A restore waited on a mutex for a save that was resting, so the clock stood still. | It waits on a channel. |
+
+The load is the previous release's program. An interrupt makes it drop its open purchases and its record of the chain, so we could not just start a long one and stop it.
+Each shift is instead launched ahead, with the time at which the one before it ends, and the checker takes all their histories together.
+
+**Not cured.** The three tests of several hosts still give their processes 10 to 13 s to get ready, because hosts agree on their start beforehand. They passed twice each with the race detector, on two shared cores.
