@@ -7,9 +7,9 @@ A check across an upgrade found both, on real processes. A node stops a program 
 - **A till** that moved to another node resumed from a cursor, just as the index of one account does. So 9 of 116 waits ended with "too old", when their shop captured some hold.
   A till's cursors now carry a mark. That begins at the switch, since an old node would refuse it.
 - **The first fix stopped every till in a chain's first minute,** where tills begin at seq 1 as indexes do. The two cannot be told apart there, and now count as tills.
-  So an old index of one account that is started in that minute is never stopped.
+  That hid an old index of one account for good, so one that began at seq 1 counts as an index again after that minute. It can still store that minute's new kinds in part.
 - **An old till called a paid request expired,** if a new library had made the request and the payer had tried again after a decline. The node now ends such a stream with an error, in that request's last slot.
-  Ending it at the payment was simpler, but then a stranger could stop all of a shop's old tills for a cent a minute. A till that changes nodes in between is still misled, and so is an old program that matches receipts itself.
+  Ending it at the payment was simpler, but then a stranger could stop all of a shop's old tills for a cent a minute. Its cursors carry that to the next node. An old program that matches receipts itself is still misled.
   So the changelog has shops upgrade those before whatever makes their requests.
 
 | rejected | why |

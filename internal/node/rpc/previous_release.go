@@ -14,10 +14,10 @@ import (
 func (s *server) notePreviousClient(r *http.Request, subscriber *stream.Subscriber) {
 	offered := r.Header.Get("Sec-WebSocket-Protocol")
 	subscriber.KnowsRetries = strings.Contains(offered, api.GreetingSubprotocol) || strings.Contains(offered, compact.EventsSubprotocol)
+	subscriber.AfterSwitch = s.Replica.Network().Protocol.Rules().OneHistory
 	if offered != compact.Subprotocol {
 		return
 	}
 	subscriber.PreviousRelease = true
-	subscriber.AfterSwitch = s.Replica.Network().Protocol.Rules().OneHistory
 	subscriber.NewChain = s.Replica.Tips().Final.Block <= uint64(chain.MaxLifetime/chain.SlotDuration)
 }

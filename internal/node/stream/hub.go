@@ -114,7 +114,7 @@ func (h *Hub) serve(a *audience, n *notice, body []byte) {
 	misread := a.misread(a.matches)
 	for member := range a.members {
 		unpermitted := member.checkPermit(len(a.hits) > 0 || (h.published+uint64(a.key[0]))%permitInterval == 0)
-		if refusal := cmp.Or(unpermitted, misread, member.guard.check(n, a.matches)); refusal != nil {
+		if refusal := cmp.Or(unpermitted, misread, member.till.check(n, a.matches)); refusal != nil {
 			h.remove(member)
 			member.tell(h.told.closing(refusal, n.event.Stale), nil)
 			continue

@@ -92,7 +92,7 @@ func (n *notice) body(f *filter, matches []match) []byte {
 
 // text is body for a subscriber that takes only JSON.
 func (n *notice) text(f *filter, matches []match) []byte {
-	bare := f.markedIn(n.bare(f.signed), n.event.Cursor)
+	bare := n.bare(f.signed)
 	if len(matches) == 0 {
 		return bare
 	}

@@ -3,6 +3,7 @@ package stream
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"strings"
 	"sync/atomic"
 
@@ -45,128 +46,146 @@ func (f *filter) readable(r *chain.Receipt) *chain.Receipt {
 		r = new(*r)
 		r.Reason = 0
 	}
-	if r.Act != nil && !r.Act.AllowedBy(chain.FirstProtocol.Rules()) {
+	if hasNewAct(r) {
 		r = new(*r)
 		r.Act = nil
 	}
 	return r
 }
 
-// A previousProgram is one of that release's, as far as its subscription shows which.
+// A previousProgram is one of that release's that keeps books, as far as its subscription shows.
 type previousProgram uint8
 
 const (
 	anyProgram previousProgram = iota
 	previousStatement
 	previousIndex
-	previousTill
 )
 
-// tillMark ends the cursors of a previousTill. Without it, one that resumes would look like the index of one account.
-const tillMark = ".till"
-
-// identify tells the programs apart. A statement reads one account from a given seq.
-// An index asks for signatures, as a till does, but a till begins at a recent seq.
+// identify tells them apart. A statement reads one account from a given seq. An index asks for signatures, and is no till.
 func identify(p *api.SubscribeParams, of *Subscriber) previousProgram {
-	oneAccount := len(p.Accounts) == 1
 	switch {
-	case !of.PreviousRelease:
-	case !p.Signed && oneAccount && p.FromSeq > 0:
+	case of.PreviousRelease && !p.Signed && len(p.Accounts) == 1 && p.FromSeq > 0:
 		return previousStatement
-	case p.Signed && oneAccount && (p.FromSeq > 1 || p.FromSeq == 1 && of.NewChain || p.Cursor != unmarked(p.Cursor)):
-		if of.AfterSwitch { // Until then it may resume at a node that knows no mark.
-			return previousTill
-		}
-	case p.Signed:
+	case of.PreviousRelease && p.Signed && tillOf(p, of) == nil:
 		return previousIndex
 	}
 	return anyProgram
 }
 
-func unmarked(cursor api.Cursor) api.Cursor {
-	return api.Cursor(strings.TrimSuffix(string(cursor), tillMark))
-}
-
-func (f *filter) marked(cursor api.Cursor) api.Cursor {
-	if f.program == previousTill {
-		return cursor + tillMark
-	}
-	return cursor
-}
-
-// markedIn is marked for an event that is encoded already.
-func (f *filter) markedIn(event []byte, cursor api.Cursor) []byte {
-	if f.program != previousTill {
-		return event
-	}
-	return bytes.Replace(event, []byte(`"cursor":"`+cursor), []byte(`"cursor":"`+f.marked(cursor)), 1)
-}
-
 // misread returns the error that stops such a program before a payment which it would get wrong.
 func (f *filter) misread(matches func() []match) *api.Error {
-	if f.program != previousStatement && f.program != previousIndex {
+	switch f.program {
+	case previousIndex:
+		return stopAt(matches(), hasNewTerms)
+	case previousStatement: // It takes the amount for all that moved, which is right only for a payee who is not the payer.
+		return stopAt(matches(), func(r *chain.Receipt) bool {
+			return r.NeedsItsPostings() && (!f.follows(&r.Payee) || r.Payer == r.Payee)
+		})
+	default:
 		return nil
 	}
-	for _, m := range matches() {
-		if f.misreads(m.receipt()) {
-			return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: block %d has a kind of payment that it cannot read", m.frame.Header.Block)
+}
+
+// hasNewTerms reports whether an old index would store the receipt without its terms, which no upgrade could bring back.
+func hasNewTerms(r *chain.Receipt) bool { return !r.Details.IsZero() || hasNewAct(r) }
+
+func hasNewAct(r *chain.Receipt) bool {
+	return r.Act != nil && !r.Act.AllowedBy(chain.FirstProtocol.Rules())
+}
+
+func stopAt(matches []match, misreads func(*chain.Receipt) bool) *api.Error {
+	for _, m := range matches {
+		if misreads(m.receipt()) {
+			return tooOld("block %d has a kind of payment that it cannot read", m.frame.Header.Block)
 		}
 	}
 	return nil
 }
 
-func (f *filter) misreads(r *chain.Receipt) bool {
-	if f.program == previousIndex { // It would store the row without its terms, and no upgrade could bring those back.
-		return !r.Details.IsZero() || f.readable(r).Act != r.Act
-	}
-	// A statement takes the amount for all that moved, which is right only for a payee who is not the payer.
-	return r.NeedsItsPostings() && (!f.follows(&r.Payee) || r.Payer == r.Payee)
+func tooOld(why string, args ...any) *api.Error {
+	return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: "+why, args...)
 }
 
-// An expiryGuard keeps a till of that release, in Go or TypeScript, from calling a paid request expired. Such a till does not
-// recognize a second attempt after a decline. So once one is paid that may be for its request, its stream ends at that expiry.
-type expiryGuard struct {
-	// The till's request cannot be paid before the slot earliest. firstSeq is where the subscription began.
+// A previousTill is a till of that release, in Go or TypeScript. It does not recognize a second attempt after a decline, and would
+// call the request expired. So once such an attempt is paid that may be for its request, its stream ends at that expiry.
+//
+// Its cursors carry this state to the next node. They also tell it from the index of one account, which resumes in the same way.
+type previousTill struct {
+	// firstSeq is where it began. Its request cannot be paid before the slot earliest.
 	firstSeq uint64
 	earliest chain.Slot
-	resumed  bool
 	// stop is the slot at which to end, or zero.
 	stop chain.Slot
+	// mayBeIndex is for one that began at the genesis, as an index does.
+	mayBeIndex bool
+	// marks is false while it may resume at a node of that release, which would refuse a longer cursor.
+	marks bool
 }
 
-// guardedPartials is three times what a request lasts. Whoever follows for longer is no till.
-const guardedPartials = 1800
+const (
+	tillMark, tillState = ".till-", "%d-%d-%d"
+	// requestPartials is a little more than a request lasts.
+	requestPartials = 620
+)
 
-// guardFor returns nil unless the subscription looks like such a till's.
-func guardFor(p *api.SubscribeParams, of *Subscriber) *expiryGuard {
-	resumed := p.Cursor != unmarked(p.Cursor)
-	if of.KnowsRetries || !p.Signed || p.Quiet || len(p.Accounts) != 1 || p.FromSeq == 0 && !resumed {
+// tillOf returns nil unless the subscription looks like such a till's.
+func tillOf(p *api.SubscribeParams, of *Subscriber) *previousTill {
+	if of.KnowsRetries || !p.Signed || p.Quiet || len(p.Accounts) != 1 || of.PreviousRelease && p.FromSeq == 1 && !of.NewChain {
 		return nil
 	}
-	return &expiryGuard{resumed: resumed}
+	t := &previousTill{firstSeq: p.FromSeq, marks: of.AfterSwitch}
+	if _, state, _ := strings.Cut(string(p.Cursor), tillMark); p.FromSeq == 0 {
+		if _, err := fmt.Sscanf(state, tillState, &t.firstSeq, &t.earliest, &t.stop); err != nil {
+			return nil
+		}
+	}
+	t.mayBeIndex = of.PreviousRelease && t.firstSeq == 1
+	return t
+}
+
+func unmarked(cursor api.Cursor) api.Cursor {
+	plain, _, _ := strings.Cut(string(cursor), tillMark)
+	return api.Cursor(plain)
+}
+
+func (t *previousTill) marked(cursor api.Cursor) api.Cursor {
+	if t == nil || !t.marks {
+		return cursor
+	}
+	return cursor + tillMark + api.Cursor(fmt.Sprintf(tillState, t.firstSeq, t.earliest, t.stop))
+}
+
+// markedIn is marked for an event that is encoded already.
+func (t *previousTill) markedIn(event []byte, cursor api.Cursor) []byte {
+	if t == nil {
+		return event
+	}
+	return bytes.Replace(event, []byte(`"cursor":"`+cursor), []byte(`"cursor":"`+t.marked(cursor)), 1)
 }
 
 // check returns the error that must take a notice's place, if any.
-func (g *expiryGuard) check(n *notice, matches func() []match) *api.Error {
-	if g == nil || n.event.Type != api.EventPartial {
+func (t *previousTill) check(n *notice, matches func() []match) *api.Error {
+	if t == nil || n.event.Type != api.EventPartial {
 		return nil
 	}
-	header := n.event.Header
-	if g.firstSeq == 0 {
-		if g.firstSeq = header.Seq; header.Seq > 1 && !g.resumed {
-			g.earliest = header.Slot
-		}
-	} else if header.Seq > g.firstSeq+guardedPartials {
+	switch header := n.event.Header; {
+	case header.Seq == t.firstSeq && header.Seq > 1:
+		t.earliest = header.Slot
+	case t.mayBeIndex && header.Seq > requestPartials:
+		return stopAt(matches(), hasNewTerms)
+	case header.Seq > t.firstSeq+3*requestPartials: // No till follows for so long.
+		t.marks = false
 		return nil
 	}
 	for _, m := range matches() {
 		request, attempt, ok := m.receipt().Request()
-		if ok && attempt.Retry != 0 && m.receipt().Outcome == chain.Paid && request.IsPlain() && request.FirstSlot() >= g.earliest {
-			g.stop = min(cmp.Or(g.stop, request.Expiry.LastSlot()), request.Expiry.LastSlot())
+		if ok && attempt.Retry != 0 && m.receipt().Outcome == chain.Paid && request.IsPlain() && request.FirstSlot() >= t.earliest {
+			t.stop = min(cmp.Or(t.stop, request.Expiry.LastSlot()), request.Expiry.LastSlot())
 		}
 	}
-	if g.stop == 0 || header.Slot < g.stop {
+	if t.stop == 0 || n.event.Header.Slot < t.stop {
 		return nil
 	}
-	return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: a request of this account was paid at a second attempt, which it cannot recognize")
+	return tooOld("a request of this account was paid at a second attempt, which it cannot recognize")
 }

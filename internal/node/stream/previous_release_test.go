@@ -20,39 +20,70 @@ func TestAnOldIndexStopsAtNewKindsAndAnOldTillNeverDoes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	subscribe := func(p api.SubscribeParams, afterSwitch bool) *filter {
-		p.Accounts, p.Signed = []chain.Address{shop}, true
-		f, _ := newFilter(&p, &Subscriber{PreviousRelease: true, AfterSwitch: afterSwitch})
-		return f
-	}
-	cursorOf := func(f *filter) api.Cursor {
-		event, err := decodeBody((&notice{event: api.Event{Type: api.EventHeartbeat, Cursor: "AQID"}}).body(f, nil))
-		if err != nil || unmarked(event.Cursor) != "AQID" {
-			t.Fatalf("the cursor is %q: %v", event.Cursor, err)
-		}
-		return event.Cursor
-	}
-	for from, isIndex := range map[uint64]bool{0: true, 1: true, 70: false} {
-		first := subscribe(api.SubscribeParams{FromSeq: from}, true)
-		for _, f := range []*filter{first, subscribe(api.SubscribeParams{Cursor: cursorOf(first)}, true)} {
-			for name, r := range map[string]chain.Receipt{
-				"plain": {Purchase: plain}, "capture": {Purchase: capture}, "tip": {Purchase: tip}, "freeze": {Act: &chain.Act{Change: &chain.Freeze{}}},
-			} {
+	for name, test := range map[string]struct {
+		from, at        uint64
+		newChain, stops bool
+	}{
+		"an index that skips the past":          {0, 80, false, true},
+		"an index":                              {1, 80, false, true},
+		"a till":                                {70, 80, false, false},
+		"a till in the first minute":            {1, 80, true, false},
+		"an index from then, two minutes later": {1, 1200, true, true},
+	} {
+		for kind, r := range map[string]chain.Receipt{
+			"plain": {Purchase: plain}, "capture": {Purchase: capture}, "tip": {Purchase: tip}, "freeze": {Act: &chain.Act{Change: &chain.Freeze{}}},
+		} {
+			for _, moves := range []bool{false, true} {
+				old := subscribeOld(t, &Subscriber{PreviousRelease: true, AfterSwitch: true, NewChain: test.newChain}, test.from, moves)
+				old.isStoppedBy(max(test.from, 1), 0)
 				r.Outcome = chain.Paid
-				stop := f.misread(func() []match { return []match{{frame: &chain.Frame{Receipts: []chain.Receipt{r}}}} })
-				if (stop != nil) != (isIndex && name != "plain") {
-					t.Errorf("from seq %d (resumed: %v), a %s gives %v", from, f != first, name, stop)
+				if stopped := old.isStoppedBy(test.at, 0, r); stopped != (test.stops && kind != "plain") {
+					t.Errorf("%s (changing nodes: %v) at a %s: stopped is %v", name, moves, kind, stopped)
 				}
 			}
 		}
 	}
-	fromTheStart := api.SubscribeParams{FromSeq: 1, Accounts: []chain.Address{shop}, Signed: true}
-	if identify(&fromTheStart, &Subscriber{PreviousRelease: true, AfterSwitch: true, NewChain: true}) != previousTill {
-		t.Error("in a chain's first minute, a till was taken for an index")
+	if cursor := subscribeOld(t, &Subscriber{PreviousRelease: true}, 70, false).till.marked("AQID"); cursor != "AQID" {
+		t.Errorf("before the switch, an old node would refuse the cursor %q", cursor)
 	}
-	if cursor := cursorOf(subscribe(api.SubscribeParams{FromSeq: 70}, false)); cursor != "AQID" {
-		t.Errorf("an old node would refuse the cursor %q", cursor)
+}
+
+// An oldFollower reads one account with signatures. If it moves, it resumes from its cursor after every event.
+type oldFollower struct {
+	t      *testing.T
+	client *Subscriber
+	moves  bool
+	filter *filter
+	till   *previousTill
+}
+
+func subscribeOld(t *testing.T, client *Subscriber, from uint64, moves bool) *oldFollower {
+	f := &oldFollower{t: t, client: client, moves: moves}
+	f.open(api.SubscribeParams{FromSeq: from})
+	return f
+}
+
+func (f *oldFollower) open(p api.SubscribeParams) {
+	p.Accounts, p.Signed = []chain.Address{{1}}, true
+	f.filter, _ = newFilter(&p, f.client)
+	f.till = tillOf(&p, f.client)
+}
+
+func (f *oldFollower) isStoppedBy(seq uint64, slot chain.Slot, receipts ...chain.Receipt) bool {
+	frame := &chain.Frame{Receipts: receipts}
+	frame.Header.Seq, frame.Header.Slot = seq, slot
+	n := &notice{event: api.Event{Type: api.EventPartial, Header: &frame.Header, Cursor: "AQID"}}
+	matches := func() []match { return []match{{frame: frame}}[:len(receipts)] }
+	if f.filter.misread(matches) != nil || f.till.check(n, matches) != nil {
+		return true
 	}
+	event, err := decodeBody(f.till.markedIn(n.bare(false), "AQID"))
+	if err != nil || unmarked(event.Cursor) != "AQID" {
+		f.t.Fatalf("the cursor is %q: %v", event.Cursor, err)
+	} else if f.moves {
+		f.open(api.SubscribeParams{Cursor: event.Cursor})
+	}
+	return false
 }
 
 func TestAnOldTillNeverSeesTheExpiryOfARequestThatASecondAttemptPaid(t *testing.T) {
@@ -71,25 +102,21 @@ func TestAnOldTillNeverSeesTheExpiryOfARequestThatASecondAttemptPaid(t *testing.
 		"a new client":                    {1, chain.Paid, true, first, 0},
 		"a till whose request ends later": {1, chain.Paid, false, first + 2, 0},
 	} {
-		guard := guardFor(&api.SubscribeParams{FromSeq: 70, Accounts: []chain.Address{request.Payee}, Signed: true}, &Subscriber{KnowsRetries: test.isNew})
 		purchase, err := request.Attempt(chain.Attempt{Payer: chain.Address{2}, Retry: test.retry})
 		if err != nil {
 			t.Fatal(err)
 		}
-		var ended chain.Slot
-		for slot := test.begin; slot < last+10 && ended == 0; slot++ {
-			frame := new(chain.Frame)
-			frame.Header.Seq, frame.Header.Slot = 70+5*uint64(slot-test.begin), slot
-			var matches []match
-			if slot == first+40 {
-				frame.Receipts, matches = []chain.Receipt{{Purchase: purchase, Outcome: test.outcome}}, []match{{frame: frame}}
+		receipts := map[chain.Slot][]chain.Receipt{first + 40: {{Purchase: purchase, Outcome: test.outcome}}}
+		for _, moves := range []bool{false, true} {
+			till, ended := subscribeOld(t, &Subscriber{KnowsRetries: test.isNew, AfterSwitch: true}, 70, moves), chain.Slot(0)
+			for slot := test.begin; slot < last+10 && ended == 0; slot++ {
+				if till.isStoppedBy(70+5*uint64(slot-test.begin), slot, receipts[slot]...) {
+					ended = slot
+				}
 			}
-			if guard.check(&notice{event: api.Event{Type: api.EventPartial, Header: &frame.Header}}, func() []match { return matches }) != nil {
-				ended = slot
+			if ended != test.want {
+				t.Errorf("%s (changing nodes: %v): the stream ended in slot %d, not %d", name, moves, ended, test.want)
 			}
-		}
-		if ended != test.want {
-			t.Errorf("%s: the stream ended in slot %d, not %d", name, ended, test.want)
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (c *Subscriber) Subscribe(p *api.SubscribeParams) (*Subscription, error) {
 		return nil, err
 	}
 	start := startingAt(cursor, head, stale)
-	s := &Subscription{filter: filter, subscriber: c, told: start, cursor: cursor, opened: cursor.Locked(), afterEnd: p.AfterEnd, guard: guardFor(p, c)}
+	s := &Subscription{filter: filter, subscriber: c, told: start, cursor: cursor, opened: cursor.Locked(), afterEnd: p.AfterEnd, till: tillOf(p, c)}
 	if p.Quiet {
 		s.hush = &hush{owed: cursor.Head(), stale: start.event.Stale, spokeAt: start.at}
 	}
