@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/lab/hosts"
 	"kestrel/internal/lab/load"
 	"kestrel/internal/lab/scenario"
+	"kestrel/internal/node/heap"
 	"kestrel/internal/textfile"
 )
 
@@ -108,12 +109,16 @@ func (c *hostsStepCommand) Run(ctx context.Context) error {
 type hostsMergeCommand struct {
 	Folder string `arg:"" type:"existingdir" help:"The run's folder, with each host's results in hostN. It gets report.json."`
 
-	Rigour rigourFlags    `embed:""`
-	Spans  load.SpanQuery `embed:""`
-	JSON   bool           `help:"End with the report as one line of JSON."`
+	Rigour        rigourFlags    `embed:""`
+	Spans         load.SpanQuery `embed:""`
+	ReserveMemory uint64         `placeholder:"MIB" help:"Take so much memory at the start, on huge pages. On a virtual machine, a long run is then checked sooner."`
+	JSON          bool           `help:"End with the report as one line of JSON."`
 }
 
 func (c *hostsMergeCommand) Run(ctx context.Context) error {
+	if c.ReserveMemory > 0 {
+		<-heap.Reserve(ctx, c.ReserveMemory*heap.MiB)
+	}
 	report, err := hosts.Merge(ctx, c.Folder, c.Spans, c.Rigour.limits())
 	if err != nil {
 		return err

@@ -83,7 +83,7 @@ type checker struct {
 	clock   hostClock // of the first history
 	faults  []*history.Fault
 	doubts  map[*history.Fault]*doubt // of the faults that stand for a wait for witnesses
-	opening []byte
+	opening [][]byte
 	later   []*history.Later
 	model   *model
 	money   moneyTally
@@ -130,7 +130,7 @@ func (c *checker) readChain(ctx context.Context, path string) error {
 		switch r := record.(type) {
 		case *history.Opening:
 			if !opened {
-				c.opening = append(c.opening, r.Rows...)
+				c.opening = append(c.opening, r.Rows)
 			}
 		case *history.Later:
 			if !opened {

@@ -25,7 +25,7 @@ func (c *checker) addPartial(p *history.Partial) (err error) {
 		return fmt.Errorf("%w: partial block %d lacks its sub-blocks", ErrIncomplete, h.Seq)
 	}
 	if c.model == nil {
-		if c.model, err = newModel(&c.network.Genesis, c.opening, c.later); err != nil {
+		if c.model, err = newModel(&c.network.Genesis, slices.Concat(c.opening...), c.later); err != nil {
 			return err
 		}
 		c.opening, c.later = nil, nil

@@ -25,10 +25,11 @@ type model struct {
 
 	// The genesis's accounts come first, sorted. A map of millions would take seconds to fill,
 	// so starts says where those with each prefix begin, and later and others find the rest.
-	opening []chain.Amount
-	starts  [1<<prefixBits + 1]account
-	later   laterAccounts
-	others  map[chain.Address]account
+	opening    []chain.Amount
+	starts     []account
+	prefixBits int
+	later      laterAccounts
+	others     map[chain.Address]account
 }
 
 // A row of the accounts file is an address and a balance.
@@ -38,14 +39,16 @@ func newModel(g *chain.Genesis, file []byte, later []*history.Later) (*model, er
 	if !g.HasFile(sha256.Sum256(file)) || len(file)%rowSize != 0 || uint64(len(file)/rowSize) != g.Accounts {
 		return nil, fmt.Errorf("%w: the chain is not preceded by the opening accounts that the genesis names", ErrIncomplete)
 	}
-	m := &model{addresses: make([]chain.Address, 0, g.Accounts), others: map[chain.Address]account{}, first: g.OpeningGovernance()}
+	m := &model{addresses: make([]chain.Address, 0, g.Accounts+g.Accounts/8), others: map[chain.Address]account{}, first: g.OpeningGovernance()}
+	m.prefixBits = bits.Len64(g.Accounts / 4)
+	m.starts = make([]account, 1<<m.prefixBits+1)
 	var total, overflows, carry uint64
 	for row := range slices.Chunk(file, rowSize) {
 		address, balance := chain.Address(row), binary.BigEndian.Uint64(row[20:])
 		total, carry = bits.Add64(total, balance, 0)
 		overflows += carry
 		m.addresses, m.opening = append(m.addresses, address), append(m.opening, chain.Amount(balance))
-		m.starts[prefix(address)+1]++
+		m.starts[m.prefix(address)+1]++
 	}
 	if chain.Amount(total) != g.Supply || overflows > 0 || !slices.IsSortedFunc(m.addresses, compareAddresses) {
 		return nil, fmt.Errorf("the opening accounts are not sorted, or do not add up to %v", g.Supply)
@@ -61,17 +64,15 @@ func newModel(g *chain.Genesis, file []byte, later []*history.Later) (*model, er
 	return m, nil
 }
 
-const prefixBits = 20
-
-func prefix(address chain.Address) int {
-	return int(binary.BigEndian.Uint32(address[:]) >> (32 - prefixBits))
+func (m *model) prefix(address chain.Address) int {
+	return int(binary.BigEndian.Uint32(address[:]) >> (32 - m.prefixBits))
 }
 
 func compareAddresses(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) }
 
 // number returns an address's number, and gives it one if it has none.
 func (m *model) number(address chain.Address) account {
-	start, end := m.starts[prefix(address)], m.starts[prefix(address)+1]
+	start, end := m.starts[m.prefix(address)], m.starts[m.prefix(address)+1]
 	if i, found := slices.BinarySearchFunc(m.addresses[start:end], address, compareAddresses); found {
 		return start + account(i)
 	}
@@ -97,7 +98,7 @@ func (m *model) address(number account) chain.Address {
 
 // open credits the opening balances, less what the treasury paid to the later accounts.
 func (m *model) open() {
-	m.Reset(m.first, len(m.addresses))
+	m.Reset(m.first, cap(m.addresses))
 	for number, balance := range m.opening {
 		if account(number) == m.later.treasury {
 			balance -= m.later.balance * chain.Amount(len(m.later.byPrefix))
