@@ -112,7 +112,8 @@ func (s *Step) play(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	lead := time.Until(s.Start)
+	now := time.Now()
+	lead := s.Start.Sub(now)
 	switch {
 	case rebooted:
 		fmt.Fprintf(s.Progress, "the network is ready again, %s after the start\n", -lead.Round(time.Millisecond))
@@ -122,7 +123,7 @@ func (s *Step) play(ctx context.Context) error {
 		fmt.Fprintf(s.Progress, "the network is ready, %s before the start\n", lead.Round(time.Second))
 	}
 	s.outcome = outcome{Machine: bench.Machine(), Start: s.Start}
-	s.Start = time.Now().Add(lead) // This has the monotonic clock, which no fault sets.
+	s.Start = now.Add(lead) // This has the monotonic clock, which no fault sets.
 	quiet := s.Start.Add(s.Plan.quiet(s.schedule.Duration))
 	running, stop := context.WithDeadline(ctx, quiet)
 	defer stop()

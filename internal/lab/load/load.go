@@ -218,7 +218,8 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	now := time.Now()
 	lead := config.Start.Sub(now)
 	if config.Start.IsZero() {
-		lead = l.lead()
+		lead = l.lead() // Measuring that takes time.
+		now = time.Now()
 	} else if lead < 0 {
 		return nil, errors.Join(fmt.Errorf("the start passed %s ago", -lead.Round(time.Millisecond)), l.Close())
 	}
