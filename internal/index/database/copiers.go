@@ -32,18 +32,29 @@ type entry struct {
 }
 
 func (db *DB) insertEntries(ctx context.Context, tx transaction, entries []entry) error {
-	payments, parties := make([][]any, len(entries)), [][]any(nil)
-	for i := range entries {
-		payments[i], parties = entries[i].paymentRow(), entries[i].appendPartyRows(parties)
-	}
+	var parties [][]any
+	payments := rowSource{len(entries), func(i int) []any {
+		parties = entries[i].appendPartyRows(parties)
+		return entries[i].paymentRow()
+	}}
 	if err := db.insertRows(ctx, tx, "payments", paymentColumns, payments); err != nil {
 		return err
 	}
-	return db.insertRows(ctx, tx, "parties", partyColumns, parties)
+	return db.insertRows(ctx, tx, "parties", partyColumns, listed(parties))
 }
 
-func (db *DB) insertRows(ctx context.Context, tx transaction, table string, columns []string, rows [][]any) error {
-	if len(rows) == 0 {
+// A rowSource makes each row once, in order, so that a server can store the first ones meanwhile.
+type rowSource struct {
+	count int
+	row   func(i int) []any
+}
+
+func listed(rows [][]any) rowSource {
+	return rowSource{len(rows), func(i int) []any { return rows[i] }}
+}
+
+func (db *DB) insertRows(ctx context.Context, tx transaction, table string, columns []string, rows rowSource) error {
+	if rows.count == 0 {
 		return nil
 	}
 	if err := db.insert(ctx, tx, table, columns, rows); err != nil {

@@ -67,7 +67,7 @@ type dialect interface {
 	// oneOf returns a condition that the column is among the values, which are a slice, and the argument for its placeholder.
 	oneOf(column, placeholder string, values any) (condition string, argument any)
 	// insert adds many rows in the fastest way.
-	insert(ctx context.Context, tx transaction, table string, columns []string, rows [][]any) error
+	insert(ctx context.Context, tx transaction, table string, columns []string, rows rowSource) error
 	// execEach runs a statement once for each list of arguments, without a round trip for each.
 	execEach(ctx context.Context, tx transaction, statement string, arguments [][]any) error
 }

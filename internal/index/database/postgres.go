@@ -107,9 +107,9 @@ func (postgres) oneOf(column, placeholder string, values any) (string, any) {
 	return column + " = ANY(" + placeholder + ")", values
 }
 
-func (postgres) insert(ctx context.Context, tx transaction, table string, columns []string, rows [][]any) error {
+func (postgres) insert(ctx context.Context, tx transaction, table string, columns []string, rows rowSource) error {
 	return tx.conn.Raw(func(conn any) error {
-		_, err := conn.(*stdlib.Conn).Conn().CopyFrom(ctx, pgx.Identifier{table}, columns, pgx.CopyFromRows(rows))
+		_, err := conn.(*stdlib.Conn).Conn().CopyFrom(ctx, pgx.Identifier{table}, columns, pgx.CopyFromSlice(rows.count, func(i int) ([]any, error) { return rows.row(i), nil }))
 		return err
 	})
 }

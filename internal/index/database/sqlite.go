@@ -163,8 +163,12 @@ func (sqlite) oneOf(column, placeholder string, values any) (string, any) {
 	return column + " IN (SELECT value FROM json_each(" + placeholder + "))", string(list)
 }
 
-func (s sqlite) insert(ctx context.Context, tx transaction, table string, columns []string, rows [][]any) error {
-	return s.execEach(ctx, tx, fmt.Sprintf("INSERT INTO %s (%s) VALUES (?%s)", table, strings.Join(columns, ", "), strings.Repeat(", ?", len(columns)-1)), rows)
+func (s sqlite) insert(ctx context.Context, tx transaction, table string, columns []string, rows rowSource) error {
+	all := make([][]any, rows.count)
+	for i := range all {
+		all[i] = rows.row(i)
+	}
+	return s.execEach(ctx, tx, fmt.Sprintf("INSERT INTO %s (%s) VALUES (?%s)", table, strings.Join(columns, ", "), strings.Repeat(", ?", len(columns)-1)), all)
 }
 
 func (sqlite) execEach(ctx context.Context, tx transaction, text string, rows [][]any) error {

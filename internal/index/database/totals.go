@@ -163,7 +163,7 @@ func (db *DB) SaveTotals(ctx context.Context) (saved bool, err error) {
 		if changed, err := execCount(ctx, tx, "UPDATE segments SET totalled = 1 WHERE number = $1 AND totalled = 0", all[i].number); changed == 0 {
 			return err
 		}
-		return db.insert(ctx, tx, "totals", []string{"account_key", "side", "account", "quarter", "refund", "payments", "amount_high", "amount_low"}, rows)
+		return db.insert(ctx, tx, "totals", []string{"account_key", "side", "account", "quarter", "refund", "payments", "amount_high", "amount_low"}, listed(rows))
 	})
 }
 

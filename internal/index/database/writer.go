@@ -346,7 +346,7 @@ func (w *Writer) flushRows(ctx context.Context, tx transaction) error {
 		columns []string
 		rows    *[][]any
 	}{{"partials", partialColumns, &w.partials}, {"holds", holdColumns, &w.holds}, {"messages", messageColumns, &w.outbox.rows}} {
-		if err := w.db.insertRows(ctx, tx, table.name, table.columns, *table.rows); err != nil {
+		if err := w.db.insertRows(ctx, tx, table.name, table.columns, listed(*table.rows)); err != nil {
 			return err
 		}
 		*table.rows = nil
