@@ -138,7 +138,7 @@ func (s *session) submit(request *submit) {
 		}
 		s.send((&answer{id: id, acceptance: acceptance, err: err}).encode())
 	}
-	refusal := rpc.CheckPayment(s.server.config.Replica.Network(), &request.payment)
+	refusal := rpc.CheckForwarded(s.server.config.Replica.Network(), &request.payment)
 	if s.submits.Add(1) > maxSubmits {
 		refusal = errCrowded()
 	}

@@ -118,7 +118,7 @@ func (s *server) decodePayment(encoded []byte) (*chain.Payment, *api.Error) {
 
 // checkPayment refuses what cannot execute as the chain stands.
 func (c *call) checkPayment(payment *chain.Payment) *api.Error {
-	if refusal := CheckPayment(c.server.Replica.Network(), payment); refusal != nil {
+	if refusal := checkInEpoch(c.server.Replica.Network(), payment); refusal != nil {
 		return refusal
 	}
 	if refusal := c.checkAuthority(payment); refusal != nil {
@@ -158,8 +158,22 @@ func checkChain(network *chain.Network, payment *chain.Payment) *api.Error {
 	return nil
 }
 
-// CheckPayment refuses a payment that Node.Submit must not be given.
-func CheckPayment(network *chain.Network, payment *chain.Payment) *api.Error {
+// CheckForwarded refuses another node's payment if Node.Submit must not be given it.
+// That node may know of a later epoch, so what a later epoch may allow is not refused for good.
+func CheckForwarded(network *chain.Network, payment *chain.Payment) *api.Error {
+	refusal := checkInEpoch(network, payment)
+	if refusal == nil || refusal.Code == api.CodeWrongChain {
+		return refusal
+	}
+	needsLaterVersion := payment.Admissible(network.Protocol) != nil && payment.Admissible(chain.LatestProtocol) == nil
+	if needsLaterVersion || refusal.Code == api.CodeNoSuchLane {
+		return api.Refusef(api.CodeCutOff, "a node on the way to lane %d is in an earlier epoch; sign for another lane", payment.Lane)
+	}
+	return refusal
+}
+
+// checkInEpoch refuses a payment that Node.Submit must not be given.
+func checkInEpoch(network *chain.Network, payment *chain.Payment) *api.Error {
 	if refusal := checkChain(network, payment); refusal != nil {
 		return refusal
 	}

@@ -303,3 +303,21 @@ func TestOnlyTheProofOfAFreshReceiptIsCheap(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeInAnEarlierEpochRefusesNoValidForwardedPaymentForGood(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		split, err := f.Purchase(0, 1, 5).WithSale(chain.Sale{Parts: []chain.Part{{Payee: f.Address(2), Amount: 1}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		toNobody := f.Purchase(0, 1, 1)
+		toNobody.Payee = chain.Address{}
+		newLane := f.Purchase(0, 1, 1).Sign(f.Genesis.Network.ID, rpctest.Lanes, 1, f.AccountKeys[0])
+		for payment, want := range map[*chain.Payment]api.Code{f.sign(split): api.CodeCutOff, &newLane: api.CodeCutOff, f.sign(toNobody): api.CodeZeroPayee} {
+			if got := rpc.CheckForwarded(f.Genesis.Network, payment); got == nil || got.Code != want {
+				t.Errorf("got %v, not %v", got, want)
+			}
+		}
+	})
+}

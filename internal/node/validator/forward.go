@@ -47,7 +47,7 @@ func (n *node) checkForwarded(payment *chain.Payment) *api.Error {
 	if payment.Lane != n.self {
 		return api.Refusef(api.CodeCutOff, "lane %d is not this validator's; sign for another lane", payment.Lane)
 	}
-	return rpc.CheckPayment(n.replica.Network(), payment)
+	return rpc.CheckForwarded(n.replica.Network(), payment)
 }
 
 // A forwarder carries payments for other lanes to their owners, and the answers back.
