@@ -61,7 +61,22 @@ Each shard has its own ladder of sizes, so at 12,000 openings a second one grows
 **The second missed the restart:** 18.5 s, with 50 s of payments to replay. That led to the quicker merge, and to checkpoints that come sooner and rest less.
 
 **So did the third:** 18.0 s, although it had only 26 s to replay. Both needed 14 s to open the folder, and 4 to catch up. So the guess that the replay was most of it was wrong,
-and loading takes about 10 s there, on processors that the other nodes share. In the last 25 s before its wiped validator was current, 118,850 sends were also refused as `rate_limited`. That was not traced.
+and loading takes about 10 s there, on processors that the other nodes share. In the last 25 s before its wiped validator was current, 118,850 sends were also refused as `rate_limited`.
+
+**Those refusals came from a wrong price.** A node charged a source 21 calls for a purchase that could not execute in its next block, taking it for one that is on the disk.
+But a node that is over 50 s behind finds every new expiry too far off, and one that has loaded this snapshot is 75 s behind. So a third of the load exceeded the 500,000 calls a second, and was told to wait and not to go elsewhere.
+Now only an expired purchase or a transfer costs that much.
+
+**The fourth run passed,** with that change, on a quiet machine. No purchase was refused, and the check found no violation.
+The killed validator was back after 12.3 s: 6.4 to load, 2.9 to replay, 0.7 for the first root and 2.3 to catch up. We had not changed any of that, so the host probably explains the gain, and the aim has little slack.
+The wiped one took 89 s. 'Paid' had a p99 of 191 ms before the faults, and 227 to 234 whenever a validator was away, with or without a snapshot. Its wallets try it first.
+
+Two tries to load faster failed. Each opened 150 million accounts on five cores, in turn with the code before.
+
+| | before, s | after, s | |
+|---|---|---|---|
+| the heap is laid out on huge pages first | 5.7 / 5.7 / 5.5 | 9.4 / 7.9 / 9.3 | The kernel's time tripled. Probably the host takes free huge pages back from a virtual machine. |
+| balances are decoded without a branch for each byte, and the index's trays are arrays | 6.3 / 6.4 / 6.3 | 6.0 / 6.4 / 6.5 | |
 
 **Two tries at an hour were given up,** on seven cores of a machine whose load average was 90 to 110, with one validator, one read node and 9 million accounts. At 100,000 a second the load's shops fell behind
 within a minute. At 50,000 they were three minutes behind after 16. Over those, the validator had 1,682 to 1,781 MiB and 55 to 66 files, and the read node rose from 1,376 to 1,506 MiB.
@@ -72,6 +87,6 @@ On a new virtual machine the first touch of a page took about 20 µs, and the fi
 ## What is left
 
 - A read node hashes every account for a checkpoint, and so takes one only every five minutes. One every two would cost it about 1 µs a payment, of 3.3.
-- Nearly half of loading is page faults. Huge pages would save much of that, but once [stalled a merge](ledger-side-by-side.md#tried-or-weighed-and-left-out).
+- A quarter to a half of loading is in the kernel, mostly for page faults.
 - After a reboot, 7.8 GB must come from the disk and not from its cache.
-- The checker keeps about 100 bytes for each payment, and needed 53 GiB for 300 million accounts and 19 million payments. It cannot judge an hour at 100,000 a second.
+- The checker keeps about 100 bytes for each payment, and needed 53 GiB for 300 million accounts and 19 million payments. It cannot judge [an hour](an-hour.md) at 100,000 a second.

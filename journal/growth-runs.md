@@ -21,7 +21,7 @@ Each column is one run on a quiet 32-core virtual machine without AVX-512, which
 | paid p99 meanwhile, by half minutes | unchanged | | **201 to 229** | **258 to 315, and 114,961 purchases were refused** |
 | a killed read node is current | | | | 30 s, mostly after the load had ended |
 
-The scenario is the last column, whose host was the noisier. The others are from an earlier build. The refusals were `rate_limited`, which the load's plain wallets do not retry.
+The scenario is the last column, whose host was the noisier. [A later run](a-countrys-accounts.md#what-went-wrong) of it passed. The others are from an earlier build. The refusals were `rate_limited`, which the load's plain wallets do not retry.
 While a validator is away, its wallets still try it first, and the other two carry its third of the load.
 
 A snapshot is 7.8 GB, so it needs a link of 1 Gbit/s to come in a minute. A validator's checkpoints write about 10 MB a second, and each takes 15 s in the background.
@@ -31,7 +31,7 @@ A restart reads the same 7.8 GB, which here came from the kernel's cache.
 
     DURATION=3600 RATE=100000 RESTART_EVERY=0 RETAIN=2m RETAIN_BODIES=1m READERS=3 LATER=6000000 scripts/soak results
 
-This records waits, processor time, memory and files for each minute. **An undisturbed hour at that rate has not been run.** In ten minutes at 35,000 a second, with two validators and
+This records waits, processor time, memory and files for each minute. The hour was [run on separate hosts](an-hour.md). In ten minutes at 35,000 a second, with two validators and
 10 million accounts, all four were flat from the third minute on. The journal has [two hours of an earlier build](growth-before-0.2.md#two-hours).
 
 ## Archives

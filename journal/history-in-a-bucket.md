@@ -63,4 +63,6 @@ The archive's volumes grew from 10 to 32 MB during the freeze, and were back wit
 - Proofs shared 256 locks by seq. One old proof from a hung store would have held up every 256th new one.
 - A volume that the bucket lost after its upload was written again only when it was about to leave the disk, and the catalogs in between were incomplete. Each save now probes them.
 - A listing had five minutes, so one hung request held up pruning long after the store was back.
+- An archive could not start while its store failed, if blocks since its checkpoint had left the disk. Keeping those there would not have helped one that had just been restored.
+  So their volumes now count as open, and are among a catalog's files. The price is that up to five minutes of receipts are uploaded twice for each save.
 - SeaweedFS takes a first write at once, and holds further ones back for 15 s. That looked like a hang of ours.

@@ -47,6 +47,19 @@ So **the aim is missed**. In the retail run the chain answered every purchase, a
 The limit is that batches take turns. On average only about half of the eight copiers were at work: none runs while the Writer looks up refunds, makes entries or commits.
 The next thing to try is to prepare a batch while the last is being copied.
 
+**On separate hosts.** PostgreSQL had eight virtual cores, with the same settings but `max_wal_size=8GB`, and the index four. Each run offered 100,000 a second for 45 or 60 s.
+A copier used to make all its rows before it sent any, and now makes them as it sends. Each pair ran in turn.
+
+| stored a second, before and after that | plain | retail |
+|---|---|---|
+| PostgreSQL 15 | 87,000, 82,000 | 46,000, 48,000 |
+| PostgreSQL 18 | 83,000, 87,000 | 49,000, 77,000; 62,000, 67,000; 64,000, 67,000 |
+
+The change gains about 5%. The 77,000 is probably the host's doing, whose speed varied that much. **Every run missed the aim,** and ended 7 to 33 s behind.
+The server's cores were 55 to 70% busy, so at this cost no overlapping of batches would bring the retail mix far past 100,000 on eight. Give it sixteen, which we have not tried.
+
+Nine of the twelve databases agreed with the node's history as far as they had got. In three the totals were too large, because the comparison held an index that was still writing against an earlier block. The last four runs had the mended comparison, and agreed.
+
 **Two scans that the retail mix showed.** PostgreSQL 15 keeps an index's order under `key = ANY (…)` only if the key is its first column, and the indexes of `parties` began with the side.
 So every history read every fee: 170 ms for a reference among 135,000 payments. A hold's status read all holds likewise. `TestALookUpReadsNobodyElsesRows` counts the rows.
 

@@ -125,3 +125,27 @@ and each hop decodes all of it before passing it on. Passing it on in pieces is 
 ## On hosts of their own
 
 **The question.** On one machine, the load, the chain and PostgreSQL took processors from each other at 100,000 a second. With a host each, do a busy shop, the tills and the index keep up? That needs five hosts.
+
+One validator and the load had eight virtual cores each, and a read node four. Neighbours took up to 20% of the validator's time. Every history below was checked, and none had a violation.
+The runs are of commits from c63712aa to 26c928d8.
+
+**The busy shop keeps up.** It had 30% of 100,000 payments a second (`"busy_shop": 0.3`), while each of two read nodes was frozen for 2 s, and later killed.
+In three runs, 'paid' had a p99 of 203 / 164 / 172 ms. The worst second was in a freeze, with 292 / 276 / 297.
+
+The tills used TLS at a private read node, which needed a patch to `kestrel hosts`. They came from two addresses, so the limits for one address were raised. A host had ports for 16,000.
+
+| tills in the load's process | p99 of a till's proof, ms | p99 of the generator's own lag | the read node's µs a payment |
+|---|---|---|---|
+| 1,000 | 152 / 164 | 17 in the first | 3.0 / 3.3 |
+| 16,000 | **238 / 208 / 212** | 63 and 77 in the last two | 8.1 / 8.3 / 8.8 |
+
+So the tills cost half a core and 430 MiB, and **added about 55 ms, against an aim of 20**. Much of that is the load's, whose own collections took 250 ms with so many clients. The node's took 140 to 270 ms, every 6 s.
+
+| 15,000 connect from another host, beside 2,000 | | | | |
+|---|---|---|---|---|
+| all are served after, s | **8.3** | **6.2** | **9.1** | **7.7** |
+| p99 of 'paid' before, ms | 157 | 198 | 172 | 184 |
+| the worst second's from then on | **748** | **404** | **630** | **2,505** |
+
+In all but the second, the validator also refused some sends as `overloaded`, so those waits are not all the storm's. After the second storm, the p99 with 17,000 tills was 193 ms.
+A storm is twice as slow here as on one machine. The hosts' tunnels use the same four cores, and the node got 2.3 of them, over half for handshakes. By multiplication, 25,000 would need 10 to 15 s.
