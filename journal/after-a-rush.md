@@ -51,7 +51,26 @@ Purchases that tried a second lane fell from 27,458 in a rush of 10 s to 5,856 i
 - **The first refusals wait 500 ms.** After 100 ms at twice the capacity, what is held is 100 ms of work, exactly as in a burst that fits. Only time tells them apart.
   We considered refusing newcomers once the held exceed 500 ms of the chain's recent rate. That acts early only above about 2.5 times the capacity, and that rate is too low after a stall or a calm. We did not build it.
 - **A flood spills for its first seconds.** Other lanes' p99 was over 2 s for 3 s, and then 210 to 345 ms. We take the cause to be the hold, which makes the gateway's connection look backed up before any `chain_full` has come.
+  In the last runs below the harm lasted throughout, which we have not traced.
 - **A read node can be flooded too.** Forwarding costs it about 8 µs a send. One with a single core, which forwarded all of a rush to two validators, fell 2.7 s behind.
+
+## The last runs
+
+Ten validators with one core each and slow signature checks, two read nodes and 20 cores of load, on a quiet 32-core machine. Their capacity of 28,000 a second is from one earlier ramp, on another such machine.
+The histories were not checked. The load was 6,000 a second before and after a rush. The flood was 40,000 a second for 24 s, with `--bursts 1/1s@0`. "Never" means that over 1% were not paid.
+
+| row | aim | three runs of 63cea67a |
+|---|---|---|
+| twice the capacity for 30 s: worst 3 s | 90% | **64 / 84 / 78%** |
+| the same: mean | | 77 / 96 / 92% |
+| four times: worst 3 s | 90% | **71 / 72 / 69%** |
+| the same: mean | | 81 / 80 / 79% |
+| slowest verdict, twice; four times | 1,500 ms | 999 / 1,028 / 1,037; 1,164 / 1,003 / 993 |
+| dropped sends, and `cut_off` | none | none in all six |
+| after twice: p99 under 300 ms for good, from | 3 s | **9 / 7 / 9 s** |
+| after four times | 3 s | **over 11 / 11 / 10 s** |
+| a step from idle to 22,400: first second's p99 | 300 ms | **382** / 272 / 265 |
+| one lane's flood: other lanes' p99 | 1,000 ms | **2,231 / never / 2,350** |
 
 ## Verdicts that the load did not collect
 
@@ -61,4 +80,4 @@ The wallets now follow a validator's stream meanwhile, and every overdue purchas
 
 **The retail mix.** A capture whose hold does not exist is dropped and sent again for seconds. Runs with `--patience 5s` stopped while such a send was open. Wallets now send nothing again in the last 2.5 s.
 With holds left out on purpose, 135 acceptances had no verdict before, and none after. Why a few holds were missing on separate hosts is not proven.
-Each host read its clock twice to find the start, and a few microseconds between two hosts can round a hold's expiry to another second, and so give it another id. They now agree exactly.
+Each host read its clock twice to find the start, and a few microseconds between two hosts can round a hold's expiry to another second, and so give it another id. A later fix found a larger gap of the same kind in `hosts step`. They now agree exactly.
