@@ -56,6 +56,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [hosts-before-0.2](hosts-before-0.2.md) | Earlier builds on separate hosts: 30 minutes, 3,964 read nodes, and faults. |
 | [failures-before-0.2](failures-before-0.2.md) | What each failure cost in earlier builds. |
 | [capacity-on-hosts](capacity-on-hosts.md) | How far 40 eight-core validators go, and which step is late first. |
+| [target-on-hosts](target-on-hosts.md) | The whole target for ten minutes on 82 hosts, each failure, a loss of power, and overloads. |
 | [shared-checks](shared-checks.md) | Superseded. On a busy chain each payer's signature was checked by only some validators. Both designs were built and measured, and a rule for overload turned out to be a trap. |
 | [previews](previews.md) | Superseded. A proposer named the sub-blocks of a long execution ahead, so that all validators executed side by side. |
 | [successors](successors.md) | Why a loss ends the chain id, and the holes that attacking that design found. |
