@@ -121,7 +121,7 @@ Not run: 1,500-byte packets, true four-core hosts, the eight-city map, faults un
 | ramp | **failed**: 363 `cut_off` without a fault |
 | twice-capacity | **failed**: 2,062 accepted sends dropped and 214,344 `cut_off`, without a fault |
 | four-times-capacity | not finished when this was written |
-| four cores | not finished when this was written |
+| four cores | no violation |
 | bursty traces (strict), the flood, the mix at 70,000 (strict) | no violation |
 
 No finished check found a wrong answer, or a lost or repeated payment.
