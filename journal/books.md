@@ -35,3 +35,19 @@ Two runs of PostgreSQL on all cores, at load averages of 60 to 570, were cut off
 
 An account's id has at most 34 characters, and an amount five decimals. At first a sixth decimal was an error, but then a stranger's millionth would have stopped a whole group's month end.
 No package that we looked at in Debian or npm has ISO's schema for camt.053. At first the test adapted Debian's for camt.052, which has the same entries and balances. The Go module moov-io/iso20022 carries the real one, and statements passed it unchanged.
+
+## Every command at full size
+
+One group has 50,000 merchants, and 10 million sales in one day. A tenth of them have a fee, and the busiest shop has 880,000.
+The node, the index, the database and the command all shared two cores of a busy AMD EPYC, and the output was counted, not stored. Each figure is one run, and **the miss is in bold**.
+
+| command | aim | SQLite, at 574c6800 | PostgreSQL 15, at bd57e853 |
+|---|---|---|---|
+| the day's totals | 2 s | 22 ms | 31 ms |
+| the settlement | | 24 ms | 34 ms |
+| camt.053 of a shop with 160 sales | | 35 ms | 64 ms |
+| camt.053 of the busiest shop | | 13 s | 17 s |
+| all members' balances at a date | | 15 s | 15 s |
+| all members' camt.053 | 300 s | 255 s | **331 s** |
+
+    go test ./internal/cli -run '^$' -bench Books -benchtime 1x -timeout 1h -books.payments 10000000 -books.database FILE_OR_URL
