@@ -136,6 +136,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [retired-keys](retired-keys.md) | A validator without a seat still hands over history, and a change that would halt the chain is refused. |
 | **Speed** | |
 | [one-machine](one-machine.md) | Forty validators on 32 cores. |
+| [scorecard-of-0.2](scorecard-of-0.2.md) | The simulated rows that have become worse, mostly on links that are too thin. |
 | [three-versions-and-cometbft](three-versions-and-cometbft.md) | 0.2, 0.1, the first working version and CometBFT in one sitting. |
 | [datagrams](datagrams.md) | Validators exchange SRTP datagrams with adaptive parity beside TCP, and not QUIC's. |
 | [taking-the-core-apart](taking-the-core-apart.md) | A log, an election, a mempool and one reader of delays in place of one type, and what each deletion cost. |

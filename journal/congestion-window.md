@@ -82,7 +82,7 @@ All four are mended. The run on hosts was made before that.
 
 ## What it costs elsewhere
 
-[The scorecard](../docs/results/scorecard.jsonl) at 18b5a72, against b319401, has 16 rows better beyond their noise and 8 worse. Of the 3,200 small runs, those with a late verdict fell from 92 to 35, and those with a needless refusal from 208 to 113.
+The scorecard at 18b5a72, against b319401, has 16 rows better beyond their noise and 8 worse. Of the 3,200 small runs, those with a late verdict fell from 92 to 35, and those with a needless refusal from 208 to 113.
 Without a fault nothing moved: the p99 is 192 ms in both. These got worse, and none is mended yet:
 
 | kind | before | after | cause |

@@ -114,17 +114,17 @@ Not run: 1,500-byte packets, true four-core hosts, the eight-city map, faults un
 ## The checks
 | run | result |
 |---|---|
-| target (strict) | not finished when this was written |
+| target (strict) | **failed**: 167 `cut_off` without a fault |
 | process-faults (strict) | **failed**: 5,575 needless refusals, and 6 repeats that got `behind` in place of their receipt |
 | network-faults (strict) | **failed**: 5,286 needless refusals |
-| power-loss (strict) | not finished when this was written |
+| power-loss (strict) | **failed**: the chain stood still for 7 to 9 s after each restart. It also counted 44 million refused sends, 22,463 drops, and 2,101 repeats that got `behind`. No final payment was lost |
 | ramp | **failed**: 363 `cut_off` without a fault |
 | twice-capacity | **failed**: 2,062 accepted sends dropped and 214,344 `cut_off`, without a fault |
-| four-times-capacity | not finished when this was written |
+| four-times-capacity | **failed**: 55 needless refusals |
 | four cores | no violation |
 | bursty traces (strict), the flood, the mix at 70,000 (strict) | no violation |
 
-No finished check found a wrong answer, or a lost or repeated payment.
+No check found a wrong answer, or a lost or repeated payment.
 
 ## For whoever repeats this
 

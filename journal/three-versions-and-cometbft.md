@@ -41,3 +41,16 @@ The new load also times an event on its arrival, before its own bookkeeping. A v
 | 248c536e, the same traces | 132/131/128 | 351 / 366 / 409 | 691 / 640 / 683 | 0 | 47.9/49.0/46.5 | 4.9/5.1/4.7 |
 
 In the bursty traces half of the traffic takes one lane, and 2,500 purchases come at once in each second.
+
+## With AVX-512 IFMA
+
+An otherwise idle 32-core AMD Zen 5 ran 63cea67a and CometBFT in turn, in two sittings a quarter of an hour apart. The first run at 34,000 and the one at 9,000 were in the first sitting, as were 28,000 and 40,000.
+
+| program | offered | final p99 | paid p99 | lost |
+|---|---|---|---|---|
+| 63cea67a | 28,000 | 661 | 335 | 0 |
+| | 34,000 | 821 / 633 / 601 | 568 / 351 / 283 | 0 |
+| | 40,000 | never | never | 40,366 |
+| CometBFT | 7,000 | 847 | | 0 |
+| | 8,000 | 1,189 / 1,056 / 1,074 | | 0 |
+| | 9,000 | 1,635 | | 0 |
