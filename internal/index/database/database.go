@@ -62,6 +62,8 @@ type dialect interface {
 	lockSchema(ctx context.Context, tx *sql.Tx) error
 	// lockTables keeps a restore from taking any table until the transaction ends. It fails with errRestoring if one has begun.
 	lockTables(ctx context.Context, tx *sql.Tx) error
+	// columnsQuery lists the columns of the table named $1 in order, and nothing if there is no such table.
+	columnsQuery() string
 	// lacksTable reports whether a query failed because the database answered that it has no such table.
 	lacksTable(err error) bool
 	// oneOf returns a condition that the column is among the values, which are a slice, and the argument for its placeholder.

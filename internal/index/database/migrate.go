@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
+	"slices"
 )
 
 // The migrations run in the order of their names. One that has been released is never edited.
@@ -56,6 +58,9 @@ func (db *DB) migrate(ctx context.Context, names []string) error {
 			if err != nil {
 				return err
 			}
+			if err := db.checkOwnTables(ctx, tx, string(text)); err != nil {
+				return err
+			}
 			if _, err := tx.ExecContext(ctx, db.schema(string(text))); err != nil {
 				return fmt.Errorf("%s: %w", names[applied], err)
 			}
@@ -65,4 +70,26 @@ func (db *DB) migrate(ctx context.Context, names []string) error {
 		}
 		return nil
 	})
+}
+
+var (
+	tableDefinition  = regexp.MustCompile(`(?s)CREATE TABLE (?:IF NOT EXISTS )?(\w+) \((.*?)\n\)`)
+	columnDefinition = regexp.MustCompile(`(?m)^    ([a-z_]+) `)
+)
+
+// checkOwnTables refuses a migration if a table that it makes is there already with other columns. That one is somebody else's.
+// One with the same columns is the index's own: restoring an older dump leaves later tables in place.
+func (db *DB) checkOwnTables(ctx context.Context, tx transaction, migration string) error {
+	for _, table := range tableDefinition.FindAllStringSubmatch(migration, -1) {
+		found, err := collect(ctx, tx, func(name *string) []any { return []any{name} }, db.columnsQuery(), table[1])
+		if err != nil {
+			return err
+		}
+		own := columnDefinition.FindAllStringSubmatch(table[2], -1)
+		if len(found) > 0 && !slices.EqualFunc(found, own, func(name string, column []string) bool { return name == column[1] }) {
+			return fmt.Errorf("%w: it has a table %q that the index did not make, and the index needs that name. Rename the table, or use another database",
+				ErrIncompatible, table[1])
+		}
+	}
+	return nil
 }

@@ -72,6 +72,39 @@ func TestAPaymentOfSchema5IsStillFoundAndCounted(t *testing.T) {
 	}
 }
 
+func TestAMigrationReplacesOnlyTheIndexsOwnTables(t *testing.T) {
+	for name, source := range sources {
+		t.Run(name, func(t *testing.T) {
+			db, err := Open(Config{Source: source(t)})
+			check(t, err)
+			defer db.Close()
+			exec := func(statements string) {
+				t.Helper()
+				_, err := db.writes.Exec(statements)
+				check(t, err)
+			}
+			names, err := fs.Glob(migrations, "migrations/*.sql")
+			check(t, errors.Join(err, db.migrate(t.Context(), names[:5])))
+			for _, table := range []string{"members", "requests", "books", "holds", "flows", "parties", "lost", "missed"} {
+				exec("CREATE TABLE " + table + " (note TEXT); INSERT INTO " + table + " VALUES ('a report')")
+				if err := db.Migrate(t.Context()); !errors.Is(err, ErrIncompatible) || !strings.Contains(err.Error(), table) {
+					t.Fatalf("beside an operator's table %s, the migration gives %v", table, err)
+				}
+				check(t, db.reads.QueryRow("SELECT note FROM "+table).Scan(new(string)))
+				exec("DROP TABLE " + table)
+			}
+			for _, later := range names[5:] {
+				text, err := migrations.ReadFile(later)
+				check(t, err)
+				for _, leftover := range tableDefinition.FindAllString(string(text), -1) {
+					exec(db.schema(leftover))
+				}
+			}
+			check(t, db.Migrate(t.Context()))
+		})
+	}
+}
+
 func TestOnlyADatabaseThatAnswersIsSaidToHaveLostItsSchema(t *testing.T) {
 	for name, source := range sources {
 		t.Run(name, func(t *testing.T) {

@@ -94,6 +94,10 @@ func (postgres) lockTables(ctx context.Context, tx *sql.Tx) error {
 	return err
 }
 
+func (postgres) columnsQuery() string {
+	return "SELECT attname FROM pg_attribute WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped ORDER BY attnum"
+}
+
 func (postgres) lacksTable(err error) bool { return hasCode(err, undefinedTable) }
 
 const lockNotAvailable, undefinedTable, readOnlyTransaction = "55P03", "42P01", "25006"

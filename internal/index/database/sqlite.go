@@ -155,6 +155,8 @@ func (sqlite) lockSchema(context.Context, *sql.Tx) error { return nil }
 // lockTables has nothing to do either.
 func (sqlite) lockTables(context.Context, *sql.Tx) error { return nil }
 
+func (sqlite) columnsQuery() string { return "SELECT name FROM pragma_table_info($1) ORDER BY cid" }
+
 // lacksTable has to read the text, since SQLite has one code for every mistake in a query.
 func (sqlite) lacksTable(err error) bool { return strings.Contains(err.Error(), "no such table") }
 
