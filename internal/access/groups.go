@@ -13,10 +13,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"kestrel/chain"
-	"kestrel/internal/table"
 )
 
 // A Group is a named set of accounts, such as one processor's merchants. It never changes: an edit of its file makes a new one.
@@ -51,23 +51,29 @@ func (g *Group) Has(account chain.Address) bool {
 }
 
 // Groups are those of a folder, in which NAME.csv lists the members of the group NAME in its column "address".
-// One goroutine may Reload, and any may read. A nil *Groups has no group, and never changes.
+// They are safe for concurrent use. A nil *Groups has no group, and never changes.
 type Groups struct {
 	folder string
-	// files has what each group's file held when it was last read.
+	// reading guards files, which has what each group's file held when it was last read.
+	reading sync.Mutex
 	files   map[string]groupFile
-	current atomic.Pointer[groupSet]
+	current atomic.Pointer[GroupSet]
 }
 
-type groupFile struct {
-	text  []byte
-	group *Group
-	err   error
+// A GroupSet is the result of reading the folder. It never changes, and a nil one has no group.
+type GroupSet struct {
+	byName map[string]*Group
+	// incomplete names the groups whose files may be meant to have more members: see [groupFile.incomplete].
+	incomplete map[string]bool
+	replaced   chan struct{}
 }
 
-type groupSet struct {
-	byName   map[string]*Group
-	replaced chan struct{}
+// Find returns a group, or nil, and whether it is known to have all the members that its file should give it.
+func (s *GroupSet) Find(name string) (_ *Group, complete bool) {
+	if s == nil || s.byName[name] == nil {
+		return nil, false
+	}
+	return s.byName[name], !s.incomplete[name]
 }
 
 // OpenGroups reads a folder. For the path "" it returns nil.
@@ -76,7 +82,7 @@ func OpenGroups(folder string) (*Groups, error) {
 		return nil, nil
 	}
 	g := &Groups{folder: folder}
-	g.current.Store(&groupSet{replaced: make(chan struct{})})
+	g.current.Store(&GroupSet{replaced: make(chan struct{})})
 	_, err := g.Reload()
 	return g, err
 }
@@ -107,12 +113,25 @@ func (g *Groups) Changed() <-chan struct{} {
 
 // Reload reads the folder again, and reports whether any group has changed.
 // A group whose file has a mistake stays as it was, and does not hold up the others.
-func (g *Groups) Reload() (changed bool, _ error) {
-	entries, err := os.ReadDir(g.folder)
-	if err != nil {
-		return false, err
+func (g *Groups) Reload() (changed bool, _ error) { return g.reload(groupFile.reread) }
+
+// Latest returns the groups as their files are now. It reads only the files that look changed, and returns the same set while none has.
+func (g *Groups) Latest() *GroupSet {
+	if g == nil {
+		return nil
 	}
-	files, byName := map[string]groupFile{}, map[string]*Group{}
+	_, _ = g.reload(groupFile.rereadIfTouched) // The set shows each mistake, and Watch reports it.
+	return g.current.Load()
+}
+
+func (g *Groups) reload(reread func(f groupFile, name, path string) groupFile) (changed bool, _ error) {
+	g.reading.Lock()
+	defer g.reading.Unlock()
+	entries, unlisted := os.ReadDir(g.folder)
+	if unlisted != nil {
+		return g.publish(true), unlisted
+	}
+	files := map[string]groupFile{}
 	var mistakes []error
 	for _, entry := range entries {
 		extension := filepath.Ext(entry.Name())
@@ -122,51 +141,34 @@ func (g *Groups) Reload() (changed bool, _ error) {
 			continue
 		}
 		path := filepath.Join(g.folder, entry.Name())
-		file := g.files[name].reread(name, path)
-		if files[name] = file; file.group != nil {
-			byName[name] = file.group
-		}
-		if file.err != nil {
+		file := reread(g.files[name], name, path)
+		file.mayGrow = file.mayGrow && g.files != nil // Those that are there at the start are not new.
+		if files[name] = file; file.err != nil {
 			mistakes = append(mistakes, fmt.Errorf("%s: %w", path, file.err))
 		}
 	}
 	g.files = files
-	if changed = !maps.Equal(byName, g.current.Load().byName); changed {
-		close(g.current.Swap(&groupSet{byName, make(chan struct{})}).replaced)
-	}
-	return changed, errors.Join(mistakes...)
+	return g.publish(false), errors.Join(mistakes...)
 }
 
-// reread keeps the earlier group, unless the file is sound and has other members.
-func (f groupFile) reread(name, path string) groupFile {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return groupFile{group: f.group, err: err}
-	} else if f.text != nil && bytes.Equal(text, f.text) {
-		return f
-	}
-	group, err := parseGroup(name, text)
-	if err != nil || f.group != nil && f.group.Digest == group.Digest {
-		group = f.group
-	}
-	return groupFile{text, group, err}
-}
-
-func parseGroup(name string, text []byte) (*Group, error) {
-	if err := CheckGroupName(name); err != nil {
-		return nil, err
-	}
-	rows, err := table.Read(bytes.NewReader(text), table.Layout{})
-	if err != nil {
-		return nil, err
-	}
-	accounts := make([]chain.Address, len(rows))
-	for i, row := range rows {
-		if accounts[i] = row.Address; row.Address == (chain.Address{}) {
-			return nil, fmt.Errorf("line %d: the zero address is no account", row.Line)
+// publish makes the files' groups current, and reports whether any has other members than before.
+func (g *Groups) publish(folderFailed bool) (changed bool) {
+	last := g.current.Load()
+	next := &GroupSet{map[string]*Group{}, map[string]bool{}, last.replaced}
+	for name, file := range g.files {
+		if file.group != nil {
+			next.byName[name], next.incomplete[name] = file.group, folderFailed || file.incomplete()
 		}
 	}
-	return NewGroup(name, accounts), nil
+	changed = !maps.Equal(next.byName, last.byName)
+	if changed {
+		next.replaced = make(chan struct{})
+		defer close(last.replaced)
+	}
+	if changed || !maps.Equal(next.incomplete, last.incomplete) {
+		g.current.Store(next)
+	}
+	return changed
 }
 
 var groupName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
@@ -181,9 +183,17 @@ func CheckGroupName(name string) error {
 
 // Watch reloads the folder until the context ends.
 func (g *Groups) Watch(ctx context.Context, log *slog.Logger) {
-	if g != nil {
-		watch(ctx, g.Reload,
-			func() { log.Info("read the groups again", "groups", len(g.current.Load().byName)) },
-			func(err error) { log.Error("cannot read a group, so its earlier members stay", "error", err) })
+	if g == nil {
+		return
 	}
+	logged := g.Changed()
+	reload := func() (changed bool, err error) {
+		_, err = g.Reload()
+		now := g.Changed() // Latest may have seen the change first.
+		changed, logged = now != logged, now
+		return changed, err
+	}
+	watch(ctx, reload,
+		func() { log.Info("read the groups again", "groups", len(g.current.Load().byName)) },
+		func(err error) { log.Error("cannot read a group, so its earlier members stay", "error", err) })
 }

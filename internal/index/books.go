@@ -8,7 +8,6 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/index/database"
-	"kestrel/internal/wait"
 )
 
 // Balances implements httpapi.Follower.
@@ -25,17 +24,15 @@ func (f *follower) Balances(ctx context.Context, accounts []chain.Address) (api.
 }
 
 // keepBooks is no part of tidy, whose chores can take seconds: queries add up whatever it has yet to count.
-func keepBooks(ctx context.Context, config Config, books *database.Books) {
-	for more := false; config.Groups != nil && (more || wait.For(ctx, 500*time.Millisecond)); {
-		groups := config.Groups.All()
-		if more = false; len(groups) == 0 {
-			continue
-		}
-		working, cancel := context.WithTimeout(ctx, databasePatience)
-		waiting, err := books.Count(working, groups)
-		if cancel(); err != nil {
-			config.Log.Debug("cannot add up the groups' payments", "error", err)
-		}
-		more = waiting && err == nil
+func keepBooks(ctx context.Context, config Config, books *database.Books, failures *taskFailures) {
+	if config.Groups == nil {
+		return
 	}
+	count := func(ctx context.Context) (more bool, err error) {
+		if groups := config.Groups.All(); len(groups) > 0 {
+			return books.Count(ctx, groups)
+		}
+		return false, nil
+	}
+	task{"add up the groups' payments", count}.repeat(ctx, 500*time.Millisecond, databasePatience, failures, config.Log)
 }

@@ -116,3 +116,30 @@ func TestADroppedMonthIsUnknownAndWhatOutlivesItStaysRight(t *testing.T) {
 		s.expectLeft("2020-03-31T10:00:00Z")
 	})
 }
+
+func TestWhatAnIndexHasSkippedIsNotHeld(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		hold := f.tab("lunch", 3000)
+		f.node.Finalize(hold)
+		f.Slot += 10
+		s := f.start(func(c *index.Config) { c.SkipPast = true })
+		s.awaitStatus("it has begun", func(status api.IndexStatus) bool { f.node.Finalize(); return status.AsOf.Since > 0 })
+		f.Slot += 1000
+		f.node.Finalize()
+		s.catchUp()
+		shop, id := "/v1/accounts/"+f.Address(restaurant).String(), f.ID(hold).String()
+		for reason, paths := range map[string][]string{
+			api.IndexNotHeld: {
+				"/v1/payments/" + id, "/v1/holds/" + id, "/v1/search?q=" + id, "/v1/blocks/1", shop + "/payments?reference=lunch", shop + "/payments?from=1",
+			},
+			api.IndexNotFound: {"/v1/payments/" + f.ID(f.Purchase(guest, restaurant, 1)).String(), "/v1/blocks/100000", "/v1/search?q=0"},
+		} {
+			for _, path := range paths {
+				if _, failure := try[any](s, path); failure == nil || failure.Reason != reason {
+					t.Errorf("%s gives %v, not %s", path, failure, reason)
+				}
+			}
+		}
+	})
+}

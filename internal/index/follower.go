@@ -42,6 +42,7 @@ type follower struct {
 	scope     database.Scope
 	freshness *freshness
 	webhooks  *webhook.Dispatcher
+	failures  taskFailures
 	// nodes is nil until one of them has answered.
 	nodes atomic.Pointer[client.Client]
 	// held has the conflict. Whoever changes or saves that takes it out meanwhile.
@@ -60,7 +61,7 @@ type follower struct {
 // Health implements httpapi.Follower.
 func (f *follower) Health() httpapi.Health {
 	health := f.freshness.Health()
-	health.WebhooksHeld = f.holdsWebhooks()
+	health.WebhooksHeld, health.FailingTasks = f.holdsWebhooks(), f.failures.problem()
 	if nodes := f.nodes.Load(); nodes != nil {
 		health.Currency = nodes.Network().Currency
 	}

@@ -14,7 +14,6 @@ import (
 	"math"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -126,9 +125,9 @@ func Run(ctx context.Context, config Config) error {
 				return nil
 			}
 		}
-		group.Go(func() error { tidy(ctx, config, db, fresh); return nil })
+		group.Go(func() error { tidy(ctx, config, db, fresh, &follow.failures); return nil })
 		group.Go(func() error { checkpoint(ctx, config, db); return nil })
-		group.Go(func() error { keepBooks(ctx, config, books); return nil })
+		group.Go(func() error { keepBooks(ctx, config, books, &follow.failures); return nil })
 		webhooks.Run(ctx)
 		return nil
 	})
@@ -145,37 +144,6 @@ func serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 		return err
 	}
 	return nil
-}
-
-// tidy does the work that can wait: it looks for restored endpoints, saves totals, and deletes old payments and webhook messages.
-// Each task has its own goroutine, since under load one may never finish.
-func tidy(ctx context.Context, config Config, db *database.DB, fresh *freshness) {
-	tasks := []func(context.Context) (more bool, err error){
-		func(ctx context.Context) (bool, error) { return false, db.NoticeEndpoints(ctx) },
-		db.SaveTotals, db.Sweep, db.SweepTotals,
-	}
-	if config.KeepMonths > 0 {
-		tasks = append(tasks, func(ctx context.Context) (bool, error) { return false, db.KeepMonths(ctx, config.KeepMonths) })
-	}
-	if config.KeepMessages > 0 {
-		tasks = append(tasks, func(ctx context.Context) (bool, error) {
-			return db.ForgetMessages(ctx, fresh.Health().Progress.FinalTime-api.Timestamp(config.KeepMessages.Milliseconds()))
-		})
-	}
-	var running sync.WaitGroup
-	for _, task := range tasks {
-		running.Go(func() {
-			for more := false; more || wait.For(ctx, time.Second); {
-				working, cancel := context.WithTimeout(ctx, 10*databasePatience)
-				waiting, err := task(working)
-				if cancel(); err != nil {
-					config.Log.Debug("cannot tidy the database", "error", err)
-				}
-				more = waiting && err == nil
-			}
-		})
-	}
-	running.Wait()
 }
 
 func checkpoint(ctx context.Context, config Config, db *database.DB) {

@@ -2,6 +2,8 @@ package database
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"kestrel/chain"
 	"kestrel/internal/access"
@@ -10,12 +12,15 @@ import (
 // An audience says which endpoints are told of each account's payments: its own, and those of the groups that it is in.
 type audience struct {
 	of map[chain.Address][]*Endpoint
-	// version is that of the table of endpoints, and regrouped is closed once any group has changed since.
+	// version is that of the table of endpoints, and groups the reading of their files.
 	version   uint64
-	regrouped <-chan struct{}
+	groups    *access.GroupSet
 	endpoints int
-	// paused are the endpoints whose groups the index lacks, and resumed those that have yet to hear what they missed meanwhile.
+	// paused are the endpoints whose groups the index lacks or may know only in part. They hear of the members that it knows.
+	// resumed are those that have yet to hear what they missed.
 	paused, resumed []string
+	// behind has the endpoints that are still owed payments of accounts in of.
+	behind map[string]bool
 	// met are the new backlogs, until the Writer has noted which holds expired during them.
 	met []newBacklog
 }
@@ -23,43 +28,72 @@ type audience struct {
 // listeners returns the endpoints to tell about an account.
 type listeners func(chain.Address) []*Endpoint
 
-func (a *audience) all(account chain.Address) []*Endpoint { return a.of[account] }
-
-func (a *audience) isCurrent(version uint64) bool {
-	select {
-	case <-a.regrouped:
-		return false
-	default:
-		return a.of != nil && a.version == version
-	}
+// caughtUp leaves out the endpoints that are behind. They must not hear of the end of a hold or a request before its payment.
+func (a *audience) caughtUp(account chain.Address) []*Endpoint {
+	return slices.DeleteFunc(slices.Clone(a.of[account]), func(e *Endpoint) bool { return a.behind[e.ID] })
 }
 
-// loadAudience returns the audience of the payments after a seq. What comes before is left to the backlogs.
-func loadAudience(ctx context.Context, tx transaction, groups *access.Groups, version, head uint64) (audience, error) {
-	a := audience{of: map[chain.Address][]*Endpoint{}, version: version, regrouped: groups.Changed()}
-	var err error
-	if a.met, err = meetEndpoints(ctx, tx, head); err != nil {
-		return a, err
-	}
-	all, err := loadEndpoints(ctx, tx, "WHERE owed_to IS NOT NULL")
-	a.endpoints = len(all)
-	for i := 0; i < len(all) && err == nil; i++ {
-		switch e, group := &all[i], groups.Find(all[i].Group); {
-		case e.Group == "":
-			a.of[e.Account] = append(a.of[e.Account], e)
-		case group == nil:
-			a.paused, err = append(a.paused, e.ID), openBacklog(ctx, tx, e.ID, head)
-		default:
-			for _, member := range group.Members {
-				a.of[member] = append(a.of[member], e)
-			}
-			err = closeBacklog(ctx, tx, e.ID, head)
+// behindOn returns the endpoints that caughtUp leaves out.
+func (a *audience) behindOn(account chain.Address) (ids []string) {
+	for _, e := range a.of[account] {
+		if a.behind[e.ID] {
+			ids = append(ids, e.ID)
 		}
 	}
-	if err == nil {
-		a.resumed, err = loadResumed(ctx, tx)
+	return ids
+}
+
+func (a *audience) isCurrent(version uint64, groups *access.GroupSet) bool {
+	return a.of != nil && a.version == version && a.groups == groups
+}
+
+// next returns the audience of the payments after a seq. What comes before is left to the backlogs.
+func (a *audience) next(ctx context.Context, tx transaction, groups *access.GroupSet, version, head uint64) (next audience, err error) {
+	next = audience{of: map[chain.Address][]*Endpoint{}, version: version, groups: groups, behind: map[string]bool{}}
+	if next.met, err = meetEndpoints(ctx, tx, head); err != nil {
+		return next, err
 	}
-	return a, err
+	owed, err := collect(ctx, tx, func(id *string) []any { return []any{id} }, "SELECT endpoint FROM backlogs WHERE owed_from < owed_to")
+	if err != nil {
+		return next, err
+	}
+	for _, id := range owed {
+		// A backlog that was only opened for unknown members has nothing new about the known ones.
+		next.behind[id] = a.behind[id] || !slices.Contains(a.paused, id)
+	}
+	all, err := loadEndpoints(ctx, tx, "WHERE owed_to IS NOT NULL")
+	next.endpoints = len(all)
+	for i := 0; i < len(all) && err == nil; i++ {
+		err = next.admit(ctx, tx, &all[i], head)
+	}
+	return next, err
+}
+
+func (a *audience) admit(ctx context.Context, tx transaction, e *Endpoint, head uint64) error {
+	if e.Group == "" {
+		a.of[e.Account] = append(a.of[e.Account], e)
+		return nil
+	}
+	group, complete := a.groups.Find(e.Group)
+	if group == nil {
+		a.behind[e.ID] = true
+	} else {
+		for _, member := range group.Members {
+			a.of[member] = append(a.of[member], e)
+		}
+	}
+	if complete {
+		return closeBacklog(ctx, tx, e.ID, head)
+	}
+	a.paused = append(a.paused, e.ID)
+	return openBacklog(ctx, tx, e.ID, head)
+}
+
+// endBacklogs is for the moment when only the paused endpoints still have one.
+func (a *audience) endBacklogs(ctx context.Context, tx transaction) (err error) {
+	maps.DeleteFunc(a.behind, func(id string, _ bool) bool { return !slices.Contains(a.paused, id) })
+	a.resumed, err = loadResumed(ctx, tx)
+	return err
 }
 
 // A recipient is whom a message is for. member is zero unless the endpoint is a group's.

@@ -54,7 +54,7 @@ type newBacklog struct {
 	since api.Timestamp
 }
 
-// openEnd is the end of the backlog of an endpoint whose group the index lacks, for example because its file is missing.
+// openEnd is the end of the backlog of an endpoint whose members the index may not all know, as when their file is missing or has a mistake.
 const openEnd int64 = math.MaxInt64
 
 // openBacklog adds all that follows a seq to an endpoint's backlog.
@@ -88,17 +88,25 @@ func (w *Writer) announceBacklogs(ctx context.Context, tx transaction) (more boo
 		openEnd, backlogEndpoints)
 	if err != nil {
 		return false, err
+	} else if len(owed) == 0 {
+		return false, w.outbox.audience.endBacklogs(ctx, tx)
 	}
 	view, room := w.view(tx), backlogPayments
 	for i := 0; i < len(owed) && room > 0; i++ {
 		endpoint := owed[i].Endpoint
-		found, err := w.announceOwed(ctx, view, &endpoint, Selection{Span: owed[i].Span, Outcome: chain.Paid, OldestFirst: true, Limit: room})
+		var found []api.IndexedPayment
+		err := w.outbox.withoutRepeats(ctx, view, endpoint.ID, func() (err error) {
+			found, err = w.announceOwed(ctx, view, &endpoint, Selection{Span: owed[i].Span, Outcome: chain.Paid, OldestFirst: true, Limit: room})
+			return err
+		})
 		if err != nil {
 			return false, err
 		}
 		next := owed[i].To
 		if room -= len(found); room == 0 {
 			next = PositionOf(found[len(found)-1].Seq, found[len(found)-1].Index) + 1
+		} else {
+			delete(w.outbox.audience.behind, endpoint.ID)
 		}
 		if _, err := tx.ExecContext(ctx, "UPDATE backlogs SET owed_from = $1 WHERE endpoint = $2", int64(next), endpoint.ID); err != nil {
 			return false, err

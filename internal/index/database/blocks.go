@@ -56,9 +56,10 @@ func (v *View) lastDroppedBlock(ctx context.Context) (number uint64, err error) 
 	return number, err
 }
 
-// HasDroppedBlock reports whether a block of the present chain is from before Dropped.
-func (v *View) HasDroppedBlock(ctx context.Context, number int64) (bool, error) {
-	last, err := v.lastDroppedBlock(ctx)
+// HasPassedBlock reports whether the present chain has a block with this number at a level, even if the index does not hold it.
+func (v *View) HasPassedBlock(ctx context.Context, number int64, level chain.Level) (bool, error) {
+	var last uint64
+	err := v.tx.QueryRowContext(ctx, "SELECT COALESCE((SELECT block - 1 FROM partials WHERE seq > $1 ORDER BY seq LIMIT 1), $2)", v.Reached(level), v.Head.Block).Scan(&last)
 	return v.Origin().Block+uint64(number) <= last, err
 }
 

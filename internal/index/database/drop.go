@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"time"
 
 	"kestrel/api"
@@ -103,6 +104,9 @@ func (db *DB) Sweep(ctx context.Context) (more bool, err error) {
 	if err != nil || p.swept >= p.keptFrom() {
 		return false, err
 	}
+	if err := checkNothingOwed(ctx, db.reads, p.keptFrom()); err != nil {
+		return false, err
+	}
 	err = db.update(ctx, func(tx transaction) error {
 		var last Position
 		err := tx.QueryRowContext(ctx, "SELECT COALESCE((SELECT position FROM payments WHERE position >= $1 ORDER BY position LIMIT 1 OFFSET $2), $3)",
@@ -121,12 +125,22 @@ func (db *DB) Sweep(ctx context.Context) (more bool, err error) {
 		if moved == 0 {
 			return cmp.Or(err, ErrOvertaken)
 		}
-		return checkOriginals(ctx, tx, PositionOf(p.Locked+1, 0))
+		return cmp.Or(checkNothingOwed(ctx, tx, p.keptFrom()), checkOriginals(ctx, tx, PositionOf(p.Locked+1, 0)))
 	})
 	if errors.Is(err, errRefundedMeanwhile) {
 		return true, nil
 	}
 	return true, err
+}
+
+// checkNothingOwed fails while an endpoint may yet have to be told of a payment before a position.
+func checkNothingOwed(ctx context.Context, from querier, before Position) error {
+	owed, err := collect(ctx, from, func(id *string) []any { return []any{id} }, "SELECT id FROM "+endpointTables+
+		" WHERE owed_to IS NULL OR owed_from < owed_to AND owed_from < $1 OR (SELECT 1 FROM missed m WHERE m.endpoint = id LIMIT 1) IS NOT NULL LIMIT 1", int64(before))
+	if len(owed) > 0 {
+		return fmt.Errorf("the endpoint %s is still owed webhooks. If its group's file is missing or has a mistake, mend that, or remove the endpoint", owed[0])
+	}
+	return err
 }
 
 // errRefundedMeanwhile undoes a step of the sweep. The next one sees the refund, and keeps its payment.

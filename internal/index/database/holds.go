@@ -96,7 +96,7 @@ func (w *Writer) announceExpiries(ctx context.Context, tx transaction) error {
 	if err != nil {
 		return err
 	}
-	return w.announceExpired(ctx, tx, watched, w.outbox.audience.all)
+	return w.announceExpired(ctx, tx, watched, w.outbox.audience.caughtUp)
 }
 
 // announceExpired tells of those among the holds at some positions that have expired.
@@ -152,10 +152,18 @@ func (w *Writer) takeDueHolds(ctx context.Context, tx transaction) (watched []in
 		return nil, err
 	}
 	var last dueHold
+	a, later := &w.outbox.audience, map[string][]int64{}
 	for i := 0; i < len(due) && len(watched) < watchedDueHolds; i++ {
-		if last = due[i]; len(w.outbox.audience.of[last.payer])+len(w.outbox.audience.of[last.payee]) > 0 {
+		last = due[i]
+		if len(a.of[last.payer])+len(a.of[last.payee]) > 0 {
 			watched = append(watched, last.position)
 		}
+		for _, endpoint := range append(a.behindOn(last.payer), a.behindOn(last.payee)...) {
+			later[endpoint] = append(later[endpoint], last.position)
+		}
+	}
+	if err := w.addMissedHolds(ctx, tx, later); err != nil {
+		return nil, err
 	}
 	if err := w.missHolds(ctx, tx, before, last.deadline); err != nil {
 		return nil, err

@@ -10,14 +10,14 @@ import (
 
 // A backlog covers payments. The end of a hold or of a watched request has no position, and is announced only once, as it comes.
 // While the index lacks an endpoint's group, nobody can say which of those concern it. So the table missed notes them all, until the group is back.
-// It also notes the holds that had expired before an endpoint came from a backup.
+// It also notes the holds that had expired before an endpoint came from a backup, and what ends while an endpoint is still owed payments.
 
 // missedAtOnce is how many one transaction takes from there.
 const missedAtOnce = 2000
 
 // missHolds notes the holds after one place, up to another.
 func (w *Writer) missHolds(ctx context.Context, tx transaction, after, last deadline) error {
-	return w.miss(ctx, tx, "SELECT CAST($1 AS TEXT), position, '' FROM holds WHERE (deadline, position) > ($2, $3) AND (deadline, position) <= ($4, $5) AND deadline <= $4",
+	return miss(ctx, tx, w.outbox.audience.paused, "SELECT CAST($1 AS TEXT), position, '' FROM holds WHERE (deadline, position) > ($2, $3) AND (deadline, position) <= ($4, $5) AND deadline <= $4",
 		after.second, after.position, last.second, last.position)
 }
 
@@ -45,15 +45,23 @@ func (w *Writer) missPastHolds(ctx context.Context, tx transaction) error {
 			a.resumed, err = loadResumed(ctx, tx)
 			return err
 		}
-		for endpoint, positions := range a.holdsOwed(holds, since) {
-			s := &statement{dialect: w.db.dialect}
-			rows := "SELECT CAST(" + s.arg(endpoint) + " AS TEXT), position, '' FROM holds WHERE " + oneOf(s, "position", positions)
-			if err := addMissed(ctx, tx, rows, s.args...); err != nil {
-				return err
-			}
+		if err := w.addMissedHolds(ctx, tx, a.holdsOwed(holds, since)); err != nil {
+			return err
 		}
 		after = holds[len(holds)-1].deadline
 	}
+}
+
+// addMissedHolds notes the positions of some holds for each of some endpoints.
+func (w *Writer) addMissedHolds(ctx context.Context, tx transaction, owed map[string][]int64) error {
+	for endpoint, positions := range owed {
+		s := &statement{dialect: w.db.dialect}
+		rows := "SELECT CAST(" + s.arg(endpoint) + " AS TEXT), position, '' FROM holds WHERE " + oneOf(s, "position", positions)
+		if err := addMissed(ctx, tx, rows, s.args...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // holdsOwed returns the positions of the holds that may concern each of some endpoints, and expired after its second.
@@ -73,12 +81,13 @@ func (a *audience) holdsOwed(holds []dueHold, since map[string]int64) map[string
 	return owed
 }
 
-func (w *Writer) missRequest(ctx context.Context, tx transaction, uri string) error {
-	return w.miss(ctx, tx, "VALUES ($1, 0, $2)", uri)
+func (w *Writer) missRequest(ctx context.Context, tx transaction, payee chain.Address, uri string) error {
+	a := &w.outbox.audience
+	return miss(ctx, tx, slices.Concat(a.paused, a.behindOn(payee)), "VALUES ($1, 0, $2)", uri)
 }
 
-func (w *Writer) miss(ctx context.Context, tx transaction, rows string, args ...any) error {
-	for _, endpoint := range w.outbox.audience.paused {
+func miss(ctx context.Context, tx transaction, endpoints []string, rows string, args ...any) error {
+	for _, endpoint := range endpoints {
 		if err := addMissed(ctx, tx, rows, append([]any{endpoint}, args...)...); err != nil {
 			return err
 		}
@@ -112,17 +121,19 @@ func (w *Writer) announceMissed(ctx context.Context, tx transaction) error {
 	onlyIt := func(account chain.Address) []*Endpoint {
 		return slices.DeleteFunc(slices.Clone(a.of[account]), func(e *Endpoint) bool { return e.ID != endpoint })
 	}
-	var holds []int64
-	for _, r := range rows {
-		if r.uri == "" {
-			holds = append(holds, r.hold)
-		} else if request, _ := chain.ParseRequest(r.uri); !w.progress.KnowsRequest(request) {
-			continue // It may have had a payment that is dropped by now.
-		} else if _, err := w.announceEnd(ctx, tx, r.uri, onlyIt); err != nil {
-			return err
+	return w.outbox.withoutRepeats(ctx, w.view(tx), endpoint, func() error {
+		var holds []int64
+		for _, r := range rows {
+			if r.uri == "" {
+				holds = append(holds, r.hold)
+			} else if request, err := chain.ParseRequest(r.uri); err != nil {
+				return err
+			} else if _, err := w.announceEnd(ctx, tx, request, onlyIt, w.progress.swept == 0); err != nil {
+				return err
+			}
 		}
-	}
-	return w.announceExpired(ctx, tx, holds, onlyIt)
+		return w.announceExpired(ctx, tx, holds, onlyIt)
+	})
 }
 
 // loadResumed lists the endpoints that have missed something, and whose groups are back.

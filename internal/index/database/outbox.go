@@ -25,18 +25,22 @@ type outbox struct {
 	owing   bool
 	lineage Lineage
 
+	// rows wait to be inserted, and topics has that of each.
 	rows     [][]any
+	topics   []topic
 	notified map[string]uint64
 }
 
 var messageColumns = []string{"endpoint", "sequence", "id", "type", "seq", "time_ms", "payment", "body", "priority", "member"}
 
-// refresh reads the endpoints, if they have changed. head is the latest seq whose payments are stored.
+// refresh reads the endpoints, if they or their groups have changed. head is the latest seq whose payments are stored.
+// It looks at the groups' files after the payments have arrived, so it knows every member that was added before one of them was made.
 func (o *outbox) refresh(ctx context.Context, tx transaction, version, head uint64) (err error) {
-	if o.audience.isCurrent(version) {
+	groups := o.groups.Latest()
+	if o.audience.isCurrent(version, groups) {
 		return nil
 	}
-	o.audience, err = loadAudience(ctx, tx, o.groups, version, head)
+	o.audience, err = o.audience.next(ctx, tx, groups, version, head)
 	o.owing = true
 	o.known.Store(int64(o.audience.endpoints))
 	return err
@@ -113,6 +117,7 @@ func (o *outbox) add(to recipient, seq uint64, message api.Webhook, priority int
 	o.rows = append(o.rows, []any{
 		to.endpoint, int64(*count), id, message.Type, int64(seq), message.Timestamp.UnixMilli(), payment[:], string(body), priority, to.memberColumn(),
 	})
+	o.topics = append(o.topics, topic{to, message.Type, payment, message.Timestamp.UnixMilli()})
 	o.notified[to.endpoint] = max(o.notified[to.endpoint], seq)
 }
 

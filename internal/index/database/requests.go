@@ -35,3 +35,16 @@ func (v *View) PaymentsOf(ctx context.Context, request chain.Request, within Spa
 	}
 	return v.payments(ctx, s, where, "request_key", Selection{Span: within, OldestFirst: true, Limit: limit})
 }
+
+// SpanOfRequest returns where the payment of a request can be, if that is of an ancestor, and otherwise the present chain's positions before an end.
+func (p *Progress) SpanOfRequest(request chain.Request, end Position) Span {
+	if span, ofAncestor := p.SpanOf(request.ChainID); ofAncestor {
+		return span
+	}
+	return Span{PositionOf(p.Origin().Seq+1, 0), end}
+}
+
+// IsOver reports whether nobody can pay a request any more: a final block has passed its expiry, or its chain has ended.
+func (p *Progress) IsOver(request chain.Request) bool {
+	return p.FinalTime >= api.TimeOf(request.Expiry.LastSlot()) || request.ChainID != p.ChainID
+}

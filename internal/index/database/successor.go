@@ -111,6 +111,9 @@ func (w *Writer) Rewind(ctx context.Context, to chain.Position) error {
 		if w.segments, err = loadSegments(ctx, tx); err != nil { // Some may have been dropped.
 			return err
 		}
+		if err := watchAgain(ctx, tx, to.Seq); err != nil {
+			return err
+		}
 		in := w.segments.of(to.Seq + 1)
 		err = execAll(ctx, tx, []any{`INSERT INTO lost SELECT id, (SELECT chain_id FROM progress), time_ms, amount, payer, payee, reference FROM payments
 				WHERE position >= $1 AND position < $2 AND outcome = 'paid' ON CONFLICT DO NOTHING`, int64(PositionOf(to.Seq+1, 0)), int64(PositionOf(p.Locked+1, 0))},
@@ -142,6 +145,7 @@ func (w *Writer) Adopt(ctx context.Context, successor chain.Hash, base *chain.He
 		}
 		err := execAll(ctx, tx,
 			[]any{"DELETE FROM lost WHERE EXISTS (SELECT 1 FROM payments p WHERE substr(p.id, 1, 12) = substr(lost.id, 1, 12) AND p.id = lost.id AND outcome = 'paid')"},
+			[]any{"UPDATE requests SET due_ms = 0"},
 			[]any{"UPDATE endpoints SET after_seq = $1 WHERE after_seq > $1", ended.Seq},
 			[]any{"UPDATE progress SET chain_id = $1, endpoints_version = endpoints_version + 1", successor[:]})
 		if err != nil {

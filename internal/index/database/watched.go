@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/go-json-experiment/json"
+
 	"kestrel/api"
 	"kestrel/chain"
 )
@@ -42,21 +44,24 @@ func (db *DB) WatchRequest(ctx context.Context, request chain.Request) error {
 	}
 	err = db.reads.QueryRowContext(ctx, "SELECT (SELECT COUNT(*) FROM endpoints WHERE account IN ("+subjects+")), (SELECT COUNT(*) FROM requests WHERE payee = $1)",
 		s.args...).Scan(&endpoints, &watched)
+	_, ofAncestor := progress.SpanOf(request.ChainID)
 	switch {
 	case err != nil:
 		return err
-	case request.ChainID != progress.ChainID || !progress.KnowsRequest(request):
+	case request.ChainID != progress.ChainID && !ofAncestor || !progress.KnowsRequest(request):
 		return ErrRequestNotHeld
 	case endpoints == 0:
 		return ErrNoEndpoint
 	case watched >= mostWatched:
 		return ErrTooManyRequests
 	}
-	return db.update(ctx, func(tx transaction) error {
-		_, err := tx.ExecContext(ctx, "INSERT INTO requests (uri, payee, request_key, due_ms) VALUES ($1, $2, $3, 0) ON CONFLICT DO NOTHING",
-			request.String(), request.Payee[:], requestKey(&request))
-		return err
-	})
+	return db.update(ctx, func(tx transaction) error { return addWatched(ctx, tx, request) })
+}
+
+func addWatched(ctx context.Context, tx transaction, request chain.Request) error {
+	_, err := tx.ExecContext(ctx, "INSERT INTO requests (uri, payee, request_key, due_ms) VALUES ($1, $2, $3, 0) ON CONFLICT DO NOTHING",
+		request.String(), request.Payee[:], requestKey(&request))
+	return err
 }
 
 // announceRequests deals with the watched requests that are new, past their expiry, or paid in the blocks that have just become final.
@@ -79,7 +84,11 @@ func (w *Writer) announceRequests(ctx context.Context, tx transaction, finalBefo
 }
 
 func (w *Writer) announceRequest(ctx context.Context, tx transaction, uri string) error {
-	due, err := w.announceEnd(ctx, tx, uri, w.outbox.audience.all)
+	request, err := chain.ParseRequest(uri)
+	if err != nil {
+		return err
+	}
+	due, err := w.announceEnd(ctx, tx, request, w.outbox.audience.caughtUp, true)
 	if err != nil {
 		return err
 	} else if due != 0 {
@@ -89,33 +98,52 @@ func (w *Writer) announceRequest(ctx context.Context, tx transaction, uri string
 	if _, err := tx.ExecContext(ctx, "DELETE FROM requests WHERE uri = $1", uri); err != nil {
 		return err
 	}
-	return w.missRequest(ctx, tx, uri)
+	return w.missRequest(ctx, tx, request.Payee, uri)
 }
 
 // announceEnd tells how a request has ended. If it has not, it returns the time at which it will have.
-func (w *Writer) announceEnd(ctx context.Context, tx transaction, uri string, to listeners) (due api.Timestamp, _ error) {
-	request, err := chain.ParseRequest(uri)
-	if err != nil {
-		return 0, err
-	}
+// It says nothing if the index cannot know. spared says that no sweep can have deleted the request's payment.
+func (w *Writer) announceEnd(ctx context.Context, tx transaction, request chain.Request, to listeners, spared bool) (due api.Timestamp, _ error) {
 	view := w.view(tx)
-	within, ended := view.SpanOf(request.ChainID)
-	if !ended {
-		within = Span{From: PositionOf(view.Origin().Seq+1, 0), To: view.AtLevel(chain.Final).To}
+	if spared {
+		view.Dropped = 0
 	}
-	paid, err := view.PaymentsOf(ctx, request, within, 1)
-	if err != nil {
-		return 0, err
+	final := view.AtLevel(chain.Final).To
+	paid, err := view.PaymentsOf(ctx, request, view.SpanOfRequest(request, final), 1)
+	if err == nil {
+		err = view.AddHoldStatus(ctx, paid, final)
 	}
-	end := &api.RequestEnd{ID: request.ID(), URI: uri, Request: request}
+	end := &api.RequestEnd{ID: request.ID(), URI: request.String(), Request: request}
 	message, moved := api.Webhook{Type: api.WebhookRequestExpired, Timestamp: request.Expiry.Time().UTC(), Request: end}, chain.Amount(0)
-	if last := api.TimeOf(request.Expiry.LastSlot()); len(paid) > 0 {
+	switch {
+	case err != nil:
+		return 0, err
+	case len(paid) > 0:
+		view.Localize(&paid[0])
 		end.Payment, message.Type, message.Timestamp, moved = &paid[0], api.WebhookRequestPaid, paid[0].Time.Time(), paid[0].Amount
-	} else if last > w.progress.FinalTime {
-		return last, nil
+	case !view.IsOver(request):
+		return api.TimeOf(request.Expiry.LastSlot()), nil
+	case !view.KnowsRequest(request):
+		return 0, nil
 	}
 	for _, e := range to(request.Payee) {
+		if end.Payment != nil {
+			end.Payment.Level = max(chain.Final, e.Level)
+		}
 		w.outbox.add(e.recipient(request.Payee), w.progress.Final, message, priorityOf(moved), &w.progress.messages)
 	}
 	return 0, nil
+}
+
+// watchAgain puts back the requests whose ends were announced after a seq. A successor that lacks those blocks may have another end, or the same.
+func watchAgain(ctx context.Context, tx transaction, seq uint64) error {
+	bodies, err := collect(ctx, tx, func(body *[]byte) []any { return []any{body} },
+		"SELECT body FROM messages WHERE seq > $1 AND type IN ($2, $3) AND state <> 'cancelled'", seq, api.WebhookRequestPaid, api.WebhookRequestExpired)
+	for i := 0; i < len(bodies) && err == nil; i++ {
+		var message api.Webhook
+		if err = json.Unmarshal(bodies[i], &message); err == nil {
+			err = addWatched(ctx, tx, message.Request.Request)
+		}
+	}
+	return err
 }

@@ -123,14 +123,17 @@ func (w *Writer) change(ctx context.Context, write func(transaction) error) erro
 // begin locks the row of progress, and makes sure that the events follow on from it. It then attends to new endpoints.
 func (w *Writer) begin(ctx context.Context, tx transaction) error {
 	var endpointsVersion uint64
-	err := tx.QueryRowContext(ctx, "UPDATE progress SET version = version + 1 WHERE version = $1 AND node_cursor = $2 RETURNING endpoints_version, swept_payments",
-		w.progress.version, string(w.progress.Cursor)).Scan(&endpointsVersion, &w.progress.sweptPayments)
+	p := &w.progress
+	err := tx.QueryRowContext(ctx, `UPDATE progress SET version = version + 1 WHERE version = $1 AND node_cursor = $2
+		RETURNING endpoints_version, swept_payments, swept, dropped_ms, kept_seq`,
+		p.version, string(p.Cursor)).Scan(&endpointsVersion, &p.sweptPayments, &p.swept, &p.Dropped, &p.keptSeq)
 	if errors.Is(err, sql.ErrNoRows) {
 		return ErrOvertaken
 	} else if err != nil {
 		return err
 	}
-	w.progress.version++
+	p.version++
+	p.beginAt(p.Began)
 	if w.alone = w.db.copiers == nil; !w.alone {
 		if w.alone, err = deleteOrphans(ctx, tx, w.progress.Head.Seq); err != nil {
 			return err
@@ -351,6 +354,7 @@ func (w *Writer) flushRows(ctx context.Context, tx transaction) error {
 		}
 		*table.rows = nil
 	}
+	w.outbox.topics = nil
 	return nil
 }
 

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"kestrel/api"
@@ -15,7 +16,20 @@ func (s *snapshot) checkKept(from api.Timestamp) error {
 	if from >= s.Dropped || s.Dropped == 0 {
 		return nil
 	}
-	refusal := failure(api.IndexNotHeld, "this index has dropped the payments before %s", s.Dropped.Time().Format(time.RFC3339))
+	return s.notHeld("this index has dropped the payments before %s", s.Dropped.Time().Format(time.RFC3339))
+}
+
+// checkSeen is checkKept, and also refuses a question that reaches back to before the index began.
+// Daily totals need no such check, since each says whether it is complete.
+func (s *snapshot) checkSeen(from api.Timestamp) error {
+	if from >= s.Began || s.Began <= s.Dropped {
+		return s.checkKept(from)
+	}
+	return s.notHeld("this index has not seen the payments before %s, where it begins", s.Began.Time().Format(time.RFC3339Nano))
+}
+
+func (s *snapshot) notHeld(format string, args ...any) error {
+	refusal := failure(api.IndexNotHeld, format, args...)
 	refusal.body.AsOf = &s.asOf
 	return refusal
 }
@@ -28,10 +42,17 @@ func earliestTime(id chain.ID) api.Timestamp {
 	return api.TimeOf(id.Expiry().FirstSlot())
 }
 
-// block tells a block that was dropped from one that is not found.
+// block tells a block that the index has dropped, skipped or left out from one that the chain does not have yet.
 func (s *snapshot) block(ctx context.Context, number int64) (database.Block, error) {
-	if dropped, err := s.HasDroppedBlock(ctx, number); dropped || err != nil {
-		return database.Block{}, cmp.Or(err, s.checkKept(0))
+	if number < 1 {
+		return database.Block{}, database.ErrNotFound
 	}
-	return s.Block(ctx, number, s.level)
+	block, err := s.Block(ctx, number, s.level)
+	if !errors.Is(err, database.ErrNotFound) {
+		return block, err
+	}
+	if passed, err := s.HasPassedBlock(ctx, number, s.level); err != nil || !passed {
+		return block, cmp.Or(err, database.ErrNotFound)
+	}
+	return block, s.notHeld("this index does not hold block %d, which is before its period or has no payment of its accounts", number)
 }

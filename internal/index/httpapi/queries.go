@@ -216,7 +216,7 @@ func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, e
 		err = s.othersPayment
 	}
 	if errors.Is(err, database.ErrNotFound) {
-		err = cmp.Or(s.checkKept(earliestTime(id)), err)
+		err = cmp.Or(s.checkSeen(earliestTime(id)), err)
 	}
 	if err != nil {
 		return api.IndexedPayment{}, err
@@ -255,7 +255,7 @@ func (q *queries) status(*params) query {
 			ChainID: s.ChainID, Currency: h.Currency, Problem: h.Problem, Conflict: h.Conflict, Ended: h.Ended, Successor: h.Successor, WebhooksHeld: h.WebhooksHeld, AsOf: s.asOf,
 		}
 		if g := grantOf(ctx); g.all {
-			status.Scope, status.Payments = q.Described, s.Stored()
+			status.Scope, status.Payments, status.Problem = q.Described, s.Stored(), cmp.Or(h.Problem, h.FailingTasks)
 		} else {
 			status.Limited = true
 			status.Scope.Accounts = slices.DeleteFunc(slices.Clone(g.accounts), func(a chain.Address) bool { return !q.Scope.Holds(a) })
@@ -376,15 +376,14 @@ func (q *queries) request(p *params) query {
 		if request.ChainID == (chain.Hash{}) {
 			return nil, badParameter("uri", "the request names no chain")
 		}
-		within, ended := s.SpanOf(request.ChainID)
 		var otherChain error
-		if !ended {
-			within, otherChain = database.Span{From: database.PositionOf(s.Origin().Seq+1, 0), To: s.visible.To}, checkChain(s.View, request.ChainID)
+		if _, ended := s.SpanOf(request.ChainID); !ended {
+			otherChain = checkChain(s.View, request.ChainID)
 		}
 		if err := cmp.Or(otherChain, q.checkAccount(ctx, request.Payee), s.checkKept(api.TimeOf(request.Expiry.LastSlot()))); err != nil {
 			return nil, err
 		}
-		found, err := s.PaymentsOf(ctx, request, within, 1+api.MostExtraPayments+1)
+		found, err := s.PaymentsOf(ctx, request, s.SpanOfRequest(request, s.visible.To), 1+api.MostExtraPayments+1)
 		if err != nil {
 			return nil, err
 		} else if len(found) == 0 {
@@ -406,7 +405,7 @@ func (s *snapshot) unpaid(request chain.Request) (any, error) {
 		return nil, failure(api.IndexBehind, "the index is not current, so it cannot tell whether the request was paid. %s", s.health.Problem)
 	case !s.KnowsRequest(request):
 		return nil, failure(api.IndexNotHeld, "the request may have been paid before %s, where this index begins", s.Since.Time().Format(time.RFC3339))
-	case s.FinalTime >= api.TimeOf(request.Expiry.LastSlot()) || request.ChainID != s.ChainID:
+	case s.IsOver(request):
 		return api.RequestStatus{State: api.RequestExpired, AsOf: s.asOf}, nil
 	}
 	return api.RequestStatus{State: api.RequestOpen, AsOf: s.asOf}, nil
@@ -456,8 +455,8 @@ func (q *queries) history(p *params) query {
 			return s.History(ctx, account, sides, page)
 		})
 		// Without a start, a list is of all that is kept. But to find no such reference would say that there never was one.
-		if err == nil && (from > 0 || to <= s.Dropped || byReference && len(page.Payments) == 0) {
-			err = s.checkKept(from)
+		if err == nil && (from > 0 || to <= s.Since || byReference && len(page.Payments) == 0) {
+			err = s.checkSeen(from)
 		}
 		for i := range page.Payments {
 			page.Payments[i].NoteReceived(account)

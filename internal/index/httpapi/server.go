@@ -36,6 +36,8 @@ type Health struct {
 	Lagging bool
 	// Unconfirmed says that the index may have forgotten a conflict, because it did not stop cleanly. It lasts until a current node confirms the rows.
 	Unconfirmed bool
+	// FailingTasks says which background work keeps failing, and why.
+	FailingTasks string
 	// The rest are as in api.IndexAsOf and api.IndexStatus.
 	BehindMS     *int64
 	Stale        bool

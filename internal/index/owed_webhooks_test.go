@@ -1,0 +1,202 @@
+package index_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/access"
+	"kestrel/internal/index"
+	"kestrel/internal/lab/memnet"
+)
+
+// acmesFile gives an index the group "acme" with one member, and returns a function that rewrites its file in place.
+func (f *fixture) acmesFile(member int) (func(*index.Config), func(lines ...any)) {
+	folder := f.t.TempDir()
+	write := func(lines ...any) {
+		text := []byte("address\n")
+		for _, line := range lines {
+			text = fmt.Appendln(text, line)
+		}
+		must(0, os.WriteFile(filepath.Join(folder, "acme.csv"), text, 0o600))
+	}
+	write(f.Address(member))
+	return func(c *index.Config) { f.withAcme(member)(c); c.Groups = must(access.OpenGroups(folder)) }, write
+}
+
+// heardInOrder lets the chain run until an endpoint has had so many messages, and returns them by their sequence numbers.
+func (s *service) heardInOrder(r *receiver, count int) []request {
+	s.f.t.Helper()
+	for range 30 {
+		time.Sleep(200 * time.Millisecond)
+		s.f.node.Finalize()
+		if s.drain(r); len(r.messages()) >= count {
+			break
+		}
+	}
+	return slices.SortedFunc(slices.Values(r.messages()), func(a, b request) int { return int(a.Sequence) - int(b.Sequence) })
+}
+
+func TestANewMembersFirstSaleIsAnnouncedHoweverSoonItComes(t *testing.T) {
+	onSQLite(t, func(_ *testing.T, f *fixture) {
+		withAcme, write := f.acmesFile(1)
+		s := f.start(withAcme).catchUp()
+		acme := s.addAcmesEndpoint(chain.Final)
+		write(f.Address(1), f.Address(2))
+		f.node.Finalize(f.Purchase(0, 2, 1))
+		s.expectPerMember(acme, "map[2:[received]]")
+	})
+}
+
+func TestAMemberThatAFileHidForAWhileMissesNothingAndNobodyHearsTwice(t *testing.T) {
+	for _, fault := range []string{"a mistake in another line", "cut short"} {
+		t.Run(fault, func(t *testing.T) {
+			memnet.Test(t, func(t *testing.T) {
+				f := newFixture(t, "sqlite", memnet.New())
+				withAcme, write := f.acmesFile(1)
+				s := f.start(withAcme).catchUp()
+				acme := s.addAcmesEndpoint(chain.Provisional)
+				if fault == "cut short" {
+					write(f.Address(1), f.Address(2))
+					f.node.Finalize()
+					s.catchUp()
+					write(f.Address(1))
+				} else {
+					write(f.Address(1), f.Address(2), "0x12")
+				}
+				f.node.Finalize(f.Purchase(0, 1, 1), f.Purchase(0, 2, 1))
+				s.expectPerMember(acme, "map[1:[received]]")
+				write(f.Address(1), f.Address(2))
+				s.heardInOrder(acme, 3)
+				s.expectPerMember(acme, "map[1:[received] 2:[received]]")
+			})
+		})
+	}
+}
+
+func TestAHoldsAndARequestsEndComeAfterTheirPaymentsInABacklog(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		s := f.start(f.withAcme(restaurant)).catchUp()
+		acme := s.addAcmesEndpoint(chain.Final)
+		must(0, s.stop())
+		for range 5 {
+			var others []chain.Purchase
+			for range 1000 {
+				others = append(others, f.Purchase(3, 4, 1))
+			}
+			f.node.Finalize(others...)
+		}
+		bill := f.request(1)
+		bill.Payee = f.Address(restaurant)
+		f.node.Finalize(f.tab("lunch", 120))
+		f.node.Propose(bill.Purchase(f.Address(guest)))
+		s = f.start().catchUp()
+		s.addEndpoint(f.newReceiver(), bill.Payee, chain.Final)
+		must(0, s.client(token).WatchRequest(t.Context(), bill))
+		must(0, s.stop())
+
+		f.node.Finalize()
+		f.Slot += 400
+		f.node.Finalize()
+		heard := types(f.start(f.withAcme(restaurant)).heardInOrder(acme, 4))
+		if fmt.Sprint(heard) != "[hold.placed received request.paid hold.expired]" {
+			t.Errorf("by their sequence numbers, the messages are %v", heard)
+		}
+	})
+}
+
+func TestADropSparesWhatAPausedEndpointIsOwed(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.moveTo(time.January, 20)
+		f.node.Finalize()
+		s, bill := f.start(f.withAcme(0)).catchUp(), f.request(1)
+		acme := s.addAcmesEndpoint(chain.Final)
+		must(0, s.client(token).WatchRequest(t.Context(), bill))
+		must(0, s.stop())
+
+		f.node.Finalize(bill.Purchase(f.Address(1)))
+		f.moveTo(time.March, 2)
+		f.node.Finalize()
+		s = f.start(func(c *index.Config) { c.KeepMonths = 1 })
+		s.awaitStatus("it says why the rows stay", func(status api.IndexStatus) bool { return strings.Contains(status.Problem, acme.endpoint.ID) })
+		must(0, s.stop())
+
+		s = f.start(f.withAcme(0))
+		if heard := types(s.heardInOrder(acme, 2)); fmt.Sprint(heard) != "[received request.paid]" {
+			t.Errorf("the endpoint heard %v", heard)
+		}
+		s.expectLeft("2020-01-31T10:00:00Z")
+	})
+}
+
+func TestAnIndexThatSkipsThePastDoesNotAnnounceAnOlderRequestAsExpired(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		bill, shop := f.request(1), f.newReceiver()
+		f.node.Finalize(bill.Purchase(f.Address(1)))
+		s := f.start(func(c *index.Config) { c.SkipPast = true })
+		time.Sleep(time.Second)
+		s.addEndpoint(shop, bill.Payee, chain.Final)
+		must(0, s.client(token).WatchRequest(t.Context(), bill))
+		f.Slot += 1000
+		if heard := types(s.heardInOrder(shop, 1)); len(heard) > 0 {
+			t.Errorf("of a request that was paid, the shop heard %v", heard)
+		}
+	})
+}
+
+func TestEachWatchedRequestHasItsTrueEndAcrossASuccessor(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		kept, brief, link := f.request(1), f.request(2), f.request(3)
+		link.Since, link.Expiry, link.Salt = f.Slot.Second(), link.Expiry+7*24*60*60, chain.Salt([]byte(chain.RequestMark+"order"))
+		keptAt := f.node.Finalize(kept.Purchase(f.Address(1))).Header
+		s, shop, chosen := f.start().catchUp(), f.newReceiver(), f.otherSide()
+		shop.answer(http.StatusServiceUnavailable)
+		s.addEndpoint(shop, kept.Payee, chain.Final)
+		for _, request := range []chain.Request{kept, brief, link} {
+			must(0, s.client(token).WatchRequest(t.Context(), request))
+		}
+		f.Slot += 1000
+		f.node.Finalize()
+		must(0, s.catchUp().stop())
+
+		adopting := f.succeed(chosen)
+		later := f.request(4)
+		laterAt := f.node.Finalize(later.Purchase(f.Address(1))).Header
+		shop.mu.Lock()
+		shop.requests, shop.status = nil, http.StatusOK
+		shop.mu.Unlock()
+		s = f.start(adopting).awaitChain()
+		must(0, s.client(token).WatchRequest(t.Context(), later))
+		ends := map[string]string{}
+		for _, m := range s.heardInOrder(shop, 5) {
+			if m.Request != nil && m.Request.Payment != nil {
+				ends[m.Request.URI] = fmt.Sprint(m.Request.Payment.ChainID, m.Request.Payment.Block, m.Request.Payment.Seq)
+			} else if m.Request != nil {
+				ends[m.Request.URI] = m.Type
+			}
+		}
+		for request, want := range map[string]string{
+			kept.String(): fmt.Sprint(kept.ChainID, keptAt.Block, keptAt.Seq), later.String(): fmt.Sprint(chain.Hash{}, laterAt.Block, laterAt.Seq),
+			brief.String(): api.WebhookRequestExpired, link.String(): api.WebhookRequestExpired,
+		} {
+			if ends[request] != want {
+				t.Errorf("%s ended as %q, not %q", request, ends[request], want)
+			}
+		}
+		delivered := get[api.WebhookMessagePage](s, "/v1/webhooks/%s/messages?state=delivered", shop.endpoint.ID)
+		if len(delivered.Messages) != 5 {
+			t.Errorf("%d of 5 messages were delivered", len(delivered.Messages))
+		}
+		must(0, s.client(token).WatchRequest(t.Context(), kept))
+	})
+}
