@@ -167,7 +167,7 @@ func (ep *Epochs) adopt(known *knownEpochs, next *chain.Network) error {
 		rows = append(rows, store.Change{Key: store.Key{Table: store.Epochs, N: uint64(len(next.Committees()) - 1)}})
 	}
 	if next.Protocol.Rules().Records {
-		rows = append(rows, store.FormatRow(next.ID))
+		rows = append(rows, ep.store.RaiseFormat(next.ID)...)
 	}
 	if err := ep.store.Write(rows); err != nil {
 		return err

@@ -54,8 +54,10 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if row := store.FormatRow(g.Network.ID); r.Network().Protocol.Rules().Records {
-		s.Put(row.Table, row.N, row.Value)
+	if r.Network().Protocol.Rules().Records {
+		for _, row := range s.RaiseFormat(g.Network.ID) {
+			s.Put(row.Table, row.N, row.Value)
+		}
 	}
 	// The first root hashes every account. Left to Work, that would compete with the first payments.
 	for hashed := o.LazyRoots; !hashed; {

@@ -248,6 +248,14 @@ func FormatRow(chainID chain.Hash) Change {
 	return Change{Key: Key{Table: identity}, Value: append([]byte{formatVersion}, chainID[:]...)}
 }
 
+// RaiseFormat returns the FormatRow, or nothing if the folder has that format. Written again, the row would hide the loss of the first batches.
+func (s *Store) RaiseFormat(chainID chain.Hash) []Change {
+	if row, _ := s.GetCommitted(identity, 0); len(row) > 0 && row[0] == formatVersion { // A failure stops the node by way of Store.Err.
+		return nil
+	}
+	return []Change{FormatRow(chainID)}
+}
+
 // WasBefore reports whether the folder's format was below this one when it was opened.
 func (s *Store) WasBefore(format byte) bool { return s.format != 0 && s.format < format }
 

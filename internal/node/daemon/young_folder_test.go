@@ -1,0 +1,43 @@
+package daemon
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+// The manifest's last record lists the table that holds all of the first run.
+func TestAYoungFolderThatLosesItsFirstRunIsSetAside(t *testing.T) {
+	network, dir := chaintest.NewNetworkIn(chain.LatestProtocol, 1, 2, 1000), t.TempDir()
+	run := func() {
+		d, err := Open(Settings{Genesis: network.Genesis, Data: dir, Log: slog.New(slog.DiscardHandler)}, replica.Options{}, nil)
+		check(t, err)
+		check(t, d.Close())
+	}
+	run()
+	if run(); store.HasSetAside(dir) {
+		t.Fatal("a sound folder was set aside")
+	}
+	manifests, err := filepath.Glob(filepath.Join(dir, "rows", "MANIFEST-*"))
+	check(t, err)
+	latest := manifests[len(manifests)-1]
+	data, err := os.ReadFile(latest)
+	check(t, err)
+	data[len(data)-20] ^= 1
+	check(t, os.WriteFile(latest, data, 0o644))
+	if s, err := store.OpenReadOnly(dir, network.Genesis.Network.ID); err == nil {
+		t.Error("the folder passes for sound", s.Close())
+	} else if !errors.Is(err, store.ErrCorrupt) {
+		t.Errorf("it is not called damaged: %v", err)
+	}
+	if run(); !store.HasSetAside(dir) {
+		t.Error("the node runs on without its first batches")
+	}
+}
