@@ -55,6 +55,14 @@ func (g *Genesis) Age() uint64 {
 	return g.Parent.Base.Seq + g.Parent.Genesis.Age()
 }
 
+// InheritedSlot returns the latest slot that the ledger had been through when this chain began, or 0 if it is new.
+func (g *Genesis) InheritedSlot() Slot {
+	if g.Parent == nil {
+		return 0
+	}
+	return max(g.Parent.Base.Slot, g.Parent.Genesis.InheritedSlot())
+}
+
 // HeirOf returns the genesis that goes on from a chain, if that is one of this chain's ancestors, and otherwise nil.
 func (g *Genesis) HeirOf(ancestor Hash) *Genesis {
 	for ; g.Parent != nil; g = &g.Parent.Genesis {

@@ -132,8 +132,13 @@ func (l *Log) LockTimes() (latest, resumed time.Duration) { return l.lockedAt, l
 func (l *Log) Lapsed() chain.Slot { return max(l.Locked().Slot, keptSlots) - keptSlots }
 
 // TimeFloor returns the earliest chain time at which a validator would accept our head.
+// A successor's ledger is full of dates, so its base stands in for the head until it has one of its own.
 func (l *Log) TimeFloor() time.Duration {
-	return time.Duration(max(l.Head().Slot, MaxSlotLead)-MaxSlotLead) * chain.SlotDuration
+	slot := l.Head().Slot
+	if l.Head().Seq == 0 {
+		slot = l.Network.InheritedSlot()
+	}
+	return time.Duration(max(slot, MaxSlotLead)-MaxSlotLead) * chain.SlotDuration
 }
 
 // MayPropose reports whether the next partial block is ours to cut, in the block that our term began or took over.
