@@ -569,3 +569,16 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [The simulator took a restored permission for a double signature](simulator-restores-the-first-start-permission.md)
 - [Reading a three-minute history back took longer than `act submit` waits](reading-back-outlasts-submit.md)
 - [Tests that could fail by chance](tests-that-failed-by-chance.md)
+
+## Since 0.2.0
+
+- [In a backlog, `hold.expired` got a lower sequence than `hold.placed`](hold-expired-comes-before-hold-placed.md)
+- [A bit in a young folder's manifest made paid purchases expired again](manifest-bit-makes-paid-purchases-expired-again.md)
+- [The index's migration dropped an operator's own tables](migration-drops-tables-that-it-did-not-make.md)
+- [A merchant's first sale got no webhook if it came just after the merchant joined its group](new-members-first-sale-is-never-announced.md)
+- [A paid request was announced as expired after a drop, or with `--skip-past`](paid-request-is-announced-expired-after-a-drop.md)
+- [In a successor, `request.paid` gave a wrong block and seq](request-paid-has-a-wrong-block-in-a-successor.md)
+- [An index with `--skip-past` said that earlier payments do not exist](skipped-past-gives-a-false-no.md)
+- [Adopting a successor cancelled true `request.paid` and `request.expired` messages for good](successor-cancels-the-end-of-a-request.md)
+- [A successor set chain time back, which revived expired keys and undid a recovery](successor-sets-chain-time-back.md)
+- [A watched link of an ended chain got no `request.expired` for up to 90 days](watched-request-outlives-its-chain.md)
