@@ -6,8 +6,6 @@ import (
 	"io"
 	"os"
 
-	"github.com/alecthomas/kong"
-
 	"kestrel/chain"
 	"kestrel/internal/state/genesis"
 )
@@ -35,16 +33,13 @@ func (*genesisCommand) Help() string {
 	return "It takes no secrets. The same inputs always give the same chain id, so every operator can build the genesis and compare."
 }
 
-func (c *genesisCommand) Run(parsed *kong.Context, out io.Writer) error {
-	if flag := emptyList(parsed); flag != "" {
-		return fmt.Errorf("--%s is empty: check the files that the public keys came from", flag)
-	}
+func (c *genesisCommand) Run(out io.Writer) error {
 	file, err := os.Open(c.Accounts)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	accounts, err := genesis.ReadAccounts(file)
+	accounts, err := genesis.ReadAccounts(file, c.Currency)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Accounts, err)
 	}

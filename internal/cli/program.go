@@ -165,17 +165,11 @@ func parse(parser *kong.Kong, args []string) (*kong.Context, error) {
 			return nil, fmt.Errorf("%s is not UTF-8", name)
 		}
 	}
-	return parser.Parse(args)
-}
-
-// emptyList names a flag that takes a list and was given none, as when a script's variable is unset.
-func emptyList(parsed *kong.Context) string {
-	for _, given := range parsed.Path {
-		if f := given.Flag; f != nil && f.IsSlice() && f.Target.Len() == 0 {
-			return f.Name
-		}
+	parsed, err := parser.Parse(args)
+	if err != nil {
+		return nil, err
 	}
-	return ""
+	return parsed, checkFilled(parsed, args)
 }
 
 // outliveOutput is for a command whose exit code speaks of money. A closed pipe then fails its writes, and does not end it.

@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"fmt"
 	"io"
-
-	"github.com/alecthomas/kong"
 
 	"kestrel/chain"
 	"kestrel/internal/access"
@@ -27,10 +24,7 @@ type tokenNewCommand struct {
 	AllAccounts bool      `xor:"accounts,groups" help:"At an index, let it read and manage everything."`
 }
 
-func (c *tokenNewCommand) Run(parsed *kong.Context, out io.Writer) error {
-	if flag := emptyList(parsed); flag != "" {
-		return fmt.Errorf("--%s is empty, and at a node a token without accounts or groups reads every account", flag)
-	}
+func (c *tokenNewCommand) Run(out io.Writer) error {
 	token, hash := access.NewToken()
 	holder := access.Entry{Name: c.Name, Hash: hash, Follower: c.Follower, Rate: c.Rate, Connections: c.Connections, Groups: c.Groups, AllAccounts: c.AllAccounts}
 	for _, account := range c.Accounts {

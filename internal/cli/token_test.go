@@ -5,7 +5,7 @@ import "testing"
 func TestAnEmptyListMakesNoTokenForEverything(t *testing.T) {
 	w := newWallet(t)
 	command := []string{"token", "new", w.key + ".token", "--name", "shop"}
-	w.expectOf(append(command, "--accounts", ""), exitFailure, "^$")
-	w.expectOf(append(command, "--groups", ""), exitFailure, "^$")
+	w.expectOf(append(command, "--accounts", ""), exitUsage, "^$")
+	w.expectOf(append(command, "--groups", ""), exitUsage, "^$")
 	w.expectOf(append(command, "--groups", "acme"), 0, "acme.*sha256")
 }

@@ -1,9 +1,11 @@
 package table
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/currency"
@@ -73,6 +75,14 @@ func newAmountColumn(code string, separator rune) *amountColumn {
 	return c
 }
 
+// checkCurrency refuses a row's cell that names another currency.
+func (c *amountColumn) checkCurrency(cell string) error {
+	if cell == "" || slices.ContainsFunc(c.units, func(unit string) bool { return strings.EqualFold(unit, cell) }) {
+		return nil
+	}
+	return fmt.Errorf("its currency is %.60q, but the chain's is %s", cell, cmp.Or(c.units[0], "not named"))
+}
+
 func (c *amountColumn) read(cell string, row int) (chain.Amount, error) {
 	text := cell
 	for _, unit := range c.units {
@@ -96,10 +106,9 @@ func (c *amountColumn) read(cell string, row int) (chain.Amount, error) {
 
 // resolve decides the ambiguous amounts once all rows are read.
 func (c *amountColumn) resolve(rows []Row) ([]Row, error) {
-	points := c.sawPoints || c.separator == ','
 	for _, a := range c.ambiguous {
-		// A comma in a file of whole numbers says nothing, even if commas also separate its cells.
-		if points == c.sawCommas || points && !c.sawPoints && strings.Contains(a.text, ",") {
+		// Commas between the cells cast doubt on decimal commas, but prove no points: some spreadsheets use them in every locale.
+		if c.sawPoints == c.sawCommas || c.sawCommas && c.separator == ',' {
 			return nil, fmt.Errorf("line %d: the amount %q may mean %v or %v: write it without a thousands separator, and with two or four decimals",
 				rows[a.row].Line, a.text, min(a.withPoint, a.withComma), max(a.withPoint, a.withComma))
 		}

@@ -25,7 +25,7 @@ import (
 type Layout struct {
 	// Amount names the column of amounts, if there is one. Reference names that of their references, likewise.
 	Amount, Reference string
-	// Currency is the code, such as EUR, of the only currency that may be named beside an amount.
+	// Currency is the code, such as EUR, of the only currency that may be named beside an amount, or in a column "currency".
 	Currency string
 }
 
@@ -64,14 +64,15 @@ func Read(from io.Reader, layout Layout) ([]Row, error) {
 			return amounts.resolve(rows)
 		case err != nil:
 			return nil, err
-		case !tidy(cells):
-			continue
 		}
 		line, _ := records.FieldPos(0)
 		row := Row{Line: head.line + line}
-		if cells, err = head.pick(cells); err == nil {
-			err = row.fill(cells, amounts, len(rows))
+		if slices.ContainsFunc(cells, head.hidesRow) {
+			return nil, fmt.Errorf("line %d: a quotation mark opens a cell that swallows other rows: remove the mark", row.Line)
+		} else if !tidy(cells) {
+			continue
 		}
+		err = row.fill(head, cells, amounts, len(rows))
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", row.Line, err)
 		}
@@ -79,9 +80,18 @@ func Read(from io.Reader, layout Layout) ([]Row, error) {
 	}
 }
 
-func (r *Row) fill(cells []string, amounts *amountColumn, index int) (err error) {
+func (r *Row) fill(head *header, record []string, amounts *amountColumn, index int) error {
+	cells, err := head.pick(record)
+	if err != nil {
+		return err
+	}
 	if r.Address, err = parseAddress(cells[0]); err != nil || len(cells) == 1 {
 		return err
+	}
+	for _, column := range head.currencies {
+		if err := amounts.checkCurrency(record[column]); err != nil {
+			return err
+		}
 	}
 	if r.Amount, err = amounts.read(cells[1], index); err != nil || len(cells) == 2 {
 		return err
@@ -130,6 +140,8 @@ type header struct {
 	width     int
 	// columns has the place of each name that was asked for.
 	columns []int
+	// currencies has the places of the columns that name a row's currency.
+	currencies []int
 }
 
 // mostTitleLines is how far down the header may stand.
@@ -176,12 +188,26 @@ func newHeader(title []string, separator rune, cells, names []string) (*header, 
 		}
 		h.columns = append(h.columns, column)
 	}
+	for column, name := range cells {
+		if name == "currency" {
+			h.currencies = append(h.currencies, column)
+		}
+	}
 	for i, line := range title { // Sorting a sheet can move its header down.
 		if cells, err := h.pick(cellsOf(line, separator)); err == nil && strings.HasPrefix(cells[0], "0x") {
 			return nil, fmt.Errorf("line %d: a row stands above the header, which is on line %d", i+1, h.line)
 		}
 	}
 	return h, nil
+}
+
+// hidesRow reports whether a quoted cell spans lines, and would have an address in a cell of its own without its quotes.
+func (h *header) hidesRow(cell string) bool {
+	if !strings.Contains(cell, "\n") || !strings.ContainsRune(cell, h.separator) {
+		return false
+	}
+	pieces := strings.FieldsFunc(strings.ToLower(cell), func(r rune) bool { return r == '\n' || r == h.separator })
+	return slices.ContainsFunc(pieces, func(piece string) bool { return strings.HasPrefix(strings.TrimSpace(piece), "0x") })
 }
 
 // pick returns the cells that were asked for. A row of another width may have an amount that was split or cut short.

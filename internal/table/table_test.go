@@ -28,6 +28,7 @@ var spellings = map[string]string{
 	"French":          "address;amount;reference\nANN;1\u202f250,5;Müller\nBOB;2\u00a0000 EUR;\n",
 	"English":         "address, amount, reference\nUPPER, \"€1,250.50\", Müller\nBOB, \"2,000\",\n",
 	"tabs, reordered": "reference\tname\tamount\taddress\t\nMüller\t\t1250.50\tANN\t\n\tB\t2000\tBOB\t\n",
+	"other columns":   "address,amount,currency,reference,home\nANN,1250.50,eur,Müller,\"1, Main St\nBonn\"\nBOB,2000,,,\n",
 	"exponents":       "address,amount,reference\nANN,1.2505E+03,Müller\nBOB,2.000e3,\n",
 }
 
@@ -97,4 +98,17 @@ func FuzzRead(f *testing.F) {
 			t.Fatalf("read %v, and then %v, %v", rows, again, err)
 		}
 	})
+}
+
+func TestNoRowIsMisreadOrLeftOut(t *testing.T) {
+	for text, want := range map[string]string{
+		"address,amount,reference\nBOB,950 €,x\nANN,1.250 €,y":               `line 3: the amount "1.250 €" may mean`,
+		"address\tamount\treference\tnote\nANN\t1\tx\t\"\nBOB\t2\ty\t\"\n":   "line 2: a quotation mark",
+		"note,address,amount,reference\n\",ANN,1,x\n\",BOB,2,y\n":            "line 2: a quotation mark",
+		"address,amount,Currency,reference\nANN,1,EUR,x\nBOB,400000,JPY,y\n": `line 3: its currency is "JPY", but the chain's is EUR`,
+	} {
+		if rows, err := Read(strings.NewReader(expand(text)), payroll); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, %v, want %q", text, rows, err, want)
+		}
+	}
 }

@@ -9,9 +9,9 @@ import (
 )
 
 // ReadAccounts reads opening accounts from a table with the columns address and balance.
-// Balances are in units, such as 12.50.
-func ReadAccounts(from io.Reader) ([]chain.Account, error) {
-	rows, err := table.Read(from, table.Layout{Amount: "balance"})
+// Balances are in units of the currency, such as 12.50.
+func ReadAccounts(from io.Reader, currency string) ([]chain.Account, error) {
+	rows, err := table.Read(from, table.Layout{Amount: "balance", Currency: currency})
 	if err != nil {
 		return nil, err
 	}

@@ -51,7 +51,7 @@ func TestBuildRejects(t *testing.T) {
 func FuzzReadAccounts(f *testing.F) {
 	f.Add("address,balance\n" + chain.Address{1}.String() + ",12.50\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		if accounts, err := genesis.ReadAccounts(strings.NewReader(text)); err == nil && (len(accounts) == 0 || len(accounts) > strings.Count(strings.ToLower(text), "x")) {
+		if accounts, err := genesis.ReadAccounts(strings.NewReader(text), "EUR"); err == nil && (len(accounts) == 0 || len(accounts) > strings.Count(strings.ToLower(text), "x")) {
 			t.Fatalf("read %d accounts", len(accounts))
 		}
 	})

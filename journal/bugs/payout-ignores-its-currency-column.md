@@ -1,0 +1,13 @@
+# A payout ignored its column of currencies
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A row of 400000 JPY was paid in EUR.
+
+**Cause.** A currency was looked for only beside an amount.
+
+**Fix.** A column `currency` must be empty or name the chain's, in payouts and in opening accounts.
+
+**Cost.** None.
+
+**Test.** `TestNoRowIsMisreadOrLeftOut` in `internal/table`.
