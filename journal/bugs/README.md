@@ -582,3 +582,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [Adopting a successor cancelled true `request.paid` and `request.expired` messages for good](successor-cancels-the-end-of-a-request.md)
 - [A successor set chain time back, which revived expired keys and undid a recovery](successor-sets-chain-time-back.md)
 - [A watched link of an ended chain got no `request.expired` for up to 90 days](watched-request-outlives-its-chain.md)
+- [An empty flag lifted a limit](mandate-with-empty-payee-pays-anybody.md)
+- [A payout ignored its column of currencies](payout-ignores-its-currency-column.md)
+- [A payout read 1.250 € as 1.25](payout-reads-1.250-as-1.25.md)
+- [A payout left out the rows between two quotation marks](payout-skips-rows-between-quotes.md)
