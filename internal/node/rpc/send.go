@@ -183,6 +183,12 @@ func checkInEpoch(network *chain.Network, payment *chain.Payment) *api.Error {
 	case !network.Has(payment.Lane):
 		return api.Refusef(api.CodeNoSuchLane, "the lanes are 0 to %d", network.Size()-1)
 	}
+	if payment.Act != nil {
+		switch payment.Act.Change.(type) {
+		case *chain.End, *chain.Succeed, *chain.WaiveHandover: // A peer may be unable to decode these, and would ban whoever forwards one.
+			return api.Refusef(api.CodeActNotAllowed, "an act of the kind %q never enters a block", payment.Act.Kind())
+		}
+	}
 	switch err := payment.Admissible(network.Protocol); {
 	case err == nil:
 		return nil

@@ -321,3 +321,16 @@ func TestANodeInAnEarlierEpochRefusesNoValidForwardedPaymentForGood(t *testing.T
 		}
 	})
 }
+
+func TestAnActThatNeverEntersABlockIsNotPassedOn(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		for _, change := range []chain.Change{new(chain.End), new(chain.Succeed), new(chain.WaiveHandover)} {
+			act := &chain.Act{Chain: f.Genesis.Network.ID, Change: change}
+			got := rpc.CheckForwarded(f.Genesis.Network, act.Payment(0, chain.ExpiryAt(time.Now().Add(time.Second))))
+			if got == nil || got.Code != api.CodeActNotAllowed {
+				t.Errorf("an act of the kind %s gets %v", act.Kind(), got)
+			}
+		}
+	})
+}
