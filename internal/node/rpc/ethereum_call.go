@@ -132,6 +132,14 @@ func (c *call) authorizeEthereum(ctx context.Context) (context.Context, *api.Err
 	if c.viewer.seesAll {
 		return ctx, nil
 	}
+	// A block that merely lacked the caller's transfers would pass for one without any.
+	if c.Method == "eth_getBlockByNumber" || c.Method == "eth_getBlockByHash" {
+		sees, refusal := c.sight(nil).fixed()
+		if refusal != nil {
+			return ctx, refusal
+		}
+		return eth.WithSight(ctx, sees), c.authorize()
+	}
 	sight := sync.OnceValue(func() *sight { return c.sight(nil) })
 	return eth.WithSight(ctx, func(account chain.Address) bool { return sight().has(account) }), c.authorize()
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/access"
+	"kestrel/internal/node/stream"
 )
 
 // loginCost is how many calls the check of a login's signature counts as, and slowLoginCost that of any but an Ed25519 key.
@@ -48,21 +50,22 @@ func (v *viewer) forbid(format string, args ...any) *api.Error {
 
 // A sight is the accounts that a limited viewer may read, with the logins of one call. It follows changes of groups and keys.
 type sight struct {
-	*viewer
+	viewer // A copy, since a subscription must not keep its whole call alive.
 	server *server
-	logins []checkedLogin
+	// logins are by account.
+	logins map[chain.Address][]checkedLogin
 	// flaw is what was wrong with a login that is not among them. It matters only if that was needed.
 	flaw *api.Error
 }
 
 type checkedLogin struct {
-	account, key chain.Address
-	expiry       chain.Expiry
+	key    chain.Address
+	expiry chain.Expiry
 }
 
 // sight checks the signatures of the call's logins, and of its connection's.
 func (c *call) sight(logins []string) *sight {
-	s := &sight{viewer: &c.viewer, server: c.server}
+	s := &sight{viewer: c.viewer, server: c.server, logins: map[chain.Address][]checkedLogin{}}
 	if len(logins) > api.MaxLogins {
 		logins, s.flaw = nil, api.Errorf(api.CodeOversized, "a call carries at most %d logins: ask the node's operator for a token", api.MaxLogins)
 	}
@@ -80,7 +83,7 @@ func (c *call) sight(logins []string) *sight {
 			s.flaw = api.Errorf(api.CodeUnauthorized, "%v", err)
 			continue
 		}
-		s.logins = append(s.logins, checkedLogin{login.Account(), login.Key(), login.Payment.Expiry})
+		s.logins[login.Account()] = append(s.logins[login.Account()], checkedLogin{login.Key(), login.Payment.Expiry})
 	}
 	return s
 }
@@ -102,15 +105,15 @@ func (s *sight) tokenCovers(account chain.Address) bool {
 	return s.holder != nil && s.holder.Covers(account)
 }
 
+// checkLogins tries first the login that passed last time, so that those which fail are not tried for each record or event.
 func (s *sight) checkLogins(account chain.Address) (refusal *api.Error) {
-	for _, login := range s.logins {
-		if login.account != account {
-			continue
-		}
+	logins := s.logins[account]
+	for i, login := range logins {
 		switch denial := s.server.Replica.CheckReader(account, login.key); {
 		case s.server.slot().Second() >= login.expiry:
 			refusal = api.Errorf(api.CodeUnauthorized, "%v", access.ErrLoginExpired)
 		case denial == 0:
+			logins[0], logins[i] = login, logins[0]
 			return nil
 		case !new(s.server.Node.Health()).current():
 			refusal = api.Errorf(api.CodeBehind, "this node is not current, so it cannot say whether the login's key may read %v", account).After(retryHint)
@@ -126,12 +129,27 @@ func (s *sight) checkLogins(account chain.Address) (refusal *api.Error) {
 
 // has is check for a caller that needs no reason.
 func (s *sight) has(account chain.Address) bool {
-	return s.tokenCovers(account) || slices.ContainsFunc(s.logins, func(l checkedLogin) bool { return l.account == account }) && s.checkLogins(account) == nil
+	return s.tokenCovers(account) || len(s.logins[account]) > 0 && s.checkLogins(account) == nil
+}
+
+// fixed returns the accounts that may be read now, as a test that a login's later end does not narrow.
+// It fails if the viewer has shown a token or a login that is no good.
+func (s *sight) fixed() (func(chain.Address) bool, *api.Error) {
+	if s.unknownToken {
+		return nil, s.forbid("so it cannot tell whose transfers to list")
+	}
+	accounts := slices.Collect(maps.Keys(s.logins))
+	if refusal := cmp.Or(s.flaw, s.check(accounts...)); refusal != nil {
+		return nil, refusal
+	}
+	return func(account chain.Address) bool { return s.tokenCovers(account) || slices.Contains(accounts, account) }, nil
 }
 
 // permit returns a check of some accounts that is cheap to repeat, on one goroutine at a time.
 // It goes through those that the token covers only after a group has changed.
 func (s *sight) permit(accounts []chain.Address) func() *api.Error {
+	accounts = stream.Distinct(accounts)
+	maps.DeleteFunc(s.logins, func(account chain.Address, _ []checkedLogin) bool { return !slices.Contains(accounts, account) })
 	if s.holder == nil {
 		return func() *api.Error { return s.check(accounts...) }
 	}

@@ -43,6 +43,7 @@ func newFilter(p *api.SubscribeParams, of *Subscriber) (*filter, *api.Error) {
 	case p.NoReceipts, p.Accounts != nil && len(p.Accounts) == 0:
 		p.Accounts = nil
 	case len(p.Accounts) > 0:
+		p.Accounts = Distinct(p.Accounts)
 		f.accounts = make(map[chain.Address]struct{}, len(p.Accounts))
 	case p.Share != nil:
 		f.share = *p.Share
@@ -50,13 +51,20 @@ func newFilter(p *api.SubscribeParams, of *Subscriber) (*filter, *api.Error) {
 		f.share.Of = 1
 	}
 	description := fmt.Append(nil, f.share, f.signed, f.previousRelease, f.program, f.compact)
-	slices.SortFunc(p.Accounts, func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
 	for _, account := range p.Accounts {
 		f.accounts[account], f.endings[account[len(account)-1]] = struct{}{}, true
 		description = append(description, account[:]...)
 	}
 	f.key = sha256.Sum256(description)
 	return f, nil
+}
+
+// Distinct returns the accounts in order and without repeats, in a slice no larger than they need.
+// A subscription is charged for these, so it must hold and check no more.
+func Distinct(accounts []chain.Address) []chain.Address {
+	sorted := slices.Clone(accounts)
+	slices.SortFunc(sorted, func(a, b chain.Address) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Clone(slices.Compact(sorted))
 }
 
 func (f *filter) weight() int {

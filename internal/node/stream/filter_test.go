@@ -2,6 +2,7 @@ package stream
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"kestrel/api"
@@ -25,5 +26,15 @@ func BenchmarkScan(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(frame.Receipts)), "ns/receipt")
 		})
+	}
+}
+
+func TestRepeatedAccountsMakeTheFilterOfTheDistinctOnes(t *testing.T) {
+	two := []chain.Address{{2}, {1}}
+	plain, _ := newFilter(&api.SubscribeParams{Accounts: slices.Clone(two)}, new(Subscriber))
+	params := api.SubscribeParams{Accounts: slices.Repeat(two, mostAccounts/2)}
+	repeated, _ := newFilter(&params, new(Subscriber))
+	if repeated.key != plain.key || cap(params.Accounts) > 2*repeated.weight() {
+		t.Errorf("a filter that is charged for %d accounts has room for %d", repeated.weight(), cap(params.Accounts))
 	}
 }
