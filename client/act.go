@@ -164,8 +164,10 @@ type submission struct {
 	// accepted are the sends that lanes have accepted from this call. Another call may have had the same wrapping, but not in the same lane.
 	accepted        []acceptedSend
 	attempts, early int
-	// suspected says that one node has reported the version unused after the deadline.
-	suspected bool
+	// unusedAt are the nodes that have reported the version unused when the act could no longer execute.
+	unusedAt []int
+	// used says that some node has reported it used.
+	used bool
 	// grounds is the final receipt of whichever act has used the version, once that is proven.
 	grounds *Receipt
 }
@@ -237,6 +239,7 @@ func (s *submission) wrap(ctx context.Context, l *link) (*chain.Payment, error) 
 
 // fate finds out what used up the act's version. A lane goes by provisional blocks, so the node may have no final answer yet.
 func (s *submission) fate(ctx context.Context, l *link) (Receipt, error) {
+	s.used = true
 	var answer api.Payment
 	question, err := s.nodes.actQuestion(ctx, l, s.act)
 	if err == nil {
@@ -260,10 +263,9 @@ func (s *submission) recall(ctx context.Context, l *link) (Receipt, error) {
 	case err != nil:
 		return Receipt{}, err
 	case state.Version(s.act.Change.Subject()) > s.act.Version:
-	case s.suspected:
+	case s.confirmUnused(l):
 		return Receipt{}, fmt.Errorf("the act is %w", ErrLost)
 	default:
-		s.suspected = true
 		return Receipt{}, errors.New("one node says that the act is lost")
 	}
 	if _, err := s.fate(ctx, l); !hasCode(err, api.CodePruned) {
@@ -292,11 +294,20 @@ func (s *submission) doubtLateness(ctx context.Context, l *link) (Receipt, error
 		return Receipt{}, err
 	case errors.Is(state.CheckVersion(s.act), chain.ErrActVersionUsed):
 		return s.fate(ctx, l)
-	case s.suspected:
+	case s.confirmUnused(l):
 		return Receipt{}, fmt.Errorf("%w, so it never took effect and never will", chain.ErrActLate)
 	}
-	s.suspected = true
 	return Receipt{}, errors.New("one node says that the act's deadline passed before it executed")
+}
+
+// confirmUnused notes a node's report that the version is unused, and says whether to believe it now. That takes an earlier report,
+// which must be another node's unless the client has only one, and none to the contrary.
+func (s *submission) confirmUnused(l *link) bool {
+	seconded := slices.ContainsFunc(s.unusedAt, func(node int) bool { return node != l.node || len(s.nodes.dials) == 1 })
+	if !slices.Contains(s.unusedAt, l.node) {
+		s.unusedAt = append(s.unusedAt, l.node)
+	}
+	return seconded && !s.used
 }
 
 // conclude reads the act's fate from the receipt of whichever act used its version.

@@ -126,3 +126,38 @@ func TestOnlyTheCallWhoseLaneExecutedAnActClaimsIt(t *testing.T) {
 		}
 	})
 }
+
+func TestOneOfTwoNodesCannotCallAnActLate(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 2)
+		act := f.Act(0, &chain.SetCap{Issuer: f.Address(0), Cap: 10})
+		f.refuseActs(api.CodeActTooLate)
+		f.Nodes[1].Stop()
+		f.Slot = act.Deadline.LastSlot()
+		f.Nodes[0].Finalize()
+		brief, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		defer cancel()
+		if _, err := f.Submit(brief, act); !errors.Is(err, context.DeadlineExceeded) || client.SafeToDraftAfresh(err) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAnActIsNotLateOnceANodeHasCalledItsVersionUsed(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		act, code := f.startIssuing()(), api.CodeActVersionUsed
+		f.Nodes[0].Intercept(func(_ *chain.Payment, r reply) {
+			refusal := api.Refusef(code, "refused")
+			code = api.CodeActTooLate
+			r(api.Acceptance{}, refusal)
+		})
+		f.Slot = act.Deadline.LastSlot()
+		f.Nodes[0].Finalize()
+		brief, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+		defer cancel()
+		if _, err := f.Submit(brief, act); err == nil || client.SafeToDraftAfresh(err) {
+			t.Errorf("got %v", err)
+		}
+	})
+}

@@ -48,8 +48,10 @@ export class Submission {
   readonly #accepted: { id: Hex; lane: number }[] = [];
   #attempts = 0;
   #early = 0;
-  /** One node has reported the version unused after the deadline. */
-  #suspected = false;
+  /** The nodes that have reported the version unused when the act could no longer execute. */
+  readonly #unusedAt = new Set<number>();
+  /** Some node has reported it used. */
+  #used = false;
 
   /** The final receipt of whichever act has used the version. */
   #grounds: ProvenReceipt | undefined;
@@ -117,8 +119,7 @@ export class Submission {
   async #recall(link: Link, parent: Parent): Promise<Submitted> {
     const { subject, version, digest } = this.act;
     if (((await this.#latest(link, 0))?.version ?? 0) <= version) {
-      if (this.#suspected) throw new LostError(digest);
-      this.#suspected = true;
+      if (this.#confirmUnused()) throw new LostError(digest);
       throw new KestrelError("one node says that the act is lost");
     }
     try {
@@ -132,6 +133,7 @@ export class Submission {
   /** Finds out what used up the act's version. A lane goes by provisional blocks, so there may be no final answer yet. */
   async #fate(link: Link): Promise<Submitted> {
     const { subject, version } = this.act;
+    this.#used = true;
     try {
       return this.#conclude(link, await this.tour.followUp<Payment>(link, "kestrel_act", { subject, version }));
     } catch (failure) {
@@ -154,9 +156,19 @@ export class Submission {
       throw new ProofError("no final block is past the act's deadline");
     }
     if (((await this.#latest(link, header.seq))?.version ?? 0) > this.act.version) return this.#fate(link);
-    if (this.#suspected) throw new ActExpiredError();
-    this.#suspected = true;
+    if (this.#confirmUnused()) throw new ActExpiredError();
     throw new KestrelError("one node says that the act's deadline passed before it executed");
+  }
+
+  /**
+   * Notes the present node's report that the version is unused, and says whether to believe it now. That takes an earlier report,
+   * which must be another node's unless the client has only one, and none to the contrary.
+   */
+  #confirmUnused(): boolean {
+    const { node, nodes } = this.tour;
+    const seconded = [...this.#unusedAt].some((other) => other !== node || nodes.count === 1);
+    this.#unusedAt.add(node);
+    return seconded && !this.#used;
   }
 
   async #latest(link: Link, seq: number) {

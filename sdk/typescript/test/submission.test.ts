@@ -1,0 +1,40 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import "../src/index.js";
+import type { DecodedAct } from "../src/act.js";
+import { LostError } from "../src/errors.js";
+import type { Parent } from "../src/parent.js";
+import { Submission } from "../src/submission.js";
+import type { Tour } from "../src/tour.js";
+
+/** Asks two nodes about an ended chain's act of version 0. Each answer is a node, and the version that it reports. */
+function recall(...answers: [node: number, version: number][]) {
+  const subject = "money of somebody";
+  const tour = {
+    nodes: { count: 2 },
+    get node() {
+      return answers[0]![0];
+    },
+    async followUp(_: unknown, method: string) {
+      if (method !== "kestrel_governance") throw new Error("no answer");
+      return { governance: { versions: [{ subject, version: answers[0]![1] }] }, as_of: { seq: 1 } };
+    },
+    link: async () => ({}),
+    async recover() {
+      answers.shift();
+      if (!answers.length) throw new Error("undecided");
+    },
+  };
+  return new Submission(
+    tour as unknown as Tour,
+    { subject, version: 0 } as DecodedAct,
+    async () => 0,
+    {} as Parent,
+  ).run();
+}
+
+test("a version counts as unused only if two different nodes say so, and none denies it", async () => {
+  await assert.rejects(recall([0, 0], [1, 0]), LostError);
+  await assert.rejects(recall([1, 0], [1, 0]), /undecided/);
+  await assert.rejects(recall([0, 1], [1, 0], [0, 0]), /undecided/);
+});
