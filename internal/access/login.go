@@ -19,8 +19,8 @@ import (
 type Names struct {
 	// Hosts are as client.LoginHost spells them. If there are any, no other name counts.
 	Hosts []string
-	// Certificate, if set, adds its names to the address that a connection came to, with that one's port.
-	Certificate *x509.Certificate
+	// Certificate, if set, returns the one in use, or nil. Its names count beside the address that a connection came to, with that one's port.
+	Certificate func() *x509.Certificate
 }
 
 // LocalAddress returns the address that a request came to.
@@ -38,8 +38,15 @@ func (n Names) has(host string, local net.Addr) bool {
 	if err != nil || port != strconv.Itoa(int(own.Port())) {
 		return false
 	}
-	return name == own.Addr().Unmap().String() || name == "localhost" && own.Addr().IsLoopback() ||
-		n.Certificate != nil && n.Certificate.VerifyHostname(name) == nil
+	return name == own.Addr().Unmap().String() || name == "localhost" && own.Addr().IsLoopback() || n.certifies(name)
+}
+
+func (n Names) certifies(name string) bool {
+	if n.Certificate == nil {
+		return false
+	}
+	leaf := n.Certificate()
+	return leaf != nil && leaf.VerifyHostname(name) == nil
 }
 
 // ErrLoginExpired is cured by a new login.

@@ -18,7 +18,7 @@ func loginFor(host string) string {
 }
 
 func TestAServerTakesLoginsOnlyForItsOwnNames(t *testing.T) {
-	direct := Names{Certificate: &x509.Certificate{DNSNames: []string{"r0.example.com"}}}
+	direct := Names{Certificate: func() *x509.Certificate { return &x509.Certificate{DNSNames: []string{"r0.example.com"}} }}
 	proxied := Names{Certificate: direct.Certificate, Hosts: []string{"pay.example.com:443"}}
 	for host, want := range map[string][2]bool{
 		"r0.example.com:7400": {true, false}, "192.0.2.1:7400": {true, false}, "pay.example.com:443": {false, true},

@@ -38,10 +38,7 @@ func (f *nameFlags) names(secured *tlsFlags) (names access.Names, _ error) {
 		}
 		names.Hosts = append(names.Hosts, host)
 	}
-	// If it does not load, serving says why.
-	if c := (&serverCertificate{chainFile: secured.TLSCert, keyFile: secured.TLSKey}); secured.secure() && c.load() == nil {
-		names.Certificate = c.current.Load().Leaf
-	}
+	names.Certificate = secured.leaf
 	return names, nil
 }
 

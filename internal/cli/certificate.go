@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,6 +26,17 @@ import (
 type tlsFlags struct {
 	TLSCert string `name:"tls-cert" placeholder:"FILE" help:"Serve over TLS, with this PEM certificate chain. It and its key are read again every minute, and on SIGHUP."`
 	TLSKey  string `name:"tls-key" placeholder:"FILE" help:"The certificate's private key."`
+
+	// served is set by serving, before any connection is accepted.
+	served *serverCertificate
+}
+
+// leaf returns the certificate that new connections get, or nil without TLS.
+func (f *tlsFlags) leaf() *x509.Certificate {
+	if f.served == nil {
+		return nil
+	}
+	return f.served.current.Load().Leaf
 }
 
 func (f *tlsFlags) secure() bool { return f.TLSCert != "" || f.TLSKey != "" }
@@ -38,6 +50,7 @@ func (f *tlsFlags) serving(ctx context.Context, log *slog.Logger) (func(net.List
 	if err != nil {
 		return nil, nil, wrongSettings(fmt.Errorf("--tls-cert and --tls-key: %w", err))
 	}
+	f.served = c
 	config := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current.Load(), nil }}
 	expiry := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kestrel_tls_certificate_expiry_timestamp_seconds", Help: "When the certificate that new connections get expires.",
@@ -81,10 +94,19 @@ func (c *serverCertificate) load() error {
 		return err
 	}
 	certificate, err := tls.X509KeyPair(certificates, key)
-	if err == nil {
-		c.current.Store(&certificate)
+	if err != nil {
+		return err
 	}
-	return err
+	if old, leaf := c.current.Load(), certificate.Leaf; old != nil && validNow(old.Leaf) && !validNow(leaf) {
+		return fmt.Errorf("%s is valid only from %v to %v", c.chainFile, leaf.NotBefore, leaf.NotAfter)
+	}
+	c.current.Store(&certificate)
+	return nil
+}
+
+func validNow(leaf *x509.Certificate) bool {
+	now := time.Now()
+	return !now.Before(leaf.NotBefore) && !now.After(leaf.NotAfter)
 }
 
 func (c *serverCertificate) follow(ctx context.Context, hangups <-chan os.Signal, log *slog.Logger) {

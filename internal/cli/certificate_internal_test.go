@@ -43,7 +43,7 @@ func TestAnIndexServesOverTLSAndSaysWhenItsCertificateExpires(t *testing.T) {
 	mustSucceed(t, err)
 	defer silentNode.Close()
 	mustSucceed(t, free.Close())
-	c := &indexCommand{Database: "index.db", TokenFile: "token", Listen: free.Addr().String(), tlsFlags: tlsFlags{"tls.pem", "tls.pem"}, LogLevel: slog.LevelError}
+	c := &indexCommand{Database: "index.db", TokenFile: "token", Listen: free.Addr().String(), tlsFlags: tlsFlags{TLSCert: "tls.pem", TLSKey: "tls.pem"}, LogLevel: slog.LevelError}
 	c.Node = []string{"http://" + silentNode.Addr().String()}
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
