@@ -81,6 +81,7 @@ func NewAct(chainID chain.Hash, version uint64, deadline time.Time, change chain
 //   - An [*ActSupersededError] whose other act is Alike: this act never will take effect, but what it was for may be done.
 //   - Any other: the act may have taken effect, or may yet, so submit the same one again. An *api.Error says
 //     why a lane refuses it for now, or with [api.CodePruned] that no node in reach remembers so far back.
+//     Beside [chain.ErrActVersionUsed] it is no refusal of the act, and only says why its fate could not be read.
 //
 // An act of an ended chain is not sent to its successor. The error says what became of it, and may also be [ErrLost].
 func (c *Client) Submit(ctx context.Context, act *chain.Act) (Receipt, error) {
@@ -108,7 +109,9 @@ func (c *Client) submit(ctx context.Context, act *chain.Act, level chain.Level) 
 		} else if decided {
 			return receipt, err
 		}
-		if err := s.recover(ctx, err); err != nil {
+		if err := s.recover(ctx, err); err != nil && s.used {
+			return Receipt{}, fmt.Errorf("%w, and this client cannot learn by which act: %w", chain.ErrActVersionUsed, err)
+		} else if err != nil {
 			return Receipt{}, err
 		}
 	}

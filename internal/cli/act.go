@@ -166,6 +166,8 @@ func (s *actSubmitCommand) Run(ctx context.Context, out io.Writer) error {
 		return exitError{fmt.Errorf("%w\nIt is safe to draft another act in its place, if you have not done so already", err), exitExpired}
 	case refused && refusal.Code == api.CodePruned:
 		return exitError{fmt.Errorf("%w\nThe act may have taken effect: submit the same file to a validator or an archive that has that history", err), exitUndecided}
+	case errors.Is(err, chain.ErrActVersionUsed), client.IsForbidden(err):
+		return exitError{fmt.Errorf("%w\nThe act may have taken effect: submit the same file again, with a token for its account if the node is private", err), exitUndecided}
 	case refused && ctx.Err() == nil:
 		return exitError{fmt.Errorf("%w\nThe act stays valid until its deadline. To replace it safely, draft another with --from-version %d", err, file.Act.Version), exitDeclined}
 	case ctx.Err() != nil, errors.Is(err, client.ErrOutsealed), errors.Is(err, client.ErrNotSealed):

@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 )
 
@@ -58,5 +60,43 @@ func TestABlockIsRefusedToCredentialsThatAreNoGood(t *testing.T) {
 				t.Errorf("got %.200s, want %s", answer, want)
 			}
 		}
+	})
+}
+
+func TestAForbiddenLookUpIsNotTakenForTheRefusalOfAnAct(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		p := startPrivate(t, false)
+		p.node.Finalize()
+		for _, node := range p.Nodes {
+			node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+				reply(api.Acceptance{}, api.Refusef(api.CodeActVersionUsed, "used"))
+			})
+		}
+		issue := p.Act(0, &chain.Issue{Issuer: p.Address(baker), To: p.Address(baker), Amount: 4}, p.AccountKeys[baker])
+		_, err := p.client("").Submit(t.Context(), issue)
+		if wantForbidden(t, err); !errors.Is(err, chain.ErrActVersionUsed) || client.SafeToDraftAfresh(err) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestKnownIssueAWatcherWithoutCredentialsGetsEmptyBlocks(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		p := startPrivate(t, false)
+		p.node.Finalize(p.Fund(0, 50))
+		p.node.ProposeTransfers(true, p.Transfer(0, 0, baker, 7))
+		params := fmt.Sprintf(`["%#x",true]`, p.node.Tips().Shown.Seq)
+		p.node.Finalize()
+		knownissue.Expect(t, "a block lacks a deposit, and there is no error", strings.Contains(p.post("", "eth_getBlockByNumber", params), `"transactions":[]`))
+	})
+}
+
+func TestKnownIssueALoginIsJudgedBeforeNotBeforeIsReached(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		p := startPrivate(t, false)
+		p.node.Finalize()
+		login := p.login(client.OnBehalfOf(p.Address(baker), p.AccountKeys[rival]), 0, time.Hour)
+		answer := p.post(login, api.MethodBalance, fmt.Sprintf(`{"account":"%v","not_before":%d}`, p.Address(baker), p.node.Tips().Shown.Seq+5))
+		knownissue.Expect(t, "a key is forbidden by a state from before not_before", strings.Contains(answer, `"code":3102`))
 	})
 }
