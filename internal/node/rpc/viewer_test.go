@@ -13,6 +13,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 )
@@ -48,9 +49,12 @@ func TestABlockIsRefusedToCredentialsThatAreNoGood(t *testing.T) {
 		p.node.ProposeTransfers(true, transfer)
 		params := fmt.Sprintf(`["%#x",true]`, p.node.Tips().Shown.Seq)
 		p.node.Finalize()
+		p.group(chaintest.EthereumAddress(baker))
+		time.Sleep(5 * time.Second)
 		key := p.AccountKeys[baker]
 		for token, want := range map[string]string{
-			p.login(key, 0, time.Hour):  transfer.Transfer.Hash.String(),
+			"kestrel_rival":             transfer.Transfer.Hash.String(),
+			p.login(key, 0, time.Hour):  `"transactions":[]`,
 			p.login(key, 0, -time.Hour): "expired",
 			p.login(key, 1, time.Hour):  "own name",
 			"kestrel_withdrawn":         "does not know the token",
