@@ -13,6 +13,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +37,10 @@ type catalog struct {
 	// Blocks is how many partial blocks the folder holds.
 	Blocks uint64         `json:"blocks"`
 	Files  []catalogEntry `json:"files"`
+
+	// name and written are set in one that was read from a bucket.
+	name    object
+	written time.Time
 }
 
 type catalogEntry struct {
@@ -77,9 +82,35 @@ func (b *objects) readCatalog(ctx context.Context, o object) (*catalog, error) {
 	return c, nil
 }
 
+// readCatalogs returns all that are sound, and what is wrong with the others.
+func (b *objects) readCatalogs(ctx context.Context) (sound []*catalog, wrong []error, _ error) {
+	listed, err := b.list(ctx, catalogsFolder)
+	for name, written := range listed {
+		switch c, err := b.readCatalog(ctx, name); {
+		case err == nil:
+			c.name, c.written, sound = name, written, append(sound, c)
+		case isWrong(err):
+			wrong = append(wrong, err)
+		default:
+			return nil, nil, err
+		}
+	}
+	return sound, wrong, err
+}
+
+// errMended calls off a save whose database points to rows that have had to be written again.
+var errMended = errors.New("the disk keeps losing rows")
+
 // Save gives the bucket all that Restore needs to make the folder as it is now, which holds so many partial blocks, and reads that back.
 // From then on Reread confirms the rows that are there now.
-func (o *Offloader) Save(ctx context.Context, blocks uint64) (err error) {
+func (o *Offloader) Save(ctx context.Context, blocks uint64) error {
+	if err := o.save(ctx, blocks); !errors.Is(err, errMended) {
+		return err
+	}
+	return o.save(ctx, blocks)
+}
+
+func (o *Offloader) save(ctx context.Context, blocks uint64) (err error) {
 	if err := o.store.Sync(); err != nil {
 		return err
 	}
@@ -104,6 +135,7 @@ func (o *Offloader) Save(ctx context.Context, blocks uint64) (err error) {
 		saved.files[file.Path] = file.object()
 	}
 	o.remote.setSaved(saved)
+	o.remote.copies.set(c)
 	return nil
 }
 
@@ -121,6 +153,7 @@ func (o *Offloader) saveFiles(ctx context.Context) ([]catalogEntry, error) {
 	defer cancel()
 	files := slices.DeleteFunc(slices.Clone(all), func(file capturedFile) bool { return o.isUploaded(probing, file) })
 	done := make([]object, len(files))
+	var mended atomic.Bool
 	transfers, ctx := errgroup.WithContext(ctx)
 	transfers.SetLimit(transfersAtOnce)
 	for i, file := range files {
@@ -130,17 +163,17 @@ func (o *Offloader) saveFiles(ctx context.Context) ([]catalogEntry, error) {
 			continue
 		}
 		transfers.Go(func() error {
-			target, err := objectOf(ctx, filesFolder, file.reader())
-			if err == nil {
-				err = o.remote.ensure(ctx, target, file.reader())
-			}
+			target, changed, err := o.saveFile(ctx, file)
 			if err == nil {
 				done[i] = target
+				mended.CompareAndSwap(false, changed)
 			}
 			return err
 		})
 	}
-	err = transfers.Wait()
+	if err = transfers.Wait(); err == nil && mended.Load() {
+		err = errMended
+	}
 	clear(o.readBack)
 	var entries []catalogEntry
 	for i, file := range files {
@@ -152,10 +185,22 @@ func (o *Offloader) saveFiles(ctx context.Context) ([]catalogEntry, error) {
 	return entries, err
 }
 
+func (o *Offloader) saveFile(ctx context.Context, file capturedFile) (target object, mended bool, err error) {
+	if v, ok := volumeAt(file.path); ok {
+		target, mended, err = o.successorOf(ctx, v, filesFolder, file.reader())
+	} else {
+		target, err = objectOf(ctx, filesFolder, file.reader())
+	}
+	if err == nil {
+		err = o.remote.ensure(ctx, target, file.reader())
+	}
+	return target, mended, err
+}
+
 // isUploaded reports whether a file is a volume that the bucket still seems to have.
 func (o *Offloader) isUploaded(ctx context.Context, file capturedFile) bool {
-	v, ok := parseVolumeName(path.Base(file.path))
-	if !ok || path.Dir(file.path) != volumesName {
+	v, ok := volumeAt(file.path)
+	if !ok {
 		return false
 	}
 	upload, uploaded, _ := o.volumes.uploadOf(v.number) // In doubt, it is saved with the other files.

@@ -45,15 +45,26 @@ type object struct {
 func (o object) name() string { return fmt.Sprintf("%s%x", o.folder, o.sum[:]) }
 
 func objectOf(ctx context.Context, folder string, content *io.SectionReader) (object, error) {
+	o, _, err := objectAndStart(ctx, folder, content, 0)
+	return o, err
+}
+
+// objectAndStart also returns the hash of the first bytes, from the same reading.
+func objectAndStart(ctx context.Context, folder string, content *io.SectionReader, first int64) (_ object, start chain.Hash, _ error) {
 	const step = 16 << 20
-	hash := sha256.New()
-	for at := int64(0); at < content.Size(); at += step {
-		_, err := io.CopyN(hash, io.NewSectionReader(content, at, step), min(step, content.Size()-at))
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return object{}, err
+	hash, at := sha256.New(), int64(0)
+	var sums [2]chain.Hash
+	for i, end := range []int64{min(first, content.Size()), content.Size()} {
+		for at < end {
+			n, err := io.CopyN(hash, io.NewSectionReader(content, at, step), min(step, end-at))
+			if err := errors.Join(err, ctx.Err()); err != nil {
+				return object{}, start, err
+			}
+			at += n
 		}
+		sums[i] = chain.Hash(hash.Sum(nil))
 	}
-	return object{folder, chain.Hash(hash.Sum(nil)), content.Size()}, nil
+	return object{folder, sums[1], content.Size()}, sums[0], nil
 }
 
 // objects are one chain's part of a bucket.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -128,7 +127,7 @@ func (o *Offloader) move(ctx context.Context, d dueVolume) error {
 	defer file.Close()
 	content := io.NewSectionReader(file, 0, d.size)
 	if isNew {
-		if d.upload, err = objectOf(ctx, volumesFolder, content); err != nil {
+		if d.upload, _, err = o.successorOf(ctx, d.volume, volumesFolder, content); err != nil {
 			return err
 		}
 	}
@@ -196,17 +195,13 @@ func (m *mover) drop(v *volume) error {
 func (m *mover) takeBackHeaders(ctx context.Context) error {
 	return m.each(Headers, Headers, func(key Key, row []byte) error {
 		var value []byte
-		if p, err := chain.Decode[pointer](row); err == nil {
+		p, err := chain.Decode[pointer](row)
+		if err == nil {
 			value, _ = p.follow(m.files, m.dir, key) // The Scrub finds any damage.
 		}
 		if value == nil || ctx.Err() != nil {
 			return ctx.Err()
 		}
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if now, err := m.database.Get(key); !bytes.Equal(now, row) {
-			return err
-		}
-		return m.database.Apply([]Change{{Key: key, Value: append([]byte{valueFollows}, value...)}})
+		return m.takeBack(key, p, value)
 	})
 }

@@ -32,6 +32,7 @@ type remote struct {
 	chunks *chunkCache
 	// strict makes a wrong object count as ErrCorrupt. A node must not give up its folder, or any row, on a bucket's word.
 	strict bool
+	copies savedCopies
 
 	// savedMu is held for reading while saved is in use.
 	savedMu sync.RWMutex
@@ -53,7 +54,7 @@ func (s *Store) UseBucket(b bucket.Bucket, chainID chain.Hash) {
 	}
 	m.volumesMu.Lock()
 	defer m.volumesMu.Unlock()
-	s.remote = &remote{objects: objects, chunks: newChunkCache(objects), strict: readOnly}
+	s.remote = &remote{objects: objects, chunks: newChunkCache(objects), strict: readOnly, copies: savedCopies{listing: make(chan struct{}, 1)}}
 	m.remote.Store(s.remote)
 	m.sizes.largestVolume = min(m.sizes.largestVolume, largestObject)
 }
@@ -90,13 +91,19 @@ func (m *mover) follow(p *pointer, key Key) ([]byte, error) {
 		return value, nil
 	}
 	o, uploaded, err := m.uploadOf(p.volume)
-	if !uploaded {
-		return nil, cmp.Or(err, failure)
-	}
-	if r := m.remote.Load(); r != nil {
+	switch r := m.remote.Load(); {
+	case err != nil:
+		return nil, err
+	case uploaded && r == nil:
+		return nil, ErrNeedsBucket
+	case uploaded:
 		return r.read(o, p, key)
+	case r != nil:
+		if value, err = r.readCopy(p, key); value != nil {
+			return value, nil
+		}
 	}
-	return nil, ErrNeedsBucket
+	return nil, cmp.Or(err, failure)
 }
 
 func (r *remote) read(o object, p *pointer, key Key) ([]byte, error) {
