@@ -116,11 +116,15 @@ func (e *SupersededError) Error() string {
 // usually because the context ended. The money may have moved, or may yet.
 // Pay the same purchase again or Await it, but do not prepare another in its place.
 type UndecidedError struct {
+	// ID is zero if a request is undecided, since no one attempt speaks for that. Pay or await the request again.
 	ID    chain.ID
 	Cause error
 }
 
 func (e *UndecidedError) Error() string {
+	if e.ID == (chain.ID{}) {
+		return fmt.Sprintf("the request is undecided: %v", e.Cause)
+	}
 	return fmt.Sprintf("purchase %s is undecided: %v", e.ID, e.Cause)
 }
 

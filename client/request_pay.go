@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 )
 
@@ -39,24 +40,34 @@ func (e *RequestPaidError) Unwrap() error { return ErrDeclined }
 // the account has paid the request, it returns that receipt, and after a decline it tries again. Its errors are those of
 // [Client.Pay], and a *[RequestPaidError]. A request that the ledger does not guard stays declined: see [chain.Request].
 //
-// A reusable request is different: each call is a new payment. After an [UndecidedError], [Client.Await] its id.
+// Each error speaks of the request, and not only of this call's attempt. So an [UndecidedError] has no id: call PayRequest or [Client.AwaitRequest] again.
+//
+// A reusable request is different: each call is a new payment. Save the purchase that OnAttempt is given, and after a crash
+// or an [UndecidedError] give that to [Client.Pay].
 func (c *Client) PayRequest(ctx context.Context, key Signer, request chain.Request, options PayOptions) (Receipt, error) {
 	options.Level = cmp.Or(options.Level, chain.Final)
 	if err := checkLevel(options.Level); err != nil {
 		return Receipt{}, err
 	}
 	r := &requestPayment{Client: c, PayOptions: options, key: key, request: request}
-	if c.parents.of(request.ChainID) != nil {
-		return r.inEndedChain(ctx)
+	receipt, err := r.run(ctx)
+	if undecided, ok := errors.AsType[*UndecidedError](err); ok {
+		err = undecidedAttempt(request, undecided.ID, undecided.Cause)
 	}
-	purchase, err := c.attempt(ctx, request, chain.Attempt{Payer: key.Account(), Extra: options.Extra})
-	if err != nil {
-		return Receipt{}, err
+	return receipt, err
+}
+
+// hasAttempts reports whether one payer's purchases with different ids may pay the request, so that none of them speaks for it.
+func hasAttempts(request chain.Request) bool {
+	return request.Salt.MarksRequest() && !request.IsReusable()
+}
+
+// undecidedAttempt names the attempt only if its fate is that of the payment.
+func undecidedAttempt(request chain.Request, id chain.ID, cause error) error {
+	if hasAttempts(request) {
+		id = chain.ID{}
 	}
-	if r.id = purchase.ID(); r.isClosed(ctx) {
-		return r.verdict(ctx)
-	}
-	return r.pay(ctx, purchase)
+	return &UndecidedError{ID: id, Cause: cause}
 }
 
 // A requestPayment is one call of PayRequest.
@@ -65,47 +76,73 @@ type requestPayment struct {
 	PayOptions
 	key     Signer
 	request chain.Request
-	// id is that of the latest attempt.
-	id      chain.ID
-	retried bool
 }
 
-// isClosed spares the payer of a lasting request a signature and a decline. The ledger does not depend on it.
-func (r *requestPayment) isClosed(ctx context.Context) bool {
-	if !r.request.IsLasting() {
-		return false
+func (r *requestPayment) run(ctx context.Context) (Receipt, error) {
+	if r.parents.of(r.request.ChainID) != nil {
+		return r.inEndedChain(ctx)
 	}
-	now, _ := r.nodes.clock.now()
-	return !now.Before(r.request.Expiry.Time()) || r.isPaid(ctx)
+	if r.request.IsLasting() { // Asking first spares the payer a signature and a decline.
+		if _, err := r.nextAttempt(ctx, 0); err != nil {
+			return Receipt{}, err
+		}
+		if receipt, err := r.verdict(ctx, r.openAt(0)); !errors.Is(err, errStillOpen) {
+			return receipt, err
+		}
+	}
+	return r.pay(ctx, 0)
 }
 
-func (r *requestPayment) isPaid(ctx context.Context) bool {
-	found, _ := r.Records(ctx, chain.Locked, r.request.RecordKey())
-	return len(found.Records) > 0
+func (r *requestPayment) nextAttempt(ctx context.Context, retry uint32) (Purchase, error) {
+	return r.attempt(ctx, r.request, chain.Attempt{Payer: r.key.Account(), Extra: r.Extra, Retry: retry})
 }
 
-func (r *requestPayment) pay(ctx context.Context, purchase Purchase) (Receipt, error) {
+// pay makes one attempt. It passes a no on only once the verdict on the request agrees.
+func (r *requestPayment) pay(ctx context.Context, retry uint32) (Receipt, error) {
+	purchase, err := r.nextAttempt(ctx, retry)
+	if err != nil {
+		return Receipt{}, err
+	}
 	if r.OnAttempt != nil {
 		r.OnAttempt(purchase)
 	}
+	began, _ := r.nodes.clock.now()
 	p := r.paying(r.key, purchase)
-	r.id = p.id
-	receipt, err := r.follow(ctx, p)
-	switch decline, declined := errors.AsType[*DeclinedError](err); {
-	case r.request.IsReusable() || !r.guards(r.request):
-	case declined && decline.Receipt.Reason == chain.AlreadyPaid:
-		return r.verdict(ctx)
-	case isDenied(err) && r.isPaid(ctx): // That payment may be what has used up the key's budget.
-		return r.verdict(ctx)
-	case declined && p.sent == nil && !r.retried: // No lane took it, so the decline is that of an earlier call.
-		r.retried = true
-		if purchase, err = r.attempt(ctx, r.request, chain.Attempt{Payer: purchase.Payer, Extra: r.Extra, Retry: newRetry()}); err == nil {
-			return r.pay(ctx, purchase)
-		}
-	case errors.Is(err, ErrExpired) && purchase.Expiry == r.request.Expiry && (r.retried || !r.request.IsPlain()):
-		return r.verdict(ctx) // The account may have paid by another attempt.
+	receipt, no := r.follow(ctx, p)
+	if !hasAttempts(r.request) || !SafeToPayAfresh(no) && !isDenied(no) {
+		return receipt, no
+	}
+	openAt := r.openAt(p.refusedAt)
+	decline, declined := errors.AsType[*DeclinedError](no)
+	if declined && decline.Receipt.Reason == chain.AlreadyPaid {
+		openAt = nil
+	} else if declined {
+		openAt = r.openAt(decline.Receipt.Seq)
+	}
+	receipt, err = r.verdict(ctx, openAt)
+	open := errors.Is(err, errStillOpen)
+	switch {
+	case open && declined && retry == 0 && r.guards(r.request) && (p.sent == nil || endedBy(&decline.Receipt, began)):
+		return r.pay(ctx, newRetry()) // The decline is that of an earlier call.
+	case open, errors.Is(err, ErrExpired) && !isDenied(no):
+		return Receipt{}, no
+	case hasCode(err, api.CodeNoMethod) && !r.guards(r.request): // Before version 3 a payer has only one attempt.
+		return Receipt{}, no
 	}
 	return receipt, err
+}
+
+// endedBy reports whether a receipt's slot was over at a time.
+func endedBy(receipt *Receipt, at time.Time) bool {
+	return receipt.Proof.Headers[0].Slot < chain.SlotAt(at)
+}
+
+// openAt returns the seq for a requestQuestion, or nil once the request's time is up.
+func (r *requestPayment) openAt(seq uint64) *uint64 {
+	if now, _ := r.nodes.clock.now(); !now.Before(r.request.Expiry.Time()) {
+		return nil
+	}
+	return new(max(seq, r.known.saw(chain.Locked, 0)))
 }
 
 func (r *requestPayment) follow(ctx context.Context, p *pursuit) (receipt Receipt, err error) {
@@ -121,15 +158,17 @@ func (r *requestPayment) follow(ctx context.Context, p *pursuit) (receipt Receip
 	return receipt, err
 }
 
-// verdict finds out who paid a request that can no longer be paid.
-func (r *requestPayment) verdict(ctx context.Context) (Receipt, error) {
-	switch receipt, err := r.AwaitRequest(ctx, r.request, max(r.Level, chain.Locked)); {
+// verdict says what the request's state means for this payer. Without openAt it waits until the request is paid or expired.
+func (r *requestPayment) verdict(ctx context.Context, openAt *uint64) (Receipt, error) {
+	switch receipt, err := r.awaitRequest(ctx, requestQuestion{request: r.request, level: max(r.Level, chain.Locked), openAt: openAt}); {
+	case errors.Is(err, errStillOpen):
+		return Receipt{}, err
 	case errors.Is(err, ErrLost):
 		return Receipt{}, ErrLost
 	case errors.Is(err, ErrRequestExpired):
 		return Receipt{}, ErrExpired
 	case err != nil:
-		return Receipt{}, &UndecidedError{ID: r.id, Cause: fmt.Errorf("an earlier attempt may have paid the request: %w", err)}
+		return Receipt{}, &UndecidedError{Cause: fmt.Errorf("an earlier attempt may have paid the request: %w", err)}
 	case receipt.Payer != r.key.Account():
 		return Receipt{}, &RequestPaidError{By: receipt}
 	default:
@@ -144,11 +183,11 @@ func (r *requestPayment) inEndedChain(ctx context.Context) (Receipt, error) {
 	}
 	if r.request.IsPlain() {
 		first := Purchase{ChainID: r.request.ChainID, Purchase: r.request.Purchase(r.key.Account())}
-		if receipt, err := r.Pay(ctx, r.key, first, r.Level); !errors.Is(err, ErrDeclined) || !r.request.Salt.MarksRequest() {
+		if receipt, err := r.Pay(ctx, r.key, first, r.Level); !SafeToPayAfresh(err) || !hasAttempts(r.request) {
 			return receipt, err
 		}
 	}
-	return r.verdict(ctx)
+	return r.verdict(ctx, nil)
 }
 
 // PurchaseFor returns a purchase by which a payer pays a request, for a wallet that signs now and sends later. Others use

@@ -234,3 +234,46 @@ func TestAKeyWhoseBudgetARequestHasUsedUpIsToldOfThatPayment(t *testing.T) {
 		f.gives(chain.OverBudget)(f.PayRequest(f.ctx, phone, f.sell(client.Sale{Amount: 8}), client.PayOptions{}))
 	})
 }
+
+func TestAnAttemptThatExpiresDoesNotHideThatAnotherHasPaid(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		link := f.sell(client.Sale{Amount: 10, Lifetime: day})
+		var paid client.Receipt
+		again, err := f.PayRequest(f.ctx, f.AccountKeys[0], link, client.PayOptions{OnAttempt: func(client.Purchase) {
+			var err error
+			paid, err = f.payRequest(0, link, 0)
+			must(t, err)
+			time.Sleep(15 * time.Second)
+		}})
+		must(t, err)
+		equal(t, again.ID, paid.ID)
+	})
+}
+
+func TestADenialDoesNotHideThatAnExpiredRequestWasPaid(t *testing.T) {
+	testKeys(t, func(t *testing.T, f keysFixture) {
+		_, phone := f.add(1, chain.Grant{Rights: chain.MayPay, Budget: 10})
+		request := f.sell(client.Sale{Amount: 8, Open: true, Lifetime: 3 * time.Second})
+		first, err := f.PayRequest(f.ctx, phone, request, client.PayOptions{Extra: 1})
+		must(t, err)
+		time.Sleep(6 * time.Second)
+		second, err := f.PayRequest(f.ctx, phone, request, client.PayOptions{})
+		must(t, err)
+		equal(t, second.ID, first.ID)
+	})
+}
+
+func TestAnUndecidedRequestNamesNoAttempt(t *testing.T) {
+	forEachSale(t, 10, func(t *testing.T, f *fixture, request chain.Request) {
+		ctx, cancel := context.WithCancel(f.ctx)
+		defer cancel()
+		_, err := f.PayRequest(ctx, f.AccountKeys[0], request, client.PayOptions{OnAttempt: func(client.Purchase) { cancel() }})
+		undecided, ok := errors.AsType[*client.UndecidedError](err)
+		if !ok || undecided.ID != (chain.ID{}) {
+			t.Fatalf("got %v", err)
+		}
+		_, err = f.Await(f.ctx, undecided.ID, chain.Final)
+		equal(t, err != nil && !client.SafeToPayAfresh(err), true)
+	})
+}

@@ -22,7 +22,7 @@ func Tap(ctx context.Context, config Config, key Signer, request chain.Request, 
 	if purchase, fixed := fixedAttempt(request, key.Account(), options.Extra); fixed && request.ChainID == config.ChainID {
 		payment, err := sign(ctx, key, purchase, lane, rand.Uint64())
 		if err != nil {
-			return Receipt{}, &UndecidedError{ID: purchase.ID(), Cause: err}
+			return Receipt{}, undecidedAttempt(request, purchase.ID(), err)
 		}
 		config.ahead = &payment
 		if tell := options.OnAttempt; tell != nil {
@@ -40,7 +40,7 @@ func Tap(ctx context.Context, config Config, key Signer, request chain.Request, 
 		_, err = c.Time(ctx)
 	}
 	if err != nil && config.ahead != nil {
-		return Receipt{}, &UndecidedError{ID: config.ahead.ID, Cause: err}
+		return Receipt{}, undecidedAttempt(request, config.ahead.ID, err)
 	} else if c == nil {
 		return Receipt{}, err
 	}

@@ -25,7 +25,7 @@ var ErrRequestExpired = errors.New("the request expired unpaid")
 // A till may call it at any time, also after a restart of its own. Any node knows a request that lasts a minute or more
 // until [chain.RequestMemory] after its expiry, and a briefer one as long as it keeps its history. [Index.RequestStatus] outlasts both.
 func (c *Client) AwaitRequest(ctx context.Context, request chain.Request, level chain.Level) (Receipt, error) {
-	return c.awaitRequest(ctx, request, level, nil)
+	return c.awaitRequest(ctx, requestQuestion{request: request, level: level, replay: true})
 }
 
 // TrackRequest is [Client.AwaitRequest] for a till that also shows declines. It yields the receipt of each declined
@@ -35,19 +35,36 @@ func (c *Client) AwaitRequest(ctx context.Context, request chain.Request, level 
 // Nodes of the previous release tell of no declines.
 func (c *Client) TrackRequest(ctx context.Context, request chain.Request, level chain.Level) iter.Seq2[Receipt, error] {
 	return func(yield func(Receipt, error) bool) {
-		receipt, err := c.awaitRequest(ctx, request, level, func(declined Receipt) bool { return yield(declined, nil) })
+		tell := func(declined Receipt) bool { return yield(declined, nil) }
+		receipt, err := c.awaitRequest(ctx, requestQuestion{request: request, level: level, declined: tell, replay: true})
 		if !errors.Is(err, errLoopEnded) {
 			yield(receipt, err)
 		}
 	}
 }
 
-func (c *Client) awaitRequest(ctx context.Context, request chain.Request, level chain.Level, declined func(Receipt) bool) (Receipt, error) {
-	return c.nodes.raise(ctx, chain.ID{}, level)(c.findRequest(ctx, request, level, declined))
+// A requestQuestion asks who has paid a request.
+type requestQuestion struct {
+	request chain.Request
+	level   chain.Level
+	// declined, if not nil, takes each declined attempt, and reports whether to go on.
+	declined func(Receipt) bool
+	// openAt, if not nil, ends the wait with errStillOpen once a current node that has reached this seq knows of no payment.
+	openAt *uint64
+	// replay allows reading the payee's payments instead, if no node in reach can look a plain request up.
+	replay bool
+}
+
+var errStillOpen = errors.New("nobody has paid the request yet")
+
+// awaitRequest alone says whether a request is paid, for tills and for wallets.
+func (c *Client) awaitRequest(ctx context.Context, q requestQuestion) (Receipt, error) {
+	return c.nodes.raise(ctx, chain.ID{}, q.level)(c.findRequest(ctx, q))
 }
 
 // findRequest returns no more than a final receipt.
-func (c *Client) findRequest(ctx context.Context, request chain.Request, level chain.Level, declined func(Receipt) bool) (Receipt, error) {
+func (c *Client) findRequest(ctx context.Context, q requestQuestion) (Receipt, error) {
+	request, level := q.request, q.level
 	if parent := c.parents.of(request.ChainID); parent != nil {
 		return parent.paymentOf(ctx, request)
 	}
@@ -57,23 +74,22 @@ func (c *Client) findRequest(ctx context.Context, request chain.Request, level c
 	if request.IsReusable() {
 		return Receipt{}, chain.ErrReusable
 	}
-	defer c.nodes.sales.close(request.Salt)
-	t := &till{tour: c.nodes.tour(), request: request, level: min(level, chain.Final), sealed: level == chain.Sealed, declined: declined, told: map[chain.ID]bool{}}
+	if q.openAt == nil {
+		defer c.nodes.sales.close(request.Salt)
+	}
+	q.level = min(level, chain.Final)
+	t := &till{tour: c.nodes.tour(), requestQuestion: q, sealed: level == chain.Sealed, recorded: c.recordedPayment, told: map[chain.ID]bool{}}
 	receipt, err := t.await(ctx)
-	if hasCode(err, api.CodeNoMethod) {
+	if q.replay && request.IsPlain() && hasCode(err, api.CodeNoMethod) {
 		return c.replayRequest(ctx, request, level)
-	} else if request.IsLasting() && hasCode(err, api.CodePruned) {
-		return c.recordedPayment(ctx, request, err)
 	}
 	return receipt, err
 }
 
 // recordedPayment proves who paid a lasting request from the ledger's state, after the nodes have pruned the block.
-func (c *Client) recordedPayment(ctx context.Context, request chain.Request, pruned error) (Receipt, error) {
+func (c *Client) recordedPayment(ctx context.Context, request chain.Request) (Receipt, error) {
 	proven, err := c.ProvenRecord(ctx, request.RecordKey())
-	if errors.Is(err, ErrNoRecord) || IsForbidden(err) {
-		return Receipt{}, pruned
-	} else if err != nil {
+	if err != nil {
 		return Receipt{}, err
 	}
 	record, _ := proven.Find(request.RecordKey())
@@ -90,20 +106,29 @@ const requestHold = 10 * time.Second
 // A till follows one request to its end.
 type till struct {
 	tour
-	request chain.Request
-	level   chain.Level
+	requestQuestion
 	// sealed says that an expiry must rest on a sealed block.
 	sealed bool
-	// declined, if not nil, takes each declined attempt, and reports whether to go on.
-	declined    func(Receipt) bool
+	// recorded proves the payment of a lasting request without its block.
+	recorded func(context.Context, chain.Request) (Receipt, error)
+	// rising says that the latest answer had a payment below the level.
+	rising      bool
 	told        map[chain.ID]bool
 	lastDecline chain.ID
 }
 
 func (t *till) await(ctx context.Context) (Receipt, error) {
 	for {
-		t.nodes.sales.open(t.request.Salt, chain.MaxLifetime)
+		if t.openAt == nil {
+			t.nodes.sales.open(t.request.Salt, chain.MaxLifetime)
+		}
 		receipt, err := t.step(ctx)
+		if t.request.IsLasting() && hasCode(err, api.CodePruned) {
+			if proven, failure := t.recorded(ctx, t.request); failure == nil { // Otherwise another node may have the block.
+				receipt, err = proven, nil
+			}
+		}
+		t.rising = receipt.Outcome == chain.Paid
 		if stop := t.nodes.stopped(ctx); stop != nil {
 			return Receipt{}, stop
 		}
@@ -115,12 +140,12 @@ func (t *till) await(ctx context.Context) (Receipt, error) {
 			return Receipt{}, errLoopEnded
 		case err == nil:
 			t.Served()
-		case errors.Is(err, ErrRequestExpired), t.request.IsLasting() && hasCode(err, api.CodePruned):
+		case errors.Is(err, ErrRequestExpired), errors.Is(err, errStillOpen):
 			return Receipt{}, err
 		case !errors.Is(err, errMoved):
-			// A node that lacks the start of the request's lifetime can still see it paid.
+			// A node that lacks the start of a brief request's lifetime can still see it paid.
 			t.OnPruned = retry.AskAll
-			if now, known := t.nodes.clock.now(); known && now.Before(t.request.Expiry.Time()) {
+			if now, known := t.nodes.clock.now(); known && !t.request.IsLasting() && now.Before(t.request.Expiry.Time()) {
 				t.OnPruned = retry.KeepAsking
 			}
 			if err := t.recover(ctx, err); err != nil {
@@ -141,8 +166,15 @@ func (t *till) step(ctx context.Context) (receipt Receipt, err error) {
 	if err := t.nodes.known.stopped(); err != nil {
 		return Receipt{}, err
 	}
+	level, hold := t.level, requestHold
+	if t.openAt != nil { // A node would hold the question for as long as the request is open, also after a revocation.
+		hold = holdFor
+		if !t.rising {
+			level = 0
+		}
+	}
 	question := api.RequestParams{
-		Request: t.request, Wait: t.level, TimeoutMS: int(requestHold.Milliseconds()), Proof: true, Declines: t.declined != nil, AfterDecline: t.lastDecline,
+		Request: t.request, Wait: level, TimeoutMS: int(hold.Milliseconds()), Proof: true, Declines: t.declined != nil, AfterDecline: t.lastDecline,
 	}
 	t.Node, err = t.nodes.watches[t.Node].during(ctx, func(ctx context.Context) error {
 		l, err := t.nodes.link(ctx, t.Node)
@@ -151,7 +183,7 @@ func (t *till) step(ctx context.Context) (receipt Receipt, err error) {
 		}
 		var answer api.Payment
 		report := clienttrace.AskRequest(ctx, l.node)
-		err = t.nodes.call(ctx, l, requestHold, api.MethodRequest, question, &answer)
+		err = t.nodes.call(ctx, l, hold, api.MethodRequest, question, &answer)
 		if report(&answer, err); err == nil {
 			receipt, err = t.judge(l, &answer)
 		}
@@ -169,8 +201,10 @@ func (t *till) judge(l *link, answer *api.Payment) (Receipt, error) {
 	// A stale node may be on an abandoned branch, so the others are asked first.
 	case answer.State == api.StateExpired && (!stale || t.Laps() > 0 && !l.isLeftBehind(t.nodes.known.network(), answer.AsOf.Seq, stale)):
 		return Receipt{}, ErrRequestExpired
-	case answer.State == api.StatePending && !stale:
+	case answer.State == api.StatePending && !stale && t.openAt == nil:
 		return Receipt{}, nil
+	case answer.State == api.StatePending && !stale && answer.AsOf.Seq >= *t.openAt:
+		return Receipt{}, errStillOpen
 	default:
 		return Receipt{}, ErrStale
 	}

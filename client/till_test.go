@@ -11,6 +11,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/rpc"
 	"kestrel/internal/transport/socket"
 )
 
@@ -82,5 +83,24 @@ func TestANodeCannotPassAnotherPaymentOffAsARequests(t *testing.T) {
 		if _, err := f.AwaitRequest(f.ctx, request, chain.Final); !errors.Is(err, chain.ErrProof) {
 			t.Errorf("got %v", err)
 		}
+	})
+}
+
+func TestATillAsksAnotherNodeAboutALinkThatOneCannotLookUp(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		link := f.sell(client.Sale{Amount: 10, Lifetime: 70 * time.Second})
+		_, err := f.payRequest(0, link, 0)
+		must(t, err)
+		time.Sleep(80 * time.Second)
+		old := f.rewriting(api.MethodRequest, "kestrel_unknown")
+		f.reconnect(client.Config{URLs: []string{old}})
+		_, err = f.AwaitRequest(f.ctx, link, chain.Final)
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeNoMethod {
+			t.Errorf("that node alone gave %v", err)
+		}
+		f.reconnect(client.Config{URLs: []string{old, f.Nodes[0].URL}})
+		_, err = f.AwaitRequest(f.ctx, link, chain.Final)
+		must(t, err)
 	})
 }

@@ -105,6 +105,9 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	} else if report.ID == (chain.ID{}) && !undecided && !client.SafeToPayAfresh(err) {
 		return err
 	}
+	if undecided, ok := errors.AsType[*client.UndecidedError](err); ok {
+		report.ID = undecided.ID // No attempt's id speaks for a request.
+	}
 	if isPruned(err) {
 		err = report.recall(err, &p.indexFlags, &p.caFlags, c.Network().ID, func(index *client.Index) (*api.IndexedPayment, error) {
 			if p.Request.given && !p.Request.IsReusable() {
@@ -143,6 +146,9 @@ func (r *payReport) conclude(err error) error {
 	}
 	r.Outcome = "undecided"
 	advice := "do not pay afresh until 'kestrel receipt' with this id has said no"
+	if r.ID == (chain.ID{}) {
+		advice = "run this again, and do not pay afresh until it, or 'kestrel receipt' with the request's URI, has said no"
+	}
 	if isPruned(err) {
 		advice = "these nodes do not remember so far back. Before you pay afresh, run this again with an --index that holds that time, or with an archive as --node (or as --parent-node, for an ended chain)"
 	}

@@ -24,6 +24,7 @@ import { endOf, lineage, takeSuccessor } from "./ending.js";
 import {
   ClosedError,
   MalformedError,
+  NO_ID,
   NoAccountError,
   NoRecordError,
   ProofError,
@@ -66,19 +67,27 @@ import {
   encodeTerms,
   purchaseId,
 } from "./purchase.js";
-import { MAX_RECORD_KEYS, checkRecord } from "./records.js";
+import { MAX_RECORD_KEYS, checkRecord, unprovenRecords } from "./records.js";
 import { Pursuit } from "./pursuit.js";
 import type { SignedPurchase } from "./relay.js";
 import { type Refund, Refunder } from "./refund.js";
 import { REQUEST_LIFETIME_MS, type Sale, isGuarded, newRequest, plainTerms } from "./request-new.js";
-import { type PayOptions, RequestPayment, nextAttempt, readPayOptions, recordedPayment } from "./request-pay.js";
-import { checkRequest, isReusable, purchaseOf } from "./request.js";
+import {
+  type PayOptions,
+  type RequestCalls,
+  RequestPayment,
+  nextAttempt,
+  readPayOptions,
+  recordedPayment,
+  undecidedAttempt,
+} from "./request-pay.js";
+import { checkRequest, isPlain, isReusable, purchaseOf, readRequest } from "./request.js";
 import { checkHoldMs, withSale } from "./sale.js";
 import { type Signer, accountOf, addressOf } from "./signer.js";
 import { Submission, type Submitted, askGovernance } from "./submission.js";
 import { type Ahead, fixedAttempt, signAhead } from "./tap.js";
 import { READ_PATIENCE_MS, awaitSeal, belowSeals, raise } from "./seal.js";
-import { Till } from "./till.js";
+import { type RequestQuestion, Till } from "./till.js";
 import { Timekeeper } from "./timekeeper.js";
 import { BRIEFLY_MS, Tour } from "./tour.js";
 import { checkNodeUrl } from "./url.js";
@@ -176,7 +185,7 @@ export class Client {
     lane: number,
     options: PayOptions = {},
   ): Promise<RequestReceipt> {
-    request = { ...request }; // A change while it connects would make a second purchase.
+    request = readRequest(request); // A copy, since a change while it connects would make a second purchase.
     const purchase = fixedAttempt(request, accountOf(key), readPayOptions(options).extra);
     let ahead: Ahead | undefined;
     if (purchase && request.chain_id === checkMembers(config, CONFIG).chainId) {
@@ -185,7 +194,8 @@ export class Client {
     }
     const onAttempt = (next: Purchase) => purchaseId(next) !== ahead?.id && options.onAttempt?.(next);
     const [rest, connecting] = [{ ...options, onAttempt }, Client.#connect(config, ahead)];
-    const undecided = (failure: unknown) => Promise.reject(ahead ? new UndecidedError(ahead.id, failure) : failure);
+    const undecided = (failure: unknown) =>
+      Promise.reject(ahead ? undecidedAttempt(request, new UndecidedError(ahead.id, failure)) : failure);
     try {
       const client = await abortable(connecting, options.signal).catch(undecided);
       if (ahead) await client.time({ signal: options.signal }).catch(undecided);
@@ -283,9 +293,10 @@ export class Client {
    * For a reusable one, each is a new payment.
    */
   purchaseFor(request: PaymentRequest, payer: string): Purchase {
+    request = readRequest(request);
     if (this.#parentOf(request) && !request.since && !isReusable(request))
       return purchaseOf(request, parseAddress(payer));
-    this.#checkRequest(request);
+    this.#checkChainOf(request);
     for (let retry = 0; ; retry++) {
       const purchase = nextAttempt(request, parseAddress(payer), this.#timekeeper.now(), { retry });
       if (!isGuarded(this.network, request) || !this.#nodes.declines.has(purchaseId(purchase))) return purchase;
@@ -347,13 +358,22 @@ export class Client {
   /**
    * Pays a shop's request. It is safe to call again after any error, at any time and from any device: if the account
    * has paid the request, it returns that receipt, and after a decline it tries again. It throws as `pay` does, or a
-   * RequestPaidError. A reusable request is different: each call is a new payment, so `wait` for an undecided one.
+   * RequestPaidError. Each error speaks of the request, and not only of this call's attempt.
+   *
+   * A reusable request is different: each call is a new payment. Save the purchase that `onAttempt` is given, and after
+   * a crash or an UndecidedError give that to `pay`.
    */
   async payRequest(key: Signer, request: PaymentRequest, options: PayOptions = {}): Promise<RequestReceipt> {
-    const payment = new RequestPayment(this, key, { ...request }, options);
-    if (this.#parentOf(request) && !isReusable(request)) return payment.inEndedChain();
-    this.#checkRequest(request);
-    const receipt = await payment.run((purchase) => this.#paying(key, purchase, options.signal));
+    request = readRequest(request);
+    const calls: RequestCalls = {
+      pursue: (purchase) => this.#paying(key, purchase, options.signal),
+      ask: (question) => this.#awaitRequest(question, options.signal),
+      now: () => this.#timekeeper.now(),
+    };
+    const payment = new RequestPayment(this, calls, key, request, options);
+    if (this.#parentOf(request) && !isReusable(request)) return payment.run();
+    this.#checkChainOf(request);
+    const receipt = await payment.run();
     this.#saw(receipt.level, receipt.seq);
     return receipt;
   }
@@ -485,6 +505,7 @@ export class Client {
   }
 
   async #wait(id: Hex, { level = "final", signal }: LevelOptions, onPruned: Tour["onPruned"]): Promise<ProvenReceipt> {
+    if (id === NO_ID) throw new UndecidedError(id, "it has no id, so ask about the request itself");
     const pursuit = new Pursuit(Object.assign(new Tour(this.#nodes, signal), { onPruned }), toHex(bytes32(id)));
     const wait = () => this.#reach(pursuit, level);
     if (this.parents.length === 0) return wait();
@@ -500,7 +521,13 @@ export class Client {
    */
   async waitForRequest(request: PaymentRequest, options: RequestOptions = {}): Promise<RequestReceipt> {
     const { level = "final", signal, onDeclined } = checkMembers(options, REQUEST_OPTIONS);
-    return this.#raise(this.#findRequest(request, level, { signal, onDeclined }), level, signal);
+    checkLevel(level);
+    return this.#awaitRequest({ request: readRequest(request), level, onDeclined, replay: true }, signal);
+  }
+
+  /** This alone says whether a request is paid, for tills and for wallets. */
+  #awaitRequest(question: RequestQuestion, signal: AbortSignal | undefined): Promise<RequestReceipt> {
+    return this.#raise(this.#findRequest(question, signal), question.level, signal);
   }
 
   #raise<R extends RequestReceipt>(outcome: Promise<R>, level: Level, signal: AbortSignal | undefined): Promise<R> {
@@ -508,29 +535,23 @@ export class Client {
   }
 
   /** Returns no more than a final receipt. */
-  async #findRequest(
-    request: PaymentRequest,
-    level: Level,
-    { signal, onDeclined }: RequestOptions,
-  ): Promise<RequestReceipt> {
+  async #findRequest(question: RequestQuestion, signal: AbortSignal | undefined): Promise<RequestReceipt> {
+    const { request, level, replay } = question;
     const parent = this.#parentOf(request);
     if (parent) return parent.paymentOf(request, { signal });
-    this.#checkRequest(request);
-    checkLevel(level);
-    const terms = { ...request };
+    this.#checkChainOf(request);
     if (isReusable(request)) throw new MalformedError("a reusable request is never paid or expired: follow its payee");
-    try {
-      const receipt = await new Till(new Tour(this.#nodes, signal), terms, level, onDeclined).wait();
-      this.#saw(receipt.level, receipt.seq);
-      return receipt;
-    } catch (failure) {
-      if (terms.since && failure instanceof RpcError && failure.reason === "pruned")
-        return await recordedPayment(this, terms, failure, signal);
-      if (!(failure instanceof RpcError && failure.reason === "no_method")) throw failure;
-      return await replayRequest(this, new Tour(this.#nodes, signal), terms, { level, signal });
-    } finally {
-      this.#nodes.sales.close(terms.salt);
-    }
+    const openAt = question.openAt === undefined ? undefined : Math.max(question.openAt, this.#latestSeen("locked"));
+    const recorded = () => recordedPayment(this, request, signal);
+    const receipt = await new Till(new Tour(this.#nodes, signal), { ...question, openAt }, recorded)
+      .wait()
+      .catch((failure) => {
+        if (!(replay && isPlain(request) && failure instanceof RpcError && failure.reason === "no_method"))
+          throw failure;
+        return replayRequest(this, new Tour(this.#nodes, signal), request, { level, signal });
+      });
+    this.#saw(receipt.level, receipt.seq);
+    return receipt;
   }
 
   /**
@@ -577,7 +598,9 @@ export class Client {
   /** The owner is that of a payout's rows. */
   async #records(keys: Hex[], level: Level, signal: AbortSignal | undefined, owner?: Hex): Promise<Records> {
     const params = { keys: keys.slice(0, MAX_RECORD_KEYS), level, owner };
-    const found = await this.#readLedger<Records>("kestrel_records", params, signal, (answer) => answer);
+    const found = await this.#readLedger<Records>("kestrel_records", params, signal, (answer) =>
+      unprovenRecords(params.keys, belowSeals(level), answer),
+    );
     if (keys.length <= MAX_RECORD_KEYS) return found;
     const more = await this.#records(keys.slice(MAX_RECORD_KEYS), level, signal, owner);
     return { ...found, records: found.records.concat(more.records) };
@@ -588,7 +611,7 @@ export class Client {
     const { signal } = checkMembers(options, OPTIONS);
     const params = { keys: [key], level: "final" as const, proof: true };
     const found = await this.#readLedger<Records>("kestrel_records", params, signal, (answer) =>
-      answer.records.length > 0 ? checkRecord(this.network, key, answer) : answer,
+      checkRecord(this.network, key, answer),
     );
     if (found.records.length === 0) throw new NoRecordError();
     return found;
@@ -684,8 +707,7 @@ export class Client {
     return this.parents.find(({ chainId }) => chainId === chain_id);
   }
 
-  #checkRequest(request: PaymentRequest): void {
-    checkRequest(request);
+  #checkChainOf(request: PaymentRequest): void {
     if (request.chain_id !== this.network.chainId) {
       throw new WrongChainError(`the request is for chain ${request.chain_id}`);
     }

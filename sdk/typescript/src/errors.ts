@@ -254,9 +254,13 @@ export class RequestExpiredError extends KestrelError {
   }
 }
 
+/** Stands where no one purchase's id speaks for a request. */
+export const NO_ID: Hex = `0x${"0".repeat(64)}`;
+
 /**
  * The client stopped before the purchase had an answer; `cause` says why. The money may have moved, or may yet.
  * Pay the same purchase again or wait for it, but do not prepare another in its place.
+ * If a request is undecided, `id` is all zeros, since no one attempt speaks for that. Pay or wait for the request again.
  */
 export class UndecidedError extends KestrelError {
   override name = "UndecidedError";
@@ -266,7 +270,7 @@ export class UndecidedError extends KestrelError {
     cause: unknown,
     refusal?: RpcError,
   ) {
-    super(`purchase ${id} is undecided: ${cause}${explain(refusal)}`, { cause });
+    super(`${id === NO_ID ? "the request" : `purchase ${id}`} is undecided: ${cause}${explain(refusal)}`, { cause });
   }
 }
 

@@ -1,4 +1,15 @@
-import type { Acceptance, Block, Hex, Level, Payment, Progress, ProvenReceipt, Purchase, Revocation } from "./api.js";
+import type {
+  Acceptance,
+  Block,
+  Hex,
+  Level,
+  Payment,
+  Progress,
+  ProvenReceipt,
+  Purchase,
+  Receipt,
+  Revocation,
+} from "./api.js";
 import { NoRoom } from "./backlog.js";
 import { DENIAL_PAUSE_MS, Denials, isDenial } from "./denials.js";
 import {
@@ -48,6 +59,8 @@ interface Shown {
 
 /** Follows one purchase to its end. */
 export class Pursuit {
+  /** How far the node had got that last denied the purchase, or called it expired. */
+  refusedAt = 0;
   /** The acceptance that is still to be judged, if any. */
   #sent: Acceptance | undefined;
   /** The level of the receipt that stands, if any. */
@@ -309,6 +322,7 @@ export class Pursuit {
       if (this.#sent) this.#hedger.accepted();
       this.#denials.weigh(this.id);
     } catch (failure) {
+      if (isDenial(failure)) this.refusedAt = (failure as RpcError).seq ?? 0;
       this.#denials.weigh(this.id, failure);
       if (isDenial(failure)) throw failure;
       if (!saysLater(failure) && !this.tour.signal?.aborted) this.tour.nodes.doubtLane(link);
@@ -344,14 +358,17 @@ export class Pursuit {
     if (this.#locked && answer.state !== "locked" && answer.state !== "final") throw new StaleError();
     if (answer.receipt) {
       const receipt = this.wallet?.unproven
-        ? ({ ...answer.receipt, level: answer.state } as ProvenReceipt)
+        ? ({ ...membersOf(answer.receipt), level: belowSeals(answer.state as Level) } as ProvenReceipt)
         : checkReceipt(link.network, this.id, answer);
       this.#executed = receipt.level;
       this.#suspected = false;
       this.#hedger.executed();
       return receipt;
     }
-    if (answer.state === "expired") throw await this.#doubtExpiry(link);
+    if (answer.state === "expired") {
+      this.refusedAt = answer.as_of.seq;
+      throw await this.#doubtExpiry(link);
+    }
     if (answer.state !== "pending" && answer.state !== "dropped") throw new StaleError();
     this.#executed = undefined;
     if (answer.state === "pending") return undefined;
@@ -443,5 +460,20 @@ export function checkReceipt(network: Network, id: Hex, { state, receipt, proof 
   if (receipt.id !== id || state !== level || !settles || !placed || receipt.index !== proof.index) {
     throw new ProofError("the proof does not show what the node claims");
   }
-  return { ...receipt, level, proof };
+  return { ...membersOf(receipt), level, proof };
+}
+
+/** Leaves out whatever else a node has sent, which could pass for something that the client has checked. */
+function membersOf(receipt: Receipt): Receipt {
+  const { id, payer, payee, amount, reference, expiry, salt, lane, outcome, seq, block, part, index, time } = receipt;
+  const { refunds, details, signer, reason, transfer, act } = receipt;
+  return {
+    ...{ id, payer, payee, amount, reference, expiry, salt, lane, outcome, seq, block, part, index, time },
+    ...(refunds && { refunds }),
+    ...(details && { details: { kind: details.kind, raw: details.raw } }),
+    ...(signer && { signer }),
+    ...(reason && { reason }),
+    ...(transfer && { transfer: { hash: transfer.hash, nonce: transfer.nonce, raw: transfer.raw } }),
+    ...(act && { act: { kind: act.kind, version: act.version, raw: act.raw } }),
+  };
 }

@@ -1,6 +1,6 @@
 // The ledger's lasting records and their proofs, as docs/protocol.md defines them.
 
-import type { Hex, LedgerRecord, LedgerState, RecordPath, RecordProof, Records } from "./api.js";
+import type { Hex, LedgerRecord, LedgerState, Level, RecordPath, RecordProof, Records } from "./api.js";
 import { Tag, bytes32, fromHex, hash, join, toBigInt, toHex, u32, u8 } from "./bytes.js";
 import { ProofError } from "./errors.js";
 import type { Network } from "./network.js";
@@ -22,15 +22,26 @@ export function verifyRecord(network: Network, key: Hex, proof: RecordProof): { 
   }));
 }
 
-/** Returns an answer whose proof holds, without its record if that has expired since. */
+/** Returns the members that an answer without a proof has, and only the records that were asked for. */
+export function unprovenRecords(keys: Hex[], level: Level, { records, as_of }: Records): Records {
+  const asked = new Set(keys.map((key) => key.toLowerCase()));
+  if (!Array.isArray(records) || !records.every((record) => asked.has(record?.key))) {
+    throw new ProofError("the answer is no list of the records that were asked for");
+  }
+  return { records, level, as_of };
+}
+
+/** Returns what an answer's proof shows: the record, or none if that has expired since. Absence needs no proof. */
 export function checkRecord(network: Network, key: Hex, answer: Records): Records {
+  const claim = unprovenRecords([key], "final", answer);
+  if (claim.records.length === 0) return claim;
   if (!answer.proof) throw new ProofError("the node gave no proof");
   const { record, block } = verifyRecord(network, key, answer.proof);
   if (block !== answer.as_of.block || answer.proof.state.closing !== answer.as_of.hash) {
     throw new ProofError("the proof is for another block");
   }
   const expired = record.deadline !== undefined && 2 * record.deadline <= answer.proof.headers[0]!.slot;
-  return { ...answer, records: expired ? [] : [record] };
+  return { ...claim, records: expired ? [] : [record], proof: answer.proof };
 }
 
 /** Returns the record with this key that a path shows to be in a state. */

@@ -10,13 +10,14 @@ import {
   ExpiredError,
   LostError,
   MalformedError,
-  NoRecordError,
+  NO_ID,
   RequestExpiredError,
   RequestPaidError,
+  RpcError,
   UndecidedError,
+  safeToPayAfresh,
 } from "./errors.js";
 import { checkLevel, rank } from "./level.js";
-import { isForbidden } from "./login.js";
 import { LEVEL_OPTIONS, type LevelOptions, checkMembers } from "./options.js";
 import { Fields } from "./parts.js";
 import {
@@ -32,6 +33,7 @@ import { recordKey } from "./records.js";
 import { isGuarded } from "./request-new.js";
 import { type Attempt, isPlain, isReusable, purchaseOf, requestId } from "./request.js";
 import { type Signer, accountOf } from "./signer.js";
+import { type RequestQuestion, StillOpen } from "./till.js";
 
 export interface PayOptions extends LevelOptions {
   /** Is added to the amount of an open request: a tip, or all that is paid if the request names no amount. */
@@ -77,12 +79,9 @@ export function nextAttempt(request: PaymentRequest, payer: Hex, now: number, at
 export async function recordedPayment(
   client: ClientCalls,
   request: PaymentRequest,
-  pruned: Error,
   signal: AbortSignal | undefined,
 ): Promise<RecordedReceipt> {
-  const record = await client.provenRecord(keyOf(request), { signal }).catch((failure) => {
-    throw failure instanceof NoRecordError || isForbidden(failure) ? pruned : failure;
-  });
+  const record = await client.provenRecord(keyOf(request), { signal });
   const { owner, value } = record.records[0]!;
   const fields = new Fields(fromHex(value));
   const attempt = { extra: BigInt(fields.amount()), retry: fields.number(4), expiry: fields.number(4) };
@@ -91,15 +90,32 @@ export async function recordedPayment(
   return { id: purchaseId({ chain_id, ...terms }), ...terms, ...place, outcome: "paid", level: "final", record };
 }
 
+/** Whether one payer's purchases with different ids may pay the request, so that none of them speaks for it. */
+const hasAttempts = (request: PaymentRequest): boolean => marksRequest(request.salt) && !isReusable(request);
+
+/** Names the attempt only if its fate is that of the payment. */
+export function undecidedAttempt(request: PaymentRequest, failure: UndecidedError): UndecidedError {
+  if (!hasAttempts(request)) return failure;
+  const message = failure.message.replace(`purchase ${failure.id}`, "the request");
+  return Object.assign(new UndecidedError(NO_ID, failure.cause), { message });
+}
+
+/** What a RequestPayment needs beyond the client's public calls. */
+export interface RequestCalls {
+  pursue(purchase: Purchase): Pursuit;
+  ask(question: RequestQuestion): Promise<RequestReceipt>;
+  now(): number;
+}
+
 /** One call of `payRequest`. */
 export class RequestPayment {
   readonly #level: Level;
   readonly #payer: Hex;
   readonly #extra: bigint;
-  #retried = false;
 
   constructor(
     private readonly client: ClientCalls,
+    private readonly calls: RequestCalls,
     private readonly key: Signer,
     private readonly request: PaymentRequest,
     private readonly options: PayOptions,
@@ -108,55 +124,62 @@ export class RequestPayment {
     this.#payer = accountOf(key);
   }
 
-  async run(pursue: (purchase: Purchase) => Pursuit): Promise<RequestReceipt> {
+  async run(): Promise<RequestReceipt> {
     const { client, request } = this;
-    const now = await client.time({ signal: this.options.signal });
-    const purchase = nextAttempt(request, this.#payer, now, {
-      extra: this.#extra,
-      retry: this.#retried ? newRetry() : 0,
+    return (request.chain_id === client.network.chainId ? this.#pay(0) : this.#inEndedChain()).catch((failure) => {
+      throw failure instanceof UndecidedError ? undecidedAttempt(request, failure) : failure;
     });
-    if (await this.#isClosed(now)) return this.#verdict(purchase);
-    const pursuit = pursue(purchase);
+  }
+
+  /** Makes one attempt. It passes a no on only once the verdict on the request agrees. */
+  async #pay(retry: number): Promise<RequestReceipt> {
+    const { client, calls, request } = this;
+    const attemptAt = (now: number) => nextAttempt(request, this.#payer, now, { extra: this.#extra, retry });
+    const began = await client.time({ signal: this.options.signal });
+    let purchase = attemptAt(began);
+    if (request.since) {
+      const paid = await this.#verdictSoFar(purchase, 0); // Asking first spares the payer a signature and a decline.
+      if (paid) return paid;
+      purchase = attemptAt(calls.now());
+    }
+    const pursuit = calls.pursue(purchase);
     this.options.onAttempt?.(purchase);
     try {
       return await this.#follow(pursuit);
-    } catch (failure) {
-      if (isReusable(request) || !isGuarded(client.network, request)) throw failure;
-      if (failure instanceof DeclinedError && failure.reason === "already_paid") return this.#verdict(purchase);
-      // That payment may be what has used up the key's budget.
-      if (failure instanceof DeniedError && (await this.#isPaid())) return this.#verdict(purchase);
-      if (failure instanceof DeclinedError && !pursuit.accepted && !this.#retried) {
-        this.#retried = true; // No lane took it, so the decline is that of an earlier call.
-        return this.run(pursue);
-      }
-      const mayHaveOthers = this.#retried || !isPlain(request);
-      if (failure instanceof ExpiredError && purchase.expiry === request.expiry && mayHaveOthers)
-        return this.#verdict(purchase);
-      throw failure;
+    } catch (no) {
+      if (!hasAttempts(request) || !(safeToPayAfresh(no) || no instanceof DeniedError)) throw no;
+      const decline = no instanceof DeclinedError ? no.receipt : undefined;
+      if (decline?.reason === "already_paid") return this.#verdict(purchase);
+      const paid = await this.#verdictSoFar(purchase, decline?.seq ?? pursuit.refusedAt).catch((failure) => {
+        throw this.#confirms(failure, no) ? no : failure;
+      });
+      if (paid) return paid;
+      const ofEarlierCall = decline && retry === 0 && (!pursuit.accepted || decline.time + SLOT_MS <= began);
+      if (ofEarlierCall && isGuarded(client.network, request)) return this.#pay(newRetry());
+      throw no;
     }
   }
 
+  /** Whether a verdict's failure leaves an attempt's no standing. Before version 3 a payer has only one attempt. */
+  #confirms(failure: unknown, no: Error): boolean {
+    if (failure instanceof ExpiredError) return !(no instanceof DeniedError);
+    const cause = failure instanceof UndecidedError && failure.cause;
+    return cause instanceof RpcError && cause.reason === "no_method" && !isGuarded(this.client.network, this.request);
+  }
+
   /** Sends nothing, and tells what the successor has kept. */
-  async inEndedChain(): Promise<RequestReceipt> {
-    const first = purchaseOf(this.request, this.#payer, { extra: this.#extra });
-    if (!isPlain(this.request)) return this.#verdict(first);
-    return this.client.pay(this.key, first, { signal: this.options.signal }).catch((failure) => {
-      if (failure instanceof DeclinedError && marksRequest(first.salt)) return this.#verdict(first);
-      throw failure;
-    });
-  }
-
-  /** Spares the payer of a lasting request a signature and a decline. The ledger does not depend on it. */
-  async #isClosed(now: number): Promise<boolean> {
-    return Boolean(this.request.since) && (now >= this.request.expiry * 1000 || this.#isPaid());
-  }
-
-  async #isPaid(): Promise<boolean> {
+  async #inEndedChain(): Promise<RequestReceipt> {
     const { request, options } = this;
-    const found = await this.client
-      .records([keyOf(request)], { level: "locked", signal: options.signal })
-      .catch(() => undefined);
-    return Boolean(found?.records.length);
+    const first = purchaseOf(request, this.#payer, { extra: this.#extra });
+    if (!isPlain(request)) return this.#verdict(first);
+    try {
+      const receipt = await this.client.pay(this.key, first, { level: this.#level, signal: options.signal });
+      options.onProgress?.(receipt);
+      return receipt;
+    } catch (failure) {
+      if (safeToPayAfresh(failure) && hasAttempts(request)) return this.#verdict(first);
+      throw failure;
+    }
   }
 
   async #follow(pursuit: Pursuit): Promise<RequestReceipt> {
@@ -168,15 +191,21 @@ export class RequestPayment {
     return pursuit.reach(this.#level);
   }
 
-  /** Finds out who paid a request that can no longer be paid. */
-  async #verdict(latest: Purchase): Promise<RequestReceipt> {
+  /** Is `#verdict`, but gives nothing if the request is still open at a node that has reached the seq. */
+  async #verdictSoFar(latest: Purchase, seq: number): Promise<RequestReceipt | undefined> {
+    const over = this.calls.now() >= this.request.expiry * 1000;
+    return this.#verdict(latest, over ? undefined : seq).catch((failure) =>
+      failure instanceof StillOpen ? undefined : Promise.reject(failure),
+    );
+  }
+
+  /** Says what the request's state means for this payer. Without `openAt` it waits until that is paid or expired. */
+  async #verdict(latest: Purchase, openAt?: number): Promise<RequestReceipt> {
     const [id, level] = [purchaseId(latest), this.#level === "provisional" ? "locked" : this.#level] as const;
-    const receipt = await this.client
-      .waitForRequest(this.request, { level, signal: this.options.signal })
-      .catch((failure) => {
-        if (failure instanceof RequestExpiredError) throw failure.lost ? new LostError(id) : new ExpiredError(id);
-        throw new UndecidedError(id, failure);
-      });
+    const receipt = await this.calls.ask({ request: this.request, level, openAt }).catch((failure) => {
+      if (failure instanceof RequestExpiredError) throw failure.lost ? new LostError(id) : new ExpiredError(id);
+      throw failure instanceof StillOpen ? failure : new UndecidedError(id, failure);
+    });
     if (receipt.payer !== this.#payer) throw new RequestPaidError(receipt);
     return receipt;
   }

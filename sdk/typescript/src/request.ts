@@ -43,12 +43,38 @@ export function checkRequest(request: PaymentRequest): void {
   });
 }
 
+/** Returns a copy of a caller's request with only its terms, or throws a MalformedError. An option that is null is not used. */
+export function readRequest(stored: PaymentRequest): PaymentRequest {
+  const request = typedTerms(stored);
+  checkRequest(request);
+  return request;
+}
+
+/** Is `termsOf`, but refuses a member of the wrong type. */
+function typedTerms(stored: PaymentRequest): PaymentRequest {
+  const { since, open, parts, hold_seconds } = stored;
+  if (
+    ![since ?? 0, hold_seconds ?? 0].every(Number.isInteger) ||
+    typeof (open ?? false) !== "boolean" ||
+    !Array.isArray(parts ?? [])
+  ) {
+    throw new MalformedError(
+      "a request's since and hold_seconds are whole numbers, open is true or false, and parts is a list",
+    );
+  }
+  const request = termsOf(stored);
+  bytes32(request.chain_id);
+  encodeTerms(request);
+  parseParts(request.parts);
+  return request;
+}
+
 export const badLifetime = () =>
   new MalformedError(`a request's lifetime must be above zero, and at most ${LONGEST_REQUEST_DAYS} days`);
 
 /** Returns the URI that a shop hands over, as a QR code or a link. */
-export function formatRequest(request: PaymentRequest): string {
-  checkRequest(request);
+export function formatRequest(stored: PaymentRequest): string {
+  const request = readRequest(stored);
   const { payee, amount, open, parts = [], hold_seconds, reference, since, expiry, salt, chain_id } = request;
   // encodeURIComponent leaves five characters alone that RFC 3986 reserves.
   const escape = (character: string) => `%${character.charCodeAt(0).toString(16).toUpperCase()}`;
@@ -92,7 +118,7 @@ export function parseRequest(uri: string): PaymentRequest {
 
 /** Names a request by all its terms but the chain. A payment on any other terms pays another request. */
 export function requestId(request: PaymentRequest): Hex {
-  const { payee, amount, expiry, salt, since = 0, hold_seconds = 0, open = false, parts = [] } = request;
+  const { payee, amount, expiry, salt, since = 0, hold_seconds = 0, open = false, parts = [] } = termsOf(request);
   const reference = new TextEncoder().encode(request.reference);
   const fixed = join(bytes20(payee), millionths(amount), u32(expiry), bytes8(salt), u32(since), u32(hold_seconds));
   return toHex(hash(Tag.request, fixed, flag(open), u8(reference.length), reference, encodeParts(parts).subarray(1)));
@@ -141,7 +167,8 @@ export function paysRequest(receipt: Execution, request: PaymentRequest): boolea
 }
 
 /** Whether a receipt is that of an attempt to pay this request, whatever its outcome. */
-export function attemptsRequest(receipt: Execution, request: PaymentRequest): boolean {
+export function attemptsRequest(receipt: Execution, stored: PaymentRequest): boolean {
+  const request = typedTerms(stored);
   if (receipt.salt !== request.salt || isReusable(request)) return false;
   try {
     const terms = new Fields(fromHex(saleOf(receipt).request ?? "0x").subarray(1));

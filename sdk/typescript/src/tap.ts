@@ -2,7 +2,7 @@
 
 import type { Hex, PaymentRequest, Purchase } from "./api.js";
 import { LONGEST_LIFETIME_MS, purchaseId, signPaymentAsync } from "./purchase.js";
-import { checkRequest, isReusable, purchaseOf } from "./request.js";
+import { isReusable, purchaseOf } from "./request.js";
 import type { Signer } from "./signer.js";
 import { abortable } from "./wait.js";
 
@@ -18,7 +18,6 @@ export interface Ahead {
  * The device's clock only keeps it from signing what `payRequest` would refuse to.
  */
 export function fixedAttempt(request: PaymentRequest, payer: Hex, extra: bigint): Purchase | undefined {
-  checkRequest(request);
   if (request.since || isReusable(request) || request.expiry * 1000 - Date.now() > LONGEST_LIFETIME_MS)
     return undefined;
   return request.amount === "0" && !extra ? undefined : purchaseOf(request, payer, { extra });

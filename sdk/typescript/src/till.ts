@@ -1,12 +1,12 @@
 // Finding out whether anybody paid a request. The shop does not know the payer, so it asks by the request's terms.
 
-import type { Hex, Level, Payment, PaymentRequest, ProvenReceipt } from "./api.js";
+import type { Hex, Level, Payment, PaymentRequest, ProvenReceipt, RecordedReceipt, RequestReceipt } from "./api.js";
 import { ProofError, RequestExpiredError, RpcError, StaleError } from "./errors.js";
 import { rank } from "./level.js";
 import { type Link, isLeftBehind } from "./nodes.js";
 import { LONGEST_LIFETIME_MS } from "./purchase.js";
 import { checkReceipt } from "./pursuit.js";
-import { attemptsRequest, termsOf } from "./request.js";
+import { attemptsRequest } from "./request.js";
 import { askSeal, belowSeals, checkSeals } from "./seal.js";
 import type { Tour } from "./tour.js";
 import { Moved } from "./watch.js";
@@ -14,49 +14,74 @@ import { Moved } from "./watch.js";
 /** How long a node is asked to hold a question. The node's watch notices a silence long before. */
 const HOLD_MS = 10_000;
 
+/** That of a wallet's question, which a node would hold for as long as the request is open, also after a revocation. */
+const BRIEF_HOLD_MS = 500;
+
+/** Asks who has paid a request. */
+export interface RequestQuestion {
+  request: PaymentRequest;
+  level: Level;
+  onDeclined?: (receipt: ProvenReceipt) => void;
+  /** Ends the wait with StillOpen once a current node that has reached this seq knows of no payment. */
+  openAt?: number;
+  /** Allows reading the payee's payments instead, if no node in reach can look a plain request up. */
+  replay?: boolean;
+}
+
+/** Nobody has paid the request yet. */
+export class StillOpen extends Error {}
+
 /** Follows one request to its end. */
 export class Till {
   readonly #told = new Set<Hex>();
   #lastDecline: Hex | undefined;
+  /** The latest answer had a payment below the level. */
+  #rising = false;
 
   constructor(
     private readonly tour: Tour,
-    private readonly request: PaymentRequest,
-    private readonly level: Level,
-    private readonly onDeclined?: (receipt: ProvenReceipt) => void,
+    private readonly question: RequestQuestion,
+    /** Proves the payment of a lasting request without its block. */
+    private readonly recorded: () => Promise<RecordedReceipt>,
   ) {}
 
-  async wait(): Promise<ProvenReceipt> {
-    const { nodes } = this.tour;
-    if (this.level === "sealed") await checkSeals(this.tour);
-    for (await nodes.throwIfStopped(); ;) {
-      nodes.sales.open(this.request.salt, LONGEST_LIFETIME_MS);
-      const receipt = await nodes.watches[this.tour.node]!.during(this.#ask()).catch((failure) =>
-        this.#setBack(failure),
-      );
-      await nodes.throwIfStopped();
-      if (receipt?.outcome === "declined") this.#tell(receipt);
-      else if (receipt && this.#isEnough(receipt)) return receipt;
+  async wait(): Promise<RequestReceipt> {
+    const [{ nodes }, { request, level, openAt }] = [this.tour, this.question];
+    if (level === "sealed") await checkSeals(this.tour);
+    try {
+      for (await nodes.throwIfStopped(); ;) {
+        if (openAt === undefined) nodes.sales.open(request.salt, LONGEST_LIFETIME_MS);
+        const receipt = await nodes.watches[this.tour.node]!.during(this.#ask()).catch((failure) =>
+          this.#setBack(failure),
+        );
+        await nodes.throwIfStopped();
+        this.#rising = receipt?.outcome === "paid";
+        if (receipt?.proof && receipt.outcome === "declined") this.#tell(receipt);
+        else if (receipt && this.#isEnough(receipt)) return receipt;
+      }
+    } finally {
+      if (openAt === undefined) nodes.sales.close(request.salt);
     }
   }
 
-  #isEnough({ level }: ProvenReceipt): boolean {
-    return rank(level) >= rank(belowSeals(this.level));
+  #isEnough({ level }: RequestReceipt): boolean {
+    return rank(level) >= rank(belowSeals(this.question.level));
   }
 
   #tell(declined: ProvenReceipt): void {
-    if (!this.#told.has(declined.id)) this.onDeclined?.(declined);
+    if (!this.#told.has(declined.id)) this.question.onDeclined?.(declined);
     this.#told.add((this.#lastDecline = declined.id));
   }
 
   async #ask(): Promise<ProvenReceipt | undefined> {
-    const request = termsOf(this.request);
-    const declines = this.onDeclined && { declines: true, after_decline: this.#lastDecline };
-    const question = { request, wait: belowSeals(this.level), timeout_ms: HOLD_MS, proof: true, ...declines };
+    const { request, level, onDeclined, openAt } = this.question;
+    const declines = onDeclined && { declines: true, after_decline: this.#lastDecline };
+    const timeout_ms = openAt === undefined ? HOLD_MS : BRIEF_HOLD_MS;
+    const wait = openAt === undefined || this.#rising ? belowSeals(level) : undefined;
+    const question = { request, wait, timeout_ms, proof: true, ...declines };
     const link = await this.tour.link();
-    const answer = await this.tour.call<Payment>(link, "kestrel_request", question, HOLD_MS);
-    if (answer.state === "expired" && this.level === "sealed")
-      await askSeal(this.tour, link, 0, 2 * request.expiry - 1);
+    const answer = await this.tour.call<Payment>(link, "kestrel_request", question, timeout_ms);
+    if (answer.state === "expired" && level === "sealed") await askSeal(this.tour, link, 0, 2 * request.expiry - 1);
     const receipt = this.#judge(link, answer);
     this.tour.served();
     return receipt;
@@ -68,22 +93,29 @@ export class Till {
     if (answer.state === "expired" && (!stale || (this.tour.laps > 0 && !isLeftBehind(link, seq, stale)))) {
       throw new RequestExpiredError();
     }
-    if (answer.state === "pending" && !stale) return undefined;
+    const { request, openAt } = this.question;
+    if (answer.state === "pending" && !stale) {
+      if (openAt === undefined) return undefined;
+      throw seq >= openAt ? new StillOpen() : new StaleError();
+    }
     if (!answer.receipt) throw new StaleError();
     const receipt = checkReceipt(link.network, answer.id, answer);
-    if (!attemptsRequest(receipt, this.request)) throw new ProofError("the receipt is for another request");
+    if (!attemptsRequest(receipt, request)) throw new ProofError("the receipt is for another request");
     // A stale node answers at once, so asking it again would only spin.
     if (stale && !this.#isEnough(receipt)) throw new StaleError();
     return receipt;
   }
 
-  async #setBack(failure: unknown): Promise<undefined> {
-    const { tour } = this;
+  async #setBack(failure: unknown): Promise<RecordedReceipt | undefined> {
+    const [{ tour }, { since, expiry }] = [this, this.question.request];
     if (failure instanceof Moved) return void (tour.node = failure.node);
-    if (failure instanceof RequestExpiredError) throw tour.nodes.stop ?? failure;
-    if (this.request.since && failure instanceof RpcError && failure.reason === "pruned") throw failure;
-    // A node that lacks the start of the request's lifetime can still see it paid.
-    tour.onPruned = (tour.nodes.clock.now() ?? Infinity) < this.request.expiry * 1000 ? "keep asking" : "ask all";
-    await tour.recover(failure);
+    if (failure instanceof RequestExpiredError || failure instanceof StillOpen) throw tour.nodes.stop ?? failure;
+    if (since && failure instanceof RpcError && failure.reason === "pruned") {
+      const proven = await this.recorded().catch(() => undefined); // Another node may have the block.
+      if (proven) return proven;
+    }
+    // A node that lacks the start of a brief request's lifetime can still see it paid.
+    tour.onPruned = !since && (tour.nodes.clock.now() ?? Infinity) < expiry * 1000 ? "keep asking" : "ask all";
+    return void (await tour.recover(failure));
   }
 }

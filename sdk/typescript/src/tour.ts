@@ -186,11 +186,12 @@ export class Tour {
   }
 
   /**
-   * Whether a failure ends the operation. A node speaks only for itself about its history,
+   * Whether a failure ends the operation. A node speaks only for itself about its history and its methods,
    * and so does a stale one that refuses a send, since it judges by an old state.
    */
   #isHopeless(refusal: RpcError | undefined, now: number): boolean {
     const never = refusal?.retry === "never";
+    if (refusal?.reason === "no_method") return this.#poll.unable(this.node, 0, now) || this.#poll.allTried;
     if (
       (never && refusal.refused && refusal.stale) ||
       (refusal?.reason === "pruned" && this.onPruned !== "keep asking")

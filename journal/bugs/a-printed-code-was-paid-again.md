@@ -1,0 +1,11 @@
+# The README's wallet paid a printed code twice
+
+**Found by** an independent test of the clients.
+
+**How it showed.** The wallet in the SDK's README crashed after one scan, retried as that page said, and paid twice.
+
+**Cause.** It saved the request. Each use of a printed code is a new purchase, so only the purchase names one use.
+
+**Fix.** That wallet saves the purchase, and pays it again. The calls' comments say so.
+
+**Test.** The independent test's script runs the README's own text.

@@ -1,0 +1,11 @@
+# A request that was stored with nulls was called unpaid
+
+**Found by** an independent test of the SDK.
+
+**How it showed.** `paysRequest` denied a payment that followed a decline, and `waitForRequest` never ended.
+
+**Cause.** Defaults apply only to `undefined`. A `null` from a database made the comparison throw, which counted as a no.
+
+**Fix.** Every call reads a request through one function, which drops null options and refuses other types.
+
+**Test.** `sdk/typescript/test/request-pay.test.ts`.

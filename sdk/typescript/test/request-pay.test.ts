@@ -1,0 +1,36 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import * as sdk from "../src/index.js";
+import { Devnet } from "./devnet.js";
+
+test("a wallet is told of the request, and not of one attempt", { timeout: 180_000 }, async (t) => {
+  const devnet = new Devnet();
+  t.after(() => devnet.stop());
+  await devnet.start();
+  const client = await sdk.Client.connect({ urls: devnet.validators });
+  t.after(() => client.close());
+  const [rich, payer, payee] = [devnet.key(0), sdk.Key.generate(), sdk.Key.generate().address];
+  const request = client.newRequest({ payee, amount: 10n, open: true, lifetimeMs: 15_000 });
+  const paid = await client.payRequest(rich, request, { extra: 1n });
+
+  await t.test("an undecided request names no attempt", async () => {
+    const [stop, link] = [new AbortController(), client.newRequest({ payee, amount: 1n, lifetimeMs: 86_400_000 })];
+    const options = { signal: stop.signal, onAttempt: () => stop.abort() };
+    await assert.rejects(client.payRequest(rich, link, options), { name: "UndecidedError", id: /^0x0+$/ });
+  });
+
+  await t.test("a request that was stored with nulls is paid by a second attempt", async () => {
+    const nulls = { since: null, open: null, parts: null, hold_seconds: null } as object;
+    const stored = { ...client.newRequest({ payee, amount: 10n }), ...nulls };
+    await assert.rejects(client.payRequest(payer, stored), { reason: "insufficient_funds" });
+    await client.pay(rich, client.prepare({ payer: rich.address, payee: payer.address, amount: 100n }));
+    const receipt = await client.payRequest(payer, stored);
+    assert.ok(sdk.paysRequest(receipt, stored));
+    assert.equal((await client.waitForRequest(stored)).id, receipt.id);
+  });
+
+  await t.test("an attempt that expires does not hide that another has paid", async () => {
+    await assert.rejects(client.waitForRequest({ ...request, reference: "unpaid" }), sdk.RequestExpiredError);
+    assert.equal((await client.payRequest(rich, request)).id, paid.id);
+  });
+});
