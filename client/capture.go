@@ -112,10 +112,26 @@ func (c *capturer) attempt(ctx context.Context) (Receipt, error) {
 	case hold.Payee != c.key.Account():
 		return Receipt{}, notThePayee(hold.Payee)
 	}
+	if hold, err = c.withLockedSteps(ctx, &hold); err != nil {
+		return Receipt{}, err
+	}
 	if earlier, found := hold.CaptureNamed(c.Reference); found {
 		return c.repeat(ctx, &hold, earlier)
 	}
 	return c.pay(ctx, &hold)
+}
+
+// withLockedSteps fails with errHoldChanged while one of the hold's captures may yet be revoked. A call that built
+// on such a step could be refused for nothing, or close the hold and so release what the step gave back.
+func (c *capturer) withLockedSteps(ctx context.Context, latest *chain.Hold) (chain.Hold, error) {
+	if len(latest.Captures) == 0 {
+		return *latest, nil
+	}
+	locked, err := c.client.Hold(ctx, c.Hold, chain.Locked)
+	if errors.Is(err, ErrHoldClosed) || err == nil && locked.Held != latest.Held {
+		return chain.Hold{}, errHoldChanged
+	}
+	return locked, err
 }
 
 // ErrNotPayee is wrapped by the refusal of a capture, a release or a refund that is signed for the wrong account.

@@ -63,6 +63,7 @@ func readKeys(ring chain.Keyring, found api.Records, now chain.Expiry) (Keys, er
 
 // AuthorizeKey lets the key with an address sign for the manager's account, or replaces what it may do. Use the key with [OnBehalfOf].
 // The account must have received money before. The errors are [Client.Pay]'s, here and for the other changes of keys.
+// A change that another overtakes fails with [chain.KeysChanged], if it might undo that one.
 func (c *Client) AuthorizeKey(ctx context.Context, manager Signer, key chain.Address, grant chain.Grant, level chain.Level) (Receipt, error) {
 	defer c.authorizations.take(ctx, manager.Account())()
 	return c.changeKeys(ctx, manager, manager.Account(), chain.KeyChange{Action: chain.AuthorizeKey, Key: key, Grant: grant}, level)
@@ -126,10 +127,21 @@ func (c *Client) RecoverAccount(ctx context.Context, guardian Signer, account, k
 	return c.changeKeys(ctx, guardian, account, chain.KeyChange{Action: chain.RecoverAccount, Key: key}, level)
 }
 
-// changeKeys signs afresh if another change gets in first. Each attempt names one version, so a later one rules out the earlier.
+// changeKeys signs afresh if another change gets in first, unless it might undo that one.
+// Each attempt names one version, so a later one rules out the earlier.
 func (c *Client) changeKeys(ctx context.Context, signer Signer, account chain.Address, change chain.KeyChange, level chain.Level) (Receipt, error) {
-	for {
-		purchase, err := c.prepareKeyChange(ReadAs(ctx, signer), signer.Account(), account, change)
+	var denial error
+	for before := (*Keys)(nil); ; {
+		if change.Action != chain.RevokeKey {
+			keys, err := c.Keys(ReadAs(ctx, signer), account, chain.Provisional)
+			if err != nil {
+				return Receipt{}, err
+			} else if before != nil && change.Action != chain.StopAccount && change.Action != chain.CancelRecovery && !onlyAddsOthers(before, &keys, change.Key) {
+				return Receipt{}, denial
+			}
+			before, change.Version = &keys, keys.Version
+		}
+		purchase, err := c.prepareKeyChange(ctx, signer.Account(), account, change)
 		if err != nil {
 			return Receipt{}, err
 		}
@@ -139,17 +151,23 @@ func (c *Client) changeKeys(ctx context.Context, signer Signer, account chain.Ad
 		} else if !errors.Is(err, chain.KeysChanged) {
 			return receipt, err
 		}
+		denial = err
 	}
 }
 
-func (c *Client) prepareKeyChange(ctx context.Context, signer, account chain.Address, change chain.KeyChange) (Purchase, error) {
-	if change.Action != chain.RevokeKey {
-		keys, err := c.Keys(ctx, account, chain.Provisional)
-		if err != nil {
-			return Purchase{}, err
+// onlyAddsOthers reports whether every change between two readings added a key other than this one. The version
+// counts all changes, so it also tells of one that left no trace, such as the revocation of a key that was not yet listed.
+func onlyAddsOthers(before, after *Keys, key chain.Address) bool {
+	version := before.Version
+	for _, other := range after.Keys {
+		if _, had := before.Find(other.Key); !had && other.Key != key {
+			version++
 		}
-		change.Version = keys.Version
 	}
+	return after.Version == version
+}
+
+func (c *Client) prepareKeyChange(ctx context.Context, signer, account chain.Address, change chain.KeyChange) (Purchase, error) {
 	now, err := c.Time(ctx)
 	if err != nil {
 		return Purchase{}, err

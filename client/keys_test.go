@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
 )
 
 // A keysFixture has a running chain, and the account whose keys change.
@@ -272,5 +274,31 @@ func TestAuthorizationsAtOnceTakeTurns(t *testing.T) {
 		keys, err := f.Keys(f.ctx, f.account, chain.Locked)
 		must(t, err)
 		equal(t, len(keys.Keys), 11)
+	})
+}
+
+func TestAnAuthorizationThatARevocationOvertakesIsNotSignedAgain(t *testing.T) {
+	testKeys(t, func(_ *testing.T, f keysFixture) {
+		address, phone := f.add(1, chain.Grant{Rights: chain.MayPay, Budget: 5})
+		var revoked atomic.Bool
+		for _, node := range f.Nodes {
+			node.Intercept(func(p *chain.Payment, r reply) {
+				if p.KeyChange().Action == chain.AuthorizeKey && !revoked.Load() {
+					rpctest.Lose(p, r)
+				} else {
+					f.Accept(p, r)
+				}
+			})
+		}
+		heldUp := make(chan error)
+		go func() {
+			_, err := f.AuthorizeKey(f.ctx, f.owner, address, chain.Grant{Rights: chain.MayPay, Budget: 9}, chain.Locked)
+			heldUp <- err
+		}()
+		time.Sleep(time.Second)
+		f.gives(nil)(f.anotherClient().RevokeKey(f.ctx, f.owner, address, chain.Locked))
+		revoked.Store(true)
+		f.gives(chain.KeysChanged)(client.Receipt{}, <-heldUp)
+		f.gives(chain.KeyUnknown)(f.pay(phone, 1))
 	})
 }

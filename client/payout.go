@@ -69,7 +69,8 @@ var ErrPayoutIncomplete = errors.New("the payout is incomplete")
 // If two calls at once have different rows, one of them stops.
 //
 // Without an error, all rows are paid and final, and the validators' keys prove their number and their total.
-// Where nodes withhold proofs of records, the keys prove the rows that this call paid, and the rest is a node's word.
+// Where nodes withhold proofs of records, the keys prove each row instead. Only a row that another call paid, and whose receipt
+// the nodes in reach have pruned, rests on the word of two nodes, or of the client's only one.
 // If it returns no results it has sent nothing: see [ErrPayoutClosed], [ErrPayoutChanged], [ErrPayoutFunds], [DeniedError] and [RowError].
 // Otherwise there is one for each row, and an error wraps [ErrPayoutIncomplete].
 func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowResult, error) {
@@ -83,6 +84,7 @@ func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowRe
 	if err := run.nameList(ctx); err != nil {
 		return nil, err
 	}
+	run.provesRows = c.nodes.limited.Load()
 	err := run.payAll(ctx)
 	if run.isOvertaken() && run.paidByRival(ctx) {
 		err = nil
@@ -111,6 +113,8 @@ type payoutRun struct {
 	names []chain.PayoutRow
 	// planned goes with each row that the run sends.
 	planned chain.PayoutPlan
+	// provesRows says that each row that the run pays comes with its own proof.
+	provesRows bool
 
 	mu      sync.Mutex
 	results []RowResult
@@ -157,7 +161,7 @@ func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
 	}
 	// A hedge and a proof for each row would multiply the calls. One proof at the end covers them all, unless the nodes withhold that.
 	purchase := Purchase{ChainID: r.Network().ID, Purchase: terms}
-	p := &pursuit{tour: r.nodes.tour(), id: purchase.ID(), key: r.key, purchase: purchase, unproven: !r.nodes.limited.Load()}
+	p := &pursuit{tour: r.nodes.tour(), id: purchase.ID(), key: r.key, purchase: purchase, unproven: !r.provesRows}
 	_, err = p.reach(ctx, chain.Locked)
 	switch decline, declined := errors.AsType[*DeclinedError](err); {
 	case err == nil:
@@ -190,25 +194,4 @@ func (r *payoutRun) paid() (rows int, total chain.Amount) {
 		}
 	}
 	return rows, total
-}
-
-// prove checks what the nodes have said of the rows against the payout's proven state.
-func (r *payoutRun) prove(ctx context.Context) error {
-	rows, total := r.paid()
-	if rows == 0 {
-		return nil
-	}
-	r.known.saw(chain.Final, r.known.saw(chain.Locked, 0)) // The answer must wait until the rows are final.
-	proven, err := r.ProvenRecord(ctx, r.stateKey())
-	if IsForbidden(err) { // This run's own rows have come with proofs.
-		proven, err = r.Records(ctx, chain.Final, r.stateKey())
-	}
-	if err != nil {
-		return fmt.Errorf("proving it: %w", err)
-	}
-	record, _ := proven.Find(r.stateKey())
-	if state := chain.ReadPayoutState(&record); int(state.Rows) != rows || state.Total != total {
-		return fmt.Errorf("the chain proves %d paid rows for %v, but this run knows of %d for %v", state.Rows, state.Total, rows, total)
-	}
-	return nil
 }

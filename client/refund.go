@@ -119,7 +119,10 @@ func (r *refunder) awaitOriginal(ctx context.Context) error {
 		found, err := r.index.Payment(ctx, r.refund.Payment, chain.Locked)
 		if err == nil {
 			r.original = found.Payment.Receipt.Receipt
-			return r.checkOriginal(found.Payment.IsRefund)
+			if err := r.checkOriginal(found.Payment.IsRefund); err != nil {
+				return err
+			}
+			return r.checkRefundsHeld(ctx, &status)
 		}
 		if errors.Is(err, ErrLost) {
 			return fmt.Errorf("%w: it is %s", ErrNotRefundable, ErrLost.Error())
@@ -151,10 +154,26 @@ func (r *refunder) checkHeld(ctx context.Context, status *api.IndexStatus, asOf 
 	if expiry := r.refund.Payment.Expiry(); asOf.Since != 0 && (expiry == chain.Never || asOf.Since > api.TimeOf(expiry.FirstSlot())) {
 		return &api.IndexError{Reason: api.IndexNotHeld, Message: fmt.Sprintf("the payment may have been made before %s, where this index begins", asOf.Since.Time().Format(time.RFC3339))}
 	}
+	return r.checkAccountHeld(ctx, status, r.key.Account())
+}
+
+// checkRefundsHeld fails unless the index has all earlier refunds. It keeps a split for any one party, but a refund only for its own two.
+func (r *refunder) checkRefundsHeld(ctx context.Context, status *api.IndexStatus) error {
+	if r.received == r.original.Total() { // The payment has no other party.
+		return nil
+	}
+	err := r.checkAccountHeld(ctx, status, r.key.Account())
+	if err != nil && r.checkAccountHeld(ctx, status, r.original.Source()) == nil {
+		return nil
+	}
+	return err
+}
+
+func (r *refunder) checkAccountHeld(ctx context.Context, status *api.IndexStatus, account chain.Address) error {
 	if !status.Limited && status.Scope.Share == nil && len(status.Scope.Accounts) == 0 {
 		return nil
 	}
-	_, err := r.index.History(ctx, r.key.Account(), HistoryQuery{Query: Query{Limit: 1}}) // It refuses an account that it does not show.
+	_, err := r.index.History(ctx, account, HistoryQuery{Query: Query{Limit: 1}}) // It refuses an account that it does not show.
 	return err
 }
 
@@ -165,6 +184,8 @@ func (r *refunder) checkOriginal(isRefund bool) error {
 	switch {
 	case o.Payer == chain.Address{}:
 		return fmt.Errorf("%w: it issued new money, and has no payer", ErrNotRefundable)
+	case o.Act != nil: // No index counts its refunds, so none could be repeated safely.
+		return fmt.Errorf("%w: it is an act, such as a seizure; give the money back with a payment", ErrNotRefundable)
 	// A transfer's id does not cover its payer, so only a purchase can be checked against its id.
 	case o.ID != r.refund.Payment || o.ID.Expiry() != chain.Never && !r.isConsistent(o):
 		return fmt.Errorf("%w: the index gave terms that do not belong to the payment's id", chain.ErrProof)

@@ -473,3 +473,33 @@ func TestARefundThatWaitsForItsIndexEndsWithTheClient(t *testing.T) {
 		equal(t, errors.Is(err, client.ErrClosed), true)
 	})
 }
+
+func TestASplitIsNotRefundedAtAnIndexThatHoldsOnlyItsFee(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		split, err := s.settled[0].WithSale(chain.Sale{Parts: []chain.Part{{Payee: s.Address(2), Amount: 1}}})
+		must(t, err)
+		s.sale = s.ID(split)
+		s.settled[0].Purchase, s.settled[0].ID = split, s.sale
+		s.alter = func(answer any) any {
+			if status, ok := answer.(api.IndexStatus); ok {
+				status.Scope.Accounts = []chain.Address{s.Address(2)}
+				return status
+			}
+			return answer
+		}
+		_, err = s.refund(0, "")
+		if failure, ok := errors.AsType[*api.IndexError](err); !ok || failure.Reason != api.IndexNotHeld {
+			t.Errorf("got %v, want not_held", err)
+		}
+		s.expectRefunded(0)
+	})
+}
+
+func TestASeizureIsNotRefunded(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		s.settled[0].Act = s.Act(0, &chain.SetCap{Issuer: s.Address(0), Cap: 10}) // Like a seizure's, its receipt has a payer.
+		s.expect(0, "", client.ErrNotRefundable)
+	})
+}

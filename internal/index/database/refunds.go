@@ -28,7 +28,7 @@ func (named originals) findRefunds(receipts []api.Receipt) map[int]bool {
 		if original := named[r.Refunds]; original != nil && r.Reverses(original) {
 			refunds[i] = true
 		}
-		if _, wanted := named[r.ID]; wanted && r.Outcome == chain.Paid {
+		if _, wanted := named[r.ID]; wanted && r.Outcome == chain.Paid && r.Act == nil { // as in loadOriginals
 			named[r.ID] = r
 		}
 	}

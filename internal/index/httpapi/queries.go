@@ -416,7 +416,7 @@ func (q *queries) refunds(p *params) query {
 	p.decode("id", &id)
 	selection := p.selection("paid", "asc")
 	return func(ctx context.Context, s *snapshot) (_ any, err error) {
-		// Every refund is between the original's two accounts, so an index that holds the original holds them all.
+		// An index that holds only some of a split's payees has only their refunds.
 		var answer api.RefundPage
 		if answer.Payment, err = s.find(ctx, id); err != nil {
 			return nil, err

@@ -57,6 +57,7 @@ export function captureStep(capture: Capture): Step {
   if (amount === undefined ? all !== true : all !== undefined) {
     throw new MalformedError("a capture needs either an amount, or `all: true` to take all that is held");
   }
+  if (typeof keepOpen !== "boolean") throw new MalformedError("keepOpen must be true or false");
   if (keepOpen && (all || !reference)) {
     throw new MalformedError("keepOpen needs an amount, and a reference, which tells a retry from a second capture");
   }
@@ -97,11 +98,17 @@ export class Capturer {
   }
 
   async #attempt(): Promise<IndexedPayment | undefined> {
-    const hold =
+    let hold =
       (await this.client.hold(this.step.hold, this.#at("provisional"))) ?? (await this.#placedHold("provisional"));
     // Until it is final, what has closed the hold may yet be revoked.
     if (!hold) return (await this.#placedHold("final")) ? undefined : this.#recall();
     this.#checkPayee(hold);
+    if (hold.captures.length > 0) {
+      // A call that built on a step which is then revoked could be refused for nothing, or release what that gave back.
+      const locked = await this.client.hold(this.step.hold, this.#at("locked"));
+      if (locked?.held !== hold.held) return undefined;
+      hold = locked;
+    }
     const earlier = captureNamed(hold, this.step.reference);
     if (earlier) return this.#repeat(earlier);
     const now = await this.client.time({ signal: this.signal });

@@ -405,13 +405,24 @@ export class Client {
    */
   async payOut(key: Signer, payout: Payout, options: PayoutOptions = {}): Promise<RowResult[]> {
     // A hedge and a proof for each row would multiply the calls. One proof at the end covers them all, unless it is withheld.
+    const proves = this.#nodes.limited;
+    const prove = (id: Hex) => this.wait(id, { level: "locked", signal: options.signal });
     const pay = (purchase: Purchase) => {
-      const wallet = { key, purchase, hedge: false, unproven: !this.#nodes.limited };
+      const wallet = { key, purchase, hedge: false, unproven: !proves };
       return this.#reach(new Pursuit(new Tour(this.#nodes, options.signal), purchaseId(purchase), wallet), "locked");
     };
     const expectFinal = () => this.#saw("final", this.#latestSeen("locked"));
     const rows = (keys: Hex[]) => this.#records(keys, "locked", options.signal, accountOf(key));
-    const run = new PayoutRun(this, { pay, expectFinal, rows }, key, payout, options);
+    const recordAt = async (node: number, record: Hex) => {
+      const tour = Object.assign(new Tour(this.#nodes, options.signal), { node });
+      const link = await tour.link();
+      const params = { keys: [record], level: "final", not_before: this.#latestSeen("final") };
+      const found = await tour.followUp<Records>(link, "kestrel_records", params, 2 * BRIEFLY_MS);
+      if (found.as_of.stale) throw new StaleError();
+      return found;
+    };
+    const payer = { pay, proves, prove, expectFinal, rows, recordAt, nodes: this.#nodes.count };
+    const run = new PayoutRun(this, payer, key, payout, options);
     return this.#nodes.logins.during(key, accountOf(key), () => run.run());
   }
 

@@ -136,7 +136,7 @@ export class Keys {
     return this.#readAs(signer, account, () => this.list(account, { level: "provisional", signal }));
   }
 
-  /** Signs afresh if another change gets in first. Each attempt names one version, so a later one rules out the earlier. */
+  /** Signs afresh if another change gets in first, unless it might undo that one. Each attempt names one version, so a later one rules out the earlier. */
   async #change(
     signer: Signer,
     target: string,
@@ -145,9 +145,13 @@ export class Keys {
   ): Promise<ProvenReceipt> {
     const { signal } = checkMembers(options, LEVEL_OPTIONS);
     keyChangeDetails({ ...change, version: 0 }); // Bad terms need no node to tell.
-    for (;;) {
+    const protects = change.action === "stop_account" || change.action === "cancel_recovery";
+    for (let before: AccountKeys | undefined, denial: unknown; ;) {
       const account = parseAddress(target);
-      const version = change.action === "revoke_key" ? 0 : (await this.#latest(signer, account, signal)).version;
+      const keys = change.action === "revoke_key" ? undefined : await this.#latest(signer, account, signal);
+      if (before && keys && !protects && !onlyAddsOthers(before, keys, change.key)) throw denial;
+      before = keys;
+      const version = keys?.version ?? 0;
       const now = Math.ceil((await this.#chain.time({ signal })) / 1000);
       if ((change.grant?.expires ?? Infinity) < now) throw new MalformedError("the key's expiry has passed");
       const purchase: Purchase = {
@@ -166,7 +170,17 @@ export class Keys {
         if (failure instanceof DeclinedError && failure.reason === "insufficient_funds")
           failure.message += `: ${account} has never received money, so pay it any amount first`;
         if (!(failure instanceof DeniedError && failure.reason === "keys_changed")) throw failure;
+        denial = failure;
       }
     }
   }
+}
+
+/**
+ * Whether every change between two readings added a key other than this one. The version counts all changes, so it
+ * also tells of one that left no trace, such as the revocation of a key that was not yet listed.
+ */
+function onlyAddsOthers(before: AccountKeys, after: AccountKeys, own: Hex | undefined): boolean {
+  const added = after.keys.filter(({ key }) => key !== own && !before.keys.some((had) => had.key === key));
+  return after.version === before.version + added.length;
 }

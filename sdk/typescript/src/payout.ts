@@ -8,6 +8,7 @@ import { payoutKind } from "./kinds.js";
 import { formatAmount, parseAddress } from "./money.js";
 import { isForbidden, payoutLogin } from "./login.js";
 import { OPTIONS, type Options, checkMembers } from "./options.js";
+import { isPruned } from "./parent.js";
 import { Fields, positive, sumOf } from "./parts.js";
 import { type MeansCalls, lackOfAuthority, lackOfFunds, meansOf } from "./payout-means.js";
 import { PURCHASE_LIFETIME_MS, SLOT_MS, checkPayee, encodeReference, purchaseId, randomSalt } from "./purchase.js";
@@ -70,6 +71,8 @@ const [PAYOUT_TABLE, ROW_TABLE] = [5, 6];
 const PAYOUTS_SINCE = 3;
 /** How many rows may be on their way at once, and how often one may expire before the run stops. */
 const [MOST_OPEN, ATTEMPTS] = [512, 3];
+/** How many rows' proofs may be asked for at once. */
+const MOST_PROOFS_OPEN = 16;
 /** A run that has paid no row for so many seconds is taken to have ended. */
 const RIVAL_PATIENCE = 5;
 
@@ -91,6 +94,14 @@ interface Payer {
   rows(keys: Hex[]): Promise<Records>;
   /** Pays until the purchase is locked, on a node's word. */
   pay(purchase: Purchase): Promise<unknown>;
+  /** Whether `pay` proves each purchase after all. */
+  proves: boolean;
+  /** Resolves once the validators' keys prove that the purchase is paid. */
+  prove(id: Hex): Promise<unknown>;
+  /** How many nodes the client has. */
+  nodes: number;
+  /** Asks one of them, which must be current, for a final record. */
+  recordAt(node: number, key: Hex): Promise<Records>;
   /** Makes final reads wait for all that has been locked. */
   expectFinal(): void;
 }
@@ -302,21 +313,63 @@ export class PayoutRun {
     return this.rows.every(isPaid);
   }
 
-  /** Checks what the nodes have said of the rows against the payout's proven state. */
+  /** Checks what the nodes have said of the rows. If it fails, those that rest on a node's word become undecided. */
   async #prove(): Promise<void> {
     const paid = this.#paid();
     if (paid.length === 0) return;
+    const unproven = paid.filter(({ result }) => result.state === "already_paid" || !this.payer.proves);
     this.payer.expectFinal();
-    const { signal } = this.options;
-    const found = await this.client.provenRecord(this.stateKey, { signal }).catch((failure) => {
-      if (!isForbidden(failure)) throw failure;
-      return this.client.records([this.stateKey], { signal }); // This run's own rows have come with proofs.
-    });
-    const { rows, total } = stateIn(found)!;
-    if (rows !== paid.length || total !== sumOf(paid)) {
-      throw new ProofError(
-        `the chain proves ${rows} paid rows for ${formatAmount(total)}, but this run knows of others`,
+    try {
+      await this.client.provenRecord(this.stateKey, { signal: this.options.signal }).then(
+        (proven) => this.#checkState(proven),
+        (failure) => (isForbidden(failure) ? this.#proveEach(unproven) : Promise.reject(failure)),
       );
+    } catch (failure) {
+      for (const row of unproven) row.result = { ...row.result, state: "undecided" };
+      throw failure;
     }
+  }
+
+  /** Compares the payout's record with the run's results. */
+  #checkState(found: Records): void {
+    const [paid, { rows, total }] = [this.#paid(), stateIn(found) ?? { rows: 0, total: 0n }];
+    if (rows !== paid.length || total !== sumOf(paid)) {
+      throw new ProofError(`the chain has ${rows} paid rows for ${formatAmount(total)}, but this run knows of others`);
+    }
+  }
+
+  /** Is for nodes that withhold proofs of records. A row's id stands for all its terms. */
+  async #proveEach(rows: readonly Row[]): Promise<void> {
+    const [queue, failures] = [rows.values(), [] as unknown[]];
+    let pruned = false;
+    const work = async () => {
+      for (const { result } of queue) {
+        if (failures.length > 0) return;
+        await this.payer.prove(result.id!).catch((failure) => {
+          if (result.state === "already_paid" && isPruned(failure)) pruned = true;
+          else failures.push(failure);
+        });
+      }
+    };
+    await Promise.all(Array.from({ length: MOST_PROOFS_OPEN }, work));
+    if (failures.length > 0) throw failures[0];
+    await this.#confirmState(pruned ? Math.min(2, this.payer.nodes) : 1);
+  }
+
+  /** Throws unless so many nodes have a final record of the payout that fits the run's results. */
+  async #confirmState(needed: number): Promise<void> {
+    const agreed = new Set<number>();
+    let cause: unknown;
+    for (let turn = 0; turn < ATTEMPTS * this.payer.nodes; turn++) {
+      const node = turn % this.payer.nodes;
+      try {
+        this.#checkState(await this.payer.recordAt(node, this.stateKey));
+        if (agreed.add(node).size === needed) return;
+      } catch (failure) {
+        cause = failure;
+      }
+    }
+    const lack = `it takes the word of ${needed} of the nodes, and has that of ${agreed.size}`;
+    throw new KestrelError(`${lack}: ${cause}`, { cause });
   }
 }

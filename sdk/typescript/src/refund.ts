@@ -21,7 +21,7 @@ import { sourceOf } from "./kind-capture.js";
 import { checkLevel } from "./level.js";
 import { formatAmount } from "./money.js";
 import type { Network } from "./network.js";
-import { partFor } from "./postings.js";
+import { partFor, totalOf } from "./postings.js";
 import { type LevelOptions, type Options, checkMembers } from "./options.js";
 import { LONGEST_LIFETIME_MS, SLOT_MS, encodeReference, isPurchaseId, lastSlot, purchaseId } from "./purchase.js";
 import { type Signer, accountOf } from "./signer.js";
@@ -90,6 +90,7 @@ export class Refunder {
     const began = await this.client.time(this.#options);
     const original = await this.#awaitOriginal(began);
     this.#checkOriginal(original);
+    await this.#checkRefundsHeld(original);
     for (; ; await sleep(INDEX_POLL_MS, this.#options.signal)) {
       try {
         return await this.#attempt(original, began);
@@ -120,14 +121,27 @@ export class Refunder {
   }
 
   /** Throws if the index would lack the payment even if it had been made. */
-  async #checkHeld({ limited, scope }: IndexStatus, since: number | undefined): Promise<void> {
+  async #checkHeld(status: IndexStatus, since: number | undefined): Promise<void> {
     if (since && (isTransferId(this.#payment) || since > lastSlot(this.#payment) * SLOT_MS - LONGEST_LIFETIME_MS)) {
       const message = `the payment may have been made before ${new Date(since).toISOString()}, where this index begins`;
       throw new IndexError({ reason: "not_held", message });
     }
+    await this.#checkAccountHeld(status, this.#refunder);
+  }
+
+  /** Throws unless the index has all earlier refunds. It keeps a split for any one party, but a refund only for its own two. */
+  async #checkRefundsHeld(original: IndexedPayment): Promise<void> {
+    if (partFor(original, this.#refunder) === BigInt(totalOf(original))) return; // The payment has no other party.
+    const status = await this.index.status(this.#options);
+    await this.#checkAccountHeld(status, this.#refunder).catch((failure) =>
+      this.#checkAccountHeld(status, sourceOf(original)).catch(() => Promise.reject(failure)),
+    );
+  }
+
+  async #checkAccountHeld({ limited, scope }: IndexStatus, account: Hex): Promise<void> {
     // It refuses an account that it does not show.
     if (limited || scope.share || scope.accounts?.length)
-      await this.index.history(accountOf(this.key), { limit: 1 }, this.#options);
+      await this.index.history(account, { limit: 1 }, this.#options);
   }
 
   get #refunder(): Hex {
@@ -137,6 +151,9 @@ export class Refunder {
   #checkOriginal(original: IndexedPayment): void {
     if (BigInt(original.payer) === 0n)
       throw new RefundError("not_refundable", "the payment issued new money, and has no payer");
+    // No index counts an act's refunds, so none could be repeated safely.
+    if (original.act)
+      throw new RefundError("not_refundable", "it is an act, such as a seizure; give the money back with a payment");
     // A transfer's id does not cover its payer, so only a purchase can be checked against its id.
     const isOf = ({ chainId }: Network) => purchaseId({ ...original, chain_id: chainId }) === original.id;
     if (original.id !== this.#payment || !(isTransferId(original.id) || lineage(this.client.network).some(isOf))) {

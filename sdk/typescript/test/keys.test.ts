@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { encodeGrant } from "../src/grant.js";
 import * as sdk from "../src/index.js";
 import { readAccountKey, readKeyring } from "../src/keyring.js";
+import { Keys } from "../src/keys.js";
 import { keyChangeDetails } from "../src/kind-keys.js";
 import { network, vectors } from "./vectors.js";
 
@@ -46,4 +47,16 @@ test("a grant that would mean more than it says is refused", () => {
   for (const members of wrong) {
     assert.throws(() => encodeGrant({ rights: ["pay"], ...members } as any), sdk.MalformedError);
   }
+});
+
+test("an authorization that a revocation overtakes is not signed again", async (t) => {
+  const [owner, phone] = [sdk.Key.generate(), sdk.Key.generate().address];
+  let sent = 0;
+  const pay = async (_: unknown, purchase: sdk.Purchase) => {
+    if (sent++ === 0) throw new sdk.DeniedError(sdk.purchaseId(purchase), { reason: "keys_changed" } as sdk.RpcError);
+  };
+  const keys = new Keys({ network, time: async () => 1e12, pay } as any, (_key, _account, read) => read());
+  t.mock.method(keys, "list", async () => ({ version: sent, keys: sent ? [] : [{ key: phone }] }));
+  await assert.rejects(keys.authorize(owner, phone, { rights: ["pay"] }), { reason: "keys_changed" });
+  assert.equal(sent, 1);
 });

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import * as sdk from "../src/index.js";
 import { Refunder } from "../src/refund.js";
+import { withSale } from "../src/sale.js";
 import { connect } from "./scripted.js";
 import { network, payer as customer } from "./vectors.js";
 
@@ -263,4 +264,19 @@ test("a refund that waits for its index ends with the client", async (t) => {
   } as unknown as sdk.Index;
   const [{ key, sale }, signal] = [new Shop(), AbortSignal.timeout(10_000)];
   await assert.rejects(client.refund(key, index, { payment: sale, all: true }, { signal }), sdk.ClosedError);
+});
+
+test("a split is not refunded at an index that holds only its fee", async () => {
+  const [shop, fee] = [new Shop(), sdk.Key.generate().address];
+  const plain = { ...shop.ledger[0]!, chain_id: network.chainId };
+  shop.sale = shop.execute(withSale(plain, { parts: [{ payee: fee, amount: "1" }] })).id;
+  shop.scope = { accounts: [fee] };
+  await assert.rejects(shop.refund(), { reason: "not_held" });
+  assert.equal(shop.refunded, 0);
+});
+
+test("a seizure is not refunded", async () => {
+  const shop = new Shop();
+  Object.assign(shop.ledger[0]!, { act: {} });
+  await assert.rejects(shop.refund(), { reason: "not_refundable" });
 });

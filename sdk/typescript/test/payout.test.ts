@@ -1,0 +1,50 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { join, toHex, u32, u64 } from "../src/bytes.js";
+import * as sdk from "../src/index.js";
+import { PayoutRun } from "../src/payout.js";
+import { network, payer as key } from "./vectors.js";
+
+const payee = sdk.Key.generate().address;
+const refuse = (reason: string) => () =>
+  Promise.reject(new sdk.RpcError({ code: 1, message: "scripted", data: { reason, retry: "never" } }));
+const pruned = (id: sdk.Hex) => refuse("pruned")().catch((cause) => Promise.reject(new sdk.UndecidedError(id, cause)));
+const [unbegun, paidInFull] = [{ records: [] }, { records: [{ value: toHex(join(u32(2e9), u32(1), u64(5))) }] }];
+
+/** Pays rows of 5 at nodes that withhold proofs of records, and otherwise do as the script says. */
+function payOut(script: object, options: sdk.PayoutOptions = {}, rows = 1) {
+  const calls: any = {
+    network: { ...network, committee: { protocol: 3 } },
+    time: async () => 1e12,
+    balance: async () => ({ balance: "1000000" }),
+    governance: async () => ({ reserve: "0" }),
+    keys: { list: async () => ({ keys: [{ key: key.address, rights: ["payout"] }] }) },
+    records: async () => unbegun,
+    provenRecord: refuse("forbidden"),
+    nodes: 2,
+    recordAt: async () => paidInFull,
+    expectFinal() {},
+    pay: async () => {},
+    ...script,
+  };
+  return new PayoutRun(calls, calls, key, { id: "May", rows: Array(rows).fill({ payee, amount: 5n }) }, options).run();
+}
+
+const isUndecided = ({ results }: sdk.PayoutError) => results?.[0]?.state === "undecided";
+
+test("a payout does not believe a node that gives no proof at all", async () => {
+  let sent = false;
+  const liar = { pay: async () => (sent = true), records: async () => (sent ? paidInFull : unbegun) };
+  await assert.rejects(payOut({ ...liar, prove: pruned }), isUndecided);
+});
+
+test("rows that no node can prove take the word of two", async () => {
+  const paidLongAgo = {
+    records: async ([name]: string[]) => (name!.startsWith("0x05") ? paidInFull : unbegun),
+    rows: async ([name]: string[]) => ({ records: [{ key: name, value: toHex(new Uint8Array(24)) }] }),
+    prove: pruned,
+  };
+  assert.equal((await payOut(paidLongAgo))[0]!.state, "already_paid");
+  const recordAt = async (node: number) => (node === 0 ? paidInFull : unbegun);
+  await assert.rejects(payOut({ ...paidLongAgo, recordAt }), isUndecided);
+});
