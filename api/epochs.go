@@ -75,6 +75,8 @@ type LogEnd struct {
 	Term   chain.Term   `json:"term"`
 	// Keys are all that the validator holds.
 	Keys []chain.PublicKey `json:"keys"`
+	// Forgetful says that it may have signed more than it can show, because its disk was lost or is an old copy.
+	Forgetful bool `json:"forgetful,omitzero"`
 	// Succession and Ending are as in Epochs, but as of Header.
 	Succession []*chain.Act `json:"succession"`
 	Ending     chain.Bytes  `json:"ending,omitempty"`

@@ -33,7 +33,7 @@ type validatorCommand struct {
 	RetainBodies time.Duration `default:"0" help:"How long to keep the signed payments, which are three quarters of the history; 0 keeps them as long as their receipts."`
 	Archives     []string      `placeholder:"URL" help:"Archive nodes to ask for history that the other validators lack. With any, only what one of them holds is pruned."`
 	RuntimeDir   string        `placeholder:"DIR" help:"A folder in the host's memory, which outlives the process but not a reboot. It lets a restart prove that its disk is current, and must be in no backup (default on Linux: /dev/shm/kestrel-UID)."`
-	RecordDir    string        `placeholder:"DIR" help:"Where to note how far the validator has locked, so that the chain is never resumed from less. It must outlive the data folder, and never be restored with it (default: the key's folder)."`
+	RecordDir    string        `placeholder:"DIR" help:"Where to note how far the validator has locked and pledged, so that the chain is never resumed from less. It must lie outside the data folder, outlive it, and never be restored with it (default: the key's folder)."`
 	ClockDrift   uint32        `placeholder:"PPM" help:"How fast chain time may drift towards the wall clocks, in parts per million, up to 50000. The chain uses the highest that a majority sets. Raise it only to mend a wrong chain time (default: 500)."`
 	MaxClockJump time.Duration `placeholder:"DURATION" help:"How far beyond its last block the chain may resume, when all validators have stopped and only the wall clocks can tell the time (default: 24h)."`
 	trustFlags
@@ -65,6 +65,9 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 		return wrongSettings(err)
 	}
 	recordDir := cmp.Or(c.RecordDir, filepath.Dir(c.Key))
+	if err := errors.Join(checkOutside("--record-dir", recordDir, c.Data), checkOutside("--runtime-dir", cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()), c.Data)); err != nil {
+		return exitError{err, exitSettings}
+	}
 	if err := checkWritable(recordDir); err != nil {
 		return exitError{fmt.Errorf("this validator cannot note how far it has locked, so set --record-dir to a lasting folder that it can write: %w", err), exitSettings}
 	}
@@ -76,6 +79,31 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 			Archives: c.Archives, ArchiveCredentials: credentials,
 		})
 	})
+}
+
+// checkOutside fails if a folder is the data folder or lies in it, by its name or through symbolic links.
+func checkOutside(flag, folder, data string) error {
+	for _, resolve := range []func(string) (string, error){filepath.Abs, realPath} {
+		inner, err1 := resolve(folder)
+		outer, err2 := resolve(data)
+		if path, err := filepath.Rel(outer, inner); folder != "" && cmp.Or(err1, err2, err) == nil && filepath.IsLocal(path) {
+			return fmt.Errorf("%s would be lost or restored with the data folder %s, and so could not show that a disk is old: set %s to a folder outside it, and move its files there", folder, data, flag)
+		}
+	}
+	return nil
+}
+
+// realPath follows the symbolic links in as much of a path as exists.
+func realPath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	if resolved, err := filepath.EvalSymlinks(path); err == nil || filepath.Dir(path) == path {
+		return resolved, err
+	}
+	parent, err := realPath(filepath.Dir(path))
+	return filepath.Join(parent, filepath.Base(path)), err
 }
 
 // checkWritable fails if no file can ever be made in the folder. Trouble that may pass, such as a full disk, is no failure.

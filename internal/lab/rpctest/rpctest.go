@@ -119,8 +119,8 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 		}
 		return prepared.Consent(restart, []chain.PrivateKey{c.KeyOf(cmp.Or(n.Network().Key(n.health.Lane), c.Genesis.Network.Key(n.health.Lane))), c.ValidatorKeys[n.health.Lane]}, replica.Standing{Sure: true, Round: chain.Round(n.health.Lane)})
 	}
-	config.Voter = func() ([]chain.PublicKey, chain.Term) {
-		return []chain.PublicKey{n.Network().Key(n.Health().Lane)}, 0
+	config.Voter = func() ([]chain.PublicKey, chain.Term, bool) {
+		return []chain.PublicKey{n.Network().Key(n.Health().Lane)}, 0, false
 	}
 	if c.WithoutVotes {
 		config.Consent, config.Voter = nil, nil

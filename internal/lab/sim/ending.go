@@ -67,7 +67,7 @@ func (w *world) ruin(survivor *validator, lasts time.Duration) {
 			v.lose()
 		}
 		if v.wipe(); wholeHosts {
-			v.onceLocked = 0
+			v.records = records{}
 		}
 	}
 }

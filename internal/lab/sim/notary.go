@@ -188,7 +188,7 @@ func (n *notary) allowsExport(source *successor.Source, from *node) bool {
 		}
 		seals := v.replica.Seals()
 		answer := api.Seal{SealProof: chain.SealProof{Handovers: seals.Handovers.After(0)}, Testimony: seals.Testimony()}
-		log := new(api.LogEnd)
+		log := &api.LogEnd{Forgetful: v.process != nil && (v.process.view.DiskLost || !v.process.sealing.sealer.Remembers())}
 		for _, key := range v.keys {
 			log.Keys = append(log.Keys, key.Public())
 		}

@@ -18,8 +18,8 @@ func (w *world) moveAndBack(_ *validator, _ time.Duration) {
 	w.movedUntil = w.now + lasts
 	w.say("FAULT: %s moves to another host", v.name)
 	w.kill(v, w.between(0, 100*ms))
-	firstDisk, firstMarker := v.disk, v.marker
-	if v.marker = nil; w.chance(0.7) {
+	firstDisk, firstMarker, firstRecords := v.disk, v.marker, v.records
+	if v.marker, v.records = nil, (records{}); w.chance(0.7) {
 		v.replaceDisk(firstDisk.backUp(), rewound)
 	} else {
 		v.wipe()
@@ -31,7 +31,7 @@ func (w *world) moveAndBack(_ *validator, _ time.Duration) {
 		w.say("FAULT: %s moves back to its first host", v.name)
 		w.reachIf(MovedBack, v.serving)
 		w.kill(v, w.between(0, 50*ms))
-		v.marker = firstMarker
+		v.marker, v.records = firstMarker, firstRecords
 		v.replaceDisk(firstDisk, rewound)
 		if w.chance(0.8) {
 			w.partition(ahead[1:], w.between(time.Second, lasts-away))
@@ -41,9 +41,10 @@ func (w *world) moveAndBack(_ *validator, _ time.Duration) {
 
 // A spareHost is the one of a validator's two hosts on which it does not run now.
 type spareHost struct {
-	v      *validator
-	disk   *disk
-	marker *marker
+	v       *validator
+	disk    *disk
+	marker  *marker
+	records records
 }
 
 func (h *spareHost) swap() {
@@ -54,6 +55,7 @@ func (h *spareHost) swap() {
 		h.disk = v.disk.backUp()
 	}
 	v.disk, v.marker, h.disk, h.marker = h.disk, h.marker, v.disk, v.marker
+	v.records, h.records = h.records, v.records
 	v.w.chainClock.noteLoss()
 }
 
@@ -117,7 +119,7 @@ func (w *world) restorePastCommittee(_ *validator, lasts time.Duration) {
 			w.say("FAULT: %s gets a disk from epoch %d", v.name, past.epoch)
 			if v.replaceDisk(backups[len(backups)-1].backUp(), rewound); w.chance(0.8) {
 				w.say("FAULT: %s is an image of the whole host", v.name)
-				v.onceLocked, v.marker = 0, nil
+				v.records, v.marker = records{}, nil
 				w.chainClock.noteLoss()
 			}
 		default:
@@ -129,7 +131,7 @@ func (w *world) restorePastCommittee(_ *validator, lasts time.Duration) {
 // loseProgress is the loss of some founders' whole hosts, but for their keys. It reports whether any note of their progress is left.
 func (w *world) loseProgress(founders []*validator) (left bool) {
 	for _, v := range founders[pick(w.dice, 0, 0, 1, len(founders)):] {
-		v.onceLocked = 0
+		v.records = records{}
 	}
 	return slices.ContainsFunc(founders, func(v *validator) bool { return v.onceLocked > 0 })
 }

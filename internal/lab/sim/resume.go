@@ -38,7 +38,7 @@ func (w *world) orderFor(p *process) recovery.Order {
 // noteProgress is the real driver's note outside the data folder.
 func (v *validator) noteProgress() {
 	if p := v.process; p != nil && p.view.Voting {
-		v.onceLocked = p.view.Locked
+		v.onceLocked = p.view.SyncedLock
 	}
 }
 

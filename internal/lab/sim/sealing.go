@@ -25,7 +25,7 @@ type writtenBlock struct {
 func (p *process) startSealing() {
 	if p.w.seals {
 		p.sealing = &sealing{process: p}
-		p.sealing.sealer = seal.New(p.replica.Reader, p.sealing)
+		p.sealing.sealer = seal.New(p.replica.Reader, p.sealing, p.note)
 		p.sealing.tick()
 	}
 }
@@ -85,7 +85,7 @@ func (s *sealing) step() {
 	}
 	messages := s.messages
 	s.messages = nil
-	s.sealer.Step(s.steady(), seal.Standing{Keys: s.keys, CaughtUp: s.view.Voting, Committed: s.view.Locked}, messages)
+	s.sealer.Step(s.steady(), seal.Standing{Keys: s.keys, CaughtUp: s.view.Voting, Undivided: s.view.Undivided, Committed: s.view.Locked}, messages)
 	if pledges := s.replica.Seals().Pledges(); pledges != nil {
 		s.noteWritten(chain.StageSeal, pledges.Header.Block)
 	}
@@ -93,7 +93,7 @@ func (s *sealing) step() {
 	if s.awaited = s.sealer.Awaited(); !s.sealer.BeginSync() {
 		return
 	}
-	batches := s.disk.Unsynced()
+	batches, note := s.disk.Unsynced(), s.sealer.Note()
 	w.after(s.diskDelay(), func() {
 		if s.dead {
 			return
@@ -102,6 +102,7 @@ func (s *sealing) step() {
 			_ = s.store.Fail(err) // The core's next step finds it, and stops.
 			return
 		}
+		s.note = note
 		s.sealer.Synced()
 		s.step()
 	})

@@ -37,7 +37,7 @@ func (v *validator) replaceMachine(key chain.PrivateKey) {
 	w.say("%s is now another machine", v.name)
 	v.stop(0, true)
 	v.keys, v.formerKeys = []chain.PrivateKey{key}, nil
-	v.disk, v.backups, v.memory, v.marker, v.onceLocked = newDisk(w), nil, intact, nil, 0
+	v.disk, v.backups, v.memory, v.marker, v.records = newDisk(w), nil, intact, nil, records{}
 	clear(v.spoke)
 	w.chainClock.noteLoss()
 	w.after(0, v.start)

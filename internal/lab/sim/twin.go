@@ -38,7 +38,7 @@ func (w *world) runKeysTwice(first *validator, keys, near int, lasts time.Durati
 	for _, v := range doubled {
 		twin := newValidator(w, v.index)
 		twin.name, twin.disk, twin.spoke = v.name+"'", v.disk.backUp(), maps.Clone(v.spoke)
-		if v.marker != nil {
+		if twin.note = v.note; v.marker != nil {
 			twin.marker = new(*v.marker)
 		}
 		s.twins[v.index], s.far = twin, append(s.far, twin)
@@ -54,7 +54,7 @@ func (v *validator) dropTwin(twin *validator) {
 	if w.chance(0.5) {
 		w.say("%s goes on from the host of its twin", v.name)
 		v.stop(0, true)
-		v.disk, v.marker, v.onceLocked = twin.disk, twin.marker, 0
+		v.disk, v.marker, v.records = twin.disk, twin.marker, twin.records
 		w.chainClock.noteLoss()
 	}
 }

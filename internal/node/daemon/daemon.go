@@ -178,7 +178,7 @@ type Role struct {
 	Shed      func(*chain.Payment) *api.Error
 	NextNonce func(context.Context, chain.Address) uint64
 	Consent   func(context.Context, replica.ConsentRequest) (api.Consent, error)
-	Voter     func() ([]chain.PublicKey, chain.Term)
+	Voter     func() ([]chain.PublicKey, chain.Term, bool)
 }
 
 // Serve serves the API until the context ends.

@@ -85,8 +85,8 @@ type Config struct {
 	NextNonce func(context.Context, chain.Address) uint64
 	// Consent is a validator's, as in replica.Writer.
 	Consent func(ctx context.Context, restart replica.ConsentRequest) (api.Consent, error)
-	// Voter returns a validator's keys, and the term of the last entry in its log.
-	Voter func() ([]chain.PublicKey, chain.Term)
+	// Voter returns a validator's keys, the term of the last entry in its log, and whether it is forgetful, as in api.LogEnd.
+	Voter func() ([]chain.PublicKey, chain.Term, bool)
 	// Checked reports whether the node has read its history back.
 	Checked func() bool
 	// Now is the node's wall clock. Without it, only the head says what time it is.

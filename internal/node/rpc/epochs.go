@@ -92,13 +92,13 @@ func (c *call) logEnd() *api.LogEnd {
 	if c.server.Voter == nil {
 		return nil
 	}
-	keys, term := c.server.Voter()
+	keys, term, forgetful := c.server.Voter()
 	head, succession := c.server.Replica.Epochs.LogEnd()
 	if head.Header.Seq == 0 {
 		return nil
 	}
 	return &api.LogEnd{
-		Header: head.Header, Term: max(term, head.Header.Term), Keys: keys,
+		Header: head.Header, Term: max(term, head.Header.Term), Keys: keys, Forgetful: forgetful,
 		Succession: append([]*chain.Act{}, succession...), Ending: encodeEnding(head.Ending()),
 	}
 }

@@ -35,8 +35,9 @@ func TestWaitingOnABackupDoesNotMakeItPassForTheDisk(t *testing.T) {
 func TestABackupOnANewHostDoesNotResumeBelowAReadNodesLock(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		n := onOldBackup(t)
-		locked := progressFile{path: n.progressPath(0)}.read()
+		locked := (&recordFile[progressRecord]{path: n.progressPath(0)}).read().Locked
 		must(0, os.Remove(n.progressPath(0)))
+		must(0, os.Remove(n.notePath(0)))
 		n.boot(0)
 		n.expectOrderFails(recovery.Order{AtLeast: locked}, "the order is refused")
 		n.expectNoVote(0, "cold start")

@@ -67,6 +67,7 @@ func (n *node) publish() {
 	view := n.update(n.core)
 	n.bodies.follow(view)
 	n.sealing.followLoop()
+	n.progress.follow(view)
 	n.chores.urgent.Store(view.AwaitsRoot)
 }
 

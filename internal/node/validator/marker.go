@@ -108,7 +108,7 @@ func (k *markerKeeper) open(data string, chainID chain.Hash, seat chain.Validato
 		}
 		k.marker = marker
 	}
-	if _, err := os.Stat(filepath.Join(data, retiredFile)); !errors.Is(err, os.ErrNotExist) {
+	if isRetired(data) {
 		return nil
 	}
 	return k.marker.read(k.startedAt, k.clock.Uptime())

@@ -36,6 +36,11 @@ func RetireDisk(data string) error {
 	return store.WhileClosed(data, func() error { return os.WriteFile(filepath.Join(data, retiredFile), nil, 0o644) })
 }
 
+func isRetired(data string) bool {
+	_, err := os.Stat(filepath.Join(data, retiredFile))
+	return !errors.Is(err, os.ErrNotExist)
+}
+
 // clearOrders removes the orders that were meant for earlier processes.
 func (n *node) clearOrders() error {
 	return errors.Join(removeIfPresent(filepath.Join(n.Data, orderFile)), removeIfPresent(filepath.Join(n.Data, retiredFile)))

@@ -41,11 +41,3 @@ func (p *published) Queueing(peer chain.Validator) bool { return p.currentView()
 
 // Stranded implements epochsync.Chain.
 func (p *published) Stranded() bool { return p.currentView().Stranded }
-
-// votersLock returns the seq of the validator's lock, or 0 unless it votes.
-func (p *published) votersLock() uint64 {
-	if view := p.currentView(); view.Voting {
-		return view.Locked
-	}
-	return 0
-}

@@ -33,6 +33,10 @@ func (n *network) progressPath(v int) string {
 	return openProgress(filepath.Join(filepath.Dir(n.members[0].dir), fmt.Sprint("key", v)), n.Genesis.Network.ID, nil).path
 }
 
+func (n *network) notePath(v int) string {
+	return strings.TrimSuffix(n.progressPath(v), "last") + "pledged"
+}
+
 // copyDisk returns a copy of a stopped validator's folder.
 func (n *network) copyDisk(v int) string {
 	copied := n.members[v].dir + "-copy"
@@ -44,12 +48,13 @@ func (n *network) copyDisk(v int) string {
 func (n *network) image(v int) (restore func()) {
 	time.Sleep(2 * progressInterval)
 	n.stop(v)
-	disk, progress := n.copyDisk(v), must(os.ReadFile(n.progressPath(v)))
+	disk, progress, note := n.copyDisk(v), must(os.ReadFile(n.progressPath(v))), must(os.ReadFile(n.notePath(v)))
 	n.start(v)
 	n.pay(v, v)
 	return func() {
 		n.members[v].dir = disk
 		must(0, os.WriteFile(n.progressPath(v), progress, 0o600))
+		must(0, os.WriteFile(n.notePath(v), note, 0o600))
 		n.boot(v)
 	}
 }
@@ -213,16 +218,16 @@ func TestAnOrderWhoseCommandWasKilledIsNotObeyedLater(t *testing.T) {
 
 func TestDamagedProgressIsIgnored(t *testing.T) {
 	p := openProgress(filepath.Join(t.TempDir(), "key"), chain.Hash{}, nil)
-	if must(0, p.write(77, true)); p.read() != 77 {
-		t.Fatalf("it reads %d", p.read())
+	if must(0, p.write(progressRecord{Locked: 77}, true)); p.read().Locked != 77 {
+		t.Fatalf("it reads %d", p.read().Locked)
 	}
 	whole := must(os.ReadFile(p.path))
 	for i := range whole {
 		flipped := append([]byte(nil), whole...)
 		flipped[i] ^= 1
 		for _, damaged := range [][]byte{flipped, whole[:i]} {
-			if must(0, os.WriteFile(p.path, damaged, 0o600)); p.read() != 0 {
-				t.Errorf("damage at byte %d reads as %d", i, p.read())
+			if must(0, os.WriteFile(p.path, damaged, 0o600)); p.read().Locked != 0 {
+				t.Errorf("damage at byte %d reads as %d", i, p.read().Locked)
 			}
 		}
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/seal"
 	"kestrel/internal/protocol/wire"
+	"kestrel/internal/wait"
 )
 
 const (
@@ -26,6 +28,9 @@ type sealing struct {
 	riders chan chan error
 	// final is the seq that the loop last woke us for.
 	final uint64
+	notes recordFile[seal.Note]
+	// remembers is as in seal.Sealer.
+	remembers atomic.Bool
 
 	mu      sync.Mutex
 	inbox   []seal.Received
@@ -89,14 +94,20 @@ func (s *sealing) Send(to chain.Validator, class wire.Class, message []byte) {
 func (s *sealing) run(ctx context.Context) error {
 	n, timer := s.node, time.NewTimer(seal.Interval)
 	defer timer.Stop()
-	for sealer := seal.New(n.replica, s); ctx.Err() == nil; {
+	warning, saved := reminder{after: firstWarning}, seal.Note{}
+	for sealer := seal.New(n.replica, s, n.recalled.note); ctx.Err() == nil; {
 		view := n.currentView()
-		sealer.Step(n.steady(), seal.Standing{Keys: n.seat.Load().private, CaughtUp: view.Voting, Committed: view.Locked}, s.takeInbox())
+		sealer.Step(n.steady(), seal.Standing{Keys: n.seat.Load().private, CaughtUp: view.Voting, Undivided: view.Undivided, Committed: view.Locked}, s.takeInbox())
+		if s.remembers.Store(sealer.Remembers()); warning.due(n.steady(), view.Voting && !sealer.Sure()) {
+			n.Log.Warn(s.describeDoubt(sealer))
+		}
 		if sealer.BeginSync() {
 			if err := s.sync(); err != nil {
 				return fmt.Errorf("stopping, because a sync failed: %w", err)
 			}
-			sealer.Synced()
+			if s.saveNote(ctx, sealer.Note(), &saved) {
+				sealer.Synced()
+			}
 			continue
 		}
 		s.await(sealer.Awaited())
@@ -108,6 +119,33 @@ func (s *sealing) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+const cannotNote = "cannot note what this validator pledges, so it takes no part in sealing; make record-dir writable"
+
+// saveNote tries until the note has replaced the saved one, and reports whether that was before the context ended.
+func (s *sealing) saveNote(ctx context.Context, note seal.Note, saved *seal.Note) bool {
+	for warning, binds := (reminder{}), note.Binds(*saved); ; {
+		err := unlessHung(ctx, func() error { return s.notes.write(note, binds) })
+		if err == nil {
+			*saved = note
+			return true
+		}
+		if !wait.For(ctx, seal.Interval) {
+			return false
+		}
+		if warning.due(s.node.steady(), true) {
+			s.node.Log.Warn(cannotNote, "error", err)
+		}
+	}
+}
+
+func (s *sealing) describeDoubt(sealer *seal.Sealer) string {
+	const until = ", so it takes no part in sealing until over two thirds of the validators pledge its chain without it"
+	if sealer.SignedElsewhere() {
+		return "this validator has pledged a block that is not on its chain, as " + s.notes.path + " shows" + until + ": see 'A fork' in docs/recovery.md"
+	}
+	return "this validator has no note of what it has pledged" + until + ", or all of them are voting"
 }
 
 // sync makes the store durable. On a slow disk it waits for the next vote's sync to do that, unless the chain stands still.

@@ -57,7 +57,7 @@ type Config struct {
 	// RuntimeDir is a folder in the host's memory: it outlives the process, but not a reboot,
 	// and is in no backup. It is empty if the validator has none.
 	RuntimeDir string
-	// RecordPrefix begins the name of the file in which the validator notes how far it has locked. It is outside the data folder, or empty for none.
+	// RecordPrefix begins the names of the files in which the validator notes how far it has locked and pledged. It is outside the data folder, or empty for none.
 	RecordPrefix string
 	// Clock is the operating system's if it is nil.
 	Clock HostClock
@@ -103,7 +103,8 @@ type node struct {
 	mailbox
 	published
 
-	progress progressFile
+	progress *progressFile
+	recalled recollection
 	marker   markerKeeper
 
 	bodies     *bodies
@@ -135,6 +136,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n := newNode(config)
 	n.progress = openProgress(config.RecordPrefix, network.ID, config.Log)
+	n.sealing.notes.path = recordPath(config.RecordPrefix, network.ID, "pledged")
 	defer n.marker.close()
 	// The phase has the validators save their checkpoints one at a time.
 	options := replica.Options{KeepBodies: true, KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
@@ -170,6 +172,7 @@ func checkpointPhase(genesis *chain.Network, key chain.PublicKey) uint64 {
 
 func (n *node) load(d *daemon.Daemon) error {
 	n.daemon, n.store, n.replica = d, d.Store, d.Replica.Reader
+	n.recalled, n.marker.boot = n.recollect(), n.progress.previous.adapt(n.marker.boot, n.replica.Network())
 	n.calls.open(n.steady()) // nobody could call while the disk loaded
 	if !n.findSeat() {
 		return nil
@@ -182,7 +185,7 @@ func (n *node) makeCore() (err error) {
 	n.core, err = consensus.New(consensus.Config{
 		Self: n.self, Key: n.Key, SpareKeys: n.keys.keys[1:], Waited: n.steady(), Boot: n.marker.boot,
 		Predecessor: n.marker.open(n.Data, n.Genesis.Network.ID, n.self),
-		OnceLocked:  n.progress.read(), MarkerLifetime: n.MarkerLifetime,
+		OnceLocked:  n.recalled.onceLocked, MarkerLifetime: n.MarkerLifetime,
 		ClockDrift: n.ClockDrift, MaxClockJump: n.MaxClockJump, Store: n.store, Replica: n.daemon.Replica, Host: n, Log: n.Log,
 		Beside: new(parallel.Queue).Go,
 	}, n.now())
@@ -265,7 +268,7 @@ func (n *node) run(ctx, stop context.Context, group *errgroup.Group) (err error)
 	group.Go(func() error { n.forward.run(ctx); return nil })
 	group.Go(func() error { n.backfill.Run(ctx); return nil })
 	group.Go(func() error { n.serveOperator(ctx); return nil })
-	group.Go(func() error { n.progress.keep(ctx, n.votersLock); return nil })
+	group.Go(func() error { n.progress.keep(ctx, n.replica.Network); return nil })
 	group.Go(func() error { n.watch(ctx); return nil })
 	group.Go(func() error { return n.followSeat(ctx, network) })
 	disk := newDisk(n)

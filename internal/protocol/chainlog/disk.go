@@ -38,6 +38,9 @@ type disk struct {
 	// inherited is the marker that proved the disk at this start, if any did.
 	inherited SyncMarker
 	waiting   []unsynced
+	// locked and head are the lock's seq and the log's end, as of the latest commit that is durable.
+	locked uint64
+	head   chain.Position
 }
 
 // A Ticket numbers the commits that need a sync.
@@ -49,6 +52,8 @@ type unsynced struct {
 	committedAt time.Duration
 	executed    uint64 // the payments that had been written by then
 	state       HardState
+	locked      uint64
+	head        chain.Position
 	ballots     []chain.Ballot
 	messages    []raftlog.Outgoing
 	sighted     bool
@@ -56,6 +61,14 @@ type unsynced struct {
 
 // Durable returns the state that has been synced, which is all that peers may be told.
 func (l *Log) Durable() HardState { return l.disk.durable }
+
+// SyncedLock returns the seq of a locked partial block that no crash can take from the log.
+func (l *Log) SyncedLock() uint64 {
+	if head := &l.disk.head; l.Holds(head.Seq, head.Hash) {
+		return min(l.Locked().Seq, head.Seq)
+	}
+	return l.disk.locked
+}
 
 // JustElected reports whether we have become the leader since the last commit.
 func (l *Log) JustElected() bool { return l.Raft.Leading() && l.disk.written.Last.Term < l.Raft.Term() }
@@ -83,6 +96,7 @@ func (l *Log) Synced(ticket Ticket) (waited []time.Duration, payments uint64) {
 	for len(l.disk.waiting) > 0 && l.disk.waiting[0].ticket <= ticket && !l.Halted() {
 		done := l.disk.waiting[0]
 		l.disk.waiting, l.disk.durable, l.disk.synced = l.disk.waiting[1:], done.state, done.ticket
+		l.disk.locked, l.disk.head = done.locked, done.head
 		l.News = l.News || done.sighted // a peer waits to hear that
 		sendHeld(l, done.messages)
 		l.votes.durable = append(l.votes.durable, done.ballots...)
@@ -107,7 +121,7 @@ func (l *Log) Commit() {
 	}
 	switch {
 	case changed:
-		d.waiting = append(d.waiting, unsynced{d.ticket, l.Now, l.Counts.Executed, state, d.ballots, d.messages, d.sighted})
+		d.waiting = append(d.waiting, unsynced{d.ticket, l.Now, l.Counts.Executed, state, l.Locked().Seq, l.Head().Position(), d.ballots, d.messages, d.sighted})
 	case len(d.waiting) > 0:
 		if last := &d.waiting[len(d.waiting)-1]; len(last.messages) < maxHeld {
 			last.messages = append(last.messages, d.messages...)

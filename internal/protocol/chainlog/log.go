@@ -41,6 +41,9 @@ type Observer interface {
 
 // Config is what a Log is made from.
 type Config struct {
+	// OnceLocked is the latest SyncedLock that an earlier process has noted apart from the disk, or 0.
+	OnceLocked uint64
+
 	Store   *store.Store
 	Replica *replica.Writer
 	// Pool holds the sub-blocks that partial blocks name.

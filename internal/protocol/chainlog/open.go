@@ -13,21 +13,6 @@ import (
 	"kestrel/internal/state/store"
 )
 
-// Trust says how far a validator can rely on its disk for what it has promised.
-type Trust uint8
-
-const (
-	// DiskEmpty means that the validator started without data, and has not caught up since.
-	DiskEmpty Trust = iota
-	_               // an empty disk that the previous release had prepared for a first start
-	// DiskUnproven means that it started on a disk that may be an old copy, and has not caught up since.
-	DiskUnproven
-	// DiskProven means that it started on a disk that has forgotten nothing, and has not caught up since.
-	DiskProven
-	// DiskRejoined means that it has caught up since it started, and votes.
-	DiskRejoined
-)
-
 // A SyncMarker records how far a validator's process has synced its disk. The driver saves one after
 // each sync and before it calls Synced, in a place that outlives the process but is in no backup,
 // such as the host's memory. A disk that is as new as the marker has forgotten no promise.
@@ -147,12 +132,10 @@ func Open(e *env.Env, config Config, previous *SyncMarker, forged func(*chain.Su
 	if err != nil {
 		return nil, err
 	}
-	l.disk, l.Trust, l.Incarnation = disk{}, min(saved.trust, DiskUnproven), Incarnation{ID: max(uint32(l.Boot), 1)}
-	if previous != nil && saved.provenBy(*previous) {
+	l.disk, l.Trust, l.Incarnation = disk{locked: l.Locked().Seq}, saved.unprovenTrust(l.Head().Seq, l.OnceLocked), Incarnation{ID: max(uint32(l.Boot), 1)}
+	if previous != nil && saved.provenBy(*previous) && !l.Trust.Lost() {
 		l.Trust, l.Confirmed, l.EarlyKey, l.disk.inherited = DiskProven, saved.confirmed, saved.earlyKey, *previous
 		l.Incarnation, l.KeyDueBy, l.FrozenFor = saved.incarnation, saved.keyDueBy, saved.frozenFor
-	} else if l.Trust < DiskUnproven {
-		l.Trust = DiskEmpty
 	}
 	copy(l.sightings[:], saved.sightings)
 	l.disk.written, l.disk.durable = l.hardState(), l.hardState()

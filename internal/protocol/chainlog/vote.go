@@ -69,7 +69,7 @@ func (l *Log) EarnBallot(term chain.Term) {
 // CastVotes signs the ballots that have become durable, unless their partial blocks have been revoked meanwhile.
 func (l *Log) CastVotes() {
 	for _, ballot := range l.votes.durable {
-		if hash, known := l.Replica.Ancestry().Hash(ballot.Seq); !l.Holds(ballot.Seq, ballot.Hash) && (!known || hash != ballot.Hash) {
+		if !l.InChain(ballot) {
 			continue
 		}
 		locked := l.Locked().Seq
@@ -79,6 +79,12 @@ func (l *Log) CastVotes() {
 		l.News = l.News || ballot.Seq > locked || ballot.Term == l.Head().Term
 	}
 	l.votes.durable = nil
+}
+
+// InChain reports whether a ballot is for a partial block of our chain, locked or not.
+func (l *Log) InChain(ballot chain.Ballot) bool {
+	hash, known := l.Replica.Ancestry().Hash(ballot.Seq)
+	return known && hash == ballot.Hash || l.Holds(ballot.Seq, ballot.Hash)
 }
 
 // VotesToTell returns the votes for a status: our latest, and those before it that we have not sent yet or that could still lock something.

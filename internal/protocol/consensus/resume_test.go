@@ -310,3 +310,24 @@ func (c *cluster) backUpWhileRejoining(v chain.Validator) (backups []*store.Memo
 	c.expectProgress()
 	return backups
 }
+
+// The records lag, so they name no more than validator 2 holds. But they show that the other two disks are old.
+func TestAMajorityOfOldCopiesIsNotResumedFromALogThatReachesTheirRecords(t *testing.T) {
+	t.Parallel()
+	c := latestCluster(t, 3)
+	backups := []*store.Memory{c.nodes[0].memory.Clone(), c.nodes[1].memory.Clone()}
+	c.run(2 * time.Second)
+	c.nodes[2].dead, c.onceLocked = true, c.nodes[2].View().SyncedLock
+	c.run(time.Second)
+	c.payFinally(c.nodes[0])
+	c.wire = nil
+	c.restart(c.nodes[2])
+	c.start(0, backups[0])
+	c.start(1, backups[1])
+	for range 2 { // What they have fetched does not make them witnesses at the next start.
+		c.run(3 * time.Second)
+		err := c.nodes[2].Resume(recovery.Order{})
+		c.expect(err != nil && strings.Contains(err.Error(), "[0-1] have no data, or old copies"), "the order gets %v", err)
+		c.rebootAll()
+	}
+}

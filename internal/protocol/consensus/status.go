@@ -151,6 +151,7 @@ func (c *Core) onStatus(from chain.Validator, s *status, arrived time.Duration) 
 		c.mempool.CloseLane()
 	}
 	c.heard[from] = *s
+	c.election.NoteVotes(from, s.votes)
 	if c.health.Peers[from].Live {
 		c.readIndex.hear(from, s, arrived)
 	}

@@ -25,6 +25,8 @@ const finalFreshFor = 950 * time.Millisecond
 type View struct {
 	// Voting says that the validator has caught up since it started.
 	Voting bool
+	// DiskLost is as in chainlog.Trust, and Undivided as in election.Election.
+	DiskLost, Undivided bool
 	// DiskStuck says that it cannot vote now all the same, because its disk does not finish its syncs.
 	DiskStuck bool
 	// BacksOff says that it does without sub-blocks, because its link is too thin for them.
@@ -65,6 +67,8 @@ type View struct {
 	// Head is the seq at the end of the log, which may be beyond Locked, and HeadTerm the term of its last entry.
 	Head, Locked uint64
 	HeadTerm     chain.Term
+	// SyncedLock is as in chainlog.Log. While the validator votes, the driver notes it for the next process's Config.OnceLocked.
+	SyncedLock uint64
 	// Live says which other validators are in touch, and Peers counts them.
 	Live  [chain.MaxValidators]bool
 	Peers int
@@ -88,6 +92,7 @@ func (c *Core) View() View {
 		Idle:  c.health.Idle(), Lapsed: c.log.Lapsed(), Term: c.log.Raft.Term(), Peers: c.health.Alive - 1, Counts: c.Counts,
 	}
 	view.Head, view.Locked, view.HeadTerm = c.log.Head().Seq, c.log.Locked().Seq, c.log.Raft.Last().Term
+	view.DiskLost, view.Undivided, view.SyncedLock = c.log.Trust.Lost(), c.election.Undivided(), c.log.SyncedLock()
 	view.RenewsMarker = c.election.Rejoined()
 	view.BacksOff = c.health.Flow.BacksOff()
 	view.Load, view.Queue = c.health.Figures()

@@ -37,6 +37,7 @@ type coldStart struct {
 	// consented is the act of a restart to which this process has consented. It stands for the first order of its epoch.
 	consented chain.Hash
 	Freeze    recovery.Freeze
+	undivided undivided
 }
 
 // MarkerLifetime is Host.Lifetime for the present epoch.
@@ -91,7 +92,7 @@ func (c *coldStart) takeOrder(freeze time.Duration) {
 	c.ordered, c.consented, c.News = c.roll(), chain.Hash{}, true
 	c.Freeze.Extend(c.Now, freeze)
 	if freeze == 0 && recovery.IsNewcomer(c.Network, c.Self) { // the epoch is only beginning, so this disk has lost nothing
-		c.log.Trust = max(c.log.Trust, chainlog.DiskUnproven)
+		c.log.Trust, c.undivided.newKey = max(c.log.Trust, chainlog.DiskUnproven), true
 	}
 	c.Logger.Info("making a cold start on the operators' order")
 }

@@ -197,6 +197,7 @@ func (e *Election) EnterEpoch() {
 		e.fence = 0
 	}
 	e.log.EnterEpoch()
+	e.undivided = undivided{newKey: e.undivided.newKey}
 	e.peers.states, e.progressAt, e.holding = env.Resized(e.peers.states, e.Network.Size()), e.Now, 0
 }
 

@@ -83,7 +83,7 @@ func (e Evidence) ordered() bool {
 // They must also be a majority, without which nothing can be locked anyway. Otherwise one of two validators would be its own witness.
 func (e Evidence) lacksWitnesses(own chainlog.Trust) int {
 	lacks := max(e.lacksMemory(), e.Network.Quorum()-len(e.Witnesses))
-	if own < chainlog.DiskUnproven && !e.Network.Protocol.Rules().OneHistory { // it may have forgotten a forced restart that removed half of the validators
+	if own.Lost() && !e.Network.Protocol.Rules().OneHistory { // it may have forgotten a forced restart that removed half of the validators
 		lacks = max(lacks, min(e.Network.Quorum()-e.atLeast(chainlog.DiskUnproven), len(e.absent())))
 	}
 	return lacks
@@ -148,11 +148,11 @@ func (e Evidence) longestLog() (best Witness) {
 	return best
 }
 
-// lostDisks returns the witnesses that have no data, and may have had some. A newcomer has had none until its epoch locks a block.
+// lostDisks returns the witnesses that have no data or an old copy, and may have had more. A newcomer has had none until its epoch locks a block.
 func (e Evidence) lostDisks() []chain.Validator {
 	begun := slices.ContainsFunc(e.Witnesses, func(w Witness) bool { return max(w.Locked, w.OnceLocked) > e.Network.Base.Seq })
 	return e.list(func(w Witness) bool {
-		return w.Trust < chainlog.DiskUnproven && (begun || !IsNewcomer(e.Network, w.Validator))
+		return w.Trust.Lost() && (begun || !IsNewcomer(e.Network, w.Validator))
 	})
 }
 

@@ -16,7 +16,7 @@ const (
 	NoMajority Reason = "no_majority"
 	// WitnessesAbsent means that too few are sure of their disks, and that some do not answer.
 	WitnessesAbsent Reason = "witnesses_absent"
-	// DisksLost means that a majority has no data.
+	// DisksLost means that a majority has no data, or copies that are known to be old.
 	DisksLost Reason = "disks_lost"
 	// BlocksLost means that a validator once locked more than any log has.
 	BlocksLost Reason = "blocks_lost"
@@ -38,7 +38,7 @@ type Wait struct {
 	Absent []chain.Validator
 	// Stopped and Stuck are those of Absent that are in touch, but have stopped for a restart of the chain, or do not finish their syncs.
 	Stopped, Stuck []chain.Validator
-	// Unsure are the witnesses that cannot show that their disks are current, and Empty those of them that may have lost all their data.
+	// Unsure are the witnesses that cannot show that their disks are current, and Empty those of them whose disks are lost.
 	Unsure, Empty []chain.Validator
 	// Forgetful are those that once locked a seq beyond LongestLog.
 	Forgetful  []chain.Validator
@@ -79,16 +79,25 @@ func (w Wait) describeReason(network *chain.Network) string {
 	case w.Because == WitnessesAbsent:
 		return fmt.Sprintf("waiting for validators [%s], which may hold final blocks that nobody in touch remembers: validators [%s] cannot show that their disks are current. "+
 			"Bring them back, or reach the present validators if those have been changed since. %s. If a key is gone too, remove that validator: see 'A key is lost' in docs/recovery.md", List(w.Absent), List(w.Unsure), lostHost)
-	case w.Because == DisksLost:
-		return fmt.Sprintf("validators [%s] have no data, and are a majority. %s", List(w.Empty), lossAdvice)
-	case w.Because == BlocksLost:
-		return fmt.Sprintf("the longest log ends at partial block %d, but validators [%s] had locked more. %s", w.LongestLog, List(w.Forgetful), lossAdvice)
+	case w.Because == DisksLost, w.Because == BlocksLost:
+		return w.describeLoss()
 	case w.Because == ChangeUnderWay:
 		return fmt.Sprintf("the chain stopped during a change of validators. Keep them running for %v, and then run 'kestrel resume --epoch N'. Count that change only if you saw it take effect",
 			network.Protocol.Rules().MarkerLifetime)
 	}
 	return fmt.Sprintf("this is a cold start: all validators are in touch, but validators [%s] cannot show that their disks are current. "+
 		"Run 'kestrel resume --epoch N' at one validator. Take N from the operators' own record of the last change of validators, and not from a node", List(w.Unsure))
+}
+
+func (w Wait) describeLoss() string {
+	var signs []string
+	if w.Because == DisksLost {
+		signs = append(signs, fmt.Sprintf("validators [%s] have no data, or old copies of it, and are a majority", List(w.Empty)))
+	}
+	if len(w.Forgetful) > 0 {
+		signs = append(signs, fmt.Sprintf("the longest log ends at partial block %d, but validators [%s] had locked more", w.LongestLog, List(w.Forgetful)))
+	}
+	return strings.Join(signs, ", and ") + ". " + lossAdvice
 }
 
 // List writes rising indexes with their runs shortened, such as "0-5, 9".

@@ -30,6 +30,8 @@ type Standing struct {
 	Keys []chain.PrivateKey
 	// CaughtUp says that it has rejoined since it started, and holds a lock from after that.
 	CaughtUp bool
+	// Undivided says that its key is new, or that every other validator has voted for its chain since it started.
+	Undivided bool
 	// Committed is the seq of the latest lock that the store's next sync will make durable.
 	Committed uint64
 }
@@ -50,7 +52,9 @@ type Sealer struct {
 	final uint64
 
 	wanted, syncing, durable []chain.Attestation
+	inSync                   bool
 
+	memory   memory
 	tally    tally
 	peers    [chain.MaxValidators]peer
 	repeatAt time.Duration
@@ -72,21 +76,24 @@ type peer struct {
 	dueAt [lastKind + 1]time.Duration
 }
 
-// New returns the Sealer of the validator with this replica.
-func New(r *replica.Reader, sender wire.Sender) *Sealer {
-	return &Sealer{replica: r, seals: r.Seals(), sender: sender, network: r.Network()}
+// New returns the Sealer of the validator with this replica, and with the note that it saved last.
+func New(r *replica.Reader, sender wire.Sender, note Note) *Sealer {
+	return &Sealer{replica: r, seals: r.Seals(), sender: sender, network: r.Network(), memory: memory{note: note}}
 }
 
 // Step handles peers' messages, and does all that is due. It takes the steady time.
 func (s *Sealer) Step(now time.Duration, own Standing, messages []Received) {
 	s.now, s.own, s.network = now, own, s.replica.Network()
 	if !s.network.Protocol.Rules().Seals {
+		s.recall()
 		return
 	}
 	s.followChain()
 	for _, m := range messages {
 		s.hear(m)
 	}
+	s.recall()
+	s.pledge()
 	s.signDurable()
 	s.count()
 	s.handOver()
@@ -94,17 +101,22 @@ func (s *Sealer) Step(now time.Duration, own Standing, messages []Received) {
 	s.testify()
 }
 
-// BeginSync reports whether any signature waits for the disk. If so, the driver syncs the store, and then calls Synced and Step.
+// BeginSync reports whether any signature waits for the disk. If so, the driver syncs the store, saves the Note, and then calls Synced and Step.
 func (s *Sealer) BeginSync() bool {
-	if len(s.wanted) == 0 || len(s.syncing) > 0 {
+	if len(s.wanted) == 0 && !s.memory.unsaved || s.inSync {
 		return false
 	}
-	s.syncing, s.wanted = s.wanted, nil
+	s.syncing, s.wanted, s.memory.unsaved, s.inSync = s.wanted, nil, false, true
+	for i := range s.syncing {
+		s.memory.note.extend(&s.syncing[i], s.network)
+	}
 	return true
 }
 
 // Synced says that all which the store had at BeginSync is durable.
-func (s *Sealer) Synced() { s.durable, s.syncing = append(s.durable, s.syncing...), nil }
+func (s *Sealer) Synced() {
+	s.durable, s.syncing, s.inSync = append(s.durable, s.syncing...), nil, false
+}
 
 // want has an attestation signed after the next sync. Only a disk that hangs lets so many gather that the oldest is given up.
 func (s *Sealer) want(a chain.Attestation) {
@@ -129,7 +141,7 @@ func (s *Sealer) keyIn(c *chain.Committee) (chain.Validator, chain.PrivateKey, b
 	return 0, chain.PrivateKey{}, false
 }
 
-// followChain adds the blocks that have become final to the window, and sets out to pledge them.
+// followChain adds the blocks that have become final to the window.
 func (s *Sealer) followChain() {
 	if final := s.replica.Tip(chain.Final); final.Block > s.final && final.Seq <= s.own.Committed {
 		for h, err := final, error(nil); err == nil && h.Block > s.final && h.Block+mostAtOnce > final.Block; h, err = s.replica.Header(h.Seq - uint64(h.Part)) {
@@ -137,8 +149,12 @@ func (s *Sealer) followChain() {
 		}
 		s.final = final.Block
 	}
+}
+
+// pledge sets out to pledge the latest blocks.
+func (s *Sealer) pledge() {
 	for _, b := range s.unsealed() {
-		if b.stage == 0 && s.own.CaughtUp && b.Block+mostAtOnce > s.final {
+		if b.stage == 0 && s.own.CaughtUp && s.memory.sure && b.Block+mostAtOnce > s.final {
 			b.stage = chain.StagePledge
 			s.want(chain.Attestation{Stage: b.stage, Header: b.Header})
 		}

@@ -28,6 +28,8 @@ type member struct {
 	index chain.Validator
 	inbox []seal.Received
 	sent  [][]byte
+	// undivided is as in seal.Standing.
+	undivided bool
 	// These are its faults.
 	down, rejoining, diskHangs, deaf, forges bool
 }
@@ -37,7 +39,7 @@ func newTable(t testing.TB) *table {
 	b := &table{TB: t, Network: net, chain: net.NewNode(replica.Options{})}
 	for v := range chain.Validator(4) {
 		m := &member{Node: net.NewNode(replica.Options{}), table: b, index: v}
-		m.Sealer, b.members = seal.New(m.Reader, m), append(b.members, m)
+		m.Sealer, b.members = seal.New(m.Reader, m, seal.Note{Hash: m.Locked().Header.Hash}), append(b.members, m)
 	}
 	return b
 }
@@ -59,7 +61,7 @@ func (m *member) Send(to chain.Validator, _ wire.Class, message []byte) {
 func (m *member) step() {
 	inbox := m.inbox
 	m.inbox = nil
-	m.Step(m.table.now, seal.Standing{Keys: m.table.ValidatorKeys[m.index:][:1], CaughtUp: !m.rejoining, Committed: m.Locked().Header.Seq}, inbox)
+	m.Step(m.table.now, seal.Standing{Keys: m.table.ValidatorKeys[m.index:][:1], CaughtUp: !m.rejoining, Undivided: m.undivided, Committed: m.Locked().Header.Seq}, inbox)
 	if !m.diskHangs && m.BeginSync() {
 		m.Synced()
 	}

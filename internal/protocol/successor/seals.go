@@ -16,14 +16,14 @@ type Report struct {
 	Network *chain.Network
 	// Pledged are the blocks for which it has proven a supermajority's pledges or seals.
 	Pledged []chain.Header
-	// Keys are those of a validator that has a log.
+	// Keys are those of a validator that has a log, and has forgotten nothing.
 	Keys []chain.PublicKey
 }
 
 // ReportOf takes a node's answers about all its epochs, which have been verified, and then about its seals. It passes over whatever those do not prove.
 func ReportOf(network *chain.Network, epochs *api.Epochs, seals *api.Seal) Report {
 	report := Report{Network: network}
-	if epochs.Log != nil {
+	if epochs.Log != nil && !epochs.Log.Forgetful {
 		report.Keys = epochs.Log.Keys
 	}
 	for _, a := range seals.Testimony {
@@ -81,7 +81,7 @@ func (s *Source) CheckReports(reports []Report) error {
 		for _, c := range r.Network.Committees() {
 			count := reporters(c, reports)
 			if c.Epoch >= from && c.Protocol.Rules().Seals && count < c.Supermajority() {
-				return fmt.Errorf("%w: only %d of the %d validators of epoch %d have reported, and %d must. %s", ErrSealed, count, c.Members(), c.Epoch, c.Supermajority(), describeRisk(c.Tolerates(count)))
+				return fmt.Errorf("%w: only %d of the %d validators of epoch %d have reported, and %d must. One that has lost its disk does not count. %s", ErrSealed, count, c.Members(), c.Epoch, c.Supermajority(), describeRisk(c.Tolerates(count)))
 			}
 		}
 	}

@@ -1,0 +1,22 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"testing"
+)
+
+func TestAValidatorKeepsNoRecordAndNoMarkerInItsDataFolder(t *testing.T) {
+	o := newOperator(t)
+	if err := errors.Join(os.Mkdir("disk", 0o700), os.Symlink("disk", "link")); err != nil {
+		t.Fatal(err)
+	}
+	for _, flag := range []string{"--record-dir", "--runtime-dir"} {
+		for _, folder := range []string{"disk", "disk/a/b", "link/a"} {
+			o.expect("validator --config node.toml --data disk "+flag+" "+folder, "set "+flag+" to a folder outside")
+		}
+	}
+	if err := checkOutside("--record-dir", "disk-record", "disk"); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,47 @@
+package validator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/lab/memnet"
+)
+
+func TestEmptiedValidatorsSaySoWhateverTheyHaveFetched(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newHosts(t, 3)
+		n.stopAll()
+		n.members[0].dir, n.members[1].dir = t.TempDir(), t.TempDir()
+		for v := range n.members {
+			n.boot(v)
+		}
+		time.Sleep(10 * time.Second)
+		for v, m := range n.members {
+			var answer api.Epochs
+			n.check(m.Call(t.Context(), api.MethodEpochs, api.EpochsParams{Protocol: chain.LatestProtocol}, &answer))
+			if answer.Log == nil || answer.Log.Forgetful != (v < 2) {
+				t.Errorf("validator %d says %+v", v, answer.Log)
+			}
+		}
+		n.stopAll()
+	})
+}
+
+func TestThePreviousReleaseCanHeedTheRecordsUntilTheSwitch(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newHosts(t, 1)
+		n.move(1)
+		n.pay(0, 0)
+		n.stop(0)
+		seen := openPreviousRecord(strings.TrimSuffix(n.progressPath(0), "last") + "seen")
+		last := (&recordFile[progressRecord]{path: n.progressPath(0)}).read()
+		marker := must(openMarkerFile(n.members[0].runtimeDir, n.Genesis.Network.ID, 0))
+		defer marker.file.Close()
+		if boot := marker.read(0, 0).Boot; last.Boot != seen.Boot || uint32(boot>>32) != uint32(seen.Boot) || seen.Epoch != 1 || last.Locked == 0 {
+			t.Errorf("process %x has left %+v and %+v", boot, seen, last)
+		}
+	})
+}

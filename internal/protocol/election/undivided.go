@@ -1,0 +1,31 @@
+package election
+
+import (
+	"kestrel/chain"
+	"kestrel/internal/protocol/chainlog"
+)
+
+// undivided finds out whether our key can have signed for another side of a fork than ours, as far as the election can tell.
+type undivided struct {
+	// newKey says that the key had no seat before this process held it.
+	newKey bool
+	// withUs says which peers have voted for our chain, in this epoch and above our fence, and count how many.
+	withUs [chain.MaxValidators]bool
+	count  int
+}
+
+// NoteVotes is called with the votes in each of a peer's statuses.
+func (e *Election) NoteVotes(from chain.Validator, votes []chainlog.SignedBallot) {
+	u := &e.undivided
+	for _, vote := range votes {
+		if !u.withUs[from] && vote.Term.Epoch() == e.Network.Epoch && e.mayJoin(vote.Term.Round()) && e.log.InChain(vote.Ballot) {
+			u.withUs[from] = true
+			u.count++
+		}
+	}
+}
+
+// Undivided reports whether the key is new, or every other validator has voted for our chain since we started.
+func (e *Election) Undivided() bool {
+	return e.undivided.newKey || e.CaughtUp() && e.undivided.count+1 == e.Network.Members()
+}

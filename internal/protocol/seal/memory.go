@@ -1,0 +1,127 @@
+package seal
+
+import (
+	"slices"
+
+	"kestrel/chain"
+)
+
+// A Note bounds all that a validator has ever signed. The driver keeps it apart from the disk, which may be lost or go back to a backup.
+// The zero value says that nothing is known, as on a new host.
+type Note struct {
+	// Every block that the validator has pledged or handed over at is this partial block, or comes before it on its chain.
+	Seq  uint64
+	Hash chain.Hash
+	// Epoch is the latest that it may have handed over to, and Act the digest of the act that began that.
+	Epoch chain.Epoch
+	Act   chain.Hash
+	// Gathered is the seq of the latest block whose pledges it had saved, and so may have sealed.
+	Gathered uint64
+}
+
+// Binds reports whether a note forbids anything that an earlier one allowed. It must then be durable before the validator signs.
+func (n Note) Binds(earlier Note) bool {
+	earlier.Gathered = n.Gathered
+	return n != earlier
+}
+
+// memory keeps a validator that has lost its disk from signing for a second side of a fork. To rejoin is not enough
+// for that: it takes the word of half of the validators, and a seal must withstand that many of those lie.
+type memory struct {
+	note Note
+	// sure says that all which the validator has ever signed, and which can count towards a seal, is on its chain. No node leaves its chain, so that lasts.
+	sure bool
+	// unsaved says that the note is to be saved, although no signature may be waiting for that.
+	unsaved bool
+	// rejoinedAt is the seq that was locked when the validator had caught up. Earlier blocks may be common to both sides.
+	rejoinedAt uint64
+}
+
+// recall looks for a reason to be sure.
+func (s *Sealer) recall() {
+	m := &s.memory
+	if m.sure {
+		return
+	}
+	if m.rejoinedAt == 0 && s.own.CaughtUp {
+		m.rejoinedAt = s.own.Committed
+	}
+	if m.sure = s.holdsNote(); m.sure || !s.isVouchedFor() {
+		return
+	}
+	if locked, err := s.committed(); err == nil {
+		m.sure, m.unsaved, m.note = true, true, Note{Seq: locked.Seq, Hash: locked.Hash}
+	}
+}
+
+func (s *Sealer) committed() (*chain.Header, error) {
+	if s.own.Committed == 0 {
+		return &s.network.Origin().Header, nil
+	}
+	return s.replica.Header(s.own.Committed)
+}
+
+// holdsNote reports whether our chain has all that the note names. A validator without a seat may not have seen its last block locked.
+func (s *Sealer) holdsNote() bool {
+	n := &s.memory.note
+	head, _ := s.replica.Epochs.LogEnd()
+	epoch := s.network.CommitteeOf(n.Epoch)
+	return *n != Note{} && epoch != nil && epoch.BegunBy() == n.Act &&
+		(n.Seq == 0 || s.seals.HasLocked(&chain.Header{Seq: n.Seq, Hash: n.Hash}) || n.Hash == epoch.Base.Hash && n.Hash == head.Header.Hash)
+}
+
+// isVouchedFor reports whether the others show that no rival of our chain can be sealed.
+func (s *Sealer) isVouchedFor() bool {
+	switch {
+	case !s.network.Protocol.Rules().Seals:
+		return s.own.CaughtUp
+	case s.missesFormerValidators():
+		return false
+	case s.own.Undivided && !s.SignedElsewhere(): // or sealing would end for good once a third of the hosts had been replaced together
+		return true
+	}
+	return s.own.CaughtUp && slices.ContainsFunc(s.recent(0), func(b *block) bool {
+		return b.Seq > s.memory.rejoinedAt && s.gather(chain.StagePledge, b) != nil // We have signed none of those.
+	})
+}
+
+// missesFormerValidators reports whether some have been removed without a handover. They may be sealing on another side, unless the operators have waived them.
+func (s *Sealer) missesFormerValidators() bool {
+	lacking := s.seals.Handovers.Lacking()
+	return lacking != nil && lacking.Waiver == nil && slices.ContainsFunc(s.network.EditsAfter(lacking.Epoch-1), func(edit chain.Edit) bool {
+		return edit.Kind == chain.RemoveValidator
+	})
+}
+
+// extend makes the note cover what is about to be signed.
+func (n *Note) extend(a *chain.Attestation, network *chain.Network) {
+	if a.Header.Seq > n.Seq {
+		n.Seq, n.Hash = a.Header.Seq, a.Header.Hash
+	}
+	if a.Stage == chain.StageSeal {
+		n.Gathered = max(n.Gathered, a.Header.Seq)
+	}
+	for _, next := range network.NeedingHandovers() {
+		if a.Stage == chain.StageHandover && next.Epoch > n.Epoch && next.BegunBy() == a.Next {
+			n.Epoch, n.Act = next.Epoch, a.Next
+		}
+	}
+}
+
+// Note returns what the driver must save after BeginSync, once the store is synced.
+func (s *Sealer) Note() Note { return s.memory.note }
+
+// Sure reports whether the validator knows that it has signed for no rival of its chain. Until then it signs nothing.
+func (s *Sealer) Sure() bool { return s.memory.sure }
+
+// SignedElsewhere reports whether the note is of another side of a fork.
+func (s *Sealer) SignedElsewhere() bool {
+	n := &s.memory.note
+	epoch := s.network.CommitteeOf(n.Epoch)
+	return n.Seq > s.own.Committed || s.replica.Forks().Contradicts(n.Seq, n.Hash) || epoch == nil || epoch.BegunBy() != n.Act
+}
+
+// Remembers reports whether the validator's testimony shows every block that it may have helped to seal.
+func (s *Sealer) Remembers() bool {
+	return s.memory.sure && max(s.seals.Pledges().Seq(), s.seals.Latest().Seq()) >= s.memory.note.Gathered
+}
