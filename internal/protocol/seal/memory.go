@@ -118,7 +118,7 @@ func (s *Sealer) Sure() bool { return s.memory.sure }
 func (s *Sealer) SignedElsewhere() bool {
 	n := &s.memory.note
 	epoch := s.network.CommitteeOf(n.Epoch)
-	return n.Seq > s.own.Committed || s.replica.Forks().Contradicts(n.Seq, n.Hash) || epoch == nil || epoch.BegunBy() != n.Act
+	return n.Seq > s.own.Committed || n.Seq > 0 && s.replica.Forks().Contradicts(n.Seq, n.Hash) || epoch == nil || epoch.BegunBy() != n.Act
 }
 
 // Remembers reports whether the validator's testimony shows every block that it may have helped to seal.

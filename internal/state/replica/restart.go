@@ -173,7 +173,7 @@ type ConsentRequest struct {
 type Standing struct {
 	// Sure says that it holds its seat, and that its log lacks nothing that it has ever helped to lock.
 	Sure bool
-	// Empty says that it has not voted since it had an empty disk, whatever it has fetched meanwhile.
+	// Empty says that it has not voted since its disk was lost, whatever it has fetched meanwhile.
 	Empty bool
 	// Waited says that it has had its seat, and seen the chain stand still, for as long as a marker on another host can last.
 	Waited bool
@@ -243,8 +243,10 @@ func (r *Writer) objection(next *chain.Network, promise consent, own Standing) e
 		return fmt.Errorf("the chain has moved on: it has locked partial block %d, and the restart goes back to %d", locked.Seq, base.Seq)
 	case promise.epoch < r.Epochs.RestartEpoch() && r.Epochs.stoppedFor() != promise:
 		return fmt.Errorf("epoch %d may have begun in another way, so the restart must name epoch %d or later", promise.epoch, r.Epochs.RestartEpoch())
+	case own.OnceLocked > base.Seq:
+		return fmt.Errorf("it once locked partial block %d, so its disk is old, and a restart after %d would undo final blocks", own.OnceLocked, base.Seq)
 	case own.Empty:
-		return errors.New("its disk was empty, and it has not voted since. Draft the restart again, and remove this validator or give it a new key")
+		return errors.New("its disk was empty or an old copy, and it has not voted since. Draft the restart again, and remove this validator or give it a new key")
 	case r.forks.Contradicts(base.Seq, base.Hash):
 		return errors.New("it is on another branch than the restart names")
 	case locked.Seq < base.Seq && !next.Proof.Certificate.ByRestart() && r.Epochs.Consented() == 0:
@@ -310,8 +312,6 @@ func (r *Writer) riskOfLoss(request ConsentRequest, base *chain.Header, promise 
 		return fmt.Errorf("it has consented to another restart, of epoch %d, which may have begun elsewhere. Submit that one again, or cancel it. %s", r.Epochs.Consented(), lastResort)
 	case base.Term.Epoch() < r.Network().Epoch || held != nil && held.EndsEpoch():
 		return fmt.Errorf("another epoch has begun, or may have, after partial block %d, whose validators may have locked more without this one. Bring those back. %s", base.Seq, lastResort)
-	case own.OnceLocked > base.Seq:
-		return fmt.Errorf("it once locked partial block %d, so its disk is old, and a restart after %d would undo final blocks", own.OnceLocked, base.Seq)
 	case held == nil && !own.Waited: // or one lost disk could take the only copy
 		return fmt.Errorf("it does not hold partial block %d, which nobody has seen locked. Let a majority finish that, and then make an ordinary change. %s", base.Seq, later)
 	case !own.Sure && !own.Waited:
