@@ -124,6 +124,31 @@ func (o *Operator) DeliverRestart(ctx context.Context, proofs chain.EpochProofs)
 	return took, err
 }
 
+// RestartIsSafe reports whether a majority of a restart's validators hold its proof, which is the last of these.
+// Until then a minority of lost disks could take every copy, and only the submitter's key can make another.
+func (o *Operator) RestartIsSafe(ctx context.Context, proofs chain.EpochProofs) bool {
+	next, err := o.Network().Until(0).Follow(proofs...)
+	if err != nil {
+		return false
+	}
+	answers, _ := askAll(o, func(node int) (api.Epochs, error) { return o.allEpochs(ctx, node) })
+	holders := map[chain.Validator]bool{}
+	for _, answer := range answers {
+		if known, err := next.Until(0).Follow(answer.Proofs...); err != nil || known.Until(next.Epoch).BegunBy() != next.BegunBy() {
+			continue
+		} else if known.Epoch > next.Epoch || answer.Lock != nil && next.HasBegun(answer.Lock.Certificate) {
+			return true
+		}
+		for _, key := range cmp.Or(answer.Log, new(api.LogEnd)).Keys {
+			if seat, ok := next.SeatOf(key); ok {
+				holders[seat] = true
+				break
+			}
+		}
+	}
+	return len(holders) >= next.Quorum()
+}
+
 // onlyReads reports whether a node has no part in the vote.
 func (o *Operator) onlyReads(ctx context.Context, node int, status *api.Status) bool {
 	var epochs api.Epochs

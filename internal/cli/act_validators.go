@@ -382,8 +382,7 @@ func (s *actSubmitCommand) submitRestart(ctx context.Context, out io.Writer, c *
 	submitter, err := loadSubmitter(keyFile, act)
 	if err != nil {
 		if proofs, unknown := admin.Of(c).FindRestart(ctx, act); unknown == nil { // it has been sent, so no key is needed
-			took, err := admin.Of(c).DeliverRestart(ctx, proofs)
-			return s.reportRestart(out, act, took, err)
+			return s.deliverRestart(ctx, out, admin.Of(c), act, proofs)
 		}
 	}
 	if err != nil || submitter.Withdrawal != nil {
@@ -398,13 +397,19 @@ func (s *actSubmitCommand) submitRestart(ctx context.Context, out io.Writer, c *
 		if now, unread := actfile.LoadSubmitter(keyFile, act); unread == nil && !now.Sent { // another command may have sent it meanwhile
 			return exitError{err, exitDeclined}
 		}
+		return s.reportRestart(out, act, nil, err)
 	}
-	var took []string
-	if err == nil {
-		if now, err := actfile.MarkSent(keyFile, act); err != nil || !now.Sent {
-			return cmp.Or[error](err, errCancelled)
-		}
-		took, err = admin.Of(c).DeliverRestart(ctx, proofs)
+	if now, err := actfile.MarkSent(keyFile, act); err != nil || !now.Sent {
+		return cmp.Or[error](err, errCancelled)
+	}
+	return s.deliverRestart(ctx, out, admin.Of(c), act, proofs)
+}
+
+// deliverRestart succeeds only once the submitter's key is of no more use.
+func (s *actSubmitCommand) deliverRestart(ctx context.Context, out io.Writer, operator *admin.Operator, act *chain.Act, proofs chain.EpochProofs) error {
+	took, err := operator.DeliverRestart(ctx, proofs)
+	if len(took) > 0 && !operator.RestartIsSafe(ctx, proofs) {
+		took, err = nil, errors.Join(fmt.Errorf("these nodes have taken it, but are no majority of its validators: %s", strings.Join(took, ", ")), err)
 	}
 	return s.reportRestart(out, act, took, err)
 }

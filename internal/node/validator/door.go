@@ -69,6 +69,9 @@ func (d *door) offer(signed []admission.Caller) {
 		answered, answers := signed[:0], make([]admission.Answer, 0, len(signed))
 		for _, c := range signed {
 			refusal, soon := d.node.refuseRemoval(c.Payment)
+			if refusal == nil {
+				refusal, soon = d.node.refuseAbsentSecond(c.Payment)
+			}
 			if soon {
 				d.offerLater(c)
 				continue

@@ -100,6 +100,8 @@ type node struct {
 
 	// Only the loop's goroutine touches the core, which holds the replica's Writer. The others write to the mailbox, and read what is published.
 	core *consensus.Core
+	// trial is the latest, or nil. It is the loop's too.
+	trial *trial
 	mailbox
 	published
 

@@ -282,7 +282,7 @@ func TestAnOrderDoesNotMakeAGuessCostAProofThatOthersVouchFor(t *testing.T) {
 	guesser := c.start(1, backups[1])
 	c.restartProcess(c.nodes[0])
 	c.until("the guesser hears the others", func() bool { return guesser.health.Alive == 4 })
-	roll := recovery.NewRoll(guesser.Network, func(v chain.Validator) uint64 {
+	roll := recovery.NewRoll(guesser.Network, guesser.Network.Voters(), func(v chain.Validator) uint64 {
 		if v == guesser.Self {
 			return guesser.Boot
 		}
@@ -329,5 +329,30 @@ func TestAMajorityOfOldCopiesIsNotResumedFromALogThatReachesTheirRecords(t *test
 		err := c.nodes[2].Resume(recovery.Order{})
 		c.expect(err != nil && strings.Contains(err.Error(), "[0-1] have no data, or old copies"), "the order gets %v", err)
 		c.rebootAll()
+	}
+}
+
+func TestARestartBeginsAlthoughItsNewKeyNeverRuns(t *testing.T) {
+	t.Parallel()
+	for _, reboot := range []bool{false, true} {
+		c := newCluster(t, 4)
+		id, acceptance := c.payFinally(c.nodes[0])
+		c.proposerAfter(2)
+		c.rebootAll()
+		c.nodes[3].dead = true
+		c.run(markerLifetime + time.Second)
+		restart := c.draftRestart(c.nodes[0], 8, c.Rekey(3))
+		c.expect(c.gatherConsents(restart, c.running()...) == 3, "too few consent")
+		for _, n := range c.running() {
+			if reboot {
+				n = c.restart(n)
+			}
+			c.check(n.Replica.Epochs.Learn(restart))
+		}
+		if reboot {
+			c.order(c.nodes[0], recovery.Order{Epoch: 8})
+		}
+		c.expectProgress()
+		c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
 	}
 }

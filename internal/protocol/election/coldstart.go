@@ -2,6 +2,7 @@ package election
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"kestrel/chain"
@@ -62,8 +63,18 @@ func (c *coldStart) Report() recovery.Report {
 	return report
 }
 
-func (c *coldStart) roll() recovery.Roll {
-	return recovery.NewRoll(c.Network, func(v chain.Validator) uint64 {
+func (c *coldStart) roll() recovery.Roll { return c.rollOf(c.Network.Voters()) }
+
+func (c *coldStart) openersRoll() recovery.Roll { return c.rollOf(recovery.Openers(c.Network)) }
+
+// covers reports whether an order is for this process and those that we know. One for all goes before one for the openers.
+func (c *coldStart) covers(roll recovery.Roll) bool {
+	all := c.roll()
+	return roll == all || c.ordered != all && roll == c.openersRoll() && slices.Contains(recovery.Openers(c.Network), c.Self)
+}
+
+func (c *coldStart) rollOf(validators []chain.Validator) recovery.Roll {
+	return recovery.NewRoll(c.Network, validators, func(v chain.Validator) uint64 {
 		if v == c.Self {
 			return c.Boot
 		}
@@ -74,22 +85,22 @@ func (c *coldStart) roll() recovery.Roll {
 // Resume takes an operator's order, or returns why not. It covers the processes that are now in touch, and our reports pass it on.
 func (e *Election) Resume(order recovery.Order) error {
 	evidence := e.evidence(e.credible()).Where(e.peers.keepsUp)
-	if e.ordered == evidence.Roll && order.Epoch == e.Network.Epoch && evidence.Complete() {
+	if e.ordered == evidence.RollToOrder() && order.Epoch == e.Network.Epoch && evidence.Complete() {
 		return nil
 	}
 	if err := evidence.Check(order); err != nil {
 		return err
 	}
 	if order.First {
-		e.takeOrder(0) // nobody has a marker yet
+		e.takeOrder(evidence.RollToOrder(), 0) // nobody has a marker yet
 	} else {
-		e.takeOrder(e.MarkerLifetime())
+		e.takeOrder(evidence.RollToOrder(), e.MarkerLifetime())
 	}
 	return nil
 }
 
-func (c *coldStart) takeOrder(freeze time.Duration) {
-	c.ordered, c.consented, c.News = c.roll(), chain.Hash{}, true
+func (c *coldStart) takeOrder(roll recovery.Roll, freeze time.Duration) {
+	c.ordered, c.consented, c.News = roll, chain.Hash{}, true
 	c.Freeze.Extend(c.Now, freeze)
 	if freeze == 0 && recovery.IsNewcomer(c.Network, c.Self) { // the epoch is only beginning, so this disk has lost nothing
 		c.log.Trust, c.undivided.newKey = max(c.log.Trust, chainlog.DiskUnproven), true
@@ -100,18 +111,20 @@ func (c *coldStart) takeOrder(freeze time.Duration) {
 // hearReport takes an order that covers the processes we know, and the freeze that we may have missed or forgotten.
 func (c *coldStart) hearReport(r recovery.Report) {
 	freeze := min(r.FrozenFor, c.MarkerLifetime())
-	if r.Ordered != 0 && r.Ordered != c.ordered && r.Ordered == c.roll() {
-		c.takeOrder(freeze)
+	if r.Ordered != 0 && r.Ordered != c.ordered && c.covers(r.Ordered) {
+		c.takeOrder(r.Ordered, freeze)
 	} else if c.log.Trust != chainlog.DiskRejoined {
 		c.Freeze.Extend(c.Now, freeze)
 	}
 }
 
-// reviewColdStart gives the order that a restart stands for, once all are in touch, and has the next commit save the freeze.
+// reviewColdStart gives the order that a restart stands for, once all that it keeps are in touch, and has the next commit save the freeze.
 // The restart's epoch cannot have begun before, since that takes an order which we hold too. So nobody has a marker of it.
 func (e *Election) reviewColdStart() {
-	if e.consented != (chain.Hash{}) && e.consented == e.Network.BegunBy() && e.evidence(e.credible()).Complete() {
-		e.takeOrder(0)
+	if e.consented != (chain.Hash{}) && e.consented == e.Network.BegunBy() {
+		if evidence := e.evidence(e.credible()); evidence.Complete() {
+			e.takeOrder(evidence.RollToOrder(), 0)
+		}
 	}
 	if e.Network.Protocol.Rules().ColdStartOrders {
 		e.log.FrozenFor = e.Freeze.Left(e.Now)

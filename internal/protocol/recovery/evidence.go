@@ -28,8 +28,8 @@ type Witness struct {
 type Evidence struct {
 	Network   *chain.Network
 	Witnesses []Witness
-	// Roll names the processes that the validator has last heard from.
-	Roll Roll
+	// Roll names the processes that the validator has last heard from, and OpenersRoll those of the Openers alone.
+	Roll, OpenersRoll Roll
 }
 
 // Where returns the evidence of those witnesses that pass a test.
@@ -76,7 +76,8 @@ func (e Evidence) lacksMemory() int {
 
 // ordered reports whether the third testimony holds. A process that has started since the order is not on its roll, and so ends it.
 func (e Evidence) ordered() bool {
-	return len(e.list(func(w Witness) bool { return w.Ordered == e.Roll })) == e.Network.Members() && !e.wouldChangeTooSoon()
+	opened := e.OpenersRoll != 0 && e.allOpeners(func(w Witness) bool { return e.OpenersRoll == w.Ordered })
+	return (opened || len(e.list(func(w Witness) bool { return w.Ordered == e.Roll })) == e.Network.Members()) && !e.wouldChangeTooSoon()
 }
 
 // lacksWitnesses returns how many more witnesses a validator with such a disk needs, at best, to go on without an order.
@@ -112,7 +113,7 @@ func (e Evidence) Decide(own chainlog.Trust) Wait {
 // coldStart returns what stands between these witnesses and the third testimony.
 func (e Evidence) coldStart() Wait {
 	wait := Wait{
-		Absent: e.absent(), NoChain: !e.knowsOfChain(), LongestLog: e.longestLog().Head,
+		Absent: e.awaited(), NoChain: !e.knowsOfChain(), LongestLog: e.longestLog().Head,
 		Unsure: e.list(func(w Witness) bool { return w.Trust < chainlog.DiskProven }), Empty: e.lostDisks(),
 	}
 	wait.Forgetful = e.list(func(w Witness) bool { return w.OnceLocked > wait.LongestLog })

@@ -55,18 +55,18 @@ func (e Evidence) isOfEpoch(epoch chain.Epoch) bool {
 	return epoch == e.Network.Epoch || epoch > e.Network.Epoch && epoch == e.longestLog().Begins
 }
 
-// A Roll names an epoch and one process of each of its validators. It is never 0.
+// A Roll names an epoch and one process of each of some of its validators. It is never 0.
 type Roll uint64
 
 // NewRoll returns the roll of the processes with these boot numbers.
-func NewRoll(network *chain.Network, boot func(chain.Validator) uint64) Roll {
+func NewRoll(network *chain.Network, validators []chain.Validator, boot func(chain.Validator) uint64) Roll {
 	b := wire.AppendNumbers(nil, uint64(network.Epoch))
-	for _, v := range network.Voters() {
+	for _, v := range validators {
 		b = wire.AppendNumbers(b, boot(v))
 	}
 	sum := sha256.Sum256(b)
 	return Roll(binary.BigEndian.Uint64(sum[:]) | 1)
 }
 
-// Complete reports whether every validator is a witness.
-func (e Evidence) Complete() bool { return len(e.Witnesses) == e.Network.Members() }
+// Complete reports whether every validator that a cold start needs is a witness.
+func (e Evidence) Complete() bool { return len(e.awaited()) == 0 }

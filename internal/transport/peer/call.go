@@ -120,3 +120,12 @@ func (m *Mesh) call(ctx context.Context, id *identity, to chain.Validator, addre
 	key, _ := keyOf(secure.ConnectionState())
 	return talk(ctx, secure, key)
 }
+
+// Identify returns the key of the node that answers at an address, which is to be that of a seat.
+func (m *Mesh) Identify(ctx context.Context, seat chain.Validator, address string) (key chain.PublicKey, err error) {
+	err = m.call(ctx, m.identity.Load(), seat, address, func(_ context.Context, _ net.Conn, proven chain.PublicKey) error {
+		key = proven
+		return nil
+	})
+	return key, err
+}

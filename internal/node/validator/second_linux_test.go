@@ -1,0 +1,32 @@
+package validator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/memnet"
+)
+
+func TestASoleValidatorGetsASecondOnlyIfThatAnswersAtItsAddress(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newHosts(t, 1)
+		add := func(edit chain.Edit) error {
+			n.Slot = chain.SlotAt(time.Now())
+			act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol, Edits: []chain.Edit{edit}}})
+			_, err := n.send(0, act.Payment(0, n.purchase().Expiry))
+			return err
+		}
+		right := n.newcomers(1)[0]
+		wrongKey, wrongAddress := right, right
+		wrongKey.Key, wrongAddress.Address = n.NewValidatorKey().Public(), "127.0.0.3:7401"
+		for _, edit := range []chain.Edit{wrongKey, wrongAddress} {
+			if err := add(edit); err == nil || !strings.Contains(err.Error(), "does not answer at") {
+				t.Fatalf("%+v gives %v", edit, err)
+			}
+		}
+		n.check(add(right))
+		n.pay(1, 1)
+	})
+}
