@@ -178,3 +178,27 @@ func TestAModestRateIsEnoughForARestart(t *testing.T) {
 		restartAt(t, cluster, node, rpc.Limits{SourceRate: 50})
 	})
 }
+
+func TestARestartIsSafeOnlyOnceAMajorityOfItsValidatorsHoldIt(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cluster := rpctest.StartOn(memnet.New(), 0, rpc.Limits{})
+		defer cluster.Close()
+		node := cluster.NewNode(replica.Options{})
+		node.Finalize()
+		c := operate(t, cluster, node, rpc.Limits{})
+		restart := *draftRestart(t, cluster, c).Change.(*chain.Restart)
+		restart.Edits = []chain.Edit{{Kind: chain.RemoveValidator, Validator: 0}}
+		proofs, err := c.ProveRestart(t.Context(), cluster.Act(0, &restart), chaintest.Submitter)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for holders, n := range cluster.Nodes { // The first is the one that it removes.
+			if err := n.Epochs.Learn(proofs...); err != nil {
+				t.Fatal(err)
+			}
+			if safe := c.RestartIsSafe(t.Context(), proofs); safe != (holders >= n.Network().Quorum()) {
+				t.Errorf("with %d of its validators, it is safe: %t", holders, safe)
+			}
+		}
+	})
+}

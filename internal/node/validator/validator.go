@@ -137,8 +137,6 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n := newNode(config)
-	n.progress = openProgress(config.RecordPrefix, network.ID, config.Log)
-	n.sealing.notes.path = recordPath(config.RecordPrefix, network.ID, "pledged")
 	defer n.marker.close()
 	// The phase has the validators save their checkpoints one at a time.
 	options := replica.Options{KeepBodies: true, KeepLedgers: true, CheckpointEvery: checkpointEvery, CheckpointPhase: checkpointPhase(network, config.Key.Public())}
@@ -159,7 +157,8 @@ func newNode(config Config) *node {
 	n.steady = newSteadyClock(config.Clock.Elapsed, config.Clock.Suspended, start)
 	n.coarse = newSteadyClock(suspend.Coarse(config.Clock.Elapsed), config.Clock.Suspended, start)
 	n.marker = markerKeeper{dir: config.RuntimeDir, clock: config.Clock, log: config.Log, boot: rand.Uint64(), startedAt: config.Clock.Uptime()}
-	n.sealing = newSealing(n)
+	n.sealing, n.progress = newSealing(n), openProgress(config.RecordPrefix, config.Genesis.Network.ID, config.Log)
+	n.sealing.notes.path = recordPath(config.RecordPrefix, config.Genesis.Network.ID, "pledged")
 	n.keys.keys, n.keys.load = []chain.PrivateKey{config.Key}, config.NextKey
 	return n
 }
