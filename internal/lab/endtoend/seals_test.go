@@ -206,11 +206,12 @@ func TestKeysThatRunTwiceSealOneHistoryWhichTheSuccessorKeeps(t *testing.T) {
 		said, _ := c.CombinedOutput()
 		return string(said)
 	}
-	for _, step := range [][2]string{
+	steps := [][2]string{
 		{export(far), "have reported"},
 		{export(far, "--few-reports", "--given-up", strings.Join(near.urls(), ",")), "have pledged block"},
-		{export(near, "--given-up", strings.Join(far.urls(), ",")), "NAME THE SUCCESSOR"},
-	} {
+	}
+	far.restartFurthest(ctx) // The last export needs the report of every seat but its own.
+	for _, step := range append(steps, [2]string{export(near, "--given-up", strings.Join(far.urls(), ",")), "NAME THE SUCCESSOR"}) {
 		if !strings.Contains(step[0], step[1]) {
 			t.Errorf("an export does not say %q:\n%s", step[1], step[0])
 		}
@@ -223,13 +224,8 @@ func (s *side) stopFurthest(ctx context.Context) int {
 		return *s.furthest
 	}
 	var best chain.Ballot
-	for v := range s.running {
-		var answer api.Epochs
-		conn, err := client.Dial(ctx, "http://"+s.listen[v])
-		if err == nil {
-			err = conn.Call(ctx, api.MethodEpochs, api.EpochsParams{Protocol: chain.LatestProtocol}, &answer)
-			conn.Close()
-		}
+	for _, v := range slices.Backward(slices.Sorted(maps.Keys(s.running))) {
+		answer, err := s.epochs(ctx, v)
 		if err != nil {
 			s.t.Fatal(err)
 		}
@@ -239,6 +235,22 @@ func (s *side) stopFurthest(ctx context.Context) int {
 	}
 	s.killOne(*s.furthest)
 	return *s.furthest
+}
+
+func (s *side) restartFurthest(ctx context.Context) {
+	s.start(*s.furthest, *s.furthest+1)
+	for _, err := s.epochs(ctx, *s.furthest); err != nil && ctx.Err() == nil; _, err = s.epochs(ctx, *s.furthest) {
+		time.Sleep(chain.PartialInterval)
+	}
+}
+
+func (s *side) epochs(ctx context.Context, v int) (answer api.Epochs, err error) {
+	conn, err := client.Dial(ctx, "http://"+s.listen[v])
+	if err == nil {
+		err = conn.Call(ctx, api.MethodEpochs, api.EpochsParams{Protocol: chain.LatestProtocol}, &answer)
+		conn.Close()
+	}
+	return answer, err
 }
 
 func TestOneMoreKeyThatRunsTwiceSealsTwoHistoriesAndAllAreNamed(t *testing.T) {

@@ -21,13 +21,18 @@ func TestSealsHoldInStormsAndForks(t *testing.T) {
 	}
 }
 
-// runTwins has 7 validators, or 40 if asked, which takes twenty times as long.
-func runTwins(seed uint64, beyondTolerated int) Result {
-	d, size, tolerated := newDice(seed), 7, 2
+// twinSizes returns 7 validators, or 40 if asked, which takes twenty times as long, and how many of them seals withstand.
+func twinSizes() (size, tolerated int) {
 	if os.Getenv("KESTREL_TEST_FORTY") != "" {
-		size, tolerated = 40, 13
+		return 40, 13
 	}
-	p := withTwins(d, size, tolerated+beyondTolerated)
+	return 7, 2
+}
+
+func runTwins(seed uint64) Result {
+	d := newDice(seed)
+	size, tolerated := twinSizes()
+	p := withTwins(d, size, tolerated)
 	p.faults = []fault{(*world).crashReader}
 	w := newPlannedWorld(d, p, false, nil)
 	return w.play(seed, w.run)
@@ -38,7 +43,7 @@ func TestUnderAThirdOfTheKeysCanRunTwiceAndSealOneHistory(t *testing.T) {
 	const seeds = 8
 	sealedInFork := 0 // About one run in ten seals nothing while it is forked.
 	for seed := uint64(1); seed <= seeds; seed++ {
-		result := runTwins(seed, 0)
+		result := runTwins(seed)
 		if result.Violation != nil {
 			t.Error(result.Violation)
 		}
@@ -49,17 +54,22 @@ func TestUnderAThirdOfTheKeysCanRunTwiceAndSealOneHistory(t *testing.T) {
 	}
 }
 
+// Each side has a supermajority, and the operators leave both running until the storm is over.
 func TestOneKeyMoreSealsTwo(t *testing.T) {
 	t.Parallel()
-	const seeds = 8
-	sealedTwo := 0 // The operators may end the chain before both sides have sealed.
-	for seed := uint64(1); seed <= seeds; seed++ {
-		if result := runTwins(seed, 1); result.Violation != nil && strings.Contains(result.Violation.Error(), "are sealed") {
-			sealedTwo++
+	size, tolerated := twinSizes()
+	for seed := uint64(1); seed <= 8; seed++ {
+		d := newDice(seed)
+		p := withTwins(d, size, tolerated+1)
+		p.faults = []fault{(*world).crashReader}
+		p.story = func(w *world) {
+			w.ending = &ending{w: w}
+			w.after(w.healAt/3, func() { w.runKeysTwice(w.validators[0], tolerated+1, supermajorityOf(size), w.healAt-w.now-ms) })
 		}
-	}
-	if sealedTwo < seeds/2 {
-		t.Errorf("only %d of %d runs sealed both sides", sealedTwo, seeds)
+		w := newPlannedWorld(d, p, false, nil)
+		if result := w.play(seed, w.run); result.Violation == nil || !strings.Contains(result.Violation.Error(), "are sealed") {
+			t.Errorf("seed %d: the violation is %v", seed, result.Violation)
+		}
 	}
 }
 

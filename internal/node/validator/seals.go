@@ -26,9 +26,10 @@ type sealing struct {
 	wake chan struct{}
 	// riders takes a channel for the result of the core's next sync.
 	riders chan chan error
-	// final is the seq that the loop last woke us for.
-	final uint64
-	notes recordFile[seal.Note]
+	// final and undivided are as the loop last woke us for them.
+	final     uint64
+	undivided bool
+	notes     recordFile[seal.Note]
 	// remembers is as in seal.Sealer.
 	remembers atomic.Bool
 
@@ -44,8 +45,8 @@ func newSealing(n *node) *sealing {
 
 // followLoop is called after each step of the loop, once its view is published.
 func (s *sealing) followLoop() {
-	if final := s.node.replica.Tip(chain.Final).Seq; final != s.final {
-		s.final = final
+	if final, undivided := s.node.replica.Tip(chain.Final).Seq, s.node.currentView().Undivided; final != s.final || undivided != s.undivided {
+		s.final, s.undivided = final, undivided
 		nudge(s.wake)
 	}
 }
