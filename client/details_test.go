@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"encoding/json"
 	"errors"
 	"strings"
 	"testing"
@@ -24,4 +25,23 @@ func TestPaySaysWhyAKindRefusesItsTerms(t *testing.T) {
 			t.Errorf("got %v, want %v", err, want)
 		}
 	})
+}
+
+func TestAProgramThatKnowsNoDetailsCannotReadASavedSplit(t *testing.T) {
+	plain := client.Purchase{ChainID: chain.Hash{1}, Purchase: chain.Purchase{Payee: cafe, Amount: 10, Expiry: 5, Salt: chain.Salt{1}}}
+	terms, err := plain.WithSale(chain.Sale{Parts: []chain.Part{{Payee: chain.Address{7}, Amount: 1}}})
+	must(t, err)
+	type unmarked client.Purchase // without its methods
+	for _, purchase := range []client.Purchase{plain, {ChainID: plain.ChainID, Purchase: terms}} {
+		saved, err := json.Marshal(purchase)
+		must(t, err)
+		equal(t, json.Unmarshal(saved, new(struct{ Salt chain.Salt })) == nil, purchase == plain)
+		earlier, err := json.Marshal(unmarked(purchase))
+		must(t, err)
+		for _, text := range [][]byte{saved, earlier} {
+			var restored client.Purchase
+			must(t, json.Unmarshal(text, &restored))
+			equal(t, restored, purchase)
+		}
+	}
 }

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -32,6 +34,38 @@ type Order struct {
 type Purchase struct {
 	ChainID chain.Hash `json:"chain_id"`
 	chain.Purchase
+}
+
+// detailsMark follows the salt of a saved purchase that has details, so that a program which
+// knows no details refuses it. Without them it is another purchase, and would be paid again.
+const detailsMark = "/v2"
+
+// purchaseFields has none of Purchase's own methods.
+type purchaseFields Purchase
+
+// MarshalJSON implements json.Marshaler. A struct that embeds a Purchase inherits it, so give that field a name.
+func (p Purchase) MarshalJSON() ([]byte, error) {
+	if p.Details == (chain.Details{}) {
+		return json.Marshal(purchaseFields(p))
+	}
+	return json.Marshal(struct {
+		purchaseFields
+		Salt string `json:"salt"`
+	}{purchaseFields(p), p.Salt.String() + detailsMark})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (p *Purchase) UnmarshalJSON(text []byte) error {
+	return json.Unmarshal(text, &struct {
+		*purchaseFields
+		Salt *savedSalt `json:"salt"`
+	}{(*purchaseFields)(p), (*savedSalt)(&p.Salt)})
+}
+
+type savedSalt chain.Salt
+
+func (s *savedSalt) UnmarshalText(text []byte) error {
+	return (*chain.Salt)(s).UnmarshalText(bytes.TrimSuffix(text, []byte(detailsMark)))
 }
 
 // ID returns the name under which any node reports on the purchase.

@@ -66,6 +66,7 @@ import {
   checkPayer,
   encodeTerms,
   purchaseId,
+  savable,
 } from "./purchase.js";
 import { MAX_RECORD_KEYS, checkRecord, unprovenRecords } from "./records.js";
 import { Pursuit } from "./pursuit.js";
@@ -318,7 +319,7 @@ export class Client {
     checkRequest(terms);
     const plain = purchaseOf(terms, parseAddress(payer));
     const until = holdMs === undefined ? undefined : Math.ceil((this.#timekeeper.now() + checkHoldMs(holdMs)) / 1000);
-    return withSale(plain, { parts: parseParts(parts), hold_until: until });
+    return savable(withSale(plain, { parts: parseParts(parts), hold_until: until }));
   }
 
   /**

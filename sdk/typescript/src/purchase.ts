@@ -87,6 +87,23 @@ function encodeDetails(details: Terms["details"]): Uint8Array {
   return join(u8(DETAILS_MARKER), varint(raw.length), raw);
 }
 
+/**
+ * Follows the salt of a saved purchase that has details, so that a program which knows no details refuses it.
+ * Without them it is another purchase, and would be paid again.
+ */
+const DETAILS_MARK = "/v2";
+
+/** Returns the purchase, which `JSON.stringify` then writes with that mark if it needs one. */
+export function savable(purchase: Purchase): Purchase {
+  return purchase.details ? Object.defineProperty(purchase, "toJSON", { value: marked }) : purchase;
+}
+
+function marked(this: Purchase): Purchase {
+  return { ...this, salt: `${this.salt}${DETAILS_MARK}` };
+}
+
+const saltBytes = (salt: Hex) => bytes8(`${salt}`.endsWith(DETAILS_MARK) ? salt.slice(0, -DETAILS_MARK.length) : salt);
+
 /** Encodes every field but the payer, and so checks each. */
 export function encodeTerms({
   payee,
@@ -97,7 +114,13 @@ export function encodeTerms({
   refunds,
   details,
 }: Omit<Terms, "payer">): Uint8Array {
-  const fixed = join(bytes20(payee), millionths(amount), u32(expiry), bytes8(salt), encodeDetails(details));
+  const fixed = join(
+    bytes20(payee),
+    millionths(amount),
+    u32(expiry),
+    (details ? saltBytes : bytes8)(salt),
+    encodeDetails(details),
+  );
   if (refunds === undefined) return join(fixed, encodeReference(reference, 0));
   if (!isReserved(salt)) throw new MalformedError("a refund's salt must begin with four zero bytes");
   return join(fixed, encodeReference(reference, REFUND_FLAG), bytes32(refunds));

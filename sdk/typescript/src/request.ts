@@ -4,7 +4,7 @@ import type { Amount, Execution, Hex, PaymentRequest, Purchase } from "./api.js"
 import { Tag, bytes20, bytes32, bytes8, flag, fromHex, hash, join, millionths, toHex, u32, u8 } from "./bytes.js";
 import { MalformedError } from "./errors.js";
 import { Fields, encodeParts, parseParts, sumOf } from "./parts.js";
-import { checkPayee, encodeTerms, isReserved, marksRequest, purchaseId } from "./purchase.js";
+import { checkPayee, encodeTerms, isReserved, marksRequest, purchaseId, savable } from "./purchase.js";
 import { checkHoldMs, saleOf, withSale } from "./sale.js";
 
 const VERSION = "2";
@@ -154,11 +154,12 @@ export function purchaseOf(request: PaymentRequest, payer: Hex, attempt: Attempt
   };
   if (isPlain(request) && !retry) return plain;
   const terms = join(flag(open), millionths(`${extra}`), u32(retry), u32(since), u32(since && request.expiry));
-  return withSale(plain, {
+  const purchase = withSale(plain, {
     parts: parseParts(request.parts),
     hold_until: hold_seconds && expiry + hold_seconds,
     request: !reusable && terms.some(Boolean) ? toHex(terms) : undefined,
   });
+  return savable(purchase);
 }
 
 /** Whether a receipt says that somebody paid this request. It checks no proof. */

@@ -211,3 +211,14 @@ test("requests with a version, their attempts and a payout's keys are those of t
   assert.deepEqual([run.stateKey, run.rows[1]!.name.replace("0x", "0x06")], [key, row_key]);
   assert.equal(`0x${Buffer.from(await listOf(payer, run.rows)).toString("hex")}`, list);
 });
+
+test("a program that knows no details cannot read a saved attempt that has some", () => {
+  for (const retry of [0, 1]) {
+    const purchase = purchaseOf(request, payer.address, { retry });
+    const saved = JSON.parse(JSON.stringify(purchase));
+    assert.equal(saved.salt, purchase.salt + (retry ? "/v2" : ""));
+    for (const restored of [saved, { ...purchase }]) {
+      assert.equal(sdk.signPayment(restored, payer, 0, 1n), sdk.signPayment(purchase, payer, 0, 1n));
+    }
+  }
+});

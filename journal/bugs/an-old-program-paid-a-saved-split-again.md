@@ -1,0 +1,13 @@
+# An old program paid a saved split again
+
+**Found by** an independent test of upgrades.
+
+**How it showed.** 0.1.0 was given a split that a later build had saved and paid, and paid its payee a second time.
+
+**Cause.** Old decoders ignore the member `details`. What is left is a valid plain purchase with another id.
+
+**Fix.** Both libraries write `/v2` after the salt of a purchase with details, which earlier releases cannot parse. They read either form.
+A mark on `chain_id` was rejected, since a wallet that compares that member could take the purchase for another chain's, and pay afresh.
+What 0.2.0 has saved stays unmarked. So does a request as JSON, which is also the API's form: its URI has a version.
+
+**Test.** `TestAProgramThatKnowsNoDetailsCannotReadASavedSplit`, and its like in `sdk/typescript/test/request.test.ts`.
