@@ -5,6 +5,8 @@ import (
 	"fmt"
 )
 
+var errAncestor = errors.New("the parent's genesis")
+
 // A ParentChain is the chain that a successor goes on from. The successor begins with the parent's whole ledger as it was at Base.
 // What the parent locked after Base, or on another side of a fork, is lost.
 //
@@ -34,8 +36,10 @@ func (p *ParentChain) Keeps(a *Ancestor) bool {
 func (p *ParentChain) appendIdentity(b []byte) ([]byte, error) {
 	parent, err := NewNetwork(p.Genesis)
 	switch {
+	case errors.Is(err, errAncestor): // Each wrapping would keep its own copy of the text.
+		return nil, err
 	case err != nil:
-		return nil, fmt.Errorf("the parent's genesis: %w", err)
+		return nil, fmt.Errorf("%w: %w", errAncestor, err)
 	case parent.ID != p.Chain:
 		return nil, fmt.Errorf("the parent's genesis is that of chain %v, and not of %v", parent.ID, p.Chain)
 	case p.Base != parent.Origin().Header && p.Base.Hash != p.Base.sum():

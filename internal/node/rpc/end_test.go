@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -102,4 +103,24 @@ func TestAnEndedNodeTellsExactlyWhatTheSuccessorHasKept(t *testing.T) {
 			wantError(t, f.dial(otherSide).Call(ctx, api.MethodPayment, api.PaymentParams{ID: f.ID(lost), AfterEnd: true}, nil), api.CodeBehind, "")
 		})
 	}
+}
+
+func TestANestedGenesisIsRefusedUnreadAndBriefly(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		var nested chain.Genesis
+		for range 100 {
+			parent := &chain.ParentChain{Genesis: nested}
+			nested = f.Genesis.Network.Genesis
+			nested.Parent = parent
+		}
+		if _, err := chain.NewNetwork(nested); err == nil || len(err.Error()) > 200 {
+			t.Errorf("a client gets %.300v", err)
+		}
+		text, err := json.Marshal(nested)
+		must(t, err)
+		if err = f.conn.Call(t.Context(), api.MethodEnd, api.EndParams{Genesis: text}, nil); !strings.Contains(fmt.Sprint(err), "does not go on from this chain") {
+			t.Errorf("a node answers %.300v", err)
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync/atomic"
 
 	"kestrel/api"
@@ -37,8 +38,16 @@ func (e *End) Err() error {
 	return fmt.Errorf("%w. Its successor is %v, which keeps all up to partial block %d", ErrEnded, e.Successor.ID, e.Successor.Parent.Base.Seq)
 }
 
-// parseEnd checks no signature.
-func parseEnd(notice api.EndParams) (e *End, err error) {
+// ancestors counts the chains that came before a genesis.
+func ancestors(g *chain.Genesis) (count int) {
+	for ; g.Parent != nil; g = &g.Parent.Genesis {
+		count++
+	}
+	return count
+}
+
+// parseEnd checks no signature. Each of a successor's ancestors is costly to check, so it takes a bound on them.
+func parseEnd(notice api.EndParams, mostAncestors int) (e *End, err error) {
 	e = new(End)
 	if len(notice.Genesis) == 0 {
 		e.Notice.End = notice.End
@@ -51,6 +60,9 @@ func parseEnd(notice api.EndParams) (e *End, err error) {
 	}
 	if terms.Parent == nil {
 		return nil, fmt.Errorf("%w: the genesis has no parent", chain.ErrProof)
+	}
+	if ancestors(&terms) > mostAncestors {
+		return nil, fmt.Errorf("%w: the genesis does not go on from this chain", chain.ErrProof)
 	}
 	if e.Successor, err = chain.NewNetwork(terms); err != nil {
 		return nil, err
@@ -92,7 +104,7 @@ func (e *Ending) load(r *Reader) error {
 	if notice == nil || err != nil {
 		return err
 	}
-	end, err := parseEnd(*notice)
+	end, err := parseEnd(*notice, math.MaxInt)
 	if err == nil {
 		e.saved.Store(&judgedEnd{End: end, appointments: -1})
 	}
@@ -123,7 +135,7 @@ func (e *Ending) Take(notice api.EndParams) error {
 		return nil // Nodes repeat it to each other.
 	}
 	executed := r.Epochs.Succession()
-	end, err := parseEnd(notice)
+	end, err := parseEnd(notice, ancestors(&r.Network().Genesis)+1)
 	if err == nil {
 		err = end.verify(r.Network(), executed)
 	}
