@@ -10,6 +10,11 @@ func (c *call) checkAuthority(payment *chain.Payment) *api.Error {
 	if payment.Act != nil && !c.viewer.seesAll {
 		return c.checkCaseSigners(payment.Act)
 	}
+	if c.verifiesFirst(payment) {
+		if refusal := c.caller.verify(payment); refusal != nil {
+			return refusal
+		}
+	}
 	denial := c.server.Replica.Authority(payment)
 	if denial == 0 {
 		return nil
@@ -18,12 +23,17 @@ func (c *call) checkAuthority(payment *chain.Payment) *api.Error {
 	if known, err := c.server.Replica.Payments.Payment(payment.ID, 0, false); err == nil && known.Receipt != nil {
 		return nil
 	}
-	// A denial tells of the account's keys and budgets, so only the key's holder may hear it.
-	// A forgery goes on just as if its key were allowed, since refusing it here would tell as much.
-	if !c.caller.probation.AllowCheck() || !payment.Verify() {
-		return nil
+	if !c.verifiesFirst(payment) {
+		if refusal := c.caller.verify(payment); refusal != nil {
+			return refusal
+		}
 	}
 	return api.Deny(denial)
+}
+
+// verifiesFirst reports whether the signature is checked before the account is read. Even the time that a forgery takes must not depend on a private account.
+func (c *call) verifiesFirst(payment *chain.Payment) bool {
+	return !c.viewer.seesAll && payment.Act == nil
 }
 
 // checkCaseSigners comes before the lane's check of an act's version, which would tell anybody how often an account has been frozen.

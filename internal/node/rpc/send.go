@@ -57,7 +57,7 @@ func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
 			return api.Refusef(api.CodeBadSignature, "%v", err)
 		}
 	}
-	if settled || c.caller.probation.Applies() {
+	if settled || c.caller.probation.Applies() && !c.verifiesFirst(payment) {
 		if refusal := c.caller.verify(payment); refusal != nil {
 			return refusal
 		}
