@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"testing"
 	"time"
 
@@ -18,6 +19,15 @@ func TestAKeyReadsItsOwnAccountUntilItIsRevoked(t *testing.T) {
 		shop, tillKey, rival := chain.NewKey([32]byte{1, 1}), chain.NewKey([32]byte{1, 2}), chain.NewKey([32]byte{1, 3})
 		till := client.OnBehalfOf(shop.Account(), tillKey)
 		sale := must(kestrel.Pay(ctx, customer, must(kestrel.Prepare(client.Order{Payer: customer.Account(), Payee: shop.Account(), Amount: 9 * chain.Unit})), chain.Final))
+		early := must(http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s/v1/accounts/%v/payments?not_before=%d", index.URL, shop.Account(), sale.Seq+1000), nil))
+		early.SetBasicAuth("x", must(client.NewLogin(ctx, till, index.URL, time.Now().Add(time.Hour))))
+		response, err := index.HTTP.Do(early)
+		if err != nil {
+			return err
+		}
+		if response.Body.Close(); response.StatusCode != http.StatusServiceUnavailable {
+			return fmt.Errorf("a key that may be added by not_before gets %s", response.Status)
+		}
 		must(kestrel.AuthorizeKey(ctx, shop, tillKey.Account(), chain.Grant{Rights: chain.MayRefund}, chain.Final))
 		must(kestrel.Refund(ctx, till, index, client.Refund{Payment: sale.ID, Amount: chain.Unit, Reference: "cold"}, chain.Final))
 		history := func(keys ...client.Signer) error {

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"time"
 
 	"kestrel/api"
@@ -31,14 +32,15 @@ func (c *Config) admitLogin(r *http.Request, text string, who audience) (grant, 
 	if err != nil {
 		return g, failure(api.IndexUnauthorized, "%v", err)
 	}
-	if err = c.checkReader(ctx, login); err == nil {
+	notBefore, _ := strconv.ParseUint(r.URL.Query().Get("not_before"), 10, 64) // The query refuses a bad one.
+	if err = c.checkReader(ctx, login, notBefore); err == nil {
 		g.accounts = []chain.Address{login.Account()}
 	}
 	return g, err
 }
 
 // checkReader asks a current node each time, so a revocation holds at once.
-func (c *Config) checkReader(ctx context.Context, login *chain.Login) error {
+func (c *Config) checkReader(ctx context.Context, login *chain.Login, notBefore uint64) error {
 	var keys api.Keys
 	err := c.Follower.AwaitRation(ctx)
 	if err == nil {
@@ -52,6 +54,9 @@ func (c *Config) checkReader(ctx context.Context, login *chain.Login) error {
 	denial := chain.KeyUnknown
 	if key, found := keys.Find(login.Key()); found {
 		denial = key.CheckReader(keys.Stopped, chain.SlotAt(time.Now()).Second())
+	}
+	if denial != 0 && keys.AsOf.Seq < notBefore {
+		return failure(api.IndexBehind, "the index's node lacks partial block %d, which may have added the login's key", notBefore)
 	}
 	if denial != 0 {
 		return failure(api.IndexForbidden, "the login's key may not read %v: %v", login.Account(), denial)

@@ -54,6 +54,8 @@ type call struct {
 	assured, overdrawn bool
 	// answered, if set, runs once the answer has been handed to the connection.
 	answered func()
+	// loggedIn says that it has shown a login with a good signature, so that the ledger decides what it may read.
+	loggedIn bool
 	// permit is set for a limited viewer's subscription, and says whether it may go on.
 	permit func() *api.Error
 }
@@ -140,15 +142,22 @@ func (c *call) begin(unreadable *api.Error) {
 		err = refuse(err)
 	}
 	if err == nil {
-		err = c.authorize()
+		err = c.serve(method)
 	}
-	if err == nil {
-		c.server.metrics.calls[c.Method].Inc()
-		err = method.serve(c)
+	if err != nil && err.Code == api.CodeForbidden && c.loggedIn {
+		err = c.reconsider(method, err)
 	}
 	if err != nil {
 		c.fail(err)
 	}
+}
+
+func (c *call) serve(m method) *api.Error {
+	if refusal := c.authorize(); refusal != nil {
+		return refusal
+	}
+	c.server.metrics.calls[c.Method].Inc()
+	return m.serve(c)
 }
 
 // parse always leaves an id to answer an error to.
@@ -298,7 +307,7 @@ func (c *call) invalidParams(err error) *api.Error {
 // detach finishes the call on a goroutine of its own, so that the connection's
 // other calls need not wait. The work's context ends after the patience.
 func (c *call) detach(patience time.Duration, work func(context.Context) *api.Error) *api.Error {
-	if !c.tryAcquire(c.server.detached) {
+	if !c.caller.source.detached.tryAcquire(c, c.server.detached) {
 		return api.Errorf(api.CodeOverloaded, "too many calls are already waiting for this node").After(retryHint)
 	}
 	c.waited = true
@@ -308,7 +317,7 @@ func (c *call) detach(patience time.Duration, work func(context.Context) *api.Er
 		if err := work(ctx); err != nil {
 			c.fail(err)
 		}
-		c.server.detached.Release()
+		c.caller.source.detached.release(c.server.detached)
 	})
 	return nil
 }

@@ -65,7 +65,7 @@ func (cs *connections) enter(ctx context.Context, conn net.Conn) context.Context
 			cs.evict(cs.callers[evicted])
 		}
 	}
-	if cs.callers[conn] = c; len(cs.callers)-cs.count() > cs.mostRefused {
+	if cs.callers[conn] = c; c.refusal != nil && len(cs.callers)-cs.count() > cs.mostRefused {
 		_ = conn.Close()
 	}
 	return context.WithValue(ctx, callerKey{}, c)

@@ -3,6 +3,7 @@ package rpc
 import (
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,11 +14,12 @@ import (
 // An idleConn comes from the address 192.0.2.host.
 type idleConn struct {
 	net.Conn
-	host byte
+	host   byte
+	closed atomic.Bool
 }
 
 func (c *idleConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, c.host)} }
-func (c *idleConn) Close() error         { return nil }
+func (c *idleConn) Close() error         { c.closed.Store(true); return nil }
 
 // fill connects from an address until it is refused, and returns the callers that got in.
 func fill(t *testing.T, l *connections, host byte, token bool) (admitted []*caller) {
@@ -153,5 +155,18 @@ func TestAConnectionThatIsUsedAgainIsNotClosedAsIdle(t *testing.T) {
 		if l.callers[c.conn] != c {
 			t.Errorf("connection %d was closed in use", i)
 		}
+	}
+}
+
+func TestRefusedConnectionsDoNotCloseAnAdmittedOne(t *testing.T) {
+	l := newConnections(Limits{Connections: 600, SourceConnections: 10}.withDefaults(), new(socket.Budget), false)
+	var last *idleConn
+	for range 11 + l.mostRefused {
+		last = &idleConn{host: 1}
+		l.enter(t.Context(), last)
+	}
+	till := &idleConn{host: 2}
+	if l.enter(t.Context(), till); till.closed.Load() || !last.closed.Load() {
+		t.Errorf("closed: the till's connection %t, the flood's %t", till.closed.Load(), last.closed.Load())
 	}
 }

@@ -57,7 +57,7 @@ func (c *call) beginEthereum(m method, inFlight int64) {
 		source.wallets.sending.Add(1)
 	}
 	c.server.running.start(func() {
-		defer e.calls.Release()
+		defer source.ethereumCalls.release(e.calls)
 		began := time.Now()
 		if len(e.calls) > fewConnections {
 			source.turns.Yield()
@@ -85,7 +85,7 @@ func (c *call) placeEthereum(inFlight int64) *eth.Error {
 	if refusal := c.checkRoom(inFlight); refusal != nil {
 		return c.limited(refusal)
 	}
-	if !c.tryAcquire(c.server.ethereum.calls) {
+	if !c.caller.source.ethereumCalls.tryAcquire(c, c.server.ethereum.calls) {
 		return eth.ErrBusy
 	}
 	return nil

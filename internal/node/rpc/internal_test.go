@@ -183,9 +183,10 @@ func FuzzMessage(f *testing.F) {
 	s := newServer(stopped, Config{Genesis: network.Genesis, Replica: node.Reader, Node: staleNode{}})
 	s.running.closed = true
 	go s.room.run(f.Context())
+	go s.sealWaits.run(f.Context(), s)
 	from := newCaller(nil, s.connections.sourceOf(&net.TCPAddr{}))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		with := s.newSession(new(socket.Socket))
+		with := s.newSession(new(socket.Socket), from.source)
 		responses := make(chan []byte, 2)
 		s.handle(message, &origin{caller: from, session: with, present: t.Context(), deliver: func(response []byte) { responses <- response }})
 		select {

@@ -6,6 +6,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/stream"
 )
 
 // One rule keeps accounts private: a caller who may not read them all is served only if the call passes its method's row in disclosures.
@@ -68,6 +69,27 @@ func (c *call) authorize() *api.Error {
 		return rule(c)
 	}
 	return needsAllAccounts(c)
+}
+
+// reconsider lets the refusal of a login stand only once the node has the partial block that the call says it has seen, which may have added the key.
+func (c *call) reconsider(m method, refusal *api.Error) *api.Error {
+	var seen uint64
+	switch p := c.parsed.(type) {
+	case *balanceParams:
+		seen = p.NotBefore
+	case *api.BalancesParams:
+		seen = p.NotBefore
+	case *api.RecordsParams:
+		seen = p.NotBefore
+	case *api.SubscribeParams: // Only its connection's goroutine may open one, so it cannot wait.
+		if seen = stream.Seen(p); seen > c.server.Replica.Tips().Shown.Seq {
+			return api.Errorf(api.CodeBehind, "this node lacks partial block %d, so it cannot say whether this holds: %v", seen, refusal).After(retryHint)
+		}
+	}
+	if seen == 0 {
+		return refusal
+	}
+	return c.notBefore(seen, chain.Provisional, func() *api.Error { return c.serve(m) })
 }
 
 func toAnyone(*call) *api.Error { return nil }

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"sync/atomic"
+
 	"kestrel/api"
 	"kestrel/internal/limit"
 	"kestrel/internal/transport/socket"
@@ -9,6 +11,8 @@ import (
 const (
 	// fewCalls is as many as a wallet or a till has in flight.
 	fewCalls = 8
+	// fewPermits is as many of those as need a goroutine.
+	fewPermits = 4
 	// smallAnswer holds any error, and any receipt without its proof.
 	smallAnswer = 2 << 10
 )
@@ -25,9 +29,30 @@ func (c *call) quota(places int) int {
 	return places
 }
 
-// tryAcquire takes a permit, if the call's quota allows.
-func (c *call) tryAcquire(permits limit.Semaphore) bool {
-	return permits.TryAcquire(c.quota(cap(permits)))
+// heldPermits counts how many permits of one of the node's semaphores a source has.
+type heldPermits struct{ count atomic.Int64 }
+
+// tryAcquire takes a permit, if the call's quota allows. There are too few of them to go by connections alone,
+// so the last quarter and the last eighth are also kept from sources that already have many, or several.
+func (h *heldPermits) tryAcquire(c *call, permits limit.Semaphore) bool {
+	places := cap(permits)
+	quota := c.quota(places)
+	switch held := h.count.Add(1); {
+	case held > fewConnections:
+		quota = min(quota, places-places/4)
+	case held > fewPermits:
+		quota = min(quota, places-places/8)
+	}
+	acquired := permits.TryAcquire(quota)
+	if !acquired {
+		h.count.Add(-1)
+	}
+	return acquired
+}
+
+func (h *heldPermits) release(permits limit.Semaphore) {
+	permits.Release()
+	h.count.Add(-1)
 }
 
 // hold says why the node cannot keep a large answer until its client has read it. Refusing to read

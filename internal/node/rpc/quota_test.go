@@ -272,3 +272,35 @@ func TestOtherSourcesUnreadAnswersStopNobodysBatches(t *testing.T) {
 		}
 	})
 }
+
+// hoard makes a call that waits 3,072 times on one connection, and eight times on each of so many more.
+func (f *fixture) hoard(connections int, method string, params any) {
+	for i := range 1 + connections {
+		conn, calls := f.dial(f.node), 8
+		if i == 0 {
+			calls = 3072
+		}
+		for range calls {
+			conn.Go(method, params, func([]byte, error) {})
+		}
+		must(f.t, conn.Call(f.t.Context(), api.MethodStatus, nil, nil)) // A connection's calls start in order.
+	}
+}
+
+func TestWaitsForSealsLeaveRoomForATill(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		f.node.Finalize()
+		f.hoard(64, api.MethodSeal, api.SealParams{Seq: 1 << 40, TimeoutMS: 30_000})
+		wantState(t, f.askRequest(api.RequestParams{Request: f.newRequest(5, 0)}), api.StatePending)
+	})
+}
+
+func TestOneSourceCannotTakeTheLastQuarterOfTheGoroutines(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		params := api.BalanceParams{Account: f.Address(0), NotBefore: 1 << 40}
+		f.hoard(0, api.MethodBalance, params)
+		wantError(t, f.conn.Call(t.Context(), api.MethodBalance, params, nil), api.CodeOverloaded, "")
+	})
+}

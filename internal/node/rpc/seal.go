@@ -1,8 +1,8 @@
 package rpc
 
 import (
-	"context"
 	"errors"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -27,17 +27,11 @@ func (c *call) seal(p *api.SealParams) *api.Error {
 	if p.Seq == 0 && p.Slot == 0 || p.CoveredBy(seals.Latest()) {
 		return c.replySeal(p)
 	}
-	return c.detach((&question{timeoutMS: p.TimeoutMS}).timeout(), func(ctx context.Context) *api.Error {
-		for changed := seals.Changed(); !p.CoveredBy(seals.Latest()) && ctx.Err() == nil && c.present.Err() == nil; changed = seals.Changed() {
-			select {
-			case <-changed:
-			case <-ctx.Done():
-			case <-c.present.Done():
-			}
-		}
-		c.look()
-		return c.replySeal(p)
-	})
+	if refusal := c.server.room.reserve(c); refusal != nil {
+		return refusal
+	}
+	c.server.sealWaits.add(sealWait{c, p, time.Now().Add((&question{timeoutMS: p.TimeoutMS}).timeout())})
+	return nil
 }
 
 func (c *call) replySeal(p *api.SealParams) *api.Error {

@@ -34,6 +34,7 @@ type server struct {
 	guard       *guard
 	hub         *stream.Hub
 	room        *waitingRoom
+	sealWaits   sealWaits
 	ethereum    *ethereum
 	requests    *requests.Index
 	tills       *requests.Watcher
@@ -57,6 +58,7 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	defer stop()
 	s.running.start(func() { s.hub.Run(ctx) })
 	s.running.start(func() { s.room.run(ctx) })
+	s.running.start(func() { s.sealWaits.run(ctx, s) })
 	s.running.start(func() { s.tills.Run(ctx) })
 	s.running.start(func() { s.ethereum.Run(ctx) })
 	s.running.start(func() { s.ethereum.announceHeads(ctx) })
@@ -147,6 +149,9 @@ func (s *server) routes() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if source := callerOf(r).source; source.isCrowd() {
 			source.turns.Yield()
+		}
+		if callerOf(r).refusal != nil {
+			w.Header().Set("Connection", "close")
 		}
 		// The API trusts no cookies, so any page may call it.
 		w.Header().Set("Access-Control-Allow-Origin", "*")

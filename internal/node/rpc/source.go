@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/internal/limit"
+	"kestrel/internal/node/stream"
 	"kestrel/internal/transport/socket"
 )
 
@@ -38,8 +39,12 @@ type source struct {
 	backlogs socket.Budget
 	// These bound what it does at once. serving is for batches and large messages.
 	serving, largeRequests, spareRequest, blocks, paths, bodies limit.Semaphore
+	// These are its parts of the node's places for calls that have a goroutine.
+	detached, ethereumCalls heldPermits
 	// turns is for its connections, while they are a crowd.
 	turns *limit.Turns
+	// catchUp is for its subscriptions, while they read a backlog.
+	catchUp stream.Share
 
 	// These change only under the lock of its owner: the server's connections, or for a token its guard.
 	connections atomic.Int64
@@ -64,7 +69,7 @@ func newSource(l sourceLimits, backlogs *socket.Budget) *source {
 		turns: limit.NewTurns(fewConnections), serving: limit.PerProcessors(2), blocks: limit.PerProcessors(2),
 		largeRequests: make(limit.Semaphore, mostLargeRequestsOfOne), spareRequest: make(limit.Semaphore, 1),
 		paths: make(limit.Semaphore, mostPathsOfOne), bodies: make(limit.Semaphore, mostBodiesOfOne),
-		badSignatures: limit.NewOffences(l.badSignatures),
+		badSignatures: limit.NewOffences(l.badSignatures), catchUp: stream.NewShare(),
 	}
 }
 

@@ -39,7 +39,6 @@ func (s *server) serveRefusal(w http.ResponseWriter, r *http.Request, refusal *a
 		s.turnAway(w, http.StatusTooManyRequests, refusal)
 		return
 	}
-	w.Header().Set("Connection", "close")
 	s.respond(w, http.StatusTooManyRequests, s.rejection(refusal))
 }
 
@@ -136,8 +135,8 @@ type session struct {
 // awaitRoom keeps the node from reading more from a client that does not read its answers. It reports whether to go on.
 func (s *session) awaitRoom() bool { return !s.socket.Full() || s.socket.Drain(socket.Allowance) }
 
-func (s *server) newSession(opened *socket.Socket) *session {
-	return &session{socket: opened, subscriber: s.hub.NewSubscriber(opened), compact: compactSends{socket: opened}}
+func (s *server) newSession(opened *socket.Socket, from *source) *session {
+	return &session{socket: opened, subscriber: s.hub.NewSubscriber(opened, from.catchUp), compact: compactSends{socket: opened}}
 }
 
 func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
@@ -155,7 +154,7 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 		from.finish()
 		return
 	}
-	session := s.newSession(opened)
+	session := s.newSession(opened, from.source)
 	s.notePreviousClient(r, session.subscriber)
 	offered := r.Header.Get("Sec-WebSocket-Protocol")
 	session.subscriber.Compact = opened.Binary() && strings.Contains(offered, compact.EventsSubprotocol)

@@ -83,6 +83,7 @@ func (c *call) sight(logins []string) *sight {
 			s.flaw = api.Errorf(api.CodeUnauthorized, "%v", err)
 			continue
 		}
+		c.loggedIn = true
 		s.logins[login.Account()] = append(s.logins[login.Account()], checkedLogin{login.Key(), login.Payment.Expiry})
 	}
 	return s

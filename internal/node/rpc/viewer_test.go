@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/limit"
 )
 
 // Each login that fails makes an error, so allocations count the checks. That needs a test which is not parallel.
@@ -95,12 +96,40 @@ func TestKnownIssueAWatcherWithoutCredentialsGetsEmptyBlocks(t *testing.T) {
 	})
 }
 
-func TestKnownIssueALoginIsJudgedBeforeNotBeforeIsReached(t *testing.T) {
+func TestALoginIsJudgedOnlyOnceTheNodeHasWhatTheCallerHasSeen(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		p := startPrivate(t, false)
+		p.Run()
+		owner, shop := p.client(""), p.Address(baker)
+		logins := []string{p.login(client.OnBehalfOf(shop, p.AccountKeys[rival]), 0, time.Hour)}
+		seen := p.node.Tips().Shown.Seq + 8
+		added := p.begin(api.MethodBalance, api.BalanceParams{Account: shop, Level: chain.Provisional, NotBefore: seen, Logins: logins})
+		others := p.begin(api.MethodBalance, api.BalanceParams{Account: p.Address(shopper), NotBefore: seen, Logins: logins})
+		resume := api.SubscribeParams{Accounts: []chain.Address{shop}, FromSeq: seen + 1, Logins: logins}
+		wantError(t, p.conn.Call(t.Context(), api.MethodSubscribe, resume, nil), api.CodeBehind, "")
+		_, err := owner.AuthorizeKey(t.Context(), p.AccountKeys[baker], p.Address(rival), chain.Grant{Rights: chain.MayPay}, chain.Locked)
+		must(t, err)
+		must(t, receive(t, added).err)
+		wantForbidden(t, receive(t, others).err)
+		until(t, "that is locked", func() bool { return p.node.Tips().Locked.Seq >= seen })
+		must(t, p.conn.Call(t.Context(), api.MethodSubscribe, resume, nil))
+	})
+}
+
+// If the two took different ways, the time would tell a stranger which of them the ledger allows.
+func TestAForgeryIsRefusedAtTheSameStepWhetherOrNotItsKeyIsAllowed(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		p := startPrivate(t, false)
 		p.node.Finalize()
-		login := p.login(client.OnBehalfOf(p.Address(baker), p.AccountKeys[rival]), 0, time.Hour)
-		answer := p.post(login, api.MethodBalance, fmt.Sprintf(`{"account":"%v","not_before":%d}`, p.Address(baker), p.node.Tips().Shown.Seq+5))
-		knownissue.Expect(t, "a key is forbidden by a state from before not_before", strings.Contains(answer, `"code":3102`))
+		p.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			reply(api.Acceptance{}, api.Refusef(api.CodeInternal, "a forgery reached the lane"))
+		})
+		for _, key := range []int{shopper, rival} {
+			time.Sleep(limit.OffenceMemory)
+			purchase := p.Purchase(shopper, baker, 5)
+			payment := purchase.Unsigned(p.Genesis.Network.ID, 0, 1)
+			must(t, p.AccountKeys[key].SignPayment(&payment))
+			wantError(t, p.connected().send(forge(&payment)).err, api.CodeBadSignature, api.ScopeSend)
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -51,7 +52,7 @@ func newRig(t *testing.T) *rig {
 	r.far, err = socket.Dial(t.Context(), memory.DialContext, "http://"+listener.Addr().String(), socket.Credentials{}, limits)
 	r.check(err)
 	r.near = <-accepted
-	r.subscriber = r.NewSubscriber(r.near)
+	r.subscriber = r.NewSubscriber(r.near, NewShare())
 	t.Cleanup(func() { r.near.Close(); r.far.Close(); _ = web.Close() })
 	return r
 }
@@ -190,7 +191,7 @@ func TestOneClientCannotTakeAllSubscriptionsOrAccounts(t *testing.T) {
 				for err := error(nil); err == nil; {
 					_, err = r.subscriber.Subscribe(&greed)
 				}
-				_, err := r.NewSubscriber(r.near).Subscribe(&api.SubscribeParams{Accounts: []chain.Address{r.network.Address(0)}})
+				_, err := r.NewSubscriber(r.near, NewShare()).Subscribe(&api.SubscribeParams{Accounts: []chain.Address{r.network.Address(0)}})
 				r.check(err)
 			})
 		})
@@ -244,4 +245,34 @@ func TestAReceiptWithSeveralPostingsReachesEachOfItsAccountsOnce(t *testing.T) {
 			t.Errorf("%s gets %v live and %v from the backlog", name, live, scanned)
 		}
 	}
+}
+
+func TestOneCallersBacklogsDoNotQueueAheadOfAnothers(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.grow(2 * shortBacklog)
+		r.longTurns = make(turns, 1)
+		r.longTurns <- struct{}{}
+		share := cap(newTurns())
+		for range share + 20 {
+			go r.subscribe(api.SubscribeParams{FromSeq: 1, NoReceipts: true, Quiet: true}).pull(t.Context())
+		}
+		synctest.Wait()
+		// Whoever joins the queue now keeps its turn, and counts those that were served before it.
+		go r.longTurns.take(func() bool { return true })
+		synctest.Wait()
+		r.longTurns.give()
+		synctest.Wait()
+		served := 0
+		for _, s := range r.subscriber.subscriptions {
+			if s.cursor.Head() > 0 {
+				served++
+			}
+		}
+		if served != share {
+			t.Errorf("%d of one caller's backlogs came first, want %d", served, share)
+		}
+		r.longTurns.give()
+		synctest.Wait()
+	})
 }

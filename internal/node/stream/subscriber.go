@@ -26,6 +26,7 @@ type Subscriber struct {
 
 	hub    *Hub
 	socket *socket.Socket
+	share  Share
 
 	// The hub's lock guards these.
 	subscriptions map[uint64]*Subscription
@@ -34,8 +35,8 @@ type Subscriber struct {
 }
 
 // NewSubscriber returns a Subscriber whose events go to the socket. The caller must Close it.
-func (h *Hub) NewSubscriber(to *socket.Socket) *Subscriber {
-	return &Subscriber{hub: h, socket: to, subscriptions: map[uint64]*Subscription{}}
+func (h *Hub) NewSubscriber(to *socket.Socket, share Share) *Subscriber {
+	return &Subscriber{hub: h, socket: to, share: share, subscriptions: map[uint64]*Subscription{}}
 }
 
 // Subscribe opens a subscription, which is silent until its CatchUp. The error is an *api.Error, or the replica's.
@@ -79,6 +80,14 @@ func (c *Subscriber) Close() {
 	for _, s := range c.subscriptions {
 		c.hub.remove(s)
 	}
+}
+
+// Seen returns the seq of the partial block after which a subscription asks to begin, or 0 if it names none.
+func Seen(p *api.SubscribeParams) uint64 {
+	if cursor, err := replica.ParseCursor(string(unmarked(p.Cursor))); err == nil {
+		return cursor.Head()
+	}
+	return max(p.FromSeq, 1) - 1
 }
 
 func (h *Hub) startOf(p *api.SubscribeParams) (replica.Cursor, chain.Position, error) {

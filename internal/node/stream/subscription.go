@@ -87,14 +87,19 @@ func (s *Subscription) CatchUp(ctx context.Context) {
 // all would be fairer, but a crowd would then move more slowly than the chain, for ever.
 func (s *Subscription) pull(ctx context.Context) (more bool) {
 	hub := s.subscriber.hub
-	turns := hub.shortTurns
+	own, all := s.subscriber.share.short, hub.shortTurns
 	if s.cursor.Head()+shortBacklog < hub.config.Replica.Tips().Shown.Seq {
-		turns = hub.longTurns
+		own, all = s.subscriber.share.long, hub.longTurns
 	}
-	if !turns.take(func() bool { s.reassure(); return s.wanted(ctx) }) {
+	meanwhile := func() bool { s.reassure(); return s.wanted(ctx) }
+	if !own.take(meanwhile) {
 		return true
 	}
-	defer turns.give()
+	defer own.give()
+	if !all.take(meanwhile) {
+		return true
+	}
+	defer all.give()
 	// The connection's other subscriptions may have filled it while this one waited.
 	for steps := 0; steps < stepsPerTurn && s.subscriber.socket.Backlog() <= socket.Allowance; steps++ {
 		if !s.step() {
