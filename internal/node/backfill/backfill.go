@@ -110,8 +110,9 @@ type Backfill struct {
 	// backlogAt is when it last got old sub-blocks, or nil.
 	backlogAt atomic.Pointer[time.Time]
 	// swept is the tile at which rebuildAncestry goes on, and gained says that headers have come since it began its sweep.
-	swept  uint64
-	gained bool
+	swept     uint64
+	gained    bool
+	salvaging salvageTimer
 	// wants holds what each peer last asked for, or nil, and wanted wakes the server.
 	wants  []atomic.Pointer[want]
 	wanted chan struct{}
@@ -213,15 +214,17 @@ func (b *Backfill) fetch(ctx context.Context) {
 		if b.Mesh == nil {
 			b.askWhatIsLost(ctx, b.guests.archives)
 		}
+		var err error
 		if gap, _ := b.Replica.History.Gap(pace.rest); gap != nil {
 			b.Log.Info("fetching missing history", "blocks", b.Replica.History.Missing())
-			if err := b.fill(ctx, gap, pace); err == nil {
+			if err = b.fill(ctx, gap, pace); err == nil {
 				b.Log.Info("fetched missing history", "blocks_left", b.Replica.History.Missing())
 			} else if errors.Is(err, replica.ErrFork) {
 				b.Log.Error("the missing history does not lead to the older history, so it stays missing", "error", err)
 				return
 			}
 		}
+		b.salvage(ctx, pace, err != nil)
 	}
 }
 
@@ -250,9 +253,13 @@ func (b *Backfill) rebuildAncestry(ctx context.Context, pace *pacer) {
 	}
 }
 
-var errOvertaken = errors.New("the history has changed")
+var (
+	errOvertaken = errors.New("the history has changed")
+	errNoSource  = errors.New("no source has the next block")
+)
 
 // fill works until a gap is closed. If no source has anything for the newest, it is split where one has, and the older ones get their turns.
+// It then also makes way for a salvage.
 func (b *Backfill) fill(ctx context.Context, newest *replica.Gap, pace *pacer) error {
 	gaps, turn, failures := []*replica.Gap{newest}, 0, 0
 	defer func() { // What has come may be the oldest that is ever fetched, as at the end of the retention.
@@ -270,7 +277,7 @@ func (b *Backfill) fill(ctx context.Context, newest *replica.Gap, pace *pacer) e
 		if _, _, ok := gap.Want(); !ok {
 			return nil
 		}
-		pieces := b.askFor(ctx, gap, pace)
+		pieces := b.askFor(ctx, b.sources, gap, pace)
 		if len(pieces) > 0 {
 			if err := b.add(gap, pieces); err != nil {
 				return err
@@ -286,7 +293,7 @@ func (b *Backfill) fill(ctx context.Context, newest *replica.Gap, pace *pacer) e
 		if failures++; failures < max(b.sources.count(), leastTries) {
 			continue
 		}
-		lower, err := b.split(ctx, gap, pace)
+		lower, err := b.split(ctx, b.sources, gap, pace)
 		if err != nil {
 			return err
 		}
@@ -297,20 +304,22 @@ func (b *Backfill) fill(ctx context.Context, newest *replica.Gap, pace *pacer) e
 				gaps = append(gaps, older)
 			}
 		}
-		turn, failures = (turn+1)%len(gaps), 0
+		if turn, failures = (turn+1)%len(gaps), 0; turn == 0 && b.maySalvage() {
+			return errNoSource
+		}
 	}
 	return ctx.Err()
 }
 
 // askFor returns what one source has of the partial blocks that a gap wants next.
-func (b *Backfill) askFor(ctx context.Context, gap *replica.Gap, pace *pacer) []*replica.Piece {
+func (b *Backfill) askFor(ctx context.Context, from sources, gap *replica.Gap, pace *pacer) []*replica.Piece {
 	seq, hash, _ := gap.Want()
 	pace.rest(0)
 	w := &want{seq: seq, detail: inBrief}
 	if gap.WantsBodies() {
 		w.detail = withBodiesIfHeld
 	}
-	peer, answer := b.sources.ask(ctx, w)
+	peer, answer := from.ask(ctx, w)
 	pace.start()
 	pieces, err := decodeAnswer(b.Replica, answer, seq, hash)
 	if other, ok := errors.AsType[otherChain](err); ok {

@@ -33,7 +33,7 @@ func (b *Backfill) repair(ctx context.Context, pace *pacer) {
 
 // askAround reports whether any source in turn had all that is damaged.
 func (b *Backfill) askAround(ctx context.Context, pace *pacer, spoilt replica.Spoilt) bool {
-	for tries := 1; !b.fetchAgain(ctx, pace, spoilt); tries++ {
+	for tries := 1; !b.fetchAgain(ctx, b.sources, pace, spoilt); tries++ {
 		b.sources.passOver()
 		if !wait.For(ctx, retryPause) || tries >= b.sources.count() {
 			return false
@@ -44,13 +44,13 @@ func (b *Backfill) askAround(ctx context.Context, pace *pacer, spoilt replica.Sp
 }
 
 // fetchAgain asks one source, and reports whether that had all that is damaged, or all but the sub-blocks of one that had more.
-func (b *Backfill) fetchAgain(ctx context.Context, pace *pacer, spoilt replica.Spoilt) bool {
+func (b *Backfill) fetchAgain(ctx context.Context, from sources, pace *pacer, spoilt replica.Spoilt) bool {
 	pace.rest(0)
 	w := &want{seq: spoilt.Seq, lowest: spoilt.Seq, detail: withBodiesIfHeld}
 	if b.OnlyRepairs {
 		w.detail = inBrief
 	}
-	source, answer := b.sources.ask(ctx, w)
+	source, answer := from.ask(ctx, w)
 	pace.start()
 	pieces, err := decodeAnswer(b.Replica, answer, spoilt.Seq, spoilt.Hash)
 	if err != nil {

@@ -44,15 +44,30 @@ func (b *Backfill) serve(ctx context.Context) {
 func (b *Backfill) answer(w *want) []byte { return b.answerUpTo(b.Replica.Tips().Final.Seq, w) }
 
 func (b *Backfill) answerUpTo(latest uint64, w *want) []byte {
+	return shelf{b.Store, b.Replica}.answerUpTo(latest, w)
+}
+
+// A shelf is a folder from which wants are answered: the node's own, or one in its bucket.
+type shelf struct {
+	store  *store.Store
+	blocks interface {
+		Header(seq uint64) (*chain.Header, error)
+		Frame(seq uint64) (*chain.Frame, error)
+		StoredReceipts(*chain.Header) ([]byte, error)
+		Certificate(seq uint64) *chain.Certificate
+	}
+}
+
+func (s shelf) answerUpTo(latest uint64, w *want) []byte {
 	if w.lowest == anyOlder {
-		return b.answerOlder(min(w.seq, latest))
+		return s.answerOlder(min(w.seq, latest))
 	}
 	answer, began := beginAnswer(w.seq), time.Now()
 	if w.seq > latest {
 		return answer
 	}
 	for seq := w.seq; seq >= max(w.lowest, 1) && w.seq-seq < maxPieces && len(answer) < answerSize && (seq == w.seq || time.Since(began) < longestRead); seq-- {
-		longer, ok := b.appendPiece(answer, seq, w.detail)
+		longer, ok := s.appendPiece(answer, seq, w.detail)
 		if !ok {
 			break
 		}
@@ -61,28 +76,28 @@ func (b *Backfill) answerUpTo(latest uint64, w *want) []byte {
 	return answer
 }
 
-func (b *Backfill) appendPiece(answer []byte, seq uint64, detail detail) (_ []byte, ok bool) {
+func (s shelf) appendPiece(answer []byte, seq uint64, detail detail) (_ []byte, ok bool) {
 	var whole []byte
 	if detail != inBrief {
-		whole, _ = b.Store.Get(store.Wholes, seq)
+		whole, _ = s.store.Get(store.Wholes, seq)
 	}
 	if whole == nil && detail == withBodies {
 		return nil, false
 	}
-	frame, err := b.Replica.Frame(seq)
+	frame, err := s.blocks.Frame(seq)
 	if err != nil {
 		return nil, false
 	}
-	parent, err := b.Replica.Header(seq - 1)
+	parent, err := s.blocks.Header(seq - 1)
 	if err != nil {
 		return nil, false
 	}
 	if whole != nil {
 		answer = appendWhole(answer, whole, frame)
-	} else if receipts, err := b.Replica.StoredReceipts(&frame.Header); err == nil {
+	} else if receipts, err := s.blocks.StoredReceipts(&frame.Header); err == nil {
 		answer = appendBrief(answer, &frame.Header, receipts)
 	} else {
 		return nil, false
 	}
-	return endPiece(answer, b.Replica.Certificate(seq), parent), true
+	return endPiece(answer, s.blocks.Certificate(seq), parent), true
 }

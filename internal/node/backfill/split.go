@@ -26,14 +26,14 @@ const (
 )
 
 // answerOlder answers a want for anyOlder.
-func (b *Backfill) answerOlder(atMost uint64) []byte {
+func (s shelf) answerOlder(atMost uint64) []byte {
 	for range maxPieces {
-		_, seq, ok := b.Store.BoundsUpTo(store.Headers, atMost)
+		_, seq, ok := s.store.BoundsUpTo(store.Headers, atMost)
 		if !ok || seq == 0 {
 			break
 		}
-		if header, err := b.Replica.Header(seq); err == nil && header.Closes {
-			if answer, ok := b.appendPiece(beginAnswer(seq), seq, inBrief); ok {
+		if header, err := s.blocks.Header(seq); err == nil && header.Closes {
+			if answer, ok := s.appendPiece(beginAnswer(seq), seq, inBrief); ok {
 				return answer
 			}
 		}
@@ -73,8 +73,8 @@ func (b *Backfill) maySplit(gap *replica.Gap, source string) bool {
 }
 
 // split cuts a gap where sources have blocks within it, and returns the lower parts, the newest first.
-func (b *Backfill) split(ctx context.Context, gap *replica.Gap, pace *pacer) (parts []*replica.Gap, err error) {
-	offers := b.askWhereToSplit(ctx, gap, pace)
+func (b *Backfill) split(ctx context.Context, from sources, gap *replica.Gap, pace *pacer) (parts []*replica.Gap, err error) {
+	offers := b.askWhereToSplit(ctx, from, gap, pace)
 	slices.SortFunc(offers, func(a, b splitOffer) int { return cmp.Compare(b.Seq, a.Seq) })
 	for _, offered := range offers {
 		if !b.maySplit(gap, offered.source) || !gap.Fits(offered.Header) {
@@ -95,7 +95,7 @@ func (b *Backfill) split(ctx context.Context, gap *replica.Gap, pace *pacer) (pa
 }
 
 // askWhereToSplit returns the first source's offer, and with it that of every seed. Only so many splits are allowed, and one seed must not get them all.
-func (b *Backfill) askWhereToSplit(ctx context.Context, gap *replica.Gap, pace *pacer) (offers []splitOffer) {
+func (b *Backfill) askWhereToSplit(ctx context.Context, first sources, gap *replica.Gap, pace *pacer) (offers []splitOffer) {
 	lowest, highest := gap.SplitRange()
 	ask := func(from sources) {
 		pace.rest(0)
@@ -107,13 +107,13 @@ func (b *Backfill) askWhereToSplit(ctx context.Context, gap *replica.Gap, pace *
 		}
 		pace.start()
 	}
-	for tries := b.sources.count(); tries > 0 && lowest <= highest && ctx.Err() == nil; tries-- {
-		if ask(b.sources); offers != nil {
+	for tries := first.count(); tries > 0 && lowest <= highest && ctx.Err() == nil; tries-- {
+		if ask(first); offers != nil {
 			break
 		}
-		b.sources.passOver()
+		first.passOver()
 	}
-	if offers != nil && b.sources.count() > 1 {
+	if offers != nil && first.count() > 1 {
 		seeds := b.freshSeeds()
 		for range seeds.count() {
 			ask(seeds)

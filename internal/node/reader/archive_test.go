@@ -13,12 +13,14 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/buckettest"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/backfill"
@@ -36,10 +38,14 @@ type archiving struct {
 	network   *chaintest.Network
 	source    *chaintest.Node
 	validator string
+	// withholds makes it give no history but the stream.
+	withholds atomic.Bool
 	// confirmRetain is the setting of the nodes that start from now on.
 	confirmRetain time.Duration
 	// retainAll makes them keep all receipts, and not only a second's.
 	retainAll bool
+	// bucket, if not nil, is theirs.
+	bucket *buckettest.Fake
 }
 
 type idleHost struct{}
@@ -57,7 +63,11 @@ func (a *archiving) startValidator(options replica.Options, archives ...string) 
 	t, log := a.T, slog.New(slog.DiscardHandler)
 	a.source = a.network.NewNode(options)
 	history, mux := backfill.New(backfill.Config{Store: a.source.Store, Replica: a.source.Reader, Host: idleHost{}, Seeds: archives, Net: a.net, Log: log}), http.NewServeMux()
-	mux.Handle(backfill.Path, history)
+	mux.HandleFunc(backfill.Path, func(w http.ResponseWriter, r *http.Request) {
+		if !a.withholds.Load() {
+			history.ServeHTTP(w, r)
+		}
+	})
 	mux.Handle(relay.Path, relay.NewServer(relay.ServerConfig{
 		Genesis: a.network.Genesis, Replica: a.source.Reader, Log: log, Health: func() rpc.Health { return rpc.Health{CaughtUp: true} },
 	}))
@@ -84,7 +94,10 @@ func (a *archiving) start(data string, archive bool, seeds ...string) (url strin
 		if settings.ConfirmRetain = a.confirmRetain; a.retainAll {
 			settings.Retain = 0
 		}
-		stopped <- Run(ctx, Config{Settings: settings, Seeds: seeds, Archive: archive})
+		if a.bucket != nil {
+			settings.Bucket = a.bucket
+		}
+		stopped <- Run(ctx, Config{Settings: settings, Seeds: seeds, Archive: archive, LocalHistory: 16 << 10, SaveEvery: saveEvery})
 	}()
 	return "http://" + listener.Addr().String(), func() error { cancel(); return <-stopped }
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kestrel/internal/node/daemon"
+	"kestrel/internal/node/parallel"
+	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 	"kestrel/internal/wait"
 )
@@ -89,6 +91,7 @@ func (o *offloading) turn(ctx context.Context) (more bool, err error) {
 		return more, err
 	}
 	began := time.Now()
+	o.daemon.Replica.Snapshots.CheckLatest(ctx)
 	if failure := o.Save(ctx, o.daemon.Replica.History.HeldPartials()); failure != nil {
 		return more, errors.Join(err, failure)
 	}
@@ -100,12 +103,19 @@ func (o *offloading) turn(ctx context.Context) (more bool, err error) {
 }
 
 // restore fills an empty data folder from the bucket. If that cannot be read, the archive must not begin afresh: other nodes may have pruned what it holds.
-func restore(ctx context.Context, s *daemon.Settings) error {
-	restored, err := store.Restore(ctx, s.Data, s.Genesis.Network.ID, s.Bucket)
+func restore(ctx context.Context, s *daemon.Settings, options replica.Options) error {
+	options.SideBySide = parallel.For
+	refill, err := store.Restore(ctx, s.Data, s.Genesis.Network.ID, s.Bucket, func(saved *store.Store) error {
+		_, err := replica.Open(s.Genesis, saved, options)
+		return err
+	})
+	for _, damage := range refill.PassedOver {
+		s.Log.Warn("passed over a catalog that no archive could start from", "error", damage)
+	}
 	if err != nil {
 		return fmt.Errorf("the data folder is empty, and cannot be filled from the bucket: %w", err)
 	}
-	if restored {
+	if refill.Restored {
 		s.Log.Info("restored the data folder from the bucket")
 	}
 	return nil

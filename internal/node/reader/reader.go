@@ -64,7 +64,7 @@ func Run(ctx context.Context, config Config) error {
 		config.Retain, options.KeepBodies, options.WantBodies, options.KeepLedgers = 0, true, true, true
 	}
 	if config.Bucket != nil {
-		config.Refill = func() error { return restore(ctx, &config.Settings) }
+		config.Refill = func() error { return restore(ctx, &config.Settings, options) }
 	}
 	d, err := daemon.Open(config.Settings, options, nil)
 	if err != nil {

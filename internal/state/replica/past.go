@@ -30,16 +30,15 @@ func (sn *Snapshots) keepLedger(s *savedSnapshot, rest func() bool) error {
 	write := func(piece int, value []byte) error {
 		return sn.store.Write([]store.Change{{Key: store.Key{Table: store.Ledgers, N: pieceKey(s.seq(), piece)}, Value: value}})
 	}
-	own := sn.ownParts(s)
-	for i := range s.manifest.Pieces {
+	for i, piece := range s.manifest.Pieces {
 		if !rest() {
 			return store.ErrAbandoned
 		}
-		data, err := own(i)
-		if err == nil {
-			err = write(i, data)
+		sound := sn.readSound(s, i)
+		if sound == nil {
+			return store.ErrAbandoned
 		}
-		if err != nil {
+		if err := write(i, sound.data[len(sound.data)-piece.Own:]); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
@@ -257,6 +258,15 @@ func (sn *Snapshots) ReadSnapshot(at SnapshotCursor, limit int) []byte {
 		}
 	}
 	return data
+}
+
+// CheckLatest reads the latest checkpoint back. If that is damaged it is given up, and the next shares no file with it. It is heavy.
+func (sn *Snapshots) CheckLatest(ctx context.Context) {
+	if s := sn.latest(); s != nil {
+		for i := 0; i < len(s.manifest.Pieces) && ctx.Err() == nil && sn.find(s.id) != nil; i++ {
+			sn.readSound(s, i)
+		}
+	}
 }
 
 // readSound returns piece i, or nil unless it is sound. After the first time that takes only a checksum.

@@ -82,7 +82,7 @@ func (b *objects) readCatalog(ctx context.Context, o object) (*catalog, error) {
 	return c, nil
 }
 
-// readCatalogs returns all that are sound, and what is wrong with the others.
+// readCatalogs returns all that are sound, the one with the most blocks first, and what is wrong with the others.
 func (b *objects) readCatalogs(ctx context.Context) (sound []*catalog, wrong []error, _ error) {
 	listed, err := b.list(ctx, catalogsFolder)
 	for name, written := range listed {
@@ -95,6 +95,7 @@ func (b *objects) readCatalogs(ctx context.Context) (sound []*catalog, wrong []e
 			return nil, nil, err
 		}
 	}
+	slices.SortFunc(sound, func(x, y *catalog) int { return cmp.Or(cmp.Compare(y.Blocks, x.Blocks), y.written.Compare(x.written)) })
 	return sound, wrong, err
 }
 
@@ -224,7 +225,7 @@ func (o *Offloader) publish(ctx context.Context, c *catalog) error {
 	if err != nil {
 		return err
 	}
-	if err := o.setOwnCatalogs(append(o.ownCatalogs(), target.sum)); err != nil { // first, so that a crash leaves none that nobody will delete
+	if err := o.setOwnCatalogs(append(o.store.ownCatalogs(), target.sum)); err != nil { // first, so that a crash leaves none that nobody will delete
 		return err
 	}
 	if err := o.remote.ensure(ctx, target, content); err != nil {
@@ -245,8 +246,8 @@ func (o *Offloader) publish(ctx context.Context, c *catalog) error {
 	return nil
 }
 
-func (o *Offloader) ownCatalogs() (sums []chain.Hash) {
-	row, _ := o.store.Get(uploads, ownCatalogsRow) // A failure stops the node by way of Store.Err.
+func (s *Store) ownCatalogs() (sums []chain.Hash) {
+	row, _ := s.Get(uploads, ownCatalogsRow) // A failure stops the node by way of Store.Err.
 	for size := len(chain.Hash{}); len(row) >= size; row = row[size:] {
 		sums = append(sums, chain.Hash(row))
 	}
@@ -272,7 +273,7 @@ func (o *Offloader) Tidy(ctx context.Context) error {
 	for c := range catalogs {
 		bySum[c.sum] = c
 	}
-	own := o.ownCatalogs()
+	own := o.store.ownCatalogs()
 	isUnlisted := func(sum chain.Hash) bool { return bySum[sum] == object{} }
 	if len(own) == 0 || isUnlisted(own[len(own)-1]) {
 		return errors.New("the bucket does not list the latest catalog")

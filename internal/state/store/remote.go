@@ -46,8 +46,13 @@ type savedFolder struct {
 }
 
 // UseBucket lets a data folder read the volumes that an Offloader has moved. It must be called before the store is written to or shared.
-func (s *Store) UseBucket(b bucket.Bucket, chainID chain.Hash) {
-	m, objects := s.volumes, newObjects(b, chainID)
+func (s *Store) UseBucket(b bucket.Bucket, chainID chain.Hash) { s.useObjects(newObjects(b, chainID)) }
+
+// HasBucket reports whether UseBucket has been called.
+func (s *Store) HasBucket() bool { return s.remote != nil }
+
+func (s *Store) useObjects(objects *objects) {
+	m := s.volumes
 	examined, readOnly := s.engine.(readOnlyFolder)
 	if readOnly {
 		m = examined.mover

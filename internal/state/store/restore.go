@@ -7,10 +7,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
+	"path"
 	"path/filepath"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -23,67 +22,94 @@ import (
 // restoringName is the folder, in a data folder, where Restore gathers the files.
 const restoringName = "restoring"
 
+// A Refill says what Restore has done.
+type Refill struct {
+	// Restored is false if the folder was left as it was.
+	Restored bool
+	// PassedOver says what is wrong with each catalog that could not be used.
+	PassedOver []error
+}
+
 // Restore fills a data folder that holds nothing from the catalog with the most blocks, if the bucket has any of this chain. The closed volumes stay there.
-// It passes over a catalog only if its database was damaged before it was saved. After any other failure a later call may get the whole history.
-func Restore(ctx context.Context, dir string, chainID chain.Hash, from bucket.Bucket) (restored bool, err error) {
+//
+// It passes over a catalog whose objects are wrong, or in which it or the caller's checks find damage. VisitOthers still finds the history of those.
+// So if no catalog is left, the folder may stay empty, provided that one's database is sound. After any other failure a later call may do better.
+func Restore(ctx context.Context, dir string, chainID chain.Hash, from bucket.Bucket, checks ...func(*Store) error) (refill Refill, err error) {
 	if holdsData(vfs.Default, dir) {
-		return false, nil
+		return refill, nil
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return false, err
+		return refill, err
 	}
 	lock, err := lockFolder(dir)
 	if err != nil {
-		return false, err
+		return refill, err
 	}
 	defer lock.Close()
 	source, draft := newObjects(from, chainID), filepath.Join(dir, restoringName)
 	defer os.RemoveAll(draft)
-	ranked, catalogs, err := source.rankCatalogs(ctx)
-	for _, name := range ranked {
-		if err = source.downloadFolder(ctx, catalogs[name], draft); err == nil {
-			return true, moveData(draft, dir)
-		}
-		damaged := errors.Is(err, ErrCorrupt)
-		if err = fmt.Errorf("%s: %s", name.name(), nameFullDisk(err).Error()); !damaged { // No caller must take it for damage to the folder.
-			break
-		}
+	catalogs, wrong, err := source.readCatalogs(ctx)
+	if refill.PassedOver = wrong; err != nil {
+		return refill, err
 	}
-	return false, err
+	searchable := false
+	for _, c := range catalogs {
+		if err = source.downloadDatabase(ctx, c, draft); err == nil {
+			searchable, err = true, source.downloadRest(ctx, c, draft, checks)
+		}
+		if refill.Restored = err == nil; refill.Restored {
+			return refill, moveData(draft, dir)
+		}
+		failure := fmt.Errorf("%s: %s", c.name.name(), nameFullDisk(err).Error()) // No caller must take it for damage to the folder.
+		if errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrCorrupt) && !isWrong(err) {
+			return refill, failure
+		}
+		refill.PassedOver = append(refill.PassedOver, failure)
+	}
+	if searchable {
+		return refill, nil
+	}
+	return refill, cmp.Or(refill.PassedOver...)
 }
 
-// rankCatalogs returns the best first.
-func (b *objects) rankCatalogs(ctx context.Context) ([]object, map[object]*catalog, error) {
-	written, err := b.list(ctx, catalogsFolder)
+func isOfDatabase(name string) bool { return path.Dir(name) == rowsName }
+
+func (b *objects) downloadDatabase(ctx context.Context, c *catalog, dir string) error {
+	s, err := b.openSaved(ctx, c, dir)
 	if err != nil {
-		return nil, nil, err
-	}
-	catalogs := map[object]*catalog{}
-	for name := range written {
-		if catalogs[name], err = b.readCatalog(ctx, name); err != nil {
-			return nil, nil, err
-		}
-	}
-	return slices.SortedFunc(maps.Keys(written), func(x, y object) int {
-		return cmp.Or(cmp.Compare(catalogs[y].Blocks, catalogs[x].Blocks), written[y].Compare(written[x]))
-	}), catalogs, nil
-}
-
-func (b *objects) downloadFolder(ctx context.Context, c *catalog, dir string) error {
-	if err := os.RemoveAll(dir); err != nil {
 		return err
 	}
+	return cmp.Or(s.Scan(false), s.Close())
+}
+
+func (b *objects) downloadRest(ctx context.Context, c *catalog, dir string, checks []func(*Store) error) error {
+	if err := b.downloadFiles(ctx, c, dir, func(name string) bool { return !isOfDatabase(name) }); err != nil {
+		return err
+	}
+	if err := sealCopy(dir); err != nil {
+		return err
+	}
+	s, err := b.openCopy(c, dir)
+	if err != nil {
+		return err
+	}
+	for i := 0; i < len(checks) && err == nil; i++ {
+		err = checks[i](s)
+	}
+	return cmp.Or(err, s.Close())
+}
+
+func (b *objects) downloadFiles(ctx context.Context, c *catalog, dir string, wanted func(path string) bool) error {
 	transfers, ctx := errgroup.WithContext(ctx)
 	transfers.SetLimit(transfersAtOnce)
 	for _, file := range c.Files {
-		transfers.Go(func() error {
-			return writeCopy(dir, file.Path, func(w io.Writer) error { return b.download(ctx, w, file.object()) })
-		})
+		if wanted(file.Path) {
+			transfers.Go(func() error {
+				return writeCopy(dir, file.Path, func(w io.Writer) error { return b.download(ctx, w, file.object()) })
+			})
+		}
 	}
-	if err := transfers.Wait(); err != nil {
-		return err
-	}
-	return sealCopy(dir)
+	return transfers.Wait()
 }
 
 // moveData moves the rows last. If a crash comes before, the next start sets the rest aside.

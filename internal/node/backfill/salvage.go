@@ -1,0 +1,145 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+// Validators prune what an archive has saved to its bucket. An archive that then starts on an older folder, or on another's,
+// finds that history on no seed. So it also fetches from the other folders that its bucket holds, and trusts them no more than seeds.
+
+// The pause between two salvages doubles while they bring nothing, since each downloads databases.
+const shortestSalvagePause, longestSalvagePause = 2 * time.Second, time.Hour
+
+// A salvageTimer says when the bucket is worth asking.
+type salvageTimer struct {
+	next  time.Time
+	pause time.Duration
+	// final was the final partial block at the latest look. Later sub-blocks may just be on their way.
+	final uint64
+}
+
+func (b *Backfill) maySalvage() bool {
+	return b.Store.HasBucket() && !time.Now().Before(b.salvaging.next)
+}
+
+// seedsLackRows reports whether damage, or sub-blocks that were missing at the previous call, have outlasted a round of the seeds.
+func (b *Backfill) seedsLackRows() bool {
+	bodiless := b.lacksOldBodies()
+	b.salvaging.final = b.Replica.Tips().Final.Seq
+	for _, failures := range b.unrepaired {
+		if failures > 0 {
+			return true
+		}
+	}
+	return bodiless
+}
+
+func (b *Backfill) lacksOldBodies() bool {
+	bodiless := b.Replica.Bodies.LastBodiless(b.salvaging.final)
+	return bodiless != nil && bodiless.Seq > b.Replica.History.Lost().Through
+}
+
+// salvage follows a round of the seeds, which may have left a gap.
+func (b *Backfill) salvage(ctx context.Context, pace *pacer, gapLeft bool) {
+	timer := &b.salvaging
+	if !b.Store.HasBucket() {
+		return
+	}
+	if !b.seedsLackRows() && !gapLeft {
+		timer.next, timer.pause = time.Now().Add(shortestSalvagePause), 0
+	}
+	if !b.maySalvage() {
+		return
+	}
+	gained := false
+	err := b.Store.VisitOthers(ctx, func(other *store.Store) bool {
+		if blocks, err := b.Replica.SavedIn(other); err == nil {
+			from := savedSource{shelf{other, blocks}, blocks}
+			gaps, bodies, rows := b.salvageGaps(ctx, pace, from), b.salvageBodies(ctx, pace, from), b.salvageDamaged(ctx, pace, from)
+			gained = gained || gaps || bodies || rows
+		}
+		return ctx.Err() == nil && (b.Replica.History.Missing() > 0 || b.lacksOldBodies())
+	})
+	if err != nil && ctx.Err() == nil {
+		b.Log.Warn("a catalog in the bucket cannot be searched for missing history", "error", err)
+	}
+	if gained {
+		b.Log.Info("fetched missing history from the bucket", "blocks_left", b.Replica.History.Missing())
+		timer.pause = 0
+	}
+	timer.pause = min(max(2*timer.pause, shortestSalvagePause), longestSalvagePause)
+	timer.next = time.Now().Add(timer.pause)
+}
+
+// A savedSource is one folder in the bucket, as sources.
+type savedSource struct {
+	shelf shelf
+	*replica.SavedBlocks
+}
+
+func (savedSource) count() int { return 1 }
+func (savedSource) turns() int { return 1 }
+func (savedSource) passOver()  {}
+
+func (s savedSource) ask(_ context.Context, w *want) (source any, answer []byte) {
+	if !s.OutOfReach {
+		answer = s.shelf.answerUpTo(s.Locked, w)
+	}
+	return "the bucket", answer
+}
+
+// salvageGaps fills each gap as far as the folder can, and reports whether that was any way. So do the next two.
+func (b *Backfill) salvageGaps(ctx context.Context, pace *pacer, from savedSource) (gained bool) {
+	gap, _ := b.Replica.History.Gap(pace.rest)
+	for gap != nil && ctx.Err() == nil {
+		if pieces := b.askFor(ctx, from, gap, pace); len(pieces) > 0 {
+			if err := b.add(gap, pieces); err != nil {
+				gap.Flush()
+				return gained || errors.Is(err, errOvertaken)
+			}
+			gained = true
+			if _, _, open := gap.Want(); !open {
+				gap.Flush()
+				gap, _ = b.Replica.History.Gap(pace.rest)
+			}
+			continue
+		}
+		gap.Flush()
+		if lower, _ := b.split(ctx, from, gap, pace); lower != nil {
+			gap = lower[0]
+		} else {
+			gap, _ = gap.Older()
+		}
+	}
+	return gained
+}
+
+func (b *Backfill) salvageBodies(ctx context.Context, pace *pacer, from savedSource) (gained bool) {
+	for top := min(from.Locked, b.Replica.Tips().Final.Seq); ctx.Err() == nil && !from.OutOfReach; pace.rest(0) {
+		wanted := b.Replica.Bodies.LastBodiless(top)
+		if wanted == nil {
+			break
+		}
+		_, answer := from.ask(ctx, b.wantBodies(wanted))
+		pieces, _ := decodeAnswer(b.Replica, answer, wanted.Seq, wanted.Hash) // The folder may be of a branch that was undone.
+		filled, err := b.fillBodies(pieces)
+		if err != nil {
+			break
+		}
+		top, gained = wanted.Seq-max(filled, 1), gained || filled > 0
+	}
+	return gained
+}
+
+func (b *Backfill) salvageDamaged(ctx context.Context, pace *pacer, from savedSource) (gained bool) {
+	before := b.Replica.History.Repair()
+	for _, spoilt := range before {
+		b.fetchAgain(ctx, from, pace, spoilt)
+	}
+	return len(b.Replica.History.Repair()) < len(before)
+}

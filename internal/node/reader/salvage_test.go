@@ -1,0 +1,114 @@
+package reader
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/buckettest"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/verify"
+	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
+)
+
+const saveEvery = 20 * time.Second
+
+func salvageTest(t *testing.T, test func(*archiving)) {
+	memnet.Test(t, func(t *testing.T) {
+		a := &archiving{T: t, net: memnet.New(), network: chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000), bucket: new(buckettest.Fake)}
+		a.startValidator(replica.Options{CheckpointEvery: 50})
+		test(a)
+	})
+}
+
+// save runs an archive until it has saved so many more blocks.
+func (a *archiving) save(data string, blocks int) {
+	a.Helper()
+	a.grow(blocks)
+	url, stop := a.start(data, true, a.validator)
+	a.await(url, true)
+	time.Sleep(2 * saveEvery)
+	check(a.T, stop())
+}
+
+// expectAllFromBucket runs an archive whose seed gives no history, and requires it to end up with every block.
+func (a *archiving) expectAllFromBucket(data string) {
+	a.Helper()
+	a.withholds.Store(true)
+	a.expectAll(data)
+}
+
+func (a *archiving) expectAll(data string) {
+	a.Helper()
+	_, stop := a.start(data, true, a.validator)
+	time.Sleep(3 * saveEvery)
+	check(a.T, stop())
+	check(a.T, a.verify(data))
+}
+
+func (a *archiving) verify(data string) error {
+	_, err := verify.FolderWithBucket(a.Context(), a.network.Genesis, data, a.bucket, verify.Range{Last: a.source.Final().Header.Block})
+	return err
+}
+
+func TestAnArchiveOnItsBackupGetsTheRestFromItsBucket(t *testing.T) {
+	for name, blocks := range map[string]int{"sub-blocks": 10, "a gap": 400} {
+		t.Run(name, func(t *testing.T) {
+			salvageTest(t, func(a *archiving) {
+				data, backup := a.TempDir(), a.TempDir()
+				a.save(data, 20)
+				check(a.T, os.CopyFS(backup, os.DirFS(data)))
+				a.save(data, blocks)
+				a.expectAllFromBucket(backup)
+				a.expectAllFromBucket(a.TempDir())
+			})
+		})
+	}
+}
+
+func TestARefillFromAnotherArchivesCatalogGetsWhatThatLacks(t *testing.T) {
+	salvageTest(t, func(a *archiving) {
+		first, second := a.TempDir(), a.TempDir()
+		a.save(second, 10)
+		a.save(first, 10)
+		a.grow(5)
+		last := a.source.Final().Header.Block - 5
+
+		// The second gets more receipts than the first has, but no sub-blocks, and saves before it has searched the bucket.
+		a.withholds.Store(true)
+		_, stop := a.start(second, true, a.validator)
+		time.Sleep(3 * shortestOffloadPause / 2)
+		check(a.T, stop())
+
+		refilled := a.TempDir()
+		_, stop = a.start(refilled, true, a.validator)
+		time.Sleep(saveEvery)
+		check(a.T, stop())
+		_, err := verify.FolderWithBucket(a.Context(), a.network.Genesis, refilled, a.bucket, verify.Range{Last: last})
+		check(a.T, err)
+	})
+}
+
+func TestAnArchiveWhoseOnlyCatalogHasDamagedCheckpointsKeepsItsHistory(t *testing.T) {
+	salvageTest(t, func(a *archiving) {
+		data, id := a.TempDir(), a.network.Genesis.Network.ID
+		a.save(data, 400)
+		a.bucket.Lose(a.bucket.Names("catalogs/")...)
+		checkpoints, _ := filepath.Glob(filepath.Join(data, "checkpoints", "0*"))
+		for _, name := range checkpoints {
+			check(a.T, os.Truncate(name, 100))
+		}
+		s, err := store.Open(data, id)
+		check(a.T, err)
+		s.UseBucket(a.bucket, id)
+		check(a.T, s.Offloader(1<<30).Save(a.Context(), 400))
+		check(a.T, s.Close())
+		if a.expectAllFromBucket(data); !store.HasSetAside(data) {
+			a.Error("the damage was never met")
+		}
+	})
+}
