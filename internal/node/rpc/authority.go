@@ -1,8 +1,11 @@
 package rpc
 
 import (
+	"errors"
+
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/state/replica"
 )
 
 // checkAuthority refuses a payment that would be void for its key, so that the key's holder learns why. Only execution enforces anything.
@@ -20,8 +23,16 @@ func (c *call) checkAuthority(payment *chain.Payment) *api.Error {
 		return nil
 	}
 	// An earlier send of this very purchase may be what has used up the budget, or changed the keys.
-	if known, err := c.server.Replica.Payments.Payment(payment.ID, 0, false); err == nil && known.Receipt != nil {
+	switch known, err := c.server.Replica.Payments.Payment(payment.ID, 0, false); {
+	case err == nil && known.Receipt != nil:
 		return nil
+	case errors.Is(err, replica.ErrOfParent): // The payment names this chain, where it has not executed.
+	case err != nil && payment.Kind().Expires():
+		return refuse(c.unreadable(err))
+	case err != nil:
+		if payer, _, _ := c.server.Replica.Account(payment.Payer, chain.Provisional); payment.Nonce < payer.Nonce {
+			return refuse(c.unreadable(err))
+		}
 	}
 	if !c.verifiesFirst(payment) {
 		if refusal := c.caller.verify(payment); refusal != nil {
