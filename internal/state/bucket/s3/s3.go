@@ -65,7 +65,7 @@ func New(config Config) (*Bucket, error) {
 		return nil, err
 	}
 	b.client, err = minio.NewCore(at.Host, &minio.Options{
-		Creds: credentials.New(b.keys), Secure: at.Scheme == "https", Region: config.Region, Transport: b.transport, MaxRetries: 3,
+		Creds: credentials.New(b.keys), Secure: at.Scheme == "https", Region: config.Region, Transport: guard{b.transport}, MaxRetries: 3,
 	})
 	if err != nil {
 		return nil, errURL
@@ -147,7 +147,8 @@ func (b *Bucket) explain(err error) error {
 	}
 	text := err.Error()
 	if refusal, ok := errors.AsType[minio.ErrorResponse](err); ok {
-		if refusal.Code == minio.NoSuchKey || refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		// The library makes a code up for a page that is no <Error>, such as a proxy's.
+		if refusal.XMLName.Local != "" && refusal.Code == minio.NoSuchKey || refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable {
 			return bucket.ErrMissing
 		}
 		text = fmt.Sprintf("the store answered %d %s", refusal.StatusCode, cmp.Or(errorCode.FindString(refusal.Code), http.StatusText(refusal.StatusCode)))

@@ -209,3 +209,28 @@ func TestASilentStoreIsGivenUp(t *testing.T) {
 		}
 	})
 }
+
+func TestAProxysPageIsNoAnswerOfTheStore(t *testing.T) {
+	for _, status := range []int{http.StatusOK, http.StatusNotFound} {
+		for _, page := range []string{"", "no route", "<html><body>Down for maintenance</body></html>", "<Error><Code>SlowDown</Code></Error>"} {
+			memnet.Run(t, fmt.Sprint(status, page), func(t *testing.T) {
+				network := memnet.New()
+				server := network.Server(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+					w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+					w.WriteHeader(status)
+					fmt.Fprint(w, page)
+				}))
+				defer server.Close()
+				for _, region := range []string{"", "here"} {
+					b := open(t, s3.Config{URL: server.URL + "/bucket", Region: region, CredentialsFile: save(t, keys("key")), Dial: network.DialContext})
+					if _, err := b.List(t.Context(), "a/"); err == nil {
+						t.Error("it passed for an empty listing")
+					}
+					if got, err := get(t, b, "a", 0, 5); err == nil || errors.Is(err, bucket.ErrMissing) {
+						t.Errorf("a read gave %q, %v", got, err)
+					}
+				}
+			})
+		}
+	}
+}
