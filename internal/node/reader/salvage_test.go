@@ -112,3 +112,18 @@ func TestAnArchiveWhoseOnlyCatalogHasDamagedCheckpointsKeepsItsHistory(t *testin
 		}
 	})
 }
+
+func TestVerifyFailsIfTheBucketCannotRefillADisk(t *testing.T) {
+	for _, lost := range []string{"files/", "catalogs/"} {
+		t.Run(lost, func(t *testing.T) {
+			salvageTest(t, func(a *archiving) {
+				data := a.TempDir()
+				a.save(data, 20)
+				check(a.T, a.verify(data))
+				if a.bucket.Lose(a.bucket.Names(lost)...); a.verify(data) == nil {
+					a.Error("it passes")
+				}
+			})
+		})
+	}
+}

@@ -22,7 +22,7 @@ func Folder(ctx context.Context, g *genesis.Genesis, dir string, blocks Range) (
 	return FolderWithBucket(ctx, g, dir, nil, blocks)
 }
 
-// FolderWithBucket is Folder for an archive that may have moved history to a bucket, which it only reads.
+// FolderWithBucket is Folder for an archive that may have moved history to a bucket, which it only reads. It also tries a refill from there.
 func FolderWithBucket(ctx context.Context, g *genesis.Genesis, dir string, moved bucket.Bucket, blocks Range) (summary Summary, err error) {
 	s, err := store.OpenReadOnly(dir, g.Network.ID)
 	if err != nil {
@@ -56,6 +56,12 @@ func FolderWithBucket(ctx context.Context, g *genesis.Genesis, dir string, moved
 	summary, err = Replica(ctx, g, r.Reader, blocks)
 	if isLostRow(r.Reader, err) {
 		err = fmt.Errorf("%w: %w", store.ErrCorrupt, err)
+	}
+	if err == nil && s.NeedsBucket() {
+		err = store.CheckRefill(ctx, g.Network.ID, moved, func(saved *store.Store) error {
+			_, err := replica.Open(g, saved, options)
+			return err
+		})
 	}
 	return summary, err
 }

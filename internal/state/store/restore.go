@@ -72,6 +72,25 @@ func Restore(ctx context.Context, dir string, chainID chain.Hash, from bucket.Bu
 	return refill, cmp.Or(refill.PassedOver...)
 }
 
+// CheckRefill restores a folder in a temporary place, and fails unless the bucket's first choice of catalog serves.
+// The error wraps ErrCorrupt if the bucket has answered with damage.
+func CheckRefill(ctx context.Context, chainID chain.Hash, from bucket.Bucket, checks ...func(*Store) error) error {
+	dir, err := os.MkdirTemp("", "kestrel-refill-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	switch refill, err := Restore(ctx, dir, chainID, from, checks...); {
+	case len(refill.PassedOver) > 0:
+		return fmt.Errorf("%w: in the bucket: %w", ErrCorrupt, refill.PassedOver[0])
+	case err != nil:
+		return fmt.Errorf("try a refill from the bucket in %s: %w", dir, err)
+	case !refill.Restored:
+		return errors.New("the bucket has no catalog of this chain, and so cannot refill a disk")
+	}
+	return nil
+}
+
 func isOfDatabase(name string) bool { return path.Dir(name) == rowsName }
 
 func (b *objects) downloadDatabase(ctx context.Context, c *catalog, dir string) error {
