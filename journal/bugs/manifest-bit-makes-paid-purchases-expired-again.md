@@ -8,8 +8,8 @@
 
 **Why no test noticed.** The test of [the first fix](manifest-bit-false-expired.md) opens a bare store, and it is the replica that wrote the row. That test and the sweep of damage also use only folders of three runs.
 
-**Fix.** `Store.RaiseFormat` gives the row only if the format changes. A folder that switches to version 3 in its second run still writes it once, so that case is open.
+**Fix.** `Store.RaiseFormat` gives the row only if the format changes. A folder that switches to version 3 in its second run must write it once, and then also notes that its database has tables. If it has none at a later start, it is damaged. A folder that 0.2.0 has switched lacks that note.
 
 **Cost.** One read at a start, and at a change of epoch.
 
-**Test.** `TestAYoungFolderThatLosesItsFirstRunIsSetAside` in `internal/node/daemon`.
+**Test.** `TestAYoungFolderThatLosesItsFirstRunIsSetAside` in `internal/node/daemon`, and `TestAFolderThatRaisedItsFormatInItsSecondRunNoticesTheLossOfItsFirst` in `internal/state/store`.

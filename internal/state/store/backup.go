@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -58,8 +59,17 @@ func (b Backup) copyTo(ctx context.Context, dir string) (size int64, _ error) {
 		return 0, err
 	}
 	defer files.close()
+	return b.copyFiles(ctx, files, dir)
+}
+
+func (b Backup) copyFiles(ctx context.Context, files capture, dir string) (size int64, _ error) {
+	var holed []*holedVolume
 	pace := rate.NewLimiter(cmp.Or(rate.Limit(b.BytesPerSecond), rate.Inf), bytesPerSync)
 	for _, file := range files {
+		if v, ok := volumeAt(file.path); ok {
+			holed = append(holed, &holedVolume{volume: v, file: file.content})
+			file.content = holed[len(holed)-1]
+		}
 		err := writeCopy(dir, file.path, func(w io.Writer) (err error) {
 			for from, left := file.reader(), file.size; left > 0 && err == nil; left -= bytesPerSync {
 				if err = pace.WaitN(ctx, int(min(left, bytesPerSync))); err == nil {
@@ -73,7 +83,24 @@ func (b Backup) copyTo(ctx context.Context, dir string) (size int64, _ error) {
 		}
 		size += file.size
 	}
-	return size, nil
+	return size, checkCopiedHoles(ctx, dir, slices.DeleteFunc(holed, func(v *holedVolume) bool { return v.holes == nil }))
+}
+
+// checkCopiedHoles fails if a copy lacks rows that the original does not list as damaged.
+func checkCopiedHoles(ctx context.Context, dir string, volumes []*holedVolume) error {
+	if len(volumes) == 0 {
+		return nil
+	}
+	f, err := openFolder(dir, vfs.Default, usualSizes, true, io.NopCloser(nil))
+	if err != nil {
+		return err
+	}
+	s := New(readOnlyFolder{f})
+	err = s.Tolerate(func(error) {})
+	for _, v := range volumes {
+		err = cmp.Or(err, v.checkHoles(ctx, f.mover, func(key Key) bool { return s.IsDamaged(key.Table, key.N) }))
+	}
+	return cmp.Or(err, s.Close())
 }
 
 func writeCopy(dir, name string, content Content) error {

@@ -112,7 +112,7 @@ func (o *Offloader) Save(ctx context.Context, blocks uint64) error {
 }
 
 func (o *Offloader) save(ctx context.Context, blocks uint64) (err error) {
-	if err := o.store.Sync(); err != nil {
+	if err := cmp.Or(o.mendVanished(ctx), o.store.Sync()); err != nil {
 		return err
 	}
 	saved := &savedFolder{rows: o.volumes.db.NewSnapshot(), files: map[string]object{}}
@@ -188,7 +188,9 @@ func (o *Offloader) saveFiles(ctx context.Context) ([]catalogEntry, error) {
 
 func (o *Offloader) saveFile(ctx context.Context, file capturedFile) (target object, mended bool, err error) {
 	if v, ok := volumeAt(file.path); ok {
-		target, mended, err = o.successorOf(ctx, v, filesFolder, file.reader())
+		holed := &holedVolume{volume: v, file: file.content}
+		file.content = holed
+		target, mended, err = o.successorOf(ctx, holed, filesFolder, file.size)
 	} else {
 		target, err = objectOf(ctx, filesFolder, file.reader())
 	}

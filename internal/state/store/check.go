@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -41,8 +42,18 @@ func (d *database) checkBatches() error {
 	if d.batch = last; err == nil && first != last {
 		return fmt.Errorf("%w: the database has lost writes after its batch %d, with a log or a part of its manifest", ErrCorrupt, first)
 	}
-	return err
+	hadTables, failure := d.Get(hadTablesKey)
+	if hadTables != nil && !d.hasTables() {
+		return fmt.Errorf("%w: the database has lost its first writes, with a part of its manifest", ErrCorrupt)
+	}
+	return cmp.Or(err, failure)
 }
+
+// The loss of the very first batches leaves no second row. It shows by the lack of the folder's identity, until a new format writes that again.
+// A row at hadTablesKey then says that earlier batches lay in tables, of which such a loss leaves none.
+var hadTablesKey = Key{Table: identity, N: 1}
+
+func (d *database) hasTables() bool { return d.db.Metrics().Total().TablesCount > 0 }
 
 // checkVolumes fails if rows point into a volume that is missing, or beyond the end of one.
 func (m *mover) checkVolumes() error {

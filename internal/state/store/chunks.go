@@ -20,9 +20,14 @@ const (
 	// chunkLifetime is short, because a reading from memory counts as one from the bucket.
 	chunkLifetime = 30 * time.Second
 	fetchPatience = 10 * time.Second
+	// A reader in a hurry waits for only the first readPatience of a fetch, or during an outage for probePatience. The fetch goes on for its next try.
+	readPatience, probePatience = 2 * time.Second, 200 * time.Millisecond
 )
 
-var errTooManyFetches = errors.New("too many reads are waiting for the bucket")
+var (
+	errTooManyFetches = errors.New("too many reads are waiting for the bucket")
+	errLate           = errors.New("the bucket is slow to answer")
+)
 
 // A chunkCache reads parts of objects. Rows are small and mostly read in order, and a request costs far more than its bytes.
 type chunkCache struct {
@@ -34,7 +39,7 @@ type chunkCache struct {
 	// chunks are in the order in which they were asked for.
 	chunks   []*chunk
 	fetching int
-	// outage is why the latest fetch got no answer. Until one does, only one reader at a time waits for the bucket.
+	// outage is why the latest fetch got no answer. Until one does, only one is made at a time.
 	outage error
 }
 
@@ -42,11 +47,24 @@ type chunk struct {
 	object  object
 	index   int64
 	askedAt time.Time
+	// lateAt is when readers in a hurry stop waiting for it.
+	lateAt time.Time
 	// ready is closed once the rest is set.
 	ready chan struct{}
 	data  []byte
 	err   error
 }
+
+func (c *chunk) isReady() bool {
+	select {
+	case <-c.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *chunk) isLate() bool { return !c.isReady() && !time.Now().Before(c.lateAt) }
 
 func newChunkCache(objects *objects) *chunkCache {
 	c := &chunkCache{objects: objects}
@@ -56,8 +74,9 @@ func newChunkCache(objects *objects) *chunkCache {
 
 // A chunkReader is an object's io.ReaderAt. Nothing has checked its bytes.
 type chunkReader struct {
-	cache  *chunkCache
-	object object
+	cache   *chunkCache
+	object  object
+	hurried bool
 }
 
 func (r chunkReader) ReadAt(p []byte, offset int64) (n int, _ error) {
@@ -70,12 +89,25 @@ func (r chunkReader) ReadAt(p []byte, offset int64) (n int, _ error) {
 		if err != nil {
 			return n, err
 		}
-		if <-part.ready; part.err != nil {
-			return n, part.err
+		if err := r.await(part); err != nil {
+			return n, err
 		}
 		n += copy(p[n:], part.data[at%chunkSize:])
 	}
 	return n, nil
+}
+
+func (r chunkReader) await(part *chunk) error {
+	var late <-chan time.Time
+	if r.hurried && !part.isReady() {
+		late = time.After(time.Until(part.lateAt))
+	}
+	select {
+	case <-part.ready:
+		return part.err
+	case <-late:
+		return errLate
+	}
 }
 
 // ask returns a chunk, which may be on its way, for a reader who will go on to the last.
@@ -117,7 +149,12 @@ func (c *chunkCache) start(o object, index int64) (*chunk, error) {
 	case c.fetching >= maxFetches:
 		return nil, errTooManyFetches
 	}
-	next := &chunk{object: o, index: index, askedAt: time.Now(), ready: make(chan struct{})}
+	next := &chunk{object: o, index: index, askedAt: time.Now(), lateAt: time.Now().Add(readPatience), ready: make(chan struct{})}
+	if slices.ContainsFunc(c.chunks, (*chunk).isLate) {
+		next.lateAt = next.askedAt
+	} else if c.outage != nil {
+		next.lateAt = next.askedAt.Add(probePatience)
+	}
 	c.chunks = append(slices.Delete(c.chunks, 0, max(len(c.chunks)+1-maxChunks, 0)), next)
 	c.fetching++
 	go c.fetch(next)

@@ -79,8 +79,12 @@ func (r *remote) copiesOf(ctx context.Context, name string) ([]object, error) {
 }
 
 // readCopy returns a row's value from a saved copy of its volume, or nil if none has it. Its only error is ErrUnavailable.
-func (r *remote) readCopy(p *pointer, key Key) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(r.chunks.closed, fetchPatience)
+func (r *remote) readCopy(p *pointer, key Key, hurried bool) ([]byte, error) {
+	patience := transferPatience
+	if hurried {
+		patience = readPatience
+	}
+	ctx, cancel := context.WithTimeout(r.chunks.closed, patience)
 	defer cancel()
 	copies, err := r.copiesOf(ctx, volumeName(seriesOf[key.Table], p.volume))
 	if err != nil {
@@ -90,7 +94,7 @@ func (r *remote) readCopy(p *pointer, key Key) ([]byte, error) {
 		if p.offset+int64(p.size) > o.size {
 			continue
 		}
-		if value, err := r.read(o, p, key); err == nil {
+		if value, err := r.read(o, p, key, hurried); err == nil {
 			return value, nil
 		} else if errors.Is(err, ErrUnavailable) {
 			return nil, err
@@ -101,17 +105,44 @@ func (r *remote) readCopy(p *pointer, key Key) ([]byte, error) {
 
 // successorOf returns the object for a volume's content, once that may take the place of the volume's saved copies.
 // If it does not begin with their bytes, the rows that only they hold are written again first, and it reports whether there were any.
-func (o *Offloader) successorOf(ctx context.Context, v *volume, folder string, content *io.SectionReader) (_ object, mended bool, _ error) {
+func (o *Offloader) successorOf(ctx context.Context, v *holedVolume, folder string, size int64) (_ object, mended bool, _ error) {
 	copies, err := o.remote.copiesOf(ctx, v.name())
 	if err != nil {
 		return object{}, false, err
 	}
 	latest := cmp.Or(copies...)
-	whole, start, err := objectAndStart(ctx, folder, content, latest.size)
+	whole, start, err := objectAndStart(ctx, folder, io.NewSectionReader(v, 0, size), latest.size)
 	if err == nil && len(copies) > 0 && start != latest.sum {
-		mended, err = o.mend(ctx, v)
+		mended, err = o.mend(ctx, v.volume)
+	}
+	if err == nil {
+		err = v.checkHoles(ctx, o.volumes, func(key Key) bool {
+			_, _ = o.store.committed(key) // That lists it, so that it is fetched again.
+			return o.store.IsGone(key.Table, key.N)
+		})
 	}
 	return whole, mended, err
+}
+
+// mendVanished is mend for the volumes that have a saved copy, and no file any more.
+func (o *Offloader) mendVanished(ctx context.Context) error {
+	m := o.volumes
+	m.volumesMu.Lock()
+	volumes := slices.Clone(m.volumes)
+	m.volumesMu.Unlock()
+	for _, v := range volumes {
+		if _, err := m.files.Stat(m.files.PathJoin(m.dir, v.name())); err == nil {
+			continue
+		}
+		copies, err := o.remote.copiesOf(ctx, v.name())
+		if len(copies) > 0 {
+			_, err = o.mend(ctx, v)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mend writes those rows of a volume again that the disk has lost and a saved copy holds.
@@ -121,7 +152,7 @@ func (o *Offloader) mend(ctx context.Context, v *volume) (mended bool, _ error) 
 		if _, failure := p.follow(m.files, m.dir, key); failure == nil {
 			return nil
 		}
-		value, err := o.remote.readCopy(p, key)
+		value, err := o.remote.readCopy(p, key, false)
 		if value == nil {
 			return err
 		}
@@ -134,10 +165,10 @@ func (o *Offloader) mend(ctx context.Context, v *volume) (mended bool, _ error) 
 	return mended, cmp.Or(err, o.store.Sync())
 }
 
-// eachIn visits the rows that point into a volume. It goes through all rows of the volume's series.
+// eachIn visits the rows that point into a volume. It goes through all rows of the volume's series, or of every series if it names none.
 func (m *mover) eachIn(ctx context.Context, v *volume, visit func(Key, *pointer) error) (err error) {
 	for _, table := range slices.Sorted(maps.Keys(seriesOf)) {
-		if seriesOf[table] != v.series || err != nil {
+		if v.series != "" && seriesOf[table] != v.series || err != nil {
 			continue
 		}
 		err = m.each(table, table, func(key Key, row []byte) error {

@@ -3,9 +3,15 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/lab/buckettest"
@@ -69,4 +75,139 @@ func TestDamageOnTheDiskNeverReplacesASavedCopy(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAVolumeWhoseLostRowsWereFetchedAgainStopsNoSave(t *testing.T) {
+	for _, lose := range []func(string) error{os.Remove, func(name string) error { return os.Truncate(name, 100) }} {
+		archiveTest(t, func(t *testing.T, a *archive) {
+			a.grow(60)
+			check(t, lose(a.localVolumes()[0]))
+			a.failures(60, a.Get)
+			a.fetchDamaged()
+			check(t, a.offload())
+			a.restored().expectUpTo(60)
+		})
+	}
+}
+
+// fetchDamaged writes the listed rows again, as from another node.
+func (a *archive) fetchDamaged() {
+	for _, key := range a.Damaged() {
+		check(a.t, a.Write([]Change{{Key: key, Value: a.value(key.Table, key.N)}}))
+	}
+	check(a.t, a.Sync())
+}
+
+func TestTheRowsOfALostObjectAreListedAtOnceAndSoonGivenUp(t *testing.T) {
+	archiveTest(t, func(t *testing.T, a *archive) {
+		a.keep = 0
+		a.grow(60)
+		check(t, a.offload())
+		a.bucket.Lose(a.bucket.Names(volumesFolder)...)
+		a.failures(1, a.Get)
+		scrub := a.Scrub()
+		for range 10 {
+			scrub.Step()
+		}
+		if !a.IsDamaged(Receipts, 2) || !a.IsDamaged(Wholes, 2) {
+			t.Errorf("the scrub waits for a store that has answered, and lists only %v", a.Damaged())
+		}
+		if time.Sleep(10 * time.Second); !a.IsGone(Receipts, 1) {
+			t.Error("a row that no other node has would count as missing for good")
+		}
+		a.failures(60, a.Get)
+		a.fetchDamaged()
+		check(t, a.Audit(t.Context()))
+	})
+}
+
+func TestReadersWaitOnlyBrieflyForAHungBucket(t *testing.T) {
+	archiveTest(t, func(t *testing.T, a *archive) {
+		a.grow(200)
+		check(t, a.offload())
+		a.bucket.Fail(buckettest.Hangs)
+		var waited time.Duration
+		for n := range uint64(60) {
+			began := time.Now()
+			if _, err := a.Get(Receipts, n+1); !errors.Is(err, ErrUnavailable) {
+				t.Fatalf("got %v", err)
+			}
+			waited += time.Since(began)
+			time.Sleep(time.Second)
+		}
+		if waited > 6*time.Second {
+			t.Errorf("they waited for %v", waited)
+		}
+		a.bucket.Fail("")
+		a.bucket.Delay(fetchPatience / 2)
+		for range 1 + len(scriptTables) { // Whoever asks a slow store again gets the answer.
+			a.failures(1, a.Get)
+			time.Sleep(fetchPatience/2 + time.Second)
+		}
+		a.expectUpTo(1)
+	})
+}
+
+func TestAFolderThatRaisedItsFormatInItsSecondRunNoticesTheLossOfItsFirst(t *testing.T) {
+	dir, id := t.TempDir(), chain.Hash{1}
+	for run := range 2 {
+		s, err := Open(dir, id)
+		if check(t, err); run == 1 {
+			check(t, s.Write(s.RaiseFormat(id)))
+		}
+		check(t, s.Close())
+	}
+	s, err := OpenReadOnly(dir, id)
+	check(t, err)
+	check(t, s.Close())
+	manifests, _ := filepath.Glob(filepath.Join(dir, rowsName, "MANIFEST-*"))
+	latest := manifests[len(manifests)-1]
+	data, err := os.ReadFile(latest)
+	check(t, err)
+	data[len(data)-20] ^= 1
+	check(t, os.WriteFile(latest, data, 0o644))
+	if s, err := OpenReadOnly(dir, id); err == nil {
+		t.Error("the folder passes for sound", s.Close())
+	} else if !errors.Is(err, ErrCorrupt) {
+		t.Errorf("it is not called damaged: %v", err)
+	}
+}
+
+type badFirstSector struct{ io.ReaderAt }
+
+func (b badFirstSector) ReadAt(p []byte, offset int64) (int, error) {
+	if offset < sectorSize {
+		return 0, syscall.EIO
+	}
+	return b.ReaderAt.ReadAt(p, offset)
+}
+
+func TestABadSectorStopsABackupOnlyUntilItsRowsAreFetchedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := archive{t: t, id: chain.Hash{1}}.on(t.TempDir())
+		a.closeVolumesAt(1 << 30)
+		a.grow(60)
+		backUp := func() (dir string, err error) {
+			check(t, a.Sync())
+			synctest.Wait()
+			files, err := captureFolder(t.Context(), a.dir)
+			check(t, err)
+			defer files.close()
+			spoilt, dir := slices.Clone(files), t.TempDir()
+			bodies := &spoilt[slices.IndexFunc(files, func(f capturedFile) bool { return strings.Contains(f.path, "bodies") })]
+			bodies.content = badFirstSector{bodies.content}
+			_, err = Backup{}.copyFiles(t.Context(), spoilt, dir)
+			return dir, err
+		}
+		if _, err := backUp(); !errors.Is(err, syscall.EIO) {
+			t.Errorf("a backup that lacks rows gave %v", err)
+		}
+		for n := uint64(1); n <= 20; n++ {
+			a.Put(Wholes, n, a.value(Wholes, n))
+		}
+		a.Commit()
+		dir, err := backUp()
+		check(t, err)
+		a.on(dir).expectUpTo(60)
+	})
 }

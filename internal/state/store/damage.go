@@ -47,6 +47,9 @@ func hasRoom(listed []Key, table Table) bool {
 // badSectorAfter is how long reading a row must give I/O errors before its value counts as gone.
 const badSectorAfter = time.Hour
 
+// lostObjectAfter is the same for a bucket that answers, but without the row's bytes.
+const lostObjectAfter = 10 * time.Second
+
 // suspectFile is that note.
 const suspectFile = "suspect"
 
@@ -90,6 +93,9 @@ func (s *Store) Tolerate(report func(error)) error {
 	s.damage.changes.Store(int64(len(keys)))
 	s.damage.report, s.damage.goneAt = report, map[Key]time.Time{}
 	s.damage.unlisted, s.damage.unlistedAnew = ceilings{}, ceilings{}
+	if s.remote != nil {
+		s.remote.serving = !s.remote.strict
+	}
 	return err
 }
 
@@ -155,7 +161,7 @@ func (s *Store) IsDamaged(t Table, n uint64) bool {
 	return slices.Contains(s.Damaged(), Key{Table: t, N: n})
 }
 
-// IsGone reports whether such a row's bytes are wrong, or lie on a bad sector. Any other may only have met an error of the machine, and must not be deleted.
+// IsGone reports whether such a row's bytes are wrong, lie on a bad sector, or were lost by a bucket. Any other may only have met an error of the machine, and must not be deleted.
 func (s *Store) IsGone(t Table, n uint64) bool {
 	s.damage.mu.Lock()
 	defer s.damage.mu.Unlock()
@@ -167,6 +173,10 @@ func (d *damageList) noteCause(key Key, failure error) {
 	switch _, again := d.goneAt[key]; {
 	case errors.Is(failure, ErrCorrupt):
 		d.goneAt[key] = time.Time{}
+	case isWrong(failure):
+		if !again {
+			d.goneAt[key] = time.Now().Add(lostObjectAfter)
+		}
 	case !errors.Is(failure, syscall.EIO):
 		delete(d.goneAt, key)
 	case !again:
@@ -236,6 +246,9 @@ func (s *Store) makeRoom(table Table) error {
 func (s *Store) saveList(keys []Key) error {
 	s.damage.keys.Store(&keys)
 	s.damage.changes.Add(1)
+	if _, readOnly := s.engine.(readOnlyFolder); readOnly {
+		return nil
+	}
 	row := []byte{}
 	for _, key := range keys {
 		row = append(row, key.encode()...)

@@ -10,7 +10,7 @@ type Table byte
 
 // The tables.
 const (
-	// identity has one row: the format's version and the chain id.
+	// identity has a row with the format's version and the chain id, and perhaps that of hadTablesKey.
 	identity Table = iota + 1
 	// Raft has one row: what a validator must not forget about the vote.
 	Raft

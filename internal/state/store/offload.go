@@ -1,10 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -120,14 +122,17 @@ func (o *Offloader) due(replayed []Key) (due []dueVolume, _ error) {
 
 func (o *Offloader) move(ctx context.Context, d dueVolume) error {
 	m, isNew := o.volumes, d.upload == object{}
+	holed := &holedVolume{volume: d.volume, file: bytes.NewReader(nil)}
 	file, err := m.files.Open(m.files.PathJoin(m.dir, d.name()))
-	if err != nil {
+	if err == nil {
+		defer file.Close()
+		holed.file = file
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	defer file.Close()
-	content := io.NewSectionReader(file, 0, d.size)
+	content := io.NewSectionReader(holed, 0, d.size)
 	if isNew {
-		if d.upload, _, err = o.successorOf(ctx, d.volume, volumesFolder, content); err != nil {
+		if d.upload, _, err = o.successorOf(ctx, holed, volumesFolder, d.size); err != nil {
 			return err
 		}
 	}
@@ -160,9 +165,17 @@ func (o *Offloader) Audit(ctx context.Context) (err error) {
 		if uploaded {
 			failure = o.remote.download(ctx, io.Discard, upload)
 		}
+		if isWrong(failure) && o.isUnused(ctx, uint32(number)) {
+			failure = o.store.Write([]Change{{Key: Key{Table: uploads, N: number}}})
+		}
 		err = errors.Join(err, failure)
 	}
 	return err
+}
+
+// isUnused reports whether all rows of a volume have been written again elsewhere.
+func (o *Offloader) isUnused(ctx context.Context, number uint32) bool {
+	return o.volumes.eachIn(ctx, &volume{number: number}, func(Key, *pointer) error { return fs.ErrExist }) == nil
 }
 
 // closedHistory returns the volumes that may leave the disk, the oldest first, and their size together with the open ones'.

@@ -364,7 +364,7 @@ func TestReadingInOrderHidesTheBucketsDelay(t *testing.T) {
 		check(t, fake.Put(t.Context(), all.root+o.name(), content))
 		fake.Delay(time.Second)
 		for _, backwards := range []bool{false, true} {
-			reader, began, before, got := chunkReader{newChunkCache(all), o}, time.Now(), fake.Reads(), make([]byte, row)
+			reader, began, before, got := chunkReader{newChunkCache(all), o, false}, time.Now(), fake.Reads(), make([]byte, row)
 			for i := range chunks * 4 {
 				if backwards {
 					i = chunks*4 - 1 - i

@@ -253,6 +253,9 @@ func (s *Store) RaiseFormat(chainID chain.Hash) []Change {
 	if row, _ := s.GetCommitted(identity, 0); len(row) > 0 && row[0] == formatVersion { // A failure stops the node by way of Store.Err.
 		return nil
 	}
+	if s.database != nil && s.database.hasTables() {
+		return []Change{FormatRow(chainID), {Key: hadTablesKey, Value: []byte{}}}
+	}
 	return []Change{FormatRow(chainID)}
 }
 

@@ -30,9 +30,11 @@ const largestObject = 256 << 20
 type remote struct {
 	*objects
 	chunks *chunkCache
-	// strict makes a wrong object count as ErrCorrupt. A node must not give up its folder, or any row, on a bucket's word.
+	// strict makes a wrong object count as ErrCorrupt. A node must not give up its folder on a bucket's word.
 	strict bool
-	copies savedCopies
+	// serving says that clients wait for the reads, and hold places meanwhile that others need.
+	serving bool
+	copies  savedCopies
 
 	// savedMu is held for reading while saved is in use.
 	savedMu sync.RWMutex
@@ -102,18 +104,18 @@ func (m *mover) follow(p *pointer, key Key) ([]byte, error) {
 	case uploaded && r == nil:
 		return nil, ErrNeedsBucket
 	case uploaded:
-		return r.read(o, p, key)
+		return r.read(o, p, key, r.serving)
 	case r != nil:
-		if value, err = r.readCopy(p, key); value != nil {
+		if value, err = r.readCopy(p, key, r.serving); value != nil {
 			return value, nil
 		}
 	}
 	return nil, cmp.Or(err, failure)
 }
 
-func (r *remote) read(o object, p *pointer, key Key) ([]byte, error) {
+func (r *remote) read(o object, p *pointer, key Key, hurried bool) ([]byte, error) {
 	value := make([]byte, p.size)
-	_, err := chunkReader{r.chunks, o}.ReadAt(value, p.offset)
+	_, err := chunkReader{r.chunks, o, hurried}.ReadAt(value, p.offset)
 	if errors.Is(err, io.EOF) && p.offset+int64(p.size) > o.size || err == nil && checksum(key, value) != p.sum {
 		err = fmt.Errorf("read byte %d of %s from the bucket: %w", p.offset, o.name(), errWrongBytes)
 	}
@@ -133,7 +135,7 @@ func (r *remote) read(o object, p *pointer, key Key) ([]byte, error) {
 func (m *mover) browseBucket(p *pointer, read func(*io.SectionReader)) {
 	if r := m.remote.Load(); r != nil {
 		if o, uploaded, _ := m.uploadOf(p.volume); uploaded { // Get meets any error.
-			read(io.NewSectionReader(chunkReader{r.chunks, o}, p.offset, int64(p.size)))
+			read(io.NewSectionReader(chunkReader{r.chunks, o, r.serving}, p.offset, int64(p.size)))
 		}
 	}
 }
@@ -181,7 +183,7 @@ func (r *remote) readSaved(d *database, key Key) []byte {
 	if !ok {
 		o, _, _ = d.uploadOf(p.volume)
 	}
-	value, _ := r.read(o, p, key)
+	value, _ := r.read(o, p, key, false)
 	return value
 }
 

@@ -167,7 +167,7 @@ func (c *Scrub) read(key Key) (value []byte, failure error) {
 	case failure == nil:
 		c.failingSince = time.Time{}
 		return value, s.noteRead(key, nil)
-	case errors.Is(failure, ErrCorrupt):
+	case errors.Is(failure, ErrCorrupt), isWrong(failure):
 	case c.failingSince.IsZero():
 		c.failingSince = time.Now()
 		return nil, failure
