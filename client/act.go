@@ -31,6 +31,7 @@ func (c *Client) governanceAt(ctx context.Context, l *link) (answer api.Governan
 		_ = c.nodes.followUp(ctx, l, 0, api.MethodStatus, nil, new(api.Status))
 	}
 	if answer.Governance == nil || answer.AsOf.Stale || answer.AsOf.Seq < c.known.saw(chain.Final, 0) {
+		c.known.doubtSeen(answer.AsOf)
 		return api.Governance{}, ErrStale
 	}
 	return answer, nil
@@ -291,7 +292,7 @@ func (s *submission) doubtLateness(ctx context.Context, l *link) (Receipt, error
 	if err := s.nodes.known.checkTimeIsUp(s.act.Deadline, latest.Anchor); err != nil {
 		return Receipt{}, err
 	}
-	s.nodes.known.saw(chain.Final, latest.Anchor.Headers[0].Seq)
+	s.nodes.known.sawProven(chain.Final, latest.Anchor.Headers[0].Seq)
 	switch state, err := s.client.stateFor(ctx, l, s.act.Change); {
 	case err != nil:
 		return Receipt{}, err
@@ -319,7 +320,7 @@ func (s *submission) conclude(answer *api.Payment) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	s.nodes.known.saw(receipt.Level, receipt.Seq)
+	s.nodes.known.sawProven(receipt.Level, receipt.Seq)
 	return s.judge(receipt)
 }
 

@@ -12,23 +12,30 @@ import (
 	"kestrel/chain"
 )
 
+// proofIn returns the anchor of an answer's proof, if it has one.
+func proofIn(answer any) *chain.Anchor {
+	if a, ok := answer.(*api.Payment); ok && a.Proof != nil {
+		return &a.Proof.Anchor
+	} else if a, ok := answer.(*api.Balance); ok && a.Proof != nil {
+		return &a.Proof.Anchor
+	} else if a, ok := answer.(*api.Records); ok && a.Proof != nil {
+		return &a.Proof.Anchor
+	}
+	return nil
+}
+
 // epochOf returns the latest epoch that an answer speaks of.
 func epochOf(answer any) chain.Epoch {
-	var anchor *chain.Anchor
 	switch a := answer.(type) {
 	case *api.Status:
 		return a.Epoch
 	case *api.Block:
-		anchor = a.Anchor
-	case *api.Payment:
-		if a.Proof != nil {
-			anchor = &a.Proof.Anchor
-		}
-	case *api.Balance:
-		if a.Proof != nil {
-			anchor = &a.Proof.Anchor
-		}
+		return epochOfAnchor(a.Anchor)
 	}
+	return epochOfAnchor(proofIn(answer))
+}
+
+func epochOfAnchor(anchor *chain.Anchor) chain.Epoch {
 	if anchor == nil || len(anchor.Headers) == 0 {
 		return 0
 	}
@@ -63,6 +70,16 @@ func (p *pool) reachEpoch(ctx context.Context, l *link, epoch chain.Epoch) error
 		p.gatherLocks(ctx, l)
 	}
 	return p.known.learn(&answer)
+}
+
+// learnEpoch asks nodes until one has proven an epoch that none of them has spoken of.
+func (p *pool) learnEpoch(ctx context.Context, epoch chain.Epoch) error {
+	return p.read(ctx, func(l *link) error {
+		if _, err := p.status(ctx, l.node); err != nil || p.known.network().Epoch >= epoch {
+			return err
+		}
+		return fmt.Errorf("no node in reach knows of epoch %d", epoch)
+	})
 }
 
 // gatherLocks notes the latest locks of the other nodes that the client is connected to. Any of them may disprove an ordinary restart.
@@ -113,10 +130,8 @@ func (p *pool) checkNotUndone(ctx context.Context, l *link, answer any) error {
 // checkKept has the node, or else any other, show that a proof or a stale node's block from before a forced restart is of the branch which that kept.
 func (p *pool) checkKept(ctx context.Context, l *link, answer any) error {
 	var headers []chain.Header
-	if a, ok := answer.(*api.Payment); ok && a.Proof != nil {
-		headers = a.Proof.Headers
-	} else if a, ok := answer.(*api.Balance); ok && a.Proof != nil {
-		headers = a.Proof.Headers
+	if anchor := proofIn(answer); anchor != nil {
+		headers = anchor.Headers
 	} else if a, ok := answer.(*api.Block); ok && a.AsOf.Stale && a.Number > 0 && len(a.Partials) > 0 {
 		headers = []chain.Header{a.Partials[len(a.Partials)-1].Header}
 	}
@@ -173,6 +188,8 @@ func (p *pool) markLeftBehind(ctx context.Context, l *link, answer any) error {
 	case *api.Status: // It has just said.
 		a.AsOf.Stale = a.AsOf.Stale || l.isLeftBehind(p.known.network(), a.AsOf.Seq, false)
 	case *api.Balance:
+		asOf = &a.AsOf
+	case *api.Records:
 		asOf = &a.AsOf
 	case *api.Governance:
 		asOf = &a.AsOf

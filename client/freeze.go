@@ -8,7 +8,7 @@ import (
 )
 
 // Freezes returns an account's open cases at the latest final block. It is frozen if there are any.
-// That is one current node's word: the flags of [Client.ProvenBalance] prove whether it is.
+// That is one current node's word. The flags of [Client.ProvenBalance] can prove that it is frozen, but nothing proves that it is not.
 func (c *Client) Freezes(ctx context.Context, account chain.Address) (freezes chain.Freezes, err error) {
 	found, err := c.Records(ctx, chain.Final, chain.FreezesTable.Key(account[:]))
 	if err != nil {

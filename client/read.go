@@ -94,6 +94,7 @@ func (c *Client) Balance(ctx context.Context, account chain.Address, level chain
 
 // ProvenBalance returns an account's final balance, checked against the validators'
 // keys. It takes about half a second, because a block's state root is signed after it.
+// Held and Flags are proven only if Proof.Standing is set. That an account has neither is the node's word.
 // The proof shows other accounts too, so a node that keeps those private refuses it: see [IsForbidden].
 func (c *Client) ProvenBalance(ctx context.Context, account chain.Address) (api.Balance, error) {
 	balance, err := c.balance(ctx, api.BalanceParams{Account: account, Level: chain.Final, Proof: true})
@@ -110,6 +111,9 @@ func (c *Client) balance(ctx context.Context, params api.BalanceParams) (balance
 			return api.AsOf{}, err
 		}
 		err = c.nodes.call(ctx, l, 2*briefly, api.MethodBalance, params, &balance)
+		if err == nil && balance.Level < params.Level {
+			err = errors.New("the node gave no balance at that level")
+		}
 		if err == nil && params.Proof && (balance.Proof != nil || balance.Balance != 0) {
 			err = c.known.checkBalance(params.Account, &balance)
 		}
@@ -118,14 +122,23 @@ func (c *Client) balance(ctx context.Context, params api.BalanceParams) (balance
 	if err != nil {
 		return api.Balance{}, err
 	}
+	if balance.Account, balance.Level = params.Account, params.Level; !params.Proof {
+		balance.Proof = nil
+	}
 	return balance, nil
 }
 
 // readLedger asks nodes until a current one answers. The answer reflects all that this client has returned at the level.
 func (c *Client) readLedger(ctx context.Context, level chain.Level, ask func(l *link, notBefore uint64) (api.AsOf, error)) error {
 	return c.nodes.read(ctx, func(l *link) error {
-		asOf, err := ask(l, c.known.saw(level, 0)) // after connecting, which may tell of a restart
-		if asOf.Stale {
+		notBefore := c.known.saw(level, 0) // after connecting, which may tell of a restart
+		asOf, err := ask(l, notBefore)
+		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeBehind && refusal.Data.AsOf != nil {
+			c.known.doubtSeen(*refusal.Data.AsOf)
+		} else if err == nil && asOf.Seq < notBefore {
+			c.known.doubtSeen(asOf)
+		}
+		if asOf.Stale || err == nil && asOf.Seq < notBefore {
 			return ErrStale
 		}
 		if err == nil {

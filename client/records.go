@@ -57,6 +57,10 @@ func (c *Client) records(ctx context.Context, params api.RecordsParams) (found a
 		if err == nil {
 			err = c.nodes.call(ctx, l, 2*briefly, api.MethodRecords, question, &found)
 		}
+		unasked := func(record chain.Record) bool { return !slices.Contains(params.Keys, record.Key) }
+		if err == nil && (found.Records == nil || slices.ContainsFunc(found.Records, unasked)) {
+			err = fmt.Errorf("%w: the answer is no list of the records that were asked for", chain.ErrProof)
+		}
 		if err == nil && params.Proof && len(found.Records) > 0 {
 			err = c.known.checkRecord(params.Keys[0], &found)
 		}
@@ -64,6 +68,9 @@ func (c *Client) records(ctx context.Context, params api.RecordsParams) (found a
 	})
 	if err != nil {
 		return api.Records{}, err
+	}
+	if found.Level = params.Level; !params.Proof {
+		found.Proof = nil
 	}
 	return found, nil
 }
@@ -77,7 +84,7 @@ func (v *verifier) checkRecord(key chain.RecordKey, claim *api.Records) error {
 		return err
 	}
 	same := len(claim.Records) == 1 && bytes.Equal(record.Append(nil), claim.Records[0].Append(nil))
-	if v.noteLock(&claim.Proof.Anchor); !same || block != claim.AsOf.Block || claim.Proof.State.Closing != claim.AsOf.Hash {
+	if v.noteLock(&claim.Proof.Anchor); !same || !fitsProof(claim.AsOf, block, &claim.Proof.State, &claim.Proof.Anchor) {
 		return fmt.Errorf("%w: it is for another record or block", chain.ErrProof)
 	}
 	if record.Expired(claim.Proof.Headers[0].Slot) { // The ledger has it until it is swept.

@@ -142,7 +142,7 @@ func (r *requestPayment) openAt(seq uint64) *uint64 {
 	if now, _ := r.nodes.clock.now(); !now.Before(r.request.Expiry.Time()) {
 		return nil
 	}
-	return new(max(seq, r.known.saw(chain.Locked, 0)))
+	return new(max(seq, r.known.sawProven(chain.Locked, 0)))
 }
 
 func (r *requestPayment) follow(ctx context.Context, p *pursuit) (receipt Receipt, err error) {

@@ -32,6 +32,11 @@ const (
 func (c *Client) Seal(ctx context.Context, receipt Receipt) (Receipt, error) {
 	level := chain.Level(0)
 	if receipt.Proof != nil { // It may have been saved, or be somebody else's.
+		if epoch := epochOfAnchor(&receipt.Proof.Anchor); epoch > c.Network().Epoch {
+			if err := c.nodes.learnEpoch(ctx, epoch); err != nil {
+				return Receipt{}, &UndecidedError{ID: receipt.ID, Cause: err}
+			}
+		}
 		level, _ = receipt.Proof.Verify(c.Network(), &receipt.Receipt.Receipt)
 	}
 	if level != chain.Final {

@@ -134,7 +134,7 @@ func (t *till) await(ctx context.Context) (Receipt, error) {
 		}
 		switch {
 		case receipt.Outcome == chain.Paid && receipt.Level >= t.level:
-			t.nodes.known.saw(receipt.Level, receipt.Seq)
+			t.nodes.known.sawReceipt(&receipt)
 			return receipt, nil
 		case receipt.Outcome == chain.Declined && !t.tell(receipt):
 			return Receipt{}, errLoopEnded

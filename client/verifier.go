@@ -27,8 +27,9 @@ type verifier struct {
 	// lock is the latest that has been verified.
 	lock chain.Ballot
 	// seen holds the latest seq that the client has reported at each level, and seenIn the latest epoch that it then knew of.
-	seen   [chain.Sealed + 1]uint64
-	seenIn chain.Epoch
+	// proven holds only the seqs that came with a proof.
+	seen, proven [chain.Sealed + 1]uint64
+	seenIn       chain.Epoch
 
 	anchors anchorCache
 }
@@ -53,6 +54,7 @@ func (v *verifier) forgetUndone() {
 		for level := range v.seen {
 			if later.Restarted() {
 				v.seen[level] = min(v.seen[level], later.Base.Seq)
+				v.proven[level] = min(v.proven[level], later.Base.Seq)
 			}
 		}
 	}
@@ -202,6 +204,40 @@ func (v *verifier) saw(level chain.Level, seq uint64) uint64 {
 	return v.seen[level]
 }
 
+// sawProven is saw for a seq that a proof vouches for, and returns the latest of those.
+func (v *verifier) sawProven(level chain.Level, seq uint64) uint64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.forgetUndone()
+	for lower := chain.Provisional; lower <= level; lower++ {
+		v.seen[lower], v.proven[lower] = max(v.seen[lower], seq), max(v.proven[lower], seq)
+	}
+	return v.proven[level]
+}
+
+func (v *verifier) sawReceipt(receipt *Receipt) {
+	if receipt.Proof == nil && receipt.Record == nil {
+		v.saw(receipt.Level, receipt.Seq)
+	} else {
+		v.sawProven(receipt.Level, receipt.Seq)
+	}
+}
+
+// greatestLag is ten seconds of partial blocks. A node that is so far behind knows that it is stale.
+const greatestLag = 100
+
+// doubtSeen takes the position of a node that is short of what the client has seen. If that node is
+// current, an unproven seq far beyond it was a lie, and must not make the client refuse honest nodes.
+func (v *verifier) doubtSeen(asOf api.AsOf) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for level, seq := range v.seen {
+		if !asOf.Stale && seq > asOf.Seq+greatestLag {
+			v.seen[level] = v.proven[level]
+		}
+	}
+}
+
 // checkReceipt returns the answer's receipt at the level that its proof establishes.
 func (v *verifier) checkReceipt(id chain.ID, answer *api.Payment) (Receipt, error) {
 	receipt, err := v.checkReceiptIn(v.network(), id, answer)
@@ -244,10 +280,15 @@ func (v *verifier) checkBalance(account chain.Address, claim *api.Balance) error
 		return err
 	}
 	same := amount == claim.Balance && standing.Held == claim.Held && standing.Flags == claim.Flags
-	if v.noteLock(&claim.Proof.Anchor); !same || block != claim.AsOf.Block || claim.Proof.State.Closing != claim.AsOf.Hash {
+	if v.noteLock(&claim.Proof.Anchor); !same || !fitsProof(claim.AsOf, block, &claim.Proof.State, &claim.Proof.Anchor) {
 		return fmt.Errorf("%w: it is for another balance or block", chain.ErrProof)
 	}
 	return nil
+}
+
+// fitsProof reports whether a position can be the end of the block whose state an anchor vouches for. The proof only bounds its seq.
+func fitsProof(at api.AsOf, block uint64, state *chain.State, anchor *chain.Anchor) bool {
+	return at.Block == block && at.Hash == state.Closing && at.Seq < anchor.Headers[0].Seq
 }
 
 func (v *verifier) checkTimeIsUp(expiry chain.Expiry, anchor *chain.Anchor) error {

@@ -45,7 +45,7 @@ func (b *balanceCommand) Run(ctx context.Context, out io.Writer) error {
 	trust := chain.Level(b.Level).String()
 	if b.Prove {
 		balance, err = c.ProvenBalance(ctx, b.address())
-		trust += " and proven"
+		trust += ", with the amount proven"
 	} else {
 		balance, err = c.Balance(ctx, b.address(), chain.Level(b.Level))
 	}
@@ -62,6 +62,9 @@ func (b *balanceCommand) Run(ctx context.Context, out io.Writer) error {
 		trust = "frozen, " + trust
 	}
 	text := fmt.Sprintf("%s (%s, as of block %d, part %d)\n", amounts, trust, balance.AsOf.Block, balance.AsOf.Part)
+	if b.Prove && balance.Proof.Standing == nil {
+		text += "Only the node says that nothing is held or frozen: that cannot be proven.\n"
+	}
 	if balance.Flags&chain.KeepsReserves != 0 && !b.JSON {
 		kept, err := storageReserve(ctx, c, &balance)
 		if err != nil {

@@ -95,7 +95,7 @@ func TestPayingAndReconciling(t *testing.T) {
 	w.expect("pay --key KEY --to SHOP --amount 0.0000001", exitUsage, `^$`)
 	w.expect("pay --key KEY --to 0xABcdef0000000000000000000000000000000000 --amount 1", exitUsage, `^$`)
 
-	w.expect("balance SHOP --prove", 0, `^101.50 XTS \(final and proven`)
+	w.expect("balance SHOP --prove", 0, `^101.50 XTS \(final, with the amount proven.*Only the node says`)
 	w.expect("balance KEY --level paid --json", 0, `"balance":"98500000"`)
 	w.expect("statement SHOP", 0, `^time,block,id,payer,payee,amount,reference,refunds,currency\n[^\n]*,1.50,'=1\+1,,XTS\n$`)
 	w.expect("statement ME", 0, `currency\n[^\n]*,-1.50,[^\n]*\n$`)

@@ -18,7 +18,7 @@ import type {
   Status,
   SubscribeParams,
 } from "./api.js";
-import { bytes32, toHex } from "./bytes.js";
+import { bytes32, millionths, toHex } from "./bytes.js";
 import { type Capture, Capturer, type HoldChain, type Step, captureStep, releaseStep } from "./capture.js";
 import { endOf, lineage, takeSuccessor } from "./ending.js";
 import {
@@ -37,8 +37,9 @@ import { Follower } from "./follower.js";
 import { type Hold, holdKey, readHold } from "./hold.js";
 import type { IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
-import { LEVELS, checkLevel, rank } from "./level.js";
+import { checkLevel } from "./level.js";
 import { Keys } from "./keys.js";
+import { fitsProof } from "./merkle.js";
 import { parseAddress } from "./money.js";
 import type { Network } from "./network.js";
 import { type Link, Nodes } from "./nodes.js";
@@ -84,6 +85,7 @@ import {
 } from "./request-pay.js";
 import { checkRequest, isPlain, isReusable, purchaseOf, readRequest } from "./request.js";
 import { checkHoldMs, withSale } from "./sale.js";
+import { Seen } from "./seen.js";
 import { type Signer, accountOf, addressOf } from "./signer.js";
 import { Submission, type Submitted, askGovernance } from "./submission.js";
 import { type Ahead, fixedAttempt, signAhead } from "./tap.js";
@@ -141,9 +143,7 @@ export class Client {
   readonly #nodes: Nodes;
   readonly #config: Config;
   readonly #timekeeper: Timekeeper;
-  /** The latest seq that the client has reported at each level. */
-  readonly #seen: Record<Level, number> = { provisional: 0, locked: 0, final: 0, sealed: 0 };
-  #seenIn = 0;
+  readonly #seen: Seen;
 
   /** Each stops a refund or a capture that is under way, which may be waiting for its index and for no node. */
   readonly #indexCalls = new Set<AbortController>();
@@ -160,6 +160,7 @@ export class Client {
       });
     this.#nodes = nodes;
     this.network = network;
+    this.#seen = new Seen(network);
     this.#timekeeper = new Timekeeper(nodes);
     for (const key of config.keys ?? []) this.logIn(key);
   }
@@ -351,7 +352,7 @@ export class Client {
     const parent = this.#parentOf(purchase);
     if (parent) return void (yield this.#raise(parent.receiptOf(purchase, { signal }), level, signal));
     for await (const step of this.#paying(key, purchase, signal).track(level)) {
-      if (step.level !== "revoked") this.#saw(step.level, step.seq);
+      if (step.level !== "revoked") this.#seen.noteReceipt(step);
       yield step;
     }
   }
@@ -375,7 +376,7 @@ export class Client {
     if (this.#parentOf(request) && !isReusable(request)) return payment.run();
     this.#checkChainOf(request);
     const receipt = await payment.run();
-    this.#saw(receipt.level, receipt.seq);
+    this.#seen.noteReceipt(receipt);
     return receipt;
   }
 
@@ -412,12 +413,12 @@ export class Client {
       const wallet = { key, purchase, hedge: false, unproven: !proves };
       return this.#reach(new Pursuit(new Tour(this.#nodes, options.signal), purchaseId(purchase), wallet), "locked");
     };
-    const expectFinal = () => this.#saw("final", this.#latestSeen("locked"));
+    const expectFinal = () => this.#seen.note("final", this.#seen.latest("locked"));
     const rows = (keys: Hex[]) => this.#records(keys, "locked", options.signal, accountOf(key));
     const recordAt = async (node: number, record: Hex) => {
       const tour = Object.assign(new Tour(this.#nodes, options.signal), { node });
       const link = await tour.link();
-      const params = { keys: [record], level: "final", not_before: this.#latestSeen("final") };
+      const params = { keys: [record], level: "final", not_before: this.#seen.latest("final") };
       const found = await tour.followUp<Records>(link, "kestrel_records", params, 2 * BRIEFLY_MS);
       if (found.as_of.stale) throw new StaleError();
       return found;
@@ -495,7 +496,7 @@ export class Client {
       pay: this.pay.bind(this),
       wait: (id, options) => this.#wait(id, options, "ask those in reach"),
       hold: this.hold.bind(this),
-      finalSeq: () => this.#latestSeen("final"),
+      finalSeq: () => this.#seen.latest("final"),
       confirm: ({ id, chain_id }, level) => {
         const parent = this.#parentOf({ chain_id });
         if (parent) return this.#raise(parent.receipt(id, { signal: stop.signal }), level, stop.signal);
@@ -553,7 +554,8 @@ export class Client {
     if (parent) return parent.paymentOf(request, { signal });
     this.#checkChainOf(request);
     if (isReusable(request)) throw new MalformedError("a reusable request is never paid or expired: follow its payee");
-    const openAt = question.openAt === undefined ? undefined : Math.max(question.openAt, this.#latestSeen("locked"));
+    const openAt =
+      question.openAt === undefined ? undefined : Math.max(question.openAt, this.#seen.latestProven("locked"));
     const recorded = () => recordedPayment(this, request, signal);
     const receipt = await new Till(new Tour(this.#nodes, signal), { ...question, openAt }, recorded)
       .wait()
@@ -562,7 +564,7 @@ export class Client {
           throw failure;
         return replayRequest(this, new Tour(this.#nodes, signal), request, { level, signal });
       });
-    this.#saw(receipt.level, receipt.seq);
+    this.#seen.noteReceipt(receipt);
     return receipt;
   }
 
@@ -663,7 +665,7 @@ export class Client {
   async governance(options: Options = {}): Promise<Governance> {
     const { signal } = checkMembers(options, OPTIONS);
     const tour = new Tour(this.#nodes, signal);
-    return tour.read((link) => askGovernance(tour, link, this.#latestSeen("final")));
+    return tour.read((link) => askGovernance(tour, link, this.#seen.latest("final"), (at) => this.#seen.doubt(at)));
   }
 
   /**
@@ -711,7 +713,7 @@ export class Client {
       throw new WrongChainError(`the act is for chain ${act.chainId}`);
     const submission = new Submission(new Tour(this.#nodes, signal), act, () => this.time({ signal }), parent);
     return (level === "sealed" ? submission.runSealed() : submission.run()).finally(() =>
-      this.#saw("final", submission.settledAt),
+      this.#seen.note("final", submission.settledAt),
     );
   }
 
@@ -741,7 +743,7 @@ export class Client {
   async #reach(pursuit: Pursuit, level: Level): Promise<ProvenReceipt> {
     checkLevel(level);
     const receipt = await pursuit.reach(level);
-    this.#saw(receipt.level, receipt.seq);
+    this.#seen.noteReceipt(receipt);
     return receipt;
   }
 
@@ -749,7 +751,14 @@ export class Client {
     const params = { account: parseAddress(account), level, proof };
     return this.#readLedger<Balance>("kestrel_balance", params, signal, (answer) => {
       if (proof && (answer.proof || answer.balance !== "0")) checkBalance(this.network, account, answer);
-      return answer;
+      const { balance, held, flags, as_of } = answer;
+      for (const amount of [balance, held ?? "0"]) millionths(amount);
+      const optional = {
+        ...(held && { held }),
+        ...(flags && { flags }),
+        ...(proof && answer.proof && { proof: answer.proof }),
+      };
+      return { account: params.account, balance, level: belowSeals(level), ...optional, as_of };
     });
   }
 
@@ -763,30 +772,20 @@ export class Client {
     const tour = new Tour(this.#nodes, signal);
     const level = belowSeals(question.level);
     const found = await tour.read(async (link) => {
-      const params = { ...question, level, not_before: this.#latestSeen(level) };
-      const answer = await tour.call<T>(link, method, params, 2 * BRIEFLY_MS);
-      if (answer.as_of.stale || answer.as_of.seq < params.not_before) throw new StaleError();
+      const params = { ...question, level, not_before: this.#seen.latest(level) };
+      const answer = await tour.call<T>(link, method, params, 2 * BRIEFLY_MS).catch((failure) => {
+        if (failure instanceof RpcError && failure.reason === "behind") this.#seen.doubt(failure);
+        throw failure;
+      });
+      const { seq, stale } = answer.as_of;
+      if (seq < params.not_before) this.#seen.doubt(answer.as_of);
+      if (stale || !Number.isSafeInteger(seq) || seq < params.not_before) throw new StaleError();
       return checked(answer);
     });
-    this.#saw(level, found.as_of.seq);
+    this.#seen.note(level, found.as_of.seq);
     if (question.level !== "sealed") return found;
     await awaitSeal(tour, found.as_of, READ_PATIENCE_MS);
     return { ...found, level: "sealed" };
-  }
-
-  /** Returns the latest seq that the client has reported at a level, and that no restart has undone since. */
-  #latestSeen(level: Level): number {
-    for (const { epoch, restart, base } of this.network.committees) {
-      if (!restart || epoch <= this.#seenIn) continue;
-      for (const each of LEVELS) this.#seen[each] = Math.min(this.#seen[each], base.seq);
-    }
-    this.#seenIn = this.network.committee.epoch;
-    return this.#seen[level];
-  }
-
-  #saw(level: Level, seq: number): void {
-    this.#latestSeen(level);
-    for (const lower of LEVELS.slice(0, rank(level) + 1)) this.#seen[lower] = Math.max(this.#seen[lower], seq);
   }
 }
 
@@ -795,7 +794,7 @@ function checkBalance(network: Network, account: string, claim: Balance): void {
   if (!proof) throw new ProofError("the node gave no proof");
   const proven = verifyBalance(network, account, proof);
   const same = proven.balance === balance && (proven.held ?? "0") === held && (proven.flags ?? 0) === flags;
-  if (!same || proven.block !== as_of.block || proof.state.closing !== as_of.hash) {
+  if (!same || !fitsProof(as_of, proven.block, proof)) {
     throw new ProofError("the proof is for another balance or block");
   }
 }

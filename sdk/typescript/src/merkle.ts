@@ -1,6 +1,6 @@
 // The steps that all proofs share.
 
-import type { Anchor, Hex, LedgerState } from "./api.js";
+import type { Anchor, AsOf, Hex, LedgerState } from "./api.js";
 import { Tag, bytes32, hash, toHex, u64 } from "./bytes.js";
 import { ProofError } from "./errors.js";
 import { type Network, verifyAnchor } from "./network.js";
@@ -33,6 +33,11 @@ export function verifyState(network: Network, proof: Anchor & { state: LedgerSta
     throw new ProofError("it is not under a certified state root");
   }
   return header.state_block;
+}
+
+/** Whether a position can be the end of the block whose state a proof shows. The proof only bounds its seq. */
+export function fitsProof(at: AsOf, block: number, { state, headers }: Anchor & { state: LedgerState }): boolean {
+  return at.block === block && at.hash === state.closing && at.seq < headers[0]!.seq;
 }
 
 /** A proof of the wrong shape is a bad proof like any other. */

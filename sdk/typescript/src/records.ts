@@ -4,7 +4,7 @@ import type { Hex, LedgerRecord, LedgerState, Level, RecordPath, RecordProof, Re
 import { Tag, bytes32, fromHex, hash, join, toBigInt, toHex, u32, u8 } from "./bytes.js";
 import { ProofError } from "./errors.js";
 import type { Network } from "./network.js";
-import { PAGE_SIZE, climb, strictly, verifyState } from "./merkle.js";
+import { PAGE_SIZE, climb, fitsProof, strictly, verifyState } from "./merkle.js";
 
 /** The most keys that one call may ask for. */
 export const MAX_RECORD_KEYS = 256;
@@ -37,7 +37,7 @@ export function checkRecord(network: Network, key: Hex, answer: Records): Record
   if (claim.records.length === 0) return claim;
   if (!answer.proof) throw new ProofError("the node gave no proof");
   const { record, block } = verifyRecord(network, key, answer.proof);
-  if (block !== answer.as_of.block || answer.proof.state.closing !== answer.as_of.hash) {
+  if (!fitsProof(answer.as_of, block, answer.proof)) {
     throw new ProofError("the proof is for another block");
   }
   const expired = record.deadline !== undefined && 2 * record.deadline <= answer.proof.headers[0]!.slot;

@@ -32,9 +32,15 @@ const EARLY_TRIES = 3;
 export type Submitted = { repeat: false; receipt: ProvenReceipt } | { repeat: true };
 
 /** Asks one node for the governance state at its latest final block, which must have reached a seq. */
-export async function askGovernance(tour: Tour, link: Link, seq: number): Promise<Governance> {
+export async function askGovernance(
+  tour: Tour,
+  link: Link,
+  seq: number,
+  onShort?: (at: AsOf) => void,
+): Promise<Governance> {
   type Answer = { governance: Governance; as_of: AsOf };
   const { governance, as_of } = await tour.followUp<Answer>(link, "kestrel_governance", {});
+  if (as_of.seq < seq) onShort?.(as_of);
   if (as_of.stale || as_of.seq < seq) throw new StaleError();
   return governance;
 }

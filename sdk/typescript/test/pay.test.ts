@@ -249,7 +249,7 @@ test("a balance comes from a current node with a true proof", async (t) => {
   const truth = { balance: "7500000", proof, as_of: { ...as_of, hash: proof.state.closing } };
   const nodes = [{ balance: "7500001" }, { proof: undefined }, { as_of: { ...truth.as_of, stale: true } }, {}];
   const client = await connect(t, ...nodes.map((change) => ({ kestrel_balance: () => ({ ...truth, ...change }) })));
-  assert.deepEqual(await client.provenBalance(payer.address), truth);
+  assert.deepEqual(await client.provenBalance(payer.address), { ...truth, account: payer.address, level: "final" });
 });
 
 const soon = () => ({ signal: AbortSignal.timeout(20_000) });

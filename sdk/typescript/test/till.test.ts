@@ -45,3 +45,13 @@ test("a node cannot pass another payment off as a request's", async (t) => {
   const client = await connect(t, { kestrel_request: () => settled("final") }, { kestrel_request: () => expired });
   await assert.rejects(client.waitForRequest({ ...purchase(0), reference: "another" }), RequestExpiredError);
 });
+
+test("a till asks the next node if a link's block is pruned and its record is private", async (t) => {
+  const client = await connect(
+    t,
+    { kestrel_request: refusal("pruned", "elsewhere"), kestrel_records: refusal("forbidden", "never") },
+    { kestrel_request: () => expired },
+  );
+  const link = { ...purchase(0), salt: "0x6b72020000000001", since: purchase(0).expiry - 3600 } as const;
+  await assert.rejects(client.waitForRequest(link), RequestExpiredError);
+});
