@@ -54,8 +54,23 @@ func (k *keyRetireCommand) checkHandedOver(ctx context.Context, next chain.Publi
 		if refusal, ok := errors.AsType[*api.Error](err); err != nil && (!ok || refusal.Code != api.CodeNoMethod) {
 			return err
 		}
-		if slices.ContainsFunc(answer.Incomplete, func(h *chain.Handover) bool { return h.Epoch == r.Epoch && !h.Has(r.Lane) }) {
-			return fmt.Errorf("the old key has yet to sign the handover to epoch %d, which it does as soon as the validator has caught up", r.Epoch)
+		if unsigned := slices.DeleteFunc(answer.Incomplete, func(h *chain.Handover) bool { return h.Has(r.Lane) }); len(unsigned) > 0 {
+			return k.checkSigners(ctx, unsigned, r.Lane, next)
+		}
+	}
+	return nil
+}
+
+// checkSigners fails if any of the handovers is to be signed by an earlier key of a seat.
+func (k *keyRetireCommand) checkSigners(ctx context.Context, unsigned chain.Handovers, seat chain.Validator, next chain.PublicKey) error {
+	c, err := k.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	for _, h := range unsigned {
+		if _, signers, err := c.Network().HandoverTo(h.Epoch); err != nil || signers.Has(seat) && signers.Key(seat) != next {
+			return fmt.Errorf("the old key has yet to sign the handover to epoch %d, which it does as soon as the validator has caught up", h.Epoch)
 		}
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kestrel/chain"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/wait"
 )
@@ -16,12 +15,7 @@ func (d *Daemon) sealMetrics() []prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
 	return []prometheus.Collector{
-		gauge("kestrel_unsealed_blocks", "Final blocks that are not sealed. It is 0 on a chain whose version has no seals.", func() uint64 {
-			if sealed := seals.Block(); d.Replica.Network().Protocol.Rules().Seals {
-				return max(d.Replica.Tip(chain.Final).Block, sealed) - sealed
-			}
-			return 0
-		}),
+		gauge("kestrel_unsealed_blocks", "Final blocks that are not sealed. Those of a version without seals do not count.", seals.Unsealed),
 		gauge("kestrel_equivocators", "Keys that the node can prove to have signed for two chains.", func() uint64 { return uint64(len(seals.Culprits())) }),
 	}
 }

@@ -99,6 +99,21 @@ func TestHistoryGoesOnlyToAStrandedValidatorAndComesOnlyFromRecentKeys(t *testin
 	}
 }
 
+func TestARemovedValidatorLearnsThatItsChainLeadsToTheBase(t *testing.T) {
+	network := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000)
+	node, removed := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	node.Finalize()
+	removed.Follow(node)
+	node.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
+	node.Finalize()
+	for range 2 {
+		call(t, removed, node, network.Network.Key(2), network.Network.Key(0), new(taker))
+	}
+	if !removed.Seals().Handovers.LeadsTo(&node.Network().Base) {
+		t.Error("it could not hand over")
+	}
+}
+
 type callFrom struct {
 	net.Conn
 	host byte

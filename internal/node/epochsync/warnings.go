@@ -99,6 +99,7 @@ func (d *Desk) heed(data []byte, known bool, theirs *warnings) error {
 	}
 	if err == nil && theirs.lock != nil {
 		_ = d.replica.Forks().CheckRival(theirs.lock) // It records a fork.
+		d.replica.Seals().Handovers.TakePath(&theirs.lock.ToBase)
 	}
 	if err == nil && known && theirs.fork != nil {
 		err = d.replica.Forks().Record(theirs.fork)

@@ -45,7 +45,7 @@ func (c *call) replySeal(p *api.SealParams) *api.Error {
 	}
 	answer := api.Seal{SealProof: proof, Paused: seals.Paused(), AsOf: c.asOfHead()}
 	if p.Testimony {
-		answer.Testimony, answer.Incomplete = seals.Testimony(), seals.Handovers.Incomplete()
+		answer.Testimony, answer.Incomplete = seals.Testimony(), seals.Handovers.AllIncomplete()
 	}
 	return c.reply(answer)
 }

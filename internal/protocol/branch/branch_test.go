@@ -278,3 +278,18 @@ func TestARelayThatWithholdsCertificatesCannotGrowTheTailForEver(t *testing.T) {
 	}
 	s.requireShown(refused)
 }
+
+func TestAFalseSignerIsNotPassedOn(t *testing.T) {
+	s := newScene(t)
+	s.chooser.PassOn = func() { t.Error("it was passed on") }
+	forged := s.old.Propose(s.purchase()).Frame
+	forged.Receipts = slices.Clone(forged.Receipts)
+	forged.Receipts[0].Signer[0]++
+	frame, err := s.reader.DecodeFrame(s.new.AppendFrame(nil, &forged))
+	if err == nil {
+		err = s.chooser.Frame(frame)
+	}
+	if !errors.Is(err, chain.ErrMalformed) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -36,13 +36,12 @@ func (s *Sealer) handOver() {
 }
 
 // mayHandOver reports whether all that we have ever pledged in an epoch comes before its end.
-// A validator that has lost its seat can never catch up, and may have missed the votes that locked that end.
+// A validator that has lost its seat can never catch up, and may have missed that end.
 func (s *Sealer) mayHandOver(a *chain.Attestation) bool {
 	if _, _, seated := s.keyIn(s.network.Committee); seated {
 		return s.own.CaughtUp && s.seals.HasLocked(&a.Header)
 	}
-	head, _ := s.replica.Epochs.LogEnd()
-	return s.seals.HasLocked(&a.Header) || head.Header.Hash == a.Header.Hash
+	return s.seals.Handovers.LeadsTo(&a.Header)
 }
 
 func (s *Sealer) awaitsDisk(a *chain.Attestation) bool {
@@ -55,6 +54,7 @@ func (s *Sealer) keepOwnHandover(a *chain.Attestation, vote chain.Vote) {
 		if next.BegunBy() == a.Next {
 			own := &chain.Handover{Epoch: next.Epoch, Votes: []chain.Vote{vote}}
 			_ = s.seals.Handovers.Take(own) // A failure of the store stops the node.
+			s.memory.unsaved = true         // The key may soon be retired, and could not sign again after a crash.
 			s.broadcast(wire.Urgent, (&handovers{list: chain.Handovers{own}}).encode())
 		}
 	}

@@ -31,7 +31,7 @@ type memory struct {
 	note Note
 	// sure says that all which the validator has ever signed, and which can count towards a seal, is on its chain. No node leaves its chain, so that lasts.
 	sure bool
-	// unsaved says that the note is to be saved, although no signature may be waiting for that.
+	// unsaved says that the store and the note are to be synced, although no signature may be waiting for that.
 	unsaved bool
 	// rejoinedAt is the seq that was locked when the validator had caught up. Earlier blocks may be common to both sides.
 	rejoinedAt uint64
@@ -61,13 +61,12 @@ func (s *Sealer) committed() (*chain.Header, error) {
 	return s.replica.Header(s.own.Committed)
 }
 
-// holdsNote reports whether our chain has all that the note names. A validator without a seat may not have seen its last block locked.
+// holdsNote reports whether our chain has all that the note names. A validator without a seat may have missed the end of its epoch.
 func (s *Sealer) holdsNote() bool {
 	n := &s.memory.note
-	head, _ := s.replica.Epochs.LogEnd()
 	epoch := s.network.CommitteeOf(n.Epoch)
 	return *n != Note{} && epoch != nil && epoch.BegunBy() == n.Act &&
-		(n.Seq == 0 || s.seals.HasLocked(&chain.Header{Seq: n.Seq, Hash: n.Hash}) || n.Hash == epoch.Base.Hash && n.Hash == head.Header.Hash)
+		(n.Seq == 0 || s.seals.HasLocked(&chain.Header{Seq: n.Seq, Hash: n.Hash}) || n.Hash == epoch.Base.Hash && s.seals.Handovers.LeadsTo(&epoch.Base))
 }
 
 // isVouchedFor reports whether the others show that no rival of our chain can be sealed.

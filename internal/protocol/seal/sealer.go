@@ -58,9 +58,12 @@ type Sealer struct {
 	tally    tally
 	peers    [chain.MaxValidators]peer
 	repeatAt time.Duration
+	partner  partner
 
 	handover  handoverState
 	testifyAt time.Duration
+	// testified is what final was when we last kept the single pledges.
+	testified uint64
 }
 
 // A block is a final one of our own chain.
@@ -72,6 +75,8 @@ type block struct {
 
 type peer struct {
 	bannedUntil time.Duration
+	// liveUntil is when we no longer count on its link.
+	liveUntil time.Duration
 	// dueAt is when its next message of each costly kind is heeded.
 	dueAt [lastKind + 1]time.Duration
 }
@@ -239,12 +244,14 @@ func (s *Sealer) Awaited() int {
 }
 
 // repeat sends our latest pledge and seal again while their blocks are not sealed. Whoever has the seal answers with that.
+// It also offers one peer all that we have collected for those blocks.
 func (s *Sealer) repeat() {
 	seat, _, ok := s.keyIn(s.network.Committee)
 	if !ok || s.now < s.repeatAt || s.stopped() {
 		return
 	}
 	s.repeatAt = s.now + Interval
+	s.choosePartner()
 	for stage := chain.StagePledge; stage <= chain.StageSeal; stage++ {
 		var latest signature
 		for _, b := range s.unsealed() {
@@ -254,6 +261,7 @@ func (s *Sealer) repeat() {
 		}
 		if latest.repeated = true; latest.stage != 0 {
 			s.broadcast(wire.Heartbeat, latest.encode())
+			s.offer(stage, &s.blocks[latest.block%window])
 		}
 	}
 }
@@ -274,12 +282,13 @@ func (s *Sealer) hear(m Received) {
 	}
 	switch body := m.body.(type) {
 	case *signature:
+		s.peers[m.From].liveUntil = s.now + liveFor
 		if s.tally.add(m.From, body); body.repeated && body.block <= s.seals.Block() && s.seals.Latest() != nil && s.heeds(m) {
-			s.sender.Send(m.From, wire.Reliable, s.seals.Latest().Append([]byte{Kind, kindSeal}))
+			s.sendAttestation(m.From, s.seals.Latest())
 		}
 	case *chain.Attestation:
 		if s.heeds(m) {
-			_ = s.seals.Take(body)
+			s.hearAttestation(m.From, body)
 		}
 	case *handovers:
 		if s.heeds(m) {

@@ -1,6 +1,7 @@
 package seal_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -32,6 +33,8 @@ type member struct {
 	undivided bool
 	// These are its faults.
 	down, rejoining, diskHangs, deaf, forges bool
+	stopsAt                                  uint64
+	cutFrom                                  *member
 }
 
 func newTable(t testing.TB) *table {
@@ -53,7 +56,7 @@ func (m *member) Send(to chain.Validator, _ wire.Class, message []byte) {
 	if err != nil {
 		m.table.Fatal(err)
 	}
-	if peer := m.table.members[to]; !peer.deaf && !peer.down {
+	if peer := m.table.members[to]; !peer.deaf && !peer.down && m.cutFrom != peer && peer.cutFrom != m {
 		peer.inbox = append(peer.inbox, received)
 	}
 }
@@ -73,7 +76,7 @@ func (b *table) run() {
 		b.now += seal.Interval / 2
 		for _, m := range b.members {
 			if !m.down {
-				m.Follow(b.chain)
+				m.FollowUpTo(b.chain, cmp.Or(m.stopsAt, b.chain.Tips().Shown.Seq))
 				m.step()
 			}
 		}
@@ -115,6 +118,40 @@ func TestAForgerDoesNotHoldTheOthersUp(t *testing.T) {
 	b.expectSealed(1, final)
 }
 
+func TestSignaturesGoRoundACutLink(t *testing.T) {
+	b := newTable(t)
+	b.members[3].down, b.members[0].cutFrom = true, b.members[1]
+	final := b.chain.Finalize().Header.Seq
+	b.run()
+	for v := range 3 {
+		b.expectSealed(v, final)
+	}
+}
+
+func TestPledgesThatMakeNoSealAreKeptAsTestimony(t *testing.T) {
+	b := newTable(t)
+	m := b.members[0]
+	b.members[2].down, b.members[3].down = true, true
+	for range 4 {
+		b.chain.Finalize()
+		b.run()
+	}
+	m.Sealer, b.members[1].down, m.inbox = seal.New(m.Reader, m, m.Note()), true, nil
+	for range 2 {
+		b.chain.Finalize()
+		b.run()
+	}
+	var voters []chain.Validator
+	for _, a := range m.Seals().Testimony() {
+		for _, vote := range a.Votes {
+			voters = append(voters, vote.Voter)
+		}
+	}
+	if !slices.Equal(voters, []chain.Validator{0, 1}) {
+		t.Errorf("after a restart, it has kept the pledges of %v", voters)
+	}
+}
+
 func TestOneThatMissedBothRoundsOfTheLastBlockIsSentItsSeal(t *testing.T) {
 	b := newTable(t)
 	b.members[0].deaf = true
@@ -147,6 +184,27 @@ func TestAnEpochSealsNothingUntilItsHandover(t *testing.T) {
 	b.run()
 	b.expectSealed(0, 0)
 	b.members[3].down, b.members[3].rejoining = false, true
+	b.run()
+	b.expectSealed(0, final)
+}
+
+func TestARemovedValidatorThatMissedItsLastBlockHandsOverOnAPathToIt(t *testing.T) {
+	b := newTable(t)
+	m := b.members[3]
+	m.stopsAt = b.chain.Finalize().Header.Seq
+	b.run()
+	b.chain.Finalize()
+	b.chain.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 2}, chain.Edit{Kind: chain.RemoveValidator, Validator: 3})
+	final := b.chain.Finalize().Header.Seq
+	if err := m.Epochs.Learn(b.chain.Network().ProofsAfter(0)...); err != nil {
+		t.Fatal(err)
+	}
+	path := b.chain.Forks().AsRival(m.stopsAt).ToBase
+	m.Seals().Handovers.TakePath(&chain.Ancestor{Seq: path.Seq, Hash: path.Hash})
+	b.members[2].down, m.rejoining = true, true
+	b.run()
+	b.expectSealed(0, m.stopsAt)
+	m.Seals().Handovers.TakePath(&path)
 	b.run()
 	b.expectSealed(0, final)
 }

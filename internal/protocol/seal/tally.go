@@ -23,6 +23,11 @@ func (t *tally) add(voter chain.Validator, m *signature) {
 	}
 }
 
+// hasPlaced reports whether add would pass over a voter's signature for a block of this number.
+func (t *tally) hasPlaced(stage chain.Stage, block uint64, voter chain.Validator) bool {
+	return t.byVoter[voter] != nil && t.byVoter[voter][stage-1][block%window].block == block
+}
+
 func (t *tally) find(stage chain.Stage, h *chain.Header, voter chain.Validator) *entry {
 	if theirs := t.byVoter[voter]; theirs != nil {
 		if e := &theirs[stage-1][h.Block%window]; e.block == h.Block && e.hash == h.Hash {

@@ -47,7 +47,7 @@ func (l *Ledger) Complete(parties []Parties, receipts []chain.Receipt) {
 // ResolvePast is like Resolve for a partial block that may lie far below the base. It leaves out
 // every account that the receipts do not show to be older than that partial block.
 //
-// An account that paid, and that these receipts had not credited, is older. So are all with lower numbers.
+// An account that paid more than nothing, and that these receipts had not credited, is older. So are all with lower numbers.
 // Of a full partial block that leaves out hardly any.
 func (l *Ledger) ResolvePast(receipts []chain.Receipt) []Parties {
 	parties := l.Resolve(make([]Parties, 0, len(receipts)), receipts)
@@ -55,7 +55,7 @@ func (l *Ledger) ResolvePast(receipts []chain.Receipt) []Parties {
 	for i, p := range parties {
 		r := &receipts[i]
 		for leg := range r.Legs() {
-			if p.Payer > newest && r.Outcome == chain.Paid && leg.Debits() && leg.From == r.Payer && !credited[p.Payer] {
+			if p.Payer > newest && r.Outcome == chain.Paid && leg.Debits() && leg.Amount > 0 && leg.From == r.Payer && !credited[p.Payer] {
 				newest = p.Payer
 			}
 			payee := p.Payee

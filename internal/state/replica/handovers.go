@@ -2,6 +2,8 @@ package replica
 
 import (
 	"maps"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,6 +20,38 @@ type Handovers struct {
 	// mu is held to replace byEpoch.
 	mu      sync.Mutex
 	byEpoch atomic.Pointer[map[chain.Epoch]*chain.Handover]
+	descent atomic.Pointer[descent]
+}
+
+// A descent says that the base of an epoch descends from one of the node's locks.
+type descent struct {
+	lock  chain.Hash
+	epoch *chain.Committee
+}
+
+// TakePath keeps a path, from anyone, if it leads from the node's latest lock to the base of an epoch.
+func (hs *Handovers) TakePath(path *chain.Ancestor) {
+	if path.Hash != hs.replica.Tip(chain.Locked).Hash {
+		return
+	}
+	all := hs.replica.Network().Committees()
+	if next := slices.IndexFunc(all, func(c *chain.Committee) bool { return c.Base.Seq > path.Seq }); next >= 0 && path.Of(&all[next].Base) {
+		hs.descent.Store(&descent{path.Hash, all[next]})
+	}
+}
+
+// LeadsTo reports whether the node's chain has the base of an epoch, or is known to be the beginning of one that does.
+// A validator that has lost its seat is given no more blocks, so it may have missed the last of its epoch.
+func (hs *Handovers) LeadsTo(base *chain.Header) bool {
+	if head, _ := hs.replica.Epochs.LogEnd(); hs.replica.seals.HasLocked(base) || head.Header.Hash == base.Hash {
+		return true
+	}
+	d := hs.descent.Load()
+	if d == nil || d.lock != hs.replica.Tip(chain.Locked).Hash || base.Seq < d.epoch.Base.Seq {
+		return false
+	}
+	same := hs.replica.Network().CommitteeOf(d.epoch.Epoch)
+	return same != nil && same.Base.Hash == d.epoch.Base.Hash
 }
 
 func (hs *Handovers) load(r *Reader) error {
@@ -43,10 +77,15 @@ func (hs *Handovers) To(epoch chain.Epoch) *chain.Handover {
 }
 
 // Incomplete returns the first few handovers that lack votes.
-func (hs *Handovers) Incomplete() (list chain.Handovers) {
+func (hs *Handovers) Incomplete() chain.Handovers { return hs.incomplete(handoversOffered) }
+
+// AllIncomplete returns all of those.
+func (hs *Handovers) AllIncomplete() chain.Handovers { return hs.incomplete(math.MaxInt) }
+
+func (hs *Handovers) incomplete(most int) (list chain.Handovers) {
 	network := hs.replica.Network()
 	for _, c := range network.NeedingHandovers() {
-		if h := hs.To(c.Epoch); len(list) < handoversOffered && network.VotesLacking(h) > 0 {
+		if h := hs.To(c.Epoch); len(list) < most && network.VotesLacking(h) > 0 {
 			list = append(list, h)
 		}
 	}

@@ -154,11 +154,22 @@ func (s *Seals) Prove(seq uint64, after chain.Epoch) (chain.SealProof, error) {
 	return proof, nil
 }
 
+// Unsealed counts the final blocks that wait for a seal. Those of a version without seals do not.
+func (s *Seals) Unsealed() uint64 {
+	for _, c := range s.replica.Network().Committees() {
+		if c.Protocol.Rules().Seals {
+			done := max(s.Block(), c.Base.Block)
+			return max(s.replica.Tip(chain.Final).Block, done) - done
+		}
+	}
+	return 0
+}
+
 // Paused says why the latest final blocks are not being sealed, or is empty if they are, or if their version has no seals.
 func (s *Seals) Paused() string {
-	network, final := s.replica.Network(), s.replica.Tip(chain.Final)
+	network := s.replica.Network()
 	switch lacking := s.Handovers.Lacking(); {
-	case !network.Protocol.Rules().Seals, final.Block <= s.Block()+sealLag:
+	case s.Unsealed() <= sealLag:
 		return ""
 	case lacking != nil:
 		return fmt.Sprintf("too few of the validators before epoch %d have handed over to it; see docs/seals.md", lacking.Epoch)
@@ -172,14 +183,25 @@ func (s *Seals) Testimony() chain.Attestations {
 	return slices.DeleteFunc(append(chain.Attestations{state.seal, state.pledges}, state.testimony...), func(a *chain.Attestation) bool { return a == nil })
 }
 
-// KeepTestimony adds verified pledges that are no supermajority to that, once.
+// KeepTestimony adds verified pledges that are no supermajority to that, given the latest first. It keeps one for each seat.
 func (s *Seals) KeepTestimony(pledges chain.Attestations) error {
+	if len(pledges) == 0 {
+		return nil
+	}
 	return s.save(testimonyRow, func(state *sealState) []byte {
-		if len(state.testimony) > 0 {
-			return nil
+		var listed [chain.MaxValidators]bool
+		var kept chain.Attestations
+		for _, a := range slices.Concat(pledges, state.testimony) {
+			news := *a
+			if news.Votes = slices.DeleteFunc(slices.Clone(a.Votes), func(v chain.Vote) bool { return listed[v.Voter] }); len(news.Votes) > 0 {
+				kept = append(kept, &news)
+			}
+			for _, vote := range news.Votes {
+				listed[vote.Voter] = true
+			}
 		}
-		state.testimony = pledges
-		return pledges.Append(nil)
+		state.testimony = kept
+		return kept.Append(nil)
 	})
 }
 

@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/rpctest"
+	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/keyfile"
+)
+
+// The node lacks ten handovers, as a new disk does, and the change of its key is not the latest.
+func TestAKeyIsNotRetiredBeforeItsHandover(t *testing.T) {
+	c := rpctest.StartIn(chain.LatestProtocol, nil, 1, rpc.Limits{})
+	defer c.Close()
+	node, path := c.Nodes[0], filepath.Join(t.TempDir(), "validator.key")
+	for _, seat := range []chain.Validator{1, 1, 1, 1, 1, 1, 1, 1, 0, 1} {
+		node.ChangeValidators(c.Rekey(seat))
+	}
+	node.Finalize()
+	next := node.Network().Key(0)
+	node.SetKeys(next, nil)
+	succeed(t, keyfile.Save(path, c.ValidatorKeys[0]))
+	succeed(t, keyfile.Save(keyfile.Next(path), c.KeyOf(next)))
+	retire := []string{"key", "retire", path, "--node", node.URL}
+	for epoch := chain.Epoch(1); epoch <= 9; epoch++ {
+		if err := run(t.Context(), retire, io.Discard); err == nil || !strings.Contains(err.Error(), "has yet to sign") {
+			t.Fatalf("before the handover to epoch %d: %v", epoch, err)
+		}
+		succeed(t, node.Seals().Handovers.Take(node.Handover(epoch, node.Network().Members())))
+	}
+	succeed(t, run(t.Context(), retire, io.Discard))
+}

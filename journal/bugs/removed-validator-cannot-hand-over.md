@@ -1,0 +1,11 @@
+# A validator that missed its own removal could not hand the sealing over
+
+**Found by** an independent test of recovery.
+
+**How it showed.** One of three was restarted just as it was removed. It ran, and sealing stayed paused.
+
+**Cause.** It signed only if it held the base, and a key without a seat is given no blocks.
+
+**Fix.** Its calls already brought it a path from its last lock to the base, to look for a fork. That path now counts, since all that it has pledged lies before that lock.
+
+**Test.** `TestARemovedValidatorThatMissedItsLastBlockHandsOverOnAPathToIt` and `TestARemovedValidatorLearnsThatItsChainLeadsToTheBase`.
