@@ -469,3 +469,12 @@ func (c *Restart) Read(d *Decoder) {
 func (*Restart) apply(*Governance, Place) error {
 	return errors.New("a restart is given to the nodes directly, and never enters a block")
 }
+
+// ChangesValidators reports whether the payment wraps a SetValidators.
+func (p *Payment) ChangesValidators() bool {
+	if p.Act == nil {
+		return false
+	}
+	_, changes := p.Act.Change.(*SetValidators)
+	return changes
+}

@@ -94,6 +94,7 @@ func (c *Succeed) Describe(string) string {
 	text := fmt.Sprintf("NAME THE SUCCESSOR of this ended chain: %v. NEVER SIGN A SECOND ONE, or the same money exists twice.\n"+
 		"It keeps all up to partial block %d (block %d, part %d), whose hash is %v.\n"+
 		"EVERY PAYMENT AFTER THAT, OR ON ANOTHER SIDE OF A FORK, IS LOST, even if it was final.\n"+
+		"It BEGINS epoch 0 of its own id: the ended chain's epochs no longer count.\n"+
 		"The root of its first ledger is %v.", c.Successor, c.Base.Seq, c.Base.Block, c.Base.Part, c.Base.Hash, c.Ledger)
 	for v, key := range c.Validators {
 		text += fmt.Sprintf("\n  Validator %d has the key %#x.", v, key[:])
@@ -164,4 +165,9 @@ func (n *Network) SucceededBy(successor *Network) *Network {
 	next := *n
 	next.Successor = successor
 	return &next
+}
+
+// IsInherited reports whether a successor goes on with its parent's versions of a subject. It counts the changes of its operators and validators afresh.
+func IsInherited(subject string) bool {
+	return subject != new(SetOperators).Subject() && subject != new(SetValidators).Subject()
 }

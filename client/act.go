@@ -261,8 +261,11 @@ func (s *submission) fate(ctx context.Context, l *link) (Receipt, error) {
 	return s.conclude(&answer)
 }
 
-// recall finds the fate of an ended chain's act. The successor has inherited the versions, so one that is unused here was not used up to the base.
+// recall finds the fate of an ended chain's act. Where the successor has inherited the versions, one that is unused here was not used up to the base.
 func (s *submission) recall(ctx context.Context, l *link) (Receipt, error) {
+	if !chain.IsInherited(s.act.Change.Subject()) {
+		return s.askParent(ctx)
+	}
 	switch state, err := s.client.stateFor(ctx, l, s.act.Change); {
 	case err != nil:
 		return Receipt{}, err
@@ -275,6 +278,10 @@ func (s *submission) recall(ctx context.Context, l *link) (Receipt, error) {
 	if _, err := s.fate(ctx, l); !hasCode(err, api.CodePruned) {
 		return Receipt{}, err
 	}
+	return s.askParent(ctx)
+}
+
+func (s *submission) askParent(ctx context.Context) (Receipt, error) {
 	used, err := s.parent.act(ctx, api.ActParams{Subject: s.act.Change.Subject(), Version: s.act.Version})
 	if err != nil {
 		return Receipt{}, err

@@ -370,6 +370,26 @@ func TestAnActOfTheEndedChainIsKeptLostOrReplaced(t *testing.T) {
 	})
 }
 
+func TestAnActIsKeptThoughItsVersionsBeginAgainAndItsBlockIsOpen(t *testing.T) {
+	onDisaster(t, func(t *testing.T, d *disaster) {
+		operators := &chain.SetOperators{Operators: d.Network.Network.Operators}
+		closed, open, lost := d.Act(0, operators), d.Act(1, operators), d.Act(2, operators)
+		d.chosen.FinalizeActs(closed)
+		d.chosen.LockAt(d.chosen.ProposeReceipts([]chain.Receipt{d.Wrap(open).Unexecuted()}).Header.Seq)
+		next := d.Successor(d.chosen.Node)
+		defer next.Close()
+		next.Nodes[0].FinalizeActs(next.Act(0, operators))
+		c, err := d.connect(d.URLs()...).Adopt(d.ctx, next.Network.Network.ID, next.URLs()...)
+		must(t, err)
+		defer c.Close()
+		for act, want := range map[*chain.Act]error{closed: chain.ErrActRepeated, open: chain.ErrActRepeated, lost: client.ErrLost} {
+			if _, err := c.Submit(d.ctx, act); !errors.Is(err, want) {
+				t.Errorf("the act on version %d gives %v", act.Version, err)
+			}
+		}
+	})
+}
+
 // A swapping connection replaces one text with another of the same length in all that it reads.
 type swapping struct {
 	net.Conn

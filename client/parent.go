@@ -171,15 +171,22 @@ func (p *Parent) checkKept(ctx context.Context, nodes *pool, l *link, answer *ap
 	return receipt, nil
 }
 
-// act returns the kept receipt of the act that used a version.
+// act returns the kept receipt of the act that used a version. If the successor cannot tell whether
+// there is one, the error may be ErrLost: nodes that know the base deny it, and none offers a receipt.
 func (p *Parent) act(ctx context.Context, params api.ActParams) (receipt Receipt, err error) {
+	denied, offered := false, false
 	err = p.eachNode(ctx, func(nodes *pool, l *link) (err error) {
 		var answer api.Payment
 		if err = nodes.followUp(ctx, l, briefly, api.MethodAct, params, &answer); err == nil {
+			offered = true
 			receipt, err = p.checkKept(ctx, nodes, l, &answer)
 		}
+		denied = denied || errors.Is(err, ErrEnded) || hasCode(err, api.CodeEnded)
 		return err
 	})
+	if denied && !offered && ctx.Err() == nil && !chain.IsInherited(params.Subject) {
+		err = fmt.Errorf("the act is %w", ErrLost)
+	}
 	return receipt, err
 }
 

@@ -73,6 +73,9 @@ func (c *actSignCommand) Run(out io.Writer) error {
 	if err := key.approve(file.Act); err != nil {
 		return err
 	}
+	if err := noteSuccessor(file.Act, c.Key, key.public); err != nil {
+		return fmt.Errorf("nothing was signed: %w", err)
+	}
 	return saveSigned(out, file, file.Save, cmp.Or(c.Out, c.File))
 }
 

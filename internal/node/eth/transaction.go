@@ -20,6 +20,9 @@ import (
 // lookUp returns a transfer's receipt, if it has one. It fails with replica.ErrPruned if the node's history cannot say.
 func (s *Service) lookUp(hash chain.Hash) (receipt *api.Receipt, locked bool, err error) {
 	answer, err := s.Replica.Payments.Payment(chain.TransferID(hash), 0, false)
+	if err == nil && answer.Receipt == nil {
+		err = s.Replica.Payments.CheckParents(answer.ID, 0)
+	}
 	if err != nil || answer.Receipt == nil || !answer.Receipt.Transfer.Is(hash) {
 		return nil, false, err
 	}

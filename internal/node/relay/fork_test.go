@@ -228,3 +228,20 @@ func TestAReaderThatMissedTheEndHearsOfItFromANodeOfTheSuccessor(t *testing.T) {
 		r.await("it knows the successor", false, func() bool { return late.Ending().Base() != nil })
 	})
 }
+
+func TestAReaderProvesItsLockToAValidatorThatStandsBehindIt(t *testing.T) {
+	for name, changes := range map[string]bool{"in one epoch": false, "from a later epoch": true} {
+		memnet.Run(t, name, func(t *testing.T) {
+			r := newRig(t, replica.Options{})
+			ahead := r.branchOff(2)
+			want := ahead.Tips().Locked.Seq
+			if changes {
+				ahead.ChangeValidators(r.network.Rekey(0))
+				want = ahead.Tips().Locked.Seq
+				ahead.Finalize()
+			}
+			r.readerOn(ahead, r.validator().url)
+			r.await("the proof", false, func() bool { return r.source.Forks().LockedElsewhere() == want })
+		})
+	}
+}

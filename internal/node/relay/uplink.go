@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -94,6 +95,7 @@ type downstream struct {
 	gains      gainWatch
 	striped    bool
 	haltDue    time.Duration
+	reminder   fork.Reminder
 }
 
 // run dials, and then decodes messages until the link ends.
@@ -231,7 +233,7 @@ func (d *downstream) takeMessage(ctx context.Context, data []byte) error {
 		return reject(takeEnd(r, message))
 	case *fork.Message:
 		reply, err := fork.Receive(r, message)
-		if reply != nil {
+		if reply = cmp.Or(reply, d.reminder.Hear(r, message)); reply != nil {
 			d.sendFork(reply)
 		}
 		if err == nil && !message.IsLock() && r.Forks().Open() == nil {

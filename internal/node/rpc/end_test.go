@@ -13,6 +13,28 @@ import (
 	"kestrel/internal/state/replica"
 )
 
+func TestASuccessorDoesNotCallItsParentsTransferPending(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, ctx := start(t, rpc.Limits{}), t.Context()
+		f.node.Finalize(f.Fund(0, 10))
+		kept := f.Transfer(0, 0, 1, 5)
+		f.node.LockAt(f.node.ProposeTransfers(true, kept).Header.Seq)
+		next := onCluster(t, f.Successor(f.node.Node)).connected()
+		next.node.Finalize()
+		question := api.PaymentParams{Transaction: kept.Transfer.Hash}
+		for _, question.Wait = range []chain.Level{0, chain.Final} {
+			if err := next.conn.Call(ctx, api.MethodPayment, question, nil); err == nil || !strings.Contains(err.Error(), "ended chain") {
+				t.Errorf("a wait for level %d gives %v", question.Wait, err)
+			}
+		}
+		if err := next.conn.Call(ctx, "eth_getTransactionReceipt", []any{kept.Transfer.Hash}, nil); err == nil {
+			t.Error("its receipt is null")
+		}
+		question.IgnoreParents = true
+		must(t, next.conn.Call(ctx, api.MethodPayment, question, nil))
+	})
+}
+
 func TestAnEndedNodeSaysSoToEveryoneWhoWouldGoOn(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f, ctx := start(t, rpc.Limits{}), t.Context()

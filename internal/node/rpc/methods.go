@@ -134,8 +134,12 @@ func (c *call) act(p *api.ActParams) *api.Error {
 	if refusal != nil {
 		return refusal
 	}
-	answer, err := c.server.Replica.Payments.Act(subject, p.Version)
-	if kept != nil && (errors.Is(err, replica.ErrNotFound) || err == nil && !kept.Has(answer.Receipt)) {
+	find := c.server.Replica.Payments.Act
+	if kept != nil {
+		find = kept.Act
+	}
+	answer, err := find(subject, p.Version)
+	if kept != nil && errors.Is(err, replica.ErrNotFound) {
 		return c.server.ended()
 	}
 	if errors.Is(err, replica.ErrNotFound) { // That covers only the final blocks, and its as_of must not claim more.

@@ -133,7 +133,13 @@ func (c *call) answer(q *question, urgent bool) (found finding, settled bool, er
 		}
 		found, err = c.lookUp(q, true)
 	}
-	return found, urgent || q.settledBy(&found.Payment), err
+	settled = urgent || q.settledBy(&found.Payment)
+	if err == nil && settled && found.executedAt == 0 && !q.ignoreParents {
+		if doubt := c.server.Replica.Payments.CheckParents(q.id, q.lastSlot); doubt != nil {
+			err = c.unreadable(doubt)
+		}
+	}
+	return found, settled, err
 }
 
 // lookUp gives the replica's answer, less what a stale node cannot vouch for.

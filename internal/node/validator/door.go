@@ -70,7 +70,7 @@ func (d *door) offer(signed []admission.Caller) {
 		for _, c := range signed {
 			refusal, soon := d.node.refuseRemoval(c.Payment)
 			if refusal == nil {
-				refusal, soon = d.node.refuseAbsentSecond(c.Payment)
+				refusal, soon = d.node.refuseAbsentNewcomers(c.Payment)
 			}
 			if soon {
 				d.offerLater(c)

@@ -1,8 +1,11 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,12 +13,12 @@ import (
 	"kestrel/chain"
 )
 
-// trialLasts is how long the result of a call to a second validator counts.
+// trialLasts is how long the result of a call to the newcomers counts.
 const trialLasts = 2 * time.Second
 
-// A trial is one call to the validator that an act adds.
+// A trial is one call to each validator that an act adds.
 type trial struct {
-	edit    chain.Edit
+	edits   []chain.Edit
 	beganAt time.Time
 	// endedAt and err may be read once ended is set.
 	ended   atomic.Bool
@@ -23,52 +26,58 @@ type trial struct {
 	err     error
 }
 
-// refuseAbsentSecond gives a sole validator a second only if that has just answered at its address. The chain cannot run without it, and
-// no restart can follow an epoch that never began. It runs on the loop, and its results are those of refuseRemoval.
-func (n *node) refuseAbsentSecond(payment *chain.Payment) (refusal *api.Error, soon bool) {
-	edit, adds := n.secondIn(payment.Act)
-	if !adds {
+// refuseAbsentNewcomers gives seats only to validators that have just answered at their addresses. One that starts later counts as a
+// lost disk until it has caught up, and a sole validator cannot even run without its second. It runs on the loop, and its results are those of refuseRemoval.
+func (n *node) refuseAbsentNewcomers(payment *chain.Payment) (refusal *api.Error, soon bool) {
+	edits := n.additionsIn(payment)
+	if len(edits) == 0 {
 		return nil, false
 	}
 	t := n.trial
-	if t == nil || t.ended.Load() && (t.edit != edit || time.Since(t.endedAt) > trialLasts) {
-		t = &trial{edit: edit, beganAt: time.Now()}
+	if t == nil || t.ended.Load() && (!slices.Equal(t.edits, edits) || time.Since(t.endedAt) > trialLasts) {
+		t = &trial{edits: edits, beganAt: time.Now()}
 		n.trial = t
 		go n.try(t)
 	}
 	switch {
 	case !t.ended.Load():
-		return api.Refusef(api.CodeOverloaded, "validator %d has yet to answer at %s", edit.Validator, edit.Address).After(rereadingHold), time.Since(t.beganAt) < rereadingHold
-	case t.edit != edit:
-		return n.refuseAbsentSecond(payment)
+		return api.Refusef(api.CodeOverloaded, "the new validators have yet to answer").After(rereadingHold), time.Since(t.beganAt) < rereadingHold
+	case !slices.Equal(t.edits, edits):
+		return n.refuseAbsentNewcomers(payment)
 	case t.err != nil:
 		n.trial = nil
-		return api.Refusef(api.CodeActNotAllowed, "it would halt the chain: validator %d does not answer at %s: %v. Start it with 'join', and submit the same act again", edit.Validator, edit.Address, t.err), false
+		return api.Refusef(api.CodeActNotAllowed, "it could halt the chain: %v. Start it with 'join', and submit the same act again", t.err), false
 	}
 	return nil, false
 }
 
-// secondIn returns the edit by which an act of the operators adds to a committee of one, unless it allows a halt.
-func (n *node) secondIn(act *chain.Act) (chain.Edit, bool) {
-	if act == nil || n.core.Network.Members() > 1 {
-		return chain.Edit{}, false
+// additionsIn returns the edits by which an act of the operators adds validators, unless it allows a halt.
+func (n *node) additionsIn(payment *chain.Payment) []chain.Edit {
+	if !payment.ChangesValidators() {
+		return nil
 	}
-	if change, ok := act.Change.(*chain.SetValidators); ok && !change.AllowHalt && change.Epoch > n.core.Network.Epoch {
-		for _, edit := range change.Edits {
-			if edit.Kind == chain.AddValidator {
-				governance := n.core.Replica.Head().Governance()
-				return edit, governance.Ending(n.core.Network.Epoch) == nil && governance.Authorize(act) == nil
-			}
-		}
+	change, epoch, governance := payment.Act.Change.(*chain.SetValidators), n.core.Network.Epoch, n.core.Replica.Head().Governance()
+	if change.AllowHalt || change.Epoch <= epoch || governance.Ending(epoch) != nil || governance.Authorize(payment.Act) != nil {
+		return nil
 	}
-	return chain.Edit{}, false
+	return slices.DeleteFunc(slices.Clone(change.Edits), func(edit chain.Edit) bool { return edit.Kind != chain.AddValidator })
 }
 
 func (n *node) try(t *trial) {
-	key, err := n.mesh.Identify(context.Background(), t.edit.Validator, t.edit.Address)
-	if err == nil && key != t.edit.Key {
-		err = fmt.Errorf("the node there has another key, %#x", key[:])
+	var calls sync.WaitGroup
+	failures := make([]error, len(t.edits))
+	for i, edit := range t.edits {
+		calls.Go(func() {
+			key, err := n.mesh.Identify(context.Background(), edit.Validator, edit.Address)
+			if err == nil && key != edit.Key {
+				err = fmt.Errorf("the node there has another key, %#x", key[:])
+			}
+			if err != nil {
+				failures[i] = fmt.Errorf("validator %d does not answer at %s: %w", edit.Validator, edit.Address, err)
+			}
+		})
 	}
-	t.endedAt, t.err = time.Now(), err
+	calls.Wait()
+	t.endedAt, t.err = time.Now(), cmp.Or(failures...)
 	t.ended.Store(true)
 }

@@ -9,9 +9,13 @@ import (
 	"kestrel/internal/lab/memnet"
 )
 
-func TestASoleValidatorGetsASecondOnlyIfThatAnswersAtItsAddress(t *testing.T) {
+func TestASoleValidatorGetsASecondOnlyIfThatAnswersAtItsAddress(t *testing.T) { testNewcomer(t, 1) }
+
+func TestANewcomerGetsItsSeatOnlyIfItAnswersAtItsAddress(t *testing.T) { testNewcomer(t, 3) }
+
+func testNewcomer(t *testing.T, founders int) {
 	memnet.Test(t, func(t *testing.T) {
-		n := newHosts(t, 1)
+		n := newHosts(t, founders)
 		add := func(edit chain.Edit) error {
 			n.Slot = chain.SlotAt(time.Now())
 			act := n.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: chain.FirstProtocol, Edits: []chain.Edit{edit}}})
@@ -20,7 +24,7 @@ func TestASoleValidatorGetsASecondOnlyIfThatAnswersAtItsAddress(t *testing.T) {
 		}
 		right := n.newcomers(1)[0]
 		wrongKey, wrongAddress := right, right
-		wrongKey.Key, wrongAddress.Address = n.NewValidatorKey().Public(), "127.0.0.3:7401"
+		wrongKey.Key, wrongAddress.Address = n.NewValidatorKey().Public(), "127.0.0.9:7401"
 		for _, edit := range []chain.Edit{wrongKey, wrongAddress} {
 			if err := add(edit); err == nil || !strings.Contains(err.Error(), "does not answer at") {
 				t.Fatalf("%+v gives %v", edit, err)

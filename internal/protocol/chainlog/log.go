@@ -43,6 +43,8 @@ type Observer interface {
 type Config struct {
 	// OnceLocked is the latest SyncedLock that an earlier process has noted apart from the disk, or 0.
 	OnceLocked uint64
+	// Downtime is the age of the previous process's marker.
+	Downtime time.Duration
 
 	Store   *store.Store
 	Replica *replica.Writer

@@ -237,13 +237,7 @@ func (c *Core) refuseChange(act *chain.Act) *api.Error {
 }
 
 func changesValidators(sub *chain.SubBlock) bool {
-	return slices.ContainsFunc(sub.Payments, func(p chain.Payment) bool {
-		if p.Act == nil {
-			return false
-		}
-		_, changes := p.Act.Change.(*chain.SetValidators)
-		return changes
-	})
+	return slices.ContainsFunc(sub.Payments, func(p chain.Payment) bool { return p.ChangesValidators() })
 }
 
 // HasLoaded reports whether a key is a validator's present one, or the next that it last said it holds.

@@ -10,6 +10,7 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/protocol/election"
 	"kestrel/internal/protocol/recovery"
 	"kestrel/internal/state/store"
@@ -355,4 +356,71 @@ func TestARestartBeginsAlthoughItsNewKeyNeverRuns(t *testing.T) {
 		c.expectProgress()
 		c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
 	}
+}
+
+func TestTheFreezeRunsOnWhileAValidatorIsStopped(t *testing.T) {
+	t.Parallel()
+	c := latestCluster(t, 3)
+	c.rebootAll()
+	c.resume()
+	thawsAt := c.now + markerLifetime
+	c.expectProgress()
+	stopped := c.nodes[2].asPredecessor()
+	c.nodes[2].dead = true
+	c.run(markerLifetime / 2)
+	stopped.Age, stopped.ChainTime = markerLifetime/2, stopped.ChainTime.Add(markerLifetime/2)
+	c.startAfter(stopped, 2, c.nodes[2].memory)
+	c.run(thawsAt - time.Second - c.now)
+	c.expectFrozen()
+	c.run(2 * time.Second)
+	c.expect(c.offerMove(c.nodes[2]) == nil, "the freeze does not end")
+}
+
+func TestAProposerThatIsStillFrozenDropsNoPaymentBesideAChange(t *testing.T) {
+	t.Parallel()
+	c := latestCluster(t, 3)
+	owner := c.nodes[0]
+	id, acceptance := c.pay(owner)
+	c.expect(c.offerMove(owner) == nil, "the change is refused")
+	for _, n := range c.nodes {
+		n.election.Freeze.Extend(n.Now, markerLifetime)
+	}
+	c.run(3 * time.Second)
+	c.expectVerdict(c.nodes, id, acceptance, api.StateFinal)
+}
+
+func TestNoOrderGoesOnFromLessThanAReadNodeProves(t *testing.T) {
+	t.Parallel()
+	for _, order := range []recovery.Order{{First: true}, {}} {
+		c := latestCluster(t, 3)
+		disks := []*store.Memory{new(store.Memory), new(store.Memory), new(store.Memory)}
+		if !order.First {
+			disks = []*store.Memory{c.nodes[0].memory.Clone(), c.nodes[1].memory.Clone(), c.nodes[2].memory.Clone()}
+		}
+		c.run(2 * time.Second)
+		lock := c.nodes[0].Replica.LatestLock().Certificate
+		c.wire = nil
+		for v, disk := range disks {
+			c.start(chain.Validator(v), disk)
+		}
+		c.nodes[1].Replica.Forks().NoteAhead(lock)
+		c.run(3 * time.Second)
+		c.expect(c.nodes[0].Resume(order) != nil, "%+v is taken", order)
+	}
+}
+
+// Every host is restored whole, and no read node is in reach. The disks are then just those of a chain that lost power before its change.
+func TestKnownIssueAWrongEpochResumesHostsThatHaveAllForgottenTheNext(t *testing.T) {
+	t.Parallel()
+	c := latestCluster(t, 3)
+	backups := []*store.Memory{c.nodes[0].memory.Clone(), c.nodes[1].memory.Clone(), c.nodes[2].memory.Clone()}
+	c.expect(c.offerMove(c.nodes[0]) == nil, "the change is refused")
+	c.untilEpoch(1)
+	c.payFinally(c.nodes[0])
+	c.wire = nil
+	for v, backup := range backups {
+		c.start(chain.Validator(v), backup)
+	}
+	c.run(3 * time.Second)
+	knownissue.Expect(t, "the order is taken", c.nodes[0].Resume(recovery.Order{}) == nil)
 }

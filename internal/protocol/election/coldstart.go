@@ -60,6 +60,7 @@ func (c *coldStart) Report() recovery.Report {
 	if c.log.Trust < chainlog.DiskProven {
 		report.OnceLocked, report.MayHaveMoved = c.host.OnceLocked, c.Now-c.startedAt <= c.MarkerLifetime()
 	}
+	report.OnceLocked = max(report.OnceLocked, c.log.Replica.Forks().LockedElsewhere())
 	return report
 }
 

@@ -53,6 +53,7 @@ func Receive(r *replica.Reader, m *Message) (reply *Message, err error) {
 	case m.evidence != nil:
 		err = forks.Record(m.evidence)
 	case m.proof != nil:
+		forks.NoteAhead(m.proof.Certificate)
 		if err = forks.Check(m.proof); errors.Is(err, replica.ErrFork) {
 			err = nil
 		}
@@ -62,6 +63,40 @@ func Receive(r *replica.Reader, m *Message) (reply *Message, err error) {
 		}
 	}
 	return reply, err
+}
+
+// A Reminder shows one neighbour what it lacks, if it stands still behind this node. It may be a validator that has lost its disk, and is about to be resumed.
+type Reminder struct {
+	last     *lock
+	reminded bool
+}
+
+// Hear takes each of the neighbour's messages, and returns a proof to send it, or nil.
+func (m *Reminder) Hear(r *replica.Reader, theirs *Message) *Message {
+	switch {
+	case theirs.lock == nil:
+	case m.last == nil || *m.last != *theirs.lock:
+		*m = Reminder{last: theirs.lock}
+	case !m.reminded:
+		if c := certificateAfter(r, theirs.lock.seq); c != nil {
+			m.reminded = true
+			return &Message{proof: &chain.LockProof{Ancestor: chain.Ancestor{Seq: c.Seq, Hash: c.Hash}, Anchor: chain.Anchor{Certificate: c}}}
+		}
+	}
+	return nil
+}
+
+// certificateAfter returns the furthest that a node can verify which has locked up to a seq, and knows of no later epoch. It is nil unless it is beyond that seq.
+func certificateAfter(r *replica.Reader, seq uint64) *chain.Certificate {
+	for _, proof := range r.Network().ProofsAfter(0) {
+		if c := proof.Certificate; c.Seq > seq && !c.ByRestart() {
+			return c
+		}
+	}
+	if lock := r.LatestLock(); lock != nil && lock.Certificate.Seq > seq {
+		return lock.Certificate
+	}
+	return nil
 }
 
 // IsLock reports whether the message only announces a lock.

@@ -34,8 +34,8 @@ func (e Evidence) Check(order Order) error {
 	wait := e.coldStart()
 	switch {
 	case e.Complete() && !order.First && !e.isOfEpoch(order.Epoch):
-		return fmt.Errorf("%w: the disks are not of epoch %d. If the chain was in that epoch when it stopped, these disks are old, "+
-			"and its present validators must be reached. Do not try other numbers: an earlier epoch would be carried on as a second chain", ErrRefused, order.Epoch)
+		return fmt.Errorf("%w: the disks are not of epoch %d. %sIf the chain was in that epoch when it stopped, these disks are old, "+
+			"and its present validators must be reached. Do not try other numbers: an earlier epoch would be carried on as a second chain", ErrRefused, order.Epoch, e.describeNumbering())
 	case len(e.Witnesses) >= e.Network.Quorum() && e.lacksMemory() <= 0:
 		return ErrNotNeeded
 	case wait.Because != NoOrder:
@@ -48,6 +48,13 @@ func (e Evidence) Check(order Order) error {
 		return fmt.Errorf("%w: the longest log ends at partial block %d, before %d. %s", ErrRefused, wait.LongestLog, order.AtLeast, lossAdvice)
 	}
 	return nil
+}
+
+func (e Evidence) describeNumbering() string {
+	if e.Network.Parent == nil {
+		return ""
+	}
+	return fmt.Sprintf("This chain is a successor, which began with epoch 0, so count only the acts for the chain id %v. ", e.Network.ID)
 }
 
 // isOfEpoch reports whether the disks are of an epoch, or hold its base. The operators may have seen that locked, and locks are not synced.

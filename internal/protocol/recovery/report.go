@@ -11,7 +11,7 @@ import (
 type Report struct {
 	// Head and Locked are the seqs at the end of the sender's log, and of its lock.
 	Head, Locked uint64
-	// OnceLocked is a seq that an earlier process on its host had locked and synced, as noted apart from the disk.
+	// OnceLocked is a seq that an earlier process on its host had locked and synced, as noted apart from the disk, or that a read node has proven to be locked.
 	OnceLocked uint64
 	// Ordered is the roll of the order that it holds, or 0.
 	Ordered Roll

@@ -95,7 +95,7 @@ func (w Wait) describeLoss() string {
 		signs = append(signs, fmt.Sprintf("validators [%s] have no data, or old copies of it, and are a majority", List(w.Empty)))
 	}
 	if len(w.Forgetful) > 0 {
-		signs = append(signs, fmt.Sprintf("the longest log ends at partial block %d, but validators [%s] had locked more", w.LongestLog, List(w.Forgetful)))
+		signs = append(signs, fmt.Sprintf("the longest log ends at partial block %d, but validators [%s] had locked more, or a read node has proven more to them", w.LongestLog, List(w.Forgetful)))
 	}
 	return strings.Join(signs, ", and ") + ". " + lossAdvice
 }

@@ -101,8 +101,6 @@ func (s *Source) Draft(terms Terms, inheritance io.Writer) (*chain.Network, erro
 // The other subjects keep their versions, so that an issuer can tell which of its acts were kept.
 func inherited(g chain.Governance, operators []chain.PublicKey) *chain.Governance {
 	g.Operators, g.Succession = operators, nil
-	g.Versions = slices.DeleteFunc(slices.Clone(g.Versions), func(v chain.SubjectVersion) bool {
-		return v.Subject == new(chain.SetOperators).Subject() || v.Subject == new(chain.SetValidators).Subject()
-	})
+	g.Versions = slices.DeleteFunc(slices.Clone(g.Versions), func(v chain.SubjectVersion) bool { return !chain.IsInherited(v.Subject) })
 	return &g
 }

@@ -48,12 +48,38 @@ func (ps *Payments) Act(subject string, version uint64) (api.Payment, error) {
 	} else if err != nil {
 		return api.Payment{}, err
 	}
+	return ps.provenAt(v, at)
+}
+
+func (ps *Payments) provenAt(v *view, at place) (api.Payment, error) {
 	receipt, err := ps.receiptAt(v, at)
 	if err != nil {
 		return api.Payment{}, err
 	}
 	proof, err := ps.proveReceipt(v, receipt)
-	return api.Payment{ID: receipt.ID, State: api.StateFinal, Receipt: receipt, Proof: proof, AsOf: api.AsOf{Position: final.Header.Position()}}, err
+	return api.Payment{ID: receipt.ID, State: api.StateAt(v.level(at.seq())), Receipt: receipt, Proof: proof, AsOf: api.AsOf{Position: v.tip(chain.Final).Header.Position()}}, err
+}
+
+// Act is as in Payments, up to the base, which need not close a block.
+func (k *Kept) Act(subject string, version uint64) (api.Payment, error) {
+	ps := k.replica.Payments
+	v := ps.blocks.published.Load()
+	for seq := v.final + 1; seq <= k.base.Seq; seq++ {
+		frame, err := ps.blocks.frame(v, seq)
+		if err != nil {
+			return api.Payment{}, err
+		}
+		for i := range frame.Receipts {
+			if usesVersion(frame, i, subject, version) {
+				return ps.provenAt(v, placeOf(seq, uint16(i)))
+			}
+		}
+	}
+	answer, err := ps.Act(subject, version)
+	if err == nil && !k.Has(answer.Receipt) {
+		return api.Payment{}, fmt.Errorf("a kept act on version %d of %q: %w", version, subject, ErrNotFound)
+	}
+	return answer, err
 }
 
 func usesVersion(f *chain.Frame, index int, subject string, version uint64) bool {

@@ -61,6 +61,35 @@ func TestEpochsThatContradictTheSuccessorsBaseAreSetAside(t *testing.T) {
 	}
 }
 
+func TestARestartStaysBegunWhenASuccessorLocksItsBase(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	grow(network, node, 1)
+	expectError(t, "the restart", node.Epochs.Learn(network.RestartProof(node.LatestLock(), 8)), nil)
+	node.EnterEpoch()
+	grow(network, node, 1)
+	node.Propose()
+	expectError(t, "the successor", node.Succeed(network.SuccessorAt(node.CloseBlock().Header)), nil)
+	node.LockBase()
+	for range 2 {
+		if told, beginning := node.Epochs.ForReaders(); told.Epoch != 8 || beginning == nil || beginning.ByRestart() {
+			t.Fatalf("read nodes are told of epoch %d, with %v", told.Epoch, beginning)
+		}
+		node.Restart()
+	}
+}
+
+func TestBlocksFromBeforeTheSwitchWaitForNoSeal(t *testing.T) {
+	network, node := newNode(replica.Options{})
+	grow(network, node, 9)
+	change := *node.ValidatorsAct().Change.(*chain.SetValidators)
+	change.Protocol = chain.LatestProtocol
+	node.FinalizeActs(network.Act(0, &change))
+	node.EnterEpoch()
+	if grow(network, node, 1); node.Seals().Unsealed() != 1 || node.Seals().Paused() != "" {
+		t.Errorf("%d blocks wait: %s", node.Seals().Unsealed(), node.Seals().Paused())
+	}
+}
+
 func FuzzEndNotice(f *testing.F) {
 	network, _ := newNode(replica.Options{})
 	successor, _ := json.Marshal(network.SuccessorAt(network.Network.Origin().Header).Genesis)

@@ -32,6 +32,8 @@ type Forks struct {
 	evidence, noted atomic.Pointer[[]*chain.Fork]
 	open            atomic.Pointer[chain.Fork]
 	halt            atomic.Pointer[Halt]
+	// ahead is the furthest certificate that the node was shown before it had locked as much.
+	ahead atomic.Pointer[chain.Certificate]
 }
 
 // Forks returns the replica's guard against forks.
@@ -287,6 +289,28 @@ func (f *Forks) Check(theirs *chain.LockProof) error {
 	}
 	ours, _ := f.Prove(theirs.Seq)
 	return f.conflict(ours, theirs)
+}
+
+// NoteAhead remembers a certificate, from anyone, if it is true and beyond all that the node knows to be locked.
+func (f *Forks) NoteAhead(c *chain.Certificate) {
+	if c.Seq <= max(f.replica.published.Load().locked, f.LockedElsewhere()) || c.ByRestart() || f.replica.Network().VerifyCertificate(c) != nil {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if c.Seq > f.LockedElsewhere() {
+		f.ahead.Store(c)
+	}
+}
+
+// LockedElsewhere returns the seq of that certificate, or 0 if there is none that the node's epochs allow. To go on from less would fork the chain.
+func (f *Forks) LockedElsewhere() uint64 {
+	if c := f.ahead.Load(); c != nil {
+		if _, err := f.replica.Network().CommitteeFor(c.Term, c.Seq, c.Hash); err == nil {
+			return c.Seq
+		}
+	}
+	return 0
 }
 
 // CheckAnchor is Check for an anchor that has a certificate, and perhaps no headers.

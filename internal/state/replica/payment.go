@@ -72,6 +72,14 @@ func (ps *Payments) mayBeOfParent(id chain.ID) bool {
 	return false
 }
 
+// CheckParents fails with ErrPruned if an id that has no receipt here is that of a transfer which an ended chain may have executed. It would be pending for ever.
+func (ps *Payments) CheckParents(id chain.ID, lastSlot chain.Slot) error {
+	if parent := ps.genesis.Network.Parent; parent != nil && id.Expiry() == chain.Never && lastSlot < parent.Base.Slot+sendWindow {
+		return fmt.Errorf("the transfer may be one of the ended chain %v, whose history is %w. Ask a node of that chain", parent.Chain, ErrPruned)
+	}
+	return nil
+}
+
 // JustSettled reports whether the shown chain has settled a transfer so lately that it is still in memory, and that a lane
 // may accept it again with this last slot. Memory goes by blocks, which during a halt are far apart.
 func (ps *Payments) JustSettled(id chain.ID, lastSlot chain.Slot) bool {

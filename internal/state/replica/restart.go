@@ -244,7 +244,7 @@ func (r *Writer) objection(next *chain.Network, promise consent, own Standing) e
 	case promise.epoch < r.Epochs.RestartEpoch() && r.Epochs.stoppedFor() != promise:
 		return fmt.Errorf("epoch %d may have begun in another way, so the restart must name epoch %d or later", promise.epoch, r.Epochs.RestartEpoch())
 	case own.OnceLocked > base.Seq:
-		return fmt.Errorf("it once locked partial block %d, so its disk is old, and a restart after %d would undo final blocks", own.OnceLocked, base.Seq)
+		return fmt.Errorf("it once locked partial block %d, or a read node has proven that lock to it, so a restart after %d would undo final blocks", own.OnceLocked, base.Seq)
 	case own.Empty:
 		return errors.New("its disk was empty or an old copy, and it has not voted since. Draft the restart again, and remove this validator or give it a new key")
 	case r.forks.Contradicts(base.Seq, base.Hash):
@@ -350,14 +350,28 @@ func (ep *Epochs) LockedEnding() *chain.SetValidators {
 // ForReaders returns the epochs that read nodes and clients are told of. They take a restart only
 // once it has begun, so if the last of those is a restart's, it also returns a certificate of that epoch.
 func (ep *Epochs) ForReaders() (*chain.Network, *chain.Certificate) {
-	n, lock := ep.network(), ep.blocks.published.Load().lockAnchor.Certificate
+	n := ep.network()
 	for ; n.Restarted(); n = n.Until(n.Base.Term.Epoch()) {
-		if lock != nil && !lock.ByRestart() && lock.Term.Epoch() == n.Epoch {
+		if lock := ep.votedLock(n.Base.Seq); lock != nil && lock.Term.Epoch() == n.Epoch {
 			return n, lock
 		}
 	}
 	return n, nil
 }
+
+// votedLock returns the latest certificate above a seq that has votes, or nil. A restart or a successor locks its base without any.
+func (ep *Epochs) votedLock(above uint64) *chain.Certificate {
+	v := ep.blocks.published.Load()
+	for seq, lock := v.locked, v.lockAnchor.Certificate; seq > above && seq+maxUnvoted > v.locked; seq, lock = seq-1, ep.blocks.Certificate(seq-1) {
+		if lock != nil && !lock.ByRestart() {
+			return lock
+		}
+	}
+	return nil
+}
+
+// maxUnvoted is more partial blocks than any node holds beyond its lock.
+const maxUnvoted = 512
 
 // AwaitsRestart reports whether the node has locked a partial block only for a restart that has not begun. No client could verify that lock.
 func (ep *Epochs) AwaitsRestart(seq uint64) bool {
