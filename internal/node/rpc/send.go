@@ -25,7 +25,7 @@ func (c *call) send(p *api.SendParams) *api.Error {
 
 // offer returns a refusal only if the payment has not been submitted.
 func (c *call) offer(payment *chain.Payment, p *api.SendParams) *api.Error {
-	if refusal := c.shed(payment); refusal != nil {
+	if refusal := c.shed(payment); refusal != nil && !c.server.Replica.Payments.MayBeSettled(payment.ID) {
 		return refusal
 	}
 	q := question{id: payment.ID, level: p.Wait, proof: p.Proof, timeoutMS: p.TimeoutMS, ignoreParents: true}

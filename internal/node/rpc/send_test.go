@@ -260,7 +260,7 @@ func TestARefusalPromisesNothingOfACopyThatWentThroughAnotherNode(t *testing.T) 
 	})
 }
 
-func TestAnOverloadedLanesRefusalNeedsNoLookUpAndLeavesAnOpenSendInDoubt(t *testing.T) {
+func TestAnOverloadedLaneRefusesNoPaidPurchaseAndLeavesAnOpenSendInDoubt(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		var overloaded atomic.Bool
 		f := start(t, rpc.Limits{})
@@ -277,7 +277,8 @@ func TestAnOverloadedLanesRefusalNeedsNoLookUpAndLeavesAnOpenSendInDoubt(t *test
 		f.node.Finalize(paid)
 		must(t, f.send(open).err)
 		overloaded.Store(true)
-		wantError(t, f.send(f.sign(paid)).err, api.CodeOverloaded, api.ScopeSend)
+		must(t, f.send(f.sign(paid)).err)
+		wantError(t, f.send(f.sign(f.Purchase(0, 1, 3))).err, api.CodeOverloaded, api.ScopeSend)
 		wantError(t, f.send(open).err, api.CodeOverloaded, "")
 	})
 }

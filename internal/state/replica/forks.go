@@ -305,7 +305,7 @@ func (f *Forks) NoteAhead(c *chain.Certificate) {
 
 // LockedElsewhere returns the seq of that certificate, or 0 if there is none that the node's epochs allow. To go on from less would fork the chain.
 func (f *Forks) LockedElsewhere() uint64 {
-	if c := f.ahead.Load(); c != nil {
+	if c := f.ahead.Load(); c != nil && f.Open() == nil { // After a fork it may be the other side's.
 		if _, err := f.replica.Network().CommitteeFor(c.Term, c.Seq, c.Hash); err == nil {
 			return c.Seq
 		}

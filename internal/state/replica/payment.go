@@ -80,6 +80,14 @@ func (ps *Payments) CheckParents(id chain.ID, lastSlot chain.Slot) error {
 	return nil
 }
 
+// MayBeSettled reports whether the ledger remembers a receipt for an id, or has forgotten all purchases of its age. It reads only memory.
+func (ps *Payments) MayBeSettled(id chain.ID) bool {
+	ps.blocks.ledgerMu.RLock()
+	defer ps.blocks.ledgerMu.RUnlock()
+	_, remembered := ps.blocks.ledger.Settlement(ps.blocks.published.Load().tip(chain.Locked).layer, id)
+	return remembered || id.Expiry() != chain.Never && ps.blocks.ledger.Forgot(id.Expiry())
+}
+
 // JustSettled reports whether the shown chain has settled a transfer so lately that it is still in memory, and that a lane
 // may accept it again with this last slot. Memory goes by blocks, which during a halt are far apart.
 func (ps *Payments) JustSettled(id chain.ID, lastSlot chain.Slot) bool {
