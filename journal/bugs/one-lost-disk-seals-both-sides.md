@@ -10,4 +10,4 @@
 
 **Cost.** One sync for each block, beside the path of a payment. A validator on a new host does not seal while it is needed for a supermajority and another is down.
 
-**Test.** `TestAValidatorThatLostItsDiskSealsOnlyWhereItCanHaveSignedNoRival`.
+**Test.** `TestAValidatorThatLostItsDiskSealsOnlyWhereItCanHaveSignedNoRival`, and in the simulator `TestALostDiskBesideKeysThatRunTwiceSealsNoSecondHistory`.

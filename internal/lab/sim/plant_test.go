@@ -223,7 +223,7 @@ var callPlants = map[Weather][]plant{
 			{"internal/protocol/successor/source.go", "Bequeath(s.base,", "Bequeath(s.replica.At(s.replica.Tips().Final.Seq),"},
 		}},
 		{"a successor in which an issuer's acts count from 0 again", "has the settings", []edit{
-			{"internal/protocol/successor/source.go", "return v.Subject == new(chain.SetOperators)", "return true || v.Subject == new(chain.SetOperators)"},
+			{"internal/protocol/successor/source.go", "return !chain.IsInherited", "return true || !chain.IsInherited"},
 		}},
 		{"a payment beyond the base that is called kept", "has kept", []edit{
 			{"internal/state/replica/kept.go", " && receipt.Seq <= k.base.Seq", ""},

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestSealsHoldInStormsAndForks(t *testing.T) {
@@ -71,6 +73,36 @@ func TestOneKeyMoreSealsTwo(t *testing.T) {
 			t.Errorf("seed %d: the violation is %v", seed, result.Violation)
 		}
 	}
+}
+
+// An honest validator helps one side to seal, loses its disk or its whole host, and rejoins on the other, which then has a supermajority too.
+func TestALostDiskBesideKeysThatRunTwiceSealsNoSecondHistory(t *testing.T) {
+	t.Parallel()
+	size, tolerated := twinSizes()
+	for seed := uint64(1); seed <= 8; seed++ {
+		d := newDice(seed)
+		p := withTwins(d, size, tolerated)
+		p.faults, p.healAt = []fault{(*world).crashReader}, 15*time.Second
+		p.story = func(w *world) {
+			w.ending = &ending{w: w}
+			w.after(3*time.Second, func() { w.runKeysTwice(w.validators[0], tolerated, supermajorityOf(size), w.healAt-w.now-ms) })
+			w.after(6*time.Second, func() { w.loseDiskAndChangeSides(seed%2 == 0) })
+		}
+		w := newPlannedWorld(d, p, false, nil)
+		if result := w.play(seed, w.run); result.Violation != nil || result.Reached[SealedInFork] == 0 {
+			t.Errorf("seed %d seals %d blocks in its fork: %v", seed, result.Reached[SealedInFork], result.Violation)
+		}
+	}
+}
+
+func (w *world) loseDiskAndChangeSides(wholeHost bool) {
+	s := &w.split
+	v := w.validators[slices.IndexFunc(w.validators, func(v *validator) bool { return s.twins[v.index] == nil && !slices.Contains(s.far, v) })]
+	w.reboot(v, 100*ms)
+	if v.wipe(); wholeHost {
+		v.records = records{}
+	}
+	s.far = append(s.far, v)
 }
 
 const sealerFile = "internal/protocol/seal/sealer.go"
