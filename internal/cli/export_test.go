@@ -47,7 +47,9 @@ func TestFoldersThatHaveBeenThroughAForkOpenAsTheyWereAndCanBeExported(t *testin
 		check(disk.Close())
 
 		run(fmt.Sprintf("export ./after-%s --genesis ./genesis --data ./%[1]s --end ./end.act --alone --validators %#x", name, w.Network.Network.Validators[0][:]))
-		run(fmt.Sprintf("act sign ./after-%s/successor.act --key ./operator.key --yes", name))
+		key := filepath.Join(t.TempDir(), "operator.key") // Each copy signs one successor.
+		check(keyfile.Save(key, chain.NewKey([32]byte{2})))
+		run(fmt.Sprintf("act sign ./after-%s/successor.act --key %s --yes", name, key))
 		next, err := genesis.Load(filepath.Join(dir, "after-"+name))
 		check(err)
 		ledger := next.NewLedger()
