@@ -8,6 +8,6 @@
 
 **Fix.** The two block methods decide once, before they run, whose transfers to list. They fail if the caller has shown a login or token that is no good.
 
-**Cost.** A wallet whose URL has an expired login cannot read a block's fee, and so cannot pay, until the login is renewed or removed. A caller that shows nothing still gets empty blocks, because stock wallets need blocks to pay.
+**Cost.** A wallet whose URL has an expired login cannot read a block's fee, and so cannot pay, until the login is renewed or removed.
 
 **Test.** `TestABlockIsRefusedToCredentialsThatAreNoGood`.

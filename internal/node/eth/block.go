@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -21,8 +22,9 @@ type block struct {
 	*chain.Header
 	// transactions leaves out purchases, which no such client could decode, and void transfers.
 	transactions []*chain.Receipt
-	// sight is that of the caller for whom it was loaded.
-	sight sight
+	// These describe the caller for whom it was loaded.
+	sight     sight
+	anonymous bool
 }
 
 // An object is a JSON object in the making.
@@ -91,7 +93,7 @@ func (s *Service) withBlock(ctx context.Context, turns limit.Semaphore, header *
 	if err != nil {
 		return nil, err
 	}
-	b.sight = sightOf(ctx)
+	b.sight, b.anonymous = sightOf(ctx), isAnonymous(ctx)
 	result, err := describe(b)
 	if err != nil {
 		return nil, err
@@ -143,6 +145,13 @@ func (s *Service) describeBlock(b *block, args arguments) (any, error) {
 	}
 	if o["uncles"] = []any{}; b.sight != nil {
 		o["transactionsLimited"] = true
+	}
+	if b.anonymous && len(b.transactions) > 0 {
+		if full {
+			return nil, errWithheld
+		}
+		o["transactions"] = slices.Repeat([]common.Hash{withheldHash}, len(b.transactions))
+		return o, nil
 	}
 	o["transactions"], err = b.each(func(i int) (any, error) {
 		if full {

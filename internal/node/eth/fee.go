@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
 
+	"kestrel/api"
 	"kestrel/chain"
 )
 
@@ -68,13 +69,46 @@ func (s *Service) estimateGas(ctx context.Context, args arguments) (any, error) 
 	if err == nil {
 		err = chain.CheckPayee(chain.Address(*call.To), amount)
 	}
-	if err != nil || call.From == nil || !sightOf(ctx).has(chain.Address(*call.From)) {
-		return hexutil.Uint64(chain.TransferGas), err
-	}
-	_, err = s.resolve(ctx, tag{level: chain.Provisional})
-	payer, _, _ := s.Replica.Account(chain.Address(*call.From), chain.Provisional)
-	if err == nil && amount > payer.Balance {
-		err = fmt.Errorf("insufficient funds for gas * price + value: address %v have %d want %d", call.From, payer.Balance.Wei(), amount.Wei())
+	if err == nil {
+		payer := chain.Address(*cmp.Or(call.From, new(common.Address)))
+		purchase := chain.Purchase{Payer: payer, Payee: chain.Address(*call.To), Amount: amount, Expiry: chain.Never}
+		err = s.foresee(ctx, purchase, call.From != nil && sightOf(ctx).has(payer))
 	}
 	return hexutil.Uint64(chain.TransferGas), err
+}
+
+// foresee returns why a transfer would move nothing, as far as the caller may know.
+func (s *Service) foresee(ctx context.Context, p chain.Purchase, seesPayer bool) error {
+	var payer chain.Standing
+	var balance chain.Amount
+	if seesPayer {
+		if err := s.fresh(ctx); err != nil {
+			return err
+		}
+		if denial := s.Replica.Authority(&chain.Payment{Purchase: p}); denial != 0 {
+			return api.Deny(denial)
+		}
+		if payer, balance, _ = s.Replica.Standing(p.Payer, chain.Provisional); p.Amount > balance {
+			return fmt.Errorf("insufficient funds for gas * price + value: address %v have %d want %d", common.Address(p.Payer), balance.Wei(), p.Amount.Wei())
+		}
+	}
+	var payee chain.Standing
+	if sightOf(ctx).has(p.Payee) {
+		payee, _, _ = s.Replica.Standing(p.Payee, chain.Provisional)
+	}
+	governance, _ := s.Replica.Governance(chain.Provisional)
+	var reason chain.Reason
+	switch odd := p.Amount.Odd(governance.Unit); {
+	case p.Amount == 0:
+		return nil
+	case payer.Flags&chain.FrozenPaying != 0:
+		reason = chain.PayerFrozen
+	case payee.Flags&chain.FrozenReceiving != 0:
+		reason = chain.PayeeFrozen
+	case odd != 0 && odd != balance.Odd(governance.Unit):
+		reason = chain.OddAmount
+	default:
+		return nil
+	}
+	return fmt.Errorf("the transfer would be declined: %s", reason.Explain())
 }

@@ -53,7 +53,7 @@ var Methods = map[string]Method{
 	"eth_sendRawTransaction":     {serve: (*Service).sendRaw, Cost: lookUpCost},
 	"eth_sendRawTransactionSync": {serve: (*Service).sendRawSync, Cost: lookUpCost},
 	"eth_getTransactionByHash":   ofTransfer((*Service).transactionByHash),
-	"eth_getTransactionReceipt":  ofTransfer((*Service).receiptByHash),
+	"eth_getTransactionReceipt":  withEnding(ofTransfer((*Service).receiptByHash)),
 
 	"eth_blockNumber":                         {serve: (*Service).blockNumber},
 	"eth_getBlockByNumber":                    ofBlock((*Service).describeBlock),

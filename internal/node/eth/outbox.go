@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/lru"
+
 	"kestrel/api"
 	"kestrel/chain"
 )
@@ -38,6 +40,8 @@ type outbox struct {
 	byHash map[chain.Hash]*sent
 	// open has every transfer of which this node has made a send that has had no verdict, whatever its client was told.
 	open map[chain.Hash]*openSends
+	// ended has the latest transfers that have left it.
+	ended *lru.Cache[chain.Hash, ending]
 	// final is the final slot at the latest review.
 	final chain.Slot
 	// offers counts, for each turn, the sends that are on their way to a lane and have had no answer.
@@ -79,7 +83,7 @@ func lacksBasis(refusal *api.Error) bool {
 func newOutbox() *outbox {
 	return &outbox{
 		byTurn: map[turn]*sent{}, byHash: map[chain.Hash]*sent{}, open: map[chain.Hash]*openSends{},
-		offers: map[turn]int{}, awaited: map[turn]chan struct{}{},
+		offers: map[turn]int{}, awaited: map[turn]chan struct{}{}, ended: lru.NewCache[chain.Hash, ending](mostSent),
 	}
 }
 
@@ -88,14 +92,16 @@ func (o *outbox) add(payment *chain.Payment, lastSlot chain.Slot, now time.Time)
 	defer o.mu.Unlock()
 	t, s := turnOf(payment), &sent{Payment: payment, since: now, lastSlot: lastSlot}
 	if replaced := o.byTurn[t]; replaced != nil {
-		o.remove(replaced)
+		o.remove(replaced, errRival)
 	}
+	o.ended.Remove(payment.Transfer.Hash)
 	o.byTurn[t], o.byHash[payment.Transfer.Hash] = s, s
 	o.announce(t)
 }
 
 // remove ends a transfer's resends. The caller holds the lock.
-func (o *outbox) remove(s *sent) {
+func (o *outbox) remove(s *sent, why error) {
+	o.ended.Add(s.Transfer.Hash, ending{turnOf(s.Payment), why})
 	delete(o.byTurn, turnOf(s.Payment))
 	delete(o.byHash, s.Transfer.Hash)
 }
@@ -207,10 +213,30 @@ func (o *outbox) find(hash chain.Hash) *sent {
 }
 
 // taken reports whether the pending nonce should pass over a turn.
-func (o *outbox) taken(t turn) bool {
+func (o *outbox) taken(t turn) bool { return o.inTurn(t) != nil }
+
+func (o *outbox) inTurn(t turn) *sent {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.byTurn[t] != nil
+	return o.byTurn[t]
+}
+
+// dropDenied gives up the denied transfers whose latest send cannot execute after the final slot, and those that follow them.
+// That frees their nonces for payments that the key may make.
+func (o *outbox) dropDenied(final chain.Slot, denial func(*chain.Payment) chain.Denial) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for t, s := range o.byTurn {
+		if s.lastSlot > final {
+			continue
+		}
+		if why := denial(s.Payment); why != 0 {
+			o.remove(s, api.Deny(why))
+			for t.nonce++; o.byTurn[t] != nil; t.nonce++ {
+				o.remove(o.byTurn[t], errOrphaned)
+			}
+		}
+	}
 }
 
 // underWay reports whether a turn's transfer has been accepted or is being offered. The channel is closed when it is worth looking again.
@@ -234,9 +260,12 @@ func (o *outbox) review(final chain.Slot, now time.Time, spent func(turn) bool) 
 	clear(o.awaited)
 	o.final = final
 	for t, s := range o.byTurn {
-		if spent(t) || now.Sub(s.since) > resendFor {
-			o.remove(s)
-		} else if s.lastSlot <= final {
+		switch {
+		case spent(t):
+			o.remove(s, nil)
+		case now.Sub(s.since) > resendFor:
+			o.remove(s, errTimeUp)
+		case s.lastSlot <= final:
 			s.lastSlot, dropped = final+1, append(dropped, s)
 			o.countSend(s.Payment)
 		}
@@ -256,12 +285,14 @@ func (s *Service) Run(ctx context.Context) {
 			return
 		case <-tick:
 		}
+		final := s.Replica.Tips().Final.Slot
 		if s.current() { // A stale node's slot may be long before the send.
 			s.outbox.dateUnheard(s.Replica.Tips().Shown.Slot + unheardSlots)
+			s.outbox.dropDenied(final, s.denial)
 		} else if s.haltLeft(LongHalt) > 0 {
 			s.outbox.renewAll(time.Now())
 		}
-		dropped := s.outbox.review(s.Replica.Tips().Final.Slot, time.Now(), s.spent)
+		dropped := s.outbox.review(final, time.Now(), s.spent)
 		slices.SortFunc(dropped, func(a, b *sent) int { return cmp.Compare(a.Nonce, b.Nonce) })
 		for _, transfer := range dropped {
 			// Whatever the answer, the next review sees what came of it.

@@ -176,6 +176,9 @@ func (s *Service) conclude(ctx context.Context, payment *chain.Payment, refusal 
 			s.adopt(payment)
 		}
 	default:
+		if !sightOf(ctx).has(payment.Payer) {
+			refusal = WithoutBalance(refusal)
+		}
 		return refused(refusal)
 	}
 	return nil
@@ -191,6 +194,16 @@ func (s *Service) mayQueue(t turn, refusal *api.Error) bool {
 
 func lacksRoom(refusal *api.Error) bool {
 	return refusal.Code == api.CodeOverloaded || refusal.Code == api.CodeRateLimited
+}
+
+// WithoutBalance rewords a lane's refusal for a caller who may not read the payer's account.
+func WithoutBalance(refusal *api.Error) *api.Error {
+	if refusal.Code != api.CodeInsufficientFunds {
+		return refusal
+	}
+	bare := *refusal
+	bare.Message = "insufficient funds for gas * price + value"
+	return &bare
 }
 
 // refused words a refusal as go-ethereum does, because clients match on that.

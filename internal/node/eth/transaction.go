@@ -66,6 +66,9 @@ func ofTransfer(find func(*Service, context.Context, chain.Hash) (any, error)) M
 		if err := args.into(1, &hash); err != nil {
 			return nil, err
 		}
+		if hash == withheldHash && sightOf(ctx) != nil {
+			return nil, errWithheld
+		}
 		look := func() bool {
 			result, err = s.beyondHistory(ctx, chain.Hash(hash), func() (any, error) { return find(s, ctx, chain.Hash(hash)) })
 			_, isPending := result.(pending)

@@ -132,6 +132,9 @@ func (c *call) authorizeEthereum(ctx context.Context) (context.Context, *api.Err
 	if c.viewer.seesAll {
 		return ctx, nil
 	}
+	if c.viewer == (viewer{}) {
+		return eth.Anonymous(ctx), c.authorize()
+	}
 	// A block that merely lacked the caller's transfers would pass for one without any.
 	if c.Method == "eth_getBlockByNumber" || c.Method == "eth_getBlockByHash" {
 		sees, refusal := c.sight(nil).fixed()

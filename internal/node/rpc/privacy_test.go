@@ -329,7 +329,10 @@ func TestEthereumsCallsShowAStrangerOnlyWhatAWalletNeeds(t *testing.T) {
 		for token, shown := range map[string]bool{"": false, "kestrel_rival": false, "kestrel_staff": true} {
 			for _, full := range []bool{false, true} {
 				block := p.post(token, "eth_getBlockByNumber", fmt.Sprintf(`["%#x",%t]`, seq, full))
-				if !strings.Contains(block, "baseFeePerGas") || strings.Contains(block, hash) != shown || strings.Contains(block, "transactionsLimited") == shown {
+				if token == "" && full {
+					wantText(t, block, "forbidden")
+					equal(t, strings.Contains(block, hash), false)
+				} else if !strings.Contains(block, "baseFeePerGas") || strings.Contains(block, hash) != shown || strings.Contains(block, "transactionsLimited") == shown {
 					t.Errorf("%q is shown %s", token, block)
 				}
 			}

@@ -3,6 +3,7 @@ package rpc
 import (
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/node/eth"
 	"kestrel/internal/node/transit"
 )
 
@@ -50,6 +51,9 @@ func (s *submission) refused(refusal *api.Error) {
 	}
 	if s.wait != nil {
 		s.server.room.release()
+	}
+	if !s.viewer.seesAll {
+		refusal = eth.WithoutBalance(refusal)
 	}
 	reworded := s.reword(refusal)
 	if refusal.Data.Scope == "" {

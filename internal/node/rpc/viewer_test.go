@@ -14,8 +14,8 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/limit"
 )
 
@@ -85,17 +85,6 @@ func TestAForbiddenLookUpIsNotTakenForTheRefusalOfAnAct(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAWatcherWithoutCredentialsGetsEmptyBlocks(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		p := startPrivate(t, false)
-		p.node.Finalize(p.Fund(0, 50))
-		p.node.ProposeTransfers(true, p.Transfer(0, 0, baker, 7))
-		params := fmt.Sprintf(`["%#x",true]`, p.node.Tips().Shown.Seq)
-		p.node.Finalize()
-		knownissue.Expect(t, "a block lacks a deposit, and there is no error", strings.Contains(p.post("", "eth_getBlockByNumber", params), `"transactions":[]`))
-	})
-}
-
 func TestALoginIsJudgedOnlyOnceTheNodeHasWhatTheCallerHasSeen(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		p := startPrivate(t, false)
@@ -130,6 +119,67 @@ func TestAForgeryIsRefusedAtTheSameStepWhetherOrNotItsKeyIsAllowed(t *testing.T)
 			payment := purchase.Unsigned(p.Genesis.Network.ID, 0, 1)
 			must(t, p.AccountKeys[key].SignPayment(&payment))
 			wantError(t, p.connected().send(forge(&payment)).err, api.CodeBadSignature, api.ScopeSend)
+		}
+	})
+}
+
+func wantText(t *testing.T, got, part string) {
+	t.Helper()
+	if !strings.Contains(got, part) {
+		t.Errorf("got %.300s, want %s", got, part)
+	}
+}
+
+func TestAWatcherWithoutCredentialsCannotOverlookATransfer(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		p := startPrivate(t, false)
+		p.node.Finalize(p.Fund(0, 50))
+		p.node.LockAt(p.node.ProposeTransfers(true, p.Transfer(0, 0, baker, 7)).Header.Seq)
+		wantText(t, p.post("", "eth_getBlockByNumber", `["latest",true]`), "forbidden")
+		var brief struct {
+			Result struct{ Transactions []string }
+		}
+		must(t, json.Unmarshal([]byte(p.post("", "eth_getBlockByNumber", `["latest",false]`)), &brief))
+		equal(t, len(brief.Result.Transactions), 1)
+		for _, method := range []string{"eth_getTransactionByHash", "eth_getTransactionReceipt"} {
+			wantText(t, p.post("", method, fmt.Sprintf("%q", brief.Result.Transactions)), "forbidden")
+		}
+	})
+}
+
+func TestAWalletWithoutCredentialsHearsHowItsTransferEndsInItsFirstCall(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		p := startPrivate(t, false)
+		p.node.Finalize(p.Fund(0, 50))
+		p.node.Intercept(rpctest.Lose)
+		for nonce, want := range []string{`"status":"0x1"`, "nonce too low"} {
+			sent, executed := p.Transfer(0, uint64(nonce), baker, 7), p.Transfer(0, uint64(nonce), baker, chain.Amount(7+nonce))
+			raw, err := json.Marshal([]any{sent.Transfer.Raw})
+			must(t, err)
+			wantText(t, p.post("", "eth_sendRawTransaction", string(raw)), sent.Transfer.Hash.String())
+			answer := make(chan string, 1)
+			go func() { answer <- p.post("", "eth_getTransactionReceipt", fmt.Sprintf(`["%v"]`, sent.Transfer.Hash)) }()
+			time.Sleep(8 * time.Second)
+			p.node.LockAt(p.node.ProposeTransfers(true, executed).Header.Seq)
+			wantText(t, receive(t, answer), want)
+		}
+	})
+}
+
+func TestARefusedTransferStatesTheBalanceOnlyToItsReaders(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		p := startPrivate(t, false)
+		p.node.Finalize(p.Fund(0, 50))
+		p.node.Intercept(func(_ *chain.Payment, reply func(api.Acceptance, *api.Error)) {
+			reply(api.Acceptance{}, api.Refusef(api.CodeInsufficientFunds, "insufficient funds for gas * price + value: balance 50"))
+		})
+		transfer := p.Transfer(0, 0, baker, 70)
+		for method, params := range map[string]any{"eth_sendRawTransaction": []any{transfer.Transfer.Raw}, api.MethodSend: api.SendParams{Payment: transfer.Append(nil)}} {
+			text, err := json.Marshal(params)
+			must(t, err)
+			for token, want := range map[string]string{"": `+ value"`, "kestrel_rival": `+ value"`, "kestrel_staff": "balance 50"} {
+				wantText(t, p.post(token, method, string(text)), want)
+			}
 		}
 	})
 }
