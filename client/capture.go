@@ -57,8 +57,9 @@ var (
 // It is safe to call again after any error, however late, and from several processes at once: the ledger takes nothing twice.
 // A repeated call returns the first one's receipt. Once the hold is closed, only an index can find that. So if
 // the index is nil or does not have the hold, the error is a [*HoldClosedError] that leaves open what closed the hold.
+// At the level sealed, that error waits for a seal too.
 //
-// Any other error is one of the two above, or one of [Client.Pay]'s.
+// Any other error is one of the two above, [ErrNotSealed], or one of [Client.Pay]'s.
 func (c *Client) Capture(ctx context.Context, key Signer, index *Index, capture Capture, level chain.Level) (Receipt, error) {
 	if err := capture.check(); err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrCaptureRefused, err)
@@ -91,12 +92,24 @@ func (c *capturer) run(ctx context.Context) (Receipt, error) {
 	}
 	for {
 		if receipt, err := c.attempt(ctx); !errors.Is(err, errHoldChanged) {
-			return receipt, err
+			return receipt, c.sealVerdict(ctx, err)
 		}
 		if !wait.For(ctx, chain.PartialInterval) {
 			return Receipt{}, ctx.Err()
 		}
 	}
+}
+
+// sealVerdict holds back an error that speaks of the hold's fate until that is sealed, if the call asks for a seal.
+func (c *capturer) sealVerdict(ctx context.Context, verdict error) error {
+	if c.level != chain.Sealed || !errors.Is(verdict, ErrHoldClosed) && !errors.Is(verdict, ErrCapturedBefore) {
+		return verdict
+	}
+	found, err := c.client.Records(ctx, chain.Final, chain.HoldKey(c.Hold))
+	if err == nil {
+		_, err = c.client.AwaitSeal(ctx, found.AsOf.Position)
+	}
+	return cmp.Or(err, verdict)
 }
 
 func (c *capturer) attempt(ctx context.Context) (Receipt, error) {
@@ -168,7 +181,7 @@ func (c *capturer) pay(ctx context.Context, hold *chain.Hold) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	terms, err := c.terms(hold, chain.ExpiryAt(now.Add(chain.DefaultLifetime)))
+	terms, err := c.terms(hold, chain.ExpiryAt(now.Add(lifetimeFor(c.key))))
 	if err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrCaptureRefused, err)
 	}
@@ -205,6 +218,9 @@ func (c *capturer) terms(hold *chain.Hold, expiry chain.Expiry) (chain.Purchase,
 	})
 	if err == nil {
 		err = hold.Fits(&terms)
+	}
+	if err == nil && c.KeepOpen {
+		err = checkNewName(c.Reference)
 	}
 	return terms, err
 }
@@ -244,7 +260,7 @@ func (c *capturer) recall(ctx context.Context) (Receipt, error) {
 		return Receipt{}, &HoldClosedError{Status: known.Payment.Hold}
 	}
 	step := &known.Steps[i]
-	return c.client.confirmIndexed(ctx, Receipt{Receipt: step.Receipt, Level: step.Level, ChainID: step.ChainID}, c.level)
+	return c.client.confirmIndexed(ReadAs(ctx, c.key), c.index, Receipt{Receipt: step.Receipt, Level: step.Level, ChainID: step.ChainID}, c.level)
 }
 
 // askIndex waits until the index has all that the client knows to be final.

@@ -133,8 +133,11 @@ func (x *Index) AllHistory(ctx context.Context, account chain.Address, query His
 				}
 			}
 			reached := first.Locked
-			if query.Level == chain.Final {
+			switch query.Level {
+			case chain.Final:
 				reached = first.Final
+			case chain.Sealed:
+				reached = first.Sealed
 			}
 			query.Page, query.NotBefore, more = page.Next, max(query.NotBefore, reached), page.Next != ""
 		}

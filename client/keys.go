@@ -141,7 +141,7 @@ func (c *Client) changeKeys(ctx context.Context, signer Signer, account chain.Ad
 			}
 			before, change.Version = &keys, keys.Version
 		}
-		purchase, err := c.prepareKeyChange(ctx, signer.Account(), account, change)
+		purchase, err := c.prepareKeyChange(ctx, signer, account, change)
 		if err != nil {
 			return Receipt{}, err
 		}
@@ -167,7 +167,7 @@ func onlyAddsOthers(before, after *Keys, key chain.Address) bool {
 	return after.Version == version
 }
 
-func (c *Client) prepareKeyChange(ctx context.Context, signer, account chain.Address, change chain.KeyChange) (Purchase, error) {
+func (c *Client) prepareKeyChange(ctx context.Context, signer Signer, account chain.Address, change chain.KeyChange) (Purchase, error) {
 	now, err := c.Time(ctx)
 	if err != nil {
 		return Purchase{}, err
@@ -175,7 +175,7 @@ func (c *Client) prepareKeyChange(ctx context.Context, signer, account chain.Add
 	if change.Grant.HasExpired(chain.SlotAt(now).Second()) {
 		return Purchase{}, errors.New("the key's expiry has passed")
 	}
-	terms := chain.Purchase{Payer: signer, Payee: account, Expiry: chain.ExpiryAt(now.Add(chain.DefaultLifetime))}
+	terms := chain.Purchase{Payer: signer.Account(), Payee: account, Expiry: chain.ExpiryAt(now.Add(lifetimeFor(signer)))}
 	_, _ = rand.Read(terms.Salt[:]) // It never fails.
 	terms, err = terms.WithKeyChange(change)
 	return Purchase{ChainID: c.Network().ID, Purchase: terms}, err

@@ -137,37 +137,43 @@ func (p *pool) actQuestion(ctx context.Context, l *link, act *chain.Act) (params
 	return params, err
 }
 
-// keyFor returns the key of the account that a path names, or else the first, or nil.
-func (x *Index) keyFor(ctx context.Context, path string) Signer {
+// keysFor returns the keys of the accounts that a path names, or else all.
+func (x *Index) keysFor(ctx context.Context, path string) []Signer {
 	keys := keysIn(ctx)
 	if len(keys) == 0 {
 		keys = x.Keys
 	}
-	if len(keys) == 0 {
-		return nil
-	}
 	path = strings.ToLower(path)
-	return keys[max(slices.IndexFunc(keys, func(key Signer) bool { return strings.Contains(path, strings.ToLower(key.Account().String())) }), 0)]
+	named := slices.DeleteFunc(slices.Clone(keys), func(key Signer) bool { return !strings.Contains(path, strings.ToLower(key.Account().String())) })
+	if len(named) > 0 {
+		return named
+	}
+	return keys
 }
 
-// do makes a request, and makes it again with a login if the index wants a token and there is none.
+// do makes a request. If the index wants a token and there is none, it shows one key's login after another until one will do.
 func (x *Index) do(request *http.Request) (*http.Response, error) {
-	web := cmp.Or(x.HTTP, http.DefaultClient)
+	ctx, web := request.Context(), cmp.Or(x.HTTP, http.DefaultClient)
 	response, err := web.Do(request)
 	if err != nil || response.StatusCode != http.StatusUnauthorized || x.Token != "" || request.Method != http.MethodGet {
 		return response, err
 	}
-	key := x.keyFor(request.Context(), request.URL.RequestURI())
-	if key == nil {
-		return response, nil
-	}
-	_, _ = io.CopyN(io.Discard, response.Body, largestIndexAnswer) // so that the connection is used again
-	response.Body.Close()
-	login, err := sessionLogin(request.Context(), key, x.URL, time.Now())
+	now, err := http.ParseTime(response.Header.Get("Date")) // A login expires by the index's clock.
 	if err != nil {
-		return nil, err
+		now = time.Now()
 	}
-	request = request.Clone(request.Context())
-	request.Header.Set("Authorization", "Bearer "+login)
-	return web.Do(request)
+	for _, key := range x.keysFor(ctx, request.URL.RequestURI()) {
+		_, _ = io.CopyN(io.Discard, response.Body, largestIndexAnswer) // so that the connection is used again
+		response.Body.Close()
+		login, err := sessionLogin(ctx, key, x.URL, now)
+		if err != nil {
+			return nil, err
+		}
+		request = request.Clone(ctx)
+		request.Header.Set("Authorization", "Bearer "+login)
+		if response, err = web.Do(request); err != nil || response.StatusCode != http.StatusUnauthorized && response.StatusCode != http.StatusForbidden {
+			return response, err
+		}
+	}
+	return response, nil
 }

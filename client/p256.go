@@ -39,6 +39,17 @@ func newP256Signer(signer crypto.Signer, public *ecdsa.PublicKey) (Signer, error
 	}}, nil
 }
 
+// promptLifetime leaves a user time to answer a passkey's prompt.
+const promptLifetime = 50 * time.Second
+
+// lifetimeFor returns that of a purchase which the client itself prepares for a key.
+func lifetimeFor(key Signer) time.Duration {
+	if _, mayPrompt := bare(key).(*p256Signer); mayPrompt {
+		return promptLifetime
+	}
+	return chain.DefaultLifetime
+}
+
 // A p256Signer asks its key once for each purchase, however many lanes and calls send that.
 type p256Signer struct {
 	account chain.Address

@@ -9,9 +9,9 @@ import (
 
 // A payer's means are all on its side that could stop a payout halfway.
 type means struct {
-	balance, reserve chain.Amount
-	standing         chain.Standing
-	keys             Keys
+	balance, reserve, unit chain.Amount
+	standing               chain.Standing
+	keys                   Keys
 	// key is the one that signs. It has no rights if the account lacks it.
 	key chain.AccountKey
 	now chain.Expiry
@@ -41,6 +41,7 @@ func (c *Client) meansOf(ctx context.Context, signer Signer) (m means, _ error) 
 	}
 	now, err := c.Time(ctx)
 	m.balance, m.reserve, m.now = balance.Balance, state.Governance.Reserve, chain.SlotAt(now).Second()
+	m.unit = state.Governance.Unit
 	return m, err
 }
 
@@ -50,6 +51,9 @@ func (m means) cover(rows []PayoutRow, results []RowResult) error {
 	for i, row := range rows {
 		if results[i].State != RowUnpaid {
 			continue
+		}
+		if row.Amount.Odd(m.unit) != 0 {
+			return &RowError{i, fmt.Errorf("%v is not a multiple of the currency's smallest unit, %v", row.Amount, m.unit)}
 		}
 		if denial := m.key.Allows(chain.Part{Payee: row.Payee, Amount: row.Amount}); denial != 0 {
 			return &RowError{i, &DeniedError{Reason: denial}}

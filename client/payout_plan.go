@@ -84,8 +84,10 @@ func (r *payoutRun) stateKey() chain.RecordKey { return r.names[0].Payout.Record
 func (r *payoutRun) recallEarlierRuns(ctx context.Context) error {
 	found, err := r.Records(ctx, chain.Locked, r.stateKey())
 	record, begun := found.Find(r.stateKey())
-	if err != nil || !begun {
+	if err != nil {
 		return err
+	} else if !begun {
+		return checkNewName(r.ID)
 	}
 	state := chain.ReadPayoutState(&record)
 	now, err := r.Time(ctx)

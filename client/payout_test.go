@@ -281,3 +281,38 @@ func TestAKeyThatMayOnlyPayCannotUseUpAPayoutsID(t *testing.T) {
 		f.checkPaidOnce()
 	})
 }
+
+func TestADryRunRefusesWhatCouldPayTwiceOrInPart(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startIn(t, chain.LatestProtocol, 1)
+		f.Nodes[0].FinalizeActs(f.Act(0, &chain.SetUnit{Unit: 10}))
+		dryRun := func(id string, amount chain.Amount) error {
+			_, err := f.payOut(client.Payout{ID: id, DryRun: true, Rows: []client.PayoutRow{{Payee: f.Address(1), Amount: amount}}})
+			return err
+		}
+		must(t, dryRun("märz", 10))
+		if _, ofRow := errors.AsType[*client.RowError](dryRun("märz", 15)); !ofRow {
+			t.Error("an amount below the smallest unit passed")
+		}
+		for _, id := range []string{"ma\u0308rz", "märz\r", " märz", "\ufeffmärz"} {
+			if dryRun(id, 10) == nil {
+				t.Errorf("the id %+q passed", id)
+			}
+		}
+	})
+}
+
+func TestAPayoutThatBeganUnderADoubtfulIDIsFinished(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), payroll()
+		payout.ID += "\r"
+		row := chain.PayoutRow{Payout: chain.PayoutNamed(payout.ID), Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1, Reference: "0"}
+		first, err := row.Purchase(chain.PayoutPlan{}, f.prepare(1, 0).Expiry, chain.Salt{})
+		must(t, err)
+		_, err = f.pay(client.Purchase{ChainID: f.Genesis.Network.ID, Purchase: first}, chain.Final)
+		must(t, err)
+		_, err = f.payOut(payout)
+		must(t, err)
+		f.checkPaidOnce()
+	})
+}

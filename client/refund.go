@@ -62,7 +62,7 @@ const (
 // The index must be one that you trust. While it is behind the chain, Refund waits for it.
 // "Refunding safely" in docs/protocol.md explains how it works.
 //
-// The error is one of the three refusals above, one of [Client.Pay]'s, or the index's. An index that cannot know of the payment gives [api.IndexNotHeld].
+// The error is one of the three refusals above, [ErrDoubtfulName], one of [Client.Pay]'s, or the index's. An index that cannot know of the payment gives [api.IndexNotHeld].
 func (c *Client) Refund(ctx context.Context, key Signer, index *Index, refund Refund, level chain.Level) (Receipt, error) {
 	if err := cmp.Or(refund.check(), checkLevel(level)); err != nil {
 		return Receipt{}, err
@@ -270,12 +270,17 @@ func (r *refunder) repeat(ctx context.Context, earlier Receipt, left chain.Amoun
 	if r.refund.All && left > 0 || !r.refund.All && r.refund.Amount != earlier.Amount {
 		return Receipt{}, fmt.Errorf("%w: %q gave back %v", ErrReferenceUsed, earlier.Reference, earlier.Amount)
 	}
-	return r.client.confirmIndexed(ctx, earlier, r.level)
+	return r.client.confirmIndexed(ctx, r.index, earlier, r.level)
 }
 
 // confirmIndexed returns the proven receipt of a payment that an index lists, or the index's word if the nodes in reach have pruned it.
-func (c *Client) confirmIndexed(ctx context.Context, listed Receipt, level chain.Level) (Receipt, error) {
+func (c *Client) confirmIndexed(ctx context.Context, index *Index, listed Receipt, level chain.Level) (Receipt, error) {
 	proven, err := c.confirm(ctx, &listed, level)
+	if hasCode(err, api.CodePruned) && listed.Level < level { // An index calls a payment sealed only if it is asked at that level.
+		if found, failure := index.Payment(ctx, listed.ID, level); failure == nil {
+			listed.Level = found.Payment.Level
+		}
+	}
 	switch {
 	case hasCode(err, api.CodePruned) && listed.Level >= level:
 		return listed, nil
@@ -302,7 +307,7 @@ func (r *refunder) amount(settled refunds) (chain.Amount, error) {
 	if r.refund.All {
 		return left, nil
 	}
-	return r.refund.Amount, nil
+	return r.refund.Amount, checkNewName(r.refund.Reference)
 }
 
 // pay fails with a *SupersededError if another call had the purchase's number.

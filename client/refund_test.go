@@ -503,3 +503,13 @@ func TestASeizureIsNotRefunded(t *testing.T) {
 		s.expect(0, "", client.ErrNotRefundable)
 	})
 }
+
+func TestAReferenceInAnotherFormDoesNotRefundAgain(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		s.expect(3, "café", nil)
+		_, err := s.refund(3, "cafe\u0301")
+		equal(t, err != nil, true)
+		s.expectRefunded(3)
+	})
+}

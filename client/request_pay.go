@@ -94,7 +94,7 @@ func (r *requestPayment) run(ctx context.Context) (Receipt, error) {
 }
 
 func (r *requestPayment) nextAttempt(ctx context.Context, retry uint32) (Purchase, error) {
-	return r.attempt(ctx, r.request, chain.Attempt{Payer: r.key.Account(), Extra: r.Extra, Retry: retry})
+	return r.attempt(ctx, r.request, chain.Attempt{Payer: r.key.Account(), Extra: r.Extra, Retry: retry}, lifetimeFor(r.key))
 }
 
 // pay makes one attempt. It passes a no on only once the verdict on the request agrees.
@@ -201,7 +201,7 @@ func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer c
 		return Purchase{ChainID: request.ChainID, Purchase: terms}, err
 	}
 	for a := (chain.Attempt{Payer: payer}); ; a.Retry++ {
-		if purchase, err := c.attempt(ctx, request, a); err != nil || !c.guards(request) || !c.nodes.declines.has(purchase.ID()) {
+		if purchase, err := c.attempt(ctx, request, a, chain.DefaultLifetime); err != nil || !c.guards(request) || !c.nodes.declines.has(purchase.ID()) {
 			return purchase, err
 		}
 	}
@@ -211,7 +211,7 @@ func (c *Client) PurchaseFor(ctx context.Context, request chain.Request, payer c
 const clockTolerance = 10 * time.Second
 
 // attempt fills in what the request leaves to the wallet.
-func (c *Client) attempt(ctx context.Context, request chain.Request, a chain.Attempt) (Purchase, error) {
+func (c *Client) attempt(ctx context.Context, request chain.Request, a chain.Attempt, lifetime time.Duration) (Purchase, error) {
 	if err := c.checkRequest(request); err != nil {
 		return Purchase{}, err
 	}
@@ -222,7 +222,7 @@ func (c *Client) attempt(ctx context.Context, request chain.Request, a chain.Att
 	if err != nil {
 		return Purchase{}, err
 	}
-	if a.Expiry, a.Salt = chain.ExpiryAt(now.Add(chain.DefaultLifetime)), newSalt(); request.IsLasting() {
+	if a.Expiry, a.Salt = chain.ExpiryAt(now.Add(lifetime)), newSalt(); request.IsLasting() {
 		a.Expiry, a.Retry = min(max(a.Expiry, request.Since), request.Expiry), newRetry()
 	}
 	terms, err := request.Attempt(a)

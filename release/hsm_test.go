@@ -1,6 +1,11 @@
 package main
 
 import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
@@ -38,6 +43,18 @@ func newOffice(t *testing.T) *office {
 func (o *office) run(script string) string {
 	o.t.Helper()
 	return shell(o.t, o.dir, officePrelude+script, "SOFTHSM2_CONF="+o.dir+"/softhsm.conf", "PATH="+o.dir+"/bin:"+os.Getenv("PATH"), "LIBRARY="+o.library)
+}
+
+// importKey puts a key into the token with the vendor's tool.
+func (o *office) importKey(label string, key any) {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err == nil {
+		err = os.WriteFile(o.dir+"/key.pem", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
+	}
+	if err != nil {
+		o.t.Fatal(err)
+	}
+	o.run(fmt.Sprintf("softhsm2-util --import key.pem --token treasury --pin hush1234 --label %s --id %[1]x", label))
 }
 
 func TestKeysInAnHSMGovernIssuePayAndFreeze(t *testing.T) {
@@ -87,6 +104,10 @@ func TestMistakesAboutAnHSMAreExplainedWithoutThePIN(t *testing.T) {
 			--validators "$(kestrel key new validator.key --json | field public_key)" --operators "$(kestrel key new "$(uri operator)" --json | field public_key)"
 		kestrel act draft end --genesis genesis --out change.act && cp change.act unsigned.act
 		kestrel key show "$(uri 'twin;id=%02' absent)"`)
+	exchange, _ := ecdh.X25519().NewPrivateKey(make([]byte, 32))
+	o.importKey("x25519", exchange)
+	o.importKey("ed25519", ed25519.NewKeyFromSeed(make([]byte, 32)))
+	o.run(`kestrel key show "$(uri ed25519)"`)
 	const sign = "kestrel act sign change.act --yes --key "
 	for command, want := range map[string]string{
 		sign + `"$(uri operator wrong)"`:                             "the PIN is wrong",
@@ -98,6 +119,7 @@ func TestMistakesAboutAnHSMAreExplainedWithoutThePIN(t *testing.T) {
 		sign + `"$(uri shop)"`:                                       "this one is P-256",
 		sign + `"pkcs11:object=operator?module-path=$LIBRARY"`:       "and matches 2",
 		sign + `"pkcs11:object=operator?module-path=$PWD/absent.so"`: "cannot be loaded",
+		`kestrel key show "$(uri x25519)"`:                           "neither Ed25519 nor P-256",
 		`kestrel key new "$(uri operator)"`:                          "such a key already",
 		`PATH= bin/` + sign + `"$(uri operator)"`:                    "needs the program kestrel-pkcs11",
 	} {

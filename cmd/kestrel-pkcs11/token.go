@@ -3,7 +3,9 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/asn1"
 	"errors"
@@ -18,6 +20,9 @@ import (
 const edwardsKeyPairGen, edDSA = 0x1055, 0x1057
 
 var ed25519Curve, p256Curve = asn1.ObjectIdentifier{1, 3, 101, 112}, asn1.ObjectIdentifier{1, 2, 840, 10045, 3, 1, 7}
+
+// ed25519Names are the ways in which tokens name that curve. The last is OpenPGP's.
+var ed25519Names = []any{ed25519Curve, "edwards25519", asn1.ObjectIdentifier{1, 3, 6, 1, 4, 1, 11591, 15, 1}}
 
 // A token is a session about one key pair.
 type token struct {
@@ -139,7 +144,24 @@ func (t *token) publicPoint() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return attributes[0].Value, nil
+	if point := attributes[0].Value; len(point) > 2+ed25519.PublicKeySize { // A longer one, such as P-256's, shows its own curve.
+		return point, nil
+	}
+	return attributes[0].Value, t.checkEd25519(key)
+}
+
+// checkEd25519 tells such a key from one of X25519, whose points look alike.
+func (t *token) checkEd25519(key pkcs11.ObjectHandle) error {
+	attributes, err := t.library.GetAttributeValue(t.session, key, []*pkcs11.Attribute{pkcs11.NewAttribute(pkcs11.CKA_EC_PARAMS, nil)})
+	if err != nil {
+		return fmt.Errorf("read the key's curve: %w", err)
+	}
+	for _, name := range ed25519Names {
+		if encoded, _ := asn1.Marshal(name); bytes.Equal(encoded, attributes[0].Value) {
+			return nil
+		}
+	}
+	return hsm.ErrCurve
 }
 
 func (t *token) generate(mechanism uint, curve asn1.ObjectIdentifier) error {

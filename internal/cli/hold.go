@@ -24,7 +24,7 @@ type holdFlags struct {
 	clientFlags
 }
 
-const holdExitCodes = `Exit codes: 0 done, now or earlier; 2 refused; 3 declined, or the hold is closed; after any other, run the same command again. Once a hold is closed, only an index can tell that an earlier run did that, so without one the code is 3.`
+const holdExitCodes = `Exit codes: 0 done, now or earlier; 2 refused; 3 declined, or the hold is closed; after any other, run the same command again. Once a hold is closed, only an index can tell that an earlier run did that, so without one that holds it the code is 5.`
 
 // A holdCall captures or releases a hold.
 type holdCall func(context.Context, *client.Client, client.Signer, *client.Index) (client.Receipt, error)
@@ -36,13 +36,16 @@ func (f *holdFlags) run(ctx context.Context, out io.Writer, call holdCall) error
 	}
 	return f.withSigner(ctx, f.Key, &f.clientFlags, f.Timeout, func(ctx context.Context, c *client.Client, key client.Signer) error {
 		// The exit code speaks of the money, so a failure to print must not change it.
-		switch receipt, err := call(ctx, c, key, index); {
+		receipt, err := call(ctx, c, key, index)
+		switch closed, _ := errors.AsType[*client.HoldClosedError](err); {
 		case err == nil:
 			_ = show(out, f.JSON, receipt, describeStep(&receipt, c.Network().Currency))
 		case errors.Is(err, client.ErrCapturedBefore):
 			_ = show(out, f.JSON, payReport{Outcome: "paid"}, "Nothing more was taken: "+err.Error()+"\n")
 		case errors.Is(err, client.ErrCaptureRefused):
 			return exitError{f.suggestFrom(err), exitUsage}
+		case closed != nil && closed.Status == nil:
+			return exitError{fmt.Errorf("%w\nAn earlier run may have done this: run it again with an --index that holds the account", err), exitUndecided}
 		case errors.Is(err, client.ErrHoldClosed):
 			return exitError{err, exitDeclined}
 		default:

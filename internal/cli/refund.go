@@ -71,11 +71,11 @@ func explainRefund(err error) error {
 	}
 	_, undecided := errors.AsType[*client.UndecidedError](err)
 	switch {
-	case undecided:
+	case undecided, errors.Is(err, client.ErrNotSealed):
 		return exitError{fmt.Errorf("%w\nThe money may have moved: run the same command again to find out", err), exitUndecided}
 	case errors.Is(err, client.ErrDeclined):
 		return exitError{err, exitDeclined}
-	case errors.Is(err, client.ErrNotRefundable), errors.Is(err, client.ErrExceedsPayment), errors.Is(err, client.ErrReferenceUsed):
+	case errors.Is(err, client.ErrNotRefundable), errors.Is(err, client.ErrExceedsPayment), errors.Is(err, client.ErrReferenceUsed), errors.Is(err, client.ErrDoubtfulName):
 		return exitError{err, exitUsage}
 	}
 	return explainIndex(err)

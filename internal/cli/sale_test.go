@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"kestrel/client"
@@ -30,6 +32,15 @@ func TestASplitIsListedProvenAndRefundedByItsParts(t *testing.T) {
 	}
 }
 
+// indexOfOthers returns the URL of an index that holds none of the test's accounts.
+func indexOfOthers(t *testing.T) string {
+	index := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error":{"reason":"not_held"}}`, http.StatusNotFound)
+	}))
+	t.Cleanup(index.Close)
+	return index.URL
+}
+
 func TestHoldsAreCapturedAndReleased(t *testing.T) {
 	s := newShop(t)
 	fuel, room := s.sell("--amount 70 --hold 24h --reference pump-4"), s.sell("--amount 20 --hold 7d --split "+s.Address(2).String()+"=1")
@@ -43,6 +54,7 @@ func TestHoldsAreCapturedAndReleased(t *testing.T) {
 	if again := s.expect(capture+fuel.ID.String()+" --amount 62.10", 0, ""); again != first {
 		t.Errorf("the second run says %s", again)
 	}
+	s.expect("capture --key TILL NODE "+fuel.ID.String()+" --amount 62.10 --index "+indexOfOthers(t), exitUndecided, `^$`)
 	s.expect(capture+fuel.ID.String()+" --amount 5", exitDeclined, `^$`)
 	s.expect(release+fuel.ID.String(), exitDeclined, `^$`)
 

@@ -13,6 +13,9 @@ import (
 	"sync"
 )
 
+// ErrCurve refuses a key that could never sign a payment.
+var ErrCurve = errors.New("the key in the HSM is neither Ed25519 nor P-256")
+
 var (
 	errNoKey     = errors.New("the HSM has no such public key")
 	errSignature = errors.New("the HSM's signature does not go with its public key")
@@ -104,7 +107,7 @@ func parsePoint(point []byte) (crypto.PublicKey, error) {
 	case err == nil:
 		return public, nil
 	}
-	return nil, errors.New("the key in the HSM is neither Ed25519 nor P-256")
+	return nil, ErrCurve
 }
 
 // Public returns an ed25519.PublicKey or an *ecdsa.PublicKey.

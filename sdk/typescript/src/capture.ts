@@ -9,11 +9,12 @@ import { type Chain, INDEX_POLL_MS, confirmIndexed } from "./indexed.js";
 import { captureOf, withCapture, withRelease } from "./kind-capture.js";
 import { checkLevel } from "./level.js";
 import { formatAmount } from "./money.js";
+import { checkNewName } from "./name.js";
 import { type LevelOptions, type Members, checkMembers } from "./options.js";
 import { isPruned } from "./parent.js";
 import { type Part, type PartOrder, parseParts, positive } from "./parts.js";
 import { totalOf } from "./postings.js";
-import { encodeReference, isPurchaseId, randomSalt } from "./purchase.js";
+import { encodeReference, isPurchaseId, lifetimeFor, randomSalt } from "./purchase.js";
 import { type Signer, accountOf } from "./signer.js";
 import { sleep } from "./wait.js";
 
@@ -44,7 +45,6 @@ export interface Step {
 }
 
 const CAPTURE: Members<Capture> = { hold: 1, amount: 1, all: 1, keepOpen: 1, reference: 1, parts: 1 };
-const LIFETIME_MS = 10_000;
 const RETRY_MS = 100;
 
 export function releaseStep(hold: Hex): Step {
@@ -71,6 +71,8 @@ export interface HoldChain extends Chain {
   hold(id: Hex, options: LevelOptions): Promise<Hold | undefined>;
   wait(id: Hex, options: LevelOptions): Promise<ProvenReceipt>;
   finalSeq(): number;
+  /** Waits until a hold's present final state is sealed. */
+  sealHold(id: Hex): Promise<unknown>;
 }
 
 /** Makes one capture or release. An attempt gives undefined if it took nothing, because the hold was no longer as it had been read. */
@@ -78,7 +80,7 @@ export class Capturer {
   constructor(
     private readonly client: HoldChain,
     private readonly key: Signer,
-    private readonly index: Pick<Index, "hold"> | undefined,
+    private readonly index: Pick<Index, "hold" | "payment"> | undefined,
     private readonly step: Step,
     private readonly level: Level,
     private readonly signal: AbortSignal,
@@ -88,9 +90,17 @@ export class Capturer {
 
   async run(): Promise<IndexedPayment> {
     for (; ; await sleep(RETRY_MS, this.signal)) {
-      const receipt = await this.#attempt();
+      const receipt = await this.#attempt().catch((verdict) => this.#throwOnceSealed(verdict));
       if (receipt) return receipt;
     }
+  }
+
+  /** Holds back an error that speaks of the hold's fate until that is sealed, if the call asks for a seal. */
+  async #throwOnceSealed(verdict: unknown): Promise<never> {
+    const ofFate =
+      verdict instanceof HoldClosedError || (verdict instanceof CaptureError && verdict.reason === "captured_before");
+    if (ofFate && this.level === "sealed") await this.client.sealHold(this.step.hold);
+    throw verdict;
   }
 
   #at(level: Level): LevelOptions {
@@ -147,13 +157,14 @@ export class Capturer {
       payee: hold.payee,
       amount: `${amount}`,
       reference: reference || (captureNamed(hold, hold.reference) ? "" : hold.reference),
-      expiry: Math.ceil((now + LIFETIME_MS) / 1000),
+      expiry: Math.ceil((now + lifetimeFor(this.key)) / 1000),
       salt: randomSalt(),
     };
     if (amount === 0n) return withRelease(plain, hold.id, hold.payer);
     if (amount > BigInt(hold.held)) {
       throw new CaptureError("exceeds_hold", `only ${formatAmount(hold.held)} is left of the hold`);
     }
+    if (keepOpen) checkNewName(reference);
     const unit = BigInt(hold.unit ?? 1);
     if (amount % unit || parts.some((part) => BigInt(part.amount) % unit)) {
       throw new CaptureError("not_capturable", `the capture and its parts must be multiples of ${formatAmount(unit)}`);
@@ -202,7 +213,7 @@ export class Capturer {
     this.#checkPayee(payment);
     const earlier = steps.find((step) => this.#madeBy(step, payment.hold));
     if (!earlier) throw new HoldClosedError(payment.hold);
-    return confirmIndexed(this.client, earlier, this.level);
+    return confirmIndexed(this.client, this.index!, earlier, this.level, { signal: this.signal });
   }
 
   /** Waits until the index has all that the client knows to be final. */

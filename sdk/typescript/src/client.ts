@@ -497,6 +497,10 @@ export class Client {
       wait: (id, options) => this.#wait(id, options, "ask those in reach"),
       hold: this.hold.bind(this),
       finalSeq: () => this.#seen.latest("final"),
+      sealHold: async (id) => {
+        const { as_of } = await this.records([holdKey(id)], { signal: stop.signal });
+        return awaitSeal(new Tour(this.#nodes, stop.signal), as_of);
+      },
       confirm: ({ id, chain_id }, level) => {
         const parent = this.#parentOf({ chain_id });
         if (parent) return this.#raise(parent.receipt(id, { signal: stop.signal }), level, stop.signal);

@@ -9,6 +9,7 @@ export interface IndexAsOf extends Position {
   /** The seqs up to which the index has reached those levels. */
   locked: number;
   final: number;
+  sealed?: number;
   /** The index holds every payment up to this time, as final. */
   final_time?: number;
   behind_ms: number | null;

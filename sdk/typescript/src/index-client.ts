@@ -27,7 +27,7 @@ import type {
   WebhookMessage,
   WebhookReplay,
 } from "./index-api.js";
-import { sessionLogin } from "./login.js";
+import { isForbidden, sessionLogin } from "./login.js";
 import { parseAddress } from "./money.js";
 import { type Members, OPTIONS, type Options, checkMembers } from "./options.js";
 import { formatRequest, paysRequest } from "./request.js";
@@ -59,6 +59,8 @@ export class Index {
   readonly #chainId: Hex | undefined;
   readonly #token: string | undefined;
   readonly #keys: readonly Signer[];
+  /** The date of the index's latest answer, or NaN. A login expires by that clock. */
+  #answeredAt = NaN;
 
   /**
    * With a `chainId`, every call throws a WrongChainError if the index follows another chain.
@@ -151,7 +153,8 @@ export class Index {
         const message = "a page came from an index that begins later than that of the first";
         throw new IndexError({ reason: "not_held", message });
       }
-      not_before = Math.max(not_before ?? 0, query.level === "final" ? first.final : first.locked);
+      const reached = first[query.level === "final" || query.level === "sealed" ? query.level : "locked"];
+      not_before = Math.max(not_before ?? 0, reached ?? 0);
       yield* payments;
       page = next;
     } while (page);
@@ -255,10 +258,18 @@ export class Index {
     const texts = given.map(([name, value]) => [name, value instanceof Date ? value.toISOString() : `${value}`]);
     const target = `${path}?${new URLSearchParams(texts)}`;
     return this.#ask<T>("GET", target, undefined, options).catch(async (failure) => {
-      const key = this.#keys.find((one) => target.includes(accountOf(one))) ?? this.#keys[0];
-      if (!key || this.#token || !(failure instanceof IndexError && failure.reason === "unauthorized")) throw failure;
-      const signing = sessionLogin(key, this.#base!, Date.now(), options?.signal);
-      return this.#ask<T>("GET", target, undefined, options, await abortable(signing, options?.signal));
+      if (this.#token || !(failure instanceof IndexError && failure.reason === "unauthorized")) throw failure;
+      const named = this.#keys.filter((key) => target.includes(accountOf(key)));
+      for (const key of named.length > 0 ? named : this.#keys) {
+        const signing = sessionLogin(key, this.#base!, this.#answeredAt || Date.now(), options?.signal);
+        try {
+          return await this.#ask<T>("GET", target, undefined, options, await abortable(signing, options?.signal));
+        } catch (refusal) {
+          if (!isForbidden(refusal)) throw refusal;
+          failure = refusal;
+        }
+      }
+      throw failure;
     });
   }
 
@@ -297,6 +308,7 @@ export class Index {
       clearTimeout(timer);
       signal?.removeEventListener("abort", abort);
     }
+    this.#answeredAt = Date.parse(response.headers.get("Date") ?? "");
     if (response.ok) return answer;
     if (answer?.error?.reason === "wrong_chain") throw new WrongChainError(answer.error.message);
     if (answer?.error?.reason === "chain_ended") throw new EndedError();

@@ -3,6 +3,7 @@
 import type { Level, ProvenReceipt, Purchase } from "./api.js";
 import { ProofError, safeToPayAfresh } from "./errors.js";
 import type { IndexedPayment } from "./index-api.js";
+import type { Index } from "./index-client.js";
 import { rank } from "./level.js";
 import type { Network } from "./network.js";
 import type { LevelOptions, Options } from "./options.js";
@@ -21,7 +22,13 @@ export interface Chain {
 }
 
 /** Returns the proven receipt of a payment that an index lists, or the index's word if the nodes in reach have pruned it. */
-export async function confirmIndexed(client: Chain, listed: IndexedPayment, level: Level): Promise<IndexedPayment> {
+export async function confirmIndexed(
+  client: Chain,
+  index: Pick<Index, "payment">,
+  listed: IndexedPayment,
+  level: Level,
+  options: Options,
+): Promise<IndexedPayment> {
   try {
     const proven = await client.confirm(listed, level);
     const terms = ["amount", "reference", "payer", "payee", "refunds"] as const;
@@ -29,6 +36,9 @@ export async function confirmIndexed(client: Chain, listed: IndexedPayment, leve
     if (same) return { ...listed, ...proven };
   } catch (error) {
     if (isPruned(error) && rank(listed.level) >= rank(level)) return listed;
+    // An index calls a payment sealed only if it is asked at that level.
+    const found = isPruned(error) && (await index.payment(listed.id, { level }, options).catch(() => undefined));
+    if (found && rank(found.payment.level) >= rank(level)) return { ...listed, level: found.payment.level };
     if (!safeToPayAfresh(error)) throw error;
   }
   throw new ProofError(`the index lists the payment ${listed.id} otherwise than the chain does`);

@@ -7,11 +7,10 @@ import { type AccountKey, type Keyring, grantKey, keyringKey, readAccountKey, re
 import { type KeyChange, keyChangeDetails } from "./kind-keys.js";
 import { parseAddress } from "./money.js";
 import { LEVEL_OPTIONS, type LevelOptions, type Options, checkMembers } from "./options.js";
-import { randomSalt } from "./purchase.js";
+import { lifetimeFor, randomSalt } from "./purchase.js";
 import { type Signer, accountOf, keyAddress } from "./signer.js";
 import { Turns } from "./turns.js";
 
-const LIFETIME_SECONDS = 10;
 const MAX_DELAY_DAYS = 366;
 
 /** `keys` includes the first key, unless that has been revoked, and may include expired ones. */
@@ -160,7 +159,7 @@ export class Keys {
         payee: account,
         amount: "0",
         reference: "",
-        expiry: now + LIFETIME_SECONDS,
+        expiry: now + lifetimeFor(signer) / 1000,
         salt: randomSalt(),
         details: keyChangeDetails({ ...change, version }),
       };

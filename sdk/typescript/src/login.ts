@@ -7,6 +7,7 @@ import { IndexError, RpcError } from "./errors.js";
 import { purchaseId, randomSalt, signPaymentAsync } from "./purchase.js";
 import { type Signer, accountOf, bare } from "./signer.js";
 import { malformedUrl } from "./url.js";
+import { type SharedAnswer, share } from "./wait.js";
 
 /** A program's logins have the same terms for so long, so a passkey is asked once. They last as long again, which allows for a wrong clock. */
 const PERIOD_SECONDS = 6 * 3600;
@@ -47,7 +48,7 @@ async function signLogin(key: Signer, host: string, expiry: number, salt: Hex, s
 export const payoutLogin = (key: Signer): Promise<string> => signLogin(key, "payout", 0, toHex(new Uint8Array(8)));
 
 let sessionSalt: Hex | undefined;
-const signed = new WeakMap<Signer, Map<string, { expiry: number; login: Promise<string> }>>();
+const signed = new WeakMap<Signer, Map<string, { expiry: number } & SharedAnswer<string>>>();
 
 /** Returns this program's login by a key for a URL, and signs it only if there is no fresh one. */
 export function sessionLogin(key: Signer, url: string, nowMs: number, signal?: AbortSignal): Promise<string> {
@@ -58,11 +59,11 @@ export function sessionLogin(key: Signer, url: string, nowMs: number, signal?: A
   const [known, host] = [signed.get(bare(key))!, hostOf(url)];
   const name = accountOf(key) + host;
   if (known.get(name)?.expiry !== expiry) {
-    const login = signLogin(key, host, expiry, sessionSalt, signal);
-    known.set(name, { expiry, login });
-    login.catch(() => known.delete(name));
+    const answer = signLogin(key, host, expiry, sessionSalt, signal);
+    known.set(name, { expiry, answer, signal });
+    answer.catch(() => known.delete(name));
   }
-  return known.get(name)!.login;
+  return share(known.get(name)!, signal, () => sessionLogin(key, url, nowMs, signal));
 }
 
 /** What a question can be about. */

@@ -7,6 +7,7 @@ import type { Address, Hex } from "./api.js";
 import { Tag, bytes32, fromHex, hash, join, toHex, u8, varint } from "./bytes.js";
 import { Key } from "./key.js";
 import { type Signer, type PasskeyAssertion, addressOf, exportPublicKey } from "./signer.js";
+import { type SharedAnswer, share } from "./wait.js";
 
 const [SCHEME_P256, SCHEME_WEBAUTHN] = [6, 7];
 const [FLAGS_AT, PRESENT_AND_VERIFIED] = [32, 0b101];
@@ -47,7 +48,7 @@ interface Endorsement {
   credential: Uint8Array;
 }
 
-type Asked = WeakMap<Signer, Map<Hex, { at: number; answer: Promise<Endorsement> }>>;
+type Asked = WeakMap<Signer, Map<Hex, { at: number } & SharedAnswer<Endorsement>>>;
 const [purchases, logins]: [Asked, Asked] = [new WeakMap(), new WeakMap()];
 
 /** Asks the signer, unless it has been asked about this purchase and has not failed. */
@@ -67,10 +68,10 @@ export function endorse(
   }
   if (!recent.has(name)) {
     const answer = ask(signer, id, beyondId, signal);
-    recent.set(name, { at: now, answer });
+    recent.set(name, { at: now, answer, signal });
     answer.catch(() => recent.delete(name));
   }
-  return recent.get(name)!.answer;
+  return share(recent.get(name)!, signal, () => endorse(signer, id, beyondId, isLogin, signal));
 }
 
 async function ask(signer: Signer, id: Uint8Array, beyondId: Uint8Array, signal?: AbortSignal) {
@@ -98,21 +99,30 @@ function lowSignature(given: Uint8Array, message: Uint8Array, key: Uint8Array): 
   return low;
 }
 
-function envelope({ authenticatorData, clientDataJSON }: PasskeyAssertion, challenge: Uint8Array): Uint8Array {
+/** Returns the client data after the beginning that validators assume. It throws if they would refuse such an answer. */
+export function clientDataTail(
+  type: "webauthn.get" | "webauthn.create",
+  { authenticatorData, clientDataJSON }: Omit<PasskeyAssertion, "signature">,
+  challenge: Uint8Array,
+): Uint8Array {
   const base64url = btoa(String.fromCharCode(...challenge))
     .replaceAll("+", "-")
     .replaceAll("/", "_")
     .replace("=", "");
-  const start = utf8ToBytes(`{"type":"webauthn.get","challenge":"${base64url}",`);
+  const start = utf8ToBytes(`{"type":"${type}","challenge":"${base64url}",`);
   const tail = clientDataJSON.subarray(start.length);
   if (start.some((byte, i) => clientDataJSON[i] !== byte)) {
-    throw new Error("the client data does not begin with the type webauthn.get and this challenge");
+    throw new Error(`the client data does not begin with the type ${type} and this challenge`);
   }
   if (((authenticatorData[FLAGS_AT] ?? 0) & PRESENT_AND_VERIFIED) !== PRESENT_AND_VERIFIED) {
     throw new Error("the authenticator has not verified its user");
   }
-  if (authenticatorData.length > MAX_AUTHENTICATOR_DATA || tail.length > MAX_CLIENT_DATA_TAIL) {
-    throw new Error("the assertion is too long");
-  }
+  if (tail.length > MAX_CLIENT_DATA_TAIL) throw new Error("the client data is too long");
+  return tail;
+}
+
+function envelope(assertion: PasskeyAssertion, challenge: Uint8Array): Uint8Array {
+  const [{ authenticatorData }, tail] = [assertion, clientDataTail("webauthn.get", assertion, challenge)];
+  if (authenticatorData.length > MAX_AUTHENTICATOR_DATA) throw new Error("the assertion is too long");
   return join(u8(authenticatorData.length), authenticatorData, varint(tail.length), tail);
 }

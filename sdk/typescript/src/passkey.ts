@@ -3,7 +3,7 @@ import type { Address, Hex } from "./api.js";
 import { fromHex, toHex } from "./bytes.js";
 import { SignerError } from "./errors.js";
 import { checkMembers } from "./options.js";
-import { ECDSA_P256 } from "./p256.js";
+import { ECDSA_P256, clientDataTail } from "./p256.js";
 import { type Signer, type PasskeyAssertion, addressOf, exportPublicKey } from "./signer.js";
 
 /** ECDSA with P-256 and SHA-256, as COSE numbers it. */
@@ -41,15 +41,17 @@ export class Passkey implements Signer, SavedPasskey {
   static async create(options: PasskeyOptions): Promise<Passkey> {
     checkMembers(options, { name: 1, rpId: 1, signal: 1 });
     const { name, rpId = globalThis.location?.hostname, signal } = options;
+    const challenge = Uint8Array.from(randomBytes(32));
     const publicKey: PublicKeyCredentialCreationOptions = {
       rp: { id: rpId, name: rpId },
       // With an earlier user id the authenticator would replace that passkey, and its money would be lost.
       user: { id: Uint8Array.from(randomBytes(16)), name, displayName: name },
-      challenge: Uint8Array.from(randomBytes(32)),
+      challenge,
       pubKeyCredParams: [{ type: "public-key", alg: ES256 }],
       authenticatorSelection: { residentKey: "required", userVerification: "required" },
     };
     const { rawId, response } = await prompt((credentials) => credentials.create({ publicKey, signal }));
+    checkCanPay(response as AuthenticatorAttestationResponse, challenge);
     const spki = (response as AuthenticatorAttestationResponse).getPublicKey()!;
     const key = await crypto.subtle.importKey("spki", spki, ECDSA_P256, true, ["verify"]);
     return new Passkey(toHex(new Uint8Array(rawId)), await exportPublicKey(key), rpId);
@@ -74,6 +76,19 @@ export class Passkey implements Signer, SavedPasskey {
       clientDataJSON: new Uint8Array(clientDataJSON),
       signature: new Uint8Array(signature),
     };
+  }
+}
+
+/** A registration shows how its browser and authenticator will sign. Money for a passkey that validators refuse would be stuck. */
+function checkCanPay(made: AuthenticatorAttestationResponse, challenge: Uint8Array): void {
+  try {
+    const [authenticatorData, clientDataJSON] = [
+      new Uint8Array(made.getAuthenticatorData()),
+      new Uint8Array(made.clientDataJSON),
+    ];
+    clientDataTail("webauthn.create", { authenticatorData, clientDataJSON }, challenge);
+  } catch (cause) {
+    throw new SignerError(`a passkey of this browser or password manager could never pay: ${(cause as Error).message}`);
   }
 }
 

@@ -3,6 +3,7 @@
 import type { Address, Amount } from "./api.js";
 import { bytes20, fromHex } from "./bytes.js";
 import type { ClientCalls } from "./client-calls.js";
+import { MalformedError } from "./errors.js";
 import type { AccountKey } from "./keyring.js";
 import type { Keys } from "./keys.js";
 import { formatAmount } from "./money.js";
@@ -18,12 +19,14 @@ const MAX_RESERVES_BY_LIMITED_KEY = 2;
 
 export interface MeansCalls extends ClientCalls {
   readonly keys: Pick<Keys, "list">;
-  governance(options: Options): Promise<{ reserve: Amount }>;
+  governance(options: Options): Promise<{ reserve: Amount; unit?: Amount }>;
 }
 
 export interface Means {
   balance: bigint;
   reserve: bigint;
+  /** The currency's smallest. */
+  unit: bigint;
   stored: number;
   reserves: number;
   frozen: boolean;
@@ -41,7 +44,7 @@ export async function meansOf(
   { signal }: Options,
 ): Promise<Means> {
   const [account, address, locked] = [accountOf(signer), keyAddress(signer), { level: "locked", signal } as const];
-  const [{ records }, { keys, stopped }, { reserve }, now] = await Promise.all([
+  const [{ records }, { keys, stopped }, { reserve, unit = "1" }, now] = await Promise.all([
     client.records([recordKey(STANDING_TABLE, bytes20(account))], locked),
     client.keys.list(account, locked),
     client.governance({ signal }),
@@ -50,7 +53,23 @@ export async function meansOf(
   const standing = records[0] && new Fields(fromHex(records[0].value).subarray(8));
   const [stored, reserves, flags] = standing ? [standing.number(8), standing.number(4), standing.number(1)] : [0, 0, 0];
   const key = keys.find(({ key, expires = Infinity }) => key === address && now < expires * 1000);
-  return { balance, reserve: BigInt(reserve), stored, reserves, frozen: (flags & FROZEN) !== 0, stopped, key };
+  return {
+    balance,
+    reserve: BigInt(reserve),
+    unit: BigInt(unit),
+    stored,
+    reserves,
+    frozen: (flags & FROZEN) !== 0,
+    stopped,
+    key,
+  };
+}
+
+export function checkWholeUnits({ unit }: Means, rows: Rows): void {
+  const odd = rows.find(({ amount }) => BigInt(amount) % unit !== 0n);
+  if (!odd) return;
+  const why = `${formatAmount(odd.amount)} is not a multiple of the currency's smallest unit, ${formatAmount(unit)}`;
+  throw new MalformedError(`row ${odd.index + 1}: ${why}`);
 }
 
 /** Says why the key may not sign all of the rows, if that is so. */

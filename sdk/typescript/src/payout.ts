@@ -7,10 +7,11 @@ import { DeclinedError, DeniedError, ExpiredError, KestrelError, MalformedError,
 import { payoutKind } from "./kinds.js";
 import { formatAmount, parseAddress } from "./money.js";
 import { isForbidden, payoutLogin } from "./login.js";
+import { checkNewName } from "./name.js";
 import { OPTIONS, type Options, checkMembers } from "./options.js";
 import { isPruned } from "./parent.js";
 import { Fields, positive, sumOf } from "./parts.js";
-import { type MeansCalls, lackOfAuthority, lackOfFunds, meansOf } from "./payout-means.js";
+import { type MeansCalls, checkWholeUnits, lackOfAuthority, lackOfFunds, meansOf } from "./payout-means.js";
 import { PURCHASE_LIFETIME_MS, SLOT_MS, checkPayee, encodeReference, purchaseId, randomSalt } from "./purchase.js";
 import { recordKey } from "./records.js";
 import { detailsOf } from "./sale.js";
@@ -162,6 +163,7 @@ export class PayoutRun {
   /** That of the record that sums up the paid rows. */
   readonly stateKey: Hex;
   readonly #account: Address;
+  readonly #name: string;
   readonly #id: Uint8Array;
   readonly #rate: number;
 
@@ -177,6 +179,8 @@ export class PayoutRun {
     if (typeof id !== "string" || id === "") throw new MalformedError("a payout needs an id");
     if (!Array.isArray(rows) || rows.length === 0) throw new MalformedError("the payout has no rows");
     if (!(this.#rate > 0)) throw new MalformedError("a payout's rate must be above zero");
+    if (![undefined, true, false].includes(options.dryRun)) throw new MalformedError("dryRun must be true or false");
+    this.#name = id;
     this.#id = hash(Tag.payout, new TextEncoder().encode(id)).subarray(0, 16);
     this.#account = accountOf(key);
     this.stateKey = recordKey(PAYOUT_TABLE, bytes20(this.#account), this.#id);
@@ -221,11 +225,13 @@ export class PayoutRun {
       throw new PayoutError("closed", `the payout is closed: it paid ${paid}, but the chain no longer knows which`);
     }
     if (state) await this.#recall(this.rows);
+    else checkNewName(this.#name);
     const strays = (state?.rows ?? 0) - this.#paid().length;
     if (strays > 0)
       throw new PayoutError("changed", `${strays} paid rows are missing, or have another payee, amount or reference`);
     const unpaid = this.#unpaid();
     if (unpaid.length === 0) return;
+    checkWholeUnits(means, unpaid);
     const [denied, short] = [lackOfAuthority(means, unpaid), lackOfFunds(means, unpaid)];
     if (denied) throw new PayoutError("denied", denied);
     if (short) throw new PayoutError("funds", short);
@@ -259,12 +265,17 @@ export class PayoutRun {
   /** Sends no more rows once one has failed, but waits for those on their way. */
   async #payAll(plan: Uint8Array): Promise<void> {
     const [queue, failures] = [this.#unpaid().values(), [] as unknown[]];
-    let due = 0;
+    // Only the worker whose turn is next has a timer, so none is left waiting after a failure.
+    let [due, turn] = [0, Promise.resolve()];
+    const waitUntil = async (time: number) => {
+      const left = time - performance.now();
+      if (failures.length === 0 && left > 0) await sleep(left, this.options.signal);
+    };
     const work = async () => {
       for (const row of queue) {
-        const now = performance.now();
-        due = Math.max(due + 1000 / this.#rate, now);
-        await sleep(due - now, this.options.signal);
+        const own = (due = Math.max(due + 1000 / this.#rate, performance.now()));
+        await (turn = turn.then(() => waitUntil(own)));
+        this.options.signal?.throwIfAborted();
         if (failures.length > 0) return;
         await this.#payRow(row, plan, ATTEMPTS);
       }

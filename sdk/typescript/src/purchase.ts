@@ -30,6 +30,8 @@ export const SLOT_MS = 500;
 export const LONGEST_LIFETIME_MS = 60_000;
 /** That of a purchase, unless its payer chooses another. */
 export const PURCHASE_LIFETIME_MS = 10_000;
+/** It leaves a user time to answer a passkey's prompt. */
+const PROMPT_LIFETIME_MS = 50_000;
 const KIND_ED25519 = 1;
 /** Is added to the kind of key when it signs for another account than its own, whose address then follows. */
 const FOR_ACCOUNT = 0x80;
@@ -220,4 +222,9 @@ export async function signPaymentAsync(
   } catch (cause) {
     throw new SignerError(`the signer failed: ${cause}`, { cause });
   }
+}
+
+/** Returns the lifetime of a purchase that the client itself prepares for a key. A P-256 key may ask its user. */
+export function lifetimeFor(key: Signer): number {
+  return isP256(key.publicKey) ? PROMPT_LIFETIME_MS : PURCHASE_LIFETIME_MS;
 }

@@ -20,6 +20,7 @@ import { type Chain, INDEX_POLL_MS, confirmIndexed } from "./indexed.js";
 import { sourceOf } from "./kind-capture.js";
 import { checkLevel } from "./level.js";
 import { formatAmount } from "./money.js";
+import { checkNewName } from "./name.js";
 import type { Network } from "./network.js";
 import { partFor, totalOf } from "./postings.js";
 import { type LevelOptions, type Options, checkMembers } from "./options.js";
@@ -225,7 +226,7 @@ export class Refunder {
         `the refund "${earlier.reference}" gave back ${formatAmount(earlier.amount)}`,
       );
     }
-    return confirmIndexed(this.client, earlier, this.#level);
+    return confirmIndexed(this.client, this.index, earlier, this.#level, this.#options);
   }
 
   #amountWithin(left: bigint, original: IndexedPayment): Amount {
@@ -235,6 +236,7 @@ export class Refunder {
         `${formatAmount(left > 0n ? left : 0n)} of ${formatAmount(partFor(original, this.#refunder)!)} is left to refund`,
       );
     }
+    if (this.#amount !== undefined) checkNewName(this.#reference);
     return `${this.#amount ?? left}`;
   }
 }

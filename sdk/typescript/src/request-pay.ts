@@ -23,6 +23,7 @@ import { Fields } from "./parts.js";
 import {
   LONGEST_LIFETIME_MS,
   PURCHASE_LIFETIME_MS,
+  lifetimeFor,
   SLOT_MS,
   marksRequest,
   purchaseId,
@@ -60,10 +61,16 @@ export function readPayOptions(options: PayOptions): { level: Level; extra: bigi
 }
 
 /** Fills in what a request leaves to the wallet. */
-export function nextAttempt(request: PaymentRequest, payer: Hex, now: number, attempt: Attempt = {}): Purchase {
+export function nextAttempt(
+  request: PaymentRequest,
+  payer: Hex,
+  now: number,
+  attempt: Attempt = {},
+  lifetimeMs = PURCHASE_LIFETIME_MS,
+): Purchase {
   if (request.amount === "0" && !attempt.extra)
     throw new MalformedError("the request leaves the amount to the payer, who has given none");
-  const expiry = Math.ceil((now + PURCHASE_LIFETIME_MS) / 1000);
+  const expiry = Math.ceil((now + lifetimeMs) / 1000);
   const own = request.since
     ? { expiry: Math.min(Math.max(expiry, request.since), request.expiry), retry: newRetry() }
     : { expiry, salt: randomSalt() };
@@ -134,7 +141,8 @@ export class RequestPayment {
   /** Makes one attempt. It passes a no on only once the verdict on the request agrees. */
   async #pay(retry: number): Promise<RequestReceipt> {
     const { client, calls, request } = this;
-    const attemptAt = (now: number) => nextAttempt(request, this.#payer, now, { extra: this.#extra, retry });
+    const attemptAt = (now: number) =>
+      nextAttempt(request, this.#payer, now, { extra: this.#extra, retry }, lifetimeFor(this.key));
     const began = await client.time({ signal: this.options.signal });
     let purchase = attemptAt(began);
     if (request.since) {

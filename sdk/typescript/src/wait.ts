@@ -47,3 +47,14 @@ export async function within<T>(
     signal?.removeEventListener("abort", abort);
   }
 }
+
+/** The answer to one caller's question, such as a passkey's prompt, and the signal by which that caller withdraws it. */
+export interface SharedAnswer<T> {
+  answer: Promise<T>;
+  signal: AbortSignal | undefined;
+}
+
+/** Waits for a shared answer, and asks again if another caller has withdrawn the question. */
+export function share<T>(shared: SharedAnswer<T>, own: AbortSignal | undefined, ask: () => Promise<T>): Promise<T> {
+  return shared.answer.catch((failure) => (shared.signal?.aborted && !own?.aborted ? ask() : Promise.reject(failure)));
+}

@@ -44,3 +44,30 @@ test("keepOpen is true or false", () => {
     assert.throws(() => captureStep({ hold: id, amount: 1n, reference: "a", keepOpen }), sdk.MalformedError);
   }
 });
+
+test("a step's reference must have only one form", async () => {
+  const step = { amount: 1n, keepOpen: true, reference: "night 1 " };
+  await assert.rejects(capture({ hold: async () => untouched }, step), sdk.MalformedError);
+});
+
+const closed = { hold: async () => undefined, wait: async () => ({ details: { kind: "hold" } }) };
+
+test("a capture at sealed waits for the seal of a no", async () => {
+  const timeout = new Error("no seal came in time");
+  await assert.rejects(
+    capture({ ...closed, sealHold: () => Promise.reject(timeout) }, { all: true }, "sealed"),
+    timeout,
+  );
+  await assert.rejects(capture({ ...closed, sealHold: async () => {} }, { all: true }, "sealed"), sdk.HoldClosedError);
+});
+
+test("a sealed capture is repeated after the nodes have pruned it", async () => {
+  const step = { ...(await capture({ hold: async () => untouched }, { all: true })), level: "final" };
+  const index = {
+    hold: async () => ({ payment: { payee: shop.address, hold: { released: "0" } }, steps: [step] }),
+    payment: async (_: unknown, { level }: sdk.LevelOptions) => ({ payment: { ...step, level } }),
+  };
+  const pruned = new sdk.RpcError({ code: 1, message: "", data: { reason: "pruned", retry: "never" } });
+  const confirm = () => Promise.reject(new sdk.UndecidedError(id, pruned));
+  assert.equal((await capture({ ...closed, confirm }, { all: true }, "sealed", index)).level, "sealed");
+});

@@ -241,6 +241,7 @@ test("a payout that its key or its account could not finish sends nothing", pati
   const means = {
     balance: 237_190n,
     reserve: 10n,
+    unit: 1n,
     stored: 0,
     reserves: 0,
     frozen: false,

@@ -2,8 +2,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fromHex, toHex } from "../src/bytes.js";
 import * as sdk from "../src/index.js";
+import { Keys } from "../src/keys.js";
+import { sessionLogin } from "../src/login.js";
 import { encodeCredential } from "../src/p256.js";
-import { purchase, vectors } from "./vectors.js";
+import { network, purchase, vectors } from "./vectors.js";
 
 const { public_key, address, plain, webauthn, send_key } = vectors.p256;
 const assertion = {
@@ -38,4 +40,50 @@ test("a P-256 key is asked once for each purchase, and again only after it has f
   assert.deepEqual([prompts, new Set(sends).size], [2, 3]);
   await sign(1, 0);
   assert.equal(prompts, 3);
+});
+
+test("a call that shares a prompt outlives the one that opened it", async () => {
+  const key = await sdk.P256Key.generate();
+  const device: sdk.Signer = {
+    publicKey: key.publicKey,
+    sign: (digest, signal) => key.sign(digest).finally(() => signal?.throwIfAborted()),
+  };
+  for (const call of [
+    (signal?: AbortSignal) =>
+      sdk.signPaymentAsync(purchase(0), sdk.onBehalfOf(purchase(0).payer, device), 0, 1n, signal),
+    (signal?: AbortSignal) => sessionLogin(device, "https://node.example", 1e12, signal),
+  ]) {
+    const impatient = new AbortController();
+    const [first, second] = [call(impatient.signal), call()];
+    impatient.abort();
+    await Promise.all([assert.rejects(first), second]);
+  }
+});
+
+test("a passkey that could never pay gets no address", async (t) => {
+  const spki = await crypto.subtle.exportKey("spki", (await sdk.P256Key.generate()).pair.publicKey);
+  const original = Object.getOwnPropertyDescriptor(globalThis, "navigator") ?? { value: undefined };
+  t.after(() => Object.defineProperty(globalThis, "navigator", original));
+  const register = (first: object, flags: number) => {
+    const create = async ({ publicKey }: any) => {
+      const challenge = Buffer.from(publicKey.challenge).toString("base64url");
+      const clientDataJSON = Buffer.from(JSON.stringify({ ...first, type: "webauthn.create", challenge, origin: "" }));
+      const getAuthenticatorData = () => new Uint8Array(37).fill(flags);
+      return { rawId: [1], response: { clientDataJSON, getAuthenticatorData, getPublicKey: () => spki } };
+    };
+    Object.defineProperty(globalThis, "navigator", { value: { credentials: { create } }, configurable: true });
+    return sdk.Passkey.create({ name: "wallet", rpId: "wallet.example" });
+  };
+  await register({}, 0b101);
+  await assert.rejects(register({ origin: "" }, 0b101), /could never pay/);
+  await assert.rejects(register({}, 0b001), /could never pay/);
+});
+
+test("a passkey's user has time for the prompt at a change of keys", async () => {
+  const key = await sdk.P256Key.generate();
+  const chain: any = { network, time: async () => 1e12, pay: async (_: unknown, sent: unknown) => sent };
+  const { expiry } = await new Keys(chain, async () => ({ version: 0 }) as any).authorize(key, address, {
+    rights: ["pay"],
+  });
+  assert.equal(expiry, 1e9 + 50);
 });

@@ -4,6 +4,7 @@ import { join, toHex, u32, u64 } from "../src/bytes.js";
 import * as sdk from "../src/index.js";
 import { PayoutRun } from "../src/payout.js";
 import { network, payer as key } from "./vectors.js";
+import { Virtual } from "./virtual.js";
 
 const payee = sdk.Key.generate().address;
 const refuse = (reason: string) => () =>
@@ -12,7 +13,7 @@ const pruned = (id: sdk.Hex) => refuse("pruned")().catch((cause) => Promise.reje
 const [unbegun, paidInFull] = [{ records: [] }, { records: [{ value: toHex(join(u32(2e9), u32(1), u64(5))) }] }];
 
 /** Pays rows of 5 at nodes that withhold proofs of records, and otherwise do as the script says. */
-function payOut(script: object, options: sdk.PayoutOptions = {}, rows = 1) {
+async function payOut(script: object, options: sdk.PayoutOptions = {}, rows = 1, id = "May") {
   const calls: any = {
     network: { ...network, committee: { protocol: 3 } },
     time: async () => 1e12,
@@ -27,7 +28,7 @@ function payOut(script: object, options: sdk.PayoutOptions = {}, rows = 1) {
     pay: async () => {},
     ...script,
   };
-  return new PayoutRun(calls, calls, key, { id: "May", rows: Array(rows).fill({ payee, amount: 5n }) }, options).run();
+  return new PayoutRun(calls, calls, key, { id, rows: Array(rows).fill({ payee, amount: 5n }) }, options).run();
 }
 
 const isUndecided = ({ results }: sdk.PayoutError) => results?.[0]?.state === "undecided";
@@ -47,4 +48,22 @@ test("rows that no node can prove take the word of two", async () => {
   assert.equal((await payOut(paidLongAgo))[0]!.state, "already_paid");
   const recordAt = async (node: number) => (node === 0 ? paidInFull : unbegun);
   await assert.rejects(payOut({ ...paidLongAgo, recordAt }), isUndecided);
+});
+
+test("doubtful input is refused, also in a dry run", async () => {
+  const inCents = { governance: async () => ({ reserve: "0", unit: "10000" }) };
+  await assert.rejects(payOut(inCents, { dryRun: true }), /row 1: .* smallest unit/);
+  await assert.rejects(payOut({}, { dryRun: null as any }), sdk.MalformedError);
+  for (const id of ["märz".normalize("NFD"), "märz\r", " märz", "\ufeffmärz"]) {
+    await assert.rejects(payOut({}, { dryRun: true }, 1, id), sdk.MalformedError);
+  }
+  await payOut({}, { dryRun: true }, 1, "märz");
+});
+
+test("a slow payout ends soon after its first failure", async (t) => {
+  const clock = new Virtual(t);
+  const began = clock.now;
+  const closed = { pay: () => Promise.reject(new sdk.ClosedError()) };
+  await assert.rejects(clock.until(payOut(closed, { rate: 2 }, 100)), sdk.PayoutError);
+  assert.ok(clock.now - began < 2000, `it took ${clock.now - began} ms`);
 });

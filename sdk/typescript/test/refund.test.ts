@@ -278,5 +278,12 @@ test("a split is not refunded at an index that holds only its fee", async () => 
 test("a seizure is not refunded", async () => {
   const shop = new Shop();
   Object.assign(shop.ledger[0]!, { act: {} });
-  await assert.rejects(shop.refund(), { reason: "not_refundable" });
+  await assert.rejects(shop.refund(), { reason: "not_refundable", message: /seizure/ });
+});
+
+test("a reference in another form does not refund again", async () => {
+  const shop = new Shop();
+  await shop.refund(3n, "café");
+  await assert.rejects(shop.refund(3n, "café".normalize("NFD")), sdk.MalformedError);
+  assert.equal(shop.refunded, 3);
 });
