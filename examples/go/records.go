@@ -99,8 +99,8 @@ func openCounter(folder string) (*counter, error) {
 	return c, errors.Join(file.Truncate(int64(len(text))), file.Sync())
 }
 
-func (c *counter) issue(action string, r *api.Receipt) error {
-	t := ticket{Action: action, Reference: r.Reference, ID: r.ID, Payer: r.Payer, Amount: r.Amount}
+func (c *counter) issue(action string, r *api.Receipt, amount chain.Amount) error {
+	t := ticket{Action: action, Reference: r.Reference, ID: r.ID, Payer: r.Source(), Amount: amount}
 	if err := errors.Join(json.NewEncoder(c.file).Encode(t), c.file.Sync()); err != nil {
 		return err
 	}
@@ -109,9 +109,9 @@ func (c *counter) issue(action string, r *api.Receipt) error {
 	case actionServe:
 		fmt.Println("handing over", r.Reference)
 	case actionRefund:
-		fmt.Println("owing a refund of", r.Amount, "to", r.Payer)
+		fmt.Println("owing a refund of", amount, "to", t.Payer)
 	default:
-		fmt.Println("received", r.Amount, "as new money or a refund")
+		fmt.Println("received", amount, "as new money or a refund")
 	}
 	return nil
 }

@@ -163,7 +163,7 @@ func (s *shop) handle(ctx context.Context, event *api.Event) error {
 	switch event.Type {
 	case api.EventPartial:
 		for _, r := range event.Receipts {
-			if r.Outcome == chain.Paid && r.Payee == s.address {
+			if _, ours := s.partOf(&r); ours && r.Outcome == chain.Paid {
 				s.book.Unlocked = append(s.book.Unlocked, r)
 				s.announce("brewing", &r)
 			}
@@ -191,6 +191,14 @@ func (s *shop) handle(ctx context.Context, event *api.Event) error {
 	return nil
 }
 
+// partOf returns what a payment has for the shop, as its payee or as that of a split's part.
+func (s *shop) partOf(r *api.Receipt) (_ chain.Amount, ours bool) {
+	if r.Payee == s.address {
+		return r.Amount, true
+	}
+	return r.PartFor(s.address)
+}
+
 func (s *shop) setOnline(online bool) {
 	if s.online != online {
 		s.online = online
@@ -213,19 +221,20 @@ func (s *shop) announce(step string, r *api.Receipt) {
 // settle gives the goods for a locked payment, or marks it for a refund if it buys nothing.
 func (s *shop) settle(ctx context.Context, id chain.ID) error {
 	proven, err := s.prove(ctx, id)
+	amount, ours := s.partOf(&proven.Receipt)
 	switch {
 	case err != nil:
 		return fmt.Errorf("confirming payment %v: %w", id, err)
-	case proven.Payee != s.address:
+	case !ours:
 		return fmt.Errorf("a node lied about payment %v", id)
 	case s.counter.settled[id]: // check 5
 	case s.paysOpenOrder(&proven.Receipt):
-		err = s.counter.issue(actionServe, &proven.Receipt)
-	case proven.Amount == 0: // It is a hold, or an Ethereum transfer of nothing.
+		err = s.counter.issue(actionServe, &proven.Receipt, amount)
+	case amount == 0: // It is a hold, or an Ethereum transfer of nothing.
 	case proven.Act != nil || proven.IsRefund(): // Neither can be refunded, but only an index can tell whether a refund is a true one.
-		err = s.counter.issue(actionReview, &proven.Receipt)
+		err = s.counter.issue(actionReview, &proven.Receipt, amount)
 	default:
-		err = s.counter.issue(actionRefund, &proven.Receipt)
+		err = s.counter.issue(actionRefund, &proven.Receipt, amount)
 	}
 	if s.counter.served[proven.Reference] {
 		delete(s.book.Open, proven.Reference)

@@ -9,10 +9,20 @@ const save = (name, value) => localStorage.setItem(name, JSON.stringify(value));
 const client = await Client.connect(await (await fetch("config.json")).json());
 let passkey = load("passkey") && Passkey.from(load("passkey"));
 
+// Each press saves its purchase under a name of its own, so that no tab replaces or removes what another needs.
+const saved = (prefix) => Object.keys(localStorage).filter((name) => name.startsWith(prefix) && load(name));
+const forget = ({ salt }) => saved("purchase").filter((name) => load(name)?.salt === salt).forEach((name) => localStorage.removeItem(name));
+// The button does what it says, whatever other tabs have done since.
+let unfinished;
+
 function show() {
   [$("#create").hidden, $("form").hidden, $("#pay").disabled] = [!!passkey, !passkey, false];
   $("#address").textContent = passkey?.address;
-  $("#pay").textContent = load("purchase") ? `Finish the payment of ${formatAmount(load("purchase").amount)}` : "Pay";
+  [unfinished] = saved("purchase").map(load);
+  $("#pay").textContent = unfinished ? `Finish the payment of ${formatAmount(unfinished.amount)}` : "Pay";
+  $("#pay").formNoValidate = !!unfinished;
+  const unknown = saved("unknown").map(load).map(({ amount, payee }) => `${formatAmount(amount)} to ${payee}`);
+  $("#unknown").textContent = unknown.length ? `The nodes no longer know whether you paid ${unknown.join(", ")}. Check your statement before you pay that again.` : "";
 }
 
 async function create() {
@@ -22,15 +32,18 @@ async function create() {
 
 async function pay({ payee, amount }) {
   // A purchase whose fate is unknown is paid again, which charges at most once. The lifetime leaves time for the prompt.
-  const earlier = load("purchase");
-  const purchase = earlier ?? (await client.prepare({ payer: passkey.address, payee, amount: parseAmount(amount), lifetimeMs: 50_000 }));
-  save("purchase", purchase);
+  const purchase = unfinished ?? (await client.prepare({ payer: passkey.address, payee, amount: parseAmount(amount), lifetimeMs: 50_000 }));
+  const press = `purchase ${crypto.randomUUID()}`;
+  save(press, purchase);
   try {
     const receipt = await client.pay(passkey, purchase, { level: "locked" });
-    save("purchase", null);
+    forget(purchase);
     say(`Paid ${formatAmount(receipt.amount)}.`);
   } catch (error) {
-    if (safeToPayAfresh(error) || (error instanceof SignerError && !earlier)) save("purchase", null);
+    const pruned = error.cause?.reason === "pruned"; // A real wallet asks an index then.
+    if (pruned) save(`unknown ${purchase.salt}`, purchase);
+    if (pruned || safeToPayAfresh(error)) forget(purchase);
+    if (error instanceof SignerError) localStorage.removeItem(press); // This press has sent nothing.
     throw error;
   }
 }

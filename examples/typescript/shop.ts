@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import type { ChainEvent, Config, Hex, PaymentRequest, Receipt } from "@kestrel/sdk";
 import { Client, ConnectionError, Key, RequestExpiredError, ResetError } from "@kestrel/sdk";
-import { formatRequest, onBehalfOf, parseAddress, parseAmount, paysRequest } from "@kestrel/sdk";
+import { formatRequest, onBehalfOf, parseAddress, parseAmount, paysRequest, receivedBy, sourceOf } from "@kestrel/sdk";
 import { Book, Counter } from "./records.js";
 
 const PRICE = parseAmount("3.50");
@@ -111,7 +111,7 @@ async function handle(event: ChainEvent): Promise<void> {
   const after = book.unlocked.filter((r) => r.seq > event.position.seq);
   switch (event.type) {
     case "partial":
-      for (const r of event.receipts?.filter((r) => r.outcome === "paid" && r.payee === address) ?? []) {
+      for (const r of event.receipts?.filter((r) => receivedBy(r, address) !== "0") ?? []) {
         book.unlocked.push(r);
         announce("brewing", r);
       }
@@ -153,11 +153,13 @@ async function settle(id: Hex): Promise<void> {
   // An event is only a node's word. This receipt has the validators' signatures. An outage only delays it.
   const late = setTimeout(() => setOnline(false), 2000);
   const proven = await kestrel.wait(id, { level: "locked" }).finally(() => clearTimeout(late));
-  if (proven.payee !== address) throw new Error(`a node lied about payment ${id}`);
-  if (proven.amount === "0") return; // It is a hold, or an Ethereum transfer of nothing.
+  const amount = receivedBy(proven, address); // The shop may have only a part of a split.
+  if (amount === "0" && proven.payee !== address) throw new Error(`a node lied about payment ${id}`);
+  if (amount === "0") return; // It is a hold, or an Ethereum transfer of nothing.
   // An issue and a refund cannot be refunded, but only an index can tell whether a refund is a true one.
   const otherwise = proven.act || proven.refunds ? "review" : "refund";
   // Check 5: one ticket for each payment.
-  if (!counter.settled.has(id)) counter.issue(paysOpenOrder(proven) ? "serve" : otherwise, proven);
+  if (!counter.settled.has(id))
+    counter.issue(paysOpenOrder(proven) ? "serve" : otherwise, { ...proven, payer: sourceOf(proven), amount });
   if (counter.served.has(proven.reference)) book.open.delete(proven.reference);
 }

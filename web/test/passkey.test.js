@@ -9,6 +9,7 @@ const shop = `0x${"5".repeat(40)}`;
 let devnet, browser, server, page, devtools, authenticator;
 // The first so many sends from now on get no answer.
 let swallow = 0;
+let pruned = false;
 const lanes = [];
 
 before(async () => {
@@ -21,7 +22,11 @@ before(async () => {
   await page.routeWebSocket(/./, (socket) => {
     const node = socket.connectToServer();
     socket.onMessage((message) => {
-      const { method, params } = JSON.parse(message);
+      const { id, method, params } = JSON.parse(message);
+      if (pruned && ["kestrel_send", "kestrel_payment"].includes(method)) {
+        const data = method === "kestrel_send" ? { reason: "expired", retry: "never" } : { reason: "pruned", retry: "elsewhere" };
+        return socket.send(JSON.stringify({ id, error: { code: 1, message: "scripted", data } }));
+      }
       if (method === "kestrel_send") lanes.push(params.payment.slice(66, 68));
       if (method !== "kestrel_send" || swallow-- <= 0) node.send(message);
     });
@@ -80,6 +85,36 @@ test("a passkey pays from an account that has authorized it, within its limit", 
     }, [address, shop]);
   assert.equal(await payFromAccount(), address);
   assert.match(await payFromAccount(), /limit|budget/);
+});
+
+const storage = () => page.evaluate(() => ({ ...localStorage }));
+const restore = (items) => page.evaluate((items) => (localStorage.clear(), void Object.assign(localStorage, items)), items);
+
+/** Leaves the page in the middle of a payment, and comes back. */
+async function interrupt(amount) {
+  swallow = Infinity;
+  await page.fill("[name=payee]", shop);
+  await page.fill("[name=amount]", amount);
+  await page.click("#pay");
+  await page.waitForFunction(() => Object.values(localStorage).some((item) => item.includes("salt")));
+  await page.reload();
+  swallow = 0;
+  await page.locator("#pay", { hasText: `Finish the payment of ${amount}` }).waitFor();
+}
+
+test("the button finishes the payment that it names, even if another tab has cleared that", async () => {
+  const before = await storage();
+  await interrupt("0.10");
+  await restore(before);
+  await pay("0.20", /^Paid 0.10/);
+});
+
+test("a payment that the nodes have pruned does not hold up the next", async () => {
+  await interrupt("0.30");
+  pruned = true;
+  await pay("0.40", /pruned/).finally(() => (pruned = false));
+  await pay("0.40", /^Paid 0.40/);
+  assert.match(await page.textContent("#unknown"), /whether you paid 0.30/);
 });
 
 test("nothing is sent if the user is not verified", async () => {

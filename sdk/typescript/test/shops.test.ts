@@ -279,17 +279,21 @@ async function oweOnlyCustomers(t: TestContext, name: string, program: string[])
     await client.refund(supplier, new sdk.Index({ url: devnet.index }), { payment: bought.id, all: true });
     await client.wait(sdk.transferId(await devnet.transfer(transfers++, shopKey.address, 0n)));
     await pay(supplier, shopKey.address);
-    while (shop.tickets().length < 3) await sleep(50, null, { signal: over.signal });
+    const parts = [{ payee: shopKey.address, amount: 2n }];
+    const split = { payer: supplier.address, payee: supplier.address, amount: 5n, parts, lifetimeMs: 45_000 };
+    await client.pay(supplier, client.prepare(split));
+    while (shop.tickets().length < 4) await sleep(50, null, { signal: over.signal });
   };
   await shop.runUntil(trade());
   assert.deepEqual(
     shop.tickets().map(({ action }) => action),
-    ["review", "review", "refund"],
+    ["review", "review", "refund", "refund"],
   );
   assert.equal(shop.tickets()[2]!.amount, "1");
+  assert.equal(shop.tickets()[3]!.amount, "2");
 }
 
-describe("an example shop owes no refund for an issue, a refund or a transfer of nothing", () => {
+describe("an example shop owes a refund for its part of a split, and none for an issue, a refund or a transfer of nothing", () => {
   const patient = { timeout: 300_000 };
   test("in Go", patient, (t) => oweOnlyCustomers(t, "go", [devnet.build("examples/go")]));
   test("in TypeScript", patient, (t) =>

@@ -3,14 +3,17 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { repository } from "./vectors.js";
+import { Key, postings } from "../src/index.js";
+import { withSale } from "../src/sale.js";
+import { purchase, repository } from "./vectors.js";
 
 const source = /^```js\n(.*?)^```$/ms.exec(readFileSync(`${repository}docs/tutorial.md`, "utf8"))![1]!;
+const { address } = Key.generate();
 const AsyncFunction = (async () => {}).constructor as FunctionConstructor;
 
 /** Starts the shop on these files, and returns its routes. `write` may throw. */
-function open(files: Map<string, string>, said: string[], write: () => void) {
-  const event = { type: "payment.received", data: { id: "0x01" } };
+function open(files: Map<string, string>, said: string[], write: () => void, payment: object = purchase(0)) {
+  const event = { type: "payment.received", data: { ...payment, id: "0x01", outcome: "paid", time: 0 } };
   const world = {
     process: { env: { KESTREL_NODE: "" } },
     console: { log: (line: string) => said.push(line) },
@@ -19,12 +22,15 @@ function open(files: Map<string, string>, said: string[], write: () => void) {
     writeFileSync: (name: string, text: string) => (write(), files.set(name, text)),
     renameSync: (from: string, to: string) => files.set(to, files.get(from)!),
     createServer: () => ({ listen() {} }),
-    Key: { fromSeed: () => ({}) },
+    Key: { fromSeed: () => ({ address }) },
     Client: { connect: () => ({ time: () => 0, newRequest: () => ({ expiry: 1 }) }) },
     Index: class {
       createWebhook = () => ({ secret: "secret" });
+      allHistory = () => [];
+      dailyTotals = () => ({ days: [{ in: {}, out: {} }] });
     },
     verifyWebhook: () => event,
+    postings,
     paysRequest: () => true,
     ...Object.fromEntries(["buffer", "formatAmount", "formatRequest", "parseAmount"].map((name) => [name, String])),
   };
@@ -50,3 +56,15 @@ for (const restarts of [false, true]) {
     }
   });
 }
+
+test("the tutorial's shop books its part of a split, and all of one that it pays", async () => {
+  for (const [payer, payee, books] of [
+    [purchase(0).payer, address, /^The book has 10 in and 0 out/],
+    [address, purchase(0).payer, /^The book has 0 in and 100 out/],
+  ] as const) {
+    const split = withSale({ ...purchase(0), payer, amount: "100" }, { parts: [{ payee, amount: "10" }] });
+    const shop = await open(new Map(), [], () => {}, split);
+    await shop["/webhook"]({}, {});
+    assert.match(await shop["/reconcile"]({ day: "1970-01-01" }), books);
+  }
+});
