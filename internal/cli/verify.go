@@ -35,7 +35,7 @@ func (*verifyCommand) Help() string {
 
 Executing the payments takes the ledger from before the first block. Validators and archives keep one every so often, and give it to those who may follow them. From the last of these before --from, or else from the genesis, it executes the receipts up to the range. Where those have been pruned it checks all else, and says so.
 
-Exit codes: 0 the chain verifies; 7 it is false or damaged; 1 it could not be read to the end, as when older blocks were pruned.`
+Exit codes: 0 the chain verifies; 7 it is false or damaged; 1 it could not be read to the end, as when older blocks were pruned, or it has no block.`
 }
 
 func (v *verifyCommand) Run(ctx context.Context, out io.Writer) error {
@@ -50,6 +50,9 @@ func (v *verifyCommand) Run(ctx context.Context, out io.Writer) error {
 		return fmt.Errorf("%w\nAsk an archive, or check all but the payers' signatures with --skip-bodies", err)
 	} else if err != nil {
 		return err
+	}
+	if s.Last.Block == 0 {
+		return errors.New("there is no final block to verify")
 	}
 	return show(out, v.JSON, s, describeVerified(&s, g.Network))
 }
@@ -111,6 +114,9 @@ func (v *verifyCommand) replay(ctx context.Context, g *genesis.Genesis) (verify.
 	if status.Ended {
 		_, err := c.Time(ctx)
 		if end, ok := errors.AsType[*client.EndedError](err); ok && end.Successor != (chain.Hash{}) { // Later blocks are lost.
+			if err := blocks.CheckBase(status.Locked, end.Base); err != nil {
+				return verify.Summary{}, err
+			}
 			status.Final.Block = min(status.Final.Block, end.Base.Block)
 		}
 	}

@@ -175,3 +175,26 @@ func TestVerifyDoesNotCallSubBlocksDamagedThatWereDroppedOnPurpose(t *testing.T)
 	succeed(t, a.NewNodeIn(a.data, replica.Options{KeepBodies: true}).Store.Close())
 	a.expectExit(t, exitFailure)
 }
+
+func TestVerifyFailsAFolderWithoutBlocks(t *testing.T) {
+	a := newArchive(t, replica.Options{})
+	a.data = t.TempDir()
+	succeed(t, a.NewNodeIn(a.data, replica.Options{KeepBodies: true}).Store.Close())
+	a.expectExit(t, exitFailure)
+}
+
+func TestVerifyFailsAFolderThatIsShortOfItsSuccessorsBase(t *testing.T) {
+	for lacking, exit := range []int{0, exitFailure} {
+		a := archive{chaintest.NewNetworkIn(chain.LatestProtocol, 1, 2, 1000), filepath.Join(t.TempDir(), "genesis"), t.TempDir()}
+		source, node := a.NewNode(replica.Options{}), a.NewNodeIn(a.data, replica.Options{KeepBodies: true})
+		source.LockAt(source.Seal(true, nil).Seq)
+		node.FollowSealed(source)
+		for range lacking {
+			source.LockAt(source.Seal(true, nil).Seq)
+		}
+		succeed(t, node.Succeed(a.SuccessorAt(source.Final().Header)))
+		node.Store.Commit()
+		succeed(t, errors.Join(node.Store.Close(), a.Save(a.genesis)))
+		a.expectExit(t, exit)
+	}
+}

@@ -79,6 +79,11 @@ func isLostRow(r *replica.Reader, err error) bool {
 // Replica checks a range of a replica's blocks.
 func Replica(ctx context.Context, g *genesis.Genesis, r *replica.Reader, blocks Range) (Summary, error) {
 	tips := r.Tips()
+	if base := r.Ending().Base(); base != nil {
+		if err := blocks.CheckBase(tips.Locked.Position(), base.Position()); err != nil {
+			return Summary{}, err
+		}
+	}
 	final := tips.Final.Block
 	// An archive's sub-blocks come a little after its stream, so it stops without the very latest.
 	if blocks.Last == 0 && !blocks.SkipBodies && r.Bodies.WasStreamed() {

@@ -80,6 +80,14 @@ func (r Range) within(final uint64) (Range, error) {
 	return r, nil
 }
 
+// CheckBase fails if the range is to the end of a chain whose successor keeps more than the source has locked.
+func (r Range) CheckBase(locked, base chain.Position) error {
+	if r.Last == 0 && locked.Seq < base.Seq {
+		return fmt.Errorf("the chain's successor keeps it up to partial block %d (block %d), but this copy ends with partial block %d", base.Seq, base.Block, locked.Seq)
+	}
+	return nil
+}
+
 // Run checks a range of a chain. After an error, the summary covers the blocks that were good.
 //
 // Executing the range takes the ledger from just before it. Run gets there from the source's last ledger before the
@@ -196,10 +204,10 @@ func (r *replay) checkTotal(opening chain.Amount) error {
 func (s *Summary) countMoney(receipts []chain.Receipt) {
 	for i := range receipts {
 		for posting := range receipts[i].Postings() {
-			if !posting.Debits() {
+			if posting.Type == chain.Issued {
 				s.Issued += posting.Amount
 			}
-			if !posting.Credits() {
+			if posting.Type == chain.Redeemed {
 				s.Redeemed += posting.Amount
 			}
 		}
