@@ -76,6 +76,18 @@ func (f *Fake) Lose(names ...string) {
 	}
 }
 
+// Change replaces an object's bytes, whatever the fault.
+func (f *Fake) Change(name string, change func([]byte) []byte) {
+	f.locked(func() { f.objects[name] = stored{change(bytes.Clone(f.objects[name].data)), f.objects[name].written} })
+}
+
+// Copy returns another store with the same objects, and no fault.
+func (f *Fake) Copy() *Fake {
+	other := new(Fake)
+	f.locked(func() { other.objects = maps.Clone(f.objects) })
+	return other
+}
+
 // Age makes every object so much older.
 func (f *Fake) Age(by time.Duration) {
 	f.locked(func() {

@@ -31,12 +31,16 @@ func (b *Backfill) maySalvage() bool {
 func (b *Backfill) seedsLackRows() bool {
 	bodiless := b.lacksOldBodies()
 	b.salvaging.final = b.Replica.Tips().Final.Seq
+	return bodiless || b.seedsLackDamaged()
+}
+
+func (b *Backfill) seedsLackDamaged() bool {
 	for _, failures := range b.unrepaired {
 		if failures > 0 {
 			return true
 		}
 	}
-	return bodiless
+	return false
 }
 
 func (b *Backfill) lacksOldBodies() bool {
@@ -56,8 +60,8 @@ func (b *Backfill) salvage(ctx context.Context, pace *pacer, gapLeft bool) {
 	if !b.maySalvage() {
 		return
 	}
-	gained := false
-	err := b.Store.VisitOthers(ctx, func(other *store.Store) bool {
+	gained, began := false, time.Now()
+	err := b.Store.VisitOthers(ctx, b.seedsLackDamaged(), func(other *store.Store) bool {
 		if blocks, err := b.Replica.SavedIn(other); err == nil {
 			from := savedSource{shelf{other, blocks}, blocks}
 			gaps, bodies, rows := b.salvageGaps(ctx, pace, from), b.salvageBodies(ctx, pace, from), b.salvageDamaged(ctx, pace, from)
@@ -68,11 +72,11 @@ func (b *Backfill) salvage(ctx context.Context, pace *pacer, gapLeft bool) {
 	if err != nil && ctx.Err() == nil {
 		b.Log.Warn("a catalog in the bucket cannot be searched for missing history", "error", err)
 	}
+	timer.pause = max(min(max(2*timer.pause, shortestSalvagePause), longestSalvagePause), restFactor*time.Since(began))
 	if gained {
 		b.Log.Info("fetched missing history from the bucket", "blocks_left", b.Replica.History.Missing())
-		timer.pause = 0
+		timer.pause = shortestSalvagePause
 	}
-	timer.pause = min(max(2*timer.pause, shortestSalvagePause), longestSalvagePause)
 	timer.next = time.Now().Add(timer.pause)
 }
 

@@ -95,7 +95,7 @@ func (a *archiving) start(data string, archive bool, seeds ...string) (url strin
 			settings.Retain = 0
 		}
 		if a.bucket != nil {
-			settings.Bucket = a.bucket
+			settings.Bucket, settings.Net = a.bucket, slowDials{a.net}
 		}
 		stopped <- Run(ctx, Config{Settings: settings, Seeds: seeds, Archive: archive, LocalHistory: 16 << 10, SaveEvery: saveEvery})
 	}()

@@ -91,7 +91,9 @@ func (o *offloading) turn(ctx context.Context) (more bool, err error) {
 		return more, err
 	}
 	began := time.Now()
-	o.daemon.Replica.Snapshots.CheckLatest(ctx)
+	if failure := o.daemon.Replica.Snapshots.ReadBack(ctx); failure != nil {
+		return more, errors.Join(err, failure)
+	}
 	if failure := o.Save(ctx, o.daemon.Replica.History.HeldPartials()); failure != nil {
 		return more, errors.Join(err, failure)
 	}

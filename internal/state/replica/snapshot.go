@@ -260,13 +260,18 @@ func (sn *Snapshots) ReadSnapshot(at SnapshotCursor, limit int) []byte {
 	return data
 }
 
-// CheckLatest reads the latest checkpoint back. If that is damaged it is given up, and the next shares no file with it. It is heavy.
-func (sn *Snapshots) CheckLatest(ctx context.Context) {
-	if s := sn.latest(); s != nil {
+// ReadBack gives up each checkpoint that is damaged, so that the next shares no file with it, and deletes it if another is left. It is heavy.
+func (sn *Snapshots) ReadBack(ctx context.Context) error {
+	for _, s := range sn.list() {
 		for i := 0; i < len(s.manifest.Pieces) && ctx.Err() == nil && sn.find(s.id) != nil; i++ {
 			sn.readSound(s, i)
 		}
 	}
+	if sound := len(sn.list()); sound == 0 || sound == len(*sn.saved.Load()) {
+		return nil
+	}
+	defer sn.lockFiles()()
+	return sn.removeUnused()
 }
 
 // readSound returns piece i, or nil unless it is sound. After the first time that takes only a checksum.

@@ -83,14 +83,15 @@ func (b *objects) readCatalog(ctx context.Context, o object) (*catalog, error) {
 }
 
 // readCatalogs returns all that are sound, the one with the most blocks first, and what is wrong with the others.
-func (b *objects) readCatalogs(ctx context.Context) (sound []*catalog, wrong []error, _ error) {
+func (b *objects) readCatalogs(ctx context.Context) (sound []*catalog, wrong map[chain.Hash]error, _ error) {
+	wrong = map[chain.Hash]error{}
 	listed, err := b.list(ctx, catalogsFolder)
 	for name, written := range listed {
 		switch c, err := b.readCatalog(ctx, name); {
 		case err == nil:
 			c.name, c.written, sound = name, written, append(sound, c)
 		case isWrong(err):
-			wrong = append(wrong, err)
+			wrong[name.sum] = err
 		default:
 			return nil, nil, err
 		}
@@ -264,7 +265,7 @@ func (o *Offloader) setOwnCatalogs(sums []chain.Hash) error {
 	return errors.Join(o.store.Write([]Change{{Key: Key{Table: uploads, N: ownCatalogsRow}, Value: row}}), o.store.Sync())
 }
 
-// Tidy follows a Save that has succeeded. It deletes the folder's own old catalogs but the last two, and then the old files that nobody's catalog lists.
+// Tidy follows a Save that has succeeded. It deletes the folder's own catalogs that were replaced long ago, but for the last two, and then the old files that nobody's catalog lists.
 // So a folder deletes only what it has itself replaced, even if it is an old copy, or shares the bucket.
 func (o *Offloader) Tidy(ctx context.Context) error {
 	catalogs, err := o.remote.list(ctx, catalogsFolder)
@@ -282,7 +283,7 @@ func (o *Offloader) Tidy(ctx context.Context) error {
 	}
 	own = slices.DeleteFunc(own, isUnlisted)
 	old := catalogs[bySum[own[len(own)-1]]].Add(-tidyAfter)
-	for ; len(own) > 2 && catalogs[bySum[own[0]]].Before(old); own = own[1:] {
+	for ; len(own) > 2 && catalogs[bySum[own[1]]].Before(old); own = own[1:] {
 		if err := o.remote.delete(ctx, bySum[own[0]]); err != nil {
 			return err
 		}

@@ -211,3 +211,18 @@ func TestABadSectorStopsABackupOnlyUntilItsRowsAreFetchedAgain(t *testing.T) {
 		a.on(dir).expectUpTo(60)
 	})
 }
+
+func TestOneRoundOfAuditsFindsAnyLostVolume(t *testing.T) {
+	archiveTest(t, func(t *testing.T, a *archive) {
+		a.grow(100)
+		check(t, a.offload())
+		volumes, found := a.bucket.Names(volumesFolder), map[string]bool{}
+		a.bucket.Lose(volumes...)
+		for range volumes {
+			found[fmt.Sprint(a.Audit(t.Context()))] = true
+		}
+		if len(found) < len(volumes) {
+			t.Errorf("%d of %d were found", len(found), len(volumes))
+		}
+	})
+}

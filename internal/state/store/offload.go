@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type Offloader struct {
 	hasHeaders bool
 	// readBack holds the files of the latest catalog, and any that have been read back since.
 	readBack map[fileVersion]object
+	// audited is the volume that Audit has last read, or 0.
+	audited uint64
 
 	local, waiting, uploaded atomic.Int64
 }
@@ -153,14 +156,13 @@ func (o *Offloader) move(ctx context.Context, d dueVolume) error {
 	return o.store.use("remove a volume", func() error { return m.drop(d.volume) })
 }
 
-// Audit reads back one volume and one other file, both at random. Move or Save writes a wrong one again.
+// Audit reads back the next volume in turn, and one other file at random. Move or Save writes a wrong one again.
 // If it has left the disk, the next Scrub lists its rows as damaged, so that they are fetched from other nodes.
 func (o *Offloader) Audit(ctx context.Context) (err error) {
 	if files := slices.Collect(maps.Values(o.readBack)); len(files) > 0 {
 		err = o.remote.download(ctx, io.Discard, files[rand.N(len(files))])
 	}
-	_, last, _ := o.store.Bounds(uploads)
-	if _, number, _ := o.store.BoundsUpTo(uploads, 1+rand.N(max(last, 1))); number != ownCatalogsRow {
+	if number := o.nextAudited(); number != ownCatalogsRow {
 		upload, uploaded, failure := o.volumes.uploadOf(uint32(number))
 		if uploaded {
 			failure = o.remote.download(ctx, io.Discard, upload)
@@ -171,6 +173,15 @@ func (o *Offloader) Audit(ctx context.Context) (err error) {
 		err = errors.Join(err, failure)
 	}
 	return err
+}
+
+// nextAudited goes down through the uploads, round and round. It begins at random, so that restarts leave none out.
+func (o *Offloader) nextAudited() uint64 {
+	_, last, _ := o.store.Bounds(uploads)
+	below := cmp.Or(o.audited, 2+rand.N(max(last, 1)))
+	_, next, _ := o.store.BoundsUpTo(uploads, below-1)
+	o.audited = cmp.Or(next, last)
+	return o.audited
 }
 
 // isUnused reports whether all rows of a volume have been written again elsewhere.

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,10 +20,11 @@ import (
 const visitingName = "visiting"
 
 // VisitOthers opens each folder that is saved in the bucket and may hold history which this one lacks, until visit returns false.
-// Those are all but the earlier states of this folder, and of any that it has visited. Only their databases are downloaded.
+// Unless earlier is set, it leaves out the earlier states of this folder, and of any that it has visited. Those can only have rows that were damaged since.
+// Only their databases are downloaded.
 // It belongs to one goroutine, and goes on after an error.
-func (s *Store) VisitOthers(ctx context.Context, visit func(*Store) (goOn bool)) error {
-	catalogs, failures, err := s.remote.readCatalogs(ctx)
+func (s *Store) VisitOthers(ctx context.Context, earlier bool, visit func(*Store) (goOn bool)) error {
+	catalogs, wrong, err := s.remote.readCatalogs(ctx)
 	if err != nil {
 		return err
 	}
@@ -33,12 +36,15 @@ func (s *Store) VisitOthers(ctx context.Context, visit func(*Store) (goOn bool))
 		}
 	}
 	supersede(s)
+	failures := slices.Collect(maps.Values(wrong))
+	var present []catalogEntry
 	for _, c := range catalogs {
-		if superseded[c.name.sum] {
+		if superseded[c.name.sum] && !earlier {
 			continue
 		}
-		other, err := s.remote.openSaved(ctx, c, dir)
-		if err != nil {
+		other, err := s.remote.openSaved(ctx, c, dir, present)
+		if present = c.Files; err != nil {
+			present = nil
 			failures = append(failures, fmt.Errorf("%s: %w", c.name.name(), err))
 			continue
 		}
@@ -52,8 +58,22 @@ func (s *Store) VisitOthers(ctx context.Context, visit func(*Store) (goOn bool))
 }
 
 // openSaved downloads a catalog's database, and opens that read-only. The values in volumes come from the bucket.
-func (b *objects) openSaved(ctx context.Context, c *catalog, dir string) (*Store, error) {
-	if err := cmp.Or(os.RemoveAll(dir), b.downloadFiles(ctx, c, dir, isOfDatabase)); err != nil {
+// The folder may hold the database of another catalog, whose files are present.
+func (b *objects) openSaved(ctx context.Context, c *catalog, dir string, present []catalogEntry) (*Store, error) {
+	var err error
+	if present == nil {
+		err = os.RemoveAll(dir)
+	}
+	kept := map[string]bool{}
+	for _, file := range present {
+		if !isOfDatabase(file.Path) {
+			continue
+		}
+		if kept[file.Path] = slices.Contains(c.Files, file); !kept[file.Path] {
+			err = cmp.Or(err, os.Remove(filepath.Join(dir, file.Path)))
+		}
+	}
+	if err := cmp.Or(err, b.downloadFiles(ctx, c, dir, func(name string) bool { return isOfDatabase(name) && !kept[name] })); err != nil {
 		return nil, err
 	}
 	return b.openCopy(c, dir)

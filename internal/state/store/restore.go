@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -26,7 +28,7 @@ const restoringName = "restoring"
 type Refill struct {
 	// Restored is false if the folder was left as it was.
 	Restored bool
-	// PassedOver says what is wrong with each catalog that could not be used.
+	// PassedOver says what is wrong with each catalog that could not be used, unless the chosen one had replaced it.
 	PassedOver []error
 }
 
@@ -49,9 +51,16 @@ func Restore(ctx context.Context, dir string, chainID chain.Hash, from bucket.Bu
 	source, draft := newObjects(from, chainID), filepath.Join(dir, restoringName)
 	defer os.RemoveAll(draft)
 	catalogs, wrong, err := source.readCatalogs(ctx)
-	if refill.PassedOver = wrong; err != nil {
+	if err != nil {
 		return refill, err
 	}
+	defer func() { refill.PassedOver = slices.AppendSeq(refill.PassedOver, maps.Values(wrong)) }()
+	checks = append(slices.Clip(checks), func(chosen *Store) error {
+		for _, replaced := range chosen.ownCatalogs() {
+			delete(wrong, replaced)
+		}
+		return nil
+	})
 	searchable := false
 	for _, c := range catalogs {
 		if err = source.downloadDatabase(ctx, c, draft); err == nil {
@@ -69,7 +78,7 @@ func Restore(ctx context.Context, dir string, chainID chain.Hash, from bucket.Bu
 	if searchable {
 		return refill, nil
 	}
-	return refill, cmp.Or(refill.PassedOver...)
+	return refill, cmp.Or(slices.AppendSeq(refill.PassedOver, maps.Values(wrong))...)
 }
 
 // CheckRefill restores a folder in a temporary place, and fails unless the bucket's first choice of catalog serves.
@@ -94,7 +103,7 @@ func CheckRefill(ctx context.Context, chainID chain.Hash, from bucket.Bucket, ch
 func isOfDatabase(name string) bool { return path.Dir(name) == rowsName }
 
 func (b *objects) downloadDatabase(ctx context.Context, c *catalog, dir string) error {
-	s, err := b.openSaved(ctx, c, dir)
+	s, err := b.openSaved(ctx, c, dir, nil)
 	if err != nil {
 		return err
 	}
