@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 )
 
 // A guard refuses the pages with status 200 that a proxy gives in a store's place.
@@ -25,8 +27,8 @@ func answers(response *http.Response, request *http.Request) bool {
 	switch query, part := request.URL.Query(), request.Header.Get("Range"); {
 	case query.Has("list-type"):
 		return rootOf(response) == "ListBucketResult"
-	case query.Has("location"):
-		return rootOf(response) == "LocationConstraint"
+	case query.Has("location"): // Stores differ in what they call that element.
+		return !slices.Contains([]string{"", "html", "error"}, strings.ToLower(rootOf(response)))
 	default: // Any part but the whole has status 206.
 		return part == "" || part == fmt.Sprintf("bytes=0-%d", response.ContentLength-1)
 	}
