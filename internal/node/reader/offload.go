@@ -91,7 +91,7 @@ func (o *offloading) turn(ctx context.Context) (more bool, err error) {
 		return more, err
 	}
 	began := time.Now()
-	if failure := o.daemon.Replica.Snapshots.ReadBack(ctx); failure != nil {
+	if failure := o.daemon.Replica.Snapshots.ReadBack(func() bool { return ctx.Err() == nil }); failure != nil {
 		return more, errors.Join(err, failure)
 	}
 	if failure := o.Save(ctx, o.daemon.Replica.History.HeldPartials()); failure != nil {

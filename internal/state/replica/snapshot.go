@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
@@ -261,9 +260,9 @@ func (sn *Snapshots) ReadSnapshot(at SnapshotCursor, limit int) []byte {
 }
 
 // ReadBack gives up each checkpoint that is damaged, so that the next shares no file with it, and deletes it if another is left. It is heavy.
-func (sn *Snapshots) ReadBack(ctx context.Context) error {
+func (sn *Snapshots) ReadBack(goOn func() bool) error {
 	for _, s := range sn.list() {
-		for i := 0; i < len(s.manifest.Pieces) && ctx.Err() == nil && sn.find(s.id) != nil; i++ {
+		for i := 0; i < len(s.manifest.Pieces) && goOn() && sn.find(s.id) != nil; i++ {
 			sn.readSound(s, i)
 		}
 	}
