@@ -8,9 +8,8 @@
 Reading the code showed a second way: lost signed payments kept an archive from vouching for their blocks, which a validator with a shorter `retain-bodies` still had, and could not mend.
 
 **Fix.** For each table, the store remembers the last damaged row that has no place in the list, until a whole round has shown otherwise. The archive vouches for nothing up to there, so finding such a row again is no news.
-The round that follows news does not wait for room for those rows, and no round waits at a sound one. Lost signed payments now count only against the signed payments.
+A round that the node waits for, after a start or after news, does not wait for room in the list. Later rounds give those rows their turns. Lost signed payments now count only against the signed payments.
 
-**Cost.** No format changed. The first round after a start still takes a minute for every 3,584 lost rows, and validators do not prune until a second one has ended.
-On a busy machine that has taken 154 s, where the script waits for 100, so it is [a known issue](../../docs/known-issues.md#storage-and-strangers).
+**Cost.** No format changed. After a start, validators wait for two rounds. At first only the second was spared the wait for room, and the other took a minute for every 3,584 lost rows.
 
 **Test.** `TestAnArchiveVouchesForWhatFollowsMoreLostRowsThanItCanList` in `internal/node/backfill`.

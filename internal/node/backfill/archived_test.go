@@ -268,7 +268,10 @@ func TestAnArchiveVouchesForWhatFollowsMoreLostRowsThanItCanList(t *testing.T) {
 				t.Fatalf("asked about sub-blocks from %d on, it holds up to %+v, want %+v", bodiesFrom, held.Archived, want)
 			}
 		}
-		time.Sleep(3 * time.Minute)
+		if time.Sleep(time.Minute); !seed.Checked() {
+			t.Error("validators cannot prune while its lost rows take turns in the list")
+		}
+		time.Sleep(2 * time.Minute)
 		for range 8 { // The list holds other rows each time.
 			time.Sleep(20 * time.Second)
 			synctest.Wait()

@@ -44,6 +44,7 @@ func (b *Backfill) scrubOnce(ctx context.Context) bool {
 	scrub, pace, began := b.Store.Scrub(), newPacer(ctx, b.Host), time.Now()
 	scrub.FromDisk = b.rereadings.owed() // A validator is to be removed on the word of this round.
 	for ctx.Err() == nil {
+		scrub.Awaited = !b.Checked()
 		if !scrub.FromDisk && b.rereadings.owed() && b.Checked() {
 			return false // An act waits for the next round, and nothing for this one.
 		}

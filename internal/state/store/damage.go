@@ -73,9 +73,8 @@ type damageList struct {
 	keys   atomic.Pointer[[]Key]
 	// changes counts the times that a row has joined or left the list.
 	changes atomic.Int64
-	// news counts the times that a row was mended, or was found damaged above the unlisted ones of its table. newsAtScrub is what it was when the latest Scrub began.
-	news        atomic.Int64
-	newsAtScrub int64
+	// news counts the times that a row was mended, or was found damaged above the unlisted ones of its table.
+	news atomic.Int64
 	// unlisted bounds the damaged rows that have no place in the list. unlistedAnew is the same since the latest Scrub began, and replaces it when that has read everything.
 	unlisted, unlistedAnew ceilings
 	// goneAt says from when the value of a listed row counts as gone, if its reads go on failing as the latest did.
@@ -135,19 +134,10 @@ func (d *damageList) leaveUnlisted(key Key) {
 	d.unlisted[key.Table], d.unlistedAnew[key.Table] = max(d.unlisted[key.Table], key.N), max(d.unlistedAnew[key.Table], key.N)
 }
 
-func (d *damageList) mayBeUnlisted(key Key) bool {
+func (d *damageList) beginScrub() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.unlisted.cover(key)
-}
-
-// beginScrub reports whether there has been news since the last one began.
-func (d *damageList) beginScrub() (news bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	before := d.newsAtScrub
-	d.newsAtScrub, d.unlistedAnew = d.news.Load(), ceilings{}
-	return d.newsAtScrub != before
+	d.unlistedAnew = ceilings{}
 }
 
 func (d *damageList) endScrub() {

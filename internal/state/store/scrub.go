@@ -25,6 +25,8 @@ const (
 type Scrub struct {
 	// FromDisk makes it read the values in volumes as Reread does. That costs a seek for each row, and the node its cache.
 	FromDisk bool
+	// Awaited says that the node waits for its end. It then leaves unlisted the rows for which there is no room. A later Scrub gives them their turn.
+	Awaited bool
 
 	store *Store
 	next  Key
@@ -38,17 +40,18 @@ type Scrub struct {
 	// changes is what DamageChanges was when the list was last found full, and changedAt since when.
 	changes   int64
 	changedAt time.Time
-	// confirms says that it follows news of damage, so that the node waits for its end. It then makes no room for rows that have had their turn in the list.
-	confirms bool
 	// inBucket is the latest volume that it has found to be only there.
 	inBucket uint32
 }
 
 // Scrub returns one that is at the first row. It belongs to one goroutine, and takes the place of any earlier one.
-func (s *Store) Scrub() *Scrub { return &Scrub{store: s, confirms: s.damage.beginScrub()} }
+func (s *Store) Scrub() *Scrub {
+	s.damage.beginScrub()
+	return &Scrub{store: s}
+}
 
 // Step reads a few more rows, and returns their cost in bytes and whether any are left.
-// It stands still at damage that cannot be listed. A failure of the store stops the node by way of Store.Err.
+// Unless it is Awaited, it stands still at damage that cannot be listed. A failure of the store stops the node by way of Store.Err.
 func (c *Scrub) Step() (cost int, more bool) {
 	s := c.store
 	if s.database == nil {
@@ -136,7 +139,7 @@ func (c *Scrub) Skipped() error { return c.skipped }
 
 // awaitsRoom is for a row that cannot be read.
 func (c *Scrub) awaitsRoom(key Key) bool {
-	if s := c.store; hasRoom(s.Damaged(), key.Table) || s.IsDamaged(key.Table, key.N) || c.confirms && s.damage.mayBeUnlisted(key) {
+	if s := c.store; hasRoom(s.Damaged(), key.Table) || s.IsDamaged(key.Table, key.N) || c.Awaited {
 		return false
 	}
 	if changes := c.store.DamageChanges(); changes != c.changes {
