@@ -15,7 +15,7 @@ var Files embed.FS
 // Explorer is the explorer's page, with all that it loads.
 var Explorer fs.FS = explorer{}
 
-//go:embed explorer icon.svg css/base.css js/dom.js js/sdk.js third_party/sdk.LICENSE
+//go:embed explorer icon.svg css/base.css js/dom.js js/kinds.js js/sdk.js third_party/sdk.LICENSE
 var explorerFiles embed.FS
 
 // explorer puts the explorer's page at the root, beside the files that it shares with the devnet's.

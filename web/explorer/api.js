@@ -24,14 +24,19 @@ export async function askStatus() {
   return status;
 }
 
+// What the index has called malformed stays so, and is not asked again when a view is renewed.
+const malformed = new Map();
+
 // ask returns an answer that includes provisional payments. It throws an error with the
 // index's reason, such as "not_found", or with "unreachable" if there was no answer.
 export async function ask(path, parameters = {}) {
   const given = Object.entries({ level: "provisional", ...parameters }).filter(([, value]) => value);
   const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}` } : {};
-  const answer = await fetch(`v1/${path}?${new URLSearchParams(given)}`, { headers, signal: AbortSignal.timeout(patienceMillis) })
+  const url = `v1/${path}?${new URLSearchParams(given)}`;
+  const answer = malformed.get(url) ?? await fetch(url, { headers, signal: AbortSignal.timeout(patienceMillis) })
     .then((response) => response.json())
     .catch(() => ({ error: { reason: "unreachable", message: "the index did not answer" } }));
+  if (answer.error?.reason === "invalid_request") malformed.set(url, answer);
   if (answer.error) throw Object.assign(new Error(answer.error.message), { reason: answer.error.reason });
   return answer;
 }

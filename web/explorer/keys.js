@@ -1,7 +1,7 @@
 // What the explorer says of an account's keys and guardian, and of changes to them.
 import { element, formatAmount, link, plural } from "../js/dom.js";
 import { ask } from "./api.js";
-import { card, facts, money, mono, time } from "./parts.js";
+import { card, facts, money, mono, time, warning } from "./parts.js";
 
 const changes = {
   authorize_key: "A key was authorized.",
@@ -33,7 +33,6 @@ export async function keysCard(address) {
   const found = await ask(`accounts/${address}/keys`, { level: "locked" }).catch(() => null);
   if (!found?.version) return new Text();
   const { keys, guardian, stopped, recovery_key, recovery_due } = found;
-  const warning = (...words) => element("p", { className: "warn" }, ...words);
   return card("Keys", "",
     stopped ? warning(changes.stop_account) : "",
     recovery_due ? warning("Unless the owner objects, a new key replaces all others at ", time(1000 * recovery_due), ".") : "",

@@ -88,7 +88,7 @@ async function repeat(pauseMillis, work) {
 
 byId("search").onsubmit = (event) => {
   event.preventDefault();
-  location.hash = searchLink(event.target.query.value.trim(), /account[/=](0x[0-9a-f]{40})/i.exec(location.hash)?.[1]);
+  location.hash = searchLink(event.target.query.value, /account[/=](0x[0-9a-f]{40})/i.exec(location.hash)?.[1]);
 };
 for (const type of ["focusin", "input"]) addEventListener(type, () => (activeIn = visits));
 showZone();

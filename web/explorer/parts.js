@@ -1,5 +1,6 @@
 // The pieces that the explorer's views are made of.
 import { count, element, formatAmount, link, short, whyDeclined } from "../js/dom.js";
+import { effectOf, hasAmount, kindOf } from "../js/kinds.js";
 import { known } from "./api.js";
 
 // The index needs a zone's name. A browser that has none says Etc/Unknown, an offset or nothing, and gets UTC.
@@ -23,7 +24,7 @@ export function time(millis) {
   return element("time", { dateTime: exact, title: exact }, formatTime(millis));
 }
 
-export const faint = (text) => element("span", { className: "faint" }, text);
+export const faint = (...text) => element("span", { className: "faint" }, ...text);
 export const mono = (child) => element("span", { className: "mono" }, child);
 export const badge = (word) => element("span", { className: `badge ${word}` }, word);
 // A reference in a right-to-left script must not reorder the text around it.
@@ -32,8 +33,17 @@ export const reference = (text) => element("bdi", { title: text }, text);
 // money shows a formatted amount with the chain's currency.
 export const money = (...amount) => element("span", {}, ...amount, ...(known.currency ? [" ", element("span", { className: "currency" }, known.currency)] : []));
 
-// refundState is "refunded", "partly refunded", or undefined if nothing of the payment has been given back.
-export const refundState = ({ amount, total = amount, refunded }) => refunded && (BigInt(refunded) < BigInt(total) ? "partly refunded" : "refunded");
+// refundState says how much of a payment, or of one payee's part, has been given back. It is undefined if nothing has.
+export function refundState({ amount, total = amount, refunded = 0, refunds_incomplete }) {
+  if (BigInt(refunded) === 0n) return refunds_incomplete ? "refunds unknown" : undefined;
+  if (BigInt(refunded) >= BigInt(total)) return "refunded";
+  return refunds_incomplete ? "at least partly refunded" : "partly refunded";
+}
+
+export const warning = (...words) => element("p", { className: "warn" }, ...words);
+export const cannotKnow = (why) => warning(`This index cannot know: ${why}.`);
+// lacksEarlier goes under a list that has reached the oldest payment that the index has.
+export const lacksEarlier = ({ since }) => (since ? warning(`There may be earlier ones: this index begins at ${formatTime(since)}.`) : "");
 
 export function shortLink(kind, hex) {
   return Object.assign(link(kind, hex, short(hex)), { className: "mono", title: hex });
@@ -45,13 +55,6 @@ export const isAccount = (address) => BigInt(address) !== 0n;
 // The payee of a hold signs its capture or release, but the money is that of the hold's payer.
 // If no hold was found, that payer is only the signer's claim.
 export const sourceOf = ({ payer, of_hold, reason }) => (of_hold && reason !== "hold_closed" ? of_hold.from : payer);
-
-export function kindOf({ act, is_refund, details, key_change }) {
-  if (key_change) return "keys";
-  if (["hold", "capture", "release"].includes(details?.kind)) return details.kind;
-  if (act) return { issue: "issue", redeem: "redemption", freeze: "freeze", unfreeze: "unfreeze", seize: "seizure" }[act.kind] ?? "act";
-  return is_refund ? "refund" : "payment";
-}
 
 export function card(title, aside, ...body) {
   return element("section", { className: "card" }, element("div", { className: "heading" }, element("h2", {}, title), aside), ...body);
@@ -94,15 +97,17 @@ export function blockTable(blocks) {
 // With an account, amounts are signed from its side.
 export function paymentTable(payments, ifEmpty, account) {
   const party = (address) => (address === account ? faint("this account") : isAccount(address) ? shortLink("account", address) : faint("none"));
-  const payees = ({ payee, postings = [] }) => {
-    if (postings.length < 2) return party(payee);
-    return element("span", {}, party(postings.some(({ to }) => to === account) ? account : payee), faint(` +${postings.length - 1}`));
+  const payees = ({ payee, postings = [], legs = postings }) => {
+    if (legs.length < 2) return party(payee);
+    return element("span", {}, party(legs.some(({ to }) => to === account) ? account : payee), faint(` +${legs.length - 1}`));
   };
   // The tags come first, so that a long reference cannot push them out of sight.
   const purpose = (payment) => {
-    const tags = [payment.key_change ? payment.details.kind.replace("_", "\u00a0") : kindOf(payment), payment.hold?.state, refundState(payment)].filter((tag) => tag && tag !== "payment");
-    const why = payment.outcome === "declined" ? [element("span", { className: "why" }, whyDeclined(payment))] : [];
-    return element("span", {}, ...tags.flatMap((tag) => [badge(tag), " "]), reference(payment.reference), ...why);
+    const kind = payment.key_change ? payment.details.kind.replace("_", "\u00a0") : kindOf(payment);
+    const tags = [kind, payment.hold?.state, refundState(payment.ownPart ?? payment)].filter((tag) => tag && tag !== "payment");
+    const why = payment.outcome === "declined" ? element("span", { className: "why bad" }, whyDeclined(payment))
+      : kind === "release" ? element("span", { className: "why faint" }, effectOf(payment)) : "";
+    return element("span", {}, ...tags.flatMap((tag) => [badge(tag), " "]), reference(payment.reference), why);
   };
   return table("payments", [
     ["Payment", "id", ({ id }) => shortLink("payment", id)],
@@ -110,16 +115,22 @@ export function paymentTable(payments, ifEmpty, account) {
     ["From", "from", (payment) => party(sourceOf(payment))],
     ["To", "to", payees],
     ["Reference", "reference", purpose],
-    ["Amount", "amount", (payment) => money(amountOf(payment, account))],
+    ["Amount", "amount", (payment) => amountOf(payment, account)],
     ["Level", "level", ({ outcome, level }) => badge(outcome === "paid" ? level : outcome)],
   ], payments, ifEmpty);
 }
 
-function amountOf({ amount, total = amount, outcome, payer, payee, postings }, account) {
-  if (outcome !== "paid") return element("s", { className: "faint" }, formatAmount(total));
+function amountOf(payment, account) {
+  const { hold } = payment;
+  if (!hasAmount(payment)) return faint("none");
+  if (!hold) return money(movedBy(payment, account));
+  return hold.state === "open" ? faint(money(formatAmount(hold.held)), " held") : faint("was ", money(formatAmount(hold.amount)));
+}
+
+function movedBy({ amount, total = amount, outcome, payer, payee, postings, legs }, account) {
+  if (outcome !== "paid") return element("s", { className: "faint" }, formatAmount(legs?.find(({ to }) => to === account)?.amount ?? total));
   let gain = 0n;
   for (const part of postings ?? [{ from: payer, to: payee, amount }]) {
-    if (part.type === "held") return faint(`${formatAmount(total)} held`);
     gain += BigInt(part.amount) * BigInt((part.to === account) - (part.from === account));
   }
   if (gain === 0n) return formatAmount(total);

@@ -1,7 +1,8 @@
 // The search. Any text may be a shop's reference, even a number, and references are only looked up within an account.
 import { count, element, link } from "../js/dom.js";
 import { ask, known } from "./api.js";
-import { card, fragment, headline, notice, paymentTable, reference, shortLink } from "./parts.js";
+import { askHistory, excuse, notHeld } from "./history.js";
+import { cannotKnow, card, fragment, headline, lacksEarlier, notice, paymentTable, reference, shortLink, warning } from "./parts.js";
 
 const mostAccounts = 8;
 
@@ -9,28 +10,38 @@ const mostAccounts = 8;
 export const searchLink = (text, account) => fragment(`search/${encodeURIComponent(text)}`, { account });
 
 export async function search({ account }, encoded) {
+  // Spaces count only in a reference.
   const text = decodeURIComponent(encoded);
-  if (text.startsWith("kestrel:")) return { redirect: `#/request/${encoded}` };
-  if (/^0x[0-9a-f]{64}$/i.test(text)) return { redirect: `#/payment/${text}` };
-  const number = /^#?\d[\d,]*$/.test(text) && text.replace(/\D/g, "");
-  if (number && text.startsWith("#")) return { redirect: `#/block/${number}` };
-  const named = await ask("search", { q: number || text }).catch(excuse("invalid_request", ...(number ? ["not_found", "forbidden"] : [])));
+  const name = text.trim();
+  if (/^kestrel:0x/i.test(name)) return { redirect: `#/request/${encodeURIComponent(name)}` };
+  if (/^0x[0-9a-f]{64}$/i.test(name)) return { redirect: `#/payment/${name}` };
+  const named = /^0x[0-9a-f]{40}$/i.test(name) && (await ask("search", { q: name }).catch(excuse("invalid_request")));
   if (named.account) return { redirect: `#/account/${named.account}` };
 
-  const accounts = account ? [account.toLowerCase()] : known.accounts.slice(0, mostAccounts);
-  const lists = await Promise.all(accounts.map((one) => withReference(one, text)));
-  const block = named.block ? [card("Block", "", element("p", {}, link("block", named.block.number, `Block ${count(named.block.number)}`), " has this number."))] : [];
-  return { title: "Search", content: [headline("Search", reference(text)), ...lists.flat(), ...block, ...askForAccount(text).content] };
+  const accounts = account ? [account.toLowerCase()] : known.accounts;
+  const found = await Promise.all([...accounts.slice(0, mostAccounts).map((one) => withReference(one, text)), withNumber(name)]);
+  const others = accounts.length > mostAccounts ? [warning(`Only ${mostAccounts} of ${count(accounts.length)} accounts were searched.`)] : [];
+  return { title: "Search", content: [headline("Search", reference(text)), ...found.flat(), ...others, ...askForAccount(text).content] };
 }
 
-const excuse = (...reasons) => (error) => (reasons.includes(error.reason) ? {} : Promise.reject(error));
+async function withNumber(name) {
+  if (!/^#?\d[\d,]*$/.test(name)) return [];
+  const q = name.replace(/\D/g, "");
+  const { block, unknown } = await ask("search", { q }).catch(notHeld).catch(excuse("invalid_request", "not_found", "forbidden"));
+  if (unknown) return [card("Block", "", cannotKnow(unknown))];
+  return block ? [card("Block", "", element("p", {}, link("block", block.number, `Block ${count(block.number)}`), " has this number."))] : [];
+}
 
 async function withReference(account, text) {
-  const query = { reference: text, outcome: "any", limit: 5 };
-  const { payments, next } = await ask(`accounts/${encodeURIComponent(account)}/payments`, query).catch(excuse("invalid_request", "not_held", "forbidden"));
+  const title = element("span", {}, "Payments of ", shortLink("account", account));
+  const { payments, next, as_of, unknown, refusal } = await askHistory(account, { reference: text, limit: 5 })
+    .catch(excuse("invalid_request"))
+    .catch((error) => (error.reason === "forbidden" ? { refusal: error.message } : notHeld(error)));
+  if (unknown || refusal) return [card(title, "", unknown ? cannotKnow(unknown) : warning(`The index refuses: ${refusal}.`))];
   if (!payments) return [];
   const all = next ? element("a", { href: fragment(`account/${account}`, { reference: text }) }, "All of them") : "";
-  return [card(element("span", {}, "Payments of ", shortLink("account", account)), all, paymentTable(payments, "None has this reference.", account))];
+  const none = as_of.stale ? "None so far, but the index is behind the chain." : "None has this reference.";
+  return [card(title, all, paymentTable(payments, none, account), next ? "" : lacksEarlier(as_of))];
 }
 
 function askForAccount(text) {
@@ -40,7 +51,7 @@ function askForAccount(text) {
     event.preventDefault();
     location.hash = fragment(`account/${account.value.trim()}`, { reference: text });
   };
-  const slip = /^0x[0-9a-f]{40}$/i.test(text) ? "It looks like an account, but its capitals do not match its checksum, so a digit may be wrong. "
-    : /^0x/i.test(text) ? "It is no account (0x and 40 digits) and no payment's id or Ethereum hash (0x and 64 digits). " : "";
+  const slip = /^0x[0-9a-f]{40}$/i.test(text.trim()) ? "It looks like an account, but its capitals do not match its checksum, so a digit may be wrong. "
+    : /^\s*0x/i.test(text) ? "It is no account (0x and 40 digits) and no payment's id or Ethereum hash (0x and 64 digits). " : "";
   return notice("Is it a reference?", `${slip}To find a payment by its reference, give the account of its payer or payee. To see whether an order is paid, search for its request (kestrel:0x…).`, form);
 }

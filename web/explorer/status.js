@@ -16,7 +16,7 @@ export class StatusLine {
     [this.#status, this.#reason] = await askStatus().then((status) => [status], (error) => [undefined, error.reason]);
     this.#heardAt = performance.now();
     if (!this.#status || this.#status.conflict || this.#status.as_of.stale) this.#doubtedAt = this.#heardAt;
-    byId("lists").hidden = known.limited || this.#reason === "unauthorized";
+    byId("lists").hidden = known.limited || this.#isRefused();
     if (this.#status) setText(byId("coverage"), describeCoverage(this.#status));
   }
 
@@ -34,9 +34,14 @@ export class StatusLine {
     document.body.classList.toggle("disconnected", tone === "bad");
   }
 
+  // A login whose key may not read its account is forbidden even the status.
+  #isRefused() {
+    return ["unauthorized", "forbidden"].includes(this.#reason);
+  }
+
   #judgeIndex() {
     const status = this.#status;
-    if (this.#reason === "unauthorized") return ["No access", "warn"];
+    if (this.#isRefused()) return ["No access", "warn"];
     if (this.#reason) return ["Disconnected", "bad", "The index does not answer. What you see may be out of date. Trying again…"];
     if (status?.ended) return ["Ended", "bad", "The operators have ended this chain. Even its final payments may be lost."];
     if (status?.conflict) return ["In doubt", "bad", "The chain has abandoned what this index holds. Even its final payments may have been undone."];
@@ -56,7 +61,8 @@ export class StatusLine {
 }
 
 function describeCoverage({ chain_id, limited, scope: { accounts, share }, as_of: { since } }) {
-  if (limited) return `Your token shows the payments of ${plural(accounts?.length ?? 0, "account")}${since ? ` since ${formatTime(since)}` : ""}, on chain ${chain_id}.`;
+  // The status does not name the members of a token's groups.
+  if (limited) return `Your token shows only the payments of its own accounts${since ? ` since ${formatTime(since)}` : ""}, on chain ${chain_id}.`;
   let whose = "all accounts";
   if (accounts) whose = `only ${plural(accounts.length, "account")}`;
   if (share) whose = `only share ${share.index} of ${count(share.of)} of the accounts`;

@@ -1,10 +1,12 @@
 // The explorer's views. Each returns a title and its content. It is live if it is likely to change
 // within a second, and it moves if its rows would then shift under the pointer.
 import { count, element, formatAmount, link, plural, short, whyDeclined } from "../js/dom.js";
+import { effectOf, hasAmount, kindOf, outcomeOf, titleOf } from "../js/kinds.js";
 import { account } from "./account.js";
 import { ask, known } from "./api.js";
+import { withLegs } from "./history.js";
 import { describeKeyChange } from "./keys.js";
-import { badge, blockTable, card, facts, faint, formatTime, headline, isAccount, kindOf, money, mono, notice, pager, paymentTable, reference, refundState, sourceOf, table, time } from "./parts.js";
+import { badge, blockTable, card, facts, faint, formatTime, headline, isAccount, money, mono, notice, pager, paymentTable, reference, refundState, sourceOf, table, time, warning } from "./parts.js";
 import { search } from "./search.js";
 import { signIn } from "./sign-in.js";
 
@@ -42,14 +44,14 @@ async function overview() {
   } : {
     "Latest final block": final[0] ? link("block", final[0].number, count(final[0].number)) : "–",
     "Payments a second": seconds ? count(final.slice(0, -1).reduce((sum, one) => sum + one.payments, 0) / seconds) : "–",
-    "Payments in all": count(status.payments),
+    [known.since ? "Payments in this index" : "Payments in all"]: count(status.payments),
   };
   return {
     title: "Overview", live: true, moves: true,
     content: [
       element("h1", { className: "unseen" }, "Overview"),
       facts(figures, "figures"),
-      card("Latest payments", element("a", { href: "#/payments" }, "All payments"), paymentTable(recent.payments, "No payments yet.")),
+      card("Latest payments", element("a", { href: "#/payments" }, "All payments"), paymentTable(recent.payments, noPayments())),
       card(known.someAccounts ? "Latest blocks in this index" : "Latest blocks", element("a", { href: "#/blocks" }, "All blocks"), blockTable(latest.blocks.slice(0, 8))),
     ],
   };
@@ -72,9 +74,10 @@ async function blocks({ page }) {
 
 async function payments({ page }) {
   const answer = await ask("payments", { page, limit: pageSize, outcome: "any" });
-  return list("Payments", page, answer.payments, paymentTable(answer.payments, "No payments yet."), pager("payments", { page }, answer.next));
+  return list("Payments", page, answer.payments, paymentTable(answer.payments, noPayments()), pager("payments", { page }, answer.next));
 }
 
+const noPayments = () => (known.since || known.someAccounts ? "None in this index, which holds only part of the chain." : "No payments yet.");
 const unsettled = (rows) => rows.some(({ level }) => level !== "final");
 
 function list(title, page, rows, ...body) {
@@ -128,21 +131,22 @@ async function payment({ page }, id) {
   const { payment: found, refunded, payments: refunds, next } = answer;
   revocable = found.level === "provisional" && id;
   const party = (address) => isAccount(address) && mono(link("account", address));
-  const title = { payment: "Payment", keys: "Change of keys", refund: "Refund", hold: "Hold", capture: "Capture", release: "Release", issue: "Issue of money", redemption: "Redemption", freeze: "Freeze", unfreeze: "End of a freeze", seizure: "Seizure", act: "Administrative act" }[kindOf(found)];
+  const [kind, title, { legs }] = [kindOf(found), titleOf(found), await withLegs(found)];
+  const paid = found.outcome === "paid";
   const original = found.refunds && describeOriginal(found);
   const content = [
-    headline(title, badge(found.hold?.state ?? refundState(found) ?? found.outcome)),
+    headline(title, badge(found.hold?.state ?? (refunded === "0" ? outcomeOf(found) : refundState(found)))),
     element("section", { className: "card" },
-      element("p", { className: "sum" }, money(element(found.outcome === "paid" ? "span" : "s", {}, formatAmount(found.total ?? found.amount)))),
+      hasAmount(found) ? element("p", { className: "sum" }, money(element(paid ? "span" : "s", {}, formatAmount(found.total ?? found.amount)))) : "",
       facts({
-        Outcome: found.outcome !== "paid" && `No money moved. ${whyDeclined(found)}`,
+        Outcome: paid ? effectOf(found) : `No money moved. ${whyDeclined(found)}`,
         Level: element("span", {}, badge(found.level), " ", faint(levels[found.level])),
         Seal: describeSeal(found, answer.as_of),
         Time: time(found.time),
-        From: party(sourceOf(found)),
-        To: found.postings?.length > 1 ? describeParts(found.postings) : party(found.payee),
+        [kind === "keys" ? "By" : "From"]: party(sourceOf(found)),
+        [{ keys: "Account", release: "Released by" }[kind] ?? "To"]: legs?.length > 1 ? describeParts(legs, paid ? "gets" : "was to get") : party(found.payee),
         "Of the hold": found.of_hold && mono(link("payment", found.of_hold.hold)),
-        ...(found.hold && describeHold(found.hold)),
+        ...(found.hold && describeHold(found.hold, found.payee)),
         ...(found.key_change && describeKeyChange(found)),
         "Signed by key": found.signer && mono(found.signer),
         Reference: found.reference && reference(found.reference),
@@ -152,22 +156,36 @@ async function payment({ page }, id) {
         "Ethereum hash": found.transfer && mono(found.transfer.hash),
       })),
   ];
-  if (found.hold) content.push(card("Captures", "", paymentTable((await ask(`holds/${id}`)).steps, "Nothing has been captured, so nobody has been paid.")));
-  if (refunded !== "0") {
-    content.push(card("Refunds", faint(`${formatAmount(refunded)} of ${formatAmount(found.total ?? found.amount)} given back`),
-      paymentTable(refunds, "No more refunds."), pager(`payment/${id}`, { page }, next, ["First", "More"])));
+  if (found.hold) content.push(...stepCards((await ask(`holds/${id}`)).steps));
+  if (refunded !== "0" || found.refunds_incomplete) {
+    const sum = `${found.refunds_incomplete ? "At least " : ""}${formatAmount(refunded)} of ${formatAmount(found.total ?? found.amount)} given back`;
+    content.push(card("Refunds", refunded === "0" ? "" : faint(sum),
+      found.refunds_incomplete ? warning("This index knows the refunds of only some of the payees. The others may have given back their parts too.") : "",
+      paymentTable(refunds, page ? "No more refunds." : "None in this index."), pager(`payment/${id}`, { page }, next, ["First", "More"])));
   }
   return { title: `${title} ${short(found.id)}`, live: found.hold?.state === "open" || unsettled([found, ...refunds]) || awaitsSeal(found, answer.as_of), content };
 }
 
-function describeParts(postings) {
-  return element("div", {}, ...postings.map(({ to, amount }) => element("div", {}, mono(link("account", to)), " gets ", money(formatAmount(amount)))));
+function stepCards(steps) {
+  const [captures, releases] = ["capture", "release"].map((kind) => steps.filter((step) => kindOf(step) === kind));
+  return [
+    card("Captures", "", paymentTable(captures, "Nothing has been captured, so nobody has been paid.")),
+    ...(releases.length > 0 ? [card("Release", "", paymentTable(releases))] : []),
+  ];
 }
 
-function describeHold({ until, held, captured, released, parts }) {
-  const unlessZero = (amount) => amount !== "0" && money(formatAmount(amount));
-  return { Until: time(1000 * until), "Still held": unlessZero(held), Captured: unlessZero(captured), Released: unlessZero(released),
-    "If all is captured": parts && describeParts(parts.map(({ payee, amount }) => ({ to: payee, amount }))) };
+function describeParts(legs, verb) {
+  return element("div", {}, ...legs.map(({ to, amount }) => element("p", {}, mono(link("account", to)), ` ${verb} `, money(formatAmount(amount)))));
+}
+
+function describeHold({ state, until, amount, held, captured, released, parts }, payee) {
+  const unlessZero = (sum) => sum !== "0" && money(formatAmount(sum));
+  const shares = parts && [{ payee, amount: parts.reduce((left, part) => left - BigInt(part.amount), BigInt(amount)) }, ...parts];
+  return {
+    [state === "open" ? "Until" : "Was to last until"]: time(1000 * until),
+    "Still held": unlessZero(held), Captured: unlessZero(captured), Released: unlessZero(released),
+    "If all is captured": state === "open" && shares && describeParts(shares.map((share) => ({ to: share.payee, amount: share.amount })), "gets"),
+  };
 }
 
 // Anybody can call a payment a refund of any other, so the page says when that claim does not hold.

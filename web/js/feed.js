@@ -34,6 +34,16 @@ export class Feed extends EventTarget {
     }
   }
 
+  // hold returns the hold as that node last saw it, or undefined if it is closed.
+  async hold(id) {
+    const client = await Client.connect({ urls: [this.node.url], chainId: this.#devnet.state.chain_id });
+    try {
+      return await client.hold(id, { level: "provisional", signal: AbortSignal.timeout(silenceMillis) });
+    } finally {
+      client.close();
+    }
+  }
+
   async follow() {
     for (let failures = 0; ; failures++) {
       const candidates = this.#candidates();

@@ -30,9 +30,10 @@ async function route(feed, dialog, explorer) {
   if (explorer) Object.assign(byId("found-more"), { href: `${explorer}/${hash}`, hidden: false });
   byId("found-body").replaceChildren("Looking…");
   if (!dialog.open) dialog.showModal();
-  const found = await views[kind](feed, key).catch((error) => [element("p", { className: "bad" }, `No answer: ${error.message}.`)]);
+  const { title, content } = await views[kind](feed, key).catch((error) => ({ content: [element("p", { className: "bad" }, `No answer: ${error.message}.`)] }));
   if (location.hash !== hash) return;
-  byId("found-body").replaceChildren(...found);
+  if (title) setText(byId("found-title"), title);
+  byId("found-body").replaceChildren(...content);
   // The link that led here may have gone with the last result.
   if (!dialog.contains(document.activeElement)) dialog.querySelector("[autofocus]").focus();
 }

@@ -2,7 +2,7 @@
 import { byId, formatAmount, isBusy, link, millis, setBusy, setText, short, whyDeclined } from "./dom.js";
 import { qrCode } from "./qr.js";
 import { Client, DeclinedError, Key, formatRequest, parseAmount } from "./sdk.js";
-import { openWallet, shopSeed } from "./wallet.js";
+import { nextOrder, openWallet, shopSeed } from "./wallet.js";
 
 const levels = ["provisional", "locked", "final"];
 const note = (...children) => byId("till-note").replaceChildren(...children);
@@ -45,7 +45,6 @@ export async function showTill(devnet) {
 
 class Till {
   #connecting;
-  #orders = 0;
   #funded = false;
   #request; // for the latest order
   #paid; // the latest request that this wallet has paid. A declined one can be tried again.
@@ -110,7 +109,7 @@ class Till {
     for (const level of levels) mark(level);
     const client = await this.#client();
     await client.time({ signal: AbortSignal.timeout(10_000) });
-    this.#request = client.newRequest({ payee: this.shop, amount, reference: `till ${++this.#orders}`, lifetimeMs: 1000 * lifetimeSeconds });
+    this.#request = client.newRequest({ payee: this.shop, amount, reference: `till ${nextOrder()}`, lifetimeMs: 1000 * lifetimeSeconds });
     const uri = formatRequest(this.#request);
     byId("code").replaceChildren(qrCode(uri, "The shop's payment request, as a QR code"));
     setText(byId("request-uri"), uri);

@@ -17,6 +17,18 @@ export function shopSeed() {
   }
 }
 
+let orders = 0;
+
+// nextOrder numbers the shop's orders. The count lasts as long as the shop, and all its tabs share it.
+export function nextOrder() {
+  orders++;
+  try {
+    return (localStorage.orders = orders = Math.max(orders, (Number(localStorage.orders) || 0) + 1));
+  } catch {
+    return orders;
+  }
+}
+
 // keep returns the pair of keys that IndexedDB holds, after storing this one if it holds none.
 async function keep(pair) {
   const opening = indexedDB.open("kestrel");

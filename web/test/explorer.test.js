@@ -1,11 +1,9 @@
 // One visit to a devnet's explorer, in order. Run it with scripts/test browser.
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
+import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
-import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
-import { kestrel, startBrowser, startDevnet } from "./harness.js";
+import { kestrel, startBrowser, startDevnet, startIndex } from "./harness.js";
 
 const hostile = "<img src=x onerror=alert(1)>";
 let devnet, browser, page, sale, refund, declined;
@@ -40,12 +38,6 @@ const shows = (selector, hasText) => page.locator(selector, { hasText }).first()
 const column = (selector) => page.locator(`tbody ${selector}`).allTextContents();
 const rowCount = (n) => page.waitForFunction((want) => document.querySelectorAll(".payments tbody tr").length === want, n);
 const inKolkata = (time) => new Date(time + 5.5 * 3_600_000).toISOString().slice(0, 19).replace("T", " ");
-
-async function startIndex(t, ...flags) {
-  const index = spawn(process.env.KESTREL, ["index", "--listen", "127.0.0.1:0", "--node", devnet.validators[0], "--log-format", "json", ...flags], { cwd: devnet.dir });
-  t.after(() => (index.kill(), once(index, "exit")));
-  return JSON.parse((await once(createInterface(index.stderr), "line"))[0]).url;
-}
 
 async function search(text) {
   await page.fill("#search input", text);
@@ -113,6 +105,7 @@ test("a declined payment is not shown as paid", async () => {
 
 test("a block lists its payments, and leads to its neighbours", async () => {
   await search(`#${sale.block}`);
+  await page.getByRole("link", { name: `Block ${sale.block}` }).click();
   await page.locator(`td a[href='#/payment/${sale.id}']`).waitFor();
   await page.click("text=Next →");
   await shows("h1", `Block ${sale.block + 1}`);
@@ -158,7 +151,7 @@ test("an order that was given back in full does not look paid, alone or in a lis
 test("an index that keeps strangers out asks for a token, and shows only its accounts", async (t) => {
   const [file, access] = [`${devnet.dir}/shop.token`, `${devnet.dir}/access.toml`];
   writeFileSync(access, execFileSync(process.env.KESTREL, ["token", "new", file, "--name", "shop", "--accounts", sale.payee]));
-  const url = await startIndex(t, "--access", access, "--open-to", "payers");
+  const url = await startIndex(t, devnet, "--access", access, "--open-to", "payers");
   const shop = await browser.newPage();
   const sees = (text) => shop.locator("main", { hasText: text }).waitFor();
   const give = async (token) => (await shop.getByLabel("Token").fill(token), shop.keyboard.press("Enter"));
@@ -230,6 +223,7 @@ test("an index that hangs is not called live while the page waits for it", async
 
 test("a reference finds outgoing payments too", async () => {
   await page.goto(`${devnet.index}/#/account/${sale.payee}?direction=out`);
+  await shows(".headline", sale.payee); // The view before has the same refund.
   await shows("td.reference", "cold coffee");
   await page.getByLabel("Reference", { exact: true }).fill("cold coffee");
   await page.keyboard.press("Enter");
@@ -275,7 +269,7 @@ test("an older till's request that two accounts paid shows both payments", async
 });
 
 test("an index of some accounts does not speak for the whole chain", async (t) => {
-  const url = await startIndex(t, "--database", "some.db", "--accounts", `0x${"12".repeat(20)}`);
+  const url = await startIndex(t, devnet, "--database", "some.db", "--accounts", `0x${"12".repeat(20)}`);
   const other = await browser.newPage();
   t.after(() => other.close());
   await other.goto(`${url}/#/payment/${sale.id}`);
@@ -286,10 +280,12 @@ test("an index of some accounts does not speak for the whole chain", async (t) =
 });
 
 test("it explains what it cannot find", async () => {
-  for (const [text, answer] of [["order 17?", "Is it a reference?"], ["#99999999", "Not found"], [`0x${"12".repeat(20)}`, "has no payments"]]) {
+  for (const [text, answer] of [["order 17?", "Is it a reference?"], ["#99999999", /^Search#99999999Is it a reference/], [`0x${"12".repeat(20)}`, "has no payments"]]) {
     await search(text);
     await shows("main", answer);
   }
+  await page.goto(`${devnet.index}/#/block/99999999`);
+  await shows("main", "Not found");
   await page.goto(`${devnet.index}/#/search/%`);
   await shows("main", "did not work");
 });
@@ -353,7 +349,7 @@ test("a split shows each payee's part, and a hold is not shown as paid", async (
   await shows("main", /Still held18.00 XTSCaptured12.00 XTS.*final$/);
   await search(payer);
   await shows("main", "Another 18.00 XTS is held");
-  assert.deepEqual(await page.locator(".payments tbody .amount").allTextContents(), ["−12.00 XTS", "30.00 held XTS", "−10.00 XTS"]);
+  assert.deepEqual(await page.locator(".payments tbody .amount").allTextContents(), ["−12.00 XTS", "18.00 XTS held", "−10.00 XTS"]);
 });
 
 test("a frozen account says so, and its history has the freeze and the seizure", async () => {

@@ -13,6 +13,14 @@ export async function startDevnet(...flags) {
   throw new Error("the devnet ended before it was ready");
 }
 
+// startIndex runs another index of a devnet until the test ends, and returns its URL.
+export async function startIndex(t, devnet, ...flags) {
+  const index = spawn(process.env.KESTREL, ["index", "--listen", "127.0.0.1:0", "--node", devnet.validators[0], "--log-format", "json", ...flags], { cwd: devnet.dir });
+  const exited = once(index, "exit");
+  t.after(() => (index.kill(), exited));
+  return JSON.parse((await once(createInterface(index.stderr), "line"))[0]).url;
+}
+
 // kestrel runs a command that prints JSON.
 export const kestrel = async (...args) => JSON.parse((await promisify(execFile)(process.env.KESTREL, args)).stdout);
 
