@@ -143,3 +143,18 @@ func TestWhatAnIndexHasSkippedIsNotHeld(t *testing.T) {
 		}
 	})
 }
+
+func TestADropKeepsTheHoldOfAKeptCapture(t *testing.T) {
+	onBothDatabases(t, func(_ *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		f.moveTo(time.January, 31)
+		const threeDays = 3 * 24 * 60 * 60
+		taken := f.tab("taken", threeDays)
+		f.node.Finalize(taken, f.tab("forgotten", threeDays))
+		f.moveTo(time.February, 1)
+		f.node.Finalize(f.captureOf(taken, 60, false))
+		f.moveTo(time.March, 2)
+		f.node.Finalize()
+		f.start(func(c *index.Config) { c.KeepMonths = 1 }).expectLeft("2020-01-31T10:00:00Z", "taken")
+	})
+}

@@ -67,11 +67,12 @@ func (p *Progress) KnowsRequest(request chain.Request) bool {
 }
 
 // unneeded is the condition for the rows of payments from $1 up to $2 that no answer about the present depends on.
-// Those that stay paid a request which outlived the horizon or is watched, are holds before their deadline, or have a refund from $5 on.
+// Those that stay paid a request which outlived the horizon or is watched, are holds before their deadline, or have a refund, a capture or a release from $5 on.
 const unneeded = `position >= $1 AND position < $2
 	AND (request_key IS NULL OR NOT (request_key >= $3 AND request_key < $4 OR EXISTS (SELECT 1 FROM requests r WHERE r.request_key = payments.request_key)))
 	AND (details IS NULL OR NOT EXISTS (SELECT 1 FROM holds h WHERE h.position = payments.position
 		AND (h.deadline + 0, h.position) > (SELECT expired_deadline, expired_position FROM progress)))
+	AND (details IS NULL OR (SELECT 1 FROM holds h WHERE h.hold = payments.id AND h.position + 0 >= $5 LIMIT 1) IS NULL)
 	AND (SELECT 1 FROM payments r WHERE r.refunds = payments.id AND r.is_refund = 1 AND r.position + 0 >= $5 LIMIT 1) IS NULL`
 
 // sweeps are the kinds of row, in the order in which they go. A hold's steps and a payment's refunds stay as long as
