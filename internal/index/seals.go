@@ -3,12 +3,16 @@ package index
 import (
 	"context"
 	"errors"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/index/database"
 )
+
+// sealPatience ends the wait for one seal, which no node in reach may be able to prove. The seal of any later block covers it.
+const sealPatience = 5 * time.Second
 
 // A sealWatch verifies the seals of the stream's final blocks, beside the stream. It holds the latest that it has yet to ask about.
 type sealWatch chan chain.Position
@@ -41,7 +45,9 @@ func (w sealWatch) run(ctx context.Context, nodes *client.Client, events chan<- 
 			if !nodes.Network().Protocol.Rules().Seals {
 				continue
 			}
-			if _, err := nodes.AwaitSeal(ctx, final); err != nil {
+			waiting, cancel := context.WithTimeout(ctx, sealPatience)
+			_, err := nodes.AwaitSeal(waiting, final)
+			if cancel(); err != nil {
 				continue
 			}
 			select {
