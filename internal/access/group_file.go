@@ -13,7 +13,7 @@ import (
 
 const (
 	// writingTime is how long a file must stay the same to count as written to its end.
-	writingTime = 500 * time.Millisecond
+	writingTime = time.Minute
 	// coarsestFileTime is the longest for which a file system gives the same time to two changes.
 	coarsestFileTime = 2 * time.Second
 )
@@ -33,7 +33,7 @@ type groupFile struct {
 
 // incomplete reports whether the file has a mistake, or may have been read before it was written to its end.
 func (f groupFile) incomplete() bool {
-	return f.err != nil || f.mayGrow && f.lastSeen.Sub(f.firstSeen) < writingTime
+	return f.err != nil || f.mayGrow && time.Since(f.firstSeen) < writingTime
 }
 
 func (f groupFile) rereadIfTouched(name, path string) groupFile {

@@ -200,3 +200,78 @@ func TestEachWatchedRequestHasItsTrueEndAcrossASuccessor(t *testing.T) {
 		must(0, s.client(token).WatchRequest(t.Context(), kept))
 	})
 }
+
+func TestAMemberThatASlowlyWrittenFileHidMissesNothing(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		withAcme, write := f.acmesFile(2)
+		s := f.start(withAcme).catchUp()
+		acme := s.addAcmesEndpoint(chain.Final)
+		write(f.Address(1))
+		for range 3 {
+			f.node.Finalize(f.Purchase(0, 2, 1))
+			time.Sleep(3 * time.Second)
+		}
+		write(f.Address(1), f.Address(2))
+		s.heardInOrder(acme, 3)
+		s.expectPerMember(acme, "map[2:[received received received]]")
+	})
+}
+
+func TestTheHoldOfAMemberThatAMistakeHidExpiresAfterItIsPlaced(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.inLatestProtocol()
+		withAcme, write := f.acmesFile(2)
+		s := f.start(withAcme).catchUp()
+		acme := s.addAcmesEndpoint(chain.Final)
+		write(f.Address(2), f.Address(restaurant), "0x12")
+		for range 3 {
+			var others []chain.Purchase
+			for range 1000 {
+				others = append(others, f.Purchase(3, 4, 1))
+			}
+			f.node.Finalize(others...)
+		}
+		f.node.Finalize(f.tab("lunch", 120))
+		s.catchUp()
+		write(f.Address(2), f.Address(restaurant))
+		f.Slot += 400
+		f.node.Finalize()
+		heard := s.heardInOrder(acme, 2)
+		if fmt.Sprint(types(heard)) != "[hold.placed hold.expired]" {
+			t.Errorf("by their sequence numbers, the messages are %v", types(heard))
+		}
+	})
+}
+
+func TestAMistakeInAGroupsFileHoldsBackNoEndAfterTheDatabaseIsOpenedAgain(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		withAcme, write := f.acmesFile(restaurant)
+		var first index.Config
+		s := f.start(withAcme, func(c *index.Config) { first = *c }).catchUp()
+		acme := s.addAcmesEndpoint(chain.Final)
+		write(f.Address(restaurant), "0x12")
+		f.node.Finalize(f.tab("lunch", 120))
+		must(0, s.catchUp().stop())
+
+		s = f.start(func(c *index.Config) { c.Groups, c.Access = first.Groups, first.Access })
+		f.Slot += 400
+		if heard := types(s.heardInOrder(acme, 2)); fmt.Sprint(heard) != "[hold.placed hold.expired]" {
+			t.Errorf("the endpoint heard %v", heard)
+		}
+	})
+}
+
+func TestANewMembersRequestCanBeWatchedAtOnce(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		withAcme, write := f.acmesFile(1)
+		s, bill := f.start(withAcme).catchUp(), f.request(1)
+		s.addAcmesEndpoint(chain.Final)
+		write(f.Address(1), bill.Payee)
+		if err := s.client(token).WatchRequest(t.Context(), bill); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -17,10 +17,13 @@ type audience struct {
 	groups    *access.GroupSet
 	endpoints int
 	// paused are the endpoints whose groups the index lacks or may know only in part. They hear of the members that it knows.
-	// resumed are those that have yet to hear what they missed.
+	// resumed are those that have yet to hear what they missed, and the first has heard it up to taken.
 	paused, resumed []string
+	taken           missedEnd
 	// behind has the endpoints that are still owed payments of accounts in of.
 	behind map[string]bool
+	// rereading has what paused endpoints are still owed about their known members. It is not saved, since their backlogs must stay whole for the others.
+	rereading map[string]backlog
 	// met are the new backlogs, until the Writer has noted which holds expired during them.
 	met []newBacklog
 }
@@ -49,51 +52,55 @@ func (a *audience) isCurrent(version uint64, groups *access.GroupSet) bool {
 
 // next returns the audience of the payments after a seq. What comes before is left to the backlogs.
 func (a *audience) next(ctx context.Context, tx transaction, groups *access.GroupSet, version, head uint64) (next audience, err error) {
-	next = audience{of: map[chain.Address][]*Endpoint{}, version: version, groups: groups, behind: map[string]bool{}}
+	next = audience{of: map[chain.Address][]*Endpoint{}, version: version, groups: groups, behind: map[string]bool{}, rereading: map[string]backlog{}}
 	if next.met, err = meetEndpoints(ctx, tx, head); err != nil {
 		return next, err
 	}
-	owed, err := collect(ctx, tx, func(id *string) []any { return []any{id} }, "SELECT endpoint FROM backlogs WHERE owed_from < owed_to")
-	if err != nil {
-		return next, err
-	}
-	for _, id := range owed {
-		// A backlog that was only opened for unknown members has nothing new about the known ones.
-		next.behind[id] = a.behind[id] || !slices.Contains(a.paused, id)
-	}
-	all, err := loadEndpoints(ctx, tx, "WHERE owed_to IS NOT NULL")
+	all, err := loadBacklogs(ctx, tx, "owed_to IS NOT NULL ORDER BY id")
 	next.endpoints = len(all)
 	for i := 0; i < len(all) && err == nil; i++ {
-		err = next.admit(ctx, tx, &all[i], head)
+		err = next.admit(ctx, tx, a, &all[i], head)
 	}
 	return next, err
 }
 
-func (a *audience) admit(ctx context.Context, tx transaction, e *Endpoint, head uint64) error {
-	if e.Group == "" {
+func (a *audience) admit(ctx context.Context, tx transaction, before *audience, b *backlog, head uint64) error {
+	e := &b.Endpoint
+	if a.behind[e.ID] = b.From < b.To; e.Group == "" {
 		a.of[e.Account] = append(a.of[e.Account], e)
 		return nil
 	}
 	group, complete := a.groups.Find(e.Group)
 	if group == nil {
-		a.behind[e.ID] = true
-	} else {
-		for _, member := range group.Members {
-			a.of[member] = append(a.of[member], e)
-		}
+		a.behind[e.ID], a.paused = true, append(a.paused, e.ID)
+		return openBacklog(ctx, tx, e.ID, head)
 	}
-	if complete {
-		return closeBacklog(ctx, tx, e.ID, head)
+	for _, member := range group.Members {
+		a.of[member] = append(a.of[member], e)
 	}
-	a.paused = append(a.paused, e.ID)
+	owed := b.Within(Span{To: PositionOf(head+1, 0)})
+	if before.servesWhilePaused(e, group) {
+		owed = before.rereading[e.ID].Span
+	}
+	if a.behind[e.ID] = owed.From < owed.To; complete {
+		return closeBacklog(ctx, tx, e.ID, owed)
+	}
+	if a.paused = append(a.paused, e.ID); a.behind[e.ID] {
+		a.rereading[e.ID] = backlog{*e, owed}
+	}
 	return openBacklog(ctx, tx, e.ID, head)
 }
 
+// servesWhilePaused reports whether an endpoint is paused, but hears of all of a group's members.
+func (a *audience) servesWhilePaused(e *Endpoint, group *access.Group) bool {
+	known, _ := a.groups.Find(e.Group)
+	return slices.Contains(a.paused, e.ID) && !slices.ContainsFunc(group.Members, func(member chain.Address) bool { return !known.Has(member) })
+}
+
 // endBacklogs is for the moment when only the paused endpoints still have one.
-func (a *audience) endBacklogs(ctx context.Context, tx transaction) (err error) {
+func (a *audience) endBacklogs(ctx context.Context, tx transaction) error {
 	maps.DeleteFunc(a.behind, func(id string, _ bool) bool { return !slices.Contains(a.paused, id) })
-	a.resumed, err = loadResumed(ctx, tx)
-	return err
+	return a.loadResumed(ctx, tx)
 }
 
 // A recipient is whom a message is for. member is zero unless the endpoint is a group's.

@@ -2,6 +2,7 @@ package database
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 
@@ -48,6 +49,16 @@ func meetEndpoints(ctx context.Context, tx transaction, head uint64) ([]newBackl
 		int64(PositionOf(head+1, 0)), positionsPerPartial)
 }
 
+type backlog struct {
+	Endpoint
+	Span
+}
+
+func loadBacklogs(ctx context.Context, tx transaction, where string, args ...any) ([]backlog, error) {
+	return collect(ctx, tx, func(b *backlog) []any { return append(fieldsOfEndpoint(&b.Endpoint), &b.From, &b.To) },
+		"SELECT "+endpointFields+", owed_from, owed_to FROM backlogs JOIN endpoints ON id = endpoint WHERE "+where, args...)
+}
+
 type newBacklog struct {
 	endpoint string
 	// since is the time of the last partial block before it.
@@ -64,9 +75,9 @@ func openBacklog(ctx context.Context, tx transaction, endpoint string, head uint
 	return err
 }
 
-// closeBacklog ends an open one with a seq.
-func closeBacklog(ctx context.Context, tx transaction, endpoint string, head uint64) error {
-	_, err := tx.ExecContext(ctx, "UPDATE backlogs SET owed_to = $1 WHERE owed_to = $2 AND endpoint = $3", int64(PositionOf(head+1, 0)), openEnd, endpoint)
+// closeBacklog replaces an open one by what is owed of it.
+func closeBacklog(ctx context.Context, tx transaction, endpoint string, owed Span) error {
+	_, err := tx.ExecContext(ctx, "UPDATE backlogs SET owed_from = $1, owed_to = $2 WHERE owed_to = $3 AND endpoint = $4", int64(owed.From), int64(owed.To), openEnd, endpoint)
 	return err
 }
 
@@ -79,17 +90,14 @@ func cutBacklogs(ctx context.Context, tx transaction, seq uint64) error {
 
 // announceBacklogs makes some of the messages that are owed, and reports whether there may be more.
 func (w *Writer) announceBacklogs(ctx context.Context, tx transaction) (more bool, err error) {
-	type backlog struct {
-		Endpoint
-		Span
-	}
-	owed, err := collect(ctx, tx, func(b *backlog) []any { return append(fieldsOfEndpoint(&b.Endpoint), &b.From, &b.To) },
-		"SELECT "+endpointFields+", owed_from, owed_to FROM backlogs JOIN endpoints ON id = endpoint WHERE owed_from < owed_to AND owed_to < $1 LIMIT $2",
-		openEnd, backlogEndpoints)
+	a := &w.outbox.audience
+	owed, err := loadBacklogs(ctx, tx, "owed_from < owed_to AND owed_to < $1 LIMIT $2", openEnd, backlogEndpoints)
 	if err != nil {
 		return false, err
-	} else if len(owed) == 0 {
-		return false, w.outbox.audience.endBacklogs(ctx, tx)
+	}
+	owed = slices.AppendSeq(owed, maps.Values(a.rereading))
+	if owed = owed[:min(len(owed), backlogEndpoints)]; len(owed) == 0 {
+		return false, a.endBacklogs(ctx, tx)
 	}
 	view, room := w.view(tx), backlogPayments
 	for i := 0; i < len(owed) && room > 0; i++ {
@@ -102,17 +110,29 @@ func (w *Writer) announceBacklogs(ctx context.Context, tx transaction) (more boo
 		if err != nil {
 			return false, err
 		}
-		next := owed[i].To
+		left := owed[i]
+		left.From = left.To
 		if room -= len(found); room == 0 {
-			next = PositionOf(found[len(found)-1].Seq, found[len(found)-1].Index) + 1
-		} else {
-			delete(w.outbox.audience.behind, endpoint.ID)
+			left.From = PositionOf(found[len(found)-1].Seq, found[len(found)-1].Index) + 1
 		}
-		if _, err := tx.ExecContext(ctx, "UPDATE backlogs SET owed_from = $1 WHERE endpoint = $2", int64(next), endpoint.ID); err != nil {
+		if err := a.owe(ctx, tx, left); err != nil {
 			return false, err
 		}
 	}
-	return len(owed) > 0, nil
+	return true, nil
+}
+
+// owe notes what is left of a backlog.
+func (a *audience) owe(ctx context.Context, tx transaction, left backlog) error {
+	a.behind[left.ID] = left.From < left.To
+	if _, paused := a.rereading[left.ID]; !paused {
+		_, err := tx.ExecContext(ctx, "UPDATE backlogs SET owed_from = $1 WHERE endpoint = $2", int64(left.From), left.ID)
+		return err
+	}
+	if a.rereading[left.ID] = left; !a.behind[left.ID] {
+		delete(a.rereading, left.ID)
+	}
+	return nil
 }
 
 // announceOwed makes an endpoint's messages for one page of payments, which it returns. For a group, that is a page of everybody's.

@@ -39,10 +39,7 @@ func (w *Writer) missPastHolds(ctx context.Context, tx transaction) error {
 	}
 	for {
 		holds, err := holdsBetween(ctx, tx, after, last)
-		if err != nil {
-			return err
-		} else if len(holds) == 0 {
-			a.resumed, err = loadResumed(ctx, tx)
+		if err != nil || len(holds) == 0 {
 			return err
 		}
 		if err := w.addMissedHolds(ctx, tx, a.holdsOwed(holds, since)); err != nil {
@@ -106,17 +103,10 @@ func (w *Writer) announceMissed(ctx context.Context, tx transaction) error {
 	if len(a.resumed) == 0 || w.outbox.owing {
 		return nil
 	}
-	type row struct {
-		hold int64
-		uri  string
-	}
 	endpoint := a.resumed[0]
-	rows, err := collect(ctx, tx, func(r *row) []any { return []any{&r.hold, &r.uri} }, `DELETE FROM missed WHERE (endpoint, hold, uri) IN
-		(SELECT endpoint, hold, uri FROM missed WHERE endpoint = $1 ORDER BY hold, uri LIMIT $2) RETURNING hold, uri`, endpoint, missedAtOnce)
+	rows, err := a.takeMissed(ctx, tx)
 	if err != nil {
 		return err
-	} else if len(rows) < missedAtOnce {
-		a.resumed = a.resumed[1:]
 	}
 	onlyIt := func(account chain.Address) []*Endpoint {
 		return slices.DeleteFunc(slices.Clone(a.of[account]), func(e *Endpoint) bool { return e.ID != endpoint })
@@ -136,8 +126,33 @@ func (w *Writer) announceMissed(ctx context.Context, tx transaction) error {
 	})
 }
 
-// loadResumed lists the endpoints that have missed something, and whose groups are back.
-func loadResumed(ctx context.Context, tx transaction) ([]string, error) {
-	return collect(ctx, tx, func(id *string) []any { return []any{id} },
-		"SELECT endpoint FROM backlogs b WHERE owed_to < $1 AND (SELECT 1 FROM missed m WHERE m.endpoint = b.endpoint LIMIT 1) IS NOT NULL", openEnd)
+// A missedEnd is a hold's position, or else a request.
+type missedEnd struct {
+	hold int64
+	uri  string
+}
+
+// takeMissed returns the next ends that the first resumed endpoint has missed. A paused one keeps them, for the members that it may yet gain.
+func (a *audience) takeMissed(ctx context.Context, tx transaction) ([]missedEnd, error) {
+	endpoint := a.resumed[0]
+	ends, err := collect(ctx, tx, func(e *missedEnd) []any { return []any{&e.hold, &e.uri} },
+		"SELECT hold, uri FROM missed WHERE endpoint = $1 AND (hold, uri) > ($2, $3) ORDER BY hold, uri LIMIT $4", endpoint, a.taken.hold, a.taken.uri, missedAtOnce)
+	if len(ends) < missedAtOnce {
+		a.resumed, a.taken = a.resumed[1:], missedEnd{}
+	} else {
+		a.taken = ends[len(ends)-1]
+	}
+	if err == nil && len(ends) > 0 && !slices.Contains(a.paused, endpoint) {
+		last := ends[len(ends)-1]
+		_, err = tx.ExecContext(ctx, "DELETE FROM missed WHERE endpoint = $1 AND (hold, uri) <= ($2, $3)", endpoint, last.hold, last.uri)
+	}
+	return ends, err
+}
+
+// loadResumed lists the endpoints that have missed something, and are no longer behind.
+func (a *audience) loadResumed(ctx context.Context, tx transaction) error {
+	ids, err := collect(ctx, tx, func(id *string) []any { return []any{id} },
+		"SELECT endpoint FROM backlogs b WHERE (SELECT 1 FROM missed m WHERE m.endpoint = b.endpoint LIMIT 1) IS NOT NULL ORDER BY owed_to")
+	a.resumed, a.taken = slices.DeleteFunc(ids, func(id string) bool { return a.behind[id] }), missedEnd{}
+	return err
 }

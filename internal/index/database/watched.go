@@ -37,6 +37,7 @@ func (db *DB) WatchRequest(ctx context.Context, request chain.Request) error {
 	var endpoints, watched int
 	s := &statement{dialect: db.dialect}
 	subjects := s.arg(request.Payee[:])
+	db.groups.Latest() // The payee may only just have joined.
 	for _, group := range db.groups.All() {
 		if group.Has(request.Payee) {
 			subjects += ", " + s.arg(subjectColumn(chain.Address{}, group.Name))
