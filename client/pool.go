@@ -43,15 +43,23 @@ type pool struct {
 	links []*link // by URL; nil until used
 }
 
+// CheckURLs returns the error that Connect would for URLs that are missing or malformed, without calling any node.
+func (c *Config) CheckURLs() error {
+	if len(c.URLs) == 0 {
+		return errors.New("a client needs the URL of at least one node")
+	}
+	for _, url := range slices.Concat(c.URLs, c.ParentURLs) {
+		if err := checkURL(url); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // newPool returns once one of the nodes has answered.
 func newPool(ctx context.Context, config Config, clock *chainClock) (*pool, error) {
-	if len(config.URLs) == 0 {
-		return nil, errors.New("a client needs the URL of at least one node")
-	}
-	for _, url := range slices.Concat(config.URLs, config.ParentURLs) {
-		if err := checkURL(url); err != nil {
-			return nil, err
-		}
+	if err := config.CheckURLs(); err != nil {
+		return nil, err
 	}
 	config.Patience = cmp.Or(config.Patience, retry.DefaultPatience)
 	p := &pool{config: config, chainID: config.ChainID, known: new(verifier), clock: clock, links: make([]*link, len(config.URLs)), dials: make([]singleFlight, len(config.URLs))}

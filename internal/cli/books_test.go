@@ -102,6 +102,10 @@ func TestCamt053(t *testing.T) {
 	if err != nil || len(document.Statements) != 3 || !strings.Contains(fmt.Sprint(document), want) {
 		t.Fatalf("%v, and no %s in %v", err, want, document)
 	}
+	// Importers take 0x and digits for a number, and need a servicer.
+	if address := s.Address(1); !strings.Contains(text, fmt.Sprintf("<Acct><Id><Othr><Id>K%x</Id>", address[:16])) || !strings.Contains(text, "</Svcr></Acct>") {
+		t.Errorf("an importer cannot read the accounts of %s", text)
+	}
 	odd := s.expect("statement INDEX --from 2020-02-01 --format camt053 "+s.Address(2).String(), 0,
 		`>100.25<.*>100.24999<.*>0.00001</Amt><CdtDbtInd>DBIT.*exactly 0.000007.*>0.00</Amt><CdtDbtInd>CRDT.*exactly 0.000003.*are 100.25 and 100.249996\.`)
 	t.Run("schema", func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -64,20 +65,35 @@ func readSettings(path string, flags []*kong.Flag) (values map[string]any, err e
 		return nil, fmt.Errorf("line %d is not TOML, from column %d", line, column)
 	}
 	for name, value := range values {
-		if !slices.ContainsFunc(flags, func(f *kong.Flag) bool { return f.Name == name }) {
+		flag := slices.IndexFunc(flags, func(f *kong.Flag) bool { return f.Name == name })
+		if flag < 0 {
 			return nil, fmt.Errorf("there is no setting %q", name)
 		}
 		if name == "config" {
 			return nil, errors.New("a file of settings cannot name another: put them all in one")
 		}
-		switch number := value.(type) { // As a number, retain = 24 or 24.0 would pass for 24 nanoseconds.
-		case int64:
-			values[name] = fmt.Sprint(number)
-		case float64:
-			values[name] = strconv.FormatFloat(number, 'f', -1, 64)
-		}
+		values[name] = asFlag(value, flags[flag])
 	}
 	return values, err
+}
+
+// asFlag gives numbers and durations as the command line does. Otherwise retain = 24, or a list of such numbers, would pass for nanoseconds.
+func asFlag(setting any, flag *kong.Flag) any {
+	switch value := setting.(type) {
+	case int64:
+		return fmt.Sprint(value)
+	case float64:
+		return strconv.FormatFloat(value, 'f', -1, 64)
+	case []any:
+		if len(value) > 0 && flag.IsSlice() && flag.Target.Type().Elem().Kind() != reflect.String {
+			items := make([]string, len(value))
+			for i, item := range value {
+				items[i] = fmt.Sprint(item)
+			}
+			return kong.JoinEscaped(items, ',')
+		}
+	}
+	return setting
 }
 
 // isService reports whether a command is one that a supervisor keeps running. Only those have a configuration file.

@@ -68,6 +68,10 @@ type indexCommand struct {
 func (*indexCommand) Help() string { return settingsHelp }
 
 func (c *indexCommand) Run(ctx context.Context) error {
+	nodes := client.Config{URLs: slices.Concat(c.Node, c.Archive), ParentURLs: c.ParentNode, ChainID: c.ChainID}
+	if err := nodes.CheckURLs(); err != nil {
+		return wrongSettings(err)
+	}
 	nodeToken, err := c.token()
 	if err != nil {
 		return wrongSettings(err)
@@ -76,6 +80,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return wrongSettings(err)
 	}
+	nodes.TLS, nodes.Token = trust, nodeToken
 	token, err := loadToken(c.TokenFile)
 	if err != nil {
 		return wrongSettings(fmt.Errorf("--token-file: %w", err))
@@ -110,7 +115,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	scheme := map[bool]string{false: "http://", true: "https://"}[c.secure()]
 	log.Info("serving", "url", scheme+listener.Addr().String(), "build", version.Current().String(), "queries_need_a_token", holders != nil)
 	err = index.Run(ctx, index.Config{
-		Nodes:    client.Config{URLs: slices.Concat(c.Node, c.Archive), ParentURLs: c.ParentNode, ChainID: c.ChainID, TLS: trust, Token: nodeToken},
+		Nodes:    nodes,
 		Database: database.Config{Source: c.Database},
 		Scope:    api.IndexScope{Accounts: c.Accounts, Share: (*api.Share)(c.Share)}, SkipPast: c.SkipPast, KeepMonths: int(c.KeepMonths),
 		ConflictFile: c.conflictFile(), Listener: secure(listener), Collectors: metrics, Token: token, Access: holders, Groups: groups, Logins: logins, Explorer: web.Explorer, Log: log,

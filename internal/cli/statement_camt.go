@@ -43,15 +43,15 @@ func (f *statementCamt) begin(s *statement) error {
 	id, last := sha256.Sum256(fmt.Append(nil, s.Account, s.From, s.To)), max(s.From, s.To-1)
 	f.printf("<Stmt><Id>%x</Id><CreDtTm>%s</CreDtTm><FrToDt><FrDtTm>%s</FrDtTm><ToDtTm>%s</ToDtTm></FrToDt>\n",
 		id[:16], now, statementTime(s.From, f.zone), statementTime(last, f.zone))
-	f.printf("<Acct>%s<Ccy>%s</Ccy><Nm>%v</Nm></Acct>\n", camtAccount(s.Account), f.currency, s.Account)
+	f.printf("<Acct>%s<Ccy>%s</Ccy><Nm>%v</Nm><Svcr><FinInstnId><Othr><Id>KESTREL</Id></Othr></FinInstnId></Svcr></Acct>\n", camtAccount(s.Account), f.currency, s.Account)
 	f.balance("OPBD", s.Opening, s.From)
 	f.balance("CLBD", s.Closing, last)
 	return nil
 }
 
-// camtAccount has the first 34 characters of the address, which is as many as an id may have.
+// camtAccount has the first 32 digits of the address, since an id may have only 34 characters. The letter keeps importers from reading them as a number.
 func camtAccount(account chain.Address) string {
-	return fmt.Sprintf("<Id><Othr><Id>%#x</Id></Othr></Id>", account[:16])
+	return fmt.Sprintf("<Id><Othr><Id>K%x</Id></Othr></Id>", account[:16])
 }
 
 func (f *statementCamt) balance(code string, amount chain.Amount, at api.Timestamp) {

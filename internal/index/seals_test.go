@@ -45,3 +45,20 @@ func TestAtTheLevelSealedPaymentsWebhooksAndExpiriesWaitForASeal(t *testing.T) {
 		expect(2, api.RequestExpired)
 	})
 }
+
+func TestAnEndpointAtTheLevelSealedIsToldThatLevelWhenAHoldExpires(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		s, hook := f.start().catchUp(), f.newReceiver()
+		s.addEndpoint(hook, f.Address(restaurant), chain.Sealed)
+		f.node.Finalize(f.tab("lunch", 120))
+		f.Slot += 400
+		last := chain.Attestation{Stage: chain.StageSeal, Header: f.node.Finalize().Header}
+		must(0, f.node.Seals().Keep(f.node.Attest(last, f.node.Network().Supermajority())))
+		for _, m := range hook.await(2) {
+			if m.Payment.Level != chain.Sealed {
+				t.Errorf("%s has the level %v", m.Type, m.Payment.Level)
+			}
+		}
+	})
+}

@@ -208,6 +208,9 @@ func (b *Books) flows(ctx context.Context, v *View, groups []*access.Group, from
 		return nil, err
 	}
 	flows, err := loadFlows(ctx, v.tx, max(from, v.Since), to)
+	for i, f := range flows {
+		flows[i].Source, flows[i].Target = members.spellOut(f.Source), members.spellOut(f.Target)
+	}
 	for key, sum := range sums {
 		flows = append(flows, Flow{key, sum})
 	}

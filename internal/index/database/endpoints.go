@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -69,19 +70,27 @@ const MostEndpoints = 8
 var ErrTooManyEndpoints = fmt.Errorf("an account or a group may have at most %d endpoints", MostEndpoints)
 
 // AddEndpoint saves an endpoint. The Writer's next transaction makes messages for it.
-func (db *DB) AddEndpoint(ctx context.Context, e Endpoint) error {
+// If it replaces another of its account or group, it takes over that one's messages and all that it is owed.
+func (db *DB) AddEndpoint(ctx context.Context, e Endpoint, replaces func(Endpoint) bool) error {
 	return db.changeEndpoints(ctx, func(tx transaction) error {
-		var others int
-		if err := tx.QueryRowContext(ctx, "SELECT COUNT(*) FROM endpoints WHERE account = $1", subjectColumn(e.Account, e.Group)).Scan(&others); err != nil {
+		others, err := loadEndpoints(ctx, tx, "WHERE account = $1", subjectColumn(e.Account, e.Group))
+		if err != nil {
 			return err
 		}
-		if others >= MostEndpoints {
+		if i := slices.IndexFunc(others, replaces); i >= 0 {
+			statements := [][]any{{"UPDATE endpoints SET id = $1, secret = $2 WHERE id = $3", e.ID, e.Secret, others[i].ID}}
+			for _, table := range []string{"backlogs", "missed", "messages"} {
+				statements = append(statements, []any{"UPDATE " + table + " SET endpoint = $1 WHERE endpoint = $2", e.ID, others[i].ID})
+			}
+			return execAll(ctx, tx, statements...)
+		}
+		if len(others) >= MostEndpoints {
 			return ErrTooManyEndpoints
 		}
 		if _, err := tx.ExecContext(ctx, "INSERT INTO backlogs (endpoint, after_ms) VALUES ($1, $2)", e.ID, int64(e.Added.Time)); err != nil {
 			return err
 		}
-		_, err := tx.ExecContext(ctx, "INSERT INTO endpoints (id, url, account, level, secret, after_seq) VALUES ($1, $2, $3, $4, $5, $6)",
+		_, err = tx.ExecContext(ctx, "INSERT INTO endpoints (id, url, account, level, secret, after_seq) VALUES ($1, $2, $3, $4, $5, $6)",
 			e.ID, e.URL, subjectColumn(e.Account, e.Group), e.Level.String(), e.Secret, e.Added.Locked)
 		return err
 	})

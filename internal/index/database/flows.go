@@ -87,7 +87,7 @@ func (db *DB) saveFlows(ctx context.Context, tx transaction, sums flowSums) erro
 	var rows [][]any
 	for key, t := range sums {
 		if t != (tally{}) {
-			rows = append(rows, []any{key.quarter, string(key.Source), string(key.Target), key.Kind, t.count, t.high, t.low})
+			rows = append(rows, []any{key.quarter, string(key.Source.stored()), string(key.Target.stored()), key.Kind, t.count, t.high, t.low})
 		}
 	}
 	return db.execEach(ctx, tx, `INSERT INTO flows (quarter, source, target, kind, postings, amount_high, amount_low) VALUES ($1, $2, $3, $4, $5, $6, $7)

@@ -1,7 +1,10 @@
 package database
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -16,6 +19,17 @@ type Label string
 // Names lists those groups.
 func (l Label) Names() []string {
 	return strings.FieldsFunc(string(l), func(r rune) bool { return r == ',' })
+}
+
+// longestStoredLabel keeps a key of the table flows well within what PostgreSQL can index.
+const longestStoredLabel = 500
+
+// stored is how the table flows names the label.
+func (l Label) stored() Label {
+	if len(l) <= longestStoredLabel {
+		return l
+	}
+	return Label(fmt.Sprintf("#%x", sha256.Sum256([]byte(l))))
 }
 
 func issuerLabel(issuer chain.Address) Label {
@@ -64,7 +78,12 @@ type membership struct {
 	rosters [2]roster
 	// former has the accounts that the last change concerned, with the labels that they had before it.
 	present, former labels
+	// long has the labels that are stored by their hashes.
+	long map[Label]Label
 }
+
+// spellOut undoes Label.stored.
+func (m *membership) spellOut(stored Label) Label { return cmp.Or(m.long[stored], stored) }
 
 func (m *membership) labelOf(account chain.Address) Label { return m.present[account] }
 
@@ -82,10 +101,15 @@ func loadMembership(ctx context.Context, from querier, rosters [2]roster) (*memb
 		former  *Label
 	}
 	members, err := collect(ctx, from, func(m *member) []any { return []any{bytesInto(m.account[:]), &m.label, &m.former} }, "SELECT account, label, former FROM members")
-	m := &membership{rosters, make(labels, len(members)), labels{}}
+	m := &membership{rosters, make(labels, len(members)), labels{}, map[Label]Label{}}
 	for _, each := range members {
 		if m.present[each.account] = each.label; each.former != nil {
 			m.former[each.account] = *each.former
+		}
+		for _, label := range [...]Label{each.label, m.former[each.account]} {
+			if len(label) > longestStoredLabel {
+				m.long[label.stored()] = label
+			}
 		}
 	}
 	return m, err

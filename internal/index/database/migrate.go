@@ -22,7 +22,10 @@ func (db *DB) Migrate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return db.migrate(ctx, names)
+	if err = db.migrate(ctx, names); isNoSQLiteFile(err) {
+		return fmt.Errorf("%w: %w", ErrIncompatible, err)
+	}
+	return err
 }
 
 // Upgrade is Migrate for a database that may just have been restored from an older version's backup.
@@ -78,7 +81,7 @@ var (
 )
 
 // checkOwnTables refuses a migration if a table that it makes is there already with other columns. That one is somebody else's.
-// One with the same columns is the index's own: restoring an older dump leaves later tables in place.
+// One that begins with the same columns is the index's own: restoring an older dump leaves later tables in place.
 func (db *DB) checkOwnTables(ctx context.Context, tx transaction, migration string) error {
 	for _, table := range tableDefinition.FindAllStringSubmatch(migration, -1) {
 		found, err := collect(ctx, tx, func(name *string) []any { return []any{name} }, db.columnsQuery(), table[1])
@@ -86,7 +89,7 @@ func (db *DB) checkOwnTables(ctx context.Context, tx transaction, migration stri
 			return err
 		}
 		own := columnDefinition.FindAllStringSubmatch(table[2], -1)
-		if len(found) > 0 && !slices.EqualFunc(found, own, func(name string, column []string) bool { return name == column[1] }) {
+		if len(found) > 0 && !slices.EqualFunc(found[:min(len(found), len(own))], own, func(name string, column []string) bool { return name == column[1] }) {
 			return fmt.Errorf("%w: it has a table %q that the index did not make, and the index needs that name. Rename the table, or use another database",
 				ErrIncompatible, table[1])
 		}

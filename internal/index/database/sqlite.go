@@ -12,7 +12,8 @@ import (
 	"strings"
 	"time"
 
-	_ "modernc.org/sqlite" // SQLite translated to Go, so that building needs no C compiler
+	engine "modernc.org/sqlite" // SQLite translated to Go, so that building needs no C compiler
+	sqlite3 "modernc.org/sqlite/lib"
 )
 
 type sqlite struct{ path string }
@@ -34,7 +35,8 @@ func (s sqlite) open(writable bool) (*sql.DB, error) {
 	} else if !os.IsExist(err) {
 		return nil, err
 	}
-	options, connections := url.Values{"_pragma": {busyTimeout, "query_only(true)"}}, QueryConnections
+	// Queries sort in memory, since there may be no folder for temporary files. The writer's sorts fit in its cache.
+	options, connections := url.Values{"_pragma": {busyTimeout, "query_only(true)", "temp_store(MEMORY)"}}, QueryConnections
 	if writable {
 		// The cache, of 256 MiB, holds the current segment's part of every index. Checkpoint does nearly all the copying
 		// from the log, but may never get to its end. The writer's own checkpoint then finishes that, so that the log can start again.
@@ -158,6 +160,11 @@ func (sqlite) lockTables(context.Context, *sql.Tx) error { return nil }
 func (sqlite) columnsQuery() string { return "SELECT name FROM pragma_table_info($1) ORDER BY cid" }
 
 // lacksTable has to read the text, since SQLite has one code for every mistake in a query.
+func isNoSQLiteFile(err error) bool {
+	failure, ok := errors.AsType[*engine.Error](err)
+	return ok && failure.Code() == sqlite3.SQLITE_NOTADB
+}
+
 func (sqlite) lacksTable(err error) bool { return strings.Contains(err.Error(), "no such table") }
 
 func (sqlite) oneOf(column, placeholder string, values any) (string, any) {

@@ -115,7 +115,7 @@ func (w *Writer) Rewind(ctx context.Context, to chain.Position) error {
 			return err
 		}
 		in := w.segments.of(to.Seq + 1)
-		err = execAll(ctx, tx, []any{`INSERT INTO lost SELECT id, (SELECT chain_id FROM progress), time_ms, amount, payer, payee, reference FROM payments
+		err = execAll(ctx, tx, []any{`INSERT INTO lost SELECT id, (SELECT chain_id FROM progress), time_ms, amount, payer, payee, reference, details FROM payments
 				WHERE position >= $1 AND position < $2 AND outcome = 'paid' ON CONFLICT DO NOTHING`, int64(PositionOf(to.Seq+1, 0)), int64(PositionOf(p.Locked+1, 0))},
 			[]any{"UPDATE messages SET state = 'cancelled' WHERE seq > $1 AND seq <= $2 AND type <> $3", to.Seq, p.Locked, api.WebhookRevoked},
 			[]any{"UPDATE progress SET kept_seq = $1, swept = 0 WHERE kept_seq > $1", to.Seq + 1},
@@ -172,8 +172,9 @@ func execAll(ctx context.Context, tx transaction, statements ...[]any) error {
 	return nil
 }
 
-// Lost returns the payer and the payee of a payment that was paid in an ancestor and is not kept, or ErrNotFound.
-func (v *View) Lost(ctx context.Context, id chain.ID) (chain.Purchase, error) {
-	return first(collect(ctx, v.tx, func(p *chain.Purchase) []any { return []any{bytesInto(p.Payer[:]), bytesInto(p.Payee[:])} },
-		"SELECT payer, payee FROM lost WHERE id = $1", id[:]))
+// Lost returns what the legs need of a payment that was paid in an ancestor and is not kept, or ErrNotFound.
+func (v *View) Lost(ctx context.Context, id chain.ID) (chain.Receipt, error) {
+	return first(collect(ctx, v.tx, func(r *chain.Receipt) []any {
+		return []any{bytesInto(r.Payer[:]), bytesInto(r.Payee[:]), amountInto{&r.Amount}, detailsInto{&r.Details}}
+	}, "SELECT payer, payee, amount, details FROM lost WHERE id = $1", id[:]))
 }

@@ -194,10 +194,14 @@ func (s *snapshot) whyMissing(ctx context.Context, id chain.ID) error {
 		id = chain.TransferID(chain.Hash(id))
 	}
 	lost, err := s.Lost(ctx, id)
-	if g := grantOf(ctx); err != nil || !g.covers(lost.Payer) && !g.covers(lost.Payee) {
+	if err != nil || !grantOf(ctx).coversPartyTo(&lost) {
 		return cmp.Or(err, s.othersPayment)
 	}
 	return failure(api.IndexLost, "the payment was made in a chain that has ended, and the successor has not kept it")
+}
+
+func (g grant) coversPartyTo(r *chain.Receipt) bool {
+	return r.HasLeg(func(leg chain.Posting) bool { return g.covers(leg.From) || g.covers(leg.To) })
 }
 
 // find returns the payment with an id or an Ethereum transaction's hash.
@@ -212,7 +216,7 @@ func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, e
 	if errors.Is(err, database.ErrNotFound) {
 		err = s.whyMissing(ctx, id)
 	}
-	if g := grantOf(ctx); err == nil && !payment.HasLeg(func(leg chain.Posting) bool { return g.covers(leg.From) || g.covers(leg.To) }) {
+	if err == nil && !grantOf(ctx).coversPartyTo(&payment.Receipt.Receipt) {
 		err = s.othersPayment
 	}
 	if errors.Is(err, database.ErrNotFound) {

@@ -217,7 +217,7 @@ func (d *Dispatcher) CheckURL(ctx context.Context, url string) error {
 }
 
 // Add gives an endpoint its id and its secret, and saves it. It is told of the payments after the present moment.
-// The token is the ID of an entry in Access, or empty for the operator's.
+// The token is the ID of an entry in Access, or empty for the operator's. An equal endpoint without a token would outlast this one's withdrawal, and is replaced.
 func (d *Dispatcher) Add(ctx context.Context, endpoint api.WebhookEndpoint, token string, present database.Moment) (api.WebhookEndpoint, error) {
 	defer d.reload()
 	var key [32]byte
@@ -226,7 +226,9 @@ func (d *Dispatcher) Add(ctx context.Context, endpoint api.WebhookEndpoint, toke
 	if token != "" {
 		endpoint.ID += tokenSeparator + token
 	}
-	return endpoint, d.config.DB.AddEndpoint(ctx, database.Endpoint{WebhookEndpoint: endpoint, Added: present})
+	return endpoint, d.config.DB.AddEndpoint(ctx, database.Endpoint{WebhookEndpoint: endpoint, Added: present}, func(older database.Endpoint) bool {
+		return token != "" && !strings.Contains(older.ID, tokenSeparator) && older.URL == endpoint.URL && older.Level == endpoint.Level
+	})
 }
 
 // Remove forgets an endpoint, and stops sending to it.

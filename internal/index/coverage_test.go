@@ -1,0 +1,105 @@
+package index_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/access"
+	"kestrel/internal/index"
+)
+
+// withTokenFor gives an index the token "shop" for one account.
+func (f *fixture) withTokenFor(account int) func(*index.Config) {
+	file := filepath.Join(f.t.TempDir(), "access.toml")
+	writeAccess(f.t, file, access.Entry{Name: "shop", Accounts: []chain.Address{f.Address(account)}})
+	return func(c *index.Config) { c.Access = must(access.Open(file, nil)) }
+}
+
+func TestAnIndexOfOnePartKeepsAllRefundsOfTheSplit(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		b, dinner, other := &firm{fixture: f}, f.dinner(100, 10), f.Purchase(guest, restaurant, 50)
+		f.node.Finalize(dinner, other)
+		f.node.Finalize(b.refundOf(dinner, restaurant, 20))
+		s := f.start(func(c *index.Config) { c.Scope.Accounts = b.accounts(waiter) }).catchUp()
+		f.node.Finalize(b.refundOf(dinner, waiter, 4), b.refundOf(dinner, restaurant, 30), b.refundOf(other, restaurant, 1))
+		page := get[api.RefundPage](s.catchUp(), "/v1/payments/%v/refunds", f.ID(dinner))
+		if held := get[api.IndexStatus](s, "/v1/status").Payments; page.Refunded.Int64() != 54 || len(page.Payments) != 3 || held != 4 {
+			t.Errorf("%d refunds add up to %v, and the index holds %d payments", len(page.Payments), page.Refunded, held)
+		}
+	})
+}
+
+func TestThePayeeOfAPartIsToldThatItsSplitIsLost(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		f.node.Finalize()
+		chosen, dinner := f.otherSide(), f.dinner(100, 10)
+		path := fmt.Sprint("GET /v1/payments/", f.ID(dinner))
+		f.node.Finalize(dinner)
+		must(0, f.start().catchUp().stop())
+		adopting := f.succeed(chosen)
+		f.node.Finalize()
+		for account, lost := range map[int]bool{waiter: true, stranger: false} {
+			s := f.start(adopting, f.withTokenFor(account)).awaitChain()
+			if status, text := s.raw(path, "shop"); (status == http.StatusGone) != lost {
+				t.Errorf("account %d is told %d %s", account, status, text)
+			}
+			must(0, s.stop())
+		}
+	})
+}
+
+func TestAnAccountInManyGroupsIsCountedInEach(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		b := newFirm(f)
+		name := func(i int) string { return fmt.Sprintf("%x", sha256.Sum256([]byte{byte(i)})) }
+		for i := range 90 {
+			b.setGroup(name(i), waiter)
+		}
+		f.node.Finalize(f.Purchase(guest, waiter, 7))
+		s := f.start(b.withGroups).catchUp()
+		expect := func(group string, want int64) {
+			t.Helper()
+			var totals api.DailyTotals
+			eventually(t, "the group is counted", func() (answered bool) {
+				var failure *api.IndexError
+				totals, failure = try[api.DailyTotals](s, "/v1/groups/"+group+"/totals?from=2020-01-10&to=2020-01-10")
+				return failure == nil
+			})
+			if got := totals.Days[0].In.Amount.Int64(); got != want {
+				t.Errorf("group %s has received %d, not %d", group, got, want)
+			}
+		}
+		expect(name(89), 7)
+		eventually(t, "the payment is in the books", func() bool { return f.sql().QueryRow("SELECT 1 FROM flows").Scan(new(int)) == nil })
+		b.setGroup(name(0), stranger)
+		expect(name(0), 0)
+		expect(name(89), 7)
+	})
+}
+
+func TestAnEndpointThatIsAddedAgainWithATokenTakesOverWhatItIsOwed(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		s, shop := f.start(f.withTokenFor(1)).catchUp(), f.newReceiver()
+		s.addEndpoint(shop, f.Address(1), chain.Final)
+		f.node.Propose(f.Purchase(0, 1, 1))
+		s.catchUp()
+		shop.mu.Lock()
+		shop.endpoint = must(s.client("shop").CreateWebhook(t.Context(), api.WebhookEndpoint{URL: shop.url, Account: f.Address(1)}))
+		shop.mu.Unlock()
+		if _, listed := s.raw("GET /v1/webhooks", token); strings.Count(listed, shop.url) != 1 {
+			t.Fatalf("the endpoints are %s", listed)
+		}
+		f.node.Finalize(f.Purchase(0, 1, 2))
+		if heard := types(s.heardInOrder(shop, 2)); fmt.Sprint(heard) != "[received received]" {
+			t.Errorf("the shop heard %v", heard)
+		}
+	})
+}
