@@ -3,6 +3,7 @@ package database
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -12,6 +13,8 @@ func TestALargeQueryNeedsNoTemporaryFile(t *testing.T) {
 	db, err := Open(Config{Source: sources["sqlite"](t)})
 	check(t, err)
 	defer db.Close()
+	before, err := filepath.Glob("/proc/self/fd/*")
+	check(t, err)
 	rows, err := db.reads.Query("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200000) SELECT randomblob(100) AS b FROM n ORDER BY b")
 	check(t, err)
 	defer rows.Close()
@@ -21,7 +24,7 @@ func TestALargeQueryNeedsNoTemporaryFile(t *testing.T) {
 	open, err := filepath.Glob("/proc/self/fd/*")
 	check(t, err)
 	for _, descriptor := range open {
-		if path, _ := os.Readlink(descriptor); strings.Contains(path, "etilqs") {
+		if path, _ := os.Readlink(descriptor); strings.HasSuffix(path, "(deleted)") && !slices.Contains(before, descriptor) {
 			t.Errorf("the query has opened %s", path)
 		}
 	}
