@@ -74,9 +74,10 @@ func (t task) repeat(ctx context.Context, pause, timeout time.Duration, failures
 
 // tidy looks for restored endpoints, saves totals, and deletes old payments and webhook messages.
 // Each task has its own goroutine, since under load one may never finish.
-func tidy(ctx context.Context, config Config, db *database.DB, fresh *freshness, failures *taskFailures) {
+func tidy(ctx context.Context, config Config, db *database.DB, scope database.Scope, fresh *freshness, failures *taskFailures) {
 	tasks := []task{
 		{"look for restored endpoints", func(ctx context.Context) (bool, error) { return false, db.NoticeEndpoints(ctx) }},
+		{"serve every group", func(context.Context) (bool, error) { return false, scope.CheckGroups(config.Groups.All()...) }},
 		{"save totals", db.SaveTotals},
 		{"delete dropped payments", db.Sweep},
 		{"delete dropped totals", db.SweepTotals},

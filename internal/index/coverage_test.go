@@ -12,6 +12,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/access"
 	"kestrel/internal/index"
+	"kestrel/internal/lab/memnet"
 )
 
 // withTokenFor gives an index the token "shop" for one account.
@@ -101,5 +102,32 @@ func TestAnEndpointThatIsAddedAgainWithATokenTakesOverWhatItIsOwed(t *testing.T)
 		if heard := types(s.heardInOrder(shop, 2)); fmt.Sprint(heard) != "[received received]" {
 			t.Errorf("the shop heard %v", heard)
 		}
+	})
+}
+
+func TestAnIndexOfSomeAccountsSaysNoOfNothingElse(t *testing.T) {
+	onSQLite(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		tab := f.tab("lunch", 120)
+		f.node.Finalize(tab)
+		s := f.start(func(c *index.Config) { c.Scope.Accounts = []chain.Address{f.Address(stranger)} }).catchUp()
+		for _, path := range []string{"/v1/payments/%v", "/v1/payments/%v/refunds", "/v1/holds/%v", "/v1/search?q=%v"} {
+			if _, failure := try[any](s, fmt.Sprintf(path, f.ID(tab))); failure == nil || failure.Reason != api.IndexNotHeld {
+				t.Errorf("%s gives %v", path, failure)
+			}
+		}
+	})
+}
+
+func TestAMemberOutsideTheIndexIsAProblemAndIsNotServedInPart(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		withAcme, write := f.acmesFile(1)
+		s := f.start(withAcme, func(c *index.Config) { c.Scope.Accounts = []chain.Address{f.Address(0), f.Address(1)} }).catchUp()
+		acme := s.addAcmesEndpoint(chain.Final)
+		write(f.Address(1), f.Address(2))
+		f.node.Finalize(f.Purchase(0, 1, 1), f.Purchase(0, 2, 1), f.Purchase(3, 2, 1))
+		s.expectPerMember(acme, "map[1:[received]]")
+		s.awaitStatus("it names the member", func(status api.IndexStatus) bool { return strings.Contains(status.Problem, f.Address(2).String()) })
 	})
 }

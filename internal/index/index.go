@@ -125,7 +125,7 @@ func Run(ctx context.Context, config Config) error {
 				return nil
 			}
 		}
-		group.Go(func() error { tidy(ctx, config, db, fresh, &follow.failures); return nil })
+		group.Go(func() error { tidy(ctx, config, db, scope, fresh, &follow.failures); return nil })
 		group.Go(func() error { checkpoint(ctx, config, db); return nil })
 		group.Go(func() error { keepBooks(ctx, config, books, &follow.failures); return nil })
 		webhooks.Run(ctx)

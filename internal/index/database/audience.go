@@ -11,7 +11,8 @@ import (
 
 // An audience says which endpoints are told of each account's payments: its own, and those of the groups that it is in.
 type audience struct {
-	of map[chain.Address][]*Endpoint
+	of    map[chain.Address][]*Endpoint
+	scope Scope
 	// version is that of the table of endpoints, and groups the reading of their files.
 	version   uint64
 	groups    *access.GroupSet
@@ -52,7 +53,7 @@ func (a *audience) isCurrent(version uint64, groups *access.GroupSet) bool {
 
 // next returns the audience of the payments after a seq. What comes before is left to the backlogs.
 func (a *audience) next(ctx context.Context, tx transaction, groups *access.GroupSet, version, head uint64) (next audience, err error) {
-	next = audience{of: map[chain.Address][]*Endpoint{}, version: version, groups: groups, behind: map[string]bool{}, rereading: map[string]backlog{}}
+	next = audience{of: map[chain.Address][]*Endpoint{}, scope: a.scope, version: version, groups: groups, behind: map[string]bool{}, rereading: map[string]backlog{}}
 	if next.met, err = meetEndpoints(ctx, tx, head); err != nil {
 		return next, err
 	}
@@ -76,7 +77,9 @@ func (a *audience) admit(ctx context.Context, tx transaction, before *audience, 
 		return openBacklog(ctx, tx, e.ID, head)
 	}
 	for _, member := range group.Members {
-		a.of[member] = append(a.of[member], e)
+		if a.scope.Holds(member) { // Of another's payments the index has only some.
+			a.of[member] = append(a.of[member], e)
+		}
 	}
 	owed := b.Within(Span{To: PositionOf(head+1, 0)})
 	if before.servesWhilePaused(e, group) {

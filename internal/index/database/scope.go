@@ -8,6 +8,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/access"
 )
 
 // A Scope is the set of accounts whose payments, in and out, an index holds. The zero Scope is all accounts.
@@ -42,6 +43,16 @@ func (s Scope) Holds(account chain.Address) bool {
 		return api.ShareOf(account, s.share.Of) == s.share.Index
 	}
 	return s.accounts == nil || s.accounts[account]
+}
+
+// CheckGroups names a member that is outside the scope, if there is one.
+func (s Scope) CheckGroups(groups ...*access.Group) error {
+	for i := 0; i < len(groups) && !s.All(); i++ {
+		if at := slices.IndexFunc(groups[i].Members, func(a chain.Address) bool { return !s.Holds(a) }); at >= 0 {
+			return fmt.Errorf("this index does not hold %v, a member of the group %q", groups[i].Members[at], groups[i].Name)
+		}
+	}
+	return nil
 }
 
 // keeps reports whether a receipt gets a row. Duplicate and void receipts say nothing about their purchase.

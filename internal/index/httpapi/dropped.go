@@ -28,6 +28,14 @@ func (s *snapshot) checkSeen(from api.Timestamp) error {
 	return s.notHeld("this index has not seen the payments before %s, where it begins", s.Began.Time().Format(time.RFC3339Nano))
 }
 
+// checkAllHeld refuses a question that may be about any account, unless the index holds them all.
+func (s *snapshot) checkAllHeld() error {
+	if s.scope.All() {
+		return nil
+	}
+	return s.notHeld("this index holds only some accounts, and those have no such payment at the level %v", s.level)
+}
+
 func (s *snapshot) notHeld(format string, args ...any) error {
 	refusal := failure(api.IndexNotHeld, format, args...)
 	refusal.body.AsOf = &s.asOf

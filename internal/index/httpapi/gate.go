@@ -105,8 +105,8 @@ func (c *Config) findGroup(ctx context.Context, name string) (*access.Group, err
 	case group == nil:
 		return nil, failure(api.IndexNotFound, "this index has no group %.70q; its setting groups names their folder", name)
 	}
-	if !c.Scope.All() && slices.ContainsFunc(group.Members, func(a chain.Address) bool { return !c.Scope.Holds(a) }) {
-		return nil, failure(api.IndexNotHeld, "this index does not hold every member of the group %q", name)
+	if err := c.Scope.CheckGroups(group); err != nil {
+		return nil, failure(api.IndexNotHeld, "%v", err)
 	}
 	return group, nil
 }

@@ -41,6 +41,7 @@ type snapshot struct {
 	health  Health
 	// othersPayment is the error for a payment that the caller may not see.
 	othersPayment error
+	scope         database.Scope
 }
 
 const (
@@ -82,7 +83,7 @@ func (q *queries) run(p *params, prepare func(context.Context) error, run query)
 		health := healthOf(v, before, q.Follower.Health().At(level))
 		health.Problem = grantOf(ctx).problem(health)
 		s := newSnapshot(v, health, level)
-		s.othersPayment = q.othersPayment()
+		s.othersPayment, s.scope = q.othersPayment(), q.Scope
 		if reached := v.Reached(s.level) - v.Origin().Seq; reached < notBefore {
 			return failure(api.IndexBehind, "the index has %v partial blocks only up to seq %d", s.level, reached)
 		}
@@ -220,7 +221,7 @@ func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, e
 		err = s.othersPayment
 	}
 	if errors.Is(err, database.ErrNotFound) {
-		err = cmp.Or(s.checkSeen(earliestTime(id)), err)
+		err = cmp.Or(s.checkSeen(earliestTime(id)), s.checkAllHeld(), err)
 	}
 	if err != nil {
 		return api.IndexedPayment{}, err
