@@ -17,16 +17,15 @@ const originalsPerQuery = 200
 type originals map[chain.ID]*chain.Receipt
 
 // findRefunds returns the places, among the next partial block's receipts, of the true refunds: those that give back an earlier, paid payment.
-// A refund is between two of its original's accounts, so an index that holds either has the original, unless it skipped the past.
-// It keeps all the refunds of what it keeps, also those between other parties of a split, so that their sum is whole.
-func (named originals) findRefunds(receipts []api.Receipt, scope Scope) map[int]bool {
+// Both are between the same two accounts, so an index that keeps a refund has its original, unless it skipped the past.
+func (named originals) findRefunds(receipts []api.Receipt) map[int]bool {
 	if len(named) == 0 {
 		return nil
 	}
 	refunds := map[int]bool{}
 	for i := range receipts {
 		r := &receipts[i].Receipt
-		if original := named[r.Refunds]; original != nil && r.Outcome.Settles() && r.Reverses(original) {
+		if original := named[r.Refunds]; original != nil && r.Reverses(original) {
 			refunds[i] = true
 		}
 		if _, wanted := named[r.ID]; wanted && r.Outcome == chain.Paid && r.Act == nil { // as in loadOriginals
@@ -42,7 +41,7 @@ func (w *Writer) loadOriginals(ctx context.Context, tx transaction, events []api
 	named := originals{}
 	for i := 0; i < len(events) && events[i].Type != api.EventRevoked; i++ {
 		for j := range events[i].Receipts {
-			if r := &events[i].Receipts[j]; r.IsRefund() && r.Outcome.Settles() {
+			if r := &events[i].Receipts[j]; r.IsRefund() && w.scope.keeps(r, partiesOf(r)) {
 				named[r.Refunds] = nil
 			}
 		}
