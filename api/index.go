@@ -80,6 +80,8 @@ type IndexedPayment struct {
 	IsRefund bool `json:"is_refund,omitzero"`
 	// Refunded, unless it is nil, is how much of this payment has been given back, by refunds of the level that was asked for.
 	Refunded *Sum `json:"refunded,omitzero"`
+	// RefundsIncomplete says that the index holds only some of a split's payees, and not its payer. Refunded, and any list of refunds, are only theirs.
+	RefundsIncomplete bool `json:"refunds_incomplete,omitzero"`
 }
 
 // NoteReceived sets Received for an account.
@@ -241,7 +243,7 @@ func (e *IndexError) Error() string { return e.Reason + ": " + e.Message }
 // IndexFailure is the body of an answer that is an error.
 type IndexFailure struct {
 	Error *IndexError `json:"error"`
-	// AsOf comes with IndexNotFound, which is only true as of then.
+	// AsOf comes with IndexNotFound, which is only true as of then, and with the IndexNotHeld of a look-up.
 	AsOf *IndexAsOf `json:"as_of,omitempty"`
 }
 

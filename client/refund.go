@@ -141,9 +141,9 @@ func (r *refunder) awaitOriginal(ctx context.Context) error {
 	}
 }
 
-// notFound returns as of when an index lacks a payment, or nil for any other error.
+// notFound returns as of when an index lacks a payment, or nil for any other error. Whether it would have had it is for checkHeld to say.
 func notFound(err error) *api.IndexAsOf {
-	if failure, ok := errors.AsType[*api.IndexError](err); ok && failure.Reason == api.IndexNotFound {
+	if failure, ok := errors.AsType[*api.IndexError](err); ok && (failure.Reason == api.IndexNotFound || failure.Reason == api.IndexNotHeld && failure.AsOf != nil) {
 		return cmp.Or(failure.AsOf, new(api.IndexAsOf))
 	}
 	return nil

@@ -68,7 +68,7 @@ func recallOwn(ctx context.Context, index *client.Index, purchase client.Purchas
 func recallPurchase(ctx context.Context, index *client.Index, id chain.ID, level chain.Level, parties ...chain.Address) (*api.IndexedPayment, error) {
 	answer, err := index.Payment(ctx, id, max(level, chain.Locked))
 	missing, ok := errors.AsType[*api.IndexError](err)
-	if !ok || missing.Reason != api.IndexNotFound || missing.AsOf == nil {
+	if !ok || missing.Reason != api.IndexNotFound && missing.Reason != api.IndexNotHeld || missing.AsOf == nil {
 		return &answer.Payment, err
 	}
 	status, err := index.Status(ctx)

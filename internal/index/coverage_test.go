@@ -22,19 +22,21 @@ func (f *fixture) withTokenFor(account int) func(*index.Config) {
 	return func(c *index.Config) { c.Access = must(access.Open(file, nil)) }
 }
 
-func TestAnIndexOfOnePartKeepsAllRefundsOfTheSplit(t *testing.T) {
-	onBothDatabases(t, func(t *testing.T, f *fixture) {
-		f.inLatestProtocol()
-		b, dinner, other := &firm{fixture: f}, f.dinner(100, 10), f.Purchase(guest, restaurant, 50)
-		f.node.Finalize(dinner, other)
-		f.node.Finalize(b.refundOf(dinner, restaurant, 20))
-		s := f.start(func(c *index.Config) { c.Scope.Accounts = b.accounts(waiter) }).catchUp()
-		f.node.Finalize(b.refundOf(dinner, waiter, 4), b.refundOf(dinner, restaurant, 30), b.refundOf(other, restaurant, 1))
-		page := get[api.RefundPage](s.catchUp(), "/v1/payments/%v/refunds", f.ID(dinner))
-		if held := get[api.IndexStatus](s, "/v1/status").Payments; page.Refunded.Int64() != 54 || len(page.Payments) != 3 || held != 4 {
-			t.Errorf("%d refunds add up to %v, and the index holds %d payments", len(page.Payments), page.Refunded, held)
-		}
-	})
+func TestAnIndexSaysIfItMayLackRefundsOfASplit(t *testing.T) {
+	for held, want := range map[int]string{waiter: "4 true", restaurant: "20 true", guest: "24 false"} {
+		memnet.Run(t, want, func(t *testing.T) {
+			f := newFixture(t, "sqlite", memnet.New())
+			f.inLatestProtocol()
+			b, dinner := &firm{fixture: f}, f.dinner(100, 10)
+			f.node.Finalize(dinner)
+			f.node.Finalize(b.refundOf(dinner, waiter, 4), b.refundOf(dinner, restaurant, 20))
+			s := f.start(func(c *index.Config) { c.Scope.Accounts = b.accounts(held) }).catchUp()
+			page := get[api.RefundPage](s, "/v1/payments/%v/refunds", f.ID(dinner))
+			if got := fmt.Sprint(page.Refunded.Int64(), page.Payment.RefundsIncomplete); got != want {
+				t.Errorf("the sum, and whether it is incomplete, are %s", got)
+			}
+		})
+	}
 }
 
 func TestThePayeeOfAPartIsToldThatItsSplitIsLost(t *testing.T) {

@@ -6,6 +6,6 @@
 
 **Cause.** It kept a split for any one party, but a refund only for the refund's own two.
 
-**Fix.** An index keeps every refund of a payment that it keeps. One that holds only some accounts therefore looks up the originals of all refunds, as a whole index does. A database that 0.2.0 filled still lacks the earlier ones, until it is filled anew.
+**Fix.** Such a payment has `refunds_incomplete`, and the commands say so. Keeping every refund of a kept payment was tried first, and failed: an index with `--accounts` is sent only its own accounts' payments, and on a private network may read no others. Answering `not_held` would have kept a platform from refunding its own fee.
 
-**Test.** `TestAnIndexOfOnePartKeepsAllRefundsOfTheSplit`.
+**Test.** `TestAnIndexSaysIfItMayLackRefundsOfASplit`.

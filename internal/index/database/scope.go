@@ -55,6 +55,11 @@ func (s Scope) CheckGroups(groups ...*access.Group) error {
 	return nil
 }
 
+// MayLackRefundsOf reports whether a payment has a part of which the scope holds neither end, and so no refund.
+func (s Scope) MayLackRefundsOf(r *chain.Receipt) bool {
+	return r.Outcome == chain.Paid && r.HasLeg(func(leg chain.Posting) bool { return leg.Credits() && !s.Holds(leg.From) && !s.Holds(leg.To) })
+}
+
 // keeps reports whether a receipt gets a row. Duplicate and void receipts say nothing about their purchase.
 func (s Scope) keeps(r *api.Receipt, parties []party) bool {
 	return r.Outcome.Settles() && slices.ContainsFunc(parties, func(p party) bool { return s.Holds(p.account) })

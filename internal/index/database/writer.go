@@ -205,12 +205,12 @@ func (w *Writer) extend(ctx context.Context, tx transaction, event *api.Event) e
 	if err != nil {
 		return err
 	}
-	refunds := w.originals.findRefunds(event.Receipts, w.scope)
+	refunds := w.originals.findRefunds(event.Receipts)
 	w.entries = slices.Grow(w.entries, len(event.Receipts))
 	var kept int64
 	for i := range event.Receipts {
 		r := &event.Receipts[i]
-		if e := (entry{r, partiesOf(r), refunds[i], in}); e.trueRefund || w.scope.keeps(r, e.parties) {
+		if e := (entry{r, partiesOf(r), refunds[i], in}); w.scope.keeps(r, e.parties) {
 			kept++
 			w.entries, w.holds = append(w.entries, e), appendHoldRow(w.holds, r)
 			w.outbox.announce(&e, &p.messages)

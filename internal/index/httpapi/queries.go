@@ -179,6 +179,7 @@ func (s *snapshot) page(ctx context.Context, selection database.Selection, list 
 func (s *snapshot) present(ctx context.Context, payments []api.IndexedPayment) error {
 	for i := range payments {
 		s.Localize(&payments[i])
+		payments[i].RefundsIncomplete = s.scope.MayLackRefundsOf(&payments[i].Receipt.Receipt)
 	}
 	if err := s.AddHoldStatus(ctx, payments, s.visible.To); err != nil {
 		return err

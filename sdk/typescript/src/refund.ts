@@ -242,5 +242,6 @@ export class Refunder {
 }
 
 function isNotFound(error: unknown): error is IndexError {
-  return error instanceof IndexError && error.reason === "not_found";
+  if (!(error instanceof IndexError)) return false;
+  return error.reason === "not_found" || (error.reason === "not_held" && error.asOf !== undefined);
 }
