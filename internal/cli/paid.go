@@ -60,6 +60,7 @@ func describePaid(status *api.RequestStatus) string {
 		if p.Refunded != nil {
 			fmt.Fprintf(&text, "%s of it has been refunded.\n", formatSum(&p.Refunded.Int))
 		}
+		text.WriteString(refundsCaveat(p))
 	}
 	if status.Payment.IsHold() {
 		describe("Held", status.Payment)

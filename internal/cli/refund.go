@@ -99,6 +99,13 @@ func (r *refundsCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return explainIndex(err)
 	}
-	text := fmt.Sprintf("%s of %v has been refunded.\n", formatSum(&page.Refunded.Int), page.Payment.Total())
+	text := fmt.Sprintf("%s of %v has been refunded.\n", formatSum(&page.Refunded.Int), page.Payment.Total()) + refundsCaveat(&page.Payment)
 	return show(out, r.JSON, page, text+describePage(&page.PaymentPage, func(p *api.IndexedPayment) chain.Address { return p.Payer }, time.UTC))
+}
+
+func refundsCaveat(p *api.IndexedPayment) string {
+	if !p.RefundsIncomplete {
+		return ""
+	}
+	return "This index does not hold all of its payees, and cannot tell what the others have refunded.\n"
 }

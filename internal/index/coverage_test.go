@@ -133,3 +133,31 @@ func TestAMemberOutsideTheIndexIsAProblemAndIsNotServedInPart(t *testing.T) {
 		s.awaitStatus("it names the member", func(status api.IndexStatus) bool { return strings.Contains(status.Problem, f.Address(2).String()) })
 	})
 }
+
+func TestAnIndexOfAllAccountsKeepsAnActThatNamesNone(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		act := f.node.FinalizeActs(f.Act(0, &chain.SetCap{Issuer: f.Address(stranger), Cap: chain.Unit})).Receipts[0]
+		answer, err := f.start().catchUp().client(token).Payment(t.Context(), act.ID, chain.Final)
+		if err != nil || answer.Payment.Outcome != chain.Paid {
+			t.Errorf("got %+v and %v", answer, err)
+		}
+	})
+}
+
+func TestAStaleIndexDoesNotCallARequestsHoldOpen(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		f.inLatestProtocol()
+		bill := f.request(1)
+		bill.HoldSeconds, bill.Salt = 3600, chain.Salt([]byte(chain.RequestMark+"order"))
+		f.node.Finalize(bill.Purchase(f.Address(1)))
+		s := f.start().catchUp()
+		must(s.client(token).RequestStatus(t.Context(), bill, chain.Final))
+		f.node.SetHealth(true, true)
+		s.awaitStatus("it is stale", func(status api.IndexStatus) bool { return status.AsOf.Stale })
+		if status, err := s.client(token).RequestStatus(t.Context(), bill, chain.Final); reasonOf(err) != api.IndexBehind {
+			t.Errorf("got %+v and %v", status.Payment, err)
+		}
+	})
+}

@@ -7,12 +7,17 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/client"
 	"kestrel/internal/index/database"
 )
 
 // sealPatience ends the wait for one seal, which no node in reach may be able to prove. The seal of any later block covers it.
 const sealPatience = 5 * time.Second
+
+// A sealSource is the part of a client that proves seals.
+type sealSource interface {
+	Network() *chain.Network
+	AwaitSeal(context.Context, chain.Position) (*chain.SealProof, error)
+}
 
 // A sealWatch verifies the seals of the stream's final blocks, beside the stream. It holds the latest that it has yet to ask about.
 type sealWatch chan chain.Position
@@ -38,7 +43,7 @@ func (w sealWatch) pass(ctx context.Context, event api.Event, events chan<- api.
 }
 
 // run adds an event for each seal. While sealing is paused, or if the stream is of a fork's other side, it adds none.
-func (w sealWatch) run(ctx context.Context, nodes *client.Client, events chan<- api.Event) error {
+func (w sealWatch) run(ctx context.Context, nodes sealSource, events chan<- api.Event) error {
 	for {
 		select {
 		case final := <-w:

@@ -62,7 +62,7 @@ func (s Scope) MayLackRefundsOf(r *chain.Receipt) bool {
 
 // keeps reports whether a receipt gets a row. Duplicate and void receipts say nothing about their purchase.
 func (s Scope) keeps(r *api.Receipt, parties []party) bool {
-	return r.Outcome.Settles() && slices.ContainsFunc(parties, func(p party) bool { return s.Holds(p.account) })
+	return r.Outcome.Settles() && (s.All() || slices.ContainsFunc(parties, func(p party) bool { return s.Holds(p.account) }))
 }
 
 // String is the same for equal scopes. The database remembers it.

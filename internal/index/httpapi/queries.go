@@ -203,7 +203,7 @@ func (s *snapshot) whyMissing(ctx context.Context, id chain.ID) error {
 }
 
 func (g grant) coversPartyTo(r *chain.Receipt) bool {
-	return r.HasLeg(func(leg chain.Posting) bool { return g.covers(leg.From) || g.covers(leg.To) })
+	return g.all || r.HasLeg(func(leg chain.Posting) bool { return g.covers(leg.From) || g.covers(leg.To) })
 }
 
 // find returns the payment with an id or an Ethereum transaction's hash.
@@ -397,6 +397,9 @@ func (q *queries) request(p *params) query {
 		}
 		err = s.present(ctx, found)
 		payment, extra := &found[0], found[1:]
+		if s.asOf.Stale && payment.Hold != nil && payment.Hold.State == api.HoldOpen {
+			return nil, failure(api.IndexBehind, "the index is not current, so it cannot tell whether the request's hold is still open. %s", s.health.Problem)
+		}
 		return api.RequestStatus{
 			State: api.RequestPaid, Currency: s.health.Currency, Payment: payment, Refunded: cmp.Or(payment.Refunded, new(api.Sum)),
 			Extra: extra[:min(len(extra), api.MostExtraPayments)], MoreExtra: len(extra) > api.MostExtraPayments, AsOf: s.asOf,

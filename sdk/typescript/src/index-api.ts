@@ -64,6 +64,8 @@ export interface IndexedPayment extends Receipt {
   chain_id?: Hex;
   /** How much of this payment has been given back, if any has, by refunds of the level that was asked for. */
   refunded?: Amount;
+  /** The index holds only some of a split's payees, and not its payer. `refunded` is only theirs. */
+  refunds_incomplete?: boolean;
 }
 
 /** Whether a payment request is paid. An index that cannot know answers with an error instead. */

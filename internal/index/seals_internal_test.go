@@ -1,0 +1,40 @@
+package index
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+)
+
+// sealsFrom is a node that has joined by a snapshot, and can prove no seal before that seq.
+type sealsFrom uint64
+
+func (sealsFrom) Network() *chain.Network { return &chain.Network{Protocol: chain.LatestProtocol} }
+
+func (first sealsFrom) AwaitSeal(ctx context.Context, at chain.Position) (*chain.SealProof, error) {
+	if at.Seq < uint64(first) {
+		<-ctx.Done()
+	}
+	return new(chain.SealProof), ctx.Err()
+}
+
+func TestASealThatNobodyCanProveDoesNotHoldUpLaterOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		watch, events := make(sealWatch, 1), make(chan api.Event)
+		go func() { _ = watch.run(t.Context(), sealsFrom(2), events) }()
+		watch <- chain.Position{Seq: 1}
+		watch <- chain.Position{Seq: 2}
+		select {
+		case event := <-events:
+			if event.Position.Seq != 2 {
+				t.Errorf("it calls %d sealed", event.Position.Seq)
+			}
+		case <-time.After(time.Minute):
+			t.Error("it still waits for the first")
+		}
+	})
+}

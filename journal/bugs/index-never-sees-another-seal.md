@@ -1,0 +1,11 @@
+# An index never saw another seal
+
+**Found by** an independent test of the clients.
+
+**How it showed.** After its node had joined by a snapshot, an index's level `sealed` stood still.
+
+**Cause.** It waited without end for the seal of a block which that node could not prove.
+
+**Fix.** It gives up on one seal after five seconds. Any later seal covers that block.
+
+**Test.** `TestASealThatNobodyCanProveDoesNotHoldUpLaterOnes`.
