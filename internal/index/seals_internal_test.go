@@ -13,7 +13,11 @@ import (
 // sealsFrom is a node that has joined by a snapshot, and can prove no seal before that seq.
 type sealsFrom uint64
 
-func (sealsFrom) Network() *chain.Network { return &chain.Network{Protocol: chain.LatestProtocol} }
+func (sealsFrom) Network() *chain.Network {
+	var network chain.Network
+	network.Protocol = chain.LatestProtocol
+	return &network
+}
 
 func (first sealsFrom) AwaitSeal(ctx context.Context, at chain.Position) (*chain.SealProof, error) {
 	if at.Seq < uint64(first) {
