@@ -14,7 +14,7 @@ import (
 type sealsFrom uint64
 
 func (sealsFrom) Network() *chain.Network {
-	var network chain.Network
+	network := chain.Network{Committee: new(chain.Committee)}
 	network.Protocol = chain.LatestProtocol
 	return &network
 }
