@@ -328,7 +328,7 @@ func TestIssuedAndRedeemedMoneyAddsUp(t *testing.T) {
 		toZero.Payee = chain.Address{}
 		f.node.Finalize(toZero)
 		s, all := f.start().catchUp(), f.payments()
-		expect(t, "all rows", s.list("/v1/payments?outcome=any&order=asc"), []api.IndexedPayment{all[1], all[3]})
+		expect(t, "all rows", s.list("/v1/payments?outcome=any&order=asc"), all)
 		expect(t, "the zero address", s.list("/v1/accounts/%v/payments", chain.Address{}), nil)
 		for i := range 3 {
 			s.expectBalance(f.Address(i))
