@@ -227,15 +227,21 @@ func (c *capturer) terms(hold *chain.Hold, expiry chain.Expiry) (chain.Purchase,
 
 // repeat answers a call whose reference an open hold remembers.
 func (c *capturer) repeat(ctx context.Context, hold *chain.Hold, earlier chain.PastCapture) (Receipt, error) {
+	differs := fmt.Errorf("%w: %w and other terms, which took %v; %v is still held", ErrCaptureRefused, chain.ErrCaptureRepeated, earlier.Amount, hold.Held)
 	if earlier.Amount != c.Amount || !c.KeepOpen {
-		return Receipt{}, fmt.Errorf("%w: %w, which took %v; %v is still held", ErrCaptureRefused, chain.ErrCaptureRepeated, earlier.Amount, hold.Held)
+		return Receipt{}, differs
 	}
 	receipt, err := c.client.await(ctx, earlier.ID, c.level, retry.AskThoseInReach)
 	switch {
 	case SafeToPayAfresh(err): // It has been revoked.
 		return Receipt{}, errHoldChanged
+	case err == nil && !c.namesPartsOf(&receipt.Purchase):
+		return Receipt{}, differs
 	case hasCode(err, api.CodePruned):
-		if receipt, err = c.recall(ctx); err != nil {
+		receipt, err = c.recall(ctx)
+		if unlike, ok := errors.AsType[*HoldClosedError](err); ok && unlike.Status != nil {
+			err = differs
+		} else if err != nil {
 			err = ErrCapturedBefore
 		}
 	}
@@ -282,5 +288,12 @@ func (c *capturer) madeBy(step *chain.Purchase, status *api.HoldStatus) bool {
 	if c.All {
 		sameAmount = status.Released == 0
 	}
-	return terms.Hold == c.Hold && sameAmount && terms.KeepOpen == c.KeepOpen && (c.Reference == "" || c.Reference == step.Reference)
+	return terms.Hold == c.Hold && sameAmount && terms.KeepOpen == c.KeepOpen && (c.Reference == "" || c.Reference == step.Reference) && c.namesPartsOf(step)
+}
+
+// namesPartsOf reports whether the call that made a step named the same parts as this one, in any order.
+func (c *capturer) namesPartsOf(step *chain.Purchase) bool {
+	terms := step.Capture()
+	named := terms.Parts[len(terms.Parts)-terms.Raised:]
+	return len(named) == len(c.Parts) && !slices.ContainsFunc(named, func(part chain.Part) bool { return !slices.Contains(c.Parts, part) })
 }

@@ -167,6 +167,7 @@ func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
 	case err == nil:
 		r.note(i, RowResult{State: RowPaid, ID: p.id})
 	case declined && decline.Receipt.Reason == chain.AlreadyPaid:
+		r.known.sawReceipt(&decline.Receipt) // A node that lags would lack the row's record.
 		return r.recall(ctx, i, i+1)
 	case declined:
 		r.note(i, RowResult{State: RowDeclined, ID: p.id, Reason: decline.Receipt.Reason})

@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/client"
@@ -86,5 +88,59 @@ func TestRowsThatNoNodeCanProveTakeTheWordOfTwo(t *testing.T) {
 			t.Fatalf("got %v, want an incomplete payout", err)
 		}
 		equal(t, counts[client.RowUndecided], 3)
+	})
+}
+
+// A fragileConn breaks once a node has told of a final decline, and so does every other that shares its flag.
+type fragileConn struct {
+	net.Conn
+	broken *atomic.Bool
+}
+
+func (c fragileConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if text := string(b[:n]); strings.Contains(text, `"state":"final"`) && strings.Contains(text, "already_paid") {
+		c.broken.Store(true)
+	}
+	return n, err
+}
+
+func (c fragileConn) Write(b []byte) (int, error) {
+	if c.broken.Load() {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(b)
+}
+
+func TestARowThatAnotherRunHasJustPaidIsNotMissedAtANodeThatLags(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, rows := startIn(t, chain.LatestProtocol, 2), payroll().Rows[:2]
+		f.Run()
+		_, err := f.payOut(client.Payout{ID: "May", Rows: rows[:1]})
+		must(t, err)
+		nodes, broken := f.Nodes, new(atomic.Bool)
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := f.DialContext(ctx, network, address)
+			if strings.HasSuffix(nodes[0].URL, address) {
+				conn = fragileConn{conn, broken}
+			}
+			return conn, err
+		}
+		c, err := client.Connect(f.ctx, client.Config{DialContext: dial, URLs: f.URLs()})
+		must(t, err)
+		defer c.Close()
+		overtake := func(row int, _ client.RowResult) {
+			if row == 0 {
+				f.BetweenSteps(func() { f.Nodes = nodes[:1] })
+				_, err := f.payOut(client.Payout{ID: "May", Rows: rows})
+				must(t, err)
+				time.AfterFunc(2*time.Second, func() { f.BetweenSteps(func() { f.Nodes = nodes }) })
+			}
+		}
+		results, err := c.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: "May", Rows: rows, OnResult: overtake})
+		time.Sleep(2 * time.Second)
+		must(t, err)
+		equal(t, broken.Load(), true)
+		equal(t, results[1].State, client.RowAlreadyPaid)
 	})
 }

@@ -245,7 +245,7 @@ func (p *payCommand) loadPurchase(c *client.Client, payer chain.Address) (client
 	}
 	ofParent := slices.ContainsFunc(c.Parents(), func(parent *client.Parent) bool { return parent.ChainID == saved.ChainID })
 	if saved.ChainID != c.Network().ID && !ofParent || saved.Payer != payer || p.To != nil && saved.Payee != chain.Address(*p.To) ||
-		p.Amount != nil && saved.Total() != chain.Amount(*p.Amount) || p.Reference != "" && saved.Reference != p.Reference || p.contradict(&saved.Purchase) {
+		p.Amount != nil && saved.Total() != chain.Amount(*p.Amount) || p.Reference != "" && saved.Reference != p.Reference || p.contradict(&saved.Purchase, p.To != nil && p.Amount != nil) {
 		return saved, exitError{fmt.Errorf("%s holds another purchase: %v to %v", p.Purchase, saved.Total(), saved.Payee), exitUsage}
 	}
 	return saved, nil

@@ -41,9 +41,11 @@ func (f *splitFlags) parts() (parts []chain.Part) {
 	return parts
 }
 
-// contradict reports whether the flags ask for terms that a saved purchase lacks.
-func (f *saleFlags) contradict(saved *chain.Purchase) bool {
-	return len(f.Split) > 0 && !slices.Equal(f.parts(), saved.Sale().Parts) || f.Hold != 0 && !saved.IsHold()
+// contradict reports whether a saved purchase has other terms than the flags ask for. If the
+// command states a whole order, then a flag that is left out asks for no hold, or for no parts.
+func (f *saleFlags) contradict(saved *chain.Purchase, wholeOrder bool) bool {
+	holds := f.Hold != 0
+	return (wholeOrder || len(f.Split) > 0) && !slices.Equal(f.parts(), saved.Sale().Parts) || (wholeOrder || holds) && holds != saved.IsHold()
 }
 
 // describePurchase tells a payer what it is about to sign.

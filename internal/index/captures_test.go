@@ -154,6 +154,20 @@ func TestARepeatedCaptureTakesNothingTwice(t *testing.T) {
 	})
 }
 
+func TestACaptureWithOtherPartsIsNoRepeat(t *testing.T) {
+	atBar(t, func(t *testing.T, b *bar) {
+		hold := b.place(b.prepareHold(time.Hour))
+		for i, want := range []error{chain.ErrCaptureRepeated, client.ErrHoldClosed} {
+			capture := client.Capture{Hold: hold, Amount: 30, KeepOpen: i == 0, Reference: fmt.Sprint("round ", i)}
+			must(b.capture(capture))
+			capture.Parts = []chain.Part{{Payee: b.Address(waiter), Amount: 5}}
+			if _, err := b.capture(capture); !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		}
+	})
+}
+
 func TestACaptureThatOvertakesItsHoldIsNotLost(t *testing.T) {
 	atBar(t, func(t *testing.T, b *bar) {
 		hold := b.prepareHold(time.Hour)

@@ -190,16 +190,21 @@ export class Capturer {
 
   /** Answers a call whose reference an open hold remembers. */
   async #repeat({ id, amount }: { id: Hex; amount: Amount }): Promise<IndexedPayment | undefined> {
-    if (BigInt(amount) !== this.step.takes || !this.step.keepOpen) {
-      throw new CaptureError("reference_used", `the capture "${this.step.reference}" took ${formatAmount(amount)}`);
-    }
+    const differs = new CaptureError(
+      "reference_used",
+      `the capture "${this.step.reference}" had other terms, and took ${formatAmount(amount)}`,
+    );
+    if (BigInt(amount) !== this.step.takes || !this.step.keepOpen) throw differs;
     try {
-      return await this.client.wait(id, this.#at(this.level));
+      const receipt = await this.client.wait(id, this.#at(this.level));
+      if (!this.#namesPartsOf(receipt)) throw differs;
+      return receipt;
     } catch (error) {
       if (safeToPayAfresh(error)) return undefined; // It has been revoked.
       if (!isPruned(error)) throw error;
     }
-    return this.#recall().catch(() => {
+    return this.#recall().catch((failure) => {
+      if (failure instanceof HoldClosedError && failure.status) throw differs;
       throw new CaptureError("captured_before", "this capture was made earlier, and the nodes have pruned its receipt");
     });
   }
@@ -237,7 +242,22 @@ export class Capturer {
     const [{ hold, takes, keepOpen, reference }, terms] = [this.step, captureOf(step)];
     const sameAmount = takes === "all" ? released === "0" : BigInt(totalOf(step)) === takes;
     return (
-      terms?.hold === hold && sameAmount && terms.keep_open === keepOpen && [step.reference, ""].includes(reference)
+      terms?.hold === hold &&
+      sameAmount &&
+      terms.keep_open === keepOpen &&
+      [step.reference, ""].includes(reference) &&
+      this.#namesPartsOf(step)
     );
+  }
+
+  /** Whether the call that made a step named the same parts as this one, in any order. */
+  #namesPartsOf(step: IndexedPayment): boolean {
+    const { parts = [], raised = 0 } = captureOf(step) ?? {};
+    const sorted = (some: Part[]) =>
+      some
+        .map(({ payee, amount }) => `${payee}=${amount}`)
+        .sort()
+        .join();
+    return sorted(parts.slice(parts.length - raised)) === sorted(this.step.parts);
   }
 }

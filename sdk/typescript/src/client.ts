@@ -414,7 +414,10 @@ export class Client {
       return this.#reach(new Pursuit(new Tour(this.#nodes, options.signal), purchaseId(purchase), wallet), "locked");
     };
     const expectFinal = () => this.#seen.note("final", this.#seen.latest("locked"));
-    const rows = (keys: Hex[]) => this.#records(keys, "locked", options.signal, accountOf(key));
+    const rows = (keys: Hex[], notBefore: number) => {
+      this.#seen.note("locked", notBefore);
+      return this.#records(keys, "locked", options.signal, accountOf(key));
+    };
     const recordAt = async (node: number, record: Hex) => {
       const tour = Object.assign(new Tour(this.#nodes, options.signal), { node });
       const link = await tour.link();

@@ -82,11 +82,12 @@ function accountsOf({ account, accounts = [], keys = [], owner, subject }: About
 
 /** The keys with which one client reads accounts. */
 export class Logins {
-  readonly #kept = new Map<string, Signer>();
+  readonly #kept = new Map<string, Signer[]>();
   readonly #lent = new Set<{ account: string; key: Signer }>();
 
   keep(key: Signer): void {
-    this.#kept.set(accountOf(key), key);
+    const others = this.#kept.get(accountOf(key))?.filter(({ publicKey }) => publicKey !== key.publicKey) ?? [];
+    this.#kept.set(accountOf(key), [...others, key]);
   }
 
   /** Reads an account with a key for as long as some work lasts. */

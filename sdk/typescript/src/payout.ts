@@ -91,8 +91,8 @@ interface Row {
 
 /** What a payout needs of its client beyond the public calls. */
 interface Payer {
-  /** Returns the locked records of some of the account's rows. */
-  rows(keys: Hex[]): Promise<Records>;
+  /** Returns the locked records of some of the account's rows, as of a seq or later. */
+  rows(keys: Hex[], notBefore: number): Promise<Records>;
   /** Pays until the purchase is locked, on a node's word. */
   pay(purchase: Purchase): Promise<unknown>;
   /** Whether `pay` proves each purchase after all. */
@@ -238,9 +238,9 @@ export class PayoutRun {
   }
 
   /** Notes which of the rows are paid. */
-  async #recall(rows: readonly Row[]): Promise<void> {
+  async #recall(rows: readonly Row[], notBefore = 0): Promise<void> {
     const byKey = new Map(rows.map((row) => [keyOf(row), row]));
-    const { records } = await this.payer.rows([...byKey.keys()]);
+    const { records } = await this.payer.rows([...byKey.keys()], notBefore);
     for (const { key, value } of records) {
       const [row, fields] = [byKey.get(key), new Fields(fromHex(value))];
       if (!row) throw new ProofError("the node gave a record that was not asked for");
@@ -293,7 +293,7 @@ export class PayoutRun {
     } catch (failure) {
       if (failure instanceof DeclinedError) {
         const { reason } = failure;
-        if (reason === "already_paid") return this.#recall([row]);
+        if (reason === "already_paid") return this.#recall([row], failure.receipt.seq);
         this.#note(row, { state: "declined", id, reason });
         if (reason === "payout_changed") throw failure;
         return;

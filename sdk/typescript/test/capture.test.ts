@@ -71,3 +71,10 @@ test("a sealed capture is repeated after the nodes have pruned it", async () => 
   const confirm = () => Promise.reject(new sdk.UndecidedError(id, pruned));
   assert.equal((await capture({ ...closed, confirm }, { all: true }, "sealed", index)).level, "sealed");
 });
+
+test("a capture with other parts is no repeat", async () => {
+  const step = await capture({ hold: async () => untouched }, { all: true });
+  const index = { hold: async () => ({ payment: { payee: shop.address, hold: { released: "0" } }, steps: [step] }) };
+  const tipped = { all: true, parts: [{ payee: sdk.Key.generate().address, amount: 5n }] } as const;
+  await assert.rejects(capture({ ...closed, confirm: async () => step }, tipped, "final", index), sdk.HoldClosedError);
+});

@@ -67,3 +67,13 @@ test("a slow payout ends soon after its first failure", async (t) => {
   await assert.rejects(clock.until(payOut(closed, { rate: 2 }, 100)), sdk.PayoutError);
   assert.ok(clock.now - began < 2000, `it took ${clock.now - began} ms`);
 });
+
+test("a row that another run has just paid is not looked for in an older state", async () => {
+  const overtaken = {
+    pay: () => Promise.reject(new sdk.DeclinedError({ reason: "already_paid", seq: 7 } as sdk.ProvenReceipt)),
+    rows: async ([key]: string[], seq: number) =>
+      seq >= 7 ? { records: [{ key, value: toHex(new Uint8Array(24)) }] } : unbegun,
+    provenRecord: async () => paidInFull,
+  };
+  assert.equal((await payOut(overtaken))[0]!.state, "already_paid");
+});

@@ -68,3 +68,8 @@ test("the tutorial's shop books its part of a split, and all of one that it pays
     assert.match(await shop["/reconcile"]({ day: "1970-01-01" }), books);
   }
 });
+
+test("the tutorial's shop takes no order that it could not hand over", async () => {
+  const shop = await open(new Map(), [], () => {});
+  await assert.rejects(shop["/order"]({ price: "1" }), /needs a name/);
+});

@@ -1,0 +1,13 @@
+# A saved hold passed for a plain payment
+
+**Found by** an independent test of the clients.
+
+**How it showed.** `pay --to X --amount 5 --purchase FILE` exited with 0 although the file had a hold.
+
+**Cause.** A flag that was left out matched any terms.
+
+**Fix.** A command with a payee and an amount must also state the saved purchase's hold and parts.
+
+**Cost.** None.
+
+**Test.** `TestASavedHoldOrSplitDoesNotPassForAPlainPayment` in `internal/cli`.

@@ -1,0 +1,13 @@
+# The tutorial's shop took an order without a name
+
+**Found by** an independent test of the SDK.
+
+**How it showed.** It could be paid, but never handed over.
+
+**Cause.** Nothing checked the name.
+
+**Fix.** The shop refuses it.
+
+**Cost.** None.
+
+**Test.** The SDK's `tutorial.test.ts`.
