@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/access"
 	"kestrel/internal/index"
+	"kestrel/internal/index/database"
 	"kestrel/internal/lab/memnet"
 )
 
@@ -272,6 +274,30 @@ func TestANewMembersRequestCanBeWatchedAtOnce(t *testing.T) {
 		write(f.Address(1), bill.Payee)
 		if err := s.client(token).WatchRequest(t.Context(), bill); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestARestoredEndpointHearsOfPaymentsInDroppedSegments(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.moveTo(time.January, 20)
+		f.node.Finalize()
+		s, shop, db := f.start().catchUp(), f.newReceiver(), f.sql()
+		s.addEndpoint(shop, f.Address(1), chain.Final)
+		must(0, s.stop())
+		must(db.Exec("CREATE TABLE backup AS SELECT * FROM endpoints; DELETE FROM endpoints"))
+		for range 50 {
+			f.node.Finalize(f.Purchase(0, 1, 1))
+		}
+		f.moveTo(time.March, 2)
+		f.node.Finalize()
+		must(0, f.start().catchUp().stop())
+
+		must(db.Exec("INSERT INTO endpoints SELECT * FROM backup"))
+		offline := must(database.Open(database.Config{Source: f.source}))
+		must(0, errors.Join(offline.DropBefore(t.Context(), 2020, time.March), offline.Close()))
+		if heard := len(f.start().heardInOrder(shop, 50)); heard != 50 {
+			t.Errorf("the shop heard of %d payments", heard)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package index_test
 
 import (
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -59,6 +60,25 @@ func TestAnEndpointAtTheLevelSealedIsToldThatLevelWhenAHoldExpires(t *testing.T)
 			if m.Payment.Level != chain.Sealed {
 				t.Errorf("%s has the level %v", m.Type, m.Payment.Level)
 			}
+		}
+	})
+}
+
+func TestSealedTotalsLeaveOutTheUnsealedPartOfASavedSegment(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		f.moveTo(time.January, 20)
+		sealed := chain.Attestation{Stage: chain.StageSeal, Header: f.node.Finalize(f.Purchase(0, 1, 1)).Header}
+		must(0, f.node.Seals().Keep(f.node.Attest(sealed, f.node.Network().Supermajority())))
+		s, db := f.start(), f.sql()
+		s.awaitStatus("the seal", func(status api.IndexStatus) bool { return status.AsOf.Sealed == sealed.Header.Seq })
+		for range 30 {
+			f.node.Finalize(f.Purchase(0, 1, 1))
+		}
+		eventually(t, "totals are saved", func() bool { return db.QueryRow("SELECT 1 FROM totals").Scan(new(int)) == nil })
+		totals := get[api.DailyTotals](s, "/v1/accounts/%v/totals?from=2020-01-20&to=2020-01-20&level=sealed", f.Address(1))
+		if got := totals.Days[0].In.Count; got != 1 {
+			t.Errorf("%d payments count as sealed", got)
 		}
 	})
 }

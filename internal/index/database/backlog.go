@@ -135,9 +135,9 @@ func (a *audience) owe(ctx context.Context, tx transaction, left backlog) error 
 	return nil
 }
 
-// announceOwed makes an endpoint's messages for one page of payments, which it returns. For a group, that is a page of everybody's.
+// announceOwed makes an endpoint's messages for one page of payments, which it returns. That is a page of everybody's for a group, and behind a drop's horizon, where keys find nothing.
 func (w *Writer) announceOwed(ctx context.Context, view *View, e *Endpoint, page Selection) (found []api.IndexedPayment, err error) {
-	if e.Group == "" {
+	if e.Group == "" && page.From >= view.keptFrom() {
 		found, err = view.History(ctx, e.Account, []Side{Payee, Payer}, page)
 	} else {
 		found, err = view.Payments(ctx, page)

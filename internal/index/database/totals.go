@@ -119,6 +119,8 @@ func (v *View) DailyTotals(ctx context.Context, account chain.Address, midnights
 
 // subtotals covers some keys in a span. For those among mayBeSaved it may cover their whole segments. Other accounts may have the same keys.
 func (v *View) subtotals(ctx context.Context, side Side, keys, mayBeSaved []int64, span Span) ([]subtotal, error) {
+	unfinished := v.segments.of(v.Final + 1).key(0) // A view of only what is sealed can end within a saved segment.
+	mayBeSaved = slices.DeleteFunc(slices.Clone(mayBeSaved), func(key int64) bool { return key >= unfinished })
 	s := &statement{dialect: v.dialect}
 	text := "SELECT account_key, account, quarter, refund, payments, amount_high, amount_low FROM totals WHERE " +
 		oneOf(s, "account_key", mayBeSaved) + " AND side = " + s.arg(string(side))
