@@ -32,7 +32,7 @@ var (
 // Connections bounds a server's connections. When it is full, the source with most gives one up, so the shares tend
 // to max-min fairness. Were newcomers simply refused, a stranger's idle connections would keep everybody out.
 type Connections struct {
-	// Max bounds them all, and MaxPerSource, unless it is zero, those of one source.
+	// Max bounds them all, and MaxPerSource, unless it is zero, those of one source that are not Protected.
 	Max, MaxPerSource int
 	// Few is how many a source may have without being a crowd. Only a crowd loses active connections.
 	Few int
@@ -77,7 +77,7 @@ func (l *Connections) Admit(conn net.Conn, state ConnState) (evicted net.Conn, e
 	source := cmp.Or(l.sources[prefix], &sourceConns{prefix: prefix})
 	var victim *list.Element
 	switch {
-	case l.MaxPerSource > 0 && source.size() >= l.MaxPerSource:
+	case l.MaxPerSource > 0 && source.exposed() >= l.MaxPerSource:
 		victim, err = source.in[Unproven].Front(), ErrSourceFull // Behind a proxy, strangers share the address of those who may come in.
 	case len(l.conns) >= l.Max:
 		victim, err = l.victimFor(source), ErrFull

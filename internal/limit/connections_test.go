@@ -36,8 +36,8 @@ func TestConnectionsKeepTheirBoundsAndSpareWhatTheyShould(t *testing.T) {
 	var conns []net.Conn
 	states := map[net.Conn]ConnState{}
 	count := func(host byte) (all int) {
-		for conn := range states {
-			if conn.(*visitor).host == host {
+		for conn, state := range states {
+			if conn.(*visitor).host == host && state != Protected {
 				all++
 			}
 		}
@@ -45,6 +45,7 @@ func TestConnectionsKeepTheirBoundsAndSpareWhatTheyShould(t *testing.T) {
 	}
 	for range 10_000 {
 		conn := &visitor{host: byte(random.IntN(1 + random.IntN(20)))}
+		before := count(conn.host) // It is over the bound only if some have lost their protection.
 		evicted, err := l.Admit(conn, Unproven)
 		if state := states[evicted]; state == Protected || state == Active && count(evicted.(*visitor).host) <= l.Few {
 			t.Fatalf("a connection in state %d was closed", state)
@@ -52,7 +53,7 @@ func TestConnectionsKeepTheirBoundsAndSpareWhatTheyShould(t *testing.T) {
 		if delete(states, evicted); err == nil {
 			conns, states[conn] = append(conns, conn), Unproven
 		}
-		if l.Len() != len(states) || l.Len() > l.Max || count(conn.host) > l.MaxPerSource {
+		if l.Len() != len(states) || l.Len() > l.Max || count(conn.host) > max(l.MaxPerSource, before) {
 			t.Fatalf("%d are counted, %d are open, and %d from one source", l.Len(), len(states), count(conn.host))
 		}
 		other := conns[max(len(conns)-1-random.IntN(60), random.IntN(2)*random.IntN(len(conns)))]

@@ -11,4 +11,4 @@
 **Why no setting helps yet.** `trusted-networks` names the hosts of the tree. Whoever calls from there may name addresses for nodes to dial, and be shown their token, so a proxy that strangers can use must stay outside it.
 By default it also holds every private address. `relay-to` is about followers too, and nothing else names addresses. A token is the way to name a proxy: its requests and WebSockets are then never closed to make room.
 
-**Test.** The script, which is expected to fail.
+**Test.** `TestKnownIssueStrangersCrowdOutAProxyWithoutAToken`.

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/transport/socket"
 )
 
@@ -169,4 +170,29 @@ func TestRefusedConnectionsDoNotCloseAnAdmittedOne(t *testing.T) {
 	if l.enter(t.Context(), till); till.closed.Load() || !last.closed.Load() {
 		t.Errorf("closed: the till's connection %t, the flood's %t", till.closed.Load(), last.closed.Load())
 	}
+}
+
+func TestATokensConnectionsDoNotCountAgainstItsAddress(t *testing.T) {
+	l := newConnections(Limits{Connections: 100, SourceConnections: 10}.withDefaults(), new(socket.Budget), true)
+	if strangers, holders := len(fill(t, l, 1, false)), len(fill(t, l, 2, true)); strangers != 10 || holders != 90 {
+		t.Errorf("an address got %d connections without a token, and another %d with one", strangers, holders)
+	}
+}
+
+func TestKnownIssueStrangersCrowdOutAProxyWithoutAToken(t *testing.T) {
+	l := newConnections(Limits{Connections: 680}.withDefaults(), new(socket.Budget), true)
+	proxy := fill(t, l, 1, false)[0].source
+	for host := range byte(16) {
+		fill(t, l, 2+host, false)
+	}
+	knownissue.Expect(t, "the proxy is left with one address's share", proxy.connections.Load() <= 680/17)
+}
+
+func TestKnownIssueManyAddressesWithAFewConnectionsEachFillANode(t *testing.T) {
+	const addresses = 10
+	l := newConnections(Limits{Connections: addresses * fewConnections, SourceConnections: fewConnections}.withDefaults(), new(socket.Budget), true)
+	for host := range byte(addresses) {
+		fill(t, l, host, false)
+	}
+	knownissue.Expect(t, "a newcomer gets no connection", len(fill(t, l, addresses, false)) == 0)
 }

@@ -177,6 +177,8 @@ func (s *server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "catching up: "+health.Reason, http.StatusServiceUnavailable)
 	case health.Stale:
 		http.Error(w, "stale: "+health.Reason, http.StatusServiceUnavailable)
+	case s.hub.Stalled():
+		http.Error(w, "its subscriptions stand still", http.StatusServiceUnavailable)
 	default:
 		_, _ = fmt.Fprintln(w, "ready")
 	}

@@ -39,6 +39,7 @@ const (
 	longestRest = 150 * time.Millisecond
 	// heartbeatAfter is the longest silence on a subscription.
 	heartbeatAfter = 400 * time.Millisecond
+	stalledAfter   = 5 * heartbeatAfter
 	// mostLag is how many partial blocks a stream may be behind its node, and still count as current.
 	mostLag = chain.PartialsPerBlock
 	// mostAhead is how far a cursor's lock may be beyond a current node's head, and still be of its chain. That is five seconds, and such a node is at most one behind.

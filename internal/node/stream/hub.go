@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/internal/limit"
 	"kestrel/internal/node/parallel"
 	"kestrel/internal/state/replica"
 )
@@ -17,6 +18,8 @@ type Hub struct {
 	// These are for subscriptions that are not live yet, by the length of their backlog.
 	shortTurns, longTurns turns
 	replayed              replayCache
+	// advanced is when Run last began a step.
+	advanced limit.LastSeen
 
 	mu sync.Mutex
 	// told is what the live subscriptions were last told.
@@ -35,6 +38,7 @@ func NewHub(config Config) *Hub {
 	h := &Hub{
 		config: config, shortTurns: newTurns(), longTurns: newTurns(), rested: make(chan struct{}), directory: newDirectory(),
 	}
+	h.advanced.Note()
 	h.cursor = config.Feed.Start()
 	h.told = startingAt(h.cursor, h.positionAt(h.cursor), false)
 	return h
@@ -62,10 +66,14 @@ func (h *Hub) Run(ctx context.Context) {
 	}
 }
 
+// Stalled reports whether the live subscriptions have long had neither an event nor a heartbeat. It takes no lock.
+func (h *Hub) Stalled() bool { return !h.advanced.Within(stalledAfter) }
+
 // advance publishes the feed's next step if there is one, and else a heartbeat if one is due.
 func (h *Hub) advance() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.advanced.Note()
 	if ended := h.ended(); ended != nil {
 		h.closeAll(ended)
 		return false
