@@ -18,3 +18,4 @@ A follower is no source, and cannot do this.
 
 **Test.** `TestASeedThatSplitsCannotHideWhatAnotherHasUnderAHole`, `TestASeedCannotUseUpTheSpansWhileAnotherIsDown` and `TestASeedThatUsesUpTheSpansCannotKeepHistoryFromComing` in `internal/node/backfill`.
 `TestASeedCannotUseUpTheSpansOverManyStartsWhileAnotherIsDown` covers the saved count.
+`TestKnownIssueFiveSeedsUseUpTheSpans` shows what is left.

@@ -17,6 +17,7 @@ import (
 
 	"kestrel/chain"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/node/verify"
 	"kestrel/internal/state/ancestry"
 	"kestrel/internal/state/replica"
@@ -244,6 +245,21 @@ func TestASeedThatSplitsCannotHideWhatAnotherHasUnderAHole(t *testing.T) {
 	if !getsWhatLiesUnderAHole(t, 0) {
 		t.Error("the blocks under the hole are missing")
 	}
+}
+
+func TestKnownIssueFiveSeedsUseUpTheSpans(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(0)
+		honest := w.holed(t, 10, 80)
+		succeed(t, w.skipper.RestoreFrom(w.source))
+		w.follow()
+		for _, seed := range []string{"a", "b", "c", "d", "e"} {
+			w.fetchBesideASplitter(t, seed, nil)
+		}
+		w.fetchBesideASplitter(t, "a", honest)
+		_, err := verify.Replica(t.Context(), w.Genesis, w.skipper.Reader, verify.Range{Last: 10})
+		knownissue.Expect(t, "the blocks under the hole are missing", err != nil)
+	})
 }
 
 func TestASeedCannotUseUpTheSpansWhileAnotherIsDown(t *testing.T) {
