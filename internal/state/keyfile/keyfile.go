@@ -41,7 +41,7 @@ func CheckPrivate(path string) error {
 }
 
 // looksSecret matches what no error message should repeat.
-var looksSecret = regexp.MustCompile(`^(0x)?[[:xdigit:]]{64}$|PRIVATE KEY|^kestrel_[A-Z2-7]{26}$`)
+var looksSecret = regexp.MustCompile(`^(0x)?[[:xdigit:]]{64}$|PRIVATE KEY|pin-value=|^kestrel_[A-Z2-7]{26}$`)
 
 // Load reads what Save wrote, if the file is private.
 func Load(path string) (chain.PrivateKey, error) {
