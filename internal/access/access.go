@@ -113,6 +113,21 @@ func (h *Holder) Covers(account chain.Address) bool {
 		slices.ContainsFunc(h.Groups, func(name string) bool { return h.groups.Find(name).Has(account) })
 }
 
+// Coverage returns Covers as it is now. It is nil if one of the token's groups is missing, or may lack members.
+func (h *Holder) Coverage() func(chain.Address) bool {
+	groups := []*Group{h.listed}
+	for _, name := range h.Groups {
+		group, complete := h.groups.current.Load().Find(name)
+		if !complete {
+			return nil
+		}
+		groups = append(groups, group)
+	}
+	return func(account chain.Address) bool {
+		return h.AllAccounts || slices.ContainsFunc(groups, func(g *Group) bool { return g.Has(account) })
+	}
+}
+
 // CoversGroup reports whether the token is for a group as a whole.
 func (h *Holder) CoversGroup(name string) bool {
 	return h.AllAccounts || slices.Contains(h.Groups, name)

@@ -29,7 +29,7 @@ func (s sight) has(account chain.Address) bool { return s == nil || s(account) }
 
 type anonymousKey struct{}
 
-// Anonymous marks a call whose caller has shown no credentials. It has not said whose transfers it wants, so no block may just leave any out.
+// Anonymous marks a call whose caller has no credentials that say whose transfers it wants. So no block may just leave any out.
 func Anonymous(ctx context.Context) context.Context {
 	return context.WithValue(WithSight(ctx, func(chain.Address) bool { return false }), anonymousKey{}, true)
 }
@@ -39,4 +39,4 @@ func isAnonymous(ctx context.Context) bool { return ctx.Value(anonymousKey{}) !=
 // withheldHash stands for each transfer in such a caller's list of hashes. A wallet reads only the block's fee, and a watcher that looks it up gets errWithheld.
 var withheldHash = common.MaxHash
 
-var errWithheld = &Error{Code: int(api.CodeForbidden), Message: "forbidden: this block's transfers are private: show a login or a token, to be given your own"}
+var errWithheld = &Error{Code: int(api.CodeForbidden), Message: "forbidden: this block's transfers are private: show a login, or a token whose groups this node has in full"}

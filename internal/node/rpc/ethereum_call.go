@@ -141,6 +141,9 @@ func (c *call) authorizeEthereum(ctx context.Context) (context.Context, *api.Err
 		if refusal != nil {
 			return ctx, refusal
 		}
+		if sees == nil { // Its wallets must still get the fee.
+			return eth.Anonymous(ctx), c.authorize()
+		}
 		return eth.WithSight(ctx, sees), c.authorize()
 	}
 	sight := sync.OnceValue(func() *sight { return c.sight(nil) })

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -51,7 +53,7 @@ func TestABlockIsRefusedToCredentialsThatAreNoGood(t *testing.T) {
 		params := fmt.Sprintf(`["%#x",true]`, p.node.Tips().Shown.Seq)
 		p.node.Finalize()
 		p.group(chaintest.EthereumAddress(baker))
-		time.Sleep(5 * time.Second)
+		time.Sleep(90 * time.Second) // Until then the file may be half written.
 		key := p.AccountKeys[baker]
 		for token, want := range map[string]string{
 			"kestrel_rival":             transfer.Transfer.Hash.String(),
@@ -65,6 +67,9 @@ func TestABlockIsRefusedToCredentialsThatAreNoGood(t *testing.T) {
 				t.Errorf("got %.200s, want %s", answer, want)
 			}
 		}
+		must(t, os.Remove(filepath.Join(p.groups, "rivals.csv")))
+		time.Sleep(5 * time.Second)
+		wantText(t, p.post("kestrel_rival", "eth_getBlockByNumber", params), "forbidden")
 	})
 }
 
