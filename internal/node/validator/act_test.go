@@ -110,3 +110,26 @@ func TestAnActWaitsForItsCheckAsAllItsSignatures(t *testing.T) {
 		t.Errorf("%d acts were refused, want the one beyond %d signatures", refused, maxAtDoor)
 	}
 }
+
+func TestAnActIsTooLateOnlyOnceTheLockedChainHasPassedItsDeadline(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3)
+		n.pay(0, 0)
+		conn := must(client.DialWith(t.Context(), n.members[0].url, client.Config{DialContext: n.net.Dialer(nil)}))
+		defer conn.Close()
+		n.Slot = chain.SlotAt(time.Now())
+		act := n.Act(0, &chain.SetReserve{Reserve: 1})
+		act.Deadline, act.Approvals = chain.ExpiryAt(time.Now().Add(2*time.Second)), nil
+		for _, key := range n.OperatorKeys {
+			act.Approve(key)
+		}
+		time.Sleep(time.Until((act.Deadline.LastSlot() + 1).Start()))
+		for _, want := range []api.Code{api.CodeUnsettled, api.CodeActTooLate} {
+			err := conn.Call(t.Context(), api.MethodSend, api.SendParams{Payment: n.Wrap(act).Append(nil)}, nil)
+			if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != want {
+				t.Errorf("got %v, want code %d", err, want)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}

@@ -40,13 +40,14 @@ func (l *Lane) AdmitAct(p *chain.Payment, slot chain.Slot, state *chain.Governan
 	return acceptance, nil
 }
 
-// Reconsider lets a refusal of AdmitAct stand for good only if the locked state, whose seq is given, would refuse the act in the same way.
+// Reconsider lets a refusal of AdmitAct stand for good only if the locked state, whose slot and seq are given, would refuse the act in the same way.
+// The lane's clock will not do: a block from before the act's deadline may still be open.
 func Reconsider(refusal *api.Error, p *chain.Payment, slot chain.Slot, locked *chain.Governance, seq uint64, committee *chain.Committee) *api.Error {
 	if refusal == nil || refusal.Data.Retry != api.RetryNever || refusal.Code == api.CodeExpired {
 		return refusal
 	}
 	if _, _, err := locked.Execute(p.Act, chain.Place{Seq: seq + 1, Slot: slot, Committee: committee}); err == nil || refuseAct(err).Code != refusal.Code {
-		return api.Unsettled("the answer would be "+refusal.Data.Reason+", but because of an act that is not locked yet", chain.PartialInterval)
+		return api.Unsettled("the answer would be "+refusal.Data.Reason+", but what decides that is not locked yet", chain.PartialInterval)
 	}
 	return refusal
 }
