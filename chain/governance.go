@@ -161,6 +161,11 @@ func (g *Governance) CheckVersion(a *Act) error {
 	return fmt.Errorf("%w by this act, without effect: %w", ErrActVersionUsed, ErrActDeclined)
 }
 
+// IsDue reports whether an act has the current version and the right signers, and is not past its deadline.
+func (g *Governance) IsDue(a *Act, slot Slot) bool {
+	return slot <= a.Deadline.LastSlot() && g.CheckVersion(a) == nil && g.Authorize(a) == nil
+}
+
 // Execute returns the state after an act, and its outcome. The error explains any outcome but Paid.
 //
 //   - Void: the act has the wrong version or signatures, or is past its deadline. Nothing changes.

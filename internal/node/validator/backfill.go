@@ -30,7 +30,7 @@ func (n *node) refuseRemoval(payment *chain.Payment) (refusal *api.Error, soon b
 	}
 	change, ok := payment.Act.Change.(*chain.SetValidators)
 	epoch, governance := n.core.Network.Epoch, n.core.Replica.Head().Governance()
-	if !ok || change.GiveUpHistory || change.Epoch <= epoch || governance.Ending(epoch) != nil || governance.Authorize(payment.Act) != nil {
+	if !ok || change.GiveUpHistory || change.Epoch <= epoch || governance.Ending(epoch) != nil || !governance.IsDue(payment.Act, chain.SlotAt(n.core.ChainTime())) {
 		return nil, false // Whatever else is wrong, the lane says.
 	}
 	if err := n.backfill.CheckChange(n.self, change, n.core.HasLoaded); err != nil {

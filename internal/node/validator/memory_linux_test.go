@@ -45,3 +45,21 @@ func TestThePreviousReleaseCanHeedTheRecordsUntilTheSwitch(t *testing.T) {
 		}
 	})
 }
+
+func TestAValidatorWithoutASeatHeedsItsRecordInARestart(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		n := newHosts(t, 3)
+		var early api.Epochs
+		n.check(n.members[0].Call(t.Context(), api.MethodEpochs, api.EpochsParams{}, &early))
+		time.Sleep(3 * time.Second)
+		n.stopAll()
+		n.members[2].dir, n.ValidatorKeys[2] = t.TempDir(), n.NewValidatorKey()
+		n.boot(2)
+		request := n.OrdinaryRestartProof(early.Lock, 8, chain.Edit{Kind: chain.RekeyValidator, Validator: 2, Key: n.ValidatorKeys[2].Public()})
+		time.Sleep(callTime)
+		err := n.members[2].Call(t.Context(), api.MethodConsent, api.ConsentParams{Proof: request.Append(nil), DryRun: true}, new(api.Consent))
+		if err == nil || !strings.Contains(err.Error(), "once locked") {
+			t.Errorf("a restart from less than it had locked gives %v", err)
+		}
+	})
+}

@@ -57,7 +57,7 @@ func (n *node) additionsIn(payment *chain.Payment) []chain.Edit {
 		return nil
 	}
 	change, epoch, governance := payment.Act.Change.(*chain.SetValidators), n.core.Network.Epoch, n.core.Replica.Head().Governance()
-	if change.AllowHalt || change.Epoch <= epoch || governance.Ending(epoch) != nil || governance.Authorize(payment.Act) != nil {
+	if change.AllowHalt || change.Epoch <= epoch || governance.Ending(epoch) != nil || !governance.IsDue(payment.Act, chain.SlotAt(n.core.ChainTime())) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(change.Edits), func(edit chain.Edit) bool { return edit.Kind != chain.AddValidator })

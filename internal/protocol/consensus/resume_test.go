@@ -424,3 +424,16 @@ func TestKnownIssueAWrongEpochResumesHostsThatHaveAllForgottenTheNext(t *testing
 	c.run(3 * time.Second)
 	knownissue.Expect(t, "the order is taken", c.nodes[0].Resume(recovery.Order{}) == nil)
 }
+
+func TestTheFreezeDoesNotHideThatAChangeHasTakenEffect(t *testing.T) {
+	t.Parallel()
+	c := latestCluster(t, 3)
+	c.expect(c.offerMove(c.nodes[0]) == nil, "the change is refused")
+	c.untilEpoch(1)
+	c.expectProgress()
+	c.rebootAll()
+	c.resume()
+	c.expectProgress()
+	_, refusal := c.nodes[0].Admit(c.nodes[0].Network.Proof.Act.Payment(0, c.payment(0).Expiry))
+	c.expect(refusal != nil && refusal.Code == api.CodeActVersionUsed, "its repeat gets %v", refusal)
+}
