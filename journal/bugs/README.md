@@ -572,17 +572,143 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 
 ## Since 0.2.0
 
+- [A node can hide a freeze beside a proven balance](a-node-can-hide-a-freeze.md)
+- [A node's answer switched one of the SDK's checks off](a-nodes-answer-switched-a-check-off.md)
+- [The README's wallet paid a printed code twice](a-printed-code-was-paid-again.md)
+- [A sealed request of an ended chain was only final](a-sealed-request-of-an-ended-chain-was-only-final.md)
+- [A request that was stored with nulls was called unpaid](a-stored-request-with-nulls.md)
+- [A till asked only one node about a pruned link](a-till-asked-only-one-node-for-a-pruned-link.md)
+- [A wallet went by the protocol that one node named](a-wallet-went-by-the-protocol-that-one-node-named.md)
+- [One account in many groups stopped the books of all](account-in-many-groups-stops-the-books.md)
+- [An act that took effect was called still valid](act-that-took-effect-is-called-still-valid.md)
+- [A sealed history failed while sealing was paused](all-history-fails-while-sealing-is-paused.md)
+- [One attempt's fate was taken for its request's](an-attempt-was-taken-for-its-request.md)
+- [An old program paid a saved split again](an-old-program-paid-a-saved-split-again.md)
+- [An archive on its backup never got back what its bucket held](archive-on-its-backup-never-gets-its-buckets-history.md)
+- [A stranger's backlogs starved a shop that resumed](backlogs-starve-a-resuming-shop.md)
+- [An importer could not read camt.053 statements](camt-importer-cannot-read-statements.md)
+- [A capture built on a step that was then revoked](capture-of-all-takes-less-after-a-revocation.md)
+- [A capture with other parts passed for a repeat](capture-with-other-parts-passed-for-a-repeat.md)
+- [A slow payout hung for minutes after a failure](closed-client-goes-on-with-a-slow-payout.md)
+- [A damaged segment made an archive exit at every start](damaged-segment-makes-an-archive-crash-for-ever.md)
+- [A drop forgot the hold of a kept capture](drop-forgets-the-hold-of-a-kept-capture.md)
+- [A payout's dry run passed an odd amount](dry-run-passes-odd-amounts.md)
+- [A backup without any block verified](empty-backup-verifies.md)
+- [An estimate passed transfers that were sure to be declined](estimate-passes-doomed-transfers.md)
+- [`evidence collect` convicted nobody if the sides had not met](evidence-misses-sides-that-never-met.md)
+- [The example shops and the tutorial overlooked a part of a split](examples-overlook-a-part-of-a-split.md)
+- [An expired certificate replaced a good one](expired-certificate-replaces-a-good-one.md)
+- [An expired login hid deposits](expired-login-hides-deposits.md)
+- [The explorer called a closed hold "held"](explorer-calls-a-closed-hold-held.md)
+- [The explorer hid what an index does not hold](explorer-hides-not-held.md)
+- [The explorer called a revoked login an outage](explorer-misdescribes-access.md)
+- [The explorer's search hid some references](explorer-search-hides-references.md)
+- [`export` counted validators that had lost their disks](export-counts-emptied-validators.md)
+- [A false signer made honest read nodes ban each other](false-signer-makes-honest-nodes-ban-each-other.md)
+- [`resume` went on from less than a running read node held](first-begins-a-second-chain.md)
+- [A flipped bit on an archive's disk replaced the bucket's good copy](flipped-bit-on-the-disk-replaces-the-buckets-good-copy.md)
+- [The time of forged sends revealed a key's budget](forged-sends-reveal-a-keys-budget.md)
+- [Webhooks went wrong around a group's file that was mended, or written slowly](group-files-that-are-mended-or-slow.md)
+- [A half-upgraded chain resumed from less than was locked](half-upgraded-chain-resumes-from-less-than-was-locked.md)
+- [A held-up authorization undid a revocation](held-up-authorization-undoes-a-revocation.md)
 - [In a backlog, `hold.expired` got a lower sequence than `hold.placed`](hold-expired-comes-before-hold-placed.md)
-- [A bit in a young folder's manifest made paid purchases expired again](manifest-bit-makes-paid-purchases-expired-again.md)
-- [The index's migration dropped an operator's own tables](migration-drops-tables-that-it-did-not-make.md)
-- [A merchant's first sale got no webhook if it came just after the merchant joined its group](new-members-first-sale-is-never-announced.md)
-- [A paid request was announced as expired after a drop, or with `--skip-past`](paid-request-is-announced-expired-after-a-drop.md)
-- [In a successor, `request.paid` gave a wrong block and seq](request-paid-has-a-wrong-block-in-a-successor.md)
-- [An index with `--skip-past` said that earlier payments do not exist](skipped-past-gives-a-false-no.md)
-- [Adopting a successor cancelled true `request.paid` and `request.expired` messages for good](successor-cancels-the-end-of-a-request.md)
-- [A successor set chain time back, which revived expired keys and undid a recovery](successor-sets-chain-time-back.md)
-- [A watched link of an ended chain got no `request.expired` for up to 90 days](watched-request-outlives-its-chain.md)
+- [An X25519 key in an HSM got an address](hsm-x25519-key-gets-an-address.md)
+- [A hung store held up recent history](hung-store-holds-up-recent-history.md)
+- [An index never saw another seal](index-never-sees-another-seal.md)
+- [An index of one part's payee summed too few of a split's refunds](index-of-one-part-sums-too-few-refunds.md)
+- [An index ran on with a malformed URL](index-runs-on-with-a-malformed-url.md)
+- [An `Index` with two keys read only the first one's holds](index-with-two-keys-reads-only-the-firsts-holds.md)
+- [An ended node had no receipt for a kept act in its last, open block](kept-act-in-open-block-has-no-receipt.md)
+- [A successor called a kept change of operators lost](kept-act-is-called-lost.md)
+- [`key retire` destroyed a key that a handover still needed](key-is-retired-before-its-handover.md)
+- [One validator's longer freeze dropped accepted payments](late-freeze-drops-accepted-payments.md)
+- [A refusal stated a private balance](listed-payee-key-reads-private-balance.md)
+- [Logins went by a replaced certificate](logins-go-by-the-replaced-certificate.md)
+- [Look-ups slowed the mending of a lost object](look-ups-slow-the-mending-of-a-lost-object.md)
+- [A lost object was never mended from the other archive](lost-object-is-never-mended-from-the-other-archive.md)
+- [A lost copy of the ledger counted as missing for good](lost-object-with-a-ledger-counts-as-missing-for-good.md)
+- [The payee of a lost split's part was told `not_found`](lost-split-is-not-found-for-its-part.md)
+- [A maintenance page was taken for an empty bucket](maintenance-page-is-taken-for-an-empty-bucket.md)
 - [An empty flag lifted a limit](mandate-with-empty-payee-pays-anybody.md)
+- [A bit in a young folder's manifest made paid purchases expired again](manifest-bit-makes-paid-purchases-expired-again.md)
+- [A mended bad sector stopped all saves and backups](mended-bad-sector-stops-all-saves-and-backups.md)
+- [The index's migration dropped an operator's own tables](migration-drops-tables-that-it-did-not-make.md)
+- [A nested genesis cost a node 350 MiB](nested-genesis-costs-350-mib.md)
+- [A new key was forbidden despite `not_before`](new-key-is-forbidden-despite-not-before.md)
+- [A merchant's first sale got no webhook if it came just after the merchant joined its group](new-members-first-sale-is-never-announced.md)
+- [Newcomers that were started after the act counted as lost disks](newcomers-that-start-late-count-as-lost-disks.md)
+- [One call's timeout ended another that shared its prompt](one-aborted-call-ends-another-that-shares-its-prompt.md)
+- [One cut link stopped all sealing](one-cut-link-stops-seals.md)
+- [One false seq ended all of a client's reads](one-false-seq-ended-all-reads.md)
+- [One lying node made an issuer issue twice](one-liar-makes-an-issuer-issue-twice.md)
+- [One lost disk let both sides of a fork be sealed](one-lost-disk-seals-both-sides.md)
+- [In an overload, a repeat of a paid purchase was refused](overload-refuses-a-paid-purchase.md)
+- [The pages called holds, releases and changes of keys "paid"](pages-call-paid-what-paid-nobody.md)
+- [The pages were hard to read and tap on a phone](pages-hard-to-use-on-a-phone.md)
+- [The pages did not show a split from each payee's side](pages-show-a-split-as-one-sum.md)
+- [An act that took effect was called expired](paid-act-is-called-expired.md)
+- [A paid purchase was denied after a snapshot](paid-purchase-is-denied-after-a-snapshot.md)
+- [A paid request was announced as expired after a drop, or with `--skip-past`](paid-request-is-announced-expired-after-a-drop.md)
+- [A passkey had only ten seconds at a link](passkey-has-only-ten-seconds-at-a-link.md)
+- [A passkey that could never pay got an address](passkey-that-can-never-pay-gets-an-address.md)
+- [The example wallet could never pay again](passkey-wallet-can-never-pay-again.md)
+- [The example wallet finished a payment twice](passkey-wallet-finishes-a-payment-twice.md)
+- [Validators served a partial block that no read node could decode](past-frame-names-an-unborn-account.md)
+- [A payout believed a node that withheld every proof](payout-believes-a-node-that-withholds-the-proof.md)
+- [A payout called a paid row unpaid](payout-calls-a-paid-row-unpaid.md)
+- [A payout paid again under another form of its id](payout-id-from-another-machine-pays-again.md)
 - [A payout ignored its column of currencies](payout-ignores-its-currency-column.md)
 - [A payout read 1.250 € as 1.25](payout-reads-1.250-as-1.25.md)
 - [A payout left out the rows between two quotation marks](payout-skips-rows-between-quotes.md)
+- [A wallet without a login never saw that its transfer was replaced](private-wallet-never-sees-its-replacement.md)
+- [A proxy's 404 was taken for lost history](proxys-404-is-taken-for-lost-history.md)
+- [An endpoint that was added again with a token went on after the token's withdrawal](readded-endpoint-still-leaks-after-withdrawal.md)
+- [A `record-dir` inside `data` protected nothing](record-dir-inside-data-loses-final-payments.md)
+- [A login at an index went by the device's clock](refund-at-a-private-index-needs-the-devices-clock.md)
+- [One address's refused connections closed everybody's](refused-connections-close-others.md)
+- [A validator that missed its own removal could not hand the sealing over](removed-validator-cannot-hand-over.md)
+- [A repeated account exhausted a node's memory](repeated-account-exhausts-memory.md)
+- [A capture with `keepOpen: null` could not be repeated](repeated-capture-is-refused-if-keep-open-is-null.md)
+- [A repeated capture exited as a decline](repeated-capture-says-declined.md)
+- [A repeated refund or capture at `sealed` stayed undecided](repeated-sealed-refund-stays-undecided.md)
+- [In a successor, `request.paid` gave a wrong block and seq](request-paid-has-a-wrong-block-in-a-successor.md)
+- [The submitter's key was deleted before a restart was safe](restart-key-is-deleted-too-soon.md)
+- [A restart waited for a new key that never ran](restart-waits-for-every-new-key.md)
+- [A chain that had been restarted could not tell what its successor kept](restarted-chain-cannot-tell-what-is-kept.md)
+- [`resume` undid a payment of the last second before an outage](resume-forgets-the-last-second.md)
+- [0.1.0 took sound disks for old copies after a rollback](roll-back-calls-sound-disks-old-copies.md)
+- [Going back to 0.1.0 and to backups lost final payments](roll-back-with-backups-loses-final-payments.md)
+- [A saved row that was damaged after its move to a volume was lost](row-damaged-after-its-move-was-lost.md)
+- [A saved hold passed for a plain payment](saved-hold-passed-for-a-payment.md)
+- [An index of some accounts said no about the others](scoped-index-gives-a-false-no.md)
+- [The SDK read an account only with its last key](sdk-kept-one-key-of-an-account.md)
+- [Waits for seals shut out tills](seal-waits-shut-out-tills.md)
+- [A capture at `sealed` gave an unsealed no](sealed-capture-gives-an-unsealed-no.md)
+- [A second validator that never ran ended the chain](second-validator-that-never-runs-ends-the-chain.md)
+- [Sealed totals counted unsealed payments, and a backlog missed dropped segments](segments-at-a-seal-and-at-a-drop.md)
+- [Each retry of a seizure's refund paid again](seizure-is-refunded-again-and-again.md)
+- [A shared bucket refilled an archive without what it had vouched for](shared-bucket-refills-an-archive-without-what-it-vouched-for.md)
+- [An index with `--skip-past` said that earlier payments do not exist](skipped-past-gives-a-false-no.md)
+- [Each retry of a split's refund paid again](split-is-refunded-again-and-again.md)
+- [An index that could write only to its own folder gave no large totals](sqlite-sorts-need-a-temporary-folder.md)
+- [A stale index called an ended hold held](stale-index-calls-an-ended-hold-held.md)
+- [A stranger silenced all subscriptions of a node](stranger-silences-all-subscriptions.md)
+- [A successor called its parent's final transfer pending](successor-calls-a-kept-transfer-pending.md)
+- [Adopting a successor cancelled true `request.paid` and `request.expired` messages for good](successor-cancels-the-end-of-a-request.md)
+- [A successor refused the epoch that the manual prescribed](successor-refuses-the-documented-epoch.md)
+- [A successor set chain time back, which revived expired keys and undid a recovery](successor-sets-chain-time-back.md)
+- [The switch to version 3 could page that sealing had paused](switch-pages-that-sealing-has-paused.md)
+- [A test stopped two validators whose reports its export needed](test-of-twins-stopped-two-reporters.md)
+- [The devnet's till used an order number twice](till-repeats-order-numbers.md)
+- [A transfer over its key's budget hung the wallet](transfer-over-budget-hangs-the-wallet.md)
+- [True proofs of a new epoch were refused](true-proofs-of-a-new-epoch-were-refused.md)
+- [The tutorial's shop took an order without a name](tutorial-took-an-order-without-a-name.md)
+- [A second successor could be signed](two-successors-double-the-money.md)
+- [An unsigned act halted a half-upgraded chain](unsigned-act-halts-a-half-upgraded-chain.md)
+- [`verify` counted holds as issued money](verify-counts-holds-as-issued-money.md)
+- [`verify` passed a bucket that could not refill a disk](verify-passes-a-bucket-that-cannot-refill-a-disk.md)
+- [`verify` passed an ended archive that lacked kept blocks](verify-passes-an-ended-archive-that-lacks-kept-blocks.md)
+- [A watched link of an ended chain got no `request.expired` for up to 90 days](watched-request-outlives-its-chain.md)
+- [A watcher without credentials missed its deposits](watcher-without-credentials-misses-deposits.md)
+- [A list of pauses in the file of settings counted nanoseconds](webhooks-backoff-in-the-file-counts-nanoseconds.md)
+- [A wrong epoch in `resume` begins a second chain](wrong-epoch-begins-a-second-chain.md)
