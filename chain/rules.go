@@ -14,7 +14,7 @@ const (
 
 // Rules are all that differs between versions of the protocol. Code asks them, and compares no version numbers.
 type Rules struct {
-	// OldestClient is the lowest version that a client must implement to verify a chain of this version.
+	// OldestClient is the lowest version that a client must implement to read a chain of this version.
 	OldestClient Protocol
 	// Records says that the ledger may keep records. A data folder then has the latest format.
 	Records bool
@@ -78,7 +78,7 @@ var rules = [...]Rules{
 		MarkerLifetime:    15 * time.Minute,
 		LargePackets:      true,
 		ColdStartOrders:   true,
-		OldestClient:      2,
+		OldestClient:      3,
 		VotesNameRestarts: true,
 	},
 }

@@ -179,6 +179,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [devnet-processes](devnet-processes.md) | Ports and processes that leave nothing behind. |
 | [structure](structure.md) | Layers, words, and the test that holds them. |
 | [real-upgrades](real-upgrades.md) | Testing an upgrade with the previous release's own programs. |
+| [refusing-old-programs](refusing-old-programs.md) | Why version 3 refuses the programs of 0.1.0, and which it cannot recognize. |
 | [cost-of-each-release](cost-of-each-release.md) | Each release timed against the one before it. |
 | [history-in-a-bucket](history-in-a-bucket.md) | Archives move volumes to an object store, and come back from it; copying a running folder. |
 | [keys-in-an-hsm](keys-in-an-hsm.md) | PKCS #11 for programs that are linked statically. |

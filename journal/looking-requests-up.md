@@ -12,7 +12,7 @@ For each sale the node decoded every receipt of the chain since then: about 0.8 
 |---|---|
 | Subscribe from now, and read the past only before saying "expired" | Not built. A till that starts late or changes nodes, and every unpaid request, would still pay for the replay. |
 | One map from terms to receipts, beside the replay memory | Not built. It adds a cache miss to each payment's execution, and must be undone by revocations and carried by snapshots. |
-| Keep the decoded partial blocks | Each sale still scans the whole chain's receipts. It is kept only for tills of 248c536e, up to 40,000 payments a second. |
+| Keep the decoded partial blocks | Each sale still scans the whole chain's receipts. It was kept for tills of 248c536e, up to 40,000 payments a second, until [those were refused](refusing-old-programs.md). |
 | **A hash table for each partial block** | Chosen. It costs 6 bytes and 33 ns a payment (`BenchmarkTable`, AMD EPYC), beside the path of execution. |
 
 A table never changes. A search walks back from the head by the parents' hashes, through at most about 600 tables, so revocations and restarts need no code of their own.

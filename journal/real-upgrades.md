@@ -23,4 +23,4 @@ New chains began in version 1, with its known flaw, and had to switch at once. T
 We chose the second. Its price is a second hash in the genesis, and that a lying node can leave both new fields out. A client then takes epoch 0 for version 1.
 Every later epoch names its version in an act that the operators sign. A successor's parent must not be removable in that way, so it is in the id itself.
 
-`chain.Rules` has a row for each version. `OldestClient` separates what a client must understand from what a node must, so version 3 locks out no client of version 2.
+`chain.Rules` has a row for each version. `OldestClient` separates what a client must understand from what a node must. Version 3 at first locked out no client of version 2, which [was a mistake](refusing-old-programs.md).

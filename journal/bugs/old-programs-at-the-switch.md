@@ -18,4 +18,4 @@ A check across an upgrade found both, on real processes. A node stops a program 
 | The new index refuses a database that ran past the switch | Most of those are right. |
 | Stopping at a new signer or reason too | Any passkey payer could then stop a shop's own verifying follower, which looks like an index. So an index that is upgraded late lacks those two fields. |
 
-`stream/previous_release_test.go` holds these rules.
+These rules have since given way to [refusing such programs outright](../refusing-old-programs.md).

@@ -11,16 +11,6 @@ import (
 
 func TestTheExampleOfACourtOrder(t *testing.T) { obeyCourtOrder(t) }
 
-func TestThePreviousReleasesStreamGoesOnPastNewReasonsAndActs(t *testing.T) {
-	previous := previousRelease(t)
-	network, debtor := obeyCourtOrder(t)
-	statement := command(t, "statement", debtor, "--node", network.Readers[0], "--timeout", "10s")
-	statement.Path = previous
-	if rows, err := statement.Output(); err != nil || !regexp.MustCompile(`(?s),100.00,.*,20.00,.*,-70.00,.*,-5.00,`).Match(rows) {
-		t.Errorf("%v:\n%s", err, rows)
-	}
-}
-
 func obeyCourtOrder(t *testing.T) (_ *devnet, debtor string) {
 	takeTurn(t)
 	network := startDevnet(t, "--validators", "3", "--readers", "1")

@@ -44,25 +44,3 @@ func TestARevokedEthereumKeyCannotTransfer(t *testing.T) {
 	must(c.ProvenBalance(n.ctx, wallet.Account())) // This takes a block, so even a slow lane has the revocation.
 	n.refused(n.nodes[0], n.sign(wallet.Key, 0, addressOf(n.rich), chain.Unit), "revoked")
 }
-
-func TestThePreviousReleasesTillVerifiesWhatAnAddedKeyPays(t *testing.T) {
-	previous := previousRelease(t)
-	takeTurn(t)
-	network := startDevnet(t, "--validators", "3", "--readers", "1")
-	run := func(path string, arguments ...string) string {
-		c := command(t, append(arguments, "--node", network.Readers[0])...)
-		c.Path, c.Dir = path, filepath.Join(network.Dir, "keys")
-		output, err := c.Output()
-		if err != nil {
-			t.Fatalf("%v: %v:\n%s", arguments, err, output)
-		}
-		return string(output)
-	}
-	run(program, "key", "authorize", "account-1.key", "--key", "account-0.key", "--may", "pay", "--limit", "50", "--per", "24h")
-	request := regexp.MustCompile(`kestrel:\S+`).FindString(run(previous, "request", "--to", "account-2.key", "--amount", "5"))
-	run(program, "pay", request, "--key", "account-1.key", "--from", "account-0.key")
-	run(previous, "receipt", request)
-	if rows := run(previous, "statement", "account-0.key"); !strings.Contains(rows, ",-5.00,") {
-		t.Error(rows)
-	}
-}

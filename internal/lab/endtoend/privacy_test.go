@@ -4,7 +4,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -44,22 +43,4 @@ func TestStockClientsFromNpmPayAtAPrivateNode(t *testing.T) {
 	if output, err := wallets.CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
-}
-
-func TestThePreviousReleasePaysAtAPrivateNode(t *testing.T) {
-	previous := previousRelease(t)
-	network, url := startPrivateReader(t)
-	old := func(want string, args ...string) string {
-		command := exec.CommandContext(t.Context(), previous, append(args, "--node", url)...)
-		command.Dir = network.Dir
-		output, err := command.CombinedOutput()
-		if !strings.Contains(string(output), want) {
-			t.Fatalf("%v gives %v, and does not say %q:\n%s", args, err, want, output)
-		}
-		return string(output)
-	}
-	request, _, _ := strings.Cut(old("kestrel:", "request", "--to", "keys/account-1.key", "--amount", "2"), "\n")
-	old("final", "pay", request, "--key", "keys/account-0.key")
-	old("is private", "receipt", request)
-	old("final: 2.00", "receipt", request, "--node-token", "shop.token")
 }

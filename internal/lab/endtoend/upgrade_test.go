@@ -15,7 +15,7 @@ import (
 // switchStep is the one step of the runbook that TestRunbook leaves to this file.
 const switchStep = "Switch to a new version of the protocol"
 
-// A network of the previous release is rolled to this build under load. The load is the previous release's too, so it plays the wallets and tills that nobody updates.
+// A network of the previous release is rolled to this build under load. The load is the previous release's too, until the switch shuts that out.
 func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	n := startReleasedNetwork(t)
 	previous := n.previous
@@ -45,6 +45,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 		for _, name := range founders[2:] {
 			n.restart(name, program, syscall.SIGTERM, history.DoKill)
 		}
+	}, func() {
 		// The checker expects the operators' act only in a run that changes the validators.
 		n.faults = append(n.faults, history.Fault{Do: "rekey", From: time.Now(), Until: time.Now()})
 		n.mustRun(program, n.submission()...)
@@ -53,16 +54,20 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 
 	n.await("program is too old", program, "status", "--node", n.urls("r1"))
 	n.restart("r1", program, syscall.SIGTERM, history.DoKill)
-	sales := []string{n.sell(previous, "r1"), n.sell(program, "r1")}
-	for _, build := range []string{previous, program} {
-		n.stop("index", syscall.SIGTERM)
-		n.start("index", build)
-		for _, request := range sales {
-			n.await("", previous, "paid", request, "--level", "final", "--index", n.urls("index"))
-			n.await("", program, "paid", request, "--level", "final", "--index", n.urls("index"))
-		}
+	sales := []string{n.sell(program, "r0"), n.sell(program, "r1")}
+	n.expectRefusals(n.urls("r1"), sales[0])
+	n.expectRefusal("verify", "--genesis", "genesis", "--node", n.urls("v0"))
+	// The old index has run past the switch. It must have stored neither sale, and must find both once it is upgraded.
+	for _, request := range sales {
+		n.await(tooOld, previous, "paid", request, "--level", "final", "--index", n.urls("index"))
 	}
-	if balance := n.mustRun(previous, "balance", upgradeShop.String(), "--prove", "--node", n.urls("r1")); !strings.HasPrefix(balance, (chain.Amount(len(sales))*salePrice).String()+" ") {
+	n.stop("index", syscall.SIGTERM)
+	n.start("index", program)
+	for _, request := range sales {
+		n.await("", previous, "paid", request, "--level", "final", "--index", n.urls("index"))
+		n.await("", program, "paid", request, "--level", "final", "--index", n.urls("index"))
+	}
+	if balance := n.mustRun(program, "balance", upgradeShop.String(), "--prove", "--node", n.urls("r1")); !strings.HasPrefix(balance, (chain.Amount(len(sales))*salePrice).String()+" ") {
 		t.Errorf("after %d sales the shop has %s", len(sales), balance)
 	}
 	for _, name := range []string{"v0", "v1", "v4"} {
@@ -77,6 +82,10 @@ func TestThisBuildsClientsWorkAtThePreviousReleasesNodes(t *testing.T) {
 	n.stop("index", syscall.SIGTERM)
 	n.start("index", program)
 	n.await("", program, "paid", n.sell(program, "v0"), "--level", "final", "--index", n.urls("index"))
+
+	// Until the switch, the reverse holds too.
+	n.restart("r1", program, syscall.SIGTERM, history.DoKill)
+	n.await("", n.previous, "paid", n.sell(n.previous, "r1"), "--level", "final", "--index", n.urls("index"))
 }
 
 var upgradeShop = chain.Address{2}

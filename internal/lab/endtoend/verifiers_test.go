@@ -84,8 +84,8 @@ func TestValidatorsWithDifferentVerifiersAgree(t *testing.T) {
 		})
 	}
 
-	load := n.startLoad(4*time.Second, "--genesis", "genesis")
-	n.awaitProgress()
+	load := n.startLoad(n.previous, 4*time.Second, "--genesis", "genesis")
+	n.awaitProgress(0)
 	for turn := range rounds * len(founders) {
 		var sends sync.WaitGroup
 		for i := range burst {

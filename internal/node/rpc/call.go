@@ -182,6 +182,7 @@ func (r *request) parse(message []byte) *api.Error {
 }
 
 func (c *call) admit(m method, known bool, inFlight int64) *api.Error {
+	c.noteOpening()
 	switch {
 	case !c.take(c.cost(m.costAt(c.caller.source.limits.rate))):
 		return c.overRate()
@@ -189,6 +190,9 @@ func (c *call) admit(m method, known bool, inFlight int64) *api.Error {
 		return api.Errorf(api.CodeNoMethod, "there is no method %.64q", c.Method)
 	}
 	if err := c.checkRoom(inFlight); err != nil {
+		return err
+	}
+	if err := c.admitRelease(); err != nil {
 		return err
 	}
 	switch {

@@ -15,6 +15,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/transport/socket"
 )
 
 func (f *fixture) beginCompact(id chain.ID, payment []byte) <-chan outcome {
@@ -35,10 +36,7 @@ func (f *fixture) sendCompact(p *chain.Payment) outcome {
 
 // dialBare opens a WebSocket that offers the compact encoding, for a test to write its own bytes.
 func (f *fixture) dialBare() *websocket.Conn {
-	options := &websocket.DialOptions{HTTPClient: f.web, Subprotocols: []string{compact.Subprotocol}}
-	conn, _, err := websocket.Dial(f.t.Context(), f.node.URL, options) //nolint:bodyclose // The library closes it.
-	must(f.t, err)
-	f.t.Cleanup(func() { _ = conn.CloseNow() })
+	conn := f.offering(compact.Subprotocol, socket.TextOnly).conn
 	equal(f.t, conn.Subprotocol(), compact.Subprotocol)
 	return conn
 }

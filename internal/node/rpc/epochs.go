@@ -48,9 +48,9 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater 
 	}
 	begun, beginning := c.server.Replica.Epochs.ForReaders()
 	proofs, heldBack := begun.ProofsAfter(p.After), chain.EpochProofs(nil)
-	// One that misread the restarts of a later version would go on believing the validators that they remove.
+	// A client of an earlier version would misread payments, or go on believing the validators that a restart removes.
 	if len(proofs) > 0 && begun.Protocol.Rules().OldestClient > max(p.Protocol, chain.FirstProtocol) {
-		return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: the chain runs version %d of the protocol, which the parameter `protocol` must claim", begun.Protocol)
+		return tooOld(begun.Protocol, "which the parameter `protocol` must claim")
 	}
 	if begun.Epoch < network.Epoch {
 		heldBack = network.ProofsAfter(0)
@@ -68,6 +68,10 @@ func (c *call) replyEpochs(p *api.EpochsParams, kept *chain.Ancestor, keptLater 
 		}
 	}
 	return c.reply(answer)
+}
+
+func tooOld(present chain.Protocol, why string) *api.Error {
+	return api.Errorf(api.CodeInvalidRequest, "this client is too old, so update it: the chain runs version %d of the protocol, %s", present, why)
 }
 
 // history returns nil unless it was asked for, since it reads the disk.

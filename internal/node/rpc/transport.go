@@ -130,6 +130,7 @@ type session struct {
 	socket     *socket.Socket
 	subscriber *stream.Subscriber
 	compact    compactSends
+	release    clientRelease
 }
 
 // awaitRoom keeps the node from reading more from a client that does not read its answers. It reports whether to go on.
@@ -155,8 +156,8 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	session := s.newSession(opened, from.source)
-	s.notePreviousClient(r, session.subscriber)
 	offered := r.Header.Get("Sec-WebSocket-Protocol")
+	session.release.noteSubprotocols(offered)
 	session.subscriber.Compact = opened.Binary() && strings.Contains(offered, compact.EventsSubprotocol)
 	greeting := api.GreetingOf(offered)
 	viewer := s.guard.viewerOf(r)

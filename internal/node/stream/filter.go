@@ -15,9 +15,7 @@ type filter struct {
 	accounts map[chain.Address]struct{} // if not nil, the only test
 	share    api.Share                  // otherwise this; Of is 0 for no receipts
 	signed   bool
-	// These are the subscriber's.
-	previousRelease, compact bool
-	program                  previousProgram
+	compact  bool // as the subscriber is
 	// endings marks the accounts' last bytes. It spares a scan nearly all its look-ups.
 	endings [256]bool
 	// key is the same for equal filters.
@@ -32,7 +30,7 @@ const (
 )
 
 func newFilter(p *api.SubscribeParams, of *Subscriber) (*filter, *api.Error) {
-	f := &filter{signed: p.Signed, previousRelease: of.PreviousRelease, compact: of.Compact, program: identify(p, of)}
+	f := &filter{signed: p.Signed, compact: of.Compact}
 	switch {
 	case len(p.Accounts) > mostAccounts:
 		return nil, api.Errorf(api.CodeOversized, "a subscription follows at most %d accounts: use a share", mostAccounts)
@@ -50,7 +48,7 @@ func newFilter(p *api.SubscribeParams, of *Subscriber) (*filter, *api.Error) {
 	default:
 		f.share.Of = 1
 	}
-	description := fmt.Append(nil, f.share, f.signed, f.previousRelease, f.program, f.compact)
+	description := fmt.Append(nil, f.share, f.signed, f.compact)
 	for _, account := range p.Accounts {
 		f.accounts[account], f.endings[account[len(account)-1]] = struct{}{}, true
 		description = append(description, account[:]...)

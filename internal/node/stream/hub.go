@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -17,7 +16,6 @@ type Hub struct {
 	config Config
 	// These are for subscriptions that are not live yet, by the length of their backlog.
 	shortTurns, longTurns turns
-	replayed              replayCache
 	// advanced is when Run last began a step.
 	advanced limit.LastSeen
 
@@ -82,7 +80,6 @@ func (h *Hub) advance() bool {
 	if step, ok := h.config.Feed.Next(h.cursor); ok {
 		h.publish(h.told.then(&step, wasStale || h.staleAt(step.Cursor)))
 		h.cursor = step.Cursor
-		h.replayed.pass(h.cursor.Head())
 		return true
 	}
 	stale := wasStale || h.staleAt(h.cursor)
@@ -119,10 +116,8 @@ func (h *Hub) publish(n *notice) {
 
 // serve encodes the body if that is nil.
 func (h *Hub) serve(a *audience, n *notice, body []byte) {
-	misread := a.misread(a.matches)
 	for member := range a.members {
-		unpermitted := member.checkPermit(len(a.hits) > 0 || (h.published+uint64(a.key[0]))%permitInterval == 0)
-		if refusal := cmp.Or(unpermitted, misread, member.till.check(n, a.matches)); refusal != nil {
+		if refusal := member.checkPermit(len(a.hits) > 0 || (h.published+uint64(a.key[0]))%permitInterval == 0); refusal != nil {
 			h.remove(member)
 			member.tell(h.told.closing(refusal, n.event.Stale), nil)
 			continue

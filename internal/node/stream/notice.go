@@ -84,7 +84,7 @@ func (n *notice) body(f *filter, matches []match) []byte {
 	return encodeInPieces(opening, matches, "", func(b []byte, piece []match) []byte {
 		var writer compact.ReceiptWriter
 		for _, m := range piece {
-			b = writer.Append(b, f.readable(m.receipt()), &m.frame.Header, m.index)
+			b = writer.Append(b, m.receipt(), &m.frame.Header, m.index)
 		}
 		return b
 	})
@@ -102,7 +102,7 @@ func (n *notice) text(f *filter, matches []match) []byte {
 			if m != matches[0] {
 				b = append(b, ',')
 			}
-			b = encode.ReceiptAt(b, f.readable(m.receipt()), m.frame, m.index)
+			b = encode.ReceiptAt(b, m.receipt(), m.frame, m.index)
 		}
 		return b
 	})

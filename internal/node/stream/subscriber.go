@@ -13,14 +13,6 @@ import (
 type Subscriber struct {
 	// InCrowd says that its source has many connections. Set it before Subscribe, on the same goroutine.
 	InCrowd bool
-	// PreviousRelease says that it is that release's Go client. Set it likewise.
-	PreviousRelease bool
-	// KnowsRetries says that it is later than that release, in any language.
-	KnowsRetries bool
-	// AfterSwitch says that no node of that release can follow the chain any more.
-	AfterSwitch bool
-	// NewChain says that the first block is still recent enough for a till to begin there.
-	NewChain bool
 	// Compact says that it takes receipts in the encoding of package compact. Set it likewise.
 	Compact bool
 
@@ -51,7 +43,7 @@ func (c *Subscriber) Subscribe(p *api.SubscribeParams) (*Subscription, error) {
 		return nil, err
 	}
 	start := startingAt(cursor, head, stale)
-	s := &Subscription{filter: filter, subscriber: c, told: start, cursor: cursor, opened: cursor.Locked(), afterEnd: p.AfterEnd, till: tillOf(p, c)}
+	s := &Subscription{filter: filter, subscriber: c, told: start, cursor: cursor, opened: cursor.Locked(), afterEnd: p.AfterEnd}
 	if p.Quiet {
 		s.hush = &hush{owed: cursor.Head(), stale: start.event.Stale, spokeAt: start.at}
 	}

@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -33,7 +32,6 @@ type Subscription struct {
 	afterEnd bool
 	// permit is nil unless Require has set it.
 	permit func() *api.Error
-	till   *previousTill
 
 	// Until it is live: what it was last told.
 	told   *notice
@@ -45,7 +43,7 @@ type Subscription struct {
 
 // Opened returns the subscription's id, and the cursor that it starts from. Call it before CatchUp.
 func (s *Subscription) Opened() (id uint64, start api.Cursor) {
-	return s.id, s.till.marked(s.told.event.Cursor)
+	return s.id, s.told.event.Cursor
 }
 
 // Unchecked returns the seq of its cursor's lock, and what [replica.Feed.Unchecked] says of that. If there is a header,
@@ -137,10 +135,8 @@ func (s *Subscription) step() bool {
 	if step.Type == api.EventReset && !step.Conflict {
 		n.event.Kept = s.kept && s.checked == s.cursor.Locked() || hub.config.Feed.HasLockOf(s.cursor)
 	}
-	hub.replayed.keep(s, step.Frame)
 	matches := s.scan(n.frames)
-	matched := func() []match { return matches }
-	if refusal := cmp.Or(s.checkPermit(len(matches) > 0), s.misread(matched), s.till.check(n, matched)); refusal != nil {
+	if refusal := s.checkPermit(len(matches) > 0); refusal != nil {
 		s.close(refusal, stale)
 		return false
 	}
@@ -194,7 +190,6 @@ func (s *Subscription) tell(n *notice, matches []match) {
 }
 
 func (s *Subscription) send(n *notice, body []byte, matched bool) {
-	body = s.till.markedIn(body, n.event.Cursor)
 	head := s.head
 	if s.hush != nil {
 		instead, skipped := s.hush.sift(n, matched)
