@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"strconv"
+	"strings"
 	"time"
 
 	"kestrel/api"
@@ -22,7 +25,7 @@ import (
 // A Quiet subscription leaves a silent node within half a second while a request of [Client.NewRequest] is unpaid, and else within 600 ms.
 //
 // Events have no proofs: confirm a payment with Await before handing over goods.
-// While no current node is in reach it yields heartbeats with Stale set. A revocation lists
+// While no current node is in reach it yields heartbeats with Stale set. Events that a slow link has put two seconds behind have it too. A revocation lists
 // every receipt that this loop yielded and that it takes back; it is only Incomplete
 // if it reaches back to before the loop began.
 //
@@ -41,6 +44,7 @@ func (c *Client) Follow(ctx context.Context, params api.SubscribeParams) iter.Se
 func (c *Client) follow(ctx context.Context, params api.SubscribeParams, asks bool) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
 		f := &follower{tour: c.nodes.tour(), params: params, asks: asks, yield: yield, lookout: retry.NewLookout(len(c.nodes.links)), poll: retry.NewPoll(len(c.nodes.links))}
+		f.params = withNodesCursor(params)
 		for {
 			err := f.visit(ctx)
 			if errors.Is(err, errMoved) {
@@ -100,6 +104,9 @@ type follower struct {
 	yield   func(api.Event, error) bool
 	trail   trail
 	lookout *retry.Lookout
+	// pace counts from waitingSince, the uptime at which the loop last asked for an event.
+	pace         retry.Pace
+	waitingSince time.Duration
 	// poll holds what the nodes have said about the cursor, and opened is how far the present one had got at the start of the visit.
 	poll   retry.Poll
 	opened api.AsOf
@@ -181,6 +188,9 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 		defer f.nodes.watches[f.Node].join(func(better int) { offer(moves, better) })()
 	}
 	silence, sightings := time.NewTimer(lookout.Stretch(patience)), make(chan sighting)
+	heads := make(chan sighting, 1)
+	f.waitingSince = cmp.Or(f.waitingSince, uptime())
+	askHead := func() { go f.nodes.scout(ctx, l.node, heads) }
 	for err == nil {
 		var look <-chan time.Time
 		if !f.params.Quiet {
@@ -196,7 +206,7 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 			}
 			f.noteBytes(l)
 			f.refreshLock(ctx, &event)
-			if err = f.take(event); err == nil {
+			if err = f.take(event, askHead); err == nil {
 				lookout.Heard(&event, uptime()) // An event that was refused is no step forward.
 				err = f.afterEvent()
 			}
@@ -209,6 +219,8 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 			if f.noteBytes(l); len(events) == 0 && lookout.Prefers(seen.node, seen.asOf, uptime()) {
 				f.Node, err = seen.node, errMoved
 			}
+		case head := <-heads:
+			f.pace.Saw(head.asOf)
 		case f.Node = <-moves:
 			err = errMoved
 		case <-silence.C:
@@ -301,7 +313,7 @@ func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Eve
 	return nil
 }
 
-func (f *follower) take(event api.Event) error {
+func (f *follower) take(event api.Event, askHead func()) error {
 	if err := f.objection(&event); err != nil {
 		return err
 	}
@@ -312,6 +324,10 @@ func (f *follower) take(event api.Event) error {
 		f.Served()
 		f.contradicted = false
 	}
+	if f.pace.Heard(f.trail.head.Seq, uptime()-f.waitingSince) {
+		askHead()
+	}
+	event.Stale = event.Stale || f.pace.Lags()
 	f.params.Cursor, f.stale = event.Cursor, event.Stale
 	if f.params.Quiet {
 		f.nodes.watches[f.Node].heard(f.trail.head.Seq)
@@ -327,6 +343,7 @@ func (f *follower) take(event api.Event) error {
 	if !f.yield(event, gap) {
 		return errLoopEnded
 	}
+	f.waitingSince = uptime()
 	return nil
 }
 
@@ -365,5 +382,24 @@ func (f *follower) warn() (goOn bool) {
 		return true
 	}
 	f.stale = true
-	return f.yield(api.Event{Type: api.EventHeartbeat, Position: f.trail.head, Cursor: f.params.Cursor, Stale: true}, nil)
+	return f.yield(api.Event{Type: api.EventHeartbeat, Position: f.trail.head, Cursor: cursorFor(f.params), Stale: true}, nil)
+}
+
+// fromSeq begins a cursor that stands for FromSeq, until a node has given one.
+const fromSeq = "from:"
+
+func cursorFor(params api.SubscribeParams) api.Cursor {
+	if params.Cursor == "" && params.FromSeq != 0 {
+		return api.Cursor(fromSeq + strconv.FormatUint(params.FromSeq, 10))
+	}
+	return params.Cursor
+}
+
+// withNodesCursor undoes cursorFor.
+func withNodesCursor(params api.SubscribeParams) api.SubscribeParams {
+	digits, ours := strings.CutPrefix(string(params.Cursor), fromSeq)
+	if seq, err := strconv.ParseUint(digits, 10, 64); ours && err == nil {
+		params.Cursor, params.FromSeq = "", seq
+	}
+	return params
 }

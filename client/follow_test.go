@@ -497,3 +497,56 @@ func TestAGapIsUnverifiedIfNobodyInReachHasTheHashes(t *testing.T) {
 		t.Errorf("it ended with %v", ending)
 	}
 }
+
+func TestTheCursorOfAFirstStaleHeartbeatKeepsTheStart(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		f.Nodes[0].Finalize(f.Purchase(0, 1, 7))
+		var cut atomic.Bool
+		shop, err := client.Connect(f.ctx, client.Config{URLs: f.URLs(), DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if cut.Load() {
+				return nil, errors.New("out of reach")
+			}
+			return f.DialContext(ctx, network, address)
+		}})
+		must(t, err)
+		defer shop.Close()
+		cut.Store(true)
+		for event, err := range shop.Follow(f.ctx, api.SubscribeParams{FromSeq: 1}) {
+			must(t, err)
+			f.follow(api.SubscribeParams{Cursor: event.Cursor})("partial 1 [7]")
+			break
+		}
+	})
+}
+
+// A tricklingConn is never silent for long, and carries less than a chain makes.
+type tricklingConn struct{ net.Conn }
+
+func (c tricklingConn) Read(into []byte) (int, error) {
+	time.Sleep(20 * time.Millisecond)
+	return c.Conn.Read(into[:min(len(into), 50)])
+}
+
+func TestAStreamThatFallsBehindIsMarkedStale(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		f.Run()
+		shop, err := client.Connect(f.ctx, client.Config{URLs: f.URLs(), DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := f.DialContext(ctx, network, address)
+			return tricklingConn{conn}, err
+		}})
+		must(t, err)
+		defer shop.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		for event, err := range shop.Follow(ctx, api.SubscribeParams{Signed: true}) {
+			must(t, err)
+			if lag := f.Nodes[0].Tips().Shown.Seq - event.Position.Seq; lag > 100 {
+				break
+			} else if lag > 60 && !event.Stale {
+				t.Fatalf("an event that is %d partial blocks old is not stale", lag)
+			}
+		}
+	})
+}

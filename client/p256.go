@@ -44,7 +44,7 @@ const promptLifetime = 50 * time.Second
 
 // lifetimeFor returns that of a purchase which the client itself prepares for a key.
 func lifetimeFor(key Signer) time.Duration {
-	if _, mayPrompt := bare(key).(*p256Signer); mayPrompt {
+	if _, local := bare(key).(chain.PrivateKey); !local { // Any other may ask its user.
 		return promptLifetime
 	}
 	return chain.DefaultLifetime

@@ -76,6 +76,8 @@ type requestPayment struct {
 	PayOptions
 	key     Signer
 	request chain.Request
+	// began is the chain's time at the first attempt.
+	began time.Time
 }
 
 func (r *requestPayment) run(ctx context.Context) (Receipt, error) {
@@ -106,7 +108,9 @@ func (r *requestPayment) pay(ctx context.Context, retry uint32) (Receipt, error)
 	if r.OnAttempt != nil {
 		r.OnAttempt(purchase)
 	}
-	began, _ := r.nodes.clock.now()
+	if retry == 0 {
+		r.began, _ = r.nodes.clock.now()
+	}
 	p := r.paying(r.key, purchase)
 	receipt, no := r.follow(ctx, p)
 	if !hasAttempts(r.request) || !SafeToPayAfresh(no) && !isDenied(no) {
@@ -122,8 +126,8 @@ func (r *requestPayment) pay(ctx context.Context, retry uint32) (Receipt, error)
 	receipt, err = r.verdict(ctx, openAt)
 	open := errors.Is(err, errStillOpen)
 	switch {
-	case open && declined && retry == 0 && r.guards(r.request) && (p.sent == nil || endedBy(&decline.Receipt, began)):
-		return r.pay(ctx, newRetry()) // The decline is that of an earlier call.
+	case open && declined && r.guards(r.request) && r.isEarlier(&decline.Receipt, retry, p.sent != nil):
+		return r.pay(ctx, retry+1) // Every call counts alike, and so takes up any attempt that another has left undecided.
 	case open, errors.Is(err, ErrExpired) && !isDenied(no):
 		return Receipt{}, no
 	case hasCode(err, api.CodeNoMethod) && !r.guards(r.request): // Before version 3 a payer has only one attempt.
@@ -132,9 +136,10 @@ func (r *requestPayment) pay(ctx context.Context, retry uint32) (Receipt, error)
 	return receipt, err
 }
 
-// endedBy reports whether a receipt's slot was over at a time.
-func endedBy(receipt *Receipt, at time.Time) bool {
-	return receipt.Proof.Headers[0].Slot < chain.SlotAt(at)
+// isEarlier reports whether a decline is that of an earlier call. No lane accepts a purchase that is settled already.
+func (r *requestPayment) isEarlier(decline *Receipt, retry uint32, accepted bool) bool {
+	slot, began := decline.Proof.Headers[0].Slot, chain.SlotAt(r.began)
+	return slot < began || !accepted && (retry == 0 || slot <= began+1)
 }
 
 // openAt returns the seq for a requestQuestion, or nil once the request's time is up.

@@ -11,6 +11,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -276,4 +277,59 @@ func TestAnUndecidedRequestNamesNoAttempt(t *testing.T) {
 		_, err = f.Await(f.ctx, undecided.ID, chain.Final)
 		equal(t, err != nil && !client.SafeToPayAfresh(err), true)
 	})
+}
+
+// A hesitantSigner takes as long as a person who fetches another device.
+type hesitantSigner struct{ client.Signer }
+
+func (s hesitantSigner) SignPayment(payment *chain.Payment) error {
+	time.Sleep(13 * time.Second)
+	return s.Signer.SignPayment(payment)
+}
+
+func TestAPersonHasTimeToSignForALinkOrAPrintedCode(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		for _, sale := range []client.Sale{{Amount: 10, Lifetime: day}, {Amount: 10, Reusable: true}} {
+			_, err := f.PayRequest(f.ctx, hesitantSigner{f.AccountKeys[0]}, f.sell(sale), client.PayOptions{})
+			must(t, err)
+		}
+	})
+}
+
+// attemptsAroundACrash has a poor payer try a request three times, each with a new client. The second call ends as it sends.
+// It returns that call's last attempt, and the one whose decline the third call gives.
+func (f *fixture) attemptsAroundACrash(request chain.Request) (undecided, declined chain.ID) {
+	_, err := f.payRequest(0, request, 0)
+	first, _ := errors.AsType[*client.DeclinedError](err)
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	_, _ = f.anotherClient().PayRequest(ctx, f.AccountKeys[0], request, client.PayOptions{OnAttempt: func(p client.Purchase) {
+		if undecided = p.ID(); undecided != first.Receipt.ID {
+			cancel()
+		}
+	}})
+	_, err = f.payRequest(0, request, 0)
+	last, _ := errors.AsType[*client.DeclinedError](err)
+	return undecided, last.Receipt.ID
+}
+
+func TestADeclineSettlesTheAttemptThatAnEarlierCallLeftUndecided(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		undecided, declined := f.attemptsAroundACrash(f.sell(client.Sale{Amount: 2 * chaintest.Funds}))
+		equal(t, declined, undecided)
+	})
+}
+
+func TestKnownIssueALinksDeclineLeavesAnEarlierAttemptAlive(t *testing.T) {
+	alive := false
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		undecided, declined := f.attemptsAroundACrash(f.sell(client.Sale{Amount: 2 * chaintest.Funds, Lifetime: day}))
+		now, err := f.Time(f.ctx)
+		must(t, err)
+		alive = undecided != declined && now.Before(undecided.Expiry().Time())
+	})
+	knownissue.Expect(t, "the decline is given while the earlier attempt can execute", alive)
 }

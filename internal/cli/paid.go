@@ -41,8 +41,8 @@ func (p *paidCommand) Run(ctx context.Context, out io.Writer) error {
 	switch status.State {
 	case api.RequestPaid:
 		text = describePaid(&status)
-		if hold := status.Payment.Hold; hold != nil && hold.Released == hold.Amount {
-			err = exitError{errors.New("the request's hold has ended, and nothing was captured"), exitExpired}
+		if endedUncaptured(&status) {
+			err = p.confirmEnd(ctx, index)
 		}
 	case api.RequestExpired:
 		err = exitError{client.ErrRequestExpired, exitExpired}
@@ -51,6 +51,23 @@ func (p *paidCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	_ = show(out, p.JSON, status, text) // The exit code speaks of the money, so a failure to print must not change it.
 	return err
+}
+
+func endedUncaptured(status *api.RequestStatus) bool {
+	return status.State == api.RequestPaid && status.Payment.Hold != nil && status.Payment.Hold.Released == status.Payment.Hold.Amount
+}
+
+// confirmEnd allows a new request only once the hold's end can no longer be revoked.
+func (p *paidCommand) confirmEnd(ctx context.Context, index *client.Index) error {
+	if chain.Level(p.Level) < chain.Locked {
+		locked, err := index.RequestStatus(ctx, p.Request.Request, chain.Locked)
+		if err != nil {
+			return explainIndex(err)
+		} else if !endedUncaptured(&locked) {
+			return exitError{errors.New("the hold's release is not locked yet, so make no other request for this order"), exitUndecided}
+		}
+	}
+	return exitError{errors.New("the request's hold has ended, and nothing was captured"), exitExpired}
 }
 
 func describePaid(status *api.RequestStatus) string {

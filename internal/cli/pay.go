@@ -35,15 +35,15 @@ type payCommand struct {
 }
 
 func (*payCommand) Help() string {
-	return `Give a shop's request, or else --to and --amount. With a request, or with --purchase, the same command can be run again at any time and never pays twice. A request that was declined is tried again. Without either, or with a reusable code, each run is a new payment. If the nodes have pruned the purchase, an index is asked what became of it.
+	return `Give a shop's request, or else --to and --amount. With a request, or with --purchase, the same command can be run again at any time and never pays twice. A request that was declined is tried again. Without either, or with a reusable code and no --purchase, each run is a new payment. If the nodes have pruned the purchase, an index is asked what became of it.
 
 Exit codes: 0 paid; 3 declined and 4 expired, after which it is safe to pay afresh; 5 undecided, after which it is not; 9 denied, because the key has no authority for it; 1 and 2, this run sent nothing.`
 }
 
 func (p *payCommand) Validate() error {
 	switch {
-	case p.Request.given && (p.To != nil || p.Reference != "" || p.Purchase != "" || p.saleFlags.given()):
-		return errors.New("a request fixes the whole purchase, so it takes no --to, --reference, --split, --hold or --purchase")
+	case p.Request.given && (p.To != nil || p.Reference != "" || p.Purchase != "" && !p.Request.IsReusable() || p.saleFlags.given()):
+		return errors.New("a request fixes the whole purchase, so it takes no --to, --reference, --split or --hold, and only a reusable code takes --purchase")
 	case p.Request.given:
 		_, err := p.extra()
 		return err
@@ -95,7 +95,7 @@ func (p *payCommand) Run(ctx context.Context, out io.Writer) error {
 	}
 	view := &payView{out: progress, currency: c.Network().Currency, began: time.Now(), report: payReport{Milliseconds: map[chain.Level]int64{}}}
 	report, pay := &view.report, p.payOrder
-	if p.Request.given {
+	if p.Request.given && p.Purchase == "" {
 		pay = p.payRequest
 	}
 	receipt, err := pay(ctx, c, key, view)
@@ -209,15 +209,13 @@ func (p *payCommand) prepare(ctx context.Context, c *client.Client, payer chain.
 	if saved, err := p.loadPurchase(c, payer); !errors.Is(err, fs.ErrNotExist) {
 		return saved, err
 	}
-	if p.To == nil || p.Amount == nil {
+	if !p.Request.given && (p.To == nil || p.Amount == nil) {
 		return client.Purchase{}, exitError{fmt.Errorf("%s does not exist, and a new purchase needs both --to and --amount", p.Purchase), exitUsage}
 	}
 	if _, err := c.Time(ctx); err != nil {
 		return client.Purchase{}, err
 	}
-	purchase, err := c.Prepare(client.Order{
-		Payer: payer, Payee: chain.Address(*p.To), Amount: chain.Amount(*p.Amount), Reference: p.Reference, Parts: p.parts(), HoldFor: time.Duration(p.Hold),
-	})
+	purchase, err := p.newPurchase(c, payer)
 	if err != nil {
 		return purchase, exitError{err, exitUsage}
 	}
@@ -228,6 +226,36 @@ func (p *payCommand) prepare(ctx context.Context, c *client.Client, payer chain.
 		return purchase, err
 	}
 	return p.loadPurchase(c, payer) // Another run has just saved one.
+}
+
+func (p *payCommand) newPurchase(c *client.Client, payer chain.Address) (client.Purchase, error) {
+	if !p.Request.given {
+		return c.Prepare(client.Order{
+			Payer: payer, Payee: chain.Address(*p.To), Amount: chain.Amount(*p.Amount), Reference: p.Reference, Parts: p.parts(), HoldFor: time.Duration(p.Hold),
+		})
+	}
+	fresh, err := c.Prepare(client.Order{Payer: payer, Payee: p.Request.Payee, Amount: 1})
+	if err != nil {
+		return fresh, err
+	}
+	return p.useOfCode(fresh)
+}
+
+// useOfCode returns the use of the reusable request that has a purchase's payer, expiry and salt.
+func (p *payCommand) useOfCode(like client.Purchase) (client.Purchase, error) {
+	extra, _ := p.extra() // Validate has checked it.
+	terms, err := p.Request.Attempt(chain.Attempt{Payer: like.Payer, Extra: extra, Expiry: like.Expiry, Salt: like.Salt})
+	return client.Purchase{ChainID: p.Request.ChainID, Purchase: terms}, err
+}
+
+// asksForAnother reports whether the command line contradicts a saved purchase.
+func (p *payCommand) asksForAnother(saved client.Purchase) bool {
+	if p.Request.given {
+		use, err := p.useOfCode(saved)
+		return err != nil || use != saved
+	}
+	return p.To != nil && saved.Payee != chain.Address(*p.To) || p.Amount != nil && saved.Total() != chain.Amount(*p.Amount) ||
+		p.Reference != "" && saved.Reference != p.Reference || p.contradict(&saved.Purchase, p.To != nil && p.Amount != nil)
 }
 
 // loadPurchase fails with fs.ErrNotExist if no purchase has been saved.
@@ -244,8 +272,7 @@ func (p *payCommand) loadPurchase(c *client.Client, payer chain.Address) (client
 		return saved, fmt.Errorf("reading the purchase in %s: %w", p.Purchase, err)
 	}
 	ofParent := slices.ContainsFunc(c.Parents(), func(parent *client.Parent) bool { return parent.ChainID == saved.ChainID })
-	if saved.ChainID != c.Network().ID && !ofParent || saved.Payer != payer || p.To != nil && saved.Payee != chain.Address(*p.To) ||
-		p.Amount != nil && saved.Total() != chain.Amount(*p.Amount) || p.Reference != "" && saved.Reference != p.Reference || p.contradict(&saved.Purchase, p.To != nil && p.Amount != nil) {
+	if saved.ChainID != c.Network().ID && !ofParent || saved.Payer != payer || p.asksForAnother(saved) {
 		return saved, exitError{fmt.Errorf("%s holds another purchase: %v to %v", p.Purchase, saved.Total(), saved.Payee), exitUsage}
 	}
 	return saved, nil

@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"regexp"
 	"testing"
 
 	"kestrel/client"
@@ -76,4 +80,36 @@ func TestHoldsAreCapturedAndReleased(t *testing.T) {
 	for _, hold := range []string{"0s", "32d", "soon", "10ms"} {
 		s.wallet.expect("pay --key KEY --to SHOP --amount 1 --hold "+hold, exitUsage, `^$`)
 	}
+}
+
+func TestOneUseOfAPrintedCodeCanBeRepeated(t *testing.T) {
+	s := newShop(t)
+	uri := decode[struct{ URI string }](t, s.expectOf(s.args("request --to SHOP --open --reusable --json"), 0, "")).URI
+	pay := "pay NODE --json --key " + s.key + " --purchase " + s.key + ".scan " + uri + " --amount "
+	first := decode[payReport](t, s.expect(pay+"3", 0, ""))
+	s.expect(pay+"3", 0, first.ID.String())
+	s.expect(pay+"4", exitUsage, `^$`)
+}
+
+func TestAProvisionalReleaseAllowsNoNewRequest(t *testing.T) {
+	s := newShop(t)
+	uri := decode[struct{ URI string }](t, s.expectOf(s.args("request --to SHOP --amount 1 --hold 1h --json"), 0, "")).URI
+	hold := decode[payReport](t, s.expect("pay NODE --json --key "+s.key+" "+uri, 0, "")).Receipt
+	s.awaitFinal(hold.Seq)
+	target, err := url.Parse(s.index.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	hasty := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(answer, r)
+		text := answer.Body.String()
+		if r.URL.Query().Get("level") == "provisional" {
+			text = regexp.MustCompile(`"released": ?"0"`).ReplaceAllString(text, `"released":"1000000"`)
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_, _ = io.WriteString(w, text)
+	}))
+	defer hasty.Close()
+	s.expect("paid --level provisional --index "+hasty.URL+" "+uri, exitUndecided, `^Held`)
 }

@@ -6,6 +6,6 @@
 
 **Cause.** It saved the request. Each use of a printed code is a new purchase, so only the purchase names one use.
 
-**Fix.** That wallet saves the purchase, and pays it again. The calls' comments say so.
+**Fix.** That wallet saves the purchase, and pays it again. The calls' comments say so. `kestrel pay` takes `--purchase` with a printed code.
 
-**Test.** The independent test's script runs the README's own text.
+**Test.** `TestOneUseOfAPrintedCodeCanBeRepeated`. The independent test's script runs the README's own text.

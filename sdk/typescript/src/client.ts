@@ -53,6 +53,7 @@ import {
   type RequestOptions,
   SUBSCRIPTION,
   checkMembers,
+  checkSwitches,
 } from "./options.js";
 import { type CaseOrder, type Freezes, encodeCaseOrder, freezesKey, parseFreezes, signCase } from "./freeze.js";
 import { Parent, waitInLineage } from "./parent.js";
@@ -209,6 +210,7 @@ export class Client {
 
   static async #connect(config: Config, ahead?: Ahead): Promise<Client> {
     const { urls, chainId, parentUrls = [], token, patienceMs = 1500 } = checkMembers(config, CONFIG);
+    checkSwitches({ hedge: config.hedge });
     if (urls.length === 0) throw new MalformedError("a client needs the URL of at least one node");
     [...urls, ...parentUrls].forEach(checkNodeUrl);
     if (token !== undefined && !/^\w+$/.test(token))

@@ -3,6 +3,7 @@ import WebSocket from "#websocket";
 import type { ErrorObject, Hex, NodeEvent, Payment } from "./api.js";
 import { Backlog } from "./backlog.js";
 import { ConnectionError, MalformedError, RpcError } from "./errors.js";
+import { throttle } from "./throttle.js";
 import { malformedUrl, redact } from "./url.js";
 
 /** A browser cannot slow a socket down. Past either of these, the connection is dropped, and the cursor fetches the rest. */
@@ -117,7 +118,12 @@ export class Connection {
   }
 
   async opened(patienceMs: number): Promise<void> {
-    await this.#wait("open", patienceMs);
+    try {
+      await this.#wait("open", patienceMs + throttle.delayMs(performance.now()));
+    } catch (failure) {
+      throttle.failed(performance.now());
+      throw failure;
+    }
   }
 
   call<T>(method: string, params: object, patienceMs: number): Promise<T> {

@@ -5,6 +5,7 @@ import { isForbidden } from "./login.js";
 import { Lookout } from "./lookout.js";
 import { verifyAnchor } from "./network.js";
 import { isLeftBehind } from "./nodes.js";
+import { Pace } from "./pace.js";
 import { Poll } from "./poll.js";
 import type { Tour } from "./tour.js";
 import { Trail } from "./trail.js";
@@ -17,12 +18,16 @@ const QUIET_MS = 1000;
 /** How often a lock is verified. It takes operators far longer to sign a restart. */
 const LOCK_INTERVAL_MS = 60_000;
 
+/** Begins a cursor that stands for `from_seq`, until a node has given one. */
+const FROM = "from:";
+
 /** Ends a visit because the node has nothing that follows the cursor, which the poll has noted. */
 class NoSequel extends Error {}
 
 /** Carries one subscription from node to node. */
 export class Follower {
   readonly #trail = new Trail();
+  readonly #pace = new Pace();
   readonly #lookout: Lookout;
   /** What the nodes have said about the cursor. */
   readonly #poll: Poll;
@@ -46,6 +51,8 @@ export class Follower {
     /** The loop needs the client's shared connection. That is made first, or subscriptions could take all that a token allows. */
     private readonly asks = false,
   ) {
+    const from_seq = params.cursor?.startsWith(FROM) && Number(params.cursor.slice(FROM.length));
+    if (from_seq) this.params = { ...params, cursor: undefined, from_seq };
     this.#lookout = new Lookout(tour.nodes.count);
     this.#poll = new Poll(tour.nodes.count);
   }
@@ -74,7 +81,8 @@ export class Follower {
   *#warn(): Generator<ChainEvent> {
     if (this.#stale) return;
     this.#stale = true;
-    yield { type: "heartbeat", position: this.#trail.head, cursor: this.params.cursor ?? "", stale: true };
+    const cursor = this.params.cursor || (this.params.from_seq ? FROM + this.params.from_seq : "");
+    yield { type: "heartbeat", position: this.#trail.head, cursor, stale: true };
   }
 
   /** Follows one node for as long as it serves. The connection is its own, so a slow loop holds up nothing else. */
@@ -105,7 +113,8 @@ export class Follower {
         if (shared.failure) throw shared.failure;
       }
       this.#lookout.opened(node, this.#opened.seq, performance.now());
-      for (;;) {
+      for (const pace = this.#pace; ;) {
+        const began = performance.now();
         const next = this.#nextEvent(link.connection).catch((failure) => {
           if (failure instanceof Silence) this.#lookout.gaveUp();
           throw failure;
@@ -118,7 +127,14 @@ export class Follower {
         const undone = isLeftBehind(link, received.position?.seq ?? 0, received.stale);
         const event = this.#take(undone ? { ...received, conflict: true, stale: true } : received);
         if (!event.stale) this.#refreshLock(node).catch(() => {}); // The stream does not depend on it.
-        yield event;
+        if (pace.heard(this.#trail.head.seq, performance.now() - began)) {
+          nodes
+            .statusOf(node)
+            .then(({ as_of }) => pace.saw(as_of.seq))
+            .catch(() => {}); // More lost time asks again.
+        }
+        this.#stale ||= pace.lags;
+        yield pace.lags ? { ...event, stale: true } : event;
         this.#lookout.heard(event, performance.now());
         if (this.#lookout.lags()) yield* this.#warn();
         const better = this.#lookout.leaves(performance.now());

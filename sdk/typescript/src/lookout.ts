@@ -13,15 +13,15 @@ const HOME_INTERVAL_MS = 2000;
 const FIRST_REST_MS = 2000;
 const LONGEST_REST_MS = 32_000;
 /** How many partial blocks slow events may put it behind before its loop is told. */
-const WORRYING_LAG = 20;
+export const WORRYING_LAG = 20;
 /** How much time a run of late events may lose before other nodes are asked. */
-const SLIP_LIMIT_MS = 1000;
+export const SLIP_LIMIT_MS = 1000;
 /** Whether that or a silence was the reason, their answers count for so long, also if more events come first. */
 const SLOW_SPELL_MS = 3000;
 /** It lets the wait for one event grow to minutes. */
 const MOST_DOUBLINGS = 8;
 /** The time between two partial blocks. */
-const PARTIAL_MS = 100;
+export const PARTIAL_MS = 100;
 /** How many partial blocks a subscriber may fall behind at another node before it prefers a nearest one that is stale. */
 const LAG_LIMIT = 5;
 /** It then stays there for this long at most, and only while that shows a partial block every STAY_PATIENCE_MS. */

@@ -49,3 +49,10 @@ export function checkMembers<T extends object>(options: T, members: Members<T>):
   }
   return options;
 }
+
+/** Refuses a switch such as "false", which would count as true. */
+export function checkSwitches(switches: Record<string, unknown>): void {
+  for (const [name, value] of Object.entries(switches)) {
+    if (typeof (value ?? false) !== "boolean") throw new MalformedError(`${name} must be true or false`);
+  }
+}

@@ -41,3 +41,6 @@ export function socketOptions(url: string): [] | [{ agent: http.Agent }] {
   const { options } = agent as { options?: { proxyEnv?: object } };
   return agent.constructor !== Agent || options?.proxyEnv ? [{ agent }] : [];
 }
+
+/** Node holds no WebSocket back. */
+export const LONGEST_DIAL_DELAY_MS: number = 0;

@@ -21,3 +21,6 @@ export function uptimeMs(): number {
 export function socketOptions(_url: string): [] {
   return [];
 }
+
+/** How long a new WebSocket may be held back, after many have failed. */
+export const LONGEST_DIAL_DELAY_MS: number = 5000;

@@ -224,7 +224,7 @@ export async function signPaymentAsync(
   }
 }
 
-/** Returns the lifetime of a purchase that the client itself prepares for a key. A P-256 key may ask its user. */
+/** Returns the lifetime of a purchase that the client itself prepares for a key. Any but a Key may ask its user. */
 export function lifetimeFor(key: Signer): number {
-  return isP256(key.publicKey) ? PROMPT_LIFETIME_MS : PURCHASE_LIFETIME_MS;
+  return bare(key) instanceof Key ? PURCHASE_LIFETIME_MS : PROMPT_LIFETIME_MS;
 }

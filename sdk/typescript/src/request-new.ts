@@ -5,6 +5,7 @@ import type { Amount, PaymentRequest } from "./api.js";
 import { MalformedError } from "./errors.js";
 import { parseAddress } from "./money.js";
 import type { Network } from "./network.js";
+import { checkSwitches } from "./options.js";
 import { type PartOrder, parseParts } from "./parts.js";
 import { LONGEST_LIFETIME_MS, REQUEST_MARK, marksRequest, randomSalt } from "./purchase.js";
 import { LONGEST_REQUEST_DAYS, NEVER, badLifetime, checkRequest, isPlain, termsOf } from "./request.js";
@@ -54,6 +55,7 @@ export function plainTerms(
 
 export function newRequest(network: Network, sale: Sale, now: number): PaymentRequest {
   const { lifetimeMs = REQUEST_LIFETIME_MS, open, reusable, holdMs } = sale;
+  checkSwitches({ open, reusable });
   if (typeof lifetimeMs !== "number" || !(lifetimeMs > 0 && lifetimeMs <= LONGEST_REQUEST_DAYS * 86_400_000))
     throw badLifetime();
   if (reusable && sale.lifetimeMs)

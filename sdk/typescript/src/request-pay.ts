@@ -139,12 +139,13 @@ export class RequestPayment {
   }
 
   /** Makes one attempt. It passes a no on only once the verdict on the request agrees. */
-  async #pay(retry: number): Promise<RequestReceipt> {
+  async #pay(retry: number, callBegan?: number): Promise<RequestReceipt> {
     const { client, calls, request } = this;
     const attemptAt = (now: number) =>
       nextAttempt(request, this.#payer, now, { extra: this.#extra, retry }, lifetimeFor(this.key));
-    const began = await client.time({ signal: this.options.signal });
-    let purchase = attemptAt(began);
+    const now = await client.time({ signal: this.options.signal });
+    const began = callBegan ?? now;
+    let purchase = attemptAt(now);
     if (request.since) {
       const paid = await this.#verdictSoFar(purchase, 0); // Asking first spares the payer a signature and a decline.
       if (paid) return paid;
@@ -162,8 +163,11 @@ export class RequestPayment {
         throw this.#confirms(failure, no) ? no : failure;
       });
       if (paid) return paid;
-      const ofEarlierCall = decline && retry === 0 && (!pursuit.accepted || decline.time + SLOT_MS <= began);
-      if (ofEarlierCall && isGuarded(client.network, request)) return this.#pay(newRetry());
+      const ofEarlierCall =
+        decline &&
+        (decline.time + SLOT_MS <= began || (!pursuit.accepted && (retry === 0 || decline.time <= began + SLOT_MS)));
+      // Every call counts alike, and so takes up any attempt that another has left undecided.
+      if (ofEarlierCall && isGuarded(client.network, request)) return this.#pay(retry + 1, began);
       throw no;
     }
   }

@@ -269,3 +269,30 @@ test("a loop that stalls holds only a few megabytes of events", async (t) => {
   await clock.until(new Promise<void>((resolve) => clock.after(500, resolve)));
   assert.ok(connection.failure && sent < 12, `${sent} were sent`);
 });
+
+test("the cursor of a first stale heartbeat keeps the start", async (t) => {
+  const cutOff = (await connect(t, { kestrel_subscribe: (_, node) => void node.hangUp() })).follow({ from_seq: 7 });
+  const { cursor } = (await cutOff.next()).value!;
+  await cutOff.return();
+  const client = await connect(t, {
+    kestrel_subscribe: ({ from_seq = 99 }, node) => (node.notify(event(`partial ${from_seq}`)), { cursor: "c" }),
+  });
+  await expect(client.follow({ cursor }), "partial 7");
+});
+
+test("a stream that falls behind is marked stale", async (t) => {
+  let seq = 0;
+  const client = await connect(t, {
+    kestrel_status: () => ({ lane: 0, slot: 1, as_of: { ...as_of, seq: 3 * seq } }),
+    kestrel_subscribe: (_, node) => {
+      const trickle = setInterval(() => node.notify(event(`partial ${++seq}`)), 300);
+      t.after(() => clearInterval(trickle));
+      return { cursor: "c" };
+    },
+    kestrel_block: () => ({}),
+  });
+  for await (const { type, position, stale } of client.follow()) {
+    if (type === "partial" && stale) break;
+    assert.ok(position.seq < 40);
+  }
+});

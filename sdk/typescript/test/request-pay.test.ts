@@ -29,6 +29,24 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     assert.equal((await client.waitForRequest(stored)).id, receipt.id);
   });
 
+  await t.test("a person has time to sign for a link", async () => {
+    const [stop, link] = [new AbortController(), client.newRequest({ payee, amount: 1n, lifetimeMs: 86_400_000 })];
+    let seconds = 0;
+    const onAttempt = ({ expiry }: sdk.Purchase) => ((seconds = expiry - link.since!), stop.abort());
+    await assert.rejects(client.payRequest(await sdk.P256Key.generate(), link, { onAttempt, signal: stop.signal }));
+    assert.ok(seconds > 45);
+  });
+
+  await t.test("a decline settles the attempt that an earlier call left undecided", async () => {
+    const [poor, bill, stop] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n }), new AbortController()];
+    const declined = async () => (await client.payRequest(poor, bill).catch(({ receipt }) => receipt)).id;
+    const first = await declined();
+    let undecided;
+    const onAttempt = (attempt: sdk.Purchase) => (undecided = sdk.purchaseId(attempt)) !== first && stop.abort();
+    await assert.rejects(client.payRequest(poor, bill, { onAttempt, signal: stop.signal }), sdk.UndecidedError);
+    assert.equal(await declined(), undecided);
+  });
+
   await t.test("an attempt that expires does not hide that another has paid", async () => {
     await assert.rejects(client.waitForRequest({ ...request, reference: "unpaid" }), sdk.RequestExpiredError);
     assert.equal((await client.payRequest(rich, request)).id, paid.id);

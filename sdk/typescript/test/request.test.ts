@@ -222,3 +222,11 @@ test("a program that knows no details cannot read a saved attempt that has some"
     }
   }
 });
+
+test("a switch that is neither true nor false is refused", async (t) => {
+  const [client, text] = [await connect(t, {}), "false" as unknown as boolean];
+  for (const name of ["open", "reusable"]) {
+    assert.throws(() => client.newRequest({ payee: request.payee, amount: 1n, [name]: text }), /true or false/);
+  }
+  await assert.rejects(sdk.Client.connect({ urls: [], hedge: text }), /true or false/);
+});
