@@ -1,5 +1,7 @@
 package chain
 
+import "bytes"
+
 // A Purchase is what a payer agrees to. The chain executes it at most once.
 // Two purchases that are equal in every field are the same purchase. Of two refunds
 // that differ only in their amount or reference, at most one executes: they have the same id.
@@ -30,8 +32,14 @@ func (s Salt) String() string { return string(appendHex(nil, s[:])) }
 // MarshalText implements encoding.TextMarshaler.
 func (s Salt) MarshalText() ([]byte, error) { return appendHex(nil, s[:]), nil }
 
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (s *Salt) UnmarshalText(text []byte) error { return parseHex(s[:], text) }
+// DetailsMark follows the salt of a saved purchase that has details. A program that ignored
+// them would read another purchase and pay again, and such a program cannot parse the mark.
+const DetailsMark = "/v2"
+
+// UnmarshalText implements encoding.TextUnmarshaler. It allows a [DetailsMark].
+func (s *Salt) UnmarshalText(text []byte) error {
+	return parseHex(s[:], bytes.TrimSuffix(text, []byte(DetailsMark)))
+}
 
 // maxTermsSize is the most bytes that appendTerms appends, without details.
 const maxTermsSize = 20 + 8 + 4 + 8 + 1 + MaxReference + len(ID{})

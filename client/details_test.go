@@ -31,12 +31,11 @@ func TestAProgramThatKnowsNoDetailsCannotReadASavedSplit(t *testing.T) {
 	plain := client.Purchase{ChainID: chain.Hash{1}, Purchase: chain.Purchase{Payee: cafe, Amount: 10, Expiry: 5, Salt: chain.Salt{1}}}
 	terms, err := plain.WithSale(chain.Sale{Parts: []chain.Part{{Payee: chain.Address{7}, Amount: 1}}})
 	must(t, err)
-	type unmarked client.Purchase // without its methods
 	for _, purchase := range []client.Purchase{plain, {ChainID: plain.ChainID, Purchase: terms}} {
-		saved, err := json.Marshal(purchase)
+		saved, err := purchase.Save()
 		must(t, err)
-		equal(t, json.Unmarshal(saved, new(struct{ Salt chain.Salt })) == nil, purchase == plain)
-		earlier, err := json.Marshal(unmarked(purchase))
+		equal(t, strings.Contains(string(saved), `"salt":"0x0100000000000000"`), purchase == plain) // It reads no other form.
+		earlier, err := json.Marshal(purchase)
 		must(t, err)
 		for _, text := range [][]byte{saved, earlier} {
 			var restored client.Purchase
@@ -44,4 +43,16 @@ func TestAProgramThatKnowsNoDetailsCannotReadASavedSplit(t *testing.T) {
 			equal(t, restored, purchase)
 		}
 	}
+}
+
+func TestAStructThatEmbedsAPurchaseKeepsItsOtherFields(t *testing.T) {
+	type order struct {
+		client.Purchase
+		Table int
+	}
+	saved, err := json.Marshal(order{Table: 7})
+	must(t, err)
+	var restored order
+	must(t, json.Unmarshal(saved, &restored))
+	equal(t, restored.Table, 7)
 }

@@ -78,7 +78,7 @@ func ExampleClient_Pay_afterACrash() {
 
 	purchase, err := kestrel.Prepare(client.Order{Payer: key.Public().Address(), Payee: cafe, Amount: chain.Unit})
 	check(err)
-	saved, err := json.Marshal(purchase) // to the disk, before paying
+	saved, err := purchase.Save() // to the disk, before paying
 	check(err)
 	_, err = kestrel.Pay(ctx, key, purchase, chain.Provisional)
 	check(err)

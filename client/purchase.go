@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -29,43 +28,22 @@ type Order struct {
 }
 
 // A Purchase is an order with its identity fixed. However often it is paid, and from
-// however many processes, the money moves at most once. It holds no secret, and
-// encoding/json saves and restores it.
+// however many processes, the money moves at most once. It holds no secret: see [Purchase.Save].
 type Purchase struct {
 	ChainID chain.Hash `json:"chain_id"`
 	chain.Purchase
 }
 
-// detailsMark follows the salt of a saved purchase that has details, so that a program which
-// knows no details refuses it. Without them it is another purchase, and would be paid again.
-const detailsMark = "/v2"
-
-// purchaseFields has none of Purchase's own methods.
-type purchaseFields Purchase
-
-// MarshalJSON implements json.Marshaler. A struct that embeds a Purchase inherits it, so give that field a name.
-func (p Purchase) MarshalJSON() ([]byte, error) {
-	if p.Details == (chain.Details{}) {
-		return json.Marshal(purchaseFields(p))
+// Save returns the purchase as JSON, which json.Unmarshal restores. Unlike json.Marshal, it marks one that has details, so that a
+// program which knows none refuses it. It is no MarshalJSON, since a struct that embeds a Purchase would then lose its other fields.
+func (p Purchase) Save() ([]byte, error) {
+	if p.Details.IsZero() {
+		return json.Marshal(p)
 	}
 	return json.Marshal(struct {
-		purchaseFields
+		Purchase
 		Salt string `json:"salt"`
-	}{purchaseFields(p), p.Salt.String() + detailsMark})
-}
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (p *Purchase) UnmarshalJSON(text []byte) error {
-	return json.Unmarshal(text, &struct {
-		*purchaseFields
-		Salt *savedSalt `json:"salt"`
-	}{(*purchaseFields)(p), (*savedSalt)(&p.Salt)})
-}
-
-type savedSalt chain.Salt
-
-func (s *savedSalt) UnmarshalText(text []byte) error {
-	return (*chain.Salt)(s).UnmarshalText(bytes.TrimSuffix(text, []byte(detailsMark)))
+	}{p, p.Salt.String() + chain.DetailsMark})
 }
 
 // ID returns the name under which any node reports on the purchase.

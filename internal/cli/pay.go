@@ -280,7 +280,7 @@ func (p *payCommand) loadPurchase(c *client.Client, payer chain.Address) (client
 
 // savePurchase never replaces a file, and has the new one on disk before the money can move.
 func savePurchase(path string, purchase client.Purchase) error {
-	text, err := json.Marshal(purchase)
+	text, err := purchase.Save()
 	if err != nil {
 		return err
 	}
