@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**What is left.** By the code, a row that also needs blocks of a second, older gap still cannot be made anew. That takes two jumps within a minute of the chain, and was not reproduced.
+**Two gaps.** After two jumps within a minute, a row can need the blocks of an older gap too, and still blocked both. The older gap is now fetched when the newer fails on such a row.
 
-**Test.** `TestADamagedRowOfTheIndexDoesNotBlockItsGap` in `internal/node/backfill`.
+**Test.** `TestADamagedRowOfTheIndexDoesNotBlockItsGap` and `TestADamagedRowOfTheIndexThatNeedsTwoGapsIsMadeAnew` in `internal/node/backfill`.

@@ -13,4 +13,4 @@ The choice that is left is what the folder says about that last moment. It could
 It would then end earlier, and the resumed chain would undo final payments of which it now loses only the signatures. The script would pass, and more would be lost.
 [Two](archive-lacks-its-last-second.md) [fixes](archive-outlives-its-seeds.md) have shortened the moment to a round trip.
 
-**Test.** The script, which is expected to fail.
+**Test.** The script, which is expected to fail, and `TestKnownIssueAnArchiveLocksBlocksBeforeItHasTheirSignedPayments` in `internal/node/reader`.

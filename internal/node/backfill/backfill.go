@@ -280,6 +280,7 @@ func (b *Backfill) fill(ctx context.Context, newest *replica.Gap, pace *pacer) e
 		pieces := b.askFor(ctx, b.sources, gap, pace)
 		if len(pieces) > 0 {
 			if err := b.add(gap, pieces); err != nil {
+				b.unblock(ctx, gap, pace, err)
 				return err
 			}
 			failures = 0
@@ -309,6 +310,23 @@ func (b *Backfill) fill(ctx context.Context, newest *replica.Gap, pace *pacer) e
 		}
 	}
 	return ctx.Err()
+}
+
+// unblock follows a gap's failure. A damaged row of the index may need the blocks of older gaps too, so it fetches those while they come.
+func (b *Backfill) unblock(ctx context.Context, gap *replica.Gap, pace *pacer, err error) {
+	for errors.Is(err, store.ErrUnreadable) {
+		if gap, err = gap.Older(); gap == nil {
+			return
+		}
+		for _, _, open := gap.Want(); open && err == nil; _, _, open = gap.Want() {
+			if pieces := b.askFor(ctx, b.sources, gap, pace); len(pieces) > 0 {
+				err = b.add(gap, pieces)
+			} else {
+				err = errNoSource
+			}
+		}
+		gap.Flush()
+	}
 }
 
 // askFor returns what one source has of the partial blocks that a gap wants next.

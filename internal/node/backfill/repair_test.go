@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
@@ -266,6 +268,47 @@ func TestADamagedRowOfTheIndexDoesNotBlockItsGap(t *testing.T) {
 			w.compare(t, 0)
 		}
 	}
+}
+
+func TestADamagedRowOfTheIndexThatNeedsTwoGapsIsMadeAnew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, dir := newWorld(0), t.TempDir()
+		w.skipper = w.NewNodeIn(dir, replica.Options{CheckpointEvery: 2})
+		pay := func(expiry chain.Expiry) {
+			purchase := w.Purchase(0, 1, 1)
+			purchase.Expiry = expiry
+			w.source.Seal(false, nil, w.Signed(purchase)...)
+			w.source.LockAt(w.source.Seal(true, nil).Seq)
+			w.ids = append(w.ids, w.ID(purchase), w.ID(purchase), w.ID(purchase))
+		}
+		w.skip(t, 2)
+		soon := chain.Expiry(w.Slot/2 + 5) // Its row has an entry from between the gaps, and is due one from the newer.
+		pay(soon)
+		w.follow()
+		pay(soon)
+		w.skip(t, 2)
+		w.grow(12)
+		w.follow()
+		w.skipper.Store.Commit()
+		w.reopen(t, dir)
+		w.damageIndex(t, dir)
+		w.compare(t, len(w.ids)) // It finds the damage.
+		b := New(Config{Store: w.skipper.Store, Replica: w.skipper.Reader, Host: mendingHost{w.skipper}, Log: slog.New(slog.DiscardHandler)})
+		b.sources = &unevenSources{world: w, passed: 1}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		b.fetch(ctx)
+		w.compare(t, 0)
+	})
+}
+
+type mendingHost struct{ node *chaintest.Node }
+
+func (mendingHost) Idle() bool { return true }
+
+func (h mendingHost) Mend(m *replica.Mend) bool {
+	defer h.node.Store.Commit()
+	return h.node.Mend(m)
 }
 
 // damageIndex spoils every row of store.Purchases that is not empty.
