@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -35,14 +36,28 @@ func (c *call) seal(p *api.SealParams) *api.Error {
 }
 
 func (c *call) replySeal(p *api.SealParams) *api.Error {
-	seals := c.server.Replica.Seals()
-	proof, err := seals.Prove(p.Seq, p.After)
-	if err != nil {
-		return c.unreadable(err)
-	}
-	if proof.Ancestor != nil {
+	proof, err := c.server.Replica.Seals().Prove(p.Seq, p.After)
+	if proof.Ancestor != nil || err != nil {
 		c.charge(historyCost)
 	}
+	if err == nil {
+		return c.replySealWith(p, proof)
+	} else if c.server.Kept == nil {
+		return c.unreadable(err)
+	}
+	return c.detach(keptWait, func(ctx context.Context) (refusal *api.Error) { // A snapshot has skipped some hashes.
+		proof.Ancestor, refusal = c.server.keptInTurn(ctx, c.paths(), p.Seq, &proof.Seal.Header)
+		if c.look(); refusal != nil {
+			return api.Errorf(api.CodeBehind, "the upstream has not shown what is sealed at partial block %d", p.Seq).After(retryHint)
+		} else if proof.Ancestor == nil {
+			return c.unreadable(err)
+		}
+		return c.replySealWith(p, proof)
+	})
+}
+
+func (c *call) replySealWith(p *api.SealParams, proof chain.SealProof) *api.Error {
+	seals := c.server.Replica.Seals()
 	answer := api.Seal{SealProof: proof, Paused: seals.Paused(), AsOf: c.asOfHead()}
 	if p.Testimony {
 		answer.Testimony, answer.Incomplete = seals.Testimony(), seals.Handovers.AllIncomplete()
