@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kestrel/chain"
 )
@@ -142,7 +143,9 @@ func (g *Groups) reload(reread func(f groupFile, name, path string) groupFile) (
 		}
 		path := filepath.Join(g.folder, entry.Name())
 		file := reread(g.files[name], name, path)
-		file.mayGrow = file.mayGrow && g.files != nil // Those that are there at the start are not new.
+		if g.files == nil && file.info != nil && time.Since(file.info.ModTime()) >= writingTime { // It was written well before the start.
+			file.mayGrow = false
+		}
 		if files[name] = file; file.err != nil {
 			mistakes = append(mistakes, fmt.Errorf("%s: %w", path, file.err))
 		}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -21,6 +22,7 @@ func (f *fixture) withAcme(members ...int) func(*index.Config) {
 		text += f.Address(member).String() + "\n"
 	}
 	must(0, os.WriteFile(filepath.Join(folder, "acme.csv"), []byte(text), 0o600))
+	must(0, os.Chtimes(filepath.Join(folder, "acme.csv"), time.Time{}, time.Now().Add(-time.Hour)))
 	holders := filepath.Join(folder, "access.toml")
 	writeAccess(f.t, holders, access.Entry{Name: "acme", Groups: []string{"acme"}}, access.Entry{Name: "member", Accounts: []chain.Address{f.Address(members[0])}})
 	return func(c *index.Config) {

@@ -301,3 +301,19 @@ func TestARestoredEndpointHearsOfPaymentsInDroppedSegments(t *testing.T) {
 		}
 	})
 }
+
+func TestARestartWhileAGroupsFileIsWrittenLosesNoWebhook(t *testing.T) {
+	onSQLite(t, func(_ *testing.T, f *fixture) {
+		withAcme, write := f.acmesFile(2)
+		s := f.start(withAcme).catchUp()
+		acme := s.addAcmesEndpoint(chain.Final)
+		write(f.Address(1))
+		f.node.Finalize(f.Purchase(0, 2, 1))
+		must(0, s.catchUp().stop())
+		f.node.Finalize(f.Purchase(0, 2, 1))
+		s = f.start(withAcme).catchUp()
+		write(f.Address(1), f.Address(2))
+		s.heardInOrder(acme, 2)
+		s.expectPerMember(acme, "map[2:[received received]]")
+	})
+}

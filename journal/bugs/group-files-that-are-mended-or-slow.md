@@ -6,8 +6,8 @@
 
 **Cause.** Whether a paused endpoint was behind was guessed from whether it had been paused before. A file counted as whole after half a second.
 
-**Fix.** An endpoint is behind exactly while some span is owed about its known members. A paused one works that span off too, and starts again whenever it gains a member. A file that has lost members may regain them for a minute. If none comes back, nothing is read again.
+**Fix.** An endpoint is behind exactly while some span is owed about its known members. A paused one works that span off too, and starts again whenever it gains a member. A file that has lost members may regain them for a minute. If none comes back, nothing is read again. A second independent test lost webhooks by restarting the index within that minute, so a file that is under a minute old at the start may grow too.
 
 **Limit.** A writer that pauses for over a minute looks like a removal. The manual says to rename the file into place then.
 
-**Test.** `TestTheHoldOfAMemberThatAMistakeHidExpiresAfterItIsPlaced`, `TestAMistakeInAGroupsFileHoldsBackNoEndAfterTheDatabaseIsOpenedAgain`, `TestAMemberThatASlowlyWrittenFileHidMissesNothing` and `TestANewMembersRequestCanBeWatchedAtOnce`.
+**Test.** `TestARestartWhileAGroupsFileIsWrittenLosesNoWebhook`, `TestTheHoldOfAMemberThatAMistakeHidExpiresAfterItIsPlaced`, `TestAMistakeInAGroupsFileHoldsBackNoEndAfterTheDatabaseIsOpenedAgain`, `TestAMemberThatASlowlyWrittenFileHidMissesNothing` and `TestANewMembersRequestCanBeWatchedAtOnce`.
