@@ -353,3 +353,30 @@ func TestKnownIssueARequestIsPaidOnBothSidesOfTheSwitch(t *testing.T) {
 	})
 	knownissue.Expect(t, "both payers are charged", twice)
 }
+
+func TestANodeWithAShortHistoryHidesNoDecline(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		time.Sleep(20 * time.Second)
+		f.BetweenSteps(func() {
+			late := f.NewNode(replica.Options{})
+			f.Nodes[0].Settle()
+			must(t, late.RestoreFrom(f.Nodes[0].Node))
+			f.Serve(late, rpc.Limits{})
+		})
+		time.Sleep(time.Second)
+		f.reconnect(client.Config{URLs: f.URLs()[1:]})
+		request := f.sell(client.Sale{Amount: 10, Open: true})
+		pay := func(tip chain.Amount) error {
+			_, err := f.PayRequest(f.ctx, f.AccountKeys[0], request, client.PayOptions{Extra: tip})
+			return err
+		}
+		for range 2 {
+			if err := pay(2 * chaintest.Funds); !errors.Is(err, client.ErrDeclined) {
+				t.Fatal(err)
+			}
+		}
+		must(t, pay(0))
+		must(t, pay(2*chaintest.Funds)) // Its old decline no longer speaks for the request.
+	})
+}

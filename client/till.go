@@ -78,7 +78,7 @@ func (c *Client) findRequest(ctx context.Context, q requestQuestion) (Receipt, e
 		defer c.nodes.sales.close(request.Salt)
 	}
 	q.level = min(level, chain.Final)
-	t := &till{tour: c.nodes.tour(), requestQuestion: q, sealed: level == chain.Sealed, recorded: c.recordedPayment, told: map[chain.ID]bool{}}
+	t := &till{tour: c.nodes.tour(), requestQuestion: q, sealed: level == chain.Sealed, recorded: c.recordedPayment, unrecorded: c.isUnrecorded, told: map[chain.ID]bool{}}
 	receipt, err := t.await(ctx)
 	if q.replay && request.IsPlain() && hasCode(err, api.CodeNoMethod) {
 		return c.replayRequest(ctx, request, level)
@@ -100,6 +100,13 @@ func (c *Client) recordedPayment(ctx context.Context, request chain.Request) (Re
 	return Receipt{Receipt: api.Receipt{Receipt: receipt, Seq: payment.Seq, Time: api.TimeOf(payment.Slot)}, Level: chain.Final, Record: &proven}, nil
 }
 
+// isUnrecorded reports whether the ledger, at a seq or later, shows a brief request to be open. Its record ends with it, so in its last second that says nothing.
+func (c *Client) isUnrecorded(ctx context.Context, request chain.Request, seq uint64) bool {
+	found, err := c.Records(ctx, chain.Provisional, request.RecordKey())
+	now, known := c.nodes.clock.now()
+	return err == nil && len(found.Records) == 0 && found.AsOf.Seq >= seq && known && now.Add(time.Second).Before(request.Expiry.Time())
+}
+
 // requestHold is how long a node is asked to hold a question about a request. The node's watch notices a silence long before.
 const requestHold = 10 * time.Second
 
@@ -111,6 +118,8 @@ type till struct {
 	sealed bool
 	// recorded proves the payment of a lasting request without its block.
 	recorded func(context.Context, chain.Request) (Receipt, error)
+	// unrecorded tells that a brief request is open without its history.
+	unrecorded func(context.Context, chain.Request, uint64) bool
 	// rising says that the latest answer had a payment below the level.
 	rising      bool
 	told        map[chain.ID]bool
@@ -127,6 +136,8 @@ func (t *till) await(ctx context.Context) (Receipt, error) {
 			if proven, failure := t.recorded(ctx, t.request); failure == nil { // Otherwise another node may have the block.
 				receipt, err = proven, nil
 			}
+		} else if t.openAt != nil && hasCode(err, api.CodePruned) && t.unrecorded(ctx, t.request, *t.openAt) {
+			err = errStillOpen
 		}
 		t.rising = receipt.Outcome == chain.Paid
 		if stop := t.nodes.stopped(ctx); stop != nil {

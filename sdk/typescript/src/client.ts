@@ -79,6 +79,7 @@ import {
   type PayOptions,
   type RequestCalls,
   RequestPayment,
+  isUnrecorded,
   nextAttempt,
   readPayOptions,
   recordedPayment,
@@ -566,7 +567,8 @@ export class Client {
     const openAt =
       question.openAt === undefined ? undefined : Math.max(question.openAt, this.#seen.latestProven("locked"));
     const recorded = () => recordedPayment(this, request, signal);
-    const receipt = await new Till(new Tour(this.#nodes, signal), { ...question, openAt }, recorded)
+    const unrecorded = (seq: number) => isUnrecorded(this, request, seq, signal).catch(() => false);
+    const receipt = await new Till(new Tour(this.#nodes, signal), { ...question, openAt }, recorded, unrecorded)
       .wait()
       .catch((failure) => {
         if (!(replay && isPlain(request) && failure instanceof RpcError && failure.reason === "no_method"))

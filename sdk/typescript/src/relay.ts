@@ -15,5 +15,6 @@ export async function signOffline(key: Signer, purchase: Purchase, lanes: readon
   if (lanes.length === 0) throw new MalformedError("signing a purchase takes at least one lane");
   const payments: Hex[] = [];
   for (const lane of lanes) payments.push(await signPaymentAsync(purchase, key, lane));
-  return { purchase, payments };
+  // The copy is written without the mark of a saved purchase. Every program that can relay knows details.
+  return { purchase: { ...purchase }, payments };
 }

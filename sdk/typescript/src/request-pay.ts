@@ -97,6 +97,17 @@ export async function recordedPayment(
   return { id: purchaseId({ chain_id, ...terms }), ...terms, ...place, outcome: "paid", level: "final", record };
 }
 
+/** Whether the ledger, at a seq or later, shows a brief request to be open. Its record ends with it, so in its last second that says nothing. */
+export async function isUnrecorded(
+  client: ClientCalls,
+  request: PaymentRequest,
+  seq: number,
+  signal: AbortSignal | undefined,
+): Promise<boolean> {
+  const { records, as_of } = await client.records([keyOf(request)], { level: "provisional", signal });
+  return records.length === 0 && as_of.seq >= seq && (await client.time({ signal })) < (request.expiry - 1) * 1000;
+}
+
 /** Whether one payer's purchases with different ids may pay the request, so that none of them speaks for it. */
 const hasAttempts = (request: PaymentRequest): boolean => marksRequest(request.salt) && !isReusable(request);
 

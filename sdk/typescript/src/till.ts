@@ -43,6 +43,8 @@ export class Till {
     private readonly question: RequestQuestion,
     /** Proves the payment of a lasting request without its block. */
     private readonly recorded: () => Promise<RecordedReceipt>,
+    /** Tells that a brief request is open without its history. */
+    private readonly unrecorded: (seq: number) => Promise<boolean>,
   ) {}
 
   async wait(): Promise<RequestReceipt> {
@@ -110,10 +112,13 @@ export class Till {
     const [{ tour }, { since, expiry }] = [this, this.question.request];
     if (failure instanceof Moved) return void (tour.node = failure.node);
     if (failure instanceof RequestExpiredError || failure instanceof StillOpen) throw tour.nodes.stop ?? failure;
-    if (since && failure instanceof RpcError && failure.reason === "pruned") {
+    const pruned = failure instanceof RpcError && failure.reason === "pruned";
+    if (since && pruned) {
       const proven = await this.recorded().catch(() => undefined); // Another node may have the block.
       if (proven) return proven;
     }
+    const { openAt } = this.question;
+    if (!since && openAt !== undefined && pruned && (await this.unrecorded(openAt))) throw new StillOpen();
     // A node that lacks the start of a brief request's lifetime can still see it paid.
     tour.onPruned = !since && (tour.nodes.clock.now() ?? Infinity) < expiry * 1000 ? "keep asking" : "ask all";
     return void (await tour.recover(failure));

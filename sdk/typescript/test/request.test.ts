@@ -230,3 +230,8 @@ test("a switch that is neither true nor false is refused", async (t) => {
   }
   await assert.rejects(sdk.Client.connect({ urls: [], hedge: text }), /true or false/);
 });
+
+test("an offline purchase is handed over unmarked, since every gate knows details", async () => {
+  const signed = await sdk.signOffline(payer, purchaseOf(request, payer.address, { retry: 1 }), [0]);
+  assert.equal(JSON.parse(JSON.stringify(signed)).purchase.salt, request.salt);
+});

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type ProvenReceipt, RequestExpiredError } from "../src/index.js";
 import { as_of, connect, inTurn, refusal, settled } from "./scripted.js";
-import { purchase } from "./vectors.js";
+import { payer, purchase } from "./vectors.js";
 
 const [pending, expired] = [
   { state: "pending", as_of },
@@ -54,4 +54,18 @@ test("a till asks the next node if a link's block is pruned and its record is pr
   );
   const link = { ...purchase(0), salt: "0x6b72020000000001", since: purchase(0).expiry - 3600 } as const;
   await assert.rejects(client.waitForRequest(link), RequestExpiredError);
+});
+
+test("a node with a short history hides no denial of a request that the ledger has not recorded", async (t) => {
+  const client = await connect(t, {
+    kestrel_send: () => {
+      throw { code: 1301, message: "scripted", data: { reason: "key_unknown", retry: "never", refused: true } };
+    },
+    kestrel_request: refusal("pruned", "elsewhere"),
+    kestrel_records: () => ({ records: [], as_of }),
+  });
+  const request = client.newRequest({ payee: purchase(0).payee, amount: 1n });
+  await assert.rejects(client.payRequest(payer, request, { signal: AbortSignal.timeout(20_000) }), {
+    name: "DeniedError",
+  });
 });
