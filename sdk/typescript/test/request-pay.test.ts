@@ -10,8 +10,10 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
   const client = await sdk.Client.connect({ urls: devnet.validators });
   t.after(() => client.close());
   const [rich, payer, payee] = [devnet.key(0), sdk.Key.generate(), sdk.Key.generate().address];
+  const plain = client.newRequest({ payee, amount: 10n, lifetimeMs: 15_000 });
   const request = client.newRequest({ payee, amount: 10n, open: true, lifetimeMs: 15_000 });
   const paid = await client.payRequest(rich, request, { extra: 1n });
+  const retried = await client.pay(rich, sdk.purchaseOf(plain, rich.address, { retry: 1 }));
 
   await t.test("an undecided request names no attempt", async () => {
     const [stop, link] = [new AbortController(), client.newRequest({ payee, amount: 1n, lifetimeMs: 86_400_000 })];
@@ -50,5 +52,6 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
   await t.test("an attempt that expires does not hide that another has paid", async () => {
     await assert.rejects(client.waitForRequest({ ...request, reference: "unpaid" }), sdk.RequestExpiredError);
     assert.equal((await client.payRequest(rich, request)).id, paid.id);
+    assert.equal((await client.payRequest(rich, plain)).id, retried.id);
   });
 });
