@@ -572,18 +572,29 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 
 ## Since 0.2.0
 
+- [A browser stayed offline after an outage](a-browser-stayed-offline-after-an-outage.md)
+- [A decline left an earlier attempt alive](a-decline-left-an-earlier-attempt-alive.md)
+- [A node with a short history hid a decline](a-new-node-hid-a-decline.md)
 - [A node can hide a freeze beside a proven balance](a-node-can-hide-a-freeze.md)
 - [A node's answer switched one of the SDK's checks off](a-nodes-answer-switched-a-check-off.md)
 - [The README's wallet paid a printed code twice](a-printed-code-was-paid-again.md)
+- [A provisional release allowed a new request](a-provisional-release-allowed-a-new-request.md)
+- [A receipt from before a snapshot was never sealed](a-receipt-before-a-snapshot-was-never-sealed.md)
+- [A released gate refused a new phone](a-released-gate-refused-a-new-phone.md)
+- [A request is paid twice across the switch to version 3](a-request-is-paid-twice-across-the-switch.md)
 - [A sealed request of an ended chain was only final](a-sealed-request-of-an-ended-chain-was-only-final.md)
+- [A slow stream was never marked stale](a-slow-stream-was-never-stale.md)
+- [A stale heartbeat's cursor lost the subscription's start](a-stale-heartbeats-cursor-lost-the-start.md)
 - [A request that was stored with nulls was called unpaid](a-stored-request-with-nulls.md)
 - [A till asked only one node about a pruned link](a-till-asked-only-one-node-for-a-pruned-link.md)
 - [A wallet went by the protocol that one node named](a-wallet-went-by-the-protocol-that-one-node-named.md)
 - [One account in many groups stopped the books of all](account-in-many-groups-stops-the-books.md)
 - [An act that took effect was called still valid](act-that-took-effect-is-called-still-valid.md)
+- [An act was called too late, and then took effect](act-too-late-then-takes-effect.md)
 - [A sealed history failed while sealing was paused](all-history-fails-while-sealing-is-paused.md)
 - [One attempt's fate was taken for its request's](an-attempt-was-taken-for-its-request.md)
 - [An old program paid a saved split again](an-old-program-paid-a-saved-split-again.md)
+- [After a cold start, a change that had taken effect was called refused](applied-change-is-called-refused-after-a-cold-start.md)
 - [An archive on its backup never got back what its bucket held](archive-on-its-backup-never-gets-its-buckets-history.md)
 - [A stranger's backlogs starved a shop that resumed](backlogs-starve-a-resuming-shop.md)
 - [An importer could not read camt.053 statements](camt-importer-cannot-read-statements.md)
@@ -594,6 +605,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A drop forgot the hold of a kept capture](drop-forgets-the-hold-of-a-kept-capture.md)
 - [A payout's dry run passed an odd amount](dry-run-passes-odd-amounts.md)
 - [A backup without any block verified](empty-backup-verifies.md)
+- [An error repeated a PIN](error-repeats-a-pin.md)
 - [An estimate passed transfers that were sure to be declined](estimate-passes-doomed-transfers.md)
 - [`evidence collect` convicted nobody if the sides had not met](evidence-misses-sides-that-never-met.md)
 - [The example shops and the tutorial overlooked a part of a split](examples-overlook-a-part-of-a-split.md)
@@ -621,6 +633,12 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An ended node had no receipt for a kept act in its last, open block](kept-act-in-open-block-has-no-receipt.md)
 - [A successor called a kept change of operators lost](kept-act-is-called-lost.md)
 - [`key retire` destroyed a key that a handover still needed](key-is-retired-before-its-handover.md)
+- [An index that was upgraded late lacked signers and reasons](known-late-index-lacks-signers-and-reasons.md)
+- [An old index called a paid tip expired](known-old-index-calls-a-paid-tip-expired.md)
+- [The old paysRequest denied a second attempt](known-old-paysrequest-denies-a-second-attempt.md)
+- [A sum in the old SDK misses a split's other parts](known-old-sdk-sum-misses-parts.md)
+- [An old till was stopped by chance after the switch](known-old-till-too-old-across-the-switch.md)
+- [An old till was stopped by another till's request](known-old-till-too-old-for-an-expired-request.md)
 - [One validator's longer freeze dropped accepted payments](late-freeze-drops-accepted-payments.md)
 - [A refusal stated a private balance](listed-payee-key-reads-private-balance.md)
 - [Logins went by a replaced certificate](logins-go-by-the-replaced-certificate.md)
@@ -633,13 +651,22 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A bit in a young folder's manifest made paid purchases expired again](manifest-bit-makes-paid-purchases-expired-again.md)
 - [A mended bad sector stopped all saves and backups](mended-bad-sector-stops-all-saves-and-backups.md)
 - [The index's migration dropped an operator's own tables](migration-drops-tables-that-it-did-not-make.md)
+- [A missing group hid deposits](missing-group-hides-deposits.md)
 - [A nested genesis cost a node 350 MiB](nested-genesis-costs-350-mib.md)
+- [A validator with a new key ignored its record in a restart](new-key-consents-without-its-record.md)
 - [A new key was forbidden despite `not_before`](new-key-is-forbidden-despite-not-before.md)
 - [A merchant's first sale got no webhook if it came just after the merchant joined its group](new-members-first-sale-is-never-announced.md)
 - [Newcomers that were started after the act counted as lost disks](newcomers-that-start-late-count-as-lost-disks.md)
+- [A node with frozen streams said that it was ready](node-with-frozen-streams-is-ready.md)
+- [An old statement booked splits wrongly after a reconnect](old-statement-misbooks-after-a-reconnect.md)
+- [An old till called a paid request expired after a halt](old-till-calls-a-paid-request-expired-after-a-halt.md)
+- [The old verify called a sound chain false](old-verify-calls-a-sound-chain-false.md)
+- [An old wallet called its paid request declined](old-wallet-calls-its-paid-request-declined.md)
+- [An old wallet never learned of a new decline](old-wallet-never-learns-of-a-new-decline.md)
 - [One call's timeout ended another that shared its prompt](one-aborted-call-ends-another-that-shares-its-prompt.md)
 - [One cut link stopped all sealing](one-cut-link-stops-seals.md)
 - [One false seq ended all of a client's reads](one-false-seq-ended-all-reads.md)
+- [One hold stopped an old shop for good](one-hold-stops-an-old-shop-for-good.md)
 - [One lying node made an issuer issue twice](one-liar-makes-an-issuer-issue-twice.md)
 - [One lost disk let both sides of a fork be sealed](one-lost-disk-seals-both-sides.md)
 - [In an overload, a repeat of a paid purchase was refused](overload-refuses-a-paid-purchase.md)
@@ -700,6 +727,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [The switch to version 3 could page that sealing had paused](switch-pages-that-sealing-has-paused.md)
 - [A test stopped two validators whose reports its export needed](test-of-twins-stopped-two-reporters.md)
 - [The devnet's till used an order number twice](till-repeats-order-numbers.md)
+- [A token was held to its address's connections](token-is-held-to-its-addresses-connections.md)
 - [A transfer over its key's budget hung the wallet](transfer-over-budget-hangs-the-wallet.md)
 - [True proofs of a new epoch were refused](true-proofs-of-a-new-epoch-were-refused.md)
 - [The tutorial's shop took an order without a name](tutorial-took-an-order-without-a-name.md)
