@@ -3,7 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"strings"
 
 	"kestrel/client"
 	"kestrel/internal/access"
@@ -17,7 +19,7 @@ type nodeAccessFlags struct {
 	Access string `placeholder:"FILE" help:"Serve only the holders of the tokens that this file lists; see 'kestrel token new'. It is read again when it changes."`
 	// OpenTo lets shoppers pay without a token. It is off because anyone can then use up the chain's capacity.
 	// Set it to payers on nodes that serve the public: journal/privacy.md.
-	OpenTo []string `enum:"payers,clients,followers" placeholder:"WHOM" help:"With --access, also let in those without a token: payers, who can read only their own payments and accounts; clients, who can read everything; or followers."`
+	OpenTo []string `enum:"payers,clients,followers,everyone" placeholder:"WHOM" help:"With --access, also let in those without a token: payers, who can read only their own payments and accounts; clients, who can read everything; or followers. Without --access, only everyone: it lets the node show all accounts beyond the loopback."`
 	Groups string   `placeholder:"DIR" help:"The groups that tokens can be limited to: NAME.csv lists a group's accounts in its column 'address'. It is read again when it changes."`
 	// StateProofs lets an account's owner verify its balance. It is off because each proof shows other balances.
 	// Set it where callers trust each other more than the node: journal/privacy.md.
@@ -45,9 +47,10 @@ func (f *nameFlags) names(secured *tlsFlags) (names access.Names, _ error) {
 func (f *nodeFlags) access() (a rpc.Access, err error) {
 	opens := func(to string) bool { return slices.Contains(f.OpenTo, to) }
 	a = rpc.Access{OpenToPayers: opens("payers"), OpenToClients: opens("clients"), OpenToFollowers: opens("followers"), StateProofs: f.StateProofs}
+	if err := checkOpenness(f.Listen, f.Access, f.OpenTo); err != nil {
+		return a, err
+	}
 	switch { // In each case the operator expects somebody to be kept out.
-	case f.Access == "" && len(f.OpenTo) > 0:
-		return a, errOpenToAlone
 	case f.Access == "" && f.Groups != "":
 		return a, errors.New("--groups needs --access")
 	case f.Access == "":
@@ -71,19 +74,33 @@ func (f *nodeFlags) access() (a rpc.Access, err error) {
 type indexLoginFlags struct {
 	// OpenTo lets wallets read their own history. It is off because an index limits no rates.
 	// Set it behind a proxy that does: journal/privacy.md.
-	OpenTo []string `enum:"payers" placeholder:"payers" help:"With --access, also let anybody look up a payment by its id or its request, and an account's keys read that account."`
+	OpenTo []string `enum:"payers,everyone" placeholder:"WHOM" help:"With --access, payers: also let anybody look up a payment by its id or its request, and an account's keys read that account. Without it, everyone: show all accounts beyond the loopback."`
 	nameFlags
 }
 
 // logins returns nil for an index that takes none.
 func (c *indexCommand) logins() (*access.Names, error) {
-	if len(c.OpenTo) == 0 {
-		return nil, nil
-	} else if c.Access == "" {
-		return nil, errOpenToAlone
+	if err := checkOpenness(c.Listen, c.Access, c.OpenTo); err != nil || !slices.Contains(c.OpenTo, "payers") {
+		return nil, err
 	}
 	names, err := c.names(&c.tlsFlags)
 	return &names, err
 }
 
-var errOpenToAlone = errors.New("--open-to needs --access")
+// checkOpenness lets a server show every account to other hosts only if its settings say so.
+func checkOpenness(listen, accessFile string, openTo []string) error {
+	everyone := slices.Contains(openTo, "everyone")
+	switch {
+	case everyone && (accessFile != "" || len(openTo) > 1):
+		return errors.New("--open-to everyone keeps nobody out, so it goes with neither --access nor another value")
+	case everyone || accessFile != "":
+		return nil
+	case len(openTo) > 0:
+		return errors.New("--open-to needs --access")
+	}
+	host, _, err := net.SplitHostPort(listen)
+	if err != nil || strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback() {
+		return checkAddresses("--listen", listen)
+	}
+	return fmt.Errorf("--listen %s would show every account to other hosts: set --access, or else --open-to everyone", listen)
+}

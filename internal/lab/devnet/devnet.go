@@ -263,6 +263,9 @@ func (n *Network) newNode(role api.Role, index int, address string) *Node {
 		log:  n.Path("logs/" + name + ".log"),
 	}
 	node.arguments = []string{string(role), "--genesis", n.folder.genesis(), "--share-genesis", "--data", node.data, "--listen", listenOn(address)}
+	if n.config.Share != nil {
+		node.arguments = append(node.arguments, openToEveryone)
+	}
 	if n.Emulates() {
 		node.arguments = append(node.arguments, "--emulate", n.folder.emulation(), "--emulate-as", name)
 	}
