@@ -144,17 +144,30 @@ func (s *Search) top(tips *replica.Tips) (*chain.Header, error) {
 	if tips.Final.Slot <= last {
 		return &tips.Shown, nil
 	}
-	low, high := uint64(0), tips.Final.Seq
+	header, err := s.bisect(0, tips.Final.Seq, true)
+	if errors.Is(err, replica.ErrPruned) { // What is missing may be a gap after the request's lifetime.
+		return s.bisect(s.index.blocks.StartBefore(last), tips.Final.Seq, false)
+	}
+	return header, err
+}
+
+// bisect finds the last partial block of the request's lifetime, guessing on which side the missing ones lie. Only the header after it proves it the last.
+func (s *Search) bisect(low, high uint64, missingAreEarly bool) (*chain.Header, error) {
 	for high-low > 1 {
 		middle := (low + high) / 2
 		switch header, err := s.index.blocks.Header(middle); {
-		case errors.Is(err, replica.ErrPruned), err == nil && header.Slot <= last:
-			low = middle
-		case err != nil:
+		case err != nil && !errors.Is(err, replica.ErrPruned):
 			return nil, err
+		case err != nil && missingAreEarly, err == nil && header.Slot <= s.request.Expiry.LastSlot():
+			low = middle
 		default:
 			high = middle
 		}
+	}
+	if next, err := s.index.blocks.Header(high); err != nil {
+		return nil, err
+	} else if next.Slot <= s.request.Expiry.LastSlot() { // It has been fetched since the guess.
+		return nil, replica.ErrPruned
 	}
 	return s.index.blocks.Header(low)
 }

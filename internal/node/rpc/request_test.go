@@ -142,3 +142,25 @@ func TestAnswersAboutRequestsAgreeWithTheChainUnderRandomRevocations(t *testing.
 		})
 	}
 }
+
+func TestAGapInTheHistoryHidesOnlyTheRequestsWhoseLifetimeItCuts(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		paid, cut := f.newRequest(5, 0), f.newRequest(5, 1)
+		paid.Expiry = chain.ExpiryAt(f.Slot.Start().Add(2 * time.Second))
+		f.node.Finalize(paid.Purchase(f.Address(0)))
+		for range 20 {
+			f.node.Finalize()
+		}
+		source := f.NewNode(replica.Options{})
+		source.Follow(f.node.Node)
+		source.Finalize(cut.Purchase(f.Address(0)))
+		for range 400 {
+			source.Finalize()
+		}
+		must(t, f.node.RestoreFrom(source))
+		f.node.Follow(source)
+		wantError(t, f.askRequest(api.RequestParams{Request: cut}).err, api.CodePruned, "")
+		wantState(t, f.askRequest(api.RequestParams{Request: paid}), api.StateFinal)
+	})
+}

@@ -139,3 +139,14 @@ func (bs *Blocks) seek(v *view, seq uint64, match func(*chain.Header) bool) (uin
 		}
 	}
 }
+
+// StartBefore returns the seq at which the latest unbroken stretch of history begins that does so by a slot, or 0.
+func (bs *Blocks) StartBefore(slot chain.Slot) uint64 {
+	v := bs.published.Load()
+	for _, s := range slices.Backward(v.history) {
+		if header, err := bs.header(v, s.after); err == nil && header.Slot <= slot {
+			return s.after
+		}
+	}
+	return 0
+}
