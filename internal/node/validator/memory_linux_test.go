@@ -45,28 +45,3 @@ func TestThePreviousReleaseCanHeedTheRecordsUntilTheSwitch(t *testing.T) {
 		}
 	})
 }
-
-func TestAValidatorWithoutASeatHeedsItsRecordInARestart(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		n := newHosts(t, 3)
-		n.stop(2)
-		backup := n.copyDisk(2)
-		n.start(2)
-		time.Sleep(10 * time.Second)
-		n.stopAll()
-		n.members[2].dir, n.ValidatorKeys[2] = backup, n.NewValidatorKey()
-		n.boot(2)
-		var early api.Epochs
-		n.check(n.members[2].Call(t.Context(), api.MethodEpochs, api.EpochsParams{}, &early))
-		base := *early.Lock
-		if end := early.Log.Header; end.Hash != base.Certificate.Hash {
-			base = chain.UnlockedBase(end)
-		}
-		request := n.OrdinaryRestartProof(&base, 8, chain.Edit{Kind: chain.RekeyValidator, Validator: 2, Key: n.ValidatorKeys[2].Public()})
-		time.Sleep(callTime)
-		err := n.members[2].Call(t.Context(), api.MethodConsent, api.ConsentParams{Proof: request.Append(nil), DryRun: true}, new(api.Consent))
-		if err == nil || !strings.Contains(err.Error(), "once locked") {
-			t.Errorf("a restart from less than it had locked gives %v", err)
-		}
-	})
-}

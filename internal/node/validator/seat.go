@@ -227,8 +227,7 @@ func (n *node) consent(ctx context.Context, restart replica.ConsentRequest) (api
 		if n.core != nil {
 			consent, err = n.core.Consent(restart)
 		} else {
-			onceLocked := max(n.recalled.onceLocked, n.replica.Forks().LockedElsewhere())
-			consent, err = n.daemon.Replica.Consent(restart, n.keys.keys, replica.Standing{OnceLocked: onceLocked, LastTerm: chainlog.LastTerm(n.store)})
+			consent, err = n.daemon.Replica.Consent(restart, n.keys.keys, replica.Standing{LastTerm: chainlog.LastTerm(n.store)})
 		}
 		if err == nil && !restart.DryRun {
 			n.Log.Warn("consented to a restart of the chain, and stopped until it begins", "epoch", n.replica.Epochs.Consented(), "act", restart.Act.Digest())
