@@ -351,7 +351,9 @@ func TestARestartBeginsAlthoughItsNewKeyNeverRuns(t *testing.T) {
 			c.check(n.Replica.Epochs.Learn(restart))
 		}
 		if reboot {
-			c.order(c.nodes[0], recovery.Order{Epoch: 8})
+			c.untilWait(c.nodes[0], recovery.NoOrder)
+			c.expect(c.nodes[0].Resume(recovery.Order{Epoch: 8}) != nil, "unproven disks show that the new key has never run")
+			c.check(c.nodes[0].Resume(recovery.Order{Epoch: 8, NewKeysNeverRan: true}))
 		}
 		c.expectProgress()
 		c.expectVerdict(c.running(), id, acceptance, api.StateFinal)
@@ -436,4 +438,18 @@ func TestTheFreezeDoesNotHideThatAChangeHasTakenEffect(t *testing.T) {
 	c.expectProgress()
 	_, refusal := c.nodes[0].Admit(c.nodes[0].Network.Proof.Act.Payment(0, c.payment(0).Expiry))
 	c.expect(refusal != nil && refusal.Code == api.CodeActVersionUsed, "its repeat gets %v", refusal)
+}
+
+func TestAnOrderLeavesTheReadNodesTimeToReachTheLastValidator(t *testing.T) {
+	t.Parallel()
+	c, order := latestCluster(t, 3), recovery.Order{Settled: recovery.ReaderTime}
+	c.rebootAll()
+	c.run(2 * recovery.ReaderTime)
+	c.restart(c.nodes[2])
+	c.run(recovery.ReaderTime - time.Second)
+	err := c.nodes[0].Resume(order)
+	c.expect(err != nil && strings.Contains(err.Error(), "allow the read nodes"), "the order gets %v", err)
+	c.run(2 * time.Second)
+	c.check(c.nodes[0].Resume(order))
+	c.expectProgress()
 }

@@ -39,6 +39,9 @@ type coldStart struct {
 	consented chain.Hash
 	Freeze    recovery.Freeze
 	undivided undivided
+	// boots sums the boot numbers of the peers that we have heard from, and last changed at metAt.
+	boots uint64
+	metAt time.Duration
 }
 
 // MarkerLifetime is Host.Lifetime for the present epoch.
@@ -86,6 +89,7 @@ func (c *coldStart) rollOf(validators []chain.Validator) recovery.Roll {
 // Resume takes an operator's order, or returns why not. It covers the processes that are now in touch, and our reports pass it on.
 func (e *Election) Resume(order recovery.Order) error {
 	evidence := e.evidence(e.credible()).Where(e.peers.keepsUp)
+	evidence.InTouchFor = e.inTouchFor()
 	if e.ordered == evidence.RollToOrder() && order.Epoch == e.Network.Epoch && evidence.Complete() {
 		return nil
 	}
@@ -98,6 +102,22 @@ func (e *Election) Resume(order recovery.Order) error {
 		e.takeOrder(evidence.RollToOrder(), e.MarkerLifetime())
 	}
 	return nil
+}
+
+// inTouchFor returns how long ago we started, or first heard from the latest of the peers' processes.
+func (c *coldStart) inTouchFor() time.Duration {
+	c.noteBoots()
+	return c.Now - max(c.metAt, c.startedAt)
+}
+
+func (c *coldStart) noteBoots() {
+	var boots uint64
+	for v := range c.detector.Peers {
+		boots += c.detector.Peers[v].Boot()
+	}
+	if boots != c.boots {
+		c.boots, c.metAt = boots, c.Now
+	}
 }
 
 func (c *coldStart) takeOrder(roll recovery.Roll, freeze time.Duration) {
@@ -122,6 +142,9 @@ func (c *coldStart) hearReport(r recovery.Report) {
 // reviewColdStart gives the order that a restart stands for, once all that it keeps are in touch, and has the next commit save the freeze.
 // The restart's epoch cannot have begun before, since that takes an order which we hold too. So nobody has a marker of it.
 func (e *Election) reviewColdStart() {
+	if !e.Rejoined() { // One that votes begins to count with the order.
+		e.noteBoots()
+	}
 	if e.consented != (chain.Hash{}) && e.consented == e.Network.BegunBy() {
 		if evidence := e.evidence(e.credible()); evidence.Complete() {
 			e.takeOrder(evidence.RollToOrder(), 0)

@@ -65,7 +65,7 @@ func Receive(r *replica.Reader, m *Message) (reply *Message, err error) {
 	return reply, err
 }
 
-// A Reminder shows one neighbour what it lacks, if it stands still behind this node. It may be a validator that has lost its disk, and is about to be resumed.
+// A Reminder shows one neighbour what it lacks, if it is behind this node and is new or stands still. It may be a validator that has lost its disk, and is about to be resumed.
 type Reminder struct {
 	last     *lock
 	reminded bool
@@ -75,9 +75,10 @@ type Reminder struct {
 func (m *Reminder) Hear(r *replica.Reader, theirs *Message) *Message {
 	switch {
 	case theirs.lock == nil:
-	case m.last == nil || *m.last != *theirs.lock:
+	case m.last != nil && *m.last != *theirs.lock:
 		*m = Reminder{last: theirs.lock}
 	case !m.reminded:
+		m.last = theirs.lock
 		if c := certificateAfter(r, theirs.lock.seq); c != nil {
 			m.reminded = true
 			return &Message{proof: &chain.LockProof{Ancestor: chain.Ancestor{Seq: c.Seq, Hash: c.Hash}, Anchor: chain.Anchor{Certificate: c}}}

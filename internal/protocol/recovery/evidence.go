@@ -11,6 +11,7 @@ package recovery
 
 import (
 	"slices"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/chainlog"
@@ -30,6 +31,8 @@ type Evidence struct {
 	Witnesses []Witness
 	// Roll names the processes that the validator has last heard from, and OpenersRoll those of the Openers alone.
 	Roll, OpenersRoll Roll
+	// InTouchFor is how long Roll has been the same.
+	InTouchFor time.Duration
 }
 
 // Where returns the evidence of those witnesses that pass a test.
@@ -129,7 +132,7 @@ func (e Evidence) coldStart() Wait {
 	case e.wouldChangeTooSoon():
 		wait.Because = ChangeUnderWay
 	default:
-		wait.Because = NoOrder
+		wait.Because, wait.NewKeys = NoOrder, append([]chain.Validator(nil), e.absent()...)
 	}
 	return wait
 }

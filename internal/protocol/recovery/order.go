@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/wire"
@@ -20,7 +21,14 @@ type Order struct {
 	Epoch chain.Epoch
 	// AtLeast, if not 0, is the seq of a partial block that is known to have been locked.
 	AtLeast uint64
+	// NewKeysNeverRan says that the validators to which a restart of the chain gave new keys have never been started with those.
+	NewKeysNeverRan bool
+	// Settled is how long the validators must have been in touch. The read nodes, which may have locked more, need that time to reach them.
+	Settled time.Duration
 }
+
+// ReaderTime is long enough for a read node to dial a seed again, and to prove its lock.
+const ReaderTime = 5 * time.Second
 
 var (
 	// ErrNotNeeded is the answer to an order if enough validators are sure of their disks.
@@ -46,6 +54,10 @@ func (e Evidence) Check(order Order) error {
 		return fmt.Errorf("%w: no validator knows of any block. Only if this network has never run, use --first", ErrRefused)
 	case order.AtLeast > wait.LongestLog:
 		return fmt.Errorf("%w: the longest log ends at partial block %d, before %d. %s", ErrRefused, wait.LongestLog, order.AtLeast, lossAdvice)
+	case len(wait.NewKeys) > 0 && !order.NewKeysNeverRan: // Old copies of the other disks would not show that the epoch has begun.
+		return errors.New(wait.Describe(e.Network))
+	case e.InTouchFor < order.Settled:
+		return fmt.Errorf("the validators have only just come in touch, and allow the read nodes %v to reach them", order.Settled)
 	}
 	return nil
 }

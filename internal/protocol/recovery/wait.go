@@ -36,6 +36,8 @@ type Wait struct {
 	Missing int
 	// Absent are the validators that are no witnesses: they are not in touch, or not in our epoch and near our round.
 	Absent []chain.Validator
+	// NewKeys are absent too, but an order may do without them, as in Openers.
+	NewKeys []chain.Validator
 	// Stopped and Stuck are those of Absent that are in touch, but have stopped for a restart of the chain, or do not finish their syncs.
 	Stopped, Stuck []chain.Validator
 	// Unsure are the witnesses that cannot show that their disks are current, and Empty those of them whose disks are lost.
@@ -84,6 +86,9 @@ func (w Wait) describeReason(network *chain.Network) string {
 	case w.Because == ChangeUnderWay:
 		return fmt.Sprintf("the chain stopped during a change of validators. Keep them running for %v, and then run 'kestrel resume --epoch N'. Count that change only if you saw it take effect",
 			network.Protocol.Rules().MarkerLifetime)
+	case len(w.NewKeys) > 0:
+		return fmt.Sprintf("waiting for validators [%s], which have new keys since the restart of the chain, and may hold final blocks that nobody in touch remembers. "+
+			"Bring them back. Only if they have never run with those keys, run 'kestrel resume --epoch N --new-keys-never-ran' at one validator", List(w.NewKeys))
 	}
 	return fmt.Sprintf("this is a cold start: all validators are in touch, but validators [%s] cannot show that their disks are current. "+
 		"Run 'kestrel resume --epoch N' at one validator. Take N from the operators' own record of the last change of validators, and not from a node", List(w.Unsure))

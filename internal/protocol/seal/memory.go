@@ -79,16 +79,23 @@ func (s *Sealer) isVouchedFor() bool {
 	case s.own.Undivided && !s.SignedElsewhere(): // or sealing would end for good once a third of the hosts had been replaced together
 		return true
 	}
+	// Until the handover, the new committee's pledges say nothing of what the former one has sealed.
+	if lacking := s.seals.Handovers.Lacking(); lacking != nil && (lacking.Waiver == nil || s.SignedElsewhere()) {
+		return false
+	}
 	return s.own.CaughtUp && slices.ContainsFunc(s.recent(0), func(b *block) bool {
 		return b.Seq > s.memory.rejoinedAt && s.gather(chain.StagePledge, b) != nil // We have signed none of those.
 	})
 }
 
-// missesFormerValidators reports whether some have been removed without a handover. They may be sealing on another side, unless the operators have waived them.
+// missesFormerValidators reports whether another's key has lost its seat, and not handed over. It may be sealing on another side, unless the operators have waived it.
 func (s *Sealer) missesFormerValidators() bool {
-	lacking := s.seals.Handovers.Lacking()
-	return lacking != nil && lacking.Waiver == nil && slices.ContainsFunc(s.network.EditsAfter(lacking.Epoch-1), func(edit chain.Edit) bool {
-		return edit.Kind == chain.RemoveValidator
+	return slices.ContainsFunc(s.seals.Handovers.AllIncomplete(), func(h *chain.Handover) bool {
+		_, former, err := s.network.HandoverTo(h.Epoch)
+		return err != nil || h.Waiver == nil && slices.ContainsFunc(former.Voters(), func(v chain.Validator) bool {
+			_, seated := s.network.SeatOf(former.Key(v))
+			return !seated && !h.Has(v) && !slices.ContainsFunc(s.own.Keys, func(key chain.PrivateKey) bool { return key.Public() == former.Key(v) })
+		})
 	})
 }
 

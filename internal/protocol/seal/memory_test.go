@@ -1,6 +1,7 @@
 package seal_test
 
 import (
+	"slices"
 	"testing"
 
 	"kestrel/chain"
@@ -37,5 +38,25 @@ func TestAValidatorThatLostItsDiskSealsOnlyWhereItCanHaveSignedNoRival(t *testin
 				t.Errorf("it remembers: %t", m.Remembers())
 			}
 		})
+	}
+}
+
+// Validators 2 and 3 may be sealing elsewhere with their old keys.
+func TestNewKeysVouchForNobodyBeforeTheirHandover(t *testing.T) {
+	for _, note := range []seal.Note{{}, {Seq: 1, Hash: chain.Hash{1}}} {
+		b := newTable(t)
+		m := b.members[0]
+		b.chain.ChangeValidators(b.Rekey(2), b.Rekey(3))
+		keys := slices.Clone(b.ValidatorKeys)
+		keys[2], keys[3] = b.KeyOf(b.chain.Network().Key(2)), b.KeyOf(b.chain.Network().Key(3))
+		b.ValidatorKeys = append(keys, b.ValidatorKeys...)
+		m.Sealer, m.undivided = seal.New(m.Reader, m, note), true
+		for range 3 {
+			b.chain.Finalize()
+			b.run()
+		}
+		if m.Sure() || m.Seals().Handovers.To(1).Has(0) {
+			t.Errorf("with the note %+v, it has handed over", note)
+		}
 	}
 }
