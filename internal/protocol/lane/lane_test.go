@@ -176,3 +176,13 @@ func BenchmarkAdmit(b *testing.B) {
 	}
 	b.ReportMetric(longest.Seconds()*1000, "longest-ms")
 }
+
+func TestEachKeyHasItsOwnNoncesForEachPayer(t *testing.T) {
+	l, _ := newLane()
+	for i, p := range []*chain.Payment{payment(1, 5, 1, chain.DefaultLifetime), payment(2, 5, 2, chain.DefaultLifetime), payment(2, 5, 3, chain.DefaultLifetime)} {
+		p.Signer = chain.Address{9}
+		if _, refusal := l.Admit(p, now); (refusal != nil) != (i == 2) {
+			t.Errorf("payment %d gets %v", i, refusal)
+		}
+	}
+}

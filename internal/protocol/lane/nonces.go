@@ -1,8 +1,10 @@
 package lane
 
 import (
+	"crypto/sha256"
 	"hash/maphash"
 	"math/bits"
+	"slices"
 
 	"kestrel/chain"
 )
@@ -22,6 +24,15 @@ type nonceTable struct{ shards [nonceShards]nonceShard }
 type nonceShard struct {
 	entries []nonceEntry
 	used    int
+}
+
+// nonceOf gives each key of an account nonces of its own, so that a stranger who names the account cannot use any up.
+func nonceOf(p *chain.Payment) nonce {
+	if p.Signer == (chain.Address{}) || p.Signer == p.Payer {
+		return nonce{p.Payer, p.Nonce}
+	}
+	pair := sha256.Sum256(slices.Concat(p.Payer[:], p.Signer[:]))
+	return nonce{chain.Address(pair[:]), p.Nonce}
 }
 
 // A nonceEntry fills one cache line, and holds no pointer.
