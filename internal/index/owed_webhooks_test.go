@@ -317,3 +317,17 @@ func TestARestartWhileAGroupsFileIsWrittenLosesNoWebhook(t *testing.T) {
 		s.expectPerMember(acme, "map[2:[received received]]")
 	})
 }
+
+// A file that grows within a minute of being made or of losing members looks like one that was still being written.
+func TestKnownIssueAMemberThatJoinsAFreshFileIsToldOfEarlierPayments(t *testing.T) {
+	onSQLite(t, func(_ *testing.T, f *fixture) {
+		withAcme, write := f.acmesFile(1)
+		s := f.start(withAcme).catchUp()
+		acme := s.addAcmesEndpoint(chain.Final)
+		f.node.Finalize(f.Purchase(0, 2, 1))
+		s.catchUp()
+		write(f.Address(1), f.Address(2))
+		s.heardInOrder(acme, 1)
+		s.expectPerMember(acme, "map[2:[received]]") // It should hear nothing.
+	})
+}
