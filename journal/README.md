@@ -181,6 +181,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [real-upgrades](real-upgrades.md) | Testing an upgrade with the previous release's own programs. |
 | [refusing-old-programs](refusing-old-programs.md) | Why version 3 refuses the programs of 0.1.0, and which it cannot recognize. |
 | [cost-of-each-release](cost-of-each-release.md) | Each release timed against the one before it. |
+| [cost-of-the-fixes-since-0.2](cost-of-the-fixes-since-0.2.md) | Bursts and a failover, timed against 0.2.0. |
 | [history-in-a-bucket](history-in-a-bucket.md) | Archives move volumes to an object store, and come back from it; copying a running folder. |
 | [keys-in-an-hsm](keys-in-an-hsm.md) | PKCS #11 for programs that are linked statically. |
 | [releasing](releasing.md) | Two programs, a client without go-ethereum, reproducible builds with C, and what an answer may cost a client. |

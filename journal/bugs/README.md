@@ -620,6 +620,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [`resume` went on from less than a running read node held](first-begins-a-second-chain.md)
 - [A flipped bit on an archive's disk replaced the bucket's good copy](flipped-bit-on-the-disk-replaces-the-buckets-good-copy.md)
 - [The time of forged sends revealed a key's budget](forged-sends-reveal-a-keys-budget.md)
+- [A gap in the history hid an earlier request](gap-hides-an-earlier-request.md)
 - [Webhooks went wrong around a group's file that was mended, or written slowly](group-files-that-are-mended-or-slow.md)
 - [A half-upgraded chain resumed from less than was locked](half-upgraded-chain-resumes-from-less-than-was-locked.md)
 - [A held-up authorization undid a revocation](held-up-authorization-undoes-a-revocation.md)
@@ -648,13 +649,14 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [The payee of a lost split's part was told `not_found`](lost-split-is-not-found-for-its-part.md)
 - [A maintenance page was taken for an empty bucket](maintenance-page-is-taken-for-an-empty-bucket.md)
 - [An empty flag lifted a limit](mandate-with-empty-payee-pays-anybody.md)
+- [One key's mandates shared their nonces](mandates-share-their-nonces.md)
 - [A bit in a young folder's manifest made paid purchases expired again](manifest-bit-makes-paid-purchases-expired-again.md)
 - [A mended bad sector stopped all saves and backups](mended-bad-sector-stops-all-saves-and-backups.md)
 - [The index's migration dropped an operator's own tables](migration-drops-tables-that-it-did-not-make.md)
 - [A missing group hid deposits](missing-group-hides-deposits.md)
 - [A nested genesis cost a node 350 MiB](nested-genesis-costs-350-mib.md)
-- [A validator with a new key ignored its record in a restart](new-key-consents-without-its-record.md)
 - [A new key was forbidden despite `not_before`](new-key-is-forbidden-despite-not-before.md)
+- [New keys freed a validator to seal a second side](new-keys-vouch-for-a-second-sealed-side.md)
 - [A merchant's first sale got no webhook if it came just after the merchant joined its group](new-members-first-sale-is-never-announced.md)
 - [Newcomers that were started after the act counted as lost disks](newcomers-that-start-late-count-as-lost-disks.md)
 - [A node with frozen streams said that it was ready](node-with-frozen-streams-is-ready.md)
@@ -669,6 +671,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [One hold stopped an old shop for good](one-hold-stops-an-old-shop-for-good.md)
 - [One lying node made an issuer issue twice](one-liar-makes-an-issuer-issue-twice.md)
 - [One lost disk let both sides of a fork be sealed](one-lost-disk-seals-both-sides.md)
+- [A server on a public address showed every account by default](open-to-all-by-default.md)
 - [In an overload, a repeat of a paid purchase was refused](overload-refuses-a-paid-purchase.md)
 - [The pages called holds, releases and changes of keys "paid"](pages-call-paid-what-paid-nobody.md)
 - [The pages were hard to read and tap on a phone](pages-hard-to-use-on-a-phone.md)
@@ -702,7 +705,9 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [The submitter's key was deleted before a restart was safe](restart-key-is-deleted-too-soon.md)
 - [A restart waited for a new key that never ran](restart-waits-for-every-new-key.md)
 - [A chain that had been restarted could not tell what its successor kept](restarted-chain-cannot-tell-what-is-kept.md)
+- [After a restart, `resume` went on without the only validator that had the final payments](resume-after-a-restart-skips-the-new-keys.md)
 - [`resume` undid a payment of the last second before an outage](resume-forgets-the-last-second.md)
+- [`resume` came before the read node's proof](resume-outruns-the-read-nodes-proof.md)
 - [0.1.0 took sound disks for old copies after a rollback](roll-back-calls-sound-disks-old-copies.md)
 - [Going back to 0.1.0 and to backups lost final payments](roll-back-with-backups-loses-final-payments.md)
 - [A saved row that was damaged after its move to a volume was lost](row-damaged-after-its-move-was-lost.md)

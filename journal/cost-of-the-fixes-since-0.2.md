@@ -1,0 +1,25 @@
+# What the fixes since 0.2.0 cost
+
+**Problem.** An earlier change to admission made bursts ten times slower, unseen. Several of these fixes lie on a payment's path:
+
+- a sync of `record-dir` for each block, on the way to `sealed`, and an unsynced write for each lock;
+- a look-up in memory for each send that is shed;
+- a hash for each payment by an added key;
+- one more pass over the receipts that a read node decodes;
+- at a private node, one more check of each stranger's signature.
+
+**Method.** `kestrel bench` on 32 cores of an AMD EPYC, with 326af735 and fb9eef5f in turn. The first two rows have `--validators 4 --regions --rate 25000`. Times are p99 in ms, one for each run.
+
+| traffic | measure | 326af735 | fb9eef5f |
+|---|---|---|---|
+| `--duration 7s --bursts 2500/1s` | paid | 202, 187, 203 | 225, 188, 225 |
+| `--duration 10s --bursts 2500/970ms` | paid | 206, 192, 195, 203, 199, 202 | 205, 211, 198, 202, 200, 205 |
+| the same | a validator's µs for a payment | 37.9 to 42.2 | 36.3 to 41.3 |
+| `--scenario scenarios/proposer-dies.json --regions` | paid | 202, 191, 195 | 194, 192, 191 |
+| the same | final | 589, 579, 584 | 582, 579, 579 |
+
+No run had a violation.
+
+The first row looked like a cost of 20 ms. Bursts that are exactly a second apart meet the partial blocks at one phase for a whole run, and 326af735 itself has given 225 that way. The second row lets the phase drift. Its medians are 200.5 and 203.5, well within each other's range.
+
+**Not measured.** Each fix by itself, private nodes, added keys and overloads.
