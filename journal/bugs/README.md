@@ -736,6 +736,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A transfer over its key's budget hung the wallet](transfer-over-budget-hangs-the-wallet.md)
 - [True proofs of a new epoch were refused](true-proofs-of-a-new-epoch-were-refused.md)
 - [The tutorial's shop took an order without a name](tutorial-took-an-order-without-a-name.md)
+- [A client that offered its subprotocols on two lines was refused as too old](two-header-lines-count-as-an-old-client.md)
 - [A second successor could be signed](two-successors-double-the-money.md)
 - [An unsigned act halted a half-upgraded chain](unsigned-act-halts-a-half-upgraded-chain.md)
 - [`verify` counted holds as issued money](verify-counts-holds-as-issued-money.md)

@@ -3,6 +3,8 @@ package rpc_test
 import (
 	"context"
 	"fmt"
+	"maps"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -131,4 +133,25 @@ func TestKnownIssueAnOldSDKFollowsAChainThatBeganInVersion3(t *testing.T) {
 		answer = startIn(t, 3).offering().open("").call(api.MethodSubscribe, "")
 	})
 	knownissue.Expect(t, "it is given receipts that it may misread", strings.Contains(answer, served))
+}
+
+func TestSubprotocolsOnSeveralLinesCountAsOneList(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, lines := startIn(t, 3), http.Header{}
+		lines.Add("Sec-WebSocket-Protocol", compact.Subprotocol)
+		lines.Add("Sec-WebSocket-Protocol", socket.TextOnly)
+		f.web = &http.Client{Transport: replacingHeaders{f.web.Transport, lines}}
+		wantWords(t, f.offering(compact.Subprotocol).call(api.MethodNetwork, ""), served)
+	})
+}
+
+type replacingHeaders struct {
+	http.RoundTripper
+	with http.Header
+}
+
+func (h replacingHeaders) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	maps.Copy(r.Header, h.with)
+	return h.RoundTripper.RoundTrip(r)
 }

@@ -156,7 +156,7 @@ func (s *server) serveSocket(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	session := s.newSession(opened, from.source)
-	offered := r.Header.Get("Sec-WebSocket-Protocol")
+	offered := strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ",")
 	session.release.noteSubprotocols(offered)
 	session.subscriber.Compact = opened.Binary() && strings.Contains(offered, compact.EventsSubprotocol)
 	greeting := api.GreetingOf(offered)
