@@ -9,7 +9,7 @@ const (
 	// FirstProtocol is the version of a genesis that names none.
 	FirstProtocol Protocol = 1
 	// LatestProtocol is the highest version that this code implements. New chains begin in it.
-	LatestProtocol Protocol = 3
+	LatestProtocol Protocol = 4
 )
 
 // Rules are all that differs between versions of the protocol. Code asks them, and compares no version numbers.
@@ -79,6 +79,26 @@ var rules = [...]Rules{
 		LargePackets:      true,
 		ColdStartOrders:   true,
 		OldestClient:      3,
+		VotesNameRestarts: true,
+	},
+	4: {
+		Records:           true,
+		Holds:             true,
+		Sales:             true,
+		AccountKeys:       true,
+		Units:             true,
+		Seals:             true,
+		OneHistory:        true,
+		RequestsPaidOnce:  true,
+		Payouts:           true,
+		P256:              true,
+		Freezes:           true,
+		ValidatorsBackOff: true,
+		AnswersProbes:     true,
+		MarkerLifetime:    15 * time.Minute,
+		LargePackets:      true,
+		ColdStartOrders:   true,
+		OldestClient:      4,
 		VotesNameRestarts: true,
 	},
 }

@@ -68,7 +68,7 @@ func (a Act) Subject() string {
 }
 
 // protocolVersion is the one in which a new chain begins. An act may not lower it.
-const protocolVersion = 3
+const protocolVersion = 4
 
 func text(s string) Bytes { return u8(len(s)) + Bytes(s) }
 

@@ -42,9 +42,17 @@ func (s *story) act(key chain.PrivateKey, version uint64, change chain.Change, d
 func (s *story) verify(t *testing.T, governance *chain.Governance) {
 	t.Helper()
 	l := ledger.New(opening(3), governance)
-	if _, err := l.Verify(l.Base(), &chain.Committee{Protocol: chain.LatestProtocol}, now, *s, nil); err != nil {
-		t.Error(err)
+	s.verifyIn(t, l, chain.LatestProtocol)
+}
+
+// verifyIn makes the story the ledger's next block.
+func (s *story) verifyIn(t *testing.T, l *ledger.Ledger, version chain.Protocol) {
+	t.Helper()
+	layer, err := l.Verify(l.Base(), &chain.Committee{Protocol: version}, now, *s, nil)
+	if err != nil {
+		t.Fatalf("in version %d: %v", version, err)
 	}
+	l.Finalize(layer)
 }
 
 func TestAnIssuersKeyHasNoMoreAuthorityThanItsAccountGivesIt(t *testing.T) {

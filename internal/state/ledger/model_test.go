@@ -25,6 +25,7 @@ type model struct {
 	seq     uint64
 	slot    chain.Slot
 	holds   []chain.Hold
+	version chain.Protocol
 }
 
 // The issuer's account has the number after those of the others.
@@ -48,7 +49,7 @@ func addressOf(number int) chain.Address {
 }
 
 func (m model) child(slot chain.Slot) model {
-	return model{m.Clone(), slices.Clone(m.settled), maps.Clone(m.used), m.seq + 1, slot, m.holds}
+	return model{m.Clone(), slices.Clone(m.settled), maps.Clone(m.used), m.seq + 1, slot, m.holds, m.version}
 }
 
 func (m *model) accounts() (all []chain.Account) {
@@ -60,7 +61,7 @@ func (m *model) accounts() (all []chain.Account) {
 
 func (m *model) execute(p *chain.Payment, index int) (chain.Outcome, chain.Reason) {
 	settled := func(id chain.ID) bool { return m.used[id] }
-	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Protocol: chain.LatestProtocol, Settled: settled(p.ID), HasSettled: settled})
+	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Protocol: m.version, Settled: settled(p.ID), HasSettled: settled})
 	m.noteHold(p, effect.Outcome)
 	if m.Apply(&effect); effect.Outcome.Settles() && p.Transfer == nil {
 		m.used[p.ID] = true
@@ -182,6 +183,9 @@ func (w *twins) next(slots chain.Slot) *model {
 
 func (w *twins) execute(t *rapid.T) {
 	m := w.next(rapid.SampledFrom([]chain.Slot{1, 1, 2, 30}).Draw(t, "slots"))
+	if m.version < chain.LatestProtocol && rapid.IntRange(0, 7).Draw(t, "switch") == 7 {
+		m.version++
+	}
 	w.run(t, m, rapid.IntRange(0, 30).Draw(t, "payments"), func() chain.Payment {
 		p := m.drawSigned(t)
 		if w.sent = append(w.sent, p); rapid.IntRange(0, 3).Draw(t, "fresh") == 3 {
@@ -201,7 +205,7 @@ func (w *twins) run(t failer, m *model, payments int, draw func() chain.Payment)
 		want[i].Outcome, want[i].Reason = m.execute(&p, i)
 	}
 	m.EndPartial(m.slot, payments)
-	layer := w.ledger.Execute(w.layers[top], &chain.Committee{Protocol: chain.LatestProtocol}, m.slot, receipts, nil)
+	layer := w.ledger.Execute(w.layers[top], &chain.Committee{Protocol: m.version}, m.slot, receipts, nil)
 	for i, r := range receipts {
 		if r != want[i] {
 			t.Fatalf("payment %d, a %s, is %s for %s, want %s for %s", i, r.Kind().Name, r.Outcome, r.Reason, want[i].Outcome, want[i].Reason)
@@ -321,7 +325,7 @@ func (w *twins) compareRecords(t failer, layer *ledger.Layer, m *model) {
 
 func newTwins(opening *ledger.Opening, reserve chain.Amount, freeAccounts uint32, crowding uint64) *twins {
 	governance := &chain.Governance{Operators: []chain.PublicKey{operator.Public()}, Supply: opening.Supply(), Reserve: reserve, FreeAccountsPerDay: freeAccounts}
-	m := model{used: map[chain.ID]bool{}}
+	m := model{used: map[chain.ID]bool{}, version: chain.LatestProtocol}
 	m.Ledger = reference.New(numberOf, func(a reference.Account) chain.Address { return addressOf(int(a)) }, opening.Len(), governance)
 	m.Crowding = crowding
 	for i := range opening.Len() {
@@ -339,6 +343,7 @@ func TestLedgerAgreesWithTheModel(t *testing.T) {
 			opening(rapid.IntRange(0, 70).Draw(t, "accounts")).WithSmallSections(), rapid.SampledFrom([]chain.Amount{0, 3, 20}).Draw(t, "reserve"),
 			rapid.Uint32Range(0, 4).Draw(t, "free accounts"), rapid.SampledFrom([]uint64{0, 14 << 27, 1 << 32}).Draw(t, "crowding"),
 		)
+		w.models[0].version = rapid.SampledFrom([]chain.Protocol{chain.LatestProtocol, 3}).Draw(t, "version")
 		t.Repeat(map[string]func(*rapid.T){
 			"execute": w.execute, "execute more": w.execute, "undo": w.undo, "finalize": w.finalize,
 			"restore": w.restore, "root": func(t *rapid.T) { w.compareRoots(t) }, "": func(t *rapid.T) { w.compareLayers(t) },
