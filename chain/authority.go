@@ -11,9 +11,9 @@ type View interface {
 	Record(RecordKey) (Record, bool)
 }
 
-// CheckAuthority returns why the key that signed a payment has no authority for it in a second, or zero.
-func CheckAuthority(state View, r *Receipt, now Expiry) Denial {
-	_, denial := keys{state, now}.permit(r)
+// CheckAuthority returns why the key that signed a payment has no authority for it in a second and a version, or zero.
+func CheckAuthority(state View, r *Receipt, now Expiry, version Protocol) Denial {
+	_, denial := keys{state, now, version}.permit(r)
 	return denial
 }
 
@@ -34,10 +34,14 @@ const MaxReservesByLimitedKey = 2
 // keys reads keyrings and keys as they are in one second.
 type keys struct {
 	View
-	now Expiry
+	now     Expiry
+	version Protocol
 }
 
-func keysOf(l Ledger) keys { return keys{l, l.Place().Slot.Second()} }
+func keysOf(l Ledger) keys {
+	at := l.Place()
+	return keys{l, at.Slot.Second(), at.Committee.Version()}
+}
 
 func (s keys) storedRing(account Address) Keyring {
 	record, found := s.Record(KeyringKey(account))

@@ -78,6 +78,14 @@ func (k *Keyring) appoint(guardian Guardian) {
 	k.resume()
 }
 
+// cancelNextGuardian also ends the recovery that the change would have ended, to which the owner had no need to object.
+func (k *Keyring) cancelNextGuardian() {
+	if k.NextGuardianDue != 0 {
+		k.NextGuardian, k.NextGuardianDue = Guardian{}, 0
+		k.cancelRecovery()
+	}
+}
+
 func (k *Keyring) resume() {
 	k.Stopped = false
 	k.cancelRecovery()

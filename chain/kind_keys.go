@@ -105,6 +105,9 @@ func executeKeyChange(l Ledger, r *Receipt) (Outcome, Reason) {
 	state, change := keysOf(l), r.KeyChange()
 	stored := state.storedRing(r.Payee)
 	ring := stored.At(state.now)
+	if state.version.Rules().RevocationCancelsGuardian && state.deposesOwner(&ring, &change) {
+		ring.cancelNextGuardian()
+	}
 	if change.Action == AuthorizeKey {
 		key := state.authorize(&ring, &change)
 		l.Put(key.record(ring.Account, l.Buffer()))
@@ -122,6 +125,15 @@ func executeKeyChange(l Ledger, r *Receipt) (Outcome, Reason) {
 	}
 	l.SetFlags(ring.Account, flags)
 	return l.Post()
+}
+
+// deposesOwner reports whether a change revokes or limits an owner key.
+func (s keys) deposesOwner(ring *Keyring, change *KeyChange) bool {
+	if change.Action != AuthorizeKey && change.Action != RevokeKey {
+		return false
+	}
+	before, _ := s.find(ring, change.Key)
+	return before.IsOwner() && !change.Grant.IsOwner()
 }
 
 // authorize lists a key, and returns it. Unless its period changes it keeps what it has spent, so repeating a command gives no fresh budget.

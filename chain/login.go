@@ -70,7 +70,7 @@ func CheckReader(state View, account, key Address, now Expiry) Denial {
 	if key != account {
 		r.Signer = key
 	}
-	granted, found, stopped := keys{state, now}.signer(&r)
+	granted, found, stopped := keys{View: state, now: now}.signer(&r)
 	if !found {
 		return KeyUnknown
 	}

@@ -49,6 +49,8 @@ type Rules struct {
 	Units bool
 	// Seals says that more than two thirds of the validators vouch for each final block: see [Attestation].
 	Seals bool
+	// RevocationCancelsGuardian says that when an account loses an owner key, a pending change of its guardian is cancelled.
+	RevocationCancelsGuardian bool
 }
 
 var rules = [...]Rules{
@@ -82,24 +84,25 @@ var rules = [...]Rules{
 		VotesNameRestarts: true,
 	},
 	4: {
-		Records:           true,
-		Holds:             true,
-		Sales:             true,
-		AccountKeys:       true,
-		Units:             true,
-		Seals:             true,
-		OneHistory:        true,
-		RequestsPaidOnce:  true,
-		Payouts:           true,
-		P256:              true,
-		Freezes:           true,
-		ValidatorsBackOff: true,
-		AnswersProbes:     true,
-		MarkerLifetime:    15 * time.Minute,
-		LargePackets:      true,
-		ColdStartOrders:   true,
-		OldestClient:      4,
-		VotesNameRestarts: true,
+		Records:                   true,
+		Holds:                     true,
+		Sales:                     true,
+		AccountKeys:               true,
+		Units:                     true,
+		Seals:                     true,
+		OneHistory:                true,
+		RequestsPaidOnce:          true,
+		Payouts:                   true,
+		P256:                      true,
+		Freezes:                   true,
+		ValidatorsBackOff:         true,
+		AnswersProbes:             true,
+		MarkerLifetime:            15 * time.Minute,
+		LargePackets:              true,
+		ColdStartOrders:           true,
+		OldestClient:              4,
+		VotesNameRestarts:         true,
+		RevocationCancelsGuardian: true,
 	},
 }
 

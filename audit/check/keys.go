@@ -183,6 +183,9 @@ func (m *model) changeKeys(r wire.Receipt, signer accountKey, now uint64) (outco
 func (ring *keyring) grant(change wire.KeyChange, signer accountKey, now uint64) bool {
 	old := ring.keys[change.Key]
 	delete(ring.keys, change.Key)
+	if ring.nextGuardian.due != 0 && old.isOwner() && !(accountKey{Grant: change.Grant}).isOwner() {
+		ring.nextGuardian, ring.recovery = pending{}, pending{}
+	}
 	has := func(is func(accountKey) bool) bool {
 		return slices.ContainsFunc(slices.Collect(maps.Values(ring.keys)), is)
 	}

@@ -61,11 +61,11 @@ func (k *key) covers(other *key) bool {
 }
 
 // change completes the effect of a change to the keyring, and reports false if the signer may not make it.
-func (r *keyring) change(c *keyChange, signer *key, e *Effect) bool {
+func (r *keyring) change(c *keyChange, signer *key, rules chain.Rules, e *Effect) bool {
 	allowed := c.version == nil || *c.version == r.Version || c.kind == "set_guardian" && c.guardian == guardian{}
 	switch {
 	case c.kind == "authorize_key" || c.kind == "revoke_key":
-		allowed = allowed && r.changeKey(c, signer, e)
+		allowed = allowed && r.changeKey(c, signer, rules, e)
 	case rightsByKind[c.kind] == mayGuard:
 		allowed = allowed && c.by == r.Guardian.Account
 	default:
@@ -88,9 +88,12 @@ func (r *keyring) change(c *keyChange, signer *key, e *Effect) bool {
 	return allowed
 }
 
-func (r *keyring) changeKey(c *keyChange, signer *key, e *Effect) bool {
+func (r *keyring) changeKey(c *keyChange, signer *key, rules chain.Rules, e *Effect) bool {
 	const most = 64
 	old := r.key(c.address)
+	if rules.RevocationCancelsGuardian && r.NextDue != 0 && old != nil && old.isOwner() && !c.granted.isOwner() {
+		r.ringFields = ringFields{Version: r.Version, Root: r.Root, Guardian: r.Guardian, Stopped: r.Stopped}
+	}
 	if r.listed = slices.DeleteFunc(r.listed, func(a chain.Address) bool { return a == c.address }); r.Root == c.address {
 		r.Root = chain.Address{}
 	}

@@ -143,14 +143,14 @@ func (r *keyring) putKey(address chain.Address, k *key, e *Effect) {
 }
 
 // checkAuthority voids a payment that would otherwise be paid or declined, unless its key may sign it.
-func (l *Ledger) checkAuthority(p *chain.Payment, slot chain.Slot, e *Effect) {
+func (l *Ledger) checkAuthority(p *chain.Payment, at Context, e *Effect) {
 	plain := p.Signer == chain.Address{} && p.Details.IsZero() && l.standings[l.number(p.Payer)].Stored == 0
-	if e.Outcome.Settles() && p.Act == nil && !plain && !l.hasAuthority(p, slot, e) {
+	if e.Outcome.Settles() && p.Act == nil && !plain && !l.hasAuthority(p, at.Slot, at.Protocol.Rules(), e) {
 		e.Outcome, e.Reason = chain.Void, 0
 	}
 }
 
-func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, e *Effect) bool {
+func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, rules chain.Rules, e *Effect) bool {
 	ring, address, right, kind := l.keyring(p.Payer, slot), p.Payer, uint8(mayPay), ""
 	if p.Signer != (chain.Address{}) {
 		address = p.Signer
@@ -187,7 +187,7 @@ func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, e *Effect) bool
 		ring.putKey(address, signer, e)
 		e.rest.hasBudget = true
 	}
-	return right&(mayManage|mayGuard) == 0 || l.keyring(p.Payee, slot).change(readKeyChange(p), signer, e)
+	return right&(mayManage|mayGuard) == 0 || l.keyring(p.Payee, slot).change(readKeyChange(p), signer, rules, e)
 }
 
 // spending returns what counts against the limits of the key that signed.

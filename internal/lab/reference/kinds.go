@@ -36,7 +36,7 @@ func (l *Ledger) Decide(p *chain.Payment, at Context) Effect {
 	default:
 		e.conclude(l.obstacle(&e, at.Seq))
 	}
-	l.checkAuthority(p, at.Slot, &e)
+	l.checkAuthority(p, at, &e)
 	l.checkStorage(at, &e)
 	return e
 }

@@ -134,3 +134,43 @@ func TestAChangeOfKeysRewritesTheRecordOfASignerWithABudget(t *testing.T) {
 		w.compareRoots(t)
 	}
 }
+
+func TestAKeyThatIsNoLongerAnOwnersLeavesNoGuardianPending(t *testing.T) {
+	account, bank, thief, laptop, phone := address(1), address(2), address(3), address(4), address(5)
+	grant := func(rights chain.Rights) chain.KeyChange {
+		return chain.KeyChange{Action: chain.AuthorizeKey, Key: laptop, Grant: chain.Grant{Rights: rights}}
+	}
+	for name, c := range map[string]struct {
+		version chain.Protocol
+		answer  chain.KeyChange
+		want    chain.Address
+	}{
+		"revoked":             {4, chain.KeyChange{Action: chain.RevokeKey, Key: laptop}, bank},
+		"limited":             {4, grant(chain.MayPay), bank},
+		"still an owner's":    {4, grant(chain.AllRights), thief},
+		"another key revoked": {4, chain.KeyChange{Action: chain.RevokeKey, Key: phone}, thief},
+		"in version 3":        {3, chain.KeyChange{Action: chain.RevokeKey, Key: laptop}, thief},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var s story
+			next := func(by chain.Address, change chain.KeyChange) *chain.Receipt {
+				change.Version = uint64(len(s))
+				return s.change(by, account, change)
+			}
+			next(account, grant(chain.AllRights))
+			next(account, chain.KeyChange{Action: chain.AuthorizeKey, Key: phone, Grant: chain.Grant{Rights: chain.MayPay}})
+			next(account, chain.KeyChange{Action: chain.SetGuardian, Guardian: chain.Guardian{Account: bank, DelaySeconds: 9}})
+			next(bank, chain.KeyChange{Action: chain.StopAccount})
+			next(account, chain.KeyChange{Action: chain.SetGuardian, Guardian: chain.Guardian{Account: thief, DelaySeconds: 1}}).Signer = laptop
+			next(bank, chain.KeyChange{Action: chain.RecoverAccount, Key: bank})
+			next(account, c.answer)
+			l := ledger.New(opening(3), new(chain.Governance))
+			s.verifyIn(t, l, c.version)
+			record, _ := l.Record(l.Base(), chain.KeyringKey(account))
+			ring, err := chain.ReadKeyring(record)
+			if ring = ring.At(now.Second() + 9); err != nil || ring.Guardian.Account != c.want || ring.Root != account {
+				t.Errorf("after the delay the keyring is %+v (%v)", ring, err)
+			}
+		})
+	}
+}

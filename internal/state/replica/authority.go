@@ -14,7 +14,7 @@ func (r *Reader) Authority(p *chain.Payment) chain.Denial {
 	if !p.HasSigner() && !p.IsKeyChange() && state.Flags(p.Payer)&chain.NeedsKeyring == 0 {
 		return 0 // This spares nearly every payment an allocation.
 	}
-	return chain.CheckAuthority(state, new(p.Unexecuted()), tip.Header.Slot.Second())
+	return chain.CheckAuthority(state, new(p.Unexecuted()), tip.Header.Slot.Second(), r.Network().Protocol)
 }
 
 // CheckReader returns why a key may not read an account as the provisional chain stands, or zero.
