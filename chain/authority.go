@@ -27,8 +27,8 @@ func UseAuthority(l Ledger, r *Receipt) (limited bool, _ Denial) {
 	return key.Budget != 0, denial
 }
 
-// MaxReservesByLimitedKey is how high a key with a budget can raise its account's [Standing.Reserves].
-// Without a bound it could tie up the whole balance, with the records of tiny holds or payouts.
+// MaxReservesByLimitedKey is how high a key with a budget can raise its account's [Standing.Reserves], and any key those of another account.
+// Without a bound it could tie up the whole balance, with the records of tiny holds, captures or payouts.
 const MaxReservesByLimitedKey = 2
 
 // keys reads keyrings and keys as they are in one second.

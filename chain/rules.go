@@ -51,6 +51,8 @@ type Rules struct {
 	Seals bool
 	// RevocationCancelsGuardian says that when an account loses an owner key, a pending change of its guardian is cancelled.
 	RevocationCancelsGuardian bool
+	// BoundsReservesByOthers says that [MaxReservesByLimitedKey] also binds a payment that adds to another account's records, as a capture can.
+	BoundsReservesByOthers bool
 }
 
 var rules = [...]Rules{
@@ -103,6 +105,7 @@ var rules = [...]Rules{
 		OldestClient:              4,
 		VotesNameRestarts:         true,
 		RevocationCancelsGuardian: true,
+		BoundsReservesByOthers:    true,
 	},
 }
 

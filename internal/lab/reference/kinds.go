@@ -37,7 +37,7 @@ func (l *Ledger) Decide(p *chain.Payment, at Context) Effect {
 		e.conclude(l.obstacle(&e, at.Seq))
 	}
 	l.checkAuthority(p, at, &e)
-	l.checkStorage(at, &e)
+	l.checkStorage(p, at, &e)
 	return e
 }
 

@@ -146,7 +146,7 @@ func (l *Ledger) keeps(balance chain.Amount, reserves uint32) bool {
 }
 
 // checkStorage declines a payment whose records or flags are for an account that does not exist, or cannot afford them.
-func (l *Ledger) checkStorage(at Context, e *Effect) {
+func (l *Ledger) checkStorage(p *chain.Payment, at Context, e *Effect) {
 	if e.rest == nil {
 		return
 	}
@@ -155,7 +155,8 @@ func (l *Ledger) checkStorage(at Context, e *Effect) {
 	}
 	var obstacle chain.Reason
 	for a, c := range l.charges(&e.rest.lasting) {
-		overreaches := e.rest.hasBudget && c.reserves > 2 && c.reserves > l.standings[a].Reserves
+		bound := e.rest.hasBudget || at.Protocol.Rules().BoundsReservesByOthers && a != l.number(p.Payer)
+		overreaches := bound && c.reserves > 2 && c.reserves > l.standings[a].Reserves
 		if balance, exists := l.afterAll(e, a); !exists {
 			obstacle = chain.InsufficientFunds
 		} else if c.grows && obstacle == 0 && (!l.keeps(balance, c.reserves) || l.stored >= 8<<30 || overreaches) {

@@ -60,10 +60,15 @@ func (x *execution) setReserves(a *stagedAccount) (allowed bool) {
 	if s.Flags &^= chain.KeepsReserves; s.Reserves > 0 {
 		s.Flags |= chain.KeepsReserves
 	}
-	if x.limitedKey && s.Reserves > max(a.stood.Reserves, chain.MaxReservesByLimitedKey) {
+	if s.Reserves > max(a.stood.Reserves, chain.MaxReservesByLimitedKey) && !x.mayTieUp(a) {
 		return false
 	}
 	return !grows || x.layer.stored < chain.MaxStored && !x.belowStorageReserve(a)
+}
+
+// mayTieUp reports whether the payment's key may raise an account's reserves without a bound.
+func (x *execution) mayTieUp(a *stagedAccount) bool {
+	return !x.limitedKey && (a.address == x.receipt.Payer || !x.layer.Protocol().Rules().BoundsReservesByOthers)
 }
 
 // belowStorageReserve reports whether a balance is too low for its account's records.

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -92,6 +93,38 @@ func TestAKeyWithABudgetCannotTieUpItsAccountWithRecords(t *testing.T) {
 	if got := l.Standing(layer, account).Reserves; got != chain.MaxReservesByLimitedKey || receipts[50].Reason != chain.StorageReserve {
 		t.Errorf("the account must keep %d reserves, and the last row is %v", got, receipts[50].Outcome)
 	}
+}
+
+// reservesAfterMandate has a mandate's payee place a hold for each number, and capture that in so many steps.
+func reservesAfterMandate(version chain.Protocol, steps []int) uint32 {
+	var s story
+	customer, gym := address(1), address(2)
+	s.change(customer, customer, chain.KeyChange{Action: chain.AuthorizeKey, Key: gym, Grant: chain.Grant{Rights: chain.MayPay, Budget: 90}})
+	for _, count := range steps {
+		hold := s.add(s.terms(customer, gym, chain.Amount(count+1)).WithSale(chain.Sale{HoldUntil: 2000}))
+		hold.Signer = gym
+		for step := range count {
+			terms := s.terms(gym, gym, 1)
+			terms.Reference = fmt.Sprint(step)
+			s.add(terms.WithCapture(chain.Capture{Hold: hold.ID, From: customer, KeepOpen: true}))
+		}
+	}
+	l := ledger.New(opening(2).Crowded(1<<32), &chain.Governance{Reserve: 1})
+	return l.Standing(l.Execute(l.Base(), &chain.Committee{Protocol: version}, now, s, nil), customer).Reserves
+}
+
+func TestAMandatesPayeeCannotTieUpTheAccountWithCaptures(t *testing.T) {
+	for version, want := range map[chain.Protocol]uint32{3: 3, 4: chain.MaxReservesByLimitedKey} {
+		if got := reservesAfterMandate(version, []int{29, 29, 29}); got != want {
+			t.Errorf("in version %d the customer must keep %d reserves, want %d", version, got, want)
+		}
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		steps := rapid.SliceOfN(rapid.IntRange(0, chain.MaxOpenCaptures), 1, 20).Draw(t, "steps")
+		if got := reservesAfterMandate(chain.LatestProtocol, steps); got > chain.MaxReservesByLimitedKey {
+			t.Fatalf("the customer must keep %d reserves", got)
+		}
+	})
 }
 
 // BenchmarkExecuteByAddedKeys is BenchmarkExecute with a key that has a budget for every payer.
