@@ -101,7 +101,7 @@ func (s keys) permit(r *Receipt) (AccountKey, Denial) {
 		return key, KeyExpired
 	case stopped && (kind.Right != MayManage || !key.IsOwner()):
 		return key, AccountStopped
-	case key.Rights&cmp.Or(kind.Right, MayPay) == 0 && !r.revokesItsSigner():
+	case s.rightsOf(&key.Grant)&cmp.Or(kind.Right, MayPay) == 0 && !r.revokesItsSigner():
 		return key, KeyLacksRight
 	case r.IsKeyChange():
 		return key, s.permitChange(r, &key.Grant)
@@ -113,6 +113,14 @@ func (s keys) permit(r *Receipt) (AccountKey, Denial) {
 	var room [2]Part
 	denial := key.spend(r.appendSpending(room[:0], s.View))
 	return key, denial
+}
+
+// rightsOf returns those of a grant's rights that its key can use, or give to others.
+func (s keys) rightsOf(g *Grant) Rights {
+	if g.refundsWithoutBound() && s.version.Rules().BoundsRefundKeys {
+		return g.Rights &^ MayRefund
+	}
+	return g.Rights
 }
 
 // barToIssuer returns why the account of an act's issuer keeps its first key from issuing and redeeming, or zero.

@@ -17,7 +17,7 @@ type Rights uint8
 const (
 	// MayPay covers every kind that names no other right: purchases, splits and holds.
 	MayPay Rights = 1 << iota
-	// MayRefund covers refunds. The ledger does not check whom a refund pays, so give such a key a budget.
+	// MayRefund covers refunds. The ledger does not check whom a refund pays, so such a key needs a bound: see [Grant.CheckBound].
 	MayRefund
 	// MayCapture covers captures and releases of holds. Parts beyond the hold's own need MayPay too.
 	MayCapture
@@ -162,6 +162,18 @@ func (g *Grant) Check() error {
 		return ErrZeroPayee
 	}
 	return nil
+}
+
+// CheckBound refuses a key that is not meant to pay, but could give anybody any amount by calling that a refund.
+func (g *Grant) CheckBound() error {
+	if g.refundsWithoutBound() {
+		return errors.New("a key that may refund but not pay needs a budget or a list of payees, since the ledger does not check whom a refund pays")
+	}
+	return nil
+}
+
+func (g *Grant) refundsWithoutBound() bool {
+	return g.Rights&(MayRefund|MayPay|MayPayOut) == MayRefund && g.Budget == 0 && len(g.Payees) == 0
 }
 
 // covers reports whether a key that manages keys, and so has no budget, can do all that the other can.

@@ -26,6 +26,8 @@ type Kind struct {
 	Identity func(Purchase) Purchase
 	// Check refuses terms that no state could allow. Lanes refuse such a payment, and in a block it is void.
 	Check func(*Purchase) error
+	// CheckIn follows Check, for terms that only some versions refuse.
+	CheckIn func(*Purchase, Rules) error
 	// Leg returns the movement number i that is asked for, from 0, or false after the last. There is at least one.
 	// It is also given terms that fail Check. Without it there is one leg: the amount, from the payer to the payee.
 	Leg func(r *Receipt, i int) (Posting, bool)
@@ -115,11 +117,15 @@ func (p *Purchase) kind() *Kind {
 
 // Admits returns why no state could allow a payment of this kind with these terms in a version of the protocol, or nil.
 func (k *Kind) Admits(p *Purchase, version Protocol) error {
-	switch {
-	case k.Allowed != nil && !k.Allowed(version.Rules()):
+	if k.Allowed != nil && !k.Allowed(version.Rules()) {
 		return fmt.Errorf("the chain runs version %d of the protocol, which has no %s", version, k.Name)
-	case k.Check != nil:
-		return k.Check(p)
 	}
-	return nil
+	var err error
+	if k.Check != nil {
+		err = k.Check(p)
+	}
+	if err == nil && k.CheckIn != nil {
+		err = k.CheckIn(p, version.Rules())
+	}
+	return err
 }

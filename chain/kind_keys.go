@@ -21,6 +21,7 @@ func (a KeyAction) kind() *Kind {
 		},
 		Allowed: func(r Rules) bool { return r.AccountKeys },
 		Check:   checkKeyChange,
+		CheckIn: checkGrantIn,
 		Leg: func(r *Receipt, i int) (Posting, bool) {
 			return Posting{From: r.Payer, To: r.Payee, Type: Noted}, i == 0
 		},
@@ -42,6 +43,13 @@ func checkKeyChange(p *Purchase) error {
 	default:
 		return change.check(p.Payee)
 	}
+}
+
+func checkGrantIn(p *Purchase, rules Rules) error {
+	if change := p.KeyChange(); rules.BoundsRefundKeys {
+		return change.Grant.CheckBound()
+	}
+	return nil
 }
 
 // revokesItsSigner reports whether a key gives itself up, which needs no right. That is how a payee ends a mandate.
@@ -71,7 +79,7 @@ func (s keys) permitGrant(ring *Keyring, change *KeyChange, signer *Grant) Denia
 	before, existed := s.find(ring, change.Key)
 	adds := change.Action == AuthorizeKey
 	switch ring.remove(change.Key); {
-	case existed && !signer.covers(&before.Grant), adds && !signer.covers(&change.Grant):
+	case existed && !signer.covers(&before.Grant), adds && !signer.covers(&change.Grant), change.Grant.Rights&^s.rightsOf(signer) != 0:
 		return BeyondOwnGrant
 	case before.IsOwner() && !change.Grant.IsOwner() && !s.hasOwner(ring):
 		return LastOwnerKey

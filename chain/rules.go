@@ -53,6 +53,8 @@ type Rules struct {
 	RevocationCancelsGuardian bool
 	// BoundsReservesByOthers says that [MaxReservesByLimitedKey] also binds a payment that adds to another account's records, as a capture can.
 	BoundsReservesByOthers bool
+	// BoundsRefundKeys says that a grant which fails [Grant.CheckBound] cannot be given, and that one from an earlier version allows no refund.
+	BoundsRefundKeys bool
 }
 
 var rules = [...]Rules{
@@ -106,6 +108,7 @@ var rules = [...]Rules{
 		VotesNameRestarts:         true,
 		RevocationCancelsGuardian: true,
 		BoundsReservesByOthers:    true,
+		BoundsRefundKeys:          true,
 	},
 }
 

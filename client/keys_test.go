@@ -189,7 +189,7 @@ func TestAKeyringIsBoundedAndExpiredKeysMakeRoom(t *testing.T) {
 		}
 		address, _ := f.newKey(200)
 		f.gives(chain.TooManyKeys)(f.AuthorizeKey(f.ctx, f.owner, address, grant, chain.Locked))
-		f.add(1, chain.Grant{Rights: chain.MayRefund})
+		f.add(1, chain.Grant{Rights: chain.MayRefund, Budget: chain.Unit})
 		time.Sleep(30 * time.Second)
 		f.add(200, grant)
 	})

@@ -110,6 +110,8 @@ func (p Purchase) keyChangeIsAllowed() bool {
 	switch g := c.Grant; {
 	case p.Amount != 0, c.Code < StopAccount && p.Payer != p.Payee, c.Key == ZeroAddress:
 		return false
+	case g.Rights&(MayPay|MayRefund|MayPayOut) == MayRefund && g.Budget == 0 && len(g.Payees) == 0:
+		return false
 	case c.Code == AuthorizeKey:
 		return 0 < g.Rights && g.Rights <= MayAll && (g.Period == 0 || g.Budget > 0) && (g.Budget == 0 || g.Rights&MayManage == 0) &&
 			len(g.Payees) <= 16 && !slices.Contains(g.Payees, ZeroAddress)

@@ -175,7 +175,7 @@ func (k *keyAuthorizeCommand) grant() (chain.Grant, error) {
 	for _, payee := range k.To {
 		grant.Payees = append(grant.Payees, chain.Address(payee))
 	}
-	return grant, cmp.Or(err, grant.Check())
+	return grant, cmp.Or(err, grant.Check(), grant.CheckBound())
 }
 
 func (k *keyAuthorizeCommand) Run(ctx context.Context, out io.Writer) error {

@@ -23,7 +23,7 @@ func TestCommandsReadPrivateAccountsWithTheKeysThatTheyAreGiven(t *testing.T) {
 		if err := keyfile.Save(w.key+".till", w.AccountKeys[2]); err != nil {
 			t.Fatal(err)
 		}
-		w.expect("key authorize KEY.till --key KEY --may refund", 0, `Done.*may do everything`)
+		w.expect("key authorize KEY.till --key KEY --may refund --limit 1", 0, `Done.*may do everything`)
 		for _, read := range []string{"balance", "key list", "frozen"} {
 			w.expect(read+" ME", exitFailure, `^$`)
 			w.expect(read+" SHOP --read-key KEY", exitFailure, `^$`)
@@ -32,7 +32,7 @@ func TestCommandsReadPrivateAccountsWithTheKeysThatTheyAreGiven(t *testing.T) {
 		}
 		w.expect("key revoke KEY.till --key KEY", 0, `Done`)
 		w.expect("balance ME --read-key KEY.till", exitFailure, `^$`)
-		w.expect("key authorize SHOP --key KEY.till --from ME --may refund", exitDenied, `^$`)
+		w.expect("key authorize SHOP --key KEY.till --from ME --may refund --limit 1", exitDenied, `^$`)
 	})
 }
 

@@ -28,7 +28,7 @@ func TestAKeyReadsItsOwnAccountUntilItIsRevoked(t *testing.T) {
 		if response.Body.Close(); response.StatusCode != http.StatusServiceUnavailable {
 			return fmt.Errorf("a key that may be added by not_before gets %s", response.Status)
 		}
-		must(kestrel.AuthorizeKey(ctx, shop, tillKey.Account(), chain.Grant{Rights: chain.MayRefund}, chain.Final))
+		must(kestrel.AuthorizeKey(ctx, shop, tillKey.Account(), chain.Grant{Rights: chain.MayRefund, Budget: chain.Unit}, chain.Final))
 		must(kestrel.Refund(ctx, till, index, client.Refund{Payment: sale.ID, Amount: chain.Unit, Reference: "cold"}, chain.Final))
 		history := func(keys ...client.Signer) error {
 			_, err := index.History(client.ReadAs(ctx, keys...), shop.Account(), client.HistoryQuery{})

@@ -101,6 +101,9 @@ func (r *keyring) changeKey(c *keyChange, signer *key, rules chain.Rules, e *Eff
 	if c.kind == "revoke_key" {
 		return ownerLeft && signer.covers(old)
 	}
+	if c.granted.Limits.Rights&mayRefund != 0 && signer.lacksBound(rules) {
+		return false
+	}
 	if len(r.listed) == most {
 		r.listed = slices.DeleteFunc(slices.Clone(r.listed), func(a chain.Address) bool { return r.key(a).expired(r.now) })
 	}

@@ -70,6 +70,11 @@ func (k *key) isOwner() bool { return k.Limits == limits{Rights: mayAll} && len(
 
 func (k *key) expired(now uint32) bool { return k.Limits.Expires != 0 && k.Limits.Expires <= now }
 
+func (k *key) lacksBound(rules chain.Rules) bool {
+	onlyRefunds := k.Limits.Rights&mayRefund != 0 && k.Limits.Rights&(mayPay|mayPayOut) == 0
+	return rules.BoundsRefundKeys && onlyRefunds && k.Limits.Budget == 0 && len(k.payees) == 0
+}
+
 func (k *key) mayPay(payee chain.Address) bool {
 	return len(k.payees) == 0 || slices.Contains(k.payees, payee)
 }
@@ -165,6 +170,8 @@ func (l *Ledger) hasAuthority(p *chain.Payment, slot chain.Slot, rules chain.Rul
 	resigns := kind == "revoke_key" && p.Details.Data() == string(address[:])
 	switch {
 	case signer == nil, signer.expired(ring.now), signer.Limits.Rights&right == 0 && !resigns:
+		return false
+	case right == mayRefund && signer.lacksBound(rules):
 		return false
 	case ring.Stopped && (right != mayManage || !signer.isOwner()):
 		return false

@@ -68,7 +68,7 @@ func (l *Ledger) read(p *chain.Payment, version chain.Protocol, e *Effect) bool 
 	case "capture", "release":
 		return l.readCapture(p, name == "release", e) && version.Rules().Holds
 	case "authorize_key", "revoke_key", "set_guardian", "cancel_recovery", "stop_account", "resume_account", "recover_account":
-		return possibleKeyChange(p) && version.Rules().AccountKeys
+		return possibleKeyChange(p) && version.Rules().AccountKeys && !readKeyChange(p).granted.lacksBound(version.Rules())
 	case "payout":
 		return p.Amount > 0 && p.Payee != nobody && version.Rules().Payouts
 	case "locker": // Only tests have it: see package kindtest.

@@ -216,7 +216,7 @@ func TestAnAddedKeyReadsUntilItIsRevoked(t *testing.T) {
 		secret, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 		phone, owner, wallet := &promptingKey{Signer: secret}, p.AccountKeys[baker], p.client("")
 		added, _ := client.NewSigner(phone)
-		_, err := wallet.AuthorizeKey(ctx, owner, added.Account(), chain.Grant{Rights: chain.MayRefund}, chain.Final)
+		_, err := wallet.AuthorizeKey(ctx, owner, added.Account(), chain.Grant{Rights: chain.MayRefund, Budget: chain.Unit}, chain.Final)
 		must(t, err)
 		_, err = wallet.AuthorizeKey(ctx, owner, p.Address(rival), client.Mandate(p.Address(rival), 5, 0), chain.Final)
 		must(t, err)

@@ -174,3 +174,39 @@ func TestAKeyThatIsNoLongerAnOwnersLeavesNoGuardianPending(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeyThatMayOnlyRefundNeedsABound(t *testing.T) {
+	shop, stranger, till := address(1), address(2), address(4)
+	for name, c := range map[string]struct {
+		grant chain.Grant
+		want  chain.Outcome
+	}{
+		"no bound":           {chain.Grant{Rights: chain.MayRefund | chain.MayCapture}, chain.Void},
+		"small payments":     {chain.Grant{Rights: chain.MayRefund, MaxPayment: 9, Expires: 2000}, chain.Void},
+		"a budget":           {chain.Grant{Rights: chain.MayRefund, Budget: 20}, chain.Paid},
+		"a list of payees":   {chain.Grant{Rights: chain.MayRefund, Payees: []chain.Address{stranger}}, chain.Paid},
+		"it may pay as well": {chain.Grant{Rights: chain.MayRefund | chain.MayPay}, chain.Paid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := ledger.New(opening(3), new(chain.Governance))
+			for i, want := range []chain.Outcome{chain.Paid, c.want} {
+				var s story
+				s.change(shop, shop, chain.KeyChange{Action: chain.AuthorizeKey, Version: uint64(i), Key: till, Grant: c.grant}).Outcome = want
+				refund := s.add(chain.Purchase{Payer: shop, Payee: stranger, Amount: 9, Expiry: storyExpiry, Refunds: chain.ID{1, byte(i)}}, nil)
+				refund.Signer, refund.Outcome = till, want
+				s.verifyIn(t, l, chain.Protocol(3+i))
+			}
+		})
+	}
+}
+
+func TestAnUnboundedKeyOfVersion3CannotHandOutFreshBudgetsForRefunds(t *testing.T) {
+	var before, after story
+	l, shop, office := ledger.New(opening(3), new(chain.Governance)), address(1), address(4)
+	before.change(shop, shop, chain.KeyChange{Action: chain.AuthorizeKey, Key: office, Grant: chain.Grant{Rights: chain.MayRefund | chain.MayManage}})
+	before.verifyIn(t, l, 3)
+	r := after.change(shop, shop, chain.KeyChange{Action: chain.AuthorizeKey, Version: 1, Key: address(5), Grant: chain.Grant{Rights: chain.MayRefund, Budget: 100}})
+	r.Signer, r.Outcome = office, chain.Void
+	after.change(shop, shop, chain.KeyChange{Action: chain.RevokeKey, Key: office}).Signer = office
+	after.verifyIn(t, l, 4)
+}

@@ -68,12 +68,12 @@ func (m *model) drawKeyChange(t *rapid.T, expiry chain.Expiry) chain.Purchase {
 
 func (m *model) drawGrant(t *rapid.T) chain.Grant {
 	grant := chain.Grant{
-		Rights:     rapid.SampledFrom([]chain.Rights{chain.MayPay | chain.MayCapture, chain.AllRights, chain.MayPay | chain.MayManage, chain.MayRefund | chain.MayGuard | chain.MayPayOut}).Draw(t, "rights"),
+		Rights:     rapid.SampledFrom([]chain.Rights{chain.MayPay | chain.MayCapture, chain.AllRights, chain.MayPay | chain.MayManage, chain.MayRefund | chain.MayGuard | chain.MayPayOut, chain.MayRefund, chain.MayRefund | chain.MayManage}).Draw(t, "rights"),
 		Expires:    rapid.SampledFrom([]chain.Expiry{0, 0, m.slot.Second() + 5}).Draw(t, "expires"),
 		MaxPayment: rapid.SampledFrom([]chain.Amount{0, 0, 10, 20}).Draw(t, "most"),
 		Payees:     rapid.SampledFrom([][]chain.Address{nil, nil, {address(1)}, {address(1), address(2)}}).Draw(t, "payees"),
 	}
-	if grant.Rights&chain.MayManage == 0 {
+	if grant.Rights&chain.MayManage == 0 && (grant.Rights != chain.MayRefund || rapid.Bool().Draw(t, "has a budget")) {
 		grant.Budget = rapid.SampledFrom([]chain.Amount{5, 30}).Draw(t, "budget")
 		grant.Period = rapid.SampledFrom([]chain.Period{3, 0, chain.Monthly}).Draw(t, "period")
 	}
