@@ -66,5 +66,19 @@ func executeHold(l Ledger, r *Receipt) (Outcome, Reason) {
 		return Declined, OddAmount
 	}
 	l.Put(hold.record(l.Buffer()))
-	return payOnce(l, r)
+	outcome, reason := payOnce(l, r)
+	if outcome == Paid && l.Place().Committee.Version().Rules().HoldsAreCapturable {
+		if reason = barToCapture(l, &hold, terms.held-terms.parts.sum()); reason != 0 {
+			outcome = Declined
+		}
+	}
+	return outcome, reason
+}
+
+// barToCapture returns why all of a new hold could not be captured at once, or zero. Its payee would get the rest.
+func barToCapture(l Ledger, hold *Hold, rest Amount) Reason {
+	if len(hold.Parts) > 0 && l.Flags(hold.Payee)&FrozenPaying != 0 { // A frozen payee can capture only for itself.
+		return PayeeFrozen
+	}
+	return l.CheckPayees(append([]Part{{hold.Payee, rest}}, hold.Parts...))
 }

@@ -55,6 +55,8 @@ type Rules struct {
 	BoundsReservesByOthers bool
 	// BoundsRefundKeys says that a grant which fails [Grant.CheckBound] cannot be given, and that one from an earlier version allows no refund.
 	BoundsRefundKeys bool
+	// HoldsAreCapturable says that a hold is declined if a freeze or the reserve would stop its capture in full.
+	HoldsAreCapturable bool
 }
 
 var rules = [...]Rules{
@@ -109,6 +111,7 @@ var rules = [...]Rules{
 		RevocationCancelsGuardian: true,
 		BoundsReservesByOthers:    true,
 		BoundsRefundKeys:          true,
+		HoldsAreCapturable:        true,
 	},
 }
 

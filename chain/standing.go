@@ -56,6 +56,8 @@ func FreeBytes(total uint64) uint64 { return mostFreeBytes >> (total / freeBytes
 type Accounts interface {
 	// Available returns an account's balance, and whether the account exists.
 	Available(Address) (Amount, bool)
+	// CheckPayees returns why paying these parts, in order, would be declined for the sake of a payee, or zero.
+	CheckPayees([]Part) Reason
 	// Release moves held money back to its account's balance.
 	Release(Address, Amount)
 	Flags(Address) Flags

@@ -43,13 +43,26 @@ func (m *model) placeHold(r wire.Receipt, slot uint64) (reason string) {
 	if 2*terms.Deadline <= slot {
 		return "hold_closed"
 	}
-	if reason = cmp.Or(m.frozen(r.Payer, r.Payee), m.cannotPay(r.Payer, terms.Price, r.Seq)); reason == "" {
+	if reason = cmp.Or(m.frozen(r.Payer, r.Payee), m.cannotPay(r.Payer, terms.Price, r.Seq), m.cannotCapture(r)); reason == "" {
 		m.balances[r.Payer] = append(m.balances[r.Payer], balance{r.Seq, m.balanceAt(r.Payer, r.Seq) - terms.Price})
 		m.addHeld(r.Payer, terms.Price, r.Seq)
 		m.holds[r.ID] = &openHold{Receipt: r, terms: terms, held: terms.Price}
 		m.recordHold(m.holds[r.ID])
 	}
 	return reason
+}
+
+// cannotCapture gives the reason why the payees of a new hold could not have all of it, if there is one.
+func (m *model) cannotCapture(r wire.Receipt) string {
+	legs := []wire.Leg{{To: r.Payee, Amount: r.Sale().Price}}
+	for _, part := range r.Sale().Parts {
+		legs[0].Amount -= part.Amount
+		legs = append(legs, wire.Leg{To: part.Payee, Amount: part.Amount})
+	}
+	if len(legs) > 1 && len(m.cases[r.Payee]) > 0 {
+		return "payee_frozen"
+	}
+	return m.cannotPayOut(&openHold{Receipt: r}, legs, r.Seq)
 }
 
 // holdFor returns the open hold that a capture or a release may use, or nil.
@@ -129,6 +142,15 @@ func (m *model) payOut(h *openHold, legs []wire.Leg, seq uint64) (reason string)
 	if legs[0].Amount == 0 {
 		legs = legs[1:]
 	}
+	if reason = m.cannotPayOut(h, legs, seq); reason == "" {
+		for _, leg := range legs {
+			m.credit(leg.To, leg.Amount, seq)
+		}
+	}
+	return reason
+}
+
+func (m *model) cannotPayOut(h *openHold, legs []wire.Leg, seq uint64) (reason string) {
 	opened := uint64(len(m.later))
 	for _, leg := range legs {
 		if reason = m.frozen(h.Payer, leg.To); leg.To != h.Payee && len(m.cases[h.Payee]) > 0 {
@@ -143,9 +165,6 @@ func (m *model) payOut(h *openHold, legs []wire.Leg, seq uint64) (reason string)
 		if opened++; opened > m.free(seq) && leg.Amount < m.governance().Reserve {
 			return "payee_reserve"
 		}
-	}
-	for _, leg := range legs {
-		m.credit(leg.To, leg.Amount, seq)
 	}
 	return ""
 }

@@ -47,6 +47,21 @@ func (l *Ledger) placeHold(p *chain.Payment, at Context, e *Effect) chain.Reason
 	return 0
 }
 
+// obstacleToCapture tries the capture of all of a hold.
+func (l *Ledger) obstacleToCapture(p *chain.Payment, seq uint64) chain.Reason {
+	s, from := saleOf(p), l.number(p.Payer)
+	others, _ := addUp(s.parts)
+	capture := Effect{first: Leg{s.held - others, from, l.number(p.Payee)}}
+	capture.Capture()
+	for _, each := range s.parts {
+		capture.rest.legs = append(capture.rest.legs, Leg{each.amount, from, l.number(each.payee)})
+	}
+	if reason := l.obstacle(&capture, seq); reason != chain.PayerFrozen {
+		return reason
+	}
+	return chain.PayeeFrozen // The capture's payer is the hold's payee.
+}
+
 func anyOdd(parts []part, unit chain.Amount) bool {
 	return slices.ContainsFunc(parts, func(each part) bool { return each.amount%unit != 0 })
 }

@@ -34,7 +34,9 @@ func (l *Ledger) Decide(p *chain.Payment, at Context) Effect {
 		l.decideAct(p.Act, at, &e)
 	case !l.fits(p, at, &e):
 	default:
-		e.conclude(l.obstacle(&e, at.Seq))
+		if e.conclude(l.obstacle(&e, at.Seq)); e.Outcome == chain.Paid && e.Holds() && p.Details.Kind().Name == "hold" && at.Protocol.Rules().HoldsAreCapturable {
+			e.conclude(l.obstacleToCapture(p, at.Seq))
+		}
 	}
 	l.checkAuthority(p, at, &e)
 	l.checkStorage(p, at, &e)

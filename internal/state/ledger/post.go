@@ -98,6 +98,23 @@ func (x *execution) credit(leg *chain.Posting) chain.Reason {
 	return 0
 }
 
+func (x *execution) CheckPayees(parts []chain.Part) chain.Reason {
+	next := account(x.layer.accounts + x.staged.opened)
+	for i := range parts {
+		switch payee := x.find(&parts[i].Payee); {
+		case payee == nil:
+			x.unsure = true // Earlier payments may use up the free accounts.
+			if x.belowReserve(next, parts[i].Amount) {
+				return chain.PayeeReserve
+			}
+			next++
+		case payee.standing.Flags&chain.FrozenReceiving != 0:
+			return chain.PayeeFrozen
+		}
+	}
+	return 0
+}
+
 // Release gives back no more than is held, so no kind's mistake can create money.
 func (x *execution) Release(address chain.Address, amount chain.Amount) {
 	if a := x.find(&address); a != nil {

@@ -1,0 +1,51 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"kestrel/chain"
+	"kestrel/internal/state/ledger"
+)
+
+func (s *story) freeze(account chain.Address, receiving bool) {
+	s.act(operator, 0, &chain.Freeze{Case: chain.Case{Account: account, Reference: "1"}, Receiving: receiving}, 0)
+}
+
+func TestAHoldWithAPartForAFrozenAccountIsDeclined(t *testing.T) {
+	for version, want := range map[chain.Protocol]chain.Reason{3: 0, 4: chain.PayeeFrozen} {
+		var s story
+		s.freeze(address(3), true)
+		hold := s.add(s.terms(address(1), address(2), 10).WithSale(chain.Sale{Parts: []chain.Part{{Payee: address(3), Amount: 9}}, HoldUntil: 2000}))
+		if want != 0 {
+			hold.Outcome, hold.Reason = chain.Declined, want
+		}
+		s.verifyIn(t, ledger.New(opening(3), &chain.Governance{Compliance: []chain.PublicKey{operator.Public()}}), version)
+	}
+}
+
+// Version 3 places each of these holds, and so shows what its capture would meet.
+func TestAHoldIsPlacedExactlyIfItCanBeCaptured(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var s story
+		payees, amounts := rapid.Map(rapid.IntRange(2, 7), address), rapid.IntRange(1, 9)
+		s.freeze(payees.Draw(t, "frozen"), rapid.Bool().Draw(t, "receiving"))
+		all, price := rapid.SliceOfNDistinct(payees, 1, 4, rapid.ID).Draw(t, "payees"), chain.Amount(amounts.Draw(t, "rest"))
+		var parts []chain.Part
+		for _, payee := range all[1:] {
+			part := chain.Part{Payee: payee, Amount: chain.Amount(amounts.Draw(t, "part"))}
+			parts, price = append(parts, part), price+part.Amount
+		}
+		id := s.add(s.terms(address(1), all[0], price).WithSale(chain.Sale{Parts: parts, HoldUntil: 2000})).ID
+		s.add(s.terms(all[0], all[0], price).WithCapture(chain.Capture{Hold: id, From: address(1), Parts: parts}))
+		hold, capture := &s[1], &s[2]
+
+		l := ledger.New(opening(3), &chain.Governance{Compliance: []chain.PublicKey{operator.Public()}, Reserve: 5, FreeAccountsPerDay: rapid.Uint32Max(3).Draw(t, "free")})
+		l.Execute(l.Base(), &chain.Committee{Protocol: 3}, now, s, nil)
+		want := capture.Outcome
+		if l.Execute(l.Base(), &chain.Committee{Protocol: chain.LatestProtocol}, now, s, nil); hold.Outcome != want || capture.Outcome != want {
+			t.Fatalf("the hold is %v and its capture %v, want both %v", hold.Outcome, capture.Outcome, want)
+		}
+	})
+}
