@@ -56,6 +56,17 @@ function flawOf({ rights, expires, max_payment, budget, period, payees }: Grant<
   return undefined;
 }
 
+/** Refuses a key that is not meant to pay, but could give anybody any amount by calling that a refund. */
+export function checkBound(grant: Grant<Amount | bigint>): void {
+  encodeGrant(grant);
+  const { rights, budget, payees } = grant;
+  if (rights.includes("refund") && !rights.includes("pay") && !rights.includes("payout") && !budget && !payees) {
+    throw new MalformedError(
+      "a key that may refund but not pay needs a budget or a list of payees, since the ledger does not check whom a refund pays",
+    );
+  }
+}
+
 export function encodeGrant(grant: Grant<Amount | bigint>): Uint8Array {
   const flaw = flawOf(checkMembers(grant, GRANT));
   if (flaw) throw new MalformedError(flaw);

@@ -2,7 +2,7 @@
 
 import type { Amount, AsOf, Hex, ProvenReceipt, Purchase, Records } from "./api.js";
 import { DeclinedError, DeniedError, MalformedError, NoSuchKeyError } from "./errors.js";
-import { ALL_RIGHTS, type Grant } from "./grant.js";
+import { ALL_RIGHTS, type Grant, checkBound } from "./grant.js";
 import { type AccountKey, type Keyring, grantKey, keyringKey, readAccountKey, readKeyring } from "./keyring.js";
 import { type KeyChange, keyChangeDetails } from "./kind-keys.js";
 import { parseAddress } from "./money.js";
@@ -72,6 +72,7 @@ export class Keys {
     options: LevelOptions = {},
   ): Promise<ProvenReceipt> {
     const { signal } = checkMembers(options, LEVEL_OPTIONS);
+    checkBound(grant);
     const account = accountOf(manager);
     const change = { action: "authorize_key", key: parseAddress(key), grant } as const;
     return this.#authorizations.take(account, signal, () => this.#change(manager, account, change, options));

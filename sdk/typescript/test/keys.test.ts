@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { encodeGrant } from "../src/grant.js";
+import { checkBound, encodeGrant } from "../src/grant.js";
 import * as sdk from "../src/index.js";
 import { readAccountKey, readKeyring } from "../src/keyring.js";
 import { Keys } from "../src/keys.js";
@@ -59,4 +59,10 @@ test("an authorization that a revocation overtakes is not signed again", async (
   t.mock.method(keys, "list", async () => ({ version: sent, keys: sent ? [] : [{ key: phone }] }));
   await assert.rejects(keys.authorize(owner, phone, { rights: ["pay"] }), { reason: "keys_changed" });
   assert.equal(sent, 1);
+});
+
+test("a key that may only refund needs a bound", () => {
+  assert.throws(() => checkBound({ rights: ["refund", "capture"], max_payment: 5n }), /needs a budget/);
+  checkBound({ rights: ["refund"], budget: 5n });
+  checkBound({ rights: ["refund", "pay"] });
 });

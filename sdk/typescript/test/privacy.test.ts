@@ -62,7 +62,7 @@ test("a stranger pays, a key reads its own account, and nobody reads another's",
   let prompts = 0;
   const phone: Signer = { publicKey: chip.publicKey, sign: (challenge) => (prompts++, chip.sign(challenge)) };
   const till = onBehalfOf(shop.address, phone);
-  await client.keys.authorize(shop, chip.address, { rights: ["refund"] }, locked);
+  await client.keys.authorize(shop, chip.address, { rights: ["refund"], budget: 1_000_000n }, locked);
   for (const key of [till, ethereum]) client.logIn(key);
   assert.equal((await client.balance(ethereum.publicKey)).balance, "0");
   assert.notEqual((await client.balance(shop.address)).balance, "0");
