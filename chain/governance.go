@@ -68,7 +68,27 @@ func (g *Genesis) OpeningGovernance() *Governance {
 	if g.Unit != 0 {
 		first.Versions = []SubjectVersion{{Subject: UnitSubject}}
 	}
-	return first
+	return first.in(g.BeginsIn)
+}
+
+// standingsSubject is listed from the moment that the ledger marks standings. No act has it.
+const standingsSubject = "standings"
+
+// MarksStandings reports whether the ledger keeps [Account.HasStanding].
+func (g *Governance) MarksStandings() bool {
+	_, found := g.findSubject(standingsSubject)
+	return found
+}
+
+// in returns the state as a version of the protocol takes it over.
+func (g *Governance) in(version Protocol) *Governance {
+	at, found := g.findSubject(standingsSubject)
+	if found || !version.Rules().MarksStandings {
+		return g
+	}
+	next := *g
+	next.Versions = withRow(g.Versions, at, false, SubjectVersion{Subject: standingsSubject})
+	return &next
 }
 
 // partialsPerDay is how many partial blocks a chain makes in a day, if it never falters.
@@ -357,9 +377,10 @@ func SuccessionHash(succession []*Act) (sum Hash) {
 	return sum
 }
 
-// During returns the state with which a partial block of the committee begins. That differs only after a restart
+// During returns the state with which a partial block of the committee begins. That differs in a new version, and after a restart
 // from before a change of the operators: those who ordered the restart stay in office, although their act was undone.
 func (g *Governance) During(c *Committee) *Governance {
+	g = g.in(c.Version())
 	if c == nil || !c.Restarted() || Succeeds(g.Succession, c.Proof.Succession) {
 		return g
 	}

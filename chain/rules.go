@@ -16,7 +16,7 @@ const (
 type Rules struct {
 	// OldestClient is the lowest version that a client must implement to read a chain of this version.
 	OldestClient Protocol
-	// Records says that the ledger may keep records. A data folder then has the latest format.
+	// Records says that the ledger may keep records.
 	Records bool
 	// P256 says that P-256 keys can sign, plainly and with WebAuthn.
 	P256 bool
@@ -57,6 +57,8 @@ type Rules struct {
 	BoundsRefundKeys bool
 	// HoldsAreCapturable says that a hold is declined if a freeze or the reserve would stop its capture in full.
 	HoldsAreCapturable bool
+	// MarksStandings says that the state root shows which accounts have a [Standing], so that a proof cannot leave one out.
+	MarksStandings bool
 }
 
 var rules = [...]Rules{
@@ -112,6 +114,7 @@ var rules = [...]Rules{
 		BoundsReservesByOthers:    true,
 		BoundsRefundKeys:          true,
 		HoldsAreCapturable:        true,
+		MarksStandings:            true,
 	},
 }
 

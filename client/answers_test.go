@@ -18,7 +18,6 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/kindtest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/transport/socket"
@@ -216,8 +215,7 @@ func TestEveryProofTeachesTheClientItsEpoch(t *testing.T) {
 	})
 }
 
-func TestKnownIssueANodeHidesHeldMoneyBesideAProvenBalance(t *testing.T) {
-	hidden := false
+func TestANodeCannotHideHeldMoneyBesideAProvenBalance(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})
 		_, err := f.payRequest(0, f.sell(client.Sale{Amount: 10, HoldFor: day}), 0)
@@ -230,8 +228,8 @@ func TestKnownIssueANodeHidesHeldMoneyBesideAProvenBalance(t *testing.T) {
 			}
 			return result
 		})}})
-		balance, err := f.ProvenBalance(f.ctx, f.Address(0))
-		hidden = err == nil && balance.Held == 0
+		if balance, err := f.ProvenBalance(f.ctx, f.Address(0)); !errors.Is(err, chain.ErrProof) {
+			t.Errorf("got %v held, and %v", balance.Held, err)
+		}
 	})
-	knownissue.Expect(t, "the balance is accepted without its held money", hidden)
 }

@@ -94,7 +94,7 @@ func (c *Client) Balance(ctx context.Context, account chain.Address, level chain
 
 // ProvenBalance returns an account's final balance, checked against the validators'
 // keys. It takes about half a second, because a block's state root is signed after it.
-// Held and Flags are proven only if Proof.Standing is set. That an account has neither is the node's word.
+// Held and Flags are proven too, unless Proof.Standing is nil and Proof.State.MarksStandings false, as in a block from before version 4.
 // The proof shows other accounts too, so a node that keeps those private refuses it: see [IsForbidden].
 func (c *Client) ProvenBalance(ctx context.Context, account chain.Address) (api.Balance, error) {
 	balance, err := c.balance(ctx, api.BalanceParams{Account: account, Level: chain.Final, Proof: true})

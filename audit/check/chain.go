@@ -80,6 +80,7 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 			c.headers = []wire.Header{{Hash: c.network.ChainID, Part: 5, Closes: true, Term: 1, Index: 1}}
 			genesis := c.network.Genesis
 			c.decisions = []decision{{0, wire.Governance{Operators: genesis.Operators, Supply: genesis.Supply, Reserve: genesis.Reserve, FreePerDay: genesis.FreePerDay}}}
+			c.decisions[0].Versions = []wire.Version{{Subject: "standings"}}
 			c.receipts, c.marks = [][]wire.Receipt{nil}, make([]wire.Mark, len(c.network.Genesis.Validators))
 			if cmp.Or(c.network.Genesis.FileHash, c.network.Genesis.AccountsHash) != wire.AccountsHash(opening) {
 				c.wrong("0 the genesis has the audit's accounts", line, "it has others")
@@ -97,7 +98,10 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 		// A root is signed a block or two later, so the last that can be compared is a little before the end.
 		if h := c.headers[len(c.headers)-1]; (len(blocks)-4-i)%stride == 0 {
 			replay := c.records.Digest(c.used.Digest(h.Slot))
-			c.roots[h.Block] = wire.StateRoot(h, c.accounts, func(account wire.Bytes) uint64 { return c.balanceAt(account, h.Seq) }, replay, c.governance())
+			hasStanding := func(account wire.Bytes) bool {
+				return c.standings[account] != standing{} || amountAt(c.held[account], h.Seq) > 0
+			}
+			c.roots[h.Block] = wire.StateRoot(h, c.accounts, func(account wire.Bytes) uint64 { return c.balanceAt(account, h.Seq) }, hasStanding, replay, c.governance())
 		}
 	}
 	var total uint64

@@ -159,17 +159,19 @@ type Proof struct {
 	Path  []Bytes `json:"path"`
 
 	Page []struct {
-		Address Bytes  `json:"address"`
-		Balance uint64 `json:"balance,string"`
-		Nonce   uint64 `json:"nonce"`
+		Address     Bytes  `json:"address"`
+		Balance     uint64 `json:"balance,string"`
+		Nonce       uint64 `json:"nonce"`
+		HasStanding bool   `json:"has_standing,omitzero"`
 	} `json:"page,omitzero"`
 	Standing  *RecordPath `json:"standing,omitzero"`
 	PageIndex uint64      `json:"page_index,omitzero"`
 	State     struct {
-		Closing    Bytes  `json:"closing"`
-		Accounts   uint64 `json:"accounts"`
-		Replay     Bytes  `json:"replay"`
-		Governance Bytes  `json:"governance"`
+		Closing        Bytes  `json:"closing"`
+		Accounts       uint64 `json:"accounts"`
+		Replay         Bytes  `json:"replay"`
+		Governance     Bytes  `json:"governance"`
+		MarksStandings bool   `json:"marks_standings"`
 	} `json:"state,omitzero"`
 }
 

@@ -126,11 +126,11 @@ func (p Proof) Holds(r Receipt) bool {
 func (p Proof) HoldsPage() bool {
 	var rows Bytes
 	for _, row := range p.Page {
-		rows += row.Address + u64(row.Balance) + u64(row.Nonce)
+		rows += row.Address + u64(row.Balance) + markedNonce(row.Nonce, row.HasStanding)
 	}
 	s := p.State
 	pages := climb(hash(tagPage, rows), p.PageIndex, (s.Accounts+15)/16, p.Path)
-	return len(p.Headers) > 0 && hash(tagState, s.Closing+u64(s.Accounts)+pages+s.Replay+s.Governance) == p.Headers[0].StateRoot
+	return len(p.Headers) > 0 && s.MarksStandings && hash(tagState, s.Closing+u64(s.Accounts)+pages+s.Replay+s.Governance+u8(1)) == p.Headers[0].StateRoot
 }
 
 // climb returns the root that a path leads to, or "" if it does not fit the tree.

@@ -19,6 +19,11 @@ type RecordPath struct {
 // Held returns the held money that a balance's proof shows for an account, and whether that part of the proof holds.
 func (p Proof) Held(account Bytes) (held uint64, ok bool) {
 	if p.Standing == nil {
+		for _, row := range p.Page {
+			if row.Address == account && row.HasStanding {
+				return 0, false
+			}
+		}
 		return 0, true
 	}
 	key, value := p.Standing.record()

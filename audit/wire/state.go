@@ -18,16 +18,23 @@ func (m Replay) Add(r Receipt) {
 }
 
 // StateRoot is the root after a closing header, of accounts in the order of their opening. None has a nonce.
-func StateRoot(closing Header, accounts []Bytes, balance func(Bytes) uint64, replay Bytes, g Governance) Bytes {
+func StateRoot(closing Header, accounts []Bytes, balance func(Bytes) uint64, hasStanding func(Bytes) bool, replay Bytes, g Governance) Bytes {
 	var leaves []Bytes
 	for page := range slices.Chunk(accounts, 16) {
 		var rows []byte
 		for _, account := range page {
-			rows = append(rows, account+u64(balance(account))+u64(0)...)
+			rows = append(rows, account+u64(balance(account))+markedNonce(0, hasStanding(account))...)
 		}
 		leaves = append(leaves, hash(tagPage, Bytes(rows)))
 	}
-	return hash(tagState, closing.Hash+u64(uint64(len(accounts)))+root(leaves)+replay+g.Hash())
+	return hash(tagState, closing.Hash+u64(uint64(len(accounts)))+root(leaves)+replay+g.Hash()+u8(1))
+}
+
+func markedNonce(nonce uint64, hasStanding bool) Bytes {
+	if hasStanding {
+		nonce += 1 << 63
+	}
+	return u64(nonce)
 }
 
 // Digest is that of the memory after a block of this slot.

@@ -62,7 +62,7 @@ func (b *balanceCommand) Run(ctx context.Context, out io.Writer) error {
 		trust = "frozen, " + trust
 	}
 	text := fmt.Sprintf("%s (%s, as of block %d, part %d)\n", amounts, trust, balance.AsOf.Block, balance.AsOf.Part)
-	if b.Prove && balance.Proof.Standing == nil {
+	if b.Prove && balance.Proof.Standing == nil && !balance.Proof.State.MarksStandings {
 		text += "Only the node says that nothing is held or frozen: that cannot be proven.\n"
 	}
 	if balance.Flags&chain.KeepsReserves != 0 && !b.JSON {

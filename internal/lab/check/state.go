@@ -76,13 +76,14 @@ func (c *checker) stateRoot(closing *partial) chain.Hash {
 	}
 	c.workers.wait()
 	state := chain.State{Closing: closing.header.Hash, Accounts: uint64(len(m.Opened())), Replay: m.WithRecords(closing.replay), Governance: m.Governance.Hash()}
+	state.MarksStandings = m.Governance.MarksStandings()
 	return state.Root(chain.NewTree(leaves).Root())
 }
 
 func (m *model) pageLeaf(i int) chain.Hash {
 	page := make([]chain.Account, 0, chain.PageSize)
 	for _, number := range m.Opened()[i*chain.PageSize : min((i+1)*chain.PageSize, len(m.Opened()))] {
-		page = append(page, chain.Account{Address: m.addresses[number], Balance: m.Balance(number), Nonce: m.Nonce(number)})
+		page = append(page, m.Row(number))
 	}
 	return chain.PageLeaf(page)
 }

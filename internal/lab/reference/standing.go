@@ -57,6 +57,12 @@ func (e *Effect) SetFlags(a Account, flags chain.Flags) {
 // Standing returns what the ledger knows of an account beyond its row.
 func (l *Ledger) Standing(a Account) chain.Standing { return l.standings[a] }
 
+// Row returns an account as its page has it.
+func (l *Ledger) Row(a Account) chain.Account {
+	_, stands := l.standings[a]
+	return chain.Account{Address: l.address(a), Balance: l.Balance(a), Nonce: l.Nonce(a), HasStanding: stands && l.Governance.MarksStandings()}
+}
+
 // Flags returns an account's flags.
 func (l *Ledger) Flags(a Account) chain.Flags { return l.standings[a].Flags }
 

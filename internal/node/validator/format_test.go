@@ -25,7 +25,7 @@ import (
 var saveFolder = flag.String("save-folder", "", "where to save a validator's folder, as a new one for testdata/folders")
 
 // A stored folder is a sole validator's, after a payment, a checkpoint, and from format 7 on a change of its address.
-// Formats 8 and 9 also have a restart, and 10 an added key and a hold.
+// Formats 8 and 9 also have a restart, and later ones an added key and a hold.
 const storedFolderAge, storedHold = 40 * time.Second, 7 * chain.Unit
 
 // If this fails, something on the disk has changed its meaning. Raise the store's formatVersion, read the
@@ -71,7 +71,7 @@ func startOnStoredFolder(t *testing.T, stored string, latest bool) {
 }
 
 func TestAFolderGetsThePresentFormatWhenItsChainSwitches(t *testing.T) {
-	for _, version := range []chain.Protocol{chain.LatestProtocol - 1, chain.LatestProtocol} {
+	for version, format := range map[chain.Protocol]byte{2: 9, 3: 10, chain.LatestProtocol: store.Format()} {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			memnet.Test(t, func(t *testing.T) {
 				n := newNetwork(t, 1)
@@ -80,7 +80,7 @@ func TestAFolderGetsThePresentFormatWhenItsChainSwitches(t *testing.T) {
 				n.pay(0, 0)
 				n.stop(0)
 				s := must(store.OpenReadOnly(n.members[0].dir, n.Genesis.Network.ID))
-				if err := s.Close(); err != nil || s.WasBefore(store.Format()) == (version == chain.LatestProtocol) {
+				if err := s.Close(); err != nil || s.WasBefore(format) || !s.WasBefore(format+1) {
 					t.Errorf("in version %d, the folder has the wrong format (%v)", version, err)
 				}
 			})

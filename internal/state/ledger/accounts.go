@@ -29,7 +29,7 @@ type accounts struct {
 type section struct {
 	first    account
 	balances []chain.Amount
-	// nonces is nil until one is above zero, so a chain without transfers spends nothing on them.
+	// nonces include [chain.StandingMark]. It is nil until one is above zero, so a chain without transfers or records spends nothing on them.
 	nonces []uint64
 	// flags repeats those of the accounts' standings. It too is nil until one is set.
 	flags []chain.Flags
@@ -88,7 +88,7 @@ func (a *accounts) nonce(number account) uint64 {
 		return 0
 	}
 	s := a.sectionOf(number)
-	return s.nonce(int(number - s.first))
+	return s.nonce(int(number-s.first)) &^ chain.StandingMark
 }
 
 // open adds an account without money. It takes the next number.
@@ -116,7 +116,17 @@ func (a *accounts) setFunds(number account, f funds) {
 
 func (a *accounts) setNonce(number account, nonce uint64) {
 	s, row := a.touch(number)
-	s.setNonce(row, nonce)
+	s.setNonce(row, nonce|s.nonce(row)&chain.StandingMark)
+}
+
+// mark notes whether an account, which must exist, has a standing.
+func (a *accounts) mark(address *chain.Address, hasStanding bool) {
+	number, _ := a.find(address)
+	s := a.sectionOf(number)
+	if nonce := s.nonce(int(number - s.first)); hasStanding != (nonce >= chain.StandingMark) {
+		_, row := a.touch(number)
+		s.setNonce(row, nonce^chain.StandingMark)
+	}
 }
 
 // touch must come before each change to an account. It returns where the account lies.
@@ -174,7 +184,10 @@ func (s *section) address(opening *Opening, row int) *chain.Address {
 
 func (s *section) page(opening *Opening, i int) (page []chain.Account) {
 	for row, end := s.pageRows(i); row < end; row++ {
-		page = append(page, chain.Account{Address: *s.address(opening, row), Balance: s.balances[row], Nonce: s.nonce(row)})
+		page = append(page, chain.Account{
+			Address: *s.address(opening, row), Balance: s.balances[row],
+			Nonce: s.nonce(row) &^ chain.StandingMark, HasStanding: s.nonce(row) >= chain.StandingMark,
+		})
 	}
 	return page
 }

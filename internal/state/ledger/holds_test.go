@@ -49,3 +49,24 @@ func TestAHoldIsPlacedExactlyIfItCanBeCaptured(t *testing.T) {
 		}
 	})
 }
+
+func TestAStandingOfVersion3CannotBeHiddenAfterTheSwitch(t *testing.T) {
+	var s story
+	s.freeze(address(2), false)
+	l := ledger.New(opening(3), &chain.Governance{Compliance: []chain.PublicKey{operator.Public()}})
+	s.verifyIn(t, l, 3)
+	new(story).verifyIn(t, l, 4)
+	root, state := l.Root(chain.Hash{})
+	for name, lie := range map[string]func(*chain.Account){
+		"left out":           func(*chain.Account) {},
+		"unmarked":           func(a *chain.Account) { a.HasStanding = false },
+		"moved to the nonce": func(a *chain.Account) { a.HasStanding, a.Nonce = false, chain.StandingMark },
+	} {
+		proof, _ := l.Prove(address(2))
+		proof.State, proof.Standing = state, nil
+		lie(&proof.Page[1])
+		if _, err := proof.VerifyStanding(address(2)); err == nil && state.Root(chain.PageLeaf(proof.Page)) == root {
+			t.Errorf("a freeze can be %s", name)
+		}
+	}
+}

@@ -111,7 +111,7 @@ func (m *Manifest) Root(closing chain.Hash) (chain.Hash, chain.State) {
 			segments = append(segments, piece.segment.Leaf())
 		}
 	}
-	state := chain.State{Closing: closing, Accounts: uint64(m.Accounts), Governance: m.governance.Hash()}
+	state := chain.State{Closing: closing, Accounts: uint64(m.Accounts), Governance: m.governance.Hash(), MarksStandings: m.governance.MarksStandings()}
 	state.Replay = chain.WithRecords(chain.TagReplay.Sum(replay), uint32(len(segments)), chain.NewTree(segments).Root())
 	return state.Root(chain.NewTree(roots).Root()), state
 }

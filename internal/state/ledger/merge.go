@@ -70,11 +70,28 @@ func (l *Ledger) merge(closing *Layer, lock sync.Locker, step func(*merger, *Led
 		for number, nonce := range m.layer.nonces {
 			l.accounts.setNonce(number, nonce)
 		}
+		l.markStandings(m.layer)
 		idleTables.Put(m.layer.tables)
 		m.layer.parent, m.layer.tables = nil, nil
 		l.base, m.layer = m.layer, nil
 	}
 	return closing == l.base
+}
+
+// markStandings brings the accounts in line with the records, once those of the layer above the base are merged.
+func (l *Ledger) markStandings(layer *Layer) {
+	switch {
+	case l.base.governance.MarksStandings():
+		for i := range layer.records.list {
+			if s := layer.records.at(i); s.table() == chain.StandingTable {
+				l.accounts.mark((*chain.Address)(s.parts()), s.orNone() != nil)
+			}
+		}
+	case layer.governance.MarksStandings():
+		for address := range l.records.standings {
+			l.accounts.mark(address, true)
+		}
+	}
 }
 
 func (m *merger) step(l *Ledger) (done bool) {

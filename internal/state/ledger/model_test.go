@@ -54,7 +54,7 @@ func (m model) child(slot chain.Slot) model {
 
 func (m *model) accounts() (all []chain.Account) {
 	for _, a := range m.Opened() {
-		all = append(all, chain.Account{Address: addressOf(int(a)), Balance: m.Balance(a), Nonce: m.Nonce(a)})
+		all = append(all, m.Row(a))
 	}
 	return all
 }
@@ -155,6 +155,7 @@ func (m *model) root() chain.Hash {
 		leaves = append(leaves, chain.PageLeaf(page))
 	}
 	state := chain.State{Accounts: uint64(len(m.Opened())), Replay: m.WithRecords(chain.TagReplay.Sum(all)), Governance: m.Governance.Hash()}
+	state.MarksStandings = m.seq > 0 && m.version >= 4
 	return state.Root(chain.NewTree(leaves).Root())
 }
 
@@ -199,6 +200,7 @@ func (w *twins) execute(t *rapid.T) {
 func (w *twins) run(t failer, m *model, payments int, draw func() chain.Payment) {
 	top, want := len(w.layers)-1, make([]chain.Receipt, payments)
 	var receipts []chain.Receipt
+	m.Governance = m.Governance.During(&chain.Committee{Protocol: m.version})
 	for i := range want {
 		p := draw()
 		receipts, want[i] = append(receipts, p.Unexecuted()), p.Unexecuted()
@@ -284,6 +286,7 @@ func (w *twins) compareLayers(t failer) {
 	for i, layer := range w.layers {
 		var total chain.Amount
 		for _, account := range w.models[i].accounts() {
+			account.HasStanding = false // Only pages have it.
 			got, _ := w.ledger.Account(layer, account.Address)
 			balance, _ := w.ledger.Balance(layer, account.Address)
 			if total += balance; got != account || balance != account.Balance {

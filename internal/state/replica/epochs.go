@@ -166,9 +166,7 @@ func (ep *Epochs) adopt(known *knownEpochs, next *chain.Network) error {
 	if next.Successor != nil { // The rows of lost epochs may follow.
 		rows = append(rows, store.Change{Key: store.Key{Table: store.Epochs, N: uint64(len(next.Committees()) - 1)}})
 	}
-	if next.Protocol.Rules().Records {
-		rows = append(rows, ep.store.RaiseFormat(next.ID)...)
-	}
+	rows = append(rows, ep.store.RaiseFormat(next.ID, next.Protocol)...)
 	if err := ep.store.Write(rows); err != nil {
 		return err
 	}

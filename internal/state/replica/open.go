@@ -54,10 +54,8 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.Network().Protocol.Rules().Records {
-		for _, row := range s.RaiseFormat(g.Network.ID) {
-			s.Put(row.Table, row.N, row.Value)
-		}
+	for _, row := range s.RaiseFormat(g.Network.ID, r.Network().Protocol) {
+		s.Put(row.Table, row.N, row.Value)
 	}
 	// The first root hashes every account. Left to Work, that would compete with the first payments.
 	for hashed := o.LazyRoots; !hashed; {

@@ -126,10 +126,11 @@ func (o *Offloader) save(ctx context.Context, blocks uint64) (err error) {
 	if !o.store.AwaitCommit(ctx) || o.store.Sync() != nil {
 		return cmp.Or(ctx.Err(), o.store.Err(), ErrClosed)
 	}
-	c := &catalog{Format: formatVersion, Nonce: rand.Text(), Blocks: blocks}
+	c := &catalog{Nonce: rand.Text(), Blocks: blocks}
 	if c.Files, err = o.saveFiles(ctx); err != nil {
 		return err
 	}
+	c.Format = o.store.committedFormat() // Read after the capture, it is no older than that.
 	if err := o.publish(ctx, c); err != nil {
 		return err
 	}

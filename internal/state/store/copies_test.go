@@ -153,7 +153,7 @@ func TestAFolderThatRaisedItsFormatInItsSecondRunNoticesTheLossOfItsFirst(t *tes
 	for run := range 2 {
 		s, err := Open(dir, id)
 		if check(t, err); run == 1 {
-			check(t, s.Write(s.RaiseFormat(id)))
+			check(t, s.Write(s.RaiseFormat(id, 3)))
 		}
 		check(t, s.Close())
 	}

@@ -47,11 +47,7 @@ func (s *Store) Offloader(keep int64) *Offloader {
 
 // Offloads reports whether the store has a bucket, and a format that may refer to one. Until then an Offloader must not be used.
 func (s *Store) Offloads() bool {
-	if s.remote == nil {
-		return false
-	}
-	row, _ := s.GetCommitted(identity, 0) // A failure stops the node by way of Store.Err.
-	return len(row) > 0 && row[0] >= bucketsSince
+	return s.remote != nil && s.committedFormat() >= bucketsSince
 }
 
 // Usage is in bytes of volumes.

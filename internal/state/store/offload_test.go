@@ -36,7 +36,7 @@ func archiveTest(t *testing.T, test func(*testing.T, *archive)) {
 
 func newArchive(t *testing.T, b *buckettest.Fake, id chain.Hash) *archive {
 	a := archive{t: t, bucket: b, id: id}.on(t.TempDir())
-	check(t, a.Write([]Change{FormatRow(id)}))
+	check(t, a.Write(a.RaiseFormat(id, chain.LatestProtocol)))
 	return a
 }
 
@@ -342,7 +342,7 @@ func TestAFolderThatGetsABucketLateKeepsItsHeaders(t *testing.T) {
 		if a = a.on(a.dir); a.Offloads() || len(a.failures(60, a.Reread)) > 0 {
 			t.Error("a folder that the previous release may open is not kept on the disk")
 		}
-		check(t, errors.Join(a.Write([]Change{FormatRow(a.id)}), a.offload()))
+		check(t, errors.Join(a.Write(a.RaiseFormat(a.id, 3)), a.offload()))
 		a.bucket.Fail(buckettest.Down)
 		if header, err := a.Get(Headers, 1); !bytes.Equal(header, a.value(Headers, 1)) || !a.NeedsBucket() {
 			t.Errorf("got %q, %v", header, err)

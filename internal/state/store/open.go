@@ -23,9 +23,10 @@ import (
 // In format 8 a restart's act and a consent have more again, and there are more tables.
 // Format 9 adds a table, rows of Purpose, acts that give up history, and a date in a validator's record. What format 8 wrote keeps its meaning.
 // Format 10 adds records, signers and more kinds of payment, which only a chain in version 3 has.
-const formatVersion, oldestFormat = 10, 5
+// Format 11 marks the accounts that have a standing, which only a chain in version 4 does.
+const formatVersion, oldestFormat = 11, 5
 
-// startingFormat is what a folder has until its FormatRow is written. So a node can go back to the previous release until its chain switches.
+// startingFormat is what a folder has until RaiseFormat raises it. So a node can go back to the previous release until its chain switches.
 const startingFormat = 9
 
 // bucketsSince is the first format whose volumes may lie in a bucket.
@@ -240,23 +241,39 @@ func (s *Store) LostEnd() error { return s.lostEnd }
 // WasOlder reports whether the folder's format, when it was opened, was one whose rows may have another meaning.
 func (s *Store) WasOlder() bool { return s.WasBefore(sameMeaningSince) }
 
-// Format returns the format that this version writes.
+// Format returns the latest format that this version writes.
 func Format() byte { return formatVersion }
 
-// FormatRow returns the change that raises a folder to that format.
-func FormatRow(chainID chain.Hash) Change {
-	return Change{Key: Key{Table: identity}, Value: append([]byte{formatVersion}, chainID[:]...)}
+// formatFor returns the oldest format that can hold a chain in a version of the protocol.
+func formatFor(version chain.Protocol) byte {
+	switch rules := version.Rules(); {
+	case rules.MarksStandings:
+		return 11
+	case rules.Records:
+		return 10
+	}
+	return startingFormat
 }
 
-// RaiseFormat returns the FormatRow, or nothing if the folder has that format. Written again, the row would hide the loss of the first batches.
-func (s *Store) RaiseFormat(chainID chain.Hash) []Change {
-	if row, _ := s.GetCommitted(identity, 0); len(row) > 0 && row[0] == formatVersion { // A failure stops the node by way of Store.Err.
+// RaiseFormat returns the changes that give the folder the format for a version of the protocol, or nothing if it has that or a later one.
+// Written again, the row would hide the loss of the first batches.
+func (s *Store) RaiseFormat(chainID chain.Hash, version chain.Protocol) []Change {
+	format := formatFor(version)
+	if format <= max(s.committedFormat(), startingFormat) {
 		return nil
 	}
+	changes := []Change{{Key: Key{Table: identity}, Value: append([]byte{format}, chainID[:]...)}}
 	if s.database != nil && s.database.hasTables() {
-		return []Change{FormatRow(chainID), {Key: hadTablesKey, Value: []byte{}}}
+		changes = append(changes, Change{Key: hadTablesKey, Value: []byte{}})
 	}
-	return []Change{FormatRow(chainID)}
+	return changes
+}
+
+func (s *Store) committedFormat() byte {
+	if row, _ := s.GetCommitted(identity, 0); len(row) > 0 { // A failure stops the node by way of Store.Err.
+		return row[0]
+	}
+	return 0
 }
 
 // WasBefore reports whether the folder's format was below this one when it was opened.

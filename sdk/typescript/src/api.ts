@@ -302,6 +302,8 @@ export interface Account {
   address: Address;
   balance: Amount;
   nonce: number;
+  /** It has held money, records or flags. This is set only if the state has `marks_standings`. */
+  has_standing?: boolean;
 }
 
 export interface BalanceProof extends Anchor {
@@ -314,6 +316,8 @@ export interface BalanceProof extends Anchor {
 }
 
 export interface LedgerState {
+  /** The pages show which accounts have a standing, as they do from version 4 of the protocol. */
+  marks_standings?: boolean;
   closing: Hex;
   accounts: number;
   replay: Hex;

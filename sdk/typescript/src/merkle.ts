@@ -27,12 +27,19 @@ export function climb(node: Uint8Array, index: number, count: number, path: Hex[
 /** Returns the final block whose certified root commits to a state and to this root of the accounts. */
 export function verifyState(network: Network, proof: Anchor & { state: LedgerState }, pages: Hex): number {
   const { header, level } = verifyAnchor(network, proof);
-  const { closing, accounts, replay, governance } = proof.state;
-  const root = hash(Tag.state, bytes32(closing), u64(accounts), bytes32(pages), bytes32(replay), bytes32(governance));
+  const { closing, accounts, replay, governance, marks_standings } = proof.state;
+  const fields = [bytes32(closing), u64(accounts), bytes32(pages), bytes32(replay), bytes32(governance)];
+  const root = hash(Tag.state, ...fields, new Uint8Array(isSet(marks_standings) ? [1] : []));
   if (level === "provisional" || toHex(root) !== header.state_root) {
     throw new ProofError("it is not under a certified state root");
   }
   return header.state_block;
+}
+
+/** Reads a flag that a proof may leave out. */
+export function isSet(flag: boolean | undefined): boolean {
+  if (flag !== undefined && typeof flag !== "boolean") throw new ProofError("a flag is neither true nor false");
+  return flag === true;
 }
 
 /** Whether a position can be the end of the block whose state a proof shows. The proof only bounds its seq. */

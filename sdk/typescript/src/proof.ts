@@ -3,7 +3,7 @@
 import type { Account, Amount, BalanceProof, Execution, Level, ReceiptProof } from "./api.js";
 import { Tag, bytes20, bytes32, fromHex, hash, join, millionths, toBigInt, u64, u8 } from "./bytes.js";
 import { ProofError } from "./errors.js";
-import { PAGE_SIZE, climb, strictly, verifyState } from "./merkle.js";
+import { PAGE_SIZE, climb, isSet, strictly, verifyState } from "./merkle.js";
 import { parseAddress } from "./money.js";
 import { type Network, verifyAnchor } from "./network.js";
 import { kindOf } from "./postings.js";
@@ -13,6 +13,7 @@ import { recordKey, verifyPath } from "./records.js";
 
 const LIFETIME_SLOTS = 120;
 const STANDINGS = 0;
+const STANDING_MARK = 0x80;
 const OUTCOMES = ["paid", "declined", "duplicate", "void"];
 
 export function receiptLeaf(receipt: Execution): Uint8Array {
@@ -31,7 +32,14 @@ export function receiptLeaf(receipt: Execution): Uint8Array {
 }
 
 export function pageLeaf(page: Account[]): Uint8Array {
-  return hash(Tag.page, ...page.map((a) => join(bytes20(a.address), millionths(a.balance), u64(a.nonce))));
+  return hash(Tag.page, ...page.map((a) => join(bytes20(a.address), millionths(a.balance), markedNonce(a))));
+}
+
+function markedNonce({ nonce, has_standing }: Account): Uint8Array {
+  const bytes = u64(nonce);
+  if (bytes[0]! >= STANDING_MARK) throw new ProofError("no nonce is that high");
+  if (isSet(has_standing)) bytes[0]! |= STANDING_MARK;
+  return bytes;
 }
 
 /**
@@ -64,7 +72,7 @@ function consistent(network: Network, receipt: Execution): boolean {
 
 /**
  * Returns an account's balance and the final block at whose end it had that, or throws a ProofError.
- * It adds the held money and the flags if the proof has them. That there are none cannot be proved.
+ * It adds the held money and the flags if the proof has them. That there are none is proven only if `proof.state.marks_standings` is set.
  */
 export function verifyBalance(
   network: Network,
@@ -77,6 +85,7 @@ export function verifyBalance(
     const block = verifyState(network, proof, climb(pageLeaf(proof.page), proof.page_index, count, proof.path));
     const row = proof.page.find((a) => a.address === address);
     if (!row) throw new ProofError("the account is not under a certified state root");
+    if (row.has_standing && !proof.standing) throw new ProofError("it leaves out the account's held money and flags");
     if (!proof.standing) return { balance: row.balance, block };
     const standing = fromHex(verifyPath(proof.state, recordKey(STANDINGS, bytes20(address)), proof.standing).value);
     return { balance: row.balance, block, held: `${toBigInt(standing.subarray(0, 8))}`, flags: standing.at(-1)! };
