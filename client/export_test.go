@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"time"
+
+	"kestrel/chain"
 )
 
 // ConnectWithClocks is Connect on a device whose wall and monotonic clocks the test controls.
@@ -18,3 +20,8 @@ var WaitOutRate = (&link{Conn: new(Conn)}).waitOutRate
 
 // ReplayRequest is AwaitRequest at nodes of the previous release.
 var ReplayRequest = (*Client).replayRequest
+
+// PayRefund is the step in which Refund pays.
+func (c *Client) PayRefund(ctx context.Context, key Signer, refund Purchase, level chain.Level) (Receipt, error) {
+	return c.paying(key, refund).reach(ctx, level)
+}

@@ -84,7 +84,7 @@ func TestAKeyIsHeldToItsGrant(t *testing.T) {
 		split.Purchase, _ = split.WithSale(chain.Sale{Parts: []chain.Part{{Payee: f.Address(2), Amount: 1}}})
 		f.gives(chain.PayeeNotListed)(f.Pay(f.ctx, phone, elsewhere, chain.Locked))
 		f.gives(chain.PayeeNotListed)(f.Pay(f.ctx, phone, split, chain.Locked))
-		f.gives(chain.KeyLacksRight)(f.Pay(f.ctx, phone, refund, chain.Locked))
+		f.gives(chain.KeyLacksRight)(f.PayRefund(f.ctx, phone, refund, chain.Locked))
 		f.gives(chain.KeyLacksRight)(f.AuthorizeKey(f.ctx, phone, address, grant, chain.Locked))
 		f.gives(chain.OverPaymentLimit)(f.pay(phone, 7))
 		f.gives(nil)(f.pay(phone, 6))

@@ -45,6 +45,8 @@ var (
 	ErrReferenceUsed  = errors.New("the payment has a refund of another amount under this reference")
 )
 
+var errRefundByHand = errors.New("a refund cannot be paid as a purchase, which would overlook earlier refunds: use Refund, or 'kestrel refund'")
+
 const (
 	// refundWindow is a number of seconds. All refunds expire at a multiple of it, in every client.
 	refundWindow = 30

@@ -27,11 +27,31 @@ func TestPayNeverPassesOffARivalRefundAsItsOwn(t *testing.T) {
 		first.Refunds, first.Salt = f.prepare(8, 0).ID(), chain.Salt{}
 		rival := first
 		rival.Amount = 6
-		_, err := f.pay(first, chain.Locked)
+		_, err := f.PayRefund(f.ctx, f.AccountKeys[0], first, chain.Locked)
 		must(t, err)
-		_, err = f.pay(rival, chain.Provisional)
+		_, err = f.PayRefund(f.ctx, f.AccountKeys[0], rival, chain.Provisional)
 		if lost, ok := errors.AsType[*client.SupersededError](err); !ok || lost.By.Purchase != first.Purchase {
 			t.Fatalf("got %v, want word of the first refund", err)
+		}
+	})
+}
+
+func TestARefundThatIsBuiltByHandIsNotSent(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		f.Run()
+		refund := f.prepare(5, 0)
+		refund.Refunds, refund.Salt = f.prepare(8, 0).ID(), chain.Salt{}
+		if _, err := f.pay(refund, chain.Final); err == nil {
+			t.Error("Pay took it")
+		}
+		for _, err := range f.TrackTo(f.ctx, f.AccountKeys[0], refund, chain.Final) {
+			if err == nil {
+				t.Error("TrackTo took it")
+			}
+		}
+		if _, err := f.Await(f.ctx, refund.ID(), chain.Final); !errors.Is(err, client.ErrExpired) {
+			t.Errorf("got %v, want it to expire unsent", err)
 		}
 	})
 }

@@ -35,6 +35,10 @@ func (c *Client) TrackTo(ctx context.Context, key Signer, purchase Purchase, lev
 			yield(Progress{Receipt: receipt}, err)
 			return
 		}
+		if purchase.IsRefund() {
+			yield(Progress{}, errRefundByHand)
+			return
+		}
 		c.paying(key, purchase).track(ctx, level, yield)
 	}
 }

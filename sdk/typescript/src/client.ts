@@ -339,6 +339,7 @@ export class Client {
     const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
     const parent = this.#parentOf(purchase);
     if (parent) return this.#raise(parent.receiptOf(purchase, { signal }), level, signal);
+    refuseRefund(purchase);
     return this.#reach(this.#paying(key, purchase, signal), level);
   }
 
@@ -354,6 +355,7 @@ export class Client {
     checkLevel(level);
     const parent = this.#parentOf(purchase);
     if (parent) return void (yield this.#raise(parent.receiptOf(purchase, { signal }), level, signal));
+    refuseRefund(purchase);
     for await (const step of this.#paying(key, purchase, signal).track(level)) {
       if (step.level !== "revoked") this.#seen.noteReceipt(step);
       yield step;
@@ -797,6 +799,12 @@ export class Client {
     if (question.level !== "sealed") return found;
     await awaitSeal(tour, found.as_of, READ_PATIENCE_MS);
     return { ...found, level: "sealed" };
+  }
+}
+
+function refuseRefund({ refunds }: Purchase): void {
+  if (refunds) {
+    throw new MalformedError("a refund cannot be paid as a purchase, which would overlook earlier refunds: use refund");
   }
 }
 
