@@ -19,38 +19,7 @@ const switchStep = "Switch to a new version of the protocol"
 func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	n := startReleasedNetwork(t)
 	previous := n.previous
-	n.underLoad(func() {
-		for _, name := range []string{"r0", "v0", "v1"} {
-			n.restart(name, program, syscall.SIGTERM, history.DoKill)
-		}
-		n.restart("v3", previous, syscall.SIGKILL, history.DoKill)
-		n.restart("v0", program, syscall.SIGKILL, history.DoKill)
-		n.restart("v1", program, syscall.SIGKILL, history.DoWipe)
-		n.restart("v4", previous, syscall.SIGKILL, history.DoWipe)
-
-		draft := strings.Fields(strings.ReplaceAll(readRunbook().steps[switchStep], `"$VALIDATORS"`, n.urls(founders...)))
-		version := fmt.Sprintf("version %d of the protocol", chain.LatestProtocol)
-		if shown := n.draft(program, draft[1:]...); !strings.Contains(shown, fmt.Sprint("SWITCH THE PROTOCOL from version 2 to ", chain.LatestProtocol)) {
-			t.Errorf("the draft says %q", shown)
-		}
-		if output, err := n.run(program, n.submission()...); err == nil || err.Error() != "exit status 3" || !strings.Contains(output, "must first run a build with "+version) {
-			t.Fatalf("a switch with most validators left behind gave %v: %s", err, output)
-		}
-
-		for _, build := range []string{previous, program} {
-			for _, name := range []string{"r0", "v0", "v1"} {
-				n.restart(name, build, syscall.SIGTERM, history.DoKill)
-			}
-		}
-		for _, name := range founders[2:] {
-			n.restart(name, program, syscall.SIGTERM, history.DoKill)
-		}
-	}, func() {
-		// The checker expects the operators' act only in a run that changes the validators.
-		n.faults = append(n.faults, history.Fault{Do: "rekey", From: time.Now(), Until: time.Now()})
-		n.mustRun(program, n.submission()...)
-		n.await(fmt.Sprint("protocol version ", chain.LatestProtocol), program, "validators", "--node", n.urls("v4"))
-	})
+	n.underLoad(func() { n.rollFrom(2) }, n.switchVersion)
 
 	n.await("program is too old", program, "status", "--node", n.urls("r1"))
 	n.restart("r1", program, syscall.SIGTERM, history.DoKill)
@@ -73,6 +42,43 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	for _, name := range []string{"v0", "v1", "v4"} {
 		n.await("", program, "verify", "--genesis", "genesis", "--node", n.urls(name))
 	}
+}
+
+// rollFrom moves all but r1 and the index to this build, with crashes, lost disks and steps back. It drafts the switch on the way.
+func (n *releasedNetwork) rollFrom(from chain.Protocol) {
+	t := n.t
+	for _, name := range []string{"r0", "v0", "v1"} {
+		n.restart(name, program, syscall.SIGTERM, history.DoKill)
+	}
+	n.restart("v3", n.previous, syscall.SIGKILL, history.DoKill)
+	n.restart("v0", program, syscall.SIGKILL, history.DoKill)
+	n.restart("v1", program, syscall.SIGKILL, history.DoWipe)
+	n.restart("v4", n.previous, syscall.SIGKILL, history.DoWipe)
+
+	draft := strings.Fields(strings.ReplaceAll(readRunbook().steps[switchStep], `"$VALIDATORS"`, n.urls(founders...)))
+	version := fmt.Sprintf("version %d of the protocol", chain.LatestProtocol)
+	if shown := n.draft(program, draft[1:]...); !strings.Contains(shown, fmt.Sprintf("SWITCH THE PROTOCOL from version %d to %d", from, chain.LatestProtocol)) {
+		t.Errorf("the draft says %q", shown)
+	}
+	if output, err := n.run(program, n.submission()...); err == nil || err.Error() != "exit status 3" || !strings.Contains(output, "must first run a build with "+version) {
+		t.Fatalf("a switch with most validators left behind gave %v: %s", err, output)
+	}
+
+	for _, build := range []string{n.previous, program} {
+		for _, name := range []string{"r0", "v0", "v1"} {
+			n.restart(name, build, syscall.SIGTERM, history.DoKill)
+		}
+	}
+	for _, name := range founders[2:] {
+		n.restart(name, program, syscall.SIGTERM, history.DoKill)
+	}
+}
+
+func (n *releasedNetwork) switchVersion() {
+	// The checker expects the operators' act only in a run that changes the validators.
+	n.faults = append(n.faults, history.Fault{Do: "rekey", From: time.Now(), Until: time.Now()})
+	n.mustRun(program, n.submission()...)
+	n.await(fmt.Sprint("protocol version ", chain.LatestProtocol), program, "validators", "--node", n.urls("v4"))
 }
 
 func TestThisBuildsClientsWorkAtThePreviousReleasesNodes(t *testing.T) {
