@@ -625,6 +625,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A half-upgraded chain resumed from less than was locked](half-upgraded-chain-resumes-from-less-than-was-locked.md)
 - [A held-up authorization undid a revocation](held-up-authorization-undoes-a-revocation.md)
 - [In a backlog, `hold.expired` got a lower sequence than `hold.placed`](hold-expired-comes-before-hold-placed.md)
+- [A hold was placed that could not be captured](hold-for-a-frozen-part-is-placed.md)
 - [An X25519 key in an HSM got an address](hsm-x25519-key-gets-an-address.md)
 - [A hung store held up recent history](hung-store-holds-up-recent-history.md)
 - [An index never saw another seal](index-never-sees-another-seal.md)
@@ -640,6 +641,8 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A sum in the old SDK misses a split's other parts](known-old-sdk-sum-misses-parts.md)
 - [An old till was stopped by chance after the switch](known-old-till-too-old-across-the-switch.md)
 - [An old till was stopped by another till's request](known-old-till-too-old-for-an-expired-request.md)
+- [A key that could only refund paid anybody any amount](known-refund-key-pays-anybody.md)
+- [A refund built by hand exceeded its payment](known-refunds-exceed-the-payment.md)
 - [One validator's longer freeze dropped accepted payments](late-freeze-drops-accepted-payments.md)
 - [A refusal stated a private balance](listed-payee-key-reads-private-balance.md)
 - [Logins went by a replaced certificate](logins-go-by-the-replaced-certificate.md)
@@ -648,6 +651,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A lost copy of the ledger counted as missing for good](lost-object-with-a-ledger-counts-as-missing-for-good.md)
 - [The payee of a lost split's part was told `not_found`](lost-split-is-not-found-for-its-part.md)
 - [A maintenance page was taken for an empty bucket](maintenance-page-is-taken-for-an-empty-bucket.md)
+- [A small mandate tied up a whole balance](mandate-ties-up-the-whole-balance.md)
 - [An empty flag lifted a limit](mandate-with-empty-payee-pays-anybody.md)
 - [One key's mandates shared their nonces](mandates-share-their-nonces.md)
 - [A bit in a young folder's manifest made paid purchases expired again](manifest-bit-makes-paid-purchases-expired-again.md)
@@ -708,6 +712,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [After a restart, `resume` went on without the only validator that had the final payments](resume-after-a-restart-skips-the-new-keys.md)
 - [`resume` undid a payment of the last second before an outage](resume-forgets-the-last-second.md)
 - [`resume` came before the read node's proof](resume-outruns-the-read-nodes-proof.md)
+- [A revoked key's guardian took the account](revoked-keys-guardian-takes-the-account.md)
 - [0.1.0 took sound disks for old copies after a rollback](roll-back-calls-sound-disks-old-copies.md)
 - [Going back to 0.1.0 and to backups lost final payments](roll-back-with-backups-loses-final-payments.md)
 - [A saved row that was damaged after its move to a volume was lost](row-damaged-after-its-move-was-lost.md)

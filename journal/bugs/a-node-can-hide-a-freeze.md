@@ -6,7 +6,8 @@
 
 **Cause.** Held money and freezes are in a record, and the log of records cannot prove that one is absent.
 
-**Fix.** None yet. The state root must commit to whether an account has a standing, which needs a new version of the protocol: today the shortened answer has just the form of an honest one.
-Meanwhile the command, the client's comments and the threat model claim only what is proven.
+**Fix.** From [version 4](../version-4.md), an account's row says whether it has a standing, and both libraries then demand it. For an earlier block, the command claims only what is proven.
 
-**Test.** `TestKnownIssueANodeHidesHeldMoneyBesideAProvenBalance`, which is expected to fail.
+**Cost.** A section of accounts in which any has a standing takes 8 bytes more for each. Merging a block looks up the account of each changed standing, and the first block of version 4 reads all records.
+
+**Test.** `TestANodeCannotHideHeldMoneyBesideAProvenBalance` and `TestAStandingOfVersion3CannotBeHiddenAfterTheSwitch`.

@@ -8,6 +8,15 @@ import (
 	"kestrel/internal/state/ledger"
 )
 
+func TestKnownIssueTheLedgerDoesNotCapRefunds(t *testing.T) {
+	var s story
+	sale := s.add(s.terms(address(1), address(2), 5), nil).ID
+	s.add(chain.Purchase{Payer: address(2), Payee: address(1), Amount: 9, Expiry: storyExpiry, Refunds: sale}, nil)
+	l := ledger.New(opening(2), new(chain.Governance))
+	_, err := l.Verify(l.Base(), &chain.Committee{Protocol: chain.LatestProtocol}, now, s, nil)
+	knownissue.Expect(t, "a refund of 9 is paid for a payment of 5", err == nil)
+}
+
 func TestKnownIssueAPayoutOfOneMillionthLeavesARecordForGood(t *testing.T) {
 	l, committee := ledger.New(opening(2), new(chain.Governance)), &chain.Committee{Protocol: chain.LatestProtocol}
 	row := &chain.PayoutRow{Payout: chain.PayoutID{1}, Payer: address(1), Payee: address(2), Amount: 1}

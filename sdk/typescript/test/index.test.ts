@@ -103,7 +103,10 @@ test("strangers cannot change whether a request is paid, and a false refund can 
   const second = await client.pay(stranger, client.purchaseFor(paid, stranger.address));
   const dust = () => client.prepare({ ...sale, payer: stranger.address, amount: 1n, lifetimeMs: 55_000 });
   await Promise.all(Array.from({ length: 60 }, () => client.pay(stranger, dust())));
-  const claim = await client.pay(stranger, { ...dust(), salt: `0x${"00".repeat(8)}`, refunds: receipt.id });
+  const byHand: sdk.Purchase = { ...dust(), salt: `0x${"00".repeat(8)}`, refunds: receipt.id };
+  await assert.rejects(client.pay(stranger, byHand), /use refund/);
+  await assert.rejects(client.track(stranger, byHand).next(), /use refund/);
+  const claim = await client.relay(await sdk.signOffline(stranger, byHand, client.lanes()));
   const refund = await client.refund(shop, index, { payment: claim.id, all: true });
   await indexed(refund);
   while ((await index.status()).as_of.final_time! < unpaid.expiry * 1000) await sleep(20);

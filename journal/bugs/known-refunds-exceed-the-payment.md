@@ -1,0 +1,13 @@
+# A refund built by hand exceeded its payment
+
+**Found by** an independent test of the clients, from a known issue.
+
+**How it showed.** After a refund in full, the SDK's `pay` paid a purchase that named the same payment.
+
+**Cause.** Only the call `refund` counts earlier refunds, and `pay` went around it.
+
+**Fix.** `pay` and `track` refuse a refund, in both libraries. The ledger [still has no cap](../version-4.md#what-it-leaves-open), so a refund that is signed and sent by other means, or a lying index, can exceed the payment.
+
+**Cost.** A program that paid its own refunds must call `refund`.
+
+**Test.** `TestARefundThatIsBuiltByHandIsNotSent`. `TestKnownIssueTheLedgerDoesNotCapRefunds` is expected to fail.
