@@ -89,6 +89,18 @@ func (c *Client) Refund(ctx context.Context, key Signer, index *Index, refund Re
 	return Receipt{}, err
 }
 
+// refuseRefund lets an expired refund pass, since paying that only asks what became of it.
+func (c *Client) refuseRefund(ctx context.Context, purchase *Purchase) error {
+	if !purchase.IsRefund() {
+		return nil
+	}
+	now, err := c.Time(ctx)
+	if err == nil && now.Before(purchase.Expiry.Time()) {
+		return errRefundByHand
+	}
+	return err
+}
+
 // A refunder makes one refund.
 //
 // Time is divided into windows, and a refund expires at the end of one. A refunder uses the window that the index's latest

@@ -35,8 +35,8 @@ func (c *Client) TrackTo(ctx context.Context, key Signer, purchase Purchase, lev
 			yield(Progress{Receipt: receipt}, err)
 			return
 		}
-		if purchase.IsRefund() {
-			yield(Progress{}, errRefundByHand)
+		if err := c.refuseRefund(ctx, &purchase); err != nil {
+			yield(Progress{}, err)
 			return
 		}
 		c.paying(key, purchase).track(ctx, level, yield)

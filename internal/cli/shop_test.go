@@ -206,7 +206,11 @@ func TestAStatementMarksOnlyTrueRefunds(t *testing.T) {
 		claim := client.Purchase{ChainID: s.Genesis.Network.ID, Purchase: chain.Purchase{
 			Payer: s.Address(payer), Payee: s.Address(payer - 1), Amount: chain.Unit, Reference: "claim", Expiry: sale.Expiry + 30, Refunds: sale.ID,
 		}}
-		receipt, err := kestrel.Pay(t.Context(), s.AccountKeys[payer], claim, chain.Final)
+		signed, err := client.SignOffline(t.Context(), s.AccountKeys[payer], claim, kestrel.Lanes()...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		receipt, err := kestrel.Relay(t.Context(), signed, chain.Final)
 		if err != nil {
 			t.Fatal(err)
 		}

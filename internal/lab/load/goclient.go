@@ -83,8 +83,10 @@ func (l *Load) forGoClient(row *signedRow) bool {
 	return int(draw) < l.config.GoClientPercent && row.suitsGoClient()
 }
 
-// suitsGoClient is false for Ethereum transfers, which it does not send, and for the schedule's repeats, which go where that says.
-func (row *signedRow) suitsGoClient() bool { return !row.Transfer && row.Rows == 1 && !row.ByAddedKey }
+// suitsGoClient is false for Ethereum transfers and the schedule's refunds, which it does not send, and for the schedule's repeats, which go where that says.
+func (row *signedRow) suitsGoClient() bool {
+	return !row.Transfer && row.Kind != RefundOrder && row.Rows == 1 && !row.ByAddedKey
+}
 
 // payBy returns when the client has an answer, or the load gives up.
 func (l *Load) payBy(ctx context.Context, wallet *client.Client, p *purchase, home chain.Validator) {

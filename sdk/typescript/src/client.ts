@@ -339,7 +339,7 @@ export class Client {
     const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
     const parent = this.#parentOf(purchase);
     if (parent) return this.#raise(parent.receiptOf(purchase, { signal }), level, signal);
-    refuseRefund(purchase);
+    this.#refuseRefund(purchase);
     return this.#reach(this.#paying(key, purchase, signal), level);
   }
 
@@ -355,7 +355,7 @@ export class Client {
     checkLevel(level);
     const parent = this.#parentOf(purchase);
     if (parent) return void (yield this.#raise(parent.receiptOf(purchase, { signal }), level, signal));
-    refuseRefund(purchase);
+    this.#refuseRefund(purchase);
     for await (const step of this.#paying(key, purchase, signal).track(level)) {
       if (step.level !== "revoked") this.#seen.noteReceipt(step);
       yield step;
@@ -740,6 +740,12 @@ export class Client {
     }
   }
 
+  /** An expired refund passes, since paying that only asks what became of it. */
+  #refuseRefund({ refunds, expiry }: Purchase): void {
+    if (!refunds || this.#timekeeper.now() >= 1000 * expiry) return;
+    throw new MalformedError("a refund cannot be paid as a purchase, which would overlook earlier refunds: use refund");
+  }
+
   #paying(key: Signer | Hex[], purchase: Purchase, signal: AbortSignal | undefined): Pursuit {
     if (purchase.chain_id !== this.network.chainId) {
       throw new WrongChainError(`the purchase is for chain ${purchase.chain_id}`);
@@ -799,12 +805,6 @@ export class Client {
     if (question.level !== "sealed") return found;
     await awaitSeal(tour, found.as_of, READ_PATIENCE_MS);
     return { ...found, level: "sealed" };
-  }
-}
-
-function refuseRefund({ refunds }: Purchase): void {
-  if (refunds) {
-    throw new MalformedError("a refund cannot be paid as a purchase, which would overlook earlier refunds: use refund");
   }
 }
 
