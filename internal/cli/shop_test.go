@@ -206,11 +206,14 @@ func TestAStatementMarksOnlyTrueRefunds(t *testing.T) {
 		claim := client.Purchase{ChainID: s.Genesis.Network.ID, Purchase: chain.Purchase{
 			Payer: s.Address(payer), Payee: s.Address(payer - 1), Amount: chain.Unit, Reference: "claim", Expiry: sale.Expiry + 30, Refunds: sale.ID,
 		}}
-		signed, err := client.SignOffline(t.Context(), s.AccountKeys[payer], claim, kestrel.Lanes()...)
+		signed, err := client.SignOffline(t.Context(), s.AccountKeys[payer], claim, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
-		receipt, err := kestrel.Relay(t.Context(), signed, chain.Final)
+		if err := kestrel.CallNode(t.Context(), 0, time.Second, api.MethodSend, api.SendParams{Payment: signed.Payments[0]}, new(api.Payment)); err != nil {
+			t.Fatal(err)
+		}
+		receipt, err := kestrel.Await(t.Context(), claim.ID(), chain.Final)
 		if err != nil {
 			t.Fatal(err)
 		}

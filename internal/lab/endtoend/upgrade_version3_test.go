@@ -20,10 +20,8 @@ func TestUpgradeFromVersion3(t *testing.T) {
 		t.Skip("KESTREL_TEST_VERSION_3 must name the kestrel of 0.2.0, as in 'scripts/test upgrade'")
 	}
 	n := prepareNetwork(t, old)
-	for _, name := range founders {
-		n.mustRun(old, "disk", "init", "--genesis", "genesis", "--data", name)
-	}
 	n.startAll()
+	n.await("", old, "resume", "--first", "--data", "v0")
 	n.awaitAll()
 	n.loadFlags = []string{"--mix", "retail"}
 	n.underLoad(func() { n.rollFrom(3) }, n.switchVersion)

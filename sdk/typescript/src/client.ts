@@ -400,6 +400,7 @@ export class Client {
     const { purchase, payments } = checkMembers(signed, { purchase: 1, payments: 1 });
     if (!Array.isArray(payments) || payments.length === 0)
       throw new MalformedError("the purchase is signed for no lane");
+    this.#refuseRefund(purchase);
     return this.#reach(this.#paying([...payments], purchase, signal), level);
   }
 

@@ -106,7 +106,12 @@ test("strangers cannot change whether a request is paid, and a false refund can 
   const byHand: sdk.Purchase = { ...dust(), salt: `0x${"00".repeat(8)}`, refunds: receipt.id };
   await assert.rejects(client.pay(stranger, byHand), /use refund/);
   await assert.rejects(client.track(stranger, byHand).next(), /use refund/);
-  const claim = await client.relay(await sdk.signOffline(stranger, byHand, client.lanes()));
+  const signed = await sdk.signOffline(stranger, byHand, client.lanes());
+  await assert.rejects(client.relay(signed), /use refund/);
+  const params = { payment: sdk.signPayment(byHand, stranger, 0) };
+  const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: "kestrel_send", params });
+  await fetch(devnet.validators[0]!, { method: "POST", headers: { "content-type": "application/json" }, body });
+  const claim = await client.wait(sdk.purchaseId(byHand));
   const refund = await client.refund(shop, index, { payment: claim.id, all: true });
   await indexed(refund);
   while ((await index.status()).as_of.final_time! < unpaid.expiry * 1000) await sleep(20);
