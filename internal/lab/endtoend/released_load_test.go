@@ -78,7 +78,8 @@ func (n *releasedNetwork) startLoad(build string, duration time.Duration, flags 
 	load.Cmd = n.command(build, append([]string{
 		"load", "--validators", n.urls(founders...), "--readers", n.urls("r0"), "--clients", "shipped", "--go-client-percent", "20",
 		"--rate", "300", "--duration", duration.String(), "--history", load.history, "--json",
-	}, append(flags, n.loadFlags...)...)...)
+	}, append(flags, n.firstLoad...)...)...)
+	n.firstLoad = nil
 	progress := n.openLog("load")
 	defer progress.Close()
 	load.Stdout, load.Stderr = &load.report, progress

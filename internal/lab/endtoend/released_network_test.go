@@ -25,8 +25,8 @@ type releasedNetwork struct {
 	addresses     map[string]string
 	running       map[string]*exec.Cmd
 	faults        []history.Fault
-	// loadFlags are given to each load beside the usual ones.
-	loadFlags []string
+	// firstLoad has more flags for the first load.
+	firstLoad []string
 	// environment has the variables that each process gets beside the test's own.
 	environment map[string][]string
 }

@@ -23,7 +23,7 @@ func TestUpgradeFromVersion3(t *testing.T) {
 	n.startAll()
 	n.await("", old, "resume", "--first", "--data", "v0")
 	n.awaitAll()
-	n.loadFlags = []string{"--mix", "retail"}
+	n.firstLoad = []string{"--mix", "retail"} // It leaves standings behind. It can run only once, since it needs accounts without added keys.
 	n.underLoad(func() { n.rollFrom(3) }, n.switchVersion)
 
 	n.await("program is too old", program, "status", "--node", n.urls("r1"))
