@@ -32,7 +32,8 @@ func TestUpgradeFromVersion3(t *testing.T) {
 	n.expectRefusals(n.urls("r1"), sale)
 	n.expectRefusal("balance", upgradeShop.String(), "--prove", "--node", n.urls("r1"))
 	n.expectRefusal("verify", "--genesis", "genesis", "--node", n.urls("v0"))
-	n.await(tooOld, old, "paid", sale, "--level", "final", "--index", n.urls("index"))
+	// Receipts keep their form, so the old index is right for as long as its stream lasts.
+	n.await("Paid "+salePrice.String(), old, "paid", sale, "--level", "final", "--index", n.urls("index"))
 	n.stop("index", syscall.SIGTERM)
 	n.start("index", program)
 	for _, build := range []string{old, program} {

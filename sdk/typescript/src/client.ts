@@ -336,10 +336,14 @@ export class Client {
    * If the signer fails after a send, it stops sending and waits for what becomes of that one.
    */
   async pay(key: Signer, purchase: Purchase, options: LevelOptions = {}): Promise<ProvenReceipt> {
+    if (!this.#parentOf(purchase)) this.#refuseRefund(purchase);
+    return this.#pay(key, purchase, options);
+  }
+
+  async #pay(key: Signer, purchase: Purchase, options: LevelOptions): Promise<ProvenReceipt> {
     const { level = "final", signal } = checkMembers(options, LEVEL_OPTIONS);
     const parent = this.#parentOf(purchase);
     if (parent) return this.#raise(parent.receiptOf(purchase, { signal }), level, signal);
-    this.#refuseRefund(purchase);
     return this.#reach(this.#paying(key, purchase, signal), level);
   }
 
@@ -502,7 +506,7 @@ export class Client {
     const chain: HoldChain = {
       network: this.network,
       time: this.time.bind(this),
-      pay: this.pay.bind(this),
+      pay: this.#pay.bind(this),
       wait: (id, options) => this.#wait(id, options, "ask those in reach"),
       hold: this.hold.bind(this),
       finalSeq: () => this.#seen.latest("final"),

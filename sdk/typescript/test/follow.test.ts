@@ -249,7 +249,7 @@ test("a client claims its version of the protocol", async (t) => {
     kestrel_block: () => ({}),
   });
   assert.ok(client.network.lastRestart);
-  assert.equal(claims[0], 3);
+  assert.equal(claims[0], 4);
 });
 
 test("a loop that stalls holds only a few megabytes of events", async (t) => {

@@ -50,6 +50,19 @@ async function indexed({ seq }: sdk.Receipt): Promise<void> {
   while ((await index.status()).as_of.final < seq) await sleep(20);
 }
 
+test("a proof cannot leave out held money", patient, async () => {
+  const [key, payee] = [sdk.Key.generate(), devnet.key(0).address];
+  await sell(key.address, 9_000_000n, "funds");
+  await client.pay(key, client.prepare({ payer: key.address, payee, amount: 1_000_000n, holdMs: 3_600_000 }));
+  const proof = (await client.provenBalance(key.address)).proof!;
+  assert.equal(sdk.verifyBalance(client.network, key.address, proof).held, "1000000");
+  delete proof.standing;
+  for (const lie of [{}, { has_standing: false }, { has_standing: false, nonce: 2 ** 63 }]) {
+    const page = proof.page.map((row) => (row.address === key.address ? { ...row, ...lie } : row));
+    assert.throws(() => sdk.verifyBalance(client.network, key.address, { ...proof, page }), sdk.ProofError);
+  }
+});
+
 test("history, references, refunds and totals, for a shop whose key cannot be exported", patient, async () => {
   const shop = await sdk.WebCryptoKey.generate();
   const [first, second] = [await sell(shop.address, 10n, "order 1 & more"), await sell(shop.address, 5n, "order 2")];
