@@ -80,7 +80,7 @@ func (c *checker) replay(opening map[wire.Bytes]uint64) bool {
 			c.headers = []wire.Header{{Hash: c.network.ChainID, Part: 5, Closes: true, Term: 1, Index: 1}}
 			genesis := c.network.Genesis
 			c.decisions = []decision{{0, wire.Governance{Operators: genesis.Operators, Supply: genesis.Supply, Reserve: genesis.Reserve, FreePerDay: genesis.FreePerDay}}}
-			c.decisions[0].Versions = []wire.Version{{Subject: "standings"}}
+			c.decisions[0].Versions = []wire.Version{{Subject: "standings", Last: wire.Bytes(make([]byte, 32))}}
 			c.receipts, c.marks = [][]wire.Receipt{nil}, make([]wire.Mark, len(c.network.Genesis.Validators))
 			if cmp.Or(c.network.Genesis.FileHash, c.network.Genesis.AccountsHash) != wire.AccountsHash(opening) {
 				c.wrong("0 the genesis has the audit's accounts", line, "it has others")
