@@ -8,4 +8,6 @@
 
 **Fix.** In a browser, after eight recent failures, a socket gets 5 s more to open. The browser's own delay remains.
 
+**Cost.** After an outage, a browser gives up on a dead node 5 s later.
+
 **Test.** `sdk/typescript/test/throttle.test.ts`.

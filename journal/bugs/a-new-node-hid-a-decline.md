@@ -8,4 +8,6 @@
 
 **Fix.** If a node lacks that history, the wallet asks for the ledger's record of the request. While the request lasts, no record means that nobody has paid.
 
+**Cost.** One more call, at a node that lacks that history.
+
 **Test.** `TestANodeWithAShortHistoryHidesNoDecline`, and its like in `sdk/typescript/test/till.test.ts`.

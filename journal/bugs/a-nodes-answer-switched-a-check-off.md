@@ -8,4 +8,6 @@
 
 **Fix.** Records must be a list of those asked for, and a receipt keeps only its own members. Each receipt is copied once more.
 
+**Cost.** One copy of each receipt.
+
 **Test.** `sdk/typescript/test/answers.test.ts`.

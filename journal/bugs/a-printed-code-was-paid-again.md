@@ -8,4 +8,6 @@
 
 **Fix.** That wallet saves the purchase, and pays it again. The calls' comments say so. `kestrel pay` takes `--purchase` with a printed code.
 
+**Cost.** A wallet must save the purchase before it pays.
+
 **Test.** `TestOneUseOfAPrintedCodeCanBeRepeated`. The independent test's script runs the README's own text.

@@ -8,4 +8,6 @@
 
 **Fix.** It asks again at the level locked before it says no.
 
+**Cost.** That no comes only once the release is locked.
+
 **Test.** `TestAProvisionalReleaseAllowsNoNewRequest`.

@@ -8,4 +8,6 @@
 
 **Fix.** The node asks its upstream for the path and checks it, as it does for the path to a restart. The same limits on such questions apply.
 
+**Cost.** One question to the upstream for such a receipt.
+
 **Test.** `TestAReceiptFromBeforeANodesSnapshotIsSealedThere`.

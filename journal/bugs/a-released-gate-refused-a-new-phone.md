@@ -8,4 +8,6 @@
 
 **Fix.** `signOffline` leaves the mark out. It guards against 0.1.0, which cannot relay.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `sdk/typescript/test/request.test.ts`.

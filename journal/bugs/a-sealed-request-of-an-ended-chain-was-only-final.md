@@ -8,4 +8,6 @@
 
 **Fix.** It passes the level on, and reports the receipt to `onProgress`.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `sdk/typescript/test/successor.test.ts`.

@@ -8,4 +8,6 @@
 
 **Fix.** Both libraries give it a cursor of their own that stands for the seq. Refusing an empty cursor would have broken every first start.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestTheCursorOfAFirstStaleHeartbeatKeepsTheStart`, and its like in `sdk/typescript/test/follow.test.ts`.

@@ -8,4 +8,6 @@
 
 **Fix.** Every call reads a request through one function, which drops null options and refuses other types.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `sdk/typescript/test/request-pay.test.ts`.

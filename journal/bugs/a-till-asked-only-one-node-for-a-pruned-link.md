@@ -8,4 +8,6 @@
 
 **Fix.** If that proof fails, the till goes on to its other nodes.
 
+**Cost.** A failure is reported only after every node was asked.
+
 **Test.** `sdk/typescript/test/till.test.ts`.

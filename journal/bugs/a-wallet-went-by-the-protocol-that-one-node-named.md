@@ -8,4 +8,6 @@
 
 **Fix.** A wallet goes by the request's salt, and always [asks about the request](an-attempt-was-taken-for-its-request.md). Such a client still refuses links and seals until it connects afresh.
 
+**Cost.** A wallet asks about the request also on an older chain.
+
 **Test.** The independent test's script. `sdk/typescript/test/request-pay.test.ts` covers the question about the request.

@@ -8,4 +8,6 @@
 
 **Fix.** A label of over 500 bytes is stored there by its hash. Schema 9 has books with such a label counted again.
 
+**Cost.** The migration counts those books again.
+
 **Test.** `TestAnAccountInManyGroupsIsCountedInEach`.

@@ -8,4 +8,6 @@
 
 **Fix.** It tries the refusal in the locked state's own slot. Until that has passed the deadline, the answer is `unsettled`.
 
+**Cost.** The refusal comes only once the deadline is locked.
+
 **Test.** `TestAnActIsTooLateOnlyOnceTheLockedChainHasPassedItsDeadline`.

@@ -11,4 +11,6 @@ A mark on `chain_id` was rejected, since a wallet that compares that member coul
 A `MarshalJSON` was tried first, but a struct that embeds a purchase inherits that, and silently loses its other fields. No member's own type can do it:
 only `details` knows of the need, and old programs skip that. So what Go's `json.Marshal` writes, and what 0.2.0 has saved, stays unmarked. So does a request as JSON, which is also the API's form: its URI has a version.
 
+**Cost.** 0.2.0 cannot read such a saved purchase either.
+
 **Test.** `TestAProgramThatKnowsNoDetailsCannotReadASavedSplit`, and its like in `sdk/typescript/test/request.test.ts`.

@@ -8,4 +8,6 @@
 
 **Fix.** Its own reasons to refuse a change apply only to one that has the current version and is within its deadline.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestTheFreezeDoesNotHideThatAChangeHasTakenEffect`.

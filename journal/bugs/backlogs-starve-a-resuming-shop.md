@@ -8,4 +8,6 @@
 
 **Fix.** A source has only as many places in each of the two queues as there are turns. Its other subscriptions wait behind those.
 
+**Cost.** One source with many subscriptions catches up more slowly.
+
 **Test.** `TestOneCallersBacklogsDoNotQueueAheadOfAnothers`.

@@ -8,4 +8,6 @@
 
 **Fix.** Statements name a servicer, and numbers begin with `K`. Software that was given the earlier number must be given the new one.
 
+**Cost.** The account's number changes.
+
 **Test.** `TestCamt053`.

@@ -8,4 +8,6 @@
 
 **Fix.** It is also withheld if it has a PIN.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestAnErrorDoesNotRepeatAPIN`.

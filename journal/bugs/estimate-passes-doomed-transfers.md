@@ -8,4 +8,6 @@
 
 **Fix.** It also checks the smallest unit, and for accounts that the caller may read, freezes and the key's authority. The manual lists the causes of status 0, and tells watchers to read receipts. Reserves are still not foreseen.
 
+**Cost.** An estimate reads more records.
+
 **Test.** `TestAnEstimateForeseesWhatItsCallerMayKnow`.

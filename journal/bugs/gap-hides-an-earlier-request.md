@@ -8,4 +8,6 @@
 
 **Fix.** If that finds nothing, it searches the stretch of history in which the request expired. A result counts only if the next header is held too.
 
+**Cost.** A second search, for a request that the first does not find.
+
 **Test.** `TestAGapInTheHistoryHidesOnlyTheRequestsWhoseLifetimeItCuts`.

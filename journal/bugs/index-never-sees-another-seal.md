@@ -8,4 +8,6 @@
 
 **Fix.** It gives up on one seal after five seconds. Any later seal covers that block.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestASealThatNobodyCanProveDoesNotHoldUpLaterOnes`.

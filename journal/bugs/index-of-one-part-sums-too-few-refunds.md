@@ -8,4 +8,6 @@
 
 **Fix.** Such a payment has `refunds_incomplete`, and the commands say so. Keeping every refund of a kept payment was tried first, and failed: an index with `--accounts` is sent only its own accounts' payments, and on a private network may read no others. Answering `not_held` would have kept a platform from refunding its own fee.
 
+**Cost.** Such a split must be refunded through another index.
+
 **Test.** `TestAnIndexSaysIfItMayLackRefundsOfASplit`.

@@ -8,4 +8,6 @@
 
 **Fix.** The URLs are checked before the start, by the client's own rule, and both mistakes exit with 78.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestAnIndexWithWrongSettingsIsNotStartedAgain`.

@@ -8,4 +8,6 @@
 
 **Fix.** At an ended node it looks up to the base.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestAnActIsKeptThoughItsVersionsBeginAgainAndItsBlockIsOpen`.

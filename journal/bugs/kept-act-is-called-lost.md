@@ -8,4 +8,6 @@
 
 **Fix.** `chain.IsInherited` says which are, for the export and the client alike. About the others the client asks only the parent's nodes. The SDK submits no such acts.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestAnActIsKeptThoughItsVersionsBeginAgainAndItsBlockIsOpen`.

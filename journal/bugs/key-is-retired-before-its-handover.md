@@ -8,4 +8,6 @@
 
 **Fix.** The node lists all, and the command refuses while any that an earlier key of the seat must sign lacks its vote. The vote is synced at once.
 
+**Cost.** Retiring a key waits for the handovers, and each takes one more sync.
+
 **Test.** `TestAKeyIsNotRetiredBeforeItsHandover`.

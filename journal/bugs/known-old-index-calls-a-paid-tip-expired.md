@@ -8,4 +8,6 @@
 
 **Fix.** In version 3, nodes [refuse the programs of 0.1.0](../refusing-old-programs.md) with `this client is too old`. The index stores nothing until it is upgraded.
 
+**Cost.** Programs of 0.1.0 stop working in version 3.
+
 **Test.** `TestAChainThatBeganInVersion3RefusesOldClients` and `TestAChainThatBeganInVersion3RefusesThePreviousRelease`.

@@ -8,4 +8,6 @@
 
 **Fix.** The marker's age is taken off the saved freeze. Since freezes never end at quite the same moment, a change of validators also gets a sub-block to itself.
 
+**Cost.** One more sub-block for each change of validators.
+
 **Test.** `TestTheFreezeRunsOnWhileAValidatorIsStopped` and `TestAProposerThatIsStillFrozenDropsNoPaymentBesideAChange`.

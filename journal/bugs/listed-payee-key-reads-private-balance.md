@@ -8,4 +8,6 @@
 
 **Fix.** Both ways to send a transfer leave the figures out for such a caller.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestARefusedTransferStatesTheBalanceOnlyToItsReaders`.

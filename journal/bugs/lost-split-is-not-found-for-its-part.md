@@ -8,4 +8,6 @@
 
 **Fix.** Schema 9 keeps the details too, and one function says who may read a payment, lost or not. Rows from before it have no details.
 
+**Cost.** One more column.
+
 **Test.** `TestThePayeeOfAPartIsToldThatItsSplitIsLost`.

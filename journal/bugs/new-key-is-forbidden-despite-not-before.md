@@ -8,4 +8,6 @@
 
 **Fix.** The refusal of a login stands only once the node has the partial block that the call names. A read waits for it and is judged again. A subscription from a later cursor, and a query at an index, get `behind`.
 
+**Cost.** Such a refusal waits until the node has caught up.
+
 **Test.** `TestALoginIsJudgedOnlyOnceTheNodeHasWhatTheCallerHasSeen`, and for the index `TestAKeyReadsItsOwnAccountUntilItIsRevoked`.

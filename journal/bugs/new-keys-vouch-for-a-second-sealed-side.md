@@ -8,4 +8,6 @@
 
 **Fix.** Pledges vouch for nobody while a handover is lacking, and votes only if every key that has left has signed it. A waiver lifts that, but not for a validator whose note names a rival.
 
+**Cost.** A validator on a new host seals later while a handover is lacking.
+
 **Test.** `TestNewKeysVouchForNobodyBeforeTheirHandover`.

@@ -8,4 +8,6 @@
 
 **Fix.** A lane calls every new key at its address, and refuses the act unless all answer or the act allows a halt. A newcomer that is restarted between the act and its first vote still counts as lost: to cure that, a seat must be given in two steps, in a new version of the protocol.
 
+**Cost.** New validators must run before the act is submitted.
+
 **Test.** `TestANewcomerGetsItsSeatOnlyIfItAnswersAtItsAddress`.

@@ -8,4 +8,6 @@
 
 **Fix.** It also fails if the subscriptions' hub has begun no step for 2 s.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestANodeWhoseStreamsStandStillIsNotReady`.

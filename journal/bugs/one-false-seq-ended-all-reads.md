@@ -9,4 +9,6 @@
 **Fix.** Both libraries also keep the floor that proofs support. They go back to it when a current node is over 100 partial blocks short of an unproven one, and a smaller lie passes within ten seconds.
 A floor for each node was rejected, since balances could then go backwards at an ordinary failover. A result takes its account and level from the question.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestOneFalseSeqDoesNotEndAClientsReads` and `TestNoAlteredMemberOfAnAnswerIsBelieved`; `answers.test.ts` and `alterations.test.ts` in the SDK.

@@ -8,4 +8,6 @@
 
 **Fix.** An index of all accounts keeps them all. A database that 0.2.0 filled still lacks the earlier ones.
 
+**Cost.** One row for each such act.
+
 **Test.** `TestAnIndexOfAllAccountsKeepsAnActThatNamesNone`.

@@ -8,4 +8,6 @@
 
 **Fix.** If the look-up fails, the answer is that failure, such as `pruned`, and the client asks another node. A transfer is still denied while its nonce is unused.
 
+**Cost.** A client may have to ask a second node.
+
 **Test.** `TestARepeatIsNotDeniedByANodeThatLacksItsReceipt`.

@@ -8,4 +8,6 @@
 
 **Fix.** Only a debit of more than nothing proves that.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestAPastFrameGivesNoNumberToAnAccountThatItOpensWithoutMoney`.

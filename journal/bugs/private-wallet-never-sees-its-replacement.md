@@ -8,4 +8,6 @@
 
 **Fix.** A node remembers the latest 65,536 hashes that it gave out. If another transfer has used the nonce and the caller cannot read the payer, the receipt's answer is `nonce too low`. ethers rejects `wait()` only for an error in its first call, so that call is held until the transfer ends.
 
+**Cost.** Memory for those hashes, and a first call that waits.
+
 **Test.** `TestAWalletWithoutCredentialsHearsHowItsTransferEndsInItsFirstCall`.

@@ -8,4 +8,6 @@
 
 **Fix.** The new one replaces an endpoint without a token that has the same account, URL and level. It takes over its messages and backlog, which a removal would have lost.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestAnEndpointThatIsAddedAgainWithATokenTakesOverWhatItIsOwed`.

@@ -8,4 +8,6 @@
 
 **Fix.** Only a refused connection is closed, and each ends after its first answer, on every route.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestRefusedConnectionsDoNotCloseAnAdmittedOne`.

@@ -8,4 +8,6 @@
 
 **Fix.** Its calls already brought it a path from its last lock to the base, to look for a fork. That path now counts, since all that it has pledged lies before that lock.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestARemovedValidatorThatMissedItsLastBlockHandsOverOnAPathToIt` and `TestARemovedValidatorLearnsThatItsChainLeadsToTheBase`.

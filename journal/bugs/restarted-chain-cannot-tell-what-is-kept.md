@@ -8,4 +8,6 @@
 
 **Fix.** A node looks back for the latest certificate with votes. That also covers a second restart.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestARestartStaysBegunWhenASuccessorLocksItsBase`.

@@ -8,4 +8,6 @@
 
 **Fix.** Only the processes that consented know that, and they still begin by themselves. An operator's order waits for all, unless it states that the new keys never ran. No disk can show that, and to refuse always would end a chain for one wrong key and a reboot.
 
+**Cost.** Such an order waits for the new keys, or needs one more flag.
+
 **Test.** `TestARestartBeginsAlthoughItsNewKeyNeverRuns`.

@@ -8,4 +8,6 @@
 
 **Fix.** Such an index answers `not_held` for every id that it lacks. The clients already asked whether it holds their account before they believed a no, and now do so after `not_held` too. A member outside the index gets no webhooks at all, and is a `problem` in the status. Pausing the endpoint would have held up all other members for one line.
 
+**Cost.** A refund of 0.2.0 fails at such an index while that lags, where it used to wait.
+
 **Test.** `TestAnIndexOfSomeAccountsSaysNoOfNothingElse` and `TestAMemberOutsideTheIndexIsAProblemAndIsNotServedInPart`.

@@ -8,4 +8,6 @@
 
 **Fix.** A wait for a seal takes a seat in the waiting room, and no goroutine. The last quarter of the goroutines is kept from sources that hold 32, and the last eighth from those that hold four, so filling them takes over 140 addresses. The same holds for Ethereum's calls.
 
+**Cost.** A source with many calls is refused earlier at a busy node.
+
 **Test.** `TestWaitsForSealsLeaveRoomForATill` and `TestOneSourceCannotTakeTheLastQuarterOfTheGoroutines`.

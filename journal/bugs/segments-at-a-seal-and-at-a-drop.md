@@ -8,4 +8,6 @@
 
 **Fix.** Saved sums count only for segments that end within the view. Behind the horizon a backlog reads the rows in order.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestSealedTotalsLeaveOutTheUnsealedPartOfASavedSegment` and `TestARestoredEndpointHearsOfPaymentsInDroppedSegments`.

@@ -8,4 +8,6 @@
 
 **Fix.** Queries sort in memory. A large one takes as much memory as it took disk.
 
+**Cost.** That memory.
+
 **Test.** `TestALargeQueryNeedsNoTemporaryFile`.

@@ -8,4 +8,6 @@
 
 **Fix.** A stale index answers `behind` about a request whose hold it last saw open.
 
+**Cost.** No answer about such a request until the index is current.
+
 **Test.** `TestAStaleIndexDoesNotCallARequestsHoldOpen`.

@@ -8,4 +8,6 @@
 
 **Fix.** A successor answers about an unknown transfer as a node without its whole history does, with `pruned`. It still knows of those that it is sending, and heeds `last_slot` and `ignore_parents`.
 
+**Cost.** A caller must ask the parent's nodes, or pass `ignore_parents`.
+
 **Test.** `TestASuccessorDoesNotCallItsParentsTransferPending`.

@@ -8,4 +8,6 @@
 
 **Fix.** The successor's act says which epoch it begins, like every act that begins one. The manual and the refusal say to count only that chain's acts.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestAKeySignsOneSuccessorOfAChain`.

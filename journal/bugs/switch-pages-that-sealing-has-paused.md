@@ -8,4 +8,6 @@
 
 **Fix.** Both count from the first block that can be sealed.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestBlocksFromBeforeTheSwitchWaitForNoSeal`.

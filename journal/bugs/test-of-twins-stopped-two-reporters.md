@@ -8,4 +8,6 @@
 
 **Fix.** The test always makes that choice, which failed 3 runs of 3. It then starts the first validator again, as the manual says.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** The same one.

@@ -8,4 +8,6 @@
 
 **Fix.** They count only against the token, and the node's total.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestATokensConnectionsDoNotCountAgainstItsAddress`.

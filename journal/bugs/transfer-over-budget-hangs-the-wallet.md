@@ -8,4 +8,6 @@
 
 **Fix.** Once its sends have lapsed, the node gives up a denied transfer and those behind it. The receipt's answer is then an error with the reason, as it is for one that is given up after a minute. Counting the budget in the lane would not have covered a stop or a revocation. Status 0 would need a new rule of the ledger.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestATransferOverItsBudgetEndsAndFreesItsNonce`.

@@ -8,4 +8,6 @@
 
 **Fix.** One function finds an answer's proof. Records of a node that a restart has left behind are stale. `Seal` first learns its receipt's epoch.
 
+**Cost.** One more call for a receipt of a new epoch.
+
 **Test.** `TestEveryProofTeachesTheClientItsEpoch`.

@@ -8,4 +8,6 @@
 
 **Fix.** It joins the lines.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestSubprotocolsOnSeveralLinesCountAsOneList`.

@@ -8,4 +8,6 @@
 
 **Fix.** Every list of other things than strings is given to its flag as text.
 
+**Cost.** None that is known. It was not timed.
+
 **Test.** `TestAListInTheFileOfSettingsIsReadAsItsFlagIs` and `TestAnIndexWithWrongSettingsIsNotStartedAgain`.
