@@ -13,6 +13,9 @@ import (
 	"kestrel/internal/state/store"
 )
 
+// oldestProtocol is the lowest version in which a successor begins. It is the first with [chain.Rules.OneHistory].
+const oldestProtocol chain.Protocol = 3
+
 // A Source is the folder of a stopped node, from which a successor is drafted.
 type Source struct {
 	replica *replica.Writer
@@ -90,7 +93,7 @@ func (s *Source) Draft(terms Terms, inheritance io.Writer) (*chain.Network, erro
 	root, _ := manifest.Root(s.Base().Hash)
 	next := parent.Genesis
 	next.Unit = governance.Unit
-	next = next.InVersion(chain.LatestProtocol)
+	next = next.InVersion(max(parent.Protocol, oldestProtocol)) // Only the operators switch, since that can shut programs out.
 	next.Validators, next.Operators = terms.Validators, operators
 	next.Supply, next.Reserve, next.FreeAccountsPerDay = governance.Supply, governance.Reserve, governance.FreeAccountsPerDay
 	next.Parent = &chain.ParentChain{Chain: parent.ID, Genesis: parent.Genesis, Base: *s.Base(), Ledger: root, Nonce: terms.Nonce, End: &end}

@@ -1,0 +1,13 @@
+# An export switched the version of the protocol
+
+**Found by** a review of version 4, before its release.
+
+**How it showed.** The successor of a chain in version 3 began in version 4. So a recovery would have shut out every node, wallet and till of 0.2.0, although the operators had never switched.
+
+**Cause.** The export took the latest version that its build implements.
+
+**Fix.** It takes the version that the parent had reached, but at least 3, as 0.2.0 did.
+
+**Cost.** None.
+
+**Test.** `TestASuccessorKeepsTheVersionThatItsParentHadReached`.
