@@ -30,6 +30,8 @@ type Committee struct {
 	Base Header
 	// Proof is nil for epoch 0.
 	Proof *EpochProof
+	// GuardedFrom is the slot after the last that lacked [Rules.RequestsPaidOnce] in an earlier epoch, or zero.
+	GuardedFrom Slot
 
 	members int
 	// branch is what its votes name in place of the chain id, or zero.

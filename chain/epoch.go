@@ -553,7 +553,10 @@ func (n *Network) with(p *EpochProof) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Committee{Epoch: p.decision().Epoch, Protocol: p.decision().Protocol, Seats: seats, Base: *p.base(), Proof: p}
+	c := &Committee{Epoch: p.decision().Epoch, Protocol: p.decision().Protocol, Seats: seats, Base: *p.base(), Proof: p, GuardedFrom: before.GuardedFrom}
+	if !before.Protocol.Rules().RequestsPaidOnce {
+		c.GuardedFrom = c.Base.Slot + 1
+	}
 	c.prepare()
 	return n.endingWith(append(slices.Clip(before.committees), c)), nil
 }

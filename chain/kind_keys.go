@@ -112,15 +112,15 @@ func (s keys) makeRoom(ring *Keyring) bool {
 func executeKeyChange(l Ledger, r *Receipt) (Outcome, Reason) {
 	state, change := keysOf(l), r.KeyChange()
 	stored := state.storedRing(r.Payee)
-	ring := stored.At(state.now)
-	if state.version.Rules().RevocationCancelsGuardian && state.deposesOwner(&ring, &change) {
+	ring, rules := stored.At(state.now), state.version.Rules()
+	if rules.RevocationCancelsGuardian && state.deposesOwner(&ring, &change) {
 		ring.cancelNextGuardian()
 	}
 	if change.Action == AuthorizeKey {
 		key := state.authorize(&ring, &change)
 		l.Put(key.record(ring.Account, l.Buffer()))
 	}
-	ring.apply(&change, state.now)
+	ring.apply(&change, state.now, rules)
 	for _, key := range stored.Listed {
 		if !slices.Contains(ring.Listed, key) {
 			l.Delete(GrantKey(ring.Account, key))
@@ -156,17 +156,19 @@ func (s keys) authorize(ring *Keyring, change *KeyChange) AccountKey {
 	return key
 }
 
-func (k *Keyring) apply(change *KeyChange, now Expiry) {
+func (k *Keyring) apply(change *KeyChange, now Expiry, rules Rules) {
 	k.Version++
 	switch due := now + Expiry(k.Guardian.DelaySeconds); change.Action {
 	case AuthorizeKey:
 	case RevokeKey:
 		k.remove(change.Key)
 	case SetGuardian:
-		if k.cancelRecovery(); k.Stopped { // Otherwise whoever has stolen an owner key could end the stop at once.
-			k.NextGuardian, k.NextGuardianDue = change.Guardian, due
-		} else {
+		k.cancelRecovery()
+		switch repeats := k.NextGuardianDue != 0 && k.NextGuardian == change.Guardian; {
+		case !k.Stopped: // Otherwise whoever has stolen an owner key could end the stop at once.
 			k.appoint(change.Guardian)
+		case !repeats || !rules.RepeatKeepsGuardianDue:
+			k.NextGuardian, k.NextGuardianDue = change.Guardian, due
 		}
 	case CancelRecovery:
 		k.cancelRecovery()

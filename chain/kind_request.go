@@ -26,32 +26,36 @@ func (r Request) ForgottenAt() Expiry {
 }
 
 func payOnce(l Ledger, r *Receipt) (Outcome, Reason) {
-	if !closeRequest(l, r) {
-		return Declined, AlreadyPaid
+	if reason := closeRequest(l, r); reason != 0 {
+		return Declined, reason
 	}
 	return l.Post()
 }
 
-// closeRequest records that a payment pays its request, if it has one. It reports false if another has done so.
-func closeRequest(l Ledger, r *Receipt) (wasOpen bool) {
+// closeRequest records that a payment pays its request, if it has one. It returns a reason if another has done so, or may have.
+func closeRequest(l Ledger, r *Receipt) Reason {
 	if !r.Salt.MarksRequest() {
-		return true
+		return 0
 	}
 	at := l.Place()
-	if at.Committee == nil || !at.Committee.Protocol.Rules().RequestsPaidOnce {
-		return true
+	rules := at.Committee.Version().Rules()
+	if !rules.RequestsPaidOnce {
+		return 0
 	}
 	request, attempt, _ := r.Purchase.Request() // It has passed its kind's Check.
 	record := Record{Key: request.RecordKey(), Deadline: request.Expiry}
 	if _, paid := l.Record(record.Key); paid {
-		return false
+		return AlreadyPaid
+	}
+	if rules.DeclinesUnguardedRequests && request.Expiry.FirstSlot() < at.Committee.GuardedFrom && request.IsPlain() {
+		return RequestTooOld
 	}
 	if request.IsLasting() {
 		payment := RequestPayment{Attempt: attempt, Lane: r.Lane, Seq: at.Seq, Slot: at.Slot}
 		record.Owner, record.Deadline, record.Value = r.Payer, request.ForgottenAt(), payment.append(l.Buffer())
 	}
 	l.Put(record)
-	return true
+	return 0
 }
 
 // A RequestPayment is what the ledger keeps of the payment of a lasting request. It outlasts the nodes' history.

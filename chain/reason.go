@@ -28,6 +28,8 @@ const (
 
 	// AlreadyPaid means that another purchase has paid the same request, or the same row of a payout.
 	AlreadyPaid Reason = 14
+	// RequestTooOld occurs only in the minute after a chain has left version 1 or 2: see [Committee.GuardedFrom].
+	RequestTooOld Reason = 9
 	// PayoutChanged means that a row's [PayoutPlan] is out of date.
 	PayoutChanged Reason = 7
 	// OddAmount occurs only if the currency has a smallest unit: see [Governance.Unit].
@@ -47,6 +49,7 @@ var reasons = [...]struct{ name, explanation string }{
 	HoldClosed:        {"hold_closed", "the payee has no such open hold: it was captured or released, has expired, or was never placed"},
 	CaptureMismatch:   {"capture_mismatch", "the capture does not fit its hold: it repeats a reference, takes more than is left, gives a part other than its due, or is one too many"},
 	AlreadyPaid:       {"already_paid", "it has been paid already"},
+	RequestTooOld:     {"request_too_old", "the network has just been upgraded, and cannot tell whether this request was paid before: ask the shop, and get a new request in a minute"},
 	PayoutChanged:     {"payout_changed", "another run, with other rows, has paid under the payout's id meanwhile"},
 	NotAllowed:        {"not_allowed", "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped"},
 	OddAmount:         {"odd_amount", "an amount is not a multiple of the currency's smallest unit"},

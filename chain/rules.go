@@ -59,6 +59,10 @@ type Rules struct {
 	HoldsAreCapturable bool
 	// MarksStandings says that the state root shows which accounts have a [Standing], so that a proof cannot leave one out.
 	MarksStandings bool
+	// DeclinesUnguardedRequests says that a request is declined if it could have been paid before [Committee.GuardedFrom], which left no record.
+	DeclinesUnguardedRequests bool
+	// RepeatKeepsGuardianDue says that naming the pending guardian again does not put the change off.
+	RepeatKeepsGuardianDue bool
 }
 
 var rules = [...]Rules{
@@ -115,6 +119,8 @@ var rules = [...]Rules{
 		BoundsRefundKeys:          true,
 		HoldsAreCapturable:        true,
 		MarksStandings:            true,
+		DeclinesUnguardedRequests: true,
+		RepeatKeepsGuardianDue:    true,
 	},
 }
 

@@ -334,26 +334,6 @@ func TestKnownIssueALinksDeclineLeavesAnEarlierAttemptAlive(t *testing.T) {
 	knownissue.Expect(t, "the decline is given while the earlier attempt can execute", alive)
 }
 
-func TestKnownIssueARequestIsPaidOnBothSidesOfTheSwitch(t *testing.T) {
-	twice := false
-	memnet.Test(t, func(t *testing.T) {
-		f := startWithABlock(t)
-		node, request := f.Nodes[0], f.request(chain.Unit)
-		node.Finalize(request.Purchase(f.Address(0)))
-		act := node.ValidatorsAct()
-		change := *act.Change.(*chain.SetValidators)
-		change.Protocol = chain.LatestProtocol
-		node.FinalizeActs(f.Act(act.Version, &change))
-		node.EnterEpoch()
-		node.Finalize(request.Purchase(f.Address(1)))
-		_, first := f.Await(f.ctx, f.ID(request.Purchase(f.Address(0))), chain.Final)
-		_, second := f.Await(f.ctx, f.ID(request.Purchase(f.Address(1))), chain.Final)
-		equal(t, node.Network().Protocol, chain.LatestProtocol)
-		twice = first == nil && second == nil
-	})
-	knownissue.Expect(t, "both payers are charged", twice)
-}
-
 func TestANodeWithAShortHistoryHidesNoDecline(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})

@@ -179,7 +179,7 @@ Bugs have [a journal of their own](bugs/README.md).
 | [devnet-processes](devnet-processes.md) | Ports and processes that leave nothing behind. |
 | [structure](structure.md) | Layers, words, and the test that holds them. |
 | [real-upgrades](real-upgrades.md) | Testing an upgrade with the previous release's own programs. |
-| [version-4](version-4.md) | The five rules of the ledger that version 4 mends, and two that it leaves. |
+| [version-4](version-4.md) | The rules of the ledger that version 4 mends, and those that it leaves. |
 | [refusing-old-programs](refusing-old-programs.md) | Why version 3 refuses the programs of 0.1.0, and which it cannot recognize. |
 | [cost-of-each-release](cost-of-each-release.md) | Each release timed against the one before it. |
 | [cost-of-the-fixes-since-0.2](cost-of-the-fixes-since-0.2.md) | Bursts and a failover, timed against 0.2.0. |

@@ -1,6 +1,6 @@
 # Version 4 of the protocol
 
-Independent tests found five faults in the rules of version 3. Its blocks must keep verifying, so the cures are a new version. It adds no reason, denial or kind of payment.
+Independent tests found these faults in the rules of version 3. Its blocks must keep verifying, so the cures are a new version. It adds no denial or kind of payment, and its one new reason cannot occur on a chain that has run version 3 for a minute.
 The options below were weighed by argument. Only the chosen ones were built, and none was timed.
 
 | fault | chosen | rejected |
@@ -10,6 +10,8 @@ The options below were weighed by argument. Only the chosen ones were built, and
 | [A key that may only refund](bugs/known-refund-key-pays-anybody.md) | Demand a budget or payees, also of older keys. | Check the refunded payment: see below. |
 | [A hidden freeze](bugs/a-node-can-hide-a-freeze.md) | The top bit of the nonce marks a standing, and the root says that it does. Pages and snapshots keep their encodings. | A field in each row: the switch would hash every page again. A sorted tree of records: it would replace the whole log. Judge by the epoch of the proof: the first headers of version 4 carry roots of version 3. |
 | [A hold for a frozen part](bugs/hold-for-a-frozen-part-is-placed.md) | Try the payees of its capture. | A leg for each part: every reader of postings would change. |
+| [A request paid on both sides of a switch](bugs/a-request-is-paid-twice-across-the-switch.md) | Decline what an earlier version could have paid. | Build the missing records at the switch: the ledger has only the ids of past purchases. Call it void: the wallet would wait a minute for nothing. Call it `already_paid`: that may be false. |
+| [A repeated removal of a guardian](bugs/repeat-puts-off-a-guardians-removal.md) | Keep the time. | Have the command look first: the libraries would need the same, and it can race. |
 
 A program of 0.2.0 cannot check the new roots, and already stops at any version that it does not know. Folders get format 11 at the switch, so that 0.2.0 cannot take one for damaged.
 

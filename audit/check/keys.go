@@ -208,6 +208,9 @@ func (ring *keyring) grant(change wire.KeyChange, signer accountKey, now uint64)
 func (ring *keyring) guard(change wire.KeyChange, now uint64) {
 	switch later := (pending{change, now + ring.guardian.Delay}); change.Code {
 	case wire.SetGuardian:
+		if next := ring.nextGuardian; next.due != 0 && next.Guardian == change.Guardian && next.Delay == change.Delay {
+			later = next
+		}
 		if ring.recovery, ring.nextGuardian = (pending{}), later; !ring.stopped {
 			ring.guardian, ring.nextGuardian = change, pending{}
 		}

@@ -82,7 +82,7 @@ func (r Receipt) outcome() int {
 }
 
 func (r Receipt) result() Bytes {
-	reasons := []string{"", "insufficient_funds", "payer_reserve", "payee_reserve", "over_cap", "over_outstanding", "not_allowed", "payout_changed", "odd_amount", 10: "payer_frozen", "payee_frozen", "hold_closed", "capture_mismatch", "already_paid", 15: "storage_reserve"}
+	reasons := []string{"", "insufficient_funds", "payer_reserve", "payee_reserve", "over_cap", "over_outstanding", "not_allowed", "payout_changed", "odd_amount", "request_too_old", "payer_frozen", "payee_frozen", "hold_closed", "capture_mismatch", "already_paid", 15: "storage_reserve"}
 	return u8(r.outcome() + 16*slices.Index(reasons, r.Reason))
 }
 

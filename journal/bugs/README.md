@@ -616,6 +616,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [The explorer called a revoked login an outage](explorer-misdescribes-access.md)
 - [The explorer's search hid some references](explorer-search-hides-references.md)
 - [`export` counted validators that had lost their disks](export-counts-emptied-validators.md)
+- [An export switched the version of the protocol](export-switched-the-version.md)
 - [A false signer made honest read nodes ban each other](false-signer-makes-honest-nodes-ban-each-other.md)
 - [`resume` went on from less than a running read node held](first-begins-a-second-chain.md)
 - [A flipped bit on an archive's disk replaced the bucket's good copy](flipped-bit-on-the-disk-replaces-the-buckets-good-copy.md)
@@ -701,6 +702,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A login at an index went by the device's clock](refund-at-a-private-index-needs-the-devices-clock.md)
 - [One address's refused connections closed everybody's](refused-connections-close-others.md)
 - [A validator that missed its own removal could not hand the sealing over](removed-validator-cannot-hand-over.md)
+- [Repeating a guardian's removal put it off](repeat-puts-off-a-guardians-removal.md)
 - [A repeated account exhausted a node's memory](repeated-account-exhausts-memory.md)
 - [A capture with `keepOpen: null` could not be repeated](repeated-capture-is-refused-if-keep-open-is-null.md)
 - [A repeated capture exited as a decline](repeated-capture-says-declined.md)

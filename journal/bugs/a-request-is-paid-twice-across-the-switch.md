@@ -6,8 +6,9 @@
 
 **Cause.** Before version 3 the ledger keeps no record of a paid request, and afterwards it takes a missing record to mean that the request is open.
 
-**Fix.** None yet. The ledger would have to decline requests whose minute began before the switch, which changes what existing blocks mean and so needs a new version of the protocol.
+**Fix.** [Version 4](../version-4.md) declines a request that could have been paid without leaving a record, with `request_too_old`. Version 3 must keep its rules, so a chain in version 2 should go straight to 4.
 Having wallets ask first was rejected. A node names only the first payer, so a second who had also paid, or whose payment was on its way, would be told that it was not charged.
-It concerns only requests that are open at the switch, and they fare as they would have before it.
 
-**Test.** `TestKnownIssueARequestIsPaidOnBothSidesOfTheSwitch`, which is expected to fail.
+**Cost.** Once in the life of such a chain, unpaid requests are declined too: those that are open at the switch and, with the usual lifetime, those of the next ten seconds. Paying a request compares two more numbers.
+
+**Test.** `TestARequestIsNotPaidOnBothSidesOfTheSwitch` and `TestARequestIsTooOldExactlyIfItCouldHaveBeenPaidWithoutARecord`.

@@ -57,6 +57,7 @@ const reasons = {
   odd_amount: "An amount is not a multiple of the currency's smallest unit.",
   storage_reserve: "The account must keep more in its balance for its holds, keys and other records.",
   already_paid: "Another payment had already paid this request, or this row of a payout.",
+  request_too_old: "The network had just been upgraded, and could not tell whether this request was paid before.",
   payout_changed: "Another run, with other rows, has paid under the payout's id meanwhile.",
   hold_closed: "The payee has no such open hold.",
   capture_mismatch: "The capture repeats an earlier one, or does not fit its hold.",

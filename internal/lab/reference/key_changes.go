@@ -71,7 +71,7 @@ func (r *keyring) change(c *keyChange, signer *key, rules chain.Rules, e *Effect
 	default:
 		allowed = allowed && signer.isOwner()
 	}
-	r.changeGuard(c)
+	r.changeGuard(c, rules)
 	r.Version++
 	e.Put(chain.Record{Key: keyringsTable.Key(r.account[:]), Owner: r.account, Value: pack(r.ringFields, r.listed)})
 	for _, address := range r.recorded {
@@ -115,12 +115,15 @@ func (r *keyring) changeKey(c *keyChange, signer *key, rules chain.Rules, e *Eff
 	return ownerLeft && signer.covers(old) && signer.covers(&c.granted) && len(r.listed) <= most
 }
 
-func (r *keyring) changeGuard(c *keyChange) {
+func (r *keyring) changeGuard(c *keyChange, rules chain.Rules) {
 	due := r.now + r.Guardian.Delay
 	switch {
 	case c.kind == "set_guardian" && !r.Stopped:
 		r.ringFields = ringFields{Version: r.Version, Root: r.Root, Guardian: c.guardian}
 	case c.kind == "set_guardian":
+		if rules.RepeatKeepsGuardianDue && r.NextDue != 0 && r.Next == c.guardian {
+			due = r.NextDue
+		}
 		r.Next, r.NextDue, r.RecoveryKey, r.RecoveryDue = c.guardian, due, chain.Address{}, 0
 	case c.kind == "cancel_recovery":
 		r.RecoveryKey, r.RecoveryDue = chain.Address{}, 0

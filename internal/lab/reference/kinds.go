@@ -12,6 +12,8 @@ type Context struct {
 	Slot chain.Slot
 	// Protocol is the version that the chain runs. A payment of a kind that it lacks is void.
 	Protocol chain.Protocol
+	// GuardedFrom is the slot since which every paid request has left a record.
+	GuardedFrom chain.Slot
 	// Settled says that an earlier payment with the same id was paid or declined.
 	Settled bool
 	// HasSettled says the same of any other id.

@@ -74,6 +74,10 @@ func (l *Ledger) closeRequest(p *chain.Payment, at Context, e *Effect) chain.Rea
 	if _, paid := l.Record(record.Key, at.Slot); paid {
 		return chain.AlreadyPaid
 	}
+	hasOptions := a.Since != 0 || a.Open != 0 || s.until != 0 || len(s.parts) > 0
+	if at.Protocol.Rules().DeclinesUnguardedRequests && !hasOptions && p.Expiry.FirstSlot() < at.GuardedFrom {
+		return chain.RequestTooOld
+	}
 	e.Put(record)
 	return 0
 }

@@ -210,3 +210,23 @@ func TestAnUnboundedKeyOfVersion3CannotHandOutFreshBudgetsForRefunds(t *testing.
 	after.change(shop, shop, chain.KeyChange{Action: chain.RevokeKey, Key: office}).Signer = office
 	after.verifyIn(t, l, 4)
 }
+
+func TestRepeatingAGuardiansRemovalDoesNotPutItOff(t *testing.T) {
+	for version, wantStopped := range map[chain.Protocol]bool{3: true, 4: false} {
+		var first, repeat story
+		l, account, bank := ledger.New(opening(3), new(chain.Governance)), address(1), address(2)
+		first.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Guardian: chain.Guardian{Account: bank, DelaySeconds: 9}})
+		first.change(bank, account, chain.KeyChange{Action: chain.StopAccount, Version: 1})
+		first.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Version: 2})
+		first.verifyIn(t, l, version)
+		repeat.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Version: 3})
+		layer, err := l.Verify(l.Base(), &chain.Committee{Protocol: version}, now+4, repeat, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		record, _ := l.Record(layer, chain.KeyringKey(account))
+		if ring, _ := chain.ReadKeyring(record); ring.At(now.Second()+9).Stopped != wantStopped {
+			t.Errorf("in version %d the keyring is %+v", version, ring)
+		}
+	}
+}

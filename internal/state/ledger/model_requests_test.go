@@ -55,3 +55,22 @@ func BenchmarkExecuteRequests(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(receipts)), "ns/payment")
 }
+
+func TestARequestIsTooOldExactlyIfItCouldHaveBeenPaidWithoutARecord(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		slot := now + chain.Slot(rapid.IntRange(1, 130).Draw(t, "slots after the switch"))
+		request := chain.Request{
+			Payee: address(3), Amount: 9, Salt: chain.Salt([]byte(chain.RequestMark + "order")), Open: seldom(t, "open"),
+			Expiry: slot.Second() + chain.Expiry(rapid.IntRange(1, 60).Draw(t, "life")),
+		}
+		var before, after story
+		first := before.add(request.Attempt(chain.Attempt{Payer: address(1)}))
+		second := after.add(request.Attempt(chain.Attempt{Payer: address(2), Retry: rapid.Uint32Max(1).Draw(t, "retry")}))
+		l := ledger.New(opening(3), new(chain.Governance))
+		layer := l.Execute(l.Base(), &chain.Committee{Protocol: 2}, now, before, nil)
+		l.Execute(layer, &chain.Committee{Protocol: chain.LatestProtocol, GuardedFrom: now + 1}, slot, after, nil)
+		if (first.Outcome == chain.Paid) == (second.Outcome == chain.Paid) {
+			t.Fatalf("before the switch it is %v, and after it %v", first.Outcome, second.Outcome)
+		}
+	})
+}

@@ -26,6 +26,7 @@ type model struct {
 	slot    chain.Slot
 	holds   []chain.Hold
 	version chain.Protocol
+	guarded chain.Slot
 }
 
 // The issuer's account has the number after those of the others.
@@ -49,7 +50,7 @@ func addressOf(number int) chain.Address {
 }
 
 func (m model) child(slot chain.Slot) model {
-	return model{m.Clone(), slices.Clone(m.settled), maps.Clone(m.used), m.seq + 1, slot, m.holds, m.version}
+	return model{m.Clone(), slices.Clone(m.settled), maps.Clone(m.used), m.seq + 1, slot, m.holds, m.version, m.guarded}
 }
 
 func (m *model) accounts() (all []chain.Account) {
@@ -61,7 +62,7 @@ func (m *model) accounts() (all []chain.Account) {
 
 func (m *model) execute(p *chain.Payment, index int) (chain.Outcome, chain.Reason) {
 	settled := func(id chain.ID) bool { return m.used[id] }
-	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Protocol: m.version, Settled: settled(p.ID), HasSettled: settled})
+	effect := m.Decide(p, reference.Context{Seq: m.seq, Slot: m.slot, Protocol: m.version, GuardedFrom: m.guarded, Settled: settled(p.ID), HasSettled: settled})
 	m.noteHold(p, effect.Outcome)
 	if m.Apply(&effect); effect.Outcome.Settles() && p.Transfer == nil {
 		m.used[p.ID] = true
@@ -207,7 +208,7 @@ func (w *twins) run(t failer, m *model, payments int, draw func() chain.Payment)
 		want[i].Outcome, want[i].Reason = m.execute(&p, i)
 	}
 	m.EndPartial(m.slot, payments)
-	layer := w.ledger.Execute(w.layers[top], &chain.Committee{Protocol: m.version}, m.slot, receipts, nil)
+	layer := w.ledger.Execute(w.layers[top], &chain.Committee{Protocol: m.version, GuardedFrom: m.guarded}, m.slot, receipts, nil)
 	for i, r := range receipts {
 		if r != want[i] {
 			t.Fatalf("payment %d, a %s, is %s for %s, want %s for %s", i, r.Kind().Name, r.Outcome, r.Reason, want[i].Outcome, want[i].Reason)
@@ -347,6 +348,7 @@ func TestLedgerAgreesWithTheModel(t *testing.T) {
 			rapid.Uint32Range(0, 4).Draw(t, "free accounts"), rapid.SampledFrom([]uint64{0, 14 << 27, 1 << 32}).Draw(t, "crowding"),
 		)
 		w.models[0].version = rapid.SampledFrom([]chain.Protocol{chain.LatestProtocol, 3}).Draw(t, "version")
+		w.models[0].guarded = rapid.SampledFrom([]chain.Slot{0, 0, now - 60}).Draw(t, "guarded from")
 		t.Repeat(map[string]func(*rapid.T){
 			"execute": w.execute, "execute more": w.execute, "undo": w.undo, "finalize": w.finalize,
 			"restore": w.restore, "root": func(t *rapid.T) { w.compareRoots(t) }, "": func(t *rapid.T) { w.compareLayers(t) },

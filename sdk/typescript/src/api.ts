@@ -28,6 +28,7 @@ export type Reason =
   | "hold_closed"
   | "capture_mismatch"
   | "already_paid"
+  | "request_too_old"
   | "payout_changed"
   | "odd_amount"
   | "storage_reserve";

@@ -14,6 +14,8 @@ export const REASONS: Readonly<Record<Reason, string>> = {
     "the capture does not fit its hold: it repeats a reference, takes more than is left, gives a part other than its due, or is one too many",
   odd_amount: "an amount is not a multiple of the currency's smallest unit",
   already_paid: "it has been paid already",
+  request_too_old:
+    "the network has just been upgraded, and cannot tell whether this request was paid before: ask the shop, and get a new request in a minute",
   payout_changed: "another run, with other rows, has paid under the payout's id meanwhile",
   not_allowed:
     "the change cannot follow the present validators, operators or open cases, or the issuer's key is revoked, limited or stopped",
@@ -31,6 +33,7 @@ export const REASON_NUMBERS: Readonly<Record<Reason, number>> = {
   not_allowed: 6,
   payout_changed: 7,
   odd_amount: 8,
+  request_too_old: 9,
   hold_closed: 12,
   capture_mismatch: 13,
   already_paid: 14,
