@@ -113,18 +113,23 @@ func (h *Holder) Covers(account chain.Address) bool {
 		slices.ContainsFunc(h.Groups, func(name string) bool { return h.groups.Find(name).Has(account) })
 }
 
-// Coverage returns Covers as it is now. It is nil if one of the token's groups is missing, or may lack members.
-func (h *Holder) Coverage() func(chain.Address) bool {
-	groups := []*Group{h.listed}
+// Coverage returns Covers as the files are now, and a test for the accounts that are [Absences] instead. Both are nil if one of the token's groups is missing or faulty.
+func (h *Holder) Coverage() (covers, absent func(chain.Address) bool) {
+	groups, now := []*Group{h.listed}, time.Now()
+	var absences []Absences
 	for _, name := range h.Groups {
-		group, complete := h.groups.current.Load().Find(name)
-		if !complete {
-			return nil
+		set := h.groups.latestOf(name)
+		group, sound := set.Find(name)
+		if !sound {
+			return nil, nil
 		}
-		groups = append(groups, group)
+		groups, absences = append(groups, group), append(absences, set.absences[name])
 	}
-	return func(account chain.Address) bool {
+	covers = func(account chain.Address) bool {
 		return h.AllAccounts || slices.ContainsFunc(groups, func(g *Group) bool { return g.Has(account) })
+	}
+	return covers, func(account chain.Address) bool {
+		return slices.ContainsFunc(absences, func(a Absences) bool { return now.Before(a[account]) })
 	}
 }
 

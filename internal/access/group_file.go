@@ -4,22 +4,18 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/table"
 )
 
-const (
-	// writingTime is how long a file must stay the same to count as written to its end.
-	writingTime = time.Minute
-	// coarsestFileTime is the longest for which a file system gives the same time to two changes.
-	coarsestFileTime = 2 * time.Second
-)
+// coarsestFileTime is the longest for which a file system gives the same time to two changes.
+const coarsestFileTime = 2 * time.Second
 
 // A groupFile is what one group's file held when it was last read.
 type groupFile struct {
+	path string
 	info os.FileInfo
 	text []byte
 	// The file was first and last seen with that text at these times.
@@ -27,19 +23,23 @@ type groupFile struct {
 	// group is from the latest text that had no mistake.
 	group *Group
 	err   error
-	// mayGrow says that the file is new or has lost members, which is how one looks while it is being written.
-	mayGrow bool
 }
 
-// incomplete reports whether the file has a mistake, or may have been read before it was written to its end.
-func (f groupFile) incomplete() bool {
-	return f.err != nil || f.mayGrow && time.Since(f.firstSeen) < writingTime
+// touched reports whether the file may have changed since it was read.
+func (f groupFile) touched(path string) bool {
+	info, err := os.Stat(path)
+	if err != nil || !os.SameFile(info, f.info) || info.Size() != f.info.Size() || !info.ModTime().Equal(f.info.ModTime()) {
+		return true
+	}
+	if f.lastSeen.Sub(f.firstSeen) > coarsestFileTime {
+		return false
+	}
+	text, err := os.ReadFile(path)
+	return err != nil || !bytes.Equal(text, f.text)
 }
 
 func (f groupFile) rereadIfTouched(name, path string) groupFile {
-	info, err := os.Stat(path)
-	if err == nil && f.lastSeen.Sub(f.firstSeen) > coarsestFileTime &&
-		os.SameFile(info, f.info) && info.Size() == f.info.Size() && info.ModTime().Equal(f.info.ModTime()) {
+	if !f.touched(path) {
 		return f
 	}
 	return f.reread(name, path)
@@ -60,8 +60,7 @@ func (f groupFile) reread(name, path string) groupFile {
 	if err != nil || f.group != nil && f.group.Digest == group.Digest {
 		group = f.group
 	}
-	mayGrow := f.group == nil || f.incomplete() || slices.ContainsFunc(f.group.Members, func(member chain.Address) bool { return !group.Has(member) })
-	return groupFile{info: info, text: text, firstSeen: now, lastSeen: now, group: group, err: err, mayGrow: mayGrow}
+	return groupFile{info: info, text: text, firstSeen: now, lastSeen: now, group: group, err: err}
 }
 
 func parseGroup(name string, text []byte) (*Group, error) {

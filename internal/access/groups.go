@@ -54,27 +54,28 @@ func (g *Group) Has(account chain.Address) bool {
 // Groups are those of a folder, in which NAME.csv lists the members of the group NAME in its column "address".
 // They are safe for concurrent use. A nil *Groups has no group, and never changes.
 type Groups struct {
-	folder string
-	// reading guards files, which has what each group's file held when it was last read.
+	folder  string
 	reading sync.Mutex
-	files   map[string]groupFile
+	// files has what each group's file held when it was last read. It is never ahead of current.
+	files   atomic.Pointer[map[string]groupFile]
 	current atomic.Pointer[GroupSet]
 }
 
 // A GroupSet is the result of reading the folder. It never changes, and a nil one has no group.
 type GroupSet struct {
 	byName map[string]*Group
-	// incomplete names the groups whose files may be meant to have more members: see [groupFile.incomplete].
-	incomplete map[string]bool
-	replaced   chan struct{}
+	// faulty names the groups whose files cannot be read, or have a mistake.
+	faulty   map[string]bool
+	absences map[string]Absences
+	replaced chan struct{}
 }
 
-// Find returns a group, or nil, and whether it is known to have all the members that its file should give it.
-func (s *GroupSet) Find(name string) (_ *Group, complete bool) {
+// Find returns a group, or nil, and whether its file is sound. One that is not may be meant to have any other members.
+func (s *GroupSet) Find(name string) (_ *Group, sound bool) {
 	if s == nil || s.byName[name] == nil {
 		return nil, false
 	}
-	return s.byName[name], !s.incomplete[name]
+	return s.byName[name], !s.faulty[name]
 }
 
 // OpenGroups reads a folder. For the path "" it returns nil.
@@ -83,6 +84,7 @@ func OpenGroups(folder string) (*Groups, error) {
 		return nil, nil
 	}
 	g := &Groups{folder: folder}
+	g.files.Store(&map[string]groupFile{})
 	g.current.Store(&GroupSet{replaced: make(chan struct{})})
 	_, err := g.Reload()
 	return g, err
@@ -125,12 +127,20 @@ func (g *Groups) Latest() *GroupSet {
 	return g.current.Load()
 }
 
+// latestOf is Latest for a caller that needs only one group. It looks at no other file while that one's is unchanged.
+func (g *Groups) latestOf(name string) *GroupSet {
+	if file := (*g.files.Load())[name]; file.info != nil && file.touched(file.path) {
+		return g.Latest()
+	}
+	return g.current.Load()
+}
+
 func (g *Groups) reload(reread func(f groupFile, name, path string) groupFile) (changed bool, _ error) {
 	g.reading.Lock()
 	defer g.reading.Unlock()
 	entries, unlisted := os.ReadDir(g.folder)
 	if unlisted != nil {
-		return g.publish(true), unlisted
+		return g.publish(*g.files.Load(), true), unlisted
 	}
 	files := map[string]groupFile{}
 	var mistakes []error
@@ -142,36 +152,49 @@ func (g *Groups) reload(reread func(f groupFile, name, path string) groupFile) (
 			continue
 		}
 		path := filepath.Join(g.folder, entry.Name())
-		file := reread(g.files[name], name, path)
-		if g.files == nil && file.info != nil && time.Since(file.info.ModTime()) >= writingTime { // It was written well before the start.
-			file.mayGrow = false
-		}
+		file := reread((*g.files.Load())[name], name, path)
+		file.path = path
 		if files[name] = file; file.err != nil {
 			mistakes = append(mistakes, fmt.Errorf("%s: %w", path, file.err))
 		}
 	}
-	g.files = files
-	return g.publish(false), errors.Join(mistakes...)
+	return g.publish(files, false), errors.Join(mistakes...)
 }
 
 // publish makes the files' groups current, and reports whether any has other members than before.
-func (g *Groups) publish(folderFailed bool) (changed bool) {
+func (g *Groups) publish(files map[string]groupFile, folderFailed bool) (changed bool) {
 	last := g.current.Load()
-	next := &GroupSet{map[string]*Group{}, map[string]bool{}, last.replaced}
-	for name, file := range g.files {
+	next := &GroupSet{map[string]*Group{}, map[string]bool{}, last.absences, last.replaced}
+	for name, file := range files {
 		if file.group != nil {
-			next.byName[name], next.incomplete[name] = file.group, folderFailed || file.incomplete()
+			next.byName[name], next.faulty[name] = file.group, folderFailed || file.err != nil
 		}
 	}
 	changed = !maps.Equal(next.byName, last.byName)
 	if changed {
-		next.replaced = make(chan struct{})
+		next.absences, next.replaced = last.absencesIn(next), make(chan struct{})
 		defer close(last.replaced)
 	}
-	if changed || !maps.Equal(next.incomplete, last.incomplete) {
+	if changed || !maps.Equal(next.faulty, last.faulty) {
 		g.current.Store(next)
 	}
+	g.files.Store(&files)
 	return changed
+}
+
+// absencesIn returns each group's absences in the next set.
+func (s *GroupSet) absencesIn(next *GroupSet) map[string]Absences {
+	all, now := map[string]Absences{}, time.Now()
+	for name, absences := range s.absences {
+		all[name] = absences.After(nil, nil, now).After(nil, next.byName[name], now)
+	}
+	for name, group := range s.byName {
+		if group != next.byName[name] {
+			all[name] = all[name].After(group.Members, next.byName[name], now)
+		}
+	}
+	maps.DeleteFunc(all, func(_ string, absences Absences) bool { return len(absences) == 0 })
+	return all
 }
 
 var groupName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)

@@ -7,18 +7,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/access"
 	"kestrel/internal/index"
 )
-
-// backdate makes the group's file too old to be one that is still being written.
-func backdate(folder string) {
-	must(0, os.Chtimes(filepath.Join(folder, "acme.csv"), time.Time{}, time.Now().Add(-time.Hour)))
-}
 
 // withAcme gives an index the group "acme", and tokens for that and for its first member.
 func (f *fixture) withAcme(members ...int) func(*index.Config) {
@@ -27,7 +21,6 @@ func (f *fixture) withAcme(members ...int) func(*index.Config) {
 		text += f.Address(member).String() + "\n"
 	}
 	must(0, os.WriteFile(filepath.Join(folder, "acme.csv"), []byte(text), 0o600))
-	backdate(folder)
 	holders := filepath.Join(folder, "access.toml")
 	writeAccess(f.t, holders, access.Entry{Name: "acme", Groups: []string{"acme"}}, access.Entry{Name: "member", Accounts: []chain.Address{f.Address(members[0])}})
 	return func(c *index.Config) {
@@ -102,7 +95,6 @@ func TestAGroupsEndpointFollowsItsFile(t *testing.T) {
 			must(0, os.WriteFile(filepath.Join(folder, "acme.csv"), fmt.Appendf(nil, "address\n%v\n", f.Address(member)), 0o600))
 		}
 		write(1)
-		backdate(folder)
 		groups := must(access.OpenGroups(folder))
 		s := f.start(f.withAcme(1), func(c *index.Config) { c.Groups = groups }).catchUp()
 		acme := s.addAcmesEndpoint(chain.Final)

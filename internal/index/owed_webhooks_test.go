@@ -318,8 +318,7 @@ func TestARestartWhileAGroupsFileIsWrittenLosesNoWebhook(t *testing.T) {
 	})
 }
 
-// A file that grows within a minute of being made or of losing members looks like one that was still being written.
-func TestKnownIssueAMemberThatJoinsAFreshFileIsToldOfEarlierPayments(t *testing.T) {
+func TestAMemberThatJoinsAFreshFileIsToldOfNoEarlierPayment(t *testing.T) {
 	onSQLite(t, func(_ *testing.T, f *fixture) {
 		withAcme, write := f.acmesFile(1)
 		s := f.start(withAcme).catchUp()
@@ -328,6 +327,53 @@ func TestKnownIssueAMemberThatJoinsAFreshFileIsToldOfEarlierPayments(t *testing.
 		s.catchUp()
 		write(f.Address(1), f.Address(2))
 		s.heardInOrder(acme, 1)
-		s.expectPerMember(acme, "map[2:[received]]") // It should hear nothing.
+		s.expectPerMember(acme, "map[]")
+	})
+}
+
+func TestANewcomerIsToldNothingEarlierBesideAMemberThatComesBack(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		withAcme, write := f.acmesFile(3)
+		s, bill := f.start(withAcme).catchUp(), f.request(1)
+		acme := s.addAcmesEndpoint(chain.Final)
+		bill.Payee = f.Address(restaurant)
+		s.addEndpoint(f.newReceiver(), bill.Payee, chain.Final)
+		must(0, s.client(token).WatchRequest(t.Context(), bill))
+		f.node.Finalize()
+		must(0, s.catchUp().stop())
+
+		write()
+		f.node.Finalize(f.Purchase(4, 3, 1), f.tab("lunch", 120), bill.Purchase(f.Address(guest)))
+		s = f.start(withAcme).catchUp()
+		f.Slot += 400
+		f.node.Finalize()
+		s.catchUp()
+		write(bill.Payee)
+		f.node.Finalize(f.Purchase(restaurant, 4, 1))
+		must(0, s.catchUp().stop())
+
+		write(bill.Payee, f.Address(3))
+		s = f.start(withAcme)
+		s.heardInOrder(acme, 3)
+		s.expectPerMember(acme, fmt.Sprintf("map[%d:[sent] 3:[received]]", restaurant))
+	})
+}
+
+func TestAMemberThatWasRemovedComesBackAsANewcomer(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		withAcme, write := f.acmesFile(2)
+		s := f.start(withAcme).catchUp()
+		acme := s.addAcmesEndpoint(chain.Final)
+		for range 3 {
+			f.node.Finalize(f.Purchase(0, 2, 1))
+			s.catchUp()
+			write(f.Address(1))
+			time.Sleep(61 * time.Second)
+		}
+		write(f.Address(1), f.Address(2))
+		s.heardInOrder(acme, 2)
+		s.expectPerMember(acme, "map[2:[received]]")
 	})
 }

@@ -8,6 +8,6 @@
 
 **Fix.** An endpoint is behind exactly while some span is owed about its known members. A paused one works that span off too, and starts again whenever it gains a member. A file that has lost members may regain them for a minute. If none comes back, nothing is read again. A second independent test lost webhooks by restarting the index within that minute, so a file that is under a minute old at the start may grow too.
 
-**Limit.** A writer that pauses for over a minute looks like a removal. The manual says to rename the file into place then. The other way round, a true newcomer within that minute looks like a member that was hidden, and the group hears of its payments from before it joined. The group may read those anyway, so that is the lesser harm. `TestAGroupsEndpointFollowsItsFile` now begins with an older file, and its former case is `TestKnownIssueAMemberThatJoinsAFreshFileIsToldOfEarlierPayments`.
+**Limit.** A writer that pauses for over a minute looks like a removal. The manual says to rename the file into place then. Taking every fresh file for a half-written one [was a bug of its own](fresh-group-file-counts-as-half-written.md).
 
 **Test.** `TestARestartWhileAGroupsFileIsWrittenLosesNoWebhook`, `TestTheHoldOfAMemberThatAMistakeHidExpiresAfterItIsPlaced`, `TestAMistakeInAGroupsFileHoldsBackNoEndAfterTheDatabaseIsOpenedAgain`, `TestAMemberThatASlowlyWrittenFileHidMissesNothing` and `TestANewMembersRequestCanBeWatchedAtOnce`.

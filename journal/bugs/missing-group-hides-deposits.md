@@ -8,6 +8,6 @@
 
 **Fix.** While one of the token's groups is missing, has a mistake, or may be half written, its blocks are [withheld as from a stranger](watcher-without-credentials-misses-deposits.md). Refusing them outright was tried, and would keep its wallets from paying.
 
-**Cost.** A group's watchers get errors for a minute after it has lost a member.
+**Cost.** A group's watchers get errors for a minute after it has lost a member. That was [narrowed later](fresh-group-file-counts-as-half-written.md).
 
 **Test.** `TestABlockIsRefusedToCredentialsThatAreNoGood`.

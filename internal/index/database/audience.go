@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/access"
@@ -12,11 +13,15 @@ import (
 // An audience says which endpoints are told of each account's payments: its own, and those of the groups that it is in.
 type audience struct {
 	of    map[chain.Address][]*Endpoint
+	db    *DB
 	scope Scope
 	// version is that of the table of endpoints, and groups the reading of their files.
 	version   uint64
 	groups    *access.GroupSet
 	endpoints int
+	// lists are by the groups' names. expires, unless it is zero, is when the first of their absent members counts as removed.
+	lists   map[string]*memberList
+	expires time.Time
 	// paused are the endpoints whose groups the index lacks or may know only in part. They hear of the members that it knows.
 	// resumed are those that have yet to hear what they missed, and the first has heard it up to taken.
 	paused, resumed []string
@@ -48,17 +53,20 @@ func (a *audience) behindOn(account chain.Address) (ids []string) {
 }
 
 func (a *audience) isCurrent(version uint64, groups *access.GroupSet) bool {
-	return a.of != nil && a.version == version && a.groups == groups
+	return a.of != nil && a.version == version && a.groups == groups && (a.expires.IsZero() || time.Now().Before(a.expires))
 }
 
-// next returns the audience of the payments after a seq. What comes before is left to the backlogs.
-func (a *audience) next(ctx context.Context, tx transaction, groups *access.GroupSet, version, head uint64) (next audience, err error) {
-	next = audience{of: map[chain.Address][]*Endpoint{}, scope: a.scope, version: version, groups: groups, behind: map[string]bool{}, rereading: map[string]backlog{}}
+// next returns the audience of the payments that are not stored yet. What comes before is left to the backlogs.
+func (a *audience) next(ctx context.Context, tx transaction, groups *access.GroupSet, version uint64, p *Progress) (next audience, err error) {
+	head := p.Head.Seq
+	next = audience{of: map[chain.Address][]*Endpoint{}, db: a.db, scope: a.scope, version: version, groups: groups, behind: map[string]bool{}, rereading: map[string]backlog{}}
 	if next.met, err = meetEndpoints(ctx, tx, head); err != nil {
 		return next, err
 	}
 	all, err := loadBacklogs(ctx, tx, "owed_to IS NOT NULL ORDER BY id")
-	next.endpoints = len(all)
+	if next.endpoints = len(all); err == nil {
+		err = next.followGroups(ctx, tx, a, all, Moment{p.Locked, p.Time})
+	}
 	for i := 0; i < len(all) && err == nil; i++ {
 		err = next.admit(ctx, tx, a, &all[i], head)
 	}
@@ -71,21 +79,26 @@ func (a *audience) admit(ctx context.Context, tx transaction, before *audience, 
 		a.of[e.Account] = append(a.of[e.Account], e)
 		return nil
 	}
-	group, complete := a.groups.Find(e.Group)
+	group, sound := a.groups.Find(e.Group)
 	if group == nil {
 		a.behind[e.ID], a.paused = true, append(a.paused, e.ID)
 		return openBacklog(ctx, tx, e.ID, head)
 	}
+	list, byMoment := a.lists[e.Group], map[Moment]*Endpoint{}
 	for _, member := range group.Members {
+		joined := list.joined[member]
+		if byMoment[joined] == nil {
+			byMoment[joined] = &Endpoint{e.WebhookEndpoint, e.Added, joined}
+		}
 		if a.scope.Holds(member) { // Of another's payments the index has only some.
-			a.of[member] = append(a.of[member], e)
+			a.of[member] = append(a.of[member], byMoment[joined])
 		}
 	}
 	owed := b.Within(Span{To: PositionOf(head+1, 0)})
 	if before.servesWhilePaused(e, group) {
 		owed = before.rereading[e.ID].Span
 	}
-	if a.behind[e.ID] = owed.From < owed.To; complete {
+	if a.behind[e.ID] = owed.From < owed.To; sound && len(list.absent) == 0 {
 		return closeBacklog(ctx, tx, e.ID, owed)
 	}
 	if a.paused = append(a.paused, e.ID); a.behind[e.ID] {

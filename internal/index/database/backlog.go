@@ -144,8 +144,10 @@ func (w *Writer) announceOwed(ctx context.Context, view *View, e *Endpoint, page
 	}
 	for i := range found {
 		for account := range accountsOf(partiesOf(&found[i].Receipt)) {
-			if slices.ContainsFunc(w.outbox.audience.of[account], func(told *Endpoint) bool { return told.ID == e.ID }) {
-				w.outbox.tell(e, account, &found[i].Receipt, found[i].IsRefund, &w.progress.messages)
+			for _, told := range w.outbox.audience.of[account] {
+				if told.ID == e.ID {
+					w.outbox.tell(told, account, &found[i].Receipt, found[i].IsRefund, &w.progress.messages)
+				}
 			}
 		}
 	}

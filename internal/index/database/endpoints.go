@@ -14,6 +14,8 @@ import (
 type Endpoint struct {
 	api.WebhookEndpoint
 	Added Moment
+	// joined is set in an audience, which has a group's endpoint once for each moment at which members joined.
+	joined Moment
 }
 
 // A Moment is the chain's latest locked seq, and its time. A forced restart can use that seq again, but only at a later time.
@@ -86,6 +88,9 @@ func (db *DB) AddEndpoint(ctx context.Context, e Endpoint, replaces func(Endpoin
 		}
 		if len(others) >= MostEndpoints {
 			return ErrTooManyEndpoints
+		}
+		if err := db.beginMemberList(ctx, tx, e.Group); err != nil {
+			return err
 		}
 		if _, err := tx.ExecContext(ctx, "INSERT INTO backlogs (endpoint, after_ms) VALUES ($1, $2)", e.ID, int64(e.Added.Time)); err != nil {
 			return err

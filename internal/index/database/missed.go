@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"kestrel/api"
 	"kestrel/chain"
 )
 
@@ -17,8 +18,13 @@ const missedAtOnce = 2000
 
 // missHolds notes the holds after one place, up to another.
 func (w *Writer) missHolds(ctx context.Context, tx transaction, after, last deadline) error {
-	return miss(ctx, tx, w.outbox.audience.paused, "SELECT CAST($1 AS TEXT), position, '' FROM holds WHERE (deadline, position) > ($2, $3) AND (deadline, position) <= ($4, $5) AND deadline <= $4",
-		after.second, after.position, last.second, last.position)
+	const rows = "SELECT CAST($1 AS TEXT), position, '' FROM holds WHERE (deadline, position) > ($2, $3) AND (deadline, position) <= ($4, $5) AND deadline <= $4"
+	for _, endpoint := range w.outbox.audience.paused {
+		if err := addMissed(ctx, tx, rows, endpoint, after.second, after.position, last.second, last.position); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // missPastHolds notes the expiries that were announced before the index met their endpoints. One pass serves all of those.
@@ -80,12 +86,10 @@ func (a *audience) holdsOwed(holds []dueHold, since map[string]int64) map[string
 
 func (w *Writer) missRequest(ctx context.Context, tx transaction, payee chain.Address, uri string) error {
 	a := &w.outbox.audience
-	return miss(ctx, tx, slices.Concat(a.paused, a.behindOn(payee)), "VALUES ($1, 0, $2)", uri)
-}
-
-func miss(ctx context.Context, tx transaction, endpoints []string, rows string, args ...any) error {
-	for _, endpoint := range endpoints {
-		if err := addMissed(ctx, tx, rows, append([]any{endpoint}, args...)...); err != nil {
+	for _, endpoint := range slices.Concat(a.paused, a.behindOn(payee)) {
+		_, err := tx.ExecContext(ctx, `INSERT INTO missed (endpoint, hold, uri, noted_ms) VALUES ($1, 0, $2, $3)
+			ON CONFLICT (endpoint, hold, uri) DO UPDATE SET noted_ms = excluded.noted_ms`, endpoint, uri, int64(w.progress.Time))
+		if err != nil {
 			return err
 		}
 	}
@@ -108,8 +112,10 @@ func (w *Writer) announceMissed(ctx context.Context, tx transaction) error {
 	if err != nil {
 		return err
 	}
-	onlyIt := func(account chain.Address) []*Endpoint {
-		return slices.DeleteFunc(slices.Clone(a.of[account]), func(e *Endpoint) bool { return e.ID != endpoint })
+	joinedBy := func(time api.Timestamp) listeners {
+		return func(account chain.Address) []*Endpoint {
+			return slices.DeleteFunc(slices.Clone(a.of[account]), func(e *Endpoint) bool { return e.ID != endpoint || e.joined.Time > time })
+		}
 	}
 	return w.outbox.withoutRepeats(ctx, w.view(tx), endpoint, func() error {
 		var holds []int64
@@ -118,25 +124,26 @@ func (w *Writer) announceMissed(ctx context.Context, tx transaction) error {
 				holds = append(holds, r.hold)
 			} else if request, err := chain.ParseRequest(r.uri); err != nil {
 				return err
-			} else if _, err := w.announceEnd(ctx, tx, request, onlyIt, w.progress.swept == 0); err != nil {
+			} else if _, err := w.announceEnd(ctx, tx, request, joinedBy(r.noted), w.progress.swept == 0); err != nil {
 				return err
 			}
 		}
-		return w.announceExpired(ctx, tx, holds, onlyIt)
+		return w.announceExpired(ctx, tx, holds, joinedBy(w.progress.Time))
 	})
 }
 
 // A missedEnd is a hold's position, or else a request.
 type missedEnd struct {
-	hold int64
-	uri  string
+	hold  int64
+	uri   string
+	noted api.Timestamp
 }
 
 // takeMissed returns the next ends that the first resumed endpoint has missed. A paused one keeps them, for the members that it may yet gain.
 func (a *audience) takeMissed(ctx context.Context, tx transaction) ([]missedEnd, error) {
 	endpoint := a.resumed[0]
-	ends, err := collect(ctx, tx, func(e *missedEnd) []any { return []any{&e.hold, &e.uri} },
-		"SELECT hold, uri FROM missed WHERE endpoint = $1 AND (hold, uri) > ($2, $3) ORDER BY hold, uri LIMIT $4", endpoint, a.taken.hold, a.taken.uri, missedAtOnce)
+	ends, err := collect(ctx, tx, func(e *missedEnd) []any { return []any{&e.hold, &e.uri, &e.noted} },
+		"SELECT hold, uri, COALESCE(noted_ms, 0) FROM missed WHERE endpoint = $1 AND (hold, uri) > ($2, $3) ORDER BY hold, uri LIMIT $4", endpoint, a.taken.hold, a.taken.uri, missedAtOnce)
 	if len(ends) < missedAtOnce {
 		a.resumed, a.taken = a.resumed[1:], missedEnd{}
 	} else {

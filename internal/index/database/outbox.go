@@ -33,14 +33,14 @@ type outbox struct {
 
 var messageColumns = []string{"endpoint", "sequence", "id", "type", "seq", "time_ms", "payment", "body", "priority", "member"}
 
-// refresh reads the endpoints, if they or their groups have changed. head is the latest seq whose payments are stored.
+// refresh reads the endpoints, if they or their groups have changed.
 // It looks at the groups' files after the payments have arrived, so it knows every member that was added before one of them was made.
-func (o *outbox) refresh(ctx context.Context, tx transaction, version, head uint64) (err error) {
+func (o *outbox) refresh(ctx context.Context, tx transaction, version uint64, p *Progress) (err error) {
 	groups := o.groups.Latest()
 	if o.audience.isCurrent(version, groups) {
 		return nil
 	}
-	o.audience, err = o.audience.next(ctx, tx, groups, version, head)
+	o.audience, err = o.audience.next(ctx, tx, groups, version, p)
 	o.owing = true
 	o.known.Store(int64(o.audience.endpoints))
 	return err
@@ -58,10 +58,10 @@ func (o *outbox) announce(about *entry, count *uint64) {
 	}
 }
 
-// tell adds the message about a paid payment, if there is one for an account, and the endpoint was there by then.
+// tell adds the message about a paid payment, if there is one for an account, and the endpoint was there for it by then.
 func (o *outbox) tell(e *Endpoint, account chain.Address, r *api.Receipt, isRefund bool, count *uint64) {
 	kind, moved := webhookFor(account, r)
-	if kind == "" || !e.Added.precedes(r) {
+	if kind == "" || !e.Added.precedes(r) || !e.joined.precedes(r) {
 		return
 	}
 	payment := api.IndexedPayment{Receipt: *r, Level: e.Level, IsRefund: isRefund}

@@ -75,12 +75,12 @@ func (postgres) lockSchema(ctx context.Context, tx *sql.Tx) error {
 }
 
 // tables lists all but that of the migrations.
-const tables = "progress, partials, segments, payments, parties, totals, endpoints, messages, backlogs, lost, holds, requests, books, members, flows, missed"
+const tables = "progress, partials, segments, payments, parties, totals, endpoints, messages, backlogs, lost, holds, requests, books, members, flows, missed, joined"
 
 // checkRestored fails while a restore that is not one transaction has tables left to fill: it gives each its key only after its rows.
 // The rows of endpoints may come at any time, and progress has no key, but is of no use while it is empty.
 const checkRestored = `DO $$ BEGIN
-	IF (SELECT COUNT(*) FROM pg_index WHERE indisprimary AND indrelid = ANY('{partials, segments, payments, parties, totals, messages, backlogs, lost, holds, requests, books, members, flows, missed}'::regclass[])) < 14 THEN
+	IF (SELECT COUNT(*) FROM pg_index WHERE indisprimary AND indrelid = ANY('{partials, segments, payments, parties, totals, messages, backlogs, lost, holds, requests, books, members, flows, missed, joined}'::regclass[])) < 15 THEN
 		RAISE 'a table lacks its primary key, as it does until a restore has ended';
 	END IF;
 END $$`

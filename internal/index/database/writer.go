@@ -38,7 +38,7 @@ var ErrOvertaken = errors.New("the database was changed by another index, or res
 
 // NewWriter marks an empty database as holding this scope of this chain. It refuses one that holds anything else.
 func (db *DB) NewWriter(ctx context.Context, chainID chain.Hash, scope Scope) (*Writer, error) {
-	w := &Writer{db: db, scope: scope, outbox: outbox{audience: audience{scope: scope}, groups: db.groups, known: &db.knownEndpoints}}
+	w := &Writer{db: db, scope: scope, outbox: outbox{audience: audience{db: db, scope: scope}, groups: db.groups, known: &db.knownEndpoints}}
 	err := db.update(ctx, func(tx transaction) (err error) {
 		if _, err := tx.ExecContext(ctx, "UPDATE progress SET chain_id = $1, scope = $2 WHERE chain_id IS NULL", chainID[:], scope.String()); err != nil {
 			return err
@@ -140,7 +140,7 @@ func (w *Writer) begin(ctx context.Context, tx transaction) error {
 		}
 	}
 	w.outbox.lineage = w.progress.Lineage
-	if err := w.outbox.refresh(ctx, tx, endpointsVersion, w.progress.Head.Seq); err != nil {
+	if err := w.outbox.refresh(ctx, tx, endpointsVersion, p); err != nil {
 		return err
 	}
 	if err = w.missPastHolds(ctx, tx); err == nil && w.outbox.owing {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"math/big"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -23,8 +22,8 @@ type block struct {
 	// transactions leaves out purchases, which no such client could decode, and void transfers.
 	transactions []*chain.Receipt
 	// These describe the caller for whom it was loaded.
-	sight     sight
-	anonymous bool
+	sight sight
+	doubt doubt
 }
 
 // An object is a JSON object in the making.
@@ -93,7 +92,7 @@ func (s *Service) withBlock(ctx context.Context, turns limit.Semaphore, header *
 	if err != nil {
 		return nil, err
 	}
-	b.sight, b.anonymous = sightOf(ctx), isAnonymous(ctx)
+	b.sight, b.doubt = sightOf(ctx), doubtOf(ctx)
 	result, err := describe(b)
 	if err != nil {
 		return nil, err
@@ -146,27 +145,32 @@ func (s *Service) describeBlock(b *block, args arguments) (any, error) {
 	if o["uncles"] = []any{}; b.sight != nil {
 		o["transactionsLimited"] = true
 	}
-	if b.anonymous && len(b.transactions) > 0 {
-		if full {
-			return nil, errWithheld
+	var withheld []any
+	for _, r := range b.transactions {
+		if !b.shows(r) && (b.doubt.has(r.Payer) || b.doubt.has(r.Payee)) {
+			withheld = append(withheld, withheldHash)
 		}
-		o["transactions"] = slices.Repeat([]common.Hash{withheldHash}, len(b.transactions))
-		return o, nil
 	}
-	o["transactions"], err = b.each(func(i int) (any, error) {
+	if full && len(withheld) > 0 {
+		return nil, errWithheld
+	}
+	shown, err := b.each(func(i int) (any, error) {
 		if full {
 			return b.describeTransaction(i)
 		}
 		return b.transactions[i].Transfer.Hash, nil
 	})
+	o["transactions"] = append(shown, withheld...)
 	return o, err
 }
+
+func (b *block) shows(r *chain.Receipt) bool { return b.sight.has(r.Payer) || b.sight.has(r.Payee) }
 
 // each describes the transactions that the caller may read.
 func (b *block) each(describe func(i int) (any, error)) ([]any, error) {
 	list := make([]any, 0, len(b.transactions))
 	for i, r := range b.transactions {
-		if !b.sight.has(r.Payer) && !b.sight.has(r.Payee) {
+		if !b.shows(r) {
 			continue
 		}
 		described, err := describe(i)

@@ -137,14 +137,14 @@ func (c *call) authorizeEthereum(ctx context.Context) (context.Context, *api.Err
 	}
 	// A block that merely lacked the caller's transfers would pass for one without any.
 	if c.Method == "eth_getBlockByNumber" || c.Method == "eth_getBlockByHash" {
-		sees, refusal := c.sight(nil).fixed()
+		sees, doubtful, refusal := c.sight(nil).fixed()
 		if refusal != nil {
 			return ctx, refusal
 		}
 		if sees == nil { // Its wallets must still get the fee.
 			return eth.Anonymous(ctx), c.authorize()
 		}
-		return eth.WithSight(ctx, sees), c.authorize()
+		return eth.WithDoubt(eth.WithSight(ctx, sees), doubtful), c.authorize()
 	}
 	sight := sync.OnceValue(func() *sight { return c.sight(nil) })
 	return eth.WithSight(ctx, func(account chain.Address) bool { return sight().has(account) }), c.authorize()

@@ -50,7 +50,6 @@ func startPrivate(t *testing.T, stateProofs bool) *private {
 	p := &private{&guarded{fixture: onCluster(t, cluster), file: filepath.Join(t.TempDir(), "access.toml")}, t.TempDir()}
 	p.list(access.Entry{Name: "staff"}, access.Entry{Name: "rival", Groups: []string{"rivals"}})
 	p.group(p.Address(rival))
-	must(t, os.Chtimes(filepath.Join(p.groups, "rivals.csv"), time.Time{}, time.Now().Add(-time.Hour))) // A new file may be half written.
 	groups, err := access.OpenGroups(p.groups)
 	must(t, err)
 	list, err := access.Open(p.file, groups)

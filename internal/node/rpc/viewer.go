@@ -133,20 +133,21 @@ func (s *sight) has(account chain.Address) bool {
 	return s.tokenCovers(account) || len(s.logins[account]) > 0 && s.checkLogins(account) == nil
 }
 
-// fixed returns the accounts that may be read now, as a test that a login's later end does not narrow.
-// It fails if the viewer has shown a token or a login that is no good. The test is nil if the token's accounts are not all known.
-func (s *sight) fixed() (func(chain.Address) bool, *api.Error) {
+// fixed returns the accounts that may be read now, as a test that a login's later end does not narrow, and those in doubt, as in [access.Holder.Coverage].
+// It fails if the viewer has shown a token or a login that is no good.
+func (s *sight) fixed() (sees, doubtful func(chain.Address) bool, _ *api.Error) {
 	if s.unknownToken {
-		return nil, s.forbid("so it cannot tell whose transfers to list")
+		return nil, nil, s.forbid("so it cannot tell whose transfers to list")
 	}
 	if s.holder != nil {
-		return s.holder.Coverage(), nil
+		sees, doubtful = s.holder.Coverage()
+		return sees, doubtful, nil
 	}
 	accounts := slices.Collect(maps.Keys(s.logins))
 	if refusal := cmp.Or(s.flaw, s.check(accounts...)); refusal != nil {
-		return nil, refusal
+		return nil, nil, refusal
 	}
-	return func(account chain.Address) bool { return slices.Contains(accounts, account) }, nil
+	return func(account chain.Address) bool { return slices.Contains(accounts, account) }, nil, nil
 }
 
 // permit returns a check of some accounts that is cheap to repeat, on one goroutine at a time.

@@ -53,7 +53,6 @@ func TestABlockIsRefusedToCredentialsThatAreNoGood(t *testing.T) {
 		params := fmt.Sprintf(`["%#x",true]`, p.node.Tips().Shown.Seq)
 		p.node.Finalize()
 		p.group(chaintest.EthereumAddress(baker))
-		time.Sleep(90 * time.Second) // Until then the file may be half written.
 		key := p.AccountKeys[baker]
 		for token, want := range map[string]string{
 			"kestrel_rival":             transfer.Transfer.Hash.String(),
@@ -70,6 +69,28 @@ func TestABlockIsRefusedToCredentialsThatAreNoGood(t *testing.T) {
 		must(t, os.Remove(filepath.Join(p.groups, "rivals.csv")))
 		time.Sleep(5 * time.Second)
 		wantText(t, p.post("kestrel_rival", "eth_getBlockByNumber", params), "forbidden")
+	})
+}
+
+func TestAGroupIsRefusedOnlyTheBlocksOfAMemberThatItHasJustLost(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		p := startPrivate(t, false)
+		p.node.Finalize(p.Fund(0, 50))
+		var blocks []func() string
+		transfers := []*chain.Payment{p.Transfer(0, 0, baker, 7), p.Transfer(0, 1, rival, 7)}
+		for _, transfer := range transfers {
+			params := fmt.Sprintf(`["%#x",true]`, p.node.ProposeTransfers(true, transfer).Header.Seq)
+			blocks = append(blocks, func() string { return p.post("kestrel_rival", "eth_getBlockByNumber", params) })
+		}
+		p.node.Finalize()
+		p.group(chaintest.EthereumAddress(baker))
+		wantText(t, blocks[0](), transfers[0].Transfer.Hash.String())
+		wantText(t, blocks[1](), `"transactions":[]`)
+		p.group(chaintest.EthereumAddress(rival))
+		wantText(t, blocks[0](), "forbidden")
+		wantText(t, blocks[1](), transfers[1].Transfer.Hash.String())
+		time.Sleep(time.Minute)
+		wantText(t, blocks[0](), `"transactions":[]`)
 	})
 }
 
