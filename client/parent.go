@@ -185,9 +185,29 @@ func (p *Parent) act(ctx context.Context, params api.ActParams) (receipt Receipt
 		return err
 	})
 	if denied && !offered && ctx.Err() == nil && !chain.IsInherited(params.Subject) {
-		err = fmt.Errorf("the act is %w", ErrLost)
+		return p.actInOpenBlock(ctx, params)
 	}
 	return receipt, err
+}
+
+// actInOpenBlock searches the base's block, unless that is closed. A node of 0.2.0 overlooks an open one, and its denial looks like any other.
+func (p *Parent) actInOpenBlock(ctx context.Context, params api.ActParams) (Receipt, error) {
+	lost := fmt.Errorf("the act is %w", ErrLost)
+	if p.Base.Closes {
+		return Receipt{}, lost
+	}
+	for event, err := range p.Follow(ctx, api.SubscribeParams{FromSeq: p.Base.Seq + 1 - uint64(p.Base.Part)}) {
+		if err != nil {
+			return Receipt{}, err
+		}
+		for i := range event.Receipts {
+			if r := &event.Receipts[i]; r.Act != nil && r.Outcome.Settles() && r.Act.Version == params.Version && r.Act.Change.Subject() == params.Subject {
+				question := api.PaymentParams{ID: r.ID, Proof: true, AfterEnd: true, IgnoreParents: true}
+				return p.lookUp(ctx, api.MethodPayment, question, func(answer *api.Payment) bool { return answer.ID == r.ID && answer.Receipt != nil })
+			}
+		}
+	}
+	return Receipt{}, lost
 }
 
 // mayHave reports whether a purchase could execute by the time of the base.

@@ -665,6 +665,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A merchant's first sale got no webhook if it came just after the merchant joined its group](new-members-first-sale-is-never-announced.md)
 - [Newcomers that were started after the act counted as lost disks](newcomers-that-start-late-count-as-lost-disks.md)
 - [A node with frozen streams said that it was ready](node-with-frozen-streams-is-ready.md)
+- [An ended chain's node of 0.2.0 had a kept act called lost](old-node-has-a-kept-act-called-lost.md)
 - [An old statement booked splits wrongly after a reconnect](old-statement-misbooks-after-a-reconnect.md)
 - [An old till called a paid request expired after a halt](old-till-calls-a-paid-request-expired-after-a-halt.md)
 - [The old verify called a sound chain false](old-verify-calls-a-sound-chain-false.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Only the call `refund` counts earlier refunds, and `pay` went around it.
 
-**Fix.** `pay`, `track` and `relay` refuse a refund, in both libraries. The ledger [still has no cap](../version-4.md#what-it-leaves-open), so a refund that is signed and sent by other means, or a lying index, can exceed the payment.
+**Fix.** `pay`, `track` and `relay` refuse a refund, in both libraries. The ledger [still has no cap](../version-4.md#a-cap-on-refunds), so a refund that is signed and sent by other means, or a lying index, can exceed the payment.
 
 **Cost.** A program that paid its own refunds must call `refund`.
 
