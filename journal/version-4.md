@@ -1,7 +1,7 @@
 # Version 4 of the protocol
 
 Independent tests found these faults in the rules of version 3. Its blocks must keep verifying, so the cures are a new version. It adds no denial or kind of payment, and its one new reason cannot occur on a chain that has run version 3 for a minute.
-The options below were weighed by argument. Only the chosen ones were built, and none was timed.
+The options below were weighed by argument. In this table only the chosen ones were built, and none was timed.
 
 | fault | chosen | rejected |
 |---|---|---|
@@ -17,13 +17,40 @@ A program of 0.2.0 cannot check the new roots, and already stops at any version 
 
 ## What it leaves open
 
-**The ledger does not cap refunds.** It would have to know each payment's payer and amount, and it forgets a payment after a minute.
+### A cap on refunds
 
-| option | drawback |
+The ledger would have to know each payment's payer and amount, and it forgets a payment after a minute.
+
+We built the cheapest cap: a record of 96 bytes for each refunded payment, with the limit that its first refund states and the sum so far. It declined a second refund in full. But it failed in plain use.
+A payment can be refunded at any time, so no tally may ever end. On an otherwise empty ledger, a till whose key has a budget was declined with `storage_reserve` after 174,800 refunds, and nothing ever frees that room.
+By arithmetic, 1,000 payments a second with 3% refunds use up all free storage in 9 days, and all 8 GiB in 35. From then on nobody could place a hold or add a key. At 100,000 a second that takes 8 hours.
+It also paid a refund of an invented payment, so it would not have stopped a stolen key. We removed it.
+
+| other option, not built | drawback |
 |---|---|
 | A record for every payment | At 100 bytes each, 1,000 payments a second fill all 8 GiB in a day. |
+| Tallies that end, and a deadline for refunds | Even 30 days need 7 GiB at 1,000 payments a second. |
 | The refund carries the original's terms | They show what the id stands for, but not that it was paid. Anybody can invent them. |
-| The refund carries the original's proof | Execution would verify certificates of past epochs and chains, and a pruned payment could not be refunded. |
-| A tally for each refunded payment, against which clients check the index | It must last for good, or refunds need a deadline. A busy shop's tallies would soon stop the tills whose keys have budgets. |
+| The refund carries the original's proof | That stops a refund to a stranger, but not a second refund. A thief need only buy once. And a pruned payment could not be refunded. |
+| One root for each shop, of a tree of its tallies, for which each refund brings a path | This fits in memory. But the index would have to keep the trees, a refund would be a new kind of over a kilobyte, and a shop's refunds would overtake each other. |
 
-**A payout's id lasts for good.** Each [known cure](payouts.md#what-an-id-costs) either lets a repeated payout pay twice, or changes what a payer must do.
+### Storage that strangers cannot fill
+
+The complaint was that a [payout's id](payouts.md#what-an-id-costs) lasts for good. So we first measured what curing that would gain, by filling a ledger with holds alone, which end after 31 days.
+At each step of the allowance, one account with less than a reserve placed holds of 386 bytes until it was declined. The counts of accounts follow from that.
+
+| to bring everybody's allowance down to | accounts |
+|---|---|
+| 1 MiB | 124 |
+| 16 KiB | 8,247 |
+| 256 bytes | 658,972 |
+
+The last takes 5.6 million holds, which tie up 51.00 in all. Renewing them takes 2.1 payments a second, and payments are free. So ending the ids, or counting lasting records apart, only makes the stranger keep a script running.
+While accounts and payments are free, whatever an honest account gets for nothing, a stranger's accounts get too. A floor under the allowance would let them reach 8 GiB, where nobody can store anything.
+No allowance at all would impose from the first day what the attack can do at its worst. So the rule stays.
+
+### What a key or a guardian can still do
+
+- **Keys that a revoked key has added stay.** The ledger cannot tell a theft from a rotation, in which the old key has added the new one, the tills and the mandates.
+- **A recovery's delay runs on in a halt,** when the owner cannot object. A keyring holds a plain time, which the ledger, both libraries and the index read by themselves. To stop it, all would need the list of past halts. That was not built.
+- **A passkey shows no amount.** WebAuthn signs only a challenge, so only a budget can bound a page that misuses it.

@@ -28,3 +28,37 @@ func TestKnownIssueAPayoutOfOneMillionthLeavesARecordForGood(t *testing.T) {
 	_, kept := l.Record(layer, row.Payout.RecordKey(row.Payer))
 	knownissue.Expect(t, "the id's record is there after ten years", kept)
 }
+
+// happens reports whether the story's outcomes are those of the latest version.
+func (s *story) happens(l *ledger.Ledger, slot chain.Slot) bool {
+	_, err := l.Verify(l.Base(), &chain.Committee{Protocol: chain.LatestProtocol}, slot, *s, nil)
+	return err == nil
+}
+
+func TestKnownIssueARefundKeyPaysAStrangerWithinItsBudget(t *testing.T) {
+	var s story
+	shop, till := address(1), address(4)
+	s.change(shop, shop, chain.KeyChange{Action: chain.AuthorizeKey, Key: till, Grant: chain.Grant{Rights: chain.MayRefund, Budget: 20}})
+	s.add(chain.Purchase{Payer: shop, Payee: address(2), Amount: 20, Expiry: storyExpiry, Refunds: chain.ID{1}}, nil).Signer = till
+	knownissue.Expect(t, "it refunds a payment that was never made", s.happens(ledger.New(opening(2), new(chain.Governance)), now))
+}
+
+func TestKnownIssueAKeyOutlivesTheKeyThatAddedIt(t *testing.T) {
+	var s story
+	account, stolen, added := address(1), address(4), address(5)
+	s.change(account, account, chain.KeyChange{Action: chain.AuthorizeKey, Key: stolen, Grant: chain.Grant{Rights: chain.MayPay | chain.MayManage}})
+	s.change(account, account, chain.KeyChange{Action: chain.AuthorizeKey, Version: 1, Key: added, Grant: chain.Grant{Rights: chain.MayPay}}).Signer = stolen
+	s.change(account, account, chain.KeyChange{Action: chain.RevokeKey, Key: stolen})
+	s.add(s.terms(account, address(2), 5), nil).Signer = added
+	knownissue.Expect(t, "the added key pays after the revocation", s.happens(ledger.New(opening(2), new(chain.Governance)), now))
+}
+
+func TestKnownIssueARecoveryFallsDueDuringAHalt(t *testing.T) {
+	var before, after story
+	l, account, bank := ledger.New(opening(2), new(chain.Governance)), address(1), address(2)
+	before.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Guardian: chain.Guardian{Account: bank, DelaySeconds: 4}})
+	before.change(bank, account, chain.KeyChange{Action: chain.RecoverAccount, Version: 1, Key: bank})
+	before.verifyIn(t, l, chain.LatestProtocol)
+	after.change(account, account, chain.KeyChange{Action: chain.CancelRecovery, Version: 2}).Outcome = chain.Void
+	knownissue.Expect(t, "an objection in the very next block is too late", !after.happens(l, now+1) && after.happens(l, now+10))
+}
