@@ -8,8 +8,11 @@
 
 **Why no test noticed.** The test of [the first fix](manifest-bit-false-expired.md) opens a bare store, and it is the replica that wrote the row. That test and the sweep of damage also use only folders of three runs.
 
-**Fix.** `Store.RaiseFormat` gives the row only if the format changes. A folder that switches to version 3 in its second run must write it once, and then also notes that its database has tables. If it has none at a later start, it is damaged. A folder that 0.2.0 has switched lacks that note.
+**A first fix** wrote that row only when the format changed, with a note that the database had tables. That missed the folders that 0.2.0 wrote, and a folder that switched to version 3 or 4 in its first run and then lost its first log.
 
-**Cost.** One read at a start, and at a change of epoch.
+**Fix.** Nothing depends on that row any more. A database without tables must have its beginning in its logs, so a start reads their first batch. If that removes the number of an earlier batch, the folder is damaged.
+0.2.0 may already have run on such a folder, which leaves a sound database. So a start also requires the first header of each stretch of history that the folder claims.
 
-**Test.** `TestAYoungFolderThatLosesItsFirstRunIsSetAside` in `internal/node/daemon`, and `TestAFolderThatRaisedItsFormatInItsSecondRunNoticesTheLossOfItsFirst` in `internal/state/store`.
+**Cost.** A few reads at a start. A folder on which 0.2.0 has run without its first blocks is set aside at the upgrade.
+
+**Test.** `TestTheLossOfTheFirstBatchesShowsAlthoughTheIdentityWasWrittenAgain` in `internal/state/store`. `TestAYoungFolderThatLosesItsFirstRunIsSetAside` and `TestAFolderThatHasRunOnWithoutItsFirstBlocksCallsNoPaymentExpired` in `internal/node/daemon`.

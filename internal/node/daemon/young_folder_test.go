@@ -41,3 +41,18 @@ func TestAYoungFolderThatLosesItsFirstRunIsSetAside(t *testing.T) {
 		t.Error("the node runs on without its first batches")
 	}
 }
+
+// The previous release could start on such a folder, whose database is sound from then on.
+func TestAFolderThatHasRunOnWithoutItsFirstBlocksCallsNoPaymentExpired(t *testing.T) {
+	s := newSpecimen(t, replica.Options{KeepBodies: true})
+	rows, err := store.Open(s.dir, s.Genesis.Network.ID)
+	check(t, err)
+	rows.DeleteBelow(store.Headers, 5)
+	rows.DeleteBelow(store.Purchases, uint64(s.ids[0].Expiry())+1)
+	rows.Commit()
+	check(t, rows.Close())
+	d, err := Open(Settings{Genesis: s.Genesis, Data: s.dir, Log: slog.New(slog.DiscardHandler)}, s.options, nil)
+	check(t, err)
+	_ = s.compare(t, d.Replica.Reader) // It may refuse.
+	check(t, d.Close())
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -111,4 +112,17 @@ func (bs *Blocks) committedProgress() (*progress, error) {
 	}
 	p, err := chain.Decode[progress](row)
 	return p, bs.damaged(err)
+}
+
+// checkSpans fails unless each span has its first header. Rows that were lost unnoticed would make paid purchases count as expired.
+func (bs *Blocks) checkSpans(p *progress) error {
+	for _, s := range p.history {
+		if s.after == 0 && (p.locked == 0 || s.until <= bs.genesis.Network.Origin().Header.Slot+1) {
+			continue // It has only the origin, which needs no row.
+		}
+		if first := max(s.after, 1); !bs.store.Has(store.Headers, first) {
+			return bs.damaged(fmt.Errorf("the history should include partial block %d, but its rows are gone", first))
+		}
+	}
+	return nil
 }

@@ -38,7 +38,7 @@ func Open(g *genesis.Genesis, s *store.Store, o Options) (*Writer, error) {
 		return nil, err
 	}
 	locked = cmp.Or(locked, &g.Network.Origin().Header)
-	if err = cmp.Or(r.forks.load(r.Reader), r.ending.load(r.Reader), r.seals.load(r.Reader), r.loadTransferLists(), r.loadCheckpoint()); err == nil {
+	if err = cmp.Or(r.checkSpans(stored), r.forks.load(r.Reader), r.ending.load(r.Reader), r.seals.load(r.Reader), r.loadTransferLists(), r.loadCheckpoint()); err == nil {
 		err = r.replay(stored.locked, locked.StateBlock)
 	}
 	if err != nil {

@@ -1,19 +1,22 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/wal"
 
 	"kestrel/chain"
 )
@@ -42,18 +45,49 @@ func (d *database) checkBatches() error {
 	if d.batch = last; err == nil && first != last {
 		return fmt.Errorf("%w: the database has lost writes after its batch %d, with a log or a part of its manifest", ErrCorrupt, first)
 	}
-	hadTables, failure := d.Get(hadTablesKey)
-	if hadTables != nil && !d.hasTables() {
-		return fmt.Errorf("%w: the database has lost its first writes, with a part of its manifest", ErrCorrupt)
+	if err != nil || last == 0 || d.db.Metrics().Total().TablesCount > 0 {
+		return err
 	}
-	return cmp.Or(err, failure)
+	return d.checkFirstBatch()
 }
 
-// The loss of the very first batches leaves no second row. It shows by the lack of the folder's identity, until a new format writes that again.
-// A row at hadTablesKey then says that earlier batches lay in tables, of which such a loss leaves none.
-var hadTablesKey = Key{Table: identity, N: 1}
+// checkFirstBatch is for a database without tables, whose logs must go back to its beginning. The loss of the very first batches leaves no second row,
+// but the first that is left then removes the row of one before it.
+func (d *database) checkFirstBatch() error {
+	logs, err := wal.Scan(d.logs)
+	for i := 0; i < len(logs) && err == nil; i++ {
+		var changes []pebble.InternalKeyKind
+		if changes, err = firstBatchIn(logs[i]); slices.Contains(changes, pebble.InternalKeyKindSingleDelete) {
+			return fmt.Errorf("%w: the database has lost its first writes, with a log or a part of its manifest", ErrCorrupt)
+		} else if len(changes) > 0 {
+			break
+		}
+	}
+	return err
+}
 
-func (d *database) hasTables() bool { return d.db.Metrics().Total().TablesCount > 0 }
+// firstBatchIn returns the kinds of change in a log's first batch that has any. A log may end in a torn record, which Pebble has judged.
+func firstBatchIn(log wal.LogicalLog) (changes []pebble.InternalKeyKind, err error) {
+	records := log.OpenForRead()
+	defer records.Close()
+	for len(changes) == 0 && err == nil {
+		var record io.Reader
+		var data []byte
+		if record, _, err = records.NextRecord(); err == nil {
+			data, err = io.ReadAll(record)
+		}
+		batch := batchrepr.Read(data)
+		for kind, _, _, ok, _ := batch.Next(); ok; kind, _, _, ok, _ = batch.Next() {
+			if kind != pebble.InternalKeyKindLogData {
+				changes = append(changes, kind)
+			}
+		}
+	}
+	if _, system := errors.AsType[syscall.Errno](err); system {
+		return nil, err
+	}
+	return changes, nil
+}
 
 // checkVolumes fails if rows point into a volume that is missing, or beyond the end of one.
 func (m *mover) checkVolumes() error {

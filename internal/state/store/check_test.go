@@ -49,12 +49,13 @@ func usedFolder(t *testing.T) string {
 	return dir
 }
 
+func flipNearTheEnd(path string) error {
+	data, err := os.ReadFile(path)
+	data[len(data)-20] ^= 1
+	return errors.Join(err, os.WriteFile(path, data, 0o644))
+}
+
 func TestLostWritesAreFoundBeforeAnythingIsChanged(t *testing.T) {
-	flipNearTheEnd := func(path string) error {
-		data, err := os.ReadFile(path)
-		data[len(data)-20] ^= 1
-		return errors.Join(err, os.WriteFile(path, data, 0o644))
-	}
 	empty := func(path string) error { return os.Truncate(path, 0) }
 	for _, c := range []struct {
 		name, pattern string
@@ -251,6 +252,42 @@ func TestAVolumeThatWasCutOrRemovedIsNoDamageOnceItsRowsAreWrittenAgain(t *testi
 				t.Errorf("after its volume was %s, a row gives %v", name, err)
 			}
 			check(t, s.Close())
+		}
+	}
+}
+
+// The previous release wrote the identity again at every start, and this one does for each new format.
+func TestTheLossOfTheFirstBatchesShowsAlthoughTheIdentityWasWrittenAgain(t *testing.T) {
+	for lost, runs := range map[string]int{"MANIFEST-*": 2, "*.log": 1} {
+		for format := byte(startingFormat + 1); format <= formatVersion; format++ {
+			dir, id := t.TempDir(), chain.Hash{1}
+			for run := range runs {
+				s := mustOpen(t, dir, vfs.Default)
+				for n := range uint64(4) { // This begins a second log.
+					s.Put(Blocks, n, make([]byte, 100<<10))
+					s.Commit()
+					check(t, s.Sync())
+				}
+				if run == runs-1 {
+					check(t, s.Write([]Change{{Key: Key{Table: identity}, Value: append([]byte{format}, id[:]...)}}))
+				}
+				check(t, s.Close())
+			}
+			s, err := OpenReadOnly(dir, id)
+			check(t, err)
+			check(t, s.Close())
+			paths, _ := filepath.Glob(filepath.Join(dir, rowsName, lost))
+			if runs == 1 {
+				check(t, os.Remove(paths[0]))
+			} else {
+				check(t, flipNearTheEnd(paths[len(paths)-1]))
+			}
+			if s, err = OpenReadOnly(dir, id); err == nil {
+				check(t, s.Close())
+			}
+			if !errors.Is(err, ErrCorrupt) {
+				t.Errorf("in format %d, damage to %s gave %v", format, lost, err)
+			}
 		}
 	}
 }

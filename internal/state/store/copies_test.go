@@ -148,31 +148,6 @@ func TestReadersWaitOnlyBrieflyForAHungBucket(t *testing.T) {
 	})
 }
 
-func TestAFolderThatRaisedItsFormatInItsSecondRunNoticesTheLossOfItsFirst(t *testing.T) {
-	dir, id := t.TempDir(), chain.Hash{1}
-	for run := range 2 {
-		s, err := Open(dir, id)
-		if check(t, err); run == 1 {
-			check(t, s.Write(s.RaiseFormat(id, 3)))
-		}
-		check(t, s.Close())
-	}
-	s, err := OpenReadOnly(dir, id)
-	check(t, err)
-	check(t, s.Close())
-	manifests, _ := filepath.Glob(filepath.Join(dir, rowsName, "MANIFEST-*"))
-	latest := manifests[len(manifests)-1]
-	data, err := os.ReadFile(latest)
-	check(t, err)
-	data[len(data)-20] ^= 1
-	check(t, os.WriteFile(latest, data, 0o644))
-	if s, err := OpenReadOnly(dir, id); err == nil {
-		t.Error("the folder passes for sound", s.Close())
-	} else if !errors.Is(err, ErrCorrupt) {
-		t.Errorf("it is not called damaged: %v", err)
-	}
-}
-
 type badFirstSector struct{ io.ReaderAt }
 
 func (b badFirstSector) ReadAt(p []byte, offset int64) (int, error) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"io"
+
 	"kestrel/chain"
 )
 
@@ -10,7 +11,7 @@ type Table byte
 
 // The tables.
 const (
-	// identity has a row with the format's version and the chain id, and perhaps that of hadTablesKey.
+	// identity has one row: the format's version and the chain id.
 	identity Table = iota + 1
 	// Raft has one row: what a validator must not forget about the vote.
 	Raft

@@ -221,7 +221,6 @@ func (s *Store) claim(chainID chain.Hash) error {
 	if err != nil {
 		return err
 	}
-	// The row is not written again without need: its absence shows that the first batches were lost.
 	if len(row) > 0 {
 		s.format = row[0]
 	}
@@ -256,17 +255,12 @@ func formatFor(version chain.Protocol) byte {
 }
 
 // RaiseFormat returns the changes that give the folder the format for a version of the protocol, or nothing if it has that or a later one.
-// Written again, the row would hide the loss of the first batches.
 func (s *Store) RaiseFormat(chainID chain.Hash, version chain.Protocol) []Change {
 	format := formatFor(version)
 	if format <= max(s.committedFormat(), startingFormat) {
 		return nil
 	}
-	changes := []Change{{Key: Key{Table: identity}, Value: append([]byte{format}, chainID[:]...)}}
-	if s.database != nil && s.database.hasTables() {
-		changes = append(changes, Change{Key: hadTablesKey, Value: []byte{}})
-	}
-	return changes
+	return []Change{{Key: Key{Table: identity}, Value: append([]byte{format}, chainID[:]...)}}
 }
 
 func (s *Store) committedFormat() byte {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/wal"
 )
 
 // cacheSize is beside the memtables, which Pebble counts as cache too. Hundreds of nodes
@@ -25,6 +26,7 @@ const cacheSize = 4 << 20
 // and the node stops with a message that its operator can act on.
 type database struct {
 	db     *pebble.DB
+	logs   wal.Dir
 	failed context.Context
 	fail   context.CancelCauseFunc
 	// stuck ends too, if one of Pebble's goroutines has been halted or has panicked. It cannot be closed then.
@@ -37,7 +39,7 @@ type database struct {
 }
 
 func openDatabase(dir string, files vfs.FS, memtableSize uint64, readOnly bool) (*database, error) {
-	d := new(database)
+	d := &database{logs: wal.Dir{FS: files, Dirname: dir}}
 	d.stuck, d.stick = context.WithCancelCause(context.Background())
 	d.failed, d.fail = context.WithCancelCause(d.stuck)
 	err := d.guardUntil(d.stuck, func() (err error) {
