@@ -10,6 +10,6 @@
 
 Refusing the block was not enough. After one null receipt ethers 6 scans full blocks, even for a transfer that is only slow, and would report the refusal as a failed payment. So such a caller's question about a receipt is held while the node is sending the transfer, and for 5 s if it knows nothing of it.
 
-**Cost.** Without credentials, null takes 5 s. If a transfer takes longer than that, and ethers 6 asks another node than it sent to, its `wait()` can fail with `forbidden` although the transfer executes.
+**Cost.** Without credentials, null takes 5 s. If a transfer takes longer than that, and ethers 6 asks another node than it sent to, its `wait()` [could fail](ethers-fails-a-transfer-that-executes.md) with `forbidden` although the transfer executes.
 
 **Test.** `TestAWatcherWithoutCredentialsCannotOverlookATransfer` and `TestAWalletWithoutCredentialsHearsHowItsTransferEndsInItsFirstCall`.

@@ -152,7 +152,7 @@ func (s *Service) describeBlock(b *block, args arguments) (any, error) {
 		}
 	}
 	if full && len(withheld) > 0 {
-		return nil, errWithheld
+		return nil, ErrWithheld
 	}
 	shown, err := b.each(func(i int) (any, error) {
 		if full {

@@ -30,8 +30,8 @@ var (
 
 // withEnding adds those errors to the method for a receipt.
 //
-// ethers fails its wait() only on an error in the first such call. So that call lasts until an ending that can be foreseen.
-// An anonymous caller's lasts while there is any hope, because after null ethers asks for blocks that it would be refused.
+// ethers fails its wait() only on an error in the first such call, so that one lasts until the transfer ends. Later ones last only
+// if an ending can be foreseen, so that a library with a short timeout can poll. But after null, an anonymous caller would ask for withheld blocks.
 func withEnding(m Method) Method {
 	find := m.serve
 	m.serve = func(s *Service, ctx context.Context, args arguments) (any, error) {
@@ -39,12 +39,14 @@ func withEnding(m Method) Method {
 		if err := args.into(1, &hash); err != nil {
 			return nil, err
 		}
+		sending := s.outbox.find(chain.Hash(hash))
+		patient := sending != nil && !sending.asked.Swap(true) || isAnonymous(ctx)
 		for began := time.Now(); ; {
 			before := s.progressOf(chain.Hash(hash))
 			if receipt, err := find(s, ctx, args); receipt != nil || err != nil {
 				return receipt, err
 			}
-			if done, err := s.explainNull(ctx, chain.Hash(hash), before, began); done || ctx.Err() != nil {
+			if done, err := s.explainNull(ctx, chain.Hash(hash), before, began, patient); done || ctx.Err() != nil || s.LockInDoubt() {
 				return nil, err
 			}
 		}
@@ -67,7 +69,7 @@ func (s *Service) progressOf(hash chain.Hash) (p progress) {
 }
 
 // explainNull returns the error, if any, for a transfer without a locked receipt. Or it waits until another look is due.
-func (s *Service) explainNull(ctx context.Context, hash chain.Hash, before progress, began time.Time) (done bool, _ error) {
+func (s *Service) explainNull(ctx context.Context, hash chain.Hash, before progress, began time.Time, patient bool) (done bool, _ error) {
 	executed := func() bool {
 		meter(ctx, lookUpCost)
 		receipt, _, _ := s.lookUp(hash)
@@ -80,7 +82,7 @@ func (s *Service) explainNull(ctx context.Context, hash chain.Hash, before progr
 		if !s.await(ctx, briefWait, executed) && s.progressOf(hash) == before && s.current() {
 			return true, before.givenUp()
 		}
-	case s.isBlocked(hash), s.outbox.ended.Contains(hash), before.open && isAnonymous(ctx):
+	case s.isBlocked(hash), s.outbox.ended.Contains(hash), before.open && patient:
 	case !isAnonymous(ctx) || !s.await(ctx, arrivalWait-time.Since(began), executed) && s.current():
 		return true, nil
 	}

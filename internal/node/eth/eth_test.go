@@ -52,7 +52,9 @@ func newFixtureIn(protocol chain.Protocol) *fixture {
 // ask returns a call's result or error as JSON.
 func (f *fixture) ask(method string, params ...any) string {
 	encoded, _ := json.Marshal(params)
-	result, err := f.Call(context.Background(), method, encoded)
+	ctx, cancel := context.WithTimeout(context.Background(), LongHalt) // as the server does
+	defer cancel()
+	result, err := f.Call(ctx, method, encoded)
 	if err != nil {
 		result = err
 	}

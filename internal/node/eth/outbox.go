@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -57,6 +58,8 @@ type sent struct {
 	lastSlot chain.Slot
 	// refused says that the lane found no basis for the latest send that it answered. The lock guards this too.
 	refused bool
+	// asked says that a client has asked for its receipt since it was last given the hash.
+	asked atomic.Bool
 }
 
 // openSends are this node's sends of one transfer.
@@ -161,6 +164,7 @@ func (o *outbox) renew(payment *chain.Payment, now time.Time) bool {
 		return false
 	}
 	s.since = now
+	s.asked.Store(false)
 	return true
 }
 

@@ -54,7 +54,7 @@ func Anonymous(ctx context.Context) context.Context {
 
 func isAnonymous(ctx context.Context) bool { return ctx.Value(anonymousKey{}) != nil }
 
-// withheldHash stands for each transfer in doubt in a list of hashes. A wallet reads only the block's fee, and a watcher that looks it up gets errWithheld.
+// withheldHash stands for each transfer in doubt in a list of hashes. A wallet reads only the block's fee, and a watcher that looks it up gets ErrWithheld.
 var withheldHash = common.MaxHash
 
-var errWithheld = &Error{Code: int(api.CodeForbidden), Message: "forbidden: this block's transfers are private: show a login, or a token whose groups this node has in full"}
+var ErrWithheld = &Error{Code: int(api.CodeForbidden), Message: "forbidden: this block's transfers are private: show a login, or a token whose groups this node has in full"}

@@ -67,7 +67,7 @@ func ofTransfer(find func(*Service, context.Context, chain.Hash) (any, error)) M
 			return nil, err
 		}
 		if hash == withheldHash && sightOf(ctx) != nil {
-			return nil, errWithheld
+			return nil, ErrWithheld
 		}
 		look := func() bool {
 			result, err = s.beyondHistory(ctx, chain.Hash(hash), func() (any, error) { return find(s, ctx, chain.Hash(hash)) })

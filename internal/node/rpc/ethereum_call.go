@@ -33,8 +33,8 @@ const (
 type wallets struct {
 	// overRate counts the calls that wait for the source's rate, and sending the sends that have had no answer.
 	overRate, sending atomic.Int64
-	// sent is when a send last succeeded.
-	sent limit.LastSeen
+	// sent is when a send last succeeded, and waited when a receipt was last null.
+	sent, waited limit.LastSeen
 }
 
 func (c *call) beginEthereum(m method, inFlight int64) {
@@ -124,7 +124,19 @@ func (c *call) serveEthereum(m method) (any, *eth.Error) {
 	if used < prepaid {
 		c.charge(used - prepaid)
 	}
-	return result, err
+	return result, c.caller.source.wallets.spare(c.Method, result, err)
+}
+
+// spare returns a call's error, unless a wallet would take that for the failure of a transfer that may yet execute.
+// After a null receipt, ethers 6 looks in full blocks for a replacement. If a block is null, it just goes on waiting.
+func (w *wallets) spare(method string, result any, err *eth.Error) *eth.Error {
+	if method == "eth_getTransactionReceipt" && result == nil && err == nil {
+		w.waited.Note()
+	}
+	if method == "eth_getBlockByNumber" && err == eth.ErrWithheld && w.waited.Within(eth.LongestCall) {
+		return nil
+	}
+	return err
 }
 
 // authorizeEthereum also tells package eth what the caller may read.

@@ -16,6 +16,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/limit"
@@ -189,6 +190,49 @@ func TestAWalletWithoutCredentialsHearsHowItsTransferEndsInItsFirstCall(t *testi
 			p.node.LockAt(p.node.ProposeTransfers(true, executed).Header.Seq)
 			wantText(t, receive(t, answer), want)
 		}
+	})
+}
+
+// After null, ethers 6 reads full blocks, and takes an error there for the payment's failure.
+func TestAWalletWithoutCredentialsCanWaitAtANodeThatLacksItsTransfer(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		p := startPrivate(t, false)
+		p.node.Finalize(p.Fund(0, 50))
+		p.node.LockAt(p.node.ProposeTransfers(true, p.Transfer(0, 0, baker, 7)).Header.Seq)
+		wantText(t, p.post("", "eth_getTransactionReceipt", fmt.Sprintf(`["%v"]`, p.Transfer(0, 1, baker, 7).Transfer.Hash)), `"result":null`)
+		wantText(t, p.post("", "eth_getBlockByNumber", `["latest",true]`), `"result":null`)
+		time.Sleep(time.Minute)
+		wantText(t, p.post("", "eth_getBlockByNumber", `["latest",true]`), "forbidden")
+	})
+}
+
+func TestKnownIssueAWalletWhoseCallsAreSpreadOverNodesIsRefusedABlock(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		p := startPrivate(t, false)
+		p.node.Finalize(p.Fund(0, 50))
+		p.node.LockAt(p.node.ProposeTransfers(true, p.Transfer(0, 0, baker, 7)).Header.Seq)
+		p.Nodes[1].Follow(p.node.Node)
+		wantText(t, p.post("", "eth_getTransactionReceipt", fmt.Sprintf(`["%v"]`, p.Transfer(0, 1, baker, 7).Transfer.Hash)), `"result":null`)
+		p.node = p.Nodes[1]
+		knownissue.Expect(t, "the next node refuses the block", strings.Contains(p.post("", "eth_getBlockByNumber", `["latest",true]`), "forbidden"))
+	})
+}
+
+// ethers ends its wait only for an error in its first call.
+func TestTheFirstQuestionAboutATransferLastsUntilThatIsDropped(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		p := startPrivate(t, false)
+		p.node.Intercept(rpctest.Lose)
+		p.Run()
+		sent := p.Transfer(0, 0, baker, 7).Transfer
+		raw, err := json.Marshal([]any{sent.Raw})
+		must(t, err)
+		wantText(t, p.post("kestrel_staff", "eth_sendRawTransaction", string(raw)), sent.Hash.String())
+		first, params := make(chan string, 1), fmt.Sprintf(`["%v"]`, sent.Hash)
+		go func() { first <- p.post("kestrel_staff", "eth_getTransactionReceipt", params) }()
+		time.Sleep(10 * time.Second)
+		wantText(t, p.post("kestrel_staff", "eth_getTransactionReceipt", params), `"result":null`) // A library with less patience can poll.
+		wantText(t, <-first, "transaction dropped")
 	})
 }
 
