@@ -168,8 +168,6 @@ type submission struct {
 	// accepted are the sends that lanes have accepted from this call. Another call may have had the same wrapping, but not in the same lane.
 	accepted        []acceptedSend
 	attempts, early int
-	// unusedAt are the nodes that have reported the version unused when the act could no longer execute.
-	unusedAt []int
 	// used says that some node has reported it used.
 	used bool
 	// grounds is the final receipt of whichever act has used the version, once that is proven.
@@ -311,14 +309,9 @@ func (s *submission) doubtLateness(ctx context.Context, l *link) (Receipt, error
 	return Receipt{}, errors.New("one node says that the act's deadline passed before it executed")
 }
 
-// confirmUnused notes a node's report that the version is unused, and says whether to believe it now. That takes an earlier report,
-// which must be another node's unless the client has only one, and none to the contrary.
+// confirmUnused notes a node's report that the version is unused, and says whether to believe it now. No node may have said otherwise.
 func (s *submission) confirmUnused(l *link) bool {
-	seconded := slices.ContainsFunc(s.unusedAt, func(node int) bool { return node != l.node || len(s.nodes.dials) == 1 })
-	if !slices.Contains(s.unusedAt, l.node) {
-		s.unusedAt = append(s.unusedAt, l.node)
-	}
-	return seconded && !s.used
+	return s.absence.confirmedBy(s.nodes, l.node) && !s.used
 }
 
 // conclude reads the act's fate from the receipt of whichever act used its version.

@@ -24,11 +24,12 @@ func (e *DeniedError) Error() string { return fmt.Sprintf("denied: %v", e.Reason
 
 func (e *DeniedError) Unwrap() error { return e.Reason }
 
-// A denial is believed once it has lasted this long. A node may lag a little behind the one that showed
-// an authorization. And an earlier send may be executing, which takes longer to rule out.
+// A denial is believed once it has lasted this long. A node can lag almost a second behind an authorization
+// before it calls itself stale. And an earlier send may be executing, which takes longer to rule out.
 const (
-	denialLasts           = 2 * chain.PartialInterval
+	denialLasts           = 2 * chain.SlotDuration
 	denialLastsAfterASend = 4 * chain.SlotDuration
+	denialPause           = denialLasts / 4
 )
 
 var errDenialInDoubt = errors.New("a node says that the key has no authority")
@@ -56,7 +57,7 @@ func (d *denials) weigh(ctx context.Context, id chain.ID, result error) error {
 	if lasted := time.Since(d.first); lasted >= denialLastsAfterASend || lasted >= denialLasts && d.open == 0 {
 		return &DeniedError{ID: id, Reason: refusal.Code.Denial()}
 	}
-	wait.For(ctx, chain.PartialInterval)
+	wait.For(ctx, denialPause)
 	return errDenialInDoubt
 }
 

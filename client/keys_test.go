@@ -64,7 +64,7 @@ func TestADeniedPurchaseCanStillBePaidByAnotherKey(t *testing.T) {
 		_, stranger := f.newKey(1)
 		purchase, began := f.prepare(5, 0), time.Now()
 		f.gives(chain.KeyUnknown)(f.Pay(f.ctx, stranger, purchase, chain.Locked))
-		if took := time.Since(began); took > 300*time.Millisecond {
+		if took := time.Since(began); took > 1100*time.Millisecond {
 			t.Errorf("the denial took %v", took)
 		}
 		address, phone := f.add(2, chain.Grant{Rights: chain.MayPay})
@@ -72,6 +72,24 @@ func TestADeniedPurchaseCanStillBePaidByAnotherKey(t *testing.T) {
 		must(t, err)
 		equal(t, receipt.Signer, address)
 		equal(t, receipt.Payer, f.account)
+	})
+}
+
+func TestANodeThatLagsWithoutBeingStaleDeniesNothingForGood(t *testing.T) {
+	testKeys(t, func(_ *testing.T, f keysFixture) {
+		const lag = (450 + 420) * time.Millisecond // a current validator's, and its current read node's
+		_, phone := f.add(1, chain.Grant{Rights: chain.MayPay})
+		added := time.Now()
+		for _, node := range f.Nodes {
+			node.Intercept(func(p *chain.Payment, r reply) {
+				if time.Since(added) < lag {
+					r(api.Acceptance{}, api.Deny(chain.KeyUnknown))
+				} else {
+					f.Accept(p, r)
+				}
+			})
+		}
+		f.gives(nil)(f.pay(phone, 1))
 	})
 }
 

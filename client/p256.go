@@ -44,10 +44,16 @@ const promptLifetime = 50 * time.Second
 
 // lifetimeFor returns that of a purchase which the client itself prepares for a key.
 func lifetimeFor(key Signer) time.Duration {
-	if _, local := bare(key).(chain.PrivateKey); !local { // Any other may ask its user.
+	if mayPrompt(key) {
 		return promptLifetime
 	}
 	return chain.DefaultLifetime
+}
+
+// mayPrompt reports whether a signer may ask its user, as any but a key in memory may.
+func mayPrompt(key Signer) bool {
+	_, local := bare(key).(chain.PrivateKey)
+	return !local
 }
 
 // A p256Signer asks its key once for each purchase, however many lanes and calls send that.

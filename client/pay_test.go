@@ -195,7 +195,7 @@ func TestOneNodeCannotPassAPaidPurchaseOffAsExpired(t *testing.T) {
 
 		f.Nodes[1].Stop()
 		_, err = f.Await(f.ctx, purchase.ID(), chain.Final)
-		equal(t, errors.Is(err, client.ErrExpired), true)
+		equal(t, errors.Is(err, context.DeadlineExceeded) && !client.SafeToPayAfresh(err), true)
 	})
 }
 

@@ -105,6 +105,9 @@ var (
 type DeclinedError struct {
 	// Receipt is final.
 	Receipt Receipt
+	// Unsettled says that this was one attempt at a request, and that another which an earlier call left undecided could
+	// still pay that. The payer may try the request again, but should not pay in another way yet.
+	Unsettled bool
 }
 
 func (e *DeclinedError) Error() string {
@@ -142,8 +145,11 @@ func (e *UndecidedError) Error() string {
 
 func (e *UndecidedError) Unwrap() error { return e.Cause }
 
-// SafeToPayAfresh reports whether an error from Pay, Track or Await means that the
+// SafeToPayAfresh reports whether an error from Pay, PayRequest, Track or Await means that the
 // purchase was not paid and never will be, so that another may take its place.
 func SafeToPayAfresh(err error) bool {
+	if decline, ok := errors.AsType[*DeclinedError](err); ok {
+		return !decline.Unsettled
+	}
 	return errors.Is(err, ErrDeclined) || errors.Is(err, ErrExpired)
 }

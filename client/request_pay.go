@@ -10,6 +10,8 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/retry"
+	"kestrel/internal/wait"
 )
 
 // PayOptions are a payer's choices about a request.
@@ -22,6 +24,8 @@ type PayOptions struct {
 	OnAttempt func(Purchase)
 	// OnProgress, if not nil, is given each step that [Client.Track] would yield.
 	OnProgress func(Progress)
+	// OnDeclined, if not nil, is told at once if the call's attempt is declined while the request is open.
+	OnDeclined func(Receipt)
 }
 
 // A RequestPaidError means that another account has paid the request, so this one was not charged. It wraps [ErrDeclined].
@@ -41,6 +45,9 @@ func (e *RequestPaidError) Unwrap() error { return ErrDeclined }
 // [Client.Pay], and a *[RequestPaidError]. A request that the ledger does not guard stays declined: see [chain.Request].
 //
 // Each error speaks of the request, and not only of this call's attempt. So an [UndecidedError] has no id: call PayRequest or [Client.AwaitRequest] again.
+//
+// An attempt that an earlier call left undecided may still be on its way. So at a link, a no is returned only after about 23 s, when all such have expired.
+// If the context ends first, or the request is a brief one that takes a tip, a decline is Unsettled: see [DeclinedError].
 //
 // A reusable request is different: each call is a new payment. Save the purchase that OnAttempt is given, and after a crash
 // or an [UndecidedError] give that to [Client.Pay].
@@ -78,6 +85,8 @@ type requestPayment struct {
 	request chain.Request
 	// began is the chain's time at the first attempt.
 	began time.Time
+	// skipped is the seq of an earlier call's decline, if the request has not been asked about since that was found.
+	skipped uint64
 }
 
 func (r *requestPayment) run(ctx context.Context) (Receipt, error) {
@@ -92,11 +101,91 @@ func (r *requestPayment) run(ctx context.Context) (Receipt, error) {
 			return receipt, err
 		}
 	}
-	return r.pay(ctx, 0)
+	receipt, err := r.pay(ctx, 0)
+	if no, ok := errors.AsType[openNo](err); ok {
+		return r.settle(ctx, no.error)
+	}
+	return receipt, err
+}
+
+// An openNo is an attempt's decline or expiry that leaves the request open.
+type openNo struct{ error }
+
+const (
+	// linkAttemptLifetime is the longest that an attempt at a link lives. It leaves a person time to sign,
+	// and lets a call outwait all earlier attempts within the usual timeout of 30 s.
+	linkAttemptLifetime = 20 * time.Second
+	// clockError is how far two clients' ideas of the chain's time may differ.
+	clockError = time.Second
+)
+
+// settle says what an attempt's no means for an open request. Only a brief one with a fixed amount has no attempts but those that the call has taken up.
+func (r *requestPayment) settle(ctx context.Context, no error) (Receipt, error) {
+	decline, declined := errors.AsType[*DeclinedError](no)
+	if declined && r.OnDeclined != nil {
+		r.OnDeclined(decline.Receipt)
+	}
+	if !r.request.IsLasting() {
+		if declined {
+			decline.Unsettled = r.request.Open
+		}
+		return Receipt{}, no
+	}
+	receipt, err := r.outwait(ctx, chain.ExpiryAt(r.began.Add(linkAttemptLifetime+clockError)))
+	if _, undecided := errors.AsType[*UndecidedError](err); undecided && declined && ctx.Err() != nil {
+		decline.Unsettled = true
+	} else if !errors.Is(err, errStillOpen) && !errors.Is(err, ErrExpired) {
+		return receipt, err
+	}
+	return Receipt{}, no
+}
+
+// outwait returns the verdict once the request has one, or no purchase with the expiry can execute.
+func (r *requestPayment) outwait(ctx context.Context, expiry chain.Expiry) (Receipt, error) {
+	for {
+		wait.For(ctx, time.Second)
+		q := requestQuestion{openAt: r.openAt(0)}
+		if now, _ := r.nodes.clock.now(); now.After(expiry.Time().Add(chain.SlotDuration)) {
+			seq, err := r.nodes.seqPast(ctx, expiry, r.Level)
+			q = requestQuestion{openAt: r.openAt(seq), seconded: err == nil}
+		}
+		if receipt, err := r.ask(ctx, q); q.seconded || !errors.Is(err, errStillOpen) {
+			return receipt, err
+		}
+	}
 }
 
 func (r *requestPayment) nextAttempt(ctx context.Context, retry uint32) (Purchase, error) {
-	return r.attempt(ctx, r.request, chain.Attempt{Payer: r.key.Account(), Extra: r.Extra, Retry: retry}, lifetimeFor(r.key))
+	lifetime := lifetimeFor(r.key)
+	if r.request.IsLasting() {
+		lifetime = min(lifetime, linkAttemptLifetime)
+	}
+	return r.attempt(ctx, r.request, chain.Attempt{Payer: r.key.Account(), Extra: r.Extra, Retry: retry}, lifetime)
+}
+
+// lookUp returns the receipt of an attempt that an earlier call has made, if a node shows one promptly. It is only
+// worth a round trip if signing may prompt a person, or an earlier call is known of.
+func (r *requestPayment) lookUp(ctx context.Context, id chain.ID, retries uint32) (receipt Receipt) {
+	if !r.guards(r.request) || r.request.IsLasting() || r.request.IsReusable() || retries == 0 && (!mayPrompt(r.key) || r.nodes.config.ahead != nil) {
+		return Receipt{}
+	}
+	limit := r.nodes.config.Patience
+	if retries == 0 {
+		limit = max(r.nodes.advisor.UsualLimit(retry.Acceptance), 2*retry.HeadStart)
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	_ = r.nodes.read(ctx, func(l *link) error { // Sending the attempt finds its receipt too.
+		var answer api.Payment
+		err := r.nodes.call(ctx, l, 0, api.MethodPayment, api.PaymentParams{ID: id, Proof: true, IgnoreParents: len(r.parents) > 0}, &answer)
+		if err == nil && answer.Receipt != nil {
+			receipt, err = r.known.checkReceipt(id, &answer)
+		} else if err == nil && answer.AsOf.Stale {
+			err = ErrStale
+		}
+		return err
+	})
+	return receipt
 }
 
 // pay makes one attempt. It passes a no on only once the verdict on the request agrees.
@@ -105,13 +194,24 @@ func (r *requestPayment) pay(ctx context.Context, retry uint32) (Receipt, error)
 	if err != nil {
 		return Receipt{}, err
 	}
-	if r.OnAttempt != nil {
-		r.OnAttempt(purchase)
-	}
 	if retry == 0 {
 		r.began, _ = r.nodes.clock.now()
 	}
+	earlier := r.lookUp(ctx, purchase.ID(), retry)
+	if earlier.Outcome == chain.Declined && earlier.Reason != chain.AlreadyPaid && earlier.Level >= chain.Locked {
+		r.skipped = earlier.Seq
+		return r.pay(ctx, retry+1)
+	}
+	if r.skipped != 0 && earlier.Level == 0 {
+		if receipt, err := r.verdict(ctx, r.openAt(r.skipped)); !errors.Is(err, errStillOpen) {
+			return receipt, err
+		}
+	}
+	if r.skipped = 0; r.OnAttempt != nil {
+		r.OnAttempt(purchase)
+	}
 	p := r.paying(r.key, purchase)
+	p.executed, p.restart = earlier.Level, r.known.lastRestart()
 	receipt, no := r.follow(ctx, p)
 	if !hasAttempts(r.request) || !SafeToPayAfresh(no) && !isDenied(no) {
 		return receipt, no
@@ -128,6 +228,8 @@ func (r *requestPayment) pay(ctx context.Context, retry uint32) (Receipt, error)
 	switch {
 	case open && declined && r.guards(r.request) && r.isEarlier(&decline.Receipt, retry, p.sent != nil):
 		return r.pay(ctx, retry+1) // Every call counts alike, and so takes up any attempt that another has left undecided.
+	case open && !isDenied(no):
+		return Receipt{}, openNo{no}
 	case open, errors.Is(err, ErrExpired) && !isDenied(no):
 		return Receipt{}, no
 	case hasCode(err, api.CodeNoMethod) && !r.guards(r.request): // Before version 3 a payer has only one attempt.
@@ -165,7 +267,12 @@ func (r *requestPayment) follow(ctx context.Context, p *pursuit) (receipt Receip
 
 // verdict says what the request's state means for this payer. Without openAt it waits until the request is paid or expired.
 func (r *requestPayment) verdict(ctx context.Context, openAt *uint64) (Receipt, error) {
-	switch receipt, err := r.awaitRequest(ctx, requestQuestion{request: r.request, level: max(r.Level, chain.Locked), openAt: openAt}); {
+	return r.ask(ctx, requestQuestion{openAt: openAt})
+}
+
+func (r *requestPayment) ask(ctx context.Context, q requestQuestion) (Receipt, error) {
+	q.request, q.level = r.request, max(r.Level, chain.Locked)
+	switch receipt, err := r.awaitRequest(ctx, q); {
 	case errors.Is(err, errStillOpen):
 		return Receipt{}, err
 	case errors.Is(err, ErrLost):

@@ -322,16 +322,92 @@ func TestADeclineSettlesTheAttemptThatAnEarlierCallLeftUndecided(t *testing.T) {
 	})
 }
 
-func TestKnownIssueALinksDeclineLeavesAnEarlierAttemptAlive(t *testing.T) {
-	alive := false
+// heldUp returns the attempt of a call that ends as it sends. The signer is one whose attempts live longest.
+func (f *fixture) heldUp(request chain.Request, tip chain.Amount) (attempt client.Purchase) {
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	_, _ = f.anotherClient().PayRequest(ctx, hesitantSigner{f.AccountKeys[0]}, request, client.PayOptions{Extra: tip, OnAttempt: func(p client.Purchase) {
+		attempt = p
+		cancel()
+	}})
+	return attempt
+}
+
+func TestALinksDeclineOutwaitsAnEarlierAttempt(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})
-		undecided, declined := f.attemptsAroundACrash(f.sell(client.Sale{Amount: 2 * chaintest.Funds, Lifetime: day}))
-		now, err := f.Time(f.ctx)
+		link := f.sell(client.Sale{Amount: chaintest.Funds + 1, Lifetime: day})
+		earlier := f.heldUp(link, 0)
+		var late sync.WaitGroup
+		late.Go(func() {
+			time.Sleep(time.Until(earlier.Expiry.Time()) - 2*time.Second)
+			f.topUp()
+			if _, err := f.pay(earlier, chain.Final); err != nil {
+				t.Error(err)
+			}
+		})
+		paid, err := f.payRequest(0, link, 0)
+		late.Wait()
 		must(t, err)
-		alive = undecided != declined && now.Before(undecided.Expiry().Time())
+		equal(t, paid.ID, earlier.ID())
 	})
-	knownissue.Expect(t, "the decline is given while the earlier attempt can execute", alive)
+}
+
+func TestADeclineIsSafeOnlyOnceNoEarlierAttemptCanPay(t *testing.T) {
+	for name, c := range map[string]struct {
+		sale    client.Sale
+		timeout time.Duration
+		safe    bool
+	}{
+		"a fixed amount":           {client.Sale{}, 3 * time.Second, true},
+		"a tip":                    {client.Sale{Open: true}, 3 * time.Second, false},
+		"a link":                   {client.Sale{Lifetime: day}, 25 * time.Second, true},
+		"a link, with little time": {client.Sale{Lifetime: day}, 3 * time.Second, false},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := startForgetful(t, 1000, rpc.Limits{})
+			c.sale.Amount = 2 * chaintest.Funds
+			request, told := f.sell(c.sale), 0
+			ctx, cancel := context.WithTimeout(f.ctx, c.timeout)
+			defer cancel()
+			_, err := f.PayRequest(ctx, f.AccountKeys[0], request, client.PayOptions{OnDeclined: func(client.Receipt) { told++ }})
+			if !errors.Is(err, client.ErrDeclined) || client.SafeToPayAfresh(err) != c.safe || told != 1 {
+				t.Errorf("got %#v, after %d declines", err, told)
+			}
+		})
+	}
+}
+
+// A promptCounter notes the purchases that its user is asked about.
+type promptCounter struct {
+	client.Signer
+	asked *sync.Map
+}
+
+func (s promptCounter) SignPayment(payment *chain.Payment) error {
+	s.asked.Store(payment.ID, true)
+	return s.Signer.SignPayment(payment)
+}
+
+func TestATapPromptsOnceHoweverManyWereDeclined(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		request := f.sell(client.Sale{Amount: chaintest.Funds + 1})
+		tap := func(prompts int) error {
+			key := promptCounter{f.AccountKeys[0], new(sync.Map)}
+			_, err := f.anotherClient().PayRequest(f.ctx, key, request, client.PayOptions{})
+			for range key.asked.Range {
+				prompts--
+			}
+			equal(t, prompts, 0)
+			return err
+		}
+		for range 5 {
+			equal(t, errors.Is(tap(1), client.ErrDeclined), true)
+		}
+		f.topUp()
+		must(t, errors.Join(tap(1), tap(0)))
+	})
 }
 
 func TestANodeWithAShortHistoryHidesNoDecline(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 )
 
 // ErrRequestExpired means that nobody paid a request and nobody can any more, so the shop may make
-// another for the same order. Like the events of [Client.Follow], it is the word of one node.
+// another for the same order. It is the word of two nodes, unless only one of the client's can tell.
 var ErrRequestExpired = errors.New("the request expired unpaid")
 
 // AwaitRequest waits until somebody has paid a request at the level or higher, and returns the first
@@ -51,6 +51,8 @@ type requestQuestion struct {
 	declined func(Receipt) bool
 	// openAt, if not nil, ends the wait with errStillOpen once a current node that has reached this seq knows of no payment.
 	openAt *uint64
+	// seconded says that errStillOpen takes the word of two nodes, as an expiry does.
+	seconded bool
 	// replay allows reading the payee's payments instead, if no node in reach can look a plain request up.
 	replay bool
 }
@@ -150,9 +152,14 @@ func (t *till) await(ctx context.Context) (Receipt, error) {
 		case receipt.Outcome == chain.Declined && !t.tell(receipt):
 			return Receipt{}, errLoopEnded
 		case err == nil:
+			t.absence = absence{}
 			t.Served()
-		case errors.Is(err, ErrRequestExpired), errors.Is(err, errStillOpen):
+		case errors.Is(err, errStillOpen) && !t.seconded:
 			return Receipt{}, err
+		case errors.Is(err, ErrRequestExpired), errors.Is(err, errStillOpen):
+			if err := t.doubt(ctx, err); err != nil {
+				return Receipt{}, err
+			}
 		case !errors.Is(err, errMoved):
 			// A node that lacks the start of a brief request's lifetime can still see it paid.
 			t.OnPruned = retry.AskAll
@@ -164,6 +171,18 @@ func (t *till) await(ctx context.Context) (Receipt, error) {
 			}
 		}
 	}
+}
+
+// doubt returns a node's no if that is to be believed, and otherwise turns to the next node.
+func (t *till) doubt(ctx context.Context, no error) error {
+	switch first := len(t.absence.said) == 0; {
+	case t.absence.confirmedBy(t.nodes, t.Node):
+		return no
+	case first: // Requests often expire, which is no fault of the node.
+		t.Node = (t.Node + 1) % len(t.nodes.links)
+		return nil
+	}
+	return t.recover(ctx, errors.New("only one node says that nobody has paid the request"))
 }
 
 func (t *till) tell(declined Receipt) (goOn bool) {

@@ -19,6 +19,7 @@ type tour struct {
 	last error
 	// afterEnd says that the operation is of use even if the chain has ended.
 	afterEnd bool
+	absence  absence
 }
 
 func (p *pool) tour() tour {
@@ -38,7 +39,9 @@ func (t *tour) recover(ctx context.Context, err error) error {
 			return stop
 		}
 	}
-	t.last = err
+	if t.last = err; hasCode(err, api.CodePruned) || hasCode(err, api.CodeNoMethod) {
+		t.absence.unable = with(t.absence.unable, t.nodes.name(t.Node))
+	}
 	refusal, _ := errors.AsType[*api.Error](err)
 	switch pause, goOn := t.Recover(refusal, uptime(), rand.Float64()); {
 	case !goOn:

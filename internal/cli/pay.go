@@ -134,6 +134,9 @@ func (r *payReport) conclude(err error) error {
 	case err == nil:
 		r.Outcome = "paid"
 		return nil
+	case declined && decline.Unsettled:
+		r.ID, r.Outcome, r.Reason = chain.ID{}, "undecided", decline.Receipt.Reason
+		return exitError{fmt.Errorf("this attempt was %w\nYou can try again. If an earlier run was left undecided, it may still pay the request, so do not pay in another way yet", err), exitUndecided}
 	case declined:
 		r.Outcome, r.Reason, r.Receipt = "declined", decline.Receipt.Reason, &decline.Receipt
 		return exitError{err, exitDeclined}

@@ -6,7 +6,7 @@
 
 **Cause.** Purchases that the libraries prepare lived for 10 s, counted from before the prompt.
 
-**Fix.** For a P-256 key, attempts, captures and changes of keys live for 50 s. A payout's rows keep 10 s, because their expiry tells which chain they were signed for.
+**Fix.** For a P-256 key, uses of printed codes, captures and changes of keys live for 50 s. An attempt at a link lives for 20, because [a decline must outwait it](a-decline-left-an-earlier-attempt-alive.md). A payout's rows keep 10 s, because their expiry tells which chain they were signed for.
 
 **Cost.** Such a purchase that never gets in takes 50 s to expire.
 

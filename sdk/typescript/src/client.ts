@@ -71,7 +71,7 @@ import {
   savable,
 } from "./purchase.js";
 import { MAX_RECORD_KEYS, checkRecord, unprovenRecords } from "./records.js";
-import { Pursuit } from "./pursuit.js";
+import { Pursuit, seqPast } from "./pursuit.js";
 import type { SignedPurchase } from "./relay.js";
 import { type Refund, Refunder } from "./refund.js";
 import { REQUEST_LIFETIME_MS, type Sale, isGuarded, newRequest, plainTerms } from "./request-new.js";
@@ -371,6 +371,9 @@ export class Client {
    * has paid the request, it returns that receipt, and after a decline it tries again. It throws as `pay` does, or a
    * RequestPaidError. Each error speaks of the request, and not only of this call's attempt.
    *
+   * An attempt that an earlier call left undecided may still be on its way. So at a link, a no is thrown only after about
+   * 23 s, when all such have expired. If the signal aborts first, or a brief request takes a tip, a decline is `unsettled`.
+   *
    * A reusable request is different: each call is a new payment. Save the purchase that `onAttempt` is given, and after
    * a crash or an UndecidedError give that to `pay`.
    */
@@ -380,6 +383,11 @@ export class Client {
       pursue: (purchase) => this.#paying(key, purchase, options.signal),
       ask: (question) => this.#awaitRequest(question, options.signal),
       now: () => this.#timekeeper.now(),
+      seqPast: (expiry, sealed) => {
+        const tour = new Tour(this.#nodes, options.signal);
+        return tour.read((link) => seqPast(tour, link, 2 * expiry - 1, sealed));
+      },
+      nodes: this.#nodes,
     };
     const payment = new RequestPayment(this, calls, key, request, options);
     if (this.#parentOf(request) && !isReusable(request)) return payment.run();

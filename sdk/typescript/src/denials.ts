@@ -1,13 +1,13 @@
 import type { Hex } from "./api.js";
 import { DeniedError, RpcError } from "./errors.js";
 
-// A denial is believed once it has lasted this long. A node may lag a little behind the one that showed
-// an authorization. And an earlier send may be executing, which takes longer to rule out.
-const LASTS_MS = 200;
+// A denial is believed once it has lasted this long. A node can lag almost a second behind an authorization
+// before it calls itself stale. And an earlier send may be executing, which takes longer to rule out.
+const LASTS_MS = 1000;
 const LASTS_AFTER_A_SEND_MS = 2000;
 
 /** How long to wait before asking again about a denial that is not believed yet. */
-export const DENIAL_PAUSE_MS = 100;
+export const DENIAL_PAUSE_MS = LASTS_MS / 4;
 
 /** Whether a node has refused a send because its key has no authority. */
 export function isDenial(failure: unknown): boolean {

@@ -174,6 +174,11 @@ export class HoldClosedError extends KestrelError {
 export class DeclinedError extends KestrelError {
   override name = "DeclinedError";
   readonly reason: Reason;
+  /**
+   * This was one attempt at a request, and another that an earlier call left undecided could still pay that.
+   * The payer may try the request again, but should not pay in another way yet.
+   */
+  unsettled = false;
 
   constructor(readonly receipt: ProvenReceipt) {
     super(`${receipt.act ? "act" : "purchase"} ${receipt.id} was declined: ${REASONS[receipt.reason!]}`);
@@ -243,7 +248,7 @@ export class SupersededError extends KestrelError {
 
 /**
  * Nobody paid a request and nobody can any more, so the shop may make another for the same order.
- * Like an event, this is the word of one node.
+ * It is the word of two nodes, unless only one of the client's can tell.
  */
 export class RequestExpiredError extends KestrelError {
   override name = "RequestExpiredError";
@@ -369,7 +374,8 @@ export class ConflictError extends KestrelError {
 
 /** Whether an error means that the purchase was not paid and never will be, so that another may take its place. */
 export function safeToPayAfresh(error: unknown): error is DeclinedError | ExpiredError | RequestPaidError {
-  return error instanceof DeclinedError || error instanceof ExpiredError || error instanceof RequestPaidError;
+  if (error instanceof DeclinedError) return !error.unsettled;
+  return error instanceof ExpiredError || error instanceof RequestPaidError;
 }
 
 /** Another act used this one's version, so this one never took effect and never will. That is final, and proven. */

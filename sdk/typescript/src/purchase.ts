@@ -224,7 +224,10 @@ export async function signPaymentAsync(
   }
 }
 
-/** Returns the lifetime of a purchase that the client itself prepares for a key. Any but a Key may ask its user. */
+/** Whether a signer may ask its user, as any but a Key may. */
+export const mayPrompt = (key: Signer): boolean => !(bare(key) instanceof Key);
+
+/** Returns the lifetime of a purchase that the client itself prepares for a key. */
 export function lifetimeFor(key: Signer): number {
-  return bare(key) instanceof Key ? PURCHASE_LIFETIME_MS : PROMPT_LIFETIME_MS;
+  return mayPrompt(key) ? PROMPT_LIFETIME_MS : PURCHASE_LIFETIME_MS;
 }

@@ -32,9 +32,9 @@ import { verifyReceipt } from "./proof.js";
 import { SLOT_MS, lastSlot, signPaymentAsync } from "./purchase.js";
 import { askSeal, belowSeals, checkSeals, sealFailure, sealReceipt } from "./seal.js";
 import type { Signer } from "./signer.js";
-import type { Tour } from "./tour.js";
+import { Tour } from "./tour.js";
 import { isTransferId } from "./transfer.js";
-import { abortable, sleep } from "./wait.js";
+import { abortable, sleep, within } from "./wait.js";
 
 /** How long a node is asked to hold a question. A paused one is only noticed afterwards. */
 const HOLD_MS = 500;
@@ -74,9 +74,6 @@ export class Pursuit {
   #shown: Shown | undefined;
   /** Nothing more can be sent: the purchase's time is up, or the signer has failed. */
   #tooLate = false;
-  /** A node has called the purchase expired, and none has contradicted it yet. */
-  #suspected = false;
-  #accuser = 0;
   /** Its end must rest on a sealed block. */
   #sealed = false;
   /** Why nothing more can be sent, if a node has refused the purchase for good. */
@@ -107,6 +104,23 @@ export class Pursuit {
   /** Whether a lane has taken the latest send. None takes a purchase that is settled already. */
   get accepted(): boolean {
     return this.#sent !== undefined;
+  }
+
+  /** Returns the receipt of an earlier call's send, if a node shows one in time. Nothing is then signed unless that is revoked. */
+  async lookUp(limitMs: number): Promise<ProvenReceipt | undefined> {
+    const stop = new AbortController();
+    const [tour, timer] = [new Tour(this.tour.nodes, stop.signal), setTimeout(() => stop.abort(), limitMs)];
+    const ask = async (link: Link) => {
+      const question = { id: this.id, proof: true, ignore_parents: link.network.genesis.parent && true };
+      const answer = await tour.call<Payment>(link, "kestrel_payment", question);
+      if (!answer.receipt && answer.as_of.stale) throw new StaleError();
+      return answer.receipt && checkReceipt(link.network, this.id, answer);
+    };
+    // Sending the purchase finds its receipt too.
+    const receipt = await within(this.tour.signal, stop, () => tour.read(ask)).catch(() => undefined);
+    clearTimeout(timer);
+    this.#executed = receipt?.level;
+    return receipt;
   }
 
   /** Returns a paid receipt of the level or higher. */
@@ -196,7 +210,7 @@ export class Pursuit {
   /** Drops what the nodes said before the client knew of a restart. Returns the receipt that `track` has yielded, if that is undone. */
   #forgetUndone(): ProvenReceipt | undefined {
     this.#sent = this.#executed = undefined;
-    this.#suspected = false;
+    this.tour.absence.clear();
     if (!this.#yielded) return undefined;
     const header = this.#yielded.proof.headers[0]!;
     this.#executed = this.#yielded.level;
@@ -361,7 +375,7 @@ export class Pursuit {
         ? ({ ...membersOf(answer.receipt), level: belowSeals(answer.state as Level) } as ProvenReceipt)
         : checkReceipt(link.network, this.id, answer);
       this.#executed = receipt.level;
-      this.#suspected = false;
+      this.tour.absence.clear();
       this.#hedger.executed();
       return receipt;
     }
@@ -396,17 +410,9 @@ export class Pursuit {
    * can show that the purchase is absent. So the first such answer only sends us to the next node.
    */
   async #doubtExpiry(link: Link): Promise<Error> {
-    const { anchor } = await this.tour.followUp<Block>(link, "kestrel_block", {});
-    const { header, level } = verifyAnchor(link.network, anchor ?? { headers: [] });
-    if (level !== "final" || header.slot < lastSlot(this.id)) {
-      return new ProofError("no final block is past the purchase's expiry");
-    }
-    if (this.#sealed) await askSeal(this.tour, link, 0, lastSlot(this.id));
-    // For a seal, a node cannot be its own second witness while the client has others.
-    const counts = !this.#sealed || link.node !== this.#accuser || this.tour.nodes.count === 1;
-    if (this.#suspected && counts) return new ExpiredError(this.id, this.#refusal);
-    this.#accuser = link.node;
-    this.#suspected = this.#tooLate = true;
+    await seqPast(this.tour, link, lastSlot(this.id), this.#sealed);
+    this.#tooLate = true;
+    if (this.tour.absence.confirmedBy(link.node)) return new ExpiredError(this.id, this.#refusal);
     return new KestrelError("one node says that the purchase expired");
   }
 
@@ -434,6 +440,15 @@ export class Pursuit {
       this.#detours++;
     }
   }
+}
+
+/** Has the node prove a final block that has reached a slot, and perhaps a sealed one too. Returns the final one's seq. */
+export async function seqPast(tour: Tour, link: Link, slot: number, sealed: boolean): Promise<number> {
+  const { anchor } = await tour.followUp<Block>(link, "kestrel_block", {});
+  const { header, level } = verifyAnchor(link.network, anchor ?? { headers: [] });
+  if (level !== "final" || header.slot < slot) throw new ProofError("no final block is past the purchase's expiry");
+  if (sealed) await askSeal(tour, link, 0, slot);
+  return header.seq;
 }
 
 function saysLater(failure: unknown): failure is RpcError {

@@ -1,7 +1,17 @@
 // Paying a shop's request, by as many attempts as it takes. It follows the Go client's PayRequest.
 
 import { randomBytes } from "@noble/hashes/utils.js";
-import type { Amount, Hex, Level, PaymentRequest, Progress, Purchase, RecordedReceipt, RequestReceipt } from "./api.js";
+import type {
+  Amount,
+  Hex,
+  Level,
+  PaymentRequest,
+  Progress,
+  ProvenReceipt,
+  Purchase,
+  RecordedReceipt,
+  RequestReceipt,
+} from "./api.js";
 import { bytes32, fromHex, millionths, toBigInt } from "./bytes.js";
 import type { ClientCalls } from "./client-calls.js";
 import {
@@ -18,6 +28,7 @@ import {
   safeToPayAfresh,
 } from "./errors.js";
 import { checkLevel, rank } from "./level.js";
+import type { Nodes } from "./nodes.js";
 import { LEVEL_OPTIONS, type LevelOptions, checkMembers } from "./options.js";
 import { Fields } from "./parts.js";
 import {
@@ -26,6 +37,7 @@ import {
   lifetimeFor,
   SLOT_MS,
   marksRequest,
+  mayPrompt,
   purchaseId,
   randomSalt,
 } from "./purchase.js";
@@ -35,6 +47,7 @@ import { isGuarded } from "./request-new.js";
 import { type Attempt, isPlain, isReusable, purchaseOf, requestId } from "./request.js";
 import { type Signer, accountOf } from "./signer.js";
 import { type RequestQuestion, StillOpen } from "./till.js";
+import { sleep } from "./wait.js";
 
 export interface PayOptions extends LevelOptions {
   /** Is added to the amount of an open request: a tip, or all that is paid if the request names no amount. */
@@ -43,10 +56,19 @@ export interface PayOptions extends LevelOptions {
   onAttempt?: (purchase: Purchase) => void;
   /** Is given each step that `track` would yield. */
   onProgress?: (step: Progress) => void;
+  /** Is told at once if the call's attempt is declined while the request is open. */
+  onDeclined?: (receipt: ProvenReceipt) => void;
 }
 
 /** How far a shop's idea of the chain's time may be ahead of a wallet's. */
 const CLOCK_TOLERANCE_MS = 10_000;
+/**
+ * The longest that an attempt at a link lives. It leaves a person time to sign,
+ * and lets a call outwait all earlier attempts within the usual timeout of 30 s.
+ */
+const LINK_ATTEMPT_LIFETIME_MS = 20_000;
+/** How far two clients' ideas of the chain's time may differ. */
+const CLOCK_ERROR_MS = 1000;
 const REQUEST_TABLE = 4;
 
 const keyOf = (request: PaymentRequest) => recordKey(REQUEST_TABLE, bytes32(requestId(request)));
@@ -54,7 +76,7 @@ const newRetry = () => Number(toBigInt(randomBytes(4))) || 1;
 
 /** Checks the options, and returns the two that have defaults. */
 export function readPayOptions(options: PayOptions): { level: Level; extra: bigint } {
-  const members = { ...LEVEL_OPTIONS, extra: 1, onAttempt: 1, onProgress: 1 } as const;
+  const members = { ...LEVEL_OPTIONS, extra: 1, onAttempt: 1, onProgress: 1, onDeclined: 1 } as const;
   const { level = "final", extra = 0n } = checkMembers(options, members);
   checkLevel(level);
   return { level, extra: toBigInt(millionths(typeof extra === "bigint" ? `${extra}` : extra)) };
@@ -123,6 +145,9 @@ export interface RequestCalls {
   pursue(purchase: Purchase): Pursuit;
   ask(question: RequestQuestion): Promise<RequestReceipt>;
   now(): number;
+  /** Returns the seq of a final block that is past an expiry. */
+  seqPast(expiry: number, sealed: boolean): Promise<number>;
+  nodes: Pick<Nodes, "advisor" | "ahead" | "patienceMs">;
 }
 
 /** One call of `payRequest`. */
@@ -149,11 +174,12 @@ export class RequestPayment {
     });
   }
 
-  /** Makes one attempt. It passes a no on only once the verdict on the request agrees. */
-  async #pay(retry: number, callBegan?: number): Promise<RequestReceipt> {
+  /** Makes one attempt. It passes a no on only once the verdict on the request agrees. `skipped` is the seq of an earlier call's decline. */
+  async #pay(retry: number, callBegan?: number, skipped?: number): Promise<RequestReceipt> {
     const { client, calls, request } = this;
+    const lifetimeMs = Math.min(lifetimeFor(this.key), request.since ? LINK_ATTEMPT_LIFETIME_MS : Infinity);
     const attemptAt = (now: number) =>
-      nextAttempt(request, this.#payer, now, { extra: this.#extra, retry }, lifetimeFor(this.key));
+      nextAttempt(request, this.#payer, now, { extra: this.#extra, retry }, lifetimeMs);
     const now = await client.time({ signal: this.options.signal });
     const began = callBegan ?? now;
     let purchase = attemptAt(now);
@@ -163,6 +189,13 @@ export class RequestPayment {
       purchase = attemptAt(calls.now());
     }
     const pursuit = calls.pursue(purchase);
+    const earlier = await this.#lookUp(pursuit, retry);
+    if (earlier?.outcome === "declined" && earlier.reason !== "already_paid" && earlier.level !== "provisional")
+      return this.#pay(retry + 1, began, earlier.seq);
+    if (skipped && !earlier) {
+      const paid = await this.#verdictSoFar(purchase, skipped);
+      if (paid) return paid;
+    }
     this.options.onAttempt?.(purchase);
     try {
       return await this.#follow(pursuit);
@@ -179,8 +212,46 @@ export class RequestPayment {
         (decline.time + SLOT_MS <= began || (!pursuit.accepted && (retry === 0 || decline.time <= began + SLOT_MS)));
       // Every call counts alike, and so takes up any attempt that another has left undecided.
       if (ofEarlierCall && isGuarded(client.network, request)) return this.#pay(retry + 1, began);
+      if (no instanceof DeniedError) throw no;
+      return this.#settle(purchase, no, began);
+    }
+  }
+
+  /** Looks for an earlier call's receipt. That is only worth a round trip if signing may prompt a person, or such a call is known of. */
+  async #lookUp(pursuit: Pursuit, retry: number): Promise<ProvenReceipt | undefined> {
+    const [{ request }, { advisor, ahead, patienceMs }] = [this, this.calls.nodes];
+    if (!isGuarded(this.client.network, request) || request.since || isReusable(request)) return undefined;
+    if (retry > 0) return pursuit.lookUp(patienceMs);
+    return mayPrompt(this.key) && !ahead ? pursuit.lookUp(2 * advisor.usualLimit("acceptance")) : undefined;
+  }
+
+  /** Says what an attempt's no means for an open request. Only a brief one with a fixed amount has no attempts but those that the call has taken up. */
+  async #settle(latest: Purchase, no: Error, began: number): Promise<RequestReceipt> {
+    const decline = no instanceof DeclinedError ? no : undefined;
+    if (decline) this.options.onDeclined?.(decline.receipt);
+    if (!this.request.since) {
+      if (decline) decline.unsettled = !!this.request.open;
       throw no;
     }
+    const expiry = Math.ceil((began + LINK_ATTEMPT_LIFETIME_MS + CLOCK_ERROR_MS) / 1000);
+    const paid = await this.#outwait(latest, expiry).catch((failure) => {
+      if (decline && failure instanceof UndecidedError && this.options.signal?.aborted) decline.unsettled = true;
+      else if (!(failure instanceof ExpiredError)) throw failure;
+    });
+    if (paid) return paid;
+    throw no;
+  }
+
+  /** Is `#verdictSoFar`, once the request has a verdict or no purchase with the expiry can execute. */
+  async #outwait(latest: Purchase, expiry: number): Promise<RequestReceipt | undefined> {
+    for (let seq: number | undefined; seq === undefined;) {
+      await sleep(1000, this.options.signal).catch(() => {}); // The verdict reports that.
+      if (this.calls.now() > expiry * 1000 + SLOT_MS)
+        seq = await this.calls.seqPast(expiry, this.#level === "sealed").catch(() => undefined);
+      const paid = await this.#verdictSoFar(latest, seq ?? 0, seq !== undefined);
+      if (paid) return paid;
+    }
+    return undefined;
   }
 
   /** Whether a verdict's failure leaves an attempt's no standing. Before version 3 a payer has only one attempt. */
@@ -215,17 +286,17 @@ export class RequestPayment {
   }
 
   /** Is `#verdict`, but gives nothing if the request is still open at a node that has reached the seq. */
-  async #verdictSoFar(latest: Purchase, seq: number): Promise<RequestReceipt | undefined> {
+  async #verdictSoFar(latest: Purchase, seq: number, seconded = false): Promise<RequestReceipt | undefined> {
     const over = this.calls.now() >= this.request.expiry * 1000;
-    return this.#verdict(latest, over ? undefined : seq).catch((failure) =>
+    return this.#verdict(latest, over ? undefined : seq, seconded).catch((failure) =>
       failure instanceof StillOpen ? undefined : Promise.reject(failure),
     );
   }
 
   /** Says what the request's state means for this payer. Without `openAt` it waits until that is paid or expired. */
-  async #verdict(latest: Purchase, openAt?: number): Promise<RequestReceipt> {
+  async #verdict(latest: Purchase, openAt?: number, seconded = false): Promise<RequestReceipt> {
     const [id, level] = [purchaseId(latest), this.#level === "provisional" ? "locked" : this.#level] as const;
-    const receipt = await this.calls.ask({ request: this.request, level, openAt }).catch((failure) => {
+    const receipt = await this.calls.ask({ request: this.request, level, openAt, seconded }).catch((failure) => {
       if (failure instanceof RequestExpiredError) throw failure.lost ? new LostError(id) : new ExpiredError(id);
       throw failure instanceof StillOpen ? failure : new UndecidedError(id, failure);
     });

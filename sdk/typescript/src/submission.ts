@@ -54,8 +54,6 @@ export class Submission {
   readonly #accepted: { id: Hex; lane: number }[] = [];
   #attempts = 0;
   #early = 0;
-  /** The nodes that have reported the version unused when the act could no longer execute. */
-  readonly #unusedAt = new Set<number>();
   /** Some node has reported it used. */
   #used = false;
 
@@ -166,15 +164,9 @@ export class Submission {
     throw new KestrelError("one node says that the act's deadline passed before it executed");
   }
 
-  /**
-   * Notes the present node's report that the version is unused, and says whether to believe it now. That takes an earlier report,
-   * which must be another node's unless the client has only one, and none to the contrary.
-   */
+  /** Notes the present node's report that the version is unused, and says whether to believe it now. No node may have said otherwise. */
   #confirmUnused(): boolean {
-    const { node, nodes } = this.tour;
-    const seconded = [...this.#unusedAt].some((other) => other !== node || nodes.count === 1);
-    this.#unusedAt.add(node);
-    return seconded && !this.#used;
+    return this.tour.absence.confirmedBy(this.tour.node) && !this.#used;
   }
 
   async #latest(link: Link, seq: number) {

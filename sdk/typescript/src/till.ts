@@ -1,7 +1,7 @@
 // Finding out whether anybody paid a request. The shop does not know the payer, so it asks by the request's terms.
 
 import type { Hex, Level, Payment, PaymentRequest, ProvenReceipt, RecordedReceipt, RequestReceipt } from "./api.js";
-import { ProofError, RequestExpiredError, RpcError, StaleError } from "./errors.js";
+import { KestrelError, ProofError, RequestExpiredError, RpcError, StaleError } from "./errors.js";
 import { rank } from "./level.js";
 import { type Link, isLeftBehind } from "./nodes.js";
 import { LONGEST_LIFETIME_MS } from "./purchase.js";
@@ -24,6 +24,8 @@ export interface RequestQuestion {
   onDeclined?: (receipt: ProvenReceipt) => void;
   /** Ends the wait with StillOpen once a current node that has reached this seq knows of no payment. */
   openAt?: number;
+  /** StillOpen takes the word of two nodes, as an expiry does. */
+  seconded?: boolean;
   /** Allows reading the payee's payments instead, if no node in reach can look a plain request up. */
   replay?: boolean;
 }
@@ -85,6 +87,7 @@ export class Till {
     const answer = await this.tour.call<Payment>(link, "kestrel_request", question, timeout_ms);
     if (answer.state === "expired" && level === "sealed") await askSeal(this.tour, link, 0, 2 * request.expiry - 1);
     const receipt = this.#judge(link, answer);
+    this.tour.absence.clear();
     this.tour.served();
     return receipt;
   }
@@ -108,10 +111,20 @@ export class Till {
     return receipt;
   }
 
+  /** Throws a node's no if that is to be believed, and otherwise turns to the next node. */
+  async #doubt(no: Error): Promise<undefined> {
+    const { tour } = this;
+    const { suspected } = tour.absence;
+    if (tour.absence.confirmedBy(tour.node)) throw tour.nodes.stop ?? no;
+    if (suspected) await tour.recover(new KestrelError("only one node says that nobody has paid the request"));
+    else tour.node = (tour.node + 1) % tour.nodes.count; // Requests often expire, which is no fault of the node.
+  }
+
   async #setBack(failure: unknown): Promise<RecordedReceipt | undefined> {
     const [{ tour }, { since, expiry }] = [this, this.question.request];
     if (failure instanceof Moved) return void (tour.node = failure.node);
-    if (failure instanceof RequestExpiredError || failure instanceof StillOpen) throw tour.nodes.stop ?? failure;
+    if (failure instanceof StillOpen && !this.question.seconded) throw tour.nodes.stop ?? failure;
+    if (failure instanceof RequestExpiredError || failure instanceof StillOpen) return this.#doubt(failure);
     const pruned = failure instanceof RpcError && failure.reason === "pruned";
     if (since && pruned) {
       const proven = await this.recorded().catch(() => undefined); // Another node may have the block.

@@ -1,3 +1,4 @@
+import { Absence } from "./absence.js";
 import type { Anchor, AsOf, Block, Header, Hex, Status } from "./api.js";
 import type { Room } from "./backlog.js";
 import { bytes32 } from "./bytes.js";
@@ -34,6 +35,7 @@ export class Tour {
   onPruned: "ask all" | "ask those in reach" | "keep asking" = "ask all";
   /** The operation is of use even if the chain has ended. */
   afterEnd = false;
+  readonly absence: Absence;
   readonly #poll: Poll;
   #refusals = 0;
   #backedUp = 0;
@@ -47,6 +49,7 @@ export class Tour {
   ) {
     nodes.recall();
     this.node = nodes.advisor.best();
+    this.absence = new Absence(nodes.urls);
     this.#poll = new Poll(nodes.count);
   }
 
@@ -168,6 +171,7 @@ export class Tour {
     this.failures++;
     const refusal = failure instanceof RpcError ? failure : undefined;
     const [{ advisor, count }, now] = [this.nodes, performance.now()];
+    if (refusal?.reason === "pruned" || refusal?.reason === "no_method") this.absence.unable(this.node);
     if (this.#isHopeless(refusal, now)) throw failure;
     if (refusal?.retry === "later") return this.#pause(this.#comeBackLater(refusal, now, lifeMs));
     let pause = 0;

@@ -204,8 +204,8 @@ describe("a node that calls a purchase expired", { concurrency: true }, () => {
     kestrel_payment: () => says("expired"),
     kestrel_block: () => finalBlock(slot),
   });
-  test("is believed if another agrees, or none answers", async (t) => {
-    for (const other of [expired(lastSlot), { kestrel_payment: refusal("behind", "elsewhere") }]) {
+  test("is believed if another agrees, or no other has the history", async (t) => {
+    for (const other of [expired(lastSlot), { kestrel_payment: refusal("pruned", "elsewhere") }]) {
       const client = await connect(t, expired(lastSlot), other);
       await assert.rejects(client.wait(id), (error) => error instanceof sdk.ExpiredError && sdk.safeToPayAfresh(error));
     }
@@ -307,4 +307,42 @@ test("no error shows the token in a URL", async () => {
       await assert.rejects(failing, (error) => !inspect(error, { depth: 9 }).includes("SECRET"));
     }
   }
+});
+
+test("an expiry takes a second node", async (t) => {
+  const expired = () => says("expired");
+  const script = { kestrel_payment: expired, kestrel_request: expired, kestrel_block: () => finalBlock(lastSlot) };
+  const hangUp: Script[string] = (_, node) => void node.hangUp();
+  const [first, second] = [await serve(t, 0, script), await serve(t, 1, script)];
+  const dead = await serve(t, 1, { kestrel_payment: hangUp, kestrel_request: hangUp });
+  const { payer: _, ...request } = purchase(0);
+  for (const urls of [
+    [first, dead],
+    [first, first, dead],
+    [first, dead, second],
+  ]) {
+    const client = await sdk.Client.connect({ urls });
+    t.after(() => client.close());
+    const believed = urls.includes(second);
+    const options = () => (believed ? {} : { signal: AbortSignal.timeout(500) });
+    await assert.rejects(client.wait(id, options()), (no) => sdk.safeToPayAfresh(no) === believed);
+    await assert.rejects(
+      client.waitForRequest(request, options()),
+      (no) => no instanceof sdk.RequestExpiredError === believed,
+    );
+  }
+});
+
+test("a node that lags without being stale denies nothing for good", async (t) => {
+  let [first, taken] = [0, false];
+  const client = await connectWithoutHedging(t, {
+    kestrel_send: () => {
+      first ||= performance.now();
+      // That is a current validator's lag, and its current read node's.
+      if ((taken = performance.now() - first >= 450 + 420)) return accepted;
+      throw { code: 1301, message: "scripted", data: { reason: "key_unknown", retry: "never", refused: true } };
+    },
+    kestrel_payment: () => (taken ? settled("final") : says("pending")),
+  });
+  await client.pay(payer, purchase(0));
 });

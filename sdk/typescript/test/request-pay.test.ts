@@ -36,7 +36,7 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     let seconds = 0;
     const onAttempt = ({ expiry }: sdk.Purchase) => ((seconds = expiry - link.since!), stop.abort());
     await assert.rejects(client.payRequest(await sdk.P256Key.generate(), link, { onAttempt, signal: stop.signal }));
-    assert.ok(seconds > 45);
+    assert.ok(seconds >= 19);
   });
 
   await t.test("a decline settles the attempt that an earlier call left undecided", async () => {
@@ -47,6 +47,45 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     const onAttempt = (attempt: sdk.Purchase) => (undecided = sdk.purchaseId(attempt)) !== first && stop.abort();
     await assert.rejects(client.payRequest(poor, bill, { onAttempt, signal: stop.signal }), sdk.UndecidedError);
     assert.equal(await declined(), undecided);
+  });
+
+  const topUp = (to: string) => client.pay(rich, client.prepare({ payer: rich.address, payee: to, amount: 100n }));
+
+  await t.test("a tap prompts once, however many were declined", async () => {
+    const [poor, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n })];
+    const tap = async () => {
+      const [asked, attempts] = [new Set<number>(), [] as sdk.Purchase[]];
+      const key = {
+        publicKey: poor.publicKey,
+        sign: (digest: Uint8Array) => (asked.add(attempts.length), poor.sign(digest)),
+      };
+      const end = await client.payRequest(key, bill, { onAttempt: (p) => attempts.push(p) }).catch((no) => no.receipt);
+      return [end.outcome, asked.size];
+    };
+    for (let taps = 0; taps < 3; taps++) assert.deepEqual(await tap(), ["declined", 1]);
+    await topUp(poor.address);
+    assert.deepEqual(await tap(), ["paid", 1]);
+  });
+
+  await t.test("a decline is safe only once no earlier attempt can pay", async () => {
+    const isSafe = async (sale: object, stopsAtOnce: boolean) => {
+      const [stop, bill] = [new AbortController(), client.newRequest({ payee, amount: 10n, ...sale })];
+      const options = { signal: stop.signal, onDeclined: () => stopsAtOnce && stop.abort() };
+      const no = await client.payRequest(sdk.Key.generate(), bill, options).catch((failure) => failure);
+      assert.ok(no instanceof sdk.DeclinedError);
+      return sdk.safeToPayAfresh(no);
+    };
+    const heldUpAttemptIsReported = async () => {
+      const [poor, link] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n, ...lasting })];
+      const earlier = sdk.purchaseOf(link, poor.address, { retry: 1, expiry: link.since! + 20 });
+      let late: Promise<unknown> | undefined;
+      const onDeclined = () => (late = topUp(poor.address).then(() => client.pay(poor, earlier)));
+      const { id } = await client.payRequest(poor, link, { onDeclined }).finally(() => late);
+      return id === sdk.purchaseId(earlier);
+    };
+    const lasting = { lifetimeMs: 86_400_000 };
+    const cases = [isSafe({}, true), isSafe({ open: true }, false), isSafe(lasting, true), isSafe(lasting, false)];
+    assert.deepEqual(await Promise.all([...cases, heldUpAttemptIsReported()]), [true, false, false, true, true]);
   });
 
   await t.test("an attempt that expires does not hide that another has paid", async () => {

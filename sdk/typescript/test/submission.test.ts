@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import "../src/index.js";
+import { Absence } from "../src/absence.js";
 import type { DecodedAct } from "../src/act.js";
 import { LostError } from "../src/errors.js";
 import type { Parent } from "../src/parent.js";
@@ -11,7 +12,7 @@ import type { Tour } from "../src/tour.js";
 function recall(...answers: [node: number, version: number][]) {
   const subject = "money of somebody";
   const tour = {
-    nodes: { count: 2 },
+    absence: new Absence(["http://a", "http://b"]),
     get node() {
       return answers[0]![0];
     },

@@ -1,0 +1,57 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/knownissue"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/rpc"
+)
+
+// isMisled reports whether a client calls a paid purchase or request expired, if its nodes are a liar and those that others returns.
+func isMisled(t *testing.T, method string, others func(liar, honest string) []string) bool {
+	f := startForgetful(t, 1000, rpc.Limits{})
+	request := f.sell(client.Sale{Amount: 10, Lifetime: 3 * time.Second})
+	paid, err := f.payRequest(0, request, 0)
+	must(t, err)
+	time.Sleep(6 * time.Second)
+	liar := f.altering(method, func(result any) any {
+		return map[string]any{"id": paid.ID, "state": api.StateExpired, "as_of": result.(map[string]any)["as_of"]}
+	})
+	f.reconnect(client.Config{URLs: append([]string{liar}, others(liar, f.Nodes[0].URL)...)})
+	ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
+	defer cancel()
+	if method == api.MethodRequest {
+		_, err = f.AwaitRequest(ctx, request, chain.Final)
+	} else {
+		_, err = f.Await(ctx, paid.ID, chain.Final)
+	}
+	return client.SafeToPayAfresh(err) || errors.Is(err, client.ErrRequestExpired)
+}
+
+func TestAnExpiryTakesASecondNode(t *testing.T) {
+	const dead = "http://127.0.0.1:1"
+	for name, others := range map[string]func(liar, honest string) []string{
+		"beside an honest node": func(_, honest string) []string { return []string{honest} },
+		"beside a dead node":    func(_, _ string) []string { return []string{dead} },
+		"listed twice":          func(liar, honest string) []string { return []string{liar, honest} },
+	} {
+		for _, method := range []string{api.MethodPayment, api.MethodRequest} {
+			memnet.Run(t, method+" "+name, func(t *testing.T) { equal(t, isMisled(t, method, others), false) })
+		}
+	}
+}
+
+func TestKnownIssueAClientsOnlyNodeCanInventAnExpiry(t *testing.T) {
+	misled := false
+	memnet.Test(t, func(t *testing.T) {
+		misled = isMisled(t, api.MethodPayment, func(_, _ string) []string { return nil })
+	})
+	knownissue.Expect(t, "a paid purchase is called expired", misled)
+}
