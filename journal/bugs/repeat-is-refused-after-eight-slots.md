@@ -10,7 +10,6 @@
 
 **Cost.** After `outcome_unknown`, refusals of the same bytes at that node lack a scope for longer, and an Ethereum wallet is told "outcome unknown" in their place. The table is as bounded as before.
 
-**What remains.** A transfer never expires, so a copy that is held up for over two minutes can follow a refusal. To mend that, a forwarded send would need a deadline, which changes the protocol.
-`TestKnownIssueAnUnansweredTransferIsForgottenAfterTwoMinutes` shows it.
+A transfer never expires, so [it stays open for good](a-held-up-transfer-followed-its-refusal.md).
 
 **Test.** `TestARepeatIsNotRefusedWhileAnEarlierSendOfItsBytesMayExecute`, which used to expect the refusal, and `TestASendIsNotDatedFromAStaleHead`, in `internal/node/rpc`.

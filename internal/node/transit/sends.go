@@ -33,6 +33,44 @@ type sendShard struct {
 	overflow openSends
 	// swept is the final slot at which open was last cleared of what is over.
 	swept chain.Slot
+	// unheard has the transfers of which a send got no answer. They never expire, so a lane takes such a send whenever it arrives.
+	unheard *bloomFilter
+}
+
+// A bloomFilter never forgets a key. With a million in all the shards, it wrongly has one other in 1,600. A nil one is empty.
+type bloomFilter [1 << 13]uint64
+
+// bitsOf returns three places in a filter. They are independent of the key's shard.
+func bitsOf(key uint64) [3]uint64 {
+	const width, mask = 19, 1<<19 - 1
+	key /= sendShards
+	return [3]uint64{key & mask, key >> width & mask, key >> (2 * width) & mask}
+}
+
+func (f *bloomFilter) has(key uint64) bool {
+	for _, bit := range bitsOf(key) {
+		if f == nil || f[bit/64]&(1<<(bit%64)) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (h *sendShard) noteUnheard(key uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.unheard == nil {
+		h.unheard = new(bloomFilter)
+	}
+	for _, bit := range bitsOf(key) {
+		h.unheard[bit/64] |= 1 << (bit % 64)
+	}
+}
+
+func (h *sendShard) isUnheard(key uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.unheard.has(key)
 }
 
 // openSends are the sends of one payment. None that has been answered can execute after the slot until.
@@ -60,11 +98,16 @@ func (s *Sends) Begin(payment *chain.Payment, reply Reply) Reply {
 	key, final := sendKey(payment), s.Final()
 	shard := &s.shards[key%sendShards]
 	earlier, fitted := shard.begin(key, final)
-	lastChance := payment.Expiry.LastSlot()
+	lastChance, isTransfer := payment.Expiry.LastSlot(), payment.Transfer != nil
 	return func(acceptance api.Acceptance, refusal *api.Error) {
 		until := acceptance.LastSlot
 		if refusal != nil && refusal.Data.Scope == "" {
 			until = lastChance // It may be held up on its way, and the lane takes it whenever it arrives.
+			if isTransfer {
+				shard.noteUnheard(key)
+			}
+		} else if refusal != nil && isTransfer && shard.isUnheard(key) {
+			refusal = Doubt(refusal)
 		}
 		if until > final+mostSlots {
 			until = min(until, s.Now()+mostSlots)
@@ -84,7 +127,7 @@ func (s *Sends) IsOpen(payment *chain.Payment) bool {
 	final := s.Final()
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	return shard.open[key].and(shard.overflow).mayExecuteAfter(final)
+	return shard.open[key].and(shard.overflow).mayExecuteAfter(final) || payment.Transfer != nil && shard.unheard.has(key)
 }
 
 func (o openSends) mayExecuteAfter(slot chain.Slot) bool { return o.unanswered > 0 || o.until > slot }

@@ -8,7 +8,7 @@ import (
 	"kestrel/internal/node/transit"
 )
 
-func TestAnUnansweredTransferIsOpenForTwoMinutes(t *testing.T) {
+func TestAnUnansweredTransferIsNeverRefused(t *testing.T) {
 	slot := chain.Slot(1)
 	sends := sendsAt(&slot)
 	transfer := &chain.Payment{Transfer: new(chain.Transfer), Purchase: chain.Purchase{Expiry: chain.Never}}
@@ -16,8 +16,15 @@ func TestAnUnansweredTransferIsOpenForTwoMinutes(t *testing.T) {
 	if slot += 239; !sends.IsOpen(transfer) {
 		t.Fatal("the send was forgotten within two minutes")
 	}
-	if slot += 2; sends.IsOpen(transfer) {
-		t.Error("the send is kept for ever")
+	slot += 1_000_000
+	other := *transfer
+	other.ID[9]++
+	for payment, open := range map[*chain.Payment]bool{transfer: true, &other: false} {
+		sends.Begin(payment, func(_ api.Acceptance, refusal *api.Error) {
+			if doubted := refusal.Data.Scope == ""; doubted != open || sends.IsOpen(payment) != open {
+				t.Errorf("days later, the transfer %v gets %+v", payment.ID, refusal)
+			}
+		})(api.Acceptance{}, api.Refusef(api.CodeInsufficientFunds, "insufficient funds"))
 	}
 }
 
