@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -169,7 +170,7 @@ func parse(parser *kong.Kong, args []string) (*kong.Context, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parsed, checkFilled(parsed, args)
+	return parsed, cmp.Or(checkFilled(parsed, args), checkOnce(parsed))
 }
 
 // outliveOutput is for a command whose exit code speaks of money. A closed pipe then fails its writes, and does not end it.
