@@ -220,7 +220,7 @@ func (c *capturer) terms(hold *chain.Hold, expiry chain.Expiry) (chain.Purchase,
 		err = hold.Fits(&terms)
 	}
 	if err == nil && c.KeepOpen {
-		err = checkNewName(c.Reference)
+		err = checkNewName(c.Reference, func(name string) bool { _, used := hold.CaptureNamed(name); return used })
 	}
 	return terms, err
 }

@@ -188,9 +188,9 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 		defer f.nodes.watches[f.Node].join(func(better int) { offer(moves, better) })()
 	}
 	silence, sightings := time.NewTimer(lookout.Stretch(patience)), make(chan sighting)
-	heads := make(chan sighting, 1)
+	heads := make(chan head)
 	f.waitingSince = cmp.Or(f.waitingSince, uptime())
-	askHead := func() { go f.nodes.scout(ctx, l.node, heads) }
+	askHead := func() { go l.tellHead(ctx, heads) }
 	for err == nil {
 		var look <-chan time.Time
 		if !f.params.Quiet {
@@ -220,7 +220,7 @@ func (f *follower) listen(ctx context.Context, l *link, events chan api.Event) (
 				f.Node, err = seen.node, errMoved
 			}
 		case head := <-heads:
-			f.pace.Saw(head.asOf)
+			f.pace.Saw(head.asOf, uptime()-head.asked)
 		case f.Node = <-moves:
 			err = errMoved
 		case <-silence.C:
@@ -292,6 +292,23 @@ func (p *pool) scout(ctx context.Context, node int, sightings chan<- sighting) {
 	}
 }
 
+// A head is how far the followed node had got at some time after the uptime asked.
+type head struct {
+	asOf  api.AsOf
+	asked time.Duration
+}
+
+// tellHead asks on the subscription's own connection, since a token may allow no other.
+func (l *link) tellHead(ctx context.Context, heads chan<- head) {
+	var status api.Status
+	if asked := uptime(); l.Call(ctx, api.MethodStatus, nil, &status) == nil {
+		select {
+		case heads <- head{status.AsOf, asked}:
+		case <-ctx.Done():
+		}
+	}
+}
+
 func (f *follower) subscribe(ctx context.Context, l *link, events chan<- api.Event) error {
 	opened, err := f.nodes.subscribe(ctx, l, f.params, events)
 	if err == nil {
@@ -324,7 +341,7 @@ func (f *follower) take(event api.Event, askHead func()) error {
 		f.Served()
 		f.contradicted = false
 	}
-	if f.pace.Heard(f.trail.head.Seq, uptime()-f.waitingSince) {
+	if f.pace.Heard(f.trail.head.Seq, uptime()-f.waitingSince, event.Stale) {
 		askHead()
 	}
 	event.Stale = event.Stale || f.pace.Lags()

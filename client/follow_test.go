@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -546,6 +548,70 @@ func TestAStreamThatFallsBehindIsMarkedStale(t *testing.T) {
 				break
 			} else if lag > 60 && !event.Stale {
 				t.Fatalf("an event that is %d partial blocks old is not stale", lag)
+			}
+		}
+	})
+}
+
+// A queuedConn hands on what arrives only after the delay that a full queue then has.
+type queuedConn struct {
+	net.Conn
+	out io.Reader
+}
+
+func (c queuedConn) Read(into []byte) (int, error) { return c.out.Read(into) }
+
+func behindAQueue(ctx context.Context, conn net.Conn, delay func() time.Duration) net.Conn {
+	type packet struct {
+		bytes []byte
+		due   time.Time
+	}
+	queue := make(chan packet, 1<<16)
+	out, in := io.Pipe()
+	context.AfterFunc(ctx, func() { _ = in.Close() })
+	go func() {
+		defer close(queue)
+		for buffer := make([]byte, 4096); ; {
+			n, err := conn.Read(buffer)
+			if err != nil {
+				return
+			}
+			queue <- packet{slices.Clone(buffer[:n]), time.Now().Add(delay())}
+		}
+	}()
+	go func() {
+		for p := range queue {
+			wait.For(ctx, time.Until(p.due))
+			_, _ = in.Write(p.bytes)
+		}
+		_ = in.Close()
+	}()
+	return queuedConn{conn, out}
+}
+
+// One queue holds events and answers alike. It grows to 12 s in a minute, and drains in the next.
+func TestEventsAreStaleForAsLongAsAQueueAgesThem(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, began := start(t, 1), time.Now()
+		f.Run()
+		delay := func() time.Duration { return (time.Minute - (time.Since(began) - time.Minute).Abs()) / 5 }
+		shop, err := client.Connect(f.ctx, client.Config{URLs: f.URLs(), DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := f.DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return behindAQueue(t.Context(), conn, delay), nil
+		}})
+		must(t, err)
+		defer shop.Close()
+		for event, err := range shop.Follow(t.Context(), api.SubscribeParams{}) {
+			must(t, err)
+			if lag := f.Nodes[0].Tips().Shown.Seq - event.Position.Seq; lag > 40 && !event.Stale {
+				t.Fatalf("after %v, an event that is %d partial blocks old is not stale", time.Since(began), lag)
+			}
+			if time.Since(began) > 2*time.Minute {
+				equal(t, event.Stale, false)
+				break
 			}
 		}
 	})

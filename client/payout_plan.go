@@ -87,7 +87,7 @@ func (r *payoutRun) recallEarlierRuns(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if !begun {
-		return checkNewName(r.ID)
+		return r.checkNewID(ctx)
 	}
 	state := chain.ReadPayoutState(&record)
 	now, err := r.Time(ctx)
@@ -104,6 +104,19 @@ func (r *payoutRun) recallEarlierRuns(ctx context.Context) error {
 		return fmt.Errorf("%w: %d paid rows, for %v, are missing or have another address, amount or reference", ErrPayoutChanged, int(state.Rows)-rows, state.Total-total)
 	}
 	return nil
+}
+
+func (r *payoutRun) checkNewID(ctx context.Context) error {
+	keyOf := func(id string) chain.RecordKey { return chain.PayoutNamed(id).RecordKey(r.key.Account()) }
+	var keys []chain.RecordKey
+	for _, form := range formsOf(r.ID)[1:] { // Another run may begin under the id itself meanwhile.
+		keys = append(keys, keyOf(form))
+	}
+	found, err := r.Records(ctx, chain.Locked, keys...)
+	if err != nil {
+		return err
+	}
+	return checkNewName(r.ID, func(id string) bool { _, used := found.Find(keyOf(id)); return used })
 }
 
 // recall notes which of a range of rows other runs have paid.

@@ -12,6 +12,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 )
@@ -302,17 +303,38 @@ func TestADryRunRefusesWhatCouldPayTwiceOrInPart(t *testing.T) {
 	})
 }
 
-func TestAPayoutThatBeganUnderADoubtfulIDIsFinished(t *testing.T) {
+// beginAs pays the payroll's first row under any id, as version 0.2.0 did.
+func (f *fixture) beginAs(id string) {
+	row := chain.PayoutRow{Payout: chain.PayoutNamed(id), Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1, Reference: "0"}
+	first, err := row.Purchase(chain.PayoutPlan{}, f.prepare(1, 0).Expiry, chain.Salt{})
+	must(f.t, err)
+	_, err = f.pay(client.Purchase{ChainID: f.Genesis.Network.ID, Purchase: first}, chain.Final)
+	must(f.t, err)
+}
+
+func TestAPayoutThatBeganUnderADoubtfulIDIsFinishedOnlyUnderThat(t *testing.T) {
+	for _, id := range []string{"märz\r", "ma\u0308rz", "\ufeffma\u0308rz\r\n", " märz ", "märz        "} {
+		memnet.Run(t, id, func(t *testing.T) {
+			f, payout := startForgetful(t, 1000, rpc.Limits{}), payroll()
+			f.beginAs(id)
+			payout.ID = "märz"
+			if _, err := f.payOut(payout); !errors.Is(err, client.ErrDoubtfulName) {
+				t.Fatalf("after %+q: %v", id, err)
+			}
+			payout.ID = id
+			_, err := f.payOut(payout)
+			must(t, err)
+			f.checkPaidOnce()
+		})
+	}
+}
+
+func TestKnownIssueAPayoutIDInARareFormIsNotFound(t *testing.T) {
+	var err error
 	memnet.Test(t, func(t *testing.T) {
 		f, payout := startForgetful(t, 1000, rpc.Limits{}), payroll()
-		payout.ID += "\r"
-		row := chain.PayoutRow{Payout: chain.PayoutNamed(payout.ID), Payer: f.Address(0), Payee: chain.Address{1}, Amount: 1, Reference: "0"}
-		first, err := row.Purchase(chain.PayoutPlan{}, f.prepare(1, 0).Expiry, chain.Salt{})
-		must(t, err)
-		_, err = f.pay(client.Purchase{ChainID: f.Genesis.Network.ID, Purchase: first}, chain.Final)
-		must(t, err)
+		f.beginAs(payout.ID + "\t\t")
 		_, err = f.payOut(payout)
-		must(t, err)
-		f.checkPaidOnce()
 	})
+	knownissue.Expect(t, "the first row is paid again", err == nil)
 }

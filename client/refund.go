@@ -321,7 +321,7 @@ func (r *refunder) amount(settled refunds) (chain.Amount, error) {
 	if r.refund.All {
 		return left, nil
 	}
-	return r.refund.Amount, checkNewName(r.refund.Reference)
+	return r.refund.Amount, checkNewName(r.refund.Reference, func(name string) bool { _, used := settled.named(name); return used })
 }
 
 // pay fails with a *SupersededError if another call had the purchase's number.

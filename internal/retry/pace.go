@@ -10,28 +10,34 @@ import (
 // A Pace notices a subscription whose events keep coming, but more slowly than the chain makes them.
 // The node calls them current when it sends them, and they age on the way.
 type Pace struct {
-	// seq is that of the latest event, and staleBefore the one that a lagging subscriber must reach.
-	seq, staleBefore uint64
-	// lost is how much longer recent events were waited for than the chain took to make them.
-	lost time.Duration
+	// seq is that of the latest event, and age how old it may be. That grows whenever
+	// events are waited for longer than the chain takes to make them, until the node's answer corrects it.
+	seq uint64
+	age time.Duration
+	// unasked is how long events have been waited for since the last question.
+	unasked time.Duration
 }
 
 // Heard takes the seq that the events have reached, and how long the last was waited for. It reports whether to ask the node how far it has got.
-func (p *Pace) Heard(seq uint64, waited time.Duration) (ask bool) {
-	steps := min(seq-min(seq, p.seq), 1<<20)
-	p.seq, p.lost = seq, max(p.lost+waited-time.Duration(steps)*chain.PartialInterval, 0)
-	if ask = steps > 0 && p.lost >= slipLimit; ask {
-		p.lost = 0
+func (p *Pace) Heard(seq uint64, waited time.Duration, stale bool) (ask bool) {
+	p.seq, p.age = seq, max(p.age+waited-timeToMake(p.seq, seq), 0)
+	if p.unasked += waited; stale || p.age < slipLimit || p.unasked < slipLimit {
+		return false
 	}
-	return ask
+	p.unasked = 0
+	return true
 }
 
-// Saw takes the node's answer.
-func (p *Pace) Saw(asOf api.AsOf) {
-	if asOf.Seq >= p.seq+worryingLag {
-		p.staleBefore = asOf.Seq
+// Saw takes the node's answer, and how long that took: it may have queued behind the events.
+func (p *Pace) Saw(asOf api.AsOf, took time.Duration) {
+	if !asOf.Stale {
+		p.age = max(took+timeToMake(p.seq, asOf.Seq)-timeToMake(asOf.Seq, p.seq), 0)
 	}
 }
 
-// Lags reports whether the latest event is known to be old.
-func (p *Pace) Lags() bool { return p.seq < p.staleBefore }
+// Lags reports whether the latest event may be old.
+func (p *Pace) Lags() bool { return p.age >= worryingLag*chain.PartialInterval }
+
+func timeToMake(from, to uint64) time.Duration {
+	return time.Duration(min(to-min(to, from), 1<<20)) * chain.PartialInterval
+}

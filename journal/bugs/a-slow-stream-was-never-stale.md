@@ -6,7 +6,12 @@
 
 **Cause.** The node marks an event when it sends it. The client compared its progress only with other nodes, and forgot the result at each move.
 
-**Fix.** Whenever waiting for events has cost a second more than the chain took to make them, the client asks its own node how far that is. If it is 20 partial blocks ahead, events are stale until they get there.
-Comparing an event's slot with a clock was rejected: clocks drift, and the chain's time can jump. The cost is one status call after each pause of a second.
+**Fix.** The client estimates the latest event's age: the time that it has waited for events, less what the chain takes to make them. From two seconds, events are stale.
+From one second it asks the node each second how far that is, and takes the gap and the answer's own delay for the age. That clears the estimate after a halt.
 
-**Test.** `TestAStreamThatFallsBehindIsMarkedStale`, and its like in `sdk/typescript/test/follow.test.ts`.
+The first fix went by the gap alone, and ended the staleness once the events had closed it. An independent test showed that a queue which also holds the answers hides the gap, and that the chain goes on while a link catches up.
+Comparing an event's slot with a clock was rejected: clocks drift, and the chain's time can jump.
+
+**Cost.** One status call a second while a stream is behind. After a halt, events stay stale for one more round trip.
+
+**Test.** `TestAStreamThatFallsBehindIsMarkedStale` and `TestEventsAreStaleForAsLongAsAQueueAgesThem`, and their like in the SDK.

@@ -164,7 +164,7 @@ export class Capturer {
     if (amount > BigInt(hold.held)) {
       throw new CaptureError("exceeds_hold", `only ${formatAmount(hold.held)} is left of the hold`);
     }
-    if (keepOpen) checkNewName(reference);
+    if (keepOpen) checkNewName(reference, (name) => !!captureNamed(hold, name));
     const unit = BigInt(hold.unit ?? 1);
     if (amount % unit || parts.some((part) => BigInt(part.amount) % unit)) {
       throw new CaptureError("not_capturable", `the capture and its parts must be multiples of ${formatAmount(unit)}`);

@@ -24,6 +24,9 @@ const FROM = "from:";
 /** Ends a visit because the node has nothing that follows the cursor, which the poll has noted. */
 class NoSequel extends Error {}
 
+/** An answer may wait behind many events. */
+const HEAD_PATIENCE_MS = 60_000;
+
 /** Carries one subscription from node to node. */
 export class Follower {
   readonly #trail = new Trail();
@@ -127,11 +130,13 @@ export class Follower {
         const undone = isLeftBehind(link, received.position?.seq ?? 0, received.stale);
         const event = this.#take(undone ? { ...received, conflict: true, stale: true } : received);
         if (!event.stale) this.#refreshLock(node).catch(() => {}); // The stream does not depend on it.
-        if (pace.heard(this.#trail.head.seq, performance.now() - began)) {
-          nodes
-            .statusOf(node)
-            .then(({ as_of }) => pace.saw(as_of.seq))
-            .catch(() => {}); // More lost time asks again.
+        const now = performance.now();
+        if (pace.heard(this.#trail.head.seq, now - began, event.stale)) {
+          // It asks on the subscription's own connection, since a token may allow no other.
+          link.connection
+            .call<Status>("kestrel_status", {}, HEAD_PATIENCE_MS)
+            .then(({ as_of }) => pace.saw(as_of, performance.now() - now))
+            .catch(() => {}); // It asks again in a second.
         }
         this.#stale ||= pace.lags;
         yield pace.lags ? { ...event, stale: true } : event;

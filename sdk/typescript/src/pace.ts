@@ -1,3 +1,4 @@
+import type { AsOf } from "./api.js";
 import { PARTIAL_MS, SLIP_LIMIT_MS, WORRYING_LAG } from "./lookout.js";
 
 /**
@@ -5,28 +6,30 @@ import { PARTIAL_MS, SLIP_LIMIT_MS, WORRYING_LAG } from "./lookout.js";
  * The node calls them current when it sends them, and they age on the way.
  */
 export class Pace {
-  /** That of the latest event, and the one that a lagging subscriber must reach. */
+  /** That of the latest event. */
   #seq = 0;
-  #staleBefore = 0;
-  /** How much longer recent events were waited for than the chain took to make them. */
-  #lostMs = 0;
+  /** How old it may be. That grows whenever events are waited for longer than the chain takes to make them, until the node's answer corrects it. */
+  #ageMs = 0;
+  /** How long events have been waited for since the last question. */
+  #unaskedMs = 0;
 
   /** Takes the seq that the events have reached. Returns whether to ask the node how far it has got. */
-  heard(seq: number, waitedMs: number): boolean {
+  heard(seq: number, waitedMs: number, stale = false): boolean {
     const steps = Math.max(seq - this.#seq, 0);
-    [this.#seq, this.#lostMs] = [seq, Math.max(this.#lostMs + waitedMs - steps * PARTIAL_MS, 0)];
-    const ask = steps > 0 && this.#lostMs >= SLIP_LIMIT_MS;
-    if (ask) this.#lostMs = 0;
-    return ask;
+    [this.#seq, this.#ageMs] = [seq, Math.max(this.#ageMs + waitedMs - steps * PARTIAL_MS, 0)];
+    this.#unaskedMs += waitedMs;
+    if (stale || Math.min(this.#ageMs, this.#unaskedMs) < SLIP_LIMIT_MS) return false;
+    this.#unaskedMs = 0;
+    return true;
   }
 
-  /** Takes the node's answer. */
-  saw(seq: number): void {
-    if (seq >= this.#seq + WORRYING_LAG) this.#staleBefore = seq;
+  /** Takes the node's answer, and how long that took: it may have queued behind the events. */
+  saw({ seq, stale }: AsOf, tookMs: number): void {
+    if (!stale && Number.isInteger(seq)) this.#ageMs = Math.max(tookMs + (seq - this.#seq) * PARTIAL_MS, 0);
   }
 
-  /** Whether the latest event is known to be old. */
+  /** Whether the latest event may be old. */
   get lags(): boolean {
-    return this.#seq < this.#staleBefore;
+    return this.#ageMs >= WORRYING_LAG * PARTIAL_MS;
   }
 }

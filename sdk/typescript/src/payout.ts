@@ -7,7 +7,7 @@ import { DeclinedError, DeniedError, ExpiredError, KestrelError, MalformedError,
 import { payoutKind } from "./kinds.js";
 import { formatAmount, parseAddress } from "./money.js";
 import { isForbidden, payoutLogin } from "./login.js";
-import { checkNewName } from "./name.js";
+import { checkNewName, otherForms } from "./name.js";
 import { OPTIONS, type Options, checkMembers } from "./options.js";
 import { isPruned } from "./parent.js";
 import { Fields, positive, sumOf } from "./parts.js";
@@ -126,6 +126,7 @@ function readRows(given: readonly PayoutRow[], payer: Address, id: Uint8Array): 
   });
 }
 
+const payoutNamed = (id: string) => hash(Tag.payout, new TextEncoder().encode(id)).subarray(0, 16);
 const isPaid = ({ result }: Row) => result.state === "paid" || result.state === "already_paid";
 /** Another run may yet pay such a row, so `onResult` is not told of it at once. */
 const isOvertaken = ({ result }: Row) => result.reason === "payout_changed";
@@ -181,7 +182,7 @@ export class PayoutRun {
     if (!(this.#rate > 0)) throw new MalformedError("a payout's rate must be above zero");
     if (![undefined, true, false].includes(options.dryRun)) throw new MalformedError("dryRun must be true or false");
     this.#name = id;
-    this.#id = hash(Tag.payout, new TextEncoder().encode(id)).subarray(0, 16);
+    this.#id = payoutNamed(id);
     this.#account = accountOf(key);
     this.stateKey = recordKey(PAYOUT_TABLE, bytes20(this.#account), this.#id);
     this.rows = readRows(rows, this.#account, this.#id);
@@ -225,7 +226,7 @@ export class PayoutRun {
       throw new PayoutError("closed", `the payout is closed: it paid ${paid}, but the chain no longer knows which`);
     }
     if (state) await this.#recall(this.rows);
-    else checkNewName(this.#name);
+    else await this.#checkNewId();
     const strays = (state?.rows ?? 0) - this.#paid().length;
     if (strays > 0)
       throw new PayoutError("changed", `${strays} paid rows are missing, or have another payee, amount or reference`);
@@ -235,6 +236,13 @@ export class PayoutRun {
     const [denied, short] = [lackOfAuthority(means, unpaid), lackOfFunds(means, unpaid)];
     if (denied) throw new PayoutError("denied", denied);
     if (short) throw new PayoutError("funds", short);
+  }
+
+  async #checkNewId(): Promise<void> {
+    const stateKey = (id: string) => recordKey(PAYOUT_TABLE, bytes20(this.#account), payoutNamed(id));
+    const options = { level: "locked", signal: this.options.signal } as const;
+    const { records } = await this.client.records(otherForms(this.#name).map(stateKey), options);
+    checkNewName(this.#name, (id) => records.some(({ key }) => key === stateKey(id)));
   }
 
   /** Notes which of the rows are paid. */

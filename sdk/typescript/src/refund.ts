@@ -191,6 +191,8 @@ export class Refunder {
       const left = paid.reduce((rest, { amount }) => rest - BigInt(amount), partFor(original, this.#refunder)!);
       if (earlier) return this.#repeat(earlier, left);
       purchase.amount = this.#amountWithin(left, original);
+      if (this.#amount !== undefined)
+        checkNewName(this.#reference, (name) => paid.some(({ reference }) => reference === name));
       if ((await this.client.time(this.#options)) >= terms.expiry * 1000) throw new ExpiredError(id);
       try {
         return await this.client.pay(this.key, purchase, { ...this.#options, level: this.#level });
@@ -236,7 +238,6 @@ export class Refunder {
         `${formatAmount(left > 0n ? left : 0n)} of ${formatAmount(partFor(original, this.#refunder)!)} is left to refund`,
       );
     }
-    if (this.#amount !== undefined) checkNewName(this.#reference);
     return `${this.#amount ?? left}`;
   }
 }

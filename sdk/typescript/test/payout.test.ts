@@ -39,6 +39,14 @@ test("a payout does not believe a node that gives no proof at all", async () => 
   await assert.rejects(payOut({ ...liar, prove: pruned }), isUndecided);
 });
 
+test("a payout that began under another form of its id is not paid again", async () => {
+  for (const id of ["märz\r", "ma\u0308rz", "\ufeffma\u0308rz\r\n", " märz ", "märz        "]) {
+    const { stateKey } = new PayoutRun({} as any, {} as any, key, { id, rows: [{ payee, amount: 5n }] }, {});
+    const records = async (keys: string[]) => (keys.includes(stateKey) ? { records: [{ key: stateKey }] } : unbegun);
+    await assert.rejects(payOut({ records }, { dryRun: true }, 1, "märz"), /has been used as/);
+  }
+});
+
 test("rows that no node can prove take the word of two", async () => {
   const paidLongAgo = {
     records: async ([name]: string[]) => (name!.startsWith("0x05") ? paidInFull : unbegun),

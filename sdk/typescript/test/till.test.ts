@@ -42,7 +42,8 @@ test("a till takes neither a stale node's no, nor a short history, for an answer
 });
 
 test("a node cannot pass another payment off as a request's", async (t) => {
-  const client = await connect(t, { kestrel_request: () => settled("final") }, { kestrel_request: () => expired });
+  const honest = { kestrel_request: () => expired };
+  const client = await connect(t, { kestrel_request: () => settled("final") }, honest, honest);
   await assert.rejects(client.waitForRequest({ ...purchase(0), reference: "another" }), RequestExpiredError);
 });
 
