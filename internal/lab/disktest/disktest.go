@@ -41,11 +41,33 @@ func FailReads(path string, at int) (mend func()) {
 	return func() { badSpots.Delete(path) }
 }
 
+// badSectors is like badSpots, but goes by a file's fs.FileInfo.
+var badSectors sync.Map
+
+// BadSector is like FailReads, but stays with the file when that is moved.
+func BadSector(path string, at int) (mend func(), _ error) {
+	info, err := os.Stat(path)
+	if err == nil {
+		badSectors.Store(info, int64(at))
+	}
+	return func() { badSectors.Delete(info) }, err
+}
+
+func spotIn(name string) (at any, bad bool) {
+	at, bad = badSpots.Load(name)
+	for spoilt, offset := range badSectors.Range {
+		if info, err := os.Stat(name); err == nil && os.SameFile(info, spoilt.(fs.FileInfo)) {
+			return offset, true
+		}
+	}
+	return at, bad
+}
+
 type spottedDisk struct{ vfs.FS }
 
 func (d spottedDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := d.FS.Open(name, options...)
-	if at, bad := badSpots.Load(name); bad && err == nil {
+	if at, bad := spotIn(name); bad && err == nil {
 		return &spottedFile{File: file, failure: &fs.PathError{Op: "read", Path: name, Err: syscall.EIO}, spot: at.(int64)}, nil
 	}
 	return file, err

@@ -30,8 +30,8 @@ func (b *Backfill) noteCopies(own *report) {
 	}
 }
 
-// SeedsCanRefill reports whether a read node could get all its data again: some seed's chain is growing, and for an archive, that seed keeps all history.
-func SeedsCanRefill(ctx context.Context, network transport.Net, urls []string, credentials socket.Credentials, archive bool) bool {
+// SeedsCanRefill reports whether a read node could get all its data again: some seed's chain is growing, and if it needs all history from there, that seed keeps it.
+func SeedsCanRefill(ctx context.Context, network transport.Net, urls []string, credentials socket.Credentials, needsAll bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, answerPatience)
 	defer cancel()
 	client := newSeeds(transport.OrOS(network), urls, credentials).client
@@ -44,7 +44,7 @@ func SeedsCanRefill(ctx context.Context, network transport.Net, urls []string, c
 			for more := true; more; more = wait.For(ctx, time.Second) {
 				answer, _ := postWith(ctx, client, credentials, url, []byte{kindReport}, answerPatience)
 				r, err := chain.Decode[report](answer)
-				if everything := (replica.Holdings{}); err != nil || archive && (!r.Covers(everything) || !r.Outlasts(everything)) {
+				if everything := (replica.Holdings{}); err != nil || needsAll && (!r.Covers(everything) || !r.Outlasts(everything)) {
 					continue
 				}
 				if earlier != nil && r.final > earlier.final {

@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -11,11 +12,12 @@ import (
 
 // Validators prune what an archive has saved to its bucket. An archive that then starts on an older folder, or on another's,
 // finds that history on no seed. So it also fetches from the other folders that its bucket holds, and trusts them no more than seeds.
+// Validators and archives do the same with the folders that they have set aside.
 
 // The pause between two salvages doubles while they bring nothing, since each downloads databases.
 const shortestSalvagePause, longestSalvagePause = 2 * time.Second, time.Hour
 
-// A salvageTimer says when the bucket is worth asking.
+// A salvageTimer says when those folders are worth opening.
 type salvageTimer struct {
 	next  time.Time
 	pause time.Duration
@@ -24,7 +26,7 @@ type salvageTimer struct {
 }
 
 func (b *Backfill) maySalvage() bool {
-	return b.Store.HasBucket() && !time.Now().Before(b.salvaging.next)
+	return b.Store.HasOthers() && !time.Now().Before(b.salvaging.next)
 }
 
 // seedsLackRows reports whether damage, or sub-blocks that were missing at the previous call, have outlasted a round of the seeds.
@@ -51,7 +53,7 @@ func (b *Backfill) lacksOldBodies() bool {
 // salvage follows a round of the seeds, which may have left a gap.
 func (b *Backfill) salvage(ctx context.Context, pace *pacer, gapLeft bool) {
 	timer := &b.salvaging
-	if !b.Store.HasBucket() {
+	if !b.Store.HasOthers() {
 		return
 	}
 	if !b.seedsLackRows() && !gapLeft {
@@ -61,27 +63,39 @@ func (b *Backfill) salvage(ctx context.Context, pace *pacer, gapLeft bool) {
 		return
 	}
 	gained, began := false, time.Now()
-	err := b.Store.VisitOthers(ctx, b.seedsLackDamaged(), func(other *store.Store) bool {
-		if blocks, err := b.Replica.SavedIn(other); err == nil {
-			from := savedSource{shelf{other, blocks}, blocks}
-			gaps, bodies, rows := b.salvageGaps(ctx, pace, from), b.salvageBodies(ctx, pace, from), b.salvageDamaged(ctx, pace, from)
-			gained = gained || gaps || bodies || rows
+	lacksMore := func() bool { return ctx.Err() == nil && (b.Replica.History.Missing() > 0 || b.lacksOldBodies()) }
+	fetchFrom := func(place string) func(*store.Store) bool {
+		return func(other *store.Store) bool {
+			if blocks, err := b.Replica.SavedIn(other); err == nil {
+				from := savedSource{place, shelf{other, blocks}, blocks}
+				gaps, bodies, rows := b.salvageGaps(ctx, pace, from), b.salvageBodies(ctx, pace, from), b.salvageDamaged(ctx, pace, from)
+				gained = gained || gaps || bodies || rows
+			}
+			return lacksMore()
 		}
-		return ctx.Err() == nil && (b.Replica.History.Missing() > 0 || b.lacksOldBodies())
-	})
-	if err != nil && ctx.Err() == nil {
-		b.Log.Warn("a catalog in the bucket cannot be searched for missing history", "error", err)
+	}
+	if err := b.Store.VisitSetAside(fetchFrom(setAside)); err != nil {
+		b.Log.Warn("a folder that was set aside cannot be searched for missing history", "error", err)
+	}
+	if b.Store.HasBucket() && (!gained || lacksMore()) {
+		if err := b.Store.VisitOthers(ctx, b.seedsLackDamaged(), fetchFrom(inBucket)); err != nil && ctx.Err() == nil {
+			b.Log.Warn("a catalog in the bucket cannot be searched for missing history", "error", err)
+		}
 	}
 	timer.pause = max(min(max(2*timer.pause, shortestSalvagePause), longestSalvagePause), restFactor*time.Since(began))
 	if gained {
-		b.Log.Info("fetched missing history from the bucket", "blocks_left", b.Replica.History.Missing())
+		b.Log.Info("fetched missing history from the bucket, or from a folder that was set aside", "blocks_left", b.Replica.History.Missing())
 		timer.pause = shortestSalvagePause
 	}
 	timer.next = time.Now().Add(timer.pause)
 }
 
-// A savedSource is one folder in the bucket, as sources.
+// The places of such folders.
+const inBucket, setAside = "the bucket", "a folder that was set aside"
+
+// A savedSource is one of them, as sources.
 type savedSource struct {
+	place string
 	shelf shelf
 	*replica.SavedBlocks
 }
@@ -91,17 +105,54 @@ func (savedSource) turns() int { return 1 }
 func (savedSource) passOver()  {}
 
 func (s savedSource) ask(_ context.Context, w *want) (source any, answer []byte) {
-	if !s.OutOfReach {
+	switch {
+	case s.OutOfReach:
+	case w.lowest == anyOlder:
+		answer = s.searchOlder(min(w.seq, s.Locked))
+	default:
 		answer = s.shelf.answerUpTo(s.Locked, w)
 	}
-	return "the bucket", answer
+	return s.place, answer
+}
+
+// searchOlder is shelf.answerOlder, but also gets past a long run of damage. It leaps down until it lands on a sound block, and then looks for the edge.
+func (s savedSource) searchOlder(atMost uint64) []byte {
+	none := beginAnswer(0)
+	best, low, high := s.shelf.answerOlder(atMost), atMost, atMost
+	for leap := uint64(maxPieces); bytes.Equal(best, none) && low > maxPieces && !s.OutOfReach; leap *= 2 {
+		low, high = low-min(leap, low/2), low
+		best = s.shelf.answerOlder(low)
+	}
+	for high-low > maxPieces/2 && !s.OutOfReach {
+		middle := low + (high-low)/2
+		if answer := s.shelf.answerOlder(middle); bytes.Equal(answer, none) {
+			high = middle
+		} else {
+			best, low = answer, middle
+		}
+	}
+	return best
+}
+
+// isOtherSide reports whether a folder that was set aside has another block than a gap wants. It may be years old, and must not reopen a fork that was settled since.
+func (s savedSource) isOtherSide(gap *replica.Gap) bool {
+	if s.place != setAside {
+		return false
+	}
+	seq, hash, _ := gap.Want()
+	header, err := s.Header(seq)
+	return err == nil && header.Hash != hash
 }
 
 // salvageGaps fills each gap as far as the folder can, and reports whether that was any way. So do the next two.
 func (b *Backfill) salvageGaps(ctx context.Context, pace *pacer, from savedSource) (gained bool) {
 	gap, _ := b.Replica.History.Gap(pace.rest)
 	for gap != nil && ctx.Err() == nil {
-		if pieces := b.askFor(ctx, from, gap, pace); len(pieces) > 0 {
+		var pieces []*replica.Piece
+		if !from.isOtherSide(gap) {
+			pieces = b.askFor(ctx, from, gap, pace)
+		}
+		if len(pieces) > 0 {
 			if err := b.add(gap, pieces); err != nil {
 				gap.Flush()
 				return gained || errors.Is(err, errOvertaken)

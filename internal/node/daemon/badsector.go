@@ -3,7 +3,7 @@ package daemon
 import "kestrel/internal/state/store"
 
 // SetAsideBadSector comes before Open. If a file that cannot be read keeps stopping the node, it sets the data aside, so that the node
-// catches up as if it had none. But it does so only if isSpare finds that the chain runs without this node, and that others hold its history.
+// catches up as if it had none. But it does so only if isSpare finds that the chain runs without this node, and that it can get its history back.
 func SetAsideBadSector(s Settings, isSpare func() bool) error {
 	file := store.TakeBadSector(s.Data)
 	if file == "" {

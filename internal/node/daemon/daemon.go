@@ -97,6 +97,12 @@ func Open(s Settings, options replica.Options, load func(*Daemon) error) (*Daemo
 	options.Retain, options.RetainBodies = blocksIn(s.Retain), blocksIn(s.RetainBodies)
 	options.SideBySide = parallel.For
 	d, err := open(s, options, load)
+	if errors.Is(err, replica.ErrNoCheckpoint) && options.KeepLedgers && s.Bucket == nil { // A bucket has checkpoints of its own.
+		s.Log.Warn("rebuilding the ledger from the history, which may take long; check the disk", "cause", err)
+		rebuilding := options
+		rebuilding.Rebuild = true
+		d, err = open(s, rebuilding, load)
+	}
 	if errors.Is(err, store.ErrCorrupt) {
 		aside, failure := store.SetAside(s.Data)
 		if failure != nil {

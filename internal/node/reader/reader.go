@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/state/replica"
+	"kestrel/internal/state/store"
 	"kestrel/internal/transport/socket"
 	"kestrel/internal/version"
 	"kestrel/internal/wait"
@@ -53,7 +54,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	credentials := socket.Credentials{TLS: config.TLS, Token: config.Token}
 	isSpare := func() bool {
-		return backfill.SeedsCanRefill(ctx, config.Net, config.Seeds, credentials, config.Archive)
+		return backfill.SeedsCanRefill(ctx, config.Net, config.Seeds, credentials, config.Archive && !store.CanTakeBack(config.Data))
 	}
 	if err := daemon.SetAsideBadSector(config.Settings, isSpare); err != nil {
 		return err

@@ -18,6 +18,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/disktest"
 	"kestrel/internal/node/daemon"
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
@@ -29,6 +30,7 @@ import (
 var host atomic.Uint32
 
 func TestMain(m *testing.M) {
+	disktest.Install()
 	answer := func(conn net.Conn) {
 		defer conn.Close()
 		var size uint16

@@ -20,10 +20,12 @@ func (c *Config) noteCopied(copied bool) {
 	}
 }
 
-// isSpare reports whether the others held all of this validator's history when it last ran, and a majority is locking blocks without it now.
+// isSpare reports whether this validator can get its history back, from the others or from its own folder, and a majority is locking blocks without it now.
 // That majority has every block that this one helped to lock, and lets an empty disk rejoin.
 func (c *Config) isSpare(ctx context.Context) bool {
-	if !store.IsCopied(c.Data) {
+	// An empty disk would not fetch what only this folder keeps for an archive, beyond the retention.
+	keepsMore := len(c.Archives) > 0 && max(c.Retain, c.RetainBodies) > 0
+	if !store.IsCopied(c.Data) && (keepsMore || !store.CanTakeBack(c.Data)) {
 		return false
 	}
 	runs, err := c.probeChain(ctx)

@@ -11,6 +11,9 @@ import (
 	"kestrel/internal/state/store"
 )
 
+// ErrNoCheckpoint comes with store.ErrCorrupt if Options.Rebuild may help.
+var ErrNoCheckpoint = errors.New("no checkpoint is sound")
+
 // loadCheckpoint starts from the latest sound checkpoint that the rows have reached, or from the genesis if there never was one.
 // A later one was saved just before a crash that lost the rows which go with it.
 func (r *Writer) loadCheckpoint() error {
@@ -18,8 +21,35 @@ func (r *Writer) loadCheckpoint() error {
 	if err != nil {
 		return err
 	}
-	var saved []*savedSnapshot
+	var started bool
 	var damage error
+	unread := r.store.TryCheckpoints(func() { started, damage = r.startAtLatest(files) })
+	if started {
+		return r.store.Err()
+	} else if unread != nil {
+		return r.store.Fail(unread) // That may pass, so it is no damage.
+	}
+	// If the store has failed first, that is the error from here on.
+	switch kept, unbroken := r.Snapshots.lastKept(r.indexed), r.draft.history.latest().after; {
+	case kept < unbroken:
+		return r.damaged(cmp.Or(damage, errCheckpointsGone))
+	case !r.options.Rebuild && (damage != nil || kept > 0):
+		return r.damaged(fmt.Errorf("%w: %w", ErrNoCheckpoint, cmp.Or(damage, errCheckpointsGone)))
+	case kept > 0:
+		return r.damaged(r.startAtKept(kept))
+	}
+	origin := r.options.Origin
+	if origin == nil {
+		origin = r.genesis.NewLedger()
+	}
+	r.startAt(origin, backlog{base: r.genesis.Network.Origin().Header, roots: map[uint64]chain.Hash{}}, new(snapshotHead))
+	return nil
+}
+
+var errCheckpointsGone = errors.New("the checkpoints' files are gone")
+
+func (r *Writer) startAtLatest(files []store.Checkpoint) (started bool, damage error) {
+	var saved []*savedSnapshot
 	for _, file := range slices.DeleteFunc(files, func(c store.Checkpoint) bool { return c.Seq > r.indexed }) {
 		if s, err := r.Snapshots.readTrailer(file); err == nil {
 			saved = append(saved, s)
@@ -35,20 +65,24 @@ func (r *Writer) loadCheckpoint() error {
 		loaded, backlog, err := r.Snapshots.loadSaved(s)
 		if err == nil {
 			r.startAt(loaded, backlog, s.snapshotHead)
-			return r.store.Err()
+			return true, nil
 		}
 		damage = err
 		s.spoilt.Store(true)
 	}
-	if damage != nil {
-		return r.damaged(damage) // If the store has failed first, that is the error.
+	return false, damage
+}
+
+func (r *Writer) startAtKept(seq uint64) error {
+	kept, err := r.Snapshots.keptAt(seq)
+	if err != nil {
+		return err
 	}
-	origin := r.options.Origin
-	if origin == nil {
-		origin = r.genesis.NewLedger()
+	loaded, backlog, err := r.Snapshots.loadStored(kept)
+	if err == nil {
+		r.startAt(loaded, backlog, kept.snapshotHead)
 	}
-	r.startAt(origin, backlog{base: r.genesis.Network.Origin().Header, roots: map[uint64]chain.Hash{}}, new(snapshotHead))
-	return nil
+	return err
 }
 
 // Replayed returns the first receipts and the first certificate that Open would read, after it has loaded a checkpoint.
@@ -67,6 +101,10 @@ func (sn *Snapshots) Replayed() ([]store.Key, error) {
 }
 
 func (sn *Snapshots) loadSaved(s *savedSnapshot) (*ledger.Ledger, backlog, error) {
+	return sn.loadStored(&storedLedger{s.snapshotHead, sn.ownParts(s)})
+}
+
+func (sn *Snapshots) loadStored(s *storedLedger) (*ledger.Ledger, backlog, error) {
 	certified, err := s.verify(sn.epochs.networkWith(s.anchor.Certificate.Term.Epoch()))
 	if errors.Is(err, chain.ErrEpoch) { // a restart has undone it since, which Obstacle will report
 		certified, err = s.backlog()
@@ -74,7 +112,7 @@ func (sn *Snapshots) loadSaved(s *savedSnapshot) (*ledger.Ledger, backlog, error
 	if err != nil {
 		return nil, certified, err
 	}
-	loaded, err := sn.loadLedger(s.snapshotHead, sn.ownParts(s))
+	loaded, err := sn.loadLedger(s.snapshotHead, s.own)
 	return loaded, certified, err
 }
 

@@ -118,6 +118,9 @@ func (r *Writer) replay(locked, signed uint64) error {
 		if err != nil {
 			return err
 		}
+		if r.options.Rebuild && r.backlog.base.Seq < r.indexed { // So far it has only put rows that are there already, but they might fill the memory.
+			r.store.Commit()
+		}
 		more = len(frames) > 0
 	}
 	if r.draft.locked != locked {

@@ -86,6 +86,11 @@ func (sn *Snapshots) ledgerBefore(block uint64) (*storedLedger, error) {
 			return &storedLedger{s.snapshotHead, sn.ownParts(s)}, nil
 		}
 	}
+	return sn.keptAt(seq)
+}
+
+// keptAt returns a copy in store.Ledgers, or nil.
+func (sn *Snapshots) keptAt(seq uint64) (*storedLedger, error) {
 	own := func(i int) ([]byte, error) { return sn.store.Get(store.Ledgers, pieceKey(seq, i)) }
 	row, err := own(headPiece)
 	if row == nil {

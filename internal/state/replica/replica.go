@@ -52,6 +52,8 @@ type Options struct {
 	WantBodies bool
 	// KeepLedgers keeps a checkpoint now and then as long as the history, so that a range of that can be executed again.
 	KeepLedgers bool
+	// Rebuild lets Open do without a checkpoint. It starts from the latest of those ledgers, or else from the genesis, and commits as it replays.
+	Rebuild bool
 	// RetainHashes is how many of the latest partial blocks' hashes outlast the history (default: 90 days' worth).
 	// It is how long a peer can have been away for this node to prove a snapshot to it.
 	RetainHashes uint64

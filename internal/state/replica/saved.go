@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"math"
 
 	"kestrel/chain"
 	"kestrel/internal/state/store"
@@ -11,7 +12,7 @@ import (
 // SavedBlocks reads the partial blocks in another folder of the same chain, which needs no sound checkpoint. Nothing has verified them.
 // Its methods are like those of Blocks, and belong to one goroutine.
 type SavedBlocks struct {
-	// Locked is the latest that the folder has locked.
+	// Locked is the latest that the folder has locked, or the highest seq if it does not say.
 	Locked uint64
 	// OutOfReach says that a read has got no answer from the bucket.
 	OutOfReach bool
@@ -27,7 +28,7 @@ func (bs *Blocks) SavedIn(s *store.Store) (*SavedBlocks, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &SavedBlocks{Locked: stored.locked, blocks: other, own: bs}, nil
+	return &SavedBlocks{Locked: cmp.Or(stored.locked, math.MaxUint64), blocks: other, own: bs}, nil
 }
 
 func (s *SavedBlocks) note(err error) error {

@@ -49,6 +49,8 @@ type Store struct {
 	format  byte
 	lostEnd error
 	damage  damageList
+	// unread is nil except during TryCheckpoints, and then takes the first failed read.
+	unread chan error
 
 	// pending lets Get see the batch. Without it, a row that the writer has
 	// just moved out of memory would be nowhere until the next Commit.
@@ -245,18 +247,33 @@ func (s *Store) ReadCheckpoint(seq uint64, offset, limit int) ([]byte, error) {
 	return s.readOfCheckpoint(offset, limit, func() ([]byte, error) { return s.engine.ReadCheckpoint(seq, offset, limit) })
 }
 
+// TryCheckpoints makes a call during which a checkpoint that cannot be read does not fail the store, since another may serve.
+// It returns the first such error. It must be called before the store is shared.
+func (s *Store) TryCheckpoints(call func()) error {
+	unread := make(chan error, 1)
+	s.unread = unread
+	call()
+	s.unread = nil
+	close(unread)
+	return <-unread
+}
+
 func (s *Store) readOfCheckpoint(offset, limit int, read func() ([]byte, error)) (data []byte, err error) {
 	if offset < 0 || limit <= 0 {
 		return nil, nil
 	}
 	var tolerated error
 	err = s.use("read a checkpoint", func() error {
-		if data, err = read(); s.damage.report != nil {
+		if data, err = read(); s.damage.report != nil || s.unread != nil {
 			tolerated, err = err, nil
 		}
 		return err
 	})
 	if tolerated != nil {
+		select {
+		case s.unread <- fmt.Errorf("storage failed to read a checkpoint: %w", tolerated):
+		default:
+		}
 		return nil, fmt.Errorf("a checkpoint that cannot be read is %w: %w", ErrNotHeld, tolerated)
 	}
 	return data, err
