@@ -18,7 +18,7 @@ import (
 var founders = []string{"v0", "v1", "v2", "v3", "v4"}
 
 // A releasedNetwork was set up by the previous release, and each of its processes may run either build.
-// It has the founders, the read nodes r0 and r1, and an index that follows r0. The load leaves r1 out.
+// It has the founders, the read nodes r0 and r1, and an index that follows r0. The load leaves r1 out, and the archive a0, which starts only on demand.
 type releasedNetwork struct {
 	t             *testing.T
 	previous, dir string
@@ -56,7 +56,7 @@ func startReleasedNetwork(t *testing.T) *releasedNetwork {
 func prepareNetwork(t *testing.T, previous string) *releasedNetwork {
 	takeTurn(t)
 	n := &releasedNetwork{t: t, previous: previous, dir: t.TempDir(), addresses: map[string]string{}, running: map[string]*exec.Cmd{}}
-	names := append([]string{"r0", "r1", "index"}, founders...)
+	names := append([]string{"r0", "r1", "a0", "index"}, founders...)
 	claims := ports.From(0)
 	t.Cleanup(claims.Release)
 	for i, address := range must(claims.Addresses(len(names))) {
@@ -85,13 +85,16 @@ func prepareNetwork(t *testing.T, previous string) *releasedNetwork {
 	for _, name := range []string{"r0", "r1"} {
 		write(t, n.dir, name+".toml", fmt.Sprintf("genesis = 'genesis'\ndata = %q\nseeds = [%q, %q]", name, n.urls("v3"), n.urls("v0")))
 	}
-	write(t, n.dir, "index.toml", fmt.Sprintf("node = [%q]", n.urls("r0")))
+	write(t, n.dir, "index.toml", fmt.Sprintf("node = [%q]\ntoken-file = 'index.token'\nwebhooks-allow = ['127.0.0.1/32']", n.urls("r0")))
+	n.mustRun(previous, "token", "new", "index.token", "--name", "operator")
 	return n
 }
 
 func (n *releasedNetwork) startAll() {
 	for name := range n.addresses {
-		n.start(name, n.previous)
+		if name != "a0" {
+			n.start(name, n.previous)
+		}
 	}
 }
 
@@ -149,7 +152,7 @@ func (n *releasedNetwork) await(words, build string, arguments ...string) {
 }
 
 func (n *releasedNetwork) start(name, build string) {
-	role := map[byte]string{'v': "validator", 'r': "reader", 'i': "index"}[name[0]]
+	role := map[byte]string{'v': "validator", 'r': "reader", 'a': "reader", 'i': "index"}[name[0]]
 	log := n.openLog(name)
 	defer log.Close()
 	c := n.command(build, role, "--config", name+".toml", "--listen", n.addresses[name])

@@ -13,8 +13,7 @@ import (
 	"kestrel/internal/lab/history"
 )
 
-// A network of 0.2.0 is rolled to this build under that release's load, and then switched under this build's.
-func TestUpgradeFromVersion3(t *testing.T) {
+func startInVersion3(t *testing.T) *releasedNetwork {
 	old := os.Getenv("KESTREL_TEST_VERSION_3")
 	if old == "" {
 		t.Skip("KESTREL_TEST_VERSION_3 must name the kestrel of 0.2.0, as in 'scripts/test upgrade'")
@@ -23,21 +22,42 @@ func TestUpgradeFromVersion3(t *testing.T) {
 	n.startAll()
 	n.await("", old, "resume", "--first", "--data", "v0")
 	n.awaitAll()
+	return n
+}
+
+// A network of 0.2.0 with an archive, a bucket and an index is rolled to this build under that release's load, and then switched under this build's.
+func TestUpgradeFromVersion3(t *testing.T) {
+	n := startInVersion3(t)
+	old, bucket, hooks := n.previous, n.startArchive(), n.addWebhooks()
 	n.firstLoad = []string{"--mix", "retail"} // It leaves standings behind. It can run only once, since it needs accounts without added keys.
-	n.underLoad(func() { n.rollFrom(3) }, n.switchVersion)
+	n.underLoad(func() {
+		n.offload(old, bucket)
+		n.offload(program, bucket)
+		n.restart("a0", old, syscall.SIGKILL, history.DoWipe) // It must be able to start from what this build has saved.
+		n.rollFrom(3)
+		n.restart("a0", program, syscall.SIGKILL, history.DoKill)
+		n.await("from the genesis", old, "verify", "--genesis", "genesis", "--node", n.urls("v0"))
+	}, func() {
+		n.switchVersion()
+		n.restart("v3", program, syscall.SIGKILL, history.DoKill) // It replays the switch.
+		n.offload(program, bucket)
+	})
 
 	n.await("program is too old", program, "status", "--node", n.urls("r1"))
 	n.restart("r1", program, syscall.SIGTERM, history.DoKill)
-	sale := n.sell(program, "r1")
-	n.expectRefusals(n.urls("r1"), sale)
+	n.expectRefusals(n.urls("r1"), n.sell(program, "r1"))
 	n.expectRefusal("balance", upgradeShop.String(), "--prove", "--node", n.urls("r1"))
 	n.expectRefusal("verify", "--genesis", "genesis", "--node", n.urls("v0"))
-	// Receipts keep their form, so the old index is right for as long as its stream lasts.
-	n.await("Paid "+salePrice.String(), old, "paid", sale, "--level", "final", "--index", n.urls("index"))
-	n.stop("index", syscall.SIGTERM)
+	// Receipts keep their form, so the old index is right for as long as its stream lasts. Then it says why it has stopped.
+	n.checkBooks(hooks, 1)
+	n.restart("r0", program, syscall.SIGKILL, history.DoKill)
+	sale := n.sell(program, "r0")
+	n.await(tooOld, old, "paid", sale, "--level", "final", "--index", n.urls("index"))
+	n.stop("index", syscall.SIGKILL)
 	n.start("index", program)
+	n.checkBooks(hooks, 2)
 	for _, build := range []string{old, program} {
-		n.await("", build, "paid", sale, "--level", "final", "--index", n.urls("index"))
+		n.await("Paid "+salePrice.String(), build, "paid", sale, "--level", "final", "--index", n.urls("index"))
 	}
 
 	n.stop("v0", syscall.SIGTERM)
@@ -52,6 +72,28 @@ func TestUpgradeFromVersion3(t *testing.T) {
 	}
 	for _, name := range []string{"v0", "v2"} {
 		n.await("", program, "verify", "--genesis", "genesis", "--node", n.urls(name))
+	}
+	n.verifyArchive(bucket)
+}
+
+// This needs a network of its own, since the checker allows only the payments of the load.
+func TestUpgradeFromVersion3WithWalletsInFlight(t *testing.T) {
+	n := startInVersion3(t)
+	hooks := n.addWebhooks()
+	loads := n.loadDuring(program, func() {
+		n.sell(n.previous, "r0")
+		n.rollFrom(3)
+		n.sell(n.previous, "r0")
+		wallets := n.holdWallets()
+		n.switchVersion()
+		n.finishWallets(wallets)
+		n.checkBooks(hooks, 2+len(wallets))
+		n.stop("index", syscall.SIGKILL)
+		n.start("index", program)
+		n.checkBooks(hooks, 2+len(wallets))
+	})
+	for _, load := range loads {
+		n.finishLoad(load)
 	}
 }
 
