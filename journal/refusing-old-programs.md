@@ -41,6 +41,8 @@ so an old index stores no receipt of version 3, and misses nothing once it is up
 - **The old Go client at an index** looks like any Go program that calls `http.Get`. It is still refused only lists with splits or holds, as 0.2.0's manual says. Its `PaidBy` denies a second attempt in other lists.
   `RequestStatus` gives an error for one, in both old libraries.
 - **A command that fails on a file before it calls a node.** Given a new devnet's genesis, the old `verify` exits with 1, and blames `accounts.bin`.
+- **A file that an old program reads or rewrites.** No node takes part, and what is already saved cannot be marked. An old `act sign` also drops `protocol` from a new chain's genesis.
+  What is left is a valid genesis of version 1 with the same id, so the next signer is warned of a switch that the act does not make.
 - **A receiver of webhooks** sends nothing but its status code.
 - **The old SDK on a chain that began in version 3,** until the first change of validators. It has no epoch to ask about, and its other calls are those of the manual. Only its till is refused.
   `TestKnownIssueAnOldSDKFollowsAChainThatBeganInVersion3` shows that. The same holds, until it is restarted, for an old SDK that a node of 0.2.0 has already led into version 3.

@@ -25,7 +25,7 @@ type statusCommand struct {
 }
 
 func (*statusCommand) Help() string {
-	return "It asks every node named by --node, and exits with 6 unless all of them are current."
+	return "It asks every node named by --node, and exits with 6 unless all of them are current, and serve the same chain."
 }
 
 // A nodeReport has either an Error or all the rest.
@@ -42,10 +42,12 @@ func (s *statusCommand) Run(ctx context.Context, out io.Writer) error {
 	if !s.JSON {
 		_, _ = fmt.Fprintln(table, "NODE\tROLE\tHEAD\tFINAL\tPROPOSER\tBUILD\tSTATE") // Flush reports it.
 	}
+	chains := map[chain.Hash]bool{}
 	for _, r := range reports {
 		if !r.current() {
 			unwell++
 		} else {
+			chains[r.ChainID] = true
 			restarts[*cmp.Or(r.Restart, new(api.Restart))] = true
 		}
 		if err := show(table, s.JSON, r, r.row()); err != nil {
@@ -53,6 +55,8 @@ func (s *statusCommand) Run(ctx context.Context, out io.Writer) error {
 		}
 	}
 	switch err := table.Flush(); {
+	case len(chains) > 1:
+		return exitError{errors.New("these nodes serve different chains; give --chain-id to see which are not yours"), exitStale}
 	case len(restarts) > 1:
 		return exitError{errors.New("these nodes disagree on how the chain was restarted, so it has forked; see 'A fork' in docs/recovery.md"), exitStale}
 	case err == nil && s.staysBehind(ctx, reports):

@@ -602,6 +602,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A capture with other parts passed for a repeat](capture-with-other-parts-passed-for-a-repeat.md)
 - [A slow payout hung for minutes after a failure](closed-client-goes-on-with-a-slow-payout.md)
 - [A damaged segment made an archive exit at every start](damaged-segment-makes-an-archive-crash-for-ever.md)
+- [A node whose `data` was a file was restarted for ever](data-that-is-a-file-restarts-for-ever.md)
 - [A drop forgot the hold of a kept capture](drop-forgets-the-hold-of-a-kept-capture.md)
 - [A payout's dry run passed an odd amount](dry-run-passes-odd-amounts.md)
 - [A backup without any block verified](empty-backup-verifies.md)
@@ -621,6 +622,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [`resume` went on from less than a running read node held](first-begins-a-second-chain.md)
 - [A flipped bit on an archive's disk replaced the bucket's good copy](flipped-bit-on-the-disk-replaces-the-buckets-good-copy.md)
 - [The time of forged sends revealed a key's budget](forged-sends-reveal-a-keys-budget.md)
+- [A group's fresh file leaked earlier webhooks, and withheld Ethereum's blocks](fresh-group-file-counts-as-half-written.md)
 - [A gap in the history hid an earlier request](gap-hides-an-earlier-request.md)
 - [Webhooks went wrong around a group's file that was mended, or written slowly](group-files-that-are-mended-or-slow.md)
 - [A half-upgraded chain resumed from less than was locked](half-upgraded-chain-resumes-from-less-than-was-locked.md)
@@ -656,6 +658,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An empty flag lifted a limit](mandate-with-empty-payee-pays-anybody.md)
 - [One key's mandates shared their nonces](mandates-share-their-nonces.md)
 - [A bit in a young folder's manifest made paid purchases expired again](manifest-bit-makes-paid-purchases-expired-again.md)
+- [The manual overwrote a running node's access file](manual-overwrites-the-access-file.md)
 - [A mended bad sector stopped all saves and backups](mended-bad-sector-stops-all-saves-and-backups.md)
 - [The index's migration dropped an operator's own tables](migration-drops-tables-that-it-did-not-make.md)
 - [A missing group hid deposits](missing-group-hides-deposits.md)
@@ -732,6 +735,8 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [Each retry of a split's refund paid again](split-is-refunded-again-and-again.md)
 - [An index that could write only to its own folder gave no large totals](sqlite-sorts-need-a-temporary-folder.md)
 - [A stale index called an ended hold held](stale-index-calls-an-ended-hold-held.md)
+- [A starting node hid a halt](starting-node-hides-a-halt.md)
+- [`status` passed nodes of different chains](status-passes-different-chains.md)
 - [A stranger silenced all subscriptions of a node](stranger-silences-all-subscriptions.md)
 - [A successor called its parent's final transfer pending](successor-calls-a-kept-transfer-pending.md)
 - [Adopting a successor cancelled true `request.paid` and `request.expired` messages for good](successor-cancels-the-end-of-a-request.md)

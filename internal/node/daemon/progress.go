@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,8 @@ type progress struct {
 	paused  prometheus.Counter
 	// finalAt is when final last changed.
 	finalAt atomic.Pointer[time.Time]
+	// madeAt is when the latest final block was made, or nil if there is none.
+	madeAt atomic.Pointer[time.Time]
 
 	final               uint64
 	sampledAt, loggedAt time.Time
@@ -56,16 +59,36 @@ func newProgress(log *slog.Logger, explain func() []any, registry *prometheus.Re
 		Name: "kestrel_paused_seconds_total", Help: "Time in which the whole process did not run, in pauses of over half a second.",
 	})
 	register.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "kestrel_final_block_age_seconds", Help: "Time since this node last learnt of a new final block, or started.",
-	}, func() float64 { return time.Since(*p.finalAt.Load()).Seconds() })
+		Name: "kestrel_final_block_age_seconds", Help: "The age of this node's latest final block, or NaN if it has none.",
+	}, p.finalAge)
 	return p
+}
+
+func (p *progress) finalAge() float64 {
+	if at := p.madeAt.Load(); at != nil {
+		return time.Since(*at).Seconds()
+	}
+	return math.NaN()
+}
+
+// date follows observe. Only a current node learns of a block as it is made. Any other goes by the block's slot, and so by its host's clock.
+func (p *progress) date(health rpc.Health, final *chain.Header) {
+	at := p.finalAt.Load()
+	if end := (final.Slot + 1).Start(); final.Block == 0 {
+		at = nil
+	} else if (health.Stale || !health.CaughtUp) && end.Before(*at) {
+		at = &end
+	}
+	p.madeAt.Store(at)
 }
 
 // reportProgress runs until the context ends. It is silent while reportFork or reportEpochs says what has stopped the node.
 func (d *Daemon) reportProgress(ctx context.Context, p *progress, node rpc.Node) {
 	for wait.For(ctx, monitor.Interval) {
 		if d.Replica.Forks().Open() == nil && d.Replica.Epochs.Obstacle() == nil {
-			p.observe(time.Now(), node.Health(), d.Replica.Tips().Final.Block)
+			health, final := node.Health(), d.Replica.Tips().Final
+			p.observe(time.Now(), health, final.Block)
+			p.date(health, &final)
 		} else {
 			p.sampledAt = time.Now()
 		}

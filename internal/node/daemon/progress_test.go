@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kestrel/chain"
 	"kestrel/internal/node/monitor"
 	"kestrel/internal/node/rpc"
 )
@@ -45,4 +46,18 @@ func TestProgressIsLogged(t *testing.T) {
 	expect(time.Minute, "", true, "INFO.*this node is current.* for=5s")
 	now = now.Add(7 * time.Second)
 	expect(time.Minute, "", true, "WARN.*did not run.* for=7s")
+}
+
+func TestAnOldBlockThatHasJustArrivedIsNotYoung(t *testing.T) {
+	p := newProgress(slog.New(slog.DiscardHandler), func() []any { return nil }, prometheus.NewRegistry())
+	if p.finalAge() < 2 {
+		t.Error("a node without a block reports a young one")
+	}
+	for i, health := range []rpc.Health{{Stale: true}, {CaughtUp: true, Stale: true}, {CaughtUp: true}} {
+		final := chain.Header{Block: uint64(i + 1), Slot: chain.SlotAt(time.Now().Add(-time.Hour))}
+		p.observe(time.Now(), health, final.Block)
+		if p.date(health, &final); (p.finalAge() > 3000) != health.Stale { // At a current node, it is the host's clock that is wrong.
+			t.Errorf("with %+v the age is %v s", health, p.finalAge())
+		}
+	}
 }
