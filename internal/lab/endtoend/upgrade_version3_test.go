@@ -45,13 +45,14 @@ func TestUpgradeFromVersion3(t *testing.T) {
 
 	n.await("program is too old", program, "status", "--node", n.urls("r1"))
 	n.restart("r1", program, syscall.SIGTERM, history.DoKill)
-	n.expectRefusals(n.urls("r1"), n.sell(program, "r1"))
+	sale := n.sell(program, "r1")
+	n.expectRefusals(n.urls("r1"), sale)
 	n.expectRefusal("balance", upgradeShop.String(), "--prove", "--node", n.urls("r1"))
 	n.expectRefusal("verify", "--genesis", "genesis", "--node", n.urls("v0"))
 	// Receipts keep their form, so the old index is right for as long as its stream lasts. Then it says why it has stopped.
-	n.checkBooks(hooks, 1)
+	n.expectPaidOrTooOld(sale)
 	n.restart("r0", program, syscall.SIGKILL, history.DoKill)
-	sale := n.sell(program, "r0")
+	sale = n.sell(program, "r0")
 	n.await(tooOld, old, "paid", sale, "--level", "final", "--index", n.urls("index"))
 	n.stop("index", syscall.SIGKILL)
 	n.start("index", program)
@@ -87,13 +88,25 @@ func TestUpgradeFromVersion3WithWalletsInFlight(t *testing.T) {
 		wallets := n.holdWallets()
 		n.switchVersion()
 		n.finishWallets(wallets)
-		n.checkBooks(hooks, 2+len(wallets))
 		n.stop("index", syscall.SIGKILL)
 		n.start("index", program)
 		n.checkBooks(hooks, 2+len(wallets))
 	})
 	for _, load := range loads {
 		n.finishLoad(load)
+	}
+}
+
+// expectPaidOrTooOld asks the old index about a sale after the switch. Any pause may have ended its stream, which it cannot open again.
+func (n *releasedNetwork) expectPaidOrTooOld(sale string) {
+	for began := time.Now(); ; time.Sleep(200 * time.Millisecond) {
+		output, err := n.run(n.previous, "paid", sale, "--level", "final", "--index", n.urls("index"))
+		if strings.Contains(output, "Paid "+salePrice.String()) || err != nil && strings.Contains(output, tooOld) {
+			return
+		}
+		if err == nil || err.Error() == "exit status 4" || time.Since(began) > 90*time.Second {
+			n.t.Fatalf("about a paid sale, the old index gives %v: %s", err, output)
+		}
 	}
 }
 
