@@ -28,6 +28,9 @@ func (n *releasedNetwork) addWebhooks() *upgradeHooks {
 			http.Error(response, err.Error(), http.StatusBadRequest)
 			return
 		}
+		if message.Type == api.WebhookHoldPlaced {
+			return
+		}
 		if message.Type != api.WebhookReceived {
 			n.t.Errorf("the shop gets a webhook of type %s", message.Type)
 			return
