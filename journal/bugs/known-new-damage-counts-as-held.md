@@ -12,6 +12,6 @@ The lane holds the act for up to 400 ms, which is enough for a short history. Th
 **Cost.** Availability: every removal waits for up to two rounds of reading, at a fifth of the disk's time. With terabytes that is hours, also for a dead or hostile validator, unless the act gives up the history. No long history was measured.
 The request looks like one for a seq that nobody has, so an earlier build answers it at once, and counts as it did before.
 
-**What is left.** Damage that arises during the removal, or that a cache hides, is found only later. That is no different from a disk that fails just after the removal. Pruning and a forced restart [do not ask for a new reading](restarted-archive-vouches-unread.md).
+**What is left.** Damage that arises during the removal, or that a cache hides, is found only later. That is no different from a disk that fails just after the removal. Pruning [has its own reading](../giving-up-a-copy.md), which is at most three minutes old.
 
 **Test.** `TestARemovalDoesNotRelyOnAScrubFromBeforeTheAct` and `TestAValidatorThatCannotReadBackDoesNotHoldUpARemoval` in `internal/node/backfill`.

@@ -15,4 +15,4 @@ So when every validator with a long history has just restarted, a removal waits 
 **What is left.** Damage that arises later is unseen for up to one round, and for as long as the kernel's or the database's cache has the sound bytes. No check can close that gap: a disk can as well fail
 just after a removal as just before. But a removal [now waits for a new round](known-new-damage-counts-as-held.md). Checkpoints are not scrubbed, since they are replaced every 30 s.
 
-**Test.** `TestDamageThatNobodyReadsIsFoundAndMended` and `TestAHolderCountsOnlyOnceItHasReadItsHistoryBack` in `internal/node/backfill`. `TestKnownIssueALostObjectCountsAsHeldUntilItIsRead` in `internal/state/store` shows what is left.
+**Test.** `TestDamageThatNobodyReadsIsFoundAndMended` and `TestAHolderCountsOnlyOnceItHasReadItsHistoryBack` in `internal/node/backfill`. `TestKnownIssueAnObjectWithWrongBytesCountsAsHeldUntilItIsRead` in `internal/state/store` shows what is left.

@@ -236,7 +236,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 
 // missing never says that nothing is, unless the node knows where the chain ends, and has checked what it holds.
 func missing(r *replica.Reader, health rpc.Health, checked bool) uint64 {
-	if !health.CaughtUp || health.Stale || !checked {
+	if kept, _ := r.Ending().Kept(); kept == nil && (!health.CaughtUp || health.Stale) || !checked {
 		return max(r.History.Missing(), 1)
 	}
 	return r.History.Missing()

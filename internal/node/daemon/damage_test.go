@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -233,4 +234,36 @@ func TestVerifyReadsTheIndexOfPurchases(t *testing.T) {
 		}
 	}
 	t.Fatal("no volume holds the index")
+}
+
+func TestAnEndedChainsNodeLacksNothingOnceItHasItsSuccessorsBase(t *testing.T) {
+	network := chaintest.NewNetworkIn(chain.LatestProtocol, 1, 2, 1000)
+	node := network.NewNode(replica.Options{})
+	base := node.Finalize(network.Purchase(0, 1, 1)).Header
+	check(t, node.EndChain())
+	if missing(node.Reader, rpc.Health{Stale: true}, true) == 0 {
+		t.Error("it cannot know yet where the chain has ended")
+	}
+	check(t, node.Succeed(network.SuccessorAt(base)))
+	if got := missing(node.Reader, rpc.Health{Stale: true}, true); got != 0 {
+		t.Errorf("%d are missing", got)
+	}
+}
+
+func TestAValidatorThatLosesItsArchivesSettingDoesNotPruneByAgeAlone(t *testing.T) {
+	s, settings := outlived(t, 7, time.Hour)
+	for _, run := range []struct {
+		archives  bool
+		confirmed time.Duration
+		want      error
+	}{{archives: true}, {want: replica.ErrPurpose}, {confirmed: time.Hour}, {}} {
+		s.options.AwaitArchives, settings.ConfirmRetain = run.archives, run.confirmed
+		d, err := Open(settings, s.options, nil)
+		if err == nil {
+			check(t, d.Close())
+		}
+		if !errors.Is(err, run.want) {
+			t.Errorf("%+v gave %v", run, err)
+		}
+	}
 }

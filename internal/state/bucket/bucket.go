@@ -25,8 +25,8 @@ type Bucket interface {
 	Put(ctx context.Context, name string, content *io.SectionReader) error
 	// Get reads size bytes, which must be at least one, from an offset on.
 	Get(ctx context.Context, name string, offset, size int64) (io.ReadCloser, error)
-	// List returns the objects in a folder, whose name ends with a slash. Their names include it.
-	List(ctx context.Context, folder string) ([]Object, error)
+	// List returns the objects whose names begin with a prefix. Their names include it.
+	List(ctx context.Context, prefix string) ([]Object, error)
 	// Delete removes an object, if it is there.
 	Delete(ctx context.Context, name string) error
 }

@@ -23,6 +23,8 @@ const (
 	lostRow
 	// splitsRow says at whose offer each gap was split.
 	splitsRow
+	// awaitsRow is there if the last node to run on the folder pruned only what an archive held.
+	awaitsRow
 )
 
 // A purpose is what the node that last ran on a folder meant to keep. Its numbers are in blocks, and 0 stands for all.
@@ -70,7 +72,17 @@ func CheckPurpose(s *store.Store, o Options, confirmed uint64) error {
 	if before.bodies {
 		err = refuse("signed payments", before.retainBodies, now.retainBodies)
 	}
-	return cmp.Or(s.Err(), err, refuse("blocks", before.retain, now.retain))
+	return cmp.Or(s.Err(), err, refuse("blocks", before.retain, now.retain), checkAwaiting(s, o, confirmed))
+}
+
+// checkAwaiting fails if the options prune by age alone, and the store may hold the only copy of what it has kept for an archive.
+func checkAwaiting(s *store.Store, o Options, confirmed uint64) error {
+	keeps := o.bodiesKept()
+	if keeps == 0 || o.AwaitArchives || confirmed != 0 && !shorter(keeps, confirmed) || !s.Has(store.Purpose, awaitsRow) {
+		return nil
+	}
+	return fmt.Errorf("%w: it keeps history until an archive holds it, and without archives these settings would delete all but the last %v. Nothing was changed. "+
+		"Name the archives again, or to prune whether or not a copy exists, add confirm-retain = \"%[2]v\"", ErrPurpose, time.Duration(keeps)*chain.SlotDuration)
 }
 
 func describeRetention(blocks uint64) string {
@@ -106,12 +118,17 @@ func (r *Writer) recordPurpose() error {
 		r.store.Put(store.Purpose, unsurveyedRow, be.AppendUint64(nil, r.draft.locked))
 	}
 	r.store.Put(store.Purpose, purposeRow, now.encode())
-	if r.options.WantBodies {
-		r.store.Put(store.Purpose, archiveRow, nil)
-	} else if r.store.Has(store.Purpose, archiveRow) {
-		r.store.Delete(store.Purpose, archiveRow)
-	}
+	r.markPurpose(archiveRow, r.options.WantBodies)
+	r.markPurpose(awaitsRow, r.options.AwaitArchives)
 	return nil
+}
+
+func (r *Writer) markPurpose(row uint64, holds bool) {
+	if holds {
+		r.store.Put(store.Purpose, row, nil)
+	} else if r.store.Has(store.Purpose, row) {
+		r.store.Delete(store.Purpose, row)
+	}
 }
 
 // unsurveyed returns the seq at which the survey stands, or 0 if there is none.

@@ -54,7 +54,7 @@ func (b Backup) Run(ctx context.Context) (size int64, err error) {
 }
 
 func (b Backup) copyTo(ctx context.Context, dir string) (size int64, _ error) {
-	files, err := captureFolder(ctx, b.From)
+	files, err := captureFolder(ctx, b.From, nil)
 	if err != nil {
 		return 0, err
 	}

@@ -90,7 +90,7 @@ func TestACaptureBeginsAgainUnlessOnlySegmentsHaveComeOrGone(t *testing.T) {
 	} {
 		before, err := outlineOf(dir)
 		check(t, errors.Join(err, step.change()))
-		c, err := captureSince(dir, before)
+		c, err := captureSince(dir, before, nil)
 		if c.close(); !errors.Is(err, step.want) {
 			t.Errorf("change %d gave %v", i, err)
 		}

@@ -45,9 +45,10 @@ type fileVersion struct {
 
 func (f *capturedFile) reader() *io.SectionReader { return io.NewSectionReader(f.content, 0, f.size) }
 
-func captureFolder(ctx context.Context, dir string) (capture, error) {
+// captureFolder holds the segments open too, unless the node itself can pin them.
+func captureFolder(ctx context.Context, dir string, pins *pinnedSegments) (capture, error) {
 	for began := time.Now(); ctx.Err() == nil; time.Sleep(capturePause) {
-		c, err := tryCapture(dir)
+		c, err := tryCapture(dir, pins)
 		if err == nil {
 			return c, nil
 		}
@@ -59,17 +60,21 @@ func captureFolder(ctx context.Context, dir string) (capture, error) {
 	return nil, ctx.Err()
 }
 
-func tryCapture(dir string) (capture, error) {
+func tryCapture(dir string, pins *pinnedSegments) (capture, error) {
 	before, err := outlineOf(dir)
 	if err != nil {
 		return nil, err
 	}
-	return captureSince(dir, before)
+	return captureSince(dir, before, pins)
 }
 
-func captureSince(dir string, before outline) (c capture, _ error) {
+func captureSince(dir string, before outline, pins *pinnedSegments) (c capture, _ error) {
 	for _, name := range before.paths {
-		if file, err := captureFile(dir, name); err == nil {
+		take := captureFile
+		if pins != nil && isSegment(name) {
+			take = pins.capture
+		}
+		if file, err := take(dir, name); err == nil {
 			c = append(c, file)
 		} else if !isSegment(name) || !errors.Is(err, fs.ErrNotExist) {
 			return c, err

@@ -35,8 +35,10 @@ type catalog struct {
 	// Nonce keeps two archives from ever taking one catalog for their own.
 	Nonce string `json:"nonce"`
 	// Blocks is how many partial blocks the folder holds.
-	Blocks uint64         `json:"blocks"`
-	Files  []catalogEntry `json:"files"`
+	Blocks uint64 `json:"blocks"`
+	// Saved is by the archive's clock, and unlike the store's time outlasts a copy to another store. The previous release left it out.
+	Saved time.Time      `json:"saved"`
+	Files []catalogEntry `json:"files"`
 
 	// name and written are set in one that was read from a bucket.
 	name    object
@@ -96,7 +98,9 @@ func (b *objects) readCatalogs(ctx context.Context) (sound []*catalog, wrong map
 			return nil, nil, err
 		}
 	}
-	slices.SortFunc(sound, func(x, y *catalog) int { return cmp.Or(cmp.Compare(y.Blocks, x.Blocks), y.written.Compare(x.written)) })
+	slices.SortFunc(sound, func(x, y *catalog) int {
+		return cmp.Or(cmp.Compare(y.Blocks, x.Blocks), y.Saved.Compare(x.Saved), y.written.Compare(x.written))
+	})
 	return sound, wrong, err
 }
 
@@ -106,6 +110,9 @@ var errMended = errors.New("the disk keeps losing rows")
 // Save gives the bucket all that Restore needs to make the folder as it is now, which holds so many partial blocks, and reads that back.
 // From then on Reread confirms the rows that are there now.
 func (o *Offloader) Save(ctx context.Context, blocks uint64) error {
+	if err := o.recognizeBucket(ctx); err != nil {
+		return err
+	}
 	if err := o.save(ctx, blocks); !errors.Is(err, errMended) {
 		return err
 	}
@@ -126,7 +133,7 @@ func (o *Offloader) save(ctx context.Context, blocks uint64) (err error) {
 	if !o.store.AwaitCommit(ctx) || o.store.Sync() != nil {
 		return cmp.Or(ctx.Err(), o.store.Err(), ErrClosed)
 	}
-	c := &catalog{Nonce: rand.Text(), Blocks: blocks}
+	c := &catalog{Nonce: rand.Text(), Blocks: blocks, Saved: time.Now().UTC()}
 	if c.Files, err = o.saveFiles(ctx); err != nil {
 		return err
 	}
@@ -147,7 +154,8 @@ func (o *Offloader) saveFiles(ctx context.Context) ([]catalogEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	all, err := captureFolder(ctx, filepath.Dir(o.volumes.dir))
+	defer o.store.segments.release()
+	all, err := captureFolder(ctx, filepath.Dir(o.volumes.dir), o.store.segments)
 	if err != nil {
 		return nil, err
 	}
@@ -212,9 +220,7 @@ func (o *Offloader) isUploaded(ctx context.Context, file capturedFile) bool {
 	if !uploaded || upload.size < file.size {
 		return false
 	}
-	if isWrong(o.remote.copyRange(ctx, io.Discard, upload, upload.size-1, min(upload.size, 1))) {
-		o.remote.doubted.Store(upload, true)
-	}
+	_ = o.remote.probe(ctx, upload) // A bucket that gives no answer fails the save.
 	return !o.remote.isDoubted(upload)
 }
 

@@ -39,6 +39,7 @@ type checkpointFolder struct {
 	dir string
 	// These guard the one draft of a checkpoint, and that of a segment. With a fixed name, crashes cannot pile drafts up.
 	draftMu, segmentMu sync.Mutex
+	pinned             pinnedSegments
 }
 
 func (f *checkpointFolder) path(seq uint64) string {

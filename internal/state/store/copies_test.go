@@ -165,7 +165,7 @@ func TestABadSectorStopsABackupOnlyUntilItsRowsAreFetchedAgain(t *testing.T) {
 		backUp := func() (dir string, err error) {
 			check(t, a.Sync())
 			synctest.Wait()
-			files, err := captureFolder(t.Context(), a.dir)
+			files, err := captureFolder(t.Context(), a.dir, nil)
 			check(t, err)
 			defer files.close()
 			spoilt, dir := slices.Clone(files), t.TempDir()

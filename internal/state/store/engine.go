@@ -78,7 +78,7 @@ const (
 	uploads Table = 252 + iota
 	// Purpose says what the node keeps.
 	Purpose
-	// damage has one row: the keys of the rows that were found damaged, and have not been written again.
+	// damage has a row with the keys of the rows that were found damaged and have not been written again, and that of doubtsKey.
 	damage
 	// batches has one row, whose number counts the batches.
 	batches

@@ -6,14 +6,14 @@ import (
 	"kestrel/internal/lab/knownissue"
 )
 
-func TestKnownIssueALostObjectCountsAsHeldUntilItIsRead(t *testing.T) {
+func TestKnownIssueAnObjectWithWrongBytesCountsAsHeldUntilItIsRead(t *testing.T) {
 	archiveTest(t, func(t *testing.T, a *archive) {
 		a.grow(100)
 		check(t, a.offload())
-		a.bucket.Lose(a.bucket.Names(volumesFolder)...)
-		for scrub, more := a.Scrub(), true; more; {
-			_, more = scrub.Step()
-		}
-		knownissue.Expect(t, "a whole scrub lists none of the lost rows", len(a.Damaged()) == 0 && len(a.failures(100, a.Get)) > 0)
+		a.garbleVolumes()
+		_ = a.Audit(t.Context())
+		a.scrub()
+		listed := len(a.Damaged())
+		knownissue.Expect(t, "an audit and a whole scrub list only some of the damaged rows", listed < len(a.failures(100, a.Get)))
 	})
 }

@@ -107,6 +107,15 @@ func (b *objects) copyRange(ctx context.Context, to io.Writer, o object, offset,
 	return nil
 }
 
+// probe reads an object's last byte, and doubts the object if that is missing.
+func (b *objects) probe(ctx context.Context, o object) error {
+	err := b.copyRange(ctx, io.Discard, o, o.size-1, min(o.size, 1))
+	if isWrong(err) {
+		b.doubted.Store(o, true)
+	}
+	return err
+}
+
 // download copies a whole object, and then fails unless that was the right one.
 func (b *objects) download(ctx context.Context, to io.Writer, o object) error {
 	ctx, cancel := withTimeFor(ctx, o.size)
@@ -143,9 +152,14 @@ func (b *objects) ensure(ctx context.Context, o object, content *io.SectionReade
 
 // list returns when each object in a folder was written. It leaves out whatever is not named as ours are.
 func (b *objects) list(ctx context.Context, folder string) (map[object]time.Time, error) {
+	return b.listFrom(ctx, folder, "")
+}
+
+// listFrom is list for the names that begin with some digits.
+func (b *objects) listFrom(ctx context.Context, folder, prefix string) (map[object]time.Time, error) {
 	ctx, cancel := withTimeFor(ctx, 0)
 	defer cancel()
-	entries, err := b.bucket.List(ctx, b.root+folder)
+	entries, err := b.bucket.List(ctx, b.root+folder+prefix)
 	if err != nil {
 		return nil, fmt.Errorf("list the bucket: %w", err)
 	}

@@ -2,13 +2,11 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -32,6 +30,10 @@ type Offloader struct {
 	readBack map[fileVersion]object
 	// audited is the volume that Audit has last read, or 0.
 	audited uint64
+	// listings says which part of the volumes Audit lists next.
+	listings uint64
+	// recognized says that the bucket has been found to be this folder's.
+	recognized bool
 
 	local, waiting, uploaded atomic.Int64
 }
@@ -42,7 +44,9 @@ func (s *Store) Offloader(keep int64) *Offloader {
 	m.volumesMu.Lock()
 	defer m.volumesMu.Unlock()
 	m.sizes.largestVolume = min(m.sizes.largestVolume, max(keep/4, 1)) // The open ones cannot leave.
-	return &Offloader{store: s, volumes: m, remote: s.remote, keep: keep, readBack: map[fileVersion]object{}}
+	o := &Offloader{store: s, volumes: m, remote: s.remote, keep: keep, readBack: map[fileVersion]object{}, listings: rand.Uint64()}
+	o.recallDoubts()
+	return o
 }
 
 // Offloads reports whether the store has a bucket, and a format that may refer to one. Until then an Offloader must not be used.
@@ -64,6 +68,9 @@ func (o *Offloader) Usage() Usage { return Usage{o.local.Load(), o.waiting.Load(
 // A start reads each table in replayed from the given row on. Volumes with such rows count as open, so that both the disk and a restored folder have them.
 func (o *Offloader) Move(ctx context.Context, replayed ...Key) (more bool, _ error) {
 	const atOnce = 4 * transfersAtOnce
+	if err := o.recognizeBucket(ctx); err != nil {
+		return false, err
+	}
 	due, err := o.due(replayed)
 	if err != nil {
 		return false, err
@@ -150,39 +157,6 @@ func (o *Offloader) move(ctx context.Context, d dueVolume) error {
 	}
 	o.local.Add(-d.size)
 	return o.store.use("remove a volume", func() error { return m.drop(d.volume) })
-}
-
-// Audit reads back the next volume in turn, and one other file at random. Move or Save writes a wrong one again.
-// If it has left the disk, the next Scrub lists its rows as damaged, so that they are fetched from other nodes.
-func (o *Offloader) Audit(ctx context.Context) (err error) {
-	if files := slices.Collect(maps.Values(o.readBack)); len(files) > 0 {
-		err = o.remote.download(ctx, io.Discard, files[rand.N(len(files))])
-	}
-	if number := o.nextAudited(); number != ownCatalogsRow {
-		upload, uploaded, failure := o.volumes.uploadOf(uint32(number))
-		if uploaded {
-			failure = o.remote.download(ctx, io.Discard, upload)
-		}
-		if isWrong(failure) && o.isUnused(ctx, uint32(number)) {
-			failure = o.store.Write([]Change{{Key: Key{Table: uploads, N: number}}})
-		}
-		err = errors.Join(err, failure)
-	}
-	return err
-}
-
-// nextAudited goes down through the uploads, round and round. It begins at random, so that restarts leave none out.
-func (o *Offloader) nextAudited() uint64 {
-	_, last, _ := o.store.Bounds(uploads)
-	below := cmp.Or(o.audited, 2+rand.N(max(last, 1)))
-	_, next, _ := o.store.BoundsUpTo(uploads, below-1)
-	o.audited = cmp.Or(next, last)
-	return o.audited
-}
-
-// isUnused reports whether all rows of a volume have been written again elsewhere.
-func (o *Offloader) isUnused(ctx context.Context, number uint32) bool {
-	return o.volumes.eachIn(ctx, &volume{number: number}, func(Key, *pointer) error { return fs.ErrExist }) == nil
 }
 
 // closedHistory returns the volumes that may leave the disk, the oldest first, and their size together with the open ones'.

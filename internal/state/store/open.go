@@ -174,7 +174,7 @@ func open(dir string, chainID chain.Hash, files vfs.FS, sizes sizes, checks ...f
 		return nil, err
 	}
 	s := New(newWriteBehind(f))
-	s.lostEnd, s.database, s.volumes = lostEnd, f.database, f.mover
+	s.lostEnd, s.database, s.volumes, s.segments = lostEnd, f.database, f.mover, &f.pinned
 	if err := errors.Join(s.claim(chainID), fsync.Folder(dir)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}

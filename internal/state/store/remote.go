@@ -82,13 +82,18 @@ func (d *database) uploadOf(volume uint32) (o object, ok bool, _ error) {
 	if row == nil {
 		return o, false, err
 	}
+	o, err = decodeUpload(row)
+	return o, err == nil, err
+}
+
+func decodeUpload(row []byte) (o object, _ error) {
 	fields := chain.NewDecoder(row)
 	fields.Fill(o.sum[:])
 	o.folder, o.size = volumesFolder, int64(fields.Uint64())
 	if err := fields.Finish(); err != nil {
-		return o, false, nameDamage(err)
+		return o, nameDamage(err)
 	}
-	return o, true, nil
+	return o, nil
 }
 
 // follow reads a row's value from the disk, or else from the bucket.

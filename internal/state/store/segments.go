@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"kestrel/chain"
@@ -58,7 +59,7 @@ func (f *checkpointFolder) KeepSegments(names map[chain.Hash]bool) error {
 	}
 	for _, entry := range entries {
 		if name := new(chain.Hash); name.UnmarshalText([]byte(entry.Name())) == nil && !names[*name] {
-			err = cmp.Or(err, os.Remove(f.segmentPath(entry.Name())))
+			err = cmp.Or(err, f.pinned.removeOther(f.segmentPath(entry.Name())))
 		}
 	}
 	return err
@@ -67,3 +68,52 @@ func (f *checkpointFolder) KeepSegments(names map[chain.Hash]bool) error {
 func (readOnlyFolder) WriteSegment(chain.Hash, []byte) error { return syscall.EROFS }
 
 func (readOnlyFolder) KeepSegments(map[chain.Hash]bool) error { return nil }
+
+// pinnedSegments are those that a save has captured, which stay on the disk until it ends. There may be more than the process can hold open.
+type pinnedSegments struct {
+	mu    sync.Mutex
+	names map[string]bool
+}
+
+func (p *pinnedSegments) capture(dir, name string) (capturedFile, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	path := filepath.Join(dir, name)
+	info, err := os.Stat(path)
+	if err != nil {
+		return capturedFile{}, err
+	}
+	if p.names == nil {
+		p.names = map[string]bool{}
+	}
+	p.names[info.Name()] = true
+	return capturedFile{fileVersion{name, info.Size(), info.ModTime()}, closedFile(path)}, nil
+}
+
+func (p *pinnedSegments) release() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.names = nil
+}
+
+// removeOther removes a segment unless it is pinned.
+func (p *pinnedSegments) removeOther(path string) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.names[filepath.Base(path)] {
+		return nil
+	}
+	return os.Remove(path)
+}
+
+// A closedFile is a path that is opened for each read. A segment that is written again has the same bytes.
+type closedFile string
+
+func (f closedFile) ReadAt(p []byte, offset int64) (int, error) {
+	file, err := os.Open(string(f))
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.ReadAt(p, offset)
+}

@@ -41,6 +41,8 @@ type Store struct {
 	// database and volumes are the parts of the engine that Scrub and Reread use. They are nil unless that is a data folder which is open for writing.
 	database *database
 	volumes  *mover
+	// segments is nil in the same cases.
+	segments *pinnedSegments
 	// remote is nil until UseBucket.
 	remote *remote
 

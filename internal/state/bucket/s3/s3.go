@@ -123,8 +123,8 @@ func (b *Bucket) Get(ctx context.Context, name string, offset, size int64) (io.R
 }
 
 // List is as in bucket.Bucket.
-func (b *Bucket) List(ctx context.Context, folder string) (objects []bucket.Object, _ error) {
-	for entry := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.folder + folder, Recursive: true}) {
+func (b *Bucket) List(ctx context.Context, prefix string) (objects []bucket.Object, _ error) {
+	for entry := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.folder + prefix, Recursive: true}) {
 		if entry.Err != nil {
 			return nil, b.explain(entry.Err)
 		}

@@ -85,6 +85,9 @@ func expectContract(t *testing.T, b bucket.Bucket) {
 	if listed, err := b.List(t.Context(), "a/"); len(listed) != 1 || listed[0].Name != "a/small" || listed[0].Size != 5 || listed[0].Written.IsZero() {
 		t.Errorf("listed %v, %v", listed, err)
 	}
+	if listed, err := b.List(t.Context(), "ab/o"); len(listed) != 1 {
+		t.Errorf("listed %v, %v", listed, err)
+	}
 	if listed, err := b.List(t.Context(), "none/"); len(listed) > 0 || err != nil {
 		t.Errorf("listed %v, %v", listed, err)
 	}
@@ -211,7 +214,7 @@ func TestASilentStoreIsGivenUp(t *testing.T) {
 }
 
 func TestAProxysPageIsNoAnswerOfTheStore(t *testing.T) {
-	for _, status := range []int{http.StatusOK, http.StatusNotFound} {
+	for _, status := range []int{http.StatusOK, http.StatusAccepted, http.StatusNoContent, http.StatusPartialContent, http.StatusNotFound} {
 		for _, page := range []string{"", "no route", "<html><body>Down for maintenance</body></html>", "<Error><Code>SlowDown</Code></Error>"} {
 			memnet.Run(t, fmt.Sprint(status, page), func(t *testing.T) {
 				network := memnet.New()
@@ -232,5 +235,33 @@ func TestAProxysPageIsNoAnswerOfTheStore(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAnAnswerThatBreaksOffOrIsOfAnotherRangeIsNoLoss(t *testing.T) {
+	for name, c := range map[string]struct {
+		part, body string
+		isShort    bool
+	}{
+		"a proxy ends it early": {"bytes 2-6/10", "234", false},
+		"another range":         {"bytes 0-4/10", "01234", false},
+		"a smaller range":       {"bytes 2-4/10", "234", false},
+		"the object is short":   {"bytes 2-4/5", "234", true},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			network := memnet.New()
+			server := network.Server(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+				w.Header().Set("Content-Range", c.part)
+				w.WriteHeader(http.StatusPartialContent)
+				_ = http.NewResponseController(w).Flush() // So it states no length.
+				fmt.Fprint(w, c.body)
+			}))
+			defer server.Close()
+			b := open(t, s3.Config{URL: server.URL + "/bucket", Region: "here", CredentialsFile: save(t, keys("key")), Dial: network.DialContext})
+			if got, err := get(t, b, "a", 2, 5); (err == nil) != c.isShort || errors.Is(err, bucket.ErrMissing) {
+				t.Errorf("a read gave %q, %v", got, err)
+			}
+		})
 	}
 }
