@@ -12,6 +12,7 @@
 
 **Fix.** Nothing depends on that row any more. A database without tables must have its beginning in its logs, so a start reads their first batch. If that removes the number of an earlier batch, the folder is damaged.
 0.2.0 may already have run on such a folder, which leaves a sound database. So a start also requires the first header of each stretch of history that the folder claims.
+That check at first refused a sound folder, as the replica's random test showed: pruning can leave an empty stretch that begins in a gap. Those are now exempt (`TestPruningUpToASnapshotsOwnBlockIsNoDamage`).
 
 **Cost.** A few reads at a start. A folder on which 0.2.0 has run without its first blocks is set aside at the upgrade.
 

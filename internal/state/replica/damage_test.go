@@ -96,3 +96,19 @@ func TestSubscribersWaitForEachDamagedRow(t *testing.T) {
 		grow(70)
 	}
 }
+
+// The span before the jump then begins after a partial block that the node never had.
+func TestPruningUpToASnapshotsOwnBlockIsNoDamage(t *testing.T) {
+	network := chaintest.NewNetwork(1, 2, 1000)
+	source, node := network.NewNode(replica.Options{CheckpointEvery: 4}), network.NewNode(replica.Options{CheckpointEvery: 100, Retain: 2})
+	for range 7 {
+		source.Finalize()
+	}
+	if err := node.RestoreFrom(source); err != nil {
+		t.Fatal(err)
+	}
+	node.Follow(source)
+	if _, err := replica.Open(network.Genesis, node.Store, node.Options); err != nil {
+		t.Error(err)
+	}
+}

@@ -117,6 +117,9 @@ func (bs *Blocks) committedProgress() (*progress, error) {
 // checkSpans fails unless each span has its first header. Rows that were lost unnoticed would make paid purchases count as expired.
 func (bs *Blocks) checkSpans(p *progress) error {
 	for _, s := range p.history {
+		if s.from >= s.until {
+			continue // It speaks for no purchase, and pruning may have moved its start into a gap.
+		}
 		if s.after == 0 && (p.locked == 0 || s.until <= bs.genesis.Network.Origin().Header.Slot+1) {
 			continue // It has only the origin, which needs no row.
 		}
