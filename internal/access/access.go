@@ -241,6 +241,16 @@ func watch(ctx context.Context, reload func() (bool, error), onChange func(), on
 // Find returns the holder of a token, or nil.
 func (l *List) Find(token string) *Holder { return (*l.holders.Load())[HashOf(token)] }
 
+// LimitedIDs returns those of the tokens that are for some accounts or groups only.
+func (l *List) LimitedIDs() (ids []string) {
+	for id, holder := range *l.byID.Load() {
+		if holder.Limited() {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // Covers reports whether the token with an ID is in force, and is for an account.
 func (l *List) Covers(id string, account chain.Address) bool {
 	holder := (*l.byID.Load())[id]

@@ -81,6 +81,8 @@ func recallPurchase(ctx context.Context, index *client.Index, id chain.ID, level
 		return nil, errors.New("it shows only some accounts, and the payment may be between others")
 	case missing.AsOf.Since > api.TimeOf(expiry.FirstSlot()) || missing.AsOf.FinalTime < api.TimeOf(expiry.LastSlot()):
 		return nil, errors.New("it does not hold all of the purchase's lifetime")
+	case missing.Reason == api.IndexNotHeld && len(parties) == 0: // It may be an act's id.
+		return nil, missing
 	}
 	return nil, client.ErrExpired
 }

@@ -14,6 +14,8 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,7 +44,7 @@ type Config struct {
 	SkipPast bool
 	// KeepMonths, unless it is zero, drops all payments but those of the present month and so many before it.
 	KeepMonths int
-	// ConflictFile, unless it is empty, is where the index remembers a conflict even if the database is down.
+	// ConflictFile, unless it is empty, is where the index remembers a conflict even if the database is down. A file beside it has what a restore must not undo.
 	ConflictFile string
 
 	// LaggingAfter replaces the default of 500 ms, after which provisional payments are hidden. Only tests on the real clock change it.
@@ -86,7 +88,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return SettingsError{err}
 	}
-	config.Database.Groups = config.Groups
+	if config.Database.Groups = config.Groups; config.ConflictFile != "" {
+		folder, name := filepath.Split(config.ConflictFile)
+		config.Database.AnnouncedFile = folder + strings.ReplaceAll(name, "conflict", "announced") + ".jsonl"
+	}
 	db, err := database.Open(config.Database)
 	if err != nil {
 		return SettingsError{err}
@@ -128,6 +133,11 @@ func Run(ctx context.Context, config Config) error {
 		group.Go(func() error { tidy(ctx, config, db, scope, fresh, &follow.failures); return nil })
 		group.Go(func() error { checkpoint(ctx, config, db); return nil })
 		group.Go(func() error { keepBooks(ctx, config, books, &follow.failures); return nil })
+		group.Go(func() error {
+			check := task{"serve every endpoint", func(context.Context) (bool, error) { return false, webhooks.CheckPresumed() }}
+			check.repeat(ctx, time.Second, time.Second, &follow.failures, config.Log)
+			return nil
+		})
 		webhooks.Run(ctx)
 		return nil
 	})

@@ -10,6 +10,6 @@
 
 **Cost.** One more statement in each transaction on PostgreSQL, in the same round trip. Its time was not measured. A database that has lost a primary key for good is refused, with that reason.
 
-**What remains.** Rows that are loaded into tables which already have their keys, as with `--data-only`, are not noticed. Stop the index for that.
+**What remained.** Rows that are loaded with `--data-only` were [noticed only later](data-only-restore-goes-unnoticed.md).
 
 **Test.** `TestNothingReadsOrWritesWhileATableIsStillToBeRestored` and `TestASegmentThatARestoreCutsShortIsNotTotalled` in internal/index/database.

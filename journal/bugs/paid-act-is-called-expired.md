@@ -6,7 +6,7 @@
 
 **Cause.** The index kept no receipt that names no account, and its `not_found` was taken for a no.
 
-**Fix.** An index of all accounts keeps them all. A database that 0.2.0 filled still lacks the earlier ones.
+**Fix.** An index of all accounts keeps them all. A database that 0.2.0 filled [lacks the earlier ones](older-database-denies-an-act.md).
 
 **Cost.** One row for each such act.
 

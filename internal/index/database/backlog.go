@@ -33,6 +33,7 @@ func meetEndpoints(ctx context.Context, tx transaction, head uint64) ([]newBackl
 	for _, match := range []string{
 		"DELETE FROM missed WHERE endpoint IN (SELECT endpoint FROM backlogs WHERE endpoint NOT IN (SELECT id FROM endpoints))",
 		"DELETE FROM backlogs WHERE endpoint NOT IN (SELECT id FROM endpoints)",
+		"DELETE FROM pauses WHERE endpoint NOT IN (SELECT id FROM endpoints)",
 		"INSERT INTO backlogs (endpoint) SELECT id FROM endpoints WHERE id NOT IN (SELECT endpoint FROM backlogs)",
 	} {
 		if _, err := tx.ExecContext(ctx, match); err != nil {

@@ -29,6 +29,8 @@ type Config struct {
 	SegmentRows uint64
 	// Groups, unless it is nil, has the members of the groups that endpoints name.
 	Groups *access.Groups
+	// AnnouncedFile, unless it is empty, has the provisional payments that endpoints have been told of.
+	AnnouncedFile string
 }
 
 // QueryConnections is the size of the pool for queries.
@@ -50,6 +52,7 @@ type DB struct {
 	log       walState
 	// knownEndpoints is how many the latest Writer has read.
 	knownEndpoints atomic.Int64
+	announced      announcementLog
 }
 
 // A dialect holds what differs between SQLite and PostgreSQL.
@@ -109,6 +112,10 @@ func Locate(source string) string {
 func Open(config Config) (*DB, error) {
 	db := &DB{dialect: sqlite{config.Source}, groups: config.Groups, segmentRows: cmp.Or(config.SegmentRows, defaultSegmentRows), querying: semaphore.NewWeighted(allQueries)}
 	db.log.limit, db.trying, db.replaying = mostLogPages, semaphore.NewWeighted(allQueries), semaphore.NewWeighted(1)
+	db.announced.path = config.AnnouncedFile
+	if err := db.announced.load(); err != nil {
+		return nil, err
+	}
 	pools := []**sql.DB{&db.queries, &db.reads, &db.writes}
 	if forPostgres.MatchString(config.Source) {
 		db.dialect, pools = postgres{config.Source, new(primary)}, append(pools, &db.copiers)

@@ -20,6 +20,9 @@ type Message struct {
 	Member chain.Address
 	// Priority is at least 1. Higher ones are sent first.
 	Priority int
+	// time is the payment's, and under its partial block, which has no hash if it was locked.
+	time  api.Timestamp
+	under chain.Position
 }
 
 // A Topic is what a message is about. An endpoint gets the messages of one topic in order.
@@ -96,16 +99,16 @@ func (db *DB) dueAt(ctx context.Context, s Sendable, priority, limit int) ([]Mes
 	reached := [...]string{chain.Provisional: "seq", chain.Locked: "locked_seq", chain.Final: "final_seq", chain.Sealed: "sealed_seq"}[s.Level]
 	head, holdsHead := s.Written.Head, true
 	due, err := collect(ctx, db.reads, func(m *Message) []any {
-		return append(fieldsOfMessage(&m.WebhookMessage), &m.Body, bytesInto(m.Member[:]), &m.Priority, &holdsHead)
+		return append(fieldsOfMessage(&m.WebhookMessage), &m.Body, bytesInto(m.Member[:]), &m.Priority, &m.time, &m.under.Seq, bytesInto(m.under.Hash[:]), &holdsHead)
 	},
-		`SELECT `+messageFields+`, body, member, priority,
+		`SELECT `+messageFields+`, body, member, priority, time_ms, seq, (SELECT hash FROM partials b WHERE b.seq = m.seq AND m.seq > $8),
 			EXISTS (SELECT 1 FROM progress WHERE seq = $5 AND hash = $6 UNION ALL SELECT 1 FROM partials WHERE seq = $5 AND hash = $6)
 		FROM messages m
 		WHERE endpoint = $1 AND state = 'pending' AND priority = $2 AND due_ms <= $3
 		AND (seq + 0 <= $7 AND seq <= (SELECT p.`+reached+` FROM progress p) OR type = '`+api.WebhookRevoked+`')
 		AND (SELECT COUNT(*) FROM messages e WHERE e.payment = m.payment AND e.state = 'pending'
 			AND e.sequence < m.sequence AND e.endpoint || '' = m.endpoint AND (m.member IS NULL OR e.member = m.member)) = 0
-		ORDER BY due_ms, sequence LIMIT $4`, s.Endpoint, priority, s.Now.UnixMilli(), limit, head.Seq, head.Hash[:], s.Written.Reached(s.Level))
+		ORDER BY due_ms, sequence LIMIT $4`, s.Endpoint, priority, s.Now.UnixMilli(), limit, head.Seq, head.Hash[:], s.Written.Reached(s.Level), s.Written.Locked)
 	if !holdsHead {
 		return nil, ErrOvertaken
 	}

@@ -170,8 +170,11 @@ func (o *outbox) takeBack(ctx context.Context, tx transaction, seq uint64, lost 
 		return []any{&r.endpoint, bytesInto(r.member[:]), bytesInto(r.payment[:]), &r.time}
 	}, statement, arg)
 	for _, r := range rows {
-		revocation := &api.Revocation{PaymentID: r.payment, Lost: lost}
-		o.add(r.recipient, seq, api.Webhook{Type: api.WebhookRevoked, Timestamp: r.time.Time(), Revocation: revocation}, revocationPriority, count)
+		o.addRevocation(r.recipient, seq, &api.Revocation{PaymentID: r.payment, Lost: lost}, r.time, count)
 	}
 	return err
+}
+
+func (o *outbox) addRevocation(to recipient, seq uint64, revocation *api.Revocation, paid api.Timestamp, count *uint64) {
+	o.add(to, seq, api.Webhook{Type: api.WebhookRevoked, Timestamp: paid.Time(), Revocation: revocation}, revocationPriority, count)
 }

@@ -2,6 +2,7 @@ package database
 
 import (
 	"context"
+	"errors"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -23,6 +24,8 @@ type Progress struct {
 	Epoch chain.Epoch
 	// Began is the time of the first block, unless the index started at the genesis. It has dropped the payments before Dropped. Since is the later of the two.
 	Began, Dropped, Since api.Timestamp
+	// ActsAfter is the time up to which an earlier release has left out the acts that name no account.
+	ActsAfter api.Timestamp
 	// Payments counts the rows, those that were swept too, and Revocations the events that took some partial blocks back.
 	Payments, Revocations uint64
 
@@ -84,12 +87,22 @@ func (p *Progress) levelOf(seq uint64) chain.Level {
 func loadProgress(ctx context.Context, from querier) (p Progress, err error) {
 	err = from.QueryRowContext(ctx, `SELECT chain_id, scope, version, node_cursor, seq, block, part, hash, time_ms,
 		locked_seq, final_seq, final_time_ms, since_ms, payments, revocations, messages, epoch, lineage,
-		dropped_ms, kept_seq, swept, swept_payments, sealed_seq, sealed_time_ms FROM progress`).Scan(
+		dropped_ms, kept_seq, swept, swept_payments, sealed_seq, sealed_time_ms, acts_after_ms FROM progress`).Scan(
 		bytesInto(p.ChainID[:]), &p.scope, &p.version, &p.Cursor, &p.Head.Seq, &p.Head.Block, &p.Head.Part, bytesInto(p.Head.Hash[:]), &p.Time,
 		&p.Locked, &p.Final, &p.FinalTime, &p.Began, &p.Payments, &p.Revocations, &p.messages, &p.Epoch, &p.Lineage,
-		&p.Dropped, &p.keptSeq, &p.swept, &p.sweptPayments, &p.Sealed, &p.SealedTime)
+		&p.Dropped, &p.keptSeq, &p.swept, &p.sweptPayments, &p.Sealed, &p.SealedTime, &p.ActsAfter)
 	p.beginAt(p.Began)
 	return p, err
+}
+
+// checkLoaded fails if a restore has broken off before its largest tables. Each table is loaded whole or not at all.
+func (p *Progress) checkLoaded(ctx context.Context, tx transaction) error {
+	var loaded bool
+	err := tx.QueryRowContext(ctx, "SELECT (SELECT MAX(position) FROM payments) IS NOT NULL AND (SELECT MAX(seq) FROM partials) IS NOT NULL").Scan(&loaded)
+	if err == nil && !loaded && p.Payments > p.sweptPayments {
+		return errors.New("the table payments or partials has lost its rows, as it has after half a restore")
+	}
+	return err
 }
 
 func (p *Progress) save(ctx context.Context, tx transaction) error {

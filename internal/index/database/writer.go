@@ -46,8 +46,10 @@ func (db *DB) NewWriter(ctx context.Context, chainID chain.Hash, scope Scope) (*
 		if w.progress, err = loadProgress(ctx, tx); err != nil {
 			return err
 		}
-		w.segments, err = loadSegments(ctx, tx)
-		return err
+		if w.segments, err = loadSegments(ctx, tx); err != nil {
+			return err
+		}
+		return w.progress.checkLoaded(ctx, tx)
 	})
 	if err != nil {
 		return nil, err
@@ -303,6 +305,9 @@ func (w *Writer) settle(ctx context.Context, tx transaction, finalBefore uint64)
 		return nil
 	}
 	if p.FinalTime, err = w.timeOf(ctx, tx, p.Final); err != nil {
+		return err
+	}
+	if err := w.reviewAnnouncements(ctx, tx); err != nil {
 		return err
 	}
 	if err := w.announceMissed(ctx, tx); err != nil {

@@ -36,6 +36,14 @@ func (s *snapshot) checkAllHeld() error {
 	return s.notHeld("this index holds only some accounts, and those have no such payment at the level %v", s.level)
 }
 
+// checkActs refuses a question about an id that may be that of an act which an earlier release has left out. It looks like a purchase's.
+func (s *snapshot) checkActs(id chain.ID) error {
+	if from := earliestTime(id); from == 0 || from > s.ActsAfter || s.ActsAfter == 0 {
+		return nil
+	}
+	return s.notHeld("no account has such a payment, but up to %s this index did not keep the acts that name none", s.ActsAfter.Time().Format(time.RFC3339))
+}
+
 func (s *snapshot) notHeld(format string, args ...any) error {
 	refusal := failure(api.IndexNotHeld, format, args...)
 	refusal.body.AsOf = &s.asOf

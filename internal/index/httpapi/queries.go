@@ -222,7 +222,7 @@ func (s *snapshot) find(ctx context.Context, id chain.ID) (api.IndexedPayment, e
 		err = s.othersPayment
 	}
 	if errors.Is(err, database.ErrNotFound) {
-		err = cmp.Or(s.checkSeen(earliestTime(id)), s.checkAllHeld(), err)
+		err = cmp.Or(s.checkSeen(earliestTime(id)), s.checkAllHeld(), s.checkActs(id), err)
 	}
 	if err != nil {
 		return api.IndexedPayment{}, err

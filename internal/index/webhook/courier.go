@@ -67,7 +67,6 @@ func (c *courier) mustWait() bool {
 
 func (c *courier) run(ctx context.Context) {
 	defer c.sender.client.CloseIdleConnections()
-	defer c.gone.Delete(c.sender.endpoint.ID)
 	var recordDue <-chan time.Time
 	rest, wanted := time.NewTimer(longestRest), true
 	for ctx.Err() == nil {
@@ -154,8 +153,15 @@ func (c *courier) launch(ctx context.Context) {
 		c.queue = nil
 		c.wake()
 	}
-	for window := c.throttle.window(time.Now()); len(c.queue) > 0 && c.inFlight < window; c.queue = c.queue[1:] {
-		message := &c.queue[0]
+	batch := c.queue[:min(len(c.queue), max(c.throttle.window(time.Now())-c.inFlight, 0))]
+	c.queue = c.queue[len(batch):]
+	if err := c.config.DB.NoteSending(&c.sender.endpoint, batch); err != nil {
+		c.warnings.Do(func() {
+			c.config.Log.Warn("cannot note provisional webhooks, so a restore may lose their revocations", "error", err)
+		})
+	}
+	for i := range batch {
+		message := &batch[i]
 		c.busy[message.Topic()] = true
 		c.inFlight++
 		go func() {
@@ -183,9 +189,10 @@ func (c *courier) judge(message *database.Message, err error) (attempt database.
 	quoted := fmt.Sprintf("%+.300q", err.Error()) // An endpoint can put any bytes in it.
 	attempt.State, attempt.Problem = api.MessagePending, quoted[1:len(quoted)-1]
 	answer, _ := errors.AsType[refusal](err)
-	if c.throttle.refused(answer, time.Now()); answer.status == http.StatusGone {
-		c.gone.Store(c.sender.endpoint.ID, true)
-	}
+	c.throttle.refused(answer, time.Now())
+	c.pauses.change(c.sender.endpoint.ID, func(p *database.Pause) {
+		p.Gone, p.Until = p.Gone || answer.status == http.StatusGone, api.Timestamp(c.throttle.until.UnixMilli())
+	})
 	switch {
 	case answer.status == http.StatusGone || answer.status == http.StatusTooManyRequests:
 		attempt.Due, attempt.Postponed = message.Due, true // The whole endpoint waits, and the message keeps its place.

@@ -5,10 +5,13 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -59,8 +63,8 @@ type Dispatcher struct {
 	// changed asks Run to read the endpoints again.
 	changed    chan struct{}
 	recordings chan recording
-	// gone has the ids of the endpoints that have answered 410 since their last replay.
-	gone sync.Map
+	pauses     pauses
+	warnings   rate.Sometimes
 
 	mu       sync.Mutex
 	couriers map[string]*courier
@@ -72,6 +76,7 @@ func NewDispatcher(config Config) *Dispatcher {
 		config.Dialer = osDialer
 	}
 	d := &Dispatcher{config: config, changed: make(chan struct{}, 1), recordings: make(chan recording), couriers: map[string]*courier{}}
+	d.warnings.Interval = time.Minute
 	d.progress.Store(new(database.Progress))
 	d.attempts = promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "kestrel_index_webhook_attempts_total", Help: "Attempts to deliver a webhook, by the state in which they left the message.",
@@ -111,6 +116,18 @@ func (d *Dispatcher) matchEndpoints(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	saved, err := d.config.DB.Pauses(reading)
+	if err != nil {
+		return err
+	}
+	unsaved := d.pauses.match(endpoints, saved, d.presumeTokens)
+	if d.matchCouriers(ctx, endpoints); unsaved {
+		return d.record(reading, nil)
+	}
+	return nil
+}
+
+func (d *Dispatcher) matchCouriers(ctx context.Context, endpoints []database.Endpoint) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	former := d.couriers
@@ -124,12 +141,12 @@ func (d *Dispatcher) matchEndpoints(ctx context.Context) error {
 	for _, c := range former {
 		c.stop()
 	}
-	return nil
 }
 
 func (d *Dispatcher) start(ctx context.Context, endpoint database.Endpoint) *courier {
 	dial, proxy := d.config.Guard.route(d.config.Dialer)
 	throttle := newThrottle(endpoint.Group != "")
+	throttle.until = d.pauses.of(endpoint.ID).Until.Time()
 	c := &courier{
 		Dispatcher: d, sender: newSender(endpoint, dial, proxy), alarm: make(chan struct{}, 1),
 		busy: map[database.Topic]bool{}, throttle: throttle, results: make(chan result, throttle.most), saved: make(chan error, 1),
@@ -199,17 +216,48 @@ func (d *Dispatcher) isHeld() bool { return d.config.Held != nil && d.config.Hel
 //
 // The token is named at the end of the endpoint's id, so no backup of the endpoints can part the two.
 func (d *Dispatcher) IsPaused(endpoint *api.WebhookEndpoint) bool {
-	if _, gone := d.gone.Load(endpoint.ID); gone {
+	if pause := d.pauses.of(endpoint.ID); pause.Gone || d.lacksAny(pause.Tokens, endpoint) {
 		return true
 	}
-	_, token, bound := strings.Cut(endpoint.ID, tokenSeparator)
-	if endpoint.Group != "" {
-		return d.config.Groups.Find(endpoint.Group) == nil || bound && (d.config.Access == nil || !d.config.Access.CoversGroup(token, endpoint.Group))
-	}
-	return bound && (d.config.Access == nil || !d.config.Access.Covers(token, endpoint.Account))
+	_, token, _ := strings.Cut(endpoint.ID, tokenSeparator)
+	return d.lacksAny(token, endpoint) || endpoint.Group != "" && d.config.Groups.Find(endpoint.Group) == nil
 }
 
-const tokenSeparator = "_by_"
+// lacksAny reports whether one of some tokens, whose IDs have spaces between, no longer covers an endpoint.
+func (d *Dispatcher) lacksAny(tokens string, endpoint *api.WebhookEndpoint) bool {
+	return slices.ContainsFunc(strings.Fields(tokens), func(token string) bool {
+		if list := d.config.Access; list != nil && endpoint.Group != "" {
+			return !list.CoversGroup(token, endpoint.Group)
+		}
+		return d.config.Access == nil || !d.config.Access.Covers(token, endpoint.Account)
+	})
+}
+
+const tokenSeparator, operatorsSuffix = "_by_", "_op"
+
+// presumeTokens returns the shops' tokens that may have added an endpoint, if an earlier release did not note who did.
+func (d *Dispatcher) presumeTokens(endpoint *api.WebhookEndpoint) string {
+	if d.config.Access == nil || strings.Contains(endpoint.ID, tokenSeparator) || strings.HasSuffix(endpoint.ID, operatorsSuffix) {
+		return ""
+	}
+	return strings.Join(slices.DeleteFunc(d.config.Access.LimitedIDs(), func(token string) bool { return d.lacksAny(token, endpoint) }), " ")
+}
+
+// CheckPresumed names an endpoint that is paused for a token which may not have added it. It may be the operator's own.
+func (d *Dispatcher) CheckPresumed() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var paused []string
+	for id, c := range d.couriers {
+		if d.lacksAny(d.pauses.of(id).Tokens, &c.sender.endpoint.WebhookEndpoint) {
+			paused = append(paused, id)
+		}
+	}
+	if len(paused) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s is paused, since a token that may have added it no longer covers it; remove it, or ask for a replay to keep it", slices.Min(paused))
+}
 
 // CheckURL says why an endpoint may not have this URL.
 func (d *Dispatcher) CheckURL(ctx context.Context, url string) error {
@@ -225,6 +273,8 @@ func (d *Dispatcher) Add(ctx context.Context, endpoint api.WebhookEndpoint, toke
 	endpoint.ID, endpoint.Secret = "ep_"+strings.ToLower(rand.Text()), "whsec_"+base64.StdEncoding.EncodeToString(key[:])
 	if token != "" {
 		endpoint.ID += tokenSeparator + token
+	} else {
+		endpoint.ID += operatorsSuffix
 	}
 	return endpoint, d.config.DB.AddEndpoint(ctx, database.Endpoint{WebhookEndpoint: endpoint, Added: present}, func(older database.Endpoint) bool {
 		return token != "" && !strings.Contains(older.ID, tokenSeparator) && older.URL == endpoint.URL && older.Level == endpoint.Level
@@ -244,14 +294,20 @@ func (d *Dispatcher) reload() {
 	}
 }
 
-// Replay sends some of an endpoint's messages again, and returns their number. It also resumes an endpoint that was gone.
+// Replay sends some of an endpoint's messages again, and returns their number. It also resumes an endpoint that was gone, or has lost a presumed token.
 func (d *Dispatcher) Replay(ctx context.Context, id string, which api.WebhookReplay) (uint64, error) {
 	count, err := d.config.DB.Replay(ctx, id, which, time.Now())
-	d.gone.Delete(id)
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	if c := d.couriers[id]; c != nil {
-		c.wake()
+	c := d.couriers[id]
+	d.mu.Unlock()
+	if c == nil {
+		return count, err
 	}
-	return count, err
+	d.pauses.change(id, func(p *database.Pause) {
+		if p.Gone = false; d.lacksAny(p.Tokens, &c.sender.endpoint.WebhookEndpoint) {
+			p.Tokens = d.presumeTokens(&c.sender.endpoint.WebhookEndpoint)
+		}
+	})
+	c.wake()
+	return count, cmp.Or(err, d.record(ctx, nil))
 }

@@ -56,7 +56,10 @@ func (d *Dispatcher) commit(ctx context.Context, first recording) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, databasePatience)
 	defer cancel()
-	err := d.config.DB.RecordAttempts(ctx, attempts)
+	err := d.pauses.save(ctx, d.config.DB)
+	if err == nil && len(attempts) > 0 {
+		err = d.config.DB.RecordAttempts(ctx, attempts)
+	}
 	for _, r := range group {
 		r.done <- err
 	}

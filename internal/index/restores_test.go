@@ -1,0 +1,164 @@
+package index_test
+
+import (
+	"database/sql"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/internal/access"
+	"kestrel/internal/index"
+	"kestrel/internal/lab/knownissue"
+	"kestrel/internal/lab/memnet"
+)
+
+// lastWordsAfterARestore announces three provisional payments after a backup, and restores that. The first then stands, the second
+// is revoked, and the third is revoked and comes again. It returns what the shop hears last of each.
+func (f *fixture) lastWordsAfterARestore(meanwhile func(*service) (stopped bool)) string {
+	f.node.Finalize()
+	s, shop, backup := f.start().catchUp(), f.newReceiver(), filepath.Join(f.t.TempDir(), "backup.db")
+	s.addEndpoint(shop, f.Address(1), chain.Provisional)
+	must(f.sql().Exec("VACUUM INTO $1", backup))
+	sales := []chain.Purchase{f.Purchase(0, 1, 1), f.Purchase(0, 1, 2), f.Purchase(0, 1, 3)}
+	kept := f.node.Propose(sales[0]).Header.Seq
+	f.node.Propose(sales[1:]...)
+	s.drain(shop)
+	stopped := meanwhile(s)
+	f.restore(backup)
+	f.node.Fork(kept)
+	if f.node.Finalize(sales[2]); stopped {
+		s = f.start()
+	}
+	last := map[chain.ID]string{}
+	for _, m := range s.heardInOrder(shop, 7) {
+		last[m.PaymentID()] = strings.TrimPrefix(m.Type, "payment.")
+	}
+	return last[f.ID(sales[0])] + " " + last[f.ID(sales[1])] + " " + last[f.ID(sales[2])]
+}
+
+func TestARestoreLosesNoRevocation(t *testing.T) {
+	for name, stopped := range map[string]bool{"running": false, "stopped": true} {
+		memnet.Run(t, name, func(t *testing.T) {
+			got := newFixture(t, "sqlite", memnet.New()).lastWordsAfterARestore(func(s *service) bool { return stopped && s.stop() == nil })
+			if got != "received revoked received" {
+				t.Errorf("the last words are %s", got)
+			}
+		})
+	}
+}
+
+func TestKnownIssueARestoreOnAnotherHostLosesARevocation(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		got := f.lastWordsAfterARestore(func(s *service) bool {
+			f.conflictFile = filepath.Join(t.TempDir(), "conflict")
+			return s.stop() == nil
+		})
+		knownissue.Expect(t, "the revoked payment stays received", got == "received received received")
+	})
+}
+
+func TestRowsThatPgRestoreIsStillLoadingGiveNoAnswer(t *testing.T) {
+	onTheRealClock(t, "postgres", func(t *testing.T, f *fixture) {
+		bill := f.request(1)
+		f.node.Finalize(bill.Purchase(f.Address(1)))
+		f.Slot += 1000
+		f.node.Finalize()
+		s, db := f.start().catchUp(), f.sql()
+		expectNoAnswer := func() {
+			t.Helper()
+			for range 20 {
+				f.node.Finalize()
+				time.Sleep(100 * time.Millisecond)
+				if status, failure := try[api.RequestStatus](s, "/v1/request?uri="+url.QueryEscape(bill.String())); failure == nil {
+					t.Fatalf("the request is %s", status.State)
+				}
+			}
+		}
+		restore := must(sql.Open("pgx", f.source+"&application_name=pg_restore"))
+		defer restore.Close()
+		must(restore.Exec("CREATE TABLE dump AS SELECT * FROM payments; DELETE FROM payments; UPDATE progress SET version = 0"))
+		expectNoAnswer()
+		if _, failure := try[any](s, "/v1/payments"); failure == nil || failure.Reason != api.IndexUnavailable {
+			t.Errorf("a list gives %v", failure)
+		}
+		must(0, restore.Close()) // It has failed halfway.
+		expectNoAnswer()
+		must(db.Exec("INSERT INTO payments SELECT * FROM dump"))
+		s.expectAll()
+	})
+}
+
+func TestAnEndpointThatNamesNoTokenStopsWithItsShopsToken(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		s, shop, own := f.start().catchUp(), f.newReceiver(), f.newReceiver()
+		s.addEndpoint(shop, f.Address(1), chain.Final)
+		s.addEndpoint(own, f.Address(1), chain.Final)
+		must(0, s.stop())
+		must(f.sql().Exec("UPDATE endpoints SET id = 'ep_older' WHERE id = $1", shop.endpoint.ID))
+		shop.endpoint.ID = "ep_older"
+		f.node.Finalize(f.Purchase(0, 1, 1))
+		s = f.start(f.withTokenFor(1))
+		s.drain(shop)
+		must(0, s.stop())
+
+		file := filepath.Join(t.TempDir(), "access.toml")
+		writeAccess(t, file, access.Entry{Name: "new shop", Accounts: []chain.Address{f.Address(1)}})
+		f.node.Finalize(f.Purchase(0, 1, 2))
+		s = f.start(func(c *index.Config) { c.Access = must(access.Open(file, nil)) })
+		s.drain(own)
+		if time.Sleep(time.Second); len(shop.messages()) != 1 || len(own.messages()) != 2 {
+			t.Fatalf("the shop has heard %v, and the operator %v", types(shop.messages()), types(own.messages()))
+		}
+		s.awaitStatus("it names the endpoint", func(status api.IndexStatus) bool { return strings.Contains(status.Problem, "ep_older") })
+		s.replay(shop, `{"from": 0, "only_failed": true}`)
+		s.drain(shop)
+	})
+}
+
+func TestARestartForgetsNeither410NorRetryAfter(t *testing.T) {
+	for _, status := range []int{http.StatusGone, http.StatusTooManyRequests} {
+		memnet.Run(t, http.StatusText(status), func(t *testing.T) {
+			f := newFixture(t, "sqlite", memnet.New())
+			var requests atomic.Int64
+			server := f.memory.Server(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				requests.Add(1)
+				w.Header().Set("Retry-After", map[int]string{http.StatusTooManyRequests: "600"}[status])
+				w.WriteHeader(status)
+			}))
+			defer server.Close()
+			s := f.start().catchUp()
+			s.addEndpoint(&receiver{url: server.URL}, f.Address(1), chain.Final)
+			f.node.Finalize(f.Purchase(0, 1, 1))
+			time.Sleep(time.Second)
+			must(0, s.stop())
+			f.start().catchUp()
+			if time.Sleep(5 * time.Second); requests.Load() != 1 {
+				t.Errorf("it got %d requests", requests.Load())
+			}
+		})
+	}
+}
+
+func TestADatabaseOfThePreviousReleaseDeniesNoActThatItLeftOut(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.inLatestProtocol()
+		act := f.node.FinalizeActs(f.Act(0, &chain.SetCap{Issuer: f.Address(stranger), Cap: chain.Unit})).Receipts[0]
+		must(0, f.start().catchUp().stop())
+		must(f.sql().Exec("DELETE FROM payments; UPDATE progress SET payments = 0; DELETE FROM migrations WHERE number > 10; " + undoSchema11))
+		f.Slot += 1000
+		f.node.Finalize()
+		s := f.start().catchUp()
+		for id, want := range map[chain.ID]string{act.ID: api.IndexNotHeld, f.ID(f.Purchase(0, 1, 1)): api.IndexNotFound} {
+			if _, err := s.client(token).Payment(t.Context(), id, chain.Final); reasonOf(err) != want {
+				t.Errorf("got %v, not %s", err, want)
+			}
+		}
+	})
+}
