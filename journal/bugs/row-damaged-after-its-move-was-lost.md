@@ -10,4 +10,4 @@
 
 **Cost.** Such a search downloads each file of a day's databases once, and takes at most a fifth of the time.
 
-**Test.** `TestNoDamageLosesHistoryWhileOneGoodCopyExists` in `internal/node/reader`, whose `-damage-seed` chooses other damage. `TestOneRoundOfAuditsFindsAnyLostVolume` in `internal/state/store`.
+**Test.** `TestNoDamageToAnArchivesDiskLosesHistory` in `internal/node/reader`, whose `-damage-seed` chooses other damage. `TestOneRoundOfAuditsFindsAnyLostVolume` in `internal/state/store`.

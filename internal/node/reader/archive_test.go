@@ -28,6 +28,7 @@ import (
 	"kestrel/internal/node/relay"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/node/verify"
+	"kestrel/internal/state/bucket"
 	"kestrel/internal/state/replica"
 )
 
@@ -46,6 +47,8 @@ type archiving struct {
 	retainAll bool
 	// bucket, if not nil, is theirs.
 	bucket *buckettest.Fake
+	// mirror, if not nil, returns a real store to use in its place, which begins with the same objects.
+	mirror func(*buckettest.Fake) bucket.Bucket
 }
 
 type idleHost struct{}
@@ -84,6 +87,17 @@ func (a *archiving) grow(blocks int) {
 	}
 }
 
+// store returns the bucket that nodes use, or nil.
+func (a *archiving) store() bucket.Bucket {
+	switch {
+	case a.bucket == nil:
+		return nil
+	case a.mirror != nil:
+		return a.mirror(a.bucket)
+	}
+	return a.bucket
+}
+
 // start runs a read node until stop, which returns its error.
 func (a *archiving) start(data string, archive bool, seeds ...string) (url string, stop func() error) {
 	listener := a.net.Listener()
@@ -95,7 +109,7 @@ func (a *archiving) start(data string, archive bool, seeds ...string) (url strin
 			settings.Retain = 0
 		}
 		if a.bucket != nil {
-			settings.Bucket, settings.Net = a.bucket, slowDials{a.net}
+			settings.Bucket, settings.Net = a.store(), slowDials{a.net}
 		}
 		stopped <- Run(ctx, Config{Settings: settings, Seeds: seeds, Archive: archive, LocalHistory: 16 << 10, SaveEvery: saveEvery})
 	}()

@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -12,12 +13,20 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/buckettest"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/disktest"
+	"kestrel/internal/lab/kindtest"
+	"kestrel/internal/lab/memnet"
 	"kestrel/internal/state/bucket"
+	"kestrel/internal/state/replica"
 	"kestrel/internal/state/store"
 )
 
@@ -28,28 +37,78 @@ type damageSweep struct {
 	*archiving
 	random *rand.Rand
 	data   string
+	paid   []chain.ID
 }
 
-// Each case leaves one good copy of the history: in the bucket, on the disk, or at the seed.
-// A refill must then verify, which checks every block that the archive could answer from.
-func TestNoDamageLosesHistoryWhileOneGoodCopyExists(t *testing.T) {
-	for age, runs := range map[string][]int{"young": {20}, "old": {70, 70, 20}} {
-		for part, damage := range map[string]func(*damageSweep){"disk": (*damageSweep).files, "bucket": (*damageSweep).objects} {
-			t.Run(age+" "+part, func(t *testing.T) {
-				salvageTest(t, func(a *archiving) {
-					s := &damageSweep{a, rand.New(rand.NewPCG(*damageSeed, 0)), a.TempDir()}
-					for _, blocks := range runs {
-						a.save(s.data, blocks)
-					}
-					a.bucket.Age(48 * time.Hour) // so that the next saves delete all that they replace
-					damage(s)
-				})
-			})
-		}
+// stock makes a block after which checkpoints have segments, and with small sections a volume of addresses.
+func (a *archiving) stock() {
+	purchases := a.network.Openings(0, 3*chain.PageSize)
+	for i := range uint64(300) {
+		p := a.network.Purchase(0, 1, 1)
+		p.Details = kindtest.Locker(kindtest.Lock, 0, 0, 255)
+		binary.BigEndian.PutUint64(p.Salt[:], i)
+		purchases = append(purchases, p)
+	}
+	a.source.LockAt(a.source.Seal(true, nil, a.network.Signed(purchases...)...).Seq)
+}
+
+// payApart makes blocks so far apart that their purchases are soon found only in the index.
+func (a *archiving) payApart(blocks int) (paid []chain.ID) {
+	for range blocks {
+		a.network.Slot += 20
+		purchase := a.network.Purchase(0, 1, 1)
+		a.source.LockAt(a.source.Seal(true, nil, a.network.Signed(purchase)...).Seq)
+		paid = append(paid, a.network.ID(purchase))
+	}
+	return paid
+}
+
+func newStocked(t *testing.T, version chain.Protocol) *archiving {
+	a := &archiving{T: t, net: memnet.New(), network: chaintest.NewNetworkIn(version, 3, 2, 1000)}
+	a.network.Opening = a.network.Opening.WithSmallSections()
+	a.startValidator(replica.Options{CheckpointEvery: 50})
+	a.stock()
+	return a
+}
+
+// sweep runs the cases on a young folder, whose database has one table, and on an old one. Each leaves one good copy of the history:
+// in the bucket, on the disk, or at the seed. The archive must give no wrong answer meanwhile, and must verify in the end.
+func sweep(t *testing.T, hasBucket bool, mirror func(*buckettest.Fake) bucket.Bucket, cases func(*damageSweep)) {
+	for age, runs := range map[string][]int{"young": {65, 5}, "old": {70, 70, 20}} {
+		memnet.Run(t, age, func(t *testing.T) {
+			s := &damageSweep{archiving: newStocked(t, chain.LatestProtocol), random: rand.New(rand.NewPCG(*damageSeed, 0)), data: t.TempDir()}
+			if hasBucket {
+				s.bucket = new(buckettest.Fake)
+			}
+			for _, blocks := range runs {
+				s.paid = append(s.paid, s.payApart(blocks)...)
+				s.save(s.data, 0)
+			}
+			if s.mirror = mirror; hasBucket {
+				s.bucket.Age(48 * time.Hour) // so that the next saves delete all that they replace
+			}
+			cases(s)
+		})
 	}
 }
 
-var numbers = regexp.MustCompile(`[0-9]+`)
+func TestNoDamageToAnArchivesDiskLosesHistory(t *testing.T) {
+	sweep(t, true, nil, (*damageSweep).files)
+}
+
+func TestNoDamageToABucketLosesHistory(t *testing.T) { sweep(t, true, nil, (*damageSweep).objects) }
+
+func TestNoDamageLosesHistoryOfAnArchiveWithoutABucket(t *testing.T) {
+	sweep(t, false, nil, (*damageSweep).files)
+}
+
+func TestNoDamageLosesHistoryOnSeaweedFS(t *testing.T) {
+	mirror := buckettest.StartSeaweed(t).Mirrors()
+	t.Run("disk", func(t *testing.T) { sweep(t, true, mirror, (*damageSweep).files) })
+	t.Run("bucket", func(t *testing.T) { sweep(t, true, mirror, (*damageSweep).objects) })
+}
+
+var numbers = regexp.MustCompile(`0x[0-9a-f]+|[0-9]+`)
 
 // oneOfEachKind takes names that differ only in their numbers for one kind.
 func (s *damageSweep) oneOfEachKind(names []string) (chosen []string) {
@@ -58,7 +117,15 @@ func (s *damageSweep) oneOfEachKind(names []string) (chosen []string) {
 		kind := numbers.ReplaceAllString(name, "")
 		kinds[kind] = append(kinds[kind], name)
 	}
+	for _, kind := range []string{"rows/.sst", "rows/.log", "rows/MANIFEST-", "checkpoints/", "checkpoints/segments/", "volumes/receipts-", "volumes/bodies-", "volumes/addresses-"} {
+		if kinds[kind] == nil {
+			s.Errorf("there is no %s to damage", kind)
+		}
+	}
 	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
+		if kind == "rows/MANIFEST-" { // Only the latest is read.
+			kinds[kind] = kinds[kind][len(kinds[kind])-1:]
+		}
 		chosen = append(chosen, kinds[kind][s.random.IntN(len(kinds[kind]))])
 	}
 	return chosen
@@ -79,6 +146,10 @@ func (s *damageSweep) harm(name string, data []byte) []byte {
 func (s *damageSweep) onCopies(test func(data string)) {
 	sound, data := s.bucket, s.TempDir()
 	check(s.T, os.CopyFS(data, os.DirFS(s.data)))
+	if sound == nil {
+		test(data)
+		return
+	}
 	s.bucket = sound.Copy()
 	test(data)
 	s.expectAllFromBucket(s.TempDir())
@@ -94,15 +165,37 @@ func (s *damageSweep) files() {
 			if harmed := s.harm(name, files[name]); harmed != nil {
 				check(s.T, os.WriteFile(filepath.Join(data, name), harmed, 0o644))
 			}
-			s.withholds.Store(true)
-			_, stop := s.start(data, true, s.validator)
+			s.withholds.Store(s.bucket != nil || strings.HasPrefix(name, "checkpoints") || strings.Contains(name, "addresses")) // Those hold no history.
+			url, stop := s.start(data, true, s.validator)
+			s.countFound(url, s.paid)
 			time.Sleep(2 * saveEvery)
 			if err := stop(); !errors.Is(err, store.ErrCorrupt) { // Damage to its database stops a node once.
 				check(s.T, err)
 			}
-			s.expectAllFromBucket(data)
+			s.expectAll(data)
 		})
 	}
+}
+
+// countFound looks some paid purchases up, and fails the test for a wrong answer. A node may refuse, or be behind.
+func (a *archiving) countFound(url string, paid []chain.ID) (found int) {
+	conn, err := client.DialWith(a.Context(), url, client.Config{DialContext: a.net.DialContext})
+	if err != nil {
+		return 0
+	}
+	defer conn.Close()
+	for _, id := range paid {
+		var answer api.Payment
+		switch err := conn.Call(a.Context(), api.MethodPayment, api.PaymentParams{ID: id}, &answer); {
+		case err != nil, answer.State == api.StatePending:
+		case answer.Receipt != nil && answer.Receipt.Outcome == chain.Paid:
+			found++
+		default:
+			a.Errorf("about a paid purchase, it says %+v", answer)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	return found
 }
 
 func (s *damageSweep) harmObject(label, name string) {

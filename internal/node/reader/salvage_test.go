@@ -51,7 +51,7 @@ func (a *archiving) expectAll(data string) {
 }
 
 func (a *archiving) verify(data string) error {
-	_, err := verify.FolderWithBucket(a.Context(), a.network.Genesis, data, a.bucket, verify.Range{Last: a.source.Final().Header.Block})
+	_, err := verify.FolderWithBucket(a.Context(), a.network.Genesis, data, a.store(), verify.Range{Last: a.source.Final().Header.Block})
 	return err
 }
 
