@@ -10,12 +10,18 @@ import (
 )
 
 // onEitherProcessor runs a test with the vector code, if this processor has it, and without.
-func onEitherProcessor[T interface{ Run(string, func(T)) bool }](t T, test func(T)) {
+func onEitherProcessor[T interface {
+	testing.TB
+	Run(string, func(T)) bool
+}](t T, test func(T)) {
 	verifies, hashes := wide.Verifies, wide.Hashes
 	defer func() { wide.Verifies, wide.Hashes = verifies, hashes }()
-	if verifies {
-		t.Run("vectors", test)
-	}
+	t.Run("vectors", func(t T) {
+		if !verifies {
+			t.Skip("this processor lacks the vector instructions")
+		}
+		test(t)
+	})
 	wide.Verifies, wide.Hashes = false, false
 	t.Run("library", test)
 }

@@ -17,13 +17,7 @@ func expectExit(t *testing.T, book *runbook, h *host, command, code, words strin
 // approve has the operators of these hosts sign the act that was drafted last, and submits it.
 func approve(book *runbook, operators ...*host) (printed string) {
 	book.follow("Sign an act", operators...)
-	// Reading a history back takes as long as the disk needs. If submit gives up for that reason, the runbook says to repeat it.
-	const step = "Submit an act"
-	book.followed[step] = true
-	return operators[0].run(book.steps[variables] + `until { ` + book.steps[step] + `} 2>submit.err; do
-		cat submit.err >&2
-		grep -q 'reading their history back' submit.err
-	done`)
+	return book.follow("Submit an act", operators[0])[0]
 }
 
 // manageMoney takes an issuer from its first cap to the theft of its key. The operators at its end are the first three.
