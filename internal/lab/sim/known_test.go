@@ -1,32 +1,74 @@
 package sim
 
 import (
+	"math"
 	"testing"
 
 	"kestrel/internal/lab/knownissue"
 )
 
-// Some seeds of these weathers drop a payment, give a late verdict or refuse needlessly: see docs/known-issues.md.
-// This fails once none does, and on any wrong answer or lost lock.
+// knownMisses has how many of a weather's first hundred seeds had each kind of miss. Lower a figure with its cure, and never raise one.
+var knownMisses = map[Weather]map[Miss]int{
+	loopOverload:          {TooLittle: 100, LateVerdict: 2},
+	loopOverloadWithSlack: {LateVerdict: 1},
+	linkOverload:          {LateVerdict: 1, NeedlessRevocation: 1},
+	siteOverload:          {NeedlessRefusal: 36, WrongCode: 15, Dropped: 1, LateVerdict: 1, NeedlessRevocation: 1, NoRecovery: 1, TooLittle: 1},
+	regionOverload:        {NeedlessRefusal: 14, LateVerdict: 2, Dropped: 1, TooLittle: 1},
+	shrunkLinks:           {NeedlessRefusal: 10, LateVerdict: 3, TooLittle: 1},
+	shrunkShortQueues:     {NeedlessRefusal: 31, LateVerdict: 4, Dropped: 1, TooLittle: 1},
+	thinLinks:             {NeedlessRefusal: 4},
+	busyThinLinks:         {NeedlessRefusal: 12},
+	thinUplinks:           {Dropped: 3, Unfair: 1},
+	largeHotLane:          {Unfair: 2},
+	hotLaneOnDisks:        {Unfair: 1},
+	loadedCrashes:         {LateVerdict: 1},
+}
+
+// likelyCounts returns how few and how many seeds have a miss of this rate, but for one draw in a hundred on either side.
+// Any change to the protocol gives each seed another story, as if it had been drawn anew.
+func likelyCounts(percent, seeds int) (least, most int) {
+	p, ways, sum := float64(percent)/100, 1.0, 0.0
+	for n := range seeds {
+		sum += ways * math.Pow(p, float64(n)) * math.Pow(1-p, float64(seeds-n))
+		if sum < 0.01 {
+			least = n + 1
+		} else if sum >= 0.99 {
+			return least, n
+		}
+		ways *= float64(seeds-n) / float64(n+1)
+	}
+	return least, seeds
+}
+
+// Each kind of miss in each weather is a test of its own, which fails if that miss is new, has grown, or was common and is gone.
 func TestKnownIssuePromisesOnFullLinksAndMachines(t *testing.T) {
 	if testing.Short() || raceDetector {
 		t.Skip("it needs many seeds")
 	}
-	ran, missed := 0, 0
 	for _, weather := range unmetWeathers {
 		t.Run(string(weather), func(t *testing.T) {
 			const seeds = 20
-			failures := Sweep(t.Context(), weather, 1, seeds, seeds).Failures
-			for _, failure := range failures {
-				if failure.Misses[Safety] > 0 {
-					t.Fatalf("%v\nreplay it: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failure.Violation, weather, failure.Seed)
+			seedsWith := map[Miss][]uint64{}
+			for miss := range knownMisses[weather] {
+				seedsWith[miss] = nil
+			}
+			for _, failure := range Sweep(t.Context(), weather, 1, seeds, seeds).Failures {
+				for miss := range failure.Misses {
+					seedsWith[miss] = append(seedsWith[miss], failure.Seed)
 				}
 			}
-			ran, missed = ran+1, missed+len(failures)
+			for miss, failed := range seedsWith {
+				t.Run(string(miss), func(t *testing.T) {
+					least, most := likelyCounts(knownMisses[weather][miss], seeds)
+					if len(failed) > most {
+						t.Fatalf("the seeds %v have it, and at most %d may\nreplay one: go run ./cmd/kestrel sim --verbose --weather %s --first %d", failed, most, weather, failed[0])
+					}
+					if least > 0 {
+						knownissue.Expect(t, string(miss), len(failed) >= least)
+					}
+				})
+			}
 		})
-	}
-	if ran == len(unmetWeathers) {
-		knownissue.Expect(t, "some seeds break a promise", missed > 0)
 	}
 }
 
@@ -64,13 +106,13 @@ func TestKnownIssueRefusalsAndWaitsAfterAChange(t *testing.T) {
 }
 
 // These seeds once showed a late verdict, a needless refusal, and a validator that stayed behind.
-func TestSeedsThatOnceBrokeAPromiseAreSafe(t *testing.T) {
+func TestSeedsThatOnceBrokeAPromiseKeepThemAll(t *testing.T) {
 	if testing.Short() || raceDetector {
 		t.Skip("it simulates busy networks")
 	}
 	t.Parallel()
 	for seed, weather := range map[uint64]Weather{34: loadedCrashes, 2144: AnyWeather, 32: siteOverload} {
-		if result := Run(seed, weather, nil); result.Misses[Safety] > 0 {
+		if result := Run(seed, weather, nil); result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
 	}
