@@ -28,6 +28,8 @@ type Period struct {
 	To   Timestamp `json:"to"`
 	// Complete says that this is all that was asked for. Otherwise To is just after the index's latest final block.
 	Complete bool `json:"complete"`
+	// RefundsIncomplete is as in DayTotals, for entries and settlements.
+	RefundsIncomplete bool `json:"refunds_incomplete,omitzero"`
 }
 
 // A Statement sums up an account's final payments in a period. Its balances include held money, which is still its payer's.

@@ -170,6 +170,8 @@ type DayTotals struct {
 	RefundsOut Total `json:"refunds_out"`
 	// Complete says that the index holds the whole day, so that these totals will not change.
 	Complete bool `json:"complete"`
+	// RefundsIncomplete says that something which counts as a payment may be a refund of one from before the index's period.
+	RefundsIncomplete bool `json:"refunds_incomplete,omitzero"`
 }
 
 // DailyTotals has an entry for every day that was asked for, the oldest first.

@@ -163,6 +163,9 @@ func (s *settlementCommand) Run(ctx context.Context, out io.Writer) error {
 	if !report.Complete {
 		text += "The month is not complete.\n"
 	}
+	if report.RefundsIncomplete {
+		text += refundsIncomplete
+	}
 	return show(out, s.JSON, report, text+describeParties(report.Parties)+"\n"+describeCurrency(report.Currency)+describeAsOf(report.AsOf))
 }
 

@@ -288,7 +288,11 @@ func (t *totalsCommand) Run(ctx context.Context, out io.Writer) error {
 		return explainIndex(err)
 	}
 	rows := [][]any{{"DAY", "PAYMENTS IN", "IN", "PAYMENTS OUT", "OUT", "REFUNDED", "NET", "COMPLETE"}}
+	var notes string
 	for _, day := range totals.Days {
+		if day.RefundsIncomplete {
+			notes += day.Date + ": " + refundsIncomplete
+		}
 		net, complete := new(big.Int).Sub(&day.In.Amount.Int, &day.Out.Amount.Int), "no"
 		if day.Complete {
 			complete = "yes"
@@ -298,8 +302,10 @@ func (t *totalsCommand) Run(ctx context.Context, out io.Writer) error {
 			formatSum(&day.RefundsOut.Amount.Int), formatSum(net), complete,
 		})
 	}
-	return show(out, t.JSON, totals, tabulate(rows)+describeCurrency(totals.Currency)+describeAsOf(totals.AsOf))
+	return show(out, t.JSON, totals, tabulate(rows)+notes+describeCurrency(totals.Currency)+describeAsOf(totals.AsOf))
 }
+
+const refundsIncomplete = "Refunds of payments from before this index's period count as payments.\n"
 
 func (t *totalsCommand) ask(ctx context.Context, index *client.Index, days client.Days) (api.DailyTotals, error) {
 	if t.Group == "" {

@@ -1,9 +1,11 @@
 package index_test
 
 import (
+	"net/http"
 	"net/url"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -156,5 +158,37 @@ func TestADropKeepsTheHoldOfAKeptCapture(t *testing.T) {
 		f.moveTo(time.March, 2)
 		f.node.Finalize()
 		f.start(func(c *index.Config) { c.KeepMonths = 1 }).expectLeft("2020-01-31T10:00:00Z", "taken")
+	})
+}
+
+func TestSumsSaySoIfTheyMayLackTheRefundOfADroppedPayment(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		f.moveTo(time.January, 20)
+		sale := f.Purchase(0, 1, 5)
+		f.node.Finalize(sale)
+		f.moveTo(time.March, 2)
+		f.node.Finalize()
+		s := f.start(f.withAcme(1), func(c *index.Config) { c.KeepMonths = 1 })
+		s.expectLeft("2020-01-31T10:00:00Z")
+		refund := f.Purchase(1, 0, 5)
+		refund.Refunds, refund.Salt = f.ID(sale), chain.Salt{}
+		f.node.Finalize(refund)
+		s.catchUp()
+		const day, dayBefore = "?from=2020-03-02&to=2020-03-02", "?from=2020-03-01&to=2020-03-01"
+		account := func(i int) string { return "/v1/accounts/" + f.Address(i).String() }
+		for path, want := range map[string]bool{
+			account(0) + "/totals" + day: true, account(1) + "/entries" + day: true, "/v1/groups/acme/totals" + day: true, "/v1/settlement?month=2020-03": true,
+			account(2) + "/totals" + day: false, account(1) + "/totals" + dayBefore: false, "/v1/settlement?month=2020-02": false,
+		} {
+			var text string
+			eventually(t, "it answers "+path, func() bool {
+				var status int
+				status, text = s.raw("GET "+path, token)
+				return status == http.StatusOK
+			})
+			if strings.Contains(text, `"refunds_incomplete":true`) != want {
+				t.Errorf("%s gives %s", path, text)
+			}
+		}
 	})
 }

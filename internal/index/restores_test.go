@@ -162,3 +162,33 @@ func TestADatabaseOfThePreviousReleaseDeniesNoActThatItLeftOut(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEndpointFromALostTailHearsOfTheSuccessorsFirstPayment(t *testing.T) {
+	for name, id := range map[string]string{"of this release": "id", "of an earlier one": "'ep_at2older'"} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := newFixture(t, "sqlite", memnet.New())
+			f.inLatestProtocol()
+			f.node.Finalize(f.Purchase(0, 1, 1))
+			s, shop, chosen, db := f.start().catchUp(), f.newReceiver(), f.otherSide(), f.sql()
+			for range 10 {
+				f.node.Finalize()
+			}
+			s.catchUp().addEndpoint(shop, f.Address(1), chain.Final)
+			must(0, s.stop())
+			must(db.Exec("CREATE TABLE backup AS SELECT * FROM endpoints; DELETE FROM endpoints; UPDATE backup SET id = " + id))
+			must(0, db.QueryRow("SELECT id FROM backup").Scan(&shop.endpoint.ID))
+
+			f.Slot += 10 // Ending a chain takes time.
+			adopting, later := f.succeed(chosen), f.newReceiver()
+			f.node.Finalize(f.Purchase(0, 1, 2))
+			s = f.start(adopting).awaitChain()
+			s.addEndpoint(later, f.Address(1), chain.Final)
+			must(0, s.stop())
+			must(db.Exec("INSERT INTO endpoints SELECT * FROM backup; DELETE FROM backlogs"))
+			s = f.start(adopting).awaitChain()
+			if first, second := types(s.heardInOrder(shop, 2)), types(s.heardInOrder(later, 1)); len(first) != 1 || len(second) != 0 {
+				t.Errorf("it heard %v, and one that was added after the payment %v", first, second)
+			}
+		})
+	}
+}

@@ -22,4 +22,4 @@ These ways out were weighed on paper.
 
 One current node is enough already, [even if it lacks the history](known-silence-and-gap-hold-webhooks.md). A shop that would rather take the risk can ask the index, which answers in a halt, and says `stale`.
 
-**Test.** The script, which is expected to fail.
+**Test.** `TestKnownIssueAHaltHoldsTheWebhooksOfFinalPayments`.

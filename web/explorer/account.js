@@ -80,7 +80,7 @@ async function totals(address, { from, to }, now) {
     ["Payments", "amount", (day) => count(day.in.count + day.out.count)],
     ["In", "amount", (day) => formatAmount(day.in.amount)],
     ["Out", "amount", (day) => formatAmount(day.out.amount)],
-    ["Of which refunds", "amount", (day) => formatAmount(day.refunds_out.amount)],
+    ["Of which refunds", "amount", (day) => `${day.refunds_incomplete ? "at least " : ""}${formatAmount(day.refunds_out.amount)}`],
     ["Net", "amount", (day) => (net(day) < 0n ? `−${formatAmount(-net(day))}` : formatAmount(net(day)))],
   ], days.filter((day) => day.in.count + day.out.count > 0).reverse(), gap ? "None in this index." : "None."));
 }

@@ -60,7 +60,7 @@ func (a *audience) isCurrent(version uint64, groups *access.GroupSet) bool {
 func (a *audience) next(ctx context.Context, tx transaction, groups *access.GroupSet, version uint64, p *Progress) (next audience, err error) {
 	head := p.Head.Seq
 	next = audience{of: map[chain.Address][]*Endpoint{}, db: a.db, scope: a.scope, version: version, groups: groups, behind: map[string]bool{}, rereading: map[string]backlog{}}
-	if next.met, err = meetEndpoints(ctx, tx, head); err != nil {
+	if next.met, err = meetEndpoints(ctx, tx, head, p.Lineage); err != nil {
 		return next, err
 	}
 	all, err := loadBacklogs(ctx, tx, "owed_to IS NOT NULL ORDER BY id")

@@ -29,7 +29,7 @@ func (db *DB) NoticeEndpoints(ctx context.Context) error {
 
 // meetEndpoints gives each endpoint a backlog, which begins where Moment.precedes says and ends with a seq.
 // It returns the new backlogs.
-func meetEndpoints(ctx context.Context, tx transaction, head uint64) ([]newBacklog, error) {
+func meetEndpoints(ctx context.Context, tx transaction, head uint64, lineage Lineage) ([]newBacklog, error) {
 	for _, match := range []string{
 		"DELETE FROM missed WHERE endpoint IN (SELECT endpoint FROM backlogs WHERE endpoint NOT IN (SELECT id FROM endpoints))",
 		"DELETE FROM backlogs WHERE endpoint NOT IN (SELECT id FROM endpoints)",
@@ -39,6 +39,9 @@ func meetEndpoints(ctx context.Context, tx transaction, head uint64) ([]newBackl
 		if _, err := tx.ExecContext(ctx, match); err != nil {
 			return nil, err
 		}
+	}
+	if err := recoverTimes(ctx, tx, lineage); err != nil {
+		return nil, err
 	}
 	return collect(ctx, tx, func(b *newBacklog) []any { return []any{&b.endpoint, &b.since} }, `UPDATE backlogs SET owed_to = $1, owed_from = $2 * (
 			SELECT COALESCE(

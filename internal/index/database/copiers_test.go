@@ -3,6 +3,7 @@ package database
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -83,6 +84,13 @@ func TestWhatCopiersLeaveWithoutTheWritersCommitIsNeverShown(t *testing.T) {
 	}
 	c.expectNumber("SELECT COUNT(DISTINCT xmin::text) FROM payments WHERE reference LIKE 'orphan%'", mostCopiers)
 	c.expectShown("kept0", "kept1")
+	err := c.View(t.Context(), func(ctx context.Context, v *View) error {
+		_, err := v.Payment(ctx, salesWithFees(2, "orphan", 1).Receipts[0].ID, v.AtLevel(chain.Provisional))
+		return err
+	})
+	if !errors.Is(err, ErrNotFound) {
+		t.Errorf("a look-up gives %v", err)
+	}
 
 	c.exec("ALTER TABLE progress DROP CONSTRAINT crash")
 	check(t, c.apply(salesWithFees(2, "other", 2)))

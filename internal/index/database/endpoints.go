@@ -2,9 +2,11 @@ package database
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -26,7 +28,31 @@ type Moment struct {
 
 func (m Moment) precedes(r *api.Receipt) bool { return r.Seq > m.Locked || r.Time > m.Time }
 
-// An endpoint that came from a backup has no time, and goes by its seq alone.
+// NewEndpointID returns a random id that also holds the moment's time, since backups fix the table's columns.
+func NewEndpointID(added Moment) string {
+	return fmt.Sprintf("ep_%s_at%d", strings.ToLower(rand.Text()[:10]), int64(added.Time))
+}
+
+// recoverTimes gives a time to the endpoints that have come from a backup. If the id has none, the seq may be from an ancestor's lost tail,
+// and in use again. That endpoint is then owed all that has followed the base.
+func recoverTimes(ctx context.Context, tx transaction, lineage Lineage) error {
+	restored, err := loadEndpoints(ctx, tx, "WHERE owed_to IS NULL AND after_ms IS NULL")
+	for i := 0; i < len(restored) && err == nil; i++ {
+		var time int64
+		for _, ancestor := range lineage {
+			if ancestor.Seq < restored[i].Added.Locked {
+				time = int64(ancestor.Time)
+			}
+		}
+		_, stamp, _ := strings.Cut(strings.TrimPrefix(restored[i].ID, "ep_"), "_at") // The random part may begin with "at".
+		if _, _ = fmt.Sscanf(stamp, "%d", &time); time != 0 {
+			_, err = tx.ExecContext(ctx, "UPDATE backlogs SET after_ms = $1 WHERE endpoint = $2", time, restored[i].ID)
+		}
+	}
+	return err
+}
+
+// An endpoint that has no time goes by its seq alone.
 const (
 	endpointFields = "id, url, account, level, secret, after_seq, COALESCE(after_ms, 9000000000000000000)"
 	endpointTables = "endpoints LEFT JOIN backlogs ON endpoint = id"

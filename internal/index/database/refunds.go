@@ -64,3 +64,19 @@ func (w *Writer) loadOriginals(ctx context.Context, tx transaction, events []api
 	}
 	return nil
 }
+
+// A Claim is a paid payment that names another, and was not found to refund it.
+type Claim struct {
+	Time         api.Timestamp
+	Payer, Payee chain.Address
+	Names        chain.ID
+}
+
+// Claims lists the first ones from one time up to, but not including, another.
+func (v *View) Claims(ctx context.Context, from, to api.Timestamp, limit int) ([]Claim, error) {
+	return collect(ctx, v.tx, func(c *Claim) []any {
+		return []any{&c.Time, bytesInto(c.Payer[:]), bytesInto(c.Payee[:]), bytesInto(c.Names[:])}
+	},
+		`SELECT time_ms, payer, payee, refunds FROM payments
+		WHERE refunds IS NOT NULL AND is_refund = 0 AND time_ms >= $1 AND time_ms < $2 AND outcome = 'paid' ORDER BY time_ms LIMIT $3`, int64(from), int64(to), limit)
+}

@@ -146,7 +146,7 @@ func (w *Writer) Adopt(ctx context.Context, successor chain.Hash, base *chain.He
 		err := execAll(ctx, tx,
 			[]any{"DELETE FROM lost WHERE EXISTS (SELECT 1 FROM payments p WHERE substr(p.id, 1, 12) = substr(lost.id, 1, 12) AND p.id = lost.id AND outcome = 'paid')"},
 			[]any{"UPDATE requests SET due_ms = 0"},
-			[]any{"UPDATE endpoints SET after_seq = $1 WHERE after_seq > $1", ended.Seq},
+			[]any{"UPDATE endpoints SET after_seq = $1 WHERE after_seq > $1 AND id NOT IN (SELECT endpoint FROM backlogs WHERE after_ms IS NOT NULL)", ended.Seq},
 			[]any{"UPDATE progress SET chain_id = $1, endpoints_version = endpoints_version + 1", successor[:]})
 		if err != nil {
 			return err

@@ -152,11 +152,8 @@ func (v *View) ByReference(ctx context.Context, account chain.Address, sides []S
 
 // Payment returns the payment with an id if it comes before the span's end, and otherwise ErrNotFound. It may be one that Sweep has left.
 func (v *View) Payment(ctx context.Context, id chain.ID, within Span) (api.IndexedPayment, error) {
-	payment, err := first(v.scanPayments(ctx, "substr(id, 1, 12) = $1 AND id = $2", id[:12], id[:]))
-	if at := PositionOf(payment.Seq, payment.Index); err == nil && at >= within.To {
-		return api.IndexedPayment{}, ErrNotFound
-	}
-	return payment, err
+	// A row beyond that may be a copier's, whose partial block is not there yet.
+	return first(v.scanPayments(ctx, "substr(id, 1, 12) = $1 AND id = $2 AND position + 0 < $3", id[:12], id[:], int64(within.To)))
 }
 
 // Refunds lists a payment's true refunds, which are all that the index payments_by_refunds holds.

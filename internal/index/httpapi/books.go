@@ -110,6 +110,9 @@ func (q *queries) entries(p *params) query {
 			return nil, err
 		}
 		period, span, err := s.cover(ctx, from, to)
+		if err == nil {
+			err = s.markPeriod(ctx, &period, only(account))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -144,7 +147,10 @@ func (q *queries) groupTotals(p *params) query {
 			return nil, err
 		}
 		days, err := q.Books.DailyTotals(ctx, s.View, group, midnights)
-		return api.DailyTotals{Currency: s.health.Currency, Days: days, AsOf: s.asOf}, explainCounting(err)
+		if err != nil {
+			return nil, explainCounting(err)
+		}
+		return s.dailyTotals(ctx, days, midnights, group.Has)
 	}
 }
 

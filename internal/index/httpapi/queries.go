@@ -483,7 +483,10 @@ func (q *queries) totals(p *params) query {
 			return nil, err
 		}
 		days, err := s.DailyTotals(ctx, account, midnights)
-		return api.DailyTotals{Currency: s.health.Currency, Days: days, AsOf: s.asOf}, err
+		if err != nil {
+			return nil, err
+		}
+		return s.dailyTotals(ctx, days, midnights, only(account))
 	}
 }
 

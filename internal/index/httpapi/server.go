@@ -201,7 +201,7 @@ func routes(config Config) map[string]route {
 // metrics gathers in the caller's turn, and compresses nothing, since a compressor would be held for as long as the page is unread.
 func (c *Config) metrics(w http.ResponseWriter, r *http.Request) {
 	gather := prometheus.GathererFunc(func() (families []*dto.MetricFamily, err error) {
-		err = c.shares.inTurn(r.Context(), func() (err error) {
+		err = c.shares.reading(r.Context(), func(context.Context) (err error) {
 			families, err = c.Metrics.Gather()
 			return err
 		})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/api"
+	"kestrel/chain"
 	"kestrel/internal/access"
 	"kestrel/internal/index/database"
 )
@@ -26,6 +27,11 @@ func (q *queries) settlement(p *params) query {
 			return nil, err
 		}
 		period, _, err := s.cover(ctx, from, to)
+		if err == nil {
+			err = s.markPeriod(ctx, &period, func(a chain.Address) bool {
+				return slices.ContainsFunc(groups, func(g *access.Group) bool { return g.Has(a) })
+			})
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -4,15 +4,21 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"errors"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"kestrel/internal/index/database"
 	"kestrel/internal/wait"
 )
 
 const (
-	// queriesOfOne leaves two of the database's connections for queries to the other callers.
-	queriesOfOne = database.QueryConnections - 2
+	// longQueries is how many may take as long as they need. The database's other connections are for brief ones, of which a caller has one at a time.
+	longQueries  = database.QueryConnections - 3
+	queriesOfOne = longQueries + 1
+	briefQuery   = 500 * time.Millisecond
 	// managingOfOne is less than that, so that replays which wait for the writer leave their caller some queries.
 	managingOfOne = queriesOfOne - 2
 	askingOfOne   = 64
@@ -27,15 +33,67 @@ type caller any
 type shares struct {
 	// Each resource has its own line, so that waiting for one does not use up the turns at another.
 	queries, endpoints, outside, logins, balances wait.Turns[caller]
+	long, brief                                   places
 
 	mu        sync.Mutex
 	unread    map[caller]*holder
 	allUnread int
 }
 
-// inTurn runs a query once the request's caller has a turn. The work must take no other turn.
+// places are some of the database's connections. Each caller waits for one at a time, so the callers take turns.
+type places struct {
+	first wait.Turns[caller]
+	once  sync.Once
+	free  *semaphore.Weighted
+}
+
+func (p *places) of(count int64) *semaphore.Weighted {
+	p.once.Do(func() { p.free = semaphore.NewWeighted(count) })
+	return p.free
+}
+
+// inTurn runs a query of any length once the request's caller has a turn. The work must take no other turn.
 func (s *shares) inTurn(ctx context.Context, work func() error) error {
-	return inLine(ctx, &s.queries, queriesOfOne, work)
+	return inLine(ctx, &s.queries, queriesOfOne, func() error { return s.atLength(ctx, work) })
+}
+
+// reading is inTurn for a query that can be ended and repeated. It does not wait behind others' long ones, unless it turns out to be long itself.
+func (s *shares) reading(ctx context.Context, read func(context.Context) error) error {
+	return inLine(ctx, &s.queries, queriesOfOne, func() error {
+		if free := s.long.of(longQueries); free.TryAcquire(1) {
+			defer free.Release(1)
+			return read(ctx)
+		}
+		if err := inLine(ctx, &s.brief.first, 1, func() error { return s.briefly(ctx, read) }); !errors.Is(err, errLong) {
+			return err
+		}
+		return s.atLength(ctx, func() error { return read(ctx) })
+	})
+}
+
+var errLong = errors.New("the query is not brief")
+
+func (s *shares) briefly(ctx context.Context, read func(context.Context) error) error {
+	free := s.brief.of(database.QueryConnections - longQueries)
+	if err := free.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer free.Release(1)
+	ctx, cancel := context.WithTimeoutCause(ctx, briefQuery, errLong)
+	defer cancel()
+	if err := read(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+func (s *shares) atLength(ctx context.Context, work func() error) error {
+	free := s.long.of(longQueries)
+	if err := inLine(ctx, &s.long.first, 1, func() error { return free.Acquire(ctx, 1) }); err != nil {
+		return err
+	}
+	defer free.Release(1)
+	return work()
 }
 
 // managing is inTurn for reading or changing endpoints, which uses other connections.
@@ -59,7 +117,7 @@ func inLine(ctx context.Context, line *wait.Turns[caller], atOnce int, work func
 
 // view is database.DB.View in the caller's turn.
 func (c *Config) view(ctx context.Context, read func(context.Context, *database.View) error) error {
-	return c.shares.inTurn(ctx, func() error { return c.DB.View(ctx, read) })
+	return c.shares.reading(ctx, func(ctx context.Context) error { return c.DB.View(ctx, read) })
 }
 
 // A holder has one caller's unread answers, the oldest first.

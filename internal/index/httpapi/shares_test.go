@@ -89,7 +89,7 @@ func TestOneCallersQueriesLeaveConnectionsToOthers(t *testing.T) {
 		t.Cleanup(all.Wait)
 		query := func(address string) {
 			serveFrom(t.Context(), c, address, httptest.NewRecorder(), func(r *http.Request) (any, error) {
-				return nil, c.shares.inTurn(r.Context(), func() error { running <- address; <-t.Context().Done(); return nil })
+				return nil, c.shares.reading(r.Context(), func(context.Context) error { running <- address; <-t.Context().Done(); return nil })
 			})
 		}
 		for range 100 {

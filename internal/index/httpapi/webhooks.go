@@ -158,8 +158,8 @@ func (w *webhooks) messages(p *params) handler {
 			return nil, err
 		}
 		var found []api.WebhookMessage
-		err = w.shares.inTurn(r.Context(), func() (err error) {
-			found, err = w.DB.Messages(r.Context(), id, state, before, limit+1)
+		err = w.shares.reading(r.Context(), func(ctx context.Context) (err error) {
+			found, err = w.DB.Messages(ctx, id, state, before, limit+1)
 			return err
 		})
 		page := api.WebhookMessagePage{Messages: found}

@@ -270,7 +270,7 @@ func (d *Dispatcher) Add(ctx context.Context, endpoint api.WebhookEndpoint, toke
 	defer d.reload()
 	var key [32]byte
 	_, _ = rand.Read(key[:]) // It never fails.
-	endpoint.ID, endpoint.Secret = "ep_"+strings.ToLower(rand.Text()), "whsec_"+base64.StdEncoding.EncodeToString(key[:])
+	endpoint.ID, endpoint.Secret = database.NewEndpointID(present), "whsec_"+base64.StdEncoding.EncodeToString(key[:])
 	if token != "" {
 		endpoint.ID += tokenSeparator + token
 	} else {

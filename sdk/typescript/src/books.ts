@@ -12,6 +12,8 @@ export interface Covered {
   to: number;
   /** This is all that was asked for. Otherwise `to` is just after the index's latest final block. */
   complete: boolean;
+  /** Something that counts as a payment may be a refund of one from before the index's period. */
+  refunds_incomplete?: boolean;
   as_of: IndexAsOf;
 }
 

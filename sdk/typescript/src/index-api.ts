@@ -176,6 +176,8 @@ export interface DayTotals {
   refunds_out: Total;
   /** The index holds the whole day, so these totals will not change. */
   complete: boolean;
+  /** Something that counts as a payment may be a refund of one from before the index's period. */
+  refunds_incomplete?: boolean;
 }
 
 /** A URL that is told of one account's payments, once they reach the level. */
