@@ -13,4 +13,11 @@ The choice that is left is what the folder says about that last moment. It could
 It would then end earlier, and the resumed chain would undo final payments of which it now loses only the signatures. The script would pass, and more would be lost.
 [Two](archive-lacks-its-last-second.md) [fixes](archive-outlives-its-seeds.md) have shortened the moment to a round trip.
 
-**Test.** The script, which is expected to fail, and `TestKnownIssueAnArchiveLocksBlocksBeforeItHasTheirSignedPayments` in `internal/node/reader`.
+**Asking ahead.** The round trip itself was needless. An archive whose seeds are all far now asks for the next few partial blocks before they exist, and a validator answers each as soon as it shows it.
+On a virtual clock, with a round trip of 300 ms, one payment in each partial block and a lock 30 ms after it, we cut the link at ten moments. The archive lacked the sub-blocks of 4.7 locked partial blocks on average, and with a prototype of this change of none.
+
+**What is left.** Sub-blocks are three times the size of receipts and take another connection, so under load they can still arrive after the lock. So they do from a busy seed, from one of 0.2.0 or another archive, and in a backlog.
+
+**Cost.** A new kind of request, which 0.2.0 refuses; the archive then asks as before. A validator holds up to 64 of them open, for 2 s at most. Once in ten seconds for each seed that is late, the archive waits up to 500 ms in vain and fetches a few partial blocks twice. An archive with a near seed sends none.
+
+**Test.** `TestAFarArchiveHasTheSignedPaymentsOfAllThatItHasLocked` in `internal/node/reader`. `TestKnownIssueAnArchiveLocksBlocksBeforeItHasTheirSignedPayments` there shows what is left.

@@ -70,6 +70,12 @@ func (b *Backfill) parse(body []byte) (read func() []byte, err error) {
 // ServeHTTP answers an archive or FetchLedger, at the pace that it shares with all others who ask.
 func (b *Backfill) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxWantSize))
+	if len(body) > 0 && body[0] == kindWantAhead {
+		if body = b.holdAhead(r.Context(), body); body == nil {
+			http.Error(w, "this node cannot give that partial block as it comes", http.StatusServiceUnavailable)
+			return
+		}
+	}
 	read, malformed := b.parse(body)
 	if err := errors.Join(err, malformed); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)

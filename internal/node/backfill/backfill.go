@@ -122,8 +122,8 @@ type Backfill struct {
 	turns    wait.Turns[asker]
 	syncs    sharedSyncs
 	readBack *readBack
-	// passing counts those that wait for the upstream.
-	passing atomic.Int32
+	// passing counts those that wait for the upstream, and holding those that wait for their partial block.
+	passing, holding atomic.Int32
 	// own and reports say what this validator and each other holds.
 	own     atomic.Pointer[report]
 	reports [chain.MaxValidators]atomic.Pointer[report]

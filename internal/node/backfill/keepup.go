@@ -22,6 +22,8 @@ const (
 func (b *Backfill) keepUp(ctx context.Context) {
 	from := b.newSeeds()
 	defer from.client.CloseIdleConnections()
+	ahead := newPrefetcher(from)
+	defer ahead.close()
 	var taken chain.Position
 	for pause := keepUpPause; ctx.Err() == nil; {
 		changed, head := b.Replica.Changed(), b.Replica.Tips().Shown
@@ -33,7 +35,7 @@ func (b *Backfill) keepUp(ctx context.Context) {
 			}
 		case !b.Host.Idle() || b.hasBacklog():
 			wait.For(ctx, busyPause)
-		case b.takeLatest(ctx, from, &head, b.firstAfter(taken, head.Seq)):
+		case b.takeLatest(ctx, from, ahead, &head, b.firstAfter(taken, head.Seq)):
 			taken, pause = head.Position(), keepUpPause
 		default: // A seed may get the partial block a moment after us.
 			from.passOver()
@@ -59,21 +61,35 @@ func (b *Backfill) firstAfter(taken chain.Position, head uint64) uint64 {
 	return first
 }
 
-// takeLatest asks for the sub-blocks from the head down to a seq, and reports whether it got any.
-func (b *Backfill) takeLatest(ctx context.Context, from *seeds, head *chain.Header, lowest uint64) (got bool) {
+// takeLatest gets the sub-blocks from a seq up to the head, and reports whether it got the head's.
+func (b *Backfill) takeLatest(ctx context.Context, from *seeds, ahead *prefetcher, head *chain.Header, lowest uint64) (got bool) {
+	ahead.dropBelow(lowest)
+	ahead.askAfter(ctx, head.Seq)
 	ctx, cancel := context.WithTimeout(ctx, keepUpPatience)
 	defer cancel()
-	for seq, hash := head.Seq, head.Hash; seq >= lowest; got = true {
-		_, answer := from.ask(ctx, &want{seq: seq, lowest: lowest, detail: withBodies})
+	seq, hash := head.Seq, head.Hash
+	use := func(answer []byte) bool {
 		pieces, _ := decodeAnswer(b.Replica, answer, seq, hash) // An honest seed may be on another branch.
 		var wholes []*chain.Whole
 		for i := 0; i < len(pieces) && !pieces[i].Brief; i++ {
 			wholes, seq, hash = append(wholes, &pieces[i].Whole), seq-1, pieces[i].Parent
 		}
-		if wholes == nil {
+		if wholes != nil {
+			b.TakeBodies(wholes)
+		}
+		return wholes != nil
+	}
+	for ; seq >= lowest; got = true {
+		if ahead.take(seq, use) {
+			continue
+		}
+		began := time.Now()
+		_, answer := from.ask(ctx, &want{seq: seq, lowest: lowest, detail: withBodies})
+		took := time.Since(began)
+		if !use(answer) {
 			break
 		}
-		b.TakeBodies(wholes)
+		ahead.noteUsual(took)
 	}
 	return got
 }

@@ -41,6 +41,8 @@ type archiving struct {
 	validator string
 	// withholds makes it give no history but the stream.
 	withholds atomic.Bool
+	// refusesAhead makes it refuse a request for a partial block that is yet to come, as the previous release does.
+	refusesAhead atomic.Bool
 	// confirmRetain is the setting of the nodes that start from now on.
 	confirmRetain time.Duration
 	// retainAll makes them keep all receipts, and not only a second's.
@@ -67,7 +69,11 @@ func (a *archiving) startValidator(options replica.Options, archives ...string) 
 	a.source = a.network.NewNode(options)
 	history, mux := backfill.New(backfill.Config{Store: a.source.Store, Replica: a.source.Reader, Host: idleHost{}, Seeds: archives, Net: a.net, Log: log}), http.NewServeMux()
 	mux.HandleFunc(backfill.Path, func(w http.ResponseWriter, r *http.Request) {
-		if !a.withholds.Load() {
+		const kindWantAhead = 0xcc
+		body, _ := io.ReadAll(r.Body) // The handler refuses what is cut short.
+		if r.Body = io.NopCloser(bytes.NewReader(body)); a.refusesAhead.Load() && bytes.HasPrefix(body, []byte{kindWantAhead}) {
+			w.WriteHeader(http.StatusBadRequest)
+		} else if !a.withholds.Load() {
 			history.ServeHTTP(w, r)
 		}
 	})
