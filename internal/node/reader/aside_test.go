@@ -94,3 +94,22 @@ func (a *archiving) countServed(url string, blocks uint64) (served int) {
 	}
 	return served
 }
+
+func TestAnArchiveWithoutABucketGivesUpADamagedCheckpointThatNobodyReads(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		a, data := newArchiving(t), t.TempDir()
+		for range 3 {
+			a.save(data, 70)
+		}
+		_, stop := a.start(data, true, a.validator)
+		time.Sleep(time.Second) // A start may save one more checkpoint.
+		checkpoints, _ := filepath.Glob(filepath.Join(data, "checkpoints", "0*"))
+		older, err := os.ReadFile(checkpoints[len(checkpoints)-2])
+		check(t, err)
+		older[0] ^= 1
+		check(t, os.WriteFile(checkpoints[len(checkpoints)-2], older, 0o644))
+		time.Sleep(time.Minute)
+		check(t, stop())
+		check(t, a.verify(data))
+	})
+}

@@ -29,7 +29,8 @@ func delayed(to, from net.Conn, delay time.Duration, cut *atomic.Bool) {
 		}
 	}()
 	for err := error(nil); err == nil; {
-		data, n := make([]byte, 8<<10), 0
+		var n int
+		data := make([]byte, 8<<10)
 		n, err = from.Read(data)
 		parts <- part{time.Now().Add(delay), data[:n]}
 	}

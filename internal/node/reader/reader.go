@@ -100,6 +100,8 @@ func Run(ctx context.Context, config Config) error {
 	if config.Bucket != nil {
 		offloading := newOffloading(d, &config)
 		group.Go(func() error { offloading.run(ctx); return nil })
+	} else if config.Archive {
+		group.Go(func() error { return checkCheckpoints(ctx, d.Replica.Snapshots) })
 	}
 	syncs := new(daemon.SyncTimer)
 	syncs.Register(d.Metrics)
@@ -116,6 +118,17 @@ func probeDisk(ctx context.Context, d *daemon.Daemon, syncs *daemon.SyncTimer) e
 	const interval = 5 * time.Second
 	for wait.For(ctx, interval) {
 		if err := syncs.Time(d.Store.Sync); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkCheckpoints reads them back now and then, as an archive with a bucket does before each save. A start may need any of them.
+func checkCheckpoints(ctx context.Context, snapshots *replica.Snapshots) error {
+	const first, interval = 10 * time.Second, 10 * time.Minute
+	for pause := first; wait.For(ctx, pause); pause = interval {
+		if err := snapshots.ReadBack(func() bool { return ctx.Err() == nil }); err != nil {
 			return err
 		}
 	}
