@@ -2,16 +2,19 @@ package index_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/access"
 	"kestrel/internal/index"
+	"kestrel/internal/index/database"
 	"kestrel/internal/lab/memnet"
 )
 
@@ -158,6 +161,20 @@ func TestAStaleIndexDoesNotCallARequestsHoldOpen(t *testing.T) {
 		s.awaitStatus("it is stale", func(status api.IndexStatus) bool { return status.AsOf.Stale })
 		if status, err := s.client(token).RequestStatus(t.Context(), bill, chain.Final); reasonOf(err) != api.IndexBehind {
 			t.Errorf("got %+v and %v", status.Payment, err)
+		}
+	})
+}
+
+func TestAnIndexThatHasNotSavedItsChainIsBehindAndRefusesNoRequest(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		offline := must(database.Open(database.Config{Source: f.source}))
+		must(0, errors.Join(offline.Migrate(t.Context()), offline.Close()))
+		must(f.sql().Exec("CREATE TRIGGER slow BEFORE UPDATE OF chain_id ON progress BEGIN SELECT RAISE(ABORT, 'not yet'); END"))
+		s := f.start()
+		time.Sleep(time.Second)
+		if _, failure := call[any](s, http.MethodPost, "/v1/requests", fmt.Sprintf(`{"uri": %q}`, f.request(1)), token); failure == nil || failure.Reason != api.IndexBehind {
+			t.Errorf("got %v", failure)
 		}
 	})
 }

@@ -61,6 +61,7 @@ type follower struct {
 // Health implements httpapi.Follower.
 func (f *follower) Health() httpapi.Health {
 	health := f.freshness.Health()
+	health.Stale = health.Stale || health.Progress.ChainID == chain.Hash{}
 	health.WebhooksHeld, health.FailingTasks = f.holdsWebhooks(), f.failures.problem()
 	if nodes := f.nodes.Load(); nodes != nil {
 		health.Currency = nodes.Network().Currency

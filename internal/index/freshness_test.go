@@ -55,3 +55,13 @@ func TestADatabaseThatDoesNotAnswerIsNamed(t *testing.T) {
 		t.Error("the problem outlasts the wait")
 	}
 }
+
+// An empty chain has nothing that the database lacks, except its id.
+func TestAnIndexIsStaleUntilAWriterHasBegun(t *testing.T) {
+	f := &follower{freshness: &freshness{laggingAfter: laggingAfter}}
+	f.freshness.see(sighting{at: steadyNow().Add(time.Hour)})
+	before := f.Health().Stale
+	if f.freshness.resume(database.Progress{ChainID: chain.Hash{1}}); !before || f.Health().Stale {
+		t.Errorf("it was stale before: %v, and after: %v", before, f.Health().Stale)
+	}
+}

@@ -25,6 +25,7 @@ const (
 var (
 	ErrNoEndpoint      = errors.New("its payee has no webhook endpoint; add one first")
 	ErrTooManyRequests = fmt.Errorf("an account may have at most %d open requests watched", mostWatched)
+	ErrNoChain         = errors.New("the index has not heard from a node yet, so it does not know its chain")
 	ErrRequestNotHeld  = errors.New("it is for another chain, or may have been paid before this index begins")
 )
 
@@ -49,6 +50,8 @@ func (db *DB) WatchRequest(ctx context.Context, request chain.Request) error {
 	switch {
 	case err != nil:
 		return err
+	case progress.ChainID == chain.Hash{}:
+		return ErrNoChain
 	case request.ChainID != progress.ChainID && !ofAncestor || !progress.KnowsRequest(request):
 		return ErrRequestNotHeld
 	case endpoints == 0:

@@ -238,7 +238,7 @@ func checkChain(v *database.View, id chain.Hash) error {
 	case id == chain.Hash{} || id == v.ChainID:
 		return nil
 	case v.ChainID == chain.Hash{}:
-		return failure(api.IndexBehind, "the index has not heard from a node yet, so it does not know its chain")
+		return failure(api.IndexBehind, "%v", database.ErrNoChain)
 	}
 	if _, ended := v.SpanOf(id); ended {
 		return failure(api.IndexEnded, "the chain %v has ended, and the index has adopted its successor %v", id, v.ChainID)

@@ -210,6 +210,8 @@ func (w *webhooks) watchRequest(r *http.Request) (any, error) {
 	err = w.shares.managing(r.Context(), func() error { return w.DB.WatchRequest(r.Context(), request) })
 	if errors.Is(err, database.ErrNoEndpoint) || errors.Is(err, database.ErrTooManyRequests) || errors.Is(err, database.ErrRequestNotHeld) {
 		return nil, badParameter("uri", "%v", err)
+	} else if errors.Is(err, database.ErrNoChain) {
+		return nil, failure(api.IndexBehind, "%v", err)
 	}
 	return watch, err
 }
