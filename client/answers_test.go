@@ -233,3 +233,24 @@ func TestANodeCannotHideHeldMoneyBesideAProvenBalance(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplayedAnswerDoesNotTakeAProvenBalanceBack(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		var first atomic.Pointer[any]
+		var replays atomic.Bool
+		shop := f.Client
+		f.reconnect(client.Config{URLs: []string{f.altering(api.MethodBalance, func(result any) any {
+			if first.CompareAndSwap(nil, &result); replays.Load() {
+				return *first.Load()
+			}
+			return result
+		})}})
+		must(t, errorOf(f.ProvenBalance(f.ctx, f.Address(0))))
+		time.Sleep(15 * time.Second)
+		must(t, errorOf(shop.Pay(f.ctx, f.AccountKeys[0], f.prepare(5, 0), chain.Final)))
+		must(t, errorOf(f.ProvenBalance(f.ctx, f.Address(0))))
+		replays.Store(true)
+		equal(t, errors.Is(errorOf(f.ProvenBalance(f.ctx, f.Address(0))), client.ErrStale), true)
+	})
+}

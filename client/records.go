@@ -87,6 +87,7 @@ func (v *verifier) checkRecord(key chain.RecordKey, claim *api.Records) error {
 	if v.noteLock(&claim.Proof.Anchor); !same || !fitsProof(claim.AsOf, block, &claim.Proof.State, &claim.Proof.Anchor) {
 		return fmt.Errorf("%w: it is for another record or block", chain.ErrProof)
 	}
+	v.sawProven(chain.Final, claim.AsOf.Seq)
 	if record.Expired(claim.Proof.Headers[0].Slot) { // The ledger has it until it is swept.
 		claim.Records = nil
 	}

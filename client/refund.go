@@ -136,7 +136,7 @@ func (r *refunder) awaitOriginal(ctx context.Context) error {
 			if err := r.checkOriginal(found.Payment.IsRefund); err != nil {
 				return err
 			}
-			return r.checkRefundsHeld(ctx, &status)
+			return cmp.Or(r.checkAmount(ctx, &found.Payment), r.checkRefundsHeld(ctx, &status))
 		}
 		if errors.Is(err, ErrLost) {
 			return fmt.Errorf("%w: it is %s", ErrNotRefundable, ErrLost.Error())
@@ -213,6 +213,18 @@ func (r *refunder) checkOriginal(isRefund bool) error {
 		return fmt.Errorf("%w: %w, %s", ErrNotRefundable, ErrNotPayee, o.Payee)
 	}
 	return nil
+}
+
+// checkAmount demands a proof of a payment that claims to be a refund, since its id leaves its amount out.
+func (r *refunder) checkAmount(ctx context.Context, original *api.IndexedPayment) error {
+	if original.Refunds == (chain.ID{}) {
+		return nil
+	}
+	proven, err := r.client.confirmIndexed(ctx, r.index, Receipt{Receipt: original.Receipt, Level: original.Level, ChainID: original.ChainID}, chain.Locked)
+	if err == nil && proven.Proof == nil {
+		return fmt.Errorf("%w: it claims to be a refund, and no node in reach can prove its amount any more; name an archive", ErrNotRefundable)
+	}
+	return err
 }
 
 // isConsistent reports whether a receipt's id is that of its terms, in this chain or one that it goes on from.

@@ -533,3 +533,19 @@ func TestAReferenceInAnotherFormDoesNotRefundAgain(t *testing.T) {
 		s.expectRefunded(3)
 	})
 }
+
+func TestAnIndexCannotOverstateAPaymentThatClaimsToBeARefund(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		s := openShop(t)
+		claim := s.Purchase(0, 1, 1)
+		claim.Refunds, claim.Salt = s.sale, chain.Salt{}
+		s.sale = s.ID(claim)
+		s.finalize(claim)
+		s.settled[1].Amount = 9
+		s.expect(0, "", chain.ErrProof)
+		s.settled[1].Amount = 1
+		refund, err := s.refund(0, "")
+		must(t, err)
+		equal(t, refund.Amount, 1)
+	})
+}

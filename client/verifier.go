@@ -283,6 +283,7 @@ func (v *verifier) checkBalance(account chain.Address, claim *api.Balance) error
 	if v.noteLock(&claim.Proof.Anchor); !same || !fitsProof(claim.AsOf, block, &claim.Proof.State, &claim.Proof.Anchor) {
 		return fmt.Errorf("%w: it is for another balance or block", chain.ErrProof)
 	}
+	v.sawProven(chain.Final, claim.AsOf.Seq)
 	return nil
 }
 

@@ -814,7 +814,7 @@ export class Client {
       if (stale || !Number.isSafeInteger(seq) || seq < params.not_before) throw new StaleError();
       return checked(answer);
     });
-    this.#seen.note(level, found.as_of.seq);
+    this.#seen.note(level, found.as_of.seq, found.proof !== undefined);
     if (question.level !== "sealed") return found;
     await awaitSeal(tour, found.as_of, READ_PATIENCE_MS);
     return { ...found, level: "sealed" };

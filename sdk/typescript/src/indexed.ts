@@ -29,6 +29,9 @@ export async function confirmIndexed(
   level: Level,
   options: Options,
 ): Promise<IndexedPayment> {
+  // An index must not pass its word off as proven.
+  const { proof: _proof, seal: _seal, ...unproven } = listed as IndexedPayment & Partial<ProvenReceipt>;
+  listed = unproven;
   try {
     const proven = await client.confirm(listed, level);
     const terms = ["amount", "reference", "payer", "payee", "refunds"] as const;

@@ -91,6 +91,7 @@ export class Refunder {
     const began = await this.client.time(this.#options);
     const original = await this.#awaitOriginal(began);
     this.#checkOriginal(original);
+    await this.#checkAmount(original);
     await this.#checkRefundsHeld(original);
     for (; ; await sleep(INDEX_POLL_MS, this.#options.signal)) {
       try {
@@ -128,6 +129,19 @@ export class Refunder {
       throw new IndexError({ reason: "not_held", message });
     }
     await this.#checkAccountHeld(status, this.#refunder);
+  }
+
+  /** Demands a proof of a payment that claims to be a refund, since its id leaves its amount out. */
+  async #checkAmount(original: IndexedPayment): Promise<void> {
+    if (
+      !original.refunds ||
+      "proof" in (await confirmIndexed(this.client, this.index, original, "locked", this.#options))
+    )
+      return;
+    throw new RefundError(
+      "not_refundable",
+      "it claims to be a refund, and no node in reach can prove its amount any more; name an archive",
+    );
   }
 
   /** Throws unless the index has all earlier refunds. It keeps a split for any one party, but a refund only for its own two. */

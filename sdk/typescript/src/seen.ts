@@ -26,13 +26,13 @@ export class Seen {
     return this.#proven[level];
   }
 
-  note(level: Level, seq: number): void {
+  note(level: Level, seq: number, proven = false): void {
     this.#raise(this.#all, level, seq);
+    if (proven) this.#raise(this.#proven, level, seq);
   }
 
   noteReceipt(receipt: RequestReceipt): void {
-    this.note(receipt.level, receipt.seq);
-    if (receipt.proof || receipt.record) this.#raise(this.#proven, receipt.level, receipt.seq);
+    this.note(receipt.level, receipt.seq, !!(receipt.proof || receipt.record));
   }
 
   /**

@@ -16,3 +16,10 @@ test("events are stale for as long as a queue ages them", () => {
   }
   assert.equal(pace.lags, false);
 });
+
+test("a false seq counts only until the next answer", () => {
+  const pace = new Pace();
+  pace.saw({ ...as_of, seq: 2 ** 50 }, 0);
+  for (let seq = 1; seq <= 10; seq++) if (pace.heard(seq, 100)) pace.saw({ ...as_of, seq }, 0);
+  assert.equal(pace.lags, false);
+});

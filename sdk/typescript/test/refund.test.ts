@@ -287,3 +287,14 @@ test("a reference in another form does not refund again", async () => {
   await assert.rejects(shop.refund(3n, "café".normalize("NFD")), sdk.MalformedError);
   assert.equal(shop.refunded, 3);
 });
+
+test("an index cannot overstate a payment that claims to be a refund", async () => {
+  const shop = new Shop();
+  const claim = shop.execute({ payer: customer.address, payee: shop.key.address, amount: "1", refunds: shop.sale });
+  shop.sale = Object.assign(claim, { amount: "9", proof: {} }).id;
+  shop.confirm = async () => ({ ...claim, amount: "1" }) as unknown as sdk.ProvenReceipt;
+  await assert.rejects(shop.refund(), sdk.ProofError);
+  const pruned = new sdk.RpcError({ code: 1, message: "scripted", data: { reason: "pruned", retry: "elsewhere" } });
+  shop.confirm = (id) => Promise.reject(new sdk.UndecidedError(id, pruned));
+  await assert.rejects(shop.refund(), { reason: "not_refundable" });
+});
