@@ -13,4 +13,5 @@ The payment was signed and in time, so no balance was wrong. But that lane's mar
 
 **Cost.** Overruling uses up one more epoch.
 
-**Test.** `TestOnlyAChangeThatNamesAnEpochOverrulesARestart` in `internal/cli`. `TestKnownIssueASubBlockCrossesBetweenEpochsOfOneNumber` in `internal/lab/sim` is that seed with the earlier act.
+**Since then.** Forced restarts and overruling were removed, and with them both tests of this bug. Each case above began with a restart that a minority had forced. Every validator that a restart keeps must now consent to it, and by our reading two branches with one number take a [fork](../../docs/recovery.md#a-fork).
+Marks still do not name their branch, and no test stages a sub-block that crosses between the sides of a fork.

@@ -56,3 +56,20 @@ func TestAFolderThatHasRunOnWithoutItsFirstBlocksCallsNoPaymentExpired(t *testin
 	_ = s.compare(t, d.Replica.Reader) // It may refuse.
 	check(t, d.Close())
 }
+
+// An earlier release cannot read that genesis, and must refuse the folder instead of calling it damaged.
+func TestAnEndedFolderGetsTheFormatOfItsSuccessorsVersion(t *testing.T) {
+	network, dir := chaintest.NewNetworkIn(3, 1, 2, 1000), t.TempDir()
+	node := network.NewNodeIn(dir, replica.Options{})
+	terms := chaintest.NewNetworkIn(chain.LatestProtocol, 1, 2, 1000).Genesis.Network.Genesis
+	terms.Parent = network.SuccessorAt(node.Finalize(network.Purchase(0, 1, 1)).Header).Parent
+	successor, err := chain.NewNetwork(terms)
+	check(t, err)
+	network.ApproveSuccessor(successor)
+	check(t, errors.Join(node.Succeed(successor), node.Store.Close()))
+	s, err := store.OpenReadOnly(dir, network.Genesis.Network.ID)
+	check(t, err)
+	if check(t, s.Close()); s.WasBefore(store.Format()) {
+		t.Error("it has kept its format")
+	}
+}

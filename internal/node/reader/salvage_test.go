@@ -1,6 +1,8 @@
 package reader
 
 import (
+	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/buckettest"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/disktest"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/verify"
 	"kestrel/internal/state/replica"
@@ -126,4 +129,27 @@ func TestVerifyFailsIfTheBucketCannotRefillADisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestVerifyFailsIfTheBucketHasLostAVolumeThatTheDiskStillHas(t *testing.T) {
+	salvageTest(t, func(a *archiving) {
+		data, kept := a.TempDir(), map[string][]byte{}
+		for range 3 {
+			a.save(data, 70)
+			volumes, err := disktest.Files(filepath.Join(data, "volumes"))
+			check(a.T, err)
+			maps.Copy(kept, volumes)
+		}
+		for name, content := range kept { // as with a larger local history
+			check(a.T, os.WriteFile(filepath.Join(data, "volumes", name), content, 0o644))
+		}
+		check(a.T, a.verify(data))
+		first := a.bucket.Names("/volumes/")[0]
+		a.bucket.Change(first, func(data []byte) []byte { data[0] ^= 1; return data })
+		garbled := a.verify(data)
+		a.bucket.Lose(first)
+		if lost := a.verify(data); !errors.Is(garbled, store.ErrCorrupt) || !errors.Is(lost, store.ErrCorrupt) {
+			a.Errorf("a wrong object gave %v, and a lost one %v", garbled, lost)
+		}
+	})
 }

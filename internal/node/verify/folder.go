@@ -58,6 +58,9 @@ func FolderWithBucket(ctx context.Context, g *genesis.Genesis, dir string, moved
 		err = fmt.Errorf("%w: %w", store.ErrCorrupt, err)
 	}
 	if err == nil && s.NeedsBucket() {
+		err = s.CheckLocalUploads(ctx)
+	}
+	if err == nil && s.NeedsBucket() {
 		err = store.CheckRefill(ctx, g.Network.ID, moved, func(saved *store.Store) error {
 			_, err := replica.Open(g, saved, options)
 			return err

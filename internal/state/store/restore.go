@@ -100,6 +100,35 @@ func CheckRefill(ctx context.Context, chainID chain.Hash, from bucket.Bucket, ch
 	return nil
 }
 
+// CheckLocalUploads reads the objects of the volumes that are still on the disk, which no reading of rows would touch. It is for a read-only store with a bucket.
+func (s *Store) CheckLocalUploads(ctx context.Context) error {
+	f, ok := s.engine.(readOnlyFolder)
+	if !ok {
+		return errNotScannable
+	}
+	names, err := f.files.List(f.mover.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	transfers, ctx := errgroup.WithContext(ctx)
+	transfers.SetLimit(transfersAtOnce)
+	for _, name := range names {
+		if v, ok := parseVolumeName(name); ok {
+			transfers.Go(func() error {
+				upload, uploaded, err := f.uploadOf(v.number)
+				if !uploaded {
+					return err
+				}
+				if err = s.remote.download(ctx, io.Discard, upload); isWrong(err) {
+					return fmt.Errorf("%w: in the bucket: %w", ErrCorrupt, err)
+				}
+				return err
+			})
+		}
+	}
+	return transfers.Wait()
+}
+
 func isOfDatabase(name string) bool { return path.Dir(name) == rowsName }
 
 func (b *objects) downloadDatabase(ctx context.Context, c *catalog, dir string) error {
