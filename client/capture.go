@@ -59,17 +59,19 @@ var (
 // the index is nil or does not have the hold, the error is a [*HoldClosedError] that leaves open what closed the hold.
 // At the level sealed, that error waits for a seal too.
 //
+// What it signs rests on the hold's proven receipt or record. Where neither is to be had, that takes the word of two nodes, or of the client's only one.
+//
 // Any other error is one of the two above, [ErrNotSealed], or one of [Client.Pay]'s.
 func (c *Client) Capture(ctx context.Context, key Signer, index *Index, capture Capture, level chain.Level) (Receipt, error) {
 	if err := capture.check(); err != nil {
 		return Receipt{}, fmt.Errorf("%w: %w", ErrCaptureRefused, err)
 	}
-	return (&capturer{c, key, index, capture, level}).run(ctx)
+	return (&capturer{client: c, key: key, index: index, Capture: capture, level: level}).run(ctx)
 }
 
 // Release gives all that is left of a hold back to its payer. Otherwise it is like [Client.Capture].
 func (c *Client) Release(ctx context.Context, key Signer, index *Index, hold chain.ID, level chain.Level) (Receipt, error) {
-	return (&capturer{c, key, index, Capture{Hold: hold}, level}).run(ctx)
+	return (&capturer{client: c, key: key, index: index, Capture: Capture{Hold: hold}, level: level}).run(ctx)
 }
 
 // A capturer makes one capture. A release is one that takes nothing.
@@ -79,6 +81,8 @@ type capturer struct {
 	index  *Index
 	Capture
 	level chain.Level
+	// misread says that the ledger has declined an attempt, because the hold was not as it had been read.
+	misread bool
 }
 
 func (c *capturer) releases() bool { return !c.All && c.Amount == 0 }
@@ -117,6 +121,17 @@ func (c *capturer) attempt(ctx context.Context) (Receipt, error) {
 	if errors.Is(err, ErrHoldClosed) {
 		hold, err = c.awaitHold(ctx)
 	}
+	if errors.Is(err, ErrHoldClosed) {
+		receipt, verdict := c.recall(ctx)
+		if closed, ok := errors.AsType[*HoldClosedError](verdict); !ok || closed.Status != nil && closed.Status.State != api.HoldOpen {
+			return receipt, verdict
+		}
+		if hold, err = c.confirmedHold(ctx); errors.Is(err, ErrHoldClosed) { // No index has seconded the node.
+			return Receipt{}, verdict
+		}
+	} else if err == nil {
+		hold, err = c.verify(ctx, &hold)
+	}
 	switch {
 	case errors.Is(err, ErrHoldClosed):
 		return c.recall(ctx)
@@ -125,26 +140,60 @@ func (c *capturer) attempt(ctx context.Context) (Receipt, error) {
 	case hold.Payee != c.key.Account():
 		return Receipt{}, notThePayee(hold.Payee)
 	}
-	if hold, err = c.withLockedSteps(ctx, &hold); err != nil {
-		return Receipt{}, err
-	}
 	if earlier, found := hold.CaptureNamed(c.Reference); found {
 		return c.repeat(ctx, &hold, earlier)
 	}
 	return c.pay(ctx, &hold)
 }
 
-// withLockedSteps fails with errHoldChanged while one of the hold's captures may yet be revoked. A call that built
+// verify returns the hold to build on, given what one node has said of it.
+func (c *capturer) verify(ctx context.Context, said *chain.Hold) (chain.Hold, error) {
+	if !c.misread && c.isAsPlaced(ctx, said) {
+		return *said, nil
+	}
+	if err := c.checkStepsLocked(ctx, said); err != nil {
+		return chain.Hold{}, err
+	}
+	if hold, err := c.confirmedHold(ctx); !errors.Is(err, ErrHoldClosed) {
+		return hold, err
+	}
+	if _, err := c.placedHold(ctx, chain.Final); err != nil && !errors.Is(err, ErrHoldClosed) { // It may have been too new.
+		return chain.Hold{}, err
+	}
+	return c.confirmedHold(ctx)
+}
+
+// isAsPlaced reports whether a hold is just as its proven receipt made it. If the node has hidden steps, the ledger declines what they rule out.
+func (c *capturer) isAsPlaced(ctx context.Context, hold *chain.Hold) bool {
+	if len(hold.Captures) > 0 || hold.Held != hold.Amount {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, briefly)
+	defer cancel()
+	placed, err := c.client.await(ctx, c.Hold, chain.Provisional, retry.AskThoseInReach)
+	return err == nil && placed.IsHold() && placed.Payer == hold.Payer && placed.Payee == hold.Payee &&
+		placed.Reference == hold.Reference && placed.Total() == hold.Amount && slices.Equal(placed.Sale().Parts, hold.Parts)
+}
+
+func (c *capturer) confirmedHold(ctx context.Context) (chain.Hold, error) {
+	found, err := c.client.confirmedRecord(ctx, chain.HoldKey(c.Hold))
+	if err != nil {
+		return chain.Hold{}, fmt.Errorf("checking the hold: %w", err)
+	}
+	return holdIn(&found, c.Hold)
+}
+
+// checkStepsLocked fails with errHoldChanged while one of the hold's captures may yet be revoked. A call that built
 // on such a step could be refused for nothing, or close the hold and so release what the step gave back.
-func (c *capturer) withLockedSteps(ctx context.Context, latest *chain.Hold) (chain.Hold, error) {
+func (c *capturer) checkStepsLocked(ctx context.Context, latest *chain.Hold) error {
 	if len(latest.Captures) == 0 {
-		return *latest, nil
+		return nil
 	}
 	locked, err := c.client.Hold(ctx, c.Hold, chain.Locked)
 	if errors.Is(err, ErrHoldClosed) || err == nil && locked.Held != latest.Held {
-		return chain.Hold{}, errHoldChanged
+		return errHoldChanged
 	}
-	return locked, err
+	return err
 }
 
 // ErrNotPayee is wrapped by the refusal of a capture, a release or a refund that is signed for the wrong account.
@@ -189,6 +238,7 @@ func (c *capturer) pay(ctx context.Context, hold *chain.Hold) (Receipt, error) {
 	receipt, err := paying.reach(ctx, c.level)
 	if decline, ok := errors.AsType[*DeclinedError](err); ok && (decline.Receipt.Reason == chain.HoldClosed || decline.Receipt.Reason == chain.CaptureMismatch) {
 		c.client.known.saw(chain.Final, decline.Receipt.Seq)
+		c.misread = true
 		return Receipt{}, errHoldChanged
 	}
 	return receipt, err
@@ -235,7 +285,7 @@ func (c *capturer) repeat(ctx context.Context, hold *chain.Hold, earlier chain.P
 	switch {
 	case SafeToPayAfresh(err): // It has been revoked.
 		return Receipt{}, errHoldChanged
-	case err == nil && !c.namesPartsOf(&receipt.Purchase):
+	case err == nil && !c.madeBy(&receipt.Purchase, nil):
 		return Receipt{}, differs
 	case hasCode(err, api.CodePruned):
 		receipt, err = c.recall(ctx)
@@ -281,7 +331,7 @@ func (c *capturer) askIndex(ctx context.Context) (api.HoldAnswer, error) {
 	}
 }
 
-// madeBy reports whether a step of the hold did what this call asks for.
+// madeBy reports whether a step of the hold did what this call asks for. Only a capture of All needs the status.
 func (c *capturer) madeBy(step *chain.Purchase, status *api.HoldStatus) bool {
 	terms := step.Capture()
 	sameAmount := step.Total() == c.Amount

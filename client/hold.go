@@ -55,6 +55,10 @@ func (c *Client) Hold(ctx context.Context, id chain.ID, level chain.Level) (chai
 	if err != nil {
 		return chain.Hold{}, err
 	}
+	return holdIn(&found, id)
+}
+
+func holdIn(found *api.Records, id chain.ID) (chain.Hold, error) {
 	record, open := found.Find(chain.HoldKey(id))
 	if !open {
 		return chain.Hold{}, ErrHoldClosed

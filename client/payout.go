@@ -24,6 +24,7 @@ type Payout struct {
 	// Rate is the most rows to send in a second: [DefaultPayoutRate] unless given.
 	Rate int
 	// OnResult, if not nil, is told of each row that is found to be paid, or is dealt with. Calls do not overlap.
+	// It shows progress: that a row is paid is one node's word until PayOut returns.
 	OnResult func(row int, result RowResult)
 }
 
@@ -68,9 +69,8 @@ var ErrPayoutIncomplete = errors.New("the payout is incomplete")
 // remembers the paid rows, so it is safe to call again after any error or crash, from any machine, and twice at once.
 // If two calls at once have different rows, one of them stops.
 //
-// Without an error, all rows are paid and final, and the validators' keys prove their number and their total.
-// Where nodes withhold proofs of records, the keys prove each row instead. Only a row that another call paid, and whose receipt
-// the nodes in reach have pruned, rests on the word of two nodes, or of the client's only one.
+// Without an error, all rows are paid and final. With or without one, the validators' keys prove each result that is paid or declined.
+// Only a row that another call paid, and whose receipt the nodes in reach have pruned, may rest on the word of two nodes, or of the client's only one.
 // If it returns no results it has sent nothing: see [ErrPayoutClosed], [ErrPayoutChanged], [ErrPayoutFunds], [DeniedError] and [RowError].
 // Otherwise there is one for each row, and an error wraps [ErrPayoutIncomplete].
 func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowResult, error) {
@@ -81,17 +81,12 @@ func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowRe
 	} else if payout.DryRun {
 		return run.results, nil
 	}
-	if err := run.nameList(ctx); err != nil {
-		return nil, err
-	}
 	run.provesRows = c.nodes.limited.Load()
 	err := run.payAll(ctx)
 	if run.isOvertaken() && run.paidByRival(ctx) {
 		err = nil
 	}
-	if err == nil {
-		err = run.prove(ctx)
-	}
+	err = cmp.Or(err, run.prove(ctx))
 	if paid, _ := run.paid(); err == nil && paid < len(run.Rows) {
 		err = fmt.Errorf("%d of its %d rows were declined", len(run.Rows)-paid, len(run.Rows))
 	}
@@ -115,6 +110,8 @@ type payoutRun struct {
 	planned chain.PayoutPlan
 	// provesRows says that each row that the run pays comes with its own proof.
 	provesRows bool
+	// proven marks the paid rows that have been checked one by one.
+	proven []bool
 
 	mu      sync.Mutex
 	results []RowResult
@@ -165,10 +162,14 @@ func (r *payoutRun) attemptRow(ctx context.Context, i int) error {
 	_, err = p.reach(ctx, chain.Locked)
 	switch decline, declined := errors.AsType[*DeclinedError](err); {
 	case err == nil:
+		r.proven[i] = !p.unproven
 		r.note(i, RowResult{State: RowPaid, ID: p.id})
 	case declined && decline.Receipt.Reason == chain.AlreadyPaid:
 		r.known.sawReceipt(&decline.Receipt) // A node that lags would lack the row's record.
-		return r.recall(ctx, i, i+1)
+		if err = r.recall(ctx, i, i+1, r.lockedRecords); !r.results[i].State.IsPaid() {
+			r.note(i, RowResult{State: RowUndecided, ID: p.id})
+			return cmp.Or(err, fmt.Errorf("%w: the node hides the payment of row %d", chain.ErrProof, i+1))
+		}
 	case declined:
 		r.note(i, RowResult{State: RowDeclined, ID: p.id, Reason: decline.Receipt.Reason})
 		if decline.Receipt.Reason != chain.PayoutChanged {

@@ -35,7 +35,7 @@ func (r *payoutRun) isOvertaken() bool {
 // With another secret, the same rows have another list.
 func (r *payoutRun) paidByRival(ctx context.Context) bool {
 	paid, _ := r.paid()
-	for idle := 0; paid < len(r.Rows) && idle < rivalPatience && wait.For(ctx, time.Second) && r.recall(ctx, 0, len(r.Rows)) == nil; {
+	for idle := 0; paid < len(r.Rows) && idle < rivalPatience && wait.For(ctx, time.Second) && r.recall(ctx, 0, len(r.Rows), r.lockedRecords) == nil; {
 		idle++
 		if now, _ := r.paid(); now > paid {
 			paid, idle = now, 0

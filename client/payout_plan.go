@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 )
 
@@ -37,16 +39,25 @@ func (r *payoutRun) plan(ctx context.Context) error {
 		return err
 	}
 	r.names, r.results = r.nameRows(r.key.Account()), slices.Repeat([]RowResult{{State: RowUnpaid}}, len(r.Rows))
+	r.proven = make([]bool, len(r.Rows))
 	means, err := r.meansOf(ctx, r.key)
 	if err != nil {
 		return err
 	}
-	if err := r.recallEarlierRuns(ctx); err != nil {
+	state, err := r.recallEarlierRuns(ctx)
+	if err == nil {
+		err = means.cover(r.Rows, r.results)
+	}
+	if err == nil && !r.DryRun {
+		err = r.nameList(ctx)
+	}
+	if err != nil || !r.DryRun && state.List == r.planned.List {
 		return err
 	}
+	// The count lets this list take over from another. One that is too high could get a changed row paid again.
 	found, _ := r.paid()
 	r.planned.Found = uint32(found)
-	return means.cover(r.Rows, r.results)
+	return r.proveEach(ctx)
 }
 
 func (p *Payout) check() error {
@@ -81,15 +92,30 @@ func (p *Payout) nameRows(payer chain.Address) []chain.PayoutRow {
 
 func (r *payoutRun) stateKey() chain.RecordKey { return r.names[0].Payout.RecordKey(r.names[0].Payer) }
 
-func (r *payoutRun) recallEarlierRuns(ctx context.Context) error {
+// recallEarlierRuns does not refuse a payout on one node's word, since that invites paying it under another id.
+func (r *payoutRun) recallEarlierRuns(ctx context.Context) (state chain.PayoutState, _ error) {
 	found, err := r.Records(ctx, chain.Locked, r.stateKey())
 	record, begun := found.Find(r.stateKey())
 	if err != nil {
-		return err
+		return state, err
 	} else if !begun {
-		return r.checkNewID(ctx)
+		return state, r.checkNewID(ctx)
 	}
-	state := chain.ReadPayoutState(&record)
+	state = chain.ReadPayoutState(&record)
+	refusal := r.recallRows(ctx, state, r.lockedRecords)
+	if !errors.Is(refusal, ErrPayoutClosed) && !errors.Is(refusal, ErrPayoutChanged) {
+		return state, refusal
+	}
+	found, err = r.confirmedRecord(ctx, r.stateKey())
+	if record, begun = found.Find(r.stateKey()); !begun {
+		return state, fmt.Errorf("one node says that %s: %w", refusal.Error(), cmp.Or(err, ErrNoRecord))
+	}
+	state = chain.ReadPayoutState(&record)
+	return state, r.recallRows(ctx, state, r.agreedRecords)
+}
+
+// recallRows fails unless the payout is open, and all the rows that its state counts are among this run's.
+func (r *payoutRun) recallRows(ctx context.Context, state chain.PayoutState, read rowReader) error {
 	now, err := r.Time(ctx)
 	if err != nil {
 		return err
@@ -97,7 +123,7 @@ func (r *payoutRun) recallEarlierRuns(ctx context.Context) error {
 		return fmt.Errorf("%w: it began on %s and paid %d rows for %v, but the chain no longer knows which", ErrPayoutClosed,
 			closes.Add(-chain.PayoutLifetime).Format(time.DateOnly), state.Rows, state.Total)
 	}
-	if err := r.recall(ctx, 0, len(r.Rows)); err != nil {
+	if err := r.recall(ctx, 0, len(r.Rows), read); err != nil {
 		return err
 	}
 	if rows, total := r.paid(); rows < int(state.Rows) {
@@ -119,31 +145,53 @@ func (r *payoutRun) checkNewID(ctx context.Context) error {
 	return checkNewName(r.ID, func(id string) bool { _, used := found.Find(keyOf(id)); return used })
 }
 
+// A rowReader returns the records of some of an account's rows.
+type rowReader func(ctx context.Context, owner chain.Address, keys []chain.RecordKey) (api.Records, error)
+
+func (r *payoutRun) lockedRecords(ctx context.Context, owner chain.Address, keys []chain.RecordKey) (api.Records, error) {
+	return r.recordsOf(ctx, owner, chain.Locked, keys)
+}
+
 // recall notes which of a range of rows other runs have paid.
-func (r *payoutRun) recall(ctx context.Context, from, to int) error {
-	keys, rowOf := make([]chain.RecordKey, 0, to-from), map[chain.RecordKey]int{}
+func (r *payoutRun) recall(ctx context.Context, from, to int, read rowReader) error {
+	var open []int
 	for i := from; i < to; i++ {
 		if r.results[i].isOpen() {
-			key := r.names[i].RecordKey()
-			keys, rowOf[key] = append(keys, key), i
+			open = append(open, i)
 		}
 	}
-	found, err := r.recordsOf(ctx, r.key.Account(), chain.Locked, keys)
+	ids, err := r.paymentsOf(ctx, open, read)
+	for _, i := range open {
+		if id, paid := ids[i]; paid {
+			r.note(i, RowResult{State: RowAlreadyPaid, ID: id})
+		}
+	}
+	return err
+}
+
+// paymentsOf returns the ids of the purchases that have paid any of some rows.
+func (r *payoutRun) paymentsOf(ctx context.Context, rows []int, read rowReader) (map[int]chain.ID, error) {
+	keys, rowOf, ids := make([]chain.RecordKey, 0, len(rows)), map[chain.RecordKey]int{}, map[int]chain.ID{}
+	for _, i := range rows {
+		key := r.names[i].RecordKey()
+		keys, rowOf[key] = append(keys, key), i
+	}
+	found, err := read(ctx, r.key.Account(), keys)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, record := range found.Records {
 		i, asked := rowOf[record.Key]
 		if !asked {
-			return fmt.Errorf("%w: the node gave a record that was not asked for", chain.ErrProof)
+			return nil, fmt.Errorf("%w: the node gave a record that was not asked for", chain.ErrProof)
 		}
 		purchase, err := r.names[i].PurchaseIn(&record)
 		if err != nil {
-			return &RowError{i, err}
+			return nil, &RowError{i, err}
 		}
-		r.note(i, RowResult{State: RowAlreadyPaid, ID: purchase.ID(r.chainOfRow(purchase.Expiry))})
+		ids[i] = purchase.ID(r.chainOfRow(purchase.Expiry))
 	}
-	return nil
+	return ids, nil
 }
 
 // chainOfRow tells by a paid row's expiry which chain it was signed for: this one, or one that it goes on from.

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"sync/atomic"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,99 +15,93 @@ import (
 	"kestrel/internal/retry"
 )
 
-// mostProofsOpen is how many rows' proofs may be asked for at once.
-const mostProofsOpen = 16
+const (
+	// mostProofsOpen is how many rows' proofs may be asked for at once.
+	mostProofsOpen = 16
+	// proofPatience ends the wait for the receipt of a row that is said to be paid. An invented one stays pending until its expiry.
+	proofPatience = 20 * time.Second
+)
 
-// prove checks what the nodes have said of the rows. If it fails, those that rest on a node's word become undecided.
+// prove checks what the nodes have said of the rows. Those that still rest on one node's word become undecided.
 func (r *payoutRun) prove(ctx context.Context) error {
-	if rows, _ := r.paid(); rows == 0 {
+	rows, total := r.paid()
+	if rows == 0 {
 		return nil
 	}
-	var unproven []int
-	for i, result := range r.results {
-		if result.State == RowAlreadyPaid || result.State == RowPaid && !r.provesRows {
-			unproven = append(unproven, i)
-		}
+	state, proven, err := r.finalState(ctx)
+	if err == nil && (int(state.Rows) != rows || state.Total != total) {
+		err = fmt.Errorf("the chain has %d paid rows for %v, but this run knows of %d for %v", state.Rows, state.Total, rows, total)
 	}
-	r.known.saw(chain.Final, r.known.saw(chain.Locked, 0)) // The answer must wait until the rows are final.
-	proven, err := r.ProvenRecord(ctx, r.stateKey())
-	if IsForbidden(err) {
-		err = r.proveEach(ctx, unproven)
-	} else if err == nil {
-		err = r.checkState(&proven)
-	}
-	if err == nil {
+	// All paid rows belong to the state's list. If that is this run's, and its other rows are declined, their number tells which they are.
+	inDoubt := func(result RowResult) bool { return !result.State.IsPaid() && result.State != RowDeclined }
+	if err == nil && proven && state.List == r.planned.List && !slices.ContainsFunc(r.results, inDoubt) {
 		return nil
 	}
-	for _, i := range unproven {
+	if err = cmp.Or(err, r.proveEach(ctx)); err == nil {
+		return nil
+	}
+	for _, i := range r.unproven() {
 		r.results[i].State = RowUndecided
 	}
 	return fmt.Errorf("proving it: %w", err)
 }
 
-// checkState compares the payout's record with the run's results.
-func (r *payoutRun) checkState(found *api.Records) error {
-	rows, total := r.paid()
+func (r *payoutRun) finalState(ctx context.Context) (_ chain.PayoutState, proven bool, _ error) {
+	r.expectFinal()
+	found, err := r.ProvenRecord(ctx, r.stateKey())
+	if IsForbidden(err) {
+		found, err = r.Records(ctx, chain.Final, r.stateKey())
+	}
 	record, _ := found.Find(r.stateKey())
-	if state := chain.ReadPayoutState(&record); int(state.Rows) != rows || state.Total != total {
-		return fmt.Errorf("the chain has %d paid rows for %v, but this run knows of %d for %v", state.Rows, state.Total, rows, total)
-	}
-	return nil
+	return chain.ReadPayoutState(&record), found.Proof != nil, err
 }
 
-// proveEach is for nodes that withhold proofs of records. A row's id stands for all its terms.
-func (r *payoutRun) proveEach(ctx context.Context, rows []int) error {
-	var pruned atomic.Bool
-	proofs, proving := errgroup.WithContext(ctx)
-	proofs.SetLimit(mostProofsOpen)
-	for _, i := range rows {
-		proofs.Go(func() error {
-			_, err := r.await(proving, r.results[i].ID, chain.Locked, retry.AskThoseInReach)
-			if r.results[i].State == RowAlreadyPaid && hasCode(err, api.CodePruned) {
-				pruned.Store(true)
-				return nil
-			}
-			return err
-		})
-	}
-	if err := proofs.Wait(); err != nil {
-		return err
-	}
-	if pruned.Load() {
-		return r.confirmState(ctx, min(2, len(r.nodes.links)))
-	}
-	return r.confirmState(ctx, 1)
-}
-
-// confirmState fails unless so many nodes have a final record of the payout that fits the run's results.
-func (r *payoutRun) confirmState(ctx context.Context, nodes int) (failure error) {
-	const laps = 3
-	agreed, first := map[int]bool{}, r.nodes.tour().Node
-	for turn := range laps * len(r.nodes.links) {
-		node := (first + turn) % len(r.nodes.links)
-		if err := r.checkStateAt(ctx, node); err != nil {
-			failure = err
-		} else if agreed[node] = true; len(agreed) == nodes {
-			return nil
+// unproven returns the rows that are paid only by one node's word.
+func (r *payoutRun) unproven() (rows []int) {
+	for i, result := range r.results {
+		if result.State.IsPaid() && !r.proven[i] {
+			rows = append(rows, i)
 		}
 	}
-	return fmt.Errorf("it takes the word of %d of the nodes, and has that of %d: %w", nodes, len(agreed), failure)
+	return rows
 }
 
-func (r *payoutRun) checkStateAt(ctx context.Context, node int) error {
-	l, err := r.nodes.link(ctx, node)
+// proveEach proves rows by their receipts. A row's id stands for all its terms.
+func (r *payoutRun) proveEach(ctx context.Context) error {
+	proofs, proving := errgroup.WithContext(ctx)
+	proofs.SetLimit(mostProofsOpen)
+	for _, i := range r.unproven() {
+		if proving.Err() == nil {
+			proofs.Go(func() error { return r.proveRow(proving, i) })
+		}
+	}
+	if err := cmp.Or(proofs.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	return r.confirmPruned(ctx, r.unproven())
+}
+
+// proveRow leaves another run's row unproven if its receipt is pruned.
+func (r *payoutRun) proveRow(ctx context.Context, i int) error {
+	patient, cancel := context.WithTimeout(ctx, proofPatience)
+	defer cancel()
+	_, err := r.await(patient, r.results[i].ID, chain.Locked, retry.AskThoseInReach)
+	if r.proven[i] = err == nil; err == nil || r.results[i].State == RowAlreadyPaid && hasCode(err, api.CodePruned) {
+		return nil
+	}
+	return cmp.Or(ctx.Err(), r.known.stopped(), errors.New((&RowError{i, err}).Error()+", although a node calls it paid"))
+}
+
+// confirmPruned checks rows against the records on which two nodes agree.
+func (r *payoutRun) confirmPruned(ctx context.Context, rows []int) error {
+	ids, err := r.paymentsOf(ctx, rows, r.agreedRecords)
 	if err != nil {
 		return err
 	}
-	params := api.RecordsParams{Keys: []chain.RecordKey{r.stateKey()}, Level: chain.Final, NotBefore: r.known.saw(chain.Final, 0)}
-	if params, err = r.nodes.recordsQuestion(ctx, l, params); err != nil {
-		return err
+	for _, i := range rows {
+		if r.proven[i] = ids[i] == r.results[i].ID; !r.proven[i] {
+			return fmt.Errorf("%w: only one node calls row %d paid", chain.ErrProof, i+1)
+		}
 	}
-	var found api.Records
-	if err := r.nodes.followUp(ctx, l, 2*briefly, api.MethodRecords, params, &found); err != nil {
-		return err
-	} else if found.AsOf.Stale {
-		return ErrStale
-	}
-	return r.checkState(&found)
+	return nil
 }

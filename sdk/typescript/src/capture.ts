@@ -15,8 +15,9 @@ import { isPruned } from "./parent.js";
 import { type Part, type PartOrder, parseParts, positive } from "./parts.js";
 import { totalOf } from "./postings.js";
 import { encodeReference, isPurchaseId, lifetimeFor, randomSalt } from "./purchase.js";
+import { saleOf } from "./sale.js";
 import { type Signer, accountOf } from "./signer.js";
-import { sleep } from "./wait.js";
+import { sleep, withTimeout } from "./wait.js";
 
 /** Takes an `amount` of a hold, or with `all: true` all that is still held. */
 export interface Capture {
@@ -46,6 +47,10 @@ export interface Step {
 
 const CAPTURE: Members<Capture> = { hold: 1, amount: 1, all: 1, keepOpen: 1, reference: 1, parts: 1 };
 const RETRY_MS = 100;
+/** After so long without a hold's receipt, its record is checked instead. */
+const RECEIPT_PATIENCE_MS = 1500;
+
+const textOf = ({ payee, amount }: Part) => `${payee}=${amount}`;
 
 export function releaseStep(hold: Hex): Step {
   if (!isPurchaseId(hold)) throw new MalformedError(`${hold} is not the id of a hold`);
@@ -69,6 +74,8 @@ export function captureStep(capture: Capture): Step {
 /** What a capturer needs of a client. `finalSeq` is the latest that it has reported as final. */
 export interface HoldChain extends Chain {
   hold(id: Hex, options: LevelOptions): Promise<Hold | undefined>;
+  /** Returns the final hold by a proof, or else by the word of two nodes. */
+  confirmedHold(id: Hex): Promise<Hold | undefined>;
   wait(id: Hex, options: LevelOptions): Promise<ProvenReceipt>;
   finalSeq(): number;
   /** Waits until a hold's present final state is sealed. */
@@ -77,6 +84,9 @@ export interface HoldChain extends Chain {
 
 /** Makes one capture or release. An attempt gives undefined if it took nothing, because the hold was no longer as it had been read. */
 export class Capturer {
+  /** The ledger has declined an attempt, because the hold was not as it had been read. */
+  #misread = false;
+
   constructor(
     private readonly client: HoldChain,
     private readonly key: Signer,
@@ -108,26 +118,58 @@ export class Capturer {
   }
 
   async #attempt(): Promise<IndexedPayment | undefined> {
-    let hold =
+    const said =
       (await this.client.hold(this.step.hold, this.#at("provisional"))) ?? (await this.#placedHold("provisional"));
     // Until it is final, what has closed the hold may yet be revoked.
-    if (!hold) return (await this.#placedHold("final")) ? undefined : this.#recall();
-    this.#checkPayee(hold);
-    if (hold.captures.length > 0) {
+    if (!said) return (await this.#placedHold("final")) ? undefined : this.#doubtClosure();
+    if (!this.#misread && (await this.#isAsPlaced(said))) return this.#take(said);
+    if (said.captures.length > 0) {
       // A call that built on a step which is then revoked could be refused for nothing, or release what that gave back.
       const locked = await this.client.hold(this.step.hold, this.#at("locked"));
-      if (locked?.held !== hold.held) return undefined;
-      hold = locked;
+      if (locked?.held !== said.held) return undefined;
     }
+    const confirmed = () => this.client.confirmedHold(this.step.hold);
+    const hold = (await confirmed()) ?? (await this.#placedHold("final").then(confirmed)); // It may have been too new.
+    return hold ? this.#take(hold) : this.#recall();
+  }
+
+  /** Believes a node that the hold is closed only if the index or another node says so too. */
+  async #doubtClosure(): Promise<IndexedPayment | undefined> {
+    try {
+      return await this.#recall();
+    } catch (verdict) {
+      const unseconded = verdict instanceof HoldClosedError && (verdict.status?.state ?? "open") === "open";
+      const hold = unseconded && (await this.client.confirmedHold(this.step.hold));
+      if (!hold) throw verdict;
+      return this.#take(hold);
+    }
+  }
+
+  /** Whether a hold is just as its proven receipt made it. If the node has hidden steps, the ledger declines what they rule out. */
+  async #isAsPlaced(hold: Hold): Promise<boolean> {
+    if (hold.captures.length > 0 || hold.held !== hold.amount) return false;
+    const placed = await withTimeout(RECEIPT_PATIENCE_MS, this.signal, (signal) =>
+      this.client.wait(this.step.hold, { level: "provisional", signal }),
+    ).catch(() => undefined);
+    return (
+      placed?.details?.kind === "hold" &&
+      (["payer", "payee", "reference"] as const).every((term) => placed[term] === hold[term]) &&
+      totalOf(placed) === hold.amount &&
+      (saleOf(placed).parts ?? []).map(textOf).join() === hold.parts.map(textOf).join()
+    );
+  }
+
+  async #take(hold: Hold): Promise<IndexedPayment | undefined> {
+    this.#checkPayee(hold);
     const earlier = captureNamed(hold, this.step.reference);
     if (earlier) return this.#repeat(earlier);
     const now = await this.client.time({ signal: this.signal });
     try {
       return await this.client.pay(this.key, this.#terms(hold, now), this.#at(this.level));
     } catch (error) {
-      if (error instanceof DeclinedError && ["hold_closed", "capture_mismatch"].includes(error.reason))
-        return undefined;
-      throw error;
+      if (!(error instanceof DeclinedError && ["hold_closed", "capture_mismatch"].includes(error.reason))) throw error;
+      this.#misread = true;
+      return undefined;
     }
   }
 
@@ -197,7 +239,7 @@ export class Capturer {
     if (BigInt(amount) !== this.step.takes || !this.step.keepOpen) throw differs;
     try {
       const receipt = await this.client.wait(id, this.#at(this.level));
-      if (!this.#namesPartsOf(receipt)) throw differs;
+      if (!this.#madeBy(receipt)) throw differs;
       return receipt;
     } catch (error) {
       if (safeToPayAfresh(error)) return undefined; // It has been revoked.
@@ -237,10 +279,10 @@ export class Capturer {
     }
   }
 
-  /** Whether a step of the hold did what this call asks for. */
-  #madeBy(step: IndexedPayment, { released }: HoldStatus): boolean {
+  /** Whether a step of the hold did what this call asks for. Only a capture of all needs the status. */
+  #madeBy(step: IndexedPayment, status?: HoldStatus): boolean {
     const [{ hold, takes, keepOpen, reference }, terms] = [this.step, captureOf(step)];
-    const sameAmount = takes === "all" ? released === "0" : BigInt(totalOf(step)) === takes;
+    const sameAmount = takes === "all" ? status?.released === "0" : BigInt(totalOf(step)) === takes;
     return (
       terms?.hold === hold &&
       sameAmount &&
@@ -253,11 +295,7 @@ export class Capturer {
   /** Whether the call that made a step named the same parts as this one, in any order. */
   #namesPartsOf(step: IndexedPayment): boolean {
     const { parts = [], raised = 0 } = captureOf(step) ?? {};
-    const sorted = (some: Part[]) =>
-      some
-        .map(({ payee, amount }) => `${payee}=${amount}`)
-        .sort()
-        .join();
+    const sorted = (some: Part[]) => some.map(textOf).sort().join();
     return sorted(parts.slice(parts.length - raised)) === sorted(this.step.parts);
   }
 }

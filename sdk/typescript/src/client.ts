@@ -20,6 +20,7 @@ import type {
 } from "./api.js";
 import { bytes32, millionths, toHex } from "./bytes.js";
 import { type Capture, Capturer, type HoldChain, type Step, captureStep, releaseStep } from "./capture.js";
+import { type Found, agreedRecords } from "./confirmed.js";
 import { endOf, lineage, takeSuccessor } from "./ending.js";
 import {
   ClosedError,
@@ -38,6 +39,7 @@ import { type Hold, holdKey, readHold } from "./hold.js";
 import type { IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
 import { checkLevel } from "./level.js";
+import { isForbidden } from "./login.js";
 import { Keys } from "./keys.js";
 import { fitsProof } from "./merkle.js";
 import { parseAddress } from "./money.js";
@@ -95,7 +97,7 @@ import { READ_PATIENCE_MS, awaitSeal, belowSeals, raise } from "./seal.js";
 import { type RequestQuestion, Till } from "./till.js";
 import { Timekeeper } from "./timekeeper.js";
 import { BRIEFLY_MS, Tour } from "./tour.js";
-import { checkNodeUrl } from "./url.js";
+import { checkNodeUrl, redact } from "./url.js";
 import { abortable, within } from "./wait.js";
 
 const ACT_LIFETIME_MS = 3_600_000;
@@ -420,31 +422,25 @@ export class Client {
    * Pays each row of a payout that has not been paid, after checking that the account can afford them all. The ledger
    * remembers the paid rows, so it is safe to call again after any error or crash, from any machine, and twice at once.
    *
-   * If it resolves, all rows are paid and final, and the validators' keys prove their number and their total.
+   * If it resolves, all rows are paid and final. No result that is paid or declined rests on one node among several.
    * If it has sent anything and fails, it throws a PayoutError with each row's result.
    */
   async payOut(key: Signer, payout: Payout, options: PayoutOptions = {}): Promise<RowResult[]> {
     // A hedge and a proof for each row would multiply the calls. One proof at the end covers them all, unless it is withheld.
     const proves = this.#nodes.limited;
-    const prove = (id: Hex) => this.wait(id, { level: "locked", signal: options.signal });
+    const prove = (id: Hex, signal: AbortSignal) => this.#wait(id, { level: "locked", signal }, "ask those in reach");
     const pay = (purchase: Purchase) => {
       const wallet = { key, purchase, hedge: false, unproven: !proves };
       return this.#reach(new Pursuit(new Tour(this.#nodes, options.signal), purchaseId(purchase), wallet), "locked");
     };
-    const expectFinal = () => this.#seen.note("final", this.#seen.latest("locked"));
+    const expectFinal = () => this.#expectFinal();
     const rows = (keys: Hex[], notBefore: number) => {
       this.#seen.note("locked", notBefore);
       return this.#records(keys, "locked", options.signal, accountOf(key));
     };
-    const recordAt = async (node: number, record: Hex) => {
-      const tour = Object.assign(new Tour(this.#nodes, options.signal), { node });
-      const link = await tour.link();
-      const params = { keys: [record], level: "final", not_before: this.#seen.latest("final") };
-      const found = await tour.followUp<Records>(link, "kestrel_records", params, 2 * BRIEFLY_MS);
-      if (found.as_of.stale) throw new StaleError();
-      return found;
-    };
-    const payer = { pay, proves, prove, expectFinal, rows, recordAt, nodes: this.#nodes.count };
+    const agreedRows = (keys: Hex[]) => this.#agreedRecords(keys, options.signal, accountOf(key));
+    const confirmed = (record: Hex) => this.#confirmedRecord(record, options.signal);
+    const payer = { pay, proves, prove, expectFinal, rows, agreedRows, confirmed };
     const run = new PayoutRun(this, payer, key, payout, options);
     return this.#nodes.logins.during(key, accountOf(key), () => run.run());
   }
@@ -517,6 +513,7 @@ export class Client {
       pay: this.#pay.bind(this),
       wait: (id, options) => this.#wait(id, options, "ask those in reach"),
       hold: this.hold.bind(this),
+      confirmedHold: async (id) => (await this.#confirmedRecord(holdKey(id), stop.signal)).records.map(readHold)[0],
       finalSeq: () => this.#seen.latest("final"),
       sealHold: async (id) => {
         const { as_of } = await this.records([holdKey(id)], { signal: stop.signal });
@@ -655,6 +652,32 @@ export class Client {
     );
     if (found.records.length === 0) throw new NoRecordError();
     return found;
+  }
+
+  /** Makes final reads wait for all that the client has seen locked. */
+  #expectFinal(): void {
+    this.#seen.note("final", this.#seen.latest("locked"));
+  }
+
+  /** Reads a final record that one node cannot make up or hide. It is proven, unless it is absent or the proof is withheld. */
+  async #confirmedRecord(key: Hex, signal: AbortSignal | undefined): Promise<Found> {
+    this.#expectFinal();
+    return this.provenRecord(key, { signal }).catch((failure) => {
+      if (!isForbidden(failure) && !(failure instanceof NoRecordError)) throw failure;
+      return this.#agreedRecords([key], signal);
+    });
+  }
+
+  async #agreedRecords(all: Hex[], signal: AbortSignal | undefined, owner?: Hex): Promise<Found> {
+    return agreedRecords(this.#nodes.urls.map(redact), all, async (node, keys) => {
+      const tour = Object.assign(new Tour(this.#nodes, signal), { node });
+      const link = await tour.link();
+      this.#expectFinal();
+      const params = { keys, owner, level: "final", not_before: this.#seen.latest("final") };
+      const found = await tour.followUp<Records>(link, "kestrel_records", params, 2 * BRIEFLY_MS);
+      if (found.as_of.stale) throw new StaleError();
+      return unprovenRecords(keys, "final", found);
+    });
   }
 
   /** Describes the node that the client is using. That is a stale one only if no current one is in reach. */

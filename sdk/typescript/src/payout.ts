@@ -3,6 +3,7 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import type { Address, Amount, Genesis, Hex, Purchase, Records, Reason } from "./api.js";
 import { Tag, bytes20, fromHex, hash, join, millionths, toHex, u32 } from "./bytes.js";
+import type { Found } from "./confirmed.js";
 import { DeclinedError, DeniedError, ExpiredError, KestrelError, MalformedError, ProofError } from "./errors.js";
 import { payoutKind } from "./kinds.js";
 import { formatAmount, parseAddress } from "./money.js";
@@ -16,7 +17,7 @@ import { PURCHASE_LIFETIME_MS, SLOT_MS, checkPayee, encodeReference, purchaseId,
 import { recordKey } from "./records.js";
 import { detailsOf } from "./sale.js";
 import { type Signer, accountOf } from "./signer.js";
-import { abortable, sleep } from "./wait.js";
+import { abortable, sleep, withTimeout } from "./wait.js";
 
 export interface Payout {
   /** The payer's name for it, such as "salaries-2027-01". Under one name, each row is paid at most once, ever. */
@@ -36,7 +37,7 @@ export interface PayoutOptions extends Options {
   dryRun?: boolean;
   /** The most rows to send in a second. The default, 1,400, leaves room for tills under a node's usual limit. */
   rate?: number;
-  /** Is told of each row that is found to be paid, or is dealt with. */
+  /** Is told of each row that is found to be paid, or is dealt with. That it is paid is one node's word until the call ends. */
   onResult?: (row: number, result: RowResult) => void;
 }
 
@@ -74,6 +75,8 @@ const PAYOUTS_SINCE = 3;
 const [MOST_OPEN, ATTEMPTS] = [512, 3];
 /** How many rows' proofs may be asked for at once. */
 const MOST_PROOFS_OPEN = 16;
+/** Ends the wait for the receipt of a row that is said to be paid. An invented one stays pending until its expiry. */
+const PROOF_PATIENCE_MS = 20_000;
 /** A run that has paid no row for so many seconds is taken to have ended. */
 const RIVAL_PATIENCE = 5;
 
@@ -87,6 +90,8 @@ interface Row {
   /** The hash under which the ledger remembers it. */
   name: Hex;
   result: RowResult;
+  /** It is paid, and that has been checked for this very row. */
+  proven?: boolean;
 }
 
 /** What a payout needs of its client beyond the public calls. */
@@ -98,11 +103,11 @@ interface Payer {
   /** Whether `pay` proves each purchase after all. */
   proves: boolean;
   /** Resolves once the validators' keys prove that the purchase is paid. */
-  prove(id: Hex): Promise<unknown>;
-  /** How many nodes the client has. */
-  nodes: number;
-  /** Asks one of them, which must be current, for a final record. */
-  recordAt(node: number, key: Hex): Promise<Records>;
+  prove(id: Hex, signal: AbortSignal): Promise<unknown>;
+  /** Is `rows` for final records, on the word of two nodes. */
+  agreedRows(keys: Hex[]): Promise<Found>;
+  /** Returns a final record by a proof, or else by the word of two nodes. */
+  confirmed(key: Hex): Promise<Found>;
   /** Makes final reads wait for all that has been locked. */
   expectFinal(): void;
 }
@@ -153,10 +158,15 @@ function chainOfRow(expiry: number, chainId: Hex, { parent }: Genesis): Hex {
   return inParent ? chainOfRow(expiry, parent.chain_id, parent.genesis) : chainId;
 }
 
-function stateIn({ records: [record] }: Records) {
+function stateIn({ records: [record] }: Found) {
   const fields = record && new Fields(fromHex(record.value));
-  return fields && { closes: fields.number(4), rows: fields.number(4), total: BigInt(fields.amount()) };
+  return (
+    fields && { closes: fields.number(4), rows: fields.number(4), total: BigInt(fields.amount()), list: fields.hex(8) }
+  );
 }
+
+type State = NonNullable<ReturnType<typeof stateIn>>;
+type RowReader = (keys: Hex[]) => Promise<Found>;
 
 /** One call of `payOut`. */
 export class PayoutRun {
@@ -190,14 +200,21 @@ export class PayoutRun {
 
   async run(): Promise<RowResult[]> {
     const results = () => this.rows.map((row) => row.result);
-    await this.#plan();
-    if (this.options.dryRun) return results();
+    const state = await this.#plan();
+    if (this.options.dryRun) return this.#proveEach().then(results);
     const list = await abortable(listOf(this.key, this.rows), this.options.signal);
+    // The count of paid rows lets this list take over from another. One that is too high could get a changed row paid again.
+    if (state?.list !== toHex(list)) await this.#proveEach();
     try {
-      await this.#payAll(join(list, u32(this.#paid().length))).catch(async (failure) => {
-        if (!this.rows.some(isOvertaken) || !(await this.#paidByRival())) throw failure;
-      });
-      await this.#prove();
+      await this.#payAll(join(list, u32(this.rows.filter((row) => row.proven).length)))
+        .catch(async (failure) => {
+          if (!this.rows.some(isOvertaken) || !(await this.#paidByRival())) throw failure;
+        })
+        .catch(async (failure) => {
+          await this.#prove(toHex(list)).catch(() => {}); // It marks the rows that it cannot prove.
+          throw failure;
+        });
+      await this.#prove(toHex(list));
       const missing = this.rows.length - this.#paid().length;
       if (missing > 0) throw new KestrelError(`${missing} of its ${this.rows.length} rows were declined`);
     } catch (cause) {
@@ -207,35 +224,56 @@ export class PayoutRun {
   }
 
   #paid = () => this.rows.filter(isPaid);
+  #unproven = () => this.#paid().filter((row) => !row.proven);
+  #lockedRows: RowReader = (keys) => this.payer.rows(keys, 0);
   #unpaid = () => this.rows.filter(({ result }) => result.state === "unpaid");
 
   /**
    * Another run may be paying meanwhile, so the order of the reads matters: the means cover every row that is unpaid
    * later, and every row that the state counts is found later.
    */
-  async #plan(): Promise<void> {
+  async #plan(): Promise<State | undefined> {
     const [client, signal] = [this.client, this.options.signal];
     const { balance } = await client.balance(this.#account, { level: "locked", signal });
     const { protocol } = client.network.committee;
     if (protocol < PAYOUTS_SINCE)
       throw new KestrelError(`the chain runs version ${protocol} of the protocol, which has no payouts`);
     const means = await meansOf(client, this.key, BigInt(balance), { signal });
-    const state = stateIn(await client.records([this.stateKey], { level: "locked", signal }));
-    if (state && (await client.time({ signal })) >= state.closes * 1000) {
-      const paid = `${state.rows} rows for ${formatAmount(state.total)}`;
-      throw new PayoutError("closed", `the payout is closed: it paid ${paid}, but the chain no longer knows which`);
-    }
-    if (state) await this.#recall(this.rows);
-    else await this.#checkNewId();
-    const strays = (state?.rows ?? 0) - this.#paid().length;
-    if (strays > 0)
-      throw new PayoutError("changed", `${strays} paid rows are missing, or have another payee, amount or reference`);
+    const state = await this.#recallEarlierRuns();
     const unpaid = this.#unpaid();
-    if (unpaid.length === 0) return;
+    if (unpaid.length === 0) return state;
     checkWholeUnits(means, unpaid);
     const [denied, short] = [lackOfAuthority(means, unpaid), lackOfFunds(means, unpaid)];
     if (denied) throw new PayoutError("denied", denied);
     if (short) throw new PayoutError("funds", short);
+    return state;
+  }
+
+  /** Does not refuse a payout on one node's word, since that invites paying it under another id. */
+  async #recallEarlierRuns(): Promise<State | undefined> {
+    let state = stateIn(await this.client.records([this.stateKey], { level: "locked", signal: this.options.signal }));
+    if (!state) return void (await this.#checkNewId());
+    try {
+      await this.#recallRows(state, this.#lockedRows);
+    } catch (refusal) {
+      if (!(refusal instanceof PayoutError)) throw refusal;
+      state = stateIn(await this.payer.confirmed(this.stateKey));
+      if (!state) throw new ProofError(`only one node says that ${refusal.message}`);
+      await this.#recallRows(state, this.payer.agreedRows);
+    }
+    return state;
+  }
+
+  /** Throws unless the payout is open, and all the rows that its state counts are among this run's. */
+  async #recallRows(state: State, read: RowReader): Promise<void> {
+    if ((await this.client.time({ signal: this.options.signal })) >= state.closes * 1000) {
+      const paid = `${state.rows} rows for ${formatAmount(state.total)}`;
+      throw new PayoutError("closed", `the payout is closed: it paid ${paid}, but the chain no longer knows which`);
+    }
+    await this.#recall(this.#unpaid(), read);
+    const strays = state.rows - this.#paid().length;
+    if (strays > 0)
+      throw new PayoutError("changed", `${strays} paid rows are missing, or have another payee, amount or reference`);
   }
 
   async #checkNewId(): Promise<void> {
@@ -246,17 +284,22 @@ export class PayoutRun {
   }
 
   /** Notes which of the rows are paid. */
-  async #recall(rows: readonly Row[], notBefore = 0): Promise<void> {
-    const byKey = new Map(rows.map((row) => [keyOf(row), row]));
-    const { records } = await this.payer.rows([...byKey.keys()], notBefore);
+  async #recall(rows: readonly Row[], read: RowReader): Promise<void> {
+    for (const [row, id] of await this.#paymentsOf(rows, read)) this.#note(row, { state: "already_paid", id });
+  }
+
+  /** Returns the ids of the purchases that have paid any of the rows. */
+  async #paymentsOf(rows: readonly Row[], read: RowReader): Promise<Map<Row, Hex>> {
+    const [byKey, ids] = [new Map(rows.map((row) => [keyOf(row), row])), new Map<Row, Hex>()];
+    const { records } = await read([...byKey.keys()]);
     for (const { key, value } of records) {
       const [row, fields] = [byKey.get(key), new Fields(fromHex(value))];
       if (!row) throw new ProofError("the node gave a record that was not asked for");
       const paid = this.#purchase(row, fromHex(fields.hex(12)), fields.number(4), fields.hex(8));
       const { chainId, genesis } = this.client.network;
-      const id = purchaseId({ ...paid, chain_id: chainOfRow(paid.expiry, chainId, genesis) });
-      this.#note(row, { state: "already_paid", id });
+      ids.set(row, purchaseId({ ...paid, chain_id: chainOfRow(paid.expiry, chainId, genesis) }));
     }
+    return ids;
   }
 
   #purchase({ payee, amount, reference, rank }: Row, plan: Uint8Array, expiry: number, salt: Hex): Purchase {
@@ -301,7 +344,7 @@ export class PayoutRun {
     } catch (failure) {
       if (failure instanceof DeclinedError) {
         const { reason } = failure;
-        if (reason === "already_paid") return this.#recall([row], failure.receipt.seq);
+        if (reason === "already_paid") return this.#recallPaid(row, id, failure.receipt.seq);
         this.#note(row, { state: "declined", id, reason });
         if (reason === "payout_changed") throw failure;
         return;
@@ -311,7 +354,19 @@ export class PayoutRun {
       else if (attempts > 1) return this.#payRow(row, plan, attempts - 1);
       throw failure;
     }
+    row.proven = this.payer.proves;
     this.#note(row, { state: "paid", id });
+  }
+
+  /** Finds the payment of a row that was declined as already paid. */
+  async #recallPaid(row: Row, id: Hex, seq: number): Promise<void> {
+    try {
+      await this.#recall([row], (keys) => this.payer.rows(keys, seq));
+      if (!isPaid(row)) throw new ProofError(`the node hides the payment of row ${row.index + 1}`);
+    } catch (failure) {
+      this.#note(row, { state: "undecided", id });
+      throw failure;
+    }
   }
 
   /**
@@ -323,7 +378,7 @@ export class PayoutRun {
       for (let idle = 0; !this.rows.every(isPaid) && idle < RIVAL_PATIENCE;) {
         const open = this.rows.filter((row) => row.result.state === "unpaid" || isOvertaken(row));
         await sleep(1000, this.options.signal);
-        await this.#recall(open);
+        await this.#recall(open, this.#lockedRows);
         idle = open.some(isPaid) ? 0 : idle + 1;
       }
     } finally {
@@ -332,63 +387,69 @@ export class PayoutRun {
     return this.rows.every(isPaid);
   }
 
-  /** Checks what the nodes have said of the rows. If it fails, those that rest on a node's word become undecided. */
-  async #prove(): Promise<void> {
+  /** Checks what the nodes have said of the rows. Those that still rest on one node's word become undecided. */
+  async #prove(ownList: Hex): Promise<void> {
     const paid = this.#paid();
     if (paid.length === 0) return;
-    const unproven = paid.filter(({ result }) => result.state === "already_paid" || !this.payer.proves);
-    this.payer.expectFinal();
+    // All paid rows belong to the state's list. If that is this run's, and its other rows are declined, their number tells which they are.
+    const settled = this.rows.every((row) => isPaid(row) || row.result.state === "declined");
+    const checked = this.#checkState(paid);
     try {
-      await this.client.provenRecord(this.stateKey, { signal: this.options.signal }).then(
-        (proven) => this.#checkState(proven),
-        (failure) => (isForbidden(failure) ? this.#proveEach(unproven) : Promise.reject(failure)),
-      );
+      if ((await checked.catch(() => undefined)) === ownList && settled) return;
+      await this.#proveEach();
+      await checked;
     } catch (failure) {
-      for (const row of unproven) row.result = { ...row.result, state: "undecided" };
+      for (const row of this.#unproven()) row.result = { ...row.result, state: "undecided" };
       throw failure;
     }
   }
 
-  /** Compares the payout's record with the run's results. */
-  #checkState(found: Records): void {
-    const [paid, { rows, total }] = [this.#paid(), stateIn(found) ?? { rows: 0, total: 0n }];
+  /** Compares the payout's final record with the paid rows. It returns that record's list, if it is proven. */
+  async #checkState(paid: Row[]): Promise<Hex | undefined> {
+    const options = { signal: this.options.signal };
+    this.payer.expectFinal();
+    const proven = await this.client
+      .provenRecord(this.stateKey, options)
+      .catch((failure) => (isForbidden(failure) ? undefined : Promise.reject(failure)));
+    const {
+      rows = 0,
+      total = 0n,
+      list,
+    } = stateIn(proven ?? (await this.client.records([this.stateKey], options))) ?? {};
     if (rows !== paid.length || total !== sumOf(paid)) {
       throw new ProofError(`the chain has ${rows} paid rows for ${formatAmount(total)}, but this run knows of others`);
     }
+    return proven && list;
   }
 
-  /** Is for nodes that withhold proofs of records. A row's id stands for all its terms. */
-  async #proveEach(rows: readonly Row[]): Promise<void> {
-    const [queue, failures] = [rows.values(), [] as unknown[]];
-    let pruned = false;
+  /** Proves rows by their receipts. A row's id stands for all its terms. */
+  async #proveEach(): Promise<void> {
+    const [queue, failures] = [this.#unproven().values(), [] as KestrelError[]];
     const work = async () => {
-      for (const { result } of queue) {
+      for (const row of queue) {
         if (failures.length > 0) return;
-        await this.payer.prove(result.id!).catch((failure) => {
-          if (result.state === "already_paid" && isPruned(failure)) pruned = true;
-          else failures.push(failure);
-        });
+        try {
+          await withTimeout(PROOF_PATIENCE_MS, this.options.signal, (signal) =>
+            this.payer.prove(row.result.id!, signal),
+          );
+          row.proven = true;
+        } catch (failure) {
+          if (row.result.state !== "already_paid" || !isPruned(failure))
+            failures.push(new KestrelError(`row ${row.index + 1}: ${failure}, although a node calls it paid`));
+        }
       }
     };
     await Promise.all(Array.from({ length: MOST_PROOFS_OPEN }, work));
     if (failures.length > 0) throw failures[0];
-    await this.#confirmState(pruned ? Math.min(2, this.payer.nodes) : 1);
+    await this.#confirmPruned(this.#unproven());
   }
 
-  /** Throws unless so many nodes have a final record of the payout that fits the run's results. */
-  async #confirmState(needed: number): Promise<void> {
-    const agreed = new Set<number>();
-    let cause: unknown;
-    for (let turn = 0; turn < ATTEMPTS * this.payer.nodes; turn++) {
-      const node = turn % this.payer.nodes;
-      try {
-        this.#checkState(await this.payer.recordAt(node, this.stateKey));
-        if (agreed.add(node).size === needed) return;
-      } catch (failure) {
-        cause = failure;
-      }
+  /** Checks rows against the records on which two nodes agree. */
+  async #confirmPruned(rows: Row[]): Promise<void> {
+    const ids = await this.#paymentsOf(rows, this.payer.agreedRows);
+    for (const row of rows) {
+      row.proven = ids.get(row) === row.result.id;
+      if (!row.proven) throw new ProofError(`only one node calls row ${row.index + 1} paid`);
     }
-    const lack = `it takes the word of ${needed} of the nodes, and has that of ${agreed.size}`;
-    throw new KestrelError(`${lack}: ${cause}`, { cause });
   }
 }

@@ -45,7 +45,7 @@ export interface Wallet {
   key: Signer | Hex[];
   purchase: Purchase;
   hedge: boolean;
-  /** Takes a node's word for the receipt, which then has no proof. The caller proves the outcome in another way. */
+  /** Takes a node's word that the purchase is paid, which the caller proves in another way. */
   unproven?: boolean;
 }
 
@@ -371,6 +371,10 @@ export class Pursuit {
     // It lacks what we know to be there for good.
     if (this.#locked && answer.state !== "locked" && answer.state !== "final") throw new StaleError();
     if (answer.receipt) {
+      if (this.wallet?.unproven && answer.receipt.outcome !== "paid") {
+        this.wallet.unproven = false;
+        return undefined;
+      }
       const receipt = this.wallet?.unproven
         ? ({ ...membersOf(answer.receipt), level: belowSeals(answer.state as Level) } as ProvenReceipt)
         : checkReceipt(link.network, this.id, answer);

@@ -48,6 +48,17 @@ export async function within<T>(
   }
 }
 
+/** Gives some work a signal that also aborts after so long. */
+export function withTimeout<T>(
+  ms: number,
+  signal: AbortSignal | undefined,
+  work: (signal: AbortSignal) => Promise<T>,
+): Promise<T> {
+  const inner = new AbortController();
+  const timer = setTimeout(() => inner.abort(new Error(`no answer came in ${ms} ms`)), ms);
+  return within(signal, inner, () => work(inner.signal)).finally(() => clearTimeout(timer));
+}
+
 /** The answer to one caller's question, such as a passkey's prompt, and the signal by which that caller withdraws it. */
 export interface SharedAnswer<T> {
   answer: Promise<T>;

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type Capture, Capturer, captureStep } from "../src/capture.js";
 import * as sdk from "../src/index.js";
+import { withSale } from "../src/sale.js";
 import { network, payer, purchase } from "./vectors.js";
 
 const [shop, id] = [sdk.Key.generate(), sdk.purchaseId(purchase(0))];
@@ -17,11 +18,11 @@ const untouched = {
 };
 
 /** Captures on a chain that does as the script says, and pays whatever it is sent. */
-function capture(script: object, terms: Partial<Capture>, level: sdk.Level = "final", index?: object) {
+function capture(script: Record<string, any>, terms: Partial<Capture>, level: sdk.Level = "final", index?: object) {
   const chain = { network, time: async () => 1e12, finalSeq: () => 0, pay: async (_: unknown, sent: unknown) => sent };
   const step = captureStep({ hold: id, ...terms });
   return new Capturer(
-    { ...chain, ...script } as any,
+    { ...chain, confirmedHold: () => script.hold(id, {}), ...script } as any,
     shop,
     index as any,
     step,
@@ -37,6 +38,28 @@ test("a capture does not build on a step that is then revoked", async () => {
       (level === "provisional" && revoked.pop()) || untouched;
     assert.equal((await capture({ hold }, terms)).amount, "100");
   }
+});
+
+test("one node's record of a hold does not decide what is signed", async () => {
+  const placed = withSale({ ...purchase(0), ...untouched } as sdk.Purchase, { hold_until: 2e9 });
+  const lies = [
+    { parts: [{ payee: payer.address, amount: "99" }] },
+    { held: "1" },
+    { amount: "1", held: "1" },
+    { reference: "other" },
+  ];
+  for (const said of [...lies.map((lie) => ({ ...untouched, ...lie })), undefined]) {
+    const script = { hold: async () => said, wait: async () => placed, confirmedHold: async () => untouched };
+    const { amount, reference } = await capture(script, { all: true });
+    assert.deepEqual([amount, reference], ["100", ""]);
+  }
+  await capture({ hold: async () => untouched, wait: async () => placed, confirmedHold: assert.fail }, { all: true });
+});
+
+test("another payment does not pass for an earlier step", async () => {
+  const captures = [{ id, name: "0xca978112ca1bbdca", amount: "40" }]; // That is the name of "a".
+  const script = { hold: async () => ({ ...untouched, held: "60", captures }), wait: async () => purchase(1) };
+  await assert.rejects(capture(script, { amount: 40n, keepOpen: true, reference: "a" }), sdk.CaptureError);
 });
 
 test("keepOpen is true or false", () => {

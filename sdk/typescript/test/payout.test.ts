@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { join, toHex, u32, u64 } from "../src/bytes.js";
+import { agreedRecords } from "../src/confirmed.js";
 import * as sdk from "../src/index.js";
 import { PayoutRun } from "../src/payout.js";
 import { network, payer as key } from "./vectors.js";
@@ -10,7 +11,10 @@ const payee = sdk.Key.generate().address;
 const refuse = (reason: string) => () =>
   Promise.reject(new sdk.RpcError({ code: 1, message: "scripted", data: { reason, retry: "never" } }));
 const pruned = (id: sdk.Hex) => refuse("pruned")().catch((cause) => Promise.reject(new sdk.UndecidedError(id, cause)));
-const [unbegun, paidInFull] = [{ records: [] }, { records: [{ value: toHex(join(u32(2e9), u32(1), u64(5))) }] }];
+const [unbegun, paidInFull] = [
+  { records: [] },
+  { records: [{ value: toHex(join(u32(2e9), u32(1), u64(5), u64(0))) }] },
+];
 
 /** Pays rows of 5 at nodes that withhold proofs of records, and otherwise do as the script says. */
 async function payOut(script: object, options: sdk.PayoutOptions = {}, rows = 1, id = "May") {
@@ -20,10 +24,10 @@ async function payOut(script: object, options: sdk.PayoutOptions = {}, rows = 1,
     balance: async () => ({ balance: "1000000" }),
     governance: async () => ({ reserve: "0" }),
     keys: { list: async () => ({ keys: [{ key: key.address, rights: ["payout"] }] }) },
-    records: async () => unbegun,
+    records: async (_: unknown, { level }: sdk.LevelOptions) => (level === "locked" ? unbegun : paidInFull),
     provenRecord: refuse("forbidden"),
-    nodes: 2,
-    recordAt: async () => paidInFull,
+    agreedRows: async () => unbegun,
+    prove: async () => {},
     expectFinal() {},
     pay: async () => {},
     ...script,
@@ -47,15 +51,33 @@ test("a payout that began under another form of its id is not paid again", async
   }
 });
 
+const anyRows = async (keys: string[]) => ({ records: keys.map((key) => ({ key, value: toHex(new Uint8Array(24)) })) });
+const begun = { records: async ([name]: string[]) => (name!.startsWith("0x05") ? paidInFull : unbegun), rows: anyRows };
+
 test("rows that no node can prove take the word of two", async () => {
-  const paidLongAgo = {
-    records: async ([name]: string[]) => (name!.startsWith("0x05") ? paidInFull : unbegun),
-    rows: async ([name]: string[]) => ({ records: [{ key: name, value: toHex(new Uint8Array(24)) }] }),
-    prove: pruned,
-  };
-  assert.equal((await payOut(paidLongAgo))[0]!.state, "already_paid");
-  const recordAt = async (node: number) => (node === 0 ? paidInFull : unbegun);
-  await assert.rejects(payOut({ ...paidLongAgo, recordAt }), isUndecided);
+  const among = (names: string[], liars: number) => (keys: sdk.Hex[]) =>
+    agreedRecords(names, keys, async (node) => (node < liars ? anyRows(keys) : unbegun) as any);
+  const paidLongAgo = { ...begun, prove: pruned };
+  assert.equal((await payOut({ ...paidLongAgo, agreedRows: among(["a", "b"], 2) }))[0]!.state, "already_paid");
+  await assert.rejects(payOut({ ...paidLongAgo, agreedRows: among(["a", "b"], 1) }), /two nodes/);
+  await assert.rejects(payOut({ ...paidLongAgo, agreedRows: among(["a", "a", "b"], 2) }), /two nodes/);
+  await assert.rejects(payOut({ ...paidLongAgo, agreedRows: among(["a", "b", "c"], 1) }), sdk.ProofError);
+});
+
+test("another list's number and total prove no row", async () => {
+  const liar = { ...begun, provenRecord: async () => paidInFull, prove: refuse("expired") };
+  for (const dryRun of [false, true]) await assert.rejects(payOut(liar, { dryRun }), /a node calls it paid/);
+});
+
+test("one node cannot make a payout look changed", async () => {
+  const hiding = { ...begun, rows: async () => unbegun, confirmed: async () => paidInFull, agreedRows: anyRows };
+  assert.equal((await payOut(hiding))[0]!.state, "already_paid");
+});
+
+test("a payout that fails calls no row paid on a node's word", async () => {
+  let sent = 0;
+  const pay = async () => sent++ > 0 && Promise.reject(new sdk.ClosedError());
+  await assert.rejects(payOut({ pay, prove: pruned }, {}, 2), isUndecided);
 });
 
 test("doubtful input is refused, also in a dry run", async () => {

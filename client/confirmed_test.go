@@ -1,0 +1,184 @@
+package client_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
+	"kestrel/internal/lab/memnet"
+	"kestrel/internal/node/rpc"
+)
+
+// lieAboutRecords makes the client's first node change each record that it gives without a proof. Its second is honest.
+func (f *fixture) lieAboutRecords(lie func(record map[string]any) []any) {
+	liar := f.altering(api.MethodRecords, func(result any) any {
+		if answer, told := result.(map[string]any), []any{}; answer["proof"] == nil {
+			for _, record := range answer["records"].([]any) {
+				told = append(told, lie(record.(map[string]any))...)
+			}
+			answer["records"] = told
+		}
+		return result
+	})
+	f.reconnect(client.Config{URLs: []string{liar, f.Nodes[0].URL}})
+}
+
+func changingValues(change func(value string) string) func(map[string]any) []any {
+	return func(record map[string]any) []any {
+		record["value"] = change(record["value"].(string))
+		return []any{record}
+	}
+}
+
+func TestOneNodesRecordOfAHoldDoesNotDecideWhatIsSigned(t *testing.T) {
+	for name, lie := range map[string]func(string) string{
+		"a part for itself": func(value string) string { return fmt.Sprintf("%s1%040x%016x", value[:len(value)-1], 1<<60, 99) },
+		"less held":         func(value string) string { return fmt.Sprintf("0x%016x%s", 1, value[18:]) },
+		"a smaller hold":    func(value string) string { return fmt.Sprintf("0x%016x%016x%s", 1, 1, value[34:]) },
+	} {
+		for _, pruned := range []bool{false, true} {
+			memnet.Run(t, fmt.Sprint(name, ", pruned ", pruned), func(t *testing.T) {
+				f := startForgetful(t, 8, rpc.Limits{})
+				hold := f.placeHold()
+				if pruned {
+					f.skip(day / 48)
+				}
+				f.lieAboutRecords(changingValues(lie))
+				_, err := f.Capture(f.ctx, f.AccountKeys[1], nil, client.Capture{Hold: hold, All: true}, chain.Final)
+				must(t, err)
+				equal(t, f.has(f.Address(1)), chaintest.Funds+100)
+			})
+		}
+	}
+}
+
+func TestOneNodeCannotCallAnOpenHoldClosed(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		hold := f.placeHold()
+		f.lieAboutRecords(func(map[string]any) []any { return nil })
+		_, err := f.Capture(f.ctx, f.AccountKeys[1], nil, client.Capture{Hold: hold, All: true}, chain.Final)
+		must(t, err)
+	})
+}
+
+func TestAnotherPaymentDoesNotPassForAnEarlierStep(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		step := client.Capture{Hold: f.placeHold(), Amount: 40, KeepOpen: true, Reference: "night 1"}
+		other, err := f.payRequest(0, f.sell(client.Sale{Amount: 1}), 0)
+		must(t, err)
+		name := sha256.Sum256([]byte(step.Reference))
+		f.lieAboutRecords(changingValues(func(value string) string { return fmt.Sprintf("%s%x%x%016x", value, other.ID[:], name[:8], 40) }))
+		_, err = f.Capture(f.ctx, f.AccountKeys[1], nil, step, chain.Final)
+		must(t, err)
+		equal(t, f.has(f.Address(1)), chaintest.Funds+40)
+	})
+}
+
+// takesTooLittle captures all of a hold that nothing proves, at so many nodes. The first understates it.
+func takesTooLittle(t *testing.T, nodes int) (misled bool) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithholding(t)
+		f.Client = f.anotherClient()
+		hold := f.placeHold()
+		f.skip(day / 48)
+		liar := f.altering(api.MethodRecords, func(result any) any {
+			record := result.(map[string]any)["records"].([]any)[0].(map[string]any)
+			record["value"] = fmt.Sprintf("0x%016x%s", 1, record["value"].(string)[18:])
+			return result
+		})
+		f.reconnect(client.Config{URLs: []string{liar, f.Nodes[1].URL}[:nodes]})
+		receipt, err := f.Capture(client.ReadAs(f.ctx, f.AccountKeys[1]), f.AccountKeys[1], nil, client.Capture{Hold: hold, All: true}, chain.Final)
+		misled = err == nil && receipt.Amount < 100
+	})
+	return misled
+}
+
+func TestAHoldThatNoNodeCanProveTakesTheWordOfTwo(t *testing.T) {
+	equal(t, takesTooLittle(t, 2), false)
+}
+
+func TestKnownIssueAClientsOnlyNodeCanMisstateAHold(t *testing.T) {
+	knownissue.Expect(t, "a capture of all takes less", takesTooLittle(t, 1))
+}
+
+func TestOneNodeCannotCallAPaidRowDeclined(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		liar := f.altering(api.MethodPayment, func(result any) any {
+			answer := result.(map[string]any)
+			if receipt, ok := answer["receipt"].(map[string]any); ok {
+				answer["state"], receipt["outcome"], receipt["reason"] = "final", "declined", "payee_frozen"
+			}
+			return answer
+		})
+		f.reconnect(client.Config{URLs: []string{liar, f.Nodes[0].URL}})
+		_, err := f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: "May", Rows: payroll().Rows[:2]})
+		must(t, err)
+	})
+}
+
+func TestOneNodeCannotCallAChangedRowPaid(t *testing.T) {
+	for name, rerun := range map[string]client.Payout{
+		"alone":        {ID: "May", Rows: payroll().Rows[:2]},
+		"in a dry run": {ID: "May", Rows: payroll().Rows[:2], DryRun: true},
+		"with another": {ID: "May", Rows: payroll().Rows[:3]},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := startForgetful(t, 1000, rpc.Limits{})
+			_, err := f.payOut(client.Payout{ID: "May", Rows: rerun.Rows[:2]})
+			must(t, err)
+			left, row := f.has(f.Address(0)), &rerun.Rows[1]
+			row.Payee = cafe
+			changed := chain.PayoutRow{Payout: chain.PayoutNamed("May"), Payer: f.Address(0), Payee: cafe, Amount: row.Amount, Reference: row.Reference}
+			f.lieAboutRecords(func(record map[string]any) []any {
+				if !isRow(record) {
+					return []any{record}
+				}
+				return []any{record, map[string]any{"key": changed.RecordKey(), "owner": record["owner"], "value": record["value"]}}
+			})
+			results, err := f.PayOut(f.ctx, f.AccountKeys[0], rerun)
+			if err == nil || results != nil || client.SafeToPayAfresh(err) {
+				t.Errorf("got %v and %v", results, err)
+			}
+			equal(t, f.has(f.Address(0)), left)
+		})
+	}
+}
+
+func isRow(record map[string]any) bool { return strings.HasPrefix(record["key"].(string), "0x06") }
+
+func TestOneNodeCannotMakeAPayoutLookChanged(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: "May", Rows: payroll().Rows[:2]}
+		_, err := f.payOut(payout)
+		must(t, err)
+		f.lieAboutRecords(func(record map[string]any) []any {
+			if isRow(record) {
+				return nil
+			}
+			return []any{record}
+		})
+		_, err = f.PayOut(f.ctx, f.AccountKeys[0], payout)
+		equal(t, errors.Is(err, client.ErrPayoutChanged), false)
+	})
+}
+
+func TestAPayoutThatIsCutOffCallsNoRowPaidOnANodesWord(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		ctx, cut := context.WithCancel(f.ctx)
+		defer cut()
+		results, _ := f.PayOut(ctx, f.AccountKeys[0], client.Payout{ID: "May", Rows: payroll().Rows[:1], OnResult: func(int, client.RowResult) { cut() }})
+		equal(t, results[0].State, client.RowUndecided)
+	})
+}
