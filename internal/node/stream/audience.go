@@ -160,12 +160,14 @@ func (a *audience) hasRoom() bool {
 	return false
 }
 
-// matches merges the audience's hits, in the chain's order.
-func (a *audience) matches() []match {
-	if len(a.hits) == 1 {
-		return a.hits[0]
+func (a *audience) matches() []match { return merge(a.hits) }
+
+// merge joins the lists of several accounts, in the chain's order.
+func merge(hits [][]match) []match {
+	if len(hits) == 1 {
+		return hits[0]
 	}
-	all := slices.Concat(a.hits...)
+	all := slices.Concat(hits...)
 	slices.SortFunc(all, func(x, y match) int {
 		return cmp.Or(cmp.Compare(x.frame.Header.Seq, y.frame.Header.Seq), x.index-y.index)
 	})

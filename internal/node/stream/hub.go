@@ -16,6 +16,7 @@ type Hub struct {
 	config Config
 	// These are for subscriptions that are not live yet, by the length of their backlog.
 	shortTurns, longTurns turns
+	waiting               riders
 	// advanced is when Run last began a step.
 	advanced limit.LastSeen
 
@@ -35,6 +36,7 @@ type Hub struct {
 func NewHub(config Config) *Hub {
 	h := &Hub{
 		config: config, shortTurns: newTurns(), longTurns: newTurns(), rested: make(chan struct{}), directory: newDirectory(),
+		waiting: riders{byHead: map[uint64]map[*rider]struct{}{}},
 	}
 	h.advanced.Note()
 	h.cursor = config.Feed.Start()

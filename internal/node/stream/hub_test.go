@@ -40,6 +40,13 @@ func newRig(t *testing.T) *rig {
 		Limits:     Limits{Subscriptions: 400, Accounts: 4000, ConnectionSubscriptions: 400},
 		Publishing: prometheus.ObserverFunc(func(float64) {}),
 	})
+	r.connect()
+	return r
+}
+
+// connect gives the rig a new connection.
+func (r *rig) connect() {
+	t := r.t
 	memory, accepted := memnet.New(), make(chan *socket.Socket)
 	limits := socket.Limits{Message: 1 << 24, Backlog: 1 << 24, ReadPatience: time.Minute, WritePatience: time.Minute}
 	listener, err := memory.Listen("127.0.0.1:0")
@@ -53,8 +60,8 @@ func newRig(t *testing.T) *rig {
 	r.check(err)
 	r.near = <-accepted
 	r.subscriber = r.NewSubscriber(r.near, NewShare())
-	t.Cleanup(func() { r.near.Close(); r.far.Close(); _ = web.Close() })
-	return r
+	near, far := r.near, r.far
+	t.Cleanup(func() { near.Close(); far.Close(); _ = web.Close() })
 }
 
 func (r *rig) check(err error) {
@@ -250,22 +257,22 @@ func TestAReceiptWithSeveralPostingsReachesEachOfItsAccountsOnce(t *testing.T) {
 func TestOneCallersBacklogsDoNotQueueAheadOfAnothers(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		r.grow(2 * shortBacklog)
+		share := cap(newTurns())
+		r.grow(2*shortBacklog + share + 20)
 		r.longTurns = make(turns, 1)
 		r.longTurns <- struct{}{}
-		share := cap(newTurns())
-		for range share + 20 {
-			go r.subscribe(api.SubscribeParams{FromSeq: 1, NoReceipts: true, Quiet: true}).pull(t.Context())
+		for seq := share + 20; seq > 0; seq-- { // Each is behind the last, so that none can ride along.
+			go r.subscribe(api.SubscribeParams{FromSeq: uint64(seq), NoReceipts: true, Quiet: true}).pull(t.Context())
+			synctest.Wait()
 		}
-		synctest.Wait()
 		// Whoever joins the queue now keeps its turn, and counts those that were served before it.
-		go r.longTurns.take(func() bool { return true })
+		go r.longTurns.take(nil)
 		synctest.Wait()
 		r.longTurns.give()
 		synctest.Wait()
 		served := 0
 		for _, s := range r.subscriber.subscriptions {
-			if s.cursor.Head() > 0 {
+			if s.cursor.Head() > s.opened {
 				served++
 			}
 		}
@@ -274,5 +281,52 @@ func TestOneCallersBacklogsDoNotQueueAheadOfAnothers(t *testing.T) {
 		}
 		r.longTurns.give()
 		synctest.Wait()
+	})
+}
+
+func TestOneTurnServesACrowdWhatEachWouldHaveReadAlone(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for i := range 2 * shortBacklog {
+			r.node.Finalize(r.network.Purchase(i%2, 1-i%2, 1))
+		}
+		crowd := []api.SubscribeParams{
+			{FromSeq: 1, NoReceipts: true}, {FromSeq: 13, Signed: true}, {FromSeq: 2, Accounts: []chain.Address{r.network.Address(0), r.network.Address(1)}},
+			{FromSeq: 12, Accounts: []chain.Address{{1}}, Quiet: true}, {FromSeq: 1, Share: &api.Share{Of: 2}},
+		}
+		heard := func() (events []string) {
+			for _, event := range r.heard() {
+				text, err := json.Marshal(event)
+				r.check(err)
+				events = append(events, string(text))
+			}
+			return events
+		}
+		var alone, together []string
+		for _, params := range crowd {
+			r.subscribe(params).pull(t.Context())
+			alone = append(alone, heard()...)
+		}
+		r.longTurns = make(turns, 1)
+		r.longTurns <- struct{}{}
+		ends := map[*socket.Socket]*socket.Socket{}
+		for _, params := range crowd {
+			r.connect()
+			ends[r.near] = r.far
+			go r.subscribe(params).pull(t.Context())
+			synctest.Wait()
+			go r.longTurns.take(nil) // This keeps the second turn.
+			synctest.Wait()
+		}
+		r.longTurns.give()
+		synctest.Wait()
+		for r.near, r.far = range ends {
+			together = append(together, heard()...)
+		}
+		slices.Sort(alone)
+		if slices.Sort(together); !slices.Equal(together, alone) {
+			t.Errorf("one turn told %d events, which are not the %d that they are told alone", len(together), len(alone))
+		}
+		time.Sleep(heartbeatAfter)
 	})
 }

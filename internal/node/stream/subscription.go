@@ -14,7 +14,7 @@ import (
 	"kestrel/internal/transport/socket"
 )
 
-// A Subscription first catches up by pulling the feed itself, as fast as its
+// A Subscription first catches up in convoys, as fast as its
 // client reads. Once it has been told what the hub has told, the hub takes over.
 type Subscription struct {
 	*filter
@@ -81,43 +81,53 @@ func (s *Subscription) CatchUp(ctx context.Context) {
 	}
 }
 
-// pull waits for a turn, and uses it to go as far as the client will read. Short turns for
-// all would be fairer, but a crowd would then move more slowly than the chain, for ever.
+// pull goes as far as the client will read, in a turn of its own or in the first convoy that passes.
 func (s *Subscription) pull(ctx context.Context) (more bool) {
 	hub := s.subscriber.hub
 	own, all := s.subscriber.share.short, hub.shortTurns
 	if s.cursor.Head()+shortBacklog < hub.config.Replica.Tips().Shown.Seq {
 		own, all = s.subscriber.share.long, hub.longTurns
 	}
-	meanwhile := func() bool { s.reassure(); return s.wanted(ctx) }
-	if !own.take(meanwhile) {
-		return true
+	if got, more := s.await(ctx, own); !got {
+		return more
 	}
 	defer own.give()
-	if !all.take(meanwhile) {
-		return true
+	if got, more := s.await(ctx, all); !got {
+		return more
 	}
 	defer all.give()
-	// The connection's other subscriptions may have filled it while this one waited.
-	for steps := 0; steps < stepsPerTurn && s.subscriber.socket.Backlog() <= socket.Allowance; steps++ {
-		if !s.step() {
-			return false
+	return hub.lead(s)
+}
+
+// await takes one of the turns, unless the subscription ends or rides in a convoy first. It then reports whether there is more to pull.
+func (s *Subscription) await(ctx context.Context, t turns) (got, more bool) {
+	for waiting := &s.subscriber.hub.waiting; s.wanted(ctx); s.reassure() {
+		head := s.cursor.Head()
+		r := waiting.enter(s)
+		if got = t.take(r.boarded); !waiting.leave(r, head) {
+			if got {
+				t.give()
+			}
+			return false, <-r.more
+		} else if got {
+			return true, true
 		}
 	}
-	return true
+	return false, true
 }
 
 // step tells the feed's next event, and reports whether there was one and the node had room for it.
-func (s *Subscription) step() bool {
+func (s *Subscription) step(c *convoy) bool {
 	hub := s.subscriber.hub
 	stale := hub.stale()
-	step, ok := s.next()
-	if !ok {
+	step := s.next(c)
+	if step == nil {
 		if stale || s.removed.Load() || s.cursor.Locked() <= hub.config.Replica.Tips().Shown.Seq+mostAhead {
 			return false
 		}
-		step = hub.config.Feed.Conflict() // The chain has gone on without that lock, as from backups.
+		step = c.share(hub.config.Feed.Conflict(), stale) // The chain has gone on without that lock, as from backups.
 	}
+	stale = stale || step.stale
 	if step.Type == api.EventReset && !step.Conflict {
 		switch seq, top, suspect := s.Unchecked(); {
 		case top == nil:
@@ -125,17 +135,15 @@ func (s *Subscription) step() bool {
 			s.startOver(stale)
 			return false
 		case seq == s.checked && s.conflict:
-			step = hub.config.Feed.Conflict()
+			step = c.share(hub.config.Feed.Conflict(), stale)
 		}
 	}
 	// A backlog is old by nature, so being behind does not mark its events. But nothing in it may say that the stream is current.
 	behind := hub.behind(step.Cursor)
-	n := s.told.then(&step, stale || behind && s.told.event.Stale)
-	n.backlog = behind
-	if step.Type == api.EventReset && !step.Conflict {
-		n.event.Kept = s.kept && s.checked == s.cursor.Locked() || hub.config.Feed.HasLockOf(s.cursor)
-	}
-	matches := s.scan(n.frames)
+	kept := step.Type == api.EventReset && !step.Conflict && (s.kept && s.checked == s.cursor.Locked() || hub.config.Feed.HasLockOf(s.cursor))
+	n := step.notice(s.told, stale || behind && s.told.event.Stale, behind, kept)
+	matches := step.passing(s.filter, n.frames)
+	c.rides += 1 + len(matches)
 	if refusal := s.checkPermit(len(matches) > 0); refusal != nil {
 		s.close(refusal, stale)
 		return false
@@ -148,23 +156,21 @@ func (s *Subscription) step() bool {
 	return true
 }
 
-// next returns the event that follows the cursor. Once the chain has ended and there is none, it ends the subscription.
-func (s *Subscription) next() (replica.Step, bool) {
+// next returns the event that follows the cursor, or nil. Once the chain has ended and there is none, it ends the subscription.
+func (s *Subscription) next(c *convoy) *sharedStep {
 	hub := s.subscriber.hub
-	feed, ended := hub.config.Feed, hub.ended()
+	ended := hub.ended()
 	if ended == nil {
-		if step, undone := feed.Undone(s.cursor); undone { // first, or a gap in the history would hide it
-			return step, true
-		}
-		return feed.Next(s.cursor)
+		return c.next(s.cursor)
 	}
+	stale := hub.stale()
 	if kept, err := hub.config.Replica.Ending().Kept(); err == nil && s.afterEnd {
 		if step, ok := kept.Next(s.cursor); ok {
-			return step, true
+			return c.share(step, stale)
 		}
 	}
 	s.close(ended, true)
-	return replica.Step{}, false
+	return nil
 }
 
 // startOver ends a subscription that needs a Check, because the node has loaded a snapshot or learnt of a restart since it began.

@@ -9,11 +9,8 @@ import (
 // a crowd of returning subscribers leaves cores for the live stream.
 type turns chan struct{}
 
-const (
-	// shortBacklog is how many partial blocks a subscription may be behind and not queue with the crowd.
-	shortBacklog = 15
-	stepsPerTurn = 2048
-)
+// shortBacklog is how many partial blocks a subscription may be behind and not queue with the crowd.
+const shortBacklog = 15
 
 func newTurns() turns { return make(turns, max(runtime.GOMAXPROCS(0)/4, 1)) }
 
@@ -24,18 +21,15 @@ type Share struct{ short, long turns }
 // NewShare returns the Share for all of one caller's subscribers.
 func NewShare() Share { return Share{newTurns(), newTurns()} }
 
-// take waits for a turn. It calls meanwhile now and then, and gives up if that returns false.
-func (t turns) take(meanwhile func() bool) bool {
-	for {
-		select {
-		case t <- struct{}{}:
-			return true
-		case <-time.After(heartbeatAfter):
-			if !meanwhile() {
-				return false
-			}
-		}
+// take waits for a turn, until a heartbeat is due or stop is closed.
+func (t turns) take(stop <-chan struct{}) bool {
+	select {
+	case t <- struct{}{}:
+		return true
+	case <-stop:
+	case <-time.After(heartbeatAfter):
 	}
+	return false
 }
 
 func (t turns) give() { <-t }
