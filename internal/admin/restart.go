@@ -24,6 +24,8 @@ type RestartBase struct {
 	// Log is the end of a validator's log, which it may not have seen locked. Keys, in that, are the validator's.
 	Log  *RestartBase
 	Keys []chain.PublicKey
+	// Voting, in that too, says that the validator has caught up since it started, and so remembers its votes.
+	Voting bool
 	// Ending is set if a change of the validators has executed in the header's block, and its epoch has not begun.
 	// The restart must repeat its edits, or they are lost although the act has taken effect.
 	Ending *chain.NewEpoch
@@ -37,6 +39,10 @@ func (b *RestartBase) Appoint(appointments ...*chain.Act) chain.Hash {
 
 // RestartBase returns the latest lock of the first node, which need not be current.
 func (o *Operator) RestartBase(ctx context.Context) (*RestartBase, error) {
+	var status api.Status
+	if err := o.client.CallNode(ctx, 0, 0, api.MethodStatus, nil, &status); err != nil {
+		return nil, err
+	}
 	var epochs api.Epochs
 	err := o.client.CallNode(ctx, 0, 0, api.MethodEpochs, api.EpochsParams{Protocol: chain.LatestProtocol}, &epochs)
 	if err != nil {
@@ -59,6 +65,7 @@ func (o *Operator) RestartBase(ctx context.Context) (*RestartBase, error) {
 			return nil, err
 		}
 		base.Log.Epoch, base.Log.Rank.Term, base.Log.Keys = base.Epoch, max(base.Log.Rank.Term, log.Term), log.Keys
+		base.Log.Voting = status.Voting
 	}
 	return base, nil
 }

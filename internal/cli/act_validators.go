@@ -276,6 +276,9 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return exitError{fmt.Errorf("%w. To go on without a majority, end the chain and begin a successor: see docs/recovery.md", err), exitUsage}
 	}
+	if err := checkDropped(previous, base, bases); err != nil {
+		return exitError{err, exitDeclined}
+	}
 	historyWarning, err := c.awaitHolders(ctx, out, holders, network, seats, base.Block)
 	if err != nil && !c.GiveUpHistory {
 		return exitError{err, exitDeclined}
@@ -288,7 +291,7 @@ func (c *draftRestartCommand) Run(ctx context.Context, out io.Writer) error {
 		return errors.Join(fmt.Errorf("the submitter's key: %w", err), os.Remove(c.Out))
 	}
 	_, err = fmt.Fprintf(out, "\n%s\nWritten to %s. Next: kestrel act sign %[2]s --key FILE\n"+
-		"Keep %s to yourself: submitting the restart takes that key, and so does 'kestrel act cancel'.\n%s", file.Describe(), c.Out, submitterFile(c.Out), warnOfDropped(base, bases[0])+historyWarning)
+		"Keep %s to yourself: submitting the restart takes that key, and so does 'kestrel act cancel'.\n%s", file.Describe(), c.Out, submitterFile(c.Out), historyWarning)
 	return err
 }
 
@@ -321,13 +324,22 @@ func (c *draftRestartCommand) epochAfter(network *chain.Network, base *admin.Res
 	return next, err
 }
 
-// warnOfDropped returns a warning if the furthest log is not the one that the restart keeps. A node that is lost may have seen all of it become final.
-func warnOfDropped(base, furthest *admin.RestartBase) string {
-	if furthest.Hash == base.Hash {
-		return ""
+// checkDropped refuses a base that is not the furthest of the bases, unless so many remember no vote beyond it that the rest are no majority.
+// Otherwise a node that is lost may have seen all of the furthest become final.
+func checkDropped(committee *chain.Committee, base *admin.RestartBase, bases []*admin.RestartBase) error {
+	behind := map[chain.Validator]bool{}
+	for _, log := range bases {
+		for _, key := range log.Keys {
+			if seat, ok := committee.SeatOf(key); ok && log.Voting && (log.Hash == base.Hash || log.Rank.Compare(base.Rank) <= 0) {
+				behind[seat] = true
+			}
+		}
 	}
-	return fmt.Sprintf("\nWARNING: a validator that this restart does not keep has voted up to partial block %d, which others may have called final. "+
-		"The restart drops what only such validators hold. To keep that, keep the validator, or have it load its new key, and draft again.\n", furthest.Seq)
+	if bases[0].Hash == base.Hash || len(behind) > committee.Minority() {
+		return nil
+	}
+	return fmt.Errorf("it could undo final payments: a validator that this restart does not keep has voted up to partial block %d, and the others cannot show that they have not. "+
+		"Keep that validator, or have it load its new key, and draft again", bases[0].Seq)
 }
 
 // rankBases returns the nodes' locks and logs, the furthest first.

@@ -184,6 +184,26 @@ func TestSubmitNeverCallsARestartRefusedOnceItHasBeenSent(t *testing.T) {
 	w.expectOf(late, exitDeclined, "")
 }
 
+func TestARestartDropsOnlyVotesThatNoMajorityCanHaveCast(t *testing.T) {
+	w := newWallet(t)
+	ahead := w.NewNode(replica.Options{})
+	ahead.Finalize()
+	nodes := []*rpctest.Node{w.Serve(ahead, rpc.Limits{})}
+	draft := []string{"act", "draft", "restart", "--after-epoch=0", fmt.Sprint("--remove=", nodes[0].Health().Lane), "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", nodes[0].URL}
+	for range rpctest.Lanes - 1 {
+		behind := w.NewNode(replica.Options{})
+		behind.Follow(ahead)
+		nodes = append(nodes, w.Serve(behind, rpc.Limits{}))
+		draft[len(draft)-1] += "," + nodes[len(nodes)-1].URL
+	}
+	ahead.Propose()
+	w.expectOf(draft, exitDeclined, "")
+	for _, node := range nodes {
+		node.SetKeys(node.Network().Key(node.Health().Lane), nil)
+	}
+	w.expectOf(draft, 0, "Written to")
+}
+
 // makeSole removes every validator but the node's own, whose consent is then enough for a restart.
 func makeSole(node *rpctest.Node) {
 	for v := range chain.Validator(rpctest.Lanes) {

@@ -16,7 +16,7 @@ type resumeCommand struct {
 	Data            string        `required:"" placeholder:"DIR" help:"The data folder of any one running validator."`
 	Epoch           *chain.Epoch  `placeholder:"N" help:"The epoch that the last change of validators began, or 0 if there was none."`
 	First           bool          `help:"This network has never run."`
-	AtLeast         uint64        `placeholder:"SEQ" help:"Refuse unless a validator holds this partial block, such as the highest that a read node has locked."`
+	AtLeast         *uint64       `placeholder:"SEQ" help:"Refuse unless a validator holds this partial block, such as the highest that a read node has locked. It is required if most hosts are new."`
 	NewKeysNeverRan bool          `help:"After a restart of the chain, go on without the validators that it gave new keys, since those have never run."`
 	Timeout         time.Duration `default:"30s" help:"How long to wait for the validators, and for the chain to run."`
 }
@@ -40,9 +40,12 @@ func (c *resumeCommand) Validate() error {
 func (c *resumeCommand) Run(ctx context.Context, out io.Writer) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	order := recovery.Order{First: c.First, AtLeast: c.AtLeast, NewKeysNeverRan: c.NewKeysNeverRan, Settled: recovery.ReaderTime}
+	order := recovery.Order{First: c.First, NewKeysNeverRan: c.NewKeysNeverRan, Settled: recovery.ReaderTime}
 	if c.Epoch != nil {
-		order.Epoch = *c.Epoch
+		order.Epoch, order.SameHosts = *c.Epoch, c.AtLeast == nil
+	}
+	if c.AtLeast != nil {
+		order.AtLeast = *c.AtLeast
 	}
 	needed, err := validator.Resume(ctx, c.Data, order)
 	if err != nil {

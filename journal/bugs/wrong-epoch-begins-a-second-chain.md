@@ -6,9 +6,13 @@
 
 **Cause.** The order rests on one number from one person.
 
-**Attempt.** A read node's certificate [now stops the order](first-begins-a-second-chain.md), also from a later epoch. That leaves the case in which no other node is in reach.
-The founders' disks and messages are then exactly those of three validators that lost power before the change, so no rule of theirs can tell the two apart, and refusing both would end a chain at every power cut.
+**Fix.** A read node's certificate [stops the order](first-begins-a-second-chain.md), also from a later epoch. And a backup on a new host differs from a disk that lost power: it has no record beside it.
+If such disks and lost ones are a majority, the order is refused unless it has `--at-least`. That takes a second number, from another source, which is beyond the old epoch's end.
 
-**Still open.** The knowledge must come from the operators: an order that a quorum of them signs, with keys that note each change which they have approved. That needs a new kind of act, and so a new version of the protocol.
+**Cost.** Whoever moves most disks to new hosts must look that number up. No message has changed.
 
-**Test.** `TestKnownIssueAWrongEpochResumesHostsThatHaveAllForgottenTheNext`.
+**Still open** if the hosts are restored whole, with their records. Their disks and messages are then exactly those of validators that lost power before the change, and refusing both would end a chain at every power cut.
+To demand `--at-least` always would break every runbook, and a network without read nodes could only take it from the same disks. `--first` at rebuilt founders is alike: they hold what a new network holds.
+The knowledge must come from the operators: an order that a quorum of them signs, with keys that note each start and change which they have approved. That needs a new kind of act.
+
+**Test.** `TestAnOrderForTheSameHostsIsRefusedIfMostHaveNoRecord`, and `TestKnownIssueAWrongEpochResumesHostsThatHaveAllForgottenTheNext`.

@@ -69,7 +69,9 @@ type Log struct {
 	// KeyDueBy is the chain time, in nanoseconds, by which a next key must come, or 0. It too is kept with a proven disk.
 	KeyDueBy int64
 	// FrozenFor is how much longer the validators may not be changed, and is kept in the same way.
-	FrozenFor   time.Duration
+	FrozenFor time.Duration
+	// SeatedIn is the last round of the previous process, if that was voting and has proven the disk. Otherwise it is 0.
+	SeatedIn    chain.Round
 	Incarnation Incarnation
 	Evidence    Evidence
 

@@ -137,7 +137,7 @@ func Open(e *env.Env, config Config, previous *SyncMarker, forged func(*chain.Su
 		l.Trust, l.Confirmed, l.EarlyKey, l.disk.inherited = DiskProven, saved.confirmed, saved.earlyKey, *previous
 		l.Incarnation, l.KeyDueBy, l.FrozenFor = saved.incarnation, saved.keyDueBy, saved.frozenFor
 		if saved.trust == DiskRejoined { // Only such a process renews its marker, so that it is no older than the row.
-			l.FrozenFor = max(l.FrozenFor-l.Downtime, 0)
+			l.FrozenFor, l.SeatedIn = max(l.FrozenFor-l.Downtime, 0), saved.term.Round()
 		}
 	}
 	copy(l.sightings[:], saved.sightings)

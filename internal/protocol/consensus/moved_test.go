@@ -229,15 +229,13 @@ func TestKnownIssueAShortStopAcrossAChangeOfMembersCostsAProof(t *testing.T) {
 	c.expectProgress(c.restartProcess(c.nodes[2]))
 }
 
-func TestKnownIssueCrashesJustAsTheMembersChangeNeedAnOrder(t *testing.T) {
+func TestCrashesJustAsTheMembersChangeNeedNoOrder(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)
 	c.removeLast()
 	for _, n := range c.nodes {
 		c.restartProcess(n)
 	}
-	c.expectKnownHalt(c.nodes[0])
-	c.attended = true
 	c.expectProgress(c.nodes[:4]...)
 }
 

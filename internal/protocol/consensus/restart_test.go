@@ -512,3 +512,30 @@ func TestAValidatorNotesNoWithdrawalOfAnActThatTheOperatorsHaveNotSigned(t *test
 	c.expect(errors.Is(err, chain.ErrUnauthorized), "it answers %v", err)
 	c.expect(c.gatherConsents(restart, n) == 1, "it has noted the withdrawal")
 }
+
+// A restart was sent, and is then cancelled with an old copy of the submitter's key. Its proof turns up after a cold start.
+func TestCancellingARestartThatWasSentCostsNoFinalBlock(t *testing.T) {
+	t.Parallel()
+	for _, resumed := range []bool{true, false} {
+		c := newCluster(t, 5)
+		kept, removed := c.starveMajority()
+		restart, base := c.draftOrdinary(kept[0], 8, removed...), kept[0].locked().Seq
+		c.expect(c.gatherConsents(restart, kept...) == 3, "too few consent")
+		for _, n := range kept {
+			c.withdraw(restart, n)
+		}
+		if old := kept[0].log.Raft.Last().Term; resumed {
+			c.lose = func(p packet) bool { // The three hear no vote.
+				return p.data[0] == kindStatus && slices.Contains(kept, c.nodes[p.to]) && c.nodes[p.from].log.Raft.Last().Term > old
+			}
+			c.until("another locks more", func() bool { return removed[0].locked().Seq > base })
+		}
+		enter := 0
+		for _, n := range kept {
+			if n.Replica.Epochs.Learn(restart) == nil {
+				enter++
+			}
+		}
+		c.expect((enter == len(kept)) != resumed, "resumed: %t, and %d enter the restart", resumed, enter)
+	}
+}

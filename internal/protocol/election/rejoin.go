@@ -172,8 +172,17 @@ func keptSeat(log *chainlog.Log) bool {
 }
 
 // keptMembers reports whether no validator has been added or removed in the epochs after the log's.
+//
+// An epoch does not count if we still voted in the round of its base. Any other machine's fence lies above that round,
+// so it has confirmed nothing before the base, and has needed witnesses among the new members.
 func keptMembers(log *chainlog.Log) bool {
-	return !slices.ContainsFunc(log.Network.EditsAfter(log.Raft.Term().Epoch()), func(edit chain.Edit) bool {
+	seen := log.Raft.Term().Epoch()
+	for _, c := range log.Network.Committees() {
+		if c.Epoch > seen && c.Base.Term.Round() <= log.SeatedIn {
+			seen = c.Epoch
+		}
+	}
+	return !slices.ContainsFunc(log.Network.EditsAfter(seen), func(edit chain.Edit) bool {
 		return edit.Kind == chain.AddValidator || edit.Kind == chain.RemoveValidator
 	})
 }

@@ -152,12 +152,20 @@ func (e Evidence) longestLog() (best Witness) {
 	return best
 }
 
-// lostDisks returns the witnesses that have no data or an old copy, and may have had more. A newcomer has had none until its epoch locks a block.
+// lostDisks returns the witnesses that have no data or an old copy, and may have had more.
 func (e Evidence) lostDisks() []chain.Validator {
+	return e.formerVoters().list(func(w Witness) bool { return w.Trust.Lost() })
+}
+
+// unrecordedDisks returns those too for which nothing would show an old copy.
+func (e Evidence) unrecordedDisks() []chain.Validator {
+	return e.formerVoters().list(func(w Witness) bool { return w.Trust.Lost() || w.Trust < chainlog.DiskProven && w.OnceLocked == 0 })
+}
+
+// formerVoters leaves out the newcomers, until their epoch locks a block. They have had nothing to lose.
+func (e Evidence) formerVoters() Evidence {
 	begun := slices.ContainsFunc(e.Witnesses, func(w Witness) bool { return max(w.Locked, w.OnceLocked) > e.Network.Base.Seq })
-	return e.list(func(w Witness) bool {
-		return w.Trust.Lost() && (begun || !IsNewcomer(e.Network, w.Validator))
-	})
+	return e.Where(func(w Witness) bool { return begun || !IsNewcomer(e.Network, w.Validator) })
 }
 
 // IsNewcomer reports whether the latest epoch is a validator's first.

@@ -158,7 +158,7 @@ func (ep *Epochs) adopt(known *knownEpochs, next *chain.Network) error {
 	restart := next.LastRestart()
 	restarts := restart != nil && restart.Epoch > known.network.Epoch
 	if restarts {
-		if err := ep.checkRestarters(restart.Proof.Succession); err != nil {
+		if err := cmp.Or(ep.checkRestarters(restart.Proof.Succession), ep.checkKeptConsent(restart)); err != nil {
 			return err
 		}
 	}

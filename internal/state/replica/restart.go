@@ -122,7 +122,17 @@ func (ep *Epochs) Withdraw(act *chain.Act, withdrawal chain.Signature, appointme
 		defer ep.wakeWatchers()
 		ep.sureOfConsent.Store(false) // an earlier consent may be on an old copy of the disk
 	}
-	return ep.saveConsent(consent{Act: digest, epoch: restart.Epoch, withdrawn: true})
+	return ep.saveConsent(consent{Act: digest, Ballot: ep.consentTo(digest).Ballot, epoch: restart.Epoch, withdrawn: true})
+}
+
+// checkKeptConsent refuses a restart if the validator was freed from it, and has voted since. The submitter may have cancelled it
+// with an old copy of the key, after it was sent. Others may have locked those votes, and the restart cannot begin without this validator.
+func (ep *Epochs) checkKeptConsent(restart *chain.Committee) error {
+	given, head := ep.consentTo(restart.BegunBy()), &ep.blocks.head.Load().Header
+	if given.withdrawn && given.Ballot != (chain.Ballot{}) && head.Ballot().Compare(given.Ballot) > 0 {
+		return fmt.Errorf("%w: the restart was cancelled here, and would undo partial block %d, for which this validator has voted since", chain.ErrEpochEnded, head.Seq)
+	}
+	return nil
 }
 
 // isPast reports whether no request for a restart can be granted any more, because its epoch has begun or its operators have been replaced.
