@@ -2,11 +2,13 @@ package cli
 
 import (
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/state/actfile"
 )
 
@@ -25,4 +27,18 @@ func TestAKeySignsOneSuccessorOfAChain(t *testing.T) {
 			t.Errorf("the act does not name the epoch for a cold start:\n%s", file.Effect())
 		}
 	}
+}
+
+func TestKnownIssueACopyOfAKeySignsASecondSuccessor(t *testing.T) {
+	w := newWallet(t)
+	key, err := os.ReadFile(w.key)
+	succeed(t, err)
+	for successor := range byte(2) {
+		succeed(t, err)
+		change, dir := &chain.Succeed{Successor: chain.Hash{1 + successor}, Validators: w.Network.Network.Validators, Operators: w.Network.Network.Operators}, t.TempDir()
+		succeed(t, (&actfile.File{Network: w.Network.Network, Act: &chain.Act{Chain: w.Network.Network.ID, Change: change}}).Create(filepath.Join(dir, "act")))
+		succeed(t, os.WriteFile(filepath.Join(dir, "key"), key, 0o600))
+		err = run(t.Context(), []string{"act", "sign", filepath.Join(dir, "act"), "--key", filepath.Join(dir, "key"), "--yes"}, io.Discard)
+	}
+	knownissue.Expect(t, "it signs both", err == nil)
 }

@@ -94,13 +94,12 @@ func TestARestartIsDraftedOnlyInTheEpochThatTheOperatorsName(t *testing.T) {
 	w.expectOf(append(draft, "--after-epoch=0"), 0, "That is in epoch 0. DO NOT SIGN")
 }
 
-func TestARestartKeepsWhatItsValidatorsHoldAndWarnsOfTheRest(t *testing.T) {
+func TestARestartKeepsWhatItsValidatorsHoldAndDropsNoOtherVote(t *testing.T) {
 	w := newWallet(t)
 	node := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
 	node.LockAt(node.Seal(false, nil).Seq)
 	voted, own := node.Seal(true, nil), fmt.Sprint(node.Health().Lane)
-	w.expectOf([]string{"act", "draft", "restart", "--after-epoch=0", "--remove", own, "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", node.URL}, 0,
-		fmt.Sprintf("after partial block %d .*WARNING.*may have called final", voted.Seq-1))
+	w.expectOf([]string{"act", "draft", "restart", "--after-epoch=0", "--remove", own, "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", node.URL}, exitDeclined, "")
 
 	makeSole(node)
 	node.Propose()

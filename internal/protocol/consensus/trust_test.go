@@ -358,7 +358,9 @@ func TestNewcomersCountAsLostDisks(t *testing.T) {
 			c.run(5 * time.Second)
 			c.lose = nil
 		}
-		startEmpty(2)
+		if startEmpty(2); !voted { // Nothing is lost then.
+			c.expectKnownHalt(c.nodes[4])
+		}
 		c.expectHalt(c.nodes[2:]...)
 	}
 }

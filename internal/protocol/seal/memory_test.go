@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/protocol/seal"
 )
 
@@ -59,4 +60,16 @@ func TestNewKeysVouchForNobodyBeforeTheirHandover(t *testing.T) {
 			t.Errorf("with the note %+v, it has handed over", note)
 		}
 	}
+}
+
+// Validator 3 and one liar may have sealed another side with this key.
+func TestKnownIssueANewHostBesideADeadValidatorPausesSealing(t *testing.T) {
+	b := newTable(t)
+	m := b.members[0]
+	m.Sealer, b.members[3].down = seal.New(m.Reader, m, seal.Note{}), true
+	for range 3 {
+		b.chain.Finalize()
+		b.run()
+	}
+	knownissue.Expect(t, "three of four seal nothing", m.Seals().Latest().Seq() == 0)
 }

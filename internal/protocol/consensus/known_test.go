@@ -1,0 +1,73 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/lab/knownissue"
+	"kestrel/internal/protocol/recovery"
+	"kestrel/internal/state/store"
+)
+
+// secondChain rebuilds three founders whose chain has reached epoch 1, and begins them again. It returns one of the first chain's nodes.
+func secondChain(t *testing.T) (*cluster, *node) {
+	c := latestCluster(t, 3)
+	c.expect(c.offerMove(c.nodes[0]) == nil, "the change is refused")
+	c.untilEpoch(1)
+	c.payFinally(c.nodes[0])
+	first := c.nodes[0]
+	c.wire = nil
+	clear(c.locked)
+	for v := range chain.Validator(3) {
+		c.start(v, new(store.Memory))
+	}
+	c.run(3 * time.Second)
+	knownissue.Expect(t, "a second first start is obeyed", c.nodes[0].Resume(recovery.Order{First: true}) == nil)
+	c.expectProgress()
+	return c, first
+}
+
+func TestKnownIssueRebuiltFoundersBeginASecondChainAndRefillEachOther(t *testing.T) {
+	t.Parallel()
+	c, first := secondChain(t)
+	emptied := c.start(0, new(store.Memory))
+	emptied.AwaitCalls(c.now + 2*time.Second)
+	c.run(4 * time.Second)
+	knownissue.Expect(t, "it fetches the second chain", emptied.locked().Seq > 0 && c.header(emptied, 1).Hash != c.header(first, 1).Hash)
+}
+
+func TestKnownIssueARestartIsStrandedIfMostOfItsDisksAreLostAndTheRestRestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept, removed := c.starveMajority()
+	restart := c.draftOrdinary(kept[0], 8, removed...)
+	c.expect(c.gatherConsents(restart, kept...) == len(kept), "too few consent")
+	removed[0].dead, removed[1].dead, c.lose = true, true, nil
+	kept = []*node{c.restartProcess(kept[0]), c.start(kept[1].Self, new(store.Memory)), c.start(kept[2].Self, new(store.Memory))}
+	for _, n := range kept {
+		c.check(n.Replica.Epochs.Learn(restart))
+	}
+	c.attended = true
+	c.expectKnownHalt(kept[0])
+}
+
+func TestKnownIssueCrashesJustAsANeededNewcomerRejoinsNeedAnOrder(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	key, memory := c.NewValidatorKey(), new(store.Memory)
+	c.expect(c.propose(c.nodes[0], 1, chain.Edit{Kind: chain.AddValidator, Validator: 3, Key: key.Public(), Address: "h:1"}) == nil, "the act was refused")
+	c.lose = func(p packet) bool { return p.to == 3 }
+	c.untilEpoch(1)
+	c.check(c.open(store.New(memory)).Epochs.Learn(c.nodes[0].Network.ProofsAfter(0)...))
+	c.ValidatorKeys, c.nodes, c.lose = append(c.ValidatorKeys[:3:3], key), append(c.nodes, nil), nil
+	c.until("the newcomer has rejoined", c.start(3, memory).election.Rejoined)
+	c.nodes[0].dead = true
+	for _, n := range c.nodes[1:] {
+		c.restartProcess(n)
+	}
+	c.expectKnownHalt(c.nodes[3])
+	c.restartProcess(c.nodes[0])
+	c.attended = true
+	c.expectProgress()
+}
