@@ -10,4 +10,4 @@
 
 **Cost.** The act of a restart, a saved consent and the calls between validators have new formats.
 
-**Test.** `TestAChainThatHasReplacedARestartsUnlockedBaseOutrunsIt` and `TestARestartKeepsWhatItsValidatorsHoldAndWarnsOfTheRest`.
+**Test.** `TestAChainThatHasReplacedARestartsUnlockedBaseOutrunsIt` and `TestARestartKeepsWhatItsValidatorsHoldAndDropsNoOtherVote`.

@@ -12,4 +12,4 @@ The other way was to carry the tails into the new epoch's Raft group. That would
 
 **Cost.** Format: the act has a term, a certificate may have no votes, `kestrel_epochs` has `log`, and data folders have format 7. The draft must be shown every validator that the restart keeps, or the submission is refused.
 
-**Test.** `TestARestartKeepsABlockThatWasFinalOnlyAtTheLostValidators`, `TestARestartGoesOnFromTheLatestTermAndNotFromTheLongestLog` and `TestARestartKeepsWhatItsValidatorsHoldAndWarnsOfTheRest`. The simulator drafts as the command does, and fails if a restart leaves out a lock that a kept validator voted for.
+**Test.** `TestARestartKeepsABlockThatWasFinalOnlyAtTheLostValidators`, `TestARestartGoesOnFromTheLatestTermAndNotFromTheLongestLog` and `TestARestartKeepsWhatItsValidatorsHoldAndDropsNoOtherVote`. The simulator drafts as the command does, and fails if a restart leaves out a lock that a kept validator voted for.
