@@ -3,12 +3,26 @@ package api
 import (
 	"encoding/json"
 	"slices"
+	"strconv"
 	"strings"
+
+	"kestrel/chain"
 )
 
 // GreetingSubprotocol saves a new connection one round trip. A client that offers it promises that its first two messages are
 // the calls of [Greeting]. A node answers those with its upgrade, and skips them when they come. An older one answers them as usual.
 const GreetingSubprotocol = "kestrel.greeting"
+
+// VersionSubprotocol is followed by the latest version of the protocol that the client implements. See [VersionOf].
+const VersionSubprotocol = "kestrel.protocol."
+
+// VersionOf returns the version that a client claims by the subprotocols in its header, or zero.
+func VersionOf(subprotocols string) chain.Protocol {
+	_, rest, _ := strings.Cut(subprotocols, VersionSubprotocol)
+	digits, _, _ := strings.Cut(rest, ",")
+	version, _ := strconv.ParseUint(strings.TrimSpace(digits), 10, 32) // It gives zero for what is no number.
+	return chain.Protocol(version)
+}
 
 // Greeting is what every client asks first.
 var Greeting = [...]string{

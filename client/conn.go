@@ -16,10 +16,13 @@ import (
 
 	"kestrel/api"
 	"kestrel/api/compact"
+	"kestrel/chain"
 	"kestrel/internal/redact"
 	"kestrel/internal/retry"
 	"kestrel/internal/transport/socket"
 )
+
+var versionSubprotocol = fmt.Sprint(api.VersionSubprotocol, chain.LatestProtocol)
 
 // Errors of a Conn. A node's own errors are of type *api.Error.
 var (
@@ -85,7 +88,7 @@ func DialWithToken(ctx context.Context, url string, config *tls.Config, token st
 
 // DialWith is Dial with the TLS, Token and DialContext of a Config.
 func DialWith(ctx context.Context, url string, config Config) (*Conn, error) {
-	return reading(dial(ctx, url, config, compact.Subprotocol, socket.TextOnly, compact.EventsSubprotocol))
+	return reading(dial(ctx, url, config, compact.Subprotocol, socket.TextOnly, compact.EventsSubprotocol, versionSubprotocol))
 }
 
 // DialJSON is DialWith for a connection whose sends and events stay in JSON, to compare the encodings or to read the traffic.

@@ -5,6 +5,8 @@ package rpc
 // to make that call, because they connected before the switch, or because the chain began in version 3.
 
 import (
+	"cmp"
+	"fmt"
 	"strings"
 	"sync/atomic"
 
@@ -17,10 +19,15 @@ import (
 // previousProtocol is the latest version that 0.1.0 implements.
 const previousProtocol chain.Protocol = 2
 
+// unstatedProtocol is the latest that 0.2.0 implements, whose libraries offer no [api.VersionSubprotocol].
+const unstatedProtocol chain.Protocol = 3
+
 // A clientRelease is what a connection has shown of its program's release.
 type clientRelease struct {
 	// The subprotocols prove that it is 0.1.0's Go client, or that it is later. They do not tell 0.1.0's SDK from a client of somebody's own.
 	previous, later bool
+	// implements is the latest version that it is known to implement, or zero.
+	implements chain.Protocol
 	// opening says that it has made that SDK's first call. joinedIn is the chain's version when it made the second, or zero.
 	opening  bool
 	joinedIn atomic.Uint32
@@ -29,6 +36,20 @@ type clientRelease struct {
 func (r *clientRelease) noteSubprotocols(offered string) {
 	r.previous = offered == compact.Subprotocol
 	r.later = strings.Contains(offered, api.GreetingSubprotocol) || strings.Contains(offered, compact.EventsSubprotocol)
+	if r.implements = api.VersionOf(offered); r.later {
+		r.implements = cmp.Or(r.implements, unstatedProtocol)
+	}
+}
+
+// refuseOldSender spares a wallet a payment whose receipt it could not check. A library of 0.2.0 would otherwise learn only after each send that it is too old.
+func (c *call) refuseOldSender() *api.Error {
+	if c.session == nil || c.session.release.implements == 0 {
+		return nil
+	}
+	if present := c.server.Replica.Network().Protocol; c.session.release.implements < present.Rules().OldestClient {
+		return tooOld(present, fmt.Sprint("which a sender must claim by the subprotocol ", api.VersionSubprotocol, present))
+	}
+	return nil
 }
 
 // noteOpening looks for the two calls with which 0.1.0's SDK opens every connection. It must see refused ones too.

@@ -116,6 +116,22 @@ func TestAChainThatBeganInVersion3RefusesOldClients(t *testing.T) {
 	})
 }
 
+func TestTheSwitchToVersion4StopsTheSendsOfOlderLibraries(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startIn(t, 3)
+		old, plain := f.offering(socket.TextOnly, compact.EventsSubprotocol), f.offering()
+		present := f.offering(socket.TextOnly, api.VersionSubprotocol+"4", compact.EventsSubprotocol)
+		send := func(c *bareClient) string {
+			return c.call(api.MethodSend, fmt.Sprintf(`"payment":"%#x"`, f.Signed(f.Purchase(0, 1, 5))[0].Append(nil)))
+		}
+		wantWords(t, send(old), served)
+		f.node.FinalizeActs(f.Act(0, &chain.SetValidators{NewEpoch: chain.NewEpoch{Epoch: 1, Protocol: 4}}))
+		for c, want := range map[*bareClient]string{old: tooOld, plain: served, present: served} {
+			wantWords(t, send(c), want)
+		}
+	})
+}
+
 func TestACursorWithATillsMarkStillResumes(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := startIn(t, 3)

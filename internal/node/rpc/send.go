@@ -118,6 +118,9 @@ func (s *server) decodePayment(encoded []byte) (*chain.Payment, *api.Error) {
 
 // checkPayment refuses what cannot execute as the chain stands.
 func (c *call) checkPayment(payment *chain.Payment) *api.Error {
+	if refusal := c.refuseOldSender(); refusal != nil {
+		return refusal
+	}
 	if refusal := checkInEpoch(c.server.Replica.Network(), payment); refusal != nil {
 		return refusal
 	}

@@ -3,6 +3,7 @@ import WebSocket from "#websocket";
 import type { ErrorObject, Hex, NodeEvent, Payment } from "./api.js";
 import { Backlog } from "./backlog.js";
 import { ConnectionError, MalformedError, RpcError } from "./errors.js";
+import { LATEST_PROTOCOL } from "./network.js";
 import { throttle } from "./throttle.js";
 import { malformedUrl, redact } from "./url.js";
 
@@ -84,7 +85,8 @@ export class Connection {
   ) {
     this.url = redact(url);
     // A browser can set no other header.
-    const notes = [...(greets ? ["kestrel.greeting"] : []), ...(token === undefined ? [] : [`kestrel.token.${token}`])];
+    const notes = greets ? [`kestrel.protocol.${LATEST_PROTOCOL}`, "kestrel.greeting"] : [];
+    if (token !== undefined) notes.push(`kestrel.token.${token}`);
     if (payment) notes.push(`kestrel.send.${payment}`);
     const subprotocols = notes.length === 0 ? [] : ["kestrel.json", ...notes];
     if (greets) this.#early = [];
