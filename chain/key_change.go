@@ -67,10 +67,13 @@ type KeyChange struct {
 	Guardian Guardian `json:"guardian,omitzero"`
 }
 
-// needsVersion reports whether the change must name the keyring's version.
-// The removal of a guardian need not, or the guardian could fend it off with changes of its own.
-func (c *KeyChange) needsVersion() bool {
-	return c.Action.has(hasVersion) && (c.Action != SetGuardian || c.Guardian != Guardian{})
+// NeedsVersion reports whether the change must name the keyring's version.
+// The removal of a guardian need not, or the guardian could fend it off with changes of its own: see [Keyring.GuardiansTag].
+func (c *KeyChange) NeedsVersion() bool { return c.Action.has(hasVersion) && !c.RemovesGuardian() }
+
+// RemovesGuardian reports whether the change leaves the account without a guardian.
+func (c *KeyChange) RemovesGuardian() bool {
+	return c.Action == SetGuardian && c.Guardian == Guardian{}
 }
 
 // WithKeyChange turns a plain purchase of nothing into a change of keys.

@@ -40,7 +40,7 @@ func (g *Guardian) read(d *Decoder) {
 // A Keyring says who has a say over one account. Keys are named by their addresses.
 type Keyring struct {
 	Account Address `json:"account"`
-	// Version counts the changes. One that gives authority must name it, so none can be held back and sent after a revocation.
+	// Version differs after each change. One that gives authority must name it, so none can be held back and sent after a revocation.
 	Version uint64 `json:"version"`
 	// Root is an owner key that needs no record: the first, or the latest that a guardian installed. It is zero once that is revoked or changed.
 	Root Address `json:"root,omitzero"`
@@ -84,6 +84,23 @@ func (k *Keyring) cancelNextGuardian() {
 		k.NextGuardian, k.NextGuardianDue = Guardian{}, 0
 		k.cancelRecovery()
 	}
+}
+
+// GuardiansTag is what the removal of a guardian may name in place of the version. Only an owner's choice of guardian changes it.
+func (k *Keyring) GuardiansTag() (tag uint64) {
+	for _, g := range [...]Guardian{k.Guardian, k.NextGuardian} {
+		tag += be.Uint64(g.Account[:])>>16 + uint64(g.DelaySeconds)
+	}
+	return tag
+}
+
+// scatterVersion keeps a change from making good an authorization that was signed for a version to come.
+// New keys are only counted, so that clients can add several at once. The version stays exact as a number in JavaScript.
+func (k *Keyring) scatterVersion(change *ID, addsKey bool) {
+	if !addsKey {
+		k.Version += be.Uint64(change[4:])
+	}
+	k.Version %= 1 << 53
 }
 
 func (k *Keyring) resume() {

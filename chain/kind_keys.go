@@ -64,7 +64,9 @@ func (s keys) permitChange(r *Receipt, signer *Grant) Denial {
 	switch action := change.Action; {
 	case action.byGuardian() && ring.Guardian.Account != r.Payer:
 		return NotGuardian
-	case change.needsVersion() && change.Version != ring.Version:
+	case change.NeedsVersion() && change.Version != ring.Version:
+		return KeysChanged
+	case change.RemovesGuardian() && s.version.Rules().RemovalNamesGuardian && !slices.Contains([]uint64{ring.Version, ring.GuardiansTag()}, change.Version):
 		return KeysChanged
 	case action == AuthorizeKey || action == RevokeKey:
 		return s.permitGrant(&ring, &change, signer)
@@ -116,11 +118,15 @@ func executeKeyChange(l Ledger, r *Receipt) (Outcome, Reason) {
 	if rules.RevocationCancelsGuardian && state.deposesOwner(&ring, &change) {
 		ring.cancelNextGuardian()
 	}
+	_, had := state.find(&ring, change.Key)
 	if change.Action == AuthorizeKey {
 		key := state.authorize(&ring, &change)
 		l.Put(key.record(ring.Account, l.Buffer()))
 	}
 	ring.apply(&change, state.now, rules)
+	if rules.ScattersKeyVersions {
+		ring.scatterVersion(&r.ID, change.Action == AuthorizeKey && !had)
+	}
 	for _, key := range stored.Listed {
 		if !slices.Contains(ring.Listed, key) {
 			l.Delete(GrantKey(ring.Account, key))

@@ -63,6 +63,10 @@ type Rules struct {
 	DeclinesUnguardedRequests bool
 	// RepeatKeepsGuardianDue says that naming the pending guardian again does not put the change off.
 	RepeatKeepsGuardianDue bool
+	// ScattersKeyVersions says that nobody can foresee [Keyring.Version] beyond a change that may take authority away.
+	ScattersKeyVersions bool
+	// RemovalNamesGuardian says that the removal of a guardian names the keyring's version, or [Keyring.GuardiansTag].
+	RemovalNamesGuardian bool
 }
 
 var rules = [...]Rules{
@@ -121,6 +125,8 @@ var rules = [...]Rules{
 		MarksStandings:            true,
 		DeclinesUnguardedRequests: true,
 		RepeatKeepsGuardianDue:    true,
+		ScattersKeyVersions:       true,
+		RemovalNamesGuardian:      true,
 	},
 }
 

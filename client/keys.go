@@ -10,6 +10,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/wait"
 )
 
 // Keys says who can sign for an account, and what its guardian has done.
@@ -134,12 +135,17 @@ func (c *Client) changeKeys(ctx context.Context, signer Signer, account chain.Ad
 	for before := (*Keys)(nil); ; {
 		if change.Action != chain.RevokeKey {
 			keys, err := c.Keys(ReadAs(ctx, signer), account, chain.Provisional)
+			if err == nil && change.NeedsVersion() {
+				keys, err = c.onceLocked(ReadAs(ctx, signer), &keys)
+			}
 			if err != nil {
 				return Receipt{}, err
 			} else if before != nil && change.Action != chain.StopAccount && change.Action != chain.CancelRecovery && !onlyAddsOthers(before, &keys, change.Key) {
 				return Receipt{}, denial
 			}
-			before, change.Version = &keys, keys.Version
+			if before, change.Version = &keys, keys.Version; change.RemovesGuardian() {
+				change.Version = keys.GuardiansTag()
+			}
 		}
 		purchase, err := c.prepareKeyChange(ctx, signer, account, change)
 		if err != nil {
@@ -155,8 +161,22 @@ func (c *Client) changeKeys(ctx context.Context, signer Signer, account chain.Ad
 	}
 }
 
+// onceLocked reads the keys as soon as the lock has reached a provisional reading. A version that is
+// not locked may be taken back, and a revocation could then lead to it, and so make good what was signed for it.
+func (c *Client) onceLocked(ctx context.Context, latest *Keys) (Keys, error) {
+	for {
+		keys, err := c.Keys(ctx, latest.Account, chain.Locked)
+		if err != nil || keys.Version == latest.Version || keys.AsOf.Seq >= latest.AsOf.Seq {
+			return keys, err
+		}
+		if !wait.For(ctx, chain.PartialInterval/2) {
+			return Keys{}, fmt.Errorf("waiting for an earlier change of keys to be locked: %w", ctx.Err())
+		}
+	}
+}
+
 // onlyAddsOthers reports whether every change between two readings added a key other than this one. The version
-// counts all changes, so it also tells of one that left no trace, such as the revocation of a key that was not yet listed.
+// moves with every change, so it also tells of one that left no trace, such as the revocation of a key that was not yet listed.
 func onlyAddsOthers(before, after *Keys, key chain.Address) bool {
 	version := before.Version
 	for _, other := range after.Keys {

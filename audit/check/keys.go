@@ -16,7 +16,7 @@ type accountKey struct {
 	wire.Grant
 	spent, since uint64
 	isRoot       bool
-	version      uint64 // the keyring's, when the key was listed
+	listed       uint64 // how many changes came before the one that listed it
 }
 
 func (k accountKey) isOwner() bool {
@@ -55,7 +55,7 @@ type pending struct {
 
 // A keyring is an account's, as a payment in the partial block seq left it.
 type keyring struct {
-	seq, version           uint64
+	seq, version, changes  uint64
 	keys                   map[wire.Bytes]accountKey
 	guardian               wire.KeyChange
 	stopped                bool
@@ -74,7 +74,7 @@ func (m *model) keyring(account wire.Bytes, seq, now uint64) keyring {
 	}
 	ring.keys, ring.seq = maps.Clone(ring.keys), seq
 	if due := ring.nextGuardian.due; due != 0 && due <= now {
-		ring = keyring{seq: seq, version: ring.version, keys: ring.keys, guardian: ring.nextGuardian.KeyChange}
+		ring = keyring{seq: seq, version: ring.version, changes: ring.changes, keys: ring.keys, guardian: ring.nextGuardian.KeyChange}
 	}
 	if due := ring.recovery.due; due != 0 && due <= now {
 		ring.keys, ring.stopped, ring.recovery = onlyKey(ring.recovery.Key), false, pending{}
@@ -155,7 +155,8 @@ func (m *model) spending(r wire.Receipt, legs []wire.Leg, slot uint64) (spent []
 func (m *model) changeKeys(r wire.Receipt, signer accountKey, now uint64) (outcome, reason string) {
 	change, _ := r.KeyChange()
 	ring := m.keyring(r.Payee, r.Seq, now)
-	allowed := !change.NamesVersion() || change.Version == ring.version || change.Code == wire.SetGuardian && change.Delay == 0
+	_, had := ring.keys[change.Key]
+	allowed := !change.NamesVersion() || change.Version == ring.version || change.Code == wire.SetGuardian && change.Delay == 0 && change.Version == ring.guardian.Tag()+ring.nextGuardian.Tag()
 	switch {
 	case change.Code >= wire.StopAccount:
 		allowed = allowed && ring.guardian.Guardian == r.Payer
@@ -171,7 +172,7 @@ func (m *model) changeKeys(r wire.Receipt, signer accountKey, now uint64) (outco
 		return "declined", "insufficient_funds"
 	}
 	ring.guard(change, now)
-	ring.version++
+	ring.version, ring.changes = wire.NextVersion(ring.version, r.ID, change.Code == wire.AuthorizeKey && !had), ring.changes+1
 	if m.recordKeyring(r.Payee, ring); change.Code == wire.AuthorizeKey {
 		m.recordKey(r.Payee, change.Key, ring.keys[change.Key])
 	}
@@ -193,7 +194,7 @@ func (ring *keyring) grant(change wire.KeyChange, signer accountKey, now uint64)
 	if has(func(k accountKey) bool { return k.isRoot }) {
 		most++
 	}
-	if key := (accountKey{Grant: change.Grant, since: now, version: ring.version}); change.Code == wire.AuthorizeKey {
+	if key := (accountKey{Grant: change.Grant, since: now, listed: ring.changes}); change.Code == wire.AuthorizeKey {
 		if len(ring.keys) == most {
 			maps.DeleteFunc(ring.keys, func(_ wire.Bytes, k accountKey) bool { return k.Expires-1 < now })
 		}

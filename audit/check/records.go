@@ -85,7 +85,7 @@ func (m *model) recordPayoutRow(r wire.Receipt, row payoutRow, p payout) {
 // recordKeyring writes the keyring that a change has left, and removes the keys that it no longer lists.
 func (m *model) recordKeyring(account wire.Bytes, ring keyring) {
 	root, listed := wire.ZeroAddress, wire.Bytes("")
-	for _, address := range slices.SortedFunc(maps.Keys(ring.keys), func(a, b wire.Bytes) int { return cmp.Compare(ring.keys[a].version, ring.keys[b].version) }) {
+	for _, address := range slices.SortedFunc(maps.Keys(ring.keys), func(a, b wire.Bytes) int { return cmp.Compare(ring.keys[a].listed, ring.keys[b].listed) }) {
 		if ring.keys[address].isRoot {
 			root = address
 		} else {

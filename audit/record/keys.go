@@ -46,19 +46,21 @@ func (s shopper) manageKeys(ctx, shopping context.Context, owner, till wire.Key)
 		{Code: wire.ResumeAccount},
 		{Code: wire.RecoverAccount, Key: account},
 	}
-	for version := 0; sleep(shopping, time.Duration(s.dice.IntN(1000))*time.Millisecond); version++ {
-		change, key := round[version%len(round)], owner
-		if change.Version = uint64(version); change.Code >= wire.StopAccount {
+	var version uint64
+	for n := 0; sleep(shopping, time.Duration(s.dice.IntN(1000))*time.Millisecond); n++ {
+		change, key := round[n%len(round)], owner
+		if change.Version = version; change.Code >= wire.StopAccount {
 			key = guardian
 		}
 		p := s.draft(key.Address(), account, 0)
 		p.Details = change.Details()
 		for try, over := 0, false; !over && sleep(shopping, 100*time.Millisecond); try++ {
-			s.name = fmt.Sprintf("%s.%d#%d", name, version, try)
+			s.name = fmt.Sprintf("%s.%d#%d", name, n, try)
 			payment, lane := s.sign(key, p)
 			over = s.send(ctx, payment, lane)
 		}
-		if version == len(round)-1 {
+		version = wire.NextVersion(version, p.IDOn(s.chain), change.Code == wire.AuthorizeKey)
+		if n == len(round)-1 {
 			s.inFirstRound.Add(-1)
 		}
 	}

@@ -1,6 +1,9 @@
 package wire
 
-import "slices"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 const (
 	forAccount = 128
@@ -57,6 +60,21 @@ type KeyChange struct {
 	Key, Guardian Bytes
 	Grant         Grant
 	Delay         uint64
+}
+
+// NextVersion returns a keyring's version after the change with this id.
+func NextVersion(version uint64, id Bytes, addsKey bool) uint64 {
+	if !addsKey {
+		version += binary.BigEndian.Uint64([]byte(id[4:]))
+	}
+	return (version + 1) % (1 << 53)
+}
+
+// Tag is what the change's guardian adds to the number that a removal may name as its version.
+func (c KeyChange) Tag() uint64 {
+	var start [8]byte
+	copy(start[2:], c.Guardian)
+	return binary.BigEndian.Uint64(start[:]) + c.Delay
 }
 
 // NamesVersion says whether the change has a version.

@@ -26,7 +26,7 @@ func TestTheIndexTellsOfKeysAndSignersButNotOfDeniedPayments(t *testing.T) {
 		f.node.ProposeReceipts([]chain.Receipt{signed(chain.Address{8}, meal), signed(phone, meal), signed(phone, f.Purchase(guest, restaurant, 5))})
 		f.node.Finalize(
 			change(restaurant, chain.KeyChange{Action: chain.StopAccount}),
-			change(waiter, chain.KeyChange{Action: chain.RecoverAccount, Version: 2, Key: phone}),
+			change(waiter, chain.KeyChange{Action: chain.RecoverAccount, Version: f.node.KeysVersion(f.Address(guest)), Key: phone}),
 		)
 		s.catchUp().drain(wallet)
 

@@ -574,6 +574,8 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 
 - [A browser stayed offline after an outage](a-browser-stayed-offline-after-an-outage.md)
 - [A decline left an earlier attempt alive](a-decline-left-an-earlier-attempt-alive.md)
+- [A held-up transfer could follow its refusal](a-held-up-transfer-followed-its-refusal.md)
+- [A lagging node denied a new key for good](a-lagging-node-denied-a-new-key.md)
 - [A node with a short history hid a decline](a-new-node-hid-a-decline.md)
 - [A node can hide a freeze beside a proven balance](a-node-can-hide-a-freeze.md)
 - [A node's answer switched one of the SDK's checks off](a-nodes-answer-switched-a-check-off.md)
@@ -583,6 +585,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A released gate refused a new phone](a-released-gate-refused-a-new-phone.md)
 - [A request is paid twice across the switch to version 3](a-request-is-paid-twice-across-the-switch.md)
 - [A sealed request of an ended chain was only final](a-sealed-request-of-an-ended-chain-was-only-final.md)
+- [A second flag replaced the first](a-second-flag-replaced-the-first.md)
 - [A slow stream was never marked stale](a-slow-stream-was-never-stale.md)
 - [A stale heartbeat's cursor lost the subscription's start](a-stale-heartbeats-cursor-lost-the-start.md)
 - [A request that was stored with nulls was called unpaid](a-stored-request-with-nulls.md)
@@ -593,9 +596,11 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An act was called too late, and then took effect](act-too-late-then-takes-effect.md)
 - [A sealed history failed while sealing was paused](all-history-fails-while-sealing-is-paused.md)
 - [One attempt's fate was taken for its request's](an-attempt-was-taken-for-its-request.md)
+- [An expiry rested on one node's word](an-expiry-rested-on-one-node.md)
 - [An old program paid a saved split again](an-old-program-paid-a-saved-split-again.md)
 - [After a cold start, a change that had taken effect was called refused](applied-change-is-called-refused-after-a-cold-start.md)
 - [An archive on its backup never got back what its bucket held](archive-on-its-backup-never-gets-its-buckets-history.md)
+- [A revocation made an earlier authorization good](authorization-for-a-version-to-come.md)
 - [A stranger's backlogs starved a shop that resumed](backlogs-starve-a-resuming-shop.md)
 - [An importer could not read camt.053 statements](camt-importer-cannot-read-statements.md)
 - [A capture built on a step that was then revoked](capture-of-all-takes-less-after-a-revocation.md)
@@ -605,9 +610,11 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A node whose `data` was a file was restarted for ever](data-that-is-a-file-restarts-for-ever.md)
 - [A drop forgot the hold of a kept capture](drop-forgets-the-hold-of-a-kept-capture.md)
 - [A payout's dry run passed an odd amount](dry-run-passes-odd-amounts.md)
+- [Each tap signed every earlier decline again](each-tap-signs-every-earlier-decline.md)
 - [A backup without any block verified](empty-backup-verifies.md)
 - [An error repeated a PIN](error-repeats-a-pin.md)
 - [An estimate passed transfers that were sure to be declined](estimate-passes-doomed-transfers.md)
+- [ethers failed a transfer that executed, and waited on for one that was dropped](ethers-fails-a-transfer-that-executes.md)
 - [`evidence collect` convicted nobody if the sides had not met](evidence-misses-sides-that-never-met.md)
 - [The example shops and the tutorial overlooked a part of a split](examples-overlook-a-part-of-a-split.md)
 - [An expired certificate replaced a good one](expired-certificate-replaces-a-good-one.md)
@@ -627,6 +634,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [Webhooks went wrong around a group's file that was mended, or written slowly](group-files-that-are-mended-or-slow.md)
 - [A half-upgraded chain resumed from less than was locked](half-upgraded-chain-resumes-from-less-than-was-locked.md)
 - [A held-up authorization undid a revocation](held-up-authorization-undoes-a-revocation.md)
+- [A removal that was held up took the next guardian](held-up-removal-takes-the-next-guardian.md)
 - [In a backlog, `hold.expired` got a lower sequence than `hold.placed`](hold-expired-comes-before-hold-placed.md)
 - [A hold was placed that could not be captured](hold-for-a-frozen-part-is-placed.md)
 - [An X25519 key in an HSM got an address](hsm-x25519-key-gets-an-address.md)
@@ -705,6 +713,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A `record-dir` inside `data` protected nothing](record-dir-inside-data-loses-final-payments.md)
 - [A login at an index went by the device's clock](refund-at-a-private-index-needs-the-devices-clock.md)
 - [One address's refused connections closed everybody's](refused-connections-close-others.md)
+- [A wallet of 0.2.0 went on paying after the switch](released-wallet-pays-on-after-the-switch.md)
 - [A validator that missed its own removal could not hand the sealing over](removed-validator-cannot-hand-over.md)
 - [Repeating a guardian's removal put it off](repeat-puts-off-a-guardians-removal.md)
 - [A repeated account exhausted a node's memory](repeated-account-exhausts-memory.md)
@@ -730,6 +739,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A second validator that never ran ended the chain](second-validator-that-never-runs-ends-the-chain.md)
 - [Sealed totals counted unsealed payments, and a backlog missed dropped segments](segments-at-a-seal-and-at-a-drop.md)
 - [Each retry of a seizure's refund paid again](seizure-is-refunded-again-and-again.md)
+- [History that a node had set aside never came back](set-aside-history-never-comes-back.md)
 - [A shared bucket refilled an archive without what it had vouched for](shared-bucket-refills-an-archive-without-what-it-vouched-for.md)
 - [An index with `--skip-past` said that earlier payments do not exist](skipped-past-gives-a-false-no.md)
 - [Each retry of a split's refund paid again](split-is-refunded-again-and-again.md)

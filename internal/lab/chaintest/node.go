@@ -178,3 +178,12 @@ func (n *Node) LatestSnapshot() (replica.SnapshotCursor, []byte) {
 	offer, _ := n.Snapshots.OfferSnapshot(0, replica.SnapshotCursor{})
 	return offer.From, n.Snapshots.ReadSnapshot(offer.From, int(offer.Left))
 }
+
+// KeysVersion returns the version that an account's next change of keys must name.
+func (n *Node) KeysVersion(account chain.Address) uint64 {
+	record, exists, _ := n.Record(chain.KeyringKey(account), chain.Provisional)
+	if !exists {
+		return 0
+	}
+	return must(chain.ReadKeyring(record)).Version
+}

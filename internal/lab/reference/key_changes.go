@@ -8,6 +8,7 @@ import (
 )
 
 type keyChange struct {
+	id       chain.ID
 	kind     string
 	by       chain.Address
 	version  *uint64
@@ -17,7 +18,7 @@ type keyChange struct {
 }
 
 func readKeyChange(p *chain.Payment) *keyChange {
-	c, details := &keyChange{kind: p.Details.Kind().Name, by: p.Payer}, []byte(p.Details.Data())
+	c, details := &keyChange{kind: p.Details.Kind().Name, by: p.Payer, id: p.ID}, []byte(p.Details.Data())
 	if c.kind != "revoke_key" && len(details) > 0 {
 		c.version, details = new(binary.BigEndian.Uint64(details)), details[8:]
 	}
@@ -62,7 +63,8 @@ func (k *key) covers(other *key) bool {
 
 // change completes the effect of a change to the keyring, and reports false if the signer may not make it.
 func (r *keyring) change(c *keyChange, signer *key, rules chain.Rules, e *Effect) bool {
-	allowed := c.version == nil || *c.version == r.Version || c.kind == "set_guardian" && c.guardian == guardian{}
+	allowed := c.version == nil || *c.version == r.Version || c.kind == "set_guardian" && c.guardian == guardian{} && r.mayRemove(*c.version, rules)
+	addsKey := c.kind == "authorize_key" && r.key(c.address) == nil
 	switch {
 	case c.kind == "authorize_key" || c.kind == "revoke_key":
 		allowed = allowed && r.changeKey(c, signer, rules, e)
@@ -72,7 +74,12 @@ func (r *keyring) change(c *keyChange, signer *key, rules chain.Rules, e *Effect
 		allowed = allowed && signer.isOwner()
 	}
 	r.changeGuard(c, rules)
-	r.Version++
+	if r.Version++; rules.ScattersKeyVersions {
+		if !addsKey {
+			r.Version += binary.BigEndian.Uint64(c.id[4:12])
+		}
+		r.Version = r.Version << 11 >> 11
+	}
 	e.Put(chain.Record{Key: keyringsTable.Key(r.account[:]), Owner: r.account, Value: pack(r.ringFields, r.listed)})
 	for _, address := range r.recorded {
 		if !slices.Contains(r.listed, address) {
@@ -86,6 +93,13 @@ func (r *keyring) change(c *keyChange, signer *key, rules chain.Rules, e *Effect
 	}
 	e.SetFlags(account, flags)
 	return allowed
+}
+
+func (r *keyring) mayRemove(tag uint64, rules chain.Rules) bool {
+	for _, g := range []guardian{r.Guardian, r.Next} {
+		tag -= binary.BigEndian.Uint64(append([]byte{0, 0}, g.Account[:6]...)) + uint64(g.Delay)
+	}
+	return tag == 0 || !rules.RemovalNamesGuardian
 }
 
 func (r *keyring) changeKey(c *keyChange, signer *key, rules chain.Rules, e *Effect) bool {

@@ -341,8 +341,8 @@ func TestARepeatIsNotDeniedByANodeThatLacksItsReceipt(t *testing.T) {
 		f := onCluster(t, rpctest.StartIn(chain.LatestProtocol, memnet.New(), 1, rpc.Limits{})).connected()
 		source := f.NewNode(replica.Options{})
 		var paid []chain.Purchase
-		for version := range uint64(200) {
-			change, err := f.Purchase(0, 0, 0).WithKeyChange(chain.KeyChange{Action: chain.AuthorizeKey, Version: version, Key: f.Address(1), Grant: chain.Grant{Rights: chain.MayPay}})
+		for range 200 {
+			change, err := f.Purchase(0, 0, 0).WithKeyChange(chain.KeyChange{Action: chain.AuthorizeKey, Version: source.KeysVersion(f.Address(0)), Key: f.Address(1), Grant: chain.Grant{Rights: chain.MayPay}})
 			must(t, err)
 			equal(t, source.Finalize(change).Receipts[0].Outcome, chain.Paid)
 			paid = append(paid, change)

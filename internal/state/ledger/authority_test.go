@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
 	"kestrel/chain"
@@ -27,6 +28,14 @@ func (s *story) add(terms chain.Purchase, err error) *chain.Receipt {
 
 func (s *story) change(by, account chain.Address, change chain.KeyChange) *chain.Receipt {
 	return s.add(s.terms(by, account, 0).WithKeyChange(change))
+}
+
+// version returns that of an account's keyring after the story so far.
+func (s *story) version(account chain.Address, protocol chain.Protocol) uint64 {
+	l := ledger.New(opening(3), &chain.Governance{Issuers: []chain.Issuer{{Address: issuerAddress, Cap: 100}}})
+	record, _ := l.Record(l.Execute(l.Base(), &chain.Committee{Protocol: protocol}, now, slices.Clone(*s), nil), chain.KeyringKey(account))
+	ring, _ := chain.ReadKeyring(record) // Without a record the version is 0.
+	return ring.Version
 }
 
 func (s *story) act(key chain.PrivateKey, version uint64, change chain.Change, decline chain.Reason) {
@@ -57,7 +66,7 @@ func (s *story) verifyIn(t *testing.T, l *ledger.Ledger, version chain.Protocol)
 
 func TestAnIssuersKeyHasNoMoreAuthorityThanItsAccountGivesIt(t *testing.T) {
 	bank, guardian := issuer.Account(), address(2)
-	limit := chain.KeyChange{Action: chain.AuthorizeKey, Version: 2, Key: bank, Grant: chain.Grant{Rights: chain.MayPay, Budget: 1}}
+	limit := chain.KeyChange{Action: chain.AuthorizeKey, Key: bank, Grant: chain.Grant{Rights: chain.MayPay, Budget: 1}}
 	for name, c := range map[string]struct {
 		event func(*story)
 		want  chain.Reason
@@ -73,6 +82,7 @@ func TestAnIssuersKeyHasNoMoreAuthorityThanItsAccountGivesIt(t *testing.T) {
 			s.act(issuer, 0, &chain.Issue{Issuer: bank, To: bank, Amount: 10}, 0)
 			s.change(bank, bank, chain.KeyChange{Action: chain.AuthorizeKey, Key: address(4), Grant: chain.Grant{Rights: chain.AllRights}})
 			s.change(bank, bank, chain.KeyChange{Action: chain.SetGuardian, Version: 1, Guardian: chain.Guardian{Account: guardian, DelaySeconds: 9}})
+			limit.Version = s.version(bank, chain.LatestProtocol)
 			c.event(&s)
 			s.act(issuer, 1, &chain.Issue{Issuer: bank, To: address(1), Amount: 5}, c.want)
 			s.act(issuer, 2, &chain.Redeem{Issuer: bank, Amount: 5}, c.want)
@@ -105,8 +115,8 @@ func TestAGuardianCannotFendOffItsRemovalWithOtherChanges(t *testing.T) {
 	var s story
 	account, guardian := address(1), chain.Guardian{Account: address(2), DelaySeconds: 9}
 	s.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Guardian: guardian})
-	s.change(guardian.Account, account, chain.KeyChange{Action: chain.RecoverAccount, Version: 1, Key: guardian.Account})
-	s.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Version: 1})
+	s.change(guardian.Account, account, chain.KeyChange{Action: chain.RecoverAccount, Version: s.version(account, chain.LatestProtocol), Key: guardian.Account})
+	s.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Version: (&chain.Keyring{Guardian: guardian}).GuardiansTag()})
 	s.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Version: 1, Guardian: guardian}).Outcome = chain.Void
 	s.change(guardian.Account, account, chain.KeyChange{Action: chain.StopAccount}).Outcome = chain.Void
 	s.verify(t, new(chain.Governance))
@@ -154,7 +164,7 @@ func TestAKeyThatIsNoLongerAnOwnersLeavesNoGuardianPending(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var s story
 			next := func(by chain.Address, change chain.KeyChange) *chain.Receipt {
-				change.Version = uint64(len(s))
+				change.Version = s.version(account, c.version)
 				return s.change(by, account, change)
 			}
 			next(account, grant(chain.AllRights))
@@ -216,10 +226,11 @@ func TestRepeatingAGuardiansRemovalDoesNotPutItOff(t *testing.T) {
 		var first, repeat story
 		l, account, bank := ledger.New(opening(3), new(chain.Governance)), address(1), address(2)
 		first.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Guardian: chain.Guardian{Account: bank, DelaySeconds: 9}})
-		first.change(bank, account, chain.KeyChange{Action: chain.StopAccount, Version: 1})
-		first.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Version: 2})
+		first.change(bank, account, chain.KeyChange{Action: chain.StopAccount})
+		tag := (&chain.Keyring{Guardian: first[0].KeyChange().Guardian}).GuardiansTag()
+		first.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Version: tag})
 		first.verifyIn(t, l, version)
-		repeat.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Version: 3})
+		repeat.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Version: tag})
 		layer, err := l.Verify(l.Base(), &chain.Committee{Protocol: version}, now+4, repeat, nil)
 		if err != nil {
 			t.Fatal(err)

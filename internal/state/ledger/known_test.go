@@ -57,8 +57,8 @@ func TestKnownIssueARecoveryFallsDueDuringAHalt(t *testing.T) {
 	var before, after story
 	l, account, bank := ledger.New(opening(2), new(chain.Governance)), address(1), address(2)
 	before.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Guardian: chain.Guardian{Account: bank, DelaySeconds: 4}})
-	before.change(bank, account, chain.KeyChange{Action: chain.RecoverAccount, Version: 1, Key: bank})
+	before.change(bank, account, chain.KeyChange{Action: chain.RecoverAccount, Version: before.version(account, chain.LatestProtocol), Key: bank})
 	before.verifyIn(t, l, chain.LatestProtocol)
-	after.change(account, account, chain.KeyChange{Action: chain.CancelRecovery, Version: 2}).Outcome = chain.Void
+	after.change(account, account, chain.KeyChange{Action: chain.CancelRecovery}).Outcome = chain.Void
 	knownissue.Expect(t, "an objection in the very next block is too late", !after.happens(l, now+1) && after.happens(l, now+10))
 }

@@ -47,7 +47,11 @@ func TestChangesOfKeysAgreeWithTheModelAcrossTheSwitch(t *testing.T) {
 			}
 			terms := chain.Purchase{Payer: s.payer, Payee: s.payee, Expiry: m.slot.Second() + 10}
 			var err error
-			if s.change.Version = m.keyring(s.payee).Version; s.change.Action == 0 {
+			ring := m.keyring(s.payee)
+			if s.change.Version = ring.Version; s.change.RemovesGuardian() {
+				s.change.Version = rapid.SampledFrom([]uint64{ring.GuardiansTag(), ring.Version, 0}).Draw(t, "the removal's version")
+			}
+			if s.change.Action == 0 {
 				terms.Amount, terms.Refunds = 1, chain.ID{1}
 			} else if terms, err = terms.WithKeyChange(s.change); err != nil {
 				t.Fatal(err)

@@ -13,7 +13,7 @@ export const grantKey = (account: Address, key: Address): Hex => recordKey(9, by
 /** Keys are named by their addresses, and times are seconds since 1970. */
 export interface Keyring {
   account: Address;
-  /** Counts the changes. */
+  /** Differs after each change. */
   version: number;
   /** The first key, or the latest that a guardian installed, until that is revoked or changed. */
   root?: Address;

@@ -10,6 +10,9 @@ import { LEVEL_OPTIONS, type LevelOptions, type Options, checkMembers } from "./
 import { lifetimeFor, randomSalt } from "./purchase.js";
 import { type Signer, accountOf, keyAddress } from "./signer.js";
 import { Turns } from "./turns.js";
+import { sleep } from "./wait.js";
+
+const LOCK_POLL_MS = 50;
 
 const MAX_DELAY_DAYS = 366;
 
@@ -136,6 +139,17 @@ export class Keys {
     return this.#readAs(signer, account, () => this.list(account, { level: "provisional", signal }));
   }
 
+  /**
+   * Reads the keys as soon as the lock has reached a provisional reading. A version that is not locked may be
+   * taken back, and a revocation could then lead to it, and so make good what was signed for it.
+   */
+  async #onceLocked(signer: Signer, latest: AccountKeys, signal: AbortSignal | undefined): Promise<AccountKeys> {
+    for (const { account } = latest; ; await sleep(LOCK_POLL_MS, signal)) {
+      const keys = await this.#readAs(signer, account, () => this.list(account, { level: "locked", signal }));
+      if (keys.version === latest.version || keys.as_of.seq >= latest.as_of.seq) return keys;
+    }
+  }
+
   /** Signs afresh if another change gets in first, unless it might undo that one. Each attempt names one version, so a later one rules out the earlier. */
   async #change(
     signer: Signer,
@@ -146,12 +160,14 @@ export class Keys {
     const { signal } = checkMembers(options, LEVEL_OPTIONS);
     keyChangeDetails({ ...change, version: 0 }); // Bad terms need no node to tell.
     const protects = change.action === "stop_account" || change.action === "cancel_recovery";
+    const removesGuardian = change.action === "set_guardian" && !change.guardian;
     for (let before: AccountKeys | undefined, denial: unknown; ;) {
       const account = parseAddress(target);
-      const keys = change.action === "revoke_key" ? undefined : await this.#latest(signer, account, signal);
+      let keys = change.action === "revoke_key" ? undefined : await this.#latest(signer, account, signal);
+      if (keys && !protects && !removesGuardian) keys = await this.#onceLocked(signer, keys, signal);
       if (before && keys && !protects && !onlyAddsOthers(before, keys, change.key)) throw denial;
       before = keys;
-      const version = keys?.version ?? 0;
+      const version = keys && removesGuardian ? guardiansTag(keys) : (keys?.version ?? 0);
       const now = Math.ceil((await this.#chain.time({ signal })) / 1000);
       if ((change.grant?.expires ?? Infinity) < now) throw new MalformedError("the key's expiry has passed");
       const purchase: Purchase = {
@@ -177,10 +193,18 @@ export class Keys {
 }
 
 /**
- * Whether every change between two readings added a key other than this one. The version counts all changes, so it
+ * Whether every change between two readings added a key other than this one. The version moves with every change, so it
  * also tells of one that left no trace, such as the revocation of a key that was not yet listed.
  */
 function onlyAddsOthers(before: AccountKeys, after: AccountKeys, own: Hex | undefined): boolean {
   const added = after.keys.filter(({ key }) => key !== own && !before.keys.some((had) => had.key === key));
   return after.version === before.version + added.length;
+}
+
+/** What a removal names in place of the version, so that it hits no later guardian, and the present one cannot fend it off. */
+function guardiansTag({ guardian, next_guardian }: Keyring): number {
+  return [guardian, next_guardian].reduce(
+    (sum, g) => sum + (g ? Number(g.account.slice(0, 14)) + g.delay_seconds : 0),
+    0,
+  );
 }

@@ -61,6 +61,20 @@ test("an authorization that a revocation overtakes is not signed again", async (
   assert.equal(sent, 1);
 });
 
+test("a change of keys names only a locked version, and a guardian's removal names that guardian", async (t) => {
+  const [owner, named] = [sdk.Key.generate(), [] as unknown[]];
+  const pay = async (_: unknown, purchase: sdk.Purchase) => void named.push(sdk.keyChangeOf(purchase)!.version);
+  const keys = new Keys({ network, time: async () => 1e12, pay } as any, (_key, _account, read) => read());
+  const guardian = { account: `0x000000000100${"ff".repeat(14)}`, delay_seconds: 9 };
+  let seq = 7; // The change in 9 is taken back, and others take its place.
+  t.mock.method(keys, "list", async (_: string, { level }: sdk.LevelOptions) =>
+    level === "locked" ? { version: ++seq < 9 ? 3 : 5, as_of: { seq } } : { version: 4, guardian, as_of: { seq: 9 } },
+  );
+  await keys.authorize(owner, sdk.Key.generate().address, { rights: ["pay"] });
+  await keys.setGuardian(owner, null);
+  assert.deepEqual(named, [5, 256 + 9]);
+});
+
 test("a key that may only refund needs a bound", () => {
   assert.throws(() => checkBound({ rights: ["refund", "capture"], max_payment: 5n }), /needs a budget/);
   checkBound({ rights: ["refund"], budget: 5n });
