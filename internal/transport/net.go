@@ -47,10 +47,28 @@ func OrOS(n Net) Net {
 	return n
 }
 
-type jumboKey struct{}
+// A segmentSize is the value of segmentKey in a dial's context.
+type segmentSize uint8
+
+const (
+	jumboSegments segmentSize = iota + 1
+	smallSegments
+)
+
+type segmentKey struct{}
 
 // WithJumbo lets a dial use jumbo frames if its route has them. The caller must do without them after a connection has stalled.
-func WithJumbo(ctx context.Context) context.Context { return context.WithValue(ctx, jumboKey{}, true) }
+func WithJumbo(ctx context.Context) context.Context {
+	return context.WithValue(ctx, segmentKey{}, jumboSegments)
+}
+
+// WithSmallSegments makes a dial use packets that every network carries, for a path that loses larger ones.
+func WithSmallSegments(ctx context.Context) context.Context {
+	return context.WithValue(ctx, segmentKey{}, smallSegments)
+}
+
+// HasSmallSegments reports whether a dial's context comes from WithSmallSegments.
+func HasSmallSegments(ctx context.Context) bool { return ctx.Value(segmentKey{}) == smallSegments }
 
 // OS is the operating system's network.
 type OS struct{ Nameless }
@@ -73,7 +91,7 @@ func (OS) ListenUDP(address netip.AddrPort, validators int) (datagram.Socket, er
 func (OS) Dialer(allow func(address string) error) DialFunc {
 	dialer := &net.Dialer{ControlContext: func(ctx context.Context, _, address string, socket syscall.RawConn) error {
 		avoidBBR(socket)
-		if clampSegments(address, socket, ctx.Value(jumboKey{}) != nil); allow == nil {
+		if clampSegments(ctx, address, socket); allow == nil {
 			return nil
 		}
 		return allow(address)

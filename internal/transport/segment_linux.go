@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"net/netip"
 	"syscall"
 
@@ -13,12 +14,17 @@ import (
 // are lost, so it must not depend on path MTU discovery, which hangs where ICMP is filtered.
 const maxSegment, headersSize = 1200 - headersSize, 60
 
+// smallSegment keeps them within 576 bytes, which every IPv4 host must accept.
+const smallSegment = 576 - headersSize
+
 // clampSegments limits the segments of a socket that is about to connect. The handshake makes the other end keep to that too.
-func clampSegments(address string, socket syscall.RawConn, jumbo bool) {
+func clampSegments(ctx context.Context, address string, socket syscall.RawConn) {
 	size := maxSegment
 	if to, err := netip.ParseAddrPort(address); err == nil && to.Addr().IsLoopback() {
 		return
-	} else if err == nil && jumbo && datagram.RouteMTU(to) >= datagram.JumboMTU {
+	} else if HasSmallSegments(ctx) {
+		size = smallSegment
+	} else if err == nil && ctx.Value(segmentKey{}) == jumboSegments && datagram.RouteMTU(to) >= datagram.JumboMTU {
 		size = datagram.JumboMTU - headersSize
 	}
 	// A system that refuses still gives a connection that works on most paths.

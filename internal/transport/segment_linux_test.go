@@ -19,6 +19,10 @@ func TestADialMayAskForJumboFrames(t *testing.T) {
 	expectSegments(WithJumbo(t.Context()), t, 8000, datagram.JumboMTU-headersSize)
 }
 
+func TestADialMayAskForSmallerSegments(t *testing.T) {
+	expectSegments(WithSmallSegments(t.Context()), t, 0, smallSegment)
+}
+
 func expectSegments(ctx context.Context, t *testing.T, least, most int) {
 	check := func(err error) {
 		t.Helper()

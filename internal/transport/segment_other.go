@@ -2,7 +2,10 @@
 
 package transport
 
-import "syscall"
+import (
+	"context"
+	"syscall"
+)
 
 // clampSegments leaves the size of segments to the system.
-func clampSegments(string, syscall.RawConn, bool) {}
+func clampSegments(context.Context, string, syscall.RawConn) {}

@@ -10,7 +10,10 @@
 
 **Cost.** By our reckoning TCP sends 28% more packets, and 1% more bytes, than with an MTU of 1,500. The processors' share was not measured. Datagrams and loopback are unchanged, and no message has changed.
 
-**Still open** below 1,200 bytes, which is less than IPv6 allows: `history/known-mtu-below-1200-drops-accepted` is expected to fail. Smaller segments would cost every network more.
-Datagrams that shrink on a faulty path could cure it, and have not been tried. A connection that an older build has dialled, or that a proxy ends, is not limited.
+**Below 1,200 bytes** the stall lasted as long as the fault, since each new connection's handshake was lost too. Smaller segments everywhere would cost every network more.
+So a validator dials with packets of 576 bytes only while its datagrams show the path to be faulty. That connection keeps them for its life, and sends twice the packets.
+With a limit of 1,000 bytes for 8 s at 300 payments a second, in one run each, drops fell from 144 to 46, refusals from 1,694 to 412, and the slowest verdict from 2.8 to 1.7 s.
 
-**Test.** `TestBothEndsOfAConnectionSendSmallSegments` in `internal/transport`.
+**Still open:** the first second and a half, until the stalled connections are given up. A connection that an older build has dialled, or that a proxy ends, is not limited. Nor does one shrink if only the other end's packets are lost.
+
+**Test.** `TestBothEndsOfAConnectionSendSmallSegments` and `TestOnlyAPathThatLosesLargeDatagramsIsDialledWithSmallSegments`.

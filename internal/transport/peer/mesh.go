@@ -173,7 +173,7 @@ func (m *Mesh) keepDialling(ctx context.Context, r *remote, purpose purpose) {
 	for ctx.Err() == nil {
 		// Both purposes dial side by side, because a validator that returns needs history at once.
 		if id := m.identity.Load(); id.leases[r.index] != nil {
-			conn, err := id.dial(ctx, m.Address(id.network, r.index), r.index, purpose)
+			conn, err := id.dial(r.dialContext(ctx), m.Address(id.network, r.index), r.index, purpose)
 			if err == nil {
 				if complaint, refusals = "", 0; m.serve(id, conn) {
 					continue

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/transport"
 	"kestrel/internal/transport/datagram"
 	"kestrel/internal/transport/link"
 	"kestrel/internal/wait"
@@ -34,6 +35,8 @@ type remote struct {
 	path           *datagram.Path
 	sent, received atomic.Uint64 // bytes, over TCP
 	unreached      atomic.Pointer[error]
+	// losesLarge says that the path has been faulty since it last worked.
+	losesLarge atomic.Bool
 
 	// Only review touches these.
 	blockedReviews int
@@ -80,9 +83,21 @@ func (r *remote) stats() Stats {
 	return stats
 }
 
+// dialContext asks for small segments on a faulty path. If that has stalled the last connection, it would stall the next one's handshake too.
+func (r *remote) dialContext(ctx context.Context) context.Context {
+	if r.losesLarge.Load() {
+		return transport.WithSmallSegments(ctx)
+	}
+	return ctx
+}
+
 // review tells the operator if datagrams keep failing while TCP works.
 func (r *remote) review() {
-	current, working := r.live.current.Load(), r.path.Status().State >= datagram.Quiet
+	state := r.path.Status().State
+	current, working := r.live.current.Load(), state >= datagram.Quiet
+	if state >= datagram.Faulty {
+		r.losesLarge.Store(!working)
+	}
 	if working && r.loggedBlocked {
 		r.loggedBlocked = false
 		r.config.Log.Info("datagrams to a validator get through again", "peer", r.index)
@@ -93,7 +108,7 @@ func (r *remote) review() {
 	}
 	if r.blockedReviews++; r.blockedReviews >= blockedAfter && !r.loggedBlocked {
 		r.loggedBlocked = true
-		r.config.Log.Warn("datagrams to a validator do not get through: using TCP alone", "peer", r.index, "only_some", r.path.Status().State == datagram.Faulty)
+		r.config.Log.Warn("datagrams to a validator do not get through: using TCP alone", "peer", r.index, "only_some", state == datagram.Faulty)
 	}
 }
 
