@@ -4,6 +4,7 @@
 //
 // A shop calls [Client.NewRequest] for each order, shows the request as a QR code, and waits with [Client.AwaitRequest].
 // A wallet reads it with [chain.ParseRequest], and calls [Client.PayRequest] as often as it likes: the money moves at most once.
+// A reusable code is the exception, since each call pays it anew.
 // For a payment that nobody requested, it calls [Client.Prepare] once, and then [Client.Pay].
 //
 // Beyond that:

@@ -48,7 +48,7 @@ const (
 
 // A Query chooses the payments of a list, and one page of them. The zero value asks for the first 50 that are paid and locked.
 type Query struct {
-	// Level is the least that a payment must have reached. The default is locked, which nothing can revoke.
+	// Level is the least that a payment must have reached. The default is locked, which only a successor can leave out.
 	Level chain.Level
 	// WithDeclined adds the declined payments, which moved no money.
 	WithDeclined bool

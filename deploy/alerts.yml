@@ -145,6 +145,10 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} lacks old blocks and is not getting them. Replace no other disk."}
+      - alert: KestrelHistoryLost
+        expr: kestrel_lost_blocks > min_over_time(kestrel_lost_blocks[1d])
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has given up signed payments that no validator has. Keep every old disk."}
       - alert: KestrelHistoryUnchecked
         expr: kestrel_history_checked == 0
         for: 1d

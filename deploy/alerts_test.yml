@@ -286,6 +286,8 @@ tests:
       - {series: 'kestrel_rpc_ready{instance="bad"}', values: 0x60}
       - {series: 'kestrel_missing_blocks{instance="good"}', values: 9000-100x60}
       - {series: 'kestrel_missing_blocks{instance="whole"}', values: 0x60}
+      - {series: 'kestrel_lost_blocks{instance="good"}', values: 3x60}
+      - {series: 'kestrel_lost_blocks{instance="bad"}', values: 0x5 3x55}
       - {series: 'kestrel_missing_blocks{instance="bad"}', values: 9000x60}
       - {series: 'kestrel_history_checked{instance="bad"}', values: 0x60}
       - {series: 'kestrel_missing_blocks{instance="restarted"}', values: 1x60}
@@ -310,6 +312,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: bad}
             exp_annotations: {summary: "bad is often not current. Its /readyz says why."}
+      - eval_time: 20m
+        alertname: KestrelHistoryLost
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: bad}
+            exp_annotations: {summary: "bad has given up signed payments that no validator has. Keep every old disk."}
       - eval_time: 20m
         alertname: KestrelHistoryMissing
         exp_alerts:

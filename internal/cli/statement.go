@@ -34,7 +34,7 @@ type statementCommand struct {
 }
 
 func (*statementCommand) Help() string {
-	return `Each row is a final, paid purchase, the oldest first, with its time in the zone of --tz. Money that left the account is negative, so the amounts add up to the change in its balance. The command fails rather than leave anything out. A period that is not over yet is covered up to the index's latest final block.
+	return `Each row is a posting of a final, paid purchase, or a freeze, the oldest first, with its time in the zone of --tz. Money that left the account is negative, so the amounts add up to the change in its balance. The command fails rather than leave anything out. A period that is not over yet is covered up to the index's latest final block.
 
 With a period, --balances or --index, the rows come from an index. Otherwise, and with --from-block or --to-block, a node reads every block in the range, which is slow on a busy chain, and a refund is marked as one only if its original is in the range too.`
 }

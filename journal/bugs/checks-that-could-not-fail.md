@@ -12,6 +12,7 @@ Twenty seeds cannot notice the cure of a miss that is rarer than one in five; th
 `scripts/test` names both skips, and has the steps `strict` and `forty`. The runbook submits once, and passed four runs of four beside a load average of 50 to 130.
 
 With `--strict`, and 40 validators on 32 idle cores, `proposer-dies`, `frozen-proposer`, `new-keys` and `slow-readers` passed three runs of three. `nineteen-cut-off` failed all three, as it does in 0.2.0.
+In three more runs of that one, all violations were refusals, drops and late verdicts, first seen as the 19 returned. The step `forty` passed.
 
 **Cost.** None to the product.
 

@@ -11,7 +11,7 @@ const source = /^```js\n(.*?)^```$/ms.exec(readFileSync(`${repository}docs/tutor
 const { address } = Key.generate();
 const AsyncFunction = (async () => {}).constructor as FunctionConstructor;
 
-/** Starts the shop on these files, and returns its routes. `write` may throw. */
+/** Starts the shop on these files, and returns its routes. `write` may throw. A webhook's headers amend its event. */
 function open(files: Map<string, string>, said: string[], write: () => void, payment: object = purchase(0)) {
   const event = { type: "payment.received", data: { ...payment, id: "0x01", outcome: "paid", time: 0 } };
   const world = {
@@ -29,7 +29,7 @@ function open(files: Map<string, string>, said: string[], write: () => void, pay
       allHistory = () => [];
       dailyTotals = () => ({ days: [{ in: {}, out: {} }] });
     },
-    verifyWebhook: () => event,
+    verifyWebhook: (_: string, changes?: object) => ({ ...event, ...changes }),
     postings,
     paysRequest: () => true,
     ...Object.fromEntries(["buffer", "formatAmount", "formatRequest", "parseAmount"].map((name) => [name, String])),
@@ -72,4 +72,20 @@ test("the tutorial's shop books its part of a split, and all of one that it pays
 test("the tutorial's shop takes no order that it could not hand over", async () => {
   const shop = await open(new Map(), [], () => {});
   await assert.rejects(shop["/order"]({ price: "1" }), /needs a name/);
+});
+
+test("the tutorial's shop hands nothing over for a message that a revocation has overtaken", async () => {
+  const said: string[] = [];
+  const shop = await open(new Map(), said, () => {});
+  const tell = (headers: object) => shop["/webhook"]({}, { headers });
+  await shop["/order"]({ name: "order-17", price: "1" });
+  await tell({
+    type: "payment.revoked",
+    sequence: 2,
+    data: { id: "0x02", payment_id: "0x01" },
+  });
+  await tell({ sequence: 1 });
+  assert.deepEqual(said, []);
+  await tell({ sequence: 3 });
+  assert.equal(said.at(-1), "Handing over order-17");
 });
