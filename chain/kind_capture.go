@@ -32,6 +32,7 @@ type Capture struct {
 	KeepOpen bool `json:"keep_open,omitzero"`
 	// Raised counts the last of the Parts, which may exceed their due. The hold's other parts must get exactly
 	// theirs, so a capture whose dues another has changed meanwhile is declined, and overpays nobody.
+	// From version 4, a part that the hold lacks must be raised.
 	Raised int `json:"raised,omitzero"`
 }
 
@@ -126,6 +127,12 @@ func (t *captureTerms) exactAndRaised() (exact, raised []Part) {
 	return parts[:first:first], parts[first:]
 }
 
+// hasStrayPart reports whether a part is neither raised nor the hold's.
+func (t *captureTerms) hasStrayPart(hold *Hold) bool {
+	exact, _ := t.exactAndRaised()
+	return slices.ContainsFunc(exact, func(part Part) bool { return !hold.hasPartFor(part) })
+}
+
 func (p *Purchase) captureTerms() (terms captureTerms) {
 	if p.IsCapture() || p.IsRelease() {
 		terms, _ = readCapture(p.Details.Data()) // A release ends after the hold's name.
@@ -192,7 +199,7 @@ func executeCapture(l Ledger, r *Receipt) (Outcome, Reason) {
 		return Void, 0 // It has overtaken its hold. Its id stays unused, so it can be sent again.
 	case !open:
 		return Declined, HoldClosed
-	case r.IsCapture() && hold.Fits(&r.Purchase) != nil:
+	case r.IsCapture() && hold.Fits(&r.Purchase) != nil, l.Place().Committee.Version().Rules().OwnPartsAreRaised && terms.hasStrayPart(&hold):
 		return Declined, CaptureMismatch
 	}
 	taken := r.Total()

@@ -67,6 +67,8 @@ type Rules struct {
 	ScattersKeyVersions bool
 	// RemovalNamesGuardian says that the removal of a guardian names the keyring's version, or [Keyring.GuardiansTag].
 	RemovalNamesGuardian bool
+	// OwnPartsAreRaised says that a capture must raise any part that its hold lacks. So a node that invents one for the hold gets nothing.
+	OwnPartsAreRaised bool
 }
 
 var rules = [...]Rules{
@@ -127,6 +129,7 @@ var rules = [...]Rules{
 		RepeatKeepsGuardianDue:    true,
 		ScattersKeyVersions:       true,
 		RemovalNamesGuardian:      true,
+		OwnPartsAreRaised:         true,
 	},
 }
 

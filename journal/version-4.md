@@ -14,6 +14,7 @@ The options below were weighed by argument. In this table only the chosen ones w
 | [A repeated removal of a guardian](bugs/repeat-puts-off-a-guardians-removal.md) | Keep the time. | Have the command look first: the libraries would need the same, and it can race. |
 | [An authorization for a version to come](bugs/authorization-for-a-version-to-come.md) | Add a part of the change's id to the version, modulo 2⁵³. | Prove the keyring: private nodes give no such proofs. Add only 32 bits, to keep versions rising: any key of the account could search for an id that leads to the signed version. |
 | [A removal that hits the next guardian](bugs/held-up-removal-takes-the-next-guardian.md) | Its field for the version names the guardian. Version 3 ignores that, so clients need not know which runs. | Demand the version: the guardian could fend it off. A new field: every reader of details would change. |
+| [A part that a node invents for a hold](bugs/ledger-pays-an-invented-part.md) | Decline a part that is neither the hold's nor raised. | Leave it to the clients' proofs: a private node can call the hold pruned, and gives no proof of its record. |
 
 A program of 0.2.0 cannot check the new roots, and already stops at any version that it does not know. Folders get format 11 at the switch, so that 0.2.0 cannot take one for damaged.
 

@@ -127,6 +127,11 @@ func earned(part, price, captured uint64) uint64 {
 }
 
 func (h *openHold) partsArePaidBy(capture wire.Sale, taken uint64) bool {
+	for _, part := range capture.Parts {
+		if _, named := h.due(part.Payee, taken); !named && !capture.Raises(part.Payee) {
+			return false
+		}
+	}
 	return !slices.ContainsFunc(h.terms.Parts, func(part wire.Part) bool {
 		var given uint64
 		if i := slices.IndexFunc(capture.Parts, func(p wire.Part) bool { return p.Payee == part.Payee }); i >= 0 {

@@ -605,13 +605,20 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An importer could not read camt.053 statements](camt-importer-cannot-read-statements.md)
 - [A capture built on a step that was then revoked](capture-of-all-takes-less-after-a-revocation.md)
 - [A capture with other parts passed for a repeat](capture-with-other-parts-passed-for-a-repeat.md)
+- [Several checks could not fail](checks-that-could-not-fail.md)
 - [A slow payout hung for minutes after a failure](closed-client-goes-on-with-a-slow-payout.md)
+- [A copy of a bucket refilled a folder from an earlier save](copied-bucket-refills-from-an-earlier-save.md)
+- [The chain needed an order if its processes crashed just as the members changed](crashes-as-members-change-need-an-order.md)
 - [A damaged segment made an archive exit at every start](damaged-segment-makes-an-archive-crash-for-ever.md)
+- [An index answered while `pg_restore --data-only` was loading its rows](data-only-restore-goes-unnoticed.md)
 - [A node whose `data` was a file was restarted for ever](data-that-is-a-file-restarts-for-ever.md)
+- [After a drop, sums of refunds were too low without saying so](drop-changes-later-refund-totals.md)
 - [A drop forgot the hold of a kept capture](drop-forgets-the-hold-of-a-kept-capture.md)
 - [A payout's dry run passed an odd amount](dry-run-passes-odd-amounts.md)
 - [Each tap signed every earlier decline again](each-tap-signs-every-earlier-decline.md)
 - [A backup without any block verified](empty-backup-verifies.md)
+- [An ended chain's archive said for ever that a block was missing](ended-archive-misses-a-block-for-ever.md)
+- [An endpoint that named no token outlived its shop's token](endpoint-outlives-its-token.md)
 - [An error repeated a PIN](error-repeats-a-pin.md)
 - [An estimate passed transfers that were sure to be declined](estimate-passes-doomed-transfers.md)
 - [ethers failed a transfer that executed, and waited on for one that was dropped](ethers-fails-a-transfer-that-executes.md)
@@ -641,6 +648,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A hung store held up recent history](hung-store-holds-up-recent-history.md)
 - [An index never saw another seal](index-never-sees-another-seal.md)
 - [An index of one part's payee summed too few of a split's refunds](index-of-one-part-sums-too-few-refunds.md)
+- [An index overstated a payment that claimed to be a refund](index-overstates-a-payment-that-claims-to-refund.md)
 - [An index ran on with a malformed URL](index-runs-on-with-a-malformed-url.md)
 - [An `Index` with two keys read only the first one's holds](index-with-two-keys-reads-only-the-firsts-holds.md)
 - [An ended node had no receipt for a kept act in its last, open block](kept-act-in-open-block-has-no-receipt.md)
@@ -655,9 +663,13 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A key that could only refund paid anybody any amount](known-refund-key-pays-anybody.md)
 - [A refund built by hand exceeded its payment](known-refunds-exceed-the-payment.md)
 - [One validator's longer freeze dropped accepted payments](late-freeze-drops-accepted-payments.md)
+- [The ledger paid a part that a node had invented](ledger-pays-an-invented-part.md)
 - [A refusal stated a private balance](listed-payee-key-reads-private-balance.md)
 - [Logins went by a replaced certificate](logins-go-by-the-replaced-certificate.md)
+- [A look-up failed while its payment was being stored](look-up-fails-during-a-copy.md)
 - [Look-ups slowed the mending of a lost object](look-ups-slow-the-mending-of-a-lost-object.md)
+- [A validator that lost its `archives` setting pruned what no archive held](lost-archives-setting-prunes-the-only-copy.md)
+- [An object that the bucket had lost counted as held for weeks](lost-object-counts-as-held.md)
 - [A lost object was never mended from the other archive](lost-object-is-never-mended-from-the-other-archive.md)
 - [A lost copy of the ledger counted as missing for good](lost-object-with-a-ledger-counts-as-missing-for-good.md)
 - [The payee of a lost split's part was told `not_found`](lost-split-is-not-found-for-its-part.md)
@@ -670,24 +682,33 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A mended bad sector stopped all saves and backups](mended-bad-sector-stops-all-saves-and-backups.md)
 - [The index's migration dropped an operator's own tables](migration-drops-tables-that-it-did-not-make.md)
 - [A missing group hid deposits](missing-group-hides-deposits.md)
+- [A mistyped bucket left the volumes in two places](mistyped-bucket-splits-the-volumes.md)
 - [A nested genesis cost a node 350 MiB](nested-genesis-costs-350-mib.md)
+- [A new index refused for good to watch a request](new-index-refuses-to-watch-a-request.md)
 - [A new key was forbidden despite `not_before`](new-key-is-forbidden-despite-not-before.md)
 - [New keys freed a validator to seal a second side](new-keys-vouch-for-a-second-sealed-side.md)
 - [A merchant's first sale got no webhook if it came just after the merchant joined its group](new-members-first-sale-is-never-announced.md)
 - [Newcomers that were started after the act counted as lost disks](newcomers-that-start-late-count-as-lost-disks.md)
 - [A node with frozen streams said that it was ready](node-with-frozen-streams-is-ready.md)
+- [An old answer took a proven balance back](old-answer-takes-a-proven-balance-back.md)
 - [An ended chain's node of 0.2.0 had a kept act called lost](old-node-has-a-kept-act-called-lost.md)
 - [An old statement booked splits wrongly after a reconnect](old-statement-misbooks-after-a-reconnect.md)
 - [An old till called a paid request expired after a halt](old-till-calls-a-paid-request-expired-after-a-halt.md)
 - [The old verify called a sound chain false](old-verify-calls-a-sound-chain-false.md)
 - [An old wallet called its paid request declined](old-wallet-calls-its-paid-request-declined.md)
 - [An old wallet never learned of a new decline](old-wallet-never-learns-of-a-new-decline.md)
+- [An archive without a bucket kept a damaged checkpoint](older-checkpoint-stays-damaged.md)
+- [A database that 0.2.0 had filled denied acts that took effect](older-database-denies-an-act.md)
 - [One call's timeout ended another that shared its prompt](one-aborted-call-ends-another-that-shares-its-prompt.md)
 - [One cut link stopped all sealing](one-cut-link-stops-seals.md)
 - [One false seq ended all of a client's reads](one-false-seq-ended-all-reads.md)
 - [One hold stopped an old shop for good](one-hold-stops-an-old-shop-for-good.md)
 - [One lying node made an issuer issue twice](one-liar-makes-an-issuer-issue-twice.md)
 - [One lost disk let both sides of a fork be sealed](one-lost-disk-seals-both-sides.md)
+- [One node called a changed row already paid](one-node-calls-a-changed-row-already-paid.md)
+- [One node diverted a capture](one-node-diverts-a-capture.md)
+- [One node made a payout call paid rows declined](one-node-misstates-a-payouts-rows.md)
+- [Another payment passed for a capture](one-node-passes-another-payment-as-the-capture.md)
 - [A server on a public address showed every account by default](open-to-all-by-default.md)
 - [In an overload, a repeat of a paid purchase was refused](overload-refuses-a-paid-purchase.md)
 - [The pages called holds, releases and changes of keys "paid"](pages-call-paid-what-paid-nobody.md)
@@ -708,11 +729,13 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A payout read 1.250 € as 1.25](payout-reads-1.250-as-1.25.md)
 - [A payout left out the rows between two quotation marks](payout-skips-rows-between-quotes.md)
 - [A wallet without a login never saw that its transfer was replaced](private-wallet-never-sees-its-replacement.md)
+- [A proxy's page with status 202 passed for an empty bucket](proxys-202-crashes-an-archive.md)
 - [A proxy's 404 was taken for lost history](proxys-404-is-taken-for-lost-history.md)
 - [An endpoint that was added again with a token went on after the token's withdrawal](readded-endpoint-still-leaks-after-withdrawal.md)
 - [A `record-dir` inside `data` protected nothing](record-dir-inside-data-loses-final-payments.md)
 - [A login at an index went by the device's clock](refund-at-a-private-index-needs-the-devices-clock.md)
 - [One address's refused connections closed everybody's](refused-connections-close-others.md)
+- [0.2.0 called an ended folder damaged, and set its history aside](released-node-calls-an-ended-folder-damaged.md)
 - [A wallet of 0.2.0 went on paying after the switch](released-wallet-pays-on-after-the-switch.md)
 - [A validator that missed its own removal could not hand the sealing over](removed-validator-cannot-hand-over.md)
 - [Repeating a guardian's removal put it off](repeat-puts-off-a-guardians-removal.md)
@@ -721,9 +744,12 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A repeated capture exited as a decline](repeated-capture-says-declined.md)
 - [A repeated refund or capture at `sealed` stayed undecided](repeated-sealed-refund-stays-undecided.md)
 - [In a successor, `request.paid` gave a wrong block and seq](request-paid-has-a-wrong-block-in-a-successor.md)
+- [A restart forgot 410 and `Retry-After`](restart-forgets-an-endpoints-pause.md)
 - [The submitter's key was deleted before a restart was safe](restart-key-is-deleted-too-soon.md)
 - [A restart waited for a new key that never ran](restart-waits-for-every-new-key.md)
 - [A chain that had been restarted could not tell what its successor kept](restarted-chain-cannot-tell-what-is-kept.md)
+- [After a restore, a revoked payment stayed announced](restore-loses-a-revocation.md)
+- [A restored endpoint missed a successor's first payments](restored-endpoint-misses-a-successors-payments.md)
 - [After a restart, `resume` went on without the only validator that had the final payments](resume-after-a-restart-skips-the-new-keys.md)
 - [`resume` undid a payment of the last second before an outage](resume-forgets-the-last-second.md)
 - [`resume` came before the read node's proof](resume-outruns-the-read-nodes-proof.md)
@@ -731,6 +757,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [0.1.0 took sound disks for old copies after a rollback](roll-back-calls-sound-disks-old-copies.md)
 - [Going back to 0.1.0 and to backups lost final payments](roll-back-with-backups-loses-final-payments.md)
 - [A saved row that was damaged after its move to a volume was lost](row-damaged-after-its-move-was-lost.md)
+- [A save held every segment open](save-holds-every-segment-open.md)
 - [A saved hold passed for a plain payment](saved-hold-passed-for-a-payment.md)
 - [An index of some accounts said no about the others](scoped-index-gives-a-false-no.md)
 - [The SDK read an account only with its last key](sdk-kept-one-key-of-an-account.md)
@@ -741,7 +768,9 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [Each retry of a seizure's refund paid again](seizure-is-refunded-again-and-again.md)
 - [History that a node had set aside never came back](set-aside-history-never-comes-back.md)
 - [A shared bucket refilled an archive without what it had vouched for](shared-bucket-refills-an-archive-without-what-it-vouched-for.md)
+- [A crowd of shops stayed behind after their read node's restart](shops-stay-behind-after-a-read-nodes-restart.md)
 - [An index with `--skip-past` said that earlier payments do not exist](skipped-past-gives-a-false-no.md)
+- [Two addresses could keep an index from answering anybody](slow-queries-silence-an-index.md)
 - [Each retry of a split's refund paid again](split-is-refunded-again-and-again.md)
 - [An index that could write only to its own folder gave no large totals](sqlite-sorts-need-a-temporary-folder.md)
 - [A stale index called an ended hold held](stale-index-calls-an-ended-hold-held.md)
@@ -760,9 +789,11 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [True proofs of a new epoch were refused](true-proofs-of-a-new-epoch-were-refused.md)
 - [The tutorial's shop took an order without a name](tutorial-took-an-order-without-a-name.md)
 - [A client that offered its subprotocols on two lines was refused as too old](two-header-lines-count-as-an-old-client.md)
+- [Two slips in a restart could undo final blocks](two-slips-in-a-restart-undo-final-blocks.md)
 - [A second successor could be signed](two-successors-double-the-money.md)
 - [An unsigned act halted a half-upgraded chain](unsigned-act-halts-a-half-upgraded-chain.md)
 - [`verify` counted holds as issued money](verify-counts-holds-as-issued-money.md)
+- [`verify` passed a bucket that had lost a volume which the disk still had](verify-misses-a-lost-object-that-is-still-local.md)
 - [`verify` passed a bucket that could not refill a disk](verify-passes-a-bucket-that-cannot-refill-a-disk.md)
 - [`verify` passed an ended archive that lacked kept blocks](verify-passes-an-ended-archive-that-lacks-kept-blocks.md)
 - [A watched link of an ended chain got no `request.expired` for up to 90 days](watched-request-outlives-its-chain.md)

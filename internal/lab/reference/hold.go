@@ -183,7 +183,8 @@ func (l *Ledger) useHold(p *chain.Payment, at Context, e *Effect) chain.Reason {
 	switch {
 	case taken > h.held, staysOpen && len(h.captures) == 32, p.Amount%h.unit != 0, anyOdd(c.parts, h.unit),
 		taken > 0 && slices.ContainsFunc(h.captures, func(past []byte) bool { return bytes.Equal(past[32:40], sum[:8]) }),
-		h.mispays(c, taken):
+		h.mispays(c, taken),
+		at.Protocol.Rules().OwnPartsAreRaised && slices.ContainsFunc(c.parts, func(each part) bool { return partOf(h.parts, each.payee) == 0 && !c.raises(each.payee) }):
 		return chain.CaptureMismatch
 	case staysOpen:
 		be := binary.BigEndian

@@ -70,3 +70,18 @@ func TestAStandingOfVersion3CannotBeHiddenAfterTheSwitch(t *testing.T) {
 		}
 	}
 }
+
+func TestACaptureMustRaiseAPartThatItsHoldLacks(t *testing.T) {
+	for _, version := range []chain.Protocol{3, 4} {
+		for raised := range 2 {
+			var s story
+			guest, shop := address(1), address(2)
+			hold := s.add(s.terms(guest, shop, 10).WithSale(chain.Sale{HoldUntil: 2000})).ID
+			capture := s.add(s.terms(shop, shop, 10).WithCapture(chain.Capture{Hold: hold, From: guest, Parts: []chain.Part{{Payee: address(3), Amount: 9}}, Raised: raised}))
+			if version == 4 && raised == 0 {
+				capture.Outcome, capture.Reason = chain.Declined, chain.CaptureMismatch
+			}
+			s.verifyIn(t, ledger.New(opening(3), new(chain.Governance)), version)
+		}
+	}
+}

@@ -29,7 +29,7 @@ func TestNoKindOfPaymentEmptiesAFrozenAccount(t *testing.T) {
 	until, gift := chain.Sale{HoldUntil: 100_000}, []chain.Part{{Payee: network.Address(friend), Amount: 4}}
 	owes, isOwed := valid(network.Purchase(debtor, friend, 5).WithSale(until)), valid(network.Purchase(customer, debtor, 5).WithSale(until))
 	capture := func(by int, hold chain.Purchase, parts ...chain.Part) chain.Purchase {
-		return valid(network.Purchase(by, by, 5).WithCapture(chain.Capture{Hold: network.ID(hold), From: hold.Payer, Parts: parts}))
+		return valid(network.Purchase(by, by, 5).WithCapture(chain.Capture{Hold: network.ID(hold), From: hold.Payer, Parts: parts, Raised: len(parts)}))
 	}
 	about := chain.Case{Account: network.Address(debtor), Reference: "17"}
 	expect(0, node.Finalize(owes, isOwed, network.Fund(0, 100)))
