@@ -17,6 +17,8 @@ type Search struct {
 	index   *Index
 	request chain.Request
 	key     key
+	// declines says that declined attempts are looked for too.
+	declines bool
 	// first is the slot that a walk goes back to.
 	first chain.Slot
 	// through is the hash of a locked partial block, and found has the attempts up to it. It is zero before the first look.
@@ -46,9 +48,9 @@ type Result struct {
 	AsOf    chain.Position
 }
 
-// Search begins a search.
-func (x *Index) Search(request chain.Request) *Search {
-	s := &Search{index: x, request: request, key: keyOf(x.seed, &request), first: request.FirstSlot()}
+// Search begins a search for the payment, and if asked for the declined attempts.
+func (x *Index) Search(request chain.Request, declines bool) *Search {
+	s := &Search{index: x, request: request, key: keyOf(x.seed, &request), declines: declines, first: request.FirstSlot()}
 	if now := x.blocks.Tips().Shown.Slot; request.IsLasting() {
 		s.first = now - min(now, declinesRecalled)
 	}
@@ -174,7 +176,7 @@ func (s *Search) bisect(low, high uint64, missingAreEarly bool) (*chain.Header, 
 
 // collect adds the attempts in one partial block.
 func (s *Search) collect(t *table, found attempts) (attempts, error) {
-	for index, paid := range t.candidates(s.key) {
+	for index, paid := range t.candidates(s.key, s.declines) {
 		if !found.hasRoom(paid) {
 			continue
 		}
@@ -197,7 +199,7 @@ func (s *Search) skim(latest []*table, tips *replica.Tips) bool {
 	}
 	next := &tips.Shown.Hash
 	for _, t := range latest {
-		if *next == s.through || t.mayHold(s.key) {
+		if *next == s.through || t.mayHold(s.key, s.declines) {
 			break
 		}
 		next = &t.parent

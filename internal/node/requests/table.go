@@ -31,7 +31,7 @@ type table struct {
 	at     chain.Position
 	parent chain.Hash
 	slot   chain.Slot
-	// buckets has a link to each chain's last receipt. A link is an index plus one, or zero at the chain's end.
+	// buckets has a link to each chain's last receipt, and paidBit if any of them was paid. A link is an index plus one, or zero at the chain's end.
 	buckets []uint32
 	// entries has, for each receipt, paidBit, as much of its key as fits, and under linkMask the link to the one before.
 	entries  []uint32
@@ -52,9 +52,10 @@ func newTable(seed maphash.Seed, frame *chain.Frame) *table {
 			continue
 		}
 		bucket := t.bucket(k)
-		t.entries[i], *bucket = t.fingerprint(uint32(k))|*bucket, uint32(i+1)
+		t.entries[i], *bucket = t.fingerprint(uint32(k))|*bucket&t.linkMask, *bucket&paidBit|uint32(i+1)
 		if frame.Receipts[i].Outcome == chain.Paid {
 			t.entries[i] |= paidBit
+			*bucket |= paidBit
 		}
 	}
 	return t
@@ -79,19 +80,24 @@ func (t *table) bucket(k key) *uint32 { return &t.buckets[uint64(k>>32)*uint64(l
 func (t *table) fingerprint(word uint32) uint32 { return word &^ (paidBit | t.linkMask) }
 
 // candidates yields the index of each receipt with the key, and rarely of another, and whether it was paid. The last comes first.
-func (t *table) candidates(k key) iter.Seq2[int, bool] {
+// Without declines it yields only the paid ones.
+func (t *table) candidates(k key, declines bool) iter.Seq2[int, bool] {
 	return func(yield func(int, bool) bool) {
-		for link := *t.bucket(k); link != 0; link = t.entries[link-1] & t.linkMask {
+		first := *t.bucket(k)
+		if !declines && first&paidBit == 0 {
+			return
+		}
+		for link := first & t.linkMask; link != 0; link = t.entries[link-1] & t.linkMask {
 			entry := t.entries[link-1]
-			if t.fingerprint(entry) == t.fingerprint(uint32(k)) && !yield(int(link-1), entry&paidBit != 0) {
+			if paid := entry&paidBit != 0; (paid || declines) && t.fingerprint(entry) == t.fingerprint(uint32(k)) && !yield(int(link-1), paid) {
 				return
 			}
 		}
 	}
 }
 
-func (t *table) mayHold(k key) bool {
-	for range t.candidates(k) {
+func (t *table) mayHold(k key, declines bool) bool {
+	for range t.candidates(k, declines) {
 		return true
 	}
 	return false

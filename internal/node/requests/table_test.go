@@ -25,7 +25,7 @@ func TestATableFindsEveryReceiptAndFewOthers(t *testing.T) {
 	for i := range frame.Receipts {
 		r, found := &frame.Receipts[i], false
 		request, _, _ := r.Request()
-		for index, paid := range table.candidates(keyOf(seed, &request)) {
+		for index, paid := range table.candidates(keyOf(seed, &request), r.Outcome != chain.Paid) {
 			if index == i {
 				found = paid == (r.Outcome == chain.Paid)
 			} else {

@@ -33,7 +33,7 @@ func (c *call) paymentRequest(p *api.RequestParams) *api.Error {
 		return api.Errorf(api.CodeWrongChain, "the request is for chain %s", r.ChainID)
 	}
 	q := question{timeoutMS: p.TimeoutMS}
-	r := &requestCall{call: c, params: p, search: c.server.requests.Search(p.Request), deadline: time.Now().Add(q.timeout())}
+	r := &requestCall{call: c, params: p, search: c.server.requests.Search(p.Request, p.Declines), deadline: time.Now().Add(q.timeout())}
 	if r.search.IsOld() {
 		c.charge(bodiesCost)
 	}
@@ -120,7 +120,7 @@ func (r *requestCall) wake() {
 	if !r.server.running.join() {
 		return
 	}
-	go func() {
+	r.caller.source.woken.Go(r.caller, func() {
 		defer r.server.running.leave()
 		ctx, cancel := context.WithTimeout(r.server.stopping, r.patience())
 		defer cancel()
@@ -128,5 +128,5 @@ func (r *requestCall) wake() {
 		if err := r.answerOrWait(ctx); err != nil {
 			r.fail(err)
 		}
-	}()
+	})
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,8 @@ type source struct {
 	detached, ethereumCalls heldPermits
 	// turns is for its connections, while they are a crowd.
 	turns *limit.Turns
+	// woken is for its waits on payment requests, which may all need another look at once.
+	woken limit.Workers[*caller]
 	// catchUp is for its subscriptions, while they read a backlog.
 	catchUp stream.Share
 
@@ -70,6 +73,7 @@ func newSource(l sourceLimits, backlogs *socket.Budget) *source {
 		largeRequests: make(limit.Semaphore, mostLargeRequestsOfOne), spareRequest: make(limit.Semaphore, 1),
 		paths: make(limit.Semaphore, mostPathsOfOne), bodies: make(limit.Semaphore, mostBodiesOfOne),
 		badSignatures: limit.NewOffences(l.badSignatures), catchUp: stream.NewShare(),
+		woken: limit.Workers[*caller]{Most: max(runtime.GOMAXPROCS(0)/2, 2)},
 	}
 }
 
