@@ -155,6 +155,19 @@ func TestOneNodeCannotCallAChangedRowPaid(t *testing.T) {
 	}
 }
 
+func TestADryRunShowsProgressWhileItProvesEarlierRows(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: "May", Rows: payroll().Rows[:3]}
+		_, err := f.payOut(payout)
+		must(t, err)
+		checked := 0
+		payout.DryRun, payout.OnCheck = true, func() { checked++ }
+		_, err = f.PayOut(f.ctx, f.AccountKeys[0], payout)
+		must(t, err)
+		equal(t, checked, 3)
+	})
+}
+
 func isRow(record map[string]any) bool { return strings.HasPrefix(record["key"].(string), "0x06") }
 
 func TestOneNodeCannotMakeAPayoutLookChanged(t *testing.T) {

@@ -26,6 +26,8 @@ type Payout struct {
 	// OnResult, if not nil, is told of each row that is found to be paid, or is dealt with. Calls do not overlap.
 	// It shows progress: that a row is paid is one node's word until PayOut returns.
 	OnResult func(row int, result RowResult)
+	// OnCheck, if not nil, shows progress likewise while paid rows are proven one by one.
+	OnCheck func()
 }
 
 // DefaultPayoutRate takes about 3,000 calls a second, which leaves room for tills under a node's usual limit for one address.

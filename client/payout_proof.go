@@ -87,9 +87,18 @@ func (r *payoutRun) proveRow(ctx context.Context, i int) error {
 	defer cancel()
 	_, err := r.await(patient, r.results[i].ID, chain.Locked, retry.AskThoseInReach)
 	if r.proven[i] = err == nil; err == nil || r.results[i].State == RowAlreadyPaid && hasCode(err, api.CodePruned) {
+		r.noteCheck()
 		return nil
 	}
 	return cmp.Or(ctx.Err(), r.known.stopped(), errors.New((&RowError{i, err}).Error()+", although a node calls it paid"))
+}
+
+func (r *payoutRun) noteCheck() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.OnCheck != nil {
+		r.OnCheck()
+	}
 }
 
 // confirmPruned checks rows against the records on which two nodes agree.

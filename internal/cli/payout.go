@@ -79,6 +79,7 @@ func (p *payoutCommand) Run(ctx context.Context, out io.Writer) error {
 			_, _ = fmt.Fprintf(out, "%d of %d rows done\n", done, len(rows))
 		}
 	}
+	payout.OnCheck = func() { stall.Reset(p.Timeout) }
 	results, err := c.PayOut(ctx, key, payout)
 	if err != nil && errors.Is(context.Cause(ctx), errPayoutStalled) {
 		err = errPayoutStalled
