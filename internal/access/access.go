@@ -241,6 +241,9 @@ func watch(ctx context.Context, reload func() (bool, error), onChange func(), on
 // Find returns the holder of a token, or nil.
 func (l *List) Find(token string) *Holder { return (*l.holders.Load())[HashOf(token)] }
 
+// Has reports whether the token with a hash is listed.
+func (l *List) Has(hash chain.Hash) bool { return (*l.holders.Load())[hash] != nil }
+
 // LimitedIDs returns those of the tokens that are for some accounts or groups only.
 func (l *List) LimitedIDs() (ids []string) {
 	for id, holder := range *l.byID.Load() {

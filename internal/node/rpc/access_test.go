@@ -171,3 +171,17 @@ func TestIdleStrangersCannotKeepAHolderOut(t *testing.T) {
 		must(t, first.Call(t.Context(), api.MethodStatus, nil, nil))
 	})
 }
+
+func TestAWebSocketThatOpenedBeforeItsTokenWasListedDoesNotStayAStrangers(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		g := startGuarded(t, rpc.Access{OpenToPayers: true}, rpc.Limits{}, access.Entry{Name: "other"})
+		g.node.Finalize()
+		shop, err := client.Connect(t.Context(), client.Config{DialContext: g.DialContext, URLs: []string{g.node.URL}, Token: "kestrel_shop"})
+		must(t, err)
+		defer shop.Close()
+		g.list(access.Entry{Name: "shop"})
+		time.Sleep(3 * time.Second)
+		_, err = shop.Balance(t.Context(), g.Address(0), chain.Final)
+		must(t, err)
+	})
+}

@@ -224,7 +224,7 @@ func (s *server) converse(from *caller, as viewer, with *session, greeting []str
 			with.socket.Send(nil, s.rejection(problem))
 			with.socket.Reject()
 		}
-		if problem != nil || err != nil {
+		if problem != nil || err != nil || s.guard.hasLearned(&as) { // Its client reconnects, and is then the token's holder.
 			return
 		}
 	}

@@ -23,8 +23,8 @@ type viewer struct {
 	holder *access.Holder
 	// login was shown in place of a token. Only a call that needs it checks it, and pays for that.
 	login string
-	// unknownToken says that it has shown one, which another node may know.
-	unknownToken bool
+	// unknownToken is the hash of one that it has shown, which another node may know.
+	unknownToken *chain.Hash
 }
 
 func (g *guard) viewerOf(r *http.Request) viewer {
@@ -37,12 +37,19 @@ func (g *guard) viewerOf(r *http.Request) viewer {
 		return viewer{seesAll: !holder.Limited(), holder: holder}
 	case strings.HasPrefix(token, chain.LoginPrefix):
 		return viewer{login: strings.Clone(token)}
+	case token != "":
+		return viewer{unknownToken: new(access.HashOf(token))}
 	}
-	return viewer{unknownToken: token != ""}
+	return viewer{}
+}
+
+// hasLearned reports whether the viewer's token has been listed since it was shown.
+func (g *guard) hasLearned(v *viewer) bool {
+	return v.unknownToken != nil && g.List.Has(*v.unknownToken)
 }
 
 func (v *viewer) forbid(format string, args ...any) *api.Error {
-	if v.unknownToken {
+	if v.unknownToken != nil {
 		return api.Errorf(api.CodeUnauthorized, "this node does not know the token, and "+format, args...)
 	}
 	return api.Errorf(api.CodeForbidden, format, args...)
@@ -136,7 +143,7 @@ func (s *sight) has(account chain.Address) bool {
 // fixed returns the accounts that may be read now, as a test that a login's later end does not narrow, and those in doubt, as in [access.Holder.Coverage].
 // It fails if the viewer has shown a token or a login that is no good.
 func (s *sight) fixed() (sees, doubtful func(chain.Address) bool, _ *api.Error) {
-	if s.unknownToken {
+	if s.unknownToken != nil {
 		return nil, nil, s.forbid("so it cannot tell whose transfers to list")
 	}
 	if s.holder != nil {
