@@ -31,10 +31,11 @@ var (
 
 // Connections bounds a server's connections. When it is full, the source with most gives one up, so the shares tend
 // to max-min fairness. Were newcomers simply refused, a stranger's idle connections would keep everybody out.
+// Loopback and private addresses, where a proxy usually is, are together sure of half against the crowds outside.
 type Connections struct {
 	// Max bounds them all, and MaxPerSource, unless it is zero, those of one source that are not Protected.
 	Max, MaxPerSource int
-	// Few is how many a source may have without being a crowd. Only a crowd loses active connections.
+	// Few is how many a source may have without being a crowd. Only a crowd loses active connections, or failing that a subnet with as many.
 	Few int
 
 	mu      sync.Mutex
@@ -42,6 +43,10 @@ type Connections struct {
 	sources map[netip.Prefix]*sourceConns
 	crowds  map[*sourceConns]struct{}
 	all     byState
+	// subnets lists the active connections of each, the oldest first. crowded has those with more than Few.
+	subnets, crowded map[netip.Prefix]*list.List
+	// inside counts the connections from loopback and private addresses that are not Protected.
+	inside int
 }
 
 // byState lists the connections in each state, the oldest first.
@@ -61,10 +66,12 @@ func (s *sourceConns) exposed() int {
 func (s *sourceConns) size() int { return s.exposed() + s.in[Protected].Len() }
 
 type heldConn struct {
-	source          *sourceConns
-	state           ConnState
-	inSource, inAll *list.Element
+	source                    *sourceConns
+	state                     ConnState
+	inSource, inAll, inSubnet *list.Element
 }
+
+func (h *heldConn) isExposedInside() bool { return h.state != Protected && isInside(h.source.prefix) }
 
 // Admit counts a new connection, until Release. If another has to make way, it returns that one for the caller to close.
 func (l *Connections) Admit(conn net.Conn, state ConnState) (evicted net.Conn, err error) {
@@ -73,6 +80,7 @@ func (l *Connections) Admit(conn net.Conn, state ConnState) (evicted net.Conn, e
 	defer l.mu.Unlock()
 	if l.conns == nil {
 		l.conns, l.sources, l.crowds = map[net.Conn]*heldConn{}, map[netip.Prefix]*sourceConns{}, map[*sourceConns]struct{}{}
+		l.subnets, l.crowded = map[netip.Prefix]*list.List{}, map[netip.Prefix]*list.List{}
 	}
 	source := cmp.Or(l.sources[prefix], &sourceConns{prefix: prefix})
 	var victim *list.Element
@@ -95,9 +103,10 @@ func (l *Connections) Admit(conn net.Conn, state ConnState) (evicted net.Conn, e
 // victimFor chooses whom a newcomer replaces. Crowds pay first, and never gain at the cost of
 // a source that is none: everybody is unproven during the handshake.
 func (l *Connections) victimFor(newcomer *sourceConns) *list.Element {
-	largest, mostUnproven := newcomer, &newcomer.in[Unproven]
+	var largest *sourceConns
+	mostUnproven := &newcomer.in[Unproven]
 	for crowd := range l.crowds {
-		if crowd.exposed() > largest.exposed() {
+		if (largest == nil || crowd.exposed() > largest.exposed()) && l.yields(crowd.prefix, newcomer.prefix, crowd.exposed()-newcomer.exposed()) {
 			largest = crowd
 		}
 		if crowd.in[Unproven].Len() > mostUnproven.Len() {
@@ -105,14 +114,37 @@ func (l *Connections) victimFor(newcomer *sourceConns) *list.Element {
 		}
 	}
 	switch {
-	case largest.exposed() >= newcomer.exposed()+2: // It will still have as many.
+	case largest != nil:
 		return cmp.Or(largest.in.unused(), largest.in[Active].Back())
 	case mostUnproven.Len() > l.Few:
 		return mostUnproven.Front()
 	case newcomer.exposed() <= l.Few:
-		return l.all.unused()
+		return cmp.Or(l.all.unused(), l.victimBySubnet(subnetOf(newcomer.prefix)))
 	}
 	return cmp.Or(newcomer.in[Idle].Front(), newcomer.in[Unproven].Front())
+}
+
+// yields reports whether a crowd that has so many more connections than a newcomer gives one up.
+func (l *Connections) yields(crowd, newcomer netip.Prefix, lead int) bool {
+	switch {
+	case isInside(crowd) && !isInside(newcomer) && l.inside <= l.Max/2:
+		return false
+	case !isInside(crowd) && isInside(newcomer) && l.inside < l.Max/2:
+		return true
+	}
+	return lead >= 2 // It will still have as many.
+}
+
+// victimBySubnet is for a server that is full of small sources. Neighbouring addresses are cheap to come by.
+func (l *Connections) victimBySubnet(newcomer netip.Prefix) *list.Element {
+	largest := new(list.List)
+	own := cmp.Or(l.subnets[newcomer], largest).Len()
+	for subnet, active := range l.crowded {
+		if active.Len() > largest.Len() && l.yields(subnet, newcomer, active.Len()-own) {
+			largest = active
+		}
+	}
+	return largest.Back()
 }
 
 // Mark changes the state of a connection, if it is counted.
@@ -152,7 +184,16 @@ func (l *Connections) Len() int {
 }
 
 func (l *Connections) add(conn net.Conn, source *sourceConns, state ConnState) {
-	l.conns[conn] = &heldConn{source, state, source.in[state].PushBack(conn), l.all[state].PushBack(conn)}
+	held := &heldConn{source: source, state: state, inSource: source.in[state].PushBack(conn), inAll: l.all[state].PushBack(conn)}
+	if l.conns[conn] = held; held.isExposedInside() {
+		l.inside++
+	}
+	if subnet := subnetOf(source.prefix); state == Active {
+		active := cmp.Or(l.subnets[subnet], new(list.List))
+		if l.subnets[subnet], held.inSubnet = active, active.PushBack(conn); active.Len() > l.Few {
+			l.crowded[subnet] = active
+		}
+	}
 	if l.sources[source.prefix] = source; source.exposed() > l.Few {
 		l.crowds[source] = struct{}{}
 	}
@@ -163,6 +204,18 @@ func (l *Connections) remove(conn net.Conn) {
 	delete(l.conns, conn)
 	held.source.in[held.state].Remove(held.inSource)
 	l.all[held.state].Remove(held.inAll)
+	if held.isExposedInside() {
+		l.inside--
+	}
+	if subnet := subnetOf(held.source.prefix); held.inSubnet != nil {
+		active := l.subnets[subnet]
+		if active.Remove(held.inSubnet); active.Len() <= l.Few {
+			delete(l.crowded, subnet)
+		}
+		if active.Len() == 0 {
+			delete(l.subnets, subnet)
+		}
+	}
 	if held.source.exposed() <= l.Few {
 		delete(l.crowds, held.source)
 	}

@@ -1,6 +1,7 @@
 package limit
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"testing"
@@ -13,6 +14,63 @@ type visitor struct {
 }
 
 func (v *visitor) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, v.host)} }
+
+type connFrom struct {
+	net.Conn
+	address string
+}
+
+func (c *connFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.address)} }
+
+// open makes up to so many active connections from an address, and returns a count of those that are still open.
+func open(l *Connections, address string, count int) (left func() int) {
+	conns := make([]net.Conn, count)
+	for i := range conns {
+		conns[i] = &connFrom{address: address}
+		_, _ = l.Admit(conns[i], Active)
+	}
+	return func() (left int) {
+		for _, conn := range conns {
+			if _, counted := l.State(conn); counted {
+				left++
+			}
+		}
+		return left
+	}
+}
+
+func TestAProxyInsideIsSureOfHalfWheneverItComes(t *testing.T) {
+	for _, address := range []string{"127.0.0.1", "10.1.2.3", "fd00::1"} {
+		for _, turn := range []int{0, 16} {
+			l := &Connections{Max: 680, MaxPerSource: 510, Few: 4}
+			var proxy func() int
+			for i := range 17 {
+				if i == turn {
+					proxy = open(l, address, l.Max)
+				} else {
+					open(l, fmt.Sprint("192.0.2.", i), l.Max)
+				}
+			}
+			if proxy() != l.Max/2 {
+				t.Errorf("%s, after %d strangers, has %d connections", address, turn, proxy())
+			}
+		}
+	}
+}
+
+func TestOneSubnetsAddressesCannotFillAServer(t *testing.T) {
+	for _, form := range []string{"192.0.2.%d", "2001:db8:0:%x::1"} {
+		l := &Connections{Max: 100, Few: 4}
+		early := open(l, "198.51.100.1", l.Few)
+		for i := range 250 {
+			open(l, fmt.Sprintf(form, i), 1)
+		}
+		late := open(l, "203.0.113.1", l.Few)
+		if open(l, fmt.Sprintf(form, 251), 1); early() != l.Few || late() != l.Few {
+			t.Errorf("beside %s, two shops have %d and %d connections", form, early(), late())
+		}
+	}
+}
 
 func TestAFloodPushesOutOnlyItsOwnHandshakes(t *testing.T) {
 	l := Connections{Max: 100, Few: 1}
@@ -68,7 +126,7 @@ func TestConnectionsKeepTheirBoundsAndSpareWhatTheyShould(t *testing.T) {
 	for _, conn := range conns {
 		l.Release(conn)
 	}
-	if len(l.conns)+len(l.sources)+len(l.crowds) > 0 || l.all.unused() != nil {
+	if len(l.conns)+len(l.sources)+len(l.crowds)+len(l.subnets)+len(l.crowded) > 0 || l.all.unused() != nil {
 		t.Error("something is left of closed connections")
 	}
 }

@@ -11,3 +11,16 @@ func SourceOf(hostPort string) netip.Prefix {
 	source, _ := address.Prefix(min(address.BitLen(), 64))
 	return source
 }
+
+// subnetOf returns a source's IPv4 /24, or its IPv6 /48, which is what one customer may be given.
+func subnetOf(source netip.Prefix) netip.Prefix {
+	bits := 48
+	if source.Addr().Is4() {
+		bits = 24
+	}
+	subnet, _ := source.Addr().Prefix(bits)
+	return subnet
+}
+
+// isInside reports whether nobody on the internet can call from there.
+func isInside(from netip.Prefix) bool { return from.Addr().IsLoopback() || from.Addr().IsPrivate() }

@@ -1,6 +1,6 @@
 # Many addresses crowd out a proxy that has no token
 
-**Still open.**
+**Still open for a proxy at a public address.**
 
 **Found by** an independent test of the limits on connections: `clients/known-strangers-crowd-out-a-proxy`.
 
@@ -8,7 +8,11 @@
 
 **Cause.** The proxy is one address with many connections, and so is each stranger. Sparing the largest would let one stranger shut everybody out, so only the operator can say which is the proxy.
 
-**Why no setting helps yet.** `trusted-networks` names the hosts of the tree. Whoever calls from there may name addresses for nodes to dial, and be shown their token, so a proxy that strangers can use must stay outside it.
+**Fix.** Nobody on the internet can call from a loopback or private address, and that is where a proxy usually is. Such sources are together sure of half of the connections against the crowds outside.
+
+**Cost.** Strangers who come through that proxy can hold that half too. Among private addresses the shares stay equal.
+
+**Why no setting helps the rest yet.** `trusted-networks` names the hosts of the tree. Whoever calls from there may name addresses for nodes to dial, and be shown their token, so a proxy that strangers can use must stay outside it.
 By default it also holds every private address. `relay-to` is about followers too, and nothing else names addresses. A token is the way to name a proxy: its requests and WebSockets are then never closed to make room.
 
-**Test.** `TestKnownIssueStrangersCrowdOutAProxyWithoutAToken`.
+**Test.** `TestAProxyInsideIsSureOfHalfWheneverItComes`. `TestKnownIssueStrangersCrowdOutAProxyWithoutAToken` is expected to fail.

@@ -12,14 +12,14 @@ import (
 	"kestrel/internal/transport/socket"
 )
 
-// An idleConn comes from the address 192.0.2.host.
+// An idleConn comes from the address 198.18.host.1, so each host has a subnet of its own.
 type idleConn struct {
 	net.Conn
 	host   byte
 	closed atomic.Bool
 }
 
-func (c *idleConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, c.host)} }
+func (c *idleConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(198, 18, c.host, 1)} }
 func (c *idleConn) Close() error         { c.closed.Store(true); return nil }
 
 // fill connects from an address until it is refused, and returns the callers that got in.
