@@ -32,6 +32,8 @@ type Cluster struct {
 	// WithoutVotes makes the nodes that are served from now on take no part in a restart, as read nodes do.
 	WithoutVotes bool
 	Nodes        []*Node
+	// Proposer is the replica that Run writes to. Touch it only in BetweenSteps.
+	Proposer *chaintest.Node
 	// Ahead is how far Run keeps chain time ahead of the wall clock. Set it before Run.
 	Ahead time.Duration
 	// Access applies to the nodes that are added from now on.
@@ -158,6 +160,7 @@ func (c *Cluster) Close() {
 // Run grows the chain by the clock from the accepted sends. Every node that is not stale follows it.
 func (c *Cluster) Run() {
 	proposer := c.NewNode(replica.Options{})
+	c.Proposer = proposer
 	c.Slot = chain.SlotAt(time.Now().Add(c.Ahead))
 	c.step(proposer)
 	c.running.Go(func() {
@@ -205,7 +208,9 @@ func (c *Cluster) Accept(payment *chain.Payment, reply func(api.Acceptance, *api
 	c.mu.Lock()
 	slot := c.Slot
 	expired := slot > payment.Expiry.LastSlot()
-	if !expired {
+	if !expired && payment.Act != nil {
+		c.accepted = append(c.accepted, payment.Unexecuted())
+	} else if !expired {
 		c.accepted = append(c.accepted, chain.Receipt{ID: c.ID(payment.Purchase), Purchase: payment.Purchase, Signer: payment.Signer})
 	}
 	c.mu.Unlock()
