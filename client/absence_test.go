@@ -55,3 +55,28 @@ func TestKnownIssueAClientsOnlyNodeCanInventAnExpiry(t *testing.T) {
 	})
 	knownissue.Expect(t, "a paid purchase is called expired", misled)
 }
+
+func TestANodeThatHasPrunedALinksPaymentStillContradictsItsExpiry(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 8, rpc.Limits{})
+		link := f.sell(client.Sale{Amount: 10, Lifetime: 7 * day})
+		paid, err := f.payRequest(0, link, 0)
+		must(t, err)
+		f.skip(day)
+		liar := f.altering(anyMethod, func(result any) any {
+			answer := result.(map[string]any)
+			if answer["records"] != nil {
+				answer["records"] = []any{}
+			} else if data, refused := answer["data"].(map[string]any); refused {
+				return map[string]any{"state": api.StateExpired, "as_of": data["as_of"]}
+			}
+			return answer
+		})
+		for _, urls := range [][]string{{liar, f.Nodes[0].URL}, {f.Nodes[0].URL, liar}} {
+			f.reconnect(client.Config{URLs: urls})
+			found, err := f.AwaitRequest(f.ctx, link, chain.Final)
+			must(t, err)
+			equal(t, found.ID, paid.ID)
+		}
+	})
+}

@@ -17,11 +17,19 @@ import (
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/client"
+	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/kindtest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/transport/socket"
 )
+
+// events stands for a method whose results are a subscription's events.
+const events = "events"
+
+// anyMethod has all answers altered, and turns errors into results.
+const anyMethod = "any"
 
 // altering returns the URL of a way to the first node, on which a function replaces the results of one method.
 func (f *fixture) altering(method string, alter func(result any) any) string {
@@ -43,6 +51,10 @@ func (f *fixture) altering(method string, alter func(result any) any) string {
 				answer := decodeObject(text)
 				if asked, _ := methods.Load(answer["id"]); asked == method && answer["result"] != nil {
 					answer["result"] = alter(answer["result"])
+				} else if method == anyMethod {
+					answer = map[string]any{"jsonrpc": "2.0", "id": answer["id"], "result": alter(resultOrError(answer))}
+				} else if params, _ := answer["params"].(map[string]any); method == events && params["event"] != nil {
+					params["event"] = alter(params["event"])
 				}
 				text, _ = json.Marshal(answer)
 				near.Send(nil, text)
@@ -58,6 +70,13 @@ func (f *fixture) altering(method string, alter func(result any) any) string {
 	}))
 	f.t.Cleanup(server.Close)
 	return server.URL
+}
+
+func resultOrError(answer map[string]any) any {
+	if result, ok := answer["result"]; ok {
+		return result
+	}
+	return answer["error"]
 }
 
 func decodeObject(text []byte) (object map[string]any) {
@@ -104,69 +123,39 @@ func alterations(value any) map[string]any {
 	return all
 }
 
-// The first of two nodes alters one answer. The call must give the truth, and so must the next.
-func TestNoAlteredMemberOfAnAnswerIsBelieved(t *testing.T) {
-	type call = func(*fixture, *client.Client, chain.Request, chain.ID) (any, error)
-	proven := func(c *client.Client) func(client.Receipt, error) (any, error) {
-		return func(r client.Receipt, err error) (any, error) {
-			if err == nil {
-				_, err = r.Proof.Verify(c.Network(), &r.Receipt.Receipt)
-			}
-			r.Proof = nil
-			return r, err
+// hidingTheProtocol returns a client whose first node passes the chain off as one of version 1, which leaves its id the same.
+func (f *fixture) hidingTheProtocol() *client.Client {
+	liar := f.altering(api.MethodNetwork, func(result any) any {
+		for _, member := range []string{"protocol", "file_hash", "unit"} {
+			delete(result.(map[string]any)["genesis"].(map[string]any), member)
 		}
-	}
-	for method, call := range map[string]call{
-		api.MethodPayment: func(f *fixture, c *client.Client, _ chain.Request, id chain.ID) (any, error) {
-			return proven(c)(c.Await(f.ctx, id, chain.Final))
-		},
-		api.MethodRequest: func(f *fixture, c *client.Client, link chain.Request, _ chain.ID) (any, error) {
-			return proven(c)(c.AwaitRequest(f.ctx, link, chain.Final))
-		},
-		api.MethodBalance: func(f *fixture, c *client.Client, _ chain.Request, _ chain.ID) (any, error) {
-			balance, err := c.ProvenBalance(f.ctx, f.Address(0))
-			balance.Proof, balance.AsOf = nil, api.AsOf{}
-			return balance, err
-		},
-		api.MethodRecords: func(f *fixture, c *client.Client, link chain.Request, _ chain.ID) (any, error) {
-			found, err := c.ProvenRecord(f.ctx, link.RecordKey())
-			found.Proof, found.AsOf = nil, api.AsOf{}
-			return found, err
-		},
-	} {
-		memnet.Run(t, method, func(t *testing.T) {
-			f := startForgetful(t, 10_000, rpc.Limits{})
-			link := f.sell(client.Sale{Amount: 10, Lifetime: day, HoldFor: day})
-			paid, err := f.payRequest(0, link, 0)
-			must(t, err)
-			var truth, lie atomic.Pointer[any]
-			liar := f.altering(method, func(result any) any {
-				if truth.CompareAndSwap(nil, &result); lie.Load() != nil {
-					return *lie.Swap(nil)
-				}
-				return result
-			})
-			f.ctx = t.Context()
-			ask := func() (string, error) {
-				c, err := client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: []string{liar, f.Nodes[0].URL}})
-				must(t, err)
-				defer c.Close()
-				result, err := call(f, c, link, paid.ID)
-				_, later := c.Balance(f.ctx, cafe, chain.Final)
-				text, _ := json.Marshal(result)
-				return string(text), errors.Join(err, later)
-			}
-			want, err := ask()
-			must(t, err)
-			for how, altered := range alterations(*truth.Load()) {
-				lie.Store(&altered)
-				got, err := ask()
-				if (got != want || err != nil) && how != ".records list" { // Absence has no proof.
-					t.Errorf("result%s: got %s, %v", how, got, err)
-				}
-			}
-		})
-	}
+		return result
+	})
+	f.reconnect(client.Config{URLs: []string{liar, f.Nodes[0].URL}, ChainID: f.Genesis.Network.ID})
+	return f.Client
+}
+
+func TestANodeThatHidesTheProtocolHidesNoPayment(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		request := f.sell(client.Sale{Amount: chaintest.Funds + 1})
+		equal(t, errors.Is(errorOf(f.payRequest(0, request, 0)), client.ErrDeclined), true)
+		f.topUp()
+		paid, err := f.payRequest(0, request, 0)
+		must(t, err)
+		again, err := f.hidingTheProtocol().PayRequest(f.ctx, f.AccountKeys[0], request, client.PayOptions{})
+		must(t, err)
+		equal(t, again.ID, paid.ID)
+	})
+}
+
+func TestKnownIssueANodeThatHidesTheProtocolMakesAClientRefuseLinks(t *testing.T) {
+	var err error
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		_, err = f.hidingTheProtocol().NewRequest(f.ctx, client.Sale{Payee: cafe, Amount: 1, Lifetime: day})
+	})
+	knownissue.Expect(t, "the link is refused", err != nil)
 }
 
 func TestOneFalseSeqDoesNotEndAClientsReads(t *testing.T) {

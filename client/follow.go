@@ -334,7 +334,7 @@ func (f *follower) take(event api.Event, askHead func()) error {
 	if err := f.objection(&event); err != nil {
 		return err
 	}
-	if err := f.trail.extend(&event); err != nil {
+	if err := f.trail.extend(&event, f.nodes.name(f.Node)); err != nil {
 		return err
 	}
 	if f.poll.Clear(); !event.Stale {

@@ -175,6 +175,9 @@ func (t *till) await(ctx context.Context) (Receipt, error) {
 
 // doubt returns a node's no if that is to be believed, and otherwise turns to the next node.
 func (t *till) doubt(ctx context.Context, no error) error {
+	if now, _ := t.nodes.clock.now(); t.request.IsLasting() && now.Before(t.request.Expiry.Time().Add(chain.RequestMemory)) {
+		t.absence.unable = nil // Every node can tell. One that calls a link pruned has a record of its payment.
+	}
 	switch first := len(t.absence.said) == 0; {
 	case t.absence.confirmedBy(t.nodes, t.Node):
 		return no

@@ -18,13 +18,18 @@ type trail struct {
 	// locked is the seq up to which nothing may be revoked, and unlocked the receipts after it.
 	locked   uint64
 	unlocked []api.Receipt
+	// dissenters are the nodes whose events have not fitted the head. Two outweigh the one that gave it.
+	dissenters []string
 }
 
-func (t *trail) extend(event *api.Event) error {
+func (t *trail) extend(event *api.Event, node string) error {
 	seq := event.Position.Seq
 	if !t.allows(event.Type, seq, t.head.Seq+event.Skipped) {
+		t.dissenters = with(t.dissenters, node)
+		t.known = t.known && len(t.dissenters) < 2
 		return fmt.Errorf("the node broke the sequence: %s %d after partial block %d", event.Type, seq, t.head.Seq)
 	}
+	t.dissenters = nil
 	if event.Skipped > 0 && t.known {
 		t.head = chain.Position{Seq: t.head.Seq + event.Skipped}
 	}

@@ -10,4 +10,4 @@
 
 **Cost.** A wallet asks about the request also on an older chain.
 
-**Test.** The independent test's script. `sdk/typescript/test/request-pay.test.ts` covers the question about the request.
+**Test.** `TestANodeThatHidesTheProtocolHidesNoPayment`, and its like in `alterations.test.ts`. `TestKnownIssueANodeThatHidesTheProtocolMakesAClientRefuseLinks` is expected to fail: a true genesis of version 1 looks the same.

@@ -205,20 +205,24 @@ func (c *Cluster) Accept(payment *chain.Payment, reply func(api.Acceptance, *api
 		reply(api.Acceptance{}, api.Refusef(api.CodeBadSignature, "bad signature"))
 		return
 	}
+	reply(c.enqueue(payment))
+}
+
+func (c *Cluster) enqueue(payment *chain.Payment) (api.Acceptance, *api.Error) {
 	c.mu.Lock()
-	slot := c.Slot
-	expired := slot > payment.Expiry.LastSlot()
-	if !expired && payment.Act != nil {
-		c.accepted = append(c.accepted, payment.Unexecuted())
-	} else if !expired {
-		c.accepted = append(c.accepted, chain.Receipt{ID: c.ID(payment.Purchase), Purchase: payment.Purchase, Signer: payment.Signer})
+	defer c.mu.Unlock()
+	if c.Slot > payment.Expiry.LastSlot() {
+		return api.Acceptance{}, api.Refusef(api.CodeExpired, "expired")
 	}
-	c.mu.Unlock()
-	if expired {
-		reply(api.Acceptance{}, api.Refusef(api.CodeExpired, "expired"))
-		return
+	receipt := chain.Receipt{ID: c.ID(payment.Purchase), Purchase: payment.Purchase, Signer: payment.Signer}
+	if payment.Act != nil && c.Proposer != nil {
+		if state, _ := c.Proposer.Governance(chain.Provisional); state.Version(payment.Act.Change.Subject()) > payment.Act.Version {
+			return api.Acceptance{}, api.Refusef(api.CodeActVersionUsed, "the version is used")
+		}
+		receipt = payment.Unexecuted()
 	}
-	reply(api.Acceptance{Lane: payment.Lane, LastSlot: slot + 1}, nil)
+	c.accepted = append(c.accepted, receipt)
+	return api.Acceptance{Lane: payment.Lane, LastSlot: c.Slot + 1}, nil
 }
 
 // Lose is an Interceptor for a lane that accepts a payment and then dies.

@@ -20,9 +20,9 @@ export class Absence {
    * Takes a node's word, and returns whether to believe it now. That takes another
    * node's too, unless no other can tell. One that is out of reach may be able to.
    */
-  confirmedBy(node: number): boolean {
+  confirmedBy(node: number, allCanTell = false): boolean {
     this.#said.add(redact(this.urls[node]!));
-    const answered = (name: string) => this.#said.has(name) || this.#unable.has(name);
+    const answered = (name: string) => this.#said.has(name) || (!allCanTell && this.#unable.has(name));
     return this.#said.size > 1 || this.urls.map(redact).every(answered);
   }
 

@@ -218,7 +218,7 @@ export class Follower {
 
   #take(received: NodeEvent): ChainEvent {
     this.#object(received);
-    const event = this.#trail.extend(received);
+    const event = this.#trail.extend(received, this.tour.nodes.urls[this.tour.node]!);
     if (event.type === "reset") throw new ResetError(event);
     if (!event.stale) {
       this.tour.served();

@@ -17,6 +17,9 @@ const HOLD_MS = 10_000;
 /** That of a wallet's question, which a node would hold for as long as the request is open, also after a revocation. */
 const BRIEF_HOLD_MS = 500;
 
+/** How long after a link's expiry the ledger still knows who paid it. */
+const REQUEST_MEMORY_MS = 14 * 86_400_000;
+
 /** Asks who has paid a request. */
 export interface RequestQuestion {
   request: PaymentRequest;
@@ -115,7 +118,10 @@ export class Till {
   async #doubt(no: Error): Promise<undefined> {
     const { tour } = this;
     const { suspected } = tour.absence;
-    if (tour.absence.confirmedBy(tour.node)) throw tour.nodes.stop ?? no;
+    const { since, expiry } = this.question.request;
+    // A node that calls a link pruned has a record of its payment.
+    const allCanTell = !!since && (tour.nodes.clock.now() ?? 0) < expiry * 1000 + REQUEST_MEMORY_MS;
+    if (tour.absence.confirmedBy(tour.node, allCanTell)) throw tour.nodes.stop ?? no;
     if (suspected) await tour.recover(new KestrelError("only one node says that nobody has paid the request"));
     else tour.node = (tour.node + 1) % tour.nodes.count; // Requests often expire, which is no fault of the node.
   }

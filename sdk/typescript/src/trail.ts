@@ -12,18 +12,23 @@ export class Trail {
   /** The seq up to which nothing may be revoked, and the receipts after it. */
   #locked = 0;
   #unlocked: Receipt[] = [];
+  /** The nodes whose events have not fitted the head. Two outweigh the one that gave it. */
+  readonly #dissenters = new Set<string>();
 
   get head(): Position {
     return this.#head ?? NOWHERE;
   }
 
   /** Returns the event with what only the trail knows added, or throws if it cannot come next. */
-  extend(event: NodeEvent): NodeEvent {
+  extend(event: NodeEvent, node: string): NodeEvent {
     const { seq } = event.position;
     const skipped = event.skipped ?? 0;
     if (!this.#allows(event.type, seq, this.#head && this.#head.seq + skipped)) {
-      throw new ConnectionError(`the node broke the sequence: ${event.type} ${seq} after ${this.head.seq}`);
+      const broken = new ConnectionError(`the node broke the sequence: ${event.type} ${seq} after ${this.head.seq}`);
+      if (this.#dissenters.add(node).size > 1) this.#head = undefined;
+      throw broken;
     }
+    this.#dissenters.clear();
     if (skipped > 0 && this.#head) this.#head = { ...NOWHERE, seq: this.#head.seq + skipped };
     switch (event.type) {
       case "partial":

@@ -296,3 +296,9 @@ test("a stream that falls behind is marked stale", async (t) => {
     assert.ok(position.seq < 40);
   }
 });
+
+test("one node's false position does not shut the others out", async (t) => {
+  const honest = feed({ "partial 900": "partial 6, partial 7" });
+  const client = await connect(t, feed({ start: "partial 900, partial 6" }), honest, honest);
+  for await (const { position } of client.follow({}, { signal: AbortSignal.timeout(20_000) })) if (position.seq === 7) break;
+});

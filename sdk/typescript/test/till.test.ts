@@ -52,6 +52,7 @@ test("a till asks the next node if a link's block is pruned and its record is pr
     t,
     { kestrel_request: refusal("pruned", "elsewhere"), kestrel_records: refusal("forbidden", "never") },
     { kestrel_request: () => expired },
+    { kestrel_request: () => expired },
   );
   const link = { ...purchase(0), salt: "0x6b72020000000001", since: purchase(0).expiry - 3600 } as const;
   await assert.rejects(client.waitForRequest(link), RequestExpiredError);
@@ -69,4 +70,11 @@ test("a node with a short history hides no denial of a request that the ledger h
   await assert.rejects(client.payRequest(payer, request, { signal: AbortSignal.timeout(20_000) }), {
     name: "DeniedError",
   });
+});
+
+test("a node that has pruned a link's payment does not leave the last word to another", async (t) => {
+  const kestrel_records = () => ({ records: [], as_of });
+  const client = await connect(t, { kestrel_request: () => expired, kestrel_records }, { kestrel_request: refusal("pruned", "elsewhere"), kestrel_records });
+  const link = { ...purchase(0), salt: "0x6b72020000000001", since: purchase(0).expiry - 3600 } as const;
+  await assert.rejects(client.waitForRequest(link, { signal: AbortSignal.timeout(1000) }), { name: "TimeoutError" });
 });

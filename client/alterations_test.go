@@ -1,0 +1,214 @@
+package client_test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel/api"
+	"kestrel/chain"
+	"kestrel/client"
+	"kestrel/internal/lab/memnet"
+)
+
+// A forger alters one member of one answer at a time.
+type forger struct {
+	mu sync.Mutex
+	// ways are the alterations of the first answer, and next is the one to make in the next answer that has its member.
+	ways map[string]any
+	next string
+}
+
+func (f *forger) alter(answer any) any {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.ways == nil {
+		f.ways = alterations(answer)
+	}
+	if f.next == "" {
+		return answer
+	}
+	altered, fits := alterations(answer)[f.next]
+	if !fits {
+		return answer
+	}
+	f.next = ""
+	return altered
+}
+
+// each runs a check with true answers, and then for each alteration.
+func (f *forger) each(t *testing.T, check func() error) {
+	must(t, check())
+	if len(f.ways) == 0 {
+		t.Fatal("the call got no such answer")
+	}
+	for how := range f.ways {
+		f.mu.Lock()
+		f.next = how
+		f.mu.Unlock()
+		if err := check(); err != nil {
+			t.Errorf("result%s: %v", how, err)
+		}
+	}
+}
+
+// A question returns what no node may change about a call's result. For a result that is only a node's word, that is nothing.
+type question func(context.Context, *market) any
+
+func (m *market) gist(r client.Receipt, err error) any {
+	if err == nil && r.Level == chain.Sealed {
+		err = r.VerifySeal(m.Client.Network())
+	} else if err == nil {
+		_, err = r.Proof.Verify(m.Client.Network(), &r.Receipt.Receipt)
+	}
+	r.Proof, r.Seal = nil, nil
+	return []any{r, outcome(err)}
+}
+
+func awaitSealed(ctx context.Context, m *market) any {
+	return m.gist(m.Await(ctx, m.paid.ID(), chain.Sealed))
+}
+
+func awaitFinal(ctx context.Context, m *market) any {
+	return m.gist(m.Await(ctx, m.paid.ID(), chain.Final))
+}
+
+func awaitExpired(ctx context.Context, m *market) any {
+	return m.gist(m.Await(ctx, m.expired.ID(), chain.Final))
+}
+
+func payAnew(ctx context.Context, m *market) any {
+	purchase := m.prepare(1, 0)
+	receipt, err := m.Pay(ctx, m.customer, purchase, chain.Provisional)
+	return []any{receipt.ID == purchase.ID(), outcome(err)}
+}
+
+func followAPayment(ctx context.Context, m *market) any {
+	paid, err := m.Await(ctx, m.paid.ID(), chain.Final)
+	left := 3
+	for range m.Follow(ctx, api.SubscribeParams{FromSeq: paid.Seq, Accounts: []chain.Address{m.shop.Account()}}) {
+		if left--; left == 0 {
+			break
+		}
+	}
+	return outcome(err)
+}
+
+func nodesWord[T any](T, error) any { return nil }
+
+var questions = map[string]question{
+	api.MethodNetwork:                awaitFinal,
+	api.MethodStatus:                 awaitSealed,
+	api.MethodStatus + " to a payer": payAnew,
+	api.MethodEpochs:                 awaitSealed,
+	api.MethodSeal:                   awaitSealed,
+	api.MethodSend:                   payAnew,
+	api.MethodPayment:                awaitFinal,
+	api.MethodPayment + " expired":   awaitExpired,
+	api.MethodBlock:                  awaitExpired,
+	api.MethodSubscribe:              followAPayment,
+	events:                           followAPayment,
+	api.MethodPayment + " declined": func(ctx context.Context, m *market) any {
+		return fmt.Sprint(errorOf(m.Await(ctx, m.declined.ID(), chain.Final)))
+	},
+	api.MethodRequest: func(ctx context.Context, m *market) any { return m.gist(m.AwaitRequest(ctx, m.link, chain.Final)) },
+	api.MethodAct:     func(ctx context.Context, m *market) any { return outcome(errorOf(m.Submit(ctx, m.issue))) },
+	api.MethodBalance: func(ctx context.Context, m *market) any {
+		balance, err := m.ProvenBalance(ctx, m.customer.Account())
+		balance.Proof, balance.AsOf = nil, api.AsOf{}
+		return []any{balance, outcome(err)}
+	},
+	api.MethodRecords: func(ctx context.Context, m *market) any {
+		found, err := m.ProvenRecord(ctx, m.link.RecordKey())
+		if errors.Is(err, client.ErrNoRecord) { // Absence has no proof.
+			found, err = m.ProvenRecord(ctx, m.link.RecordKey())
+		}
+		found.Proof, found.AsOf = nil, api.AsOf{}
+		return []any{found, outcome(err)}
+	},
+	api.MethodRecords + " for a capture": func(ctx context.Context, m *market) any {
+		hold, err := m.buy(ctx, client.Order{HoldFor: day, Parts: []chain.Part{{Payee: cafe, Amount: 1}}}, chain.Locked)
+		taken, failure := m.Capture(ctx, m.shop, nil, client.Capture{Hold: hold.ID, All: true}, chain.Provisional)
+		return []any{taken.Amount, taken.Capture().Parts, outcome(cmp.Or(err, failure))}
+	},
+	api.MethodBalance + " unproven": func(ctx context.Context, m *market) any { return nodesWord(m.Balance(ctx, cafe, chain.Final)) },
+	api.MethodBalances:              func(ctx context.Context, m *market) any { return nodesWord(m.Balances(ctx, []chain.Address{cafe})) },
+	api.MethodGovernance:            func(ctx context.Context, m *market) any { return nodesWord(m.draftIssue(ctx)) },
+}
+
+// The first of three nodes alters one answer. The call must give the truth, and the next must work.
+func TestNoAlteredMemberOfAnAnswerIsBelieved(t *testing.T) {
+	for name, ask := range questions {
+		memnet.Run(t, name, func(t *testing.T) {
+			m, liar, want := openMarket(t, newEpoch), new(forger), ""
+			m.stopIndex()
+			m.urls = append([]string{m.altering(strings.Fields(name)[0], liar.alter)}, m.urls...)
+			liar.each(t, func() (err error) {
+				ctx, cancel := context.WithTimeout(m.ctx, 20*time.Second)
+				defer cancel()
+				config := m.config()
+				config.ChainID = m.Genesis.Network.ID
+				if m.Client, err = client.Connect(ctx, config); err != nil {
+					return err
+				}
+				defer m.Client.Close()
+				got, err := json.Marshal(ask(ctx, m))
+				if want = cmp.Or(want, string(got)); string(got) != want {
+					return fmt.Errorf("got %s", got)
+				}
+				return cmp.Or(err, errorOf(m.Balance(ctx, cafe, chain.Final)))
+			})
+		})
+	}
+}
+
+// An alteringTransport lets a forger at an index's answers for some paths.
+type alteringTransport struct {
+	http.RoundTripper
+	*forger
+	fits func(path string) bool
+}
+
+func (a alteringTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := a.RoundTripper.RoundTrip(request)
+	if err != nil || response.StatusCode != http.StatusOK || !a.fits(request.URL.Path) {
+		return response, err
+	}
+	text, err := io.ReadAll(response.Body)
+	if err := cmp.Or(err, response.Body.Close()); err != nil {
+		return nil, err
+	}
+	text, err = json.Marshal(a.alter(decodeObject(text)))
+	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(text)), int64(len(text))
+	return response, err
+}
+
+// An index can stop a refund, but can neither redirect nor enlarge it.
+func TestNoAlteredMemberOfAnIndexsAnswerMisdirectsARefund(t *testing.T) {
+	for name, depth := range map[string]int{"status": 2, "payment": 3, "refunds": 4} {
+		memnet.Run(t, name, func(t *testing.T) {
+			m, liar := openMarket(t, healthy), new(forger)
+			m.index.HTTP = &http.Client{Transport: alteringTransport{m.index.HTTP.Transport, liar, func(path string) bool { return strings.Count(path, "/") == depth }}}
+			liar.each(t, func() error {
+				ctx, cancel := context.WithTimeout(m.ctx, 3*time.Second)
+				defer cancel()
+				sale, err := m.buy(ctx, client.Order{}, chain.Locked)
+				must(t, err)
+				refund, err := m.Refund(ctx, m.shop, m.index, client.Refund{Payment: sale.ID, All: true}, chain.Provisional)
+				if err == nil && (refund.Amount != sale.Amount || refund.Payee != sale.Payer || refund.Refunds != sale.ID) {
+					return fmt.Errorf("it refunded %+v", refund.Purchase)
+				}
+				return nil
+			})
+		})
+	}
+}
