@@ -29,10 +29,10 @@ func TestATrailNoticesWhatANodeMustNotSay(t *testing.T) {
 		event(api.EventRevoked, 4, 0):   false,
 	} {
 		var seen trail
-		if err := errors.Join(seen.extend(event(api.EventPartial, 6, 0)), seen.extend(event(api.EventLocked, 5, 0))); err != nil {
+		if err := errors.Join(seen.extend(event(api.EventPartial, 6, 0), "node"), seen.extend(event(api.EventLocked, 5, 0), "node")); err != nil {
 			t.Fatal(err)
 		}
-		if err := seen.extend(next); (err == nil) != allowed {
+		if err := seen.extend(next, "node"); (err == nil) != allowed {
 			t.Errorf("%s %d, skipping %d: %v", next.Type, next.Position.Seq, next.Skipped, err)
 		}
 	}
@@ -136,7 +136,7 @@ func FuzzAnswer(f *testing.F) {
 		seen := trail{known: true, head: chain.Position{Seq: 2}, unlocked: []api.Receipt{*payment.Receipt}}
 		conn := &Conn{
 			calls:         map[uint64]func([]byte, error){1: judge},
-			subscriptions: map[uint64]func(api.Event){1: func(event api.Event) { _ = seen.extend(&event) }},
+			subscriptions: map[uint64]func(api.Event){1: func(event api.Event) { _ = seen.extend(&event, "node") }},
 		}
 		_ = conn.dispatch(message)
 	})

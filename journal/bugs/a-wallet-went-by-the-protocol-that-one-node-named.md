@@ -10,4 +10,4 @@
 
 **Cost.** A wallet asks about the request also on an older chain.
 
-**Test.** `TestANodeThatHidesTheProtocolHidesNoPayment`, and its like in `alterations.test.ts`. `TestKnownIssueANodeThatHidesTheProtocolMakesAClientRefuseLinks` is expected to fail: a true genesis of version 1 looks the same.
+**Test.** `TestANodeThatHidesTheProtocolHidesNoPayment`, and its like in `request-pay.test.ts`. `TestKnownIssueANodeThatHidesTheProtocolMakesAClientRefuseLinks` is expected to fail: a true genesis of version 1 looks the same.

@@ -1,12 +1,14 @@
-// The first of two nodes alters one member of a true answer. The call must give the truth, and so must the next.
+// The first of three nodes alters one member of a true answer. The call must give the truth, and so must the next.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { isDeepStrictEqual } from "node:util";
-import { Connection } from "../src/connection.js";
 import * as sdk from "../src/index.js";
+import { DecodedAct } from "../src/act.js";
+import { Connection } from "../src/connection.js";
+import { LATEST_PROTOCOL } from "../src/network.js";
 import { Devnet } from "./devnet.js";
-import { type Script, serve } from "./scripted.js";
+import { type Script, refusal, serve } from "./scripted.js";
 
 /** Yields, with names, copies of a JSON value in which one member is left out, emptied, retyped, changed or added. */
 function* alterations(value: any): Generator<[string, any]> {
@@ -31,83 +33,137 @@ function* alterations(value: any): Generator<[string, any]> {
   }
 }
 
-test("no altered member of an answer is believed", { timeout: 600_000 }, async (t) => {
+type Question = (client: sdk.Client, options: sdk.Options) => Promise<any>;
+
+/** Returns what no node may change about a result. */
+function gist({ proof, seal, as_of, ...result }: Record<string, any>) {
+  return { ...result, proven: proof?.headers[0].hash, sealed: seal?.seal.header.hash, block: as_of?.block };
+}
+
+/** For a result that is only a node's word, that is nothing. But it must not make the library stumble. */
+const nodesWord = (result: Promise<unknown>) =>
+  result.then(
+    () => ({}),
+    (no) => (no instanceof sdk.KestrelError ? {} : Promise.reject(no)),
+  );
+
+test("no altered member of an answer is believed", { timeout: 1_200_000 }, async (t) => {
   const devnet = new Devnet();
   t.after(() => devnet.stop());
   await devnet.start();
   const real = await sdk.Client.connect({ urls: devnet.validators });
   t.after(() => real.close());
   const [key, payee, day] = [devnet.key(0), devnet.key(1).address, 86_400_000];
+  const order = { payer: key.address, payee, amount: 1n };
+  const unsent = sdk.purchaseId(real.prepare({ ...order, lifetimeMs: 1 }));
+  await devnet.decide("cap", key.address, "100");
+  await devnet.rekey(1);
+  const issue = await real.signMoney(key, { kind: "issue", amount: "1" });
+  await real.submit(issue);
   const request = real.newRequest({ payee, amount: 10n, lifetimeMs: day, holdMs: day });
-  const { id, seal } = await real.payRequest(key, request, { level: "sealed" });
+  let purchase!: sdk.Purchase;
+  const { id, seq, seal } = await real.payRequest(key, request, { level: "sealed", onAttempt: (p) => (purchase = p) });
   const record: sdk.Hex = `0x04${sdk.requestId(request).slice(2)}`;
 
   const node = new Connection(devnet.validators[0]!);
   t.after(() => node.close());
   await node.opened(30_000);
+  /** An answer's name is that of its method, unless the method has several. */
   const truth: Record<string, any> = {};
-  const keep = async (method: string, params = {}) => (truth[method] = await node.call<any>(method, params, 30_000));
+  const keep = async (method: string, params = {}, name = method) =>
+    (truth[name] = await node.call<any>(`kestrel_${method}`, params, 30_000));
   const [final, read] = [
     { wait: "final", proof: true },
     { level: "final", proof: true, not_before: seal!.seal.header.seq },
   ];
-  const { proof } = await keep("kestrel_payment", { id, ...final });
-  await keep("kestrel_seal", { seq: proof.headers.find((h: sdk.Header) => h.closes).seq, timeout_ms: 10_000 });
-  await keep("kestrel_request", { request, ...final });
-  await keep("kestrel_balance", { account: key.address, ...read });
-  await keep("kestrel_records", { keys: [record], ...read });
-  await keep("kestrel_network");
-  await keep("kestrel_status");
+  const { proof } = await keep("payment", { id, ...final });
+  await keep("payment", { id: unsent, ...final }, "expiry");
+  await keep("seal", { seq: proof.headers.find((h: sdk.Header) => h.closes).seq, timeout_ms: 10_000 });
+  await keep("request", { request, ...final });
+  await keep("balance", { account: key.address, ...read });
+  await keep("records", { keys: [record], ...read });
+  await keep("act", { subject: new DecodedAct(issue).subject, version: 0 });
+  await keep("epochs", { protocol: LATEST_PROTOCOL });
+  await keep("send", { payment: sdk.signPayment(real.prepare(order), key, 0) });
+  for (const method of ["block", "governance", "network", "status"]) await keep(method);
+  await keep("subscribe", { from_seq: seq, accounts: [payee] });
+  do truth.event = await node.nextEvent(30_000);
+  while (truth.event.type !== "partial");
+  // It is asked for afterwards, when the chain has gone on.
+  truth["plain balance"] = {
+    ...truth.balance,
+    proof: undefined,
+    as_of: { ...truth.status.as_of, seq: truth.status.as_of.seq + 10 },
+  };
 
-  // A plain balance is asked for afterwards, when the chain has gone on.
-  const later = { ...truth.kestrel_balance, as_of: truth.kestrel_status.as_of };
+  node.close();
+
+  const script = (answer: (name: string) => any): Script => ({
+    ...Object.fromEntries(Object.keys(truth).map((name) => [`kestrel_${name}`, () => answer(name)])),
+    kestrel_payment: (params) => answer(params.id === unsent ? "expiry" : "payment"),
+    kestrel_balance: ({ proof, not_before }) => {
+      if (proof) return answer("balance");
+      const [plain, next] = [answer("plain balance"), truth["plain balance"].as_of.seq + 1];
+      return not_before === next ? { ...plain, as_of: { ...plain.as_of, seq: next } } : plain;
+    },
+    kestrel_send: (params, node) => (params.wait ? refusal("act_version_used", "never")(params, node) : answer("send")),
+    kestrel_subscribe: (_, node) => (node.notify(answer("event")), answer("subscribe")),
+  });
   const lies = new Map<string, unknown>();
-  const script = (answer: (method: string) => unknown): Script =>
-    Object.fromEntries(
-      Object.keys(truth).map((method) => [
-        method,
-        ({ account, proof }) => (account && !proof ? later : answer(method)),
-      ]),
-    );
-  const lieOnce = (method: string) => {
-    const lie = lies.get(method);
-    return lies.delete(method) ? lie : truth[method];
+  const lieOnce = (name: string) => {
+    const lie = lies.get(name);
+    return lies.delete(name) ? lie : truth[name];
   };
-  truth.kestrel_epochs = { proofs: [] };
-  const urls = [
-    await serve(t, 0, script(lieOnce)),
-    await serve(
-      t,
-      1,
-      script((method) => truth[method]),
-    ),
-  ];
-  const calls: Record<string, (client: sdk.Client, options: sdk.Options) => Promise<object>> = {
-    kestrel_payment: (client, options) => client.wait(id, options),
-    kestrel_request: (client, options) => client.waitForRequest(request, options),
-    kestrel_balance: (client, options) => client.provenBalance(key.address, options),
-    kestrel_records: (client, options) => client.provenRecord(record, options),
-    kestrel_seal: (client, options) => client.wait(id, { ...options, level: "sealed" }),
+  const honest = script((name) => truth[name]);
+  const urls = await Promise.all([script(lieOnce), honest, honest].map((methods, lane) => serve(t, lane, methods)));
+  const sealed: Question = (client, options) => client.wait(id, { ...options, level: "sealed" });
+  const expired: Question = (client, options) =>
+    assert.rejects(client.wait(unsent, options), sdk.ExpiredError).then(() => ({}));
+  const follow: Question = async (client, options) => {
+    for await (const _ of client.follow({ from_seq: seq }, options)) break;
+    return {};
   };
-  for (const [method, call] of Object.entries(calls)) {
+  const questions: Record<string, Question> = {
+    network: (client, options) => client.wait(id, options),
+    status: sealed,
+    epochs: sealed,
+    seal: sealed,
+    send: (client, options) => client.pay(key, purchase, options),
+    payment: (client, options) => client.wait(id, options),
+    expiry: expired,
+    block: expired,
+    request: (client, options) => client.waitForRequest(request, options),
+    act: (client, options) => client.submit(issue, options),
+    balance: (client, options) => client.provenBalance(key.address, options),
+    records: (client, options) => client.provenRecord(record, options),
+    "plain balance": (client, options) => nodesWord(client.balance(key.address, options)),
+    governance: (client, options) => nodesWord(client.signMoney(key, { kind: "issue", amount: "1" }, options)),
+    subscribe: follow,
+    event: follow,
+  };
+  for (const [name, question] of Object.entries(questions)) {
     const ask = async () => {
-      const [client, options] = [await sdk.Client.connect({ urls }), { signal: AbortSignal.timeout(20_000) }];
+      const [client, options] = [
+        await sdk.Client.connect({ urls, chainId: real.network.chainId }),
+        { signal: AbortSignal.timeout(20_000) },
+      ];
       try {
-        const { proof, seal, as_of, ...result } = (await call(client, options)) as Record<string, any>;
+        const result = gist(await question(client, options));
         await client.balance(key.address, options);
-        return { ...result, proven: proof.headers[0].hash, sealed: seal?.seal.header.hash, block: as_of?.block };
+        return result;
       } finally {
         client.close();
       }
     };
-    await t.test(method, async () => {
+    await t.test(name, async () => {
       const [want, believed] = [await ask(), [] as string[]];
-      for (const [how, lie] of alterations(truth[method])) {
+      for (const [how, lie] of alterations(truth[name])) {
         if (how === ".records as []") continue; // Absence has no proof.
-        lies.set(method, lie);
+        lies.set(name, lie);
         const got = await ask().catch((failure) => failure);
         if (!isDeepStrictEqual(got, want)) believed.push(`result${how}: ${got}`);
       }
+      lies.clear();
       assert.deepEqual(believed, []);
     });
   }

@@ -1,12 +1,13 @@
 // A real network, from the Go program in this repository.
 
-import { type ChildProcess, execFileSync, spawn } from "node:child_process";
+import { type ChildProcess, execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 import { RLP } from "@ethereumjs/rlp";
 import { secp256k1 } from "@noble/curves/secp256k1.js";
 import { keccak_256 } from "@noble/hashes/sha3.js";
@@ -49,6 +50,8 @@ export class Devnet {
   kestrel = "";
   ethereum = { eth_key: "", eth_chain_id: 0 };
   #program: Program | undefined;
+  readonly #added: Program[] = [];
+  #acts = 0;
 
   /** Builds a Go package, and returns the program's path. */
   build(name: string): string {
@@ -83,7 +86,40 @@ export class Devnet {
     });
   }
 
+  /** Starts one more read node, and returns its URL once it is ready. */
+  async addReader(...args: string[]): Promise<string> {
+    const chain = ["--genesis", `${this.folder}/network/genesis`, "--seeds", this.validators[0]!];
+    const own = ["--listen", "127.0.0.1:0", "--data", `${this.folder}/reader-${this.#added.length}`];
+    const reader = new Program("sh", "-c", 'exec "$@" 2>&1', "sh", this.kestrel, "reader", ...chain, ...own, ...args);
+    this.#added.push(reader);
+    let address;
+    while (!address) address = /(?:serving|started).*?(127\.0\.0\.1:\d+)/.exec(await reader.line())?.[1];
+    while (!(await fetch(`http://${address}/readyz`)).ok) await sleep(50);
+    return `http://${address}`;
+  }
+
+  async #run(...args: string[]): Promise<string> {
+    return (await promisify(execFile)(this.kestrel, args)).stdout;
+  }
+
+  /** Drafts an act, has the operators sign it, and submits it. */
+  async decide(...draft: string[]): Promise<void> {
+    const [file, nodes] = [`${this.folder}/${this.#acts++}.act`, ["--node", this.validators.join()]];
+    const source = draft[0] === "end" ? ["--genesis", `${this.folder}/network/genesis`] : nodes;
+    await this.#run("act", "draft", ...draft, "--out", file, ...source);
+    for (const operator of [0, 1, 2])
+      await this.#run("act", "sign", file, "--key", `${this.folder}/network/keys/operator-${operator}.key`, "--yes");
+    await this.#run("act", "submit", file, ...nodes, "--timeout", "5m");
+  }
+
+  /** Begins a new epoch, by giving a validator another key. */
+  async rekey(validator: number): Promise<void> {
+    const made = await this.#run("key", "new", `${this.folder}/network/keys/validator-${validator}.key.next`, "--json");
+    await this.decide("validators", `--rekey=${validator}=${JSON.parse(made).public_key}`);
+  }
+
   async stop(): Promise<void> {
+    await Promise.all(this.#added.map((reader) => reader.stop("SIGKILL")));
     await this.#program?.stop("SIGTERM");
     rmSync(this.folder, { recursive: true });
   }

@@ -300,5 +300,6 @@ test("a stream that falls behind is marked stale", async (t) => {
 test("one node's false position does not shut the others out", async (t) => {
   const honest = feed({ "partial 900": "partial 6, partial 7" });
   const client = await connect(t, feed({ start: "partial 900, partial 6" }), honest, honest);
-  for await (const { position } of client.follow({}, { signal: AbortSignal.timeout(20_000) })) if (position.seq === 7) break;
+  for await (const { position } of client.follow({}, { signal: AbortSignal.timeout(20_000) }))
+    if (position.seq === 7) break;
 });

@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import * as sdk from "../src/index.js";
+import { Connection } from "../src/connection.js";
 import { Devnet } from "./devnet.js";
+import { serve } from "./scripted.js";
 
 test("a wallet is told of the request, and not of one attempt", { timeout: 180_000 }, async (t) => {
   const devnet = new Devnet();
@@ -86,6 +88,35 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     const lasting = { lifetimeMs: 86_400_000 };
     const cases = [isSafe({}, true), isSafe({ open: true }, false), isSafe(lasting, true), isSafe(lasting, false)];
     assert.deepEqual(await Promise.all([...cases, heldUpAttemptIsReported()]), [true, false, false, true, true]);
+  });
+
+  await t.test("a node that hides the protocol hides no payment", async () => {
+    const [poor, bill] = [sdk.Key.generate(), client.newRequest({ payee, amount: 10n })];
+    const { receipt } = await client.payRequest(poor, bill).catch((declined) => declined);
+    await topUp(poor.address);
+    const paid = await client.payRequest(poor, bill);
+    const node = new Connection(devnet.validators[0]!);
+    t.after(() => node.close());
+    await node.opened(30_000);
+    const [network, status] = await Promise.all(
+      ["kestrel_network", "kestrel_status"].map((method) => node.call<any>(method, {}, 30_000)),
+    );
+    const ask = (method: string, params: object) =>
+      node.call<any>(method, { ...params, wait: "final", proof: true }, 30_000);
+    const [decline, payment] = [
+      await ask("kestrel_payment", { id: receipt.id }),
+      await ask("kestrel_request", { request: bill }),
+    ];
+    const { protocol, file_hash, unit, ...genesis } = network.genesis;
+    const url = await serve(t, 0, {
+      kestrel_network: () => ({ ...network, genesis }),
+      kestrel_status: () => status,
+      kestrel_send: () => decline,
+      kestrel_payment: () => decline,
+      kestrel_request: () => payment,
+    });
+    const misled = await sdk.Client.connect({ urls: [url], chainId: client.network.chainId });
+    assert.equal((await misled.payRequest(poor, bill).finally(() => misled.close())).id, paid.id);
   });
 
   await t.test("an attempt that expires does not hide that another has paid", async () => {

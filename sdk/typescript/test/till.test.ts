@@ -74,7 +74,11 @@ test("a node with a short history hides no denial of a request that the ledger h
 
 test("a node that has pruned a link's payment does not leave the last word to another", async (t) => {
   const kestrel_records = () => ({ records: [], as_of });
-  const client = await connect(t, { kestrel_request: () => expired, kestrel_records }, { kestrel_request: refusal("pruned", "elsewhere"), kestrel_records });
+  const client = await connect(
+    t,
+    { kestrel_request: () => expired, kestrel_records },
+    { kestrel_request: refusal("pruned", "elsewhere"), kestrel_records },
+  );
   const link = { ...purchase(0), salt: "0x6b72020000000001", since: purchase(0).expiry - 3600 } as const;
   await assert.rejects(client.waitForRequest(link, { signal: AbortSignal.timeout(1000) }), { name: "TimeoutError" });
 });
