@@ -95,8 +95,8 @@ func payAnew(ctx context.Context, m *market) any {
 func followAPayment(ctx context.Context, m *market) any {
 	paid, err := m.Await(ctx, m.paid.ID(), chain.Final)
 	left := 3
-	for range m.Follow(ctx, api.SubscribeParams{FromSeq: paid.Seq, Accounts: []chain.Address{m.shop.Account()}}) {
-		if left--; left == 0 {
+	for _, failure := range m.Follow(ctx, api.SubscribeParams{FromSeq: paid.Seq, Accounts: []chain.Address{m.shop.Account()}}) {
+		if left--; left == 0 || failure != nil {
 			break
 		}
 	}

@@ -58,6 +58,14 @@ func (c *Client) Hold(ctx context.Context, id chain.ID, level chain.Level) (chai
 	return holdIn(&found, id)
 }
 
+func isBrokenHold(record chain.Record) bool {
+	if record.Key.Table() != chain.HoldsTable {
+		return false
+	}
+	_, err := chain.ReadHold(record)
+	return err != nil
+}
+
 func holdIn(found *api.Records, id chain.ID) (chain.Hold, error) {
 	record, open := found.Find(chain.HoldKey(id))
 	if !open {

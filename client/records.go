@@ -57,7 +57,9 @@ func (c *Client) records(ctx context.Context, params api.RecordsParams) (found a
 		if err == nil {
 			err = c.nodes.call(ctx, l, 2*briefly, api.MethodRecords, question, &found)
 		}
-		unasked := func(record chain.Record) bool { return !slices.Contains(params.Keys, record.Key) }
+		unasked := func(record chain.Record) bool {
+			return !slices.Contains(params.Keys, record.Key) || isBrokenHold(record)
+		}
 		if err == nil && (found.Records == nil || slices.ContainsFunc(found.Records, unasked)) {
 			err = fmt.Errorf("%w: the answer is no list of the records that were asked for", chain.ErrProof)
 		}

@@ -35,7 +35,7 @@ import {
   WrongChainError,
 } from "./errors.js";
 import { Follower } from "./follower.js";
-import { type Hold, holdKey, readHold } from "./hold.js";
+import { type Hold, holdKey, isHoldRecord, readHold } from "./hold.js";
 import type { IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
 import { checkLevel } from "./level.js";
@@ -635,9 +635,11 @@ export class Client {
   /** The owner is that of a payout's rows. */
   async #records(keys: Hex[], level: Level, signal: AbortSignal | undefined, owner?: Hex): Promise<Records> {
     const params = { keys: keys.slice(0, MAX_RECORD_KEYS), level, owner };
-    const found = await this.#readLedger<Records>("kestrel_records", params, signal, (answer) =>
-      unprovenRecords(params.keys, belowSeals(level), answer),
-    );
+    const found = await this.#readLedger<Records>("kestrel_records", params, signal, (answer) => {
+      const checked = unprovenRecords(params.keys, belowSeals(level), answer);
+      checked.records.filter(isHoldRecord).forEach(readHold); // A broken one is this node's failure.
+      return checked;
+    });
     if (keys.length <= MAX_RECORD_KEYS) return found;
     const more = await this.#records(keys.slice(MAX_RECORD_KEYS), level, signal, owner);
     return { ...found, records: found.records.concat(more.records) };

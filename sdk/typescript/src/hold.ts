@@ -34,6 +34,8 @@ export const MAX_OPEN_CAPTURES = 32;
 
 export const holdKey = (id: Hex): Hex => recordKey(HOLDS_TABLE, bytes32(id));
 
+export const isHoldRecord = ({ key }: LedgerRecord): boolean => fromHex(key)[0] === HOLDS_TABLE;
+
 export function readHold({ key, owner, deadline = 0, value }: LedgerRecord): Hold {
   const fields = new Fields(fromHex(value));
   const hold: Hold = {

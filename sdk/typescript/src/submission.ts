@@ -42,6 +42,8 @@ export async function askGovernance(
   const { governance, as_of } = await tour.followUp<Answer>(link, "kestrel_governance", {});
   if (as_of.seq < seq) onShort?.(as_of);
   if (as_of.stale || as_of.seq < seq) throw new StaleError();
+  if (!governance?.versions?.every?.((v) => Number.isSafeInteger(v?.version)))
+    throw new ProofError("the answer has no list of versions");
   return governance;
 }
 

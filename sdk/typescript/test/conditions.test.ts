@@ -14,7 +14,7 @@ type Condition = "healthy" | "private" | "sealing paused" | "validators changed"
 type Trait = "of the past" | "needs history" | "needs a state proof" | "takes no level" | "outlasts the end";
 type Call = [name: string, want: string, traits: Trait[], run: () => Promise<any>];
 
-const [DAY_MS, TOO_MUCH] = [86_400_000, 10n ** 12n];
+const [DAY_MS, TOO_MUCH] = [86_400_000, 10n ** 7n];
 const cafe = sdk.Key.generate().address;
 const wages = [{ payee: cafe, amount: 1n }];
 
@@ -86,7 +86,7 @@ async function deal(first: sdk.Client, index: sdk.Index, customer: sdk.Key, shop
       ["capture again", "ok", ["of the past"], () => c.capture(shop, index, { hold: captured, all: true }, at)],
       ["release what is captured", "closed", [], () => c.release(shop, index, captured, at)],
       ["release", "ok", [], async () => c.release(shop, index, await hold(c), at)],
-      ["submit again", "ok", ["of the past"], () => c.submit(issue, ofAct)],
+      ["submit again", "ok", past, () => c.submit(issue, ofAct)],
       ["submit", "ok", [], async () => c.submit(await c.signMoney(shop, { kind: "issue", amount: "1" }), ofAct)],
       ["keys.authorize", "ok", [], () => c.keys.authorize(customer, phone, grant, at)],
       ["keys.revoke", "ok", [], () => c.keys.authorize(shop, phone, grant).then(() => c.keys.revoke(shop, phone, at))],
@@ -129,13 +129,16 @@ test("every call works at every level", { timeout: 900_000 }, async (t) => {
   const devnet = new Devnet();
   t.after(() => devnet.stop());
   await devnet.start(3, 1);
-  const keys = Array.from({ length: 2 * LEVELS.length }, (_, i) => devnet.key(i));
+  const keys = Array.from({ length: 2 * LEVELS.length }, () => sdk.Key.generate());
   const connect = async (urls: string[]) => {
     const client = await sdk.Client.connect({ urls, keys });
     t.after(() => client.close());
     return client;
   };
   const [client, index] = [await connect(devnet.validators), new sdk.Index({ url: devnet.index })];
+  const fund = ({ address }: sdk.Key) =>
+    client.pay(devnet.key(0), client.prepare({ payer: devnet.key(0).address, payee: address, amount: 5_000_000n }));
+  await Promise.all(keys.map(fund));
   for (const i of LEVELS.keys()) await devnet.decide("cap", keys[2 * i + 1]!.address, "100");
   const tables = await Promise.all(LEVELS.map((_, i) => deal(client, index, keys[2 * i]!, keys[2 * i + 1]!)));
   const dealt = (await client.status()).as_of.seq;

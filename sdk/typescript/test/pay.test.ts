@@ -346,3 +346,9 @@ test("a node that lags without being stale denies nothing for good", async (t) =
   });
   await client.pay(payer, purchase(0));
 });
+
+test("a broken record of a hold is one node's failure", async (t) => {
+  const broken = { kestrel_records: ({ keys }: any) => ({ records: [{ key: keys[0], value: null }], as_of }) };
+  const client = await connect(t, broken, { kestrel_records: () => ({ records: [], as_of }) });
+  assert.equal(await client.hold(id), undefined);
+});
