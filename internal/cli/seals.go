@@ -95,15 +95,17 @@ func (w *draftWaiverCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if len(answer.Incomplete) == 0 {
-		return exitError{errors.New("every handover is complete, so there is nothing to waive"), exitDeclined}
+	unwaived := slices.IndexFunc(answer.Incomplete, func(h *chain.Handover) bool { return h.Waiver == nil })
+	if unwaived < 0 {
+		return exitError{errors.New("every handover is complete or has its waiver, so there is nothing to waive"), exitDeclined}
 	}
-	network, handover := c.Network(), answer.Incomplete[0]
+	network, handover := c.Network(), answer.Incomplete[unwaived]
 	if err := network.VerifyHandover(handover); err != nil {
 		return err
 	}
 	if _, signers, _ := network.HandoverTo(handover.Epoch); len(handover.Votes) < signers.Quorum() {
-		return exitError{fmt.Errorf("only %d of the %d validators before epoch %d have handed over, and even a waiver needs %d", len(handover.Votes), signers.Members(), handover.Epoch, signers.Quorum()), exitDeclined}
+		fmt.Fprintf(out, "Only %d of the %d validators before epoch %d have handed over, and even a waiver needs %d. Those on new hosts sign once they have it.\n\n",
+			len(handover.Votes), signers.Members(), handover.Epoch, signers.Quorum())
 	}
 	return createDraft(out, &actfile.File{Network: network, Act: network.WaiverAct(network.CommitteeOf(handover.Epoch))}, w.Out)
 }

@@ -9,6 +9,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
+	"kestrel/internal/state/actfile"
 	"kestrel/internal/state/keyfile"
 )
 
@@ -33,4 +34,24 @@ func TestAKeyIsNotRetiredBeforeItsHandover(t *testing.T) {
 		succeed(t, node.Seals().Handovers.Take(node.Handover(epoch, node.Network().Members())))
 	}
 	succeed(t, run(t.Context(), retire, io.Discard))
+}
+
+// A validator without its note signs only once it has the waiver.
+func TestAWaiverIsDraftedBeforeAMajorityHasHandedOver(t *testing.T) {
+	c := rpctest.StartIn(chain.LatestProtocol, nil, 1, rpc.Limits{})
+	defer c.Close()
+	node := c.Nodes[0]
+	node.ChangeValidators(c.Rekey(1))
+	node.ChangeValidators(c.Rekey(2))
+	node.Finalize()
+	for epoch := chain.Epoch(1); epoch <= 2; epoch++ {
+		path := filepath.Join(t.TempDir(), "waiver.act")
+		succeed(t, run(t.Context(), []string{"act", "draft", "waiver", "--out", path, "--node", node.URL}, io.Discard))
+		file, err := actfile.Load(path)
+		succeed(t, err)
+		for _, key := range c.OperatorKeys {
+			file.Act.Approve(key)
+		}
+		succeed(t, node.Seals().Handovers.Take(&chain.Handover{Epoch: epoch, Waiver: &chain.EndProof{Act: file.Act}}))
+	}
 }

@@ -74,6 +74,8 @@ type Desk struct {
 	// callers holds the keys whose calls are bringing or taking something just now.
 	// Each may have one, since even a key that has had a seat may be stolen.
 	callers sync.Map
+	// seekingCalls counts the calls during which the node has lacked a lock that it once had.
+	seekingCalls atomic.Uint32
 }
 
 // New returns the desk of the node with this replica and store.
@@ -134,6 +136,10 @@ func (d *Desk) exchange(ctx context.Context, conn net.Conn, key chain.PublicKey,
 	ours, theirs := greeting{Chain: network.ID, Epoch: network.Epoch, Base: network.Base.Hash, Protocol: chain.LatestProtocol, Holds: held.Last()}, greeting{}
 	if restart := network.LastRestart(); restart != nil {
 		ours.Restarted, ours.Restart = restart.Epoch, restart.BegunBy()
+	}
+	// The answer has a path from Holds. The other calls still compare the disk's own chain.
+	if seq := d.replica.Seals().Handovers.Seeking(); seq != 0 && d.seekingCalls.Add(1)%2 == 1 {
+		ours.Holds = seq
 	}
 	if d.chain.Stranded() {
 		ours.Wants = d.replica.Tips().Locked.Seq + 1

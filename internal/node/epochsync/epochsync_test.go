@@ -274,3 +274,18 @@ func TestAnEarlierEpochsForkHaltsASideInWhichItsVotersAreStillAMajority(t *testi
 		}
 	}
 }
+
+func TestARemovedValidatorWithoutItsDiskLearnsThatItsNoteLeadsToTheBase(t *testing.T) {
+	network := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 2, 1000)
+	node, removed := network.NewNode(replica.Options{}), network.NewNode(replica.Options{})
+	noted := node.Finalize().Header
+	removed.Seals().Handovers.SeekPathFrom(noted.Seq, noted.Hash)
+	node.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 2})
+	node.Finalize()
+	for range 2 {
+		call(t, removed, node, network.Network.Key(2), network.Network.Key(0), new(taker))
+	}
+	if !removed.Seals().Handovers.FoundPath() {
+		t.Error("it could not hand over")
+	}
+}

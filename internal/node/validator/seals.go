@@ -146,7 +146,7 @@ func (s *sealing) describeDoubt(sealer *seal.Sealer) string {
 	if sealer.SignedElsewhere() {
 		return "this validator has pledged a block that is not on its chain, as " + s.notes.path + " shows" + until + ": see 'A fork' in docs/recovery.md"
 	}
-	return "this validator has no note of what it has pledged" + until + ", or all of them are voting"
+	return "this validator has no note of what it has pledged" + until + ", or all of them are voting. If a former validator is gone without handing over, it also needs a waiver: see docs/seals.md"
 }
 
 // sync makes the store durable. On a slow disk it waits for the next vote's sync to do that, unless the chain stands still.

@@ -2,6 +2,7 @@ package seal
 
 import (
 	"slices"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/protocol/wire"
@@ -32,6 +33,25 @@ func (s *Sealer) choosePartner() {
 func (s *Sealer) offer(stage chain.Stage, b *block) {
 	if to := s.partner.seat; s.now < s.peers[to].liveUntil && stage == b.stage {
 		s.sendAttestation(to, s.collected(stage, b))
+	}
+}
+
+// A reminder says who was last sent our latest seal during a pause, and when the next is due.
+type reminder struct {
+	turn  int
+	dueAt time.Duration
+}
+
+// remind sends the latest seal to each peer in turn while sealing is paused. One that was away signs none of the blocks that it covers, and so never asks for it.
+func (s *Sealer) remind(self chain.Validator) {
+	r := &s.reminder
+	if s.now < r.dueAt || s.seals.Latest() == nil || s.seals.Unsealed() <= window {
+		return
+	}
+	r.turn, r.dueAt = r.turn+1, s.now+slowestOffers
+	voters := s.network.Voters()
+	if to := voters[(int(self)+r.turn)%len(voters)]; to != self {
+		s.sendAttestation(to, s.seals.Latest())
 	}
 }
 

@@ -46,6 +46,11 @@ func (s *Sealer) recall() {
 	if m.rejoinedAt == 0 && s.own.CaughtUp {
 		m.rejoinedAt = s.own.Committed
 	}
+	if _, _, seated := s.keyIn(s.network.Committee); seated {
+		s.seals.Handovers.SeekPathFrom(0, chain.Hash{})
+	} else {
+		s.seals.Handovers.SeekPathFrom(m.note.Seq, m.note.Hash)
+	}
 	if m.sure = s.holdsNote(); m.sure || !s.isVouchedFor() {
 		return
 	}
@@ -66,7 +71,8 @@ func (s *Sealer) holdsNote() bool {
 	n := &s.memory.note
 	epoch := s.network.CommitteeOf(n.Epoch)
 	return *n != Note{} && epoch != nil && epoch.BegunBy() == n.Act &&
-		(n.Seq == 0 || s.seals.HasLocked(&chain.Header{Seq: n.Seq, Hash: n.Hash}) || n.Hash == epoch.Base.Hash && s.seals.Handovers.LeadsTo(&epoch.Base))
+		(n.Seq == 0 || s.seals.HasLocked(&chain.Header{Seq: n.Seq, Hash: n.Hash}) || s.seals.Handovers.FoundPath() ||
+			n.Hash == epoch.Base.Hash && s.seals.Handovers.LeadsTo(&epoch.Base))
 }
 
 // isVouchedFor reports whether the others show that no rival of our chain can be sealed.

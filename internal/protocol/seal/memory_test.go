@@ -73,3 +73,46 @@ func TestKnownIssueANewHostBesideADeadValidatorPausesSealing(t *testing.T) {
 	}
 	knownissue.Expect(t, "three of four seal nothing", m.Seals().Latest().Seq() == 0)
 }
+
+func TestAValidatorThatReturnsInAPauseGetsTheLastSeal(t *testing.T) {
+	b := newTable(t)
+	b.members[3].down = true
+	sealed := b.chain.Finalize().Header.Seq
+	b.run()
+	b.members[0].down, b.members[1].down, b.members[3].down = true, true, false
+	for range 20 {
+		b.chain.Finalize()
+	}
+	b.run()
+	b.run()
+	b.expectSealed(3, sealed)
+}
+
+func TestARemovedValidatorOnABackupHandsOverOnlyIfItsNoteLeadsToTheBase(t *testing.T) {
+	for _, noted := range []string{"an ancestor", "the base", "a rival"} {
+		b := newTable(t)
+		m := b.members[3]
+		m.stopsAt = b.chain.Finalize().Header.Seq
+		b.run()
+		pledged := b.chain.Finalize().Header
+		b.chain.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 3})
+		b.chain.Finalize()
+		if noted == "the base" {
+			pledged = b.chain.Network().Base
+		}
+		if noted == "a rival" {
+			pledged.Hash[0]++
+		}
+		if err := m.Epochs.Learn(b.chain.Network().ProofsAfter(0)...); err != nil {
+			t.Fatal(err)
+		}
+		m.Sealer, m.rejoining, b.members[2].down = seal.New(m.Reader, m, seal.Note{Seq: pledged.Seq, Hash: pledged.Hash}), true, true
+		for _, from := range []uint64{m.stopsAt, pledged.Seq} {
+			b.run()
+			m.Seals().Handovers.TakePath(&b.chain.Forks().AsRival(from).ToBase)
+		}
+		if b.run(); m.Seals().Handovers.To(1).Has(3) == (noted == "a rival") {
+			t.Errorf("with a note of %s, the handover is %+v", noted, m.Seals().Handovers.To(1))
+		}
+	}
+}

@@ -59,6 +59,7 @@ type Sealer struct {
 	peers    [chain.MaxValidators]peer
 	repeatAt time.Duration
 	partner  partner
+	reminder reminder
 
 	handover  handoverState
 	testifyAt time.Duration
@@ -251,6 +252,7 @@ func (s *Sealer) repeat() {
 		return
 	}
 	s.repeatAt = s.now + Interval
+	s.remind(seat)
 	s.choosePartner()
 	for stage := chain.StagePledge; stage <= chain.StageSeal; stage++ {
 		var latest signature

@@ -21,6 +21,7 @@ type Handovers struct {
 	mu      sync.Mutex
 	byEpoch atomic.Pointer[map[chain.Epoch]*chain.Handover]
 	descent atomic.Pointer[descent]
+	sought  atomic.Pointer[chain.Ballot]
 }
 
 // A descent says that the base of an epoch descends from one of the node's locks.
@@ -29,9 +30,37 @@ type descent struct {
 	epoch *chain.Committee
 }
 
+// SeekPathFrom names a lock that a validator without a seat once had. While the disk is behind that, it stands for the latest lock.
+func (hs *Handovers) SeekPathFrom(seq uint64, hash chain.Hash) {
+	hs.sought.Store(&chain.Ballot{Seq: seq, Hash: hash})
+}
+
+// lastLock returns where a path must begin, and whether the disk lacks that.
+func (hs *Handovers) lastLock() (lock chain.Ballot, lost bool) {
+	lock = hs.replica.Tip(chain.Locked).Ballot()
+	if sought := hs.sought.Load(); sought != nil && sought.Seq > lock.Seq {
+		return *sought, true
+	}
+	return lock, false
+}
+
+// FoundPath reports whether the disk lacks the lock of SeekPathFrom, and the latest epoch is known to descend from that.
+func (hs *Handovers) FoundPath() bool {
+	lock, lost := hs.lastLock()
+	return lost && hs.descends(&hs.replica.Network().Base, lock)
+}
+
+// Seeking returns the seq of that lock while neither the disk nor a path has it, or else 0.
+func (hs *Handovers) Seeking() uint64 {
+	if lock, lost := hs.lastLock(); lost && !hs.FoundPath() {
+		return lock.Seq
+	}
+	return 0
+}
+
 // TakePath keeps a path, from anyone, if it leads from the node's latest lock to the base of an epoch.
 func (hs *Handovers) TakePath(path *chain.Ancestor) {
-	if path.Hash != hs.replica.Tip(chain.Locked).Hash {
+	if lock, _ := hs.lastLock(); path.Hash != lock.Hash {
 		return
 	}
 	all := hs.replica.Network().Committees()
@@ -46,8 +75,16 @@ func (hs *Handovers) LeadsTo(base *chain.Header) bool {
 	if head, _ := hs.replica.Epochs.LogEnd(); hs.replica.seals.HasLocked(base) || head.Header.Hash == base.Hash {
 		return true
 	}
+	lock, _ := hs.lastLock()
+	return hs.descends(base, lock)
+}
+
+func (hs *Handovers) descends(base *chain.Header, lock chain.Ballot) bool {
+	if slices.ContainsFunc(hs.replica.Network().Committees()[1:], func(c *chain.Committee) bool { return c.Base.Hash == lock.Hash }) {
+		return base.Seq >= lock.Seq
+	}
 	d := hs.descent.Load()
-	if d == nil || d.lock != hs.replica.Tip(chain.Locked).Hash || base.Seq < d.epoch.Base.Seq {
+	if d == nil || d.lock != lock.Hash || base.Seq < d.epoch.Base.Seq {
 		return false
 	}
 	same := hs.replica.Network().CommitteeOf(d.epoch.Epoch)
