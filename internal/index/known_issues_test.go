@@ -7,6 +7,7 @@ import (
 
 	"kestrel/api"
 	"kestrel/chain"
+	"kestrel/internal/index"
 	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
@@ -72,5 +73,17 @@ func TestKnownIssueAnIndexHalfASecondAwayIsStaleAtProvisional(t *testing.T) {
 		f.node.Finalize()
 		s := f.start(f.at(510 * time.Millisecond)).catchUp()
 		knownissue.Expect(t, "it is stale", get[api.IndexStatus](s, "/v1/status?level=provisional").AsOf.Stale)
+	})
+}
+
+func TestKnownIssueTheRefundOfASkippedPaymentCountsAsAPayment(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		sale, refund := f.Purchase(0, 1, 5), f.Purchase(1, 0, 5)
+		refund.Refunds, refund.Salt = f.ID(sale), chain.Salt{}
+		f.node.Finalize(sale)
+		f.node.Propose(refund)
+		s := f.start(func(c *index.Config) { c.SkipPast = true }).catchUp()
+		knownissue.Expect(t, "it is no refund", !get[api.PaymentAnswer](s, "/v1/payments/%v?level=provisional", f.ID(refund)).Payment.IsRefund)
 	})
 }

@@ -238,6 +238,12 @@ test("an account keeps its view when some of the last days are dropped", async (
   assert.equal(await cell(split, "amount"), "+4.00 XTS");
 });
 
+test("a day's refunds are not given as all if some cannot be checked", async () => {
+  await rewrite(/\/totals/, (answer) => ({ ...answer, days: answer.days.map((day) => ({ ...day, refunds_incomplete: true })) }));
+  await visit(`account/${platform}`);
+  assert.match(await card("Daily totals"), /at least 0\.00/);
+});
+
 test("every badge has a contrast of 4.5 to 1", async () => {
   await visit(`payment/${released.id}`);
   for (const colorScheme of ["light", "dark"]) {

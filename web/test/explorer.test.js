@@ -11,7 +11,8 @@ const problems = [];
 const hosts = new Set();
 
 const key = (account) => `${devnet.dir}/keys/account-${account}.key`;
-const pay = (payer, ...flags) => kestrel("pay", "--json", "--timeout=2m", "--node", devnet.validators.join(), "--key", key(payer), "--to", key(1), ...flags)
+const pay = (payer, ...flags) => kestrel("pay", "--json", "--timeout=2m", "--node", devnet.validators.join(), "--key", key(payer),
+  ...(flags.includes("--to") ? [] : ["--to", key(1)]), ...flags)
   .catch((error) => (error.code === 3 ? JSON.parse(error.stdout) : Promise.reject(error)));
 
 before(async () => {
