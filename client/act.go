@@ -168,6 +168,8 @@ type submission struct {
 	// accepted are the sends that lanes have accepted from this call. Another call may have had the same wrapping, but not in the same lane.
 	accepted        []acceptedSend
 	attempts, early int
+	// tookEffect has the nodes that say so without a receipt.
+	tookEffect testimony
 	// used says that some node has reported it used.
 	used bool
 	// grounds is the final receipt of whichever act has used the version, once that is proven.
@@ -248,8 +250,8 @@ func (s *submission) fate(ctx context.Context, l *link) (Receipt, error) {
 		err = s.nodes.followUp(ctx, l, 0, api.MethodAct, question, &answer)
 	}
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodePruned {
-		// The state still knows each subject's latest act. That is only the node's word, so it cannot justify another act.
-		if state, err := s.client.stateFor(ctx, l, s.act.Change); err == nil && errors.Is(state.CheckVersion(s.act), chain.ErrActRepeated) {
+		// The state still knows each subject's latest act. That is only a node's word, so it takes two, and cannot justify another act.
+		if state, err := s.client.stateFor(ctx, l, s.act.Change); err == nil && errors.Is(state.CheckVersion(s.act), chain.ErrActRepeated) && s.tookEffect.confirmedBy(s.nodes, l.node) {
 			return Receipt{}, chain.ErrActRepeated
 		}
 	}

@@ -56,6 +56,9 @@ func (f *fixture) altering(method string, alter func(result any) any) string {
 				} else if params, _ := answer["params"].(map[string]any); method == events && params["event"] != nil {
 					params["event"] = alter(params["event"])
 				}
+				if refusal, ok := answer["result"].(*api.Error); ok {
+					answer = map[string]any{"jsonrpc": "2.0", "id": answer["id"], "error": refusal}
+				}
 				text, _ = json.Marshal(answer)
 				near.Send(nil, text)
 			}) == nil {

@@ -152,7 +152,7 @@ func (t *till) await(ctx context.Context) (Receipt, error) {
 		case receipt.Outcome == chain.Declined && !t.tell(receipt):
 			return Receipt{}, errLoopEnded
 		case err == nil:
-			t.absence = absence{}
+			t.absence = testimony{}
 			t.Served()
 		case errors.Is(err, errStillOpen) && !t.seconded:
 			return Receipt{}, err

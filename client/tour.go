@@ -19,7 +19,8 @@ type tour struct {
 	last error
 	// afterEnd says that the operation is of use even if the chain has ended.
 	afterEnd bool
-	absence  absence
+	// absence has the nodes that say that what it looks for never executed.
+	absence testimony
 }
 
 func (p *pool) tour() tour {

@@ -45,6 +45,10 @@ func (f *splitFlags) parts() (parts []chain.Part) {
 // command states a whole order, then a flag that is left out asks for no hold, or for no parts.
 func (f *saleFlags) contradict(saved *chain.Purchase, wholeOrder bool) bool {
 	holds := f.Hold != 0
+	// The purchase was made within a lifetime of its expiry.
+	if lasts := saved.Sale().HoldUntil.Time().Sub(saved.Expiry.Time()); holds && (lasts-time.Duration(f.Hold)).Abs() > chain.MaxLifetime {
+		return true
+	}
 	return (wholeOrder || len(f.Split) > 0) && !slices.Equal(f.parts(), saved.Sale().Parts) || (wholeOrder || holds) && holds != saved.IsHold()
 }
 

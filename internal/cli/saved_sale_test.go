@@ -11,4 +11,5 @@ func TestASavedHoldOrSplitDoesNotPassForAPlainPayment(t *testing.T) {
 		}
 		s.wallet.expect(pay+order, exitUsage, `^$`)
 	}
+	s.wallet.expect("pay --key KEY --purchase KEY.hold --to SHOP --amount 5 --hold 7d", exitUsage, `^$`)
 }

@@ -6,7 +6,7 @@
 
 **Cause.** A flag that was left out matched any terms.
 
-**Fix.** A command with a payee and an amount must also state the saved purchase's hold and parts.
+**Fix.** A command with a payee and an amount must also state the saved purchase's hold and parts. A saved hold of another length is refused too.
 
 **Cost.** None.
 

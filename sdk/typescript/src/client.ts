@@ -318,7 +318,7 @@ export class Client {
    */
   prepare(order: Order): Purchase {
     const { payer, lifetimeMs = PURCHASE_LIFETIME_MS, parts, holdMs, ...sale } = checkMembers(order, ORDER);
-    if (!(lifetimeMs > 0 && lifetimeMs < LONGEST_LIFETIME_MS)) {
+    if (typeof lifetimeMs !== "number" || !(lifetimeMs > 0 && lifetimeMs < LONGEST_LIFETIME_MS)) {
       throw new MalformedError(`a purchase's lifetime must be under ${LONGEST_LIFETIME_MS} ms`);
     }
     const terms = plainTerms(this.network, sale, this.#timekeeper.now() + lifetimeMs);
@@ -414,6 +414,8 @@ export class Client {
     const { purchase, payments } = checkMembers(signed, { purchase: 1, payments: 1 });
     if (!Array.isArray(payments) || payments.length === 0)
       throw new MalformedError("the purchase is signed for no lane");
+    const parent = this.#parentOf(purchase);
+    if (parent) return this.#raise(parent.receiptOf(purchase, { signal }), level, signal);
     this.#refuseRefund(purchase);
     return this.#reach(this.#paying([...payments], purchase, signal), level);
   }

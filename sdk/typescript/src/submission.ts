@@ -20,6 +20,7 @@ import type { Parent } from "./parent.js";
 import { checkReceipt } from "./pursuit.js";
 import { endOfBlock } from "./seal-proof.js";
 import { awaitSeal, checkSeals } from "./seal.js";
+import { Testimony } from "./testimony.js";
 import type { Tour } from "./tour.js";
 
 /** How long a node is asked to wait for the act to become final. */
@@ -56,6 +57,8 @@ export class Submission {
   readonly #accepted: { id: Hex; lane: number }[] = [];
   #attempts = 0;
   #early = 0;
+  /** The nodes that say so without a receipt. */
+  #tookEffect: Testimony | undefined;
   /** Some node has reported it used. */
   #used = false;
 
@@ -144,9 +147,11 @@ export class Submission {
       return this.#conclude(link, await this.tour.followUp<Payment>(link, "kestrel_act", { subject, version }));
     } catch (failure) {
       if (!(failure instanceof RpcError && failure.reason === "pruned")) throw failure;
-      // The state still knows each subject's latest act. That is only the node's word, so it cannot justify another act.
+      // The state still knows each subject's latest act. That is only a node's word, so it takes two, and cannot justify another act.
       const latest = await this.#latest(link, 0);
-      if (latest?.last === this.act.digest && latest.took_effect) return { repeat: true };
+      this.#tookEffect ??= new Testimony(this.tour.nodes.urls);
+      if (latest?.last === this.act.digest && latest.took_effect && this.#tookEffect.confirmedBy(this.tour.node))
+        return { repeat: true };
       throw failure;
     }
   }

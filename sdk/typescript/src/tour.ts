@@ -1,4 +1,4 @@
-import { Absence } from "./absence.js";
+import { Testimony } from "./testimony.js";
 import type { Anchor, AsOf, Block, Header, Hex, Status } from "./api.js";
 import type { Room } from "./backlog.js";
 import { bytes32 } from "./bytes.js";
@@ -35,7 +35,8 @@ export class Tour {
   onPruned: "ask all" | "ask those in reach" | "keep asking" = "ask all";
   /** The operation is of use even if the chain has ended. */
   afterEnd = false;
-  readonly absence: Absence;
+  /** The nodes that say that what it looks for never executed. */
+  readonly absence: Testimony;
   readonly #poll: Poll;
   #refusals = 0;
   #backedUp = 0;
@@ -49,7 +50,7 @@ export class Tour {
   ) {
     nodes.recall();
     this.node = nodes.advisor.best();
-    this.absence = new Absence(nodes.urls);
+    this.absence = new Testimony(nodes.urls);
     this.#poll = new Poll(nodes.count);
   }
 

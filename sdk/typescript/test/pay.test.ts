@@ -241,6 +241,7 @@ testBothModes("another chain, another key or a wrong amount sends nothing", asyn
   for (const amount of [0n, -1n, 2n ** 64n, "1.50", 1.5]) {
     assert.throws(() => client.prepare({ ...order, amount: amount as bigint }), sdk.MalformedError);
   }
+  assert.throws(() => client.prepare({ ...order, lifetimeMs: "20000" as any }), /lifetime must be/);
   assert.deepEqual(lanes, []);
 });
 

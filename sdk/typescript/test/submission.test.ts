@@ -1,24 +1,29 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import "../src/index.js";
-import { Absence } from "../src/absence.js";
+import { Testimony } from "../src/testimony.js";
 import type { DecodedAct } from "../src/act.js";
-import { LostError } from "../src/errors.js";
+import { LostError, RpcError } from "../src/errors.js";
 import type { Parent } from "../src/parent.js";
 import { Submission } from "../src/submission.js";
 import type { Tour } from "../src/tour.js";
 
 /** Asks two nodes about an ended chain's act of version 0. Each answer is a node, and the version that it reports. */
-function recall(...answers: [node: number, version: number][]) {
+function recall(...answers: [node: number, version: number, last?: string][]) {
   const subject = "money of somebody";
   const tour = {
-    absence: new Absence(["http://a", "http://b"]),
+    nodes: { urls: ["http://a", "http://b"] },
+    absence: new Testimony(["http://a", "http://b"]),
     get node() {
       return answers[0]![0];
     },
     async followUp(_: unknown, method: string) {
-      if (method !== "kestrel_governance") throw new Error("no answer");
-      return { governance: { versions: [{ subject, version: answers[0]![1] }] }, as_of: { seq: 1 } };
+      if (method !== "kestrel_governance")
+        throw new RpcError({ code: 1, message: "scripted", data: { reason: "pruned", retry: "elsewhere" } });
+      return {
+        governance: { versions: [{ subject, version: answers[0]![1], last: answers[0]![2], took_effect: true }] },
+        as_of: { seq: 1 },
+      };
     },
     link: async () => ({}),
     async recover() {
@@ -28,7 +33,7 @@ function recall(...answers: [node: number, version: number][]) {
   };
   return new Submission(
     tour as unknown as Tour,
-    { subject, version: 0 } as DecodedAct,
+    { subject, version: 0, digest: "0x01" } as unknown as DecodedAct,
     async () => 0,
     {} as Parent,
   ).run();
@@ -38,4 +43,9 @@ test("a version counts as unused only if two different nodes say so, and none de
   await assert.rejects(recall([0, 0], [1, 0]), LostError);
   await assert.rejects(recall([1, 0], [1, 0]), /undecided/);
   await assert.rejects(recall([0, 1], [1, 0], [0, 0]), /undecided/);
+});
+
+test("without a receipt, it takes two nodes to say that an act took effect", async () => {
+  await assert.rejects(recall([0, 1, "0x01"], [0, 1, "0x01"]), /undecided/);
+  assert.deepEqual(await recall([0, 1, "0x01"], [1, 1, "0x01"]), { repeat: true });
 });

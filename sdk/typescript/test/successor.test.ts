@@ -124,6 +124,11 @@ test("a shop adopts a successor, hears of what is lost, and refunds what is kept
   assert.equal((await next.wait(kept.id, { signal })).seq, kept.seq);
   assert.equal((await next.wait(kept.id, { signal, level: "sealed" })).level, "sealed");
   assert.equal((await next.payRequest(payer, kept.request, { signal, level: "sealed" })).level, "sealed");
+  const offline = next.purchaseFor(kept.request, payer.address);
+  assert.equal(
+    (await next.relay({ purchase: offline, payments: [sdk.signPayment(offline, payer, 0)] }, { signal })).id,
+    kept.id,
+  );
   await assert.rejects(next.pay(payer, next.purchaseFor(lost.request, payer.address), { signal }), sdk.LostError);
 
   const brief = next.prepare({ payer: payer.address, payee: shop.address, amount: 1n, lifetimeMs: 1 });

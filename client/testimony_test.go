@@ -80,3 +80,27 @@ func TestANodeThatHasPrunedALinksPaymentStillContradictsItsExpiry(t *testing.T) 
 		}
 	})
 }
+
+func TestOneNodeCannotSayThatAnActTookEffect(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		m := openMarket(t, healthy)
+		act, err := m.draftIssue(m.ctx)
+		must(t, err)
+		liar := m.altering(anyMethod, func(result any) any {
+			answer := result.(map[string]any)
+			if state, ok := answer["governance"].(map[string]any); ok {
+				state["versions"] = []any{map[string]any{"subject": act.Change.Subject(), "version": act.Version + 1, "last": act.Digest(), "took_effect": true}}
+			} else if data, refused := answer["data"].(map[string]any); refused && data["reason"] == "act_version_used" {
+				return api.Refusef(api.CodeActVersionUsed, "")
+			} else if refused {
+				return api.Errorf(api.CodePruned, "")
+			}
+			return answer
+		})
+		m.Nodes[0].Intercept(func(_ *chain.Payment, r reply) { r(api.Acceptance{}, api.Refusef(api.CodeActVersionUsed, "")) })
+		m.reconnect(client.Config{URLs: []string{liar, m.urls[0]}})
+		receipt, err := m.Submit(m.ctx, act)
+		must(t, err)
+		equal(t, receipt.Act.Digest(), act.Digest())
+	})
+}

@@ -1,10 +1,10 @@
 import { redact } from "./url.js";
 
 /**
- * Collects the nodes' word that something never executed, which nothing can prove.
+ * Collects the nodes' word for what nothing can prove, such as that a purchase never executed.
  * Nodes are known by their names, so one that is listed twice does not second itself.
  */
-export class Absence {
+export class Testimony {
   readonly #said = new Set<string>();
   /** Those that lack the history or the method to tell. */
   readonly #unable = new Set<string>();
