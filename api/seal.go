@@ -34,7 +34,16 @@ type Seal struct {
 	Testimony chain.Attestations `json:"testimony,omitempty"`
 	// Incomplete, which comes with it, are the handovers that lack votes.
 	Incomplete chain.Handovers `json:"incomplete,omitempty"`
-	AsOf       AsOf            `json:"as_of"`
+	// Reports come with it from a validator that has seen the chain's end, and has forgotten nothing.
+	Reports []Report `json:"reports,omitempty"`
+	AsOf    AsOf     `json:"as_of"`
+}
+
+// A Report has one key's signature of [chain.ReportDigest].
+type Report struct {
+	Key       chain.PublicKey `json:"key"`
+	Pledged   uint64          `json:"pledged"`
+	Signature chain.Signature `json:"signature"`
 }
 
 // HandoverParams gives a node votes for a handover, or the operators' waiver. Anyone may send it.

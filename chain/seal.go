@@ -10,6 +10,7 @@ const (
 	TagPledge   Tag = 56
 	TagSeal     Tag = 57
 	TagHandover Tag = 58
+	TagReport   Tag = 59
 )
 
 // A Stage says what the signers of an [Attestation] promise.
@@ -206,4 +207,9 @@ func (h *Header) hashAt(seq uint64, path *Ancestor) (Hash, bool) {
 		return path.Hash, true
 	}
 	return Hash{}, false
+}
+
+// ReportDigest returns what a validator of an ended chain signs to say that it has helped to seal no block after this seq.
+func ReportDigest(chainID Hash, pledged uint64) Hash {
+	return TagReport.Sum(chainID[:], be.AppendUint64(nil, pledged))
 }

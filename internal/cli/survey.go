@@ -75,7 +75,7 @@ func (f *clientFlags) survey(ctx context.Context, network *chain.Network) (answe
 		if standing.Network.Protocol.Rules().Seals { // This comes second: once a validator has the end, it seals nothing more.
 			seals, err = f.testimony(ctx, f.Node[i], 0)
 		}
-		nodes[i] = surveyed{nodeURL(f.Node[i]), standing, answer.End != nil, successor.ReportOf(standing.Network, &answer, &seals)}
+		nodes[i] = surveyed{nodeURL(f.Node[i]), standing, answer.End != nil, successor.ReportOf(standing.Network, &seals)}
 		return err
 	})
 	for i, failure := range failures {

@@ -124,8 +124,11 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 	config.Voter = func() ([]chain.PublicKey, chain.Term, bool) {
 		return []chain.PublicKey{n.Network().Key(n.Health().Lane)}, 0, false
 	}
+	config.Reports = func() []api.Report {
+		return n.Seals().SignReports([]chain.PrivateKey{c.KeyOf(cmp.Or(n.Network().Key(n.Health().Lane), c.Genesis.Network.Key(n.Health().Lane)))})
+	}
 	if c.WithoutVotes {
-		config.Consent, config.Voter = nil, nil
+		config.Consent, config.Voter, config.Reports = nil, nil, nil
 	}
 	c.running.Go(func() {
 		defer close(stopped)

@@ -188,11 +188,10 @@ func (n *notary) allowsExport(source *successor.Source, from *node) bool {
 		}
 		seals := v.replica.Seals()
 		answer := api.Seal{SealProof: chain.SealProof{Handovers: seals.Handovers.After(0)}, Testimony: seals.Testimony()}
-		log := &api.LogEnd{Forgetful: v.process != nil && (v.process.view.DiskLost || !v.process.sealing.sealer.Remembers())}
-		for _, key := range v.keys {
-			log.Keys = append(log.Keys, key.Public())
+		if v.process == nil || !v.process.view.DiskLost && v.process.sealing.sealer.Remembers() {
+			answer.Reports = seals.SignReports(v.keys)
 		}
-		reports = append(reports, successor.ReportOf(v.replica.Network(), &api.Epochs{Log: log}, &answer))
+		reports = append(reports, successor.ReportOf(v.replica.Network(), &answer))
 	}
 	var refusal error
 	for _, r := range reports {

@@ -185,6 +185,7 @@ type Role struct {
 	NextNonce func(context.Context, chain.Address) uint64
 	Consent   func(context.Context, replica.ConsentRequest) (api.Consent, error)
 	Voter     func() ([]chain.PublicKey, chain.Term, bool)
+	Reports   func() []api.Report
 }
 
 // Serve serves the API until the context ends.
@@ -228,7 +229,7 @@ func (d *Daemon) Serve(ctx context.Context, role Role) error {
 			Absent: role.Absent, Shed: role.Shed,
 			Role: role.Name, Genesis: s.Genesis, Replica: d.Replica.Reader, Node: timed, Log: s.Log, Metrics: d.Metrics,
 			Limits: d.limits(fileLimit()), Access: s.Access, PrivateMetrics: s.MetricsListener != nil,
-			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Consent: role.Consent, Voter: role.Voter, Checked: checked, Mount: mount, Now: s.Now,
+			SubBlocks: role.SubBlocks, Kept: role.Kept, NextNonce: role.NextNonce, Consent: role.Consent, Voter: role.Voter, Reports: role.Reports, Checked: checked, Mount: mount, Now: s.Now,
 		})
 	})
 	return group.Wait()

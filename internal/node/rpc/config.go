@@ -87,6 +87,8 @@ type Config struct {
 	Consent func(ctx context.Context, restart replica.ConsentRequest) (api.Consent, error)
 	// Voter returns a validator's keys, the term of the last entry in its log, and whether it is forgetful, as in api.LogEnd.
 	Voter func() ([]chain.PublicKey, chain.Term, bool)
+	// Reports returns a validator's, as in api.Seal.
+	Reports func() []api.Report
 	// Checked reports whether the node has read its history back.
 	Checked func() bool
 	// Now is the node's wall clock. Without it, only the head says what time it is.

@@ -59,6 +59,9 @@ func (c *call) replySeal(p *api.SealParams) *api.Error {
 func (c *call) replySealWith(p *api.SealParams, proof chain.SealProof) *api.Error {
 	seals := c.server.Replica.Seals()
 	answer := api.Seal{SealProof: proof, Paused: seals.Paused(), AsOf: c.asOfHead()}
+	if p.Testimony && c.server.Reports != nil {
+		answer.Reports = c.server.Reports()
+	}
 	if p.Testimony {
 		answer.Testimony, answer.Incomplete = seals.Testimony(), seals.Handovers.AllIncomplete()
 	}

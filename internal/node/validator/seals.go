@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/protocol/seal"
 	"kestrel/internal/protocol/wire"
@@ -32,6 +33,8 @@ type sealing struct {
 	notes     recordFile[seal.Note]
 	// remembers is as in seal.Sealer.
 	remembers atomic.Bool
+	// reports are signed once, since anyone may ask for them and the key may be in an HSM.
+	reports atomic.Pointer[[]api.Report]
 
 	mu      sync.Mutex
 	inbox   []seal.Received
@@ -120,6 +123,21 @@ func (s *sealing) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// signedReports implements rpc.Config.Reports.
+func (s *sealing) signedReports() []api.Report {
+	if signed := s.reports.Load(); signed != nil {
+		return *signed
+	}
+	if s.node.forgetful() {
+		return nil
+	}
+	signed := s.node.replica.Seals().SignReports(s.node.seat.Load().private)
+	if signed != nil {
+		s.reports.Store(&signed)
+	}
+	return signed
 }
 
 const cannotNote = "cannot note what this validator pledges, so it takes no part in sealing; make record-dir writable"

@@ -212,7 +212,7 @@ func (n *node) serve(stop context.Context) error {
 	})
 	group.Go(func() error {
 		return n.daemon.Serve(ctx, daemon.Role{
-			Name: api.RoleValidator, Node: n, Relay: n.relays, Backfill: n.backfill, Shed: n.shed, NextNonce: n.nextNonce, Consent: n.consent, Voter: n.voter,
+			Name: api.RoleValidator, Node: n, Relay: n.relays, Backfill: n.backfill, Shed: n.shed, NextNonce: n.nextNonce, Consent: n.consent, Voter: n.voter, Reports: n.sealing.signedReports,
 			Explain: func() []any { return []any{"round", n.currentView().Term.Round()} },
 		})
 	})

@@ -1,12 +1,10 @@
 package successor_test
 
 import (
-	"errors"
 	"testing"
 
 	"kestrel/api"
 	"kestrel/chain"
-	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/protocol/successor"
 	"kestrel/internal/state/replica"
@@ -22,21 +20,6 @@ func TestKnownIssueASuccessorKeepsAVoteThatTheLostMajorityOverruled(t *testing.T
 	survivor.Seal(false, nil, network.Signed(network.Purchase(0, 1, 5))...)
 	base := successor.From(survivor.Writer, survivor.Store, 0).Base()
 	knownissue.Expect(t, "the base conflicts with a final block", lost.Forks().Contradicts(base.Seq, base.Hash))
-}
-
-func TestKnownIssueAnyNodeCanReportForASeat(t *testing.T) {
-	network := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 4, 1000)
-	node := network.NewNode(replica.Options{})
-	node.Finalize()
-	source := successor.From(node.Writer, node.Store, 0)
-	if !errors.Is(source.CheckReports(nil), successor.ErrSealed) {
-		t.Fatal("the export needs no reports")
-	}
-	var claims []successor.Report
-	for _, key := range network.Network.Validators {
-		claims = append(claims, successor.ReportOf(network.Network, &api.Epochs{Log: &api.LogEnd{Keys: []chain.PublicKey{key}}}, new(api.Seal)))
-	}
-	knownissue.Expect(t, "reports count without a signature", source.CheckReports(claims) == nil)
 }
 
 func TestKnownIssueAnEmptyNodeBelievesAnEndByRetiredOperators(t *testing.T) {

@@ -16,22 +16,24 @@ type Report struct {
 	Network *chain.Network
 	// Pledged are the blocks for which it has proven a supermajority's pledges or seals.
 	Pledged []chain.Header
-	// Keys are those of a validator that has a log, and has forgotten nothing.
+	// Keys have signed that they helped to seal nothing later.
 	Keys []chain.PublicKey
 }
 
-// ReportOf takes a node's answers about all its epochs, which have been verified, and then about its seals. It passes over whatever those do not prove.
-func ReportOf(network *chain.Network, epochs *api.Epochs, seals *api.Seal) Report {
+// ReportOf takes a node's epochs, which have been verified, and its answer about its seals. It passes over whatever that does not prove.
+func ReportOf(network *chain.Network, seals *api.Seal) Report {
 	report := Report{Network: network}
-	if epochs.Log != nil && !epochs.Log.Forgetful {
-		report.Keys = epochs.Log.Keys
-	}
 	for _, a := range seals.Testimony {
 		if a == nil || a.Stage == chain.StageHandover || network.Until(a.Epoch()).VerifySupermajority(a, a.Stage) != nil {
 			continue
 		}
 		if _, err := network.FollowHandovers(nil, seals.Handovers, a.Epoch()); err == nil {
 			report.Pledged = append(report.Pledged, a.Header)
+		}
+	}
+	for _, signed := range seals.Reports {
+		if signed.Pledged <= report.Highest().Seq && signed.Key.Verify(chain.ReportDigest(network.ID, signed.Pledged), signed.Signature) {
+			report.Keys = append(report.Keys, signed.Key)
 		}
 	}
 	return report

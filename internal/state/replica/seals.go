@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/state/store"
 )
@@ -181,6 +182,18 @@ func (s *Seals) Paused() string {
 func (s *Seals) Testimony() chain.Attestations {
 	state := s.state.Load()
 	return slices.DeleteFunc(append(chain.Attestations{state.seal, state.pledges}, state.testimony...), func(a *chain.Attestation) bool { return a == nil })
+}
+
+// SignReports returns what a validator that has forgotten nothing says of its Testimony. That is nothing before the chain's end, since it may yet seal more.
+func (s *Seals) SignReports(keys []chain.PrivateKey) (reports []api.Report) {
+	if s.replica.Ending().End() == nil {
+		return nil
+	}
+	pledged := max(s.Latest().Seq(), s.Pledges().Seq())
+	for _, key := range keys {
+		reports = append(reports, api.Report{Key: key.Public(), Pledged: pledged, Signature: key.Sign(chain.ReportDigest(s.replica.Network().ID, pledged))})
+	}
+	return reports
 }
 
 // KeepTestimony adds verified pledges that are no supermajority to that, given the latest first. It keeps one for each seat.
