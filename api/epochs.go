@@ -77,6 +77,8 @@ type LogEnd struct {
 	Keys []chain.PublicKey `json:"keys"`
 	// Forgetful says that it may have signed more than it can show, because its disk was lost or is an old copy.
 	Forgetful bool `json:"forgetful,omitzero"`
+	// Sure says that it has proven its disk current, or has rejoined.
+	Sure bool `json:"sure,omitzero"`
 	// Succession and Ending are as in Epochs, but as of Header.
 	Succession []*chain.Act `json:"succession"`
 	Ending     chain.Bytes  `json:"ending,omitempty"`

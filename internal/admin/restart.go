@@ -24,8 +24,8 @@ type RestartBase struct {
 	// Log is the end of a validator's log, which it may not have seen locked. Keys, in that, are the validator's.
 	Log  *RestartBase
 	Keys []chain.PublicKey
-	// Voting, in that too, says that the validator has caught up since it started, and so remembers its votes.
-	Voting bool
+	// Sure, in that too, says that the validator remembers its votes.
+	Sure bool
 	// Ending is set if a change of the validators has executed in the header's block, and its epoch has not begun.
 	// The restart must repeat its edits, or they are lost although the act has taken effect.
 	Ending *chain.NewEpoch
@@ -65,7 +65,7 @@ func (o *Operator) RestartBase(ctx context.Context) (*RestartBase, error) {
 			return nil, err
 		}
 		base.Log.Epoch, base.Log.Rank.Term, base.Log.Keys = base.Epoch, max(base.Log.Rank.Term, log.Term), log.Keys
-		base.Log.Voting = status.Voting
+		base.Log.Sure = log.Sure || status.Voting // 0.2.0 says only the latter
 	}
 	return base, nil
 }

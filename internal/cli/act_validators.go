@@ -330,7 +330,7 @@ func checkDropped(committee *chain.Committee, base *admin.RestartBase, bases []*
 	behind := map[chain.Validator]bool{}
 	for _, log := range bases {
 		for _, key := range log.Keys {
-			if seat, ok := committee.SeatOf(key); ok && log.Voting && (log.Hash == base.Hash || log.Rank.Compare(base.Rank) <= 0) {
+			if seat, ok := committee.SeatOf(key); ok && log.Sure && (log.Hash == base.Hash || log.Rank.Compare(base.Rank) <= 0) {
 				behind[seat] = true
 			}
 		}

@@ -198,7 +198,7 @@ func TestARestartDropsOnlyVotesThatNoMajorityCanHaveCast(t *testing.T) {
 	ahead.Propose()
 	w.expectOf(draft, exitDeclined, "")
 	for _, node := range nodes {
-		node.SetKeys(node.Network().Key(node.Health().Lane), nil)
+		node.Sure.Store(true)
 	}
 	w.expectOf(draft, 0, "Written to")
 }

@@ -77,7 +77,8 @@ func (k *keyRetireCommand) checkSigners(ctx context.Context, unsigned chain.Hand
 }
 
 type draftWaiverCommand struct {
-	Out string `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
+	Out         string `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
+	NeverForked bool   `help:"Let validators that have lost their notes make up the majority. If the chain has forked, both sides can then be sealed."`
 	clientFlags
 }
 
@@ -103,9 +104,9 @@ func (w *draftWaiverCommand) Run(ctx context.Context, out io.Writer) error {
 	if err := network.VerifyHandover(handover); err != nil {
 		return err
 	}
-	if _, signers, _ := network.HandoverTo(handover.Epoch); len(handover.Votes) < signers.Quorum() {
-		fmt.Fprintf(out, "Only %d of the %d validators before epoch %d have handed over, and even a waiver needs %d. Those on new hosts sign once they have it.\n\n",
-			len(handover.Votes), signers.Members(), handover.Epoch, signers.Quorum())
+	if _, signers, _ := network.HandoverTo(handover.Epoch); len(handover.Votes) < signers.Quorum() && !w.NeverForked {
+		return exitError{fmt.Errorf("only %d of the %d validators before epoch %d have handed over, and even a waiver needs %d. If others run on new hosts, see docs/seals.md",
+			len(handover.Votes), signers.Members(), handover.Epoch, signers.Quorum()), exitDeclined}
 	}
 	return createDraft(out, &actfile.File{Network: network, Act: network.WaiverAct(network.CommitteeOf(handover.Epoch))}, w.Out)
 }

@@ -37,7 +37,7 @@ func TestAKeyIsNotRetiredBeforeItsHandover(t *testing.T) {
 }
 
 // A validator without its note signs only once it has the waiver.
-func TestAWaiverIsDraftedBeforeAMajorityHasHandedOver(t *testing.T) {
+func TestAWaiverPrecedesItsMajorityOnlyOnTheOperatorsWord(t *testing.T) {
 	c := rpctest.StartIn(chain.LatestProtocol, nil, 1, rpc.Limits{})
 	defer c.Close()
 	node := c.Nodes[0]
@@ -46,7 +46,11 @@ func TestAWaiverIsDraftedBeforeAMajorityHasHandedOver(t *testing.T) {
 	node.Finalize()
 	for epoch := chain.Epoch(1); epoch <= 2; epoch++ {
 		path := filepath.Join(t.TempDir(), "waiver.act")
-		succeed(t, run(t.Context(), []string{"act", "draft", "waiver", "--out", path, "--node", node.URL}, io.Discard))
+		draft := []string{"act", "draft", "waiver", "--out", path, "--node", node.URL}
+		if err := run(t.Context(), draft, io.Discard); err == nil {
+			t.Fatal("validators without notes could make up the majority")
+		}
+		succeed(t, run(t.Context(), append(draft, "--never-forked"), io.Discard))
 		file, err := actfile.Load(path)
 		succeed(t, err)
 		for _, key := range c.OperatorKeys {

@@ -6,8 +6,11 @@
 
 **Cause.** A circle, from [an earlier fix](new-keys-vouch-for-a-second-sealed-side.md). The validator without a note waited for a waiver, and the command for that validator's vote.
 
-**Fix.** The command drafts a waiver for the first handover that has none, however few have signed. The validator's log asks for it.
+**A first fix was unsafe.** It drafted the waiver however few had signed. An independent test then sealed the same money twice: one key of four ran twice, and the validator without a note completed the handover on the second side.
+The nodes cannot tell that case from this one.
 
-**Cost.** None. A waiver still completes nothing without a majority.
+**Fix.** The draft is refused as before, but `--never-forked` gives the operators' word, so that they need no successor.
 
-**Test.** `TestAWaiverIsDraftedBeforeAMajorityHasHandedOver`.
+**Cost.** With that flag, each lost note counts as a liar across the change, and no proof shows it. Without it the bug is [still open](../../docs/known-issues.md#halts).
+
+**Test.** `TestAWaiverPrecedesItsMajorityOnlyOnTheOperatorsWord` and `TestKnownIssueAHandoverCannotDoWithoutADeadValidatorAndALostNote`.

@@ -8,6 +8,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/api"
@@ -57,6 +58,8 @@ type Cluster struct {
 
 // A Node serves one replica. Node i gives lane i as its nearest.
 type Node struct {
+	// Sure is as in api.LogEnd.
+	Sure atomic.Bool
 	*chaintest.Node
 	URL string
 	// Stop ends its server, and returns once it has ended.
@@ -121,8 +124,8 @@ func (c *Cluster) Serve(prepared *chaintest.Node, limits rpc.Limits) *Node {
 		}
 		return prepared.Consent(restart, []chain.PrivateKey{c.KeyOf(cmp.Or(n.Network().Key(n.health.Lane), c.Genesis.Network.Key(n.health.Lane))), c.ValidatorKeys[n.health.Lane]}, replica.Standing{Sure: true, Round: chain.Round(n.health.Lane)})
 	}
-	config.Voter = func() ([]chain.PublicKey, chain.Term, bool) {
-		return []chain.PublicKey{n.Network().Key(n.Health().Lane)}, 0, false
+	config.Voter = func() api.LogEnd {
+		return api.LogEnd{Keys: []chain.PublicKey{n.Network().Key(n.Health().Lane)}, Sure: n.Sure.Load()}
 	}
 	config.Reports = func() []api.Report {
 		return n.Seals().SignReports([]chain.PrivateKey{c.KeyOf(cmp.Or(n.Network().Key(n.Health().Lane), c.Genesis.Network.Key(n.Health().Lane)))})

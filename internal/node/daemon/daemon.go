@@ -184,7 +184,7 @@ type Role struct {
 	Shed      func(*chain.Payment) *api.Error
 	NextNonce func(context.Context, chain.Address) uint64
 	Consent   func(context.Context, replica.ConsentRequest) (api.Consent, error)
-	Voter     func() ([]chain.PublicKey, chain.Term, bool)
+	Voter     func() api.LogEnd
 	Reports   func() []api.Report
 }
 

@@ -85,8 +85,8 @@ type Config struct {
 	NextNonce func(context.Context, chain.Address) uint64
 	// Consent is a validator's, as in replica.Writer.
 	Consent func(ctx context.Context, restart replica.ConsentRequest) (api.Consent, error)
-	// Voter returns a validator's keys, the term of the last entry in its log, and whether it is forgetful, as in api.LogEnd.
-	Voter func() ([]chain.PublicKey, chain.Term, bool)
+	// Voter returns a validator's Keys, Term, Forgetful and Sure.
+	Voter func() api.LogEnd
 	// Reports returns a validator's, as in api.Seal.
 	Reports func() []api.Report
 	// Checked reports whether the node has read its history back.

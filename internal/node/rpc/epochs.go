@@ -96,13 +96,13 @@ func (c *call) logEnd() *api.LogEnd {
 	if c.server.Voter == nil {
 		return nil
 	}
-	keys, term, forgetful := c.server.Voter()
+	own := c.server.Voter()
 	head, succession := c.server.Replica.Epochs.LogEnd()
 	if head.Header.Seq == 0 {
 		return nil
 	}
 	return &api.LogEnd{
-		Header: head.Header, Term: max(term, head.Header.Term), Keys: keys, Forgetful: forgetful,
+		Header: head.Header, Term: max(own.Term, head.Header.Term), Keys: own.Keys, Forgetful: own.Forgetful, Sure: own.Sure,
 		Succession: append([]*chain.Act{}, succession...), Ending: encodeEnding(head.Ending()),
 	}
 }

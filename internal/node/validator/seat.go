@@ -208,12 +208,12 @@ func (n *node) TurnedAway() {
 }
 
 // voter implements rpc.Config.Voter. It asks the disk, since a validator without a seat has no core.
-func (n *node) voter() (keys []chain.PublicKey, last chain.Term, forgetful bool) {
-	keys = []chain.PublicKey{n.Key.Public()}
+func (n *node) voter() api.LogEnd {
+	keys := []chain.PublicKey{n.Key.Public()}
 	if report := n.seat.Load(); report != nil {
 		keys = report.held
 	}
-	return keys, chainlog.LastTerm(n.store), n.forgetful()
+	return api.LogEnd{Keys: keys, Term: chainlog.LastTerm(n.store), Forgetful: n.forgetful(), Sure: n.currentView().Sure}
 }
 
 // consent answers a request to consent to a restart. A validator that waits for a seat can, since the restart may give it one.

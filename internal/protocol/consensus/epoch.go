@@ -185,7 +185,7 @@ func (c *Core) Consent(restart replica.ConsentRequest) (api.Consent, error) {
 		return api.Consent{}, fmt.Errorf("%w: %w", replica.ErrNoConsent, err)
 	}
 	consent, err := c.Replica.Consent(restart, c.seat.keys, replica.Standing{
-		Sure: c.seat.held && c.election.Sure(), Empty: c.log.Trust.Lost(), OnceLocked: c.election.Report().OnceLocked,
+		Sure: c.seat.held && c.election.Sure(), Empty: c.log.Trust.Lost(), OnceLocked: c.election.OnceLocked(),
 		Waited: c.hasWaitedAt(restart.Certificate.Seq), Round: c.log.Raft.Term().Round(), LastTerm: c.log.Raft.Last().Term,
 	})
 	if err == nil && !restart.DryRun {

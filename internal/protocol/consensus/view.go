@@ -25,8 +25,8 @@ const finalFreshFor = 950 * time.Millisecond
 type View struct {
 	// Voting says that the validator has caught up since it started.
 	Voting bool
-	// DiskLost is as in chainlog.Trust, and Undivided as in election.Election.
-	DiskLost, Undivided bool
+	// DiskLost is as in chainlog.Trust, and Sure and Undivided as in election.Election.
+	DiskLost, Sure, Undivided bool
 	// DiskStuck says that it cannot vote now all the same, because its disk does not finish its syncs.
 	DiskStuck bool
 	// BacksOff says that it does without sub-blocks, because its link is too thin for them.
@@ -93,7 +93,7 @@ func (c *Core) View() View {
 	}
 	view.Head, view.Locked, view.HeadTerm = c.log.Head().Seq, c.log.Locked().Seq, c.log.Raft.Last().Term
 	view.DiskLost, view.Undivided, view.SyncedLock = c.log.Trust.Lost(), c.election.Undivided(), c.log.SyncedLock()
-	view.RenewsMarker = c.election.Rejoined()
+	view.RenewsMarker, view.Sure = c.election.Rejoined(), c.seat.held && c.election.Sure()
 	view.BacksOff = c.health.Flow.BacksOff()
 	view.Load, view.Queue = c.health.Figures()
 	view.Awaited, _, _ = c.follower.Next()

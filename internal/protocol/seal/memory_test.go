@@ -116,3 +116,15 @@ func TestARemovedValidatorOnABackupHandsOverOnlyIfItsNoteLeadsToTheBase(t *testi
 		}
 	}
 }
+
+func TestKnownIssueAHandoverCannotDoWithoutADeadValidatorAndALostNote(t *testing.T) {
+	b := newTable(t)
+	m := b.members[0]
+	b.chain.ChangeValidators(chain.Edit{Kind: chain.RemoveValidator, Validator: 3})
+	m.Sealer, m.undivided, b.members[3].down = seal.New(m.Reader, m, seal.Note{}), true, true
+	for range 3 {
+		b.chain.Finalize()
+		b.run()
+	}
+	knownissue.Expect(t, "two votes are too few for a waiver", len(m.Seals().Handovers.To(1).Votes) == 2)
+}

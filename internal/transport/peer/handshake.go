@@ -112,6 +112,9 @@ func (id *identity) dial(ctx context.Context, address string, to chain.Validator
 	if err = id.net.Handshake(ctx, transport.ValidatorName(int(to)), dialRoundTrips-1); err == nil {
 		reached, err = id.greet(ctx, tls.Client(conn, id.tls), c)
 	}
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		err = fmt.Errorf("%w: %w", errStalled, err)
+	}
 	if err == nil && reached.peer != to {
 		err = fmt.Errorf("%s is validator %d: the peer addresses are out of order", address, reached.peer)
 	}
@@ -121,6 +124,9 @@ func (id *identity) dial(ctx context.Context, address string, to chain.Validator
 	reached.purpose = c
 	return reached, err
 }
+
+// errStalled means that a connection was accepted, and got no further.
+var errStalled = errors.New("the handshake has stalled")
 
 // errNoLink means that a connection was only a call.
 var errNoLink = errors.New("it wanted no link")

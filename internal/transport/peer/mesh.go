@@ -169,11 +169,13 @@ func (m *Mesh) Close() {
 }
 
 func (m *Mesh) keepDialling(ctx context.Context, r *remote, purpose purpose) {
-	complaint, refusals := "", 0
+	complaint, refusals, triesSmall := "", 0, false
 	for ctx.Err() == nil {
 		// Both purposes dial side by side, because a validator that returns needs history at once.
 		if id := m.identity.Load(); id.leases[r.index] != nil {
-			conn, err := id.dial(r.dialContext(ctx), m.Address(id.network, r.index), r.index, purpose)
+			conn, err := id.dial(r.dialContext(ctx, triesSmall), m.Address(id.network, r.index), r.index, purpose)
+			// A path cannot show its fault before the first live link. But the peer may only be paused, so bulk waits for that verdict.
+			triesSmall = !triesSmall && purpose == live && errors.Is(err, errStalled)
 			if err == nil {
 				if complaint, refusals = "", 0; m.serve(id, conn) {
 					continue

@@ -84,8 +84,8 @@ func (r *remote) stats() Stats {
 }
 
 // dialContext asks for small segments on a faulty path. If that has stalled the last connection, it would stall the next one's handshake too.
-func (r *remote) dialContext(ctx context.Context) context.Context {
-	if r.losesLarge.Load() {
+func (r *remote) dialContext(ctx context.Context, triesSmall bool) context.Context {
+	if triesSmall || r.losesLarge.Load() {
 		return transport.WithSmallSegments(ctx)
 	}
 	return ctx
