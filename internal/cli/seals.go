@@ -77,8 +77,7 @@ func (k *keyRetireCommand) checkSigners(ctx context.Context, unsigned chain.Hand
 }
 
 type draftWaiverCommand struct {
-	Out         string `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
-	NeverForked bool   `help:"Let validators that have lost their notes make up the majority. If the chain has forked, both sides can then be sealed."`
+	Out string `required:"" placeholder:"FILE" help:"The file to make. It must not exist."`
 	clientFlags
 }
 
@@ -96,17 +95,15 @@ func (w *draftWaiverCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	unwaived := slices.IndexFunc(answer.Incomplete, func(h *chain.Handover) bool { return h.Waiver == nil })
-	if unwaived < 0 {
-		return exitError{errors.New("every handover is complete or has its waiver, so there is nothing to waive"), exitDeclined}
+	if len(answer.Incomplete) == 0 {
+		return exitError{errors.New("every handover is complete, so there is nothing to waive"), exitDeclined}
 	}
-	network, handover := c.Network(), answer.Incomplete[unwaived]
+	network, handover := c.Network(), answer.Incomplete[0]
 	if err := network.VerifyHandover(handover); err != nil {
 		return err
 	}
-	if _, signers, _ := network.HandoverTo(handover.Epoch); len(handover.Votes) < signers.Quorum() && !w.NeverForked {
-		return exitError{fmt.Errorf("only %d of the %d validators before epoch %d have handed over, and even a waiver needs %d. If others run on new hosts, see docs/seals.md",
-			len(handover.Votes), signers.Members(), handover.Epoch, signers.Quorum()), exitDeclined}
+	if _, signers, _ := network.HandoverTo(handover.Epoch); len(handover.Votes) < signers.Quorum() {
+		return exitError{fmt.Errorf("only %d of the %d validators before epoch %d have handed over, and even a waiver needs %d", len(handover.Votes), signers.Members(), handover.Epoch, signers.Quorum()), exitDeclined}
 	}
 	return createDraft(out, &actfile.File{Network: network, Act: network.WaiverAct(network.CommitteeOf(handover.Epoch))}, w.Out)
 }

@@ -9,7 +9,6 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
-	"kestrel/internal/state/actfile"
 	"kestrel/internal/state/keyfile"
 )
 
@@ -36,26 +35,15 @@ func TestAKeyIsNotRetiredBeforeItsHandover(t *testing.T) {
 	succeed(t, run(t.Context(), retire, io.Discard))
 }
 
-// A validator without its note signs only once it has the waiver.
-func TestAWaiverPrecedesItsMajorityOnlyOnTheOperatorsWord(t *testing.T) {
+// A waiver lets validators without their notes sign, and those may have sealed another side.
+func TestNoWaiverIsDraftedBeforeAMajorityHasHandedOver(t *testing.T) {
 	c := rpctest.StartIn(chain.LatestProtocol, nil, 1, rpc.Limits{})
 	defer c.Close()
 	node := c.Nodes[0]
 	node.ChangeValidators(c.Rekey(1))
-	node.ChangeValidators(c.Rekey(2))
 	node.Finalize()
-	for epoch := chain.Epoch(1); epoch <= 2; epoch++ {
-		path := filepath.Join(t.TempDir(), "waiver.act")
-		draft := []string{"act", "draft", "waiver", "--out", path, "--node", node.URL}
-		if err := run(t.Context(), draft, io.Discard); err == nil {
-			t.Fatal("validators without notes could make up the majority")
-		}
-		succeed(t, run(t.Context(), append(draft, "--never-forked"), io.Discard))
-		file, err := actfile.Load(path)
-		succeed(t, err)
-		for _, key := range c.OperatorKeys {
-			file.Act.Approve(key)
-		}
-		succeed(t, node.Seals().Handovers.Take(&chain.Handover{Epoch: epoch, Waiver: &chain.EndProof{Act: file.Act}}))
+	err := run(t.Context(), []string{"act", "draft", "waiver", "--out", filepath.Join(t.TempDir(), "waiver.act"), "--node", node.URL}, io.Discard)
+	if err == nil || !strings.Contains(err.Error(), "even a waiver needs") {
+		t.Errorf("the draft gives %v", err)
 	}
 }

@@ -1,4 +1,4 @@
-# Sealing ended for good if a dead validator was removed while another was on a new host
+# Sealing ends for good if a dead validator is removed while another is on a new host
 
 **Found by** an independent test of the fixes.
 
@@ -6,11 +6,9 @@
 
 **Cause.** A circle, from [an earlier fix](new-keys-vouch-for-a-second-sealed-side.md). The validator without a note waited for a waiver, and the command for that validator's vote.
 
-**A first fix was unsafe.** It drafted the waiver however few had signed. An independent test then sealed the same money twice: one key of four ran twice, and the validator without a note completed the handover on the second side.
+**The fix was unsafe.** It drafted the waiver however few had signed. An independent test then sealed the same money twice: one key of four ran twice, and the validator without a note completed the handover on the second side.
 The nodes cannot tell that case from this one.
 
-**Fix.** The draft is refused as before, but `--never-forked` gives the operators' word, so that they need no successor.
+**Still open,** since that fix was taken back: see [the known issues](../../docs/known-issues.md#halts). A flag for the operators' word was built and removed too. With it each lost note counts as a liar, and no proof shows that.
 
-**Cost.** With that flag, each lost note counts as a liar across the change, and no proof shows it. Without it the bug is [still open](../../docs/known-issues.md#halts).
-
-**Test.** `TestAWaiverPrecedesItsMajorityOnlyOnTheOperatorsWord` and `TestKnownIssueAHandoverCannotDoWithoutADeadValidatorAndALostNote`.
+**Test.** `TestNoWaiverIsDraftedBeforeAMajorityHasHandedOver` and `TestKnownIssueAHandoverCannotDoWithoutADeadValidatorAndALostNote`.
