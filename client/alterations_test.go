@@ -52,6 +52,9 @@ func (f *forger) each(t *testing.T, check func() error) {
 		t.Fatal("the call got no such answer")
 	}
 	for how := range f.ways {
+		if raceDetector && strings.Count(how, ".") > 1 {
+			continue
+		}
 		f.mu.Lock()
 		f.next = how
 		f.mu.Unlock()

@@ -204,7 +204,7 @@ func (m *market) end(adopt bool) {
 	if !adopt {
 		return
 	}
-	time.Sleep(10 * time.Minute)
+	time.Sleep(chain.MaxLifetime)
 	m.runSealing(next)
 	m.stopIndex()
 	m.startIndex(client.Config{URLs: next.URLs(), ChainID: next.Network.Network.ID, ParentURLs: m.URLs()})
@@ -416,6 +416,9 @@ func (m *market) readCalls() []call {
 func TestEveryCallWorksAtEveryLevel(t *testing.T) {
 	for _, befalls := range []condition{healthy, unsealed, pruned, newEpoch, private, privateOld, ended, succeeded} {
 		for level := chain.Provisional; level <= chain.Sealed; level++ {
+			if raceDetector && level != chain.Sealed {
+				continue
+			}
 			memnet.Run(t, fmt.Sprint(befalls, " at ", level), func(t *testing.T) {
 				m := openMarket(t, befalls)
 				for _, c := range slices.Concat(m.readCalls(), m.purchaseCalls(), m.requestCalls(), m.shopCalls()) {
