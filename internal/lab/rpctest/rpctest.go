@@ -217,7 +217,11 @@ func (c *Cluster) Accept(payment *chain.Payment, reply func(api.Acceptance, *api
 func (c *Cluster) enqueue(payment *chain.Payment) (api.Acceptance, *api.Error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.Slot > payment.Expiry.LastSlot() {
+	slot := c.Slot
+	if c.Proposer != nil { // Blocks that a test closes early put the chain ahead of the clock.
+		slot = max(slot, c.Proposer.Head().Header.Slot)
+	}
+	if slot > payment.Expiry.LastSlot() {
 		return api.Acceptance{}, api.Refusef(api.CodeExpired, "expired")
 	}
 	receipt := chain.Receipt{ID: c.ID(payment.Purchase), Purchase: payment.Purchase, Signer: payment.Signer}
@@ -228,7 +232,7 @@ func (c *Cluster) enqueue(payment *chain.Payment) (api.Acceptance, *api.Error) {
 		receipt = payment.Unexecuted()
 	}
 	c.accepted = append(c.accepted, receipt)
-	return api.Acceptance{Lane: payment.Lane, LastSlot: c.Slot + 1}, nil
+	return api.Acceptance{Lane: payment.Lane, LastSlot: slot + 1}, nil
 }
 
 // Lose is an Interceptor for a lane that accepts a payment and then dies.
