@@ -7,7 +7,8 @@
 **Cause.** A seal was sent only in answer to a signature for a block that it covers. In a pause all sign later blocks.
 
 **Fix.** From eight seconds into a pause, each validator sends its latest seal to its peers in turn.
+A read node had the same fault: it dropped the seal if a snapshot had skipped that block. It now tries again every two seconds, until it has the block's hash.
 
 **Cost.** One seal, under 2 kB, from each validator every two seconds of a pause.
 
-**Test.** `TestAValidatorThatReturnsInAPauseGetsTheLastSeal`.
+**Test.** `TestAValidatorThatReturnsInAPauseGetsTheLastSeal` and `TestTheLastSealWaitsUntilTheNodeHasItsBlock`.

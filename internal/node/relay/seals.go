@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"kestrel/chain"
@@ -72,14 +73,20 @@ func (in sealIntake) take(r *replica.Reader, news *sealNews) error {
 	return err
 }
 
+// run keeps trying a seal whose block the node lacks, as after a snapshot. While sealing is paused, no other will come.
 func (in sealIntake) run(ctx context.Context, r *replica.Reader) {
+	var seal *chain.Attestation
+	var again <-chan time.Time
 	for {
 		select {
-		case seal := <-in:
-			awaitLock(ctx, r, seal.Seq())
-			_ = r.Seals().Take(seal) // The node says so if no good seal comes.
+		case seal = <-in:
+		case <-again:
 		case <-ctx.Done():
 			return
+		}
+		awaitLock(ctx, r, seal.Seq())
+		if again = nil; errors.Is(r.Seals().Take(seal), replica.ErrUnsealable) { // The node says so if no good seal comes.
+			again = time.After(sealPatience)
 		}
 	}
 }
