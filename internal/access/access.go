@@ -244,10 +244,10 @@ func (l *List) Find(token string) *Holder { return (*l.holders.Load())[HashOf(to
 // Has reports whether the token with a hash is listed.
 func (l *List) Has(hash chain.Hash) bool { return (*l.holders.Load())[hash] != nil }
 
-// LimitedIDs returns those of the tokens that are for some accounts or groups only.
-func (l *List) LimitedIDs() (ids []string) {
+// IDsListing returns those of the limited tokens that list an account itself, and not only a group that has it.
+func (l *List) IDsListing(account chain.Address) (ids []string) {
 	for id, holder := range *l.byID.Load() {
-		if holder.Limited() {
+		if holder.Limited() && holder.listed.Has(account) {
 			ids = append(ids, id)
 		}
 	}

@@ -53,6 +53,20 @@ func TestARestoreLosesNoRevocation(t *testing.T) {
 	}
 }
 
+func TestARestoreUnderAnotherNameLosesNoRevocation(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, prefix := newFixture(t, "sqlite", memnet.New()), filepath.Join(t.TempDir(), "index.token.conflict-")
+		f.conflictFile = prefix + "00000001"
+		got := f.lastWordsAfterARestore(func(s *service) bool {
+			f.conflictFile = prefix + "00000002"
+			return s.stop() == nil
+		})
+		if got != "received revoked received" {
+			t.Errorf("the last words are %s", got)
+		}
+	})
+}
+
 func TestKnownIssueARestoreOnAnotherHostLosesARevocation(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := newFixture(t, "sqlite", memnet.New())
@@ -95,14 +109,68 @@ func TestRowsThatPgRestoreIsStillLoadingGiveNoAnswer(t *testing.T) {
 	})
 }
 
+// asOfAnEarlierRelease leaves a stopped index's database to be upgraded, with an endpoint whose id does not say who added it.
+func (f *fixture) asOfAnEarlierRelease(r *receiver) {
+	must(f.sql().Exec("UPDATE endpoints SET id = 'ep_older' WHERE id = $1", r.endpoint.ID))
+	must(f.sql().Exec("DELETE FROM migrations WHERE number > 10; " + undoSchema11))
+	r.endpoint.ID = "ep_older"
+}
+
+func TestAnOlderEndpointGoesOnWhenItsAccountLeavesAGroup(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		s, shop := f.start().catchUp(), f.newReceiver()
+		s.addEndpoint(shop, f.Address(1), chain.Final)
+		must(0, s.stop())
+		f.asOfAnEarlierRelease(shop)
+		for _, members := range [][]int{{2, 1}, {2}} {
+			f.node.Finalize(f.Purchase(0, 1, 1))
+			s = f.start(f.withAcme(members...)).catchUp()
+			time.Sleep(5 * time.Second)
+			must(0, s.stop())
+		}
+		if heard := types(shop.messages()); len(heard) != 2 {
+			t.Errorf("the shop has heard %v", heard)
+		}
+	})
+}
+
+func TestAnOlderEndpointThatIsLoadedIntoANewDatabaseWaitsForAReplay(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		s, shop, backup := f.start().catchUp(), f.newReceiver(), filepath.Join(t.TempDir(), "backup.db")
+		s.addEndpoint(shop, f.Address(1), chain.Final)
+		must(0, s.stop())
+		f.asOfAnEarlierRelease(shop)
+		must(f.sql().Exec("VACUUM INTO $1", backup))
+
+		f.source = filepath.Join(t.TempDir(), "new.db")
+		f.node.Finalize(f.Purchase(0, 1, 1))
+		must(0, f.start(f.withTokenFor(2)).catchUp().stop())
+		must(f.sql().Exec("ATTACH '" + backup + "' AS backup; INSERT INTO endpoints SELECT * FROM backup.endpoints"))
+		s = f.start(f.withTokenFor(2)).catchUp()
+		for range 20 {
+			time.Sleep(time.Second)
+			f.node.Finalize()
+		}
+		if len(shop.messages()) > 0 {
+			t.Fatalf("without its token, the shop has heard %v", types(shop.messages()))
+		}
+		s.awaitStatus("it names the endpoint", func(status api.IndexStatus) bool { return strings.Contains(status.Problem, "ep_older") })
+		s.replay(shop, `{"from": 0, "only_failed": true}`)
+		if heard := s.heardInOrder(shop, 1); len(heard) != 1 {
+			t.Errorf("after a replay, it has heard %v", types(heard))
+		}
+	})
+}
+
 func TestAnEndpointThatNamesNoTokenStopsWithItsShopsToken(t *testing.T) {
 	onBothDatabases(t, func(t *testing.T, f *fixture) {
 		s, shop, own := f.start().catchUp(), f.newReceiver(), f.newReceiver()
 		s.addEndpoint(shop, f.Address(1), chain.Final)
 		s.addEndpoint(own, f.Address(1), chain.Final)
 		must(0, s.stop())
-		must(f.sql().Exec("UPDATE endpoints SET id = 'ep_older' WHERE id = $1", shop.endpoint.ID))
-		shop.endpoint.ID = "ep_older"
+		f.asOfAnEarlierRelease(shop)
 		f.node.Finalize(f.Purchase(0, 1, 1))
 		s = f.start(f.withTokenFor(1))
 		s.drain(shop)

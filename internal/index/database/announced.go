@@ -6,7 +6,9 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/go-json-experiment/json"
@@ -39,20 +41,54 @@ type announcementLog struct {
 	open map[announcement]api.Timestamp
 	// settled counts the file's lines that are no longer open. To read one of those again does no harm.
 	settled int
+	// borrowed are from other databases' files, which stay as they are, since their indexes may be running.
+	borrowed map[announcement]bool
 }
 
+// borrowedLife is how far the final time may pass a borrowed announcement. An index that is beyond that has reviewed it in an earlier run.
+const borrowedLife api.Timestamp = 24 * 60 * 60 * 1000
+
+// load also reads the files whose names differ only after the last hyphen. The database may be a restored copy of one of theirs.
+// If it is not, it lacks their endpoints, and the review passes over them.
 func (l *announcementLog) load() error {
-	l.open = map[announcement]api.Timestamp{}
-	text, err := os.ReadFile(l.path)
+	l.open, l.borrowed = map[announcement]api.Timestamp{}, map[announcement]bool{}
+	folder, name := filepath.Split(l.path)
+	if prefix := name[:strings.LastIndex(name, "-")+1]; prefix != "" {
+		entries, _ := os.ReadDir(filepath.Clean(folder))
+		for _, entry := range entries {
+			if entry.Name() != name && strings.HasPrefix(entry.Name(), prefix) {
+				others, _ := readAnnouncements(folder + entry.Name()) // It may be another user's.
+				for _, a := range others {
+					l.open[a], l.borrowed[a] = a.Time, true
+				}
+			}
+		}
+	}
+	own, err := readAnnouncements(l.path)
+	for _, a := range own {
+		l.open[a], l.borrowed[a] = a.Time, false
+	}
+	return err
+}
+
+func readAnnouncements(path string) (all []announcement, _ error) {
+	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	}
 	for line := range bytes.Lines(text) {
 		if a := new(announcement); json.Unmarshal(line, a) == nil { // A crash may have cut one short.
-			l.open[*a] = a.Time
+			all = append(all, *a)
 		}
 	}
-	return err
+	return all, err
+}
+
+// skipReviewed takes the final time at which a Writer begins. Without it, each start would repeat the revocations whose messages have been deleted.
+func (l *announcementLog) skipReviewed(final api.Timestamp) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.open, func(a announcement, _ api.Timestamp) bool { return l.borrowed[a] && a.Time+borrowedLife < final })
 }
 
 func linesOf(announcements []announcement) (text []byte) {

@@ -16,6 +16,9 @@ type Pause struct {
 	Tokens string
 }
 
+// JustUpgraded is the Tokens that the migration gives each endpoint which it finds. One that is loaded later has no Pause at all.
+const JustUpgraded = "?"
+
 // Pauses returns what SavePauses has saved.
 func (db *DB) Pauses(ctx context.Context) ([]Pause, error) {
 	return collect(ctx, db.reads, func(p *Pause) []any { return []any{&p.Endpoint, &p.Gone, &p.Until, &p.Tokens} }, "SELECT endpoint, gone, until_ms, tokens FROM pauses")

@@ -54,6 +54,7 @@ func (db *DB) NewWriter(ctx context.Context, chainID chain.Hash, scope Scope) (*
 	if err != nil {
 		return nil, err
 	}
+	db.announced.skipReviewed(w.progress.FinalTime)
 	// A restored database has forgotten the sequence numbers that shops have seen. The clock has not: it runs faster than they do.
 	w.progress.messages = max(w.progress.messages, uint64(max(time.Now().UnixMicro(), 0)))
 	if w.progress.ChainID != chainID {

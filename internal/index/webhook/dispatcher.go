@@ -235,12 +235,20 @@ func (d *Dispatcher) lacksAny(tokens string, endpoint *api.WebhookEndpoint) bool
 
 const tokenSeparator, operatorsSuffix = "_by_", "_op"
 
+// unknownToken is no token's ID, so it counts as withdrawn.
+const unknownToken = "unknown"
+
 // presumeTokens returns the shops' tokens that may have added an endpoint, if an earlier release did not note who did.
-func (d *Dispatcher) presumeTokens(endpoint *api.WebhookEndpoint) string {
-	if d.config.Access == nil || strings.Contains(endpoint.ID, tokenSeparator) || strings.HasSuffix(endpoint.ID, operatorsSuffix) {
+// A group's token is none of them, since each release with groups has named the token.
+// After a backup's return they are unknown: one may have been withdrawn meanwhile.
+func (d *Dispatcher) presumeTokens(endpoint *api.WebhookEndpoint, fromBackup bool) string {
+	if d.config.Access == nil || endpoint.Group != "" || strings.Contains(endpoint.ID, tokenSeparator) || strings.HasSuffix(endpoint.ID, operatorsSuffix) {
 		return ""
 	}
-	return strings.Join(slices.DeleteFunc(d.config.Access.LimitedIDs(), func(token string) bool { return d.lacksAny(token, endpoint) }), " ")
+	if fromBackup {
+		return unknownToken
+	}
+	return strings.Join(d.config.Access.IDsListing(endpoint.Account), " ")
 }
 
 // CheckPresumed names an endpoint that is paused for a token which may not have added it. It may be the operator's own.
@@ -256,7 +264,7 @@ func (d *Dispatcher) CheckPresumed() error {
 	if len(paused) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s is paused, since a token that may have added it no longer covers it; remove it, or ask for a replay to keep it", slices.Min(paused))
+	return fmt.Errorf("%s is paused, since it may have been added with a token that no longer covers it; remove it, or ask for a replay to keep it", slices.Min(paused))
 }
 
 // CheckURL says why an endpoint may not have this URL.
@@ -305,7 +313,7 @@ func (d *Dispatcher) Replay(ctx context.Context, id string, which api.WebhookRep
 	}
 	d.pauses.change(id, func(p *database.Pause) {
 		if p.Gone = false; d.lacksAny(p.Tokens, &c.sender.endpoint.WebhookEndpoint) {
-			p.Tokens = d.presumeTokens(&c.sender.endpoint.WebhookEndpoint)
+			p.Tokens = d.presumeTokens(&c.sender.endpoint.WebhookEndpoint, false)
 		}
 	})
 	c.wake()

@@ -34,7 +34,7 @@ func (p *pauses) change(id string, change func(*database.Pause)) {
 
 // match leaves one for each of the endpoints: the one that it has, or else the saved one, or else one with its presumed tokens.
 // It reports whether any needs saving.
-func (p *pauses) match(endpoints []database.Endpoint, rows []database.Pause, presume func(*api.WebhookEndpoint) string) bool {
+func (p *pauses) match(endpoints []database.Endpoint, rows []database.Pause, presume func(_ *api.WebhookEndpoint, fromBackup bool) string) bool {
 	saved := map[string]database.Pause{}
 	for _, row := range rows {
 		saved[row.Endpoint] = row
@@ -45,8 +45,9 @@ func (p *pauses) match(endpoints []database.Endpoint, rows []database.Pause, pre
 	p.byID, p.unsaved = map[string]database.Pause{}, map[string]bool{}
 	for i := range endpoints {
 		id := endpoints[i].ID
-		if p.byID[id] = cmp.Or(former[id], saved[id]); p.byID[id].Endpoint == "" {
-			p.byID[id] = database.Pause{Endpoint: id, Tokens: presume(&endpoints[i].WebhookEndpoint)}
+		p.byID[id] = cmp.Or(former[id], saved[id])
+		if fromBackup := p.byID[id].Endpoint == ""; fromBackup || p.byID[id].Tokens == database.JustUpgraded {
+			p.byID[id] = database.Pause{Endpoint: id, Tokens: presume(&endpoints[i].WebhookEndpoint, fromBackup)}
 		}
 		if p.byID[id] != saved[id] {
 			p.unsaved[id] = true

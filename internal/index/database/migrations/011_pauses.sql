@@ -11,3 +11,4 @@ CREATE TABLE pauses (
     until_ms BIGINT  NOT NULL,
     tokens   TEXT    NOT NULL
 );
+INSERT INTO pauses (endpoint, gone, until_ms, tokens) SELECT id, FALSE, 0, '?' FROM endpoints;
