@@ -341,7 +341,11 @@ func (f *follower) take(event api.Event, askHead func()) error {
 		f.Served()
 		f.contradicted = false
 	}
-	if f.pace.Heard(f.trail.head.Seq, uptime()-f.waitingSince, event.Stale) {
+	reached := f.trail.head.Seq
+	if event.Type == api.EventHeartbeat { // A quiet trail has no head until its first receipt.
+		reached = event.Position.Seq
+	}
+	if f.pace.Heard(reached, uptime()-f.waitingSince, event.Stale) {
 		askHead()
 	}
 	event.Stale = event.Stale || f.pace.Lags()

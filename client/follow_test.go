@@ -616,3 +616,18 @@ func TestEventsAreStaleForAsLongAsAQueueAgesThem(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuietShopIsCurrentBeforeItsFirstSale(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, 1)
+		f.Run()
+		time.Sleep(10 * time.Second)
+		began := time.Now()
+		for event, err := range f.Follow(f.ctx, api.SubscribeParams{Quiet: true, Accounts: []chain.Address{cafe}}) {
+			must(t, err)
+			if equal(t, event.Stale, false); time.Since(began) > 10*time.Second {
+				break
+			}
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package retry
 
 import (
+	"cmp"
 	"time"
 
 	"kestrel/api"
@@ -18,8 +19,9 @@ type Pace struct {
 	unasked time.Duration
 }
 
-// Heard takes the seq that the events have reached, and how long the last was waited for. It reports whether to ask the node how far it has got.
+// Heard takes the seq that the events have reached, or zero if the last does not tell, and how long the last was waited for. It reports whether to ask the node how far it has got.
 func (p *Pace) Heard(seq uint64, waited time.Duration, stale bool) (ask bool) {
+	seq = cmp.Or(seq, p.seq)
 	p.seq, p.age = seq, max(p.age+waited-timeToMake(p.seq, seq), 0)
 	if p.unasked += waited; stale || p.age < slipLimit || p.unasked < slipLimit {
 		return false

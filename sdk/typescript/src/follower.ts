@@ -131,7 +131,9 @@ export class Follower {
         const event = this.#take(undone ? { ...received, conflict: true, stale: true } : received);
         if (!event.stale) this.#refreshLock(node).catch(() => {}); // The stream does not depend on it.
         const now = performance.now();
-        if (pace.heard(this.#trail.head.seq, now - began, event.stale)) {
+        // A quiet trail has no head until its first receipt.
+        const { seq } = event.type === "heartbeat" ? event.position : this.#trail.head;
+        if (pace.heard(seq, now - began, event.stale)) {
           // It asks on the subscription's own connection, since a token may allow no other.
           link.connection
             .call<Status>("kestrel_status", {}, HEAD_PATIENCE_MS)

@@ -13,8 +13,9 @@ export class Pace {
   /** How long events have been waited for since the last question. */
   #unaskedMs = 0;
 
-  /** Takes the seq that the events have reached. Returns whether to ask the node how far it has got. */
+  /** Takes the seq that the events have reached, or zero if the last does not tell. Returns whether to ask the node how far it has got. */
   heard(seq: number, waitedMs: number, stale = false): boolean {
+    if (!(seq > 0)) seq = this.#seq;
     const steps = Math.max(seq - this.#seq, 0);
     [this.#seq, this.#ageMs] = [seq, Math.max(this.#ageMs + waitedMs - steps * PARTIAL_MS, 0)];
     this.#unaskedMs += waitedMs;

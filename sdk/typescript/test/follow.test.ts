@@ -303,3 +303,20 @@ test("one node's false position does not shut the others out", async (t) => {
   for await (const { position } of client.follow({}, { signal: AbortSignal.timeout(20_000) }))
     if (position.seq === 7) break;
 });
+
+test("a quiet shop is current before its first sale", async (t) => {
+  let seq = 1000;
+  const client = await connect(t, {
+    kestrel_status: () => ({ lane: 0, slot: 1, as_of: { ...as_of, seq } }),
+    kestrel_subscribe: (_, node) => {
+      const beat = setInterval(() => node.notify({ ...event(`heartbeat ${(seq += 1000)}`), skipped: 1000 }), 300);
+      t.after(() => clearInterval(beat));
+      return { cursor: "c" };
+    },
+    kestrel_block: () => ({}),
+  });
+  for await (const { position, stale } of client.follow({ quiet: true })) {
+    assert.ok(!stale || position.seq === 0); // The follower's own warning is for a silence.
+    if (position.seq > 10_000) break;
+  }
+});
