@@ -11,6 +11,7 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -294,6 +295,16 @@ func TestAPersonHasTimeToSignForALinkOrAPrintedCode(t *testing.T) {
 			must(t, err)
 		}
 	})
+}
+
+func TestKnownIssueAPromptAtALinkMustEndWithinTwentySeconds(t *testing.T) {
+	var err error
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		twiceAsSlow := hesitantSigner{hesitantSigner{f.AccountKeys[0]}}
+		_, err = f.PayRequest(f.ctx, twiceAsSlow, f.sell(client.Sale{Amount: 10, Lifetime: day}), client.PayOptions{})
+	})
+	knownissue.Expect(t, "the attempt expires", errors.Is(err, client.ErrExpired))
 }
 
 // attemptsAroundACrash has a poor payer try a request three times, each with a new client. The second call ends as it sends.
