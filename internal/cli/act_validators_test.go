@@ -99,7 +99,7 @@ func TestARestartKeepsWhatItsValidatorsHoldAndDropsNoOtherVote(t *testing.T) {
 	node := w.Serve(w.NewNode(replica.Options{}), rpc.Limits{})
 	node.LockAt(node.Seal(false, nil).Seq)
 	voted, own := node.Seal(true, nil), fmt.Sprint(node.Health().Lane)
-	w.expectOf([]string{"act", "draft", "restart", "--after-epoch=0", "--remove", own, "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", node.URL}, exitDeclined, "")
+	expectUnsafeRestart(w, []string{"act", "draft", "restart", "--after-epoch=0", "--remove", own, "--out", filepath.Join(t.TempDir(), "restart.act"), "--node", node.URL})
 
 	makeSole(node)
 	node.Propose()
@@ -196,7 +196,7 @@ func TestARestartDropsOnlyVotesThatNoMajorityCanHaveCast(t *testing.T) {
 		draft[len(draft)-1] += "," + nodes[len(nodes)-1].URL
 	}
 	ahead.Propose()
-	w.expectOf(draft, exitDeclined, "")
+	expectUnsafeRestart(w, draft)
 	for _, node := range nodes {
 		node.Sure.Store(true)
 	}
@@ -521,5 +521,13 @@ func TestAnActShowsASwitchOfVersionOnlyIfItMakesOne(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "change.act")
 		w.expectOf([]string{"act", "draft", "validators", flag, "--out", path, "--node", node.URL}, 0, want)
 		w.expectOf([]string{"act", "show", path}, 0, want)
+	}
+}
+
+func expectUnsafeRestart(w *wallet, args []string) {
+	w.t.Helper()
+	err := run(context.WithValue(w.t.Context(), dialerKey{}, w.DialContext), args, io.Discard)
+	if exit, _ := errors.AsType[exitError](err); exit.code != exitDeclined || !strings.Contains(err.Error(), "could undo final payments") {
+		w.t.Fatalf("%s: %v", args, err)
 	}
 }
