@@ -377,3 +377,22 @@ func TestAMemberThatWasRemovedComesBackAsANewcomer(t *testing.T) {
 		s.expectPerMember(acme, "map[2:[received]]")
 	})
 }
+
+func TestAnIndexThatIsBehindAppliesAGroupsEditWhereTheChainThenWas(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		withAcme, write := f.acmesFile(1)
+		s := f.start(withAcme).catchUp()
+		acme := s.addAcmesEndpoint(chain.Final)
+		f.node.Finalize()
+		s.catchUp()
+		stall := must(f.sql().Begin())
+		must(stall.Exec("UPDATE progress SET version = version"))
+		f.node.Finalize(f.Purchase(0, 1, 1), f.Purchase(0, 2, 1))
+		s.awaitStatus("it knows that it is behind", func(status api.IndexStatus) bool { return status.AsOf.Stale })
+		write(f.Address(2))
+		f.node.Finalize(f.Purchase(1, 0, 1), f.Purchase(2, 0, 1))
+		must(0, stall.Rollback())
+		s.expectPerMember(acme, "map[1:[received] 2:[sent]]")
+	})
+}

@@ -15,6 +15,9 @@ type audience struct {
 	of    map[chain.Address][]*Endpoint
 	db    *DB
 	scope Scope
+	// former has the endpoints of the groups that each account has left, while they may be owed some of its payments.
+	former  map[chain.Address][]formerEndpoint
+	reading *reading
 	// version is that of the table of endpoints, and groups the reading of their files.
 	version   uint64
 	groups    *access.GroupSet
@@ -32,6 +35,11 @@ type audience struct {
 	rereading map[string]backlog
 	// met are the new backlogs, until the Writer has noted which holds expired during them.
 	met []newBacklog
+}
+
+type formerEndpoint struct {
+	Endpoint
+	left Moment
 }
 
 // listeners returns the endpoints to tell about an account.
@@ -60,12 +68,13 @@ func (a *audience) isCurrent(version uint64, groups *access.GroupSet) bool {
 func (a *audience) next(ctx context.Context, tx transaction, groups *access.GroupSet, version uint64, p *Progress) (next audience, err error) {
 	head := p.Head.Seq
 	next = audience{of: map[chain.Address][]*Endpoint{}, db: a.db, scope: a.scope, version: version, groups: groups, behind: map[string]bool{}, rereading: map[string]backlog{}}
+	next.former = map[chain.Address][]formerEndpoint{}
 	if next.met, err = meetEndpoints(ctx, tx, head, p.Lineage); err != nil {
 		return next, err
 	}
 	all, err := loadBacklogs(ctx, tx, "owed_to IS NOT NULL ORDER BY id")
 	if next.endpoints = len(all); err == nil {
-		err = next.followGroups(ctx, tx, a, all, Moment{p.Locked, p.Time})
+		err = next.followGroups(ctx, tx, a, all, p)
 	}
 	for i := 0; i < len(all) && err == nil; i++ {
 		err = next.admit(ctx, tx, a, &all[i], head)
@@ -94,6 +103,7 @@ func (a *audience) admit(ctx context.Context, tx transaction, before *audience, 
 			a.of[member] = append(a.of[member], byMoment[joined])
 		}
 	}
+	a.admitFormer(e, group)
 	owed := b.Within(Span{To: PositionOf(head+1, 0)})
 	if before.servesWhilePaused(e, group) {
 		owed = before.rereading[e.ID].Span
@@ -105,6 +115,15 @@ func (a *audience) admit(ctx context.Context, tx transaction, before *audience, 
 		a.rereading[e.ID] = backlog{*e, owed}
 	}
 	return openBacklog(ctx, tx, e.ID, head)
+}
+
+func (a *audience) admitFormer(e *Endpoint, group *access.Group) {
+	list := a.lists[e.Group]
+	for _, d := range list.departed {
+		if !list.isUndone(d, group) && a.scope.Holds(d.account) {
+			a.former[d.account] = append(a.former[d.account], formerEndpoint{Endpoint{e.WebhookEndpoint, e.Added, d.joined}, d.left})
+		}
+	}
 }
 
 // servesWhilePaused reports whether an endpoint is paused, but hears of all of a group's members.

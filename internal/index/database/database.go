@@ -52,7 +52,9 @@ type DB struct {
 	log       walState
 	// knownEndpoints is how many the latest Writer has read.
 	knownEndpoints atomic.Int64
-	announced      announcementLog
+	// reading is that of the groups by which the latest Writer goes.
+	reading   atomic.Pointer[reading]
+	announced announcementLog
 }
 
 // A dialect holds what differs between SQLite and PostgreSQL.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
@@ -17,6 +18,52 @@ type memberList struct {
 	// joined has the members and the absent ones. While the file is missing or faulty, it also has anybody.
 	joined map[chain.Address]Moment
 	absent access.Absences
+	// departed are the members that left at a moment which the database had not reached. They are not saved.
+	departed []departure
+}
+
+type departure struct {
+	account      chain.Address
+	joined, left Moment
+}
+
+// A reading is a state of the groups' files, and the latest moment at which they are known to have been in it.
+// That dates the next edit for a Writer that is behind. A file's own time could not: it is that of its last edit, by another clock.
+type reading struct {
+	groups *access.GroupSet
+	stood  atomic.Pointer[Moment]
+}
+
+// NotePresent takes a moment that the chain has reached.
+func (db *DB) NotePresent(present Moment) {
+	if r := db.reading.Load(); r != nil && r.groups == db.groups.Latest() {
+		r.stood.Store(&present)
+	}
+}
+
+// end returns the moment from which the next edit counts. A nil reading has stood as far as the database has got.
+func (r *reading) end(p *Progress) Moment {
+	if r != nil && r.stood.Load().Locked > p.Head.Seq {
+		return *r.stood.Load()
+	}
+	return Moment{p.Locked, p.Time}
+}
+
+// noteDepartures must come before follow, which may forget when they joined.
+func (l *memberList) noteDepartures(before, after *access.GroupSet, now Moment, locked uint64) {
+	was, _ := before.Find(l.name)
+	is, _ := after.Find(l.name)
+	l.departed = slices.DeleteFunc(l.departed, func(d departure) bool { return d.left.Locked <= locked || l.isUndone(d, was) })
+	for account, joined := range l.joined {
+		if now.Locked > locked && was.Has(account) && !is.Has(account) {
+			l.departed = append(l.departed, departure{account, joined, now})
+		}
+	}
+}
+
+// isUndone reports whether a member is back in a group as if it had never left.
+func (l *memberList) isUndone(d departure, group *access.Group) bool {
+	return group.Has(d.account) && (l.joined[d.account] == d.joined || l.joined[d.account].Locked < d.left.Locked)
 }
 
 // anybody stands for the accounts that a missing or faulty file may hide. They count as having joined when the fault began.
@@ -90,19 +137,17 @@ func (l *memberList) forgetRemoved(ctx context.Context, db *DB, tx transaction, 
 }
 
 // followGroups brings up to date the lists of the groups that some endpoints name, and deletes the others.
-func (a *audience) followGroups(ctx context.Context, tx transaction, before *audience, all []backlog, now Moment) (err error) {
-	a.lists = map[string]*memberList{}
+func (a *audience) followGroups(ctx context.Context, tx transaction, before *audience, all []backlog, p *Progress) (err error) {
+	now := before.reading.end(p)
+	a.lists, a.reading = map[string]*memberList{}, &reading{groups: a.groups}
+	a.reading.stood.Store(&now)
+	a.db.reading.Store(a.reading)
 	for i := range all {
 		name := all[i].Group
 		if name == "" || a.lists[name] != nil {
 			continue
 		}
-		if a.lists[name] = before.lists[name]; a.lists[name] == nil || len(a.lists[name].joined) == 0 {
-			if a.lists[name], err = loadMemberList(ctx, tx, name); err != nil {
-				return err
-			}
-		}
-		if err := a.lists[name].follow(ctx, a.db, tx, a.groups, now); err != nil {
+		if a.lists[name], err = a.followGroup(ctx, tx, before, name, now, p); err != nil {
 			return err
 		}
 		for _, end := range a.lists[name].absent {
@@ -121,4 +166,16 @@ func (a *audience) followGroups(ctx context.Context, tx transaction, before *aud
 		}
 	}
 	return err
+}
+
+func (a *audience) followGroup(ctx context.Context, tx transaction, before *audience, name string, now Moment, p *Progress) (*memberList, error) {
+	if list := before.lists[name]; list != nil && len(list.joined) > 0 {
+		list.noteDepartures(before.groups, a.groups, now, p.Locked)
+		return list, list.follow(ctx, a.db, tx, a.groups, now)
+	}
+	list, err := loadMemberList(ctx, tx, name)
+	if err != nil {
+		return nil, err
+	}
+	return list, list.follow(ctx, a.db, tx, a.groups, Moment{p.Locked, p.Time}) // A saved list may be older than any reading.
 }

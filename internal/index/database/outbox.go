@@ -48,12 +48,17 @@ func (o *outbox) refresh(ctx context.Context, tx transaction, version uint64, p 
 
 // announce adds a message for each endpoint that a receipt concerns. count is the latest sequence number.
 func (o *outbox) announce(about *entry, count *uint64) {
-	if about.Outcome != chain.Paid || len(o.audience.of) == 0 {
+	if about.Outcome != chain.Paid || len(o.audience.of)+len(o.audience.former) == 0 {
 		return
 	}
 	for account := range accountsOf(about.parties) {
 		for _, e := range o.audience.of[account] {
 			o.tell(e, account, about.Receipt, about.trueRefund, count)
+		}
+		for i := range o.audience.former[account] {
+			if e := &o.audience.former[account][i]; !e.left.precedes(about.Receipt) {
+				o.tell(&e.Endpoint, account, about.Receipt, about.trueRefund, count)
+			}
 		}
 	}
 }
