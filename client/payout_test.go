@@ -330,11 +330,10 @@ func TestAPayoutThatBeganUnderADoubtfulIDIsFinishedOnlyUnderThat(t *testing.T) {
 }
 
 func TestKnownIssueAPayoutIDInARareFormIsNotFound(t *testing.T) {
-	var err error
 	memnet.Test(t, func(t *testing.T) {
 		f, payout := startForgetful(t, 1000, rpc.Limits{}), payroll()
 		f.beginAs(payout.ID + "\t\t")
-		_, err = f.payOut(payout)
+		_, err := f.payOut(payout)
+		knownissue.Expect(t, "the first row is paid again", err == nil && f.has(chain.Address{1}) == 41)
 	})
-	knownissue.Expect(t, "the first row is paid again", err == nil)
 }

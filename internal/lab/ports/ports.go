@@ -15,6 +15,9 @@ const (
 	limit  = 32768
 )
 
+// blocked is the one among them that browsers and Node refuse to call.
+const blocked = 10080
+
 // Claims holds ports until Release. A claim is a UDP socket whose number is higher by limit,
 // which leaves the port itself to the node. Other processes see the claim even while the
 // node is down, and the system releases it however this process ends.
@@ -62,6 +65,9 @@ func (c *Claims) Listen() (listener net.Listener, err error) {
 }
 
 func (c *Claims) try(port int) (net.Listener, error) {
+	if port == blocked {
+		return nil, fmt.Errorf("browsers refuse port %d", port)
+	}
 	claim, err := net.ListenPacket("udp", loopback(port+limit))
 	if err != nil {
 		return nil, err

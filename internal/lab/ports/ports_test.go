@@ -35,3 +35,11 @@ func TestTwoNetworksNeverClaimOnePort(t *testing.T) {
 		socket.Close()
 	}
 }
+
+func TestThePortThatFetchRefusesIsPassedOver(t *testing.T) {
+	claims := From(10080)
+	defer claims.Release()
+	if addresses, err := claims.Addresses(1); err != nil || addresses[0] == "127.0.0.1:10080" {
+		t.Error(addresses, err)
+	}
+}

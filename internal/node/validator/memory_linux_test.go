@@ -26,6 +26,19 @@ func TestEmptiedValidatorsSaySoWhateverTheyHaveFetched(t *testing.T) {
 				t.Errorf("validator %d says %+v", v, answer.Log)
 			}
 		}
+		end := chain.EndProof{Act: &chain.Act{Chain: n.Genesis.Network.ID, Change: &chain.End{Nonce: chain.Hash{1}}}}
+		for _, key := range n.OperatorKeys {
+			end.Act.Approve(key)
+		}
+		for v, m := range n.members {
+			var answer api.Seal
+			n.check(m.Call(t.Context(), api.MethodEnd, api.EndParams{End: end.Append(nil)}, new(api.Epochs)))
+			time.Sleep(time.Second)
+			n.check(m.Call(t.Context(), api.MethodSeal, api.SealParams{Testimony: true}, &answer))
+			if (len(answer.Reports) == 0) != (v < 2) {
+				t.Errorf("validator %d signs %d reports for an export", v, len(answer.Reports))
+			}
+		}
 		n.stopAll()
 	})
 }
