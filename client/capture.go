@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/retry"
@@ -59,7 +61,7 @@ var (
 // the index is nil or does not have the hold, the error is a [*HoldClosedError] that leaves open what closed the hold.
 // At the level sealed, that error waits for a seal too.
 //
-// What it signs rests on the hold's proven receipt or record. Where neither is to be had, that takes the word of two nodes, or of the client's only one.
+// What it signs rests on the proven receipts of the hold and its steps, or on its proven record. Where neither is to be had, that takes the word of two nodes, or of the client's only one.
 //
 // Any other error is one of the two above, [ErrNotSealed], or one of [Client.Pay]'s.
 func (c *Client) Capture(ctx context.Context, key Signer, index *Index, capture Capture, level chain.Level) (Receipt, error) {
@@ -81,8 +83,8 @@ type capturer struct {
 	index  *Index
 	Capture
 	level chain.Level
-	// misread says that the ledger has declined an attempt, because the hold was not as it had been read.
-	misread bool
+	// leastSteps is how many steps a node must show, to be past every record that led to a decline.
+	leastSteps int
 }
 
 func (c *capturer) releases() bool { return !c.All && c.Amount == 0 }
@@ -123,10 +125,10 @@ func (c *capturer) attempt(ctx context.Context) (Receipt, error) {
 	}
 	if errors.Is(err, ErrHoldClosed) {
 		receipt, verdict := c.recall(ctx)
-		if closed, ok := errors.AsType[*HoldClosedError](verdict); !ok || closed.Status != nil && closed.Status.State != api.HoldOpen {
+		if !leavesClosureInDoubt(verdict) {
 			return receipt, verdict
 		}
-		if hold, err = c.confirmedHold(ctx); errors.Is(err, ErrHoldClosed) { // No index has seconded the node.
+		if hold, err = c.confirmedHold(ctx); errors.Is(err, ErrHoldClosed) {
 			return Receipt{}, verdict
 		}
 	} else if err == nil {
@@ -146,13 +148,24 @@ func (c *capturer) attempt(ctx context.Context) (Receipt, error) {
 	return c.pay(ctx, &hold)
 }
 
+// errIndexFailed is wrapped by the verdict on a closed hold, if its index gave no answer.
+var errIndexFailed = errors.New("the index could not tell")
+
+// leavesClosureInDoubt reports whether a verdict of recall lacks the index's word that the hold is closed.
+func leavesClosureInDoubt(verdict error) bool {
+	if closed, ok := errors.AsType[*HoldClosedError](verdict); ok {
+		return closed.Status == nil || closed.Status.State == api.HoldOpen
+	}
+	return errors.Is(verdict, errIndexFailed)
+}
+
 // verify returns the hold to build on, given what one node has said of it.
 func (c *capturer) verify(ctx context.Context, said *chain.Hold) (chain.Hold, error) {
-	if !c.misread && c.isAsPlaced(ctx, said) {
-		return *said, nil
-	}
 	if err := c.checkStepsLocked(ctx, said); err != nil {
 		return chain.Hold{}, err
+	}
+	if len(said.Captures) >= c.leastSteps && !c.refusesInDoubt(said) && c.matchesReceipts(ctx, said) {
+		return *said, nil
 	}
 	if hold, err := c.confirmedHold(ctx); !errors.Is(err, ErrHoldClosed) {
 		return hold, err
@@ -163,16 +176,52 @@ func (c *capturer) verify(ctx context.Context, said *chain.Hold) (chain.Hold, er
 	return c.confirmedHold(ctx)
 }
 
-// isAsPlaced reports whether a hold is just as its proven receipt made it. If the node has hidden steps, the ledger declines what they rule out.
-func (c *capturer) isAsPlaced(ctx context.Context, hold *chain.Hold) bool {
-	if len(hold.Captures) > 0 || hold.Held != hold.Amount {
+// refusesInDoubt reports whether a record rules the call out for a reason that receipts may not prove, such as its unit.
+// They do prove that no more is held.
+func (c *capturer) refusesInDoubt(hold *chain.Hold) bool {
+	if _, repeated := hold.CaptureNamed(c.Reference); repeated {
+		return false
+	}
+	_, err := c.terms(hold, c.Hold.Expiry())
+	return err != nil && !errors.Is(err, chain.ErrExceedsHold)
+}
+
+// matchesReceipts reports whether a hold is just as its proven receipt and those of its steps made it.
+// If the node has hidden steps or misstated the unit, the ledger declines what they rule out.
+func (c *capturer) matchesReceipts(ctx context.Context, hold *chain.Hold) bool {
+	left, listed := hold.Amount, map[chain.ID]bool{}
+	for i, step := range hold.Captures {
+		if i >= chain.MaxOpenCaptures || listed[step.ID] || step.Amount > left {
+			return false
+		}
+		left, listed[step.ID] = left-step.Amount, true
+	}
+	if left != hold.Held {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, briefly)
 	defer cancel()
-	placed, err := c.client.await(ctx, c.Hold, chain.Provisional, retry.AskThoseInReach)
-	return err == nil && placed.IsHold() && placed.Payer == hold.Payer && placed.Payee == hold.Payee &&
-		placed.Reference == hold.Reference && placed.Total() == hold.Amount && slices.Equal(placed.Sale().Parts, hold.Parts)
+	proofs, ctx := errgroup.WithContext(ctx)
+	prove := func(id chain.ID, level chain.Level, matches func(*Receipt) bool) {
+		proofs.Go(func() error {
+			receipt, err := c.client.await(ctx, id, level, retry.AskThoseInReach)
+			if err == nil && !matches(&receipt) {
+				return chain.ErrProof
+			}
+			return err
+		})
+	}
+	prove(c.Hold, chain.Provisional, func(placed *Receipt) bool {
+		return placed.IsHold() && placed.Payer == hold.Payer && placed.Payee == hold.Payee &&
+			placed.Reference == hold.Reference && placed.Total() == hold.Amount && slices.Equal(placed.Sale().Parts, hold.Parts)
+	})
+	for _, step := range hold.Captures {
+		prove(step.ID, chain.Locked, func(made *Receipt) bool {
+			named, _ := hold.CaptureNamed(made.Reference)
+			return made.Capture().Hold == c.Hold && made.Capture().KeepOpen && made.Total() == step.Amount && named == step
+		})
+	}
+	return proofs.Wait() == nil
 }
 
 func (c *capturer) confirmedHold(ctx context.Context) (chain.Hold, error) {
@@ -238,7 +287,7 @@ func (c *capturer) pay(ctx context.Context, hold *chain.Hold) (Receipt, error) {
 	receipt, err := paying.reach(ctx, c.level)
 	if decline, ok := errors.AsType[*DeclinedError](err); ok && (decline.Receipt.Reason == chain.HoldClosed || decline.Receipt.Reason == chain.CaptureMismatch) {
 		c.client.known.saw(chain.Final, decline.Receipt.Seq)
-		c.misread = true
+		c.leastSteps = max(c.leastSteps, len(hold.Captures)+1)
 		return Receipt{}, errHoldChanged
 	}
 	return receipt, err
@@ -307,7 +356,7 @@ func (c *capturer) recall(ctx context.Context) (Receipt, error) {
 	if failure, ok := errors.AsType[*api.IndexError](err); ok && (failure.Reason == api.IndexNotFound || failure.Reason == api.IndexNotHeld) {
 		return Receipt{}, &HoldClosedError{Unknown: err}
 	} else if err != nil {
-		return Receipt{}, fmt.Errorf("the hold has closed, perhaps by an earlier call like this one; try again, because the index could not tell: %w", err)
+		return Receipt{}, fmt.Errorf("the hold has closed, perhaps by an earlier call like this one; try again, because %w: %w", errIndexFailed, err)
 	} else if known.Payment.Payee != c.key.Account() {
 		return Receipt{}, notThePayee(known.Payment.Payee)
 	}

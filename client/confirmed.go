@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -27,9 +29,18 @@ func (c *Client) expectFinal() { c.known.saw(chain.Final, c.known.saw(chain.Lock
 
 // agreedRecords returns final records on the word of two nodes, or of the client's only one. It takes an owner as [api.RecordsParams] does.
 func (c *Client) agreedRecords(ctx context.Context, owner chain.Address, keys []chain.RecordKey) (all api.Records, _ error) {
+	poll := c.newAgreement()
 	for some := range slices.Chunk(keys, api.MaxRecordKeys) {
 		c.expectFinal()
-		found, err := c.pollRecords(ctx, api.RecordsParams{Keys: some, Level: chain.Final, Owner: owner})
+		var found []chain.Record
+		err := poll.reach(ctx, func(node int) (_ string, err error) {
+			found, err = c.recordsAt(ctx, node, api.RecordsParams{Keys: some, Level: chain.Final, Owner: owner})
+			var answer []byte
+			for _, record := range found {
+				answer = record.Append(answer)
+			}
+			return string(answer), err
+		})
 		if err != nil {
 			return api.Records{}, err
 		}
@@ -38,30 +49,53 @@ func (c *Client) agreedRecords(ctx context.Context, owner chain.Address, keys []
 	return all, nil
 }
 
-func (c *Client) pollRecords(ctx context.Context, params api.RecordsParams) ([]chain.Record, error) {
+// hasPassed reports whether the chain's time has reached a moment, on the word of two nodes, or of the client's only one.
+func (c *Client) hasPassed(ctx context.Context, moment time.Time) (passed bool, err error) {
+	err = c.newAgreement().reach(ctx, func(node int) (string, error) {
+		status, err := c.StatusOf(ctx, node)
+		if err == nil && status.AsOf.Stale {
+			err = ErrStale
+		}
+		passed = !status.Slot.Start().Before(moment)
+		return strconv.FormatBool(passed), err
+	})
+	return passed, err
+}
+
+// An agreement puts questions to a client's nodes until two give the same answer. A node that fails is asked last from then on.
+type agreement struct {
+	client *Client
+	order  []int
+}
+
+func (c *Client) newAgreement() *agreement {
+	a, first := &agreement{client: c}, c.nodes.tour().Node
+	for turn := range c.nodes.links {
+		a.order = append(a.order, (first+turn)%len(c.nodes.links))
+	}
+	return a
+}
+
+// reach returns nil as soon as the latest answer is also another node's, or is that of the client's only one.
+func (a *agreement) reach(ctx context.Context, ask func(node int) (answer string, _ error)) error {
 	const laps = 3
-	nodes, first, names := len(c.nodes.links), c.nodes.tour().Node, c.NodeNames()
+	names := a.client.NodeNames()
 	alone := len(slices.Compact(slices.Clone(names))) == 1
 	saidBy, failure := map[string]string{}, errors.New("they differ")
-	for turn := range laps * nodes {
-		node := (first + turn) % nodes
-		found, err := c.recordsAt(ctx, node, params)
-		if stop := cmp.Or(ctx.Err(), c.known.stopped()); stop != nil {
-			return nil, stop
+	for _, node := range slices.Repeat(a.order, laps) {
+		answer, err := ask(node)
+		if stop := cmp.Or(ctx.Err(), a.client.known.stopped()); stop != nil {
+			return stop
 		} else if err != nil {
-			failure = err
+			failure, a.order = err, append(slices.DeleteFunc(a.order, func(other int) bool { return other == node }), node)
 			continue
 		}
-		var answer []byte
-		for _, record := range found {
-			answer = record.Append(answer)
+		if other, said := saidBy[answer]; alone || said && other != names[node] {
+			return nil
 		}
-		if other, said := saidBy[string(answer)]; alone || said && other != names[node] {
-			return found, nil
-		}
-		saidBy[string(answer)] = names[node]
+		saidBy[answer] = names[node]
 	}
-	return nil, fmt.Errorf("without a proof, it takes the word of two nodes: %w", failure)
+	return fmt.Errorf("without a proof, it takes the word of two nodes: %w", failure)
 }
 
 func (c *Client) recordsAt(ctx context.Context, node int, params api.RecordsParams) ([]chain.Record, error) {

@@ -5,8 +5,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -14,6 +16,7 @@ import (
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 )
 
@@ -194,4 +197,108 @@ func TestAPayoutThatIsCutOffCallsNoRowPaidOnANodesWord(t *testing.T) {
 		results, _ := f.PayOut(ctx, f.AccountKeys[0], client.Payout{ID: "May", Rows: payroll().Rows[:1], OnResult: func(int, client.RowResult) { cut() }})
 		equal(t, results[0].State, client.RowUndecided)
 	})
+}
+
+func TestStepsAreCapturedWithOneOfTwoPrivateNodesDown(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithholding(t)
+		cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[1].URL)
+		f.connectTo(f.Nodes[0].URL, cord.URL)
+		cord.Cut()
+		hold, ctx := f.placeHold(), client.ReadAs(f.ctx, f.AccountKeys[1])
+		for _, name := range []string{"night 1", "night 1", "night 2"} {
+			_, err := f.Capture(ctx, f.AccountKeys[1], nil, client.Capture{Hold: hold, Amount: 40, KeepOpen: true, Reference: name}, chain.Final)
+			must(t, err)
+		}
+		_, err := f.Capture(ctx, f.AccountKeys[1], nil, client.Capture{Hold: hold, Amount: 21}, chain.Final)
+		equal(t, errors.Is(err, chain.ErrExceedsHold), true)
+		_, err = f.Release(ctx, f.AccountKeys[1], nil, hold, chain.Final)
+		must(t, err)
+	})
+}
+
+// connectTo starts a client with the usual patience.
+func (f *fixture) connectTo(urls ...string) {
+	var err error
+	f.Client, err = client.Connect(f.ctx, client.Config{DialContext: f.DialContext, URLs: urls})
+	must(f.t, err)
+	f.t.Cleanup(f.Client.Close)
+}
+
+// twoHonestNodes returns two names for the first node.
+func (f *fixture) twoHonestNodes() []string {
+	return []string{f.Nodes[0].URL, rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL).URL}
+}
+
+func TestAStepThatIsListedTwiceDoesNotShrinkACapture(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		hold := f.placeHold()
+		_, err := f.Capture(f.ctx, f.AccountKeys[1], nil, client.Capture{Hold: hold, Amount: 40, KeepOpen: true, Reference: "a"}, chain.Final)
+		must(t, err)
+		f.lieAboutRecords(changingValues(func(value string) string { return fmt.Sprintf("0x%016x%s%s", 20, value[18:], value[len(value)-96:]) }))
+		_, err = f.Capture(f.ctx, f.AccountKeys[1], nil, client.Capture{Hold: hold, All: true}, chain.Final)
+		must(t, err)
+		equal(t, f.has(f.Address(1)), chaintest.Funds+100)
+	})
+}
+
+func TestOneNodeCannotRefuseACaptureByItsUnit(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		hold := f.placeHold()
+		f.lieAboutRecords(changingValues(func(value string) string { return value[:len(value)-2] + "60" }))
+		_, err := f.Capture(f.ctx, f.AccountKeys[1], nil, client.Capture{Hold: hold, Amount: 62}, chain.Final)
+		must(t, err)
+	})
+}
+
+func TestAnIndexThatFailsDoesNotSecondAClosure(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startForgetful(t, 1000, rpc.Limits{})
+		hold := f.placeHold()
+		liar := f.altering(api.MethodRecords, func(result any) any {
+			result.(map[string]any)["records"] = []any{}
+			return result
+		})
+		f.connectTo(append([]string{liar}, f.twoHonestNodes()...)...)
+		_, err := f.Capture(f.ctx, f.AccountKeys[1], &client.Index{}, client.Capture{Hold: hold, All: true}, chain.Final)
+		must(t, err)
+	})
+}
+
+func TestOneNodesTimeDoesNotCloseAPayout(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f, payout := startForgetful(t, 1000, rpc.Limits{}), client.Payout{ID: "May", Rows: payroll().Rows[:2]}
+		_, err := f.payOut(payout)
+		must(t, err)
+		liar := f.altering(api.MethodStatus, func(result any) any {
+			result.(map[string]any)["slot"] = time.Now().Add(36*day).UnixNano() / int64(chain.SlotDuration)
+			return result
+		})
+		f.connectTo(append([]string{liar}, f.twoHonestNodes()...)...)
+		time.Sleep(3 * time.Second) // The client asks for the time again.
+		_, err = f.PayOut(f.ctx, f.AccountKeys[0], payout)
+		must(t, err)
+	})
+}
+
+func TestASilentNodeIsNotAwaitedForEachPrunedRow(t *testing.T) {
+	for _, place := range []int{1, 2} {
+		memnet.Run(t, fmt.Sprint("node ", place), func(t *testing.T) {
+			f := startForgetful(t, 8, rpc.Limits{})
+			payout := client.Payout{ID: "May", Rows: slices.Repeat(payroll().Rows[:1], 2*api.MaxRecordKeys)}
+			_, err := f.payOut(payout)
+			must(t, err)
+			f.skip(day)
+			cord := rpctest.NewCord(f.ctx, f.net, f.Nodes[0].URL)
+			f.connectTo(slices.Insert(f.twoHonestNodes(), place, cord.URL)...)
+			cord.Cut()
+			ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
+			defer cancel()
+			payout.DryRun = true
+			_, err = f.PayOut(ctx, f.AccountKeys[0], payout)
+			must(t, err)
+		})
+	}
 }

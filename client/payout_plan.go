@@ -102,7 +102,14 @@ func (r *payoutRun) recallEarlierRuns(ctx context.Context) (state chain.PayoutSt
 		return state, r.checkNewID(ctx)
 	}
 	state = chain.ReadPayoutState(&record)
-	refusal := r.recallRows(ctx, state, r.lockedRecords)
+	now, err := r.Time(ctx)
+	if err != nil {
+		return state, err
+	}
+	refusal := closedPayout(state)
+	if now.Before(state.Closes.Time()) {
+		refusal = r.recallRows(ctx, state, r.lockedRecords)
+	}
 	if !errors.Is(refusal, ErrPayoutClosed) && !errors.Is(refusal, ErrPayoutChanged) {
 		return state, refusal
 	}
@@ -111,18 +118,25 @@ func (r *payoutRun) recallEarlierRuns(ctx context.Context) (state chain.PayoutSt
 		return state, fmt.Errorf("one node says that %s: %w", refusal.Error(), cmp.Or(err, ErrNoRecord))
 	}
 	state = chain.ReadPayoutState(&record)
+	closed := found.Proof != nil && !found.Proof.Headers[0].Slot.Start().Before(state.Closes.Time())
+	if !closed {
+		if closed, err = r.hasPassed(ctx, state.Closes.Time()); err != nil {
+			return state, fmt.Errorf("checking the chain's time: %w", err)
+		}
+	}
+	if closed {
+		return state, closedPayout(state)
+	}
 	return state, r.recallRows(ctx, state, r.agreedRecords)
 }
 
-// recallRows fails unless the payout is open, and all the rows that its state counts are among this run's.
+func closedPayout(state chain.PayoutState) error {
+	return fmt.Errorf("%w: it began on %s and paid %d rows for %v, but the chain no longer knows which", ErrPayoutClosed,
+		state.Closes.Time().Add(-chain.PayoutLifetime).Format(time.DateOnly), state.Rows, state.Total)
+}
+
+// recallRows fails unless all the rows that the state counts are among this run's.
 func (r *payoutRun) recallRows(ctx context.Context, state chain.PayoutState, read rowReader) error {
-	now, err := r.Time(ctx)
-	if err != nil {
-		return err
-	} else if closes := state.Closes.Time(); !now.Before(closes) {
-		return fmt.Errorf("%w: it began on %s and paid %d rows for %v, but the chain no longer knows which", ErrPayoutClosed,
-			closes.Add(-chain.PayoutLifetime).Format(time.DateOnly), state.Rows, state.Total)
-	}
 	if err := r.recall(ctx, 0, len(r.Rows), read); err != nil {
 		return err
 	}

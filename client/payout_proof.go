@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +19,8 @@ import (
 const (
 	// mostProofsOpen is how many rows' proofs may be asked for at once.
 	mostProofsOpen = 16
+	// rowsPerCheck is how many pruned rows are confirmed between two reports of progress.
+	rowsPerCheck = 16 * api.MaxRecordKeys
 	// proofPatience ends the wait for the receipt of a row that is said to be paid. An invented one stays pending until its expiry.
 	proofPatience = 20 * time.Second
 )
@@ -67,18 +70,32 @@ func (r *payoutRun) unproven() (rows []int) {
 }
 
 // proveEach proves rows by their receipts. A row's id stands for all its terms.
+// Once one is pruned, two nodes are needed anyway, so they confirm the rest of other runs' rows. Asking every node
+// for each of those would wait as often for one that is silent.
 func (r *payoutRun) proveEach(ctx context.Context) error {
 	proofs, proving := errgroup.WithContext(ctx)
 	proofs.SetLimit(mostProofsOpen)
+	var pruned atomic.Bool
 	for _, i := range r.unproven() {
-		if proving.Err() == nil {
-			proofs.Go(func() error { return r.proveRow(proving, i) })
+		if proving.Err() != nil || pruned.Load() && r.results[i].State == RowAlreadyPaid {
+			continue
 		}
+		proofs.Go(func() error {
+			err := r.proveRow(proving, i)
+			pruned.CompareAndSwap(false, err == nil && !r.proven[i])
+			return err
+		})
 	}
 	if err := cmp.Or(proofs.Wait(), ctx.Err()); err != nil {
 		return err
 	}
-	return r.confirmPruned(ctx, r.unproven())
+	for some := range slices.Chunk(r.unproven(), rowsPerCheck) {
+		if err := r.confirmPruned(ctx, some); err != nil {
+			return err
+		}
+		r.noteCheck()
+	}
+	return nil
 }
 
 // proveRow leaves another run's row unproven if its receipt is pruned.

@@ -12,7 +12,7 @@ import { formatAmount } from "./money.js";
 import { checkNewName } from "./name.js";
 import { type LevelOptions, type Members, checkMembers } from "./options.js";
 import { isPruned } from "./parent.js";
-import { type Part, type PartOrder, parseParts, positive } from "./parts.js";
+import { type Part, type PartOrder, parseParts, positive, sumOf } from "./parts.js";
 import { totalOf } from "./postings.js";
 import { encodeReference, isPurchaseId, lifetimeFor, randomSalt } from "./purchase.js";
 import { saleOf } from "./sale.js";
@@ -46,6 +46,8 @@ export interface Step {
 }
 
 const CAPTURE: Members<Capture> = { hold: 1, amount: 1, all: 1, keepOpen: 1, reference: 1, parts: 1 };
+/** How many steps' proofs may be asked for at once. */
+const MOST_PROOFS_OPEN = 8;
 const RETRY_MS = 100;
 /** After so long without a hold's receipt, its record is checked instead. */
 const RECEIPT_PATIENCE_MS = 1500;
@@ -84,8 +86,8 @@ export interface HoldChain extends Chain {
 
 /** Makes one capture or release. An attempt gives undefined if it took nothing, because the hold was no longer as it had been read. */
 export class Capturer {
-  /** The ledger has declined an attempt, because the hold was not as it had been read. */
-  #misread = false;
+  /** How many steps a node must show, to be past every record that led to a decline. */
+  #leastSteps = 0;
 
   constructor(
     private readonly client: HoldChain,
@@ -122,12 +124,13 @@ export class Capturer {
       (await this.client.hold(this.step.hold, this.#at("provisional"))) ?? (await this.#placedHold("provisional"));
     // Until it is final, what has closed the hold may yet be revoked.
     if (!said) return (await this.#placedHold("final")) ? undefined : this.#doubtClosure();
-    if (!this.#misread && (await this.#isAsPlaced(said))) return this.#take(said);
     if (said.captures.length > 0) {
       // A call that built on a step which is then revoked could be refused for nothing, or release what that gave back.
       const locked = await this.client.hold(this.step.hold, this.#at("locked"));
       if (locked?.held !== said.held) return undefined;
     }
+    if (said.captures.length >= this.#leastSteps && !this.#refusesInDoubt(said) && (await this.#matchesReceipts(said)))
+      return this.#take(said);
     const confirmed = () => this.client.confirmedHold(this.step.hold);
     const hold = (await confirmed()) ?? (await this.#placedHold("final").then(confirmed)); // It may have been too new.
     return hold ? this.#take(hold) : this.#recall();
@@ -135,28 +138,58 @@ export class Capturer {
 
   /** Believes a node that the hold is closed only if the index or another node says so too. */
   async #doubtClosure(): Promise<IndexedPayment | undefined> {
+    const asking = this.#askIndex();
+    const known = await asking.catch(() => undefined);
     try {
-      return await this.#recall();
+      return await this.#recall(asking);
     } catch (verdict) {
-      const unseconded = verdict instanceof HoldClosedError && (verdict.status?.state ?? "open") === "open";
+      const unseconded = !known || (verdict instanceof HoldClosedError && (verdict.status?.state ?? "open") === "open");
       const hold = unseconded && (await this.client.confirmedHold(this.step.hold));
       if (!hold) throw verdict;
       return this.#take(hold);
     }
   }
 
-  /** Whether a hold is just as its proven receipt made it. If the node has hidden steps, the ledger declines what they rule out. */
-  async #isAsPlaced(hold: Hold): Promise<boolean> {
-    if (hold.captures.length > 0 || hold.held !== hold.amount) return false;
-    const placed = await withTimeout(RECEIPT_PATIENCE_MS, this.signal, (signal) =>
-      this.client.wait(this.step.hold, { level: "provisional", signal }),
-    ).catch(() => undefined);
-    return (
+  /**
+   * Whether a record rules the call out for a reason that receipts may not prove, such as its unit.
+   * They do prove that no more is held.
+   */
+  #refusesInDoubt(hold: Hold): boolean {
+    try {
+      if (!captureNamed(hold, this.step.reference)) this.#terms(hold, 0);
+      return false;
+    } catch (refusal) {
+      return !(refusal instanceof CaptureError && refusal.reason === "exceeds_hold");
+    }
+  }
+
+  /**
+   * Whether a hold is just as its proven receipt and those of its steps made it.
+   * If the node has hidden steps or misstated the unit, the ledger declines what they rule out.
+   */
+  async #matchesReceipts(hold: Hold): Promise<boolean> {
+    const steps = hold.captures;
+    if (steps.length > MAX_OPEN_CAPTURES || new Set(steps.map(({ id }) => id)).size < steps.length) return false;
+    if (BigInt(hold.amount) - sumOf(steps) !== BigInt(hold.held)) return false;
+    const prove = (id: Hex, level: Level) =>
+      withTimeout(RECEIPT_PATIENCE_MS, this.signal, (signal) => this.client.wait(id, { level, signal })).catch(
+        () => undefined,
+      );
+    const placed = await prove(this.step.hold, "provisional");
+    let matches =
       placed?.details?.kind === "hold" &&
       (["payer", "payee", "reference"] as const).every((term) => placed[term] === hold[term]) &&
       totalOf(placed) === hold.amount &&
-      (saleOf(placed).parts ?? []).map(textOf).join() === hold.parts.map(textOf).join()
-    );
+      (saleOf(placed).parts ?? []).map(textOf).join() === hold.parts.map(textOf).join();
+    const wasMade = async (step: Hold["captures"][number]) => {
+      const made = await prove(step.id, "locked");
+      const terms = made && captureOf(made);
+      if (!made || terms?.hold !== this.step.hold || !terms.keep_open) return false;
+      return totalOf(made) === step.amount && captureNamed(hold, made.reference) === step;
+    };
+    for (let from = 0; matches && from < steps.length; from += MOST_PROOFS_OPEN)
+      matches = (await Promise.all(steps.slice(from, from + MOST_PROOFS_OPEN).map(wasMade))).every(Boolean);
+    return matches;
   }
 
   async #take(hold: Hold): Promise<IndexedPayment | undefined> {
@@ -168,7 +201,7 @@ export class Capturer {
       return await this.client.pay(this.key, this.#terms(hold, now), this.#at(this.level));
     } catch (error) {
       if (!(error instanceof DeclinedError && ["hold_closed", "capture_mismatch"].includes(error.reason))) throw error;
-      this.#misread = true;
+      this.#leastSteps = Math.max(this.#leastSteps, hold.captures.length + 1);
       return undefined;
     }
   }
@@ -252,8 +285,8 @@ export class Capturer {
   }
 
   /** Asks the index for the receipt of an earlier call like this one. */
-  async #recall(): Promise<IndexedPayment> {
-    const { payment, steps } = await this.#askIndex().catch((cause) => {
+  async #recall(asking = this.#askIndex()): Promise<IndexedPayment> {
+    const { payment, steps } = await asking.catch((cause) => {
       const lacksIt = cause instanceof IndexError && ["not_found", "not_held"].includes(cause.reason);
       throw this.index && !lacksIt ? cause : new HoldClosedError(undefined, cause);
     });

@@ -20,7 +20,7 @@ import type {
 } from "./api.js";
 import { bytes32, millionths, toHex } from "./bytes.js";
 import { type Capture, Capturer, type HoldChain, type Step, captureStep, releaseStep } from "./capture.js";
-import { type Found, agreedRecords } from "./confirmed.js";
+import { Agreement, type Found, agreedRecords } from "./confirmed.js";
 import { endOf, lineage, takeSuccessor } from "./ending.js";
 import {
   ClosedError,
@@ -65,6 +65,7 @@ import { replayRequest } from "./previous-release.js";
 import { verifyBalance } from "./proof.js";
 import {
   LONGEST_LIFETIME_MS,
+  SLOT_MS,
   PURCHASE_LIFETIME_MS,
   checkPayee,
   checkPayer,
@@ -442,7 +443,8 @@ export class Client {
     };
     const agreedRows = (keys: Hex[]) => this.#agreedRecords(keys, options.signal, accountOf(key));
     const confirmed = (record: Hex) => this.#confirmedRecord(record, options.signal);
-    const payer = { pay, proves, prove, expectFinal, rows, agreedRows, confirmed };
+    const hasPassed = (time: number) => this.#hasPassed(time, options.signal);
+    const payer = { pay, proves, prove, expectFinal, rows, agreedRows, confirmed, hasPassed };
     const run = new PayoutRun(this, payer, key, payout, options);
     return this.#nodes.logins.during(key, accountOf(key), () => run.run());
   }
@@ -682,6 +684,15 @@ export class Client {
       if (found.as_of.stale) throw new StaleError();
       return unprovenRecords(keys, "final", found);
     });
+  }
+
+  #hasPassed(time: number, signal: AbortSignal | undefined): Promise<boolean> {
+    return new Agreement(this.#nodes.urls.map(redact)).reach(async (node) => {
+      const tour = Object.assign(new Tour(this.#nodes, signal), { node });
+      const { slot, as_of } = await tour.followUp<Status>(await tour.link(), "kestrel_status", {});
+      if (as_of.stale) throw new StaleError();
+      return slot * SLOT_MS >= time;
+    }, String);
   }
 
   /** Describes the node that the client is using. That is a stale one only if no current one is in reach. */

@@ -108,6 +108,8 @@ interface Payer {
   agreedRows(keys: Hex[]): Promise<Found>;
   /** Returns a final record by a proof, or else by the word of two nodes. */
   confirmed(key: Hex): Promise<Found>;
+  /** Whether the chain's time has reached this one, on the word of two nodes. */
+  hasPassed(time: number): Promise<boolean>;
   /** Makes final reads wait for all that has been locked. */
   expectFinal(): void;
 }
@@ -166,6 +168,12 @@ function stateIn({ records: [record] }: Found) {
 }
 
 type State = NonNullable<ReturnType<typeof stateIn>>;
+
+function closedPayout({ rows, total }: State): PayoutError {
+  const paid = `${rows} rows for ${formatAmount(total)}`;
+  return new PayoutError("closed", `the payout is closed: it paid ${paid}, but the chain no longer knows which`);
+}
+
 type RowReader = (keys: Hex[]) => Promise<Found>;
 
 /** One call of `payOut`. */
@@ -254,22 +262,22 @@ export class PayoutRun {
     let state = stateIn(await this.client.records([this.stateKey], { level: "locked", signal: this.options.signal }));
     if (!state) return void (await this.#checkNewId());
     try {
+      if ((await this.client.time({ signal: this.options.signal })) >= state.closes * 1000) throw closedPayout(state);
       await this.#recallRows(state, this.#lockedRows);
     } catch (refusal) {
       if (!(refusal instanceof PayoutError)) throw refusal;
-      state = stateIn(await this.payer.confirmed(this.stateKey));
+      const found = await this.payer.confirmed(this.stateKey);
+      state = stateIn(found);
       if (!state) throw new ProofError(`only one node says that ${refusal.message}`);
+      const [closes, provenTime] = [state.closes * 1000, (found.proof?.headers[0]?.slot ?? 0) * SLOT_MS];
+      if (provenTime >= closes || (await this.payer.hasPassed(closes))) throw closedPayout(state);
       await this.#recallRows(state, this.payer.agreedRows);
     }
     return state;
   }
 
-  /** Throws unless the payout is open, and all the rows that its state counts are among this run's. */
+  /** Throws unless all the rows that its state counts are among this run's. */
   async #recallRows(state: State, read: RowReader): Promise<void> {
-    if ((await this.client.time({ signal: this.options.signal })) >= state.closes * 1000) {
-      const paid = `${state.rows} rows for ${formatAmount(state.total)}`;
-      throw new PayoutError("closed", `the payout is closed: it paid ${paid}, but the chain no longer knows which`);
-    }
     await this.#recall(this.#unpaid(), read);
     const strays = state.rows - this.#paid().length;
     if (strays > 0)
@@ -422,20 +430,26 @@ export class PayoutRun {
     return proven && list;
   }
 
-  /** Proves rows by their receipts. A row's id stands for all its terms. */
+  /**
+   * Proves rows by their receipts. A row's id stands for all its terms.
+   * Once one is pruned, two nodes are needed anyway, so they confirm the rest of other runs' rows. Asking every node
+   * for each of those would wait as often for one that is silent.
+   */
   async #proveEach(): Promise<void> {
     const [queue, failures] = [this.#unproven().values(), [] as KestrelError[]];
+    let pruned = false;
     const work = async () => {
       for (const row of queue) {
         if (failures.length > 0) return;
+        if (pruned && row.result.state === "already_paid") continue;
         try {
           await withTimeout(PROOF_PATIENCE_MS, this.options.signal, (signal) =>
             this.payer.prove(row.result.id!, signal),
           );
           row.proven = true;
         } catch (failure) {
-          if (row.result.state !== "already_paid" || !isPruned(failure))
-            failures.push(new KestrelError(`row ${row.index + 1}: ${failure}, although a node calls it paid`));
+          if (row.result.state === "already_paid" && isPruned(failure)) pruned = true;
+          else failures.push(new KestrelError(`row ${row.index + 1}: ${failure}, although a node calls it paid`));
         }
       }
     };

@@ -101,3 +101,37 @@ test("a capture with other parts is no repeat", async () => {
   const tipped = { all: true, parts: [{ payee: sdk.Key.generate().address, amount: 5n }] } as const;
   await assert.rejects(capture({ ...closed, confirm: async () => step }, tipped, "final", index), sdk.HoldClosedError);
 });
+
+const placed = withSale({ ...purchase(0), ...untouched } as sdk.Purchase, { hold_until: 2e9 });
+
+test("receipts prove a hold's steps without a second node, and only true ones", async () => {
+  const first = { amount: 40n, keepOpen: true, reference: "a" };
+  const made = await capture({ hold: async () => untouched }, first);
+  const step = { id: sdk.purchaseId(made as sdk.Purchase), name: "0xca978112ca1bbdca", amount: "40" };
+  const showing = (held: string, ...captures: object[]) => ({
+    hold: async () => ({ ...untouched, held, captures }),
+    wait: async (wanted: string) => (wanted === id ? placed : made),
+    confirmedHold: () => Promise.reject(new Error("it takes two nodes")),
+  });
+  assert.equal(await capture(showing("60", step), first), made);
+  assert.equal((await capture(showing("60", step), { all: true })).amount, "60");
+  await assert.rejects(capture(showing("60", step), { amount: 61n }), { reason: "exceeds_hold" });
+  const lies = [
+    showing("1", step),
+    showing("20", step, step),
+    showing("1", { ...step, amount: "99" }),
+    showing("60", { ...step, name: "0x00" }),
+  ];
+  for (const lie of lies) await assert.rejects(capture(lie, { all: true }), /two nodes/);
+});
+
+test("one node cannot refuse a capture by its unit", async () => {
+  const liar = { hold: async () => ({ ...untouched, unit: "100" }), wait: async () => placed };
+  assert.equal((await capture({ ...liar, confirmedHold: async () => untouched }, { amount: 62n })).amount, "62");
+});
+
+test("an index that fails does not second a closure", async () => {
+  const index = { hold: () => Promise.reject(new Error("it is down")) };
+  const script = { ...closed, confirmedHold: async () => untouched };
+  assert.equal((await capture(script, { all: true }, "final", index)).amount, "100");
+});

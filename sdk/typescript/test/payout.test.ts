@@ -29,6 +29,7 @@ async function payOut(script: object, options: sdk.PayoutOptions = {}, rows = 1,
     agreedRows: async () => unbegun,
     prove: async () => {},
     expectFinal() {},
+    hasPassed: async () => false,
     pay: async () => {},
     ...script,
   };
@@ -106,4 +107,26 @@ test("a row that another run has just paid is not looked for in an older state",
     provenRecord: async () => paidInFull,
   };
   assert.equal((await payOut(overtaken))[0]!.state, "already_paid");
+});
+
+test("one node's time does not close a payout", async () => {
+  const late = { ...begun, time: async () => 3e12, confirmed: async () => paidInFull, agreedRows: anyRows };
+  assert.equal((await payOut(late))[0]!.state, "already_paid");
+  await assert.rejects(payOut({ ...late, hasPassed: async () => true }), { reason: "closed" });
+  const confirmed = async () => ({ ...paidInFull, proof: { headers: [{ slot: 4e9 }] } });
+  await assert.rejects(payOut({ ...late, confirmed }), { reason: "closed" });
+});
+
+test("the nodes are not asked for each pruned row", async () => {
+  let asked = 0;
+  const prove = (id: sdk.Hex) => (asked++, pruned(id));
+  await payOut({ ...begun, prove, agreedRows: anyRows }, { dryRun: true }, 100);
+  assert.equal(asked, 16);
+});
+
+test("a silent node is not asked for each batch of records", async () => {
+  let asked = 0;
+  const ask = async (node: number) => (node > 0 ? unbegun : (asked++, Promise.reject(new sdk.ClosedError())));
+  await agreedRecords(["a", "b", "c"], Array(1000).fill("0x06"), ask);
+  assert.equal(asked, 1);
 });
