@@ -2,7 +2,9 @@ package sim
 
 import (
 	"math"
+	"slices"
 	"testing"
+	"time"
 
 	"kestrel/internal/lab/knownissue"
 )
@@ -12,11 +14,11 @@ var knownMisses = map[Weather]map[Miss]int{
 	loopOverload:          {TooLittle: 100, LateVerdict: 2},
 	loopOverloadWithSlack: {LateVerdict: 1},
 	linkOverload:          {LateVerdict: 1, NeedlessRevocation: 1},
-	siteOverload:          {NeedlessRefusal: 36, WrongCode: 15, Dropped: 1, LateVerdict: 1, NeedlessRevocation: 1, NoRecovery: 1, TooLittle: 1},
+	siteOverload:          {NeedlessRefusal: 36, WrongCode: 15, Dropped: 1, LateVerdict: 1, NeedlessRevocation: 1, TooLittle: 1},
 	regionOverload:        {NeedlessRefusal: 14, LateVerdict: 2, Dropped: 1, TooLittle: 1},
 	shrunkLinks:           {NeedlessRefusal: 10, LateVerdict: 3, TooLittle: 1},
 	shrunkShortQueues:     {NeedlessRefusal: 31, LateVerdict: 4, Dropped: 1, TooLittle: 1},
-	thinLinks:             {NeedlessRefusal: 4},
+	thinLinks:             {NeedlessRefusal: 2},
 	busyThinLinks:         {NeedlessRefusal: 12},
 	thinUplinks:           {Dropped: 3, Unfair: 1},
 	largeHotLane:          {Unfair: 2},
@@ -116,4 +118,65 @@ func TestSeedsThatOnceBrokeAPromiseKeepThemAll(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
 	}
+}
+
+// amongFive runs three seeds of five validators that are 5 ms apart, at 300 payments a second, and counts those with a miss. The change strikes each host after a second.
+func amongFive(t *testing.T, change func(h *host, all []*host), misses ...Miss) (seeds int) {
+	if testing.Short() || raceDetector {
+		t.Skip("it needs many seeds")
+	}
+	t.Parallel()
+	s := lightScenario(t, `"validators": 5, "readers": 0, "rate": 300, "duration": "7s"`)
+	for from, roundTrips := range s.Map.RoundTripsMS {
+		for to := range roundTrips {
+			if to != from {
+				roundTrips[to] = 10
+			}
+		}
+	}
+	total := map[Miss]int{}
+	for seed := uint64(1); seed <= 3; seed++ {
+		r, schedule, err := s.prepare(seed, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		hosts := r.wires.hosts[:s.Validators]
+		for _, h := range hosts {
+			speed := h.up.bytesPerSecond
+			r.w.after(r.start+time.Second, func() { change(h, hosts) })
+			r.w.after(r.start+6*time.Second, func() { h.largest, h.delay, h.up.bytesPerSecond = nil, 0, speed })
+		}
+		result := r.w.play(seed, func() { r.play(schedule) })
+		if result.Misses[Safety]+result.Misses[NoRecovery] > 0 {
+			t.Fatalf("seed %d: %v", seed, result.Violation)
+		}
+		for miss, count := range result.Misses {
+			total[miss] += count
+		}
+		if slices.ContainsFunc(misses, func(miss Miss) bool { return result.Misses[miss] > 0 }) {
+			seeds++
+		}
+	}
+	t.Log(seeds, "seeds have it. All their misses:", total)
+	return seeds
+}
+
+func TestKnownIssueLinksThatBeginToLoseLargePacketsDropPayments(t *testing.T) {
+	seeds := amongFive(t, func(h *host, all []*host) {
+		h.largest = map[*host]int{}
+		for _, to := range all {
+			h.largest[to] = 1000
+		}
+	}, Dropped)
+	knownissue.Expect(t, "accepted payments are dropped", seeds > 0)
+}
+
+func TestKnownIssueUplinksThatAllFillMakeVerdictsLate(t *testing.T) {
+	seeds := amongFive(t, func(h *host, _ []*host) { h.up.limit(0.4) }, Dropped, LateVerdict)
+	knownissue.Expect(t, "accepted payments are dropped, or their verdicts are late", seeds > 0)
+}
+
+func TestKnownIssueALongerRouteIsTakenForAQueue(t *testing.T) {
+	seeds := amongFive(t, func(h *host, _ []*host) { h.delay = 100 * ms }, NeedlessRefusal)
+	knownissue.Expect(t, "payments are refused", seeds > 0)
 }

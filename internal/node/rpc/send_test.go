@@ -351,3 +351,17 @@ func TestARepeatIsNotDeniedByANodeThatLacksItsReceipt(t *testing.T) {
 		wantError(t, f.send(f.sign(paid[f.node.Tips().Shown.Seq-2])).err, api.CodePruned, api.ScopeSend)
 	})
 }
+
+func TestARepeatGetsItsReceiptAtAStaleNodeButNotFromADiskThatMayBeOld(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := start(t, rpc.Limits{})
+		paid := f.Purchase(0, 1, 1)
+		f.node.Finalize(paid)
+		f.Slot += 200
+		f.node.Finalize()
+		f.node.SetHealth(false, true)
+		wantError(t, f.send(f.sign(paid)).err, api.CodeBehind, api.ScopeSend)
+		f.node.SetHealth(true, true)
+		wantState(t, f.send(f.sign(paid)), api.StateFinal)
+	})
+}

@@ -3,10 +3,12 @@ package rpc_test
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/lab/memnet"
+	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/state/replica"
 )
@@ -247,5 +249,19 @@ func TestAWaitIsNotEndedByTheLockOfARestartThatHasNotBegun(t *testing.T) {
 		synctest.Wait()
 		must(t, f.node.RestartAfterHead(8))
 		wantError(t, receive(t, wait).err, api.CodeBehind, "")
+	})
+}
+
+func TestAVoidCaptureIsDroppedWithItsLastSlot(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := onCluster(t, rpctest.StartIn(chain.LatestProtocol, memnet.New(), 1, rpc.Limits{})).connected()
+		capture, err := f.Purchase(0, 0, 1).WithCapture(chain.Capture{Hold: f.ID(f.Purchase(1, 0, 1)), From: f.Address(1)})
+		must(t, err)
+		verdict := f.sendAndWait(capture, chain.Final)
+		equal(t, f.node.Finalize(capture).Receipts[0].Outcome, chain.Void)
+		f.node.Finalize()
+		began := time.Now()
+		wantState(t, receive(t, verdict), api.StateDropped)
+		equal(t, time.Since(began) < chain.PartialInterval, true)
 	})
 }

@@ -334,6 +334,7 @@ func (f *Fetcher) heeds(now time.Duration, from chain.Validator) bool {
 	case overdue && now-late.askedAt < longestTimeout:
 		f.endRequest()
 		f.asking, f.attempt, f.patience = true, late, 2*(now-late.askedAt)
+		delete(f.failedAt, from)
 	default:
 		return false
 	}

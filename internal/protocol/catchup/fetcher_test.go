@@ -486,3 +486,11 @@ func TestASourceIsToldOnceToGoBackToAnAnswerThatWasLost(t *testing.T) {
 	f.answer(1, 121, 130)
 	f.expectSilence(0)
 }
+
+func TestASourceThatAnswersLateIsAskedFirstAgain(t *testing.T) {
+	f := leftForDead(t)
+	f.answer(1, 101, 200)
+	f.expectSilence(0)
+	f.offer(300)
+	f.expectRequest(0, 1, 201)
+}

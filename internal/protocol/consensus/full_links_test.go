@@ -235,3 +235,23 @@ func TestOnlyThePeerThatWasSilentGetsAStatusAheadOfTime(t *testing.T) {
 	c.run(2 * health.HeartbeatInterval)
 	c.expect(statuses[silent] == statuses[other]+1, "the peers got %v statuses", statuses)
 }
+
+func TestASuccessorThatWasLeftBehindStopsAskingForSubBlocks(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	proposer := c.proposerAfter(2)
+	c.run(20 * time.Millisecond)
+	laggard, asked := c.nodes[proposer.head().Next], 0
+	silent := c.others(laggard)[0]
+	c.lose = func(p packet) bool {
+		if p.from == laggard.Self && p.data[0] == kindWantBodies {
+			asked++
+		}
+		return p.to == laggard.Self && (p.data[0] != kindStatus || p.from == silent.Self)
+	}
+	c.run(3 * time.Second)
+	c.expect(laggard.head().Next == laggard.Self && asked > 0, "it never guessed as the successor")
+	asked = 0
+	c.run(time.Second)
+	c.expect(asked == 0, "it asked for sub-blocks %d times, long after its turn", asked)
+}

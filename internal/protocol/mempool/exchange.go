@@ -106,7 +106,8 @@ func (m *Mempool) Repair(furthest uint64, fetching bool) (wake time.Duration) {
 			}
 		}
 	}
-	proposing := m.log.MayPropose() || head.Next == m.Self
+	// If the others have locked a whole block more, our turn has passed, whatever our head says.
+	proposing := (m.log.MayPropose() || head.Next == m.Self) && furthest <= head.Seq+chain.PartialsPerBlock
 	if head.Marks != nil && (proposing || !fetching) { // history brings its own sub-blocks
 		needs = append(needs, x.gaps(head.Marks, m.earliestSlot())...)
 	}

@@ -1,0 +1,13 @@
+# Verdicts are late while a validator rejoins on slow disks
+
+**Found by** an independent check of clients' records: `history/known-slow-disks-late-verdicts`. It is still open.
+
+**How it showed.** With syncs of 350 ms, 368 of 2,336 verdicts were late, the slowest after 2.0 s.
+
+**Cause.** On slow disks a proposer keeps its term, because a handover adds syncs to a verdict's way. But a validator rejoins only as rounds pass, so `Election.ShouldStay` then hands over.
+With simulated syncs of 400 ms, that takes the slowest verdict from 1.4 to 1.65 s.
+
+**Attempt.** Lanes refused while the syncs were slow and anyone was rejoining. The slowest verdict still took 1.65 s, so that was not kept.
+A cure would also have to put off the first handover until all that was accepted is final. Every restart would then close all lanes for seconds, and one validator that keeps restarting would close them for good.
+
+**Test.** `TestKnownIssueARejoinOnSlowDisksMakesVerdictsLate` in internal/protocol/consensus is expected to fail.

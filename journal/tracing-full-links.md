@@ -1,0 +1,29 @@
+# Tracing the misses on full links
+
+The loaded weathers still miss promises. Each seed here was replayed with `kestrel sim --verbose --weather W --first SEED`, some with added logging.
+Two causes were cured: [a successor that never caught up](bugs/a-stale-successor-floods-its-own-link.md), and [a source that stayed failed](bugs/a-late-source-stays-failed.md).
+
+## What is left
+
+| seeds | miss | what the trace shows |
+|---|---|---|
+| `thin-uplinks` 78, 84, 92 | drops | The brake shuts the lane, but the estimate keeps most of the old capacity. Once the queue has emptied or lapsed, the lane reopens at 170 to 300 payments a second, and floods its link again. |
+| `thin-busy` 24; `overload-sites` 1, 14 | refusals long after the load or the fault | The validator is catching up from one source, with one answer of about 20 KB every 150 to 450 ms. That is at most a few times the chain's pace. |
+| `overload-sites` 10, 14 | `cut_off` in place of `overloaded` | The validator has backed off or is catching up, so its lane is closed. A closed lane blames the load only while a third of the others are full. |
+| `shrink-short-queues` 1 | refusals 2 s after the links recover | The limits are still rising, when one lane's sub-blocks are 200 ms late and it brakes again. |
+| `overload-sites` 52; `overload-regions` 82; `shrink-short-queues` 59 | drops | The cause is not known. |
+
+## Tried, and not kept
+
+- **A lane that has shut, on links that are otherwise calm, forgets its capacity.** That cured seeds 78 and 84. But of 400 seeds of `thin-uplinks`, those with a drop fell only from 14 to 10,
+  and those in which the thin validator slowed the others rose from 2 to 4. Forgetting it at 200 ms of lateness left 9 with a drop.
+- **History goes in brief once its window is at its least and still meets a queue.** `thin-busy` had needless refusals in 12 of 100 seeds, with it and without. Several sources at once have not been tried.
+
+## Two reports from the hosts
+
+**Repeats of settled purchases got `behind`.** The examples from [those runs](target-on-hosts.md#the-checks) say "this node is catching up", which a node says only until it has first caught up after its start.
+Such a node cannot know that its disk is current. A restart of the chain may have undone a receipt that it holds as final, so it must answer nothing.
+A node that has caught up once gives the receipt even while it is stale. `TestARepeatGetsItsReceiptAtAStaleNodeButNotFromADiskThatMayBeOld` holds both rules.
+
+**Void captures were suspected of late verdicts.** A node answers `dropped` as soon as such a capture's last slot is final, as `TestAVoidCaptureIsDroppedWithItsLastSlot` shows.
+The load's wallets must ask for that verdict, and keep at most 128 questions open at a node. That may explain the late ones in an overload, but it has not been shown.
