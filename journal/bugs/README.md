@@ -572,13 +572,16 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 
 ## Since 0.2.0
 
+- [A broken answer failed the whole call](a-broken-answer-failed-the-whole-call.md)
 - [A browser stayed offline after an outage](a-browser-stayed-offline-after-an-outage.md)
 - [A decline left an earlier attempt alive](a-decline-left-an-earlier-attempt-alive.md)
+- [A false position stopped a subscription for good](a-false-position-ended-a-subscription.md)
 - [A held-up transfer could follow its refusal](a-held-up-transfer-followed-its-refusal.md)
 - [A lagging node denied a new key for good](a-lagging-node-denied-a-new-key.md)
 - [A node with a short history hid a decline](a-new-node-hid-a-decline.md)
 - [A node can hide a freeze beside a proven balance](a-node-can-hide-a-freeze.md)
 - [A node's answer switched one of the SDK's checks off](a-nodes-answer-switched-a-check-off.md)
+- [A devnet could pick a port that browsers and Node refuse](a-port-that-fetch-refuses.md)
 - [The README's wallet paid a printed code twice](a-printed-code-was-paid-again.md)
 - [A provisional release allowed a new request](a-provisional-release-allowed-a-new-request.md)
 - [A receipt from before a snapshot was never sealed](a-receipt-before-a-snapshot-was-never-sealed.md)
@@ -612,10 +615,12 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A damaged segment made an archive exit at every start](damaged-segment-makes-an-archive-crash-for-ever.md)
 - [An index answered while `pg_restore --data-only` was loading its rows](data-only-restore-goes-unnoticed.md)
 - [A node whose `data` was a file was restarted for ever](data-that-is-a-file-restarts-for-ever.md)
+- [A stranger's waits and declines delayed other tills](declines-wake-a-strangers-waits.md)
 - [After a drop, sums of refunds were too low without saying so](drop-changes-later-refund-totals.md)
 - [A drop forgot the hold of a kept capture](drop-forgets-the-hold-of-a-kept-capture.md)
 - [A payout's dry run passed an odd amount](dry-run-passes-odd-amounts.md)
 - [Each tap signed every earlier decline again](each-tap-signs-every-earlier-decline.md)
+- [A WebSocket that opened before its token was listed stayed a stranger's](early-socket-stays-a-strangers.md)
 - [A backup without any block verified](empty-backup-verifies.md)
 - [An ended chain's archive said for ever that a block was missing](ended-archive-misses-a-block-for-ever.md)
 - [An endpoint that named no token outlived its shop's token](endpoint-outlives-its-token.md)
@@ -631,6 +636,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [The explorer called a revoked login an outage](explorer-misdescribes-access.md)
 - [The explorer's search hid some references](explorer-search-hides-references.md)
 - [`export` counted validators that had lost their disks](export-counts-emptied-validators.md)
+- [Any node could report for a validator in an export](export-counts-unsigned-reports.md)
 - [An export switched the version of the protocol](export-switched-the-version.md)
 - [A false signer made honest read nodes ban each other](false-signer-makes-honest-nodes-ban-each-other.md)
 - [`resume` went on from less than a running read node held](first-begins-a-second-chain.md)
@@ -638,6 +644,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [The time of forged sends revealed a key's budget](forged-sends-reveal-a-keys-budget.md)
 - [A group's fresh file leaked earlier webhooks, and withheld Ethereum's blocks](fresh-group-file-counts-as-half-written.md)
 - [A gap in the history hid an earlier request](gap-hides-an-earlier-request.md)
+- [An edit of a group paused the operator's endpoint](group-edit-pauses-the-operators-endpoint.md)
 - [Webhooks went wrong around a group's file that was mended, or written slowly](group-files-that-are-mended-or-slow.md)
 - [A half-upgraded chain resumed from less than was locked](half-upgraded-chain-resumes-from-less-than-was-locked.md)
 - [A held-up authorization undid a revocation](held-up-authorization-undoes-a-revocation.md)
@@ -655,6 +662,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A successor called a kept change of operators lost](kept-act-is-called-lost.md)
 - [`key retire` destroyed a key that a handover still needed](key-is-retired-before-its-handover.md)
 - [An index that was upgraded late lacked signers and reasons](known-late-index-lacks-signers-and-reasons.md)
+- [Many addresses with a few connections each fill a node](known-many-addresses-fill-a-node.md)
 - [An old index called a paid tip expired](known-old-index-calls-a-paid-tip-expired.md)
 - [The old paysRequest denied a second attempt](known-old-paysrequest-denies-a-second-attempt.md)
 - [A sum in the old SDK misses a split's other parts](known-old-sdk-sum-misses-parts.md)
@@ -662,6 +670,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An old till was stopped by another till's request](known-old-till-too-old-for-an-expired-request.md)
 - [A key that could only refund paid anybody any amount](known-refund-key-pays-anybody.md)
 - [A refund built by hand exceeded its payment](known-refunds-exceed-the-payment.md)
+- [An upstream can invent a refusal](known-upstream-invents-a-refusal.md)
 - [One validator's longer freeze dropped accepted payments](late-freeze-drops-accepted-payments.md)
 - [The ledger paid a part that a node had invented](ledger-pays-an-invented-part.md)
 - [A refusal stated a private balance](listed-payee-key-reads-private-balance.md)
@@ -689,6 +698,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [New keys freed a validator to seal a second side](new-keys-vouch-for-a-second-sealed-side.md)
 - [A merchant's first sale got no webhook if it came just after the merchant joined its group](new-members-first-sale-is-never-announced.md)
 - [Newcomers that were started after the act counted as lost disks](newcomers-that-start-late-count-as-lost-disks.md)
+- [No alert said that an archive had given up signed payments](no-alert-for-lost-signed-payments.md)
 - [A node with frozen streams said that it was ready](node-with-frozen-streams-is-ready.md)
 - [An old answer took a proven balance back](old-answer-takes-a-proven-balance-back.md)
 - [An ended chain's node of 0.2.0 had a kept act called lost](old-node-has-a-kept-act-called-lost.md)
@@ -709,6 +719,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [One node diverted a capture](one-node-diverts-a-capture.md)
 - [One node made a payout call paid rows declined](one-node-misstates-a-payouts-rows.md)
 - [Another payment passed for a capture](one-node-passes-another-payment-as-the-capture.md)
+- [One node could say that an act took effect](one-node-says-an-act-took-effect.md)
 - [A server on a public address showed every account by default](open-to-all-by-default.md)
 - [In an overload, a repeat of a paid purchase was refused](overload-refuses-a-paid-purchase.md)
 - [The pages called holds, releases and changes of keys "paid"](pages-call-paid-what-paid-nobody.md)
@@ -732,12 +743,16 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A proxy's page with status 202 passed for an empty bucket](proxys-202-crashes-an-archive.md)
 - [A proxy's 404 was taken for lost history](proxys-404-is-taken-for-lost-history.md)
 - [An endpoint that was added again with a token went on after the token's withdrawal](readded-endpoint-still-leaks-after-withdrawal.md)
+- [A rebuilt index resumed an endpoint whose token was withdrawn](rebuilt-index-resumes-a-withdrawn-endpoint.md)
 - [A `record-dir` inside `data` protected nothing](record-dir-inside-data-loses-final-payments.md)
 - [A login at an index went by the device's clock](refund-at-a-private-index-needs-the-devices-clock.md)
 - [One address's refused connections closed everybody's](refused-connections-close-others.md)
+- [The SDK's relay hid a kept purchase in a successor](relay-in-a-successor-hid-a-kept-purchase.md)
 - [0.2.0 called an ended folder damaged, and set its history aside](released-node-calls-an-ended-folder-damaged.md)
 - [A wallet of 0.2.0 went on paying after the switch](released-wallet-pays-on-after-the-switch.md)
 - [A validator that missed its own removal could not hand the sealing over](removed-validator-cannot-hand-over.md)
+- [A removed validator on an old disk never handed over](removed-validator-on-a-backup-cannot-hand-over.md)
+- [Sealing ends for good if a dead validator is removed while another is on a new host](removing-a-dead-validator-ends-sealing.md)
 - [Repeating a guardian's removal put it off](repeat-puts-off-a-guardians-removal.md)
 - [A repeated account exhausted a node's memory](repeated-account-exhausts-memory.md)
 - [A capture with `keepOpen: null` could not be repeated](repeated-capture-is-refused-if-keep-open-is-null.md)
@@ -746,13 +761,16 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [In a successor, `request.paid` gave a wrong block and seq](request-paid-has-a-wrong-block-in-a-successor.md)
 - [A restart forgot 410 and `Retry-After`](restart-forgets-an-endpoints-pause.md)
 - [The submitter's key was deleted before a restart was safe](restart-key-is-deleted-too-soon.md)
+- [A group's edit counted from where the index had got](restart-tells-a-group-a-newcomers-past.md)
 - [A restart waited for a new key that never ran](restart-waits-for-every-new-key.md)
 - [A chain that had been restarted could not tell what its successor kept](restarted-chain-cannot-tell-what-is-kept.md)
 - [After a restore, a revoked payment stayed announced](restore-loses-a-revocation.md)
+- [A restore under another name lost a revocation](restore-under-another-name-loses-a-revocation.md)
 - [A restored endpoint missed a successor's first payments](restored-endpoint-misses-a-successors-payments.md)
 - [After a restart, `resume` went on without the only validator that had the final payments](resume-after-a-restart-skips-the-new-keys.md)
 - [`resume` undid a payment of the last second before an outage](resume-forgets-the-last-second.md)
 - [`resume` came before the read node's proof](resume-outruns-the-read-nodes-proof.md)
+- [A validator that returned while sealing was paused never got the last seal](returning-validator-never-gets-the-last-seal.md)
 - [A revoked key's guardian took the account](revoked-keys-guardian-takes-the-account.md)
 - [0.1.0 took sound disks for old copies after a rollback](roll-back-calls-sound-disks-old-copies.md)
 - [Going back to 0.1.0 and to backups lost final payments](roll-back-with-backups-loses-final-payments.md)
@@ -787,6 +805,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A token was held to its address's connections](token-is-held-to-its-addresses-connections.md)
 - [A transfer over its key's budget hung the wallet](transfer-over-budget-hangs-the-wallet.md)
 - [True proofs of a new epoch were refused](true-proofs-of-a-new-epoch-were-refused.md)
+- [The tutorial's shop handed an order over after its payment was revoked](tutorial-shop-books-a-revoked-payment.md)
 - [The tutorial's shop took an order without a name](tutorial-took-an-order-without-a-name.md)
 - [A client that offered its subprotocols on two lines was refused as too old](two-header-lines-count-as-an-old-client.md)
 - [Two slips in a restart could undo final blocks](two-slips-in-a-restart-undo-final-blocks.md)
