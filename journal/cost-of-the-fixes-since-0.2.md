@@ -22,4 +22,14 @@ No run had a violation.
 
 The first row looked like a cost of 20 ms. Bursts that are exactly a second apart meet the partial blocks at one phase for a whole run, and 326af735 itself has given 225 that way. The second row lets the phase drift. Its medians are 200.5 and 203.5, well within each other's range.
 
-**Not measured.** Each fix by itself, private nodes, added keys and overloads.
+**Version 4 and the clients' stricter checks** were timed in the same way, with the second row's traffic. No run had a violation.
+
+| added flags | measure | 326af735 | later commit | its figures |
+|---|---|---|---|---|
+| `--mix retail`, which has added keys | paid | 235, 231, 233, 227, 273 | 38e7467a | 220, 222, 217, 224, 234 |
+| the same | a validator's µs for a payment | 39.7 to 44.2 | 38e7467a | 39.2 to 43.9 |
+| `--clients shipped --go-client-percent 10` | paid | 199, 201, 601, 198, 221 | 42555044 | 217, 199, 204, 202, 219 |
+
+In the run that gave 601, the virtual machine waited 37 s for its host's processors, against about 1 s or less in the others.
+
+**Not measured.** Each fix by itself, private nodes, overloads, an archive under load, and the further calls that a passkey's tap and a capture now make.

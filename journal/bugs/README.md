@@ -578,6 +578,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A false position stopped a subscription for good](a-false-position-ended-a-subscription.md)
 - [A held-up transfer could follow its refusal](a-held-up-transfer-followed-its-refusal.md)
 - [A lagging node denied a new key for good](a-lagging-node-denied-a-new-key.md)
+- [A validator fetched nothing for three seconds after its link had recovered](a-late-source-stays-failed.md)
 - [A node with a short history hid a decline](a-new-node-hid-a-decline.md)
 - [A node can hide a freeze beside a proven balance](a-node-can-hide-a-freeze.md)
 - [A node's answer switched one of the SDK's checks off](a-nodes-answer-switched-a-check-off.md)
@@ -591,6 +592,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A second flag replaced the first](a-second-flag-replaced-the-first.md)
 - [A slow stream was never marked stale](a-slow-stream-was-never-stale.md)
 - [A stale heartbeat's cursor lost the subscription's start](a-stale-heartbeats-cursor-lost-the-start.md)
+- [A validator that fell behind as the successor never caught up](a-stale-successor-floods-its-own-link.md)
 - [A request that was stored with nulls was called unpaid](a-stored-request-with-nulls.md)
 - [A till asked only one node about a pruned link](a-till-asked-only-one-node-for-a-pruned-link.md)
 - [A wallet went by the protocol that one node named](a-wallet-went-by-the-protocol-that-one-node-named.md)
@@ -661,7 +663,9 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An ended node had no receipt for a kept act in its last, open block](kept-act-in-open-block-has-no-receipt.md)
 - [A successor called a kept change of operators lost](kept-act-is-called-lost.md)
 - [`key retire` destroyed a key that a handover still needed](key-is-retired-before-its-handover.md)
+- [Verdicts are late when all uplinks shrink to 0.4 Mbit/s](known-full-links-late-verdicts.md)
 - [An index that was upgraded late lacked signers and reasons](known-late-index-lacks-signers-and-reasons.md)
+- [Lanes refuse with room to spare when all delays grow by 100 ms](known-longer-route-refuses.md)
 - [Many addresses with a few connections each fill a node](known-many-addresses-fill-a-node.md)
 - [An old index called a paid tip expired](known-old-index-calls-a-paid-tip-expired.md)
 - [The old paysRequest denied a second attempt](known-old-paysrequest-denies-a-second-attempt.md)
@@ -670,6 +674,8 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [An old till was stopped by another till's request](known-old-till-too-old-for-an-expired-request.md)
 - [A key that could only refund paid anybody any amount](known-refund-key-pays-anybody.md)
 - [A refund built by hand exceeded its payment](known-refunds-exceed-the-payment.md)
+- [Verdicts are late while a validator rejoins on slow disks](known-slow-disks-late-verdicts.md)
+- [Payments are dropped when links begin to lose packets of over 1,000 bytes](known-small-mtu-drops-accepted.md)
 - [An upstream can invent a refusal](known-upstream-invents-a-refusal.md)
 - [One validator's longer freeze dropped accepted payments](late-freeze-drops-accepted-payments.md)
 - [The ledger paid a part that a node had invented](ledger-pays-an-invented-part.md)
@@ -716,10 +722,14 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [One lying node made an issuer issue twice](one-liar-makes-an-issuer-issue-twice.md)
 - [One lost disk let both sides of a fork be sealed](one-lost-disk-seals-both-sides.md)
 - [One node called a changed row already paid](one-node-calls-a-changed-row-already-paid.md)
+- [One node's time closed a payout](one-node-closes-a-payout.md)
 - [One node diverted a capture](one-node-diverts-a-capture.md)
+- [One dead node stopped captures in steps](one-node-down-stops-captures-in-steps.md)
 - [One node made a payout call paid rows declined](one-node-misstates-a-payouts-rows.md)
 - [Another payment passed for a capture](one-node-passes-another-payment-as-the-capture.md)
+- [One node had a capture refused that had been made](one-node-refuses-a-capture-that-was-made.md)
 - [One node could say that an act took effect](one-node-says-an-act-took-effect.md)
+- [With the index down, one node called an open hold closed](one-node-still-calls-an-open-hold-closed.md)
 - [A server on a public address showed every account by default](open-to-all-by-default.md)
 - [In an overload, a repeat of a paid purchase was refused](overload-refuses-a-paid-purchase.md)
 - [The pages called holds, releases and changes of keys "paid"](pages-call-paid-what-paid-nobody.md)
@@ -787,6 +797,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [History that a node had set aside never came back](set-aside-history-never-comes-back.md)
 - [A shared bucket refilled an archive without what it had vouched for](shared-bucket-refills-an-archive-without-what-it-vouched-for.md)
 - [A crowd of shops stayed behind after their read node's restart](shops-stay-behind-after-a-read-nodes-restart.md)
+- [A silent node stalled a corrected payout](silent-node-stalls-a-corrected-payout.md)
 - [An index with `--skip-past` said that earlier payments do not exist](skipped-past-gives-a-false-no.md)
 - [Two addresses could keep an index from answering anybody](slow-queries-silence-an-index.md)
 - [Each retry of a split's refund paid again](split-is-refunded-again-and-again.md)

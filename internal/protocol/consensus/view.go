@@ -93,7 +93,8 @@ func (c *Core) View() View {
 	}
 	view.Head, view.Locked, view.HeadTerm = c.log.Head().Seq, c.log.Locked().Seq, c.log.Raft.Last().Term
 	view.DiskLost, view.Undivided, view.SyncedLock = c.log.Trust.Lost(), c.election.Undivided(), c.log.SyncedLock()
-	view.RenewsMarker, view.Sure = c.election.Rejoined(), c.seat.held && c.election.Sure()
+	view.RenewsMarker = c.election.Rejoined()
+	view.Sure = c.seat.held && c.election.Sure()
 	view.BacksOff = c.health.Flow.BacksOff()
 	view.Load, view.Queue = c.health.Figures()
 	view.Awaited, _, _ = c.follower.Next()
