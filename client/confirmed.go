@@ -49,6 +49,17 @@ func (c *Client) agreedRecords(ctx context.Context, owner chain.Address, keys []
 	return all, nil
 }
 
+// agreedThat reports whether a final record exists and meets a condition, on the word of two nodes, or of the client's only one.
+func (c *Client) agreedThat(ctx context.Context, key chain.RecordKey, holds func(chain.Record) bool) (met bool, err error) {
+	c.expectFinal()
+	err = c.newAgreement().reach(ctx, func(node int) (string, error) {
+		found, err := c.recordsAt(ctx, node, api.RecordsParams{Keys: []chain.RecordKey{key}, Level: chain.Final})
+		met = slices.ContainsFunc(found, holds)
+		return strconv.FormatBool(met), err
+	})
+	return met, err
+}
+
 // hasPassed reports whether the chain's time has reached a moment, on the word of two nodes, or of the client's only one.
 func (c *Client) hasPassed(ctx context.Context, moment time.Time) (passed bool, err error) {
 	err = c.newAgreement().reach(ctx, func(node int) (string, error) {

@@ -302,3 +302,36 @@ func TestASilentNodeIsNotAwaitedForEachPrunedRow(t *testing.T) {
 		})
 	}
 }
+
+func TestOneNodeCannotHidePaidRowsFromADryRun(t *testing.T) {
+	for name, c := range map[string]struct {
+		rows []client.PayoutRow
+		age  time.Duration
+		want error
+	}{
+		"extended": {rows: payroll().Rows[:2]},
+		"changed":  {rows: []client.PayoutRow{{Payee: chain.Address{9}, Amount: 9}}, want: client.ErrPayoutChanged},
+		"closed":   {rows: payroll().Rows[:1], age: 36 * day, want: client.ErrPayoutClosed},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := startForgetful(t, 1000, rpc.Limits{})
+			_, err := f.payOut(client.Payout{ID: "May", Rows: payroll().Rows[:1]})
+			must(t, err)
+			if c.age > 0 {
+				f.skip(c.age)
+			}
+			liar := f.altering(api.MethodRecords, func(result any) any {
+				result.(map[string]any)["records"] = []any{}
+				return result
+			})
+			f.connectTo(append([]string{liar}, f.twoHonestNodes()...)...)
+			results, err := f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: "May", Rows: c.rows, DryRun: true})
+			if !errors.Is(err, c.want) {
+				t.Fatalf("got %v, want %v", err, c.want)
+			} else if err == nil {
+				equal(t, results[0].State, client.RowAlreadyPaid)
+				equal(t, results[1].State, client.RowUnpaid)
+			}
+		})
+	}
+}

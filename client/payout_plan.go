@@ -92,8 +92,8 @@ func (p *Payout) nameRows(payer chain.Address) []chain.PayoutRow {
 
 func (r *payoutRun) stateKey() chain.RecordKey { return r.names[0].Payout.RecordKey(r.names[0].Payer) }
 
-// recallEarlierRuns does not refuse a payout on one node's word, since that invites paying it under another id.
-func (r *payoutRun) recallEarlierRuns(ctx context.Context) (state chain.PayoutState, _ error) {
+// recallAtOneNode finds the paid rows, or refuses the payout, on one node's word.
+func (r *payoutRun) recallAtOneNode(ctx context.Context) (state chain.PayoutState, _ error) {
 	found, err := r.Records(ctx, chain.Locked, r.stateKey())
 	record, begun := found.Find(r.stateKey())
 	if err != nil {
@@ -105,17 +105,44 @@ func (r *payoutRun) recallEarlierRuns(ctx context.Context) (state chain.PayoutSt
 	now, err := r.Time(ctx)
 	if err != nil {
 		return state, err
+	} else if !now.Before(state.Closes.Time()) {
+		return state, closedPayout(state)
 	}
-	refusal := closedPayout(state)
-	if now.Before(state.Closes.Time()) {
-		refusal = r.recallRows(ctx, state, r.lockedRecords)
+	return state, r.recallRows(ctx, state, r.lockedRecords)
+}
+
+var errMorePaid = errors.New("more rows are paid")
+
+// confirmUnpaid returns errMorePaid if two nodes count more paid rows than the run has found.
+// Their counts need not be equal, since another run may be paying.
+func (r *payoutRun) confirmUnpaid(ctx context.Context) error {
+	paid, _ := r.paid()
+	if paid == len(r.Rows) {
+		return nil
 	}
-	if !errors.Is(refusal, ErrPayoutClosed) && !errors.Is(refusal, ErrPayoutChanged) {
-		return state, refusal
+	more, err := r.agreedThat(ctx, r.stateKey(), func(record chain.Record) bool { return int(chain.ReadPayoutState(&record).Rows) > paid })
+	if err != nil {
+		return fmt.Errorf("checking that rows are unpaid: %w", err)
+	} else if more {
+		return errMorePaid
 	}
-	found, err = r.confirmedRecord(ctx, r.stateKey())
-	if record, begun = found.Find(r.stateKey()); !begun {
-		return state, fmt.Errorf("one node says that %s: %w", refusal.Error(), cmp.Or(err, ErrNoRecord))
+	return nil
+}
+
+// recallEarlierRuns neither refuses a payout nor lets a dry run call rows unpaid on one node's word, since both invite paying in another way.
+// In a real run, the ledger declines a paid row that was hidden.
+func (r *payoutRun) recallEarlierRuns(ctx context.Context) (chain.PayoutState, error) {
+	state, doubt := r.recallAtOneNode(ctx)
+	if doubt == nil && r.DryRun {
+		doubt = r.confirmUnpaid(ctx)
+	}
+	if !errors.Is(doubt, ErrPayoutClosed) && !errors.Is(doubt, ErrPayoutChanged) && !errors.Is(doubt, errMorePaid) {
+		return state, doubt
+	}
+	found, err := r.confirmedRecord(ctx, r.stateKey())
+	record, begun := found.Find(r.stateKey())
+	if !begun {
+		return state, fmt.Errorf("one node says that %s: %w", doubt.Error(), cmp.Or(err, ErrNoRecord))
 	}
 	state = chain.ReadPayoutState(&record)
 	closed := found.Proof != nil && !found.Proof.Headers[0].Slot.Start().Before(state.Closes.Time())

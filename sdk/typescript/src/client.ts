@@ -444,7 +444,9 @@ export class Client {
     const agreedRows = (keys: Hex[]) => this.#agreedRecords(keys, options.signal, accountOf(key));
     const confirmed = (record: Hex) => this.#confirmedRecord(record, options.signal);
     const hasPassed = (time: number) => this.#hasPassed(time, options.signal);
-    const payer = { pay, proves, prove, expectFinal, rows, agreedRows, confirmed, hasPassed };
+    const agreedThat = (record: Hex, holds: (found: Found) => boolean) =>
+      this.#agreedThat(record, holds, options.signal);
+    const payer = { pay, proves, prove, expectFinal, rows, agreedRows, agreedThat, confirmed, hasPassed };
     const run = new PayoutRun(this, payer, key, payout, options);
     return this.#nodes.logins.during(key, accountOf(key), () => run.run());
   }
@@ -675,15 +677,22 @@ export class Client {
   }
 
   async #agreedRecords(all: Hex[], signal: AbortSignal | undefined, owner?: Hex): Promise<Found> {
-    return agreedRecords(this.#nodes.urls.map(redact), all, async (node, keys) => {
-      const tour = Object.assign(new Tour(this.#nodes, signal), { node });
-      const link = await tour.link();
-      this.#expectFinal();
-      const params = { keys, owner, level: "final", not_before: this.#seen.latest("final") };
-      const found = await tour.followUp<Records>(link, "kestrel_records", params, 2 * BRIEFLY_MS);
-      if (found.as_of.stale) throw new StaleError();
-      return unprovenRecords(keys, "final", found);
-    });
+    return agreedRecords(this.#nodes.urls.map(redact), all, (node, keys) => this.#recordsAt(node, keys, signal, owner));
+  }
+
+  #agreedThat(key: Hex, holds: (found: Found) => boolean, signal: AbortSignal | undefined): Promise<boolean> {
+    const ask = (node: number) => this.#recordsAt(node, [key], signal).then(holds);
+    return new Agreement(this.#nodes.urls.map(redact)).reach(ask, String);
+  }
+
+  async #recordsAt(node: number, keys: Hex[], signal: AbortSignal | undefined, owner?: Hex): Promise<Found> {
+    const tour = Object.assign(new Tour(this.#nodes, signal), { node });
+    const link = await tour.link();
+    this.#expectFinal();
+    const params = { keys, owner, level: "final", not_before: this.#seen.latest("final") };
+    const found = await tour.followUp<Records>(link, "kestrel_records", params, 2 * BRIEFLY_MS);
+    if (found.as_of.stale) throw new StaleError();
+    return unprovenRecords(keys, "final", found);
   }
 
   #hasPassed(time: number, signal: AbortSignal | undefined): Promise<boolean> {

@@ -106,6 +106,8 @@ interface Payer {
   prove(id: Hex, signal: AbortSignal): Promise<unknown>;
   /** Is `rows` for final records, on the word of two nodes. */
   agreedRows(keys: Hex[]): Promise<Found>;
+  /** Whether a condition holds of a final record, on the word of two nodes. */
+  agreedThat(key: Hex, holds: (found: Found) => boolean): Promise<boolean>;
   /** Returns a final record by a proof, or else by the word of two nodes. */
   confirmed(key: Hex): Promise<Found>;
   /** Whether the chain's time has reached this one, on the word of two nodes. */
@@ -257,22 +259,36 @@ export class PayoutRun {
     return state;
   }
 
-  /** Does not refuse a payout on one node's word, since that invites paying it under another id. */
+  /**
+   * Neither refuses a payout nor lets a dry run call rows unpaid on one node's word, since both invite paying in
+   * another way. In a real run, the ledger declines a paid row that was hidden.
+   */
   async #recallEarlierRuns(): Promise<State | undefined> {
-    let state = stateIn(await this.client.records([this.stateKey], { level: "locked", signal: this.options.signal }));
-    if (!state) return void (await this.#checkNewId());
+    const state = stateIn(await this.client.records([this.stateKey], { level: "locked", signal: this.options.signal }));
     try {
-      if ((await this.client.time({ signal: this.options.signal })) >= state.closes * 1000) throw closedPayout(state);
-      await this.#recallRows(state, this.#lockedRows);
+      if (!state) await this.#checkNewId();
+      else if ((await this.client.time({ signal: this.options.signal })) >= state.closes * 1000)
+        throw closedPayout(state);
+      else await this.#recallRows(state, this.#lockedRows);
     } catch (refusal) {
       if (!(refusal instanceof PayoutError)) throw refusal;
-      const found = await this.payer.confirmed(this.stateKey);
-      state = stateIn(found);
-      if (!state) throw new ProofError(`only one node says that ${refusal.message}`);
-      const [closes, provenTime] = [state.closes * 1000, (found.proof?.headers[0]?.slot ?? 0) * SLOT_MS];
-      if (provenTime >= closes || (await this.payer.hasPassed(closes))) throw closedPayout(state);
-      await this.#recallRows(state, this.payer.agreedRows);
+      return this.#recallConfirmed(refusal.message);
     }
+    if (!this.options.dryRun || this.rows.every(isPaid)) return state;
+    // The nodes' counts need not be equal, since another run may be paying.
+    const countsMore = (found: Found) => (stateIn(found)?.rows ?? 0) > this.#paid().length;
+    const hidden = await this.payer.agreedThat(this.stateKey, countsMore);
+    return hidden ? this.#recallConfirmed("more rows are paid") : state;
+  }
+
+  /** Finds the paid rows, or refuses the payout, by a proof or the word of two nodes. */
+  async #recallConfirmed(claim: string): Promise<State> {
+    const found = await this.payer.confirmed(this.stateKey);
+    const state = stateIn(found);
+    if (!state) throw new ProofError(`only one node says that ${claim}`);
+    const [closes, provenTime] = [state.closes * 1000, (found.proof?.headers[0]?.slot ?? 0) * SLOT_MS];
+    if (provenTime >= closes || (await this.payer.hasPassed(closes))) throw closedPayout(state);
+    await this.#recallRows(state, this.payer.agreedRows);
     return state;
   }
 

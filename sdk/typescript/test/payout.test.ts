@@ -30,6 +30,7 @@ async function payOut(script: object, options: sdk.PayoutOptions = {}, rows = 1,
     prove: async () => {},
     expectFinal() {},
     hasPassed: async () => false,
+    agreedThat: async () => false,
     pay: async () => {},
     ...script,
   };
@@ -129,4 +130,15 @@ test("a silent node is not asked for each batch of records", async () => {
   const ask = async (node: number) => (node > 0 ? unbegun : (asked++, Promise.reject(new sdk.ClosedError())));
   await agreedRecords(["a", "b", "c"], Array(1000).fill("0x06"), ask);
   assert.equal(asked, 1);
+});
+
+test("one node cannot hide paid rows from a dry run", async () => {
+  const hidden = {
+    agreedThat: async (_: sdk.Hex, holds: (found: object) => boolean) => holds(paidInFull),
+    confirmed: async () => paidInFull,
+  };
+  const dryRun = (script: object) => payOut({ ...hidden, ...script }, { dryRun: true });
+  assert.equal((await dryRun({ agreedRows: anyRows }))[0]!.state, "already_paid");
+  await assert.rejects(dryRun({}), { reason: "changed" });
+  await assert.rejects(dryRun({ hasPassed: async () => true }), { reason: "closed" });
 });
