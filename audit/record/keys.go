@@ -35,18 +35,19 @@ func (s shopper) draft(payer, payee wire.Bytes, amount uint64) wire.Purchase {
 }
 
 func (s shopper) manageKeys(ctx, shopping context.Context, owner, till wire.Key) {
+	const delay = 1
 	name, account, guardian := s.name, owner.Address(), wire.TestKey("audit guardian")
 	authorize := wire.KeyChange{Code: wire.AuthorizeKey, Key: till.Address(), Grant: wire.Grant{Rights: wire.MayPay, Budget: 3000, Period: 1}}
 	round := []wire.KeyChange{
 		authorize,
-		{Code: wire.SetGuardian, Guardian: guardian.Address(), Delay: 1},
+		{Code: wire.SetGuardian, Guardian: guardian.Address(), Delay: delay},
 		{Code: wire.RevokeKey, Key: till.Address()},
 		authorize,
 		{Code: wire.StopAccount},
 		{Code: wire.ResumeAccount},
 		{Code: wire.RecoverAccount, Key: account},
 	}
-	var version uint64
+	var version, recoveryDue uint64
 	for n := 0; sleep(shopping, time.Duration(s.dice.IntN(1000))*time.Millisecond); n++ {
 		change, key := round[n%len(round)], owner
 		if change.Version = version; change.Code >= wire.StopAccount {
@@ -54,12 +55,20 @@ func (s shopper) manageKeys(ctx, shopping context.Context, owner, till wire.Key)
 		}
 		p := s.draft(key.Address(), account, 0)
 		p.Details = change.Details()
+		var receipt *wire.Receipt
 		for try, over := 0, false; !over && sleep(shopping, 100*time.Millisecond); try++ {
 			s.name = fmt.Sprintf("%s.%d#%d", name, n, try)
 			payment, lane := s.sign(key, p)
-			over = s.send(ctx, payment, lane)
+			receipt, over = s.sendForReceipt(ctx, payment, lane)
 		}
-		version = wire.NextVersion(version, p.IDOn(s.chain), change.Code == wire.AuthorizeKey)
+		if receipt != nil {
+			// The till's key stays listed until the recovery is due.
+			now := receipt.Time / 1000
+			version = wire.NextVersion(version, receipt.ID, change.Code == wire.AuthorizeKey && now >= recoveryDue)
+			if change.Code == wire.RecoverAccount {
+				recoveryDue = now + delay
+			}
+		}
 		if n == len(round)-1 {
 			s.inFirstRound.Add(-1)
 		}

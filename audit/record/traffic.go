@@ -153,16 +153,21 @@ func (s shopper) pay(ctx context.Context, key wire.Key, p wire.Purchase) {
 
 // send makes one send, asks any nodes for its verdict, and reports whether the purchase is over.
 func (s shopper) send(ctx context.Context, payment wire.Bytes, lane int) bool {
+	_, over := s.sendForReceipt(ctx, payment, lane)
+	return over
+}
+
+func (s shopper) sendForReceipt(ctx context.Context, payment wire.Bytes, lane int) (receipt *wire.Receipt, over bool) {
 	door := s.nodes[lane]
 	if s.dice.IntN(4) == 0 {
 		door = pick(s.dice, s.nodes)
 	}
 	sent := s.call(door, Entry{Kind: "send", Client: s.name, Params: wire.Params{Payment: payment}})
 	if sent.Result == nil {
-		return sent.Error != nil && sent.Error.Data.Scope == "purchase"
+		return nil, sent.Error != nil && sent.Error.Data.Scope == "purchase"
 	}
 	if sent.Result.Acceptance == nil {
-		return true
+		return sent.Result.Receipt, true
 	}
 	ask := wire.Params{ID: sent.Result.ID, LastSlot: sent.Result.Acceptance.LastSlot, TimeoutMS: 1500, Proof: s.dice.IntN(20) == 0}
 	if s.dice.IntN(10) == 0 {
@@ -174,14 +179,14 @@ func (s shopper) send(ctx context.Context, payment wire.Bytes, lane int) bool {
 		if answer := s.call(pick(s.dice, s.reachable()), Entry{Kind: "payment", Client: s.name, Params: ask}).Result; answer != nil {
 			switch answer.State {
 			case "final", "expired":
-				return true
+				return answer.Receipt, true
 			case "dropped":
-				return false
+				return nil, false
 			}
 		}
 		if !sleep(ctx, 300*time.Millisecond) {
 			break
 		}
 	}
-	return true
+	return nil, true
 }

@@ -595,6 +595,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [A validator that fell behind as the successor never caught up](a-stale-successor-floods-its-own-link.md)
 - [A request that was stored with nulls was called unpaid](a-stored-request-with-nulls.md)
 - [A till asked only one node about a pruned link](a-till-asked-only-one-node-for-a-pruned-link.md)
+- [The README's wallet kept a declined link](a-wallet-kept-a-declined-link.md)
 - [A wallet went by the protocol that one node named](a-wallet-went-by-the-protocol-that-one-node-named.md)
 - [One account in many groups stopped the books of all](account-in-many-groups-stops-the-books.md)
 - [An act that took effect was called still valid](act-that-took-effect-is-called-still-valid.md)
@@ -725,6 +726,7 @@ What is open is in the [known issues](../../docs/known-issues.md), and decisions
 - [One node's time closed a payout](one-node-closes-a-payout.md)
 - [One node diverted a capture](one-node-diverts-a-capture.md)
 - [One dead node stopped captures in steps](one-node-down-stops-captures-in-steps.md)
+- [One node hid paid rows from a dry run](one-node-hides-paid-rows-from-a-dry-run.md)
 - [One node made a payout call paid rows declined](one-node-misstates-a-payouts-rows.md)
 - [Another payment passed for a capture](one-node-passes-another-payment-as-the-capture.md)
 - [One node had a capture refused that had been made](one-node-refuses-a-capture-that-was-made.md)
