@@ -244,16 +244,6 @@ func (l *List) Find(token string) *Holder { return (*l.holders.Load())[HashOf(to
 // Has reports whether the token with a hash is listed.
 func (l *List) Has(hash chain.Hash) bool { return (*l.holders.Load())[hash] != nil }
 
-// IDsListing returns those of the limited tokens that list an account itself, and not only a group that has it.
-func (l *List) IDsListing(account chain.Address) (ids []string) {
-	for id, holder := range *l.byID.Load() {
-		if holder.Limited() && holder.listed.Has(account) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
 // Covers reports whether the token with an ID is in force, and is for an account.
 func (l *List) Covers(id string, account chain.Address) bool {
 	holder := (*l.byID.Load())[id]

@@ -134,7 +134,7 @@ func Run(ctx context.Context, config Config) error {
 		group.Go(func() error { checkpoint(ctx, config, db); return nil })
 		group.Go(func() error { keepBooks(ctx, config, books, &follow.failures); return nil })
 		group.Go(func() error {
-			check := task{"serve every endpoint", func(context.Context) (bool, error) { return false, webhooks.CheckPresumed() }}
+			check := task{"serve every endpoint", func(context.Context) (bool, error) { return false, webhooks.CheckClaimed() }}
 			check.repeat(ctx, time.Second, time.Second, &follow.failures, config.Log)
 			return nil
 		})

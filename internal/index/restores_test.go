@@ -123,15 +123,40 @@ func TestAnOlderEndpointGoesOnWhenItsAccountLeavesAGroup(t *testing.T) {
 		s.addEndpoint(shop, f.Address(1), chain.Final)
 		must(0, s.stop())
 		f.asOfAnEarlierRelease(shop)
-		for _, members := range [][]int{{2, 1}, {2}} {
+		for i, members := range [][]int{{2, 1}, {2}} {
 			f.node.Finalize(f.Purchase(0, 1, 1))
-			s = f.start(f.withAcme(members...)).catchUp()
+			if s = f.start(f.withAcme(members...)).catchUp(); i == 0 {
+				s.claim(shop, token)
+			}
 			time.Sleep(5 * time.Second)
 			must(0, s.stop())
 		}
 		if heard := types(shop.messages()); len(heard) != 2 {
 			t.Errorf("the shop has heard %v", heard)
 		}
+	})
+}
+
+func (s *service) claim(r *receiver, token string) {
+	must(s.client(token).ReplayWebhooks(s.f.t.Context(), r.endpoint.ID, api.WebhookReplay{From: new(api.Timestamp(1)), OnlyFailed: true}))
+}
+
+// The database is the same whether the token went before the upgrade, or after it and before a backup's return.
+func TestAnOlderEndpointIsServedOnlyWhereEverybodyMayRead(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		s, shop := f.start().catchUp(), f.newReceiver()
+		s.addEndpoint(shop, f.Address(1), chain.Final)
+		must(0, s.stop())
+		f.asOfAnEarlierRelease(shop)
+		f.node.Finalize(f.Purchase(0, 1, 1))
+		s = f.start(f.withTokenFor(2)).catchUp()
+		if time.Sleep(10 * time.Second); len(shop.messages()) > 0 {
+			t.Fatalf("without its token, the shop has heard %v", types(shop.messages()))
+		}
+		must(0, s.stop())
+		f.start()
+		shop.await(1)
 	})
 }
 
@@ -172,7 +197,9 @@ func TestAnEndpointThatNamesNoTokenStopsWithItsShopsToken(t *testing.T) {
 		must(0, s.stop())
 		f.asOfAnEarlierRelease(shop)
 		f.node.Finalize(f.Purchase(0, 1, 1))
-		s = f.start(f.withTokenFor(1))
+		s = f.start(f.withTokenFor(1)).catchUp()
+		s.claim(shop, "shop")
+		s.claim(shop, token) // The operator's replay leaves it the shop's.
 		s.drain(shop)
 		must(0, s.stop())
 

@@ -11,3 +11,5 @@
 **Cost.** A token of 0.1.0 whose accounts were replaced by a group before the upgrade is not presumed either. Its older endpoints outlast it, unless they were added again, as 0.2.0's upgrade steps ask.
 
 **Test.** `TestAnOlderEndpointGoesOnWhenItsAccountLeavesAGroup`.
+
+[A plainer rule](backup-from-before-the-upgrade-resumes-an-endpoint.md) has since replaced the presumed tokens.

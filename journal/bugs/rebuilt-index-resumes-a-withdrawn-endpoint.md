@@ -14,3 +14,5 @@ Keeping the tokens in the endpoint's own row would not have helped with a backup
 **Cost.** After such a rebuild, the operator's own older endpoints each need a replay. Their messages wait.
 
 **Test.** `TestAnOlderEndpointThatIsLoadedIntoANewDatabaseWaitsForAReplay`.
+
+[A plainer rule](backup-from-before-the-upgrade-resumes-an-endpoint.md) has since replaced the presumed tokens.

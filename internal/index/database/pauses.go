@@ -12,26 +12,23 @@ type Pause struct {
 	// Gone says that it has answered 410 since its last replay. It has asked for nothing to be sent before Until.
 	Gone  bool
 	Until api.Timestamp
-	// Tokens has the IDs, with spaces between, of those that may have added an endpoint which names none.
-	Tokens string
+	// Claimant stands in for the owner of an endpoint whose id names none.
+	Claimant string
 }
-
-// JustUpgraded is the Tokens that the migration gives each endpoint which it finds. One that is loaded later has no Pause at all.
-const JustUpgraded = "?"
 
 // Pauses returns what SavePauses has saved.
 func (db *DB) Pauses(ctx context.Context) ([]Pause, error) {
-	return collect(ctx, db.reads, func(p *Pause) []any { return []any{&p.Endpoint, &p.Gone, &p.Until, &p.Tokens} }, "SELECT endpoint, gone, until_ms, tokens FROM pauses")
+	return collect(ctx, db.reads, func(p *Pause) []any { return []any{&p.Endpoint, &p.Gone, &p.Until, &p.Claimant} }, "SELECT endpoint, gone, until_ms, claimant FROM pauses")
 }
 
 // SavePauses replaces those of some endpoints.
 func (db *DB) SavePauses(ctx context.Context, pauses []Pause) error {
 	rows := make([][]any, len(pauses))
 	for i, p := range pauses {
-		rows[i] = []any{p.Endpoint, p.Gone, int64(p.Until), p.Tokens}
+		rows[i] = []any{p.Endpoint, p.Gone, int64(p.Until), p.Claimant}
 	}
 	return db.update(ctx, func(tx transaction) error {
-		return db.execEach(ctx, tx, `INSERT INTO pauses (endpoint, gone, until_ms, tokens) VALUES ($1, $2, $3, $4)
-			ON CONFLICT (endpoint) DO UPDATE SET gone = excluded.gone, until_ms = excluded.until_ms, tokens = excluded.tokens`, rows)
+		return db.execEach(ctx, tx, `INSERT INTO pauses (endpoint, gone, until_ms, claimant) VALUES ($1, $2, $3, $4)
+			ON CONFLICT (endpoint) DO UPDATE SET gone = excluded.gone, until_ms = excluded.until_ms, claimant = excluded.claimant`, rows)
 	})
 }

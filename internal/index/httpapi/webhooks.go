@@ -185,7 +185,7 @@ func (w *webhooks) replay(r *http.Request) (any, error) {
 	var count uint64
 	err = w.shares.managing(r.Context(), func() error {
 		return w.shares.inTurn(r.Context(), func() (err error) { // A replay also queries.
-			count, err = w.Webhooks.Replay(r.Context(), id, which)
+			count, err = w.Webhooks.Replay(r.Context(), id, grantOf(r.Context()).token, which)
 			return err
 		})
 	})

@@ -25,6 +25,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/access"
 	"kestrel/internal/index/database"
+	"kestrel/internal/wait"
 )
 
 // DefaultBackoff is the pauses between attempts. They add up to a little over three days.
@@ -120,7 +121,7 @@ func (d *Dispatcher) matchEndpoints(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	unsaved := d.pauses.match(endpoints, saved, d.presumeTokens)
+	unsaved := d.pauses.match(endpoints, saved)
 	if d.matchCouriers(ctx, endpoints); unsaved {
 		return d.record(reading, nil)
 	}
@@ -212,59 +213,55 @@ func (d *Dispatcher) outlook(level chain.Level) outlook {
 
 func (d *Dispatcher) isHeld() bool { return d.config.Held != nil && d.config.Held() }
 
-// IsPaused reports whether an endpoint has said that it is gone, has lost its group, or was added with a token that no longer covers it. Its messages wait meanwhile.
-//
-// The token is named at the end of the endpoint's id, so no backup of the endpoints can part the two.
+// IsPaused reports whether an endpoint has said that it is gone, has lost its group, or has no owner who may read its payments. Its messages wait meanwhile.
 func (d *Dispatcher) IsPaused(endpoint *api.WebhookEndpoint) bool {
-	if pause := d.pauses.of(endpoint.ID); pause.Gone || d.lacksAny(pause.Tokens, endpoint) {
-		return true
-	}
-	_, token, _ := strings.Cut(endpoint.ID, tokenSeparator)
-	return d.lacksAny(token, endpoint) || endpoint.Group != "" && d.config.Groups.Find(endpoint.Group) == nil
-}
-
-// lacksAny reports whether one of some tokens, whose IDs have spaces between, no longer covers an endpoint.
-func (d *Dispatcher) lacksAny(tokens string, endpoint *api.WebhookEndpoint) bool {
-	return slices.ContainsFunc(strings.Fields(tokens), func(token string) bool {
-		if list := d.config.Access; list != nil && endpoint.Group != "" {
-			return !list.CoversGroup(token, endpoint.Group)
-		}
-		return d.config.Access == nil || !d.config.Access.Covers(token, endpoint.Account)
-	})
+	pause := d.pauses.of(endpoint.ID)
+	return pause.Gone || !d.covers(cmp.Or(addedBy(endpoint), pause.Claimant), endpoint) || endpoint.Group != "" && d.config.Groups.Find(endpoint.Group) == nil
 }
 
 const tokenSeparator, operatorsSuffix = "_by_", "_op"
 
-// unknownToken is no token's ID, so it counts as withdrawn.
-const unknownToken = "unknown"
+// operator is the owner that is no entry in Access. Any other is a token's ID.
+const operator = "operator"
 
-// presumeTokens returns the shops' tokens that may have added an endpoint, if an earlier release did not note who did.
-// A group's token is none of them, since each release with groups has named the token.
-// After a backup's return they are unknown: one may have been withdrawn meanwhile.
-func (d *Dispatcher) presumeTokens(endpoint *api.WebhookEndpoint, fromBackup bool) string {
-	if d.config.Access == nil || endpoint.Group != "" || strings.Contains(endpoint.ID, tokenSeparator) || strings.HasSuffix(endpoint.ID, operatorsSuffix) {
-		return ""
+// addedBy returns the owner at the end of an endpoint's id, where no backup can part the two.
+// It is empty if that may be anybody: 0.1.0 named no owner, and 0.2.0, which brought groups, only a shop.
+func addedBy(endpoint *api.WebhookEndpoint) string {
+	_, token, named := strings.Cut(endpoint.ID, tokenSeparator)
+	if !named && (endpoint.Group != "" || strings.HasSuffix(endpoint.ID, operatorsSuffix)) {
+		return operator
 	}
-	if fromBackup {
-		return unknownToken
-	}
-	return strings.Join(d.config.Access.IDsListing(endpoint.Account), " ")
+	return token
 }
 
-// CheckPresumed names an endpoint that is paused for a token which may not have added it. It may be the operator's own.
-func (d *Dispatcher) CheckPresumed() error {
+// covers reports whether an owner may read an endpoint's payments. An unknown one may only if everybody may.
+func (d *Dispatcher) covers(owner string, endpoint *api.WebhookEndpoint) bool {
+	switch list := d.config.Access; {
+	case owner == operator:
+		return true
+	case list == nil:
+		return owner == ""
+	case endpoint.Group != "":
+		return list.CoversGroup(owner, endpoint.Group)
+	default:
+		return list.Covers(owner, endpoint.Account)
+	}
+}
+
+// CheckClaimed names an endpoint that is paused because nobody knows whose it is.
+func (d *Dispatcher) CheckClaimed() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var paused []string
 	for id, c := range d.couriers {
-		if d.lacksAny(d.pauses.of(id).Tokens, &c.sender.endpoint.WebhookEndpoint) {
+		if endpoint := &c.sender.endpoint.WebhookEndpoint; addedBy(endpoint) == "" && !d.covers(d.pauses.of(id).Claimant, endpoint) {
 			paused = append(paused, id)
 		}
 	}
 	if len(paused) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s is paused, since it may have been added with a token that no longer covers it; remove it, or ask for a replay to keep it", slices.Min(paused))
+	return fmt.Errorf("%s is paused, since it belongs to no token in force; remove it, or have its owner claim it by asking for a replay", slices.Min(paused))
 }
 
 // CheckURL says why an endpoint may not have this URL.
@@ -302,20 +299,37 @@ func (d *Dispatcher) reload() {
 	}
 }
 
-// Replay sends some of an endpoint's messages again, and returns their number. It also resumes an endpoint that was gone, or has lost a presumed token.
-func (d *Dispatcher) Replay(ctx context.Context, id string, which api.WebhookReplay) (uint64, error) {
-	count, err := d.config.DB.Replay(ctx, id, which, time.Now())
-	d.mu.Lock()
-	c := d.couriers[id]
-	d.mu.Unlock()
-	if c == nil {
-		return count, err
+// Replay sends some of an endpoint's messages again, and returns their number. It also resumes an endpoint that was gone.
+// One that does not name who added it belongs to the token, which is as in Add, unless another in force has claimed it.
+func (d *Dispatcher) Replay(ctx context.Context, id, token string, which api.WebhookReplay) (uint64, error) {
+	c, err := d.awaitCourier(ctx, id)
+	if err != nil {
+		return 0, err
 	}
+	count, err := d.config.DB.Replay(ctx, id, which, time.Now())
 	d.pauses.change(id, func(p *database.Pause) {
-		if p.Gone = false; d.lacksAny(p.Tokens, &c.sender.endpoint.WebhookEndpoint) {
-			p.Tokens = d.presumeTokens(&c.sender.endpoint.WebhookEndpoint, false)
+		if p.Gone = false; p.Claimant == "" || !d.covers(p.Claimant, &c.sender.endpoint.WebhookEndpoint) {
+			p.Claimant = cmp.Or(token, operator)
 		}
 	})
 	c.wake()
 	return count, cmp.Or(err, d.record(ctx, nil))
+}
+
+// awaitCourier waits until Run has met an endpoint, as it may not have just after a start or a restore.
+func (d *Dispatcher) awaitCourier(ctx context.Context, id string) (*courier, error) {
+	for {
+		d.mu.Lock()
+		c := d.couriers[id]
+		d.mu.Unlock()
+		if c != nil {
+			return c, nil
+		}
+		if _, err := d.config.DB.Endpoint(ctx, id); err != nil {
+			return nil, err
+		}
+		if d.reload(); !wait.For(ctx, recordAfter) {
+			return nil, ctx.Err()
+		}
+	}
 }

@@ -238,7 +238,7 @@ func TestAReplayIsNotLostToAnAttemptThatIsInFlight(t *testing.T) {
 		endpoint := r.add(chain.Provisional, 0)
 		r.apply(sales(1, 1))
 		r.until(func() bool { return r.announced.Load() > 0 })
-		must(r.Replay(t.Context(), endpoint, api.WebhookReplay{From: new(api.Timestamp)}))
+		must(r.Replay(t.Context(), endpoint, "", api.WebhookReplay{From: new(api.Timestamp)}))
 		r.open()
 		if r.await(endpoint, 1, 0); r.announced.Load() < 2 {
 			t.Error("the message was sent only once")
@@ -375,7 +375,7 @@ func TestALongReplayGoesInBatchesAndLeavesOthersAlone(t *testing.T) {
 			later.Receipts[i].Time = 1000
 		}
 		r.apply(sales(1, 10), later, sales(3, 1))
-		if count := must(r.Replay(t.Context(), endpoint, api.WebhookReplay{From: new(api.Timestamp(1000))})); count != 4500 {
+		if count := must(r.Replay(t.Context(), endpoint, "", api.WebhookReplay{From: new(api.Timestamp(1000))})); count != 4500 {
 			t.Errorf("%d messages were replayed", count)
 		}
 		if due := must(r.db.Messages(t.Context(), other, "", 1<<60, 1))[0].Due; due != 0 {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"sync"
 
-	"kestrel/api"
 	"kestrel/internal/index/database"
 )
 
@@ -32,9 +31,9 @@ func (p *pauses) change(id string, change func(*database.Pause)) {
 	}
 }
 
-// match leaves one for each of the endpoints: the one that it has, or else the saved one, or else one with its presumed tokens.
+// match leaves one for each of the endpoints: the one that it has, or else the saved one, or else an empty one.
 // It reports whether any needs saving.
-func (p *pauses) match(endpoints []database.Endpoint, rows []database.Pause, presume func(_ *api.WebhookEndpoint, fromBackup bool) string) bool {
+func (p *pauses) match(endpoints []database.Endpoint, rows []database.Pause) bool {
 	saved := map[string]database.Pause{}
 	for _, row := range rows {
 		saved[row.Endpoint] = row
@@ -45,10 +44,7 @@ func (p *pauses) match(endpoints []database.Endpoint, rows []database.Pause, pre
 	p.byID, p.unsaved = map[string]database.Pause{}, map[string]bool{}
 	for i := range endpoints {
 		id := endpoints[i].ID
-		p.byID[id] = cmp.Or(former[id], saved[id])
-		if fromBackup := p.byID[id].Endpoint == ""; fromBackup || p.byID[id].Tokens == database.JustUpgraded {
-			p.byID[id] = database.Pause{Endpoint: id, Tokens: presume(&endpoints[i].WebhookEndpoint, fromBackup)}
-		}
+		p.byID[id] = cmp.Or(former[id], saved[id], database.Pause{Endpoint: id})
 		if p.byID[id] != saved[id] {
 			p.unsaved[id] = true
 		}

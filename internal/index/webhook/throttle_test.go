@@ -94,7 +94,7 @@ func TestAnEndpointThatIsGoneIsPausedUntilAReplay(t *testing.T) {
 		if requests := r.requestsAfter(2 * time.Minute); requests > mostInFlight || !r.IsPaused(&api.WebhookEndpoint{ID: endpoint}) {
 			t.Errorf("it got %d requests, or is not shown as paused", requests)
 		}
-		must(r.Replay(t.Context(), endpoint, api.WebhookReplay{From: new(api.Timestamp), OnlyFailed: true}))
+		must(r.Replay(t.Context(), endpoint, "", api.WebhookReplay{From: new(api.Timestamp), OnlyFailed: true}))
 		time.Sleep(time.Second)
 		r.expectDeliveredAtFirstAttempt(endpoint, 100)
 	})

@@ -9,6 +9,5 @@ CREATE TABLE pauses (
     endpoint TEXT    PRIMARY KEY,
     gone     BOOLEAN NOT NULL,
     until_ms BIGINT  NOT NULL,
-    tokens   TEXT    NOT NULL
+    claimant TEXT    NOT NULL
 );
-INSERT INTO pauses (endpoint, gone, until_ms, tokens) SELECT id, FALSE, 0, '?' FROM endpoints;
