@@ -297,14 +297,69 @@ func TestAPersonHasTimeToSignForALinkOrAPrintedCode(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAPromptAtALinkMustEndWithinTwentySeconds(t *testing.T) {
+// forEachAge runs a test with a link of every age at which its attempts' expiries differ.
+func forEachAge(t *testing.T, amount chain.Amount, test func(*testing.T, *fixture, chain.Request)) {
+	for _, ms := range []time.Duration{0, 20_000, 28_500, 29_500, 30_500, 31_500, 40_000, 48_500, 49_500, 50_500, 60_000, 66_000} {
+		memnet.Run(t, (ms * time.Millisecond).String(), func(t *testing.T) {
+			f := startForgetful(t, 1000, rpc.Limits{})
+			link := f.sell(client.Sale{Amount: amount, Lifetime: day})
+			time.Sleep(ms * time.Millisecond)
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Second)
+			defer cancel()
+			f.ctx = ctx
+			test(t, f, link)
+		})
+	}
+}
+
+func TestASlowPromptPaysALink(t *testing.T) {
+	forEachAge(t, 10, func(t *testing.T, f *fixture, link chain.Request) {
+		_, err := f.PayRequest(f.ctx, hesitantSigner{hesitantSigner{f.AccountKeys[0]}}, link, client.PayOptions{})
+		must(t, err)
+		equal(t, f.has(cafe), 10)
+	})
+}
+
+func TestKnownIssueAPromptAtALinkWithATipMustEndWithinTwentySeconds(t *testing.T) {
 	var err error
 	memnet.Test(t, func(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})
 		twiceAsSlow := hesitantSigner{hesitantSigner{f.AccountKeys[0]}}
-		_, err = f.PayRequest(f.ctx, twiceAsSlow, f.sell(client.Sale{Amount: 10, Lifetime: day}), client.PayOptions{})
+		_, err = f.PayRequest(f.ctx, twiceAsSlow, f.sell(client.Sale{Amount: 10, Open: true, Lifetime: day}), client.PayOptions{})
 	})
-	knownissue.Expect(t, "the attempt expires", errors.Is(err, client.ErrExpired))
+	knownissue.Expect(t, "each attempt expires", errors.Is(err, client.ErrExpired))
+}
+
+func TestALinksDeclineComesAtOnceForAKeyInMemory(t *testing.T) {
+	forEachAge(t, chaintest.Funds+1, func(t *testing.T, f *fixture, link chain.Request) {
+		for range 2 {
+			began := time.Now()
+			if _, err := f.payRequest(0, link, 0); !client.SafeToPayAfresh(err) || time.Since(began) > 4*time.Second {
+				t.Fatalf("got %v after %v", err, time.Since(began))
+			}
+		}
+		f.topUp()
+		_, err := f.payRequest(0, link, 0)
+		must(t, err)
+	})
+}
+
+func TestNoEarlierAttemptPaysALinkAfterASafeDecline(t *testing.T) {
+	for _, prompts := range []bool{false, true} {
+		forEachAge(t, chaintest.Funds+1, func(t *testing.T, f *fixture, link chain.Request) {
+			earlier, key := f.heldUp(link, 0), client.Signer(f.AccountKeys[0])
+			if time.Sleep(time.Second); prompts {
+				key = promptCounter{key, new(sync.Map)}
+			}
+			ctx, cancel := context.WithTimeout(f.ctx, 25*time.Second)
+			defer cancel()
+			_, err := f.PayRequest(ctx, key, link, client.PayOptions{})
+			equal(t, client.SafeToPayAfresh(err), true)
+			f.topUp()
+			_, err = f.pay(earlier, chain.Final)
+			equal(t, client.SafeToPayAfresh(err), true)
+		})
+	}
 }
 
 // attemptsAroundACrash has a poor payer try a request three times, each with a new client. The second call ends as it sends.
@@ -346,8 +401,8 @@ func (f *fixture) heldUp(request chain.Request, tip chain.Amount) (attempt clien
 func TestALinksDeclineOutwaitsAnEarlierAttempt(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})
-		link := f.sell(client.Sale{Amount: chaintest.Funds + 1, Lifetime: day})
-		earlier := f.heldUp(link, 0)
+		link := f.sell(client.Sale{Amount: chaintest.Funds + 1, Open: true, Lifetime: day})
+		earlier := f.heldUp(link, 1)
 		var late sync.WaitGroup
 		late.Go(func() {
 			time.Sleep(time.Until(earlier.Expiry.Time()) - 2*time.Second)
@@ -369,10 +424,11 @@ func TestADeclineIsSafeOnlyOnceNoEarlierAttemptCanPay(t *testing.T) {
 		timeout time.Duration
 		safe    bool
 	}{
-		"a fixed amount":           {client.Sale{}, 3 * time.Second, true},
-		"a tip":                    {client.Sale{Open: true}, 3 * time.Second, false},
-		"a link":                   {client.Sale{Lifetime: day}, 25 * time.Second, true},
-		"a link, with little time": {client.Sale{Lifetime: day}, 3 * time.Second, false},
+		"a fixed amount":         {client.Sale{}, 3 * time.Second, true},
+		"a tip":                  {client.Sale{Open: true}, 3 * time.Second, false},
+		"a link":                 {client.Sale{Lifetime: day}, 3 * time.Second, true},
+		"a link with a tip":      {client.Sale{Lifetime: day, Open: true}, 25 * time.Second, true},
+		"that, with little time": {client.Sale{Lifetime: day, Open: true}, 3 * time.Second, false},
 	} {
 		memnet.Run(t, name, func(t *testing.T) {
 			f := startForgetful(t, 1000, rpc.Limits{})

@@ -61,6 +61,8 @@ interface Shown {
 export class Pursuit {
   /** How far the node had got that last denied the purchase, or called it expired. */
   refusedAt = 0;
+  /** The first signature came with under a second of the purchase's life left. */
+  signedLate = false;
   /** The acceptance that is still to be judged, if any. */
   #sent: Acceptance | undefined;
   /** The level of the receipt that stands, if any. */
@@ -324,6 +326,7 @@ export class Pursuit {
     } finally {
       backlog.reserved--; // Nothing is awaited between here and the send, so no other payment can take the place.
     }
+    if (this.#lane === undefined) this.signedLate = this.#lifeMs < 1000;
     if (payment)
       await this.#awaitAcceptance(link, lane, purchase, () => this.tour.call(link, "kestrel_send", { payment }));
   }
