@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"kestrel/api"
@@ -31,6 +33,8 @@ type statementCommand struct {
 
 	days     period
 	currency string
+	// unchecked says that a row may be a refund which the index cannot recognize.
+	unchecked atomic.Bool
 }
 
 func (*statementCommand) Help() string {
@@ -90,6 +94,9 @@ func (s *statementCommand) fromIndex(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return fmt.Errorf("the statement is incomplete: %w", err)
 	}
+	if s.unchecked.Load() {
+		fmt.Fprint(os.Stderr, refundsIncomplete)
+	}
 	return nil
 }
 
@@ -103,7 +110,11 @@ func (s *statementCommand) withoutBalances(ctx context.Context, index *client.In
 			return err
 		}
 		for i := range page.Payments {
-			for _, row := range s.rowsOf(&page.Payments[i].Receipt, page.Payments[i].IsRefund) {
+			p := &page.Payments[i]
+			if p.Receipt.IsRefund() && !p.IsRefund && page.AsOf.Since != 0 {
+				s.unchecked.Store(true)
+			}
+			for _, row := range s.rowsOf(&p.Receipt, p.IsRefund) {
 				_ = table.Write(row)
 			}
 		}

@@ -120,6 +120,9 @@ func (s *statementCommand) fetchEntries(ctx context.Context, index *client.Index
 			}
 			return page, err
 		})
+		if page.RefundsIncomplete {
+			s.unchecked.Store(true)
+		}
 		if err == nil {
 			err = send(ctx, of.entries, page.Entries)
 		}

@@ -170,6 +170,7 @@ func TestSumsSaySoIfTheyMayLackTheRefundOfADroppedPayment(t *testing.T) {
 		f.node.Finalize()
 		s := f.start(f.withAcme(1), func(c *index.Config) { c.KeepMonths = 1 })
 		s.expectLeft("2020-01-31T10:00:00Z")
+		must(f.sql().Exec("DELETE FROM dropped_payments")) // as after a drop by 0.2.0
 		refund := f.Purchase(1, 0, 5)
 		refund.Refunds, refund.Salt = f.ID(sale), chain.Salt{}
 		f.node.Finalize(refund)
@@ -189,6 +190,49 @@ func TestSumsSaySoIfTheyMayLackTheRefundOfADroppedPayment(t *testing.T) {
 			if strings.Contains(text, `"refunds_incomplete":true`) != want {
 				t.Errorf("%s gives %s", path, text)
 			}
+		}
+	})
+}
+
+func TestADropChangesNoLaterRefund(t *testing.T) {
+	onBothDatabases(t, func(t *testing.T, f *fixture) {
+		b := newFirm(f)
+		b.setGroup("fees", waiter)
+		b.setGroup("shops", restaurant)
+		f.moveTo(time.January, 20)
+		sale := must(f.Purchase(guest, restaurant, 100).WithSale(chain.Sale{Parts: []chain.Part{{Payee: f.Address(waiter), Amount: 10}}}))
+		hold := f.tab("lunch", 100)
+		capture := f.captureOf(hold, 30, false)
+		f.node.Finalize(sale, hold, capture)
+		f.moveTo(time.March, 2)
+		f.node.Finalize()
+		s := f.start(b.withGroups, func(c *index.Config) { c.KeepMonths = 1 })
+		s.expectLeft("2020-01-31T10:00:00Z")
+
+		elsewhere, misnamed := b.refundOf(sale, restaurant, 6), b.refundOf(sale, restaurant, 7)
+		elsewhere.Payee = f.Address(waiter)
+		misnamed.Refunds[len(misnamed.Refunds)-1]++
+		claims := []chain.Purchase{
+			b.refundOf(sale, restaurant, 1), b.refundOf(sale, waiter, 2), b.refundOf(capture, restaurant, 3),
+			b.refundOf(hold, restaurant, 4), b.refundOf(sale, stranger, 5), elsewhere, misnamed,
+		}
+		f.node.Finalize(claims...)
+		s.catchUp()
+		for _, claim := range claims {
+			if got := get[api.PaymentAnswer](s, "/v1/payments/%v", f.ID(claim)).Payment; got.Outcome != chain.Paid || got.IsRefund != (claim.Amount <= 3) {
+				t.Errorf("claim %d is %v, and a refund: %v", claim.Amount, got.Outcome, got.IsRefund)
+			}
+		}
+		var fees []int64
+		eventually(t, "there is a settlement", func() bool {
+			report, failure := try[api.Settlement](s, "/v1/settlement?month=2020-03")
+			for _, party := range report.Parties {
+				fees = append(fees, party.FeesRefunded.Amount.Int64())
+			}
+			return failure == nil
+		})
+		if len(fees) < 2 || fees[0] != 2 || fees[1] != 0 {
+			t.Errorf("the refunded fees are %v", fees)
 		}
 	})
 }

@@ -1,4 +1,4 @@
-# After a drop, sums of refunds were too low without saying so
+# After a drop, sums of refunds were too low
 
 **Found by** an independent test that compared two indexes.
 
@@ -6,16 +6,16 @@
 
 **Cause.** A claim whose payment is missing counted as false, also if the index could not have had that payment.
 
-**Fix.** Days, entries and settlements that have such a claim say `refunds_incomplete`. The commands and the explorer pass that on.
+**Fix.** A drop leaves a digest of each refund that the payment can have, and later claims are checked against those. So the sums equal those of an index that drops nothing.
+A first fix only marked the sums `refunds_incomplete`. That mark stays for what the index has skipped, or 0.2.0 has dropped, and `kestrel statement` now passes it on too.
 
-| to get the figure right instead | why not |
+| also weighed | why not |
 |---|---|
 | believe the claim | Anybody could make a payment count as a refund. |
 | ask an archive | There may be none, and any stranger's claim would hold up the index for a call. |
-| keep a digest of each dropped payment | The database would grow without bound again, and a skipped past has none. |
+| answer `not_held` | A stranger's cent would take a shop's totals, and the month's settlement, away for good. |
 
-Refusing the sums would let a stranger's cent take a shop's totals away.
+**Cost.** A database with `--keep-months` keeps growing, in SQLite by 38 bytes for each plain payment, unless its operator deletes the digests. The sweep reads what it deletes, and inserts a row for each.
+Schema 12 adds a small index, for which the migration reads all payments once. An index that lacks some past reads up to 10,000 claims for each sum.
 
-**Cost.** Schema 12 adds a small index, for which the migration reads all payments once. An index that lacks some past reads up to 10,000 claims for each such answer.
-
-**Test.** `TestSumsSaySoIfTheyMayLackTheRefundOfADroppedPayment`.
+**Tests.** `TestADropChangesNoLaterRefund`, `TestSumsSaySoIfTheyMayLackTheRefundOfADroppedPayment` and `TestAStatementWarnsOfRefundsThatItsIndexCannotCheck`.

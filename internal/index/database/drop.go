@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/api"
@@ -116,7 +117,10 @@ func (db *DB) Sweep(ctx context.Context) (more bool, err error) {
 			return err
 		}
 		span := Span{p.swept, min(PositionOf(last.seq()+1, 0), p.keptFrom())}
-		deleted, err := p.deleteRows(ctx, tx, span)
+		deleted, refundable, err := p.deleteRows(ctx, tx, span)
+		if err == nil {
+			err = db.saveRemnants(ctx, tx, refundable)
+		}
 		if err != nil {
 			return err
 		}
@@ -126,7 +130,7 @@ func (db *DB) Sweep(ctx context.Context) (more bool, err error) {
 		if moved == 0 {
 			return cmp.Or(err, ErrOvertaken)
 		}
-		return cmp.Or(checkNothingOwed(ctx, tx, p.keptFrom()), checkOriginals(ctx, tx, PositionOf(p.Locked+1, 0)))
+		return cmp.Or(checkNothingOwed(ctx, tx, p.keptFrom()), checkOriginals(ctx, tx, PositionOf(p.Locked+1, 0), refundable))
 	})
 	if errors.Is(err, errRefundedMeanwhile) {
 		return true, nil
@@ -147,27 +151,40 @@ func checkNothingOwed(ctx context.Context, from querier, before Position) error 
 // errRefundedMeanwhile undoes a step of the sweep. The next one sees the refund, and keeps its payment.
 var errRefundedMeanwhile = errors.New("a payment was refunded while it was being deleted")
 
-// checkOriginals makes sure that each refund from a position on still has its payment.
-func checkOriginals(ctx context.Context, tx transaction, from Position) error {
-	var gone int
-	err := tx.QueryRowContext(ctx, "SELECT COUNT(*) FROM payments WHERE position >= $1 AND "+refundOfGone, int64(from)).Scan(&gone)
-	if gone > 0 {
+// checkOriginals makes sure that no refund from a position on is of a payment that is being deleted.
+func checkOriginals(ctx context.Context, tx transaction, from Position, deleted []chain.Receipt) error {
+	ids, err := collect(ctx, tx, func(id *chain.ID) []any { return []any{bytesInto(id[:])} }, "SELECT refunds FROM payments WHERE position >= $1 AND "+refundOfGone, int64(from))
+	gone := map[chain.ID]bool{}
+	for _, id := range ids {
+		gone[id] = true
+	}
+	if slices.ContainsFunc(deleted, func(r chain.Receipt) bool { return gone[r.ID] }) {
 		return errRefundedMeanwhile
 	}
 	return err
 }
 
-func (p *Progress) deleteRows(ctx context.Context, tx transaction, span Span) (payments uint64, _ error) {
+func (p *Progress) deleteRows(ctx context.Context, tx transaction, span Span) (payments uint64, refundable []chain.Receipt, _ error) {
+	type row struct {
+		chain.Receipt
+		refundable bool
+	}
 	expiringAfter := func(t time.Time) []byte { return binary.BigEndian.AppendUint32(nil, uint32(t.Unix())+1) }
 	from, to, horizon := int64(span.From), int64(span.To), p.Dropped.Time()
 	for _, kind := range sweeps {
-		deleted, err := execCount(ctx, tx, "DELETE FROM payments WHERE "+kind+" AND "+unneeded,
+		deleted, err := collect(ctx, tx, func(r *row) []any { return append(fieldsOfRefundable(&r.Receipt), &r.refundable) },
+			"DELETE FROM payments WHERE "+kind+" AND "+unneeded+" RETURNING "+refundableColumns+", "+isRefundable,
 			from, to, expiringAfter(horizon), expiringAfter(horizon.Add(chain.MaxRequestLifetime+chain.MaxLifetime)), int64(p.keptFrom()))
-		if payments += deleted; err != nil {
-			return 0, err
+		if payments += uint64(len(deleted)); err != nil {
+			return 0, nil, err
+		}
+		for i := range deleted {
+			if deleted[i].refundable {
+				refundable = append(refundable, deleted[i].Receipt)
+			}
 		}
 	}
-	return payments, execAll(ctx, tx,
+	return payments, refundable, execAll(ctx, tx,
 		[]any{"DELETE FROM parties WHERE position >= $1 AND position < $2", from, to},
 		[]any{"DELETE FROM holds WHERE position >= $1 AND position < $2 AND (SELECT 1 FROM payments p WHERE p.position = holds.position) IS NULL", from, to},
 		[]any{`DELETE FROM partials WHERE seq >= $1 AND seq < $2

@@ -32,14 +32,16 @@ type movement struct {
 	position Position
 	time     int64
 	isRefund bool
-	// firstPayee is that of the payment which a refund gives back.
+	// firstPayee is that of the payment which a refund gives back. If that has been dropped, dropped is set instead.
 	firstPayee chain.Address
+	dropped    remnant
 }
 
 // eachMovement visits the paid payments that pass a condition, and returns how many there were. The visitor must not keep them.
 func eachMovement(ctx context.Context, from querier, visit func(*movement), where string, args ...any) (count int, _ error) {
 	rows, err := from.QueryContext(ctx, `SELECT position, time_ms, amount, payer, payee, details, act, is_refund,
-		CASE is_refund WHEN 1 THEN (SELECT payee FROM payments o WHERE substr(o.id, 1, 12) = substr(p.refunds, 1, 12) AND o.id = p.refunds LIMIT 1) END
+		CASE is_refund WHEN 1 THEN (SELECT payee FROM payments o WHERE substr(o.id, 1, 12) = substr(p.refunds, 1, 12) AND o.id = p.refunds LIMIT 1) END,
+		CASE is_refund WHEN 1 THEN (SELECT digests FROM dropped_payments WHERE id_start = substr(p.refunds, 1, 20)) END, refunds
 		FROM payments p WHERE outcome = 'paid' AND `+where, args...)
 	if err != nil {
 		return 0, err
@@ -48,7 +50,7 @@ func eachMovement(ctx context.Context, from querier, visit func(*movement), wher
 	var m movement
 	fields := []any{
 		(*int64)(&m.position), &m.time, amountInto{&m.Amount}, bytesInto(m.Payer[:]), bytesInto(m.Payee[:]),
-		detailsInto{&m.Details}, actInto{&m.Act}, &m.isRefund, bytesInto(m.firstPayee[:]),
+		detailsInto{&m.Details}, actInto{&m.Act}, &m.isRefund, bytesInto(m.firstPayee[:]), (*[]byte)(&m.dropped), bytesInto(m.Refunds[:]),
 	}
 	for ; rows.Next(); count++ {
 		m = movement{Receipt: chain.Receipt{Outcome: chain.Paid}}
@@ -73,7 +75,7 @@ func (sums flowSums) add(m *movement, labelOf func(chain.Address) Label, sign in
 			key.Source = issuerLabel(m.Act.Change.(*chain.Issue).Issuer)
 		case key.Kind == api.EntryRedemption:
 			key.Target = issuerLabel(posting.From)
-		case m.firstPayee != chain.Address{} && m.firstPayee != m.Payer:
+		case m.firstPayee != chain.Address{} && m.firstPayee != m.Payer, m.dropped.hasPartReversedBy(&m.Purchase):
 			key.Kind = PartRefund
 		}
 		if posting.Type != chain.Held && (key.Source != "" || key.Target != "") {

@@ -13,12 +13,24 @@ import (
 // originalsPerQuery is how many ids one query looks up.
 const originalsPerQuery = 200
 
-// originals holds the paid payments that some refunds name. It has nil for an id that has not been seen paid.
-type originals map[chain.ID]*chain.Receipt
+// originals holds the paid payments that some refunds name.
+type originals struct {
+	// named has nil for an id that has not been seen paid.
+	named   map[chain.ID]*chain.Receipt
+	dropped map[[idStartSize]byte]remnant
+}
+
+// refundableColumns are the id and what the legs need, and isRefundable is the condition for the rows that can have refunds.
+const refundableColumns, isRefundable = "id, payer, payee, amount, details", "outcome = 'paid' AND act IS NULL"
+
+func fieldsOfRefundable(r *chain.Receipt) []any {
+	return []any{bytesInto(r.ID[:]), bytesInto(r.Payer[:]), bytesInto(r.Payee[:]), amountInto{&r.Amount}, detailsInto{&r.Details}}
+}
 
 // findRefunds returns the places, among the next partial block's receipts, of the true refunds: those that give back an earlier, paid payment.
 // Both are between the same two accounts, so an index that keeps a refund has its original, unless it skipped the past.
-func (named originals) findRefunds(receipts []api.Receipt) map[int]bool {
+func (o originals) findRefunds(receipts []api.Receipt) map[int]bool {
+	named := o.named
 	if len(named) == 0 {
 		return nil
 	}
@@ -27,18 +39,20 @@ func (named originals) findRefunds(receipts []api.Receipt) map[int]bool {
 		r := &receipts[i].Receipt
 		if original := named[r.Refunds]; original != nil && r.Reverses(original) {
 			refunds[i] = true
+		} else if left := o.dropped[[idStartSize]byte(r.Refunds[:])]; left != nil && left.isReversedBy(&r.Purchase) {
+			refunds[i] = true
 		}
-		if _, wanted := named[r.ID]; wanted && r.Outcome == chain.Paid && r.Act == nil { // as in loadOriginals
+		if _, wanted := named[r.ID]; wanted && r.Outcome == chain.Paid && r.Act == nil { // as isRefundable
 			named[r.ID] = r
 		}
 	}
 	return refunds
 }
 
-// loadOriginals looks up what the events' refunds name, up to the next revocation, and fills in the id and what the legs need. No payments
+// loadOriginals looks up what the events' refunds name, up to the next revocation. No payments
 // may be waiting to be inserted. A query for each partial block would cost round trips that no batch can share, and anybody can send a refund.
 func (w *Writer) loadOriginals(ctx context.Context, tx transaction, events []api.Event) error {
-	named := originals{}
+	named := map[chain.ID]*chain.Receipt{}
 	for i := 0; i < len(events) && events[i].Type != api.EventRevoked; i++ {
 		for j := range events[i].Receipts {
 			if r := &events[i].Receipts[j]; r.IsRefund() && w.scope.keeps(r, partiesOf(r)) {
@@ -46,20 +60,23 @@ func (w *Writer) loadOriginals(ctx context.Context, tx transaction, events []api
 			}
 		}
 	}
-	w.originals = named
+	w.originals = originals{named, map[[idStartSize]byte]remnant{}}
 	for ids := range slices.Chunk(slices.Collect(maps.Keys(named)), originalsPerQuery) {
 		s, prefixes := &statement{dialect: w.db.dialect}, make([]string, len(ids))
 		for i := range ids {
 			prefixes[i] = s.arg(ids[i][:12])
 		}
-		found, err := collect(ctx, tx, func(r *chain.Receipt) []any {
-			return []any{bytesInto(r.ID[:]), bytesInto(r.Payer[:]), bytesInto(r.Payee[:]), amountInto{&r.Amount}, detailsInto{&r.Details}}
-		}, "SELECT id, payer, payee, amount, details FROM payments WHERE substr(id, 1, 12) IN ("+strings.Join(prefixes, ", ")+") AND outcome = 'paid' AND act IS NULL", s.args...)
+		found, err := collect(ctx, tx, fieldsOfRefundable,
+			"SELECT "+refundableColumns+" FROM payments WHERE substr(id, 1, 12) IN ("+strings.Join(prefixes, ", ")+") AND "+isRefundable, s.args...)
 		if err != nil {
 			return err
 		}
 		for i := range found {
 			named[found[i].ID] = &found[i]
+		}
+		missing := slices.DeleteFunc(ids, func(id chain.ID) bool { return named[id] != nil || w.progress.Dropped == 0 })
+		if err := w.db.loadRemnants(ctx, tx, missing, w.originals.dropped); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -10,7 +10,7 @@ import (
 	"kestrel/internal/index/database"
 )
 
-// A refund of a payment from before the index's period cannot be checked, and counts as a payment. The sums that it is in must say so.
+// A refund cannot be checked, and counts as a payment, if the index has skipped its payment or has no remnant of it. The sums that it is in must say so.
 
 // mostClaims bounds the work, since anybody can make one. Beyond it, any sum may lack refunds.
 const mostClaims = 10_000
