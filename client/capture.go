@@ -61,7 +61,8 @@ var (
 // the index is nil or does not have the hold, the error is a [*HoldClosedError] that leaves open what closed the hold.
 // At the level sealed, that error waits for a seal too.
 //
-// What it signs rests on the proven receipts of the hold and its steps, or on its proven record. Where neither is to be had, that takes the word of two nodes, or of the client's only one.
+// What it signs rests on the proven receipts of the hold and its steps, or on its proven record. Where neither is to be had, that takes the word of two nodes.
+// A client's only node must be seconded by the index, wherever a false record could change what is paid.
 //
 // Any other error is one of the two above, [ErrNotSealed], or one of [Client.Pay]'s.
 func (c *Client) Capture(ctx context.Context, key Signer, index *Index, capture Capture, level chain.Level) (Receipt, error) {
@@ -229,7 +230,28 @@ func (c *capturer) confirmedHold(ctx context.Context) (chain.Hold, error) {
 	if err != nil {
 		return chain.Hold{}, fmt.Errorf("checking the hold: %w", err)
 	}
-	return holdIn(&found, c.Hold)
+	hold, err := holdIn(&found, c.Hold)
+	if err == nil && found.Proof == nil && c.client.hasOneNode() && c.couldBeMisledBy(&hold) && !c.indexAgrees(ctx, &hold) {
+		return chain.Hold{}, errHoldInDoubt
+	}
+	return hold, err
+}
+
+var errHoldInDoubt = errors.New("nothing was taken, because only one node vouches for the hold's amount and parts: name a second node, or an index that has the hold")
+
+// couldBeMisledBy reports whether the ledger would accept a wrong capture that was built on a false record.
+func (c *capturer) couldBeMisledBy(hold *chain.Hold) bool {
+	_, repeated := hold.CaptureNamed(c.Reference)
+	return !repeated && (c.All || c.Amount != 0 && len(hold.Parts) > 0 && !c.client.protocol().Rules().OwnPartsAreRaised)
+}
+
+func (c *capturer) indexAgrees(ctx context.Context, hold *chain.Hold) bool {
+	if c.index == nil {
+		return false
+	}
+	known, err := c.askIndex(ctx)
+	status := known.Payment.Hold
+	return err == nil && status != nil && status.Held == hold.Held && slices.Equal(status.Parts, hold.Parts)
 }
 
 // checkStepsLocked fails with errHoldChanged while one of the hold's captures may yet be revoked. A call that built

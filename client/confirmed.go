@@ -73,6 +73,8 @@ func (c *Client) hasPassed(ctx context.Context, moment time.Time) (passed bool, 
 	return passed, err
 }
 
+func (c *Client) hasOneNode() bool { return len(slices.Compact(c.NodeNames())) == 1 }
+
 // An agreement puts questions to a client's nodes until two give the same answer. A node that fails is asked last from then on.
 type agreement struct {
 	client *Client
@@ -90,8 +92,7 @@ func (c *Client) newAgreement() *agreement {
 // reach returns nil as soon as the latest answer is also another node's, or is that of the client's only one.
 func (a *agreement) reach(ctx context.Context, ask func(node int) (answer string, _ error)) error {
 	const laps = 3
-	names := a.client.NodeNames()
-	alone := len(slices.Compact(slices.Clone(names))) == 1
+	names, alone := a.client.NodeNames(), a.client.hasOneNode()
 	saidBy, failure := map[string]string{}, errors.New("they differ")
 	for _, node := range slices.Repeat(a.order, laps) {
 		answer, err := ask(node)
@@ -124,5 +125,5 @@ func (c *Client) recordsAt(ctx context.Context, node int, params api.RecordsPara
 	} else if found.AsOf.Stale {
 		return nil, ErrStale
 	}
-	return found.Records, nil
+	return found.Records, checkListed(params.Keys, found.Records)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"kestrel/chain"
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/lab/rpctest"
 	"kestrel/internal/node/rpc"
@@ -110,8 +110,61 @@ func TestAHoldThatNoNodeCanProveTakesTheWordOfTwo(t *testing.T) {
 	equal(t, takesTooLittle(t, 2), false)
 }
 
-func TestKnownIssueAClientsOnlyNodeCanMisstateAHold(t *testing.T) {
-	knownissue.Expect(t, "a capture of all takes less", takesTooLittle(t, 1))
+func TestAClientsOnlyNodeCannotMisstateAHold(t *testing.T) {
+	equal(t, takesTooLittle(t, 1), false)
+}
+
+func TestAClientsOnlyNodeWillDoForACaptureOfAnAmount(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := startWithholding(t)
+		f.Client = f.anotherClient()
+		hold := f.placeHold()
+		f.skip(day / 48)
+		f.connectTo(f.Nodes[0].URL)
+		_, err := f.Capture(client.ReadAs(f.ctx, f.AccountKeys[1]), f.AccountKeys[1], nil, client.Capture{Hold: hold, Amount: 100}, chain.Final)
+		must(t, err)
+	})
+}
+
+func TestManyEarlierRowsDoNotCostAProofEach(t *testing.T) {
+	for _, nodes := range []int{1, 2} {
+		memnet.Run(t, fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			f, rows := startForgetful(t, 1000, rpc.Limits{}), slices.Repeat(payroll().Rows[:1], 301)
+			_, err := f.payOut(client.Payout{ID: "May", Rows: rows[:300]})
+			must(t, err)
+			f.connectTo(f.twoHonestNodes()[:nodes]...)
+			for _, dryRun := range []bool{true, false} {
+				checks := 0
+				results, err := f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: "May", Rows: rows, DryRun: dryRun, OnCheck: func() { checks++ }})
+				if must(t, err); checks > 1 || results[299].State != client.RowAlreadyPaid || results[300].State.IsPaid() == dryRun {
+					t.Errorf("got %v after %d checks", results[299:], checks)
+				}
+			}
+		})
+	}
+}
+
+func TestOneNodeCannotCallAChangedRowPaidAmongMany(t *testing.T) {
+	for _, honest := range []int{1, 2} {
+		memnet.Run(t, fmt.Sprint(honest, " others"), func(t *testing.T) {
+			f, rows := startForgetful(t, 1000, rpc.Limits{}), slices.Repeat(payroll().Rows[:1], 300)
+			_, err := f.payOut(client.Payout{ID: "May", Rows: rows})
+			must(t, err)
+			last := chain.PayoutRow{Payout: chain.PayoutNamed("May"), Payer: f.Address(0), Payee: cafe, Amount: rows[0].Amount, Reference: rows[0].Reference}
+			rows[299].Payee = cafe
+			liar := f.altering(api.MethodRecords, func(result any) any {
+				answer := result.(map[string]any)
+				if records := answer["records"].([]any); len(records) == 299%api.MaxRecordKeys {
+					invented := maps.Clone(records[0].(map[string]any))
+					invented["key"], answer["records"] = last.RecordKey(), append(records, invented)
+				}
+				return result
+			})
+			f.connectTo(append([]string{liar}, f.twoHonestNodes()[:honest]...)...)
+			_, err = f.PayOut(f.ctx, f.AccountKeys[0], client.Payout{ID: "May", Rows: rows, DryRun: true})
+			equal(t, err != nil && strings.Contains(err.Error(), "row 300"), true)
+		})
+	}
 }
 
 func TestOneNodeCannotCallAPaidRowDeclined(t *testing.T) {

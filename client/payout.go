@@ -72,7 +72,7 @@ var ErrPayoutIncomplete = errors.New("the payout is incomplete")
 // If two calls at once have different rows, one of them stops.
 //
 // Without an error, all rows are paid and final. With or without one, the validators' keys prove each result that is paid or declined.
-// Only a row that another call paid, and whose receipt the nodes in reach have pruned, may rest on the word of two nodes, or of the client's only one.
+// Only rows that other calls paid, if they are pruned or over 256, may rest on the word of two nodes, or of the client's only one.
 // If it returns no results it has sent nothing: see [ErrPayoutClosed], [ErrPayoutChanged], [ErrPayoutFunds], [DeniedError] and [RowError].
 // Otherwise there is one for each row, and an error wraps [ErrPayoutIncomplete].
 func (c *Client) PayOut(ctx context.Context, key Signer, payout Payout) ([]RowResult, error) {

@@ -19,7 +19,9 @@ import (
 const (
 	// mostProofsOpen is how many rows' proofs may be asked for at once.
 	mostProofsOpen = 16
-	// rowsPerCheck is how many pruned rows are confirmed between two reports of progress.
+	// mostRowsProven is how many rows of other runs are worth a proof each. An old one costs 50 calls of a node's rate.
+	mostRowsProven = 256
+	// rowsPerCheck is how many rows are confirmed between two reports of progress.
 	rowsPerCheck = 16 * api.MaxRecordKeys
 	// proofPatience ends the wait for the receipt of a row that is said to be paid. An invented one stays pending until its expiry.
 	proofPatience = 20 * time.Second
@@ -73,6 +75,9 @@ func (r *payoutRun) unproven() (rows []int) {
 // Once one is pruned, two nodes are needed anyway, so they confirm the rest of other runs' rows. Asking every node
 // for each of those would wait as often for one that is silent.
 func (r *payoutRun) proveEach(ctx context.Context) error {
+	if others := slices.DeleteFunc(r.unproven(), func(i int) bool { return r.results[i].State != RowAlreadyPaid }); len(others) > mostRowsProven {
+		_ = r.confirmByRecords(ctx, others) // What it fails to confirm is left to the proofs.
+	}
 	proofs, proving := errgroup.WithContext(ctx)
 	proofs.SetLimit(mostProofsOpen)
 	var pruned atomic.Bool
@@ -89,13 +94,7 @@ func (r *payoutRun) proveEach(ctx context.Context) error {
 	if err := cmp.Or(proofs.Wait(), ctx.Err()); err != nil {
 		return err
 	}
-	for some := range slices.Chunk(r.unproven(), rowsPerCheck) {
-		if err := r.confirmPruned(ctx, some); err != nil {
-			return err
-		}
-		r.noteCheck()
-	}
-	return nil
+	return r.confirmByRecords(ctx, r.unproven())
 }
 
 // proveRow leaves another run's row unproven if its receipt is pruned.
@@ -118,16 +117,19 @@ func (r *payoutRun) noteCheck() {
 	}
 }
 
-// confirmPruned checks rows against the records on which two nodes agree.
-func (r *payoutRun) confirmPruned(ctx context.Context, rows []int) error {
-	ids, err := r.paymentsOf(ctx, rows, r.agreedRecords)
-	if err != nil {
-		return err
-	}
-	for _, i := range rows {
-		if r.proven[i] = ids[i] == r.results[i].ID; !r.proven[i] {
-			return fmt.Errorf("%w: only one node calls row %d paid", chain.ErrProof, i+1)
+// confirmByRecords checks rows against the records on which two nodes agree.
+func (r *payoutRun) confirmByRecords(ctx context.Context, rows []int) error {
+	for some := range slices.Chunk(rows, rowsPerCheck) {
+		ids, err := r.paymentsOf(ctx, some, r.agreedRecords)
+		if err != nil {
+			return err
 		}
+		for _, i := range some {
+			if r.proven[i] = ids[i] == r.results[i].ID; !r.proven[i] {
+				return fmt.Errorf("%w: only one node calls row %d paid", chain.ErrProof, i+1)
+			}
+		}
+		r.noteCheck()
 	}
 	return nil
 }

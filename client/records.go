@@ -57,11 +57,8 @@ func (c *Client) records(ctx context.Context, params api.RecordsParams) (found a
 		if err == nil {
 			err = c.nodes.call(ctx, l, 2*briefly, api.MethodRecords, question, &found)
 		}
-		unasked := func(record chain.Record) bool {
-			return !slices.Contains(params.Keys, record.Key) || isBrokenHold(record)
-		}
-		if err == nil && (found.Records == nil || slices.ContainsFunc(found.Records, unasked)) {
-			err = fmt.Errorf("%w: the answer is no list of the records that were asked for", chain.ErrProof)
+		if err == nil {
+			err = checkListed(params.Keys, found.Records)
 		}
 		if err == nil && params.Proof && len(found.Records) > 0 {
 			err = c.known.checkRecord(params.Keys[0], &found)
@@ -75,6 +72,14 @@ func (c *Client) records(ctx context.Context, params api.RecordsParams) (found a
 		found.Proof = nil
 	}
 	return found, nil
+}
+
+func checkListed(keys []chain.RecordKey, records []chain.Record) error {
+	unasked := func(record chain.Record) bool { return !slices.Contains(keys, record.Key) || isBrokenHold(record) }
+	if records == nil || slices.ContainsFunc(records, unasked) {
+		return fmt.Errorf("%w: the answer is no list of the records that were asked for", chain.ErrProof)
+	}
+	return nil
 }
 
 func (v *verifier) checkRecord(key chain.RecordKey, claim *api.Records) error {

@@ -1,7 +1,15 @@
 // Captures and releases that are safe to repeat. docs/payments.md explains how.
 
 import type { Amount, Hex, Level, ProvenReceipt, Purchase } from "./api.js";
-import { CaptureError, DeclinedError, HoldClosedError, IndexError, MalformedError, safeToPayAfresh } from "./errors.js";
+import {
+  CaptureError,
+  DeclinedError,
+  HoldClosedError,
+  IndexError,
+  KestrelError,
+  MalformedError,
+  safeToPayAfresh,
+} from "./errors.js";
 import { type Hold, MAX_OPEN_CAPTURES, captureNamed, partsDue } from "./hold.js";
 import type { HoldAnswer, HoldStatus, IndexedPayment } from "./index-api.js";
 import type { Index } from "./index-client.js";
@@ -48,6 +56,8 @@ export interface Step {
 const CAPTURE: Members<Capture> = { hold: 1, amount: 1, all: 1, keepOpen: 1, reference: 1, parts: 1 };
 /** How many steps' proofs may be asked for at once. */
 const MOST_PROOFS_OPEN = 8;
+/** The first version of the protocol that declines a part which the hold lacks, unless the call names it. */
+const OWN_PARTS_SINCE = 4;
 const RETRY_MS = 100;
 /** After so long without a hold's receipt, its record is checked instead. */
 const RECEIPT_PATIENCE_MS = 1500;
@@ -73,11 +83,13 @@ export function captureStep(capture: Capture): Step {
   return { ...releaseStep(hold), takes, keepOpen, reference, parts: parseParts(parts) };
 }
 
+type SaidHold = Hold & { unseconded?: boolean };
+
 /** What a capturer needs of a client. `finalSeq` is the latest that it has reported as final. */
 export interface HoldChain extends Chain {
   hold(id: Hex, options: LevelOptions): Promise<Hold | undefined>;
-  /** Returns the final hold by a proof, or else by the word of two nodes. */
-  confirmedHold(id: Hex): Promise<Hold | undefined>;
+  /** Returns the final hold by a proof, or else by the word of two nodes. That of the client's only node is `unseconded`. */
+  confirmedHold(id: Hex): Promise<SaidHold | undefined>;
   wait(id: Hex, options: LevelOptions): Promise<ProvenReceipt>;
   finalSeq(): number;
   /** Waits until a hold's present final state is sealed. */
@@ -192,10 +204,11 @@ export class Capturer {
     return matches;
   }
 
-  async #take(hold: Hold): Promise<IndexedPayment | undefined> {
+  async #take(hold: SaidHold): Promise<IndexedPayment | undefined> {
     this.#checkPayee(hold);
     const earlier = captureNamed(hold, this.step.reference);
     if (earlier) return this.#repeat(earlier);
+    if (hold.unseconded) await this.#second(hold);
     const now = await this.client.time({ signal: this.signal });
     try {
       return await this.client.pay(this.key, this.#terms(hold, now), this.#at(this.level));
@@ -204,6 +217,17 @@ export class Capturer {
       this.#leastSteps = Math.max(this.#leastSteps, hold.captures.length + 1);
       return undefined;
     }
+  }
+
+  /** Needs the index to agree wherever the ledger would accept a wrong capture that was built on a false record. */
+  async #second({ held, parts }: Hold): Promise<void> {
+    const paysAnyPart = parts.length > 0 && this.client.network.committee.protocol < OWN_PARTS_SINCE;
+    if (this.step.takes !== "all" && !(this.step.takes > 0n && paysAnyPart)) return;
+    const status = (await this.#askIndex().catch(() => undefined))?.payment.hold;
+    if (status?.held === held && (status.parts ?? []).map(textOf).join() === parts.map(textOf).join()) return;
+    throw new KestrelError(
+      "nothing was taken, because only one node vouches for the hold's amount and parts: name a second node, or an index that has the hold",
+    );
   }
 
   #checkPayee({ payee }: { payee: Hex }): void {

@@ -519,7 +519,13 @@ export class Client {
       pay: this.#pay.bind(this),
       wait: (id, options) => this.#wait(id, options, "ask those in reach"),
       hold: this.hold.bind(this),
-      confirmedHold: async (id) => (await this.#confirmedRecord(holdKey(id), stop.signal)).records.map(readHold)[0],
+      confirmedHold: async (id) => {
+        const {
+          records: [record],
+          proof,
+        } = await this.#confirmedRecord(holdKey(id), stop.signal);
+        return record && { ...readHold(record), unseconded: !proof && this.#nodes.hasOneNode };
+      },
       finalSeq: () => this.#seen.latest("final"),
       sealHold: async (id) => {
         const { as_of } = await this.records([holdKey(id)], { signal: stop.signal });

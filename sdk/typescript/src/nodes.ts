@@ -20,6 +20,7 @@ import { Logins } from "./login.js";
 import { LATEST_PROTOCOL, MAX_EPOCH, Network, checkBegun, epochOf, verifyAnchor } from "./network.js";
 import { doubled, hintOf, spread } from "./pause.js";
 import type { Ahead } from "./tap.js";
+import { redact } from "./url.js";
 import { settlesWithin, sleep } from "./wait.js";
 import { OpenSales, Watch } from "./watch.js";
 import { HEAD_START_MS } from "./watchdog.js";
@@ -110,6 +111,10 @@ export class Nodes {
 
   get count(): number {
     return this.urls.length;
+  }
+
+  get hasOneNode(): boolean {
+    return new Set(this.urls.map(redact)).size === 1;
   }
 
   /**

@@ -75,6 +75,8 @@ const PAYOUTS_SINCE = 3;
 const [MOST_OPEN, ATTEMPTS] = [512, 3];
 /** How many rows' proofs may be asked for at once. */
 const MOST_PROOFS_OPEN = 16;
+/** How many rows of other runs are worth a proof each. An old one costs 50 calls of a node's rate. */
+const MOST_ROWS_PROVEN = 256;
 /** Ends the wait for the receipt of a row that is said to be paid. An invented one stays pending until its expiry. */
 const PROOF_PATIENCE_MS = 20_000;
 /** A run that has paid no row for so many seconds is taken to have ended. */
@@ -452,6 +454,9 @@ export class PayoutRun {
    * for each of those would wait as often for one that is silent.
    */
   async #proveEach(): Promise<void> {
+    const others = this.#unproven().filter(({ result }) => result.state === "already_paid");
+    // What it fails to confirm is left to the proofs.
+    if (others.length > MOST_ROWS_PROVEN) await this.#confirmByRecords(others).catch(() => {});
     const [queue, failures] = [this.#unproven().values(), [] as KestrelError[]];
     let pruned = false;
     const work = async () => {
@@ -471,11 +476,11 @@ export class PayoutRun {
     };
     await Promise.all(Array.from({ length: MOST_PROOFS_OPEN }, work));
     if (failures.length > 0) throw failures[0];
-    await this.#confirmPruned(this.#unproven());
+    await this.#confirmByRecords(this.#unproven());
   }
 
   /** Checks rows against the records on which two nodes agree. */
-  async #confirmPruned(rows: Row[]): Promise<void> {
+  async #confirmByRecords(rows: Row[]): Promise<void> {
     const ids = await this.#paymentsOf(rows, this.payer.agreedRows);
     for (const row of rows) {
       row.proven = ids.get(row) === row.result.id;

@@ -135,3 +135,18 @@ test("an index that fails does not second a closure", async () => {
   const script = { ...closed, confirmedHold: async () => untouched };
   assert.equal((await capture(script, { all: true }, "final", index)).amount, "100");
 });
+
+test("a client's only node cannot misstate a hold", async () => {
+  const said = (lie: object, protocol = 4) => ({
+    network: { ...network, committee: { protocol } },
+    hold: async () => ({ ...untouched, ...lie, unseconded: true }),
+  });
+  const index = { hold: async () => ({ payment: { hold: { held: "100" } } }) };
+  const parts = [{ payee: payer.address, amount: "99" }];
+  for (const second of [undefined, index]) {
+    await assert.rejects(capture(said({ held: "1" }), { all: true }, "final", second), /only one node/);
+    await assert.rejects(capture(said({ parts }, 3), { amount: 100n }, "final", second), /only one node/);
+  }
+  assert.equal((await capture(said({}), { all: true }, "final", index)).amount, "100");
+  assert.equal((await capture(said({ parts }), { amount: 100n })).amount, "1");
+});

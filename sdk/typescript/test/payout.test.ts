@@ -142,3 +142,14 @@ test("one node cannot hide paid rows from a dry run", async () => {
   await assert.rejects(dryRun({}), { reason: "changed" });
   await assert.rejects(dryRun({ hasPassed: async () => true }), { reason: "closed" });
 });
+
+test("many earlier rows cost a proof each only if two nodes do not confirm them", async () => {
+  for (const [agreedRows, want] of [
+    [anyRows, 0],
+    [async () => unbegun, 300],
+  ]) {
+    let proofs = 0;
+    await payOut({ ...begun, agreedRows, prove: async () => proofs++ }, { dryRun: true }, 300);
+    assert.equal(proofs, want);
+  }
+});
