@@ -103,7 +103,12 @@ func (g *Groups) All() []*Group {
 	if g == nil {
 		return nil
 	}
-	return slices.SortedFunc(maps.Values(g.current.Load().byName), func(a, b *Group) int { return strings.Compare(a.Name, b.Name) })
+	return g.current.Load().All()
+}
+
+// All returns the groups in the order of their names.
+func (s *GroupSet) All() []*Group {
+	return slices.SortedFunc(maps.Values(s.byName), func(a, b *Group) int { return strings.Compare(a.Name, b.Name) })
 }
 
 // Changed returns a channel that is closed at the next change to any group. Call it before reading them.

@@ -72,7 +72,7 @@ func (t task) repeat(ctx context.Context, pause, timeout time.Duration, failures
 	}
 }
 
-// tidy looks for restored endpoints, dates the groups' edits, saves totals, and deletes old payments and webhook messages.
+// tidy looks for restored endpoints, saves totals, and deletes old payments and webhook messages.
 // Each task has its own goroutine, since under load one may never finish.
 func tidy(ctx context.Context, config Config, db *database.DB, scope database.Scope, fresh *freshness, failures *taskFailures) {
 	tasks := []task{
@@ -91,15 +91,18 @@ func tidy(ctx context.Context, config Config, db *database.DB, scope database.Sc
 		}})
 	}
 	var running sync.WaitGroup
-	if config.Groups != nil {
-		running.Go(func() {
-			for present, err := fresh.Present(ctx); err == nil; present, err = fresh.Present(ctx) {
-				db.NotePresent(present)
-			}
-		})
-	}
 	for _, t := range tasks {
 		running.Go(func() { t.repeat(ctx, time.Second, 10*databasePatience, failures, config.Log) })
 	}
 	running.Wait()
+}
+
+// dateEdits keeps telling the database how far the chain has got, so that it can date the edits of groups.
+func dateEdits(ctx context.Context, db *database.DB, fresh *freshness) {
+	for ctx.Err() == nil {
+		db.NotePresent(fresh.latestPast())
+		waiting, cancel := context.WithTimeout(ctx, 2*pollInterval)
+		_, _ = fresh.Present(waiting)
+		cancel()
+	}
 }

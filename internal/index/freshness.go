@@ -62,9 +62,9 @@ type freshness struct {
 	// ahead holds the sightings that the database has not reached, and reached is the time of the latest that it has.
 	ahead   []sighting
 	reached time.Time
-	// present is from the latest question that a current node has answered, which was asked at presentAt.
-	present   database.Moment
-	presentAt time.Time
+	// present is from the latest question that a current node has answered, which was asked at presentAt and answered at answeredAt.
+	present               database.Moment
+	presentAt, answeredAt time.Time
 	// heardAt is the latest time at which a node is known to have been current.
 	heardAt time.Time
 	// confirmed is what the client knew when a current node found nothing against the database's rows.
@@ -246,7 +246,7 @@ func (f *freshness) see(s sighting) {
 func (f *freshness) notePresent(asked time.Time, present database.Moment) {
 	f.update(func() {
 		if f.noteCurrent(asked); asked.After(f.presentAt) {
-			f.present, f.presentAt = present, asked
+			f.present, f.presentAt, f.answeredAt = present, asked, steadyNow()
 		}
 	})
 }
@@ -262,6 +262,18 @@ func (f *freshness) Present(ctx context.Context) (database.Moment, error) {
 		}
 	}
 	return database.Moment{}, ctx.Err()
+}
+
+// latestPast returns a moment that every payment from now on will follow. While no current node answers, it counts on from the last answer.
+// It leaves a margin, since a payment's time is the start of its slot.
+func (f *freshness) latestPast() database.Moment {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	later := steadyNow().Sub(f.answeredAt) - 2*chain.SlotDuration
+	if f.answeredAt.IsZero() || later <= 0 {
+		return f.present
+	}
+	return database.MomentAt(f.present.Time + api.Timestamp(later.Milliseconds()))
 }
 
 // writing notes that the follower waits for the database, until it calls done.

@@ -122,7 +122,10 @@ func Run(ctx context.Context, config Config) error {
 	if config.Access != nil {
 		group.Go(func() error { config.Access.Watch(ctx, config.Log); return nil })
 	}
-	group.Go(func() error { config.Groups.Watch(ctx, config.Log); return nil })
+	if config.Groups != nil {
+		group.Go(func() error { config.Groups.Watch(ctx, config.Log); return nil })
+		group.Go(func() error { dateEdits(ctx, db, fresh); return nil })
+	}
 	group.Go(func() error { return serve(ctx, config.Listener, handler, config.Log) })
 	group.Go(func() error {
 		for !fresh.Health().Ready {

@@ -1,13 +1,16 @@
 package index_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -394,5 +397,70 @@ func TestAnIndexThatIsBehindAppliesAGroupsEditWhereTheChainThenWas(t *testing.T)
 		f.node.Finalize(f.Purchase(1, 0, 1), f.Purchase(2, 0, 1))
 		must(0, stall.Rollback())
 		s.expectPerMember(acme, "map[1:[received] 2:[sent]]")
+	})
+}
+
+func TestAnIndexThatIsCutOffAppliesEachOfAGroupsEditsWhereTheChainThenWas(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		withAcme, write := f.acmesFile(1)
+		var cut atomic.Bool
+		s := f.start(withAcme, func(c *index.Config) {
+			c.Nodes.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+				conn, err := f.memory.DialContext(ctx, network, address)
+				return cuttable{conn, cut.Load}, err
+			}
+		}).catchUp()
+		acme := s.addAcmesEndpoint(chain.Final)
+		f.node.Finalize()
+		s.catchUp()
+		time.Sleep(time.Second)
+		cut.Store(true)
+		pass := func(d time.Duration) { time.Sleep(d); f.Slot += chain.Slot(d / chain.SlotDuration) }
+		for period, member := range []int{1, 2, 3, 1} {
+			write(f.Address(member))
+			pass(20 * time.Second)
+			amount := chain.Amount(period + 1)
+			f.node.Finalize(f.Purchase(0, 1, amount), f.Purchase(0, 2, amount), f.Purchase(0, 3, amount))
+			pass(20 * time.Second)
+		}
+		cut.Store(false)
+		s.catchUp()
+		var heard []string
+		for _, m := range s.heardInOrder(acme, 5) {
+			heard = append(heard, fmt.Sprint(m.Account, uint64(m.Payment.Amount)))
+		}
+		if want := []string{fmt.Sprint(f.Address(1), 1), fmt.Sprint(f.Address(2), 2), fmt.Sprint(f.Address(3), 3), fmt.Sprint(f.Address(1), 4)}; !slices.Equal(heard, want) {
+			t.Errorf("it heard of %v, not %v", heard, want)
+		}
+	})
+}
+
+func TestARestartOfAnIndexThatIsBehindLosesNoLeaversWebhook(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		f := newFixture(t, "sqlite", memnet.New())
+		withAcme, write := f.acmesFile(1)
+		s, db := f.start(withAcme).catchUp(), f.sql()
+		acme := s.addAcmesEndpoint(chain.Final)
+		stallAfter := func(seq uint64) {
+			must(db.Exec(fmt.Sprintf("DROP TRIGGER IF EXISTS stall; CREATE TRIGGER stall BEFORE INSERT ON partials WHEN new.seq > %d BEGIN SELECT RAISE(ABORT, 'full'); END", seq)))
+		}
+		bill := f.request(1)
+		bill.Payee, bill.Expiry = f.Address(1), f.Slot.Second()+170
+		must(0, s.client(token).WatchRequest(t.Context(), bill))
+		stallAfter(0)
+		for range 300 { // more than one transaction takes
+			f.node.Finalize()
+		}
+		sale := f.node.Finalize(bill.Purchase(f.Address(0)), f.Purchase(0, 2, 1)).Header.Seq
+		time.Sleep(time.Second)
+		write(f.Address(2))
+		stallAfter(sale - 1)
+		time.Sleep(5 * time.Second)
+		must(0, s.stop())
+		must(db.Exec("DROP TRIGGER stall"))
+		if heard := f.start(withAcme).catchUp().heardInOrder(acme, 3); fmt.Sprint(types(heard)) != "[received request.paid]" || heard[0].Account != f.Address(1) {
+			t.Errorf("it heard %v", types(heard))
+		}
 	})
 }

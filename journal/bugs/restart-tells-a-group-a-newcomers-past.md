@@ -6,13 +6,15 @@
 
 **Cause.** An edit was dated by the database's progress.
 
-**Fix, for an index that is behind.** After each answer about how far the chain has got, the index notes whether the files are still as the writer last read them. The next edit counts from the last such moment, and a leaver's payments are announced up to it.
-Several edits within one stalled transaction all count from the first. A leaver's holds and requests that end within the lag are not announced.
+**Fix, for an index that runs.** It notes each edit as it is made, with the moment that the chain has then reached. While no node answers, it counts on by its own clock.
+The writer plays those edits through in order, and saves when each member came and went, so a restart while it is behind changes nothing.
+A first fix kept only one such moment, in memory, and only while nodes answered.
 
-**Still open, for an index that was stopped, restored or cut off.** A file has only the time of its last edit. "A sale, then one edit" leaves the same file and time as "that edit, the sale, then another save".
+**Still open, for an edit that the index did not see, or could not save before it stopped.** A file has only the time of its last edit. "A sale, then one edit" leaves the same file and time as "that edit, the sale, then another save".
 So any rule is wrong in one of the two. Going by the file's time would, in the second, lose a member's sale and tell a group of a merchant who had left it. A program that appends merchants all day, or a deployment that copies the files, makes that the usual case.
+Doing so only for a single changed line does not help, since the other save may have changed nothing. After a restore it would leak days of a leaver's sales.
 The present rule tells a group nothing that it may not read, since its past is that of its present members. A cure needs dates in the file itself.
 
-**Cost.** With `--groups`, one more look at their folder for each answer from a node, and one look into a map, nearly always empty, for each party of a payment.
+**Cost.** With `--groups`, one more look at their folder for each answer from a node, and one look into a map, nearly always empty, for each party of a payment. Schema 10 has one more table.
 
-**Tests.** `TestAnIndexThatIsBehindAppliesAGroupsEditWhereTheChainThenWas`, and `TestKnownIssueAGroupsEditCountsFromWhereAStoppedIndexLeftOff`.
+**Tests.** `TestAnIndexThatIsBehindAppliesAGroupsEditWhereTheChainThenWas`, `TestAnIndexThatIsCutOffAppliesEachOfAGroupsEditsWhereTheChainThenWas`, `TestARestartOfAnIndexThatIsBehindLosesNoLeaversWebhook`, and `TestKnownIssueAGroupsEditCountsFromWhereAStoppedIndexLeftOff`.

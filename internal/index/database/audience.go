@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/access"
 )
@@ -16,8 +17,9 @@ type audience struct {
 	db    *DB
 	scope Scope
 	// former has the endpoints of the groups that each account has left, while they may be owed some of its payments.
-	former  map[chain.Address][]formerEndpoint
-	reading *reading
+	former map[chain.Address][]formerEndpoint
+	// edits have led to groups, and are nil once that is committed.
+	edits map[string][]edit
 	// version is that of the table of endpoints, and groups the reading of their files.
 	version   uint64
 	groups    *access.GroupSet
@@ -42,12 +44,13 @@ type formerEndpoint struct {
 	left Moment
 }
 
-// listeners returns the endpoints to tell about an account.
-type listeners func(chain.Address) []*Endpoint
+// listeners returns the endpoints to tell that an account's hold or request has ended at a time.
+type listeners func(chain.Address, time.Time) []*Endpoint
 
 // caughtUp leaves out the endpoints that are behind. They must not hear of the end of a hold or a request before its payment.
-func (a *audience) caughtUp(account chain.Address) []*Endpoint {
-	return slices.DeleteFunc(slices.Clone(a.of[account]), func(e *Endpoint) bool { return a.behind[e.ID] })
+func (a *audience) caughtUp(account chain.Address, ended time.Time) []*Endpoint {
+	endpoints := a.at(account, &api.Receipt{Time: api.Timestamp(ended.UnixMilli())})
+	return slices.DeleteFunc(slices.Clone(endpoints), func(e *Endpoint) bool { return a.behind[e.ID] })
 }
 
 // behindOn returns the endpoints that caughtUp leaves out.
@@ -65,10 +68,10 @@ func (a *audience) isCurrent(version uint64, groups *access.GroupSet) bool {
 }
 
 // next returns the audience of the payments that are not stored yet. What comes before is left to the backlogs.
-func (a *audience) next(ctx context.Context, tx transaction, groups *access.GroupSet, version uint64, p *Progress) (next audience, err error) {
+func (a *audience) next(ctx context.Context, tx transaction, groups *access.GroupSet, edits map[string][]edit, version uint64, p *Progress) (next audience, err error) {
 	head := p.Head.Seq
 	next = audience{of: map[chain.Address][]*Endpoint{}, db: a.db, scope: a.scope, version: version, groups: groups, behind: map[string]bool{}, rereading: map[string]backlog{}}
-	next.former = map[chain.Address][]formerEndpoint{}
+	next.former, next.edits = map[chain.Address][]formerEndpoint{}, edits
 	if next.met, err = meetEndpoints(ctx, tx, head, p.Lineage); err != nil {
 		return next, err
 	}
@@ -88,6 +91,7 @@ func (a *audience) admit(ctx context.Context, tx transaction, before *audience, 
 		a.of[e.Account] = append(a.of[e.Account], e)
 		return nil
 	}
+	a.admitFormer(e)
 	group, sound := a.groups.Find(e.Group)
 	if group == nil {
 		a.behind[e.ID], a.paused = true, append(a.paused, e.ID)
@@ -103,7 +107,6 @@ func (a *audience) admit(ctx context.Context, tx transaction, before *audience, 
 			a.of[member] = append(a.of[member], byMoment[joined])
 		}
 	}
-	a.admitFormer(e, group)
 	owed := b.Within(Span{To: PositionOf(head+1, 0)})
 	if before.servesWhilePaused(e, group) {
 		owed = before.rereading[e.ID].Span
@@ -117,13 +120,23 @@ func (a *audience) admit(ctx context.Context, tx transaction, before *audience, 
 	return openBacklog(ctx, tx, e.ID, head)
 }
 
-func (a *audience) admitFormer(e *Endpoint, group *access.Group) {
-	list := a.lists[e.Group]
-	for _, d := range list.departed {
-		if !list.isUndone(d, group) && a.scope.Holds(d.account) {
-			a.former[d.account] = append(a.former[d.account], formerEndpoint{Endpoint{e.WebhookEndpoint, e.Added, d.joined}, d.left})
+func (a *audience) admitFormer(e *Endpoint) {
+	for s, left := range a.lists[e.Group].departed {
+		if a.scope.Holds(s.account) {
+			a.former[s.account] = append(a.former[s.account], formerEndpoint{Endpoint{e.WebhookEndpoint, e.Added, s.joined}, left})
 		}
 	}
+}
+
+// at returns each of an account's endpoints once. If a payment falls into an earlier stay in a group, it returns the endpoint for that one.
+func (a *audience) at(account chain.Address, r *api.Receipt) []*Endpoint {
+	endpoints := a.of[account]
+	for i := range a.former[account] {
+		if e := &a.former[account][i]; e.joined.precedes(r) && !e.left.precedes(r) {
+			endpoints = append(slices.DeleteFunc(slices.Clone(endpoints), func(other *Endpoint) bool { return other.ID == e.ID }), &e.Endpoint)
+		}
+	}
+	return endpoints
 }
 
 // servesWhilePaused reports whether an endpoint is paused, but hears of all of a group's members.

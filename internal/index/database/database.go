@@ -52,9 +52,8 @@ type DB struct {
 	log       walState
 	// knownEndpoints is how many the latest Writer has read.
 	knownEndpoints atomic.Int64
-	// reading is that of the groups by which the latest Writer goes.
-	reading   atomic.Pointer[reading]
-	announced announcementLog
+	edits          editLog
+	announced      announcementLog
 }
 
 // A dialect holds what differs between SQLite and PostgreSQL.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -25,6 +26,9 @@ type Moment struct {
 	Locked uint64
 	Time   api.Timestamp
 }
+
+// MomentAt returns one that goes by its time alone.
+func MomentAt(time api.Timestamp) Moment { return Moment{math.MaxInt64, time} }
 
 func (m Moment) precedes(r *api.Receipt) bool { return r.Seq > m.Locked || r.Time > m.Time }
 

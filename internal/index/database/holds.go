@@ -176,7 +176,7 @@ func (o *outbox) announceExpiry(hold api.IndexedPayment, to listeners, final uin
 	o.lineage.Localize(&hold)
 	expiry := api.Receipt{Seq: final, Time: api.TimeOf(hold.Hold.Until.LastSlot() + 1)}
 	for _, account := range slices.Compact([]chain.Address{hold.Payee, hold.Payer}) {
-		for _, e := range to(account) {
+		for _, e := range to(account, expiry.Time.Time()) {
 			if hold.Level = max(chain.Final, e.Level); e.Added.precedes(&expiry) && e.joined.Time <= expiry.Time {
 				o.add(e.recipient(account), final, api.Webhook{Type: api.WebhookHoldExpired, Timestamp: expiry.Time.Time(), Payment: &hold}, priorityOf(0), count)
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"kestrel/chain"
@@ -18,52 +17,60 @@ type memberList struct {
 	// joined has the members and the absent ones. While the file is missing or faulty, it also has anybody.
 	joined map[chain.Address]Moment
 	absent access.Absences
-	// departed are the members that left at a moment which the database had not reached. They are not saved.
-	departed []departure
+	// departed is saved in the table departures. It has the end of each membership, until the database has passed that.
+	departed map[stay]Moment
 }
 
-type departure struct {
-	account      chain.Address
-	joined, left Moment
+// A stay is one period in which an account is a member.
+type stay struct {
+	account chain.Address
+	joined  Moment
 }
 
-// A reading is a state of the groups' files, and the latest moment at which they are known to have been in it.
-// That dates the next edit for a Writer that is behind. A file's own time could not: it is that of its last edit, by another clock.
-type reading struct {
-	groups *access.GroupSet
-	stood  atomic.Pointer[Moment]
-}
+// hasPassed reports whether every payment that is still to come is after a moment.
+func (p *Progress) hasPassed(m Moment) bool { return m.Locked <= p.Locked || m.Time < p.FinalTime }
 
-// NotePresent takes a moment that the chain has reached.
-func (db *DB) NotePresent(present Moment) {
-	if r := db.reading.Load(); r != nil && r.groups == db.groups.Latest() {
-		r.stood.Store(&present)
-	}
-}
-
-// end returns the moment from which the next edit counts. A nil reading has stood as far as the database has got.
-func (r *reading) end(p *Progress) Moment {
-	if r != nil && r.stood.Load().Locked > p.Head.Seq {
-		return *r.stood.Load()
-	}
-	return Moment{p.Locked, p.Time}
-}
-
-// noteDepartures must come before follow, which may forget when they joined.
-func (l *memberList) noteDepartures(before, after *access.GroupSet, now Moment, locked uint64) {
-	was, _ := before.Find(l.name)
-	is, _ := after.Find(l.name)
-	l.departed = slices.DeleteFunc(l.departed, func(d departure) bool { return d.left.Locked <= locked || l.isUndone(d, was) })
-	for account, joined := range l.joined {
-		if now.Locked > locked && was.Has(account) && !is.Has(account) {
-			l.departed = append(l.departed, departure{account, joined, now})
+// replay takes in the edits that have led to a reading of the file. It must come before follow, and can be repeated.
+func (l *memberList) replay(ctx context.Context, db *DB, tx transaction, edits []edit, now Moment, p *Progress) error {
+	saved := maps.Clone(l.departed)
+	var rows [][]any
+	for _, e := range edits {
+		joined, known := l.joined[e.account]
+		_, hasLeft := l.departed[stay{e.account, joined}]
+		switch {
+		case e.kind == leaves && known:
+			l.departed[stay{e.account, joined}] = e.at
+		case e.kind == returns && known:
+			delete(l.departed, stay{e.account, joined})
+		case e.kind != leaves && (!known || hasLeft):
+			if p.hasPassed(e.at) {
+				e.at = now
+			}
+			l.joined[e.account], rows = e.at, append(rows, []any{l.name, e.account[:], int64(e.at.Locked), int64(e.at.Time)})
 		}
 	}
+	maps.DeleteFunc(l.departed, func(_ stay, left Moment) bool { return p.hasPassed(left) })
+	if !maps.Equal(l.departed, saved) {
+		if err := l.saveDepartures(ctx, db, tx); err != nil {
+			return err
+		}
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+	return db.execEach(ctx, tx, `INSERT INTO joined (name, account, after_seq, after_ms) VALUES ($1, $2, $3, $4)
+		ON CONFLICT (name, account) DO UPDATE SET after_seq = excluded.after_seq, after_ms = excluded.after_ms`, rows)
 }
 
-// isUndone reports whether a member is back in a group as if it had never left.
-func (l *memberList) isUndone(d departure, group *access.Group) bool {
-	return group.Has(d.account) && (l.joined[d.account] == d.joined || l.joined[d.account].Locked < d.left.Locked)
+func (l *memberList) saveDepartures(ctx context.Context, db *DB, tx transaction) error {
+	if _, err := tx.ExecContext(ctx, "DELETE FROM departures WHERE name = $1", l.name); err != nil {
+		return err
+	}
+	var rows [][]any
+	for s, left := range l.departed {
+		rows = append(rows, []any{l.name, s.account[:], int64(s.joined.Locked), int64(s.joined.Time), int64(left.Locked), int64(left.Time)})
+	}
+	return db.insertRows(ctx, tx, "departures", []string{"name", "account", "after_seq", "after_ms", "until_seq", "until_ms"}, listed(rows))
 }
 
 // anybody stands for the accounts that a missing or faulty file may hide. They count as having joined when the fault began.
@@ -71,14 +78,21 @@ var anybody chain.Address
 
 func loadMemberList(ctx context.Context, tx transaction, name string) (*memberList, error) {
 	type row struct {
-		account chain.Address
-		Moment
+		stay
+		departed bool
+		left     Moment
 	}
-	rows, err := collect(ctx, tx, func(r *row) []any { return []any{bytesInto(r.account[:]), &r.Locked, &r.Time} },
-		"SELECT account, after_seq, after_ms FROM joined WHERE name = $1", name)
-	l := &memberList{name: name, joined: make(map[chain.Address]Moment, len(rows))}
+	rows, err := collect(ctx, tx, func(r *row) []any {
+		return []any{bytesInto(r.account[:]), &r.joined.Locked, &r.joined.Time, &r.departed, &r.left.Locked, &r.left.Time}
+	}, `SELECT account, after_seq, after_ms, FALSE, 0, 0 FROM joined WHERE name = $1
+		UNION ALL SELECT account, after_seq, after_ms, TRUE, until_seq, until_ms FROM departures WHERE name = $1`, name)
+	l := &memberList{name: name, joined: make(map[chain.Address]Moment, len(rows)), departed: map[stay]Moment{}}
 	for _, r := range rows {
-		l.joined[r.account] = r.Moment
+		if r.departed {
+			l.departed[r.stay] = r.left
+		} else {
+			l.joined[r.account] = r.joined
+		}
 	}
 	return l, err
 }
@@ -95,9 +109,6 @@ func (db *DB) beginMemberList(ctx context.Context, tx transaction, name string) 
 
 // follow takes in a reading of the file.
 func (l *memberList) follow(ctx context.Context, db *DB, tx transaction, groups *access.GroupSet, now Moment) error {
-	if fault, found := l.joined[anybody]; found || len(l.joined) == 0 { // Those of the first reading have always been members.
-		now = fault
-	}
 	accounts := []chain.Address{anybody}
 	if group, sound := groups.Find(l.name); sound {
 		accounts = group.Members
@@ -138,16 +149,13 @@ func (l *memberList) forgetRemoved(ctx context.Context, db *DB, tx transaction, 
 
 // followGroups brings up to date the lists of the groups that some endpoints name, and deletes the others.
 func (a *audience) followGroups(ctx context.Context, tx transaction, before *audience, all []backlog, p *Progress) (err error) {
-	now := before.reading.end(p)
-	a.lists, a.reading = map[string]*memberList{}, &reading{groups: a.groups}
-	a.reading.stood.Store(&now)
-	a.db.reading.Store(a.reading)
+	a.lists = map[string]*memberList{}
 	for i := range all {
 		name := all[i].Group
 		if name == "" || a.lists[name] != nil {
 			continue
 		}
-		if a.lists[name], err = a.followGroup(ctx, tx, before, name, now, p); err != nil {
+		if a.lists[name], err = a.followGroup(ctx, tx, before, name, p); err != nil {
 			return err
 		}
 		for _, end := range a.lists[name].absent {
@@ -162,20 +170,25 @@ func (a *audience) followGroups(ctx context.Context, tx transaction, before *aud
 	}
 	for i := 0; i < len(names) && err == nil; i++ {
 		if a.lists[names[i]] == nil {
-			_, err = tx.ExecContext(ctx, "DELETE FROM joined WHERE name = $1", names[i])
+			err = execAll(ctx, tx, []any{"DELETE FROM joined WHERE name = $1", names[i]}, []any{"DELETE FROM departures WHERE name = $1", names[i]})
 		}
 	}
 	return err
 }
 
-func (a *audience) followGroup(ctx context.Context, tx transaction, before *audience, name string, now Moment, p *Progress) (*memberList, error) {
-	if list := before.lists[name]; list != nil && len(list.joined) > 0 {
-		list.noteDepartures(before.groups, a.groups, now, p.Locked)
-		return list, list.follow(ctx, a.db, tx, a.groups, now)
+// followGroup counts an edit that no running index has seen from where the database has got.
+func (a *audience) followGroup(ctx context.Context, tx transaction, before *audience, name string, p *Progress) (list *memberList, err error) {
+	if list = before.lists[name]; list == nil || len(list.joined) == 0 {
+		if list, err = loadMemberList(ctx, tx, name); err != nil {
+			return nil, err
+		}
 	}
-	list, err := loadMemberList(ctx, tx, name)
-	if err != nil {
+	now := Moment{p.Locked, p.Time}
+	if fault, found := list.joined[anybody]; found || len(list.joined) == 0 { // Those of the first reading have always been members.
+		now = fault
+	}
+	if err := list.replay(ctx, a.db, tx, a.edits[name], now, p); err != nil {
 		return nil, err
 	}
-	return list, list.follow(ctx, a.db, tx, a.groups, Moment{p.Locked, p.Time}) // A saved list may be older than any reading.
+	return list, list.follow(ctx, a.db, tx, a.groups, now)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"kestrel/api"
 	"kestrel/chain"
@@ -112,9 +113,9 @@ func (w *Writer) announceMissed(ctx context.Context, tx transaction) error {
 	if err != nil {
 		return err
 	}
-	joinedBy := func(time api.Timestamp) listeners {
-		return func(account chain.Address) []*Endpoint {
-			return slices.DeleteFunc(slices.Clone(a.of[account]), func(e *Endpoint) bool { return e.ID != endpoint || e.joined.Time > time })
+	joinedBy := func(latest api.Timestamp) listeners {
+		return func(account chain.Address, _ time.Time) []*Endpoint {
+			return slices.DeleteFunc(slices.Clone(a.of[account]), func(e *Endpoint) bool { return e.ID != endpoint || e.joined.Time > latest })
 		}
 	}
 	return w.outbox.withoutRepeats(ctx, w.view(tx), endpoint, func() error {

@@ -36,11 +36,11 @@ var messageColumns = []string{"endpoint", "sequence", "id", "type", "seq", "time
 // refresh reads the endpoints, if they or their groups have changed.
 // It looks at the groups' files after the payments have arrived, so it knows every member that was added before one of them was made.
 func (o *outbox) refresh(ctx context.Context, tx transaction, version uint64, p *Progress) (err error) {
-	groups := o.groups.Latest()
+	groups, edits := o.audience.db.edits.read(o.groups)
 	if o.audience.isCurrent(version, groups) {
 		return nil
 	}
-	o.audience, err = o.audience.next(ctx, tx, groups, version, p)
+	o.audience, err = o.audience.next(ctx, tx, groups, edits, version, p)
 	o.owing = true
 	o.known.Store(int64(o.audience.endpoints))
 	return err
@@ -52,13 +52,8 @@ func (o *outbox) announce(about *entry, count *uint64) {
 		return
 	}
 	for account := range accountsOf(about.parties) {
-		for _, e := range o.audience.of[account] {
+		for _, e := range o.audience.at(account, about.Receipt) {
 			o.tell(e, account, about.Receipt, about.trueRefund, count)
-		}
-		for i := range o.audience.former[account] {
-			if e := &o.audience.former[account][i]; !e.left.precedes(about.Receipt) {
-				o.tell(&e.Endpoint, account, about.Receipt, about.trueRefund, count)
-			}
 		}
 	}
 }

@@ -130,7 +130,7 @@ func (w *Writer) announceEnd(ctx context.Context, tx transaction, request chain.
 	case !view.KnowsRequest(request):
 		return 0, nil
 	}
-	for _, e := range to(request.Payee) {
+	for _, e := range to(request.Payee, message.Timestamp) {
 		if end.Payment != nil {
 			end.Payment.Level = max(chain.Final, e.Level)
 		}

@@ -109,7 +109,7 @@ func (w *Writer) Apply(ctx context.Context, events []api.Event) (notified map[st
 // change runs one of the Writer's transactions.
 func (w *Writer) change(ctx context.Context, write func(transaction) error) error {
 	w.outbox.notified = map[string]uint64{}
-	return w.db.update(ctx, func(tx transaction) error {
+	err := w.db.update(ctx, func(tx transaction) error {
 		if err := w.begin(ctx, tx); err != nil {
 			return err
 		}
@@ -121,6 +121,11 @@ func (w *Writer) change(ctx context.Context, write func(transaction) error) erro
 		}
 		return w.progress.save(ctx, tx)
 	})
+	if a := &w.outbox.audience; err == nil && a.edits != nil {
+		w.db.edits.forget(a.edits)
+		a.edits = nil
+	}
+	return err
 }
 
 // begin locks the row of progress, and makes sure that the events follow on from it. It then attends to new endpoints.

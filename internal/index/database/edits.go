@@ -1,0 +1,123 @@
+package database
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel/chain"
+	"kestrel/internal/access"
+)
+
+// An edit adds an account to a group, or removes it.
+type edit struct {
+	account chain.Address
+	kind    editKind
+	// at is the latest moment at which it is known not to have been made yet.
+	at Moment
+}
+
+type editKind int
+
+const (
+	joins editKind = iota
+	leaves
+	// returns is for a member that is back so soon that its file may only have been half written.
+	returns
+)
+
+// An editLog dates the edits of the groups' files as they are made, and keeps them until a Writer has saved them.
+// So it does not matter how far that is behind. A file's own time would not do: it is that of its last edit, by another clock.
+// It is safe for concurrent use.
+type editLog struct {
+	mu     sync.Mutex
+	seen   *access.GroupSet
+	stood  Moment
+	groups map[string]*loggedGroup
+}
+
+type loggedGroup struct {
+	// members are those of the file when it was last sound. If it no longer is, that was at faultAfter.
+	members    *access.Group
+	faultAfter *Moment
+	absent     access.Absences
+	unsaved    []edit
+}
+
+// NotePresent takes a moment that the chain has reached.
+func (db *DB) NotePresent(present Moment) {
+	l := &db.edits
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.see(db.groups.Latest())
+	l.stood = present
+}
+
+func (l *editLog) see(set *access.GroupSet) {
+	if set == l.seen {
+		return
+	} else if l.seen == nil {
+		l.groups = map[string]*loggedGroup{}
+	}
+	l.seen = set
+	for name, g := range l.groups {
+		if group, sound := set.Find(name); sound {
+			g.become(group, l.stood)
+		} else if g.faultAfter == nil {
+			g.faultAfter = new(l.stood)
+		}
+	}
+	for _, group := range set.All() {
+		if l.groups[group.Name] == nil {
+			l.groups[group.Name] = &loggedGroup{members: group}
+		}
+	}
+}
+
+func (g *loggedGroup) become(group *access.Group, at Moment) {
+	was, joinedAt := g.members, at
+	if g.faultAfter != nil {
+		joinedAt = *g.faultAfter
+	}
+	if g.members, g.faultAfter = group, nil; group == was {
+		return
+	}
+	now := time.Now()
+	absent := g.absent.After(nil, nil, now)
+	g.absent = absent.After(was.Members, group, now)
+	for _, account := range was.Members {
+		if !group.Has(account) {
+			g.unsaved = append(g.unsaved, edit{account, leaves, at})
+		}
+	}
+	for _, account := range group.Members {
+		if _, hidden := absent[account]; hidden {
+			g.unsaved = append(g.unsaved, edit{account, returns, joinedAt})
+		} else if !was.Has(account) {
+			g.unsaved = append(g.unsaved, edit{account, joins, joinedAt})
+		}
+	}
+}
+
+// read returns the groups as they are now, and by their names the unsaved edits that have led there.
+func (l *editLog) read(groups *access.Groups) (_ *access.GroupSet, edits map[string][]edit) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.see(groups.Latest())
+	edits = map[string][]edit{}
+	for name, g := range l.groups {
+		if len(g.unsaved) > 0 {
+			edits[name] = slices.Clone(g.unsaved)
+		}
+	}
+	return l.seen, edits
+}
+
+// forget takes what read has returned, once that is committed.
+func (l *editLog) forget(saved map[string][]edit) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for name, edits := range saved {
+		l.groups[name].unsaved = slices.Clone(l.groups[name].unsaved[len(edits):])
+	}
+}
