@@ -49,6 +49,8 @@ type Rules struct {
 	Units bool
 	// Seals says that more than two thirds of the validators vouch for each final block: see [Attestation].
 	Seals bool
+	// MinorityWaivers says that every node and client can read a [MinorityWaiver].
+	MinorityWaivers bool
 	// RevocationCancelsGuardian says that when an account loses an owner key, a pending change of its guardian is cancelled.
 	RevocationCancelsGuardian bool
 	// BoundsReservesByOthers says that [MaxReservesByLimitedKey] also binds a payment that adds to another account's records, as a capture can.
@@ -108,6 +110,7 @@ var rules = [...]Rules{
 		AccountKeys:               true,
 		Units:                     true,
 		Seals:                     true,
+		MinorityWaivers:           true,
 		OneHistory:                true,
 		RequestsPaidOnce:          true,
 		Payouts:                   true,

@@ -47,7 +47,8 @@ A validator without its note signs once a supermajority has pledged without it. 
 
 - **Let three of five vouch.** Five validators withstand two liars now, and the simulator holds them to that. They would then withstand one. Of four, no number is safe: the dead one, one liar and the lost note are a supermajority.
 - **Keep the note across `disk retire`.** The command means that another host may sign, so the old note may lack the very pledge that matters.
-- **Let a newcomer note that it has signed nothing,** so that it may restart before its first link. But while it waits it holds only the genesis, just as the rebuilt host of a later validator does, which has signed.
+- **Let a newcomer note since when it has signed nothing.** That is [built](bugs/restarted-newcomer-stops-sealing.md).
+- **Let the operators sign for the lower bound.** That is [built](bugs/removing-a-dead-validator-ends-sealing.md) too, so sealing never ends for good.
 
 Blocks stay final meanwhile, and the next seal covers them all.
 

@@ -32,6 +32,11 @@
 #define members(e) (e == 0 -> OLD_SET : NEW_SET)
 #define signers(s, e) (ones((s) & members(e)) + LIARS)
 #define majority(s, e) (2 * signers(s, e) > signers(255, e))
+#ifdef MINORITY
+#define waived(s) (2 * (signers(s, 0) + 1) > signers(255, 0)) /* MinorityWaiver, for one vote less than a majority */
+#else
+#define waived(s) majority(s, 0)
+#endif
 #ifdef MAJORITY
 #define enough(s, e) majority(s, e)
 #else
@@ -59,7 +64,7 @@ inline derive() {
 		:: enough(sealed[baseOf(i)], 0) -> open = open | one(i)
 		:: else
 #else
-		:: enough(handed[i], 0) || WAIVER == i && majority(handed[i], 0) -> open = open | one(i)
+		:: enough(handed[i], 0) || WAIVER == i && waived(handed[i]) -> open = open | one(i)
 		:: else
 #endif
 		fi

@@ -35,7 +35,7 @@ func TestAKeyIsNotRetiredBeforeItsHandover(t *testing.T) {
 	succeed(t, run(t.Context(), retire, io.Discard))
 }
 
-// A waiver lets validators without their notes sign, and those may have sealed another side.
+// Those who are missing may have sealed another side.
 func TestNoWaiverIsDraftedBeforeAMajorityHasHandedOver(t *testing.T) {
 	c := rpctest.StartIn(chain.LatestProtocol, nil, 1, rpc.Limits{})
 	defer c.Close()
@@ -45,5 +45,22 @@ func TestNoWaiverIsDraftedBeforeAMajorityHasHandedOver(t *testing.T) {
 	err := run(t.Context(), []string{"act", "draft", "waiver", "--out", filepath.Join(t.TempDir(), "waiver.act"), "--node", node.URL}, io.Discard)
 	if err == nil || !strings.Contains(err.Error(), "even a waiver needs") {
 		t.Errorf("the draft gives %v", err)
+	}
+}
+
+func TestAMinoritysWaiverIsDraftedOnlyIfEveryProgramCanReadIt(t *testing.T) {
+	for version, want := range map[chain.Protocol]string{3: "first switch the chain", 4: "withstand 0 keys"} {
+		c := rpctest.StartIn(version, nil, 1, rpc.Limits{})
+		t.Cleanup(c.Close)
+		node := c.Nodes[0]
+		node.ChangeValidators(c.Rekey(1))
+		node.Finalize()
+		var out strings.Builder
+		if err := run(t.Context(), []string{"act", "draft", "waiver", "--minority", "--out", filepath.Join(t.TempDir(), "waiver.act"), "--node", node.URL}, &out); err != nil {
+			out.WriteString(err.Error())
+		}
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("in version %d, the draft says %s", version, &out)
+		}
 	}
 }

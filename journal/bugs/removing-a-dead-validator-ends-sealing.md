@@ -6,9 +6,12 @@
 
 **Cause.** A circle, from [an earlier fix](new-keys-vouch-for-a-second-sealed-side.md). The validator without a note waited for a waiver, and the command for that validator's vote.
 
-**The fix was unsafe.** It drafted the waiver however few had signed. An independent test then sealed the same money twice: one key of four ran twice, and the validator without a note completed the handover on the second side.
-The nodes cannot tell that case from this one.
+**The first fix was unsafe.** It drafted the waiver however few had signed. An independent test then sealed the same money twice: one key of four ran twice, and the validator without a note completed the handover on the second side.
+The three nodes hold and hear the same in both cases. So no rule can resume here by itself, and still withstand one liar.
 
-**Still open,** since that fix was taken back: see [the known issues](../../docs/known-issues.md#halts). A flag for the operators' word was built and removed too. With it each lost note counts as a liar, and no proof shows that.
+**Fix.** The operators sign a `minority-waiver`, which names the votes that there are and the liars that those withstand. Every later proof carries it. That is the bound of a successor with as few reports, without a new chain id.
+No waiver makes a validator without a note sign any more. It waits until the handover is complete, and never adds its vote, which would hide the waiver.
 
-**Test.** `TestNoWaiverIsDraftedBeforeAMajorityHasHandedOver` and `TestKnownIssueAHandoverCannotDoWithoutADeadValidatorAndALostNote`.
+**Cost.** A new kind of act, which is drafted only in version 4. Across that change, seals may withstand no liar. An attempt with a flag alone was dropped, since no proof showed that.
+
+**Test.** `TestOnlyAMinoritysWaiverDoesWithoutADeadValidatorAndALostNote`, `TestNoWaiverIsDraftedBeforeAMajorityHasHandedOver`, and the model's `MINORITY`.

@@ -1,6 +1,9 @@
 package validator
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -33,4 +36,33 @@ func testNewcomer(t *testing.T, founders int) {
 		n.check(add(right))
 		n.pay(1, 1)
 	})
+}
+
+// Without its record, it looks like the rebuilt host of a validator that has pledged.
+func TestARestartedNewcomerSealsBesideADeadValidatorIfItKeptItsRecord(t *testing.T) {
+	for _, fault := range []string{"none", "lost record", "retired disk"} {
+		memnet.Run(t, fault, func(t *testing.T) {
+			records := t.TempDir()
+			n := newSealingNetwork(t, 4, func(v int, config *Config) {
+				config.RecordPrefix, config.Peers = filepath.Join(records, fmt.Sprint(v)), config.Peers[:4]
+			})
+			n.expectSealed(n.members[0].url)
+			n.stop(3)
+			edits := n.newcomers(1)
+			time.Sleep(5 * time.Second)
+			n.stop(4)
+			n.beginEpochIn(chain.LatestProtocol, 0, edits...)
+			switch fault {
+			case "lost record":
+				n.check(os.Remove(recordPath(filepath.Join(records, "4"), n.Genesis.Network.ID, "pledged")))
+			case "retired disk":
+				n.check(RetireDisk(n.members[4].dir))
+			}
+			if n.start(4); fault == "none" {
+				n.expectSealed(n.members[0].url)
+			} else {
+				n.expectPause(n.connect(n.members[0].url), n.purchase(), "4 of the 5")
+			}
+		})
+	}
 }

@@ -193,9 +193,11 @@ func (e *Election) hearReceipt(from chain.Validator, r Receipt) {
 		if !e.knownTo[from] && r.ID != 0 && e.log.Incarnation.Since == 0 {
 			takeSightings(e.log, &e.peers, r.Sightings)
 		}
-		if e.knownTo[from] = true; e.predatesEpoch(from, r.EpochAge) {
-			e.log.Trust, e.undivided.newKey = chainlog.DiskProven, true
+		// If this process is older than the seat, no earlier one has voted, and its empty disk has forgotten nothing.
+		if e.knownTo[from] = true; e.log.Trust == chainlog.DiskEmpty && e.predatesEpoch(e.FirstKeySince, from, r.EpochAge) {
+			e.log.Trust = chainlog.DiskProven
 		}
+		e.undivided.newKey = e.undivided.newKey || e.predatesEpoch(e.UnpledgedSince, from, r.EpochAge)
 	case r.Verdict == Superseded && e.detector.Peers[from].Live:
 		e.Logger.Warn("another machine may have run this validator since this disk was last used, so it counts as an old copy", "witness", from)
 		e.DistrustDisk()

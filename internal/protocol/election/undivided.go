@@ -7,7 +7,7 @@ import (
 
 // undivided finds out whether our key can have signed for another side of a fork than ours, as far as the election can tell.
 type undivided struct {
-	// newKey says that the key had no seat before this process held it.
+	// newKey says that the key had no seat before this host held it, and that no earlier process has pledged with it since.
 	newKey bool
 	// withUs says which peers have voted for our chain, in this epoch and above our fence, and count how many.
 	withUs [chain.MaxValidators]bool

@@ -17,6 +17,8 @@ type Note struct {
 	Act   chain.Hash
 	// Gathered is the seq of the latest block whose pledges it had saved, and so may have sealed.
 	Gathered uint64
+	// Waived is the latest epoch whose handover was waived while the validator knew nothing. Its vote would hide that waiver.
+	Waived chain.Epoch
 }
 
 // Binds reports whether a note forbids anything that an earlier one allowed. It must then be durable before the validator signs.
@@ -55,7 +57,7 @@ func (s *Sealer) recall() {
 		return
 	}
 	if locked, err := s.committed(); err == nil {
-		m.sure, m.unsaved, m.note = true, true, Note{Seq: locked.Seq, Hash: locked.Hash}
+		m.sure, m.unsaved, m.note = true, true, Note{Seq: locked.Seq, Hash: locked.Hash, Waived: slices.Max(append(s.seals.Handovers.After(0).Waived(), 0))}
 	}
 }
 
@@ -86,7 +88,7 @@ func (s *Sealer) isVouchedFor() bool {
 		return true
 	}
 	// Until the handover, the new committee's pledges say nothing of what the former one has sealed.
-	if lacking := s.seals.Handovers.Lacking(); lacking != nil && (lacking.Waiver == nil || s.SignedElsewhere()) {
+	if s.seals.Handovers.Lacking() != nil {
 		return false
 	}
 	return s.own.CaughtUp && slices.ContainsFunc(s.recent(0), func(b *block) bool {
@@ -94,11 +96,11 @@ func (s *Sealer) isVouchedFor() bool {
 	})
 }
 
-// missesFormerValidators reports whether another's key has lost its seat, and not handed over. It may be sealing on another side, unless the operators have waived it.
+// missesFormerValidators reports whether another's key has lost its seat, and is missing from an incomplete handover. It may be sealing on another side.
 func (s *Sealer) missesFormerValidators() bool {
 	return slices.ContainsFunc(s.seals.Handovers.AllIncomplete(), func(h *chain.Handover) bool {
 		_, former, err := s.network.HandoverTo(h.Epoch)
-		return err != nil || h.Waiver == nil && slices.ContainsFunc(former.Voters(), func(v chain.Validator) bool {
+		return err != nil || slices.ContainsFunc(former.Voters(), func(v chain.Validator) bool {
 			_, seated := s.network.SeatOf(former.Key(v))
 			return !seated && !h.Has(v) && !slices.ContainsFunc(s.own.Keys, func(key chain.PrivateKey) bool { return key.Public() == former.Key(v) })
 		})
