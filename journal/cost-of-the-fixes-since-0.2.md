@@ -29,7 +29,18 @@ The first row looked like a cost of 20 ms. Bursts that are exactly a second apar
 | `--mix retail`, which has added keys | paid | 235, 231, 233, 227, 273 | 38e7467a | 220, 222, 217, 224, 234 |
 | the same | a validator's µs for a payment | 39.7 to 44.2 | 38e7467a | 39.2 to 43.9 |
 | `--clients shipped --go-client-percent 10` | paid | 199, 201, 601, 198, 221 | 42555044 | 217, 199, 204, 202, 219 |
+| none | paid | 222, 194, 209 | 64c66e6e | 200, 195, 185 |
+| a validator is paused for 6 s | paid, after it has returned | 185, 188, 189 | 64c66e6e | 190, 188, 185 |
 
 In the run that gave 601, the virtual machine waited 37 s for its host's processors, against about 1 s or less in the others.
+
+**Forty validators with `--strict`,** in `proposer-dies.json`. One of the first six runs of 64c66e6e had 100 violations, and a filter on its output lost their text. That machine had waited 316 s for its host's processors. To learn what a starved run reports, each commit ran six times on 32 cores and six times on 12.
+
+| cores | 326af735 | 64c66e6e |
+|---|---|---|
+| 32 | none failed; paid in 189 to 194 | none failed; paid in 188 to 194 |
+| 12 | all failed | all failed |
+
+Both commits' starved runs had the same four kinds: needless refusals, dropped payments, late verdicts, and repeats that did not get their receipts. None of 64c66e6e's had a wrong balance or a lost final payment. That makes those kinds likely for the lost run, and does not prove it.
 
 **Not measured.** Each fix by itself, private nodes, overloads, an archive under load, and the further calls that a passkey's tap and a capture now make.
