@@ -1,6 +1,9 @@
 package main
 
 import (
+	"encoding/json"
+	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -78,7 +81,12 @@ func recordAndLie(t *testing.T, lies []lie, e experiment) {
 	if testing.Short() {
 		t.Skip("runs real processes")
 	}
-	e.binary = filepath.Join(e.dir, "kestrel")
+	t.Cleanup(func() {
+		if t.Failed() {
+			keep(t, e)
+		}
+	})
+	e.binary = filepath.Join(t.TempDir(), "kestrel")
 	if output, err := exec.Command("go", "build", "-o", e.binary, "../cmd/kestrel").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
@@ -113,6 +121,23 @@ func recordAndLie(t *testing.T, lies []lie, e experiment) {
 				t.Errorf("not caught:\n%s", report)
 			}
 		})
+	}
+}
+
+// keep saves a failed test's record, disks and logs, with every finding of the check.
+func keep(t *testing.T, e experiment) {
+	parent, name := filepath.Split(filepath.Dir(e.dir))
+	kept := filepath.Join(parent, "kestrel-failed-"+name)
+	entries, unread := record.Read(e.record())
+	if err := os.Rename(e.dir, kept); err != nil {
+		t.Fatal(err)
+	}
+	t.Log("its files are kept in", kept)
+	if unread == nil {
+		findings, err := json.MarshalIndent(check.Check(entries, record.Opening(), e.calm, check.Crowd{}), "", "\t")
+		if err := errors.Join(err, os.WriteFile(filepath.Join(kept, "findings.json"), findings, 0o600)); err != nil {
+			t.Error(err)
+		}
 	}
 }
 

@@ -92,9 +92,9 @@ func (c *hostsPrepareCommand) Run(ctx context.Context) error {
 type hostsStepCommand struct {
 	On hostFlags `embed:""`
 
-	Host  int     `required:"" placeholder:"N" help:"This host's place in the list, from 0."`
-	Start float64 `required:"" placeholder:"UNIX" help:"When the load begins, in seconds since 1970, the same on every host."`
-	Out   string  `required:"" type:"path" help:"A new folder for the results. 'merge' wants it as hostN in the run's folder."`
+	Host  int       `required:"" placeholder:"N" help:"This host's place in the list, from 0."`
+	Start startFlag `required:"" placeholder:"UNIX" help:"When the load begins, in seconds since 1970, the same on every host. With -, print 'ready' when ready, and then read it from standard input."`
+	Out   string    `required:"" type:"path" help:"A new folder for the results. 'merge' wants it as hostN in the run's folder."`
 }
 
 func (c *hostsStepCommand) Run(ctx context.Context) error {
@@ -102,7 +102,7 @@ func (c *hostsStepCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	step := hosts.Step{Plan: plan, Host: c.Host, Start: time.UnixMilli(int64(c.Start * 1000)), Dir: c.On.Dir, Out: c.Out, Progress: os.Stderr}
+	step := hosts.Step{Plan: plan, Host: c.Host, Start: c.Start.await, Dir: c.On.Dir, Out: c.Out, Progress: os.Stderr}
 	return step.Run(ctx)
 }
 

@@ -45,7 +45,7 @@ type loadCommand struct {
 
 	Part     string        `default:"0/1" placeholder:"I/N" help:"Send only part I of N, counted from 0."`
 	Region   *int          `help:"Send only for the wallets at this site. --part then divides those."`
-	Start    int64         `placeholder:"UNIX" help:"When to start, in seconds since 1970, the same on every host."`
+	Start    startFlag     `placeholder:"UNIX" help:"When to start, in seconds since 1970, the same on every host. With -, print 'ready' when ready, and then read it from standard input."`
 	Patience time.Duration `default:"30s" help:"How long to wait for verdicts after the last send."`
 
 	History string         `type:"path" help:"Record the history in this file, for 'kestrel check'."`
@@ -108,14 +108,14 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 	if _, err := fmt.Sscanf(c.Part, "%d/%d", &config.Part, &config.Parts); err != nil {
 		return config, cli.UsageError(fmt.Errorf("--part must be like 0/3, not %q", c.Part))
 	}
-	if c.shared() && (c.Start == 0 || c.Seed == nil && c.Trace == "") {
+	if c.shared() && (c.Start == "" || c.Seed == nil && c.Trace == "") {
 		return config, cli.UsageError(errors.New("hosts that share a schedule need the same --start, and --seed or --trace"))
 	}
 	if c.Trace != "" && c.Bursts.Size != 0 {
 		return config, cli.UsageError(errors.New("--bursts is part of the built-in mix, and cannot be added to a --trace"))
 	}
-	if c.Start != 0 {
-		config.Start = time.Unix(c.Start, 0)
+	if c.Start != "" {
+		config.Start = c.Start.await
 	}
 	if config.Network, err = load.Describe(ctx, config.Validators); err != nil {
 		return config, err

@@ -3,10 +3,12 @@ package endtoend
 import (
 	"encoding/pem"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -297,17 +299,12 @@ func TestSeveralHostsShareOneLoad(t *testing.T) {
 	d, dir := startDevnet(t, "--validators", "3", "--readers", "2", "--accounts", "1000"), t.TempDir()
 	shared := []string{
 		"load", "--validators", strings.Join(d.Validators, ","), "--readers", strings.Join(d.Readers, ","),
-		"--rate", "100", "--duration", "2s", "--seed", "5", "--patience", "12s", "--start", fmt.Sprint(time.Now().Unix() + 13),
+		"--rate", "100", "--duration", "2s", "--seed", "5", "--patience", "12s", "--start", "-",
 	}
 	file := func(name string) string { return filepath.Join(dir, name) }
-	other := command(t, append(shared, "--part", "1/2", "--history", file("h1"), "--results", file("r1"))...)
-	if err := other.Start(); err != nil {
-		t.Fatal(err)
-	}
-	own := run(t, append(shared, "--part", "0/2", "--history", file("h0"), "--results", file("r0"), "--json", "--genesis", d.Dir+"/genesis")...)
-	if err := other.Wait(); err != nil {
-		t.Fatal(err)
-	}
+	own := startTogether(t,
+		command(t, append(shared, "--part", "0/2", "--history", file("h0"), "--results", file("r0"), "--json", "--genesis", d.Dir+"/genesis")...),
+		command(t, append(shared, "--part", "1/2", "--history", file("h1"), "--results", file("r1"))...))[0]
 	run(t, "check", file("h0"), file("h1"))
 	part, whole := soundReport(t, own), soundReport(t, run(t, "report", "--json", file("r0"), file("r1")))
 	spans := lastLine[struct{ Spans []map[string]any }](t, run(t, "report", "--json", "--spans", "0s-1s,1s-2s", "--except-lanes", "0,2", file("r0"), file("r1"))).Spans
@@ -317,6 +314,27 @@ func TestSeveralHostsShareOneLoad(t *testing.T) {
 	if whole.Offered != 200 || part.Offered == 200 {
 		t.Errorf("one host offered %d, and both %d", part.Offered, whole.Offered)
 	}
+}
+
+// startTogether gives loads their start once all are ready, and returns what each has printed by its end.
+func startTogether(t *testing.T, loads ...*exec.Cmd) (printed []string) {
+	var inputs []io.Writer
+	var outputs []io.Reader
+	for _, load := range loads {
+		input, output := must(load.StdinPipe()), must(load.StdoutPipe())
+		succeed(t, load.Start())
+		_, err := fmt.Fscanf(output, "ready\n")
+		succeed(t, err)
+		inputs, outputs = append(inputs, input), append(outputs, output)
+	}
+	must(fmt.Fprintln(io.MultiWriter(inputs...), time.Now().Unix()+5))
+	for i, load := range loads {
+		printed = append(printed, string(must(io.ReadAll(outputs[i]))))
+		if err := load.Wait(); err != nil {
+			t.Fatalf("%v: %v\n%s", load.Args, err, printed[i])
+		}
+	}
+	return printed
 }
 
 func TestALoadShowsItsTokenToEveryNode(t *testing.T) {

@@ -18,13 +18,13 @@ import (
 )
 
 // onHosts runs scripts/hosts with every host on this machine, and returns its folder and all that it printed.
-func onHosts(t *testing.T, list, scenario string, flags ...string) (folder, output string, err error) {
+func onHosts(t *testing.T, program, list, scenario string, flags ...string) (folder, output string, err error) {
 	dir := t.TempDir()
 	folder = filepath.Join(dir, "run")
 	script := exec.CommandContext(t.Context(), "../../../scripts/hosts", append([]string{
 		folder, "--hosts", write(t, dir, "list", list), "--scenario", write(t, dir, "scenario.json", scenario), "--port", "0", "--seed", "1", "--patience", "5s",
 	}, flags...)...)
-	script.Env = append(command(t).Env, "KESTREL="+program, "WORK="+dir, "LEAD=10")
+	script.Env = append(command(t).Env, "KESTREL="+program, "WORK="+dir, "LEAD=5")
 	printed, err := script.CombinedOutput()
 	if left, _ := filepath.Glob(filepath.Join(dir, "kestrel-hosts-*")); len(left) > 0 {
 		t.Errorf("the hosts still have %v", left)
@@ -34,7 +34,7 @@ func onHosts(t *testing.T, list, scenario string, flags ...string) (folder, outp
 
 func TestSeparateHostsAgreeOnTheirFaultsAndMakeOneCheckedReport(t *testing.T) {
 	takeTurn(t)
-	folder, output, err := onHosts(t, "localhost v0 load:0 load:1\nlocalhost v1 r0\nlocalhost v2 r1\nlocalhost load:2", `{
+	folder, output, err := onHosts(t, program, "localhost v0 load:0 load:1\nlocalhost v1 r0\nlocalhost v2 r1\nlocalhost load:2", `{
 		"validators": 3, "readers": 2, "rate": 100, "duration": "7s", "faults": [
 		{"at": "1s", "do": "kill", "target": "proposer", "after_partial": 3, "for": "1s"},
 		{"at": "4s", "do": "isolate", "target": "validators:2", "for": "2s"}]}`, "--regions", "--distances", "emulated")
@@ -97,7 +97,7 @@ func lastVoting(t *testing.T, log string) time.Time {
 
 func TestARealNetworksFaultsCountOnlyWhenSomeoneSaysThatTheyHappened(t *testing.T) {
 	takeTurn(t)
-	folder, output, err := onHosts(t, "localhost\nlocalhost", `{
+	folder, output, err := onHosts(t, program, "localhost\nlocalhost", `{
 		"validators": 1, "readers": 1, "rate": 100, "duration": "2s", "faults": [{"at": "1s", "do": "vanish", "target": "validators:0"}]}`,
 		"--distances", "real", "--network-faults", "real")
 	if err == nil || !strings.Contains(output, "1 faults were left to the real network") {
@@ -115,6 +115,19 @@ func TestARealNetworksFaultsCountOnlyWhenSomeoneSaysThatTheyHappened(t *testing.
 		}
 	}](t, output).Faults[0].Began
 	if r.Paid+r.Declined != 200 || began != "500" || !slices.Equal(r.Faults[0].Nodes, []string{"v0"}) {
+		t.Errorf("got %s", output)
+	}
+}
+
+func TestARunWaitsForAHostThatIsSlowToStart(t *testing.T) {
+	takeTurn(t)
+	slow := write(t, t.TempDir(), "kestrel", "#!/bin/sh\ncase $* in *'--host 1'*) sleep 12 ;; esac\nexec '"+program+"' \"$@\"\n")
+	succeed(t, os.Chmod(slow, 0o700))
+	folder, output, err := onHosts(t, slow, "localhost\nlocalhost", `{"validators": 1, "readers": 1, "rate": 100, "duration": "1s"}`, "--distances", "real")
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	if r := soundReport(t, string(must(os.ReadFile(filepath.Join(folder, "report.json"))))); r.Offered != 100 {
 		t.Errorf("got %s", output)
 	}
 }

@@ -54,6 +54,19 @@ func takeTurn(t *testing.T) {
 	t.Parallel()
 	turns <- struct{}{}
 	t.Cleanup(func() { <-turns })
+	keepIfFailed(t)
+}
+
+// keepIfFailed saves all of a failed test's temporary folders. A check that fails once in a hundred runs cannot be traced without its history.
+func keepIfFailed(t *testing.T) {
+	all := filepath.Dir(t.TempDir())
+	t.Cleanup(func() {
+		if t.Failed() {
+			kept := filepath.Join(filepath.Dir(all), "kestrel-failed-"+filepath.Base(all))
+			succeed(t, os.Rename(all, kept))
+			t.Log("its files are kept in", kept)
+		}
+	})
 }
 
 // command returns a run of the program whose temporary files are the test's.
@@ -68,6 +81,9 @@ func command(t *testing.T, arguments ...string) *exec.Cmd {
 // run returns what the program printed, and fails the test if it fails.
 func run(t *testing.T, arguments ...string) string {
 	t.Helper()
+	if arguments[0] == "bench" && !slices.Contains(arguments, "--dir") { // or it would remove its history and logs
+		arguments = append(slices.Clip(arguments), "--dir", t.TempDir())
+	}
 	output, err := command(t, arguments...).Output()
 	if err != nil {
 		t.Fatalf("kestrel %s: %v\n%s", strings.Join(arguments, " "), err, output)

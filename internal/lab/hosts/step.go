@@ -54,8 +54,8 @@ type Step struct {
 	Plan *Plan
 	// Host is its place in the plan's list, from 0.
 	Host int
-	// Start is when the load begins, the same on every host. The nodes start at once.
-	Start time.Time
+	// Start is called once the host's nodes and loads are ready, and returns when the load begins, the same on every host.
+	Start func(context.Context) (time.Time, error)
 	// Dir gets the genesis and the nodes' disks, and Out the results.
 	Dir, Out string
 	// Program is the kestrel executable; by default, this one.
@@ -104,42 +104,36 @@ func (s *Step) Run(ctx context.Context) (err error) {
 
 func (s *Step) play(ctx context.Context) error {
 	host := s.Plan.Hosts[s.Host]
-	rebooted := s.Plan.Reboots == Real && !s.network.Fresh() && time.Now().After(s.Start) && len(host.Loads) == 0
-	if !s.network.Fresh() && !rebooted {
-		return fmt.Errorf("%s holds a chain that has already run, whose payments the histories would lack", s.Dir)
+	rebooted := !s.network.Fresh()
+	used := fmt.Errorf("%s holds a chain that has already run, whose payments the histories would lack", s.Dir)
+	if rebooted && (s.Plan.Reboots != Real || len(host.Loads) > 0) {
+		return used
 	}
 	faults, err := bench.NewShare(ctx, &s.Plan.Scenario, s.network, s.Progress)
 	if err != nil {
 		return err
 	}
-	now := time.Now()
-	lead := s.Start.Sub(now)
-	switch {
-	case rebooted:
-		fmt.Fprintf(s.Progress, "the network is ready again, %s after the start\n", -lead.Round(time.Millisecond))
-	case lead < 0:
-		return fmt.Errorf("the network was ready %s after the start", -lead.Round(time.Millisecond))
-	default:
-		fmt.Fprintf(s.Progress, "the network is ready, %s before the start\n", lead.Round(time.Second))
+	s.outcome = outcome{Machine: bench.Machine(), Loads: make([]*load.Results, len(host.Loads))}
+	var all sync.WaitGroup
+	defer all.Wait()
+	start, err := s.startLoads(ctx, &all)
+	if err != nil {
+		return err
 	}
-	s.outcome = outcome{Machine: bench.Machine(), Start: s.Start}
-	s.Start = now.Add(lead) // This has the monotonic clock, which no fault sets.
-	quiet := s.Start.Add(s.Plan.quiet(s.schedule.Duration))
+	if rebooted && time.Now().Before(start) {
+		return used
+	}
+	quiet := start.Add(s.Plan.quiet(s.schedule.Duration))
 	running, stop := context.WithDeadline(ctx, quiet)
 	defer stop()
 
-	s.outcome.Loads = make([]*load.Results, len(host.Loads))
-	var all sync.WaitGroup
-	for i, part := range host.Loads {
-		all.Go(func() { s.note(s.offer(ctx, i, part)) })
-	}
 	for _, node := range s.network.Here() {
 		all.Go(func() {
-			s.note(sampleMetrics(running, node, s.Start, filepath.Join(s.Out, "metrics", node.Name+".gz")))
+			s.note(sampleMetrics(running, node, start, filepath.Join(s.Out, "metrics", node.Name+".gz")))
 		})
 	}
-	all.Go(func() { s.outcome.Usage = bench.Meter(ctx, s.network.Here(), s.Start, s.schedule.Duration) })
-	all.Go(func() { s.outcome.Faults = faults.Apply(running, s.Start) })
+	all.Go(func() { s.outcome.Usage = bench.Meter(ctx, s.network.Here(), start, s.schedule.Duration) })
+	all.Go(func() { s.outcome.Faults = faults.Apply(running, start) })
 	all.Go(func() { s.watchExits(running) })
 	all.Wait()
 
@@ -155,6 +149,45 @@ func (s *Step) play(ctx context.Context) error {
 		wait.Until(ctx, quiet.Add(lingering))
 	}
 	return nil
+}
+
+// startLoads runs the host's loads in a group. It asks for the start once all of them are ready or have failed.
+func (s *Step) startLoads(ctx context.Context, group *sync.WaitGroup) (time.Time, error) {
+	loads := s.Plan.Hosts[s.Host].Loads
+	var preparing sync.WaitGroup
+	preparing.Add(len(loads))
+	start := sync.OnceValues(func() (time.Time, error) {
+		preparing.Wait()
+		return s.askForStart(ctx)
+	})
+	for i, part := range loads {
+		group.Go(func() {
+			prepared := sync.OnceFunc(preparing.Done)
+			defer prepared()
+			s.note(s.offer(ctx, i, part, func(context.Context) (time.Time, error) {
+				prepared()
+				return start()
+			}))
+		})
+	}
+	return start()
+}
+
+func (s *Step) askForStart(ctx context.Context) (_ time.Time, err error) {
+	if s.outcome.Start, err = s.Start(ctx); err != nil {
+		return time.Time{}, err
+	}
+	now := time.Now()
+	lead := s.outcome.Start.Sub(now)
+	switch {
+	case lead >= 0:
+		fmt.Fprintf(s.Progress, "the host is ready, %s before the start\n", lead.Round(time.Second))
+	case s.network.Fresh():
+		return time.Time{}, fmt.Errorf("the host was ready %s after the start", -lead.Round(time.Millisecond))
+	default:
+		fmt.Fprintf(s.Progress, "the host is ready again, %s after the start\n", -lead.Round(time.Millisecond))
+	}
+	return now.Add(lead), nil // This has the monotonic clock, which no fault sets.
 }
 
 func (s *Step) note(failure error) {
@@ -178,7 +211,7 @@ func (s *Step) watchExits(ctx context.Context) {
 }
 
 // offer runs the host's i-th load.
-func (s *Step) offer(ctx context.Context, i int, part Load) (err error) {
+func (s *Step) offer(ctx context.Context, i int, part Load, start func(context.Context) (time.Time, error)) (err error) {
 	file, err := os.Create(filepath.Join(s.Out, historyFile(i)))
 	if err != nil {
 		return err
@@ -189,7 +222,7 @@ func (s *Step) offer(ctx context.Context, i int, part Load) (err error) {
 		Network: s.network.Genesis.Network, Validators: bench.Endpoints(s.network.Validators), Readers: bench.Endpoints(s.network.Readers),
 		Schedule: s.schedule, Map: s.Plan.Scenario.Map, Balance: chain.Amount(s.Plan.Scenario.Balance), Clients: s.Plan.Clients,
 		TapPercent: s.Plan.TapPercent, Tills: s.Plan.Tills,
-		Region: part.Site, Part: part.Part, Parts: part.Parts, Start: s.Start, History: file, Progress: s.Progress,
+		Region: part.Site, Part: part.Part, Parts: part.Parts, Start: start, History: file, Progress: s.Progress,
 	}
 	if s.network.Emulates() {
 		config.FarDialer = s.network.ClientDialer
@@ -198,9 +231,8 @@ func (s *Step) offer(ctx context.Context, i int, part Load) (err error) {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(s.Progress, "the load is ready, %s before the start\n", time.Until(s.Start).Round(time.Second))
 	l.Offer(ctx)
-	l.Drain(ctx, time.Until(s.Start.Add(s.Plan.quiet(s.schedule.Duration)-load.StopPatience)))
+	l.Drain(ctx, time.Until(l.Start().Add(s.Plan.quiet(s.schedule.Duration)-load.StopPatience)))
 	s.outcome.Loads[i] = l.Stop(ctx)
 	return l.Close()
 }

@@ -70,8 +70,9 @@ type Config struct {
 	// This host sends part Part of Parts, and with Region only of the wallets at that site.
 	Part, Parts int
 	Region      *int
-	// Start is when the schedule begins, the same on every host. Without it, it begins as soon as it can.
-	Start time.Time
+	// Start is called once the load is ready, and may wait for other hosts. It returns when the schedule begins, the same on every host.
+	// Without it, the schedule begins as soon as it can.
+	Start func(context.Context) (time.Time, error)
 
 	History  io.Writer
 	Progress io.Writer
@@ -214,18 +215,26 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 		return nil, errors.Join(err, l.Close())
 	}
 
-	// Hosts must agree on the start to the nanosecond, or one would give a hold another expiry, and so another id, than its capture names.
-	now := time.Now()
-	lead := config.Start.Sub(now)
-	if config.Start.IsZero() {
-		lead = l.lead() // Measuring that takes time.
-		now = time.Now()
-	} else if lead < 0 {
-		return nil, errors.Join(fmt.Errorf("the start passed %s ago", -lead.Round(time.Millisecond)), l.Close())
+	start, err := l.chooseStart(ctx)
+	if err != nil {
+		return nil, errors.Join(err, l.Close())
 	}
-	start := now.Add(lead) // This keeps the monotonic clock.
 	l.start.Store(&start)
 	return l, nil
+}
+
+// Hosts must agree on the start to the nanosecond, or one would give a hold another expiry, and so another id, than its capture names.
+func (l *Load) chooseStart(ctx context.Context) (time.Time, error) {
+	if l.config.Start == nil {
+		lead := l.lead() // Measuring that takes time.
+		return time.Now().Add(lead), nil
+	}
+	start, err := l.config.Start(ctx)
+	now := time.Now()
+	if err == nil && start.Before(now) {
+		err = fmt.Errorf("the start passed %s ago", now.Sub(start).Round(time.Millisecond))
+	}
+	return now.Add(start.Sub(now)), err // This keeps the monotonic clock.
 }
 
 func (l *Load) attached() bool {
