@@ -77,6 +77,17 @@ func TestAuditOfFreezesAndPasskeys(t *testing.T) {
 	}
 }
 
+func TestAuditOfAChangingUnit(t *testing.T) {
+	odd := func(e entry) bool { return state("final")(e) && e.Result.Receipt.Reason == "odd_amount" }
+	recordAndLie(t, []lie{
+		{"1 what was locked or final stays", odd, func(e *entry) { e.Result.Receipt.Outcome, e.Result.Receipt.Reason = "paid", "" }},
+		{"4 the supply and the issuers are the model's", answered("governance"), func(e *entry) { e.Result.Governance.Unit *= 10 }},
+	}, experiment{
+		dir: t.TempDir(), validators: 3, readers: 1, load: record.Config{Rate: 30, Seed: 1, Freezes: true, Sales: true, Units: true},
+		calm: 4 * time.Second, plan: []string{"wipe"}, options: lab.Options{Governed: true},
+	})
+}
+
 func recordAndLie(t *testing.T, lies []lie, e experiment) {
 	if testing.Short() {
 		t.Skip("runs real processes")

@@ -70,6 +70,7 @@ func dispatch(ctx context.Context, args []string) error {
 		flags.BoolVar(&load.Keys, "keys", false, "also race added keys against their budgets and revocations")
 		flags.BoolVar(&load.Freezes, "freezes", true, "pay with passkeys, and freeze accounts if the network is governed")
 		flags.BoolVar(&load.Sales, "sales", true, "pay requests and payouts, and capture holds")
+		flags.BoolVar(&load.Units, "units", false, "keep changing the smallest unit, so that many payments are declined")
 		flags.IntVar(&e.options.Dormant, "dormant", 0, "how many accounts to add that are only ever paid")
 		flags.BoolVar(&e.options.Datagrams, "datagrams", true, "let UDP through between validators")
 		flags.DurationVar(&e.options.Delay, "delay", 0, "on every link, each way; from 4ms on, sub-blocks travel by datagram")

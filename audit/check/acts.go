@@ -21,6 +21,20 @@ func (m *model) governanceAt(seq uint64) wire.Governance {
 	return m.decisions[sort.Search(len(m.decisions), func(i int) bool { return m.decisions[i].since > seq })-1].Governance
 }
 
+func (m *model) unit() uint64 { return max(m.governance().Unit, 1) }
+
+// odd gives the reason why an amount or a part of it is no multiple of the unit, if one is not.
+func (m *model) odd(amount uint64, parts ...wire.Part) string {
+	if !inUnits(m.unit(), amount, parts) {
+		return "odd_amount"
+	}
+	return ""
+}
+
+func inUnits(unit, amount uint64, parts []wire.Part) bool {
+	return amount%unit == 0 && !slices.ContainsFunc(parts, func(p wire.Part) bool { return p.Amount%unit != 0 })
+}
+
 // executeAct gives a wrapped act's outcome in the partial block with that header.
 func (m *model) executeAct(r wire.Receipt, a wire.Act, h wire.Header) wire.Receipt {
 	g := m.governance()
@@ -87,7 +101,7 @@ func (m *model) enact(g *wire.Governance, r wire.Receipt, a wire.Act, h wire.Hea
 	}
 	switch a.Kind {
 	case wire.Issue:
-		if reason := m.cannotReceive(a.Payee, a.Amount, r.Seq); reason != "" {
+		if reason := cmp.Or(m.frozen("", a.Payee), m.odd(a.Amount), m.cannotReceive(a.Payee, a.Amount, r.Seq)); reason != "" {
 			return reason
 		}
 		g.Issuers[at].Outstanding += a.Amount
@@ -110,6 +124,8 @@ func (m *model) enact(g *wire.Governance, r wire.Receipt, a wire.Act, h wire.Hea
 		g.Compliance = a.Officers
 	case wire.Freeze, wire.Unfreeze, wire.Seize:
 		return m.enactCase(a, r.Seq)
+	case wire.Unit:
+		g.Unit = a.Amount
 	case wire.Reserve:
 		g.Reserve, g.FreePerDay = a.Amount, a.FreePerDay
 	case wire.Validators:
@@ -165,7 +181,7 @@ func (c *checker) trueOfAct(e record.Entry, a wire.Act) bool {
 	case "act_too_early", "act_not_allowed": // These speak only of the state at one node and moment.
 		return true
 	case "unsettled":
-		return c.hasRival(e, a)
+		return c.hasRival(e, a) || (a.Kind == wire.Issue || a.Kind == wire.Redeem) && c.limitsJustChanged(e)
 	case "act_unauthorized": // The node may not have seen the issuer's first cap yet.
 		return !c.governanceAt(c.finalBy(e.Start - staleMS)).Authorizes(a)
 	}
@@ -182,6 +198,13 @@ func (c *checker) hasRival(e record.Entry, a wire.Act) bool {
 		rival := wire.Decode(other.Params.Payment).Decision
 		return rival != nil && rival.Subject() == a.Subject() && (rival.Version == a.Version || a.Kind == wire.Validators && rival.Version+1 == a.Version)
 	})
+}
+
+// limitsJustChanged says whether an issuer's cap or outstanding money may have been other in the node's locked state than in its latest.
+func (c *checker) limitsJustChanged(e record.Entry) bool {
+	latest := e.Error.Data.AsOf.Seq
+	locked := min(c.finalBy(e.Start-staleMS), latest)
+	return !slices.Equal(c.governanceAt(locked).Issuers, c.governanceAt(latest).Issuers)
 }
 
 // finalBy is the latest seq whose slot had ended by then.

@@ -232,6 +232,8 @@ func (m *model) cannotPay(account wire.Bytes, amount, seq uint64) string {
 	switch funds := m.balanceAt(account, seq); {
 	case len(m.cases[account]) > 0:
 		return "payer_frozen"
+	case amount%m.unit() != 0 && amount%m.unit() != funds%m.unit():
+		return "odd_amount"
 	case funds < amount:
 		return "insufficient_funds"
 	case later && earlier >= m.free(seq) && funds-amount < m.governance().Reserve:

@@ -14,6 +14,8 @@ type openHold struct {
 	wire.Receipt
 	terms wire.Sale
 	held  uint64
+	// unit is the chain's when it was placed.
+	unit uint64
 	// captures are those that have kept it open.
 	captures []wire.Receipt
 }
@@ -43,10 +45,10 @@ func (m *model) placeHold(r wire.Receipt, slot uint64) (reason string) {
 	if 2*terms.Deadline <= slot {
 		return "hold_closed"
 	}
-	if reason = cmp.Or(m.frozen(r.Payer, r.Payee), m.cannotPay(r.Payer, terms.Price, r.Seq), m.cannotCapture(r)); reason == "" {
+	if reason = cmp.Or(m.frozen(r.Payer, r.Payee), m.odd(terms.Price, terms.Parts...), m.cannotPay(r.Payer, terms.Price, r.Seq), m.cannotCapture(r)); reason == "" {
 		m.balances[r.Payer] = append(m.balances[r.Payer], balance{r.Seq, m.balanceAt(r.Payer, r.Seq) - terms.Price})
 		m.addHeld(r.Payer, terms.Price, r.Seq)
-		m.holds[r.ID] = &openHold{Receipt: r, terms: terms, held: terms.Price}
+		m.holds[r.ID] = &openHold{Receipt: r, terms: terms, held: terms.Price, unit: m.unit()}
 		m.recordHold(m.holds[r.ID])
 	}
 	return reason
@@ -83,7 +85,7 @@ func (m *model) useHold(r wire.Receipt, legs []wire.Leg, slot uint64) (reason st
 	staysOpen := terms.KeepOpen && taken < h.held
 	if taken > 0 {
 		repeats := slices.ContainsFunc(h.captures, func(c wire.Receipt) bool { return c.Reference == r.Reference })
-		if taken > h.held || repeats || staysOpen && len(h.captures) == 32 || !h.partsArePaidBy(terms, taken) {
+		if taken > h.held || repeats || staysOpen && len(h.captures) == 32 || !inUnits(h.unit, taken, terms.Parts) || !h.partsArePaidBy(terms, taken) {
 			return "capture_mismatch"
 		}
 		if reason = m.payOut(h, legs, r.Seq); reason != "" {
@@ -104,7 +106,7 @@ func (h *openHold) due(payee wire.Bytes, taken uint64) (due uint64, hasPart bool
 	price, from := h.terms.Price, h.terms.Price-h.held
 	to := from + min(taken, h.held)
 	for _, part := range h.terms.Parts {
-		before, after := earned(part.Amount, price, from), earned(part.Amount, price, to)
+		before, after := earned(part.Amount, price, from, h.unit), earned(part.Amount, price, to, h.unit)
 		if part.Payee == payee {
 			return after - before, true
 		}
@@ -113,10 +115,9 @@ func (h *openHold) due(payee wire.Bytes, taken uint64) (due uint64, hasPart bool
 	return 0, false
 }
 
-func earned(part, price, captured uint64) uint64 {
-	unit := uint64(1)
+func earned(part, price, captured, unit uint64) uint64 {
 	if part%10_000 == 0 && price%10_000 == 0 {
-		unit = 10_000
+		unit = max(unit, 10_000)
 	}
 	high, low := bits.Mul64(part, captured/unit)
 	units, remainder := bits.Div64(high, low, price)

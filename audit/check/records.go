@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"strconv"
 
 	"kestrel/audit/wire"
 )
@@ -53,7 +54,8 @@ func (m *model) setFlag(account wire.Bytes, flag int, set bool) {
 }
 
 func (m *model) recordHold(h *openHold) {
-	value := wire.Join(h.held, h.terms.Price, h.Payee, h.Reference, byte(len(h.terms.Parts)))
+	zeros := len(strconv.FormatUint(h.unit, 10)) - 1
+	value := wire.Join(h.held, h.terms.Price, h.Payee, h.Reference, byte(zeros<<4|len(h.terms.Parts)))
 	for _, part := range h.terms.Parts {
 		value += wire.Join(part.Payee, part.Amount)
 	}

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -97,11 +97,12 @@ func (f fault) applyFurther(ctx context.Context, entry *record.Entry, minority [
 	case "starve": // all validators share one processor, while the traffic grows
 		f.rest(ctx, entry)
 		entry.Overload = true
-		f.pin(fmt.Sprint(f.dice.IntN(runtime.NumCPU())))
+		own := f.ownProcessors()
+		f.pin(own[f.dice.IntN(len(own))])
 		f.Surge.Store(3)
 		Sleep(ctx, 3*f.length)
 		f.Surge.Store(0)
-		f.pin(fmt.Sprint("0-", runtime.NumCPU()-1))
+		f.pin(strings.Join(own, ","))
 	case "one-way-cuts": // every 2 s another minority is muted or deafened
 		for range 5 {
 			side, mute := f.dice.Perm(f.validators)[:len(minority)], f.dice.IntN(2) == 0
@@ -147,6 +148,20 @@ func (f fault) endure(ctx context.Context, bad weather) {
 	f.wires.change(func(w *weather) { *w = weather{delay: w.delay} })
 }
 
+// ownProcessors lists those that the audit may use, which need not be the machine's first.
+func (f fault) ownProcessors() (list []string) {
+	printed, err := exec.Command("taskset", "-pc", fmt.Sprint(os.Getpid())).Output()
+	f.note(err)
+	for span := range strings.SplitSeq(string(printed[bytes.LastIndexByte(printed, ' ')+1:]), ",") {
+		var first, last int
+		_, _ = fmt.Sscanf(span, "%d-%d", &first, &last) // A single processor has no second number.
+		for processor := first; processor <= max(first, last); processor++ {
+			list = append(list, fmt.Sprint(processor))
+		}
+	}
+	return list
+}
+
 // pin confines every validator to the listed processors. A thread that starts or ends meanwhile can make a try fail.
 func (f fault) pin(processors string) {
 	for _, process := range f.processes[:f.validators] {
@@ -159,12 +174,16 @@ func (f fault) pin(processors string) {
 	}
 }
 
-func (l *Lab) call(node int, method string, params wire.Params) wire.Result {
-	var answer struct{ Result wire.Result }
+type reply struct {
+	wire.Result `json:"result"`
+	Error       wire.Error `json:"error"`
+}
+
+func (l *Lab) call(node int, method string, params wire.Params) (answer reply) {
 	request, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": "kestrel_" + method, "params": params})
 	l.note(err)
-	_ = json.Unmarshal(fetch("POST", l.URLs[node], string(request)), &answer) // A node that is down gives the zero result.
-	return answer.Result
+	_ = json.Unmarshal(fetch("POST", l.URLs[node], string(request)), &answer) // A node that is down gives the zero reply.
+	return answer
 }
 
 // rekey gives validators new keys as docs/operating.md says, and calls meanwhile just after the act has first been sent.
@@ -184,15 +203,16 @@ func (f fault) rekey(ctx context.Context, seats []int, meanwhile func()) {
 		}
 	}
 	door := f.order[f.validators-1] // No fault stops this one.
+	var refusal string
 	for ; f.call(door, "status", wire.Params{}).Epoch < act.Epoch; meanwhile = func() {} {
 		if ctx.Err() != nil {
-			f.note(fmt.Errorf("epoch %d did not begin: %w", act.Epoch, ctx.Err()))
+			f.note(fmt.Errorf("epoch %d did not begin: %w. The last refusal was %q", act.Epoch, ctx.Err(), refusal))
 			return
 		}
 		if chain := f.call(door, "network", wire.Params{}).ChainID; chain != "" {
 			f.epochAct = act.DigestOn(chain)
 			signed := act.Sign(chain, record.Operators()[1:]...)
-			f.call(door, "send", wire.Params{Payment: wire.Wrap(signed, door, uint64(time.Now().Unix())+10)})
+			refusal = f.call(door, "send", wire.Params{Payment: wire.Wrap(signed, door, uint64(time.Now().Unix())+10)}).Error.Message
 		}
 		meanwhile()
 		Sleep(ctx, 300*time.Millisecond)

@@ -25,6 +25,7 @@ type Config struct {
 	Keys     bool          // adds keys with budgets, revocations and guardians
 	Freezes  bool          // adds freezes, seizures and passkeys; it needs Governed
 	Sales    bool          // adds requests, payouts, holds and captures
+	Units    bool          // keeps changing the smallest unit, so that many payments are declined; it needs Governed
 	Dormant  int           // how many dormant accounts the genesis has
 	Surge    *atomic.Int64 // if set, how many more shoppers come with each scheduled one
 }

@@ -22,7 +22,7 @@ func DormantAccount(i int) wire.Bytes {
 	return wire.TestKey(fmt.Sprint("audit dormant ", i)).Seed()[:20]
 }
 
-// treasury issues and redeems money, and changes the cap and the reserve, until shopping ends.
+// treasury issues and redeems money, and changes the cap, the reserve and perhaps the unit, until shopping ends.
 // It never waits for an outcome, so rival acts for one version are common.
 func (r *recorder) treasury(ctx, shopping context.Context, group *sync.WaitGroup) {
 	dice := r.random(1 << 41)
@@ -47,6 +47,8 @@ func (s shopper) govern(ctx, shopping context.Context, g wire.Governance) {
 	case roll == 1:
 		a.Kind, a.Issuer, a.Amount, signers = wire.Reserve, "", s.dice.Uint64N(2)*s.dice.Uint64N(50_000), Operators()[:3]
 		a.FreePerDay = a.Amount % 300 // Some of the accounts that a run opens are then free, and some are not.
+	case roll < 4 && s.Units:
+		a.Kind, a.Issuer, a.Amount, signers = wire.Unit, "", []uint64{10, 1, 100, 1}[g.Next("unit")%4], Operators()[:3]
 	case roll < 5:
 		a.Kind, a.Amount, a.Reference = wire.Redeem, 1+s.dice.Uint64N(10_000_000), s.name
 	default:

@@ -14,6 +14,7 @@ const (
 	Cap        = 3
 	Reserve    = 4
 	Validators = 6
+	Unit       = 14
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 
 var actNames = map[int]string{
 	Issue: "issue", Redeem: "redeem", Cap: "cap", Reserve: "reserve", Validators: "validators",
-	Compliance: "compliance", Freeze: "freeze", Unfreeze: "unfreeze", Seize: "seize",
+	Compliance: "compliance", Freeze: "freeze", Unfreeze: "unfreeze", Seize: "seize", Unit: "unit",
 }
 
 // SignedAct is an act as a receipt shows it.
@@ -33,7 +34,7 @@ type SignedAct struct {
 	Raw     Bytes  `json:"raw"`
 }
 
-// Act is an administrative act. Amount is also a cap, or a reserve.
+// Act is an administrative act. Amount is also a cap, a reserve or a unit.
 type Act struct {
 	Kind              int
 	Version, Deadline uint64
@@ -84,6 +85,8 @@ func (a Act) change() Bytes {
 		return keyList(a.Officers)
 	case Cap:
 		return a.Issuer + u64(a.Amount)
+	case Unit:
+		return u64(a.Amount)
 	case Reserve:
 		return u64(a.Amount) + u32(a.FreePerDay)
 	}
@@ -139,6 +142,8 @@ func (d *decoder) act(chain Bytes) Act {
 		}
 	case Cap:
 		a.Issuer, a.Amount = d.take(20), d.number(8)
+	case Unit:
+		a.Amount = d.number(8)
 	case Reserve:
 		a.Amount, a.FreePerDay = d.number(8), d.number(4)
 	case Validators:
@@ -192,6 +197,7 @@ type Governance struct {
 	Issuers    []Issuer  `json:"issuers"`
 	Versions   []Version `json:"versions"`
 	Compliance []Bytes   `json:"compliance,omitempty"`
+	Unit       uint64    `json:"unit,string,omitempty"`
 }
 
 // Issuer is an account that may issue money.
@@ -252,6 +258,9 @@ func (g Governance) Hash() Bytes {
 	}
 	if g.Next("compliance") > 0 {
 		state += keyList(g.Compliance)
+	}
+	if g.Unit != 0 {
+		state += u64(g.Unit)
 	}
 	return hash(tagGovernance, state)
 }
