@@ -67,14 +67,18 @@ func (w *world) checkConvergence() {
 		c.recovery = final.lockedAt - w.healAt
 	}
 	lacking := w.lacking()
+	w.reachIf(OutlivedLoss, w.restarts.bereft != nil && lacking == "")
 	if c.over = lacking == ""; !c.over && w.now-w.healAt > convergeLimit {
 		for _, v := range w.validators {
 			if p := v.process; p != nil {
 				w.say("%s has locked %v of %d, in term %v, and waits for %+v", v.name, v.locked, v.replica.Head().Header.Seq, p.view.Term, p.view.Wait)
 			}
 		}
-		w.miss(NoRecovery, "%v after the last fault, %s", convergeLimit, lacking)
-		c.over = true
+		if c.over = true; w.restarts.stranded() {
+			w.reached[StrandedRestart]++
+		} else {
+			w.miss(NoRecovery, "%v after the last fault, %s", convergeLimit, lacking)
+		}
 	}
 }
 

@@ -153,7 +153,7 @@ func (h *heir) run(parent *world) {
 	h.checkLosesNothing(parent)
 	p, begins := h.plan, parent.now+24*time.Hour
 	p.heir, p.healAt, p.hasCourt = h, begins+p.healAt, parent.hasCourt
-	p.hasKeys = parent.hasKeys
+	p.hasKeys, p.hasUnits = parent.hasKeys, parent.hasUnits
 	w := newPlannedWorld(parent.dice, p, len(parent.ethereumKeys) > 0, parent.transcript)
 	w.now, w.reached, w.trace, w.findings = begins, parent.reached, parent.trace, parent.findings
 	w.reached[Successor]++
@@ -174,7 +174,7 @@ func (w *world) checkOpeningLedger() {
 	n.checkInheritedFreezes()
 	got, _ := n.replica.Governance(chain.Final)
 	want := w.record.origin().ledger.Governance
-	if got.Reserve != want.Reserve || got.FreeAccountsPerDay != want.FreeAccountsPerDay || !slices.Equal(got.Operators, want.Operators) ||
+	if got.Reserve != want.Reserve || got.Unit != want.Unit || got.FreeAccountsPerDay != want.FreeAccountsPerDay || !slices.Equal(got.Operators, want.Operators) ||
 		!slices.Equal(got.Versions, want.Versions) || !slices.Equal(got.Issuers, want.Issuers) || !slices.Equal(got.Compliance, want.Compliance) {
 		w.fail("the successor has the settings %+v, not %+v", got, want)
 	}

@@ -40,13 +40,15 @@ func (i *issuer) draft(state *chain.Governance, lookUp func(chain.RecordKey) (ch
 	if i.freezes {
 		return w.draftCase(state, lookUp)
 	}
-	address, amount := w.addresses[issuerAccount], 1+chain.Amount(w.IntN(openingBalance))
+	address, amount := w.addresses[issuerAccount], w.drawAmount()
 	act, key := &chain.Act{Chain: w.genesis.Network.ID, Deadline: chain.Never - 1}, w.accountKeys[issuerAccount]
 	switch kind := w.IntN(10); {
 	case kind < 2 || len(state.Issuers) == 0:
 		act.Change, key = &chain.SetCap{Issuer: address, Cap: 4 * amount}, operatorKey
 	case kind < 3:
 		act.Change, key = &chain.SetReserve{Reserve: amount / 4, FreeAccountsPerDay: uint32(amount % 3)}, operatorKey
+	case kind < 5 && w.hasUnits:
+		act.Change, key = &chain.SetUnit{Unit: pick[chain.Amount](w.dice, 1, 1, 10, 10, 10, 100)}, operatorKey
 	case kind < 7:
 		act.Change = &chain.Issue{Issuer: address, To: pick(w.dice, w.addresses...), Amount: amount}
 	default:

@@ -108,7 +108,7 @@ func (r *record) trueVerdict(s *send, shown, locked *partial) (api.State, *api.R
 // speakIn checks the fence: a process cannot know what earlier ones promised, so it must keep out of their rounds.
 // Each epoch is a Raft group of its own, so what it promised in one says nothing of another.
 func (p *process) speakIn(t chain.Term) {
-	if p.disk.onSecondChain(t) || p.w.split.begun() {
+	if p.disk.onSecondChain(t) || p.w.split.doubles(p.validator) {
 		return
 	}
 	if p.locked.outside && t.Epoch() >= max(p.w.record.restartedIn, 1) {
@@ -165,6 +165,7 @@ func (p *process) checkStep(view consensus.View) {
 	p.checkBlame(view)
 	switch {
 	case w.split.begun():
+		p.checkRecentLock()
 	case view.Counts.Rejected > 0 && w.forgers == 0:
 		w.fail("%s rejected an honest peer's message", p.name)
 	case view.Voting && !before.Voting && !w.record.find(p.replica.Head().Header.Hash).extends(p.owed):

@@ -123,6 +123,8 @@ func (r *record) pay(p *partial, s *send) (chain.Outcome, chain.Reason) {
 	r.w.countRepeats(&s.Payment, &effect)
 	r.w.countRetail(&s.Payment, &effect)
 	r.w.countFreezes(&s.Payment, &effect)
+	r.w.reachIf(OddAmount, effect.Reason == chain.OddAmount)
+	r.w.reachIf(MovedRest, effect.Outcome == chain.Paid && !s.IsCapture() && s.Amount%max(p.ledger.Governance.Unit, 1) != 0)
 	return effect.Outcome, effect.Reason
 }
 

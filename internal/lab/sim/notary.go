@@ -74,6 +74,8 @@ type notary struct {
 	// owedSince is when the calm was over but for a seal.
 	owedSince time.Duration
 	owed      uint64
+	// fewReports says that the export had too few. It then owes only the seals of which an honest signer has kept its disk.
+	fewReports bool
 }
 
 type statement struct {
@@ -148,7 +150,7 @@ func (n *notary) inspect(at *node) {
 		w.reachIf(HandedOver, seal.Epoch() > 0)
 	}
 	for _, culprit := range seals.Culprits() {
-		if w.reached[Convicted]++; w.split.twins[culprit.Validator] == nil {
+		if w.reached[Convicted]++; !w.split.doubles(w.validators[culprit.Validator]) {
 			w.fail("%s accuses v%d, which is honest", at.name, culprit.Validator)
 		}
 	}
@@ -181,9 +183,11 @@ func (n *notary) allowsExport(source *successor.Source, from *node) bool {
 	if !w.seals {
 		return true
 	}
+	// If lost disks leave too few reports, the operators wait for all others, export from a copy, and give --few-reports.
+	fewWillDo := len(w.split.turncoats) > 0 && !slices.ContainsFunc(w.validators, func(v *validator) bool { return v.replica == nil || !v.disk.hasEnd })
 	var reports []successor.Report
 	for _, v := range w.validators {
-		if v.replica == nil || !v.disk.hasEnd || v.node == from {
+		if v.replica == nil || !v.disk.hasEnd || v.node == from && !fewWillDo {
 			continue
 		}
 		seals := v.replica.Seals()
@@ -199,6 +203,9 @@ func (n *notary) allowsExport(source *successor.Source, from *node) bool {
 	}
 	if w.reachIf(KeptSeals, refusal != nil); refusal == nil && w.split.begun() {
 		refusal = source.CheckReports(reports)
+		if n.fewReports = refusal != nil && fewWillDo; n.fewReports {
+			return true
+		}
 	}
 	if refusal != nil {
 		w.say("OPERATORS: the export from %s is refused: %v", from.name, refusal)
@@ -208,7 +215,16 @@ func (n *notary) allowsExport(source *successor.Source, from *node) bool {
 
 // checkKept comes at the end of a run, since a seal may be completed after the export.
 func (n *notary) checkKept(base *partial) {
-	if n.latest != nil && n.w.split.begun() && !base.extends(n.latest) {
-		n.w.fail("the successor gives up %v, which is sealed", n.latest)
+	w := n.w
+	if n.latest == nil || !w.split.begun() {
+		return
+	}
+	for p := n.latest; !base.extends(p); p = p.parent {
+		remembers := func(v *validator) bool {
+			return n.signers[statement{chain.StageSeal, p}].Bit(int(v.index)) == 1 && !w.split.doubles(v)
+		}
+		if n.sealed[p] && (!n.fewReports || slices.ContainsFunc(w.validators, remembers)) {
+			w.fail("the successor gives up %v, which is sealed", p)
+		}
 	}
 }

@@ -275,6 +275,9 @@ func (o *operators) pursue() {
 	case c.restart != nil && w.record.tip().committee != c.next:
 		pick(w.dice, w.validators...).learn(c.restart)
 		pick(w.dice, w.members()...).learn(c.restart)
+		if len(c.arriving) > 0 && (w.now >= w.healAt || w.chance(0.3)) {
+			o.seatJoiners(c)
+		}
 	case w.committee() != c.next:
 		expiry := chain.ExpiryAt(w.chainClock.now().Add(chain.DefaultLifetime))
 		w.wallets.submit(*c.act.Payment(pick(w.dice, w.members()...).index, expiry))

@@ -151,7 +151,7 @@ func (r *record) learn(row []byte, on *disk) *partial {
 	p := &partial{Header: header, parent: parent, marks: slices.Clone(parent.marks), ledger: parent.ledger.Clone(), proposedAt: r.w.now}
 	r.w.say("v%d proposes %v on %x with %d payments", p.Proposer(), p, p.Parent[:2], p.Count)
 	for _, other := range r.proposals {
-		if other.Term == p.Term && other.Seq == p.Seq && r.w.split.twins[p.Proposer()] == nil {
+		if other.Term == p.Term && other.Seq == p.Seq && !r.w.split.doubles(r.w.validators[p.Proposer()]) {
 			r.w.fail("v%d signed both %v and %v", p.Proposer(), other, p)
 		}
 	}

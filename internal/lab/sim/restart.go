@@ -20,10 +20,19 @@ type restart struct {
 	// withdrawn says that its submitter has cancelled it. removed are validators that it leaves out although they may be running.
 	withdrawn bool
 	removed   []*validator
+	// newKeys are the validators that it adds, or gives another key.
+	newKeys []*validator
 }
 
-// proven reports whether its submitters have collected enough consents: that of every validator that it keeps, since these restarts add no key.
-func (r *restart) proven() bool { return !r.withdrawn && len(r.proof.Consents) == r.next.size() }
+// keeps reports whether a validator keeps its key, and so must consent.
+func (r *restart) keeps(v *validator) bool {
+	return r.next.has(v.index) && !slices.Contains(r.newKeys, v)
+}
+
+func (r *restart) keepers() int { return r.next.size() - len(r.newKeys) }
+
+// proven reports whether its submitters have collected enough consents.
+func (r *restart) proven() bool { return !r.withdrawn && len(r.proof.Consents) == r.keepers() }
 
 // restarts are all that the operators have signed.
 type restarts struct {
@@ -35,6 +44,8 @@ type restarts struct {
 	skip chain.Epoch
 	// nextTry is when the operators cancel a restart that got stuck.
 	nextTry time.Duration
+	// bereft is the one that has lost most of its disks, or nil.
+	bereft *restart
 }
 
 // unsettled reports whether validators may be stopped by their consent. The operators must then complete or cancel that restart.
@@ -45,7 +56,9 @@ func (rs *restarts) unsettled() bool { return rs.asked > rs.w.record.tip().commi
 func (rs *restarts) tolerates(losses []loss) bool {
 	w := rs.w
 	return !rs.unsettled() || w.operators.underWay == nil && !slices.ContainsFunc(rs.drafted, func(r *restart) bool {
-		lost := w.count(func(v *validator) bool { return r.next.has(v.index) && losses[v.index].memory != intact })
+		lost := w.count(func(v *validator) bool {
+			return r.next.has(v.index) && (losses[v.index].memory != intact || !r.keeps(v))
+		})
 		return r.next.epoch == rs.asked && !r.withdrawn && lost >= r.next.majority()
 	})
 }
@@ -170,9 +183,12 @@ func furthest(reach, removed []*validator) (holder *validator, base chain.Anchor
 	return holder, base, rank
 }
 
-// latestCertified returns the furthest lock of some running validators.
+// latestCertified returns the furthest lock of those validators that run.
 func latestCertified(group []*validator) (latest chain.Ballot) {
 	for _, v := range group {
+		if v.replica == nil {
+			continue
+		}
 		if lock := v.replica.LatestLock(); lock != nil && lock.Certificate.Seq > latest.Seq {
 			latest = lock.Certificate.Ballot
 		}
@@ -218,6 +234,9 @@ func (rs *restarts) draft(reach []*validator, removed []*validator) *restart {
 			edit.Kind = chain.RekeyValidator
 		}
 		decision.Edits = append(decision.Edits, edit)
+	}
+	if w.restartsReseat {
+		decision.Edits = append(decision.Edits, rs.reseat(r)...)
 	}
 	w.operators.sign(r.change, decision)
 	if i := slices.IndexFunc(rs.drafted, func(same *restart) bool { return same.act.Digest() == r.act.Digest() }); i >= 0 {
@@ -292,7 +311,7 @@ func (rs *restarts) submit(r *restart, to []*validator) {
 // attempt submits an ordinary restart as the command does: only if all that it keeps would consent are any asked to, and only consents
 // of the same attempt count. Those requests may be delayed, and reach only some.
 func (rs *restarts) attempt(r *restart, to []*validator, delay func(*validator) time.Duration) {
-	rs.poll(r.proof, r.base, r.next.size(), func(round chain.Round) {
+	rs.poll(r.proof, r.base, r.keepers(), func(round chain.Round) {
 		consents := new([]chain.Vote)
 		for _, v := range to {
 			rs.w.after(delay(v), func() { rs.request(v, r, round, consents) })
@@ -335,7 +354,7 @@ func (w *world) probeRestart() {
 }
 
 func (rs *restarts) request(v *validator, r *restart, round chain.Round, consents *[]chain.Vote) {
-	if p := v.process; p != nil && r.next.has(v.index) {
+	if p := v.process; p != nil && r.keeps(v) {
 		p.post(func() { rs.ask(p, r, round, consents) })
 	}
 }
@@ -372,7 +391,7 @@ func (rs *restarts) collect(p *process, r *restart, consent chain.Vote, consents
 	if again || r.proven() || r.withdrawn {
 		return
 	}
-	if *consents = slices.Insert(*consents, at, consent); len(*consents) < r.next.size() {
+	if *consents = slices.Insert(*consents, at, consent); len(*consents) < r.keepers() {
 		return
 	}
 	wait := pick(w.dice, 0, 0, 0, w.between(0, 3*time.Second))
@@ -413,6 +432,11 @@ func (rs *restarts) mayUse(r *restart) bool {
 	for _, v := range r.removed {
 		wanted[v.index] = chain.PublicKey{}
 	}
+	for _, v := range r.newKeys {
+		if wanted[v.index] == r.previous.keys[v.index] {
+			wanted[v.index] = r.next.keys[v.index]
+		}
+	}
 	return r.next.epoch <= w.committee().epoch || !r.base.outside && slices.Equal(r.next.keys, wanted)
 }
 
@@ -429,10 +453,17 @@ func (rs *restarts) use(r *restart) {
 			w.reached[SecondRestart]++
 		}
 		w.reachIf(RestartInChange, w.operators.changing())
+		for _, v := range r.newKeys {
+			w.reachIf(AddedByRestart, !r.base.committee.has(v.index))
+			w.reachIf(RekeyedByRestart, r.base.committee.has(v.index))
+		}
 		r.restart, rs.nextTry = proofs, max(rs.nextTry, w.now+resubmitAfter)
 		w.operators.begin(r.change)
 		w.record.restartAfter(r.base, r.next.epoch)
 		w.chainClock.noteWallClocks()
+		if w.restartsLoseDisks {
+			rs.loseKeptDisks(r)
+		}
 		w.operators.pursue()
 	case r.next.epoch == w.committee().epoch:
 		w.fail("enough validators have consented to a restart of epoch %d, which has begun otherwise", r.next.epoch)

@@ -37,7 +37,7 @@ func (w *world) orderFor(p *process) recovery.Order {
 
 // noteProgress is the real driver's note outside the data folder.
 func (v *validator) noteProgress() {
-	if p := v.process; p != nil && p.view.Voting {
+	if p := v.process; p != nil && p.view.Voting && v.w.now >= v.recordStalledUntil {
 		v.onceLocked = p.view.SyncedLock
 	}
 }

@@ -53,6 +53,9 @@ func (r *retailers) sale() (chain.Purchase, error) {
 	w := r.w
 	plain, sale := w.wallets.newPurchase(), chain.Sale{}
 	plain.Payee, plain.Amount = pick(w.dice, w.addresses[:accountCount]...), 8+plain.Amount/4
+	if w.hasUnits && w.chance(0.7) {
+		plain.Amount = 40 // whose quarters are whole tens
+	}
 	for range w.IntN(3) {
 		sale.Parts = append(sale.Parts, chain.Part{Payee: pick(w.dice, w.addresses...), Amount: plain.Amount / 4})
 	}
@@ -70,6 +73,9 @@ func (r *retailers) capture(placed chain.Purchase) (chain.Purchase, error) {
 		return plain.WithRelease(id, placed.Payer)
 	}
 	hold := chain.Hold{Amount: placed.Total(), Held: placed.Total(), Parts: placed.Sale().Parts}
+	if w.hasUnits && w.chance(0.7) {
+		hold.Unit = 10
+	}
 	return plain.WithCapture(chain.Capture{Hold: id, From: placed.Payer, Parts: hold.PartsOf(plain.Amount), KeepOpen: w.chance(0.8)})
 }
 

@@ -201,3 +201,21 @@ func TestAThinRegionsShopsAreServedWhileItsValidatorsBackOff(t *testing.T) {
 	}
 	knownissue.Expect(t, "shops wait over a second as the link shrinks", report.Figures[WorstSecond] > 1000)
 }
+
+func TestFortyValidatorsGoOnWhenFourFifthsOfTheDatagramsAreLost(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it simulates 40 validators")
+	}
+	t.Parallel()
+	r, schedule, err := lightScenario(t, `"validators": 40, "readers": 0, "rate": 100, "duration": "5s"`).prepare(1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, h := range r.wires.hosts {
+		r.w.after(r.start+time.Second, func() { h.datagramLoss = 0.8 })
+	}
+	result := r.w.play(1, func() { r.play(schedule); r.report() })
+	if f := result.Figures; result.Violation != nil || f[LongestFinalGap] > 1500 || f[LastSecond] > 300 {
+		t.Errorf("got %v and %v", result.Violation, f)
+	}
+}

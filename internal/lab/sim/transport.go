@@ -202,6 +202,9 @@ func (p *path) sendDatagrams(message *datagram.Message) {
 	}
 	session, packets := p.session, p.meter.Send(nil, t.clock(), message, t.pooledLoss[p.from])
 	for i := range packets {
+		if from.datagramLoss > 0 && t.w.chance(from.datagramLoss) {
+			continue
+		}
 		packet := &packets[i]
 		var arrive func()
 		arrive = func() {

@@ -19,9 +19,23 @@ type split struct {
 	twins map[chain.Validator]*validator
 	far   []*validator
 	until time.Duration
+	// turncoats have lost a disk, and changed sides.
+	turncoats []*validator
 }
 
 func (s *split) begun() bool { return s.common != nil }
+
+// doubles reports whether a seat has been on both sides. The witnesses of one side cannot say what it did on the other.
+func (s *split) doubles(v *validator) bool {
+	return s.twins[v.index] != nil || slices.Contains(s.turncoats, v)
+}
+
+// checkRecentLock judges freshness once there may be two chains. Nobody can know how far the others have come, so only a recent lock is current.
+func (p *process) checkRecentLock() {
+	if age := p.w.now - p.locked.proposedAt; age > staleLimit && p.steady() < p.view.FreshUntil {
+		p.w.fail("%s passes its lock on %v off as current, which is %v old", p.name, p.locked, age.Round(ms))
+	}
+}
 
 // runTwice clones the hosts that two majorities have in common, with their markers, and keeps the sides apart.
 func (w *world) runTwice(first *validator, lasts time.Duration) {

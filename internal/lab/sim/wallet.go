@@ -84,9 +84,17 @@ func (ws *wallets) newPurchase() chain.Purchase {
 	w := ws.w
 	ws.nonce++
 	return chain.Purchase{
-		Payer: pick(w.dice, w.addresses[:accountCount]...), Payee: pick(w.dice, w.addresses...), Amount: 1 + chain.Amount(w.IntN(openingBalance)),
+		Payer: pick(w.dice, w.addresses[:accountCount]...), Payee: pick(w.dice, w.addresses...), Amount: w.drawAmount(),
 		Reference: fmt.Sprint(ws.nonce), Expiry: chain.ExpiryAt(w.chainClock.now().Add(pick(w.dice, time.Second, 3*time.Second, chain.DefaultLifetime))),
 	}
+}
+
+// drawAmount rounds half of the amounts in a run with a smallest unit.
+func (w *world) drawAmount() chain.Amount {
+	if w.hasUnits && w.chance(0.5) {
+		return 10 + 10*chain.Amount(w.IntN(openingBalance/10))
+	}
+	return 1 + chain.Amount(w.IntN(openingBalance))
 }
 
 func (ws *wallets) sign(purchase chain.Purchase, lane chain.Validator) chain.Payment {

@@ -61,6 +61,22 @@ const (
 	stormyForks Weather = "storm-forks"
 )
 
+// Each of these adds one kind of trouble to other storms. They run only if asked for.
+const (
+	// Here restarts also add validators, and give others new keys, on their old hosts or on rebuilt ones.
+	stormyRestartSeats Weather = "storm-restart-seats"
+	// Here most of the validators that a restart keeps lose their disks, once all have consented.
+	stormyRestartLosses Weather = "storm-restart-losses"
+	// Here clocks are wrong while a network outgrows its founders.
+	stormyGrowthClocks Weather = "storm-growth-clocks"
+	// Here honest validators lose their disks and change sides, while other keys run twice.
+	stormyTwinsLosses Weather = "storm-twins-losses"
+	// Here the records outside the data folders fall behind, or go back with an image of their host.
+	stormyOldRecords Weather = "storm-old-records"
+	// Here the operators keep changing the currency's smallest unit.
+	stormyUnits Weather = "storm-units"
+)
+
 // loadedCrashes is a loaded weather in which up to a minority crashes, perhaps with its disks. It runs only if asked for.
 const loadedCrashes Weather = "crashes-under-load"
 
@@ -102,6 +118,7 @@ var (
 	lightWeathers = []Weather{
 		fair, oneCrash, stormy, fairChanges, stormyChanges, stormyCheckedChanges, stormyHastyChanges, stormyBackups, stormyEpochEnds, stormyGrowth, stormyFirstStart, stormyRestarts, stormyMoney, stormyFreezes, stormyRetail, stormyKeys, stormyRequests, stormyForgers, fortyForgers,
 		stormyMoves, stormyMovedMajority, stormyOldEpochs, stormyFounders, stormyRestartsInChanges, stormyEnds, stormyForks, stormySeals, stormyTwins, fortyTwins,
+		stormyRestartSeats, stormyRestartLosses, stormyGrowthClocks, stormyTwinsLosses, stormyOldRecords, stormyUnits,
 	}
 	// loadedWeathers are those that a seed may choose.
 	loadedWeathers = []Weather{lossyLinks, relayedLane, checkOverload, diskOverload, uplinkOverload, hotLane}
