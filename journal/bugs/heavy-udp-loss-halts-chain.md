@@ -10,7 +10,9 @@
 
 **Cost.** None beyond the probes'. It takes three lost probes to find the fault, and their acknowledgements are being lost too, so its first seconds are still slow.
 
-**With 40 validators it is not shown to be cured.** With `VALIDATORS=40` the script got its network started in one of three tries, on a machine whose host withheld processors. No block then became final.
-Its control did not start either, so the cause may be the one process that carries all the links. It is [a known issue](../../docs/known-issues.md#halts) until that is settled.
+**With 40 validators only the simulator shows the cure.** With `VALIDATORS=40` the script got its network started in one of three tries, on a machine whose host withheld processors. No block then became final.
+Its control did not start either, so the cause may be the one process that carries all the links.
+The simulator runs the same probes and the same choice of path. There 40 validators broke no promise in three runs in which the loss began under load, nor in one that had it from the start.
+The longest gap between final blocks was 745 ms. The p99 of 'paid' was up to 965 ms in the first second, and under 230 ms from the next on.
 
-**Test.** `TestAPathThatLosesLargeOrMostDatagramsTakesTCPUntilItIsMended`.
+**Test.** `TestAPathThatLosesLargeOrMostDatagramsTakesTCPUntilItIsMended`, and `TestFortyValidatorsGoOnWhenFourFifthsOfTheDatagramsAreLost`.

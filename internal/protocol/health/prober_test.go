@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel/chain"
+	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/protocol/wire"
 )
 
@@ -93,6 +94,13 @@ func TestAThinLinkIsNotTrustedWhateverBurstsItsShaperAllows(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownIssueAShaperThatAllowsLargeBurstsFoolsTheProbes(t *testing.T) {
+	l := newShapedLink(t, 1e6, 2e6)
+	l.run(2 * longInterval)
+	l.run(time.Minute)
+	knownissue.Expect(t, "they find ten times the link's speed", l.most > 10*l.rate)
 }
 
 func TestProbesShowAShrinkWithinHalfASecondAndThenItsEnd(t *testing.T) {
