@@ -19,7 +19,6 @@ import (
 	"kestrel/client"
 	"kestrel/internal/lab/chaintest"
 	"kestrel/internal/lab/kindtest"
-	"kestrel/internal/lab/knownissue"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/node/rpc"
 	"kestrel/internal/transport/socket"
@@ -28,14 +27,21 @@ import (
 // events stands for a method whose results are a subscription's events.
 const events = "events"
 
+// errorAnswers stands for a method whose results are the errors of all others.
+const errorAnswers = "errors"
+
 // anyMethod has all answers altered, and turns errors into results.
 const anyMethod = "any"
 
 // altering returns the URL of a way to the first node, on which a function replaces the results of one method.
 func (f *fixture) altering(method string, alter func(result any) any) string {
+	return f.alteringAt(f.Nodes[0].URL, method, alter)
+}
+
+func (f *fixture) alteringAt(url, method string, alter func(result any) any) string {
 	limits := socket.Limits{Message: 1 << 20, Backlog: 1 << 20, ReadPatience: time.Hour, WritePatience: time.Minute}
 	server := f.net.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		far, err := socket.Dial(r.Context(), f.DialContext, f.Nodes[0].URL, socket.Credentials{}, limits)
+		far, err := socket.Dial(r.Context(), f.DialContext, url, socket.Credentials{}, limits)
 		if err != nil {
 			return
 		}
@@ -51,6 +57,8 @@ func (f *fixture) altering(method string, alter func(result any) any) string {
 				answer := decodeObject(text)
 				if asked, _ := methods.Load(answer["id"]); asked == method && answer["result"] != nil {
 					answer["result"] = alter(answer["result"])
+				} else if method == errorAnswers && answer["error"] != nil {
+					answer["error"] = alter(answer["error"])
 				} else if method == anyMethod {
 					answer = map[string]any{"jsonrpc": "2.0", "id": answer["id"], "result": alter(resultOrError(answer))}
 				} else if params, _ := answer["params"].(map[string]any); method == events && params["event"] != nil {
@@ -152,13 +160,32 @@ func TestANodeThatHidesTheProtocolHidesNoPayment(t *testing.T) {
 	})
 }
 
-func TestKnownIssueANodeThatHidesTheProtocolMakesAClientRefuseLinks(t *testing.T) {
-	var err error
+func TestANodeCannotHideTheProtocol(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		f := startForgetful(t, 1000, rpc.Limits{})
-		_, err = f.hidingTheProtocol().NewRequest(f.ctx, client.Sale{Payee: cafe, Amount: 1, Lifetime: day})
+		must(t, errorOf(f.hidingTheProtocol().NewRequest(f.ctx, client.Sale{Payee: cafe, Amount: 1, Lifetime: day})))
 	})
-	knownissue.Expect(t, "the link is refused", err != nil)
+}
+
+func TestANodeCannotStretchWhatIsSigned(t *testing.T) {
+	for name, step := range map[string]time.Duration{"at once": day, "bit by bit": 5 * time.Second} {
+		memnet.Run(t, name, func(t *testing.T) {
+			f := startForgetful(t, 1000, rpc.Limits{})
+			f.skip(day) // The device's clock is no help.
+			var ahead atomic.Int64
+			f.connectTo(f.altering(api.MethodStatus, func(result any) any {
+				result.(map[string]any)["slot"] = chain.SlotAt(time.Now().Add(day + time.Duration(ahead.Add(int64(step)))))
+				return result
+			}), f.Nodes[0].URL)
+			for range 10 {
+				now, err := f.Time(f.ctx)
+				if must(t, err); (time.Until(now) - day).Abs() > 11*time.Second {
+					t.Fatalf("the time is %v ahead", time.Until(now)-day)
+				}
+				time.Sleep(3 * time.Second)
+			}
+		})
+	}
 }
 
 func TestOneFalseSeqDoesNotEndAClientsReads(t *testing.T) {

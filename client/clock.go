@@ -88,9 +88,29 @@ func (p *pool) askTime(ctx context.Context, l *link) error {
 	if err := p.call(ctx, l, 0, api.MethodStatus, nil, &status); err != nil {
 		return err
 	}
-	if !p.clock.set(&status, asked) {
+	return p.takeTime(ctx, l, &status, asked)
+}
+
+// takeTime sets the clock by a status that was asked for at the instant. A stale node's time is old, and a chain has none before its first block.
+// A time that is too late would stretch all that the client signs, so the node must prove one that is later than expected.
+func (p *pool) takeTime(ctx context.Context, l *link, status *api.Status, asked instant) error {
+	if status.AsOf.Stale || status.Slot == 0 {
 		return ErrStale
 	}
+	told := min(status.Slot, chain.Never.LastSlot()).Start().Add(chain.SlotDuration / 2)
+	if !p.clock.expects(told) {
+		var latest api.Block
+		if err := l.waitOutRate(ctx, func() error {
+			return l.call(ctx, api.MethodBlock, api.BlockParams{}, &latest, p.dropAfterSilence(l, 0, api.MethodBlock))
+		}); err != nil {
+			return fmt.Errorf("%w: the node does not prove its time: %s", chain.ErrProof, err.Error())
+		}
+		if err := p.known.checkTimeIsUp(chain.ExpiryAt(told.Add(-clockTolerance)), latest.Anchor); err != nil {
+			return fmt.Errorf("%w: no final block is near the node's time", chain.ErrProof)
+		}
+		p.clock.prove(latest.Anchor.Headers[0].Slot.Start())
+	}
+	p.clock.set(told, asked)
 	return nil
 }
 
@@ -109,7 +129,7 @@ func readDeviceClocks() instant {
 
 // A chainClock keeps the chain's time between two answers from nodes. It runs on the monotonic
 // clock, which nobody can set. That clock stops while the device sleeps, so the wall clock serves
-// as a hint that it is time to ask again, and for nothing else.
+// as a hint that it is time to ask again. It also spares a node the proof of a time that it has reached itself.
 type chainClock struct {
 	read func() instant
 
@@ -117,22 +137,33 @@ type chainClock struct {
 	// told is the time that a node gave when it was asked. It is zero until one has.
 	told  time.Time
 	asked instant
+	// proven is a time that the chain had reached when the monotonic clock read provenAt.
+	proven   time.Time
+	provenAt time.Duration
 }
 
 func newChainClock(read func() instant) *chainClock { return &chainClock{read: read} }
 
-// set takes the time from a status that was asked for at the instant. It reports false if the
-// status has none: a stale node's time is old, and a chain has no time before its first block.
-func (c *chainClock) set(status *api.Status, asked instant) bool {
-	if status.AsOf.Stale || status.Slot == 0 {
-		return false
-	}
+func (c *chainClock) set(told time.Time, asked instant) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.told.IsZero() || asked.monotonic >= c.asked.monotonic {
-		c.told, c.asked = status.Slot.Start().Add(chain.SlotDuration/2), asked
+		c.told, c.asked = told, asked
 	}
-	return true
+}
+
+// expects reports whether a time is not much later than the device's, or than what follows from a proven one.
+func (c *chainClock) expects(told time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.read()
+	return told.Sub(now.wall) < clockTolerance || told.Sub(c.proven.Add(now.monotonic-c.provenAt)) < clockTolerance
+}
+
+func (c *chainClock) prove(reached time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.proven, c.provenAt = reached, c.read().monotonic
 }
 
 func (c *chainClock) now() (now time.Time, known bool) {

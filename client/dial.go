@@ -54,6 +54,22 @@ func (p *pool) dialFirst(ctx context.Context) (_ *link, failures []error) {
 	return nil, failures
 }
 
+// checkedProtocol returns the chain's version, for a caller that refuses something in an early one. Any genesis passes for
+// one of version 1, with the same id, if its version is left out. So it first gives the other nodes a moment to name that.
+func (p *pool) checkedProtocol(ctx context.Context) chain.Protocol {
+	if known := p.known.network(); known.BeginsIn != 0 || known.Epoch != 0 {
+		return known.Protocol
+	}
+	ctx, cancel := context.WithTimeout(ctx, retry.DefaultPatience)
+	defer cancel()
+	var dials sync.WaitGroup
+	for node := range p.links {
+		dials.Go(func() { _, _ = p.link(ctx, node) }) // Admitting a node takes its genesis.
+	}
+	dials.Wait()
+	return p.known.network().Protocol
+}
+
 // enterRace greets a node in the background. The channel is closed when its head start is over, or it has said to try later.
 func (p *pool) enterRace(ctx context.Context, node int, greetings chan<- greeting) <-chan struct{} {
 	headStart := make(chan struct{})
@@ -136,12 +152,14 @@ func (p *pool) admit(ctx context.Context, l *link) error {
 	defer cancel()
 	err := p.checkChain(l.network)
 	if err == nil {
-		p.clock.set(&l.status, l.askedStatus)
 		p.known.begin(l.network)
 		err = p.reachEpoch(ctx, l, l.status.Epoch)
 	}
 	if err == nil {
 		err = p.hearEnd(ctx, l, &l.status)
+	}
+	if err == nil {
+		_ = p.takeTime(ctx, l, &l.status, l.askedStatus) // Whoever needs the time asks again.
 	}
 	return p.closeOnError(l, err)
 }

@@ -65,7 +65,7 @@ func (c *Client) NewRequest(ctx context.Context, sale Sale) (chain.Request, erro
 	} else if lifetime >= chain.MaxLifetime {
 		request.Since = chain.ExpiryAt(now)
 	}
-	if !request.IsPlain() && !c.guards(request) {
+	if !request.IsPlain() && !c.nodes.checkedProtocol(ctx).Rules().RequestsPaidOnce {
 		return chain.Request{}, fmt.Errorf("the chain runs version %d of the protocol, in which a request has a fixed amount, one payee and a lifetime under %v", c.protocol(), chain.MaxLifetime)
 	}
 	c.nodes.sales.open(request.Salt, min(lifetime, chain.MaxLifetime))

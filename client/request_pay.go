@@ -302,7 +302,7 @@ func (r *requestPayment) pay(ctx context.Context, retry uint32) (Receipt, error)
 	receipt, err = r.verdict(ctx, openAt)
 	open := errors.Is(err, errStillOpen)
 	switch {
-	case open && declined && r.guards(r.request) && r.isEarlier(&decline.Receipt, retry, p.sent != nil):
+	case open && declined && r.isEarlier(&decline.Receipt, retry, p.sent != nil) && r.nodes.checkedProtocol(ctx).Rules().RequestsPaidOnce:
 		return r.pay(ctx, retry+1) // Every call counts alike, and so takes up any attempt that another has left undecided.
 	case open && !isDenied(no):
 		return Receipt{}, openNo{no}

@@ -151,7 +151,7 @@ func (p *pool) proveSealedPast(ctx context.Context, l *link, expiry chain.Expiry
 
 // checkSeals refuses the level sealed on a chain that has none, before anything is sent. The client may just have missed the switch, so it asks first.
 func (p *pool) checkSeals(ctx context.Context, level chain.Level) error {
-	if level != chain.Sealed || p.known.network().Protocol.Rules().Seals {
+	if level != chain.Sealed || p.checkedProtocol(ctx).Rules().Seals {
 		return nil
 	}
 	err := p.read(ctx, func(l *link) error {

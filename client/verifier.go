@@ -61,10 +61,13 @@ func (v *verifier) forgetUndone() {
 	v.seenIn = known.Epoch
 }
 
-// begin takes the genesis of the first node that answers.
+// begin takes the genesis of the first node that answers, or a later one that names the version which that left out.
 func (v *verifier) begin(network *chain.Network) {
 	v.mu.Lock()
 	first, offered := v.latest.CompareAndSwap(nil, network), v.offered
+	if known := v.network(); known.ID == network.ID && known.Epoch == 0 && known.BeginsIn < network.BeginsIn {
+		v.latest.Store(network.SucceededBy(known.Successor))
+	}
 	v.mu.Unlock()
 	if first && offered != nil {
 		_ = v.takeSuccessor(offered) // It may be another chain's.

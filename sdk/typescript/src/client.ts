@@ -287,9 +287,14 @@ export class Client {
    * current node has ever answered. A browser cannot tell how long it has slept, so there, await `time` first.
    */
   newRequest(sale: Sale): PaymentRequest {
-    const request = newRequest(this.network, checkMembers(sale, SALE), this.#timekeeper.now());
-    this.#nodes.sales.open(request.salt, Math.min(sale.lifetimeMs ?? REQUEST_LIFETIME_MS, LONGEST_LIFETIME_MS));
-    return request;
+    try {
+      const request = newRequest(this.network, checkMembers(sale, SALE), this.#timekeeper.now());
+      this.#nodes.sales.open(request.salt, Math.min(sale.lifetimeMs ?? REQUEST_LIFETIME_MS, LONGEST_LIFETIME_MS));
+      return request;
+    } catch (refusal) {
+      void this.#nodes.checkProtocol(); // This call cannot wait for that.
+      throw refusal;
+    }
   }
 
   /**
@@ -448,6 +453,7 @@ export class Client {
       this.#agreedThat(record, holds, options.signal);
     const payer = { pay, proves, prove, expectFinal, rows, agreedRows, agreedThat, confirmed, hasPassed };
     const run = new PayoutRun(this, payer, key, payout, options);
+    await this.#nodes.checkProtocol();
     return this.#nodes.logins.during(key, accountOf(key), () => run.run());
   }
 

@@ -1,9 +1,10 @@
 import { uptimeMs } from "#platform";
-import type { Status } from "./api.js";
-import { SLOT_MS } from "./purchase.js";
 
 /** Beyond this, a difference between the wall clock's progress and the others' is no rounding error. */
 const JUMP_MS = 2000;
+
+/** How far a node's time may be ahead of what is known. */
+export const TIME_TOLERANCE_MS = 10_000;
 
 /** A reading of all the device's clocks, in milliseconds. */
 export interface Instant {
@@ -23,20 +24,25 @@ export function elapsedMs(from: Instant, to = readDeviceClocks()): number {
 
 /**
  * Keeps the chain's time between two answers from nodes. It runs on clocks that nobody can set. In a browser those
- * may stop while the device sleeps, so the wall clock serves as a hint that it is time to ask again, and for nothing else.
+ * may stop while the device sleeps, so the wall clock serves as a hint that it is time to ask again.
+ * It also spares a node the proof of a time that it has reached itself.
  */
 export class ChainClock {
   #last: { told: number; asked: Instant } | undefined;
+  #proven: { reached: number; at: Instant } | undefined;
 
-  /**
-   * Takes the time from a status that was asked for at the instant. It returns false if the
-   * status has none: a stale node's time is old, and a chain has no time before its first block.
-   */
-  set({ slot, as_of }: Status, asked: Instant): boolean {
-    if (as_of.stale || !(slot > 0)) return false;
-    if (!this.#last || asked.monotonic >= this.#last.asked.monotonic)
-      this.#last = { told: (slot + 0.5) * SLOT_MS, asked };
-    return true;
+  set(told: number, asked: Instant): void {
+    if (!this.#last || asked.monotonic >= this.#last.asked.monotonic) this.#last = { told, asked };
+  }
+
+  /** Whether a time is not much later than the device's, or than what follows from a proven one. */
+  expects(told: number): boolean {
+    const proven = this.#proven ? this.#proven.reached + elapsedMs(this.#proven.at) : 0;
+    return told - Math.max(Date.now(), proven) < TIME_TOLERANCE_MS;
+  }
+
+  prove(reached: number): void {
+    this.#proven = { reached, at: readDeviceClocks() };
   }
 
   /** In milliseconds since 1970, or undefined until a node has told it. */

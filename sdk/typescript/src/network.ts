@@ -76,6 +76,12 @@ export class Network {
     this.committees = [{ epoch: 0, protocol, keys: validators, base, baseSlot: 0, restart: false, succession: [] }];
   }
 
+  /** Takes the genesis of a network with the same id, if that names the version which this one's has left out. */
+  takeVersionOf({ genesis, committees }: Network): void {
+    if (genesis.protocol && !this.genesis.protocol && this.committee.epoch === 0)
+      Object.assign(this, { genesis, committees });
+  }
+
   /** That of the latest epoch. */
   get committee(): Committee {
     return this.committees.at(-1)!;

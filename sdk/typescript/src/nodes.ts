@@ -1,6 +1,6 @@
 import { Advisor } from "./advisor.js";
 import type { Anchor, Block, Certificate, EndProof, EpochProof, Genesis, Hex, Status } from "./api.js";
-import { ChainClock, readDeviceClocks } from "./clock.js";
+import { ChainClock, type Instant, TIME_TOLERANCE_MS, readDeviceClocks } from "./clock.js";
 import { Connection, Silence } from "./connection.js";
 import { RecentDeclines } from "./declines.js";
 import { PayQueue } from "./pay-queue.js";
@@ -19,6 +19,7 @@ import { waitOutRate } from "./follow-up.js";
 import { Logins } from "./login.js";
 import { LATEST_PROTOCOL, MAX_EPOCH, Network, checkBegun, epochOf, verifyAnchor } from "./network.js";
 import { doubled, hintOf, spread } from "./pause.js";
+import { SLOT_MS } from "./purchase.js";
 import type { Ahead } from "./tap.js";
 import { redact } from "./url.js";
 import { settlesWithin, sleep } from "./wait.js";
@@ -265,9 +266,9 @@ export class Nodes {
   async #finish({ node, connection, genesis, asked, status, roundTripMs }: Greeting): Promise<Link> {
     try {
       const network = this.#admit(new Network(genesis), connection.url);
-      this.clock.set(status, asked);
       const link = { node, connection, network, status, lane: status.lane, laneDue: 0, roundTripMs };
       await this.reachEpochOf(link, status);
+      await this.#takeTime(link, status, asked);
       return link;
     } catch (failure) {
       connection.close();
@@ -289,6 +290,7 @@ export class Nodes {
     const wanted = this.chainId ? chains.find(({ chainId }) => chainId === this.chainId) : (chains[1] ?? served);
     if (!wanted) throw new WrongChainError(`${url} serves chain ${served.chainId}, not ${this.chainId}`);
     const network = this.#network?.chainId === wanted.chainId ? this.#network : wanted;
+    network.takeVersionOf(wanted);
     if (chains[1]) takeSuccessor(wanted === served ? chains[1] : network, served);
     this.#network = network;
     if (wanted !== served) throw endOf(network);
@@ -400,10 +402,39 @@ export class Nodes {
   async #askStatus(link: Link): Promise<{ status: Status; current: boolean }> {
     const asked = readDeviceClocks();
     const status = await link.connection.call<Status>("kestrel_status", {}, this.patienceMs);
-    const current = this.clock.set(status, asked);
     this.heard(link, status);
     await this.reachEpochOf(link, status);
-    return { status, current };
+    return { status, current: await this.#takeTime(link, status, asked) };
+  }
+
+  /**
+   * Sets the clock by a status, or returns false. A stale node's time is old, and a chain has none before its first block.
+   * A time that is too late would stretch all that the client signs, so the node must prove one that is later than expected.
+   */
+  async #takeTime({ connection, network }: Link, { slot, as_of }: Status, asked: Instant): Promise<boolean> {
+    if (as_of.stale || !Number.isSafeInteger(slot) || slot <= 0) return false;
+    const told = (slot + 0.5) * SLOT_MS;
+    if (!this.clock.expects(told)) {
+      const reached = await waitOutRate(() => connection.call<Block>("kestrel_block", {}, this.patienceMs))
+        .then(({ anchor }) => verifyAnchor(network, anchor ?? { headers: [] }))
+        .then(
+          ({ header, level }) => (level === "final" ? header.slot * SLOT_MS : 0),
+          () => 0,
+        );
+      if (told - reached > TIME_TOLERANCE_MS) return false;
+      this.clock.prove(reached);
+    }
+    this.clock.set(told, asked);
+    return true;
+  }
+
+  /**
+   * Is for a caller that refuses something in an early version. Any genesis passes for one of version 1,
+   * with the same id, if its version is left out. So this gives the other nodes a moment to name that.
+   */
+  async checkProtocol(): Promise<void> {
+    if (this.#network?.genesis.protocol || this.#network?.committee.epoch) return;
+    await settlesWithin(Promise.allSettled(this.urls.map((_, node) => this.link(node))), this.patienceMs);
   }
 
   /** Asks a node in the background which lane it offers now, and so also learns of new validators. */

@@ -171,7 +171,7 @@ export interface RequestCalls {
   now(): number;
   /** Returns the seq of a final block that is past an expiry. */
   seqPast(expiry: number, sealed: boolean): Promise<number>;
-  nodes: Pick<Nodes, "advisor" | "ahead" | "patienceMs">;
+  nodes: Pick<Nodes, "advisor" | "ahead" | "patienceMs" | "checkProtocol">;
 }
 
 /** One call of `payRequest`. */
@@ -268,6 +268,7 @@ export class RequestPayment {
       const ofEarlierCall =
         decline &&
         (decline.time + SLOT_MS <= began || (!pursuit.accepted && (retry === 0 || decline.time <= began + SLOT_MS)));
+      if (ofEarlierCall) await calls.nodes.checkProtocol();
       // Every call counts alike, and so takes up any attempt that another has left undecided.
       if (ofEarlierCall && isGuarded(client.network, request)) return this.#pay(expiry, retry + 1);
       if (no instanceof DeniedError) throw no;

@@ -100,6 +100,7 @@ export async function checkSeals({ nodes, signal }: Tour): Promise<void> {
   await tour.read(async (link) => {
     if ((await tour.call<Status>(link, "kestrel_status", {})).as_of.stale) throw new StaleError();
   });
+  await nodes.checkProtocol();
   const { committee } = nodes.network!;
   if (!hasSeals(committee)) throw new NotSealedError(`version ${committee.protocol} of the protocol has no seals`);
 }

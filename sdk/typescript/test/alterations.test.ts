@@ -33,6 +33,42 @@ function* alterations(value: any): Generator<[string, any]> {
   }
 }
 
+/** Yields each error that the library tells apart, and every alteration of one. */
+function* inventedErrors(as_of: object): Generator<[string, any]> {
+  const error = (reason: string, retry: string) => ({
+    code: 1,
+    message: "invented",
+    data: { reason, retry, refused: true, scope: "purchase" },
+  });
+  for (const reason of [
+    "forbidden",
+    "no_method",
+    "expired",
+    "chain_ended",
+    "successor_chain",
+    "act_version_used",
+    "act_too_late",
+    "malformed",
+  ])
+    yield [` ${reason}`, error(reason, "never")];
+  for (const reason of ["behind", "cut_off"]) yield [` ${reason}`, error(reason, "elsewhere")];
+  const { data, ...pruned } = error("pruned", "elsewhere");
+  yield* alterations({ ...pruned, data: { ...data, retry_after_ms: 1, as_of } });
+}
+
+const VERDICTS = [
+  sdk.DeclinedError,
+  sdk.ExpiredError,
+  sdk.RequestExpiredError,
+  sdk.ActExpiredError,
+  sdk.ActSupersededError,
+  sdk.EndedError,
+  sdk.NoRecordError,
+  sdk.NoAccountError,
+];
+/** An error may stop a call, but must not decide it. */
+const leavesOpen = (got: unknown) => got instanceof sdk.KestrelError && !VERDICTS.some((kind) => got instanceof kind);
+
 type Question = (client: sdk.Client, options: sdk.Options) => Promise<any>;
 
 /** Returns what no node may change about a result. */
@@ -109,8 +145,9 @@ test("no altered member of an answer is believed", { timeout: 1_200_000 }, async
     kestrel_send: (params, node) => (params.wait ? refusal("act_version_used", "never")(params, node) : answer("send")),
     kestrel_subscribe: (_, node) => (node.notify(answer("event")), answer("subscribe")),
   });
-  const lies = new Map<string, unknown>();
+  const [lies, errors] = [new Map<string, unknown>(), new Map<string, unknown>()];
   const lieOnce = (name: string) => {
+    if (errors.has(name)) throw errors.get(name);
     const lie = lies.get(name);
     return lies.delete(name) ? lie : truth[name];
   };
@@ -118,7 +155,7 @@ test("no altered member of an answer is believed", { timeout: 1_200_000 }, async
   const urls = await Promise.all([script(lieOnce), honest, honest].map((methods, lane) => serve(t, lane, methods)));
   const sealed: Question = (client, options) => client.wait(id, { ...options, level: "sealed" });
   const expired: Question = (client, options) =>
-    assert.rejects(client.wait(unsent, options), sdk.ExpiredError).then(() => ({}));
+    client.wait(unsent, options).catch((no) => (no instanceof sdk.ExpiredError ? {} : Promise.reject(no)));
   const follow: Question = async (client, options) => {
     for await (const _ of client.follow({ from_seq: seq }, options)) break;
     return {};
@@ -164,6 +201,13 @@ test("no altered member of an answer is believed", { timeout: 1_200_000 }, async
         if (!isDeepStrictEqual(got, want)) believed.push(`result${how}: ${got}`);
       }
       lies.clear();
+      for (const [how, error] of inventedErrors({ seq: 1, stale: false })) {
+        errors.set(name, error);
+        const got = await ask().catch((failure) => failure);
+        if (got.record && got.id === id) continue; // The ledger proves what a node calls pruned.
+        if (!isDeepStrictEqual(got, want) && !leavesOpen(got)) believed.push(`error${how}: ${got}`);
+      }
+      errors.clear();
       assert.deepEqual(believed, []);
     });
   }

@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { Client } from "../src/index.js";
 import { SLOT_MS } from "../src/purchase.js";
-import { as_of, settled } from "./scripted.js";
+import { as_of, settled, finalBlock } from "./scripted.js";
 import { payer, purchase, repository, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
 
@@ -82,8 +82,9 @@ class Nodes {
     if (method === "kestrel_network") return reply({ result: vectors.genesis });
     if (method === "kestrel_send") return this.onSend(node, reply);
     if (method === "kestrel_payment") return this.#hold(params, reply);
-    assert.equal(method, "kestrel_status");
     const slot = Math.floor((purchase(0).expiry * 1000 - LIFETIME_MS + this.clock.now) / SLOT_MS);
+    if (method === "kestrel_block") return reply({ result: finalBlock(slot) });
+    assert.equal(method, "kestrel_status");
     reply({ result: { lane: node % vectors.keys.validators.length, slot, as_of: { ...as_of, stale: this.stale } } });
   }
 

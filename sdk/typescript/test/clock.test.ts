@@ -143,3 +143,19 @@ test("a client that only sets expiries asks again once its time is two seconds o
   clocks.move({ wall: 2000, monotonic: 2000, uptime: 2000, chain: 3 * HOUR });
   while (!clocks.hasFullLifetime(client)) await sleep(20, undefined, { signal: t.signal });
 });
+
+test("a node cannot stretch what is signed, at once or bit by bit", async (t) => {
+  const clocks = stopClocks(t);
+  for (const slots of [HOUR, 10]) {
+    let ahead = 0;
+    const liar: Script = {
+      kestrel_status: () => ({ lane: 0, slot: clocks.slot() + (ahead += slots), as_of }),
+      kestrel_block: () => finalBlock(clocks.slot()),
+    };
+    const client = await connect(t, liar, clocks.node);
+    for (let round = 0; round < 10; round++) {
+      assert.ok((await client.time()) - clocks.slot() * 500 < 11_000);
+      clocks.move({ wall: 3000, monotonic: 3000, uptime: 3000, chain: 3000 });
+    }
+  }
+});

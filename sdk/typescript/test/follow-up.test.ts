@@ -10,7 +10,7 @@ import { ActExpiredError, Client, ExpiredError, RpcError } from "../src/index.js
 import { Nodes } from "../src/nodes.js";
 import { climb } from "../src/merkle.js";
 import { Tour } from "../src/tour.js";
-import { as_of, finalBlock, refusal, settled } from "./scripted.js";
+import { as_of, finalBlock, refusal, settled, setClockAhead } from "./scripted.js";
 import { payer, purchase, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
 
@@ -29,6 +29,7 @@ async function atAModestRate<T>(
   work: (client: Client, signal: AbortSignal) => Promise<T>,
 ) {
   const clock = new Virtual(t);
+  setClockAhead(t);
   const methods: typeof script = {
     kestrel_network: () => vectors.genesis,
     kestrel_status: () => ({ lane: 0, slot: 2 * purchase(0).expiry + 100, as_of }),

@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Connection } from "../src/connection.js";
 import { type ChainEvent, ConflictError, ResetError, RpcError, followEpochs } from "../src/index.js";
 import { Lookout } from "../src/lookout.js";
-import { type Script, as_of, connect, finalBlock, refusal } from "./scripted.js";
+import { type Script, as_of, connect, finalBlock, refusal, setClockAhead } from "./scripted.js";
 import { payer, vectors } from "./vectors.js";
 import { Virtual } from "./virtual.js";
 
@@ -199,6 +199,7 @@ test("a client that only follows verifies a lock", async (t) => {
 });
 
 test("follow yields nothing from a node that has gone on without a restart that the client has verified", async (t) => {
+  setClockAhead(t);
   const client = await connect(t, feed({ start: "partial 2, final 2" }));
   followEpochs(client.network, [vectors.epochs.restart.proof]);
   await expect(client.follow(), "heartbeat stale");

@@ -147,6 +147,15 @@ test("a wallet is told of the request, and not of one attempt", { timeout: 180_0
     });
     const misled = await sdk.Client.connect({ urls: [url], chainId: client.network.chainId });
     assert.equal((await misled.payRequest(poor, bill).finally(() => misled.close())).id, paid.id);
+
+    const [shop, payroll] = await Promise.all(
+      [0, 1].map(() => sdk.Client.connect({ urls: [url, devnet.validators[0]!] })),
+    );
+    t.after(() => (shop!.close(), payroll!.close()));
+    const sell = async () => shop!.newRequest({ payee, amount: 1n, lifetimeMs: 86_400_000 });
+    for (let tries = 0; tries < 50 && !(await sell().catch(() => sleep(100)));) tries++;
+    await sell();
+    await payroll!.payOut(rich, { id: "May", rows: [{ payee, amount: 1n }] });
   });
 
   await t.test("an attempt that expires does not hide that another has paid", async () => {

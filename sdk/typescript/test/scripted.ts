@@ -51,9 +51,11 @@ export function finalBlock(slot: number): { anchor: Anchor } {
 
 /** Starts a node with this nearest lane, and returns its URL. */
 export async function serve(t: TestContext, lane: number, script: Script): Promise<string> {
+  let toldSlot = 0;
   const methods: Script = {
     kestrel_network: () => vectors.genesis,
     kestrel_status: () => ({ lane, slot: vectors.headers[0].header.slot, as_of }),
+    kestrel_block: () => finalBlock(toldSlot),
     kestrel_request: refusal("no_method", "never"), // as in the previous release
     ...script,
   };
@@ -68,6 +70,7 @@ export async function serve(t: TestContext, lane: number, script: Script): Promi
       const { id, method, params } = JSON.parse(`${text}`);
       try {
         const result = methods[method]?.(params, node);
+        if (method === "kestrel_status") toldSlot = (result as { slot?: number } | undefined)?.slot ?? toldSlot;
         if (result !== undefined) send({ id, result });
       } catch (error) {
         send({ id, error });
@@ -111,4 +114,10 @@ interface Mode {
 /** A method that gives these answers in turn, and then keeps to the last. */
 export function inTurn(...answers: unknown[]): Method {
   return () => (answers.length > 1 ? answers.shift() : answers[0]);
+}
+
+/** Sets the device's wall clock past the vectors' chain, whose nodes then need not prove their time. */
+export function setClockAhead(t: TestContext): void {
+  const [now, aheadMs] = [Date.now, 2e12 - Date.now()];
+  t.mock.method(Date, "now", () => now() + aheadMs);
 }
