@@ -110,6 +110,8 @@ func (k *Keyring) resume() {
 
 func (k *Keyring) cancelRecovery() { k.RecoveryKey, k.RecoveryDue = Address{}, 0 }
 
+func (k *Keyring) has(key Address) bool { return key == k.Root || slices.Contains(k.Listed, key) }
+
 func (k *Keyring) remove(key Address) {
 	if key == k.Root {
 		k.Root = Address{}

@@ -68,6 +68,8 @@ func (s keys) permitChange(r *Receipt, signer *Grant) Denial {
 		return KeysChanged
 	case change.RemovesGuardian() && s.version.Rules().RemovalNamesGuardian && !slices.Contains([]uint64{ring.Version, ring.GuardiansTag()}, change.Version):
 		return KeysChanged
+	case action == AuthorizeKey && len(s.sponsorsThrough(&ring, r.SignedBy())) > maxSponsors:
+		return TooManyKeys
 	case action == AuthorizeKey || action == RevokeKey:
 		return s.permitGrant(&ring, &change, signer)
 	case !action.byGuardian() && !signer.IsOwner():
@@ -115,8 +117,14 @@ func executeKeyChange(l Ledger, r *Receipt) (Outcome, Reason) {
 	state, change := keysOf(l), r.KeyChange()
 	stored := state.storedRing(r.Payee)
 	ring, rules := stored.At(state.now), state.version.Rules()
+	if rules.RevokesDescendants && (change.Action == AuthorizeKey || change.Guardian != Guardian{}) {
+		l.Put(state.newOrigin(&ring, &change, r.SignedBy()))
+	}
 	if rules.RevocationCancelsGuardian && state.deposesOwner(&ring, &change) {
 		ring.cancelNextGuardian()
+	}
+	if rules.RevokesDescendants && change.Action == RevokeKey && !r.revokesItsSigner() {
+		state.revokeDescendants(&ring, change.Key, r.SignedBy())
 	}
 	_, had := state.find(&ring, change.Key)
 	if change.Action == AuthorizeKey {
@@ -127,9 +135,21 @@ func executeKeyChange(l Ledger, r *Receipt) (Outcome, Reason) {
 	if rules.ScattersKeyVersions {
 		ring.scatterVersion(&r.ID, change.Action == AuthorizeKey && !had)
 	}
+	replaceKeyring(l, &stored, &ring)
+	return l.Post()
+}
+
+// replaceKeyring also removes the records of all that the keyring has lost.
+func replaceKeyring(l Ledger, stored, ring *Keyring) {
 	for _, key := range stored.Listed {
 		if !slices.Contains(ring.Listed, key) {
 			l.Delete(GrantKey(ring.Account, key))
+			l.Delete(keyOrigin(ring.Account, key))
+		}
+	}
+	for _, guardian := range [...]Guardian{stored.Guardian, stored.NextGuardian} {
+		if guardian != ring.Guardian && guardian != ring.NextGuardian {
+			l.Delete(guardianOrigin(ring.Account, guardian))
 		}
 	}
 	l.Put(ring.record(l.Buffer()))
@@ -138,7 +158,6 @@ func executeKeyChange(l Ledger, r *Receipt) (Outcome, Reason) {
 		flags |= NeedsKeyring
 	}
 	l.SetFlags(ring.Account, flags)
-	return l.Post()
 }
 
 // deposesOwner reports whether a change revokes or limits an owner key.
@@ -164,18 +183,12 @@ func (s keys) authorize(ring *Keyring, change *KeyChange) AccountKey {
 
 func (k *Keyring) apply(change *KeyChange, now Expiry, rules Rules) {
 	k.Version++
-	switch due := now + Expiry(k.Guardian.DelaySeconds); change.Action {
+	switch change.Action {
 	case AuthorizeKey:
 	case RevokeKey:
 		k.remove(change.Key)
 	case SetGuardian:
-		k.cancelRecovery()
-		switch repeats := k.NextGuardianDue != 0 && k.NextGuardian == change.Guardian; {
-		case !k.Stopped: // Otherwise whoever has stolen an owner key could end the stop at once.
-			k.appoint(change.Guardian)
-		case !repeats || !rules.RepeatKeepsGuardianDue:
-			k.NextGuardian, k.NextGuardianDue = change.Guardian, due
-		}
+		k.setGuardian(change.Guardian, now, rules)
 	case CancelRecovery:
 		k.cancelRecovery()
 	case StopAccount:
@@ -184,7 +197,17 @@ func (k *Keyring) apply(change *KeyChange, now Expiry, rules Rules) {
 		k.resume()
 	case RecoverAccount:
 		if k.RecoveryKey != change.Key { // Asking again does not put it off.
-			k.RecoveryKey, k.RecoveryDue = change.Key, due
+			k.RecoveryKey, k.RecoveryDue = change.Key, now+Expiry(k.Guardian.DelaySeconds)
 		}
+	}
+}
+
+func (k *Keyring) setGuardian(guardian Guardian, now Expiry, rules Rules) {
+	k.cancelRecovery()
+	switch repeats := k.NextGuardianDue != 0 && k.NextGuardian == guardian; {
+	case !k.Stopped: // Otherwise whoever has stolen an owner key could end the stop at once.
+		k.appoint(guardian)
+	case !repeats || !rules.RepeatKeepsGuardianDue:
+		k.NextGuardian, k.NextGuardianDue = guardian, now+Expiry(k.Guardian.DelaySeconds)
 	}
 }

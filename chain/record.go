@@ -21,6 +21,7 @@ var tables = [256]TableInfo{
 	HoldsTable:    {Name: "hold", Expire: expireHold},
 	KeyringsTable: {Name: "keyrings", ByAccount: true},
 	KeysTable:     {Name: "keys", ByAccount: true},
+	OriginsTable:  {Name: "origins", ByAccount: true},
 
 	RequestTable:   {Name: "request"},
 	PayoutTable:    {Name: "payout", ByAccount: true},

@@ -71,6 +71,8 @@ type Rules struct {
 	RemovalNamesGuardian bool
 	// OwnPartsAreRaised says that a capture must raise any part that its hold lacks. So a node that invents one for the hold gets nothing.
 	OwnPartsAreRaised bool
+	// RevokesDescendants says that a revoked key takes with it the keys and the guardian that it has added: see [OriginsTable].
+	RevokesDescendants bool
 }
 
 var rules = [...]Rules{
@@ -133,6 +135,7 @@ var rules = [...]Rules{
 		ScattersKeyVersions:       true,
 		RemovalNamesGuardian:      true,
 		OwnPartsAreRaised:         true,
+		RevokesDescendants:        true,
 	},
 }
 

@@ -79,6 +79,7 @@ func Mandate(payee chain.Address, budget chain.Amount, period chain.Period) chai
 var ErrNoSuchKey = errors.New("the account has no such key")
 
 // RevokeKey takes all authority from one of the manager's account's keys, which may be the first. Any key can revoke itself.
+// From version 4 the keys and the guardian that it has added go with it, unless the manager is the key itself, or one that it added after them.
 //
 // No authorization that was signed earlier can execute afterwards. That also holds if the error is [ErrNoSuchKey].
 func (c *Client) RevokeKey(ctx context.Context, manager Signer, key chain.Address, level chain.Level) (Receipt, error) {

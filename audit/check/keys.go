@@ -60,6 +60,8 @@ type keyring struct {
 	guardian               wire.KeyChange
 	stopped                bool
 	recovery, nextGuardian pending
+	// origins is keyed by a key's address, or by a guardian's encoding.
+	origins map[wire.Bytes]lineage
 }
 
 func onlyKey(address wire.Bytes) map[wire.Bytes]accountKey {
@@ -74,7 +76,7 @@ func (m *model) keyring(account wire.Bytes, seq, now uint64) keyring {
 	}
 	ring.keys, ring.seq = maps.Clone(ring.keys), seq
 	if due := ring.nextGuardian.due; due != 0 && due <= now {
-		ring = keyring{seq: seq, version: ring.version, changes: ring.changes, keys: ring.keys, guardian: ring.nextGuardian.KeyChange}
+		ring = keyring{seq: seq, version: ring.version, changes: ring.changes, keys: ring.keys, origins: ring.origins, guardian: ring.nextGuardian.KeyChange}
 	}
 	if due := ring.recovery.due; due != 0 && due <= now {
 		ring.keys, ring.stopped, ring.recovery = onlyKey(ring.recovery.Key), false, pending{}
@@ -154,7 +156,8 @@ func (m *model) spending(r wire.Receipt, legs []wire.Leg, slot uint64) (spent []
 
 func (m *model) changeKeys(r wire.Receipt, signer accountKey, now uint64) (outcome, reason string) {
 	change, _ := r.KeyChange()
-	ring := m.keyring(r.Payee, r.Seq, now)
+	ring, by := m.keyring(r.Payee, r.Seq, now), cmp.Or(r.Signer, r.Payer)
+	added := ring.originThrough(by)
 	_, had := ring.keys[change.Key]
 	allowed := !change.NamesVersion() || change.Version == ring.version || change.Code == wire.SetGuardian && change.Delay == 0 && change.Version == ring.guardian.Tag()+ring.nextGuardian.Tag()
 	switch {
@@ -163,7 +166,7 @@ func (m *model) changeKeys(r wire.Receipt, signer accountKey, now uint64) (outco
 	case change.Code >= wire.SetGuardian:
 		allowed = allowed && signer.isOwner()
 	default:
-		allowed = allowed && ring.grant(change, signer, now)
+		allowed = allowed && ring.grant(change, signer, now) && (change.Code == wire.RevokeKey || len(added.sponsors) <= 65)
 	}
 	switch {
 	case !allowed:
@@ -171,7 +174,10 @@ func (m *model) changeKeys(r wire.Receipt, signer accountKey, now uint64) (outco
 	case m.balances[r.Payee] == nil:
 		return "declined", "insufficient_funds"
 	}
-	ring.guard(change, now)
+	if ring.guard(change, now); change.Code == wire.RevokeKey && change.Key != by {
+		ring.revokeDescendants(change.Key, by, now)
+	}
+	m.recordOrigins(r.Payee, &ring, change, added)
 	ring.version, ring.changes = wire.NextVersion(ring.version, r.ID, change.Code == wire.AuthorizeKey && !had), ring.changes+1
 	if m.recordKeyring(r.Payee, ring); change.Code == wire.AuthorizeKey {
 		m.recordKey(r.Payee, change.Key, ring.keys[change.Key])

@@ -101,12 +101,9 @@ func (m *model) recordKeyring(account wire.Bytes, ring keyring) {
 			}
 		}
 	}
-	guardian := func(c wire.KeyChange) wire.Bytes {
-		return wire.Join(cmp.Or(c.Guardian, wire.ZeroAddress), uint32(c.Delay))
-	}
 	m.put(wire.Record{Key: keyringTable + account, Owner: account, Value: wire.Join(
-		ring.version, root, guardian(ring.guardian), ring.stopped, cmp.Or(ring.recovery.Key, wire.ZeroAddress), uint32(ring.recovery.due),
-		guardian(ring.nextGuardian.KeyChange), uint32(ring.nextGuardian.due), byte(len(listed)/len(account)), listed,
+		ring.version, root, encodeGuardian(ring.guardian), ring.stopped, cmp.Or(ring.recovery.Key, wire.ZeroAddress), uint32(ring.recovery.due),
+		encodeGuardian(ring.nextGuardian.KeyChange), uint32(ring.nextGuardian.due), byte(len(listed)/len(account)), listed,
 	)})
 	m.setFlag(account, mustReadKeyring, root != account || ring.stopped || ring.recovery.due != 0)
 }

@@ -198,7 +198,8 @@ type keyRevokeCommand struct {
 }
 
 func (*keyRevokeCommand) Help() string {
-	return "The account's first key can be revoked too, once it has another owner key. Any key can revoke itself. Holds that the key has placed stay open."
+	return "The account's first key can be revoked too, once it has another owner key. The keys and the guardian that it has added go with it. " +
+		"They stay if it revokes itself, or if a key that it added after them does. Holds that the key has placed stay open."
 }
 
 func (k *keyRevokeCommand) Run(ctx context.Context, out io.Writer) error {

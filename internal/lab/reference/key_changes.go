@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -11,6 +12,7 @@ type keyChange struct {
 	id       chain.ID
 	kind     string
 	by       chain.Address
+	signer   chain.Address
 	version  *uint64
 	address  chain.Address
 	granted  key
@@ -18,7 +20,7 @@ type keyChange struct {
 }
 
 func readKeyChange(p *chain.Payment) *keyChange {
-	c, details := &keyChange{kind: p.Details.Kind().Name, by: p.Payer, id: p.ID}, []byte(p.Details.Data())
+	c, details := &keyChange{kind: p.Details.Kind().Name, by: p.Payer, signer: cmp.Or(p.Signer, p.Payer), id: p.ID}, []byte(p.Details.Data())
 	if c.kind != "revoke_key" && len(details) > 0 {
 		c.version, details = new(binary.BigEndian.Uint64(details)), details[8:]
 	}
@@ -65,6 +67,8 @@ func (k *key) covers(other *key) bool {
 func (r *keyring) change(c *keyChange, signer *key, rules chain.Rules, e *Effect) bool {
 	allowed := c.version == nil || *c.version == r.Version || c.kind == "set_guardian" && c.guardian == guardian{} && r.mayRemove(*c.version, rules)
 	addsKey := c.kind == "authorize_key" && r.key(c.address) == nil
+	before := *r
+	before.listed = slices.Clone(r.listed)
 	switch {
 	case c.kind == "authorize_key" || c.kind == "revoke_key":
 		allowed = allowed && r.changeKey(c, signer, rules, e)
@@ -73,7 +77,9 @@ func (r *keyring) change(c *keyChange, signer *key, rules chain.Rules, e *Effect
 	default:
 		allowed = allowed && signer.isOwner()
 	}
-	r.changeGuard(c, rules)
+	if r.changeGuard(c, rules); allowed && rules.RevokesDescendants {
+		allowed = r.changeOrigins(&before, c, rules, e)
+	}
 	if r.Version++; rules.ScattersKeyVersions {
 		if !addsKey {
 			r.Version += binary.BigEndian.Uint64(c.id[4:12])

@@ -85,9 +85,11 @@ type keyring struct {
 	listed []chain.Address
 	// recorded are the keys that had records before the payment.
 	recorded []chain.Address
-	account  chain.Address
-	now      uint32
-	ledger   *Ledger
+	// named are the keys and guardians that may have had origins then.
+	named   []string
+	account chain.Address
+	now     uint32
+	ledger  *Ledger
 }
 
 // unpack reads fields, and returns the list of addresses that follows them.
@@ -109,6 +111,7 @@ func (l *Ledger) keyring(account chain.Address, slot chain.Slot) *keyring {
 	if record, found := l.records.byKey[keyringsTable.Key(account[:])]; found {
 		r.recorded = unpack(record.Value, &r.ringFields)
 		r.listed = slices.Clone(r.recorded)
+		r.named = r.names()
 	}
 	if r.NextDue != 0 && r.NextDue <= r.now {
 		r.ringFields = ringFields{Version: r.Version, Root: r.Root, Guardian: r.Next}

@@ -43,14 +43,12 @@ func TestKnownIssueARefundKeyPaysAStrangerWithinItsBudget(t *testing.T) {
 	knownissue.Expect(t, "it refunds a payment that was never made", s.happens(ledger.New(opening(2), new(chain.Governance)), now))
 }
 
-func TestKnownIssueAKeyOutlivesTheKeyThatAddedIt(t *testing.T) {
-	var s story
-	account, stolen, added := address(1), address(4), address(5)
-	s.change(account, account, chain.KeyChange{Action: chain.AuthorizeKey, Key: stolen, Grant: chain.Grant{Rights: chain.MayPay | chain.MayManage}})
-	s.change(account, account, chain.KeyChange{Action: chain.AuthorizeKey, Version: 1, Key: added, Grant: chain.Grant{Rights: chain.MayPay}}).Signer = stolen
-	s.change(account, account, chain.KeyChange{Action: chain.RevokeKey, Key: stolen})
-	s.add(s.terms(account, address(2), 5), nil).Signer = added
-	knownissue.Expect(t, "the added key pays after the revocation", s.happens(ledger.New(opening(2), new(chain.Governance)), now))
+func TestKnownIssueARotationKeepsWhatAThiefHasAddedBefore(t *testing.T) {
+	k := newKeyTale(t)
+	k.authorize(holder, thief, asPayer)
+	k.authorize(holder, newPhone, asOwner)
+	k.revoke(newPhone, holder)
+	knownissue.Expect(t, "the thief's key pays after the revocation", k.canPay(thief))
 }
 
 func TestKnownIssueARecoveryFallsDueDuringAHalt(t *testing.T) {

@@ -83,7 +83,8 @@ export class Keys {
 
   /**
    * Takes all authority from a key, which may be the first. Any key can revoke itself. No authorization that was
-   * signed earlier can execute afterwards. That also holds if it throws a NoSuchKeyError.
+   * signed earlier can execute afterwards. That also holds if it throws a NoSuchKeyError. From version 4 the keys and the
+   * guardian that it has added go with it, unless the manager is the key itself, or one that it added after them.
    */
   async revoke(manager: Signer, key: string, options: LevelOptions = {}): Promise<ProvenReceipt> {
     const { signal } = checkMembers(options, LEVEL_OPTIONS);

@@ -1,0 +1,90 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"kestrel/audit/wire"
+)
+
+const originTable wire.Bytes = "\x0a"
+
+// A lineage says through which keys a key or a guardian came into a keyring, and in what order.
+type lineage struct {
+	rank     uint64
+	sponsors []wire.Bytes
+}
+
+func encodeGuardian(c wire.KeyChange) wire.Bytes {
+	return wire.Join(cmp.Or(c.Guardian, wire.ZeroAddress), uint32(c.Delay))
+}
+
+func (ring *keyring) originThrough(signer wire.Bytes) (o lineage) {
+	for name, other := range ring.origins {
+		if ring.lists(name) {
+			o.rank = max(o.rank, other.rank)
+		}
+	}
+	for _, sponsor := range ring.origin(signer).sponsors {
+		if _, has := ring.keys[sponsor]; sponsor != signer && (has || !ring.keys[signer].isOwner()) {
+			o.sponsors = append(o.sponsors, sponsor)
+		}
+	}
+	return lineage{o.rank + 1, append(o.sponsors, signer)}
+}
+
+func (ring *keyring) lists(name wire.Bytes) bool {
+	key, has := ring.keys[name]
+	return has && !key.isRoot || name == encodeGuardian(ring.guardian) || name == encodeGuardian(ring.nextGuardian.KeyChange)
+}
+
+func (ring *keyring) origin(name wire.Bytes) lineage {
+	if !ring.lists(name) {
+		return lineage{}
+	}
+	return ring.origins[name]
+}
+
+func (ring *keyring) revokeDescendants(revoked, by wire.Bytes, now uint64) {
+	signer, own := ring.keys[by], ring.origin(by)
+	stays := func(name wire.Bytes) bool {
+		o := ring.origin(name)
+		return ring.lists(name) && (!slices.Contains(o.sponsors, revoked) || slices.Contains(own.sponsors, revoked) && o.rank <= own.rank)
+	}
+	goes := func(name wire.Bytes) bool {
+		sponsors := ring.origin(name).sponsors
+		return !stays(name) && !slices.ContainsFunc(sponsors[slices.Index(sponsors, revoked)+1:], stays)
+	}
+	maps.DeleteFunc(ring.keys, func(address wire.Bytes, key accountKey) bool {
+		return !key.isRoot && goes(address) && !signer.exceededBy(key.Grant)
+	})
+	if signer.isOwner() && ring.nextGuardian.due == 0 && goes(encodeGuardian(ring.guardian)) {
+		ring.guard(wire.KeyChange{Code: wire.SetGuardian}, now)
+	}
+}
+
+// recordOrigins writes the origin of what a change adds, and removes those of all that the keyring has lost.
+func (m *model) recordOrigins(account wire.Bytes, ring *keyring, change wire.KeyChange, added lineage) {
+	origins := map[wire.Bytes]lineage{}
+	for name, o := range ring.origins {
+		if ring.lists(name) {
+			origins[name] = o
+		} else {
+			m.remove(originTable + account + name)
+		}
+	}
+	ring.origins = origins
+	name := change.Key
+	if change.Delay != 0 {
+		name = encodeGuardian(change)
+	} else if change.Code != wire.AuthorizeKey {
+		return
+	}
+	value := wire.Join(added.rank, byte(len(added.sponsors)))
+	for _, sponsor := range added.sponsors {
+		value += sponsor
+	}
+	origins[name] = added
+	m.put(wire.Record{Key: originTable + account + name, Owner: account, Value: value})
+}

@@ -1,0 +1,222 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"kestrel/chain"
+	"kestrel/internal/state/ledger"
+)
+
+var (
+	holder, phone, newPhone, gym, thief, accomplice = address(1), address(4), address(5), address(6), address(7), address(8)
+
+	asOwner   = chain.Grant{Rights: chain.AllRights}
+	asManager = chain.Grant{Rights: chain.MayPay | chain.MayManage}
+	asPayer   = chain.Grant{Rights: chain.MayPay}
+	bankers   = chain.Guardian{Account: address(2), DelaySeconds: 9}
+)
+
+// A keyTale makes one block for each payment of the account holder, or of its guardian.
+type keyTale struct {
+	*testing.T
+	ledger  *ledger.Ledger
+	version chain.Protocol
+	slot    chain.Slot
+	count   byte
+}
+
+func newKeyTale(t *testing.T) *keyTale {
+	return &keyTale{T: t, ledger: ledger.New(opening(2), new(chain.Governance)), version: chain.LatestProtocol, slot: now}
+}
+
+func (k *keyTale) paid(signer chain.Address, terms chain.Purchase) bool {
+	k.count++
+	terms.Expiry, terms.Salt = k.slot.Second()+10, chain.Salt{1, k.count}
+	receipts := []chain.Receipt{{ID: terms.ID(chain.Hash{}), Purchase: terms}}
+	if signer != terms.Payer {
+		receipts[0].Signer = signer
+	}
+	k.ledger.Finalize(k.ledger.Execute(k.ledger.Base(), &chain.Committee{Protocol: k.version}, k.slot, receipts, nil))
+	return receipts[0].Outcome == chain.Paid
+}
+
+func (k *keyTale) canPay(key chain.Address) bool {
+	return k.paid(key, chain.Purchase{Payer: holder, Payee: bankers.Account, Amount: 1})
+}
+
+func (k *keyTale) ring() chain.Keyring {
+	record, _ := k.ledger.Record(k.ledger.Base(), chain.KeyringKey(holder))
+	ring, _ := chain.ReadKeyring(record) // Without a record the version is 0.
+	return ring
+}
+
+func (k *keyTale) try(signer chain.Address, change chain.KeyChange) bool {
+	terms := chain.Purchase{Payer: holder, Payee: holder}
+	if change.Version = k.ring().Version; signer == bankers.Account {
+		terms.Payer = signer
+	}
+	terms, err := terms.WithKeyChange(change)
+	return err == nil && k.paid(signer, terms)
+}
+
+func (k *keyTale) change(signer chain.Address, change chain.KeyChange) {
+	if !k.try(signer, change) {
+		k.Fatalf("refused: %s", change.Describe())
+	}
+}
+
+func (k *keyTale) authorize(signer, key chain.Address, grant chain.Grant) {
+	k.change(signer, chain.KeyChange{Action: chain.AuthorizeKey, Key: key, Grant: grant})
+}
+
+func (k *keyTale) revoke(signer, key chain.Address) {
+	k.change(signer, chain.KeyChange{Action: chain.RevokeKey, Key: key})
+}
+
+func (k *keyTale) nameGuardian(signer chain.Address) {
+	k.change(signer, chain.KeyChange{Action: chain.SetGuardian, Guardian: bankers})
+}
+
+func TestARevokedKeyTakesTheKeysThatItAddedWithIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		events func(*keyTale)
+		left   []chain.Address
+	}{
+		"a theft": {func(k *keyTale) {
+			k.authorize(phone, thief, asManager)
+			k.authorize(thief, accomplice, asPayer)
+			k.revoke(thief, thief)
+			k.revoke(holder, phone)
+		}, []chain.Address{holder}},
+		"a thief that replaces the stolen key twice": {func(k *keyTale) {
+			k.authorize(phone, thief, asManager)
+			k.revoke(thief, phone)
+			k.authorize(thief, accomplice, asManager)
+			k.revoke(accomplice, thief)
+			k.authorize(accomplice, accomplice, asManager)
+			k.revoke(holder, phone)
+		}, []chain.Address{holder}},
+		"a spare key revokes the first": {func(k *keyTale) {
+			k.authorize(holder, newPhone, asOwner)
+			k.authorize(holder, thief, asOwner)
+			k.authorize(phone, gym, asPayer)
+			k.revoke(newPhone, holder)
+		}, []chain.Address{phone, newPhone, gym}},
+		"a rotation, repeated": {func(k *keyTale) {
+			k.authorize(phone, newPhone, asManager)
+			k.authorize(newPhone, accomplice, asPayer)
+			k.revoke(newPhone, phone)
+			k.revoke(newPhone, phone)
+		}, []chain.Address{holder, newPhone, gym, accomplice}},
+		"a key that resigns": {func(k *keyTale) { k.revoke(phone, phone) }, []chain.Address{holder, gym}},
+		"a mandate that the owner has confirmed": {func(k *keyTale) {
+			k.authorize(holder, gym, asPayer)
+			k.revoke(holder, phone)
+		}, []chain.Address{holder, gym}},
+		"keys beyond the signer's grant": {func(k *keyTale) {
+			k.authorize(holder, newPhone, asOwner)
+			k.revoke(holder, holder)
+			k.revoke(phone, holder)
+		}, []chain.Address{phone, newPhone, gym}},
+		"version 3": {func(k *keyTale) {
+			*k = *newKeyTale(k.T)
+			k.version = 3
+			k.authorize(holder, phone, asManager)
+			k.authorize(phone, gym, asPayer)
+			k.revoke(holder, phone)
+		}, []chain.Address{holder, gym}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := newKeyTale(t)
+			k.authorize(holder, phone, asManager)
+			k.authorize(phone, gym, asPayer)
+			c.events(k)
+			for _, key := range []chain.Address{holder, phone, newPhone, gym, thief, accomplice} {
+				if pays := k.canPay(key); pays != slices.Contains(c.left, key) {
+					t.Errorf("key %v pays: %v", key, pays)
+				}
+			}
+		})
+	}
+}
+
+func TestARevokedKeyTakesTheGuardianThatItNamedWithIt(t *testing.T) {
+	k := newKeyTale(t)
+	expect := func(when string, guardian chain.Guardian, removal chain.Expiry) {
+		if ring := k.ring(); ring.Guardian != guardian || ring.NextGuardianDue != removal || ring.RecoveryDue != 0 {
+			t.Fatalf("after %s the keyring is %+v", when, ring)
+		}
+	}
+	k.authorize(holder, phone, asOwner)
+	k.nameGuardian(phone)
+	k.authorize(phone, newPhone, asOwner)
+	k.revoke(newPhone, phone)
+	expect("a rotation", bankers, 0)
+	k.change(bankers.Account, chain.KeyChange{Action: chain.RecoverAccount, Key: thief})
+	k.revoke(holder, phone)
+	expect("a theft", chain.Guardian{}, 0)
+
+	k.authorize(holder, phone, asOwner)
+	k.nameGuardian(phone)
+	k.change(bankers.Account, chain.KeyChange{Action: chain.StopAccount})
+	k.revoke(holder, phone)
+	expect("a revocation in a stop", bankers, now.Second()+9)
+}
+
+func TestOnlyOwnerKeysCanReplaceEachOtherWithoutEnd(t *testing.T) {
+	for want, grant := range map[int]chain.Grant{65: asManager, 100: asOwner} {
+		k, last, added := newKeyTale(t), holder, 0
+		for ; added < 100 && k.try(last, chain.KeyChange{Action: chain.AuthorizeKey, Key: chain.Address{9, byte(added)}, Grant: grant}); added++ {
+			if last != holder {
+				k.revoke(last, last)
+			}
+			last = chain.Address{9, byte(added)}
+		}
+		if added != want {
+			t.Errorf("%d keys that %s follow each other", added, grant.Describe())
+		}
+	}
+}
+
+func TestKeysThatAddAndRevokeEachOtherAgreeWithTheModel(t *testing.T) {
+	keys := rapid.SampledFrom([]chain.Address{holder, phone, newPhone, gym, thief})
+	actions := rapid.SampledFrom([]chain.KeyAction{
+		chain.AuthorizeKey, chain.AuthorizeKey, chain.RevokeKey, chain.SetGuardian, chain.AuthorizeKey, chain.RevokeKey,
+		chain.StopAccount, chain.ResumeAccount, chain.RecoverAccount,
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		w, switchAt := newTwins(opening(2), 0, 0, 0), rapid.IntRange(0, 5).Draw(t, "switch")
+		for i := range 60 {
+			m := w.next(rapid.SampledFrom([]chain.Slot{1, 2, 2, 3, 9}).Draw(t, "slots"))
+			if m.version = 3; i >= switchAt {
+				m.version = chain.LatestProtocol
+			}
+			ring := m.keyring(holder)
+			change := chain.KeyChange{
+				Action: actions.Draw(t, "action"), Version: ring.Version, Key: keys.Draw(t, "key"),
+				Grant:    rapid.SampledFrom([]chain.Grant{asOwner, asManager, asPayer}).Draw(t, "grant"),
+				Guardian: chain.Guardian{Account: bankers.Account, DelaySeconds: rapid.Uint32Range(4, 5).Draw(t, "delay")},
+			}
+			terms, signer := chain.Purchase{Payer: holder, Payee: holder}, rapid.SampledFrom(append(ring.Listed, ring.Root, ring.RecoveryKey)).Draw(t, "signer")
+			if change.Action >= chain.StopAccount {
+				terms.Payer, signer = bankers.Account, bankers.Account
+			}
+			if signer == terms.Payer {
+				signer = chain.Address{}
+			}
+			terms.Expiry, terms.Salt = m.slot.Second()+10, chain.Salt{1, byte(i)}
+			terms, err := terms.WithKeyChange(change)
+			if err != nil {
+				t.Fatal(err)
+			}
+			w.run(t, m, 1, func() chain.Payment {
+				return chain.Payment{Purchase: terms, Signer: signer, ID: terms.ID(chain.Hash{})}
+			})
+			w.finalizeAt(1)
+			w.compareRoots(t)
+		}
+	})
+}
