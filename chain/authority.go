@@ -49,7 +49,16 @@ func (s keys) storedRing(account Address) Keyring {
 		return NewKeyring(account)
 	}
 	ring, _ := ReadKeyring(record) // Only this package writes the table.
-	return ring
+	return ring.AfterHalts(s.halted(&ring))
+}
+
+// halted reads nothing unless the keyring has a time.
+func (s keys) halted(ring *Keyring) uint32 {
+	if !ring.IsWaiting() {
+		return 0
+	}
+	record, _ := s.Record(HaltsKey())
+	return HaltedSeconds(record)
 }
 
 func (s keys) ring(account Address) Keyring { return s.storedRing(account).At(s.now) }

@@ -34,6 +34,8 @@ type Committee struct {
 	GuardedFrom Slot
 
 	members int
+	// inherited is the chain's [Genesis.InheritedSlot].
+	inherited Slot
 	// branch is what its votes name in place of the chain id, or zero.
 	branch Hash
 }

@@ -553,7 +553,7 @@ func (n *Network) with(p *EpochProof) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Committee{Epoch: p.decision().Epoch, Protocol: p.decision().Protocol, Seats: seats, Base: *p.base(), Proof: p, GuardedFrom: before.GuardedFrom}
+	c := &Committee{Epoch: p.decision().Epoch, Protocol: p.decision().Protocol, Seats: seats, Base: *p.base(), Proof: p, GuardedFrom: before.GuardedFrom, inherited: before.inherited}
 	if !before.Protocol.Rules().RequestsPaidOnce {
 		c.GuardedFrom = c.Base.Slot + 1
 	}

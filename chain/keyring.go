@@ -60,6 +60,20 @@ type Keyring struct {
 // NewKeyring returns the keyring of an account that has no record of one.
 func NewKeyring(account Address) Keyring { return Keyring{Account: account, Root: account} }
 
+// IsWaiting reports whether a recovery or a change of guardian is set.
+func (k *Keyring) IsWaiting() bool { return k.RecoveryDue != 0 || k.NextGuardianDue != 0 }
+
+// AfterHalts turns the times of a keyring's record into those of the calendar, given the [HaltedSeconds] of the same state.
+func (k Keyring) AfterHalts(seconds uint32) Keyring {
+	if k.RecoveryDue != 0 {
+		k.RecoveryDue += Expiry(seconds)
+	}
+	if k.NextGuardianDue != 0 {
+		k.NextGuardianDue += Expiry(seconds)
+	}
+	return k
+}
+
 // At returns the keyring with all that is due by a second carried out. Its record only catches up with the next change.
 func (k Keyring) At(now Expiry) Keyring {
 	// Replacing a guardian cancels its recovery, and a later one cannot be due sooner.
@@ -127,7 +141,7 @@ func (k *Keyring) record(b []byte) Record {
 	return Record{Key: KeyringKey(k.Account), Owner: k.Account, Value: appendAddresses(b, k.Listed)}
 }
 
-// ReadKeyring decodes a record of [KeyringsTable].
+// ReadKeyring decodes a record of [KeyringsTable]. Its times leave out all halts: see [Keyring.AfterHalts].
 func ReadKeyring(r Record) (Keyring, error) {
 	d := NewDecoder(r.Value)
 	k := Keyring{Account: r.Owner, Version: d.Uint64()}

@@ -152,7 +152,8 @@ func replaceKeyring(l Ledger, stored, ring *Keyring) {
 			l.Delete(guardianOrigin(ring.Account, guardian))
 		}
 	}
-	l.Put(ring.record(l.Buffer()))
+	withoutHalts := ring.AfterHalts(-keysOf(l).halted(ring))
+	l.Put(withoutHalts.record(l.Buffer()))
 	flags := l.Flags(ring.Account) &^ NeedsKeyring
 	if ring.Root != ring.Account || ring.Stopped || ring.RecoveryDue != 0 {
 		flags |= NeedsKeyring

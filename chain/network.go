@@ -87,7 +87,7 @@ func NewNetwork(g Genesis) (*Network, error) {
 	if g.BeginsIn > LatestProtocol {
 		return nil, fmt.Errorf("the chain began in version %d of the protocol, and this build implements only up to %d. Upgrade it", g.BeginsIn, LatestProtocol)
 	}
-	first := &Committee{Protocol: max(g.BeginsIn, FirstProtocol)}
+	first := &Committee{Protocol: max(g.BeginsIn, FirstProtocol), inherited: g.InheritedSlot()}
 	if g.Unit != 0 && !first.Protocol.Rules().Units {
 		return nil, fmt.Errorf("in version %d of the protocol a currency has no smallest unit", first.Protocol)
 	} else if err := CheckUnit(max(g.Unit, 1)); err != nil {

@@ -23,6 +23,7 @@ var tables = [256]TableInfo{
 	KeysTable:     {Name: "keys", ByAccount: true},
 	OriginsTable:  {Name: "origins", ByAccount: true},
 
+	HaltsTable:     {Name: "halts"},
 	RequestTable:   {Name: "request"},
 	PayoutTable:    {Name: "payout", ByAccount: true},
 	PayoutRowTable: {Name: "payout_row"},

@@ -73,6 +73,8 @@ type Rules struct {
 	OwnPartsAreRaised bool
 	// RevokesDescendants says that a revoked key takes with it the keys and the guardian that it has added: see [OriginsTable].
 	RevokesDescendants bool
+	// HaltsPauseDelays says that a guardian's delay counts only seconds that have a block, since nobody can object in the others.
+	HaltsPauseDelays bool
 }
 
 var rules = [...]Rules{
@@ -136,6 +138,7 @@ var rules = [...]Rules{
 		RemovalNamesGuardian:      true,
 		OwnPartsAreRaised:         true,
 		RevokesDescendants:        true,
+		HaltsPauseDelays:          true,
 	},
 }
 

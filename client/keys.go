@@ -31,7 +31,7 @@ func (c *Client) Keys(ctx context.Context, account chain.Address, level chain.Le
 		}
 		ring := chain.NewKeyring(account)
 		if record, exists := found.Find(asked[0]); exists {
-			if ring, err = chain.ReadKeyring(record); err != nil {
+			if ring, err = c.readKeyring(ctx, record); err != nil {
 				return Keys{}, err
 			}
 		}
@@ -44,6 +44,17 @@ func (c *Client) Keys(ctx context.Context, account chain.Address, level chain.Le
 		}
 		asked = needed
 	}
+}
+
+// readKeyring gives the times of the calendar. They are compared with the present, so they must count even the latest halt.
+func (c *Client) readKeyring(ctx context.Context, record chain.Record) (chain.Keyring, error) {
+	ring, err := chain.ReadKeyring(record)
+	if err != nil || !ring.IsWaiting() || !c.protocol().Rules().HaltsPauseDelays {
+		return ring, err
+	}
+	found, err := c.Records(ctx, chain.Provisional, chain.HaltsKey())
+	halts, _ := found.Find(chain.HaltsKey())
+	return ring.AfterHalts(chain.HaltedSeconds(halts)), err
 }
 
 func readKeys(ring chain.Keyring, found api.Records, now chain.Expiry) (Keys, error) {

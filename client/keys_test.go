@@ -258,6 +258,22 @@ func TestAGuardianRecoversAnAccountUnlessItsOwnerObjects(t *testing.T) {
 	})
 }
 
+func TestAHaltPutsARecoveryOff(t *testing.T) {
+	testKeys(t, func(t *testing.T, f keysFixture) {
+		guardian := f.AccountKeys[2]
+		f.gives(nil)(f.SetGuardian(f.ctx, f.owner, guardian.Account(), 10*time.Second, chain.Locked))
+		f.gives(nil)(f.RecoverAccount(f.ctx, guardian, f.account, guardian.Account(), chain.Final))
+		before, err := f.Keys(f.ctx, f.account, chain.Final)
+		must(t, err)
+		f.BetweenSteps(func() { f.Ahead += 4 * time.Second })
+		time.Sleep(chain.PartialInterval + chain.SlotDuration)
+		after, err := f.Keys(f.ctx, f.account, chain.Final)
+		if moved := after.RecoveryDue - before.RecoveryDue; err != nil || moved != 3 && moved != 4 {
+			t.Errorf("the recovery has moved by %d seconds (%v)", moved, err)
+		}
+	})
+}
+
 func TestAnOwnerEndsAStopOnlyAfterTheDelayButThenWhateverTheGuardianDoes(t *testing.T) {
 	testKeys(t, func(_ *testing.T, f keysFixture) {
 		const delay = 5 * time.Second

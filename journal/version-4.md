@@ -55,5 +55,4 @@ No allowance at all would impose from the first day what the attack can do at it
 ### What a key or a guardian can still do
 
 - **A rotation keeps what a thief has added before it.** [No rule can tell](bugs/key-outlives-the-key-that-added-it.md) that from an honest one.
-- **A recovery's delay runs on in a halt,** when the owner cannot object. A keyring holds a plain time, which the ledger, both libraries and the index read by themselves. To stop it, all would need the list of past halts. That was not built.
 - **A passkey shows no amount.** WebAuthn signs only a challenge, so only a budget can bound a page that misuses it.

@@ -33,6 +33,7 @@ type model struct {
 	baseSlots  []uint64                  // the last slot of each epoch that has ended
 	cases      map[wire.Bytes][]wire.Act // the latest freeze of each of an account's open cases
 	keyrings   map[wire.Bytes][]keyring
+	halted     []balance // the seconds without a block, after each halt
 	caseActs   map[wire.Bytes]uint64
 	holds      map[wire.Bytes]*openHold
 	once       paidOnce
@@ -142,6 +143,7 @@ func (c *checker) extend(line int, partial wire.Partial) {
 			c.wrong("4 state roots are the model's", line, "block %d", h.StateBlock)
 		}
 	}
+	c.countHalt(c.headers[len(c.headers)-1].Slot/2, h)
 	var subBlocks []wire.SubBlock
 	var receipts []wire.Receipt
 	for _, encoded := range partial.SubBlocks {

@@ -56,6 +56,7 @@ type pending struct {
 // A keyring is an account's, as a payment in the partial block seq left it.
 type keyring struct {
 	seq, version, changes  uint64
+	halted                 uint64 // the seconds without a block, which its times leave out
 	keys                   map[wire.Bytes]accountKey
 	guardian               wire.KeyChange
 	stopped                bool
@@ -74,17 +75,26 @@ func (m *model) keyring(account wire.Bytes, seq, now uint64) keyring {
 	if n := sort.Search(len(past), func(i int) bool { return past[i].seq > seq }); n > 0 {
 		ring = past[n-1]
 	}
-	ring.keys, ring.seq = maps.Clone(ring.keys), seq
-	if due := ring.nextGuardian.due; due != 0 && due <= now {
-		ring = keyring{seq: seq, version: ring.version, changes: ring.changes, keys: ring.keys, origins: ring.origins, guardian: ring.nextGuardian.KeyChange}
+	ring.keys, ring.seq, ring.halted = maps.Clone(ring.keys), seq, amountAt(m.halted, seq)
+	if due := ring.nextGuardian.due; due != 0 && due+ring.halted <= now {
+		ring = keyring{seq: seq, version: ring.version, changes: ring.changes, halted: ring.halted, keys: ring.keys, origins: ring.origins, guardian: ring.nextGuardian.KeyChange}
 	}
-	if due := ring.recovery.due; due != 0 && due <= now {
+	if due := ring.recovery.due; due != 0 && due+ring.halted <= now {
 		ring.keys, ring.stopped, ring.recovery = onlyKey(ring.recovery.Key), false, pending{}
 	}
 	for address, key := range ring.keys {
 		ring.keys[address] = key.at(now)
 	}
 	return ring
+}
+
+// countHalt begins a partial block, given the second of the one before.
+func (m *model) countHalt(previous uint64, h wire.Header) {
+	if previous > 0 && h.Slot/2 > previous+1 {
+		total := amountAt(m.halted, h.Seq) + h.Slot/2 - previous - 1
+		m.halted = append(m.halted, balance{h.Seq, total})
+		m.put(wire.Record{Key: haltsTable, Value: wire.Join(uint32(total))})
+	}
 }
 
 // decideSigned is decideOnce for a purchase whose key may have no authority.
@@ -213,7 +223,7 @@ func (ring *keyring) grant(change wire.KeyChange, signer accountKey, now uint64)
 }
 
 func (ring *keyring) guard(change wire.KeyChange, now uint64) {
-	switch later := (pending{change, now + ring.guardian.Delay}); change.Code {
+	switch later := (pending{change, now - ring.halted + ring.guardian.Delay}); change.Code {
 	case wire.SetGuardian:
 		if next := ring.nextGuardian; next.due != 0 && next.Guardian == change.Guardian && next.Delay == change.Delay {
 			later = next

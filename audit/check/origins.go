@@ -8,8 +8,6 @@ import (
 	"kestrel/audit/wire"
 )
 
-const originTable wire.Bytes = "\x0a"
-
 // A lineage says through which keys a key or a guardian came into a keyring, and in what order.
 type lineage struct {
 	rank     uint64

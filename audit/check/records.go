@@ -13,6 +13,9 @@ import (
 // The tables of records.
 const standingTable, holdTable, requestTable, payoutTable, rowTable, keyringTable, keyTable, freezeTable wire.Bytes = "\x00", "\x01", "\x04", "\x05", "\x06", "\x08", "\x09", "\x0c"
 
+// The tables of version 4.
+const originTable, haltsTable wire.Bytes = "\x0a", "\x0b"
+
 const mustReadKeyring, isFrozen, isBarred = 1, 16, 32
 
 // A standing has no reserves, since the audit's accounts store far less than is free.

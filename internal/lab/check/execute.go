@@ -106,6 +106,7 @@ func (c *checker) execute(p *history.Partial, subs []*chain.SubBlock) {
 	h, before := &p.Header, c.payments
 	at := chain.Place{Seq: h.Seq, Slot: h.Slot, Committee: c.network.CommitteeOf(h.Term.Epoch())}
 	c.model.Governance = c.model.Governance.During(at.Committee)
+	c.model.BeginPartial(h.Slot, at.Committee.Version())
 	context := contextOf(at)
 	context.HasSettled = func(id chain.ID) bool { return c.settlement(id) != nil }
 	receipts := make([]chain.Receipt, 0, min(h.Count, 1<<16))

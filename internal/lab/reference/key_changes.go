@@ -136,7 +136,7 @@ func (r *keyring) changeKey(c *keyChange, signer *key, rules chain.Rules, e *Eff
 }
 
 func (r *keyring) changeGuard(c *keyChange, rules chain.Rules) {
-	due := r.now + r.Guardian.Delay
+	due := r.running() + r.Guardian.Delay
 	switch {
 	case c.kind == "set_guardian" && !r.Stopped:
 		r.ringFields = ringFields{Version: r.Version, Root: r.Root, Guardian: c.guardian}

@@ -12,6 +12,7 @@ import (
 const (
 	keyringsTable chain.Table = 8
 	keysTable     chain.Table = 9
+	haltsTable    chain.Table = 11
 	needsKeyring  chain.Flags = 1
 )
 
@@ -106,6 +107,27 @@ func pack(fields any, list []chain.Address) []byte {
 	return value
 }
 
+// BeginPartial must precede the payments of every partial block, also of an empty one. It counts the seconds without any.
+func (l *Ledger) BeginPartial(slot chain.Slot, version chain.Protocol) {
+	now := uint32(slot / 2)
+	if version.Rules().HaltsPauseDelays && l.second != 0 && now > l.second+1 {
+		e := unasked(slot)
+		e.Put(chain.Record{Key: haltsTable.Key(), Value: binary.BigEndian.AppendUint32(nil, l.halted()+now-l.second-1)})
+		l.Apply(&e)
+	}
+	l.second = now
+}
+
+func (l *Ledger) halted() uint32 {
+	if record, found := l.records.byKey[haltsTable.Key()]; found {
+		return binary.BigEndian.Uint32(record.Value)
+	}
+	return 0
+}
+
+// running is the time by which the keyring's delays go.
+func (r *keyring) running() uint32 { return r.now - r.ledger.halted() }
+
 func (l *Ledger) keyring(account chain.Address, slot chain.Slot) *keyring {
 	r := &keyring{ringFields: ringFields{Root: account}, account: account, now: uint32(slot / 2), ledger: l}
 	if record, found := l.records.byKey[keyringsTable.Key(account[:])]; found {
@@ -113,10 +135,10 @@ func (l *Ledger) keyring(account chain.Address, slot chain.Slot) *keyring {
 		r.listed = slices.Clone(r.recorded)
 		r.named = r.names()
 	}
-	if r.NextDue != 0 && r.NextDue <= r.now {
+	if r.NextDue != 0 && r.NextDue <= r.running() {
 		r.ringFields = ringFields{Version: r.Version, Root: r.Root, Guardian: r.Next}
 	}
-	if r.RecoveryDue != 0 && r.RecoveryDue <= r.now {
+	if r.RecoveryDue != 0 && r.RecoveryDue <= r.running() {
 		r.Root, r.listed, r.Stopped = r.RecoveryKey, nil, false
 		r.RecoveryKey, r.RecoveryDue = chain.Address{}, 0
 	}

@@ -39,6 +39,8 @@ type Ledger struct {
 	log       recordLog
 	// stored is the size of all records that have an owner.
 	stored uint64
+	// second is that of the latest partial block, or zero.
+	second uint32
 }
 
 // New returns a ledger without accounts. The first so many that are credited count as those of the genesis.
@@ -61,7 +63,7 @@ func (l *Ledger) Clone() *Ledger {
 func (l *Ledger) Reset(governance *chain.Governance, room int) {
 	l.balances, l.exists, l.opened = slices.Grow(l.balances[:0], room), slices.Grow(l.exists[:0], room), slices.Grow(l.opened[:0], room)
 	l.Governance, l.nonces, l.ranks = governance, map[Account]uint64{}, map[Account]int{}
-	l.standings, l.records, l.log, l.stored = map[Account]chain.Standing{}, newRecords(), newRecordLog(), 0
+	l.standings, l.records, l.log, l.stored, l.second = map[Account]chain.Standing{}, newRecords(), newRecordLog(), 0, 0
 }
 
 // Exists reports whether an account has been opened.

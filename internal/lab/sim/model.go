@@ -43,6 +43,7 @@ func (r *record) checkEpoch(p *partial) {
 // checks that its header commits to the same receipts.
 func (r *record) execute(p *partial, subs []*chain.SubBlock) {
 	receipts := make([]chain.Receipt, 0, p.Count)
+	p.ledger.BeginPartial(p.Slot, p.committee.protocol)
 	for _, sub := range subs {
 		for _, s := range r.include(p, sub).sends {
 			receipt := chain.Receipt{ID: s.ID, Purchase: s.Purchase, Signer: s.Signer, Lane: sub.Lane, Transfer: s.Transfer, Act: s.Act}

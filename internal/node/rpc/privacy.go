@@ -148,6 +148,8 @@ func (c *call) mayReadRecords(p *api.RecordsParams) *api.Error {
 func (c *call) mayReadRecord(sight *sight, key chain.RecordKey, owner chain.Address) *api.Error {
 	account, named := key.Account()
 	switch table := key.Table(); {
+	case table == chain.HaltsTable: // The headers tell as much.
+		return nil
 	case table == chain.HoldsTable, table == chain.RequestTable: // The key is a payment's id, or a request's.
 		return nil
 	case table == chain.PayoutRowTable && owner == chain.Address{}: // The key is a hash of terms that can be guessed.
@@ -166,12 +168,15 @@ func (c *call) mayReadRecord(sight *sight, key chain.RecordKey, owner chain.Addr
 
 // guardianOf returns zero for an account without one.
 func (s *server) guardianOf(account chain.Address) chain.Address {
-	records, _ := s.Replica.Records([]chain.RecordKey{chain.KeyringKey(account)}, chain.Provisional)
-	if len(records) == 0 {
+	var found api.Records
+	found.Records, _ = s.Replica.Records([]chain.RecordKey{chain.KeyringKey(account), chain.HaltsKey()}, chain.Provisional)
+	record, exists := found.Find(chain.KeyringKey(account))
+	if !exists {
 		return chain.Address{}
 	}
-	ring, _ := chain.ReadKeyring(records[0]) // The ledger wrote it.
-	return ring.At(s.Replica.Tip(chain.Provisional).Slot.Second()).Guardian.Account
+	ring, _ := chain.ReadKeyring(record) // The ledger wrote it.
+	halts, _ := found.Find(chain.HaltsKey())
+	return ring.AfterHalts(chain.HaltedSeconds(halts)).At(s.Replica.Tip(chain.Provisional).Slot.Second()).Guardian.Account
 }
 
 func (c *call) mayReadBlock(p *api.BlockParams) *api.Error {

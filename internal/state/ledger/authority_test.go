@@ -241,3 +241,21 @@ func TestRepeatingAGuardiansRemovalDoesNotPutItOff(t *testing.T) {
 		}
 	}
 }
+
+func TestAGuardiansDelayStandsStillInAHalt(t *testing.T) {
+	const second, day = 2, 2 * 86_400
+	for version, want := range map[chain.Protocol]int{3: 1, 4: 9} {
+		k := newKeyTale(t)
+		k.version = version
+		k.nameGuardian(holder)
+		k.slot += day
+		k.change(bankers.Account, chain.KeyChange{Action: chain.RecoverAccount, Key: newPhone})
+		seconds := 1
+		for k.slot += day; seconds < 20 && k.canPay(holder); k.slot += second {
+			seconds++
+		}
+		if k.slot += day; seconds != want || !k.canPay(newPhone) {
+			t.Errorf("in version %d the recovery takes %d seconds with blocks, or a later halt undoes it", version, seconds)
+		}
+	}
+}

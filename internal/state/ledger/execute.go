@@ -76,6 +76,9 @@ func (l *Ledger) run(layer *Layer, receipts []chain.Receipt, parties []Parties, 
 	if parties == nil {
 		parties = l.Resolve(nil, receipts)
 	}
+	x.begin(&noReceipt, &noPreview)
+	chain.CountHalt(x, layer.parent.slot)
+	x.commit()
 	x.previewAll(receipts, parties, func(first, end int) {
 		for i := first; i < end && err == nil; i++ {
 			if i%warmRun == 0 {

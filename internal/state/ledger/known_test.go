@@ -51,16 +51,6 @@ func TestKnownIssueARotationKeepsWhatAThiefHasAddedBefore(t *testing.T) {
 	knownissue.Expect(t, "the thief's key pays after the revocation", k.canPay(thief))
 }
 
-func TestKnownIssueARecoveryFallsDueDuringAHalt(t *testing.T) {
-	var before, after story
-	l, account, bank := ledger.New(opening(2), new(chain.Governance)), address(1), address(2)
-	before.change(account, account, chain.KeyChange{Action: chain.SetGuardian, Guardian: chain.Guardian{Account: bank, DelaySeconds: 4}})
-	before.change(bank, account, chain.KeyChange{Action: chain.RecoverAccount, Version: before.version(account, chain.LatestProtocol), Key: bank})
-	before.verifyIn(t, l, chain.LatestProtocol)
-	after.change(account, account, chain.KeyChange{Action: chain.CancelRecovery}).Outcome = chain.Void
-	knownissue.Expect(t, "an objection in the very next block is too late", !after.happens(l, now+1) && after.happens(l, now+10))
-}
-
 func TestKnownIssueARequestIsPaidOnBothSidesOfTheSwitchToVersion3(t *testing.T) {
 	var before, after story
 	request := chain.Request{Payee: address(3), Amount: 9, Expiry: storyExpiry, Salt: chain.Salt([]byte(chain.RequestMark + "order"))}

@@ -202,6 +202,7 @@ func (w *twins) run(t failer, m *model, payments int, draw func() chain.Payment)
 	top, want := len(w.layers)-1, make([]chain.Receipt, payments)
 	var receipts []chain.Receipt
 	m.Governance = m.Governance.During(&chain.Committee{Protocol: m.version})
+	m.BeginPartial(m.slot, m.version)
 	for i := range want {
 		p := draw()
 		receipts, want[i] = append(receipts, p.Unexecuted()), p.Unexecuted()

@@ -9,6 +9,8 @@ import { recordKey } from "./records.js";
 
 export const keyringKey = (account: Address): Hex => recordKey(8, bytes20(account));
 export const grantKey = (account: Address, key: Address): Hex => recordKey(9, bytes20(account), bytes20(key));
+/** From version 4, this record counts the seconds without a block, which a keyring's times leave out. */
+export const haltsKey = (): Hex => recordKey(11);
 
 /** Keys are named by their addresses, and times are seconds since 1970. */
 export interface Keyring {
@@ -36,12 +38,18 @@ export interface AccountKey extends Grant {
 }
 
 /** Returns the keyring in a record's value, if there is one, with all that is due by a second carried out. It lists the keys beside its root. */
-export function readKeyring(account: Address, value: Hex | undefined, now: number): Keyring & { listed: Address[] } {
+export function readKeyring(
+  account: Address,
+  value: Hex | undefined,
+  now: number,
+  halted = 0,
+): Keyring & { listed: Address[] } {
   if (!value) return { account, version: 0, root: account, stopped: false, listed: [] };
   const fields = new Fields(fromHex(value));
+  const readDue = (second = fields.number(4)) => second && second + halted;
   const [version, root, guardian] = [fields.number(8), fields.hex(20), readGuardian(fields)];
-  const [stopped, recovery_key, recovery_due] = [fields.number(1) === 1, fields.hex(20), fields.number(4)];
-  const [next_guardian, next_guardian_due] = [readGuardian(fields), fields.number(4)];
+  const [stopped, recovery_key, recovery_due] = [fields.number(1) === 1, fields.hex(20), readDue()];
+  const [next_guardian, next_guardian_due] = [readGuardian(fields), readDue()];
   const keys = { account, version, stopped: false, listed: readAddresses(fields), ...(BigInt(root) > 0n && { root }) };
   const isDue = (second: number) => second > 0 && second <= now;
   if (isDue(next_guardian_due)) return { ...keys, ...(next_guardian && { guardian: next_guardian }) };

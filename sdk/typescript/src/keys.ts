@@ -3,7 +3,15 @@
 import type { Amount, AsOf, Hex, ProvenReceipt, Purchase, Records } from "./api.js";
 import { DeclinedError, DeniedError, MalformedError, NoSuchKeyError } from "./errors.js";
 import { ALL_RIGHTS, type Grant, checkBound } from "./grant.js";
-import { type AccountKey, type Keyring, grantKey, keyringKey, readAccountKey, readKeyring } from "./keyring.js";
+import {
+  type AccountKey,
+  type Keyring,
+  grantKey,
+  haltsKey,
+  keyringKey,
+  readAccountKey,
+  readKeyring,
+} from "./keyring.js";
 import { type KeyChange, keyChangeDetails } from "./kind-keys.js";
 import { parseAddress } from "./money.js";
 import { LEVEL_OPTIONS, type LevelOptions, type Options, checkMembers } from "./options.js";
@@ -24,7 +32,7 @@ export interface AccountKeys extends Keyring {
 
 /** The part of a client that this needs. */
 interface Chain {
-  readonly network: { chainId: Hex };
+  readonly network: { chainId: Hex; committees: readonly { protocol: number }[] };
   time(options: Options): Promise<number>;
   records(keys: Hex[], options: LevelOptions): Promise<Records>;
   pay(key: Signer, purchase: Purchase, options: LevelOptions): Promise<ProvenReceipt>;
@@ -56,7 +64,9 @@ export class Keys {
     for (let asked: Hex[] = []; ;) {
       const { records, as_of } = await this.#chain.records([keyringKey(address), ...asked], options);
       const valueOf = (name: Hex) => records.find(({ key }) => key === name)?.value;
-      const { listed, ...ring } = readKeyring(address, valueOf(keyringKey(address)), now);
+      const value = valueOf(keyringKey(address));
+      const halted = await this.#halted(readKeyring(address, value, 0), signal);
+      const { listed, ...ring } = readKeyring(address, value, now, halted);
       const needed = listed.map((key) => grantKey(address, key));
       if (needed.every((name) => asked.includes(name))) {
         const keys = listed.map((key, i) => readAccountKey(key, valueOf(needed[i]!) ?? "0x", now));
@@ -134,6 +144,13 @@ export class Keys {
   /** Unless the owner objects within the delay, the key then takes the place of all the account's keys, and its stop ends. */
   async recover(guardian: Signer, account: string, key: string, options: LevelOptions = {}): Promise<ProvenReceipt> {
     return this.#change(guardian, account, { action: "recover_account", key: parseAddress(key) }, options);
+  }
+
+  /** Returns what a keyring's times leave out. They are compared with the present, so even the latest halt counts. */
+  async #halted(ring: Keyring, signal: AbortSignal | undefined): Promise<number> {
+    if (!(ring.recovery_due ?? ring.next_guardian_due) || this.#chain.network.committees.at(-1)!.protocol < 4) return 0;
+    const { records } = await this.#chain.records([haltsKey()], { level: "provisional", signal });
+    return Number(records[0]?.value ?? 0);
   }
 
   #latest(signer: Signer, account: Hex, signal: AbortSignal | undefined): Promise<AccountKeys> {

@@ -75,6 +75,18 @@ test("a change of keys names only a locked version, and a guardian's removal nam
   assert.deepEqual(named, [5, 256 + 9]);
 });
 
+test("a halt puts a recovery off", async () => {
+  const { account, recovery_due } = keyring.keyring;
+  const ledger = [keyring.record, key.record, { key: "0x0b", value: "0x00000064" }];
+  const chain = {
+    network: { committees: [{ protocol: 4 }] },
+    time: async () => (recovery_due + 50) * 1000,
+    records: async (asked: string[]) => ({ records: ledger.filter(({ key }) => asked.includes(key)) }),
+  };
+  const ring = await new Keys(chain as any, (_key, _account, read) => read()).list(account);
+  assert.equal(ring.recovery_due, recovery_due + 100);
+});
+
 test("a key that may only refund needs a bound", () => {
   assert.throws(() => checkBound({ rights: ["refund", "capture"], max_payment: 5n }), /needs a budget/);
   checkBound({ rights: ["refund"], budget: 5n });

@@ -10,7 +10,7 @@ test("an account's authorizations take turns of at most two seconds", async (t) 
   const sent: { resolve: (receipt: ProvenReceipt) => void; reject: (error: Error) => void }[] = [];
   const keys = new Keys(
     {
-      network: { chainId: `0x${"11".repeat(32)}` },
+      network: { chainId: `0x${"11".repeat(32)}`, committees: [] },
       time: async () => 0,
       records: async () => ({ records: [] }) as unknown as Records,
       pay: () => new Promise((resolve, reject) => sent.push({ resolve, reject })),
