@@ -1,6 +1,9 @@
 package chain
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // A Protocol is a version of the rules of the chain. It changes only from one epoch to the next.
 type Protocol uint32
@@ -145,6 +148,14 @@ var rules = [...]Rules{
 // Rules returns the rules of a version. A later version than this code implements gets
 // the latest rules, which are enough to read the proof of its epoch and to stop there.
 func (p Protocol) Rules() Rules { return rules[min(int(p), len(rules)-1)] }
+
+// CheckSwitch says why no new act should lead from one version to another. It is no rule of the ledger, since chains have made such switches.
+func (p Protocol) CheckSwitch(next Protocol) error {
+	if to := next.Rules(); to.RequestsPaidOnce && !to.DeclinesUnguardedRequests && !p.Rules().RequestsPaidOnce {
+		return fmt.Errorf("a request could be paid on both sides of a switch from version %d of the protocol to %d, so go straight to %d", p, next, LatestProtocol)
+	}
+	return nil
+}
 
 // Version returns the committee's version of the protocol, or the first if there is no committee.
 func (c *Committee) Version() Protocol {

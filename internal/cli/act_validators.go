@@ -80,6 +80,9 @@ const (
 // newEpoch returns the epoch that the flags describe, if it can follow the committee.
 func (f *editFlags) newEpoch(number, lowest chain.Epoch, previous *chain.Committee) (chain.NewEpoch, error) {
 	next := chain.NewEpoch{Epoch: number, Protocol: cmp.Or(f.Protocol, previous.Protocol)}
+	if err := previous.Protocol.CheckSwitch(next.Protocol); err != nil {
+		return next, err
+	}
 	if number > lowest+maxEpochJump {
 		return next, fmt.Errorf("epoch %d is too far beyond %d, the next that is free", number, lowest)
 	}

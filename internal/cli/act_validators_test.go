@@ -517,7 +517,7 @@ func TestAnActShowsASwitchOfVersionOnlyIfItMakesOne(t *testing.T) {
 	upgrade := node.ValidatorsAct().Change.(*chain.SetValidators)
 	upgrade.Protocol = 2
 	node.FinalizeActs(w.Act(0, upgrade))
-	for flag, want := range map[string]string{"--remove=3": "epoch 2:\n  Remove validator 3.\n  Every", "--protocol=3": "SWITCH THE PROTOCOL from version 2 to 3"} {
+	for flag, want := range map[string]string{"--remove=3": "epoch 2:\n  Remove validator 3.\n  Every", "--protocol=4": "SWITCH THE PROTOCOL from version 2 to 4"} {
 		path := filepath.Join(t.TempDir(), "change.act")
 		w.expectOf([]string{"act", "draft", "validators", flag, "--out", path, "--node", node.URL}, 0, want)
 		w.expectOf([]string{"act", "show", path}, 0, want)

@@ -62,7 +62,7 @@ func TestTheSwitchGivesThePreviousReleasesWalletsNoFalseVerdict(t *testing.T) {
 	for _, name := range founders {
 		n.restart(name, program, syscall.SIGTERM, history.DoKill)
 	}
-	n.draft(program, "act", "draft", "validators", "--protocol", "3", "--out", "change.act", "--node", n.urls(founders...))
+	n.draft(program, "act", "draft", "validators", "--protocol", "4", "--out", "change.act", "--node", n.urls(founders...))
 	results := n.payAcross(func() { n.await("", program, n.submission()...) })
 
 	n.sell(program, "v0") // Whatever a lane had accepted before this is final too.
@@ -76,6 +76,20 @@ func TestTheSwitchGivesThePreviousReleasesWalletsNoFalseVerdict(t *testing.T) {
 		}
 	}
 	t.Log(counts)
+}
+
+func TestNoChainIsSwitchedToVersion3(t *testing.T) {
+	n := startReleasedNetwork(t)
+	for _, name := range founders {
+		n.restart(name, program, syscall.SIGTERM, history.DoKill)
+	}
+	draft := []string{"act", "draft", "validators", "--protocol", "3", "--node", n.urls(founders...), "--out"}
+	n.draft(n.previous, append(draft, "change.act")...)
+	for _, arguments := range [][]string{append(draft, "other.act"), n.submission()} {
+		if output, err := n.run(program, arguments...); err == nil || !strings.Contains(output, "go straight to 4") {
+			t.Errorf("%q gives %v:\n%s", arguments, err, output)
+		}
+	}
 }
 
 type payResult struct {

@@ -253,6 +253,9 @@ func (c *Core) refuseEarlyProtocol(change *chain.SetValidators) *api.Error {
 	if change.Protocol <= c.Network.Protocol {
 		return nil
 	}
+	if err := c.Network.Protocol.CheckSwitch(change.Protocol); err != nil {
+		return api.Refusef(api.CodeActNotAllowed, "%v", err)
+	}
 	var lacking []int
 	for _, v := range c.Network.Voters() {
 		if p := &c.heard[v]; v == c.Self && c.Replica.Epochs.Protocol() < change.Protocol || v != c.Self && (!c.health.Peers[v].Live || p.protocol < change.Protocol) {

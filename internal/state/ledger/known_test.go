@@ -50,14 +50,3 @@ func TestKnownIssueARotationKeepsWhatAThiefHasAddedBefore(t *testing.T) {
 	k.revoke(newPhone, holder)
 	knownissue.Expect(t, "the thief's key pays after the revocation", k.canPay(thief))
 }
-
-func TestKnownIssueARequestIsPaidOnBothSidesOfTheSwitchToVersion3(t *testing.T) {
-	var before, after story
-	request := chain.Request{Payee: address(3), Amount: 9, Expiry: storyExpiry, Salt: chain.Salt([]byte(chain.RequestMark + "order"))}
-	before.add(request.Purchase(address(1)), nil)
-	after.add(request.Purchase(address(2)), nil)
-	l := ledger.New(opening(3), new(chain.Governance))
-	before.verifyIn(t, l, 2)
-	_, err := l.Verify(l.Base(), &chain.Committee{Protocol: 3, GuardedFrom: now + 1}, now+1, after, nil)
-	knownissue.Expect(t, "both payers are charged", err == nil)
-}
