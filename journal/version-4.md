@@ -16,6 +16,8 @@ The options below were weighed by argument. In this table only the chosen ones w
 | [A removal that hits the next guardian](bugs/held-up-removal-takes-the-next-guardian.md) | Its field for the version names the guardian. Version 3 ignores that, so clients need not know which runs. | Demand the version: the guardian could fend it off. A new field: every reader of details would change. |
 | [A part that a node invents for a hold](bugs/ledger-pays-an-invented-part.md) | Decline a part that is neither the hold's nor raised. | Leave it to the clients' proofs: a private node can call the hold pruned, and gives no proof of its record. |
 
+Two more rules have their options in their own entries: [what a revoked key has added](bugs/key-outlives-the-key-that-added-it.md), and [a recovery in a halt](bugs/recovery-falls-due-in-a-halt.md).
+
 A program of 0.2.0 cannot check the new roots, and already stops at any version that it does not know. Folders get format 11 at the switch, so that 0.2.0 cannot take one for damaged.
 
 ## What it leaves open
@@ -37,6 +39,16 @@ It also paid a refund of an invented payment, so it would not have stopped a sto
 | The refund carries the original's proof | That stops a refund to a stranger, but not a second refund. A thief need only buy once. And a pruned payment could not be refunded. |
 | One root for each shop, of a tree of its tallies, for which each refund brings a path | This fits in memory. But the index would have to keep the trees, a refund would be a new kind of over a kilobyte, and a shop's refunds would overtake each other. |
 
+Two results say why no small design can do it.
+
+- **A proof needs a tally beside it.** The proof of a payment is as good after a refund as before. So a thief with a refund key buys once, and refunds that purchase until the budget is gone. The loss is the same as today.
+- **A tally cannot end while its payment can be refunded.** A ledger that has forgotten it cannot tell a second refund from a first. A record that begins with the first refund is just what we built, and it is the one that outgrew its storage.
+
+So a cure needs the proof, the tally, and either a deadline or the shops' own trees. The proof alone is a new kind of payment, since a refund's encoding has no details and its id is shared by rivals.
+By arithmetic it has about 1.8 KB: the receipt, its header, 14 hashes for a full partial block, and 29 for a year of them. Execution would need the accumulator of past headers, also of a successor's parents, which it is not given.
+And refunds that the manual allows would fail: those past the deadline, and those of a payment that only an index still holds.
+A cap would bind only keys that cannot pay, since any other can send the same money without the label. Those keys now need a budget or a list of payees.
+
 ### Storage that strangers cannot fill
 
 The complaint was that a [payout's id](payouts.md#what-an-id-costs) lasts for good. So we first measured what curing that would gain, by filling a ledger with holds alone, which end after 31 days.
@@ -49,6 +61,7 @@ At each step of the allowance, one account with less than a reserve placed holds
 | 256 bytes | 658,972 |
 
 The last takes 5.6 million holds, which tie up 51.00 in all. Renewing them takes 2.1 payments a second, and payments are free. So ending the ids, or counting lasting records apart, only makes the stranger keep a script running.
+Nor would the stranger need that script: a key has no deadline either, and the ledger can never drop one, since it may be all that an owner has.
 While accounts and payments are free, whatever an honest account gets for nothing, a stranger's accounts get too. A floor under the allowance would let them reach 8 GiB, where nobody can store anything.
 No allowance at all would impose from the first day what the attack can do at its worst. So the rule stays.
 
