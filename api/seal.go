@@ -43,6 +43,7 @@ type Seal struct {
 type Report struct {
 	Key       chain.PublicKey `json:"key"`
 	Pledged   uint64          `json:"pledged"`
+	Epoch     chain.Epoch     `json:"epoch"`
 	Signature chain.Signature `json:"signature"`
 }
 

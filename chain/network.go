@@ -14,10 +14,12 @@ type Genesis struct {
 	Validators []PublicKey `json:"validators"`
 	// BeginsIn is the version of the protocol in epoch 0, or 0 for FirstProtocol.
 	BeginsIn Protocol `json:"protocol,omitzero"`
+	// BeginBy, if not 0, is the time from which validators refuse a first start. Founders that have been rebuilt hold just what new ones do.
+	BeginBy Expiry `json:"begin_by,omitzero"`
 	// Accounts is the number of opening accounts, and Supply the sum of their balances.
 	Accounts uint64 `json:"accounts"`
 	Supply   Amount `json:"supply"`
-	// FileHash is the plain SHA-256 of the file that lists them, and AccountsHash covers FileHash, BeginsIn and Unit.
+	// FileHash is the plain SHA-256 of the file that lists them, and AccountsHash covers FileHash, BeginsIn, Unit and BeginBy.
 	// A genesis that names no version has the file's hash in AccountsHash. [Genesis.WithFile] sets both.
 	AccountsHash Hash `json:"accounts_hash"`
 	FileHash     Hash `json:"file_hash,omitzero"`
@@ -39,6 +41,9 @@ func (g Genesis) WithFile(sum Hash) Genesis {
 		covered := be.AppendUint32(sum[:], uint32(g.BeginsIn))
 		if g.Unit != 0 {
 			covered = be.AppendUint64(covered, uint64(g.Unit))
+		}
+		if g.BeginBy != 0 {
+			covered = be.AppendUint32(covered, uint32(g.BeginBy))
 		}
 		g.AccountsHash, g.FileHash = TagGenesis.Sum(covered), sum
 	}
@@ -88,6 +93,9 @@ func NewNetwork(g Genesis) (*Network, error) {
 		return nil, fmt.Errorf("the chain began in version %d of the protocol, and this build implements only up to %d. Upgrade it", g.BeginsIn, LatestProtocol)
 	}
 	first := &Committee{Protocol: max(g.BeginsIn, FirstProtocol), inherited: g.InheritedSlot()}
+	if g.BeginBy != 0 && !first.Protocol.Rules().DatedGenesis {
+		return nil, fmt.Errorf("in version %d of the protocol a genesis has no last day to begin", first.Protocol)
+	}
 	if g.Unit != 0 && !first.Protocol.Rules().Units {
 		return nil, fmt.Errorf("in version %d of the protocol a currency has no smallest unit", first.Protocol)
 	} else if err := CheckUnit(max(g.Unit, 1)); err != nil {

@@ -54,6 +54,8 @@ type Rules struct {
 	Seals bool
 	// MinorityWaivers says that every node and client can read a [MinorityWaiver].
 	MinorityWaivers bool
+	// DatedGenesis says that a chain which begins in the version may have a [Genesis.BeginBy].
+	DatedGenesis bool
 	// RevocationCancelsGuardian says that when an account loses an owner key, a pending change of its guardian is cancelled.
 	RevocationCancelsGuardian bool
 	// BoundsReservesByOthers says that [MaxReservesByLimitedKey] also binds a payment that adds to another account's records, as a capture can.
@@ -118,6 +120,7 @@ var rules = [...]Rules{
 		Units:                     true,
 		Seals:                     true,
 		MinorityWaivers:           true,
+		DatedGenesis:              true,
 		OneHistory:                true,
 		RequestsPaidOnce:          true,
 		Payouts:                   true,

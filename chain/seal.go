@@ -209,7 +209,8 @@ func (h *Header) hashAt(seq uint64, path *Ancestor) (Hash, bool) {
 	return Hash{}, false
 }
 
-// ReportDigest returns what a validator of an ended chain signs to say that it has helped to seal no block after this seq.
-func ReportDigest(chainID Hash, pledged uint64) Hash {
-	return TagReport.Sum(chainID[:], be.AppendUint64(nil, pledged))
+// ReportDigest returns what a validator of an ended chain signs to say that it has helped to seal no block after this seq, and has handed over to no committee after this one.
+func ReportDigest(chainID Hash, pledged uint64, latest *Committee) Hash {
+	begunBy := latest.BegunBy()
+	return TagReport.Sum(chainID[:], be.AppendUint64(nil, pledged), begunBy[:])
 }

@@ -12,8 +12,8 @@ The survivor's last vote was either locked by the lost majority, or overruled. I
 
 ## A second successor, from copies of the keys
 
-The keys' notes and the ended nodes each refuse a second. It takes copies of a quorum's keys without their notes, and two exports before either is announced.
-A successor could need the signatures of most of the ended validators, each of which signs once. But a successor is for the case that most of them are lost.
+A successor now [begins only once the ended nodes have taken it](bugs/two-successors-double-the-money.md). That leaves the case in which none is left, or none that is asked has seen the first.
+Nothing then knows of the first but the keys' notes, and a copy of a key has none.
 
 ## An end by retired operators
 
@@ -22,7 +22,7 @@ A deadline does not help either, since retired keys can sign anew. A node drops 
 
 ## A second first start
 
-A review proposed a last day for `--first` in the genesis. It would protect no existing chain, whose id covers its genesis, nor the first days of a new one, and it trusts the clocks.
+A genesis now has [a last day for `--first`](bugs/first-start-never-expires.md). Before it, rebuilt founders and new ones hold and hear the same.
 [The emptied founder's case](bugs/known-removed-founder-refills-the-others.md) follows from this one.
 
 ## Most disks of a restart, or beside newcomers, are lost

@@ -124,7 +124,7 @@ func (f fault) applyFurther(ctx context.Context, entry *record.Entry, minority [
 		f.start(slices.Concat(readers, f.order[len(minority):len(minority)+1])...)
 		Sleep(ctx, f.length)
 		f.start(f.order[len(minority)+1:]...)
-		f.resume(ctx, fmt.Sprint("--epoch=", f.epoch))
+		f.resume(ctx, fmt.Sprint("--epoch=", f.epoch), "--at-least=0")
 	case "long-absence": // those who return need a snapshot, and are killed while they fetch it
 		absent := slices.Concat(minority, readers[:len(readers)/2])
 		f.restart(ctx, "data", 65*time.Second, absent...)

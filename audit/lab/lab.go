@@ -65,8 +65,8 @@ func Start(ctx context.Context, binary, dir string, validators, readers int, opt
 }
 
 // resume gives the order for a cold start, as an operator would.
-func (l *Lab) resume(ctx context.Context, order string) {
-	if output, err := exec.CommandContext(ctx, l.binary, "resume", order, "--timeout", "2m", "--data", l.path(0, "data")).CombinedOutput(); err != nil {
+func (l *Lab) resume(ctx context.Context, order ...string) {
+	if output, err := exec.CommandContext(ctx, l.binary, append([]string{"resume", "--timeout", "2m", "--data", l.path(0, "data")}, order...)...).CombinedOutput(); err != nil {
 		l.note(fmt.Errorf("kestrel resume: %w: %s", err, output))
 	}
 }

@@ -4,15 +4,18 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"kestrel/api"
 	"kestrel/chain"
 	"kestrel/internal/state/actfile"
 	"kestrel/internal/state/genesis"
+	"kestrel/internal/state/replica"
 )
 
 type draftEndCommand struct {
@@ -58,7 +61,7 @@ func (s *actSubmitCommand) tellEachSigned(ctx context.Context, out io.Writer, ac
 	})
 }
 
-// submitSuccessor gives each node of the ended chain the genesis that the act lies beside.
+// submitSuccessor gives each node of the ended chain the genesis that the act lies beside. Each takes only one successor, so it may be begun once most have.
 func (s *actSubmitCommand) submitSuccessor(ctx context.Context, out io.Writer, act *chain.Act) error {
 	successor, err := genesis.LoadNetwork(filepath.Dir(s.File))
 	if err == nil && (successor.Parent == nil || successor.Parent.Act.Digest() != act.Digest()) {
@@ -71,9 +74,23 @@ func (s *actSubmitCommand) submitSuccessor(ctx context.Context, out io.Writer, a
 	if err != nil {
 		return err
 	}
-	return s.tellEach(ctx, out, "knows the successor", func(ctx context.Context, url string) error {
-		return s.call(ctx, url, api.MethodEnd, api.EndParams{Genesis: text}, nil)
+	var took, rivalled atomic.Int64
+	err = s.tellEach(ctx, out, "knows the successor", func(ctx context.Context, url string) error {
+		err := s.call(ctx, url, api.MethodEnd, api.EndParams{Genesis: text}, nil)
+		if err == nil {
+			took.Add(1)
+		} else if strings.Contains(err.Error(), replica.ErrSecondSuccessor.Error()) {
+			rivalled.Add(1)
+		}
+		return err
 	})
+	switch {
+	case rivalled.Load() > 0:
+		return exitError{errors.New("the ended chain has another successor, so this one cannot be begun"), exitDeclined}
+	case 2*int(took.Load()) > len(s.Node):
+		return errors.Join(err, genesis.AllowBeginning(filepath.Dir(s.File), genesis.BeginWithin))
+	}
+	return err
 }
 
 // tellEach says which nodes took a notice, and fails unless all did.

@@ -79,6 +79,9 @@ func (c *exportCommand) Run(ctx context.Context, out io.Writer) (err error) {
 	act, err := parent.SaveSuccessor(c.Dir, func(inheritance io.Writer) (*chain.Network, error) {
 		return source.Draft(successor.Terms{End: end.Act, Appointments: appointments, Validators: c.Validators, Nonce: newNonce()}, inheritance)
 	})
+	if err == nil && c.Alone { // no node is left to announce it to
+		err = genesis.AllowBeginning(c.Dir, genesis.BeginWithin)
+	}
 	if err != nil {
 		return err
 	}

@@ -2,9 +2,11 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"kestrel/chain"
 	"kestrel/internal/state/genesis"
@@ -19,6 +21,7 @@ type genesisCommand struct {
 	Currency   string            `default:"XXX" placeholder:"CODE" help:"The currency's code, such as EUR (default: ${default}, which is none)."`
 	Unit       smallestUnit      `placeholder:"AMOUNT" help:"The smallest amount that can be paid (default: the currency's in ISO 4217, such as 0.01 for EUR, or else 0.000001)."`
 	Protocol   chain.Protocol    `placeholder:"VERSION" help:"The version of the protocol in which the chain begins (default: the latest)."`
+	BeginBy    time.Time         `format:"2006-01-02" placeholder:"DATE" help:"The chain must be begun before this day, in UTC, so that rebuilt validators cannot begin it again later. It goes into the chain id (default: a week from today)."`
 	reserveFlags
 	JSON bool `help:"Print JSON."`
 }
@@ -30,7 +33,7 @@ type reserveFlags struct {
 }
 
 func (*genesisCommand) Help() string {
-	return "It takes no secrets. The same inputs always give the same chain id, so every operator can build the genesis and compare."
+	return "It takes no secrets. The same inputs always give the same chain id, so every operator can build the genesis and compare. For that, agree on --begin-by."
 }
 
 func (c *genesisCommand) Run(out io.Writer) error {
@@ -54,6 +57,16 @@ func (c *genesisCommand) Run(out io.Writer) error {
 	if terms.Unit = chain.Amount(c.Unit); c.Unit == 0 && terms.BeginsIn.Rules().Units {
 		terms.Unit = usualUnit(c.Currency)
 	}
+	if c.BeginBy.IsZero() && terms.BeginsIn.Rules().DatedGenesis {
+		c.BeginBy = time.Now().Add(genesis.BeginWithin).Truncate(24 * time.Hour)
+	}
+	deadline := ""
+	if !c.BeginBy.IsZero() {
+		if terms.BeginBy = chain.Expiry(c.BeginBy.Unix()); terms.BeginBy == 0 || int64(terms.BeginBy) != c.BeginBy.Unix() {
+			return exitError{errors.New("--begin-by must be a day from 1971 to 2105"), exitUsage}
+		}
+		deadline = "begin by    " + c.BeginBy.UTC().Format(time.DateOnly) + "\n"
+	}
 	g, err := genesis.Build(terms, accounts)
 	if err != nil {
 		return err
@@ -67,5 +80,5 @@ func (c *genesisCommand) Run(out io.Writer) error {
 	n := g.Network
 	return show(out, c.JSON, map[string]any{"chain_id": n.ID, "genesis": n.Genesis},
 		fmt.Sprintf("chain id    %v\nvalidators  %d\noperators   %d\naccounts    %d\nsupply      %v %s\nunit        %v\nreserve     %v, beyond %d new accounts a day\n",
-			n.ID, n.Size(), len(n.Operators), n.Accounts, n.Supply, n.Currency, max(n.Unit, 1), n.Reserve, n.FreeAccountsPerDay))
+			n.ID, n.Size(), len(n.Operators), n.Accounts, n.Supply, n.Currency, max(n.Unit, 1), n.Reserve, n.FreeAccountsPerDay)+deadline)
 }

@@ -285,6 +285,11 @@ func TestAGenesisIsAssembledFromPublicFacts(t *testing.T) {
 	o.write("accounts.csv", accounts("address,balance\nB, 100\nA,100.00\n"))
 	o.expect(strings.Replace(line, "again", "first", 1)+" --protocol 1", o.Genesis.Network.ID.String())
 	latest := chaintest.NewNetworkIn(chain.LatestProtocol, len(o.ValidatorKeys), len(o.AccountKeys), 0)
-	o.expect(line, latest.Genesis.Network.ID.String())
+	terms := latest.Genesis.Network.Genesis
+	terms.BeginBy = 1893456000
+	dated, err := chain.NewNetwork(terms.WithFile(terms.FileHash))
+	succeed(t, err)
+	o.expect(line+" --begin-by 2030-01-01 --protocol 3", "no last day")
+	o.expect(line+" --begin-by 2030-01-01", dated.ID.String())
 	o.expect(line, "exists")
 }

@@ -76,7 +76,7 @@ func (c *validatorCommand) Run(ctx context.Context) error {
 		return validator.Run(ctx, validator.Config{
 			Settings: s, Key: key, Join: c.Join, NextKey: nextKey(keyfile.Next(c.Key), s.Log), PeerListen: c.PeerListen, Peers: c.Peers, RuntimeDir: cmp.Or(c.RuntimeDir, validator.DefaultRuntimeDir()),
 			RecordPrefix: filepath.Join(recordDir, filepath.Base(c.Key)), ClockDrift: chaintime.PPM(c.ClockDrift), MaxClockJump: c.MaxClockJump,
-			Archives: c.Archives, ArchiveCredentials: credentials,
+			Archives: c.Archives, ArchiveCredentials: credentials, MayBegin: func() error { return s.Genesis.CheckBeginning(c.Genesis) },
 		})
 	})
 }

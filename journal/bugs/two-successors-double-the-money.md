@@ -6,8 +6,10 @@
 
 **Cause.** `act sign` remembered nothing, and only the ended nodes refused a second successor.
 
-**Fix.** `act sign` notes the successor beside the key before it saves the signature, and refuses another for that chain. Two quorums share a key. Asking the ended nodes at the successor's first start was rejected, since none may be left.
+**Fix.** `act sign` notes the successor beside the key before it saves the signature, and refuses another for that chain. Two quorums share a key.
+A copy of the key lacks that note. So a successor's first start also needs a file that `act submit` writes, once most of the named nodes have taken it and none knows of another.
+To derive the successor's id from the end would be worse: two exports with different validators would then be a fork under one id.
 
-**Cost.** A small file for each key and ended chain. A copy of the key without that file can still sign a second.
+**Cost.** A small file for each key and ended chain. A successor must be announced before it begins. With `--alone` no node is left to ask, so copies of the keys can still begin a second.
 
-**Test.** `TestAKeySignsOneSuccessorOfAChain`.
+**Test.** `TestAKeySignsOneSuccessorOfAChain` and `TestOnlyTheSuccessorThatTheEndedNodesTakeCanBeBegun`.

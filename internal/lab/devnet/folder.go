@@ -149,6 +149,9 @@ func (f *folder) prepare(ctx context.Context, config Config) (*genesis.Genesis, 
 		return nil, fmt.Errorf("%s holds another network: %q, with %d validators, and %s in %d accounts",
 			f.path, has.Name, has.Size(), has.Supply, has.Accounts)
 	}
+	if f.fresh {
+		return g, genesis.AllowBeginning(f.genesis(), genesis.BeginWithin)
+	}
 	return g, nil
 }
 

@@ -17,7 +17,9 @@ func resumeAfterPowerCut(t *testing.T, book *runbook, validators []*host, reader
 		h.start("validator")
 	}
 	expectExit(t, book, validators[1], "kestrel resume --epoch 0 --data /var/lib/kestrel/validator", "1", "the disks are not of epoch 0")
-	book.steps[step] = "EPOCH=" + epoch + "\n" + book.steps[step]
+	expectExit(t, book, validators[1], "kestrel resume --data /var/lib/kestrel/validator --epoch "+epoch, "1", "Add --at-least")
+	locked := strings.TrimSpace(reader.run(book.steps[variables] + `kestrel status --json --node "$SELF" > status.json 2> /dev/null || true; jq -e .locked.seq status.json`))
+	book.steps[step] = "EPOCH=" + epoch + " LOCKED=" + locked + "\n" + book.steps[step]
 	if said := book.follow(step, validators[1])[0]; said != "The chain is running.\n" {
 		t.Errorf("the command says %q", said)
 	}

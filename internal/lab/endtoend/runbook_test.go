@@ -79,6 +79,7 @@ func TestRunbook(t *testing.T) {
 
 	book.follow("Make a key", validators...)
 	book.follow("Make an operator's key", validators...)
+	book.steps["Assemble the genesis"] = "BEGIN_BY=" + time.Now().AddDate(0, 0, 3).Format(time.DateOnly) + "\n" + book.steps["Assemble the genesis"]
 	if printed := slices.Compact(book.follow("Assemble the genesis", hosts...)); len(printed) != 1 {
 		t.Fatalf("the hosts disagree on the genesis: %q", printed)
 	}

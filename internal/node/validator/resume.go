@@ -94,6 +94,11 @@ func answerOrder(ctx context.Context, data string, decide func(context.Context, 
 
 // resume gives the core an order, unless the context ends first.
 func (n *node) resume(ctx context.Context, order recovery.Order) (orderAnswer, error) {
+	if order.First && n.MayBegin != nil {
+		if err := n.MayBegin(); err != nil {
+			order.Closed = err.Error()
+		}
+	}
 	return ask(ctx, &n.mailbox, func() (orderAnswer, error) {
 		if err := ctx.Err(); err != nil {
 			return orderAnswer{}, err

@@ -14,6 +14,7 @@ import (
 	"kestrel/chain"
 	"kestrel/internal/lab/memnet"
 	"kestrel/internal/protocol/recovery"
+	"kestrel/internal/state/genesis"
 )
 
 // shortLifetime stands for the 15 minutes of a marker.
@@ -231,4 +232,45 @@ func TestDamagedProgressIsIgnored(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRebuiltFoundersDoNotBeginAGenesisWhoseDayHasPassed(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		folder := t.TempDir()
+		must(0, genesis.AllowBeginning(folder, time.Minute))
+		n := newNetworkIn(t, t.TempDir(), 1, func(_ int, config *Config) {
+			config.MayBegin = func() error { return config.Genesis.CheckBeginning(folder) }
+		})
+		n.pay(0, 0)
+		n.stop(0)
+		time.Sleep(time.Minute)
+		n.members[0].dir = t.TempDir()
+		n.boot(0)
+		n.expectOrderFails(recovery.Order{First: true}, "had to be begun by")
+	})
+}
+
+func TestChainTimeStandsStillInAStopOnlyIfTheDiskIsRetired(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		ahead := 4 * time.Second
+		n := newNetworkIn(t, t.TempDir(), 1, func(_ int, config *Config) {
+			by := ahead
+			config.WallClock = func() time.Time { return time.Now().Add(by) }
+		})
+		ahead = 0
+		for _, retired := range []bool{false, true} {
+			n.stop(0)
+			if time.Sleep(6 * time.Second); retired {
+				n.check(RetireDisk(n.members[0].dir))
+			}
+			n.start(0)
+			n.resume(recovery.Order{})
+			time.Sleep(2 * time.Second)
+			var block api.Block
+			n.check(n.members[0].Call(t.Context(), api.MethodBlock, nil, &block))
+			if now := chain.SlotAt(time.Now()); (block.Slot <= now) != retired {
+				t.Errorf("with a retired disk: %t, the chain is in slot %d at %d", retired, block.Slot, now)
+			}
+		}
+	})
 }

@@ -44,6 +44,8 @@ type Config struct {
 	NextKey func() (key chain.PrivateKey, ok bool)
 	// Join says that the validator is about to be added, so that a key without a seat is no sign of a mistake.
 	Join bool
+	// MayBegin, if not nil, fails unless the order for a first start may be taken now.
+	MayBegin func() error
 	// PeerListen is where the other validators connect, and Peers is where each validator
 	// of the genesis listens, in its order. An address on the chain takes precedence.
 	PeerListen string

@@ -454,18 +454,21 @@ func TestAnOrderLeavesTheReadNodesTimeToReachTheLastValidator(t *testing.T) {
 	c.expectProgress()
 }
 
-func TestAReadNodesOldLockPassesForNoRecord(t *testing.T) {
+// A read node that was restored too shows nothing, and nor do the hosts' own records.
+func TestAnOrderThatIsCheckedAgainstNothingIsRefused(t *testing.T) {
 	t.Parallel()
-	c := latestCluster(t, 3)
-	backups := []*store.Memory{c.nodes[0].memory.Clone(), c.nodes[1].memory.Clone()}
-	c.run(time.Second)
-	lock := c.nodes[2].Replica.LatestLock().Certificate
-	c.run(time.Second)
-	c.wire = nil
-	for v, backup := range append(backups, c.nodes[2].memory.Clone()) {
-		c.start(chain.Validator(v), backup).Replica.Forks().NoteAhead(lock)
+	for _, recorded := range []uint64{0, 1} {
+		c := latestCluster(t, 3)
+		backups := []*store.Memory{c.nodes[0].memory.Clone(), c.nodes[1].memory.Clone()}
+		c.run(time.Second)
+		lock := c.nodes[2].Replica.LatestLock().Certificate
+		c.run(time.Second)
+		c.wire, c.onceLocked = nil, recorded
+		for v, backup := range append(backups, c.nodes[2].memory.Clone()) {
+			c.start(chain.Validator(v), backup).Replica.Forks().NoteAhead(lock)
+		}
+		c.run(recovery.ReaderTime + time.Second)
+		err := c.nodes[2].Resume(recovery.Order{Unchecked: true, Settled: recovery.ReaderTime})
+		c.expect(errors.Is(err, recovery.ErrRefused), "the order gets %v", err)
 	}
-	c.run(recovery.ReaderTime + time.Second)
-	err := c.nodes[2].Resume(recovery.Order{SameHosts: true, Settled: recovery.ReaderTime})
-	c.expect(errors.Is(err, recovery.ErrRefused), "the order gets %v", err)
 }

@@ -50,29 +50,11 @@ func (c *coldStart) MarkerLifetime() time.Duration { return c.host.Lifetime(c.Ne
 // NoteConsent is called when the validator has signed its consent to a restart.
 func (c *coldStart) NoteConsent(act chain.Hash) { c.consented = act }
 
-// Report returns what to tell the peers. They take any OnceLocked for a sign that the host has its record.
-// So a host without one passes a read node's lock on only while that is news.
-func (e *Election) Report() recovery.Report {
-	report := e.report()
-	if report.OnceLocked == 0 || e.host.OnceLocked != 0 || e.log.Trust != chainlog.DiskUnproven {
-		return report
-	}
-	last, longest := e.log.Durable().Last, report
-	for v, p := range e.credible() {
-		if p.Term.Epoch() == e.Network.Epoch && p.Last.Compare(last) > 0 {
-			last, longest = p.Last, e.peers.reports[v]
-		}
-	}
-	if report.OnceLocked <= longest.Head && longest.Locked > e.Network.Base.Seq {
-		report.OnceLocked = 0
-	}
-	return report
-}
-
 // OnceLocked returns the latest lock that our record or a read node has shown.
-func (c *coldStart) OnceLocked() uint64 { return c.report().OnceLocked }
+func (c *coldStart) OnceLocked() uint64 { return c.Report().OnceLocked }
 
-func (c *coldStart) report() recovery.Report {
+// Report returns what to tell the peers.
+func (c *coldStart) Report() recovery.Report {
 	ending := c.log.Replica.Head().Ending()
 	report := recovery.Report{
 		Head: c.log.Head().Seq, Locked: c.log.Locked().Seq, Ordered: c.ordered, FrozenFor: c.Freeze.Left(c.Now),

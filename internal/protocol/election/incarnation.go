@@ -197,7 +197,12 @@ func (e *Election) hearReceipt(from chain.Validator, r Receipt) {
 		if e.knownTo[from] = true; e.log.Trust == chainlog.DiskEmpty && e.predatesEpoch(e.FirstKeySince, from, r.EpochAge) {
 			e.log.Trust = chainlog.DiskProven
 		}
-		e.undivided.newKey = e.undivided.newKey || e.predatesEpoch(e.UnpledgedSince, from, r.EpochAge)
+		// If only its host is, another may have had the seat between two processes. So the disk may be old, but is not lost.
+		if e.predatesEpoch(e.UnpledgedSince, from, r.EpochAge) {
+			if e.undivided.newKey = true; e.host.OnceLocked == 0 {
+				e.log.Trust = max(e.log.Trust, chainlog.DiskUnproven)
+			}
+		}
 	case r.Verdict == Superseded && e.detector.Peers[from].Live:
 		e.Logger.Warn("another machine may have run this validator since this disk was last used, so it counts as an old copy", "witness", from)
 		e.DistrustDisk()

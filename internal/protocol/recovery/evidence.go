@@ -157,11 +157,6 @@ func (e Evidence) lostDisks() []chain.Validator {
 	return e.formerVoters().list(func(w Witness) bool { return w.Trust.Lost() })
 }
 
-// unrecordedDisks returns those too for which nothing would show an old copy.
-func (e Evidence) unrecordedDisks() []chain.Validator {
-	return e.formerVoters().list(func(w Witness) bool { return w.Trust.Lost() || w.Trust < chainlog.DiskProven && w.OnceLocked == 0 })
-}
-
 // formerVoters leaves out the newcomers, until their epoch locks a block. They have had nothing to lose.
 func (e Evidence) formerVoters() Evidence {
 	begun := slices.ContainsFunc(e.Witnesses, func(w Witness) bool { return max(w.Locked, w.OnceLocked) > e.Network.Base.Seq })

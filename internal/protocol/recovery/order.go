@@ -21,8 +21,10 @@ type Order struct {
 	Epoch chain.Epoch
 	// AtLeast, if not 0, is the seq of a partial block that is known to have been locked.
 	AtLeast uint64
-	// SameHosts says that the disks are where they were. A host without a record contradicts that: its disk may be a backup of any age.
-	SameHosts bool
+	// Unchecked says that the operator has given no AtLeast. Hosts that were restored whole hold just what hosts do that lost power, so only that shows a loss.
+	Unchecked bool
+	// Closed says why the genesis may not be begun now, or is empty. The validator sets it.
+	Closed string `json:"-"`
 	// NewKeysNeverRan says that the validators to which a restart of the chain gave new keys have never been started with those.
 	NewKeysNeverRan bool
 	// Settled is how long the validators must have been in touch. The read nodes, which may have locked more, need that time to reach them.
@@ -56,9 +58,11 @@ func (e Evidence) Check(order Order) error {
 		return fmt.Errorf("%w: no validator knows of any block. Only if this network has never run, use --first", ErrRefused)
 	case order.AtLeast > wait.LongestLog:
 		return fmt.Errorf("%w: the longest log ends at partial block %d, before %d. %s", ErrRefused, wait.LongestLog, order.AtLeast, lossAdvice)
-	case order.SameHosts && len(e.unrecordedDisks()) >= e.Network.Quorum():
-		return fmt.Errorf("%w: validators [%s] are a majority, and have no data or nothing in record-dir, so their disks may be backups of any age. "+
-			"Add --at-least with the highest locked.seq of any read node, or reach the present validators if those have been changed since", ErrRefused, List(e.unrecordedDisks()))
+	case order.First && order.Closed != "":
+		return fmt.Errorf("%w: %s", ErrRefused, order.Closed)
+	case order.Unchecked:
+		return fmt.Errorf("%w: nothing on these hosts can show that they were not restored from backups. Add --at-least with the highest locked.seq "+
+			"that a read node, or your monitoring, has seen. If there is neither, and no disk or host has been restored, give --at-least 0", ErrRefused)
 	case len(wait.NewKeys) > 0 && !order.NewKeysNeverRan: // Old copies of the other disks would not show that the epoch has begun.
 		return errors.New(wait.Describe(e.Network))
 	case e.InTouchFor < order.Settled:

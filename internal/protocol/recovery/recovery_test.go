@@ -116,16 +116,3 @@ func FuzzReport(f *testing.F) {
 		}
 	})
 }
-
-func TestAnOrderForTheSameHostsIsRefusedIfMostHaveNoRecord(t *testing.T) {
-	e := disks{empty: 5, unproven: 30, proven: 5}.ofForty(chain.LatestProtocol)
-	for i := range 14 {
-		e.Witnesses[5+i].OnceLocked = 99
-	}
-	if err := e.Check(Order{SameHosts: true}); !errors.Is(err, ErrRefused) || e.Check(Order{AtLeast: 99}) != nil {
-		t.Errorf("21 disks that are empty or on new hosts give %v", err)
-	}
-	if e.Witnesses[20].OnceLocked = 99; e.Check(Order{SameHosts: true}) != nil {
-		t.Error("20 such disks are refused")
-	}
-}

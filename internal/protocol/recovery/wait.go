@@ -84,14 +84,14 @@ func (w Wait) describeReason(network *chain.Network) string {
 	case w.Because == DisksLost, w.Because == BlocksLost:
 		return w.describeLoss()
 	case w.Because == ChangeUnderWay:
-		return fmt.Sprintf("the chain stopped during a change of validators. Keep them running for %v, and then run 'kestrel resume --epoch N'. Count that change only if you saw it take effect",
+		return fmt.Sprintf("the chain stopped during a change of validators. Keep them running for %v, and then run 'kestrel resume --epoch N --at-least SEQ'. Count that change only if you saw it take effect",
 			network.Protocol.Rules().MarkerLifetime)
 	case len(w.NewKeys) > 0:
 		return fmt.Sprintf("waiting for validators [%s], which have new keys since the restart of the chain, and may hold final blocks that nobody in touch remembers. "+
-			"Bring them back. Only if they have never run with those keys, run 'kestrel resume --epoch N --new-keys-never-ran' at one validator", List(w.NewKeys))
+			"Bring them back. Only if they have never run with those keys, run 'kestrel resume --epoch N --at-least SEQ --new-keys-never-ran' at one validator", List(w.NewKeys))
 	}
 	return fmt.Sprintf("this is a cold start: all validators are in touch, but validators [%s] cannot show that their disks are current. "+
-		"Run 'kestrel resume --epoch N' at one validator. Take N from the operators' own record of the last change of validators, and not from a node", List(w.Unsure))
+		"Run 'kestrel resume --epoch N --at-least SEQ' at one validator. Take N from the operators' own record of the last change of validators, and not from a node", List(w.Unsure))
 }
 
 func (w Wait) describeLoss() string {

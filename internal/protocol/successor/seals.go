@@ -32,7 +32,8 @@ func ReportOf(network *chain.Network, seals *api.Seal) Report {
 		}
 	}
 	for _, signed := range seals.Reports {
-		if signed.Pledged <= report.Highest().Seq && signed.Key.Verify(chain.ReportDigest(network.ID, signed.Pledged), signed.Signature) {
+		latest := network.CommitteeOf(signed.Epoch)
+		if latest != nil && signed.Pledged <= report.Highest().Seq && signed.Key.Verify(chain.ReportDigest(network.ID, signed.Pledged, latest), signed.Signature) {
 			report.Keys = append(report.Keys, signed.Key)
 		}
 	}

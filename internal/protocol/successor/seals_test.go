@@ -34,3 +34,22 @@ func TestOnlyASignedReportWithItsPledgesCountsForASeat(t *testing.T) {
 		}
 	}
 }
+
+// The next epoch may have sealed, on the handover of a validator that has no pledges of it.
+func TestAReportCountsOnlyWithTheEpochsThatItsSignerKnows(t *testing.T) {
+	network := chaintest.NewNetworkIn(chain.LatestProtocol, 3, 4, 1000)
+	node := network.NewNode(replica.Options{})
+	node.ChangeValidators(network.Rekey(1))
+	if err := node.EndChain(); err != nil {
+		t.Fatal(err)
+	}
+	answer := &api.Seal{Reports: node.Seals().SignReports(network.ValidatorKeys[:1])}
+	if len(successor.ReportOf(node.Network(), answer).Keys) != 1 {
+		t.Error("the whole report does not count")
+	}
+	for _, claimed := range []chain.Epoch{1, 0} {
+		if answer.Reports[0].Epoch = claimed; len(successor.ReportOf(node.Network().Until(0), answer).Keys) != 0 {
+			t.Errorf("without its last epoch, it counts as one of epoch %d", claimed)
+		}
+	}
+}

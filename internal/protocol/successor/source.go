@@ -92,7 +92,7 @@ func (s *Source) Draft(terms Terms, inheritance io.Writer) (*chain.Network, erro
 	}
 	root, _ := manifest.Root(s.Base().Hash)
 	next := parent.Genesis
-	next.Unit = governance.Unit
+	next.Unit, next.BeginBy = governance.Unit, 0
 	next = next.InVersion(max(parent.Protocol, oldestProtocol)) // Only the operators switch, since that can shut programs out.
 	next.Validators, next.Operators = terms.Validators, operators
 	next.Supply, next.Reserve, next.FreeAccountsPerDay = governance.Supply, governance.Reserve, governance.FreeAccountsPerDay

@@ -76,7 +76,7 @@ func assemble(terms chain.Genesis, rows []byte) (*Genesis, error) {
 	return &Genesis{Network: network, Opening: opening}, nil
 }
 
-// Save writes the genesis into a folder, which it creates if need be.
+// Save writes the genesis into a folder, which it creates if need be. Unless it is dated or a successor's, it may be begun for BeginWithin.
 func (g *Genesis) Save(dir string) error {
 	text, err := json.MarshalIndent(g.Network.Genesis, "", "  ")
 	if err != nil {
@@ -87,6 +87,11 @@ func (g *Genesis) Save(dir string) error {
 	}
 	if err := replaceFile(filepath.Join(dir, accountsFile), g.Opening.Rows()); err != nil {
 		return err
+	}
+	if g.Network.Parent == nil && g.Network.BeginBy == 0 {
+		if err := AllowBeginning(dir, BeginWithin); err != nil {
+			return err
+		}
 	}
 	return replaceFile(filepath.Join(dir, networkFile), append(text, '\n'))
 }

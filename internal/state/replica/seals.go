@@ -189,9 +189,9 @@ func (s *Seals) SignReports(keys []chain.PrivateKey) (reports []api.Report) {
 	if s.replica.Ending().End() == nil {
 		return nil
 	}
-	pledged := max(s.Latest().Seq(), s.Pledges().Seq())
+	pledged, network := max(s.Latest().Seq(), s.Pledges().Seq()), s.replica.Network()
 	for _, key := range keys {
-		reports = append(reports, api.Report{Key: key.Public(), Pledged: pledged, Signature: key.Sign(chain.ReportDigest(s.replica.Network().ID, pledged))})
+		reports = append(reports, api.Report{Key: key.Public(), Pledged: pledged, Epoch: network.Epoch, Signature: key.Sign(chain.ReportDigest(network.ID, pledged, network.Committee))})
 	}
 	return reports
 }

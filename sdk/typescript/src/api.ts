@@ -60,6 +60,8 @@ export interface Genesis {
   file_hash?: Hex;
   /** The currency's first smallest unit, if it has one. `accounts_hash` covers it too. */
   unit?: Amount;
+  /** The Unix time from which validators refuse a first start, if there is one. `accounts_hash` covers it too. */
+  begin_by?: number;
   /** The code of the money, such as "EUR". */
   currency: string;
   /** The first values of those in `Governance`. */

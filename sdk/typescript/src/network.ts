@@ -59,7 +59,8 @@ export class Network {
     }
     const { protocol = 1, file_hash = accounts_hash } = genesis;
     const covered = [bytes32(file_hash), u32(protocol), ...(genesis.unit ? [millionths(genesis.unit)] : [])];
-    if (("protocol" in genesis || genesis.unit) && toHex(hash(Tag.genesis, ...covered)) !== accounts_hash) {
+    if (genesis.begin_by) covered.push(u32(genesis.begin_by));
+    if (("protocol" in genesis || covered.length > 2) && toHex(hash(Tag.genesis, ...covered)) !== accounts_hash) {
       throw new MalformedError("the genesis's accounts_hash does not cover its protocol and file_hash");
     }
     if (protocol > LATEST_PROTOCOL) throw new OutdatedError(protocol);

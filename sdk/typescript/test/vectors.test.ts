@@ -201,3 +201,15 @@ test("a record and a balance's held part are proven, and no part of their proofs
   assert.deepEqual(sdk.verifyBalance(network, payer.address, balance_proof), proven);
   assert.throws(() => sdk.verifyBalance(network, balance_proof.page[0].address, balance_proof), sdk.ProofError);
 });
+
+test("a genesis's id covers the day by which it must be begun", () => {
+  const dated: sdk.Genesis = {
+    ...network.genesis,
+    protocol: 4,
+    begin_by: 1893456000,
+    file_hash: toHex(new Uint8Array(32)),
+    accounts_hash: "0x24a9459f4dda58a33f72f24ca2c17c00099c41a47572104519d26bcf06ea05e6",
+  };
+  assert.notEqual(new sdk.Network(dated).chainId, network.chainId);
+  assert.throws(() => new sdk.Network({ ...dated, begin_by: 1893456001 }), sdk.MalformedError);
+});
