@@ -1,13 +1,13 @@
 # What recovery still cannot do
 
 0.2.0 listed these limits. For each we looked for a refusal or a safer default, and staged it in a test that is expected to fail.
-The cures below were worked through against the code and those tests. None was built, unless it says so.
+Each section says which cures were built, and how they failed.
 
 ## A successor keeps an overruled vote
 
 The survivor's last vote was either locked by the lost majority, or overruled. Its folder is the same in both.
 
-- **Keep only its locks.** That loses final payments in the usual case, since almost every vote is locked within a round trip.
+- **Keep only its locks.** We built that. It cures this case, and fails `TestTheBaseIsTheLastVoteWhosePayersHaveAllSigned`. It would lose final payments in the usual case, since almost every vote is locked within a round trip.
 - **Refuse the export.** The ledger is then lost for good. It is refused already without `--few-reports`.
 
 ## A second successor, from copies of the keys
@@ -18,6 +18,7 @@ Nothing then knows of the first but the keys' notes, and a copy of a key has non
 ## An end by retired operators
 
 An empty node holds only the genesis, so to it they are the operators. An end could need a recent certificate, but a chain is ended when it makes none, and an old one proves nothing.
+We built a node that takes no end until it has locked a block. That cures the test, and fails `TestAValidatorThatMissedTheEndHearsOfItFromALaterGeneration`: an emptied validator no longer learns of a true end. Retired operators could also just give it an early block first.
 A deadline does not help either, since retired keys can sign anew. A node drops such an end once it gets the later history.
 
 ## A second first start
@@ -28,16 +29,31 @@ A genesis now has [a last day for `--first`](bugs/first-start-never-expires.md).
 ## Most disks of a restart, or beside newcomers, are lost
 
 Both leave a majority of the new committee with empty disks. That majority may have locked blocks by itself, and a process that has restarted cannot say that it did not.
-To go on would risk those under the same id. A successor keeps all that the survivors hold, so the refusal stays.
+
+- **A newcomer whose host is older than its seat has lost nothing.** That is [built](bugs/known-newcomers-and-two-lost-disks.md).
+- **Nor has a disk that was empty when the restart began.** That is [built](bugs/crash-strands-a-restart-that-had-begun.md) too.
+- **Believe any disk which shows that the restart's epoch never began.** We built that, and it ends the halt. But a backup from the halt shows the same. With the rule, `TestACopyFromBeforeARestartDoesNotShowThatItsEpochNeverBegan` locks two partial blocks at one seq.
+
+A successor keeps all that the survivors hold, so the refusal stays for the rest.
 
 ## One rule about witnesses
 
-The other halts all come from one doubt: another machine may have had the seat, with witnesses that are now out of reach.
+The other halts come from one doubt: another machine may have had the seat, with witnesses that are now out of reach.
+So we looked for a way to spread what witnesses know, after which a marker could count among any members. We added each rule to `model/recovery.pml`, together with `PROOF_CARRIES`:
+
+| rule | 3 to 5 | 5 to 3 | 4 to 3 |
+|---|---|---|---|
+| Every validator takes the sightings of absent seats from its peers. | forks | forks | forks |
+| The epoch's base carries the sightings of one of its voters, such as the proposer. | safe | safe | forks |
+| It carries those of all its voters. | safe, 633,153 states | safe, 10,602 | safe, 59,262 |
+
+Only the last is safe. It needs sightings in votes and in the proof of each epoch, and ends just one of the five halts, the short stop across a change. It is not in the code.
 
 - **A marker counts if its process voted in the round of the base.** That is [built](bugs/crashes-as-members-change-need-an-order.md).
-- **Count a majority of both the old and the new members.** It is safe, but does not end the halt in the tests: the validators that are missing are enough to have been that machine's witnesses.
-- **Pass receipts on through a third validator.** That would end the halt behind a cut link. It needs signed statuses, which is a new part of the protocol.
-- **Believe every marker.** That ends nearly all of them. The model's `NO_INCARNATIONS` and `PROOF_CARRIES` show it losing locks.
+- **Pass receipts on through a third validator.** That would end the halt behind a cut link. It is a new part of the protocol, and was not tried. The model cannot judge it, since all of a group hear each other there.
+- **Let half be enough.** The model's `HALF_PROVEN` loses a lock.
+- **Let whoever has rejoined stay so in the next epoch.** So does `ALWAYS_CARRY`.
+- **Believe every marker.** So does `NO_INCARNATIONS`.
 
 No automatic cold start is safe either. Hosts that rebooted hold what hosts from images hold, and `NO_ORDER` loses a lock.
 

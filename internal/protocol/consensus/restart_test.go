@@ -539,3 +539,47 @@ func TestCancellingARestartThatWasSentCostsNoFinalBlock(t *testing.T) {
 		c.expect((enter == len(kept)) != resumed, "resumed: %t, and %d enter the restart", resumed, enter)
 	}
 }
+
+// The three disks are just as in TestKnownIssueARestartIsStrandedIfMostOfItsDisksAreLostAndTheRestRestart.
+func TestACopyFromBeforeARestartDoesNotShowThatItsEpochNeverBegan(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept, removed := c.starveMajority()
+	restart := c.draftOrdinary(kept[0], 8, removed...)
+	c.expect(c.gatherConsents(restart, kept...) == len(kept), "too few consent")
+	removed[0].dead, removed[1].dead, c.lose = true, true, nil
+	deliver := func() {
+		for _, n := range kept {
+			c.check(n.Replica.Epochs.Learn(restart))
+		}
+	}
+	backup := kept[0].memory.Clone()
+	deliver()
+	c.expectProgress()
+	c.payFinally(kept[0])
+	c.wire = nil
+	kept = []*node{c.start(kept[0].Self, backup), c.start(kept[1].Self, new(store.Memory)), c.start(kept[2].Self, new(store.Memory))}
+	deliver()
+	c.attended = true
+	c.expectHalt(kept...)
+}
+
+func TestDisksThatWereLostBeforeARestartBeganHaveLostNothingOfItsEpoch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	kept, removed := c.starveMajority()
+	restart := c.draftOrdinary(kept[0], 8, removed...)
+	c.expect(c.gatherConsents(restart, kept...) == len(kept), "too few consent")
+	removed[0].dead, removed[1].dead, c.lose = true, true, nil
+	kept = []*node{kept[0], c.start(kept[1].Self, new(store.Memory)), c.start(kept[2].Self, new(store.Memory))}
+	for _, n := range kept {
+		c.check(n.Replica.Epochs.Learn(restart))
+	}
+	c.until("both have the order", func() bool { return kept[1].election.Report().Ordered != 0 && kept[2].election.Report().Ordered != 0 })
+	c.wire, c.lose = nil, func(packet) bool { return true }
+	c.run(100 * time.Millisecond)
+	c.restartProcess(kept[1])
+	c.lose = nil
+	c.attended = true
+	c.expectProgress()
+}

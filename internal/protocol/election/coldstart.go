@@ -129,6 +129,9 @@ func (c *coldStart) takeOrder(roll recovery.Roll, freeze time.Duration) {
 	if freeze == 0 && recovery.IsNewcomer(c.Network, c.Self) { // the epoch is only beginning, so this disk has lost nothing
 		c.log.Trust, c.undivided.newKey = max(c.log.Trust, chainlog.DiskUnproven), true
 	}
+	if freeze == 0 && c.Network.Restarted() && c.OnceLocked() <= c.Network.Base.Seq { // or nothing that the restart does not keep
+		c.log.Trust = max(c.log.Trust, chainlog.DiskUnproven)
+	}
 	c.Logger.Info("making a cold start on the operators' order")
 }
 
